@@ -1,0 +1,49 @@
+DEPS := $(abspath $(or $(realpath .deps),.deps))
+ENV := $(DEPS)/env
+BUILD ?= build
+SANITIZE ?=
+TARGET ?= varve
+# A compiler that includes DuckDB's planner needs up to 2 GB.
+JOBS ?= $(shell awk -v cpus=$$(nproc) '/MemTotal/ { n = int($$2 / 2e6); print n < 1 ? 1 : n < cpus ? n : cpus }' /proc/meminfo)
+
+export PATH := $(ENV)/bin:$(PATH)
+export CCACHE_DIR := $(DEPS)/ccache
+export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := 1
+export CCACHE_SLOPPINESS := pch_defines,time_macros,include_file_mtime,include_file_ctime
+
+.PHONY: build deps configure test unit integration lint format clean
+
+build: configure
+	@cmake --build $(BUILD) --parallel $(JOBS) --target $(TARGET)
+
+deps:
+	@mkdir -p $(DEPS)
+	@tools/conda-env.sh $(ENV) tools/environment.txt
+	@tools/duckdb-headers.sh $(DEPS)
+
+configure: deps
+	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
+		-DCMAKE_CXX_COMPILER=$(ENV)/bin/g++ -DCMAKE_PREFIX_PATH=$(ENV) -DDUCKDB_SOURCE=$(DEPS)/duckdb \
+		-DVARVE_SANITIZE=$(SANITIZE)
+
+test:
+	@$(MAKE) --no-print-directory lint unit integration
+
+unit:
+	@$(MAKE) --no-print-directory build TARGET=all
+	@ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --progress
+
+integration: build
+	@python -m pytest tests --numprocesses $$(( ($(JOBS) + 3) / 4 ))
+
+lint:
+	@$(MAKE) --no-print-directory build TARGET=protos
+	@JOBS=$(JOBS) tools/lint.sh $(BUILD) $(FILES)
+
+format: deps
+	@git ls-files -co --exclude-standard '*.cpp' '*.h' '*.proto' | xargs -r clang-format -i
+	@ruff format --quiet .
+
+clean:
+	rm -rf build build-* dist

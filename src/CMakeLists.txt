@@ -1,0 +1,34 @@
+file(GLOB_RECURSE proto_files CONFIGURE_DEPENDS *.proto)
+add_library(protos STATIC ${proto_files})
+protobuf_generate(TARGET protos IMPORT_DIRS ${CMAKE_CURRENT_SOURCE_DIR} DEPENDENCIES ${proto_files})
+target_include_directories(protos SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(protos PUBLIC protobuf::libprotobuf)
+target_compile_options(protos PRIVATE -w)
+
+# Each folder is a library that may use those before it in layers.txt.
+file(STRINGS layers.txt layers)
+set(VARVE_LAYERS ${layers} PARENT_SCOPE)
+set(previous protos)
+foreach(layer ${layers})
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${layer}/*.cpp)
+  list(FILTER sources EXCLUDE REGEX "/cli/main.cpp$")
+  file(CONFIGURE OUTPUT empty.cpp CONTENT "")
+  add_library(varve_${layer} STATIC ${sources} ${CMAKE_CURRENT_BINARY_DIR}/empty.cpp)
+  target_link_libraries(varve_${layer} PUBLIC ${previous})
+  set(previous varve_${layer})
+endforeach()
+
+target_include_directories(varve_base PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(varve_base PUBLIC
+  fmt::fmt spdlog::spdlog nlohmann_json::nlohmann_json OpenSSL::Crypto Threads::Threads
+  ${XXHASH_LIBRARY} ${ZSTD_LIBRARY})
+target_link_libraries(varve_net PUBLIC OpenSSL::SSL)
+target_link_libraries(varve_store PUBLIC CURL::libcurl pugixml::pugixml)
+target_link_libraries(varve_sql PRIVATE duckdb)
+target_link_libraries(varve_exec PRIVATE duckdb)
+target_link_libraries(varve_cli PUBLIC CLI11::CLI11 ${PQ_LIBRARY})
+target_precompile_headers(varve_sql PRIVATE sql/precompiled.h)
+target_precompile_headers(varve_exec REUSE_FROM varve_sql)
+
+add_executable(varve cli/main.cpp)
+target_link_libraries(varve PRIVATE varve_cli)

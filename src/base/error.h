@@ -1,0 +1,71 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <source_location>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <utility>
+
+namespace varve {
+
+namespace sqlstate {
+inline constexpr std::string_view kConnectionFailure = "08006";
+inline constexpr std::string_view kProtocolViolation = "08P01";
+inline constexpr std::string_view kNotSupported = "0A000";
+inline constexpr std::string_view kDataException = "22000";
+inline constexpr std::string_view kInvalidParameter = "22023";  // Also a version or time that does not exist yet.
+inline constexpr std::string_view kInvalidText = "22P02";
+inline constexpr std::string_view kBadFile = "22P04";
+inline constexpr std::string_view kNotNullViolation = "23502";
+inline constexpr std::string_view kActiveTransaction = "25001";
+inline constexpr std::string_view kReadOnly = "25006";
+inline constexpr std::string_view kFailedTransaction = "25P02";
+inline constexpr std::string_view kInvalidPassword = "28P01";
+inline constexpr std::string_view kUndefinedSchema = "3F000";
+inline constexpr std::string_view kWriteConflict = "40001";
+inline constexpr std::string_view kOutcomeUnknown = "40003";
+inline constexpr std::string_view kNotAllowed = "42501";
+inline constexpr std::string_view kSyntaxError = "42601";
+inline constexpr std::string_view kUndefinedColumn = "42703";
+inline constexpr std::string_view kUndefinedObject = "42704";
+inline constexpr std::string_view kDuplicateObject = "42710";
+inline constexpr std::string_view kUndefinedTable = "42P01";
+inline constexpr std::string_view kDuplicateTable = "42P07";
+inline constexpr std::string_view kOverloaded = "53000";
+inline constexpr std::string_view kOutOfMemory = "53200";
+inline constexpr std::string_view kLimitExceeded = "54000";
+inline constexpr std::string_view kCanceled = "57014";
+inline constexpr std::string_view kUnavailable =
+    "57P03";  // A needed node or the store did not answer; nothing changed.
+inline constexpr std::string_view kIoError = "58030";
+inline constexpr std::string_view kMissingFile = "58P01";
+inline constexpr std::string_view kVersionExpired = "72000";
+inline constexpr std::string_view kInternal = "XX000";
+inline constexpr std::string_view kCorrupt = "XX001";
+}  // namespace sqlstate
+
+// The one exception that crosses layers. Its message is written for the user who will read it.
+class Error : public std::runtime_error {
+ public:
+  template <typename... Args>
+  Error(std::string_view code, fmt::format_string<Args...> format, Args&&... args)
+      : std::runtime_error(fmt::format(format, std::forward<Args>(args)...)), code_(code) {}
+
+  // The SQLSTATE.
+  const std::string& code() const { return code_; }
+
+ private:
+  std::string code_;
+};
+
+// Call inside a catch block. Anything but an Error is our bug, or memory running out.
+Error CurrentError();
+
+[[noreturn]] void FailCheck(const char* condition, std::source_location where = std::source_location::current());
+
+}  // namespace varve
+
+// A broken invariant stops the process: a crash beats a wrong answer. Never use it on input.
+#define VARVE_CHECK(condition) ((condition) ? void() : ::varve::FailCheck(#condition))

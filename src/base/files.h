@@ -1,0 +1,53 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+
+namespace varve {
+
+// An open local file. Every failure throws 58030 and names the path.
+class File {
+ public:
+  // `flags` as for open(2). A new file is private to the user.
+  File(std::filesystem::path path, int flags);
+  File(File&& other) noexcept : path_(std::move(other.path_)), descriptor_(std::exchange(other.descriptor_, -1)) {}
+  ~File();
+
+  uint64_t Size() const;
+  // Fills all of `buffer`.
+  void ReadAt(uint64_t offset, std::span<char> buffer) const;
+  void Write(std::string_view bytes);
+  void Sync();
+  int descriptor() const { return descriptor_; }
+
+ private:
+  [[noreturn]] void Fail(std::string_view action) const;
+
+  std::filesystem::path path_;
+  int descriptor_;
+};
+
+std::string ReadFile(const std::filesystem::path& path);
+// After a power loss, `path` has either its old content or all of `bytes`.
+void ReplaceFile(const std::filesystem::path& path, std::string_view bytes);
+
+// A new, uniquely named folder under `parent`, removed with its content on destruction.
+class ScratchDir {
+ public:
+  explicit ScratchDir(const std::filesystem::path& parent = std::filesystem::temp_directory_path());
+  ScratchDir(const ScratchDir&) = delete;
+  ~ScratchDir();
+
+  const std::filesystem::path& path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+};
+
+}  // namespace varve

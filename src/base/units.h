@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/time.h"
+
+namespace varve {
+
+// "250ms", "30s", "10m", "10min", "1.5h", "7d", "2 hours". A bare number counts `bare_unit`s. Throws 22023.
+Duration ParseDuration(std::string_view text, Duration bare_unit = 1s);
+// In the largest unit that divides it; ParseDuration reads it back.
+std::string FormatDuration(Duration duration);
+
+// "512", "64KB", "1.5GB", "2GiB". As in PostgreSQL, every unit is a power of 1,024. Throws 22023.
+uint64_t ParseBytes(std::string_view text);
+
+}  // namespace varve

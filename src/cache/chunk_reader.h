@@ -1,0 +1,66 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/cancel.h"
+#include "catalog/ids.h"
+#include "store/object_store.h"
+
+namespace varve::cache {
+
+// A column chunk or a footer of a table file. The same chunk is always asked for by the same range.
+struct ChunkId {
+  catalog::FileId file = 0;
+  store::ByteRange range;
+};
+
+// Verified bytes, which stay valid while `owner` is held, even if the cache evicts them.
+struct Chunk {
+  std::string_view bytes;
+  std::shared_ptr<const void> owner;
+};
+
+// The reads of one scan. A prefetched chunk counts under its source, and not again when it is first read.
+struct ReadContext {
+  std::atomic<uint64_t> bytes_from_cache = 0;
+  std::atomic<uint64_t> bytes_from_peers = 0;
+  std::atomic<uint64_t> bytes_from_store = 0;
+  // If set, a miss asks this before the store. It may block briefly, and gives nothing if no peer has the chunk.
+  std::function<std::optional<std::string>(const ChunkId&)> ask_peer;
+  Cancellation cancel;
+};
+
+struct ChunkReaderOptions {
+  std::filesystem::path dir;
+  uint64_t capacity_bytes = 0;
+};
+
+// Reads table files through the bounded, checksummed cache on the local disk. A damaged, full or missing disk costs
+// store reads and nothing else. Concurrent misses share one fetch, which no reader's cancel aborts. Thread-safe.
+class ChunkReader {
+ public:
+  ChunkReader(ChunkReaderOptions options, std::shared_ptr<store::ObjectStore> store);
+  ~ChunkReader();
+
+  Chunk Read(const ChunkId& id, const std::shared_ptr<ReadContext>& context);
+  // Starts fetching the missing chunks in parallel. Never blocks; past a bound on fetches in flight it does nothing.
+  void Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context);
+  // For peers: never goes to the store.
+  std::optional<Chunk> ReadIfCached(const ChunkId& id);
+
+  uint64_t cached_bytes() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace varve::cache

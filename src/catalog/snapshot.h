@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "catalog/ids.h"
+#include "catalog/predicate.h"
+#include "catalog/write.pb.h"
+
+namespace varve::catalog {
+
+// Compared without regard to letter case, and kept as written.
+struct TableName {
+  std::string schema = kDefaultSchema;
+  std::string name;
+};
+
+struct TableDefinition {
+  TableId id = 0;  // 0 for a table that an open transaction created.
+  TableName name;
+  std::vector<pb::Column> columns;
+  pb::TableOptions options;
+};
+
+struct LiveFile {
+  pb::DataFile file;
+  Version added_version = 0;
+  Match match = Match::kSome;
+};
+
+// One table at one version. Immutable and thread-safe. Its files exist while the snapshot that gave it is held.
+class Table {
+ public:
+  virtual ~Table() = default;
+
+  virtual const TableDefinition& definition() const = 0;
+  // The last version that changed it; empty if it includes uncommitted changes.
+  virtual std::optional<Version> last_change() const = 0;
+  virtual uint64_t row_count() const = 0;
+  virtual uint64_t file_count() const = 0;
+  // Encloses every live value, perhaps loosely. Its null_count is 0 only if there is no NULL.
+  virtual pb::ColumnStats Summarize(ColumnId column) const = 0;
+  // The files that may hold a matching row, oldest first.
+  virtual std::vector<LiveFile> Prune(const Predicate& predicate) const = 0;
+};
+
+struct HistoryEntry {
+  Version version = 0;
+  Timestamp committed_at;
+  std::string table_name;
+  std::string operation;
+  std::string user_name;
+  std::string request_id;
+  uint64_t rows_added = 0;
+  uint64_t rows_removed = 0;
+  bool readable = false;
+};
+
+// The database as of one version, with the past that retention keeps. Thread-safe.
+class Snapshot {
+ public:
+  virtual ~Snapshot() = default;
+
+  virtual Version version() const = 0;
+  // Null if no table had the name at that version. Throws 72000 if the version has left retention, and 22023 if it is
+  // past version().
+  virtual std::shared_ptr<const Table> FindTable(const TableName& name, Version at) = 0;
+  virtual std::vector<TableDefinition> ListTables(Version at) = 0;
+  // The version that was current at `time`. May block. Throws 22023 for the future and 72000 for the forgotten past.
+  virtual Version VersionAt(Timestamp time) = 0;
+  virtual std::vector<pb::Warehouse> Warehouses() = 0;
+  virtual std::vector<HistoryEntry> History() = 0;
+};
+
+// What a transaction sees: `base` with the operations of `write` applied at base's version. Reads of earlier versions
+// are unchanged. Throws what committing `write` on top of `base` would.
+std::shared_ptr<Snapshot> WithUncommitted(std::shared_ptr<Snapshot> base, const pb::Write& write);
+
+}  // namespace varve::catalog

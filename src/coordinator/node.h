@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "net/address.h"
+#include "store/object_store.h"
+
+namespace varve::coordinator {
+
+inline constexpr const char* kAdminUser = "varve";
+
+struct NodeOptions {
+  std::string name;
+  std::filesystem::path dir;
+  net::Address sql_listen;      // For clients.
+  net::Address listen;          // For other nodes.
+  std::string advertised_host;  // How other nodes reach this one; by default, the host that it listens on.
+  std::vector<net::Address> replicas;
+  std::string secret;
+  std::string admin_password;
+  uint64_t memory_bytes = 0;
+  size_t load_threads = 1;
+  Duration idle_pin_limit = 1h;
+};
+
+// A coordinator process's content. Serves from construction, whether or not other nodes are up yet.
+class Node {
+ public:
+  Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store);
+  ~Node();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace varve::coordinator

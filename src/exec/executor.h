@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "cache/chunk_reader.h"
+#include "exec/unit.h"
+
+namespace varve::exec {
+
+// One fragment of one query on one worker. Thread-safe: the worker's threads all call Run, and share the hash tables of
+// its joins, which the first of them builds.
+class OpenFragment {
+ public:
+  virtual ~OpenFragment() = default;
+
+  // Scans, on the calling thread, the units that `units` gives, and returns one batch that covers exactly those. It may
+  // return before `units` ends: when its output has grown large, or when no further row could matter.
+  virtual std::string Run(UnitSource& units) = 0;
+  // Starts fetching what Run will read for `unit`, without blocking.
+  virtual void Prefetch(const Unit& unit) = 0;
+};
+
+struct ExecutorOptions {
+  std::filesystem::path scratch_dir;
+  uint64_t memory_bytes = 0;
+};
+
+// A worker's SQL kernel. Thread-safe; it and its fragments throw nothing but varve::Error.
+class Executor {
+ public:
+  Executor(ExecutorOptions options, cache::ChunkReader& reader);
+  ~Executor();
+
+  // Does not wait for I/O. `plan` is sql::Fragment::plan. Canceling `reads` interrupts the fragment's runs.
+  std::shared_ptr<OpenFragment> Open(const std::string& plan, std::shared_ptr<cache::ReadContext> reads);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace varve::exec

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <duckdb.hpp>
+#include <duckdb/planner/table_filter.hpp>
+
+#include <memory>
+#include <vector>
+
+#include "cache/chunk_reader.h"
+#include "exec/unit.h"
+
+namespace varve::exec {
+
+struct ScanRequest {
+  // In output order, matched to a file's columns by ID. ID 0 asks only for the rows' number: its values are
+  // unspecified.
+  std::vector<catalog::pb::Column> columns;
+  // Keyed by position in `columns`, and applied exactly unless a filter says that it is optional. May be null.
+  const duckdb::TableFilterSet* filters = nullptr;
+  std::shared_ptr<cache::ReadContext> reads;
+};
+
+// Reads units for one request, one after another. For one thread.
+class UnitReader {
+ public:
+  virtual ~UnitReader() = default;
+  // Costs no read beyond the footer if the row group's statistics exclude it.
+  virtual void Start(const Unit& unit) = 0;
+  // Resets `out` and fills it with matching rows; false, with no rows, at the end of the unit.
+  virtual bool Next(duckdb::DataChunk& out) = 0;
+};
+
+// Turns table files into vectors, through the cache, keeping a bounded set of parsed footers. Thread-safe.
+class FileScanner {
+ public:
+  FileScanner(duckdb::DatabaseInstance& database, cache::ChunkReader& reader);
+  ~FileScanner();
+
+  // `context` and the request's filters must outlive the reader.
+  std::unique_ptr<UnitReader> NewReader(duckdb::ClientContext& context, ScanRequest request);
+  // Never blocks, and keeps no reference to `request`.
+  void Prefetch(const ScanRequest& request, const Unit& unit);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace varve::exec

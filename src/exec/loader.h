@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/cancel.h"
+#include "catalog/snapshot.h"
+#include "sql/engine.h"
+#include "store/object_store.h"
+
+namespace varve::exec {
+
+// A user's file, already on the local disk.
+struct InputFile {
+  std::filesystem::path path;
+  std::string name;  // As the user knows it: for messages, and its ending tells the format and compression.
+};
+
+struct WriteTarget {
+  catalog::TableDefinition table;
+  std::function<catalog::FileId()> new_file_id;  // Thread-safe.
+};
+
+struct LoaderOptions {
+  std::filesystem::path scratch_dir;
+  uint64_t memory_bytes = 0;
+  size_t threads = 1;
+};
+
+// Rewrites rows as table files (sorted by cluster_by, cut at the target size, with statistics) and puts them in the
+// store. Committing them is the caller's job. Thread-safe; it throws nothing but varve::Error.
+class Loader {
+ public:
+  Loader(LoaderOptions options, std::shared_ptr<store::ObjectStore> store);
+  ~Loader();
+
+  // The columns of a new table for these files, with IDs from 1.
+  std::vector<catalog::pb::Column> InferColumns(const std::vector<InputFile>& files, const Cancellation& cancel);
+  // Columns match by name.
+  std::vector<catalog::pb::NewFile> WriteFiles(const std::vector<InputFile>& files, const WriteTarget& target,
+                                               const Cancellation& cancel);
+  // `rows` has the table's columns, in its order.
+  std::vector<catalog::pb::NewFile> WriteRows(sql::Cursor& rows, const WriteTarget& target, const Cancellation& cancel);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace varve::exec

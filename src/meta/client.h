@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/cancel.h"
+#include "catalog/snapshot.h"
+#include "net/address.h"
+#include "store/object_store.h"
+
+namespace varve::meta {
+
+struct ClientOptions {
+  std::string name;
+  std::vector<net::Address> replicas;
+  std::string secret;
+};
+
+enum class PinScope {
+  kTablesRead,  // One statement: each (table, version) is pinned as it is looked up.
+  kAllTables,   // A transaction: every table stays readable at the pinned version, too.
+};
+
+struct PinInfo {
+  std::string holder;
+  catalog::Version version = 0;
+};
+
+// Names the files of one write. When it is destroyed, those that no commit named are given up and swept, which is
+// safe also when the commit's outcome is unknown.
+class Upload {
+ public:
+  virtual ~Upload() = default;
+  // Thread-safe. Blocks while no lease is open.
+  virtual catalog::FileId NewFileId() = 0;
+};
+
+struct Committed {
+  catalog::Version version = 0;
+  bool repeated = false;  // Its request_id had already made that version.
+};
+
+// A coordinator's view of the metadata service: it follows the log, holds a lease and pins snapshots.
+// Thread-safe. Calls block for a bounded time, or until canceled. Snapshots and uploads must not outlive it.
+class Client {
+ public:
+  Client(ClientOptions options, std::shared_ptr<store::ObjectStore> store);
+  ~Client();
+
+  // A snapshot that includes every write acknowledged before the call. What it gives is safe from collection until it
+  // is released. Throws 57P03 without a majority.
+  std::shared_ptr<catalog::Snapshot> Pin(std::string holder, PinScope scope, const Cancellation& cancel);
+
+  // Throws 40003 if the write may yet commit; after any other error it never will.
+  Committed Commit(const catalog::pb::Write& write, const Cancellation& cancel);
+
+  std::unique_ptr<Upload> BeginUpload();
+
+  // One entry for each version that a live snapshot has pinned.
+  std::vector<PinInfo> Pins() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace varve::meta

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "catalog/write.pb.h"
+#include "net/event_loop.h"
+#include "net/server.h"
+#include "store/object_store.h"
+
+namespace varve::meta {
+
+struct ServiceOptions {
+  std::filesystem::path dir;
+  std::vector<net::Address> replicas;
+  size_t index = 0;  // This replica's place among them.
+  std::string secret;
+  bool take_over = false;  // Replace the replica set that the log records.
+  Duration retention = 168h;
+  Duration gc_interval = 1min;
+  Duration lease_timeout = 10min;
+  uint32_t initial_warehouse_size = 1;  // Of the default warehouse, in a new database.
+  // Called on the loop once the replica has caught up, and whenever they change. The higher revision is the newer.
+  std::function<void(uint64_t revision, std::vector<catalog::pb::Warehouse>)> on_warehouses;
+  // Called once if the replica must not run, as when the log records another replica set.
+  std::function<void(const std::string& reason)> on_fatal;
+};
+
+// One metadata replica, served on `server`. It waits for the store in the background, and answers nobody before it has
+// read the log to its end. Destroy it after `loop` has stopped.
+class Service {
+ public:
+  Service(ServiceOptions options, net::EventLoop& loop, net::Server& server, std::shared_ptr<store::ObjectStore> store);
+  ~Service();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace varve::meta

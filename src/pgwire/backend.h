@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/error.h"
+#include "sql/statement.h"
+#include "sql/values.h"
+
+namespace varve::pgwire {
+
+enum class TransactionStatus { kIdle, kOpen, kFailed };
+
+// The data of COPY ... FROM STDIN. The first call asks the client to send; the end is an empty optional.
+// Throws if the client gives up or goes away.
+using CopySource = std::function<std::optional<std::string>()>;
+
+struct Outcome {
+  // With rows, the protocol adds their number to a tag of "SELECT".
+  std::string tag;
+  std::unique_ptr<sql::Rows> rows;  // Destroyed before its session, and at the latest when its transaction ends.
+};
+
+// What a connection's statements mean. Calls come one at a time, may block, and throw varve::Error.
+// The protocol keeps prepared statements and portals, so it handles FETCH, CLOSE and DEALLOCATE itself. It passes on
+// DECLARE, whose outcome has the cursor's rows, and DISCARD ALL.
+class Session {
+ public:
+  // Rolls back an open transaction.
+  virtual ~Session() = default;
+
+  virtual sql::Description Describe(const sql::Statement& statement, std::span<const sql::TypeOid> parameter_types) = 0;
+  // Outside BEGIN, statements join an implicit transaction that lasts until Sync. `last` says that Sync comes next.
+  virtual Outcome Execute(const sql::Statement& statement, std::span<const sql::Parameter> parameters,
+                          const CopySource& copy, bool last) = 0;
+  // Commits the implicit transaction, if there is one.
+  virtual void Sync() = 0;
+  // Called for every error that the client is sent, wherever it arose.
+  virtual void Fail(const Error& error) = 0;
+
+  virtual TransactionStatus status() const = 0;
+  // For ParameterStatus: all reported settings at first, then those that changed since the last call.
+  virtual std::map<std::string, std::string> TakeChangedSettings() = 0;
+
+  // From any thread, without blocking: ends the running statement, if any, with `reason`.
+  virtual void Cancel(Error reason) = 0;
+};
+
+struct Login {
+  std::string user;
+  std::map<std::string, std::string> settings;  // From the start-up packet and its "options", with lowercase names.
+  int32_t process_id = 0;
+};
+
+class Backend {
+ public:
+  virtual ~Backend() = default;
+  // As made by MakeScramVerifier; empty for an unknown user.
+  virtual std::optional<std::string> FindVerifier(const std::string& user) = 0;
+  virtual std::unique_ptr<Session> OpenSession(Login login) = 0;
+};
+
+}  // namespace varve::pgwire

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/time.h"
+#include "net/address.h"
+#include "pgwire/backend.h"
+
+namespace varve::pgwire {
+
+// In the form that PostgreSQL stores: SCRAM-SHA-256$iterations:salt$stored key:server key.
+std::string MakeScramVerifier(std::string_view password);
+
+struct ServerOptions {
+  net::Address listen;
+  size_t max_connections = 10'000;
+  // A client that keeps a transaction, portal or unread result open without progress for this long is disconnected,
+  // which frees its pin.
+  Duration idle_pin_limit = 1h;
+};
+
+// The PostgreSQL port. An idle connection holds no thread. Serves from construction.
+class Server {
+ public:
+  Server(ServerOptions options, Backend& backend);
+  // Cancels running statements and closes every session.
+  ~Server();
+
+  const net::Address& address() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace varve::pgwire

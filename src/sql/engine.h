@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/cancel.h"
+#include "catalog/snapshot.h"
+#include "sql/exchange.h"
+#include "sql/statement.h"
+#include "sql/values.h"
+
+namespace duckdb {
+class DataChunk;
+}
+
+namespace varve::sql {
+
+using TextRow = std::vector<std::optional<std::string>>;
+
+// A table of the schema "sys". Its cells are cast from text to the columns' types.
+struct SystemTable {
+  std::string name;
+  std::vector<std::pair<std::string, std::string>> columns;  // Name and type.
+  std::function<std::vector<TextRow>()> rows;                // Called only if a running statement reads the table.
+};
+
+// All that one statement can see and use.
+struct StatementContext {
+  std::shared_ptr<catalog::Snapshot> snapshot;
+  std::optional<catalog::Version> as_of;  // For tables without their own AT clause.
+  std::vector<SystemTable> system_tables;
+  std::shared_ptr<Exchange> exchange;  // Not needed by Describe.
+  std::shared_ptr<const Cancellation> cancel;
+  std::string user_name;
+  Timestamp now;
+  // The session's settings that Engine::CheckSetting accepted, such as "timezone".
+  std::map<std::string, std::string> settings;
+};
+
+// A running query. It keeps its context, and so its pin, until it is destroyed, which may be on any thread.
+class Cursor : public Rows {
+ public:
+  // The result as a table's columns, with IDs from 1. Throws 0A000 for a type that a table cannot hold.
+  virtual std::vector<catalog::pb::Column> TableColumns() const = 0;
+  // For exec/, instead of Encode. Valid until the next call; null at the end.
+  virtual duckdb::DataChunk* NextChunk() = 0;
+};
+
+struct EngineOptions {
+  std::filesystem::path scratch_dir;
+  uint64_t memory_bytes = 0;  // For the steps that finish on the coordinator; past it they spill or get 53200.
+};
+
+// Plans queries, hands their fragments to an exchange and runs the rest on the calling thread. Thread-safe.
+// It throws nothing but varve::Error.
+class Engine {
+ public:
+  explicit Engine(EngineOptions options);
+  ~Engine();
+
+  // Keeps the given parameter types and infers the others; Execute then returns exactly the columns described.
+  Description Describe(const Query& query, std::span<const TypeOid> parameter_types, StatementContext context);
+  std::unique_ptr<Cursor> Execute(const Query& query, std::span<const Parameter> parameters, StatementContext context);
+  // One line of text each.
+  std::vector<std::string> Explain(const sql::Explain& explain, std::span<const Parameter> parameters,
+                                   StatementContext context);
+
+  // For a setting of the SQL kernel that sessions may change: its canonical value, or its default if `value` is empty.
+  // Throws 42704 for any other name and 22023 for a bad value.
+  std::string CheckSetting(const std::string& name, const std::optional<std::string>& value);
+  // Reads text such as '2026-03-01 12:00' in the time zone of `settings`.
+  Timestamp ParseTimestamp(const std::string& text, const std::map<std::string, std::string>& settings);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace varve::sql

@@ -1,0 +1,16 @@
+#pragma once
+
+// The slow, stable headers that most of sql/ and exec/ need. Sources still include what they use.
+
+#include <duckdb.hpp>
+#include <duckdb/execution/physical_plan_generator.hpp>
+#include <duckdb/function/table_function.hpp>
+#include <duckdb/main/client_context.hpp>
+#include <duckdb/optimizer/optimizer.hpp>
+#include <duckdb/parser/parser.hpp>
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/operator/list.hpp>
+#include <duckdb/planner/planner.hpp>
+
+#include <fmt/format.h>
+#include <google/protobuf/message.h>

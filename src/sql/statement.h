@@ -1,0 +1,122 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "catalog/snapshot.h"
+
+namespace varve::sql {
+
+struct ParsedQuery;
+
+// Anything that DuckDB evaluates to rows.
+struct Query {
+  std::shared_ptr<const ParsedQuery> parsed;
+};
+
+// Lowercase names with their values as text, in the order written. An empty value resets the option.
+using OptionList = std::vector<std::pair<std::string, std::optional<std::string>>>;
+
+struct Explain {
+  Query query;
+  bool analyze = false;
+};
+
+struct CreateTable {
+  catalog::TableName table;
+  std::vector<catalog::pb::Column> columns;  // With IDs and canonical types; none with `as`.
+  std::optional<Query> as;
+  OptionList options;
+  bool if_not_exists = false;
+  bool or_replace = false;
+};
+
+struct DropTable {
+  catalog::TableName table;
+  bool if_exists = false;
+};
+
+struct Truncate {
+  catalog::TableName table;
+};
+
+struct Insert {
+  catalog::TableName table;
+  Query rows;  // Evaluates to all the table's columns, in its order and types.
+};
+
+struct SetTableOptions {
+  catalog::TableName table;
+  OptionList options;
+};
+
+// COPY table [(columns)] FROM STDIN [(options)]
+struct CopyIn {
+  catalog::TableName table;
+  std::vector<std::string> columns;
+  OptionList options;
+};
+
+struct WarehouseChange {
+  enum class Verb { kCreate, kAlter, kDrop };
+  Verb verb = Verb::kAlter;
+  std::string name;
+  OptionList options;
+};
+
+// SET and RESET. The name is lowercase; RESET ALL has the name "all".
+struct Set {
+  std::string name;
+  std::optional<std::string> value;
+  bool local = false;
+};
+
+struct Show {
+  std::string name;  // Of a setting, in lowercase.
+};
+
+struct Begin {
+  bool read_only = false;
+};
+struct Commit {};
+struct Rollback {};
+
+struct DeclareCursor {
+  std::string name;
+  Query query;
+  bool binary = false;
+};
+
+struct Fetch {
+  std::string cursor;
+  std::optional<uint64_t> count;  // Empty for ALL.
+  bool move = false;
+};
+
+// For both, no name means ALL.
+struct CloseCursor {
+  std::optional<std::string> name;
+};
+struct Deallocate {
+  std::optional<std::string> name;
+};
+
+struct DiscardAll {};
+
+struct Statement {
+  std::string text;
+  std::variant<Query, Explain, CreateTable, DropTable, Truncate, Insert, SetTableOptions, CopyIn, WarehouseChange, Set,
+               Show, Begin, Commit, Rollback, DeclareCursor, Fetch, CloseCursor, Deallocate, DiscardAll>
+      body;
+};
+
+// Needs no catalog. Throws 42601 for bad syntax and 0A000 for any statement that is not listed above.
+std::vector<Statement> Parse(std::string_view text);
+
+}  // namespace varve::sql

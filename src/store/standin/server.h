@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "base/time.h"
+#include "net/address.h"
+#include "store/s3_client.h"
+
+namespace varve::store::standin {
+
+struct Options {
+  std::filesystem::path dir;
+  net::Address listen;
+  Credentials credentials;
+  Duration latency{};  // The median of a GET; other requests scale with it.
+  double error_rate = 0;
+};
+
+// The part of S3 that Varve uses, durable on a local disk. Every bucket exists. Serves from construction.
+class Server {
+ public:
+  explicit Server(Options options);
+  ~Server();
+
+  const net::Address& address() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// Requests are counted since the process started. Table files are the keys that end in ".parquet".
+struct Counters {
+  uint64_t gets = 0;
+  uint64_t puts = 0;
+  uint64_t deletes = 0;
+  uint64_t data_bytes_read = 0;
+  uint64_t data_objects = 0;
+};
+
+// Asks a running stand-in once, free of its latency and faults. Throws if it does not answer within `timeout`.
+Counters FetchCounters(const net::Address& address, const Credentials& credentials, Duration timeout);
+
+}  // namespace varve::store::standin

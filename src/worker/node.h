@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "net/address.h"
+#include "store/object_store.h"
+
+namespace varve::worker {
+
+struct NodeOptions {
+  std::string name;
+  std::string warehouse;
+  std::filesystem::path dir;
+  net::Address listen;
+  std::string advertised_host;  // How others reach this node; by default, the host that it listens on.
+  std::vector<net::Address> replicas;
+  std::string secret;
+  size_t threads = 1;
+  uint64_t memory_bytes = 0;
+  uint64_t cache_bytes = 0;
+};
+
+// A worker process's content. Serves from construction.
+class Node {
+ public:
+  Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store);
+  ~Node();
+
+  // Tells coordinators to send no more work, and waits a bounded time for the work in hand.
+  void Drain();
+  net::Address address() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace varve::worker

@@ -1,0 +1,15 @@
+include(GoogleTest)
+
+# tests/unit/LAYER/*.cpp becomes bin/LAYER_test.
+foreach(layer ${VARVE_LAYERS})
+  file(GLOB sources CONFIGURE_DEPENDS unit/${layer}/*.cpp)
+  if(sources)
+    add_executable(${layer}_test ${sources})
+    target_include_directories(${layer}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+    target_link_libraries(${layer}_test PRIVATE varve_${layer} GTest::gtest_main)
+    if(layer MATCHES "^(sql|exec)$")
+      target_link_libraries(${layer}_test PRIVATE duckdb)
+    endif()
+    gtest_discover_tests(${layer}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
+  endif()
+endforeach()
