@@ -1,0 +1,22 @@
+#pragma once
+
+#include <duckdb.hpp>
+
+#include <optional>
+#include <string>
+
+#include "sql/values.h"
+
+// Which PostgreSQL type stands for which of DuckDB's.
+namespace varve::sql {
+
+// Every type has one: what PostgreSQL lacks travels as numeric (wide integers), json (structs, maps, nested lists)
+// or text.
+TypeOid OidOf(const duckdb::LogicalType& type);
+ResultColumn DescribeColumn(std::string name, const duckdb::LogicalType& type);
+
+// The type of a parameter that the client declared; empty if it left the type open (0 or "unknown"). A numeric has no
+// width before it has a value, so it is DECIMAL(38,10) here. Throws 0A000 for an OID that we do not know.
+std::optional<duckdb::LogicalType> TypeOfOid(TypeOid oid);
+
+}  // namespace varve::sql
