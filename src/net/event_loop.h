@@ -30,6 +30,8 @@ class EventLoop {
   boost::asio::io_context& context();
 
  private:
+  void Repeat(Duration period, const std::shared_ptr<Task>& task);
+
   struct State;
   std::unique_ptr<State> state_;
 };
