@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <utility>
 
 #include "base/error.h"
 
@@ -16,7 +17,8 @@ struct KernelOptions {
   size_t threads = 1;  // With one, each calling thread runs its own query and DuckDB starts none.
 };
 
-// The configuration that all our DuckDB instances share: no extension loading, no invalidation after an internal error.
+// The configuration that all our DuckDB instances share: no extension loading, no invalidation after an internal error,
+// and UTC whatever the host's time zone.
 std::unique_ptr<duckdb::DBConfig> KernelConfig(const KernelOptions& options);
 
 // DuckDB flattens an exception that passes through it. This one keeps its SQLSTATE for ToError.
@@ -24,5 +26,25 @@ std::unique_ptr<duckdb::DBConfig> KernelConfig(const KernelOptions& options);
 Error ToError(const duckdb::ErrorData& error);
 // Like CurrentError, and it also understands DuckDB's exceptions.
 Error CurrentKernelError();
+
+// Calls into DuckDB; throws nothing but Error.
+template <typename Function>
+decltype(auto) IntoKernel(Function&& function) {
+  try {
+    return std::forward<Function>(function)();
+  } catch (...) {
+    throw CurrentKernelError();
+  }
+}
+
+// Wraps our code where DuckDB calls it, so that an Error keeps its SQLSTATE.
+template <typename Function>
+decltype(auto) FromKernel(Function&& function) {
+  try {
+    return std::forward<Function>(function)();
+  } catch (const Error& error) {
+    ThrowThroughKernel(error);
+  }
+}
 
 }  // namespace varve::sql

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <duckdb/function/table_function.hpp>
+#include <duckdb/main/client_context_state.hpp>
 
 #include <memory>
+#include <vector>
 
 #include "catalog/snapshot.h"
 #include "sql/table_scan.pb.h"
@@ -11,10 +13,18 @@ namespace varve::sql {
 
 inline constexpr const char* kTableScanName = "varve_scan";
 
+// The tables that the running statement has bound, on the coordinator's connection. DuckDB copies a subplan by
+// serialising it, and the copy finds its table again here.
+struct BoundTables : duckdb::ClientContextState {
+  static constexpr const char* kKey = "varve_bound_tables";
+  std::vector<std::shared_ptr<const catalog::Table>> tables;
+};
+
 // The bind data of every LogicalGet over a Varve table.
 struct TableScanData : duckdb::TableFunctionData {
   pb::TableScan scan;
   std::shared_ptr<const catalog::Table> table;  // On the coordinator only.
+  uint32_t slot = 0;                            // Of `table` in BoundTables.
   uint64_t files_pruned = 0;                    // On the coordinator only.
 
   duckdb::unique_ptr<duckdb::FunctionData> Copy() const override;
@@ -22,7 +32,8 @@ struct TableScanData : duckdb::TableFunctionData {
 };
 
 // Everything about the scan that planning and serialising need, with projection and filter pushdown. It cannot run:
-// a worker adds the callbacks that read files before it registers the function.
+// a worker adds the callbacks that read files before it registers the function. A scan that needs no column, as for
+// count(*), asks for the virtual BOOLEAN column duckdb::COLUMN_IDENTIFIER_EMPTY, whose values are never looked at.
 duckdb::TableFunction TableScanFunction();
 
 }  // namespace varve::sql

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <duckdb/common/types.hpp>
+
+#include <string>
+#include <vector>
+
+#include "catalog/write.pb.h"
+
+namespace varve::sql {
+
+// Reads pb::Column::type, or any other spelling of a built-in type. Thread-safe, and cheap after the first time.
+duckdb::LogicalType ParseType(const std::string& text);
+
+// The text for pb::Column::type. A table holds only the types that come back from Parquet unchanged: booleans, integers
+// of up to 64 bits, floats, decimals, VARCHAR, JSON, BLOB, UUID, DATE, TIME, TIMESTAMP, TIMESTAMP_NS, TIMESTAMPTZ, and
+// lists, structs and maps of these. Throws 0A000 for any other, naming it and `column`.
+std::string ColumnTypeText(const duckdb::LogicalType& type, const std::string& column);
+
+// A new table's columns, with IDs from 1. Throws as above, 42701 for a repeated name and 54011 for too many.
+std::vector<catalog::pb::Column> MakeColumns(const std::vector<std::string>& names,
+                                             const std::vector<duckdb::LogicalType>& types);
+
+}  // namespace varve::sql

@@ -1,0 +1,112 @@
+#include "sql/table_scan.h"
+
+#include <duckdb/common/serializer/deserializer.hpp>
+#include <duckdb/common/serializer/serializer.hpp>
+#include <duckdb/main/client_context.hpp>
+#include <duckdb/storage/statistics/base_statistics.hpp>
+#include <duckdb/storage/statistics/node_statistics.hpp>
+
+#include "sql/column_type.h"
+#include "sql/kernel.h"
+#include "sql/order_key.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::BaseStatistics;
+using duckdb::ClientContext;
+using duckdb::FunctionData;
+using duckdb::unique_ptr;
+
+constexpr duckdb::field_id_t kScanField = 100;
+constexpr duckdb::field_id_t kSlotField = 101;
+
+// The optimiser drops filters and overflow checks on the strength of these, so they hold only what is certain.
+// Bounds are for integers alone: a float's key forgets the sign of zero, and a string's may be cut.
+unique_ptr<BaseStatistics> Statistics(ClientContext&, const FunctionData* bind_data, duckdb::column_t index) {
+  const auto& data = bind_data->Cast<TableScanData>();
+  if (!data.table || duckdb::IsVirtualColumn(index)) return nullptr;
+  const catalog::pb::Column& column = data.scan.columns(static_cast<int>(index));
+  const duckdb::LogicalType type = ParseType(column.type());
+  if (!HasOrderKeys(type)) return nullptr;
+
+  const catalog::pb::ColumnStats summary = FromKernel([&] { return data.table->Summarize(column.id()); });
+  BaseStatistics statistics = BaseStatistics::CreateUnknown(type);
+  if (summary.has_null_count() && summary.null_count() == 0) {
+    statistics.Set(duckdb::StatsInfo::CANNOT_HAVE_NULL_VALUES);
+  }
+  statistics.SetDistinctCount(std::min(summary.distinct_count(), data.table->row_count()));
+  if (summary.has_min() && summary.has_max() && !type.IsFloating()) {
+    const auto min = FromOrderKey(summary.min(), type);
+    const auto max = FromOrderKey(summary.max(), type);
+    if (min && max) {
+      duckdb::NumericStats::SetMin(statistics, *min);
+      duckdb::NumericStats::SetMax(statistics, *max);
+    }
+  }
+  return statistics.ToUnique();
+}
+
+unique_ptr<duckdb::NodeStatistics> Cardinality(ClientContext&, const FunctionData* bind_data) {
+  const auto& data = bind_data->Cast<TableScanData>();
+  if (!data.table) return duckdb::make_uniq<duckdb::NodeStatistics>(data.scan.estimated_rows());
+  return duckdb::make_uniq<duckdb::NodeStatistics>(data.scan.estimated_rows(), data.table->row_count());
+}
+
+void Serialize(duckdb::Serializer& serializer, const duckdb::optional_ptr<FunctionData> bind_data,
+               const duckdb::TableFunction&) {
+  const auto& data = bind_data->Cast<TableScanData>();
+  serializer.WriteProperty(kScanField, "scan", data.scan.SerializeAsString());
+  serializer.WriteProperty(kSlotField, "slot", data.slot);
+}
+
+unique_ptr<FunctionData> Deserialize(duckdb::Deserializer& deserializer, duckdb::TableFunction&) {
+  auto data = duckdb::make_uniq<TableScanData>();
+  if (!data->scan.ParseFromString(deserializer.ReadProperty<std::string>(kScanField, "scan"))) {
+    ThrowThroughKernel(Error(sqlstate::kCorrupt, "a plan holds a damaged table scan"));
+  }
+  data->slot = deserializer.ReadProperty<uint32_t>(kSlotField, "slot");
+  const auto bound = deserializer.Get<ClientContext&>().registered_state->Get<BoundTables>(BoundTables::kKey);
+  if (bound) data->table = bound->tables.at(data->slot);
+  return data;
+}
+
+duckdb::virtual_column_map_t VirtualColumns(ClientContext&, duckdb::optional_ptr<FunctionData>) {
+  return {{duckdb::COLUMN_IDENTIFIER_EMPTY, duckdb::TableColumn("", duckdb::LogicalType::BOOLEAN)}};
+}
+
+duckdb::InsertionOrderPreservingMap<std::string> Describe(duckdb::TableFunctionToStringInput& input) {
+  duckdb::InsertionOrderPreservingMap<std::string> properties;
+  properties["Table"] = input.bind_data->Cast<TableScanData>().scan.table_name();
+  return properties;
+}
+
+unique_ptr<FunctionData> RefuseCall(ClientContext&, duckdb::TableFunctionBindInput&,
+                                    duckdb::vector<duckdb::LogicalType>&, duckdb::vector<std::string>&) {
+  ThrowThroughKernel(Error(sqlstate::kNotAllowed, "{} cannot be called by name", kTableScanName));
+}
+
+}  // namespace
+
+unique_ptr<FunctionData> TableScanData::Copy() const { return duckdb::make_uniq<TableScanData>(*this); }
+
+bool TableScanData::Equals(const FunctionData& other) const {
+  const auto& that = other.Cast<TableScanData>();
+  return table == that.table && scan.SerializeAsString() == that.scan.SerializeAsString();
+}
+
+duckdb::TableFunction TableScanFunction() {
+  duckdb::TableFunction function(kTableScanName, {}, nullptr, RefuseCall);
+  function.projection_pushdown = true;
+  function.filter_pushdown = true;
+  function.filter_prune = true;
+  function.statistics = Statistics;
+  function.cardinality = Cardinality;
+  function.serialize = Serialize;
+  function.deserialize = Deserialize;
+  function.get_virtual_columns = VirtualColumns;
+  function.to_string = Describe;
+  return function;
+}
+
+}  // namespace varve::sql
