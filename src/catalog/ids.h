@@ -1,19 +1,37 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
+#include <optional>
 #include <string>
+#include <string_view>
 
 namespace varve::catalog {
 
 using Version = uint64_t;  // One sequence for the whole database; 0 is the empty one.
 using TableId = uint64_t;
 using ColumnId = uint32_t;
-using FileId = uint64_t;  // Chosen by the writer under its lease; never reused.
+using FileId = uint64_t;   // Chosen by the writer under its lease; never reused.
+using Slot = uint64_t;     // A position in the log, from 1.
+using LeaseId = uint64_t;  // From 1; never reused.
+
+inline constexpr Version kNever = std::numeric_limits<Version>::max();
 
 inline constexpr const char* kDefaultSchema = "public";
 inline constexpr const char* kDefaultWarehouse = "main";
 
-// The file's key in the store: hash bits first, then its lease, ending in ".parquet".
+inline constexpr int kFileNumberBits = 38;
+inline constexpr LeaseId kMaxLease = (LeaseId{1} << (63 - kFileNumberBits)) - 1;  // So that a FileId fits a BIGINT.
+
+// Count `number` up from 0 within a lease, and commit or give up each: the catalog stores runs of IDs.
+FileId MakeFileId(LeaseId lease, uint64_t number);
+constexpr LeaseId LeaseOf(FileId file) { return file >> kFileNumberBits; }
+
+inline constexpr std::string_view kDataPrefix = "data/";
+
+// The file's key in the store: kDataPrefix, hash bits, then its lease and number, ending in ".parquet".
 std::string DataKey(FileId file);
+// Empty for anything that DataKey does not return.
+std::optional<FileId> ParseDataKey(std::string_view key);
 
 }  // namespace varve::catalog

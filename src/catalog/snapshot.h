@@ -69,8 +69,10 @@ class Snapshot {
   // Null if no table had the name at that version. Throws 72000 if the version has left retention, and 22023 if it is
   // past version().
   virtual std::shared_ptr<const Table> FindTable(const TableName& name, Version at) = 0;
+  // By name. Throws 72000 if any table that existed then has left retention, so FindTable must not depend on it.
   virtual std::vector<TableDefinition> ListTables(Version at) = 0;
   // The version that was current at `time`. May block. Throws 22023 for the future and 72000 for the forgotten past.
+  // A very recent time may give a version past version(), which this snapshot can then read too.
   virtual Version VersionAt(Timestamp time) = 0;
   virtual std::vector<pb::Warehouse> Warehouses() = 0;
   virtual std::vector<HistoryEntry> History() = 0;

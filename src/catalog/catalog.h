@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "catalog/command.pb.h"
+#include "catalog/ids.h"
+
+namespace varve::catalog {
+
+struct State;
+
+// What the log means: a deterministic state machine without I/O or clocks. Not thread-safe, but a copy shares the bulk
+// of the data and is independent, so another thread can save it while the original moves on.
+class Catalog {
+ public:
+  Catalog();
+  Catalog(const Catalog& other);
+  Catalog(Catalog&& other) noexcept;
+  Catalog& operator=(Catalog other) noexcept;
+  ~Catalog();
+
+  // Throws XX001 for damaged bytes and 0A000 for a newer format.
+  static Catalog Load(std::string_view checkpoint);
+  std::string Save() const;
+
+  // `slot` must be slot() + 1. One outcome for each command. Throws 0A000, and changes nothing, only if the batch has a
+  // command from a newer release.
+  std::vector<pb::Outcome> Apply(Slot slot, const pb::Batch& batch);
+
+  Slot slot() const;
+  Version version() const;
+  // Every later commit gets a later timestamp.
+  Timestamp time() const;
+  uint64_t rounds() const;
+  // All zero until the first configure command.
+  const pb::Settings& settings() const;
+  std::vector<pb::Warehouse> warehouses() const;
+  // The last version that changed the warehouses, plus one if the default warehouse exists.
+  uint64_t warehouse_revision() const;
+  bool IsOpen(LeaseId lease) const;
+
+  // Files to delete from the store and then to forget.
+  std::vector<FileId> Condemned(size_t limit) const;
+  // Whether an object found in the store may be deleted. Once true it stays true, so a lagging catalog is safe to ask.
+  bool MaySweep(FileId file) const;
+
+  const State& state() const { return *state_; }
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace varve::catalog
