@@ -25,6 +25,7 @@ constexpr auto kMappings = std::to_array<Mapping>({
     {ExceptionType::PARSER, "", sqlstate::kSyntaxError},
     {ExceptionType::SYNTAX, "", sqlstate::kSyntaxError},
     {ExceptionType::CATALOG, "Function with name", sqlstate::kUndefinedFunction},
+    {ExceptionType::CATALOG, "already exists", sqlstate::kDuplicateColumn},
     {ExceptionType::CATALOG, "Table with name", sqlstate::kUndefinedTable},
     {ExceptionType::CATALOG, "Schema with name", sqlstate::kUndefinedSchema},
     {ExceptionType::CATALOG, "", sqlstate::kUndefinedObject},
@@ -69,7 +70,7 @@ constexpr auto kMappings = std::to_array<Mapping>({
 // What DuckDB appends for its own users: advice on settings and extensions that ours cannot follow, and stack traces.
 constexpr auto kCutFrom =
     std::to_array<std::string_view>({"\n\nPossible solutions:", "\n\nStack Trace:", "\n\nPlease try installing",
-                                     "\n\nUse \"SET ", "\nDatabase is launched in in-memory mode"});
+                                     "\n\nUse \"SET ", " Use \"SET ", "\nDatabase is launched in in-memory mode"});
 
 }  // namespace
 

@@ -13,6 +13,9 @@
 
 namespace varve::sql {
 
+inline constexpr const char* kDatabaseName = "varve";
+inline constexpr const char* kSystemSchema = "sys";
+
 struct ParsedQuery;
 
 // Anything that DuckDB evaluates to rows.
@@ -71,6 +74,8 @@ struct WarehouseChange {
 };
 
 // SET and RESET. The name is lowercase; RESET ALL has the name "all".
+// SET TRANSACTION sets transaction_read_only or transaction_isolation locally, and SET SESSION CHARACTERISTICS their
+// default_ forms.
 struct Set {
   std::string name;
   std::optional<std::string> value;
@@ -116,7 +121,8 @@ struct Statement {
       body;
 };
 
-// Needs no catalog. Throws 42601 for bad syntax and 0A000 for any statement that is not listed above.
+// Needs no catalog. Throws 42601 for bad syntax, 0A000 for any statement or clause that is not listed above, and 54xxx
+// for text that is too long or too deeply nested.
 std::vector<Statement> Parse(std::string_view text);
 
 }  // namespace varve::sql

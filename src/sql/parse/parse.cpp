@@ -1,0 +1,108 @@
+#include <duckdb/common/string_util.hpp>
+#include <duckdb/parser/parser.hpp>
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "sql/kernel.h"
+#include "sql/parse/grammar.h"
+#include "sql/statement.h"
+
+namespace varve::sql {
+namespace {
+
+constexpr size_t kMaxTextBytes = 16 << 20;
+
+// Whether the option that was just named is on.
+bool ReadExplainFlag(TokenReader& reader) {
+  if (reader.AcceptAnyOf({"false", "off"})) return false;
+  reader.AcceptAnyOf({"true", "on"});
+  return true;
+}
+
+Explain ParseExplain(TokenReader& reader) {
+  Explain explain{.analyze = reader.AcceptAnyOf({"analyze", "analyse"})};
+  TokenReader options = reader;
+  const TokenReader::Phrase known = {"analyse", "analyze", "buffers", "costs", "format", "timing", "verbose"};
+  if (options.Accept({"("}) && options.AtAnyOf(known)) {
+    do {
+      if (options.AcceptAnyOf({"analyze", "analyse"})) {
+        explain.analyze = ReadExplainFlag(options);
+      } else if (!options.Accept({"format", "text"})) {
+        Unsupported("the EXPLAIN option " + options.Name());
+      }
+    } while (options.Accept({","}));
+    options.Expect({")"});
+    reader = options;
+  }
+  if (reader.At({"verbose"})) Unsupported("the EXPLAIN option VERBOSE");
+  explain.query = ParseQuery(reader);
+  return explain;
+}
+
+// Statements of PostgreSQL and of other warehouses that DuckDB's parser would call bad syntax.
+void RefuseKnownStatements(TokenReader reader) {
+  if (reader.AtAnyOf({"cluster", "do", "grant", "listen", "lock", "notify", "optimize", "refresh", "reindex", "release",
+                      "restore", "revoke", "savepoint", "undrop", "unlisten"})) {
+    Unsupported(duckdb::StringUtil::Upper(reader.Name()));
+  }
+  if (reader.AtAnyOf({"alter", "create", "discard", "drop"})) {
+    const std::string verb = reader.Name();
+    reader.Accept({"or", "replace"});
+    Unsupported(duckdb::StringUtil::Upper(verb + " " + reader.Name()));
+  }
+}
+
+StatementBody ParseBody(TokenReader reader) {
+  std::optional<StatementBody> body = ParseSessionStatement(reader);
+  if (!body) body = ParseObjectStatement(reader);
+  if (!body && reader.Accept({"explain"})) body = ParseExplain(reader);
+  if (body) {
+    reader.ExpectEnd();
+    return *std::move(body);
+  }
+  RefuseKnownStatements(reader);
+  return ParseByKernel(reader.Rest());
+}
+
+std::vector<Statement> ParseAll(std::string_view text) {
+  const std::vector<Token> tokens = Tokenize(text);
+  std::vector<Statement> statements;
+  for (std::span rest(tokens); !rest.empty();) {
+    const size_t count = std::ranges::find(rest, ";", &Token::text) - rest.begin();
+    const bool closed = count < rest.size();
+    if (count > 0) {
+      const std::string_view own(rest.front().text.data(), closed ? rest[count].text.data() : text.end());
+      statements.push_back({std::string(own), ParseBody(TokenReader(rest.first(count), own))});
+    }
+    rest = rest.subspan(closed ? count + 1 : count);
+  }
+  return statements;
+}
+
+}  // namespace
+
+catalog::TableName TargetName(const std::string& database, const std::string& schema, std::string name) {
+  if (!database.empty() && Lowercase(database) != kDatabaseName) {
+    throw Error("3D000", "database \"{}\" does not exist", database);
+  }
+  if (Lowercase(schema) == kSystemSchema) throw Error(sqlstate::kNotAllowed, "the schema sys is read-only");
+  if (!schema.empty() && Lowercase(schema) != catalog::kDefaultSchema) {
+    throw Error(sqlstate::kUndefinedSchema, "schema \"{}\" does not exist", schema);
+  }
+  return {.name = std::move(name)};
+}
+
+void Unsupported(std::string_view feature) { throw Error(sqlstate::kNotSupported, "{} is not supported", feature); }
+
+std::vector<Statement> Parse(std::string_view text) {
+  if (text.size() > kMaxTextBytes) {
+    throw Error(sqlstate::kLimitExceeded, "SQL text of {} bytes is past the limit of {}", text.size(), kMaxTextBytes);
+  }
+  return IntoKernel([&] {
+    std::string plain;
+    return ParseAll(duckdb::Parser::StripUnicodeSpaces(std::string(text), plain) ? std::string_view(plain) : text);
+  });
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <duckdb/parser/sql_statement.hpp>
+
+#include <cstddef>
+#include <string>
+#include <vector>
+
+#include "sql/statement.h"
+
+namespace varve::sql {
+
+// Binding consumes a statement, so it is given copies of these.
+struct ParsedQuery {
+  // A PIVOT without an IN list takes its columns from the data: `values` must run first, to define the ENUM
+  // `type_name`.
+  struct PivotColumns {
+    std::string type_name;
+    duckdb::unique_ptr<duckdb::SQLStatement> values;
+  };
+
+  std::string text;
+  duckdb::unique_ptr<duckdb::SQLStatement> statement;  // A SELECT, or an INSERT whose rows are wanted.
+  std::vector<PivotColumns> pivots;
+  std::vector<std::string> column_names;  // These replace the first columns' own.
+  size_t parameter_count = 0;
+};
+
+}  // namespace varve::sql

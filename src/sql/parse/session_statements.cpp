@@ -1,0 +1,176 @@
+// Settings, transactions and cursors, in PostgreSQL's forms.
+
+#include <charconv>
+
+#include "base/error.h"
+#include "base/text.h"
+#include "sql/parse/grammar.h"
+
+namespace varve::sql {
+namespace {
+
+struct TransactionModes {
+  std::optional<bool> read_only;
+  std::optional<std::string> isolation;
+};
+
+std::string ReadIsolationLevel(TokenReader& reader) {
+  if (reader.Accept({"serializable"})) return "serializable";
+  if (reader.Accept({"repeatable", "read"})) return "repeatable read";
+  reader.Expect({"read"});
+  if (!reader.AcceptAnyOf({"committed", "uncommitted"})) reader.Fail();
+  return "read committed";
+}
+
+// A transaction has one snapshot, which meets every level but SERIALIZABLE, and that one too if it only reads.
+TransactionModes ReadTransactionModes(TokenReader& reader) {
+  TransactionModes modes;
+  while (!reader.AtEnd()) {
+    if (reader.Accept({"read", "only"})) {
+      modes.read_only = true;
+    } else if (reader.Accept({"read", "write"})) {
+      modes.read_only = false;
+    } else if (reader.Accept({"isolation", "level"})) {
+      modes.isolation = ReadIsolationLevel(reader);
+    } else if (!reader.Accept({"not", "deferrable"})) {
+      reader.Expect({"deferrable"});
+    }
+    reader.Accept({","});
+  }
+  if (modes.isolation == "serializable" && modes.read_only != true) Unsupported("SERIALIZABLE without READ ONLY");
+  return modes;
+}
+
+// The isolation level changes nothing, so the access mode is the one to keep if both are given.
+Set ParseSetTransaction(TokenReader& reader, bool local) {
+  if (reader.At({"snapshot"})) Unsupported("SET TRANSACTION SNAPSHOT");
+  if (reader.AtEnd()) reader.Fail();
+  const TransactionModes modes = ReadTransactionModes(reader);
+  const std::string prefix = local ? "transaction_" : "default_transaction_";
+  if (modes.read_only) return {prefix + "read_only", *modes.read_only ? "on" : "off", local};
+  return {prefix + "isolation", modes.isolation, local};
+}
+
+std::string ReadSettingName(TokenReader& reader) {
+  if (reader.Accept({"time", "zone"})) return "timezone";
+  if (reader.Accept({"transaction", "isolation", "level"})) return "transaction_isolation";
+  if (reader.Accept({"session", "authorization"})) return "session_authorization";
+  std::string name = reader.Name();
+  while (reader.Accept({"."})) name += "." + reader.Name();
+  return Lowercase(name);
+}
+
+std::optional<std::string> ReadSettingValue(TokenReader& reader) {
+  if (reader.Accept({"default"})) return std::nullopt;
+  if (reader.At({"timestamp"}) || reader.At({"timestamptz"})) {
+    TokenReader typed = reader;
+    typed.Skip();
+    if (typed.At(Token::Kind::kString)) reader = typed;
+  }
+  std::string value = reader.Value();
+  while (reader.Accept({","})) value += ", " + reader.Value();
+  return value;
+}
+
+Set ParseSet(TokenReader& reader) {
+  if (reader.Accept({"transaction"})) return ParseSetTransaction(reader, true);
+  if (reader.Accept({"session", "characteristics", "as", "transaction"})) return ParseSetTransaction(reader, false);
+  const bool local = reader.Accept({"local"});
+  if (!local) reader.Accept({"session"});
+  if (reader.AtAnyOf({"authorization", "constraints", "global", "role", "variable"})) {
+    Unsupported("SET " + reader.Name());
+  }
+  if (reader.Accept({"time", "zone"})) {
+    return {"timezone", reader.Accept({"local"}) ? std::nullopt : ReadSettingValue(reader), local};
+  }
+  std::string name = ReadSettingName(reader);
+  const bool assigned = reader.AcceptAnyOf({"=", "to"});
+  if (name == "schema") {
+    name = "search_path";
+  } else if (name == "names") {
+    name = "client_encoding";
+  } else if (!assigned) {
+    reader.Fail();
+  }
+  return {std::move(name), ReadSettingValue(reader), local};
+}
+
+template <typename End>
+End ParseTransactionEnd(TokenReader& reader) {
+  reader.AcceptAnyOf({"work", "transaction"});
+  if (reader.At({"to"})) Unsupported("SAVEPOINT");
+  if (reader.At({"prepared"})) Unsupported("a prepared transaction");
+  if (reader.At({"and", "chain"})) Unsupported("AND CHAIN");
+  reader.Accept({"and", "no", "chain"});
+  return {};
+}
+
+DeclareCursor ParseDeclare(TokenReader& reader) {
+  DeclareCursor declare{.name = reader.FoldedName()};
+  while (!reader.Accept({"cursor"})) {
+    if (reader.At({"scroll"})) Unsupported("a SCROLL cursor");
+    if (reader.Accept({"binary"})) {
+      declare.binary = true;
+    } else if (!reader.AcceptAnyOf({"asensitive", "insensitive"})) {
+      reader.Expect({"no", "scroll"});
+    }
+  }
+  if (reader.At({"with", "hold"})) Unsupported("a cursor WITH HOLD");
+  reader.Accept({"without", "hold"});
+  reader.Expect({"for"});
+  declare.query = ParseQuery(reader);
+  return declare;
+}
+
+Fetch ParseFetch(TokenReader& reader, bool move) {
+  constexpr std::string_view kNotForward = "moving a cursor other than forward";
+  if (reader.AtAnyOf({"absolute", "backward", "first", "last", "prior", "relative", "-"})) Unsupported(kNotForward);
+  Fetch fetch{.count = 1, .move = move};
+  reader.AcceptAnyOf({"next", "forward"});
+  if (reader.Accept({"all"})) {
+    fetch.count.reset();
+  } else if (reader.At(Token::Kind::kNumber)) {
+    const TokenReader before = reader;
+    const std::string count = reader.Value();
+    const auto [end, error] = std::from_chars(count.data(), count.data() + count.size(), *fetch.count);
+    if (error != std::errc() || *end != '\0') before.Fail();
+    if (fetch.count == 0) Unsupported(kNotForward);
+  }
+  reader.AcceptAnyOf({"from", "in"});
+  fetch.cursor = reader.FoldedName();
+  return fetch;
+}
+
+std::optional<std::string> ReadNameOrAll(TokenReader& reader) {
+  if (reader.Accept({"all"})) return std::nullopt;
+  return reader.FoldedName();
+}
+
+}  // namespace
+
+std::optional<StatementBody> ParseSessionStatement(TokenReader& reader) {
+  if (reader.Accept({"set"})) return ParseSet(reader);
+  if (reader.Accept({"reset"})) return Set{.name = ReadSettingName(reader)};
+  const bool lists_tables =
+      reader.At({"show", "tables"}) || reader.At({"show", "all", "tables"}) || reader.At({"show", "databases"});
+  if (!lists_tables && reader.Accept({"show"})) return Show{ReadSettingName(reader)};
+
+  if (reader.Accept({"start", "transaction"}) || reader.Accept({"begin"})) {
+    reader.AcceptAnyOf({"work", "transaction"});
+    return Begin{ReadTransactionModes(reader).read_only.value_or(false)};
+  }
+  if (reader.AcceptAnyOf({"commit", "end"})) return ParseTransactionEnd<Commit>(reader);
+  if (reader.AcceptAnyOf({"rollback", "abort"})) return ParseTransactionEnd<Rollback>(reader);
+
+  if (reader.Accept({"declare"})) return ParseDeclare(reader);
+  if (reader.Accept({"fetch"})) return ParseFetch(reader, false);
+  if (reader.Accept({"move"})) return ParseFetch(reader, true);
+  if (reader.Accept({"close"})) return CloseCursor{ReadNameOrAll(reader)};
+  if (reader.Accept({"deallocate", "prepare"}) || reader.Accept({"deallocate"})) {
+    return Deallocate{ReadNameOrAll(reader)};
+  }
+  if (reader.Accept({"discard", "all"})) return DiscardAll{};
+  return std::nullopt;
+}
+
+}  // namespace varve::sql
