@@ -29,7 +29,11 @@ std::string Address::ToString() const {
 bool Address::IsLoopback() const {
   boost::system::error_code error;
   const auto ip = boost::asio::ip::make_address(host, error);
-  return error ? host == "localhost" : ip.is_loopback();
+  if (error) return host == "localhost";
+  // A listener on [::] sees its IPv4 clients in this form.
+  if (ip.is_v6() && ip.to_v6().is_v4_mapped())
+    return make_address_v4(boost::asio::ip::v4_mapped, ip.to_v6()).is_loopback();
+  return ip.is_loopback();
 }
 
 }  // namespace varve::net

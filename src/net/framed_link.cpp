@@ -1,0 +1,163 @@
+#include "net/framed_link.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/endian/buffers.hpp>
+#include <cstring>
+#include <mutex>
+#include <vector>
+
+#include "base/error.h"
+
+namespace varve::net {
+namespace {
+
+using Length = boost::endian::little_uint32_buf_t;
+
+// Messages up to this size are copied together, to share system calls. Larger ones are never copied.
+constexpr size_t kSmallMessageBytes = 16 << 10;
+constexpr size_t kMaxBatchBytes = 256 << 10;
+
+// The sending half. Others may keep it after its channel and its loop are gone.
+class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
+ public:
+  explicit Outbox(const ChannelPtr& channel) : channel_(channel), executor_(channel->executor()) {}
+
+  void Send(std::string message) override {
+    const std::lock_guard lock(mutex_);
+    if (closed_) return;
+    if (message.size() > kMaxMessageBytes || queued_bytes_ > kMaxQueuedBytes) {
+      spdlog::warn("closing a link: {} bytes wait unsent, and the next message has {}", queued_bytes_, message.size());
+      CloseLocked();
+      return;
+    }
+    Enqueue(std::move(message));
+    if (std::exchange(flushing_, true)) return;
+    asio::post(executor_, [self = shared_from_this()] {
+      if (ChannelPtr channel = self->channel_.lock())
+        asio::co_spawn(self->executor_, Flush(self, channel), asio::detached);
+    });
+  }
+
+  void Close() override {
+    const std::lock_guard lock(mutex_);
+    if (!closed_) CloseLocked();
+  }
+
+  // The channel is finished; nothing may be posted for it any more.
+  void Detach() {
+    const std::lock_guard lock(mutex_);
+    closed_ = true;
+    chunks_.clear();
+  }
+
+  bool closed() const { return closed_; }
+
+ private:
+  void CloseLocked() {
+    closed_ = true;
+    asio::post(executor_, [channel = channel_] { CloseIfAlive(channel); });
+  }
+
+  void Enqueue(std::string message) {
+    const Length length(message.size());
+    queued_bytes_ += sizeof length + message.size();
+    if (!last_chunk_is_batch_ || chunks_.back().size() >= kMaxBatchBytes) chunks_.emplace_back();
+    chunks_.back().append(reinterpret_cast<const char*>(length.data()), sizeof length);
+    last_chunk_is_batch_ = message.size() <= kSmallMessageBytes;
+    if (last_chunk_is_batch_) {
+      chunks_.back() += message;
+    } else {
+      chunks_.push_back(std::move(message));
+    }
+  }
+
+  // Empty ends the flush.
+  std::vector<std::string> TakeChunks(size_t written_bytes) {
+    const std::lock_guard lock(mutex_);
+    queued_bytes_ -= written_bytes;
+    flushing_ = !chunks_.empty();
+    last_chunk_is_batch_ = false;
+    return std::exchange(chunks_, {});
+  }
+
+  static asio::awaitable<void> Flush(std::shared_ptr<Outbox> self, ChannelPtr channel) {
+    try {
+      for (auto chunks = self->TakeChunks(0); !chunks.empty();) {
+        size_t written_bytes = 0;
+        for (std::string& chunk : chunks) {
+          const std::string bytes = std::move(chunk);
+          co_await channel->Write(bytes);
+          written_bytes += bytes.size();
+        }
+        chunks = self->TakeChunks(written_bytes);
+      }
+    } catch (const std::exception&) {
+      channel->Close();
+    }
+  }
+
+  const std::weak_ptr<Channel> channel_;
+  const Socket::executor_type executor_;
+  std::mutex mutex_;
+  std::atomic<bool> closed_ = false;
+  std::vector<std::string> chunks_;
+  bool last_chunk_is_batch_ = false;
+  size_t queued_bytes_ = 0;
+  bool flushing_ = false;
+};
+
+// The receiving half, which ends by an exception.
+// One read takes in many small messages; the rest of a large one goes straight to its string.
+asio::awaitable<void> Receive(Channel& channel, std::shared_ptr<Outbox> outbox, const LinkHandlers& handlers) {
+  const LinkPtr link = outbox;
+  const auto buffer = std::make_unique_for_overwrite<char[]>(kSmallMessageBytes);
+  std::string_view unread(buffer.get(), 0);
+  while (true) {
+    if (unread.size() < sizeof(Length)) {
+      std::memmove(buffer.get(), unread.data(), unread.size());
+      const std::span room = std::span(buffer.get(), kSmallMessageBytes).subspan(unread.size());
+      const size_t received = co_await channel.ReadSome(room);
+      unread = {buffer.get(), unread.size() + received};
+      continue;
+    }
+    const size_t length = reinterpret_cast<const Length*>(unread.data())->value();
+    unread.remove_prefix(sizeof(Length));
+    if (length > kMaxMessageBytes) throw Error(sqlstate::kProtocolViolation, "a message of {} bytes", length);
+
+    std::string message;
+    message.resize_and_overwrite(length, [length](char*, size_t) { return length; });
+    const size_t buffered = unread.copy(message.data(), length);
+    unread.remove_prefix(buffered);
+    if (buffered < length) co_await channel.Read(std::span(message).subspan(buffered));
+    if (handlers.on_message && !outbox->closed()) handlers.on_message(link, std::move(message));
+  }
+}
+
+}  // namespace
+
+asio::awaitable<void> RunLink(ChannelPtr channel, LinkHandlers handlers) {
+  const auto outbox = std::make_shared<Outbox>(channel);
+  try {
+    const absl::Cleanup detach = [&] { outbox->Detach(); };  // Also when the loop is destroyed under us.
+    if (handlers.on_open) handlers.on_open(outbox);
+    co_await Receive(*channel, outbox, handlers);
+  } catch (const boost::system::system_error& error) {
+    spdlog::debug("a link ended: {}", error.code().message());
+  } catch (const std::exception& error) {
+    spdlog::warn("closing a link: {}", error.what());
+  }
+  channel->Close();
+  try {
+    if (handlers.on_close) handlers.on_close(outbox);
+  } catch (const std::exception& error) {
+    spdlog::error("a link's close handler failed: {}", error.what());
+  }
+}
+
+}  // namespace varve::net

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "net/channel.h"
+#include "net/link.h"
+
+namespace varve::net {
+
+// A link is closed when this much already waits to be sent.
+inline constexpr size_t kMaxQueuedBytes = kMaxMessageBytes;
+
+// Carries messages, each after its length, over a channel whose handshake is done. Ends after on_close.
+asio::awaitable<void> RunLink(ChannelPtr channel, LinkHandlers handlers);
+
+}  // namespace varve::net
