@@ -15,6 +15,8 @@ namespace varve::placement {
 struct Roster {
   std::vector<pb::Member> members;  // By name, one each.
   std::vector<catalog::pb::Warehouse> warehouses;
+  // False while no replica has been in reach long enough to have heard from every member.
+  bool settled = false;
 };
 
 // A node's line to the directory, which every metadata replica keeps in memory on its own. A member is listed while any

@@ -1,0 +1,79 @@
+#include "placement/roster_merger.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "placement/directory.h"
+
+namespace varve::placement {
+
+void RosterMerger::OnUpdate(size_t replica, const pb::DirectoryUpdate& update) {
+  View& view = views_[replica];
+  view.silent_ticks = 0;
+  for (const pb::Listing& listing : update.listed()) {
+    view.listings[listing.member().name()] = listing;
+    Resolve(listing.member().name());
+  }
+  for (const std::string& name : update.dropped()) {
+    view.listings.erase(name);
+    Resolve(name, /*dropped=*/true);
+  }
+  if (update.has_warehouses() && (!warehouses_ || update.warehouses().revision() > warehouses_->revision())) {
+    warehouses_ = update.warehouses();
+    changed_ = true;
+  }
+}
+
+void RosterMerger::OnClose(size_t replica) {
+  views_[replica] = {};
+  ResolveAll();
+}
+
+void RosterMerger::Tick() {
+  bool belief_changed = false;
+  for (View& view : views_) {
+    const bool was_settled = view.settled();
+    view.silent_ticks = std::min(view.silent_ticks + 1, kSilentReplicaTicks);
+    view.talking_ticks = view.talking() ? std::min(view.talking_ticks + 1, kSettlingTicks) : 0;
+    belief_changed |= view.settled() != was_settled;
+  }
+  if (belief_changed) ResolveAll();
+}
+
+std::optional<Roster> RosterMerger::TakeChange() {
+  if (!warehouses_ || !std::exchange(changed_, false)) return std::nullopt;
+  Roster roster{.warehouses = {warehouses_->all().begin(), warehouses_->all().end()}, .settled = settled_};
+  roster.members.reserve(merged_.size());
+  for (const auto& [name, listing] : merged_) roster.members.push_back(listing.member());
+  return roster;
+}
+
+void RosterMerger::Resolve(const std::string& name, bool dropped) {
+  const auto before = merged_.find(name);
+  const pb::Listing* previous = before == merged_.end() ? nullptr : &before->second;
+  const pb::Listing* best = settled_ || dropped ? nullptr : previous;
+  for (const View& view : views_) {
+    if (!(settled_ ? view.settled() : view.talking())) continue;
+    const auto found = view.listings.find(name);
+    if (found != view.listings.end() && (best == nullptr || Supersedes(found->second, *best))) best = &found->second;
+  }
+
+  if (best == nullptr) {
+    changed_ |= merged_.erase(name) > 0;
+  } else if (previous == nullptr || Supersedes(*best, *previous) ||
+             best->member().incarnation() != previous->member().incarnation()) {
+    merged_[name] = *best;
+    changed_ = true;
+  }
+}
+
+void RosterMerger::ResolveAll() {
+  const bool settled = std::ranges::any_of(views_, &View::settled);
+  changed_ |= std::exchange(settled_, settled) != settled;
+  std::set<std::string> names(std::from_range, std::views::keys(merged_));
+  for (const View& view : views_) names.insert_range(std::views::keys(view.listings));
+  for (const std::string& name : names) Resolve(name);
+}
+
+}  // namespace varve::placement
