@@ -71,6 +71,12 @@ void ReplaceFile(const fs::path& path, std::string_view bytes) {
   File(fs::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).Sync();
 }
 
+fs::path EmptiedDir(const fs::path& dir) {
+  fs::remove_all(dir);
+  fs::create_directories(dir);
+  return dir;
+}
+
 ScratchDir::ScratchDir(const fs::path& parent) : path_(parent / fmt::format("varve-{:016x}", RandomId())) {
   fs::create_directories(path_);
 }

@@ -37,6 +37,9 @@ std::string ReadFile(const std::filesystem::path& path);
 // After a power loss, `path` has either its old content or all of `bytes`.
 void ReplaceFile(const std::filesystem::path& path, std::string_view bytes);
 
+// Makes `dir` an empty folder, and returns it.
+std::filesystem::path EmptiedDir(const std::filesystem::path& dir);
+
 // A new, uniquely named folder under `parent`, removed with its content on destruction.
 class ScratchDir {
  public:

@@ -1,0 +1,292 @@
+#include "coordinator/scan/scan.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "worker/services.h"
+
+namespace varve::coordinator {
+namespace {
+
+using worker::pb::FromWorker;
+using worker::pb::ToWorker;
+
+// Output that waits for a slow reader, shared among the scan's workers.
+constexpr size_t kBufferBytes = size_t{256} << 20;
+constexpr size_t kSmallestWindow = size_t{1} << 20;
+constexpr size_t kLargestWindow = size_t{32} << 20;
+
+constexpr Duration kStealPause = 5ms;
+constexpr Duration kPauseAfterRefusal = 15ms;
+constexpr size_t kMostUnitsInOneSteal = 4096;
+constexpr Duration kShortestHedgeDelay = 2 * worker::kLongestSlice;
+
+constexpr Duration kWaitForWorkers = 60s;
+// Without any progress in between. The first is a query that crashes workers, the second a store that is down.
+constexpr int kMostLossesOfOneWorker = 5;
+constexpr int kMostOutages = 2;
+
+}  // namespace
+
+Scan::Scan(ScanId id, ScanRequest request, Workers& workers, ScanEffects& effects, Instant now)
+    : id_(id),
+      plan_(std::move(request.fragment.plan)),
+      warehouse_(std::move(request.warehouse)),
+      stealing_(request.stealing),
+      workers_(workers),
+      effects_(effects),
+      ledger_(std::move(request.fragment.files)),
+      last_had_workers_(now) {
+  counters_.files_pruned = request.fragment.files_pruned;
+  counters_.files_total = counters_.files_pruned + ledger_.file_count();
+  const Owners owners(workers_, warehouse_);
+  window_bytes_ = std::clamp(kBufferBytes / std::max<size_t>(owners.size(), 1), kSmallestWindow, kLargestWindow);
+  if (ledger_.complete()) End(std::nullopt);
+  Issue(AllHeld(kNobody), owners, now);
+}
+
+void Scan::Receive(WorkerId from, FromWorker& message, Instant now) {
+  if (!attempts_.contains(from)) return;
+  if (message.has_batch()) OnBatch(from, *message.mutable_batch(), now);
+  if (message.has_yielded()) OnYield(from, message.yielded(), now);
+  if (message.has_failure())
+    OnFailure(from, Error(message.failure().sqlstate(), "{}", message.failure().message()), now);
+}
+
+void Scan::OnBatch(WorkerId from, FromWorker::Batch& batch, Instant now) {
+  Attempt& attempt = attempts_.at(from);
+  attempt.last_progress = now;
+  attempt.open_units -= std::min<uint32_t>(attempt.open_units, batch.units_size());
+  attempt.uncredited_bytes += batch.output().size();
+  counters_.bytes_from_cache += batch.bytes_from_cache();
+  counters_.bytes_from_peers += batch.bytes_from_peers();
+  counters_.bytes_from_store += batch.bytes_from_store();
+
+  const std::span<const UnitId> units(batch.units());
+  if (!ledger_.Accept(units)) {
+    counters_.units_wasted += units.size();
+    Consumed(from, batch.output().size(), now);
+    Reissue(StillHeld(from, units), kNobody, now);
+    return;
+  }
+  hedges_ = outages_ = 0;
+  losses_.clear();
+  longest_batch_ = std::max(longest_batch_, Duration(batch.elapsed_us()));
+  effects_.Deliver(id_, from, std::move(*batch.mutable_output()), Counters());
+  if (ledger_.complete()) return End(std::nullopt);
+
+  // A late original won. Left in the new holder's queue, these units would spoil its batch.
+  std::map<WorkerId, std::vector<UnitId>> overtaken;
+  for (const UnitId unit : units) {
+    if (ledger_.holder(unit) != from) overtaken[ledger_.holder(unit)].push_back(unit);
+  }
+  for (const auto& [holder, needless] : overtaken) Revoke(holder, needless);
+}
+
+void Scan::OnYield(WorkerId from, const worker::pb::Units& yielded, Instant now) {
+  Attempt& attempt = attempts_.at(from);
+  const WorkerId thief = std::exchange(attempt.thief, kNobody);
+  const std::vector<UnitId> units = StillHeld(from, yielded.units());
+  attempt.nothing_to_yield = units.empty();
+  attempt.steal_after = units.empty() ? now + kPauseAfterRefusal : now;
+  const bool stolen = workers_.contains(thief) && workers_.at(thief).usable();
+  if (stolen) {
+    for (const UnitId unit : units) files_stolen_.insert(ledger_.FileIndex(unit));
+  }
+  Issue(units, Owners(workers_, warehouse_), now, stolen ? thief : kNobody);
+}
+
+void Scan::OnFailure(WorkerId from, const Error& error, Instant now) {
+  // Only this worker may be cut off from the store; any other error would be the same everywhere.
+  const bool others_may_succeed = error.code() == sqlstate::kUnavailable;
+  if (!others_may_succeed || (!ledger_.HeldBy(from).empty() && ++outages_ > kMostOutages)) return End(error);
+  Abandon(from, now);
+}
+
+void Scan::NoteProgress(WorkerId worker, uint32_t open_units) {
+  if (attempts_.contains(worker)) attempts_.at(worker).open_units = open_units;
+}
+
+void Scan::Consumed(WorkerId worker, size_t bytes, Instant now) {
+  if (!attempts_.contains(worker)) return;
+  Attempt& attempt = attempts_.at(worker);
+  attempt.consumed_bytes = std::min(attempt.consumed_bytes + bytes, attempt.uncredited_bytes);
+  if (attempt.consumed_bytes < window_bytes_ / 2) return;
+  if (Throttled(attempt)) attempt.last_progress = now;
+  ToWorker message = NewMessage();
+  message.set_credit_bytes(attempt.consumed_bytes);
+  attempt.uncredited_bytes -= std::exchange(attempt.consumed_bytes, 0);
+  effects_.Send(worker, message);
+}
+
+void Scan::OnWorkerLost(WorkerId worker, const std::string& name, Instant now) {
+  if (!attempts_.contains(worker)) return;
+  if (!ledger_.HeldBy(worker).empty() && ++losses_[name] > kMostLossesOfOneWorker) {
+    attempts_.erase(worker);
+    return End(Error(sqlstate::kUnavailable, "{} was lost {} times while it ran this query", name, losses_[name]));
+  }
+  Abandon(worker, now);
+}
+
+void Scan::Abandon(WorkerId worker, Instant now) {
+  counters_.units_wasted += attempts_.at(worker).open_units;
+  attempts_.erase(worker);
+  Reissue(AllHeld(worker), worker, now);
+}
+
+void Scan::Tick(Instant now) {
+  std::vector<WorkerId> stalled;
+  if (!ledger_.HeldBy(kNobody).empty()) stalled.push_back(kNobody);
+  for (const auto& [worker, since] : Awaited()) {
+    if (workers_.at(worker).silent) stalled.push_back(worker);
+  }
+  if (!stalled.empty()) {
+    const Owners owners(workers_, warehouse_);
+    if (owners.size() == 0) {
+      if (now - last_had_workers_ < kWaitForWorkers) return;
+      return End(Error(sqlstate::kUnavailable, "no worker of warehouse \"{}\" has answered for {} s", warehouse_,
+                       kWaitForWorkers / 1s));
+    }
+    for (const WorkerId worker : stalled) {
+      const std::vector<UnitId> units = AllHeld(worker);
+      if (worker == kNobody) {
+        Issue(units, owners, now);
+        continue;
+      }
+      counters_.units_wasted += std::exchange(attempts_.at(worker).open_units, 0);
+      Revoke(worker, units);
+      Reissue(units, worker, now);
+    }
+  }
+  last_had_workers_ = now;
+}
+
+void Scan::Stop() {
+  ToWorker message = NewMessage();
+  message.mutable_stop();
+  for (const auto& [worker, attempt] : attempts_) effects_.Send(worker, message);
+  attempts_.clear();
+  ended_ = true;
+}
+
+std::vector<std::pair<WorkerId, Instant>> Scan::Awaited() const {
+  std::vector<std::pair<WorkerId, Instant>> awaited;
+  for (const auto& [worker, attempt] : attempts_) {
+    if (!ledger_.HeldBy(worker).empty()) awaited.emplace_back(worker, attempt.opened);
+  }
+  return awaited;
+}
+
+std::vector<Scan::Backlog> Scan::Backlogs(Instant now) const {
+  std::vector<Backlog> backlogs;
+  if (!stealing_) return backlogs;
+  for (const auto& [worker, attempt] : attempts_) {
+    const size_t units = ledger_.HeldBy(worker).size();
+    if (units == 0 || Throttled(attempt) || attempt.thief != kNobody || now < attempt.steal_after) continue;
+    backlogs.push_back({worker, units});
+  }
+  return backlogs;
+}
+
+bool Scan::CanTake(WorkerId thief) const {
+  if (workers_.at(thief).warehouse != warehouse_ || !ledger_.HeldBy(thief).empty()) return false;
+  if (attempts_.contains(thief) && Throttled(attempts_.at(thief))) return false;
+  return std::ranges::none_of(attempts_, [&](const auto& entry) { return entry.second.thief == thief; });
+}
+
+void Scan::Help(WorkerId victim, WorkerId thief, Instant now) {
+  Attempt& attempt = attempts_.at(victim);
+  std::vector<UnitId> units = AllHeld(victim);
+  if (attempt.nothing_to_yield && Overdue(attempt, now)) {
+    ++hedges_;
+    Revoke(victim, units);
+    return Reissue(units, victim, now, thief);
+  }
+  // The files that rank the thief highest come first, so it steals the same ones each time and finds them cached.
+  // Within a file it takes the last row groups, which the victim would reach last.
+  const placement::WorkerSeed seed = placement::SeedOf(workers_.at(thief).name);
+  std::ranges::sort(units, std::greater(), [&](UnitId unit) {
+    return std::pair(placement::Score(ledger_.file(ledger_.FileIndex(unit)).id(), seed), unit);
+  });
+  ToWorker message = NewMessage();
+  for (const UnitId unit : units | std::views::take(kMostUnitsInOneSteal)) message.mutable_steal()->add_units(unit);
+  attempt.thief = thief;
+  effects_.Send(victim, message);
+}
+
+bool Scan::Overdue(const Attempt& attempt, Instant now) const {
+  // The delay doubles, so that a unit that is slow everywhere does not occupy every worker.
+  const Duration delay = std::max(kShortestHedgeDelay, 2 * longest_batch_) * (1 << std::min(hedges_, 20));
+  return now - attempt.last_progress > delay;
+}
+
+void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant now, WorkerId chosen) {
+  std::map<WorkerId, ToWorker> messages;
+  const auto same_file = [&](UnitId a, UnitId b) { return ledger_.FileIndex(a) == ledger_.FileIndex(b); };
+  for (const auto units_of_file : units | std::views::chunk_by(same_file)) {
+    const size_t file = ledger_.FileIndex(units_of_file.front());
+    const WorkerId owner = owners.Of(ledger_.file(file).id());
+    const WorkerId holder = chosen == kNobody ? owner : chosen;
+    for (const UnitId unit : units_of_file) ledger_.Issue(unit, holder);
+    if (holder == kNobody) continue;
+    worker::pb::FileWork& work = *messages[holder].mutable_assign()->add_work();
+    *work.mutable_file() = ledger_.file(file);
+    work.set_first_unit(ledger_.first_unit(file));
+    for (const UnitId unit : units_of_file) work.add_row_groups(unit - work.first_unit());
+    if (owner != holder && owner != kNobody) work.set_owner(workers_.at(owner).address);
+  }
+  for (auto& [holder, message] : messages) {
+    const auto [entry, is_new] = attempts_.try_emplace(holder, Attempt{.opened = now});
+    entry->second.last_progress = now;
+    entry->second.steal_after = now + kStealPause;
+    entry->second.nothing_to_yield = false;
+    message.set_scan(id_);
+    if (is_new) {
+      message.mutable_assign()->set_plan(plan_);
+      message.mutable_assign()->set_window_bytes(window_bytes_);
+    }
+    workers_.at(holder).idle = false;
+    effects_.Send(holder, message);
+  }
+}
+
+void Scan::Reissue(const std::vector<UnitId>& units, WorkerId avoid, Instant now, WorkerId chosen) {
+  for (const UnitId unit : units) files_reissued_.insert(ledger_.FileIndex(unit));
+  Issue(units, Owners(workers_, warehouse_, avoid), now, chosen);
+}
+
+void Scan::Revoke(WorkerId worker, const std::vector<UnitId>& units) {
+  if (!attempts_.contains(worker)) return;
+  ToWorker message = NewMessage();
+  message.mutable_revoke()->mutable_units()->Assign(units.begin(), units.end());
+  effects_.Send(worker, message);
+}
+
+std::vector<UnitId> Scan::StillHeld(WorkerId worker, std::span<const UnitId> units) const {
+  const auto held = units | std::views::filter([&](UnitId unit) { return ledger_.Holds(worker, unit); });
+  return std::ranges::to<std::vector>(std::ranges::to<std::set>(auto(held)));
+}
+
+std::vector<UnitId> Scan::AllHeld(WorkerId worker) const {
+  return std::ranges::to<std::vector>(ledger_.HeldBy(worker));
+}
+
+void Scan::End(std::optional<Error> error) {
+  Stop();
+  effects_.End(id_, std::move(error), Counters());
+}
+
+const sql::ScanCounters& Scan::Counters() {
+  counters_.files_counted = ledger_.files_counted();
+  counters_.files_stolen = files_stolen_.size();
+  counters_.files_reissued = files_reissued_.size();
+  return counters_;
+}
+
+ToWorker Scan::NewMessage() const {
+  ToWorker message;
+  message.set_scan(id_);
+  return message;
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "coordinator/scan/ledger.h"
+#include "coordinator/scan/workers.h"
+#include "sql/exchange.h"
+#include "worker/scan.pb.h"
+
+namespace varve::coordinator {
+
+using ScanId = uint64_t;
+
+struct ScanRequest {
+  sql::Fragment fragment;
+  std::string warehouse;
+  bool stealing = true;
+};
+
+class ScanEffects {
+ public:
+  virtual ~ScanEffects() = default;
+  virtual void Send(WorkerId worker, const worker::pb::ToWorker& message) = 0;
+  // An accepted batch. Its bytes count against the worker's window until they are reported as consumed.
+  virtual void Deliver(ScanId scan, WorkerId worker, std::string output, const sql::ScanCounters& counters) = 0;
+  virtual void End(ScanId scan, std::optional<Error> error, const sql::ScanCounters& counters) = 0;
+};
+
+// One fragment on its way through the workers: who is given which units, and what happens when they fail to deliver.
+class Scan {
+ public:
+  Scan(ScanId id, ScanRequest request, Workers& workers, ScanEffects& effects, Instant now);
+
+  void Receive(WorkerId from, worker::pb::FromWorker& message, Instant now);
+  void NoteProgress(WorkerId worker, uint32_t open_units);
+  void Consumed(WorkerId worker, size_t bytes, Instant now);
+  // Its link has closed, and it has left `workers`.
+  void OnWorkerLost(WorkerId worker, const std::string& name, Instant now);
+  // Issues units that nobody holds, or that a silent worker does.
+  void Tick(Instant now);
+  // Tells the workers to forget the scan.
+  void Stop();
+
+  // Since when we have expected to hear from each worker that holds units.
+  std::vector<std::pair<WorkerId, Instant>> Awaited() const;
+
+  struct Backlog {
+    WorkerId worker = kNobody;
+    size_t units = 0;
+  };
+  // The workers that an idle one might help.
+  std::vector<Backlog> Backlogs(Instant now) const;
+  bool CanTake(WorkerId thief) const;
+  // Asks `victim` for unstarted units, or repeats its started ones if it is overdue.
+  void Help(WorkerId victim, WorkerId thief, Instant now);
+
+  bool ended() const { return ended_; }
+  const Ledger& ledger() const { return ledger_; }
+
+ private:
+  // What one worker knows of the scan.
+  struct Attempt {
+    Instant opened;
+    Instant last_progress;
+    Instant steal_after;
+    WorkerId thief = kNobody;  // While a steal is unanswered.
+    bool nothing_to_yield = false;
+    uint32_t open_units = 0;
+    size_t uncredited_bytes = 0;
+    size_t consumed_bytes = 0;
+  };
+
+  void OnBatch(WorkerId from, worker::pb::FromWorker::Batch& batch, Instant now);
+  void OnYield(WorkerId from, const worker::pb::Units& units, Instant now);
+  void OnFailure(WorkerId from, const Error& error, Instant now);
+
+  // Gives units to their files' owners, or to `chosen`.
+  void Issue(const std::vector<UnitId>& units, const Owners& owners, Instant now, WorkerId chosen = kNobody);
+  void Reissue(const std::vector<UnitId>& units, WorkerId avoid, Instant now, WorkerId chosen = kNobody);
+  void Abandon(WorkerId worker, Instant now);
+  void Revoke(WorkerId worker, const std::vector<UnitId>& units);
+  std::vector<UnitId> StillHeld(WorkerId worker, std::span<const UnitId> units) const;
+  std::vector<UnitId> AllHeld(WorkerId worker) const;
+  bool Overdue(const Attempt& attempt, Instant now) const;
+  bool Throttled(const Attempt& attempt) const { return attempt.uncredited_bytes >= window_bytes_; }
+  void End(std::optional<Error> error);
+  const sql::ScanCounters& Counters();
+  worker::pb::ToWorker NewMessage() const;
+
+  const ScanId id_;
+  const std::string plan_;
+  const std::string warehouse_;
+  const bool stealing_;
+  Workers& workers_;
+  ScanEffects& effects_;
+
+  Ledger ledger_;
+  size_t window_bytes_ = 0;
+  std::map<WorkerId, Attempt> attempts_;
+  bool ended_ = false;
+
+  Instant last_had_workers_;
+  Duration longest_batch_{};
+  // These three count since the last accepted batch.
+  int hedges_ = 0;
+  int outages_ = 0;
+  std::map<std::string, int> losses_;
+
+  sql::ScanCounters counters_;
+  std::set<size_t> files_stolen_;
+  std::set<size_t> files_reissued_;
+};
+
+}  // namespace varve::coordinator

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "coordinator/scan/ledger.h"
+#include "placement/rendezvous.h"
+
+namespace varve::coordinator {
+
+struct Worker {
+  std::string name;
+  std::string warehouse;
+  std::string address;
+
+  Instant last_heard;
+  bool idle = false;  // For every coordinator's queries, as far as we know.
+  bool draining = false;
+  bool silent = false;  // It had work and stopped speaking: paused, cut off or dead.
+
+  bool usable() const { return !draining && !silent; }
+};
+
+// The workers that a coordinator has a link to.
+using Workers = std::map<WorkerId, Worker>;
+
+// Places files on the usable workers of one warehouse, so a missing worker's files go to their runners-up.
+class Owners {
+ public:
+  Owners(const Workers& workers, const std::string& warehouse, WorkerId except = kNobody) {
+    for (const auto& [id, worker] : workers) {
+      if (id == except || !worker.usable() || worker.warehouse != warehouse) continue;
+      ids_.push_back(id);
+      seeds_.push_back(placement::SeedOf(worker.name));
+    }
+  }
+
+  size_t size() const { return ids_.size(); }
+  // kNobody if there is no worker.
+  WorkerId Of(catalog::FileId file) const { return ids_.empty() ? kNobody : ids_[placement::Owner(file, seeds_)]; }
+
+ private:
+  std::vector<WorkerId> ids_;
+  std::vector<placement::WorkerSeed> seeds_;
+};
+
+}  // namespace varve::coordinator

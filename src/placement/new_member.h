@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+
+#include "base/time.h"
+#include "net/address.h"
+#include "placement/member.pb.h"
+
+namespace varve::placement {
+
+// What a node that has just started announces. An empty `advertised_host` means the one that it listens on.
+inline pb::Member NewMember(pb::Member::Role role, const std::string& name, net::Address listening,
+                            const std::string& advertised_host) {
+  if (!advertised_host.empty()) listening.host = advertised_host;
+  pb::Member member;
+  member.set_role(role);
+  member.set_name(name);
+  member.set_address(listening.ToString());
+  member.set_incarnation(WallNow().time_since_epoch().count());
+  return member;
+}
+
+}  // namespace varve::placement

@@ -1,0 +1,245 @@
+#include "worker/scan_queue.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "worker/services.h"
+
+namespace varve::worker {
+namespace {
+
+// Each batch costs a set-up and a merge, so a turn lasts this long before it makes way for another scan.
+constexpr Duration kShortestSlice = 25ms;
+// Newer scans overtake an old one by at most this much, so it still finishes.
+constexpr Duration kLongestSetback = 1s;
+// A thief must first open the plan and build its joins; less waiting than this is not worth sharing.
+constexpr Duration kWorthStealing = 20ms;
+constexpr size_t kPrefetchUnits = 32;
+
+}  // namespace
+
+struct ScanQueue::Scan {
+  struct Waiting {
+    std::shared_ptr<const catalog::pb::DataFile> file;
+    uint32_t row_group = 0;
+    bool prefetched = false;
+  };
+
+  Key key;
+  std::shared_ptr<Attachment> attachment;
+  absl::btree_map<uint32_t, Waiting> unstarted;
+  int64_t credit_bytes = 0;
+  bool dropped = false;
+  size_t turns = 0;
+  uint32_t open_units = 0;
+
+  Instant last_served;
+  Duration service{};
+  // Since the queue last ran dry.
+  Instant busy_since;
+  size_t units_started = 0;
+
+  bool runnable() const { return !unstarted.empty() && credit_bytes > 0; }
+  // The scan with the earliest goes next.
+  Instant due() const { return last_served + std::min(service, kLongestSetback) + turns * kLongestSlice; }
+
+  pb::FromWorker NewMessage() const {
+    pb::FromWorker message;
+    message.set_scan(key.second);
+    return message;
+  }
+};
+
+void ScanQueue::OpenLink(LinkId link) {
+  links_.insert(link);
+  SendStatus(link);
+}
+
+void ScanQueue::CloseLink(LinkId link) {
+  links_.erase(link);
+  for (auto next = scans_.lower_bound({link, 0}); next != scans_.end() && next->first.first == link;) {
+    Drop((next++)->first);
+  }
+  AnnounceIdleness();
+}
+
+void ScanQueue::Receive(LinkId link, pb::ToWorker message, Instant now) {
+  const Key key{link, message.scan()};
+  const auto found = scans_.find(key);
+  if (message.has_ping()) {
+    SendStatus(link);
+  } else if (message.has_assign()) {
+    Assign(key, *message.mutable_assign(), now);
+    // The coordinator takes an assignment to mean that we are busy.
+    if (idle() && announced_idle_) SendStatus(link);
+  } else if (found == scans_.end()) {
+    return;  // It failed here, which the coordinator is about to learn.
+  } else if (message.has_steal()) {
+    YieldToThief(*found->second, message.steal(), now);
+  } else if (message.has_revoke()) {
+    for (const uint32_t unit : message.revoke().units()) found->second->unstarted.erase(unit);
+  } else if (message.has_credit_bytes()) {
+    found->second->credit_bytes += message.credit_bytes();
+  } else if (message.has_stop()) {
+    Drop(key);
+  }
+  AnnounceIdleness();
+}
+
+void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
+  if (assign.has_plan()) {
+    Drop(key);
+    scans_[key] = std::make_shared<Scan>(Scan{.key = key,
+                                              .attachment = effects_.Attach(std::move(*assign.mutable_plan())),
+                                              .credit_bytes = static_cast<int64_t>(assign.window_bytes()),
+                                              .last_served = now});
+  }
+  if (!scans_.contains(key)) return;
+  Scan& scan = *scans_.at(key);
+  if (scan.unstarted.empty()) {
+    scan.busy_since = now;
+    scan.units_started = 0;
+  }
+  for (const pb::FileWork& work : assign.work()) {
+    scan.attachment->OnWork(work);
+    const auto file = std::make_shared<const catalog::pb::DataFile>(work.file());
+    for (const uint32_t group : work.row_groups()) scan.unstarted[work.first_unit() + group] = {file, group};
+  }
+  if (draining_) YieldAll(scan);
+}
+
+void ScanQueue::YieldToThief(Scan& scan, const pb::Units& wanted, Instant now) {
+  pb::FromWorker reply = scan.NewMessage();
+  pb::Units& yielded = *reply.mutable_yielded();
+  // The pace so far includes waiting for other scans, for the store and for a slow machine.
+  const Duration wait = (now - scan.busy_since) * scan.unstarted.size() / std::max<size_t>(scan.units_started, 1);
+  const bool queued_for_long = scan.units_started == 0 && wait >= kWorthStealing && scan.turns == 0;
+  // Half of a scan that is under way; all of one that has not begun, so that its joins are still built only once.
+  size_t share = queued_for_long ? scan.unstarted.size() : (scan.unstarted.size() + 1) / 2;
+  if (wait < kWorthStealing) share = 0;
+  for (const uint32_t unit : wanted.units()) {
+    if (std::cmp_less(yielded.units_size(), share) && scan.unstarted.erase(unit) > 0) yielded.add_units(unit);
+  }
+  effects_.Send(scan.key.first, std::move(reply));
+}
+
+void ScanQueue::YieldAll(Scan& scan) {
+  if (scan.unstarted.empty()) return;
+  pb::FromWorker message = scan.NewMessage();
+  for (const auto& [unit, waiting] : scan.unstarted) message.mutable_yielded()->add_units(unit);
+  scan.unstarted.clear();
+  effects_.Send(scan.key.first, std::move(message));
+}
+
+void ScanQueue::Heartbeat() {
+  for (auto next = scans_.begin(); next != scans_.end(); next = scans_.lower_bound({next->first.first + 1, 0})) {
+    SendStatus(next->first.first);
+  }
+}
+
+void ScanQueue::Drain() {
+  draining_ = true;
+  for (const LinkId link : links_) SendStatus(link);
+  for (const auto& [key, scan] : scans_) YieldAll(*scan);
+}
+
+bool ScanQueue::has_runnable() const {
+  return std::ranges::any_of(scans_ | std::views::values, [](const auto& scan) { return scan->runnable(); });
+}
+
+std::optional<ScanQueue::Turn> ScanQueue::BeginTurn(Instant now) {
+  std::shared_ptr<Scan> next;
+  for (const auto& [key, scan] : scans_) {
+    if (scan->runnable() && (!next || scan->due() < next->due())) next = scan;
+  }
+  if (!next) return std::nullopt;
+  ++next->turns;
+  ++turns_;
+  return Turn{.scan = next, .attachment = next->attachment, .began = now};
+}
+
+std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {
+  Scan& scan = *turn.scan;
+  if (scan.unstarted.empty() || (!turn.units.empty() && ShouldMakeWay(turn, now))) return std::nullopt;
+  const auto first = scan.unstarted.begin();
+  Step step{.unit = {*first->second.file, first->second.row_group}};
+  turn.units.push_back(first->first);
+  scan.unstarted.erase(first);
+  ++scan.open_units;
+  ++scan.units_started;
+  for (auto& [unit, waiting] : scan.unstarted | std::views::take(kPrefetchUnits)) {
+    if (!std::exchange(waiting.prefetched, true)) step.prefetch.push_back({*waiting.file, waiting.row_group});
+  }
+  return step;
+}
+
+bool ScanQueue::ShouldMakeWay(const Turn& turn, Instant now) const {
+  const Duration elapsed = now - turn.began;
+  if (elapsed < kShortestSlice) return false;
+  if (elapsed >= kLongestSlice) return true;
+  return std::ranges::any_of(scans_ | std::views::values, [&](const auto& other) {
+    return other->runnable() && other->turns == 0 && other->service < turn.scan->service + elapsed - kShortestSlice / 2;
+  });
+}
+
+void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now) {
+  Scan& scan = *turn.scan;
+  --turns_;
+  --scan.turns;
+  scan.open_units -= turn.units.size();
+  scan.service += now - turn.began;
+  scan.last_served = now;
+  if (!scan.dropped && !turn.units.empty()) {
+    scan.credit_bytes -= std::ssize(batch.output());
+    batch.mutable_units()->Assign(turn.units.begin(), turn.units.end());
+    batch.set_elapsed_us((now - turn.began).count());
+    pb::FromWorker message = scan.NewMessage();
+    *message.mutable_batch() = std::move(batch);
+    effects_.Send(scan.key.first, std::move(message));
+  }
+  AnnounceIdleness();
+}
+
+void ScanQueue::Fail(const Turn& turn, const Error& error) {
+  --turns_;
+  if (!turn.scan->dropped) {
+    pb::FromWorker message = turn.scan->NewMessage();
+    message.mutable_failure()->set_sqlstate(error.code());
+    message.mutable_failure()->set_message(error.what());
+    effects_.Send(turn.scan->key.first, std::move(message));
+    Drop(turn.scan->key);
+  }
+  AnnounceIdleness();
+}
+
+void ScanQueue::Drop(Key key) {
+  const auto entry = scans_.extract(key);
+  if (entry.empty()) return;
+  entry.mapped()->dropped = true;
+  entry.mapped()->unstarted.clear();
+  entry.mapped()->attachment->OnDropped();
+}
+
+void ScanQueue::SendStatus(LinkId link) {
+  pb::FromWorker message;
+  pb::FromWorker::Status& status = *message.mutable_status();
+  status.set_idle(idle());
+  status.set_draining(draining_);
+  for (auto next = scans_.lower_bound({link, 0}); next != scans_.end() && next->first.first == link; ++next) {
+    if (next->second->open_units == 0) continue;
+    auto& progress = *status.add_progress();
+    progress.set_scan(next->first.second);
+    progress.set_open_units(next->second->open_units);
+  }
+  effects_.Send(link, std::move(message));
+}
+
+void ScanQueue::AnnounceIdleness() {
+  if (idle() == announced_idle_) return;
+  announced_idle_ = !announced_idle_;
+  for (const LinkId link : links_) SendStatus(link);
+}
+
+}  // namespace varve::worker

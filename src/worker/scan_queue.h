@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/time.h"
+#include "exec/unit.h"
+#include "worker/scan.pb.h"
+
+namespace varve::worker {
+
+using LinkId = uint64_t;
+
+// Decides which unit a worker's threads scan next, when a batch ends and what is given to thieves. No I/O and no lock.
+class ScanQueue {
+ public:
+  // What the driver keeps for a scan.
+  class Attachment {
+   public:
+    virtual ~Attachment() = default;
+    virtual void OnWork(const pb::FileWork& work) = 0;
+    // The scan is forgotten; batches still running for it should end soon.
+    virtual void OnDropped() = 0;
+  };
+
+  class Effects {
+   public:
+    virtual ~Effects() = default;
+    virtual void Send(LinkId link, pb::FromWorker message) = 0;
+    virtual std::shared_ptr<Attachment> Attach(std::string plan) = 0;
+  };
+
+  struct Scan;
+
+  // One thread's work towards one batch.
+  struct Turn {
+    std::shared_ptr<Scan> scan;
+    std::shared_ptr<Attachment> attachment;
+    Instant began;
+    std::vector<uint32_t> units;
+  };
+
+  struct Step {
+    exec::Unit unit;
+    std::vector<exec::Unit> prefetch;  // Those that come soon, each named once.
+  };
+
+  explicit ScanQueue(Effects& effects) : effects_(effects) {}
+
+  void OpenLink(LinkId link);
+  void CloseLink(LinkId link);
+  void Receive(LinkId link, pb::ToWorker message, Instant now);
+  // Call every kHeartbeatPeriod while has_scans().
+  void Heartbeat();
+  // Gives back all unstarted units, now and whenever more arrive.
+  void Drain();
+
+  // Each turn ends with Finish or Fail.
+  std::optional<Turn> BeginTurn(Instant now);
+  // Empty when the batch should end.
+  std::optional<Step> NextUnit(Turn& turn, Instant now);
+  void Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now);
+  void Fail(const Turn& turn, const Error& error);
+
+  bool has_scans() const { return !scans_.empty(); }
+  bool has_runnable() const;
+  bool idle() const { return turns_ == 0 && !has_runnable(); }
+
+ private:
+  using Key = std::pair<LinkId, uint64_t>;
+
+  void Assign(Key key, pb::ToWorker::Assign& assign, Instant now);
+  void YieldToThief(Scan& scan, const pb::Units& wanted, Instant now);
+  void YieldAll(Scan& scan);
+  bool ShouldMakeWay(const Turn& turn, Instant now) const;
+  void Drop(Key key);
+  void SendStatus(LinkId link);
+  void AnnounceIdleness();
+
+  Effects& effects_;
+  std::set<LinkId> links_;
+  std::map<Key, std::shared_ptr<Scan>> scans_;
+  size_t turns_ = 0;
+  bool draining_ = false;
+  bool announced_idle_ = true;
+};
+
+}  // namespace varve::worker

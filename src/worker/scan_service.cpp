@@ -1,0 +1,172 @@
+#include "worker/scan_service.h"
+
+#include <bit>
+
+#include "worker/services.h"
+
+namespace varve::worker {
+namespace {
+
+// Unique while the link is open, which is as long as the queue knows it.
+LinkId IdOf(const net::LinkPtr& link) { return std::bit_cast<uintptr_t>(link.get()); }
+
+// Which worker to ask for each file that this one scans without owning it. Fetches may outlive their scan.
+class Owners {
+ public:
+  void Set(catalog::FileId file, const std::string& owner) {
+    const std::lock_guard lock(mutex_);
+    if (owner.empty()) {
+      owners_.erase(file);
+    } else {
+      owners_[file] = owner;
+    }
+  }
+
+  std::optional<std::string> Find(catalog::FileId file) {
+    const std::lock_guard lock(mutex_);
+    return owners_.contains(file) ? std::optional(owners_.at(file)) : std::nullopt;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<catalog::FileId, std::string> owners_;
+};
+
+}  // namespace
+
+class ScanService::OpenScan : public ScanQueue::Attachment {
+ public:
+  OpenScan(std::string plan, PeerReads& peers) : plan_(std::move(plan)) {
+    reads_->ask_peer = [owners = owners_, &peers](const cache::ChunkId& chunk) {
+      return owners->Find(chunk.file).and_then([&](const std::string& owner) { return peers.Ask(owner, chunk); });
+    };
+  }
+
+  void OnWork(const pb::FileWork& work) override { owners_->Set(work.file().id(), work.owner()); }
+  void OnDropped() override { reads_->cancel.Cancel(Error(sqlstate::kCanceled, "the scan has ended")); }
+
+  exec::OpenFragment& Fragment(exec::Executor& executor) {
+    const std::lock_guard lock(opening_);
+    if (!fragment_) fragment_ = executor.Open(plan_, reads_);
+    return *fragment_;
+  }
+
+  void TakeCounters(pb::FromWorker::Batch& batch) {
+    batch.set_bytes_from_cache(reads_->bytes_from_cache.exchange(0));
+    batch.set_bytes_from_peers(reads_->bytes_from_peers.exchange(0));
+    batch.set_bytes_from_store(reads_->bytes_from_store.exchange(0));
+  }
+
+ private:
+  const std::string plan_;
+  const std::shared_ptr<Owners> owners_ = std::make_shared<Owners>();
+  const std::shared_ptr<cache::ReadContext> reads_ = std::make_shared<cache::ReadContext>();
+  std::mutex opening_;
+  std::shared_ptr<exec::OpenFragment> fragment_;
+};
+
+class ScanService::TurnUnits : public exec::UnitSource {
+ public:
+  TurnUnits(ScanService& service, ScanQueue::Turn& turn, exec::OpenFragment& fragment)
+      : service_(service), turn_(turn), fragment_(fragment) {}
+
+  std::optional<exec::Unit> Next() override {
+    std::unique_lock lock(service_.mutex_);
+    auto step = service_.queue_.NextUnit(turn_, Now());
+    lock.unlock();
+    if (!step) return std::nullopt;
+    for (const exec::Unit& unit : step->prefetch) fragment_.Prefetch(unit);
+    return std::move(step->unit);
+  }
+
+ private:
+  ScanService& service_;
+  ScanQueue::Turn& turn_;
+  exec::OpenFragment& fragment_;
+};
+
+ScanService::ScanService(net::EventLoop& loop, net::Server& server, exec::Executor& executor, PeerReads& peers,
+                         size_t threads)
+    : loop_(loop), executor_(executor), peers_(peers) {
+  for (size_t i = 0; i < threads; ++i) threads_.emplace_back([this](const std::stop_token& stop) { Work(stop); });
+  net::LinkHandlers handlers;
+  handlers.on_open = [this](const net::LinkPtr& link) {
+    const std::lock_guard lock(mutex_);
+    links_[IdOf(link)] = link;
+    queue_.OpenLink(IdOf(link));
+  };
+  handlers.on_message = [this](const net::LinkPtr& link, std::string bytes) { Receive(link, bytes); };
+  handlers.on_close = [this](const net::LinkPtr& link) {
+    const std::lock_guard lock(mutex_);
+    queue_.CloseLink(IdOf(link));
+    links_.erase(IdOf(link));
+  };
+  server.Serve(kScanService, std::move(handlers));
+}
+
+ScanService::~ScanService() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [id, link] : links_) queue_.CloseLink(id);
+}
+
+void ScanService::Drain(Duration patience) {
+  const Instant deadline = Now() + patience;
+  std::unique_lock lock(mutex_);
+  queue_.Drain();
+  while (queue_.has_scans() && Now() < deadline) {
+    lock.unlock();
+    std::this_thread::sleep_for(10ms);
+    lock.lock();
+  }
+}
+
+void ScanService::Send(LinkId link, pb::FromWorker message) { links_.at(link)->Send(message.SerializeAsString()); }
+
+std::shared_ptr<ScanQueue::Attachment> ScanService::Attach(std::string plan) {
+  return std::make_shared<OpenScan>(std::move(plan), peers_);
+}
+
+void ScanService::Receive(const net::LinkPtr& link, const std::string& bytes) {
+  pb::ToWorker message;
+  if (!message.ParseFromString(bytes)) throw Error(sqlstate::kProtocolViolation, "malformed scan message");
+  const std::lock_guard lock(mutex_);
+  queue_.Receive(IdOf(link), std::move(message), Now());
+  if (queue_.has_runnable()) work_arrived_.notify_all();
+  KeepHeartbeat();
+}
+
+void ScanService::KeepHeartbeat() {
+  if (!queue_.has_scans() || std::exchange(heartbeat_scheduled_, true)) return;
+  loop_.After(kHeartbeatPeriod, [this] {
+    const std::lock_guard lock(mutex_);
+    heartbeat_scheduled_ = false;
+    queue_.Heartbeat();
+    KeepHeartbeat();
+  });
+}
+
+void ScanService::Work(const std::stop_token& stop) {
+  while (true) {
+    std::optional<ScanQueue::Turn> turn;  // Outlives the lock: it may be the last to hold the scan's hash tables.
+    std::unique_lock lock(mutex_);
+    if (!work_arrived_.wait(lock, stop, [&] { return (turn = queue_.BeginTurn(Now())).has_value(); })) return;
+    lock.unlock();
+    auto& scan = static_cast<OpenScan&>(*turn->attachment);
+    pb::FromWorker::Batch batch;
+    try {
+      exec::OpenFragment& fragment = scan.Fragment(executor_);
+      TurnUnits units(*this, *turn, fragment);
+      batch.set_output(fragment.Run(units));
+    } catch (...) {
+      lock.lock();
+      queue_.Fail(*turn, CurrentError());
+      continue;
+    }
+    if (!turn->units.empty()) scan.TakeCounters(batch);
+    lock.lock();
+    queue_.Finish(*turn, std::move(batch), Now());
+    if (queue_.has_runnable()) work_arrived_.notify_one();
+  }
+}
+
+}  // namespace varve::worker

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/time.h"
+
+// What a worker serves on its port. The messages are in scan.proto.
+namespace varve::worker {
+
+inline constexpr const char* kScanService = "scan";
+inline constexpr const char* kChunkService = "chunk";
+inline constexpr const char* kUsageService = "usage";
+
+inline constexpr Duration kHeartbeatPeriod = 50ms;
+// A batch ends at the first unit boundary after this long, which bounds the work that is lost with a worker.
+inline constexpr Duration kLongestSlice = 200ms;
+
+}  // namespace varve::worker
