@@ -60,6 +60,11 @@ struct HistoryEntry {
   bool readable = false;
 };
 
+struct KnownRequest {
+  Version version = 0;
+  std::string digest;
+};
+
 // The database as of one version, with the past that retention keeps. Thread-safe.
 class Snapshot {
  public:
@@ -76,6 +81,8 @@ class Snapshot {
   virtual Version VersionAt(Timestamp time) = 0;
   virtual std::vector<pb::Warehouse> Warehouses() = 0;
   virtual std::vector<HistoryEntry> History() = 0;
+  // The write that was committed with this request_id, at or before version().
+  virtual std::optional<KnownRequest> FindRequest(const std::string& /*request_id*/) { return std::nullopt; }
 };
 
 // What a transaction sees: `base` with the operations of `write` applied at base's version. Reads of earlier versions

@@ -49,6 +49,8 @@ class Cursor : public Rows {
  public:
   // The result as a table's columns, with IDs from 1. Throws 0A000 for a type that a table cannot hold.
   virtual std::vector<catalog::pb::Column> TableColumns() const = 0;
+  // Those that it reads at the snapshot's own version.
+  virtual std::vector<catalog::TableId> TablesRead() const { return {}; }
   // For exec/, instead of Encode. Valid until the next call; null at the end.
   virtual duckdb::DataChunk* NextChunk() = 0;
 };
