@@ -11,19 +11,28 @@
 namespace varve {
 
 namespace sqlstate {
+inline constexpr std::string_view kCannotConnect = "08001";
 inline constexpr std::string_view kConnectionFailure = "08006";
 inline constexpr std::string_view kProtocolViolation = "08P01";
 inline constexpr std::string_view kNotSupported = "0A000";
 inline constexpr std::string_view kDataException = "22000";
 inline constexpr std::string_view kOutOfRange = "22003";
+inline constexpr std::string_view kDatetimeOverflow = "22008";
+inline constexpr std::string_view kInvalidEncoding = "22021";
 inline constexpr std::string_view kInvalidParameter = "22023";  // Also a version or time that does not exist yet.
 inline constexpr std::string_view kInvalidText = "22P02";
+inline constexpr std::string_view kInvalidBinary = "22P03";
 inline constexpr std::string_view kBadFile = "22P04";
 inline constexpr std::string_view kNotNullViolation = "23502";
 inline constexpr std::string_view kActiveTransaction = "25001";
 inline constexpr std::string_view kReadOnly = "25006";
+inline constexpr std::string_view kNoTransaction = "25P01";
 inline constexpr std::string_view kFailedTransaction = "25P02";
+inline constexpr std::string_view kIdleTimeout = "25P03";
+inline constexpr std::string_view kUndefinedStatement = "26000";
+inline constexpr std::string_view kInvalidAuthorization = "28000";
 inline constexpr std::string_view kInvalidPassword = "28P01";
+inline constexpr std::string_view kUndefinedCursor = "34000";
 inline constexpr std::string_view kUndefinedSchema = "3F000";
 inline constexpr std::string_view kWriteConflict = "40001";
 inline constexpr std::string_view kOutcomeUnknown = "40003";
@@ -36,13 +45,17 @@ inline constexpr std::string_view kDuplicateObject = "42710";
 inline constexpr std::string_view kTypeMismatch = "42804";
 inline constexpr std::string_view kUndefinedFunction = "42883";
 inline constexpr std::string_view kUndefinedTable = "42P01";
+inline constexpr std::string_view kDuplicateCursor = "42P03";
+inline constexpr std::string_view kDuplicateStatement = "42P05";
 inline constexpr std::string_view kDuplicateTable = "42P07";
 inline constexpr std::string_view kIndeterminateType = "42P18";
 inline constexpr std::string_view kOverloaded = "53000";
 inline constexpr std::string_view kOutOfMemory = "53200";
+inline constexpr std::string_view kTooManyConnections = "53300";
 inline constexpr std::string_view kLimitExceeded = "54000";
 inline constexpr std::string_view kTooComplex = "54001";
 inline constexpr std::string_view kCanceled = "57014";
+inline constexpr std::string_view kShutdown = "57P01";
 inline constexpr std::string_view kUnavailable =
     "57P03";  // A needed node or the store did not answer; nothing changed.
 inline constexpr std::string_view kIoError = "58030";

@@ -33,13 +33,15 @@ struct Description {
   std::optional<std::vector<ResultColumn>> columns;  // Empty for a statement that returns no rows.
 };
 
+inline constexpr size_t kEncodeBytes = size_t{1} << 20;
+
 // A result on its way to the client. For one thread at a time.
 class Rows {
  public:
   virtual ~Rows() = default;
 
   virtual const std::vector<ResultColumn>& columns() const = 0;
-  // Appends at most `limit` rows, and at most about a megabyte, to `out` as whole DataRow messages. `formats` has one
+  // Appends at most `limit` rows, and at most about kEncodeBytes, to `out` as whole DataRow messages. `formats` has one
   // entry per column. Returns the number of rows, which is 0 only at the end. Throws if the result is cut short.
   virtual size_t Encode(size_t limit, std::span<const Format> formats, std::string& out) = 0;
 };
