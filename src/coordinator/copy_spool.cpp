@@ -1,0 +1,95 @@
+#include "coordinator/copy_spool.h"
+
+#include "base/crypto.h"
+#include "base/hash.h"
+#include "base/text.h"
+#include "coordinator/option_values.h"
+
+namespace varve::coordinator {
+namespace {
+
+constexpr size_t kLongestHeader = 8192;
+constexpr size_t kDigestBlockBytes = size_t{1} << 20;
+
+std::string FormatOf(const sql::CopyIn& statement) {
+  std::string format;
+  bool header = false;
+  bool understood = statement.columns.empty();
+  for (const auto& [name, value] : statement.options) {
+    if (name == "format") format = Lowercase(value.value_or(""));
+    if (name == "header") header = !value || value->empty() || ParseSwitch(name, *value);
+    understood &= name == "format" || name == "header";
+  }
+  if (understood && (format == "csv" ? header : format == "parquet" || format == "bundle")) return format;
+  throw Error(sqlstate::kNotSupported,
+              "COPY FROM STDIN takes (FORMAT csv, HEADER) or (FORMAT parquet), and matches columns by name");
+}
+
+// Block by block, so that it does not depend on how the client cut its messages.
+std::string Fingerprint(const std::filesystem::path& path) {
+  const File file(path, O_RDONLY);
+  std::string fingerprint = fmt::format("{}:", file.Size());
+  std::string block;
+  for (uint64_t offset = 0, size = file.Size(); offset < size; offset += block.size()) {
+    block.resize(std::min<uint64_t>(kDigestBlockBytes, size - offset));
+    file.ReadAt(offset, block);
+    fingerprint += fmt::format("{:x} ", HashBytes(block));
+  }
+  return fingerprint;
+}
+
+}  // namespace
+
+CopySpool::CopySpool(const sql::CopyIn& statement, const pgwire::CopySource& source,
+                     const std::filesystem::path& scratch_dir)
+    : dir_(scratch_dir) {
+  const std::string format = FormatOf(statement);
+  bundle_ = format == "bundle";
+  if (bundle_) {
+    ReadBundle(source);
+  } else {
+    File file = AddFile("stdin." + format);
+    while (const auto data = source()) file.Write(*data);
+  }
+  for (const exec::InputFile& file : files_) digest_ = Sha256(digest_ + Fingerprint(file.path));
+}
+
+void CopySpool::ReadBundle(const pgwire::CopySource& source) {
+  std::string header;
+  std::optional<File> file;
+  uint64_t missing = 0;
+  while (const auto data = source()) {
+    for (std::string_view rest = *data; !rest.empty();) {
+      if (missing > 0) {
+        const std::string_view part = rest.substr(0, missing);
+        file->Write(part);
+        missing -= part.size();
+        rest.remove_prefix(part.size());
+        continue;
+      }
+      const char next = rest.front();
+      rest.remove_prefix(1);
+      if (next != '\0' && header.size() < kLongestHeader) {
+        header += next;
+        continue;
+      }
+      const size_t space = header.find(' ');
+      const auto size = AsCount(header.substr(0, space));
+      if (next != '\0' || space == std::string::npos || !size) {
+        throw Error(sqlstate::kBadFile, "file {} of the bundle has a malformed header", files_.size() + 1);
+      }
+      file.emplace(AddFile(header.substr(space + 1)));
+      missing = *size;
+      header.clear();
+    }
+  }
+  if (missing > 0 || !header.empty() || files_.empty()) throw Error(sqlstate::kBadFile, "the bundle ends early");
+}
+
+File CopySpool::AddFile(std::string name) {
+  if (files_.size() == kMostFiles) throw Error(sqlstate::kLimitExceeded, "a load takes at most {} files", kMostFiles);
+  files_.push_back({dir_.path() / std::to_string(files_.size()), std::move(name)});
+  return {files_.back().path, O_WRONLY | O_CREAT | O_EXCL};
+}
+
+}  // namespace varve::coordinator

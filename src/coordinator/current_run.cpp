@@ -1,0 +1,64 @@
+#include "coordinator/current_run.h"
+
+namespace varve::coordinator {
+namespace {
+
+class TrackedRows : public sql::Rows {
+ public:
+  TrackedRows(std::unique_ptr<sql::Rows> rows, std::shared_ptr<QueryRun> run, CurrentRun& current, TimeBudget budget)
+      : rows_(std::move(rows)), run_(std::move(run)), current_(current), budget_(budget) {}
+  ~TrackedRows() override { run_->End(); }
+
+  const std::vector<sql::ResultColumn>& columns() const override { return rows_->columns(); }
+
+  size_t Encode(size_t limit, std::span<const sql::Format> formats, std::string& out) override {
+    size_t count = 0;
+    WorkFor(run_, current_, budget_, [&] { count = rows_->Encode(limit, formats, out); });
+    if (count == 0) run_->End();
+    return count;
+  }
+
+ private:
+  const std::unique_ptr<sql::Rows> rows_;
+  const std::shared_ptr<QueryRun> run_;
+  CurrentRun& current_;
+  TimeBudget budget_;
+};
+
+}  // namespace
+
+void CurrentRun::Set(std::shared_ptr<QueryRun> run) {
+  const std::lock_guard lock(mutex_);
+  run_ = std::move(run);
+}
+
+void CurrentRun::Cancel(Error reason) {
+  const std::lock_guard lock(mutex_);
+  if (run_) run_->cancel()->Cancel(std::move(reason));
+}
+
+void WorkFor(const std::shared_ptr<QueryRun>& run, CurrentRun& current, TimeBudget& budget,
+             const std::function<void()>& work) {
+  current.Set(run);
+  const bool limited = budget.left > 0s;
+  const Instant deadline = Now() + budget.left;
+  if (limited) run->SetDeadline(deadline);
+  try {
+    run->cancel()->ThrowIfCanceled();
+    work();
+  } catch (...) {
+    run->End(CurrentError().code());
+    throw CurrentError();
+  }
+  if (!limited) return;
+  run->EnforceDeadline(Now());
+  run->SetDeadline(std::nullopt);
+  if (!budget.renewed) budget.left = std::max<Duration>(deadline - Now(), 1us);
+}
+
+std::unique_ptr<sql::Rows> TrackRows(std::unique_ptr<sql::Rows> rows, std::shared_ptr<QueryRun> run,
+                                     CurrentRun& current, TimeBudget budget) {
+  return std::make_unique<TrackedRows>(std::move(rows), std::move(run), current, budget);
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+
+#include "coordinator/cluster_view.h"
+#include "coordinator/query_log.h"
+#include "coordinator/scan/dispatcher.h"
+#include "exec/loader.h"
+#include "meta/client.h"
+#include "sql/engine.h"
+
+namespace varve::coordinator {
+
+// What all sessions of a coordinator share.
+struct Services {
+  meta::Client& meta;
+  sql::Engine& engine;
+  exec::Loader& loader;
+  Dispatcher& dispatcher;
+  QueryLog& queries;
+  ClusterView& cluster;
+  std::filesystem::path spool_dir;
+};
+
+}  // namespace varve::coordinator

@@ -1,0 +1,296 @@
+#include "coordinator/session.h"
+
+#include "base/overloaded.h"
+#include "base/text.h"
+#include "coordinator/option_values.h"
+#include "coordinator/system_tables.h"
+#include "coordinator/warehouse_exchange.h"
+#include "sql/text_rows.h"
+
+namespace varve::coordinator {
+namespace {
+
+using pgwire::Outcome;
+using pgwire::TransactionStatus;
+
+constexpr const char* kVersionParameter = "varve.version";
+constexpr const char* kPlanColumn = "QUERY PLAN";
+// A statement that is its own transaction starts over after a conflict, this many times at most.
+constexpr int kMostRestarts = 8;
+
+// The query whose parameters are the statement's.
+const sql::Query* QueryOf(const sql::Statement& statement) {
+  return std::visit<const sql::Query*>(
+      Overloaded{[](const sql::Query& query) { return &query; },
+                 [](const sql::Explain& explain) { return &explain.query; },
+                 [](const sql::DeclareCursor& declare) { return &declare.query; },
+                 [](const sql::Insert& insert) { return &insert.rows; },
+                 [](const sql::CreateTable& create) { return create.as ? &*create.as : nullptr; },
+                 [](const auto&) { return nullptr; }},
+      statement.body);
+}
+
+// What a repeated request_id must send again.
+std::string RequestContent(const sql::Statement& statement, std::span<const sql::Parameter> parameters,
+                           const std::optional<CopySpool>& spool) {
+  std::string content = fmt::format("{}:{}", statement.text.size(), statement.text);
+  for (const sql::Parameter& parameter : parameters) {
+    content += parameter.bytes ? fmt::format("{}:{}", parameter.bytes->size(), *parameter.bytes) : "-";
+  }
+  return spool ? content + spool->digest() : content;
+}
+
+}  // namespace
+
+Session::Session(const Services& services, const pgwire::Login& login)
+    : services_(services), user_(login.user), settings_(Settings(services.engine, login.user)) {
+  Settings initial = settings();
+  QueryRun run({});
+  for (const auto& [name, value] : login.settings) {
+    if (name == "user" || name == "database") continue;
+    initial.Set(name, Resolve(name, value, run));
+  }
+  settings_ = SessionSettings(initial);
+}
+
+sql::Description Session::Describe(const sql::Statement& statement, std::span<const sql::TypeOid> parameter_types) {
+  RefuseIfFailed(statement);
+  sql::Description description{.parameters = {parameter_types.begin(), parameter_types.end()}};
+  if (const sql::Query* query = QueryOf(statement)) {
+    const auto run = std::make_shared<QueryRun>(pb::QueryRecord());
+    TimeBudget budget{settings().statement_timeout()};
+    // The version that a description was made at is nobody's result.
+    const auto reported = std::pair(version_, version_changed_);
+    WorkFor(run, current_run_, budget, [&] { description = services_.engine.Describe(*query, parameter_types, Context(run)); });
+    std::tie(version_, version_changed_) = reported;
+  }
+  if (!std::holds_alternative<sql::Query>(statement.body)) description.columns.reset();
+  if (std::holds_alternative<sql::Explain>(statement.body)) description.columns = sql::TextColumns({kPlanColumn});
+  if (const auto* show = std::get_if<sql::Show>(&statement.body)) description.columns = sql::TextColumns({show->name});
+  return description;
+}
+
+Outcome Session::Execute(const sql::Statement& statement, std::span<const sql::Parameter> parameters,
+                         const pgwire::CopySource& copy, bool last) {
+  RefuseIfFailed(statement);
+  const Call call{statement, parameters, &copy, last, NewRun(statement.text)};
+  TimeBudget budget{settings().statement_timeout(), std::holds_alternative<sql::DeclareCursor>(statement.body)};
+  const auto run = [&]<typename Body>(const Body& body) -> Outcome {
+    if constexpr (WritingStatement<Body>) {
+      return Write(call, [&](StatementWriter& writer) { return writer.Stage(body); });
+    } else if constexpr (requires { this->Run(body, call); }) {
+      return Run(body, call);
+    } else {
+      throw Error(sqlstate::kInternal, "the protocol passed on a statement that is its own to handle");
+    }
+  };
+  Outcome outcome;
+  WorkFor(call.run, current_run_, budget, [&] { outcome = std::visit(run, statement.body); });
+  if (outcome.rows) {
+    outcome.rows = TrackRows(std::move(outcome.rows), call.run, current_run_, budget);
+  } else {
+    call.run->End();
+  }
+  return outcome;
+}
+
+void Session::Sync() {
+  if (status_ == TransactionStatus::kIdle && transaction_) {
+    const auto run = NewRun("COMMIT");
+    TimeBudget budget{settings().statement_timeout()};
+    WorkFor(run, current_run_, budget, [&] { Commit(*run); });
+    run->End();
+  } else if (status_ == TransactionStatus::kIdle) {
+    settings_.Commit();
+  }
+  current_run_.Set(nullptr);
+}
+
+void Session::Fail(const Error&) {
+  const bool in_block = status_ != TransactionStatus::kIdle;
+  Rollback();
+  if (in_block) status_ = TransactionStatus::kFailed;
+}
+
+std::map<std::string, std::string> Session::TakeChangedSettings() {
+  auto changed = settings_.TakeChanged();
+  if (std::exchange(version_changed_, false)) changed[kVersionParameter] = std::to_string(*version_);
+  return changed;
+}
+
+Outcome Session::Run(const sql::Query& query, const Call& call) { return {"SELECT", StartQuery(query, call)}; }
+
+Outcome Session::Run(const sql::DeclareCursor& declare, const Call& call) {
+  if (status_ != TransactionStatus::kOpen) throw Error(sqlstate::kNoTransaction, "DECLARE CURSOR needs BEGIN first");
+  return {"DECLARE CURSOR", StartQuery(declare.query, call)};
+}
+
+Outcome Session::Run(const sql::Explain& explain, const Call& call) {
+  std::vector<std::vector<std::string>> rows;
+  for (std::string& line : services_.engine.Explain(explain, call.parameters, Context(call.run))) {
+    rows.push_back({std::move(line)});
+  }
+  return {"EXPLAIN", sql::TextRows({kPlanColumn}, std::move(rows))};
+}
+
+Outcome Session::Run(const sql::Set& set, const Call& call) {
+  if (set.name == "request_id") {
+    request_id_ = set.value.value_or("");
+  } else if (set.name == "all" && !set.value) {
+    settings_.ResetAll();
+    request_id_.clear();
+  } else {
+    settings_.Set(set.name, Resolve(set.name, set.value, *call.run), set.local);
+  }
+  return {set.value ? "SET" : "RESET"};
+}
+
+Outcome Session::Run(const sql::Show& show, const Call& call) {
+  std::string value;
+  if (show.name == "request_id") {
+    value = request_id_;
+  } else if (show.name == kVersionParameter) {
+    value = std::to_string(Snapshot(*call.run)->version());
+  } else if (show.name == "transaction_read_only") {
+    value = read_only_ || settings().read_only() ? "on" : "off";
+  } else {
+    value = settings().Show(show.name);
+  }
+  return {"SHOW", sql::TextRows({show.name}, {{value}})};
+}
+
+Outcome Session::Run(const sql::Begin& begin, const Call&) {
+  if (status_ == TransactionStatus::kIdle) transaction_start_ = WallNow();
+  read_only_ |= begin.read_only;
+  status_ = TransactionStatus::kOpen;
+  return {"BEGIN"};
+}
+
+Outcome Session::Run(const sql::Commit&, const Call& call) {
+  if (status_ == TransactionStatus::kFailed) return Run(sql::Rollback(), call);
+  status_ = TransactionStatus::kIdle;  // Also if the commit fails.
+  Commit(*call.run);
+  return {"COMMIT"};
+}
+
+Outcome Session::Run(const sql::Rollback&, const Call&) {
+  Rollback();
+  return {"ROLLBACK"};
+}
+
+Outcome Session::Run(const sql::DiscardAll&, const Call& call) {
+  if (status_ != TransactionStatus::kIdle) throw Error(sqlstate::kActiveTransaction, "DISCARD ALL cannot run after BEGIN");
+  Run(sql::Set{.name = "all"}, call);
+  return {"DISCARD ALL"};
+}
+
+Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementWriter&)>& stage) {
+  if (settings().as_of()) throw Error(sqlstate::kReadOnly, "cannot write while as_of is set; RESET as_of first");
+  if (read_only_ || settings().read_only()) throw Error(sqlstate::kReadOnly, "cannot write in a read-only transaction");
+  std::optional<CopySpool> spool;
+  if (const auto* copy = std::get_if<sql::CopyIn>(&call.statement.body)) spool.emplace(*copy, *call.copy, services_.spool_dir);
+
+  const bool commits = call.last && status_ == TransactionStatus::kIdle;
+  const bool alone = commits && !transaction_;
+  for (int restarts = 0;; ++restarts) {
+    Transaction& transaction = OpenTransaction(*call.run, alone ? meta::PinScope::kTablesRead : meta::PinScope::kAllTables);
+    transaction.NoteRequest(RequestContent(call.statement, call.parameters, spool));
+    uint64_t rows = 0;
+    // A request that is known to have committed is only compared: its tables may have changed in any way since.
+    if (request_id_.empty() || !transaction.snapshot()->FindRequest(request_id_)) {
+      const auto start_query = [&](const sql::Query& query) { return StartQuery(query, call); };
+      StatementWriter writer(transaction, services_.loader, start_query, spool ? &*spool : nullptr, *call.run->cancel());
+      rows = stage(writer);
+    }
+    try {
+      if (commits) Commit(*call.run);
+      return {WriteTag(call.statement, rows)};
+    } catch (const Error& error) {
+      const bool lost_a_race = error.code() == sqlstate::kWriteConflict || error.code() == sqlstate::kDuplicateTable ||
+                               error.code() == sqlstate::kUndefinedTable;
+      if (!alone || !lost_a_race || restarts == kMostRestarts) throw;
+      transaction_.reset();
+    }
+  }
+}
+
+void Session::RefuseIfFailed(const sql::Statement& statement) const {
+  if (status_ != TransactionStatus::kFailed) return;
+  if (std::holds_alternative<sql::Commit>(statement.body) || std::holds_alternative<sql::Rollback>(statement.body)) return;
+  throw Error(sqlstate::kFailedTransaction,
+              "current transaction is aborted, commands ignored until end of transaction block");
+}
+
+std::optional<std::string> Session::Resolve(const std::string& setting, const std::optional<std::string>& value,
+                                            QueryRun& run) {
+  if (value && setting == "warehouse") RequireWarehouse(*Snapshot(run), Lowercase(*value));
+  if (!value || setting != "as_of") return value;
+  const auto snapshot = Snapshot(run);
+  std::optional<catalog::Version> version = AsCount(*value);
+  if (!version) version = snapshot->VersionAt(services_.engine.ParseTimestamp(*value, settings().kernel()));
+  if (*version > snapshot->version()) {
+    throw Error(sqlstate::kInvalidParameter, "version {} does not exist yet; the newest is {}", *version,
+                snapshot->version());
+  }
+  return std::to_string(*version);
+}
+
+std::shared_ptr<catalog::Snapshot> Session::Snapshot(QueryRun& run) {
+  if (transaction_ || status_ == TransactionStatus::kOpen) return OpenTransaction(run, meta::PinScope::kAllTables).snapshot();
+  auto snapshot = services_.meta.Pin(run.id(), meta::PinScope::kTablesRead, *run.cancel());
+  NoteVersion(snapshot->version(), run);
+  return snapshot;
+}
+
+Transaction& Session::OpenTransaction(QueryRun& run, meta::PinScope scope) {
+  if (!transaction_) transaction_.emplace(services_.meta, services_.meta.Pin(run.id(), scope, *run.cancel()));
+  NoteVersion(transaction_->version(), run);
+  return *transaction_;
+}
+
+sql::StatementContext Session::Context(const std::shared_ptr<QueryRun>& run) {
+  const auto snapshot = Snapshot(*run);
+  const auto as_of = settings().as_of();
+  return {.snapshot = snapshot,
+          .as_of = as_of,
+          .system_tables = SystemTables({services_.cluster, snapshot, as_of.value_or(snapshot->version()), settings().warehouse()}),
+          .exchange = WarehouseExchange(services_.dispatcher, snapshot, settings(), run),
+          .cancel = run->cancel(),
+          .user_name = user_,
+          .now = transaction_start_.value_or(WallNow()),
+          .settings = settings().kernel()};
+}
+
+std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const Call& call) {
+  auto cursor = services_.engine.Execute(query, call.parameters, Context(call.run));
+  if (transaction_) transaction_->NoteReads(cursor->TablesRead());
+  return cursor;
+}
+
+void Session::NoteVersion(catalog::Version version, QueryRun& run) {
+  run.SetVersion(version);
+  version_changed_ |= std::exchange(version_, version) != version;
+}
+
+void Session::Commit(QueryRun& run) {
+  if (transaction_ && transaction_->has_writes()) {
+    NoteVersion(transaction_->Commit(user_, request_id_, *run.cancel()), run);
+    request_id_.clear();
+  }
+  settings_.Commit();
+  Rollback();
+}
+
+void Session::Rollback() {
+  settings_.Rollback();
+  transaction_.reset();
+  transaction_start_.reset();
+  read_only_ = false;
+  status_ = TransactionStatus::kIdle;
+}
+
+std::shared_ptr<QueryRun> Session::NewRun(std::string_view sql) const {
+  return services_.queries.Begin(user_, settings().warehouse(), sql);
+}
+
+}  // namespace varve::coordinator

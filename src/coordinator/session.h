@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "coordinator/current_run.h"
+#include "coordinator/services.h"
+#include "coordinator/session_settings.h"
+#include "coordinator/writes.h"
+#include "pgwire/backend.h"
+
+namespace varve::coordinator {
+
+// One client's connection: its settings and transaction, and what each statement does to them.
+class Session : public pgwire::Session {
+ public:
+  Session(const Services& services, const pgwire::Login& login);
+
+  sql::Description Describe(const sql::Statement& statement, std::span<const sql::TypeOid> parameter_types) override;
+  pgwire::Outcome Execute(const sql::Statement& statement, std::span<const sql::Parameter> parameters,
+                          const pgwire::CopySource& copy, bool last) override;
+  void Sync() override;
+  void Fail(const Error& error) override;
+  pgwire::TransactionStatus status() const override { return status_; }
+  std::map<std::string, std::string> TakeChangedSettings() override;
+  void Cancel(Error reason) override { current_run_.Cancel(std::move(reason)); }
+
+ private:
+  // One statement on its way through the session.
+  struct Call {
+    const sql::Statement& statement;
+    std::span<const sql::Parameter> parameters;
+    const pgwire::CopySource* copy = nullptr;
+    bool last = false;
+    std::shared_ptr<QueryRun> run;
+  };
+
+  pgwire::Outcome Run(const sql::Query& query, const Call& call);
+  pgwire::Outcome Run(const sql::DeclareCursor& declare, const Call& call);
+  pgwire::Outcome Run(const sql::Explain& explain, const Call& call);
+  pgwire::Outcome Run(const sql::Set& set, const Call& call);
+  pgwire::Outcome Run(const sql::Show& show, const Call& call);
+  pgwire::Outcome Run(const sql::Begin& begin, const Call& call);
+  pgwire::Outcome Run(const sql::Commit& commit, const Call& call);
+  pgwire::Outcome Run(const sql::Rollback& rollback, const Call& call);
+  pgwire::Outcome Run(const sql::DiscardAll& discard, const Call& call);
+  pgwire::Outcome Write(const Call& call, const std::function<uint64_t(StatementWriter&)>& stage);
+
+  void RefuseIfFailed(const sql::Statement& statement) const;
+  std::optional<std::string> Resolve(const std::string& setting, const std::optional<std::string>& value, QueryRun& run);
+  // The transaction's snapshot, or a new one for this statement alone.
+  std::shared_ptr<catalog::Snapshot> Snapshot(QueryRun& run);
+  Transaction& OpenTransaction(QueryRun& run, meta::PinScope scope);
+  sql::StatementContext Context(const std::shared_ptr<QueryRun>& run);
+  std::unique_ptr<sql::Cursor> StartQuery(const sql::Query& query, const Call& call);
+  void NoteVersion(catalog::Version version, QueryRun& run);
+  void Commit(QueryRun& run);
+  void Rollback();
+  std::shared_ptr<QueryRun> NewRun(std::string_view sql) const;
+  const Settings& settings() const { return settings_.current(); }
+
+  const Services& services_;
+  const std::string user_;
+  SessionSettings settings_;
+  // Outlives failures and rollbacks, so that a statement repeated after an unknown outcome is still covered.
+  std::string request_id_;
+  CurrentRun current_run_;
+
+  pgwire::TransactionStatus status_ = pgwire::TransactionStatus::kIdle;
+  bool read_only_ = false;
+  std::optional<Timestamp> transaction_start_;
+  std::optional<Transaction> transaction_;
+  std::optional<catalog::Version> version_;
+  bool version_changed_ = false;
+};
+
+}  // namespace varve::coordinator

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "meta/client.h"
+
+namespace varve::coordinator {
+
+// One pinned snapshot and the changes staged on top of it. Destroying it rolls them back.
+class Transaction {
+ public:
+  Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base);
+
+  catalog::Version version() const { return base_->version(); }
+  // With the staged changes.
+  const std::shared_ptr<catalog::Snapshot>& snapshot() const { return view_; }
+  bool has_writes() const { return !digest_.empty(); }
+
+  // Every writing statement passes what the user sent, which a repeated request_id must match.
+  void NoteRequest(std::string_view content);
+  void NoteReads(const std::vector<catalog::TableId>& tables);
+  // All or none: throws if the catalog would refuse them.
+  void Stage(std::vector<catalog::pb::Operation> operations);
+  meta::Upload& upload();
+
+  // The version that holds the changes, or the pinned one if there were none.
+  catalog::Version Commit(const std::string& user, const std::string& request_id, const Cancellation& cancel);
+
+ private:
+  meta::Client& meta_;
+  const std::shared_ptr<catalog::Snapshot> base_;
+  std::shared_ptr<catalog::Snapshot> view_;
+  catalog::pb::Write write_;
+  std::string digest_;
+  std::set<catalog::TableId> tables_read_;
+  std::unique_ptr<meta::Upload> upload_;
+};
+
+}  // namespace varve::coordinator

@@ -1,0 +1,163 @@
+#include "coordinator/writes.h"
+
+#include "base/overloaded.h"
+#include "base/text.h"
+#include "coordinator/option_values.h"
+#include "coordinator/table_options.h"
+
+namespace varve::coordinator {
+namespace {
+
+using catalog::TableDefinition;
+using catalog::pb::NewFile;
+using catalog::pb::Operation;
+using Verb = sql::WarehouseChange::Verb;
+
+Operation NewOperation(const TableDefinition& table, const char* label) {
+  Operation operation;
+  operation.mutable_table()->set_schema(table.name.schema);
+  operation.mutable_table()->set_name(table.name.name);
+  operation.mutable_table()->set_id(table.id);
+  operation.set_label(label);
+  return operation;
+}
+
+Operation Create(const TableDefinition& table) {
+  Operation operation = NewOperation(table, "CREATE TABLE");
+  operation.mutable_create_table()->mutable_columns()->Assign(table.columns.begin(), table.columns.end());
+  *operation.mutable_create_table()->mutable_options() = table.options;
+  return operation;
+}
+
+Operation Drop(const TableDefinition& table) {
+  Operation operation = NewOperation(table, "DROP TABLE");
+  operation.mutable_drop_table();
+  return operation;
+}
+
+Operation Append(const TableDefinition& table, const char* label, const std::vector<NewFile>& files) {
+  Operation operation = NewOperation(table, label);
+  operation.mutable_append()->mutable_files()->Assign(files.begin(), files.end());
+  return operation;
+}
+
+uint64_t CountRows(const std::vector<NewFile>& files) {
+  uint64_t rows = 0;
+  for (const NewFile& file : files) rows += file.file().row_count();
+  return rows;
+}
+
+const char* Label(Verb verb) {
+  if (verb == Verb::kAlter) return "ALTER WAREHOUSE";
+  return verb == Verb::kCreate ? "CREATE WAREHOUSE" : "DROP WAREHOUSE";
+}
+
+}  // namespace
+
+StatementWriter::StatementWriter(Transaction& transaction, exec::Loader& loader, RunQuery run_query,
+                                 const CopySpool* spool, const Cancellation& cancel)
+    : transaction_(transaction), loader_(loader), run_query_(std::move(run_query)), spool_(spool), cancel_(cancel) {}
+
+uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
+  std::vector<Operation> operations;
+  if (const auto existing = Find(statement.table)) {
+    if (statement.if_not_exists) return 0;
+    if (!statement.or_replace) throw Error(sqlstate::kDuplicateTable, "table \"{}\" already exists", existing->name.name);
+    operations.push_back(Drop(*existing));
+  }
+  const std::unique_ptr<sql::Cursor> rows = statement.as ? run_query_(*statement.as) : nullptr;
+  TableDefinition table{.name = statement.table, .columns = rows ? rows->TableColumns() : statement.columns};
+  table.options = ParseTableOptions(statement.options, table.columns).options();
+  operations.push_back(Create(table));
+  const auto files = rows ? loader_.WriteRows(*rows, Target(table), cancel_) : std::vector<NewFile>();
+  if (!files.empty()) operations.push_back(Append(table, "INSERT", files));
+  transaction_.Stage(std::move(operations));
+  return CountRows(files);
+}
+
+uint64_t StatementWriter::Stage(const sql::DropTable& statement) {
+  if (!statement.if_exists || Find(statement.table)) transaction_.Stage({Drop(Require(statement.table))});
+  return 0;
+}
+
+uint64_t StatementWriter::Stage(const sql::Truncate& statement) {
+  Operation operation = NewOperation(Require(statement.table), "TRUNCATE");
+  operation.mutable_truncate();
+  transaction_.Stage({operation});
+  return 0;
+}
+
+uint64_t StatementWriter::Stage(const sql::Insert& statement) {
+  const TableDefinition table = Require(statement.table);
+  const auto files = loader_.WriteRows(*run_query_(statement.rows), Target(table), cancel_);
+  transaction_.Stage({Append(table, "INSERT", files)});
+  return CountRows(files);
+}
+
+uint64_t StatementWriter::Stage(const sql::SetTableOptions& statement) {
+  const TableDefinition table = Require(statement.table);
+  Operation operation = NewOperation(table, "ALTER TABLE");
+  *operation.mutable_set_options() = ParseTableOptions(statement.options, table.columns);
+  transaction_.Stage({operation});
+  return 0;
+}
+
+uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
+  std::vector<Operation> operations;
+  std::optional<TableDefinition> table = spool_->may_create_table() ? Find(statement.table) : Require(statement.table);
+  if (!table) {
+    table = {.name = statement.table, .columns = loader_.InferColumns(spool_->files(), cancel_)};
+    operations.push_back(Create(*table));
+  }
+  const auto files = loader_.WriteFiles(spool_->files(), Target(*table), cancel_);
+  operations.push_back(Append(*table, "LOAD", files));
+  transaction_.Stage(std::move(operations));
+  return CountRows(files);
+}
+
+uint64_t StatementWriter::Stage(const sql::WarehouseChange& statement) {
+  Operation operation;
+  operation.set_label(Label(statement.verb));
+  catalog::pb::Warehouse& warehouse = statement.verb == Verb::kCreate  ? *operation.mutable_create_warehouse()
+                                      : statement.verb == Verb::kAlter ? *operation.mutable_alter_warehouse()
+                                                                       : *operation.mutable_drop_warehouse();
+  warehouse.set_name(Lowercase(statement.name));
+  warehouse.set_size(1);
+  for (const auto& [name, value] : statement.options) {
+    if (name != "size") throw Error(sqlstate::kNotSupported, "a warehouse has no option \"{}\", only SIZE", name);
+    warehouse.set_size(std::min<uint64_t>(ParseCount(name, value.value_or("")), UINT32_MAX));
+  }
+  transaction_.Stage({operation});
+  return 0;
+}
+
+std::optional<TableDefinition> StatementWriter::Find(const catalog::TableName& name) const {
+  if (Lowercase(name.schema) == "sys") throw Error(sqlstate::kNotAllowed, "the schema sys is read-only");
+  const auto table = transaction_.snapshot()->FindTable(name, transaction_.version());
+  return table ? std::optional(table->definition()) : std::nullopt;
+}
+
+TableDefinition StatementWriter::Require(const catalog::TableName& name) const {
+  if (auto table = Find(name)) return *std::move(table);
+  throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist", name.name);
+}
+
+exec::WriteTarget StatementWriter::Target(const TableDefinition& table) {
+  return {table, [&upload = transaction_.upload()] { return upload.NewFileId(); }};
+}
+
+std::string WriteTag(const sql::Statement& statement, uint64_t rows) {
+  return std::visit<std::string>(
+      Overloaded{
+          [&](const sql::CreateTable& create) { return create.as ? fmt::format("SELECT {}", rows) : "CREATE TABLE"; },
+          [](const sql::DropTable&) { return "DROP TABLE"; },
+          [](const sql::Truncate&) { return "TRUNCATE TABLE"; },
+          [&](const sql::Insert&) { return fmt::format("INSERT 0 {}", rows); },
+          [&](const sql::CopyIn&) { return fmt::format("COPY {}", rows); },
+          [](const sql::WarehouseChange& change) { return Label(change.verb); },
+          [](const auto&) { return "ALTER TABLE"; },
+      },
+      statement.body);
+}
+
+}  // namespace varve::coordinator

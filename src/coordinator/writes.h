@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "coordinator/copy_spool.h"
+#include "coordinator/transaction.h"
+#include "exec/loader.h"
+#include "sql/statement.h"
+
+namespace varve::coordinator {
+
+// Turns one writing statement into files in the store and operations staged in its transaction.
+// Each Stage returns the number of rows written.
+class StatementWriter {
+ public:
+  using RunQuery = std::function<std::unique_ptr<sql::Cursor>(const sql::Query&)>;
+
+  // `spool` is for COPY only.
+  StatementWriter(Transaction& transaction, exec::Loader& loader, RunQuery run_query, const CopySpool* spool,
+                  const Cancellation& cancel);
+
+  uint64_t Stage(const sql::CreateTable& statement);
+  uint64_t Stage(const sql::DropTable& statement);
+  uint64_t Stage(const sql::Truncate& statement);
+  uint64_t Stage(const sql::Insert& statement);
+  uint64_t Stage(const sql::SetTableOptions& statement);
+  uint64_t Stage(const sql::CopyIn& statement);
+  uint64_t Stage(const sql::WarehouseChange& statement);
+
+ private:
+  std::optional<catalog::TableDefinition> Find(const catalog::TableName& name) const;
+  catalog::TableDefinition Require(const catalog::TableName& name) const;
+  exec::WriteTarget Target(const catalog::TableDefinition& table);
+
+  Transaction& transaction_;
+  exec::Loader& loader_;
+  const RunQuery run_query_;
+  const CopySpool* const spool_;
+  const Cancellation& cancel_;
+};
+
+template <typename Body>
+concept WritingStatement = requires(StatementWriter writer, const Body& body) { writer.Stage(body); };
+
+// The command tag of a writing statement that wrote `rows` rows.
+std::string WriteTag(const sql::Statement& statement, uint64_t rows);
+
+}  // namespace varve::coordinator
