@@ -27,7 +27,8 @@ ClusterView::ClusterView(std::string name, const std::string& secret, const Quer
     : name_(std::move(name)), log_(log), meta_(meta), caller_(secret) {}
 
 void ClusterView::Serve(net::Server& server) {
-  server.ServeCalls(kActivityService, [this](const std::string& topic) { return OwnActivity(topic).SerializeAsString(); });
+  server.ServeCalls(kActivityService,
+                    [this](const std::string& topic) { return OwnActivity(topic).SerializeAsString(); });
 }
 
 void ClusterView::OnRoster(std::shared_ptr<const placement::Roster> roster) {

@@ -21,7 +21,7 @@ class CurrentRun {
 
 // What is left of a statement's timeout. It runs only while the server works, not while it waits for the client.
 struct TimeBudget {
-  Duration left{};  // Zero for no limit.
+  Duration left{};       // Zero for no limit.
   bool renewed = false;  // For each call, as for a cursor's FETCH.
 };
 

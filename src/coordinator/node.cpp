@@ -60,7 +60,8 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
   state.directory->Announce(placement::NewMember(placement::pb::Member::COORDINATOR, options.name,
                                                  state.server->address(), options.advertised_host));
   state.loop.Every(QueryLog::kSweepPeriod, [&state] { state.queries.Sweep(); });
-  state.clients.emplace(pgwire::ServerOptions{.listen = options.sql_listen, .idle_pin_limit = options.idle_pin_limit}, state);
+  state.clients.emplace(pgwire::ServerOptions{.listen = options.sql_listen, .idle_pin_limit = options.idle_pin_limit},
+                        state);
 }
 
 Node::~Node() = default;

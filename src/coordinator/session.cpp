@@ -30,6 +30,11 @@ const sql::Query* QueryOf(const sql::Statement& statement) {
       statement.body);
 }
 
+std::vector<std::string> ColumnsOf(const sql::Show& show) {
+  if (show.name == "all") return {"name", "setting"};
+  return {show.name};
+}
+
 // What a repeated request_id must send again.
 std::string RequestContent(const sql::Statement& statement, std::span<const sql::Parameter> parameters,
                            const std::optional<CopySpool>& spool) {
@@ -46,10 +51,7 @@ Session::Session(const Services& services, const pgwire::Login& login)
     : services_(services), user_(login.user), settings_(Settings(services.engine, login.user)) {
   Settings initial = settings();
   QueryRun run({});
-  for (const auto& [name, value] : login.settings) {
-    if (name == "user" || name == "database") continue;
-    initial.Set(name, Resolve(name, value, run));
-  }
+  for (const auto& [name, value] : login.settings) initial.Set(name, Resolve(name, value, run));
   settings_ = SessionSettings(initial);
 }
 
@@ -61,12 +63,14 @@ sql::Description Session::Describe(const sql::Statement& statement, std::span<co
     TimeBudget budget{settings().statement_timeout()};
     // The version that a description was made at is nobody's result.
     const auto reported = std::pair(version_, version_changed_);
-    WorkFor(run, current_run_, budget, [&] { description = services_.engine.Describe(*query, parameter_types, Context(run)); });
+    WorkFor(run, current_run_, budget,
+            [&] { description = services_.engine.Describe(*query, parameter_types, Context(run)); });
     std::tie(version_, version_changed_) = reported;
   }
   if (!std::holds_alternative<sql::Query>(statement.body)) description.columns.reset();
   if (std::holds_alternative<sql::Explain>(statement.body)) description.columns = sql::TextColumns({kPlanColumn});
-  if (const auto* show = std::get_if<sql::Show>(&statement.body)) description.columns = sql::TextColumns({show->name});
+  if (const auto* show = std::get_if<sql::Show>(&statement.body))
+    description.columns = sql::TextColumns(ColumnsOf(*show));
   return description;
 }
 
@@ -146,22 +150,26 @@ Outcome Session::Run(const sql::Set& set, const Call& call) {
 }
 
 Outcome Session::Run(const sql::Show& show, const Call& call) {
+  if (show.name == "all") {
+    std::vector<std::vector<std::string>> rows;
+    for (const auto& [name, value] : settings().all()) rows.push_back({name, value});
+    return {"SHOW", sql::TextRows(ColumnsOf(show), std::move(rows))};
+  }
   std::string value;
   if (show.name == "request_id") {
     value = request_id_;
   } else if (show.name == kVersionParameter) {
     value = std::to_string(Snapshot(*call.run)->version());
-  } else if (show.name == "transaction_read_only") {
-    value = read_only_ || settings().read_only() ? "on" : "off";
+
   } else {
     value = settings().Show(show.name);
   }
-  return {"SHOW", sql::TextRows({show.name}, {{value}})};
+  return {"SHOW", sql::TextRows(ColumnsOf(show), {{value}})};
 }
 
 Outcome Session::Run(const sql::Begin& begin, const Call&) {
   if (status_ == TransactionStatus::kIdle) transaction_start_ = WallNow();
-  read_only_ |= begin.read_only;
+  if (begin.read_only) settings_.Set("transaction_read_only", "on", true);
   status_ = TransactionStatus::kOpen;
   return {"BEGIN"};
 }
@@ -179,27 +187,31 @@ Outcome Session::Run(const sql::Rollback&, const Call&) {
 }
 
 Outcome Session::Run(const sql::DiscardAll&, const Call& call) {
-  if (status_ != TransactionStatus::kIdle) throw Error(sqlstate::kActiveTransaction, "DISCARD ALL cannot run after BEGIN");
+  if (status_ != TransactionStatus::kIdle)
+    throw Error(sqlstate::kActiveTransaction, "DISCARD ALL cannot run after BEGIN");
   Run(sql::Set{.name = "all"}, call);
   return {"DISCARD ALL"};
 }
 
 Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementWriter&)>& stage) {
   if (settings().as_of()) throw Error(sqlstate::kReadOnly, "cannot write while as_of is set; RESET as_of first");
-  if (read_only_ || settings().read_only()) throw Error(sqlstate::kReadOnly, "cannot write in a read-only transaction");
+  if (settings().read_only()) throw Error(sqlstate::kReadOnly, "cannot write in a read-only transaction");
   std::optional<CopySpool> spool;
-  if (const auto* copy = std::get_if<sql::CopyIn>(&call.statement.body)) spool.emplace(*copy, *call.copy, services_.spool_dir);
+  if (const auto* copy = std::get_if<sql::CopyIn>(&call.statement.body))
+    spool.emplace(*copy, *call.copy, services_.spool_dir);
 
   const bool commits = call.last && status_ == TransactionStatus::kIdle;
   const bool alone = commits && !transaction_;
   for (int restarts = 0;; ++restarts) {
-    Transaction& transaction = OpenTransaction(*call.run, alone ? meta::PinScope::kTablesRead : meta::PinScope::kAllTables);
+    Transaction& transaction =
+        OpenTransaction(*call.run, alone ? meta::PinScope::kTablesRead : meta::PinScope::kAllTables);
     transaction.NoteRequest(RequestContent(call.statement, call.parameters, spool));
     uint64_t rows = 0;
     // A request that is known to have committed is only compared: its tables may have changed in any way since.
     if (request_id_.empty() || !transaction.snapshot()->FindRequest(request_id_)) {
       const auto start_query = [&](const sql::Query& query) { return StartQuery(query, call); };
-      StatementWriter writer(transaction, services_.loader, start_query, spool ? &*spool : nullptr, *call.run->cancel());
+      StatementWriter writer(transaction, services_.loader, start_query, spool ? &*spool : nullptr,
+                             *call.run->cancel());
       rows = stage(writer);
     }
     try {
@@ -216,7 +228,8 @@ Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementW
 
 void Session::RefuseIfFailed(const sql::Statement& statement) const {
   if (status_ != TransactionStatus::kFailed) return;
-  if (std::holds_alternative<sql::Commit>(statement.body) || std::holds_alternative<sql::Rollback>(statement.body)) return;
+  if (std::holds_alternative<sql::Commit>(statement.body) || std::holds_alternative<sql::Rollback>(statement.body))
+    return;
   throw Error(sqlstate::kFailedTransaction,
               "current transaction is aborted, commands ignored until end of transaction block");
 }
@@ -227,7 +240,7 @@ std::optional<std::string> Session::Resolve(const std::string& setting, const st
   if (!value || setting != "as_of") return value;
   const auto snapshot = Snapshot(run);
   std::optional<catalog::Version> version = AsCount(*value);
-  if (!version) version = snapshot->VersionAt(services_.engine.ParseTimestamp(*value, settings().kernel()));
+  if (!version) version = snapshot->VersionAt(services_.engine.ParseTimestamp(*value, settings().all()));
   if (*version > snapshot->version()) {
     throw Error(sqlstate::kInvalidParameter, "version {} does not exist yet; the newest is {}", *version,
                 snapshot->version());
@@ -236,7 +249,8 @@ std::optional<std::string> Session::Resolve(const std::string& setting, const st
 }
 
 std::shared_ptr<catalog::Snapshot> Session::Snapshot(QueryRun& run) {
-  if (transaction_ || status_ == TransactionStatus::kOpen) return OpenTransaction(run, meta::PinScope::kAllTables).snapshot();
+  if (transaction_ || status_ == TransactionStatus::kOpen)
+    return OpenTransaction(run, meta::PinScope::kAllTables).snapshot();
   auto snapshot = services_.meta.Pin(run.id(), meta::PinScope::kTablesRead, *run.cancel());
   NoteVersion(snapshot->version(), run);
   return snapshot;
@@ -253,12 +267,13 @@ sql::StatementContext Session::Context(const std::shared_ptr<QueryRun>& run) {
   const auto as_of = settings().as_of();
   return {.snapshot = snapshot,
           .as_of = as_of,
-          .system_tables = SystemTables({services_.cluster, snapshot, as_of.value_or(snapshot->version()), settings().warehouse()}),
+          .system_tables =
+              SystemTables({services_.cluster, snapshot, as_of.value_or(snapshot->version()), settings().warehouse()}),
           .exchange = WarehouseExchange(services_.dispatcher, snapshot, settings(), run),
           .cancel = run->cancel(),
           .user_name = user_,
           .now = transaction_start_.value_or(WallNow()),
-          .settings = settings().kernel()};
+          .settings = settings().all()};
 }
 
 std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const Call& call) {
@@ -285,7 +300,7 @@ void Session::Rollback() {
   settings_.Rollback();
   transaction_.reset();
   transaction_start_.reset();
-  read_only_ = false;
+
   status_ = TransactionStatus::kIdle;
 }
 

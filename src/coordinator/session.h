@@ -47,7 +47,8 @@ class Session : public pgwire::Session {
   pgwire::Outcome Write(const Call& call, const std::function<uint64_t(StatementWriter&)>& stage);
 
   void RefuseIfFailed(const sql::Statement& statement) const;
-  std::optional<std::string> Resolve(const std::string& setting, const std::optional<std::string>& value, QueryRun& run);
+  std::optional<std::string> Resolve(const std::string& setting, const std::optional<std::string>& value,
+                                     QueryRun& run);
   // The transaction's snapshot, or a new one for this statement alone.
   std::shared_ptr<catalog::Snapshot> Snapshot(QueryRun& run);
   Transaction& OpenTransaction(QueryRun& run, meta::PinScope scope);
@@ -67,7 +68,7 @@ class Session : public pgwire::Session {
   CurrentRun current_run_;
 
   pgwire::TransactionStatus status_ = pgwire::TransactionStatus::kIdle;
-  bool read_only_ = false;
+
   std::optional<Timestamp> transaction_start_;
   std::optional<Transaction> transaction_;
   std::optional<catalog::Version> version_;

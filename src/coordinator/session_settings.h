@@ -18,9 +18,8 @@ class SessionSettings {
   const Settings& current() const { return current_; }
 
   void Set(const std::string& name, const std::optional<std::string>& value, bool local) {
-    current_.Set(name, value);
-    if (!value) current_.CopyFrom(initial_, name);
-    if (!local) on_commit_.CopyFrom(current_, name);
+    current_.Set(name, value ? *value : initial_.Show(name));
+    if (!local && name != "transaction_read_only") on_commit_.Set(name, current_.Show(name));
   }
   void ResetAll() { current_ = on_commit_ = initial_; }
   void Commit() { current_ = committed_ = on_commit_; }
@@ -30,7 +29,9 @@ class SessionSettings {
   std::map<std::string, std::string> TakeChanged() {
     if (reported_ == current_) return {};
     auto changed = current_.Reported();
-    if (reported_) std::erase_if(changed, [old = reported_->Reported()](const auto& entry) { return old.at(entry.first) == entry.second; });
+    if (reported_)
+      std::erase_if(changed,
+                    [old = reported_->Reported()](const auto& entry) { return old.at(entry.first) == entry.second; });
     reported_ = current_;
     return changed;
   }

@@ -17,7 +17,9 @@ struct Definition {
 
 std::string AnyText(const std::string&, const std::string& value) { return value; }
 std::string Name(const std::string&, const std::string& value) { return Lowercase(value); }
-std::string Switch(const std::string& name, const std::string& value) { return ParseSwitch(name, value) ? "on" : "off"; }
+std::string Switch(const std::string& name, const std::string& value) {
+  return ParseSwitch(name, value) ? "on" : "off";
+}
 std::string Timeout(const std::string&, const std::string& value) { return FormatDuration(ParseDuration(value, 1ms)); }
 
 // For a setting that drivers send, but of which we have only one behaviour.
@@ -40,6 +42,7 @@ const std::map<std::string, Definition>& Definitions() {
       {"work_stealing", {"on", Switch}},
       {"statement_timeout", {"0", Timeout}},
       {"default_transaction_read_only", {"off", Switch}},
+      {"transaction_read_only", {"off", Switch}},
       {"application_name", {"", AnyText}},
       {"client_min_messages", {"notice", Name}},
       {"extra_float_digits", {"1", AnyText}},
@@ -50,6 +53,7 @@ const std::map<std::string, Definition>& Definitions() {
       {"standard_conforming_strings", SpelledAs("on", {"on", "true"})},
       {"transaction_isolation", isolation},
       {"default_transaction_isolation", isolation},
+      {"session_authorization", {}},
       {"server_version", {"16.0 (Varve " VARVE_VERSION ")"}},
       {"server_version_num", {"160000"}},
       {"server_encoding", {"UTF8"}},
@@ -62,36 +66,31 @@ const std::map<std::string, Definition>& Definitions() {
 
 }  // namespace
 
+Settings::Settings(sql::Engine& engine, const std::string& user) : engine_(&engine) {
+  for (const auto& [name, definition] : Definitions()) values_[name] = definition.default_value;
+  values_["session_authorization"] = user;
+  Set("timezone", std::nullopt);
+}
+
 void Settings::Set(const std::string& name, const std::optional<std::string>& value) {
   if (value && value->size() > kLongestValue) {
     throw Error(sqlstate::kLimitExceeded, "a setting's value may have at most {} bytes", kLongestValue);
   }
   const auto definition = Definitions().find(name);
   if (definition == Definitions().end()) {
-    kernel_[name] = engine_->CheckSetting(name, value);
-    if (!value) kernel_.erase(name);
-  } else if (!value) {
-    own_.erase(name);
+    std::string checked = engine_->CheckSetting(name, value);
+    values_[name] = std::move(checked);
   } else if (definition->second.accept) {
-    own_[name] = definition->second.accept(name, *value);
-  } else if (*value != definition->second.default_value) {
+    values_[name] = value ? definition->second.accept(name, *value) : definition->second.default_value;
+  } else if (value && *value != values_.at(name)) {
     throw Error(sqlstate::kInvalidParameter, "{} cannot be changed", name);
   }
-}
-
-void Settings::CopyFrom(const Settings& other, const std::string& name) {
-  for (const auto group : {&Settings::own_, &Settings::kernel_}) {
-    (this->*group).erase(name);
-    if ((other.*group).contains(name)) (this->*group)[name] = (other.*group).at(name);
-  }
+  if (name == "default_transaction_read_only") values_["transaction_read_only"] = values_.at(name);
 }
 
 std::string Settings::Show(const std::string& name) const {
-  if (own_.contains(name)) return own_.at(name);
-  if (kernel_.contains(name)) return kernel_.at(name);
-  if (name == "session_authorization") return user_;
-  if (Definitions().contains(name)) return Definitions().at(name).default_value;
-  return engine_->CheckSetting(name, std::nullopt);
+  const auto found = values_.find(name);
+  return found == values_.end() ? engine_->CheckSetting(name, std::nullopt) : found->second;
 }
 
 std::map<std::string, std::string> Settings::Reported() const {

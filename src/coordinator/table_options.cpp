@@ -15,7 +15,8 @@ namespace {
 void ParseClusterBy(const std::string& list, const std::vector<catalog::pb::Column>& columns,
                     catalog::pb::TableOptions& options) {
   for (const std::string_view item : absl::StrSplit(list, ',', absl::SkipWhitespace())) {
-    const std::string name = Lowercase(absl::StripSuffix(absl::StripPrefix(absl::StripAsciiWhitespace(item), "\""), "\""));
+    const std::string name =
+        Lowercase(absl::StripSuffix(absl::StripPrefix(absl::StripAsciiWhitespace(item), "\""), "\""));
     const auto column = std::ranges::find(columns, name, [](const auto& known) { return Lowercase(known.name()); });
     if (column == columns.end()) {
       throw Error(sqlstate::kUndefinedColumn, "cluster_by names \"{}\", which is not a column of the table", name);

@@ -62,7 +62,8 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   std::vector<Operation> operations;
   if (const auto existing = Find(statement.table)) {
     if (statement.if_not_exists) return 0;
-    if (!statement.or_replace) throw Error(sqlstate::kDuplicateTable, "table \"{}\" already exists", existing->name.name);
+    if (!statement.or_replace)
+      throw Error(sqlstate::kDuplicateTable, "table \"{}\" already exists", existing->name.name);
     operations.push_back(Drop(*existing));
   }
   const std::unique_ptr<sql::Cursor> rows = statement.as ? run_query_(*statement.as) : nullptr;

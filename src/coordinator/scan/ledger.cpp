@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/sabotage.h"
 
 namespace varve::coordinator {
 
@@ -22,8 +23,10 @@ bool Ledger::Accept(std::span<const UnitId> units) {
   std::vector<UnitId> sorted(units.begin(), units.end());
   std::ranges::sort(sorted);
   if (sorted.empty() || sorted.back() >= units_.size()) return false;
-  if (std::ranges::adjacent_find(sorted) != sorted.end()) return false;
-  if (std::ranges::any_of(sorted, [&](UnitId unit) { return units_[unit].accepted; })) return false;
+  const bool repeats = std::ranges::adjacent_find(sorted) != sorted.end();
+  const bool overlaps = std::ranges::any_of(sorted, [&](UnitId unit) { return units_[unit].accepted; });
+  if (repeats && !Sabotaged("reject-repeated-unit")) return false;
+  if (overlaps && !Sabotaged("reject-overlap")) return false;
 
   for (const UnitId id : sorted) {
     Unit& unit = units_[id];

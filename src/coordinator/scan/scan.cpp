@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/sabotage.h"
 #include "worker/services.h"
 
 namespace varve::coordinator {
@@ -66,7 +67,7 @@ void Scan::OnBatch(WorkerId from, FromWorker::Batch& batch, Instant now) {
   if (!ledger_.Accept(units)) {
     counters_.units_wasted += units.size();
     Consumed(from, batch.output().size(), now);
-    Reissue(StillHeld(from, units), kNobody, now);
+    if (!Sabotaged("reissue-rejected")) Reissue(StillHeld(from, units), kNobody, now);
     return;
   }
   hedges_ = outages_ = 0;
@@ -131,14 +132,14 @@ void Scan::OnWorkerLost(WorkerId worker, const std::string& name, Instant now) {
 void Scan::Abandon(WorkerId worker, Instant now) {
   counters_.units_wasted += attempts_.at(worker).open_units;
   attempts_.erase(worker);
-  Reissue(AllHeld(worker), worker, now);
+  if (!Sabotaged("reissue-lost")) Reissue(AllHeld(worker), worker, now);
 }
 
 void Scan::Tick(Instant now) {
   std::vector<WorkerId> stalled;
   if (!ledger_.HeldBy(kNobody).empty()) stalled.push_back(kNobody);
   for (const auto& [worker, since] : Awaited()) {
-    if (workers_.at(worker).silent) stalled.push_back(worker);
+    if (workers_.at(worker).silent && !Sabotaged("reissue-silent")) stalled.push_back(worker);
   }
   if (!stalled.empty()) {
     const Owners owners(workers_, warehouse_);
