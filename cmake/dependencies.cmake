@@ -20,6 +20,7 @@ target_include_directories(duckdb SYSTEM INTERFACE
   ${DUCKDB_SOURCE}/extension/parquet/include
   ${DUCKDB_SOURCE}/third_party/concurrentqueue
   ${DUCKDB_SOURCE}/third_party/fast_float
+  ${DUCKDB_SOURCE}/third_party/fastpforlib
   ${DUCKDB_SOURCE}/third_party/parquet
   ${DUCKDB_SOURCE}/third_party/re2
   ${DUCKDB_SOURCE}/third_party/thrift

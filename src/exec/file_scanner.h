@@ -18,9 +18,11 @@ struct ScanRequest {
   // Keyed by position in `columns`, and applied exactly unless a filter says that it is optional. May be null.
   const duckdb::TableFilterSet* filters = nullptr;
   std::shared_ptr<cache::ReadContext> reads;
+  // Positions in `columns` that only the filters need. Their values in the output are unspecified.
+  std::vector<size_t> filter_only;
 };
 
-// Reads units for one request, one after another. For one thread.
+// Reads units for one request, one after another. For one thread. Throws both varve::Error and DuckDB's exceptions.
 class UnitReader {
  public:
   virtual ~UnitReader() = default;
@@ -33,6 +35,7 @@ class UnitReader {
 // Turns table files into vectors, through the cache, keeping a bounded set of parsed footers. Thread-safe.
 class FileScanner {
  public:
+  // No query may be running on `database`.
   FileScanner(duckdb::DatabaseInstance& database, cache::ChunkReader& reader);
   ~FileScanner();
 

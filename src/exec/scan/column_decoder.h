@@ -1,0 +1,55 @@
+#pragma once
+
+#include <duckdb.hpp>
+#include <duckdb/planner/table_filter.hpp>
+#include <duckdb/planner/table_filter_state.hpp>
+#include <parquet_reader.hpp>
+
+#include <array>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "exec/scan/file_bytes.h"
+#include "exec/scan/footer.h"
+
+namespace varve::exec {
+
+// The rows of one vector that have passed the filters so far.
+struct Selection {
+  duckdb::idx_t total = 0;
+  duckdb::idx_t count = 0;
+  duckdb::SelectionVector rows;  // Ascending; unset while it holds them all.
+};
+
+// Decodes one column of one row group, a vector at a time, with DuckDB's readers working on the cache's memory.
+// Values outside the selection are unspecified.
+class ColumnDecoder {
+ public:
+  // Reads the column's chunks and skips its first `skipped_rows`. `footer` must outlive the decoder.
+  ColumnDecoder(duckdb::ClientContext& context, FileBytes& bytes, const Footer& footer, uint32_t row_group,
+                const FileColumn& column, uint64_t skipped_rows);
+
+  void Skip(duckdb::idx_t rows) { reader_->Skip(rows); }
+  void Read(const Selection& selection, duckdb::Vector& out);
+  // Narrows `selection`. A decoder that ever leads must always lead, with the same filter: it may then test each
+  // dictionary entry once instead of each row.
+  void Filter(const duckdb::TableFilter& filter, duckdb::TableFilterState& state, bool leads, Selection& selection,
+              duckdb::Vector& out);
+
+ private:
+  duckdb::unique_ptr<duckdb::ColumnReader> NewReader(duckdb::ParquetReader& host, duckdb::ParquetColumnSchema& schema,
+                                                     catalog::FileId file, size_t& next_leaf);
+
+  duckdb::ClientContext& context_;
+  duckdb::ParquetColumnSchema schema_;
+  std::vector<cache::Chunk> held_;
+  duckdb::vector<duckdb_parquet::ColumnChunk> chunks_;
+  std::shared_ptr<duckdb::ThriftFileTransport> transport_;
+  duckdb_apache::thrift::protocol::TCompactProtocolT<duckdb::ThriftFileTransport> protocol_;
+  duckdb::unique_ptr<duckdb::ColumnReader> reader_;
+  std::array<uint8_t, STANDARD_VECTOR_SIZE> definitions_{};
+  std::array<uint8_t, STANDARD_VECTOR_SIZE> repetitions_{};
+};
+
+}  // namespace varve::exec

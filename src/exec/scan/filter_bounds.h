@@ -1,0 +1,27 @@
+#pragma once
+
+#include <duckdb.hpp>
+#include <duckdb/planner/table_filter.hpp>
+
+#include <optional>
+#include <utility>
+
+namespace varve::exec {
+
+// What is known of one column in one row group.
+struct ColumnBounds {
+  bool may_have_null = true;
+  bool may_have_value = true;
+  // Encloses the values that are not NULL, perhaps loosely.
+  std::optional<std::pair<duckdb::Value, duckdb::Value>> range;
+};
+
+// Whether no row can pass. Optional filters count, and dynamic ones as they stand now.
+bool Excludes(const duckdb::TableFilter& filter, const ColumnBounds& bounds);
+
+// The part of `filter` that must still be checked row by row, in a form that DuckDB's column readers evaluate; null if
+// there is none.
+duckdb::unique_ptr<duckdb::TableFilter> Residual(const duckdb::TableFilter& filter, const ColumnBounds& bounds,
+                                                 const duckdb::LogicalType& type);
+
+}  // namespace varve::exec

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "catalog/write.pb.h"
+#include "exec/scan/file_schema.h"
+#include "store/object_store.h"
+
+namespace varve::exec {
+
+// What a scan needs to know of one column chunk, in a tenth of the memory that Parquet's own structure takes.
+struct ChunkInfo {
+  store::ByteRange range;
+  int64_t values = 0;
+  duckdb_parquet::CompressionCodec::type codec = duckdb_parquet::CompressionCodec::UNCOMPRESSED;
+  std::optional<uint64_t> null_count;
+  // In Parquet's encoding. They enclose the values, and our writer leaves them out if there is a NaN.
+  std::optional<std::pair<std::string, std::string>> bounds;
+};
+
+struct RowGroupInfo {
+  uint64_t rows = 0;
+  std::vector<ChunkInfo> chunks;
+
+  std::span<const ChunkInfo> ChunksOf(const FileColumn& column) const {
+    return std::span(chunks).subspan(column.first_leaf, column.leaf_count);
+  }
+};
+
+struct Footer {
+  std::shared_ptr<const FileSchema> schema;
+  std::vector<RowGroupInfo> row_groups;
+  size_t memory_bytes = 0;
+};
+
+// `bytes` are the last footer_bytes of `file`. Throws XX001 if they do not describe it.
+Footer ParseFooter(const catalog::pb::DataFile& file, std::string_view bytes, FileSchemas& schemas);
+
+}  // namespace varve::exec

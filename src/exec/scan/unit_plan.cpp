@@ -1,0 +1,80 @@
+#include "exec/scan/unit_plan.h"
+
+#include <parquet_statistics.hpp>
+
+#include <algorithm>
+
+#include "exec/scan/filter_bounds.h"
+#include "sql/column_type.h"
+
+namespace varve::exec {
+namespace {
+
+ColumnBounds BoundsOf(const ScanColumn& column, const FileColumn* source, const RowGroupInfo& group) {
+  if (source == nullptr) return {.may_have_value = false};
+  const duckdb::ParquetColumnSchema& schema = *source->schema;
+  if (!schema.children.empty()) return {};
+
+  const ChunkInfo& chunk = group.chunks[source->first_leaf];
+  ColumnBounds bounds{.may_have_null = chunk.null_count != 0, .may_have_value = chunk.null_count != group.rows};
+  // Bounds of another type may be in another order, as for numbers stored as text.
+  if (!chunk.bounds || schema.type != column.type) return bounds;
+  // Without a filter, bounds matter only if they show the column to be constant.
+  if (column.filter == nullptr && chunk.bounds->first != chunk.bounds->second) return bounds;
+  duckdb::Value min = duckdb::ParquetStatisticsUtils::ConvertValue(schema.type, schema, chunk.bounds->first);
+  duckdb::Value max = duckdb::ParquetStatisticsUtils::ConvertValue(schema.type, schema, chunk.bounds->second);
+  if (!min.IsNull() && !max.IsNull()) bounds.range.emplace(std::move(min), std::move(max));
+  return bounds;
+}
+
+std::optional<duckdb::Value> OnlyValue(const ColumnBounds& bounds, const duckdb::LogicalType& type) {
+  if (!bounds.may_have_value) return duckdb::Value(type);
+  // Equal floating-point bounds may hide both 0 and -0.
+  if (bounds.may_have_null || !bounds.range || type.IsFloating()) return std::nullopt;
+  return bounds.range->first == bounds.range->second ? std::optional(bounds.range->first) : std::nullopt;
+}
+
+}  // namespace
+
+std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request) {
+  std::vector<ScanColumn> columns;
+  for (const catalog::pb::Column& column : request.columns) {
+    columns.push_back({.id = column.id(),
+                       .type = column.id() == 0 ? duckdb::LogicalType::SQLNULL : sql::ParseType(column.type()),
+                       .is_output = column.id() != 0 && !std::ranges::contains(request.filter_only, columns.size())});
+  }
+  if (request.filters != nullptr) {
+    for (const auto& [position, filter] : request.filters->filters) columns.at(position).filter = filter.get();
+  }
+  return columns;
+}
+
+bool NeedsNoRead(const std::vector<ScanColumn>& columns, const Unit& unit) {
+  return unit.file.row_groups() == 1 && std::ranges::all_of(columns, [](const auto& column) { return column.id == 0; });
+}
+
+std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const Footer& footer, uint32_t row_group) {
+  const RowGroupInfo& group = footer.row_groups.at(row_group);
+  UnitPlan plan{.columns = std::vector<ColumnPlan>(columns.size())};
+  for (size_t i = 0; i < columns.size(); ++i) {
+    const ScanColumn& column = columns[i];
+    if (column.id == 0) continue;
+    ColumnPlan& step = plan.columns[i];
+    const FileColumn* source = footer.schema->Find(column.id);
+    const ColumnBounds bounds = BoundsOf(column, source, group);
+    if (column.filter != nullptr) {
+      if (Excludes(*column.filter, bounds)) return std::nullopt;
+      step.filter = Residual(*column.filter, bounds, column.type);
+    }
+    if (!column.is_output && !step.filter) continue;
+    if (auto value = OnlyValue(bounds, column.type)) {
+      step.constant = std::move(*value);
+      continue;
+    }
+    step.source = source;
+    for (const ChunkInfo& chunk : group.ChunksOf(*source)) plan.chunks.push_back(chunk.range);
+  }
+  return plan;
+}
+
+}  // namespace varve::exec

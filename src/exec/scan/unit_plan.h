@@ -1,0 +1,43 @@
+#pragma once
+
+#include <duckdb.hpp>
+#include <duckdb/planner/table_filter.hpp>
+
+#include <optional>
+#include <vector>
+
+#include "exec/file_scanner.h"
+#include "exec/scan/footer.h"
+
+namespace varve::exec {
+
+// One column of a request.
+struct ScanColumn {
+  catalog::ColumnId id = 0;
+  duckdb::LogicalType type;
+  const duckdb::TableFilter* filter = nullptr;
+  bool is_output = true;
+};
+
+// The result points into the request's filters.
+std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request);
+
+// Whether only the number of rows is asked, and the catalog's entry for the file tells it.
+bool NeedsNoRead(const std::vector<ScanColumn>& columns, const Unit& unit);
+
+// How one column gets its values in one row group.
+struct ColumnPlan {
+  const FileColumn* source = nullptr;  // Null if nothing need be read: every row then has `constant`.
+  duckdb::Value constant;
+  duckdb::unique_ptr<duckdb::TableFilter> filter;  // What statistics left open; may be null.
+};
+
+struct UnitPlan {
+  std::vector<ColumnPlan> columns;
+  std::vector<store::ByteRange> chunks;  // All that it may read.
+};
+
+// Empty if statistics show that no row passes the filters.
+std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const Footer& footer, uint32_t row_group);
+
+}  // namespace varve::exec
