@@ -17,12 +17,16 @@ std::string MakeScramVerifier(std::string_view password);
 struct ServerOptions {
   net::Address listen;
   size_t max_connections = 10'000;
+  // Each has a thread. Further statements wait their turn, and only half of these may be COPY.
+  size_t max_running_statements = 512;
+  Duration login_timeout = 30s;
   // A client that keeps a transaction, portal or unread result open without progress for this long is disconnected,
   // which frees its pin.
   Duration idle_pin_limit = 1h;
 };
 
-// The PostgreSQL port. An idle connection holds no thread. Serves from construction.
+// The PostgreSQL port. An idle connection holds no thread. Serves from construction, and raises the process's limit on
+// open files and its threads' stack size to what it needs.
 class Server {
  public:
   Server(ServerOptions options, Backend& backend);

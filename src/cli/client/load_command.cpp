@@ -1,0 +1,112 @@
+#include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
+#include <unistd.h>
+
+#include "base/files.h"
+#include "cli/client/commands.h"
+#include "cli/client/pg_client.h"
+#include "coordinator/bundle.h"
+
+namespace varve::cli {
+namespace {
+
+constexpr size_t kPieceBytes = size_t{256} << 10;
+
+// Draws on standard error if that is a terminal, and leaves nothing behind.
+class ProgressBar {
+ public:
+  explicit ProgressBar(uint64_t total_bytes) : total_(std::max<uint64_t>(total_bytes, 1)) {}
+  ProgressBar(const ProgressBar&) = delete;
+  ~ProgressBar() { Draw(""); }
+
+  void Advance(uint64_t bytes) {
+    constexpr uint64_t kWidth = 40;
+    sent_ = std::min(sent_ + bytes, total_);
+    const uint64_t percent = sent_ * 100 / total_;
+    if (std::exchange(drawn_percent_, percent) == percent) return;
+    Draw(fmt::format("[{:<{}}] {:3}% of {:.1f} MB{}", std::string(percent * kWidth / 100, '#'), kWidth, percent,
+                     total_ / double{1 << 20}, percent == 100 ? ", committing" : ""));
+  }
+
+ private:
+  void Draw(std::string_view line) const {
+    if (visible_) fmt::print(stderr, "\r\x1b[K{}", line);
+  }
+
+  const bool visible_ = isatty(STDERR_FILENO) != 0;
+  const uint64_t total_;
+  uint64_t sent_ = 0;
+  std::optional<uint64_t> drawn_percent_;
+};
+
+// Finds a mistyped name before anything is sent.
+uint64_t TotalBytes(const std::vector<std::filesystem::path>& paths) {
+  uint64_t total = 0;
+  for (const auto& path : paths) {
+    if (std::filesystem::exists(path) && !std::filesystem::is_regular_file(path)) {
+      throw Error(sqlstate::kIoError, "cannot load {}: not a regular file", path.string());
+    }
+    total += File(path, O_RDONLY).Size();
+  }
+  return total;
+}
+
+std::string QuoteTable(PgClient& client, std::string_view table) {
+  std::vector<std::string> parts = absl::StrSplit(table, '.');
+  for (std::string& part : parts) part = client.QuoteName(part);
+  return fmt::to_string(fmt::join(parts, "."));
+}
+
+void SendFile(PgClient& client, const std::filesystem::path& path, ProgressBar& progress) {
+  const File file(path, O_RDONLY);
+  const uint64_t size = file.Size();
+  client.SendCopyData(coordinator::BundleHeader(path.filename().string(), size));
+  std::string piece;
+  for (uint64_t offset = 0; offset < size; offset += piece.size()) {
+    piece.resize(std::min<uint64_t>(kPieceBytes, size - offset));
+    file.ReadAt(offset, piece);
+    client.SendCopyData(piece);
+    progress.Advance(piece.size());
+  }
+}
+
+// Returns the command tag. Once the end of the data is on its way, the server may commit without us hearing of it.
+std::string Commit(PgClient& client, bool has_request_id) {
+  try {
+    client.EndCopy();
+    const PgResult result = client.Next();
+    client.Finish();
+    return PQcmdStatus(result.get());
+  } catch (const Error& error) {
+    if (client.connected() && error.code() != sqlstate::kConnectionFailure) throw;
+    throw Error(sqlstate::kOutcomeUnknown, "the load may or may not have committed; {}. The connection was lost: {}",
+                has_request_id ? "repeat it with the same --request-id" : "look in sys.history before repeating it",
+                error.what());
+  }
+}
+
+}  // namespace
+
+int RunLoad(const std::string& dsn, const std::string& table, const std::vector<std::filesystem::path>& files,
+            const std::optional<std::string>& request_id) {
+  return ReportFailure([&] {
+    std::optional<ProgressBar> progress(TotalBytes(files));
+    PgClient client(dsn);
+    if (request_id) {
+      client.Send("SET request_id = " + client.QuoteText(*request_id));
+      client.Finish();
+    }
+    client.Send(fmt::format("COPY {} FROM STDIN (FORMAT bundle)", QuoteTable(client, table)));
+    if (PQresultStatus(client.Next().get()) != PGRES_COPY_IN) {
+      throw Error(sqlstate::kProtocolViolation, "the server did not ask for the data");
+    }
+    for (const auto& path : files) SendFile(client, path, *progress);
+    const std::string tag = Commit(client, request_id.has_value());
+    progress.reset();
+    const auto version = client.Setting("varve.version");
+    if (!version) throw Error(sqlstate::kProtocolViolation, "the load committed, but the server named no version");
+    fmt::print("{}\n{}\n", tag, *version);
+  });
+}
+
+}  // namespace varve::cli

@@ -1,0 +1,237 @@
+#include "pgwire/connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+#include "base/crypto.h"
+#include "base/units.h"
+
+namespace varve::pgwire {
+namespace {
+
+constexpr size_t kLoginThreads = 16;
+constexpr size_t kReadBytes = size_t{64} << 10;
+constexpr size_t kSecretBytes = 24;
+
+}  // namespace
+
+Commons::Commons(ServerOptions server_options, Backend& server_backend)
+    : options(std::move(server_options)),
+      backend(server_backend),
+      decoy_secret(RandomBytes(kSecretBytes)),
+      session_slots(options.max_connections),
+      copy_slots((options.max_running_statements + 1) / 2),
+      login_threads(kLoginThreads),
+      statement_threads(options.max_running_statements) {}
+
+Connection::Connection(Commons& commons, Socket socket, int32_t process_id)
+    : commons_(commons),
+      key_{process_id, static_cast<uint32_t>(RandomId())},
+      socket_(std::move(socket)),
+      handshake_(std::make_unique<Handshake>(commons.backend, commons.decoy_secret, RandomBytes(kSecretBytes))),
+      deadline_(Now() + commons.options.login_timeout) {}
+
+void Connection::OnReady(bool hung_up) {
+  const std::lock_guard lock(mutex_);
+  hung_up_ |= hung_up;
+  // Before a session, what was sent must still be read: a cancel request may hang up at once.
+  hung_up_&& conversation_ ? AbortLocked(ClientGone()) : Wake();
+}
+
+void Connection::OnTick(Instant now) {
+  const std::lock_guard lock(mutex_);
+  if (activity_ == Activity::kClosed) return;
+  if (abort_reason_) return AbortLocked(*abort_reason_);
+  if (conversation_ && activity_ == Activity::kRunning) conversation_->interrupt().Repeat();
+  if (now < deadline_) return;
+  if (!conversation_) {
+    AbortLocked(Error(sqlstate::kConnectionFailure, "the client did not log in within {}",
+                      FormatDuration(commons_.options.login_timeout)));
+  } else if (waiting_) {
+    AbortLocked(Error(sqlstate::kIdleTimeout, "a transaction or result was left open for {} without progress",
+                      FormatDuration(commons_.options.idle_pin_limit)));
+  }
+}
+
+void Connection::Cancel(uint32_t secret) {
+  const std::lock_guard lock(mutex_);
+  if (secret != key_.secret || !conversation_) return;
+  conversation_->interrupt().Request(Error(sqlstate::kCanceled, "canceling statement due to user request"),
+                                     activity_ == Activity::kQueued);
+  if (activity_ == Activity::kRunning) Wake();
+}
+
+void Connection::Abort(const Error& reason) {
+  const std::lock_guard lock(mutex_);
+  AbortLocked(reason);
+}
+
+void Connection::AbortLocked(const Error& reason) {
+  if (!abort_reason_) abort_reason_ = reason;
+  if (conversation_) conversation_->interrupt().Request(*abort_reason_, true);
+  Wake();
+}
+
+void Connection::Wake() {
+  if (activity_ == Activity::kParked) Queue();
+  if (activity_ != Activity::kRunning) return;
+  has_news_ = true;
+  woken_.notify_one();
+}
+
+void Connection::Queue() {
+  activity_ = Activity::kQueued;
+  waiting_ = false;
+  (conversation_ ? commons_.statement_threads : commons_.login_threads).Submit([self = shared_from_this()] {
+    self->Run();
+  });
+}
+
+void Connection::StartIdleClock(bool pinned) {
+  waiting_ = true;
+  if (!std::exchange(progressed_, false) && pinned && deadline_ != Instant::max()) return;
+  deadline_ = pinned ? Now() + commons_.options.idle_pin_limit : Instant::max();
+}
+
+void Connection::Run() {
+  {
+    const std::lock_guard lock(mutex_);
+    activity_ = Activity::kRunning;
+    has_news_ = false;
+  }
+  try {
+    if (handshake_ ? Greet() : Converse()) return;
+    Close(std::nullopt);
+  } catch (...) {
+    Close(CurrentError());
+  }
+}
+
+// Like Converse, returns false if the connection has ended in good order, and true once it has let go of the thread.
+bool Connection::Greet() {
+  do {
+    ThrowIfAborted();
+    while (Flush() && Receive() > 0) {
+      std::optional<Handshake::Result> result = handshake_->Advance(in_, out_);
+      if (!result) continue;
+      if (const auto* key = std::get_if<CancelKey>(&*result)) {
+        commons_.cancel(*key);
+        return false;
+      }
+      OpenSession(std::get<Login>(std::move(*result)));
+      return true;
+    }
+  } while (!Park(false));
+  return true;
+}
+
+void Connection::OpenSession(Login login) {
+  if (!commons_.session_slots.try_acquire()) {
+    throw Error(sqlstate::kTooManyConnections, "too many connections; this coordinator takes {}",
+                commons_.options.max_connections);
+  }
+  handshake_.reset();  // From here on, Close gives the slot back.
+  login.process_id = key_.process_id;
+  auto conversation =
+      std::make_unique<Conversation>(commons_.backend.OpenSession(std::move(login)),
+                                     Channel{in_, out_, [this] { AwaitCopyData(); }, commons_.copy_slots}, key_);
+  {
+    const std::lock_guard lock(mutex_);
+    conversation_ = std::move(conversation);
+    deadline_ = Instant::max();
+    if (hung_up_) throw ClientGone();
+  }
+  Flush();
+  // The client may have sent a statement already, which belongs on the other threads.
+  const std::lock_guard lock(mutex_);
+  Queue();
+}
+
+bool Connection::Converse() {
+  bool pinned = false;
+  do {
+    drained_ = false;
+    while (true) {
+      const bool flushed = Flush();
+      if (next_ == Conversation::Next::kClose) return false;
+      ThrowIfAborted();
+      if (!flushed) break;
+      if (next_ == Conversation::Next::kReceive && (drained_ || Receive() == 0)) break;
+      next_ = conversation_->Advance();
+    }
+    in_.FreeIfLarge();
+    out_.FreeIfLarge();
+    pinned = conversation_->holds_pin() || !out_.unsent().empty();
+  } while (!Park(pinned));
+  return true;
+}
+
+// Lets go of the thread, unless there is news. Nothing may be touched afterwards.
+bool Connection::Park(bool pinned) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(has_news_, false)) return false;
+  if (conversation_) StartIdleClock(pinned);
+  activity_ = Activity::kParked;
+  return true;
+}
+
+void Connection::AwaitCopyData() {
+  ThrowIfAborted();
+  if (Flush() && Receive() > 0) return;
+  std::unique_lock lock(mutex_);
+  StartIdleClock(true);
+  woken_.wait(lock, [this] { return has_news_; });
+  waiting_ = false;
+  has_news_ = false;
+  drained_ = false;
+}
+
+size_t Connection::Receive() {
+  std::array<char, kReadBytes> buffer;
+  const size_t count = socket_.Read(buffer);
+  in_.Receive({buffer.data(), count});
+  progressed_ |= count > 0;
+  drained_ = count < buffer.size();
+  return count;
+}
+
+// Returns whether everything has gone.
+bool Connection::Flush() {
+  while (!out_.unsent().empty()) {
+    const size_t count = socket_.Write(out_.unsent());
+    if (count == 0) return false;
+    out_.MarkSent(count);
+    progressed_ = true;
+  }
+  return true;
+}
+
+void Connection::ThrowIfAborted() {
+  const std::lock_guard lock(mutex_);
+  if (abort_reason_) throw Error(*abort_reason_);
+}
+
+void Connection::Close(const std::optional<Error>& reason) {
+  std::unique_ptr<Conversation> conversation;
+  {
+    const std::lock_guard lock(mutex_);
+    activity_ = Activity::kClosed;
+    conversation = std::move(conversation_);
+  }
+  conversation.reset();
+  if (!handshake_) commons_.session_slots.release();
+  if (reason) {
+    spdlog::log(reason->code() == sqlstate::kConnectionFailure ? spdlog::level::debug : spdlog::level::info,
+                "closing client connection {}: {} {:?}", key_.process_id, reason->code(), reason->what());
+    out_.Fatal(*reason);
+    try {
+      Flush();
+    } catch (const Error& error) {
+      spdlog::debug("client connection {} was not told why: {}", key_.process_id, error.what());
+    }
+  }
+  commons_.forget(key_.process_id);
+}
+
+}  // namespace varve::pgwire

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <semaphore>
+
+#include "base/thread_pool.h"
+#include "pgwire/conversation.h"
+#include "pgwire/handshake.h"
+#include "pgwire/server.h"
+#include "pgwire/socket.h"
+
+namespace varve::pgwire {
+
+// What the connections of one server share.
+struct Commons {
+  Commons(ServerOptions server_options, Backend& server_backend);
+
+  const ServerOptions options;
+  Backend& backend;
+  const std::string decoy_secret;
+  std::counting_semaphore<> session_slots;
+  std::counting_semaphore<> copy_slots;
+  std::function<void(CancelKey)> cancel;
+  std::function<void(int32_t process_id)> forget;
+  // Apart from the statements' threads, so that a cancel request gets through when those are all busy.
+  ThreadPool login_threads;
+  ThreadPool statement_threads;
+};
+
+// Moves bytes between one client's socket and the protocol. It borrows a thread whenever the socket has news, and on
+// that thread reads, runs the statement and writes. The public methods are thread-safe and do not block.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(Commons& commons, Socket socket, int32_t process_id);
+
+  // The socket has become readable or writable.
+  void OnReady(bool hung_up);
+  void OnTick(Instant now);
+  void Cancel(uint32_t secret);
+  // Cancels what runs, tells the client why if it can, and closes.
+  void Abort(const Error& reason);
+
+ private:
+  enum class Activity { kParked, kQueued, kRunning, kClosed };
+
+  // These need the lock.
+  void Wake();
+  void Queue();
+  void AbortLocked(const Error& reason);
+  void StartIdleClock(bool pinned);
+
+  // These run on the borrowed thread.
+  void Run();
+  bool Greet();
+  void OpenSession(Login login);
+  bool Converse();
+  bool Park(bool pinned);
+  void AwaitCopyData();
+  size_t Receive();
+  bool Flush();
+  void ThrowIfAborted();
+  void Close(const std::optional<Error>& reason);
+
+  Commons& commons_;
+  const CancelKey key_;
+
+  // For the borrowed thread only.
+  Socket socket_;
+  Inbox in_;
+  Outbox out_;
+  std::unique_ptr<Handshake> handshake_;
+  Conversation::Next next_ = Conversation::Next::kAdvance;
+  bool drained_ = false;     // The last read emptied the socket, so whatever comes later is news.
+  bool progressed_ = false;  // Bytes have moved since the idle clock was last started.
+
+  std::mutex mutex_;
+  std::condition_variable woken_;
+  // Only the borrowed thread sets this, so it may read it without the lock.
+  std::unique_ptr<Conversation> conversation_;
+  Activity activity_ = Activity::kParked;
+  bool has_news_ = false;  // Something happened while it was running.
+  bool waiting_ = true;    // For the client, so the deadline counts.
+  bool hung_up_ = false;
+  Instant deadline_;
+  std::optional<Error> abort_reason_;
+};
+
+}  // namespace varve::pgwire

@@ -1,0 +1,315 @@
+#include "pgwire/conversation.h"
+
+#include <algorithm>
+
+#include "sql/pg_oids.h"
+
+namespace varve::pgwire {
+namespace {
+
+// The types of a client's messages.
+constexpr char kBind = 'B';
+constexpr char kClose = 'C';
+constexpr char kDescribe = 'D';
+constexpr char kExecute = 'E';
+constexpr char kFunctionCall = 'F';
+constexpr char kFlush = 'H';
+constexpr char kParse = 'P';
+constexpr char kQuery = 'Q';
+constexpr char kSync = 'S';
+constexpr char kTerminate = 'X';
+constexpr std::string_view kKnownTypes = "BCDEFHPQSXcdf";
+
+std::vector<sql::Format> ReadFormats(sql::FieldReader& reader) {
+  std::vector<sql::Format> formats(reader.Int<uint16_t>());
+  for (sql::Format& format : formats) {
+    const auto code = reader.Int<uint16_t>();
+    if (code > 1) throw Error(sqlstate::kInvalidParameter, "unsupported format code {}", code);
+    format = code == 0 ? sql::Format::kText : sql::Format::kBinary;
+  }
+  return formats;
+}
+
+// The body of Describe and of Close.
+struct Target {
+  bool is_portal;
+  std::string name;
+};
+
+Target ReadTarget(sql::FieldReader& reader) {
+  const char kind = reader.Bytes(1).front();
+  if (kind != 'P' && kind != 'S') throw Error(sqlstate::kProtocolViolation, "expected a portal or a statement");
+  Target target{kind == 'P', reader.Text()};
+  reader.ExpectEnd();
+  return target;
+}
+
+uint64_t ReadRowLimit(sql::FieldReader& reader) {
+  const auto limit = reader.Int<int32_t>();
+  reader.ExpectEnd();
+  return limit > 0 ? limit : kAllRows;
+}
+
+std::optional<std::vector<sql::ResultColumn>> ColumnsOf(const Portal& started) {
+  return started.rows ? std::optional(started.rows->columns()) : std::nullopt;
+}
+
+}  // namespace
+
+Conversation::Conversation(std::unique_ptr<Session> session, Channel channel, CancelKey key)
+    : session_(std::move(session)),
+      channel_(std::move(channel)),
+      interrupt_(*session_),
+      runner_(*session_, channel_, interrupt_) {
+  channel_.out.BackendKeyData(key);
+  SendReady();
+}
+
+Conversation::Next Conversation::Advance() {
+  for (flush_ = false; !flush_ && channel_.out.unsent().size() < kFlushBytes;) {
+    std::optional<Message> message;
+    if (!delivery_ && !script_) {
+      message = channel_.in.Take(kMaxMessageBytes);
+      if (!message) {
+        interrupt_.EndWork();
+        return Next::kReceive;
+      }
+      if (message->type == kTerminate) return Next::kClose;
+      if (!kKnownTypes.contains(message->type)) {
+        throw Error(sqlstate::kProtocolViolation, "invalid message type {:#04x}", message->type);
+      }
+      if (skipping_to_sync_ && message->type != kSync) continue;
+      interrupt_.BeginWork();
+    }
+    try {
+      message ? Dispatch(*message) : delivery_ ? ContinueDelivery() : ContinueScript();
+    } catch (...) {
+      Fail(CurrentError());
+    }
+  }
+  return Next::kAdvance;
+}
+
+void Conversation::Dispatch(const Message& message) {
+  sql::FieldReader reader(message.body);
+  switch (message.type) {
+    case kQuery:
+      return OnQuery(reader);
+    case kParse:
+      return OnParse(reader);
+    case kBind:
+      return OnBind(reader);
+    case kDescribe:
+      return OnDescribe(reader);
+    case kExecute:
+      return OnExecute(reader);
+    case kClose:
+      return OnClose(reader);
+    case kSync:
+      return Sync();
+    case kFlush:
+      flush_ = true;
+      return;
+    case kFunctionCall:
+      script_.emplace();  // Like a simple query, it is answered without a Sync.
+      throw Error(sqlstate::kNotSupported, "the function call protocol is not supported");
+    default:
+      return;  // What is left of a COPY that failed.
+  }
+}
+
+void Conversation::OnQuery(sql::FieldReader& reader) {
+  script_.emplace();
+  runner_.statements().Remove("");
+  runner_.portals().Remove("");
+  const std::string text = reader.Text();
+  reader.ExpectEnd();
+  script_->statements = sql::Parse(text);
+  if (script_->statements.empty()) channel_.out.Send(Signal::kEmptyQuery);
+}
+
+void Conversation::OnParse(sql::FieldReader& reader) {
+  const std::string name = reader.Text();
+  if (name.empty()) runner_.statements().Remove(name);
+  const std::string text = reader.Text();
+  auto prepared = std::make_shared<Prepared>();
+  prepared->declared_types.resize(reader.Int<uint16_t>());
+  for (sql::TypeOid& type : prepared->declared_types) type = reader.Int<sql::TypeOid>();
+  reader.ExpectEnd();
+
+  std::vector<sql::Statement> statements = sql::Parse(text);
+  if (statements.size() > 1) {
+    throw Error(sqlstate::kSyntaxError, "cannot insert multiple commands into a prepared statement");
+  }
+  if (!statements.empty()) prepared->statement = std::move(statements.front());
+  runner_.statements().Add(name, std::move(prepared));
+  channel_.out.Send(Signal::kParseComplete);
+}
+
+void Conversation::OnBind(sql::FieldReader& reader) {
+  const std::string name = reader.Text();
+  auto portal = std::make_shared<Portal>(Portal{.prepared = runner_.statements().Get(reader.Text())});
+  const Prepared& prepared = *portal->prepared;
+  const std::vector<sql::Format> formats = ReadFormats(reader);
+  const size_t count = reader.Int<uint16_t>();
+  const size_t needed = (prepared.promised ? prepared.promised->parameters : prepared.declared_types).size();
+  if (prepared.promised ? count != needed : count < needed) {
+    throw Error(sqlstate::kProtocolViolation, "{} parameters were given to a statement that has {}", count, needed);
+  }
+  for (const sql::Format format : ExpandFormats(formats, count)) {
+    const size_t index = portal->parameters.size();
+    const sql::TypeOid type = index < prepared.declared_types.size() ? prepared.declared_types[index] : sql::oid::kOpen;
+    portal->parameters.push_back({type, format, reader.Sized()});
+    if (const auto& bytes = portal->parameters.back().bytes; bytes && format == sql::Format::kText) {
+      sql::CheckText(*bytes);
+    }
+  }
+  portal->formats = ReadFormats(reader);
+  reader.ExpectEnd();
+  // An explicit request for text, which FETCH must not take for none.
+  if (portal->formats.empty()) portal->formats = {sql::Format::kText};
+  TypeBinaryParameters(*portal);
+  runner_.portals().Add(name, std::move(portal));
+  channel_.out.Send(Signal::kBindComplete);
+}
+
+// Binary bytes mean nothing without a type: an open one is the type that the client was told, or would be told.
+void Conversation::TypeBinaryParameters(Portal& portal) {
+  const Prepared& prepared = *portal.prepared;
+  std::optional<std::vector<sql::TypeOid>> types;
+  for (size_t i = 0; i < portal.parameters.size(); ++i) {
+    sql::Parameter& parameter = portal.parameters[i];
+    if (parameter.format == sql::Format::kText || !parameter.bytes || !sql::oid::IsOpen(parameter.type)) continue;
+    if (!types) {
+      types = prepared.promised ? prepared.promised->parameters
+                                : runner_.Describe(prepared, prepared.declared_types).parameters;
+    }
+    if (i < types->size()) parameter.type = (*types)[i];
+  }
+}
+
+void Conversation::OnDescribe(sql::FieldReader& reader) {
+  const Target target = ReadTarget(reader);
+  target.is_portal ? DescribePortal(target.name) : DescribeStatement(*runner_.statements().Get(target.name));
+}
+
+void Conversation::DescribeStatement(Prepared& prepared) {
+  prepared.promised = runner_.Describe(prepared, prepared.declared_types);
+  channel_.out.ParameterDescription(prepared.promised->parameters);
+  SendColumns(prepared.promised->columns, {});
+}
+
+// Most drivers describe every portal just before they run it. Running it first saves planning it twice.
+void Conversation::DescribePortal(const std::string& name) {
+  auto portal = runner_.portals().Get(name);
+  if (portal->started) return SendColumns(ColumnsOf(*portal), portal->formats);
+  if (portal->prepared->As<sql::CopyIn>()) return channel_.out.Send(Signal::kNoData);
+  if (const auto limit = TakeExecuteOf(name)) {
+    runner_.Start(*portal, channel_.in.NextIs(kSync));
+    SendColumns(ColumnsOf(*portal), portal->formats);
+    return BeginDelivery(std::move(portal), *limit);
+  }
+  std::vector<sql::TypeOid> types(portal->parameters.size());
+  std::ranges::transform(portal->parameters, types.begin(), &sql::Parameter::type);
+  portal->promised = runner_.Describe(*portal->prepared, types);
+  SendColumns(portal->promised->columns, portal->formats);
+}
+
+// If the next message executes this portal, takes it and returns its row limit.
+std::optional<uint64_t> Conversation::TakeExecuteOf(const std::string& name) {
+  const auto next = channel_.in.Peek(kMaxMessageBytes);
+  if (!next || next->type != kExecute) return std::nullopt;
+  sql::FieldReader reader(next->body);
+  if (reader.Text() != name) return std::nullopt;
+  channel_.in.Take(kMaxMessageBytes);
+  return ReadRowLimit(reader);
+}
+
+void Conversation::SendColumns(const std::optional<std::vector<sql::ResultColumn>>& columns,
+                               std::vector<sql::Format> formats) {
+  if (!columns) return channel_.out.Send(Signal::kNoData);
+  channel_.out.RowDescription(*columns, ExpandFormats(std::move(formats), columns->size()));
+}
+
+void Conversation::OnExecute(sql::FieldReader& reader) {
+  const std::string name = reader.Text();
+  const uint64_t limit = ReadRowLimit(reader);
+  if (!runner_.portals().Find(name)) runner_.RefuseInFailedTransaction();
+  auto portal = runner_.portals().Get(name);
+  if (!portal->started) {
+    runner_.Start(*portal, channel_.in.NextIs(kSync));
+  } else if (!portal->rows && portal->prepared->statement) {
+    throw Error(sqlstate::kUndefinedCursor, "portal \"{}\" has already run", name);
+  }
+  BeginDelivery(std::move(portal), limit);
+}
+
+void Conversation::OnClose(sql::FieldReader& reader) {
+  const Target target = ReadTarget(reader);
+  target.is_portal ? runner_.portals().Remove(target.name) : runner_.statements().Remove(target.name);
+  channel_.out.Send(Signal::kCloseComplete);
+}
+
+void Conversation::ContinueScript() {
+  if (script_->next == script_->statements.size()) return Sync();
+  auto prepared = std::make_shared<Prepared>(Prepared{.statement = std::move(script_->statements[script_->next++])});
+  auto portal = std::make_shared<Portal>(Portal{.prepared = std::move(prepared)});
+  runner_.Start(*portal, script_->next == script_->statements.size());
+  if (portal->rows) SendColumns(portal->rows->columns(), portal->formats);
+  BeginDelivery(std::move(portal), kAllRows);
+}
+
+void Conversation::BeginDelivery(std::shared_ptr<Portal> portal, uint64_t limit) {
+  if (!portal->prepared->statement) return channel_.out.Send(Signal::kEmptyQuery);
+  if (!portal->rows) return channel_.out.CommandComplete(portal->tag);
+  std::vector<sql::Format> formats = ExpandFormats(portal->formats, portal->rows->columns().size());
+  delivery_ = {std::move(portal), std::move(formats), limit};
+}
+
+void Conversation::ContinueDelivery() {
+  auto& [portal, formats, limit, sent] = *delivery_;
+  interrupt_.ThrowIfRequested();
+  const uint64_t wanted = std::min(limit - sent, portal->rows_allowed);
+  const size_t count = wanted == 0 ? 0 : channel_.out.DataRows(*portal->rows, wanted, formats);
+  sent += count;
+  portal->rows_allowed -= count;
+  if (sent == limit) {
+    channel_.out.Send(Signal::kPortalSuspended);
+  } else if (count == 0) {
+    const bool counted = portal->tag == "SELECT" || portal->tag == "FETCH";
+    channel_.out.CommandComplete(counted ? fmt::format("{} {}", portal->tag, sent) : portal->tag);
+  } else {
+    return;
+  }
+  delivery_.reset();
+}
+
+void Conversation::Fail(const Error& error) {
+  interrupt_.EndWork();
+  delivery_.reset();
+  channel_.out.ErrorResponse(error);
+  runner_.Fail(error);
+  skipping_to_sync_ = true;
+  flush_ = true;
+  if (script_) Sync();
+}
+
+void Conversation::Sync() {
+  script_.reset();
+  try {
+    runner_.Sync();
+  } catch (...) {
+    Fail(CurrentError());
+  }
+  SendReady();
+}
+
+void Conversation::SendReady() {
+  interrupt_.EndWork();
+  for (const auto& [name, value] : session_->TakeChangedSettings()) channel_.out.ParameterStatus(name, value);
+  channel_.out.ReadyForQuery(session_->status());
+  skipping_to_sync_ = false;
+  flush_ = true;
+}
+
+}  // namespace varve::pgwire

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "pgwire/backend.h"
+#include "pgwire/copy_in.h"
+#include "pgwire/interrupt.h"
+#include "pgwire/statement_runner.h"
+#include "sql/pg_bytes.h"
+
+namespace varve::pgwire {
+
+// The simple and the extended query protocol of one authenticated connection. Does no I/O, and can stop between any two
+// batches of rows, so a client that reads slowly holds no thread. For one thread at a time, except for interrupt().
+class Conversation {
+ public:
+  enum class Next { kAdvance, kReceive, kClose };
+
+  // Greets the client.
+  Conversation(std::unique_ptr<Session> session, Channel channel, CancelKey key);
+
+  // Works until there is output to send, or no input left, and says what to do once the output is sent. May block in
+  // the session. Whatever it throws ends the connection.
+  Next Advance();
+
+  Interrupt& interrupt() { return interrupt_; }
+  // Whether the client keeps old versions from being collected.
+  bool holds_pin() const { return runner_.in_transaction(); }
+
+ private:
+  // The rows that answer one Execute, or one statement of a simple query.
+  struct Delivery {
+    std::shared_ptr<Portal> portal;
+    std::vector<sql::Format> formats;
+    uint64_t limit = kAllRows;
+    uint64_t sent = 0;
+  };
+
+  // The statements of a simple query.
+  struct Script {
+    std::vector<sql::Statement> statements;
+    size_t next = 0;
+  };
+
+  void Dispatch(const Message& message);
+  void OnQuery(sql::FieldReader& reader);
+  void OnParse(sql::FieldReader& reader);
+  void OnBind(sql::FieldReader& reader);
+  void OnDescribe(sql::FieldReader& reader);
+  void OnExecute(sql::FieldReader& reader);
+  void OnClose(sql::FieldReader& reader);
+
+  void TypeBinaryParameters(Portal& portal);
+  void DescribeStatement(Prepared& prepared);
+  void DescribePortal(const std::string& name);
+  void SendColumns(const std::optional<std::vector<sql::ResultColumn>>& columns, std::vector<sql::Format> formats);
+  std::optional<uint64_t> TakeExecuteOf(const std::string& name);
+
+  void ContinueScript();
+  void BeginDelivery(std::shared_ptr<Portal> portal, uint64_t limit);
+  void ContinueDelivery();
+  void Fail(const Error& error);
+  void Sync();
+  void SendReady();
+
+  // The order matters: rows are destroyed before their session.
+  std::unique_ptr<Session> session_;
+  Channel channel_;
+  Interrupt interrupt_;
+  StatementRunner runner_;
+  std::optional<Script> script_;
+  std::optional<Delivery> delivery_;
+  bool skipping_to_sync_ = false;
+  bool flush_ = false;
+};
+
+}  // namespace varve::pgwire

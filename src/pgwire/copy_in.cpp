@@ -1,0 +1,55 @@
+#include "pgwire/copy_in.h"
+
+#include "base/text.h"
+#include "pgwire/limits.h"
+#include "sql/pg_bytes.h"
+
+namespace varve::pgwire {
+
+CopyIn::CopyIn(const sql::CopyIn& statement, Channel& channel, Interrupt& interrupt)
+    : channel_(channel), interrupt_(interrupt) {
+  // psql looks for lines, and for an end marker among them, unless it is told that the data is binary.
+  for (const auto& [name, value] : statement.options) {
+    const std::string format = Lowercase(value.value_or(""));
+    if (name == "format" && format != "text" && format != "csv") format_ = sql::Format::kBinary;
+  }
+  if (!channel_.copy_slots.try_acquire()) {
+    throw Error(sqlstate::kOverloaded, "too many COPY statements are running on this coordinator");
+  }
+}
+
+std::optional<std::string> CopyIn::Next() {
+  if (stage_ == Stage::kUnasked) {
+    channel_.out.CopyInResponse(format_);
+    stage_ = Stage::kReceiving;
+  }
+  while (stage_ == Stage::kReceiving) {
+    const auto message = channel_.in.Take(kMaxMessageBytes);
+    if (!message) {
+      interrupt_.ThrowIfRequested();
+      channel_.await_input();
+      continue;
+    }
+    switch (message->type) {
+      case 'd':
+        return std::string(message->body);
+      case 'c':
+        stage_ = Stage::kDone;
+        break;
+      case 'f':
+        throw Error(sqlstate::kCanceled, "COPY from stdin failed: {}", sql::FieldReader(message->body).Text());
+      case 'H':
+      case 'S':
+        break;  // Sent with the statement, before the client knew that it was a COPY.
+      default:
+        throw Error(sqlstate::kProtocolViolation, "unexpected message of type {:#04x} during COPY", message->type);
+    }
+  }
+  return std::nullopt;
+}
+
+void CopyIn::SkipRest() {
+  while (stage_ == Stage::kReceiving) Next();
+}
+
+}  // namespace varve::pgwire

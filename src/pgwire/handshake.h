@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "pgwire/backend.h"
+#include "pgwire/inbox.h"
+#include "pgwire/outbox.h"
+#include "pgwire/scram.h"
+
+namespace varve::pgwire {
+
+// A connection from its first byte until it has proved who it is, or has asked to cancel another. Does no I/O.
+class Handshake {
+ public:
+  using Result = std::variant<Login, CancelKey>;
+
+  // `decoy_secret` is the same for all connections of a server; `random_bytes` are new for each.
+  Handshake(Backend& backend, std::string decoy_secret, std::string random_bytes)
+      : backend_(backend), decoy_secret_(std::move(decoy_secret)), random_bytes_(std::move(random_bytes)) {}
+
+  // Empty while it needs more input. Whatever it throws ends the connection.
+  std::optional<Result> Advance(Inbox& in, Outbox& out);
+
+ private:
+  std::optional<CancelKey> OnFirstPacket(std::string_view packet, Outbox& out);
+  void OnSaslStart(std::string_view body, Outbox& out);
+  void OnSaslProof(std::string_view body, Outbox& out);
+
+  Backend& backend_;
+  std::string decoy_secret_;
+  std::string random_bytes_;
+  int encryption_requests_ = 0;
+  std::optional<Login> login_;
+  std::optional<ScramExchange> scram_;
+};
+
+}  // namespace varve::pgwire

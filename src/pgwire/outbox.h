@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+#include "pgwire/backend.h"
+#include "sql/values.h"
+
+namespace varve::pgwire {
+
+// What a client must present, on a second connection, to cancel a statement.
+struct CancelKey {
+  int32_t process_id = 0;
+  uint32_t secret = 0;
+};
+
+// The messages that have no body.
+enum class Signal : char {
+  kParseComplete = '1',
+  kBindComplete = '2',
+  kCloseComplete = '3',
+  kEmptyQuery = 'I',
+  kNoData = 'n',
+  kPortalSuspended = 's',
+};
+
+enum class AuthenticationStep : int32_t { kOk = 0, kSasl = 10, kSaslContinue = 11, kSaslFinal = 12 };
+
+// The bytes that wait to go to a client. Methods are named after the protocol's messages.
+class Outbox {
+ public:
+  void DeclineEncryption() { bytes_ += 'N'; }
+  void NegotiateProtocolVersion(int32_t version, std::span<const std::string> unknown_options);
+  void Authentication(AuthenticationStep step, std::string_view data = {});
+  void BackendKeyData(CancelKey key);
+  void ParameterStatus(std::string_view name, std::string_view value);
+  void ReadyForQuery(TransactionStatus status);
+
+  void Send(Signal signal);
+  void ParameterDescription(std::span<const sql::TypeOid> types);
+  void RowDescription(std::span<const sql::ResultColumn> columns, std::span<const sql::Format> formats);
+  // Returns their number, which is 0 at the end. Adds nothing if `rows` throws.
+  size_t DataRows(sql::Rows& rows, size_t limit, std::span<const sql::Format> formats);
+  void CopyInResponse(sql::Format format);
+  void CommandComplete(std::string_view tag);
+  void ErrorResponse(const Error& error) { Report("ERROR", error); }
+  // The connection closes after this one.
+  void Fatal(const Error& error) { Report("FATAL", error); }
+
+  std::string_view unsent() const { return std::string_view(bytes_).substr(sent_); }
+  void MarkSent(size_t count);
+  void FreeIfLarge();
+
+ private:
+  void Text(std::string_view text);
+  void Report(std::string_view severity, const Error& error);
+
+  std::string bytes_;
+  size_t sent_ = 0;
+};
+
+}  // namespace varve::pgwire

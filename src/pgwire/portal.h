@@ -1,0 +1,125 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "pgwire/limits.h"
+#include "sql/statement.h"
+#include "sql/values.h"
+
+// What a client can create, name and come back to.
+namespace varve::pgwire {
+
+inline constexpr uint64_t kAllRows = UINT64_MAX;
+
+struct Prepared {
+  std::optional<sql::Statement> statement;  // Empty for text without a statement.
+  std::vector<sql::TypeOid> declared_types;
+  // The last description that the client was sent. It decodes rows by it, so results must keep to it.
+  std::optional<sql::Description> promised;
+
+  // Null for another kind of statement.
+  template <typename Body>
+  const Body* As() const {
+    return statement ? std::get_if<Body>(&statement->body) : nullptr;
+  }
+  size_t bytes() const { return (statement ? statement->text.size() : 0) + std::span(declared_types).size_bytes(); }
+};
+
+// A statement with its parameters, and its progress. DECLARE makes one too.
+struct Portal {
+  std::shared_ptr<Prepared> prepared;
+  std::vector<sql::Parameter> parameters;
+  // None for text, one for all columns, or one for each.
+  std::vector<sql::Format> formats;
+  // As for Prepared, if the portal was described before it started.
+  std::optional<sql::Description> promised;
+
+  bool started = false;
+  std::string tag;
+  std::shared_ptr<sql::Rows> rows;  // A FETCH shares its cursor's.
+  uint64_t rows_allowed = kAllRows;
+
+  size_t bytes() const {
+    size_t total = prepared->bytes() + std::span(parameters).size_bytes();
+    for (const sql::Parameter& parameter : parameters) total += parameter.bytes ? parameter.bytes->size() : 0;
+    return total;
+  }
+};
+
+// One for each of `count` values. Throws if `formats` is meant for another number.
+inline std::vector<sql::Format> ExpandFormats(std::vector<sql::Format> formats, size_t count) {
+  if (count > UINT16_MAX) throw Error(sqlstate::kLimitExceeded, "a result has at most {} columns", UINT16_MAX);
+  if (formats.size() <= 1) formats.resize(count, formats.empty() ? sql::Format::kText : formats.front());
+  if (formats.size() != count) {
+    throw Error(sqlstate::kProtocolViolation, "{} formats were given for {} values", formats.size(), count);
+  }
+  return formats;
+}
+
+// Statements or portals by name. The one with the empty name is replaced by the next.
+template <typename T>
+class Registry {
+ public:
+  struct Kind {
+    std::string_view noun;
+    size_t max_count;
+    std::string_view duplicate_code;
+    std::string_view missing_code;
+  };
+
+  explicit Registry(const Kind& kind) : kind_(kind) {}
+
+  void Add(const std::string& name, std::shared_ptr<T> item) {
+    if (name.empty()) Remove(name);
+    if (entries_.contains(name)) throw Error(kind_.duplicate_code, "{} \"{}\" already exists", kind_.noun, name);
+    // The unnamed one is always admitted, so that a client at the limit can still clean up.
+    const size_t bytes = name.empty() ? 0 : name.size() + item->bytes();
+    const bool full = entries_.size() - entries_.count("") >= kind_.max_count || bytes_ + bytes > kMaxRetainedBytes;
+    if (full && !name.empty()) {
+      throw Error(sqlstate::kLimitExceeded, "a connection may keep {} {}s, of {} MB together; close some",
+                  kind_.max_count, kind_.noun, kMaxRetainedBytes >> 20);
+    }
+    entries_.emplace(name, Entry{std::move(item), bytes});
+    bytes_ += bytes;
+  }
+
+  std::shared_ptr<T> Find(const std::string& name) const {
+    const auto found = entries_.find(name);
+    return found == entries_.end() ? nullptr : found->second.item;
+  }
+
+  std::shared_ptr<T> Get(const std::string& name) const {
+    if (auto item = Find(name)) return item;
+    throw Error(kind_.missing_code, "{} \"{}\" does not exist", kind_.noun, name);
+  }
+
+  void Remove(const std::string& name) {
+    if (const auto entry = entries_.extract(name)) bytes_ -= entry.mapped().bytes;
+  }
+
+  // All but `kept`.
+  void Clear(const T* kept = nullptr) {
+    std::erase_if(entries_, [kept](const auto& named) { return named.second.item.get() != kept; });
+    bytes_ = entries_.empty() ? 0 : entries_.begin()->second.bytes;
+  }
+
+  bool empty() const { return entries_.empty(); }
+
+ private:
+  struct Entry {
+    std::shared_ptr<T> item;
+    size_t bytes;
+  };
+
+  Kind kind_;
+  std::map<std::string, Entry> entries_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace varve::pgwire

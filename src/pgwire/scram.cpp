@@ -1,0 +1,87 @@
+#include "pgwire/scram.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <openssl/evp.h>
+#include <openssl/sha.h>
+
+#include <vector>
+
+#include "base/crypto.h"
+#include "base/error.h"
+#include "pgwire/server.h"
+
+namespace varve::pgwire {
+namespace {
+
+constexpr int kIterations = 4096;
+constexpr size_t kSaltBytes = 16;
+
+std::string FormatVerifier(std::string_view salt, std::string_view salted_password) {
+  return fmt::format("{}${}:{}${}:{}", kScramMechanism, kIterations, Base64(salt),
+                     Base64(Sha256(HmacSha256(salted_password, "Client Key"))),
+                     Base64(HmacSha256(salted_password, "Server Key")));
+}
+
+[[noreturn]] void FailMalformed() { throw Error(sqlstate::kProtocolViolation, "malformed SCRAM message"); }
+
+bool DecodeDigest(std::string_view text, std::string& digest) {
+  return absl::Base64Unescape(text, &digest) && digest.size() == SHA256_DIGEST_LENGTH;
+}
+
+}  // namespace
+
+std::string MakeScramVerifier(std::string_view password) {
+  const std::string salt = RandomBytes(kSaltBytes);
+  std::string salted(SHA256_DIGEST_LENGTH, '\0');
+  VARVE_CHECK(PKCS5_PBKDF2_HMAC(password.data(), password.size(), reinterpret_cast<const unsigned char*>(salt.data()),
+                                salt.size(), kIterations, EVP_sha256(), salted.size(),
+                                reinterpret_cast<unsigned char*>(salted.data())) == 1);
+  return FormatVerifier(salt, salted);
+}
+
+std::string DecoyVerifier(std::string_view seed) {
+  return FormatVerifier(HmacSha256(seed, "salt").substr(0, kSaltBytes), HmacSha256(seed, "password"));
+}
+
+ScramExchange::ScramExchange(std::string_view verifier, std::string_view random_bytes) : nonce_(Base64(random_bytes)) {
+  const std::vector<std::string_view> parts = absl::StrSplit(verifier, absl::ByAnyChar("$:"));
+  if (parts.size() != 5 || parts[0] != kScramMechanism || !DecodeDigest(parts[3], stored_key_) ||
+      !DecodeDigest(parts[4], server_key_)) {
+    throw Error(sqlstate::kCorrupt, "the stored password is not a {} verifier", kScramMechanism);
+  }
+  iterations_ = parts[1];
+  encoded_salt_ = parts[2];
+}
+
+// The client sends "n,,n=USER,r=NONCE". It starts with y instead if it could bind the channel but thinks that we
+// cannot.
+std::string ScramExchange::Challenge(std::string_view client_first) {
+  const std::vector<std::string_view> parts = absl::StrSplit(client_first, ',');
+  if (parts.size() < 4 || (parts[0] != "n" && parts[0] != "y") || !parts[1].empty() || !parts[2].starts_with("n=") ||
+      !parts[3].starts_with("r=")) {
+    FailMalformed();
+  }
+  binding_header_ = fmt::format("{},,", parts[0]);
+  nonce_.insert(0, parts[3].substr(2));
+  std::string challenge = fmt::format("r={},s={},i={}", nonce_, encoded_salt_, iterations_);
+  transcript_ = fmt::format("{},{},", client_first.substr(binding_header_.size()), challenge);
+  return challenge;
+}
+
+// The client sends "c=HEADER,r=NONCE,p=PROOF".
+std::optional<std::string> ScramExchange::Verify(std::string_view client_final) const {
+  const std::vector<std::string_view> parts = absl::StrSplit(client_final, ',');
+  std::string client_key;
+  if (parts.size() < 3 || parts[0] != "c=" + Base64(binding_header_) || parts[1] != "r=" + nonce_ ||
+      !parts.back().starts_with("p=") || !DecodeDigest(parts.back().substr(2), client_key)) {
+    FailMalformed();
+  }
+  const std::string signed_text = transcript_ + std::string(client_final.substr(0, client_final.rfind(',')));
+  const std::string signature = HmacSha256(stored_key_, signed_text);
+  for (size_t i = 0; i < client_key.size(); ++i) client_key[i] ^= signature[i];
+  if (!SecretsEqual(Sha256(client_key), stored_key_)) return std::nullopt;
+  return "v=" + Base64(HmacSha256(server_key_, signed_text));
+}
+
+}  // namespace varve::pgwire

@@ -1,0 +1,146 @@
+#include "pgwire/server.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
+
+#include <array>
+#include <atomic>
+#include <ranges>
+#include <thread>
+#include <unordered_map>
+
+#include "pgwire/connection.h"
+
+namespace varve::pgwire {
+namespace {
+
+constexpr size_t kStackBytes = size_t{8} << 20;  // DuckDB's planner recurses as deeply as the query nests.
+// Sockets beyond max_connections, so that a full server can still refuse politely and hear cancel requests.
+constexpr size_t kSpareSockets = 1024;
+constexpr std::chrono::milliseconds kTick = 250ms;
+constexpr size_t kEventsPerWait = 256;
+constexpr int32_t kNoConnection = 0;  // Marks the events of the listener and of the doorbell.
+
+void RaiseProcessLimits() {
+  rlimit files{};
+  VARVE_CHECK(getrlimit(RLIMIT_NOFILE, &files) == 0);
+  files.rlim_cur = files.rlim_max;
+  if (setrlimit(RLIMIT_NOFILE, &files) != 0) spdlog::warn("cannot raise the limit on open files");
+
+  pthread_attr_t defaults;
+  size_t stack_bytes = 0;
+  VARVE_CHECK(pthread_getattr_default_np(&defaults) == 0 && pthread_attr_getstacksize(&defaults, &stack_bytes) == 0);
+  VARVE_CHECK(pthread_attr_setstacksize(&defaults, std::max(stack_bytes, kStackBytes)) == 0);
+  VARVE_CHECK(pthread_setattr_default_np(&defaults) == 0);
+  pthread_attr_destroy(&defaults);
+}
+
+}  // namespace
+
+// One thread watches every socket and passes on the news. It never reads, writes or waits for a session.
+struct Server::State {
+  State(ServerOptions options, Backend& backend) : listener(options.listen), commons(std::move(options), backend) {
+    RaiseProcessLimits();
+    commons.cancel = [this](CancelKey key) {
+      if (const auto connection = Find(key.process_id)) connection->Cancel(key.secret);
+    };
+    commons.forget = [this](int32_t process_id) { Forget(process_id); };
+    VARVE_CHECK(Watch(listener.descriptor(), EPOLLIN, kNoConnection) &&
+                Watch(doorbell.number(), EPOLLIN, kNoConnection));
+    watcher = std::jthread([this] { WatchUntilStopped(); });
+  }
+
+  ~State() {
+    stopping = true;
+    eventfd_write(doorbell.number(), 1);
+  }
+
+  // Edge-triggered, so a socket is registered once and a query costs no further call to the poller.
+  bool Watch(int descriptor, uint32_t events, int32_t process_id) const {
+    epoll_event event{.events = events | EPOLLET, .data = {.u32 = static_cast<uint32_t>(process_id)}};
+    return epoll_ctl(poller.number(), EPOLL_CTL_ADD, descriptor, &event) == 0;
+  }
+
+  void WatchUntilStopped() {
+    std::array<epoll_event, kEventsPerWait> events;
+    Instant next_tick = Now() + kTick;
+    while (!stopping || AbortAll()) {
+      const int count = epoll_wait(poller.number(), events.data(), events.size(), kTick.count());
+      for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+        if (event.data.u32 == kNoConnection) {
+          AcceptAll();
+        } else if (const auto connection = Find(event.data.u32)) {
+          connection->OnReady((event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0);
+        }
+      }
+      if (const Instant now = Now(); now >= next_tick) {
+        for (const auto& connection : All()) connection->OnTick(now);
+        AcceptAll();  // Those that found no room when they arrived.
+        next_tick = now + kTick;
+      }
+    }
+  }
+
+  void AcceptAll() {
+    while (!stopping) {
+      const std::lock_guard lock(mutex);
+      if (connections.size() >= commons.options.max_connections + kSpareSockets) return;
+      std::optional<Socket> socket = listener.Accept();
+      if (!socket) return;
+      do {
+        last_process_id = last_process_id % INT32_MAX + 1;
+      } while (connections.contains(last_process_id));
+      if (!Watch(socket->descriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP, last_process_id)) continue;
+      connections.emplace(last_process_id, std::make_shared<Connection>(commons, std::move(*socket), last_process_id));
+    }
+  }
+
+  // Returns whether any is still open.
+  bool AbortAll() {
+    const auto open = All();
+    for (const auto& connection : open) connection->Abort(Error(sqlstate::kShutdown, "the coordinator is stopping"));
+    return !open.empty();
+  }
+
+  std::shared_ptr<Connection> Find(int32_t process_id) {
+    const std::lock_guard lock(mutex);
+    const auto found = connections.find(process_id);
+    return found == connections.end() ? nullptr : found->second;
+  }
+
+  std::vector<std::shared_ptr<Connection>> All() {
+    const std::lock_guard lock(mutex);
+    return connections | std::views::values | std::ranges::to<std::vector>();
+  }
+
+  void Forget(int32_t process_id) {
+    const std::lock_guard lock(mutex);
+    connections.erase(process_id);
+    if (stopping && connections.empty()) eventfd_write(doorbell.number(), 1);
+  }
+
+  Listener listener;
+  Descriptor poller{epoll_create1(EPOLL_CLOEXEC)};
+  Descriptor doorbell{eventfd(0, EFD_CLOEXEC)};
+  std::atomic<bool> stopping = false;
+
+  std::mutex mutex;
+  std::unordered_map<int32_t, std::shared_ptr<Connection>> connections;
+  int32_t last_process_id = 0;
+
+  // Last, so that the threads end before anything that they use.
+  Commons commons;
+  std::jthread watcher;
+};
+
+Server::Server(ServerOptions options, Backend& backend)
+    : state_(std::make_unique<State>(std::move(options), backend)) {}
+
+Server::~Server() = default;
+
+const net::Address& Server::address() const { return state_->listener.address(); }
+
+}  // namespace varve::pgwire

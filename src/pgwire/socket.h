@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <utility>
+
+#include "base/error.h"
+#include "net/address.h"
+
+namespace varve::pgwire {
+
+inline Error ClientGone() { return {sqlstate::kConnectionFailure, "the client has gone away"}; }
+
+// Closes its file descriptor.
+class Descriptor {
+ public:
+  // Takes the result of a system call, and throws 58030 if that failed.
+  explicit Descriptor(int number);
+  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  ~Descriptor();
+
+  int number() const { return number_; }
+
+ private:
+  int number_;
+};
+
+// A TCP connection that never blocks. Both calls return 0 where they would, and throw 08006 once the client is gone.
+class Socket {
+ public:
+  explicit Socket(Descriptor descriptor);
+
+  size_t Read(std::span<char> buffer);
+  size_t Write(std::string_view bytes);
+  int descriptor() const { return descriptor_.number(); }
+
+ private:
+  Descriptor descriptor_;
+};
+
+class Listener {
+ public:
+  explicit Listener(net::Address address);
+
+  // Empty if nobody is waiting, or if the process is out of descriptors.
+  std::optional<Socket> Accept();
+  // With the port that was bound.
+  const net::Address& address() const { return address_; }
+  int descriptor() const { return descriptor_.number(); }
+
+ private:
+  net::Address address_;
+  Descriptor descriptor_;
+};
+
+}  // namespace varve::pgwire

@@ -1,0 +1,141 @@
+#include "pgwire/statement_runner.h"
+
+#include <algorithm>
+
+namespace varve::pgwire {
+namespace {
+
+template <typename T>
+void RemoveOneOrAll(Registry<T>& registry, const std::optional<std::string>& name) {
+  if (!name) return registry.Clear();
+  registry.Get(*name);
+  registry.Remove(*name);
+}
+
+void CheckPromise(const std::optional<sql::Description>& promised, const sql::Rows& rows) {
+  constexpr auto kType = &sql::ResultColumn::type;
+  if (promised && promised->columns && !std::ranges::equal(*promised->columns, rows.columns(), {}, kType, kType)) {
+    throw Error(sqlstate::kNotSupported, "cached plan must not change result type; prepare the statement again");
+  }
+}
+
+}  // namespace
+
+sql::Description StatementRunner::Describe(const Prepared& prepared, std::span<const sql::TypeOid> parameter_types) {
+  sql::Description description{.parameters = {parameter_types.begin(), parameter_types.end()}};
+  if (const auto* fetch = prepared.As<sql::Fetch>()) {
+    const auto cursor = portals_.Find(fetch->cursor);
+    if (cursor && cursor->rows && !fetch->move) description.columns = cursor->rows->columns();
+  } else if (prepared.statement && !prepared.As<sql::CloseCursor>() && !prepared.As<sql::Deallocate>()) {
+    interrupt_.ThrowIfRequested();
+    unsynced_ = true;
+    description = session_.Describe(*prepared.statement, parameter_types);
+    if (prepared.As<sql::DeclareCursor>()) description.columns.reset();
+  }
+  return description;
+}
+
+void StatementRunner::Start(Portal& portal, bool last) {
+  const Prepared& prepared = *portal.prepared;
+  portal.started = true;
+  if (!prepared.statement) return;
+  interrupt_.ThrowIfRequested();
+  if (const auto* fetch = prepared.As<sql::Fetch>()) {
+    Fetch(portal, *fetch);
+  } else if (const auto* close = prepared.As<sql::CloseCursor>()) {
+    RefuseInFailedTransaction();
+    RemoveOneOrAll(portals_, close->name);
+    portal.tag = close->name ? "CLOSE CURSOR" : "CLOSE CURSOR ALL";
+  } else if (const auto* deallocate = prepared.As<sql::Deallocate>()) {
+    RefuseInFailedTransaction();
+    RemoveOneOrAll(statements_, deallocate->name);
+    portal.tag = deallocate->name ? "DEALLOCATE" : "DEALLOCATE ALL";
+  } else if (const auto* declare = prepared.As<sql::DeclareCursor>()) {
+    Declare(portal, *declare, last);
+  } else if (prepared.As<sql::DiscardAll>()) {
+    Discard(portal, last);
+  } else {
+    RunInSession(portal, last);
+  }
+  if (portal.rows) CheckPromise(portal.promised ? portal.promised : prepared.promised, *portal.rows);
+}
+
+void StatementRunner::Sync() {
+  if (session_.status() == TransactionStatus::kIdle) portals_.Clear();
+  unsynced_ = false;
+  session_.Sync();
+}
+
+void StatementRunner::Fail(const Error& error) {
+  portals_.Clear();
+  session_.Fail(error);
+}
+
+void StatementRunner::RefuseInFailedTransaction() const {
+  if (session_.status() != TransactionStatus::kFailed) return;
+  throw Error(sqlstate::kFailedTransaction,
+              "current transaction is aborted, commands ignored until end of transaction block");
+}
+
+void StatementRunner::Fetch(Portal& portal, const sql::Fetch& fetch) {
+  RefuseInFailedTransaction();
+  const auto cursor = portals_.Get(fetch.cursor);
+  if (!cursor->rows) throw Error(sqlstate::kUndefinedCursor, "cursor \"{}\" has no rows to fetch", fetch.cursor);
+  if (fetch.count == 0 && !fetch.move) throw Error(sqlstate::kNotSupported, "a cursor cannot fetch a row again");
+  portal.rows_allowed = fetch.count.value_or(kAllRows);
+  if (!fetch.move) {
+    portal.tag = "FETCH";
+    portal.rows = cursor->rows;
+    if (portal.formats.empty()) portal.formats = cursor->formats;
+    return;
+  }
+  const std::vector formats(cursor->rows->columns().size(), sql::Format::kBinary);
+  uint64_t moved = 0;
+  for (std::string skipped; moved < portal.rows_allowed; skipped.clear()) {
+    interrupt_.ThrowIfRequested();
+    const size_t count = cursor->rows->Encode(portal.rows_allowed - moved, formats, skipped);
+    if (count == 0) break;
+    moved += count;
+  }
+  portal.tag = fmt::format("MOVE {}", moved);
+}
+
+void StatementRunner::Declare(Portal& portal, const sql::DeclareCursor& declare, bool last) {
+  if (last && session_.status() == TransactionStatus::kIdle) {
+    throw Error(sqlstate::kNoTransaction, "DECLARE CURSOR can only be used in transaction blocks");
+  }
+  const auto cursor = std::make_shared<Portal>(Portal{
+      .prepared = portal.prepared,
+      .parameters = portal.parameters,
+      .formats = {declare.binary ? sql::Format::kBinary : sql::Format::kText},
+      .started = true,
+      .tag = "SELECT",
+  });
+  portals_.Add(declare.name, cursor);
+  RunInSession(portal, last);
+  cursor->rows = std::move(portal.rows);
+  portal.tag = "DECLARE CURSOR";
+}
+
+void StatementRunner::Discard(Portal& portal, bool last) {
+  portals_.Clear(&portal);
+  RunInSession(portal, last);
+  statements_.Clear();
+}
+
+void StatementRunner::RunInSession(Portal& portal, bool last) {
+  const Prepared& prepared = *portal.prepared;
+  const bool commits_implicitly = last && session_.status() == TransactionStatus::kIdle && !prepared.As<sql::Begin>();
+  if (commits_implicitly || prepared.As<sql::Commit>() || prepared.As<sql::Rollback>()) portals_.Clear(&portal);
+
+  std::optional<CopyIn> copy;
+  if (const auto* statement = prepared.As<sql::CopyIn>()) copy.emplace(*statement, channel_, interrupt_);
+  unsynced_ = true;
+  Outcome outcome =
+      session_.Execute(*prepared.statement, portal.parameters, [&copy] { return copy.value().Next(); }, last);
+  if (copy) copy->SkipRest();
+  portal.tag = std::move(outcome.tag);
+  portal.rows = std::move(outcome.rows);
+}
+
+}  // namespace varve::pgwire

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "pgwire/backend.h"
+#include "pgwire/copy_in.h"
+#include "pgwire/interrupt.h"
+#include "pgwire/portal.h"
+
+namespace varve::pgwire {
+
+// Keeps a connection's statements and portals, and starts them: cursor statements here, the others in the session.
+// It sees to it that no portal outlives its transaction.
+class StatementRunner {
+ public:
+  StatementRunner(Session& session, Channel& channel, Interrupt& interrupt)
+      : session_(session), channel_(channel), interrupt_(interrupt) {}
+
+  Registry<Prepared>& statements() { return statements_; }
+  Registry<Portal>& portals() { return portals_; }
+
+  sql::Description Describe(const Prepared& prepared, std::span<const sql::TypeOid> parameter_types);
+  // Gives the portal its tag and rows. `last` says that the implicit transaction ends after it.
+  void Start(Portal& portal, bool last);
+
+  void Sync();
+  void Fail(const Error& error);
+  void RefuseInFailedTransaction() const;
+  bool in_transaction() const { return unsynced_ || session_.status() != TransactionStatus::kIdle; }
+
+ private:
+  void Fetch(Portal& portal, const sql::Fetch& fetch);
+  void Declare(Portal& portal, const sql::DeclareCursor& declare, bool last);
+  void Discard(Portal& portal, bool last);
+  void RunInSession(Portal& portal, bool last);
+
+  Session& session_;
+  Channel& channel_;
+  Interrupt& interrupt_;
+  Registry<Prepared> statements_{
+      {"prepared statement", kMaxPreparedStatements, sqlstate::kDuplicateStatement, sqlstate::kUndefinedStatement}};
+  Registry<Portal> portals_{{"cursor", kMaxPortals, sqlstate::kDuplicateCursor, sqlstate::kUndefinedCursor}};
+  bool unsynced_ = false;  // The session has been used since the last Sync.
+};
+
+}  // namespace varve::pgwire
