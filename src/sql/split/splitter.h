@@ -5,12 +5,12 @@
 #include <duckdb/planner/logical_operator.hpp>
 
 #include <array>
-#include <cstdint>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "sql/exchange.h"
+#include "sql/split/options.h"
 
 namespace varve::sql {
 
@@ -20,12 +20,6 @@ inline constexpr std::array kPassesToDisable = {
     duckdb::OptimizerType::JOIN_FILTER_PUSHDOWN,        // Links operators across cuts; each side reruns it.
     duckdb::OptimizerType::LATE_MATERIALIZATION,        // Needs row IDs.
     duckdb::OptimizerType::SAMPLING_PUSHDOWN,
-};
-
-struct SplitOptions {
-  // A join's other side goes with a fragment only if it reads at most this many bytes of values, by estimate. Every
-  // worker repeats that work.
-  uint64_t broadcast_bytes = 256 << 20;
 };
 
 class Gather;

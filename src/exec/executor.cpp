@@ -1,0 +1,147 @@
+#include "exec/executor.h"
+
+#include <duckdb.hpp>
+#include <duckdb/main/extension/extension_loader.hpp>
+#include <duckdb/main/settings.hpp>
+
+#include <algorithm>
+#include <limits>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "exec/file_scanner.h"
+#include "exec/fragment/runner.h"
+#include "sql/kernel.h"
+#include "sql/split/fragment_plan.h"
+
+namespace varve::exec {
+namespace {
+
+// A run takes no further unit once its batch is expected to be this large.
+constexpr size_t kTargetBatchBytes = 8 << 20;
+// An aggregate's size shows only when the run ends, so runs are limited in rows, by the bytes per row seen so far.
+constexpr uint64_t kFirstRunRows = 1 << 20;
+constexpr uint64_t kMaxRunGrowth = 4;
+
+class Fragment : public OpenFragment {
+ public:
+  Fragment(duckdb::DatabaseInstance& database, FileScanner& scanner, const std::string& plan,
+           std::shared_ptr<cache::ReadContext> reads)
+      : database_(database),
+        scanner_(scanner),
+        reads_(std::move(reads)),
+        plan_(sql::ParsePlan(plan)),
+        builder_(NewRunner(nullptr)),
+        idle_{builder_} {
+    builder_->PrefetchJoins();
+  }
+
+  std::string Run(UnitSource& units) override {
+    return sql::IntoKernel([&] {
+      BuildJoinsOnce();
+      auto [runner, row_limit] = TakeRunner();
+      Runner::Result result = runner->Run(units, {.rows = row_limit, .bytes = kTargetBatchBytes});
+      ReturnRunner(std::move(runner), result);
+      return std::move(result.batch);
+    });
+  }
+
+  void Prefetch(const Unit& unit) override {
+    const duckdb::PhysicalTableScan& scan = builder_->driving_scan();
+    std::unique_lock lock(mutex_);
+    const duckdb::TableFilterSet* filters = join_filters_ ? join_filters_.get() : scan.table_filters.get();
+    lock.unlock();
+    sql::IntoKernel([&] { scanner_.Prefetch(MakeRequest(scan, filters, reads_), unit); });
+  }
+
+ private:
+  std::shared_ptr<Runner> NewRunner(std::shared_ptr<Runner> builder) const {
+    return std::make_shared<Runner>(database_, scanner_, plan_, reads_, std::move(builder));
+  }
+
+  void BuildJoinsOnce() {
+    const std::lock_guard build_lock(build_mutex_);
+    if (build_error_) throw Error(*build_error_);
+    if (std::exchange(built_, true)) return;
+    try {
+      builder_->BuildJoins();
+    } catch (...) {
+      build_error_ = sql::CurrentKernelError();
+      throw Error(*build_error_);
+    }
+    const duckdb::PhysicalTableScan& scan = builder_->driving_scan();
+    if (!scan.dynamic_filters || !scan.dynamic_filters->HasFilters()) return;
+    const std::lock_guard lock(mutex_);
+    join_filters_ = scan.dynamic_filters->GetFinalTableFilters(scan, scan.table_filters.get());
+  }
+
+  std::pair<std::shared_ptr<Runner>, uint64_t> TakeRunner() {
+    std::unique_lock lock(mutex_);
+    const uint64_t row_limit = row_limit_;
+    if (idle_.empty()) {
+      lock.unlock();
+      return {NewRunner(builder_), row_limit};
+    }
+    std::shared_ptr<Runner> runner = std::move(idle_.back());
+    idle_.pop_back();
+    return {std::move(runner), row_limit};
+  }
+
+  void ReturnRunner(std::shared_ptr<Runner> runner, const Runner::Result& result) {
+    const std::lock_guard lock(mutex_);
+    idle_.push_back(std::move(runner));
+    if (result.rows == 0) return;
+    const uint64_t fitting = result.rows * kTargetBatchBytes / std::max<size_t>(result.batch.size(), 1);
+    row_limit_ = std::clamp<uint64_t>(fitting, 1, std::max(row_limit_, result.rows * kMaxRunGrowth));
+  }
+
+  duckdb::DatabaseInstance& database_;
+  FileScanner& scanner_;
+  const std::shared_ptr<cache::ReadContext> reads_;
+  const sql::pb::FragmentPlan plan_;
+  const std::shared_ptr<Runner> builder_;
+
+  std::mutex build_mutex_;  // Held while building, so that other threads wait for the tables.
+  bool built_ = false;
+  std::optional<Error> build_error_;
+
+  std::mutex mutex_;
+  std::vector<std::shared_ptr<Runner>> idle_;  // At most as many as there were runs at once.
+  uint64_t row_limit_ = kFirstRunRows;
+  duckdb::unique_ptr<duckdb::TableFilterSet> join_filters_;  // With the scan's own; set once.
+};
+
+std::unique_ptr<duckdb::DBConfig> WorkerConfig(const ExecutorOptions& options) {
+  // No folder to spill to: a join that spills defers rows to a second pass, and a shared table has none.
+  auto config = sql::KernelConfig({.memory_bytes = options.memory_bytes});
+  // Rules out the one kind of join that has no probing half, the IEJoin.
+  config->options.set_variables[duckdb::MergeJoinThresholdSetting::Name] =
+      duckdb::Value::UBIGINT(std::numeric_limits<uint64_t>::max());
+  return config;
+}
+
+}  // namespace
+
+struct Executor::State {
+  State(const ExecutorOptions& options, cache::ChunkReader& reader)
+      : database(nullptr, WorkerConfig(options).get()), scanner(*database.instance, reader) {
+    VARVE_CHECK(!duckdb::BufferManager::GetBufferManager(*database.instance).HasTemporaryDirectory());
+    duckdb::ExtensionLoader(*database.instance, "varve").RegisterFunction(TableReaderFunction());
+  }
+
+  duckdb::DuckDB database;
+  FileScanner scanner;
+};
+
+Executor::Executor(ExecutorOptions options, cache::ChunkReader& reader)
+    : state_(sql::IntoKernel([&] { return std::make_unique<State>(options, reader); })) {}
+
+Executor::~Executor() = default;
+
+std::shared_ptr<OpenFragment> Executor::Open(const std::string& plan, std::shared_ptr<cache::ReadContext> reads) {
+  return sql::IntoKernel(
+      [&] { return std::make_shared<Fragment>(*state_->database.instance, state_->scanner, plan, std::move(reads)); });
+}
+
+}  // namespace varve::exec

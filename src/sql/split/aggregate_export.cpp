@@ -1,0 +1,124 @@
+#include "sql/split/aggregate_export.h"
+
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+
+#include <cstring>
+
+#include "sql/split/distinct_count.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::AggregateFunction;
+using duckdb::AggregateInputData;
+using duckdb::ArrayVector;
+using duckdb::BoundAggregateExpression;
+using duckdb::data_ptr_t;
+using duckdb::FlatVector;
+using duckdb::FunctionData;
+using duckdb::idx_t;
+using duckdb::LogicalType;
+using duckdb::Vector;
+
+// An array of words, unlike a BLOB, is copied in one piece and lets the merge read aligned states in place.
+LogicalType StateType(const AggregateFunction& function) {
+  return LogicalType::ARRAY(LogicalType::UBIGINT, duckdb::AlignValue(function.state_size(function)) / sizeof(uint64_t));
+}
+
+uint64_t* StateAt(Vector& column, idx_t row) {
+  return FlatVector::GetData<uint64_t>(ArrayVector::GetEntry(column)) +
+         row * duckdb::ArrayType::GetSize(column.GetType());
+}
+
+// DuckDB pads every state to whole words.
+void CopyStatesOut(Vector& states, AggregateInputData&, Vector& result, idx_t count, idx_t offset) {
+  states.Flatten(count);
+  const auto* pointers = FlatVector::GetData<data_ptr_t>(states);
+  const idx_t words = duckdb::ArrayType::GetSize(result.GetType());
+  uint64_t* out = StateAt(result, offset);
+  for (idx_t row = 0; row < count; ++row) std::memcpy(out + row * words, pointers[row], words * sizeof(uint64_t));
+}
+
+// The aggregate whose states are merged.
+struct Original : FunctionData {
+  Original(AggregateFunction function, const FunctionData* data)
+      : function(std::move(function)), data(data ? data->Copy() : nullptr) {}
+
+  duckdb::unique_ptr<FunctionData> Copy() const override { return duckdb::make_uniq<Original>(function, data.get()); }
+  bool Equals(const FunctionData& other) const override { return this == &other; }
+
+  AggregateFunction function;
+  duckdb::unique_ptr<FunctionData> data;
+};
+
+void CombineStates(Vector& sources, Vector& targets, AggregateInputData& input, idx_t count) {
+  auto& original = input.bind_data->Cast<Original>();
+  AggregateInputData original_input(original.data.get(), input.allocator);
+  original.function.combine(sources, targets, original_input, count);
+}
+
+void AddExportedStates(Vector* columns, AggregateInputData& input, idx_t, Vector& targets, idx_t count) {
+  columns[0].Flatten(count);
+  targets.Flatten(count);
+  const idx_t words = duckdb::ArrayType::GetSize(columns[0].GetType());
+  uint64_t* first = StateAt(columns[0], 0);
+  Vector sources(LogicalType::POINTER, count);
+  auto* pointers = FlatVector::GetData<uint64_t*>(sources);
+  for (idx_t row = 0; row < count; ++row) pointers[row] = first + row * words;
+  CombineStates(sources, targets, input, count);
+}
+
+void AddExportedStatesToOne(Vector* columns, AggregateInputData& input, idx_t, data_ptr_t state, idx_t count) {
+  Vector targets(duckdb::Value::POINTER(duckdb::CastPointerToValue(state)));
+  AddExportedStates(columns, input, 1, targets, count);
+}
+
+void FinalizeStates(Vector& states, AggregateInputData& input, Vector& result, idx_t count, idx_t offset) {
+  auto& original = input.bind_data->Cast<Original>();
+  AggregateInputData original_input(original.data.get(), input.allocator);
+  original.function.finalize(states, original_input, result, count, offset);
+}
+
+void MergeStates(BoundAggregateExpression& merge) {
+  AggregateFunction& function = merge.function;
+  merge.bind_info = duckdb::make_uniq<Original>(function, merge.bind_info.get());
+  function.arguments = {StateType(function)};
+  function.update = AddExportedStates;
+  function.simple_update = AddExportedStatesToOne;
+  function.combine = CombineStates;
+  function.finalize = FinalizeStates;
+}
+
+}  // namespace
+
+void ExportAggregate(BoundAggregateExpression& partial, const pb::AggregateExport& how) {
+  if (how.has_state()) {
+    partial.function.finalize = CopyStatesOut;
+    partial.function.return_type = StateType(partial.function);
+  } else if (how.has_distinct_values()) {
+    CollectDistinctValues(partial, how.distinct_values());
+  } else {
+    return;
+  }
+  partial.return_type = partial.function.return_type;
+}
+
+ExpressionPtr MergeExports(const BoundAggregateExpression& partial, const pb::AggregateExport& how,
+                           duckdb::ColumnBinding column) {
+  ExpressionPtr result = partial.Copy();
+  auto& merge = result->Cast<BoundAggregateExpression>();
+  LogicalType exported = partial.return_type;
+  if (how.has_state()) {
+    MergeStates(merge);
+    exported = merge.function.arguments[0];
+  } else if (how.has_distinct_values()) {
+    CountDistinctValues(merge, how.distinct_values());
+    exported = merge.function.arguments[0];
+  }
+  merge.filter = nullptr;
+  merge.children.clear();
+  merge.children.push_back(duckdb::make_uniq<duckdb::BoundColumnRefExpression>(exported, column));
+  return result;
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <duckdb/common/serializer/memory_stream.hpp>
+#include <duckdb/common/types/data_chunk.hpp>
+
+#include <string>
+#include <string_view>
+
+// A batch is a sequence of chunks. It holds no types: both ends know them from the plan. No rows make no bytes.
+namespace varve::sql {
+
+class BatchWriter {
+ public:
+  BatchWriter(duckdb::Allocator& allocator, const duckdb::vector<duckdb::LogicalType>& types);
+
+  void Append(duckdb::DataChunk& chunk);
+  // Leaves out the last rows, up to one chunk of them.
+  size_t bytes() const { return stream_.GetPosition(); }
+  std::string Finish();
+
+ private:
+  void Flush();
+
+  duckdb::DataChunk pending_;
+  duckdb::MemoryStream stream_;
+};
+
+class BatchReader {
+ public:
+  // `batch` must outlive the reader, but not the chunks.
+  explicit BatchReader(std::string_view batch = {}) : rest_(batch) {}
+
+  // `out` has the batch's types and was reset. False at the end.
+  bool Next(duckdb::DataChunk& out);
+
+ private:
+  std::string_view rest_;
+};
+
+}  // namespace varve::sql

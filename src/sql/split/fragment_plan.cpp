@@ -1,0 +1,150 @@
+#include "sql/split/fragment_plan.h"
+
+#include <duckdb/common/types/column/column_data_collection.hpp>
+#include <duckdb/execution/operator/scan/physical_column_data_scan.hpp>
+#include <duckdb/execution/physical_plan_generator.hpp>
+#include <duckdb/main/database.hpp>
+#include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/operator/logical_aggregate.hpp>
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
+#include <duckdb/storage/buffer_manager.hpp>
+#include <duckdb/transaction/meta_transaction.hpp>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "sql/split/aggregate_export.h"
+#include "sql/split/batch.h"
+#include "sql/split/operators.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::BaseStatistics;
+using duckdb::ClientContext;
+using duckdb::LogicalOperator;
+using duckdb::LogicalOperatorType;
+
+constexpr int kFormatVersion = 1;
+constexpr duckdb::field_id_t kTypeField = 100;
+constexpr duckdb::field_id_t kStatisticsField = 101;
+constexpr const char* kTimeZone = "TimeZone";
+constexpr const char* kCalendar = "Calendar";
+
+std::string PlanFormat() { return fmt::format("{}/{}", kFormatVersion, duckdb::DuckDB::SourceID()); }
+
+std::string Setting(const ClientContext& context, const std::string& name) {
+  duckdb::Value value;
+  VARVE_CHECK(context.TryGetCurrentSetting(name, value));
+  return value.ToString();
+}
+
+duckdb::vector<duckdb::unique_ptr<BaseStatistics>>* StatisticsOf(LogicalOperator& op) {
+  switch (op.type) {
+    case LogicalOperatorType::LOGICAL_COMPARISON_JOIN:
+      return &op.Cast<duckdb::LogicalComparisonJoin>().join_stats;
+    case LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY:
+      return &op.Cast<duckdb::LogicalAggregate>().group_stats;
+    default:
+      return nullptr;
+  }
+}
+
+std::string EncodeStatistics(const BaseStatistics* statistics) {
+  if (!statistics) return {};
+  duckdb::MemoryStream stream;
+  duckdb::BinarySerializer serializer(stream, LatestSerialization());
+  serializer.Begin();
+  serializer.WriteProperty(kTypeField, "type", statistics->GetType());
+  serializer.WriteProperty(kStatisticsField, "statistics", *statistics);
+  serializer.End();
+  return std::string(Written(stream));
+}
+
+duckdb::unique_ptr<BaseStatistics> DecodeStatistics(std::string_view bytes) {
+  if (bytes.empty()) return nullptr;
+  duckdb::MemoryStream stream = StreamOver(bytes);
+  duckdb::BinaryDeserializer deserializer(stream);
+  deserializer.Begin();
+  const auto type = deserializer.ReadProperty<duckdb::LogicalType>(kTypeField, "type");
+  deserializer.Set<const duckdb::LogicalType&>(type);
+  return deserializer.ReadProperty<BaseStatistics>(kStatisticsField, "statistics").ToUnique();
+}
+
+// Rows that came with the plan.
+class LogicalInput : public LogicalStandIn {
+ public:
+  LogicalInput(LogicalOperator& placeholder, std::string_view batch) : LogicalStandIn(placeholder), batch_(batch) {}
+
+  duckdb::PhysicalOperator& CreatePlan(ClientContext& context, duckdb::PhysicalPlanGenerator& planner) override {
+    duckdb::Allocator& allocator = duckdb::BufferAllocator::Get(context);
+    auto rows = duckdb::make_uniq<duckdb::ColumnDataCollection>(allocator, types);
+    duckdb::DataChunk chunk;
+    chunk.Initialize(allocator, types);
+    for (BatchReader reader(batch_); reader.Next(chunk); chunk.Reset()) rows->Append(chunk);
+    return planner.Make<duckdb::PhysicalColumnDataScan>(types, duckdb::PhysicalOperatorType::COLUMN_DATA_SCAN,
+                                                        estimated_cardinality, std::move(rows));
+  }
+
+ private:
+  std::string_view batch_;
+};
+
+void ApplyNotes(const pb::FragmentPlan& plan, OperatorPtr& op, int& next) {
+  const pb::OperatorNote& note = plan.notes().at(next++);
+  op->SetEstimatedCardinality(note.estimated_rows());
+  if (auto* statistics = StatisticsOf(*op)) {
+    for (const std::string& bytes : note.statistics()) statistics->push_back(DecodeStatistics(bytes));
+  }
+  if (note.has_input()) op = duckdb::make_uniq<LogicalInput>(*op, plan.inputs().at(static_cast<int>(note.input())));
+  for (OperatorPtr& child : op->children) ApplyNotes(plan, child, next);
+}
+
+}  // namespace
+
+pb::FragmentPlan EncodePlan(ClientContext& context, LogicalOperator& root,
+                            const std::vector<const LogicalOperator*>& placeholders) {
+  pb::FragmentPlan plan;
+  plan.set_format(PlanFormat());
+  plan.set_time_zone(Setting(context, kTimeZone));
+  plan.set_calendar(Setting(context, kCalendar));
+  plan.set_now_us(duckdb::MetaTransaction::Get(context).start_timestamp.value);
+  plan.set_operators(SerializeNode(root));
+  ForEachOperator(root, [&](LogicalOperator& op) {
+    pb::OperatorNote& note = *plan.add_notes();
+    note.set_estimated_rows(op.estimated_cardinality);
+    if (const auto* statistics = StatisticsOf(op)) {
+      for (const auto& column : *statistics) note.add_statistics(EncodeStatistics(column.get()));
+    }
+    const auto input = std::ranges::find(placeholders, &op);
+    if (input != placeholders.end()) note.set_input(input - placeholders.begin());
+  });
+  return plan;
+}
+
+pb::FragmentPlan ParsePlan(const std::string& bytes) {
+  pb::FragmentPlan plan;
+  if (!plan.ParseFromString(bytes)) throw Error(sqlstate::kCorrupt, "a fragment's plan is damaged");
+  if (plan.format() != PlanFormat()) {
+    throw Error(sqlstate::kNotSupported, "this worker runs plans of format {}, but the coordinator sent {}",
+                PlanFormat(), plan.format());
+  }
+  return plan;
+}
+
+OperatorPtr DecodePlan(ClientContext& context, const pb::FragmentPlan& plan) {
+  context.config.set_variables[kTimeZone] = duckdb::Value(plan.time_zone());
+  context.config.set_variables[kCalendar] = duckdb::Value(plan.calendar());
+  duckdb::MetaTransaction::Get(context).start_timestamp = duckdb::timestamp_t(plan.now_us());
+
+  OperatorPtr root = DeserializeNode<LogicalOperator>(context, plan.operators());
+  int next_note = 0;
+  ApplyNotes(plan, root, next_note);
+  for (int i = 0; i < plan.exports_size(); ++i) {
+    ExportAggregate(root->expressions[i]->Cast<duckdb::BoundAggregateExpression>(), plan.exports(i));
+  }
+  PushJoinFiltersDown(*duckdb::Binder::CreateBinder(context), *root);
+  return root;
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <duckdb/main/client_context.hpp>
+
+#include <string>
+#include <vector>
+
+#include "sql/split/fragment_plan.pb.h"
+#include "sql/split/plan_tree.h"
+
+// A fragment's operators on their way from the coordinator to a worker.
+namespace varve::sql {
+
+// `placeholders` are the operators under `root` that stand for the plan's inputs, in order. The caller adds the inputs
+// and the exports.
+pb::FragmentPlan EncodePlan(duckdb::ClientContext& context, duckdb::LogicalOperator& root,
+                            const std::vector<const duckdb::LogicalOperator*>& placeholders);
+
+// Throws if the bytes are damaged or come from another version.
+pb::FragmentPlan ParsePlan(const std::string& bytes);
+
+// Gives `context`, which must be in a transaction, the query's settings and time, and returns operators that are ready
+// for physical planning. Their leftmost leaf is the driving scan.
+OperatorPtr DecodePlan(duckdb::ClientContext& context, const pb::FragmentPlan& plan);
+
+}  // namespace varve::sql

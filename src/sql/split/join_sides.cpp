@@ -1,0 +1,72 @@
+#include "sql/split/join_sides.h"
+
+#include <duckdb/planner/operator/logical_any_join.hpp>
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
+
+namespace varve::sql {
+namespace {
+
+using duckdb::JoinType;
+using duckdb::LogicalOperator;
+using duckdb::LogicalOperatorType;
+
+// Past this, a join on two inequalities is left to DuckDB's IEJoin, which sorts both whole inputs.
+constexpr uint64_t kMaxRowsPerRangeProbe = 1000;
+
+bool NeedsBothSidesSorted(duckdb::LogicalComparisonJoin& join, size_t side) {
+  duckdb::idx_t ranges = 0;
+  return !join.HasEquality(ranges) && ranges > 1 &&
+         join.children[1 - side]->estimated_cardinality > kMaxRowsPerRangeProbe;
+}
+
+bool TypeDistributesOver(JoinType type, size_t side) {
+  switch (type) {
+    case JoinType::INNER:
+      return true;
+    case JoinType::LEFT:
+    case JoinType::SEMI:
+    case JoinType::ANTI:
+    case JoinType::MARK:
+    case JoinType::SINGLE:
+      return side == 0;
+    case JoinType::RIGHT:
+    case JoinType::RIGHT_SEMI:
+    case JoinType::RIGHT_ANTI:
+      return side == 1;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+bool DistributesOver(LogicalOperator& op, size_t side) {
+  switch (op.type) {
+    case LogicalOperatorType::LOGICAL_CROSS_PRODUCT:
+      return true;
+    case LogicalOperatorType::LOGICAL_COMPARISON_JOIN: {
+      auto& join = op.Cast<duckdb::LogicalComparisonJoin>();
+      return TypeDistributesOver(join.join_type, side) && !NeedsBothSidesSorted(join, side);
+    }
+    case LogicalOperatorType::LOGICAL_ANY_JOIN:
+      return TypeDistributesOver(op.Cast<duckdb::LogicalAnyJoin>().join_type, side);
+    default:
+      return false;
+  }
+}
+
+void SwapSides(LogicalOperator& join) {
+  std::swap(join.children[0], join.children[1]);
+  if (join.type == LogicalOperatorType::LOGICAL_CROSS_PRODUCT) return;
+  auto& typed = join.Cast<duckdb::LogicalJoin>();
+  typed.join_type = duckdb::InverseJoinType(typed.join_type);
+  std::swap(typed.left_projection_map, typed.right_projection_map);
+  for (size_t i = 0; i + 1 < typed.join_stats.size(); i += 2) std::swap(typed.join_stats[i], typed.join_stats[i + 1]);
+  if (join.type != LogicalOperatorType::LOGICAL_COMPARISON_JOIN) return;
+  for (duckdb::JoinCondition& condition : join.Cast<duckdb::LogicalComparisonJoin>().conditions) {
+    std::swap(condition.left, condition.right);
+    condition.comparison = duckdb::FlipComparisonExpression(condition.comparison);
+  }
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,106 @@
+#include "sql/split/partial_aggregate.h"
+
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+
+#include <algorithm>
+#include <optional>
+
+#include "sql/split/aggregate_export.h"
+#include "sql/split/distinct_count.h"
+#include "sql/split/properties.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::BoundAggregateExpression;
+using duckdb::ColumnBinding;
+using duckdb::LogicalAggregate;
+
+// Whether applying it to its own partial results gives its result.
+bool MergesItself(const BoundAggregateExpression& aggregate, bool grouped) {
+  if (aggregate.children.size() != 1 || aggregate.children[0]->return_type != aggregate.return_type) return false;
+  const std::string& name = aggregate.function.name;
+  if (name == "min" || name == "max" || name == "any_value") return true;
+  // These keep NULLs, so they must not see the NULL of a part that had no rows.
+  return (name == "first" || name == "arbitrary" || name == "last") && grouped && !aggregate.filter;
+}
+
+// Nothing if the aggregate needs its rows.
+std::optional<pb::AggregateExport> ChooseExport(duckdb::ClientContext& context, LogicalAggregate& op,
+                                                const BoundAggregateExpression& aggregate) {
+  pb::AggregateExport how;
+  if (aggregate.order_bys) return std::nullopt;
+  if (aggregate.IsDistinct()) {
+    if (aggregate.function.name != "count") return std::nullopt;
+    const auto domain = FindDomain(context, *aggregate.children[0], *op.children[0]);
+    if (!domain) return std::nullopt;
+    *how.mutable_distinct_values() = *domain;
+  } else if (HasPlainState(aggregate)) {
+    how.set_state(true);
+  } else if (!MergesItself(aggregate, !op.groups.empty())) {
+    return std::nullopt;
+  }
+  return how;
+}
+
+// Makes `expression` a group of `partial`, and leaves a reference to that group in its place.
+void MoveToGroups(ExpressionPtr& expression, LogicalAggregate& partial) {
+  const auto is_same = [&](const ExpressionPtr& group) { return !group->IsVolatile() && group->Equals(*expression); };
+  const size_t index = std::ranges::find_if(partial.groups, is_same) - partial.groups.begin();
+  auto reference = duckdb::make_uniq<duckdb::BoundColumnRefExpression>(expression->GetName(), expression->return_type,
+                                                                       ColumnBinding(partial.group_index, index));
+  if (index == partial.groups.size()) partial.groups.push_back(std::move(expression));
+  expression = std::move(reference);
+}
+
+// Whatever the grouping sets are, the parts group by all their columns.
+void MoveGroups(LogicalAggregate& aggregate, LogicalAggregate& partial) {
+  for (size_t i = 0; i < aggregate.groups.size(); ++i) {
+    MoveToGroups(aggregate.groups[i], partial);
+    if (partial.group_stats.size() == partial.groups.size()) continue;
+    const bool known = i < aggregate.group_stats.size() && aggregate.group_stats[i];
+    partial.group_stats.push_back(known ? aggregate.group_stats[i]->ToUnique() : nullptr);
+  }
+}
+
+}  // namespace
+
+std::vector<pb::AggregateExport> AddPartialAggregate(duckdb::Binder& binder, LogicalAggregate& aggregate) {
+  duckdb::ClientContext& context = binder.context;
+  std::vector<std::optional<pb::AggregateExport>> choices;
+  for (const ExpressionPtr& expression : aggregate.expressions) {
+    const auto& call = expression->Cast<BoundAggregateExpression>();
+    choices.push_back(ChooseExport(context, aggregate, call));
+    if (!choices.back() && (!call.IsDistinct() || call.children.empty())) return {};
+  }
+  if (MobilityOf(context, aggregate) == Mobility::kCoordinatorOnly) return {};
+
+  const duckdb::idx_t group_index = binder.GenerateTableIndex();
+  auto partial =
+      duckdb::make_uniq<LogicalAggregate>(group_index, binder.GenerateTableIndex(), duckdb::vector<ExpressionPtr>());
+  MoveGroups(aggregate, *partial);
+  std::vector<pb::AggregateExport> exports;
+  for (size_t i = 0; i < choices.size(); ++i) {
+    ExpressionPtr& expression = aggregate.expressions[i];
+    if (!choices[i]) {
+      // DISTINCT ignores repeats, so the parts drop them by grouping on all that the aggregate reads.
+      duckdb::ExpressionIterator::EnumerateChildren(*expression,
+                                                    [&](ExpressionPtr& child) { MoveToGroups(child, *partial); });
+      continue;
+    }
+    // A state fits only the very function that made it, which is the one that the worker's deserialiser finds.
+    ExpressionPtr part = DeserializeNode<duckdb::Expression>(context, SerializeNode(*expression));
+    auto& call = part->Cast<BoundAggregateExpression>();
+    call.aggr_type = duckdb::AggregateType::NON_DISTINCT;
+    expression = MergeExports(call, *choices[i], ColumnBinding(partial->aggregate_index, exports.size()));
+    partial->expressions.push_back(std::move(part));
+    exports.push_back(*choices[i]);
+  }
+  partial->group_stats.resize(partial->groups.size());
+  partial->SetEstimatedCardinality(aggregate.estimated_cardinality);
+  PutAbove(aggregate.children[0], std::move(partial));
+  return exports;
+}
+
+}  // namespace varve::sql
