@@ -11,12 +11,25 @@
 
 namespace varve::store::standin {
 
+enum class Fault {
+  kInternalError,   // 500, and nothing is applied.
+  kSlowDown,        // 503, and nothing is applied.
+  kConflict,        // 409 to a conditional PUT, and nothing is stored.
+  kLostReply,       // Applied, and then the connection closes.
+  kLateWrite,       // 500 to a PUT, which is applied up to two seconds later.
+  kShortBody,       // The connection closes halfway through an object.
+  kStall,           // A GET is answered five seconds late. Never drawn at random: the latency has its own tail.
+  kErrorInSuccess,  // An error inside the 200 that should complete a multipart upload.
+  kEmptyPage,       // A list page without keys, which says that there are more.
+  kKeyNotDeleted,   // A batch delete fails for every other key.
+};
+
 struct Options {
   std::filesystem::path dir;
   net::Address listen;
   Credentials credentials;
-  Duration latency{};  // The median of a GET; other requests scale with it.
-  double error_rate = 0;
+  Duration latency{};     // The median of a GET; other requests scale with it.
+  double error_rate = 0;  // The share of requests that meet a fault.
 };
 
 // The part of S3 that Varve uses, durable on a local disk. Every bucket exists. Serves from construction.
@@ -26,6 +39,8 @@ class Server {
   ~Server();
 
   const net::Address& address() const;
+  // The next request that can meet `fault` does, whatever the error rate.
+  void InjectOnce(Fault fault);
 
  private:
   struct State;

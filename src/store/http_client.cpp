@@ -1,0 +1,207 @@
+#include "store/http_client.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <filesystem>
+#include <list>
+#include <new>
+#include <regex>
+
+#include "base/crypto.h"
+#include "base/error.h"
+
+namespace varve::store {
+namespace {
+
+constexpr size_t kMaxIdleChannels = 64;
+constexpr long kReceiveBufferBytes = 256 << 10;
+constexpr curl_off_t kMaxReservedBytes = 256 << 20;
+// Ends a transfer that trickles, and so never counts as silent.
+constexpr long kMinBytesPerSecond = 1024;
+constexpr long kTrickleSeconds = 60;
+
+// libcurl's own default is a path on the machine that built it.
+const char* TrustedCertificates() {
+  if (const char* chosen = std::getenv("SSL_CERT_FILE")) return chosen;
+  constexpr const char* kDebian = "/etc/ssl/certs/ca-certificates.crt";
+  constexpr const char* kRedHat = "/etc/pki/tls/certs/ca-bundle.crt";
+  return std::filesystem::exists(kDebian) ? kDebian : kRedHat;
+}
+
+template <typename Handle>
+Handle* Allocated(Handle* handle) {
+  if (handle == nullptr) throw std::bad_alloc();
+  return handle;
+}
+
+}  // namespace
+
+// One request on the wire. Destroying it early closes its connection.
+class HttpClient::Transfer {
+ public:
+  Transfer(const HttpClient& client, CURLM* channel, const HttpRequest& request) : channel_(channel) {
+    Connect(client.endpoint_ + request.target);
+    Sign(client, request.body);
+    Describe(request);
+    Set(CURLOPT_HTTPHEADER, headers_.get());
+    Set(CURLOPT_WRITEFUNCTION, &Transfer::Receive);
+    Set(CURLOPT_WRITEDATA, this);
+    VARVE_CHECK(curl_multi_add_handle(channel_, handle()) == CURLM_OK);
+  }
+  Transfer(const Transfer&) = delete;
+  ~Transfer() { curl_multi_remove_handle(channel_, handle()); }
+
+  CURL* handle() const { return handle_.get(); }
+
+  curl_off_t BytesMoved() const {
+    return Info<curl_off_t>(CURLINFO_SIZE_DOWNLOAD_T) + Info<curl_off_t>(CURLINFO_SIZE_UPLOAD_T);
+  }
+
+  HttpResponse Finish(CURLcode result) {
+    if (result != CURLE_OK) {
+      return {.failure = curl_easy_strerror(result),
+              .untrusted = result == CURLE_PEER_FAILED_VERIFICATION || result == CURLE_SSL_CACERT_BADFILE};
+    }
+    curl_header* etag = nullptr;
+    const bool tagged = curl_easy_header(handle(), "ETag", 0, CURLH_HEADER, -1, &etag) == CURLHE_OK;
+    return {.status = Info<long>(CURLINFO_RESPONSE_CODE), .body = std::move(body_), .etag = tagged ? etag->value : ""};
+  }
+
+ private:
+  void Connect(const std::string& url) {
+    static const char* const certificates = TrustedCertificates();
+    Set(CURLOPT_URL, url.c_str());
+    Set(CURLOPT_PROXY, "");
+    Set(CURLOPT_NOSIGNAL, 1L);
+    Set(CURLOPT_CAINFO, certificates);
+    Set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});  // A hedge must not share the slow connection.
+    Set(CURLOPT_BUFFERSIZE, kReceiveBufferBytes);
+    Set(CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
+    Set(CURLOPT_LOW_SPEED_TIME, kTrickleSeconds);
+  }
+
+  void Sign(const HttpClient& client, std::string_view body) {
+    const Credentials& credentials = client.credentials_;
+    Set(CURLOPT_AWS_SIGV4, client.signing_scope_.c_str());
+    Set(CURLOPT_USERNAME, credentials.access_key.c_str());
+    Set(CURLOPT_PASSWORD, credentials.secret_key.c_str());
+    AddHeader("x-amz-content-sha256: " + Hex(Sha256(body)));
+    if (!credentials.session_token.empty()) AddHeader("x-amz-security-token: " + credentials.session_token);
+  }
+
+  void Describe(const HttpRequest& request) {
+    Set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
+    for (const std::string& header : request.headers) AddHeader(header);
+    if (request.method != "PUT" && request.method != "POST") return;
+    Set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
+    Set(CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
+    AddHeader("Content-Type: application/octet-stream");
+    AddHeader("Expect:");  // Saves a round trip.
+  }
+
+  void AddHeader(const std::string& header) {
+    curl_slist* first = Allocated(curl_slist_append(headers_.get(), header.c_str()));
+    if (!headers_) headers_.reset(first);
+  }
+
+  static size_t Receive(const char* bytes, size_t, size_t count, Transfer* self) try {
+    if (self->body_.empty()) {
+      const auto announced = self->Info<curl_off_t>(CURLINFO_CONTENT_LENGTH_DOWNLOAD_T);
+      self->body_.reserve(std::clamp<curl_off_t>(announced, 0, kMaxReservedBytes));
+    }
+    self->body_.append(bytes, count);
+    return count;
+  } catch (const std::bad_alloc&) {
+    return CURL_WRITEFUNC_ERROR;
+  }
+
+  template <typename Value>
+  void Set(CURLoption option, Value value) {
+    const CURLcode result = curl_easy_setopt(handle(), option, value);
+    if (result != CURLE_OK) throw Error(sqlstate::kIoError, "cannot make a request: {}", curl_easy_strerror(result));
+  }
+
+  template <typename Value>
+  Value Info(CURLINFO name) const {
+    Value value = 0;
+    curl_easy_getinfo(handle(), name, &value);
+    return value;
+  }
+
+  CURLM* channel_;
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr, curl_slist_free_all};
+  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{Allocated(curl_easy_init()), curl_easy_cleanup};
+  std::string body_;
+};
+
+HttpClient::HttpClient(std::string endpoint, const std::string& region, Credentials credentials)
+    : endpoint_(std::move(endpoint)),
+      signing_scope_(fmt::format("aws:amz:{}:s3", region)),
+      credentials_(std::move(credentials)) {
+  static const CURLcode initialized = curl_global_init(CURL_GLOBAL_DEFAULT);
+  VARVE_CHECK(initialized == CURLE_OK);
+  if (!std::regex_match(endpoint_, std::regex(R"(https?://([\w.-]+|\[[0-9a-fA-F:.]+\])(:\d{1,5})?/?)"))) {
+    throw Error(sqlstate::kInvalidParameter, "\"{}\" is not a store endpoint; write http(s)://HOST[:PORT]", endpoint_);
+  }
+  if (endpoint_.ends_with('/')) endpoint_.pop_back();
+}
+
+HttpResponse HttpClient::Send(const HttpRequest& request, Patience patience) {
+  Channel channel = TakeChannel();
+  HttpResponse response = Race(channel.get(), request, patience);
+  // After a network failure the channel's other connections are suspect too.
+  if (response.status != 0) KeepChannel(std::move(channel));
+  return response;
+}
+
+HttpResponse HttpClient::Race(CURLM* channel, const HttpRequest& request, Patience patience) const {
+  std::list<Transfer> transfers;
+  transfers.emplace_back(*this, channel, request);
+  bool hedged = false;
+  curl_off_t last_moved = 0;
+  Instant last_progress = Now();
+  while (true) {
+    int count = 0;
+    curl_multi_perform(channel, &count);
+    while (const CURLMsg* done = curl_multi_info_read(channel, &count)) {
+      const auto transfer = std::ranges::find(transfers, done->easy_handle, &Transfer::handle);
+      HttpResponse response = transfer->Finish(done->data.result);
+      response.hedged = hedged;
+      if (response.status / 100 == 2 || transfers.size() == 1) return response;
+      transfers.erase(transfer);
+    }
+
+    curl_off_t moved = 0;
+    for (const Transfer& transfer : transfers) moved += transfer.BytesMoved();
+    if (std::exchange(last_moved, moved) != moved) last_progress = Now();
+    const Duration silence = Now() - last_progress;
+    if (silence >= patience.abandon_after) return {.failure = "no answer in time", .hedged = hedged};
+
+    Duration next_step = patience.abandon_after;
+    if (patience.hedge_after && !hedged) {
+      if (silence >= *patience.hedge_after) {
+        transfers.emplace_back(*this, channel, request);
+        hedged = true;
+        continue;
+      }
+      next_step = std::min(next_step, *patience.hedge_after);
+    }
+    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(next_step - silence);
+    curl_multi_poll(channel, nullptr, 0, static_cast<int>(wait.count()), nullptr);
+  }
+}
+
+HttpClient::Channel HttpClient::TakeChannel() {
+  const std::lock_guard lock(mutex_);
+  if (idle_channels_.empty()) return {Allocated(curl_multi_init()), curl_multi_cleanup};
+  Channel channel = std::move(idle_channels_.back());
+  idle_channels_.pop_back();
+  return channel;
+}
+
+void HttpClient::KeepChannel(Channel channel) {
+  const std::lock_guard lock(mutex_);
+  if (idle_channels_.size() < kMaxIdleChannels) idle_channels_.push_back(std::move(channel));
+}
+
+}  // namespace varve::store

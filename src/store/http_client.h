@@ -1,0 +1,66 @@
+#pragma once
+
+#include <curl/curl.h>
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "store/s3_client.h"
+
+namespace varve::store {
+
+struct HttpRequest {
+  std::string method = "GET";
+  std::string target;  // Path and query, already escaped.
+  std::vector<std::string> headers;
+  std::string_view body;
+};
+
+struct HttpResponse {
+  long status = 0;  // 0 if no complete reply arrived; `failure` says why.
+  std::string body;
+  std::string etag;
+  std::string failure;
+  bool untrusted = false;  // The server's certificate was not accepted.
+  bool hedged = false;
+};
+
+// Both count the time in which no byte moved, so a large transfer that makes progress is left alone.
+struct Patience {
+  Duration abandon_after{};
+  std::optional<Duration> hedge_after;  // Then a second copy of the request races the first.
+};
+
+// Sends signed requests to one endpoint over kept-alive connections, on the caller's thread. Thread-safe.
+class HttpClient {
+ public:
+  // Throws 22023 unless `endpoint` is http(s)://host[:port].
+  HttpClient(std::string endpoint, const std::string& region, Credentials credentials);
+
+  // One attempt.
+  HttpResponse Send(const HttpRequest& request, Patience patience);
+
+  const std::string& endpoint() const { return endpoint_; }
+
+ private:
+  class Transfer;
+  // A libcurl multi handle, which keeps the connections of the transfers that it ran.
+  using Channel = std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)>;
+
+  HttpResponse Race(CURLM* channel, const HttpRequest& request, Patience patience) const;
+  Channel TakeChannel();
+  void KeepChannel(Channel channel);
+
+  std::string endpoint_;
+  const std::string signing_scope_;
+  const Credentials credentials_;
+  std::mutex mutex_;
+  std::vector<Channel> idle_channels_;
+};
+
+}  // namespace varve::store

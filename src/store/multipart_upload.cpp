@@ -1,0 +1,105 @@
+#include "store/multipart_upload.h"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <future>
+#include <vector>
+
+#include "base/error.h"
+#include "store/s3_text.h"
+
+namespace varve::store {
+namespace {
+
+constexpr size_t kPartsInFlight = 4;
+constexpr size_t kMaxParts = 10'000;
+constexpr std::string_view kForgotten = "NoSuchUpload";
+
+class Upload {
+ public:
+  Upload(S3Caller& caller, const std::string& path, const File& file)
+      : caller_(caller), file_(file), bytes_(file.Size()), etags_((bytes_ + kPartBytes - 1) / kPartBytes) {
+    const S3Reply begun = caller_.Call(
+        {.request = {.method = "POST", .target = path + "?uploads="}, .root = "InitiateMultipartUploadResult"});
+    target_ = fmt::format("{}?uploadId={}", path, EscapeUrl(begun.xml.document_element().child_value("UploadId")));
+  }
+
+  // False if the store no longer knows the upload: it restarted, or the reply to the last step was lost.
+  bool Run() {
+    std::vector<std::future<bool>> senders;
+    while (senders.size() < std::min(kPartsInFlight, etags_.size())) {
+      senders.push_back(std::async(std::launch::async, [this] { return SendParts(); }));
+    }
+    bool known = true;
+    for (auto& sender : senders) known &= sender.get();
+    return known && Complete();
+  }
+
+  // Parts that stay behind cost space only.
+  void Abort() try {
+    caller_.TryOnce({.request = {.method = "DELETE", .target = target_}, .tolerated = kForgotten});
+  } catch (const Error& error) {
+    spdlog::warn("cannot abort an upload: {}", error.what());
+  }
+
+ private:
+  bool SendParts() try {
+    std::string buffer;
+    for (size_t part = next_part_++; part < etags_.size(); part = next_part_++) {
+      buffer.resize(std::min(kPartBytes, bytes_ - part * kPartBytes));
+      file_.ReadAt(part * kPartBytes, buffer);
+      const std::string target = fmt::format("{}&partNumber={}", target_, part + 1);
+      const S3Reply reply =
+          caller_.Call({.request = {.method = "PUT", .target = target, .body = buffer}, .tolerated = kForgotten});
+      if (!reply.succeeded) return false;
+      etags_[part] = reply.http.etag;
+    }
+    return true;
+  } catch (...) {
+    next_part_ = etags_.size();
+    throw;
+  }
+
+  bool Complete() {
+    pugi::xml_document document;
+    pugi::xml_node parts = document.append_child("CompleteMultipartUpload");
+    for (size_t index = 0; index < etags_.size(); ++index) {
+      const pugi::xml_node part = parts.append_child("Part");
+      AddElement(part, "PartNumber", index + 1);
+      AddElement(part, "ETag", etags_[index]);
+    }
+    const std::string body = FormatXml(document);
+    const S3Call call{.request = {.method = "POST", .target = target_, .body = body},
+                      .tolerated = kForgotten,
+                      .root = "CompleteMultipartUploadResult",
+                      .bytes_to_store = bytes_};
+    return caller_.Call(call).succeeded;
+  }
+
+  S3Caller& caller_;
+  const File& file_;
+  const uint64_t bytes_;
+  std::vector<std::string> etags_;
+  std::string target_;
+  std::atomic<size_t> next_part_ = 0;
+};
+
+}  // namespace
+
+void UploadInParts(S3Caller& caller, const std::string& path, const File& file) {
+  if (file.Size() > kMaxParts * kPartBytes) {
+    throw Error(sqlstate::kLimitExceeded, "cannot store a file of more than {} bytes", kMaxParts * kPartBytes);
+  }
+  for (Retries retries = caller.NewRetries();; retries.PauseOrGiveUp("it keeps forgetting the upload of " + path)) {
+    Upload upload(caller, path, file);
+    try {
+      if (upload.Run()) return;
+    } catch (const Error&) {
+      upload.Abort();
+      throw;
+    }
+  }
+}
+
+}  // namespace varve::store

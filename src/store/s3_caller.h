@@ -1,0 +1,52 @@
+#pragma once
+
+#include <pugixml.hpp>
+
+#include <cstdint>
+#include <expected>
+#include <string>
+#include <string_view>
+
+#include "store/http_client.h"
+#include "store/retry.h"
+
+namespace varve::store {
+
+struct S3Call {
+  HttpRequest request;
+  std::string_view tolerated;   // An S3 error code that is an answer to this call, such as NoSuchKey.
+  const char* root = nullptr;   // The XML element that a success must hold: S3 can report an error inside a 200.
+  uint64_t bytes_to_store = 0;  // Beyond the request's body. The store may be silent while it makes them durable.
+  bool hedge = false;
+};
+
+struct S3Reply {
+  bool succeeded = false;  // Otherwise the store gave the tolerated error.
+  HttpResponse http;
+  pugi::xml_document xml;
+};
+
+// Tells successes, passing faults and refusals apart. A refusal, such as a 403 or a missing bucket, throws 58030 at
+// once. Thread-safe.
+class S3Caller {
+ public:
+  explicit S3Caller(const S3Options& options)
+      : http_(options.endpoint, options.region, options.credentials), give_up_after_(options.give_up_after) {}
+
+  // Retries passing faults, and throws 57P03 if they last.
+  S3Reply Call(const S3Call& call);
+  // False after a passing fault.
+  bool TryOnce(const S3Call& call);
+
+  // For work that spans several calls and may have to start over.
+  Retries NewRetries(const S3Call& call = {}) const;
+
+ private:
+  std::expected<S3Reply, std::string> Attempt(const S3Call& call, Duration timeout);
+
+  HttpClient http_;
+  const Duration give_up_after_;
+  HedgeDelay hedge_delay_;
+};
+
+}  // namespace varve::store

@@ -1,0 +1,161 @@
+#include "store/s3_client.h"
+
+#include <openssl/evp.h>
+
+#include <algorithm>
+#include <ranges>
+#include <regex>
+
+#include "base/crypto.h"
+#include "base/error.h"
+#include "base/files.h"
+#include "store/multipart_upload.h"
+#include "store/s3_caller.h"
+#include "store/s3_text.h"
+
+namespace varve::store {
+namespace {
+
+constexpr size_t kMaxKeysPerRequest = 1000;
+constexpr size_t kMaxEmptyPages = 10'000;
+
+std::string Md5(std::string_view bytes) {
+  unsigned char digest[EVP_MAX_MD_SIZE];
+  unsigned length = 0;
+  VARVE_CHECK(EVP_Digest(bytes.data(), bytes.size(), digest, &length, EVP_md5(), nullptr) == 1);
+  return {digest, digest + length};
+}
+
+class S3Client : public ObjectStore {
+ public:
+  explicit S3Client(const S3Options& options) : caller_(options) {
+    std::smatch parts;
+    if (!std::regex_match(options.location, parts, std::regex(R"(s3://(\w[\w.-]*)(?:/+(.*?)/*)?)"))) {
+      throw Error(sqlstate::kInvalidParameter, "\"{}\" is not a store; write s3://BUCKET/PREFIX", options.location);
+    }
+    if (options.credentials.access_key.empty() || options.credentials.secret_key.empty()) {
+      throw Error(sqlstate::kInvalidParameter, "the object store needs an access key and a secret key");
+    }
+    bucket_path_ = "/" + parts.str(1);
+    prefix_ = parts.length(2) == 0 ? "" : parts.str(2) + "/";
+  }
+
+  std::optional<std::string> Get(const std::string& key) override {
+    S3Reply reply = caller_.Call({.request = {.target = PathOf(key)}, .tolerated = "NoSuchKey"});
+    return reply.succeeded ? std::optional(std::move(reply.http.body)) : std::nullopt;
+  }
+
+  std::string GetRange(const std::string& key, ByteRange range) override {
+    if (range.length == 0) return "";
+    const uint64_t last = range.offset + range.length - 1;
+    const HttpRequest request{.target = PathOf(key),
+                              .headers = {fmt::format("Range: bytes={}-{}", range.offset, last)}};
+    S3Reply reply = caller_.Call({.request = request, .tolerated = "NoSuchKey", .hedge = true});
+    if (!reply.succeeded) throw Error(sqlstate::kMissingFile, "{} is missing from the object store", key);
+    const bool starts_right = reply.http.status == 206 || range.offset == 0;
+    if (!starts_right || reply.http.body.size() != range.length) {
+      throw Error(sqlstate::kIoError, "the object store did not give bytes {} to {} of {}", range.offset, last, key);
+    }
+    return std::move(reply.http.body);
+  }
+
+  void Put(const std::string& key, std::string_view bytes) override {
+    caller_.Call({.request = {.method = "PUT", .target = PathOf(key), .body = bytes}});
+  }
+
+  void PutFile(const std::string& key, const std::filesystem::path& path) override {
+    const File file(path, O_RDONLY);
+    if (file.Size() <= kPartBytes) return Put(key, ReadFile(path));
+    UploadInParts(caller_, PathOf(key), file);
+  }
+
+  CreateOutcome Create(const std::string& key, std::string_view bytes) override {
+    const HttpRequest request{.method = "PUT", .target = PathOf(key), .headers = {"If-None-Match: *"}, .body = bytes};
+    const bool created = caller_.TryOnce({.request = request, .tolerated = "PreconditionFailed"});
+    return created ? CreateOutcome::kCreated : CreateOutcome::kUnsure;
+  }
+
+  std::vector<ObjectInfo> List(const std::string& prefix, const std::string& start_after, size_t limit) override {
+    std::string query = "?list-type=2&encoding-type=url&prefix=" + EscapeUrl(prefix_ + prefix);
+    if (start_after.starts_with(prefix) && !start_after.empty()) {
+      query += "&start-after=" + EscapeUrl(prefix_ + start_after);
+    } else if (start_after > prefix) {
+      return {};  // Past every key under the prefix. MinIO refuses such a request.
+    }
+    std::vector<ObjectInfo> listed;
+    std::string continuation;
+    for (size_t empty_pages = 0; listed.size() < limit;) {
+      const size_t wanted = std::min(limit - listed.size(), kMaxKeysPerRequest);
+      const std::string target = fmt::format("{}{}&max-keys={}{}", bucket_path_, query, wanted, continuation);
+      const S3Reply reply = caller_.Call({.request = {.target = target}, .root = "ListBucketResult"});
+      const pugi::xml_node page = reply.xml.document_element();
+      for (const pugi::xml_node entry : page.children("Contents")) listed.push_back(ReadListed(entry));
+      if (!page.child("IsTruncated").text().as_bool()) break;
+      continuation = "&continuation-token=" + EscapeUrl(page.child_value("NextContinuationToken"));
+      empty_pages = page.child("Contents") ? 0 : empty_pages + 1;
+      if (empty_pages > kMaxEmptyPages) throw Error(sqlstate::kUnavailable, "listing {} makes no progress", prefix);
+    }
+    return listed;
+  }
+
+  void Delete(const std::vector<std::string>& keys) override {
+    for (const auto batch : keys | std::views::chunk(kMaxKeysPerRequest)) {
+      std::vector<std::string> left;
+      for (const std::string& key : batch) left.push_back(prefix_ + key);
+      for (Retries retries = caller_.NewRetries(); !(left = TryDelete(left)).empty();) {
+        retries.PauseOrGiveUp("it keeps failing to delete " + left.front());
+      }
+    }
+  }
+
+ private:
+  std::string PathOf(const std::string& key) const {
+    std::string path = bucket_path_ + "/" + EscapePath(prefix_ + key);
+    // libcurl would resolve "." and "..", and so reach another key.
+    if (key.empty() || (path + "/").contains("/./") || (path + "/").contains("/../")) {
+      throw Error(sqlstate::kInvalidParameter, "\"{}{}\" is not a valid key in the object store", prefix_, key);
+    }
+    return path;
+  }
+
+  ObjectInfo ReadListed(pugi::xml_node entry) const {
+    std::string escaped = entry.child_value("Key");
+    std::ranges::replace(escaped, '+', ' ');
+    const std::string key = UnescapeUrl(escaped);
+    if (!key.starts_with(prefix_)) throw Error(sqlstate::kIoError, "the object store listed a foreign key, {}", key);
+    return {key.substr(prefix_.size()), entry.child("Size").text().as_ullong()};
+  }
+
+  // Takes whole keys, and returns those that met a passing fault.
+  std::vector<std::string> TryDelete(const std::vector<std::string>& keys) {
+    pugi::xml_document document;
+    pugi::xml_node root = document.append_child("Delete");
+    AddElement(root, "Quiet", true);
+    for (const std::string& key : keys) AddElement(root.append_child("Object"), "Key", key);
+    const std::string body = FormatXml(document);
+    const HttpRequest request{.method = "POST",
+                              .target = bucket_path_ + "?delete=",
+                              .headers = {"Content-MD5: " + Base64(Md5(body))},
+                              .body = body};
+    const S3Reply reply = caller_.Call({.request = request, .root = "DeleteResult"});
+
+    std::vector<std::string> failed;
+    for (const pugi::xml_node error : reply.xml.document_element().children("Error")) {
+      const std::string_view code = error.child_value("Code");
+      const char* key = error.child_value("Key");
+      if (code == "AccessDenied") throw Error(sqlstate::kIoError, "our credentials may not delete {}", key);
+      if (code != "NoSuchKey") failed.emplace_back(key);
+    }
+    return failed;
+  }
+
+  S3Caller caller_;
+  std::string bucket_path_;
+  std::string prefix_;  // Empty, or ends in a slash.
+};
+
+}  // namespace
+
+std::shared_ptr<ObjectStore> OpenS3(S3Options options) { return std::make_shared<S3Client>(options); }
+
+}  // namespace varve::store

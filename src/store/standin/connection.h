@@ -1,0 +1,24 @@
+#pragma once
+
+#include <boost/asio/awaitable.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include "base/thread_pool.h"
+#include "store/s3_client.h"
+#include "store/standin/api.h"
+#include "store/standin/faults.h"
+
+namespace varve::store::standin {
+
+// What all connections share.
+struct Service {
+  const Credentials& credentials;
+  Api& api;
+  Faults& faults;
+  ThreadPool& disk;  // Runs whatever may wait for the disk.
+};
+
+// Answers the requests on `socket` until it closes, breaks or stays silent. The thread must have SIGPIPE blocked.
+boost::asio::awaitable<void> ServeConnection(boost::asio::ip::tcp::socket socket, Service service);
+
+}  // namespace varve::store::standin

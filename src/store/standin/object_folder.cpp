@@ -1,0 +1,129 @@
+#include "store/standin/object_folder.h"
+
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/crypto.h"
+#include "base/error.h"
+
+namespace varve::store::standin {
+
+namespace fs = std::filesystem;
+
+namespace {
+
+File OpenDurableFolder(const fs::path& dir) {
+  if (!fs::exists(dir)) {
+    File parent = OpenDurableFolder(dir.parent_path());
+    fs::create_directory(dir);
+    parent.Sync();
+  }
+  return {dir, O_RDONLY | O_DIRECTORY};
+}
+
+}  // namespace
+
+// Exclusive use of some names, taken all at once so that claims cannot deadlock. Other names never wait for it.
+class ObjectFolder::Claim {
+ public:
+  Claim(ObjectFolder& folder, std::vector<std::string> names) : folder_(folder), names_(std::move(names)) {
+    std::unique_lock lock(folder_.mutex_);
+    folder_.released_.wait(lock, [this] {
+      return std::ranges::none_of(names_, [this](const std::string& name) { return folder_.claimed_.contains(name); });
+    });
+    folder_.claimed_.insert(names_.begin(), names_.end());
+  }
+  Claim(const Claim&) = delete;
+
+  ~Claim() {
+    const std::lock_guard lock(folder_.mutex_);
+    for (const std::string& name : names_) folder_.claimed_.erase(name);
+    folder_.released_.notify_all();
+  }
+
+ private:
+  ObjectFolder& folder_;
+  const std::vector<std::string> names_;
+};
+
+ObjectFolder::ObjectFolder(const fs::path& dir)
+    : objects_dir_(fs::absolute(dir) / "objects"),
+      staging_dir_(fs::absolute(dir) / "staging"),
+      folder_(OpenDurableFolder(objects_dir_)) {
+  if (flock(folder_.descriptor(), LOCK_EX | LOCK_NB) != 0) {
+    throw Error(sqlstate::kIoError, "another stand-in store is using {}", dir.string());
+  }
+  fs::remove_all(staging_dir_);
+  OpenDurableFolder(staging_dir_);
+  SyncNames();  // A killed predecessor may have renamed a file and not synced it.
+  for (const fs::directory_entry& entry : fs::directory_iterator(objects_dir_)) {
+    try {
+      Index(ObjectHeader::Read(File(entry.path(), O_RDONLY)));
+    } catch (const Error& error) {
+      // Serving without it would report a stored key as absent.
+      throw Error(error.code(), "cannot load {}: {}", entry.path().string(), error.what());
+    }
+  }
+}
+
+std::shared_ptr<StagedFile> ObjectFolder::Stage(std::string name) const {
+  return std::make_shared<StagedFile>(staging_dir_, std::move(name));
+}
+
+bool ObjectFolder::Publish(StagedFile& staged, bool only_if_absent) {
+  const std::string& name = staged.header().name;
+  if (only_if_absent && Contains(name)) return false;
+  staged.Sync();
+  const Claim claim(*this, {name});
+  if (only_if_absent && Contains(name)) return false;
+  fs::rename(staged.path(), PathOf(name));
+  SyncNames();
+  Index(staged.header());
+  return true;
+}
+
+std::optional<ObjectFolder::Object> ObjectFolder::Open(const std::string& name) {
+  const Claim claim(*this, {name});
+  if (!Contains(name)) return std::nullopt;
+  auto file = std::make_shared<File>(PathOf(name), O_RDONLY);
+  const ObjectHeader header = ObjectHeader::Read(*file);
+  if (header.name != name) throw Error(sqlstate::kCorrupt, "{} is damaged", PathOf(name).string());
+  return Object{std::move(file), header.content};
+}
+
+void ObjectFolder::Remove(const std::vector<std::string>& names) {
+  const Claim claim(*this, names);
+  for (const std::string& name : names) fs::remove(PathOf(name));
+  SyncNames();
+  const std::lock_guard lock(mutex_);
+  for (const std::string& name : names) {
+    if (sizes_.erase(name) > 0 && IsTableFile(name)) --table_files_;
+  }
+}
+
+std::vector<ObjectInfo> ObjectFolder::List(const std::string& prefix, const std::string& start_after, size_t limit) {
+  const std::lock_guard lock(mutex_);
+  std::vector<ObjectInfo> listed;
+  auto entry = start_after < prefix ? sizes_.lower_bound(prefix) : sizes_.upper_bound(start_after);
+  for (; entry != sizes_.end() && entry->first.starts_with(prefix) && listed.size() < limit; ++entry) {
+    listed.push_back({entry->first, entry->second});
+  }
+  return listed;
+}
+
+fs::path ObjectFolder::PathOf(const std::string& name) const { return objects_dir_ / Hex(Sha256(name)); }
+
+bool ObjectFolder::Contains(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  return sizes_.contains(name);
+}
+
+void ObjectFolder::Index(const ObjectHeader& header) {
+  const std::lock_guard lock(mutex_);
+  const bool added = sizes_.insert_or_assign(header.name, header.content.length).second;
+  if (added && IsTableFile(header.name)) ++table_files_;
+}
+
+}  // namespace varve::store::standin

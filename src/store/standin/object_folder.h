@@ -1,0 +1,63 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/files.h"
+#include "store/object_store.h"
+#include "store/standin/staged_file.h"
+
+namespace varve::store::standin {
+
+inline bool IsTableFile(std::string_view name) { return name.ends_with(".parquet"); }
+
+// The stand-in's objects: one file each, named by the SHA-256 of the object's name, and a sorted index in memory.
+// Nobody sees a change before it is durable, so a power loss never takes back what was read. Blocking and thread-safe.
+class ObjectFolder {
+ public:
+  struct Object {
+    std::shared_ptr<File> file;
+    ByteRange content;
+  };
+
+  // Throws if another process has the folder.
+  explicit ObjectFolder(const std::filesystem::path& dir);
+
+  std::shared_ptr<StagedFile> Stage(std::string name) const;
+  // False, with no effect, if `only_if_absent` and the name is taken.
+  bool Publish(StagedFile& staged, bool only_if_absent);
+  std::optional<Object> Open(const std::string& name);
+  void Remove(const std::vector<std::string>& names);
+  std::vector<ObjectInfo> List(const std::string& prefix, const std::string& start_after, size_t limit);
+
+  uint64_t table_files() const { return table_files_; }
+
+ private:
+  class Claim;
+
+  std::filesystem::path PathOf(const std::string& name) const;
+  bool Contains(const std::string& name);
+  void Index(const ObjectHeader& header);
+  // Ends the process on failure: the disk and the index could disagree.
+  void SyncNames() noexcept { folder_.Sync(); }
+
+  const std::filesystem::path objects_dir_;
+  const std::filesystem::path staging_dir_;
+  File folder_;
+
+  std::mutex mutex_;
+  std::condition_variable released_;
+  std::set<std::string> claimed_;
+  std::map<std::string, uint64_t> sizes_;
+  std::atomic<uint64_t> table_files_ = 0;
+};
+
+}  // namespace varve::store::standin

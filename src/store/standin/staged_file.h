@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/files.h"
+#include "store/object_store.h"
+
+namespace varve::store::standin {
+
+// An object's file holds a format byte, the length of the object's name (two bytes), the name and the content.
+struct ObjectHeader {
+  // Throws XX001 if the file is not in this format.
+  static ObjectHeader Read(const File& file);
+
+  std::string name;
+  ByteRange content;
+};
+
+// An object's file while it is written. It is removed on destruction, unless it was moved into place.
+class StagedFile {
+ public:
+  StagedFile(const std::filesystem::path& dir, std::string name);
+  StagedFile(const StagedFile&) = delete;
+  ~StagedFile();
+
+  void Append(std::string_view bytes);
+  void Append(const StagedFile& other);
+  void Sync() { file_.Sync(); }
+
+  const std::filesystem::path& path() const { return path_; }
+  const ObjectHeader& header() const { return header_; }
+
+ private:
+  const std::filesystem::path path_;
+  File file_;
+  ObjectHeader header_;
+};
+
+}  // namespace varve::store::standin

@@ -1,0 +1,71 @@
+#include "stores.h"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include <csignal>
+#include <thread>
+
+namespace varve::store {
+
+S3Options OptionsFor(const net::Address& address) {
+  return {.endpoint = "http://" + address.ToString(), .location = "s3://varve/test", .credentials = kTestCredentials};
+}
+
+HttpResponse SendRaw(const net::Address& address, const HttpRequest& request) {
+  const S3Options options = OptionsFor(address);
+  return HttpClient(options.endpoint, options.region, options.credentials).Send(request, {.abandon_after = 60s});
+}
+
+net::Address FreeAddress() {
+  boost::asio::io_context context;
+  const boost::asio::ip::tcp::acceptor probe(context, {boost::asio::ip::address_v4::loopback(), 0});
+  return {.port = probe.local_endpoint().port()};
+}
+
+bool Eventually(const std::function<bool()>& condition) {
+  for (const Instant end = Now() + 60s; Now() < end; std::this_thread::sleep_for(20ms)) {
+    if (condition()) return true;
+  }
+  return false;
+}
+
+Child::Child(const std::function<void()>& body) : pid_(fork()) {
+  VARVE_CHECK(pid_ >= 0);
+  if (pid_ > 0) return;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  try {
+    body();
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "the child process failed: {}\n", error.what());
+  }
+  _exit(1);
+}
+
+Child::~Child() {
+  Signal(SIGKILL);
+  waitpid(pid_, nullptr, 0);
+}
+
+void Child::Signal(int signal) const { kill(pid_, signal); }
+
+Minio::Minio()
+    : process_([this] {
+        setenv("MINIO_ROOT_USER", kTestCredentials.access_key.c_str(), 1);
+        setenv("MINIO_ROOT_PASSWORD", kTestCredentials.secret_key.c_str(), 1);
+        setenv("MINIO_UPDATE", "off", 1);
+        setenv("MINIO_BROWSER", "off", 1);
+        setenv("HOME", dir_.path().c_str(), 1);
+        execlp("minio", "minio", "server", "--quiet", "--address", address_.ToString().c_str(),
+               (dir_.path() / "data").c_str(), nullptr);
+        throw Error(sqlstate::kIoError, "minio is not on PATH; run the tests through make");
+      }) {
+  if (!Eventually([this] { return SendRaw(address_, {.method = "PUT", .target = "/varve"}).status == 200; })) {
+    throw Error(sqlstate::kUnavailable, "MinIO did not start");
+  }
+}
+
+}  // namespace varve::store
