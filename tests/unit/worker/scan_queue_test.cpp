@@ -1,0 +1,116 @@
+#include "worker/scan_queue.h"
+
+#include <gtest/gtest.h>
+
+#include "worker/services.h"
+
+namespace varve::worker {
+namespace {
+
+constexpr LinkId kLink = 1;
+
+class ScanQueueTest : public ::testing::Test, public ScanQueue::Effects {
+ protected:
+  struct NoAttachment : ScanQueue::Attachment {
+    void OnWork(const pb::FileWork&) override {}
+    void OnDropped() override {}
+  };
+
+  ScanQueueTest() { queue.OpenLink(kLink); }
+
+  void Send(LinkId, pb::FromWorker message) override {
+    if (!message.has_status()) sent.push_back(std::move(message));
+  }
+  std::shared_ptr<ScanQueue::Attachment> Attach(std::string) override { return std::make_shared<NoAttachment>(); }
+
+  // The scan's file has the scan's number as its ID.
+  void Assign(uint64_t scan, uint32_t units) {
+    pb::ToWorker message;
+    message.set_scan(scan);
+    message.mutable_assign()->set_plan("");
+    message.mutable_assign()->set_window_bytes(100);
+    pb::FileWork& work = *message.mutable_assign()->add_work();
+    work.mutable_file()->set_id(scan);
+    for (uint32_t i = 0; i < units; ++i) work.add_row_groups(i);
+    queue.Receive(kLink, message, now);
+  }
+
+  // Runs one turn at 10 ms a unit, and returns which scan had it.
+  uint64_t RunTurn(size_t output_bytes = 0) {
+    auto turn = queue.BeginTurn(now).value();
+    while (queue.NextUnit(turn, now)) now += 10ms;
+    pb::FromWorker::Batch batch;
+    batch.set_output(std::string(output_bytes, 'x'));
+    queue.Finish(turn, batch, now);
+    return sent.back().scan();
+  }
+
+  std::vector<uint32_t> Steal(uint64_t scan, std::vector<uint32_t> wanted) {
+    pb::ToWorker message;
+    message.set_scan(scan);
+    message.mutable_steal()->mutable_units()->Assign(wanted.begin(), wanted.end());
+    queue.Receive(kLink, message, now);
+    return std::ranges::to<std::vector>(sent.back().yielded().units());
+  }
+
+  ScanQueue queue{*this};
+  Instant now;
+  std::vector<pb::FromWorker> sent;
+};
+
+TEST_F(ScanQueueTest, ABatchEndsAfterOneSlice) {
+  Assign(1, 1000);
+  RunTurn();
+  EXPECT_EQ(sent.back().batch().units_size(), kLongestSlice / 10ms);
+}
+
+TEST_F(ScanQueueTest, ShortScansOvertakeALongOneThatStillFinishes) {
+  Assign(1, 100);
+  RunTurn();
+  Assign(2, 1);
+  EXPECT_EQ(RunTurn(), 2U);
+
+  int long_units = kLongestSlice / 10ms;
+  for (uint64_t scan = 3; scan < 10'000 && long_units < 100; ++scan) {
+    Assign(scan, 1);
+    if (RunTurn() == 1) long_units += sent.back().batch().units_size();
+  }
+  EXPECT_EQ(long_units, 100);
+}
+
+TEST_F(ScanQueueTest, AThiefGetsOnlyUnstartedUnitsAndOnlyWhenItPays) {
+  Assign(1, 5);
+  auto turn = queue.BeginTurn(now).value();
+  queue.NextUnit(turn, now);
+  now += 1ms;
+  EXPECT_TRUE(Steal(1, {4, 3}).empty());
+  now += 50ms;
+  EXPECT_EQ(Steal(1, {0, 4, 3, 2, 1}), (std::vector<uint32_t>{4, 3}));
+}
+
+TEST_F(ScanQueueTest, AScanWithoutCreditWaitsAndBlocksNoOther) {
+  Assign(1, 1000);
+  RunTurn(100);
+  EXPECT_TRUE(queue.idle());
+  Assign(2, 1);
+  EXPECT_EQ(RunTurn(), 2U);
+  pb::ToWorker credit;
+  credit.set_scan(1);
+  credit.set_credit_bytes(50);
+  queue.Receive(kLink, credit, now);
+  EXPECT_EQ(RunTurn(), 1U);
+}
+
+TEST_F(ScanQueueTest, DrainingGivesBackAllButTheBatchInHand) {
+  Assign(1, 3);
+  auto turn = queue.BeginTurn(now).value();
+  queue.NextUnit(turn, now);
+  queue.Drain();
+  EXPECT_EQ(sent.back().yielded().units_size(), 2);
+  EXPECT_FALSE(queue.NextUnit(turn, now));
+  queue.Finish(turn, {}, now);
+  EXPECT_EQ(sent.back().batch().units_size(), 1);
+}
+
+}  // namespace
+}  // namespace varve::worker
