@@ -2,15 +2,15 @@
 
 #include <atomic>
 #include <cstdint>
-#include <filesystem>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
-#include <string_view>
 
 #include "base/cancel.h"
+#include "cache/chunk.h"
+#include "cache/disk_cache.h"
 #include "catalog/ids.h"
 #include "store/object_store.h"
 
@@ -20,12 +20,6 @@ namespace varve::cache {
 struct ChunkId {
   catalog::FileId file = 0;
   store::ByteRange range;
-};
-
-// Verified bytes, which stay valid while `owner` is held, even if the cache evicts them.
-struct Chunk {
-  std::string_view bytes;
-  std::shared_ptr<const void> owner;
 };
 
 // The reads of one scan. A prefetched chunk counts under its source, and not again when it is first read.
@@ -38,16 +32,14 @@ struct ReadContext {
   Cancellation cancel;
 };
 
-struct ChunkReaderOptions {
-  std::filesystem::path dir;
-  uint64_t capacity_bytes = 0;
-};
+using ChunkReaderOptions = DiskCacheOptions;
 
 // Reads table files through the bounded, checksummed cache on the local disk. A damaged, full or missing disk costs
 // store reads and nothing else. Concurrent misses share one fetch, which no reader's cancel aborts. Thread-safe.
 class ChunkReader {
  public:
-  ChunkReader(ChunkReaderOptions options, std::shared_ptr<store::ObjectStore> store);
+  ChunkReader(const ChunkReaderOptions& options, std::shared_ptr<store::ObjectStore> store);
+  // Waits for the fetches in flight.
   ~ChunkReader();
 
   Chunk Read(const ChunkId& id, const std::shared_ptr<ReadContext>& context);

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <deque>
+#include <list>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <unordered_set>
+#include <utility>
+
+#include "base/hash.h"
+
+namespace varve::cache {
+
+// Named values with sizes, and the order in which to evict them: S3-FIFO. A new entry waits in a short probation
+// queue, and moves to the main queue only if it is used again, so a one-off scan flushes nothing but probation.
+// No I/O, and not thread-safe.
+template <typename Value>
+class EvictionMap {
+ public:
+  struct Evicted {
+    std::string name;
+    Value value;
+  };
+
+  explicit EvictionMap(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  uint64_t bytes() const { return probation_.bytes + main_.bytes; }
+  // A larger entry would flush too much.
+  bool Admits(uint64_t bytes) const { return bytes <= capacity_bytes_ / kMinEntriesThatFit; }
+
+  const Value* Find(std::string_view name) const {
+    const auto found = index_.find(name);
+    return found == index_.end() ? nullptr : &found->second->value;
+  }
+
+  // Records a use, and says whether it was a reuse. The first use is the one that the entry was inserted for.
+  bool Touch(std::string_view name) {
+    const auto found = index_.find(name);
+    if (found == index_.end() || !std::exchange(found->second->used, true)) return false;
+    found->second->credit = std::min(found->second->credit + 1, kMaxCredit);
+    return true;
+  }
+
+  // `name` must be absent. `proven` skips probation, for an entry that was in use before a restart.
+  void Insert(std::string name, uint64_t bytes, Value value, bool proven = false) {
+    const bool in_main = proven || ghosts_.contains(HashBytes(name));
+    Queue& queue = in_main ? main_ : probation_;
+    queue.entries.push_back({std::move(name), std::move(value), bytes, in_main, proven});
+    queue.bytes += bytes;
+    index_.emplace(queue.entries.back().name, std::prev(queue.entries.end()));
+  }
+
+  void Erase(std::string_view name) {
+    if (const auto found = index_.find(name); found != index_.end()) Remove(found->second);
+  }
+
+  // Evicts one entry if more than `limit` bytes are held.
+  std::optional<Evicted> EvictAbove(uint64_t limit) {
+    while (bytes() > limit) {
+      const bool on_probation = probation_.bytes > limit / kProbationDivisor;
+      const Position oldest = (on_probation ? probation_ : main_).entries.begin();
+      if (oldest->credit == 0) {
+        if (on_probation) AddGhost(*oldest);
+        return Remove(oldest);
+      }
+      --oldest->credit;
+      MoveToBackOfMain(oldest);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  static constexpr uint64_t kProbationDivisor = 10;
+  static constexpr uint64_t kMinEntriesThatFit = 4;
+  static constexpr int kMaxCredit = 3;
+
+  struct Entry {
+    std::string name;
+    Value value;
+    uint64_t bytes;
+    bool in_main;
+    bool used;
+    int credit = 0;  // The trips through the main queue that its reuses have earned.
+  };
+  struct Queue {
+    std::list<Entry> entries;
+    uint64_t bytes = 0;
+  };
+  struct Ghost {
+    uint64_t name_hash;
+    uint64_t bytes;
+  };
+  using Position = std::list<Entry>::iterator;
+
+  Queue& QueueOf(Position entry) { return entry->in_main ? main_ : probation_; }
+
+  void MoveToBackOfMain(Position entry) {
+    QueueOf(entry).bytes -= entry->bytes;
+    main_.entries.splice(main_.entries.end(), QueueOf(entry).entries, entry);
+    main_.bytes += entry->bytes;
+    entry->in_main = true;
+  }
+
+  Evicted Remove(Position entry) {
+    index_.erase(entry->name);
+    Evicted evicted{std::move(entry->name), std::move(entry->value)};
+    QueueOf(entry).bytes -= entry->bytes;
+    QueueOf(entry).entries.erase(entry);
+    return evicted;
+  }
+
+  // Remembers one capacity's worth of the names that failed probation. One that returns so soon skips it.
+  void AddGhost(const Entry& entry) {
+    ghost_order_.push_back({HashBytes(entry.name), entry.bytes});
+    ghosts_.insert(ghost_order_.back().name_hash);
+    ghost_bytes_ += entry.bytes;
+    while (ghost_bytes_ > capacity_bytes_) {
+      ghost_bytes_ -= ghost_order_.front().bytes;
+      ghosts_.erase(ghost_order_.front().name_hash);
+      ghost_order_.pop_front();
+    }
+  }
+
+  const uint64_t capacity_bytes_;
+  Queue probation_;
+  Queue main_;
+  std::unordered_map<std::string_view, Position> index_;  // Keys point into the entries.
+  std::deque<Ghost> ghost_order_;
+  std::unordered_set<uint64_t> ghosts_;
+  uint64_t ghost_bytes_ = 0;
+};
+
+}  // namespace varve::cache

@@ -1,0 +1,223 @@
+#include "cache/disk_cache.h"
+
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+#include <functional>
+#include <random>
+#include <thread>
+
+#include "base/error.h"
+#include "base/files.h"
+
+namespace varve::cache {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kEntryBytes = 8000;
+constexpr uint64_t kEntryDiskBytes = 8192;
+constexpr int kEntriesThatFit = 100;
+
+std::string NameOf(int entry) { return fmt::format("../entry\xff/{}", entry); }
+
+std::string ContentOf(int entry) {
+  std::string content;
+  while (content.size() < kEntryBytes) content += fmt::format("{:07} ", entry);
+  return content;
+}
+
+using Damage = std::function<void(const fs::path&)>;
+
+const std::vector<Damage> kDamages = {
+    [](const fs::path& file) { std::fstream(file).seekp(0).put('\2'); },  // A newer format.
+    [](const fs::path& file) { std::fstream(file).seekp(5000).put('x'); },
+    [](const fs::path& file) { std::ignore = truncate(file.c_str(), 4096); },
+    [](const fs::path& file) { std::ignore = truncate(file.c_str(), 0); },
+    [](const fs::path& file) { unlink(file.c_str()); },
+};
+
+class DiskCacheTest : public ::testing::Test {
+ protected:
+  void Open() { cache_.emplace(options_); }
+
+  // Reads like a scan does, and says whether it hit.
+  bool Use(int entry) {
+    const std::optional<Chunk> chunk = cache_->Get(NameOf(entry));
+    if (!chunk) cache_->Put(NameOf(entry), Chunk::Of(ContentOf(entry)));
+    EXPECT_TRUE(!chunk || chunk->bytes == ContentOf(entry)) << entry;
+    cache_->Touch(NameOf(entry));
+    return chunk.has_value();
+  }
+
+  int Hits(int first, int count) {
+    int hits = 0;
+    for (int entry = first; entry < first + count; ++entry) hits += Use(entry);
+    return hits;
+  }
+
+  std::vector<fs::path> Files() const {
+    std::error_code missing;
+    return {fs::directory_iterator(options_.dir, missing), {}};
+  }
+
+  ScratchDir dir_;
+  DiskCacheOptions options_{.dir = dir_.path() / "cache",
+                            .capacity_bytes = kEntriesThatFit * kEntryDiskBytes,
+                            .memory_bytes = 0,
+                            .spare_disk_bytes = 0};
+  std::optional<DiskCache> cache_;
+};
+
+TEST_F(DiskCacheTest, StaysWithinItsCapacity) {
+  Open();
+  for (int entry = 0; entry < 5 * kEntriesThatFit; ++entry) {
+    Use(entry);
+    ASSERT_EQ(Files().size(), std::min<size_t>(entry + 1, kEntriesThatFit));
+    ASSERT_EQ(cache_->disk_bytes(), Files().size() * kEntryDiskBytes);
+  }
+  cache_->Put("huge", Chunk::Of(std::string(options_.capacity_bytes, 'x')));
+  EXPECT_FALSE(cache_->Contains("huge"));
+  EXPECT_EQ(cache_->disk_bytes(), options_.capacity_bytes);
+}
+
+TEST_F(DiskCacheTest, ScansDoNotFlushTheHotSet) {
+  Open();
+  Hits(0, 80);
+  EXPECT_EQ(Hits(0, 80), 80);
+  for (int scan = 0; scan < 3; ++scan) Hits(1000, 10 * kEntriesThatFit);
+  EXPECT_EQ(Hits(0, 80), 80);
+}
+
+TEST_F(DiskCacheTest, ANewHotSetReplacesTheOld) {
+  Open();
+  for (int round = 0; round < 10; ++round) Hits(0, 80);
+  for (int round = 0; round < 5; ++round) Hits(1000, 80);
+  EXPECT_EQ(Hits(1000, 80), 80);
+}
+
+TEST_F(DiskCacheTest, SurvivesARestartAndAScanRightAfterIt) {
+  Open();
+  Hits(0, 80);
+  Open();
+  Hits(1000, 5 * kEntriesThatFit);
+  EXPECT_EQ(Hits(0, 80), 80);
+}
+
+TEST_F(DiskCacheTest, ARestartAppliesASmallerCapacityAndLeavesOtherFiles) {
+  Open();
+  Hits(0, 80);
+  for (const char* name : {"notes.txt", "abcd", "1-2-zz"}) ReplaceFile(options_.dir / name, "mine");
+  options_.capacity_bytes = 10 * kEntryDiskBytes;
+  Open();
+  EXPECT_EQ(Files().size(), 13U);
+  EXPECT_EQ(ReadFile(options_.dir / "abcd"), "mine");
+}
+
+TEST_F(DiskCacheTest, ServesNothingThatWasWrittenForAnotherDatabase) {
+  Open();
+  Hits(0, 10);
+  options_.scope = "another";
+  Open();
+  EXPECT_EQ(Hits(0, 10), 0);
+}
+
+TEST_F(DiskCacheTest, DamageIsAMissAndHeals) {
+  Open();
+  Hits(0, 10);
+  for (const bool restart : {false, true}) {
+    for (const Damage& damage : kDamages) {
+      std::ranges::for_each(Files(), damage);
+      if (restart) Open();
+      EXPECT_EQ(Hits(0, 10), 0);
+      EXPECT_EQ(Hits(0, 10), 10);
+      EXPECT_EQ(Files().size(), 10U);
+    }
+  }
+}
+
+TEST_F(DiskCacheTest, SwappedFilesAreMisses) {
+  Open();
+  Hits(0, 2);
+  const std::vector<fs::path> files = Files();
+  const std::string first = ReadFile(files[0]);
+  ReplaceFile(files[0], ReadFile(files[1]));
+  ReplaceFile(files[1], first);
+  EXPECT_EQ(Hits(0, 2), 0);
+}
+
+TEST_F(DiskCacheTest, WorksWithoutItsFolderAndTakesItUpAgain) {
+  ReplaceFile(options_.dir, "a file in the way");
+  Open();
+  EXPECT_EQ(Hits(0, 10) + Hits(0, 10), 0);
+  for (int round = 0; round < 2; ++round) {
+    fs::remove_all(options_.dir);
+    EXPECT_EQ(Hits(0, 10), 0);
+    EXPECT_EQ(Hits(0, 10), 10);
+  }
+}
+
+TEST_F(DiskCacheTest, AWriteThatRunsOutOfRoomLeavesNothing) {
+  Open();
+  rlimit usual{};
+  getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit tight{kEntryBytes / 2, usual.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &tight);
+  const int hits = Hits(0, 2 * kEntriesThatFit) + Hits(0, 10);
+  setrlimit(RLIMIT_FSIZE, &usual);
+  EXPECT_EQ(hits, 0);
+  EXPECT_TRUE(Files().empty());
+  Hits(0, kEntriesThatFit);
+  EXPECT_EQ(Hits(0, kEntriesThatFit), kEntriesThatFit);
+}
+
+TEST_F(DiskCacheTest, GivesWayOnAFullDisk) {
+  Open();
+  Hits(0, 50);
+  options_.spare_disk_bytes = fs::space(dir_.path()).capacity;
+  Open();
+  Use(1000);
+  EXPECT_TRUE(Files().empty());
+}
+
+TEST_F(DiskCacheTest, MemoryServesOnlyWhatFitsAndHeldBytesOutliveEverything) {
+  options_.memory_bytes = 20 * kEntryDiskBytes;
+  Open();
+  Hits(0, 50);
+  const Chunk held = *cache_->Get(NameOf(0));
+  std::ranges::for_each(Files(), kDamages[1]);
+  int served = 0;
+  for (int entry = 0; entry < 50; ++entry) served += cache_->Get(NameOf(entry)).has_value();
+  EXPECT_EQ(served, 19);
+  cache_.reset();
+  EXPECT_EQ(held.bytes, ContentOf(0));
+}
+
+TEST_F(DiskCacheTest, NeverGivesWrongBytesWhileTheDiskIsRavaged) {
+  options_.memory_bytes = 10 * kEntryDiskBytes;
+  Open();
+  std::atomic<int> hits = 0;
+  {
+    const std::jthread vandal([this](const std::stop_token& stop) {
+      for (size_t turn = 0; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(5))) {
+        for (const fs::path& file : Files()) kDamages[++turn % kDamages.size()](file);
+        rmdir(options_.dir.c_str());
+      }
+    });
+    std::vector<std::jthread> readers(8);
+    for (unsigned seed = 0; seed < readers.size(); ++seed) {
+      readers[seed] = std::jthread([&, random = std::mt19937(seed)]() mutable {
+        for (int read = 0; read < 1000; ++read) hits += Use(static_cast<int>(random() % 150));
+      });
+    }
+  }
+  EXPECT_GT(hits, 0);
+  EXPECT_LE(cache_->disk_bytes(), options_.capacity_bytes);
+  EXPECT_LE(Files().size() * kEntryDiskBytes, cache_->disk_bytes());
+}
+
+}  // namespace
+}  // namespace varve::cache
