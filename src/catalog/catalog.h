@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -41,9 +42,12 @@ class Catalog {
   // All zero until the first configure command.
   const pb::Settings& settings() const;
   std::vector<pb::Warehouse> warehouses() const;
-  // The last version that changed the warehouses, plus one if the default warehouse exists.
+  // Grows with every change of the warehouses.
   uint64_t warehouse_revision() const;
   bool IsOpen(LeaseId lease) const;
+  std::optional<LeaseId> FindLease(uint64_t token) const;
+  // Kept while the lease is open and still awaits it.
+  std::optional<pb::Outcome> FindOutcome(LeaseId lease, uint64_t sequence) const;
 
   // Files to delete from the store and then to forget.
   std::vector<FileId> Condemned(size_t limit) const;

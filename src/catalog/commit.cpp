@@ -1,0 +1,154 @@
+#include "catalog/commit.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/sabotage.h"
+#include "catalog/limits.h"
+
+namespace varve::catalog {
+namespace {
+
+pb::Outcome Success(Version version, bool repeated) {
+  pb::Outcome outcome;
+  outcome.set_version(version);
+  outcome.set_repeated(repeated);
+  return outcome;
+}
+
+std::vector<FileId> NamedFiles(const pb::Write& write) {
+  std::vector<FileId> files;
+  for (const pb::Operation& operation : write.operations()) {
+    for (const pb::NewFile& file : operation.append().files()) files.push_back(file.file().id());
+  }
+  std::ranges::sort(files);
+  return files;
+}
+
+void CheckFiles(const State& state, const std::vector<FileId>& files) {
+  if (std::ranges::adjacent_find(files) != files.end()) {
+    throw Error(sqlstate::kInternal, "the write names one file twice");
+  }
+  if (Sabotaged("given-up")) return;
+  for (const FileId file : files) {
+    if (state.leases.Find(LeaseOf(file)) && !state.files.IsSettled(file)) continue;
+    throw Error(sqlstate::kWriteConflict,
+                "the write's files were already committed or given up, as happens when a coordinator is cut off for "
+                "too long; nothing was committed, so run it again");
+  }
+}
+
+void CheckReads(const State& state, const pb::Write& write) {
+  for (const TableId id : write.read_table_ids()) {
+    const TableHistory* table = state.tables.Find(id);
+    if (table && table->last_change() <= write.base_version()) continue;
+    const auto current = table ? table->At(state.timeline.version()) : nullptr;
+    throw Error(sqlstate::kWriteConflict, "{} after version {}, which this write read; nothing was committed",
+                current ? fmt::format("table \"{}\" changed", current->definition().name.name) : "a table was dropped",
+                write.base_version());
+  }
+}
+
+Draft CheckedDraft(const State& state, const pb::Write& write) {
+  const auto find = [&](const TableName& name) {
+    const TableHistory* table = state.tables.Resolve(name, state.timeline.version());
+    return table ? table->At(state.timeline.version()) : nullptr;
+  };
+  Draft draft = MakeDraft(write, find, *state.warehouses);
+  const size_t created = std::ranges::count(draft.tables, nullptr, &TableChange::base);
+  if (state.tables.size() + created > kMaxTables) {
+    throw Error(sqlstate::kLimitExceeded, "there may be at most {} tables, with dropped ones still in retention",
+                kMaxTables);
+  }
+  return draft;
+}
+
+void AddHistory(State& state, const pb::Write& write, const std::vector<std::string>& labels, pb::HistoryRecord row) {
+  row.set_version(state.timeline.version());
+  row.set_committed_at_us(state.timeline.time().time_since_epoch().count());
+  row.set_operation(fmt::to_string(fmt::join(labels, ", ")));
+  row.set_user_name(write.user_name());
+  row.set_request_id(write.request_id());
+  state.history.Push(std::move(row));
+  if (state.history.size() > kMaxHistoryRows) state.history.Pop(1);
+}
+
+void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) {
+  const Version version = state.timeline.Commit(time);
+  for (const TableChange& change : draft.tables) {
+    pb::HistoryRecord row;
+    row.set_table_id(state.tables.Apply(change, version));
+    row.set_table_name(change.definition.name.name);
+    row.set_rows_added(change.rows_added());
+    row.set_rows_removed(change.rows_removed());
+    AddHistory(state, write, change.labels, std::move(row));
+    for (const pb::NewFile* file : change.files) state.files.Commit(file->file().id());
+  }
+  if (!draft.warehouse_labels.empty()) state.SetWarehouses(std::move(draft.warehouses));
+  if (!draft.warehouse_labels.empty() || draft.tables.empty()) AddHistory(state, write, draft.warehouse_labels, {});
+  if (!write.request_id().empty()) {
+    pb::SavedRequest request;
+    request.set_id(write.request_id());
+    request.set_digest(write.request_digest());
+    request.set_version(version);
+    state.requests.Remember(std::move(request));
+  }
+}
+
+pb::Outcome ApplyWrite(State& state, const pb::Write& write, Timestamp time) {
+  const std::vector<FileId> files = NamedFiles(write);
+  Draft draft;
+  try {
+    if (const auto first = state.requests.Check(write); first && !Sabotaged("request-id")) return Success(*first, true);
+    CheckReads(state, write);
+    CheckFiles(state, files);
+    draft = CheckedDraft(state, write);
+  } catch (const Error& error) {
+    return Refusal(error);
+  }
+  Publish(state, write, std::move(draft), time);
+  for (const FileId file : files) state.files.GiveUp(file);  // Those that the write itself truncated or dropped.
+  return Success(state.timeline.version(), false);
+}
+
+// An earlier copy of the command may have committed, which only its request_id can still tell.
+pb::Outcome RefuseForgotten(const State& state, const pb::Write& write) {
+  try {
+    if (const auto first = state.requests.Check(write)) return Success(*first, true);
+  } catch (const Error& error) {
+    return Refusal(error);
+  }
+  return Refusal(Error(sqlstate::kOutcomeUnknown,
+                       "the coordinator lost touch with the metadata service, and the commit's outcome is unknown"));
+}
+
+}  // namespace
+
+pb::Outcome Refusal(const Error& error) {
+  pb::Outcome outcome;
+  outcome.set_error_code(error.code());
+  outcome.set_error_message(error.what());
+  return outcome;
+}
+
+pb::Outcome ApplyCommit(State& state, LeaseId lease_id, const pb::Command::Commit& commit, Timestamp time) {
+  Lease* lease = state.leases.Find(lease_id);
+  if (!lease) {
+    if (Sabotaged("closed-lease")) return ApplyWrite(state, commit.write(), time);
+    pb::Outcome outcome = RefuseForgotten(state, commit.write());
+    outcome.set_lease_closed(true);
+    return outcome;
+  }
+  lease->silent_rounds = 0;
+  lease->StopAwaiting(std::min(commit.oldest_awaited(), commit.sequence()));
+  if (!Sabotaged("dedupe")) {
+    if (commit.sequence() < lease->oldest_awaited) return RefuseForgotten(state, commit.write());
+    if (lease->outcomes.contains(commit.sequence())) return lease->outcomes.at(commit.sequence());
+  }
+  pb::Outcome outcome = ApplyWrite(state, commit.write(), time);
+  lease->Remember(commit.sequence(), outcome);
+  return outcome;
+}
+
+}  // namespace varve::catalog

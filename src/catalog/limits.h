@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace varve::catalog {
+
+inline constexpr size_t kMaxNameBytes = 255;
+inline constexpr size_t kMaxColumns = 1600;
+inline constexpr size_t kMaxTables = 100'000;  // Dropped ones count until they leave retention.
+inline constexpr Duration kMaxRetention = std::chrono::days(36'500);
+
+inline constexpr size_t kMaxWarehouses = 256;
+inline constexpr size_t kMaxWarehouseNameBytes = 40;
+inline constexpr uint32_t kMaxWarehouseSize = 1024;
+
+inline constexpr size_t kMaxRequestIdBytes = 255;
+inline constexpr size_t kMaxRequestIds = 5'000'000;
+inline constexpr Duration kRequestIdLifetime = std::chrono::days(7);
+
+// sys.history covers the longest retention of any table, but at least this many versions and at most this many rows.
+inline constexpr uint64_t kMinHistoryVersions = 10'000;
+inline constexpr size_t kMaxHistoryRows = 1'000'000;
+
+inline constexpr size_t kMaxForgottenNames = 10'000;
+inline constexpr size_t kMaxOutcomesPerLease = 65'536;
+
+}  // namespace varve::catalog

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <utility>
+
+#include "base/text.h"
+#include "catalog/snapshot.h"
+
+namespace varve::catalog {
+
+// Equal for names that mean the same table.
+using NameKey = std::pair<std::string, std::string>;
+
+inline NameKey KeyOf(const TableName& name) { return {Lowercase(name.schema), Lowercase(name.name)}; }
+
+}  // namespace varve::catalog

@@ -1,0 +1,257 @@
+#include "catalog/pin_registry.h"
+
+#include <algorithm>
+#include <deque>
+#include <list>
+#include <mutex>
+#include <set>
+
+#include "base/sabotage.h"
+#include "catalog/state.h"
+
+namespace varve::catalog {
+namespace {
+
+constexpr size_t kMaxRecentSlots = 4096;
+constexpr TableId kEveryTable = 0;
+
+// What a snapshot needs of its slot; the tables keep their own past.
+struct SlotView {
+  Slot slot;
+  Version version;
+  Timestamp time;
+  std::shared_ptr<const std::vector<pb::Warehouse>> warehouses;
+};
+
+struct Reader {
+  std::string holder;
+  Version version;
+  Duration every_table_until;  // On the log's clock.
+  std::set<std::pair<TableId, Version>> pins;
+};
+
+// The versions in which each table can be read. Rows about no table, with ID 0, follow the default retention.
+using ReadableRanges = std::map<TableId, std::pair<Version, Version>>;
+
+ReadableRanges FindReadableRanges(const State& state) {
+  ReadableRanges ranges{{0, {state.timeline.AgedBy(Duration(state.settings.default_retention_us())), kNever}}};
+  for (const auto& [id, table] : state.tables.all()) ranges[id] = {table.horizon(), table.dropped()};
+  return ranges;
+}
+
+HistoryEntry ToEntry(const pb::HistoryRecord& row, const ReadableRanges& ranges) {
+  const auto range = ranges.find(row.table_id());
+  return {.version = row.version(),
+          .committed_at = Timestamp(Duration(row.committed_at_us())),
+          .table_name = row.table_name(),
+          .operation = row.operation(),
+          .user_name = row.user_name(),
+          .request_id = row.request_id(),
+          .rows_added = row.rows_added(),
+          .rows_removed = row.rows_removed(),
+          .readable =
+              range != ranges.end() && row.version() >= range->second.first && row.version() < range->second.second};
+}
+
+}  // namespace
+
+struct PinRegistry::Shared {
+  std::mutex mutex;
+  Catalog catalog;
+  std::deque<SlotView> recent;  // Consecutive, up to the catalog's.
+  std::list<Reader> readers;
+  Slot held_slot = 0;
+  uint64_t holds_made = 0;
+
+  void RememberSlot() {
+    recent.push_back({catalog.slot(), catalog.version(), catalog.time(), catalog.state().warehouses});
+    if (recent.size() > kMaxRecentSlots) recent.pop_front();
+  }
+
+  bool PinsEveryTable(const Reader& reader) const {
+    return catalog.state().timeline.clock() <= reader.every_table_until;
+  }
+};
+
+class PinRegistry::PinnedSnapshot final : public Snapshot {
+ public:
+  PinnedSnapshot(std::shared_ptr<Shared> shared, std::list<Reader>::iterator reader, SlotView view, AwaitTime await)
+      : shared_(std::move(shared)),
+        reader_(reader),
+        view_(std::move(view)),
+        await_time_(std::move(await)),
+        newest_(view_.version) {}
+
+  ~PinnedSnapshot() override {
+    const std::lock_guard lock(shared_->mutex);
+    shared_->readers.erase(reader_);
+  }
+
+  Version version() const override { return view_.version; }
+  std::vector<pb::Warehouse> Warehouses() override { return *view_.warehouses; }
+
+  std::shared_ptr<const Table> FindTable(const TableName& name, Version at) override {
+    const std::lock_guard lock(shared_->mutex);
+    RequireExists(at);
+    auto table = Read(name, at);
+    if (table) reader_->pins.emplace(table->definition().id, at);
+    return table;
+  }
+
+  std::vector<TableDefinition> ListTables(Version at) override {
+    std::vector<std::shared_ptr<const Table>> tables;
+    {
+      const std::lock_guard lock(shared_->mutex);
+      RequireExists(at);
+      for (const TableName& name : state().tables.Names(at)) tables.push_back(Read(name, at));
+    }
+    std::vector<TableDefinition> definitions;
+    definitions.reserve(tables.size());
+    for (const auto& table : tables) definitions.push_back(table->definition());
+    return definitions;
+  }
+
+  Version VersionAt(Timestamp time) override {
+    if (time > view_.time) await_time_(time);
+    const std::lock_guard lock(shared_->mutex);
+    const Version version = state().timeline.VersionAt(time);
+    newest_ = std::max(newest_, version);
+    return version;
+  }
+
+  std::vector<HistoryEntry> History() override {
+    std::unique_lock lock(shared_->mutex);
+    const SharedQueue<pb::HistoryRecord> rows = state().history;
+    const ReadableRanges ranges = FindReadableRanges(state());
+    lock.unlock();
+    std::vector<HistoryEntry> entries;
+    for (const pb::HistoryRecord& row : rows.items()) {
+      if (row.version() <= view_.version) entries.push_back(ToEntry(row, ranges));
+    }
+    return entries;
+  }
+
+  std::optional<KnownRequest> FindRequest(const std::string& request_id) override {
+    const std::lock_guard lock(shared_->mutex);
+    const pb::SavedRequest* request = state().requests.Find(request_id);
+    if (!request || request->version() > view_.version) return std::nullopt;
+    return KnownRequest{request->version(), request->digest()};
+  }
+
+ private:
+  const State& state() const { return shared_->catalog.state(); }
+
+  void RequireExists(Version at) const {
+    if (at <= newest_) return;
+    throw Error(sqlstate::kInvalidParameter, "version {} does not exist yet; the current version is {}", at, version());
+  }
+
+  std::shared_ptr<const Table> Read(const TableName& name, Version at) const {
+    const TableHistory* history = state().tables.Resolve(name, at);
+    if (!history) return nullptr;
+    auto table = history->At(at);
+    if (table && (at >= history->horizon() || IsPinned(*history, *table, at) || Sabotaged("horizon"))) return table;
+    throw state().tables.Expired(name, at);
+  }
+
+  bool IsPinned(const TableHistory& history, const Table& table, Version at) const {
+    if (reader_->pins.contains({table.definition().id, at})) return true;
+    const auto current = shared_->PinsEveryTable(*reader_) ? history.At(view_.version) : nullptr;
+    return current && current->last_change() == table.last_change();
+  }
+
+  const std::shared_ptr<Shared> shared_;
+  const std::list<Reader>::iterator reader_;
+  const SlotView view_;
+  const AwaitTime await_time_;
+  Version newest_;  // Past the view's version once a recent time has named a later one.
+};
+
+PinRegistry::PinRegistry() : shared_(std::make_shared<Shared>()) { shared_->RememberSlot(); }
+
+std::vector<pb::Outcome> PinRegistry::Apply(Slot slot, const pb::Batch& batch) {
+  const std::lock_guard lock(shared_->mutex);
+  auto outcomes = shared_->catalog.Apply(slot, batch);
+  shared_->RememberSlot();
+  return outcomes;
+}
+
+void PinRegistry::Reset(Catalog catalog) {
+  const std::lock_guard lock(shared_->mutex);
+  VARVE_CHECK(catalog.slot() >= shared_->catalog.slot());
+  std::swap(shared_->catalog, catalog);  // The old one is freed outside the lock.
+  shared_->recent.clear();
+  shared_->RememberSlot();
+}
+
+Slot PinRegistry::slot() const {
+  const std::lock_guard lock(shared_->mutex);
+  return shared_->catalog.slot();
+}
+
+Timestamp PinRegistry::time() const {
+  const std::lock_guard lock(shared_->mutex);
+  return shared_->catalog.time();
+}
+
+bool PinRegistry::IsOpen(LeaseId lease) const {
+  const std::lock_guard lock(shared_->mutex);
+  return shared_->catalog.IsOpen(lease);
+}
+
+std::optional<LeaseId> PinRegistry::FindLease(uint64_t token) const {
+  const std::lock_guard lock(shared_->mutex);
+  return shared_->catalog.FindLease(token);
+}
+
+std::optional<pb::Outcome> PinRegistry::FindOutcome(LeaseId lease, uint64_t sequence) const {
+  const std::lock_guard lock(shared_->mutex);
+  return shared_->catalog.FindOutcome(lease, sequence);
+}
+
+std::shared_ptr<Snapshot> PinRegistry::Pin(Slot slot, std::string holder, PinScope scope, AwaitTime await_time) {
+  const std::lock_guard lock(shared_->mutex);
+  VARVE_CHECK(slot <= shared_->catalog.slot());
+  // The last hold has let go of what was replaced before its slot. That slot is confirmed too, so it may be read
+  // instead.
+  slot = std::max(slot, shared_->held_slot);
+  if (slot < shared_->recent.front().slot) return nullptr;
+  const SlotView& view = shared_->recent[slot - shared_->recent.front().slot];
+  const Duration until =
+      scope == PinScope::kAllTables ? Duration::max() : shared_->catalog.state().timeline.clock() + kLookupGrace;
+  const auto reader = shared_->readers.insert(shared_->readers.end(), {std::move(holder), view.version, until});
+  return std::make_shared<PinnedSnapshot>(shared_, reader, view, std::move(await_time));
+}
+
+pb::Hold PinRegistry::MakeHold(Slot confirmed) {
+  const std::lock_guard lock(shared_->mutex);
+  shared_->held_slot = std::max(shared_->held_slot, std::min(confirmed, shared_->catalog.slot()));
+  std::set<std::pair<TableId, Version>> pins;
+  for (const Reader& reader : shared_->readers) {
+    pins.insert(reader.pins.begin(), reader.pins.end());
+    if (shared_->PinsEveryTable(reader)) pins.emplace(kEveryTable, reader.version);
+  }
+  pb::Hold hold;
+  hold.set_number(++shared_->holds_made);
+  hold.set_seen_slot(shared_->held_slot);
+  for (const auto& [table, version] : pins) {
+    auto& pin = *hold.add_pins();
+    pin.set_table_id(table);
+    pin.set_version(version);
+  }
+  return hold;
+}
+
+std::vector<PinInfo> PinRegistry::Pins() const {
+  const std::lock_guard lock(shared_->mutex);
+  std::vector<PinInfo> pins;
+  for (const Reader& reader : shared_->readers) {
+    std::set<Version> versions;
+    for (const auto& [table, version] : reader.pins) versions.insert(version);
+    if (shared_->PinsEveryTable(reader)) versions.insert(reader.version);
+    for (const Version version : versions) pins.push_back({reader.holder, version});
+  }
+  return pins;
+}
+
+}  // namespace varve::catalog

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "catalog/file_fates.h"
+#include "catalog/leases.h"
+#include "catalog/requests.h"
+#include "catalog/tables.h"
+#include "catalog/timeline.h"
+
+namespace varve::catalog {
+
+// The inside of a Catalog.
+struct State {
+  Slot slot = 0;
+  pb::Settings settings;
+  std::shared_ptr<const std::vector<pb::Warehouse>> warehouses = std::make_shared<std::vector<pb::Warehouse>>();
+  uint64_t warehouse_revision = 0;
+  Timeline timeline;
+  Leases leases;
+  FileFates files;
+  Tables tables;
+  SharedQueue<pb::HistoryRecord> history;
+  Requests requests;
+
+  void SetWarehouses(std::vector<pb::Warehouse> changed) {
+    warehouses = std::make_shared<std::vector<pb::Warehouse>>(std::move(changed));
+    ++warehouse_revision;
+  }
+};
+
+}  // namespace varve::catalog

@@ -1,0 +1,133 @@
+#include "catalog/tables.h"
+
+#include <algorithm>
+
+#include "base/sabotage.h"
+#include "catalog/limits.h"
+
+namespace varve::catalog {
+
+Tables::Tables(const pb::SavedTables& saved, RecordReader& segments)
+    : last_id_(saved.last_id()), names_known_from_(saved.names_known_from()) {
+  for (const auto& in : saved.bindings()) {
+    bindings_[{in.schema(), in.name()}].push_back({in.table_id(), in.from(), in.to()});
+  }
+  for (const auto& table : saved.tables()) tables_.emplace(table.id(), TableHistory::Load(table, segments));
+}
+
+void Tables::Describe(pb::SavedTables& saved) const {
+  saved.set_last_id(last_id_);
+  saved.set_names_known_from(names_known_from_);
+  for (const auto& [name, bindings] : bindings_) {
+    for (const Binding& binding : bindings) {
+      auto& out = *saved.add_bindings();
+      out.set_schema(name.first);
+      out.set_name(name.second);
+      out.set_table_id(binding.table);
+      out.set_from(binding.from);
+      out.set_to(binding.to);
+    }
+  }
+  for (const auto& [id, table] : tables_) table.Describe(*saved.add_tables());
+}
+
+void Tables::SaveSegments(RecordWriter& writer) const {
+  for (const auto& [id, table] : tables_) table.SaveSegments(writer);
+}
+
+TableId Tables::Apply(const TableChange& change, Version version) {
+  const TableId id = change.base ? change.definition.id : ++last_id_;
+  std::vector<Binding>& bindings = bindings_[KeyOf(change.definition.name)];
+  if (!change.base) bindings.push_back({id, version});
+  if (change.dropped) bindings.back().to = version;
+  tables_.try_emplace(id, id, version).first->second.Apply(change, version);
+  return id;
+}
+
+void Tables::AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot) {
+  for (auto& [id, table] : tables_) {
+    Version aged = timeline.AgedBy(table.Retention(default_retention));
+    if (Sabotaged("age-from-replacement") && aged >= table.horizon()) aged = timeline.version();
+    table.AdvanceHorizon(aged, slot);
+  }
+}
+
+std::vector<FileId> Tables::Collect(const Holds& holds) {
+  std::vector<FileId> dead;
+  for (auto& [id, table] : tables_) {
+    std::ranges::copy(table.Collect(holds.seen_slot, holds.PinsOf(id)), std::back_inserter(dead));
+  }
+  if (std::erase_if(tables_, [](const auto& entry) { return entry.second.collected(); }) > 0) ForgetOldestNames();
+  return dead;
+}
+
+void Tables::ForgetOldestNames() {
+  std::vector<Version> ends;
+  for (const Binding& binding : bindings_ | std::views::values | std::views::join) {
+    if (!tables_.contains(binding.table)) ends.push_back(binding.to);
+  }
+  if (ends.size() <= kMaxForgottenNames) return;
+  const auto last_to_go = ends.end() - kMaxForgottenNames - 1;
+  std::ranges::nth_element(ends, last_to_go);
+  names_known_from_ = std::max(names_known_from_, *last_to_go);
+  for (auto& [name, bindings] : bindings_) {
+    std::erase_if(bindings, [&](const Binding& old) { return old.to <= *last_to_go && !tables_.contains(old.table); });
+  }
+  std::erase_if(bindings_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+const TableHistory* Tables::Find(TableId id) const {
+  const auto found = tables_.find(id);
+  return found == tables_.end() ? nullptr : &found->second;
+}
+
+const Tables::Binding* Tables::BindingAt(const NameKey& name, Version at) const {
+  const auto bindings = bindings_.find(name);
+  if (bindings == bindings_.end()) return nullptr;
+  const auto binding = std::ranges::upper_bound(bindings->second, at, {}, &Binding::to);
+  return binding != bindings->second.end() && binding->from <= at ? &*binding : nullptr;
+}
+
+const TableHistory* Tables::Resolve(const TableName& name, Version at) const {
+  const Binding* binding = BindingAt(KeyOf(name), at);
+  const TableHistory* table = binding ? Find(binding->table) : nullptr;
+  if (!table && (binding || at < names_known_from_)) throw Expired(name, at);
+  return table;
+}
+
+std::vector<TableName> Tables::Names(Version at) const {
+  if (at < names_known_from_) {
+    throw Error(sqlstate::kVersionExpired,
+                "the list of tables at version {} has left retention; the oldest readable version is {}", at,
+                names_known_from_);
+  }
+  std::vector<TableName> names;
+  for (const auto& [name, bindings] : bindings_) {
+    if (BindingAt(name, at)) names.push_back({name.first, name.second});
+  }
+  return names;
+}
+
+Error Tables::Expired(const TableName& name, Version at) const {
+  const NameKey key = KeyOf(name);
+  Version oldest = BindingAt(key, at) ? at : std::max(at, names_known_from_);
+  while (const Binding* binding = BindingAt(key, oldest)) {
+    const TableHistory* table = Find(binding->table);
+    oldest = std::max(oldest, table ? table->horizon() : binding->to);
+    if (oldest < binding->to) break;
+  }
+  return {sqlstate::kVersionExpired,
+          "version {} of table \"{}\" has left retention; the oldest readable version is {}{}",
+          at,
+          name.name,
+          oldest,
+          BindingAt(key, oldest) ? "" : ", which has no such table"};
+}
+
+Duration Tables::LongestRetention(Duration default_retention) const {
+  Duration longest = default_retention;
+  for (const auto& [id, table] : tables_) longest = std::max(longest, table.Retention(default_retention));
+  return longest;
+}
+
+}  // namespace varve::catalog

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/error.h"
+#include "catalog/leases.h"
+#include "catalog/names.h"
+#include "catalog/table_history.h"
+#include "catalog/timeline.h"
+
+namespace varve::catalog {
+
+// Every table that is still kept, and which name meant which table when.
+class Tables {
+ public:
+  Tables() = default;
+  Tables(const pb::SavedTables& saved, RecordReader& segments);
+  void Describe(pb::SavedTables& saved) const;
+  void SaveSegments(RecordWriter& writer) const;
+
+  TableId Apply(const TableChange& change, Version version);
+  void AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot);
+  // Returns the files that nobody can read any more.
+  std::vector<FileId> Collect(const Holds& holds);
+
+  size_t size() const { return tables_.size(); }
+  const std::map<TableId, TableHistory>& all() const { return tables_; }
+  const TableHistory* Find(TableId id) const;
+  // Null if no table had the name at that version. Throws 72000 if one did, or may have, and is forgotten.
+  const TableHistory* Resolve(const TableName& name, Version at) const;
+  // Every name that Resolve may know at that version, in order. Throws 72000 if some are forgotten.
+  std::vector<TableName> Names(Version at) const;
+  Error Expired(const TableName& name, Version at) const;
+  Duration LongestRetention(Duration default_retention) const;
+
+ private:
+  // Outlives its table, so that a forgotten table is refused and not reported as missing.
+  struct Binding {
+    TableId table;
+    Version from;
+    Version to = kNever;
+  };
+
+  const Binding* BindingAt(const NameKey& name, Version at) const;
+  void ForgetOldestNames();
+
+  TableId last_id_ = 0;
+  std::map<TableId, TableHistory> tables_;
+  std::map<NameKey, std::vector<Binding>> bindings_;
+  Version names_known_from_ = 0;  // Bindings that ended by this version may be gone.
+};
+
+}  // namespace varve::catalog

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+#include "catalog/checkpoint.pb.h"
+#include "catalog/ids.h"
+#include "catalog/shared_queue.h"
+
+namespace varve::catalog {
+
+// When each version was made, on two clocks. Commit timestamps are wall time, for people. Ages are counted on the log's
+// own clock, a sum of monotonic intervals, which no jump of a wall clock moves.
+class Timeline {
+ public:
+  Timeline() = default;
+  explicit Timeline(const pb::SavedTimeline& saved);
+  void Save(pb::SavedTimeline& saved) const;
+
+  Version version() const { return version_; }
+  Timestamp time() const { return time_; }
+  Duration clock() const { return clock_; }
+  uint64_t rounds() const { return rounds_; }
+
+  // The new version's timestamp is then time().
+  Version Commit(Timestamp proposed);
+  // No later commit will have a timestamp at or before `time`.
+  void Pass(Timestamp time);
+  void CountRound(Duration elapsed);
+
+  // The last version that is known to have been committed at least `age` ago.
+  Version AgedBy(Duration age) const;
+  // Throws 72000 if that is forgotten.
+  Version VersionAt(Timestamp time) const;
+
+  void ForgetAgesOver(Duration age);
+  void ForgetTimesBefore(Version version);
+
+ private:
+  // Versions up to this one were committed by this reading of the clock.
+  struct Stamp {
+    Version version;
+    Duration clock;
+  };
+
+  Version first_timed() const { return version_ + 1 - commit_times_.size(); }
+  size_t CountStampsAged(Duration age) const;
+
+  Version version_ = 0;
+  Timestamp time_;
+  Duration clock_{};
+  uint64_t rounds_ = 0;
+  SharedQueue<Timestamp> commit_times_;
+  SharedQueue<Stamp> stamps_;
+};
+
+}  // namespace varve::catalog
