@@ -1,0 +1,236 @@
+#include "catalog/file_index.h"
+
+#include <algorithm>
+#include <random>
+
+#include "writes.h"
+
+namespace varve::catalog {
+namespace {
+
+using Kind = Predicate::Kind;
+using Bound = Predicate::Bound;
+
+Predicate Range(std::optional<Bound> lower, std::optional<Bound> upper, ColumnId column = 1) {
+  return {.kind = Kind::kRange, .column = column, .lower = std::move(lower), .upper = std::move(upper)};
+}
+Predicate Equal(const std::string& key) { return Range(Bound{key}, Bound{key}); }
+Predicate Unequal(const std::string& key) {
+  return {Kind::kOr, {Range({}, Bound{key, false}), Range(Bound{key, false}, {})}};
+}
+
+FileIndex IndexOf(const pb::NewFile& file) {
+  FileIndex index;
+  index.Append(std::array{&file}, 1);
+  return index;
+}
+
+Match Judge(const pb::NewFile& file, const Predicate& predicate) {
+  const std::vector<LiveFile> found = IndexOf(file).Prune(predicate, 1);
+  return found.empty() ? Match::kNone : found.front().match;
+}
+
+TEST(PruningTest, UsesBoundsExactly) {
+  const pb::NewFile file = File(1, "c", "e");
+  EXPECT_EQ(Judge(file, Range(Bound{"c"}, Bound{"e"})), Match::kAll);
+  EXPECT_EQ(Judge(file, Range(Bound{"c", false}, {})), Match::kSome);
+  EXPECT_EQ(Judge(file, Range(Bound{"e"}, {})), Match::kSome);
+  EXPECT_EQ(Judge(file, Range(Bound{"e", false}, {})), Match::kNone);
+  EXPECT_EQ(Judge(file, Range({}, Bound{"c", false})), Match::kNone);
+  EXPECT_EQ(Judge(file, {.kind = Kind::kIsNull, .column = 1}), Match::kNone);
+  EXPECT_EQ(Judge(File(1, "c", "e", 10), Equal("d")), Match::kNone);
+}
+
+TEST(PruningTest, NanIsTheHighestValue) {
+  const std::string seven = "\xc0\x1c";
+  const std::string nan = "\xff\xf8";
+  const pb::NewFile file = File(1, seven, nan);
+  EXPECT_EQ(Judge(file, Unequal(seven)), Match::kSome);
+  EXPECT_EQ(Judge(file, Range(Bound{"\xc0\x59", false}, {})), Match::kSome);
+  EXPECT_EQ(Judge(file, Equal(seven)), Match::kSome);
+  EXPECT_EQ(IndexOf(file).Enclose(1).max.view(), nan);
+}
+
+TEST(PruningTest, CutBoundsStillEncloseLongStrings) {
+  const std::string across_the_cut = std::string(kMaxKeyBytes - 1, 'p') + "\u00e9" + std::string(267, 'p');
+  for (const std::string& prefix : {std::string(300, 'p'), across_the_cut, std::string(300, '\xff')}) {
+    const pb::NewFile file = File(1, prefix + "b", prefix + "y");
+    EXPECT_EQ(Judge(file, Equal(prefix + "b")), Match::kSome);
+    EXPECT_EQ(Judge(file, Equal(prefix + "y")), Match::kSome);
+    EXPECT_EQ(Judge(file, Range({}, Bound{prefix + "c"})), Match::kSome);
+    EXPECT_EQ(Judge(file, Equal("a")), Match::kNone);
+    EXPECT_TRUE(IndexOf(file).Enclose(1).ToStats(1).inexact());
+  }
+}
+
+TEST(PruningTest, UnknownNullsAreNotNoNulls) {
+  const pb::NewFile uncounted = File(1, "7", "7", std::nullopt);
+  pb::NewFile without_column = uncounted;
+  without_column.clear_stats();
+  for (const pb::NewFile& file : {uncounted, without_column}) {
+    EXPECT_EQ(Judge(file, {.kind = Kind::kIsNull, .column = 1}), Match::kSome);
+    EXPECT_EQ(Judge(file, {.kind = Kind::kIsNotNull, .column = 1}), Match::kSome);
+    EXPECT_EQ(Judge(file, Equal("7")), Match::kSome);
+    FileIndex index = IndexOf(File(2));
+    index.Append(std::array{&file}, 2);
+    EXPECT_FALSE(index.Enclose(1).ToStats(1).has_null_count());
+  }
+}
+
+// Files of real rows, whose statistics are partly withheld.
+class RandomFiles {
+ public:
+  using Value = std::optional<std::string>;
+  using Row = std::array<Value, 2>;
+  struct Entry {
+    pb::NewFile file;
+    std::vector<Row> rows;
+    Version added;
+    Version removed = kNever;
+    bool collected = false;
+  };
+
+  explicit RandomFiles(uint64_t seed) : random_(seed) {}
+
+  size_t Below(size_t limit) { return random_() % limit; }
+
+  // Column 1 rises with the file's ID; column 2 is anything.
+  std::string MakeKey(ColumnId column, FileId near) {
+    if (column == 1) return fmt::format("{:06}", near + Below(3));
+    std::string key(Below(8) == 0 ? kMaxKeyBytes - 1 : 0, Below(2) == 0 ? 'p' : '\xff');
+    for (size_t length = Below(4); length > 0; --length) key += std::array{'\0', 'p', '\x7f', '\xff'}[Below(4)];
+    return key;
+  }
+
+  Entry MakeFile(FileId id, Version version) {
+    Entry entry{.rows = std::vector<Row>(Below(4)), .added = version};
+    entry.file.mutable_file()->set_id(id);
+    entry.file.mutable_file()->set_row_count(entry.rows.size());
+    for (const ColumnId column : {2, 1}) {
+      const size_t rarity = column == 1 ? 500 : 6;
+      pb::ColumnStats stats;
+      stats.set_column_id(column);
+      stats.set_null_count(0);
+      for (Row& row : entry.rows) {
+        if (Below(rarity) == 0) {
+          stats.set_null_count(stats.null_count() + 1);
+          continue;
+        }
+        const std::string& key = row[column - 1].emplace(MakeKey(column, id));
+        if (!stats.has_min() || key < stats.min()) stats.set_min(key);
+        if (!stats.has_max() || key > stats.max()) stats.set_max(key);
+      }
+      if (Below(rarity) == 0) stats.clear_min();
+      if (Below(rarity) == 0) stats.clear_max();
+      if (Below(rarity) == 0) stats.clear_null_count();
+      if (Below(rarity) != 0) *entry.file.add_stats() = stats;
+    }
+    return entry;
+  }
+
+  Predicate MakePredicate(size_t files, int depth = 2) {
+    Predicate predicate{.kind = static_cast<Kind>(Below(2) == 0 ? 3 : Below(6)), .column = ColumnId(1 + Below(2))};
+    for (auto* bound : {&predicate.lower, &predicate.upper}) {
+      if (Below(3) != 0) *bound = Bound{MakeKey(predicate.column, Below(files)), Below(2) == 0};
+    }
+    for (size_t count = depth == 0 ? 0 : Below(3); count > 0; --count) {
+      predicate.children.push_back(MakePredicate(files, depth - 1));
+    }
+    return predicate;
+  }
+
+ private:
+  std::mt19937_64 random_;
+};
+
+bool Satisfies(const RandomFiles::Row& row, const Predicate& predicate, bool opaque) {
+  const auto child = [&](const Predicate& part) { return Satisfies(row, part, opaque); };
+  const auto& value = row[predicate.column - 1];
+  const auto& [kind, children, column, lower, upper] = predicate;
+  if (kind == Kind::kOpaque) return opaque;
+  if (kind == Kind::kAnd) return std::ranges::all_of(children, child);
+  if (kind == Kind::kOr) return std::ranges::any_of(children, child);
+  if (kind != Kind::kRange) return value.has_value() == (kind == Kind::kIsNotNull);
+  return value && (!lower || *value > lower->key || (lower->inclusive && *value == lower->key)) &&
+         (!upper || *value < upper->key || (upper->inclusive && *value == upper->key));
+}
+
+// The index must judge each file as it would alone, and never against its rows.
+void CheckPrune(const FileIndex& index, const std::vector<RandomFiles::Entry>& model, const Predicate& predicate,
+                Version at) {
+  const std::vector<LiveFile> found = index.Prune(predicate, at);
+  auto next = found.begin();
+  for (const auto& entry : model) {
+    if (at < entry.added || at >= entry.removed) continue;
+    const bool listed = next != found.end() && next->file.id() == entry.file.file().id();
+    const Match match = listed ? next++->match : Match::kNone;
+    if (entry.rows.empty()) continue;
+    ASSERT_EQ(match, Judge(entry.file, predicate));
+    for (const auto& row : entry.rows) {
+      ASSERT_FALSE(match == Match::kNone && Satisfies(row, predicate, true));
+      ASSERT_FALSE(match == Match::kAll && !Satisfies(row, predicate, false));
+    }
+  }
+  ASSERT_EQ(next, found.end());
+}
+
+FileIndex Reloaded(const FileIndex& index) {
+  pb::SavedIndex saved;
+  index.Describe(saved);
+  RecordWriter writer;
+  index.SaveSegments(writer);
+  const std::string bytes = std::move(writer).Finish();
+  RecordReader reader(bytes);
+  return FileIndex::Load(saved, reader);
+}
+
+void CheckCollect(FileIndex& index, std::vector<RandomFiles::Entry>& model, const KeptVersions& kept) {
+  FileIds dead;
+  for (auto& entry : model) {
+    const auto is_live = [&](Version pin) { return entry.added <= pin && pin < entry.removed; };
+    if (entry.collected || entry.removed > kept.floor || std::ranges::any_of(kept.pinned, is_live)) continue;
+    entry.collected = true;
+    dead.push_back(entry.file.file().id());
+  }
+  ASSERT_EQ(index.Collect(kept, kNever), dead);
+}
+
+TEST(FileIndexTest, MatchesAFlatListThroughAppendsRemovalsAndCollection) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    SCOPED_TRACE(seed);
+    RandomFiles random(seed);
+    std::vector<RandomFiles::Entry> model;
+    FileIndex index;
+    FileIndex early_copy;
+    KeptVersions kept{.floor = 1};
+    for (Version version = 1; version <= 60; ++version) {
+      const size_t first = model.size();
+      const size_t count = version == 20 ? kSegmentFiles * kSummaryFanout : 1 + random.Below(random.Below(2) * 200 + 1);
+      while (model.size() < first + count) model.push_back(random.MakeFile(model.size(), version));
+      std::vector<const pb::NewFile*> files;
+      for (size_t i = first; i < model.size(); ++i) files.push_back(&model[i].file);
+      index.Append(files, version);
+
+      for (size_t id = random.Below(model.size()), left = random.Below(400); id < model.size() && left > 0; --left) {
+        ASSERT_EQ(index.Remove(id, model[id].added, version).has_value(), model[id].removed == kNever);
+        model[id].removed = std::min(model[id].removed, version);
+        id += 1 + random.Below(20) / 19;
+      }
+      if (version == 10) early_copy = index;
+      if (random.Below(8) == 0) kept.pinned.insert(version);
+      if (random.Below(12) == 0) kept.pinned.clear();
+      if (random.Below(4) == 0) {
+        kept.floor += random.Below(version - kept.floor + 1);
+        CheckCollect(index, model, kept);
+      }
+      if (random.Below(10) == 0) index = Reloaded(index);
+      CheckPrune(index, model, random.MakePredicate(model.size()), kept.floor + random.Below(version - kept.floor + 1));
+      if (!kept.pinned.empty()) CheckPrune(index, model, random.MakePredicate(model.size()), *kept.pinned.begin());
+      ASSERT_FALSE(HasFailure());
+    }
+    CheckPrune(early_copy, model, {}, 9);
+  }
+}
+
+}  // namespace
+}  // namespace varve::catalog

@@ -1,0 +1,220 @@
+#include <atomic>
+#include <thread>
+
+#include "catalog/limits.h"
+#include "writes.h"
+
+namespace varve::catalog {
+namespace {
+
+// Version 1 of table t has one file, and retention is an hour.
+class RetentionTest : public ::testing::Test {
+ protected:
+  RetentionTest() { db.Commit(WriteOf({Create("t"), Append("t", 0, File(file))})); }
+
+  Version Replace() { return db.Commit(WriteOf({Truncate("t", 1), Append("t", 1, File(db.NewFileId()))})); }
+  std::string Read(Version at) {
+    return ErrorOf([&] { FilesAt(*db.Pin(), "t", at); });
+  }
+  FileIds Condemned() const { return db.replica.Condemned(100); }
+
+  LocalCatalog db{1h};
+  const FileId file = db.NewFileId();
+};
+
+TEST_F(RetentionTest, AVersionAgesFromItsReplacement) {
+  db.Age(24h);
+  Replace();
+  db.Age(1h - 1us);
+  EXPECT_EQ(Read(1), "ok");
+  EXPECT_EQ(Condemned(), FileIds{});
+  db.Age(1us);
+  EXPECT_EQ(Read(1), "72000 version 1 of table \"t\" has left retention; the oldest readable version is 2");
+  EXPECT_EQ(Condemned(), FileIds{file});
+  db.Age(1000h);
+  EXPECT_EQ(Read(2), "ok");
+  EXPECT_TRUE(Read(3).starts_with("22023"));
+}
+
+TEST_F(RetentionTest, ARunningQueryKeepsItsFilesWhileNewOnesAreRefused) {
+  Replace();
+  const FileId second = FilesAt(*db.Pin(), "t", 2).front();
+  Replace();
+  auto running = db.Pin();
+  const auto table = running->FindTable({.name = "t"}, 1);
+  db.Age(100h);
+
+  EXPECT_TRUE(Read(1).starts_with("72000"));
+  EXPECT_EQ(IdsOf(table->Prune({})), FileIds{file});
+  EXPECT_EQ(FilesAt(*running, "t", 1), FileIds{file});
+  EXPECT_EQ(Condemned(), FileIds{second}) << "a pin keeps one version, not all since";
+  ASSERT_EQ(db.registry.Pins().size(), 1);
+  EXPECT_EQ(db.registry.Pins().front().version, 1);
+  running.reset();
+  db.Age(0s);
+  EXPECT_EQ(Condemned(), (FileIds{file, second}));
+}
+
+TEST_F(RetentionTest, CondemnsNothingThatALeaseHasNotSeenExpire) {
+  Replace();
+  db.Round(0s);
+  db.Hold();
+  const auto unreported = db.Pin();
+  unreported->FindTable({.name = "t"}, 1);
+  db.Round(2h);
+  db.Round(2h);
+  EXPECT_TRUE(Read(1).starts_with("72000"));
+  EXPECT_EQ(Condemned(), FileIds{});
+}
+
+TEST_F(RetentionTest, AStatementFindsItsTablesUnderNoRetentionAtAll) {
+  db.Commit(WriteOf({SetRetention("t", 1, 0s)}));
+  const auto statement = db.Pin();
+  const auto dawdler = db.Pin();
+  const auto transaction = db.Pin(PinScope::kAllTables);
+  db.Commit(WriteOf({Drop("t", 1)}));
+  db.Age(kLookupGrace);
+  EXPECT_EQ(FilesAt(*statement, "t", 2), FileIds{file});
+  db.Age(100h);
+  EXPECT_EQ(CodeOf([&] { FilesAt(*dawdler, "t", 2); }), "72000");
+  EXPECT_EQ(FilesAt(*transaction, "t", 2), FileIds{file});
+  EXPECT_EQ(transaction->ListTables(2).size(), 1);
+}
+
+TEST_F(RetentionTest, PinsAnOlderSlotUnlessAHoldHasLetItGo) {
+  const Slot slot = db.registry.slot();
+  Replace();
+  const auto pin = [&] { return db.registry.Pin(slot, "test", PinScope::kTablesRead, nullptr); };
+  EXPECT_EQ(pin()->version(), 1);
+  EXPECT_EQ(pin()->History().size(), 1);
+  db.Hold();
+  EXPECT_EQ(pin()->version(), 2);
+  db.RestartFromCheckpoint();
+  EXPECT_FALSE(pin());
+}
+
+TEST_F(RetentionTest, IgnoresAHoldThatArrivesLate) {
+  Replace();
+  pb::Command late;
+  late.set_lease(db.lease);
+  *late.mutable_hold() = db.registry.MakeHold(db.registry.slot());
+  const auto running = db.Pin();
+  running->FindTable({.name = "t"}, 1);
+  db.Age(2h);
+  EXPECT_TRUE(db.Log(late).ignored());
+  db.Round(1s);
+  EXPECT_EQ(Condemned(), FileIds{});
+}
+
+TEST_F(RetentionTest, ASilentLeaseLosesItsPinsButGivesNoWrongAnswer) {
+  const auto paused = db.Pin(PinScope::kAllTables);
+  Replace();
+  db.Hold();
+  for (uint32_t round = 0; round < LocalCatalog::kSilentRounds; ++round) db.Round(100h);
+  EXPECT_TRUE(db.replica.IsOpen(db.lease));
+  EXPECT_EQ(Condemned(), FileIds{});
+  db.Round(0s);
+  EXPECT_FALSE(db.replica.IsOpen(db.lease));
+  EXPECT_EQ(Condemned(), FileIds{file});
+  db.OpenLease();
+  EXPECT_EQ(CodeOf([&] { FilesAt(*paused, "t", 1); }), "72000");
+}
+
+TEST_F(RetentionTest, TwoReplicasCannotCountTheSameTime) {
+  Replace();
+  db.Round(0s);
+  pb::Command round;
+  round.mutable_round()->set_previous(db.replica.rounds());
+  round.mutable_round()->set_elapsed_us(Duration(40min).count());
+  EXPECT_FALSE(db.Log(round).ignored());
+  EXPECT_TRUE(db.Log(round).ignored());
+  db.wall += 1000h;
+  db.Age(0s);
+  EXPECT_EQ(Read(1), "ok");
+}
+
+TEST_F(RetentionTest, ADroppedTableKeepsItsRetentionAndIsThenRefused) {
+  db.Commit(WriteOf({SetRetention("t", 1, 10h)}));
+  db.Commit(WriteOf({Drop("t", 1)}));
+  db.Commit(WriteOf({Create("t")}));
+  db.Age(9h);
+  EXPECT_EQ(FilesAt(*db.Pin(), "t", 1), FileIds{file});
+  db.Age(1h);
+  db.RestartFromCheckpoint();
+  EXPECT_EQ(Condemned(), FileIds{file});
+  EXPECT_TRUE(Read(2).ends_with("the oldest readable version is 3, which has no such table")) << Read(2);
+  EXPECT_EQ(CodeOf([&] { db.Pin()->ListTables(2); }), "72000");
+  EXPECT_TRUE(Read(3).starts_with("42P01"));
+  EXPECT_EQ(Read(4), "ok");
+}
+
+TEST_F(RetentionTest, RefusesThePastOnceEvenItsNamesAreForgotten) {
+  db.Commit(WriteOf({Create("kept")}));
+  db.Commit(WriteOf({Drop("t", 1)}));
+  pb::Write create;
+  pb::Write drop;
+  for (size_t i = 0; i < kMaxForgottenNames; ++i) {
+    *create.add_operations() = Create(std::to_string(i));
+    *drop.add_operations() = Drop(std::to_string(i), 3 + i);
+  }
+  db.Commit(create);
+  db.Commit(drop);
+  db.Age(1h);
+  EXPECT_TRUE(Read(2).starts_with("72000"));
+  EXPECT_TRUE(Read(3).starts_with("42P01"));
+  EXPECT_EQ(FilesAt(*db.Pin(), "kept", 2), FileIds{});
+}
+
+TEST_F(RetentionTest, TimestampsRiseAndAnAnsweredTimeStaysAnswered) {
+  const Timestamp start = db.wall;
+  db.wall += 10s;
+  const auto early = db.Pin();
+  Replace();
+  db.wall += 10s;
+  EXPECT_EQ(early->VersionAt(start + 20s), 2);
+  EXPECT_EQ(FilesAt(*early, "t", 2).size(), 1);
+  db.wall -= 1h;
+  Replace();
+  Replace();
+
+  const auto snapshot = db.Pin();
+  EXPECT_EQ(snapshot->VersionAt(start - 1s), 0);
+  EXPECT_EQ(snapshot->VersionAt(start + 10s - 1us), 1);
+  EXPECT_EQ(snapshot->VersionAt(start + 20s), 2);
+  for (const HistoryEntry& entry : snapshot->History())
+    EXPECT_EQ(snapshot->VersionAt(entry.committed_at), entry.version);
+  EXPECT_EQ(CodeOf([&] { snapshot->VersionAt(start + 1h); }), "22023");
+}
+
+TEST_F(RetentionTest, HistoryAndCommitTimesAreBounded) {
+  for (uint64_t i = 0; i < kMinHistoryVersions + 500; ++i) db.Commit(WriteOf({Truncate("t", 1)}));
+  db.Age(59min);
+  EXPECT_EQ(db.Pin()->History().front().version, 1);
+  db.Age(1min);
+  const HistoryEntry oldest = db.Pin()->History().front();
+  EXPECT_EQ(oldest.version, 501);
+  EXPECT_EQ(db.Pin()->VersionAt(oldest.committed_at), 501);
+  EXPECT_EQ(CodeOf([&] { db.Pin()->VersionAt(oldest.committed_at - 1us); }), "72000");
+}
+
+TEST_F(RetentionTest, QueriesReadWhileTheLogAdvances) {
+  std::atomic<int> reads = 0;
+  std::vector<std::jthread> readers;
+  readers.reserve(3);
+  for (int i = 0; i < 3; ++i) {
+    readers.emplace_back([&](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); ++reads) {
+        const auto snapshot = db.Pin(PinScope::kAllTables);
+        if (!snapshot) continue;
+        EXPECT_EQ(FilesAt(*snapshot, "t", snapshot->version()).size(), 1 + (snapshot->version() - 1) % 200);
+      }
+    });
+  }
+  for (Version version = 2; version < 1000 || reads < 1000; ++version) {
+    version % 200 == 1 ? Replace() : db.Commit(WriteOf({Append("t", 1, File(db.NewFileId()))}));
+    if (version % 50 == 0) db.Age(1h);
+  }
+}
+
+}  // namespace
+}  // namespace varve::catalog
