@@ -6,8 +6,8 @@
 
 #include <limits>
 
+#include "sql/split/estimates.h"
 #include "sql/split/integer_set.h"
-#include "sql/split/properties.h"
 
 namespace varve::sql {
 namespace {

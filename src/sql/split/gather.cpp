@@ -1,7 +1,5 @@
 #include "sql/split/gather.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 
 #include "base/error.h"
@@ -15,18 +13,6 @@ using duckdb::LogicalOperator;
 
 TableScanData& DrivingScan(LogicalOperator& op) {
   return op.children.empty() ? *AsTableScan(op) : DrivingScan(*op.children[0]);
-}
-
-std::string DescribeOperator(LogicalOperator& op) {
-  std::vector<std::string> parts = {op.GetName()};
-  for (auto& [name, value] : op.ParamsToString()) {
-    if (value.empty() || name.starts_with("__")) continue;
-    parts.push_back(fmt::format("{}: {}", name, duckdb::StringUtil::Replace(value, "\n", ", ")));
-  }
-  if (const TableScanData* data = AsTableScan(op); data && !data->scan.driving()) {
-    parts.push_back(fmt::format("Files: {}, read by every worker", data->scan.files_size()));
-  }
-  return fmt::to_string(fmt::join(parts, "  "));
 }
 
 std::string DescribeCounters(const ScanCounters& scan) {

@@ -8,7 +8,7 @@
 
 #include "sql/split/aggregate_export.h"
 #include "sql/split/distinct_count.h"
-#include "sql/split/properties.h"
+#include "sql/split/mobility.h"
 
 namespace varve::sql {
 namespace {

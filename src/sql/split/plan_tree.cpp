@@ -5,6 +5,8 @@
 #include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 
+#include <fmt/ranges.h>
+
 namespace varve::sql {
 
 TableScanData* AsTableScan(duckdb::LogicalOperator& op) {
@@ -22,6 +24,18 @@ uint64_t RowsInFiles(const TableScanData& data) {
 void PutAbove(OperatorPtr& op, OperatorPtr parent) {
   parent->children.push_back(std::move(op));
   op = std::move(parent);
+}
+
+std::string DescribeOperator(duckdb::LogicalOperator& op) {
+  std::vector<std::string> parts = {op.GetName()};
+  for (auto& [name, value] : op.ParamsToString()) {
+    if (value.empty() || name.starts_with("__")) continue;
+    parts.push_back(fmt::format("{}: {}", name, duckdb::StringUtil::Replace(value, "\n", ", ")));
+  }
+  if (const TableScanData* data = AsTableScan(op); data && !data->scan.driving()) {
+    parts.push_back(fmt::format("Files: {}, read by every worker", data->scan.files_size()));
+  }
+  return fmt::to_string(fmt::join(parts, "  "));
 }
 
 void PushJoinFiltersDown(duckdb::Binder& binder, duckdb::LogicalOperator& plan) {

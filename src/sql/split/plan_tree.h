@@ -31,6 +31,9 @@ void ForEachOperator(duckdb::LogicalOperator& op, const Visit& visit) {
 // Puts `parent` in the place of `op`, and `op` under it.
 void PutAbove(OperatorPtr& op, OperatorPtr parent);
 
+// One line for EXPLAIN, without the children.
+std::string DescribeOperator(duckdb::LogicalOperator& op);
+
 inline duckdb::SerializationOptions LatestSerialization() {
   duckdb::SerializationOptions options;
   static const auto latest = duckdb::SerializationCompatibility::Latest();

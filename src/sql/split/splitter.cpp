@@ -5,10 +5,11 @@
 #include <algorithm>
 #include <optional>
 
+#include "sql/split/estimates.h"
 #include "sql/split/gather.h"
 #include "sql/split/join_sides.h"
+#include "sql/split/mobility.h"
 #include "sql/split/partial_aggregate.h"
-#include "sql/split/properties.h"
 
 namespace varve::sql {
 namespace {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <duckdb/planner/expression/bound_aggregate_expression.hpp>
 #include <duckdb/storage/statistics/base_statistics.hpp>
 
 #include <cstdint>
@@ -8,26 +7,8 @@
 
 #include "sql/split/plan_tree.h"
 
-// The facts about expressions and subplans from which the splitter decides where they run.
+// How large subplans and their results are.
 namespace varve::sql {
-
-// Ordered: each level allows what those before it do.
-enum class Mobility {
-  kCoordinatorOnly,
-  kOncePerRow,  // A worker can evaluate it, but another attempt may give another value, as with random().
-  kRepeatable,  // Every worker gets the same value.
-};
-
-Mobility MobilityOf(duckdb::ClientContext& context, const duckdb::Expression& expression);
-// Of the operator's own expressions.
-Mobility MobilityOf(duckdb::ClientContext& context, duckdb::LogicalOperator& op);
-
-// Whether its state is plain bytes, which mean the same in another process.
-bool HasPlainState(const duckdb::BoundAggregateExpression& aggregate);
-
-// Whether the subplan stands alone, and gives the same set of rows on every worker in whatever order it reads its
-// input.
-bool IsRepeatable(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
 
 // An estimate of the bytes of values that the subplan reads or, if that is more, holds at any step of its joins.
 uint64_t EstimateWork(duckdb::LogicalOperator& plan);

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <duckdb/planner/expression/bound_aggregate_expression.hpp>
+
+#include "sql/split/plan_tree.h"
+
+// Which expressions and subplans may leave the coordinator.
+namespace varve::sql {
+
+// Ordered: each level allows what those before it do.
+enum class Mobility {
+  kCoordinatorOnly,
+  kOncePerRow,  // A worker can evaluate it, but another attempt may give another value, as with random().
+  kRepeatable,  // Every worker gets the same value.
+};
+
+Mobility MobilityOf(duckdb::ClientContext& context, const duckdb::Expression& expression);
+// Of the operator's own expressions.
+Mobility MobilityOf(duckdb::ClientContext& context, duckdb::LogicalOperator& op);
+
+// Whether its state is plain bytes, which mean the same in another process.
+bool HasPlainState(const duckdb::BoundAggregateExpression& aggregate);
+
+// Whether the subplan stands alone, and gives the same set of rows on every worker in whatever order it reads its
+// input.
+bool IsRepeatable(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
+
+}  // namespace varve::sql
