@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "base/cancel.h"
+#include "catalog/pin_registry.h"
 #include "catalog/snapshot.h"
+#include "meta/committed.h"
 #include "net/address.h"
 #include "store/object_store.h"
 
@@ -18,28 +20,16 @@ struct ClientOptions {
   std::string secret;
 };
 
-enum class PinScope {
-  kTablesRead,  // One statement: each (table, version) is pinned as it is looked up.
-  kAllTables,   // A transaction: every table stays readable at the pinned version, too.
-};
-
-struct PinInfo {
-  std::string holder;
-  catalog::Version version = 0;
-};
+using catalog::PinInfo;
+using catalog::PinScope;
 
 // Names the files of one write. When it is destroyed, those that no commit named are given up and swept, which is
 // safe also when the commit's outcome is unknown.
 class Upload {
  public:
   virtual ~Upload() = default;
-  // Thread-safe. Blocks while no lease is open.
+  // Thread-safe. Waits for a lease, and throws 57P03 if none can be opened.
   virtual catalog::FileId NewFileId() = 0;
-};
-
-struct Committed {
-  catalog::Version version = 0;
-  bool repeated = false;  // Its request_id had already made that version.
 };
 
 // A coordinator's view of the metadata service: it follows the log, holds a lease and pins snapshots.
@@ -63,6 +53,7 @@ class Client {
 
  private:
   struct State;
+  class LeasedUpload;
   std::unique_ptr<State> state_;
 };
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <functional>
 #include <memory>
 #include <string>
@@ -16,7 +15,6 @@
 namespace varve::meta {
 
 struct ServiceOptions {
-  std::filesystem::path dir;
   std::vector<net::Address> replicas;
   size_t index = 0;  // This replica's place among them.
   std::string secret;
@@ -31,8 +29,8 @@ struct ServiceOptions {
   std::function<void(const std::string& reason)> on_fatal;
 };
 
-// One metadata replica, served on `server`. It waits for the store in the background, and answers nobody before it has
-// read the log to its end. Destroy it after `loop` has stopped.
+// One metadata replica, served on `server`. It keeps nothing on disk. It waits for the store in the background, and
+// answers nobody before it has read the log to its end. Destroy it after `loop` has stopped.
 class Service {
  public:
   Service(ServiceOptions options, net::EventLoop& loop, net::Server& server, std::shared_ptr<store::ObjectStore> store);

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace varve::meta {
+
+inline constexpr Duration kReplicaTick = 50ms;
+inline constexpr Duration kFollowerTick = 100ms;
+
+// How long a read or a commit waits for a majority or the store before it fails.
+inline constexpr Duration kRequestTimeout = 10s;
+
+inline constexpr size_t kMaxCommandBytes = size_t{128} << 20;
+// Of the commands that wait to be logged, at a follower and at a replica.
+inline constexpr size_t kMaxWaitingCommands = 65536;
+inline constexpr size_t kMaxWaitingBytes = size_t{512} << 20;
+// A slot takes no further command, and a message no further slot, once it has reached this size.
+inline constexpr size_t kBatchBytes = size_t{8} << 20;
+
+// Fixed in the product. The simulator shrinks them, so that a short run truncates the log many times.
+struct LogSizes {
+  // Slots that share a truncation marker. Part of the format in the store.
+  uint64_t segment_slots = 256;
+  // A checkpoint follows the last one after this many slots at least, and after kMaxCheckpointGap times as many at
+  // most.
+  uint64_t checkpoint_slots = 256;
+  // Recent slots that a node keeps for others that lag.
+  size_t tail_slots = 4096;
+  // Keys in one listing or deletion.
+  size_t page_keys = 1000;
+};
+
+inline constexpr uint64_t kMaxCheckpointGap = 32;
+
+}  // namespace varve::meta

@@ -1,0 +1,184 @@
+#include "meta/client.h"
+
+#include <condition_variable>
+#include <mutex>
+
+#include "base/crypto.h"
+#include "meta/driver.h"
+#include "meta/follower.h"
+#include "net/peer.h"
+
+namespace varve::meta {
+namespace {
+
+// How long a canceled commit still waits for its outcome, and a client that stops for its lease to close.
+constexpr Duration kGrace = 1s;
+// A slot cannot be pinned if the follower has just jumped past it to a checkpoint.
+constexpr int kMaxPinAttempts = 8;
+
+// Carries one result from the loop to a waiting thread.
+template <typename Value>
+class Reply {
+ public:
+  Callback<Value> callback() {
+    return [shared = shared_](std::expected<Value, Error> result) {
+      {
+        const std::lock_guard lock(shared->mutex);
+        shared->result = std::move(result);
+      }
+      shared->arrived.notify_one();
+    };
+  }
+
+  // Whether the result has arrived.
+  bool Wait(Duration limit, std::stop_token stop = {}) {
+    std::unique_lock lock(shared_->mutex);
+    return shared_->arrived.wait_for(lock, std::move(stop), limit, [this] { return shared_->result.has_value(); });
+  }
+
+  Value Get() {
+    if (!*shared_->result) throw Error(shared_->result->error());
+    return **shared_->result;
+  }
+
+ private:
+  struct Shared {
+    std::mutex mutex;
+    std::condition_variable_any arrived;
+    std::optional<std::expected<Value, Error>> result;
+  };
+  std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
+};
+
+// A base of Client::State, so that the loop is made before the driver and outlives its store threads.
+struct OwnLoop {
+  net::EventLoop loop;
+};
+
+}  // namespace
+
+struct Client::State final : OwnLoop, Driver {
+  // The follower's own deadline comes first, unless it has failed or is busy loading the catalog.
+  static constexpr Duration kWaitLimit = kRequestTimeout + kGrace;
+
+  State(const ClientOptions& options, std::shared_ptr<store::ObjectStore> store)
+      : Driver(loop, std::move(store)),
+        follower({.name = options.name, .replica_count = options.replicas.size(), .seed = RandomId()}, registry,
+                 *this) {
+    loop.Post([this, options] {
+      for (const net::Address& address : options.replicas) {
+        peers.push_back(
+            std::make_unique<net::Peer>(loop, address, options.secret, kFollowerService, HandlersFor(peers.size())));
+      }
+      Start(kFollowerTick);
+    });
+  }
+
+  net::LinkHandlers HandlersFor(NodeId replica) {
+    return {.on_open = [this, replica](
+                           const net::LinkPtr&) { Feed([&](Clocks clocks) { follower.Connected(clocks, replica); }); },
+            .on_message = [this, replica](const net::LinkPtr&, std::string bytes) { Deliver(replica, Parse(bytes)); }};
+  }
+
+  void Send(NodeId to, const pb::Message& message) override { peers[to]->Send(message.SerializeAsString()); }
+  Node& node() override { return follower; }
+  void OnFailure(const Error& error) override { failure.Cancel(error); }
+
+  template <typename Input>
+  void Post(Input input) {
+    loop.Post([this, input = std::move(input)]() mutable { Feed(std::move(input)); });
+  }
+
+  // `request` takes the clocks and a callback.
+  template <typename Value, typename Request>
+  Reply<Value> Ask(Request request) {
+    Reply<Value> reply;
+    Post([request = std::move(request), done = reply.callback()](Clocks clocks) mutable {
+      request(clocks, std::move(done));
+    });
+    return reply;
+  }
+
+  // For requests that change nothing.
+  template <typename Value, typename Request>
+  Value Await(Request request, const Cancellation* cancel = nullptr) {
+    failure.ThrowIfCanceled();
+    Reply<Value> reply = Ask<Value>(std::move(request));
+    if (reply.Wait(kWaitLimit, cancel != nullptr ? cancel->token() : std::stop_token())) return reply.Get();
+    if (cancel != nullptr) cancel->ThrowIfCanceled();
+    failure.ThrowIfCanceled();
+    throw Error(sqlstate::kUnavailable, "this coordinator is still catching up with the metadata log");
+  }
+
+  catalog::PinRegistry registry;
+  Follower follower;
+  std::vector<std::unique_ptr<net::Peer>> peers;
+  Cancellation failure;  // Why the follower stopped, for other threads.
+};
+
+class Client::LeasedUpload final : public Upload {
+ public:
+  explicit LeasedUpload(State& state) : state_(state) {}
+
+  ~LeasedUpload() override {
+    state_.Post([&follower = state_.follower, files = files_](Clocks clocks) { follower.GiveUp(clocks, *files); });
+  }
+
+  catalog::FileId NewFileId() override {
+    return state_.Await<catalog::FileId>(
+        [&follower = state_.follower, files = files_](Clocks clocks, Callback<catalog::FileId> done) {
+          follower.NewFileId(clocks, [files, done = std::move(done)](auto file) mutable {
+            if (file) files->push_back(*file);
+            done(std::move(file));
+          });
+        });
+  }
+
+ private:
+  State& state_;
+  // Used on the loop only.
+  const std::shared_ptr<std::vector<catalog::FileId>> files_ = std::make_shared<std::vector<catalog::FileId>>();
+};
+
+Client::Client(ClientOptions options, std::shared_ptr<store::ObjectStore> store) {
+  CheckReplicaSet(options.replicas);
+  state_ = std::make_unique<State>(options, std::move(store));
+}
+
+Client::~Client() {
+  if (!state_->failure.canceled()) {
+    state_->Ask<catalog::pb::Outcome>(std::bind_front(&Follower::Close, &state_->follower)).Wait(kGrace);
+  }
+  state_->loop.Stop();
+}
+
+std::shared_ptr<catalog::Snapshot> Client::Pin(std::string holder, PinScope scope, const Cancellation& cancel) {
+  const auto await_time = [&state = *state_](Timestamp time) {
+    state.Await<Slot>([&state, time](Clocks clocks, Callback<Slot> done) {
+      state.follower.AwaitTime(clocks, time, std::move(done));
+    });
+  };
+  for (int attempt = 0; attempt < kMaxPinAttempts; ++attempt) {
+    const Slot slot = state_->Await<Slot>(std::bind_front(&Follower::Read, &state_->follower), &cancel);
+    if (auto snapshot = state_->registry.Pin(slot, holder, scope, await_time)) return snapshot;
+  }
+  throw Error(sqlstate::kUnavailable, "this coordinator cannot keep up with the metadata log");
+}
+
+Committed Client::Commit(const catalog::pb::Write& write, const Cancellation& cancel) {
+  cancel.ThrowIfCanceled();
+  state_->failure.ThrowIfCanceled();
+  Reply<Committed> reply =
+      state_->Ask<Committed>([&follower = state_->follower, write](Clocks clocks, Callback<Committed> done) mutable {
+        follower.Commit(clocks, std::move(write), std::move(done));
+      });
+  if (reply.Wait(State::kWaitLimit, cancel.token()) || reply.Wait(kGrace)) return reply.Get();
+  throw OutcomeUnknown(cancel.canceled() ? "it was canceled on its way to the log"
+                                         : "the metadata log is not advancing");
+}
+
+std::unique_ptr<Upload> Client::BeginUpload() { return std::make_unique<LeasedUpload>(*state_); }
+
+std::vector<PinInfo> Client::Pins() const { return state_->registry.Pins(); }
+
+}  // namespace varve::meta

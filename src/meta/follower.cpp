@@ -1,0 +1,253 @@
+#include "meta/follower.h"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/hash.h"
+#include "base/sabotage.h"
+
+namespace varve::meta {
+namespace {
+
+using catalog::pb::Command;
+using catalog::pb::Outcome;
+
+// Reads that arrive while this many rounds are under way share the next one.
+constexpr uint64_t kMaxRoundsInFlight = 2;
+constexpr Duration kIdlePollPeriod = 1s;
+// A time this little ahead of the log's clock is waited for: the client's "now" may come from a faster clock.
+constexpr Duration kMaxClockLead = 1s;
+constexpr size_t kMaxFilesGivenUpAtOnce = 65536;
+
+std::vector<catalog::FileId> FilesNamedBy(const catalog::pb::Write& write) {
+  std::vector<catalog::FileId> files;
+  for (const catalog::pb::Operation& operation : write.operations()) {
+    for (const catalog::pb::NewFile& added : operation.append().files()) files.push_back(added.file().id());
+  }
+  return files;
+}
+
+}  // namespace
+
+Follower::Follower(FollowerConfig config, catalog::PinRegistry& registry, Effects& effects)
+    : Node(config.replica_count, config.sizes, effects),
+      config_(std::move(config)),
+      registry_(registry),
+      rounds_(replica_count()),
+      submissions_(config_.seed) {}
+
+void Follower::Read(Clocks clocks, Callback<Slot> done) {
+  clocks_ = clocks;
+  // A round that is already under way may have been answered before the last acknowledgement.
+  const bool join = Sabotaged("fresh-round") && rounds_.last_begun() > complete_round_;
+  reads_.push_back({rounds_.last_begun() + (join ? 0 : 1), clocks.now + kRequestTimeout, std::move(done)});
+  Advance();
+}
+
+void Follower::Commit(Clocks clocks, catalog::pb::Write write, Callback<Committed> done) {
+  clocks_ = clocks;
+  const size_t bytes = write.ByteSizeLong();
+  if (bytes > kMaxCommandBytes) {
+    return done(std::unexpected(Error(sqlstate::kLimitExceeded,
+                                      "the commit has {} MB of metadata, and the limit is {} MB; commit fewer files",
+                                      bytes >> 20, kMaxCommandBytes >> 20)));
+  }
+  if (!submissions_.HasRoomFor(bytes)) {
+    return done(std::unexpected(Error(sqlstate::kOverloaded, "too many commits are waiting; nothing was committed")));
+  }
+  auto finish = [this, files = FilesNamedBy(write),
+                 done = std::move(done)](std::expected<Outcome, Error> outcome) mutable {
+    if (!outcome) return done(std::unexpected(outcome.error()));
+    if (!outcome->error_code().empty()) {
+      return done(std::unexpected(Error(outcome->error_code(), "{}", outcome->error_message())));
+    }
+    if (!outcome->repeated()) {
+      for (const catalog::FileId file : files) uncommitted_files_.erase(file);
+    }
+    done(Committed{outcome->version(), outcome->repeated()});
+  };
+  Command command;
+  *command.mutable_commit()->mutable_write() = std::move(write);
+  submissions_.Add(clocks.now, clocks.now + kRequestTimeout, std::move(command), std::move(finish));
+  Advance();
+}
+
+void Follower::AwaitTime(Clocks clocks, Timestamp time, Callback<Slot> done) {
+  clocks_ = clocks;
+  if (registry_.time() >= time || Sabotaged("await-time")) return done(applied_);
+  LogNoOp(clocks.now, clocks.now + kRequestTimeout, time, std::move(done));
+  Advance();
+}
+
+void Follower::LogNoOp(Instant send_at, Instant deadline, Timestamp time, Callback<Slot> done) {
+  auto finish = [this, deadline, time, done = std::move(done)](std::expected<Outcome, Error> outcome) mutable {
+    if (!outcome) return done(std::unexpected(outcome.error()));
+    const Timestamp logged = registry_.time();
+    if (logged >= time) return done(applied_);
+    if (time > logged + kMaxClockLead) {
+      return done(std::unexpected(
+          Error(sqlstate::kInvalidParameter, "that time is in the future: it is now {:%F %T} UTC", logged)));
+    }
+    LogNoOp(clocks_.now + (time - logged), deadline, time, std::move(done));
+  };
+  submissions_.Add(send_at, deadline, Command(), std::move(finish));
+}
+
+void Follower::NewFileId(Clocks clocks, Callback<catalog::FileId> done) {
+  // The read waits for a lease, and finds out if it has been closed.
+  Read(clocks, [this, done = std::move(done)](std::expected<Slot, Error> slot) mutable {
+    if (!slot) return done(std::unexpected(slot.error()));
+    done(*uncommitted_files_.insert(catalog::MakeFileId(lease_, next_file_number_++)).first);
+  });
+}
+
+void Follower::GiveUp(Clocks clocks, const std::vector<catalog::FileId>& files) {
+  clocks_ = clocks;
+  for (const catalog::FileId file : files) {
+    if (uncommitted_files_.erase(file) != 0) files_to_give_up_.insert(file);
+  }
+  Advance();
+}
+
+void Follower::Close(Clocks clocks, Callback<Outcome> done) {
+  clocks_ = clocks;
+  closed_ = true;
+  if (lease_ == 0) return done(Outcome());
+  Command command;
+  command.set_lease(lease_);
+  command.mutable_close_lease();
+  submissions_.Add(clocks.now, clocks.now + kRequestTimeout, std::move(command), std::move(done));
+  Advance();
+}
+
+void Follower::OnMessage(NodeId from, const pb::Message& message) {
+  if (message.replica_count() != replica_count()) {
+    throw Error(sqlstate::kInvalidParameter, "this coordinator was given {} metadata replicas, but there are {}",
+                replica_count(), message.replica_count());
+  }
+  if (message.round() != 0) rounds_.Answered(from, message.round(), message.head());
+}
+
+void Follower::OnTick() {
+  poll_due_ = !reads_.empty() || !submissions_.empty() || clocks_.now >= next_idle_poll_;
+  submissions_.Expire(clocks_.now);
+  while (!reads_.empty() && clocks_.now >= reads_.front().deadline) {
+    const std::string_view cause = complete_round_ >= reads_.front().round
+                                       ? "this coordinator could not open a lease: the store did not answer"
+                                       : "a majority of the metadata replicas did not answer";
+    reads_.front().done(std::unexpected(Error(sqlstate::kUnavailable, "{} in time", cause)));
+    reads_.pop_front();
+  }
+}
+
+void Follower::OnConnected(NodeId /*peer*/) {
+  poll_due_ = true;
+  submissions_.SendAgainSoon();
+}
+
+void Follower::Advance() {
+  ApplyConfirmedSlots();
+  TendLease();
+  FinishReads();
+  SendWhatIsDue();
+}
+
+void Follower::ApplyConfirmedSlots() {
+  if (std::optional<Checkpoint> checkpoint = tail_.TakeCheckpoint()) {
+    applied_ = checkpoint->catalog.slot();
+    registry_.Reset(std::move(checkpoint->catalog));
+    submissions_.SkippedSlots();
+    hold_due_ = true;
+    NoticeClosedLease();
+  }
+  while (const std::optional<pb::Slot> slot = tail_.TakeSlot(Sabotaged("confirm") ? tail_.head() : confirmed())) {
+    const std::vector<Outcome> outcomes = registry_.Apply(slot->number(), slot->batch());
+    applied_ = slot->number();
+    for (int i = 0; i < slot->command_ids_size(); ++i) submissions_.Logged(slot->command_ids(i), outcomes.at(i));
+    hold_due_ |= std::ranges::any_of(slot->batch().commands(), &Command::has_round);
+    NoticeClosedLease();
+  }
+}
+
+void Follower::NoticeClosedLease() {
+  if (lease_ == 0 || registry_.IsOpen(lease_)) return;
+  lease_ = 0;
+  ++leases_lost_;
+  // The sweep takes all that a closed lease left behind.
+  uncommitted_files_.clear();
+  files_to_give_up_.clear();
+  submissions_.LeaseClosed();
+}
+
+void Follower::TendLease() {
+  if (closed_) return;
+  if (lease_ == 0 && !opening_) {
+    Command command;
+    command.mutable_open_lease()->set_token(MixBits(config_.seed + leases_lost_));
+    command.mutable_open_lease()->set_holder(config_.name);
+    LogOwn(std::move(command), opening_, [this](std::expected<Outcome, Error> outcome) {
+      if (!outcome) return;
+      if (!outcome->error_code().empty()) throw Error(outcome->error_code(), "{}", outcome->error_message());
+      lease_ = outcome->lease();
+      next_file_number_ = 0;
+      hold_due_ = true;  // It pins again what the running queries read.
+      submissions_.SendAgainSoon();
+    });
+  }
+  if (lease_ != 0 && hold_due_ && !holding_) {
+    hold_due_ = false;
+    Command command;
+    *command.mutable_hold() = registry_.MakeHold(applied_);
+    LogOwn(std::move(command), holding_, [this](std::expected<Outcome, Error> outcome) { hold_due_ |= !outcome; });
+  }
+  if (!files_to_give_up_.empty() && !giving_up_) {
+    const auto files = files_to_give_up_ | std::views::take(kMaxFilesGivenUpAtOnce) | std::ranges::to<std::vector>();
+    Command command;
+    command.mutable_give_up()->mutable_ids()->Assign(files.begin(), files.end());
+    LogOwn(std::move(command), giving_up_, [this, files](std::expected<Outcome, Error> outcome) {
+      if (!outcome) return;
+      for (const catalog::FileId file : files) files_to_give_up_.erase(file);
+    });
+  }
+}
+
+void Follower::LogOwn(Command command, bool& busy, Callback<Outcome> done) {
+  busy = true;
+  command.set_lease(lease_);
+  submissions_.Add(clocks_.now, clocks_.now + kRequestTimeout, std::move(command),
+                   [&busy, done = std::move(done)](std::expected<Outcome, Error> outcome) mutable {
+                     busy = false;
+                     done(std::move(outcome));
+                   });
+}
+
+void Follower::FinishReads() {
+  if (reads_.empty() && !poll_due_) return;
+  complete_round_ = rounds_.Complete(applied_);
+  while (lease_ != 0 && !reads_.empty() && reads_.front().round <= complete_round_) {
+    reads_.front().done(applied_);
+    reads_.pop_front();
+  }
+}
+
+void Follower::SendWhatIsDue() {
+  const bool round_due = poll_due_ || (!reads_.empty() && reads_.back().round > rounds_.last_begun() &&
+                                       rounds_.last_begun() < complete_round_ + kMaxRoundsInFlight);
+  // A read may be waiting for a slot that only a minority has. Replicas that hear of it here fetch it from here.
+  const bool write_back_due = !reads_.empty() && tail_.head() > std::max(confirmed(), announced_);
+  if (!round_due && !write_back_due && !submissions_.AnyDue(clocks_.now)) return;
+
+  pb::Message message = Status();
+  if (submissions_.AnyDue(clocks_.now)) submissions_.CopyDue(clocks_.now, lease_, message);
+  if (round_due) {
+    message.set_round(rounds_.Begin());
+    poll_due_ = false;
+    next_idle_poll_ = clocks_.now + kIdlePollPeriod;
+  }
+  announced_ = tail_.head();
+  for (NodeId replica = 0; replica < replica_count(); ++replica) effects_.Send(replica, message);
+}
+
+}  // namespace varve::meta

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <deque>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/pin_registry.h"
+#include "meta/committed.h"
+#include "meta/node.h"
+#include "meta/read_rounds.h"
+#include "meta/submissions.h"
+
+namespace varve::meta {
+
+struct FollowerConfig {
+  std::string name;
+  size_t replica_count = 0;
+  uint64_t seed = 0;  // Random, and new for each process.
+  LogSizes sizes;
+};
+
+// A coordinator's side of the protocol. It applies only slots that a majority of the replicas has, so whatever its
+// catalog shows, be it a version or the outcome of a commit, every later read on any coordinator will see too.
+//
+// Each request's callback runs once, within kRequestTimeout, during some input. It must not make another request.
+class Follower final : public Node {
+ public:
+  Follower(FollowerConfig config, catalog::PinRegistry& registry, Effects& effects);
+
+  // Gives a slot to pin, under an open lease, that is at or past every one acknowledged or read before the call.
+  void Read(Clocks clocks, Callback<Slot> done);
+  void Commit(Clocks clocks, catalog::pb::Write write, Callback<Committed> done);
+  // Gives a slot after which no commit can get a timestamp at or before `time`.
+  void AwaitTime(Clocks clocks, Timestamp time, Callback<Slot> done);
+  void NewFileId(Clocks clocks, Callback<catalog::FileId> done);
+  // Lets those of the files that no commit has named be deleted.
+  void GiveUp(Clocks clocks, const std::vector<catalog::FileId>& files);
+  // Closes the lease, so that collection need not wait for it to time out. No request may follow.
+  void Close(Clocks clocks, Callback<catalog::pb::Outcome> done);
+
+  // 0 while none is open.
+  catalog::LeaseId lease() const { return lease_; }
+
+ private:
+  struct WaitingRead {
+    uint64_t round = 0;
+    Instant deadline;
+    Callback<Slot> done;
+  };
+
+  bool IsActive() const override { return true; }
+  void Describe(pb::Message& /*status*/) const override {}
+  void OnMessage(NodeId from, const pb::Message& message) override;
+  void OnTick() override;
+  void OnConnected(NodeId peer) override;
+  void Advance() override;
+
+  void ApplyConfirmedSlots();
+  void NoticeClosedLease();
+  void TendLease();
+  void FinishReads();
+  void SendWhatIsDue();
+  void LogNoOp(Instant send_at, Instant deadline, Timestamp time, Callback<Slot> done);
+  // Logs one command of a kind at a time; `busy` is set meanwhile.
+  void LogOwn(catalog::pb::Command command, bool& busy, Callback<catalog::pb::Outcome> done);
+
+  const FollowerConfig config_;
+  catalog::PinRegistry& registry_;
+  Slot applied_ = 0;
+  Slot announced_ = 0;
+
+  ReadRounds rounds_;
+  uint64_t complete_round_ = 0;
+  std::deque<WaitingRead> reads_;
+  bool poll_due_ = false;
+  Instant next_idle_poll_;
+
+  Submissions submissions_;
+
+  catalog::LeaseId lease_ = 0;
+  uint64_t leases_lost_ = 0;
+  uint64_t next_file_number_ = 0;
+  std::set<catalog::FileId> uncommitted_files_;
+  std::set<catalog::FileId> files_to_give_up_;
+  bool hold_due_ = false;
+  bool opening_ = false;
+  bool holding_ = false;
+  bool giving_up_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace varve::meta

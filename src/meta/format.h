@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "meta/meta.pb.h"
+
+namespace varve::meta {
+
+using catalog::Slot;
+
+// Keys under one prefix sort as their numbers do.
+inline constexpr std::string_view kSlotPrefix = "meta/log/";
+inline constexpr std::string_view kMarkerPrefix = "meta/truncated/";
+inline constexpr std::string_view kCheckpointPrefix = "meta/checkpoints/";
+
+std::string NumberedKey(std::string_view prefix, uint64_t number);
+// 0 for a key that NumberedKey did not make.
+uint64_t KeyNumber(std::string_view prefix, std::string_view key);
+
+// Everything that the log up to catalog.slot() means.
+struct Checkpoint {
+  uint64_t slot_hash = 0;
+  std::vector<std::string> replicas;
+  catalog::Catalog catalog;
+};
+
+// Each object is a format version byte, a checksum of the rest, and a protobuf message. Decoding throws XX001 for
+// damaged bytes and 0A000 for a newer format.
+std::string EncodeSlot(const pb::Slot& slot);
+pb::Slot DecodeSlot(std::string_view bytes);
+std::string EncodeCheckpoint(const Checkpoint& checkpoint);
+Checkpoint DecodeCheckpoint(std::string_view bytes);
+std::string EncodeMarker();
+
+}  // namespace varve::meta

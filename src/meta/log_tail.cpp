@@ -1,0 +1,62 @@
+#include "meta/log_tail.h"
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "meta/bounds.h"
+
+namespace varve::meta {
+namespace {
+
+constexpr size_t kMaxTailBytes = size_t{64} << 20;
+
+}  // namespace
+
+void LogTail::Append(Slot number, std::string bytes) {
+  if (number != head() + 1) return;
+  pb::Slot slot = DecodeSlot(bytes);
+  if (slot.number() != number || slot.previous_hash() != head_hash_) {
+    throw Error(sqlstate::kCorrupt,
+                "metadata slot {} belongs to another log: all nodes must use one store location, and the store must "
+                "honour If-None-Match",
+                number);
+  }
+  head_hash_ = HashBytes(bytes);
+  unapplied_.push_back(std::move(slot));
+  recent_bytes_ += bytes.size();
+  recent_.push_back(std::move(bytes));
+  // The newest slot always stays: a read may have to pass it on while the store is down.
+  while (recent_.size() > 1 && (recent_.size() > max_slots_ || recent_bytes_ > kMaxTailBytes)) {
+    recent_bytes_ -= recent_.front().size();
+    recent_.pop_front();
+    ++forgotten_;
+  }
+}
+
+void LogTail::JumpTo(Checkpoint checkpoint) {
+  if (checkpoint.catalog.slot() <= head()) return;
+  forgotten_ = checkpoint.catalog.slot();
+  head_hash_ = checkpoint.slot_hash;
+  recent_.clear();
+  recent_bytes_ = 0;
+  unapplied_.clear();
+  checkpoint_ = std::move(checkpoint);
+}
+
+void LogTail::CopySlots(Slot after, pb::Message& message) const {
+  message.set_first_slot(after + 1);
+  if (after < forgotten_) return;
+  size_t bytes = 0;
+  for (size_t i = after - forgotten_; i < recent_.size() && bytes < kBatchBytes; ++i) {
+    message.add_slots(recent_[i]);
+    bytes += recent_[i].size();
+  }
+}
+
+std::optional<pb::Slot> LogTail::TakeSlot(Slot at_most) {
+  if (unapplied_.empty() || unapplied_.front().number() > at_most) return std::nullopt;
+  std::optional<pb::Slot> slot = std::move(unapplied_.front());
+  unapplied_.pop_front();
+  return slot;
+}
+
+}  // namespace varve::meta

@@ -1,0 +1,222 @@
+#include "meta/replica.h"
+
+#include <fmt/ranges.h>
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "base/sabotage.h"
+
+namespace varve::meta {
+namespace {
+
+constexpr Duration kHeartbeatPeriod = 75ms;
+// How long work waits for the preferred replica before any other proposes it.
+constexpr Duration kPatience = 1s;
+// A version is refused up to two rounds and one PUT after its window ends, which is then within two intervals.
+constexpr int kRoundsPerInterval = 2;
+// A follower answers a round with a hold, which can take a few more rounds to be logged.
+constexpr int64_t kMinSilentRounds = 5;
+// Replaying the log costs more a byte than loading a checkpoint, so one is due well before the log has its size.
+constexpr size_t kCheckpointBytesPerLogByte = 4;
+
+Duration RoundPeriod(const ReplicaConfig& config) { return std::max(config.gc_interval / kRoundsPerInterval, 1us); }
+
+catalog::pb::Settings SettingsOf(const ReplicaConfig& config) {
+  catalog::pb::Settings settings;
+  settings.set_default_retention_us(config.retention.count());
+  settings.set_max_silent_rounds(
+      std::clamp<int64_t>(config.lease_timeout / RoundPeriod(config), kMinSilentRounds, UINT32_MAX));
+  settings.set_initial_warehouse_size(config.initial_warehouse_size);
+  return settings;
+}
+
+// The initial warehouse size means nothing once the database exists.
+uint64_t HashOf(const catalog::pb::Settings& settings) {
+  return MixBits(MixBits(settings.default_retention_us()) + settings.max_silent_rounds());
+}
+
+catalog::pb::Command& AddCommand(pb::Slot& slot, uint64_t id = 0) {
+  slot.add_command_ids(id);
+  return *slot.mutable_batch()->add_commands();
+}
+
+}  // namespace
+
+Replica::Replica(ReplicaConfig config, Effects& effects)
+    : Node(config.replicas.size(), config.sizes, effects),
+      config_(std::move(config)),
+      settings_(SettingsOf(config_)),
+      settings_hash_(HashOf(settings_)),
+      peers_(replica_count(), config_.index),
+      round_timer_(RoundPeriod(config_)),
+      collector_({config_.gc_interval, config_.sizes.page_keys, MixBits(config_.seed)}, catalog_, calls_, queue_) {}
+
+void Replica::Describe(pb::Message& status) const {
+  status.set_replica(config_.index);
+  status.set_replica_count(replica_count());
+  status.set_clock_us(clocks_.wall.time_since_epoch().count());
+  status.set_can_propose(CanPropose());
+  status.set_settings_hash(settings_hash_);
+}
+
+void Replica::OnMessage(NodeId from, const pb::Message& message) {
+  if (from < replica_count()) {
+    peers_.Heard(clocks_.now, from, message);
+  } else {
+    followers_.insert(from);
+  }
+  for (const pb::Submission& submission : message.submissions()) queue_.Add(clocks_.now, submission);
+}
+
+void Replica::OnDisconnected(NodeId peer) {
+  if (peer < replica_count()) peers_.Lost(peer);
+  followers_.erase(peer);
+}
+
+void Replica::OnTick() {
+  queue_.DropOlderThan(clocks_.now - kRequestTimeout);
+  if (!IsActive()) return;
+  if (clocks_.now >= next_heartbeat_) SendToReplicas(Status());
+  // Only what a majority has is acted on. Followers rely on that when they load a checkpoint.
+  if (!IsPreferred() || confirmed() < tail_.head() || catalog_.slot() < tail_.head()) return;
+  collector_.Tick(clocks_.now);
+  if (IsCheckpointDue()) {
+    bytes_since_checkpoint_ = 0;
+    truncator_.Start(stored_log_.Truncate({tail_.head_hash(), recorded_replicas_, catalog_}));
+  }
+}
+
+void Replica::Advance() {
+  ApplyNewSlots();
+  if (!IsActive()) Join();
+  if (!IsActive()) return;
+  RefuseOtherReplicaSet();
+  Announce();
+  if (HasSlotToPropose()) Propose(NextSlot());
+}
+
+void Replica::ApplyNewSlots() {
+  if (std::optional<Checkpoint> checkpoint = tail_.TakeCheckpoint()) {
+    catalog_ = std::move(checkpoint->catalog);
+    recorded_replicas_ = std::move(checkpoint->replicas);
+    bytes_since_checkpoint_ = 0;
+    round_timer_.Restart(clocks_, catalog_.rounds(), false);
+  }
+  while (const std::optional<pb::Slot> slot = tail_.TakeSlot(tail_.head())) Apply(*slot);
+}
+
+void Replica::Apply(const pb::Slot& slot) {
+  const uint64_t rounds = catalog_.rounds();
+  catalog_.Apply(slot.number(), slot.batch());
+  if (!slot.replicas().empty()) recorded_replicas_.assign(slot.replicas().begin(), slot.replicas().end());
+  for (const uint64_t id : slot.command_ids()) queue_.MarkLogged(id);
+  bytes_since_checkpoint_ += slot.ByteSizeLong();
+
+  const bool contested = slot.number() == proposal_.number;
+  const bool own = contested && slot.proposer_seed() == config_.seed;
+  if (catalog_.rounds() != rounds) round_timer_.Restart(clocks_, catalog_.rounds(), own);
+  if (contested && !own && IsActive()) HandCommandsTo(slot.proposer());
+}
+
+void Replica::Join() {
+  if (phase_ == Phase::kNew) {
+    phase_ = Phase::kReading;
+    reader_.Start(stored_log_.ReadToEnd());
+  }
+  if (Sabotaged("read-before-serving")) {
+    recorded_replicas_ = config_.replicas;
+  } else if (reader_.running() || proposer_.running()) {
+    return;
+  }
+  if (recorded_replicas_.empty() || (config_.take_over && recorded_replicas_ != config_.replicas)) {
+    pb::Slot slot;
+    slot.mutable_replicas()->Assign(config_.replicas.begin(), config_.replicas.end());
+    Propose(std::move(slot));
+    return;
+  }
+  RefuseOtherReplicaSet();
+  phase_ = Phase::kServing;
+  round_timer_.Restart(clocks_, catalog_.rounds(), false);
+}
+
+void Replica::RefuseOtherReplicaSet() const {
+  if (recorded_replicas_ == config_.replicas || Sabotaged("replica-set")) return;
+  throw Error(sqlstate::kNotAllowed,
+              "this store belongs to the metadata replicas {}, not to {}; to replace them, stop them all and start the "
+              "new ones with --take-over",
+              fmt::join(recorded_replicas_, ","), fmt::join(config_.replicas, ","));
+}
+
+void Replica::Announce() {
+  if (announced_ == tail_.head()) return;
+  pb::Message news = Status();
+  // The proposer sends the bytes unasked. Whoever misses them fetches them.
+  if (proposal_.number == tail_.head()) tail_.CopySlots(tail_.head() - 1, news);
+  announced_ = tail_.head();
+  NoteHead(config_.index, announced_);
+  for (const NodeId follower : followers_) effects_.Send(follower, news);
+  SendToReplicas(news);
+}
+
+void Replica::SendToReplicas(const pb::Message& message) {
+  next_heartbeat_ = clocks_.now + kHeartbeatPeriod;
+  for (NodeId replica = 0; replica < replica_count(); ++replica) {
+    if (replica != config_.index) effects_.Send(replica, message);
+  }
+}
+
+// A replica that is cut off from the others must not go on logging rounds: it would close every lease.
+bool Replica::CanPropose() const {
+  const bool store_is_stalled = proposer_.running() && clocks_.now - proposal_.began > kPatience;
+  return peers_.HaveMajority(clocks_.now) && !store_is_stalled;
+}
+
+bool Replica::IsPreferred() const { return CanPropose() && !peers_.HaveBetterProposer(clocks_.now); }
+
+bool Replica::HasSlotToPropose() const {
+  if (proposer_.running() || confirmed() < tail_.head() || !CanPropose()) return false;
+  const Instant due = std::min(round_timer_.due(), queue_.oldest_arrival().value_or(Instant::max()));
+  return IsPreferred() ? clocks_.now >= due || WantsOtherSettings() : clocks_.now >= due + kPatience;
+}
+
+// It takes a majority to change them, or one replica started with a wrong retention could expire history.
+bool Replica::WantsOtherSettings() const {
+  if (catalog_.settings().max_silent_rounds() == 0) return true;
+  return HashOf(catalog_.settings()) != settings_hash_ && peers_.MajorityHasSettings(clocks_.now, settings_hash_);
+}
+
+pb::Slot Replica::NextSlot() {
+  pb::Slot slot;
+  slot.mutable_batch()->set_timestamp_us(peers_.MedianClock(clocks_).time_since_epoch().count());
+  if (WantsOtherSettings()) *AddCommand(slot).mutable_configure() = settings_;
+  // Before the commits, which have not happened yet at the time that the round measures.
+  if (clocks_.now >= round_timer_.due()) *AddCommand(slot).mutable_round() = round_timer_.Make(clocks_);
+  for (const pb::Submission* submission : queue_.Oldest()) AddCommand(slot, submission->id()) = submission->command();
+  return slot;
+}
+
+void Replica::Propose(pb::Slot slot) {
+  slot.set_number(tail_.head() + 1);
+  slot.set_previous_hash(tail_.head_hash());
+  slot.set_proposer(config_.index);
+  slot.set_proposer_seed(config_.seed);
+  proposal_ = {.number = slot.number(), .began = clocks_.now};
+  proposer_.Start(stored_log_.Propose(slot.number(), EncodeSlot(slot)));
+}
+
+// Whoever won the last slot is first to know, and so keeps winning. Commands that only the loser has would starve.
+void Replica::HandCommandsTo(NodeId winner) {
+  if (winner == config_.index || winner >= replica_count() || !queue_.oldest_arrival()) return;
+  pb::Message message = Status();
+  for (const pb::Submission* submission : queue_.Oldest()) *message.add_submissions() = *submission;
+  effects_.Send(winner, message);
+}
+
+bool Replica::IsCheckpointDue() const {
+  const uint64_t slots = catalog_.slot() - std::min(catalog_.slot(), stored_log_.checkpoint_slot());
+  if (truncator_.running() || slots < config_.sizes.checkpoint_slots) return false;
+  return bytes_since_checkpoint_ * kCheckpointBytesPerLogByte >= stored_log_.checkpoint_bytes() ||
+         slots >= kMaxCheckpointGap * config_.sizes.checkpoint_slots;
+}
+
+}  // namespace varve::meta

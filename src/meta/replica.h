@@ -1,0 +1,87 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "meta/collector.h"
+#include "meta/node.h"
+#include "meta/peers.h"
+#include "meta/round_timer.h"
+
+namespace varve::meta {
+
+struct ReplicaConfig {
+  std::vector<std::string> replicas;
+  size_t index = 0;
+  bool take_over = false;
+  Duration retention;
+  Duration gc_interval;
+  Duration lease_timeout;
+  uint32_t initial_warehouse_size = 1;
+  uint64_t seed = 0;  // Random, and new for each process.
+  LogSizes sizes;
+};
+
+// One metadata replica. It remembers how far the log goes, so that readers need not ask the store. The first live one
+// also proposes slots, collects garbage and truncates the log; when several think they are first, the store decides.
+class Replica final : public Node {
+ public:
+  Replica(ReplicaConfig config, Effects& effects);
+
+  // Whether it has read the log to its end and found itself in the recorded replica set.
+  bool IsActive() const override { return phase_ == Phase::kServing; }
+  const catalog::Catalog& catalog() const { return catalog_; }
+
+ private:
+  enum class Phase { kNew, kReading, kServing };
+
+  void Describe(pb::Message& status) const override;
+  void OnMessage(NodeId from, const pb::Message& message) override;
+  void OnTick() override;
+  void OnDisconnected(NodeId peer) override;
+  void Advance() override;
+
+  void ApplyNewSlots();
+  void Apply(const pb::Slot& slot);
+  void Join();
+  void RefuseOtherReplicaSet() const;
+  void Announce();
+  void SendToReplicas(const pb::Message& message);
+
+  bool CanPropose() const;
+  bool IsPreferred() const;
+  bool HasSlotToPropose() const;
+  bool WantsOtherSettings() const;
+  pb::Slot NextSlot();
+  void Propose(pb::Slot slot);
+  void HandCommandsTo(NodeId winner);
+  bool IsCheckpointDue() const;
+
+  const ReplicaConfig config_;
+  const catalog::pb::Settings settings_;
+  const uint64_t settings_hash_;
+  Phase phase_ = Phase::kNew;
+  catalog::Catalog catalog_;
+  std::vector<std::string> recorded_replicas_;
+  size_t bytes_since_checkpoint_ = 0;
+
+  Peers peers_;
+  std::set<NodeId> followers_;
+  Instant next_heartbeat_;
+  Slot announced_ = 0;
+
+  CommandQueue queue_;
+  RoundTimer round_timer_;
+  // The last proposal.
+  struct {
+    Slot number = 0;
+    Instant began;
+  } proposal_;
+
+  Collector collector_;
+  Task proposer_;
+  Task truncator_;
+};
+
+}  // namespace varve::meta

@@ -1,0 +1,123 @@
+#include "meta/service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "base/crypto.h"
+#include "meta/driver.h"
+#include "meta/replica.h"
+#include "net/peer.h"
+
+namespace varve::meta {
+namespace {
+
+ReplicaConfig ConfigOf(const ServiceOptions& options) {
+  CheckReplicaSet(options.replicas);
+  if (options.index >= options.replicas.size()) {
+    throw Error(sqlstate::kInvalidParameter, "a metadata replica must itself be in the list of replicas");
+  }
+  if (options.retention < 0s || options.gc_interval <= 0s || options.lease_timeout <= 0s) {
+    throw Error(sqlstate::kInvalidParameter,
+                "the collection interval and the lease timeout must be positive, and retention must not be negative");
+  }
+  ReplicaConfig config{.index = options.index,
+                       .take_over = options.take_over,
+                       .retention = options.retention,
+                       .gc_interval = options.gc_interval,
+                       .lease_timeout = options.lease_timeout,
+                       .initial_warehouse_size = options.initial_warehouse_size,
+                       .seed = RandomId()};
+  for (const net::Address& address : options.replicas) config.replicas.push_back(address.ToString());
+  return config;
+}
+
+}  // namespace
+
+// A replica sends to the others on links that it opens, and hears from them on links that they open.
+struct Service::State final : Driver {
+  State(ServiceOptions service_options, net::EventLoop& loop, std::shared_ptr<store::ObjectStore> store)
+      : Driver(loop, std::move(store)),
+        options(std::move(service_options)),
+        replica(ConfigOf(options), *this),
+        peers(options.replicas.size()),
+        last_follower(options.replicas.size()) {}
+
+  // On the loop, so that no handler finds `peers` half filled.
+  void Open(net::EventLoop& loop, net::Server& server) {
+    for (NodeId id = 0; id < peers.size(); ++id) {
+      if (id == options.index) continue;
+      peers[id] = std::make_unique<net::Peer>(
+          loop, options.replicas[id], options.secret, kReplicaService,
+          net::LinkHandlers{.on_close = [this, id](const net::LinkPtr&) { Disconnected(id); }});
+    }
+    server.Serve(kReplicaService, {.on_message = [this](const net::LinkPtr&, std::string bytes) {
+                   const pb::Message message = Parse(bytes);
+                   const NodeId from = message.replica();
+                   const bool fits = message.replica_count() == peers.size() && from < peers.size();
+                   if (fits && from != options.index) Deliver(from, message);
+                 }});
+    server.Serve(kFollowerService, FollowerHandlers());
+    Start(kReplicaTick);
+  }
+
+  net::LinkHandlers FollowerHandlers() {
+    return {.on_open =
+                [this](const net::LinkPtr& link) {
+                  follower_ids[link.get()] = ++last_follower;
+                  follower_links[last_follower] = link;
+                },
+            .on_message = [this](const net::LinkPtr& link,
+                                 std::string bytes) { Deliver(follower_ids.at(link.get()), Parse(bytes)); },
+            .on_close =
+                [this](const net::LinkPtr& link) {
+                  const NodeId id = follower_ids.extract(link.get()).mapped();
+                  follower_links.erase(id);
+                  Disconnected(id);
+                }};
+  }
+
+  void Disconnected(NodeId id) {
+    Feed([&](Clocks clocks) { replica.Disconnected(clocks, id); });
+  }
+
+  void Send(NodeId to, const pb::Message& message) override {
+    if (to < peers.size()) {
+      peers[to]->Send(message.SerializeAsString());
+    } else {
+      follower_links.at(to)->Send(message.SerializeAsString());
+    }
+  }
+
+  Node& node() override { return replica; }
+
+  void AfterInput() override {
+    const catalog::Catalog& catalog = replica.catalog();
+    if (!replica.IsActive() || catalog.warehouse_revision() == reported_revision) return;
+    if (reported_revision == 0) spdlog::info("serving the metadata log from slot {}", catalog.slot());
+    reported_revision = catalog.warehouse_revision();
+    if (options.on_warehouses) options.on_warehouses(reported_revision, catalog.warehouses());
+  }
+
+  void OnFailure(const Error& error) override {
+    if (options.on_fatal) options.on_fatal(error.what());
+  }
+
+  const ServiceOptions options;
+  Replica replica;
+  std::vector<std::unique_ptr<net::Peer>> peers;
+  std::map<const net::Link*, NodeId> follower_ids;
+  std::map<NodeId, net::LinkPtr> follower_links;
+  NodeId last_follower;
+  uint64_t reported_revision = 0;
+};
+
+Service::Service(ServiceOptions options, net::EventLoop& loop, net::Server& server,
+                 std::shared_ptr<store::ObjectStore> store)
+    : state_(std::make_unique<State>(std::move(options), loop, std::move(store))) {
+  loop.Post([state = state_.get(), &loop, &server] { state->Open(loop, server); });
+}
+
+Service::~Service() = default;
+
+}  // namespace varve::meta

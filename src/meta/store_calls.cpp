@@ -1,0 +1,67 @@
+#include "meta/store_calls.h"
+
+#include "base/sabotage.h"
+
+namespace varve::meta {
+namespace {
+
+constexpr Duration kRetryPeriod = 200ms;
+
+}  // namespace
+
+StoreCalls::Pending<std::optional<std::string>> StoreCalls::Get(std::string key) {
+  return Start([key = std::move(key)](store::ObjectStore& store) { return store.Get(key); });
+}
+
+StoreCalls::Pending<std::vector<std::string>> StoreCalls::List(std::string_view prefix, std::string start_after,
+                                                               size_t limit) {
+  return Start([prefix = std::string(prefix), start_after = std::move(start_after), limit](store::ObjectStore& store) {
+    std::vector<std::string> keys;
+    for (store::ObjectInfo& object : store.List(prefix, start_after, limit)) keys.push_back(std::move(object.key));
+    return keys;
+  });
+}
+
+StoreCalls::Pending<size_t> StoreCalls::Delete(std::vector<std::string> keys) {
+  return Start([keys = std::move(keys)](store::ObjectStore& store) {
+    store.Delete(keys);
+    return keys.size();
+  });
+}
+
+StoreCalls::Pending<bool> StoreCalls::Pause() {
+  Pending<bool> pending;
+  entries_[++last_id_] = {.progress = pending.state_};
+  paused_.push_back(last_id_);
+  return pending;
+}
+
+void StoreCalls::Add(std::shared_ptr<Progress> progress, StoreCall call) {
+  const Entry& entry = entries_[++last_id_] = {std::move(progress), std::move(call)};
+  effects_.CallStore(last_id_, entry.call);
+}
+
+void StoreCalls::Ended(uint64_t id, bool succeeded) {
+  if (!succeeded && !Sabotaged("error-is-not-absence")) {
+    paused_.push_back(id);
+    return;
+  }
+  const std::shared_ptr<Progress> progress = entries_.at(id).progress;
+  entries_.erase(id);
+  progress->ended = true;
+  if (progress->waiter) progress->waiter.resume();
+}
+
+void StoreCalls::Tick(Instant now) {
+  if (now < next_retry_) return;
+  next_retry_ = now + kRetryPeriod;
+  for (const uint64_t id : std::exchange(paused_, {})) {
+    if (const StoreCall& call = entries_.at(id).call) {
+      effects_.CallStore(id, call);
+    } else {
+      Ended(id, true);
+    }
+  }
+}
+
+}  // namespace varve::meta

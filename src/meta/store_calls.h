@@ -1,0 +1,77 @@
+#pragma once
+
+#include <coroutine>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <type_traits>
+#include <vector>
+
+#include "meta/effects.h"
+
+namespace varve::meta {
+
+// Lets tasks wait for the store. A call that fails is made again after a pause, for as long as the store is down: the
+// log has nowhere else to be, and the requests that depend on it have their own deadlines.
+class StoreCalls {
+  struct Progress {
+    bool ended = false;
+    std::coroutine_handle<> waiter;
+  };
+
+ public:
+  // A call under way. A task that starts one must await it.
+  template <typename Result>
+  class [[nodiscard]] Pending {
+   public:
+    bool await_ready() const { return state_->ended; }
+    void await_suspend(std::coroutine_handle<> task) { state_->waiter = task; }
+    Result await_resume() { return std::move(state_->result); }
+
+   private:
+    friend class StoreCalls;
+    struct State : Progress {
+      Result result{};
+    };
+    std::shared_ptr<State> state_ = std::make_shared<State>();
+  };
+
+  explicit StoreCalls(Effects& effects) : effects_(effects) {}
+
+  // `call` runs on another thread, so it also suits encoding and decoding large objects.
+  template <typename Call>
+  auto Start(Call call) {
+    Pending<std::invoke_result_t<Call, store::ObjectStore&>> pending;
+    Add(pending.state_,
+        [state = pending.state_, call = std::move(call)](store::ObjectStore& store) { state->result = call(store); });
+    return pending;
+  }
+
+  Pending<std::optional<std::string>> Get(std::string key);
+  Pending<std::vector<std::string>> List(std::string_view prefix, std::string start_after, size_t limit);
+  // Gives the number of keys.
+  Pending<size_t> Delete(std::vector<std::string> keys);
+  // Ends after the pause that precedes a retry.
+  Pending<bool> Pause();
+
+  void Ended(uint64_t id, bool succeeded);
+  void Tick(Instant now);
+
+ private:
+  struct Entry {
+    std::shared_ptr<Progress> progress;
+    StoreCall call;  // Empty for a pause.
+  };
+
+  void Add(std::shared_ptr<Progress> progress, StoreCall call);
+
+  Effects& effects_;
+  std::map<uint64_t, Entry> entries_;
+  uint64_t last_id_ = 0;
+  std::vector<uint64_t> paused_;
+  Instant next_retry_;
+};
+
+}  // namespace varve::meta

@@ -1,0 +1,151 @@
+#include "meta/stored_log.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/sabotage.h"
+
+namespace varve::meta {
+namespace {
+
+constexpr uint64_t kMaxParallelReads = 32;
+constexpr int kAttemptsWithoutPause = 3;
+constexpr size_t kMaxListedCheckpoints = 1000;
+
+struct LoadedCheckpoint {
+  std::optional<Checkpoint> checkpoint;  // Empty if a newer one has just replaced it.
+  size_t bytes = 0;
+};
+
+auto CreateSlot(StoreCalls& calls, Slot number, std::string bytes) {
+  return calls.Start([key = NumberedKey(kSlotPrefix, number), bytes = std::move(bytes)](store::ObjectStore& store) {
+    return store.Create(key, bytes) == store::CreateOutcome::kCreated;
+  });
+}
+
+auto PutMarker(StoreCalls& calls, uint64_t segment) {
+  return calls.Start([segment](store::ObjectStore& store) {
+    store.Put(NumberedKey(kMarkerPrefix, segment), EncodeMarker());
+    return true;
+  });
+}
+
+auto PutCheckpoint(StoreCalls& calls, Checkpoint checkpoint) {
+  return calls.Start([shared = std::make_shared<const Checkpoint>(std::move(checkpoint))](store::ObjectStore& store) {
+    const std::string bytes = EncodeCheckpoint(*shared);
+    store.Put(NumberedKey(kCheckpointPrefix, shared->catalog.slot()), bytes);
+    return bytes.size();
+  });
+}
+
+auto GetCheckpoint(StoreCalls& calls, Slot slot) {
+  return calls.Start([slot](store::ObjectStore& store) {
+    const std::optional<std::string> bytes = store.Get(NumberedKey(kCheckpointPrefix, slot));
+    return bytes ? LoadedCheckpoint{DecodeCheckpoint(*bytes), bytes->size()} : LoadedCheckpoint{};
+  });
+}
+
+}  // namespace
+
+StoreCalls::Pending<bool> StoredLog::IsTruncated(Slot slot) {
+  return calls_.Start([key = NumberedKey(kMarkerPrefix, SegmentOf(slot))](store::ObjectStore& store) {
+    return store.Get(key).has_value();
+  });
+}
+
+Task StoredLog::ReadToEnd() {
+  for (uint64_t window = 1;; window = std::min(4 * window, kMaxParallelReads)) {
+    const Slot first = tail_.head() + 1;
+    std::vector<StoreCalls::Pending<std::optional<std::string>>> reads;
+    for (Slot slot = first; slot < first + window && SegmentOf(slot) == SegmentOf(first); ++slot) {
+      reads.push_back(calls_.Get(NumberedKey(kSlotPrefix, slot)));
+    }
+    std::vector<std::optional<std::string>> found;
+    found.reserve(reads.size());
+    for (auto& read : reads) found.push_back(co_await read);
+
+    const bool truncated = co_await IsTruncated(first);
+    if (truncated && !Sabotaged(found.front() ? "marker-after-get" : "marker-after-404")) {
+      co_await SkipTruncatedSlots();
+      continue;
+    }
+    for (size_t i = 0; i < found.size(); ++i) {
+      if (!found[i]) co_return;
+      tail_.Append(first + i, std::move(*found[i]));
+    }
+  }
+}
+
+Task StoredLog::Propose(Slot number, std::string bytes) {
+  for (int attempt = 0; tail_.head() < number; ++attempt) {
+    if (attempt >= kAttemptsWithoutPause) co_await calls_.Pause();
+    const bool created = co_await CreateSlot(calls_, number, bytes);
+    std::optional<std::string> found = bytes;
+    if (!created && !Sabotaged("read-back")) found = co_await calls_.Get(NumberedKey(kSlotPrefix, number));
+
+    const bool truncated = co_await IsTruncated(number);
+    if (truncated && !Sabotaged("marker-after-put")) {
+      co_await SkipTruncatedSlots();
+    } else if (found) {
+      tail_.Append(number, std::move(*found));
+    }
+  }
+}
+
+Task StoredLog::SkipTruncatedSlots() {
+  const Slot head = tail_.head();
+  co_await LoadNewestCheckpoint();
+  if (tail_.head() == head) co_await calls_.Pause();
+}
+
+Task StoredLog::LoadNewestCheckpoint() {
+  const std::vector<std::string> keys = co_await calls_.List(kCheckpointPrefix, "", kMaxListedCheckpoints);
+  Slot newest = 0;
+  for (const std::string& key : keys) newest = std::max(newest, KeyNumber(kCheckpointPrefix, key));
+  if (newest <= tail_.head()) co_return;
+
+  LoadedCheckpoint loaded = co_await GetCheckpoint(calls_, newest);
+  if (!loaded.checkpoint) co_return;
+  checkpoint_slot_ = newest;
+  checkpoint_bytes_ = loaded.bytes;
+  tail_.JumpTo(std::move(*loaded.checkpoint));
+}
+
+Task StoredLog::Truncate(Checkpoint checkpoint) {
+  const Slot slot = checkpoint.catalog.slot();
+  if (Sabotaged("checkpoint-before-marker")) co_await DeleteSegmentsBefore(SegmentOf(slot + 1));
+  checkpoint_bytes_ = co_await PutCheckpoint(calls_, std::move(checkpoint));
+  checkpoint_slot_ = slot;
+  co_await DeleteSegmentsBefore(SegmentOf(slot + 1));
+  co_await DeleteCheckpointsBefore(slot);
+}
+
+// Listing, rather than counting from the last checkpoint, also finds slots that were created again.
+Task StoredLog::DeleteSegmentsBefore(uint64_t segment) {
+  for (std::string cursor;;) {
+    std::vector<std::string> keys = co_await calls_.List(kSlotPrefix, cursor, sizes_.page_keys);
+    std::erase_if(keys, [&](const std::string& key) {
+      const Slot slot = KeyNumber(kSlotPrefix, key);
+      return slot == 0 || SegmentOf(slot) >= segment;
+    });
+    if (keys.empty()) co_return;
+    cursor = keys.back();
+
+    std::set<uint64_t> segments;
+    for (const std::string& key : keys) segments.insert(SegmentOf(KeyNumber(kSlotPrefix, key)));
+    if (Sabotaged("marker-before-delete")) co_await calls_.Delete(keys);
+    for (const uint64_t doomed : segments) co_await PutMarker(calls_, doomed);
+    co_await calls_.Delete(std::move(keys));
+  }
+}
+
+Task StoredLog::DeleteCheckpointsBefore(Slot slot) {
+  std::vector<std::string> keys = co_await calls_.List(kCheckpointPrefix, "", kMaxListedCheckpoints);
+  std::erase_if(keys, [slot](const std::string& key) {
+    const Slot covered = KeyNumber(kCheckpointPrefix, key);
+    return covered == 0 || covered >= slot;
+  });
+  if (!keys.empty()) co_await calls_.Delete(std::move(keys));
+}
+
+}  // namespace varve::meta

@@ -1,0 +1,254 @@
+// The real drivers, on loopback sockets and threads. tests/sim covers the protocol's corners.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "meta/format.h"
+#include "support/eventually.h"
+#include "support/meta_cluster.h"
+#include "support/table_writes.h"
+
+namespace varve::meta {
+namespace {
+
+using catalog::Version;
+using test::Eventually;
+using testing::MetaCluster;
+
+const Cancellation kNeverCanceled;
+constexpr catalog::TableId kSales = 1;
+
+std::string CodeOf(const std::function<void()>& action) {
+  try {
+    action();
+  } catch (const Error& error) {
+    return error.code();
+  }
+  return "none";
+}
+
+std::shared_ptr<catalog::Snapshot> Pin(Client& client) {
+  return client.Pin("test", PinScope::kTablesRead, kNeverCanceled);
+}
+
+uint64_t CountRows(Client& client) {
+  const auto snapshot = Pin(client);
+  return snapshot->FindTable({.name = "sales"}, snapshot->version())->row_count();
+}
+
+Version CreateSales(Client& client) {
+  catalog::pb::Write write;
+  testing::AddCreateTable(write, "sales");
+  return client.Commit(write, kNeverCanceled).version;
+}
+
+Version Truncate(Client& client) {
+  catalog::pb::Write write;
+  testing::AddOperation(write, "sales", kSales).mutable_truncate();
+  return client.Commit(write, kNeverCanceled).version;
+}
+
+Committed Append(Client& client, store::ObjectStore& store, const std::string& request_id = "") {
+  const std::unique_ptr<Upload> upload = client.BeginUpload();
+  const catalog::FileId file = upload->NewFileId();
+  store.Put(catalog::DataKey(file), "rows");
+  catalog::pb::Write write;
+  write.set_request_id(request_id);
+  testing::AddFile(write, "sales", kSales, file);
+  return client.Commit(write, kNeverCanceled);
+}
+
+size_t CountKeys(store::ObjectStore& store, std::string_view prefix) {
+  return store.List(std::string(prefix), "", SIZE_MAX).size();
+}
+
+class MetaService : public ::testing::Test {
+ protected:
+  explicit MetaService(ServiceOptions options = {}) : cluster_(std::move(options)) { CreateSales(*client_); }
+
+  MetaCluster cluster_;
+  testing::UnsteadyStore& store_ = *cluster_.store;
+  std::unique_ptr<Client> client_ = cluster_.NewClient();
+};
+
+TEST_F(MetaService, EveryCoordinatorSeesAnAcknowledgedWrite) {
+  const auto other = cluster_.NewClient();
+  for (int i = 0; i < 50; ++i) {
+    const Version version = Append(*client_, store_).version;
+    EXPECT_EQ(Pin(*other)->version(), version);
+  }
+}
+
+TEST_F(MetaService, ConcurrentCommitsShareSlots) {
+  store_.put_latency = 60ms;
+  std::vector<std::future<Committed>> commits(64);
+  for (auto& commit : commits) commit = std::async(std::launch::async, [&] { return Append(*client_, store_); });
+  std::set<Version> versions;
+  for (auto& commit : commits) versions.insert(commit.get().version);
+  EXPECT_EQ(versions.size(), commits.size());
+  EXPECT_LT(CountKeys(store_, kSlotPrefix), commits.size());
+}
+
+TEST_F(MetaService, LosingAnyOneReplicaFailsNothing) {
+  uint64_t rows = 0;
+  for (size_t replica = 0; replica < 3; ++replica) {
+    {
+      const auto paused = cluster_.Pause(replica);
+      Append(*client_, store_);
+      EXPECT_EQ(CountRows(*client_), ++rows);
+    }
+    cluster_.Kill(replica);
+    Append(*client_, store_);
+    EXPECT_EQ(CountRows(*client_), ++rows);
+    cluster_.Start(replica);
+  }
+}
+
+TEST_F(MetaService, RestartingEverythingAfterTruncationLosesNothing) {
+  uint64_t rows = 0;
+  for (; rows < 300; ++rows) Append(*client_, store_);
+  ASSERT_TRUE(Eventually([&] { return !store_.Get(NumberedKey(kSlotPrefix, 1)); }));
+  client_.reset();
+  for (size_t replica = 0; replica < 3; ++replica) cluster_.Kill(replica);
+  client_ = cluster_.NewClient();
+  for (size_t replica = 0; replica < 3; ++replica) cluster_.Start(replica);
+  EXPECT_EQ(CountRows(*client_), rows);
+}
+
+TEST_F(MetaService, WithoutAMajorityRequestsFailAndLaterRecover) {
+  cluster_.Kill(0);
+  cluster_.Kill(2);
+  auto commit = std::async(std::launch::async, [&] { return CodeOf([&] { Truncate(*client_); }); });
+  EXPECT_EQ(CodeOf([&] { Pin(*client_); }), sqlstate::kUnavailable);
+  EXPECT_EQ(commit.get(), sqlstate::kOutcomeUnknown);
+  cluster_.Start(2);
+  EXPECT_EQ(CountRows(*client_), 0);
+}
+
+TEST_F(MetaService, ACanceledReadStopsWaiting) {
+  cluster_.Kill(0);
+  cluster_.Kill(1);
+  Cancellation cancel;
+  const std::jthread canceler([&] { cancel.Cancel(Error(sqlstate::kCanceled, "canceled")); });
+  EXPECT_EQ(CodeOf([&] { client_->Pin("test", PinScope::kTablesRead, cancel); }), sqlstate::kCanceled);
+}
+
+TEST_F(MetaService, ReadsGoOnThroughAStoreOutageAndAnUnknownCommitCanBeRepeated) {
+  const auto own_store = std::make_shared<testing::UnsteadyStore>();
+  Client reader(cluster_.client_options(), own_store);
+  Pin(reader);
+  store_.down = true;
+  EXPECT_EQ(CodeOf([&] { Append(*client_, store_, "load-1"); }), sqlstate::kOutcomeUnknown);
+  EXPECT_EQ(CountRows(reader), 0);
+  store_.down = false;
+  const Version version = Append(*client_, store_, "load-1").version;
+  const Committed again = Append(reader, store_, "load-1");
+  EXPECT_TRUE(again.repeated);
+  EXPECT_EQ(again.version, version);
+  EXPECT_EQ(CountRows(reader), 1);
+  EXPECT_EQ(own_store->gets, 0);
+}
+
+TEST_F(MetaService, TimesNameVersions) {
+  const Version version = Append(*client_, store_).version;
+  const Timestamp between = WallNow();
+  EXPECT_EQ(Pin(*client_)->VersionAt(between), version);
+  Append(*client_, store_);
+  EXPECT_EQ(Pin(*client_)->VersionAt(between), version);
+  EXPECT_EQ(CodeOf([&] { Pin(*client_)->VersionAt(WallNow() + 1h); }), sqlstate::kInvalidParameter);
+}
+
+TEST_F(MetaService, AnotherReplicaSetNeedsATakeover) {
+  Append(*client_, store_);
+  const MetaCluster stranger({}, 3, cluster_.store);
+  ASSERT_TRUE(Eventually([&] { return stranger.fatal_reasons().size() == 3; }));
+  EXPECT_TRUE(stranger.fatal_reasons().front().contains("--take-over"));
+
+  client_.reset();
+  for (size_t replica = 0; replica < 3; ++replica) cluster_.Kill(replica);
+  const MetaCluster successor({.take_over = true}, 5, cluster_.store);
+  EXPECT_EQ(CountRows(*successor.NewClient()), 1);
+  cluster_.Start(0);
+  EXPECT_TRUE(Eventually([&] { return cluster_.fatal_reasons().size() == 1; }));
+}
+
+TEST_F(MetaService, ACoordinatorThatKnowsOnlySomeReplicasRefusesToRead) {
+  ClientOptions options = cluster_.client_options();
+  options.replicas.resize(1);
+  Client misled(options, cluster_.store);
+  EXPECT_EQ(CodeOf([&] { Pin(misled); }), sqlstate::kInvalidParameter);
+}
+
+TEST_F(MetaService, AReplicaStopsAtADamagedSlot) {
+  cluster_.Kill(1);
+  std::string bytes = *store_.Get(NumberedKey(kSlotPrefix, 2));
+  bytes.back() ^= 1;
+  store_.Put(NumberedKey(kSlotPrefix, 2), bytes);
+  cluster_.Start(1);
+  ASSERT_TRUE(Eventually([&] { return !cluster_.fatal_reasons().empty(); }));
+  EXPECT_TRUE(cluster_.fatal_reasons().front().contains("damaged"));
+}
+
+TEST(MetaStart, NodesWaitForTheStoreAndReportWarehouses) {
+  const auto store = std::make_shared<testing::UnsteadyStore>();
+  store->down = true;
+  std::atomic<int> reports = 0;
+  const auto count_report = [&](uint64_t, std::vector<catalog::pb::Warehouse> warehouses) {
+    if (warehouses.size() == 1 && warehouses.front().size() == 7) ++reports;
+  };
+  const MetaCluster cluster({.initial_warehouse_size = 7, .on_warehouses = count_report}, 3, store);
+  const auto client = cluster.NewClient();
+  ASSERT_TRUE(Eventually([&] { return store->gets > 3; }));
+  store->down = false;
+  EXPECT_EQ(CreateSales(*client), 1);
+  EXPECT_TRUE(Eventually([&] { return reports == 3; }));
+}
+
+class MetaCollection : public MetaService {
+ protected:
+  MetaCollection() : MetaService({.retention = 200ms, .gc_interval = 100ms}) {}
+
+  size_t CountFiles() { return CountKeys(store_, catalog::kDataPrefix); }
+};
+
+TEST_F(MetaCollection, APinKeepsFilesPastRetentionAndNewReadsAreRefused) {
+  const Version version = Append(*client_, store_).version;
+  auto pinned = Pin(*client_);
+  const auto file = testing::FilesOf(*pinned->FindTable({.name = "sales"}, version)).at(0);
+  Truncate(*client_);
+  Append(*client_, store_);
+  Truncate(*client_);
+
+  // The second file was never pinned.
+  ASSERT_TRUE(Eventually([&] { return CountFiles() == 1; }));
+  EXPECT_TRUE(store_.Get(catalog::DataKey(file)));
+  EXPECT_EQ(CodeOf([&] { Pin(*client_)->FindTable({.name = "sales"}, version); }), sqlstate::kVersionExpired);
+  EXPECT_EQ(client_->Pins().size(), 1);
+  pinned.reset();
+  EXPECT_TRUE(Eventually([&] { return CountFiles() == 0; }));
+}
+
+TEST_F(MetaCollection, AnAbandonedUploadIsDeletedAndSoIsItsLatePut) {
+  Append(*client_, store_);
+  const std::string key = catalog::DataKey(client_->BeginUpload()->NewFileId());
+  for (int put = 0; put < 2; ++put) {
+    store_.Put(key, "rows");
+    ASSERT_TRUE(Eventually([&] { return !store_.Get(key); }));
+  }
+  EXPECT_EQ(CountFiles(), 1);
+}
+
+TEST(MetaFormat, DamageAndNewerVersionsAreRefused) {
+  pb::Slot slot;
+  slot.set_number(7);
+  std::string bytes = EncodeSlot(slot);
+  EXPECT_EQ(DecodeSlot(bytes).number(), 7);
+  for (size_t length = 0; length < bytes.size(); ++length) {
+    EXPECT_EQ(CodeOf([&] { DecodeSlot(bytes.substr(0, length)); }), sqlstate::kCorrupt);
+  }
+  ++bytes.front();
+  EXPECT_EQ(CodeOf([&] { DecodeSlot(bytes); }), sqlstate::kNotSupported);
+}
+
+}  // namespace
+}  // namespace varve::meta
