@@ -58,7 +58,7 @@ struct OwnLoop {
 }  // namespace
 
 struct Client::State final : OwnLoop, Driver {
-  // The follower's own deadline comes first, unless it has failed or is busy loading the catalog.
+  // The follower's own deadline comes first, unless it is busy loading the catalog.
   static constexpr Duration kWaitLimit = kRequestTimeout + kGrace;
 
   State(const ClientOptions& options, std::shared_ptr<store::ObjectStore> store)
@@ -102,9 +102,12 @@ struct Client::State final : OwnLoop, Driver {
   // For requests that change nothing.
   template <typename Value, typename Request>
   Value Await(Request request, const Cancellation* cancel = nullptr) {
-    failure.ThrowIfCanceled();
     Reply<Value> reply = Ask<Value>(std::move(request));
-    if (reply.Wait(kWaitLimit, cancel != nullptr ? cancel->token() : std::stop_token())) return reply.Get();
+    std::stop_source give_up;
+    const auto stop = [&give_up] { give_up.request_stop(); };
+    const std::stop_callback on_failure(failure.token(), stop);
+    const std::stop_callback on_cancel(cancel != nullptr ? cancel->token() : std::stop_token(), stop);
+    if (reply.Wait(kWaitLimit, give_up.get_token())) return reply.Get();
     if (cancel != nullptr) cancel->ThrowIfCanceled();
     failure.ThrowIfCanceled();
     throw Error(sqlstate::kUnavailable, "this coordinator is still catching up with the metadata log");
