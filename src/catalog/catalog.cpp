@@ -143,14 +143,7 @@ const pb::Settings& Catalog::settings() const { return state_->settings; }
 std::vector<pb::Warehouse> Catalog::warehouses() const { return *state_->warehouses; }
 uint64_t Catalog::warehouse_revision() const { return state_->warehouse_revision; }
 bool Catalog::IsOpen(LeaseId lease) const { return state_->leases.Find(lease) != nullptr; }
-std::optional<LeaseId> Catalog::FindLease(uint64_t token) const { return state_->leases.FindByToken(token); }
 std::vector<FileId> Catalog::Condemned(size_t limit) const { return state_->files.Condemned(limit); }
-
-std::optional<pb::Outcome> Catalog::FindOutcome(LeaseId lease, uint64_t sequence) const {
-  const Lease* open = state_->leases.Find(lease);
-  if (!open || !open->outcomes.contains(sequence)) return std::nullopt;
-  return open->outcomes.at(sequence);
-}
 
 bool Catalog::MaySweep(FileId file) const {
   return state_->files.IsSettled(file) && (!state_->files.IsReferenced(file) || Sabotaged("sweep-named"));

@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -45,9 +44,6 @@ class Catalog {
   // Grows with every change of the warehouses.
   uint64_t warehouse_revision() const;
   bool IsOpen(LeaseId lease) const;
-  std::optional<LeaseId> FindLease(uint64_t token) const;
-  // Kept while the lease is open and still awaits it.
-  std::optional<pb::Outcome> FindOutcome(LeaseId lease, uint64_t sequence) const;
 
   // Files to delete from the store and then to forget.
   std::vector<FileId> Condemned(size_t limit) const;

@@ -53,7 +53,9 @@ void Leases::Save(pb::SavedLeases& saved) const {
 }
 
 LeaseId Leases::Open(const pb::Command::OpenLease& request) {
-  if (const auto known = FindByToken(request.token())) return *known;
+  for (const auto& [id, lease] : open_) {
+    if (lease.opened.token() == request.token()) return id;
+  }
   if (last_id_ == kMaxLease) throw Error(sqlstate::kLimitExceeded, "this database has used all {} leases", kMaxLease);
   open_[++last_id_].opened = request;
   return last_id_;
@@ -70,13 +72,6 @@ std::vector<LeaseId> Leases::CountSilence(uint32_t max_rounds) {
 Lease* Leases::Find(LeaseId lease) { return open_.contains(lease) ? &open_.at(lease) : nullptr; }
 
 const Lease* Leases::Find(LeaseId lease) const { return open_.contains(lease) ? &open_.at(lease) : nullptr; }
-
-std::optional<LeaseId> Leases::FindByToken(uint64_t token) const {
-  for (const auto& [id, lease] : open_) {
-    if (lease.opened.token() == token) return id;
-  }
-  return std::nullopt;
-}
 
 Holds Leases::CombineHolds(Slot now) const {
   Holds holds{.seen_slot = now};

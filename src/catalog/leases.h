@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <set>
 #include <vector>
 
@@ -44,7 +43,6 @@ class Leases {
   // Null unless it is open.
   Lease* Find(LeaseId lease);
   const Lease* Find(LeaseId lease) const;
-  std::optional<LeaseId> FindByToken(uint64_t token) const;
 
   Holds CombineHolds(Slot now) const;
 

@@ -199,16 +199,6 @@ bool PinRegistry::IsOpen(LeaseId lease) const {
   return shared_->catalog.IsOpen(lease);
 }
 
-std::optional<LeaseId> PinRegistry::FindLease(uint64_t token) const {
-  const std::lock_guard lock(shared_->mutex);
-  return shared_->catalog.FindLease(token);
-}
-
-std::optional<pb::Outcome> PinRegistry::FindOutcome(LeaseId lease, uint64_t sequence) const {
-  const std::lock_guard lock(shared_->mutex);
-  return shared_->catalog.FindOutcome(lease, sequence);
-}
-
 std::shared_ptr<Snapshot> PinRegistry::Pin(Slot slot, std::string holder, PinScope scope, AwaitTime await_time) {
   const std::lock_guard lock(shared_->mutex);
   VARVE_CHECK(slot <= shared_->catalog.slot());

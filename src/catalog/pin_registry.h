@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -42,9 +41,6 @@ class PinRegistry {
   Slot slot() const;
   Timestamp time() const;
   bool IsOpen(LeaseId lease) const;
-  std::optional<LeaseId> FindLease(uint64_t token) const;
-  // Kept while the lease is open and still awaits it.
-  std::optional<pb::Outcome> FindOutcome(LeaseId lease, uint64_t sequence) const;
 
   // The database after `slot`, which must be confirmed and applied; or after the last hold's slot, if that is later.
   // Null if Reset skipped the slot or it is very old: confirm a newer one.

@@ -100,7 +100,6 @@ TEST_F(CommitTest, ARepeatedCommandGetsItsFirstOutcome) {
   db.RestartFromCheckpoint();
   EXPECT_EQ(db.Log(drop).version(), 2);
   EXPECT_EQ(db.Log(refused).error_code(), "42P07");
-  EXPECT_EQ(db.registry.FindOutcome(db.lease, drop.commit().sequence())->version(), 2);
 
   db.Commit(WriteOf({Create("other")}));
   EXPECT_EQ(db.Log(refused).error_code(), "40003");

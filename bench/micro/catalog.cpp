@@ -1,0 +1,209 @@
+// Usage: catalog_bench FILES
+// Commits a synthetic sales table of that many files, 13 to a version, and times the catalog's work on it.
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "catalog/pin_registry.h"
+
+namespace varve::catalog {
+namespace {
+
+constexpr ColumnId kColumns = 20;
+constexpr ColumnId kOrderId = 1;
+constexpr ColumnId kDate = 2;
+constexpr ColumnId kStore = 3;
+constexpr uint64_t kFilesPerCommit = 13;
+constexpr uint64_t kRowsPerFile = 5'000'000;
+constexpr uint64_t kFilesPerDay = 2'000;
+constexpr LeaseId kLease = 1;
+
+std::string IntegerKey(uint64_t value) {
+  std::string key;
+  for (; value > 0; value >>= 8) key.insert(key.begin(), static_cast<char>(value));
+  return static_cast<char>(0x80 + key.size()) + key;
+}
+
+Predicate Between(ColumnId column, uint64_t low, uint64_t high) {
+  return {Predicate::Kind::kRange, {}, column, Predicate::Bound{IntegerKey(low)}, Predicate::Bound{IntegerKey(high)}};
+}
+
+template <typename Action>
+double Micros(Action action) {
+  const auto start = std::chrono::steady_clock::now();
+  action();
+  return std::chrono::duration<double, std::micro>(std::chrono::steady_clock::now() - start).count();
+}
+
+template <typename Action>
+void Report(const std::string& what, size_t repeats, Action action) {
+  std::vector<double> times(repeats);
+  for (double& time : times) time = Micros(action);
+  std::ranges::sort(times);
+  fmt::println("{:<38} median {:>10.1f} us   p99 {:>10.1f} us", what, times[repeats / 2], times[repeats * 99 / 100]);
+}
+
+template <typename Action>
+void ReportOnce(const std::string& what, Action action) {
+  fmt::println("{:<38} {:>17.1f} ms", what, Micros(action) / 1000);
+}
+
+class Bench {
+ public:
+  void Run(uint64_t files) {
+    CreateTable();
+    Report("commit 1 file, table nearly empty", 128, [&] { Append(1); });
+    ReportOnce("build", [&] {
+      while (files_ < files) Append(kFilesPerCommit);
+    });
+    Report("commit 1 file", 2048, [&] { Append(1); });
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    fmt::println("{} files, {} versions, {} MiB resident", files_, catalog_.version(), usage.ru_maxrss >> 10);
+    Checkpoint();
+    Read();
+    Collect();
+  }
+
+ private:
+  uint64_t Below(uint64_t limit) { return random_() % limit; }
+
+  void Log(pb::Command command) {
+    pb::Batch batch;
+    *batch.add_commands() = std::move(command);
+    VARVE_CHECK(catalog_.Apply(catalog_.slot() + 1, batch).front().error_code().empty());
+  }
+
+  void Commit(pb::Operation operation) {
+    operation.mutable_table()->set_name("sales");
+    operation.mutable_table()->set_id(catalog_.version() == 0 ? 0 : 1);
+    pb::Command command;
+    command.set_lease(kLease);
+    pb::Command::Commit& commit = *command.mutable_commit();
+    commit.set_sequence(catalog_.version() + 1);
+    commit.set_oldest_awaited(commit.sequence());
+    commit.mutable_write()->set_request_id(fmt::format("load-{}", commit.sequence()));
+    commit.mutable_write()->set_request_digest(std::string(32, 'd'));
+    *commit.mutable_write()->add_operations() = std::move(operation);
+    Log(std::move(command));
+  }
+
+  void CreateTable() {
+    pb::Command command;
+    command.mutable_configure()->set_max_silent_rounds(10);
+    Log(command);
+    command.mutable_open_lease();
+    Log(command);
+    pb::Operation operation;
+    for (ColumnId id = 1; id <= kColumns; ++id) {
+      pb::Column& column = *operation.mutable_create_table()->add_columns();
+      column.set_id(id);
+      column.set_name(fmt::format("c{}", id));
+    }
+    Commit(operation);
+  }
+
+  // Three columns follow the load order. In a file of millions of rows, the others nearly span their whole range:
+  // small codes, large keys, doubles, and names.
+  std::pair<std::string, std::string> MakeBounds(ColumnId column) {
+    const auto text = [&](const std::string& start, size_t letters) {
+      std::string key = start;
+      while (key.size() < start.size() + letters) key += static_cast<char>('a' + Below(26));
+      return key;
+    };
+    if (column == kOrderId) return {IntegerKey(files_ * kRowsPerFile), IntegerKey((files_ + 1) * kRowsPerFile - 1)};
+    if (column == kDate)
+      return {IntegerKey(16'000 + files_ / kFilesPerDay), IntegerKey(16'000 + files_ / kFilesPerDay)};
+    if (column == kStore) return {IntegerKey(files_ % kFilesPerDay * 5), IntegerKey(files_ % kFilesPerDay * 5 + 4)};
+    if (column <= 9) return {IntegerKey(1), IntegerKey(10 * column)};
+    if (column <= 15) return {IntegerKey(Below(400)), IntegerKey(100'000'000 - Below(400))};
+    if (column <= 18) return {text("\xbf", 7), text("\xc0", 7)};
+    return {text("Aa", 4 + Below(12)), text("Zy", 4 + Below(12))};
+  }
+
+  void Append(uint64_t count) {
+    pb::Operation operation;
+    for (; count > 0; --count, ++files_) {
+      pb::NewFile& file = *operation.mutable_append()->add_files();
+      file.mutable_file()->set_id(MakeFileId(kLease, files_));
+      file.mutable_file()->set_row_count(kRowsPerFile);
+      for (ColumnId column = 1; column <= kColumns; ++column) {
+        auto [min, max] = MakeBounds(column);
+        pb::ColumnStats& stats = *file.add_stats();
+        stats.set_column_id(column);
+        stats.set_min(std::move(min));
+        stats.set_max(std::move(max));
+        stats.set_null_count(0);
+      }
+    }
+    Commit(std::move(operation));
+  }
+
+  void Checkpoint() {
+    Catalog copy;
+    std::string bytes;
+    ReportOnce("copy for a checkpoint", [&] { copy = catalog_; });
+    ReportOnce("save", [&] { bytes = copy.Save(); });
+    ReportOnce(fmt::format("load {} MiB", bytes.size() >> 20), [&] { copy = Catalog::Load(bytes); });
+  }
+
+  void Read() {
+    PinRegistry registry;
+    registry.Reset(catalog_);
+    // Pins, finds the table at a random version, and prunes it with what `filter` makes of one of its files.
+    const auto query = [&](const auto& filter) {
+      const auto snapshot = registry.Pin(registry.slot(), "bench", PinScope::kTablesRead, nullptr);
+      const auto table = snapshot->FindTable({.name = "sales"}, snapshot->version() - Below(snapshot->version() / 2));
+      return table->Prune(filter(Below(table->file_count()))).size();
+    };
+    Report("pin and find", 2000, [&] { query([](uint64_t) { return Predicate{Predicate::Kind::kOr}; }); });
+    for (const uint64_t kept : {10, 1'000, 100'000}) {
+      const auto orders = [&](uint64_t file) {
+        const uint64_t first = file - std::min(file, kept - 1);
+        return Between(kOrderId, first * kRowsPerFile, (first + kept) * kRowsPerFile - 1);
+      };
+      Report(fmt::format("pin, prune to {} files", kept), kept > 1000 ? 100 : 2000,
+             [&] { VARVE_CHECK(query(orders)); });
+    }
+    const auto month_of_one_store = [&](uint64_t file) {
+      const uint64_t day = 16'000 + file / kFilesPerDay;
+      return Predicate{Predicate::Kind::kAnd, {Between(kDate, day - 29, day), Between(kStore, 77, 77)}};
+    };
+    Report("pin, prune to one store's month", 2000, [&] { query(month_of_one_store); });
+    Report("pin, prune to one store's all time", 100, [&] { query([](uint64_t) { return Between(kStore, 77, 77); }); });
+  }
+
+  void Collect() {
+    pb::Operation truncate;
+    truncate.mutable_truncate();
+    ReportOnce("truncate", [&] { Commit(truncate); });
+    pb::Command command;
+    command.set_lease(kLease);
+    command.mutable_close_lease();
+    Log(command);
+    command.mutable_round();
+    ReportOnce("the round that condemns them all", [&] { Log(command); });
+    VARVE_CHECK(catalog_.Condemned(files_ + 1).size() == files_);
+  }
+
+  Catalog catalog_;
+  uint64_t files_ = 0;
+  std::mt19937_64 random_{std::random_device()()};
+};
+
+}  // namespace
+}  // namespace varve::catalog
+
+int main(int argc, char** argv) {
+  if (argc != 2) {
+    fmt::println(stderr, "usage: catalog_bench FILES");
+    return 2;
+  }
+  varve::catalog::Bench().Run(std::stoull(argv[1]));
+}
