@@ -28,8 +28,6 @@ unsigned GiveClientKey(SSL* ssl, const char* /*hint*/, char* identity, unsigned 
 
 asio::ssl::context MakeContext() {
   asio::ssl::context context(asio::ssl::context::tlsv13);
-  // Nothing is trusted, so no certificate can stand in for the key.
-  context.set_verify_mode(asio::ssl::verify_peer);
   SSL_CTX* native = context.native_handle();
   VARVE_CHECK(SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256") == 1);
   SSL_CTX_set_num_tickets(native, 0);
@@ -43,6 +41,8 @@ asio::ssl::context MakeContext() {
 asio::awaitable<void> Channel::Encrypt(Side side, std::string key) {
   static asio::ssl::context context = MakeContext();
   tls_ = std::make_unique<asio::ssl::stream<Socket&>>(socket_, context);
+  // The client trusts no certificate and the server has none, so nothing can stand in for the key.
+  if (side == Side::kClient) tls_->set_verify_mode(asio::ssl::verify_peer);
   SSL_set_ex_data(tls_->native_handle(), KeySlot(), &key);
   co_await tls_->async_handshake(side == Side::kClient ? asio::ssl::stream_base::client
                                                        : asio::ssl::stream_base::server);

@@ -1,0 +1,65 @@
+#include <memory>
+
+#include "cli/client/commands.h"
+#include "cli/commands.h"
+#include "cluster/local_cluster.h"
+
+namespace varve::cli {
+namespace {
+
+struct Destination {
+  void AddFlags(CLI::App& command) {
+    CLI::App* either = command.add_option_group("Cluster")->require_option(1);
+    either->add_option("--dsn", dsn, "A connection string; PGPASSWORD or ~/.pgpass can supply the password");
+    either->add_option("--dir", dir, "The folder of a cluster on this host")->type_name("DIR");
+  }
+
+  std::string Dsn() const { return dsn ? *dsn : cluster::LocalCluster(cluster::Site(dir)).WorkingDsn(); }
+
+  std::optional<std::string> dsn;
+  std::filesystem::path dir;
+};
+
+// The command has reported its own error.
+void ExitIfFailed(int status) {
+  if (status != 0) throw CLI::RuntimeError(status);
+}
+
+void AddSql(CLI::App& program) {
+  struct Arguments {
+    Destination destination;
+    std::optional<std::string> sql;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *program.add_subcommand("sql", "Run SQL")->group("Clients");
+  arguments->destination.AddFlags(command);
+  command.add_option("-c,--command", arguments->sql, "The statements [default: standard input]")->type_name("SQL");
+  command.callback([arguments] { ExitIfFailed(RunSql(arguments->destination.Dsn(), arguments->sql)); });
+}
+
+void AddLoad(CLI::App& program) {
+  struct Arguments {
+    Destination destination;
+    std::optional<std::string> request_id;
+    std::string table;
+    std::vector<std::filesystem::path> files;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *program.add_subcommand("load", "Load files into a table, in one commit")->group("Clients");
+  arguments->destination.AddFlags(command);
+  command.add_option("--request-id", arguments->request_id, "Repeating a load with the same ID commits it only once");
+  command.add_option("TABLE", arguments->table, "Created if it is missing")->required();
+  command.add_option("FILE", arguments->files, "Parquet, or CSV with a header")->required();
+  command.callback([arguments] {
+    ExitIfFailed(RunLoad(arguments->destination.Dsn(), arguments->table, arguments->files, arguments->request_id));
+  });
+}
+
+}  // namespace
+
+void AddClientCommands(CLI::App& program) {
+  AddSql(program);
+  AddLoad(program);
+}
+
+}  // namespace varve::cli

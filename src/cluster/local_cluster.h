@@ -1,0 +1,74 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/files.h"
+#include "cluster/local_config.h"
+#include "cluster/site.h"
+#include "store/standin/server.h"
+
+namespace varve::cluster {
+
+struct NodeStatus {
+  std::string name;
+  std::string role;
+  std::optional<pid_t> pid;
+  std::filesystem::path dir;
+  std::optional<std::string> address;
+};
+
+// Makes commands that start and stop one cluster's nodes take turns. Waits for its turn.
+class ControlLock {
+ public:
+  explicit ControlLock(const Site& site);
+
+ private:
+  File file_;
+};
+
+// The processes of a cluster that `varve up` made.
+class LocalCluster {
+ public:
+  // Throws if the site holds no cluster.
+  explicit LocalCluster(Site site);
+
+  const Site& site() const { return site_; }
+  const LocalConfig& config() const { return config_; }
+  // One for each coordinator, with the password.
+  std::vector<std::string> Dsns() const;
+  // The first whose coordinator runs and is not paused.
+  std::string WorkingDsn() const;
+  // The supervisor, whose role is "host", is among them.
+  std::vector<NodeStatus> Nodes() const;
+  // Nothing if the stand-in is not used or does not answer.
+  std::optional<store::standin::Counters> StoreCounters() const;
+  // Whether StopAll came last.
+  bool IsDown() const;
+  // Throws, with its last words, if a node that is not restarted by itself has ended.
+  void CheckAlive() const;
+
+  // For these, hold the ControlLock. Starting returns once the process serves, whether or not the others do.
+  void StartAll(bool take_over) const;
+  void StopAll() const;
+  void StartNode(const std::string& name) const;
+  void StopNode(const std::string& name) const;
+
+ private:
+  void Start(const std::vector<NodePlan>& nodes) const;
+  void AwaitVacancy(const NodePlan& node) const;
+  // `child` is the process just started for the node, if this command started one.
+  void AwaitServing(const std::string& name, std::optional<pid_t> child) const;
+  std::string RoleOf(const std::string& name) const;
+  std::vector<std::string> NamesOf(const std::string& role) const;
+
+  Site site_;
+  LocalConfig config_;
+  std::vector<NodePlan> plan_;
+};
+
+}  // namespace varve::cluster

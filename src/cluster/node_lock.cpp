@@ -1,0 +1,57 @@
+#include "cluster/node_lock.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/error.h"
+#include "cluster/process.h"
+
+namespace varve::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxRecordBytes = 512;
+
+// The file holds one line: this, then the address. The pid shows whether the line is an earlier holder's.
+std::string RecordStart(pid_t pid) { return fmt::format("v1 {} ", pid); }
+
+}  // namespace
+
+NodeLock::NodeLock(const fs::path& path) : file_(path, O_RDWR | O_CREAT) {
+  struct flock whole_file = {.l_type = F_WRLCK};
+  if (fcntl(file_.descriptor(), F_SETLK, &whole_file) != 0) {
+    throw Error(sqlstate::kDuplicateObject, "this node already runs: another process holds {}", path.string());
+  }
+  if (fs::exists(BarOf(path))) throw Error(sqlstate::kCanceled, "this node was stopped on purpose");
+  fs::resize_file(path, 0);
+}
+
+void NodeLock::Publish(const std::string& address) { file_.Write(RecordStart(getpid()) + address + "\n"); }
+
+std::optional<LockHolder> FindHolder(const fs::path& lock) {
+  const int descriptor = open(lock.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0 && errno == ENOENT) return std::nullopt;
+  const absl::Cleanup close_file = [descriptor] { close(descriptor); };
+  struct flock query = {.l_type = F_WRLCK};
+  if (descriptor < 0 || fcntl(descriptor, F_GETLK, &query) != 0) {
+    throw Error(sqlstate::kIoError, "cannot inspect {}: {}", lock.string(), std::generic_category().message(errno));
+  }
+  if (query.l_type == F_UNLCK) return std::nullopt;
+  if (query.l_pid <= 0) throw Error(sqlstate::kIoError, "{} is held from another host or container", lock.string());
+
+  LockHolder holder{.pid = query.l_pid, .dying = IsDying(query.l_pid)};
+  std::array<char, kMaxRecordBytes> buffer{};
+  const std::string_view record(buffer.data(), std::max<ssize_t>(read(descriptor, buffer.data(), buffer.size()), 0));
+  const std::string start = RecordStart(holder.pid);
+  if (record.starts_with(start) && record.ends_with('\n')) {
+    holder.address = record.substr(start.size(), record.size() - start.size() - 1);
+  }
+  return holder;
+}
+
+fs::path BarOf(const fs::path& lock) { return fs::path(lock).replace_extension(".stopped"); }
+
+}  // namespace varve::cluster

@@ -1,0 +1,121 @@
+#include "cluster/process.h"
+
+#include <fcntl.h>
+#include <openssl/crypto.h>
+#include <spawn.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "base/error.h"
+
+namespace varve::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+sigset_t SignalSet(std::initializer_list<int> signals) {
+  sigset_t set;
+  sigemptyset(&set);
+  for (const int signal : signals) sigaddset(&set, signal);
+  return set;
+}
+
+sigset_t StopSignals() { return SignalSet({SIGTERM, SIGINT, SIGHUP}); }
+
+// Empty if the process is gone.
+std::string StatusField(pid_t pid, std::string_view label) {
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(label)) return line.substr(label.size());
+  }
+  return {};
+}
+
+}  // namespace
+
+void PrepareProcess() {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGCHLD, SIG_DFL);
+
+  rlimit descriptors{};
+  if (getrlimit(RLIMIT_NOFILE, &descriptors) == 0) {
+    descriptors.rlim_cur = descriptors.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &descriptors);
+  }
+  for (const auto& entry : fs::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    if (descriptor > STDERR_FILENO) fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  }
+
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
+pid_t SpawnSelf(const std::vector<std::string>& arguments, const fs::path& output) {
+  // Read once: the link stops naming a file when the program is replaced by an upgrade.
+  static const std::string program = fs::read_symlink("/proc/self/exe");
+  std::vector<char*> argv = {const_cast<char*>(program.c_str())};
+  for (const std::string& argument : arguments) argv.push_back(const_cast<char*>(argument.c_str()));
+  argv.push_back(nullptr);
+
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, output.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
+  posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  const sigset_t none = SignalSet({});
+  posix_spawnattr_setsigmask(&attributes, &none);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
+
+  pid_t pid = 0;
+  const int failure = posix_spawn(&pid, program.c_str(), &files, &attributes, argv.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&files);
+  if (failure != 0) {
+    throw Error(sqlstate::kIoError, "cannot run {}: {}", program, std::generic_category().message(failure));
+  }
+  return pid;
+}
+
+std::optional<pid_t> ReapChild() {
+  const pid_t pid = waitpid(-1, nullptr, WNOHANG);
+  return pid > 0 ? std::optional(pid) : std::nullopt;
+}
+
+bool IsDying(pid_t pid) {
+  const uint64_t pending = std::strtoull(StatusField(pid, "ShdPnd:\t").c_str(), nullptr, 16);
+  return (pending >> (SIGKILL - 1) & 1) != 0;
+}
+
+bool IsPaused(pid_t pid) { return StatusField(pid, "State:\t").starts_with('T'); }
+
+StopSignal::StopSignal() {
+  const sigset_t signals = StopSignals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+bool StopSignal::WaitFor(Duration timeout) {
+  if (received_) return true;
+  const sigset_t signals = StopSignals();
+  const timespec span = {.tv_sec = timeout / 1s, .tv_nsec = timeout % 1s / 1ns};
+  received_ = sigtimedwait(&signals, nullptr, &span) > 0;
+  if (received_) {
+    const sigset_t interrupt = SignalSet({SIGINT});
+    pthread_sigmask(SIG_UNBLOCK, &interrupt, nullptr);
+  }
+  return received_;
+}
+
+void StopSignal::Wait() {
+  while (!WaitFor(1h)) {
+  }
+}
+
+void StopSignal::Raise() { kill(getpid(), SIGTERM); }
+
+}  // namespace varve::cluster

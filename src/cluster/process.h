@@ -1,0 +1,41 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace varve::cluster {
+
+// First thing in main. Ignores SIGPIPE, raises the limit on descriptors, keeps inherited ones from child processes,
+// and keeps OpenSSL from the configuration file of the place where it was built.
+void PrepareProcess();
+
+// Runs this program again, in a session of its own, with its output appended to `output`.
+pid_t SpawnSelf(const std::vector<std::string>& arguments, const std::filesystem::path& output);
+// A child that has ended, if any.
+std::optional<pid_t> ReapChild();
+// Whether the process was killed and is only still releasing its memory, locks and ports.
+bool IsDying(pid_t pid);
+bool IsPaused(pid_t pid);
+
+// SIGTERM, SIGINT and SIGHUP, as something to wait for. Make it before any thread.
+class StopSignal {
+ public:
+  StopSignal();
+
+  // Whether a signal has come, now or earlier. After the first, Ctrl-C ends the process at once.
+  bool WaitFor(Duration timeout);
+  void Wait();
+  // From any thread.
+  static void Raise();
+
+ private:
+  bool received_ = false;
+};
+
+}  // namespace varve::cluster

@@ -1,0 +1,172 @@
+#include "cluster/roles.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/sinks/rotating_file_sink.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "base/error.h"
+#include "cluster/node_lock.h"
+#include "cluster/process.h"
+#include "cluster/secrets.h"
+#include "placement/directory_server.h"
+
+namespace varve::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxLogBytes = 16 << 20;
+constexpr size_t kOldLogsKept = 3;
+constexpr Duration kSupervisorStep = 50ms;
+
+// What the processes of all roles have: a folder, a lock, a log and a way to be stopped.
+class NodeProcess {
+ public:
+  explicit NodeProcess(const ProcessOptions& options) : dir_(fs::absolute(options.dir)), lock_(LockPath(options)) {
+    std::vector<spdlog::sink_ptr> sinks = {
+        std::make_shared<spdlog::sinks::rotating_file_sink_mt>(dir_ / "node.log", kMaxLogBytes, kOldLogsKept)};
+    if (!options.quiet) sinks.push_back(std::make_shared<spdlog::sinks::stderr_sink_mt>());
+    spdlog::set_default_logger(std::make_shared<spdlog::logger>("", sinks.begin(), sinks.end()));
+    spdlog::flush_on(spdlog::level::trace);
+    spdlog::info("Varve {} starts, pid {}", VARVE_VERSION, getpid());
+  }
+
+  fs::path DataDir() const {
+    fs::create_directories(dir_ / "data");
+    return dir_ / "data";
+  }
+
+  void Publish(const std::string& address) {
+    lock_.Publish(address);
+    spdlog::info("serving on {}", address);
+  }
+
+  void ServeUntilStopped(const net::Address& address) {
+    Publish(address.ToString());
+    stop.Wait();
+    spdlog::info("stopping");
+  }
+
+  StopSignal stop;
+
+ private:
+  static fs::path LockPath(const ProcessOptions& options) {
+    fs::create_directories(options.dir);
+    return options.lock_file.empty() ? options.dir / "node.lock" : options.lock_file;
+  }
+
+  const fs::path dir_;
+  NodeLock lock_;
+};
+
+std::shared_ptr<store::ObjectStore> OpenStore(const ClusterOptions& cluster) {
+  store::S3Options options = cluster.store;
+  options.credentials = ReadStoreKeys(cluster.store_keys_file);
+  return store::OpenS3(std::move(options));
+}
+
+// For the options of a coordinator or a worker.
+void Join(const ClusterOptions& cluster, auto& node) {
+  if (node.advertised_host.empty() && (node.listen.host == "0.0.0.0" || node.listen.host == "::")) {
+    throw Error(sqlstate::kInvalidParameter, "others cannot reach a node at {}; add --advertise HOST",
+                node.listen.host);
+  }
+  node.replicas = cluster.replicas;
+  node.secret = ReadClusterSecret(cluster.secret_file);
+}
+
+void SetIfZero(auto& size, uint64_t otherwise) {
+  if (size == 0) size = otherwise;
+}
+
+}  // namespace
+
+void Run(StoreRole role) {
+  NodeProcess process(role.process);
+  role.server.dir = process.DataDir();
+  role.server.credentials = ReadStoreKeys(role.keys_file);
+  const store::standin::Server server(std::move(role.server));
+  process.ServeUntilStopped(server.address());
+}
+
+void Run(MetaRole role) {
+  meta::ServiceOptions& options = role.service;
+  options.replicas = role.cluster.replicas;
+  if (options.index >= options.replicas.size()) {
+    throw Error(sqlstate::kInvalidParameter, "--index counts from 0, and --replicas names only {}",
+                options.replicas.size());
+  }
+  options.secret = ReadClusterSecret(role.cluster.secret_file);
+  NodeProcess process(role.process);
+  const auto store = OpenStore(role.cluster);
+
+  net::EventLoop loop;
+  std::optional<net::Server> server;
+  std::optional<placement::DirectoryServer> directory;
+  std::optional<meta::Service> service;
+  std::promise<std::string> refusal;
+  const absl::Cleanup stop_loop = [&] { loop.Stop(); };
+
+  server.emplace(loop, role.listen.port != 0 ? role.listen : options.replicas[options.index], options.secret);
+  directory.emplace(loop, *server);
+  options.on_warehouses = std::bind_front(&placement::DirectoryServer::SetWarehouses, &*directory);
+  options.on_fatal = [&](const std::string& reason) {
+    refusal.set_value(reason);
+    StopSignal::Raise();
+  };
+  std::future<std::string> refused = refusal.get_future();
+  service.emplace(std::move(options), loop, *server, store);
+  process.ServeUntilStopped(server->address());
+  if (refused.wait_for(0s) == std::future_status::ready) throw Error(sqlstate::kNotAllowed, "{}", refused.get());
+}
+
+void Run(CoordinatorRole role) {
+  coordinator::NodeOptions& options = role.node;
+  Join(role.cluster, options);
+  options.admin_password = ReadPassword(role.admin_password_file);
+  NodeProcess process(role.process);
+  options.dir = process.DataDir();
+  const HostResources host = MeasureHost(options.dir);
+  SetIfZero(options.memory_bytes, DefaultCoordinatorMemory(host, role.coordinators_on_host));
+  options.load_threads = host.cpus;
+  const coordinator::Node node(options, OpenStore(role.cluster));
+  process.ServeUntilStopped(options.sql_listen);
+}
+
+void Run(WorkerRole role) {
+  worker::NodeOptions& options = role.node;
+  Join(role.cluster, options);
+  NodeProcess process(role.process);
+  options.dir = process.DataDir();
+  const WorkerSize size = DefaultWorkerSize(MeasureHost(options.dir), role.workers_on_host);
+  SetIfZero(options.threads, size.threads);
+  SetIfZero(options.memory_bytes, size.memory_bytes);
+  SetIfZero(options.cache_bytes, size.cache_bytes);
+  spdlog::info("{} threads, {} MB of memory, {} MB of cache", options.threads, options.memory_bytes >> 20,
+               options.cache_bytes >> 20);
+  worker::Node node(options, OpenStore(role.cluster));
+  process.ServeUntilStopped(node.address());
+  node.Drain();
+}
+
+void Run(HostRole role) {
+  Join(role.workers.cluster, role.workers.node);
+  ReadStoreKeys(role.workers.cluster.store_keys_file);
+  SupervisorOptions& options = role.supervisor;
+  options.replicas = role.workers.node.replicas;
+  options.secret = role.workers.node.secret;
+  if (options.workers_dir.empty()) options.workers_dir = role.process.dir;
+  NodeProcess process(role.process);
+  Supervisor supervisor(std::move(options));
+  process.Publish(role.workers.node.listen.host);
+  do {
+    supervisor.Step();
+  } while (!process.stop.WaitFor(kSupervisorStep));
+  supervisor.StopWorkers();
+}
+
+}  // namespace varve::cluster

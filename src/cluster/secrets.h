@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "store/s3_client.h"
+
+namespace varve::cluster {
+
+// Secrets travel in files, which are refused if every user may read them. No error quotes their content.
+
+// The file's content without its final line break.
+std::string ReadPassword(const std::filesystem::path& file);
+// Also refuses one that is short enough to guess.
+std::string ReadClusterSecret(const std::filesystem::path& file);
+std::string NewSecret();
+
+// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN, if the first two are set.
+std::optional<store::Credentials> StoreKeysFromEnvironment();
+// From lines of NAME=VALUE for the same variables; with an empty path, from the environment.
+store::Credentials ReadStoreKeys(const std::filesystem::path& file);
+void WriteStoreKeys(const std::filesystem::path& file, const store::Credentials& keys);
+
+}  // namespace varve::cluster

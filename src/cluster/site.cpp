@@ -1,0 +1,89 @@
+#include "cluster/site.h"
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "base/error.h"
+#include "cluster/json_file.h"
+#include "cluster/process.h"
+
+namespace varve::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kPollPeriod = 10ms;
+constexpr Duration kKillLimit = 60s;
+constexpr uintmax_t kMaxOutputBytes = 1 << 20;
+constexpr const char* kWorkersFile = "workers.json";
+
+}  // namespace
+
+std::optional<LockHolder> Site::FindRunning(const std::string& name) const {
+  std::optional<LockHolder> holder = FindHolder(LockOf(name));
+  return holder && !holder->dying ? holder : std::nullopt;
+}
+
+pid_t Site::Spawn(const std::string& name, const std::string& role, const std::vector<std::string>& flags) const {
+  fs::create_directories(RunDir());
+  fs::create_directories(DirOf(name));
+  const fs::path output = OutputOf(name);
+  if (fs::exists(output) && fs::file_size(output) > kMaxOutputBytes) fs::remove(output);
+  std::vector<std::string> arguments = {role, "--dir", DirOf(name), "--lock-file", LockOf(name), "--quiet"};
+  arguments.append_range(flags);
+  return SpawnSelf(arguments, output);
+}
+
+std::string Site::LastWords(const std::string& name) const {
+  std::ifstream output(OutputOf(name));
+  std::string last = "it printed nothing";
+  for (std::string line; std::getline(output, line);) last = line;
+  return last;
+}
+
+void Site::Signal(const std::string& name, int signal) const {
+  if (const auto holder = FindHolder(LockOf(name))) kill(holder->pid, signal);
+}
+
+void Site::Terminate(const std::vector<std::string>& names, Duration grace) const {
+  for (const std::string& name : names) {
+    Signal(name, SIGTERM);
+    Signal(name, SIGCONT);
+  }
+  const Instant kill_at = Now() + grace;
+  for (std::vector<std::string> left = names;; std::this_thread::sleep_for(kPollPeriod)) {
+    std::erase_if(left, [this](const std::string& name) { return !IsHeld(name); });
+    if (left.empty()) return;
+    if (Now() > kill_at + kKillLimit) throw Error(sqlstate::kIoError, "{} does not end, even when killed", left[0]);
+    if (Now() < kill_at) continue;
+    for (const std::string& name : left) Signal(name, SIGKILL);
+  }
+}
+
+void Site::Bar(const std::string& name) const {
+  fs::create_directories(RunDir());
+  const File bar(BarOf(LockOf(name)), O_WRONLY | O_CREAT);
+}
+
+void Site::Unbar(const std::string& name) const { fs::remove(BarOf(LockOf(name))); }
+
+bool Site::IsBarred(const std::string& name) const { return fs::exists(BarOf(LockOf(name))); }
+
+Workers Site::LoadWorkers() const {
+  const fs::path path = RunDir() / kWorkersFile;
+  return fs::exists(path) ? ReadJsonFile(path).get<Workers>() : Workers();
+}
+
+void Site::SaveWorkers(const Workers& workers) const {
+  fs::create_directories(RunDir());
+  WriteJsonFile(RunDir() / kWorkersFile, workers);
+}
+
+void Site::Erase(const std::string& name) const {
+  fs::remove_all(DirOf(name));
+  fs::remove(LockOf(name));
+  Unbar(name);
+}
+
+}  // namespace varve::cluster

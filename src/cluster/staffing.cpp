@@ -1,0 +1,93 @@
+#include "cluster/staffing.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <tuple>
+
+#include "base/hash.h"
+
+namespace varve::cluster {
+namespace {
+
+using placement::pb::Member;
+
+constexpr size_t kMaxPlainNameLength = 64;
+
+struct Host {
+  bool has_room() const { return workers.size() < member->worker_slots(); }
+
+  void Take(const std::string& worker, const std::string& warehouse) {
+    workers[worker] = warehouse;
+    ++per_warehouse[warehouse];
+  }
+
+  // The lowest takes the next worker of `warehouse`.
+  auto Rank(const std::string& warehouse) {
+    const double slots = member->worker_slots();
+    return std::tuple(!has_room(), (per_warehouse[warehouse] + 1) / slots, (workers.size() + 1) / slots);
+  }
+
+  const Member* member;
+  Workers workers;
+  std::map<std::string, size_t> per_warehouse;
+};
+
+std::vector<Host> HostsByAge(const placement::Roster& roster, const Member& self) {
+  std::vector<Host> hosts = {{&self}};
+  for (const Member& member : roster.members) {
+    if (member.role() == Member::HOST && member.name() != self.name()) hosts.push_back({&member});
+  }
+  std::ranges::sort(hosts, {},
+                    [](const Host& host) { return std::pair(host.member->incarnation(), host.member->name()); });
+  return hosts;
+}
+
+// By index first, so that when room runs out every warehouse has some workers.
+std::vector<std::pair<std::string, std::string>> InDealingOrder(const std::vector<catalog::pb::Warehouse>& warehouses) {
+  std::set<std::pair<uint32_t, std::string>> places;
+  for (const auto& warehouse : warehouses) {
+    for (uint32_t index = 0; index < warehouse.size(); ++index) places.emplace(index, warehouse.name());
+  }
+  std::vector<std::pair<std::string, std::string>> workers;
+  workers.reserve(places.size());
+  for (const auto& [index, warehouse] : places) workers.emplace_back(WorkerName(warehouse, index), warehouse);
+  return workers;
+}
+
+}  // namespace
+
+std::string WorkerName(const std::string& warehouse, uint32_t index) {
+  const bool plain = warehouse.size() <= kMaxPlainNameLength &&
+                     warehouse.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_-") == std::string::npos;
+  return plain ? fmt::format("worker-{}-{}", warehouse, index)
+               : fmt::format("worker-{:016X}X-{}", HashBytes(warehouse), index);
+}
+
+Workers WantedWorkers(const std::vector<catalog::pb::Warehouse>& warehouses) {
+  return {std::from_range, InDealingOrder(warehouses)};
+}
+
+Workers AssignWorkers(const placement::Roster& roster, const Member& host) {
+  const auto wanted = InDealingOrder(roster.warehouses);
+  Workers open(std::from_range, wanted);
+  std::vector<Host> hosts = HostsByAge(roster, host);
+  for (Host& claimant : hosts) {
+    for (const std::string& worker : claimant.member->claimed_workers()) {
+      if (open.contains(worker) && claimant.has_room()) claimant.Take(worker, open.extract(worker).mapped());
+    }
+  }
+  for (const Member& member : roster.members) {
+    if (member.role() == Member::WORKER && member.state() != Member::DRAINING) open.erase(member.name());
+  }
+  for (const auto& [worker, warehouse] : wanted) {
+    if (!open.contains(worker)) continue;
+    Host& next = *std::ranges::min_element(hosts, {}, [&](Host& candidate) { return candidate.Rank(warehouse); });
+    if (next.has_room()) next.Take(worker, warehouse);
+  }
+  return std::ranges::find(hosts, &host, &Host::member)->workers;
+}
+
+}  // namespace varve::cluster

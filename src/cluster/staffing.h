@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "catalog/write.pb.h"
+#include "cluster/site.h"
+#include "placement/directory_client.h"
+
+namespace varve::cluster {
+
+// "worker-WAREHOUSE-INDEX". It is safe as a folder's name: an unusual warehouse name is replaced by a hash.
+std::string WorkerName(const std::string& warehouse, uint32_t index);
+
+// The workers that would give every warehouse its size.
+Workers WantedWorkers(const std::vector<catalog::pb::Warehouse>& warehouses);
+
+// The workers that `host` should run. Its own entry in the roster is ignored, since that may lag behind.
+//
+// A worker stays with the host that claims it, where its cache is; of two such hosts, with the older. One that runs
+// without a host is left alone. The rest are dealt out, each to the host with the smallest share of its warehouse for
+// that host's slots. Hosts that see the same roster reach the same result.
+Workers AssignWorkers(const placement::Roster& roster, const placement::pb::Member& host);
+
+}  // namespace varve::cluster

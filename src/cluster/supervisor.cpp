@@ -1,0 +1,148 @@
+#include "cluster/supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+#include <ranges>
+
+#include "base/error.h"
+#include "cluster/process.h"
+#include "cluster/staffing.h"
+
+namespace varve::cluster {
+namespace {
+
+// The delay between two starts of one worker doubles while it keeps dying young.
+constexpr Duration kFirstRestartDelay = 100ms;
+constexpr Duration kMaxRestartDelay = 5s;
+constexpr Duration kHealthyLifetime = 2 * kMaxRestartDelay;
+
+}  // namespace
+
+Supervisor::Supervisor(SupervisorOptions options)
+    : options_(std::move(options)),
+      site_(options_.workers_dir),
+      directory_(loop_, options_.replicas, options_.secret, [this](std::shared_ptr<const placement::Roster> roster) {
+        const std::lock_guard lock(mutex_);
+        new_roster_ = std::move(roster);
+      }) {
+  self_.set_name(options_.name);
+  self_.set_role(placement::pb::Member::HOST);
+  self_.set_incarnation(WallNow().time_since_epoch().count());
+  self_.set_worker_slots(options_.worker_slots);
+  try {
+    Claim(site_.LoadWorkers());
+  } catch (...) {
+    loop_.Stop();
+    throw;
+  }
+}
+
+Supervisor::~Supervisor() { loop_.Stop(); }
+
+void Supervisor::Step() {
+  std::shared_ptr<const placement::Roster> roster;
+  {
+    const std::lock_guard lock(mutex_);
+    roster = std::move(new_roster_);
+  }
+  if (roster && (roster->settled || options_.alone)) Follow(*roster);
+
+  ReapChildren();
+  std::vector<std::string> gone;
+  for (auto& [name, worker] : workers_) {
+    try {
+      if (!worker.leaving) {
+        KeepRunning(name, worker);
+      } else if (SeeOut(name, worker)) {
+        gone.push_back(name);
+      }
+    } catch (const std::exception& error) {
+      spdlog::error("{}: {}", name, error.what());
+    }
+  }
+  for (const std::string& name : gone) workers_.erase(name);
+  if (!gone.empty()) Save();
+}
+
+void Supervisor::StopWorkers() {
+  // A child that has only just started has no lock yet.
+  for (const auto& [name, worker] : workers_) {
+    if (worker.child != 0) kill(worker.child, SIGTERM);
+  }
+  site_.Terminate({std::from_range, std::views::keys(workers_)}, kDrainLimit);
+}
+
+void Supervisor::Follow(const placement::Roster& roster) {
+  const Workers assigned = AssignWorkers(roster, self_);
+  if (!std::ranges::equal(std::views::keys(assigned), self_.claimed_workers())) Claim(assigned);
+}
+
+void Supervisor::Claim(const Workers& claims) {
+  for (auto& [name, worker] : workers_) worker.leaving = !claims.contains(name);
+  self_.clear_claimed_workers();
+  for (const auto& [name, warehouse] : claims) {
+    workers_[name].warehouse = warehouse;
+    self_.add_claimed_workers(name);
+  }
+  spdlog::info("workers on this host: {}", claims.size());
+  directory_.Announce(self_);
+  Save();
+}
+
+// Before any new worker starts, so that `varve down` knows of it. A host with a full disk still does its work.
+void Supervisor::Save() const try {
+  Workers all;
+  for (const auto& [name, worker] : workers_) all[name] = worker.warehouse;
+  site_.SaveWorkers(all);
+} catch (const std::exception& error) {
+  spdlog::error("cannot record this host's workers: {}", error.what());
+}
+
+void Supervisor::ReapChildren() {
+  while (const std::optional<pid_t> pid = ReapChild()) {
+    for (auto& [name, worker] : workers_) {
+      if (worker.child != pid) continue;
+      worker.child = 0;
+      spdlog::info("{} (pid {}) has ended", name, *pid);
+    }
+  }
+}
+
+void Supervisor::KeepRunning(const std::string& name, Worker& worker) {
+  // One that is wanted again while it drains is replaced when it has ended.
+  if (worker.kill_at && Now() > *worker.kill_at) site_.Signal(name, SIGKILL);
+  if (worker.child != 0 || site_.IsHeld(name)) return;
+  worker.kill_at.reset();
+  const Duration lifetime = Now() - worker.started;
+  if (lifetime < worker.restart_delay || site_.IsBarred(name)) return;
+
+  worker.restart_delay = lifetime > kHealthyLifetime
+                             ? kFirstRestartDelay
+                             : std::clamp(2 * worker.restart_delay, kFirstRestartDelay, kMaxRestartDelay);
+  worker.started = Now();
+  const size_t sharers = options_.alone ? self_.claimed_workers_size() : options_.worker_slots;
+  std::vector<std::string> flags = {"--name=" + name, "--warehouse=" + worker.warehouse,
+                                    fmt::format("--workers-on-host={}", sharers)};
+  flags.append_range(options_.worker_flags);
+  worker.child = site_.Spawn(name, "worker", flags);
+  spdlog::info("started {} (pid {})", name, worker.child);
+}
+
+bool Supervisor::SeeOut(const std::string& name, Worker& worker) {
+  if (worker.child == 0 && !site_.IsHeld(name)) {
+    site_.Erase(name);
+    return true;
+  }
+  if (!worker.kill_at && site_.IsHeld(name)) {
+    spdlog::info("draining {}", name);
+    worker.kill_at = Now() + kDrainLimit;
+    site_.Signal(name, SIGTERM);
+  } else if (worker.kill_at && Now() > *worker.kill_at) {
+    site_.Signal(name, SIGKILL);
+  }
+  return false;
+}
+
+}  // namespace varve::cluster

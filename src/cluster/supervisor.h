@@ -1,0 +1,77 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "cluster/site.h"
+#include "net/address.h"
+#include "net/event_loop.h"
+#include "placement/directory_client.h"
+
+namespace varve::cluster {
+
+// How long a worker that was asked to end may drain before it is killed.
+inline constexpr Duration kDrainLimit = 60s;
+
+struct SupervisorOptions {
+  std::string name;
+  std::filesystem::path workers_dir;
+  std::vector<net::Address> replicas;
+  std::string secret;
+  uint32_t worker_slots = 1;
+  // No other host shares the work. So there is no waiting to hear of one, and workers are sized by how many there are
+  // instead of by the slots.
+  bool alone = false;
+  std::vector<std::string> worker_flags;
+};
+
+// Runs this host's share of the workers. They are found by their locks, so they outlive a supervisor's crash, and the
+// next one takes them over. For one thread.
+class Supervisor {
+ public:
+  explicit Supervisor(SupervisorOptions options);
+  ~Supervisor();
+
+  // Starts, replaces and stops workers as needed. Call it often.
+  void Step();
+  void StopWorkers();
+
+ private:
+  struct Worker {
+    std::string warehouse;
+    bool leaving = false;
+    pid_t child = 0;                 // While a process that this supervisor started has not ended.
+    std::optional<Instant> kill_at;  // Once it was asked to end.
+    Instant started{};
+    Duration restart_delay{};
+  };
+
+  void Follow(const placement::Roster& roster);
+  void Claim(const Workers& claims);
+  void Save() const;
+  void ReapChildren();
+  void KeepRunning(const std::string& name, Worker& worker);
+  // Whether it is gone.
+  bool SeeOut(const std::string& name, Worker& worker);
+
+  const SupervisorOptions options_;
+  const Site site_;
+  placement::pb::Member self_;
+  std::map<std::string, Worker> workers_;
+
+  std::mutex mutex_;
+  std::shared_ptr<const placement::Roster> new_roster_;  // Guarded by mutex_.
+  net::EventLoop loop_;
+  placement::DirectoryClient directory_;
+};
+
+}  // namespace varve::cluster
