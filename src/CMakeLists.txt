@@ -25,7 +25,7 @@ target_link_libraries(varve_base PUBLIC
 target_link_libraries(varve_net PUBLIC OpenSSL::SSL)
 target_link_libraries(varve_store PUBLIC CURL::libcurl pugixml::pugixml)
 target_link_libraries(varve_sql PRIVATE duckdb)
-target_link_libraries(varve_exec PRIVATE duckdb)
+target_link_libraries(varve_exec PRIVATE duckdb ZLIB::ZLIB)
 target_link_libraries(varve_cli PUBLIC CLI11::CLI11 ${PQ_LIBRARY})
 target_precompile_headers(varve_sql PRIVATE sql/precompiled.h)
 target_precompile_headers(varve_exec REUSE_FROM varve_sql)

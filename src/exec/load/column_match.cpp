@@ -1,0 +1,161 @@
+#include "exec/load/column_match.h"
+
+#include <duckdb/common/type_visitor.hpp>
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+#include <optional>
+
+#include "base/text.h"
+#include "exec/load/csv_file.h"
+#include "exec/load/exact_cast.h"
+#include "sql/column_type.h"
+
+namespace varve::exec {
+namespace {
+
+using catalog::pb::Column;
+using duckdb::LogicalType;
+
+constexpr size_t kMaxShownCharacters = 100;
+
+// One of the table's columns as a file gives it, before any cast.
+struct Input {
+  std::string sql = "NULL";
+  LogicalType type = LogicalType::SQLNULL;
+};
+
+std::vector<Input> MatchColumns(const SourceLayout& layout, const std::vector<Column>& columns) {
+  std::map<std::string, size_t> by_name;
+  for (const Column& column : columns) by_name.emplace(Lowercase(column.name()), by_name.size());
+
+  std::vector<Input> inputs(columns.size());
+  for (size_t i = 0; i < layout.names.size(); ++i) {
+    const auto found = by_name.find(Lowercase(layout.names[i]));
+    if (found == by_name.end()) {
+      throw Error(sqlstate::kUndefinedColumn, "the table has no column \"{}\"{}", layout.names[i],
+                  layout.csv_delimiter ? " (the first line must name the columns, each once)" : "");
+    }
+    // Some programs quote every field, so "" is an empty string only where a column can hold one.
+    const LogicalType type = sql::ParseType(columns[found->second].type());
+    const bool empty_is_null = layout.csv_delimiter && type != LogicalType::VARCHAR && type != LogicalType::BLOB;
+    inputs[found->second] = {empty_is_null ? fmt::format("nullif(c{}, '')", i) : fmt::format("c{}", i),
+                             layout.types[i]};
+  }
+  return inputs;
+}
+
+std::string Shown(const duckdb::Value& value) {
+  const std::string text = value.ToString();
+  return fmt::format("\"{:.{}}{}\"", text, kMaxShownCharacters, text.size() > kMaxShownCharacters ? "..." : "");
+}
+
+struct BadValue {
+  duckdb::idx_t row = 0;
+  std::string_view code;
+  std::string message;
+};
+
+std::optional<BadValue> FindBadValue(duckdb::ClientContext& context, duckdb::Vector& values, duckdb::idx_t count,
+                                     const Column& column) {
+  const LogicalType type = sql::ParseType(column.type());
+  duckdb::Vector all(type);
+  const bool has_bad_null = column.not_null() && duckdb::VectorOperations::HasNull(values, count);
+  if (!has_bad_null && !TryCastExactly(context, values, all, count)) return std::nullopt;
+  for (duckdb::idx_t row = 0; row < count; ++row) {
+    const duckdb::Value value = values.GetValue(row);
+    if (value.IsNull()) {
+      if (!column.not_null()) continue;
+      return BadValue{row, sqlstate::kNotNullViolation,
+                      fmt::format("column \"{}\" is NOT NULL, but has no value", column.name())};
+    }
+    duckdb::Vector from(value);
+    duckdb::Vector to(type);
+    if (const auto problem = TryCastExactly(context, from, to, 1)) {
+      return BadValue{row, sqlstate::kInvalidText,
+                      fmt::format("column \"{}\": {} {}", column.name(), Shown(value), *problem)};
+    }
+  }
+  return std::nullopt;
+}
+
+void CheckRows(LoadSession& session, const SourceFile& file, const std::vector<Column>& columns) {
+  std::vector<std::string> list;
+  for (const Input& input : MatchColumns(file.layout, columns)) list.push_back(input.sql);
+  uint64_t rows_before = 0;
+  const auto check = [&](auto chunk) {
+    std::optional<BadValue> first;
+    for (size_t i = 0; i < columns.size(); ++i) {
+      auto bad = FindBadValue(session.context(), chunk->data[i], first ? first->row : chunk->size(), columns[i]);
+      if (bad) first = std::move(bad);
+    }
+    if (first) {
+      const uint64_t row = rows_before + first->row + 1;
+      if (!file.layout.csv_delimiter) throw Error(first->code, "row {}, {}", row, first->message);
+      throw Error(first->code, "line {}, {}", LineOfCsvRow(file.path, row, file.layout.names.size() == 1),
+                  first->message);
+    }
+    rows_before += chunk->size();
+  };
+  session.Stream(fmt::format("SELECT {} FROM {}", fmt::join(list, ", "), ScanSql(file.layout, {{file.path}})), check);
+}
+
+}  // namespace
+
+std::vector<Column> UniteColumns(LoadSession& session, const std::vector<SourceFile>& files) {
+  std::vector<std::string> names;
+  std::vector<LogicalType> types;
+  std::map<std::string, size_t> by_name;
+  for (const SourceFile& file : files) {
+    const std::vector<LogicalType> file_types = InferTypes(session, file);
+    for (size_t i = 0; i < file_types.size(); ++i) {
+      const size_t position = by_name.emplace(Lowercase(file.layout.names[i]), names.size()).first->second;
+      if (position == names.size()) {
+        names.push_back(file.layout.names[i]);
+        types.push_back(file_types[i]);
+      }
+      LogicalType& type = types[position];
+      if (file.layout.csv_delimiter && (type == LogicalType::VARCHAR || file_types[i] == LogicalType::VARCHAR)) {
+        type = LogicalType::VARCHAR;
+      } else if (const LogicalType before = type;
+                 !LogicalType::TryGetMaxLogicalType(session.context(), before, file_types[i], type)) {
+        throw Error(sqlstate::kTypeMismatch, "{}: column \"{}\" is {} here but {} in an earlier file", file.name,
+                    names[position], file_types[i].ToString(), before.ToString());
+      }
+    }
+  }
+  for (LogicalType& type : types) {
+    type = duckdb::TypeVisitor::VisitReplace(
+        type, [](const LogicalType& part) { return part == LogicalType::SQLNULL ? LogicalType::INTEGER : part; });
+  }
+  return sql::MakeColumns(names, types);
+}
+
+std::string SelectSql(const std::vector<SourceFile>& files, const std::vector<Column>& columns) {
+  std::vector<std::pair<const SourceFile*, std::vector<std::string>>> paths_by_layout;
+  for (const SourceFile& file : files) {
+    auto same = std::ranges::find_if(paths_by_layout, [&](auto& group) { return group.first->layout == file.layout; });
+    if (same == paths_by_layout.end()) same = paths_by_layout.insert(same, {&file, {}});
+    same->second.push_back(file.path);
+  }
+  std::vector<std::string> selects;
+  for (const auto& [file, paths] : paths_by_layout) {
+    std::vector<Input> inputs;
+    ReadingFile(*file, [&] { inputs = MatchColumns(file->layout, columns); });
+    std::vector<std::string> list;
+    for (size_t i = 0; i < columns.size(); ++i) {
+      const bool same_type = inputs[i].type == sql::ParseType(columns[i].type());
+      list.push_back(same_type ? inputs[i].sql : ExactCastSql(inputs[i].sql, columns[i].type()));
+    }
+    selects.push_back(fmt::format("SELECT {} FROM {}", fmt::join(list, ", "), ScanSql(file->layout, paths)));
+  }
+  return fmt::to_string(fmt::join(selects, " UNION ALL "));
+}
+
+void ThrowFirstBadRow(LoadSession& session, const std::vector<SourceFile>& files, const std::vector<Column>& columns) {
+  for (const SourceFile& file : files) ReadingFile(file, [&] { CheckRows(session, file, columns); });
+}
+
+}  // namespace varve::exec

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "catalog/write.pb.h"
+#include "exec/load/source_file.h"
+
+namespace varve::exec {
+
+// The columns of a table that can hold all the files: every name that occurs, in a type wide enough for each file.
+std::vector<catalog::pb::Column> UniteColumns(LoadSession& session, const std::vector<SourceFile>& files);
+
+// A query for the files' rows as the table's columns, in its order and types. A column that a file lacks is NULL.
+// Throws 42703 for a column that the table lacks.
+std::string SelectSql(const std::vector<SourceFile>& files, const std::vector<catalog::pb::Column>& columns);
+
+// After that query has failed: reads the files again, one by one, and throws an error that points at the first row that
+// cannot be loaded. Returns if there is none.
+void ThrowFirstBadRow(LoadSession& session, const std::vector<SourceFile>& files,
+                      const std::vector<catalog::pb::Column>& columns);
+
+}  // namespace varve::exec

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <duckdb.hpp>
+#include <duckdb/common/types/hyperloglog.hpp>
+
+#include <cstdint>
+
+#include "catalog/write.pb.h"
+
+namespace varve::exec {
+
+// Gathers the statistics of one column.
+class ColumnSummary {
+ public:
+  // `values` is flat.
+  void Add(duckdb::Vector& values, duckdb::idx_t count);
+  void Merge(const ColumnSummary& other);
+
+  uint64_t null_count() const { return null_count_; }
+  catalog::pb::ColumnStats ToStats(uint32_t column_id) const;
+
+ private:
+  void Widen(const duckdb::Value& min, const duckdb::Value& max);
+  template <typename T>
+  void WidenTo(duckdb::Vector& values, duckdb::idx_t count);
+
+  duckdb::Value min_;
+  duckdb::Value max_;
+  uint64_t null_count_ = 0;
+  uint64_t value_count_ = 0;
+  duckdb::HyperLogLog distinct_;
+};
+
+}  // namespace varve::exec

@@ -1,0 +1,140 @@
+#include "exec/load/exact_cast.h"
+
+#include <duckdb/common/type_visitor.hpp>
+#include <duckdb/execution/expression_executor.hpp>
+#include <duckdb/main/extension/extension_loader.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
+
+#include <vector>
+
+#include "exec/load/session.h"
+#include "exec/load/text_loss.h"
+#include "exec/load/vector_leaves.h"
+#include "sql/column_type.h"
+#include "sql/kernel.h"
+
+namespace varve::exec {
+namespace {
+
+using duckdb::LogicalType;
+using duckdb::LogicalTypeId;
+using duckdb::Vector;
+
+constexpr const char* kFunctionName = "varve_cast_exactly";
+
+bool TryCast(duckdb::ClientContext& context, Vector& from, Vector& to, duckdb::idx_t count) {
+  std::string error;
+  try {
+    duckdb::VectorOperations::TryCast(context, from, to, count, &error);
+    return error.empty();
+  } catch (const duckdb::OutOfMemoryException&) {
+    throw;
+  } catch (const duckdb::Exception&) {
+    return false;  // Some casts throw even when they are only tried.
+  }
+}
+
+std::string_view FormatHint(const LogicalType& type) {
+  if (type.IsNumeric()) return " (mind its range, and write numbers as 1234.5)";
+  return type.IsTemporal() && type.id() != LogicalTypeId::INTERVAL ? " (write YYYY-MM-DD and HH:MM:SS)" : "";
+}
+
+bool IsText(const LogicalType& type) { return type.id() == LogicalTypeId::VARCHAR; }
+
+std::string_view FindTextLoss(Vector& texts, duckdb::idx_t count, const LogicalType& type) {
+  const TextLoss judge = TextLossFor(type);
+  std::string_view loss;
+  if (judge == nullptr) return loss;
+  texts.Flatten(count);
+  ForEachValue<duckdb::string_t>(texts, count, [&](const duckdb::string_t& text) {
+    if (loss.empty()) loss = judge({text.GetData(), text.GetSize()}, type);
+  });
+  return loss;
+}
+
+// Splits each text as the nested type does, and judges the pieces.
+std::string_view FindNestedTextLoss(duckdb::ClientContext& context, Vector& texts, duckdb::idx_t count,
+                                    const LogicalType& type) {
+  std::vector<LogicalType> leaf_types;
+  duckdb::TypeVisitor::Contains(type, [&](const LogicalType& part) {
+    if (!part.IsNested()) leaf_types.push_back(part);
+    return false;
+  });
+  Vector pieces(duckdb::TypeVisitor::VisitReplace(
+      type, [](const LogicalType& part) { return part.IsNested() ? part : LogicalType::VARCHAR; }));
+  duckdb::VectorOperations::Cast(context, texts, pieces, count);
+  std::string_view loss;
+  size_t next_leaf = 0;
+  ForEachLeaf(pieces, count, [&](Vector& leaf, duckdb::idx_t leaf_count) {
+    if (loss.empty()) loss = FindTextLoss(leaf, leaf_count, leaf_types.at(next_leaf++));
+  });
+  return loss;
+}
+
+bool CastsBack(duckdb::ClientContext& context, Vector& from, Vector& to, duckdb::idx_t count) {
+  Vector back(from.GetType());
+  if (!TryCast(context, to, back, count)) return false;
+  duckdb::SelectionVector same(count);
+  return duckdb::VectorOperations::NotDistinctFrom(from, back, nullptr, count, &same, nullptr) == count;
+}
+
+// Some writers do not mark their strings as such. A cast would turn their bytes into escapes.
+std::optional<std::string> CastBytesAsText(duckdb::ClientContext& context, Vector& from, Vector& to,
+                                           duckdb::idx_t count) {
+  from.Flatten(count);
+  bool valid = true;
+  ForEachValue<duckdb::string_t>(from, count, [&](const duckdb::string_t& bytes) {
+    valid = valid && duckdb::Value::StringIsValid(bytes.GetData(), bytes.GetSize());
+  });
+  if (!valid) return "is not UTF-8 text";
+  Vector texts(LogicalType::VARCHAR, nullptr);
+  texts.Reinterpret(from);
+  return TryCastExactly(context, texts, to, count);
+}
+
+}  // namespace
+
+std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, Vector& from, Vector& to,
+                                          duckdb::idx_t count) {
+  const LogicalType type = to.GetType();
+  if (from.GetType() == type) {
+    to.Reference(from);
+    return std::nullopt;
+  }
+  if (from.GetType() == LogicalType::BLOB && IsText(type)) return CastBytesAsText(context, from, to, count);
+
+  const bool cast = TryCast(context, from, to, count);
+  std::string_view loss;
+  if (cast && IsText(from.GetType())) {
+    loss = type.IsNested() ? FindNestedTextLoss(context, from, count, type) : FindTextLoss(from, count, type);
+  } else if (cast && from.GetType() != LogicalType::SQLNULL && !CastsBack(context, from, to, count)) {
+    loss = "it would change";
+  }
+  if (!cast) return fmt::format("is not a valid {}{}", type.ToString(), FormatHint(type));
+  if (!loss.empty()) return fmt::format("does not fit {}: {}", type.ToString(), loss);
+  return std::nullopt;
+}
+
+void RegisterExactCast(duckdb::DatabaseInstance& database) {
+  const auto run = [](duckdb::DataChunk& arguments, duckdb::ExpressionState& state, Vector& result) {
+    if (const auto problem = TryCastExactly(state.GetContext(), arguments.data[0], result, arguments.size())) {
+      sql::ThrowThroughKernel(Error(sqlstate::kInvalidText, "a value {}", *problem));
+    }
+  };
+  const auto bind = [](duckdb::ClientContext& context, duckdb::ScalarFunction& function,
+                       duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& arguments) {
+    function.return_type =
+        sql::ParseType(duckdb::ExpressionExecutor::EvaluateScalar(context, *arguments[1]).ToString());
+    return duckdb::unique_ptr<duckdb::FunctionData>();
+  };
+  duckdb::ScalarFunction function(kFunctionName, {LogicalType::ANY, LogicalType::VARCHAR}, LogicalType::ANY, run, bind);
+  function.null_handling = duckdb::FunctionNullHandling::SPECIAL_HANDLING;
+  function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
+  duckdb::ExtensionLoader(database, "varve").RegisterFunction(function);
+}
+
+std::string ExactCastSql(const std::string& expression, const std::string& type) {
+  return fmt::format("{}({}, {})", kFunctionName, expression, Literal(type));
+}
+
+}  // namespace varve::exec

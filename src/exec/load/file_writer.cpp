@@ -1,0 +1,74 @@
+#include "exec/load/file_writer.h"
+
+#include <span>
+
+#include "base/files.h"
+#include "exec/load/parquet_format.h"
+
+namespace varve::exec {
+namespace {
+
+constexpr size_t kMaxUploadsPerLoad = WriteResources::kUploadThreads / 2;
+constexpr uint64_t kMaxUploadBytesPerLoad = 4 * kFileBytes;
+constexpr uint32_t kTailBytes = 8;  // The footer's length and the magic.
+
+void Measure(const std::filesystem::path& path, catalog::pb::DataFile& entry) {
+  const File file(path, O_RDONLY);
+  entry.set_bytes(file.Size());
+  uint32_t footer_length = 0;
+  file.ReadAt(entry.bytes() - kTailBytes, {reinterpret_cast<char*>(&footer_length), sizeof footer_length});
+  entry.set_footer_bytes(footer_length + kTailBytes);
+}
+
+}  // namespace
+
+FileWriter::FileWriter(duckdb::ClientContext& context, WriteResources& resources, const WriteTarget& target,
+                       std::filesystem::path scratch_dir, const Cancellation& cancel)
+    : context_(context),
+      store_(*resources.store),
+      target_(target),
+      scratch_dir_(std::move(scratch_dir)),
+      cancel_(cancel),
+      uploads_(resources.uploaders, kMaxUploadsPerLoad, kMaxUploadBytesPerLoad) {}
+
+void FileWriter::Append(EncodedRowGroup& group) {
+  if (!open_) {
+    const std::filesystem::path path = scratch_dir_ / fmt::format("output-{}", files_.size());
+    open_.emplace(path, NewParquetWriter(context_, target_.table.columns, path),
+                  std::vector<ColumnSummary>(group.summaries.size()));
+  }
+  open_->writer->FlushRowGroup(group.pages);
+  open_->rows += group.rows;
+  for (size_t i = 0; i < group.summaries.size(); ++i) open_->summaries[i].Merge(group.summaries[i]);
+  if (open_->writer->FileSize() >= kFileBytes) EndFile();
+}
+
+void FileWriter::EndFile() {
+  if (!open_) return;
+  open_->writer->Finalize();
+  catalog::pb::NewFile& file = files_.emplace_back();
+  catalog::pb::DataFile& entry = *file.mutable_file();
+  entry.set_id(target_.new_file_id());
+  entry.set_row_count(open_->rows);
+  entry.set_row_groups(open_->writer->NumberOfRowGroups());
+  Measure(open_->path, entry);
+  for (size_t i = 0; i < open_->summaries.size(); ++i) {
+    *file.add_stats() = open_->summaries[i].ToStats(target_.table.columns[i].id());
+  }
+
+  while (uploads_.full() || uploads_.oldest_is_done()) uploads_.TakeOldest();
+  cancel_.ThrowIfCanceled();
+  uploads_.Submit(entry.bytes(), [&store = store_, key = catalog::DataKey(entry.id()), path = open_->path] {
+    store.PutFile(key, path);
+    std::filesystem::remove(path);
+  });
+  open_.reset();
+}
+
+std::vector<catalog::pb::NewFile> FileWriter::Finish() {
+  EndFile();
+  while (!uploads_.empty()) uploads_.TakeOldest();
+  return std::move(files_);
+}
+
+}  // namespace varve::exec

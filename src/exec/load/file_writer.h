@@ -1,0 +1,55 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "base/cancel.h"
+#include "exec/load/ordered_tasks.h"
+#include "exec/load/row_group_encoder.h"
+#include "exec/loader.h"
+
+namespace varve::exec {
+
+// What the loads of one process share.
+struct WriteResources {
+  std::shared_ptr<store::ObjectStore> store;
+  size_t encoder_threads = 1;
+  uint64_t encoder_bytes = 0;  // For each load: the decoded rows that may wait or be at work.
+  ThreadPool encoders{encoder_threads};
+  ThreadPool uploaders{kUploadThreads};
+
+  static constexpr size_t kUploadThreads = 256;
+};
+
+// Appends row groups to one local file after another, and uploads each while the next is written. For one thread.
+class FileWriter {
+ public:
+  FileWriter(duckdb::ClientContext& context, WriteResources& resources, const WriteTarget& target,
+             std::filesystem::path scratch_dir, const Cancellation& cancel);
+
+  void Append(EncodedRowGroup& group);
+  // Does nothing if no file has been begun.
+  void EndFile();
+  // Returns once all the files are in the store.
+  std::vector<catalog::pb::NewFile> Finish();
+
+ private:
+  struct OpenFile {
+    std::filesystem::path path;
+    std::unique_ptr<duckdb::ParquetWriter> writer;
+    std::vector<ColumnSummary> summaries;
+    uint64_t rows = 0;
+  };
+
+  duckdb::ClientContext& context_;
+  store::ObjectStore& store_;
+  const WriteTarget& target_;
+  const std::filesystem::path scratch_dir_;
+  const Cancellation& cancel_;
+  std::optional<OpenFile> open_;
+  std::vector<catalog::pb::NewFile> files_;
+  OrderedTasks<void> uploads_;
+};
+
+}  // namespace varve::exec

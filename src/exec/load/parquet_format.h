@@ -1,0 +1,32 @@
+#pragma once
+
+#include <duckdb.hpp>
+#include <parquet_writer.hpp>
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "catalog/write.pb.h"
+
+// How table files are laid out. journal/file-format.md has the measurements behind these choices.
+namespace varve::exec {
+
+inline constexpr uint64_t kRowGroupRows = 122880;
+// Decoded. It bounds the memory of writers and readers when rows are wide.
+inline constexpr uint64_t kRowGroupBytes = 32 << 20;
+// A file ends with the row group that takes it past this.
+inline constexpr uint64_t kFileBytes = 100 << 20;
+
+// The type in which Parquet holds every value of `type` exactly; casting back gives the value again.
+duckdb::LogicalType StoredType(const duckdb::LogicalType& type);
+
+enum class Dictionaries { kWhereTheyPay, kNever };
+
+std::unique_ptr<duckdb::ParquetWriter> NewParquetWriter(duckdb::ClientContext& context,
+                                                        const std::vector<catalog::pb::Column>& columns,
+                                                        const std::filesystem::path& path,
+                                                        Dictionaries dictionaries = Dictionaries::kWhereTheyPay);
+
+}  // namespace varve::exec

@@ -1,0 +1,79 @@
+#include "exec/load/row_group_encoder.h"
+
+#include <duckdb/storage/buffer_manager.hpp>
+
+#include <cmath>
+
+#include "base/error.h"
+#include "exec/load/exact_cast.h"
+#include "exec/load/parquet_format.h"
+#include "exec/load/vector_leaves.h"
+#include "sql/column_type.h"
+
+namespace varve::exec {
+namespace {
+
+// These writers only encode; they never receive a row group.
+constexpr const char* kNoFile = "/dev/null";
+
+// DuckDB's dictionaries would keep only one of 0 and -0.
+bool HasNegativeZero(duckdb::DataChunk& chunk) {
+  bool found = false;
+  const auto look = [&](auto number) { found |= number == 0 && std::signbit(number); };
+  for (duckdb::Vector& column : chunk.data) {
+    ForEachLeaf(column, chunk.size(), [&](duckdb::Vector& leaf, duckdb::idx_t count) {
+      if (leaf.GetType().id() == duckdb::LogicalTypeId::FLOAT) ForEachValue<float>(leaf, count, look);
+      if (leaf.GetType().id() == duckdb::LogicalTypeId::DOUBLE) ForEachValue<double>(leaf, count, look);
+    });
+  }
+  return found;
+}
+
+}  // namespace
+
+RowGroupEncoder::RowGroupEncoder(duckdb::ClientContext& context, const std::vector<catalog::pb::Column>& columns)
+    : context_(context),
+      columns_(columns),
+      writer_(NewParquetWriter(context, columns, kNoFile)),
+      plain_writer_(NewParquetWriter(context, columns, kNoFile, Dictionaries::kNever)) {
+  for (const auto& column : columns) stored_types_.push_back(StoredType(sql::ParseType(column.type())));
+}
+
+void RowGroupEncoder::CastForStorage(duckdb::DataChunk& chunk) const {
+  duckdb::vector<duckdb::Vector> stored;
+  stored.reserve(columns_.size());
+  for (size_t i = 0; i < columns_.size(); ++i) {
+    if (chunk.data[i].GetType() == stored_types_[i]) {
+      stored.push_back(std::move(chunk.data[i]));
+    } else if (TryCastExactly(context_, chunk.data[i], stored.emplace_back(stored_types_[i]), chunk.size())) {
+      throw Error(sqlstate::kOutOfRange, "column \"{}\" has a value too extreme to be stored", columns_[i].name());
+    }
+  }
+  chunk.data = std::move(stored);
+}
+
+std::unique_ptr<EncodedRowGroup> RowGroupEncoder::Encode(Chunks chunks) const {
+  auto group = std::make_unique<EncodedRowGroup>();
+  group->summaries.resize(columns_.size());
+  group->values = std::make_unique<duckdb::ColumnDataCollection>(duckdb::BufferAllocator::Get(context_), stored_types_);
+  bool has_negative_zero = false;
+  for (auto& chunk : chunks) {
+    chunk->Flatten();
+    for (size_t i = 0; i < columns_.size(); ++i) {
+      group->summaries[i].Add(chunk->data[i], chunk->size());
+      if (columns_[i].not_null() && group->summaries[i].null_count() > 0) {
+        throw Error(sqlstate::kNotNullViolation, "null value in column \"{}\" violates not-null constraint",
+                    columns_[i].name());
+      }
+    }
+    CastForStorage(*chunk);
+    has_negative_zero = has_negative_zero || HasNegativeZero(*chunk);
+    group->values->Append(*chunk);
+    chunk.reset();
+  }
+  group->rows = group->values->Count();
+  (has_negative_zero ? plain_writer_ : writer_)->PrepareRowGroup(*group->values, group->pages);
+  return group;
+}
+
+}  // namespace varve::exec

@@ -1,0 +1,44 @@
+#include "exec/load/session.h"
+
+#include <duckdb/main/client_config.hpp>
+#include <duckdb/parser/keyword_helper.hpp>
+
+#include "sql/kernel.h"
+
+namespace varve::exec {
+namespace {
+
+// Enough for DuckDB's threads to work ahead on several row groups while the result is taken in order.
+constexpr size_t kReadAheadBytes = 64 << 20;
+
+}  // namespace
+
+LoadSession::LoadSession(duckdb::DuckDB& database, const Cancellation& cancel)
+    : connection_(database), cancel_(cancel), interrupt_(cancel.token(), [this] { connection_.Interrupt(); }) {
+  duckdb::ClientConfig& config = duckdb::ClientConfig::GetConfig(context());
+  // There is nothing to optimise, and the optimiser would trust the statistics in users' files.
+  config.enable_optimizer = false;
+  config.streaming_buffer_size = kReadAheadBytes;
+}
+
+void LoadSession::Stream(const std::string& query, const ChunkConsumer& consume) {
+  const auto check = [&](duckdb::BaseQueryResult& result) {
+    cancel_.ThrowIfCanceled();
+    if (result.HasError()) throw sql::ToError(result.GetErrorObject());
+  };
+  // Starting a query clears an earlier interrupt, so look for a cancel between starting and running it.
+  const auto pending = connection_.PendingQuery(query, true);
+  check(*pending);
+  const auto result = pending->Execute();
+  check(*result);
+  while (auto chunk = result->Fetch()) {
+    if (chunk->size() == 0) break;
+    consume(std::move(chunk));
+    cancel_.ThrowIfCanceled();
+  }
+  check(*result);
+}
+
+std::string Literal(const std::string& text) { return duckdb::KeywordHelper::WriteQuoted(text, '\''); }
+
+}  // namespace varve::exec

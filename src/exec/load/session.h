@@ -1,0 +1,35 @@
+#pragma once
+
+#include <duckdb.hpp>
+
+#include <functional>
+#include <stop_token>
+#include <string>
+
+#include "base/cancel.h"
+
+namespace varve::exec {
+
+using ChunkConsumer = std::function<void(duckdb::unique_ptr<duckdb::DataChunk>)>;
+
+// One load's connection to DuckDB, which canceling the load interrupts. For one thread.
+class LoadSession {
+ public:
+  LoadSession(duckdb::DuckDB& database, const Cancellation& cancel);
+
+  duckdb::ClientContext& context() const { return *connection_.context; }
+  const Cancellation& cancel() const { return cancel_; }
+
+  // Gives the query's rows, in order and as flat vectors, to `consume`. Throws varve::Error.
+  void Stream(const std::string& query, const ChunkConsumer& consume);
+
+ private:
+  duckdb::Connection connection_;
+  const Cancellation& cancel_;
+  std::stop_callback<std::function<void()>> interrupt_;
+};
+
+// `text` as an SQL string literal.
+std::string Literal(const std::string& text);
+
+}  // namespace varve::exec

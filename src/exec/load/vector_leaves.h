@@ -1,0 +1,41 @@
+#pragma once
+
+#include <duckdb.hpp>
+
+namespace varve::exec {
+
+// Calls visit(leaf, count) for the first `count` rows of `vector` or, if it is nested, for each vector of scalars in
+// it, in the order of its type's fields. The leaves are flat, and may also hold values of rows that are not there.
+template <typename Visit>
+void ForEachLeaf(duckdb::Vector& vector, duckdb::idx_t count, const Visit& visit) {
+  vector.Flatten(count);
+  switch (vector.GetType().InternalType()) {
+    case duckdb::PhysicalType::STRUCT:
+      for (const auto& field : duckdb::StructVector::GetEntries(vector)) ForEachLeaf(*field, count, visit);
+      return;
+    case duckdb::PhysicalType::LIST:
+      ForEachLeaf(duckdb::ListVector::GetEntry(vector), duckdb::ListVector::GetListSize(vector), visit);
+      return;
+    case duckdb::PhysicalType::ARRAY:
+      ForEachLeaf(duckdb::ArrayVector::GetEntry(vector), count * duckdb::ArrayType::GetSize(vector.GetType()), visit);
+      return;
+    default:
+      visit(vector, count);
+  }
+}
+
+// Calls visit(value) for each value of a flat vector that is not NULL.
+template <typename T, typename Visit>
+void ForEachValue(duckdb::Vector& vector, duckdb::idx_t count, const Visit& visit) {
+  const T* values = duckdb::FlatVector::GetData<T>(vector);
+  const duckdb::ValidityMask& validity = duckdb::FlatVector::Validity(vector);
+  if (validity.AllValid()) {
+    for (duckdb::idx_t row = 0; row < count; ++row) visit(values[row]);
+    return;
+  }
+  for (duckdb::idx_t row = 0; row < count; ++row) {
+    if (validity.RowIsValidUnsafe(row)) visit(values[row]);
+  }
+}
+
+}  // namespace varve::exec

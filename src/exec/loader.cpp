@@ -1,0 +1,121 @@
+#include "exec/loader.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/files.h"
+#include "exec/load/column_match.h"
+#include "exec/load/cursor_scan.h"
+#include "exec/load/exact_cast.h"
+#include "exec/load/table_writer.h"
+#include "sql/kernel.h"
+
+namespace varve::exec {
+namespace {
+
+// A thread that sorts or reads CSV needs about this much that it cannot spill.
+constexpr uint64_t kMemoryPerThread = 192 << 20;
+constexpr uint64_t kDefaultMemoryBytes = 2ULL << 30;
+
+LoaderOptions WithinMemory(LoaderOptions options) {
+  if (options.memory_bytes == 0) options.memory_bytes = kDefaultMemoryBytes;
+  options.threads = std::max<size_t>(1, std::min(options.threads, options.memory_bytes / kMemoryPerThread));
+  return options;
+}
+
+std::string Sorted(const std::string& query, const catalog::TableDefinition& table) {
+  std::vector<size_t> positions;
+  for (const catalog::ColumnId id : table.options.cluster_by()) {
+    const auto column = std::ranges::find(table.columns, id, &catalog::pb::Column::id);
+    VARVE_CHECK(column != table.columns.end());
+    positions.push_back(column - table.columns.begin() + 1);
+  }
+  return positions.empty() ? query : fmt::format("{} ORDER BY {}", query, fmt::join(positions, ", "));
+}
+
+// Whether the rows or the files may be to blame, and not the store, the memory or a cancel.
+bool MayBeBadInput(const Error& error) { return !error.code().starts_with("53") && !error.code().starts_with("57"); }
+
+}  // namespace
+
+struct Loader::State {
+  State(const LoaderOptions& options, std::shared_ptr<store::ObjectStore> store)
+      : scratch(options.scratch_dir),
+        database(nullptr, sql::KernelConfig({.scratch_dir = scratch.path() / "spill",
+                                             .memory_bytes = options.memory_bytes / 4 * 3,
+                                             .threads = options.threads})
+                              .get()),
+        resources{
+            .store = std::move(store), .encoder_threads = options.threads, .encoder_bytes = options.memory_bytes / 10} {
+    RegisterExactCast(*database.instance);
+    RegisterCursorScan(*database.instance);
+  }
+
+  // Runs work(session, scratch_dir) for one load.
+  template <typename Work>
+  auto Run(const Cancellation& cancel, const Work& work) {
+    try {
+      const ScratchDir dir(scratch.path());
+      LoadSession session(database, cancel);
+      return work(session, dir.path());
+    } catch (...) {
+      cancel.ThrowIfCanceled();
+      throw sql::CurrentKernelError();
+    }
+  }
+
+  std::vector<catalog::pb::NewFile> WriteQuery(LoadSession& session, const std::string& query,
+                                               const WriteTarget& target, const std::filesystem::path& dir) {
+    TableWriter writer(session, resources, target, dir);
+    session.Stream(Sorted(query, target.table), [&](auto rows) { writer.Append(std::move(rows)); });
+    return writer.Finish();
+  }
+
+  ScratchDir scratch;
+  duckdb::DuckDB database;
+  WriteResources resources;
+};
+
+Loader::Loader(LoaderOptions options, std::shared_ptr<store::ObjectStore> store)
+    : state_(sql::IntoKernel([&] { return std::make_unique<State>(WithinMemory(options), std::move(store)); })) {}
+
+Loader::~Loader() = default;
+
+std::vector<catalog::pb::Column> Loader::InferColumns(const std::vector<InputFile>& files, const Cancellation& cancel) {
+  return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
+    return UniteColumns(session, OpenSources(session, files, dir));
+  });
+}
+
+std::vector<catalog::pb::NewFile> Loader::WriteFiles(const std::vector<InputFile>& files, const WriteTarget& target,
+                                                     const Cancellation& cancel) {
+  if (files.empty()) return {};
+  return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
+    const std::vector<SourceFile> sources = OpenSources(session, files, dir);
+    const std::string query = SelectSql(sources, target.table.columns);
+    try {
+      return sql::IntoKernel([&] { return state_->WriteQuery(session, query, target, dir); });
+    } catch (const Error& error) {
+      if (MayBeBadInput(error)) ThrowFirstBadRow(session, sources, target.table.columns);
+      throw;
+    }
+  });
+}
+
+std::vector<catalog::pb::NewFile> Loader::WriteRows(sql::Cursor& rows, const WriteTarget& target,
+                                                    const Cancellation& cancel) {
+  return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
+    if (!target.table.options.cluster_by().empty()) {
+      return state_->WriteQuery(session, CursorSql(session, rows, target.table.columns), target, dir);
+    }
+    TableWriter writer(session, state_->resources, target, dir);
+    while (const duckdb::DataChunk* chunk = rows.NextChunk()) {
+      cancel.ThrowIfCanceled();
+      writer.AppendCopy(*chunk);
+    }
+    return writer.Finish();
+  });
+}
+
+}  // namespace varve::exec
