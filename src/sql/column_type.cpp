@@ -50,6 +50,17 @@ bool IsStorable(const LogicalType& type) {
     case LogicalTypeId::TIMESTAMP:
     case LogicalTypeId::TIMESTAMP_NS:
     case LogicalTypeId::TIMESTAMP_TZ:
+    case LogicalTypeId::TIMESTAMP_SEC:
+    case LogicalTypeId::TIMESTAMP_MS:
+    case LogicalTypeId::TIME_NS:
+    case LogicalTypeId::TIME_TZ:
+    case LogicalTypeId::INTERVAL:
+    case LogicalTypeId::HUGEINT:
+    case LogicalTypeId::UHUGEINT:
+    case LogicalTypeId::BIGNUM:
+    case LogicalTypeId::BIT:
+    case LogicalTypeId::ENUM:
+    case LogicalTypeId::ARRAY:
     case LogicalTypeId::LIST:
     case LogicalTypeId::MAP:
       return true;

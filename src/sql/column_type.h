@@ -12,9 +12,8 @@ namespace varve::sql {
 // Reads pb::Column::type, or any other spelling of a built-in type. Thread-safe, and cheap after the first time.
 duckdb::LogicalType ParseType(const std::string& text);
 
-// The text for pb::Column::type. A table holds only the types that come back from Parquet unchanged: booleans, integers
-// of up to 64 bits, floats, decimals, VARCHAR, JSON, BLOB, UUID, DATE, TIME, TIMESTAMP, TIMESTAMP_NS, TIMESTAMPTZ, and
-// lists, structs and maps of these. Throws 0A000 for any other, naming it and `column`.
+// The text for pb::Column::type. A table holds the types that its files give back unchanged: all but UNION, VARIANT,
+// unnamed structs, collations and aliases other than JSON. Throws 0A000 for those, naming the type and `column`.
 std::string ColumnTypeText(const duckdb::LogicalType& type, const std::string& column);
 
 // A new table's columns, with IDs from 1. Throws as above, 42701 for a repeated name and 54011 for too many.

@@ -51,13 +51,16 @@ void Gunzip(const std::filesystem::path& from, const std::filesystem::path& to, 
   if (!input) throw Error(sqlstate::kIoError, "it cannot be opened");
   File output(to, O_WRONLY | O_CREAT | O_TRUNC);
   std::vector<char> buffer(kGunzipBufferBytes);
-  for (int size = 0; (size = gzread(input.get(), buffer.data(), kGunzipBufferBytes)) > 0;) {
+  while (true) {
     cancel.ThrowIfCanceled();
+    const int size = gzread(input.get(), buffer.data(), kGunzipBufferBytes);
+    // The read that meets a cut still returns data, and the next one forgets the error.
+    int status = Z_OK;
+    gzerror(input.get(), &status);
+    if (status != Z_OK) throw Error(sqlstate::kBadFile, "its gzip data is damaged or cut short");
+    if (size == 0) return;
     output.Write({buffer.data(), static_cast<size_t>(size)});
   }
-  int status = Z_OK;
-  gzerror(input.get(), &status);
-  if (status != Z_OK) throw Error(sqlstate::kBadFile, "its gzip data is damaged or cut short");
 }
 
 std::string ReadCsvHeader(const std::filesystem::path& file) { return RecordReader(file).Next(); }
