@@ -21,7 +21,7 @@ struct DiskCacheOptions {
   uint64_t memory_bytes = 256 << 20;
   // The cache shrinks to leave this much of the disk free.
   uint64_t spare_disk_bytes = 256 << 20;
-  // Identifies the database. Entries that were written for another one are never served.
+  // store::DatabaseId. Entries that were written for another database are never served.
   std::string scope;
 };
 

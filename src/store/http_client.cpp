@@ -158,6 +158,7 @@ HttpResponse HttpClient::Race(CURLM* channel, const HttpRequest& request, Patien
   std::list<Transfer> transfers;
   transfers.emplace_back(*this, channel, request);
   bool hedged = false;
+  int ready_sockets = 0;
   curl_off_t last_moved = 0;
   Instant last_progress = Now();
   while (true) {
@@ -173,7 +174,8 @@ HttpResponse HttpClient::Race(CURLM* channel, const HttpRequest& request, Patien
 
     curl_off_t moved = 0;
     for (const Transfer& transfer : transfers) moved += transfer.BytesMoved();
-    if (std::exchange(last_moved, moved) != moved) last_progress = Now();
+    // The kernel takes a little more of an upload after each timeout, even when nobody reads it. That is no progress.
+    if (std::exchange(last_moved, moved) != moved && ready_sockets > 0) last_progress = Now();
     const Duration silence = Now() - last_progress;
     if (silence >= patience.abandon_after) return {.failure = "no answer in time", .hedged = hedged};
 
@@ -187,7 +189,7 @@ HttpResponse HttpClient::Race(CURLM* channel, const HttpRequest& request, Patien
       next_step = std::min(next_step, *patience.hedge_after);
     }
     const auto wait = std::chrono::ceil<std::chrono::milliseconds>(next_step - silence);
-    curl_multi_poll(channel, nullptr, 0, static_cast<int>(wait.count()), nullptr);
+    curl_multi_poll(channel, nullptr, 0, static_cast<int>(wait.count()), &ready_sockets);
   }
 }
 

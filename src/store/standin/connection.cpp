@@ -8,7 +8,6 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/read.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
@@ -17,6 +16,7 @@
 
 #include "base/crypto.h"
 #include "base/error.h"
+#include "net/sockets.h"
 #include "store/standin/signature.h"
 
 namespace varve::store::standin {
@@ -36,9 +36,7 @@ constexpr uint64_t kPieceBytes = 1 << 20;
 auto UnlessSilent() { return asio::cancel_after(kMaxSilence, asio::use_awaitable); }
 
 awaitable<void> SleepUntil(Instant time) {
-  if (time <= Now()) co_return;
-  asio::steady_timer timer(co_await asio::this_coro::executor, time);
-  co_await timer.async_wait();
+  if (const Duration left = time - Now(); left > 0s) co_await net::Sleep(left);
 }
 
 // Runs `work` on a thread that may block, and resumes with the refusal that it met, if any.
@@ -68,7 +66,7 @@ awaitable<Reply> Apply(Service service, const Request& request, std::optional<Fa
 }
 
 awaitable<void> ApplyLate(Service service, Request request, Duration lateness) {
-  co_await SleepUntil(Now() + lateness);
+  co_await net::Sleep(lateness);
   co_await Apply(service, request, std::nullopt);
 }
 
@@ -109,7 +107,6 @@ class BodySink {
 class Connection {
  public:
   Connection(asio::ip::tcp::socket socket, Service service) : socket_(std::move(socket)), service_(service) {
-    socket_.set_option(asio::ip::tcp::no_delay(true));
     socket_.native_non_blocking(true);
   }
 

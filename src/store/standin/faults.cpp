@@ -12,7 +12,7 @@ namespace {
 constexpr double kLatencySigma = 0.619;
 constexpr double kWriteLatencyFactor = 60.0 / 27;
 constexpr Duration kMaxLateness = 2s;
-constexpr Duration kStall = 5s;
+constexpr Duration kStall = 1min;
 
 std::vector<Fault> PossibleFaults(Operation operation) {
   using enum Fault;

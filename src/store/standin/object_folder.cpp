@@ -55,8 +55,7 @@ ObjectFolder::ObjectFolder(const fs::path& dir)
   if (flock(folder_.descriptor(), LOCK_EX | LOCK_NB) != 0) {
     throw Error(sqlstate::kIoError, "another stand-in store is using {}", dir.string());
   }
-  fs::remove_all(staging_dir_);
-  OpenDurableFolder(staging_dir_);
+  EmptiedDir(staging_dir_);
   SyncNames();  // A killed predecessor may have renamed a file and not synced it.
   for (const fs::directory_entry& entry : fs::directory_iterator(objects_dir_)) {
     try {

@@ -1,11 +1,7 @@
 #include "store/standin/server.h"
 
-#include <spdlog/spdlog.h>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/redirect_error.hpp>
-#include <boost/asio/steady_timer.hpp>
 
 #include <algorithm>
 #include <csignal>
@@ -13,24 +9,17 @@
 
 #include "base/error.h"
 #include "net/event_loop.h"
+#include "net/sockets.h"
 #include "store/standin/connection.h"
 
 namespace varve::store::standin {
 namespace {
 
 namespace asio = boost::asio;
-using asio::ip::tcp;
 
 constexpr size_t kMaxLoops = 4;
 // Each connection has one task at most, which bounds the pool's queue.
 constexpr size_t kMaxDiskThreads = 64;
-constexpr Duration kPauseAfterFailedAccept = 50ms;
-
-tcp::acceptor Listen(asio::io_context& context, const net::Address& address) try {
-  return {context, tcp::resolver(context).resolve(address.host, std::to_string(address.port)).begin()->endpoint()};
-} catch (const boost::system::system_error& error) {
-  throw Error(sqlstate::kIoError, "cannot listen on {}: {}", address.ToString(), error.code().message());
-}
 
 // sendfile(2) has no flag to suppress the signal.
 void BlockSigpipeOnThisThread() {
@@ -48,31 +37,24 @@ struct Server::State {
     if (options.credentials.secret_key.empty()) {
       throw Error(sqlstate::kInvalidParameter, "the stand-in store needs a secret key");
     }
-    tcp::acceptor acceptor = Listen(accepting.context(), options.listen);
+    net::Acceptor acceptor = net::Listen(loops[0].context(), options.listen);
     options.listen.port = acceptor.local_endpoint().port();
     for (net::EventLoop& loop : loops) loop.Post(BlockSigpipeOnThisThread);
-    asio::co_spawn(accepting.context(), Accept(std::move(acceptor)), asio::detached);
+    asio::co_spawn(loops[0].context(), Accept(std::move(acceptor)), asio::detached);
   }
 
   ~State() {
-    accepting.Stop();
     for (net::EventLoop& loop : loops) loop.Stop();
   }
 
-  asio::awaitable<void> Accept(tcp::acceptor acceptor) {
+  // Deals the connections out to the loops.
+  asio::awaitable<void> Accept(net::Acceptor acceptor) {
+    const auto protocol = acceptor.local_endpoint().protocol();
     for (size_t turn = 0;; ++turn) {
-      const asio::any_io_executor executor = loops[turn % loops.size()].context().get_executor();
-      tcp::socket socket(executor);
-      boost::system::error_code error;
-      co_await acceptor.async_accept(socket, asio::redirect_error(error));
-      if (error) {
-        spdlog::warn("the stand-in store cannot accept a connection: {}", error.message());
-        asio::steady_timer pause(acceptor.get_executor(), kPauseAfterFailedAccept);
-        co_await pause.async_wait();
-        continue;
-      }
+      net::Socket accepted = co_await net::Accept(acceptor);
+      asio::io_context& context = loops[turn % loops.size()].context();
       const Service service{options.credentials, api, faults, disk};
-      asio::co_spawn(executor, ServeConnection(std::move(socket), service), asio::detached);
+      asio::co_spawn(context, ServeConnection({context, protocol, accepted.release()}, service), asio::detached);
     }
   }
 
@@ -82,7 +64,6 @@ struct Server::State {
   Api api;
   std::vector<net::EventLoop> loops{std::min(UsableCpus(), kMaxLoops)};
   ThreadPool disk{kMaxDiskThreads};
-  net::EventLoop accepting;
 };
 
 Server::Server(Options options) : state_(std::make_unique<State>(std::move(options))) {}

@@ -18,7 +18,7 @@ enum class Fault {
   kLostReply,       // Applied, and then the connection closes.
   kLateWrite,       // 500 to a PUT, which is applied up to two seconds later.
   kShortBody,       // The connection closes halfway through an object.
-  kStall,           // A GET is answered five seconds late. Never drawn at random: the latency has its own tail.
+  kStall,           // A GET is answered a minute late. Never drawn at random: the latency has its own tail.
   kErrorInSuccess,  // An error inside the 200 that should complete a multipart upload.
   kEmptyPage,       // A list page without keys, which says that there are more.
   kKeyNotDeleted,   // A batch delete fails for every other key.

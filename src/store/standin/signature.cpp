@@ -33,8 +33,10 @@ std::string CanonicalRequest(const Request& request, std::string_view signed_hea
     const std::string_view name(part);
     headers += fmt::format("{}:{}\n", name, request.Header(name));
   }
+  const std::string_view target = request.header.target();
   return fmt::format("{}\n{}\n{}\n{}\n{}\n{}", std::string_view(request.header.method_string()),
-                     EscapePath(request.path), query, headers, signed_headers, request.Header("x-amz-content-sha256"));
+                     target.substr(0, target.find('?')), query, headers, signed_headers,
+                     request.Header("x-amz-content-sha256"));
 }
 
 bool IsRecent(const std::string& date) {

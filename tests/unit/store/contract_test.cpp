@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <future>
 #include <ranges>
+#include <thread>
 
 #include "base/crypto.h"
+#include "store/database_id.h"
 #include "store/multipart_upload.h"
 #include "stores.h"
 
@@ -155,6 +157,15 @@ TEST_P(StoreContract, PrefixesAreApartAndIgnoreATrailingSlash) {
   EXPECT_EQ(open("s3://varve")->Get("test/key"), "mine");
   EXPECT_EQ(open("s3://varve/")->Get("test/key"), "mine");
   EXPECT_TRUE(open("s3://varve/tes")->List("", "", 10).empty());
+}
+
+TEST_P(StoreContract, EachDatabaseHasOneIdOfItsOwn) {
+  std::vector<std::future<std::string>> nodes(8);
+  for (auto& node : nodes) node = std::async(std::launch::async, [this] { return DatabaseId(*store_); });
+  const std::string id = DatabaseId(*store_);
+  for (auto& node : nodes) EXPECT_EQ(node.get(), id);
+  options_.location = "s3://varve/another";
+  EXPECT_NE(DatabaseId(*OpenS3(options_)), id);
 }
 
 TEST_P(StoreContract, BadCredentialsAreRefusedWithoutRetries) {

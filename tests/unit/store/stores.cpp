@@ -46,11 +46,16 @@ Child::Child(const std::function<void()>& body) : pid_(fork()) {
 }
 
 Child::~Child() {
-  Signal(SIGKILL);
+  kill(pid_, SIGKILL);
   waitpid(pid_, nullptr, 0);
 }
 
-void Child::Signal(int signal) const { kill(pid_, signal); }
+void Child::Pause() const {
+  kill(pid_, SIGSTOP);
+  waitpid(pid_, nullptr, WUNTRACED);
+}
+
+void Child::Resume() const { kill(pid_, SIGCONT); }
 
 Minio::Minio()
     : process_([this] {
@@ -67,5 +72,17 @@ Minio::Minio()
     throw Error(sqlstate::kUnavailable, "MinIO did not start");
   }
 }
+
+StandinFixture::StandinFixture() {
+  Restart();
+  store_ = OpenS3(OptionsFor(address_));
+}
+
+void StandinFixture::Restart() {
+  server_.emplace(standin::Options{.dir = dir_.path() / "store", .listen = address_, .credentials = kTestCredentials});
+  address_ = server_->address();
+}
+
+standin::Counters StandinFixture::counters() const { return standin::FetchCounters(address_, kTestCredentials, 60s); }
 
 }  // namespace varve::store

@@ -34,7 +34,9 @@ class Child {
   Child(const Child&) = delete;
   ~Child();
 
-  void Signal(int signal) const;
+  // Returns once it has stopped.
+  void Pause() const;
+  void Resume() const;
 
  private:
   pid_t pid_;
@@ -50,6 +52,20 @@ class Minio {
   ScratchDir dir_;
   net::Address address_ = FreeAddress();
   Child process_;
+};
+
+// A stand-in without latency or random faults, and a client of it.
+class StandinFixture : public ::testing::Test {
+ protected:
+  StandinFixture();
+  // On the same folder and address.
+  void Restart();
+  standin::Counters counters() const;
+
+  ScratchDir dir_;
+  net::Address address_;
+  std::optional<standin::Server> server_;
+  std::shared_ptr<ObjectStore> store_;
 };
 
 // The error that `call` throws.

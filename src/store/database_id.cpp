@@ -1,0 +1,26 @@
+#include "store/database_id.h"
+
+#include "base/crypto.h"
+#include "base/error.h"
+
+namespace varve::store {
+namespace {
+
+constexpr const char* kKey = "database-id";
+constexpr std::string_view kFormat = "1 ";
+constexpr int kMaxAttempts = 20;
+
+}  // namespace
+
+std::string DatabaseId(ObjectStore& store) {
+  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+    if (const std::optional<std::string> stored = store.Get(kKey)) {
+      if (!stored->starts_with(kFormat)) throw Error(sqlstate::kCorrupt, "\"{}\" has an unknown format", kKey);
+      return stored->substr(kFormat.size());
+    }
+    store.Create(kKey, std::string(kFormat) + Hex(RandomBytes(16)));
+  }
+  throw Error(sqlstate::kUnavailable, "the object store keeps failing to create \"{}\"", kKey);
+}
+
+}  // namespace varve::store

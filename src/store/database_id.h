@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "store/object_store.h"
+
+namespace varve::store {
+
+// A random name for the database in `store`, which the first caller draws. File IDs and log slots start over in every
+// new database, so whatever a node keeps on its disk must be tied to this. Throws 57P03 if the store is unavailable.
+std::string DatabaseId(ObjectStore& store);
+
+}  // namespace varve::store
