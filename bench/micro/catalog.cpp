@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "catalog/limits.h"
 #include "catalog/pin_registry.h"
 
 namespace varve::catalog {
@@ -188,8 +189,8 @@ class Bench {
     command.mutable_close_lease();
     Log(command);
     command.mutable_round();
-    ReportOnce("the round that condemns them all", [&] { Log(command); });
-    VARVE_CHECK(catalog_.Condemned(files_ + 1).size() == files_);
+    ReportOnce("a round that condemns all it may", [&] { Log(command); });
+    VARVE_CHECK(catalog_.Condemned(files_).size() == std::min(files_, kMaxCondemnedPerRound));
   }
 
   Catalog catalog_;

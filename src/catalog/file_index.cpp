@@ -54,17 +54,18 @@ struct Removal {
 struct Collection {
   const KeptVersions& kept;
   Version end;
+  size_t limit;
   std::vector<FileId> dead;
 
-  bool Keeps(Version added, Version removed) const { return kept.AnyIn(added, std::min(removed, end)); }
+  bool Keeps(Version added, Version removed) const {
+    return dead.size() == limit || kept.AnyIn(added, std::min(removed, end));
+  }
   bool KeepsAll(const IndexNode& node) const { return Keeps(node.last_added, node.first_removed); }
 
   IndexEntries Survivors(const IndexNodePtr& node) {
     IndexEntries survivors;
-    if (!Keeps(node->first_added, node->last_removed)) {
-      ForEachSegment(node, [&](const IndexNode& segment) {
-        for (const IndexedFile& file : segment.files) dead.push_back(file.id);
-      });
+    if (node->is_segment() && dead.size() + node->size() <= limit && !Keeps(node->first_added, node->last_removed)) {
+      for (const IndexedFile& file : node->files) dead.push_back(file.id);
       return survivors;
     }
     std::vector<StatsRow> stats = node->stats->Unpack();
@@ -149,8 +150,8 @@ std::optional<uint64_t> FileIndex::Remove(FileId file, Version added, Version ve
   return removal.row_count;
 }
 
-std::vector<FileId> FileIndex::Collect(const KeptVersions& kept, Version end) {
-  Collection collection{kept, end};
+std::vector<FileId> FileIndex::Collect(const KeptVersions& kept, Version end, size_t limit) {
+  Collection collection{kept, end, limit};
   if (root_ && !collection.KeepsAll(*root_)) SetRoot(collection.Survivors(root_).Seal());
   return std::move(collection.dead);
 }

@@ -21,8 +21,8 @@ class FileIndex {
   void Append(std::span<const pb::NewFile* const> files, Version version);
   // Ends the life of one file and returns its rows, if it is live.
   std::optional<uint64_t> Remove(FileId file, Version added, Version version);
-  // Takes out, and returns, the files that no kept version before `end` has.
-  std::vector<FileId> Collect(const KeptVersions& kept, Version end);
+  // Takes out, and returns, the oldest `limit` files that no kept version before `end` has.
+  std::vector<FileId> Collect(const KeptVersions& kept, Version end, size_t limit);
 
   bool empty() const { return !root_; }
   std::vector<LiveFile> Prune(const Predicate& predicate, Version at) const;

@@ -24,6 +24,8 @@ inline constexpr Duration kRequestIdLifetime = std::chrono::days(7);
 inline constexpr uint64_t kMinHistoryVersions = 10'000;
 inline constexpr size_t kMaxHistoryRows = 1'000'000;
 
+// Queries cannot pin while a round is applied.
+inline constexpr size_t kMaxCondemnedPerRound = 100'000;
 inline constexpr size_t kMaxForgottenNames = 10'000;
 inline constexpr size_t kMaxOutcomesPerLease = 65'536;
 

@@ -9,45 +9,76 @@
 namespace varve::catalog {
 namespace {
 
-// A packed column is this, the prefix, and for each row [facts] [min's size] min's rest [max's size] max's rest.
-struct Layout {
+// How the minimums of a column are stored, or its maximums: their common prefix once, then for each row the key's size,
+// if those differ, and its rest, padded to the longest.
+struct KeyLayout {
   uint8_t prefix_size = 0;
-  uint8_t key_size = 0;  // Of the longest key; the others are padded.
-  uint8_t facts = 0;     // Of every row, unless they vary.
-  bool facts_vary = false;
+  uint8_t longest = 0;
   bool sizes_vary = false;
 
-  size_t rest_size() const { return key_size - prefix_size; }
-  size_t row_size() const { return (facts_vary ? 1 : 0) + 2 * ((sizes_vary ? 1 : 0) + rest_size()); }
+  size_t rest_size() const { return longest - prefix_size; }
+  size_t row_size() const { return (sizes_vary ? 1 : 0) + rest_size(); }
+
+  void Write(const Key& key, bool known, char*& out) const {
+    if (sizes_vary) *out++ = known ? key.size : 0;
+    if (known) std::ranges::copy(key.view().substr(prefix_size), out);
+    out += rest_size();
+  }
+
+  Key ReadPrefix(const char*& in) const {
+    Key key{.size = longest};
+    std::copy_n(in, prefix_size, key.bytes.data());
+    in += prefix_size;
+    return key;
+  }
+
+  void ReadRest(Key& key, const char*& in) const {
+    if (sizes_vary) key.size = *in++;
+    std::copy_n(in, rest_size(), key.bytes.data() + prefix_size);
+    in += rest_size();
+  }
 };
+
+// A packed column is this, the two prefixes, and for each row its facts, if those differ, its minimum and its maximum.
+struct Layout {
+  KeyLayout min;
+  KeyLayout max;
+  uint8_t facts = 0;
+  bool facts_vary = false;
+
+  size_t row_size() const { return (facts_vary ? 1 : 0) + min.row_size() + max.row_size(); }
+};
+static_assert(sizeof(Layout) == 8, "Checkpoints hold these bytes.");
+
+// Returns the prefix.
+std::string_view FitKeys(std::span<const Bounds* const> rows, Key Bounds::* side, Bounds::Fact known,
+                         KeyLayout& layout) {
+  std::optional<std::string_view> prefix;
+  for (const Bounds* row : rows) {
+    if (!row->Has(known)) continue;
+    const std::string_view key = (row->*side).view();
+    if (prefix && key.size() != layout.longest) layout.sizes_vary = true;
+    layout.longest = std::max<size_t>(layout.longest, key.size());
+    prefix = key.substr(0, std::ranges::mismatch(key, prefix.value_or(key)).in1 - key.begin());
+    layout.prefix_size = prefix->size();
+  }
+  return prefix.value_or("");
+}
 
 std::string PackColumn(std::span<const Bounds* const> rows) {
   Layout layout{.facts = rows.front()->facts};
-  std::optional<std::string_view> prefix;
-  const auto measure = [&](std::string_view key) {
-    if (prefix && key.size() != layout.key_size) layout.sizes_vary = true;
-    layout.key_size = std::max<size_t>(layout.key_size, key.size());
-    prefix = key.substr(0, std::ranges::mismatch(key, prefix.value_or(key)).in1 - key.begin());
-  };
-  for (const Bounds* row : rows) {
-    if (row->facts != layout.facts) layout.facts_vary = true;
-    if (row->Has(Bounds::kHasMin)) measure(row->min.view());
-    if (row->Has(Bounds::kHasMax)) measure(row->max.view());
-  }
-  layout.prefix_size = prefix.value_or("").size();
+  layout.facts_vary = std::ranges::any_of(rows, [&](const Bounds* row) { return row->facts != layout.facts; });
+  const std::string_view min_prefix = FitKeys(rows, &Bounds::min, Bounds::kHasMin, layout.min);
+  const std::string_view max_prefix = FitKeys(rows, &Bounds::max, Bounds::kHasMax, layout.max);
 
-  std::string packed(sizeof layout + layout.prefix_size + rows.size() * layout.row_size(), '\0');
+  std::string packed(sizeof layout + min_prefix.size() + max_prefix.size() + rows.size() * layout.row_size(), '\0');
   std::memcpy(packed.data(), &layout, sizeof layout);
-  char* out = std::ranges::copy(prefix.value_or(""), packed.data() + sizeof layout).out;
-  const auto write = [&](const Key& key, bool known) {
-    if (layout.sizes_vary) *out++ = known ? key.size : 0;
-    if (known) std::ranges::copy(key.view().substr(layout.prefix_size), out);
-    out += layout.rest_size();
-  };
+  char* out = std::ranges::copy(min_prefix, packed.data() + sizeof layout).out;
+  out = std::ranges::copy(max_prefix, out).out;
   for (const Bounds* row : rows) {
     if (layout.facts_vary) *out++ = row->facts;
-    write(row->min, row->Has(Bounds::kHasMin));
-    write(row->max, row->Has(Bounds::kHasMax));
+    layout.min.Write(row->min, row->Has(Bounds::kHasMin), out);
+    layout.max.Write(row->max, row->Has(Bounds::kHasMax), out);
   }
   return packed;
 }
@@ -57,19 +88,11 @@ void ForEachRow(const std::string& packed, size_t rows, Visit visit) {
   Layout layout;
   std::memcpy(&layout, packed.data(), sizeof layout);
   const char* in = packed.data() + sizeof layout;
-  Bounds bounds{.min = {.size = layout.key_size}, .facts = layout.facts};
-  std::copy_n(in, layout.prefix_size, bounds.min.bytes.data());
-  bounds.max = bounds.min;
-  in += layout.prefix_size;
-  const auto read = [&](Key& key) {
-    if (layout.sizes_vary) key.size = *in++;
-    std::copy_n(in, layout.rest_size(), key.bytes.data() + layout.prefix_size);
-    in += layout.rest_size();
-  };
+  Bounds bounds{.min = layout.min.ReadPrefix(in), .max = layout.max.ReadPrefix(in), .facts = layout.facts};
   for (size_t row = 0; row < rows; ++row) {
     if (layout.facts_vary) bounds.facts = *in++;
-    read(bounds.min);
-    read(bounds.max);
+    layout.min.ReadRest(bounds.min, in);
+    layout.max.ReadRest(bounds.max, in);
     visit(row, bounds);
   }
 }

@@ -32,7 +32,7 @@ class StatsRow {
 };
 
 // A few StatsRows, stored column by column. Each column is one string, the same in memory as in a checkpoint, in which
-// the keys' common prefix stands once: neighbouring dates or integers take one or two bytes.
+// what the minimums have in common stands once, and likewise the maximums.
 class StatsBlock {
  public:
   static constexpr size_t kMaxRows = 128;

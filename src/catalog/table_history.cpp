@@ -53,7 +53,7 @@ void TableHistory::AdvanceHorizon(Version aged, Slot slot) {
   if (next > horizon()) steps_.push_back({slot, next});
 }
 
-std::vector<FileId> TableHistory::Collect(Slot seen_slot, std::set<Version> pinned) {
+std::vector<FileId> TableHistory::Collect(Slot seen_slot, std::set<Version> pinned, size_t limit) {
   for (; !steps_.empty() && steps_.front().slot <= seen_slot; steps_.pop_front()) floor_ = steps_.front().horizon;
   const KeptVersions kept{floor_, std::move(pinned)};
   CollectStates(kept);
@@ -61,7 +61,7 @@ std::vector<FileId> TableHistory::Collect(Slot seen_slot, std::set<Version> pinn
   std::vector<FileId> dead;
   auto generation = generations_.begin();
   for (Version from = 0; generation != generations_.end() && from <= floor_; from = generation++->to) {
-    std::ranges::copy(generation->index.Collect(kept, generation->to), std::back_inserter(dead));
+    std::ranges::copy(generation->index.Collect(kept, generation->to, limit - dead.size()), std::back_inserter(dead));
   }
   const auto unused = [&](const Generation& old) { return old.to <= floor_ && old.index.empty(); };
   generations_.erase(std::remove_if(generations_.begin(), generation, unused), generation);

@@ -21,8 +21,8 @@ class TableHistory {
   void Apply(const TableChange& change, Version version);
   // Lets every version go that a commit up to `aged` has replaced.
   void AdvanceHorizon(Version aged, Slot slot);
-  // Returns the files that nobody can read any more.
-  std::vector<FileId> Collect(Slot seen_slot, std::set<Version> pinned);
+  // Returns up to `limit` files that nobody can read any more.
+  std::vector<FileId> Collect(Slot seen_slot, std::set<Version> pinned, size_t limit);
 
   // Null if that version was collected, which a version from the horizon on never is.
   std::shared_ptr<const Table> At(Version version) const;
@@ -31,7 +31,7 @@ class TableHistory {
   Version last_change() const { return dropped_ != kNever ? dropped_ : states_.back().from; }
   // Zero once all of it has left retention.
   Duration Retention(Duration by_default) const;
-  bool collected() const { return states_.empty() && pinned_.empty(); }
+  bool collected() const { return states_.empty() && pinned_.empty() && generations_.empty(); }
 
   void Describe(pb::SavedTable& saved) const;
   void SaveSegments(RecordWriter& writer) const;

@@ -55,7 +55,8 @@ void Tables::AdvanceHorizons(const Timeline& timeline, Duration default_retentio
 std::vector<FileId> Tables::Collect(const Holds& holds) {
   std::vector<FileId> dead;
   for (auto& [id, table] : tables_) {
-    std::ranges::copy(table.Collect(holds.seen_slot, holds.PinsOf(id)), std::back_inserter(dead));
+    std::ranges::copy(table.Collect(holds.seen_slot, holds.PinsOf(id), kMaxCondemnedPerRound - dead.size()),
+                      std::back_inserter(dead));
   }
   if (std::erase_if(tables_, [](const auto& entry) { return entry.second.collected(); }) > 0) ForgetOldestNames();
   return dead;

@@ -22,7 +22,7 @@ class Tables {
 
   TableId Apply(const TableChange& change, Version version);
   void AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot);
-  // Returns the files that nobody can read any more.
+  // Returns files that nobody can read any more, as many as one round may condemn.
   std::vector<FileId> Collect(const Holds& holds);
 
   size_t size() const { return tables_.size(); }

@@ -192,7 +192,9 @@ void CheckCollect(FileIndex& index, std::vector<RandomFiles::Entry>& model, cons
     entry.collected = true;
     dead.push_back(entry.file.file().id());
   }
-  ASSERT_EQ(index.Collect(kept, kNever), dead);
+  const size_t half = dead.size() / 2;
+  ASSERT_EQ(index.Collect(kept, kNever, half), FileIds(dead.begin(), dead.begin() + half));
+  ASSERT_EQ(index.Collect(kept, kNever, model.size()), FileIds(dead.begin() + half, dead.end()));
 }
 
 TEST(FileIndexTest, MatchesAFlatListThroughAppendsRemovalsAndCollection) {

@@ -165,6 +165,19 @@ TEST_F(RetentionTest, RefusesThePastOnceEvenItsNamesAreForgotten) {
   EXPECT_EQ(FilesAt(*db.Pin(), "kept", 2), FileIds{});
 }
 
+TEST_F(RetentionTest, CollectsAHugeTableOverSeveralRounds) {
+  pb::Operation append = Append("t", 1, File(db.NewFileId()));
+  for (size_t i = 0; i < kMaxCondemnedPerRound; ++i) *append.mutable_append()->add_files() = File(db.NewFileId());
+  db.Commit(WriteOf({append}));
+  db.Commit(WriteOf({Drop("t", 1)}));
+  db.Age(1h);
+  EXPECT_EQ(db.replica.Condemned(SIZE_MAX).size(), kMaxCondemnedPerRound);
+  EXPECT_TRUE(Read(2).starts_with("72000"));
+  db.RestartFromCheckpoint();
+  db.Round(0s);
+  EXPECT_EQ(db.replica.Condemned(SIZE_MAX).size(), kMaxCondemnedPerRound + 2);
+}
+
 TEST_F(RetentionTest, TimestampsRiseAndAnAnsweredTimeStaysAnswered) {
   const Timestamp start = db.wall;
   db.wall += 10s;
