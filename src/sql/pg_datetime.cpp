@@ -42,7 +42,13 @@ void AppendClock(std::string& out, uint64_t micros) {
   }
 }
 
-void AppendZonedTimestamp(std::string& out, duckdb::timestamp_t timestamp, std::string_view zone) {
+void AppendOffset(std::string& out, int64_t micros_east) {
+  out += micros_east < 0 ? '-' : '+';
+  AppendClock(out, std::abs(micros_east));
+  for (int dropped = 0; dropped < 2 && out.ends_with(":00"); ++dropped) out.resize(out.size() - 3);
+}
+
+void AppendDayAndTime(std::string& out, duckdb::timestamp_t timestamp, std::optional<duckdb::timestamp_t> utc) {
   if (!duckdb::Timestamp::IsFinite(timestamp)) {
     out += timestamp.value > 0 ? "infinity" : "-infinity";
     return;
@@ -50,7 +56,8 @@ void AppendZonedTimestamp(std::string& out, duckdb::timestamp_t timestamp, std::
   const std::string_view era = AppendDay(out, duckdb::Timestamp::GetDate(timestamp));
   out += ' ';
   AppendTime(out, duckdb::Timestamp::GetTime(timestamp));
-  out.append(zone).append(era);
+  if (utc) AppendOffset(out, timestamp.value - utc->value);
+  out += era;
 }
 
 [[noreturn]] void FailRange() { throw Error(sqlstate::kDatetimeOverflow, "date or time out of range"); }
@@ -92,15 +99,13 @@ void AppendTime(std::string& out, duckdb::dtime_t time) { AppendClock(out, time.
 
 void AppendTimeTz(std::string& out, duckdb::dtime_tz_t time) {
   AppendTime(out, time.time());
-  out += time.offset() < 0 ? '-' : '+';
-  AppendClock(out, std::abs(time.offset()) * Interval::MICROS_PER_SEC);
-  for (int dropped = 0; dropped < 2 && out.ends_with(":00"); ++dropped) out.resize(out.size() - 3);
+  AppendOffset(out, time.offset() * Interval::MICROS_PER_SEC);
 }
 
-void AppendTimestamp(std::string& out, duckdb::timestamp_t timestamp) { AppendZonedTimestamp(out, timestamp, ""); }
+void AppendTimestamp(std::string& out, duckdb::timestamp_t timestamp) { AppendDayAndTime(out, timestamp, {}); }
 
-void AppendUtcTimestamp(std::string& out, duckdb::timestamp_t timestamp) {
-  AppendZonedTimestamp(out, timestamp, "+00");
+void AppendZonedTimestamp(std::string& out, ZonedTimestamp timestamp) {
+  AppendDayAndTime(out, timestamp.local, timestamp.utc);
 }
 
 void AppendInterval(std::string& out, duckdb::interval_t interval) {
@@ -124,13 +129,6 @@ void AppendInterval(std::string& out, duckdb::interval_t interval) {
   const uint64_t micros = interval.micros;
   if (interval.micros < 0) out += '-';
   AppendClock(out, interval.micros < 0 ? -micros : micros);
-}
-
-void AppendWithTrailingEra(std::string& out, duckdb::string_t kernel_text) {
-  const std::string_view text(kernel_text.GetData(), kernel_text.GetSize());
-  const size_t era = text.find(kInnerEra);
-  out += text.substr(0, era);
-  if (era != std::string_view::npos) out.append(text.substr(era + kInnerEra.size())).append(kTrailingEra);
 }
 
 std::string WithInnerEra(std::string_view client_text) {

@@ -10,15 +10,19 @@
 // Dates, times and intervals as PostgreSQL writes them, with DateStyle ISO and IntervalStyle postgres.
 namespace varve::sql {
 
+struct ZonedTimestamp {
+  duckdb::timestamp_t utc;
+  duckdb::timestamp_t local;
+};
+
 void AppendDate(std::string& out, duckdb::date_t date);
 void AppendTime(std::string& out, duckdb::dtime_t time);
 void AppendTimeTz(std::string& out, duckdb::dtime_tz_t time);
 void AppendTimestamp(std::string& out, duckdb::timestamp_t timestamp);
-void AppendUtcTimestamp(std::string& out, duckdb::timestamp_t timestamp);
+void AppendZonedTimestamp(std::string& out, ZonedTimestamp timestamp);
 void AppendInterval(std::string& out, duckdb::interval_t interval);
 
-// DuckDB writes "0044-03-15 (BC) 12:00:00+00" where PostgreSQL writes "0044-03-15 12:00:00+00 BC".
-void AppendWithTrailingEra(std::string& out, duckdb::string_t kernel_text);
+// DuckDB reads "0044-03-15 (BC) 12:00:00+00" where PostgreSQL writes "0044-03-15 12:00:00+00 BC".
 std::string WithInnerEra(std::string_view client_text);
 
 void AppendBinaryDate(std::string& out, duckdb::date_t date);

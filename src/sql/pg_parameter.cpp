@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <duckdb/common/types/decimal.hpp>
 #include <duckdb/common/types/uuid.hpp>
 
@@ -46,7 +47,7 @@ Value ParseBytea(std::string_view text) {
   return Value::BLOB_RAW(bytes);
 }
 
-// The narrowest type that holds a number such as -12.50 or 1E+3.
+// A type just wide enough for a number such as -12.50 or 1E+3. DuckDB needs room for it before the exponent too.
 LogicalType TypeOfNumeric(std::string_view text) {
   int32_t exponent = 0;
   const size_t e = text.find_first_of("eE");
@@ -56,7 +57,7 @@ LogicalType TypeOfNumeric(std::string_view text) {
   if (text.find_first_not_of("0123456789.") != std::string_view::npos) return LogicalType::DOUBLE;
   const int64_t point = std::min(text.find('.'), text.size());
   const int64_t scale = std::max<int64_t>(std::max<int64_t>(std::ssize(text) - point - 1, 0) - exponent, 0);
-  const int64_t width = std::max<int64_t>(std::max<int64_t>(point + exponent, 0) + scale, 1);
+  const int64_t width = std::max<int64_t>(point + std::max(exponent, 0) + scale, 1);
   return width <= duckdb::Decimal::MAX_WIDTH_DECIMAL ? LogicalType::DECIMAL(width, scale) : LogicalType::DOUBLE;
 }
 
@@ -72,6 +73,8 @@ Value ParseText(const std::string& text, const LogicalType& type, ClientContext&
     case Id::TIMESTAMP:
     case Id::TIMESTAMP_TZ:
       return Convert(Value(WithInnerEra(text)), type, context);
+    case Id::INTERVAL:  // DuckDB reads no plus sign.
+      return Convert(Value(absl::StrReplaceAll(text, {{" +", " "}})), type, context);
     case Id::LIST: {
       if (text.starts_with('[')) return Convert(Value(text), type, context);  // DuckDB's own spelling.
       const LogicalType& element_type = duckdb::ListType::GetChildType(type);

@@ -94,7 +94,24 @@ bool InUtc(duckdb::ClientContext& context) {
   return name == "UTC" || name == "Etc/UTC";
 }
 
-Codec TextCodec(duckdb::ClientContext& context, TypeOid type) {
+// DuckDB's own text drops the seconds of an offset, which zones had until the 1970s, and so names another instant.
+std::vector<ZonedTimestamp> WithLocalTimes(duckdb::ClientContext& context, Vector& utc, idx_t count) {
+  Vector local(LogicalType::TIMESTAMP, count);
+  if (InUtc(context)) {
+    local.Reinterpret(utc);
+  } else {
+    duckdb::VectorOperations::Cast(context, utc, local, count);
+    local.Flatten(count);
+  }
+  std::vector<ZonedTimestamp> zoned(count);
+  for (idx_t row = 0; row < count; ++row) {
+    zoned[row] = {duckdb::FlatVector::GetValue<duckdb::timestamp_t>(utc, row),
+                  duckdb::FlatVector::GetValue<duckdb::timestamp_t>(local, row)};
+  }
+  return zoned;
+}
+
+Codec TextCodec(TypeOid type) {
   switch (type) {
     case oid::kBool:
       return MakeCodec<bool, AppendBool>(LogicalType::BOOLEAN);
@@ -123,8 +140,7 @@ Codec TextCodec(duckdb::ClientContext& context, TypeOid type) {
     case oid::kTimestamp:
       return MakeCodec<duckdb::timestamp_t, AppendTimestamp>(LogicalType::TIMESTAMP);
     case oid::kTimestampTz:
-      return InUtc(context) ? MakeCodec<duckdb::timestamp_t, AppendUtcTimestamp>(LogicalType::TIMESTAMP_TZ)
-                            : MakeCodec<string_t, AppendWithTrailingEra>(LogicalType::VARCHAR);
+      return MakeCodec<ZonedTimestamp, AppendZonedTimestamp>(LogicalType::TIMESTAMP_TZ);
     case oid::kInterval:
       return MakeCodec<duckdb::interval_t, AppendInterval>(LogicalType::INTERVAL);
     case oid::kJson:
@@ -174,12 +190,17 @@ class ColumnEncoder {
     const TypeOid type = OidOf(column.GetType());
     element_type_ = ElementOid(type);
     const TypeOid scalar = element_type_.value_or(type);
-    codec_ = format == Format::kText ? TextCodec(context, scalar) : BinaryCodec(scalar);
+    codec_ = format == Format::kText ? TextCodec(scalar) : BinaryCodec(scalar);
     CastTo(context, element_type_ ? LogicalType::LIST(codec_.type) : codec_.type, count);
     Vector& scalars = element_type_ ? duckdb::ListVector::GetEntry(cells_) : cells_;
-    scalars.Flatten(element_type_ ? duckdb::ListVector::GetListSize(cells_) : count);
+    const idx_t scalar_count = element_type_ ? duckdb::ListVector::GetListSize(cells_) : count;
+    scalars.Flatten(scalar_count);
     scalars_ = duckdb::FlatVector::GetData(scalars);
     scalar_validity_ = duckdb::FlatVector::Validity(scalars);
+    if (scalar == oid::kTimestampTz && format == Format::kText) {
+      zoned_ = WithLocalTimes(context, scalars, scalar_count);
+      scalars_ = zoned_.data();
+    }
   }
 
   void AppendCell(std::string& out, idx_t row) const {
@@ -238,6 +259,7 @@ class ColumnEncoder {
   // The cells themselves, or the elements of all arrays.
   const void* scalars_ = nullptr;
   duckdb::ValidityMask scalar_validity_;
+  std::vector<ZonedTimestamp> zoned_;
 };
 
 }  // namespace

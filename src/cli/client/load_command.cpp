@@ -78,7 +78,7 @@ std::string Commit(PgClient& client, bool has_request_id) {
     client.Finish();
     return PQcmdStatus(result.get());
   } catch (const Error& error) {
-    if (client.connected() && error.code() != sqlstate::kConnectionFailure) throw;
+    if (error.code() != sqlstate::kConnectionFailure && error.code() != sqlstate::kShutdown) throw;
     throw Error(sqlstate::kOutcomeUnknown, "the load may or may not have committed; {}. The connection was lost: {}",
                 has_request_id ? "repeat it with the same --request-id" : "look in sys.history before repeating it",
                 error.what());
