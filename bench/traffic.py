@@ -1,0 +1,107 @@
+"""Sends queries to an engine, in a closed or an open loop, and records every reply."""
+
+import os
+import queue
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from multiprocessing import get_context
+from typing import Any, Protocol
+
+from bench.dashboards import Query, fresh_queries
+
+Rows = list[tuple[Any, ...]]
+Client = Callable[[Query], tuple[Rows, int | None]]
+# Time for the senders' processes to start and connect.
+LEAD_SECONDS = 3.0
+# One Python process keeps up with several times this.
+RATE_PER_PROCESS = 200
+CONNECTIONS_PER_PROCESS = 96
+
+
+class Engine(Protocol):
+    @property
+    def name(self) -> str: ...
+
+    def connect(self, number: int) -> Client:
+        """A client for one thread. It gives a query's rows and, if the engine has versions, the one that it read."""
+
+
+@dataclass(frozen=True)
+class Reply:
+    query: Query
+    due: float
+    sent: float
+    done: float
+    rows: Rows | None = None
+    version: int | None = None
+    error: str | None = None
+
+    @property
+    def latency(self) -> float:
+        return self.done - self.due
+
+
+def ask(client: Client, query: Query, due: float) -> Reply:
+    sent = time.monotonic()
+    try:
+        rows, version = client(query)
+    except Exception as error:
+        return Reply(query, due, sent, time.monotonic(), error=str(error))
+    return Reply(query, due, sent, time.monotonic(), rows, version)
+
+
+def sleep_until(moment: float) -> None:
+    time.sleep(max(0, moment - time.monotonic()))
+
+
+def flatten(parts: Iterable[list[Reply]]) -> list[Reply]:
+    return [reply for part in parts for reply in part]
+
+
+def closed_loop(engine: Engine, clients: int, seconds: float, seed: str) -> list[Reply]:
+    """Each client sends its next query when the last is answered. The replies that arrive in time count."""
+    connections = [engine.connect(number) for number in range(clients)]
+    end = time.monotonic() + seconds
+
+    def keep_asking(number: int) -> list[Reply]:
+        replies = []
+        for query in fresh_queries(f"{seed}/{number}"):
+            reply = ask(connections[number], query, time.monotonic())
+            if reply.done > end:
+                break
+            replies.append(reply)
+        return replies
+
+    with ThreadPoolExecutor(clients) as pool:
+        return flatten(pool.map(keep_asking, range(clients)))
+
+
+def send_on_schedule(engine: Engine, start: float, schedule: list[tuple[float, Query]]) -> list[Reply]:
+    free: queue.SimpleQueue[Client] = queue.SimpleQueue()
+    for number in range(CONNECTIONS_PER_PROCESS):
+        free.put(engine.connect(number))
+
+    def send(query: Query, due: float) -> Reply:
+        client = free.get()
+        reply = ask(client, query, due)
+        free.put(client)
+        return reply
+
+    with ThreadPoolExecutor(CONNECTIONS_PER_PROCESS) as pool:
+        pending = []
+        for moment, query in schedule:
+            sleep_until(start + moment)
+            pending.append(pool.submit(send, query, start + moment))
+        return [future.result() for future in pending]
+
+
+def open_loop(engine: Engine, schedule: list[tuple[float, Query]], start: float) -> list[Reply]:
+    """Sends each query at its time, whatever became of the earlier ones. Latency counts from that time."""
+    rate = len(schedule) / max(schedule[-1][0], 1)
+    processes = min(1 + int(rate / RATE_PER_PROCESS), len(os.sched_getaffinity(0)))
+    shares = [schedule[number::processes] for number in range(processes)]
+    with ProcessPoolExecutor(processes, mp_context=get_context("spawn")) as pool:
+        return flatten(pool.map(partial(send_on_schedule, engine, start), shares))
