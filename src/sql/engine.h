@@ -13,6 +13,7 @@
 #include "base/cancel.h"
 #include "catalog/snapshot.h"
 #include "sql/exchange.h"
+#include "sql/split/options.h"
 #include "sql/statement.h"
 #include "sql/values.h"
 
@@ -21,6 +22,8 @@ class DataChunk;
 }
 
 namespace varve::sql {
+
+inline constexpr const char* kTimeZoneSetting = "timezone";
 
 using TextRow = std::vector<std::optional<std::string>>;
 
@@ -36,11 +39,11 @@ struct StatementContext {
   std::shared_ptr<catalog::Snapshot> snapshot;
   std::optional<catalog::Version> as_of;  // For tables without their own AT clause.
   std::vector<SystemTable> system_tables;
-  std::shared_ptr<Exchange> exchange;  // Not needed by Describe.
+  std::shared_ptr<Exchange> exchange;  // Describe needs it only for a PIVOT without an IN list.
   std::shared_ptr<const Cancellation> cancel;
   std::string user_name;
   Timestamp now;
-  // The session's settings that Engine::CheckSetting accepted, such as "timezone".
+  // For current_setting(). The time zone among them takes effect, and must have passed Engine::CheckSetting.
   std::map<std::string, std::string> settings;
 };
 
@@ -58,6 +61,7 @@ class Cursor : public Rows {
 struct EngineOptions {
   std::filesystem::path scratch_dir;
   uint64_t memory_bytes = 0;  // For the steps that finish on the coordinator; past it they spill or get 53200.
+  SplitOptions split;
 };
 
 // Plans queries, hands their fragments to an exchange and runs the rest on the calling thread. Thread-safe.
@@ -67,7 +71,8 @@ class Engine {
   explicit Engine(EngineOptions options);
   ~Engine();
 
-  // Keeps the given parameter types and infers the others; Execute then returns exactly the columns described.
+  // Keeps the given parameter types and infers the others; Execute then returns the types described, unless a table
+  // has changed since or they depend on a parameter's value. The rows of an INSERT are described as no columns.
   Description Describe(const Query& query, std::span<const TypeOid> parameter_types, StatementContext context);
   std::unique_ptr<Cursor> Execute(const Query& query, std::span<const Parameter> parameters, StatementContext context);
   // One line of text each.

@@ -36,6 +36,7 @@ constexpr auto kMappings = std::to_array<Mapping>({
     {ExceptionType::BINDER, "Referenced table", sqlstate::kUndefinedTable},
     {ExceptionType::BINDER, "Catalog \"", sqlstate::kUndefinedTable},
     {ExceptionType::BINDER, "Ambiguous reference", "42702"},
+    {ExceptionType::BINDER, "values were supplied", sqlstate::kSyntaxError},
     {ExceptionType::BINDER, "No function matches", sqlstate::kUndefinedFunction},
     {ExceptionType::BINDER, "Could not choose a best candidate", "42725"},
     {ExceptionType::BINDER, "GROUP BY", "42803"},

@@ -36,6 +36,8 @@ KeyKind KindOf(const LogicalType& type) {
     case LogicalTypeId::DATE:
     case LogicalTypeId::TIME:
     case LogicalTypeId::TIMESTAMP:
+    case LogicalTypeId::TIMESTAMP_SEC:
+    case LogicalTypeId::TIMESTAMP_MS:
     case LogicalTypeId::TIMESTAMP_NS:
     case LogicalTypeId::TIMESTAMP_TZ:
     case LogicalTypeId::UUID:

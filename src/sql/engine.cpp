@@ -1,0 +1,221 @@
+#include "sql/engine.h"
+
+#include <duckdb/function/cast/cast_function_set.hpp>
+#include <duckdb/planner/expression_binder.hpp>
+
+#include <set>
+
+#include "base/text.h"
+#include "sql/kernel.h"
+#include "sql/parse/parsed_query.h"
+#include "sql/pg_parameter.h"
+#include "sql/pg_types.h"
+#include "sql/plan/bound_query.h"
+#include "sql/plan/execution.h"
+#include "sql/plan/query_cursor.h"
+#include "sql/plan/signature.h"
+#include "sql/plan/workspace.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::LogicalType;
+
+constexpr size_t kMaxResultColumns = 32767;  // The protocol counts them in 16 bits.
+
+void CheckColumnCount(size_t count) {
+  if (count > kMaxResultColumns) throw Error("54011", "a result can have at most {} columns", kMaxResultColumns);
+}
+
+// Runs the query that finds a PIVOT's columns, at the statement's own snapshot.
+LogicalType FindPivotColumns(Workspace& workspace, const duckdb::SQLStatement& statement) {
+  BoundQuery query = BindQuery(workspace.connection(), statement, {});
+  if (query.types.size() != 1) throw Error(sqlstate::kSyntaxError, "the subquery of a PIVOT must return one column");
+  CastResult(query, {LogicalType::VARCHAR});
+  Execution execution(workspace, std::move(query));
+  execution.Start();
+
+  std::set<std::string> seen;
+  duckdb::Vector ordered(LogicalType::VARCHAR, kMaxResultColumns);
+  while (const auto chunk = execution.Next()) {
+    for (size_t row = 0; row < chunk->size(); ++row) {
+      const duckdb::Value value = chunk->GetValue(0, row);
+      if (value.IsNull() || !seen.insert(value.ToString()).second) continue;
+      CheckColumnCount(seen.size());
+      ordered.SetValue(seen.size() - 1, value);
+    }
+  }
+  return LogicalType::ENUM(ordered, seen.size());
+}
+
+void DefinePivotTypes(Workspace& workspace, const ParsedQuery& query) {
+  for (const ParsedQuery::PivotColumns& pivot : query.pivots) {
+    workspace.state().pivot_types.emplace(pivot.type_name, FindPivotColumns(workspace, *pivot.values));
+    workspace.ThrowIfCanceled();
+  }
+}
+
+void NameColumns(const ParsedQuery& query, std::vector<std::string>& names) {
+  CheckColumnCount(names.size());
+  if (query.column_names.size() > names.size()) {
+    throw Error(sqlstate::kSyntaxError, "more column names are given than the query has columns");
+  }
+  std::ranges::copy(query.column_names, names.begin());
+}
+
+// If there is none, no client was promised one, and binding with the values will tell whether the query is wrong.
+std::optional<Signature> SignatureIfAny(duckdb::ClientContext& connection, const ParsedQuery& query,
+                                        std::span<const Parameter> parameters) {
+  if (query.parameter_count == 0) return std::nullopt;
+  std::vector<TypeOid> declared(parameters.size());
+  std::ranges::transform(parameters, declared.begin(), &Parameter::type);
+  try {
+    return InferSignature(connection, query, declared);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+duckdb::Value ValueOf(Parameter parameter, const std::optional<LogicalType>& inferred,
+                      duckdb::ClientContext& connection) {
+  if (!inferred || TypeOfOid(parameter.type)) return ParameterValue(parameter, connection);
+  if (inferred->id() != duckdb::LogicalTypeId::DECIMAL) return ParameterValue(parameter, *inferred, connection);
+  parameter.type = OidOf(*inferred);  // A number keeps its own digits: 1.005 is not rounded to a column's cents.
+  return ParameterValue(parameter, connection);
+}
+
+// A constant can give a result a narrower type than its parameter promised; this widens it again.
+LogicalType PromisedType(const LogicalType& actual, const LogicalType* described, duckdb::ClientContext& connection) {
+  if (described != nullptr &&
+      (duckdb::ExpressionBinder::ContainsNullType(actual) || OidOf(actual) != OidOf(*described)) &&
+      duckdb::CastFunctionSet::ImplicitCastCost(connection, actual, *described) >= 0) {
+    return *described;
+  }
+  return duckdb::ExpressionBinder::ExchangeNullType(actual);
+}
+
+std::unique_ptr<Execution> Plan(Workspace& workspace, const ParsedQuery& query, std::span<const Parameter> parameters) {
+  if (parameters.size() < query.parameter_count)
+    throw Error("42P02", "there is no parameter ${}", query.parameter_count);
+  duckdb::ClientContext& connection = workspace.connection();
+  DefinePivotTypes(workspace, query);
+
+  const auto read_by_pivots = workspace.state().tables_read;
+  const std::optional<Signature> signature = SignatureIfAny(connection, query, parameters);
+  workspace.state().tables_read = read_by_pivots;  // Inference may look at other versions than the query will.
+  ParameterValues values;
+  for (size_t i = 0; i < query.parameter_count; ++i) {
+    values.emplace(std::to_string(i + 1),
+                   ValueOf(parameters[i], signature ? signature->parameters[i] : std::nullopt, connection));
+  }
+  BoundQuery bound = BindQuery(connection, *query.statement, std::move(values));
+  NameColumns(query, bound.names);
+
+  const bool described = signature && query.statement->type == duckdb::StatementType::SELECT_STATEMENT &&
+                         signature->types.size() == bound.types.size();
+  duckdb::vector<LogicalType> types;
+  for (size_t i = 0; i < bound.types.size(); ++i) {
+    types.push_back(PromisedType(bound.types[i], described ? &signature->types[i] : nullptr, connection));
+  }
+  CastResult(bound, types);
+  return std::make_unique<Execution>(workspace, std::move(bound));
+}
+
+double Milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
+
+}  // namespace
+
+struct Engine::State {
+  std::unique_ptr<Workspace> Open(StatementContext context, std::string text = {}) const {
+    return IntoKernel([&] { return std::make_unique<Workspace>(database, std::move(context), std::move(text)); });
+  }
+
+  std::shared_ptr<PlanningDatabase> database;  // Shared with cursors.
+};
+
+Engine::Engine(EngineOptions options)
+    : state_(std::make_unique<State>(IntoKernel([&] { return std::make_shared<PlanningDatabase>(options); }))) {}
+
+Engine::~Engine() = default;
+
+Description Engine::Describe(const Query& query, std::span<const TypeOid> parameter_types, StatementContext context) {
+  const ParsedQuery& parsed = *query.parsed;
+  const auto workspace = state_->Open(std::move(context), parsed.text);
+  return workspace->Run([&] {
+    DefinePivotTypes(*workspace, parsed);
+    Signature signature = InferSignature(workspace->connection(), parsed, parameter_types);
+    Description description;
+    for (size_t i = 0; i < signature.parameters.size(); ++i) {
+      const bool declared = i < parameter_types.size() && TypeOfOid(parameter_types[i]);
+      description.parameters.push_back(declared ? parameter_types[i]
+                                                : signature.parameters[i].transform(OidOf).value_or(kTextOid));
+    }
+    if (parsed.statement->type == duckdb::StatementType::INSERT_STATEMENT) return description;
+    NameColumns(parsed, signature.names);
+    description.columns = DescribeColumns(signature.names, signature.types);
+    // A decimal's width and scale may follow a parameter's value.
+    for (ResultColumn& column : *description.columns) {
+      if (parsed.parameter_count > 0) column.modifier = -1;
+    }
+    return description;
+  });
+}
+
+std::unique_ptr<Cursor> Engine::Execute(const Query& query, std::span<const Parameter> parameters,
+                                        StatementContext context) {
+  auto workspace = state_->Open(std::move(context), query.parsed->text);
+  auto execution = workspace->Run([&] { return Plan(*workspace, *query.parsed, parameters); });
+  workspace->Run([&] { execution->Start(); });
+  return MakeCursor(std::move(workspace), std::move(execution));
+}
+
+std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<const Parameter> parameters,
+                                         StatementContext context) {
+  const Instant began = Now();
+  const auto workspace = state_->Open(std::move(context), explain.query.parsed->text);
+  return workspace->Run([&] {
+    const auto execution = Plan(*workspace, *explain.query.parsed, parameters);
+    const Duration planning = Now() - began;
+    std::vector<std::string> lines = execution->DescribeCoordinatorPlan();
+    if (!explain.analyze) {
+      lines.append_range(execution->DescribeFragments());
+      return lines;
+    }
+    const Instant started = Now();
+    uint64_t rows = 0;
+    execution->Start();
+    while (const auto chunk = execution->Next()) rows += chunk->size();
+    const Duration running = Now() - started;
+    lines.append_range(execution->DescribeFragments());
+    lines.push_back(fmt::format("Rows: {}", rows));
+    lines.push_back(fmt::format("Planning time: {:.3f} ms", Milliseconds(planning)));
+    lines.push_back(fmt::format("Execution time: {:.3f} ms", Milliseconds(running)));
+    return lines;
+  });
+}
+
+std::string Engine::CheckSetting(const std::string& name, const std::optional<std::string>& value) {
+  if (name != kTimeZoneSetting) throw Error(sqlstate::kUndefinedObject, "there is no setting \"{}\"", name);
+  if (!value) return "UTC";
+  const auto workspace = state_->Open({});
+  duckdb::ClientContext& connection = workspace->connection();
+  try {
+    duckdb::Value zone(*value);
+    duckdb::DBConfig::GetConfig(connection)
+        .extension_parameters.at(name)
+        .set_function(connection, duckdb::SetScope::SESSION, zone);
+    return zone.ToString();
+  } catch (const duckdb::Exception&) {
+    throw Error(sqlstate::kInvalidParameter, "unknown time zone \"{}\"; pg_timezone_names() lists them", *value);
+  }
+}
+
+Timestamp Engine::ParseTimestamp(const std::string& text, const std::map<std::string, std::string>& settings) {
+  const auto workspace = state_->Open({.settings = settings});
+  return workspace->Run([&] {
+    const duckdb::Value instant = duckdb::Value(text).CastAs(workspace->connection(), LogicalType::TIMESTAMP_TZ);
+    return Timestamp(Duration(instant.GetValueUnsafe<int64_t>()));
+  });
+}
+
+}  // namespace varve::sql

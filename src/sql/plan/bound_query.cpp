@@ -1,0 +1,78 @@
+#include "sql/plan/bound_query.h"
+
+#include <duckdb/catalog/catalog_entry/table_catalog_entry.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
+#include <duckdb/planner/operator/logical_insert.hpp>
+#include <duckdb/planner/operator/logical_projection.hpp>
+#include <duckdb/planner/planner.hpp>
+
+#include "base/error.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::make_uniq;
+using Plan = duckdb::unique_ptr<duckdb::LogicalOperator>;
+using Expressions = duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>;
+
+Plan Project(duckdb::Binder& binder, Expressions columns, Plan input) {
+  auto projection = make_uniq<duckdb::LogicalProjection>(binder.GenerateTableIndex(), std::move(columns));
+  projection->children.push_back(std::move(input));
+  return projection;
+}
+
+// DuckDB has matched and cast the given columns. In place of the insertion goes a projection that orders them and adds
+// NULL for the others.
+void KeepInsertedRows(BoundQuery& query) {
+  Plan* node = &query.plan;
+  while ((*node)->type == duckdb::LogicalOperatorType::LOGICAL_MATERIALIZED_CTE) node = &(*node)->children.back();
+  auto& insert = (*node)->Cast<duckdb::LogicalInsert>();
+  const auto given = insert.children[0]->GetColumnBindings();
+  Expressions columns;
+  for (const duckdb::ColumnDefinition& column : insert.table.GetColumns().Physical()) {
+    const duckdb::idx_t source =
+        insert.column_index_map.empty() ? column.Physical().index : insert.column_index_map[column.Physical()];
+    if (source == duckdb::DConstants::INVALID_INDEX) {
+      columns.push_back(make_uniq<duckdb::BoundConstantExpression>(duckdb::Value(column.Type())));
+    } else {
+      columns.push_back(make_uniq<duckdb::BoundColumnRefExpression>(column.Type(), given[source]));
+    }
+  }
+  const auto names = insert.table.GetColumns().GetColumnNames();
+  query.names.assign(names.begin(), names.end());
+  query.types = insert.table.GetTypes();
+  *node = Project(*query.binder, std::move(columns), std::move(insert.children[0]));
+}
+
+}  // namespace
+
+BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement,
+                     ParameterValues parameters) {
+  duckdb::Planner planner(connection);
+  planner.parameter_data = std::move(parameters);
+  planner.binder->SetCanContainNulls(true);
+  planner.CreatePlan(statement.Copy());
+  planner.binder->parameters = nullptr;  // They lived on CreatePlan's stack.
+  if (!planner.plan || !planner.properties.bound_all_parameters) {
+    throw Error(sqlstate::kIndeterminateType, "the type of a parameter is unclear; give it a cast");
+  }
+  BoundQuery query{planner.binder, std::move(planner.plan), std::move(planner.names), std::move(planner.types)};
+  if (statement.type == duckdb::StatementType::INSERT_STATEMENT) KeepInsertedRows(query);
+  return query;
+}
+
+void CastResult(BoundQuery& query, const duckdb::vector<duckdb::LogicalType>& types) {
+  if (types == query.types) return;
+  const auto bindings = query.plan->GetColumnBindings();
+  Expressions columns;
+  for (size_t i = 0; i < types.size(); ++i) {
+    auto column = make_uniq<duckdb::BoundColumnRefExpression>(query.types[i], bindings[i]);
+    columns.push_back(duckdb::BoundCastExpression::AddCastToType(query.binder->context, std::move(column), types[i]));
+  }
+  query.plan = Project(*query.binder, std::move(columns), std::move(query.plan));
+  query.types = types;
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/logical_operator.hpp>
+
+#include <string>
+
+namespace varve::sql {
+
+using ParameterValues = duckdb::case_insensitive_map_t<duckdb::BoundParameterData>;  // By number, as text.
+
+// A logical plan before optimisation.
+struct BoundQuery {
+  duckdb::shared_ptr<duckdb::Binder> binder;
+  duckdb::unique_ptr<duckdb::LogicalOperator> plan;
+  duckdb::vector<std::string> names;
+  duckdb::vector<duckdb::LogicalType> types;  // A bare NULL still has the type "NULL".
+};
+
+// Binds a copy of a SELECT, or of an INSERT as the query for its table's rows. Parameters become constants, so that
+// they prune files like any other.
+BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement,
+                     ParameterValues parameters);
+
+void CastResult(BoundQuery& query, const duckdb::vector<duckdb::LogicalType>& types);
+
+}  // namespace varve::sql

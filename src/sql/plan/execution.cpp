@@ -1,0 +1,55 @@
+#include "sql/plan/execution.h"
+
+#include <duckdb/execution/physical_plan_generator.hpp>
+#include <duckdb/main/prepared_statement_data.hpp>
+#include <duckdb/optimizer/optimizer.hpp>
+#include <duckdb/parser/statement/select_statement.hpp>
+
+#include "sql/plan/pruning.h"
+
+namespace varve::sql {
+
+Execution::Execution(Workspace& workspace, BoundQuery query) : workspace_(workspace), query_(std::move(query)) {
+  query_.plan = duckdb::Optimizer(*query_.binder, workspace_.connection()).Optimize(std::move(query_.plan));
+  PruneScans(*query_.plan);
+  fragments_ = Split(*query_.binder, query_.plan, workspace_.split());
+}
+
+Execution::~Execution() {
+  workspace_.connection().Interrupt();  // Or DuckDB would finish the queued tasks before it drops them.
+  workspace_.connection().CancelTransaction();
+}
+
+std::vector<std::string> Execution::DescribeCoordinatorPlan() const {
+  return duckdb::StringUtil::Split(query_.plan->ToString(), '\n');
+}
+
+void Execution::Start() {
+  duckdb::ClientContext& connection = workspace_.connection();
+  const auto prepared = duckdb::make_shared_ptr<duckdb::PreparedStatementData>(duckdb::StatementType::SELECT_STATEMENT);
+  prepared->names = query_.names;
+  prepared->types = query_.types;
+  prepared->properties.allow_stream_result = true;
+  prepared->unbound_statement = duckdb::make_uniq<duckdb::SelectStatement>();  // Required, and never looked at.
+  prepared->physical_plan = duckdb::PhysicalPlanGenerator(connection).Plan(std::move(query_.plan));
+
+  const std::shared_ptr<Exchange>& exchange = workspace_.state().context.exchange;
+  if (!exchange) throw Error(sqlstate::kNotSupported, "this PIVOT needs an IN list to be described before it runs");
+  fragments_->Start(*exchange);
+
+  duckdb::vector<duckdb::Value> no_values;
+  pending_ = duckdb::PreparedStatement(connection.shared_from_this(), prepared, "", {}).PendingQuery(no_values);
+  if (pending_->HasError()) pending_->ThrowError();
+  workspace_.ThrowIfCanceled();  // Starting a query clears an earlier interrupt.
+}
+
+duckdb::unique_ptr<duckdb::DataChunk> Execution::Next() {
+  if (finished_) return nullptr;
+  if (!result_) result_ = pending_->Execute();
+  auto chunk = result_->HasError() ? nullptr : result_->Fetch();
+  if (result_->HasError()) result_->ThrowError();
+  finished_ = !chunk;
+  return chunk;
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,82 @@
+#include "sql/plan/query_cursor.h"
+
+#include "sql/column_type.h"
+#include "sql/pg_row_encoder.h"
+#include "sql/pg_types.h"
+
+namespace varve::sql {
+namespace {
+
+class QueryCursor : public Cursor {
+ public:
+  QueryCursor(std::unique_ptr<Workspace> workspace, std::unique_ptr<Execution> execution)
+      : workspace_(std::move(workspace)),
+        execution_(std::move(execution)),
+        columns_(DescribeColumns(execution_->names(), execution_->types())) {}
+
+  const std::vector<ResultColumn>& columns() const override { return columns_; }
+
+  std::vector<catalog::pb::Column> TableColumns() const override {
+    return MakeColumns(execution_->names(), execution_->types());
+  }
+
+  std::vector<catalog::TableId> TablesRead() const override {
+    const auto& tables = workspace_->state().tables_read;
+    return {tables.begin(), tables.end()};
+  }
+
+  duckdb::DataChunk* NextChunk() override {
+    return Step([&] { return Advance(); });
+  }
+
+  size_t Encode(size_t limit, std::span<const Format> formats, std::string& out) override {
+    return Step([&]() -> size_t {
+      if ((!chunk_ || encoded_ == chunk_->size()) && Advance() == nullptr) return 0;
+      const size_t rows = EncodeRows(workspace_->connection(), *chunk_, encoded_, limit, formats, out);
+      encoded_ += rows;
+      return rows;
+    });
+  }
+
+ private:
+  duckdb::DataChunk* Advance() {
+    chunk_ = execution_->Next();
+    encoded_ = 0;
+    return chunk_.get();
+  }
+
+  // A result that was cut short keeps failing, so that it never seems to end well.
+  template <typename Function>
+  std::invoke_result_t<Function> Step(Function function) {
+    if (failure_) throw Error(*failure_);
+    try {
+      return workspace_->Run(function);
+    } catch (const Error& error) {
+      failure_ = error;
+      throw;
+    }
+  }
+
+  std::unique_ptr<Workspace> workspace_;
+  std::unique_ptr<Execution> execution_;
+  std::vector<ResultColumn> columns_;
+  duckdb::unique_ptr<duckdb::DataChunk> chunk_;
+  size_t encoded_ = 0;  // Rows of chunk_.
+  std::optional<Error> failure_;
+};
+
+}  // namespace
+
+std::vector<ResultColumn> DescribeColumns(const std::vector<std::string>& names,
+                                          const std::vector<duckdb::LogicalType>& types) {
+  std::vector<ResultColumn> columns;
+  columns.reserve(names.size());
+  for (size_t i = 0; i < names.size(); ++i) columns.push_back(DescribeColumn(names[i], types[i]));
+  return columns;
+}
+
+std::unique_ptr<Cursor> MakeCursor(std::unique_ptr<Workspace> workspace, std::unique_ptr<Execution> execution) {
+  return std::make_unique<QueryCursor>(std::move(workspace), std::move(execution));
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,75 @@
+#include "sql/plan/session_functions.h"
+
+#include <duckdb/catalog/catalog.hpp>
+#include <duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp>
+#include <duckdb/catalog/catalog_entry/scalar_macro_catalog_entry.hpp>
+#include <duckdb/execution/expression_executor.hpp>
+#include <duckdb/function/scalar_macro_function.hpp>
+#include <duckdb/parser/parsed_data/create_scalar_function_info.hpp>
+#include <duckdb/parser/parser.hpp>
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
+
+#include "base/text.h"
+#include "sql/kernel.h"
+#include "sql/plan/statement_state.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::ClientContext;
+using duckdb::LogicalType;
+using Input = duckdb::FunctionBindExpressionInput;
+using Bound = duckdb::unique_ptr<duckdb::Expression>;
+
+Bound Constant(const std::string& text) { return duckdb::make_uniq<duckdb::BoundConstantExpression>(text); }
+
+// Drivers read PostgreSQL's version number from the start.
+Bound Version(Input&) { return Constant("PostgreSQL 16.0 (Varve " VARVE_VERSION ")"); }
+
+Bound QueryText(Input& input) { return Constant(StatementState::Find(input.context)->text); }
+
+Bound Setting(Input& input) {
+  const duckdb::Expression& argument = *input.children.at(0);
+  if (argument.HasParameter()) throw duckdb::ParameterNotResolvedException();
+  if (!argument.IsFoldable()) ThrowThroughKernel(Error(sqlstate::kNotSupported, "current_setting needs a constant"));
+  const std::string name = Lowercase(duckdb::ExpressionExecutor::EvaluateScalar(input.context, argument).ToString());
+  const StatementContext& session = StatementState::Find(input.context)->context;
+  if (name == "session_authorization") return Constant(session.user_name);
+  if (name == kTimeZoneSetting) return Constant(input.context.GetClientProperties().time_zone);
+  if (const auto found = session.settings.find(name); found != session.settings.end()) return Constant(found->second);
+  ThrowThroughKernel(Error(sqlstate::kUndefinedObject, "there is no setting \"{}\"", name));
+}
+
+duckdb::CatalogEntry& BuiltIn(ClientContext& connection, const std::string& name) {
+  return duckdb::Catalog::GetSystemCatalog(connection)
+      .GetEntry(connection, duckdb::CatalogType::SCALAR_FUNCTION_ENTRY, DEFAULT_SCHEMA, name);
+}
+
+duckdb::ScalarFunction& ReplaceFunction(ClientContext& connection, const std::string& name,
+                                        duckdb::function_bind_expression_t bind) {
+  auto& function = BuiltIn(connection, name).Cast<duckdb::ScalarFunctionCatalogEntry>().functions.functions.at(0);
+  function.bind = nullptr;
+  function.bind_expression = bind;
+  function.return_type = LogicalType::VARCHAR;
+  function.null_handling = duckdb::FunctionNullHandling::DEFAULT_NULL_HANDLING;
+  return function;
+}
+
+}  // namespace
+
+void ReplaceSessionFunctions(ClientContext& connection) {
+  ReplaceFunction(connection, "current_query", QueryText);
+  for (const auto& [name, bind] : {std::pair("version", Version), std::pair("current_setting", Setting)}) {
+    duckdb::CreateScalarFunctionInfo qualified(ReplaceFunction(connection, name, bind));
+    qualified.schema = "pg_catalog";
+    duckdb::Catalog& system = duckdb::Catalog::GetSystemCatalog(connection);
+    system.CreateFunction(duckdb::CatalogTransaction::GetSystemTransaction(*connection.db), qualified);
+  }
+  for (const char* name : {"current_role", "current_user", "session_user"}) {
+    auto& macro = *BuiltIn(connection, name).Cast<duckdb::ScalarMacroCatalogEntry>().macros.at(0);
+    macro.Cast<duckdb::ScalarMacroFunction>().expression =
+        std::move(duckdb::Parser::ParseExpressionList("current_setting('session_authorization')").at(0));
+  }
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,223 @@
+// DuckDB infers a parameter's type where a cast or a comparison dictates it, and otherwise puts off binding until it
+// has values. PostgreSQL's clients want the types first, so we bind again with guesses and then with sample values.
+
+#include "sql/plan/signature.h"
+
+#include <duckdb/common/type_visitor.hpp>
+#include <duckdb/parser/expression/list.hpp>
+#include <duckdb/parser/parsed_expression_iterator.hpp>
+#include <duckdb/parser/query_node/select_node.hpp>
+#include <duckdb/parser/statement/insert_statement.hpp>
+#include <duckdb/parser/statement/select_statement.hpp>
+#include <duckdb/parser/tableref/basetableref.hpp>
+#include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/bound_parameter_map.hpp>
+#include <duckdb/planner/expression_binder.hpp>
+
+#include "base/text.h"
+#include "sql/kernel.h"
+#include "sql/pg_types.h"
+#include "sql/plan/bound_query.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::ExpressionClass;
+using duckdb::LogicalType;
+using duckdb::LogicalTypeId;
+using duckdb::ParsedExpression;
+using ExpressionPointer = duckdb::unique_ptr<ParsedExpression>;
+
+constexpr int kMaxAttempts = 32;
+
+struct Slot {
+  std::optional<LogicalType> type;
+  bool sampled = false;  // Bound as a constant, for functions that need one. Without a type, as a string literal.
+  bool list = false;     // Seen in x = ANY($n), and bound as one of its elements.
+};
+using Slots = std::vector<Slot>;
+
+// Gives a parameter its type and leaves the names of result columns as they were.
+class SilentCast : public duckdb::CastExpression {
+ public:
+  using CastExpression::CastExpression;
+  std::string ToString() const override { return child->ToString(); }
+  ExpressionPointer Copy() const override {
+    auto copy = duckdb::make_uniq<SilentCast>(cast_type, child->Copy());
+    copy->SetAlias(GetAlias());
+    return copy;
+  }
+};
+
+// Writes what is known of the parameters into a statement.
+class Annotator {
+ public:
+  explicit Annotator(Slots& slots) : slots_(slots) {}
+
+  void Visit(duckdb::SQLStatement& statement) {
+    if (statement.type == duckdb::StatementType::SELECT_STATEMENT) {
+      Visit(*statement.Cast<duckdb::SelectStatement>().node);
+      return;
+    }
+    auto& insert = statement.Cast<duckdb::InsertStatement>();
+    for (auto& named : insert.cte_map.map) Visit(*named.second->query);
+    if (insert.select_statement) Visit(*insert.select_statement);
+  }
+
+ private:
+  Slot* SlotOf(const ParsedExpression& expression) {
+    if (expression.GetExpressionClass() != ExpressionClass::PARAMETER) return nullptr;
+    return &slots_.at(std::stoul(expression.Cast<duckdb::ParameterExpression>().identifier) - 1);
+  }
+
+  void Visit(duckdb::QueryNode& node) {
+    duckdb::ParsedExpressionIterator::EnumerateQueryNodeChildren(
+        node, [&](ExpressionPointer& expression) { Visit(expression); },
+        [&](duckdb::TableRef& table) { Visit(table); });
+  }
+
+  // Which version a parameter will name is unknown, so the present one stands in.
+  void Visit(duckdb::TableRef& table) {
+    if (table.type != duckdb::TableReferenceType::BASE_TABLE) return;
+    auto& at = table.Cast<duckdb::BaseTableRef>().at_clause;
+    if (!at || !at->ExpressionMutable()->HasParameter()) return;
+    if (Slot* slot = SlotOf(*at->ExpressionMutable()); slot != nullptr && !slot->type) {
+      slot->type = Lowercase(at->Unit()) == "version" ? LogicalType::BIGINT : LogicalType::TIMESTAMP_TZ;
+    }
+    at.reset();
+  }
+
+  void Visit(ExpressionPointer& expression) {
+    if (expression->GetExpressionClass() == ExpressionClass::SUBQUERY && !CompareWithElement(expression)) {
+      Visit(*expression->Cast<duckdb::SubqueryExpression>().subquery);
+    }
+    duckdb::ParsedExpressionIterator::EnumerateChildren(*expression, [&](ExpressionPointer& child) { Visit(child); });
+    if (const Slot* slot = SlotOf(*expression); slot != nullptr && slot->type && !slot->sampled) {
+      const std::string alias = expression->GetAlias();
+      expression = duckdb::make_uniq<SilentCast>(*slot->type, std::move(expression));
+      expression->SetAlias(alias);
+    }
+  }
+
+  // The parser reads x = ANY($n) as a subquery over unnest($n), where nothing would tell the elements' type.
+  bool CompareWithElement(ExpressionPointer& expression) {
+    auto& any = expression->Cast<duckdb::SubqueryExpression>();
+    if (any.subquery_type != duckdb::SubqueryType::ANY) return false;
+    if (any.subquery->node->type != duckdb::QueryNodeType::SELECT_NODE) return false;
+    ParsedExpression& item = *any.subquery->node->Cast<duckdb::SelectNode>().select_list.front();
+    if (item.GetExpressionClass() != ExpressionClass::FUNCTION) return false;
+    auto& call = item.Cast<duckdb::FunctionExpression>();
+    Slot* slot = call.function_name == "unnest" && call.children.size() == 1 ? SlotOf(*call.children[0]) : nullptr;
+    if (slot == nullptr || (slot->type && !slot->list)) return false;
+    slot->list = true;
+    const std::string name = any.GetName();
+    expression = duckdb::make_uniq<duckdb::ComparisonExpression>(any.comparison_type, std::move(any.child),
+                                                                 std::move(call.children[0]));
+    expression->SetAlias(name);
+    return true;
+  }
+
+  Slots& slots_;
+};
+
+// DuckDB folds a function of NULL without working out its type, so numbers are sampled as 1.
+duckdb::Value SampleOf(const Slot& slot) {
+  if (!slot.type) return duckdb::Value(LogicalType::VARCHAR);
+  if (slot.type->id() == LogicalTypeId::DECIMAL) return duckdb::Value::DECIMAL(int16_t{10}, 2, 1);
+  return slot.type->IsNumeric() ? duckdb::Value::Numeric(*slot.type, 1) : duckdb::Value(*slot.type);
+}
+
+// LogicalType::IsComplete denies this of every decimal.
+bool IsKnown(const LogicalType& type) {
+  return !duckdb::TypeVisitor::Contains(type, [](const LogicalType& part) {
+    const bool needs_details = part.IsNested() || part.id() == LogicalTypeId::DECIMAL;
+    return !part.IsValid() || part.id() == LogicalTypeId::ANY || (needs_details && !part.AuxInfo());
+  });
+}
+
+class Inference {
+ public:
+  Inference(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement)
+      : connection_(connection), statement_(statement) {}
+
+  std::optional<Signature> Search(Slots slots) {
+    if (++attempts_ > kMaxAttempts) return std::nullopt;
+    std::vector<size_t> met;
+    if (auto signature = Attempt(slots, met)) return signature;
+
+    std::vector<size_t> open = met;
+    std::erase_if(open, [&](size_t i) { return slots[i].type.has_value(); });
+    if (open.empty()) {
+      for (const size_t i : met) slots[i].sampled = true;
+      return met.empty() ? std::nullopt : Search(std::move(slots));
+    }
+    for (const Slot& guess : {Slot{.sampled = true}, Slot{LogicalType::DECIMAL(18, 3)}, Slot{LogicalType::INTEGER}}) {
+      for (const size_t i : open) slots[i] = {guess.type, guess.sampled, slots[i].list};
+      if (auto signature = Search(slots)) return signature;
+    }
+    return std::nullopt;
+  }
+
+  Error failure() const {
+    return failure_.value_or(Error(sqlstate::kIndeterminateType, "the type of a parameter is unclear; give it a cast"));
+  }
+
+ private:
+  // Learns what it can even if it fails, and lists in `met` the unsampled parameters that the binder reached.
+  std::optional<Signature> Attempt(Slots& slots, std::vector<size_t>& met) {
+    const auto statement = statement_.Copy();
+    Annotator(slots).Visit(*statement);
+    ParameterValues samples;
+    for (size_t i = 0; i < slots.size(); ++i) {
+      if (slots[i].sampled) samples.emplace(std::to_string(i + 1), SampleOf(slots[i]));
+    }
+    duckdb::BoundParameterMap parameters(samples);
+    std::optional<Signature> signature = TryBind(*statement, parameters);
+
+    for (const auto& [number, data] : parameters.GetParameters()) {
+      Slot& slot = slots[met.emplace_back(std::stoul(number) - 1)];
+      if (!slot.type && IsKnown(data->return_type)) slot.type = LogicalType::NormalizeType(data->return_type);
+    }
+    if (!signature || !std::ranges::all_of(signature->types, IsKnown)) return std::nullopt;
+    for (const Slot& slot : slots) {
+      signature->parameters.push_back(slot.list ? LogicalType::LIST(slot.type.value_or(LogicalType::VARCHAR))
+                                                : slot.type);
+    }
+    return signature;
+  }
+
+  std::optional<Signature> TryBind(duckdb::SQLStatement& statement, duckdb::BoundParameterMap& parameters) {
+    const auto binder = duckdb::Binder::CreateBinder(connection_);
+    binder->parameters = &parameters;
+    try {
+      duckdb::BoundStatement bound = binder->Bind(statement);
+      return Signature{.names = std::move(bound.names), .types = std::move(bound.types)};
+    } catch (const duckdb::Exception&) {
+      const Error error = CurrentKernelError();
+      if (!failure_ && error.code() != sqlstate::kIndeterminateType) failure_ = error;
+      return std::nullopt;
+    }
+  }
+
+  duckdb::ClientContext& connection_;
+  const duckdb::SQLStatement& statement_;
+  int attempts_ = 0;
+  std::optional<Error> failure_;  // The first, which owes least to our guesses.
+};
+
+}  // namespace
+
+Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& query,
+                         std::span<const TypeOid> declared) {
+  Slots slots(std::max(query.parameter_count, declared.size()));
+  for (size_t i = 0; i < declared.size(); ++i) {
+    // Text may stand for anything, as a string literal does.
+    if (const auto type = TypeOfOid(declared[i]); type != LogicalType::VARCHAR) slots[i].type = type;
+  }
+  Inference inference(connection, *query.statement);
+  std::optional<Signature> signature = inference.Search(std::move(slots));
+  if (!signature) throw inference.failure();
+  return *std::move(signature);
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <duckdb/catalog/catalog_entry.hpp>
+#include <duckdb/common/case_insensitive_map.hpp>
+#include <duckdb/main/client_context.hpp>
+#include <duckdb/main/client_context_state.hpp>
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <tuple>
+
+#include "sql/engine.h"
+
+namespace varve::sql {
+
+// What a connection knows while it serves one statement, and forgets afterwards. Our catalog and functions keep nothing
+// themselves, so a statement cannot see another's.
+struct StatementState : duckdb::ClientContextState {
+  static constexpr const char* kKey = "varve_statement";
+
+  // Null while the engine sets itself up.
+  static StatementState* Find(duckdb::ClientContext& connection) {
+    return connection.registered_state->Get<StatementState>(kKey).get();
+  }
+
+  catalog::Version default_version() const { return context.as_of ? *context.as_of : context.snapshot->version(); }
+
+  StatementContext context;
+  std::string text;
+  std::set<catalog::TableId> tables_read;  // At the snapshot's own version.
+  // DuckDB's plans refer to these. By schema, lowercase name and version.
+  std::map<std::tuple<std::string, std::string, catalog::Version>, std::unique_ptr<duckdb::CatalogEntry>> tables;
+  duckdb::case_insensitive_map_t<duckdb::LogicalType> pivot_types;
+  duckdb::case_insensitive_map_t<std::unique_ptr<duckdb::CatalogEntry>> types;
+};
+
+}  // namespace varve::sql

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
+#include <duckdb/function/table_function.hpp>
+
+#include <memory>
+
+#include "catalog/snapshot.h"
+#include "sql/engine.h"
+
+// Our tables as entries of DuckDB's catalog, made for one statement.
+namespace varve::sql {
+
+std::unique_ptr<duckdb::CatalogEntry> MakeTableEntry(duckdb::SchemaCatalogEntry& schema,
+                                                     const catalog::TableDefinition& definition,
+                                                     catalog::Version version);
+
+// For the statement's system table number `index`.
+std::unique_ptr<duckdb::CatalogEntry> MakeSystemEntry(duckdb::SchemaCatalogEntry& schema, const SystemTable& table,
+                                                      size_t index);
+
+// Must be registered for DuckDB to copy plans that read system tables.
+duckdb::TableFunction SystemScanFunction();
+
+}  // namespace varve::sql

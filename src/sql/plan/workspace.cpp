@@ -1,0 +1,121 @@
+#include "sql/plan/workspace.h"
+
+#include <duckdb/catalog/catalog_search_path.hpp>
+#include <duckdb/main/client_data.hpp>
+#include <duckdb/main/database_manager.hpp>
+#include <duckdb/main/extension/extension_loader.hpp>
+#include <duckdb/transaction/meta_transaction.hpp>
+
+#include <spdlog/spdlog.h>
+
+#include "sql/plan/guard.h"
+#include "sql/plan/session_functions.h"
+#include "sql/plan/snapshot_catalog.h"
+#include "sql/plan/table_entries.h"
+#include "sql/split/splitter.h"
+#include "sql/table_scan.h"
+
+namespace varve::sql {
+namespace {
+
+constexpr size_t kMaxIdleConnections = 256;
+
+const std::filesystem::path& Created(const std::filesystem::path& folder) {
+  std::filesystem::create_directories(folder);
+  return folder;
+}
+
+std::unique_ptr<duckdb::DBConfig> PlanningConfig(const std::filesystem::path& spill_dir, uint64_t memory_bytes) {
+  auto config = KernelConfig({.scratch_dir = spill_dir, .memory_bytes = memory_bytes});
+  config->options.disabled_optimizers.insert(kPassesToDisable.begin(), kPassesToDisable.end());
+  config->storage_extensions[kDatabaseName] = SnapshotStorage();
+  return config;
+}
+
+void Command(duckdb::Connection& connection, const std::string& text) {
+  const auto result = connection.Query(text);
+  if (result->HasError()) result->ThrowError();
+}
+
+}  // namespace
+
+PlanningDatabase::PlanningDatabase(const EngineOptions& options)
+    : split_(options.split),
+      spill_dir_(Created(options.scratch_dir)),
+      database_(nullptr, PlanningConfig(spill_dir_.path(), options.memory_bytes).get()) {
+  duckdb::ExtensionLoader loader(*database_.instance, kDatabaseName);
+  loader.RegisterFunction(TableScanFunction());
+  loader.RegisterFunction(SystemScanFunction());
+
+  duckdb::Connection setup(database_);
+  duckdb::ClientContext& connection = *setup.context;
+  Command(setup, fmt::format("ATTACH '' AS {0} (TYPE {0})", kDatabaseName));
+  connection.RunFunctionInTransaction([&] {
+    duckdb::DatabaseManager::Get(connection).SetDefaultDatabase(connection, kDatabaseName);
+    ReplaceSessionFunctions(connection);
+    DisarmFunctions(connection);
+  });
+  Command(setup, "DETACH memory");
+  Command(setup, "SET enable_external_access = false");
+  Command(setup, "SET lock_configuration = true");
+}
+
+std::unique_ptr<duckdb::Connection> PlanningDatabase::Take() {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!idle_.empty()) {
+      auto connection = std::move(idle_.back());
+      idle_.pop_back();
+      return connection;
+    }
+  }
+  auto connection = std::make_unique<duckdb::Connection>(database_);
+  duckdb::ClientContext& fresh = *connection->context;
+  fresh.config.use_replacement_scans = false;
+  fresh.config.streaming_buffer_size = 1;  // One chunk: the first rows leave at once, and an idle cursor holds little.
+  duckdb::ClientData::Get(fresh).catalog_search_path->Set(
+      duckdb::CatalogSearchEntry(kDatabaseName, catalog::kDefaultSchema), duckdb::CatalogSetPathType::SET_DIRECTLY);
+  return connection;
+}
+
+void PlanningDatabase::Return(std::unique_ptr<duckdb::Connection> connection) {
+  const std::lock_guard lock(mutex_);
+  if (idle_.size() < kMaxIdleConnections) idle_.push_back(std::move(connection));
+}
+
+Workspace::Workspace(std::shared_ptr<PlanningDatabase> database, StatementContext context, std::string text)
+    : database_(std::move(database)),
+      connection_(database_->Take()),
+      state_(duckdb::make_shared_ptr<StatementState>()) {
+  state_->context = std::move(context);
+  state_->text = std::move(text);
+  const StatementContext& session = state_->context;
+  connection().registered_state->Insert(StatementState::kKey, state_);
+  if (const auto zone = session.settings.find(kTimeZoneSetting); zone != session.settings.end()) {
+    connection().config.set_variables[kTimeZoneSetting] = zone->second;
+  }
+  connection().transaction.SetAutoCommit(false);
+  duckdb::MetaTransaction::Get(connection()).start_timestamp =
+      duckdb::timestamp_t(session.now.time_since_epoch().count());
+  if (session.cancel) on_cancel_.emplace(session.cancel->token(), [this] { connection().Interrupt(); });
+}
+
+Workspace::~Workspace() {
+  on_cancel_.reset();
+  try {
+    connection().CancelTransaction();  // Clears an interrupt.
+    connection().transaction.Rollback(nullptr);
+    connection().registered_state->Remove(StatementState::kKey);
+    connection().registered_state->Remove(BoundTables::kKey);
+    connection().config.set_variables.clear();
+    database_->Return(std::move(connection_));
+  } catch (...) {
+    spdlog::warn("closing a SQL connection that could not be cleared: {}", CurrentKernelError().what());
+  }
+}
+
+void Workspace::ThrowIfCanceled() const {
+  if (state_->context.cancel) state_->context.cancel->ThrowIfCanceled();
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <duckdb.hpp>
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/files.h"
+#include "sql/engine.h"
+#include "sql/kernel.h"
+#include "sql/plan/statement_state.h"
+
+namespace varve::sql {
+
+// The coordinator's DuckDB instance, closed to the host, and its idle connections. Thread-safe.
+class PlanningDatabase {
+ public:
+  explicit PlanningDatabase(const EngineOptions& options);
+
+  const SplitOptions& split() const { return split_; }
+  std::unique_ptr<duckdb::Connection> Take();
+  void Return(std::unique_ptr<duckdb::Connection> connection);
+
+ private:
+  SplitOptions split_;
+  ScratchDir spill_dir_;
+  duckdb::DuckDB database_;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<duckdb::Connection>> idle_;
+};
+
+// A connection on loan to one statement: in a transaction, with its snapshot, clock, time zone and cancellation.
+// For one thread at a time.
+class Workspace {
+ public:
+  Workspace(std::shared_ptr<PlanningDatabase> database, StatementContext context, std::string text = {});
+  ~Workspace();
+  Workspace(const Workspace&) = delete;
+  Workspace& operator=(const Workspace&) = delete;
+
+  duckdb::ClientContext& connection() const { return *connection_->context; }
+  const SplitOptions& split() const { return database_->split(); }
+  StatementState& state() const { return *state_; }
+
+  void ThrowIfCanceled() const;
+
+  // Like IntoKernel. Once the statement is canceled, any failure is reported as that cancellation.
+  template <typename Function>
+  decltype(auto) Run(Function&& function) const {
+    try {
+      ThrowIfCanceled();
+      return std::forward<Function>(function)();
+    } catch (...) {
+      ThrowIfCanceled();
+      throw CurrentKernelError();
+    }
+  }
+
+ private:
+  std::shared_ptr<PlanningDatabase> database_;
+  std::unique_ptr<duckdb::Connection> connection_;
+  duckdb::shared_ptr<StatementState> state_;
+  std::optional<std::stop_callback<std::function<void()>>> on_cancel_;
+};
+
+}  // namespace varve::sql
