@@ -6,8 +6,17 @@
 #include <duckdb/parser/statement/select_statement.hpp>
 
 #include "sql/plan/pruning.h"
+#include "sql/split/plan_tree.h"
 
 namespace varve::sql {
+namespace {
+
+void DescribeTree(duckdb::LogicalOperator& node, size_t depth, std::vector<std::string>& lines) {
+  lines.push_back(std::string(2 * depth, ' ') + DescribeOperator(node));
+  for (const auto& child : node.children) DescribeTree(*child, depth + 1, lines);
+}
+
+}  // namespace
 
 Execution::Execution(Workspace& workspace, BoundQuery query) : workspace_(workspace), query_(std::move(query)) {
   query_.plan = duckdb::Optimizer(*query_.binder, workspace_.connection()).Optimize(std::move(query_.plan));
@@ -21,7 +30,9 @@ Execution::~Execution() {
 }
 
 std::vector<std::string> Execution::DescribeCoordinatorPlan() const {
-  return duckdb::StringUtil::Split(query_.plan->ToString(), '\n');
+  std::vector<std::string> lines = {"On the coordinator"};
+  DescribeTree(*query_.plan, 1, lines);
+  return lines;
 }
 
 void Execution::Start() {

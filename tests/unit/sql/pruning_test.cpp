@@ -117,7 +117,7 @@ TEST_F(PruningTest, CastTimestamps) {
   EXPECT_EQ(Scanned("x::date <= date '1969-12-31'"), "0");
   EXPECT_EQ(Scanned("x >= timestamptz '2026-03-04 10:00:00+00'"), "23");
   EXPECT_EQ(Scanned("x <= timestamptz '2026-02-28 10:00:00+00'"), "01");
-  Scanned("x::date = date 'infinity'");
+  Scanned("x::date >= date 'infinity'");
 }
 
 TEST_F(PruningTest, CastDates) {
