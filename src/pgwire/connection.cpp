@@ -33,16 +33,10 @@ Connection::Connection(Commons& commons, Socket socket, int32_t process_id)
       deadline_(Now() + commons.options.login_timeout) {}
 
 void Connection::OnReady(bool hung_up) {
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   hung_up_ |= hung_up;
-  if (!hung_up_ && conversation_ && activity_ == Activity::kParked) {
-    activity_ = Activity::kQueued;
-    waiting_ = false;
-    lock.unlock();
-    return Run();
-  }
   // Before a session, what was sent must still be read: a cancel request may hang up at once.
-  hung_up_ && conversation_ ? AbortLocked(ClientGone()) : Wake();
+  hung_up_&& conversation_ ? AbortLocked(ClientGone()) : Wake();
 }
 
 void Connection::OnTick(Instant now) {
