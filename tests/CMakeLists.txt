@@ -16,3 +16,5 @@ foreach(layer ${VARVE_LAYERS})
     gtest_discover_tests(${layer}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
   endif()
 endforeach()
+
+add_subdirectory(sim)

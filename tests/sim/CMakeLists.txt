@@ -1,0 +1,21 @@
+# The simulator compiles the product's state machines once more, with the hook that lets it remove a safety rule
+# (base/sabotage.h). It must not link the libraries that hold their ordinary build.
+set(src ${PROJECT_SOURCE_DIR}/src)
+file(GLOB simulated CONFIGURE_DEPENDS ${src}/catalog/*.cpp ${src}/meta/*.cpp)
+list(FILTER simulated EXCLUDE REGEX "/meta/(client|driver|service).cpp$")
+
+file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
+file(GLOB scenarios CONFIGURE_DEPENDS *.cpp)
+list(FILTER scenarios EXCLUDE REGEX "(_test|/main).cpp$")
+
+add_library(simulator OBJECT ${simulated} ${scenarios})
+target_compile_definitions(simulator PUBLIC VARVE_SIMULATOR)
+target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(simulator PUBLIC varve_base)
+
+add_executable(simulate main.cpp)
+target_link_libraries(simulate PRIVATE simulator CLI11::CLI11)
+
+add_executable(sim_test ${tests})
+target_link_libraries(sim_test PRIVATE simulator GTest::gtest_main)
+gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
