@@ -4,6 +4,7 @@
 #include <deque>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <set>
 
 #include "base/sabotage.h"
@@ -26,7 +27,8 @@ struct SlotView {
 struct Reader {
   std::string holder;
   Version version;
-  Duration every_table_until;  // On the log's clock.
+  // On the log's clock. A statement's is set by the first round after it began, as that round may count a long outage.
+  std::optional<Duration> every_table_until;
   std::set<std::pair<TableId, Version>> pins;
 };
 
@@ -69,7 +71,13 @@ struct PinRegistry::Shared {
   }
 
   bool PinsEveryTable(const Reader& reader) const {
-    return catalog.state().timeline.clock() <= reader.every_table_until;
+    return catalog.state().timeline.clock() <= reader.every_table_until.value_or(Duration::max());
+  }
+
+  void StartGracePeriods() {
+    for (Reader& reader : readers) {
+      if (!reader.every_table_until) reader.every_table_until = catalog.state().timeline.clock() + kLookupGrace;
+    }
   }
 };
 
@@ -171,7 +179,9 @@ PinRegistry::PinRegistry() : shared_(std::make_shared<Shared>()) { shared_->Reme
 
 std::vector<pb::Outcome> PinRegistry::Apply(Slot slot, const pb::Batch& batch) {
   const std::lock_guard lock(shared_->mutex);
+  const uint64_t rounds = shared_->catalog.rounds();
   auto outcomes = shared_->catalog.Apply(slot, batch);
+  if (shared_->catalog.rounds() > rounds) shared_->StartGracePeriods();
   shared_->RememberSlot();
   return outcomes;
 }
@@ -207,8 +217,7 @@ std::shared_ptr<Snapshot> PinRegistry::Pin(Slot slot, std::string holder, PinSco
   slot = std::max(slot, shared_->held_slot);
   if (slot < shared_->recent.front().slot) return nullptr;
   const SlotView& view = shared_->recent[slot - shared_->recent.front().slot];
-  const Duration until =
-      scope == PinScope::kAllTables ? Duration::max() : shared_->catalog.state().timeline.clock() + kLookupGrace;
+  const auto until = scope == PinScope::kAllTables ? std::optional(Duration::max()) : std::nullopt;
   const auto reader = shared_->readers.insert(shared_->readers.end(), {std::move(holder), view.version, until});
   return std::make_shared<PinnedSnapshot>(shared_, reader, view, std::move(await_time));
 }

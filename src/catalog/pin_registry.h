@@ -20,7 +20,7 @@ struct PinInfo {
   Version version = 0;
 };
 
-// A statement pins every table for this long on the log's clock, so that it finds its tables under any retention.
+// A statement pins every table for at least this long, so that it finds its tables under any retention.
 inline constexpr Duration kLookupGrace = 1min;
 
 // A coordinator's copy of the catalog, with the snapshots that read it. One lock covers applying the log, checking a

@@ -92,7 +92,7 @@ class RandomRun {
  private:
   struct Reader {
     std::shared_ptr<Snapshot> snapshot;
-    Duration pins_all_until;
+    std::optional<Duration> pins_all_until;
     std::set<std::pair<std::string, Version>> looked_up;
     std::set<FileId> files;
   };
@@ -103,7 +103,7 @@ class RandomRun {
 
   Reader NewReader() {
     if (Below(3) == 0) return {db_.Pin(PinScope::kAllTables), Duration::max()};
-    return {db_.Pin(), model_.clock + kLookupGrace};
+    return {db_.Pin()};
   }
 
   void Hold() {
@@ -116,6 +116,7 @@ class RandomRun {
     ++silent_rounds_;
     db_.Round(elapsed);
     model_.Round(elapsed);
+    for (Reader& reader : readers_) reader.pins_all_until = reader.pins_all_until.value_or(model_.clock + kLookupGrace);
   }
 
   pb::Operation Change(Model::Database& database, const std::string& name) {
@@ -167,7 +168,8 @@ class RandomRun {
     std::shared_ptr<const Table> table;
     const std::string code = CodeOf([&] { table = reader.snapshot->FindTable({.name = name}, at); });
     if (expected && model_.expired.contains(Model::StateOf(*expected)) && !reader.looked_up.contains({name, at})) {
-      const Model::Table* current = model_.clock <= reader.pins_all_until ? model_.Find(name, pinned) : nullptr;
+      const Model::Table* current =
+          model_.clock <= reader.pins_all_until.value_or(model_.clock) ? model_.Find(name, pinned) : nullptr;
       if (!current || Model::StateOf(*current) != Model::StateOf(*expected)) {
         ASSERT_EQ(code, "72000");
         return;

@@ -73,6 +73,7 @@ TEST_F(RetentionTest, AStatementFindsItsTablesUnderNoRetentionAtAll) {
   const auto dawdler = db.Pin();
   const auto transaction = db.Pin(PinScope::kAllTables);
   db.Commit(WriteOf({Drop("t", 1)}));
+  db.Round(10h);  // The first after an outage.
   db.Age(kLookupGrace);
   EXPECT_EQ(FilesAt(*statement, "t", 2), FileIds{file});
   db.Age(100h);
