@@ -24,7 +24,9 @@ Json CountersAsJson(const std::optional<store::standin::Counters>& known) {
                   {"deletes", counters.deletes},
                   {"data_bytes_read", counters.data_bytes_read},
                   {"data_objects", counters.data_objects}};
-  if (!known) std::ranges::fill(figures, nullptr);
+  if (!known) {
+    for (Json& figure : figures) figure = nullptr;
+  }
   return figures;
 }
 
