@@ -56,7 +56,7 @@ std::unique_ptr<duckdb::ParquetWriter> NewParquetWriter(duckdb::ClientContext& c
       context, context.db->GetFileSystem(), path, std::move(types), std::move(names), kCodec, std::move(field_ids),
       duckdb::vector<std::pair<std::string, std::string>>(), /*encryption_config=*/nullptr, max_dictionary_entries,
       kMaxDictionaryBytes, /*enable_bloom_filters=*/false, /*bloom_filter_false_positive_ratio=*/0,
-      /*compression_level=*/0, /*debug_use_openssl=*/false, duckdb::ParquetVersion::V1,
+      /*compression_level=*/0, /*debug_use_openssl=*/false, duckdb::ParquetVersion::V2,
       duckdb::GeoParquetVersion::NONE);
 }
 

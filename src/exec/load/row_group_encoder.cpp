@@ -13,9 +13,6 @@
 namespace varve::exec {
 namespace {
 
-// These writers only encode; they never receive a row group.
-constexpr const char* kNoFile = "/dev/null";
-
 // DuckDB's dictionaries would keep only one of 0 and -0.
 bool HasNegativeZero(duckdb::DataChunk& chunk) {
   bool found = false;
@@ -31,11 +28,12 @@ bool HasNegativeZero(duckdb::DataChunk& chunk) {
 
 }  // namespace
 
-RowGroupEncoder::RowGroupEncoder(duckdb::ClientContext& context, const std::vector<catalog::pb::Column>& columns)
+RowGroupEncoder::RowGroupEncoder(duckdb::ClientContext& context, const std::vector<catalog::pb::Column>& columns,
+                                 const std::filesystem::path& scratch_dir)
     : context_(context),
       columns_(columns),
-      writer_(NewParquetWriter(context, columns, kNoFile)),
-      plain_writer_(NewParquetWriter(context, columns, kNoFile, Dictionaries::kNever)) {
+      writer_(NewParquetWriter(context, columns, scratch_dir / "encoder")),
+      plain_writer_(NewParquetWriter(context, columns, scratch_dir / "plain-encoder", Dictionaries::kNever)) {
   for (const auto& column : columns) stored_types_.push_back(StoredType(sql::ParseType(column.type())));
 }
 

@@ -3,6 +3,7 @@
 #include <duckdb.hpp>
 #include <parquet_writer.hpp>
 
+#include <filesystem>
 #include <memory>
 #include <vector>
 
@@ -24,7 +25,8 @@ struct EncodedRowGroup {
 // Does the costly part of writing, which needs no order and does not know its file yet. Thread-safe.
 class RowGroupEncoder {
  public:
-  RowGroupEncoder(duckdb::ClientContext& context, const std::vector<catalog::pb::Column>& columns);
+  RowGroupEncoder(duckdb::ClientContext& context, const std::vector<catalog::pb::Column>& columns,
+                  const std::filesystem::path& scratch_dir);
 
   // `chunks` have the table's columns. Throws 23502 for a NULL in a NOT NULL column.
   std::unique_ptr<EncodedRowGroup> Encode(Chunks chunks) const;
@@ -36,6 +38,7 @@ class RowGroupEncoder {
   duckdb::ClientContext& context_;
   const std::vector<catalog::pb::Column>& columns_;
   duckdb::vector<duckdb::LogicalType> stored_types_;
+  // These only encode; their files stay empty.
   std::unique_ptr<duckdb::ParquetWriter> writer_;
   std::unique_ptr<duckdb::ParquetWriter> plain_writer_;
 };

@@ -39,7 +39,7 @@ TableWriter::TableWriter(LoadSession& session, WriteResources& resources, const 
                          const std::filesystem::path& scratch_dir)
     : max_file_rows_(target.table.options.file_rows() > 0 ? target.table.options.file_rows()
                                                           : std::numeric_limits<uint64_t>::max()),
-      encoder_(session.context(), target.table.columns),
+      encoder_(session.context(), target.table.columns, scratch_dir),
       files_(session.context(), resources, target, scratch_dir, session.cancel()),
       encodings_(resources.encoders, 2 * resources.encoder_threads, resources.encoder_bytes) {}
 

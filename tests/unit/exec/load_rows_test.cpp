@@ -40,6 +40,19 @@ TEST_F(LoadRowsTest, KeepsWhatParquetWouldRound) {
   EXPECT_EQ(ScanAll(), Expected("FROM t"));
 }
 
+TEST_F(LoadRowsTest, DeltaEncodingKeepsValuesOfEveryWidth) {
+  for (const int rows : {1, 2, 33, 257, 2049, 2050, 9000}) {
+    CreateAs(fmt::format(
+        "SELECT h, (h::HUGEINT - (1::HUGEINT << 63))::BIGINT l, (h >> (i // 140 % 64)) w, (h >> 32)::UINTEGER u, "
+        "((h >> 32)::BIGINT - 2147483648)::INT n, [-2147483648 + i, 2147483647 - i][i % 2 + 1]::INT e, "
+        "((h >> 48)::INT - 32768)::SMALLINT s, (h >> 56)::UTINYINT t, if(i // 2100 % 2 = 0 OR h % 5 = 0, NULL, h) o, "
+        "h / 7 d, (h / 7)::FLOAT f, if(h % 3 = 0, NULL, repeat('x', i % 3) || h) v, [h, NULL, h >> 9] a "
+        "FROM (SELECT i, hash(i) h FROM range({}) r(i))",
+        rows));
+    EXPECT_TRUE(ScanAll() == Expected("FROM t")) << rows;
+  }
+}
+
 TEST_F(LoadRowsTest, ZeroRowsMakeNoFile) {
   CreateAs("SELECT 1 a WHERE false");
   target_.table.options.add_cluster_by(1);

@@ -97,6 +97,13 @@ TEST_F(ScanTest, FiltersFieldsOfStructsAndSkipsOverLists) {
             Expected("FROM t WHERE r.k = 2999"));
 }
 
+TEST_F(ScanTest, SkipsVectorsInEveryEncoding) {
+  CreateAs(
+      "SELECT i % 7001 k, h, (h >> 40)::INT n, (h >> 50)::SMALLINT s, h / 3 d, h::VARCHAR v, h % 3 = 0 b, h % 5 m, "
+      "(h // 9)::DECIMAL(30,2) w FROM (SELECT i, nullif(hash(i) % 11, 0) * (hash(i) >> 4) h FROM range(30000) r(i))");
+  EXPECT_EQ(Where(0, Compare(kGreater, Value::BIGINT(6990))), Expected("FROM t WHERE k > 6990"));
+}
+
 TEST_F(ScanTest, RandomFiltersAgreeWithDuckDb) {
   target_.table.options.set_file_rows(5000);
   CreateAs(
