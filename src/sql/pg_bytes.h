@@ -50,7 +50,7 @@ class FieldReader {
   template <std::integral T>
   T Int() {
     T value = 0;
-    std::memcpy(&value, Bytes(sizeof value).data(), sizeof value);
+    Bytes(sizeof value).copy(reinterpret_cast<char*>(&value), sizeof value);
     return std::byteswap(value);
   }
   std::string_view Bytes(size_t count);

@@ -1,8 +1,5 @@
 #include "sql/pg_datetime.h"
 
-#include <fmt/compile.h>
-
-#include <array>
 #include <limits>
 
 namespace varve::sql {
@@ -17,10 +14,10 @@ constexpr int64_t kEpochMicros = kEpochDays * Interval::MICROS_PER_DAY;
 constexpr std::string_view kTrailingEra = " BC";
 constexpr std::string_view kInnerEra = " (BC)";
 
-// Formatting into a plain array is faster than into a string that may grow.
-void AppendShort(std::string& out, const auto& format, auto... numbers) {
-  std::array<char, 64> text;
-  out.append(text.data(), fmt::format_to(text.data(), format, numbers...));
+void AppendPadded(std::string& out, uint64_t number, size_t width) {
+  const fmt::format_int digits(number);
+  if (digits.size() < width) out.append(width - digits.size(), '0');
+  out.append(digits.data(), digits.size());
 }
 
 // Returns the era, which follows the time of day.
@@ -29,15 +26,19 @@ std::string_view AppendDay(std::string& out, duckdb::date_t date) {
   int32_t month = 0;
   int32_t day = 0;
   duckdb::Date::Convert(date, year, month, day);
-  AppendShort(out, FMT_COMPILE("{:04}-{:02}-{:02}"), year > 0 ? year : 1 - year, month, day);
+  AppendPadded(out, year > 0 ? year : 1 - year, 4);
+  AppendPadded(out += '-', month, 2);
+  AppendPadded(out += '-', day, 2);
   return year > 0 ? "" : kTrailingEra;
 }
 
 void AppendClock(std::string& out, uint64_t micros) {
   const uint64_t seconds = micros / Interval::MICROS_PER_SEC;
-  AppendShort(out, FMT_COMPILE("{:02}:{:02}:{:02}"), seconds / 3600, seconds / 60 % 60, seconds % 60);
+  AppendPadded(out, seconds / 3600, 2);
+  AppendPadded(out += ':', seconds / 60 % 60, 2);
+  AppendPadded(out += ':', seconds % 60, 2);
   if (const uint64_t fraction = micros % Interval::MICROS_PER_SEC) {
-    AppendShort(out, FMT_COMPILE(".{:06}"), fraction);
+    AppendPadded(out += '.', fraction, 6);
     while (out.back() == '0') out.pop_back();
   }
 }

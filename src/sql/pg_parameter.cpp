@@ -110,7 +110,7 @@ Value ReadBinary(FieldReader& reader, TypeOid type, ClientContext& context) {
     case oid::kBytea:
       return Value::BLOB_RAW(std::string(reader.Rest()));
     case oid::kUuid:
-      return Value::UUID(duckdb::UUID::FromBlob(duckdb::const_data_ptr_cast(reader.Bytes(16).data())));
+      return Value::UUID(duckdb::UUID::FromUHugeint({reader.Int<uint64_t>(), reader.Int<uint64_t>()}));
     case oid::kDate:
       return Value::DATE(ReadBinaryDate(reader));
     case oid::kTime:

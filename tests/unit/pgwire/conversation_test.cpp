@@ -2,8 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include <random>
-
+#include "base/hash.h"
 #include "support/fake_backend.h"
 #include "unit/pgwire/transcript.h"
 
@@ -212,7 +211,7 @@ TEST_F(ConversationTest, RecoversFromAnyOrderOfDamagedMessages) {
                                              kSync,
                                              kSync,
                                              kSync};
-  std::mt19937 random(1);
+  auto random = [drawn = uint64_t{0}]() mutable { return MixBits(++drawn); };
   for (int round = 0; round < 3000; ++round) {
     std::string batch;
     for (int i = 0; i < 8; ++i) {
