@@ -1,0 +1,186 @@
+"""Each node started by its own command, on an address of its own."""
+
+import contextlib
+import os
+import random
+import secrets
+import shutil
+import socket
+import subprocess
+import sys
+
+import psycopg
+import pytest
+
+from tests.support.cluster import default_binary, to_flags, wait_until
+
+# Set by the last test, which repeats the first in a network namespace of its own, off loopback.
+PRIVATE_NETWORK = os.environ.get("VARVE_TEST_NETWORK")
+KEYS = {"AWS_ACCESS_KEY_ID": "tester", "AWS_SECRET_ACCESS_KEY": "the store's key"}
+
+
+class Hosts:
+    def __init__(self, folder):
+        self.folder = folder
+        self.network = PRIVATE_NETWORK or f"127.{random.randrange(100, 250)}.{random.randrange(256)}"
+        self.processes = {}
+        self.password = secrets.token_hex(8)
+        self.store = {"store": "s3://bucket/db", "store_endpoint": f"http://{self.host(1)}:9000"}
+        self.cluster = {
+            **self.store,
+            "replicas": ",".join(f"{self.host(10 + i)}:7400" for i in range(3)),
+            "secret_file": self.private_file("secret", secrets.token_hex(32)),
+        }
+
+    def host(self, number):
+        return f"{self.network}.{number}"
+
+    def private_file(self, name, text):
+        path = self.folder / name
+        path.touch(0o600)
+        path.write_text(text + "\n")
+        return path
+
+    def command(self, role, folder, **flags):
+        shared = {} if role == "store" else self.cluster
+        return [default_binary(), role, *to_flags({"dir": self.folder / folder, **shared, **flags})]
+
+    def start(self, role, folder, **flags):
+        self.processes[folder] = subprocess.Popen(self.command(role, folder, **flags), env=os.environ | KEYS)
+
+    def refusal(self, role, folder, **flags):
+        result = subprocess.run(self.command(role, folder, **flags), env=os.environ | KEYS, capture_output=True)
+        assert result.returncode != 0
+        return result.stderr.decode()
+
+    def start_store(self):
+        self.start("store", "store", listen=f"{self.host(1)}:9000")
+        wait_until(lambda: "serving" in self.log("store"), "the store")
+
+    def start_core(self, workers=0):
+        """In the reverse order of need."""
+        password_file = self.private_file("password", self.password)
+        addresses = {"listen": f"{self.host(20)}:7400", "sql_listen": f"{self.host(20)}:15432"}
+        self.start("coordinator", "coordinator", name="c", admin_password_file=password_file, **addresses)
+        for i in range(3):
+            self.start("meta", f"meta-{i}", index=i, initial_workers=max(workers, 1))
+        self.start_store()
+
+    def log(self, folder):
+        path = self.folder / folder / "node.log"
+        return path.read_text() if path.exists() else ""
+
+    def sql(self, query):
+        with psycopg.connect(f"postgresql://varve:{self.password}@{self.host(20)}:15432/varve", autocommit=True) as db:
+            cursor = db.execute(query)
+            return cursor.fetchall() if cursor.description else []
+
+    def await_workers(self, names):
+        def listed():
+            with contextlib.suppress(psycopg.OperationalError):
+                return self.sql("SELECT name, state FROM sys.workers ORDER BY 1") == [(name, "ready") for name in names]
+
+        wait_until(listed, f"workers {names}")
+
+    def workers_of(self, host):
+        return {path.name for path in (self.folder / host).glob("worker-*")}
+
+    def stop(self, name):
+        process = self.processes.pop(name)
+        process.terminate()
+        return process.wait()
+
+    def close(self):
+        # A supervisor takes its workers with it only when it ends in good order.
+        for name in [name for name in self.processes if name.startswith("host")]:
+            self.stop(name)
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
+
+
+@pytest.fixture
+def hosts(tmp_path):
+    with contextlib.closing(Hosts(tmp_path)) as hosts:
+        yield hosts
+
+
+def asks_to_encrypt(host, port):
+    """A node's first nine bytes are its mark, its protocol version and this wish."""
+    with socket.create_connection((host, port)) as connection:
+        return connection.recv(9, socket.MSG_WAITALL)[8] == 1
+
+
+def test_nodes_with_the_secret_form_a_cluster_and_others_stay_out(hosts):
+    wrong_secret = hosts.private_file("wrong", secrets.token_hex(32))
+    hosts.start("worker", "outsider", name="outsider", listen=f"{hosts.host(33)}:0", secret_file=wrong_secret)
+    hosts.start("worker", "w1", name="w1", listen=f"{hosts.host(31)}:0")
+    hosts.start("worker", "w2", name="w2", listen=f"{hosts.host(32)}:7400", advertise=hosts.host(32))
+    hosts.start_core()
+    wait_until(lambda: "different cluster secrets" in hosts.log("outsider"), "the outsider to be told")
+    wait_until(lambda: any("different cluster secrets" in hosts.log(f"meta-{i}") for i in range(3)), "a refusal")
+    hosts.await_workers(["w1", "w2"])
+
+    hosts.sql("CREATE TABLE t (x BIGINT)")
+    hosts.sql("INSERT INTO t SELECT * FROM range(100000)")
+    assert hosts.sql("SELECT count(DISTINCT x) FROM t WHERE x % 2 = 0") == [(50_000,)]
+    assert asks_to_encrypt(hosts.host(32), 7400) == bool(PRIVATE_NETWORK)
+    assert [hosts.stop(name) for name in ("w1", "coordinator", "meta-0", "store")] == [0] * 4
+
+
+def test_supervisors_share_a_warehouse_and_cover_for_each_other(hosts):
+    def names(count):
+        return [f"worker-main-{i}" for i in range(count)]
+
+    for number, name in enumerate(("host-a", "host-b")):
+        hosts.start("host", name, worker_slots=4, listen=hosts.host(40 + number), cache_size="1GB")
+        wait_until(lambda name=name: "serving" in hosts.log(name), name)
+    hosts.start_core(workers=2)
+    hosts.await_workers(names(2))
+    hosts.sql("ALTER WAREHOUSE main SET SIZE = 4")
+    hosts.await_workers(names(4))
+    assert [len(hosts.workers_of(name)) for name in ("host-a", "host-b")] == [2, 2]
+
+    assert hosts.stop("host-a") == 0
+    wait_until(lambda: hosts.workers_of("host-b") == set(names(4)), "the other host to take over")
+    hosts.await_workers(names(4))
+
+
+def test_up_uses_an_external_store_and_takes_it_over_only_when_told(hosts, make_cluster):
+    hosts.start_store()
+    with pytest.raises(Exception, match="AWS_ACCESS_KEY_ID"):
+        make_cluster(env=dict.fromkeys(KEYS, ""), **hosts.store)
+    with pytest.raises(Exception, match="403|Signature"):
+        make_cluster(env=KEYS | {"AWS_SECRET_ACCESS_KEY": "wrong"}, **hosts.store)
+
+    first = make_cluster(env=KEYS, workers=1, **hosts.store)
+    assert first.nodes("store") == []
+    first.sql("CREATE TABLE t (x INTEGER)")
+    first.sql("INSERT INTO t VALUES (5)")
+    with pytest.raises(Exception, match="another --dir"):
+        first.up(store="s3://bucket/other")
+    first.down()
+
+    second = make_cluster(start=False, env=KEYS, workers=1, **hosts.store)
+    with pytest.raises(Exception, match="replica"):
+        second.up()
+    assert second.up(take_over=True).sql("SELECT x FROM t") == [(5,)]
+
+
+def test_a_node_refuses_unsafe_or_senseless_flags(hosts):
+    assert "32 characters" in hosts.refusal("meta", "m", index=0, secret_file=hosts.private_file("short", "hunter2"))
+    assert "--index" in hosts.refusal("meta", "m", index=3)
+    assert "of its own" in hosts.refusal("meta", "m", index=0, replicas="127.0.0.1:7400,127.0.0.1:7400")
+    assert "--advertise" in hosts.refusal("worker", "w", name="w", listen="0.0.0.0:0")
+    hosts.start_store()
+    assert "already runs" in hosts.refusal("store", "store", listen=f"{hosts.host(1)}:9001")
+
+
+def test_links_that_leave_loopback_are_encrypted():
+    isolated = ["unshare", "--net", "--map-root-user"]
+    if not shutil.which("ip") or subprocess.run([*isolated, "true"], capture_output=True).returncode != 0:
+        pytest.skip("needs iproute2 and user namespaces")
+    script = 'ip link set lo up && ip address add "$VARVE_TEST_NETWORK.1/24" dev lo && exec "$@"'
+    test = f"{__file__}::{test_nodes_with_the_secret_form_a_cluster_and_others_stay_out.__name__}"
+    command = [*isolated, "sh", "-c", script, "sh", sys.executable, "-m", "pytest", test]
+    subprocess.run(command, env=os.environ | {"VARVE_TEST_NETWORK": "10.77.0"}, check=True)
