@@ -24,7 +24,7 @@ struct NodeOptions {
   uint64_t cache_bytes = 0;
 };
 
-// A worker process's content. Serves from construction.
+// A worker process's content. It joins its warehouse once it has reached the store.
 class Node {
  public:
   Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store);

@@ -4,6 +4,9 @@ set(src ${PROJECT_SOURCE_DIR}/src)
 file(GLOB simulated CONFIGURE_DEPENDS ${src}/catalog/*.cpp ${src}/meta/*.cpp)
 list(FILTER simulated EXCLUDE REGEX "/meta/(client|driver|service).cpp$")
 
+list(APPEND simulated ${src}/worker/scan_queue.cpp)
+list(APPEND simulated ${src}/coordinator/scan/ledger.cpp ${src}/coordinator/scan/scan.cpp ${src}/coordinator/scan/scheduler.cpp)
+
 file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
 file(GLOB scenarios CONFIGURE_DEPENDS *.cpp)
 list(FILTER scenarios EXCLUDE REGEX "(_test|/main).cpp$")

@@ -12,10 +12,8 @@ namespace {
 using worker::pb::FromWorker;
 using worker::pb::ToWorker;
 
-// Output that waits for a slow reader, shared among the scan's workers.
-constexpr size_t kBufferBytes = size_t{256} << 20;
-constexpr size_t kSmallestWindow = size_t{1} << 20;
-constexpr size_t kLargestWindow = size_t{32} << 20;
+// A scan's buffer is cut into at least this many windows, in case workers join.
+constexpr size_t kFewestWindows = 8;
 
 constexpr Duration kStealPause = 5ms;
 constexpr Duration kPauseAfterRefusal = 15ms;
@@ -41,7 +39,7 @@ Scan::Scan(ScanId id, ScanRequest request, Workers& workers, ScanEffects& effect
   counters_.files_pruned = request.fragment.files_pruned;
   counters_.files_total = counters_.files_pruned + ledger_.file_count();
   const Owners owners(workers_, warehouse_);
-  window_bytes_ = std::clamp(kBufferBytes / std::max<size_t>(owners.size(), 1), kSmallestWindow, kLargestWindow);
+  window_bytes_ = request.buffer_bytes / std::max(owners.size(), kFewestWindows);
   if (ledger_.complete()) End(std::nullopt);
   Issue(AllHeld(kNobody), owners, now);
 }

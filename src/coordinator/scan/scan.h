@@ -20,6 +20,8 @@ struct ScanRequest {
   sql::Fragment fragment;
   std::string warehouse;
   bool stealing = true;
+  // Output that may wait for a slow reader, shared among the workers. Each may always send one batch.
+  size_t buffer_bytes = size_t{256} << 20;
 };
 
 class ScanEffects {

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <sstream>
+
+#include "coordinator/scan/scheduler.h"
+#include "sim/scan_worker.h"
+
+namespace varve::sim {
+
+// The shipped Scheduler with clients that check every scan: each row group is delivered exactly once, or it fails.
+class ScanCoordinator : coordinator::ScanEffects {
+ public:
+  ScanCoordinator(World& world, std::string name) : process(world, std::move(name)), world_(world) {
+    process.Start();
+    process.Every(coordinator::Scheduler::kTickPeriod, [this] {
+      if (scheduler_.has_scans()) scheduler_.Tick(world_.now());
+    });
+  }
+
+  void Connect(ScanWorker& worker, coordinator::WorkerId id, Duration max_delay) {
+    if (!worker.process.up() || worker.process.paused() || process.paused()) return;
+    if (std::ranges::any_of(links, [&](const auto& entry) { return entry.second.worker == &worker; })) return;
+    const auto link = std::make_shared<ScanLink>(world_, process, worker.process, max_delay);
+    links[id] = {link, &worker};
+    scheduler_.AddWorker(id, {.name = worker.process.name()}, world_.now());
+    link->OnClose(ScanLink::kCoordinator, [this, id] {
+      links.erase(id);
+      scheduler_.RemoveWorker(id, world_.now());
+    });
+    worker.Accept(id, link, [this, id](worker::pb::FromWorker message) {
+      scheduler_.Receive(id, std::move(message), world_.now());
+    });
+  }
+
+  void StartScan(bool may_fail) {
+    const coordinator::ScanId id = ++last_scan_;
+    Client& client = clients_[id];
+    client.may_fail = may_fail;
+    client.read_time = world_.random.OneOf<Duration>({0s, 0s, 300ms});
+    coordinator::ScanRequest request{.stealing = world_.random.Chance(0.9), .buffer_bytes = kBufferBytes};
+    for (uint64_t file = world_.random.Below(world_.random.OneOf({4, 40})); file > 0; --file) {
+      auto& data = request.fragment.files.emplace_back();
+      data.set_id(file + 100 * (id % 3));
+      data.set_row_groups(1 + world_.random.Below(world_.random.OneOf({1, 3, 30})));
+      for (uint32_t group = 0; group < data.row_groups(); ++group) client.missing.emplace(data.id(), group);
+    }
+    client.files = request.fragment.files.size();
+    world_.Trace("{} starts scan {} of {} units", process.name(), id, client.missing.size());
+    scheduler_.Start(id, std::move(request), world_.now());
+    if (!world_.random.Chance(0.1)) return;
+    process.After(world_.random.Between(0s, 300ms), [this, id] {
+      scheduler_.Stop(id);
+      clients_.erase(id);
+    });
+  }
+
+  bool done() const { return clients_.empty(); }
+
+  struct Connection {
+    std::shared_ptr<ScanLink> link;
+    ScanWorker* worker;
+  };
+
+  Process process;
+  std::map<coordinator::WorkerId, Connection> links;
+
+ private:
+  // Small, so that workers often run out of credit.
+  static constexpr size_t kBufferBytes = 16'000;
+
+  struct Client {
+    std::set<std::pair<uint64_t, uint32_t>> missing;
+    size_t files = 0;
+    Duration read_time{};
+    bool may_fail = false;
+  };
+
+  void Send(coordinator::WorkerId id, const worker::pb::ToWorker& message) override {
+    links.at(id).link->Send(ScanLink::kWorker,
+                            [worker = links.at(id).worker, id, message] { worker->Receive(id, message); });
+  }
+
+  void Deliver(coordinator::ScanId scan, coordinator::WorkerId from, std::string output,
+               const sql::ScanCounters&) override {
+    Client& client = clients_.at(scan);
+    std::istringstream lines(output);
+    for (std::pair<uint64_t, uint32_t> unit; lines >> unit.first >> unit.second;) {
+      if (client.missing.erase(unit) == 0)
+        throw Breach("scan {} counted a row group of file {} twice", scan, unit.first);
+    }
+    process.After(world_.random.Between(0s, client.read_time),
+                  [this, scan, from, bytes = output.size()] { scheduler_.Consumed(scan, from, bytes, world_.now()); });
+  }
+
+  void End(coordinator::ScanId scan, std::optional<Error> error, const sql::ScanCounters& counters) override {
+    const Client client = std::move(clients_.extract(scan).mapped());
+    world_.Trace("{} ends scan {}: {}", process.name(), scan, error ? error->what() : "complete");
+    if (error && !client.may_fail) throw Breach("scan {} failed: {}", scan, error->what());
+    if (!error && (!client.missing.empty() || counters.files_counted != client.files)) {
+      throw Breach("scan {} ended without {} of its row groups", scan, client.missing.size());
+    }
+  }
+
+  World& world_;
+  coordinator::Scheduler scheduler_{*this};
+  coordinator::ScanId last_scan_ = 0;
+  std::map<coordinator::ScanId, Client> clients_;
+};
+
+}  // namespace varve::sim

@@ -1,0 +1,115 @@
+// Scans while workers are killed, paused, slowed, drained and cut off. Some workers never wake from a pause.
+
+#include <deque>
+
+#include "sim/runner.h"
+#include "sim/scan_coordinator.h"
+
+namespace varve::sim {
+namespace {
+
+constexpr Duration kStorm = 3s;
+constexpr Duration kLongestFault = 2s;
+
+class ScanCluster {
+ public:
+  explicit ScanCluster(World& world)
+      : world_(world),
+        random_(world.random),
+        max_delay_(random_.OneOf<Duration>({200us, 5ms, 100ms})),
+        store_faults_(random_.Chance(0.2)) {
+    for (uint64_t i = 1 + random_.Below(2); i > 0; --i)
+      coordinators_.emplace_back(world, fmt::format("coordinator-{}", i));
+    for (uint64_t i = 1 + random_.Below(6); i > 0; --i) {
+      ScanWorker& worker = workers_.emplace_back(world, fmt::format("worker-{}", i));
+      worker.padding_bytes = random_.OneOf({0, 3000});
+      worker.Start();
+    }
+    KeepConnecting();
+  }
+
+  void Run() {
+    for (uint64_t i = 1 + random_.Below(8); i > 0; --i) {
+      world_.After(random_.Between(0s, kStorm), [this] {
+        ScanCoordinator& coordinator = random_.Among(coordinators_);
+        coordinator.process.Run([this, &coordinator] { coordinator.StartScan(store_faults_); });
+      });
+    }
+    for (uint64_t i = random_.Below(25); i > 0; --i) world_.After(random_.Between(0s, kStorm), [this] { Fault(); });
+    world_.RunFor(kStorm + kLongestFault);
+
+    const auto scans_ended = [&] { return std::ranges::all_of(coordinators_, &ScanCoordinator::done); };
+    if (!world_.RunUntil(scans_ended, 10min)) throw Breach("a scan never ended");
+    const auto workers_clean = [&] {
+      return std::ranges::all_of(
+          workers_, [](ScanWorker& worker) { return worker.process.paused() || !worker.queue().has_scans(); });
+    };
+    if (!world_.RunUntil(workers_clean, 1min)) throw Breach("a worker kept a scan that had ended");
+  }
+
+ private:
+  void KeepConnecting() {
+    for (ScanCoordinator& coordinator : coordinators_) {
+      for (ScanWorker& worker : workers_) coordinator.Connect(worker, ++last_link_, max_delay_);
+    }
+    world_.After(250ms, [this] { KeepConnecting(); });
+  }
+
+  void Fault() {
+    ScanWorker& worker = random_.Among(workers_);
+    ScanCoordinator& coordinator = random_.Among(coordinators_);
+    const Duration duration = random_.Between(0s, kLongestFault);
+    if (!worker.process.up()) return;
+    switch (random_.Below(9)) {
+      case 0:
+        return Restart(worker, duration);
+      case 1:
+        return Pause(worker.process, duration);
+      case 2:
+        if (&worker != &workers_.front()) worker.process.Pause();
+        return;
+      case 3:
+        return Pause(coordinator.process, duration);
+      case 4:
+        worker.unit_time = random_.OneOf<Duration>({5ms, 50ms, 300ms});
+        return;
+      case 5:
+        worker.process.Run([&worker] { worker.queue().Drain(); });
+        return world_.After(duration / 2, [=, this, &worker] { Restart(worker, duration / 2); });
+      case 6:
+        worker.reaches_store = !store_faults_;
+        return world_.After(duration, [&worker] { worker.reaches_store = true; });
+      default:
+        if (!coordinator.links.empty()) Disturb(*random_.Among(coordinator.links).second.link, duration);
+    }
+  }
+
+  void Restart(ScanWorker& worker, Duration down_for) {
+    if (!worker.process.up()) return;
+    worker.Crash(random_.OneOf<Duration>({1ms, 5s}));
+    world_.After(down_for, [&worker] { worker.Start(); });
+  }
+
+  void Pause(Process& process, Duration duration) {
+    process.Pause();
+    world_.After(duration, [&process] { process.Resume(); });
+  }
+
+  void Disturb(ScanLink& link, Duration duration) {
+    if (random_.Chance(0.3)) return link.Break(duration);
+    link.Stall(random_.OneOf({ScanLink::kCoordinator, ScanLink::kWorker}), duration);
+  }
+
+  World& world_;
+  Random& random_;
+  const Duration max_delay_;
+  const bool store_faults_;
+  std::deque<ScanCoordinator> coordinators_;
+  std::deque<ScanWorker> workers_;
+  coordinator::WorkerId last_link_ = 0;
+};
+
+const NamedScenario scan("scan", [](World& world) { ScanCluster(world).Run(); });
+
+}  // namespace
+}  // namespace varve::sim

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "sim/scan_link.h"
+#include "worker/scan_queue.h"
+#include "worker/services.h"
+
+namespace varve::sim {
+
+// The shipped ScanQueue with simulated threads. A batch's output lists the row groups that were really "scanned", as
+// lines of "file row_group", so that it can be checked without trusting the units that the batch names.
+class ScanWorker : worker::ScanQueue::Effects {
+ public:
+  using Receiver = std::function<void(worker::pb::FromWorker)>;
+
+  ScanWorker(World& world, std::string name)
+      : process(world, std::move(name)), world_(world), threads_(1 + world.random.Below(3)) {}
+
+  void Start() {
+    process.Start();
+    links_.clear();
+    queue_.emplace(static_cast<Effects&>(*this));
+    free_threads_ = threads_;
+    process.Every(worker::kHeartbeatPeriod, [this] { queue_->Heartbeat(); });
+  }
+
+  void Crash(Duration noticed_within) {
+    process.Crash();
+    for (const auto& [id, link] : links_) link.first->Break(noticed_within);
+  }
+
+  void Accept(worker::LinkId id, const std::shared_ptr<ScanLink>& link, Receiver coordinator) {
+    links_[id] = {link, std::move(coordinator)};
+    link->OnClose(ScanLink::kWorker, [this, id] {
+      queue_->CloseLink(id);
+      links_.erase(id);
+    });
+    queue_->OpenLink(id);
+  }
+
+  void Receive(worker::LinkId id, const worker::pb::ToWorker& message) {
+    queue_->Receive(id, message, world_.now());
+    Wake();
+  }
+
+  worker::ScanQueue& queue() { return *queue_; }
+
+  Process process;
+  Duration unit_time = 5ms;
+  size_t padding_bytes = 0;
+  bool reaches_store = true;
+
+ private:
+  struct NoAttachment : worker::ScanQueue::Attachment {
+    void OnWork(const worker::pb::FileWork&) override {}
+    void OnDropped() override {}
+  };
+
+  struct Thread {
+    worker::ScanQueue::Turn turn;
+    std::string output;
+  };
+
+  void Send(worker::LinkId id, worker::pb::FromWorker message) override {
+    const auto& [link, receive] = links_.at(id);
+    link->Send(ScanLink::kCoordinator, [receive, message = std::move(message)] { receive(message); });
+  }
+
+  std::shared_ptr<worker::ScanQueue::Attachment> Attach(std::string) override {
+    return std::make_shared<NoAttachment>();
+  }
+
+  void Wake() {
+    while (free_threads_ > 0) {
+      auto turn = queue_->BeginTurn(world_.now());
+      if (!turn) return;
+      --free_threads_;
+      Step(std::make_shared<Thread>(*std::move(turn)));
+    }
+  }
+
+  void Step(const std::shared_ptr<Thread>& thread) {
+    const auto step = reaches_store ? queue_->NextUnit(thread->turn, world_.now()) : std::nullopt;
+    if (step) {
+      thread->output += fmt::format("{} {}\n", step->unit.file.id(), step->unit.row_group);
+      const Duration longest = world_.random.Chance(0.01) ? 100 * unit_time : 2 * unit_time;
+      process.After(world_.random.Between(10us, longest), [this, thread] { Step(thread); });
+      return;
+    }
+    if (reaches_store) {
+      worker::pb::FromWorker::Batch batch;
+      batch.set_output(thread->output + std::string(padding_bytes, ' '));
+      queue_->Finish(thread->turn, std::move(batch), world_.now());
+    } else {
+      queue_->Fail(thread->turn, Error(sqlstate::kUnavailable, "no store"));
+    }
+    process.After(10us, [this] {
+      ++free_threads_;
+      Wake();
+    });
+  }
+
+  World& world_;
+  const size_t threads_;
+  size_t free_threads_ = 0;
+  std::optional<worker::ScanQueue> queue_;
+  std::map<worker::LinkId, std::pair<std::shared_ptr<ScanLink>, Receiver>> links_;
+};
+
+}  // namespace varve::sim
