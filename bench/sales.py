@@ -129,6 +129,7 @@ class Sales:
         partial = self.native_copy.with_suffix(".partial")
         partial.unlink(missing_ok=True)
         with duckdb.connect(partial, config={"storage_compatibility_version": "latest"}) as db:
+            db.execute("SET enable_progress_bar = false")
             for table, paths in self.table_files().items():
                 db.execute(f"CREATE TABLE {table} AS FROM read_parquet($1)", [[str(path) for path in paths]])
         partial.rename(self.native_copy)

@@ -1,0 +1,117 @@
+"""Varve as the benchmark runs it: all its processes on the given cores, over a slow and faulty store."""
+
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import psutil
+import psycopg
+
+from bench import sales
+from bench.dashboards import Query
+from bench.traffic import Client, Rows
+from tools.local_cluster import Cluster
+
+STORE_LATENCY_MS = 27
+STORE_ERROR_RATE = 0.005
+
+
+@dataclass(frozen=True)
+class Varve:
+    dsns: tuple[str, ...]
+    settings: tuple[str, ...] = ()
+    name: str = "Varve"
+
+    def connect(self, number: int) -> Client:
+        connection = psycopg.connect(self.dsns[number % len(self.dsns)], autocommit=True, prepare_threshold=None)
+        for setting in self.settings:
+            connection.execute(f"SET {setting}".encode())
+
+        def run(query: Query) -> tuple[Rows, int]:
+            rows = connection.execute(query.sql.encode()).fetchall()
+            return rows, int(connection.info.parameter_status("varve.version") or "")
+
+        return run
+
+
+def new_cluster(folder: Path | None, cores: list[int], workers: int, coordinators: int) -> Cluster:
+    return Cluster(
+        folder,
+        prefix=["taskset", "--cpu-list", ",".join(map(str, cores))],
+        port=0,
+        workers=workers,
+        coordinators=coordinators,
+        store_latency_ms=STORE_LATENCY_MS,
+        store_error_rate=STORE_ERROR_RATE,
+    )
+
+
+def load_tables(cluster: Cluster, data: sales.Sales) -> None:
+    """Takes the tables back to the source data if the cluster has them from an earlier run."""
+    if cluster.sql("SELECT row_count FROM sys.tables WHERE table_name = 'sales'") == [(data.rows,)]:
+        return
+    files = data.table_files()
+    for table in files:
+        cluster.sql(f"DROP TABLE IF EXISTS {table}")
+    cluster.load("stores", *files["stores"])
+    cluster.load("products", *files["products"])
+    # The first day makes the table, so that the rest can be sorted as it is loaded.
+    cluster.load("sales", files["sales"][0])
+    cluster.sql(f"ALTER TABLE sales SET (cluster_by = '{sales.SORT_ORDER}')")
+    cluster.load("sales", *files["sales"][1:])
+
+
+@dataclass
+class Usage:
+    peak_memory_bytes: int = 0
+    store_bytes_read: int = 0
+    cpu_seconds: dict[str, float] = field(default_factory=dict)
+
+
+def private_bytes(process: psutil.Process) -> int:
+    memory = process.memory_info()
+    return int(memory.rss - memory.shared)
+
+
+@contextmanager
+def watch_usage(cluster: Cluster | None) -> Iterator[Usage]:
+    """Of a cluster's processes, or else of this one, which runs the peers. Complete once the block has ended."""
+    usage = Usage()
+    stop = threading.Event()
+    first_cpu: dict[int, float] = {}
+    used_cpu: dict[tuple[str, int], float] = {}
+
+    def sample() -> None:
+        memory = 0
+        for process in cluster.processes() if cluster else [psutil.Process()]:
+            try:
+                memory += private_bytes(process)
+                cpu = sum(process.cpu_times()[:2])
+                role = process.cmdline()[1] if cluster else "peer"
+            except (psutil.Error, IndexError):
+                continue
+            used_cpu[role, process.pid] = cpu - first_cpu.setdefault(process.pid, cpu)
+        usage.peak_memory_bytes = max(usage.peak_memory_bytes, memory)
+
+    def keep_sampling() -> None:
+        while not stop.wait(1):
+            sample()
+
+    def store_bytes() -> int:
+        return int(cluster.status()["store"]["data_bytes_read"]) if cluster else 0
+
+    before = store_bytes()
+    sample()
+    sampler = threading.Thread(target=keep_sampling)
+    sampler.start()
+    try:
+        yield usage
+    finally:
+        stop.set()
+        sampler.join()
+    sample()
+    usage.store_bytes_read = store_bytes() - before
+    for (role, _), seconds in used_cpu.items():
+        usage.cpu_seconds[role] = usage.cpu_seconds.get(role, 0) + seconds
