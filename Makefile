@@ -12,13 +12,17 @@ export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 export CCACHE_SLOPPINESS := pch_defines,time_macros,include_file_mtime,include_file_ctime
 
-.PHONY: build demo package deps configure test unit integration lint format clean
+.PHONY: build bench demo package deps configure test unit integration lint format clean
 
 build: configure
 	@cmake --build $(BUILD) --parallel $(JOBS) --target $(TARGET)
 
 demo: build
 	@VARVE_BINARY=$(abspath $(BUILD))/bin/varve python -m tools.demo
+
+bench: build
+	@tools/conda-env.sh $(DEPS)/bench bench/environment.txt
+	@VARVE_BINARY=$(abspath $(BUILD))/bin/varve $(DEPS)/bench/bin/python -m bench $(ARGS)
 
 package: build
 	@python tools/package.py $(BUILD)/bin/varve dist
