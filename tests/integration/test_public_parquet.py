@@ -1,0 +1,44 @@
+"""Files from many Parquet writers (the Apache parquet-testing collection) load as DuckDB reads them, or are refused."""
+
+import re
+from collections import Counter
+from pathlib import Path
+
+import duckdb
+import psycopg
+import pytest
+
+FOLDER = Path(__file__).resolve().parents[2].parent / "shared" / "parquet-files"
+AS_TEXT = "SELECT COLUMNS(*)::VARCHAR FROM {}"
+
+pytestmark = pytest.mark.skipif(not FOLDER.is_dir(), reason="the public Parquet files are not beside the checkout")
+
+
+def read_with_duckdb(path):
+    """The column names and the rows, or None if DuckDB cannot read the file."""
+    with duckdb.connect(config={"autoinstall_known_extensions": False}) as oracle:
+        oracle.execute("SET TimeZone = 'UTC'")
+        try:
+            names = oracle.read_parquet(str(path)).columns
+            return names, Counter(oracle.execute(AS_TEXT.format("read_parquet(?)"), [str(path)]).fetchall())
+        except duckdb.Error:
+            return None
+
+
+@pytest.mark.parametrize("path", sorted(FOLDER.glob("*.parquet")), ids=lambda path: path.stem)
+def test_loads_and_reads_back_equal_or_is_refused(cluster, path):
+    table = "t_" + re.sub(r"\W", "_", path.stem)
+    expected = read_with_duckdb(path)
+    if expected is None:
+        result = cluster.varve("load", table, path, check=False)
+        assert result.returncode != 0
+        assert "22P04" in result.stderr and path.name in result.stderr
+        with pytest.raises(psycopg.errors.UndefinedTable):
+            cluster.sql(f"FROM {table}")
+        return
+
+    names, rows = expected
+    cluster.load(table, path)
+    with cluster.connect() as connection:
+        assert [column.name for column in connection.execute(f"FROM {table} LIMIT 0").description] == names
+        assert Counter(connection.execute(AS_TEXT.format(table)).fetchall()) == rows
