@@ -42,7 +42,7 @@ void LocalSetup::ChooseStore(const UpRequest& request) {
     if (request.store_endpoint || request.store_region) {
       throw Error(sqlstate::kInvalidParameter, "--store-endpoint and --store-region go with --store");
     }
-    if (!saved_) new_keys_ = store::Credentials{.access_key = "varve", .secret_key = NewSecret()};
+    if (!fs::exists(SecretFiles(site_).store_keys)) new_keys_ = store::Credentials{"varve", NewSecret()};
     return;
   }
 

@@ -24,7 +24,12 @@ sigset_t SignalSet(std::initializer_list<int> signals) {
   return set;
 }
 
-sigset_t StopSignals() { return SignalSet({SIGTERM, SIGINT, SIGHUP}); }
+// A blocked signal is queued even if it is ignored, which would defeat nohup.
+sigset_t StopSignals() {
+  struct sigaction hang_up{};
+  sigaction(SIGHUP, nullptr, &hang_up);
+  return hang_up.sa_handler == SIG_IGN ? SignalSet({SIGTERM, SIGINT}) : SignalSet({SIGTERM, SIGINT, SIGHUP});
+}
 
 // Empty if the process is gone.
 std::string StatusField(pid_t pid, std::string_view label) {

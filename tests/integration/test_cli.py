@@ -1,5 +1,6 @@
 """up, down, status, sql and load on one host."""
 
+import shutil
 import signal
 import socket
 import stat
@@ -130,6 +131,17 @@ def test_up_stays_in_the_foreground(make_cluster, ending):
             up.send_signal(signal.SIGINT) if ending == "interrupt" else cluster.down()
     assert up.returncode == 0
     assert cluster.processes() == []
+
+
+def test_the_store_alone_is_enough_to_bring_a_cluster_back(make_cluster):
+    cluster = make_cluster(workers=1)
+    cluster.sql("CREATE TABLE kept (x INTEGER)")
+    cluster.sql("INSERT INTO kept VALUES (7)")
+    cluster.down()
+    (cluster.dir / "cluster.json").unlink()
+    for folder in set(cluster.dir.iterdir()) - {cluster.dir / "store"}:
+        shutil.rmtree(folder)
+    assert cluster.up(take_over=True).sql("SELECT x FROM kept") == [(7,)]
 
 
 def test_clusters_start_side_by_side(make_cluster):

@@ -12,7 +12,7 @@ import sys
 import psycopg
 import pytest
 
-from tests.support.cluster import default_binary, to_flags, wait_until
+from tests.support.cluster import CommandError, default_binary, to_flags, wait_until
 
 # Set by the last test, which repeats the first in a network namespace of its own, off loopback.
 PRIVATE_NETWORK = os.environ.get("VARVE_TEST_NETWORK")
@@ -148,21 +148,21 @@ def test_supervisors_share_a_warehouse_and_cover_for_each_other(hosts):
 
 def test_up_uses_an_external_store_and_takes_it_over_only_when_told(hosts, make_cluster):
     hosts.start_store()
-    with pytest.raises(Exception, match="AWS_ACCESS_KEY_ID"):
+    with pytest.raises(CommandError, match="AWS_ACCESS_KEY_ID"):
         make_cluster(env=dict.fromkeys(KEYS, ""), **hosts.store)
-    with pytest.raises(Exception, match="403|Signature"):
+    with pytest.raises(CommandError, match=r"403|Signature"):
         make_cluster(env=KEYS | {"AWS_SECRET_ACCESS_KEY": "wrong"}, **hosts.store)
 
     first = make_cluster(env=KEYS, workers=1, **hosts.store)
     assert first.nodes("store") == []
     first.sql("CREATE TABLE t (x INTEGER)")
     first.sql("INSERT INTO t VALUES (5)")
-    with pytest.raises(Exception, match="another --dir"):
+    with pytest.raises(CommandError, match="another --dir"):
         first.up(store="s3://bucket/other")
     first.down()
 
     second = make_cluster(start=False, env=KEYS, workers=1, **hosts.store)
-    with pytest.raises(Exception, match="replica"):
+    with pytest.raises(CommandError, match="replica"):
         second.up()
     assert second.up(take_over=True).sql("SELECT x FROM t") == [(5,)]
 
