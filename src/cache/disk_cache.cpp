@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <mutex>
 #include <vector>
 
 #include "base/crypto.h"
@@ -31,7 +32,7 @@ DiskCache::DiskCache(const DiskCacheOptions& options)
 std::optional<Chunk> DiskCache::Get(std::string_view name) {
   EntryFile file;
   {
-    const std::lock_guard lock(mutex_);
+    const std::shared_lock lock(mutex_);
     if (const Chunk* chunk = in_memory_.Find(name)) return *chunk;
     const EntryFile* found = on_disk_.Find(name);
     if (found == nullptr) return std::nullopt;
@@ -48,13 +49,13 @@ std::optional<Chunk> DiskCache::Get(std::string_view name) {
 }
 
 bool DiskCache::Touch(std::string_view name) {
-  const std::lock_guard lock(mutex_);
+  const std::shared_lock lock(mutex_);
   const bool reused_in_memory = in_memory_.Touch(name);
   return on_disk_.Touch(name) || reused_in_memory;
 }
 
 bool DiskCache::Contains(std::string_view name) const {
-  const std::lock_guard lock(mutex_);
+  const std::shared_lock lock(mutex_);
   return in_memory_.Find(name) != nullptr || on_disk_.Find(name) != nullptr;
 }
 
@@ -69,7 +70,7 @@ void DiskCache::Put(std::string_view name, const Chunk& chunk) {
 }
 
 uint64_t DiskCache::disk_bytes() const {
-  const std::lock_guard lock(mutex_);
+  const std::shared_lock lock(mutex_);
   return on_disk_.bytes();
 }
 
@@ -88,9 +89,10 @@ void DiskCache::Restore() try {
 
 void DiskCache::KeepInMemory(std::string_view name, const Chunk& chunk) {
   const uint64_t bytes = chunk.bytes.size() + kMemoryOverheadPerEntry;
+  if (!in_memory_.Admits(bytes)) return;
   std::vector<Chunk> freed_after_unlocking;
   const std::lock_guard lock(mutex_);
-  if (!in_memory_.Admits(bytes) || in_memory_.Find(name) != nullptr) return;
+  if (in_memory_.Find(name) != nullptr) return;
   while (auto evicted = in_memory_.EvictAbove(MemoryLimit(options_) - bytes)) {
     freed_after_unlocking.push_back(std::move(evicted->value));
   }

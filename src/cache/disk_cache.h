@@ -3,8 +3,8 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
-#include <mutex>
 #include <optional>
+#include <shared_mutex>
 #include <string>
 #include <string_view>
 
@@ -58,7 +58,7 @@ class DiskCache {
   const EntryFolder folder_;
   std::atomic<uint64_t> disk_faults_ = 0;
 
-  mutable std::mutex mutex_;  // Never held during I/O.
+  mutable std::shared_mutex mutex_;  // Hits share it. Never held during I/O.
   EvictionMap<Chunk> in_memory_;
   EvictionMap<EntryFile> on_disk_;
   uint64_t bytes_being_written_ = 0;

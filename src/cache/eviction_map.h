@@ -1,6 +1,6 @@
 #pragma once
 
-#include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <list>
@@ -17,7 +17,7 @@ namespace varve::cache {
 
 // Named values with sizes, and the order in which to evict them: S3-FIFO. A new entry waits in a short probation
 // queue, and moves to the main queue only if it is used again, so a one-off scan flushes nothing but probation.
-// No I/O, and not thread-safe.
+// No I/O. Only the const methods may run side by side.
 template <typename Value>
 class EvictionMap {
  public:
@@ -38,10 +38,12 @@ class EvictionMap {
   }
 
   // Records a use, and says whether it was a reuse. The first use is the one that the entry was inserted for.
-  bool Touch(std::string_view name) {
+  bool Touch(std::string_view name) const {
     const auto found = index_.find(name);
-    if (found == index_.end() || !std::exchange(found->second->used, true)) return false;
-    found->second->credit = std::min(found->second->credit + 1, kMaxCredit);
+    if (found == index_.end()) return false;
+    Entry& entry = *found->second;
+    if (!entry.used && !entry.used.exchange(true)) return false;
+    if (const int credit = entry.credit; credit < kMaxCredit) entry.credit = credit + 1;  // A race may lose a use.
     return true;
   }
 
@@ -49,7 +51,7 @@ class EvictionMap {
   void Insert(std::string name, uint64_t bytes, Value value, bool proven = false) {
     const bool in_main = proven || ghosts_.contains(HashBytes(name));
     Queue& queue = in_main ? main_ : probation_;
-    queue.entries.push_back({std::move(name), std::move(value), bytes, in_main, proven});
+    queue.entries.emplace_back(std::move(name), std::move(value), bytes, in_main, proven);
     queue.bytes += bytes;
     index_.emplace(queue.entries.back().name, std::prev(queue.entries.end()));
   }
@@ -83,8 +85,8 @@ class EvictionMap {
     Value value;
     uint64_t bytes;
     bool in_main;
-    bool used;
-    int credit = 0;  // The trips through the main queue that its reuses have earned.
+    std::atomic<bool> used;
+    std::atomic<int> credit = 0;  // The trips through the main queue that its reuses have earned.
   };
   struct Queue {
     std::list<Entry> entries;

@@ -13,6 +13,7 @@
 #include <boost/beast/http.hpp>
 
 #include <expected>
+#include <functional>
 
 #include "base/crypto.h"
 #include "base/error.h"
@@ -39,19 +40,22 @@ awaitable<void> SleepUntil(Instant time) {
   if (const Duration left = time - Now(); left > 0s) co_await net::Sleep(left);
 }
 
+std::optional<Refusal> RefusalOf(const std::function<void()>& work) try {
+  work();
+  return std::nullopt;
+} catch (const Refusal& refusal) {
+  return refusal;
+} catch (const std::exception& error) {
+  spdlog::error("the stand-in store failed a request: {}", error.what());
+  return Refusal(500, "InternalError", error.what());
+}
+
 // Runs `work` on a thread that may block, and resumes with the refusal that it met, if any.
 awaitable<std::optional<Refusal>> RunOn(ThreadPool& pool, std::function<void()> work) {
   std::optional<Refusal> refusal;
   const auto start = [&](auto resume) {
     pool.Submit([&, resume = std::move(resume)]() mutable {
-      try {
-        work();
-      } catch (const Refusal& thrown) {
-        refusal = thrown;
-      } catch (const std::exception& error) {
-        spdlog::error("the stand-in store failed a request: {}", error.what());
-        refusal.emplace(500, "InternalError", error.what());
-      }
+      refusal = RefusalOf(work);
       asio::post(std::move(resume));
     });
   };
@@ -61,7 +65,13 @@ awaitable<std::optional<Refusal>> RunOn(ThreadPool& pool, std::function<void()> 
 
 awaitable<Reply> Apply(Service service, const Request& request, std::optional<Fault> fault) {
   Reply reply;
-  const auto refusal = co_await RunOn(service.disk, [&] { reply = service.api.Serve(request, fault); });
+  const auto serve = [&] { reply = service.api.Serve(request, fault); };
+  std::optional<Refusal> refusal;
+  if (request.operation == Operation::kGet) {
+    refusal = RefusalOf(serve);  // Opening a file costs less than a change of threads.
+  } else {
+    refusal = co_await RunOn(service.disk, serve);
+  }
   co_return refusal ? ErrorReply(*refusal) : std::move(reply);
 }
 

@@ -15,7 +15,7 @@ struct Service {
   const Credentials& credentials;
   Api& api;
   Faults& faults;
-  ThreadPool& disk;  // Runs whatever may wait for the disk.
+  ThreadPool& disk;  // Runs every request but a GET, since they may wait for syncs.
 };
 
 // Answers the requests on `socket` until it closes, breaks or stays silent. The thread must have SIGPIPE blocked.

@@ -25,7 +25,7 @@ File OpenDurableFolder(const fs::path& dir) {
 
 }  // namespace
 
-// Exclusive use of some names, taken all at once so that claims cannot deadlock. Other names never wait for it.
+// The right to change some names, taken all at once so that claims cannot deadlock. Other names never wait for it.
 class ObjectFolder::Claim {
  public:
   Claim(ObjectFolder& folder, std::vector<std::string> names) : folder_(folder), names_(std::move(names)) {
@@ -84,9 +84,16 @@ bool ObjectFolder::Publish(StagedFile& staged, bool only_if_absent) {
 }
 
 std::optional<ObjectFolder::Object> ObjectFolder::Open(const std::string& name) {
-  const Claim claim(*this, {name});
   if (!Contains(name)) return std::nullopt;
-  auto file = std::make_shared<File>(PathOf(name), O_RDONLY);
+  std::shared_ptr<File> file;
+  try {
+    file = std::make_shared<File>(PathOf(name), O_RDONLY);
+  } catch (const Error&) {
+    if (ContainsOnceSettled(name)) throw;
+    return std::nullopt;
+  }
+  // The file may be a replacement that is not durable yet.
+  if (!ContainsOnceSettled(name)) return std::nullopt;
   const ObjectHeader header = ObjectHeader::Read(*file);
   if (header.name != name) throw Error(sqlstate::kCorrupt, "{} is damaged", PathOf(name).string());
   return Object{std::move(file), header.content};
@@ -116,6 +123,12 @@ fs::path ObjectFolder::PathOf(const std::string& name) const { return objects_di
 
 bool ObjectFolder::Contains(const std::string& name) {
   const std::lock_guard lock(mutex_);
+  return sizes_.contains(name);
+}
+
+bool ObjectFolder::ContainsOnceSettled(const std::string& name) {
+  std::unique_lock lock(mutex_);
+  released_.wait(lock, [&] { return !claimed_.contains(name); });
   return sizes_.contains(name);
 }
 

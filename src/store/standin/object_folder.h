@@ -34,6 +34,7 @@ class ObjectFolder {
   std::shared_ptr<StagedFile> Stage(std::string name) const;
   // False, with no effect, if `only_if_absent` and the name is taken.
   bool Publish(StagedFile& staged, bool only_if_absent);
+  // Waits for a sync only while this very object is being replaced or removed.
   std::optional<Object> Open(const std::string& name);
   void Remove(const std::vector<std::string>& names);
   std::vector<ObjectInfo> List(const std::string& prefix, const std::string& start_after, size_t limit);
@@ -45,6 +46,8 @@ class ObjectFolder {
 
   std::filesystem::path PathOf(const std::string& name) const;
   bool Contains(const std::string& name);
+  // Waits until a change to `name` that is under way is durable.
+  bool ContainsOnceSettled(const std::string& name);
   void Index(const ObjectHeader& header);
   // Ends the process on failure: the disk and the index could disagree.
   void SyncNames() noexcept { folder_.Sync(); }

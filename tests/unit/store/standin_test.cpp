@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <boost/asio/ip/tcp.hpp>
 #include <future>
+#include <thread>
 
 #include "base/crypto.h"
 #include "store/multipart_upload.h"
@@ -46,6 +47,22 @@ TEST_F(Standin, KeepsObjectsAndDeletionsAcrossARestart) {
   EXPECT_EQ(counted.deletes, 0U);
   EXPECT_EQ(counted.data_bytes_read, 5U);
   EXPECT_EQ(counted.data_objects, 1U);
+}
+
+TEST_F(Standin, AReadThatRacesWithChangesSeesOneWholeState) {
+  const std::string first(100'000, '1');
+  const std::string second(50'000, '2');
+  const std::jthread writer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      store_->Put("key", first);
+      store_->Put("key", second);
+      store_->Delete({"key"});
+    }
+  });
+  for (int read = 0; read < 1000; ++read) {
+    const std::optional<std::string> seen = store_->Get("key");
+    ASSERT_TRUE(!seen || seen == first || seen == second);
+  }
 }
 
 TEST_F(Standin, AnUploadStartsOverWhenTheStoreForgetsIt) {
