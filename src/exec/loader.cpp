@@ -16,6 +16,8 @@ namespace {
 
 // A thread that sorts or reads CSV needs about this much that it cannot spill.
 constexpr uint64_t kMemoryPerThread = 192 << 20;
+// Rows leave the sort in order, so its threads work in parallel only if each may run some row groups ahead.
+constexpr uint64_t kReadAheadPerThread = 96 << 20;
 constexpr uint64_t kDefaultMemoryBytes = 2ULL << 30;
 
 LoaderOptions WithinMemory(LoaderOptions options) {
@@ -43,11 +45,12 @@ struct Loader::State {
   State(const LoaderOptions& options, std::shared_ptr<store::ObjectStore> store)
       : scratch(options.scratch_dir),
         database(nullptr, sql::KernelConfig({.scratch_dir = scratch.path() / "spill",
-                                             .memory_bytes = options.memory_bytes / 4 * 3,
+                                             .memory_bytes = options.memory_bytes / 8 * 5,
                                              .threads = options.threads})
                               .get()),
         resources{
-            .store = std::move(store), .encoder_threads = options.threads, .encoder_bytes = options.memory_bytes / 10} {
+            .store = std::move(store), .encoder_threads = options.threads, .encoder_bytes = options.memory_bytes / 10},
+        read_ahead_bytes(std::min(options.memory_bytes / 6, options.threads * kReadAheadPerThread)) {
     RegisterExactCast(*database.instance);
     RegisterCursorScan(*database.instance);
   }
@@ -57,7 +60,7 @@ struct Loader::State {
   auto Run(const Cancellation& cancel, const Work& work) {
     try {
       const ScratchDir dir(scratch.path());
-      LoadSession session(database, cancel);
+      LoadSession session(database, read_ahead_bytes, cancel);
       return work(session, dir.path());
     } catch (...) {
       cancel.ThrowIfCanceled();
@@ -75,6 +78,7 @@ struct Loader::State {
   ScratchDir scratch;
   duckdb::DuckDB database;
   WriteResources resources;
+  const uint64_t read_ahead_bytes;
 };
 
 Loader::Loader(LoaderOptions options, std::shared_ptr<store::ObjectStore> store)

@@ -36,7 +36,7 @@ std::vector<Input> MatchColumns(const SourceLayout& layout, const std::vector<Co
     const auto found = by_name.find(Lowercase(layout.names[i]));
     if (found == by_name.end()) {
       throw Error(sqlstate::kUndefinedColumn, "the table has no column \"{}\"{}", layout.names[i],
-                  layout.csv_delimiter ? " (the first line must name the columns, each once)" : "");
+                  layout.csv_delimiter ? " (line 1 must name the columns)" : "");
     }
     // Some programs quote every field, so "" is an empty string only where a column can hold one.
     const LogicalType type = sql::ParseType(columns[found->second].type());
@@ -128,7 +128,7 @@ std::vector<Column> UniteColumns(LoadSession& session, const std::vector<SourceF
   }
   for (LogicalType& type : types) {
     type = duckdb::TypeVisitor::VisitReplace(
-        type, [](const LogicalType& part) { return part == LogicalType::SQLNULL ? LogicalType::INTEGER : part; });
+        type, [](const LogicalType& part) { return part == LogicalType::SQLNULL ? LogicalType::VARCHAR : part; });
   }
   return sql::MakeColumns(names, types);
 }

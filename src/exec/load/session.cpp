@@ -6,19 +6,13 @@
 #include "sql/kernel.h"
 
 namespace varve::exec {
-namespace {
 
-// Enough for DuckDB's threads to work ahead on several row groups while the result is taken in order.
-constexpr size_t kReadAheadBytes = 64 << 20;
-
-}  // namespace
-
-LoadSession::LoadSession(duckdb::DuckDB& database, const Cancellation& cancel)
+LoadSession::LoadSession(duckdb::DuckDB& database, uint64_t read_ahead_bytes, const Cancellation& cancel)
     : connection_(database), cancel_(cancel), interrupt_(cancel.token(), [this] { connection_.Interrupt(); }) {
   duckdb::ClientConfig& config = duckdb::ClientConfig::GetConfig(context());
   // There is nothing to optimise, and the optimiser would trust the statistics in users' files.
   config.enable_optimizer = false;
-  config.streaming_buffer_size = kReadAheadBytes;
+  config.streaming_buffer_size = read_ahead_bytes;
 }
 
 void LoadSession::Stream(const std::string& query, const ChunkConsumer& consume) {

@@ -15,7 +15,8 @@ using ChunkConsumer = std::function<void(duckdb::unique_ptr<duckdb::DataChunk>)>
 // One load's connection to DuckDB, which canceling the load interrupts. For one thread.
 class LoadSession {
  public:
-  LoadSession(duckdb::DuckDB& database, const Cancellation& cancel);
+  // A query's threads wait once they are `read_ahead_bytes` ahead of the rows that are being consumed.
+  LoadSession(duckdb::DuckDB& database, uint64_t read_ahead_bytes, const Cancellation& cancel);
 
   duckdb::ClientContext& context() const { return *connection_.context; }
   const Cancellation& cancel() const { return cancel_; }

@@ -29,7 +29,9 @@ constexpr std::string_view kCsvDialect =
 
 // What DuckDB appends to its messages on CSV: advice on options that our users cannot set.
 constexpr auto kAdviceFrom =
-    std::to_array<std::string_view>({"\nPossible fixes", "\nPossible Solution", "\n\n  file = ", "\n  file = "});
+    std::to_array<std::string_view>({"\nPossible fixes", "\nPossible Solution", "\n  file = ", "\n\nLINE 1:"});
+
+constexpr size_t kMaxCharactersPerLine = 400;
 
 bool EndsWithAny(std::string_view name, std::span<const std::string_view> endings) {
   return std::ranges::any_of(endings, [&](std::string_view ending) { return name.ends_with(ending); });
@@ -71,7 +73,30 @@ SourceLayout CsvLayout(LoadSession& session, const std::string& header, const st
   }
   const std::filesystem::path path = scratch_dir / "header";
   File(path, O_WRONLY | O_CREAT | O_TRUNC).Write(header);
-  return Sniff(session, path, "all_varchar = true");
+  SourceLayout layout = Sniff(session, path, "all_varchar = true");
+  // DuckDB makes up a name where one is missing or repeated, and so would take a title for the header.
+  for (size_t i = 0; i < layout.names.size(); ++i) {
+    if (!header.contains(duckdb::StringUtil::Replace(layout.names[i], "\"", "\"\""))) {
+      throw Error(sqlstate::kBadFile, "line 1 must name the columns, but its field {} is empty or a repeat", i + 1);
+    }
+  }
+  return layout;
+}
+
+// One line, without the scratch path, DuckDB's advice or the whole of a long row.
+std::string ForUser(std::string message, const SourceFile& file) {
+  message = duckdb::StringUtil::Replace(message, file.path, file.name);
+  for (const std::string_view advice : kAdviceFrom) message.resize(std::min(message.size(), message.find(advice)));
+  std::vector<std::string> lines = duckdb::StringUtil::Split(message, '\n');
+  for (std::string& line : lines) {
+    duckdb::StringUtil::Trim(line);
+    line = fmt::format("{:.{}}", line, kMaxCharactersPerLine);
+  }
+  std::erase(lines, "");
+  if (message.contains("invalid state") || message.contains("unterminated quote")) {
+    lines.emplace_back("check that quotes are paired and that all lines end alike (LF or CRLF)");
+  }
+  return fmt::to_string(fmt::join(lines, "; "));
 }
 
 }  // namespace
@@ -125,9 +150,14 @@ std::vector<duckdb::LogicalType> InferTypes(LoadSession& session, const SourceFi
   std::vector<duckdb::LogicalType> types;
   ReadingFile(file, [&] {
     // The strict reader goes first, because it says where a file is broken and the sniffer does not.
-    session.Stream("SELECT count(COLUMNS(*)) FROM " + ScanSql(file.layout, {{file.path}}), [](auto) {});
+    duckdb::unique_ptr<duckdb::DataChunk> counts;
+    session.Stream("SELECT count(nullif(COLUMNS(*), '')) FROM " + ScanSql(file.layout, {{file.path}}),
+                   [&](auto row) { counts = std::move(row); });
     types = Sniff(session, file.path, "sample_size = -1, delim = " + Literal(*file.layout.csv_delimiter)).types;
     if (types.size() != file.layout.types.size()) throw Error(sqlstate::kBadFile, "its rows do not match its header");
+    for (size_t i = 0; i < types.size(); ++i) {
+      if (counts->GetValue(i, 0) == 0) types[i] = duckdb::LogicalType::SQLNULL;
+    }
   });
   return types;
 }
@@ -138,16 +168,11 @@ void ReadingFile(const SourceFile& file, const std::function<void()>& read) {
   } catch (const Error& error) {
     const std::string& code = error.code();
     if (code == sqlstate::kCanceled || code == sqlstate::kOutOfMemory) throw;
-    std::string message = duckdb::StringUtil::Replace(error.what(), file.path, file.name);
-    for (const std::string_view advice : kAdviceFrom) message.resize(std::min(message.size(), message.find(advice)));
-    message = message.substr(0, message.find("\n\nLINE 1:"));
-    duckdb::StringUtil::RTrim(message);
-    std::ranges::replace(message, '\n', ' ');
     // Whatever else DuckDB's readers throw, even an internal error, comes of a file that they cannot make sense of.
     const bool is_precise = code == sqlstate::kNotSupported || code == sqlstate::kLimitExceeded ||
                             code == sqlstate::kInvalidText || code == sqlstate::kNotNullViolation ||
                             code == sqlstate::kUndefinedColumn || code == sqlstate::kDuplicateColumn;
-    throw Error(is_precise ? code : sqlstate::kBadFile, "{}: {}", file.name, message);
+    throw Error(is_precise ? code : sqlstate::kBadFile, "{}: {}", file.name, ForUser(error.what(), file));
   }
 }
 

@@ -36,7 +36,7 @@ std::vector<SourceFile> OpenSources(LoadSession& session, const std::vector<Inpu
 // For a FROM clause: the rows of files that share `layout`, in order, as the columns c0, c1 and so on.
 std::string ScanSql(const SourceLayout& layout, std::span<const std::string> paths);
 
-// The types that the file's values suggest; for CSV that takes a pass over it.
+// The types that the file's values suggest, which is NULL for a column without any. For CSV that takes a pass over it.
 std::vector<duckdb::LogicalType> InferTypes(LoadSession& session, const SourceFile& file);
 
 // Runs `read`, and makes any error that it throws speak of the file as the user knows it.

@@ -65,7 +65,8 @@ TEST_F(LoadFilesTest, InfersTypesFromAllTheRowsOfAllTheFiles) {
   std::string late_fraction = "n,zip,day,at\n";
   for (int i = 0; i < 50000; ++i) late_fraction += "1,01234,2026-01-02,2026-01-02 03:04:05+01\n";
   EXPECT_EQ(Infer({Text(late_fraction + "1.5,1,,\n"), Export("SELECT 1 N, NULL \"more\"")}),
-            "n DOUBLE, zip VARCHAR, day DATE, at TIMESTAMP WITH TIME ZONE, more INTEGER");
+            "n DOUBLE, zip VARCHAR, day DATE, at TIMESTAMP WITH TIME ZONE, more VARCHAR");
+  EXPECT_EQ(Infer({Text("a,b\n,1\n"), Text("a,b\n1,x\n"), Text("a,b\n")}), "a BIGINT, b VARCHAR");
   EXPECT_EQ(ErrorOf([&] { Infer({Export("SELECT 1 a"), Export("SELECT current_date a", "b.parquet")}); }),
             "42804 b.parquet: column \"a\" is DATE here but INTEGER in an earlier file");
 }
@@ -140,9 +141,12 @@ TEST_F(LoadFilesTest, RefusesBrokenFiles) {
   const std::string parquet = ReadFile(Export(rows).path);
   const std::vector<std::pair<InputFile, std::string>> file_and_cause = {
       {Text(""), "first line"},
+      {Text("n,N\n1,2\n"), "field 2 is empty or a repeat"},
+      {Text("Sales report,\nn,s\n1,a\n"), "field 2 is empty or a repeat"},
       {Text("n,s\n1,a\n2\n3,c\n"), "Line: 3"},
       {Text("n,s\n1,a\n2,b,extra\n"), "Line: 3"},
       {Text("n,s\n1,\"open\n2,b\n"), "quote"},
+      {Text("n,s\n1,a\r\n2,b\n"), "end alike"},
       {Text("n,s\n1,caf\xE9\n"), "Line: 2"},
       {Text(std::string("\xFF\xFEn\0,\0s\0", 8)), "UTF-8"},
       {Text(gzip.substr(0, gzip.size() / 2), "in.csv.gz"), "cut short"},
@@ -156,7 +160,6 @@ TEST_F(LoadFilesTest, RefusesBrokenFiles) {
     EXPECT_FALSE(error.contains("ignore_errors")) << error;
   }
   EXPECT_TRUE(Refusal({Text("n\n1\n", "in.xlsx")}).starts_with("0A000 in.xlsx: "));
-  EXPECT_TRUE(Refusal({Text("n,N\n1,2\n")}).starts_with("42703 in.csv: "));
   EXPECT_TRUE(ErrorOf([&] { Infer({Text("Sales report\nn,s\n1,a\n")}); }).starts_with("22P04 in.csv: "));
 }
 
