@@ -134,12 +134,18 @@ void Follower::OnTick() {
   poll_due_ = !reads_.empty() || !submissions_.empty() || clocks_.now >= next_idle_poll_;
   submissions_.Expire(clocks_.now);
   while (!reads_.empty() && clocks_.now >= reads_.front().deadline) {
-    const std::string_view cause = complete_round_ >= reads_.front().round
-                                       ? "this coordinator could not open a lease: the store did not answer"
-                                       : "a majority of the metadata replicas did not answer";
-    reads_.front().done(std::unexpected(Error(sqlstate::kUnavailable, "{} in time", cause)));
+    reads_.front().done(std::unexpected(WhyReadTimedOut(reads_.front())));
     reads_.pop_front();
   }
+}
+
+Error Follower::WhyReadTimedOut(const WaitingRead& read) const {
+  if (reader_.running())
+    return Error(sqlstate::kUnavailable, "this coordinator is still reading the catalog from the store");
+  if (read.round > complete_round_) {
+    return Error(sqlstate::kUnavailable, "a majority of the metadata replicas did not answer in time");
+  }
+  return Error(sqlstate::kUnavailable, "this coordinator could not open its lease: the store did not answer in time");
 }
 
 void Follower::OnConnected(NodeId /*peer*/) {

@@ -60,6 +60,7 @@ class Follower final : public Node {
   void NoticeClosedLease();
   void TendLease();
   void FinishReads();
+  Error WhyReadTimedOut(const WaitingRead& read) const;
   void SendWhatIsDue();
   void LogNoOp(Instant send_at, Instant deadline, Timestamp time, Callback<Slot> done);
   // Logs one command of a kind at a time; `busy` is set meanwhile.

@@ -21,20 +21,21 @@ std::string Header(std::string_view payload) {
   return static_cast<char>(kFormatVersion) + std::string(checksum.begin(), checksum.end());
 }
 
-std::string Seal(std::string_view payload) { return Header(payload).append(payload); }
+std::string Seal(std::string payload) {
+  payload.insert(0, Header(payload));
+  return payload;
+}
 
-template <typename Message>
-Message Unseal(std::string_view bytes, std::string_view what) {
+Error Damaged(std::string_view what) { return Error(sqlstate::kCorrupt, "a metadata {} is damaged", what); }
+
+std::string_view Unseal(std::string_view bytes, std::string_view what) {
   if (!bytes.empty() && static_cast<uint8_t>(bytes[0]) > kFormatVersion) {
     throw Error(sqlstate::kNotSupported, "a metadata {} has format {}, but this release reads only up to {}", what,
                 static_cast<uint8_t>(bytes[0]), kFormatVersion);
   }
   const std::string_view payload = bytes.substr(std::min(bytes.size(), kHeaderBytes));
-  Message message;
-  if (!bytes.starts_with(Header(payload)) || !message.ParseFromString(payload)) {
-    throw Error(sqlstate::kCorrupt, "a metadata {} is damaged", what);
-  }
-  return message;
+  if (!bytes.starts_with(Header(payload))) throw Damaged(what);
+  return payload;
 }
 
 std::string Compress(std::string_view bytes) {
@@ -65,24 +66,28 @@ uint64_t KeyNumber(std::string_view prefix, std::string_view key) {
 
 std::string EncodeSlot(const pb::Slot& slot) { return Seal(slot.SerializeAsString()); }
 
-pb::Slot DecodeSlot(std::string_view bytes) { return Unseal<pb::Slot>(bytes, "log slot"); }
+pb::Slot DecodeSlot(std::string_view bytes) {
+  pb::Slot slot;
+  if (!slot.ParseFromString(Unseal(bytes, "log slot"))) throw Damaged("log slot");
+  return slot;
+}
 
+// The catalog stays outside the protobuf message, which could hold no more than 2 GB.
 std::string EncodeCheckpoint(const Checkpoint& checkpoint) {
-  pb::Checkpoint stored;
-  stored.set_slot_hash(checkpoint.slot_hash);
-  stored.mutable_replicas()->Assign(checkpoint.replicas.begin(), checkpoint.replicas.end());
-  stored.set_catalog(Compress(checkpoint.catalog.Save()));
-  std::string payload;
-  // An oversized message serialises to nothing, and the log must not be truncated behind that.
-  if (!stored.SerializeToString(&payload)) throw Error(sqlstate::kLimitExceeded, "the checkpoint exceeds 2 GB");
-  return Seal(payload);
+  pb::CheckpointTrailer trailer;
+  trailer.set_slot_hash(checkpoint.slot_hash);
+  trailer.mutable_replicas()->Assign(checkpoint.replicas.begin(), checkpoint.replicas.end());
+  return Seal(Compress(checkpoint.catalog.Save()) + trailer.SerializeAsString());
 }
 
 Checkpoint DecodeCheckpoint(std::string_view bytes) {
-  const auto stored = Unseal<pb::Checkpoint>(bytes, "checkpoint");
-  return {.slot_hash = stored.slot_hash(),
-          .replicas = {stored.replicas().begin(), stored.replicas().end()},
-          .catalog = catalog::Catalog::Load(Decompress(stored.catalog()))};
+  const std::string_view payload = Unseal(bytes, "checkpoint");
+  const size_t frame_bytes = ZSTD_findFrameCompressedSize(payload.data(), payload.size());
+  pb::CheckpointTrailer trailer;
+  if (ZSTD_isError(frame_bytes) || !trailer.ParseFromString(payload.substr(frame_bytes))) throw Damaged("checkpoint");
+  return {.slot_hash = trailer.slot_hash(),
+          .replicas = {trailer.replicas().begin(), trailer.replicas().end()},
+          .catalog = catalog::Catalog::Load(Decompress(payload.substr(0, frame_bytes)))};
 }
 
 std::string EncodeMarker() { return Seal(""); }

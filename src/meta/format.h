@@ -28,7 +28,7 @@ struct Checkpoint {
   catalog::Catalog catalog;
 };
 
-// Each object is a format version byte, a checksum of the rest, and a protobuf message. Decoding throws XX001 for
+// Each object is a format version byte, a checksum of the rest, and its content. Decoding throws XX001 for
 // damaged bytes and 0A000 for a newer format.
 std::string EncodeSlot(const pb::Slot& slot);
 pb::Slot DecodeSlot(std::string_view bytes);

@@ -1,5 +1,6 @@
 #include "meta/node.h"
 
+#include "base/error.h"
 #include "meta/majority.h"
 
 namespace varve::meta {
@@ -30,7 +31,7 @@ void Node::Receive(Clocks clocks, NodeId from, const pb::Message& message) {
 void Node::Answer(NodeId from, const pb::Message& message) {
   bool fetch = false;
   if (message.forgotten() > tail_.head()) {
-    if (!reader_.running()) reader_.Start(stored_log_.ReadToEnd());
+    if (!reader_.running()) reader_.Start(CatchUpFromStore(message.forgotten()));
   } else if (message.head() > tail_.head() && clocks_.now >= fetch_deadlines_[from]) {
     fetch_deadlines_[from] = clocks_.now + kFetchTimeout;
     fetch = true;
@@ -43,6 +44,15 @@ void Node::Answer(NodeId from, const pb::Message& message) {
   if (echo_round) answer.set_round(message.round());
   if (message.fetch()) tail_.CopySlots(message.head(), answer);
   effects_.Send(from, answer);
+}
+
+Task Node::CatchUpFromStore(Slot decided) {
+  co_await stored_log_.ReadToEnd();
+  if (tail_.head() >= decided) co_return;
+  throw Error(sqlstate::kCorrupt,
+              "the metadata log in this node's store ends at slot {}, but other nodes are past slot {}: all nodes must "
+              "use one store location",
+              tail_.head(), decided);
 }
 
 void Node::Tick(Clocks clocks) {

@@ -53,6 +53,7 @@ class Node {
 
  private:
   void Answer(NodeId from, const pb::Message& message);
+  Task CatchUpFromStore(Slot decided);
 
   std::vector<Slot> replica_heads_;
   Slot confirmed_ = 0;

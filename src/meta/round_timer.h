@@ -29,6 +29,7 @@ class RoundTimer {
   // measured from its making, or the clock would lose the time of one PUT in every round.
   void Restart(Clocks clocks, uint64_t rounds, bool own) {
     rounds_ = rounds;
+    if (!own && start_.now != Instant() && Sabotaged("since-last-round")) return;
     start_ = own && !Sabotaged("lossless-rounds") ? made_ : clocks;
   }
 

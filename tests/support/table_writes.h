@@ -30,6 +30,12 @@ inline void AddFile(catalog::pb::Write& write, const std::string& table, catalog
   added.set_row_groups(1);
 }
 
+inline catalog::pb::Write Truncation(const std::string& table, catalog::TableId id) {
+  catalog::pb::Write write;
+  AddOperation(write, table, id).mutable_truncate();
+  return write;
+}
+
 inline std::vector<catalog::FileId> FilesOf(const catalog::Table& table) {
   std::vector<catalog::FileId> files;
   for (const catalog::LiveFile& live : table.Prune({})) files.push_back(live.file.id());

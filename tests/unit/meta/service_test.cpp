@@ -42,11 +42,7 @@ Version CreateSales(Client& client) {
   return client.Commit(write, kNeverCanceled).version;
 }
 
-Version Truncate(Client& client) {
-  catalog::pb::Write write;
-  testing::AddOperation(write, "sales", kSales).mutable_truncate();
-  return client.Commit(write, kNeverCanceled).version;
-}
+Version Truncate(Client& client) { return client.Commit(testing::Truncation("sales", kSales), kNeverCanceled).version; }
 
 Committed Append(Client& client, store::ObjectStore& store, const std::string& request_id = "") {
   const std::unique_ptr<Upload> upload = client.BeginUpload();
@@ -113,6 +109,9 @@ TEST_F(MetaService, RestartingEverythingAfterTruncationLosesNothing) {
   client_ = cluster_.NewClient();
   for (size_t replica = 0; replica < 3; ++replica) cluster_.Start(replica);
   EXPECT_EQ(CountRows(*client_), rows);
+
+  Client misled(cluster_.client_options(), std::make_shared<testing::MemoryStore>());
+  EXPECT_EQ(CodeOf([&] { Pin(misled); }), sqlstate::kCorrupt);
 }
 
 TEST_F(MetaService, WithoutAMajorityRequestsFailAndLaterRecover) {
