@@ -1,0 +1,264 @@
+// Scripted runs, most of them after bugs that were reported in similar systems. The oracle checks each step as well.
+#include <gtest/gtest.h>
+
+#include <ranges>
+
+#include "sim/meta_coordinator.h"
+#include "support/table_writes.h"
+
+namespace varve::sim {
+namespace {
+
+using catalog::DataKey;
+using catalog::FileId;
+using catalog::Version;
+using Fate = Store::Fate;
+
+constexpr catalog::TableId kSales = 1;
+
+// Three replicas, two coordinators, and a table with one file.
+struct Script {
+  explicit Script(uint64_t seed = 1, Duration retention = 5s, Duration gc_interval = 1s)
+      : world(seed),
+        s(world, {.retention = retention,
+                  .gc_interval = gc_interval,
+                  .lease_timeout = 10 * gc_interval,
+                  .sizes = {.segment_slots = 8, .checkpoint_slots = 8, .tail_slots = 8}}) {
+    cluster.Start();
+    loaded = first.CreateTableWithFile("sales");
+  }
+
+  static catalog::pb::Write Append(const Files& files, const std::string& request_id = "") {
+    catalog::pb::Write write;
+    write.set_request_id(request_id);
+    for (const FileId file : files) testing::AddFile(write, "sales", kSales, file);
+    return write;
+  }
+
+  Version Rewrite(Coordinator& coordinator) {
+    catalog::pb::Write write = testing::Truncation("sales", kSales);
+    testing::AddFile(write, "sales", kSales, coordinator.UploadNewFile());
+    return coordinator.Commit(write).Wait().value().version;
+  }
+
+  // The next conditional PUTs get these fates. A proposer that has been idle writes the next commit first.
+  void Doom(std::deque<Fate> doomed) {
+    fates = std::move(doomed);
+    s.store.fate_of_create = [this] {
+      if (fates.empty()) return Fate::kServed;
+      const Fate fate = fates.front();
+      fates.pop_front();
+      return fate;
+    };
+  }
+
+  void AwaitFates() {
+    ASSERT_TRUE(world.RunUntil([this] { return fates.empty(); }, 10s));
+  }
+
+  // The version and the number of its files, all of which the oracle has found in the store.
+  std::pair<Version, size_t> ReadCurrent() {
+    const Query query = second.Pin().Wait().value();
+    const Version version = query.snapshot->version();
+    const auto table = second.Find(query, "sales", version).value();
+    second.Scan(query, *table, version);
+    return {version, table->file_count()};
+  }
+
+  std::string CodeOfReading(Version at) {
+    const auto table = second.Find(second.Pin().Wait().value(), "sales", at);
+    return table ? "none" : table.error().code();
+  }
+
+  bool AwaitCleanStore(Duration limit = 1min) {
+    return world.RunUntil([this] { return s.oracle.StoreHoldsOnlyCurrentFiles(); }, limit);
+  }
+
+  World world;
+  Surroundings s;
+  Deployment cluster{s, "", 3, 2};
+  Coordinator& first = *cluster.coordinators[0];
+  Coordinator& second = *cluster.coordinators[1];
+  ReplicaHost& proposer = *cluster.replicas[0];
+  Version loaded = 0;
+  std::deque<Fate> fates;
+};
+
+TEST(MetaCase, ACommitStepThatIsRetriedInsertsOnce) {
+  Script run(1, 1h, 1min);
+  const Files files = {run.first.UploadNewFile(), run.first.UploadNewFile(), run.first.UploadNewFile()};
+  run.world.RunFor(1s);
+  run.s.network.conditions.duplication = 1;
+  run.Doom({Fate::kReplyLost});
+  const auto commit = run.first.Commit(Script::Append(files));
+  run.AwaitFates();
+  run.proposer.Crash();
+  EXPECT_EQ(commit.Wait().value().version, run.loaded + 1);
+  run.world.RunFor(10s);
+  EXPECT_EQ(run.ReadCurrent(), std::pair(run.loaded + 1, size_t{4}));
+}
+
+TEST(MetaCase, ACommitThatLandsAfterItsClientGaveUpCountsOnceAndKeepsItsFiles) {
+  std::set<bool> first_attempt_won;
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    Script run(seed);
+    const FileId file = run.first.UploadNewFile();
+    // Only the proposer hears of the commit, and it dies with its PUT on the way.
+    for (const auto& replica : run.cluster.replicas | std::views::drop(1)) {
+      run.s.network.Cut(run.first.process, replica->process);
+    }
+    run.s.store.conditions.max_stall = 1s;
+    run.Doom({Fate::kLandsLate});
+    const auto commit = run.first.Commit(Script::Append({file}, "load"), 1ms);
+    ASSERT_EQ(commit.Wait().error().code(), sqlstate::kOutcomeUnknown);
+    run.AwaitFates();
+    run.proposer.Crash();
+    run.s.network.Heal();
+    run.first.GiveUp({file});
+
+    const FileId again = run.second.UploadNewFile();
+    const meta::Committed retried = run.second.Commit(Script::Append({again}, "load")).Wait().value();
+    run.second.GiveUp({again});
+    first_attempt_won.insert(retried.repeated);
+    run.world.RunFor(5s);
+    EXPECT_EQ(run.ReadCurrent(), std::pair(run.loaded + 1, size_t{2}));
+    EXPECT_TRUE(run.AwaitCleanStore());
+  }
+  EXPECT_EQ(first_attempt_won.size(), 2);
+}
+
+TEST(MetaCase, ALostReplyOrA409GivesOneVersion) {
+  Script run(1, 1h, 1min);
+  Version version = run.loaded;
+  for (const auto& fates : {std::deque{Fate::kReplyLost}, std::deque(5, Fate::kRefused)}) {
+    const FileId file = run.first.UploadNewFile();
+    run.world.RunFor(1s);
+    const meta::Slot slots = run.s.oracle.catalog().slot();
+    run.Doom(fates);
+    EXPECT_EQ(run.first.Commit(Script::Append({file})).Wait().value().version, ++version);
+    EXPECT_TRUE(run.fates.empty());
+    EXPECT_EQ(run.s.oracle.catalog().slot(), slots + 1);
+  }
+}
+
+TEST(MetaCase, AProposerThatWakesAfterTruncationWritesASlotThatNobodyBelieves) {
+  Script run(1, 1h, 1min);
+  run.world.RunFor(1s);
+  const std::string key = meta::NumberedKey(meta::kSlotPrefix, run.s.oracle.catalog().slot() + 1);
+  run.s.store.Cut(&run.proposer.process);
+  const auto commit = run.first.Commit(testing::Truncation("sales", kSales));
+  run.world.RunFor(100ms);
+  run.proposer.process.Pause();
+  Version version = commit.Wait().value().version;
+  // What is sent to it meanwhile is lost, so that only the store can tell it that it is behind.
+  for (const Host* host : run.cluster.hosts()) run.s.network.Cut(host->process, run.proposer.process);
+  for (int i = 0; i < 30; ++i) version = run.Rewrite(run.first);
+  run.world.RunFor(1s);
+  ASSERT_FALSE(run.s.store.Contains(key));
+
+  run.s.store.Heal();
+  run.proposer.process.Resume();
+  ASSERT_TRUE(run.world.RunUntil([&] { return run.s.store.Contains(key); }, 1s));
+  run.s.network.Heal();
+  run.cluster.replicas[1]->Crash();
+  EXPECT_EQ(run.ReadCurrent().first, version);
+
+  run.cluster.Crash();
+  run.cluster.Start();
+  EXPECT_EQ(run.ReadCurrent().first, version);
+}
+
+TEST(MetaCase, TheSweepSparesASlowWritersFile) {
+  Script run;
+  const FileId file = run.first.UploadNewFile();
+  run.world.RunFor(5min);
+  // The sweeper misses the commit, and sweeps again before it has caught up.
+  run.proposer.process.Pause();
+  EXPECT_TRUE(run.first.Commit(Script::Append({file})).Wait());
+  run.first.Crash();
+  run.world.RunFor(1min);
+  run.proposer.process.Resume();
+  run.world.RunFor(1min);
+  EXPECT_EQ(run.ReadCurrent().second, 2);
+}
+
+TEST(MetaCase, AWriterPausedPastItsLeaseIsRefusedAndSwept) {
+  Script run;
+  const FileId file = run.first.UploadNewFile();
+  run.first.process.Pause();
+  const auto commit = run.first.Commit(Script::Append({file}));
+  run.world.RunFor(1min);
+  EXPECT_FALSE(run.s.store.Contains(DataKey(file)));
+  run.first.process.Resume();
+  EXPECT_FALSE(commit.Wait());
+  EXPECT_EQ(run.ReadCurrent().first, run.loaded);
+  EXPECT_EQ(run.Rewrite(run.first), run.loaded + 1);
+}
+
+TEST(MetaCase, AVersionAgesFromItsReplacementAndIsRefusedBeforeItsFilesGo) {
+  Script run(1, 1h, 1min);
+  run.world.RunFor(90min);
+  run.Rewrite(run.first);
+  run.world.RunFor(59min);
+  {
+    const Query query = run.first.Pin().Wait().value();
+    const auto table = run.first.Find(query, "sales", run.loaded).value();
+    run.world.RunFor(10min);
+    EXPECT_EQ(run.CodeOfReading(run.loaded), sqlstate::kVersionExpired);
+    EXPECT_TRUE(run.s.store.Contains(DataKey(testing::FilesOf(*table).at(0))));
+  }
+  EXPECT_TRUE(run.AwaitCleanStore(3min));
+}
+
+TEST(MetaCase, AnHourLongQueryOutlivesAWindowOfSecondsAndKeepsOnlyItsOwnFiles) {
+  Script run;
+  run.Rewrite(run.second);
+  {
+    const Query query = run.first.Pin().Wait().value();
+    const auto table = run.first.Find(query, "sales", run.loaded).value();
+    for (int minute = 0; minute < 60; ++minute) {
+      ReplicaHost& replica = *run.world.random.Among(run.cluster.replicas);
+      replica.Crash();
+      for (int commit = 0; commit < 30; ++commit) {
+        run.Rewrite(run.second);
+        run.world.RunFor(2s);
+        replica.Start();
+      }
+      ASSERT_TRUE(run.s.store.Contains(DataKey(testing::FilesOf(*table).at(0))));
+      ASSERT_LT(run.s.store.Keys(catalog::kDataPrefix).size(), 10);
+      ASSERT_EQ(run.CodeOfReading(run.loaded), sqlstate::kVersionExpired);
+    }
+  }
+  EXPECT_TRUE(run.AwaitCleanStore());
+}
+
+TEST(MetaCase, ACoordinatorThatLostItsLeasePinsAgainWhatIsStillReadable) {
+  Script run(1, 1min);
+  const Query query = run.first.Pin().Wait().value();
+  const auto table = run.first.Find(query, "sales", run.loaded).value();
+  const FileId file = testing::FilesOf(*table).at(0);
+  run.Rewrite(run.second);
+  run.first.process.Pause();
+  run.world.RunFor(30s);
+  ASSERT_FALSE(run.s.oracle.catalog().IsOpen(catalog::LeaseOf(file)));
+  run.first.process.Resume();
+  run.world.RunFor(5min);
+  EXPECT_EQ(run.CodeOfReading(run.loaded), sqlstate::kVersionExpired);
+  EXPECT_TRUE(run.s.store.Contains(DataKey(file)));
+}
+
+TEST(MetaCase, OneReplicaCannotShortenRetentionButAMajorityCan) {
+  Script run(1, 1h);
+  run.cluster.config.retention = 1s;
+  const auto retention_after_restarting = [&](ReplicaHost& replica) {
+    replica.Crash();
+    replica.Start();
+    run.world.RunFor(10s);
+    return Duration(run.s.oracle.catalog().settings().default_retention_us());
+  };
+  EXPECT_EQ(retention_after_restarting(run.proposer), 1h);
+  EXPECT_EQ(retention_after_restarting(*run.cluster.replicas[2]), 1s);
+}
+
+}  // namespace
+}  // namespace varve::sim

@@ -1,0 +1,111 @@
+#include "sim/meta_clients.h"
+
+#include "support/table_writes.h"
+
+namespace varve::sim {
+namespace {
+
+using catalog::Version;
+
+constexpr int kMaxAttempts = 4;
+const std::array<std::string, 2> kTables = {"sales", "returns"};
+
+}  // namespace
+
+Clients::Clients(Surroundings& surroundings, size_t writers, size_t readers)
+    : s_(surroundings), random_(surroundings.world.random) {
+  for (size_t i = 0; i < writers + readers; ++i)
+    users_.emplace_back().Start(i < writers ? KeepWriting() : KeepReading());
+}
+
+void Clients::ConnectTo(const Deployment& deployment) {
+  for (const auto& coordinator : deployment.coordinators) coordinators_.push_back(coordinator.get());
+}
+
+bool Clients::IsIdle() const { return std::ranges::none_of(users_, &meta::Task::running); }
+
+Future<bool> Clients::Dawdle() {
+  const bool is_long = !stopping_ && random_.Chance(0.1);
+  return Sleep(s_.world, random_.Between(0s, is_long ? 5s : 20ms));
+}
+
+meta::Task Clients::KeepWriting() {
+  while (!stopping_) {
+    co_await Sleep(s_.world, random_.Between(1ms, 300ms));
+    const std::string request_id = random_.Chance(0.6) ? fmt::format("request {}", ++requests_) : "";
+    bool unknown = true;
+    for (int attempt = 0; unknown && attempt < (request_id.empty() ? 1 : kMaxAttempts); ++attempt) {
+      co_await Write(*random_.Among(coordinators_), request_id, unknown);
+    }
+  }
+}
+
+meta::Task Clients::Write(Coordinator& coordinator, std::string request_id, bool& unknown) {
+  const auto query = co_await coordinator.Pin();
+  if (!query) co_return;
+  catalog::pb::Write write;
+  write.set_request_id(std::move(request_id));
+  Files files;
+  bool uploaded = true;
+  const bool writes_both = random_.Chance(0.2);
+  const std::string& chosen = random_.Among(kTables);
+  for (const std::string& name : kTables) {
+    if (name != chosen && !writes_both) continue;
+    const auto table = coordinator.Find(*query, name, query->snapshot->version());
+    if (!table) break;
+    const catalog::TableId id = *table ? (*table)->definition().id : 0;
+    if (id == 0) {
+      testing::AddCreateTable(write, name);
+    } else if (random_.Chance(0.05)) {
+      testing::AddOperation(write, name, id).mutable_drop_table();
+      continue;
+    } else if (random_.Chance(0.4)) {
+      testing::AddOperation(write, name, id).mutable_truncate();
+      if (random_.Chance(0.4)) continue;
+    }
+    const auto file = co_await coordinator.NewFileId();
+    if (file) {
+      files.push_back(*file);
+      testing::AddFile(write, name, id, *file);
+      uploaded &= *co_await coordinator.Upload(*file);
+    }
+  }
+  co_await Dawdle();
+  if (uploaded && !write.operations().empty() && coordinator.IsRunning(*query) && !random_.Chance(0.05)) {
+    const Duration patience = random_.Chance(0.2) ? random_.Between(0s, 500ms) : 1h;
+    const auto committed = co_await coordinator.Commit(std::move(write), patience);
+    commits_ += committed.has_value();
+    unknown = !committed && committed.error().code() == sqlstate::kOutcomeUnknown;
+  }
+  coordinator.GiveUp(std::move(files));
+}
+
+meta::Task Clients::KeepReading() {
+  while (!stopping_) {
+    co_await Sleep(s_.world, random_.Between(1ms, random_.Chance(0.5) ? 10ms : 200ms));
+    co_await Read(*random_.Among(coordinators_));
+  }
+}
+
+meta::Task Clients::Read(Coordinator& coordinator) {
+  const auto query =
+      co_await coordinator.Pin(random_.OneOf({catalog::PinScope::kTablesRead, catalog::PinScope::kAllTables}));
+  if (!query || !coordinator.IsRunning(*query)) co_return;
+  Version at = query->snapshot->version();
+  if (random_.Chance(0.4)) {
+    at -= random_.Below(std::min<Version>(at, 16) + 1);
+  } else if (random_.Chance(0.15)) {
+    const Duration ago = random_.OneOf<Duration>({0s, 0s, -100ms, 1s, -1h});
+    const auto resolved = co_await coordinator.VersionAt(*query, s_.oracle.TrueTime() - ago);
+    if (!resolved) co_return;
+    at = *resolved;
+  }
+  if (random_.Chance(0.1)) co_await Dawdle();
+  const auto table = coordinator.Find(*query, random_.Among(kTables), at);
+  if (!table || !*table) co_return;
+  co_await Dawdle();
+  coordinator.Scan(*query, **table, at);
+  ++scans_;
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+
+#include "meta/task.h"
+#include "sim/meta_coordinator.h"
+
+namespace varve::sim {
+
+// Users who write and read two tables through any coordinator: now, in the past and by time; briefly or for long;
+// repeating writes whose outcome is unknown, and abandoning uploads.
+class Clients {
+ public:
+  Clients(Surroundings& surroundings, size_t writers, size_t readers);
+
+  // Each request goes to one of these.
+  void ConnectTo(const Deployment& deployment);
+  void Disconnect() { coordinators_.clear(); }
+
+  // Each finishes what it is doing.
+  void Stop() { stopping_ = true; }
+  bool IsIdle() const;
+  uint64_t commits() const { return commits_; }
+  uint64_t scans() const { return scans_; }
+
+ private:
+  meta::Task KeepWriting();
+  meta::Task KeepReading();
+  // Sets `unknown` if the write may or may not have committed.
+  meta::Task Write(Coordinator& coordinator, std::string request_id, bool& unknown);
+  meta::Task Read(Coordinator& coordinator);
+  // Mostly short, and now and then longer than retention and a lease.
+  Future<bool> Dawdle();
+
+  Surroundings& s_;
+  Random& random_;
+  std::vector<Coordinator*> coordinators_;
+  bool stopping_ = false;
+  uint64_t requests_ = 0;
+  uint64_t commits_ = 0;
+  uint64_t scans_ = 0;
+  std::deque<meta::Task> users_;
+};
+
+}  // namespace varve::sim

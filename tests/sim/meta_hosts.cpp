@@ -1,0 +1,106 @@
+#include "sim/meta_hosts.h"
+
+#include "sim/meta_coordinator.h"
+
+namespace varve::sim {
+
+void Host::Start() {
+  if (process.up()) return;
+  process.Start();
+  monotonic_origin_ = s_.world.random.Between(0s, 100h);
+  OnStart();
+  const auto tick = [this] { Feed([](meta::Node& node, meta::Clocks clocks) { node.Tick(clocks); }); };
+  process.After(0s, tick);
+  process.Every(tick_period(), tick);
+}
+
+void Host::Crash() {
+  if (!process.up()) return;
+  process.Crash();
+  OnCrash();
+}
+
+void Host::CallStore(uint64_t id, meta::StoreCall call) {
+  s_.store.Request(process, std::move(call), [this, id](bool succeeded) {
+    Feed([&](meta::Node& node, meta::Clocks clocks) { node.StoreCallEnded(clocks, id, succeeded); });
+  });
+}
+
+meta::Clocks Host::clocks() const {
+  return {.now = s_.world.now() + monotonic_origin_, .wall = s_.oracle.TrueTime() + wall_clock_error};
+}
+
+void Host::Carry(meta::NodeId from, Host& to, const meta::pb::Message& message, std::optional<uint64_t> only_life) {
+  s_.network.Send(process, to.process, [from, &to, only_life, copy = std::make_shared<meta::pb::Message>(message)] {
+    if (only_life && *only_life != to.process.life()) return;
+    to.Feed([&](meta::Node& node, meta::Clocks clocks) { node.Receive(clocks, from, *copy); });
+  });
+}
+
+void Host::Failed(const Error& error) { throw Breach("{} stopped: {}", process.name(), error.what()); }
+
+Deployment::Deployment(Surroundings& surroundings, const std::string& prefix, size_t replica_count,
+                       size_t coordinator_count, bool take_over)
+    : config(surroundings.config) {
+  config.take_over = take_over;
+  for (size_t i = 0; i < replica_count; ++i) {
+    config.replicas.push_back(fmt::format("{}meta-{}", prefix, i));
+    replicas.push_back(std::make_unique<ReplicaHost>(surroundings, *this, i));
+  }
+  for (size_t i = 0; i < coordinator_count; ++i) {
+    coordinators.push_back(
+        std::make_unique<Coordinator>(surroundings, *this, fmt::format("{}coordinator-{}", prefix, i)));
+  }
+}
+
+Deployment::~Deployment() = default;
+
+std::vector<Host*> Deployment::hosts() const {
+  std::vector<Host*> all;
+  all.reserve(replicas.size() + coordinators.size());
+  for (const auto& replica : replicas) all.push_back(replica.get());
+  for (const auto& coordinator : coordinators) all.push_back(coordinator.get());
+  return all;
+}
+
+void Deployment::Start() const { std::ranges::for_each(hosts(), &Host::Start); }
+
+void Deployment::Crash() const { std::ranges::for_each(hosts(), &Host::Crash); }
+
+void ReplicaHost::Send(meta::NodeId to, const meta::pb::Message& message) {
+  if (to < deployment_.replicas.size()) return Carry(index_, *deployment_.replicas[to], message);
+  const auto [coordinator, life] = deployment_.connections.at(to - deployment_.replicas.size());
+  Carry(index_, *coordinator, message, life);
+}
+
+// A replica has no disk, so every start is one with an empty disk.
+void ReplicaHost::OnStart() {
+  meta::ReplicaConfig config = deployment_.config;
+  config.index = index_;
+  config.seed = s_.world.random.Next();
+  replica_ = std::make_unique<meta::Replica>(std::move(config), *this);
+}
+
+void ReplicaHost::OnCrash() {
+  replica_.reset();
+  MaybeDisconnect(s_, deployment_, index_);
+}
+
+void ReplicaHost::Failed(const Error& error) {
+  const bool is_right =
+      error.code() == sqlstate::kNotAllowed && s_.oracle.recorded_replicas() != deployment_.config.replicas;
+  if (!is_right) Host::Failed(error);
+  s_.world.Trace("{} refuses to run", process.name());
+  Crash();
+}
+
+void MaybeDisconnect(Surroundings& surroundings, const Deployment& deployment, meta::NodeId peer) {
+  if (surroundings.world.random.Chance(0.3)) return;
+  for (const auto& replica : deployment.replicas) {
+    replica->process.After(1ms, [&host = *replica, peer] {
+      host.Feed([&](meta::Node& node, meta::Clocks clocks) { node.Disconnected(clocks, peer); });
+    });
+  }
+}
+
+}  // namespace varve::sim

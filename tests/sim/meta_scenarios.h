@@ -1,0 +1,22 @@
+#pragma once
+
+#include "sim/world.h"
+
+namespace varve::sim {
+
+// Each runs clients through a time of faults and heals them. Then requests must succeed again, and the store must come
+// to hold exactly the files of the current version. The oracle checks every answer all along.
+
+// Every kind of fault, on any number of nodes at once.
+void RunChaos(World& world);
+// Anything happens to one replica of three: no request may fail, and no read be slow.
+void RunOneReplicaDown(World& world);
+// The store comes and goes: no read may fail or be slow, and no lease close.
+void RunStoreOutages(World& world);
+// Amid faults, another replica set starts on the same store by mistake, and later takes over.
+void RunTakeover(World& world);
+
+// Without faults, a version is refused after its window ends, and within two collection intervals of that.
+void RunExpiry(World& world);
+
+}  // namespace varve::sim

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "sim/process.h"
+#include "store/object_store.h"
+
+namespace varve::sim {
+
+// An object store whose requests take time, fail, lose their replies and land late.
+class Store : private store::ObjectStore {
+ public:
+  struct Conditions {
+    // Of each direction.
+    Duration min_delay = 5ms;
+    Duration max_delay = 30ms;
+    // The share of requests that meet one of the bad fates.
+    double faults = 0;
+    // The share of requests and of replies that take up to `max_stall` longer.
+    double stalls = 0;
+    Duration max_stall = 3s;
+  };
+
+  enum class Fate {
+    kServed,
+    kRefused,    // A 409 or 5xx, with nothing changed.
+    kReplyLost,  // Done, and reported as failed.
+    kLandsLate,  // Reported as failed, and done up to max_stall later.
+  };
+
+  using Call = std::function<void(store::ObjectStore&)>;
+
+  explicit Store(World& world) : world_(world) {}
+
+  // `call` makes one request; `done` runs at `caller`, unless it has crashed.
+  void Request(Process& caller, Call call, std::move_only_function<void(bool succeeded)> done);
+
+  // Cuts add up: each needs its own Mend. Null stands for every caller.
+  void Cut(const Process* caller);
+  void Mend(const Process* caller);
+  void Heal();
+
+  bool Contains(const std::string& key) const { return objects_.contains(key); }
+  std::vector<std::string> Keys(std::string_view prefix) const;
+  // Whether no write is still on its way to land late.
+  bool IsSettled() const { return late_writes_ == 0; }
+
+  Conditions conditions;
+  // If set, it and not chance decides the fate of each conditional PUT.
+  std::function<Fate()> fate_of_create;
+  std::function<void(const std::string& key, const std::string& bytes)> on_created;
+  std::function<void(const std::string& key)> on_deleted;
+
+ private:
+  std::optional<std::string> Get(const std::string& key) override;
+  std::string GetRange(const std::string& key, store::ByteRange range) override;
+  void Put(const std::string& key, std::string_view bytes) override;
+  void PutFile(const std::string& key, const std::filesystem::path& file) override;
+  store::CreateOutcome Create(const std::string& key, std::string_view bytes) override;
+  std::vector<store::ObjectInfo> List(const std::string& prefix, const std::string& start_after, size_t limit) override;
+  void Delete(const std::vector<std::string>& keys) override;
+
+  bool Serve(const Process& caller, const Call& call);
+  // Makes the change now, later or never, as the current request's fate has it.
+  void Change(Event change);
+  Duration Delay();
+
+  World& world_;
+  std::map<std::string, std::string> objects_;
+  std::multiset<const Process*> cuts_;
+  size_t late_writes_ = 0;
+  // Of the request being served.
+  Fate fate_ = Fate::kServed;
+  bool reports_failure_ = false;
+};
+
+}  // namespace varve::sim
