@@ -36,6 +36,10 @@ connections of its loop, of which there are four at most. Writes stay on the poo
 Uploads cost about 3 ms of CPU per MB: the SHA-256 of the signed body, and one more copy to join the parts. Unsigned bodies
 would be cheaper, but then nothing would notice a table file that was damaged on its way.
 
+`sendfile` raises SIGPIPE when the client has gone, as the loser of a hedge has. Blocking the signal on the loops' threads
+looked tidier than ignoring it for the whole process, but left it pending. Under AddressSanitizer the pause test then
+failed in 2 of 32 runs, and a trace showed the pending signal killing the store later. It is now ignored.
+
 ## Not built
 
 Sharding keys over several hosts. One stand-in served 6 GB/s of 4 MB reads over loopback, so the first limit on a larger

@@ -18,7 +18,7 @@ struct Service {
   ThreadPool& disk;  // Runs every request but a GET, since they may wait for syncs.
 };
 
-// Answers the requests on `socket` until it closes, breaks or stays silent. The thread must have SIGPIPE blocked.
+// Answers the requests on `socket` until it closes, breaks or stays silent. SIGPIPE must be ignored.
 boost::asio::awaitable<void> ServeConnection(boost::asio::ip::tcp::socket socket, Service service);
 
 }  // namespace varve::store::standin

@@ -21,14 +21,6 @@ constexpr size_t kMaxLoops = 4;
 // Each connection has one task at most, which bounds the pool's queue.
 constexpr size_t kMaxDiskThreads = 64;
 
-// sendfile(2) has no flag to suppress the signal.
-void BlockSigpipeOnThisThread() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGPIPE);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-}
-
 }  // namespace
 
 struct Server::State {
@@ -39,7 +31,7 @@ struct Server::State {
     }
     net::Acceptor acceptor = net::Listen(loops[0].context(), options.listen);
     options.listen.port = acceptor.local_endpoint().port();
-    for (net::EventLoop& loop : loops) loop.Post(BlockSigpipeOnThisThread);
+    std::signal(SIGPIPE, SIG_IGN);  // sendfile(2) has no flag to suppress it.
     asio::co_spawn(loops[0].context(), Accept(std::move(acceptor)), asio::detached);
   }
 

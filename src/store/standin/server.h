@@ -32,7 +32,8 @@ struct Options {
   double error_rate = 0;  // The share of requests that meet a fault.
 };
 
-// The part of S3 that Varve uses, durable on a local disk. Every bucket exists. Serves from construction.
+// The part of S3 that Varve uses, durable on a local disk. Every bucket exists. Serves from construction, and
+// makes the process ignore SIGPIPE.
 class Server {
  public:
   explicit Server(Options options);
