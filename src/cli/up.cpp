@@ -1,13 +1,11 @@
 #include "cli/up.h"
 
-#include <libpq-fe.h>
-
 #include <algorithm>
 #include <atomic>
-#include <ranges>
 
 #include "base/error.h"
 #include "catalog/ids.h"
+#include "cli/client/pg_client.h"
 #include "cluster/local_cluster.h"
 #include "cluster/process.h"
 #include "cluster/secrets.h"
@@ -23,31 +21,16 @@ constexpr Duration kPollPeriod = 25ms;
 constexpr Duration kWatchPeriod = 200ms;
 // Since the last sign of progress.
 constexpr Duration kStallLimit = 120s;
-constexpr std::string_view kConnectLimit = "?connect_timeout=10";
 
-// The first column of a statement's result, over a connection that is kept until something fails.
-class Query {
- public:
-  Query(const std::string& dsn) : dsn_(fmt::format("{}{}", dsn, kConnectLimit)) {}
-
-  std::vector<std::string> Run(const std::string& sql) {
-    if (PQstatus(connection_.get()) != CONNECTION_OK) connection_.reset(PQconnectdb(dsn_.c_str()));
-    const std::unique_ptr<PGresult, decltype(&PQclear)> result(
-        PQstatus(connection_.get()) == CONNECTION_OK ? PQexec(connection_.get(), sql.c_str()) : nullptr, PQclear);
-    const ExecStatusType status = PQresultStatus(result.get());
-    if (status != PGRES_TUPLES_OK && status != PGRES_COMMAND_OK) {
-      const std::string_view message = PQerrorMessage(connection_.get());
-      throw Error(sqlstate::kUnavailable, "{}", message.substr(0, message.find('\n')));
-    }
-    std::vector<std::string> values(PQntuples(result.get()));
-    for (const auto& [row, value] : std::views::enumerate(values)) value = PQgetvalue(result.get(), row, 0);
-    return values;
+std::vector<std::string> FirstColumn(const std::string& dsn, const std::string& sql) {
+  PgClient client(dsn);
+  client.Send(sql);
+  std::vector<std::string> values;
+  while (const PgResult rows = client.Next()) {
+    for (int row = 0; row < PQntuples(rows.get()); ++row) values.emplace_back(PQgetvalue(rows.get(), row, 0));
   }
-
- private:
-  std::string dsn_;
-  std::unique_ptr<PGconn, decltype(&PQfinish)> connection_{nullptr, PQfinish};
-};
+  return values;
+}
 
 // Looks at a starting cluster as its users will.
 class Readiness {
@@ -55,7 +38,7 @@ class Readiness {
   Readiness(const LocalCluster& cluster, std::optional<uint32_t> workers)
       : cluster_(cluster),
         workers_(workers),
-        coordinators_(std::from_range, cluster.Dsns()),
+        dsns_(cluster.Dsns()),
         directory_(loop_, cluster.config().Replicas(),
                    cluster::ReadClusterSecret(cluster::SecretFiles(cluster.site()).cluster_secret),
                    [this](auto roster) { roster_ = std::move(roster); }) {}
@@ -67,12 +50,12 @@ class Readiness {
     if (!roster) return "no metadata replica has read its log from the store";
     const auto main = std::ranges::find(roster->warehouses, catalog::kDefaultWarehouse, &catalog::pb::Warehouse::name);
     if (workers_ && main != roster->warehouses.end() && main->size() != *workers_) {
-      if (!resized_) coordinators_[0].Run(fmt::format("ALTER WAREHOUSE {} SET SIZE = {}", main->name(), *workers_));
+      if (!resized_) FirstColumn(dsns_[0], fmt::format("ALTER WAREHOUSE {} SET SIZE = {}", main->name(), *workers_));
       resized_ = true;
       return "the new size has not taken effect";
     }
-    for (Query& coordinator : coordinators_) {
-      if (auto obstacle = MissingWorkers(coordinator, cluster::WantedWorkers(roster->warehouses))) return obstacle;
+    for (const std::string& dsn : dsns_) {
+      if (auto obstacle = MissingWorkers(dsn, cluster::WantedWorkers(roster->warehouses))) return obstacle;
     }
     return std::nullopt;
   } catch (const Error& error) {
@@ -80,9 +63,9 @@ class Readiness {
   }
 
  private:
-  std::optional<std::string> MissingWorkers(Query& coordinator, cluster::Workers wanted) const {
+  std::optional<std::string> MissingWorkers(const std::string& dsn, cluster::Workers wanted) const {
     const size_t without_room = wanted.size() - std::min<size_t>(wanted.size(), cluster::kMaxLocalWorkers);
-    for (const std::string& name : coordinator.Run("SELECT name FROM sys.workers WHERE state = 'ready'")) {
+    for (const std::string& name : FirstColumn(dsn, "SELECT name FROM sys.workers WHERE state = 'ready'")) {
       wanted.erase(name);
     }
     if (wanted.size() <= without_room) return std::nullopt;
@@ -92,8 +75,8 @@ class Readiness {
 
   const LocalCluster& cluster_;
   const std::optional<uint32_t> workers_;
+  const std::vector<std::string> dsns_;
   bool resized_ = false;
-  std::vector<Query> coordinators_;
   std::atomic<std::shared_ptr<const placement::Roster>> roster_;
   net::EventLoop loop_;
   placement::DirectoryClient directory_;

@@ -4,6 +4,8 @@ import os
 import random
 import shutil
 import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
@@ -48,6 +50,35 @@ def test_quick_resizes_end_at_the_last_size(cluster):
     cluster.wait_for_workers(3)
     wait_until(lambda: len(workers(cluster)) == 3 and all(workers(cluster).values()), "three workers")
     assert_answers(cluster)
+
+
+def test_no_query_fails_while_workers_and_the_supervisor_come_and_go(cluster):
+    cluster.sql("ALTER TABLE t SET (file_rows = 100)")
+    cluster.sql("INSERT INTO t SELECT 2 * range FROM range(3000)")
+    done = threading.Event()
+
+    def ask():
+        answers = []
+        with cluster.connect() as connection:
+            connection.execute("SET result_reuse = off")
+            while not done.is_set():
+                answers += connection.execute("SELECT count(*), sum(x) FROM t WHERE x % 4 < 2").fetchall()
+        return set(answers)
+
+    with ThreadPoolExecutor() as pool:
+        clients = [pool.submit(ask) for _ in range(4)]
+        try:
+            for size in (5, 2, 4):
+                cluster.resize(size)
+                await_replacement(cluster, "worker-main-0", cluster.kill("worker-main-0"))
+                cluster.kill("host")
+                cluster.stop_node("worker-main-1")
+                cluster.start_node("worker-main-1")
+            cluster.wait_for_workers(4)
+        finally:
+            done.set()
+    rows = [x for x in [*range(1000), *range(0, 6000, 2)] if x % 4 < 2]
+    assert [client.result() for client in clients] == [{(len(rows), sum(rows))}] * 4
 
 
 def test_a_dead_worker_is_replaced_but_no_other_node(cluster):

@@ -57,6 +57,7 @@ TEST_F(CallerTest, MatchesRepliesToCallsWhileOneHangs) {
   std::vector<std::future<std::string>> replies(500);
   for (size_t i = 0; i < replies.size(); ++i) replies[i] = Shout(std::to_string(i));
   for (size_t i = 0; i < replies.size(); ++i) EXPECT_EQ(replies[i].get(), std::to_string(i) + "!");
+  EXPECT_EQ(hanging.wait_for(0s), std::future_status::timeout);
 }
 
 TEST_F(CallerTest, PassesOnTheServicesError) { EXPECT_EQ(Failure(Shout("fail")), "42P01 no such table"); }

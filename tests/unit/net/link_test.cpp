@@ -76,8 +76,8 @@ TEST(Link, CarriesMessagesOfEverySizeWholeAndInOrder) {
   const EchoNode node;
   Client client(node.server.address());
   ASSERT_TRUE(client.Opens(1));
-  std::vector<std::string> sent;
-  for (size_t size = 0; size < 3000; ++size) sent.push_back(RandomBytes(size % 37));
+  std::vector<std::string> sent(3000);
+  for (size_t i = 0; i < sent.size(); ++i) sent[i] = RandomBytes(i % 37);
   for (size_t size = 16'370; size < 16'400; ++size) sent.push_back(RandomBytes(size));
   for (const size_t size : {20 << 20, 0, 300 << 10, 1}) sent.push_back(RandomBytes(size));
   for (const std::string& message : sent) client.peer.Send(message);
