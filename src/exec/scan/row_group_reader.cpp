@@ -89,8 +89,8 @@ void RowGroupReader::ReadColumn(size_t position, Selection& selection, duckdb::V
                                       selection.count);
   }
   column.rows_passed += selection.count;
-  // Spares slicing it.
-  if (!request_[position].is_output) out.Reference(duckdb::Value(out.GetType()));
+  // Spares slicing it. Referencing the bare value would write its NULL into a mask shared with the dictionary.
+  if (!request_[position].is_output) out.Reference(duckdb::Vector(duckdb::Value(out.GetType())));
 }
 
 }  // namespace varve::exec

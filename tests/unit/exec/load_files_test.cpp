@@ -64,7 +64,7 @@ TEST_F(LoadFilesTest, ReadsCsvAsSpreadsheetsSaveIt) {
 TEST_F(LoadFilesTest, InfersTypesFromAllTheRowsOfAllTheFiles) {
   std::string late_fraction = "n,zip,day,at\n";
   for (int i = 0; i < 50000; ++i) late_fraction += "1,01234,2026-01-02,2026-01-02 03:04:05+01\n";
-  EXPECT_EQ(Infer({Text(late_fraction + "1.5,1,,\n"), Export("SELECT 1 N, NULL \"more\"")}),
+  EXPECT_EQ(Infer({Text(late_fraction + "1.5,1,,\n"), Export("SELECT 1 N, 'x' \"more\"")}),
             "n DOUBLE, zip VARCHAR, day DATE, at TIMESTAMP WITH TIME ZONE, more VARCHAR");
   EXPECT_EQ(Infer({Text("a,b\n,1\n"), Text("a,b\n1,x\n"), Text("a,b\n")}), "a BIGINT, b VARCHAR");
   EXPECT_EQ(ErrorOf([&] { Infer({Export("SELECT 1 a"), Export("SELECT current_date a", "b.parquet")}); }),

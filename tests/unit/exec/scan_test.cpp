@@ -111,7 +111,7 @@ TEST_F(ScanTest, RandomFiltersAgreeWithDuckDb) {
       "if(i = 7777, 'nan'::DOUBLE, i // 2500) x, 'a longish text ' || i // 700 s, (i / 100)::DECIMAL(22,2) d, "
       "(i - 9000)::HUGEINT h, i % 2 = 0 AND i > 9999 b, DATE '2026-01-01' + (i // 4000)::INT w FROM range(20000) r(i)");
   const auto table = oracle_.Query("FROM t");
-  std::mt19937 random(1);
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed): a failure must repeat.
   const auto constant = [&](size_t position) {
     Value value;
     // Often a value at the edge of a file.
@@ -150,6 +150,12 @@ TEST_F(ScanTest, RandomFiltersAgreeWithDuckDb) {
     }
     ASSERT_TRUE(Scan({.columns = target_.table.columns, .filters = &filters}) == Expected("FROM t WHERE " + condition))
         << condition;
+    // Again with every column but the first for the filters only.
+    ScanRequest first_only{.columns = target_.table.columns, .filters = &filters};
+    for (size_t i = 1; i < first_only.columns.size(); ++i) first_only.filter_only.push_back(i);
+    Lines lines = Scan(first_only);
+    for (std::string& line : lines) line.resize(line.find('|'));
+    ASSERT_TRUE(lines == Expected("SELECT i FROM t WHERE " + condition)) << condition;
   }
 }
 
