@@ -40,7 +40,7 @@ def main() -> None:
         (options.data / f"sales-{options.rows}-{options.data_seed}").resolve(), options.rows, options.data_seed
     )
     data.generate()
-    with new_cluster(options.dir, cores, options.workers, options.coordinators) as cluster:
+    with new_cluster(options.dir, cores, workers=options.workers, coordinators=options.coordinators) as cluster:
         started = time.monotonic()
         load_tables(cluster, data)
         files, size = cluster.sql("SELECT count(*), sum(bytes) FROM sys.files WHERE table_name = 'sales'")[0]

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 import psutil
 import psycopg
@@ -36,15 +37,14 @@ class Varve:
         return run
 
 
-def new_cluster(folder: Path | None, cores: list[int], workers: int, coordinators: int) -> Cluster:
+def new_cluster(folder: Path | None, cores: list[int], **options: Any) -> Cluster:  # noqa: ANN401
     return Cluster(
         folder,
         prefix=["taskset", "--cpu-list", ",".join(map(str, cores))],
         port=0,
-        workers=workers,
-        coordinators=coordinators,
         store_latency_ms=STORE_LATENCY_MS,
         store_error_rate=STORE_ERROR_RATE,
+        **options,
     )
 
 
