@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "base/text.h"
+#include "catalog/limits.h"
 #include "sql/kernel.h"
 
 namespace varve::sql {
@@ -17,7 +18,6 @@ using duckdb::LogicalType;
 using duckdb::LogicalTypeId;
 
 constexpr size_t kMaxRememberedTypes = 4096;
-constexpr size_t kMaxColumns = 4096;
 
 // The parser leaves the names of extensions' types for a catalog to resolve.
 LogicalType ResolveJson(const LogicalType& type) {
@@ -106,7 +106,8 @@ std::string ColumnTypeText(const LogicalType& type, const std::string& column) {
 
 std::vector<catalog::pb::Column> MakeColumns(const std::vector<std::string>& names,
                                              const std::vector<LogicalType>& types) {
-  if (names.size() > kMaxColumns) throw Error("54011", "a table can have at most {} columns", kMaxColumns);
+  if (names.size() > catalog::kMaxColumns)
+    throw Error("54011", "a table can have at most {} columns", catalog::kMaxColumns);
   std::vector<catalog::pb::Column> columns(names.size());
   std::set<std::string> seen;
   for (size_t i = 0; i < names.size(); ++i) {

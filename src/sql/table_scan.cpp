@@ -3,6 +3,7 @@
 #include <duckdb/common/serializer/deserializer.hpp>
 #include <duckdb/common/serializer/serializer.hpp>
 #include <duckdb/main/client_context.hpp>
+#include <duckdb/planner/expression/list.hpp>
 #include <duckdb/storage/statistics/base_statistics.hpp>
 #include <duckdb/storage/statistics/node_statistics.hpp>
 
@@ -53,6 +54,34 @@ unique_ptr<duckdb::NodeStatistics> Cardinality(ClientContext&, const FunctionDat
   return duckdb::make_uniq<duckdb::NodeStatistics>(data.scan.estimated_rows(), data.table->row_count());
 }
 
+// DuckDB would push `x IS DISTINCT FROM 7 OR ...` into the scan as a filter that judges statistics without regard to
+// NULLs, and lose their rows. It pushes no OR that has an IS NULL in it, so this becomes `x <> 7 OR ... OR x IS NULL`.
+void KeepNullsOfDistinctFrom(ClientContext&, duckdb::LogicalGet&, FunctionData*,
+                             duckdb::vector<unique_ptr<duckdb::Expression>>& filters) {
+  using duckdb::ExpressionType;
+  const auto is_value = [](const duckdb::Expression& side) {
+    return side.GetExpressionType() == ExpressionType::VALUE_CONSTANT &&
+           !side.Cast<duckdb::BoundConstantExpression>().value.IsNull();
+  };
+  for (const auto& filter : filters) {
+    if (filter->GetExpressionType() != ExpressionType::CONJUNCTION_OR) continue;
+    auto& choices = filter->Cast<duckdb::BoundConjunctionExpression>().children;
+    for (size_t i = choices.size(); i-- > 0;) {
+      if (choices[i]->GetExpressionType() != ExpressionType::COMPARE_DISTINCT_FROM) continue;
+      auto& comparison = choices[i]->Cast<duckdb::BoundComparisonExpression>();
+      const bool flipped = is_value(*comparison.left);
+      const duckdb::Expression& column = flipped ? *comparison.right : *comparison.left;
+      if (column.GetExpressionType() != ExpressionType::BOUND_COLUMN_REF) continue;
+      if (!flipped && !is_value(*comparison.right)) continue;
+      auto is_null = duckdb::make_uniq<duckdb::BoundOperatorExpression>(ExpressionType::OPERATOR_IS_NULL,
+                                                                        duckdb::LogicalType::BOOLEAN);
+      is_null->children.push_back(column.Copy());
+      comparison.SetExpressionTypeUnsafe(ExpressionType::COMPARE_NOTEQUAL);
+      choices.push_back(std::move(is_null));
+    }
+  }
+}
+
 void Serialize(duckdb::Serializer& serializer, const duckdb::optional_ptr<FunctionData> bind_data,
                const duckdb::TableFunction&) {
   const auto& data = bind_data->Cast<TableScanData>();
@@ -100,6 +129,7 @@ duckdb::TableFunction TableScanFunction() {
   function.projection_pushdown = true;
   function.filter_pushdown = true;
   function.filter_prune = true;
+  function.pushdown_complex_filter = KeepNullsOfDistinctFrom;
   function.statistics = Statistics;
   function.cardinality = Cardinality;
   function.serialize = Serialize;

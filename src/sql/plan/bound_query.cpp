@@ -1,6 +1,7 @@
 #include "sql/plan/bound_query.h"
 
 #include <duckdb/catalog/catalog_entry/table_catalog_entry.hpp>
+#include <duckdb/parser/expression/list.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
@@ -9,6 +10,7 @@
 #include <duckdb/planner/planner.hpp>
 
 #include "base/error.h"
+#include "sql/plan/syntax_tree.h"
 
 namespace varve::sql {
 namespace {
@@ -16,6 +18,8 @@ namespace {
 using duckdb::make_uniq;
 using Plan = duckdb::unique_ptr<duckdb::LogicalOperator>;
 using Expressions = duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>;
+
+constexpr size_t kMaxSpelledElements = 10'000;
 
 Plan Project(duckdb::Binder& binder, Expressions columns, Plan input) {
   auto projection = make_uniq<duckdb::LogicalProjection>(binder.GenerateTableIndex(), std::move(columns));
@@ -46,14 +50,36 @@ void KeepInsertedRows(BoundQuery& query) {
   *node = Project(*query.binder, std::move(columns), std::move(insert.children[0]));
 }
 
+// x = ANY($n) is how drivers send a list. As a subquery it would be a join; as x IN (...) it prunes files.
+void SpellOutList(SyntaxVisitor::Expression& expression, const ParameterValues& parameters) {
+  const SyntaxVisitor::Expression* parameter = ParameterOfAny(*expression);
+  if (parameter == nullptr) return;
+  auto& any = expression->Cast<duckdb::SubqueryExpression>();
+  const duckdb::Value& list = parameters.at((*parameter)->Cast<duckdb::ParameterExpression>().identifier).GetValue();
+  if (any.comparison_type != duckdb::ExpressionType::COMPARE_EQUAL || list.IsNull()) return;
+  if (list.type().id() != duckdb::LogicalTypeId::LIST || duckdb::ListType::GetChildType(list.type()).IsNested()) return;
+  const auto& elements = duckdb::ListValue::GetChildren(list);
+  if (elements.empty() || elements.size() > kMaxSpelledElements) return;
+  ReplaceKeepingName(expression, [&] {
+    auto in = make_uniq<duckdb::OperatorExpression>(duckdb::ExpressionType::COMPARE_IN, std::move(any.child));
+    for (const duckdb::Value& element : elements)
+      in->children.push_back(make_uniq<duckdb::ConstantExpression>(element));
+    return in;
+  });
+}
+
 }  // namespace
 
 BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement,
                      ParameterValues parameters) {
+  auto copy = statement.Copy();
+  if (!parameters.empty()) {
+    SyntaxVisitor{.before_children = [&](auto& expression) { SpellOutList(expression, parameters); }}.Visit(*copy);
+  }
   duckdb::Planner planner(connection);
   planner.parameter_data = std::move(parameters);
   planner.binder->SetCanContainNulls(true);
-  planner.CreatePlan(statement.Copy());
+  planner.CreatePlan(std::move(copy));
   planner.binder->parameters = nullptr;  // They lived on CreatePlan's stack.
   if (!planner.plan || !planner.properties.bound_all_parameters) {
     throw Error(sqlstate::kIndeterminateType, "the type of a parameter is unclear; give it a cast");

@@ -4,9 +4,9 @@
 #include <duckdb/planner/operator/logical_get.hpp>
 
 #include <algorithm>
-#include <limits>
 
 #include "sql/order_key.h"
+#include "sql/plan/cast_bounds.h"
 #include "sql/split/plan_tree.h"
 #include "sql/table_scan.h"
 
@@ -17,13 +17,11 @@ using catalog::Predicate;
 using duckdb::Expression;
 using duckdb::ExpressionClass;
 using duckdb::ExpressionType;
-using duckdb::LogicalTypeId;
 using duckdb::Value;
 using Kind = Predicate::Kind;
 
 // A longer IN list prunes by its lowest and highest value alone.
 constexpr size_t kMaxListedValues = 1024;
-constexpr int64_t kDay = duckdb::Interval::MICROS_PER_DAY;
 
 Predicate AllOf(std::vector<Predicate> children) { return {.kind = Kind::kAnd, .children = std::move(children)}; }
 Predicate AnyOf(std::vector<Predicate> children) { return {.kind = Kind::kOr, .children = std::move(children)}; }
@@ -34,25 +32,6 @@ Predicate Loosely(Predicate implied) { return AllOf({std::move(implied), Predica
 const Value* ConstantOf(const Expression& expression) {
   if (expression.GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) return nullptr;
   return &expression.Cast<duckdb::BoundConstantExpression>().value;
-}
-
-bool IsInstant(LogicalTypeId type) {
-  return type == LogicalTypeId::DATE || type == LogicalTypeId::TIMESTAMP || type == LogicalTypeId::TIMESTAMP_TZ;
-}
-
-// A bound for an instant of type `source`, given that its cast is at least (`side` -1) or at most (+1) `limit`.
-// A date stands for its whole day, and no time zone is a day away from UTC.
-std::optional<Predicate::Bound> BoundBeforeCast(const Value& limit, LogicalTypeId source, int side) {
-  const LogicalTypeId target = limit.type().id();
-  __int128 micros = target == LogicalTypeId::DATE ? __int128{limit.GetValueUnsafe<int32_t>()} * kDay
-                                                  : limit.GetValueUnsafe<int64_t>();
-  if (target == LogicalTypeId::DATE && side > 0) micros += kDay - 1;
-  if (target == LogicalTypeId::TIMESTAMP_TZ || source == LogicalTypeId::TIMESTAMP_TZ) micros += side * kDay;
-  constexpr int64_t kFarFromInfinity = std::numeric_limits<int64_t>::max() / 2;
-  if (micros > kFarFromInfinity || micros < -kFarFromInfinity) return std::nullopt;
-  const auto instant = static_cast<int64_t>(micros);
-  const int64_t day = instant / kDay - (instant % kDay < 0 ? 1 : 0);
-  return Predicate::Bound{OrderKey(Value::BIGINT(source == LogicalTypeId::DATE ? day : instant))};
 }
 
 // Turns conditions on one scan's columns into predicates. What it does not understand becomes opaque.
@@ -118,7 +97,7 @@ class Translator {
       if (end && end->value->IsNull()) return AnyOf({});
     }
     if (input.GetExpressionClass() == ExpressionClass::BOUND_CAST) {
-      return RangeBeforeCast(*input.Cast<duckdb::BoundCastExpression>().child, input.return_type.id(), lower, upper);
+      return RangeBeforeCast(*input.Cast<duckdb::BoundCastExpression>().child, lower, upper);
     }
     const auto column = ColumnOf(input);
     if (!column) return {};
@@ -133,15 +112,16 @@ class Translator {
   }
 
   // As in `sold_at > now() - INTERVAL 1 DAY`, where DuckDB casts the column and so pushes no filter down.
-  Predicate RangeBeforeCast(const Expression& input, LogicalTypeId target, std::optional<End> lower,
-                            std::optional<End> upper) const {
+  Predicate RangeBeforeCast(const Expression& input, std::optional<End> lower, std::optional<End> upper) const {
     const auto column = ColumnOf(input);
-    const LogicalTypeId source = input.return_type.id();
-    if (!column || !IsInstant(source) || !IsInstant(target)) return {};
+    if (!column || !HasOrderKeys(input.return_type)) return {};
+    const auto bound = [&](const std::optional<End>& end, Side side) {
+      return end ? BoundBeforeCast(*end->value, input.return_type, side) : std::nullopt;
+    };
     return Loosely({.kind = Kind::kRange,
                     .column = *column,
-                    .lower = lower ? BoundBeforeCast(*lower->value, source, -1) : std::nullopt,
-                    .upper = upper ? BoundBeforeCast(*upper->value, source, +1) : std::nullopt});
+                    .lower = bound(lower, Side::kLower),
+                    .upper = bound(upper, Side::kUpper)});
   }
 
   Predicate Equals(const Expression& input, const Value& value) const {

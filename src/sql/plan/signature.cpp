@@ -5,19 +5,15 @@
 
 #include <duckdb/common/type_visitor.hpp>
 #include <duckdb/parser/expression/list.hpp>
-#include <duckdb/parser/parsed_expression_iterator.hpp>
-#include <duckdb/parser/query_node/select_node.hpp>
-#include <duckdb/parser/statement/insert_statement.hpp>
-#include <duckdb/parser/statement/select_statement.hpp>
 #include <duckdb/parser/tableref/basetableref.hpp>
 #include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/bound_parameter_map.hpp>
-#include <duckdb/planner/expression_binder.hpp>
 
 #include "base/text.h"
 #include "sql/kernel.h"
 #include "sql/pg_types.h"
 #include "sql/plan/bound_query.h"
+#include "sql/plan/syntax_tree.h"
 
 namespace varve::sql {
 namespace {
@@ -26,7 +22,7 @@ using duckdb::ExpressionClass;
 using duckdb::LogicalType;
 using duckdb::LogicalTypeId;
 using duckdb::ParsedExpression;
-using ExpressionPointer = duckdb::unique_ptr<ParsedExpression>;
+using ExpressionPointer = SyntaxVisitor::Expression;
 
 constexpr int kMaxAttempts = 32;
 
@@ -49,76 +45,52 @@ class SilentCast : public duckdb::CastExpression {
   }
 };
 
+Slot* SlotOf(const ParsedExpression& expression, Slots& slots) {
+  if (expression.GetExpressionClass() != ExpressionClass::PARAMETER) return nullptr;
+  return &slots.at(std::stoul(expression.Cast<duckdb::ParameterExpression>().identifier) - 1);
+}
+
+// In x = ANY($n) nothing would tell the elements' type; in x = $n, x does.
+void CompareWithElement(ExpressionPointer& expression, Slots& slots) {
+  ExpressionPointer* parameter = ParameterOfAny(*expression);
+  if (parameter == nullptr) return;
+  Slot& slot = *SlotOf(**parameter, slots);
+  if (slot.type && !slot.list) return;
+  slot.list = true;
+  auto& any = expression->Cast<duckdb::SubqueryExpression>();
+  ReplaceKeepingName(expression, [&] {
+    return duckdb::make_uniq<duckdb::ComparisonExpression>(any.comparison_type, std::move(any.child),
+                                                           std::move(*parameter));
+  });
+}
+
+void CastIfTyped(ExpressionPointer& expression, Slots& slots) {
+  const Slot* slot = SlotOf(*expression, slots);
+  if (slot == nullptr || !slot->type || slot->sampled) return;
+  const std::string alias = expression->GetAlias();
+  expression = duckdb::make_uniq<SilentCast>(*slot->type, std::move(expression));
+  expression->SetAlias(alias);
+}
+
+// Which version a parameter will name is unknown, so the present one stands in.
+void DropOpenAtClause(duckdb::TableRef& table, Slots& slots) {
+  if (table.type != duckdb::TableReferenceType::BASE_TABLE) return;
+  auto& at = table.Cast<duckdb::BaseTableRef>().at_clause;
+  if (!at || !at->ExpressionMutable()->HasParameter()) return;
+  if (Slot* slot = SlotOf(*at->ExpressionMutable(), slots); slot != nullptr && !slot->type) {
+    slot->type = Lowercase(at->Unit()) == "version" ? LogicalType::BIGINT : LogicalType::TIMESTAMP_TZ;
+  }
+  at.reset();
+}
+
 // Writes what is known of the parameters into a statement.
-class Annotator {
- public:
-  explicit Annotator(Slots& slots) : slots_(slots) {}
-
-  void Visit(duckdb::SQLStatement& statement) {
-    if (statement.type == duckdb::StatementType::SELECT_STATEMENT) {
-      Visit(*statement.Cast<duckdb::SelectStatement>().node);
-      return;
-    }
-    auto& insert = statement.Cast<duckdb::InsertStatement>();
-    for (auto& named : insert.cte_map.map) Visit(*named.second->query);
-    if (insert.select_statement) Visit(*insert.select_statement);
-  }
-
- private:
-  Slot* SlotOf(const ParsedExpression& expression) {
-    if (expression.GetExpressionClass() != ExpressionClass::PARAMETER) return nullptr;
-    return &slots_.at(std::stoul(expression.Cast<duckdb::ParameterExpression>().identifier) - 1);
-  }
-
-  void Visit(duckdb::QueryNode& node) {
-    duckdb::ParsedExpressionIterator::EnumerateQueryNodeChildren(
-        node, [&](ExpressionPointer& expression) { Visit(expression); },
-        [&](duckdb::TableRef& table) { Visit(table); });
-  }
-
-  // Which version a parameter will name is unknown, so the present one stands in.
-  void Visit(duckdb::TableRef& table) {
-    if (table.type != duckdb::TableReferenceType::BASE_TABLE) return;
-    auto& at = table.Cast<duckdb::BaseTableRef>().at_clause;
-    if (!at || !at->ExpressionMutable()->HasParameter()) return;
-    if (Slot* slot = SlotOf(*at->ExpressionMutable()); slot != nullptr && !slot->type) {
-      slot->type = Lowercase(at->Unit()) == "version" ? LogicalType::BIGINT : LogicalType::TIMESTAMP_TZ;
-    }
-    at.reset();
-  }
-
-  void Visit(ExpressionPointer& expression) {
-    if (expression->GetExpressionClass() == ExpressionClass::SUBQUERY && !CompareWithElement(expression)) {
-      Visit(*expression->Cast<duckdb::SubqueryExpression>().subquery);
-    }
-    duckdb::ParsedExpressionIterator::EnumerateChildren(*expression, [&](ExpressionPointer& child) { Visit(child); });
-    if (const Slot* slot = SlotOf(*expression); slot != nullptr && slot->type && !slot->sampled) {
-      const std::string alias = expression->GetAlias();
-      expression = duckdb::make_uniq<SilentCast>(*slot->type, std::move(expression));
-      expression->SetAlias(alias);
-    }
-  }
-
-  // The parser reads x = ANY($n) as a subquery over unnest($n), where nothing would tell the elements' type.
-  bool CompareWithElement(ExpressionPointer& expression) {
-    auto& any = expression->Cast<duckdb::SubqueryExpression>();
-    if (any.subquery_type != duckdb::SubqueryType::ANY) return false;
-    if (any.subquery->node->type != duckdb::QueryNodeType::SELECT_NODE) return false;
-    ParsedExpression& item = *any.subquery->node->Cast<duckdb::SelectNode>().select_list.front();
-    if (item.GetExpressionClass() != ExpressionClass::FUNCTION) return false;
-    auto& call = item.Cast<duckdb::FunctionExpression>();
-    Slot* slot = call.function_name == "unnest" && call.children.size() == 1 ? SlotOf(*call.children[0]) : nullptr;
-    if (slot == nullptr || (slot->type && !slot->list)) return false;
-    slot->list = true;
-    const std::string name = any.GetName();
-    expression = duckdb::make_uniq<duckdb::ComparisonExpression>(any.comparison_type, std::move(any.child),
-                                                                 std::move(call.children[0]));
-    expression->SetAlias(name);
-    return true;
-  }
-
-  Slots& slots_;
-};
+void Annotate(duckdb::SQLStatement& statement, Slots& slots) {
+  const SyntaxVisitor visitor{
+      .before_children = [&](ExpressionPointer& expression) { CompareWithElement(expression, slots); },
+      .after_children = [&](ExpressionPointer& expression) { CastIfTyped(expression, slots); },
+      .table = [&](duckdb::TableRef& table) { DropOpenAtClause(table, slots); }};
+  visitor.Visit(statement);
+}
 
 // DuckDB folds a function of NULL without working out its type, so numbers are sampled as 1.
 duckdb::Value SampleOf(const Slot& slot) {
@@ -166,7 +138,7 @@ class Inference {
   // Learns what it can even if it fails, and lists in `met` the unsampled parameters that the binder reached.
   std::optional<Signature> Attempt(Slots& slots, std::vector<size_t>& met) {
     const auto statement = statement_.Copy();
-    Annotator(slots).Visit(*statement);
+    Annotate(*statement, slots);
     ParameterValues samples;
     for (size_t i = 0; i < slots.size(); ++i) {
       if (slots[i].sampled) samples.emplace(std::to_string(i + 1), SampleOf(slots[i]));

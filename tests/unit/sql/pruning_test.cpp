@@ -11,6 +11,7 @@ class PruningTest : public EngineFixture {
   void Load(const std::string& type, const std::vector<std::string>& files) {
     Create(fmt::format("create table t (x {})", type));
     Oracle(fmt::format("set TimeZone = '{}'; create table t (file int, x {})", kZone, type));
+    Oracle("pragma disable_optimizer");  // Or it would share our mistakes with statistics.
     session_.settings["timezone"] = kZone;
     for (const std::string& values : files) {
       const size_t number = ids_.size();
@@ -75,6 +76,23 @@ TEST_F(PruningTest, Integers) {
   std::string many = "x in (11";
   for (int i = 0; i < 2000; ++i) many += fmt::format(", {}", 13 + 2 * i);
   EXPECT_EQ(Scanned(many + ")"), "2");
+}
+
+TEST_F(PruningTest, NullIsDistinctFromTheOnlyValue) {
+  Load("int", {"7, null", "7"});
+  EXPECT_TRUE(Scanned("x is distinct from 7 or x = 5").contains("0"));
+}
+
+TEST_F(PruningTest, ListParameters) {
+  Load("int", {"1", "2", "3"});
+  EXPECT_EQ(Scanned("x = any($1)", {{.bytes = "{1,3,NULL}"}}), "02");
+}
+
+TEST_F(PruningTest, CastDecimals) {
+  Load("decimal(12,2)", {"-0.26", "-0.24", "0.25", "0.27"});
+  EXPECT_EQ(Scanned("x < 0.251"), "012");
+  EXPECT_EQ(Scanned("x > -0.251"), "123");
+  Scanned("x::decimal(12,1) = 0.3");
 }
 
 TEST_F(PruningTest, NanIsHighestAndZeroHasNoSign) {

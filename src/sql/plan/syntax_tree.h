@@ -1,0 +1,31 @@
+#pragma once
+
+#include <duckdb/parser/parsed_expression.hpp>
+#include <duckdb/parser/sql_statement.hpp>
+#include <duckdb/parser/tableref.hpp>
+
+#include <functional>
+
+namespace varve::sql {
+
+// Visits the expressions and tables of a SELECT or an INSERT, also inside subqueries. It misses a few rare places, such
+// as under DESCRIBE, so no answer may depend on it.
+struct SyntaxVisitor {
+  using Expression = duckdb::unique_ptr<duckdb::ParsedExpression>;
+
+  void Visit(duckdb::SQLStatement& statement) const;
+  void Visit(Expression& expression) const;
+
+  std::function<void(Expression&)> before_children = [](Expression&) {};
+  std::function<void(Expression&)> after_children = [](Expression&) {};
+  std::function<void(duckdb::TableRef&)> table = [](duckdb::TableRef&) {};
+};
+
+// The parser reads x = ANY($n), with any comparison, as a subquery over unnest($n). Gives that parameter, or null.
+SyntaxVisitor::Expression* ParameterOfAny(duckdb::ParsedExpression& expression);
+
+// Keeps the name that it would give a result column.
+void ReplaceKeepingName(SyntaxVisitor::Expression& expression,
+                        const std::function<SyntaxVisitor::Expression()>& make_replacement);
+
+}  // namespace varve::sql
