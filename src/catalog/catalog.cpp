@@ -69,12 +69,15 @@ void ForgetThePast(State& state, Duration longest_retention) {
 // Before the settings are logged, a round would take their zeros for the retention and the lease timeout.
 bool RunRound(State& state, const pb::Command::Round& round) {
   if (state.settings.max_silent_rounds() == 0) return false;
-  if (round.previous() != state.timeline.rounds() && !Sabotaged("tick-chain")) return false;
+  if (round.previous() != state.timeline.rounds()) return false;
   const Duration retention(state.settings.default_retention_us());
   state.timeline.CountRound(Duration(round.elapsed_us()));
   for (const LeaseId lease : state.leases.CountSilence(state.settings.max_silent_rounds())) CloseLease(state, lease);
   state.tables.AdvanceHorizons(state.timeline, retention, state.slot);
-  state.files.Condemn(state.tables.Collect(state.leases.CombineHolds(state.slot)));
+  // A lease that has yet to log a hold may be about to pin again what only other leases' pins have kept.
+  if (const Holds holds = state.leases.CombineHolds(state.slot); holds.seen_slot != 0) {
+    state.files.Condemn(state.tables.Collect(holds));
+  }
   ForgetThePast(state, state.tables.LongestRetention(retention));
   return true;
 }
