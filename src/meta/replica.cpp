@@ -63,7 +63,7 @@ void Replica::OnMessage(NodeId from, const pb::Message& message) {
   if (from < replica_count()) {
     peers_.Heard(clocks_.now, from, message);
   } else {
-    followers_.insert(from);
+    followers_[from] = std::max(followers_[from], message.round());
   }
   for (const pb::Submission& submission : message.submissions()) queue_.Add(clocks_.now, submission);
 }
@@ -154,8 +154,11 @@ void Replica::Announce() {
   if (proposal_.number == tail_.head()) tail_.CopySlots(tail_.head() - 1, news);
   announced_ = tail_.head();
   NoteHead(config_.index, announced_);
-  for (const NodeId follower : followers_) effects_.Send(follower, news);
   SendToReplicas(news);
+  for (const auto& [follower, round] : followers_) {
+    news.set_round(round);  // Rounds that came before this replica could answer get their answer here.
+    effects_.Send(follower, news);
+  }
 }
 
 void Replica::SendToReplicas(const pb::Message& message) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -67,7 +67,7 @@ class Replica final : public Node {
   size_t bytes_since_checkpoint_ = 0;
 
   Peers peers_;
-  std::set<NodeId> followers_;
+  std::map<NodeId, uint64_t> followers_;  // With the last read round of each.
   Instant next_heartbeat_;
   Slot announced_ = 0;
 

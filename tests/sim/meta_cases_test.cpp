@@ -247,6 +247,40 @@ TEST(MetaCase, ACoordinatorThatLostItsLeasePinsAgainWhatIsStillReadable) {
   EXPECT_TRUE(run.s.store.Contains(DataKey(file)));
 }
 
+TEST(MetaCase, AWaitingReadEndsAsSoonAsAMajorityIsBack) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Script run(seed, 1h, 1min);
+    run.cluster.replicas[1]->Crash();
+    run.proposer.Crash();
+    run.s.store.Cut(nullptr);
+    run.proposer.Start();
+    const auto read = run.first.Pin();
+    run.world.RunFor(1s);
+    run.s.store.Heal();
+    ASSERT_TRUE(run.world.RunUntil([&] { return run.proposer.IsServing(); }, 5s));
+    EXPECT_TRUE(run.world.RunUntil([&] { return read.await_ready(); }, 5ms));
+  }
+}
+
+TEST(MetaCase, ANewLeaseKeepsWhatOthersLetGoBeforeItsFirstHold) {
+  Script run;
+  const Query query = run.first.Pin().Wait().value();
+  const FileId file = testing::FilesOf(*run.first.Find(query, "sales", run.loaded).value()).at(0);
+  {
+    const Query other = run.second.Pin(catalog::PinScope::kAllTables).Wait().value();
+    run.Rewrite(run.second);
+    run.first.process.Pause();
+    run.world.RunFor(30s);
+    run.first.process.Resume();
+    ASSERT_TRUE(run.world.RunUntil([&] { return run.s.oracle.catalog().IsOpen(3); }, 5s));
+    run.first.process.Pause();
+  }
+  run.world.RunFor(5s);
+  run.first.process.Resume();
+  run.world.RunFor(1min);
+  EXPECT_TRUE(run.s.store.Contains(DataKey(file)));
+}
+
 TEST(MetaCase, OneReplicaCannotShortenRetentionButAMajorityCan) {
   Script run(1, 1h);
   run.cluster.config.retention = 1s;
