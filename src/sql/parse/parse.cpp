@@ -12,6 +12,7 @@ namespace varve::sql {
 namespace {
 
 constexpr size_t kMaxTextBytes = 16 << 20;
+constexpr size_t kMaxTreeTokens = 2'000'000;
 
 // Whether the option that was just named is on.
 bool ReadExplainFlag(TokenReader& reader) {
@@ -53,7 +54,45 @@ void RefuseKnownStatements(TokenReader reader) {
   }
 }
 
+// DuckDB's tree holds a copy of a whole WITH list for each query in that list, so a short text can take any amount of
+// memory. This counts tokens as often as they will be copied.
+void CheckTreeSize(TokenReader reader) {
+  struct Group {
+    bool is_named_query = false;
+    size_t tokens = 0;
+    size_t named_queries = 0;
+    size_t named_tokens = 0;
+  };
+  std::vector<Group> open(1);
+  size_t total = 0;
+  while (!reader.AtEnd() && total <= kMaxTreeTokens) {
+    size_t added = 1;
+    if (reader.Accept({"as", "("}) || reader.Accept({"materialized", "("})) {
+      open.push_back({.is_named_query = true});
+    } else if (reader.Accept({"("})) {
+      open.emplace_back();
+    } else if (open.size() > 1 && reader.Accept({")"})) {
+      const Group inner = open.back();
+      open.pop_back();
+      Group& outer = open.back();
+      outer.tokens += inner.tokens;
+      if (inner.is_named_query) {
+        added += outer.named_tokens + inner.tokens * (++outer.named_queries + 1);
+        outer.named_tokens += inner.tokens;
+      }
+    } else {
+      reader.Skip();
+    }
+    open.back().tokens += added;
+    total += added;
+  }
+  if (total > kMaxTreeTokens) {
+    throw Error(sqlstate::kTooComplex, "the statement is too large, or has too many WITH queries");
+  }
+}
+
 StatementBody ParseBody(TokenReader reader) {
+  CheckTreeSize(reader);
   std::optional<StatementBody> body = ParseSessionStatement(reader);
   if (!body) body = ParseObjectStatement(reader);
   if (!body && reader.Accept({"explain"})) body = ParseExplain(reader);
@@ -72,7 +111,7 @@ std::vector<Statement> ParseAll(std::string_view text) {
     const size_t count = std::ranges::find(rest, ";", &Token::text) - rest.begin();
     const bool closed = count < rest.size();
     if (count > 0) {
-      const std::string_view own(rest.front().text.data(), closed ? rest[count].text.data() : text.end());
+      const std::string_view own(rest.front().text.begin(), closed ? rest[count].text.begin() : text.end());
       statements.push_back({std::string(own), ParseBody(TokenReader(rest.first(count), own))});
     }
     rest = rest.subspan(closed ? count + 1 : count);

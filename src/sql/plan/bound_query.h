@@ -1,6 +1,7 @@
 #pragma once
 
 #include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/expression/bound_parameter_data.hpp>
 #include <duckdb/planner/logical_operator.hpp>
 
 #include <string>

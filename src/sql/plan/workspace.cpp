@@ -20,7 +20,7 @@ namespace {
 
 constexpr size_t kMaxIdleConnections = 256;
 
-const std::filesystem::path& Created(const std::filesystem::path& folder) {
+std::filesystem::path Created(const std::filesystem::path& folder) {
   std::filesystem::create_directories(folder);
   return folder;
 }

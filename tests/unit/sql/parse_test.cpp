@@ -176,5 +176,22 @@ TEST(Parse, Limits) {
   EXPECT_EQ(CodeOf("select $70000"), sqlstate::kLimitExceeded);
 }
 
+TEST(Parse, WithQueriesCannotMultiplyWithoutBound) {
+  const auto listed = [](int count) {
+    std::string text = "with c as (select 1)";
+    for (int i = 1; i < count; ++i) text += fmt::format(", c{} as not materialized (select 1)", i);
+    return text + " from c";
+  };
+  const auto nested = [](int depth) {
+    std::string text = "select 1";
+    for (int i = 0; i < depth; ++i) text = fmt::format("with c as ({}) from c", text);
+    return text;
+  };
+  EXPECT_EQ(CodeOf(listed(100)), "accepted");
+  EXPECT_EQ(CodeOf(listed(3000)), sqlstate::kTooComplex);
+  EXPECT_EQ(CodeOf(nested(6)), "accepted");
+  EXPECT_EQ(CodeOf(nested(40)), sqlstate::kTooComplex);
+}
+
 }  // namespace
 }  // namespace varve::sql
