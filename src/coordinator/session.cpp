@@ -239,8 +239,9 @@ std::optional<std::string> Session::Resolve(const std::string& setting, const st
   if (value && setting == "warehouse") RequireWarehouse(*Snapshot(run), Lowercase(*value));
   if (!value || setting != "as_of") return value;
   const auto snapshot = Snapshot(run);
-  std::optional<catalog::Version> version = AsCount(*value);
-  if (!version) version = snapshot->VersionAt(services_.engine.ParseTimestamp(*value, settings().all()));
+  const std::optional<catalog::Version> version = AsCount(*value);
+  // A recent time can mean a commit that was still under way when the snapshot was taken.
+  if (!version) return std::to_string(snapshot->VersionAt(services_.engine.ParseTimestamp(*value, settings().all())));
   if (*version > snapshot->version()) {
     throw Error(sqlstate::kInvalidParameter, "version {} does not exist yet; the newest is {}", *version,
                 snapshot->version());

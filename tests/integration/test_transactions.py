@@ -134,6 +134,16 @@ def test_as_of_replays_names_and_rows_by_version_or_time(cluster, table):
         assert sqlstate(db, "SET as_of = 1000000") == "22023"
 
 
+def test_as_of_accepts_a_time_after_its_transaction_began(cluster, table):
+    with cluster.connect(0) as db:
+        db.execute("BEGIN")
+        assert values(db, table) == []
+        cluster.sql(f"INSERT INTO {table} VALUES (1)", coordinator=1)
+        [(moment,)] = cluster.sql("SELECT max(committed_at)::VARCHAR FROM sys.history")
+        db.execute(f"SET as_of = '{moment}'")
+        assert values(db, table) == [1]
+
+
 @pytest.mark.parametrize(
     ("statement", "code"),
     [
