@@ -34,16 +34,20 @@ class Owners {
 
 }  // namespace
 
-class ScanService::OpenScan : public ScanQueue::Attachment {
+class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_shared_from_this<OpenScan> {
  public:
-  OpenScan(std::string plan, PeerReads& peers) : plan_(std::move(plan)) {
-    reads_->ask_peer = [owners = owners_, &peers](const cache::ChunkId& chunk) {
+  OpenScan(ScanService& service, std::string plan) : service_(service), plan_(std::move(plan)) {
+    reads_->ask_peer = [owners = owners_, &peers = service.peers_](const cache::ChunkId& chunk) {
       return owners->Find(chunk.file).and_then([&](const std::string& owner) { return peers.Ask(owner, chunk); });
     };
   }
 
   void OnWork(const pb::FileWork& work) override { owners_->Set(work.file().id(), work.owner()); }
-  void OnDropped() override { reads_->cancel.Cancel(Error(sqlstate::kCanceled, "the scan has ended")); }
+  void OnDropped() override {
+    reads_->cancel.Cancel(Error(sqlstate::kCanceled, "the scan has ended"));
+    service_.dropped_.push_back(shared_from_this());
+    service_.work_arrived_.notify_one();
+  }
 
   exec::OpenFragment& Fragment(exec::Executor& executor) {
     const std::lock_guard lock(opening_);
@@ -58,6 +62,7 @@ class ScanService::OpenScan : public ScanQueue::Attachment {
   }
 
  private:
+  ScanService& service_;
   const std::string plan_;
   const std::shared_ptr<Owners> owners_ = std::make_shared<Owners>();
   const std::shared_ptr<cache::ReadContext> reads_ = std::make_shared<cache::ReadContext>();
@@ -123,7 +128,7 @@ void ScanService::Drain(Duration patience) {
 void ScanService::Send(LinkId link, pb::FromWorker message) { links_.at(link)->Send(message.SerializeAsString()); }
 
 std::shared_ptr<ScanQueue::Attachment> ScanService::Attach(std::string plan) {
-  return std::make_shared<OpenScan>(std::move(plan), peers_);
+  return std::make_shared<OpenScan>(*this, std::move(plan));
 }
 
 void ScanService::Receive(const net::LinkPtr& link, const std::string& bytes) {
@@ -149,8 +154,11 @@ void ScanService::Work(const std::stop_token& stop) {
   while (true) {
     std::optional<ScanQueue::Turn> turn;  // Outlives the lock: it may be the last to hold the scan's hash tables.
     std::unique_lock lock(mutex_);
-    if (!work_arrived_.wait(lock, stop, [&] { return (turn = queue_.BeginTurn(Now())).has_value(); })) return;
+    if (!work_arrived_.wait(lock, stop, [&] { return (turn = queue_.BeginTurn(Now())) || !dropped_.empty(); })) return;
+    auto dropped = std::exchange(dropped_, {});
     lock.unlock();
+    dropped.clear();
+    if (!turn) continue;
     auto& scan = static_cast<OpenScan&>(*turn->attachment);
     pb::FromWorker::Batch batch;
     try {

@@ -42,6 +42,8 @@ class ScanService : ScanQueue::Effects {
   std::condition_variable_any work_arrived_;
   std::map<LinkId, net::LinkPtr> links_;
   ScanQueue queue_{*this};
+  // Closing a fragment takes DuckDB's locks, which a turn holds when it takes ours, so the threads do it unlocked.
+  std::vector<std::shared_ptr<OpenScan>> dropped_;
   bool heartbeat_scheduled_ = false;
   std::vector<std::jthread> threads_;
 };
