@@ -1,0 +1,243 @@
+"""Holds a record against the promises of docs/guarantees.md. Exits with 1 if one was broken, or too little happened."""
+
+import argparse
+import itertools
+import json
+import math
+import sys
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+
+from tests.faults.contents import Contents, version_read
+from tests.faults.history import History, between, outcome_is_unknown
+from tests.faults.record import read_record
+
+# Classes or codes that a fault excuses: no connection, overload, shutdown, a part that is down, a closed lease.
+EXCUSED_BY_FAULTS = ("08", "53", "57P01", "57P03", "40001", "40003")
+FILES_GONE = ("72000", "58P01")
+BLIND_APPENDS = ("insert", "transaction", "load")
+SHOWN_BREACHES = 20
+
+# A run with fewer of any of these has shown too little.
+MINIMUMS = {
+    "insert": 20,
+    "transaction": 10,
+    "load": 10,
+    "chain": 5,
+    "truncate": 5,
+    "refill": 5,
+    "resize": 2,
+    "rollback": 2,
+    "query": 20,
+    "join": 10,
+    "scan": 10,
+    "cursor": 3,
+    "snapshot": 3,
+    "at": 10,
+    "as_of": 3,
+    "past reads by time": 5,
+    "past reads that had to succeed": 5,
+    "past reads refused": 5,
+    "reads that outlived their version's retention": 1,
+    "unknown outcomes": 2,
+    "repeats of a committed request": 3,
+    "queries with stolen files": 1,
+    "queries with reissued files": 1,
+}
+
+
+@dataclass(frozen=True)
+class Breach:
+    promise: str
+    text: str
+    entry: dict | None
+
+    def __str__(self):
+        return f"{self.promise}: {self.text}" + (f"\n    {json.dumps(self.entry)[:900]}" if self.entry else "")
+
+
+class Checker:
+    def __init__(self, record):
+        self._history = History(record)
+        self._contents = Contents(self._history)
+        self._timing = self._history.timing
+        checks = [
+            self._contents.breaches,
+            self._order,
+            self._requests,
+            self._log,
+            self._past,
+            self._failures,
+            self._end,
+        ]
+        self.breaches = [Breach(*found) for check in checks for found in check()]
+        self.counts = self._count()
+
+    def shortfalls(self, scale=1):
+        return {kind: self.counts[kind] for kind, least in MINIMUMS.items() if self.counts[kind] < least * scale}
+
+    def report(self, scale=1):
+        lines = [f"{count:>9,}  {kind}" for kind, count in sorted(self.counts.items())]
+        lines += [f"too few: {kind} ({count})" for kind, count in self.shortfalls(scale).items()]
+        lines += map(str, self.breaches[:SHOWN_BREACHES])
+        return "\n".join([*lines, f"breaches: {dict(Counter(breach.promise for breach in self.breaches)) or 'none'}"])
+
+    def _order(self):
+        history = self._history
+        for read in history.entries["read"]:
+            versions, floor = {view["version"] for view in read["views"]}, history.newest_seen_before(read["start"])
+            if len(versions) > 1:
+                yield "one snapshot", f"a transaction read the versions {sorted(versions)}", read
+            if versions and min(versions) < floor:
+                yield "monotonic", f"version {min(versions)} was read after {floor} had been seen", read
+        for write in history.committed.values():
+            if write.version <= (floor := history.newest_seen_before(write.sent)):
+                yield "monotonic", f"version {write.version} was made after {floor} had been seen", write.attempts[0]
+
+    def _requests(self):
+        history = self._history
+        for attempt in history.entries["write"]:
+            if "version" not in attempt:
+                continue
+            write = history.writes[attempt["batch"]]
+            if attempt["form"] == "misuse":
+                yield "exactly once", "a request_id was accepted for different content", attempt
+            elif attempt["version"] != write.version:
+                yield "exactly once", f"the same request got version {write.version} too", attempt
+            elif history.committed[write.version] is not write:
+                yield "durable", f"two writes were given version {write.version}", attempt
+
+    def _log(self):
+        """sys.history must agree with what the writers were told, and with itself."""
+        history, logged = self._history, defaultdict(dict)
+        for (earlier, first), (later, second) in itertools.pairwise(history.timestamps):
+            if later != earlier + 1 or second <= first:
+                yield "history", f"version {earlier} at {first} is followed by version {later} at {second}", None
+        for version, _, table, request_id, rows in history.log:
+            logged[version][table] = (request_id or None, rows or 0)
+        for version in logged.keys() & history.committed.keys():
+            write = history.committed[version]
+            told = {table: (write.request_id, write.adds.get(table, 0)) for table in write.tables or [None]}
+            if logged[version] != told:
+                yield "history", f"version {version} is listed as {logged[version]}, not {told}", None
+
+    def _earliest_expiry(self, tables, version):
+        """No write can have replaced the version before it was sent."""
+        history, known = self._history, self._history.replacement(tables, version)
+        unclaimed = between(history.unclaimed, version + 1, known.version if known else math.inf)
+        suspects = [write for v in unclaimed for write in self._contents.claimants(v) if write.tables & {*tables}]
+        sent = [write.sent for write in [*suspects, known] if write]
+        return min(sent, default=math.inf) + self._timing.retention
+
+    def _must_be_expired(self, tables, version, time):
+        """Time counts only while the log moves, so only calm time is held against the cluster."""
+        write = self._history.replacement(tables, version)
+        return bool(write) and self._history.longest_calm(write.acknowledged, time) > self._timing.expiry
+
+    def _past_reads(self):
+        for read in self._history.entries["read"]:
+            if "tables" in read and (version := version_read(self._history, read)) is not None:
+                yield read, version
+
+    def _is_past(self, read, version):
+        newest = self._history.newest_seen_before(read["start"])
+        if "at_version" in read:
+            return version <= newest
+        return version < newest or read["at_time"] / 1e6 < read["start"] - self._timing.clock_error
+
+    def _past(self):
+        history = self._history
+        for read, version in self._past_reads():
+            state, tables = read.get("sqlstate"), read["tables"]
+            if read["views"] and version > history.newest_seen_before(math.inf):
+                yield "future is refused", f"version {version} was read, but never existed", read
+            elif read["views"] and self._must_be_expired(tables, version, read["start"]):
+                yield "expiry", f"version {version} was read too long after its retention", read
+            elif state in FILES_GONE and read["end"] < self._earliest_expiry(tables, version):
+                yield "retention", f"version {version} was refused inside its retention", read
+            elif state == "22023" and self._is_past(read, version):
+                yield "retention", f"version {version} exists, but was refused as the future", read
+
+    def _failures(self):
+        for entry in self._history.operations:
+            if entry["outcome"] == "hung" or entry.get("slowest", 0) > self._timing.longest_statement:
+                yield "bounded time", "a statement did not end in time", entry
+            elif entry["outcome"] == "ok" or is_provoked(entry):
+                continue
+            elif self._history.is_calm(entry):
+                yield "available", "an operation failed with no disruptive fault near it", entry
+            elif entry.get("sqlstate") in FILES_GONE:
+                if "tables" not in entry and entry["end"] - entry["start"] < self._timing.retention:
+                    yield "retention", "a version was lost before it could have left retention", entry
+            elif entry["outcome"] == "error" and not (entry["sqlstate"] or "").startswith(EXCUSED_BY_FAULTS):
+                yield "stated errors", f"no fault explains the SQLSTATE {entry['sqlstate']}", entry
+
+    def _end(self):
+        for incident in self._history.entries["incident"]:
+            yield "no crash", incident["what"], None
+        if not self._history.entries["store"]:
+            yield "recovery", "the closing audit through every coordinator did not finish", None
+        for entry in self._history.entries["store"]:
+            needed, stored = set(entry["needed"]), set(entry["stored"] or [])
+            if needed - stored:
+                yield "durable", f"the store lacks {sorted(needed - stored)[:5]}", None
+            if stored - needed:
+                yield "collection", f"{len(stored - needed)} files are left over: {sorted(stored - needed)[:5]}", None
+
+    def _count(self):
+        history, counts = self._history, Counter()
+        for entry in history.operations:
+            counts["operations"] += 1
+            counts["operations that no fault excused"] += history.is_calm(entry)
+            if entry["outcome"] != "ok":
+                counts[f"failed: {entry.get('sqlstate') or entry['outcome']}"] += 1
+            elif "form" in entry:
+                counts[entry["form"]] += 1
+        for write in history.writes.values():
+            counts["unknown outcomes"] += sum(map(outcome_is_unknown, write.attempts))
+            counts["repeats of a committed request"] += sum(a["start"] > write.acknowledged for a in write.attempts)
+        for read, version in self._past_reads():
+            counts["past reads by time"] += "at_time" in read and read["outcome"] == "ok"
+            counts["past reads refused"] += read.get("sqlstate") == "72000"
+            counts["past reads that had to be refused"] += self._must_be_expired(read["tables"], version, read["start"])
+            if read["outcome"] == "ok":
+                counts["past reads that had to succeed"] += read["end"] < self._earliest_expiry(read["tables"], version)
+        for read in history.entries["read"]:
+            if read["outcome"] == "ok" and read["form"] in ("cursor", "snapshot"):
+                views = read["views"]
+                write = history.replacement({view["tables"][0] for view in views}, views[0]["version"])
+                outlived = write is not None and read["end"] > write.acknowledged + self._timing.expiry
+                counts["reads that outlived their version's retention"] += outlived
+        scans = {tuple(row) for entry in history.entries["rescheduling"] for row in entry.get("rows", [])}
+        counts["queries with stolen files"] = sum(stolen > 0 for _, stolen, _ in scans)
+        counts["queries with reissued files"] = sum(reissued > 0 for _, _, reissued in scans)
+        counts["versions"] = len(history.committed) + len(history.unclaimed)
+        counts["versions whose writer never learned of them"] = len(history.unclaimed)
+        counts.update(f"fault: {fault['name']}" for fault in history.entries["fault"])
+        return counts
+
+
+def is_provoked(entry):
+    """Failures that the workload brings on itself, with or without faults. `_past` judges those of past reads."""
+    state = entry.get("sqlstate")
+    if entry.get("impatient") and (entry["outcome"] == "lost" or state in ("57014", "40003")):
+        return True
+    if entry["kind"] == "write":
+        return (state == "22023" and entry["form"] == "misuse") or (
+            state == "40001" and entry["form"] not in BLIND_APPENDS
+        )
+    return "tables" in entry and state in ("72000", "22023")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("records", nargs="+", help="the workload's record, and one that lists the faults")
+    parser.add_argument("--scale", type=float, default=1, help="multiplies the least number of each kind of operation")
+    options = parser.parse_args()
+    checker = Checker(read_record(*options.records))
+    print(checker.report(options.scale))
+    sys.exit(bool(checker.breaches or checker.shortfalls(options.scale)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,37 @@
+"""The workload's rows. Each write adds one batch, whose number decides all its values, so a read that returns three
+sums for each batch shows exactly which writes it saw, and whether it saw each of them whole and once."""
+
+import functools
+
+MODULUS = 1_000_003
+COLUMNS = "batch BIGINT NOT NULL, i BIGINT NOT NULL, amount BIGINT NOT NULL"
+# The rows that a file may hold. `shards` has many small files, and `bulk` has files of several row groups.
+FILE_ROWS = {"orders": 100, "payments": 100, "shards": 1_000, "bulk": 400_000, "chain": 100}
+
+
+def amount(batch, i):
+    return (7 * i * i + batch) % MODULUS
+
+
+@functools.cache
+def digest(batch, rows):
+    return [rows, rows * (rows - 1) // 2, sum(amount(batch, i) for i in range(rows))]
+
+
+def as_csv(batch, numbers):
+    return "batch,i,amount\n" + "".join(f"{batch},{i},{amount(batch, i)}\n" for i in numbers)
+
+
+def insert(table, batch, rows):
+    """A row of `chain` holds the number of rows before it, so its writers read their target."""
+    if table == "chain":
+        return f"INSERT INTO chain SELECT {batch}, 0, count(*) FROM chain"
+    return f"INSERT INTO {table} SELECT {batch}, i, (7 * i * i + {batch}) % {MODULUS} FROM range({rows}) t(i)"
+
+
+def summary(tables, at="", min_batch=0, slow=False):
+    """Two tables are joined, which keeps the batches that both have. `slow` adds work for each row, and drops none."""
+    source = f"{tables[0]} a {at}" + "".join(f" JOIN {table} b {at} USING (batch, i)" for table in tables[1:])
+    work = " AND md5(a.amount::VARCHAR) <> ''" if slow else ""
+    sums = "count(*), sum(i)::BIGINT, sum(a.amount)::BIGINT"
+    return f"SELECT batch, {sums} FROM {source} WHERE batch >= {min_batch}{work} GROUP BY batch"

@@ -1,0 +1,128 @@
+"""What the record alone says about the order of commits, and about when the cluster was left in peace."""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from tests.faults.record import Timing
+
+OPERATIONS = ("write", "read", "history", "rescheduling", "files")
+
+
+def outcome_is_unknown(attempt):
+    if attempt["outcome"] == "hung" or attempt.get("sqlstate") == "40003":
+        return True
+    return attempt["outcome"] == "lost" and attempt.get("may_commit", False)
+
+
+@dataclass
+class Write:
+    batch: int
+    adds: dict
+    clears: list
+    request_id: str | None
+    attempts: list = field(default_factory=list)  # Those that committed, or may have.
+    version: int | None = None
+    acknowledged: float = math.inf
+
+    @property
+    def sent(self):
+        return min(attempt["start"] for attempt in self.attempts)
+
+    @property
+    def tables(self):
+        return {*self.adds, *self.clears}
+
+
+class History:
+    def __init__(self, record):
+        self.entries = defaultdict(list)
+        for entry in sorted(record, key=lambda entry: entry["start"]):
+            self.entries[entry["kind"]].append(entry)
+        self.timing = Timing(**self.entries["settings"][0]["timing"])
+        self.operations = [entry for kind in OPERATIONS for entry in self.entries[kind]]
+        self._collect_writes()
+        self._collect_timestamps()
+        self._collect_sightings()
+        self._collect_disruptions()
+
+    def _collect_writes(self):
+        self.writes = {}
+        for attempt in self.entries["write"]:
+            fields = {name: attempt[name] for name in ("batch", "adds", "clears", "request_id")}
+            write = self.writes.setdefault(attempt["batch"], Write(**fields))
+            if "version" in attempt or outcome_is_unknown(attempt):
+                write.attempts.append(attempt)
+            if "version" in attempt and attempt["end"] < write.acknowledged:
+                write.version, write.acknowledged = attempt["version"], attempt["end"]
+        self.committed = {write.version: write for write in self.writes.values() if write.version}
+        self.unknown = [write for write in self.writes.values() if write.attempts and not write.version]
+        self._changes, self._clearings = defaultdict(list), defaultdict(list)
+        for version, write in sorted(self.committed.items()):
+            for table in write.tables:
+                self._changes[table].append(version)
+            for table in write.clears:
+                self._clearings[table].append(version)
+
+    def _collect_sightings(self):
+        seen = [(entry["end"], entry["version"]) for entry in self.entries["write"] if "version" in entry]
+        seen += [(read["end"], view["version"]) for read in self.entries["read"] for view in read["views"]]
+        timed = [read for read in self.entries["read"] if read["views"] and "at_time" in read]
+        seen += [(read["end"], self.version_at(read["at_time"]) or 0) for read in timed]
+        seen.sort()
+        self._sighting_times = [time for time, _ in seen]
+        self._newest_seen = [0, *itertools.accumulate((version for _, version in seen), max)]
+        first, last = min(self.committed, default=1), self._newest_seen[-1]
+        self.unclaimed = [version for version in range(first, last + 1) if version not in self.committed]
+
+    def _collect_timestamps(self):
+        self.log = sorted({tuple(row) for entry in self.entries["history"] for row in entry.get("rows", [])}, key=str)
+        self.timestamps = sorted({(version, stamp) for version, stamp, *_ in self.log})
+
+    def _collect_disruptions(self):
+        """Merged spans in which failures are excused. So is the start, when nodes are still coming up."""
+        ready = min((entry["end"] for entry in self.entries["ready"]), default=math.inf)
+        faults = [fault for fault in self.entries["fault"] if not fault["harmless"]]
+        self._disruptions = [[-math.inf, ready]]
+        for fault in faults:
+            start, end = fault["start"], fault["end"] + self.timing.recovery
+            if start > self._disruptions[-1][1]:
+                self._disruptions.append([start, end])
+            self._disruptions[-1][1] = max(self._disruptions[-1][1], end)
+
+    def newest_seen_before(self, time):
+        return self._newest_seen[bisect.bisect_left(self._sighting_times, time)]
+
+    def version_at(self, stamp):
+        index = bisect.bisect_right(self.timestamps, stamp, key=lambda pair: pair[1])
+        return self.timestamps[index - 1][0] if index else None
+
+    def last_clearing(self, tables, version):
+        """The oldest version whose rows can still be in all the tables at `version`."""
+        before = (self._clearings[table][: bisect.bisect_right(self._clearings[table], version)] for table in tables)
+        return max((versions[-1] for versions in before if versions), default=0)
+
+    def commits(self, table, first, last):
+        return [self.committed[version] for version in between(self._changes[table], first, last)]
+
+    def replacement(self, tables, version):
+        """The first acknowledged write after `version` that changed one of the tables."""
+        changes = [self._changes[table] for table in tables]
+        later = [versions[i] for versions in changes if (i := bisect.bisect_right(versions, version)) < len(versions)]
+        return self.committed[min(later)] if later else None
+
+    def longest_calm(self, start, end):
+        """The longest stretch between the two times that no disruptive fault excuses."""
+        longest = 0
+        for begins, ends in self._disruptions:
+            longest, start = max(longest, min(begins, end) - start), max(start, ends)
+        return max(longest, end - start)
+
+    def is_calm(self, entry):
+        return not any(begins <= entry["end"] and entry["start"] <= ends for begins, ends in self._disruptions)
+
+
+def between(versions, first, last):
+    return versions[bisect.bisect_left(versions, first) : bisect.bisect_right(versions, last)]

@@ -1,0 +1,70 @@
+"""Hosts for the nodes: network namespaces around one router, or else addresses on loopback."""
+
+import random
+import shutil
+import subprocess
+
+# Makes its command root of a private network, mount table and process table, all of which end with it.
+ISOLATION = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+NETWORK = "198.18.0"  # Reserved for tests, and seen only inside the namespaces.
+ROUTER = f"{NETWORK}.254"
+# The cache keeps 256 MB of its disk free.
+SMALL_DISK = "320m"
+
+
+def run(*command):
+    subprocess.run(list(map(str, command)), check=True)
+
+
+def why_no_isolation():
+    if not (shutil.which("ip") and shutil.which("unshare")):
+        return "iproute2 or unshare is not installed"
+    trial = "mount -t tmpfs none /run && ip netns add a && ip link add name trial type veth && ip rule add blackhole"
+    result = subprocess.run([*ISOLATION, "sh", "-c", trial], capture_output=True, text=True)
+    return f"namespaces are not allowed: {result.stderr.strip()}" if result.returncode else None
+
+
+class LoopbackHosts:
+    isolated = False
+
+    def __init__(self, names):
+        network = f"127.{random.randrange(100, 250)}.{random.randrange(256)}"
+        self.address = {name: f"{network}.{number}" for number, name in enumerate(names, 1)}
+
+    def prefix(self, _):
+        return []
+
+    def make_disk(self, folder):
+        folder.mkdir(parents=True)
+
+
+class IsolatedHosts:
+    """Use it only under ISOLATION. The clients run on the router, so no cut keeps them from a coordinator."""
+
+    isolated = True
+
+    def __init__(self, names):
+        self.address = {name: f"{NETWORK}.{number}" for number, name in enumerate(names, 1)}
+        run("mount", "-t", "tmpfs", "none", "/run")
+        run("sh", "-c", "ip link set lo up && echo 1 > /proc/sys/net/ipv4/ip_forward")
+        for name, address in self.address.items():
+            run("ip", "netns", "add", name)
+            run("ip", "link", "add", "name", name, "type", "veth", "peer", "name", "eth0", "netns", name)
+            run("ip", "address", "add", ROUTER, "peer", address, "dev", name)
+            run("ip", "link", "set", name, "up")
+            for step in ("link set lo up", f"address add {address} peer {ROUTER} dev eth0", "link set eth0 up"):
+                run("ip", "-n", name, *step.split())
+            run("ip", "-n", name, "route", "add", "default", "via", ROUTER)
+
+    def prefix(self, name):
+        return ["nsenter", f"--net=/run/netns/{name}"]
+
+    def make_disk(self, folder):
+        folder.mkdir(parents=True)
+        run("mount", "-t", "tmpfs", "-o", f"size={SMALL_DISK}", "none", folder)
+
+    def set_cut(self, links, is_cut):
+        """Silently drops the packets of each (sender, receiver)."""
+        verb = "add" if is_cut else "del"
+        rules = "".join(f"rule {verb} from {self.address[a]} to {self.address[b]} blackhole\n" for a, b in links)
+        subprocess.run(["ip", "-batch", "-"], input=rules, text=True, check=True)

@@ -1,0 +1,137 @@
+"""The workload's reads.
+
+A read is recorded with its `views`: for each query, the `tables`, the `version` that the server reported, and
+`batches`, which has a row [batch, rows, sum of i, sum of amount] for each batch. A read of the past also names its
+`tables`, and `at_version` or `at_time` (in microseconds).
+"""
+
+import collections
+import time
+
+from tests.faults import data
+from tests.faults.record import now
+
+SMALL_SOURCES = (["orders"], ["payments"], ["orders", "payments"], ["chain"])
+LARGE_SOURCES = (["shards"], ["bulk"])
+FETCH_ROWS = 5_000
+REMEMBERED_COMMITS = 5_000
+RECENT_S = 0.02
+FAR_AHEAD = 10**9
+
+
+class Readers:
+    def __init__(self, timing, first_version):
+        self._timing = timing
+        self._next_version = first_version
+        self._commits = collections.deque(maxlen=REMEMBERED_COMMITS)  # (when it was noticed, version, timestamp)
+        self._newest_batch = 0
+
+    def small(self, client):
+        tables = client.random.choice(SMALL_SOURCES)
+        pruned = tables != ["chain"] and client.random.random() < 0.2
+        min_batch = max(0, self._newest_batch - 20) if pruned else 0
+        form = "join" if len(tables) > 1 else "query"
+        self._read(client, form, lambda entry: self._view(client, entry, tables, min_batch=min_batch))
+
+    def scan(self, client):
+        tables = client.random.choice(LARGE_SOURCES)
+        self._read(client, "scan", lambda entry: self._view(client, entry, tables, slow=True))
+
+    def everything(self, client, coordinator=None, wait_s=0):
+        """With a wait, the transaction outlives its version's retention before it reads most of the tables."""
+
+        def body(entry):
+            client.execute("BEGIN")
+            self._view(client, entry, ["chain"])
+            time.sleep(wait_s)
+            for table in data.FILE_ROWS:
+                self._view(client, entry, [table])
+            client.execute("COMMIT")
+
+        return self._read(client, "snapshot" if wait_s else "audit", body, coordinator=coordinator)
+
+    def snapshot(self, client):
+        self.everything(client, wait_s=client.random.uniform(0.01, 1.5 * self._timing.expiry))
+
+    def cursor(self, client):
+        table = client.random.choice(["orders", "shards"])
+
+        def body(entry):
+            client.execute("BEGIN")
+            client.execute(f"DECLARE piece CURSOR FOR SELECT batch, i, amount FROM {table}")
+            version, sums = client.version(), collections.defaultdict(lambda: [0, 0, 0])
+            rows = client.execute("FETCH 1 FROM piece")
+            time.sleep(client.random.uniform(0, 1.5 * self._timing.expiry))
+            while rows:
+                for batch, i, amount in rows:
+                    count, sum_i, sum_amount = sums[batch]
+                    sums[batch] = [count + 1, sum_i + i, sum_amount + amount]
+                rows = client.execute(f"FETCH {FETCH_ROWS} FROM piece")
+            batches = [[batch, *values] for batch, values in sums.items()]
+            entry["views"].append({"tables": [table], "version": version, "batches": batches})
+            client.execute("COMMIT")
+
+        self._read(client, "cursor", body)
+
+    def past(self, client):
+        """Aims inside retention, at its edge, outside it, or at the future."""
+        retention, expiry = self._timing.retention, self._timing.expiry
+        ages = client.random.choice([(0, retention), (retention, expiry + 1), (expiry + 1, 3 * expiry)])
+        before, commits = now() - client.random.uniform(*ages), list(self._commits)
+        if len(commits) < 2:
+            return
+        _, version, stamp = next((commit for commit in commits[:0:-1] if commit[0] <= before), commits[1])
+        if client.random.random() < 0.5:
+            point = {"at_version": version + client.random.choices([0, FAR_AHEAD], [30, 1])[0]}
+            at, setting = f"VERSION => {point['at_version']}", point["at_version"]
+        else:
+            point = {"at_time": client.random.choice([stamp, stamp - 1, max(stamp, round((now() - RECENT_S) * 1e6))])}
+            seconds, micros = divmod(point["at_time"], 10**6)
+            setting = time.strftime(f"'%Y-%m-%d %H:%M:%S.{micros:06}+00'", time.gmtime(seconds))
+            at = f"TIMESTAMP => TIMESTAMPTZ {setting}"
+        tables = client.random.choice(SMALL_SOURCES + LARGE_SOURCES)
+
+        def with_setting(entry):
+            client.execute(f"SET as_of = {setting}")
+            self._view(client, entry, tables)
+            client.execute("RESET as_of")
+
+        if client.random.random() < 0.3:
+            self._read(client, "as_of", with_setting, tables=tables, **point)
+        else:
+            self._read(
+                client, "at", lambda entry: self._view(client, entry, tables, f"AT ({at})"), tables=tables, **point
+            )
+
+    def history(self, client):
+        columns = "version, epoch_us(committed_at), table_name, request_id, rows_added"
+
+        def body(entry):
+            entry["rows"] = client.execute(f"SELECT {columns} FROM sys.history WHERE version >= {self._next_version}")
+
+        entry = client.run("history", body)
+        for version, stamp in sorted({(version, stamp) for version, stamp, *_ in entry.get("rows", [])}):
+            self._commits.append((now(), version, stamp))
+            self._next_version = version + 1
+        return entry
+
+    def rescheduling(self, client):
+        """Shows that faults did hit running scans."""
+
+        def body(entry):
+            entry["rows"] = client.execute(
+                "SELECT query_id::VARCHAR, files_stolen, files_reissued FROM sys.queries WHERE state = 'finished' "
+                "AND files_stolen + files_reissued > 0 AND started_at > now() - INTERVAL 10 SECOND"
+            )
+
+        client.run("rescheduling", body)
+
+    def _read(self, client, form, body, **fields):
+        return client.run("read", body, form=form, views=[], **fields)
+
+    def _view(self, client, entry, tables, at="", min_batch=0, slow=False):
+        batches = client.execute(data.summary(tables, at, min_batch, slow))
+        entry["views"].append(
+            {"tables": tables, "version": client.version(), "min_batch": min_batch, "batches": batches}
+        )
+        self._newest_batch = max([self._newest_batch, *(row[0] for row in batches)])

@@ -1,0 +1,130 @@
+"""Starts a cluster on this machine, injects seeded faults under the workload, and checks the record.
+
+The seed decides the faults and the clients' choices, but not the timing between processes.
+"""
+
+import argparse
+import contextlib
+import dataclasses
+import itertools
+import os
+import random
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from tests.faults import hosts, sanitizers
+from tests.faults.checker import Checker
+from tests.faults.deployment import NODES, STORE, Deployment
+from tests.faults.faults import FAULTS, save_disks
+from tests.faults.record import Recorder, Timing, now, read_record
+from tests.support.cluster import default_binary, to_flags, wait_until
+
+MIXES = {"harmless": [True], "disruptive": [False], "all": [True, False]}
+# Most faults are short. Some outlast a lease, and the 6 s after which a silent link is closed.
+SHORT_S, LONG_S, LONG_SHARE = (0.3, 2), (6.5, 8), 0.2
+GAP_S = (0.5, 2)
+OVERTIME_S = 240
+
+
+class Run:
+    def __init__(self, options):
+        self._options = options
+        self._random = random.Random(options.seed)
+        self._timing = Timing(slack=options.slack)
+        self._record, self._fault_record = options.dir / "record.jsonl", options.dir / "faults.jsonl"
+        self._recorder = Recorder(self._fault_record)
+        self._record.touch()
+        os.environ.update(sanitizers.environment(options.dir))
+        machines = hosts.IsolatedHosts(NODES) if options.isolated else hosts.LoopbackHosts(NODES)
+        self._cluster = Deployment(options.dir, options.binary, machines, self._timing)
+
+    def run(self):
+        try:
+            for name in NODES:
+                self._cluster.start(name)
+            with self._workload():
+                wait_until(lambda: any(entry["kind"] == "ready" for entry in read_record(self._record)), "the tables")
+                save_disks(self._cluster)
+                self._inject_faults()
+        finally:
+            incidents = self._cluster.close()
+        for what in incidents + sanitizers.reports(self._options.dir):
+            self._recorder.add({"kind": "incident", "start": now(), "end": now(), "what": what})
+        return self._check()
+
+    def _check(self):
+        return Checker(read_record(self._record, self._fault_record))
+
+    @contextlib.contextmanager
+    def _workload(self):
+        options, cluster = self._options, self._cluster
+        flags = {"binary": options.binary, "store": STORE, "store_endpoint": cluster.endpoint, "record": self._record}
+        flags |= {"seed": options.seed, "clients": options.clients, **dataclasses.asdict(self._timing)}
+        command = [sys.executable, "-m", "tests.faults.workload", *to_flags(flags)]
+        process = subprocess.Popen([*command, *(f"--dsn={dsn}" for dsn in cluster.dsns)], env=cluster.env)
+        try:
+            yield
+            process.terminate()
+            process.wait()
+        finally:
+            process.kill()
+
+    def _inject_faults(self):
+        """Every fault once; then more, until the time is up and the clients have done enough."""
+        options, began = self._options, now()
+        chosen = [fault for fault in FAULTS if fault.harmless in MIXES[options.mix]]
+        chosen = [fault for fault in chosen if options.isolated or not fault.needs_isolation]
+        chosen = [fault for fault in chosen if not options.only or fault.name in options.only]
+        rounds = (self._random.sample(chosen, len(chosen)) for _ in itertools.count())
+        for count, fault in enumerate(itertools.chain.from_iterable(rounds), 1):
+            self._inject(fault)
+            time.sleep(self._random.uniform(*GAP_S))
+            overtime = now() - began - options.seconds
+            if count >= len(chosen) and overtime > 0 and (overtime > OVERTIME_S or not self._check().shortfalls()):
+                return
+
+    def _inject(self, fault):
+        """A disruptive fault may have a worker killed or paused on top of it."""
+        start, choices = now(), random.Random(self._random.random())
+        with fault.inject(self._cluster, choices):
+            extra = contextlib.nullcontext()
+            if not fault.harmless and self._random.random() < 0.5:
+                on_top = self._random.choice([each for each in FAULTS if each.name.endswith("_worker")])
+                extra = on_top.inject(self._cluster, choices)
+            with extra:
+                lengths = LONG_S if self._random.random() < LONG_SHARE else SHORT_S
+                time.sleep(fault.seconds or self._random.uniform(*lengths))
+        entry = {"kind": "fault", "name": fault.name, "harmless": fault.harmless, "start": start, "end": now()}
+        self._recorder.add(entry)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "--dir", type=Path, required=True, help="a new folder, for the nodes, their logs and the record"
+    )
+    parser.add_argument("--binary", type=Path, default=default_binary())
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=0, help="go on for at least this long")
+    parser.add_argument("--mix", choices=MIXES, default="all")
+    parser.add_argument("--only", nargs="+", choices=[fault.name for fault in FAULTS], metavar="FAULT")
+    parser.add_argument("--clients", type=int, default=2, help="of each of the nine busy kinds")
+    parser.add_argument("--slack", type=float, default=Timing.slack, help="seconds by which expiry may be late")
+    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if not options.isolated:
+        if (reason := hosts.why_no_isolation()) is None:
+            command = [*hosts.ISOLATION, sys.executable, "-m", "tests.faults.run", *sys.argv[1:], "--isolated"]
+            os.execvp(command[0], command)
+        print(f"No partitions and no full disks, because {reason}")
+    options.dir, options.binary = options.dir.resolve(), options.binary.resolve()
+    options.dir.mkdir(parents=True)
+    checker = Run(options).run()
+    print(checker.report())
+    sys.exit(bool(checker.breaches or checker.shortfalls()))
+
+
+if __name__ == "__main__":
+    main()

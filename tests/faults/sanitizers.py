@@ -1,0 +1,39 @@
+"""Collects the nodes' sanitizer reports.
+
+Prebuilt libraries are not instrumented, so ThreadSanitizer cannot see their atomics, and reports races inside them that
+are none. Its own suppressions match any frame, and would hide races in Varve's code that DuckDB calls. So the reports
+are filtered here, by who made the accesses.
+"""
+
+import re
+
+RULE = "==================\n"
+REPORT_LENGTH = 8_000
+ACCESS = re.compile(
+    r"^  (?:previous )?(?:atomic )?(?:read|write) of size.*\n((?:    #.*\n)*)", re.MULTILINE | re.IGNORECASE
+)
+MODULE = re.compile(r"\(([^() ]+)\+0x[0-9a-f]+\)")
+RUNTIMES = ("libtsan.", "libstdc++.", "libc.")
+PREBUILT = ("libduckdb.", "libcrypto.", "libssl.")
+
+
+def environment(folder):
+    """The prebuilt protobuf does not annotate its containers, and nodes end by SIGKILL, so leaks cannot be told."""
+    common = f"log_path={folder / 'sanitizer'} exitcode=66"
+    return {"ASAN_OPTIONS": f"{common} detect_container_overflow=0 detect_leaks=0", "TSAN_OPTIONS": common}
+
+
+def lies_in_prebuilt_code(report):
+    stacks = [
+        [name for name in MODULE.findall(stack) if not name.startswith(RUNTIMES)] for stack in ACCESS.findall(report)
+    ]
+    return (
+        "ThreadSanitizer: data race" in report and bool(stacks) and all(s and s[0].startswith(PREBUILT) for s in stacks)
+    )
+
+
+def reports(folder):
+    found = [(file, report) for file in folder.glob("sanitizer.*") for report in file.read_text().split(RULE)]
+    return [
+        f"{file}:\n{text[:REPORT_LENGTH]}" for file, text in found if text.strip() and not lies_in_prebuilt_code(text)
+    ]

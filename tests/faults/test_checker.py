@@ -1,0 +1,309 @@
+"""Each kind of breach is planted in a sound record, and must be caught."""
+
+import dataclasses
+
+import pytest
+
+from tests.faults import data, sanitizers
+from tests.faults.checker import MINIMUMS, Checker
+from tests.faults.deployment import crashed_workers
+from tests.faults.record import Timing
+
+TIMING = Timing()
+ROWS = 5
+BOTH = ["orders", "payments"]
+
+
+class Story:
+    """Version 1 makes the tables, 2 adds batch 2 to both, and 3 adds batch 3 to `orders`. Entries are 0.1 s apart."""
+
+    def __init__(self):
+        self.time = 0
+        self.record = []
+        self.add("settings", timing=dataclasses.asdict(TIMING))
+        self.add("ready")
+        self.write(1, adds=[], clears=[*BOTH, "chain"], version=1)
+        self.write(2, adds=BOTH, version=2)
+        self.write(3, version=3, request_id="third")
+        self.store = self.add("store", needed=["a"], stored=["a"])
+
+    def add(self, kind, **fields):
+        self.time += 0.1
+        self.record.append({"kind": kind, "start": self.time, "end": self.time + 0.05} | fields)
+        return self.record[-1]
+
+    def operation(self, kind, sqlstate=None, **fields):
+        return self.add(kind, **{"outcome": "error" if sqlstate else "ok", "sqlstate": sqlstate} | fields)
+
+    def write(self, batch, adds=("orders",), **fields):
+        usual = {"form": "insert", "batch": batch, "clears": [], "request_id": None}
+        return self.operation("write", **usual | {"adds": dict.fromkeys(adds, ROWS)} | fields)
+
+    def unknown_write(self, batch, **fields):
+        return self.write(batch, outcome="lost", may_commit=True, impatient=True, **fields)
+
+    def read(self, version, batches, source=("orders",), **fields):
+        return self.operation("read", form="query", views=[view(version, batches, source)], **fields)
+
+    def refusal(self, sqlstate, **fields):
+        return self.operation("read", sqlstate, form="query", views=[], **fields)
+
+    def history(self, *rows):
+        self.operation("history", rows=[[2, 200, table, None, ROWS] for table in BOTH] + list(rows))
+
+    def fault(self, seconds=1, harmless=False):
+        self.add("fault", name="test", harmless=harmless)["end"] += seconds
+
+    def broken(self):
+        return {breach.promise for breach in Checker(self.record).breaches}
+
+
+def view(version, batches, source):
+    return {"tables": list(source), "version": version, "batches": [[b, *data.digest(b, ROWS)] for b in batches]}
+
+
+@pytest.fixture
+def story():
+    return Story()
+
+
+def test_a_sound_record_passes_but_shows_too_little(story):
+    story.read(3, [2, 3])
+    story.read(3, [2], BOTH)
+    story.write(4, adds=[], clears=["orders"], version=4)
+    story.read(4, [])
+    story.read(4, [2], ["payments"])
+    story.read(4, [2], tables=["orders"], at_version=2)
+    story.write(3, version=3, request_id="third")
+    assert story.broken() == set()
+    assert Checker(story.record).shortfalls().keys() == MINIMUMS.keys()
+
+
+@pytest.mark.parametrize("column", [1, 2, 3])
+def test_a_batch_that_is_partial_doubled_or_altered(story, column):
+    story.read(3, [2, 3])["views"][0]["batches"][0][column] += 1
+    assert story.broken() == {"exact"}
+
+
+@pytest.mark.parametrize(("source", "batches"), [(["orders"], [2, 3, 3]), (["orders"], [2, 3, 9]), (BOTH, [2, 3])])
+def test_rows_that_nobody_wrote(story, source, batches):
+    story.read(3, batches, source)
+    assert story.broken() == {"exact"}
+
+
+def test_rows_of_a_later_version(story):
+    story.read(3, [2, 3], tables=["orders"], at_version=2)
+    assert story.broken() == {"exact"}
+
+
+def test_rows_that_outlive_a_truncate(story):
+    story.write(4, clears=["orders"], version=4)
+    story.read(4, [3, 4])
+    assert story.broken() == {"exact"}
+
+
+def test_a_lost_write(story):
+    story.read(3, [2])
+    assert story.broken() == {"durable"}
+
+
+def test_a_version_that_is_given_twice(story):
+    story.write(4, version=3)
+    assert "durable" in story.broken()
+
+
+def test_a_stale_read(story):
+    story.read(2, [2])
+    assert story.broken() == {"monotonic"}
+
+
+def test_a_read_that_goes_back_behind_another_read(story):
+    story.unknown_write(4)
+    story.read(4, [2, 3, 4])
+    story.read(3, [2, 3])
+    assert story.broken() == {"monotonic"}
+
+
+def test_a_commit_behind_an_earlier_one(story):
+    story.write(4, version=5)
+    story.write(5, version=4)
+    assert story.broken() == {"monotonic"}
+
+
+def test_a_transaction_that_changes_its_version(story):
+    story.write(4, version=4)["end"] += 1
+    story.read(3, [2, 3])["views"].append(view(4, [2], ["payments"]))
+    assert story.broken() == {"one snapshot"}
+
+
+@pytest.mark.parametrize("committed", [True, False])
+def test_an_unknown_write_may_go_either_way(story, committed):
+    story.unknown_write(4)
+    story.read(3, [2, 3])
+    story.write(5, version=4 + committed)
+    story.read(4 + committed, [2, 3, 4, 5] if committed else [2, 3, 5])
+    assert story.broken() == set()
+
+
+def test_an_unknown_write_that_comes_and_goes(story):
+    story.unknown_write(4)
+    story.read(4, [2, 3, 4])
+    story.read(4, [2, 3])
+    assert "exact" in story.broken()
+
+
+def test_half_a_transaction(story):
+    story.unknown_write(4, adds=BOTH)
+    story.read(4, [2], ["payments"])
+    story.read(4, [2, 3, 4])
+    assert "exact" in story.broken()
+
+
+def test_two_unknown_writes_in_one_version(story):
+    story.unknown_write(4)
+    story.unknown_write(5)
+    story.read(4, [2, 3, 4, 5])
+    assert story.broken() == {"exact"}
+
+
+@pytest.mark.parametrize("failure", [{"sqlstate": "57014"}, {"outcome": "lost"}, {"form": "rollback"}])
+def test_a_write_that_commits_after_failing(story, failure):
+    story.write(4, impatient=True, **failure)
+    story.read(4, [2, 3, 4])
+    assert story.broken() == {"failed means not committed", "exactly once"}
+
+
+def test_a_request_that_commits_twice_unseen(story):
+    story.unknown_write(4, request_id="fourth")
+    story.write(4, request_id="fourth", version=5)
+    assert story.broken() == {"exactly once"}
+
+
+def test_a_repeat_with_a_new_version(story):
+    story.write(3, request_id="third", version=4)
+    assert story.broken() == {"exactly once"}
+
+
+def test_a_request_id_accepted_for_other_content(story):
+    story.write(4, form="misuse", request_id="third", version=4)
+    assert story.broken() == {"exactly once"}
+
+
+@pytest.mark.parametrize(("positions", "broken"), [([0, 1], set()), ([0, 0], {"serial writes"})])
+def test_writers_that_read_their_target(story, positions, broken):
+    for batch in (4, 5):
+        story.write(batch, adds=["chain"], version=batch)
+    story.read(5, [], ["chain"])["views"][0]["batches"] = [[4, 1, 0, positions[0]], [5, 1, 0, positions[1]]]
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(
+    ("version", "wait", "broken"), [(2, 0, {"retention"}), (2, TIMING.retention, set()), (3, 1000, {"retention"})]
+)
+def test_a_refusal_of_the_past(story, version, wait, broken):
+    story.time += wait
+    story.refusal("72000", tables=["orders"], at_version=version)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("harmless", "broken"), [(True, {"expiry"}), (False, set())])
+def test_a_read_long_after_retention(story, harmless, broken):
+    story.fault(harmless=harmless)
+    story.time += TIMING.expiry
+    story.read(3, [2], tables=["orders"], at_version=2)
+    assert story.broken() == broken
+
+
+def test_the_future(story):
+    story.refusal("22023", tables=["orders"], at_version=4)
+    assert story.broken() == set()
+    story.read(3, [2, 3], tables=["orders"], at_version=4)
+    story.refusal("22023", tables=["orders"], at_version=3)
+    assert story.broken() == {"future is refused", "retention"}
+
+
+@pytest.mark.parametrize(("seconds_ahead", "broken"), [(1, set()), (-0.1, {"retention"})])
+def test_a_time_that_is_refused_as_the_future(story, seconds_ahead, broken):
+    story.history([3, 300, "orders", "third", ROWS])
+    story.refusal("22023", tables=["orders"], at_time=(story.time + seconds_ahead) * 1e6)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("time", "broken"), [(299, set()), (300, {"durable"})])
+def test_a_time_means_the_version_that_was_current(story, time, broken):
+    story.history([3, 300, "orders", "third", ROWS])
+    story.read(3, [2], tables=["orders"], at_time=time)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(
+    "row", [[3, 200, "orders", "third", ROWS], [3, 300, "orders", None, ROWS], [4, 300, "orders", None, ROWS]]
+)
+def test_a_false_history(story, row):
+    story.history(row)
+    assert story.broken() == {"history"}
+
+
+@pytest.mark.parametrize(
+    ("harmless", "wait", "sqlstate", "broken"),
+    [
+        (False, 0, "57P03", set()),
+        (True, 0, "57P03", {"available"}),
+        (False, 1 + TIMING.recovery, "57P03", {"available"}),
+        (False, 0, "XX000", {"stated errors"}),
+        (False, 0, "58P01", {"retention"}),
+    ],
+)
+def test_which_failures_a_fault_excuses(story, harmless, wait, sqlstate, broken):
+    story.fault(harmless=harmless)
+    story.time += wait
+    story.refusal(sqlstate)
+    assert story.broken() == broken
+
+
+def test_a_lost_pin(story):
+    story.refusal("58P01")["end"] += TIMING.expiry
+    assert story.broken() == {"available"}
+
+
+def test_an_append_that_conflicts(story):
+    story.write(4, sqlstate="40001")
+    assert story.broken() == {"available"}
+
+
+@pytest.mark.parametrize("ending", [{"outcome": "hung"}, {"slowest": TIMING.longest_statement + 1}])
+def test_a_hang(story, ending):
+    story.fault()
+    story.refusal("57P03", **ending)
+    assert story.broken() == {"bounded time"}
+
+
+@pytest.mark.parametrize(("stored", "broken"), [([], {"durable"}), (["a", "b"], {"collection"})])
+def test_the_store_at_the_end(story, stored, broken):
+    story.store["stored"] = stored
+    assert story.broken() == broken
+
+
+def test_an_unfinished_audit_and_a_crash(story):
+    story.record.remove(story.store)
+    story.add("incident", what="meta-0 ended by itself")
+    assert story.broken() == {"recovery", "no crash"}
+
+
+def test_a_worker_that_ends_unasked_has_crashed():
+    log = "draining w1\nw1 (pid 7) has ended\nw2 (pid 8) has ended\nw1 (pid 9) has ended\n"
+    assert crashed_workers(log, killed={8}) == ["w1 (pid 9) ended by itself"]
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "count"), [("libduckdb.so", "libcrypto.so.3", 0), ("libduckdb.so", "varve", 1)]
+)
+def test_only_races_between_prebuilt_libraries_are_left_out(tmp_path, first, second, count):
+    stacks = [f"    #0 memcpy x.cpp:1 (libtsan.so.2+0x1)\n    #1 f() <null> ({name}+0x2)\n" for name in (first, second)]
+    report = (
+        f"WARNING: ThreadSanitizer: data race\n  Read of size 8:\n{stacks[0]}\n  Previous write of size 8:\n{stacks[1]}"
+    )
+    (tmp_path / "sanitizer.1").write_text(f"{sanitizers.RULE}{report}{sanitizers.RULE}")
+    assert len(sanitizers.reports(tmp_path)) == count
+    (tmp_path / "sanitizer.2").write_text("==2==ERROR: AddressSanitizer: heap-use-after-free\n" + stacks[0])
+    assert len(sanitizers.reports(tmp_path)) == count + 1

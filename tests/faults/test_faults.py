@@ -1,0 +1,20 @@
+"""Short runs of the fault harness. A failed run's folder, with the record and the logs, is kept."""
+
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from tests.faults.hosts import why_no_isolation
+
+
+@pytest.mark.parametrize(("mix", "seed"), [("harmless", 1), ("disruptive", 2)])
+def test_the_promises_hold_through_faults(tmp_path, mix, seed):
+    folder = tmp_path / "run"
+    command = [sys.executable, "-m", "tests.faults.run", f"--dir={folder}", f"--mix={mix}", f"--seed={seed}"]
+    result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    assert result.returncode == 0, f"{result.stdout}\nThe record and the logs are in {folder}"
+    shutil.rmtree(folder)
+    if reason := why_no_isolation():
+        pytest.skip(f"passed, but without partitions and full disks: {reason}")

@@ -1,0 +1,137 @@
+"""Runs clients against a new, empty database until the time is up or SIGTERM comes, and records what they see.
+
+Then it waits for its clients, audits the database through every coordinator, and waits for the store to be cleaned up.
+By then every fault must have ended. The store's keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+"""
+
+import argparse
+import contextlib
+import dataclasses
+import http.client
+import os
+import random
+import signal
+import threading
+import time
+import traceback
+
+from tests.faults import store_listing, writers
+from tests.faults.client import Client
+from tests.faults.readers import Readers
+from tests.faults.record import Recorder, Timing, now
+
+CLEAN_UP_LIMIT_S = 120
+POLL_S = 0.3
+
+
+class Workload:
+    def __init__(self, options):
+        self._options = options
+        self._timing = Timing(**{field.name: getattr(options, field.name) for field in dataclasses.fields(Timing)})
+        self._recorder = Recorder(options.record)
+        self._writers = writers.Writers(options.binary)
+        self._clients = []
+        self.stopping = threading.Event()
+
+    def run(self):
+        self._note("settings", timing=dataclasses.asdict(self._timing), coordinators=len(self._options.dsn))
+        auditor = self._new_client("auditor")
+        self._readers = Readers(self._timing, self._writers.create_tables(auditor)["version"])
+        self._writers.fill(auditor, "shards", writers.SHARD_ROWS)
+        self._writers.fill(auditor, "bulk", writers.BULK_ROWS)
+        self._note("ready")
+        threads = [self._start(self._repeat, *role) for role in self._roles()]
+        self.stopping.wait(self._options.seconds)
+        self.stopping.set()
+        if self._finish(threads, self._timing.longest_statement):
+            self._finish([self._start(self._audit, auditor)], self._timing.longest_statement + CLEAN_UP_LIMIT_S)
+
+    def _roles(self):
+        """Each client's task, and its mean pause between two operations."""
+        write, read = self._writers, self._readers
+        single = [
+            (write.truncate, 1),
+            (write.refill, 1),
+            (write.resize, 4),
+            (read.history, 0.3),
+            (read.rescheduling, 2),
+        ]
+        many = [(write.insert, 0.1), (write.transaction, 0.2), (write.load, 0.3), (write.extend_chain, 0.4)]
+        many += [(read.small, 0.1), (read.scan, 0.1), (read.past, 0.1), (read.cursor, 0.2), (read.snapshot, 0.2)]
+        tasks = single + many * self._options.clients
+        return [(self._new_client(f"{task.__name__}-{n}"), task, pause) for n, (task, pause) in enumerate(tasks)]
+
+    def _new_client(self, name):
+        choices = random.Random(f"{self._options.seed} {name}")
+        self._clients.append(Client(name, self._options.dsn, self._recorder, choices))
+        return self._clients[-1]
+
+    def _repeat(self, client, task, pause_s):
+        while not self.stopping.wait(client.random.uniform(0, 2 * pause_s)):
+            task(client)
+
+    def _start(self, function, *arguments):
+        def guarded():
+            try:
+                function(*arguments)
+            except Exception:
+                self._note("incident", what="a client failed: " + traceback.format_exc())
+
+        thread = threading.Thread(target=guarded, daemon=True)
+        thread.start()
+        return thread
+
+    def _finish(self, threads, limit_s):
+        deadline = now() + limit_s
+        for thread in threads:
+            thread.join(max(0, deadline - now()))
+        for entry in filter(None, [client.in_flight for client in self._clients]):
+            self._recorder.add(entry | {"outcome": "hung", "end": now()})
+        return not any(thread.is_alive() for thread in threads)
+
+    def _audit(self, client):
+        for coordinator in range(len(self._options.dsn)):
+            self._until_ok(self._writers.probe, client, coordinator)
+            self._until_ok(self._readers.everything, client, coordinator)
+        self._until_ok(self._readers.history, client)
+
+        def list_needed(entry):
+            entry["rows"] = client.execute("SELECT object_key FROM sys.files")
+
+        needed = sorted(key for (key,) in self._until_ok(client.run, "files", list_needed)["rows"])
+        began, stored = now(), None
+        while stored != needed and now() < began + CLEAN_UP_LIMIT_S:
+            time.sleep(POLL_S)
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                stored = sorted(store_listing.table_files(self._options.store_endpoint, self._options.store))
+        self._note("store", start=began, needed=needed, stored=stored)
+
+    def _until_ok(self, operation, *arguments):
+        while (entry := operation(*arguments))["outcome"] != "ok":
+            time.sleep(POLL_S)
+        return entry
+
+    def _note(self, kind, **fields):
+        self._recorder.add({"kind": kind, "start": now(), "end": now()} | fields)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--dsn", action="append", required=True, help="once for each coordinator")
+    parser.add_argument("--binary", required=True, help="varve, for its load command")
+    parser.add_argument("--store", required=True, help="s3://BUCKET/PREFIX")
+    parser.add_argument("--store-endpoint", required=True)
+    parser.add_argument("--record", required=True, help="the file to write")
+    parser.add_argument("--seconds", type=float)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--clients", type=int, default=2, help="of each of the nine busy kinds")
+    for field in dataclasses.fields(Timing):
+        parser.add_argument("--" + field.name.replace("_", "-"), type=float, default=field.default, help="seconds")
+    workload = Workload(parser.parse_args())
+    signal.signal(signal.SIGTERM, lambda *_: workload.stopping.set())
+    workload.run()
+    os._exit(0)  # A hung client's thread is still inside libpq.
+
+
+if __name__ == "__main__":
+    main()

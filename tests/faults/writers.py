@@ -1,0 +1,132 @@
+"""The workload's writes.
+
+A write is recorded once for each attempt, with its `batch`, the tables that it `clears`, the rows that it `adds` to
+each table, its `request_id` if it has one, and `form`, which says how it was sent.
+"""
+
+import contextlib
+import itertools
+import tempfile
+import time
+from pathlib import Path
+
+from tests.faults import data
+
+RETRY_PAUSE_S = 0.1
+IMPATIENT_SHARE = 0.15
+REPEATED_SHARE = 0.15
+SHARD_ROWS = 40_000
+BULK_ROWS = 400_000
+WAREHOUSE_SIZES = (3, 5, 4, 6)
+
+
+class Writers:
+    def __init__(self, binary):
+        self._binary = binary
+        self._batches = itertools.count(1)
+        self._sizes = itertools.cycle(WAREHOUSE_SIZES)
+
+    def create_tables(self, client):
+        statements = []
+        for table, rows in data.FILE_ROWS.items():
+            statements += [f"CREATE TABLE {table} ({data.COLUMNS})", f"ALTER TABLE {table} SET (file_rows = {rows})"]
+        return self._sql(client, self._new("create", clears=list(data.FILE_ROWS)), statements)
+
+    def insert(self, client):
+        adds = {client.random.choice(["orders", "payments"]): client.random.randint(1, 300)}
+        self._sql(client, self._new("insert", adds, named=client.random.random() < 0.5))
+
+    def transaction(self, client):
+        adds = dict.fromkeys(["orders", "payments"], client.random.randint(1, 300))
+        form = client.random.choices(["transaction", "rollback"], [5, 1])[0]
+        self._sql(client, self._new(form, adds, named=form == "transaction" and client.random.random() < 0.5))
+
+    def extend_chain(self, client):
+        self._sql(client, self._new("chain", {"chain": 1}, named=client.random.random() < 0.5))
+
+    def truncate(self, client):
+        tables = client.random.choice([["orders"], ["payments"], ["orders", "payments"], ["chain"]])
+        self._sql(client, self._new("truncate", clears=tables))
+
+    def refill(self, client):
+        table, rows = client.random.choice([("shards", SHARD_ROWS), ("bulk", BULK_ROWS)])
+        self.fill(client, table, rows, replace=client.random.random() < 0.35)
+
+    def fill(self, client, table, rows, replace=False):
+        self._sql(client, self._new("refill", {table: rows}, clears=[table] if replace else []))
+
+    def resize(self, client):
+        self._sql(client, self._new("resize"), [f"ALTER WAREHOUSE main SET SIZE = {next(self._sizes)}"])
+
+    def load(self, client):
+        table, rows = client.random.choice(["orders", "payments"]), client.random.randint(2, 500)
+        write = self._new("load", {table: rows}, named=client.random.random() < 0.5)
+        with tempfile.TemporaryDirectory() as folder:
+            files = [Path(folder, f"{half}.csv") for half in range(2)]
+            for half, file in enumerate(files):
+                file.write_text(data.as_csv(write["batch"], range(half, rows, 2)))
+            naming = ["--request-id", write["request_id"]] if write["request_id"] else []
+            arguments = [*naming, table, *map(str, files)]
+            self._deliver(client, write, lambda: client.load(self._binary, arguments, **write))
+
+    def probe(self, client, coordinator):
+        """One attempt through one coordinator."""
+        write = self._new("insert", {"orders": 1}, named=False)
+        statements = [data.insert("orders", write["batch"], 1)]
+        return self._attempt(client, write, statements, coordinator=coordinator)
+
+    def _new(self, form, adds=None, clears=(), named=True):
+        """A write that clears a table always has a request_id, so the checker knows its version."""
+        batch = next(self._batches)
+        request_id = f"batch-{batch}" if named else None
+        return {"form": form, "batch": batch, "adds": adds or {}, "clears": list(clears), "request_id": request_id}
+
+    def _sql(self, client, write, statements=None):
+        statements = statements or [
+            *(f"TRUNCATE {table}" for table in write["clears"]),
+            *(data.insert(table, write["batch"], rows) for table, rows in write["adds"].items()),
+        ]
+
+        def attempt():
+            impatient = client.random.random() < IMPATIENT_SHARE
+            return self._attempt(client, write, statements, impatient=impatient)
+
+        first = self._deliver(client, write, attempt)
+        if write["form"] == "insert" and write["request_id"] and client.random.random() < REPEATED_SHARE:
+            other = self._new("misuse", {"orders": 1}) | {"request_id": write["request_id"]}
+            self._attempt(client, other, [data.insert("orders", other["batch"], 1)])
+        return first
+
+    def _deliver(self, client, write, attempt):
+        """A write with a request_id is sent until it succeeds, and sometimes once more. Any other is sent once."""
+        result = attempt()
+        if write["request_id"]:
+            while result["outcome"] != "ok":
+                time.sleep(RETRY_PAUSE_S)
+                result = attempt()
+            if client.random.random() < REPEATED_SHARE:
+                attempt()
+        return result
+
+    def _attempt(self, client, write, statements, coordinator=None, impatient=False):
+        """An impatient client sets a short timeout, or hangs up, at about the time of the commit."""
+        if write["form"] == "rollback":
+            statements = ["BEGIN", *statements, "ROLLBACK"]
+        elif len(statements) > 1:
+            statements = ["BEGIN", *statements, "COMMIT"]
+
+        def body(entry):
+            patience_s, hangs_up = client.random.uniform(0.005, 0.3), client.random.random() < 0.5
+            if write["request_id"]:
+                client.execute(f"SET request_id = '{write['request_id']}'")
+            if impatient and not hangs_up:
+                client.execute(f"SET statement_timeout = {round(patience_s * 1000)}")
+            for statement in statements[:-1]:
+                client.execute(statement)
+            entry["may_commit"] = write["form"] != "rollback"
+            with client.hanging_up_after(patience_s) if impatient and hangs_up else contextlib.nullcontext():
+                client.execute(statements[-1])
+            if entry["may_commit"]:
+                entry["version"] = client.version()
+
+        return client.run("write", body, coordinator, impatient=impatient, **write)
