@@ -28,6 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=25, help="of each run")
     parser.add_argument("--rounds", type=int, default=3, help="of the closed loop")
     parser.add_argument("--rates", nargs="+", type=float, default=[20], help="queries a second in the open loop")
+    parser.add_argument("--no-peers", action="store_true")
     parser.add_argument("--set", action="append", default=[], help="a setting, such as 'work_stealing = off'")
     return parser.parse_args()
 
@@ -49,7 +50,8 @@ def main() -> None:
         )
         print(f"{options.workers} workers and {options.coordinators} coordinators on {len(cores)} cores")
 
-        bench = Bench(cluster, data, Oracle(data), cores, options.seconds, options.seed, tuple(options.set))
+        peers = not options.no_peers and not {"capacity", "alone"}.isdisjoint(options.runs)
+        bench = Bench(cluster, data, Oracle(data), cores, options.seconds, options.seed, tuple(options.set), peers)
         bench.warm_up()
         if "capacity" in options.runs:
             bench.capacity(options.rounds)

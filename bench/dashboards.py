@@ -40,7 +40,8 @@ SHAPES = {
     ),
     "distinct_customers": (
         28,
-        f"SELECT channel, count(DISTINCT customer_id) AS customers FROM sales WHERE {WINDOW} GROUP BY 1 ORDER BY 1",
+        f"""SELECT channel, count(DISTINCT customer_id) AS customers FROM sales JOIN stores USING (store_id)
+            WHERE {WINDOW} AND region = '{{region}}' GROUP BY 1 ORDER BY 1""",
     ),
     "top_brands": (
         90,

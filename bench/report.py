@@ -17,7 +17,7 @@ def print_run(title: str, replies: list[Reply], seconds: float, usage: Usage) ->
     """A query that failed or was refused counts as infinitely slow."""
     latencies = [math.inf if reply.error else reply.latency for reply in replies]
     errors = Counter(reply.error for reply in replies if reply.error)
-    cpu = ", ".join(f"{role} {used / seconds:.2f}" for role, used in sorted(usage.cpu_seconds.items()))
+    cpu = ", ".join(f"{role} {used:.2f}" for role, used in sorted(usage.cores_used.items()))
     print(
         f"{title}: {(len(replies) - errors.total()) / seconds:.1f} queries/s; "
         f"median {percentile_ms(latencies, 0.5):.0f} ms, p99 {percentile_ms(latencies, 0.99):.0f} ms, "

@@ -3,10 +3,13 @@
 import os
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import timedelta
+from multiprocessing import get_context
+
+import psutil
 
 from bench import dashboards, sales, traffic
 from bench.oracle import Oracle
@@ -41,6 +44,8 @@ class Bench:
     seconds: float
     seed: int
     settings: tuple[str, ...] = ()
+    with_peers: bool = True
+    _peers: dict[str, ProcessPoolExecutor] = field(default_factory=dict)
 
     @property
     def other_cores(self) -> list[int]:
@@ -50,7 +55,8 @@ class Bench:
         return Varve(tuple(self.cluster.dsns), (f"result_reuse = {reuse}", *self.settings))
 
     def engines(self) -> list[Engine]:
-        return [self.varve(reuse=False), DuckDBOnParquet(self.data), DuckDBNative(self.data)]
+        peers: list[Engine] = [DuckDBOnParquet(self.data), DuckDBNative(self.data)] if self.with_peers else []
+        return [self.varve(reuse=False), *peers]
 
     def warm_up(self) -> None:
         """Varve reads the dashboards' months once. Then every engine runs queries other than those measured."""
@@ -60,16 +66,28 @@ class Bench:
             self.oracle.check(self.closed_loop(engine, self.seconds / 3, f"warm-up {self.seed}"))
 
     def closed_loop(self, engine: Engine, seconds: float, seed: str, clients: int | None = None) -> list[Reply]:
-        is_varve = isinstance(engine, Varve)
-        clients = clients or len(self.cores) * (CLIENTS_PER_CORE if is_varve else 1)
-        with pinned(self.other_cores if is_varve else self.cores):
-            return traffic.closed_loop(engine, clients, seconds, seed)
+        if isinstance(engine, Varve):
+            with pinned(self.other_cores):
+                return traffic.closed_loop(engine, clients or len(self.cores) * CLIENTS_PER_CORE, seconds, seed)
+        run = self.peer_process(engine).submit(traffic.closed_loop, engine, clients or len(self.cores), seconds, seed)
+        return run.result()
+
+    def peer_process(self, peer: Engine) -> ProcessPoolExecutor:
+        """Its own, so that its memory can be told apart, and kept, so that it stays warm."""
+        if peer.name not in self._peers:
+            self._peers[peer.name] = ProcessPoolExecutor(1, get_context("spawn"), os.sched_setaffinity, (0, self.cores))
+        return self._peers[peer.name]
+
+    def processes_of(self, engine: Engine) -> Cluster | psutil.Process:
+        if isinstance(engine, Varve):
+            return self.cluster
+        return psutil.Process(self.peer_process(engine).submit(os.getpid).result())
 
     def capacity(self, rounds: int) -> None:
         """The engines take turns at the same queries, with reuse off."""
         for number in range(1, rounds + 1):
             for engine in self.engines():
-                with watch_usage(self.cluster if isinstance(engine, Varve) else None) as usage:
+                with watch_usage(self.processes_of(engine)) as usage:
                     replies = self.closed_loop(engine, self.seconds, f"{self.seed}/{number}")
                 self.oracle.check(replies)
                 print_run(f"Closed loop {number}, {engine.name}", replies, self.seconds, usage)

@@ -1,6 +1,7 @@
 """Varve as the benchmark runs it: all its processes on the given cores, over a slow and faulty store."""
 
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -67,7 +68,7 @@ def load_tables(cluster: Cluster, data: sales.Sales) -> None:
 class Usage:
     peak_memory_bytes: int = 0
     store_bytes_read: int = 0
-    cpu_seconds: dict[str, float] = field(default_factory=dict)
+    cores_used: dict[str, float] = field(default_factory=dict)
 
 
 def private_bytes(process: psutil.Process) -> int:
@@ -76,8 +77,9 @@ def private_bytes(process: psutil.Process) -> int:
 
 
 @contextmanager
-def watch_usage(cluster: Cluster | None) -> Iterator[Usage]:
-    """Of a cluster's processes, or else of this one, which runs the peers. Complete once the block has ended."""
+def watch_usage(watched: Cluster | psutil.Process) -> Iterator[Usage]:
+    """Of a cluster's processes, or of a peer's. Complete once the block has ended."""
+    cluster = watched if isinstance(watched, Cluster) else None
     usage = Usage()
     stop = threading.Event()
     first_cpu: dict[int, float] = {}
@@ -85,7 +87,7 @@ def watch_usage(cluster: Cluster | None) -> Iterator[Usage]:
 
     def sample() -> None:
         memory = 0
-        for process in cluster.processes() if cluster else [psutil.Process()]:
+        for process in cluster.processes() if cluster else [watched]:
             try:
                 memory += private_bytes(process)
                 cpu = sum(process.cpu_times()[:2])
@@ -103,6 +105,7 @@ def watch_usage(cluster: Cluster | None) -> Iterator[Usage]:
         return int(cluster.status()["store"]["data_bytes_read"]) if cluster else 0
 
     before = store_bytes()
+    start = time.monotonic()
     sample()
     sampler = threading.Thread(target=keep_sampling)
     sampler.start()
@@ -114,4 +117,4 @@ def watch_usage(cluster: Cluster | None) -> Iterator[Usage]:
     sample()
     usage.store_bytes_read = store_bytes() - before
     for (role, _), seconds in used_cpu.items():
-        usage.cpu_seconds[role] = usage.cpu_seconds.get(role, 0) + seconds
+        usage.cores_used[role] = usage.cores_used.get(role, 0) + seconds / (time.monotonic() - start)
