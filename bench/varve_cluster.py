@@ -87,7 +87,8 @@ def watch_usage(watched: Cluster | psutil.Process) -> Iterator[Usage]:
 
     def sample() -> None:
         memory = 0
-        for process in cluster.processes() if cluster else [watched]:
+        processes: list[psutil.Process] = cluster.processes() if cluster else [watched]
+        for process in processes:
             try:
                 memory += private_bytes(process)
                 cpu = sum(process.cpu_times()[:2])
