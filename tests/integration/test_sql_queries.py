@@ -203,6 +203,6 @@ def test_errors_have_a_sqlstate_and_change_nothing(session, query, code):
     assert session.execute("SELECT count(*) FROM days").fetchall() == [(100,)]
 
 
-def test_the_deepest_accepted_nesting_runs(session):
+def test_deep_nesting_fits_the_stacks_of_coordinator_and_workers(session):
     assert session.execute("SELECT sum(" + "+".join(["id"] * 450) + ") FROM days").fetchall() == [(450 * 4950,)]
     assert session.execute("SELECT count(*) FROM " + "(FROM " * 200 + "days" + ")" * 200).fetchall() == [(100,)]
