@@ -12,7 +12,7 @@ export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 export CCACHE_SLOPPINESS := pch_defines,time_macros,include_file_mtime,include_file_ctime
 
-.PHONY: build bench demo package deps configure test unit integration lint format clean
+.PHONY: build bench demo package deps configure test unit tpc-data integration lint format clean
 
 build: configure
 	@cmake --build $(BUILD) --parallel $(JOBS) --target $(TARGET)
@@ -44,8 +44,12 @@ unit:
 	@$(MAKE) --no-print-directory build TARGET=all
 	@ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --progress
 
-integration: build
-	@python -m pytest tests --numprocesses $$(( ($(JOBS) + 3) / 4 ))
+tpc-data: deps
+	@tools/conda-env.sh $(DEPS)/tpc tools/tpc-environment.txt
+	@$(DEPS)/tpc/bin/python tools/tpc_data.py $(DEPS)/tpc-data
+
+integration: build tpc-data
+	@python -m pytest tests --dist loadfile --numprocesses $$(( ($(JOBS) + 3) / 4 ))
 
 lint:
 	@$(MAKE) --no-print-directory build TARGET=protos

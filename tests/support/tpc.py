@@ -1,0 +1,44 @@
+"""The TPC tables and queries that `make tpc-data` generates."""
+
+import math
+from decimal import Decimal
+from pathlib import Path
+
+import duckdb
+
+DATA = Path(__file__).resolve().parents[2] / ".deps/tpc-data"
+
+
+def tables(suite):
+    files = sorted((DATA / suite).glob("*.parquet"))
+    assert files, "the TPC data is missing: run `make tpc-data`"
+    return {file.stem: file for file in files}
+
+
+def load(cluster, suite, file_rows):
+    for table, file in tables(suite).items():
+        relation = duckdb.read_parquet(str(file))
+        columns = ", ".join(f"{name} {kind}" for name, kind in zip(relation.columns, relation.types, strict=True))
+        cluster.sql(f"CREATE TABLE {table} ({columns})")
+        cluster.sql(f"ALTER TABLE {table} SET (file_rows = {file_rows})")
+        cluster.load(table, file)
+
+
+def query(suite, number):
+    # One query names a subquery AT, which has been a keyword since the generator was built.
+    return (DATA / suite / f"{number}.sql").read_text().replace(") AT,", ") morning,")
+
+
+def same_value(actual, expected):
+    """Exactly, but for floating-point numbers, whose last digits depend on the order of a sum."""
+    if isinstance(actual, float) and expected is not None:
+        return math.isclose(actual, float(expected), rel_tol=1e-9) or str(actual) == str(expected)
+    if isinstance(expected, str):
+        return actual == Decimal(expected) if isinstance(actual, Decimal) else str(actual) == expected
+    return actual == expected
+
+
+def assert_same_rows(actual, expected):
+    assert len(actual) == len(expected)
+    for got, wanted in zip(actual, expected, strict=True):
+        assert all(same_value(*pair) for pair in zip(got, wanted, strict=True)), f"{got} instead of {wanted}"

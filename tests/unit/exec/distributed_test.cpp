@@ -1,0 +1,281 @@
+#include <fmt/ranges.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+
+#include "support/local_warehouse.h"
+#include "unit/exec/distributed_queries.h"
+
+namespace varve::testing {
+namespace {
+
+using duckdb::Value;
+using Table = std::vector<std::vector<Value>>;
+
+constexpr double kTolerance = 1e-9;  // Floating-point sums depend on their order.
+constexpr Schedule kRough = {.workers = 3, .threads_per_worker = 2, .max_units_per_run = 3, .lost_runs = 0.2};
+
+void AppendRows(const duckdb::DataChunk& chunk, Table& table) {
+  for (size_t row = 0; row < chunk.size(); ++row) {
+    std::vector<Value>& values = table.emplace_back();
+    for (size_t column = 0; column < chunk.ColumnCount(); ++column) values.push_back(chunk.GetValue(column, row));
+  }
+}
+
+// Each row's text, with floating-point numbers rounded, and its index.
+std::vector<std::pair<std::string, size_t>> Sorted(const Table& table) {
+  std::vector<std::pair<std::string, size_t>> sorted;
+  for (const std::vector<Value>& row : table) {
+    std::string text;
+    for (const Value& value : row) {
+      const bool rounded = !value.IsNull() && value.type().IsFloating() && !std::isnan(value.GetValue<double>());
+      text += (rounded ? fmt::format("{:.5g}", value.GetValue<double>() + 0.0) : value.ToString()) + "|";
+    }
+    sorted.emplace_back(std::move(text), sorted.size());
+  }
+  std::ranges::sort(sorted);
+  return sorted;
+}
+
+bool Agree(const Value& a, const Value& b) {
+  if (a.IsNull() || b.IsNull()) return a.IsNull() == b.IsNull();
+  if (a.type() != b.type()) return false;
+  if (Value::NotDistinctFrom(a, b)) return true;
+  return a.type().IsFloating() && std::abs(a.GetValue<double>() - b.GetValue<double>()) <=
+                                      kTolerance * std::max(1.0, std::abs(a.GetValue<double>()));
+}
+
+::testing::AssertionResult SameRows(const Table& actual, const Table& expected) {
+  if (actual.size() != expected.size()) {
+    return ::testing::AssertionFailure() << actual.size() << " rows instead of " << expected.size();
+  }
+  const auto a = Sorted(actual);
+  const auto b = Sorted(expected);
+  for (size_t i = 0; i < a.size(); ++i) {
+    if (!std::ranges::equal(actual[a[i].second], expected[b[i].second], Agree)) {
+      return ::testing::AssertionFailure() << a[i].first << "\ninstead of\n" << b[i].first;
+    }
+  }
+  return ::testing::AssertionSuccess();
+}
+
+std::string CodeThrownBy(const std::function<void()>& action) {
+  try {
+    action();
+  } catch (const Error& error) {
+    return error.code();
+  }
+  return "no error";
+}
+
+// Keeps the fragment of a query, and gives no rows.
+struct FragmentRecorder : sql::Exchange {
+  struct Empty : sql::BatchStream {
+    std::optional<std::string> Next() override { return std::nullopt; }
+    sql::ScanCounters counters() const override { return {}; }
+  };
+  std::unique_ptr<sql::BatchStream> Start(sql::Fragment started) override {
+    fragment = std::move(started);
+    return std::make_unique<Empty>();
+  }
+  sql::Fragment fragment;
+};
+
+class DistributedTest : public ::testing::Test {
+ protected:
+  DistributedTest() {
+    warehouse_.Plain(kCreateTables);
+    warehouse_.Load("facts", 2300, {1});
+    warehouse_.Load("items", 1000);
+    for (const char* table : {"shops", "twins", "nothing"}) warehouse_.Load(table, 30);
+  }
+
+  Table Expected(const std::string& text) {
+    Table table;
+    const auto result = warehouse_.Plain(text);
+    for (const duckdb::DataChunk& chunk : result->Collection().Chunks()) AppendRows(chunk, table);
+    return table;
+  }
+
+  Table Run(const std::string& text, sql::Engine& engine, const Schedule& schedule) {
+    exchange_ = std::make_shared<LocalExchange>(*executor_, schedule);
+    sql::StatementContext context = warehouse_.NewContext(exchange_);
+    context.settings = settings_;
+    const auto cursor = engine.Execute(ParseQuery(text), {}, std::move(context));
+    Table table;
+    while (const duckdb::DataChunk* chunk = cursor->NextChunk()) AppendRows(*chunk, table);
+    return table;
+  }
+  Table Run(const std::string& text) { return Run(text, *engine_, kRough); }
+
+  std::string ErrorCode(const std::string& text) {
+    return CodeThrownBy([&] { Run(text); });
+  }
+
+  // With joins' other sides computed by each worker, sent by the coordinator, and joined on the coordinator.
+  void ExpectPlainAnswers(std::span<const char* const> queries, bool with_joins) {
+    std::vector<std::unique_ptr<sql::Engine>> engines;
+    engines.push_back(warehouse_.NewEngine());
+    if (with_joins) {
+      engines.push_back(warehouse_.NewEngine({.broadcast_bytes = 0}));
+      engines.push_back(warehouse_.NewEngine({.broadcast_bytes = 0, .sent_bytes = 0}));
+    }
+    Schedule schedule = kRough;
+    for (const char* text : queries) {
+      SCOPED_TRACE(text);
+      try {
+        const Table expected = Expected(text);
+        for (size_t i = 0; i < engines.size(); ++i) {
+          ++schedule.seed;
+          EXPECT_TRUE(SameRows(Run(text, *engines[i], schedule), expected)) << "engine " << i;
+        }
+      } catch (const Error& error) {
+        ADD_FAILURE() << error.code() << " " << error.what();
+      }
+    }
+  }
+
+  std::string Explain(const std::string& text, bool analyze) {
+    const sql::Explain explain{ParseQuery(text), analyze};
+    const auto exchange = std::make_shared<LocalExchange>(*executor_, kRough);
+    return fmt::to_string(fmt::join(engine_->Explain(explain, {}, warehouse_.NewContext(exchange)), "\n"));
+  }
+
+  sql::Fragment FragmentOf(const std::string& text) {
+    const auto recorder = std::make_shared<FragmentRecorder>();
+    engine_->Execute(ParseQuery(text), {}, warehouse_.NewContext(recorder))->NextChunk();
+    return recorder->fragment;
+  }
+
+  LocalWarehouse warehouse_;
+  std::unique_ptr<exec::Executor> executor_ = warehouse_.NewExecutor();
+  std::unique_ptr<sql::Engine> engine_ = warehouse_.NewEngine();
+  std::shared_ptr<LocalExchange> exchange_;
+  std::map<std::string, std::string> settings_;
+};
+
+TEST_F(DistributedTest, Scans) { ExpectPlainAnswers(kScans, false); }
+TEST_F(DistributedTest, Aggregates) { ExpectPlainAnswers(kAggregates, false); }
+TEST_F(DistributedTest, DistinctLimitsAndSamples) { ExpectPlainAnswers(kReducers, false); }
+TEST_F(DistributedTest, Joins) { ExpectPlainAnswers(kJoins, true); }
+TEST_F(DistributedTest, SubqueriesWindowsAndSetOperations) { ExpectPlainAnswers(kSubqueries, true); }
+TEST_F(DistributedTest, ArbitraryChoicesAreMadeOnce) { ExpectPlainAnswers(kVolatile, true); }
+
+TEST_F(DistributedTest, WorkersUseTheSessionsTimeZone) {
+  settings_["timezone"] = "Asia/Kolkata";
+  warehouse_.Plain("SET TimeZone = 'Asia/Kolkata'");
+  constexpr std::array kQueries = {"SELECT hour(moment), moment::DATE, count(*) FROM facts GROUP BY ALL",
+                                   "SELECT moment::VARCHAR, day::TIMESTAMPTZ FROM facts WHERE minute(moment) = 0"};
+  ExpectPlainAnswers(kQueries, false);
+}
+
+TEST_F(DistributedTest, OnlyPartialResultsReachTheCoordinator) {
+  constexpr size_t kLessThanAByteARow = 12000;
+  for (const char* text : {
+           "SELECT region, sum(price), min(note), avg(units) FILTER (flag) FROM facts JOIN shops USING (shop) GROUP BY "
+           "1",
+           "SELECT kind, count(*) FROM items RIGHT JOIN facts USING (item) GROUP BY ROLLUP (kind)",
+           "SELECT count(DISTINCT channel), sum(price) FROM facts WHERE shop NOT IN (SELECT shop FROM twins)",
+           "SELECT count(*) FROM facts WHERE price > (SELECT avg(price) FROM facts)",
+           "SELECT count(DISTINCT buyer) FROM facts",
+           "SELECT DISTINCT channel FROM facts",
+           "SELECT note FROM facts ORDER BY price LIMIT 5",
+           "SELECT note FROM facts LIMIT 5",
+       }) {
+    Run(text, *engine_, {.workers = 2});
+    EXPECT_LT(exchange_->batch_bytes, kLessThanAByteARow) << text;
+  }
+}
+
+TEST_F(DistributedTest, RecursionScansOnce) {
+  EXPECT_EQ(Run("WITH RECURSIVE r(n) AS (SELECT 0 UNION SELECT n + 1 FROM r JOIN facts ON units = n) FROM r").size(),
+            11);
+  EXPECT_EQ(exchange_->fragments, 1);
+}
+
+TEST_F(DistributedTest, IndependentFragmentsStartTogether) {
+  const auto exchange = std::make_shared<LocalExchange>(*executor_, kRough);
+  const auto cursor = engine_->Execute(ParseQuery("SELECT id FROM facts UNION ALL SELECT item FROM items"), {},
+                                       warehouse_.NewContext(exchange));
+  ASSERT_NE(cursor->NextChunk(), nullptr);
+  EXPECT_EQ(exchange->fragments, 2);
+}
+
+TEST_F(DistributedTest, ErrorsOnWorkersKeepTheirCodes) {
+  EXPECT_EQ(ErrorCode("SELECT sum(note::INT) FROM facts"), "22P02");
+  EXPECT_EQ(ErrorCode("SELECT max(wide * wide) FROM facts"), "22003");
+  EXPECT_EQ(ErrorCode("SELECT count(*) FROM facts JOIN items ON shop = kind::INT"), "22P02");
+  EXPECT_EQ(ErrorCode("SELECT id FROM facts WHERE shop = (SELECT shop FROM twins)"), "21000");
+  EXPECT_EQ(ErrorCode("SELECT rowid FROM facts"), "42703");
+}
+
+TEST_F(DistributedTest, AMissingFileIsAnError) {
+  warehouse_.Plain("CREATE TABLE lost AS FROM twins");
+  warehouse_.store().Delete({catalog::DataKey(warehouse_.Load("lost", 10).back().file().id())});
+  EXPECT_EQ(ErrorCode("SELECT sum(twin) FROM lost"), sqlstate::kMissingFile);
+  EXPECT_EQ(ErrorCode("SELECT sum(twin) FROM facts JOIN lost USING (shop)"), sqlstate::kMissingFile);
+}
+
+TEST_F(DistributedTest, AWorkerOutOfMemoryRefusesAndRecovers) {
+  executor_ = warehouse_.NewExecutor(32 << 20);
+  EXPECT_EQ(ErrorCode("SELECT count(t) FROM facts JOIN (SELECT item, repeat(kind, 5000) t FROM items) USING (item)"),
+            sqlstate::kOutOfMemory);
+  EXPECT_TRUE(SameRows(Run("SELECT sum(price) FROM facts"), Expected("SELECT sum(price) FROM facts")));
+}
+
+TEST_F(DistributedTest, ExplainShowsWhatRunsWhere) {
+  const std::string text = "SELECT region, sum(price) FROM facts JOIN shops USING (shop) WHERE id < 2000 GROUP BY 1";
+  const std::string plan = Explain(text, false);
+  EXPECT_TRUE(plan.contains("Fragment 1, on workers: 1 of 6 files of")) << plan;
+  EXPECT_TRUE(plan.contains("read by every worker")) << plan;
+  EXPECT_FALSE(plan.contains("counted")) << plan;
+  EXPECT_TRUE(Explain(text, true).contains("Files: 1 counted"));
+}
+
+struct EndlessUnits : exec::UnitSource {
+  explicit EndlessUnits(const catalog::pb::DataFile& file) : unit{file, 0} {}
+  std::optional<exec::Unit> Next() override {
+    started.test_and_set();
+    started.notify_all();
+    return unit;
+  }
+  exec::Unit unit;
+  std::atomic_flag started;
+};
+
+TEST_F(DistributedTest, ARunEndsByItselfAndItsBatchIsBounded) {
+  for (const char* text : {"FROM facts", "SELECT random(), count(*) FROM facts GROUP BY 1", "FROM facts LIMIT 9"}) {
+    const sql::Fragment fragment = FragmentOf(text);
+    const auto open = executor_->Open(fragment.plan, std::make_shared<cache::ReadContext>());
+    EndlessUnits units(fragment.files.at(0));
+    EXPECT_LT(open->Run(units).size(), 32 << 20) << text;
+    EXPECT_LT(open->Run(units).size(), 10 << 20) << text;
+  }
+}
+
+// The first chunk of the scan alone would take hours.
+TEST_F(DistributedTest, CancelingInterruptsARun) {
+  const sql::Fragment fragment = FragmentOf(
+      "SELECT count(*) FROM facts f, items a, items b, twins t WHERE hash(f.id, a.item, b.item, t.twin) = 0");
+  const auto reads = std::make_shared<cache::ReadContext>();
+  const auto open = executor_->Open(fragment.plan, reads);
+  EndlessUnits units(fragment.files.at(0));
+  const std::jthread canceler([&] {
+    units.started.wait(false);
+    std::this_thread::sleep_for(50ms);  // Most likely past the scan's own check by then.
+    reads->cancel.Cancel(Error(sqlstate::kOverloaded, "a reason of the caller's own"));
+  });
+  EXPECT_EQ(CodeThrownBy([&] { open->Run(units); }), sqlstate::kOverloaded);
+}
+
+TEST_F(DistributedTest, APlanOfAnotherFormatIsRefused) {
+  std::string plan = FragmentOf("FROM facts").plan;
+  plan[plan.find("1/")] = '2';
+  EXPECT_EQ(CodeThrownBy([&] { executor_->Open(plan, std::make_shared<cache::ReadContext>()); }),
+            sqlstate::kNotSupported);
+}
+
+}  // namespace
+}  // namespace varve::testing
