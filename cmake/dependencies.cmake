@@ -24,5 +24,6 @@ target_include_directories(duckdb SYSTEM INTERFACE
   ${DUCKDB_SOURCE}/third_party/fastpforlib
   ${DUCKDB_SOURCE}/third_party/parquet
   ${DUCKDB_SOURCE}/third_party/re2
-  ${DUCKDB_SOURCE}/third_party/thrift
   ${DUCKDB_SOURCE}/third_party/utf8proc/include)
+# Not SYSTEM, or clang would first find the other Thrift that pyarrow installs.
+target_include_directories(duckdb INTERFACE ${DUCKDB_SOURCE}/third_party/thrift)

@@ -72,6 +72,7 @@ void Load(const Options& options) {
   exec::Loader loader(options.loader, std::make_shared<FolderStore>(options));
   const Cancellation cancel;
   std::vector<exec::InputFile> inputs;
+  inputs.reserve(options.files.size());
   for (const std::string& file : options.files) inputs.push_back({file, file});
   std::atomic<catalog::FileId> last_id = 0;
   const exec::WriteTarget target{{.columns = loader.InferColumns(inputs, cancel), .options = options.table},

@@ -3,12 +3,14 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "base/files.h"
 #include "exec/load/column_match.h"
 #include "exec/load/cursor_scan.h"
 #include "exec/load/exact_cast.h"
 #include "exec/load/table_writer.h"
+#include "exec/load/turns.h"
 #include "sql/kernel.h"
 
 namespace varve::exec {
@@ -18,6 +20,8 @@ namespace {
 constexpr uint64_t kMemoryPerThread = 192 << 20;
 // Rows leave the sort in order, so its threads work in parallel only if each may run some row groups ahead.
 constexpr uint64_t kReadAheadPerThread = 96 << 20;
+// Files of up to this share of the memory need only a few percent of it when decoded.
+constexpr uint64_t kSmallLoadsPerMemory = 256;
 constexpr uint64_t kDefaultMemoryBytes = 2ULL << 30;
 
 LoaderOptions WithinMemory(LoaderOptions options) {
@@ -50,7 +54,8 @@ struct Loader::State {
                               .get()),
         resources{
             .store = std::move(store), .encoder_threads = options.threads, .encoder_bytes = options.memory_bytes / 10},
-        read_ahead_bytes(std::min(options.memory_bytes / 6, options.threads * kReadAheadPerThread)) {
+        read_ahead_bytes(std::min(options.memory_bytes / 6, options.threads * kReadAheadPerThread)),
+        small_load_bytes(options.memory_bytes / kSmallLoadsPerMemory) {
     RegisterExactCast(*database.instance);
     RegisterCursorScan(*database.instance);
   }
@@ -68,6 +73,14 @@ struct Loader::State {
     }
   }
 
+  // One large load keeps every thread busy, and several at once would run out of memory that they cannot spill.
+  std::optional<Turns::Turn> TurnIfLarge(const std::vector<SourceFile>& sources, const Cancellation& cancel) {
+    uint64_t bytes = 0;
+    for (const SourceFile& source : sources) bytes += std::filesystem::file_size(source.path);
+    if (bytes <= small_load_bytes) return std::nullopt;
+    return std::optional<Turns::Turn>(std::in_place, large_loads, cancel);
+  }
+
   std::vector<catalog::pb::NewFile> WriteQuery(LoadSession& session, const std::string& query,
                                                const WriteTarget& target, const std::filesystem::path& dir) {
     TableWriter writer(session, resources, target, dir);
@@ -79,6 +92,8 @@ struct Loader::State {
   duckdb::DuckDB database;
   WriteResources resources;
   const uint64_t read_ahead_bytes;
+  const uint64_t small_load_bytes;
+  Turns large_loads;
 };
 
 Loader::Loader(LoaderOptions options, std::shared_ptr<store::ObjectStore> store)
@@ -88,7 +103,9 @@ Loader::~Loader() = default;
 
 std::vector<catalog::pb::Column> Loader::InferColumns(const std::vector<InputFile>& files, const Cancellation& cancel) {
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
-    return UniteColumns(session, OpenSources(session, files, dir));
+    const std::vector<SourceFile> sources = OpenSources(session, files, dir);
+    const auto turn = state_->TurnIfLarge(sources, cancel);
+    return UniteColumns(session, sources);
   });
 }
 
@@ -98,6 +115,7 @@ std::vector<catalog::pb::NewFile> Loader::WriteFiles(const std::vector<InputFile
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
     const std::vector<SourceFile> sources = OpenSources(session, files, dir);
     const std::string query = SelectSql(sources, target.table.columns);
+    const auto turn = state_->TurnIfLarge(sources, cancel);
     try {
       return sql::IntoKernel([&] { return state_->WriteQuery(session, query, target, dir); });
     } catch (const Error& error) {

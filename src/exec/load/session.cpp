@@ -26,9 +26,9 @@ void LoadSession::Stream(const std::string& query, const ChunkConsumer& consume)
   const auto result = pending->Execute();
   check(*result);
   while (auto chunk = result->Fetch()) {
+    check(*result);  // A query that has failed may still give a chunk.
     if (chunk->size() == 0) break;
     consume(std::move(chunk));
-    cancel_.ThrowIfCanceled();
   }
   check(*result);
 }

@@ -73,7 +73,13 @@ SourceLayout CsvLayout(LoadSession& session, const std::string& header, const st
   }
   const std::filesystem::path path = scratch_dir / "header";
   File(path, O_WRONLY | O_CREAT | O_TRUNC).Write(header);
-  SourceLayout layout = Sniff(session, path, "all_varchar = true");
+  SourceLayout layout;
+  try {
+    layout = Sniff(session, path, "all_varchar = true");
+  } catch (const Error& error) {
+    if (error.code() != sqlstate::kDataException) throw;
+    throw Error(sqlstate::kBadFile, "line 1 must name the columns, but is not valid CSV; check its quotes");
+  }
   // DuckDB makes up a name where one is missing or repeated, and so would take a title for the header.
   for (size_t i = 0; i < layout.names.size(); ++i) {
     if (!header.contains(duckdb::StringUtil::Replace(layout.names[i], "\"", "\"\""))) {

@@ -49,6 +49,7 @@ size_t CountLeaves(const duckdb::ParquetColumnSchema& schema) {
 
 std::string Encode(const duckdb::vector<duckdb_parquet::SchemaElement>& elements) {
   struct Sink : thrift::transport::TVirtualTransport<Sink> {
+    // NOLINTNEXTLINE(bugprone-derived-method-shadowing-base-method): how Thrift dispatches.
     void write(const uint8_t* data, uint32_t size) { bytes.append(reinterpret_cast<const char*>(data), size); }
     std::string bytes;
   };

@@ -17,6 +17,7 @@ constexpr std::string_view kMagic = "PAR1";
 
 duckdb_parquet::FileMetaData Decode(const catalog::pb::DataFile& file, std::string_view bytes) {
   struct Source : thrift::transport::TVirtualTransport<Source> {
+    // NOLINTNEXTLINE(bugprone-derived-method-shadowing-base-method): how Thrift dispatches.
     uint32_t read(uint8_t* out, uint32_t size) {
       if (size > rest.size()) throw std::out_of_range("its footer is cut short");
       std::memcpy(out, rest.data(), size);

@@ -38,6 +38,7 @@ std::optional<duckdb::Value> OnlyValue(const ColumnBounds& bounds, const duckdb:
 
 std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request) {
   std::vector<ScanColumn> columns;
+  columns.reserve(request.columns.size());
   for (const catalog::pb::Column& column : request.columns) {
     columns.push_back({.id = column.id(),
                        .type = column.id() == 0 ? duckdb::LogicalType::SQLNULL : sql::ParseType(column.type()),

@@ -1,3 +1,7 @@
+#include <future>
+#include <latch>
+
+#include "support/eventually.h"
 #include "unit/exec/load_fixture.h"
 
 namespace varve::exec {
@@ -134,6 +138,38 @@ TEST_F(LoadFilesTest, PointsAtTheFirstBadValue) {
   EXPECT_EQ(Refusal({Export("SELECT 1 m")}), "42703 in.parquet: the table has no column \"m\"");
 }
 
+TEST_F(LoadFilesTest, LargeLoadsTakeTurnsAndSmallOnesPassThem) {
+  struct StuckOnce : testing::MemoryStore {
+    void PutFile(const std::string& key, const std::filesystem::path& file) override {
+      if (++puts == 1) release.wait();
+      MemoryStore::PutFile(key, file);
+    }
+    std::atomic<int> puts = 0;
+    std::latch release{1};
+  };
+  const auto store = std::make_shared<StuckOnce>();
+  Loader loader({.scratch_dir = dir_.path(), .memory_bytes = 256 << 20}, store);
+  Create("(h UBIGINT)");
+  const InputFile large = Export("SELECT hash(i) h FROM range(200000) r(i)");
+  const auto start = [&](const Cancellation& cancel) {
+    return std::async(std::launch::async,
+                      [&] { return ErrorOf([&] { loader.WriteFiles({large}, target_, cancel); }); });
+  };
+  auto first = start(cancel_);
+  EXPECT_TRUE(test::Eventually([&] { return store->puts == 1; }));
+  Cancellation impatient;
+  auto second = start(impatient);
+  auto third = start(cancel_);
+  EXPECT_EQ(loader.WriteFiles({Text("h\n1\n")}, target_, cancel_).size(), 1);
+  EXPECT_EQ(third.wait_for(300ms), std::future_status::timeout);
+  impatient.Cancel(Error(sqlstate::kCanceled, "gave up"));
+  EXPECT_EQ(second.get(), "57014 gave up");
+  store->release.count_down();
+  EXPECT_EQ(first.get(), "no error");
+  EXPECT_EQ(third.get(), "no error");
+  EXPECT_EQ(store->puts, 3);
+}
+
 TEST_F(LoadFilesTest, RefusesBrokenFiles) {
   Create("(n BIGINT, s VARCHAR)");
   const std::string rows = "SELECT i n, 'x' || i s FROM range(20000) r(i)";
@@ -147,6 +183,7 @@ TEST_F(LoadFilesTest, RefusesBrokenFiles) {
       {Text("n,s\n1,a\n2,b,extra\n"), "Line: 3"},
       {Text("n,s\n1,\"open\n2,b\n"), "quote"},
       {Text("n,s\n1,a\r\n2,b\n"), "end alike"},
+      {Text("n,\"s\n1,a\n"), "line 1"},
       {Text("n,s\n1,caf\xE9\n"), "Line: 2"},
       {Text(std::string("\xFF\xFEn\0,\0s\0", 8)), "UTF-8"},
       {Text(gzip.substr(0, gzip.size() / 2), "in.csv.gz"), "cut short"},
