@@ -43,7 +43,7 @@ class Scan:
 
     def run(self, meanwhile: Callable[[str], None] = lambda _: None, stealing: bool = True) -> Run:
         """`meanwhile` gets the query's text, by which sys.queries knows it."""
-        sql = f"/* {next(self._tags)} */ {self._query}"
+        sql = f"{self._query} AS run_{next(self._tags)}"
         with self.cluster.connect(options=f"-c work_stealing={stealing}") as db, ThreadPoolExecutor() as pool:
             start = time.monotonic()
             side = pool.submit(meanwhile, sql)

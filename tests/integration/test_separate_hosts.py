@@ -183,4 +183,4 @@ def test_links_that_leave_loopback_are_encrypted():
     script = 'ip link set lo up && ip address add "$VARVE_TEST_NETWORK.1/24" dev lo && exec "$@"'
     test = f"{__file__}::{test_nodes_with_the_secret_form_a_cluster_and_others_stay_out.__name__}"
     command = [*isolated, "sh", "-c", script, "sh", sys.executable, "-m", "pytest", test]
-    subprocess.run(command, env=os.environ | {"VARVE_TEST_NETWORK": "10.77.0"}, check=True)
+    subprocess.run(command, env=os.environ | {"VARVE_TEST_NETWORK": "198.18.0"}, check=True)
