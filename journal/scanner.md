@@ -53,3 +53,6 @@ kernel clearing fresh pages, at 10%. A decoder of our own that unpacks only the 
   constant NULL with `Vector::Reference(Value)`. That writes into the vector's existing validity mask, which was the
   dictionary's, so from the second vector on, rows with the first dictionary entry vanished. The randomised filter test
   never marked a column as filter-only; TPC-H's query 6 found it. The test now does, and fails on the old code.
+- **A second one.** A row group of only NULLs was skipped for every comparison with a constant. But the optimiser also
+  pushes `IS DISTINCT FROM` down as one, inside an `OR`, and NULL passes it. Comparing whole queries with plain DuckDB
+  found it; filters built by hand had only the kinds that we expected.

@@ -23,6 +23,8 @@ using duckdb::TableFilterType;
 Match Verdict(bool none, bool all) { return none ? Match::kNone : all ? Match::kAll : Match::kSome; }
 
 Match JudgeComparison(ExpressionType comparison, const duckdb::Value& constant, const ColumnBounds& bounds) {
+  // The one comparison with a constant that NULL passes.
+  if (comparison == ExpressionType::COMPARE_DISTINCT_FROM) return Match::kSome;
   if (!bounds.may_have_value) return Match::kNone;
   if (!bounds.range || constant.type() != bounds.range->first.type()) return Match::kSome;
   const auto& [min, max] = *bounds.range;

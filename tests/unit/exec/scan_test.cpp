@@ -89,6 +89,8 @@ TEST_F(ScanTest, MatchesColumnsByIdAndReadsAMissingOneAsNull) {
   EXPECT_EQ(Where(1, duckdb::make_uniq<duckdb::IsNullFilter>()).size(), 2);
   EXPECT_EQ(Where(1, Compare(kNotEqual, 7)).size(), 0);
   EXPECT_EQ(Where(1, DistinctFrom(7)).size(), 2);
+  const auto distinct = ExpressionType::COMPARE_DISTINCT_FROM;
+  EXPECT_EQ(Where(1, duckdb::make_uniq<duckdb::OptionalFilter>(Compare(distinct, 8))).size(), 3);
 }
 
 TEST_F(ScanTest, FiltersFieldsOfStructsAndSkipsOverLists) {
