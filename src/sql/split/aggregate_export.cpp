@@ -117,7 +117,7 @@ ExpressionPtr MergeExports(const BoundAggregateExpression& partial, const pb::Ag
   }
   merge.filter = nullptr;
   merge.children.clear();
-  merge.children.push_back(duckdb::make_uniq<duckdb::BoundColumnRefExpression>(exported, column));
+  merge.children.push_back(duckdb::make_uniq<duckdb::BoundColumnRefExpression>("partial", exported, column));
   return result;
 }
 

@@ -18,6 +18,8 @@ using duckdb::LimitNodeType;
 using duckdb::LogicalOperator;
 using duckdb::LogicalOperatorType;
 
+constexpr uint64_t kCostlyBuildRows = 20'000;
+
 // A subplan that workers run in parts: its rows are the union of its results over the row groups of its leftmost scan.
 // Any other subplan is whole, and runs on the coordinator.
 struct Parts {
@@ -65,6 +67,14 @@ OperatorPtr MakeReducer(LogicalOperator& op) {
     return copy;
   }
   return nullptr;
+}
+
+// Whether a large scan is expected to keep fewer rows than the `other_rows` that it is joined to. Then gathering both
+// costs less than building the other side on every worker. Estimates above joins are too poor to risk that on.
+bool IsFilteredBelow(LogicalOperator& driving, uint64_t other_rows) {
+  bool has_join = false;
+  ForEachOperator(driving, [&](LogicalOperator& op) { has_join |= op.children.size() > 1; });
+  return !has_join && other_rows >= kCostlyBuildRows && driving.estimated_cardinality < other_rows;
 }
 
 class Splitter {
@@ -160,6 +170,7 @@ class Splitter {
   Delivery ChooseDelivery(LogicalOperator& join, size_t driving) const {
     if (MobilityOf(context_, join) == Mobility::kCoordinatorOnly) return Delivery::kNone;
     LogicalOperator& other = *join.children[1 - driving];
+    if (IsFilteredBelow(*join.children[driving], other.estimated_cardinality)) return Delivery::kNone;
     const uint64_t work = EstimateWork(other);
     const bool worth_repeating =
         work <= options_.broadcast_bytes / kSmallShare ||

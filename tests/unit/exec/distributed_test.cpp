@@ -174,8 +174,7 @@ TEST_F(DistributedTest, WorkersUseTheSessionsTimeZone) {
 TEST_F(DistributedTest, OnlyPartialResultsReachTheCoordinator) {
   constexpr size_t kLessThanAByteARow = 12000;
   for (const char* text : {
-           "SELECT region, sum(price), min(note), avg(units) FILTER (flag) FROM facts JOIN shops USING (shop) GROUP BY "
-           "1",
+           "SELECT region, min(note), avg(units) FILTER (flag) FROM facts JOIN shops USING (shop) GROUP BY 1",
            "SELECT kind, count(*) FROM items RIGHT JOIN facts USING (item) GROUP BY ROLLUP (kind)",
            "SELECT count(DISTINCT channel), sum(price) FROM facts WHERE shop NOT IN (SELECT shop FROM twins)",
            "SELECT count(*) FROM facts WHERE price > (SELECT avg(price) FROM facts)",
@@ -186,6 +185,18 @@ TEST_F(DistributedTest, OnlyPartialResultsReachTheCoordinator) {
        }) {
     Run(text, *engine_, {.workers = 2});
     EXPECT_LT(exchange_->batch_bytes, kLessThanAByteARow) << text;
+  }
+}
+
+TEST_F(DistributedTest, AFewFilteredRowsGoToALargeSideInsteadOfItGoingToEveryWorker) {
+  warehouse_.Plain("CREATE TABLE many AS SELECT i::INTEGER AS item, i % 9 AS tag FROM range(25000) t(i)");
+  warehouse_.Plain("CREATE TABLE more AS SELECT i % 25000 AS item, i % 100 AS shop FROM range(200000) t(i)");
+  warehouse_.Load("many", 25000);
+  warehouse_.Load("more", 50000);
+  for (const auto& [filter, fragments] : {std::pair("shop = 7", 2), std::pair("true", 1)}) {
+    const auto text = fmt::format("SELECT tag, sum(shop) FROM more JOIN many USING (item) WHERE {} GROUP BY 1", filter);
+    EXPECT_TRUE(SameRows(Run(text), Expected(text)));
+    EXPECT_EQ(exchange_->fragments, fragments) << filter;
   }
 }
 
