@@ -171,8 +171,8 @@ std::shared_ptr<catalog::Snapshot> Client::Pin(std::string holder, PinScope scop
 Committed Client::Commit(const catalog::pb::Write& write, const Cancellation& cancel) {
   cancel.ThrowIfCanceled();
   state_->failure.ThrowIfCanceled();
-  Reply<Committed> reply =
-      state_->Ask<Committed>([&follower = state_->follower, write](Clocks clocks, Callback<Committed> done) mutable {
+  Reply<Committed> reply = state_->Ask<Committed>(
+      [&follower = state_->follower, write = write](Clocks clocks, Callback<Committed> done) mutable {
         follower.Commit(clocks, std::move(write), std::move(done));
       });
   if (reply.Wait(State::kWaitLimit, cancel.token()) || reply.Wait(kGrace)) return reply.Get();

@@ -39,9 +39,6 @@ class Follower final : public Node {
   // Closes the lease, so that collection need not wait for it to time out. No request may follow.
   void Close(Clocks clocks, Callback<catalog::pb::Outcome> done);
 
-  // 0 while none is open.
-  catalog::LeaseId lease() const { return lease_; }
-
  private:
   struct WaitingRead {
     uint64_t round = 0;
@@ -79,7 +76,7 @@ class Follower final : public Node {
 
   Submissions submissions_;
 
-  catalog::LeaseId lease_ = 0;
+  catalog::LeaseId lease_ = 0;  // 0 while none is open.
   uint64_t leases_lost_ = 0;
   uint64_t next_file_number_ = 0;
   std::set<catalog::FileId> uncommitted_files_;

@@ -74,7 +74,6 @@ meta::Task Clients::Write(Coordinator& coordinator, std::string request_id, bool
   if (uploaded && !write.operations().empty() && coordinator.IsRunning(*query) && !random_.Chance(0.05)) {
     const Duration patience = random_.Chance(0.2) ? random_.Between(0s, 500ms) : 1h;
     const auto committed = co_await coordinator.Commit(std::move(write), patience);
-    commits_ += committed.has_value();
     unknown = !committed && committed.error().code() == sqlstate::kOutcomeUnknown;
   }
   coordinator.GiveUp(std::move(files));
@@ -105,7 +104,6 @@ meta::Task Clients::Read(Coordinator& coordinator) {
   if (!table || !*table) co_return;
   co_await Dawdle();
   coordinator.Scan(*query, **table, at);
-  ++scans_;
 }
 
 }  // namespace varve::sim

@@ -20,8 +20,6 @@ class Clients {
   // Each finishes what it is doing.
   void Stop() { stopping_ = true; }
   bool IsIdle() const;
-  uint64_t commits() const { return commits_; }
-  uint64_t scans() const { return scans_; }
 
  private:
   meta::Task KeepWriting();
@@ -37,8 +35,6 @@ class Clients {
   std::vector<Coordinator*> coordinators_;
   bool stopping_ = false;
   uint64_t requests_ = 0;
-  uint64_t commits_ = 0;
-  uint64_t scans_ = 0;
   std::deque<meta::Task> users_;
 };
 

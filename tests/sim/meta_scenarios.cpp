@@ -48,6 +48,16 @@ class Run {
     }
   }
 
+  void StartAndExpectPromptReads(const Deployment& deployment) {
+    clients.ConnectTo(deployment);
+    deployment.Start();
+    AwaitService(deployment);
+    for (const auto& coordinator : deployment.coordinators) {
+      coordinator->must_read = true;
+      coordinator->max_read_time = kMaxReadTime;
+    }
+  }
+
   void Finish(const Deployment& deployment) {
     AwaitService(deployment);
     for (const auto& coordinator : deployment.coordinators) coordinator->must_read = coordinator->must_commit = true;
@@ -90,13 +100,8 @@ void RunOneReplicaDown(World& world) {
   Run run(world);
   const Deployment cluster(run.s, "", 3, 2);
   Faults faults(run.s, cluster, 12s);
-  run.clients.ConnectTo(cluster);
-  cluster.Start();
-  run.AwaitService(cluster);
-  for (const auto& coordinator : cluster.coordinators) {
-    coordinator->must_read = coordinator->must_commit = true;
-    coordinator->max_read_time = kMaxReadTime;
-  }
+  run.StartAndExpectPromptReads(cluster);
+  for (const auto& coordinator : cluster.coordinators) coordinator->must_commit = true;
   Host& victim = *world.random.Among(cluster.replicas);
   run.Torment(12s, 3s, [&] { faults.Harm(victim); });
   faults.Heal();
@@ -107,13 +112,7 @@ void RunStoreOutages(World& world) {
   Run run(world);
   const Deployment cluster(run.s, "", 3, 2);
   Faults faults(run.s, cluster, 15s);
-  run.clients.ConnectTo(cluster);
-  cluster.Start();
-  run.AwaitService(cluster);
-  for (const auto& coordinator : cluster.coordinators) {
-    coordinator->must_read = true;
-    coordinator->max_read_time = kMaxReadTime;
-  }
+  run.StartAndExpectPromptReads(cluster);
   run.Torment(12s, 5s, [&] { faults.StopStore(); });
   faults.Heal();
   run.Finish(cluster);

@@ -13,7 +13,7 @@
 
 namespace varve::testing {
 
-// A store that can be slow or down, and that counts its reads.
+// A store that can be slow or down, and that counts the log's requests.
 class UnsteadyStore : public MemoryStore {
  public:
   std::optional<std::string> Get(const std::string& key) override {
@@ -23,6 +23,7 @@ class UnsteadyStore : public MemoryStore {
   }
 
   store::CreateOutcome Create(const std::string& key, std::string_view bytes) override {
+    ++creates;
     Pass(put_latency);
     return MemoryStore::Create(key, bytes);
   }
@@ -31,6 +32,7 @@ class UnsteadyStore : public MemoryStore {
   std::atomic<Duration> get_latency;
   std::atomic<Duration> put_latency;
   std::atomic<size_t> gets = 0;
+  std::atomic<size_t> creates = 0;
 
  private:
   void Pass(Duration latency) const {

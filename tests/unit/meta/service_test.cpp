@@ -3,7 +3,9 @@
 
 #include <set>
 
+#include "meta/bounds.h"
 #include "meta/format.h"
+#include "support/error_code.h"
 #include "support/eventually.h"
 #include "support/meta_cluster.h"
 #include "support/table_writes.h"
@@ -13,19 +15,11 @@ namespace {
 
 using catalog::Version;
 using test::Eventually;
+using testing::CodeOf;
 using testing::MetaCluster;
 
 const Cancellation kNeverCanceled;
 constexpr catalog::TableId kSales = 1;
-
-std::string CodeOf(const std::function<void()>& action) {
-  try {
-    action();
-  } catch (const Error& error) {
-    return error.code();
-  }
-  return "none";
-}
 
 std::shared_ptr<catalog::Snapshot> Pin(Client& client) {
   return client.Pin("test", PinScope::kTablesRead, kNeverCanceled);
@@ -148,6 +142,26 @@ TEST_F(MetaService, ReadsGoOnThroughAStoreOutageAndAnUnknownCommitCanBeRepeated)
   EXPECT_EQ(own_store->gets, 0);
 }
 
+TEST_F(MetaService, AnOversizedCommitIsRefusedAndALargeOneCommits) {
+  catalog::pb::Write write;
+  write.set_request_digest(std::string(kMaxCommandBytes, 'x'));
+  EXPECT_EQ(CodeOf([&] { client_->Commit(write, kNeverCanceled); }), sqlstate::kLimitExceeded);
+  write.mutable_request_digest()->resize(2 * kBatchBytes);
+  const Version version = client_->Commit(write, kNeverCanceled).version;
+  EXPECT_EQ(Pin(*cluster_.NewClient())->version(), version);
+}
+
+TEST_F(MetaService, ACanceledCommitThatMayStillLandIsUnknown) {
+  store_.down = true;
+  const size_t attempts = store_.creates;
+  Cancellation cancel;
+  auto commit = std::async(std::launch::async, [&] { return CodeOf([&] { client_->Commit({}, cancel); }); });
+  ASSERT_TRUE(Eventually([&] { return store_.creates > attempts; }));
+  cancel.Cancel(Error(sqlstate::kCanceled, "canceled"));
+  EXPECT_EQ(commit.get(), sqlstate::kOutcomeUnknown);
+  EXPECT_EQ(CodeOf([&] { client_->Commit({}, cancel); }), sqlstate::kCanceled);
+}
+
 TEST_F(MetaService, TimesNameVersions) {
   const Version version = Append(*client_, store_).version;
   const Timestamp between = WallNow();
@@ -235,18 +249,6 @@ TEST_F(MetaCollection, AnAbandonedUploadIsDeletedAndSoIsItsLatePut) {
     ASSERT_TRUE(Eventually([&] { return !store_.Get(key); }));
   }
   EXPECT_EQ(CountFiles(), 1);
-}
-
-TEST(MetaFormat, DamageAndNewerVersionsAreRefused) {
-  pb::Slot slot;
-  slot.set_number(7);
-  std::string bytes = EncodeSlot(slot);
-  EXPECT_EQ(DecodeSlot(bytes).number(), 7);
-  for (size_t length = 0; length < bytes.size(); ++length) {
-    EXPECT_EQ(CodeOf([&] { DecodeSlot(bytes.substr(0, length)); }), sqlstate::kCorrupt);
-  }
-  ++bytes.front();
-  EXPECT_EQ(CodeOf([&] { DecodeSlot(bytes); }), sqlstate::kNotSupported);
 }
 
 }  // namespace
