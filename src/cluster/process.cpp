@@ -87,9 +87,13 @@ pid_t SpawnSelf(const std::vector<std::string>& arguments, const fs::path& outpu
   return pid;
 }
 
-std::optional<pid_t> ReapChild() {
-  const pid_t pid = waitpid(-1, nullptr, WNOHANG);
-  return pid > 0 ? std::optional(pid) : std::nullopt;
+std::optional<EndedChild> ReapChild() {
+  int status = 0;
+  const pid_t pid = waitpid(-1, &status, WNOHANG);
+  if (pid <= 0) return std::nullopt;
+  return EndedChild{.pid = pid,
+                    .cause = WIFSIGNALED(status) ? fmt::format("signal {}", WTERMSIG(status))
+                                                 : fmt::format("status {}", WEXITSTATUS(status))};
 }
 
 bool IsDying(pid_t pid) {

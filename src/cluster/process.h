@@ -17,8 +17,13 @@ void PrepareProcess();
 
 // Runs this program again, in a session of its own, with its output appended to `output`.
 pid_t SpawnSelf(const std::vector<std::string>& arguments, const std::filesystem::path& output);
+struct EndedChild {
+  pid_t pid = 0;
+  std::string cause;  // "status 1" or "signal 9".
+};
+
 // A child that has ended, if any.
-std::optional<pid_t> ReapChild();
+std::optional<EndedChild> ReapChild();
 // Whether the process was killed and is only still releasing its memory, locks and ports.
 bool IsDying(pid_t pid);
 bool IsPaused(pid_t pid);

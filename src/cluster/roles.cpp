@@ -41,7 +41,12 @@ class NodeProcess {
   }
 
   void Publish(const std::string& address) {
-    lock_.Publish(address);
+    try {
+      lock_.Publish(address);
+    } catch (const Error& error) {
+      // Only `varve status` and its kin read the address, so a full disk need not keep the node from serving.
+      spdlog::warn("cannot record the node's address: {}", error.what());
+    }
     spdlog::info("serving on {}", address);
   }
 

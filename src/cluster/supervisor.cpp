@@ -101,11 +101,11 @@ void Supervisor::Save() const try {
 }
 
 void Supervisor::ReapChildren() {
-  while (const std::optional<pid_t> pid = ReapChild()) {
+  while (const std::optional<EndedChild> child = ReapChild()) {
     for (auto& [name, worker] : workers_) {
-      if (worker.child != pid) continue;
+      if (worker.child != child->pid) continue;
       worker.child = 0;
-      spdlog::info("{} (pid {}) has ended", name, *pid);
+      spdlog::info("{} (pid {}) has ended with {}", name, child->pid, child->cause);
     }
   }
 }

@@ -112,10 +112,12 @@ class Deployment:
 
 
 def crashed_workers(supervisor_log, killed):
-    """Those that ended although the harness did not kill them, and their supervisor did not tell them to."""
+    """A worker that is told to leave ends with status 0, or by the signal that told it, or by SIGKILL if it is slow."""
     draining, crashes = set(), []
-    for drained, ended, pid in re.findall(r"draining (\S+)|(\S+) \(pid (\d+)\) has ended", supervisor_log):
-        if ended and ended not in draining and int(pid) not in killed:
-            crashes.append(f"{ended} (pid {pid}) ended by itself")
+    pattern = r"draining (\S+)|(\S+) \(pid (\d+)\) has ended with (.*)"
+    for drained, ended, pid, cause in re.findall(pattern, supervisor_log):
+        has_left = ended in draining and cause in ("status 0", "signal 9", "signal 15")
+        if ended and not has_left and not (int(pid) in killed and cause == "signal 9"):
+            crashes.append(f"{ended} (pid {pid}) ended by itself with {cause}")
         draining = (draining | {drained}) - {ended}
     return crashes

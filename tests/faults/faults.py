@@ -150,11 +150,14 @@ def corrupt_caches(cluster, random):
 
 @fault(harmless=True, needs_isolation=True)
 def fill_cache_disk(cluster, random):
+    """One worker has to start on the full disk."""
     name = random.choice(SUPERVISORS)
     filler = cluster.disk(name) / "filler"
     with contextlib.suppress(OSError), filler.open("wb", buffering=0) as file:
         while True:
             file.write(bytes(1 << 20))
+    for pid in cluster.workers(name)[:1]:
+        cluster.kill_worker(pid)
     yield
     filler.unlink(missing_ok=True)
 

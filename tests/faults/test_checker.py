@@ -291,8 +291,14 @@ def test_an_unfinished_audit_and_a_crash(story):
 
 
 def test_a_worker_that_ends_unasked_has_crashed():
-    log = "draining w1\nw1 (pid 7) has ended\nw2 (pid 8) has ended\nw1 (pid 9) has ended\n"
-    assert crashed_workers(log, killed={8}) == ["w1 (pid 9) ended by itself"]
+    log = """draining w1
+        w1 (pid 6) has ended with status 0
+        w2 (pid 7) has ended with signal 9
+        w1 (pid 8) has ended with status 0
+        draining w1
+        w1 (pid 9) has ended with signal 11"""
+    crashes = ["w1 (pid 8) ended by itself with status 0", "w1 (pid 9) ended by itself with signal 11"]
+    assert crashed_workers(log, killed={7}) == crashes
 
 
 @pytest.mark.parametrize(

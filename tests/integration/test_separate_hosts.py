@@ -184,3 +184,19 @@ def test_links_that_leave_loopback_are_encrypted():
     test = f"{__file__}::{test_nodes_with_the_secret_form_a_cluster_and_others_stay_out.__name__}"
     command = [*isolated, "sh", "-c", script, "sh", sys.executable, "-m", "pytest", test]
     subprocess.run(command, env=os.environ | {"VARVE_TEST_NETWORK": "198.18.0"}, check=True)
+
+
+def test_a_worker_starts_on_a_full_disk(hosts):
+    mount = 'mount -t tmpfs -o size=4k none "$0" && exec "$@"'
+    small_disk = ["unshare", "--mount", "--map-root-user", "sh", "-c", mount]
+    if subprocess.run([*small_disk, hosts.folder, "true"], capture_output=True).returncode != 0:
+        pytest.skip("needs user namespaces")
+    disk = hosts.folder / "full"
+    disk.mkdir()
+    fill = ["sh", "-c", 'echo > "$0/filler" && exec "$@"', disk]
+    worker = hosts.command("worker", "full", name="full", listen=f"{hosts.host(31)}:0")
+    hosts.processes["full"] = subprocess.Popen([*small_disk, disk, *fill, *worker], env=os.environ | KEYS)
+    hosts.start_core()
+    hosts.await_workers(["full"])
+    hosts.sql("CREATE TABLE t AS SELECT * FROM range(100000) t(x)")
+    assert hosts.sql("SELECT count(DISTINCT x) FROM t WHERE x % 2 = 0") == [(50_000,)]
