@@ -57,6 +57,9 @@ constexpr auto kShapes = std::to_array<Shape>({
     {"top stores of a category", 90,
      "SELECT store_id, sum(amount) FROM sales JOIN products USING (product_id) WHERE {} AND category = 'category 5' "
      "GROUP BY 1 ORDER BY 2 DESC LIMIT 10"},
+    // Not a dashboard: the argument is no column, so this takes the path of any other DISTINCT aggregate.
+    {"distinct customers, by grouping", 28,
+     "SELECT channel, count(DISTINCT customer_id + 1) FROM sales WHERE {} GROUP BY 1"},
 });
 
 template <typename Work>
