@@ -30,7 +30,8 @@ cheaper, but it would write those operators a second time. It was not built, and
 ## What it costs
 
 The figures are in [docs/query-execution.md](../docs/query-execution.md#cost). On one worker, splitting costs less than
-the scanner saves: no shape took more CPU than plain DuckDB. On twelve, the sum of the eight shapes is two thirds of
+the scanner saves: every shape took as much CPU as plain DuckDB or less.
+On twelve, the sum of the eight shapes is two thirds of
 DuckDB's, but only thanks to the distinct count; the other seven together take 28% more. Each further worker adds about
 2 ms to a query without a large join, and 10-20 ms to one that joins 100,000 products.
 

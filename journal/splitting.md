@@ -27,7 +27,7 @@ third value.
 
 - **A few filtered rows go to the large dimension, not the other way round.** At first the larger scan always drove.
   "A store's top brands" then cost 300 ms of CPU on 12 workers against DuckDB's 127, because each worker hashed 100,000
-  products to look up about a thousand sales. Gathering both sides costs 105 ms. The price is a dependence on DuckDB's
+  products to look up its share of one store's sales. Gathering both sides costs 105 ms. The price is a dependence on DuckDB's
   estimate: a filter on a very common value sends many rows to the coordinator. So the rule applies only to a scan with
   no join in it. (Measured with `bench/micro/exec_fragments.cpp` on an overloaded host.)
 
