@@ -63,6 +63,7 @@ most 32 times. Execution repeats that inference to keep the promise, for about 1
 | Trap | How it showed | Remedy |
 |---|---|---|
 | `x IS DISTINCT FROM 7 OR x = 5` is pushed down as a filter that ignores NULLs when it judges statistics | 60 rows for 70 on a cluster. Plain DuckDB gives 0 for 1 on the values 7 and NULL | The scan rewrites it first. Tests now compare with DuckDB's optimiser off, since the oracle shared the bug |
+| `TRY(x + 1)` writes its NULLs into a mask shared with `x`, and functions that can fail run over whole dictionaries | See [differential-testing.md](differential-testing.md) | `sql/expression_repairs.h` |
 | The parser copies a `WITH` list once for each of its queries, and again at each level of nesting | 3,000 short queries, 109 KB of text, took a coordinator past 25 GB. A limit on bytes and depth was no limit | Count tokens as often as they will be copied, and refuse past 2 million |
 | An expression 900 levels deep takes 6-7 s to plan, in plain DuckDB too, and notices a cancel only between steps | A 4 s timeout took effect after 6-8 s | None; it is documented |
 | Built-in views are bound when the catalog is first listed | Every unknown table gave "duckdb_logs is not allowed", from the search for a similar name | List them once before disarming |

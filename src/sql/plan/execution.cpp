@@ -5,6 +5,7 @@
 #include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
 
+#include "sql/expression_repairs.h"
 #include "sql/plan/pruning.h"
 #include "sql/split/plan_tree.h"
 
@@ -20,6 +21,7 @@ void DescribeTree(duckdb::LogicalOperator& node, size_t depth, std::vector<std::
 
 Execution::Execution(Workspace& workspace, BoundQuery query) : workspace_(workspace), query_(std::move(query)) {
   query_.plan = duckdb::Optimizer(*query_.binder, workspace_.connection()).Optimize(std::move(query_.plan));
+  ShieldInputsOfTry(*query_.plan);
   PruneScans(*query_.plan);
   fragments_ = Split(*query_.binder, query_.plan, workspace_.split());
 }

@@ -13,6 +13,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "sql/expression_repairs.h"
 #include "sql/split/aggregate_export.h"
 #include "sql/split/batch.h"
 #include "sql/split/operators.h"
@@ -143,6 +144,7 @@ OperatorPtr DecodePlan(ClientContext& context, const pb::FragmentPlan& plan) {
   for (int i = 0; i < plan.exports_size(); ++i) {
     ExportAggregate(root->expressions[i]->Cast<duckdb::BoundAggregateExpression>(), plan.exports(i));
   }
+  MarkCallsThatCanFail(*root);
   PushJoinFiltersDown(*duckdb::Binder::CreateBinder(context), *root);
   return root;
 }

@@ -1,0 +1,59 @@
+"""Compares Varve with plain DuckDB on random tables and queries: python -m tests.differential --help"""
+
+import argparse
+import contextlib
+import functools
+import multiprocessing
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+
+from tests.differential.compare import Comparison, Verdict
+from tests.support.cluster import Cluster
+
+NOTABLE = (Verdict.WRONG, Verdict.FAILED, Verdict.DUCKDB_DIFFERS)
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--seed", type=int, default=1, help="the first seed; each has its own tables")
+    parser.add_argument("--seeds", type=int, default=1)
+    parser.add_argument("--queries", type=int, default=500, help="for each seed")
+    parser.add_argument("--query", type=int, help="run only the query with this number, and show it")
+    parser.add_argument("--large-rows", type=int, default=300_000, help="rows in the largest table")
+    parser.add_argument("--workers", type=int, default=3)
+    parser.add_argument("--jobs", type=int, default=4, help="seeds that run at once")
+    parser.add_argument("--dsn", help="use this cluster instead of starting one")
+    parser.add_argument("--verbose", action="store_true", help="show every query")
+    return parser.parse_args()
+
+
+def run_seed(arguments, dsn, seed):
+    tally = Counter()
+    with Comparison(dsn, seed, arguments.large_rows) as comparison:
+        for number in range(arguments.queries) if arguments.query is None else [arguments.query]:
+            outcome = comparison.check(number)
+            tally.update({outcome.verdict.value: 1, "findings": outcome.is_finding})
+            if outcome.verdict in NOTABLE or arguments.verbose or arguments.query is not None:
+                print(outcome.report, end="\n\n", flush=True)
+    print(f"seed {seed}: {dict(tally)}", flush=True)
+    return tally
+
+
+def main():
+    arguments = parse_arguments()
+    with contextlib.ExitStack() as stack:
+        cluster = None if arguments.dsn else stack.enter_context(Cluster(workers=arguments.workers))
+        nodes = cluster and cluster.nodes()
+        pool = stack.enter_context(ProcessPoolExecutor(arguments.jobs, multiprocessing.get_context("fork")))
+        seeds = range(arguments.seed, arguments.seed + arguments.seeds)
+        tally = sum(pool.map(functools.partial(run_seed, arguments, arguments.dsn or cluster.dsn), seeds), Counter())
+        if cluster and cluster.nodes() != nodes:
+            print(f"A NODE CRASHED\n{cluster.log_tails()}")
+            tally["findings"] += 1
+    print(f"in all: {dict(tally)}")
+    return tally["findings"] > 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

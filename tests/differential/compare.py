@@ -1,0 +1,139 @@
+"""Loads a seed's tables into Varve and DuckDB, and compares their answers to its queries."""
+
+import contextlib
+import enum
+import math
+import threading
+from collections import Counter
+from dataclasses import dataclass
+
+import duckdb
+import psycopg
+
+from tests.differential.queries import random_query
+from tests.differential.tables import random_tables, sample_values
+
+DUCKDB_TIMEOUT_S = 10
+VARVE_TIMEOUT_S = 120
+SHOWN_ROWS = 4
+DUCKDB_ERRORS = (duckdb.Error, UnicodeDecodeError)  # Some of its messages are cut inside a character.
+
+
+class Verdict(enum.Enum):
+    AGREED = "agreed"
+    AGREED_ON_NOTHING = "agreed on an empty result"
+    SKIPPED = "DuckDB gave no answer"
+    DUCKDB_DIFFERS = "DuckDB's answer depends on its optimiser"
+    WRONG = "WRONG ANSWER"
+    FAILED = "ERROR FROM VARVE"
+
+
+@dataclass(frozen=True)
+class Outcome:
+    verdict: Verdict
+    report: str = ""
+
+    @property
+    def is_finding(self):
+        return self.verdict in (Verdict.WRONG, Verdict.FAILED)
+
+
+def close(a, b):
+    return a == b or (None not in (a, b) and math.isclose(float(a), float(b), rel_tol=1e-7, abs_tol=1e-4))
+
+
+def same_rows(query, expected, actual):
+    if not query.rounded_columns:
+        return expected == actual if query.ordered else Counter(expected) == Counter(actual)
+    cut = -query.rounded_columns
+    expected, actual = (sorted(rows, key=lambda row: repr(row[:cut])) for rows in (expected, actual))
+    return len(expected) == len(actual) and all(
+        a[:cut] == b[:cut] and all(map(close, a[cut:], b[cut:])) for a, b in zip(expected, actual, strict=True)
+    )
+
+
+def is_about_values(error):
+    """As opposed to a timeout, a lack of memory or an internal error."""
+    return isinstance(error, psycopg.DataError | psycopg.NotSupportedError | psycopg.errors.DatatypeMismatch)
+
+
+def difference(expected, actual):
+    missing, extra = Counter(expected) - Counter(actual), Counter(actual) - Counter(expected)
+    return (
+        f"DuckDB has {len(expected)} rows, Varve {len(actual)}\n"
+        f"only in DuckDB: {list(missing)[:SHOWN_ROWS]}\nonly in Varve: {list(extra)[:SHOWN_ROWS]}"
+    )
+
+
+class Comparison(contextlib.AbstractContextManager):
+    """Makes the seed's tables, and drops them at the end."""
+
+    def __init__(self, dsn, seed, large_rows):
+        self.seed = seed
+        self.varve = psycopg.connect(dsn, autocommit=True, cursor_factory=psycopg.RawCursor)
+        self.varve.execute(f"SET statement_timeout = '{VARVE_TIMEOUT_S}s'")
+        self.duck = duckdb.connect(config={"threads": 1, "memory_limit": "4GB", "temp_directory": ""})
+        self.duck.execute("SET TimeZone = 'UTC'")
+        self.tables = random_tables(seed, large_rows)
+        for table in self.tables:
+            self.load(table)
+
+    def __exit__(self, *_):
+        with self.varve, self.duck:
+            for table in self.tables:
+                self.varve.execute(f"DROP TABLE {table.name}")
+
+    def load(self, table):
+        self.varve.execute(f"DROP TABLE IF EXISTS {table.name}")
+        for statement, rows in table.statements:
+            self.duck.execute(statement)
+            self.varve.execute(statement)
+            table.versions.append((int(self.varve.info.parameter_status("varve.version")), rows))
+            if len(table.versions) == 1:
+                self.varve.execute(f"ALTER TABLE {table.name} SET ({table.options})")
+        sample_values(table, self.duck)
+
+    def ask_duckdb(self, query, optimizer="enable"):
+        self.duck.execute(f"SET TimeZone = '{query.time_zone}'; PRAGMA {optimizer}_optimizer")
+        timer = threading.Timer(DUCKDB_TIMEOUT_S, self.duck.interrupt)
+        timer.start()
+        try:
+            return self.duck.execute(query.duckdb_sql, query.parameters).fetchall()
+        finally:
+            timer.cancel()
+
+    def ask_without_optimizer(self, query):
+        """None for an error."""
+        with contextlib.suppress(*DUCKDB_ERRORS):
+            return self.ask_duckdb(query, "disable")
+
+    def ask_varve(self, query):
+        self.varve.execute(f"SET TimeZone = '{query.time_zone}'")
+        return self.varve.execute(query.sql, query.parameters or None).fetchall()
+
+    def check(self, number):
+        query = random_query(self.seed, number, self.tables)
+        verdict, detail = self.judge(query)
+        replay = f"--seed {self.seed} --query {number}"
+        return Outcome(
+            verdict, f"{verdict.value}: {replay}\n{detail}\n{query.time_zone} {query.parameters}\n{query.sql}"
+        )
+
+    def judge(self, query):
+        try:
+            expected = self.ask_duckdb(query)
+        except DUCKDB_ERRORS as error:
+            return Verdict.SKIPPED, str(error)
+        try:
+            actual = self.ask_varve(query)
+        except psycopg.Error as error:
+            if self.varve.broken:
+                raise
+            # Which rows reach an expression that can fail is up to the plan.
+            excused = is_about_values(error) and self.ask_without_optimizer(query) is None
+            return Verdict.DUCKDB_DIFFERS if excused else Verdict.FAILED, f"{error.sqlstate} {error}"
+        if same_rows(query, expected, actual):
+            return Verdict.AGREED if expected else Verdict.AGREED_ON_NOTHING, ""
+        plain = self.ask_without_optimizer(query)
+        excused = plain is not None and same_rows(query, plain, actual)
+        return Verdict.DUCKDB_DIFFERS if excused else Verdict.WRONG, difference(expected, actual)

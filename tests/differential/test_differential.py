@@ -1,0 +1,43 @@
+"""A quick slice of the comparison with DuckDB, and the smallest form of each wrong answer that it has found."""
+
+from collections import Counter
+
+import pytest
+
+from tests.differential.compare import Comparison, Verdict
+
+CLUSTER_OPTIONS = {"workers": 3}
+QUERIES = 200
+
+
+@pytest.mark.parametrize(("seed", "large_rows"), [(1, 150_000), (2, 10_000)])
+def test_random_queries_agree_with_duckdb(cluster, seed, large_rows):
+    nodes = cluster.nodes()
+    with Comparison(cluster.dsn, seed, large_rows) as comparison:
+        outcomes = [comparison.check(number) for number in range(QUERIES)]
+    findings = [outcome.report for outcome in outcomes if outcome.is_finding]
+    assert not findings, f"replay with python -m tests.differential --large-rows {large_rows}\n" + "\n\n".join(findings)
+    assert Counter(outcome.verdict for outcome in outcomes)[Verdict.AGREED] > QUERIES / 2
+    assert cluster.nodes() == nodes
+
+
+def test_is_distinct_from_in_an_or_keeps_a_row_group_of_nulls(cluster):
+    cluster.sql("CREATE TABLE gaps AS SELECT NULL::INT AS x FROM range(3)")
+    cluster.sql("INSERT INTO gaps VALUES (1), (2)")
+    assert cluster.sql("SELECT count(*) FROM gaps WHERE x IS DISTINCT FROM 1 OR x > 5") == [(4,)]
+
+
+def test_a_failing_try_leaves_its_input_alone(cluster):
+    rows = "SELECT [1, NULL, 127][i + 1]::TINYINT AS x FROM range(3) r(i)"
+    cluster.sql(f"CREATE TABLE tiny AS {rows}")
+    for source in ("tiny", f"({rows})"):
+        assert cluster.sql(f"SELECT TRY(x + 1), x FROM {source} ORDER BY ALL") == [(2, 1), (None, 127), (None, None)]
+    in_lambda = "SELECT list_transform(list(x ORDER BY x), y -> coalesce(TRY(y + 1), y)) FROM tiny"
+    assert cluster.sql(in_lambda) == [([2, 127, None],)]
+
+
+def test_a_function_never_sees_dictionary_entries_that_were_filtered_out(cluster):
+    rows = """SELECT i % 2 = 0 AS is_json, if(is_json, '{"k": 7}', 'plain text') AS body FROM range(1000) r(i)"""
+    cluster.sql(f"CREATE TABLE events AS {rows}")
+    assert cluster.sql("SELECT DISTINCT body ->> 'k' FROM events WHERE is_json") == [("7",)]
+    assert cluster.sql("SELECT count(CASE WHEN json_valid(body) THEN body ->> 'k' END) FROM events") == [(500,)]
