@@ -29,7 +29,11 @@ class Load {
       threads_.emplace_back([&times, pause, action](const std::stop_token& stop) {
         for (; !stop.stop_requested(); std::this_thread::sleep_for(pause)) {
           const Instant start = Now();
-          action();
+          try {
+            action();
+          } catch (const Error& error) {
+            spdlog::error("a request failed with {}: {}", error.code(), error.what());
+          }
           times.push_back(Now() - start);
         }
       });
