@@ -28,7 +28,7 @@ and a whole cluster is tested in a network namespace, off loopback.
 
 ## Measured
 
-`net_bench 127.0.0.1` and, in a network namespace, `net_bench 10.77.0.1` (`make build TARGET=net_bench`). Three
+`net_bench 127.0.0.1` and, in a network namespace, `net_bench 198.18.0.1` (`make build TARGET=net_bench`). Three
 interleaved runs on a 32-core virtual machine that was compiling at the same time (load average 24).
 
 | One link | In the clear | TLS (AES-128-GCM) |
