@@ -12,7 +12,7 @@ export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 export CCACHE_SLOPPINESS := pch_defines,time_macros,include_file_mtime,include_file_ctime
 
-.PHONY: build bench demo package deps configure test unit tpc-data integration lint format clean
+.PHONY: build bench demo package deps configure test unit tpc-data integration sanitize lint format clean
 
 build: configure
 	@cmake --build $(BUILD) --parallel $(JOBS) --target $(TARGET)
@@ -38,7 +38,7 @@ configure: deps
 		-DVARVE_SANITIZE=$(SANITIZE)
 
 test:
-	@$(MAKE) --no-print-directory lint unit integration
+	@$(MAKE) --no-print-directory lint unit integration sanitize
 
 unit:
 	@$(MAKE) --no-print-directory build TARGET=all
@@ -50,6 +50,13 @@ tpc-data: deps
 
 integration: build tpc-data
 	@python -m pytest tests --dist loadfile --numprocesses $$(( ($(JOBS) + 3) / 4 ))
+
+sanitize: sanitize-address sanitize-thread
+
+sanitize-%:
+	@$(MAKE) --no-print-directory build BUILD=build-$* SANITIZE=$*
+	@VARVE_BINARY=$(abspath build-$*)/bin/varve python -m pytest tests/faults/test_faults.py \
+		--numprocesses $$(( $(JOBS) < 16 ? 1 : 2 ))
 
 lint:
 	@$(MAKE) --no-print-directory build TARGET=protos
