@@ -17,6 +17,7 @@ def main() -> None:
     parser.add_argument("--files", type=int, default=10_000)
     parser.add_argument("--effort", type=int, default=1500, help="how costly a row is to scan")
     parser.add_argument("--faults", type=int, default=200, help="scans that lose a worker")
+    parser.add_argument("--rounds", type=int, default=5, help="scans with a slow worker")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
@@ -27,7 +28,7 @@ def main() -> None:
             scans.lost_workers(scans.Scan(cluster, options.files, options.effort), 8, options.faults, options.seed)
     if "slow" in options.runs:
         with new_cluster(None, cores, workers=16, worker_threads=1) as cluster:
-            scans.slow_worker(scans.Scan(cluster, options.files, 2 * options.effort), 5, options.seed)
+            scans.slow_worker(scans.Scan(cluster, options.files, 2 * options.effort), options.rounds, options.seed)
     if "metadata" in options.runs:
         with new_cluster(None, cores, workers=2, coordinators=2) as cluster:
             traffic = metadata.Traffic(cluster, seconds=4)
