@@ -1,5 +1,6 @@
 #include "sql/expression_repairs.h"
 
+#include <duckdb/common/vector_operations/vector_operations.hpp>
 #include <duckdb/function/lambda_functions.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
@@ -28,43 +29,54 @@ constexpr auto kTrustedFunctions = std::to_array<std::string_view>({
     "dayname",
 });
 
-// Children first, and into the bodies of lambdas.
-void VisitTree(Expression& expression, const auto& visit) {
-  duckdb::ExpressionIterator::EnumerateChildren(expression, [&](Expression& child) { VisitTree(child, visit); });
-  if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
-    const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
-    if (call.function.bind_lambda && call.bind_info) {
-      const ExpressionPtr& body = call.bind_info->Cast<duckdb::ListLambdaBindData>().lambda_expr;
-      if (body) VisitTree(*body, visit);
-    }
-  }
-  visit(expression);
+// A cast to the same type, so that `step` runs between an operand and its user.
+void Interpose(ExpressionPtr& operand, duckdb::cast_function_t step) {
+  const duckdb::LogicalType type = operand->return_type;
+  operand = duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(operand), type, step);
 }
 
-void ForEachExpression(duckdb::LogicalOperator& plan, const auto& visit) {
-  ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
-    duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* root) { VisitTree(**root, visit); });
+// When the operand of a TRY fails, the NULLs go into a validity mask that the failed attempt left shared with its
+// input, so the input column loses values too. A cast evaluates its operand in a vector of its own.
+void RepairTry(duckdb::BoundOperatorExpression& attempt) {
+  Interpose(attempt.children[0], duckdb::DefaultCasts::NopCast);
+}
+
+// A function is applied to a column's whole dictionary, with the values that a WHERE or CASE has set aside, unless it
+// says that it can fail. Many that can, such as json_extract, do not say so.
+void RepairCall(duckdb::ScalarFunction& function) {
+  if (std::ranges::contains(kTrustedFunctions, function.name)) return;
+  function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
+}
+
+// Parsing a constant vector of text into a struct leaves a NULL field with a mask for one row, and flattening the
+// struct then writes past it. The scanner gives such vectors for row groups that hold one value.
+void RepairCast(duckdb::BoundCastExpression& cast) {
+  if (cast.child->return_type.id() != duckdb::LogicalTypeId::VARCHAR || !cast.return_type.IsNested()) return;
+  Interpose(cast.child, [](duckdb::Vector& text, duckdb::Vector& flat, duckdb::idx_t count, duckdb::CastParameters&) {
+    duckdb::VectorOperations::Copy(text, flat, count, 0, 0);
+    return true;
   });
+}
+
+void Repair(Expression& expression) {
+  duckdb::ExpressionIterator::EnumerateChildren(expression, [](Expression& child) { Repair(child); });
+  if (expression.GetExpressionType() == duckdb::ExpressionType::OPERATOR_TRY) {
+    RepairTry(expression.Cast<duckdb::BoundOperatorExpression>());
+  } else if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST) {
+    RepairCast(expression.Cast<duckdb::BoundCastExpression>());
+  } else if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
+    auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
+    RepairCall(call.function);
+    if (!call.function.bind_lambda || !call.bind_info) return;
+    if (const ExpressionPtr& body = call.bind_info->Cast<duckdb::ListLambdaBindData>().lambda_expr) Repair(*body);
+  }
 }
 
 }  // namespace
 
-void ShieldInputsOfTry(duckdb::LogicalOperator& plan) {
-  ForEachExpression(plan, [](Expression& expression) {
-    if (expression.GetExpressionType() != duckdb::ExpressionType::OPERATOR_TRY) return;
-    // A cast evaluates its operand aside, and one to the same type copies nothing.
-    ExpressionPtr& operand = expression.Cast<duckdb::BoundOperatorExpression>().children[0];
-    const duckdb::LogicalType type = operand->return_type;
-    operand = duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(operand), type, duckdb::DefaultCasts::NopCast);
-  });
-}
-
-void MarkCallsThatCanFail(duckdb::LogicalOperator& plan) {
-  ForEachExpression(plan, [](Expression& expression) {
-    if (expression.GetExpressionClass() != duckdb::ExpressionClass::BOUND_FUNCTION) return;
-    duckdb::ScalarFunction& function = expression.Cast<duckdb::BoundFunctionExpression>().function;
-    if (std::ranges::contains(kTrustedFunctions, function.name)) return;
-    function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
+void RepairExpressions(duckdb::LogicalOperator& plan) {
+  ForEachOperator(plan, [](duckdb::LogicalOperator& op) {
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [](ExpressionPtr* root) { Repair(**root); });
   });
 }
 

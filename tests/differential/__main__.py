@@ -24,13 +24,14 @@ def parse_arguments():
     parser.add_argument("--workers", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=4, help="seeds that run at once")
     parser.add_argument("--dsn", help="use this cluster instead of starting one")
+    parser.add_argument("--unoptimized", action="store_true", help="turn the optimiser of plain DuckDB off")
     parser.add_argument("--verbose", action="store_true", help="show every query")
     return parser.parse_args()
 
 
 def run_seed(arguments, dsn, seed):
     tally = Counter()
-    with Comparison(dsn, seed, arguments.large_rows) as comparison:
+    with Comparison(dsn, seed, arguments.large_rows, not arguments.unoptimized) as comparison:
         for number in range(arguments.queries) if arguments.query is None else [arguments.query]:
             outcome = comparison.check(number)
             tally.update({outcome.verdict.value: 1, "findings": outcome.is_finding})

@@ -66,10 +66,14 @@ def difference(expected, actual):
 
 
 class Comparison(contextlib.AbstractContextManager):
-    """Makes the seed's tables, and drops them at the end."""
+    """Makes the seed's tables, and drops them at the end.
 
-    def __init__(self, dsn, seed, large_rows):
+    Varve shares DuckDB's optimiser, and so its mistakes. Without `optimize` they show, but DuckDB is much slower.
+    """
+
+    def __init__(self, dsn, seed, large_rows, optimize=True):
         self.seed = seed
+        self.optimize = optimize
         self.varve = psycopg.connect(dsn, autocommit=True, cursor_factory=psycopg.RawCursor)
         self.varve.execute(f"SET statement_timeout = '{VARVE_TIMEOUT_S}s'")
         self.duck = duckdb.connect(config={"threads": 1, "memory_limit": "4GB", "temp_directory": ""})
@@ -93,7 +97,8 @@ class Comparison(contextlib.AbstractContextManager):
                 self.varve.execute(f"ALTER TABLE {table.name} SET ({table.options})")
         sample_values(table, self.duck)
 
-    def ask_duckdb(self, query, optimizer="enable"):
+    def ask_duckdb(self, query, optimize):
+        optimizer = "enable" if optimize else "disable"
         self.duck.execute(f"SET TimeZone = '{query.time_zone}'; PRAGMA {optimizer}_optimizer")
         timer = threading.Timer(DUCKDB_TIMEOUT_S, self.duck.interrupt)
         timer.start()
@@ -105,7 +110,7 @@ class Comparison(contextlib.AbstractContextManager):
     def ask_without_optimizer(self, query):
         """None for an error."""
         with contextlib.suppress(*DUCKDB_ERRORS):
-            return self.ask_duckdb(query, "disable")
+            return self.ask_duckdb(query, optimize=False)
 
     def ask_varve(self, query):
         self.varve.execute(f"SET TimeZone = '{query.time_zone}'")
@@ -121,7 +126,7 @@ class Comparison(contextlib.AbstractContextManager):
 
     def judge(self, query):
         try:
-            expected = self.ask_duckdb(query)
+            expected = self.ask_duckdb(query, self.optimize)
         except DUCKDB_ERRORS as error:
             return Verdict.SKIPPED, str(error)
         try:

@@ -109,6 +109,8 @@ def random_call(rng, columns):
         # The extremes and zeros of floating-point columns would make the result depend on the order of the rows.
         columns = [column for column in columns if column.type.family != "float"]
     variable = rng.randrange(len(parameters) or 1) if rng.random() < 0.4 else 0
+    if name.startswith("date") and parameters[:1] == ["VARCHAR"]:
+        variable = 1  # The first names a unit.
     arguments = [
         argument(rng, parameter, columns, i != variable and rng.random() < 0.7)
         for i, parameter in enumerate(parameters)

@@ -283,12 +283,13 @@ STEPS = [
 
 
 def number_parameters(sql):
-    numbers = {}
+    values = []
 
     def placeholder(match):
-        return f"${numbers.setdefault(match[1].replace("''", "'"), len(numbers) + 1)}"
+        values.append(match[1].replace("''", "'"))
+        return f"${len(values)}"
 
-    return re.sub(f"{PARAMETER_START}'(.*?)'{PARAMETER_END}", placeholder, sql), tuple(numbers)
+    return re.sub(f"{PARAMETER_START}'(.*?)'{PARAMETER_END}", placeholder, sql), tuple(values)
 
 
 def random_query(seed, number, tables):

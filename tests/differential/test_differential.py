@@ -41,3 +41,12 @@ def test_a_function_never_sees_dictionary_entries_that_were_filtered_out(cluster
     cluster.sql(f"CREATE TABLE events AS {rows}")
     assert cluster.sql("SELECT DISTINCT body ->> 'k' FROM events WHERE is_json") == [("7",)]
     assert cluster.sql("SELECT count(CASE WHEN json_valid(body) THEN body ->> 'k' END) FROM events") == [(500,)]
+
+
+def test_one_text_for_a_whole_row_group_becomes_a_struct_with_a_null_field(cluster):
+    nodes = cluster.nodes()
+    cluster.sql("CREATE TABLE notes AS SELECT i, '{a: NULL, b: 1}' AS note FROM range(5000) r(i)")
+    query = "SELECT count(*) FROM notes WHERE note::STRUCT(a INT, b INT) IS DISTINCT FROM {a: NULL, b: i}"
+    for _ in range(10):  # The fault overwrote the heap, which shows only later.
+        assert cluster.sql(query) == [(4999,)]
+    assert cluster.nodes() == nodes

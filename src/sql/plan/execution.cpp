@@ -21,9 +21,9 @@ void DescribeTree(duckdb::LogicalOperator& node, size_t depth, std::vector<std::
 
 Execution::Execution(Workspace& workspace, BoundQuery query) : workspace_(workspace), query_(std::move(query)) {
   query_.plan = duckdb::Optimizer(*query_.binder, workspace_.connection()).Optimize(std::move(query_.plan));
-  ShieldInputsOfTry(*query_.plan);
   PruneScans(*query_.plan);
   fragments_ = Split(*query_.binder, query_.plan, workspace_.split());
+  RepairExpressions(*query_.plan);
 }
 
 Execution::~Execution() {
