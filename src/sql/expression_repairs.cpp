@@ -1,6 +1,7 @@
 #include "sql/expression_repairs.h"
 
 #include <duckdb/common/vector_operations/vector_operations.hpp>
+#include <duckdb/function/cast/cast_function_set.hpp>
 #include <duckdb/function/lambda_functions.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
@@ -58,25 +59,55 @@ void RepairCast(duckdb::BoundCastExpression& cast) {
   });
 }
 
-void Repair(Expression& expression) {
-  duckdb::ExpressionIterator::EnumerateChildren(expression, [](Expression& child) { Repair(child); });
-  if (expression.GetExpressionType() == duckdb::ExpressionType::OPERATOR_TRY) {
-    RepairTry(expression.Cast<duckdb::BoundOperatorExpression>());
-  } else if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST) {
-    RepairCast(expression.Cast<duckdb::BoundCastExpression>());
-  } else if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
-    auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
-    RepairCall(call.function);
-    if (!call.function.bind_lambda || !call.bind_info) return;
-    if (const ExpressionPtr& body = call.bind_info->Cast<duckdb::ListLambdaBindData>().lambda_expr) Repair(*body);
+// Statistics pass through a cast from DATE to TIMESTAMPTZ as if the time zone were UTC, and then prove conditions false
+// that are not. They stop at a cast from TIMESTAMP.
+void RepairZonedDate(duckdb::ClientContext& context, duckdb::BoundCastExpression& cast) {
+  using duckdb::LogicalType;
+  if (cast.child->return_type != LogicalType::DATE || cast.return_type != LogicalType::TIMESTAMP_TZ) return;
+  cast.child =
+      duckdb::BoundCastExpression::AddCastToType(context, std::move(cast.child), LogicalType::TIMESTAMP, cast.try_cast);
+  duckdb::GetCastFunctionInput input(context);
+  cast.bound_cast =
+      duckdb::CastFunctionSet::Get(context).GetCastFunction(LogicalType::TIMESTAMP, cast.return_type, input);
+}
+
+// Children first, and into the bodies of lambdas.
+void VisitTree(Expression& expression, const auto& visit) {
+  duckdb::ExpressionIterator::EnumerateChildren(expression, [&](Expression& child) { VisitTree(child, visit); });
+  if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
+    const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
+    if (call.function.bind_lambda && call.bind_info) {
+      const ExpressionPtr& body = call.bind_info->Cast<duckdb::ListLambdaBindData>().lambda_expr;
+      if (body) VisitTree(*body, visit);
+    }
   }
+  visit(expression);
+}
+
+void ForEachExpression(duckdb::LogicalOperator& plan, const auto& visit) {
+  ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* root) { VisitTree(**root, visit); });
+  });
 }
 
 }  // namespace
 
-void RepairExpressions(duckdb::LogicalOperator& plan) {
-  ForEachOperator(plan, [](duckdb::LogicalOperator& op) {
-    duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [](ExpressionPtr* root) { Repair(**root); });
+void RepairForOptimizer(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
+  ForEachExpression(plan, [&](Expression& expression) {
+    if (expression.GetExpressionClass() != duckdb::ExpressionClass::BOUND_CAST) return;
+    RepairZonedDate(context, expression.Cast<duckdb::BoundCastExpression>());
+  });
+}
+
+void RepairForEvaluation(duckdb::LogicalOperator& plan) {
+  ForEachExpression(plan, [](Expression& expression) {
+    if (expression.GetExpressionType() == duckdb::ExpressionType::OPERATOR_TRY) {
+      RepairTry(expression.Cast<duckdb::BoundOperatorExpression>());
+    } else if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST) {
+      RepairCast(expression.Cast<duckdb::BoundCastExpression>());
+    } else if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
+      RepairCall(expression.Cast<duckdb::BoundFunctionExpression>().function);
+    }
   });
 }
 

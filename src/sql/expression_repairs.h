@@ -4,8 +4,11 @@
 
 namespace varve::sql {
 
-// Steers a plan's expressions around faults in how DuckDB 1.4.3 evaluates them. The repairs do not survive optimising
+// Steers a bound plan's expressions around faults in DuckDB 1.4.3's optimiser.
+void RepairForOptimizer(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
+
+// Steers them around faults in how it evaluates them. The repairs do not survive optimising
 // or serialising, so call it last, wherever the plan runs.
-void RepairExpressions(duckdb::LogicalOperator& plan);
+void RepairForEvaluation(duckdb::LogicalOperator& plan);
 
 }  // namespace varve::sql

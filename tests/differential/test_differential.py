@@ -50,3 +50,12 @@ def test_one_text_for_a_whole_row_group_becomes_a_struct_with_a_null_field(clust
     for _ in range(10):  # The fault overwrote the heap, which shows only later.
         assert cluster.sql(query) == [(4999,)]
     assert cluster.nodes() == nodes
+
+
+@pytest.mark.parametrize("zone", ["Asia/Kathmandu", "America/New_York"])
+def test_a_date_equals_its_midnight_in_every_time_zone(cluster, zone):
+    with cluster.connect(autocommit=False) as session:
+        session.execute(f"SET TimeZone = '{zone}'; CREATE TABLE days AS SELECT DATE '2024-03-08' AS day")
+        for condition in ("day = TIMESTAMPTZ '2024-03-08'", "date_trunc('month', day) = TIMESTAMPTZ '2024-03-01'"):
+            assert session.execute(f"SELECT count(*) FROM days WHERE {condition}").fetchall() == [(1,)]
+        session.rollback()

@@ -20,10 +20,11 @@ void DescribeTree(duckdb::LogicalOperator& node, size_t depth, std::vector<std::
 }  // namespace
 
 Execution::Execution(Workspace& workspace, BoundQuery query) : workspace_(workspace), query_(std::move(query)) {
+  RepairForOptimizer(workspace_.connection(), *query_.plan);
   query_.plan = duckdb::Optimizer(*query_.binder, workspace_.connection()).Optimize(std::move(query_.plan));
   PruneScans(*query_.plan);
   fragments_ = Split(*query_.binder, query_.plan, workspace_.split());
-  RepairExpressions(*query_.plan);
+  RepairForEvaluation(*query_.plan);
 }
 
 Execution::~Execution() {

@@ -34,6 +34,17 @@ const Value* ConstantOf(const Expression& expression) {
   return &expression.Cast<duckdb::BoundConstantExpression>().value;
 }
 
+// A date reaches TIMESTAMPTZ by way of TIMESTAMP, and the two steps count as one.
+const Expression& OperandOf(const duckdb::BoundCastExpression& cast) {
+  const Expression& operand = *cast.child;
+  if (cast.return_type != duckdb::LogicalType::TIMESTAMP_TZ || operand.return_type != duckdb::LogicalType::TIMESTAMP ||
+      operand.GetExpressionClass() != ExpressionClass::BOUND_CAST) {
+    return operand;
+  }
+  const Expression& inner = *operand.Cast<duckdb::BoundCastExpression>().child;
+  return inner.return_type == duckdb::LogicalType::DATE ? inner : operand;
+}
+
 // Turns conditions on one scan's columns into predicates. What it does not understand becomes opaque.
 class Translator {
  public:
@@ -97,7 +108,7 @@ class Translator {
       if (end && end->value->IsNull()) return AnyOf({});
     }
     if (input.GetExpressionClass() == ExpressionClass::BOUND_CAST) {
-      return RangeBeforeCast(*input.Cast<duckdb::BoundCastExpression>().child, lower, upper);
+      return RangeBeforeCast(OperandOf(input.Cast<duckdb::BoundCastExpression>()), lower, upper);
     }
     const auto column = ColumnOf(input);
     if (!column) return {};

@@ -144,7 +144,7 @@ OperatorPtr DecodePlan(ClientContext& context, const pb::FragmentPlan& plan) {
   for (int i = 0; i < plan.exports_size(); ++i) {
     ExportAggregate(root->expressions[i]->Cast<duckdb::BoundAggregateExpression>(), plan.exports(i));
   }
-  RepairExpressions(*root);
+  RepairForEvaluation(*root);
   PushJoinFiltersDown(*duckdb::Binder::CreateBinder(context), *root);
   return root;
 }
