@@ -8,6 +8,7 @@ import subprocess
 
 import psutil
 
+from tests.faults.power import PoweredDisk
 from tests.support.cluster import has_ended, to_flags, wait_until
 
 METAS = ("meta-0", "meta-1", "meta-2")
@@ -21,13 +22,14 @@ STORE_FLAGS = {"store_latency_ms": 27, "store_error_rate": 0.01}
 
 
 class Deployment:
-    def __init__(self, folder, binary, hosts, timing):
+    def __init__(self, folder, binary, hosts, timing, power_loss=False, faketime=None):
         self.folder = folder
         self.hosts = hosts
         self.endpoint = f"http://{hosts.address['store']}:9000"
         self.env = os.environ | {"AWS_ACCESS_KEY_ID": "faults", "AWS_SECRET_ACCESS_KEY": secrets.token_hex(16)}
         self._binary = binary
         self._timing = timing
+        self._faketime = faketime
         self._processes = {}
         self._killed_workers = set()
         self._crashes = []
@@ -38,6 +40,20 @@ class Deployment:
             (folder / name).write_text(text)
         for name in SUPERVISORS:
             hosts.make_disk(self.disk(name))
+        self.store_disk = PoweredDisk(self.disk("store")) if power_loss else None
+        for name in NODES:
+            self.set_clock(name, 0)
+
+    def set_clock(self, name, offset_s):
+        """libfaketime reads the file once a second."""
+        (self.folder / "clock").write_text(f"{offset_s:+}\n")
+        (self.folder / "clock").replace(self.folder / f"{name}.clock")
+
+    def _environment(self, name):
+        if not self._faketime or name not in METAS + COORDINATORS:
+            return self.env
+        clock = {"LD_PRELOAD": self._faketime, "FAKETIME_TIMESTAMP_FILE": str(self.folder / f"{name}.clock")}
+        return self.env | clock | {"FAKETIME_CACHE_DURATION": "1", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
 
     def disk(self, name):
         """All that a node keeps, or a supervisor's workers do. Logs are elsewhere, so they outlive it."""
@@ -69,7 +85,7 @@ class Deployment:
             with self.log(name).open("a") as log:
                 # In our process group, a paused node would get SIGHUP when the shell that started us ends.
                 self._processes[name] = subprocess.Popen(
-                    self._command(name), env=self.env, stdout=log, stderr=log, start_new_session=True
+                    self._command(name), env=self._environment(name), stdout=log, stderr=log, start_new_session=True
                 )
 
     def kill(self, name):

@@ -19,16 +19,17 @@ class Fault:
     name: str
     inject: Any
     harmless: bool
-    needs_isolation: bool
+    needs: str | None  # The option of `run` that provides what it needs.
     seconds: float | None  # How long it lasts, if that is not left to chance.
 
 
 FAULTS = []
+CLOCK_JUMP_S = 60
 
 
-def fault(*, harmless=False, needs_isolation=False, seconds=None):
+def fault(*, harmless=False, needs=None, seconds=None):
     def register(function):
-        FAULTS.append(Fault(function.__name__, contextlib.contextmanager(function), harmless, needs_isolation, seconds))
+        FAULTS.append(Fault(function.__name__, contextlib.contextmanager(function), harmless, needs, seconds))
 
     return register
 
@@ -148,7 +149,7 @@ def corrupt_caches(cluster, random):
     yield
 
 
-@fault(harmless=True, needs_isolation=True)
+@fault(harmless=True, needs="isolated")
 def fill_cache_disk(cluster, random):
     """One worker has to start on the full disk."""
     name = random.choice(SUPERVISORS)
@@ -162,10 +163,27 @@ def fill_cache_disk(cluster, random):
     filler.unlink(missing_ok=True)
 
 
-@fault(harmless=True, needs_isolation=True)
+@fault(harmless=True, needs="isolated")
 def cut_off_replica(cluster, random):
     names = random.choices(METAS, [4, 1, 1])
     yield from cut(cluster, *random.sample([names, others(names)], 2), both_ways=random.random() < 0.5)
+
+
+@fault(harmless=True, needs="faketime")
+def jump_clocks(cluster, random):
+    """Of one, two or all replicas, and of a coordinator: forward or backward, and back again."""
+    names = [*random.sample(METAS, random.randint(1, len(METAS))), random.choice(COORDINATORS)]
+    seconds = random.choice([CLOCK_JUMP_S, -CLOCK_JUMP_S])
+    for name in names:
+        cluster.set_clock(name, seconds)
+    yield
+    for name in names:
+        cluster.set_clock(name, 0)
+
+
+@fault(needs="power_loss")
+def store_loses_power(cluster, _):
+    yield from killed(cluster, ["store"], then=lambda _: cluster.store_disk.lose_power())
 
 
 @fault()
@@ -211,24 +229,30 @@ def kill_all_workers(cluster, _):
 
 @fault()
 def kill_everything(cluster, random):
-    """Only the store keeps its disk."""
-    names = random.sample(NODES, len(NODES))
-    yield from killed(cluster, names, cluster.kill_host, lambda name: name == "store" or empty(cluster.disk(name)))
+    """Only the store keeps its disk, and if that can lose power, only what was synced."""
+
+    def lose_disk(name):
+        if name != "store":
+            empty(cluster.disk(name))
+        elif cluster.store_disk:
+            cluster.store_disk.lose_power()
+
+    yield from killed(cluster, random.sample(NODES, len(NODES)), cluster.kill_host, lose_disk)
 
 
-@fault(needs_isolation=True)
+@fault(needs="isolated")
 def partition(cluster, random):
     side = random.sample(NODES, random.randint(1, len(NODES) // 2))
     yield from cut(cluster, side, others(side), both_ways=True)
 
 
-@fault(needs_isolation=True)
+@fault(needs="isolated")
 def one_way_partition(cluster, random):
     side = random.sample(NODES, random.randint(1, len(NODES) - 1))
     yield from cut(cluster, side, others(side), both_ways=False)
 
 
-@fault(needs_isolation=True)
+@fault(needs="isolated")
 def strand_coordinator(cluster, random):
     """It keeps one replica, the store and the workers: all that it needs to answer from an old version."""
     kept = random.choice(METAS)

@@ -1,11 +1,13 @@
 """Hosts for the nodes: network namespaces around one router, or else addresses on loopback."""
 
+import os
 import random
 import shutil
 import subprocess
 
 # Makes its command root of a private network, mount table and process table, all of which end with it.
-ISOLATION = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+ISOLATION = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+ISOLATION += ["--map-root-user"] if os.geteuid() else []
 NETWORK = "198.18.0"  # Reserved for tests, and seen only inside the namespaces.
 ROUTER = f"{NETWORK}.254"
 # The cache keeps 256 MB of its disk free.
@@ -25,8 +27,6 @@ def why_no_isolation():
 
 
 class LoopbackHosts:
-    isolated = False
-
     def __init__(self, names):
         network = f"127.{random.randrange(100, 250)}.{random.randrange(256)}"
         self.address = {name: f"{network}.{number}" for number, name in enumerate(names, 1)}
@@ -40,8 +40,6 @@ class LoopbackHosts:
 
 class IsolatedHosts:
     """Use it only under ISOLATION. The clients run on the router, so no cut keeps them from a coordinator."""
-
-    isolated = True
 
     def __init__(self, names):
         self.address = {name: f"{NETWORK}.{number}" for number, name in enumerate(names, 1)}

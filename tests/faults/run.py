@@ -17,13 +17,13 @@ from pathlib import Path
 from tests.faults import hosts, sanitizers
 from tests.faults.checker import Checker
 from tests.faults.deployment import NODES, STORE, Deployment
-from tests.faults.faults import FAULTS, save_disks
+from tests.faults.faults import CLOCK_JUMP_S, FAULTS, save_disks
 from tests.faults.record import Recorder, Timing, now, read_record
 from tests.support.cluster import default_binary, to_flags, wait_until
 
 MIXES = {"harmless": [True], "disruptive": [False], "all": [True, False]}
 # Most faults are short. Some outlast a lease, and the 6 s after which a silent link is closed.
-SHORT_S, LONG_S, LONG_SHARE = (0.3, 2), (6.5, 8), 0.2
+SHORT_S, LONG_S, LONG_SHARE = (0.3, 2), 6.5, 0.2
 GAP_S = (0.5, 2)
 OVERTIME_S = 240
 
@@ -32,13 +32,15 @@ class Run:
     def __init__(self, options):
         self._options = options
         self._random = random.Random(options.seed)
-        self._timing = Timing(slack=options.slack)
+        self._timing = Timing(clock_error=Timing.clock_error + (CLOCK_JUMP_S if options.faketime else 0))
         self._record, self._fault_record = options.dir / "record.jsonl", options.dir / "faults.jsonl"
         self._recorder = Recorder(self._fault_record)
         self._record.touch()
         os.environ.update(sanitizers.environment(options.dir))
         machines = hosts.IsolatedHosts(NODES) if options.isolated else hosts.LoopbackHosts(NODES)
-        self._cluster = Deployment(options.dir, options.binary, machines, self._timing)
+        self._cluster = Deployment(
+            options.dir, options.binary, machines, self._timing, options.power_loss, options.faketime
+        )
 
     def run(self):
         try:
@@ -75,15 +77,22 @@ class Run:
         """Every fault once; then more, until the time is up and the clients have done enough."""
         options, began = self._options, now()
         chosen = [fault for fault in FAULTS if fault.harmless in MIXES[options.mix]]
-        chosen = [fault for fault in chosen if options.isolated or not fault.needs_isolation]
+        chosen = [fault for fault in chosen if not fault.needs or getattr(options, fault.needs)]
         chosen = [fault for fault in chosen if not options.only or fault.name in options.only]
-        rounds = (self._random.sample(chosen, len(chosen)) for _ in itertools.count())
+        # The harmless faults come together, so that there are stretches in which nothing may fail.
+        shuffles = (self._random.sample(chosen, len(chosen)) for _ in itertools.count())
+        rounds = (sorted(shuffle, key=lambda fault: not fault.harmless) for shuffle in shuffles)
         for count, fault in enumerate(itertools.chain.from_iterable(rounds), 1):
             self._inject(fault)
             time.sleep(self._random.uniform(*GAP_S))
             overtime = now() - began - options.seconds
             if count >= len(chosen) and overtime > 0 and (overtime > OVERTIME_S or not self._check().shortfalls()):
                 return
+
+    def _draw_seconds(self):
+        if self._random.random() >= LONG_SHARE:
+            return self._random.uniform(*SHORT_S)
+        return LONG_S + (self._options.longest_fault - LONG_S) * self._random.random() ** 4
 
     def _inject(self, fault):
         """A disruptive fault may have a worker killed or paused on top of it."""
@@ -94,8 +103,7 @@ class Run:
                 on_top = self._random.choice([each for each in FAULTS if each.name.endswith("_worker")])
                 extra = on_top.inject(self._cluster, choices)
             with extra:
-                lengths = LONG_S if self._random.random() < LONG_SHARE else SHORT_S
-                time.sleep(fault.seconds or self._random.uniform(*lengths))
+                time.sleep(fault.seconds or self._draw_seconds())
         entry = {"kind": "fault", "name": fault.name, "harmless": fault.harmless, "start": start, "end": now()}
         self._recorder.add(entry)
 
@@ -111,13 +119,19 @@ def main():
     parser.add_argument("--mix", choices=MIXES, default="all")
     parser.add_argument("--only", nargs="+", choices=[fault.name for fault in FAULTS], metavar="FAULT")
     parser.add_argument("--clients", type=int, default=2, help="of each of the nine busy kinds")
-    parser.add_argument("--slack", type=float, default=Timing.slack, help="seconds by which expiry may be late")
+    parser.add_argument("--longest-fault", type=float, default=8, help="seconds")
+    parser.add_argument("--power-loss", action="store_true", help="the store's disk loses power too; needs root")
+    parser.add_argument("--faketime", metavar="LIBRARY", help="clocks jump too; the path of libfaketimeMT.so.1")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
+    if options.power_loss and os.geteuid() and not options.isolated:
+        parser.error("--power-loss needs root")
     if not options.isolated:
         if (reason := hosts.why_no_isolation()) is None:
             command = [*hosts.ISOLATION, sys.executable, "-m", "tests.faults.run", *sys.argv[1:], "--isolated"]
             os.execvp(command[0], command)
+        if options.power_loss:
+            parser.error(f"--power-loss cannot work, because {reason}")
         print(f"No partitions and no full disks, because {reason}")
     options.dir, options.binary = options.dir.resolve(), options.binary.resolve()
     options.dir.mkdir(parents=True)
