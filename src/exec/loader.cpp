@@ -1,5 +1,7 @@
 #include "exec/loader.h"
 
+#include <duckdb/common/type_visitor.hpp>
+
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -11,6 +13,7 @@
 #include "exec/load/exact_cast.h"
 #include "exec/load/table_writer.h"
 #include "exec/load/turns.h"
+#include "sql/column_type.h"
 #include "sql/kernel.h"
 
 namespace varve::exec {
@@ -31,13 +34,17 @@ LoaderOptions WithinMemory(LoaderOptions options) {
 }
 
 std::string Sorted(const std::string& query, const catalog::TableDefinition& table) {
-  std::vector<size_t> positions;
+  std::vector<std::string> keys;
   for (const catalog::ColumnId id : table.options.cluster_by()) {
     const auto column = std::ranges::find(table.columns, id, &catalog::pb::Column::id);
     VARVE_CHECK(column != table.columns.end());
-    positions.push_back(column - table.columns.begin() + 1);
+    const std::string key = fmt::format("#{}", column - table.columns.begin() + 1);
+    // DuckDB rebuilds a column that is itself a key from its sort key, which has no -0.
+    const bool has_floats = duckdb::TypeVisitor::Contains(
+        sql::ParseType(column->type()), [](const duckdb::LogicalType& part) { return part.IsFloating(); });
+    keys.push_back(has_floats ? "[" + key + "]" : key);
   }
-  return positions.empty() ? query : fmt::format("{} ORDER BY {}", query, fmt::join(positions, ", "));
+  return keys.empty() ? query : fmt::format("FROM ({}) ORDER BY {}", query, fmt::join(keys, ", "));
 }
 
 // Whether the rows or the files may be to blame, and not the store, the memory or a cancel.

@@ -83,6 +83,12 @@ ROUNDED_AGGREGATES = [
 ]
 
 
+def cast(text, type):
+    """Without its optimiser, plain DuckDB overwrites its heap on a bare cast to a struct."""
+    value = f"TRY_CAST({text} AS {type.name})"
+    return f"[{value}][1]" if type.family == "struct" else value
+
+
 def compare_safely(a, b, also_across=()):
     """Whether every value of the two types fits the type that DuckDB compares them in."""
     related = a.family == b.family or {a.family, b.family} <= set(also_across)
@@ -120,7 +126,7 @@ class Expressions:
             text = PARAMETER_START + text + PARAMETER_END + "::VARCHAR"
         if rng.random() < 0.15:
             type = rng.choice([other for other in COMMON + RARE if compare_safely(type, other, NUMBERS)])
-        return f"TRY_CAST({text} AS {type.name})"
+        return cast(text, type)
 
     def value(self):
         rng, column = self.rng, self.column()
@@ -128,7 +134,7 @@ class Expressions:
             return column
         general = [("{}::VARCHAR", VARCHAR), ("{} IS NULL", BOOLEAN)]
         if column.type.family != "array":
-            general.append((f"coalesce({{}}, TRY_CAST({quote(self.text_of(column))} AS {column.type.name}))", None))
+            general.append((f"coalesce({{}}, {cast(quote(self.text_of(column)), column.type)})", None))
         template, type = rng.choice(FUNCTIONS.get(column.type.family, []) * 2 + general)
         sql = f"({template.replace('{}', column.name, 1)})"
         keeps_values = type is None or type.family == column.type.family

@@ -46,7 +46,7 @@ def test_a_function_never_sees_dictionary_entries_that_were_filtered_out(cluster
 def test_one_text_for_a_whole_row_group_becomes_a_struct_with_a_null_field(cluster):
     nodes = cluster.nodes()
     cluster.sql("CREATE TABLE notes AS SELECT i, '{a: NULL, b: 1}' AS note FROM range(5000) r(i)")
-    query = "SELECT count(*) FROM notes WHERE note::STRUCT(a INT, b INT) IS DISTINCT FROM {a: NULL, b: i}"
+    query = "SELECT count(*) FROM notes WHERE TRY_CAST(note AS STRUCT(a INT, b INT)) IS DISTINCT FROM {a: NULL, b: i}"
     for _ in range(10):  # The fault overwrote the heap, which shows only later.
         assert cluster.sql(query) == [(4999,)]
     assert cluster.nodes() == nodes
@@ -59,3 +59,10 @@ def test_a_date_equals_its_midnight_in_every_time_zone(cluster, zone):
         for condition in ("day = TIMESTAMPTZ '2024-03-08'", "date_trunc('month', day) = TIMESTAMPTZ '2024-03-01'"):
             assert session.execute(f"SELECT count(*) FROM days WHERE {condition}").fetchall() == [(1,)]
         session.rollback()
+
+
+def test_clustering_by_a_float_keeps_the_sign_of_zero(cluster):
+    cluster.sql("CREATE TABLE zeros (x DOUBLE)")
+    cluster.sql("ALTER TABLE zeros SET (cluster_by = 'x')")
+    cluster.sql("INSERT INTO zeros VALUES (NULL), ('1'), ('-0.0'), ('-1')")
+    assert cluster.sql("SELECT x::VARCHAR FROM zeros") == [("-1.0",), ("-0.0",), ("1.0",), (None,)]
