@@ -18,8 +18,6 @@
 namespace varve::sql {
 namespace {
 
-using duckdb::Expression;
-
 // Where DuckDB says that an overload of these cannot fail, it is right.
 constexpr auto kTrustedFunctions = std::to_array<std::string_view>({
     "+",           "-",         "*",     "/",         "//",         "%",        "floor",         "ceil",
@@ -71,14 +69,24 @@ void RepairZonedDate(duckdb::ClientContext& context, duckdb::BoundCastExpression
       duckdb::CastFunctionSet::Get(context).GetCastFunction(LogicalType::TIMESTAMP, cast.return_type, input);
 }
 
+// Comparing a cast with a constant becomes comparing its operand, which forgets the NULLs of a TRY_CAST. Those rules do
+// not look inside a COALESCE.
+void RepairTryCast(ExpressionPtr& cast) {
+  if (!cast->Cast<duckdb::BoundCastExpression>().try_cast || cast->return_type.IsNested()) return;
+  auto cover =
+      duckdb::make_uniq<duckdb::BoundOperatorExpression>(duckdb::ExpressionType::OPERATOR_COALESCE, cast->return_type);
+  cover->children.push_back(std::move(cast));
+  cast = std::move(cover);
+}
+
 // Children first, and into the bodies of lambdas.
-void VisitTree(Expression& expression, const auto& visit) {
-  duckdb::ExpressionIterator::EnumerateChildren(expression, [&](Expression& child) { VisitTree(child, visit); });
-  if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
-    const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
+void VisitTree(ExpressionPtr& expression, const auto& visit) {
+  duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](ExpressionPtr& child) { VisitTree(child, visit); });
+  if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
+    auto& call = expression->Cast<duckdb::BoundFunctionExpression>();
     if (call.function.bind_lambda && call.bind_info) {
-      const ExpressionPtr& body = call.bind_info->Cast<duckdb::ListLambdaBindData>().lambda_expr;
-      if (body) VisitTree(*body, visit);
+      ExpressionPtr& body = call.bind_info->Cast<duckdb::ListLambdaBindData>().lambda_expr;
+      if (body) VisitTree(body, visit);
     }
   }
   visit(expression);
@@ -86,27 +94,28 @@ void VisitTree(Expression& expression, const auto& visit) {
 
 void ForEachExpression(duckdb::LogicalOperator& plan, const auto& visit) {
   ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
-    duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* root) { VisitTree(**root, visit); });
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* root) { VisitTree(*root, visit); });
   });
 }
 
 }  // namespace
 
 void RepairForOptimizer(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
-  ForEachExpression(plan, [&](Expression& expression) {
-    if (expression.GetExpressionClass() != duckdb::ExpressionClass::BOUND_CAST) return;
-    RepairZonedDate(context, expression.Cast<duckdb::BoundCastExpression>());
+  ForEachExpression(plan, [&](ExpressionPtr& expression) {
+    if (expression->GetExpressionClass() != duckdb::ExpressionClass::BOUND_CAST) return;
+    RepairZonedDate(context, expression->Cast<duckdb::BoundCastExpression>());
+    RepairTryCast(expression);
   });
 }
 
 void RepairForEvaluation(duckdb::LogicalOperator& plan) {
-  ForEachExpression(plan, [](Expression& expression) {
-    if (expression.GetExpressionType() == duckdb::ExpressionType::OPERATOR_TRY) {
-      RepairTry(expression.Cast<duckdb::BoundOperatorExpression>());
-    } else if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST) {
-      RepairCast(expression.Cast<duckdb::BoundCastExpression>());
-    } else if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
-      RepairCall(expression.Cast<duckdb::BoundFunctionExpression>().function);
+  ForEachExpression(plan, [](ExpressionPtr& expression) {
+    if (expression->GetExpressionType() == duckdb::ExpressionType::OPERATOR_TRY) {
+      RepairTry(expression->Cast<duckdb::BoundOperatorExpression>());
+    } else if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST) {
+      RepairCast(expression->Cast<duckdb::BoundCastExpression>());
+    } else if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
+      RepairCall(expression->Cast<duckdb::BoundFunctionExpression>().function);
     }
   });
 }

@@ -66,3 +66,9 @@ def test_clustering_by_a_float_keeps_the_sign_of_zero(cluster):
     cluster.sql("ALTER TABLE zeros SET (cluster_by = 'x')")
     cluster.sql("INSERT INTO zeros VALUES (NULL), ('1'), ('-0.0'), ('-1')")
     assert cluster.sql("SELECT x::VARCHAR FROM zeros") == [("-1.0",), ("-0.0",), ("1.0",), (None,)]
+
+
+def test_a_try_cast_that_fails_matches_no_comparison(cluster):
+    cluster.sql("CREATE TABLE wide AS SELECT unnest([1, 10000000000]) AS x")
+    for condition in ("> 0", "<> 5", "NOT IN (5, 6)"):
+        assert cluster.sql(f"SELECT x FROM wide WHERE TRY_CAST(x AS INT) {condition}") == [(1,)]
