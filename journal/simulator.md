@@ -56,6 +56,9 @@ A seed of `meta-chaos` takes about 7 ms of one core. The first 2,000 seeds of ea
 stopped at seed 14322, with the bug that [metadata-log.md](metadata-log.md) describes; 40,000 seeds of the other four
 scenarios passed.
 
+With that fixed, seeds 1 to 1,000,000 of `meta-chaos` passed at commit f6fca7c: 116 minutes of CPU, and 24 minutes on 10
+threads of a shared host. The 40,000 seeds of the other scenarios passed again.
+
 ## Not covered
 
 - The drivers, sockets and threads. `tests/unit/meta` runs those, and passed under ThreadSanitizer.
