@@ -14,8 +14,11 @@ class BatchWriter {
   BatchWriter(duckdb::Allocator& allocator, const duckdb::vector<duckdb::LogicalType>& types);
 
   void Append(duckdb::DataChunk& chunk);
-  // Leaves out the last rows, up to one chunk of them.
-  size_t bytes() const { return stream_.GetPosition(); }
+  // The bytes so far. It ends the current chunk, which may be large if its rows are wide.
+  size_t Measure() {
+    Flush();
+    return stream_.GetPosition();
+  }
   std::string Finish();
 
  private:

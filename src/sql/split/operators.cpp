@@ -31,7 +31,7 @@ BatchSink::BatchSink(duckdb::PhysicalPlan& plan, PhysicalOperator& child)
   children.push_back(child);
 }
 
-size_t BatchSink::bytes() const { return sink_state ? sink_state->Cast<BatchSinkState>().writer.bytes() : 0; }
+size_t BatchSink::bytes() const { return sink_state ? sink_state->Cast<BatchSinkState>().writer.Measure() : 0; }
 
 std::string BatchSink::TakeBatch() {
   const auto state = std::move(sink_state);
