@@ -128,6 +128,14 @@ class Cluster:
     def down(self) -> None:
         self.varve("down")
 
+    def empty_caches(self) -> None:
+        """Restarts the cluster, so that the next reads go to the store even for files that were just written."""
+        folders = [node.dir for node in self.nodes("worker")]
+        self.down()
+        for folder in folders:
+            shutil.rmtree(folder)
+        self.up()
+
     def close(self) -> None:
         """Leaves no process behind, and no temporary folder."""
         try:

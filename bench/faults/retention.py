@@ -37,10 +37,12 @@ def churn(cluster: Cluster, stop: threading.Event) -> int:
 
 
 def outlive_retention(cluster: Cluster, retention_s: float, factor: int) -> None:
-    """The cluster must be new, so that its caches are cold, and have that retention."""
+    """The cluster must be new, and have that retention."""
     with cluster.connect() as db:
         db.execute(f"CREATE TABLE audited WITH (cluster_by = 'n', file_rows = {FILE_ROWS}) AS FROM range({ROWS}) r(n)")
         version = int(db.info.parameter_status("varve.version") or "")
+    # A cached file would hide that the store had lost it.
+    cluster.empty_caches()
     stop = threading.Event()
     with ThreadPoolExecutor() as pool, cluster.connect() as db:
         # Not in a transaction, whose own pin would hide a failure of the query's.

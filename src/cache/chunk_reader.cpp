@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "base/thread_pool.h"
+#include "cache/entry_name.h"
 
 namespace varve::cache {
 namespace {
@@ -16,12 +17,6 @@ namespace {
 constexpr size_t kMaxFetches = 128;
 constexpr size_t kMaxFetchesForPrefetch = 64;
 constexpr uint64_t kMaxBytesForPrefetch = 128 << 20;
-
-// A tag that sets it apart from other kinds of entry, and then the ID's bytes.
-std::string EntryName(const ChunkId& id) {
-  static_assert(std::has_unique_object_representations_v<ChunkId>);
-  return "c" + std::string(reinterpret_cast<const char*>(&id), sizeof id);
-}
 
 std::optional<std::string> AskPeer(const ChunkId& id, const ReadContext& context) try {
   std::optional<std::string> bytes = context.ask_peer ? context.ask_peer(id) : std::nullopt;
@@ -37,6 +32,11 @@ struct Fetch {
 };
 
 }  // namespace
+
+std::string EntryName(const ChunkId& id) {
+  static_assert(std::has_unique_object_representations_v<store::ByteRange>);
+  return EntryName(EntryKind::kChunk, id.file, {reinterpret_cast<const char*>(&id.range), sizeof id.range});
+}
 
 struct ChunkReader::State {
   State(const ChunkReaderOptions& options, std::shared_ptr<store::ObjectStore> store)
@@ -103,7 +103,7 @@ Chunk ChunkReader::Read(const ChunkId& id, const std::shared_ptr<ReadContext>& c
   const std::string name = EntryName(id);
   std::optional<Chunk> chunk = state_->cache.Get(name);
   if (!chunk) chunk = state_->AwaitFetch(id, name, context);
-  if (state_->cache.Touch(name)) context->bytes_from_cache += id.range.length;
+  if (Touch(id, *context)) context->bytes_from_cache += id.range.length;
   return std::move(*chunk);
 }
 
@@ -118,8 +118,10 @@ void ChunkReader::Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<R
   }
 }
 
-std::optional<Chunk> ChunkReader::ReadIfCached(const ChunkId& id) { return state_->cache.Get(EntryName(id)); }
+bool ChunkReader::Touch(const ChunkId& id, const ReadContext& context) {
+  return state_->cache.Touch(EntryName(id), context.is_joined && context.is_joined(id.file));
+}
 
-uint64_t ChunkReader::cached_bytes() const { return state_->cache.disk_bytes(); }
+DiskCache& ChunkReader::cache() { return state_->cache; }
 
 }  // namespace varve::cache

@@ -22,6 +22,8 @@ struct ChunkId {
   store::ByteRange range;
 };
 
+std::string EntryName(const ChunkId& id);
+
 // The reads of one scan. A prefetched chunk counts under its source, and not again when it is first read.
 struct ReadContext {
   std::atomic<uint64_t> bytes_from_cache = 0;
@@ -29,6 +31,8 @@ struct ReadContext {
   std::atomic<uint64_t> bytes_from_store = 0;
   // If set, a miss asks this before the store. It may block briefly, and gives nothing if no peer has the chunk.
   std::function<std::optional<std::string>(const ChunkId&)> ask_peer;
+  // If set, says whether the scan reads a file for a joined table.
+  std::function<bool(catalog::FileId)> is_joined;
   Cancellation cancel;
 };
 
@@ -45,10 +49,10 @@ class ChunkReader {
   Chunk Read(const ChunkId& id, const std::shared_ptr<ReadContext>& context);
   // Starts fetching the missing chunks in parallel. Never blocks; past a bound on fetches in flight it does nothing.
   void Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context);
-  // For peers: never goes to the store.
-  std::optional<Chunk> ReadIfCached(const ChunkId& id);
+  // Counts a use, for a reader that keeps what it made of the chunk. Says whether it was a reuse.
+  bool Touch(const ChunkId& id, const ReadContext& context);
 
-  uint64_t cached_bytes() const;
+  DiskCache& cache();
 
  private:
   struct State;

@@ -48,10 +48,10 @@ std::optional<Chunk> DiskCache::Get(std::string_view name) {
   }
 }
 
-bool DiskCache::Touch(std::string_view name) {
+bool DiskCache::Touch(std::string_view name, bool joined) {
   const std::shared_lock lock(mutex_);
   const bool reused_in_memory = in_memory_.Touch(name);
-  return on_disk_.Touch(name) || reused_in_memory;
+  return on_disk_.Touch(name, joined) || reused_in_memory;
 }
 
 bool DiskCache::Contains(std::string_view name) const {
@@ -60,13 +60,25 @@ bool DiskCache::Contains(std::string_view name) const {
 }
 
 void DiskCache::Put(std::string_view name, const Chunk& chunk) {
-  VARVE_CHECK(name.size() <= kMaxNameBytes);
-  try {
-    KeepOnDisk(name, chunk.bytes);
-  } catch (const std::filesystem::filesystem_error& fault) {
-    NoteDiskFault(fault);
-  }
+  Adopt(name, chunk.bytes, {});
   KeepInMemory(name, chunk);
+}
+
+void DiskCache::Adopt(std::string_view name, std::string_view content, Heat heat) try {
+  VARVE_CHECK(name.size() <= kMaxNameBytes);
+  KeepOnDisk(name, content, heat);
+} catch (const std::filesystem::filesystem_error& fault) {
+  NoteDiskFault(fault);
+}
+
+void DiskCache::ForEach(const std::function<void(std::string_view, uint64_t, Heat)>& visit) const {
+  const std::shared_lock lock(mutex_);
+  on_disk_.ForEach([&](std::string_view name, EntryFile file, Heat heat) { visit(name, file.content_bytes, heat); });
+}
+
+void DiskCache::Cool() {
+  const std::shared_lock lock(mutex_);
+  on_disk_.Cool();
 }
 
 uint64_t DiskCache::disk_bytes() const {
@@ -79,7 +91,7 @@ void DiskCache::Restore() try {
     if (on_disk_.Find(name) != nullptr || !on_disk_.Admits(file.content_bytes)) {
       folder_.Remove(name, file);
     } else {
-      on_disk_.Insert(std::move(name), file.DiskBytes(), file, /*proven=*/true);
+      on_disk_.Insert(std::move(name), file.DiskBytes(), file, {.uses = Heat::kHotUses});
     }
   }
   ShrinkDisk(options_.capacity_bytes);
@@ -99,7 +111,7 @@ void DiskCache::KeepInMemory(std::string_view name, const Chunk& chunk) {
   in_memory_.Insert(std::string(name), bytes, chunk);
 }
 
-void DiskCache::KeepOnDisk(std::string_view name, std::string_view content) {
+void DiskCache::KeepOnDisk(std::string_view name, std::string_view content, Heat heat) {
   const EntryFile file{.id = RandomId(), .content_bytes = content.size()};
   if (!on_disk_.Admits(file.DiskBytes()) || !Reserve(file.DiskBytes())) return;
   bool keep = true;
@@ -113,7 +125,7 @@ void DiskCache::KeepOnDisk(std::string_view name, std::string_view content) {
     const std::lock_guard lock(mutex_);
     bytes_being_written_ -= file.DiskBytes();
     keep = keep && on_disk_.Find(name) == nullptr;
-    if (keep) on_disk_.Insert(std::string(name), file.DiskBytes(), file);
+    if (keep) on_disk_.Insert(std::string(name), file.DiskBytes(), file, heat);
   }
   if (!keep) folder_.Remove(name, file);
 }

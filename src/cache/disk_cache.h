@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <shared_mutex>
 #include <string>
@@ -35,18 +36,26 @@ class DiskCache {
   // Does not count as a use.
   std::optional<Chunk> Get(std::string_view name);
   // Counts a use, and says whether it was a reuse: the first use after Put is not. Only reuse keeps an entry.
-  bool Touch(std::string_view name);
+  bool Touch(std::string_view name, bool joined = false);
   // Without a look at the disk, so Get may still miss.
   bool Contains(std::string_view name) const;
   // Keeps `chunk` if it can.
   void Put(std::string_view name, const Chunk& chunk);
+  // For an entry that was used elsewhere. It goes to the disk only, until it is read.
+  void Adopt(std::string_view name, std::string_view content, Heat heat);
+
+  // The entries on disk. `visit` must be quick, and must not call the cache.
+  void ForEach(const std::function<void(std::string_view name, uint64_t bytes, Heat)>& visit) const;
+  // Makes the uses so far count half, so that yesterday's favourites do not stay the hottest.
+  void Cool();
 
   uint64_t disk_bytes() const;
+  uint64_t capacity_bytes() const { return options_.capacity_bytes; }
 
  private:
   void Restore();
   void KeepInMemory(std::string_view name, const Chunk& chunk);
-  void KeepOnDisk(std::string_view name, std::string_view content);
+  void KeepOnDisk(std::string_view name, std::string_view content, Heat heat);
   // Evicts until `bytes` more fit, and counts them as being written.
   bool Reserve(uint64_t bytes);
   void ShrinkDisk(uint64_t limit);

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
+#include <concepts>
 #include <cstdint>
 #include <deque>
 #include <list>
@@ -12,6 +14,7 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "cache/heat.h"
 
 namespace varve::cache {
 
@@ -38,20 +41,33 @@ class EvictionMap {
   }
 
   // Records a use, and says whether it was a reuse. The first use is the one that the entry was inserted for.
-  bool Touch(std::string_view name) const {
+  bool Touch(std::string_view name, bool joined = false) const {
     const auto found = index_.find(name);
     if (found == index_.end()) return false;
     Entry& entry = *found->second;
-    if (!entry.used && !entry.used.exchange(true)) return false;
+    if (entry.joined != joined) entry.joined = joined;
+    if (entry.uses < kMaxUses && entry.uses++ == 0) return false;
     if (const int credit = entry.credit; credit < kMaxCredit) entry.credit = credit + 1;  // A race may lose a use.
     return true;
   }
 
-  // `name` must be absent. `proven` skips probation, for an entry that was in use before a restart.
-  void Insert(std::string name, uint64_t bytes, Value value, bool proven = false) {
-    const bool in_main = proven || ghosts_.contains(HashBytes(name));
+  // Halves every entry's uses, but never to none.
+  void Cool() const {
+    for (const auto& [name, entry] : index_) entry->uses -= entry->uses / 2;
+  }
+
+  void ForEach(std::invocable<std::string_view, const Value&, Heat> auto visit) const {
+    for (const Queue* queue : {&main_, &probation_}) {
+      for (const Entry& entry : queue->entries) visit(entry.name, entry.value, Heat{entry.uses, entry.joined});
+    }
+  }
+
+  // `name` must be absent. An entry that is hot already, from another worker or before a restart, skips probation.
+  void Insert(std::string name, uint64_t bytes, Value value, Heat heat = {}) {
+    const int credit = heat.hot() ? std::min<uint32_t>(heat.uses - Heat::kHotUses, kMaxCredit) : 0;
+    const bool in_main = heat.hot() || ghosts_.contains(HashBytes(name));
     Queue& queue = in_main ? main_ : probation_;
-    queue.entries.emplace_back(std::move(name), std::move(value), bytes, in_main, proven);
+    queue.entries.emplace_back(std::move(name), std::move(value), bytes, in_main, heat.joined, heat.uses, credit);
     queue.bytes += bytes;
     index_.emplace(queue.entries.back().name, std::prev(queue.entries.end()));
   }
@@ -79,13 +95,15 @@ class EvictionMap {
   static constexpr uint64_t kProbationDivisor = 10;
   static constexpr uint64_t kMinEntriesThatFit = 4;
   static constexpr int kMaxCredit = 3;
+  static constexpr uint32_t kMaxUses = 1 << 30;
 
   struct Entry {
     std::string name;
     Value value;
     uint64_t bytes;
     bool in_main;
-    std::atomic<bool> used;
+    std::atomic<bool> joined;
+    std::atomic<uint32_t> uses;
     std::atomic<int> credit = 0;  // The trips through the main queue that its reuses have earned.
   };
   struct Queue {

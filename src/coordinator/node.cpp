@@ -1,5 +1,6 @@
 #include "coordinator/node.h"
 
+#include "coordinator/scan/owner_warmer.h"
 #include "coordinator/session.h"
 #include "pgwire/server.h"
 #include "placement/new_member.h"
@@ -12,7 +13,10 @@ struct Node::State : pgwire::Backend {
         verifier(pgwire::MakeScramVerifier(options.admin_password)),
         meta({options.name, options.replicas, options.secret}, store),
         engine({scratch / "query", options.memory_bytes / 2}),
-        loader({scratch / "load", options.memory_bytes / 2, options.load_threads}, store),
+        warmer(options.secret),
+        loader({scratch / "load", options.memory_bytes / 2, options.load_threads,
+                std::bind_front(&OwnerWarmer::Warm, &warmer)},
+               store),
         dispatcher(loop, options.secret),
         cluster(options.name, options.secret, queries, meta),
         services{meta, engine, loader, dispatcher, queries, cluster, scratch / "copy"} {}
@@ -36,6 +40,7 @@ struct Node::State : pgwire::Backend {
   net::EventLoop loop;
   meta::Client meta;
   sql::Engine engine;
+  OwnerWarmer warmer;
   exec::Loader loader;
   Dispatcher dispatcher;
   QueryLog queries;
@@ -55,6 +60,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
   state.directory.emplace(state.loop, options.replicas, options.secret,
                           [&state](std::shared_ptr<const placement::Roster> roster) {
                             state.dispatcher.OnRoster(*roster);
+                            state.warmer.OnRoster(roster);
                             state.cluster.OnRoster(std::move(roster));
                           });
   state.directory->Announce(placement::NewMember(placement::pb::Member::COORDINATOR, options.name,

@@ -59,8 +59,10 @@ struct Loader::State {
                                              .memory_bytes = options.memory_bytes / 8 * 5,
                                              .threads = options.threads})
                               .get()),
-        resources{
-            .store = std::move(store), .encoder_threads = options.threads, .encoder_bytes = options.memory_bytes / 10},
+        resources{.store = std::move(store),
+                  .encoder_threads = options.threads,
+                  .encoder_bytes = options.memory_bytes / 10,
+                  .on_file = options.on_file},
         read_ahead_bytes(std::min(options.memory_bytes / 6, options.threads * kReadAheadPerThread)),
         small_load_bytes(options.memory_bytes / kSmallLoadsPerMemory) {
     RegisterExactCast(*database.instance);

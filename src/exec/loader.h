@@ -9,6 +9,7 @@
 
 #include "base/cancel.h"
 #include "catalog/snapshot.h"
+#include "exec/written_file.h"
 #include "sql/engine.h"
 #include "store/object_store.h"
 
@@ -29,6 +30,8 @@ struct LoaderOptions {
   std::filesystem::path scratch_dir;
   uint64_t memory_bytes = 0;
   size_t threads = 1;
+  // If set, it is shown the first few hundred MB of each write, before they are uploaded.
+  WrittenFileWatcher on_file;
 };
 
 // Rewrites rows as table files (sorted by cluster_by, cut at the target size, with statistics) and puts them in the

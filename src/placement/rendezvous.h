@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -28,6 +29,12 @@ constexpr size_t Owner(catalog::FileId file, std::span<const WorkerSeed> workers
     }
   }
   return owner;
+}
+
+// Whether `worker` would own the file among `workers` and itself. Far quicker than Owner when it does not.
+constexpr bool Wins(catalog::FileId file, WorkerSeed worker, std::span<const WorkerSeed> workers) {
+  const uint64_t score = Score(file, worker);
+  return std::ranges::none_of(workers, [&](WorkerSeed other) { return Score(file, other) > score; });
 }
 
 }  // namespace varve::placement

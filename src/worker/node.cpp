@@ -6,6 +6,7 @@
 #include "placement/directory_client.h"
 #include "placement/new_member.h"
 #include "store/database_id.h"
+#include "worker/handover/handover.h"
 #include "worker/scan_service.h"
 #include "worker/services.h"
 
@@ -16,31 +17,42 @@ constexpr Duration kDrainPatience = 3s;
 constexpr Duration kStorePause = 250ms;
 // Of the worker's memory, for chunks that were verified and are kept in RAM.
 constexpr uint64_t kChunkMemoryDivisor = 4;
+// In and out together. Copying costs about a core for each GB/s, so this takes a few percent of a worker.
+constexpr uint64_t kHandoverBytesPerThreadSecond = 32 << 20;
+constexpr Duration kCoolingPeriod = 10min;
 
 // All that needs to know which database the cache belongs to.
 struct Work {
   Work(const NodeOptions& options, std::string database, std::shared_ptr<store::ObjectStore> store,
-       net::EventLoop& loop, net::Server& server)
-      : peers(options.secret),
+       net::EventLoop& loop, net::Server& server, Neighbours& neighbours)
+      : caller(options.secret),
+        peers(caller, neighbours),
         reader({.dir = options.dir / "cache",
                 .capacity_bytes = options.cache_bytes,
                 .memory_bytes = options.memory_bytes / kChunkMemoryDivisor,
                 .scope = std::move(database)},
                std::move(store)),
+        shelf(reader.cache(), neighbours, options.threads * kHandoverBytesPerThreadSecond),
+        handover(shelf, neighbours, caller),
         executor(
             {EmptiedDir(options.dir / "scratch"), options.memory_bytes - options.memory_bytes / kChunkMemoryDivisor},
             reader),
         scans(loop, server, executor, peers, options.threads) {
-    ServeChunks(server, reader);
+    ServeChunks(server, reader, peers);
+    server.ServeCalls(kHandoverService, std::bind_front(&Shelf::Answer, &shelf));
+    loop.Every(kCoolingPeriod, [this] { reader.cache().Cool(); });
     server.ServeCalls(kUsageService, [this](const std::string&) {
       pb::Usage usage;
-      usage.set_cache_bytes(reader.cached_bytes());
+      usage.set_cache_bytes(reader.cache().disk_bytes());
       return usage.SerializeAsString();
     });
   }
 
+  net::Caller caller;
   PeerReads peers;
   cache::ChunkReader reader;
+  Shelf shelf;
+  Handover handover;
   exec::Executor executor;
   ScanService scans;
 };
@@ -62,7 +74,8 @@ std::optional<std::string> AwaitDatabase(store::ObjectStore& store, const std::s
 struct Node::State {
   explicit State(const NodeOptions& options)
       : server(std::in_place, loop, options.listen, options.secret),
-        directory(loop, options.replicas, options.secret),
+        neighbours(options.name, options.warehouse),
+        directory(loop, options.replicas, options.secret, [this](const auto& roster) { neighbours.OnRoster(*roster); }),
         self(placement::NewMember(placement::pb::Member::WORKER, options.name, server->address(),
                                   options.advertised_host)) {
     self.set_warehouse(options.warehouse);
@@ -76,8 +89,14 @@ struct Node::State {
     server.reset();
   }
 
+  void Announce(placement::pb::Member::State state) {
+    self.set_state(state);
+    directory.Announce(self);
+  }
+
   net::EventLoop loop;
   std::optional<net::Server> server;
+  Neighbours neighbours;
   placement::DirectoryClient directory;
   placement::pb::Member self;
   std::optional<Work> work;
@@ -89,9 +108,11 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store) : sta
   state_->starter = std::jthread([&state = *state_, options, store](const std::stop_token& stop) {
     const std::optional<std::string> database = AwaitDatabase(*store, stop);
     if (!database) return;
-    state.work.emplace(options, *database, store, state.loop, *state.server);
-    state.directory.Announce(state.self);
+    state.work.emplace(options, *database, store, state.loop, *state.server, state.neighbours);
     state.working = true;
+    state.Announce(placement::pb::Member::WARMING);
+    state.work->handover.Join(stop);
+    if (!stop.stop_requested()) state.Announce(placement::pb::Member::READY);
   });
 }
 
@@ -99,8 +120,9 @@ Node::~Node() = default;
 
 void Node::Drain() {
   if (!state_->working) return;
-  state_->self.set_state(placement::pb::Member::DRAINING);
-  state_->directory.Announce(state_->self);
+  state_->starter = {};
+  state_->Announce(placement::pb::Member::DRAINING);
+  state_->work->handover.Leave();
   state_->work->scans.Drain(kDrainPatience);
 }
 

@@ -24,13 +24,14 @@ struct NodeOptions {
   uint64_t cache_bytes = 0;
 };
 
-// A worker process's content. It joins its warehouse once it has reached the store.
+// A worker process's content. Once it has reached the store it joins its warehouse, warming at first.
 class Node {
  public:
   Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store);
   ~Node();
 
-  // Tells coordinators to send no more work, and waits a bounded time for the work in hand.
+  // Hands the cache over, then tells coordinators to send no more work and finishes what is in hand. Takes a bounded
+  // time.
   void Drain();
   net::Address address() const;
 

@@ -1,6 +1,7 @@
 #include "worker/peer_reads.h"
 
 #include "base/error.h"
+#include "worker/handover/calls.h"
 #include "worker/scan.pb.h"
 #include "worker/services.h"
 
@@ -13,21 +14,19 @@ constexpr Duration kShunFor = 2s;
 
 }  // namespace
 
-void ServeChunks(net::Server& server, cache::ChunkReader& reader) {
-  server.ServeCalls(kChunkService, [&reader](std::string bytes) {
+void ServeChunks(net::Server& server, cache::ChunkReader& reader, PeerReads& peers) {
+  server.ServeCalls(kChunkService, [&reader, &peers](std::string bytes) {
     pb::ChunkRequest request;
     if (!request.ParseFromString(bytes)) throw Error(sqlstate::kProtocolViolation, "malformed chunk request");
     const cache::ChunkId chunk{request.file(), {request.offset(), request.length()}};
-    return std::string(reader.Read(chunk, std::make_shared<cache::ReadContext>()).bytes);
+    const auto reads = std::make_shared<cache::ReadContext>();
+    reads->ask_peer = std::bind_front(&PeerReads::ReadOwn, &peers);
+    return std::string(reader.Read(chunk, reads).bytes);
   });
 }
 
-std::optional<std::string> PeerReads::Ask(const std::string& owner, const cache::ChunkId& chunk) {
-  {
-    const std::lock_guard lock(mutex_);
-    std::erase_if(shunned_until_, [now = Now()](const auto& entry) { return entry.second <= now; });
-    if (shunned_until_.contains(owner)) return std::nullopt;
-  }
+std::optional<std::string> PeerReads::ReadThrough(const std::string& owner, const cache::ChunkId& chunk) {
+  if (Shunned(owner)) return std::nullopt;
   pb::ChunkRequest request;
   request.set_file(chunk.file);
   request.set_offset(chunk.range.offset);
@@ -35,10 +34,39 @@ std::optional<std::string> PeerReads::Ask(const std::string& owner, const cache:
   try {
     return caller_.Call(net::Address::Parse(owner), kChunkService, request.SerializeAsString(), kPatience).get();
   } catch (const Error&) {
-    const std::lock_guard lock(mutex_);
-    shunned_until_[owner] = Now() + kShunFor;
+    Shun(owner);
     return std::nullopt;
   }
+}
+
+std::optional<std::string> PeerReads::ReadOwn(const cache::ChunkId& chunk) {
+  pb::HandoverRequest request;
+  request.mutable_read()->add_entries()->set_name(cache::EntryName(chunk));
+  for (const std::string& holder : neighbours_.OtherHolders(chunk.file)) {
+    if (Shunned(holder)) continue;
+    std::optional<pb::Entries> reply = HandoverCall(caller_, holder, request, kPatience).Await();
+    if (!reply) Shun(holder);
+    if (reply && reply->entries_size() > 0) return std::move(*reply->mutable_entries(0)->mutable_content());
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> PeerReads::ReadJoined(const cache::ChunkId& chunk) {
+  const Neighbours::View view = neighbours_.view();
+  const placement::pb::Member* owner = view->serving.OwnerOf(chunk.file);
+  if (owner == nullptr || owner->name() == neighbours_.self()) return ReadOwn(chunk);
+  return ReadThrough(owner->address(), chunk);
+}
+
+bool PeerReads::Shunned(const std::string& peer) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(shunned_until_, [now = Now()](const auto& entry) { return entry.second <= now; });
+  return shunned_until_.contains(peer);
+}
+
+void PeerReads::Shun(const std::string& peer) {
+  const std::lock_guard lock(mutex_);
+  shunned_until_[peer] = Now() + kShunFor;
 }
 
 }  // namespace varve::worker

@@ -9,25 +9,34 @@
 #include "cache/chunk_reader.h"
 #include "net/caller.h"
 #include "net/server.h"
+#include "worker/handover/neighbours.h"
 
 namespace varve::worker {
 
-// Lets a thief read through a file's owner, so that stealing adds no store reads: the owner fetches each chunk once.
-// Thread-safe.
+// Where a cache miss looks before the store. Each read is empty if the peer lacks the chunk, fails or is slow; after
+// the last two, that peer is left alone for a while. Thread-safe.
 class PeerReads {
  public:
-  explicit PeerReads(std::string secret) : caller_(std::move(secret)) {}
+  PeerReads(net::Caller& caller, const Neighbours& neighbours) : caller_(caller), neighbours_(neighbours) {}
 
-  // Empty if the owner fails or is slow; it is then left alone for a while.
-  std::optional<std::string> Ask(const std::string& owner, const cache::ChunkId& chunk);
+  // Of another worker's file. The owner fetches it if need be, so a warehouse reads each chunk from the store once.
+  std::optional<std::string> ReadThrough(const std::string& owner, const cache::ChunkId& chunk);
+  // Of this worker's file, from the caches of its owners before or after a resize.
+  std::optional<std::string> ReadOwn(const cache::ChunkId& chunk);
+  // Of a joined table's file, for which the coordinator names no owner.
+  std::optional<std::string> ReadJoined(const cache::ChunkId& chunk);
 
  private:
-  net::Caller caller_;
+  bool Shunned(const std::string& peer);
+  void Shun(const std::string& peer);
+
+  net::Caller& caller_;
+  const Neighbours& neighbours_;
   std::mutex mutex_;
   std::map<std::string, Instant> shunned_until_;
 };
 
-// The owner's side.
-void ServeChunks(net::Server& server, cache::ChunkReader& reader);
+// The owner's side of ReadThrough.
+void ServeChunks(net::Server& server, cache::ChunkReader& reader, PeerReads& peers);
 
 }  // namespace varve::worker

@@ -10,16 +10,13 @@ namespace {
 // Unique while the link is open, which is as long as the queue knows it.
 LinkId IdOf(const net::LinkPtr& link) { return std::bit_cast<uintptr_t>(link.get()); }
 
-// Which worker to ask for each file that this one scans without owning it. Fetches may outlive their scan.
+// The files that a scan has assigned to this worker, each with its owner's address unless that is this worker. Whatever
+// else the scan reads is of a joined table. Fetches may outlive their scan.
 class Owners {
  public:
   void Set(catalog::FileId file, const std::string& owner) {
     const std::lock_guard lock(mutex_);
-    if (owner.empty()) {
-      owners_.erase(file);
-    } else {
-      owners_[file] = owner;
-    }
+    owners_[file] = owner;
   }
 
   std::optional<std::string> Find(catalog::FileId file) {
@@ -38,8 +35,11 @@ class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_s
  public:
   OpenScan(ScanService& service, std::string plan) : service_(service), plan_(std::move(plan)) {
     reads_->ask_peer = [owners = owners_, &peers = service.peers_](const cache::ChunkId& chunk) {
-      return owners->Find(chunk.file).and_then([&](const std::string& owner) { return peers.Ask(owner, chunk); });
+      const std::optional<std::string> owner = owners->Find(chunk.file);
+      if (!owner) return peers.ReadJoined(chunk);
+      return owner->empty() ? peers.ReadOwn(chunk) : peers.ReadThrough(*owner, chunk);
     };
+    reads_->is_joined = [owners = owners_](catalog::FileId file) { return !owners->Find(file); };
   }
 
   void OnWork(const pb::FileWork& work) override { owners_->Set(work.file().id(), work.owner()); }

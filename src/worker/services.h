@@ -2,11 +2,12 @@
 
 #include "base/time.h"
 
-// What a worker serves on its port. The messages are in scan.proto.
+// What a worker serves on its port. The messages are in scan.proto and handover.proto.
 namespace varve::worker {
 
 inline constexpr const char* kScanService = "scan";
 inline constexpr const char* kChunkService = "chunk";
+inline constexpr const char* kHandoverService = "handover";
 inline constexpr const char* kUsageService = "usage";
 
 inline constexpr Duration kHeartbeatPeriod = 50ms;

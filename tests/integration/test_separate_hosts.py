@@ -146,6 +146,37 @@ def test_supervisors_share_a_warehouse_and_cover_for_each_other(hosts):
     hosts.await_workers(names(4))
 
 
+def test_a_later_host_adds_room_and_a_lone_worker_joins_and_all_get_their_share_of_the_cache(hosts):
+    def scan():
+        """Gives the bytes that came from the store."""
+        query = "SELECT sum(x) FROM t WHERE x % 2 = 1"
+        assert hosts.sql(query) == [(3000**2,)]
+        return hosts.sql(f"SELECT arg_max(bytes_from_store, started_at) FROM sys.queries WHERE sql = '{query}'")[0][0]
+
+    def add_host(name, number, slots):
+        hosts.start("host", name, worker_slots=slots, listen=hosts.host(number), cache_size="1GB", worker_threads=1)
+
+    names = [f"worker-main-{i}" for i in range(5)]
+    add_host("host-a", 40, slots=2)
+    hosts.start_core(workers=5)
+    hosts.await_workers(names[:2])
+    hosts.sql("CREATE TABLE t WITH (file_rows = 50, auto_compact = false) AS SELECT range AS x FROM range(6000)")
+    scan()
+
+    add_host("host-b", 41, slots=4)
+    hosts.start("worker", "lone", name="lone", listen=f"{hosts.host(42)}:0")
+    hosts.await_workers(["lone", *names])
+    assert hosts.workers_of("host-b") == set(names[2:])
+    owning_hosts = "SELECT DISTINCT split_part(address, ':', 1) FROM sys.files JOIN sys.workers ON owner = name"
+    assert sorted(hosts.sql(owning_hosts)) == [(hosts.host(number),) for number in (40, 41, 42)]
+    assert scan() == 0
+
+    assert hosts.stop("lone") == 0
+    hosts.sql("ALTER WAREHOUSE main SET SIZE = 2")
+    hosts.await_workers(names[:2])
+    assert scan() == 0
+
+
 def test_up_uses_an_external_store_and_takes_it_over_only_when_told(hosts, make_cluster):
     hosts.start_store()
     with pytest.raises(CommandError, match="AWS_ACCESS_KEY_ID"):

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 #include <set>
 #include <sstream>
 
@@ -24,14 +25,25 @@ class ScanCoordinator : coordinator::ScanEffects {
     if (std::ranges::any_of(links, [&](const auto& entry) { return entry.second.worker == &worker; })) return;
     const auto link = std::make_shared<ScanLink>(world_, process, worker.process, max_delay);
     links[id] = {link, &worker};
-    scheduler_.AddWorker(id, {.name = worker.process.name()}, world_.now());
+    links[id].warming = world_.now() < worker.warming_until;
+    scheduler_.AddWorker(id, {.name = worker.process.name(), .warming = links[id].warming}, world_.now());
     link->OnClose(ScanLink::kCoordinator, [this, id] {
       links.erase(id);
       scheduler_.RemoveWorker(id, world_.now());
     });
     worker.Accept(id, link, [this, id](worker::pb::FromWorker message) {
+      links.at(id).last_heard = world_.now();
+      links.at(id).draining |= message.status().draining();
       scheduler_.Receive(id, std::move(message), world_.now());
     });
+  }
+
+  // Learns which workers have become ready.
+  void ReadRoster() {
+    for (auto& [id, link] : links) {
+      link.warming = link.warming && world_.now() < link.worker->warming_until;
+      scheduler_.SetWarming(id, link.warming);
+    }
   }
 
   void StartScan(bool may_fail) {
@@ -61,6 +73,9 @@ class ScanCoordinator : coordinator::ScanEffects {
   struct Connection {
     std::shared_ptr<ScanLink> link;
     ScanWorker* worker;
+    bool warming = false;
+    bool draining = false;
+    std::optional<Instant> last_heard;
   };
 
   Process process;
@@ -77,7 +92,16 @@ class ScanCoordinator : coordinator::ScanEffects {
     bool may_fail = false;
   };
 
+  size_t CountSurelyReady() const {
+    return std::ranges::count_if(links | std::views::values, [&](const Connection& link) {
+      return !link.warming && !link.draining && link.last_heard > world_.now() - 4 * worker::kHeartbeatPeriod;
+    });
+  }
+
   void Send(coordinator::WorkerId id, const worker::pb::ToWorker& message) override {
+    // One ready worker is not enough, since units that it has just failed go to any other.
+    if (message.has_assign() && links.at(id).warming && CountSurelyReady() > 1)
+      throw Breach("a warming worker got work");
     links.at(id).link->Send(ScanLink::kWorker,
                             [worker = links.at(id).worker, id, message] { worker->Receive(id, message); });
   }

@@ -1,4 +1,5 @@
-// Scans while workers are killed, paused, slowed, drained and cut off. Some workers never wake from a pause.
+// Scans while workers are killed, paused, slowed, drained and cut off. Some workers never wake from a pause,
+// and some never finish warming.
 
 #include <deque>
 
@@ -9,6 +10,7 @@ namespace varve::sim {
 namespace {
 
 constexpr Duration kStorm = 3s;
+constexpr Duration kResizing = 30s;
 constexpr Duration kLongestFault = 2s;
 
 class ScanCluster {
@@ -23,21 +25,48 @@ class ScanCluster {
     for (uint64_t i = 1 + random_.Below(6); i > 0; --i) {
       ScanWorker& worker = workers_.emplace_back(world, fmt::format("worker-{}", i));
       worker.padding_bytes = random_.OneOf({0, 3000});
-      worker.Start();
+      Start(worker);
     }
     KeepConnecting();
   }
 
-  void Run() {
+  void RunFaults() {
+    StartScans();
+    for (uint64_t i = random_.Below(25); i > 0; --i) world_.After(random_.Between(0s, kStorm), [this] { Fault(); });
+    world_.RunFor(kStorm + kLongestFault);
+    AwaitEnd();
+  }
+
+  // Every worker leaves and joins again and again, perhaps too soon to finish any unit.
+  void RunResizes() {
+    StartScans();
+    const Duration unit_time = random_.OneOf<Duration>({50ms, 20s});
+    for (ScanWorker& worker : workers_) {
+      worker.unit_time = unit_time;
+      for (Duration at{}; at < kResizing; at += kLongestFault + random_.Between(1ms, 1s)) {
+        world_.After(at, [this, &worker] { Leave(worker, random_.Between(4 * max_delay_, kLongestFault)); });
+      }
+    }
+    world_.RunFor(kResizing + kLongestFault);
+    // Once more, or a unit that began just now could take half an hour.
+    for (ScanWorker& worker : workers_) {
+      worker.unit_time = 5ms;
+      Leave(worker, kLongestFault);
+    }
+    AwaitEnd();
+  }
+
+ private:
+  void StartScans() {
     for (uint64_t i = 1 + random_.Below(8); i > 0; --i) {
       world_.After(random_.Between(0s, kStorm), [this] {
         ScanCoordinator& coordinator = random_.Among(coordinators_);
         coordinator.process.Run([this, &coordinator] { coordinator.StartScan(store_faults_); });
       });
     }
-    for (uint64_t i = random_.Below(25); i > 0; --i) world_.After(random_.Between(0s, kStorm), [this] { Fault(); });
-    world_.RunFor(kStorm + kLongestFault);
+  }
 
+  void AwaitEnd() {
     const auto scans_ended = [&] { return std::ranges::all_of(coordinators_, &ScanCoordinator::done); };
     if (!world_.RunUntil(scans_ended, 10min)) throw Breach("a scan never ended");
     const auto workers_clean = [&] {
@@ -47,9 +76,9 @@ class ScanCluster {
     if (!world_.RunUntil(workers_clean, 1min)) throw Breach("a worker kept a scan that had ended");
   }
 
- private:
   void KeepConnecting() {
     for (ScanCoordinator& coordinator : coordinators_) {
+      if (!coordinator.process.paused()) coordinator.ReadRoster();
       for (ScanWorker& worker : workers_) coordinator.Connect(worker, ++last_link_, max_delay_);
     }
     world_.After(250ms, [this] { KeepConnecting(); });
@@ -74,8 +103,7 @@ class ScanCluster {
         worker.unit_time = random_.OneOf<Duration>({5ms, 50ms, 300ms});
         return;
       case 5:
-        worker.process.Run([&worker] { worker.queue().Drain(); });
-        return world_.After(duration / 2, [=, this, &worker] { Restart(worker, duration / 2); });
+        return Leave(worker, duration);
       case 6:
         worker.reaches_store = !store_faults_;
         return world_.After(duration, [&worker] { worker.reaches_store = true; });
@@ -84,10 +112,21 @@ class ScanCluster {
     }
   }
 
+  void Start(ScanWorker& worker) {
+    worker.warming_until = world_.now() + random_.OneOf<Duration>({0s, 0s, 300ms, 2s, 24h});
+    worker.Start();
+  }
+
+  // It drains for half of `duration`, and is away for the rest.
+  void Leave(ScanWorker& worker, Duration duration) {
+    worker.process.Run([&worker] { worker.queue().Drain(); });
+    world_.After(duration / 2, [=, this, &worker] { Restart(worker, duration / 2); });
+  }
+
   void Restart(ScanWorker& worker, Duration down_for) {
     if (!worker.process.up()) return;
     worker.Crash(random_.OneOf<Duration>({1ms, 5s}));
-    world_.After(down_for, [&worker] { worker.Start(); });
+    world_.After(down_for, [this, &worker] { Start(worker); });
   }
 
   void Pause(Process& process, Duration duration) {
@@ -109,7 +148,8 @@ class ScanCluster {
   coordinator::WorkerId last_link_ = 0;
 };
 
-const NamedScenario scan("scan", [](World& world) { ScanCluster(world).Run(); });
+const NamedScenario scan("scan", [](World& world) { ScanCluster(world).RunFaults(); });
+const NamedScenario resizes("scan-resizes", [](World& world) { ScanCluster(world).RunResizes(); });
 
 }  // namespace
 }  // namespace varve::sim

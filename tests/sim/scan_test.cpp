@@ -10,6 +10,12 @@ TEST(ScanSimulation, CountsEveryRowGroupOnce) {
   EXPECT_FALSE(failure) << "seed " << failure->seed << ": " << failure->reason;
 }
 
+TEST(ScanSimulation, FinishesHoweverOftenTheWarehouseResizes) {
+  const auto failure = RunSeeds(Scenarios().at("scan-resizes"), {.seeds = 1'000, .threads = 2});
+  EXPECT_FALSE(failure) << "seed " << failure->seed << ": " << failure->reason;
+  EXPECT_TRUE(RunSeeds(Scenarios().at("scan-resizes"), {.seeds = 1'000, .threads = 2, .sabotage = "forgive-resizes"}));
+}
+
 class ScanSabotage : public ::testing::TestWithParam<const char*> {};
 
 TEST_P(ScanSabotage, IsCaught) {
@@ -18,7 +24,7 @@ TEST_P(ScanSabotage, IsCaught) {
 
 INSTANTIATE_TEST_SUITE_P(Rules, ScanSabotage,
                          ::testing::Values("reject-overlap", "reject-repeated-unit", "reissue-rejected", "reissue-lost",
-                                           "reissue-silent"));
+                                           "reissue-silent", "use-warming", "spare-warming"));
 
 }  // namespace
 }  // namespace varve::sim

@@ -51,6 +51,7 @@ class ScanWorker : worker::ScanQueue::Effects {
   Duration unit_time = 5ms;
   size_t padding_bytes = 0;
   bool reaches_store = true;
+  Instant warming_until;
 
  private:
   struct NoAttachment : worker::ScanQueue::Attachment {

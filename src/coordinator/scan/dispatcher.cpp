@@ -81,7 +81,10 @@ void Dispatcher::OnRoster(const placement::Roster& roster) {
   }
   for (const auto& [name, member] : listed) {
     const auto [entry, is_new] = connections_.try_emplace(name, *member);
-    if (is_new) Connect(entry->second);
+    Connection& connection = entry->second;
+    connection.member.set_state(member->state());
+    if (is_new) Connect(connection);
+    if (connection.id != kNobody) scheduler_.SetWarming(connection.id, connection.warming());
   }
 }
 
@@ -92,6 +95,7 @@ void Dispatcher::Connect(Connection& connection) {
     connection.id = ++last_worker_;
     links_[connection.id] = link;
     scheduler_.AddWorker(connection.id, {member.name(), member.warehouse(), member.address()}, Now());
+    scheduler_.SetWarming(connection.id, connection.warming());
   };
   handlers.on_message = [this, &connection](const net::LinkPtr&, std::string bytes) {
     worker::pb::FromWorker message;

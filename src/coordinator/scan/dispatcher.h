@@ -34,6 +34,8 @@ class Dispatcher : ScanEffects {
   class Stream;
 
   struct Connection {
+    bool warming() const { return member.state() == placement::pb::Member::WARMING; }
+
     placement::pb::Member member;
     std::unique_ptr<net::Peer> peer;
     WorkerId id = kNobody;  // While the link is open.

@@ -118,9 +118,12 @@ void Scan::Consumed(WorkerId worker, size_t bytes, Instant now) {
   effects_.Send(worker, message);
 }
 
-void Scan::OnWorkerLost(WorkerId worker, const std::string& name, Instant now) {
+void Scan::OnWorkerLost(WorkerId worker, const Worker& lost, Instant now) {
   if (!attempts_.contains(worker)) return;
-  if (!ledger_.HeldBy(worker).empty() && ++losses_[name] > kMostLossesOfOneWorker) {
+  const std::string& name = lost.name;
+  // However often a resize takes a worker away, that says nothing about the query.
+  const bool expected = lost.draining && !Sabotaged("forgive-resizes");
+  if (!expected && !ledger_.HeldBy(worker).empty() && ++losses_[name] > kMostLossesOfOneWorker) {
     attempts_.erase(worker);
     return End(Error(sqlstate::kUnavailable, "{} was lost {} times while it ran this query", name, losses_[name]));
   }

@@ -42,7 +42,7 @@ class Scan {
   void NoteProgress(WorkerId worker, uint32_t open_units);
   void Consumed(WorkerId worker, size_t bytes, Instant now);
   // Its link has closed, and it has left `workers`.
-  void OnWorkerLost(WorkerId worker, const std::string& name, Instant now);
+  void OnWorkerLost(WorkerId worker, const Worker& lost, Instant now);
   // Issues units that nobody holds, or that a silent worker does.
   void Tick(Instant now);
   // Tells the workers to forget the scan.

@@ -19,7 +19,7 @@ void Scheduler::AddWorker(WorkerId id, Worker worker, Instant now) {
 
 void Scheduler::RemoveWorker(WorkerId id, Instant now) {
   const auto lost = workers_.extract(id);
-  for (auto& [scan_id, scan] : scans_) scan.OnWorkerLost(id, lost.mapped().name, now);
+  for (auto& [scan_id, scan] : scans_) scan.OnWorkerLost(id, lost.mapped(), now);
   ForgetEndedScans();
 }
 
@@ -80,7 +80,7 @@ void Scheduler::FindSilentWorkers(Instant now) {
 void Scheduler::MatchThieves(Instant now) {
   std::vector<WorkerId> thieves;
   for (const auto& [id, worker] : workers_) {
-    if (worker.idle && worker.usable()) thieves.push_back(id);
+    if (worker.idle && worker.ready()) thieves.push_back(id);
   }
   if (thieves.empty()) return;
 

@@ -15,6 +15,7 @@ class Scheduler {
   explicit Scheduler(ScanEffects& effects) : effects_(effects) {}
 
   void AddWorker(WorkerId id, Worker worker, Instant now);
+  void SetWarming(WorkerId id, bool warming) { workers_.at(id).warming = warming; }
   void RemoveWorker(WorkerId id, Instant now);
   void Receive(WorkerId from, worker::pb::FromWorker message, Instant now);
 

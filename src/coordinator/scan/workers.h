@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
 
+#include "base/sabotage.h"
 #include "base/time.h"
 #include "coordinator/scan/ledger.h"
 #include "placement/rendezvous.h"
@@ -17,24 +19,31 @@ struct Worker {
 
   Instant last_heard;
   bool idle = false;  // For every coordinator's queries, as far as we know.
+  bool warming = false;
   bool draining = false;
   bool silent = false;  // It had work and stopped speaking: paused, cut off or dead.
 
   bool usable() const { return !draining && !silent; }
+  bool ready() const { return usable() && (!warming || Sabotaged("spare-warming")); }
 };
 
 // The workers that a coordinator has a link to.
 using Workers = std::map<WorkerId, Worker>;
 
 // Places files on the usable workers of one warehouse, so a missing worker's files go to their runners-up.
+// Warming workers count only when there is no other.
 class Owners {
  public:
   Owners(const Workers& workers, const std::string& warehouse, WorkerId except = kNobody) {
-    for (const auto& [id, worker] : workers) {
-      if (id == except || !worker.usable() || worker.warehouse != warehouse) continue;
-      ids_.push_back(id);
-      seeds_.push_back(placement::SeedOf(worker.name));
-    }
+    const auto gather = [&](auto counts) {
+      for (const auto& [id, worker] : workers) {
+        if (id == except || !std::invoke(counts, worker) || worker.warehouse != warehouse) continue;
+        ids_.push_back(id);
+        seeds_.push_back(placement::SeedOf(worker.name));
+      }
+    };
+    gather(&Worker::ready);
+    if (ids_.empty() && !Sabotaged("use-warming")) gather(&Worker::usable);
   }
 
   size_t size() const { return ids_.size(); }

@@ -4,12 +4,15 @@
 
 #include "base/files.h"
 #include "exec/load/parquet_format.h"
+#include "exec/scan/footer.h"
 
 namespace varve::exec {
 namespace {
 
 constexpr size_t kMaxUploadsPerLoad = WriteResources::kUploadThreads / 2;
 constexpr uint64_t kMaxUploadBytesPerLoad = 4 * kFileBytes;
+// A larger write is a backfill, and most of it will not be read soon.
+constexpr uint64_t kMostShownBytes = 256 << 20;
 constexpr uint32_t kTailBytes = 8;  // The footer's length and the magic.
 
 void Measure(const std::filesystem::path& path, catalog::pb::DataFile& entry) {
@@ -26,6 +29,7 @@ FileWriter::FileWriter(duckdb::ClientContext& context, WriteResources& resources
                        std::filesystem::path scratch_dir, const Cancellation& cancel)
     : context_(context),
       store_(*resources.store),
+      on_file_(resources.on_file),
       target_(target),
       scratch_dir_(std::move(scratch_dir)),
       cancel_(cancel),
@@ -58,11 +62,20 @@ void FileWriter::EndFile() {
 
   while (uploads_.full() || uploads_.oldest_is_done()) uploads_.TakeOldest();
   cancel_.ThrowIfCanceled();
+  Show(entry);
   uploads_.Submit(entry.bytes(), [&store = store_, key = catalog::DataKey(entry.id()), path = open_->path] {
     store.PutFile(key, path);
     std::filesystem::remove(path);
   });
   open_.reset();
+}
+
+void FileWriter::Show(const catalog::pb::DataFile& entry) {
+  if (!on_file_ || shown_bytes_ >= kMostShownBytes) return;
+  shown_bytes_ += entry.bytes();
+  File content(open_->path, O_RDONLY);
+  std::vector<store::ByteRange> chunks = CachedRanges(entry, content);
+  on_file_({entry.id(), std::move(content), std::move(chunks)});
 }
 
 std::vector<catalog::pb::NewFile> FileWriter::Finish() {

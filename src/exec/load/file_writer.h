@@ -16,6 +16,7 @@ struct WriteResources {
   std::shared_ptr<store::ObjectStore> store;
   size_t encoder_threads = 1;
   uint64_t encoder_bytes = 0;  // For each load: the decoded rows that may wait or be at work.
+  WrittenFileWatcher on_file;
   ThreadPool encoders{encoder_threads};
   ThreadPool uploaders{kUploadThreads};
 
@@ -42,13 +43,17 @@ class FileWriter {
     uint64_t rows = 0;
   };
 
+  void Show(const catalog::pb::DataFile& entry);
+
   duckdb::ClientContext& context_;
   store::ObjectStore& store_;
+  const WrittenFileWatcher& on_file_;
   const WriteTarget& target_;
   const std::filesystem::path scratch_dir_;
   const Cancellation& cancel_;
   std::optional<OpenFile> open_;
   std::vector<catalog::pb::NewFile> files_;
+  uint64_t shown_bytes_ = 0;
   OrderedTasks<void> uploads_;
 };
 

@@ -9,6 +9,15 @@
 
 namespace varve::exec {
 
+inline bool IsOneChunk(const catalog::pb::DataFile& file) {
+  constexpr uint64_t kOneChunkBytes = 128 << 10;
+  return file.bytes() <= kOneChunkBytes;
+}
+
+inline store::ByteRange FooterRange(const catalog::pb::DataFile& file) {
+  return {file.bytes() - file.footer_bytes(), file.footer_bytes()};
+}
+
 // One scan's access to one table file. A small file is fetched and cached as a single chunk, which saves a round trip
 // to the store and a request for each column; any other by its footer and its column chunks. For one thread.
 class FileBytes {
@@ -17,17 +26,19 @@ class FileBytes {
       : reader_(reader), file_(file), reads_(std::move(reads)) {}
 
   const catalog::pb::DataFile& file() const { return file_; }
-  bool is_one_chunk() const { return file_.bytes() <= kOneChunkBytes; }
-  store::ByteRange footer_range() const { return {file_.bytes() - file_.footer_bytes(), file_.footer_bytes()}; }
+  bool is_one_chunk() const { return IsOneChunk(file_); }
+  store::ByteRange footer_range() const { return FooterRange(file_); }
 
   // `range` is the footer or a column chunk.
   cache::Chunk Read(store::ByteRange range);
   // Never blocks.
   void Prefetch(std::span<const store::ByteRange> ranges);
+  // Counts a use of the footer without reading it, so that it stays cached, and is handed over, with the columns.
+  void TouchFooter() {
+    if (!is_one_chunk()) reader_.Touch({file_.id(), footer_range()}, *reads_);
+  }
 
  private:
-  static constexpr uint64_t kOneChunkBytes = 128 << 10;
-
   cache::ChunkId WholeFile() const { return {file_.id(), {0, file_.bytes()}}; }
 
   cache::ChunkReader& reader_;

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "exec/scan/file_bytes.h"
 
 namespace varve::exec {
 namespace {
@@ -76,6 +77,17 @@ Footer ParseFooter(const catalog::pb::DataFile& file, std::string_view bytes, Fi
     ThrowDamaged(file, "its rows differ from those that were committed");
   }
   return footer;
+}
+
+std::vector<store::ByteRange> CachedRanges(const catalog::pb::DataFile& file, const File& content) {
+  if (IsOneChunk(file)) return {{0, file.bytes()}};
+  std::vector<store::ByteRange> ranges = {FooterRange(file)};
+  std::string footer(file.footer_bytes(), '\0');
+  content.ReadAt(ranges.front().offset, footer);
+  for (duckdb_parquet::RowGroup& group : Decode(file, footer).row_groups) {
+    for (duckdb_parquet::ColumnChunk& column : group.columns) ranges.push_back(Summarize(column.meta_data).range);
+  }
+  return ranges;
 }
 
 }  // namespace varve::exec

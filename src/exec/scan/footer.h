@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/files.h"
 #include "catalog/write.pb.h"
 #include "exec/scan/file_schema.h"
 #include "store/object_store.h"
@@ -42,5 +43,8 @@ struct Footer {
 
 // `bytes` are the last footer_bytes of `file`. Throws XX001 if they do not describe it.
 Footer ParseFooter(const catalog::pb::DataFile& file, std::string_view bytes, FileSchemas& schemas);
+
+// All that scans may ask the cache for, of a file that has just been written: the footer first.
+std::vector<store::ByteRange> CachedRanges(const catalog::pb::DataFile& file, const File& content);
 
 }  // namespace varve::exec

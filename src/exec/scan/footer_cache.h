@@ -18,7 +18,10 @@ class FooterCache {
 
   std::shared_ptr<const Footer> Get(FileBytes& bytes) {
     const catalog::pb::DataFile& file = bytes.file();
-    if (auto footer = Find(file.id())) return footer;
+    if (auto footer = Find(file.id())) {
+      bytes.TouchFooter();
+      return footer;
+    }
     auto footer = std::make_shared<const Footer>(ParseFooter(file, bytes.Read(bytes.footer_range()).bytes, schemas_));
     footers_.Insert(file.id(), footer, footer->memory_bytes);
     return footer;

@@ -97,9 +97,9 @@ TEST_F(ChunkReaderTest, CountsEachReadUnderItsSource) {
 TEST_F(ChunkReaderTest, IsWarmAfterARestartAndServesPeersWithoutTheStore) {
   Read(0);
   Restart(store_);
-  EXPECT_EQ(reader_->cached_bytes(), 4096U);
-  EXPECT_EQ(reader_->ReadIfCached(IdOf(0)).value().bytes, file_.substr(0, kChunkBytes));
-  EXPECT_FALSE(reader_->ReadIfCached(IdOf(1)));
+  EXPECT_EQ(reader_->cache().disk_bytes(), 4096U);
+  EXPECT_EQ(reader_->cache().Get(EntryName(IdOf(0))).value().bytes, file_.substr(0, kChunkBytes));
+  EXPECT_FALSE(reader_->cache().Get(EntryName(IdOf(1))));
   const auto context = NewContext();
   EXPECT_EQ(Read(0, context), "right");
   EXPECT_EQ(context->bytes_from_cache, kChunkBytes);
@@ -161,11 +161,11 @@ TEST_F(ChunkReaderTest, ReadingAPrefetchedChunkDoesNotMakeItHot) {
   for (uint64_t chunk = kHot; chunk < kChunks; ++chunk) {
     const auto scan = NewContext();
     Prefetch(chunk, 1, scan);
-    while (!reader_->ReadIfCached(IdOf(chunk))) std::this_thread::yield();
+    while (!reader_->cache().Get(EntryName(IdOf(chunk)))) std::this_thread::yield();
     EXPECT_EQ(Read(chunk, scan), "right");
   }
   Restart(store_);
-  for (uint64_t chunk = 0; chunk < kHot; ++chunk) EXPECT_TRUE(reader_->ReadIfCached(IdOf(chunk))) << chunk;
+  for (uint64_t chunk = 0; chunk < kHot; ++chunk) EXPECT_TRUE(reader_->cache().Get(EntryName(IdOf(chunk)))) << chunk;
 }
 
 TEST_F(ChunkReaderTest, IdenticalColdScansOfAFaultyStoreFetchEachChunkOnce) {

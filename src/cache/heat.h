@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+
+namespace varve::cache {
+
+// How an entry has been used. It travels with the entry to another worker.
+struct Heat {
+  static constexpr uint32_t kHotUses = 2;
+
+  bool hot() const { return uses >= kHotUses; }
+
+  uint32_t uses = 0;    // Older ones count for less.
+  bool joined = false;  // Last read for a joined table, which every worker reads, and not only its owner.
+};
+
+}  // namespace varve::cache

@@ -1,0 +1,81 @@
+#include "coordinator/scan/owner_warmer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cache/chunk_reader.h"
+#include "placement/warehouse_view.h"
+#include "worker/handover/calls.h"
+#include "worker/handover/plan.h"
+
+namespace varve::coordinator {
+namespace {
+
+// Each holds a descriptor, and its space on the disk.
+constexpr size_t kMostWaitingFiles = 256;
+constexpr uint64_t kMostWaitingBytes = 1 << 30;
+
+// Takes about one batch from the front of `chunks`.
+worker::pb::HandoverRequest NextBatch(const exec::WrittenFile& file, std::span<const store::ByteRange>& chunks) {
+  worker::pb::HandoverRequest request;
+  for (uint64_t bytes = 0; bytes < worker::kBatchBytes && !chunks.empty(); chunks = chunks.subspan(1)) {
+    const store::ByteRange range = chunks.front();
+    worker::pb::Entry& entry = *request.mutable_give()->add_entries();
+    entry.set_name(cache::EntryName({file.id, range}));
+    entry.set_size(range.length);
+    entry.mutable_content()->resize(range.length);
+    file.content.ReadAt(range.offset, *entry.mutable_content());
+    bytes += range.length;
+  }
+  return request;
+}
+
+}  // namespace
+
+void OwnerWarmer::OnRoster(std::shared_ptr<const placement::Roster> roster) {
+  const std::lock_guard lock(mutex_);
+  roster_ = std::move(roster);
+}
+
+void OwnerWarmer::Warm(exec::WrittenFile file) {
+  if (waiting_files_ >= kMostWaitingFiles || waiting_bytes_ >= kMostWaitingBytes) return;
+  uint64_t bytes = 0;
+  for (const store::ByteRange& chunk : file.chunks) bytes += chunk.length;
+  ++waiting_files_;
+  waiting_bytes_ += bytes;
+  pool_.Submit([this, bytes, file = std::move(file)] {
+    try {
+      Give(file, OwnersOf(file.id));
+    } catch (const std::exception& error) {
+      spdlog::warn("cannot warm the owners of file {}: {}", file.id, error.what());
+    }
+    --waiting_files_;
+    waiting_bytes_ -= bytes;
+  });
+}
+
+std::set<std::string> OwnerWarmer::OwnersOf(catalog::FileId file) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const placement::Roster> roster = roster_;
+  lock.unlock();
+  std::set<std::string> addresses;
+  for (const catalog::pb::Warehouse& warehouse : roster->warehouses) {
+    const auto view = placement::WarehouseView::Of(*roster, warehouse.name());
+    for (const placement::pb::Member* owner : {view.serving.OwnerOf(file), view.staying.OwnerOf(file)}) {
+      if (owner != nullptr) addresses.insert(owner->address());
+    }
+  }
+  return addresses;
+}
+
+void OwnerWarmer::Give(const exec::WrittenFile& file, std::set<std::string> owners) {
+  for (std::span<const store::ByteRange> chunks = file.chunks; !chunks.empty() && !owners.empty();) {
+    const worker::pb::HandoverRequest request = NextBatch(file, chunks);
+    std::map<std::string, worker::HandoverCall> calls;
+    for (const std::string& owner : owners) calls.try_emplace(owner, caller_, owner, request);
+    for (auto& [owner, call] : calls) {
+      if (!call.Await()) owners.erase(owner);
+    }
+  }
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/files.h"
+#include "catalog/ids.h"
+#include "store/object_store.h"
+
+namespace varve::exec {
+
+// A table file that is complete on the local disk, and may or may not come to be committed.
+struct WrittenFile {
+  catalog::FileId id = 0;
+  File content;
+  std::vector<store::ByteRange> chunks;  // As scans ask the cache for them.
+};
+
+// Must not block or throw.
+using WrittenFileWatcher = std::function<void(WrittenFile)>;
+
+}  // namespace varve::exec

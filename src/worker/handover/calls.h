@@ -1,0 +1,35 @@
+#pragma once
+
+#include <future>
+#include <optional>
+#include <string>
+
+#include "base/error.h"
+#include "net/caller.h"
+#include "worker/handover.pb.h"
+#include "worker/services.h"
+
+namespace varve::worker {
+
+// A request to another worker's handover service. It is under way from its construction.
+class HandoverCall {
+ public:
+  static constexpr Duration kPatience = 2s;
+
+  HandoverCall(net::Caller& caller, const std::string& address, const pb::HandoverRequest& request,
+               Duration patience = kPatience)
+      : reply_(caller.Call(net::Address::Parse(address), kHandoverService, request.SerializeAsString(), patience)) {}
+
+  // Empty if the worker refused, failed or was slow, which costs only warmth.
+  std::optional<pb::Entries> Await() try {
+    if (pb::Entries entries; entries.ParseFromString(reply_.get())) return entries;
+    return std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+
+ private:
+  std::future<std::string> reply_;
+};
+
+}  // namespace varve::worker

@@ -1,0 +1,42 @@
+#include "worker/handover/neighbours.h"
+
+namespace varve::worker {
+namespace {
+
+// By then the old owners have little left of what they no longer read.
+constexpr Duration kAskPredecessorsFor = 30min;
+
+}  // namespace
+
+void Neighbours::OnRoster(const placement::Roster& roster) {
+  auto view = std::make_shared<const placement::WarehouseView>(placement::WarehouseView::Of(roster, warehouse_));
+  const std::lock_guard lock(mutex_);
+  view_.swap(view);
+  changed_.notify_all();
+}
+
+Neighbours::View Neighbours::view() const {
+  const std::lock_guard lock(mutex_);
+  return view_;
+}
+
+Neighbours::View Neighbours::Await(const std::function<bool(const placement::WarehouseView&)>& enough, Instant deadline,
+                                   const std::stop_token& stop) const {
+  std::unique_lock lock(mutex_);
+  changed_.wait_until(lock, stop, deadline, [&] { return enough(*view_); });
+  return view_;
+}
+
+void Neighbours::SetPredecessors(placement::WorkerSet predecessors) {
+  const std::lock_guard lock(mutex_);
+  predecessors_ = std::move(predecessors);
+  joined_ = Now();
+}
+
+std::vector<std::string> Neighbours::OtherHolders(catalog::FileId file) const {
+  static const placement::WorkerSet nobody;
+  const std::lock_guard lock(mutex_);
+  return placement::OtherHolders(file, self_, *view_, Now() - joined_ < kAskPredecessorsFor ? predecessors_ : nobody);
+}
+
+}  // namespace varve::worker

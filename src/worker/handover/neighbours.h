@@ -1,0 +1,44 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "placement/warehouse_view.h"
+
+namespace varve::worker {
+
+// What a worker knows of the others in its warehouse. Thread-safe.
+class Neighbours {
+ public:
+  using View = std::shared_ptr<const placement::WarehouseView>;
+
+  Neighbours(std::string self, std::string warehouse) : self_(std::move(self)), warehouse_(std::move(warehouse)) {}
+
+  void OnRoster(const placement::Roster& roster);
+
+  const std::string& self() const { return self_; }
+  View view() const;
+  // The view once it is `enough`, or as it is at `deadline` or a stop.
+  View Await(const std::function<bool(const placement::WarehouseView&)>& enough, Instant deadline,
+             const std::stop_token& stop = {}) const;
+
+  // For a while, misses ask the owner among these.
+  void SetPredecessors(placement::WorkerSet predecessors);
+  std::vector<std::string> OtherHolders(catalog::FileId file) const;
+
+ private:
+  const std::string self_;
+  const std::string warehouse_;
+  mutable std::mutex mutex_;
+  mutable std::condition_variable_any changed_;
+  View view_ = std::make_shared<placement::WarehouseView>();
+  placement::WorkerSet predecessors_;
+  Instant joined_;
+};
+
+}  // namespace varve::worker

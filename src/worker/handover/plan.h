@@ -1,0 +1,74 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "worker/handover.pb.h"
+
+// Which cache entries move, in which order and how fast. No I/O and no lock.
+namespace varve::worker {
+
+inline constexpr uint64_t kBatchBytes = 1 << 20;
+
+// An entry, and the address of the worker that it comes from or goes to.
+struct Move {
+  std::string peer;
+  pb::Entry entry;
+};
+
+// Joined tables before all else, since every query on them waits for them.
+bool Hotter(const pb::Entry& a, const pb::Entry& b);
+
+struct Room {
+  // Of a cache that `givers` workers hand entries to at once.
+  static Room Of(uint64_t capacity_bytes, uint64_t used_bytes, size_t givers);
+
+  uint64_t for_hot = 0;
+  uint64_t for_cold = 0;  // Less, since only hot entries are worth evicting others for.
+};
+
+// The hottest moves that fit, hottest first, and one for each name.
+std::vector<Move> ChooseMoves(std::vector<Move> candidates, Room room);
+
+// Deals moves out in batches of about kBatchBytes, each for the peer with the hottest entry left.
+class MoveQueue {
+ public:
+  struct Batch {
+    std::string peer;
+    pb::Entries entries;
+  };
+
+  // Each peer's moves must be hottest first.
+  explicit MoveQueue(std::vector<Move> moves);
+
+  std::optional<Batch> Next();
+  void GiveUp(const std::string& peer) { by_peer_.erase(peer); }
+
+ private:
+  std::map<std::string, std::deque<pb::Entry>> by_peer_;
+};
+
+// Spaces transfers out to a rate. Idle time earns no burst.
+class Pacer {
+ public:
+  explicit Pacer(uint64_t bytes_per_second) : bytes_per_second_(bytes_per_second) {}
+
+  // When these bytes may move.
+  Instant Book(uint64_t bytes, Instant now) {
+    const Instant start = std::max(now, free_at_);
+    free_at_ = start + Duration(1s) * bytes / bytes_per_second_;
+    return start;
+  }
+
+ private:
+  const uint64_t bytes_per_second_;
+  Instant free_at_;
+};
+
+}  // namespace varve::worker

@@ -1,0 +1,117 @@
+#include "worker/handover/shelf.h"
+
+#include <thread>
+
+#include "base/error.h"
+#include "cache/entry_name.h"
+
+namespace varve::worker {
+namespace {
+
+// More than can move in the time that a handover has.
+constexpr size_t kMostListed = 200'000;
+
+}  // namespace
+
+std::string Shelf::Answer(const std::string& request_bytes) {
+  pb::HandoverRequest request;
+  if (!request.ParseFromString(request_bytes)) throw Error(sqlstate::kProtocolViolation, "malformed handover request");
+  if (closed_ && (request.has_offer() || request.has_give())) throw Error(sqlstate::kUnavailable, "it is leaving");
+  switch (request.kind_case()) {
+    case pb::HandoverRequest::kList:
+      return ListFor(request.list()).SerializeAsString();
+    case pb::HandoverRequest::kPull:
+      TakeOut(*request.mutable_pull());
+      return request.pull().SerializeAsString();
+    case pb::HandoverRequest::kRead:
+      Fill(*request.mutable_read());
+      return request.read().SerializeAsString();
+    case pb::HandoverRequest::kOffer:
+      return Accept(request.offer()).SerializeAsString();
+    case pb::HandoverRequest::kGive:
+      PutIn(request.give());
+      return {};
+    default:
+      throw Error(sqlstate::kProtocolViolation, "unknown handover request");
+  }
+}
+
+std::vector<pb::Entry> Shelf::List(const std::function<bool(catalog::FileId, cache::Heat)>& wanted) const {
+  std::vector<pb::Entry> entries;
+  cache_.ForEach([&](std::string_view name, uint64_t bytes, cache::Heat heat) {
+    const std::optional<catalog::FileId> file = cache::FileOfEntry(name);
+    if (!file || !wanted(*file, heat)) return;
+    pb::Entry& entry = entries.emplace_back();
+    entry.set_name(name);
+    entry.set_size(bytes);
+    entry.set_uses(heat.uses);
+    entry.set_joined(heat.joined);
+  });
+  std::ranges::stable_sort(entries, Hotter);
+  entries.resize(std::min(entries.size(), kMostListed));
+  return entries;
+}
+
+pb::Entries Shelf::ListFor(const pb::HandoverRequest::List& request) const {
+  const auto wanted = [&](catalog::FileId file, cache::Heat heat) {
+    return heat.hot() &&
+           ((heat.joined && request.joined()) || placement::Wins(file, request.heir(), request.workers()));
+  };
+  pb::Entries reply;
+  for (pb::Entry& entry : List(wanted)) *reply.add_entries() = std::move(entry);
+  return reply;
+}
+
+std::vector<Move> Shelf::Choose(std::vector<Move> offered, size_t givers) const {
+  std::erase_if(offered, [&](const Move& move) { return cache_.Contains(move.entry.name()); });
+  return ChooseMoves(std::move(offered), Room::Of(cache_.capacity_bytes(), cache_.disk_bytes(), givers));
+}
+
+pb::Entries Shelf::Accept(const pb::Entries& offer) const {
+  std::vector<Move> offered;
+  for (const pb::Entry& entry : offer.entries()) offered.push_back({.entry = entry});
+  pb::Entries reply;
+  for (Move& move : Choose(std::move(offered), neighbours_.view()->draining())) {
+    *reply.add_entries() = std::move(move.entry);
+  }
+  return reply;
+}
+
+uint64_t Shelf::TakeOut(pb::Entries& entries) {
+  const uint64_t bytes = Pace(entries);
+  Fill(entries);
+  return bytes;
+}
+
+uint64_t Shelf::PutIn(const pb::Entries& entries) {
+  const uint64_t bytes = Pace(entries);
+  for (const pb::Entry& entry : entries.entries()) {
+    if (!entry.has_content() || entry.content().size() != entry.size() || cache_.Contains(entry.name())) continue;
+    // It has had its first use, so the next counts as a hit.
+    cache_.Adopt(entry.name(), entry.content(), {std::max(entry.uses(), 1U), entry.joined()});
+  }
+  return bytes;
+}
+
+void Shelf::Fill(pb::Entries& entries) {
+  pb::Entries filled;
+  for (pb::Entry& entry : *entries.mutable_entries()) {
+    const std::optional<cache::Chunk> cached = cache_.Get(entry.name());
+    if (!cached) continue;
+    entry.set_content(cached->bytes);
+    *filled.add_entries() = std::move(entry);
+  }
+  entries = std::move(filled);
+}
+
+uint64_t Shelf::Pace(const pb::Entries& entries) {
+  uint64_t bytes = 0;
+  for (const pb::Entry& entry : entries.entries()) bytes += entry.size();
+  std::unique_lock lock(pacer_mutex_);
+  const Instant start = pacer_.Book(bytes, Now());
+  lock.unlock();
+  std::this_thread::sleep_until(start);
+  return bytes;
+}
+
+}  // namespace varve::worker

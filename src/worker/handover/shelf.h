@@ -1,0 +1,46 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <vector>
+
+#include "cache/disk_cache.h"
+#include "worker/handover/neighbours.h"
+#include "worker/handover/plan.h"
+
+namespace varve::worker {
+
+// A worker's cache as handover sees it: entries to list, take out and put in, all at one bounded rate. Thread-safe.
+class Shelf {
+ public:
+  Shelf(cache::DiskCache& cache, const Neighbours& neighbours, uint64_t bytes_per_second)
+      : cache_(cache), neighbours_(neighbours), pacer_(bytes_per_second) {}
+
+  // The handover service.
+  std::string Answer(const std::string& request_bytes);
+  // From now on it takes nothing from others.
+  void Close() { closed_ = true; }
+
+  // Up to a bound, the hottest entries that are `wanted`, in that order.
+  std::vector<pb::Entry> List(const std::function<bool(catalog::FileId, cache::Heat)>& wanted) const;
+  // Those worth making here, of the moves that `givers` workers offer.
+  std::vector<Move> Choose(std::vector<Move> offered, size_t givers) const;
+  // These two wait for their turn, and return the bytes moved.
+  uint64_t TakeOut(pb::Entries& entries);
+  uint64_t PutIn(const pb::Entries& entries);
+
+ private:
+  pb::Entries ListFor(const pb::HandoverRequest::List& request) const;
+  pb::Entries Accept(const pb::Entries& offer) const;
+  // Adds their content, and drops those that are not cached.
+  void Fill(pb::Entries& entries);
+  uint64_t Pace(const pb::Entries& entries);
+
+  cache::DiskCache& cache_;
+  const Neighbours& neighbours_;
+  std::atomic<bool> closed_ = false;
+  std::mutex pacer_mutex_;
+  Pacer pacer_;
+};
+
+}  // namespace varve::worker

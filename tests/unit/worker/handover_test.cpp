@@ -1,0 +1,133 @@
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "base/files.h"
+#include "cache/entry_name.h"
+#include "worker/handover/shelf.h"
+
+namespace varve::worker {
+namespace {
+
+using Names = std::vector<std::string>;
+
+Move MoveOf(const std::string& peer, const std::string& name, uint64_t size, uint32_t uses, bool joined = false) {
+  Move move{peer};
+  move.entry.set_name(name);
+  move.entry.set_size(size);
+  move.entry.set_uses(uses);
+  move.entry.set_joined(joined);
+  return move;
+}
+
+Names NamesOf(const std::vector<Move>& moves) {
+  Names names;
+  for (const Move& move : moves) names.push_back(move.peer + ":" + move.entry.name());
+  return names;
+}
+
+TEST(HandoverPlan, ChoosesJoinedTablesAndThenTheHottestThatFit) {
+  const std::vector offered = {MoveOf("a", "cold", 10, 1),      MoveOf("a", "warm", 10, 3),
+                               MoveOf("a", "hot", 10, 5),       MoveOf("b", "hot", 10, 50),
+                               MoveOf("b", "too large", 90, 9), MoveOf("b", "joined", 10, 2, true)};
+  EXPECT_EQ(NamesOf(ChooseMoves(offered, {.for_hot = 50, .for_cold = 40})),
+            (Names{"b:joined", "b:hot", "a:warm", "a:cold"}));
+  EXPECT_EQ(NamesOf(ChooseMoves(offered, {.for_hot = 50, .for_cold = 0})), (Names{"b:joined", "b:hot", "a:warm"}));
+}
+
+TEST(HandoverPlan, GiversTogetherReplaceAtMostHalfOfAFullCache) {
+  const Room room = Room::Of(1000, 1000, 10);
+  EXPECT_EQ(room.for_hot, 50);
+  EXPECT_EQ(room.for_cold, 0);
+}
+
+TEST(HandoverPlan, BatchesFollowTheHeatAcrossPeers) {
+  MoveQueue queue({MoveOf("b", "1", kBatchBytes, 9), MoveOf("a", "2", 1, 8), MoveOf("c", "3", kBatchBytes, 7),
+                   MoveOf("b", "4", 1, 6), MoveOf("c", "5", 1, 5), MoveOf("a", "6", 1, 4)});
+  Names batches;
+  while (const auto batch = queue.Next()) {
+    batches.emplace_back();
+    for (const pb::Entry& entry : batch->entries.entries()) batches.back() += entry.name();
+    if (batch->peer == "c") queue.GiveUp("c");
+  }
+  EXPECT_EQ(batches, (Names{"1", "26", "3", "4"}));
+}
+
+TEST(HandoverPlan, PacesToTheRateWithoutSavingUp) {
+  Pacer pacer(1000);
+  const Instant start(1h);
+  EXPECT_EQ(pacer.Book(500, start), start);
+  EXPECT_EQ(pacer.Book(100, start), start + 500ms);
+  EXPECT_EQ(pacer.Book(1000, start + 1min), start + 1min);
+  EXPECT_EQ(pacer.Book(1, start + 1min), start + 61s);
+}
+
+struct Side {
+  pb::Entries Ask(const pb::HandoverRequest& request) {
+    pb::Entries reply;
+    EXPECT_TRUE(reply.ParseFromString(shelf.Answer(request.SerializeAsString())));
+    return reply;
+  }
+
+  ScratchDir dir;
+  cache::DiskCache cache{{.dir = dir.path(), .capacity_bytes = 1 << 20, .spare_disk_bytes = 0}};
+  Neighbours neighbours{"self", "main"};
+  Shelf shelf{cache, neighbours, 1 << 30};
+};
+
+// Of a kind that handover has never heard of.
+std::string NameOf(catalog::FileId file) { return cache::EntryName(cache::EntryKind{'?'}, file, "part"); }
+
+TEST(Shelf, AnHeirPullsTheHotEntriesOfItsFilesWhateverTheirKind) {
+  constexpr catalog::FileId kFiles = 60;
+  const std::vector seeds = {placement::SeedOf("old"), placement::SeedOf("new")};
+  Side old_owner;
+  for (catalog::FileId file = 0; file < kFiles; ++file) {
+    old_owner.cache.Put(NameOf(file), cache::Chunk::Of(std::to_string(file)));
+    for (uint64_t use = 0; use < file % 4; ++use) old_owner.cache.Touch(NameOf(file), /*joined=*/file % 5 == 0);
+  }
+  pb::HandoverRequest request;
+  request.mutable_list()->set_heir(seeds[1]);
+  request.mutable_list()->mutable_workers()->Assign(seeds.begin(), seeds.end());
+  request.mutable_list()->set_joined(true);
+  const pb::Entries listed = old_owner.Ask(request);
+  *request.mutable_pull() = listed;
+  Side heir;
+  heir.shelf.PutIn(old_owner.Ask(request));
+
+  for (catalog::FileId file = 0; file < kFiles; ++file) {
+    const bool due = file % 4 >= 2 && (file % 5 == 0 || placement::Owner(file, seeds) == 1);
+    EXPECT_EQ(heir.cache.Get(NameOf(file)).value_or(cache::Chunk()).bytes, due ? std::to_string(file) : "") << file;
+  }
+  heir.cache.ForEach([](std::string_view name, uint64_t, cache::Heat heat) {
+    EXPECT_EQ(heat.uses, cache::FileOfEntry(name).value() % 4);
+    EXPECT_EQ(heat.joined, cache::FileOfEntry(name).value() % 5 == 0);
+  });
+}
+
+TEST(Shelf, DeclinesWhatItHasAndEverythingOnceItLeaves) {
+  Side side;
+  side.cache.Put(NameOf(1), cache::Chunk::Of("x"));
+  pb::HandoverRequest request;
+  for (const catalog::FileId file : {1, 2})
+    *request.mutable_offer()->add_entries() = MoveOf("", NameOf(file), 1, 5).entry;
+  const pb::Entries wanted = side.Ask(request);
+  ASSERT_EQ(wanted.entries_size(), 1);
+  EXPECT_EQ(wanted.entries(0).name(), NameOf(2));
+  side.shelf.Close();
+  EXPECT_THROW(side.Ask(request), Error);
+}
+
+TEST(Shelf, CoolingLetsNewFavouritesOvertakeOldOnes) {
+  Side side;
+  const auto use = [&](catalog::FileId file, int times) {
+    side.cache.Put(NameOf(file), cache::Chunk::Of("x"));
+    while (times-- > 0) side.cache.Touch(NameOf(file));
+  };
+  use(1, 10);
+  side.cache.Cool();
+  use(2, 6);
+  EXPECT_EQ(side.shelf.List([](catalog::FileId, cache::Heat) { return true; }).front().name(), NameOf(2));
+}
+
+}  // namespace
+}  // namespace varve::worker
