@@ -61,14 +61,16 @@ def flatten(parts: Iterable[list[Reply]]) -> list[Reply]:
     return [reply for part in parts for reply in part]
 
 
-def closed_loop(engine: Engine, clients: int, seconds: float, seed: str) -> list[Reply]:
+def closed_loop(
+    engine: Engine, clients: int, seconds: float, seed: str, queries: Callable[[str], Iterable[Query]] = fresh_queries
+) -> list[Reply]:
     """Each client sends its next query when the last is answered. The replies that arrive in time count."""
     connections = [engine.connect(number) for number in range(clients)]
     end = time.monotonic() + seconds
 
     def keep_asking(number: int) -> list[Reply]:
         replies = []
-        for query in fresh_queries(f"{seed}/{number}"):
+        for query in queries(f"{seed}/{number}"):
             reply = ask(connections[number], query, time.monotonic())
             if reply.done > end:
                 break
