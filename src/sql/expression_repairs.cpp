@@ -28,6 +28,9 @@ constexpr auto kTrustedFunctions = std::to_array<std::string_view>({
     "dayname",
 });
 
+constexpr auto kListSelections =
+    std::to_array<std::string_view>({"list_select", "list_where", "array_select", "array_where"});
+
 // A cast to the same type, so that `step` runs between an operand and its user.
 void Interpose(ExpressionPtr& operand, duckdb::cast_function_t step) {
   const duckdb::LogicalType type = operand->return_type;
@@ -57,16 +60,31 @@ void RepairCast(duckdb::BoundCastExpression& cast) {
   });
 }
 
-// Statistics pass through a cast from DATE to TIMESTAMPTZ as if the time zone were UTC, and then prove conditions false
-// that are not. They stop at a cast from TIMESTAMP.
-void RepairZonedDate(duckdb::ClientContext& context, duckdb::BoundCastExpression& cast) {
+// Selecting past the end of a list reads the vector's first element in its place, which is garbage if all lists are
+// empty. This puts one there that no list owns.
+void RepairListSelection(duckdb::BoundFunctionExpression& call) {
+  if (!std::ranges::contains(kListSelections, call.function.name)) return;
+  if (call.children[0]->return_type.id() != duckdb::LogicalTypeId::LIST) return;
+  Interpose(call.children[0],
+            [](duckdb::Vector& lists, duckdb::Vector& padded, duckdb::idx_t count, duckdb::CastParameters&) {
+              duckdb::VectorOperations::Copy(lists, padded, count, 0, 0);
+              duckdb::ListVector::PushBack(padded, duckdb::Value(duckdb::ListType::GetChildType(lists.GetType())));
+              return true;
+            });
+}
+
+// Two things take the time zone for UTC: the cast that IN (subquery) adds, which is bound again here, and statistics
+// that pass through a cast from DATE. They stop at a cast from TIMESTAMP.
+void RepairCastIntoZone(duckdb::ClientContext& context, duckdb::BoundCastExpression& cast) {
   using duckdb::LogicalType;
-  if (cast.child->return_type != LogicalType::DATE || cast.return_type != LogicalType::TIMESTAMP_TZ) return;
-  cast.child =
-      duckdb::BoundCastExpression::AddCastToType(context, std::move(cast.child), LogicalType::TIMESTAMP, cast.try_cast);
+  if (cast.return_type != LogicalType::TIMESTAMP_TZ) return;
+  if (cast.child->return_type == LogicalType::DATE) {
+    cast.child = duckdb::BoundCastExpression::AddCastToType(context, std::move(cast.child), LogicalType::TIMESTAMP,
+                                                            cast.try_cast);
+  }
   duckdb::GetCastFunctionInput input(context);
   cast.bound_cast =
-      duckdb::CastFunctionSet::Get(context).GetCastFunction(LogicalType::TIMESTAMP, cast.return_type, input);
+      duckdb::CastFunctionSet::Get(context).GetCastFunction(cast.child->return_type, cast.return_type, input);
 }
 
 // Comparing a cast with a constant becomes comparing its operand, which forgets the NULLs of a TRY_CAST. Those rules do
@@ -103,7 +121,7 @@ void ForEachExpression(duckdb::LogicalOperator& plan, const auto& visit) {
 void RepairForOptimizer(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
   ForEachExpression(plan, [&](ExpressionPtr& expression) {
     if (expression->GetExpressionClass() != duckdb::ExpressionClass::BOUND_CAST) return;
-    RepairZonedDate(context, expression->Cast<duckdb::BoundCastExpression>());
+    RepairCastIntoZone(context, expression->Cast<duckdb::BoundCastExpression>());
     RepairTryCast(expression);
   });
 }
@@ -116,6 +134,7 @@ void RepairForEvaluation(duckdb::LogicalOperator& plan) {
       RepairCast(expression->Cast<duckdb::BoundCastExpression>());
     } else if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
       RepairCall(expression->Cast<duckdb::BoundFunctionExpression>().function);
+      RepairListSelection(expression->Cast<duckdb::BoundFunctionExpression>());
     }
   });
 }

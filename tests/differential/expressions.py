@@ -4,6 +4,8 @@ Each has one right answer, whatever the order of the rows, and hardly any can fa
 differs from plan to plan.
 """
 
+import re
+
 from tests.differential.column_types import (
     BIGINT,
     BOOLEAN,
@@ -26,7 +28,7 @@ PARAMETER_START, PARAMETER_END = "\x01", "\x02"
 COMPARISONS = ("=", "=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM", "IS NOT DISTINCT FROM")
 NUMBERS = ("integer", "decimal", "float")
 NESTED = ("list", "texts", "array", "lists", "struct", "deep", "map")
-SPELLED_AS_IN_POSTGRES = (*NUMBERS, "boolean", "text", "instant", "time", "uuid", "interval", "enum")
+SPELLED_AS_IN_POSTGRES = (*NUMBERS, "boolean", "text", "instant", "time", "uuid", "interval")
 UNMIXABLE = {"HUGEINT", "UHUGEINT", "DECIMAL(38,10)", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"}
 
 # By family: a template and its result's type, where None is the argument's.
@@ -120,7 +122,7 @@ class Expressions:
         if rng.random() < 0.02:
             return "NULL"
         text = quote(self.text_of(value))
-        if rng.random() < 0.1 and type.family in SPELLED_AS_IN_POSTGRES and value in self.columns:
+        if rng.random() < 0.1 and type.family in SPELLED_AS_IN_POSTGRES and re.fullmatch(r"id|c\d+", value.name):
             return rng.choice([text, PARAMETER_START + text + PARAMETER_END])  # Typed by its context.
         if rng.random() < 0.05:
             text = PARAMETER_START + text + PARAMETER_END + "::VARCHAR"

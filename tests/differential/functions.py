@@ -7,13 +7,14 @@ import duckdb
 
 from tests.differential.column_types import COMMON, RARE, quote
 
-# Their results depend on the host, the session, chance or the order of rows, or take too much memory.
+# Their results depend on the host, the session, chance or the order of rows, or they take too much memory or
+# read past the end of it.
 UNCOMPARABLE = (
     "^(__|current_|approx_|reservoir_|json_group_|json_serialize|parse_(dir|file|path)|pg_|get_|arg_?m|m(in|ax)_by|enum_range)"
     "|^(version|icu_sort_key|stats|vector_type|alias|age|getenv|getvariable|combine|finalize|in_search_path|repeat|lpad|rpad|range"
     "|generate_series|list_resize|array_resize|bitstring|bar|equi_width_bins|printf|format|first|last|any_value"
     "|arbitrary|mode|list|array_agg|string_agg|group_concat|listagg|bitstring_agg|list_distinct|array_distinct"
-    "|histogram|histogram_exact|product|corr|regr_r2|regr_slope|regr_intercept|skewness|kurtosis|kurtosis_pop)$"
+    "|histogram|histogram_exact|(list|array)_(where|select)|product|corr|regr_r2|regr_slope|regr_intercept|skewness|kurtosis|kurtosis_pop)$"
 )
 # What text arguments often have to be.
 KEYWORDS = (

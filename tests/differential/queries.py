@@ -5,7 +5,7 @@ import random
 import re
 from dataclasses import dataclass
 
-from tests.differential.column_types import BIGINT, BOOLEAN, HUGEINT, INTEGER, VARCHAR
+from tests.differential.column_types import BIGINT, BOOLEAN, HUGEINT, INTEGER, TIMESTAMPTZ, VARCHAR
 from tests.differential.expressions import (
     COMPARISONS,
     PARAMETER_END,
@@ -100,7 +100,8 @@ class Generator:
         """Values of one family, one from each side."""
         for _ in range(20):
             a, b = self.over(left).value(), self.over(right).value()
-            if compare_safely(a.type, b.type):
+            # Under IN, plain DuckDB casts to TIMESTAMPTZ in UTC.
+            if compare_safely(a.type, b.type) and (a.type == TIMESTAMPTZ) == (b.type == TIMESTAMPTZ):
                 return a, b
         return tuple(Column(self.over(side).small_integer(), INTEGER) for side in (left, right))
 

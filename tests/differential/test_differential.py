@@ -72,3 +72,21 @@ def test_a_try_cast_that_fails_matches_no_comparison(cluster):
     cluster.sql("CREATE TABLE wide AS SELECT unnest([1, 10000000000]) AS x")
     for condition in ("> 0", "<> 5", "NOT IN (5, 6)"):
         assert cluster.sql(f"SELECT x FROM wide WHERE TRY_CAST(x AS INT) {condition}") == [(1,)]
+
+
+def test_in_a_subquery_casts_in_the_time_zone_of_the_session(cluster):
+    with cluster.connect() as session:
+        session.execute("SET TimeZone = 'Asia/Kathmandu'")
+        query = "SELECT TIMESTAMPTZ '2024-03-08' IN (SELECT TIMESTAMP '2024-03-08' FROM range(2))"
+        assert session.execute(query).fetchall() == [(True,)]
+
+
+def test_selecting_from_empty_lists_gives_nulls(cluster):
+    nodes = cluster.nodes()
+    cluster.sql("CREATE TABLE masks AS SELECT i, []::STRUCT(l DATE[])[] AS empty FROM range(3) r(i)")
+    for lists in ("empty", "[]::STRUCT(l DATE[])[]"):
+        calls = f"list_where({lists}, [i < 5, true])::VARCHAR, list_select({lists}, [i])::VARCHAR"
+        assert cluster.sql(f"SELECT DISTINCT {calls} FROM masks") == [("[NULL, NULL]", "[NULL]")]
+    query = "SELECT list_select([i, 7], [2, 3, 1]), list_where([i, 7], [false, true, true]) FROM masks WHERE i = 1"
+    assert cluster.sql(query) == [([7, None, 1], [7, None])]
+    assert cluster.nodes() == nodes
