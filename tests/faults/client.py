@@ -24,7 +24,12 @@ MESSAGE_LENGTH = 300
 
 
 class Client:
-    def __init__(self, name, dsns, recorder, random):
+    """With a `home`, it uses other coordinators only for an operation that follows a failure or repeats a write.
+
+    If all clients roamed, they would soon all wait at a paused coordinator, and nothing would happen behind its back.
+    """
+
+    def __init__(self, name, dsns, recorder, random, home=None):
         self.name = name
         self.random = random
         self.in_flight = None
@@ -32,14 +37,18 @@ class Client:
         self._recorder = recorder
         self._connections = {}
         self._connection = None
+        self._home = home
+        self._last = {"outcome": "ok"}
 
     @contextlib.contextmanager
     def _recorded(self, kind, coordinator, fields):
-        index = self.random.randrange(len(self._dsns)) if coordinator is None else coordinator
+        roams = self._home is None or self._last["outcome"] != "ok" or fields.get("batch", 0) == self._last.get("batch")
+        usual = self.random.randrange(len(self._dsns)) if roams else self._home
+        index = usual if coordinator is None else coordinator
         entry = {"kind": kind, "client": self.name, "coordinator": index, "start": now(), "sent": [], **fields}
         self.in_flight = entry
         yield entry
-        self.in_flight = None
+        self.in_flight, self._last = None, entry
         self._recorder.add(entry | {"end": now()})
 
     def run(self, kind, body, coordinator=None, **fields):

@@ -8,6 +8,8 @@ import itertools
 import os
 import shutil
 import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
@@ -25,6 +27,8 @@ class Fault:
 
 FAULTS = []
 CLOCK_JUMP_S = 60
+# A silent worker's work is reissued after 400 ms.
+STUTTER_PAUSED_S, STUTTER_AWAKE_S = (0.4, 0.55), (0.05, 0.2)
 
 
 def fault(*, harmless=False, needs=None, seconds=None):
@@ -97,6 +101,26 @@ def kill_worker(cluster, random):
 @fault(harmless=True)
 def pause_worker(cluster, random):
     yield from paused(any_worker(cluster, random))
+
+
+@fault(harmless=True, seconds=6)
+def stutter_workers(cluster, random):
+    """Half of them keep waking just after their work was reissued, so both copies of it reach running queries."""
+    pids = [pid for name in SUPERVISORS for pid in cluster.workers(name)]
+    over = threading.Event()
+
+    def stutter(pid):
+        while not over.wait(random.uniform(*STUTTER_AWAKE_S)):
+            with contextlib.contextmanager(paused)([pid]):
+                over.wait(random.uniform(*STUTTER_PAUSED_S))
+
+    with ThreadPoolExecutor(len(pids) + 1) as pool:
+        stutters = pool.map(stutter, random.sample(pids, (len(pids) + 1) // 2))
+        try:
+            yield
+        finally:
+            over.set()
+        list(stutters)
 
 
 @fault(harmless=True)
@@ -207,8 +231,9 @@ def kill_store(cluster, _):
     yield from killed(cluster, ["store"])
 
 
-@fault()
+@fault(seconds=12)
 def pause_store(cluster, _):
+    """For longer than a commit waits, so some are given up on, and land afterwards."""
     yield from paused([cluster.pid("store")])
 
 
@@ -257,4 +282,4 @@ def strand_coordinator(cluster, random):
     """It keeps one replica, the store and the workers: all that it needs to answer from an old version."""
     kept = random.choice(METAS)
     stranded = [random.choice(COORDINATORS), kept]
-    yield from cut(cluster, stranded, [name for name in METAS if name != kept], both_ways=True)
+    yield from cut(cluster, stranded, [name for name in METAS + COORDINATORS if name not in stranded], both_ways=True)

@@ -11,6 +11,7 @@ import os
 import random
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -26,6 +27,7 @@ MIXES = {"harmless": [True], "disruptive": [False], "all": [True, False]}
 SHORT_S, LONG_S, LONG_SHARE = (0.3, 2), 6.5, 0.2
 GAP_S = (0.5, 2)
 OVERTIME_S = 240
+STALL_S = 3
 
 
 class Run:
@@ -43,6 +45,7 @@ class Run:
         )
 
     def run(self):
+        threading.Thread(target=self._watch_for_stalls, daemon=True).start()
         try:
             for name in NODES:
                 self._cluster.start(name)
@@ -55,6 +58,18 @@ class Run:
         for what in incidents + sanitizers.reports(self._options.dir):
             self._recorder.add({"kind": "incident", "start": now(), "end": now(), "what": what})
         return self._check()
+
+    def _watch_for_stalls(self):
+        """A machine that thrashes stops every process at once, this one too. That is a disruptive fault like others."""
+        last = now()
+        while True:
+            time.sleep(0.1)
+            start, last = last, now()
+            if last - start > STALL_S:
+                self._note_fault("machine_stall", False, start)
+
+    def _note_fault(self, name, harmless, start):
+        self._recorder.add({"kind": "fault", "name": name, "harmless": harmless, "start": start, "end": now()})
 
     def _check(self):
         return Checker(read_record(self._record, self._fault_record))
@@ -104,8 +119,7 @@ class Run:
                 extra = on_top.inject(self._cluster, choices)
             with extra:
                 time.sleep(fault.seconds or self._draw_seconds())
-        entry = {"kind": "fault", "name": fault.name, "harmless": fault.harmless, "start": start, "end": now()}
-        self._recorder.add(entry)
+        self._note_fault(fault.name, fault.harmless, start)
 
 
 def main():
@@ -118,7 +132,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=0, help="go on for at least this long")
     parser.add_argument("--mix", choices=MIXES, default="all")
     parser.add_argument("--only", nargs="+", choices=[fault.name for fault in FAULTS], metavar="FAULT")
-    parser.add_argument("--clients", type=int, default=2, help="of each of the nine busy kinds")
+    parser.add_argument("--clients", type=int, default=2, help="of each of the ten busy kinds")
     parser.add_argument("--longest-fault", type=float, default=8, help="seconds")
     parser.add_argument("--power-loss", action="store_true", help="the store's disk loses power too; needs root")
     parser.add_argument("--faketime", metavar="LIBRARY", help="clocks jump too; the path of libfaketimeMT.so.1")

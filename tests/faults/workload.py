@@ -50,7 +50,6 @@ class Workload:
         """Each client's task, and its mean pause between two operations."""
         write, read = self._writers, self._readers
         single = [
-            (write.truncate, 1),
             (write.refill, 1),
             (write.resize, 4),
             (read.history, 0.3),
@@ -58,12 +57,16 @@ class Workload:
         ]
         many = [(write.insert, 0.1), (write.transaction, 0.2), (write.load, 0.3), (write.extend_chain, 0.4)]
         many += [(read.small, 0.1), (read.scan, 0.1), (read.past, 0.1), (read.cursor, 0.2), (read.snapshot, 0.2)]
-        tasks = single + many * self._options.clients
-        return [(self._new_client(f"{task.__name__}-{n}"), task, pause) for n, (task, pause) in enumerate(tasks)]
+        many += [(write.truncate, 2)]
+        homes = [n % len(self._options.dsn) for n in range(self._options.clients)]
+        roles = [(*role, None) for role in single] + [(*role, home) for home in homes for role in many]
+        return [
+            (self._new_client(f"{task.__name__}-{n}", home), task, pause) for n, (task, pause, home) in enumerate(roles)
+        ]
 
-    def _new_client(self, name):
+    def _new_client(self, name, home=None):
         choices = random.Random(f"{self._options.seed} {name}")
-        self._clients.append(Client(name, self._options.dsn, self._recorder, choices))
+        self._clients.append(Client(name, self._options.dsn, self._recorder, choices, home))
         return self._clients[-1]
 
     def _repeat(self, client, task, pause_s):
@@ -124,7 +127,7 @@ def main():
     parser.add_argument("--record", required=True, help="the file to write")
     parser.add_argument("--seconds", type=float)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--clients", type=int, default=2, help="of each of the nine busy kinds")
+    parser.add_argument("--clients", type=int, default=2, help="of each of the ten busy kinds")
     for field in dataclasses.fields(Timing):
         parser.add_argument("--" + field.name.replace("_", "-"), type=float, default=field.default, help="seconds")
     workload = Workload(parser.parse_args())
