@@ -34,6 +34,7 @@ class ScanCoordinator : coordinator::ScanEffects {
     worker.Accept(id, link, [this, id](worker::pb::FromWorker message) {
       links.at(id).last_heard = world_.now();
       links.at(id).draining |= message.status().draining();
+      batches_received += message.has_batch() ? 1 : 0;
       scheduler_.Receive(id, std::move(message), world_.now());
     });
   }
@@ -79,6 +80,8 @@ class ScanCoordinator : coordinator::ScanEffects {
   };
 
   Process process;
+  size_t batches_received = 0;
+  size_t batches_accepted = 0;
   std::map<coordinator::WorkerId, Connection> links;
 
  private:
@@ -109,6 +112,7 @@ class ScanCoordinator : coordinator::ScanEffects {
   void Deliver(coordinator::ScanId scan, coordinator::WorkerId from, std::string output,
                const sql::ScanCounters&) override {
     Client& client = clients_.at(scan);
+    ++batches_accepted;
     std::istringstream lines(output);
     for (std::pair<uint64_t, uint32_t> unit; lines >> unit.first >> unit.second;) {
       if (client.missing.erase(unit) == 0)

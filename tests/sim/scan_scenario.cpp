@@ -68,12 +68,30 @@ class ScanCluster {
 
   void AwaitEnd() {
     const auto scans_ended = [&] { return std::ranges::all_of(coordinators_, &ScanCoordinator::done); };
-    if (!world_.RunUntil(scans_ended, 10min)) throw Breach("a scan never ended");
+    world_.RunUntil(scans_ended, 10min);
+    // One slow thread may need longer. From here on it must deliver every minute, and waste nothing.
+    while (!scans_ended()) {
+      const auto [received, accepted] = CountBatches();
+      world_.RunUntil(scans_ended, 1min);
+      const auto [now_received, now_accepted] = CountBatches();
+      world_.Trace("{} more batches, {} of them accepted", now_received - received, now_accepted - accepted);
+      if (now_accepted == accepted || now_received - received != now_accepted - accepted)
+        throw Breach("a scan never ended");
+    }
     const auto workers_clean = [&] {
       return std::ranges::all_of(
           workers_, [](ScanWorker& worker) { return worker.process.paused() || !worker.queue().has_scans(); });
     };
     if (!world_.RunUntil(workers_clean, 1min)) throw Breach("a worker kept a scan that had ended");
+  }
+
+  std::pair<size_t, size_t> CountBatches() const {
+    std::pair<size_t, size_t> counts;
+    for (const ScanCoordinator& coordinator : coordinators_) {
+      counts.first += coordinator.batches_received;
+      counts.second += coordinator.batches_accepted;
+    }
+    return counts;
   }
 
   void KeepConnecting() {
