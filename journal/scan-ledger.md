@@ -1,0 +1,66 @@
+# The scan ledger, stealing and hedging
+
+## The problem
+
+Row groups are scanned by whoever has time, and workers die or wake late with results for work that was given to someone
+else. Every row group must still count once. Spark (pull request 36564) and ClickHouse (pull request 86414) have both
+shipped bugs of this kind: two attempts that both counted, and an empty answer when no worker was left.
+
+## Decisions
+
+**A batch names its units, and is accepted whole or not at all.** A batch per unit would make every overlap harmless,
+but then no partial aggregate spans two row groups, and the coordinator merges one result for each. Batches of up to
+200 ms keep the merging small and bound what a death loses. The cost is that one overlapping unit spoils a batch. To
+keep that rare, a late batch that wins has its units revoked from whoever holds them now.
+
+**Each unit has one holder, and anyone may deliver it.** Tracking every attempt at a unit was the first sketch. One
+holder is enough for liveness, since a holder either delivers, gives the unit back, fails or is replaced, and safety
+needs no holder at all.
+
+**The coordinator arranges thefts.** Workers could steal from each other directly, which saves a hop. But then the
+coordinator would not know who holds a unit when the thief or the victim dies, and would have to issue again everything
+that either might have. Through the coordinator a theft is three small messages. The thief's preference travels as a
+list of units; the victim alone knows which are unstarted and how long they would wait, so it decides.
+
+**Silence and slowness are different.** A worker with scans sends a heartbeat every 50 ms from its network thread.
+Eight missed beats move all its units, whether or not anyone is idle. A worker that speaks but does not deliver may
+merely be overloaded, like all the others, so only idle workers repeat its units, and the delay doubles. The coordinator
+ignores silence for a moment after it was itself stalled: otherwise every pause of a coordinator would condemn all
+workers at once.
+
+**A link is an incarnation.** All of a scan's state at a worker belongs to the link that it came on. No message carries
+an attempt number, and a restarted worker cannot be confused with its predecessor.
+
+None of these alternatives was built; the figures of the chosen design are in
+[docs/guarantees.md](../docs/guarantees.md).
+
+## What the simulator showed
+
+The `scan` scenario runs the shipped scheduler and queue. Its batches carry the row groups that were really scanned,
+apart from the unit numbers that they claim. The first 20,000 seeds passed at once. Removing a rule was caught at these
+seeds:
+
+| Rule removed | First failing seed |
+|---|--:|
+| Reject a batch that overlaps accepted units | 8 |
+| Reject a batch that names a unit twice | 104 |
+| Issue a rejected batch's other units again | 539 |
+| Issue a lost worker's units again | 1 |
+| Issue a silent worker's units again | 5 |
+
+The second rule looked unreachable, because a worker's queue is a set. It is not: a unit can be taken from a silent
+worker, come back to it, and enter the batch that already holds it.
+
+The first run of a million seeds stopped at seed 343339 with "a scan never ended". The fault was the check's. That seed
+leaves one thread with 300 ms units and about 1,250 of them, which needs more than the ten simulated minutes allowed.
+The limit stays, and a run that passes it must now deliver a batch every minute and have none rejected.
+
+## Measuring single faults
+
+Stealing normally starts when the first worker runs dry, near a scan's end, too late to aim a fault at. The benchmark
+therefore pauses all workers but one until the coordinator has noticed, starts the scan, and wakes them: one victim holds
+all 10,000 files, and seven thieves start at once.
+
+Two early runs failed and are not among the figures. In one a warm read took 56 s during a store outage, and in the
+other a commit ended with 40003. Both spanned the same minute, in which an unrelated process exhausted the host's memory
+and the kernel stalled everything until it had killed it.
