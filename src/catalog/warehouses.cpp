@@ -29,16 +29,49 @@ uint32_t CheckedSize(uint32_t size) {
               "a warehouse's size must be from 1 to {}", kMaxWarehouseSize);
 }
 
+// A bound that is not named gives way to the one that is, and the size to both.
+void Resize(pb::Warehouse& warehouse, const pb::Warehouse& wanted) {
+  const bool scales = wanted.has_min_size() || wanted.has_max_size();
+  if (wanted.has_size() || !scales) warehouse.set_size(CheckedSize(wanted.size()));
+  uint32_t min = scales && warehouse.has_min_size() ? warehouse.min_size() : warehouse.size();
+  uint32_t max = scales && warehouse.has_max_size() ? warehouse.max_size() : warehouse.size();
+  if (wanted.has_min_size()) min = CheckedSize(wanted.min_size());
+  max = wanted.has_max_size() ? CheckedSize(wanted.max_size()) : std::max(min, max);
+  if (!wanted.has_min_size()) min = std::min(min, max);
+  if (min > max || (wanted.has_size() && (wanted.size() < min || wanted.size() > max))) {
+    throw Error(sqlstate::kInvalidParameter, "a warehouse needs MIN_SIZE <= SIZE <= MAX_SIZE");
+  }
+  warehouse.set_size(std::clamp(warehouse.size(), min, max));
+  warehouse.clear_min_size();
+  warehouse.clear_max_size();
+  if (min == max) return;
+  warehouse.set_min_size(min);
+  warehouse.set_max_size(max);
+}
+
+void Alter(pb::Warehouse& warehouse, const pb::Warehouse& wanted) {
+  if (!wanted.has_revision()) {
+    Resize(warehouse, wanted);
+  } else if (wanted.revision() == warehouse.revision() && warehouse.has_max_size()) {
+    warehouse.set_size(std::clamp(wanted.size(), warehouse.min_size(), warehouse.max_size()));
+  } else {
+    throw Error(sqlstate::kWriteConflict, "warehouse \"{}\" has changed meanwhile", warehouse.name());
+  }
+  warehouse.set_revision(warehouse.revision() + 1);
+}
+
 Warehouses::iterator Existing(Warehouses& warehouses, const std::string& name) {
   const auto found = std::ranges::find(warehouses, Lowercase(name), &pb::Warehouse::name);
   if (found == warehouses.end()) throw Error(sqlstate::kUndefinedObject, "warehouse \"{}\" does not exist", name);
   return found;
 }
 
-void Create(Warehouses& warehouses, pb::Warehouse warehouse) {
-  warehouse.set_name(Lowercase(warehouse.name()));
+void Create(Warehouses& warehouses, const pb::Warehouse& wanted) {
+  pb::Warehouse warehouse;
+  warehouse.set_name(Lowercase(wanted.name()));
+  warehouse.set_size(1);
   CheckName(warehouse.name());
-  CheckedSize(warehouse.size());
+  Resize(warehouse, wanted);
   const auto place = std::ranges::lower_bound(warehouses, warehouse.name(), {}, &pb::Warehouse::name);
   if (place != warehouses.end() && place->name() == warehouse.name()) {
     throw Error(sqlstate::kDuplicateObject, "warehouse \"{}\" already exists", warehouse.name());
@@ -62,7 +95,7 @@ bool ChangeWarehouses(Warehouses& warehouses, const pb::Operation& operation) {
   if (operation.has_create_warehouse()) {
     Create(warehouses, operation.create_warehouse());
   } else if (const auto& wanted = operation.alter_warehouse(); operation.has_alter_warehouse()) {
-    Existing(warehouses, wanted.name())->set_size(CheckedSize(wanted.size()));
+    Alter(*Existing(warehouses, wanted.name()), wanted);
   } else if (operation.has_drop_warehouse()) {
     Drop(warehouses, operation.drop_warehouse().name());
   } else {

@@ -123,10 +123,15 @@ uint64_t StatementWriter::Stage(const sql::WarehouseChange& statement) {
                                       : statement.verb == Verb::kAlter ? *operation.mutable_alter_warehouse()
                                                                        : *operation.mutable_drop_warehouse();
   warehouse.set_name(Lowercase(statement.name));
-  warehouse.set_size(1);
+  if (statement.options.empty()) warehouse.set_size(1);
   for (const auto& [name, value] : statement.options) {
-    if (name != "size") throw Error(sqlstate::kNotSupported, "a warehouse has no option \"{}\", only SIZE", name);
-    warehouse.set_size(std::min<uint64_t>(ParseCount(name, value.value_or("")), UINT32_MAX));
+    if (name != "size" && name != "min_size" && name != "max_size") {
+      throw Error(sqlstate::kNotSupported, "a warehouse has no option \"{}\", only SIZE, MIN_SIZE and MAX_SIZE", name);
+    }
+    const uint32_t workers = std::min<uint64_t>(ParseCount(name, value.value_or("")), UINT32_MAX);
+    if (name == "size") warehouse.set_size(workers);
+    if (name == "min_size") warehouse.set_min_size(workers);
+    if (name == "max_size") warehouse.set_max_size(workers);
   }
   transaction_.Stage({operation});
   return 0;

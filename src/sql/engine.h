@@ -45,6 +45,9 @@ struct StatementContext {
   Timestamp now;
   // For current_setting(). The time zone among them takes effect, and must have passed Engine::CheckSetting.
   std::map<std::string, std::string> settings;
+  int32_t process_id = 0;
+  // For pg_cancel_backend() and pg_terminate_backend(). Returns whether there is such a connection.
+  std::function<bool(int32_t process_id, bool terminate)> signal;
 };
 
 // A running query. It keeps its context, and so its pin, until it is destroyed, which may be on any thread.

@@ -29,6 +29,8 @@ struct ScanCounters {
   uint64_t bytes_from_store = 0;
   // Scanning whose result was not accepted, as far as workers reported it.
   uint64_t units_wasted = 0;
+  uint64_t output_bytes = 0;  // Of accepted batches.
+  uint64_t worker_us = 0;     // Summed over the threads that made batches.
 };
 
 // A fragment's output. Destroying it early stops the scan.

@@ -57,6 +57,7 @@ void Scan::OnBatch(WorkerId from, FromWorker::Batch& batch, Instant now) {
   attempt.last_progress = now;
   attempt.open_units -= std::min<uint32_t>(attempt.open_units, batch.units_size());
   attempt.uncredited_bytes += batch.output().size();
+  counters_.worker_us += batch.elapsed_us();
   counters_.bytes_from_cache += batch.bytes_from_cache();
   counters_.bytes_from_peers += batch.bytes_from_peers();
   counters_.bytes_from_store += batch.bytes_from_store();
@@ -71,6 +72,7 @@ void Scan::OnBatch(WorkerId from, FromWorker::Batch& batch, Instant now) {
   hedges_ = outages_ = 0;
   losses_.clear();
   longest_batch_ = std::max(longest_batch_, Duration(batch.elapsed_us()));
+  counters_.output_bytes += batch.output().size();
   effects_.Deliver(id_, from, std::move(*batch.mutable_output()), Counters());
   if (ledger_.complete()) return End(std::nullopt);
 

@@ -3,6 +3,7 @@
 #include <duckdb/catalog/catalog.hpp>
 #include <duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp>
 #include <duckdb/catalog/catalog_entry/scalar_macro_catalog_entry.hpp>
+#include <duckdb/common/vector_operations/unary_executor.hpp>
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/function/scalar_macro_function.hpp>
 #include <duckdb/parser/parsed_data/create_scalar_function_info.hpp>
@@ -40,6 +41,36 @@ Bound Setting(Input& input) {
   ThrowThroughKernel(Error(sqlstate::kUndefinedObject, "there is no setting \"{}\"", name));
 }
 
+Bound ProcessId(Input& input) {
+  return duckdb::make_uniq<duckdb::BoundConstantExpression>(StatementState::Find(input.context)->context.process_id);
+}
+
+template <bool kTerminate>
+void Signal(duckdb::DataChunk& arguments, duckdb::ExpressionState& state, duckdb::Vector& result) {
+  const StatementContext& session = StatementState::Find(state.GetContext())->context;
+  duckdb::UnaryExecutor::Execute<int64_t, bool>(arguments.data[0], result, arguments.size(), [&](int64_t pid) {
+    return std::in_range<int32_t>(pid) && FromKernel([&] { return session.signal(pid, kTerminate); });
+  });
+}
+
+void AddFunction(ClientContext& connection, const duckdb::ScalarFunction& function) {
+  duckdb::CreateScalarFunctionInfo info(function);
+  info.schema = "pg_catalog";
+  duckdb::Catalog::GetSystemCatalog(connection)
+      .CreateFunction(duckdb::CatalogTransaction::GetSystemTransaction(*connection.db), info);
+}
+
+void AddBackendFunctions(ClientContext& connection) {
+  duckdb::ScalarFunction pid("pg_backend_pid", {}, LogicalType::INTEGER, nullptr);
+  pid.bind_expression = ProcessId;
+  duckdb::ScalarFunction cancel("pg_cancel_backend", {LogicalType::BIGINT}, LogicalType::BOOLEAN, Signal<false>);
+  duckdb::ScalarFunction terminate("pg_terminate_backend", {LogicalType::BIGINT}, LogicalType::BOOLEAN, Signal<true>);
+  // This keeps them from the optimiser and from the workers.
+  cancel.stability = terminate.stability = duckdb::FunctionStability::VOLATILE;
+  cancel.errors = terminate.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
+  for (const auto& function : {pid, cancel, terminate}) AddFunction(connection, function);
+}
+
 duckdb::CatalogEntry& BuiltIn(ClientContext& connection, const std::string& name) {
   return duckdb::Catalog::GetSystemCatalog(connection)
       .GetEntry(connection, duckdb::CatalogType::SCALAR_FUNCTION_ENTRY, DEFAULT_SCHEMA, name);
@@ -60,11 +91,9 @@ duckdb::ScalarFunction& ReplaceFunction(ClientContext& connection, const std::st
 void ReplaceSessionFunctions(ClientContext& connection) {
   ReplaceFunction(connection, "current_query", QueryText);
   for (const auto& [name, bind] : {std::pair("version", Version), std::pair("current_setting", Setting)}) {
-    duckdb::CreateScalarFunctionInfo qualified(ReplaceFunction(connection, name, bind));
-    qualified.schema = "pg_catalog";
-    duckdb::Catalog& system = duckdb::Catalog::GetSystemCatalog(connection);
-    system.CreateFunction(duckdb::CatalogTransaction::GetSystemTransaction(*connection.db), qualified);
+    AddFunction(connection, ReplaceFunction(connection, name, bind));
   }
+  AddBackendFunctions(connection);
   for (const char* name : {"current_role", "current_user", "session_user"}) {
     auto& macro = *BuiltIn(connection, name).Cast<duckdb::ScalarMacroCatalogEntry>().macros.at(0);
     macro.Cast<duckdb::ScalarMacroFunction>().expression =
