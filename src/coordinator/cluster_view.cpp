@@ -70,12 +70,19 @@ pb::Activity ClusterView::OwnActivity(const std::string& topic) const {
   return activity;
 }
 
-std::vector<pb::Activity> ClusterView::AskCoordinators(const std::string& topic) {
+std::vector<std::future<std::string>> ClusterView::CallCoordinators(const std::string& service,
+                                                                    const std::string& request,
+                                                                    const std::function<bool(const Member&)>& wanted) {
   std::vector<std::future<std::string>> calls;
   for (const auto known = roster(); const Member& member : known->members) {
-    if (member.role() != Member::COORDINATOR || member.name() == name_) continue;
-    calls.push_back(caller_.Call(net::Address::Parse(member.address()), kActivityService, topic, kPatience));
+    if (member.role() != Member::COORDINATOR || member.name() == name_ || (wanted && !wanted(member))) continue;
+    calls.push_back(caller_.Call(net::Address::Parse(member.address()), service, request, kPatience));
   }
+  return calls;
+}
+
+std::vector<pb::Activity> ClusterView::AskCoordinators(const std::string& topic) {
+  auto calls = CallCoordinators(kActivityService, topic);
   std::vector<pb::Activity> activities = {OwnActivity(topic)};
   for (auto& call : calls) {
     if (auto activity = Await<pb::Activity>(call)) activities.push_back(std::move(*activity));

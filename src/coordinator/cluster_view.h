@@ -28,6 +28,12 @@ class ClusterView {
   void Serve(net::Server& server);
   void OnRoster(std::shared_ptr<const placement::Roster> roster);
 
+  // Calls a service of the other coordinators, or of those among them that are `wanted`.
+  std::vector<std::future<std::string>> CallCoordinators(
+      const std::string& service, const std::string& request,
+      const std::function<bool(const placement::pb::Member&)>& wanted = {});
+
+  const std::string& name() const { return name_; }
   std::shared_ptr<const placement::Roster> roster() const;
   std::vector<WorkerInfo> Workers();
   std::vector<pb::Activity> Queries() { return AskCoordinators("queries"); }

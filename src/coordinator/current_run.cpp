@@ -1,5 +1,7 @@
 #include "coordinator/current_run.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace varve::coordinator {
 namespace {
 
@@ -42,7 +44,8 @@ void WorkFor(const std::shared_ptr<QueryRun>& run, CurrentRun& current, TimeBudg
   current.Set(run);
   const bool limited = budget.left > 0s;
   const Instant deadline = Now() + budget.left;
-  if (limited) run->SetDeadline(deadline);
+  run->BeginWork(limited ? std::optional(deadline) : std::nullopt);
+  const absl::Cleanup end_work = [&] { run->EndWork(); };
   try {
     run->cancel()->ThrowIfCanceled();
     work();
@@ -50,10 +53,7 @@ void WorkFor(const std::shared_ptr<QueryRun>& run, CurrentRun& current, TimeBudg
     run->End(CurrentError().code());
     throw CurrentError();
   }
-  if (!limited) return;
-  run->EnforceDeadline(Now());
-  run->SetDeadline(std::nullopt);
-  if (!budget.renewed) budget.left = std::max<Duration>(deadline - Now(), 1us);
+  if (limited && !budget.renewed) budget.left = std::max<Duration>(deadline - Now(), 1us);
 }
 
 std::unique_ptr<sql::Rows> TrackRows(std::unique_ptr<sql::Rows> rows, std::shared_ptr<QueryRun> run,

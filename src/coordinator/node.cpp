@@ -1,5 +1,6 @@
 #include "coordinator/node.h"
 
+#include "coordinator/admission/load_monitor.h"
 #include "coordinator/scan/owner_warmer.h"
 #include "coordinator/session.h"
 #include "pgwire/server.h"
@@ -7,22 +8,34 @@
 
 namespace varve::coordinator {
 
+namespace {
+
+constexpr size_t kStatementThreads = 2048;
+constexpr size_t kReserveThreads = 256;
+// Even the smallest coordinator has room for a few cursors, to each of which every worker may send a batch.
+constexpr uint64_t kLeastUnreadBytes = 512 << 20;
+
+}  // namespace
+
 struct Node::State : pgwire::Backend {
   State(const NodeOptions& options, const std::shared_ptr<store::ObjectStore>& store)
       : scratch(EmptiedDir(options.dir / "scratch")),
         verifier(pgwire::MakeScramVerifier(options.admin_password)),
         meta({options.name, options.replicas, options.secret}, store),
-        engine({scratch / "query", options.memory_bytes / 2}),
+        engine({scratch / "query", options.memory_bytes / 8 * 3}),
         warmer(options.secret),
-        loader({scratch / "load", options.memory_bytes / 2, options.load_threads,
+        loader({scratch / "load", options.memory_bytes / 8 * 3, options.load_threads,
                 std::bind_front(&OwnerWarmer::Warm, &warmer)},
                store),
         dispatcher(loop, options.secret),
+        queries(admission,
+                {kStatementThreads - kReserveThreads, std::max(options.memory_bytes / 4, kLeastUnreadBytes)}),
         cluster(options.name, options.secret, queries, meta),
-        services{meta, engine, loader, dispatcher, queries, cluster, scratch / "copy"} {}
+        services{meta, engine, loader, dispatcher, queries, cluster, signals, scratch / "copy"} {}
 
   // Sessions end first, since their scans need the loop.
   ~State() override {
+    signals.SetClients(nullptr);
     clients.reset();
     loop.Stop();
   }
@@ -35,8 +48,19 @@ struct Node::State : pgwire::Backend {
     return std::make_unique<Session>(services, login);
   }
 
+  void PassOnCancel(const pgwire::Order& order) override { signals.Send(order); }
+  uint32_t pid_prefix() const override { return current_pid_prefix; }
+
+  void AnnounceIfChanged() {
+    const uint32_t prefix = ChoosePidPrefix(self, *cluster.roster(), RandomId());
+    if (prefix == self.pid_prefix()) return;
+    self.set_pid_prefix(current_pid_prefix = prefix);
+    directory->Announce(self);
+  }
+
   const std::filesystem::path scratch;
   const std::string verifier;
+  Admission admission;
   net::EventLoop loop;
   meta::Client meta;
   sql::Engine engine;
@@ -45,8 +69,12 @@ struct Node::State : pgwire::Backend {
   Dispatcher dispatcher;
   QueryLog queries;
   ClusterView cluster;
+  Signals signals{cluster};
+  LoadMonitor monitor{admission, cluster, meta};
   const Services services;
 
+  placement::pb::Member self;
+  std::atomic<uint32_t> current_pid_prefix = 0;
   std::optional<net::Server> server;
   std::optional<placement::DirectoryClient> directory;
   std::optional<pgwire::Server> clients;
@@ -57,17 +85,30 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
   State& state = *state_;
   state.server.emplace(state.loop, options.listen, options.secret);
   state.cluster.Serve(*state.server);
+  state.signals.Serve(*state.server);
+  state.monitor.Serve(*state.server);
   state.directory.emplace(state.loop, options.replicas, options.secret,
                           [&state](std::shared_ptr<const placement::Roster> roster) {
                             state.dispatcher.OnRoster(*roster);
                             state.warmer.OnRoster(roster);
                             state.cluster.OnRoster(std::move(roster));
                           });
-  state.directory->Announce(placement::NewMember(placement::pb::Member::COORDINATOR, options.name,
-                                                 state.server->address(), options.advertised_host));
-  state.loop.Every(QueryLog::kSweepPeriod, [&state] { state.queries.Sweep(); });
-  state.clients.emplace(pgwire::ServerOptions{.listen = options.sql_listen, .idle_pin_limit = options.idle_pin_limit},
+  state.self = placement::NewMember(placement::pb::Member::COORDINATOR, options.name, state.server->address(),
+                                    options.advertised_host);
+  state.AnnounceIfChanged();
+  state.loop.Every(QueryLog::kSweepPeriod, [&state] {
+    state.queries.Sweep();
+    state.admission.Tick();
+  });
+  state.loop.Every(ScalingPolicy::kSamplePeriod, [&state] {
+    state.monitor.Tick();
+    state.AnnounceIfChanged();
+  });
+  state.clients.emplace(pgwire::ServerOptions{.listen = options.sql_listen,
+                                              .max_running_statements = kStatementThreads,
+                                              .idle_pin_limit = options.idle_pin_limit},
                         state);
+  state.signals.SetClients(&*state.clients);
 }
 
 Node::~Node() = default;

@@ -3,6 +3,9 @@
 namespace varve::coordinator {
 namespace {
 
+constexpr uint64_t kSmallestScanBuffer = 8 << 20;
+constexpr uint64_t kLargestScanBuffer = 256 << 20;
+
 std::string_view CutAtCharacter(std::string_view utf8, size_t most_bytes) {
   if (utf8.size() <= most_bytes) return utf8;
   while (most_bytes > 0 && (utf8[most_bytes] & 0xC0) == 0x80) --most_bytes;
@@ -11,7 +14,8 @@ std::string_view CutAtCharacter(std::string_view utf8, size_t most_bytes) {
 
 }  // namespace
 
-QueryRun::QueryRun(pb::QueryRecord record) : id_(record.query_id()), record_(std::move(record)) {
+QueryRun::QueryRun(QueryLog& log, pb::QueryRecord record)
+    : log_(log), id_(record.query_id()), ticket_(log.admission_, record.warehouse()), record_(std::move(record)) {
   record_.set_state("running");
   record_.set_started_at_us(WallNow().time_since_epoch().count());
 }
@@ -23,23 +27,55 @@ void QueryRun::SetVersion(catalog::Version version) {
 
 void QueryRun::SetCounters(uint64_t scan, const sql::ScanCounters& counters) {
   const std::lock_guard lock(mutex_);
-  scans_[scan] = counters;
+  ticket_.NoteWork(Duration(counters.worker_us - std::exchange(scans_[scan], counters).worker_us));
 }
 
-void QueryRun::SetDeadline(std::optional<Instant> deadline) {
+void QueryRun::NoteOutputRead(uint64_t bytes) {
   const std::lock_guard lock(mutex_);
-  deadline_ = deadline;
+  output_bytes_read_ += bytes;
 }
 
-void QueryRun::EnforceDeadline(Instant now) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (!deadline_ || now < *deadline_) return;
+uint64_t QueryRun::UnreadBytes() const {
+  const std::lock_guard lock(mutex_);
+  uint64_t output_bytes = 0;
+  for (const auto& [scan, counters] : scans_) output_bytes += counters.output_bytes;
+  return output_bytes - std::min(output_bytes, output_bytes_read_);
+}
+
+void QueryRun::BeginWork(std::optional<Instant> deadline) {
+  const std::lock_guard lock(mutex_);
+  working_ = true;
+  deadline_ = deadline;
+  if (++log_.working_ > log_.limits_.threads_before_reserve) reserve_deadline_ = Now() + QueryLog::kLongestInReserve;
+}
+
+void QueryRun::EndWork() {
+  EnforceDeadlines(Now());
+  const std::lock_guard lock(mutex_);
+  working_ = false;
+  deadline_ = reserve_deadline_ = std::nullopt;
+  --log_.working_;
+}
+
+bool QueryRun::working() const {
+  const std::lock_guard lock(mutex_);
+  return working_;
+}
+
+void QueryRun::EnforceDeadlines(Instant now) {
+  std::unique_lock lock(mutex_);
+  const bool timed_out = deadline_ && now >= *deadline_;
+  const bool overstayed = reserve_deadline_ && now >= *reserve_deadline_;
+  lock.unlock();
+  if (timed_out) cancel_->Cancel(Error(sqlstate::kCanceled, "canceling statement due to statement timeout"));
+  if (overstayed && log_.working_ > log_.limits_.threads_before_reserve) {
+    cancel_->Cancel(
+        Error(sqlstate::kOverloaded, "this coordinator runs too many statements; try again, or use another"));
   }
-  cancel_->Cancel(Error(sqlstate::kCanceled, "canceling statement due to statement timeout"));
 }
 
 void QueryRun::End(std::string_view code) {
+  ticket_.SetAway(true);
   const std::lock_guard lock(mutex_);
   if (std::exchange(ended_, true)) return;
   record_.set_elapsed_us((Now() - started_).count());
@@ -56,6 +92,8 @@ pb::QueryRecord QueryRun::Record() const {
   const std::lock_guard lock(mutex_);
   pb::QueryRecord record = record_;
   if (!ended_) record.set_elapsed_us((Now() - started_).count());
+  if (!ended_ && ticket_.waiting()) record.set_state("queued");
+  record.set_queued_us(ticket_.waited().count());
   for (const NamedCounter& counter : kScanCounters) {
     uint64_t total = 0;
     for (const auto& [scan, counters] : scans_) total += counters.*counter.field;
@@ -64,28 +102,68 @@ pb::QueryRecord QueryRun::Record() const {
   return record;
 }
 
-std::shared_ptr<QueryRun> QueryLog::Begin(const std::string& user, const std::string& warehouse, std::string_view sql) {
+std::shared_ptr<QueryRun> QueryLog::Begin(const std::string& user, int32_t pid, const std::string& warehouse,
+                                          std::string_view sql) {
   pb::QueryRecord record;
   record.set_query_id(fmt::format("{:08x}-{}", process_tag_, ++last_number_));
   record.set_user_name(user);
+  record.set_pid(pid);
   record.set_warehouse(warehouse);
   record.set_sql(CutAtCharacter(sql, kKeptSqlBytes));
-  auto run = std::make_shared<QueryRun>(std::move(record));
+  return Add(std::move(record));
+}
+
+std::shared_ptr<QueryRun> QueryLog::BeginUnlisted(const std::string& warehouse) {
+  pb::QueryRecord record;
+  record.set_warehouse(warehouse);
+  return Add(std::move(record));
+}
+
+std::shared_ptr<QueryRun> QueryLog::Add(pb::QueryRecord record) {
+  auto run = std::make_shared<QueryRun>(*this, std::move(record));
   const std::lock_guard lock(mutex_);
   running_.push_back(run);
   return run;
+}
+
+// Buffers shrink as the limit nears, so that it takes many stalled clients to reach it.
+uint64_t QueryLog::ScanBufferBytes() const {
+  const uint64_t room = limits_.unread_bytes - std::min<uint64_t>(unread_bytes_, limits_.unread_bytes);
+  return std::clamp(room / 8, kSmallestScanBuffer, kLargestScanBuffer);
 }
 
 void QueryLog::Sweep() {
   const Instant now = Now();
   const std::lock_guard lock(mutex_);
   std::erase_if(running_, [&](const std::shared_ptr<QueryRun>& run) {
-    run->EnforceDeadline(now);
-    if (!run->ended()) return false;
-    ended_.push_back(run);
-    return true;
+    run->EnforceDeadlines(now);
+    const bool ended = run->ended();
+    run->ticket().SetAway(ended || !run->working());
+    if (ended && !run->id().empty()) ended_.push_back(run);
+    return ended;
   });
   while (ended_.size() > kKeptQueries) ended_.pop_front();
+  BoundUnreadOutput();
+}
+
+// Refusing new statements instead would let stalled clients hold back everyone else.
+void QueryLog::BoundUnreadOutput() {
+  std::vector<std::pair<uint64_t, QueryRun*>> stalled;
+  uint64_t total = 0;
+  for (const auto& run : running_) {
+    if (run->working() || run->cancel()->canceled()) continue;
+    total += stalled.emplace_back(kOpenResultBytes + run->UnreadBytes(), run.get()).first;
+  }
+  if (total > limits_.unread_bytes) std::ranges::sort(stalled);
+  for (; total > limits_.unread_bytes && stalled.size() > 1; stalled.pop_back()) {
+    total -= stalled.back().first;
+    stalled.back().second->cancel()->Cancel(
+        Error(sqlstate::kOutOfMemory,
+              "results that clients have not read fill the {} MB that this coordinator has for "
+              "them, and this one was the largest",
+              limits_.unread_bytes >> 20));
+  }
+  unread_bytes_ = total;
 }
 
 void QueryLog::Report(pb::Activity& activity) const {
@@ -95,7 +173,9 @@ void QueryLog::Report(pb::Activity& activity) const {
     runs.append_range(ended_);
     runs.append_range(running_);
   }
-  for (const auto& run : runs) *activity.add_queries() = run->Record();
+  for (const auto& run : runs) {
+    if (!run->id().empty()) *activity.add_queries() = run->Record();
+  }
 }
 
 }  // namespace varve::coordinator

@@ -5,6 +5,7 @@
 #include "coordinator/cluster_view.h"
 #include "coordinator/query_log.h"
 #include "coordinator/scan/dispatcher.h"
+#include "coordinator/signals.h"
 #include "exec/loader.h"
 #include "meta/client.h"
 #include "sql/engine.h"
@@ -19,6 +20,7 @@ struct Services {
   Dispatcher& dispatcher;
   QueryLog& queries;
   ClusterView& cluster;
+  Signals& signals;
   std::filesystem::path spool_dir;
 };
 

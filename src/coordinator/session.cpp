@@ -48,9 +48,12 @@ std::string RequestContent(const sql::Statement& statement, std::span<const sql:
 }  // namespace
 
 Session::Session(const Services& services, const pgwire::Login& login)
-    : services_(services), user_(login.user), settings_(Settings(services.engine, login.user)) {
+    : services_(services),
+      user_(login.user),
+      process_id_(login.process_id),
+      settings_(Settings(services.engine, login.user)) {
   Settings initial = settings();
-  QueryRun run({});
+  QueryRun run(services.queries, {});
   for (const auto& [name, value] : login.settings) initial.Set(name, Resolve(name, value, run));
   settings_ = SessionSettings(initial);
 }
@@ -59,12 +62,13 @@ sql::Description Session::Describe(const sql::Statement& statement, std::span<co
   RefuseIfFailed(statement);
   sql::Description description{.parameters = {parameter_types.begin(), parameter_types.end()}};
   if (const sql::Query* query = QueryOf(statement)) {
-    const auto run = std::make_shared<QueryRun>(pb::QueryRecord());
+    const auto run = services_.queries.BeginUnlisted(settings().warehouse());
     TimeBudget budget{settings().statement_timeout()};
     // The version that a description was made at is nobody's result.
     const auto reported = std::pair(version_, version_changed_);
     WorkFor(run, current_run_, budget,
             [&] { description = services_.engine.Describe(*query, parameter_types, Context(run)); });
+    run->End();
     std::tie(version_, version_changed_) = reported;
   }
   if (!std::holds_alternative<sql::Query>(statement.body)) description.columns.reset();
@@ -197,8 +201,9 @@ Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementW
   if (settings().as_of()) throw Error(sqlstate::kReadOnly, "cannot write while as_of is set; RESET as_of first");
   if (settings().read_only()) throw Error(sqlstate::kReadOnly, "cannot write in a read-only transaction");
   std::optional<CopySpool> spool;
-  if (const auto* copy = std::get_if<sql::CopyIn>(&call.statement.body))
+  if (const auto* copy = std::get_if<sql::CopyIn>(&call.statement.body)) {
     spool.emplace(*copy, *call.copy, services_.spool_dir);
+  }
 
   const bool commits = call.last && status_ == TransactionStatus::kIdle;
   const bool alone = commits && !transaction_;
@@ -266,15 +271,18 @@ Transaction& Session::OpenTransaction(QueryRun& run, meta::PinScope scope) {
 sql::StatementContext Session::Context(const std::shared_ptr<QueryRun>& run) {
   const auto snapshot = Snapshot(*run);
   const auto as_of = settings().as_of();
-  return {.snapshot = snapshot,
-          .as_of = as_of,
-          .system_tables =
-              SystemTables({services_.cluster, snapshot, as_of.value_or(snapshot->version()), settings().warehouse()}),
-          .exchange = WarehouseExchange(services_.dispatcher, snapshot, settings(), run),
-          .cancel = run->cancel(),
-          .user_name = user_,
-          .now = transaction_start_.value_or(WallNow()),
-          .settings = settings().all()};
+  return {
+      .snapshot = snapshot,
+      .as_of = as_of,
+      .system_tables =
+          SystemTables({services_.cluster, snapshot, as_of.value_or(snapshot->version()), settings().warehouse()}),
+      .exchange = WarehouseExchange(services_, snapshot, settings(), run),
+      .cancel = run->cancel(),
+      .user_name = user_,
+      .now = transaction_start_.value_or(WallNow()),
+      .settings = settings().all(),
+      .process_id = process_id_,
+      .signal = [&signals = services_.signals](int32_t pid, bool terminate) { return signals.Send({pid, terminate}); }};
 }
 
 std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const Call& call) {
@@ -306,7 +314,7 @@ void Session::Rollback() {
 }
 
 std::shared_ptr<QueryRun> Session::NewRun(std::string_view sql) const {
-  return services_.queries.Begin(user_, settings().warehouse(), sql);
+  return services_.queries.Begin(user_, process_id_, settings().warehouse(), sql);
 }
 
 }  // namespace varve::coordinator

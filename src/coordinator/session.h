@@ -62,6 +62,7 @@ class Session : public pgwire::Session {
 
   const Services& services_;
   const std::string user_;
+  const int32_t process_id_;
   SessionSettings settings_;
   // Outlives failures and rollbacks, so that a statement repeated after an unknown outcome is still covered.
   std::string request_id_;

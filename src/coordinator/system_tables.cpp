@@ -74,7 +74,11 @@ Rows Files(const SystemScope& scope) {
 
 Rows Warehouses(const SystemScope& scope) {
   Rows rows;
-  for (const auto& warehouse : scope.snapshot->Warehouses()) rows.push_back(Row(warehouse.name(), warehouse.size()));
+  for (const auto& warehouse : scope.snapshot->Warehouses()) {
+    const bool scales = warehouse.has_max_size();
+    rows.push_back(Row(warehouse.name(), warehouse.size(), scales ? warehouse.min_size() : warehouse.size(),
+                       scales ? warehouse.max_size() : warehouse.size()));
+  }
   return rows;
 }
 
@@ -94,7 +98,8 @@ Rows Queries(const SystemScope& scope) {
       rows.push_back(Row(query.query_id(), query.user_name(), query.warehouse(), query.sql(),
                          query.has_version() ? ToCell(query.version()) : Cell(), query.state(),
                          static_cast<double>(query.elapsed_us()) / 1e3, activity.coordinator(),
-                         Timestamp(Duration(query.started_at_us())), NullIfEmpty(query.sqlstate())));
+                         Timestamp(Duration(query.started_at_us())), NullIfEmpty(query.sqlstate()), query.pid(),
+                         static_cast<double>(query.queued_us()) / 1e3));
       for (const uint64_t counter : query.counters()) rows.back().push_back(ToCell(counter));
     }
   }
@@ -122,7 +127,8 @@ std::vector<Definition> Definitions() {
   // clang-format off
   Definition queries = {"queries", Queries,
       {{"query_id", kText}, {"user_name", kText}, {"warehouse", kText}, {"sql", kText}, {"version", kNumber},
-       {"state", kText}, {"elapsed_ms", "DOUBLE"}, {"coordinator", kText}, {"started_at", kTime}, {"sqlstate", kText}}};
+       {"state", kText}, {"elapsed_ms", "DOUBLE"}, {"coordinator", kText}, {"started_at", kTime}, {"sqlstate", kText},
+       {"pid", "INTEGER"}, {"queued_ms", "DOUBLE"}}};
   for (const NamedCounter& counter : kScanCounters) queries.columns.emplace_back(counter.name, kNumber);
   return {
       queries,
@@ -136,7 +142,7 @@ std::vector<Definition> Definitions() {
       {"files", Files,
        {{"table_name", kText}, {"file_id", kNumber}, {"row_count", kNumber}, {"bytes", kNumber},
         {"added_version", kNumber}, {"owner", kText}, {"row_groups", kNumber}, {"object_key", kText}}},
-      {"warehouses", Warehouses, {{"name", kText}, {"size", kNumber}}},
+      {"warehouses", Warehouses, {{"name", kText}, {"size", kNumber}, {"min_size", kNumber}, {"max_size", kNumber}}},
       {"workers", Workers,
        {{"warehouse", kText}, {"name", kText}, {"state", kText}, {"cache_bytes", kNumber}, {"address", kText},
         {"threads", kNumber}}},

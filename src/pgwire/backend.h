@@ -56,12 +56,28 @@ struct Login {
   int32_t process_id = 0;
 };
 
+// A process ID names a connection. Its high bits, from 1, name the server.
+inline constexpr int kPidLowBits = 16;
+inline constexpr uint32_t kLargestPidPrefix = INT32_MAX >> kPidLowBits;
+inline uint32_t PidPrefix(int32_t process_id) { return static_cast<uint32_t>(process_id) >> kPidLowBits; }
+
+// To cancel a connection's statement, or to close the connection.
+struct Order {
+  int32_t process_id = 0;
+  bool terminate = false;
+  std::optional<uint32_t> secret;  // Needed from those who have not logged in.
+};
+
 class Backend {
  public:
   virtual ~Backend() = default;
   // As made by MakeScramVerifier; empty for an unknown user.
   virtual std::optional<std::string> FindVerifier(const std::string& user) = 0;
   virtual std::unique_ptr<Session> OpenSession(Login login) = 0;
+  // For the connections that come next.
+  virtual uint32_t pid_prefix() const { return 1; }
+  // A cancel request that names no connection of this server. May block for a moment.
+  virtual void PassOnCancel(const Order& /*order*/) {}
 };
 
 }  // namespace varve::pgwire

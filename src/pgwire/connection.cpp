@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kLoginThreads = 16;
 constexpr size_t kReadBytes = size_t{64} << 10;
+constexpr size_t kUncountedInputBytes = 4 * kReadBytes;
 constexpr size_t kSecretBytes = 24;
 
 }  // namespace
@@ -21,7 +22,7 @@ Commons::Commons(ServerOptions server_options, Backend& server_backend)
       backend(server_backend),
       decoy_secret(RandomBytes(kSecretBytes)),
       session_slots(options.max_connections),
-      copy_slots((options.max_running_statements + 1) / 2),
+      copy_slots((options.max_running_statements + 3) / 4),
       login_threads(kLoginThreads),
       statement_threads(options.max_running_statements) {}
 
@@ -54,12 +55,17 @@ void Connection::OnTick(Instant now) {
   }
 }
 
-void Connection::Cancel(uint32_t secret) {
+bool Connection::Obey(const Order& order) {
   const std::lock_guard lock(mutex_);
-  if (secret != key_.secret || !conversation_) return;
+  if (order.secret.value_or(key_.secret) != key_.secret || !conversation_) return false;
+  if (order.terminate) {
+    AbortLocked(Error(sqlstate::kShutdown, "terminating connection due to administrator command"));
+    return true;
+  }
   conversation_->interrupt().Request(Error(sqlstate::kCanceled, "canceling statement due to user request"),
                                      activity_ == Activity::kQueued);
   if (activity_ == Activity::kRunning) Wake();
+  return true;
 }
 
 void Connection::Abort(const Error& reason) {
@@ -161,6 +167,7 @@ bool Connection::Converse() {
       next_ = conversation_->Advance();
     }
     in_.FreeIfLarge();
+    CountInput(in_.capacity());
     out_.FreeIfLarge();
     pinned = conversation_->holds_pin() || !out_.unsent().empty();
   } while (!Park(pinned));
@@ -191,9 +198,21 @@ size_t Connection::Receive() {
   std::array<char, kReadBytes> buffer;
   const size_t count = socket_.Read(buffer);
   in_.Receive({buffer.data(), count});
+  CountInput(in_.capacity());
   progressed_ |= count > 0;
   drained_ = count < buffer.size();
   return count;
+}
+
+// Short messages are left out, so that long ones cannot keep them from being read.
+void Connection::CountInput(size_t bytes) {
+  if (bytes <= kUncountedInputBytes) bytes = 0;
+  const size_t before = std::exchange(counted_input_bytes_, bytes);
+  if (bytes == before) return;
+  if ((commons_.input_bytes += bytes - before) <= commons_.options.max_input_bytes || bytes < before) return;
+  const Error error(sqlstate::kOutOfMemory, "this coordinator is receiving too many long messages at once");
+  Abort(error);
+  throw error;
 }
 
 // Returns whether everything has gone.
@@ -220,6 +239,7 @@ void Connection::Close(const std::optional<Error>& reason) {
     conversation = std::move(conversation_);
   }
   conversation.reset();
+  CountInput(0);
   if (!handshake_) commons_.session_slots.release();
   if (reason) {
     spdlog::log(reason->code() == sqlstate::kConnectionFailure ? spdlog::level::debug : spdlog::level::info,

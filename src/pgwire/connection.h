@@ -24,6 +24,7 @@ struct Commons {
   const std::string decoy_secret;
   std::counting_semaphore<> session_slots;
   std::counting_semaphore<> copy_slots;
+  std::atomic<size_t> input_bytes = 0;
   std::function<void(CancelKey)> cancel;
   std::function<void(int32_t process_id)> forget;
   // Apart from the statements' threads, so that a cancel request gets through when those are all busy.
@@ -40,7 +41,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // The socket has become readable or writable.
   void OnReady(bool hung_up);
   void OnTick(Instant now);
-  void Cancel(uint32_t secret);
+  // False unless it has a session, and the order is for that.
+  bool Obey(const Order& order);
   // Cancels what runs, tells the client why if it can, and closes.
   void Abort(const Error& reason);
 
@@ -61,6 +63,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool Park(bool pinned);
   void AwaitCopyData();
   size_t Receive();
+  void CountInput(size_t bytes);
   bool Flush();
   void ThrowIfAborted();
   void Close(const std::optional<Error>& reason);
@@ -71,6 +74,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // For the borrowed thread only.
   Socket socket_;
   Inbox in_;
+  size_t counted_input_bytes_ = 0;
   Outbox out_;
   std::unique_ptr<Handshake> handshake_;
   Conversation::Next next_ = Conversation::Next::kAdvance;

@@ -26,6 +26,7 @@ class Inbox {
   // Whether the next message is of this type, as far as is known yet.
   bool NextIs(char type) const { return unread().starts_with(type); }
   bool empty() const { return unread().empty(); }
+  size_t capacity() const { return bytes_.capacity(); }
   void FreeIfLarge();
 
  private:

@@ -43,9 +43,11 @@ void RaiseProcessLimits() {
 // One thread watches every socket and passes on the news. It never reads, writes or waits for a session.
 struct Server::State {
   State(ServerOptions options, Backend& backend) : listener(options.listen), commons(std::move(options), backend) {
+    VARVE_CHECK(commons.options.max_connections + kSpareSockets <= size_t{1} << kPidLowBits);
     RaiseProcessLimits();
     commons.cancel = [this](CancelKey key) {
-      if (const auto connection = Find(key.process_id)) connection->Cancel(key.secret);
+      const Order order{.process_id = key.process_id, .secret = key.secret};
+      if (!Deliver(order)) commons.backend.PassOnCancel(order);
     };
     commons.forget = [this](int32_t process_id) { Forget(process_id); };
     VARVE_CHECK(Watch(listener.descriptor(), EPOLLIN, kNoConnection) &&
@@ -90,11 +92,12 @@ struct Server::State {
       if (connections.size() >= commons.options.max_connections + kSpareSockets) return;
       std::optional<Socket> socket = listener.Accept();
       if (!socket) return;
+      int32_t process_id = 0;
       do {
-        last_process_id = last_process_id % INT32_MAX + 1;
-      } while (connections.contains(last_process_id));
-      if (!Watch(socket->descriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP, last_process_id)) continue;
-      connections.emplace(last_process_id, std::make_shared<Connection>(commons, std::move(*socket), last_process_id));
+        process_id = static_cast<int32_t>(commons.backend.pid_prefix() << kPidLowBits | ++last_number);
+      } while (connections.contains(process_id));
+      if (!Watch(socket->descriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP, process_id)) continue;
+      connections.emplace(process_id, std::make_shared<Connection>(commons, std::move(*socket), process_id));
     }
   }
 
@@ -103,6 +106,11 @@ struct Server::State {
     const auto open = All();
     for (const auto& connection : open) connection->Abort(Error(sqlstate::kShutdown, "the coordinator is stopping"));
     return !open.empty();
+  }
+
+  bool Deliver(const Order& order) {
+    const auto connection = Find(order.process_id);
+    return connection && connection->Obey(order);
   }
 
   std::shared_ptr<Connection> Find(int32_t process_id) {
@@ -129,7 +137,7 @@ struct Server::State {
 
   std::mutex mutex;
   std::unordered_map<int32_t, std::shared_ptr<Connection>> connections;
-  int32_t last_process_id = 0;
+  uint16_t last_number = 0;  // The low bits of a process ID.
 
   // Last, so that the threads end before anything that they use.
   Commons commons;
@@ -142,5 +150,7 @@ Server::Server(ServerOptions options, Backend& backend)
 Server::~Server() = default;
 
 const net::Address& Server::address() const { return state_->listener.address(); }
+
+bool Server::Deliver(const Order& order) { return state_->Deliver(order); }
 
 }  // namespace varve::pgwire

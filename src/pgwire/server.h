@@ -17,8 +17,10 @@ std::string MakeScramVerifier(std::string_view password);
 struct ServerOptions {
   net::Address listen;
   size_t max_connections = 10'000;
-  // Each has a thread. Further statements wait their turn, and only half of these may be COPY.
+  // Each has a thread. Further statements wait their turn, and only a quarter of these may be COPY.
   size_t max_running_statements = 512;
+  // For the long messages that all connections together are receiving.
+  size_t max_input_bytes = size_t{1} << 30;
   Duration login_timeout = 30s;
   // A client that keeps a transaction, portal or unread result open without progress for this long is disconnected,
   // which frees its pin.
@@ -34,6 +36,8 @@ class Server {
   ~Server();
 
   const net::Address& address() const;
+  // Whether it names a connection of this server. Thread-safe, and does not block.
+  bool Deliver(const Order& order);
 
  private:
   struct State;

@@ -17,6 +17,10 @@ constexpr Duration kLongestSetback = 1s;
 // A thief must first open the plan and build its joins; less waiting than this is not worth sharing.
 constexpr Duration kWorthStealing = 20ms;
 constexpr size_t kPrefetchUnits = 32;
+// A scan that waits for a slow client, or for other workers, gives up its hash tables after this long.
+constexpr Duration kIdleAfter = 2s;
+// Coordinators admit far fewer, but each open cursor may leave one here.
+constexpr size_t kMostScans = 65'536;
 
 }  // namespace
 
@@ -34,6 +38,7 @@ struct ScanQueue::Scan {
   bool dropped = false;
   size_t turns = 0;
   uint32_t open_units = 0;
+  int64_t idle_heartbeats = 0;
 
   Instant last_served;
   Duration service{};
@@ -91,6 +96,9 @@ void ScanQueue::Receive(LinkId link, pb::ToWorker message, Instant now) {
 void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
   if (assign.has_plan()) {
     Drop(key);
+    if (scans_.size() >= kMostScans) {
+      return SendFailure(key, Error(sqlstate::kOverloaded, "a worker has {} scans open", kMostScans));
+    }
     scans_[key] = std::make_shared<Scan>(Scan{.key = key,
                                               .attachment = effects_.Attach(std::move(*assign.mutable_plan())),
                                               .credit_bytes = static_cast<int64_t>(assign.window_bytes()),
@@ -134,6 +142,10 @@ void ScanQueue::YieldAll(Scan& scan) {
 }
 
 void ScanQueue::Heartbeat() {
+  for (const auto& [key, scan] : scans_) {
+    if (scan->turns > 0 || scan->runnable()) continue;
+    if (++scan->idle_heartbeats == kIdleAfter / kHeartbeatPeriod) scan->attachment->OnIdle();
+  }
   for (auto next = scans_.begin(); next != scans_.end(); next = scans_.lower_bound({next->first.first + 1, 0})) {
     SendStatus(next->first.first);
   }
@@ -155,6 +167,7 @@ std::optional<ScanQueue::Turn> ScanQueue::BeginTurn(Instant now) {
     if (scan->runnable() && (!next || scan->due() < next->due())) next = scan;
   }
   if (!next) return std::nullopt;
+  next->idle_heartbeats = 0;
   ++next->turns;
   ++turns_;
   return Turn{.scan = next, .attachment = next->attachment, .began = now};
@@ -205,10 +218,7 @@ void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant no
 void ScanQueue::Fail(const Turn& turn, const Error& error) {
   --turns_;
   if (!turn.scan->dropped) {
-    pb::FromWorker message = turn.scan->NewMessage();
-    message.mutable_failure()->set_sqlstate(error.code());
-    message.mutable_failure()->set_message(error.what());
-    effects_.Send(turn.scan->key.first, std::move(message));
+    SendFailure(turn.scan->key, error);
     Drop(turn.scan->key);
   }
   AnnounceIdleness();
@@ -220,6 +230,14 @@ void ScanQueue::Drop(Key key) {
   entry.mapped()->dropped = true;
   entry.mapped()->unstarted.clear();
   entry.mapped()->attachment->OnDropped();
+}
+
+void ScanQueue::SendFailure(Key key, const Error& error) {
+  pb::FromWorker message;
+  message.set_scan(key.second);
+  message.mutable_failure()->set_sqlstate(error.code());
+  message.mutable_failure()->set_message(error.what());
+  effects_.Send(key.first, std::move(message));
 }
 
 void ScanQueue::SendStatus(LinkId link) {

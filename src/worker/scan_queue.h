@@ -27,6 +27,8 @@ class ScanQueue {
     virtual void OnWork(const pb::FileWork& work) = 0;
     // The scan is forgotten; batches still running for it should end soon.
     virtual void OnDropped() = 0;
+    // No batch runs, and none has for a while. What can be built again should be freed.
+    virtual void OnIdle() {}
   };
 
   class Effects {
@@ -80,6 +82,7 @@ class ScanQueue {
   void YieldAll(Scan& scan);
   bool ShouldMakeWay(const Turn& turn, Instant now) const;
   void Drop(Key key);
+  void SendFailure(Key key, const Error& error);
   void SendStatus(LinkId link);
   void AnnounceIdleness();
 

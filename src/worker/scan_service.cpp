@@ -49,6 +49,12 @@ class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_s
     service_.work_arrived_.notify_one();
   }
 
+  void OnIdle() override {
+    const std::lock_guard lock(opening_);
+    service_.dropped_.push_back(std::move(fragment_));
+    service_.work_arrived_.notify_one();
+  }
+
   exec::OpenFragment& Fragment(exec::Executor& executor) {
     const std::lock_guard lock(opening_);
     if (!fragment_) fragment_ = executor.Open(plan_, reads_);

@@ -43,7 +43,7 @@ class ScanService : ScanQueue::Effects {
   std::map<LinkId, net::LinkPtr> links_;
   ScanQueue queue_{*this};
   // Closing a fragment takes DuckDB's locks, which a turn holds when it takes ours, so the threads do it unlocked.
-  std::vector<std::shared_ptr<OpenScan>> dropped_;
+  std::vector<std::shared_ptr<void>> dropped_;
   bool heartbeat_scheduled_ = false;
   std::vector<std::jthread> threads_;
 };

@@ -1,0 +1,89 @@
+#include "coordinator/admission/admission.h"
+
+#include <algorithm>
+
+namespace varve::coordinator {
+
+void Admission::Ticket::Enter(ScanSize size, const Cancellation& cancel) {
+  std::unique_lock lock(admission_.mutex_);
+  size_.rows += size.rows;
+  size_.units += size.units;
+  away_ = false;
+  if (admitted_) {
+    return admission_.Change(warehouse_, [&](AdmissionQueue& queue, Instant now) { queue.Continue(id_, size_, now); });
+  }
+  id_ = ++admission_.last_id_;
+  arrived_ = Now();
+  waited_.reset();
+  admission_.waiting_[id_] = this;
+  admission_.Change(warehouse_, [&](AdmissionQueue& queue, Instant now) { queue.Arrive(id_, size_, now); });
+  if (!decided_.wait(lock, cancel.token(), [this] { return waited_.has_value(); })) {
+    waited_ = Now() - arrived_;
+    admission_.waiting_.erase(id_);
+    admission_.Change(warehouse_, [&](AdmissionQueue& queue, Instant now) { queue.Leave(id_, now); });
+  }
+  cancel.ThrowIfCanceled();
+  if (admitted_) return;
+  throw Error(sqlstate::kOverloaded, "warehouse \"{}\" is overloaded and its queue is full; try again, or enlarge it",
+              warehouse_);
+}
+
+void Admission::Ticket::SetAway(bool away) {
+  const std::lock_guard lock(admission_.mutex_);
+  if (!admitted_ || std::exchange(away_, away) == away) return;
+  admission_.Change(warehouse_, [&](AdmissionQueue& queue, Instant now) {
+    away ? queue.Leave(id_, now) : queue.Continue(id_, size_, now);
+  });
+}
+
+void Admission::Ticket::NoteWork(Duration work) {
+  const std::lock_guard lock(admission_.mutex_);
+  admission_.work_[warehouse_] += work;
+}
+
+bool Admission::Ticket::waiting() const {
+  const std::lock_guard lock(admission_.mutex_);
+  return id_ != 0 && !waited_;
+}
+
+Duration Admission::Ticket::waited() const {
+  const std::lock_guard lock(admission_.mutex_);
+  return id_ == 0 ? 0s : waited_.value_or(Now() - arrived_);
+}
+
+void Admission::SetSupply(std::map<std::string, Supply> supply) {
+  const std::lock_guard lock(mutex_);
+  supply_ = std::move(supply);
+}
+
+std::map<std::string, Admission::Use> Admission::TakeUse() {
+  const std::lock_guard lock(mutex_);
+  std::map<std::string, Use> use;
+  for (const auto& [warehouse, queue] : queues_) use[warehouse].demand = queue.demand();
+  for (const auto& [warehouse, work] : std::exchange(work_, {})) use[warehouse].work = work;
+  return use;
+}
+
+void Admission::Tick() {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
+  for (const auto& [warehouse, queue] : queues_) Change(warehouse, &AdmissionQueue::Tick);
+}
+
+void Admission::Change(const std::string& warehouse, const std::function<void(AdmissionQueue&, Instant)>& change) {
+  AdmissionQueue& queue = queues_[warehouse];
+  const Supply supply = supply_.contains(warehouse) ? supply_.at(warehouse) : Supply();
+  queue.SetCapacity({.threads = std::max<uint64_t>(supply.threads, 1),
+                     .share = supply.share,
+                     .statements = std::min(AdmissionQueue::kMostStatements, kMostStatements / queues_.size())});
+  const Instant now = Now();
+  change(queue, now);
+  for (const auto [id, admitted] : queue.TakeVerdicts()) {
+    Ticket& ticket = *waiting_.extract(id).mapped();
+    ticket.admitted_ = admitted;
+    ticket.waited_ = now - ticket.arrived_;
+    ticket.decided_.notify_one();
+  }
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,85 @@
+#include "coordinator/admission/scaling_policy.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+namespace varve::coordinator {
+namespace {
+
+using Sample = ScalingPolicy::Sample;
+
+// A longer gap means that this process was paused, and knows nothing of the time between.
+constexpr Duration kLongestGap = 2s;
+constexpr double kQueueingShareToGrow = 0.9;
+constexpr double kQueueingShareToStay = 0.3;
+// A queue this deep doubles the warehouse; a shallower one adds half.
+constexpr double kDeepQueue = 8;
+
+bool Queueing(const Sample& sample) { return sample.demand > ScalingPolicy::kQueueing; }
+
+double Mean(const auto& samples, const auto& value) {
+  double sum = 0;
+  for (const Sample& sample : samples) sum += std::invoke(value, sample);
+  return sum / static_cast<double>(samples.size());
+}
+
+auto Latest(const std::deque<Sample>& samples, Duration span) {
+  return samples | std::views::reverse | std::views::take(span / ScalingPolicy::kSamplePeriod);
+}
+
+}  // namespace
+
+std::optional<uint32_t> ScalingPolicy::Observe(const catalog::pb::Warehouse& warehouse, const Sample& sample,
+                                               Instant now) {
+  if (warehouse.revision() != warehouse_.revision() || warehouse.size() != warehouse_.size())
+    NoteChange(warehouse, now);
+  warehouse_ = warehouse;
+  if (now - std::exchange(last_sample_, now) > kLongestGap) samples_.clear();
+  if (now - regretted_ > kForgetRegretAfter) calm_ = kShortestCalm;
+  samples_.push_back(sample);
+  while (std::ssize(samples_) > calm_ / kSamplePeriod) samples_.pop_front();
+
+  const uint32_t size = Larger().or_else([this] { return Smaller(); }).value_or(warehouse.size());
+  const uint32_t allowed = std::clamp(size, warehouse.min_size(), warehouse.max_size());
+  if (allowed == warehouse.size()) return std::nullopt;
+  samples_.clear();
+  return allowed;
+}
+
+// Whoever made the change, so that all coordinators come to the same regret.
+void ScalingPolicy::NoteChange(const catalog::pb::Warehouse& warehouse, Instant now) {
+  samples_.clear();
+  if (warehouse.size() < warehouse_.size()) shrank_ = now;
+  if (warehouse.size() <= warehouse_.size() || !shrank_) return;
+  if (now - *std::exchange(shrank_, std::nullopt) > kRegretWithin) return;
+  calm_ = std::min(2 * calm_, kLongestCalm);
+  regretted_ = now;
+}
+
+// Only once the last step's workers are at work: they may be enough, or the hosts may have no room for them.
+std::optional<uint32_t> ScalingPolicy::Larger() const {
+  if (std::ssize(samples_) < kGrowAfter / kSamplePeriod) return std::nullopt;
+  const auto recent = Latest(samples_, kGrowAfter);
+  const uint32_t size = warehouse_.size();
+  const auto staffed_and_queueing = [&](const Sample& sample) {
+    return sample.ready_workers >= size && Queueing(sample);
+  };
+  if (Mean(recent, staffed_and_queueing) < kQueueingShareToGrow) return std::nullopt;
+  return size + (Mean(recent, &Sample::demand) >= kDeepQueue ? size : (size + 1) / 2);
+}
+
+// By half at most, since leaving workers take their caches with them.
+std::optional<uint32_t> ScalingPolicy::Smaller() const {
+  if (std::ssize(samples_) < calm_ / kSamplePeriod) return std::nullopt;
+  if (!std::ranges::all_of(samples_, &Sample::complete)) return std::nullopt;
+  const auto recent = Latest(samples_, kGrowAfter);
+  if (std::max(Mean(samples_, Queueing), Mean(recent, Queueing)) > kQueueingShareToStay) return std::nullopt;
+  const auto busy_workers = [](const Sample& sample) { return sample.utilization * sample.ready_workers; };
+  const double busy = std::max(Mean(samples_, busy_workers), Mean(recent, busy_workers));
+  const uint32_t size = warehouse_.size();
+  if (busy >= kCalmUtilization * size) return std::nullopt;
+  return std::max(size / 2, static_cast<uint32_t>(std::ceil(busy / kUtilizationAfterShrinking)));
+}
+
+}  // namespace varve::coordinator
