@@ -100,10 +100,10 @@ def send_on_schedule(engine: Engine, start: float, schedule: list[tuple[float, Q
         return [future.result() for future in pending]
 
 
-def open_loop(engine: Engine, schedule: list[tuple[float, Query]], start: float) -> list[Reply]:
+def open_loop(engine: Engine, schedule: list[tuple[float, Query]], start: float, senders: int = 0) -> list[Reply]:
     """Sends each query at its time, whatever became of the earlier ones. Latency counts from that time."""
     rate = len(schedule) / max(schedule[-1][0], 1)
-    processes = min(1 + int(rate / RATE_PER_PROCESS), len(os.sched_getaffinity(0)))
+    processes = senders or min(1 + int(rate / RATE_PER_PROCESS), len(os.sched_getaffinity(0)))
     shares = [schedule[number::processes] for number in range(processes)]
     with ProcessPoolExecutor(processes, mp_context=get_context("spawn")) as pool:
         return flatten(pool.map(partial(send_on_schedule, engine, start), shares))

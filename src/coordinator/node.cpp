@@ -51,6 +51,13 @@ struct Node::State : pgwire::Backend {
   void PassOnCancel(const pgwire::Order& order) override { signals.Send(order); }
   uint32_t pid_prefix() const override { return current_pid_prefix; }
 
+  void NoteDroppedWarehouses(const placement::Roster& next) {
+    for (const auto known = cluster.roster(); const catalog::pb::Warehouse& warehouse : known->warehouses) {
+      if (std::ranges::contains(next.warehouses, warehouse.name(), &catalog::pb::Warehouse::name)) continue;
+      queries.OnWarehouseDropped(warehouse.name());
+    }
+  }
+
   void AnnounceIfChanged() {
     const uint32_t prefix = ChoosePidPrefix(self, *cluster.roster(), RandomId());
     if (prefix == self.pid_prefix()) return;
@@ -91,6 +98,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
                           [&state](std::shared_ptr<const placement::Roster> roster) {
                             state.dispatcher.OnRoster(*roster);
                             state.warmer.OnRoster(roster);
+                            state.NoteDroppedWarehouses(*roster);
                             state.cluster.OnRoster(std::move(roster));
                           });
   state.self = placement::NewMember(placement::pb::Member::COORDINATOR, options.name, state.server->address(),

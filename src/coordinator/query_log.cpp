@@ -166,6 +166,14 @@ void QueryLog::BoundUnreadOutput() {
   unread_bytes_ = total;
 }
 
+void QueryLog::OnWarehouseDropped(const std::string& warehouse) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& run : running_) {
+    if (!run->ticket().IsAt(warehouse)) continue;
+    run->cancel()->Cancel(Error(sqlstate::kUndefinedObject, "warehouse \"{}\" was dropped", warehouse));
+  }
+}
+
 void QueryLog::Report(pb::Activity& activity) const {
   std::vector<std::shared_ptr<QueryRun>> runs;
   {

@@ -113,6 +113,8 @@ class QueryLog {
   uint64_t ScanBufferBytes() const;
   // Call every kSweepPeriod: enforces timeouts and limits, and retires what has ended.
   void Sweep();
+  // Ends the statements that scan on a warehouse, or wait to.
+  void OnWarehouseDropped(const std::string& warehouse);
   void Report(pb::Activity& activity) const;
 
  private:

@@ -13,10 +13,9 @@ void Admission::Ticket::Enter(ScanSize size, const Cancellation& cancel) {
     return admission_.Change(warehouse_, [&](AdmissionQueue& queue, Instant now) { queue.Continue(id_, size_, now); });
   }
   id_ = ++admission_.last_id_;
-  arrived_ = Now();
   waited_.reset();
   admission_.waiting_[id_] = this;
-  admission_.Change(warehouse_, [&](AdmissionQueue& queue, Instant now) { queue.Arrive(id_, size_, now); });
+  admission_.Change(warehouse_, [&](AdmissionQueue& queue, Instant now) { queue.Arrive(id_, size_, arrived_ = now); });
   if (!decided_.wait(lock, cancel.token(), [this] { return waited_.has_value(); })) {
     waited_ = Now() - arrived_;
     admission_.waiting_.erase(id_);
@@ -39,6 +38,11 @@ void Admission::Ticket::SetAway(bool away) {
 void Admission::Ticket::NoteWork(Duration work) {
   const std::lock_guard lock(admission_.mutex_);
   admission_.work_[warehouse_] += work;
+}
+
+bool Admission::Ticket::IsAt(const std::string& warehouse) const {
+  const std::lock_guard lock(admission_.mutex_);
+  return id_ != 0 && warehouse == warehouse_;
 }
 
 bool Admission::Ticket::waiting() const {

@@ -42,6 +42,8 @@ class Admission {
     void SetAway(bool away);
     void NoteWork(Duration work);
 
+    // Whether it has entered that warehouse's queue.
+    bool IsAt(const std::string& warehouse) const;
     bool waiting() const;
     Duration waited() const;
 
