@@ -4,21 +4,10 @@
 #include <ranges>
 
 namespace varve::coordinator {
-namespace {
-
-// VARVE_ADMISSION names the rule on trial: none, fifo, lifo, costliest, narrow or wide.
-bool Trying(std::string_view rule) {
-  static const char* const chosen = std::getenv("VARVE_ADMISSION");  // NOLINT(concurrency-mt-unsafe)
-  return chosen != nullptr && rule == chosen;
-}
-
-double TrialWidth() { return Trying("none") ? 1e6 : Trying("narrow") ? 0.25 : Trying("wide") ? 4 : 1; }
-
-}  // namespace
 
 void AdmissionQueue::Arrive(Id id, ScanSize size, Instant now) {
   const double length = static_cast<double>(size.rows) / static_cast<double>(capacity_.threads * kLongRowsPerThread);
-  const bool is_long = length > 1 && !Trying("none");
+  const bool is_long = length > 1;
   if (entries_.size() >= capacity_.statements || (is_long && In(Stage::kLongWaiting).size() >= kMostLongWaiting)) {
     verdicts_.push_back({id, false});
     return;
@@ -63,12 +52,9 @@ void AdmissionQueue::MoveOverdueAside(Instant now) {
 
 void AdmissionQueue::StartShort(Instant now) {
   auto waiting = In(Stage::kShortWaiting);
-  const auto due = [](Entries::iterator entry) {
-    if (Trying("lifo")) return Instant() - entry->second.since.time_since_epoch();
-    return entry->second.since + (Trying("fifo") ? 0s : entry->second.setback);
-  };
+  const auto due = [](Entries::iterator entry) { return entry->second.since + entry->second.setback; };
   double width = Width(Stage::kShortRunning);
-  while (!waiting.empty() && width < kShortWidth * capacity_.share * TrialWidth()) {
+  while (!waiting.empty() && width < kShortWidth * capacity_.share) {
     const auto next = std::ranges::min_element(waiting, {}, due);
     width += (*next)->second.width;
     Start(*next, Stage::kShortRunning, now);
@@ -89,14 +75,7 @@ void AdmissionQueue::StartLong(Instant now) {
 // The newest go, whatever their size: they hear of it at once, and large tiles of a dashboard are not starved.
 void AdmissionQueue::Shed(Instant now) {
   while (!recent_starts_.empty() && now - recent_starts_.front() > kLongestBurst) recent_starts_.pop_front();
-  auto waiting = In(Stage::kShortWaiting);
-  if (Trying("costliest")) std::ranges::stable_sort(waiting, {}, [](auto entry) { return entry->second.setback; });
-  if (Trying("fifo") || Trying("lifo")) {
-    for (const auto entry : waiting) {
-      if (now - entry->second.since >= kLongestBurst) Refuse(entry);
-    }
-    return;
-  }
+  const auto waiting = In(Stage::kShortWaiting);
   const size_t room = now - last_empty_ < kLongestBurst
                           ? waiting.size()
                           : std::max<size_t>(kAlwaysQueued, recent_starts_.size() * kStandingWait / kLongestBurst);
