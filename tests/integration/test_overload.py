@@ -21,7 +21,7 @@ ROWS = 400_000
 TOTAL = [(sum(range(ROWS)),)]
 SUM = "SELECT sum(n) FROM numbers"
 # Minutes of work, in pieces that are quick to interrupt.
-ENDLESS = "SELECT count(*) FROM numbers, range(100000) AS r(i) WHERE hash(n + i) = 0"
+ENDLESS = "SELECT count(*) FROM numbers WHERE list_sum(list_transform(range(n % 7 + 10000), x -> hash(x) % 7)) < 0"
 ACTIVE = "FROM sys.queries WHERE state IN ('running', 'queued') AND sql = %s"
 
 

@@ -53,7 +53,8 @@ TEST_F(GuardTest, HarmlessTableFunctionsWork) {
 TEST_F(GuardTest, EveryVolatileFunctionHasBeenJudged) {
   EXPECT_EQ(Rows("select distinct function_name from duckdb_functions() where stability = 'VOLATILE' order by 1"),
             "current_connection_id current_query current_query_id current_transaction_id currval error "
-            "gen_random_uuid nextval random setseed stats uuid uuidv4 uuidv7 write_log");
+            "gen_random_uuid nextval pg_cancel_backend pg_terminate_backend random setseed stats uuid uuidv4 uuidv7 "
+            "write_log");
 }
 
 }  // namespace
