@@ -1,5 +1,6 @@
 #include "catalog/bounds.h"
 
+#include <bit>
 #include <optional>
 
 namespace varve::catalog {
@@ -30,6 +31,15 @@ bool Below(const Key& key, const Predicate::Bound& upper) {
 }
 
 }  // namespace
+
+Bounds Bounds::OfVersion(Version version) {
+  constexpr int kZeroTag = 0x80;  // An integer's order key is this plus its length, then its bytes, highest first.
+  const int bytes = (std::bit_width(version) + 7) / 8;
+  Key key;
+  key.bytes[key.size++] = static_cast<char>(kZeroTag + bytes);
+  for (int i = bytes; i-- > 0;) key.bytes[key.size++] = static_cast<char>(version >> (8 * i));
+  return {.min = key, .max = key, .facts = kHasMin | kHasMax | kNoNulls};
+}
 
 Bounds Bounds::From(const pb::ColumnStats& stats, uint64_t row_count) {
   if (row_count == 0) return OfNoRows();

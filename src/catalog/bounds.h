@@ -29,6 +29,8 @@ struct Bounds {
   uint8_t facts = 0;
 
   static Bounds OfNoRows() { return {.facts = kNoNulls | kOnlyNulls}; }
+  // Of a BIGINT column in which every row has this value.
+  static Bounds OfVersion(Version version);
   static Bounds From(const pb::ColumnStats& stats, uint64_t row_count);
   pb::ColumnStats ToStats(ColumnId column) const;
 

@@ -76,7 +76,7 @@ bool RunRound(State& state, const pb::Command::Round& round) {
   state.tables.AdvanceHorizons(state.timeline, retention, state.slot);
   // A lease that has yet to log a hold may be about to pin again what only other leases' pins have kept.
   if (const Holds holds = state.leases.CombineHolds(state.slot); holds.seen_slot != 0) {
-    state.files.Condemn(state.tables.Collect(holds));
+    state.files.Release(state.tables.Collect(holds));
   }
   ForgetThePast(state, state.tables.LongestRetention(retention));
   return true;

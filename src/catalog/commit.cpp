@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/sabotage.h"
+#include "catalog/draft.h"
 #include "catalog/limits.h"
 
 namespace varve::catalog {
@@ -15,15 +16,6 @@ pb::Outcome Success(Version version, bool repeated) {
   outcome.set_version(version);
   outcome.set_repeated(repeated);
   return outcome;
-}
-
-std::vector<FileId> NamedFiles(const pb::Write& write) {
-  std::vector<FileId> files;
-  for (const pb::Operation& operation : write.operations()) {
-    for (const pb::NewFile& file : operation.append().files()) files.push_back(file.file().id());
-  }
-  std::ranges::sort(files);
-  return files;
 }
 
 void CheckFiles(const State& state, const std::vector<FileId>& files) {
@@ -40,9 +32,9 @@ void CheckFiles(const State& state, const std::vector<FileId>& files) {
 }
 
 void CheckReads(const State& state, const pb::Write& write) {
-  for (const TableId id : write.read_table_ids()) {
-    const TableHistory* table = state.tables.Find(id);
-    if (table && table->last_change() <= write.base_version()) continue;
+  for (const pb::Write::Read& read : write.reads()) {
+    const TableHistory* table = state.tables.Find(read.table_id());
+    if (table && !table->MayHaveChanged(write.base_version(), ToPredicate(read.rows()))) continue;
     const auto current = table ? table->At(state.timeline.version()) : nullptr;
     throw Error(sqlstate::kWriteConflict, "{} after version {}, which this write read; nothing was committed",
                 current ? fmt::format("table \"{}\" changed", current->definition().name.name) : "a table was dropped",
@@ -50,12 +42,37 @@ void CheckReads(const State& state, const pb::Write& write) {
   }
 }
 
+class LatestState final : public DraftBase {
+ public:
+  explicit LatestState(const State& state) : state_(state) {}
+
+  Version version() const override { return state_.timeline.version(); }
+  bool is_commit() const override { return true; }
+  std::vector<pb::Warehouse> Warehouses() const override { return *state_.warehouses; }
+  std::vector<TableName> Names() const override { return state_.tables.Names(version()); }
+
+  std::shared_ptr<const Table> Current(const TableName& name) const override {
+    const TableHistory* table = state_.tables.Resolve(name, version());
+    return table ? table->At(version()) : nullptr;
+  }
+
+  // A version is kept exactly as long as all its files are, so this cannot name a condemned file.
+  std::shared_ptr<const Table> Past(TableId id, Version at) const override {
+    const TableHistory* table = state_.tables.Find(id);
+    return table && at <= version() ? table->At(at) : nullptr;
+  }
+
+  std::optional<Compaction> CompactionAt(TableId id, Version at) const override {
+    const TableHistory* table = state_.tables.Find(id);
+    return table ? table->CompactionAt(at) : std::nullopt;
+  }
+
+ private:
+  const State& state_;
+};
+
 Draft CheckedDraft(const State& state, const pb::Write& write) {
-  const auto find = [&](const TableName& name) {
-    const TableHistory* table = state.tables.Resolve(name, state.timeline.version());
-    return table ? table->At(state.timeline.version()) : nullptr;
-  };
-  Draft draft = MakeDraft(write, find, *state.warehouses);
+  Draft draft = MakeDraft(write, LatestState(state));
   const size_t created = std::ranges::count(draft.tables, nullptr, &TableChange::base);
   if (state.tables.size() + created > kMaxTables) {
     throw Error(sqlstate::kLimitExceeded, "there may be at most {} tables, with dropped ones still in retention",
@@ -76,14 +93,14 @@ void AddHistory(State& state, const pb::Write& write, const std::vector<std::str
 
 void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) {
   const Version version = state.timeline.Commit(time);
-  for (const TableChange& change : draft.tables) {
+  for (TableChange& change : draft.tables) {
     pb::HistoryRecord row;
     row.set_table_id(state.tables.Apply(change, version));
-    row.set_table_name(change.definition.name.name);
-    row.set_rows_added(change.rows_added());
-    row.set_rows_removed(change.rows_removed());
+    row.set_table_name(DisplayName(change.definition.name));
+    row.set_rows_added(change.rows_added);
+    row.set_rows_removed(change.rows_removed);
     AddHistory(state, write, change.labels, std::move(row));
-    for (const pb::NewFile* file : change.files) state.files.Commit(file->file().id());
+    state.files.Refer(std::move(change.references));
   }
   if (!draft.warehouse_labels.empty()) state.SetWarehouses(std::move(draft.warehouses));
   if (!draft.warehouse_labels.empty() || draft.tables.empty()) AddHistory(state, write, draft.warehouse_labels, {});
@@ -97,7 +114,7 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
 }
 
 pb::Outcome ApplyWrite(State& state, const pb::Write& write, Timestamp time) {
-  const std::vector<FileId> files = NamedFiles(write);
+  const std::vector<FileId> files = NewFileIds(write);
   Draft draft;
   try {
     if (const auto first = state.requests.Check(write); first && !Sabotaged("request-id")) return Success(*first, true);

@@ -1,153 +1,196 @@
 #include "catalog/draft.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
-#include <set>
 
 #include "base/error.h"
-#include "base/units.h"
-#include "catalog/limits.h"
+#include "base/sabotage.h"
+#include "catalog/definition.h"
 #include "catalog/names.h"
 #include "catalog/warehouses.h"
 
 namespace varve::catalog {
 namespace {
 
-constexpr std::string_view kDuplicateColumn = "42701";
-constexpr std::string_view kInvalidDefinition = "42P16";
-
-void CheckName(std::string_view what, const std::string& name) {
-  if (name.empty()) throw Error(kInvalidDefinition, "a {} needs a name", what);
-  if (name.size() > kMaxNameBytes) {
-    throw Error(sqlstate::kLimitExceeded, "a {} name may have at most {} bytes", what, kMaxNameBytes);
-  }
-}
-
-void CheckColumns(const std::vector<pb::Column>& columns) {
-  if (columns.empty()) throw Error(kInvalidDefinition, "a table needs at least one column");
-  if (columns.size() > kMaxColumns) {
-    throw Error(sqlstate::kLimitExceeded, "a table may have at most {} columns", kMaxColumns);
-  }
-  std::set<std::string> names;
-  std::set<ColumnId> ids{0};
-  for (const pb::Column& column : columns) {
-    CheckName("column", column.name());
-    if (!names.insert(Lowercase(column.name())).second) {
-      throw Error(kDuplicateColumn, "column \"{}\" is given more than once", column.name());
-    }
-    if (!ids.insert(column.id()).second) {
-      throw Error(kInvalidDefinition, "column \"{}\" has no ID of its own", column.name());
-    }
-  }
-}
-
-void CheckOptions(const TableDefinition& table) {
-  for (const ColumnId id : table.options.cluster_by()) {
-    if (!std::ranges::contains(table.columns, id, &pb::Column::id)) {
-      throw Error(sqlstate::kUndefinedColumn, "cluster_by names a column that \"{}\" does not have", table.name.name);
-    }
-  }
-  if (const Duration retention(table.options.retention_us()); retention < 0s || retention > kMaxRetention) {
-    throw Error(sqlstate::kInvalidParameter, "retention must be from 0 to {}", FormatDuration(kMaxRetention));
-  }
-}
-
-void SetOptions(TableChange& change, const pb::Operation::SetOptions& set) {
-  pb::TableOptions& options = change.definition.options;
-  if (set.cluster_by()) *options.mutable_cluster_by() = set.options().cluster_by();
-  if (set.retention()) options.clear_retention_us();
-  if (set.retention() && set.options().has_retention_us()) options.set_retention_us(set.options().retention_us());
-  if (set.file_rows()) options.set_file_rows(set.options().file_rows());
-  if (set.manual_compaction()) options.set_manual_compaction(set.options().manual_compaction());
-  change.redefined = true;
-  CheckOptions(change.definition);
-}
-
 void AddLabel(std::vector<std::string>& labels, const std::string& label) {
   if (!std::ranges::contains(labels, label)) labels.push_back(label);
 }
 
+TableName NameOf(const std::string& schema, const std::string& name) {
+  return {schema.empty() ? kDefaultSchema : schema, name};
+}
+
+TableName NameOf(const pb::TableRef& table) { return NameOf(table.schema(), table.name()); }
+
 class Drafter {
  public:
-  Drafter(const TableFinder& find_table, std::vector<pb::Warehouse> warehouses)
-      : find_table_(find_table), draft_{.warehouses = std::move(warehouses)} {}
+  Drafter(const DraftBase& base, Version writer_saw)
+      : base_(base), writer_saw_(writer_saw), version_(base.version() + 1), draft_{.warehouses = base.Warehouses()} {}
 
   void Add(const pb::Operation& operation) {
-    if (ChangeWarehouses(draft_.warehouses, operation)) {
-      AddLabel(draft_.warehouse_labels, operation.label());
-      return;
-    }
-    TableChange& change = operation.has_create_table() ? Create(operation) : Existing(operation.table());
-    AddLabel(change.labels, operation.label());
-    if (operation.has_drop_table()) change.dropped = true;
-    if (operation.has_truncate()) change.truncated = true;
-    if (operation.has_drop_table() || operation.has_truncate()) change.files.clear();
-    if (operation.has_set_options()) SetOptions(change, operation.set_options());
-    for (const pb::NewFile& file : operation.append().files()) change.files.push_back(&file);
+    if (ChangeWarehouses(draft_.warehouses, operation)) return AddLabel(draft_.warehouse_labels, operation.label());
+    AddLabel(Apply(operation).labels, operation.label());
   }
 
   Draft Finish() && {
-    std::erase_if(draft_.tables, [](const TableChange& change) { return change.dropped && !change.base; });
+    for (TableChange& change : changes_) {
+      const bool leaves_no_trace = change.labels.empty() || (change.dropped && !change.base);
+      if (!leaves_no_trace) draft_.tables.push_back(std::move(change));
+    }
     return std::move(draft_);
   }
 
  private:
-  static TableName NameOf(const pb::TableRef& table) {
-    if (!table.schema().empty() && Lowercase(table.schema()) != kDefaultSchema) {
-      throw Error(sqlstate::kUndefinedSchema, "schema \"{}\" does not exist", table.schema());
+  TableChange& Apply(const pb::Operation& operation) {
+    const TableName name = NameOf(operation.table());
+    if (operation.has_create_table()) return Create(NewDefinition(name, operation.create_table()));
+    if (operation.has_clone()) return Clone(name, operation.clone());
+    TableChange& change = Existing(operation.table());
+    if (operation.has_drop_table()) {
+      Drop(change);
+    } else if (operation.has_rename()) {
+      Rename(change, NameOf(operation.rename().schema(), operation.rename().name()));
+    } else {
+      RequireKind(change.definition, pb::TABLE);
+      ChangeTable(change, operation);
     }
-    return {.name = table.name()};
+    return change;
   }
 
-  TableChange& Start(TableChange change) {
-    latest_[KeyOf(change.definition.name)] = draft_.tables.size();
-    return draft_.tables.emplace_back(std::move(change));
+  void ChangeTable(TableChange& change, const pb::Operation& operation) {
+    const Version born = base_.is_commit() ? version_ : 0;
+    if (operation.has_append() || operation.has_rewrite() || operation.has_set_columns()) RequireSameColumns(change);
+    if (operation.has_append()) change.Append(operation.append().files(), born);
+    if (operation.has_truncate()) change.Truncate();
+    if (operation.has_set_options()) SetOptions(change, operation.set_options());
+    if (operation.has_set_columns()) SetColumns(change, operation.set_columns());
+    if (operation.has_rewrite()) {
+      change.Rewrite(operation.rewrite(), writer_saw_, born,
+                     [&](Version at) { return base_.CompactionAt(change.definition.id, at); });
+    }
+    if (operation.has_restore()) {
+      const auto source = Past(operation.restore().source_id(), operation.restore().version());
+      change.Restore(source->files());
+      RestoreColumns(change, source->definition());
+    }
   }
 
+  void RequireSameColumns(const TableChange& change) const {
+    if (!change.base || change.base->definition().columns_changed <= writer_saw_ || Sabotaged("same-columns")) return;
+    throw Error(sqlstate::kWriteConflict, "the columns of table \"{}\" were changed meanwhile; nothing was committed",
+                change.definition.name.name);
+  }
+
+  // The change is left out of the draft unless it gets a label.
   TableChange* Find(const TableName& name) {
-    if (const auto known = latest_.find(KeyOf(name)); known != latest_.end()) {
-      TableChange& change = draft_.tables[known->second];
-      return change.dropped ? nullptr : &change;
+    const auto [known, is_new] = named_.try_emplace(KeyOf(name));
+    if (auto table = is_new ? base_.Current(name) : nullptr) {
+      known->second = &changes_.emplace_back(std::move(table), version_);
     }
-    const auto base = find_table_(name);
-    return base ? &Start({base, base->definition()}) : nullptr;
+    return known->second;
   }
 
   TableChange& Existing(const pb::TableRef& table) {
-    TableChange* change = Find(NameOf(table));
-    if (!change) throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist", table.name());
+    const TableName name = NameOf(table);
+    TableChange* change = Find(name);
+    if (!change) {
+      SchemaSpelling(name.schema);
+      throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist", DisplayName(name));
+    }
     if (change->definition.id != table.id()) {
-      throw Error(sqlstate::kWriteConflict, "table \"{}\" was dropped and created again meanwhile", table.name());
+      throw Error(sqlstate::kWriteConflict, "\"{}\" was dropped and created again meanwhile", DisplayName(name));
     }
     return *change;
   }
 
-  TableChange& Create(const pb::Operation& operation) {
-    const auto& create = operation.create_table();
-    TableDefinition table{
-        0, NameOf(operation.table()), {create.columns().begin(), create.columns().end()}, create.options()};
-    CheckName("table", table.name.name);
-    if (Find(table.name)) throw Error(sqlstate::kDuplicateTable, "table \"{}\" already exists", table.name.name);
-    CheckColumns(table.columns);
-    CheckOptions(table);
-    return Start({.definition = std::move(table), .redefined = true});
+  std::shared_ptr<const Table> Past(TableId id, Version at) const {
+    auto table = base_.Past(id, at);
+    if (!table) throw Error(sqlstate::kVersionExpired, "version {} of the table has left retention", at);
+    RequireKind(table->definition(), pb::TABLE);
+    return table;
   }
 
-  const TableFinder& find_table_;
+  std::string SchemaSpelling(const std::string& schema) {
+    if (Lowercase(schema) == kDefaultSchema) return kDefaultSchema;
+    if (const TableChange* found = Find(NameOfSchema(schema))) return found->definition.name.schema;
+    throw Error(sqlstate::kUndefinedSchema, "schema \"{}\" does not exist", schema);
+  }
+
+  // Checks that an object may take the name.
+  TableName FreeName(TableName name, pb::ObjectKind kind) {
+    CheckName(name, kind);
+    if (kind != pb::SCHEMA) name.schema = SchemaSpelling(name.schema);
+    const TableChange* other = Find(name);
+    if (kind == pb::SCHEMA && (other || Lowercase(name.schema) == kDefaultSchema)) {
+      throw Error(sqlstate::kDuplicateSchema, "schema \"{}\" already exists", name.schema);
+    }
+    if (!other) return name;
+    throw Error(sqlstate::kDuplicateTable, "{} \"{}\" already exists", KindName(other->definition.kind),
+                DisplayName(name));
+  }
+
+  TableChange& Create(TableDefinition definition) {
+    definition.name = FreeName(definition.name, definition.kind);
+    TableChange& change = changes_.emplace_back(nullptr, version_);
+    named_[KeyOf(definition.name)] = &change;
+    change.definition = std::move(definition);
+    return change;
+  }
+
+  TableChange& Clone(const TableName& name, const pb::Operation::Clone& clone) {
+    const auto past = clone.has_version() ? Past(clone.source().id(), clone.version()) : nullptr;
+    const TableChange* own = past ? nullptr : &Existing(clone.source());
+    TableDefinition definition = past ? past->definition() : own->definition;
+    RequireKind(definition, pb::TABLE);
+    definition.id = 0;
+    definition.name = name;
+    definition.columns_changed = 0;
+    TableChange& change = Create(std::move(definition));
+    change.Restore(past ? past->files() : own->files);
+    if (clone.undrop()) change.undrops = clone.source().id();
+    return change;
+  }
+
+  void Drop(TableChange& change) {
+    if (change.definition.kind == pb::SCHEMA) RequireEmpty(change.definition.name.schema);
+    named_[KeyOf(change.definition.name)] = nullptr;
+    change.Truncate();
+    change.dropped = true;
+    change.undrops = 0;
+  }
+
+  void RequireEmpty(const std::string& schema) {
+    const std::string key = Lowercase(schema);
+    for (const TableName& name : base_.Names()) {
+      if (Lowercase(name.schema) == key) Find(name);
+    }
+    for (const auto& [name, change] : named_) {
+      if (!change || name.first != key || name.second.empty()) continue;
+      throw Error(sqlstate::kDependentObjects, "schema \"{}\" still holds \"{}\"; drop that first, or add CASCADE",
+                  schema, change->definition.name.name);
+    }
+  }
+
+  void Rename(TableChange& change, const TableName& name) {
+    named_[KeyOf(change.definition.name)] = nullptr;
+    change.definition.name = FreeName(name, change.definition.kind);
+    named_[KeyOf(name)] = &change;
+    change.redefined = true;
+  }
+
+  const DraftBase& base_;
+  const Version writer_saw_;
+  const Version version_;
   Draft draft_;
-  std::map<NameKey, size_t> latest_;
+  std::deque<TableChange> changes_;
+  std::map<NameKey, TableChange*> named_;  // Null for a name that is known to be free.
 };
 
 }  // namespace
 
-uint64_t TableChange::rows_added() const {
-  uint64_t rows = 0;
-  for (const pb::NewFile* file : files) rows += file->file().row_count();
-  return rows;
-}
-
-Draft MakeDraft(const pb::Write& write, const TableFinder& find_table, std::vector<pb::Warehouse> warehouses) {
-  Drafter drafter(find_table, std::move(warehouses));
+Draft MakeDraft(const pb::Write& write, const DraftBase& base) {
+  Drafter drafter(base, write.base_version());
   for (const pb::Operation& operation : write.operations()) {
     if (operation.kind_case() == pb::Operation::KIND_NOT_SET) {
       throw Error(sqlstate::kNotSupported, "the write has an operation of no known kind");

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/sabotage.h"
+
 namespace varve::catalog {
 
 FileFates::FileFates(const pb::SavedFileFates& saved) {
@@ -12,6 +14,9 @@ FileFates::FileFates(const pb::SavedFileFates& saved) {
   load(saved.settled(), settled_);
   load(saved.referenced(), referenced_);
   load(saved.condemned(), condemned_);
+  for (int i = 0; i + 2 < saved.shared_size(); i += 3) {
+    shared_.add({Run(saved.shared(i), saved.shared(i + 1)), saved.shared(i + 2)});
+  }
 }
 
 void FileFates::Save(pb::SavedFileFates& saved) const {
@@ -24,6 +29,9 @@ void FileFates::Save(pb::SavedFileFates& saved) const {
   save(settled_, *saved.mutable_settled());
   save(referenced_, *saved.mutable_referenced());
   save(condemned_, *saved.mutable_condemned());
+  for (const auto& [run, count] : shared_) {
+    for (const uint64_t number : {run.lower(), run.upper(), count}) saved.add_shared(number);
+  }
 }
 
 bool FileFates::IsSettled(FileId file) const { return boost::icl::contains(settled_, file); }
@@ -38,9 +46,23 @@ std::vector<FileId> FileFates::Condemned(size_t limit) const {
   return files;
 }
 
-void FileFates::Commit(FileId file) {
-  settled_.add(file);
-  referenced_.add(file);
+std::vector<FileFates::Run> FileFates::RunsOf(std::vector<FileId> files) {
+  if (!std::ranges::is_sorted(files)) std::ranges::sort(files);
+  std::vector<Run> runs;
+  for (const auto ids : files | std::views::chunk_by([](FileId a, FileId b) { return a + 1 == b; })) {
+    runs.emplace_back(ids.front(), ids.back() + 1);
+  }
+  return runs;
+}
+
+void FileFates::Refer(std::vector<FileId> files) {
+  for (const Run& run : RunsOf(std::move(files))) {
+    if (!Sabotaged("shared-files")) {
+      for (const Run& again : referenced_& run) shared_.add({again, 1});
+    }
+    settled_.add(run);
+    referenced_.add(run);
+  }
 }
 
 void FileFates::GiveUp(FileId file) {
@@ -53,12 +75,15 @@ void FileFates::SettleAllOf(LeaseId lease) {
   settled_.add(Run(lease << kFileNumberBits, (lease + 1) << kFileNumberBits));
 }
 
-void FileFates::Condemn(std::vector<FileId> files) {
-  std::ranges::sort(files);
-  for (const auto ids : files | std::views::chunk_by([](FileId a, FileId b) { return a + 1 == b; })) {
-    const Run run(ids.front(), ids.back() + 1);
-    referenced_.subtract(run);
-    condemned_.add(run);
+void FileFates::Release(std::vector<FileId> files) {
+  for (const Run& run : RunsOf(std::move(files))) {
+    Runs unused(run);
+    for (const auto& [kept, count] : shared_& run) {
+      unused.subtract(kept);
+      shared_.subtract({kept, 1});
+    }
+    referenced_ -= unused;
+    condemned_ += unused;
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/icl/interval_map.hpp>
 #include <boost/icl/interval_set.hpp>
 #include <cstddef>
 #include <vector>
@@ -22,21 +23,28 @@ class FileFates {
   bool IsReferenced(FileId file) const;
   std::vector<FileId> Condemned(size_t limit) const;
 
-  void Commit(FileId file);
+  // Counts a reference for each entry that a table's index got: a file has several once it is cloned or restored.
+  void Refer(std::vector<FileId> files);
   // Condemns the file unless it is settled.
   void GiveUp(FileId file);
   void SettleAllOf(LeaseId lease);
-  // No table needs these committed files any more.
-  void Condemn(std::vector<FileId> files);
+  // Takes back a reference for each, and condemns the files that lose their last.
+  void Release(std::vector<FileId> files);
   void Forget(FileId file);
 
  private:
   using Run = boost::icl::right_open_interval<FileId>;
   using Runs = boost::icl::interval_set<FileId, std::less, Run>;
+  using Counts = boost::icl::interval_map<FileId, uint64_t, boost::icl::partial_absorber, std::less,
+                                          boost::icl::inplace_plus, boost::icl::inter_section, Run>;
+
+  // A file that is listed twice is in two runs.
+  static std::vector<Run> RunsOf(std::vector<FileId> files);
 
   Runs settled_;
   Runs referenced_;
   Runs condemned_;
+  Counts shared_;  // The references besides the first.
 };
 
 }  // namespace varve::catalog

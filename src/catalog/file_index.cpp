@@ -12,44 +12,79 @@ void ForEachSegment(const IndexNodePtr& node, const Visit& visit) {
   for (const IndexNodePtr& child : node->children) ForEachSegment(child, visit);
 }
 
-// Returns the nodes that take the place of `node`.
-IndexEntries AppendUnder(const IndexNode& node, IndexEntries files) {
+// Returns the nodes that take the place of `node`. `added` is files, or else segments, and then `node` is not one.
+IndexEntries AppendUnder(const IndexNode& node, IndexEntries added) {
   IndexEntries entries = IndexEntries::Of(node);
-  if (node.is_segment()) {
-    entries.AddAll(std::move(files));
+  if (node.is_segment() || (!added.children.empty() && node.children.back()->is_segment())) {
+    entries.AddAll(std::move(added));
   } else {
     entries.RemoveLastChild();
-    entries.AddAll(AppendUnder(*node.children.back(), std::move(files)));
+    entries.AddAll(AppendUnder(*node.children.back(), std::move(added)));
   }
   return entries.Seal();
 }
 
-struct Removal {
-  FileId id;
-  Version added;
-  Version version;
-  uint64_t row_count = 0;
+// The segments under `node`, which `summary` encloses, each with its own summary.
+void ListSegments(const IndexNodePtr& node, StatsRow summary, IndexEntries& segments) {
+  if (node->is_segment()) return segments.Add(node, std::move(summary));
+  std::vector<StatsRow> stats = node->stats->Unpack();
+  for (size_t i = 0; i < node->size(); ++i) ListSegments(node->children[i], std::move(stats[i]), segments);
+}
 
-  // The changed node, which shares its statistics; null if the file is not live under it.
-  IndexNodePtr From(const IndexNode& node) {
-    if (added < node.first_added || added > node.last_added) return nullptr;
-    std::shared_ptr<IndexNode> changed;
-    const auto file = std::ranges::find(node.files, id, &IndexedFile::id);
-    if (file != node.files.end() && file->removed == kNever) {
-      row_count = file->row_count;
-      changed = std::make_shared<IndexNode>(node);
-      changed->files[file - node.files.begin()].removed = version;
-    }
-    for (size_t i = 0; i < node.children.size() && !changed; ++i) {
-      if (IndexNodePtr child = From(*node.children[i])) {
-        changed = std::make_shared<IndexNode>(node);
-        changed->children[i] = std::move(child);
-      }
-    }
-    if (changed) changed->ComputeVersions();
-    return changed;
+enum class Edit { kKeep, kChange, kDrop };
+
+std::shared_ptr<const StatsBlock> StatsOfRows(const IndexNode& node, const std::vector<size_t>& rows) {
+  if (rows.size() == node.size()) return node.stats;
+  std::vector<StatsRow> all = node.stats->Unpack();
+  std::vector<StatsRow> some;
+  some.reserve(rows.size());
+  for (const size_t row : rows) some.push_back(std::move(all[row]));
+  return std::make_shared<StatsBlock>(some);
+}
+
+// A copy of `node` that shares what is unchanged; null if nothing is left. `judge` says whether a node is to be kept or
+// dropped whole, or looked into. `edit` may change a file, and says what it did.
+template <typename Judge, typename EditFile>
+IndexNodePtr Edited(const IndexNodePtr& node, const Judge& judge, const EditFile& edit) {
+  const Edit whole = node ? judge(*node) : Edit::kDrop;
+  if (whole != Edit::kChange) return whole == Edit::kKeep ? node : nullptr;
+  auto copy = std::make_shared<IndexNode>();
+  copy->files.reserve(node->files.size());
+  std::vector<size_t> rows;
+  bool changed = false;
+  for (size_t i = 0; i < node->files.size(); ++i) {
+    IndexedFile file = node->files[i];
+    const Edit done = edit(file);
+    changed |= done != Edit::kKeep;
+    if (done == Edit::kDrop) continue;
+    copy->files.push_back(file);
+    rows.push_back(i);
   }
-};
+  for (size_t i = 0; i < node->children.size(); ++i) {
+    IndexNodePtr child = Edited(node->children[i], judge, edit);
+    changed |= child != node->children[i];
+    if (!child) continue;
+    copy->children.push_back(std::move(child));
+    rows.push_back(i);
+  }
+  if (!changed) return node;
+  if (rows.empty()) return nullptr;
+  copy->stats = StatsOfRows(*node, rows);
+  copy->ComputeVersions();
+  return copy;
+}
+
+// Rows that store no version have the file's own, or NULL while it has none.
+Bounds LoadedVersions(const pb::NewFile& file, Version born) {
+  const Bounds own = born == 0 ? Bounds{.facts = Bounds::kOnlyNulls} : Bounds::OfVersion(born);
+  const auto stored = std::ranges::find(file.stats(), kLoadedVersionColumn, &pb::ColumnStats::column_id);
+  if (stored == file.stats().end()) return own;
+  Bounds bounds = Bounds::From(*stored, file.file().row_count());
+  if (born == 0 || bounds.Has(Bounds::kNoNulls)) return bounds;
+  bounds.Include(own);
+  bounds.facts |= Bounds::kNoNulls;
+  return bounds;
+}
 
 struct Collection {
   const KeptVersions& kept;
@@ -84,7 +119,8 @@ struct Collection {
   static void AddMerging(IndexEntries& nodes, IndexEntries entries) {
     if (entries.stats.empty()) return;
     const IndexNodePtr last = nodes.children.empty() ? nullptr : nodes.children.back();
-    if (last && last->size() + entries.stats.size() <= last->capacity()) {
+    if (last && last->is_segment() == entries.children.empty() &&
+        last->size() + entries.stats.size() <= last->capacity()) {
       IndexEntries both = IndexEntries::Of(*last);
       both.AddAll(std::move(entries));
       entries = std::move(both);
@@ -94,31 +130,51 @@ struct Collection {
   }
 };
 
-struct Pruning {
-  const Predicate& predicate;
-  Version at;
-  std::vector<LiveFile> found;
-
-  void Search(const IndexNode& node, Match known) {
-    if (node.first_added > at || node.last_removed <= at) return;
-    StatsBlock::Matches matches;
-    if (known == Match::kAll) {
-      matches.fill(Match::kAll);
-    } else {
-      matches = node.stats->Judge(predicate);
-    }
-    for (size_t i = 0; i < node.size(); ++i) {
-      if (matches[i] == Match::kNone) continue;
-      if (!node.is_segment()) {
-        Search(*node.children[i], matches[i]);
-      } else if (const IndexedFile& file = node.files[i]; file.added <= at && at < file.removed) {
-        found.emplace_back(file.ToDataFile(), file.added, matches[i]);
-      }
-    }
+// Visits the files that may match, in the nodes that `enters` accepts.
+template <typename Enters, typename Visit>
+void Search(const IndexNodePtr& node, const Predicate& predicate, Match known, const Enters& enters,
+            const Visit& visit) {
+  if (!node || !enters(*node)) return;
+  StatsBlock::Matches matches;
+  if (known == Match::kAll) {
+    matches.fill(Match::kAll);
+  } else {
+    matches = node->stats->Judge(predicate);
   }
-};
+  for (size_t i = 0; i < node->size(); ++i) {
+    if (matches[i] == Match::kNone) continue;
+    node->is_segment() ? visit(node->files[i], matches[i])
+                       : Search(node->children[i], predicate, matches[i], enters, visit);
+  }
+}
+
+auto MayHaveFilesAt(Version at) {
+  return [at](const IndexNode& node) { return node.first_added <= at && at < node.last_removed; };
+}
 
 }  // namespace
+
+FileSelection FileSelection::Of(std::span<const IndexedFile> files) {
+  FileSelection selection;
+  for (const IndexedFile& file : files) {
+    selection.ids.push_back(file.id);
+    if (selection.added.empty() || selection.added.back() != file.added) selection.added.push_back(file.added);
+  }
+  selection.Sort();
+  return selection;
+}
+
+void FileSelection::Sort() {
+  std::ranges::sort(ids);
+  std::ranges::sort(added);
+}
+
+bool FileSelection::MayBeIn(const IndexNode& node) const {
+  const auto version = std::ranges::lower_bound(added, node.first_added);
+  return node.last_added > or_after || (version != added.end() && *version <= node.last_added);
+}
+
+bool FileSelection::Has(FileId file) const { return std::ranges::binary_search(ids, file); }
 
 // Values beyond all earlier ones are new, as with keys and dates; values among them are taken to be repeats.
 void FileIndex::Totals::Include(const pb::NewFile& file, const StatsRow& row) {
@@ -130,24 +186,80 @@ void FileIndex::Totals::Include(const pb::NewFile& file, const StatsRow& row) {
   stats.Include(row);
 }
 
-void FileIndex::Append(std::span<const pb::NewFile* const> files, Version version) {
+void FileIndex::Totals::Include(const Totals& other) {
+  for (const auto& [column, count] : other.distinct) distinct[column] = std::max(distinct[column], count);
+  stats.Include(other.stats);
+}
+
+void FileIndex::Append(std::span<const pb::NewFile* const> files, Version version, Version born) {
   if (files.empty()) return;
-  Totals totals = totals_ ? *totals_ : Totals{.stats = StatsRow(*files.front())};
   IndexEntries entries;
   for (const pb::NewFile* file : files) {
     entries.Add(IndexedFile::From(file->file(), version), StatsRow(*file));
-    totals.Include(*file, entries.stats.back());
+    entries.files.back().born = born;
+    entries.stats.back().Set(kLoadedVersionColumn, LoadedVersions(*file, born));
   }
+  Totals totals = totals_ ? *totals_ : Totals{.stats = entries.stats.front()};
+  for (size_t i = 0; i < files.size(); ++i) totals.Include(*files[i], entries.stats[i]);
   SetRoot(root_ ? AppendUnder(*root_, std::move(entries)) : entries.Seal());
   totals_ = std::make_shared<Totals>(std::move(totals));
 }
 
-std::optional<uint64_t> FileIndex::Remove(FileId file, Version added, Version version) {
-  Removal removal{file, added, version};
-  IndexNodePtr changed = root_ ? removal.From(*root_) : nullptr;
-  if (!changed) return std::nullopt;
-  root_ = std::move(changed);
-  return removal.row_count;
+std::vector<IndexedFile> FileIndex::Adopt(const FileIndex& source, Version at, const FileSelection* only,
+                                          Version version) {
+  std::vector<IndexedFile> adopted;
+  const auto judge = [&](const IndexNode& node) {
+    return MayHaveFilesAt(at)(node) && (!only || only->MayBeIn(node)) ? Edit::kChange : Edit::kDrop;
+  };
+  const IndexNodePtr tree = Edited(source.root_, judge, [&](IndexedFile& file) {
+    if (!file.IsLiveAt(at) || (only && !only->Has(file.id))) return Edit::kDrop;
+    file.added = version;
+    file.removed = kNever;
+    adopted.push_back(file);
+    return Edit::kChange;
+  });
+  if (!tree) return adopted;
+
+  Totals totals = totals_ ? *totals_ : *source.totals_;
+  totals.Include(*source.totals_);
+  totals_ = std::make_shared<Totals>(std::move(totals));
+  if (!root_) {
+    root_ = tree;
+    return adopted;
+  }
+  const bool under_root = !root_->is_segment();
+  IndexEntries segments;
+  if (!under_root) segments.Add(root_, root_->stats->Summarize());
+  ListSegments(tree, tree->stats->Summarize(), segments);
+  SetRoot(under_root ? AppendUnder(*root_, std::move(segments)) : std::move(segments));
+  return adopted;
+}
+
+std::vector<IndexedFile> FileIndex::Remove(const FileSelection& files, Version version) {
+  std::vector<IndexedFile> removed;
+  const auto judge = [&](const IndexNode& node) {
+    return node.last_removed == kNever && files.MayBeIn(node) ? Edit::kChange : Edit::kKeep;
+  };
+  root_ = Edited(root_, judge, [&](IndexedFile& file) {
+    if (file.removed != kNever || !files.Has(file.id)) return Edit::kKeep;
+    file.removed = version;
+    removed.push_back(file);
+    return Edit::kChange;
+  });
+  return removed;
+}
+
+void FileIndex::Rewind(Version version) {
+  const auto judge = [&](const IndexNode& node) {
+    if (node.first_added > version) return Edit::kDrop;
+    return std::max(node.last_added, node.last_removal) > version ? Edit::kChange : Edit::kKeep;
+  };
+  root_ = Edited(root_, judge, [&](IndexedFile& file) {
+    if (file.added > version) return Edit::kDrop;
+    if (file.removed <= version || file.removed == kNever) return Edit::kKeep;
+    file.removed = kNever;
+    return Edit::kChange;
+  });
 }
 
 std::vector<FileId> FileIndex::Collect(const KeptVersions& kept, Version end, size_t limit) {
@@ -162,9 +274,32 @@ void FileIndex::SetRoot(IndexEntries nodes) {
 }
 
 std::vector<LiveFile> FileIndex::Prune(const Predicate& predicate, Version at) const {
-  Pruning pruning{predicate, at};
-  if (root_) pruning.Search(*root_, Match::kSome);
-  return std::move(pruning.found);
+  std::vector<LiveFile> found;
+  Search(root_, predicate, Match::kSome, MayHaveFilesAt(at), [&](const IndexedFile& file, Match match) {
+    if (file.IsLiveAt(at)) found.emplace_back(file.ToDataFile(), file.added, match);
+  });
+  return found;
+}
+
+std::vector<IndexedFile> FileIndex::LiveAt(Version at) const {
+  std::vector<IndexedFile> found;
+  Search(root_, {}, Match::kAll, MayHaveFilesAt(at), [&](const IndexedFile& file, Match) {
+    if (file.IsLiveAt(at)) found.push_back(file);
+  });
+  return found;
+}
+
+std::vector<IndexedFile> FileIndex::Changed(Version after, Version through, const Predicate& predicate) const {
+  const auto overlaps = [&](Version first, Version last) { return first <= through && last > after; };
+  const auto enters = [&](const IndexNode& node) {
+    return overlaps(node.first_added, node.last_added) || overlaps(node.first_removed, node.last_removal);
+  };
+  std::vector<IndexedFile> found;
+  Search(root_, predicate, Match::kSome, enters, [&](const IndexedFile& file, Match) {
+    if (file.added == file.removed) return;  // One write added and removed it, so no version has it.
+    if (overlaps(file.added, file.added) || overlaps(file.removed, file.removed)) found.push_back(file);
+  });
+  return found;
 }
 
 Bounds FileIndex::Enclose(ColumnId column) const { return totals_ ? totals_->stats.Find(column) : Bounds::OfNoRows(); }

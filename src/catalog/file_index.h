@@ -2,7 +2,6 @@
 
 #include <map>
 #include <memory>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -13,19 +12,39 @@
 
 namespace varve::catalog {
 
+// Some files of an index, with the versions that added them, which tell where to look.
+struct FileSelection {
+  std::vector<FileId> ids;     // Sorted.
+  std::vector<Version> added;  // Sorted.
+  Version or_after = kNever;   // They may also have been added by any version after this one.
+
+  static FileSelection Of(std::span<const IndexedFile> files);
+  void Sort();
+  bool MayBeIn(const IndexNode& node) const;
+  bool Has(FileId file) const;
+};
+
 // A table's files over many versions, in the order of their commits: a tree of immutable nodes with segments of files
 // as its leaves. A change rebuilds one path, so a copy costs O(1) and is never affected by the original.
 class FileIndex {
  public:
-  // Versions must not decrease from one change to the next.
-  void Append(std::span<const pb::NewFile* const> files, Version version);
-  // Ends the life of one file and returns its rows, if it is live.
-  std::optional<uint64_t> Remove(FileId file, Version added, Version version);
+  // Versions must not decrease from one change to the next. Files that are not committed yet are born in version 0.
+  void Append(std::span<const pb::NewFile* const> files, Version version, Version born);
+  // Adds the files that `source` has at `at`, or the selected ones among them, and returns them. Segments that are
+  // taken whole share their statistics.
+  std::vector<IndexedFile> Adopt(const FileIndex& source, Version at, const FileSelection* only, Version version);
+  // Ends the life of those that are live, and returns them.
+  std::vector<IndexedFile> Remove(const FileSelection& files, Version version);
+  // Forgets every change after `version`.
+  void Rewind(Version version);
   // Takes out, and returns, the oldest `limit` files that no kept version before `end` has.
   std::vector<FileId> Collect(const KeptVersions& kept, Version end, size_t limit);
 
   bool empty() const { return !root_; }
   std::vector<LiveFile> Prune(const Predicate& predicate, Version at) const;
+  std::vector<IndexedFile> LiveAt(Version at) const;
+  // The files that a version in (after, through] added or removed, and that may hold a matching row.
+  std::vector<IndexedFile> Changed(Version after, Version through, const Predicate& predicate = {}) const;
   // Over all files that were ever appended.
   Bounds Enclose(ColumnId column) const;
   uint64_t EstimateDistinct(ColumnId column) const;
@@ -40,6 +59,7 @@ class FileIndex {
     std::map<ColumnId, uint64_t> distinct;
 
     void Include(const pb::NewFile& file, const StatsRow& row);
+    void Include(const Totals& other);
   };
 
   void SetRoot(IndexEntries nodes);

@@ -17,6 +17,11 @@ using LeaseId = uint64_t;  // From 1; never reused.
 
 inline constexpr Version kNever = std::numeric_limits<Version>::max();
 
+// The hidden BIGINT column that tells which version first inserted a row. Only rewritten files store it, and a NULL
+// there stands for the file's birth version.
+inline constexpr ColumnId kLoadedVersionColumn = 2'000'000'000;
+inline constexpr const char* kLoadedVersionName = "_loaded_version";
+
 inline constexpr const char* kDefaultSchema = "public";
 inline constexpr const char* kDefaultWarehouse = "main";
 

@@ -6,7 +6,8 @@
 namespace varve::catalog {
 
 IndexedFile IndexedFile::From(const pb::DataFile& file, Version added) {
-  return {file.id(), file.row_count(), file.bytes(), file.row_groups(), file.footer_bytes(), added};
+  return {file.id(),           file.row_count(),     file.bytes(), file.row_groups(),
+          file.footer_bytes(), file.birth_version(), added};
 }
 
 pb::DataFile IndexedFile::ToDataFile() const {
@@ -16,6 +17,7 @@ pb::DataFile IndexedFile::ToDataFile() const {
   file.set_bytes(bytes);
   file.set_row_groups(row_groups);
   file.set_footer_bytes(footer_bytes);
+  file.set_birth_version(born);
   return file;
 }
 
@@ -24,12 +26,14 @@ void IndexNode::ComputeVersions() {
   last_added = is_segment() ? files.back().added : children.back()->last_added;
   first_removed = kNever;
   last_removed = 0;
-  const auto include = [&](Version first, Version last) {
+  last_removal = 0;
+  const auto include = [&](Version first, Version last, Version removal) {
     first_removed = std::min(first_removed, first);
     last_removed = std::max(last_removed, last);
+    last_removal = std::max(last_removal, removal);
   };
-  for (const IndexedFile& file : files) include(file.removed, file.removed);
-  for (const IndexNodePtr& child : children) include(child->first_removed, child->last_removed);
+  for (const IndexedFile& file : files) include(file.removed, file.removed, file.removed == kNever ? 0 : file.removed);
+  for (const IndexNodePtr& child : children) include(child->first_removed, child->last_removed, child->last_removal);
 }
 
 IndexEntries IndexEntries::Of(const IndexNode& node) { return {node.files, node.children, node.stats->Unpack()}; }

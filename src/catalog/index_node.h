@@ -19,11 +19,13 @@ struct IndexedFile {
   uint64_t bytes = 0;
   uint32_t row_groups = 0;
   uint32_t footer_bytes = 0;
+  Version born = 0;
   Version added = 0;
   Version removed = kNever;
 
   static IndexedFile From(const pb::DataFile& file, Version added);
   pb::DataFile ToDataFile() const;
+  bool IsLiveAt(Version version) const { return added <= version && version < removed; }
 };
 
 struct IndexNode;
@@ -38,6 +40,7 @@ struct IndexNode {
   Version last_added = 0;
   Version first_removed = 0;
   Version last_removed = 0;
+  Version last_removal = 0;  // As last_removed, but without the files that are still live.
 
   bool is_segment() const { return children.empty(); }
   size_t size() const { return files.size() + children.size(); }

@@ -24,6 +24,14 @@ inline constexpr Duration kRequestIdLifetime = std::chrono::days(7);
 inline constexpr uint64_t kMinHistoryVersions = 10'000;
 inline constexpr size_t kMaxHistoryRows = 1'000'000;
 
+inline constexpr size_t kMaxViewBytes = 1 << 20;
+inline constexpr size_t kMaxVersionsInChanges = 100'000;
+// A rewrite that would have to undo a longer chain of compactions, each of the last one's output, conflicts.
+inline constexpr int kMaxCompactionsUndone = 1000;
+// A larger or deeper predicate is logged as one that may match anything.
+inline constexpr size_t kMaxConditionTerms = 4096;
+inline constexpr int kMaxConditionDepth = 16;
+
 // Queries cannot pin while a round is applied.
 inline constexpr size_t kMaxCondemnedPerRound = 100'000;
 inline constexpr size_t kMaxForgottenNames = 10'000;

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/sabotage.h"
+#include "catalog/limits.h"
 #include "catalog/state.h"
 
 namespace varve::catalog {
@@ -101,12 +102,35 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
   std::shared_ptr<const Table> FindTable(const TableName& name, Version at) override {
     const std::lock_guard lock(shared_->mutex);
     RequireExists(at);
-    auto table = Read(name, at);
-    if (table) reader_->pins.emplace(table->definition().id, at);
-    return table;
+    return Pinned(Read(name, at), at);
   }
 
-  std::vector<TableDefinition> ListTables(Version at) override {
+  std::shared_ptr<const Table> FindTableById(TableId id, Version at) override {
+    const std::lock_guard lock(shared_->mutex);
+    RequireExists(at);
+    const TableHistory* history = state().tables.Find(id);
+    if (history && at < history->created()) return nullptr;
+    auto table = history ? Readable(*history, at) : nullptr;
+    if (table) return Pinned(std::move(table), at);
+    throw Error(sqlstate::kVersionExpired, "version {} of the table has left retention{}", at,
+                history ? fmt::format("; the oldest readable version is {}", history->horizon()) : "");
+  }
+
+  std::shared_ptr<const Table> FindDropped(const TableName& name) override {
+    const std::lock_guard lock(shared_->mutex);
+    const TableHistory* history = state().tables.LastDropped(name, view_.version);
+    return history ? Pinned(Read(name, history->dropped() - 1), history->dropped() - 1) : nullptr;
+  }
+
+  std::vector<VersionChange> Changes(const TableName& name, Version after, Version through) override {
+    std::vector<VersionChange> changes = PinVersions(name, after, through);
+    for (VersionChange& change : changes) change.files = DiffFiles(change.before.get(), change.after.get());
+    std::erase_if(changes,
+                  [](const auto& change) { return change.files.added.empty() && change.files.removed.empty(); });
+    return changes;
+  }
+
+  std::vector<TableDefinition> ListObjects(Version at) override {
     std::vector<std::shared_ptr<const Table>> tables;
     {
       const std::lock_guard lock(shared_->mutex);
@@ -157,9 +181,39 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
   std::shared_ptr<const Table> Read(const TableName& name, Version at) const {
     const TableHistory* history = state().tables.Resolve(name, at);
     if (!history) return nullptr;
-    auto table = history->At(at);
-    if (table && (at >= history->horizon() || IsPinned(*history, *table, at) || Sabotaged("horizon"))) return table;
+    if (auto table = Readable(*history, at)) return table;
     throw state().tables.Expired(name, at);
+  }
+
+  std::shared_ptr<const Table> Readable(const TableHistory& history, Version at) const {
+    auto table = history.At(at);
+    const bool readable = table && (at >= history.horizon() || IsPinned(history, *table, at) || Sabotaged("horizon"));
+    return readable ? table : nullptr;
+  }
+
+  std::shared_ptr<const Table> Pinned(std::shared_ptr<const Table> table, Version at) {
+    if (table) reader_->pins.emplace(table->definition().id, at);
+    return table;
+  }
+
+  std::vector<VersionChange> PinVersions(const TableName& name, Version after, Version through) {
+    const std::lock_guard lock(shared_->mutex);
+    RequireExists(std::max(after, through));
+    auto before = Pinned(Read(name, after), after);
+    const std::vector<Version> versions = state().tables.VersionsIn(name, after, through);
+    if (versions.size() > kMaxVersionsInChanges) {
+      throw Error(sqlstate::kLimitExceeded, "table \"{}\" has {} versions in that range; ask for at most {} at a time",
+                  name.name, versions.size(), kMaxVersionsInChanges);
+    }
+    std::vector<VersionChange> changes;
+    for (const Version version : versions) {
+      const auto table = Pinned(Read(name, version), version);
+      const TableId id = table ? table->definition().id : 0;
+      const bool same_rows =
+          table && before && before->definition().id == id && state().tables.Find(id)->CompactionAt(version);
+      changes.push_back({version, same_rows, std::exchange(before, table), table});
+    }
+    return changes;
   }
 
   bool IsPinned(const TableHistory& history, const Table& table, Version at) const {

@@ -24,13 +24,25 @@ struct TableDefinition {
   TableName name;
   std::vector<pb::Column> columns;
   pb::TableOptions options;
+  pb::ObjectKind kind = pb::TABLE;
+  std::string view_query;
+  ColumnId last_column_id = 0;  // Dropped columns count.
+  Version columns_changed = 0;  // 0 if they are as the table was created.
 };
+
+// Without the schema if that is the default one.
+std::string DisplayName(const TableName& name);
+
+// Under which a schema itself is kept.
+inline TableName NameOfSchema(std::string schema) { return {std::move(schema), ""}; }
 
 struct LiveFile {
   pb::DataFile file;
   Version added_version = 0;
   Match match = Match::kSome;
 };
+
+struct TableFiles;
 
 // One table at one version. Immutable and thread-safe. Its files exist while the snapshot that gave it is held.
 class Table {
@@ -46,7 +58,30 @@ class Table {
   virtual pb::ColumnStats Summarize(ColumnId column) const = 0;
   // The files that may hold a matching row, oldest first.
   virtual std::vector<LiveFile> Prune(const Predicate& predicate) const = 0;
+  // For the catalog's own use.
+  virtual const TableFiles& files() const = 0;
 };
+
+struct FileDiff {
+  std::vector<LiveFile> added;
+  std::vector<LiveFile> removed;
+};
+
+// The files that only one of them has; null has none. For two versions of a table, the cost is that of the difference.
+FileDiff DiffFiles(const Table* before, const Table* after);
+
+// What one version did to the files under one name.
+struct VersionChange {
+  Version version = 0;
+  bool same_rows = false;               // It was a compaction.
+  std::shared_ptr<const Table> before;  // Either is null if no table had the name.
+  std::shared_ptr<const Table> after;
+  FileDiff files;
+};
+
+// The files that an operation brings to the catalog.
+const google::protobuf::RepeatedPtrField<pb::NewFile>& NewFilesOf(const pb::Operation& operation);
+std::vector<FileId> NewFileIds(const pb::Write& write);
 
 struct HistoryEntry {
   Version version = 0;
@@ -71,11 +106,21 @@ class Snapshot {
   virtual ~Snapshot() = default;
 
   virtual Version version() const = 0;
-  // Null if no table had the name at that version. Throws 72000 if the version has left retention, and 22023 if it is
-  // past version().
+  // Null if no table, view or schema had the name at that version. Throws 72000 if the version has left retention, and
+  // 22023 if it is past version().
   virtual std::shared_ptr<const Table> FindTable(const TableName& name, Version at) = 0;
-  // By name. Throws 72000 if any table that existed then has left retention, so FindTable must not depend on it.
-  virtual std::vector<TableDefinition> ListTables(Version at) = 0;
+  // Whatever its name was then, and without uncommitted changes. Null if it did not exist yet; otherwise as FindTable.
+  virtual std::shared_ptr<const Table> FindTableById(TableId id, Version at) = 0;
+  // The last version of the table that was most recently dropped under this name and not brought back; null if there is
+  // none. Throws 72000 if it has left retention.
+  virtual std::shared_ptr<const Table> FindDropped(const TableName& name) = 0;
+  // The committed versions in (after, through] that changed files under the name, oldest first. All those files are
+  // pinned. Throws as FindTable does for any version from `after` on, and 54000 for too many.
+  virtual std::vector<VersionChange> Changes(const TableName& name, Version after, Version through) = 0;
+  // Tables, views and schemas other than the default one, by name. Throws 72000 if any that existed then has left
+  // retention, so FindTable must not depend on it.
+  virtual std::vector<TableDefinition> ListObjects(Version at) = 0;
+  std::vector<TableDefinition> ListTables(Version at);
   // The version that was current at `time`. May block. Throws 22023 for the future and 72000 for the forgotten past.
   // A very recent time may give a version past version(), which this snapshot can then read too.
   virtual Version VersionAt(Timestamp time) = 0;

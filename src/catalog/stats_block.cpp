@@ -113,6 +113,12 @@ Bounds StatsRow::Find(ColumnId column) const {
   return cell != cells_.end() && cell->column == column ? cell->bounds : Bounds{};
 }
 
+void StatsRow::Set(ColumnId column, const Bounds& bounds) {
+  auto cell = std::ranges::lower_bound(cells_, column, {}, &Cell::column);
+  if (cell == cells_.end() || cell->column != column) cell = cells_.insert(cell, {column, {}});
+  cell->bounds = bounds;
+}
+
 void StatsRow::Include(const StatsRow& other) {
   auto theirs = other.cells_.begin();
   for (Cell& cell : cells_) {

@@ -24,6 +24,7 @@ class StatsRow {
 
   Bounds Find(ColumnId column) const;
   void Include(const StatsRow& other);
+  void Set(ColumnId column, const Bounds& bounds);
   const std::vector<Cell>& cells() const { return cells_; }
 
  private:

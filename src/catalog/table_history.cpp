@@ -4,39 +4,50 @@
 
 namespace varve::catalog {
 
-class TableHistory::Handle final : public Table {
- public:
-  Handle(State state, FileIndex index) : state_(std::move(state)), index_(std::move(index)) {}
+namespace {
 
-  const TableDefinition& definition() const override { return *state_.definition; }
-  std::optional<Version> last_change() const override { return state_.from; }
-  uint64_t row_count() const override { return state_.row_count; }
-  uint64_t file_count() const override { return state_.file_count; }
-  std::vector<LiveFile> Prune(const Predicate& predicate) const override {
-    return index_.Prune(predicate, state_.from);
-  }
+void Save(const TableDefinition& definition, pb::SavedTable::Definition& saved) {
+  saved.set_schema(definition.name.schema);
+  saved.set_name(definition.name.name);
+  saved.mutable_columns()->Add(definition.columns.begin(), definition.columns.end());
+  *saved.mutable_options() = definition.options;
+  saved.set_kind(definition.kind);
+  saved.set_view_query(definition.view_query);
+  saved.set_last_column_id(definition.last_column_id);
+  saved.set_columns_changed(definition.columns_changed);
+}
 
-  pb::ColumnStats Summarize(ColumnId column) const override {
-    pb::ColumnStats stats = index_.Enclose(column).ToStats(column);
-    stats.set_distinct_count(std::min(index_.EstimateDistinct(column), state_.row_count));
-    return stats;
-  }
+TableDefinition LoadDefinition(TableId id, const pb::SavedTable::Definition& saved) {
+  return {.id = id,
+          .name = {saved.schema(), saved.name()},
+          .columns = {saved.columns().begin(), saved.columns().end()},
+          .options = saved.options(),
+          .kind = saved.kind(),
+          .view_query = saved.view_query(),
+          .last_column_id = saved.last_column_id(),
+          .columns_changed = saved.columns_changed()};
+}
 
- private:
-  State state_;
-  FileIndex index_;
-};
+}  // namespace
 
 void TableHistory::Apply(const TableChange& change, Version version) {
-  if (change.base && (change.dropped || change.truncated)) generations_.back().to = version;
+  const bool new_generation = change.files.generation == version;
+  if (change.base && (change.dropped || new_generation)) generations_.back().to = version;
   if (change.dropped) {
     dropped_ = version;
     return;
   }
-  if (!change.base || change.truncated) generations_.emplace_back();
-  generations_.back().index.Append(change.files, version);
+  if (new_generation) generations_.push_back({.from = version});
+  generations_.back().index = change.files.index;
+  if (change.changes_rows) {
+    rows_changed_ = version;
+  } else if (!change.references.empty()) {
+    const std::vector<IndexedFile> touched = change.files.index.Changed(version - 1, version);
+    const uint64_t outputs = std::ranges::count(touched, version, &IndexedFile::added);
+    compactions_.Push({version, touched.size() - outputs, outputs});
+  }
 
-  State state{version, nullptr, change.row_count(), change.file_count()};
+  State state{version, nullptr, change.files.row_count, change.files.file_count};
   if (change.redefined) {
     TableDefinition definition = change.definition;
     definition.id = id_;
@@ -55,6 +66,7 @@ void TableHistory::AdvanceHorizon(Version aged, Slot slot) {
 
 std::vector<FileId> TableHistory::Collect(Slot seen_slot, std::set<Version> pinned, size_t limit) {
   for (; !steps_.empty() && steps_.front().slot <= seen_slot; steps_.pop_front()) floor_ = steps_.front().horizon;
+  PinCompactionInputs(pinned);
   const KeptVersions kept{floor_, std::move(pinned)};
   CollectStates(kept);
 
@@ -66,6 +78,15 @@ std::vector<FileId> TableHistory::Collect(Slot seen_slot, std::set<Version> pinn
   const auto unused = [&](const Generation& old) { return old.to <= floor_ && old.index.empty(); };
   generations_.erase(std::remove_if(generations_.begin(), generation, unused), generation);
   return dead;
+}
+
+// Whoever pinned a version may be about to rewrite one of its files, and would have to undo the compactions since.
+void TableHistory::PinCompactionInputs(std::set<Version>& pinned) {
+  const Version oldest = pinned.empty() ? floor_ : std::min(floor_, *pinned.begin());
+  compactions_.Pop(compactions_.CountLeading([&](const Compaction& old) { return old.version <= oldest; }));
+  for (size_t i = 0; i < compactions_.size() && compactions_[i].version <= floor_; ++i) {
+    pinned.insert(compactions_[i].version - 1);
+  }
 }
 
 void TableHistory::CollectStates(const KeptVersions& kept) {
@@ -89,8 +110,36 @@ const TableHistory::State* TableHistory::StateAt(Version version) const {
 std::shared_ptr<const Table> TableHistory::At(Version version) const {
   const State* state = StateAt(version);
   if (!state) return nullptr;
-  if (state->file_count == 0) return std::make_shared<Handle>(*state, FileIndex());  // Its generation may be gone.
-  return std::make_shared<Handle>(*state, std::ranges::upper_bound(generations_, version, {}, &Generation::to)->index);
+  TableFiles files{.table = id_, .at = state->from, .row_count = state->row_count, .file_count = state->file_count};
+  // A version without files may have lost its generation.
+  const auto generation = std::ranges::upper_bound(generations_, version, {}, &Generation::to);
+  if (generation != generations_.end() && generation->from <= version) {
+    files.generation = generation->from;
+    files.index = generation->index;
+  }
+  return MakeTable(state->definition, std::move(files));
+}
+
+std::vector<Version> TableHistory::VersionsIn(Version after, Version through) const {
+  std::vector<Version> versions;
+  size_t next = states_.CountLeading([&](const State& state) { return state.from <= after; });
+  for (; next < states_.size() && states_[next].from <= through; ++next) versions.push_back(states_[next].from);
+  return versions;
+}
+
+bool TableHistory::MayHaveChanged(Version base, const Predicate& rows) const {
+  if (dropped_ != kNever || states_.back().definition->columns_changed > base) return true;
+  if (rows_changed_ <= base) return false;
+  if (base < floor_ || base < generations_.back().from) return true;
+  const auto is_change = [&](Version version) { return version > base && version != kNever && !CompactionAt(version); };
+  return std::ranges::any_of(generations_.back().index.Changed(base, rows_changed_, rows),
+                             [&](const IndexedFile& file) { return is_change(file.added) || is_change(file.removed); });
+}
+
+std::optional<Compaction> TableHistory::CompactionAt(Version version) const {
+  const size_t earlier = compactions_.CountLeading([&](const Compaction& other) { return other.version < version; });
+  if (earlier == compactions_.size() || compactions_[earlier].version != version) return std::nullopt;
+  return compactions_[earlier];
 }
 
 Duration TableHistory::Retention(Duration by_default) const {
@@ -103,6 +152,15 @@ void TableHistory::Describe(pb::SavedTable& saved) const {
   saved.set_id(id_);
   saved.set_dropped(dropped_);
   saved.set_floor(floor_);
+  saved.set_created(created_);
+  saved.set_undropped(undropped_);
+  saved.set_rows_changed(rows_changed_);
+  for (const Compaction& compaction : compactions_.items()) {
+    auto& out = *saved.add_compactions();
+    out.set_version(compaction.version);
+    out.set_inputs(compaction.inputs);
+    out.set_outputs(compaction.outputs);
+  }
   for (const HorizonStep& step : steps_) {
     auto& out = *saved.add_steps();
     out.set_slot(step.slot);
@@ -114,18 +172,16 @@ void TableHistory::Describe(pb::SavedTable& saved) const {
     out->set_from(state.from);
     out->set_row_count(state.row_count);
     out->set_file_count(state.file_count);
-    if (std::exchange(previous, state.definition.get()) == state.definition.get()) return out;
-    auto& definition = *out->mutable_definition();
-    definition.set_schema(state.definition->name.schema);
-    definition.set_name(state.definition->name.name);
-    definition.mutable_columns()->Add(state.definition->columns.begin(), state.definition->columns.end());
-    *definition.mutable_options() = state.definition->options;
+    if (std::exchange(previous, state.definition.get()) != state.definition.get()) {
+      Save(*state.definition, *out->mutable_definition());
+    }
     return out;
   };
   for (const PinnedState& old : pinned_) add(old.state)->set_to(old.to);
   for (const State& state : states_.items()) add(state);
   for (const Generation& generation : generations_) {
     auto& out = *saved.add_generations();
+    out.set_from(generation.from);
     out.set_to(generation.to);
     generation.index.Describe(*out.mutable_index());
   }
@@ -136,21 +192,22 @@ void TableHistory::SaveSegments(RecordWriter& writer) const {
 }
 
 TableHistory TableHistory::Load(const pb::SavedTable& saved, RecordReader& segments) {
-  TableHistory table(saved.id(), saved.floor());
+  TableHistory table(saved.id(), saved.created());
+  table.floor_ = saved.floor();
   table.dropped_ = saved.dropped();
+  table.undropped_ = saved.undropped();
+  table.rows_changed_ = saved.rows_changed();
+  for (const auto& in : saved.compactions()) table.compactions_.Push({in.version(), in.inputs(), in.outputs()});
   for (const auto& step : saved.steps()) table.steps_.push_back({step.slot(), step.horizon()});
   std::shared_ptr<const TableDefinition> definition;
   for (const auto& in : saved.states()) {
-    if (const auto& changed = in.definition(); in.has_definition()) {
-      definition = std::make_shared<TableDefinition>(saved.id(), TableName{changed.schema(), changed.name()},
-                                                     std::vector(changed.columns().begin(), changed.columns().end()),
-                                                     changed.options());
-    }
+    if (in.has_definition())
+      definition = std::make_shared<TableDefinition>(LoadDefinition(saved.id(), in.definition()));
     State state{in.from(), definition, in.row_count(), in.file_count()};
     in.has_to() ? table.pinned_.push_back({std::move(state), in.to()}) : table.states_.Push(std::move(state));
   }
   for (const auto& in : saved.generations()) {
-    table.generations_.push_back({in.to(), FileIndex::Load(in.index(), segments)});
+    table.generations_.push_back({in.from(), in.to(), FileIndex::Load(in.index(), segments)});
   }
   return table;
 }

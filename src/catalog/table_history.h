@@ -5,9 +5,8 @@
 #include <set>
 #include <vector>
 
-#include "catalog/draft.h"
-#include "catalog/file_index.h"
 #include "catalog/shared_queue.h"
+#include "catalog/table_change.h"
 
 namespace varve::catalog {
 
@@ -16,7 +15,7 @@ namespace varve::catalog {
 // versions.
 class TableHistory {
  public:
-  TableHistory(TableId id, Version created) : id_(id), floor_(created) {}
+  TableHistory(TableId id, Version created) : id_(id), created_(created), floor_(created) {}
 
   void Apply(const TableChange& change, Version version);
   // Lets every version go that a commit up to `aged` has replaced.
@@ -26,9 +25,19 @@ class TableHistory {
 
   // Null if that version was collected, which a version from the horizon on never is.
   std::shared_ptr<const Table> At(Version version) const;
+  // The versions in (after, through] that changed it, of those from the floor on.
+  std::vector<Version> VersionsIn(Version after, Version through) const;
+  // Whether its columns, or rows that may match, have changed after `base`. True if that can no longer be told.
+  bool MayHaveChanged(Version base, const Predicate& rows) const;
+  // Known as long as an earlier version is kept.
+  std::optional<Compaction> CompactionAt(Version version) const;
+  void MarkUndropped() { undropped_ = true; }
+
+  Version created() const { return created_; }
+  bool undropped() const { return undropped_; }
   Version horizon() const { return steps_.empty() ? floor_ : steps_.back().horizon; }
+  Version oldest_kept() const { return pinned_.empty() ? floor_ : pinned_.front().state.from; }
   Version dropped() const { return dropped_; }
-  Version last_change() const { return dropped_ != kNever ? dropped_ : states_.back().from; }
   // Zero once all of it has left retention.
   Duration Retention(Duration by_default) const;
   bool collected() const { return states_.empty() && pinned_.empty() && generations_.empty(); }
@@ -48,8 +57,9 @@ class TableHistory {
     State state;
     Version to;
   };
-  // The files from the previous generation's end until `to`. TRUNCATE starts a new one, and so touches no file.
+  // The files of the versions [from, to). TRUNCATE starts a new one, and so touches no file.
   struct Generation {
+    Version from = 0;
     Version to = kNever;
     FileIndex index;
   };
@@ -57,18 +67,22 @@ class TableHistory {
     Slot slot;
     Version horizon;
   };
-  class Handle;
 
   const State* StateAt(Version version) const;
+  void PinCompactionInputs(std::set<Version>& pinned);
   void CollectStates(const KeptVersions& kept);
 
   TableId id_;
+  Version created_;
   Version dropped_ = kNever;
+  bool undropped_ = false;
+  Version rows_changed_ = 0;  // The last version that did, which a compaction is not.
   Version floor_;
   std::deque<HorizonStep> steps_;    // Those that some lease has not seen.
   std::vector<PinnedState> pinned_;  // Below the floor.
   SharedQueue<State> states_;        // From the floor on, each lasting until the next.
   std::vector<Generation> generations_;
+  SharedQueue<Compaction> compactions_;
 };
 
 }  // namespace varve::catalog

@@ -37,9 +37,15 @@ void Tables::SaveSegments(RecordWriter& writer) const {
 
 TableId Tables::Apply(const TableChange& change, Version version) {
   const TableId id = change.base ? change.definition.id : ++last_id_;
-  std::vector<Binding>& bindings = bindings_[KeyOf(change.definition.name)];
-  if (!change.base) bindings.push_back({id, version});
-  if (change.dropped) bindings.back().to = version;
+  const NameKey name = KeyOf(change.definition.name);
+  const bool renamed = change.base && KeyOf(change.base->definition().name) != name;
+  if (change.base && (change.dropped || renamed)) {
+    // Not the last binding, if this write has already given the name to another table.
+    auto bindings = bindings_[KeyOf(change.base->definition().name)] | std::views::reverse;
+    std::ranges::find(bindings, id, &Binding::table)->to = version;
+  }
+  if (!change.dropped && (!change.base || renamed)) bindings_[name].push_back({id, version});
+  if (change.undrops != 0) tables_.at(change.undrops).MarkUndropped();
   tables_.try_emplace(id, id, version).first->second.Apply(change, version);
   return id;
 }
@@ -58,21 +64,28 @@ std::vector<FileId> Tables::Collect(const Holds& holds) {
     std::ranges::copy(table.Collect(holds.seen_slot, holds.PinsOf(id), kMaxCondemnedPerRound - dead.size()),
                       std::back_inserter(dead));
   }
-  if (std::erase_if(tables_, [](const auto& entry) { return entry.second.collected(); }) > 0) ForgetOldestNames();
+  std::erase_if(tables_, [](const auto& entry) { return entry.second.collected(); });
+  ForgetOldestNames();
   return dead;
+}
+
+bool Tables::IsForgotten(const Binding& binding) const {
+  if (binding.to == kNever) return false;
+  const TableHistory* table = Find(binding.table);
+  return !table || table->oldest_kept() >= binding.to;
 }
 
 void Tables::ForgetOldestNames() {
   std::vector<Version> ends;
   for (const Binding& binding : bindings_ | std::views::values | std::views::join) {
-    if (!tables_.contains(binding.table)) ends.push_back(binding.to);
+    if (IsForgotten(binding)) ends.push_back(binding.to);
   }
   if (ends.size() <= kMaxForgottenNames) return;
   const auto last_to_go = ends.end() - kMaxForgottenNames - 1;
   std::ranges::nth_element(ends, last_to_go);
   names_known_from_ = std::max(names_known_from_, *last_to_go);
   for (auto& [name, bindings] : bindings_) {
-    std::erase_if(bindings, [&](const Binding& old) { return old.to <= *last_to_go && !tables_.contains(old.table); });
+    std::erase_if(bindings, [&](const Binding& old) { return old.to <= *last_to_go && IsForgotten(old); });
   }
   std::erase_if(bindings_, [](const auto& entry) { return entry.second.empty(); });
 }
@@ -96,6 +109,35 @@ const TableHistory* Tables::Resolve(const TableName& name, Version at) const {
   return table;
 }
 
+const TableHistory* Tables::LastDropped(const TableName& name, Version at) const {
+  const auto bindings = bindings_.find(KeyOf(name));
+  if (bindings == bindings_.end()) return nullptr;
+  for (const Binding& binding : bindings->second | std::views::reverse) {
+    if (binding.to > at) continue;
+    const TableHistory* table = Find(binding.table);
+    if (!table) throw Expired(name, binding.to - 1);
+    if (table->dropped() == binding.to && !table->undropped()) return table;
+  }
+  return nullptr;
+}
+
+std::vector<Version> Tables::VersionsIn(const TableName& name, Version after, Version through) const {
+  std::vector<Version> versions;
+  const auto bindings = bindings_.find(KeyOf(name));
+  if (bindings == bindings_.end()) return versions;
+  for (const Binding& binding : bindings->second) {
+    if (binding.to <= after || binding.from > through) continue;
+    const Version first = std::max(after, binding.from);
+    const TableHistory* table = Find(binding.table);
+    const Version last = std::min(through, binding.to - 1);
+    if (!table || (first < last && first < table->horizon())) throw Expired(name, first);
+    if (first > after && (versions.empty() || versions.back() != first)) versions.push_back(first);
+    std::ranges::copy(table->VersionsIn(first, last), std::back_inserter(versions));
+    if (binding.to <= through) versions.push_back(binding.to);
+  }
+  return versions;
+}
+
 std::vector<TableName> Tables::Names(Version at) const {
   if (at < names_known_from_) {
     throw Error(sqlstate::kVersionExpired,
@@ -114,7 +156,7 @@ Error Tables::Expired(const TableName& name, Version at) const {
   Version oldest = BindingAt(key, at) ? at : std::max(at, names_known_from_);
   while (const Binding* binding = BindingAt(key, oldest)) {
     const TableHistory* table = Find(binding->table);
-    oldest = std::max(oldest, table ? table->horizon() : binding->to);
+    oldest = std::max(oldest, table ? std::min(table->horizon(), binding->to) : binding->to);
     if (oldest < binding->to) break;
   }
   return {sqlstate::kVersionExpired,

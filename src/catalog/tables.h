@@ -30,6 +30,11 @@ class Tables {
   const TableHistory* Find(TableId id) const;
   // Null if no table had the name at that version. Throws 72000 if one did, or may have, and is forgotten.
   const TableHistory* Resolve(const TableName& name, Version at) const;
+  // The table that was last dropped under the name by version `at`, and not brought back. Throws 72000 if it is
+  // forgotten.
+  const TableHistory* LastDropped(const TableName& name, Version at) const;
+  // The versions in (after, through] that gave the name to another table or changed the one that had it, in order.
+  std::vector<Version> VersionsIn(const TableName& name, Version after, Version through) const;
   // Every name that Resolve may know at that version, in order. Throws 72000 if some are forgotten.
   std::vector<TableName> Names(Version at) const;
   Error Expired(const TableName& name, Version at) const;
@@ -44,6 +49,7 @@ class Tables {
   };
 
   const Binding* BindingAt(const NameKey& name, Version at) const;
+  bool IsForgotten(const Binding& binding) const;
   void ForgetOldestNames();
 
   TableId last_id_ = 0;

@@ -2,65 +2,46 @@
 #include <map>
 
 #include "catalog/draft.h"
-#include "catalog/file_index.h"
 #include "catalog/names.h"
 #include "catalog/snapshot.h"
 
 namespace varve::catalog {
 namespace {
 
-class UncommittedTable final : public Table {
+class SnapshotBase final : public DraftBase {
  public:
-  UncommittedTable(const TableChange& change, Version version)
-      : base_(change.truncated ? nullptr : change.base),
-        definition_(change.definition),
-        row_count_(change.row_count()),
-        file_count_(change.file_count()),
-        version_(version) {
-    added_.Append(change.files, version);
+  explicit SnapshotBase(Snapshot& snapshot) : snapshot_(snapshot) {}
+
+  Version version() const override { return snapshot_.version(); }
+  bool is_commit() const override { return false; }
+  std::vector<pb::Warehouse> Warehouses() const override { return snapshot_.Warehouses(); }
+  std::shared_ptr<const Table> Current(const TableName& name) const override {
+    return snapshot_.FindTable(name, version());
   }
-
-  const TableDefinition& definition() const override { return definition_; }
-  std::optional<Version> last_change() const override { return std::nullopt; }
-  uint64_t row_count() const override { return row_count_; }
-  uint64_t file_count() const override { return file_count_; }
-
-  pb::ColumnStats Summarize(ColumnId column) const override {
-    Bounds bounds = added_.Enclose(column);
-    uint64_t distinct = added_.EstimateDistinct(column);
-    if (base_) {
-      const pb::ColumnStats committed = base_->Summarize(column);
-      bounds.Include(Bounds::From(committed, base_->row_count()));
-      distinct = std::max(distinct, committed.distinct_count());
-    }
-    pb::ColumnStats stats = bounds.ToStats(column);
-    stats.set_distinct_count(distinct);
-    return stats;
+  std::shared_ptr<const Table> Past(TableId table, Version at) const override {
+    return snapshot_.FindTableById(table, at);
   }
+  std::optional<Compaction> CompactionAt(TableId, Version) const override { return std::nullopt; }
 
-  std::vector<LiveFile> Prune(const Predicate& predicate) const override {
-    std::vector<LiveFile> files = base_ ? base_->Prune(predicate) : std::vector<LiveFile>();
-    std::ranges::move(added_.Prune(predicate, version_), std::back_inserter(files));
-    return files;
+  std::vector<TableName> Names() const override {
+    std::vector<TableName> names;
+    for (TableDefinition& object : snapshot_.ListObjects(version())) names.push_back(std::move(object.name));
+    return names;
   }
 
  private:
-  std::shared_ptr<const Table> base_;
-  TableDefinition definition_;
-  uint64_t row_count_;
-  uint64_t file_count_;
-  Version version_;
-  FileIndex added_;
+  Snapshot& snapshot_;
 };
 
 class UncommittedSnapshot final : public Snapshot {
  public:
   UncommittedSnapshot(std::shared_ptr<Snapshot> base, const pb::Write& write) : base_(std::move(base)) {
-    Draft draft = MakeDraft(
-        write, [&](const TableName& name) { return base_->FindTable(name, base_->version()); }, base_->Warehouses());
-    for (const TableChange& change : draft.tables) {
+    Draft draft = MakeDraft(write, SnapshotBase(*base_));
+    for (TableChange& change : draft.tables) {
+      if (change.base) changed_.try_emplace(KeyOf(change.base->definition().name));
+      if (change.dropped) continue;
       changed_[KeyOf(change.definition.name)] =
-          change.dropped ? nullptr : std::make_shared<UncommittedTable>(change, base_->version());
+          MakeTable(std::make_shared<TableDefinition>(change.definition), std::move(change.files));
     }
     warehouses_ = std::move(draft.warehouses);
   }
@@ -76,8 +57,14 @@ class UncommittedSnapshot final : public Snapshot {
     return at == version() && changed != changed_.end() ? changed->second : base_->FindTable(name, at);
   }
 
-  std::vector<TableDefinition> ListTables(Version at) override {
-    std::vector<TableDefinition> tables = base_->ListTables(at);
+  std::shared_ptr<const Table> FindTableById(TableId id, Version at) override { return base_->FindTableById(id, at); }
+  std::shared_ptr<const Table> FindDropped(const TableName& name) override { return base_->FindDropped(name); }
+  std::vector<VersionChange> Changes(const TableName& name, Version after, Version through) override {
+    return base_->Changes(name, after, through);
+  }
+
+  std::vector<TableDefinition> ListObjects(Version at) override {
+    std::vector<TableDefinition> tables = base_->ListObjects(at);
     if (at != version()) return tables;
     std::erase_if(tables, [&](const TableDefinition& table) { return changed_.contains(KeyOf(table.name)); });
     for (const auto& [name, table] : changed_) {
@@ -89,7 +76,7 @@ class UncommittedSnapshot final : public Snapshot {
 
  private:
   std::shared_ptr<Snapshot> base_;
-  std::map<NameKey, std::shared_ptr<const Table>> changed_;  // Null if dropped.
+  std::map<NameKey, std::shared_ptr<const Table>> changed_;  // Null if dropped or renamed.
   std::vector<pb::Warehouse> warehouses_;
 };
 

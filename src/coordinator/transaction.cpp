@@ -1,6 +1,7 @@
 #include "coordinator/transaction.h"
 
 #include "base/crypto.h"
+#include "catalog/limits.h"
 
 namespace varve::coordinator {
 
@@ -9,7 +10,26 @@ Transaction::Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> 
 
 void Transaction::NoteRequest(std::string_view content) { digest_ = Sha256(digest_ + Sha256(content)); }
 
-void Transaction::NoteReads(const std::vector<catalog::TableId>& tables) { tables_read_.insert_range(tables); }
+void Transaction::NoteReads(const std::vector<catalog::TableId>& tables) {
+  for (const catalog::TableId table : tables) NoteRead(table, {});
+}
+
+void Transaction::NoteRead(catalog::TableId table, const catalog::Predicate& rows) {
+  using Kind = catalog::Predicate::Kind;
+  auto& any_of = rows_read_.try_emplace(table, Kind::kOr).first->second.children;
+  if (!any_of.empty() && any_of.front().kind == Kind::kOpaque) return;
+  if (rows.kind == Kind::kOpaque || any_of.size() == catalog::kMaxConditionTerms) {
+    any_of = {catalog::Predicate()};
+  } else {
+    any_of.push_back(rows);
+  }
+}
+
+void Transaction::Rebase(std::shared_ptr<catalog::Snapshot> base) {
+  view_ = base_ = std::move(base);
+  write_.Clear();
+  rows_read_.clear();
+}
 
 void Transaction::Stage(std::vector<catalog::pb::Operation> operations) {
   catalog::pb::Write extended = write_;
@@ -36,8 +56,11 @@ catalog::Version Transaction::Commit(const std::string& user, const std::string&
   write_.set_request_id(request_id);
   write_.set_request_digest(digest_);
   for (const catalog::pb::Operation& operation : write_.operations()) {
-    const catalog::TableId table = operation.table().id();
-    if (table != 0 && tables_read_.erase(table) > 0) write_.add_read_table_ids(table);
+    const auto read = rows_read_.extract(operation.table().id());
+    if (!read || read.key() == 0) continue;
+    auto& noted = *write_.add_reads();
+    noted.set_table_id(read.key());
+    *noted.mutable_rows() = catalog::ToCondition(read.mapped());
   }
   return meta_.Commit(write_, cancel).version;
 }

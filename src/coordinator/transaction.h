@@ -1,8 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -18,25 +18,31 @@ class Transaction {
   catalog::Version version() const { return base_->version(); }
   // With the staged changes.
   const std::shared_ptr<catalog::Snapshot>& snapshot() const { return view_; }
+  catalog::Snapshot& committed() const { return *base_; }
   bool has_writes() const { return !digest_.empty(); }
 
   // Every writing statement passes what the user sent, which a repeated request_id must match.
   void NoteRequest(std::string_view content);
   void NoteReads(const std::vector<catalog::TableId>& tables);
+  // Only the rows that may match were read, so changes to others are no conflict.
+  void NoteRead(catalog::TableId table, const catalog::Predicate& rows);
   // All or none: throws if the catalog would refuse them.
   void Stage(std::vector<catalog::pb::Operation> operations);
   meta::Upload& upload();
+  // After a conflict: starts again from a newer snapshot, with nothing staged or read. Uploaded files can be named
+  // again.
+  void Rebase(std::shared_ptr<catalog::Snapshot> base);
 
   // The version that holds the changes, or the pinned one if there were none.
   catalog::Version Commit(const std::string& user, const std::string& request_id, const Cancellation& cancel);
 
  private:
   meta::Client& meta_;
-  const std::shared_ptr<catalog::Snapshot> base_;
+  std::shared_ptr<catalog::Snapshot> base_;
   std::shared_ptr<catalog::Snapshot> view_;
   catalog::pb::Write write_;
   std::string digest_;
-  std::set<catalog::TableId> tables_read_;
+  std::map<catalog::TableId, catalog::Predicate> rows_read_;  // Each a kOr.
   std::unique_ptr<meta::Upload> upload_;
 };
 

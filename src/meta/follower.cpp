@@ -21,14 +21,6 @@ constexpr Duration kIdlePollPeriod = 1s;
 constexpr Duration kMaxClockLead = 1s;
 constexpr size_t kMaxFilesGivenUpAtOnce = 65536;
 
-std::vector<catalog::FileId> FilesNamedBy(const catalog::pb::Write& write) {
-  std::vector<catalog::FileId> files;
-  for (const catalog::pb::Operation& operation : write.operations()) {
-    for (const catalog::pb::NewFile& added : operation.append().files()) files.push_back(added.file().id());
-  }
-  return files;
-}
-
 }  // namespace
 
 Follower::Follower(FollowerConfig config, catalog::PinRegistry& registry, Effects& effects)
@@ -57,7 +49,7 @@ void Follower::Commit(Clocks clocks, catalog::pb::Write write, Callback<Committe
   if (!submissions_.HasRoomFor(bytes)) {
     return done(std::unexpected(Error(sqlstate::kOverloaded, "too many commits are waiting; nothing was committed")));
   }
-  auto finish = [this, files = FilesNamedBy(write),
+  auto finish = [this, files = catalog::NewFileIds(write),
                  done = std::move(done)](std::expected<Outcome, Error> outcome) mutable {
     if (!outcome) return done(std::unexpected(outcome.error()));
     if (!outcome->error_code().empty()) {

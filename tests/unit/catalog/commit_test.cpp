@@ -69,7 +69,7 @@ TEST_F(CommitTest, NeverWritesToAnotherTableOfTheSameName) {
 TEST_F(CommitTest, ConflictsOnlyIfItReadWhatChangedEvenAfterThatHistoryExpired) {
   pb::Write reading = Load(db.NewFileId());
   reading.set_base_version(1);
-  reading.add_read_table_ids(1);
+  reading.add_reads()->set_table_id(1);
   pb::Write blind = Load(db.NewFileId());
   blind.set_base_version(1);
   db.Commit(WriteOf({Truncate("sales", 1)}));

@@ -21,7 +21,7 @@ Predicate Unequal(const std::string& key) {
 
 FileIndex IndexOf(const pb::NewFile& file) {
   FileIndex index;
-  index.Append(std::array{&file}, 1);
+  index.Append(std::array{&file}, 1, 1);
   return index;
 }
 
@@ -72,7 +72,7 @@ TEST(PruningTest, UnknownNullsAreNotNoNulls) {
     EXPECT_EQ(Judge(file, {.kind = Kind::kIsNotNull, .column = 1}), Match::kSome);
     EXPECT_EQ(Judge(file, Equal("7")), Match::kSome);
     FileIndex index = IndexOf(File(2));
-    index.Append(std::array{&file}, 2);
+    index.Append(std::array{&file}, 2, 2);
     EXPECT_FALSE(index.Enclose(1).ToStats(1).has_null_count());
   }
 }
@@ -211,10 +211,10 @@ TEST(FileIndexTest, MatchesAFlatListThroughAppendsRemovalsAndCollection) {
       while (model.size() < first + count) model.push_back(random.MakeFile(model.size(), version));
       std::vector<const pb::NewFile*> files;
       for (size_t i = first; i < model.size(); ++i) files.push_back(&model[i].file);
-      index.Append(files, version);
+      index.Append(files, version, version);
 
       for (size_t id = random.Below(model.size()), left = random.Below(400); id < model.size() && left > 0; --left) {
-        ASSERT_EQ(index.Remove(id, model[id].added, version).has_value(), model[id].removed == kNever);
+        ASSERT_EQ(index.Remove({{id}, {model[id].added}}, version).size(), model[id].removed == kNever ? 1 : 0);
         model[id].removed = std::min(model[id].removed, version);
         id += 1 + random.Below(20) / 19;
       }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <initializer_list>
 #include <optional>
 #include <string>
@@ -69,6 +70,53 @@ inline pb::NewFile File(FileId id, const std::string& min = "a", const std::stri
 inline pb::Operation Append(const std::string& table, TableId id, const pb::NewFile& file) {
   pb::Operation operation = On(table, id, "LOAD");
   *operation.mutable_append()->add_files() = file;
+  return operation;
+}
+
+// Ten rows go with each removed file, and ten come with each added one.
+inline pb::Operation Rewrite(const Table& table, const FileIds& removed, const FileIds& added) {
+  pb::Operation operation = On(table.definition().name.name, table.definition().id, "UPDATE");
+  auto& rewrite = *operation.mutable_rewrite();
+  for (const LiveFile& live : table.Prune({})) {
+    if (!std::ranges::contains(removed, live.file.id())) continue;
+    auto& file = *rewrite.add_removed();
+    file.set_id(live.file.id());
+    file.set_added_version(live.added_version);
+  }
+  for (const FileId id : added) *rewrite.add_files() = File(id);
+  return operation;
+}
+
+inline pb::Operation Compact(const Table& table, const FileIds& removed, const FileIds& added) {
+  pb::Operation operation = Rewrite(table, removed, added);
+  operation.set_label("OPTIMIZE");
+  operation.mutable_rewrite()->set_same_rows(true);
+  for (pb::NewFile& file : *operation.mutable_rewrite()->mutable_files()) file.mutable_file()->set_row_count(0);
+  uint64_t rows = 0;
+  for (const LiveFile& live : table.Prune({})) {
+    if (std::ranges::contains(removed, live.file.id())) rows += live.file.row_count();
+  }
+  operation.mutable_rewrite()->mutable_files(0)->mutable_file()->set_row_count(rows);
+  return operation;
+}
+
+inline pb::Operation Restore(const std::string& table, TableId id, TableId source, Version version) {
+  pb::Operation operation = On(table, id, "RESTORE");
+  operation.mutable_restore()->set_source_id(source);
+  operation.mutable_restore()->set_version(version);
+  return operation;
+}
+
+inline pb::Operation Clone(const std::string& table, TableId source, Version version) {
+  pb::Operation operation = On(table, 0, "CLONE");
+  operation.mutable_clone()->mutable_source()->set_id(source);
+  operation.mutable_clone()->set_version(version);
+  return operation;
+}
+
+inline pb::Operation Rename(const std::string& table, TableId id, const std::string& name) {
+  pb::Operation operation = On(table, id, "ALTER TABLE");
+  operation.mutable_rename()->set_name(name);
   return operation;
 }
 

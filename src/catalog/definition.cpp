@@ -1,0 +1,148 @@
+#include "catalog/definition.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.h"
+#include "base/text.h"
+#include "base/units.h"
+#include "catalog/limits.h"
+
+namespace varve::catalog {
+namespace {
+
+constexpr std::string_view kInvalidDefinition = "42P16";
+
+void CheckName(std::string_view what, const std::string& name) {
+  if (name.empty()) throw Error(kInvalidDefinition, "a {} needs a name", what);
+  if (name.size() > kMaxNameBytes) {
+    throw Error(sqlstate::kLimitExceeded, "a {} name may have at most {} bytes", what, kMaxNameBytes);
+  }
+}
+
+void CheckColumns(const TableDefinition& table) {
+  if (table.columns.empty()) throw Error(kInvalidDefinition, "a table needs at least one column");
+  if (table.columns.size() > kMaxColumns) {
+    throw Error(sqlstate::kLimitExceeded, "a table may have at most {} columns", kMaxColumns);
+  }
+  std::set<std::string> names;
+  std::set<ColumnId> ids{0};
+  for (const pb::Column& column : table.columns) {
+    CheckName("column", column.name());
+    if (table.kind == pb::TABLE && Lowercase(column.name()) == kLoadedVersionName) {
+      throw Error(sqlstate::kDuplicateColumn, "\"{}\" is the name of a hidden column", column.name());
+    }
+    if (!names.insert(Lowercase(column.name())).second) {
+      throw Error(sqlstate::kDuplicateColumn, "column \"{}\" is given more than once", column.name());
+    }
+    if (!ids.insert(column.id()).second || column.id() >= kLoadedVersionColumn) {
+      throw Error(kInvalidDefinition, "column \"{}\" has no ID of its own", column.name());
+    }
+  }
+}
+
+void CheckOptions(const TableDefinition& table) {
+  for (const ColumnId id : table.options.cluster_by()) {
+    if (!std::ranges::contains(table.columns, id, &pb::Column::id)) {
+      throw Error(sqlstate::kUndefinedColumn, "cluster_by names a column that \"{}\" does not have", table.name.name);
+    }
+  }
+  if (const Duration retention(table.options.retention_us()); retention < 0s || retention > kMaxRetention) {
+    throw Error(sqlstate::kInvalidParameter, "retention must be from 0 to {}", FormatDuration(kMaxRetention));
+  }
+}
+
+ColumnId HighestId(const std::vector<pb::Column>& columns) {
+  return columns.empty() ? 0 : std::ranges::max(columns, {}, &pb::Column::id).id();
+}
+
+bool SameColumn(const pb::Column& a, const pb::Column& b) {
+  return a.id() == b.id() && a.name() == b.name() && a.type() == b.type() && a.not_null() == b.not_null();
+}
+
+void ReplaceColumns(TableChange& change, std::vector<pb::Column> columns) {
+  TableDefinition& table = change.definition;
+  if (std::ranges::equal(columns, table.columns, SameColumn)) return;
+  table.columns = std::move(columns);
+  table.last_column_id = std::max(table.last_column_id, HighestId(table.columns));
+  table.columns_changed = change.files.at;
+  auto& keys = *table.options.mutable_cluster_by();
+  const auto is_gone = [&](ColumnId id) { return !std::ranges::contains(table.columns, id, &pb::Column::id); };
+  keys.erase(std::remove_if(keys.begin(), keys.end(), is_gone), keys.end());
+  change.redefined = true;
+}
+
+// Every file counts the NULLs of the columns that it has, and has only NULLs in the others.
+void RequireNoNulls(const TableChange& change, const pb::Column& column) {
+  const Predicate is_null{.kind = Predicate::Kind::kIsNull, .column = column.id()};
+  if (change.files.index.Prune(is_null, change.files.at).empty()) return;
+  throw Error(sqlstate::kNotNullViolation, "column \"{}\" of table \"{}\" contains null values", column.name(),
+              change.definition.name.name);
+}
+
+}  // namespace
+
+const char* KindName(pb::ObjectKind kind) {
+  if (kind == pb::TABLE) return "table";
+  return kind == pb::VIEW ? "view" : "schema";
+}
+
+void RequireKind(const TableDefinition& object, pb::ObjectKind kind) {
+  if (object.kind == kind) return;
+  throw Error(sqlstate::kWrongObjectType, "\"{}\" is a {}, not a {}", DisplayName(object.name), KindName(object.kind),
+              KindName(kind));
+}
+
+void CheckName(const TableName& name, pb::ObjectKind kind) {
+  CheckName(KindName(kind), kind == pb::SCHEMA ? name.schema : name.name);
+}
+
+TableDefinition NewDefinition(TableName name, const pb::Operation::CreateTable& create) {
+  TableDefinition table{.name = std::move(name),
+                        .columns = {create.columns().begin(), create.columns().end()},
+                        .options = create.options(),
+                        .kind = create.kind(),
+                        .view_query = create.view_query()};
+  table.last_column_id = HighestId(table.columns);
+  if (table.view_query.size() > kMaxViewBytes) {
+    throw Error(sqlstate::kLimitExceeded, "the query of a view may have at most {} bytes", kMaxViewBytes);
+  }
+  if (table.kind != pb::SCHEMA) CheckColumns(table);
+  CheckOptions(table);
+  return table;
+}
+
+void SetOptions(TableChange& change, const pb::Operation::SetOptions& set) {
+  pb::TableOptions& options = change.definition.options;
+  if (set.cluster_by()) *options.mutable_cluster_by() = set.options().cluster_by();
+  if (set.retention()) options.clear_retention_us();
+  if (set.retention() && set.options().has_retention_us()) options.set_retention_us(set.options().retention_us());
+  if (set.file_rows()) options.set_file_rows(set.options().file_rows());
+  if (set.manual_compaction()) options.set_manual_compaction(set.options().manual_compaction());
+  change.redefined = true;
+  CheckOptions(change.definition);
+}
+
+void SetColumns(TableChange& change, const pb::Operation::SetColumns& set) {
+  const TableDefinition& table = change.definition;
+  for (const pb::Column& column : set.columns()) {
+    const auto old = std::ranges::find(table.columns, column.id(), &pb::Column::id);
+    const bool is_new = old == table.columns.end();
+    if (is_new && column.id() <= table.last_column_id) {
+      throw Error(sqlstate::kWriteConflict, "the columns of table \"{}\" were changed meanwhile", table.name.name);
+    }
+    if (column.not_null() && (is_new || !old->not_null())) RequireNoNulls(change, column);
+  }
+  ReplaceColumns(change, {set.columns().begin(), set.columns().end()});
+  CheckColumns(table);
+}
+
+void RestoreColumns(TableChange& change, const TableDefinition& source) {
+  // In another table, the same IDs may mean other columns.
+  if (source.id != change.definition.id) *change.definition.options.mutable_cluster_by() = source.options.cluster_by();
+  change.definition.last_column_id = std::max(change.definition.last_column_id, source.last_column_id);
+  change.redefined = true;
+  ReplaceColumns(change, source.columns);
+}
+
+}  // namespace varve::catalog

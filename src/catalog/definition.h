@@ -1,0 +1,21 @@
+#pragma once
+
+#include <vector>
+
+#include "catalog/table_change.h"
+
+// The rules for what a table, view or schema may be like, and the changes to that.
+namespace varve::catalog {
+
+const char* KindName(pb::ObjectKind kind);
+// Throws 42809 unless the object is of that kind.
+void RequireKind(const TableDefinition& object, pb::ObjectKind kind);
+
+void CheckName(const TableName& name, pb::ObjectKind kind);
+TableDefinition NewDefinition(TableName name, const pb::Operation::CreateTable& create);
+
+void SetOptions(TableChange& change, const pb::Operation::SetOptions& set);
+void SetColumns(TableChange& change, const pb::Operation::SetColumns& set);
+void RestoreColumns(TableChange& change, const TableDefinition& source);
+
+}  // namespace varve::catalog

@@ -1,0 +1,43 @@
+#include "catalog/snapshot.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "catalog/table_files.h"
+
+namespace varve::catalog {
+
+std::string DisplayName(const TableName& name) {
+  if (name.name.empty()) return name.schema;
+  return Lowercase(name.schema) == kDefaultSchema ? name.name : name.schema + "." + name.name;
+}
+
+FileDiff DiffFiles(const Table* before, const Table* after) {
+  const TableFiles none;
+  const IndexDiff diff = Diff(before ? before->files() : none, after ? after->files() : none);
+  FileDiff files;
+  for (const IndexedFile& file : diff.added) files.added.emplace_back(file.ToDataFile(), file.added);
+  for (const IndexedFile& file : diff.removed) files.removed.emplace_back(file.ToDataFile(), file.added);
+  return files;
+}
+
+const google::protobuf::RepeatedPtrField<pb::NewFile>& NewFilesOf(const pb::Operation& operation) {
+  return operation.has_rewrite() ? operation.rewrite().files() : operation.append().files();
+}
+
+std::vector<FileId> NewFileIds(const pb::Write& write) {
+  std::vector<FileId> files;
+  for (const pb::Operation& operation : write.operations()) {
+    for (const pb::NewFile& file : NewFilesOf(operation)) files.push_back(file.file().id());
+  }
+  std::ranges::sort(files);
+  return files;
+}
+
+std::vector<TableDefinition> Snapshot::ListTables(Version at) {
+  std::vector<TableDefinition> tables = ListObjects(at);
+  std::erase_if(tables, [](const TableDefinition& object) { return object.kind != pb::TABLE; });
+  return tables;
+}
+
+}  // namespace varve::catalog

@@ -1,0 +1,140 @@
+#include "catalog/table_change.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/sabotage.h"
+#include "catalog/limits.h"
+
+namespace varve::catalog {
+
+TableChange::TableChange(std::shared_ptr<const Table> table, Version version) : base(std::move(table)) {
+  if (base) {
+    definition = base->definition();
+    files = base->files();
+    files.index.Rewind(files.at);
+  } else {
+    files.generation = version;
+    redefined = changes_rows = true;
+  }
+  files.at = version;
+  files.committed = false;
+}
+
+void TableChange::Append(const google::protobuf::RepeatedPtrField<pb::NewFile>& added, Version born) {
+  rows_added += Add(added, born);
+  changes_rows |= !added.empty();
+}
+
+void TableChange::Rewrite(const pb::Operation::Rewrite& rewrite, Version base_version, Version born,
+                          const FindCompaction& find) {
+  FileSelection selection{.or_after = base_version};
+  for (const auto& file : rewrite.removed()) {
+    selection.ids.push_back(file.id());
+    selection.added.push_back(file.added_version());
+  }
+  selection.Sort();
+  const uint64_t removed = Remove(selection, rewrite.same_rows() ? nullptr : find);
+  const uint64_t added = Add(rewrite.files(), born);
+  const uint64_t carried = rewrite.same_rows() ? std::max(added, removed) : rewrite.rows_carried();
+  if (carried > std::min(added, removed)) {
+    throw Error(sqlstate::kInternal, "a rewrite of {} rows into {} cannot leave {} unchanged", removed, added, carried);
+  }
+  rows_added += added - carried;
+  rows_removed += removed - carried;
+  changes_rows |= !rewrite.same_rows() && !(rewrite.removed().empty() && rewrite.files().empty());
+}
+
+void TableChange::Truncate() {
+  files = {.table = files.table, .generation = files.at, .at = files.at, .committed = false};
+  references.clear();
+  rows_added = 0;
+  rows_removed = base ? base->row_count() : 0;
+  changes_rows = true;
+}
+
+void TableChange::Restore(const TableFiles& source) {
+  if (files.file_count == 0) {
+    rows_added += Adopt(source.index, source.at, nullptr);
+    changes_rows |= source.file_count > 0;
+    return;
+  }
+  const IndexDiff since = Diff(source, files);
+  const FileSelection lost = FileSelection::Of(since.removed);
+  rows_removed += Remove(FileSelection::Of(since.added), nullptr);
+  rows_added += Adopt(source.index, source.at, &lost);
+  changes_rows |= !since.added.empty() || !since.removed.empty();
+}
+
+uint64_t TableChange::Add(const google::protobuf::RepeatedPtrField<pb::NewFile>& added, Version born) {
+  std::vector<const pb::NewFile*> list;
+  uint64_t rows = 0;
+  for (const pb::NewFile& file : added) {
+    list.push_back(&file);
+    references.push_back(file.file().id());
+    rows += file.file().row_count();
+  }
+  files.index.Append(list, files.at, born);
+  files.row_count += rows;
+  files.file_count += list.size();
+  return rows;
+}
+
+uint64_t TableChange::Adopt(const FileIndex& source, Version at, const FileSelection* only) {
+  uint64_t rows = 0;
+  for (const IndexedFile& file : files.index.Adopt(source, at, only, files.at)) {
+    references.push_back(file.id);
+    rows += file.row_count;
+    ++files.file_count;
+  }
+  files.row_count += rows;
+  return rows;
+}
+
+uint64_t TableChange::Remove(const FileSelection& selection, const FindCompaction& find, int depth) {
+  uint64_t rows = 0;
+  FileSelection left = selection;
+  for (size_t before = 0; !left.ids.empty();) {
+    const std::vector<IndexedFile> removed = files.index.Remove(left, files.at);
+    for (const IndexedFile& file : removed) {
+      rows += file.row_count;
+      files.row_count -= file.row_count;
+      --files.file_count;
+    }
+    const FileSelection done = FileSelection::Of(removed);
+    std::erase_if(left.ids, [&](FileId file) { return done.Has(file); });
+    if (left.ids.empty() || Sabotaged("removed-is-live")) break;
+    if (!find || std::exchange(before, left.ids.size()) == left.ids.size()) RefuseReplacedFile();
+    UndoCompactionOf(left.ids.front(), selection.or_after, find, depth);
+  }
+  return rows;
+}
+
+// The compaction's outputs hold the same rows as its inputs, so the inputs can take their place again.
+void TableChange::UndoCompactionOf(FileId file, Version since, const FindCompaction& find, int depth) {
+  Version removed = 0;
+  for (const IndexedFile& entry : files.index.Changed(since, files.at)) {
+    if (entry.id == file) removed = std::max(removed, entry.removed);
+  }
+  const std::optional<Compaction> compaction = find(removed);
+  if (!compaction || depth == kMaxCompactionsUndone) RefuseReplacedFile();
+
+  std::vector<IndexedFile> inputs;
+  std::vector<IndexedFile> outputs;
+  for (const IndexedFile& entry : files.index.Changed(removed - 1, removed)) {
+    (entry.added == removed ? outputs : inputs).push_back(entry);
+  }
+  if (inputs.size() != compaction->inputs || outputs.size() != compaction->outputs) RefuseReplacedFile();
+  FileSelection going = FileSelection::Of(outputs);
+  going.or_after = since;
+  Remove(going, find, depth + 1);
+  const FileSelection returning = FileSelection::Of(inputs);
+  Adopt(FileIndex(files.index), removed - 1, &returning);
+}
+
+void TableChange::RefuseReplacedFile() const {
+  throw Error(sqlstate::kWriteConflict, "another write changed the same rows of table \"{}\"; nothing was committed",
+              definition.name.name);
+}
+
+}  // namespace varve::catalog

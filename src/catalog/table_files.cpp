@@ -1,0 +1,70 @@
+#include "catalog/table_files.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace varve::catalog {
+namespace {
+
+class IndexedTable final : public Table {
+ public:
+  IndexedTable(std::shared_ptr<const TableDefinition> definition, TableFiles files)
+      : definition_(std::move(definition)), files_(std::move(files)) {}
+
+  const TableDefinition& definition() const override { return *definition_; }
+  const TableFiles& files() const override { return files_; }
+  uint64_t row_count() const override { return files_.row_count; }
+  uint64_t file_count() const override { return files_.file_count; }
+
+  std::optional<Version> last_change() const override {
+    return files_.committed ? std::optional(files_.at) : std::nullopt;
+  }
+
+  std::vector<LiveFile> Prune(const Predicate& predicate) const override {
+    return files_.index.Prune(predicate, files_.at);
+  }
+
+  pb::ColumnStats Summarize(ColumnId column) const override {
+    pb::ColumnStats stats = files_.index.Enclose(column).ToStats(column);
+    stats.set_distinct_count(std::min(files_.index.EstimateDistinct(column), files_.row_count));
+    return stats;
+  }
+
+ private:
+  std::shared_ptr<const TableDefinition> definition_;
+  TableFiles files_;
+};
+
+// Empty unless the later index holds the whole story since `before`.
+std::optional<IndexDiff> DiffInOneIndex(const TableFiles& before, const TableFiles& after) {
+  const bool in_order = before.committed && (before.at < after.at || (before.at == after.at && after.committed));
+  if (!in_order || before.table != after.table || before.generation != after.generation) return std::nullopt;
+  IndexDiff diff;
+  for (const IndexedFile& file : after.index.Changed(before.at, after.at)) {
+    const bool is_live = file.IsLiveAt(after.at);
+    if (is_live != file.IsLiveAt(before.at)) (is_live ? diff.added : diff.removed).push_back(file);
+  }
+  const bool none_collected = before.file_count + diff.added.size() == after.file_count + diff.removed.size();
+  return none_collected ? std::optional(std::move(diff)) : std::nullopt;
+}
+
+}  // namespace
+
+std::shared_ptr<const Table> MakeTable(std::shared_ptr<const TableDefinition> definition, TableFiles files) {
+  return std::make_shared<IndexedTable>(std::move(definition), std::move(files));
+}
+
+IndexDiff Diff(const TableFiles& before, const TableFiles& after) {
+  std::optional<IndexDiff> diff = DiffInOneIndex(before, after);
+  if (!diff) diff = {after.index.LiveAt(after.at), before.index.LiveAt(before.at)};
+  if (!diff->added.empty() && !diff->removed.empty()) {
+    // A file that was restored or cloned is in both.
+    const FileSelection added = FileSelection::Of(diff->added);
+    const FileSelection removed = FileSelection::Of(diff->removed);
+    std::erase_if(diff->added, [&](const IndexedFile& file) { return removed.Has(file.id); });
+    std::erase_if(diff->removed, [&](const IndexedFile& file) { return added.Has(file.id); });
+  }
+  return *std::move(diff);
+}
+
+}  // namespace varve::catalog

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "catalog/file_index.h"
+#include "catalog/snapshot.h"
+
+namespace varve::catalog {
+
+// The files of one version of a table: those that are live in `index` at `at`.
+struct TableFiles {
+  TableId table = 0;
+  Version generation = 0;  // The version that began the index.
+  FileIndex index;
+  Version at = 0;
+  bool committed = true;
+  uint64_t row_count = 0;
+  uint64_t file_count = 0;
+};
+
+std::shared_ptr<const Table> MakeTable(std::shared_ptr<const TableDefinition> definition, TableFiles files);
+
+struct IndexDiff {
+  std::vector<IndexedFile> added;    // As the index of `after` has them.
+  std::vector<IndexedFile> removed;  // As that of `before` does.
+};
+
+// The files that only one of them has.
+IndexDiff Diff(const TableFiles& before, const TableFiles& after);
+
+}  // namespace varve::catalog
