@@ -3,8 +3,8 @@
 ## The problem
 
 Row groups are scanned by whoever has time, and workers die or wake late with results for work that was given to someone
-else. Every row group must still count once. Spark (pull request 36564) and ClickHouse (pull request 86414) have both
-shipped bugs of this kind: two attempts that both counted, and an empty answer when no worker was left.
+else. Every row group must still count once. Spark (pull request 36564) and ClickHouse (pull request 86414) are both
+reported to have had bugs of this kind: two attempts that both counted, and an empty answer when no worker was left.
 
 ## Decisions
 
@@ -52,7 +52,8 @@ The second rule looked unreachable, because a worker's queue is a set. It is not
 worker, come back to it, and enter the batch that already holds it.
 
 The first run of a million seeds stopped at seed 343339 with "a scan never ended". The fault was the check's. That seed
-leaves one thread with 300 ms units and about 1,250 of them, which needs more than the ten simulated minutes allowed.
+leaves one thread with 300 ms units and about 1,250 of them, which took 732 simulated seconds, with no unit wasted,
+where 600 were allowed.
 The limit stays, and a run that passes it must now deliver a batch every minute and have none rejected.
 
 ## Measuring single faults
