@@ -2,3 +2,55 @@
 
 Varve claims DuckDB's answers, and one wrong answer had already passed the unit tests: the scanner wrote a NULL into a
 validity mask shared with a Parquet dictionary. `tests/differential/` looks for more, through the PostgreSQL port.
+[docs/differential-testing.md](../docs/differential-testing.md) says how to run it.
+
+## What it found
+
+| Query | What happened | Why the unit tests missed it |
+|---|---|---|
+| `x IS DISTINCT FROM 1 OR x > 5` | The scanner skipped row groups of NULLs | They built filters by hand, from the six comparisons; DuckDB also pushes this one down, inside an OR |
+| `SELECT TRY(x + 1), x` | `x` became NULL where the sum overflowed | Plain DuckDB does it too. It showed because the two engines damaged different rows |
+| `body ->> 'k'` under a `WHERE` or `CASE` that guards it | "Malformed JSON", from a dictionary entry that no row used | In-memory tables have no dictionaries, and no test called a failing function on a filtered column |
+| `day = TIMESTAMPTZ '2024-03-08'` outside UTC | No rows: the optimiser casts a date's statistics in UTC | It needs the constant within a day of the whole table's bounds |
+| `TRY_CAST(note AS STRUCT(...))` with a NULL field | Heap overwritten; the worker died six times | It needs a constant vector, which our scanner makes of a row group with one value |
+| `cluster_by` on a `DOUBLE` | `-0.0` was stored as `0.0` | Signed zeros and clustering were tested apart |
+| `TRY_CAST(big AS INT) > 0` | Kept the rows whose cast fails | Both engines share the optimiser, and agreed |
+| `instant IN (SELECT local_time ...)` outside UTC | Cast in UTC on the coordinator, in the session's zone on a worker | Deserialising binds a cast again, which hid it there |
+| `list_where` on empty lists of nested values | Read garbage: two workers grew to 23 GB despite a 2 GB budget, and one crashed | Nobody had called it |
+
+Only the first was a slip in Varve's own logic. The rest are faults of DuckDB 1.4.3, or of its sort, that we inherited
+or made easier to reach. `sql/expression_repairs.cpp` rewrites plans around seven of them; patching DuckDB instead would
+mean building it. For the dictionary shortcut we list the functions that may take it, not those that may not, so that
+an unknown function costs time and not an answer. That cost was not measured.
+
+## Wrong guesses
+
+- Joins, partial aggregates and pruning looked the riskiest, and gave no wrong answer, here or in about 100 queries
+  written against the splitter's source.
+- Agreement with DuckDB is not enough. The `TRY_CAST` fault needed `--unoptimized`, and the heap fault first crashed
+  the oracle, where valgrind traced it.
+- The first test for the heap fault used a plain cast and passed without the fix.
+- Most early "errors from Varve" were casts that fail for some rows, which one plan reaches and another does not. The
+  generator now avoids such pairs of types.
+
+## How much agreed
+
+Measured with all the fixes in, and 300,000 rows in each seed's largest table:
+
+| Workers | Seeds | Queries | Agreed (of those, on an empty result) | DuckDB gave no answer | Differed |
+|---|---|---|---|---|---|
+| 3 | 700-723 | 19,200 | 17,020 (3,538) | 2,172 | 8 |
+| 1 | 800-811 but 808 | 8,800 | 8,135 (1,759) | 665 | 0 |
+
+In six of the eight, DuckDB without its optimiser sided with Varve. The other two have no single right answer
+(`grade_up` on ties, `min(x, n)` with a varying `n`), and those functions are now left out. Seed 808 is slow in both
+engines and was stopped after 170 s without a finding. In one seed an internal error disabled the oracle for some 700
+queries, which it no longer can. About 80,000 more queries ran while the faults were being fixed.
+
+## Left as DuckDB has it
+
+`--unoptimized` still reports two kinds of difference: `date_trunc` of an infinite date gives another answer with the
+optimiser than without, and a `LIKE` prefix whose last byte cannot be raised fails with "Invalid unicode".
+
+The generator does not yet cover loads from files, uncommitted rows, the wire encoding of values other than text, or
+join sides large enough to leave the workers.

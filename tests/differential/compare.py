@@ -13,6 +13,7 @@ import psycopg
 from tests.differential.queries import random_query
 from tests.differential.tables import random_tables, sample_values
 
+DUCKDB_OPTIONS = {"threads": 1, "memory_limit": "4GB", "temp_directory": "", "disable_database_invalidation": True}
 DUCKDB_TIMEOUT_S = 10
 VARVE_TIMEOUT_S = 120
 SHOWN_ROWS = 4
@@ -76,7 +77,7 @@ class Comparison(contextlib.AbstractContextManager):
         self.optimize = optimize
         self.varve = psycopg.connect(dsn, autocommit=True, cursor_factory=psycopg.RawCursor)
         self.varve.execute(f"SET statement_timeout = '{VARVE_TIMEOUT_S}s'")
-        self.duck = duckdb.connect(config={"threads": 1, "memory_limit": "4GB", "temp_directory": ""})
+        self.duck = duckdb.connect(config=DUCKDB_OPTIONS)
         self.duck.execute("SET TimeZone = 'UTC'")
         self.tables = random_tables(seed, large_rows)
         for table in self.tables:

@@ -14,7 +14,7 @@ UNCOMPARABLE = (
     "|^(version|icu_sort_key|stats|vector_type|alias|age|getenv|getvariable|combine|finalize|in_search_path|repeat|lpad|rpad|range"
     "|generate_series|list_resize|array_resize|bitstring|bar|equi_width_bins|printf|format|first|last|any_value"
     "|arbitrary|mode|list|array_agg|string_agg|group_concat|listagg|bitstring_agg|list_distinct|array_distinct"
-    "|histogram|histogram_exact|(list|array)_(where|select)|product|corr|regr_r2|regr_slope|regr_intercept|skewness|kurtosis|kurtosis_pop)$"
+    "|histogram|histogram_exact|(list|array)_(where|select)|.*grade_up|min|max|product|corr|regr_r2|regr_slope|regr_intercept|skewness|kurtosis|kurtosis_pop)$"
 )
 # What text arguments often have to be.
 KEYWORDS = (
