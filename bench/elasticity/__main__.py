@@ -25,6 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--workers", type=int, help="64 before a resize, and otherwise 8")
     parser.add_argument("--seconds", type=float, default=20, help="of each phase")
     parser.add_argument("--rate", type=float, help="queries a second in open loops, instead of a share of the capacity")
+    parser.add_argument("--set", action="append", default=[], help="a setting, such as 'work_stealing = off'")
     return parser.parse_args()
 
 
@@ -37,7 +38,17 @@ def main() -> None:
     os.sched_setaffinity(0, os.sched_getaffinity(0) - set(cores) or cores)
     with tempfile.TemporaryDirectory(prefix="varve-") as temporary:
         folder = options.dir or Path(temporary)
-        rig = Rig(folder, cores, data, Oracle(data), options.seconds, str(options.seed), options.workers, options.rate)
+        rig = Rig(
+            folder,
+            cores,
+            data,
+            Oracle(data),
+            options.seconds,
+            str(options.seed),
+            options.workers,
+            options.rate,
+            tuple(options.set),
+        )
         for name in options.runs:
             RUNS[name](rig)
 

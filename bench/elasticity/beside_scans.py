@@ -6,7 +6,7 @@ from datetime import timedelta
 
 from bench import dashboards, sales, traffic
 from bench.dashboards import Query
-from bench.elasticity.rig import Rig, cached_bytes, varve
+from bench.elasticity.rig import Rig, cached_bytes
 from bench.report import print_run
 from bench.varve_cluster import watch_usage
 from tools.local_cluster import Cluster
@@ -19,8 +19,8 @@ ANALYSTS = 2
 FULL_SCAN = Query("full_scan", "SELECT bit_xor(hash(COLUMNS(*))) FROM sales", sales.LAST_DAY, sales.LAST_DAY)
 
 
-def keep_scanning(cluster: Cluster, start: float, end: float) -> list[traffic.Reply]:
-    client = varve(cluster).connect(0)
+def keep_scanning(engine: traffic.Engine, start: float, end: float) -> list[traffic.Reply]:
+    client = engine.connect(0)
     traffic.sleep_until(start)
     replies = []
     while (now := time.monotonic()) < end:
@@ -32,8 +32,10 @@ def phase(rig: Rig, cluster: Cluster, schedule: list[tuple[float, Query]], secon
     (since,) = cluster.sql("SELECT max(started_at) FROM sys.queries")[0]
     start = time.monotonic() + traffic.LEAD_SECONDS
     with watch_usage(cluster) as usage, ThreadPoolExecutor() as pool:
-        scanning = [pool.submit(keep_scanning, cluster, start + 2 * n, start + seconds) for n in range(analysts)]
-        replies = traffic.open_loop(varve(cluster), schedule, start)
+        scanning = [
+            pool.submit(keep_scanning, rig.varve(cluster), start + 2 * n, start + seconds) for n in range(analysts)
+        ]
+        replies = traffic.open_loop(rig.varve(cluster), schedule, start)
     scans = traffic.flatten(future.result() for future in scanning)
     rig.oracle.check(replies + scans)
     counters = "sum(bytes_from_cache), sum(bytes_from_peers), sum(bytes_from_store)"

@@ -5,7 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from bench import dashboards, traffic
-from bench.elasticity.rig import Rig, cached_bytes, drawn_from, varve
+from bench.elasticity.rig import Rig, cached_bytes, drawn_from
 from bench.report import percentile_ms, print_run
 from bench.varve_cluster import watch_usage
 from tools.local_cluster import Cluster
@@ -33,7 +33,7 @@ def phase(
     start = time.monotonic() + traffic.LEAD_SECONDS
     with watch_usage(cluster) as usage, ThreadPoolExecutor() as pool:
         resizing = pool.submit(resize_at, cluster, start + RESIZE_AFTER_S, size) if size else None
-        replies = traffic.open_loop(varve(cluster), schedule, start)
+        replies = traffic.open_loop(rig.varve(cluster), schedule, start)
     rig.oracle.check(replies)
     print_run(title + (f" in {resizing.result():.1f} s" if resizing else ""), replies, rig.seconds, usage)
     return percentile_ms(

@@ -48,10 +48,6 @@ def drawn_from(queries: list[Query]) -> Queries:
     return draw
 
 
-def varve(cluster: Cluster) -> Varve:
-    return Varve(tuple(cluster.dsns), ("result_reuse = off",))
-
-
 def cached_bytes(cluster: Cluster) -> int:
     return int(cluster.sql("SELECT sum(cache_bytes) FROM sys.workers")[0][0])
 
@@ -66,6 +62,10 @@ class Rig:
     seed: str
     workers: int | None
     rate: float | None
+    settings: tuple[str, ...]
+
+    def varve(self, cluster: Cluster) -> Varve:
+        return Varve(tuple(cluster.dsns), ("result_reuse = off", *self.settings))
 
     def table_bytes(self, layout: str) -> int:
         """Loads the cluster if that has not been done."""
@@ -82,25 +82,29 @@ class Rig:
     @contextmanager
     def cluster(self, layout: str, workers: int, cache_bytes: int = 2**30) -> Iterator[Cluster]:
         self.table_bytes(layout)
-        for cache in (self.folder / layout).glob("worker-*/data"):
-            shutil.rmtree(cache)
+        self._remove_caches(layout)
         options = {"workers": workers, "coordinators": 2, "cache_size": f"{cache_bytes // 1024}kB"}
         with new_cluster(self.folder / layout, self.cores, **options) as cluster:
             cluster.wait_for_workers(workers)
             yield cluster
+        self._remove_caches(layout)
+
+    def _remove_caches(self, layout: str) -> None:
+        for cache in (self.folder / layout).glob("worker-*/data"):
+            shutil.rmtree(cache)
 
     def closed_loop(self, cluster: Cluster, title: str, queries: Queries, seconds: float) -> float:
         """Gives the queries a second."""
         with watch_usage(cluster) as usage:
             clients = CLIENTS_PER_CORE * len(self.cores)
-            replies = traffic.closed_loop(varve(cluster), clients, seconds, f"{self.seed}/{title}", queries)
+            replies = traffic.closed_loop(self.varve(cluster), clients, seconds, f"{self.seed}/{title}", queries)
         self.oracle.check(replies)
         print_run(title, replies, seconds, usage)
         return sum(reply.error is None for reply in replies) / seconds
 
     def warm_up(self, cluster: Cluster, queries: Iterable[Query]) -> None:
         """Runs each different query once, so the caches hold what this traffic reads and no more."""
-        engine, distinct = varve(cluster), list(dict.fromkeys(queries))
+        engine, distinct = self.varve(cluster), list(dict.fromkeys(queries))
         clients = len(self.cores)
         replies = traffic.closed_loop(engine, clients, 3600, "", lambda seed: distinct[int(seed[1:]) :: clients])
         self.oracle.check(replies)
