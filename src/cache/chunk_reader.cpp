@@ -79,7 +79,11 @@ struct ChunkReader::State {
       throw Error(sqlstate::kCorrupt, "{} is shorter than its catalog entry says", catalog::DataKey(id.file));
     }
     (from_peer ? context.bytes_from_peers : context.bytes_from_store) += id.range.length;
-    cache.Put(name, chunk);
+    if (context.is_borrowed && context.is_borrowed(id.file)) {
+      cache.KeepInMemory(name, chunk);
+    } else {
+      cache.Put(name, chunk);
+    }
     return chunk;
   } catch (...) {
     return std::unexpected(CurrentError());

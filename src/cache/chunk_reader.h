@@ -33,6 +33,8 @@ struct ReadContext {
   std::function<std::optional<std::string>(const ChunkId&)> ask_peer;
   // If set, says whether the scan reads a file for a joined table.
   std::function<bool(catalog::FileId)> is_joined;
+  // If set, says whether a file's chunks are kept in memory only, since other workers' disks have them.
+  std::function<bool(catalog::FileId)> is_borrowed;
   Cancellation cancel;
 };
 

@@ -41,6 +41,8 @@ class DiskCache {
   bool Contains(std::string_view name) const;
   // Keeps `chunk` if it can.
   void Put(std::string_view name, const Chunk& chunk);
+  // The same, but not on the disk.
+  void KeepInMemory(std::string_view name, const Chunk& chunk);
   // For an entry that was used elsewhere. It goes to the disk only, until it is read.
   void Adopt(std::string_view name, std::string_view content, Heat heat);
 
@@ -54,7 +56,6 @@ class DiskCache {
 
  private:
   void Restore();
-  void KeepInMemory(std::string_view name, const Chunk& chunk);
   void KeepOnDisk(std::string_view name, std::string_view content, Heat heat);
   // Evicts until `bytes` more fit, and counts them as being written.
   bool Reserve(uint64_t bytes);

@@ -31,10 +31,11 @@ constexpr size_t Owner(catalog::FileId file, std::span<const WorkerSeed> workers
   return owner;
 }
 
-// Whether `worker` would own the file among `workers` and itself. Far quicker than Owner when it does not.
-constexpr bool Wins(catalog::FileId file, WorkerSeed worker, std::span<const WorkerSeed> workers) {
+// Whether the file ranks `worker` among its first `places`, beside `workers`. Far quicker than Owner when it does not.
+constexpr bool RanksWithin(size_t places, catalog::FileId file, WorkerSeed worker,
+                           std::span<const WorkerSeed> workers) {
   const uint64_t score = Score(file, worker);
-  return std::ranges::none_of(workers, [&](WorkerSeed other) { return Score(file, other) > score; });
+  return std::ranges::none_of(workers, [&](WorkerSeed other) { return Score(file, other) > score && --places == 0; });
 }
 
 }  // namespace varve::placement

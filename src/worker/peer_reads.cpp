@@ -11,6 +11,7 @@ namespace {
 // Long enough for the owner to make a slow store read.
 constexpr Duration kPatience = 400ms;
 constexpr Duration kShunFor = 2s;
+constexpr size_t kCopiesOnDisk = 2;
 
 }  // namespace
 
@@ -56,6 +57,11 @@ std::optional<std::string> PeerReads::ReadJoined(const cache::ChunkId& chunk) {
   const placement::pb::Member* owner = view->serving.OwnerOf(chunk.file);
   if (owner == nullptr || owner->name() == neighbours_.self()) return ReadOwn(chunk);
   return ReadThrough(owner->address(), chunk);
+}
+
+bool PeerReads::KeepsCopyOf(catalog::FileId file) const {
+  const Neighbours::View view = neighbours_.view();
+  return placement::RanksWithin(kCopiesOnDisk, file, placement::SeedOf(neighbours_.self()), view->staying.seeds());
 }
 
 bool PeerReads::Shunned(const std::string& peer) {

@@ -25,6 +25,9 @@ class PeerReads {
   std::optional<std::string> ReadOwn(const cache::ChunkId& chunk);
   // Of a joined table's file, for which the coordinator names no owner.
   std::optional<std::string> ReadJoined(const cache::ChunkId& chunk);
+  // Whether this worker is the file's owner or runner-up. If every thief kept what it stole on its disk, a busy
+  // warehouse would end up with the same chunks in all of its caches.
+  bool KeepsCopyOf(catalog::FileId file) const;
 
  private:
   bool Shunned(const std::string& peer);

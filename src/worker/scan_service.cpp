@@ -39,6 +39,9 @@ class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_s
       if (!owner) return peers.ReadJoined(chunk);
       return owner->empty() ? peers.ReadOwn(chunk) : peers.ReadThrough(*owner, chunk);
     };
+    reads_->is_borrowed = [owners = owners_, &peers = service.peers_](catalog::FileId file) {
+      return !owners->Find(file).value_or("").empty() && !peers.KeepsCopyOf(file);
+    };
     reads_->is_joined = [owners = owners_](catalog::FileId file) { return !owners->Find(file); };
   }
 

@@ -55,7 +55,7 @@ std::vector<pb::Entry> Shelf::List(const std::function<bool(catalog::FileId, cac
 pb::Entries Shelf::ListFor(const pb::HandoverRequest::List& request) const {
   const auto wanted = [&](catalog::FileId file, cache::Heat heat) {
     return heat.hot() &&
-           ((heat.joined && request.joined()) || placement::Wins(file, request.heir(), request.workers()));
+           ((heat.joined && request.joined()) || placement::RanksWithin(1, file, request.heir(), request.workers()));
   };
   pb::Entries reply;
   for (pb::Entry& entry : List(wanted)) *reply.add_entries() = std::move(entry);
