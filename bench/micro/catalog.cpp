@@ -69,6 +69,7 @@ class Bench {
     fmt::println("{} files, {} versions, {} MiB resident", files_, catalog_.version(), usage.ru_maxrss >> 10);
     Checkpoint();
     Read();
+    Repair();
     Collect();
   }
 
@@ -82,8 +83,10 @@ class Bench {
   }
 
   void Commit(pb::Operation operation) {
-    operation.mutable_table()->set_name("sales");
-    operation.mutable_table()->set_id(catalog_.version() == 0 ? 0 : 1);
+    if (!operation.has_table()) {
+      operation.mutable_table()->set_name("sales");
+      operation.mutable_table()->set_id(catalog_.version() == 0 ? 0 : 1);
+    }
     pb::Command command;
     command.set_lease(kLease);
     pb::Command::Commit& commit = *command.mutable_commit();
@@ -91,6 +94,7 @@ class Bench {
     commit.set_oldest_awaited(commit.sequence());
     commit.mutable_write()->set_request_id(fmt::format("load-{}", commit.sequence()));
     commit.mutable_write()->set_request_digest(std::string(32, 'd'));
+    commit.mutable_write()->set_base_version(catalog_.version());
     *commit.mutable_write()->add_operations() = std::move(operation);
     Log(std::move(command));
   }
@@ -178,6 +182,37 @@ class Bench {
     };
     Report("pin, prune to one store's month", 2000, [&] { query(month_of_one_store); });
     Report("pin, prune to one store's all time", 100, [&] { query([](uint64_t) { return Between(kStore, 77, 77); }); });
+  }
+
+  void Restore(Version version) {
+    pb::Operation operation;
+    operation.mutable_restore()->set_source_id(1);
+    operation.mutable_restore()->set_version(version);
+    Commit(operation);
+  }
+
+  void Repair() {
+    const Catalog before = catalog_;
+    const Version whole = catalog_.version();
+    uint64_t next = 0;
+    Report("delete 1 old file", 128, [&] {
+      pb::Operation operation;
+      auto& removed = *operation.mutable_rewrite()->add_removed();
+      removed.set_id(MakeFileId(kLease, next));
+      removed.set_added_version(2 + next++);
+      Commit(operation);
+    });
+    ReportOnce("restore those", [&] { Restore(whole); });
+    ReportOnce("restore to 1,000 versions ago", [&] { Restore(whole - 1000); });
+    ReportOnce("restore to half the files", [&] { Restore(whole / 2); });
+    ReportOnce("restore the other half again", [&] { Restore(whole); });
+    catalog_ = before;
+    pb::Operation clone;
+    clone.mutable_table()->set_name("trial");
+    clone.mutable_clone()->mutable_source()->set_id(1);
+    clone.mutable_clone()->set_version(whole);
+    ReportOnce("clone", [&] { Commit(clone); });
+    catalog_ = before;
   }
 
   void Collect() {

@@ -11,6 +11,8 @@ namespace varve::catalog {
 // Equal for names that mean the same table.
 using NameKey = std::pair<std::string, std::string>;
 
-inline NameKey KeyOf(const TableName& name) { return {Lowercase(name.schema), Lowercase(name.name)}; }
+inline NameKey KeyOf(const TableName& name) {
+  return {name.schema.empty() ? kDefaultSchema : Lowercase(name.schema), Lowercase(name.name)};
+}
 
 }  // namespace varve::catalog

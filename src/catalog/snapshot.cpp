@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
-#include "base/text.h"
+#include "catalog/names.h"
 #include "catalog/table_files.h"
 
 namespace varve::catalog {
 
 std::string DisplayName(const TableName& name) {
   if (name.name.empty()) return name.schema;
-  return Lowercase(name.schema) == kDefaultSchema ? name.name : name.schema + "." + name.name;
+  return KeyOf(name).first == kDefaultSchema ? name.name : name.schema + "." + name.name;
 }
 
 FileDiff DiffFiles(const Table* before, const Table* after) {

@@ -2,9 +2,11 @@
 
 #include "base/overloaded.h"
 #include "base/text.h"
+#include "coordinator/definition_writer.h"
 #include "coordinator/option_values.h"
 #include "coordinator/system_tables.h"
 #include "coordinator/warehouse_exchange.h"
+#include "sql/search_path.h"
 #include "sql/text_rows.h"
 
 namespace varve::coordinator {
@@ -21,12 +23,12 @@ constexpr int kMostRestarts = 8;
 // The query whose parameters are the statement's.
 const sql::Query* QueryOf(const sql::Statement& statement) {
   return std::visit<const sql::Query*>(
-      Overloaded{[](const sql::Query& query) { return &query; },
-                 [](const sql::Explain& explain) { return &explain.query; },
-                 [](const sql::DeclareCursor& declare) { return &declare.query; },
-                 [](const sql::Insert& insert) { return &insert.rows; },
-                 [](const sql::CreateTable& create) { return create.as ? &*create.as : nullptr; },
-                 [](const auto&) { return nullptr; }},
+      Overloaded{
+          [](const sql::Query& query) { return &query; }, [](const sql::Explain& explain) { return &explain.query; },
+          [](const sql::DeclareCursor& declare) { return &declare.query; },
+          [](const sql::Insert& insert) { return &insert.rows; },
+          [](const sql::CreateTable& create) { return create.as ? &*create.as : nullptr; },
+          [](const sql::Definition& definition) { return definition.query(); }, [](const auto&) { return nullptr; }},
       statement.body);
 }
 
@@ -141,6 +143,15 @@ Outcome Session::Run(const sql::Explain& explain, const Call& call) {
   return {"EXPLAIN", sql::TextRows({kPlanColumn}, std::move(rows))};
 }
 
+Outcome Session::Run(const sql::Definition& definition, const Call& call) {
+  return Write(call, [&](StatementWriter&) {
+    DefinitionWriter(OpenTransaction(*call.run, meta::PinScope::kAllTables), services_.engine, call.parameters, [&] {
+      return Context(call.run);
+    }).Stage(definition);
+    return 0;
+  });
+}
+
 Outcome Session::Run(const sql::Set& set, const Call& call) {
   if (set.name == "request_id") {
     request_id_ = set.value.value_or("");
@@ -210,6 +221,7 @@ Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementW
   for (int restarts = 0;; ++restarts) {
     Transaction& transaction =
         OpenTransaction(*call.run, alone ? meta::PinScope::kTablesRead : meta::PinScope::kAllTables);
+    transaction.set_search_path(sql::ParseSearchPath(settings().Show(sql::kSearchPathSetting)));
     transaction.NoteRequest(RequestContent(call.statement, call.parameters, spool));
     uint64_t rows = 0;
     // A request that is known to have committed is only compared: its tables may have changed in any way since.
@@ -224,7 +236,7 @@ Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementW
       return {WriteTag(call.statement, rows)};
     } catch (const Error& error) {
       const bool lost_a_race = error.code() == sqlstate::kWriteConflict || error.code() == sqlstate::kDuplicateTable ||
-                               error.code() == sqlstate::kUndefinedTable;
+                               error.code() == sqlstate::kUndefinedTable || error.code() == sqlstate::kDuplicateSchema;
       if (!alone || !lost_a_race || restarts == kMostRestarts) throw;
       transaction_.reset();
     }

@@ -38,6 +38,7 @@ class Session : public pgwire::Session {
   pgwire::Outcome Run(const sql::Query& query, const Call& call);
   pgwire::Outcome Run(const sql::DeclareCursor& declare, const Call& call);
   pgwire::Outcome Run(const sql::Explain& explain, const Call& call);
+  pgwire::Outcome Run(const sql::Definition& definition, const Call& call);
   pgwire::Outcome Run(const sql::Set& set, const Call& call);
   pgwire::Outcome Run(const sql::Show& show, const Call& call);
   pgwire::Outcome Run(const sql::Begin& begin, const Call& call);

@@ -1,8 +1,11 @@
 #include "coordinator/settings.h"
 
+#include <fmt/ranges.h>
+
 #include "base/text.h"
 #include "base/units.h"
 #include "coordinator/option_values.h"
+#include "sql/search_path.h"
 
 namespace varve::coordinator {
 namespace {
@@ -19,6 +22,9 @@ std::string AnyText(const std::string&, const std::string& value) { return value
 std::string Name(const std::string&, const std::string& value) { return Lowercase(value); }
 std::string Switch(const std::string& name, const std::string& value) {
   return ParseSwitch(name, value) ? "on" : "off";
+}
+std::string Schemas(const std::string&, const std::string& value) {
+  return fmt::to_string(fmt::join(sql::ParseSearchPath(value), ", "));
 }
 std::string Timeout(const std::string&, const std::string& value) { return FormatDuration(ParseDuration(value, 1ms)); }
 
@@ -49,7 +55,7 @@ const std::map<std::string, Definition>& Definitions() {
       {"client_encoding", SpelledAs("UTF8", {"utf8", "unicode", "sql_ascii"})},
       {"datestyle", SpelledAs("ISO, MDY", {"iso", "iso,mdy"})},
       {"intervalstyle", SpelledAs("postgres", {"postgres"})},
-      {"search_path", SpelledAs("public", {"public", "$user,public"})},
+      {"search_path", {catalog::kDefaultSchema, Schemas}},
       {"standard_conforming_strings", SpelledAs("on", {"on", "true"})},
       {"transaction_isolation", isolation},
       {"default_transaction_isolation", isolation},

@@ -43,7 +43,7 @@ Rows Tables(const SystemScope& scope) {
     for (const catalog::ColumnId id : options.cluster_by()) {
       keys.push_back(std::ranges::find(definition.columns, id, &catalog::pb::Column::id)->name());
     }
-    rows.push_back(Row(definition.name.name, table->row_count(), table->file_count(),
+    rows.push_back(Row(catalog::DisplayName(definition.name), table->row_count(), table->file_count(),
                        NullIfEmpty(fmt::to_string(fmt::join(keys, ", "))),
                        options.has_retention_us() ? Cell(FormatDuration(Duration(options.retention_us()))) : Cell(),
                        options.file_rows() > 0 ? ToCell(options.file_rows()) : Cell(), !options.manual_compaction()));
@@ -65,8 +65,8 @@ Rows Files(const SystemScope& scope) {
     for (const catalog::LiveFile& live : scope.snapshot->FindTable(definition.name, scope.version)->Prune({})) {
       const catalog::pb::DataFile& file = live.file;
       const Cell owner = names.empty() ? Cell() : names[placement::Owner(file.id(), seeds)];
-      rows.push_back(Row(definition.name.name, file.id(), file.row_count(), file.bytes(), live.added_version, owner,
-                         file.row_groups(), catalog::DataKey(file.id())));
+      rows.push_back(Row(catalog::DisplayName(definition.name), file.id(), file.row_count(), file.bytes(),
+                         live.added_version, owner, file.row_groups(), catalog::DataKey(file.id())));
     }
   }
   return rows;

@@ -1,12 +1,52 @@
 #include "coordinator/transaction.h"
 
 #include "base/crypto.h"
+#include "base/text.h"
+#include "catalog/definition.h"
 #include "catalog/limits.h"
 
 namespace varve::coordinator {
 
 Transaction::Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base)
     : meta_(meta), base_(std::move(base)), view_(base_) {}
+
+std::vector<catalog::TableName> Transaction::Candidates(const catalog::TableName& name) const {
+  if (!name.schema.empty()) return {name};
+  std::vector<catalog::TableName> names;
+  names.reserve(search_path_.size());
+  for (const std::string& schema : search_path_) names.push_back({schema, name.name});
+  return names;
+}
+
+std::shared_ptr<const catalog::Table> Transaction::Find(const catalog::TableName& name) const {
+  for (const catalog::TableName& candidate : Candidates(name)) {
+    if (auto table = view_->FindTable(candidate, version())) return table;
+  }
+  return nullptr;
+}
+
+catalog::TableDefinition Transaction::Require(const catalog::TableName& name, catalog::pb::ObjectKind kind) const {
+  const auto object = Find(name);
+  if (!object) {
+    if (!name.schema.empty()) NewName(name);
+    throw Error(sqlstate::kUndefinedTable, "{} \"{}\" does not exist", catalog::KindName(kind),
+                catalog::DisplayName(name));
+  }
+  catalog::RequireKind(object->definition(), kind);
+  return object->definition();
+}
+
+catalog::TableName Transaction::NewName(const catalog::TableName& name) const {
+  for (catalog::TableName& candidate : Candidates(name)) {
+    if (HasSchema(candidate.schema)) return std::move(candidate);
+  }
+  if (name.schema.empty()) throw Error(sqlstate::kUndefinedSchema, "search_path names no schema to create in");
+  throw Error(sqlstate::kUndefinedSchema, "schema \"{}\" does not exist", name.schema);
+}
+
+bool Transaction::HasSchema(const std::string& schema) const {
+  return Lowercase(schema) == catalog::kDefaultSchema || view_->FindTable(catalog::NameOfSchema(schema), version());
+}
 
 void Transaction::NoteRequest(std::string_view content) { digest_ = Sha256(digest_ + Sha256(content)); }
 

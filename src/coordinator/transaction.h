@@ -21,6 +21,19 @@ class Transaction {
   catalog::Snapshot& committed() const { return *base_; }
   bool has_writes() const { return !digest_.empty(); }
 
+  // Where the names that have no schema are looked up, for the statement that is being staged.
+  void set_search_path(std::vector<std::string> schemas) { search_path_ = std::move(schemas); }
+  // What the name may mean, in order.
+  std::vector<catalog::TableName> Candidates(const catalog::TableName& name) const;
+  // With the staged changes; null if there is no such table or view.
+  std::shared_ptr<const catalog::Table> Find(const catalog::TableName& name) const;
+  // Throws 42P01, or 42809 for an object of another kind.
+  catalog::TableDefinition Require(const catalog::TableName& name,
+                                   catalog::pb::ObjectKind kind = catalog::pb::TABLE) const;
+  // For a table or view that is to be created. Throws 3F000 if there is no schema for it.
+  catalog::TableName NewName(const catalog::TableName& name) const;
+  bool HasSchema(const std::string& schema) const;
+
   // Every writing statement passes what the user sent, which a repeated request_id must match.
   void NoteRequest(std::string_view content);
   void NoteReads(const std::vector<catalog::TableId>& tables);
@@ -42,6 +55,7 @@ class Transaction {
   std::shared_ptr<catalog::Snapshot> view_;
   catalog::pb::Write write_;
   std::string digest_;
+  std::vector<std::string> search_path_ = {catalog::kDefaultSchema};
   std::map<catalog::TableId, catalog::Predicate> rows_read_;  // Each a kOr.
   std::unique_ptr<meta::Upload> upload_;
 };

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "base/text.h"
+#include "coordinator/operations.h"
 #include "coordinator/option_values.h"
 #include "coordinator/table_options.h"
 
@@ -12,28 +13,6 @@ using catalog::TableDefinition;
 using catalog::pb::NewFile;
 using catalog::pb::Operation;
 using Verb = sql::WarehouseChange::Verb;
-
-Operation NewOperation(const TableDefinition& table, const char* label) {
-  Operation operation;
-  operation.mutable_table()->set_schema(table.name.schema);
-  operation.mutable_table()->set_name(table.name.name);
-  operation.mutable_table()->set_id(table.id);
-  operation.set_label(label);
-  return operation;
-}
-
-Operation Create(const TableDefinition& table) {
-  Operation operation = NewOperation(table, "CREATE TABLE");
-  operation.mutable_create_table()->mutable_columns()->Assign(table.columns.begin(), table.columns.end());
-  *operation.mutable_create_table()->mutable_options() = table.options;
-  return operation;
-}
-
-Operation Drop(const TableDefinition& table) {
-  Operation operation = NewOperation(table, "DROP TABLE");
-  operation.mutable_drop_table();
-  return operation;
-}
 
 Operation Append(const TableDefinition& table, const char* label, const std::vector<NewFile>& files) {
   Operation operation = NewOperation(table, label);
@@ -60,14 +39,15 @@ StatementWriter::StatementWriter(Transaction& transaction, exec::Loader& loader,
 
 uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   std::vector<Operation> operations;
-  if (const auto existing = Find(statement.table)) {
+  const catalog::TableName name = transaction_.NewName(statement.table);
+  if (const auto existing = Find(name)) {
     if (statement.if_not_exists) return 0;
     if (!statement.or_replace)
       throw Error(sqlstate::kDuplicateTable, "table \"{}\" already exists", existing->name.name);
-    operations.push_back(Drop(*existing));
+    operations.push_back(Drop(Require(name)));
   }
   const std::unique_ptr<sql::Cursor> rows = statement.as ? run_query_(*statement.as) : nullptr;
-  TableDefinition table{.name = statement.table, .columns = rows ? rows->TableColumns() : statement.columns};
+  TableDefinition table{.name = name, .columns = rows ? rows->TableColumns() : statement.columns};
   table.options = ParseTableOptions(statement.options, table.columns).options();
   operations.push_back(Create(table));
   const auto files = rows ? loader_.WriteRows(*rows, Target(table), cancel_) : std::vector<NewFile>();
@@ -107,7 +87,7 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
   std::vector<Operation> operations;
   std::optional<TableDefinition> table = spool_->may_create_table() ? Find(statement.table) : Require(statement.table);
   if (!table) {
-    table = {.name = statement.table, .columns = loader_.InferColumns(spool_->files(), cancel_)};
+    table = {.name = transaction_.NewName(statement.table), .columns = loader_.InferColumns(spool_->files(), cancel_)};
     operations.push_back(Create(*table));
   }
   const auto files = loader_.WriteFiles(spool_->files(), Target(*table), cancel_);
@@ -138,15 +118,11 @@ uint64_t StatementWriter::Stage(const sql::WarehouseChange& statement) {
 }
 
 std::optional<TableDefinition> StatementWriter::Find(const catalog::TableName& name) const {
-  if (Lowercase(name.schema) == "sys") throw Error(sqlstate::kNotAllowed, "the schema sys is read-only");
-  const auto table = transaction_.snapshot()->FindTable(name, transaction_.version());
+  const auto table = transaction_.Find(name);
   return table ? std::optional(table->definition()) : std::nullopt;
 }
 
-TableDefinition StatementWriter::Require(const catalog::TableName& name) const {
-  if (auto table = Find(name)) return *std::move(table);
-  throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist", name.name);
-}
+TableDefinition StatementWriter::Require(const catalog::TableName& name) const { return transaction_.Require(name); }
 
 exec::WriteTarget StatementWriter::Target(const TableDefinition& table) {
   return {table, [&upload = transaction_.upload()] { return upload.NewFileId(); }};
@@ -161,6 +137,7 @@ std::string WriteTag(const sql::Statement& statement, uint64_t rows) {
           [&](const sql::Insert&) { return fmt::format("INSERT 0 {}", rows); },
           [&](const sql::CopyIn&) { return fmt::format("COPY {}", rows); },
           [](const sql::WarehouseChange& change) { return Label(change.verb); },
+          [](const sql::Definition& definition) { return definition.tag; },
           [](const auto&) { return "ALTER TABLE"; },
       },
       statement.body);

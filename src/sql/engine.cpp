@@ -14,6 +14,8 @@
 #include "sql/plan/execution.h"
 #include "sql/plan/query_cursor.h"
 #include "sql/plan/signature.h"
+#include "sql/plan/snapshot_schema.h"
+#include "sql/plan/views.h"
 #include "sql/plan/workspace.h"
 
 namespace varve::sql {
@@ -191,6 +193,22 @@ std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<
     lines.push_back(fmt::format("Planning time: {:.3f} ms", Milliseconds(planning)));
     lines.push_back(fmt::format("Execution time: {:.3f} ms", Milliseconds(running)));
     return lines;
+  });
+}
+
+ViewText Engine::DefineView(const CreateView& view, StatementContext context) {
+  const auto workspace = state_->Open(std::move(context), view.query.parsed->text);
+  return workspace->Run([&] { return sql::DefineView(workspace->connection(), view); });
+}
+
+catalog::Version Engine::Evaluate(const PastVersion& version, std::span<const Parameter> parameters,
+                                  StatementContext context) {
+  const auto workspace = state_->Open(std::move(context), version.value.parsed->text);
+  return workspace->Run([&] {
+    const auto execution = Plan(*workspace, *version.value.parsed, parameters);
+    execution->Start();
+    const duckdb::Value value = execution->Next()->GetValue(0, 0);
+    return VersionOf(version.by_time, value, workspace->connection(), *workspace->state().context.snapshot);
   });
 }
 

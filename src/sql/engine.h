@@ -82,6 +82,11 @@ class Engine {
   std::vector<std::string> Explain(const sql::Explain& explain, std::span<const Parameter> parameters,
                                    StatementContext context);
 
+  ViewText DefineView(const CreateView& view, StatementContext context);
+  // Throws 22023 for a time in the future, but leaves it to the reader of a table to check a version.
+  catalog::Version Evaluate(const PastVersion& version, std::span<const Parameter> parameters,
+                            StatementContext context);
+
   // For a setting of the SQL kernel that sessions may change: its canonical value, or its default if `value` is empty.
   // Throws 42704 for any other name and 22023 for a bad value.
   std::string CheckSetting(const std::string& name, const std::optional<std::string>& value);

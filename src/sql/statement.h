@@ -10,18 +10,12 @@
 #include <vector>
 
 #include "catalog/snapshot.h"
+#include "sql/definition.h"
 
 namespace varve::sql {
 
 inline constexpr const char* kDatabaseName = "varve";
 inline constexpr const char* kSystemSchema = "sys";
-
-struct ParsedQuery;
-
-// Anything that DuckDB evaluates to rows.
-struct Query {
-  std::shared_ptr<const ParsedQuery> parsed;
-};
 
 // Lowercase names with their values as text, in the order written. An empty value resets the option.
 using OptionList = std::vector<std::pair<std::string, std::optional<std::string>>>;
@@ -117,7 +111,7 @@ struct DiscardAll {};
 struct Statement {
   std::string text;
   std::variant<Query, Explain, CreateTable, DropTable, Truncate, Insert, SetTableOptions, CopyIn, WarehouseChange, Set,
-               Show, Begin, Commit, Rollback, DeclareCursor, Fetch, CloseCursor, Deallocate, DiscardAll>
+               Show, Begin, Commit, Rollback, DeclareCursor, Fetch, CloseCursor, Deallocate, DiscardAll, Definition>
       body;
 };
 

@@ -6,6 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from tests.support.sessions import sqlstate, version
+
 CLUSTER_OPTIONS = {"workers": 2, "coordinators": 2}
 numbers = itertools.count()
 
@@ -17,18 +19,8 @@ def table(cluster):
     return name
 
 
-def version(connection):
-    return int(connection.info.parameter_status("varve.version"))
-
-
 def values(connection, source):
     return [n for (n,) in connection.execute(f"SELECT n FROM {source} ORDER BY n")]
-
-
-def sqlstate(connection, statement):
-    with pytest.raises(psycopg.Error) as caught:
-        connection.execute(statement)
-    return caught.value.sqlstate
 
 
 def test_each_write_is_a_version_that_every_coordinator_sees_at_once(cluster, table):

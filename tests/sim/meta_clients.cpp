@@ -12,10 +12,11 @@ const std::array<std::string, 2> kTables = {"sales", "returns"};
 
 }  // namespace
 
-Clients::Clients(Surroundings& surroundings, size_t writers, size_t readers)
+Clients::Clients(Surroundings& surroundings, size_t writers, size_t readers, size_t repairers)
     : s_(surroundings), random_(surroundings.world.random) {
   for (size_t i = 0; i < writers + readers; ++i)
     users_.emplace_back().Start(i < writers ? KeepWriting() : KeepReading());
+  for (size_t i = 0; i < repairers; ++i) users_.emplace_back().Start(KeepRepairing());
 }
 
 void Clients::ConnectTo(const Deployment& deployment) {
@@ -77,6 +78,55 @@ meta::Task Clients::Write(Coordinator& coordinator, std::string request_id, bool
     unknown = !committed && committed.error().code() == sqlstate::kOutcomeUnknown;
   }
   coordinator.GiveUp(std::move(files));
+}
+
+meta::Task Clients::KeepRepairing() {
+  while (!stopping_) {
+    co_await Sleep(s_.world, random_.Between(1ms, 400ms));
+    co_await Repair(*random_.Among(coordinators_));
+  }
+}
+
+meta::Task Clients::Repair(Coordinator& coordinator) {
+  auto query = co_await coordinator.Pin();
+  if (!query || !coordinator.IsRunning(*query)) co_return;
+  catalog::pb::Write write = DrawRepair(coordinator, *query);
+  // As when the lease was closed meanwhile: nothing keeps collection from the files that the write is about to name.
+  if (random_.Chance(0.5)) query->snapshot.reset();
+  co_await Dawdle();
+  if (!write.operations().empty() && coordinator.IsRunning(*query)) co_await coordinator.Commit(std::move(write));
+}
+
+catalog::pb::Write Clients::DrawRepair(Coordinator& coordinator, const Query& query) {
+  const Version now = query.snapshot->version();
+  const Version past = now - random_.Below(std::min<Version>(now, 8) + 1);
+  const std::string& name = random_.Among(kTables);
+  const std::string& source_name = random_.Among(kTables);
+  const auto table = coordinator.Find(query, name, now).value_or(nullptr);
+  const auto source = coordinator.Find(query, source_name, past).value_or(nullptr);
+  catalog::pb::Write write;
+  write.set_base_version(now);
+  if (table && table->file_count() > 0 && random_.Chance(0.3)) {
+    const catalog::LiveFile live = table->Prune({})[random_.Below(table->file_count())];
+    auto& removed = *testing::AddOperation(write, name, table->definition().id).mutable_rewrite()->add_removed();
+    removed.set_id(live.file.id());
+    removed.set_added_version(live.added_version);
+    return write;
+  }
+  if (!source) return write;
+  if (table && random_.Chance(0.6)) {
+    auto& restore = *testing::AddOperation(write, name, table->definition().id).mutable_restore();
+    restore.set_source_id(source->definition().id);
+    restore.set_version(past);
+  } else {
+    if (table) testing::AddOperation(write, name, table->definition().id).mutable_drop_table();
+    auto& clone = *testing::AddOperation(write, name, 0).mutable_clone();
+    clone.mutable_source()->set_id(source->definition().id);
+    clone.set_version(past);
+    clone.set_undrop(!table && source_name == name);
+  }
+  write.mutable_operations()->rbegin()->set_label(source_name);  // The oracle knows tables by name only.
+  return write;
 }
 
 meta::Task Clients::KeepReading() {

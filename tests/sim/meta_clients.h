@@ -8,10 +8,11 @@
 namespace varve::sim {
 
 // Users who write and read two tables through any coordinator: now, in the past and by time; briefly or for long;
-// repeating writes whose outcome is unknown, and abandoning uploads.
+// repeating writes whose outcome is unknown, and abandoning uploads. Repairers restore, clone and undrop those tables,
+// and delete single files.
 class Clients {
  public:
-  Clients(Surroundings& surroundings, size_t writers, size_t readers);
+  Clients(Surroundings& surroundings, size_t writers, size_t readers, size_t repairers = 0);
 
   // Each request goes to one of these.
   void ConnectTo(const Deployment& deployment);
@@ -24,9 +25,13 @@ class Clients {
  private:
   meta::Task KeepWriting();
   meta::Task KeepReading();
+  meta::Task KeepRepairing();
   // Sets `unknown` if the write may or may not have committed.
   meta::Task Write(Coordinator& coordinator, std::string request_id, bool& unknown);
   meta::Task Read(Coordinator& coordinator);
+  meta::Task Repair(Coordinator& coordinator);
+  // Empty if the repair that it drew is not possible.
+  catalog::pb::Write DrawRepair(Coordinator& coordinator, const Query& query);
   // Mostly short, and now and then longer than retention and a lease.
   Future<bool> Dawdle();
 

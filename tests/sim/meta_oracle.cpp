@@ -64,11 +64,20 @@ void Oracle::Committed(const catalog::pb::Write& write, Version version) {
   State next{.tables = versions_.back().tables, .decided = world_.now()};
   for (const catalog::pb::Operation& operation : write.operations()) {
     Files& files = next.tables[operation.table().name()];
-    for (const catalog::pb::NewFile& added : operation.append().files()) files.push_back(added.file().id());
+    for (const catalog::pb::NewFile& added : catalog::NewFilesOf(operation)) files.push_back(added.file().id());
+    for (const auto& removed : operation.rewrite().removed()) {
+      if (std::erase(files, removed.id()) != 1) throw Breach("conflict: file {} was removed twice", removed.id());
+    }
+    if (operation.has_restore()) files = FilesAt(operation.label(), operation.restore().version()).value();
+    if (operation.has_clone()) files = FilesAt(operation.label(), operation.clone().version()).value();
     if (operation.has_truncate()) files.clear();
+    std::ranges::sort(files);
     if (operation.has_drop_table()) next.tables.erase(operation.table().name());
   }
   for (const catalog::FileId file : next.tables | std::views::values | std::views::join) {
+    if (witnesses_.contains(file) && last_version_with_.contains(file)) {
+      throw Breach("promise 2: version {} brings back file {}, which was condemned", version, file);
+    }
     if (!last_version_with_.contains(file) && !store_.Contains(catalog::DataKey(file))) {
       throw Breach("promise 2: version {} names file {}, which is gone", version, file);
     }
@@ -129,7 +138,8 @@ std::optional<Files> Oracle::FilesAt(const std::string& table, Version at) const
   return tables.contains(table) ? std::optional(tables.at(table)) : std::nullopt;
 }
 
-void Oracle::Found(const std::string& table, Version at, const std::optional<Files>& files, Instant pinned) {
+void Oracle::Found(const std::string& table, Version at, std::optional<Files> files, Instant pinned) {
+  if (files) std::ranges::sort(*files);
   if (files != FilesAt(table, at)) throw Breach("promise 1: table {} has the wrong files at version {}", table, at);
   // The window of a table's content ends when that table changes.
   Version replaced = at + 1;
@@ -160,6 +170,7 @@ bool Oracle::StoreHoldsOnlyCurrentFiles() const {
   auto needed = versions_.back().tables | std::views::values | std::views::join |
                 std::views::transform(catalog::DataKey) | std::ranges::to<std::vector>();
   std::ranges::sort(needed);
+  needed.erase(std::ranges::unique(needed).begin(), needed.end());
   return store_.Keys(catalog::kDataPrefix) == needed;
 }
 

@@ -39,7 +39,7 @@ class Oracle {
   void Refused(const catalog::pb::Write& write, const Error& error);
   void Pinned(Floor at_start, catalog::Version version);
   // `files` is empty if there was no such table.
-  void Found(const std::string& table, catalog::Version at, const std::optional<Files>& files, Instant pinned);
+  void Found(const std::string& table, catalog::Version at, std::optional<Files> files, Instant pinned);
   void Expired(catalog::Version at) const;
   void Scanned(const std::string& holder, catalog::Version at, const Files& files) const;
   void Resolved(Timestamp time, catalog::Version version) { resolved_times_.emplace_back(time, version); }

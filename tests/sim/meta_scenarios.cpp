@@ -25,7 +25,8 @@ meta::ReplicaConfig DrawConfig(Random& random) {
 
 class Run {
  public:
-  explicit Run(World& run) : world(run), s(world, DrawConfig(world.random)), clients(s, 2, 3) {}
+  explicit Run(World& run, size_t repairers = 0)
+      : world(run), s(world, DrawConfig(world.random)), clients(s, 2, 3, repairers) {}
 
   // Calls `harm` at random times, `mean_gap` apart.
   void Torment(Duration duration, Duration mean_gap, const std::function<void()>& harm) {
@@ -77,10 +78,8 @@ class Run {
   Clients clients;
 };
 
-}  // namespace
-
-void RunChaos(World& world) {
-  Run run(world);
+void RunWithEveryFault(World& world, size_t repairers) {
+  Run run(world, repairers);
   const Deployment cluster(run.s, "", world.random.OneOf({1, 3, 3, 3, 3, 3, 3, 5}), 2);
   // Now and then the faults outlast a request's timeout.
   const bool is_long = world.random.Chance(0.1);
@@ -95,6 +94,11 @@ void RunChaos(World& world) {
   faults.Heal();
   run.Finish(cluster);
 }
+
+}  // namespace
+
+void RunChaos(World& world) { RunWithEveryFault(world, 0); }
+void RunRepairs(World& world) { RunWithEveryFault(world, 2); }
 
 void RunOneReplicaDown(World& world) {
   Run run(world);
@@ -174,6 +178,7 @@ void RunTakeover(World& world) {
 namespace {
 
 const NamedScenario kChaos("meta-chaos", RunChaos);
+const NamedScenario kRepairs("meta-repairs", RunRepairs);
 const NamedScenario kOneReplicaDown("meta-one-replica-down", RunOneReplicaDown);
 const NamedScenario kStoreOutages("meta-store-outages", RunStoreOutages);
 const NamedScenario kExpiry("meta-expiry", RunExpiry);

@@ -9,6 +9,8 @@ namespace varve::sim {
 
 // Every kind of fault, on any number of nodes at once.
 void RunChaos(World& world);
+// The same, while tables are also restored, cloned and undropped, and so share files.
+void RunRepairs(World& world);
 // Anything happens to one replica of three: no request may fail, and no read be slow.
 void RunOneReplicaDown(World& world);
 // The store comes and goes: no read may fail or be slow, and no lease close.

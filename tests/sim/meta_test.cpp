@@ -24,6 +24,7 @@ TEST_P(MetaChaos, KeepsEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MetaChaos, ::testing::Range(0, 8));
 
+TEST(MetaScenario, RepairsNameNoCondemnedFile) { ExpectPasses("meta-repairs", 1, 1000); }
 TEST(MetaScenario, OneReplicaDownFailsNoRequest) { ExpectPasses("meta-one-replica-down", 1, 300); }
 TEST(MetaScenario, StoreOutagesFailNoRead) { ExpectPasses("meta-store-outages", 1, 200); }
 TEST(MetaScenario, ATakeoverLosesNothing) { ExpectPasses("meta-takeover", 1, 300); }
@@ -90,6 +91,8 @@ const std::vector<Sabotage> kSabotages = {
     {"sweep-named", "promise 4"},
     {"given-up", "promise 2"},
     {"sweep-again", "the store kept"},
+    {"shared-files", "promise 4", RunRepairs},
+    {"removed-is-live", "conflict", RunRepairs},
     // Time.
     {"age-from-replacement", "promise 4"},
     {"monotonic-rounds", "promise 4"},

@@ -14,14 +14,18 @@ using StatementBody = decltype(Statement::body);
 // Each reads the start of a statement, as far as it understands it, or reads nothing if the statement is not its kind.
 std::optional<StatementBody> ParseSessionStatement(TokenReader& reader);
 std::optional<StatementBody> ParseObjectStatement(TokenReader& reader);
+std::optional<Definition> ParseDefinition(TokenReader& reader);
 
 // By DuckDB's parser: a query, an INSERT, or a CREATE TABLE without options.
 StatementBody ParseByKernel(std::string_view text);
 // Reads the rest of the statement, which must be a query.
 Query ParseQuery(TokenReader& reader);
 
-// Of a table that a statement creates or changes. `database` and `schema` may be empty.
+// Of a table that a statement creates or changes. `database` and `schema` may be empty; an empty schema stays so.
 catalog::TableName TargetName(const std::string& database, const std::string& schema, std::string name);
+catalog::TableName ReadTableName(TokenReader& reader);
+catalog::TableName ReadTableToRemove(TokenReader& reader);
+std::vector<std::string> ReadEnclosedNames(TokenReader& reader);
 
 [[noreturn]] void Unsupported(std::string_view feature);
 

@@ -9,16 +9,6 @@
 namespace varve::sql {
 namespace {
 
-catalog::TableName ReadTableName(TokenReader& reader) {
-  std::string database;
-  std::string schema;
-  std::string name = reader.Name();
-  while (database.empty() && reader.Accept({"."})) {
-    database = std::exchange(schema, std::exchange(name, reader.Name()));
-  }
-  return TargetName(database, schema, std::move(name));
-}
-
 void AddOption(OptionList& options, std::string name, std::optional<std::string> value) {
   if (std::ranges::contains(options, name, &OptionList::value_type::first)) {
     throw Error(sqlstate::kSyntaxError, "option \"{}\" is given more than once", name);
@@ -45,16 +35,6 @@ OptionList ReadEnclosedOptions(TokenReader& reader) {
   return options;
 }
 
-std::vector<std::string> ReadEnclosedNames(TokenReader& reader) {
-  std::vector<std::string> names;
-  reader.Expect({"("});
-  do {
-    names.push_back(reader.Name());
-  } while (reader.Accept({","}));
-  reader.Expect({")"});
-  return names;
-}
-
 // We read the outline and the options, and DuckDB the columns or the query. `text` is the whole statement.
 CreateTable ParseCreateTable(TokenReader& reader, std::string_view text) {
   reader.Accept({"if", "not", "exists"});
@@ -64,7 +44,7 @@ CreateTable ParseCreateTable(TokenReader& reader, std::string_view text) {
 
   std::string plain(text.substr(0, text.size() - reader.Rest().size()));
   OptionList options = reader.Accept({"with"}) ? ReadEnclosedOptions(reader) : OptionList();
-  if (reader.AtAnyOf({"clone", "inherits", "on", "partition", "tablespace", "using", "without"})) {
+  if (reader.AtAnyOf({"inherits", "on", "partition", "tablespace", "using", "without"})) {
     Unsupported("CREATE TABLE ... " + reader.Name());
   }
   if (!reader.At({"as"})) reader.ExpectEnd();
@@ -77,25 +57,15 @@ CreateTable ParseCreateTable(TokenReader& reader, std::string_view text) {
 }
 
 SetTableOptions ParseAlterTable(TokenReader& reader) {
-  if (reader.At({"if", "exists"})) Unsupported("ALTER TABLE IF EXISTS");
+  if (reader.At({"if", "exists"})) Unsupported("IF EXISTS with table options");
   SetTableOptions alter{.table = ReadTableName(reader)};
   if (reader.Accept({"reset"})) {
     for (const std::string& name : ReadEnclosedNames(reader)) AddOption(alter.options, Lowercase(name), std::nullopt);
     return alter;
   }
-  if (reader.AtEnd()) reader.Fail();
-  if (!reader.At({"set", "("})) Unsupported("ALTER TABLE other than SET (...) and RESET (...)");
-  reader.Skip();
+  reader.Expect({"set"});
   alter.options = ReadEnclosedOptions(reader);
   return alter;
-}
-
-// Nothing can depend on a table, so CASCADE and RESTRICT both hold.
-catalog::TableName ReadTableToRemove(TokenReader& reader) {
-  catalog::TableName table = ReadTableName(reader);
-  if (reader.At({","})) Unsupported("removing several tables in one statement");
-  reader.AcceptAnyOf({"cascade", "restrict"});
-  return table;
 }
 
 // CSV HEADER DELIMITER [AS] ';' and so on, as psql's users still write it.
@@ -142,6 +112,35 @@ WarehouseChange ParseWarehouse(TokenReader& reader, WarehouseChange::Verb verb) 
 }
 
 }  // namespace
+
+catalog::TableName ReadTableName(TokenReader& reader) {
+  std::string database;
+  std::string schema;
+  std::string name = reader.Name();
+  while (database.empty() && reader.Accept({"."})) {
+    database = std::exchange(schema, std::exchange(name, reader.Name()));
+  }
+  return TargetName(database, schema, std::move(name));
+}
+
+// A view finds its tables when it is read, and so stands in the way of nothing:
+// CASCADE and RESTRICT both hold.
+catalog::TableName ReadTableToRemove(TokenReader& reader) {
+  catalog::TableName table = ReadTableName(reader);
+  if (reader.At({","})) Unsupported("removing several tables in one statement");
+  reader.AcceptAnyOf({"cascade", "restrict"});
+  return table;
+}
+
+std::vector<std::string> ReadEnclosedNames(TokenReader& reader) {
+  std::vector<std::string> names;
+  reader.Expect({"("});
+  do {
+    names.push_back(reader.Name());
+  } while (reader.Accept({","}));
+  reader.Expect({")"});
+  return names;
+}
 
 std::optional<StatementBody> ParseObjectStatement(TokenReader& reader) {
   using enum WarehouseChange::Verb;

@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "sql/kernel.h"
 #include "sql/parse/grammar.h"
+#include "sql/search_path.h"
 #include "sql/statement.h"
 
 namespace varve::sql {
@@ -44,7 +45,7 @@ Explain ParseExplain(TokenReader& reader) {
 // Statements of PostgreSQL and of other warehouses that DuckDB's parser would call bad syntax.
 void RefuseKnownStatements(TokenReader reader) {
   if (reader.AtAnyOf({"cluster", "do", "grant", "listen", "lock", "notify", "optimize", "refresh", "reindex", "release",
-                      "restore", "revoke", "savepoint", "undrop", "unlisten"})) {
+                      "revoke", "savepoint", "undrop", "unlisten"})) {
     Unsupported(duckdb::StringUtil::Upper(reader.Name()));
   }
   if (reader.AtAnyOf({"alter", "create", "discard", "drop"})) {
@@ -94,6 +95,7 @@ void CheckTreeSize(TokenReader reader) {
 StatementBody ParseBody(TokenReader reader) {
   CheckTreeSize(reader);
   std::optional<StatementBody> body = ParseSessionStatement(reader);
+  if (!body) body = ParseDefinition(reader);
   if (!body) body = ParseObjectStatement(reader);
   if (!body && reader.Accept({"explain"})) body = ParseExplain(reader);
   if (body) {
@@ -125,11 +127,8 @@ catalog::TableName TargetName(const std::string& database, const std::string& sc
   if (!database.empty() && Lowercase(database) != kDatabaseName) {
     throw Error("3D000", "database \"{}\" does not exist", database);
   }
-  if (Lowercase(schema) == kSystemSchema) throw Error(sqlstate::kNotAllowed, "the schema sys is read-only");
-  if (!schema.empty() && Lowercase(schema) != catalog::kDefaultSchema) {
-    throw Error(sqlstate::kUndefinedSchema, "schema \"{}\" does not exist", schema);
-  }
-  return {.name = std::move(name)};
+  if (IsReservedSchema(schema)) throw Error(sqlstate::kNotAllowed, "the schema {} is reserved and read-only", schema);
+  return {schema, std::move(name)};
 }
 
 void Unsupported(std::string_view feature) { throw Error(sqlstate::kNotSupported, "{} is not supported", feature); }

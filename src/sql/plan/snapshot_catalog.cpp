@@ -12,6 +12,8 @@
 #include "catalog/ids.h"
 #include "sql/kernel.h"
 #include "sql/plan/snapshot_schema.h"
+#include "sql/plan/table_entries.h"
+#include "sql/search_path.h"
 #include "sql/statement.h"
 
 namespace varve::sql {
@@ -23,6 +25,32 @@ using duckdb::PhysicalOperator;
 using duckdb::SchemaCatalogEntry;
 using Generator = duckdb::PhysicalPlanGenerator;
 
+// For the past, a table's own name decides whether it exists, and it may be kept for longer than its schema is.
+std::optional<catalog::TableDefinition> FindSchema(StatementState& state, const duckdb::EntryLookupInfo& lookup) {
+  const catalog::TableDefinition presumed{.name = catalog::NameOfSchema(lookup.GetEntryName())};
+  if (lookup.GetAtClause()) return presumed;
+  try {
+    const auto schema = state.context.snapshot->FindTable(presumed.name, state.default_version());
+    return schema ? std::optional(schema->definition()) : std::nullopt;
+  } catch (const Error& error) {
+    if (error.code() != sqlstate::kVersionExpired) throw;
+    return presumed;
+  }
+}
+
+// DuckDB lists the schemas for a spelling hint too, which must not turn "no such table" into an error about retention.
+// A listing of tables still gets that error.
+std::vector<catalog::TableDefinition> ListSchemas(StatementState& state) {
+  std::vector<catalog::TableDefinition> schemas;
+  try {
+    std::ranges::copy_if(ListObjects(state), std::back_inserter(schemas),
+                         [](const auto& object) { return object.kind == catalog::pb::SCHEMA; });
+  } catch (const Error& error) {
+    if (error.code() != sqlstate::kVersionExpired) throw;
+  }
+  return schemas;
+}
+
 class SnapshotCatalog : public duckdb::Catalog {
  public:
   using Catalog::Catalog;
@@ -31,17 +59,26 @@ class SnapshotCatalog : public duckdb::Catalog {
     for (const char* name : {catalog::kDefaultSchema, kSystemSchema}) schemas_.push_back(MakeSchema(*this, name));
   }
 
-  optional_ptr<SchemaCatalogEntry> LookupSchema(duckdb::CatalogTransaction, const duckdb::EntryLookupInfo& lookup,
+  optional_ptr<SchemaCatalogEntry> LookupSchema(duckdb::CatalogTransaction transaction,
+                                                const duckdb::EntryLookupInfo& lookup,
                                                 duckdb::OnEntryNotFound if_missing) override {
     for (const auto& schema : schemas_) {
       if (duckdb::StringUtil::CIEquals(schema->name, lookup.GetEntryName())) return schema.get();
+    }
+    StatementState* state = transaction.context ? StatementState::Find(*transaction.context) : nullptr;
+    if (state && state->context.snapshot && !IsReservedSchema(lookup.GetEntryName())) {
+      const auto schema = FromKernel([&] { return FindSchema(*state, lookup); });
+      if (schema) return &EntryOf(*state, *schema);
     }
     if (if_missing == duckdb::OnEntryNotFound::RETURN_NULL) return nullptr;
     ThrowThroughKernel(Error(sqlstate::kUndefinedSchema, "schema \"{}\" does not exist", lookup.GetEntryName()));
   }
 
-  void ScanSchemas(ClientContext&, std::function<void(SchemaCatalogEntry&)> visit) override {
+  void ScanSchemas(ClientContext& connection, std::function<void(SchemaCatalogEntry&)> visit) override {
     for (const auto& schema : schemas_) visit(*schema);
+    StatementState* state = StatementState::Find(connection);
+    if (!state || !state->context.snapshot) return;
+    for (const auto& schema : FromKernel([&] { return ListSchemas(*state); })) visit(EntryOf(*state, schema));
   }
 
   std::string GetCatalogType() override { return kDatabaseName; }
@@ -71,7 +108,14 @@ class SnapshotCatalog : public duckdb::Catalog {
   }
 
  private:
-  std::vector<std::unique_ptr<SchemaCatalogEntry>> schemas_;
+  SchemaCatalogEntry& EntryOf(StatementState& state, const catalog::TableDefinition& schema) {
+    auto& entry = state.schemas[schema.name.schema];
+    if (!entry) entry = MakeSchema(*this, schema.name.schema);
+    if (schema.id != 0) entry->oid = kFirstTableOid + schema.id;
+    return entry->Cast<SchemaCatalogEntry>();
+  }
+
+  std::vector<std::unique_ptr<SchemaCatalogEntry>> schemas_;  // Those that always exist.
 };
 
 // Isolation comes from the snapshot, so a connection needs just one object that stands for all its transactions.

@@ -1,8 +1,10 @@
 #include "sql/plan/snapshot_schema.h"
 
 #include <duckdb/catalog/catalog_entry/type_catalog_entry.hpp>
+#include <duckdb/catalog/catalog_search_path.hpp>
 #include <duckdb/catalog/entry_lookup_info.hpp>
 #include <duckdb/catalog/similar_catalog_entry.hpp>
+#include <duckdb/main/client_data.hpp>
 #include <duckdb/parser/parsed_data/create_schema_info.hpp>
 #include <duckdb/parser/parsed_data/create_type_info.hpp>
 #include <duckdb/planner/tableref/bound_at_clause.hpp>
@@ -11,6 +13,7 @@
 #include "sql/kernel.h"
 #include "sql/plan/statement_state.h"
 #include "sql/plan/table_entries.h"
+#include "sql/plan/views.h"
 
 namespace varve::sql {
 namespace {
@@ -23,20 +26,21 @@ using duckdb::LogicalType;
 using Entry = duckdb::optional_ptr<CatalogEntry>;
 using Visitor = std::function<void(CatalogEntry&)>;
 
-catalog::Version VersionOf(const duckdb::BoundAtClause& at, ClientContext& connection, catalog::Snapshot& snapshot) {
-  const duckdb::Value& value = at.GetValue();
-  if (value.IsNull()) throw Error(sqlstate::kInvalidParameter, "AT ({} => NULL) names no version", at.Unit());
-  if (Lowercase(at.Unit()) == "timestamp") {
-    const duckdb::Value instant = value.CastAs(connection, LogicalType::TIMESTAMP_TZ);
-    return snapshot.VersionAt(Timestamp(Duration(instant.GetValueUnsafe<int64_t>())));
-  }
-  duckdb::Value version;
-  std::string ignored;  // Without a place for the message, the cast throws.
-  if (!value.TryCastAs(connection, LogicalType::UBIGINT, version, &ignored, /*strict=*/true) ||
-      (value.type().IsNumeric() && version != value)) {
-    throw Error(sqlstate::kInvalidParameter, "{} is not a version", value.ToString());
-  }
-  return version.GetValue<uint64_t>();
+// Views may use others many times over, so a short statement could otherwise take any amount of memory to bind.
+constexpr size_t kMaxViewBytesPerStatement = 4 << 20;
+constexpr size_t kLeastBytesPerView = 1024;
+
+void CountUse(const catalog::TableDefinition& view, StatementState& state) {
+  state.view_bytes += std::max(view.view_query.size(), kLeastBytesPerView);
+  if (state.view_bytes <= kMaxViewBytesPerStatement) return;
+  throw Error(sqlstate::kTooComplex, "the statement uses too many views, counting those that they use");
+}
+
+bool IsOnSearchPath(const std::string& table, catalog::Version version, ClientContext& connection,
+                    catalog::Snapshot& snapshot) {
+  return std::ranges::any_of(
+      duckdb::ClientData::Get(connection).catalog_search_path->GetSetPaths(),
+      [&](const auto& entry) { return snapshot.FindTable({entry.schema, table}, version) != nullptr; });
 }
 
 class ReadOnlySchema : public duckdb::SchemaCatalogEntry {
@@ -54,7 +58,8 @@ class ReadOnlySchema : public duckdb::SchemaCatalogEntry {
 
   void Scan(ClientContext& connection, CatalogType wanted, const Visitor& visit) override {
     StatementState* state = StatementState::Find(connection);
-    if (state != nullptr && wanted == CatalogType::TABLE_ENTRY) FromKernel([&] { VisitTables(*state, visit); });
+    const bool relations = wanted == CatalogType::TABLE_ENTRY || wanted == CatalogType::VIEW_ENTRY;
+    if (state != nullptr && relations) FromKernel([&] { VisitTables(*state, visit); });
   }
   void Scan(CatalogType, const Visitor&) override {}
 
@@ -103,23 +108,32 @@ class UserSchema : public ReadOnlySchema {
   Entry FindTable(ClientContext& connection, StatementState& state, const duckdb::EntryLookupInfo& lookup) override {
     catalog::Snapshot& snapshot = *state.context.snapshot;
     const auto at = lookup.GetAtClause();
-    const catalog::Version version = at ? VersionOf(*at, connection, snapshot) : state.default_version();
+    const catalog::Version version =
+        at ? VersionOf(Lowercase(at->Unit()) == "timestamp", at->GetValue(), connection, snapshot)
+           : state.default_version();
     const auto table = snapshot.FindTable({name, lookup.GetEntryName()}, version);
-    if (table) return EntryOf(state, table->definition(), version);
-    if (!at) return nullptr;  // The name may be that of a view in pg_catalog.
+    if (table) {
+      if (table->definition().kind == catalog::pb::VIEW) CountUse(table->definition(), state);
+      const auto offset = lookup.GetErrorContext().query_location;
+      if (offset.IsValid()) state.schemas_found[{offset.GetIndex(), lookup.GetEntryName()}] = name;
+      return EntryOf(state, table->definition(), version);
+    }
+    // Without AT, the name may also be that of a view in pg_catalog.
+    if (!at || IsOnSearchPath(lookup.GetEntryName(), version, connection, snapshot)) return nullptr;
     throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist at version {}", lookup.GetEntryName(), version);
   }
 
   void VisitTables(StatementState& state, const Visitor& visit) override {
-    const catalog::Version version = state.default_version();
-    for (const catalog::TableDefinition& table : state.context.snapshot->ListTables(version)) {
-      if (Lowercase(table.name.schema) == name) visit(EntryOf(state, table, version));
+    for (const catalog::TableDefinition& table : ListObjects(state)) {
+      if (table.kind == catalog::pb::SCHEMA || Lowercase(table.name.schema) != Lowercase(name)) continue;
+      visit(EntryOf(state, table, state.default_version()));
     }
   }
 
   CatalogEntry& EntryOf(StatementState& state, const catalog::TableDefinition& table, catalog::Version version) {
     auto& entry = state.tables[{name, Lowercase(table.name.name), version}];
-    if (!entry) entry = MakeTableEntry(*this, table, version);
+    if (!entry)
+      entry = table.kind == catalog::pb::VIEW ? MakeViewEntry(*this, table) : MakeTableEntry(*this, table, version);
     return *entry;
   }
 };
@@ -155,6 +169,27 @@ std::unique_ptr<duckdb::SchemaCatalogEntry> MakeSchema(duckdb::Catalog& catalog,
   info.schema = name;
   if (name == kSystemSchema) return std::make_unique<SystemSchema>(catalog, info);
   return std::make_unique<UserSchema>(catalog, info);
+}
+
+const std::vector<catalog::TableDefinition>& ListObjects(StatementState& state) {
+  if (!state.objects) state.objects = state.context.snapshot->ListObjects(state.default_version());
+  return *state.objects;
+}
+
+catalog::Version VersionOf(bool by_time, const duckdb::Value& value, ClientContext& connection,
+                           catalog::Snapshot& snapshot) {
+  if (value.IsNull()) throw Error(sqlstate::kInvalidParameter, "NULL names no version");
+  if (by_time) {
+    const duckdb::Value instant = value.CastAs(connection, LogicalType::TIMESTAMP_TZ);
+    return snapshot.VersionAt(Timestamp(Duration(instant.GetValueUnsafe<int64_t>())));
+  }
+  duckdb::Value version;
+  std::string ignored;  // Without a place for the message, the cast throws.
+  if (!value.TryCastAs(connection, LogicalType::UBIGINT, version, &ignored, /*strict=*/true) ||
+      (value.type().IsNumeric() && version != value)) {
+    throw Error(sqlstate::kInvalidParameter, "{} is not a version", value.ToString());
+  }
+  return version.GetValue<uint64_t>();
 }
 
 void RefuseChange() { ThrowThroughKernel(Error(sqlstate::kInternal, "internal error: a query changes the catalog")); }

@@ -29,7 +29,12 @@ struct StatementState : duckdb::ClientContextState {
 
   StatementContext context;
   std::string text;
-  std::set<catalog::TableId> tables_read;  // At the snapshot's own version.
+  std::set<catalog::TableId> tables_read;                        // At the snapshot's own version.
+  std::optional<std::vector<catalog::TableDefinition>> objects;  // At the default version, once they have been listed.
+  std::map<std::pair<size_t, std::string>, std::string>
+      schemas_found;      // By a table's offset in the text, and its name.
+  size_t view_bytes = 0;  // Of views' queries, as often as they are used.
+  duckdb::case_insensitive_map_t<std::unique_ptr<duckdb::CatalogEntry>> schemas;
   // DuckDB's plans refer to these. By schema, lowercase name and version.
   std::map<std::tuple<std::string, std::string, catalog::Version>, std::unique_ptr<duckdb::CatalogEntry>> tables;
   duckdb::case_insensitive_map_t<duckdb::LogicalType> pivot_types;

@@ -21,9 +21,7 @@ using duckdb::FunctionData;
 using duckdb::TableFunction;
 using duckdb::unique_ptr;
 
-// Clients carry OIDs from one query on pg_catalog to the next, so they must be stable. DuckDB's own are far lower.
 constexpr duckdb::idx_t kFirstSystemOid = 900'000'000;
-constexpr duckdb::idx_t kFirstTableOid = 1'000'000'000;
 
 constexpr duckdb::field_id_t kIndexField = 100;
 

@@ -11,6 +11,9 @@
 // Our tables as entries of DuckDB's catalog, made for one statement.
 namespace varve::sql {
 
+// Clients carry OIDs from one query on pg_catalog to the next, so they must be stable. DuckDB's own are far lower.
+inline constexpr duckdb::idx_t kFirstTableOid = 1'000'000'000;
+
 std::unique_ptr<duckdb::CatalogEntry> MakeTableEntry(duckdb::SchemaCatalogEntry& schema,
                                                      const catalog::TableDefinition& definition,
                                                      catalog::Version version);

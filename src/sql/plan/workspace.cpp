@@ -12,6 +12,7 @@
 #include "sql/plan/session_functions.h"
 #include "sql/plan/snapshot_catalog.h"
 #include "sql/plan/table_entries.h"
+#include "sql/search_path.h"
 #include "sql/split/splitter.h"
 #include "sql/table_scan.h"
 
@@ -35,6 +36,17 @@ std::unique_ptr<duckdb::DBConfig> PlanningConfig(const std::filesystem::path& sp
 void Command(duckdb::Connection& connection, const std::string& text) {
   const auto result = connection.Query(text);
   if (result->HasError()) result->ThrowError();
+}
+
+void SetSearchPath(duckdb::ClientContext& connection, const std::map<std::string, std::string>& settings) {
+  const auto setting = settings.find(kSearchPathSetting);
+  duckdb::vector<duckdb::CatalogSearchEntry> path;
+  for (std::string& schema : ParseSearchPath(setting == settings.end() ? catalog::kDefaultSchema : setting->second)) {
+    // DuckDB searches pg_catalog by itself, and would look for it in our catalog only.
+    if (!IsReservedSchema(schema) || schema == kSystemSchema) path.emplace_back(kDatabaseName, std::move(schema));
+  }
+  duckdb::ClientData::Get(connection)
+      .catalog_search_path->Set(std::move(path), duckdb::CatalogSetPathType::SET_DIRECTLY);
 }
 
 }  // namespace
@@ -73,8 +85,6 @@ std::unique_ptr<duckdb::Connection> PlanningDatabase::Take() {
   duckdb::ClientContext& fresh = *connection->context;
   fresh.config.use_replacement_scans = false;
   fresh.config.streaming_buffer_size = 1;  // One chunk: the first rows leave at once, and an idle cursor holds little.
-  duckdb::ClientData::Get(fresh).catalog_search_path->Set(
-      duckdb::CatalogSearchEntry(kDatabaseName, catalog::kDefaultSchema), duckdb::CatalogSetPathType::SET_DIRECTLY);
   return connection;
 }
 
@@ -94,6 +104,7 @@ Workspace::Workspace(std::shared_ptr<PlanningDatabase> database, StatementContex
   if (const auto zone = session.settings.find(kTimeZoneSetting); zone != session.settings.end()) {
     connection().config.set_variables[kTimeZoneSetting] = zone->second;
   }
+  SetSearchPath(connection(), session.settings);
   connection().transaction.SetAutoCommit(false);
   duckdb::MetaTransaction::Get(connection()).start_timestamp =
       duckdb::timestamp_t(session.now.time_since_epoch().count());

@@ -127,12 +127,19 @@ TEST(Parse, RefusesWhatWouldNotBeHonoured) {
                            "create table t (a struct(b variant)[])",
                            "create table t (a int) on commit drop",
                            "create temp table t (a int)",
-                           "create view v as select 1",
+                           "create view v as select $1",
+                           "create view v as pivot t on a",
+                           "create temp view v as select 1",
+                           "create materialized view v as select 1",
                            "insert into t values (1) on conflict do nothing",
                            "insert or replace into t values (1)",
                            "insert into t values (1) returning *",
                            "explain analyze insert into t values (1)",
-                           "alter table t add column c int",
+                           "alter table t add column c int default 1",
+                           "alter table t add primary key (a)",
+                           "alter table t alter c type text using c || 1",
+                           "alter table t alter c set default 1",
+                           "alter table t owner to me",
                            "drop table a, b",
                            "delete from t",
                            "begin isolation level serializable",
@@ -163,7 +170,8 @@ TEST(Parse, BadSyntaxAndNames) {
   }
   EXPECT_EQ(CodeOf(std::string_view("begin\0; drop table t", 20)), sqlstate::kSyntaxError);
   EXPECT_EQ(CodeOf("create table t (a int, A int)"), sqlstate::kDuplicateColumn);
-  EXPECT_EQ(CodeOf("create table other.t (a int)"), sqlstate::kUndefinedSchema);
+  EXPECT_EQ(CodeOf("create table pg_catalog.t (a int)"), sqlstate::kNotAllowed);
+  EXPECT_EQ(CodeOf("create schema information_schema"), sqlstate::kNotAllowed);
   EXPECT_EQ(CodeOf("insert into sys.files values (1)"), sqlstate::kNotAllowed);
 }
 

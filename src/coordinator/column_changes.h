@@ -1,0 +1,13 @@
+#pragma once
+
+#include <vector>
+
+#include "sql/definition.h"
+
+namespace varve::coordinator {
+
+// The table's columns after those changes. A column keeps its ID for life, so no file has to change.
+std::vector<catalog::pb::Column> ChangedColumns(const catalog::TableDefinition& table,
+                                                const std::vector<sql::ColumnChange>& changes);
+
+}  // namespace varve::coordinator

@@ -1,0 +1,30 @@
+#include "sql/definition.h"
+
+#include <duckdb/common/types/value.hpp>
+
+#include <algorithm>
+#include <array>
+
+#include "sql/column_type.h"
+
+namespace varve::sql {
+
+bool IsWidening(const std::string& from, const std::string& to) {
+  using duckdb::DecimalType;
+  using duckdb::LogicalTypeId;
+  using duckdb::Value;
+  const duckdb::LogicalType narrow = ParseType(from);
+  const duckdb::LogicalType wide = ParseType(to);
+  if (narrow == wide) return from == to;
+  if (narrow.id() == LogicalTypeId::FLOAT) return wide.id() == LogicalTypeId::DOUBLE;
+  // Statistics hold a decimal's digits without the point, so the scale must stay.
+  const auto scale = [](const duckdb::LogicalType& type) -> std::optional<uint8_t> {
+    if (type.id() == LogicalTypeId::DECIMAL) return DecimalType::GetScale(type);
+    return type.IsIntegral() ? std::optional<uint8_t>(0) : std::nullopt;
+  };
+  if (!scale(narrow) || scale(narrow) != scale(wide) || narrow.id() == LogicalTypeId::UHUGEINT) return false;
+  return std::ranges::all_of(std::array{Value::MinimumValue(narrow), Value::MaximumValue(narrow)},
+                             [&](Value limit) { return limit.DefaultTryCastAs(wide); });
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "catalog/snapshot.h"
+
+// The statements that change nothing but the catalog. A name that was written without a schema has an empty one.
+namespace varve::sql {
+
+struct ParsedQuery;
+
+// Anything that DuckDB evaluates to rows.
+struct Query {
+  std::shared_ptr<const ParsedQuery> parsed;
+};
+
+struct ColumnChange {
+  enum class Verb { kAdd, kDrop, kRename, kSetType, kSetNotNull };
+  Verb verb = Verb::kAdd;
+  bool optional = false;  // IF EXISTS, or IF NOT EXISTS.
+  std::string name;
+  catalog::pb::Column to;  // The new column, or the one property that changes.
+};
+
+struct AlterColumns {
+  catalog::TableName table;
+  bool if_exists = false;
+  std::vector<ColumnChange> changes;
+};
+
+struct Rename {
+  catalog::TableName from;
+  catalog::pb::ObjectKind kind = catalog::pb::TABLE;
+  bool if_exists = false;
+  catalog::TableName to;  // The part that is empty stays.
+};
+
+struct PastVersion {
+  bool by_time = false;
+  Query value;
+};
+
+struct RestoreTable {
+  catalog::TableName table;
+  PastVersion to;
+};
+
+struct CloneTable {
+  catalog::TableName table;
+  catalog::TableName source;
+  std::optional<PastVersion> at;
+  bool if_not_exists = false;
+  bool or_replace = false;
+};
+
+struct UndropTable {
+  catalog::TableName table;
+};
+
+struct CreateView {
+  catalog::TableName name;
+  std::vector<std::string> column_names;  // These replace the first columns' own.
+  Query query;
+  bool if_not_exists = false;
+  bool or_replace = false;
+};
+
+struct DropView {
+  bool if_exists = false;
+  catalog::TableName name;
+};
+
+struct CreateSchema {
+  std::string name;
+  bool if_not_exists = false;
+};
+
+struct DropSchema {
+  bool if_exists = false;
+  std::string name;
+  bool cascade = false;
+};
+
+struct Definition {
+  std::string tag;
+  std::variant<AlterColumns, Rename, RestoreTable, CloneTable, UndropTable, CreateView, DropView, CreateSchema,
+               DropSchema>
+      action;
+
+  // The query whose parameters are the statement's, if there is one.
+  const Query* query() const {
+    if (const auto* restore = std::get_if<RestoreTable>(&action)) return &restore->to.value;
+    const auto* clone = std::get_if<CloneTable>(&action);
+    return clone && clone->at ? &clone->at->value : nullptr;
+  }
+};
+
+// A view as the catalog keeps it.
+struct ViewText {
+  std::string query;  // Means the same under any search_path, and after a column is added to one of its tables.
+  std::vector<catalog::pb::Column> columns;
+};
+
+// Whether files and statistics of a column of type `from` can stand for one of type `to` as they are.
+bool IsWidening(const std::string& from, const std::string& to);
+
+}  // namespace varve::sql

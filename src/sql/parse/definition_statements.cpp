@@ -1,0 +1,183 @@
+// Statements that only change the catalog: columns, names, views, schemas, and the repairs.
+
+#include "base/error.h"
+#include "base/text.h"
+#include "sql/parse/grammar.h"
+#include "sql/parse/parsed_query.h"
+
+namespace varve::sql {
+namespace {
+
+using catalog::pb::ObjectKind;
+
+// The text up to the next comma, closing parenthesis or one of `ends`, outside any parentheses.
+std::string_view ReadClause(TokenReader& reader, TokenReader::Phrase ends = {}) {
+  const std::string_view start = reader.Rest();
+  do {
+    reader.Skip();
+  } while (!reader.AtEnd() && !reader.AtAnyOf({",", ")"}) && !reader.AtAnyOf(ends));
+  return start.substr(0, start.size() - reader.Rest().size());
+}
+
+// As CREATE TABLE reads it, so that the same types and clauses are accepted and refused.
+catalog::pb::Column ParseColumn(std::string_view definition) {
+  return std::get<CreateTable>(ParseByKernel(fmt::format("CREATE TABLE t ({}\n)", definition))).columns.at(0);
+}
+
+ColumnChange ParseAlterColumn(TokenReader& reader) {
+  ColumnChange change{.name = reader.Name()};
+  const bool drops = reader.Accept({"drop", "not", "null"});
+  if (drops || reader.Accept({"set", "not", "null"})) {
+    change.verb = ColumnChange::Verb::kSetNotNull;
+    change.to.set_not_null(!drops);
+    return change;
+  }
+  if (reader.AtEnd()) reader.Fail();
+  if (!reader.Accept({"type"}) && !reader.Accept({"set", "data", "type"}) && !reader.Accept({"set", "type"})) {
+    Unsupported("ALTER COLUMN other than TYPE, SET NOT NULL and DROP NOT NULL");
+  }
+  change.verb = ColumnChange::Verb::kSetType;
+  change.to = ParseColumn(fmt::format("c {}", ReadClause(reader, {"using", "not", "null"})));
+  if (reader.At({"using"})) Unsupported("ALTER COLUMN ... USING");
+  return change;
+}
+
+ColumnChange ParseColumnChange(TokenReader& reader) {
+  using enum ColumnChange::Verb;
+  if (!reader.At(Token::Kind::kWord)) reader.Fail();
+  const std::string verb = reader.FoldedName();
+  if (!reader.Accept({"column"}) && reader.AtAnyOf({"check", "constraint", "foreign", "primary", "unique"})) {
+    Unsupported("a PRIMARY KEY, UNIQUE, FOREIGN KEY or CHECK constraint");
+  }
+  if (verb == "alter") return ParseAlterColumn(reader);
+  ColumnChange change;
+  if (verb == "add") {
+    change = {.verb = kAdd, .optional = reader.Accept({"if", "not", "exists"}), .to = ParseColumn(ReadClause(reader))};
+    change.name = change.to.name();
+  } else if (verb == "drop") {
+    change = {.verb = kDrop, .optional = reader.Accept({"if", "exists"}), .name = reader.Name()};
+    reader.AcceptAnyOf({"cascade", "restrict"});
+  } else if (verb == "rename") {
+    change = {.verb = kRename, .name = reader.Name()};
+    reader.Expect({"to"});
+    change.to.set_name(reader.Name());
+  } else {
+    Unsupported("ALTER TABLE ... " + verb);
+  }
+  return change;
+}
+
+Definition ParseAlter(TokenReader& reader, ObjectKind kind) {
+  const bool if_exists = reader.Accept({"if", "exists"});
+  const catalog::TableName name = ReadTableName(reader);
+  const char* tag = kind == catalog::pb::VIEW ? "ALTER VIEW" : "ALTER TABLE";
+  if (reader.Accept({"rename", "to"})) return {tag, Rename{name, kind, if_exists, {"", reader.Name()}}};
+  if (reader.Accept({"set", "schema"})) return {tag, Rename{name, kind, if_exists, TargetName("", reader.Name(), "")}};
+  if (kind == catalog::pb::VIEW && !reader.AtEnd()) Unsupported("ALTER VIEW other than RENAME TO and SET SCHEMA");
+  AlterColumns alter{name, if_exists};
+  do {
+    alter.changes.push_back(ParseColumnChange(reader));
+  } while (reader.Accept({","}));
+  return {tag, std::move(alter)};
+}
+
+PastVersion PastVersionOf(bool by_time, std::string_view expression) {
+  return {by_time, std::get<Query>(ParseByKernel(fmt::format("SELECT ({}\n)", expression)))};
+}
+
+bool ReadIsTime(TokenReader& reader) {
+  if (reader.Accept({"timestamp"})) return true;
+  reader.Expect({"version"});
+  return false;
+}
+
+RestoreTable ParseRestore(TokenReader& reader) {
+  reader.Accept({"table"});
+  RestoreTable restore{.table = ReadTableName(reader)};
+  reader.Expect({"to"});
+  const bool by_time = ReadIsTime(reader);
+  reader.Accept({"as", "of"});
+  restore.to = PastVersionOf(by_time, ReadClause(reader));
+  return restore;
+}
+
+// Reads nothing unless the statement is a CREATE TABLE ... CLONE.
+std::optional<CloneTable> ParseClone(TokenReader& statement) {
+  TokenReader reader = statement;
+  CloneTable clone{.or_replace = reader.Accept({"create", "or", "replace", "table"})};
+  if (!clone.or_replace && !reader.Accept({"create", "table"})) return std::nullopt;
+  clone.if_not_exists = !clone.or_replace && reader.Accept({"if", "not", "exists"});
+  clone.table = ReadTableName(reader);
+  if (!reader.Accept({"clone"})) return std::nullopt;
+  clone.source = ReadTableName(reader);
+  if (reader.Accept({"at", "("})) {
+    const bool by_time = ReadIsTime(reader);
+    reader.Expect({"=>"});
+    clone.at = PastVersionOf(by_time, ReadClause(reader));
+    reader.Expect({")"});
+  }
+  statement = reader;
+  return clone;
+}
+
+CreateView ParseCreateView(TokenReader& reader, bool or_replace) {
+  CreateView view{.if_not_exists = !or_replace && reader.Accept({"if", "not", "exists"}), .or_replace = or_replace};
+  view.name = ReadTableName(reader);
+  if (reader.At({"("})) view.column_names = ReadEnclosedNames(reader);
+  if (reader.At({"with"})) Unsupported("CREATE VIEW ... WITH");
+  reader.Expect({"as"});
+  view.query = ParseQuery(reader);
+  if (view.query.parsed->parameter_count > 0) Unsupported("a parameter in a view");
+  if (!view.query.parsed->pivots.empty()) Unsupported("in a view, a PIVOT without an IN list");
+  return view;
+}
+
+std::string ReadSchemaName(TokenReader& reader) {
+  std::string name = reader.Name();
+  if (reader.Accept({"."})) return TargetName(name, reader.Name(), "").schema;
+  return TargetName("", name, "").schema;
+}
+
+CreateSchema ParseCreateSchema(TokenReader& reader) {
+  const bool if_not_exists = reader.Accept({"if", "not", "exists"});
+  CreateSchema create{reader.At({"authorization"}) ? "" : ReadSchemaName(reader), if_not_exists};
+  if (reader.At({"authorization"})) Unsupported("CREATE SCHEMA ... AUTHORIZATION");
+  return create;
+}
+
+DropSchema ParseDropSchema(TokenReader& reader) {
+  DropSchema drop{.if_exists = reader.Accept({"if", "exists"}), .name = ReadSchemaName(reader)};
+  if (reader.At({","})) Unsupported("removing several schemas in one statement");
+  drop.cascade = reader.Accept({"cascade"});
+  if (!drop.cascade) reader.Accept({"restrict"});
+  return drop;
+}
+
+// SET (...) and RESET (...) are statements of another kind.
+bool AtOptions(TokenReader reader) {
+  reader.Expect({"alter", "table"});
+  reader.Accept({"if", "exists"});
+  ReadTableName(reader);
+  return reader.At({"set", "("}) || reader.At({"reset"});
+}
+
+}  // namespace
+
+std::optional<Definition> ParseDefinition(TokenReader& reader) {
+  if (reader.At({"alter", "table"}) && AtOptions(reader)) return std::nullopt;
+  if (reader.Accept({"alter", "table"})) return ParseAlter(reader, catalog::pb::TABLE);
+  if (reader.Accept({"alter", "view"})) return ParseAlter(reader, catalog::pb::VIEW);
+  if (reader.Accept({"restore"})) return {{"RESTORE", ParseRestore(reader)}};
+  if (reader.Accept({"undrop", "table"})) return {{"UNDROP TABLE", UndropTable{ReadTableName(reader)}}};
+  if (auto clone = ParseClone(reader)) return {{"CREATE TABLE", *std::move(clone)}};
+  if (reader.Accept({"create", "view"})) return {{"CREATE VIEW", ParseCreateView(reader, false)}};
+  if (reader.Accept({"create", "or", "replace", "view"})) return {{"CREATE VIEW", ParseCreateView(reader, true)}};
+  if (reader.Accept({"drop", "view"})) {
+    return {{"DROP VIEW", DropView{.if_exists = reader.Accept({"if", "exists"}), .name = ReadTableToRemove(reader)}}};
+  }
+  if (reader.Accept({"create", "schema"})) return {{"CREATE SCHEMA", ParseCreateSchema(reader)}};
+  if (reader.Accept({"drop", "schema"})) return {{"DROP SCHEMA", ParseDropSchema(reader)}};
+  return std::nullopt;
+}
+
+}  // namespace varve::sql
