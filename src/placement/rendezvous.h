@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <span>
 #include <string_view>
-#include <vector>
 
 #include "base/hash.h"
 #include "catalog/ids.h"
@@ -21,10 +20,15 @@ constexpr uint64_t Score(catalog::FileId file, WorkerSeed worker) { return MixBi
 
 // The index of the owner among `workers`, which must not be empty.
 constexpr size_t Owner(catalog::FileId file, std::span<const WorkerSeed> workers) {
-  std::vector<WorkerSeed> sorted(workers.begin(), workers.end());
-  const auto owner = sorted.begin() + MixBits(file) % sorted.size();
-  std::ranges::nth_element(sorted, owner);
-  return std::ranges::find(workers, *owner) - workers.begin();
+  size_t owner = 0;
+  uint64_t best = 0;
+  for (size_t i = 0; i < workers.size(); ++i) {
+    if (const uint64_t score = Score(file, workers[i]); score > best) {
+      best = score;
+      owner = i;
+    }
+  }
+  return owner;
 }
 
 // Whether the file ranks `worker` among its first `places`, beside `workers`. Far quicker than Owner when it does not.

@@ -111,6 +111,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store) : sta
     state.work.emplace(options, *database, store, state.loop, *state.server, state.neighbours);
     state.working = true;
     state.Announce(placement::pb::Member::WARMING);
+    state.work->handover.Join(stop);
     if (!stop.stop_requested()) state.Announce(placement::pb::Member::READY);
   });
 }
@@ -121,6 +122,7 @@ void Node::Drain() {
   if (!state_->working) return;
   state_->starter = {};
   state_->Announce(placement::pb::Member::DRAINING);
+  state_->work->handover.Leave();
   state_->work->scans.Drain(kDrainPatience);
 }
 

@@ -43,7 +43,7 @@ std::optional<std::string> PeerReads::ReadThrough(const std::string& owner, cons
 std::optional<std::string> PeerReads::ReadOwn(const cache::ChunkId& chunk) {
   pb::HandoverRequest request;
   request.mutable_read()->add_entries()->set_name(cache::EntryName(chunk));
-  for (const std::string& holder : std::vector<std::string>()) {
+  for (const std::string& holder : neighbours_.OtherHolders(chunk.file)) {
     if (Shunned(holder)) continue;
     std::optional<pb::Entries> reply = HandoverCall(caller_, holder, request, kPatience).Await();
     if (!reply) Shun(holder);
