@@ -59,6 +59,7 @@ class DispatchingExchange : public sql::Exchange {
     RequireWarehouse(*snapshot_, warehouse_);
     if (!fragment.files.empty()) run_->ticket().Enter(SizeOf(fragment), *run_->cancel());
     ScanRequest request{std::move(fragment), warehouse_, stealing_};
+    request.is_long = run_->ticket().is_long();
     request.buffer_bytes = services_.queries.ScanBufferBytes();
     return std::make_unique<StatementStream>(
         services_.dispatcher.Start(std::move(request), run_->cancel(), std::bind_front(&QueryRun::SetCounters, run_)),

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kShortestSlice = 25ms;
 // Newer scans overtake an old one by at most this much, so it still finishes.
 constexpr Duration kLongestSetback = 1s;
+// A scan that seemed short is long once it has had this much of the worker's time.
+constexpr Duration kLongService = 1s;
 // A thief must first open the plan and build its joins; less waiting than this is not worth sharing.
 constexpr Duration kWorthStealing = 20ms;
 constexpr size_t kPrefetchUnits = 32;
@@ -35,6 +37,7 @@ struct ScanQueue::Scan {
   std::shared_ptr<Attachment> attachment;
   absl::btree_map<uint32_t, Waiting> unstarted;
   int64_t credit_bytes = 0;
+  Lane lane = Lane::kShort;
   bool dropped = false;
   size_t turns = 0;
   uint32_t open_units = 0;
@@ -78,7 +81,7 @@ void ScanQueue::Receive(LinkId link, pb::ToWorker message, Instant now) {
   } else if (message.has_assign()) {
     Assign(key, *message.mutable_assign(), now);
     // The coordinator takes an assignment to mean that we are busy.
-    if (idle() && announced_idle_) SendStatus(link);
+    if (idle(Lane::kShort) && announced_idle_.first) SendStatus(link);
   } else if (found == scans_.end()) {
     return;  // It failed here, which the coordinator is about to learn.
   } else if (message.has_steal()) {
@@ -102,6 +105,7 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
     scans_[key] = std::make_shared<Scan>(Scan{.key = key,
                                               .attachment = effects_.Attach(std::move(*assign.mutable_plan())),
                                               .credit_bytes = static_cast<int64_t>(assign.window_bytes()),
+                                              .lane = assign.is_long() ? Lane::kLong : Lane::kShort,
                                               .last_served = now});
   }
   if (!scans_.contains(key)) return;
@@ -157,20 +161,21 @@ void ScanQueue::Drain() {
   for (const auto& [key, scan] : scans_) YieldAll(*scan);
 }
 
-bool ScanQueue::has_runnable() const {
-  return std::ranges::any_of(scans_ | std::views::values, [](const auto& scan) { return scan->runnable(); });
+bool ScanQueue::has_runnable(Lane lane) const {
+  return std::ranges::any_of(scans_ | std::views::values,
+                             [&](const auto& scan) { return scan->lane == lane && scan->runnable(); });
 }
 
-std::optional<ScanQueue::Turn> ScanQueue::BeginTurn(Instant now) {
+std::optional<ScanQueue::Turn> ScanQueue::BeginTurn(Lane lane, Instant now) {
   std::shared_ptr<Scan> next;
   for (const auto& [key, scan] : scans_) {
-    if (scan->runnable() && (!next || scan->due() < next->due())) next = scan;
+    if (scan->lane == lane && scan->runnable() && (!next || scan->due() < next->due())) next = scan;
   }
   if (!next) return std::nullopt;
   next->idle_heartbeats = 0;
   ++next->turns;
-  ++turns_;
-  return Turn{.scan = next, .attachment = next->attachment, .began = now};
+  ++turns_[lane];
+  return Turn{.scan = next, .attachment = next->attachment, .lane = lane, .began = now};
 }
 
 std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {
@@ -193,16 +198,18 @@ bool ScanQueue::ShouldMakeWay(const Turn& turn, Instant now) const {
   if (elapsed < kShortestSlice) return false;
   if (elapsed >= kLongestSlice) return true;
   return std::ranges::any_of(scans_ | std::views::values, [&](const auto& other) {
-    return other->runnable() && other->turns == 0 && other->service < turn.scan->service + elapsed - kShortestSlice / 2;
+    return other->lane == turn.lane && other->runnable() && other->turns == 0 &&
+           other->service < turn.scan->service + elapsed - kShortestSlice / 2;
   });
 }
 
 void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now) {
   Scan& scan = *turn.scan;
-  --turns_;
+  --turns_[turn.lane];
   --scan.turns;
   scan.open_units -= turn.units.size();
   scan.service += now - turn.began;
+  if (scan.service >= kLongService) scan.lane = Lane::kLong;
   scan.last_served = now;
   if (!scan.dropped && !turn.units.empty()) {
     scan.credit_bytes -= std::ssize(batch.output());
@@ -216,7 +223,7 @@ void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant no
 }
 
 void ScanQueue::Fail(const Turn& turn, const Error& error) {
-  --turns_;
+  --turns_[turn.lane];
   if (!turn.scan->dropped) {
     SendFailure(turn.scan->key, error);
     Drop(turn.scan->key);
@@ -243,7 +250,8 @@ void ScanQueue::SendFailure(Key key, const Error& error) {
 void ScanQueue::SendStatus(LinkId link) {
   pb::FromWorker message;
   pb::FromWorker::Status& status = *message.mutable_status();
-  status.set_idle(idle());
+  status.set_idle(idle(Lane::kShort));
+  status.set_has_long_work(!idle(Lane::kLong));
   status.set_draining(draining_);
   for (auto next = scans_.lower_bound({link, 0}); next != scans_.end() && next->first.first == link; ++next) {
     if (next->second->open_units == 0) continue;
@@ -255,8 +263,8 @@ void ScanQueue::SendStatus(LinkId link) {
 }
 
 void ScanQueue::AnnounceIdleness() {
-  if (idle() == announced_idle_) return;
-  announced_idle_ = !announced_idle_;
+  const std::pair now_idle(idle(Lane::kShort), idle(Lane::kLong));
+  if (std::exchange(announced_idle_, now_idle) == now_idle) return;
   for (const LinkId link : links_) SendStatus(link);
 }
 

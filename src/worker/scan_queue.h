@@ -17,6 +17,10 @@ namespace varve::worker {
 
 using LinkId = uint64_t;
 
+// Each has threads of its own. Those for long scans run at a lower priority, so a short scan never waits for one of
+// them to end a unit or a read from the store, and the operating system still gives them a share.
+enum class Lane { kShort, kLong };
+
 // Decides which unit a worker's threads scan next, when a batch ends and what is given to thieves. No I/O and no lock.
 class ScanQueue {
  public:
@@ -44,6 +48,7 @@ class ScanQueue {
   struct Turn {
     std::shared_ptr<Scan> scan;
     std::shared_ptr<Attachment> attachment;
+    Lane lane = Lane::kShort;
     Instant began;
     std::vector<uint32_t> units;
   };
@@ -64,15 +69,15 @@ class ScanQueue {
   void Drain();
 
   // Each turn ends with Finish or Fail.
-  std::optional<Turn> BeginTurn(Instant now);
+  std::optional<Turn> BeginTurn(Lane lane, Instant now);
   // Empty when the batch should end.
   std::optional<Step> NextUnit(Turn& turn, Instant now);
   void Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now);
   void Fail(const Turn& turn, const Error& error);
 
   bool has_scans() const { return !scans_.empty(); }
-  bool has_runnable() const;
-  bool idle() const { return turns_ == 0 && !has_runnable(); }
+  bool has_runnable(Lane lane) const;
+  bool idle(Lane lane) const { return turns_.at(lane) == 0 && !has_runnable(lane); }
 
  private:
   using Key = std::pair<LinkId, uint64_t>;
@@ -89,9 +94,9 @@ class ScanQueue {
   Effects& effects_;
   std::set<LinkId> links_;
   std::map<Key, std::shared_ptr<Scan>> scans_;
-  size_t turns_ = 0;
+  std::map<Lane, size_t> turns_ = {{Lane::kShort, 0}, {Lane::kLong, 0}};
   bool draining_ = false;
-  bool announced_idle_ = true;
+  std::pair<bool, bool> announced_idle_ = {true, true};  // Of each lane.
 };
 
 }  // namespace varve::worker

@@ -1,11 +1,24 @@
 #include "worker/scan_service.h"
 
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
 #include <bit>
 
 #include "worker/services.h"
 
 namespace varve::worker {
 namespace {
+
+// Against a thread for short scans on the same core, one for long scans gets about a quarter of the time.
+constexpr int kLongLaneNiceness = 5;
+
+// On Linux the process 0 is the calling thread.
+void LowerThreadPriority() {
+  if (setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kLongLaneNiceness) != 0) {
+    spdlog::warn("cannot lower the priority of a thread for long scans");
+  }
+}
 
 // Unique while the link is open, which is as long as the queue knows it.
 LinkId IdOf(const net::LinkPtr& link) { return std::bit_cast<uintptr_t>(link.get()); }
@@ -102,7 +115,10 @@ class ScanService::TurnUnits : public exec::UnitSource {
 ScanService::ScanService(net::EventLoop& loop, net::Server& server, exec::Executor& executor, PeerReads& peers,
                          size_t threads)
     : loop_(loop), executor_(executor), peers_(peers) {
-  for (size_t i = 0; i < threads; ++i) threads_.emplace_back([this](const std::stop_token& stop) { Work(stop); });
+  for (size_t i = 0; i < threads; ++i) {
+    for (const Lane lane : {Lane::kShort, Lane::kLong})
+      threads_.emplace_back([this, lane](const std::stop_token& stop) { Work(lane, stop); });
+  }
   net::LinkHandlers handlers;
   handlers.on_open = [this](const net::LinkPtr& link) {
     const std::lock_guard lock(mutex_);
@@ -145,7 +161,7 @@ void ScanService::Receive(const net::LinkPtr& link, const std::string& bytes) {
   if (!message.ParseFromString(bytes)) throw Error(sqlstate::kProtocolViolation, "malformed scan message");
   const std::lock_guard lock(mutex_);
   queue_.Receive(IdOf(link), std::move(message), Now());
-  if (queue_.has_runnable()) work_arrived_.notify_all();
+  WakeThreads();
   KeepHeartbeat();
 }
 
@@ -159,11 +175,18 @@ void ScanService::KeepHeartbeat() {
   });
 }
 
-void ScanService::Work(const std::stop_token& stop) {
+void ScanService::WakeThreads() {
+  if (queue_.has_runnable(Lane::kShort)) work_arrived_.notify_all();
+  if (queue_.has_runnable(Lane::kLong)) long_work_arrived_.notify_all();
+}
+
+void ScanService::Work(Lane lane, const std::stop_token& stop) {
+  if (lane == Lane::kLong) LowerThreadPriority();
+  auto& arrived = lane == Lane::kLong ? long_work_arrived_ : work_arrived_;
   while (true) {
     std::optional<ScanQueue::Turn> turn;  // Outlives the lock: it may be the last to hold the scan's hash tables.
     std::unique_lock lock(mutex_);
-    if (!work_arrived_.wait(lock, stop, [&] { return (turn = queue_.BeginTurn(Now())) || !dropped_.empty(); })) return;
+    if (!arrived.wait(lock, stop, [&] { return (turn = queue_.BeginTurn(lane, Now())) || !dropped_.empty(); })) return;
     auto dropped = std::exchange(dropped_, {});
     lock.unlock();
     dropped.clear();
@@ -182,7 +205,7 @@ void ScanService::Work(const std::stop_token& stop) {
     if (!turn->units.empty()) scan.TakeCounters(batch);
     lock.lock();
     queue_.Finish(*turn, std::move(batch), Now());
-    if (queue_.has_runnable()) work_arrived_.notify_one();
+    WakeThreads();
   }
 }
 

@@ -32,7 +32,8 @@ class ScanService : ScanQueue::Effects {
 
   void Receive(const net::LinkPtr& link, const std::string& bytes);
   void KeepHeartbeat();
-  void Work(const std::stop_token& stop);
+  void WakeThreads();
+  void Work(Lane lane, const std::stop_token& stop);
 
   net::EventLoop& loop_;
   exec::Executor& executor_;
@@ -40,6 +41,7 @@ class ScanService : ScanQueue::Effects {
 
   std::mutex mutex_;
   std::condition_variable_any work_arrived_;
+  std::condition_variable_any long_work_arrived_;
   std::map<LinkId, net::LinkPtr> links_;
   ScanQueue queue_{*this};
   // Closing a fragment takes DuckDB's locks, which a turn holds when it takes ours, so the threads do it unlocked.

@@ -75,7 +75,8 @@ class ScanWorker : worker::ScanQueue::Effects {
 
   void Wake() {
     while (free_threads_ > 0) {
-      auto turn = queue_->BeginTurn(world_.now());
+      auto turn = queue_->BeginTurn(worker::Lane::kShort, world_.now());
+      if (!turn) turn = queue_->BeginTurn(worker::Lane::kLong, world_.now());
       if (!turn) return;
       --free_threads_;
       Step(std::make_shared<Thread>(*std::move(turn)));

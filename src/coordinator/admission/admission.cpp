@@ -9,6 +9,7 @@ void Admission::Ticket::Enter(ScanSize size, const Cancellation& cancel) {
   size_.rows += size.rows;
   size_.units += size.units;
   away_ = false;
+  admission_.Change(warehouse_, [&](AdmissionQueue& queue, Instant) { is_long_ = queue.IsLong(size_); });
   if (admitted_) {
     return admission_.Change(warehouse_, [&](AdmissionQueue& queue, Instant now) { queue.Continue(id_, size_, now); });
   }

@@ -42,6 +42,8 @@ class Admission {
     void SetAway(bool away);
     void NoteWork(Duration work);
 
+    // Judged by its scans so far.
+    bool is_long() const { return is_long_; }
     // Whether it has entered that warehouse's queue.
     bool IsAt(const std::string& warehouse) const;
     bool waiting() const;
@@ -52,6 +54,7 @@ class Admission {
 
     Admission& admission_;
     const std::string warehouse_;
+    bool is_long_ = false;
     // These are guarded by the admission's lock.
     AdmissionQueue::Id id_ = 0;
     ScanSize size_;

@@ -69,6 +69,7 @@ class AdmissionQueue {
 
   // The width of all that runs or waits.
   double demand() const;
+  bool IsLong(ScanSize size) const { return size.rows > capacity_.threads * kLongRowsPerThread; }
   bool empty() const { return entries_.empty(); }
 
  private:

@@ -32,6 +32,7 @@ Scan::Scan(ScanId id, ScanRequest request, Workers& workers, ScanEffects& effect
       plan_(std::move(request.fragment.plan)),
       warehouse_(std::move(request.warehouse)),
       stealing_(request.stealing),
+      is_long_(request.is_long),
       workers_(workers),
       effects_(effects),
       ledger_(std::move(request.fragment.files)),
@@ -193,6 +194,7 @@ std::vector<Scan::Backlog> Scan::Backlogs(Instant now) const {
 }
 
 bool Scan::CanTake(WorkerId thief) const {
+  if (is_long_ && workers_.at(thief).has_long_work) return false;
   if (workers_.at(thief).warehouse != warehouse_ || !ledger_.HeldBy(thief).empty()) return false;
   if (attempts_.contains(thief) && Throttled(attempts_.at(thief))) return false;
   return std::ranges::none_of(attempts_, [&](const auto& entry) { return entry.second.thief == thief; });
@@ -248,6 +250,7 @@ void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant
     if (is_new) {
       message.mutable_assign()->set_plan(plan_);
       message.mutable_assign()->set_window_bytes(window_bytes_);
+      message.mutable_assign()->set_is_long(is_long_);
     }
     workers_.at(holder).idle = false;
     effects_.Send(holder, message);

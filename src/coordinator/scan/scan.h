@@ -22,6 +22,7 @@ struct ScanRequest {
   bool stealing = true;
   // Output that may wait for a slow reader, shared among the workers. Each may always send one batch.
   size_t buffer_bytes = size_t{256} << 20;
+  bool is_long = false;
 };
 
 class ScanEffects {
@@ -98,6 +99,7 @@ class Scan {
   const std::string plan_;
   const std::string warehouse_;
   const bool stealing_;
+  const bool is_long_;
   Workers& workers_;
   ScanEffects& effects_;
 

@@ -30,6 +30,7 @@ void Scheduler::Receive(WorkerId from, worker::pb::FromWorker message, Instant n
   if (message.has_status()) {
     const bool became_idle = !worker.idle && message.status().idle();
     worker.idle = message.status().idle();
+    worker.has_long_work = message.status().has_long_work();
     worker.draining = message.status().draining();
     for (const auto& progress : message.status().progress()) {
       if (scans_.contains(progress.scan())) scans_.at(progress.scan()).NoteProgress(from, progress.open_units());

@@ -18,7 +18,8 @@ struct Worker {
   std::string address;
 
   Instant last_heard;
-  bool idle = false;  // For every coordinator's queries, as far as we know.
+  bool idle = false;           // For every coordinator's queries, as far as we know.
+  bool has_long_work = false;  // Which does not count against being idle.
   bool warming = false;
   bool draining = false;
   bool silent = false;  // It had work and stopped speaking: paused, cut off or dead.

@@ -176,6 +176,23 @@ TEST_F(CommitTest, SweepsAnUploadOnlyOnceNoCommitCanNameIt) {
   EXPECT_FALSE(lagging.MaySweep(db.NewFileId())) << "its lease is news to this copy";
 }
 
+TEST_F(CommitTest, AStepOfTheAutoscalerCountsOnlyOnTheWarehouseThatItSaw) {
+  const auto step = [](uint64_t revision, uint32_t size) {
+    pb::Operation operation = OnWarehouse(kAlter, "main", size);
+    operation.mutable_alter_warehouse()->set_revision(revision);
+    return operation;
+  };
+  EXPECT_EQ(Try({step(0, 8)}), "40001");
+  pb::Operation range = OnWarehouse(kAlter, "main", 4);
+  range.mutable_alter_warehouse()->set_max_size(6);
+  EXPECT_EQ(Try({range}), "ok");
+  EXPECT_EQ(Try({step(1, 8)}), "ok");
+  EXPECT_EQ(Try({step(1, 5)}), "40001");
+  EXPECT_EQ(db.Pin()->Warehouses().at(0).size(), 6);
+  EXPECT_EQ(Try({OnWarehouse(kAlter, "main", 5)}), "ok");
+  EXPECT_EQ(Try({step(3, 6)}), "40001");
+}
+
 TEST_F(CommitTest, KeepsWarehousesWithinTheirLimits) {
   EXPECT_EQ(Try({OnWarehouse(kCreate, "../x")}), "42602");
   EXPECT_EQ(Try({OnWarehouse(kCreate, "")}), "42602");

@@ -115,6 +115,14 @@ TEST_F(ServerTest, ASlowReaderHoldsNoThreadAndBoundedMemory) {
   EXPECT_EQ(Ask(slow, "SELECT count(3)"), "3");
 }
 
+TEST_F(ServerTest, BoundsLongMessagesOverAllConnections) {
+  Start({.max_input_bytes = 4 << 20});
+  const auto padded = [](size_t bytes) { return "SELECT count(1) /*" + std::string(bytes, 'x') + "*/"; };
+  EXPECT_NE(Ask(Connect(), padded(5 << 20)), "1");
+  const Client client = Connect();
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(Ask(client, padded(600'000)), "1");
+}
+
 TEST_F(ServerTest, CancelsWhileEveryThreadIsBusy) {
   Start({.max_running_statements = 1});
   const Client client = ConnectAndHang();

@@ -14,6 +14,8 @@ class ScanQueueTest : public ::testing::Test, public ScanQueue::Effects {
   struct NoAttachment : ScanQueue::Attachment {
     void OnWork(const pb::FileWork&) override {}
     void OnDropped() override {}
+    void OnIdle() override { ++times_idle; }
+    int times_idle = 0;
   };
 
   ScanQueueTest() { queue.OpenLink(kLink); }
@@ -24,10 +26,11 @@ class ScanQueueTest : public ::testing::Test, public ScanQueue::Effects {
   std::shared_ptr<ScanQueue::Attachment> Attach(std::string) override { return std::make_shared<NoAttachment>(); }
 
   // The scan's file has the scan's number as its ID.
-  void Assign(uint64_t scan, uint32_t units) {
+  void Assign(uint64_t scan, uint32_t units, bool is_long = false) {
     pb::ToWorker message;
     message.set_scan(scan);
     message.mutable_assign()->set_plan("");
+    message.mutable_assign()->set_is_long(is_long);
     message.mutable_assign()->set_window_bytes(100);
     pb::FileWork& work = *message.mutable_assign()->add_work();
     work.mutable_file()->set_id(scan);
@@ -37,7 +40,7 @@ class ScanQueueTest : public ::testing::Test, public ScanQueue::Effects {
 
   // Runs one turn at 10 ms a unit, and returns which scan had it.
   uint64_t RunTurn(size_t output_bytes = 0) {
-    auto turn = queue.BeginTurn(now).value();
+    auto turn = queue.BeginTurn(Lane::kShort, now).value();
     while (queue.NextUnit(turn, now)) now += 10ms;
     pb::FromWorker::Batch batch;
     batch.set_output(std::string(output_bytes, 'x'));
@@ -65,22 +68,47 @@ TEST_F(ScanQueueTest, ABatchEndsAfterOneSlice) {
 }
 
 TEST_F(ScanQueueTest, ShortScansOvertakeALongOneThatStillFinishes) {
-  Assign(1, 100);
+  Assign(1, 80);
   RunTurn();
   Assign(2, 1);
   EXPECT_EQ(RunTurn(), 2U);
 
   int long_units = kLongestSlice / 10ms;
-  for (uint64_t scan = 3; scan < 10'000 && long_units < 100; ++scan) {
+  for (uint64_t scan = 3; scan < 10'000 && long_units < 80; ++scan) {
     Assign(scan, 1);
     if (RunTurn() == 1) long_units += sent.back().batch().units_size();
   }
-  EXPECT_EQ(long_units, 100);
+  EXPECT_EQ(long_units, 80);
+}
+
+TEST_F(ScanQueueTest, LongScansKeepOffTheThreadsForShortOnes) {
+  Assign(1, 1000, true);
+  EXPECT_FALSE(queue.BeginTurn(Lane::kShort, now));
+  EXPECT_TRUE(queue.has_runnable(Lane::kLong));
+
+  Assign(2, 1000);
+  const Instant began = now;
+  while (queue.has_runnable(Lane::kShort)) RunTurn();
+  EXPECT_EQ(now - began, 1s);
+}
+
+TEST_F(ScanQueueTest, AScanThatStaysPausedIsToldToFreeItsTables) {
+  Assign(1, 1000);
+  auto turn = queue.BeginTurn(Lane::kShort, now).value();
+  const int& times_idle = static_cast<NoAttachment&>(*turn.attachment).times_idle;
+  queue.NextUnit(turn, now);
+  for (int i = 0; i < 100; ++i) queue.Heartbeat();
+  EXPECT_EQ(times_idle, 0);
+  pb::FromWorker::Batch batch;
+  batch.set_output(std::string(100, 'x'));
+  queue.Finish(turn, batch, now);
+  for (int i = 0; i < 100; ++i) queue.Heartbeat();
+  EXPECT_EQ(times_idle, 1);
 }
 
 TEST_F(ScanQueueTest, AThiefGetsOnlyUnstartedUnitsAndOnlyWhenItPays) {
   Assign(1, 5);
-  auto turn = queue.BeginTurn(now).value();
+  auto turn = queue.BeginTurn(Lane::kShort, now).value();
   queue.NextUnit(turn, now);
   now += 1ms;
   EXPECT_TRUE(Steal(1, {4, 3}).empty());
@@ -91,7 +119,7 @@ TEST_F(ScanQueueTest, AThiefGetsOnlyUnstartedUnitsAndOnlyWhenItPays) {
 TEST_F(ScanQueueTest, AScanWithoutCreditWaitsAndBlocksNoOther) {
   Assign(1, 1000);
   RunTurn(100);
-  EXPECT_TRUE(queue.idle());
+  EXPECT_TRUE(queue.idle(Lane::kShort));
   Assign(2, 1);
   EXPECT_EQ(RunTurn(), 2U);
   pb::ToWorker credit;
@@ -103,7 +131,7 @@ TEST_F(ScanQueueTest, AScanWithoutCreditWaitsAndBlocksNoOther) {
 
 TEST_F(ScanQueueTest, DrainingGivesBackAllButTheBatchInHand) {
   Assign(1, 3);
-  auto turn = queue.BeginTurn(now).value();
+  auto turn = queue.BeginTurn(Lane::kShort, now).value();
   queue.NextUnit(turn, now);
   queue.Drain();
   EXPECT_EQ(sent.back().yielded().units_size(), 2);

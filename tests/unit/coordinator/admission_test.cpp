@@ -1,0 +1,189 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "coordinator/admission/queue.h"
+#include "coordinator/query_log.h"
+#include "coordinator/signals.h"
+#include "support/error_code.h"
+
+namespace varve::coordinator {
+namespace {
+
+using Id = AdmissionQueue::Id;
+
+constexpr uint64_t kThreads = 16;
+constexpr ScanSize kTiny{1000, 1};
+constexpr ScanSize kTile{10'000'000, 100};
+constexpr ScanSize kLargeTile{100'000'000, 1000};
+constexpr ScanSize kHuge{1'000'000'000, 10'000};
+
+class AdmissionQueueTest : public ::testing::Test {
+ protected:
+  AdmissionQueueTest() { queue.SetCapacity({.threads = kThreads}); }
+
+  // Returns the last.
+  Id Arrive(ScanSize size, int count = 1) {
+    for (int i = 0; i < count; ++i) queue.Arrive(++last_id, size, now);
+    Pass(0s);
+    return last_id;
+  }
+
+  void Pass(Duration time) {
+    queue.Tick(now += time);
+    for (const auto [id, admitted] : queue.TakeVerdicts()) {
+      EXPECT_TRUE(decided.insert(id).second);
+      admitted ? running.push_back(id) : refused.push_back(id);
+    }
+  }
+
+  void FinishOldest() {
+    queue.Leave(running.front(), now);
+    running.pop_front();
+    Pass(0s);
+  }
+
+  AdmissionQueue queue;
+  Instant now{1h};
+  Id last_id = 0;
+  std::deque<Id> running;
+  std::vector<Id> refused;
+  std::set<Id> decided;
+};
+
+TEST_F(AdmissionQueueTest, RunsFewWideStatementsOrManyNarrowOnes) {
+  Arrive(kTile, 20);
+  EXPECT_EQ(running.size(), 16U);
+  while (!running.empty()) FinishOldest();
+  Arrive(kTiny, 300);
+  EXPECT_EQ(running.size(), 256U);
+  EXPECT_TRUE(refused.empty());
+}
+
+TEST_F(AdmissionQueueTest, SmallStatementsOvertakeForALimitedTime) {
+  Arrive(kTile, 16);
+  const Id large = Arrive(kLargeTile);
+  const Instant arrived = now;
+  while (!decided.contains(large)) {
+    Pass(10ms);
+    Arrive(kTile);
+    FinishOldest();
+  }
+  EXPECT_EQ(running.back(), large);
+  EXPECT_GT(now - arrived, 500ms);
+  EXPECT_LE(now - arrived, AdmissionQueue::kLongestSetback);
+}
+
+TEST_F(AdmissionQueueTest, TakesABurstButCutsAStandingQueue) {
+  Arrive(kTile, 200);
+  for (int i = 0; i < 200; ++i) {
+    Pass(10ms);
+    FinishOldest();
+  }
+  EXPECT_TRUE(refused.empty());
+
+  // Five arrive for each that ends, at 100 a second.
+  for (int i = 0; i < 1000; ++i) {
+    Pass(10ms);
+    Arrive(kTile, 5);
+    FinishOldest();
+  }
+  EXPECT_NEAR(last_id - decided.size(), 50, 2);
+  const Id late = Arrive(kTile, 5);
+  EXPECT_EQ(refused.back(), late);
+}
+
+TEST_F(AdmissionQueueTest, LongStatementsHaveTheirOwnLaneAndBlockNobodyForGood) {
+  Arrive(kHuge, 100);
+  EXPECT_EQ(running.size(), 4U);
+  EXPECT_EQ(refused.size(), 100 - 4 - AdmissionQueue::kMostLongWaiting);
+  Arrive(kTile, 16);
+  EXPECT_EQ(running.size(), 20U);
+  Pass(AdmissionQueue::kLongPatience);
+  EXPECT_EQ(running.back(), 5U);
+  for (int i = 0; i < 100; ++i) Pass(AdmissionQueue::kLongPatience);
+  EXPECT_EQ(running.size(), 16U + 16U);
+}
+
+TEST_F(AdmissionQueueTest, StatementsThatOnlySeemedShortMakeRoomUpToALimit) {
+  Arrive(kTile, 60);
+  for (int i = 0; i < 10; ++i) Pass(1s);
+  EXPECT_EQ(running.size(), 48U);
+  EXPECT_TRUE(refused.empty());
+  Pass(AdmissionQueue::kLongestWait);
+  EXPECT_EQ(refused.size(), 12U);
+}
+
+TEST_F(AdmissionQueueTest, AStatementBackFromItsClientTakesNobodysPlace) {
+  Arrive(kTile, 17);
+  FinishOldest();
+  queue.Continue(1, kTile, now);
+  EXPECT_EQ(queue.demand(), 17);
+  Arrive(kTile);
+  FinishOldest();
+  EXPECT_EQ(running.back(), 18U);
+}
+
+TEST(FairShareTest, GivesWhatOthersLeaveAndAtLeastAnEqualPart) {
+  EXPECT_EQ(FairShare({}), 1);
+  EXPECT_EQ(FairShare({0, 0, 0}), 1);
+  EXPECT_EQ(FairShare({4}), 0.75);
+  EXPECT_EQ(FairShare({100, 100, 100}), 0.25);
+  EXPECT_EQ(FairShare({100, 0}), 0.5);
+}
+
+class QueryLogTest : public ::testing::Test {
+ protected:
+  std::shared_ptr<QueryRun> WithUnread(uint64_t bytes) {
+    auto run = log.Begin("ada", 1, "main", "");
+    run->SetCounters(1, {.output_bytes = bytes});
+    return run;
+  }
+
+  static std::string CancelCode(const QueryRun& run) {
+    return testing::CodeOf([&] { run.cancel()->ThrowIfCanceled(); });
+  }
+
+  Admission admission;
+  QueryLog log{admission, {.threads_before_reserve = 1, .unread_bytes = 1000 << 20}};
+};
+
+TEST_F(QueryLogTest, EndsTheLargestUnreadResultAndNoneThatIsBeingRead) {
+  const uint64_t roomy = log.ScanBufferBytes();
+  const auto small = WithUnread(300 << 20);
+  const auto large = WithUnread(600 << 20);
+  const auto being_read = WithUnread(900 << 20);
+  being_read->BeginWork(std::nullopt);
+  log.Sweep();
+  EXPECT_FALSE(large->cancel()->canceled());
+  EXPECT_LT(log.ScanBufferBytes(), roomy / 5);
+
+  const auto another = WithUnread(200 << 20);
+  log.Sweep();
+  EXPECT_EQ(CancelCode(*large), sqlstate::kOutOfMemory);
+  for (const auto& run : {small, being_read, another}) EXPECT_FALSE(run->cancel()->canceled());
+}
+
+TEST_F(QueryLogTest, TheReserveOfThreadsIsForShortWork) {
+  const auto ordinary = WithUnread(0);
+  const auto in_reserve = WithUnread(0);
+  ordinary->BeginWork(std::nullopt);
+  in_reserve->BeginWork(std::nullopt);
+  std::this_thread::sleep_for(QueryLog::kLongestInReserve);
+  log.Sweep();
+  EXPECT_FALSE(ordinary->cancel()->canceled());
+  EXPECT_EQ(CancelCode(*in_reserve), sqlstate::kOverloaded);
+}
+
+TEST(PidPrefixTest, TheYoungerOfTwoCoordinatorsGivesWay) {
+  placement::Roster roster{.members = std::vector<placement::pb::Member>(2)};
+  for (const int i : {0, 1}) {
+    roster.members[i].set_incarnation(i);
+    roster.members[i].set_pid_prefix(7);
+  }
+  EXPECT_EQ(ChoosePidPrefix(roster.members[0], roster, 99), 7U);
+  EXPECT_EQ(ChoosePidPrefix(roster.members[1], roster, 6), 8U);
+}
+
+}  // namespace
+}  // namespace varve::coordinator
