@@ -13,8 +13,6 @@ using Sample = ScalingPolicy::Sample;
 constexpr Duration kLongestGap = 2s;
 constexpr double kQueueingShareToGrow = 0.9;
 constexpr double kQueueingShareToStay = 0.3;
-// A queue this deep doubles the warehouse; a shallower one adds half.
-constexpr double kDeepQueue = 8;
 
 bool Queueing(const Sample& sample) { return sample.demand > ScalingPolicy::kQueueing; }
 
@@ -59,21 +57,21 @@ void ScalingPolicy::NoteChange(const catalog::pb::Warehouse& warehouse, Instant 
 
 // Only once the last step's workers are at work: they may be enough, or the hosts may have no room for them.
 std::optional<uint32_t> ScalingPolicy::Larger() const {
-  if (std::ssize(samples_) < kGrowAfter / kSamplePeriod) return std::nullopt;
-  const auto recent = Latest(samples_, kGrowAfter);
   const uint32_t size = warehouse_.size();
-  const auto staffed_and_queueing = [&](const Sample& sample) {
-    return sample.ready_workers >= size && Queueing(sample);
+  const auto has_stood = [&](double depth, Duration span) {
+    const auto queue = [&](const Sample& sample) { return sample.ready_workers >= size && sample.demand > depth; };
+    return std::ssize(samples_) >= span / kSamplePeriod && Mean(Latest(samples_, span), queue) >= kQueueingShareToGrow;
   };
-  if (Mean(recent, staffed_and_queueing) < kQueueingShareToGrow) return std::nullopt;
-  return size + (Mean(recent, &Sample::demand) >= kDeepQueue ? size : (size + 1) / 2);
+  if (has_stood(kDeepQueue, kDoubleAfter)) return 2 * size;
+  if (has_stood(kQueueing, kAddHalfAfter)) return size + (size + 1) / 2;
+  return std::nullopt;
 }
 
 // By half at most, since leaving workers take their caches with them.
 std::optional<uint32_t> ScalingPolicy::Smaller() const {
   if (std::ssize(samples_) < calm_ / kSamplePeriod) return std::nullopt;
   if (!std::ranges::all_of(samples_, &Sample::complete)) return std::nullopt;
-  const auto recent = Latest(samples_, kGrowAfter);
+  const auto recent = Latest(samples_, kDoubleAfter);
   if (std::max(Mean(samples_, Queueing), Mean(recent, Queueing)) > kQueueingShareToStay) return std::nullopt;
   const auto busy_workers = [](const Sample& sample) { return sample.utilization * sample.ready_workers; };
   const double busy = std::max(Mean(samples_, busy_workers), Mean(recent, busy_workers));

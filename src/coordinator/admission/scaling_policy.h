@@ -17,12 +17,15 @@ class ScalingPolicy {
 
   // Above this many widths, statements wait for each other. One query that fills the warehouse is no queue.
   static constexpr double kQueueing = 2;
-  static constexpr Duration kGrowAfter = 5s;
+  static constexpr Duration kAddHalfAfter = 20s;
+  // With this many, admission is full, and the warehouse doubles sooner.
+  static constexpr double kDeepQueue = 16;
+  static constexpr Duration kDoubleAfter = 5s;
   static constexpr double kCalmUtilization = 0.3;
   static constexpr double kUtilizationAfterShrinking = 0.5;
   static constexpr Duration kShortestCalm = 30s;
-  // Having to grow this soon after shrinking doubles the calm that the next shrinking needs.
-  static constexpr Duration kRegretWithin = 10min;
+  // Having to grow this soon after shrinking doubles the calm that the next shrinking needs, up to a limit.
+  static constexpr Duration kRegretWithin = 30min;
   static constexpr Duration kLongestCalm = 16min;
   static constexpr Duration kForgetRegretAfter = 1h;
 

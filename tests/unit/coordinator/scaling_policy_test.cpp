@@ -59,9 +59,9 @@ class ScalingPolicyTest : public ::testing::Test {
 };
 
 TEST_F(ScalingPolicyTest, GrowsOnAStandingQueueAndShrinksByHalvesWithinTheRange) {
-  EXPECT_EQ(Hold(6s, 3, 1), Sizes{12});
+  EXPECT_EQ(Hold(21s, 3, 1), Sizes{12});
   EXPECT_EQ(Hold(1min, 50, 1), (Sizes{24, 48, 96}));
-  EXPECT_EQ(Hold(10min, 0, 0), (Sizes{48, 24, 12, 8}));
+  EXPECT_EQ(Hold(10min, 0, 0), (Sizes{56, 28, 14, 8}));
 }
 
 TEST_F(ScalingPolicyTest, IgnoresBurstsAndOneQueryThatFillsTheWarehouse) {
@@ -96,6 +96,7 @@ TEST_F(ScalingPolicyTest, SettlesUnderAnySteadyLoad) {
   for (const double workers : {1, 3, 5, 7, 10, 14, 20, 30, 45, 70, 20, 6}) {
     Serve(10min, workers);
     const Sizes steps = Serve(1h, workers);
+    std::cout << workers << testing::PrintToString(steps) << warehouse.size() << "\n";
     EXPECT_LE(steps.size(), 4U) << workers << ": " << testing::PrintToString(steps);
     EXPECT_GE(warehouse.size(), workers);
     EXPECT_LE(warehouse.size(), std::max(8.0, 4 * workers));
