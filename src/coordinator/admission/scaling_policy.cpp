@@ -34,9 +34,12 @@ std::optional<uint32_t> ScalingPolicy::Observe(const catalog::pb::Warehouse& war
     NoteChange(warehouse, now);
   warehouse_ = warehouse;
   if (now - std::exchange(last_sample_, now) > kLongestGap) samples_.clear();
-  if (now - regretted_ > kForgetRegretAfter) calm_ = kShortestCalm;
+  if (regrets_ > 0 && now - regrets_changed_ > kForgetRegretAfter) {
+    --regrets_;
+    regrets_changed_ = now;
+  }
   samples_.push_back(sample);
-  while (std::ssize(samples_) > calm_ / kSamplePeriod) samples_.pop_front();
+  while (std::ssize(samples_) > CalmSamples()) samples_.pop_front();
 
   const uint32_t size = Larger().or_else([this] { return Smaller(); }).value_or(warehouse.size());
   const uint32_t allowed = std::clamp(size, warehouse.min_size(), warehouse.max_size());
@@ -51,8 +54,8 @@ void ScalingPolicy::NoteChange(const catalog::pb::Warehouse& warehouse, Instant 
   if (warehouse.size() < warehouse_.size()) shrank_ = now;
   if (warehouse.size() <= warehouse_.size() || !shrank_) return;
   if (now - *std::exchange(shrank_, std::nullopt) > kRegretWithin) return;
-  calm_ = std::min(2 * calm_, kLongestCalm);
-  regretted_ = now;
+  regrets_ = std::min(regrets_ + 1, kMostRegrets);
+  regrets_changed_ = now;
 }
 
 // Only once the last step's workers are at work: they may be enough, or the hosts may have no room for them.
@@ -69,12 +72,12 @@ std::optional<uint32_t> ScalingPolicy::Larger() const {
 
 // By half at most, since leaving workers take their caches with them.
 std::optional<uint32_t> ScalingPolicy::Smaller() const {
-  if (std::ssize(samples_) < calm_ / kSamplePeriod) return std::nullopt;
+  if (std::ssize(samples_) < CalmSamples()) return std::nullopt;
   if (!std::ranges::all_of(samples_, &Sample::complete)) return std::nullopt;
   const auto recent = Latest(samples_, kDoubleAfter);
   if (std::max(Mean(samples_, Queueing), Mean(recent, Queueing)) > kQueueingShareToStay) return std::nullopt;
   const auto busy_workers = [](const Sample& sample) { return sample.utilization * sample.ready_workers; };
-  const double busy = std::max(Mean(samples_, busy_workers), Mean(recent, busy_workers));
+  const double busy = (1 + regrets_) * std::max(Mean(samples_, busy_workers), Mean(recent, busy_workers));
   const uint32_t size = warehouse_.size();
   if (busy >= kCalmUtilization * size) return std::nullopt;
   return std::max(size / 2, static_cast<uint32_t>(std::ceil(busy / kUtilizationAfterShrinking)));

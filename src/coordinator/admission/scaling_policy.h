@@ -18,15 +18,16 @@ class ScalingPolicy {
   // Above this many widths, statements wait for each other. One query that fills the warehouse is no queue.
   static constexpr double kQueueing = 2;
   static constexpr Duration kAddHalfAfter = 20s;
-  // With this many, admission is full, and the warehouse doubles sooner.
-  static constexpr double kDeepQueue = 16;
+  // With this many, statements wait to be admitted, and the warehouse doubles sooner.
+  static constexpr double kDeepQueue = 24;
   static constexpr Duration kDoubleAfter = 5s;
   static constexpr double kCalmUtilization = 0.3;
   static constexpr double kUtilizationAfterShrinking = 0.5;
   static constexpr Duration kShortestCalm = 30s;
-  // Having to grow this soon after shrinking doubles the calm that the next shrinking needs, up to a limit.
+  // Having to grow this soon after shrinking is a regret. Each doubles the calm that shrinking needs, and N divide the
+  // two utilisations by N + 1. They are forgotten one at a time.
   static constexpr Duration kRegretWithin = 30min;
-  static constexpr Duration kLongestCalm = 16min;
+  static constexpr int kMostRegrets = 5;
   static constexpr Duration kForgetRegretAfter = 1h;
 
   // Of the whole warehouse, over all coordinators.
@@ -44,13 +45,14 @@ class ScalingPolicy {
   void NoteChange(const catalog::pb::Warehouse& warehouse, Instant now);
   std::optional<uint32_t> Larger() const;
   std::optional<uint32_t> Smaller() const;
+  int64_t CalmSamples() const { return kShortestCalm * (1 << regrets_) / kSamplePeriod; }
 
   catalog::pb::Warehouse warehouse_;
-  std::deque<Sample> samples_;  // Without a gap, since the last change; at most for calm_.
+  std::deque<Sample> samples_;  // Without a gap, since the last change; at most for a calm.
   Instant last_sample_;
-  Duration calm_ = kShortestCalm;
+  int regrets_ = 0;
   std::optional<Instant> shrank_;
-  Instant regretted_;
+  Instant regrets_changed_;
 };
 
 }  // namespace varve::coordinator
