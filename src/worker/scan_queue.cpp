@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kShortestSlice = 25ms;
 // Newer scans overtake an old one by at most this much, so it still finishes.
 constexpr Duration kLongestSetback = 1s;
-// A scan that seemed short is long once it has had this much of the worker's time.
+// A scan that seemed short is long once it has run for this long, on however many threads.
 constexpr Duration kLongService = 1s;
 // A thief must first open the plan and build its joins; less waiting than this is not worth sharing.
 constexpr Duration kWorthStealing = 20ms;
@@ -45,6 +45,7 @@ struct ScanQueue::Scan {
 
   Instant last_served;
   Duration service{};
+  Duration running_time{};
   // Since the queue last ran dry.
   Instant busy_since;
   size_t units_started = 0;
@@ -209,7 +210,8 @@ void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant no
   --scan.turns;
   scan.open_units -= turn.units.size();
   scan.service += now - turn.began;
-  if (scan.service >= kLongService) scan.lane = Lane::kLong;
+  scan.running_time += (now - turn.began) / (scan.turns + 1);
+  if (scan.running_time >= kLongService) scan.lane = Lane::kLong;
   scan.last_served = now;
   if (!scan.dropped && !turn.units.empty()) {
     scan.credit_bytes -= std::ssize(batch.output());

@@ -10,8 +10,8 @@
 namespace varve::worker {
 namespace {
 
-// Against a thread for short scans on the same core, one for long scans gets about a quarter of the time.
-constexpr int kLongLaneNiceness = 5;
+// Against a thread for short scans on the same core, one for long scans gets about a tenth of the time.
+constexpr int kLongLaneNiceness = 10;
 
 // On Linux the process 0 is the calling thread.
 void LowerThreadPriority() {
