@@ -74,11 +74,13 @@ void Follower::AwaitTime(Clocks clocks, Timestamp time, Callback<Slot> done) {
 }
 
 void Follower::LogNoOp(Instant send_at, Instant deadline, Timestamp time, Callback<Slot> done) {
-  auto finish = [this, deadline, time, done = std::move(done)](std::expected<Outcome, Error> outcome) mutable {
+  // After the clocks step back, the log's time stands still ahead of them, and a time just past it is far off.
+  const bool is_last = send_at >= deadline - kRequestTimeout + kMaxClockLead;
+  auto finish = [this, deadline, time, is_last, done = std::move(done)](std::expected<Outcome, Error> outcome) mutable {
     if (!outcome) return done(std::unexpected(outcome.error()));
     const Timestamp logged = registry_.time();
     if (logged >= time) return done(applied_);
-    if (time > logged + kMaxClockLead) {
+    if (is_last || time > logged + kMaxClockLead) {
       return done(std::unexpected(
           Error(sqlstate::kInvalidParameter, "that time is in the future: it is now {:%F %T} UTC", logged)));
     }

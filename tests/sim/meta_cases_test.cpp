@@ -281,6 +281,16 @@ TEST(MetaCase, ANewLeaseKeepsWhatOthersLetGoBeforeItsFirstHold) {
   EXPECT_TRUE(run.s.store.Contains(DataKey(file)));
 }
 
+TEST(MetaCase, ATimeJustPastALogThatStandsStillIsTheFuture) {
+  Script run;
+  for (const auto& replica : run.cluster.replicas) replica->wall_clock_error = -1h;
+  run.world.RunFor(5s);
+  const Query query = run.first.Pin().Wait().value();
+  const auto version = run.first.VersionAt(query, run.s.oracle.catalog().time() + 500ms).Wait();
+  ASSERT_FALSE(version);
+  EXPECT_EQ(version.error().code(), sqlstate::kInvalidParameter);
+}
+
 TEST(MetaCase, OneReplicaCannotShortenRetentionButAMajorityCan) {
   Script run(1, 1h);
   run.cluster.config.retention = 1s;
