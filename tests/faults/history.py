@@ -44,6 +44,7 @@ class History:
         self.timing = Timing(**self.entries["settings"][0]["timing"])
         self.operations = [entry for kind in OPERATIONS for entry in self.entries[kind]]
         self._collect_writes()
+        self._collect_idle_connections()
         self._collect_timestamps()
         self._collect_sightings()
         self._collect_disruptions()
@@ -65,6 +66,17 @@ class History:
                 self._changes[table].append(version)
             for table in write.clears:
                 self._clearings[table].append(version)
+
+    def _collect_idle_connections(self):
+        """A client learns that an idle connection broke only when it next uses it."""
+        self._idle_since, last_used = {}, {}
+        for entry in sorted(self.operations, key=lambda entry: entry["start"]):
+            connection = (entry.get("client"), entry.get("coordinator"))
+            since = last_used.pop(connection, None)
+            if entry["outcome"] == "ok" and not entry.get("impatient"):
+                last_used[connection] = entry["end"]
+            elif entry["outcome"] == "lost" and since and len(entry.get("sent", [])) == 1:
+                self._idle_since[id(entry)] = since
 
     def _collect_sightings(self):
         seen = [(entry["end"], entry["version"]) for entry in self.entries["write"] if "version" in entry]
@@ -121,7 +133,8 @@ class History:
         return max(longest, end - start)
 
     def is_calm(self, entry):
-        return not any(begins <= entry["end"] and entry["start"] <= ends for begins, ends in self._disruptions)
+        start = self._idle_since.get(id(entry), entry["start"])
+        return not any(begins <= entry["end"] and start <= ends for begins, ends in self._disruptions)
 
 
 def between(versions, first, last):

@@ -15,6 +15,8 @@ ACCESS = re.compile(
 MODULE = re.compile(r"\(([^() ]+)\+0x[0-9a-f]+\)")
 RUNTIMES = ("libtsan.", "libstdc++.", "libc.")
 PREBUILT = ("libduckdb.", "libcrypto.", "libssl.")
+# Copies of a std::runtime_error share their message, and the prebuilt libstdc++ counts the references.
+FREES_SHARED_MESSAGE = re.compile(r"\A    #0 operator delete.*\n(.*\(libstdc.*\n)*.*~runtime_error\(\).*\(libstdc")
 
 
 def environment(folder):
@@ -23,13 +25,16 @@ def environment(folder):
     return {"ASAN_OPTIONS": f"{common} detect_container_overflow=0 detect_leaks=0", "TSAN_OPTIONS": common}
 
 
+def is_prebuilt(stack):
+    module = next((name for name in MODULE.findall(stack) if not name.startswith(RUNTIMES)), "")
+    return module.startswith(PREBUILT)
+
+
 def lies_in_prebuilt_code(report):
-    stacks = [
-        [name for name in MODULE.findall(stack) if not name.startswith(RUNTIMES)] for stack in ACCESS.findall(report)
-    ]
-    return (
-        "ThreadSanitizer: data race" in report and bool(stacks) and all(s and s[0].startswith(PREBUILT) for s in stacks)
-    )
+    stacks = ACCESS.findall(report)
+    if "ThreadSanitizer: data race" not in report or not stacks:
+        return False
+    return all(map(is_prebuilt, stacks)) or any(map(FREES_SHARED_MESSAGE.match, stacks))
 
 
 def reports(folder):

@@ -261,6 +261,17 @@ def test_which_failures_a_fault_excuses(story, harmless, wait, sqlstate, broken)
     assert story.broken() == broken
 
 
+@pytest.mark.parametrize(("used_since", "broken"), [(False, set()), (True, {"available"})])
+def test_a_fault_excuses_a_connection_that_was_idle_through_it(story, used_since, broken):
+    story.read(3, [2, 3])
+    story.fault()
+    story.time += 2 * TIMING.recovery
+    if used_since:
+        story.read(3, [2, 3])
+    story.refusal(None, outcome="lost", sent=["SELECT 1"])
+    assert story.broken() == broken
+
+
 def test_a_lost_pin(story):
     story.refusal("58P01")["end"] += TIMING.expiry
     assert story.broken() == {"available"}
@@ -313,3 +324,13 @@ def test_only_races_between_prebuilt_libraries_are_left_out(tmp_path, first, sec
     assert len(sanitizers.reports(tmp_path)) == count
     (tmp_path / "sanitizer.2").write_text("==2==ERROR: AddressSanitizer: heap-use-after-free\n" + stacks[0])
     assert len(sanitizers.reports(tmp_path)) == count + 1
+
+
+@pytest.mark.parametrize(
+    ("caller", "count"), [("std::runtime_error::~runtime_error()", 0), ("std::string::clear()", 1)]
+)
+def test_freeing_an_errors_shared_message_is_no_race(tmp_path, caller, count):
+    frames = ["operator delete(void*) (libtsan.so.2+0x1)", f"{caller} (libstdc++.so.6+0x2)", "f() (varve+0x3)"]
+    stack = "".join(f"    #{number} {frame}\n" for number, frame in enumerate(frames))
+    (tmp_path / "sanitizer.1").write_text(f"WARNING: ThreadSanitizer: data race\n  Write of size 8:\n{stack}")
+    assert len(sanitizers.reports(tmp_path)) == count
