@@ -125,7 +125,7 @@ def surge(bench: Bench, capacity: float, analysts: int) -> None:
         f"commonest {max(shapes.values())}\n"
         f"    before: {summary([reply for reply in replies if reply.due < began])}\n"
         f"    answered: {summary([reply for reply in during if not reply.error])}\n"
-        f"    of those, in the second half: {summary([r for r in during if not r.error and 2 * r.due > began + ended])}\n"
+        f"    in its second half: {summary([r for r in during if not r.error and 2 * r.due > began + ended])}\n"
         f"    refused: {summary(refused)}; {Counter(str(reply.error)[:32] for reply in refused).most_common(3)}\n"
         f"    its last reply came {max(reply.done for reply in during) - ended:.1f} s after its end\n"
         f"    next {RECOVERY_S} s: {summary([reply for reply in replies if 0 <= reply.due - ended < RECOVERY_S])}\n"
