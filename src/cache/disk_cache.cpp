@@ -59,6 +59,11 @@ bool DiskCache::Contains(std::string_view name) const {
   return in_memory_.Find(name) != nullptr || on_disk_.Find(name) != nullptr;
 }
 
+bool DiskCache::ContainsOnDisk(std::string_view name) const {
+  const std::shared_lock lock(mutex_);
+  return on_disk_.Find(name) != nullptr;
+}
+
 void DiskCache::Put(std::string_view name, const Chunk& chunk) {
   Adopt(name, chunk.bytes, {});
   KeepInMemory(name, chunk);

@@ -39,6 +39,7 @@ class DiskCache {
   bool Touch(std::string_view name, bool joined = false);
   // Without a look at the disk, so Get may still miss.
   bool Contains(std::string_view name) const;
+  bool ContainsOnDisk(std::string_view name) const;
   // Keeps `chunk` if it can.
   void Put(std::string_view name, const Chunk& chunk);
   // The same, but not on the disk.

@@ -46,7 +46,8 @@ class EvictionMap {
     if (found == index_.end()) return false;
     Entry& entry = *found->second;
     if (entry.joined != joined) entry.joined = joined;
-    if (entry.uses < kMaxUses && entry.uses++ == 0) return false;
+    const uint32_t earlier_uses = entry.uses < kMaxUses ? entry.uses.fetch_add(1) : kMaxUses;
+    if (earlier_uses == 0) return false;
     if (const int credit = entry.credit; credit < kMaxCredit) entry.credit = credit + 1;  // A race may lose a use.
     return true;
   }

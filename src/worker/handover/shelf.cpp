@@ -63,7 +63,7 @@ pb::Entries Shelf::ListFor(const pb::HandoverRequest::List& request) const {
 }
 
 std::vector<Move> Shelf::Choose(std::vector<Move> offered, size_t givers) const {
-  std::erase_if(offered, [&](const Move& move) { return cache_.Contains(move.entry.name()); });
+  std::erase_if(offered, [&](const Move& move) { return cache_.ContainsOnDisk(move.entry.name()); });
   return ChooseMoves(std::move(offered), Room::Of(cache_.capacity_bytes(), cache_.disk_bytes(), givers));
 }
 
@@ -86,7 +86,7 @@ uint64_t Shelf::TakeOut(pb::Entries& entries) {
 uint64_t Shelf::PutIn(const pb::Entries& entries) {
   const uint64_t bytes = Pace(entries);
   for (const pb::Entry& entry : entries.entries()) {
-    if (!entry.has_content() || entry.content().size() != entry.size() || cache_.Contains(entry.name())) continue;
+    if (!entry.has_content() || entry.content().size() != entry.size() || cache_.ContainsOnDisk(entry.name())) continue;
     // It has had its first use, so the next counts as a hit.
     cache_.Adopt(entry.name(), entry.content(), {std::max(entry.uses(), 1U), entry.joined()});
   }

@@ -94,6 +94,15 @@ TEST_F(ChunkReaderTest, CountsEachReadUnderItsSource) {
   EXPECT_EQ(store_->range_reads, 3U);
 }
 
+TEST_F(ChunkReaderTest, KeepsABorrowedChunkInMemoryOnly) {
+  const auto context = NewContext();
+  context->is_borrowed = [](catalog::FileId) { return true; };
+  EXPECT_EQ(Read(0, context), "right");
+  EXPECT_EQ(Read(0, context), "right");
+  EXPECT_EQ(store_->range_reads, 1U);
+  EXPECT_EQ(reader_->cache().disk_bytes(), 0U);
+}
+
 TEST_F(ChunkReaderTest, IsWarmAfterARestartAndServesPeersWithoutTheStore) {
   Read(0);
   Restart(store_);

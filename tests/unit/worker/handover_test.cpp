@@ -104,9 +104,10 @@ TEST(Shelf, AnHeirPullsTheHotEntriesOfItsFilesWhateverTheirKind) {
   });
 }
 
-TEST(Shelf, DeclinesWhatItHasAndEverythingOnceItLeaves) {
+TEST(Shelf, DeclinesWhatItHasOnDiskAndEverythingOnceItLeaves) {
   Side side;
   side.cache.Put(NameOf(1), cache::Chunk::Of("x"));
+  side.cache.KeepInMemory(NameOf(2), cache::Chunk::Of("x"));
   pb::HandoverRequest request;
   for (const catalog::FileId file : {1, 2})
     *request.mutable_offer()->add_entries() = MoveOf("", NameOf(file), 1, 5).entry;
