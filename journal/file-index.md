@@ -18,8 +18,7 @@ That string is the unit to load on demand later. Keys are cut at 32 bytes. The i
 never gives out an exact minimum, so a cut bound cannot become an answer.
 
 TRUNCATE starts a new tree (a *generation*) and touches no file. Removing one file rewrites its segment's version
-ranges and shares its statistics. A clone or a restore can be a generation that shares segments; neither exists yet, and
-they will need reference counts in `FileFates`, which today assumes that a file belongs to one generation.
+ranges and shares its statistics. Clones and restores share segments' statistics; see [repairs.md](repairs.md).
 
 Considered and not built: a root for every version. A path is an estimated 20 to 40 KB, so 600,000 of them would take far more
 than the files do.

@@ -40,7 +40,7 @@ could starve under frequent rounds.
 Holding a table's horizon at its oldest pin is simpler, but then one long query keeps every file written and replaced
 since. Pins are kept as a set instead. Below the horizon, a version's record survives exactly as long as its files do, and
 both go in the same round. So after a lease has been closed, a look-up finds the whole version or is refused; it cannot
-find a version with some files collected.
+find a version with some files collected. The one addition since is the inputs of later compactions ([repairs.md](repairs.md)).
 
 ## A forgotten table is not a missing table
 

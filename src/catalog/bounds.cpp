@@ -32,12 +32,12 @@ bool Below(const Key& key, const Predicate::Bound& upper) {
 
 }  // namespace
 
-Bounds Bounds::OfVersion(Version version) {
+Bounds Bounds::OfNumber(uint64_t number) {
   constexpr int kZeroTag = 0x80;  // An integer's order key is this plus its length, then its bytes, highest first.
-  const int bytes = (std::bit_width(version) + 7) / 8;
+  const int bytes = (std::bit_width(number) + 7) / 8;
   Key key;
   key.bytes[key.size++] = static_cast<char>(kZeroTag + bytes);
-  for (int i = bytes; i-- > 0;) key.bytes[key.size++] = static_cast<char>(version >> (8 * i));
+  for (int i = bytes; i-- > 0;) key.bytes[key.size++] = static_cast<char>(number >> (8 * i));
   return {.min = key, .max = key, .facts = kHasMin | kHasMax | kNoNulls};
 }
 

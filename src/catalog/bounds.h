@@ -30,7 +30,7 @@ struct Bounds {
 
   static Bounds OfNoRows() { return {.facts = kNoNulls | kOnlyNulls}; }
   // Of a BIGINT column in which every row has this value.
-  static Bounds OfVersion(Version version);
+  static Bounds OfNumber(uint64_t number);
   static Bounds From(const pb::ColumnStats& stats, uint64_t row_count);
   pb::ColumnStats ToStats(ColumnId column) const;
 

@@ -42,6 +42,16 @@ void CheckReads(const State& state, const pb::Write& write) {
   }
 }
 
+void CheckUndrops(const State& state, const pb::Write& write) {
+  for (const pb::Operation& operation : write.operations()) {
+    if (!operation.clone().undrop()) continue;
+    const TableName name{operation.table().schema(), operation.table().name()};
+    const TableHistory* last = state.tables.LastDropped(name, state.timeline.version());
+    if (last && last == state.tables.Find(operation.clone().source().id())) continue;
+    throw Error(sqlstate::kWriteConflict, "a table \"{}\" was dropped or brought back meanwhile", name.name);
+  }
+}
+
 class LatestState final : public DraftBase {
  public:
   explicit LatestState(const State& state) : state_(state) {}
@@ -119,6 +129,7 @@ pb::Outcome ApplyWrite(State& state, const pb::Write& write, Timestamp time) {
   try {
     if (const auto first = state.requests.Check(write); first && !Sabotaged("request-id")) return Success(*first, true);
     CheckReads(state, write);
+    CheckUndrops(state, write);
     CheckFiles(state, files);
     draft = CheckedDraft(state, write);
   } catch (const Error& error) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/implied_stats.h"
+
 namespace varve::catalog {
 namespace {
 
@@ -72,18 +74,6 @@ IndexNodePtr Edited(const IndexNodePtr& node, const Judge& judge, const EditFile
   copy->stats = StatsOfRows(*node, rows);
   copy->ComputeVersions();
   return copy;
-}
-
-// Rows that store no version have the file's own, or NULL while it has none.
-Bounds LoadedVersions(const pb::NewFile& file, Version born) {
-  const Bounds own = born == 0 ? Bounds{.facts = Bounds::kOnlyNulls} : Bounds::OfVersion(born);
-  const auto stored = std::ranges::find(file.stats(), kLoadedVersionColumn, &pb::ColumnStats::column_id);
-  if (stored == file.stats().end()) return own;
-  Bounds bounds = Bounds::From(*stored, file.file().row_count());
-  if (born == 0 || bounds.Has(Bounds::kNoNulls)) return bounds;
-  bounds.Include(own);
-  bounds.facts |= Bounds::kNoNulls;
-  return bounds;
 }
 
 struct Collection {
@@ -191,13 +181,12 @@ void FileIndex::Totals::Include(const Totals& other) {
   stats.Include(other.stats);
 }
 
-void FileIndex::Append(std::span<const pb::NewFile* const> files, Version version, Version born) {
+void FileIndex::Append(std::span<const pb::NewFile* const> files, Version version, Version born, ColumnId last_column) {
   if (files.empty()) return;
   IndexEntries entries;
   for (const pb::NewFile* file : files) {
-    entries.Add(IndexedFile::From(file->file(), version), StatsRow(*file));
+    entries.Add(IndexedFile::From(file->file(), version), StatsWithImplied(*file, born, last_column));
     entries.files.back().born = born;
-    entries.stats.back().Set(kLoadedVersionColumn, LoadedVersions(*file, born));
   }
   Totals totals = totals_ ? *totals_ : Totals{.stats = entries.stats.front()};
   for (size_t i = 0; i < files.size(); ++i) totals.Include(*files[i], entries.stats[i]);
@@ -275,9 +264,10 @@ void FileIndex::SetRoot(IndexEntries nodes) {
 
 std::vector<LiveFile> FileIndex::Prune(const Predicate& predicate, Version at) const {
   std::vector<LiveFile> found;
-  Search(root_, predicate, Match::kSome, MayHaveFilesAt(at), [&](const IndexedFile& file, Match match) {
-    if (file.IsLiveAt(at)) found.emplace_back(file.ToDataFile(), file.added, match);
-  });
+  Search(root_, WithAbsentColumns(predicate, Enclose(kLastColumn)), Match::kSome, MayHaveFilesAt(at),
+         [&](const IndexedFile& file, Match match) {
+           if (file.IsLiveAt(at)) found.emplace_back(file.ToDataFile(), file.added, match);
+         });
   return found;
 }
 

@@ -29,7 +29,9 @@ struct FileSelection {
 class FileIndex {
  public:
   // Versions must not decrease from one change to the next. Files that are not committed yet are born in version 0.
-  void Append(std::span<const pb::NewFile* const> files, Version version, Version born);
+  // They have no column with an ID above `last_column`.
+  void Append(std::span<const pb::NewFile* const> files, Version version, Version born,
+              ColumnId last_column = kLoadedVersionColumn);
   // Adds the files that `source` has at `at`, or the selected ones among them, and returns them. Segments that are
   // taken whole share their statistics.
   std::vector<IndexedFile> Adopt(const FileIndex& source, Version at, const FileSelection* only, Version version);

@@ -74,7 +74,7 @@ uint64_t TableChange::Add(const google::protobuf::RepeatedPtrField<pb::NewFile>&
     references.push_back(file.file().id());
     rows += file.file().row_count();
   }
-  files.index.Append(list, files.at, born);
+  files.index.Append(list, files.at, born, definition.last_column_id);
   files.row_count += rows;
   files.file_count += list.size();
   return rows;

@@ -89,6 +89,7 @@ TEST_F(RepairTest, FindsTheLastTableDroppedAndNotYetBroughtBack) {
   Commit({undrop});
   Commit({Rename("sales", 3, "other")});
   db.RestartFromCheckpoint();
+  EXPECT_EQ(CodeOf([&] { Commit({undrop}); }), "40001");
   EXPECT_EQ(db.Pin()->FindDropped({.name = "sales"})->definition().id, 1);
   EXPECT_FALSE(db.Pin()->FindDropped({.name = "other"}));
   db.Age(2h);
@@ -103,6 +104,17 @@ TEST_F(RepairTest, ALoadCannotCommitFilesForColumnsThatHaveChanged) {
   EXPECT_EQ(CodeOf([&] { Commit({Append("sales", 1, File(db.NewFileId()))}, 2); }), "40001");
   EXPECT_EQ(Now()->definition().columns.size(), 1);
   EXPECT_EQ(Now()->definition().last_column_id, 2);
+}
+
+TEST_F(RepairTest, FilesFromBeforeAColumnWasAddedArePrunedAsAllNull) {
+  const FileId old_file = Load();
+  Commit({AddColumn(2)});
+  const FileId without_statistics = Load();
+  EXPECT_EQ(IdsOf(Now()->Prune(Equals(2, "x"))), FileIds{without_statistics});
+  const auto nulls = Now()->Prune({.kind = Predicate::Kind::kIsNull, .column = 2});
+  ASSERT_EQ(IdsOf(nulls), (FileIds{old_file, without_statistics}));
+  EXPECT_EQ(nulls[0].match, Match::kAll);
+  EXPECT_EQ(nulls[1].match, Match::kSome);
 }
 
 TEST_F(RepairTest, NotNullIsCheckedAgainstTheFilesThatAreLiveAtTheCommit) {

@@ -22,7 +22,7 @@ class RewriteTest : public SalesTest {
 };
 
 Predicate LoadedIn(Version version) {
-  return Equals(kLoadedVersionColumn, std::string(Bounds::OfVersion(version).min.view()));
+  return Equals(kLoadedVersionColumn, std::string(Bounds::OfNumber(version).min.view()));
 }
 
 TEST_F(RewriteTest, ReplacesFilesAndCountsOnlyTheRowsThatChanged) {
@@ -127,7 +127,7 @@ TEST_F(RewriteTest, PrunesByTheVersionThatLoadedARow) {
   const FileId mixed = db.NewFileId();
   pb::Operation merge = Rewrite(*Now(), {first}, {mixed});
   pb::ColumnStats& stored = *merge.mutable_rewrite()->mutable_files(0)->add_stats();
-  stored = Bounds::OfVersion(2).ToStats(kLoadedVersionColumn);
+  stored = Bounds::OfNumber(2).ToStats(kLoadedVersionColumn);
   stored.set_null_count(4);
   Commit({merge});
   const FileId last = Load();
