@@ -52,7 +52,8 @@ void File::Sync() {
 
 void File::Fail(std::string_view action) const {
   const std::error_code cause(errno, std::generic_category());
-  throw Error(sqlstate::kIoError, "cannot {} {}: {}", action, path_.string(), cause.message());
+  const bool disk_full = cause.value() == ENOSPC || cause.value() == EDQUOT;
+  throw Error(disk_full ? "53100" : sqlstate::kIoError, "cannot {} {}: {}", action, path_.string(), cause.message());
 }
 
 std::string ReadFile(const fs::path& path) {

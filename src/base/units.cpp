@@ -51,4 +51,11 @@ uint64_t ParseBytes(std::string_view text) {
   throw Error(sqlstate::kInvalidParameter, "\"{}\" is not a size; write one like 512MB or 10GB", text);
 }
 
+bool ParseSwitch(std::string_view option, std::string_view text) {
+  const std::string word = Lowercase(text);
+  if (word == "on" || word == "true" || word == "yes" || word == "1") return true;
+  if (word == "off" || word == "false" || word == "no" || word == "0") return false;
+  throw Error(sqlstate::kInvalidParameter, "{} takes on or off, not \"{}\"", option, text);
+}
+
 }  // namespace varve

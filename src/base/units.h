@@ -16,4 +16,7 @@ std::string FormatDuration(Duration duration);
 // "512", "64KB", "1.5GB", "2GiB". As in PostgreSQL, every unit is a power of 1,024. Throws 22023.
 uint64_t ParseBytes(std::string_view text);
 
+// on, off, true, false, yes, no, 1 or 0. Throws 22023, naming the option.
+bool ParseSwitch(std::string_view option, std::string_view text);
+
 }  // namespace varve

@@ -41,6 +41,7 @@ void AddLoad(CLI::App& program) {
   struct Arguments {
     Destination destination;
     std::optional<std::string> request_id;
+    std::map<std::string, std::string> copy_options;
     std::string table;
     std::vector<std::filesystem::path> files;
   };
@@ -48,10 +49,20 @@ void AddLoad(CLI::App& program) {
   CLI::App& command = *program.add_subcommand("load", "Load files into a table, in one commit")->group("Clients");
   arguments->destination.AddFlags(command);
   command.add_option("--request-id", arguments->request_id, "Repeating a load with the same ID commits it only once");
+  const auto add_copy_option = [&](const std::string& flag, const std::string& option, const std::string& help) {
+    const auto keep = [arguments, option](const std::string& value) { arguments->copy_options[option] = value; };
+    return command.add_option_function<std::string>(flag, keep, help);
+  };
+  add_copy_option("--date-format", "dateformat", "How dates are written, such as %d/%m/%Y [default: 2026-01-31]");
+  add_copy_option("--timestamp-format", "timestampformat", "The same for timestamps, such as '%d/%m/%Y %H:%M'");
+  add_copy_option("--null", "null", "The CSV field that stands for NULL [default: an empty one]");
+  add_copy_option("--empty-rows", "empty_rows", "What a CSV row of nothing but delimiters is [default: an error]")
+      ->type_name("skip|null");
   command.add_option("TABLE", arguments->table, "Created if it is missing")->required();
   command.add_option("FILE", arguments->files, "Parquet, or CSV with a header")->required();
   command.callback([arguments] {
-    ExitIfFailed(RunLoad(arguments->destination.Dsn(), arguments->table, arguments->files, arguments->request_id));
+    ExitIfFailed(RunLoad(arguments->destination.Dsn(), arguments->table, arguments->files, arguments->request_id,
+                         arguments->copy_options));
   });
 }
 

@@ -57,6 +57,13 @@ std::vector<net::Address> ParseReplicas(const std::string& text) {
   return replicas;
 }
 
+std::vector<coordinator::Location> ParseFolders(const std::string& text) {
+  std::vector<coordinator::Location> folders;
+  if (text == "none") return folders;
+  for (const std::string_view item : absl::StrSplit(text, ',')) folders.push_back(coordinator::Location::Parse(item));
+  return folders;
+}
+
 }  // namespace
 
 CLI::Option* AddAddress(CLI::App& command, const std::string& flag, net::Address& address, const std::string& help) {
@@ -124,6 +131,9 @@ CLI::App* AddCoordinatorTuning(CLI::App& command, coordinator::NodeOptions& opti
            "Each one's memory for queries [default: they share a quarter of the host's]");
   AddDuration(*group, "--idle-pin-limit", options.idle_pin_limit,
               "A client that leaves a transaction or result open for this long is disconnected");
+  AddParsed(*group, "--copy-from", "The folders in the object store that COPY may read [default: none]",
+            [&options](const std::string& text) { options.copy_locations.allowed = ParseFolders(text); })
+      ->type_name("s3://BUCKET/FOLDER,...|none");
   return group;
 }
 

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <future>
+#include <regex>
 
 #include "base/error.h"
 #include "cluster/node_lock.h"
@@ -138,6 +139,13 @@ void Run(CoordinatorRole role) {
   const HostResources host = MeasureHost(options.dir);
   SetIfZero(options.memory_bytes, DefaultCoordinatorMemory(host, role.coordinators_on_host));
   options.load_threads = host.cpus;
+  options.copy_locations.database =
+      coordinator::Location::Parse(std::regex_replace(role.cluster.store.location, std::regex("([^:/])/+"), "$1/"));
+  options.copy_locations.open_bucket = [cluster = role.cluster](const std::string& bucket) {
+    ClusterOptions elsewhere = cluster;
+    elsewhere.store.location = "s3://" + bucket;
+    return OpenStore(elsewhere);
+  };
   const coordinator::Node node(options, OpenStore(role.cluster));
   process.ServeUntilStopped(options.sql_listen);
 }

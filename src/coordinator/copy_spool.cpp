@@ -2,7 +2,6 @@
 
 #include "base/crypto.h"
 #include "base/hash.h"
-#include "base/text.h"
 #include "coordinator/option_values.h"
 
 namespace varve::coordinator {
@@ -10,20 +9,6 @@ namespace {
 
 constexpr size_t kLongestHeader = 8192;
 constexpr size_t kDigestBlockBytes = size_t{1} << 20;
-
-std::string FormatOf(const sql::CopyIn& statement) {
-  std::string format;
-  bool header = false;
-  bool understood = statement.columns.empty();
-  for (const auto& [name, value] : statement.options) {
-    if (name == "format") format = Lowercase(value.value_or(""));
-    if (name == "header") header = !value || value->empty() || ParseSwitch(name, *value);
-    understood &= name == "format" || name == "header";
-  }
-  if (understood && (format == "csv" ? header : format == "parquet" || format == "bundle")) return format;
-  throw Error(sqlstate::kNotSupported,
-              "COPY FROM STDIN takes (FORMAT csv, HEADER) or (FORMAT parquet), and matches columns by name");
-}
 
 // Block by block, so that it does not depend on how the client cut its messages.
 std::string Fingerprint(const std::filesystem::path& path) {
@@ -40,15 +25,19 @@ std::string Fingerprint(const std::filesystem::path& path) {
 
 }  // namespace
 
-CopySpool::CopySpool(const sql::CopyIn& statement, const pgwire::CopySource& source,
+CopySpool::CopySpool(const sql::CopyIn& statement, const std::map<std::string, std::string>& settings,
                      const std::filesystem::path& scratch_dir)
-    : dir_(scratch_dir) {
-  const std::string format = FormatOf(statement);
-  bundle_ = format == "bundle";
-  if (bundle_) {
+    : dir_(scratch_dir), location_(statement.location), options_{statement.format, statement.columns} {
+  if (const auto zone = settings.find(sql::kTimeZoneSetting); zone != settings.end()) options_.time_zone = zone->second;
+}
+
+void CopySpool::Fill(const pgwire::CopySource& source, const CopyLocations& locations, const Cancellation& cancel) {
+  if (location_) {
+    locations.Fetch(*location_, std::bind_front(&CopySpool::AddFile, this), cancel);
+  } else if (options_.format.kind == sql::CopyFormat::Kind::kBundle) {
     ReadBundle(source);
   } else {
-    File file = AddFile("stdin." + format);
+    File file = AddFile("stdin");
     while (const auto data = source()) file.Write(*data);
   }
   for (const exec::InputFile& file : files_) digest_ = Sha256(digest_ + Fingerprint(file.path));

@@ -1,26 +1,33 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/files.h"
+#include "coordinator/copy_locations.h"
 #include "exec/loader.h"
 #include "pgwire/backend.h"
 #include "sql/statement.h"
 
 namespace varve::coordinator {
 
-// The files that a client sent with COPY ... FROM STDIN, on the local disk until this is destroyed.
+// The files of one COPY ... FROM, on the local disk until this is destroyed.
 class CopySpool {
  public:
   static constexpr size_t kMostFiles = 100'000;
 
-  // Checks the statement's options, then reads `source` to its end.
-  CopySpool(const sql::CopyIn& statement, const pgwire::CopySource& source, const std::filesystem::path& scratch_dir);
+  CopySpool(const sql::CopyIn& statement, const std::map<std::string, std::string>& settings,
+            const std::filesystem::path& scratch_dir);
+
+  // Reads the client's data to its end or, if the statement names a location, what is there.
+  void Fill(const pgwire::CopySource& source, const CopyLocations& locations, const Cancellation& cancel);
 
   const std::vector<exec::InputFile>& files() const { return files_; }
-  bool may_create_table() const { return bundle_; }
+  const exec::InputOptions& options() const { return options_; }
+  bool may_create_table() const { return options_.format.kind == sql::CopyFormat::Kind::kBundle; }
   // Of the files' content, whatever their names.
   const std::string& digest() const { return digest_; }
 
@@ -29,7 +36,8 @@ class CopySpool {
   File AddFile(std::string name);
 
   ScratchDir dir_;
-  bool bundle_ = false;
+  const std::optional<std::string> location_;
+  exec::InputOptions options_;
   std::vector<exec::InputFile> files_;
   std::string digest_;
 };

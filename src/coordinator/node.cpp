@@ -31,7 +31,8 @@ struct Node::State : pgwire::Backend {
         queries(admission,
                 {kStatementThreads - kReserveThreads, std::max(options.memory_bytes / 4, kLeastUnreadBytes)}),
         cluster(options.name, options.secret, queries, meta),
-        services{meta, engine, loader, dispatcher, queries, cluster, signals, scratch / "copy"} {}
+        services{
+            meta, engine, loader, dispatcher, queries, cluster, signals, scratch / "copy", options.copy_locations} {}
 
   // Sessions end first, since their scans need the loop.
   ~State() override {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "coordinator/copy_locations.h"
 #include "net/address.h"
 #include "store/object_store.h"
 
@@ -26,6 +27,7 @@ struct NodeOptions {
   uint64_t memory_bytes = 0;
   size_t load_threads = 1;
   Duration idle_pin_limit = 1h;
+  CopyLocations copy_locations;
 };
 
 // A coordinator process's content. Serves from construction, whether or not other nodes are up yet.

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "coordinator/cluster_view.h"
+#include "coordinator/copy_locations.h"
 #include "coordinator/query_log.h"
 #include "coordinator/scan/dispatcher.h"
 #include "coordinator/signals.h"
@@ -22,6 +23,7 @@ struct Services {
   ClusterView& cluster;
   Signals& signals;
   std::filesystem::path spool_dir;
+  CopyLocations copy_locations;
 };
 
 }  // namespace varve::coordinator

@@ -26,7 +26,7 @@ const sql::Query* QueryOf(const sql::Statement& statement) {
       Overloaded{
           [](const sql::Query& query) { return &query; }, [](const sql::Explain& explain) { return &explain.query; },
           [](const sql::DeclareCursor& declare) { return &declare.query; },
-          [](const sql::Insert& insert) { return &insert.rows; },
+          [](const sql::CopyOut& copy) { return &copy.query; }, [](const sql::Insert& insert) { return &insert.rows; },
           [](const sql::CreateTable& create) { return create.as ? &*create.as : nullptr; },
           [](const sql::Definition& definition) { return definition.query(); }, [](const auto&) { return nullptr; }},
       statement.body);
@@ -130,6 +130,8 @@ std::map<std::string, std::string> Session::TakeChangedSettings() {
 
 Outcome Session::Run(const sql::Query& query, const Call& call) { return {"SELECT", StartQuery(query, call)}; }
 
+Outcome Session::Run(const sql::CopyOut& copy, const Call& call) { return {"COPY", StartQuery(copy.query, call)}; }
+
 Outcome Session::Run(const sql::DeclareCursor& declare, const Call& call) {
   if (status_ != TransactionStatus::kOpen) throw Error(sqlstate::kNoTransaction, "DECLARE CURSOR needs BEGIN first");
   return {"DECLARE CURSOR", StartQuery(declare.query, call)};
@@ -213,7 +215,8 @@ Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementW
   if (settings().read_only()) throw Error(sqlstate::kReadOnly, "cannot write in a read-only transaction");
   std::optional<CopySpool> spool;
   if (const auto* copy = std::get_if<sql::CopyIn>(&call.statement.body)) {
-    spool.emplace(*copy, *call.copy, services_.spool_dir);
+    spool.emplace(*copy, settings().all(), services_.spool_dir);
+    spool->Fill(*call.copy, services_.copy_locations, *call.run->cancel());
   }
 
   const bool commits = call.last && status_ == TransactionStatus::kIdle;

@@ -36,6 +36,7 @@ class Session : public pgwire::Session {
   };
 
   pgwire::Outcome Run(const sql::Query& query, const Call& call);
+  pgwire::Outcome Run(const sql::CopyOut& copy, const Call& call);
   pgwire::Outcome Run(const sql::DeclareCursor& declare, const Call& call);
   pgwire::Outcome Run(const sql::Explain& explain, const Call& call);
   pgwire::Outcome Run(const sql::Definition& definition, const Call& call);

@@ -87,10 +87,11 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
   std::vector<Operation> operations;
   std::optional<TableDefinition> table = spool_->may_create_table() ? Find(statement.table) : Require(statement.table);
   if (!table) {
-    table = {.name = transaction_.NewName(statement.table), .columns = loader_.InferColumns(spool_->files(), cancel_)};
+    table = {.name = transaction_.NewName(statement.table),
+             .columns = loader_.InferColumns(spool_->files(), cancel_, spool_->options())};
     operations.push_back(Create(*table));
   }
-  const auto files = loader_.WriteFiles(spool_->files(), Target(*table), cancel_);
+  const auto files = loader_.WriteFiles(spool_->files(), Target(*table), cancel_, spool_->options());
   operations.push_back(Append(*table, "LOAD", files));
   transaction_.Stage(std::move(operations));
   return CountRows(files);

@@ -1,9 +1,5 @@
 #include "exec/loader.h"
 
-#include <duckdb/common/type_visitor.hpp>
-
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <optional>
 
@@ -11,9 +7,9 @@
 #include "exec/load/column_match.h"
 #include "exec/load/cursor_scan.h"
 #include "exec/load/exact_cast.h"
+#include "exec/load/row_order.h"
 #include "exec/load/table_writer.h"
 #include "exec/load/turns.h"
-#include "sql/column_type.h"
 #include "sql/kernel.h"
 
 namespace varve::exec {
@@ -33,20 +29,6 @@ LoaderOptions WithinMemory(LoaderOptions options) {
   return options;
 }
 
-std::string Sorted(const std::string& query, const catalog::TableDefinition& table) {
-  std::vector<std::string> keys;
-  for (const catalog::ColumnId id : table.options.cluster_by()) {
-    const auto column = std::ranges::find(table.columns, id, &catalog::pb::Column::id);
-    VARVE_CHECK(column != table.columns.end());
-    const std::string key = fmt::format("#{}", column - table.columns.begin() + 1);
-    // DuckDB rebuilds a column that is itself a key from its sort key, which has no -0.
-    const bool has_floats = duckdb::TypeVisitor::Contains(
-        sql::ParseType(column->type()), [](const duckdb::LogicalType& part) { return part.IsFloating(); });
-    keys.push_back(has_floats ? "[" + key + "]" : key);
-  }
-  return keys.empty() ? query : fmt::format("FROM ({}) ORDER BY {}", query, fmt::join(keys, ", "));
-}
-
 // Whether the rows or the files may be to blame, and not the store, the memory or a cancel.
 bool MayBeBadInput(const Error& error) { return !error.code().starts_with("53") && !error.code().starts_with("57"); }
 
@@ -64,6 +46,7 @@ struct Loader::State {
                   .encoder_bytes = options.memory_bytes / 10,
                   .on_file = options.on_file},
         read_ahead_bytes(std::min(options.memory_bytes / 6, options.threads * kReadAheadPerThread)),
+        piece_bytes(options.memory_bytes / 8),
         small_load_bytes(options.memory_bytes / kSmallLoadsPerMemory) {
     RegisterExactCast(*database.instance);
     RegisterCursorScan(*database.instance);
@@ -78,22 +61,25 @@ struct Loader::State {
       return work(session, dir.path());
     } catch (...) {
       cancel.ThrowIfCanceled();
-      throw sql::CurrentKernelError();
+      const Error error = sql::CurrentKernelError();
+      if (error.code() != "53100") throw Error(error);
+      throw Error(error.code(),
+                  "the coordinator's disk is too full for this write; give it room, or load less at once");
     }
   }
 
   // One large load keeps every thread busy, and several at once would run out of memory that they cannot spill.
   std::optional<Turns::Turn> TurnIfLarge(const std::vector<SourceFile>& sources, const Cancellation& cancel) {
     uint64_t bytes = 0;
-    for (const SourceFile& source : sources) bytes += std::filesystem::file_size(source.path);
+    for (const SourceFile& source : sources) bytes += std::max<uint64_t>(file_size(source.path), source.values);
     if (bytes <= small_load_bytes) return std::nullopt;
     return std::optional<Turns::Turn>(std::in_place, large_loads, cancel);
   }
 
-  std::vector<catalog::pb::NewFile> WriteQuery(LoadSession& session, const std::string& query,
-                                               const WriteTarget& target, const std::filesystem::path& dir) {
+  std::vector<catalog::pb::NewFile> WriteQueries(LoadSession& session, const std::vector<std::string>& queries,
+                                                 const WriteTarget& target, const std::filesystem::path& dir) {
     TableWriter writer(session, resources, target, dir);
-    session.Stream(Sorted(query, target.table), [&](auto rows) { writer.Append(std::move(rows)); });
+    for (const std::string& query : queries) session.Stream(query, [&](auto rows) { writer.Append(std::move(rows)); });
     return writer.Finish();
   }
 
@@ -101,6 +87,7 @@ struct Loader::State {
   duckdb::DuckDB database;
   WriteResources resources;
   const uint64_t read_ahead_bytes;
+  const uint64_t piece_bytes;
   const uint64_t small_load_bytes;
   Turns large_loads;
 };
@@ -110,23 +97,27 @@ Loader::Loader(LoaderOptions options, std::shared_ptr<store::ObjectStore> store)
 
 Loader::~Loader() = default;
 
-std::vector<catalog::pb::Column> Loader::InferColumns(const std::vector<InputFile>& files, const Cancellation& cancel) {
+std::vector<catalog::pb::Column> Loader::InferColumns(const std::vector<InputFile>& files, const Cancellation& cancel,
+                                                      const InputOptions& options) {
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
-    const std::vector<SourceFile> sources = OpenSources(session, files, dir);
+    const std::vector<SourceFile> sources = OpenSources(session, files, options, {}, dir);
     const auto turn = state_->TurnIfLarge(sources, cancel);
     return UniteColumns(session, sources);
   });
 }
 
 std::vector<catalog::pb::NewFile> Loader::WriteFiles(const std::vector<InputFile>& files, const WriteTarget& target,
-                                                     const Cancellation& cancel) {
+                                                     const Cancellation& cancel, const InputOptions& options) {
   if (files.empty()) return {};
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
-    const std::vector<SourceFile> sources = OpenSources(session, files, dir);
+    const std::vector<SourceFile> sources = OpenSources(session, files, options, target.table.columns, dir);
     const std::string query = SelectSql(sources, target.table.columns);
     const auto turn = state_->TurnIfLarge(sources, cancel);
     try {
-      return sql::IntoKernel([&] { return state_->WriteQuery(session, query, target, dir); });
+      const bool is_large_sort = turn && !target.table.options.cluster_by().empty();
+      const auto queries = is_large_sort ? SortedPieces(session, sources, target.table, state_->piece_bytes)
+                                         : std::vector{Sorted(query, target.table)};
+      return sql::IntoKernel([&] { return state_->WriteQueries(session, queries, target, dir); });
     } catch (const Error& error) {
       if (MayBeBadInput(error)) ThrowFirstBadRow(session, sources, target.table.columns);
       throw;
@@ -138,7 +129,8 @@ std::vector<catalog::pb::NewFile> Loader::WriteRows(sql::Cursor& rows, const Wri
                                                     const Cancellation& cancel) {
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
     if (!target.table.options.cluster_by().empty()) {
-      return state_->WriteQuery(session, CursorSql(session, rows, target.table.columns), target, dir);
+      return state_->WriteQueries(session, {Sorted(CursorSql(session, rows, target.table.columns), target.table)},
+                                  target, dir);
     }
     TableWriter writer(session, state_->resources, target, dir);
     while (const duckdb::DataChunk* chunk = rows.NextChunk()) {

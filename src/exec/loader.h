@@ -10,6 +10,7 @@
 #include "base/cancel.h"
 #include "catalog/snapshot.h"
 #include "exec/written_file.h"
+#include "sql/copy_format.h"
 #include "sql/engine.h"
 #include "store/object_store.h"
 
@@ -19,6 +20,13 @@ namespace varve::exec {
 struct InputFile {
   std::filesystem::path path;
   std::string name;  // As the user knows it: for messages, and its ending tells the format and compression.
+};
+
+// How to read all the files of one load.
+struct InputOptions {
+  sql::CopyFormat format;
+  std::vector<std::string> columns;  // Those that the fields fill, in order. By default a header says, or else all.
+  std::string time_zone;             // Of times that name none; UTC if empty.
 };
 
 struct WriteTarget {
@@ -42,10 +50,10 @@ class Loader {
   ~Loader();
 
   // The columns of a new table for these files, with IDs from 1.
-  std::vector<catalog::pb::Column> InferColumns(const std::vector<InputFile>& files, const Cancellation& cancel);
-  // Columns match by name.
+  std::vector<catalog::pb::Column> InferColumns(const std::vector<InputFile>& files, const Cancellation& cancel,
+                                                const InputOptions& options = {});
   std::vector<catalog::pb::NewFile> WriteFiles(const std::vector<InputFile>& files, const WriteTarget& target,
-                                               const Cancellation& cancel);
+                                               const Cancellation& cancel, const InputOptions& options = {});
   // `rows` has the table's columns, in its order.
   std::vector<catalog::pb::NewFile> WriteRows(sql::Cursor& rows, const WriteTarget& target, const Cancellation& cancel);
 

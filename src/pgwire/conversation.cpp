@@ -51,7 +51,8 @@ uint64_t ReadRowLimit(sql::FieldReader& reader) {
 }
 
 std::optional<std::vector<sql::ResultColumn>> ColumnsOf(const Portal& started) {
-  return started.rows ? std::optional(started.rows->columns()) : std::nullopt;
+  const bool has_data_rows = started.rows && !started.prepared->As<sql::CopyOut>();
+  return has_data_rows ? std::optional(started.rows->columns()) : std::nullopt;
 }
 
 }  // namespace
@@ -255,13 +256,14 @@ void Conversation::ContinueScript() {
   auto prepared = std::make_shared<Prepared>(Prepared{.statement = std::move(script_->statements[script_->next++])});
   auto portal = std::make_shared<Portal>(Portal{.prepared = std::move(prepared)});
   runner_.Start(*portal, script_->next == script_->statements.size());
-  if (portal->rows) SendColumns(portal->rows->columns(), portal->formats);
+  if (const auto columns = ColumnsOf(*portal)) SendColumns(columns, portal->formats);
   BeginDelivery(std::move(portal), kAllRows);
 }
 
 void Conversation::BeginDelivery(std::shared_ptr<Portal> portal, uint64_t limit) {
   if (!portal->prepared->statement) return channel_.out.Send(Signal::kEmptyQuery);
   if (!portal->rows) return channel_.out.CommandComplete(portal->tag);
+  if (portal->prepared->As<sql::CopyOut>()) limit = kAllRows;
   std::vector<sql::Format> formats = ExpandFormats(portal->formats, portal->rows->columns().size());
   delivery_ = {std::move(portal), std::move(formats), limit};
 }
@@ -276,7 +278,7 @@ void Conversation::ContinueDelivery() {
   if (sent == limit) {
     channel_.out.Send(Signal::kPortalSuspended);
   } else if (count == 0) {
-    const bool counted = portal->tag == "SELECT" || portal->tag == "FETCH";
+    const bool counted = portal->tag == "SELECT" || portal->tag == "FETCH" || portal->tag == "COPY";
     channel_.out.CommandComplete(counted ? fmt::format("{} {}", portal->tag, sent) : portal->tag);
   } else {
     return;

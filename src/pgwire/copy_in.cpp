@@ -1,6 +1,5 @@
 #include "pgwire/copy_in.h"
 
-#include "base/text.h"
 #include "pgwire/limits.h"
 #include "sql/pg_bytes.h"
 
@@ -9,10 +8,8 @@ namespace varve::pgwire {
 CopyIn::CopyIn(const sql::CopyIn& statement, Channel& channel, Interrupt& interrupt)
     : channel_(channel), interrupt_(interrupt) {
   // psql looks for lines, and for an end marker among them, unless it is told that the data is binary.
-  for (const auto& [name, value] : statement.options) {
-    const std::string format = Lowercase(value.value_or(""));
-    if (name == "format" && format != "text" && format != "csv") format_ = sql::Format::kBinary;
-  }
+  using enum sql::CopyFormat::Kind;
+  if (statement.format.kind != kText && statement.format.kind != kCsv) format_ = sql::Format::kBinary;
   if (!channel_.copy_slots.try_acquire()) {
     throw Error(sqlstate::kOverloaded, "too many COPY statements are running on this coordinator");
   }

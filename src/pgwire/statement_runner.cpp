@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "pgwire/copy_out.h"
+
 namespace varve::pgwire {
 namespace {
 
@@ -134,6 +136,7 @@ void StatementRunner::RunInSession(Portal& portal, bool last) {
   Outcome outcome =
       session_.Execute(*prepared.statement, portal.parameters, [&copy] { return copy.value().Next(); }, last);
   if (copy) copy->SkipRest();
+  if (const auto* out = prepared.As<sql::CopyOut>()) outcome.rows = AsCopyData(std::move(outcome.rows), out->format);
   portal.tag = std::move(outcome.tag);
   portal.rows = std::move(outcome.rows);
 }

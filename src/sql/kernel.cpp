@@ -62,6 +62,8 @@ constexpr auto kMappings = std::to_array<Mapping>({
     {ExceptionType::INVALID_INPUT, "", sqlstate::kDataException},
     {ExceptionType::CONSTRAINT, "", sqlstate::kNotNullViolation},
     {ExceptionType::OBJECT_SIZE, "", sqlstate::kLimitExceeded},
+    {ExceptionType::OUT_OF_MEMORY, "max_temp_directory_size", "53100"},
+    {ExceptionType::IO, "No space left on device", "53100"},
     {ExceptionType::OUT_OF_MEMORY, "", sqlstate::kOutOfMemory},
     {ExceptionType::INTERRUPT, "", sqlstate::kCanceled},
     {ExceptionType::PERMISSION, "", sqlstate::kNotAllowed},

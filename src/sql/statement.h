@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "catalog/snapshot.h"
+#include "sql/copy_format.h"
 #include "sql/definition.h"
 
 namespace varve::sql {
@@ -53,11 +54,18 @@ struct SetTableOptions {
   OptionList options;
 };
 
-// COPY table [(columns)] FROM STDIN [(options)]
+// COPY table [(columns)] FROM STDIN | 's3://...' [(options)]
 struct CopyIn {
   catalog::TableName table;
   std::vector<std::string> columns;
-  OptionList options;
+  std::optional<std::string> location;
+  CopyFormat format;
+};
+
+// COPY table [(columns)] | (query) TO STDOUT [(options)]
+struct CopyOut {
+  Query query;
+  CopyFormat format;
 };
 
 struct WarehouseChange {
@@ -110,8 +118,9 @@ struct DiscardAll {};
 
 struct Statement {
   std::string text;
-  std::variant<Query, Explain, CreateTable, DropTable, Truncate, Insert, SetTableOptions, CopyIn, WarehouseChange, Set,
-               Show, Begin, Commit, Rollback, DeclareCursor, Fetch, CloseCursor, Deallocate, DiscardAll, Definition>
+  std::variant<Query, Explain, CreateTable, DropTable, Truncate, Insert, SetTableOptions, CopyIn, CopyOut,
+               WarehouseChange, Set, Show, Begin, Commit, Rollback, DeclareCursor, Fetch, CloseCursor, Deallocate,
+               DiscardAll, Definition>
       body;
 };
 

@@ -17,6 +17,9 @@ struct ByteRange {
 struct ObjectInfo {
   std::string key;
   uint64_t bytes = 0;
+  std::string etag;  // Changes when the object does. The stand-in gives none.
+
+  bool operator==(const ObjectInfo&) const = default;
 };
 
 enum class CreateOutcome {

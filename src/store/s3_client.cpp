@@ -123,7 +123,7 @@ class S3Client : public ObjectStore {
     std::ranges::replace(escaped, '+', ' ');
     const std::string key = UnescapeUrl(escaped);
     if (!key.starts_with(prefix_)) throw Error(sqlstate::kIoError, "the object store listed a foreign key, {}", key);
-    return {key.substr(prefix_.size()), entry.child("Size").text().as_ullong()};
+    return {key.substr(prefix_.size()), entry.child("Size").text().as_ullong(), entry.child_value("ETag")};
   }
 
   // Takes whole keys, and returns those that met a passing fault.

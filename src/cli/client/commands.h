@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,6 +14,6 @@ int RunSql(const std::string& dsn, const std::optional<std::string>& sql);
 
 // Loads all of `files` in one commit, and prints its version as the last line.
 int RunLoad(const std::string& dsn, const std::string& table, const std::vector<std::filesystem::path>& files,
-            const std::optional<std::string>& request_id);
+            const std::optional<std::string>& request_id, const std::map<std::string, std::string>& copy_options = {});
 
 }  // namespace varve::cli

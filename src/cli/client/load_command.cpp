@@ -88,7 +88,7 @@ std::string Commit(PgClient& client, bool has_request_id) {
 }  // namespace
 
 int RunLoad(const std::string& dsn, const std::string& table, const std::vector<std::filesystem::path>& files,
-            const std::optional<std::string>& request_id) {
+            const std::optional<std::string>& request_id, const std::map<std::string, std::string>& copy_options) {
   return ReportFailure([&] {
     std::optional<ProgressBar> progress(TotalBytes(files));
     PgClient client(dsn);
@@ -96,7 +96,9 @@ int RunLoad(const std::string& dsn, const std::string& table, const std::vector<
       client.Send("SET request_id = " + client.QuoteText(*request_id));
       client.Finish();
     }
-    client.Send(fmt::format("COPY {} FROM STDIN (FORMAT bundle)", QuoteTable(client, table)));
+    std::string options;
+    for (const auto& [name, value] : copy_options) options += fmt::format(", {} {}", name, client.QuoteText(value));
+    client.Send(fmt::format("COPY {} FROM STDIN (FORMAT bundle{})", QuoteTable(client, table), options));
     if (PQresultStatus(client.Next().get()) != PGRES_COPY_IN) {
       throw Error(sqlstate::kProtocolViolation, "the server did not ask for the data");
     }

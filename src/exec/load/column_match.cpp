@@ -9,9 +9,10 @@
 #include <optional>
 
 #include "base/text.h"
-#include "exec/load/csv_file.h"
 #include "exec/load/exact_cast.h"
 #include "sql/column_type.h"
+#include "sql/pg_oids.h"
+#include "sql/pg_types.h"
 
 namespace varve::exec {
 namespace {
@@ -25,24 +26,35 @@ constexpr size_t kMaxShownCharacters = 100;
 struct Input {
   std::string sql = "NULL";
   LogicalType type = LogicalType::SQLNULL;
+  std::string date_format;
 };
+
+std::string DateFormatFor(const LogicalType& type, const SourceLayout& layout) {
+  if (type == LogicalType::DATE) return layout.date_format;
+  const sql::TypeOid kind = sql::OidOf(type);
+  return kind == sql::oid::kTimestamp || kind == sql::oid::kTimestampTz ? layout.timestamp_format : "";
+}
 
 std::vector<Input> MatchColumns(const SourceLayout& layout, const std::vector<Column>& columns) {
   std::map<std::string, size_t> by_name;
   for (const Column& column : columns) by_name.emplace(Lowercase(column.name()), by_name.size());
 
+  const bool is_csv = layout.kind == sql::CopyFormat::Kind::kCsv;
   std::vector<Input> inputs(columns.size());
   for (size_t i = 0; i < layout.names.size(); ++i) {
     const auto found = by_name.find(Lowercase(layout.names[i]));
     if (found == by_name.end()) {
       throw Error(sqlstate::kUndefinedColumn, "the table has no column \"{}\"{}", layout.names[i],
-                  layout.csv_delimiter ? " (line 1 must name the columns)" : "");
+                  is_csv ? " (its first line must name the columns)" : "");
+    }
+    if (inputs[found->second].sql != Input().sql) {
+      throw Error(sqlstate::kDuplicateColumn, "column \"{}\" is given more than once", layout.names[i]);
     }
     // Some programs quote every field, so "" is an empty string only where a column can hold one.
     const LogicalType type = sql::ParseType(columns[found->second].type());
-    const bool empty_is_null = layout.csv_delimiter && type != LogicalType::VARCHAR && type != LogicalType::BLOB;
-    inputs[found->second] = {empty_is_null ? fmt::format("nullif(c{}, '')", i) : fmt::format("c{}", i),
-                             layout.types[i]};
+    const bool empty_is_null = is_csv && type != LogicalType::VARCHAR && type != LogicalType::BLOB;
+    inputs[found->second] = {empty_is_null ? fmt::format("nullif(c{}, '')", i) : fmt::format("c{}", i), layout.types[i],
+                             DateFormatFor(type, layout)};
   }
   return inputs;
 }
@@ -59,11 +71,11 @@ struct BadValue {
 };
 
 std::optional<BadValue> FindBadValue(duckdb::ClientContext& context, duckdb::Vector& values, duckdb::idx_t count,
-                                     const Column& column) {
+                                     const Column& column, const std::string& date_format) {
   const LogicalType type = sql::ParseType(column.type());
   duckdb::Vector all(type);
   const bool has_bad_null = column.not_null() && duckdb::VectorOperations::HasNull(values, count);
-  if (!has_bad_null && !TryCastExactly(context, values, all, count)) return std::nullopt;
+  if (!has_bad_null && !TryCastExactly(context, values, all, count, date_format)) return std::nullopt;
   for (duckdb::idx_t row = 0; row < count; ++row) {
     const duckdb::Value value = values.GetValue(row);
     if (value.IsNull()) {
@@ -73,7 +85,7 @@ std::optional<BadValue> FindBadValue(duckdb::ClientContext& context, duckdb::Vec
     }
     duckdb::Vector from(value);
     duckdb::Vector to(type);
-    if (const auto problem = TryCastExactly(context, from, to, 1)) {
+    if (const auto problem = TryCastExactly(context, from, to, 1, date_format)) {
       return BadValue{row, sqlstate::kInvalidText,
                       fmt::format("column \"{}\": {} {}", column.name(), Shown(value), *problem)};
     }
@@ -83,20 +95,17 @@ std::optional<BadValue> FindBadValue(duckdb::ClientContext& context, duckdb::Vec
 
 void CheckRows(LoadSession& session, const SourceFile& file, const std::vector<Column>& columns) {
   std::vector<std::string> list;
-  for (const Input& input : MatchColumns(file.layout, columns)) list.push_back(input.sql);
+  const std::vector<Input> inputs = MatchColumns(file.layout, columns);
+  for (const Input& input : inputs) list.push_back(input.sql);
   uint64_t rows_before = 0;
   const auto check = [&](auto chunk) {
     std::optional<BadValue> first;
     for (size_t i = 0; i < columns.size(); ++i) {
-      auto bad = FindBadValue(session.context(), chunk->data[i], first ? first->row : chunk->size(), columns[i]);
+      auto bad = FindBadValue(session.context(), chunk->data[i], first ? first->row : chunk->size(), columns[i],
+                              inputs[i].date_format);
       if (bad) first = std::move(bad);
     }
-    if (first) {
-      const uint64_t row = rows_before + first->row + 1;
-      if (!file.layout.csv_delimiter) throw Error(first->code, "row {}, {}", row, first->message);
-      throw Error(first->code, "line {}, {}", LineOfCsvRow(file.path, row, file.layout.names.size() == 1),
-                  first->message);
-    }
+    if (first) throw Error(first->code, "{}, {}", PlaceOfRow(file, rows_before + first->row + 1), first->message);
     rows_before += chunk->size();
   };
   session.Stream(fmt::format("SELECT {} FROM {}", fmt::join(list, ", "), ScanSql(file.layout, {{file.path}})), check);
@@ -117,7 +126,7 @@ std::vector<Column> UniteColumns(LoadSession& session, const std::vector<SourceF
         types.push_back(file_types[i]);
       }
       LogicalType& type = types[position];
-      if (file.layout.csv_delimiter && (type == LogicalType::VARCHAR || file_types[i] == LogicalType::VARCHAR)) {
+      if (!file.layout.is_parquet() && (type == LogicalType::VARCHAR || file_types[i] == LogicalType::VARCHAR)) {
         type = LogicalType::VARCHAR;
       } else if (const LogicalType before = type;
                  !LogicalType::TryGetMaxLogicalType(session.context(), before, file_types[i], type)) {
@@ -133,6 +142,17 @@ std::vector<Column> UniteColumns(LoadSession& session, const std::vector<SourceF
   return sql::MakeColumns(names, types);
 }
 
+std::vector<std::string> ValuesSql(const SourceFile& file, const std::vector<Column>& columns) {
+  std::vector<Input> inputs;
+  ReadingFile(file, [&] { inputs = MatchColumns(file.layout, columns); });
+  std::vector<std::string> list;
+  for (size_t i = 0; i < columns.size(); ++i) {
+    const bool same_type = inputs[i].type == sql::ParseType(columns[i].type());
+    list.push_back(same_type ? inputs[i].sql : ExactCastSql(inputs[i].sql, columns[i].type(), inputs[i].date_format));
+  }
+  return list;
+}
+
 std::string SelectSql(const std::vector<SourceFile>& files, const std::vector<Column>& columns) {
   std::vector<std::pair<const SourceFile*, std::vector<std::string>>> paths_by_layout;
   for (const SourceFile& file : files) {
@@ -142,13 +162,7 @@ std::string SelectSql(const std::vector<SourceFile>& files, const std::vector<Co
   }
   std::vector<std::string> selects;
   for (const auto& [file, paths] : paths_by_layout) {
-    std::vector<Input> inputs;
-    ReadingFile(*file, [&] { inputs = MatchColumns(file->layout, columns); });
-    std::vector<std::string> list;
-    for (size_t i = 0; i < columns.size(); ++i) {
-      const bool same_type = inputs[i].type == sql::ParseType(columns[i].type());
-      list.push_back(same_type ? inputs[i].sql : ExactCastSql(inputs[i].sql, columns[i].type()));
-    }
+    const std::vector<std::string> list = ValuesSql(*file, columns);
     selects.push_back(fmt::format("SELECT {} FROM {}", fmt::join(list, ", "), ScanSql(file->layout, paths)));
   }
   return fmt::to_string(fmt::join(selects, " UNION ALL "));

@@ -2,58 +2,131 @@
 
 #include <zlib.h>
 
-#include <fstream>
+#include <algorithm>
 #include <memory>
 #include <vector>
-
-#include "base/files.h"
 
 namespace varve::exec {
 namespace {
 
-constexpr unsigned kGunzipBufferBytes = 1 << 20;
-constexpr size_t kMaxRecordBytes = 2 << 20;  // DuckDB's limit too.
+using EmptyRows = sql::CopyFormat::EmptyRows;
 
-// Splits a file at the line endings that are not inside quotes.
-class RecordReader {
- public:
-  explicit RecordReader(const std::filesystem::path& file) : stream_(file, std::ios::binary) {
-    if (!stream_) throw Error(sqlstate::kIoError, "it cannot be opened");
-  }
+constexpr unsigned kBufferBytes = 1 << 20;
+constexpr size_t kCrlfBytes = 2;
+constexpr size_t kShortLineBytes = 4096;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
-  uint64_t next_line() const { return next_line_; }
+// What DuckDB should see instead of a row, if anything.
+std::optional<std::string> Replacement(std::string_view row, uint64_t line, const CsvShape& shape, EmptyRows rule) {
+  const CsvDialect& dialect = shape.dialect;
+  // DuckDB would skip this row, where it is an empty string and not a NULL.
+  if (shape.columns == 1 && row.empty() && !dialect.null.empty()) return std::string(2, dialect.quote);
+  if (shape.columns == 1 || row.empty() || FilledFields(row, {&dialect.delimiter, 1}, dialect) > 0) return std::nullopt;
+  if (!row.contains(dialect.delimiter) || rule == EmptyRows::kSkip) return "";
+  if (rule == EmptyRows::kNull) return std::nullopt;
+  throw Error(sqlstate::kBadFile,
+              "line {} has nothing but delimiters, which may be an empty row or a row of NULLs; say which with "
+              "--empty-rows skip|null, or EMPTY_ROWS in COPY",
+              line);
+}
 
-  // With its line ending; empty at the end of the file.
-  std::string Next() {
-    std::streambuf& bytes = *stream_.rdbuf();
-    std::string record;
-    bool quoted = false;
-    for (int c = bytes.sbumpc(); c != EOF; c = bytes.sbumpc()) {
-      if (record.size() == kMaxRecordBytes) throw Error(sqlstate::kLimitExceeded, "a row is longer than 2 MB");
-      record.push_back(static_cast<char>(c));
-      quoted ^= c == '"';
-      if (c != '\n' && (c != '\r' || bytes.sgetc() == '\n')) continue;
-      ++next_line_;
-      if (!quoted) break;
+// Calls visit(record) for each record, as DuckDB should see it. Returns whether that differs from the file.
+bool ForEachTidyRecord(const std::filesystem::path& file, const CsvShape& shape, const sql::CopyFormat& format,
+                       const Cancellation& cancel, const std::invocable<std::string_view> auto& visit) {
+  RecordReader records(file, shape.dialect);
+  for (uint64_t i = 0; i < shape.titles; ++i) records.Next();
+  if (shape.dialect.header) visit(records.Next().value_or(""));
+  for (uint64_t line = 1; line < records.line(); ++line) visit("");
+  bool changed = shape.titles > 0;
+  std::string first_ending(records.ending());
+  while (const auto row = records.Next()) {
+    cancel.ThrowIfCanceled();
+    if (first_ending.empty()) first_ending = records.ending();
+    if (format.kind == sql::CopyFormat::Kind::kCsv && *row == sql::kCopyEndMarker) {
+      if (!records.Next()) return true;
+      throw Error(sqlstate::kBadFile, "line {}: data follows the end marker \\.", records.line());
     }
-    return record;
+    const auto replacement = Replacement(*row, records.line(), shape, format.empty_rows);
+    changed |= replacement || (!records.ending().empty() && records.ending() != first_ending);
+    visit(replacement ? *replacement : *row);
   }
-
- private:
-  std::ifstream stream_;
-  uint64_t next_line_ = 1;
-};
+  return changed;
+}
 
 }  // namespace
+
+RecordReader::RecordReader(const std::filesystem::path& file, const CsvDialect& dialect)
+    : file_(file, O_RDONLY), dialect_(dialect) {
+  Refill();
+  if (buffer_.starts_with(kByteOrderMark)) at_ = kByteOrderMark.size();
+}
+
+void RecordReader::Refill() {
+  buffer_.erase(0, std::exchange(at_, 0));
+  const size_t kept = buffer_.size();
+  const size_t added = std::min<uint64_t>(unread_, 4 * kMaxRecordBytes);
+  buffer_.resize(kept + added);
+  file_.ReadAt(offset_, std::span(buffer_).subspan(kept));
+  offset_ += added;
+  unread_ -= added;
+}
+
+size_t RecordReader::FindEnd(std::string_view rest) {
+  // The limit keeps a file whose lines end in CR from being searched far ahead for each of them.
+  const std::string_view near = rest.substr(0, kShortLineBytes);
+  const std::string_view line = near.substr(0, near.find('\n'));
+  const std::string_view record = line.substr(0, line.find('\r'));
+  if (record.size() < near.size() && !record.contains(dialect_.quote)) return record.size();
+  // As for DuckDB, a quote in the middle of an unquoted field is a character like any other.
+  bool quoted = false;
+  bool may_open = true;
+  for (size_t i = 0; i < rest.size(); ++i) {
+    const char c = rest[i];
+    if (!quoted && (c == '\n' || c == '\r')) return i;
+    if (c == '\n') ++next_line_;
+    if (c == dialect_.quote && (quoted || may_open)) {
+      quoted = !quoted;
+    } else if (!quoted) {
+      may_open = c == dialect_.delimiter || (may_open && c == ' ');
+    } else if (c == dialect_.escape) {
+      ++i;
+    }
+  }
+  return rest.size();
+}
+
+std::optional<std::string_view> RecordReader::Next() {
+  if (unread_ > 0 && buffer_.size() - at_ < kMaxRecordBytes + kCrlfBytes) Refill();
+  const std::string_view rest = std::string_view(buffer_).substr(at_, kMaxRecordBytes + kCrlfBytes);
+  if (rest.empty()) return std::nullopt;
+  line_ = next_line_++;
+  const size_t end = FindEnd(rest);
+  if (end > kMaxRecordBytes) {
+    throw Error(sqlstate::kLimitExceeded, "line {}: a row is longer than 2 MB, or a quote is not closed", line_);
+  }
+  ending_ = rest.substr(end, rest.substr(end).starts_with("\r\n") ? kCrlfBytes : 1);
+  at_ += end + ending_.size();
+  return rest.substr(0, end);
+}
+
+void BufferedFile::Write(std::string_view bytes) {
+  buffer_ += bytes;
+  if (buffer_.size() >= kBufferBytes) Flush();
+}
+
+void BufferedFile::Flush() {
+  file_.Write(buffer_);
+  buffer_.clear();
+}
 
 void Gunzip(const std::filesystem::path& from, const std::filesystem::path& to, const Cancellation& cancel) {
   const std::unique_ptr<gzFile_s, int (*)(gzFile)> input(gzopen(from.c_str(), "rbe"), gzclose);
   if (!input) throw Error(sqlstate::kIoError, "it cannot be opened");
   File output(to, O_WRONLY | O_CREAT | O_TRUNC);
-  std::vector<char> buffer(kGunzipBufferBytes);
+  std::vector<char> buffer(kBufferBytes);
   while (true) {
     cancel.ThrowIfCanceled();
-    const int size = gzread(input.get(), buffer.data(), kGunzipBufferBytes);
+    const int size = gzread(input.get(), buffer.data(), kBufferBytes);
     // The read that meets a cut still returns data, and the next one forgets the error.
     int status = Z_OK;
     gzerror(input.get(), &status);
@@ -63,19 +136,46 @@ void Gunzip(const std::filesystem::path& from, const std::filesystem::path& to, 
   }
 }
 
-std::string ReadCsvHeader(const std::filesystem::path& file) { return RecordReader(file).Next(); }
-
-uint64_t LineOfCsvRow(const std::filesystem::path& file, uint64_t row, bool has_one_column) {
-  RecordReader records(file);
-  records.Next();
-  uint64_t line = 0;
-  while (row > 0) {
-    line = records.next_line();
-    const std::string record = records.Next();
-    if (record.empty()) break;
-    if (has_one_column || record.find_first_not_of("\r\n") != std::string::npos) --row;
+int FilledFields(std::string_view record, std::string_view delimiters, const CsvDialect& dialect) {
+  int filled = 0;
+  bool counted = false;
+  bool quoted = false;
+  for (size_t i = 0; i < record.size() && filled < 2; ++i) {
+    const char c = record[i];
+    const bool is_doubled_quote = quoted && c == dialect.quote && record.substr(i + 1).starts_with(c);
+    if (c == dialect.quote && !is_doubled_quote) {
+      quoted = !quoted;
+    } else if (!quoted && delimiters.contains(c)) {
+      counted = false;
+    } else if (quoted || (c != ' ' && c != '\t')) {
+      filled += std::exchange(counted, true) ? 0 : 1;
+      i += is_doubled_quote ? 1 : 0;
+    }
   }
-  return line;
+  return filled;
+}
+
+bool Tidy(const std::filesystem::path& file, const CsvShape& shape, const sql::CopyFormat& format,
+          const std::filesystem::path& tidied, const Cancellation& cancel) {
+  if (!ForEachTidyRecord(file, shape, format, cancel, [](std::string_view) {})) return false;
+  BufferedFile output(tidied);
+  ForEachTidyRecord(file, shape, format, cancel, [&](std::string_view record) {
+    output.Write(record);
+    output.Write("\n");
+  });
+  output.Flush();
+  return true;
+}
+
+uint64_t LineOfCsvRow(const std::filesystem::path& file, const CsvDialect& dialect, uint64_t row, bool has_one_column) {
+  RecordReader records(file, dialect);
+  if (dialect.header) records.Next();
+  while (row > 0) {
+    const auto record = records.Next();
+    if (!record) break;
+    if (has_one_column || !record->empty()) --row;
+  }
+  return records.line();
 }
 
 }  // namespace varve::exec

@@ -7,6 +7,7 @@
 
 #include <vector>
 
+#include "exec/load/respell.h"
 #include "exec/load/session.h"
 #include "exec/load/text_loss.h"
 #include "exec/load/vector_leaves.h"
@@ -34,9 +35,18 @@ bool TryCast(duckdb::ClientContext& context, Vector& from, Vector& to, duckdb::i
   }
 }
 
-std::string_view FormatHint(const LogicalType& type) {
-  if (type.IsNumeric()) return " (mind its range, and write numbers as 1234.5)";
-  return type.IsTemporal() && type.id() != LogicalTypeId::INTERVAL ? " (write YYYY-MM-DD and HH:MM:SS)" : "";
+std::string NotValid(const LogicalType& type, const std::string& date_format) {
+  std::string hint;
+  if (!date_format.empty()) {
+    hint = " in the format " + date_format;
+  } else if (type.IsNumeric()) {
+    hint = " (mind its range, and write numbers as 1234.5)";
+  } else if (type.id() == LogicalTypeId::BLOB) {
+    hint = " (write \\x and then only hex digits)";
+  } else if (type.IsTemporal()) {
+    hint = fmt::format(" ({}; write times as HH:MM:SS)", kDateAdvice);
+  }
+  return fmt::format("is not a valid {}{}", type.ToString(), hint);
 }
 
 bool IsText(const LogicalType& type) { return type.id() == LogicalTypeId::VARCHAR; }
@@ -60,8 +70,7 @@ std::string_view FindNestedTextLoss(duckdb::ClientContext& context, Vector& text
     if (!part.IsNested()) leaf_types.push_back(part);
     return false;
   });
-  Vector pieces(duckdb::TypeVisitor::VisitReplace(
-      type, [](const LogicalType& part) { return part.IsNested() ? part : LogicalType::VARCHAR; }));
+  Vector pieces(WithTextLeaves(type));
   duckdb::VectorOperations::Cast(context, texts, pieces, count);
   std::string_view loss;
   size_t next_leaf = 0;
@@ -92,32 +101,49 @@ std::optional<std::string> CastBytesAsText(duckdb::ClientContext& context, Vecto
   return TryCastExactly(context, texts, to, count);
 }
 
+std::optional<std::string> Unfit(const LogicalType& type, std::string_view loss) {
+  return loss.empty() ? std::nullopt : std::optional(fmt::format("does not fit {}: {}", type.ToString(), loss));
+}
+
+std::optional<std::string> JudgeTexts(duckdb::ClientContext& context, Vector& texts, duckdb::idx_t count,
+                                      const LogicalType& type) {
+  return Unfit(type,
+               type.IsNested() ? FindNestedTextLoss(context, texts, count, type) : FindTextLoss(texts, count, type));
+}
+
+std::optional<std::string> CastText(duckdb::ClientContext& context, Vector& from, Vector& to, duckdb::idx_t count,
+                                    const std::string& date_format) {
+  if (count == 0) return std::nullopt;  // A vector without room has no buffer.
+  const LogicalType type = to.GetType();
+  Vector texts(LogicalType::VARCHAR, count);
+  if (!Respell(context, from, count, type, date_format, texts) || !TryCast(context, texts, to, count)) {
+    return NotValid(type, date_format);
+  }
+  return JudgeTexts(context, texts, count, type);
+}
+
 }  // namespace
 
-std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, Vector& from, Vector& to,
-                                          duckdb::idx_t count) {
+std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, Vector& from, Vector& to, duckdb::idx_t count,
+                                          const std::string& date_format) {
   const LogicalType type = to.GetType();
   if (from.GetType() == type) {
     to.Reference(from);
     return std::nullopt;
   }
   if (from.GetType() == LogicalType::BLOB && IsText(type)) return CastBytesAsText(context, from, to, count);
-
-  const bool cast = TryCast(context, from, to, count);
-  std::string_view loss;
-  if (cast && IsText(from.GetType())) {
-    loss = type.IsNested() ? FindNestedTextLoss(context, from, count, type) : FindTextLoss(from, count, type);
-  } else if (cast && from.GetType() != LogicalType::SQLNULL && !CastsBack(context, from, to, count)) {
-    loss = "it would change";
-  }
-  if (!cast) return fmt::format("is not a valid {}{}", type.ToString(), FormatHint(type));
-  if (!loss.empty()) return fmt::format("does not fit {}: {}", type.ToString(), loss);
-  return std::nullopt;
+  if (from.GetType() == LogicalType::VARCHAR) return CastText(context, from, to, count, date_format);
+  if (!TryCast(context, from, to, count)) return NotValid(type, "");
+  if (from.GetType().IsJSONType()) return JudgeTexts(context, from, count, type);
+  const bool same = from.GetType() == LogicalType::SQLNULL || CastsBack(context, from, to, count);
+  return Unfit(type, same ? "" : "it would change");
 }
 
 void RegisterExactCast(duckdb::DatabaseInstance& database) {
   const auto run = [](duckdb::DataChunk& arguments, duckdb::ExpressionState& state, Vector& result) {
-    if (const auto problem = TryCastExactly(state.GetContext(), arguments.data[0], result, arguments.size())) {
+    const std::string date_format = arguments.GetValue(2, 0).ToString();
+    if (const auto problem =
+            TryCastExactly(state.GetContext(), arguments.data[0], result, arguments.size(), date_format)) {
       sql::ThrowThroughKernel(Error(sqlstate::kInvalidText, "a value {}", *problem));
     }
   };
@@ -127,14 +153,15 @@ void RegisterExactCast(duckdb::DatabaseInstance& database) {
         sql::ParseType(duckdb::ExpressionExecutor::EvaluateScalar(context, *arguments[1]).ToString());
     return duckdb::unique_ptr<duckdb::FunctionData>();
   };
-  duckdb::ScalarFunction function(kFunctionName, {LogicalType::ANY, LogicalType::VARCHAR}, LogicalType::ANY, run, bind);
+  duckdb::ScalarFunction function(kFunctionName, {LogicalType::ANY, LogicalType::VARCHAR, LogicalType::VARCHAR},
+                                  LogicalType::ANY, run, bind);
   function.null_handling = duckdb::FunctionNullHandling::SPECIAL_HANDLING;
   function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
   duckdb::ExtensionLoader(database, "varve").RegisterFunction(function);
 }
 
-std::string ExactCastSql(const std::string& expression, const std::string& type) {
-  return fmt::format("{}({}, {})", kFunctionName, expression, Literal(type));
+std::string ExactCastSql(const std::string& expression, const std::string& type, const std::string& date_format) {
+  return fmt::format("{}({}, {}, {})", kFunctionName, expression, Literal(type), Literal(date_format));
 }
 
 }  // namespace varve::exec

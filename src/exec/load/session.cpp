@@ -15,6 +15,12 @@ LoadSession::LoadSession(duckdb::DuckDB& database, uint64_t read_ahead_bytes, co
   config.streaming_buffer_size = read_ahead_bytes;
 }
 
+// While an exception unwinds, DuckDB frees a query without waiting for the threads that still work on it.
+LoadSession::~LoadSession() {
+  connection_.Interrupt();
+  context().Destroy();
+}
+
 void LoadSession::Stream(const std::string& query, const ChunkConsumer& consume) {
   const auto check = [&](duckdb::BaseQueryResult& result) {
     cancel_.ThrowIfCanceled();

@@ -17,6 +17,7 @@ class LoadSession {
  public:
   // A query's threads wait once they are `read_ahead_bytes` ahead of the rows that are being consumed.
   LoadSession(duckdb::DuckDB& database, uint64_t read_ahead_bytes, const Cancellation& cancel);
+  ~LoadSession();
 
   duckdb::ClientContext& context() const { return *connection_.context; }
   const Cancellation& cancel() const { return cancel_; }

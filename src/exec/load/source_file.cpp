@@ -11,21 +11,19 @@
 
 #include "base/files.h"
 #include "base/text.h"
-#include "exec/load/csv_file.h"
-#include "sql/column_type.h"
+#include "exec/load/csv_header.h"
+#include "exec/load/pg_file.h"
 #include "sql/kernel.h"
 
 namespace varve::exec {
 namespace {
 
+using catalog::pb::Column;
+using Kind = sql::CopyFormat::Kind;
+
 constexpr auto kParquetEndings = std::to_array<std::string_view>({".parquet", ".parq", ".pq"});
 constexpr auto kCsvEndings = std::to_array<std::string_view>({".csv", ".tsv", ".txt"});
 constexpr std::string_view kGzipEnding = ".gz";
-
-// RFC 4180. Left to guess, DuckDB would skip leading lines, take some for comments, or choose another quote.
-constexpr std::string_view kCsvDialect =
-    "header = true, skip = 0, quote = '\"', escape = '\"', comment = '', strict_mode = true, compression = 'none', "
-    "hive_partitioning = false";
 
 // What DuckDB appends to its messages on CSV: advice on options that our users cannot set.
 constexpr auto kAdviceFrom =
@@ -37,57 +35,111 @@ bool EndsWithAny(std::string_view name, std::span<const std::string_view> ending
   return std::ranges::any_of(endings, [&](std::string_view ending) { return name.ends_with(ending); });
 }
 
-SourceLayout ParquetLayout(LoadSession& session, const std::filesystem::path& path) {
-  const duckdb::ParquetReader reader(session.context(), duckdb::OpenFileInfo(path), duckdb::ParquetOptions());
-  SourceLayout layout;
-  for (const auto& column : reader.columns) {
-    layout.names.push_back(column.name);
-    layout.types.push_back(column.type);
-  }
-  return layout;
+Kind KindOf(std::string_view name, Kind stated) {
+  if (stated != Kind::kByName && stated != Kind::kBundle) return stated;
+  if (EndsWithAny(name, kParquetEndings)) return Kind::kParquet;
+  if (EndsWithAny(name, kCsvEndings)) return Kind::kCsv;
+  throw Error(sqlstate::kNotSupported, "its name must end in .parquet, .csv or .tsv, with .gz if it is gzipped");
 }
 
-SourceLayout Sniff(LoadSession& session, const std::filesystem::path& path, const std::string& options) {
-  SourceLayout layout;
-  session.Stream(
-      fmt::format("SELECT Delimiter, Columns FROM sniff_csv({}, {}, {})", Literal(path), kCsvDialect, options),
-      [&](auto row) {
-        layout.csv_delimiter = row->GetValue(0, 0).ToString();
-        const duckdb::Value columns = row->GetValue(1, 0);
-        for (const duckdb::Value& column : duckdb::ListValue::GetChildren(columns)) {
-          const auto& name_and_type = duckdb::StructValue::GetChildren(column);
-          layout.names.push_back(name_and_type[0].ToString());
-          layout.types.push_back(sql::ParseType(name_and_type[1].ToString()));
-        }
-      });
-  return layout;
-}
+class SourceOpener {
+ public:
+  SourceOpener(LoadSession& session, const InputOptions& options, const std::vector<Column>& columns,
+               const std::filesystem::path& scratch_dir)
+      : session_(session), options_(options), scratch_dir_(scratch_dir), headers_(session, scratch_dir) {
+    for (const Column& column : columns) by_name_.emplace(Lowercase(column.name()), &column);
+    for (const std::string& name : options.columns) {
+      if (!IsColumn(name)) throw Error(sqlstate::kUndefinedColumn, "the table has no column \"{}\"", name);
+      listed_.push_back(*by_name_.at(Lowercase(name)));
+    }
+    if (listed_.empty()) listed_ = columns;
+  }
 
-// DuckDB sees the header alone: with the rows, one bad row would make it settle on a delimiter that occurs nowhere.
-SourceLayout CsvLayout(LoadSession& session, const std::string& header, const std::filesystem::path& scratch_dir) {
-  if (header.find_first_not_of("\r\n") == std::string::npos) {
-    throw Error(sqlstate::kBadFile, "its first line must name the columns, but is empty");
+  void Open(SourceFile& source) {
+    std::string name = Lowercase(source.name);
+    if (name.ends_with(kGzipEnding)) {
+      name.resize(name.size() - kGzipEnding.size());
+      Rewrite(source, [&](const auto& to) { Gunzip(source.path, to, session_.cancel()); });
+    }
+    source.layout = {.kind = KindOf(name, format().kind),
+                     .date_format = format().date_format,
+                     .timestamp_format = format().timestamp_format};
+    if (source.layout.is_parquet()) return OpenParquet(source);
+    if (source.layout.kind == Kind::kCsv) {
+      OpenCsv(source);
+    } else if (source.layout.kind == Kind::kText) {
+      source.layout.names = NamesOfFields(format().header ? ReadTextHeader(source.path, format()) : Names());
+      source.dropped_lines = format().header ? 1 : 0;
+      const size_t fields = source.layout.names.size();
+      Rewrite(source, [&](const auto& to) { TextToCsv(session_, source.path, format(), fields, to); });
+    } else {
+      source.layout.names = NamesOfFields({});
+      Rewrite(source, [&](const auto& to) { BinaryToCsv(session_, source.path, listed_, to); });
+    }
+    source.layout.types.assign(source.layout.names.size(), duckdb::LogicalType::VARCHAR);
   }
-  if (header.contains('\0') || !duckdb::Value::StringIsValid(header)) {
-    throw Error(sqlstate::kBadFile, "it is not UTF-8 text; save it as UTF-8");
+
+ private:
+  using Names = std::vector<std::string>;
+
+  const sql::CopyFormat& format() const { return options_.format; }
+  bool IsColumn(const std::string& name) const { return by_name_.contains(Lowercase(name)); }
+  std::filesystem::path NewPath() { return scratch_dir_ / fmt::format("input-{}", ++copies_); }
+
+  void Rewrite(SourceFile& source, const std::function<void(const std::filesystem::path&)>& write) {
+    const std::filesystem::path to = NewPath();
+    write(to);
+    source.path = to;
   }
-  const std::filesystem::path path = scratch_dir / "header";
-  File(path, O_WRONLY | O_CREAT | O_TRUNC).Write(header);
-  SourceLayout layout;
-  try {
-    layout = Sniff(session, path, "all_varchar = true");
-  } catch (const Error& error) {
-    if (error.code() != sqlstate::kDataException) throw;
-    throw Error(sqlstate::kBadFile, "line 1 must name the columns, but is not valid CSV; check its quotes");
-  }
-  // DuckDB makes up a name where one is missing or repeated, and so would take a title for the header.
-  for (size_t i = 0; i < layout.names.size(); ++i) {
-    if (!header.contains(duckdb::StringUtil::Replace(layout.names[i], "\"", "\"\""))) {
-      throw Error(sqlstate::kBadFile, "line 1 must name the columns, but its field {} is empty or a repeat", i + 1);
+
+  void OpenParquet(SourceFile& source) const {
+    if (!options_.columns.empty()) {
+      throw Error(sqlstate::kNotSupported, "Parquet columns match by name, so COPY takes no list of them");
+    }
+    const duckdb::ParquetReader reader(session_.context(), duckdb::OpenFileInfo(source.path), duckdb::ParquetOptions());
+    source.values = reader.NumRows() * reader.columns.size();
+    for (const auto& column : reader.columns) {
+      source.layout.names.push_back(column.name);
+      source.layout.types.push_back(column.type);
     }
   }
-  return layout;
-}
+
+  void OpenCsv(SourceFile& source) {
+    const auto is_column = [&](const std::string& name) { return IsColumn(name); };
+    const CsvColumns header =
+        format().header ? headers_.Read(source.path, format(), is_column) : CsvColumns{DialectOf(format())};
+    source.layout.csv = header.dialect;
+    source.layout.names = NamesOfFields(header.names);
+    const std::filesystem::path tidied = NewPath();
+    const CsvShape shape{header.dialect, source.layout.names.size(), header.titles};
+    if (Tidy(source.path, shape, format(), tidied, session_.cancel())) source.path = tidied;
+  }
+
+  // A list of columns overrides the header, as in PostgreSQL, unless that would swap two of them.
+  Names NamesOfFields(const Names& header) const {
+    if (options_.columns.empty() && !header.empty()) return header;
+    Names names;
+    for (const Column& column : listed_) names.push_back(Lowercase(column.name()));
+    if (!header.empty() && header.size() != names.size()) {
+      throw Error(sqlstate::kBadFile, "its header has {} fields, but COPY lists {}", header.size(), names.size());
+    }
+    for (size_t i = 0; i < header.size(); ++i) {
+      if (const std::string name = Lowercase(header[i]); name != names[i] && std::ranges::contains(names, name)) {
+        throw Error(sqlstate::kBadFile, "field {} is \"{}\" in its header, but \"{}\" in the list of columns", i + 1,
+                    header[i], names[i]);
+      }
+    }
+    return names;
+  }
+
+  LoadSession& session_;
+  const InputOptions& options_;
+  const std::filesystem::path& scratch_dir_;
+  HeaderReader headers_;
+  std::map<std::string, const Column*> by_name_;
+  std::vector<Column> listed_;  // Those that the fields of a file without names fill.
+  size_t copies_ = 0;
+};
 
 // One line, without the scratch path, DuckDB's advice or the whole of a long row.
 std::string ForUser(std::string message, const SourceFile& file) {
@@ -100,7 +152,7 @@ std::string ForUser(std::string message, const SourceFile& file) {
   }
   std::erase(lines, "");
   if (message.contains("invalid state") || message.contains("unterminated quote")) {
-    lines.emplace_back("check that quotes are paired and that all lines end alike (LF or CRLF)");
+    lines.emplace_back("check that quotes are paired");
   }
   return fmt::to_string(fmt::join(lines, "; "));
 }
@@ -108,29 +160,15 @@ std::string ForUser(std::string message, const SourceFile& file) {
 }  // namespace
 
 std::vector<SourceFile> OpenSources(LoadSession& session, const std::vector<InputFile>& files,
+                                    const InputOptions& options, const std::vector<Column>& columns,
                                     const std::filesystem::path& scratch_dir) {
+  if (!options.time_zone.empty()) session.Stream("SET SESSION TimeZone = " + Literal(options.time_zone), [](auto) {});
+  SourceOpener opener(session, options, columns, scratch_dir);
   std::vector<SourceFile> sources;
-  std::map<std::string, SourceLayout> layouts_by_header;
   for (const InputFile& file : files) {
     session.cancel().ThrowIfCanceled();
     SourceFile& source = sources.emplace_back(file.name, file.path);
-    ReadingFile(source, [&] {
-      std::string name = Lowercase(file.name);
-      if (name.ends_with(kGzipEnding)) {
-        name.resize(name.size() - kGzipEnding.size());
-        source.path = scratch_dir / fmt::format("input-{}", sources.size());
-        Gunzip(file.path, source.path, session.cancel());
-      }
-      if (EndsWithAny(name, kParquetEndings)) {
-        source.layout = ParquetLayout(session, source.path);
-      } else if (EndsWithAny(name, kCsvEndings)) {
-        const auto [known, is_new] = layouts_by_header.try_emplace(ReadCsvHeader(source.path));
-        if (is_new) known->second = CsvLayout(session, known->first, scratch_dir);
-        source.layout = known->second;
-      } else {
-        throw Error(sqlstate::kNotSupported, "its name must end in .parquet, .csv or .tsv, with .gz if it is gzipped");
-      }
-    });
+    ReadingFile(source, [&] { opener.Open(source); });
   }
   return sources;
 }
@@ -141,25 +179,35 @@ std::string ScanSql(const SourceLayout& layout, std::span<const std::string> pat
   };
   const auto positions = std::views::iota(size_t{0}, layout.names.size());
   const std::string files = list(paths, Literal);
-  if (!layout.csv_delimiter) {
+  if (layout.is_parquet()) {
     return fmt::format("read_parquet([{}], hive_partitioning = false) AS source({})", files,
                        list(positions, [](size_t i) { return fmt::format("c{}", i); }));
   }
-  return fmt::format(
-      "read_csv([{}], {}, auto_detect = false, allow_quoted_nulls = false, delim = {}, columns = {{{}}})", files,
-      kCsvDialect, Literal(*layout.csv_delimiter),
-      list(positions, [](size_t i) { return fmt::format("c{}: 'VARCHAR'", i); }));
+  return fmt::format("read_csv([{}], {}, auto_detect = false, allow_quoted_nulls = false, columns = {{{}}})", files,
+                     CsvOptionsSql(layout.csv),
+                     list(positions, [](size_t i) { return fmt::format("c{}: 'VARCHAR'", i); }));
+}
+
+std::string PlaceOfRow(const SourceFile& file, uint64_t row) {
+  const SourceLayout& layout = file.layout;
+  if (layout.kind == Kind::kText) return fmt::format("line {}", file.dropped_lines + row);
+  if (layout.kind != Kind::kCsv) return fmt::format("row {}", row);
+  return fmt::format("line {}", LineOfCsvRow(file.path, layout.csv, row, layout.names.size() == 1));
 }
 
 std::vector<duckdb::LogicalType> InferTypes(LoadSession& session, const SourceFile& file) {
-  if (!file.layout.csv_delimiter) return file.layout.types;
+  if (file.layout.is_parquet()) return file.layout.types;
   std::vector<duckdb::LogicalType> types;
   ReadingFile(file, [&] {
     // The strict reader goes first, because it says where a file is broken and the sniffer does not.
     duckdb::unique_ptr<duckdb::DataChunk> counts;
     session.Stream("SELECT count(nullif(COLUMNS(*), '')) FROM " + ScanSql(file.layout, {{file.path}}),
                    [&](auto row) { counts = std::move(row); });
-    types = Sniff(session, file.path, "sample_size = -1, delim = " + Literal(*file.layout.csv_delimiter)).types;
+    std::string options = CsvOptionsSql(file.layout.csv) + ", sample_size = -1";
+    if (!file.layout.date_format.empty()) options += ", dateformat = " + Literal(file.layout.date_format);
+    if (!file.layout.timestamp_format.empty())
+      options += ", timestampformat = " + Literal(file.layout.timestamp_format);
+    types = Sniff(session, file.path, file.layout.csv, options).types;
     if (types.size() != file.layout.types.size()) throw Error(sqlstate::kBadFile, "its rows do not match its header");
     for (size_t i = 0; i < types.size(); ++i) {
       if (counts->GetValue(i, 0) == 0) types[i] = duckdb::LogicalType::SQLNULL;
@@ -173,10 +221,11 @@ void ReadingFile(const SourceFile& file, const std::function<void()>& read) {
     sql::IntoKernel(read);
   } catch (const Error& error) {
     const std::string& code = error.code();
-    if (code == sqlstate::kCanceled || code == sqlstate::kOutOfMemory) throw;
+    if (code.starts_with("53") || code.starts_with("57")) throw;
     // Whatever else DuckDB's readers throw, even an internal error, comes of a file that they cannot make sense of.
     const bool is_precise = code == sqlstate::kNotSupported || code == sqlstate::kLimitExceeded ||
-                            code == sqlstate::kInvalidText || code == sqlstate::kNotNullViolation ||
+                            code == sqlstate::kInvalidText || code == sqlstate::kInvalidBinary ||
+                            code == sqlstate::kInvalidEncoding || code == sqlstate::kNotNullViolation ||
                             code == sqlstate::kUndefinedColumn || code == sqlstate::kDuplicateColumn;
     throw Error(is_precise ? code : sqlstate::kBadFile, "{}: {}", file.name, ForUser(error.what(), file));
   }

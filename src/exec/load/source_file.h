@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "exec/load/csv_file.h"
 #include "exec/load/session.h"
 #include "exec/loader.h"
 
@@ -15,26 +16,37 @@ namespace varve::exec {
 
 // Files with equal layouts can be read by one scan.
 struct SourceLayout {
-  std::optional<std::string> csv_delimiter;  // Empty for Parquet.
+  sql::CopyFormat::Kind kind = sql::CopyFormat::Kind::kParquet;  // As it arrived; the others are CSV by now.
+  CsvDialect csv;
   std::vector<std::string> names;
   std::vector<duckdb::LogicalType> types;  // All VARCHAR for CSV.
+  std::string date_format;
+  std::string timestamp_format;
 
+  bool is_parquet() const { return kind == sql::CopyFormat::Kind::kParquet; }
   bool operator==(const SourceLayout&) const = default;
 };
 
 // A user's file, ready to be read.
 struct SourceFile {
   std::string name;
-  std::filesystem::path path;  // Decompressed, if need be.
+  std::filesystem::path path;  // Of a copy, if it had to be unpacked or rewritten.
   SourceLayout layout;
+  uint64_t dropped_lines = 0;  // Those at its start that the copy lacks.
+  uint64_t values = 0;         // Of a Parquet file, whose size may be tiny beside them.
 };
 
-// Reads the files' headers and footers. The results need what this puts in `scratch_dir`.
+// Reads the files' headers and footers. `columns` is empty for a new table. The results need what this puts in
+// `scratch_dir`.
 std::vector<SourceFile> OpenSources(LoadSession& session, const std::vector<InputFile>& files,
+                                    const InputOptions& options, const std::vector<catalog::pb::Column>& columns,
                                     const std::filesystem::path& scratch_dir);
 
 // For a FROM clause: the rows of files that share `layout`, in order, as the columns c0, c1 and so on.
 std::string ScanSql(const SourceLayout& layout, std::span<const std::string> paths);
+
+// Where the user finds a row, which is counted from 1: "line 7" or "row 6".
+std::string PlaceOfRow(const SourceFile& file, uint64_t row);
 
 // The types that the file's values suggest, which is NULL for a column without any. For CSV that takes a pass over it.
 std::vector<duckdb::LogicalType> InferTypes(LoadSession& session, const SourceFile& file);

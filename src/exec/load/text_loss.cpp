@@ -98,12 +98,11 @@ bool HasOffsetFromUtc(std::string_view text) {
   return sign != std::string_view::npos && std::ranges::any_of(text.substr(sign), IsNonZeroDigit);
 }
 
-constexpr std::string_view kAmbiguousDate = "write dates as YYYY-MM-DD";
 constexpr std::string_view kFinerFraction = "part of its fraction of a second would be dropped";
 constexpr std::string_view kDroppedOffset = "its offset from UTC would be dropped; use a type with a time zone";
 
 std::string_view DateLoss(std::string_view text, const LogicalType&) {
-  if (LacksFullYear(text)) return kAmbiguousDate;
+  if (LacksFullYear(text)) return kDateAdvice;
   duckdb::idx_t end = 0;
   duckdb::date_t date;
   bool is_special = false;
@@ -113,7 +112,7 @@ std::string_view DateLoss(std::string_view text, const LogicalType&) {
 }
 
 std::string_view TimestampLoss(std::string_view text, const LogicalType& type) {
-  if (LacksFullYear(text)) return kAmbiguousDate;
+  if (LacksFullYear(text)) return kDateAdvice;
   if (HasFinerFraction(text, type)) return kFinerFraction;
   return type.id() != LogicalTypeId::TIMESTAMP_TZ && HasOffsetFromUtc(text) ? kDroppedOffset : "";
 }

@@ -6,6 +6,10 @@
 
 namespace varve::exec {
 
+inline constexpr std::string_view kDateAdvice =
+    "write dates as YYYY-MM-DD, or state their format, such as %d/%m/%Y, with --date-format and --timestamp-format "
+    "(DATEFORMAT and TIMESTAMPFORMAT in COPY)";
+
 // DuckDB's casts from text round numbers, drop times and zones, and read 01/02/24 as a day of the year 1. For a text
 // that it did cast to `type`, this says what went wrong that way; it is empty if nothing did.
 using TextLoss = std::string_view (*)(std::string_view text, const duckdb::LogicalType& type);

@@ -1,8 +1,15 @@
 #pragma once
 
 #include <duckdb.hpp>
+#include <duckdb/common/type_visitor.hpp>
 
 namespace varve::exec {
+
+// The same nesting, of VARCHARs.
+inline duckdb::LogicalType WithTextLeaves(const duckdb::LogicalType& type) {
+  return duckdb::TypeVisitor::VisitReplace(
+      type, [](const duckdb::LogicalType& part) { return part.IsNested() ? part : duckdb::LogicalType::VARCHAR; });
+}
 
 // Calls visit(leaf, count) for the first `count` rows of `vector` or, if it is nested, for each vector of scalars in
 // it, in the order of its type's fields. The leaves are flat, and may also hold values of rows that are not there.

@@ -1,5 +1,9 @@
 // Statements on tables and warehouses that DuckDB's parser lacks, or reads only to ignore parts of them.
 
+#include <duckdb/parser/keyword_helper.hpp>
+
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -86,17 +90,46 @@ OptionList ReadOldCopyOptions(TokenReader& reader) {
   return options;
 }
 
-CopyIn ParseCopy(TokenReader& reader) {
-  constexpr std::string_view kOtherCopy = "COPY other than FROM STDIN";
-  if (reader.At({"("}) || reader.At({"from", "database"})) Unsupported(kOtherCopy);
+CopyFormat ReadCopyFormat(TokenReader& reader, CopyEnd end) {
+  reader.Accept({"with"});
+  const OptionList options = reader.At({"("}) ? ReadEnclosedOptions(reader) : ReadOldCopyOptions(reader);
+  if (reader.At({"where"})) Unsupported("COPY ... WHERE");
+  return ParseCopyFormat(options, end);
+}
+
+CopyIn ParseCopyIn(TokenReader& reader) {
   CopyIn copy{.table = ReadTableName(reader)};
   if (reader.At({"("})) copy.columns = ReadEnclosedNames(reader);
-  if (!reader.AtAnyOf({"from", "to"})) reader.Fail();
-  if (!reader.Accept({"from", "stdin"})) Unsupported(kOtherCopy);
-  reader.Accept({"with"});
-  copy.options = reader.At({"("}) ? ReadEnclosedOptions(reader) : ReadOldCopyOptions(reader);
-  if (reader.At({"where"})) Unsupported("COPY ... WHERE");
+  reader.Expect({"from"});
+  if (!reader.Accept({"stdin"})) copy.location = reader.Value();
+  if (copy.location && !copy.location->starts_with("s3://")) Unsupported("COPY FROM other than STDIN and 's3://...'");
+  copy.format = ReadCopyFormat(reader, copy.location ? CopyEnd::kFromStore : CopyEnd::kFromClient);
   return copy;
+}
+
+StatementBody ParseCopy(TokenReader& reader) {
+  if (reader.At({"from", "database"})) Unsupported("COPY FROM DATABASE");
+  const TokenReader start = reader;
+  const auto text_since = [&](const TokenReader& earlier) {
+    return earlier.Rest().substr(0, earlier.Rest().size() - reader.Rest().size());
+  };
+  std::string query;
+  if (reader.At({"("})) {
+    reader.Skip();
+    query = text_since(start);
+  } else {
+    do reader.Name();
+    while (reader.Accept({"."}));
+    const std::string_view table = text_since(start);
+    std::vector<std::string> columns = reader.At({"("}) ? ReadEnclosedNames(reader) : std::vector<std::string>();
+    if (reader.At({"from"})) return ParseCopyIn(reader = start);
+    for (std::string& column : columns) column = duckdb::KeywordHelper::WriteQuoted(column, '"');
+    if (columns.empty()) columns = {"*"};
+    query = fmt::format("SELECT {} FROM {}", fmt::join(columns, ", "), table);
+  }
+  reader.Expect({"to"});
+  if (!reader.Accept({"stdout"})) Unsupported("COPY TO other than STDOUT");
+  return CopyOut{std::get<Query>(ParseByKernel(query)), ReadCopyFormat(reader, CopyEnd::kToClient)};
 }
 
 WarehouseChange ParseWarehouse(TokenReader& reader, WarehouseChange::Verb verb) {

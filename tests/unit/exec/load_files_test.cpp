@@ -21,8 +21,8 @@ class LoadFilesTest : public LoadFixture {
     return Text(ReadFile(path), name);
   }
 
-  Lines Load(const std::vector<InputFile>& inputs) {
-    files_ = loader_.WriteFiles(inputs, target_, cancel_);
+  Lines Load(const std::vector<InputFile>& inputs, const sql::CopyFormat& format = {}) {
+    files_ = loader_.WriteFiles(inputs, target_, cancel_, {format});
     return ScanAll();
   }
 
@@ -58,11 +58,44 @@ TEST_F(LoadFilesTest, KeepsTheOrderOfUnclusteredRows) {
 
 TEST_F(LoadFilesTest, ReadsCsvAsSpreadsheetsSaveIt) {
   Create("(n INT, s VARCHAR)");
-  EXPECT_EQ(Load({Text("\xEF\xBB\xBFn;s\r\n1;\"a;\"\"b\"\"\r\nc\"\r\n\r\n\"\";\"\"\r\n3;\r\n4;#'x'")}),
+  EXPECT_EQ(Load({Text("\xEF\xBB\xBFn;s\r\n1;\"a;\"\"b\"\"\r\nc\"\r\n\r\n\"\";\"\"\r\n3;\r\n4;#'x'")},
+                 {.empty_rows = sql::CopyFormat::EmptyRows::kNull}),
             (Lines{"1|a;\"b\"\r\nc", "NULL|", "3|NULL", "4|#'x'"}));
   EXPECT_EQ(Load({Text("n,s\n")}), Lines{});
   EXPECT_EQ(Load({Text("n,s")}), Lines{});
   EXPECT_TRUE(files_.empty());
+  Create("(d DATE, b BOOLEAN)");
+  EXPECT_EQ(Load({Text("d, b\n2 Jan 2026, TRUE\n\"March 4, 2026\",f\n")}),
+            (Lines{"2026-01-02|true", "2026-03-04|false"}));
+  EXPECT_TRUE(Refusal({Text("d\n02-Jan-26\n")}).contains("--date-format"));
+}
+
+TEST_F(LoadFilesTest, PassesOverTitlesEmptyRowsAndMixedLineEndings) {
+  Create("(n INT, s VARCHAR)");
+  const Lines rows = {"1|a\r\nb", "2|5\" nail"};
+  EXPECT_EQ(Load({Text("n,s\r\n1,\"a\r\nb\"\n  \r2,5\" nail\r\n")}), rows);
+  EXPECT_EQ(Load({Text("\nSales\n\n\"Jan, Feb\",\nN;S\n1;\"a\r\nb\"\n2;5\" nail")}), rows);
+  EXPECT_EQ(Refusal({Text("Sales\r\n\r\nn,s\n1,a\r\nx,b\n")}).substr(0, 33), "22P02 in.csv: line 5, column \"n\":");
+  EXPECT_TRUE(Refusal({Text("Sales\n\nn,s\n1,a\n2\n")}).contains("Line: 5"));
+  const InputFile gaps = Text("n,s\n,\n1,\n\"\",\"\"\n");
+  EXPECT_EQ(Load({gaps}, {.empty_rows = sql::CopyFormat::EmptyRows::kSkip}), Lines{"1|NULL"});
+  EXPECT_EQ(Load({gaps}, {.empty_rows = sql::CopyFormat::EmptyRows::kNull}), (Lines{"NULL|NULL", "1|NULL", "NULL|"}));
+}
+
+TEST_F(LoadFilesTest, SortsALargeLoadHoweverItsFilesOverlap) {
+  Create("(day INT, h UBIGINT)");
+  target_.table.options.add_cluster_by(1);
+  target_.table.options.add_cluster_by(2);
+  std::vector<InputFile> inputs;
+  for (const char* day : {"NULL::INT", "7", "i % 3", "2 + i % 2", "5", "6", "-1"}) {
+    const std::string rows = fmt::format("SELECT {} AS day, hash(i + {}) h FROM range(90000) r(i)", day, inputs.size());
+    Query("INSERT INTO t " + rows);
+    const size_t number = inputs.size();
+    inputs.push_back(Export(number % 3 == 0 ? rows : rows + " ORDER BY ALL", number == 5 ? "in.csv" : "in.parquet"));
+  }
+  EXPECT_TRUE(Load(inputs) == Expected("FROM t ORDER BY ALL"));
+  inputs.push_back(Text("day,h\n8,1\n8.5,1\n", "late.csv"));
+  EXPECT_TRUE(Refusal(inputs).starts_with("22P02 late.csv: line 3, column \"day\""));
 }
 
 TEST_F(LoadFilesTest, InfersTypesFromAllTheRowsOfAllTheFiles) {
@@ -138,6 +171,14 @@ TEST_F(LoadFilesTest, PointsAtTheFirstBadValue) {
   EXPECT_EQ(Refusal({Export("SELECT 1 m")}), "42703 in.parquet: the table has no column \"m\"");
 }
 
+TEST_F(LoadFilesTest, ARefusedLoadLeavesNoThreadAtWork) {
+  Create("(n INT)");
+  std::string text = "n\nx\n";
+  for (int i = 0; i < 2'000'000; ++i) text += "1234567\n";
+  const InputFile input = Text(text);
+  for (int i = 0; i < 5; ++i) EXPECT_TRUE(Refusal({input}).starts_with("22P02 in.csv: line 2"));
+}
+
 TEST_F(LoadFilesTest, LargeLoadsTakeTurnsAndSmallOnesPassThem) {
   struct StuckOnce : testing::MemoryStore {
     void PutFile(const std::string& key, const std::filesystem::path& file) override {
@@ -178,11 +219,12 @@ TEST_F(LoadFilesTest, RefusesBrokenFiles) {
   const std::vector<std::pair<InputFile, std::string>> file_and_cause = {
       {Text(""), "first line"},
       {Text("n,N\n1,2\n"), "field 2 is empty or a repeat"},
-      {Text("Sales report,\nn,s\n1,a\n"), "field 2 is empty or a repeat"},
+      {Text("Sales report,\nn,x\n1,a\n"), "field 2 is empty or a repeat"},
+      {Text("Sales report\nn,x\n1,a\n"), "title"},
       {Text("n,s\n1,a\n2\n3,c\n"), "Line: 3"},
       {Text("n,s\n1,a\n2,b,extra\n"), "Line: 3"},
       {Text("n,s\n1,\"open\n2,b\n"), "quote"},
-      {Text("n,s\n1,a\r\n2,b\n"), "end alike"},
+      {Text("n,s\n1,a\n,\n"), "line 3 has nothing but delimiters"},
       {Text("n,\"s\n1,a\n"), "line 1"},
       {Text("n,s\n1,caf\xE9\n"), "Line: 2"},
       {Text(std::string("\xFF\xFEn\0,\0s\0", 8)), "UTF-8"},
@@ -197,7 +239,7 @@ TEST_F(LoadFilesTest, RefusesBrokenFiles) {
     EXPECT_FALSE(error.contains("ignore_errors")) << error;
   }
   EXPECT_TRUE(Refusal({Text("n\n1\n", "in.xlsx")}).starts_with("0A000 in.xlsx: "));
-  EXPECT_TRUE(ErrorOf([&] { Infer({Text("Sales report\nn,s\n1,a\n")}); }).starts_with("22P04 in.csv: "));
+  EXPECT_TRUE(ErrorOf([&] { Infer({Text("Sales report\nn;s\n1;a\n")}); }).starts_with("22P04 in.csv: "));
 }
 
 }  // namespace

@@ -108,8 +108,10 @@ TEST(Parse, TablesAndWarehouses) {
 
   const auto copy = One<CopyIn>("copy t (a, b) from stdin with csv header delimiter as ';'");
   EXPECT_EQ(copy.columns.size(), 2);
-  EXPECT_EQ(copy.options, (OptionList{{"format", "csv"}, {"header", "true"}, {"delimiter", ";"}}));
-  EXPECT_EQ(One<CopyIn>("copy t from stdin (format CSV, header, delimiter ';')").options, copy.options);
+  EXPECT_TRUE(copy.format.kind == CopyFormat::Kind::kCsv && copy.format.header && copy.format.delimiter == ';');
+  EXPECT_EQ(One<CopyIn>("copy t from stdin (format CSV, header, delimiter ';')").format, copy.format);
+  EXPECT_EQ(One<CopyIn>("copy t from 's3://b/*.pq'").location, "s3://b/*.pq");
+  EXPECT_EQ(One<CopyOut>("copy (select 1) to stdout").format.delimiter, '\t');
 
   EXPECT_EQ(One<WarehouseChange>("create warehouse ETL size = 8").name, "etl");
   EXPECT_EQ(One<WarehouseChange>("alter warehouse main set min_size = 8, MAX_SIZE = 96").options,

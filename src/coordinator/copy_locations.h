@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/cancel.h"
+#include "base/files.h"
+#include "store/object_store.h"
+
+namespace varve::coordinator {
+
+// s3://BUCKET/KEY.
+struct Location {
+  // Throws 22023, also for a key with an empty, "." or ".." part, which a store might take for another key.
+  static Location Parse(std::string_view text);
+
+  // Whether `other` lies in this folder. s3://b/in holds s3://b/in/x, but not s3://b/inner.
+  bool Holds(const Location& other) const;
+  std::string ToString() const { return "s3://" + bucket + "/" + key; }
+
+  std::string bucket;
+  std::string key;
+};
+
+// The objects that users may load with COPY ... FROM 's3://...'. They are read with the cluster's own credentials.
+struct CopyLocations {
+  // Gives the local file for an object's bytes.
+  using AddFile = std::function<File(std::string name)>;
+
+  // Downloads, in parallel, the objects that `pattern` matches: * and ? stand for any characters but a slash, and **
+  // for any. Calls `add_file` in the order of their keys. Throws 42501 for a pattern outside the allowed folders, 58P01
+  // if nothing matches, and 58030 if an object changes meanwhile.
+  void Fetch(std::string_view pattern, const AddFile& add_file, const Cancellation& cancel) const;
+
+  std::vector<Location> allowed;
+  Location database;  // Never readable, even inside an allowed folder: its files hold dropped and expired rows.
+  std::function<std::shared_ptr<store::ObjectStore>(const std::string& bucket)> open_bucket;
+};
+
+}  // namespace varve::coordinator

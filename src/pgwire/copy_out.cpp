@@ -1,0 +1,141 @@
+#include "pgwire/copy_out.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/error.h"
+#include "pgwire/portal.h"
+#include "sql/pg_bytes.h"
+
+namespace varve::pgwire {
+namespace {
+
+using Kind = sql::CopyFormat::Kind;
+using sql::AppendInt;
+using sql::AppendMessage;
+
+constexpr char kCopyOutResponse = 'H';
+constexpr char kCopyData = 'd';
+constexpr char kCopyDone = 'c';
+
+// Clients take each message for one row, and a binary header to come with the first.
+class CopyData : public sql::Rows {
+ public:
+  CopyData(std::unique_ptr<sql::Rows> rows, const sql::CopyFormat& format)
+      : rows_(std::move(rows)),
+        format_(format),
+        formats_(ExpandFormats({binary() ? sql::Format::kBinary : sql::Format::kText}, rows_->columns().size())) {
+    const std::string controls = format.kind == Kind::kCsv ? std::string{format.quote, '\r', '\n'}
+                                                           : "\\" + std::string(sql::kCopyEscapedControls);
+    for (const unsigned char c : controls + *format.delimiter) special_[c] = true;
+  }
+
+  const std::vector<sql::ResultColumn>& columns() const override { return rows_->columns(); }
+
+  size_t Encode(size_t limit, std::span<const sql::Format>, std::string& out) override {
+    if (ended_) return 0;
+    data_rows_.clear();
+    const size_t count = rows_->Encode(limit, formats_, data_rows_);
+    if (!std::exchange(begun_, true)) Begin(out);
+    sql::FieldReader messages(data_rows_);
+    for (size_t row = 0; row < count; ++row) {
+      messages.Int<char>();
+      const std::string_view body = messages.Bytes(messages.Int<uint32_t>() - sizeof(uint32_t));
+      AppendData(out, [&] { binary() ? void(out += body) : AppendLine(out, body); });
+    }
+    if (count == 0) End(out);
+    return count;
+  }
+
+ private:
+  bool binary() const { return format_.kind == Kind::kBinary; }
+
+  void Begin(std::string& out) {
+    AppendMessage(out, kCopyOutResponse, [&] {
+      AppendInt<int8_t>(out, binary() ? 1 : 0);
+      AppendInt<int16_t>(out, formats_.size());
+      for (size_t i = 0; i < formats_.size(); ++i) AppendInt<int16_t>(out, binary() ? 1 : 0);
+    });
+    if (binary()) {
+      lead_ = sql::kBinaryCopySignature;
+      AppendInt<int64_t>(lead_, 0);  // No flags, and no extension.
+    }
+    if (!format_.header) return;
+    AppendData(out, [&] {
+      for (const sql::ResultColumn& column : columns()) {
+        AppendField(out, column.name);
+        out += *format_.delimiter;
+      }
+      out.back() = '\n';
+    });
+  }
+
+  void End(std::string& out) {
+    if (binary()) AppendData(out, [&] { AppendInt<int16_t>(out, -1); });
+    AppendMessage(out, kCopyDone, [] {});
+    ended_ = true;
+  }
+
+  void AppendData(std::string& out, const std::invocable auto& fill) {
+    AppendMessage(out, kCopyData, [&] {
+      out += lead_;
+      lead_.clear();
+      fill();
+    });
+  }
+
+  void AppendLine(std::string& out, std::string_view data_row) const {
+    sql::FieldReader fields(data_row);
+    for (auto left = fields.Int<uint16_t>(); left > 0; --left) {
+      const auto length = fields.Int<int32_t>();
+      length == sql::kNullLength ? void(out += format_.null) : AppendField(out, fields.Bytes(length));
+      out += left == 1 ? '\n' : *format_.delimiter;
+    }
+  }
+
+  void AppendField(std::string& out, std::string_view text) const {
+    const bool plain = std::ranges::none_of(text, [&](unsigned char c) { return special_[c]; });
+    if (format_.kind == Kind::kCsv && (!plain || text == format_.null || text == sql::kCopyEndMarker)) {
+      AppendQuoted(out, text);
+    } else if (plain) {
+      out += text;
+    } else {
+      AppendEscaped(out, text);
+    }
+  }
+
+  void AppendQuoted(std::string& out, std::string_view text) const {
+    out += format_.quote;
+    for (const char c : text) {
+      if (c == format_.quote || c == format_.escape) out += format_.escape;
+      out += c;
+    }
+    out += format_.quote;
+  }
+
+  void AppendEscaped(std::string& out, std::string_view text) const {
+    for (const char c : text) {
+      if (special_[static_cast<unsigned char>(c)]) out += '\\';
+      const size_t control = sql::kCopyEscapedControls.find(c);
+      out += control == std::string_view::npos ? c : sql::kCopyEscapeLetters[control];
+    }
+  }
+
+  const std::unique_ptr<sql::Rows> rows_;
+  const sql::CopyFormat format_;
+  const std::vector<sql::Format> formats_;
+  std::array<bool, 256> special_{};  // The bytes that a field cannot hold as they are.
+  std::string data_rows_;
+  std::string lead_;  // Goes before the next message's own data.
+  bool begun_ = false;
+  bool ended_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<sql::Rows> AsCopyData(std::unique_ptr<sql::Rows> rows, const sql::CopyFormat& format) {
+  return std::make_unique<CopyData>(std::move(rows), format);
+}
+
+}  // namespace varve::pgwire

@@ -1,0 +1,30 @@
+"""Speaks to a test's object store directly."""
+
+import hashlib
+import hmac
+import time
+import urllib.parse
+import urllib.request
+
+REGION = "us-east-1"
+TIMEOUT_S = 10
+
+
+def signed_request(method, endpoint, path, keys, *, parameters=None, body=None):
+    """`keys` holds AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. Gives the reply's body, or raises OSError."""
+    path = urllib.parse.quote(path)
+    query = urllib.parse.urlencode(sorted((parameters or {}).items()), quote_via=urllib.parse.quote)
+    moment, digest = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime()), hashlib.sha256(body or b"").hexdigest()
+    headers = {"host": urllib.parse.urlsplit(endpoint).netloc, "x-amz-content-sha256": digest, "x-amz-date": moment}
+    names, scope = ";".join(headers), f"{moment[:8]}/{REGION}/s3/aws4_request"
+    request = "\n".join([method, path, query, *(f"{k}:{v}" for k, v in headers.items()), "", names, digest])
+    claim = "\n".join(["AWS4-HMAC-SHA256", moment, scope, hashlib.sha256(request.encode()).hexdigest()])
+    key = ("AWS4" + keys["AWS_SECRET_ACCESS_KEY"]).encode()
+    for part in [*scope.split("/"), claim]:
+        key = hmac.digest(key, part.encode(), "sha256")
+    credential = f"{keys['AWS_ACCESS_KEY_ID']}/{scope}"
+    headers["authorization"] = f"AWS4-HMAC-SHA256 Credential={credential}, SignedHeaders={names}, Signature={key.hex()}"
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    signed = urllib.request.Request(f"{endpoint}{path}?{query}", body, headers, method=method)
+    with direct.open(signed, timeout=TIMEOUT_S) as reply:
+        return reply.read()
