@@ -208,7 +208,8 @@ def main() -> None:
         if "surge" in options.runs:
             surge(bench, capacity, 0)
         if "analysts" in options.runs:
-            beside_analysts(bench, capacity, options.analysts)
+            for analysts in sorted({1, options.analysts}):
+                beside_analysts(bench, capacity, analysts)
         if "surge-analysts" in options.runs:
             surge(bench, capacity, options.analysts)
         if "autoscale" in options.runs:

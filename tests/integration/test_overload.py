@@ -149,6 +149,26 @@ def test_a_paused_join_goes_on_where_it_stopped(cluster):
         assert total == sum(range(1000)) * 2 * ROWS // 1000
 
 
+def test_too_many_unread_results_end_some_of_them_and_nothing_else(make_cluster):
+    cluster = make_cluster(workers=1, worker_threads=2, coordinator_memory="1GB")
+    make_numbers(cluster)
+    with contextlib.ExitStack() as stack:
+        readers = [stack.enter_context(cluster.connect()) for _ in range(30)]
+        for db in readers:
+            db.execute("BEGIN; DECLARE c CURSOR FOR SELECT n, repeat('x', 200) || n FROM numbers")
+        sent = "SELECT sum(output_bytes) > 600e6 FROM sys.queries"
+        wait_until(lambda: cluster.sql(sent)[0][0], "more output than the coordinator keeps")
+        assert cluster.sql(SUM) == TOTAL
+
+        def skip_all(db):
+            try:
+                return db.execute("MOVE ALL IN c").statusmessage
+            except psycopg.Error as error:
+                return error.sqlstate
+
+        assert {skip_all(db) for db in readers} == {f"MOVE {ROWS}", "53200"}
+
+
 def test_process_ids_name_one_connection_in_the_cluster(cluster):
     with cluster.connect(0) as first, cluster.connect(1) as second:
         pids = [db.execute("SELECT pg_backend_pid() AS mine").fetchone()[0] for db in (first, second)]
