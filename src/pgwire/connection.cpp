@@ -209,10 +209,11 @@ void Connection::CountInput(size_t bytes) {
   if (bytes <= kUncountedInputBytes) bytes = 0;
   const size_t before = std::exchange(counted_input_bytes_, bytes);
   if (bytes == before) return;
-  if ((commons_.input_bytes += bytes - before) <= commons_.options.max_input_bytes || bytes < before) return;
+  const size_t total = commons_.input_bytes += bytes - before;
+  if (total <= commons_.options.max_input_bytes || bytes < before) return;
   const Error error(sqlstate::kOutOfMemory, "this coordinator is receiving too many long messages at once");
   Abort(error);
-  throw error;
+  throw Error(error);
 }
 
 // Returns whether everything has gone.
