@@ -1,0 +1,86 @@
+# Keeping caches warm through a resize
+
+**Problem.** Warehouses resize every few minutes. Growing by half gives a third of the files a new owner, and if each is
+read from the store again, caches never settle. The aims, for 64 to 96 workers and back at 70% of capacity: no failed
+query, store reads under 2% of the cached bytes, and p99 within 1.25 times the steady p99.
+
+Every number here was measured with `bench/elasticity`; [docs/elasticity.md](../docs/elasticity.md) has the method and the
+current figures. The machine's other 20 cores were overloaded throughout, and the same two seconds of steady traffic took
+from 1.3 to 2.2 s at worst in different runs. So trust the bytes, and take p99 as good to about a third.
+
+## Three placements through the same run
+
+Seed 1, 15 queries a second, one run each. No query failed in any.
+
+| | Modulo hashing (d6b5f44) | Rendezvous, lazy (6a4f457) | Rendezvous with handover |
+|---|---|---|---|
+| Store reads: steady at 64 | 74 MB | 75 MB | 0 |
+| Growing | 1,734 MB | 302 MB | 2.8 MB |
+| Steady at 96 | 92 MB | 35 MB | 0 |
+| Shrinking | 582 MB | 27 MB | 0 |
+| The last three, of the cached bytes | 263% | 47% | 0.4% |
+| p99: steady at 64 | 2.44 s | 2.20 s | 1.95 s |
+| Growing | 3.32 s | 3.20 s | 3.17 s |
+| Steady at 96 | 5.80 s | 4.73 s | 3.12 s |
+| Shrinking | 2.35 s | 2.57 s | 1.87 s |
+
+**Chosen:** handover, for the store reads. **p99 does not tell the three apart.** I expected the losers to show a spike,
+but with 128 to 192 threads on 12 cores a query waits about a second for CPU, and prefetching hides a 27 ms store behind
+that. Handover's gain in latency should show with fast queries on cores of their own, which was not measured.
+
+Lazy shrinking is cheap here only because the old owners still had the files from a minute before. The losers also read
+the store while steady. The likely cause, not confirmed, is that units repeated for a slow worker go to its runner-up,
+which with handover asks the owner's cache first.
+
+## The p99 aim is met only against the new size
+
+| Run | Growing, against steady at 64 | At 96 | Shrinking, against steady at 64 |
+|---|---|---|---|
+| 10 s phases, thieves keeping copies on disk, while a stray process stalled the machine | 3.36 | 2.45 | 1.39 |
+| The same again | 1.98 | 0.60 | 1.11 |
+| 12 s phases, the same design | 1.79 | 0.92 | 1.19 |
+| 20 s phases, as shipped, seed 1 | 1.63 | 1.02 | 0.96 |
+| Seed 2 | 1.41 | 1.10 | 0.83 |
+
+My first guess was that starting 32 processes caused the growing phase's p99. But the slowest queries come 4 to 16 s after
+the resize, at the same bursts as in the steady phase at 96. Capacity was 25.4 queries a second with 64 workers and 21.2
+with 96: a 90-day query touches nearly every worker, and each builds its 100,000-row join again. Sharing join tables
+between queries should close that gap; moving caches cannot.
+
+## Hot files needed nothing new, but stealing needed a bound
+
+I had planned to place a busy file on its next-ranked owners. Measured first, stealing with reads through the owner
+already gave 93 to 105% of the even throughput with 90% of queries on one file (four runs), against an aim of 70%. So
+that was not built.
+
+The measurement showed another problem. Every thief kept what it stole, and under load everyone steals everything in time:
+
+| 64 workers, closed loop | Cached on disk | Queries a second |
+|---|---|---|
+| Stealing off | 567 MB | 30.7, and later 27.9 |
+| Stealing on, after 7 s | 3,161 MB | 21.4 |
+| After 14 s | 4,181 MB | 22.4 |
+
+Now only a file's runner-up keeps stolen chunks on disk, where they also serve a failover, and other thieves keep them in
+memory. The resize run's caches went from 4,718 to 756 MB. Beside full scans, the hot set went from filling all 430 MB to
+377 MB, and the hit rate from 96.9 to 97.2%. The lost quarter of throughput was not addressed: a thief that shares
+saturated cores with its victim only adds work, and workers cannot see that yet.
+
+## Smaller choices, reasoned and not measured
+
+- **Workers run the handover, from the roster.** A coordinator could direct it, but there are several and none is in charge.
+- **A newcomer pulls, and a leaver pushes.** Each is the one that must know when it is done.
+- **A newcomer pulls only hot entries.** Otherwise a large, mostly cold cache would always hold it back for the full 30 s,
+  just when it is needed. The old owner stays and serves misses. A leaver's cache is deleted, so it offers everything.
+- **The old owner is remembered, not computed.** After growing by half, a file's runner-up is another newcomer one time
+  in three.
+- **A parsed footer counts as a use of its cache entry.** Workers parse a footer once, so it looked cold and was left
+  behind; a test that expects no peer reads after a resize found 9 KB of them.
+
+## Found on the way
+
+- Warm writes made a fault test fail, and it was right: a batch's size left out its last chunk, which with wide rows is
+  hundreds of MB, so a scan ran far past its window. Slow, cold reads had been ending batches early.
+- The same warmth would let a cached copy hide a file that was collected too soon, so that test now empties the caches.
+- With 54 MB of cache a worker, two full scans of 4.3 GB read 14 GB from the store. Probably the 32 row groups that a
+  scan prefetches do not fit, and are evicted unread. Caches of the default size are far larger than that.
