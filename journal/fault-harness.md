@@ -1,0 +1,83 @@
+# The fault harness
+
+All figures were measured on a 32-core virtual machine that was busy with other work, at load averages of 30 to 110.
+
+## How a read is judged
+
+A write whose connection broke may have committed, and nobody knows its version.
+
+| Option | Verdict |
+|---|---|
+| Take the order of commits from `sys.history` | The server would vouch for itself |
+| Give every write a `request_id`, and repeat it until its version is known | Leaves plain writes untested, and a first commit that is forgotten |
+| Search for a serial order, as general checkers do | Needless: versions already give the order |
+| **Let reads narrow down each unknown write's version, then pair writes with unclaimed versions** | Chosen |
+
+Versions have no gaps, so a write that commits twice, or after a plain error, leaves a version that nobody can claim, even
+if a TRUNCATE removes its rows before anyone reads them. `sys.history` is checked against the record, and trusted only
+for timestamps.
+
+Hosts are network namespaces around one router, and a cut is a blackhole rule. A relay would have needed to know every
+worker's port, and would have acknowledged packets that a real cut drops.
+
+## Failures of Varve
+
+None was a wrong answer or a lost write.
+
+| Found by | Failure | Cause and fix |
+|---|---|---|
+| The first run | `SET as_of` to a moment ago gave `22023` | The time meant a commit that was under way when the statement took its snapshot. The session no longer compares the two |
+| ThreadSanitizer | Lock-order inversion in the worker | Fragments were closed under the scan queue's lock, which a turn takes while it holds DuckDB's. Scan threads now close them unlocked |
+| A full cache disk just after a restart | Workers exited as they started | They could not write their address into the lock file, which is now a warning. The fault now always restarts a worker |
+| The first 30-minute run | Reads by time waited 10 s and got `57P03` while a majority's clocks were a minute behind | The log's time stood still, and a time under 1 s past it looked near for ever. It is now `22023` after 1 s |
+
+The checker did not catch the first: it excused `22023` for any time past the newest version seen. I noticed it among the
+error messages. With the rule tightened, the old binary broke it 11 times in one run.
+
+A worker still cannot start if its disk is too full to make a folder. Its supervisor keeps trying. The harness fills a
+tmpfs, where that does not happen.
+
+## Can it fail?
+
+I built Varve with one safety rule removed at a time, and ran the short runs on it, once each.
+
+| Removed | First harness | After the changes below |
+|---|---|---|
+| Pins in a lease's report | Caught: `available` | |
+| The `request_id` check | Caught: `exactly once`, `exact` | |
+| The horizon check | Caught: `expiry` | |
+| The store's fsync, with `--power-loss` | Caught: the store cannot load its objects | |
+| The ledger's check for overlap | **Missed** | Caught: `exact`, 4 times |
+| Reading from a majority | **Missed** | Caught: `monotonic`, 16 times |
+| Reporting an unknown outcome as `40003` | **Missed** | **Missed** |
+
+I had guessed that random pauses would exercise the ledger, and about 20 queries a run did have reissued files. But they
+ended milliseconds later, long before the paused worker woke. Workers now stutter, waking just after the 400 ms at which
+their work is reissued.
+
+Clients chose a coordinator for each operation. So when one was stranded, all of them soon waited on it, and nothing was
+committed that it could miss. Most clients now have a home, and the stranded replica is cut off from the other coordinator
+too, which had kept it fresh.
+
+For the last row I made the store's pause outlast a commit's 10 s. Seven commits were then mislabelled, but none of them
+landed, so the record showed no breach. The simulator catches that removal.
+
+## Runs that failed for other reasons
+
+| Run | Cause | What changed |
+|---|---|---|
+| Two replicas "crashed" with status 0 | They were paused, in the harness's process group, when its shell ended, and got SIGHUP | Nodes get sessions of their own |
+| A harmless run: three commits got `40003` after 57 s | An unrelated process used up the memory, and the whole machine stood still | Nothing |
+| The first start of the long run, stopped after 2 minutes: over 1,600 breaches | The machine's disk filled, clients could not write the record, and the one that notes timestamps died | Nothing |
+| Its second start, stopped after 7 minutes: one late expiry, four failed operations | The machine stood still again, for 70 s | The harness notes a stall of its own process of over 3 s as a disruptive fault |
+| The 30-minute run: a connection lost in a calm stretch | It had been idle since its coordinator was killed | A connection that fails at its first statement is excused by a fault since its last use |
+| ThreadSanitizer: a race on an error's message | Copies of `std::runtime_error` share it, and the uninstrumented libstdc++ counts the references | That one free is filtered. AddressSanitizer would still see a real use after it |
+
+ThreadSanitizer's own suppressions match any frame of a stack. One for DuckDB would hide races in every scan callback, so
+the harness filters reports by who made the two accesses.
+
+## Separate hosts
+
+The long run was meant for separate machines, but none could be had in three tries. What stood in for them: namespaces,
+an ext4 image that is shut down without a flush (a file written without fsync is gone afterwards), and libfaketime. That
+leaves out real networks, separate kernels, and power loss on any disk but the store's.
