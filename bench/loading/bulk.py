@@ -20,9 +20,11 @@ from bench.varve_cluster import new_cluster, private_bytes
 INPUTS = {
     "ordered": None,
     "daily": "FROM '{day}' ORDER BY sold_at",
-    "mixed": "SELECT * REPLACE (DATE '2025-01-01' + (hash(sale_id) % {days})::INT AS sale_date) FROM '{day}' ORDER BY sold_at",
+    "mixed": """SELECT * REPLACE (DATE '2025-01-01' + (hash(sale_id) % {days})::INT AS sale_date)
+                FROM '{day}' ORDER BY sold_at""",
 }
 CHECKSUM = "SELECT count(*), bit_xor(hash(COLUMNS(*))) FROM {}"
+LOADS_SHARE = 3 / 8  # Of a coordinator's memory.
 SAMPLE_PERIOD_S = 0.1
 
 
@@ -59,7 +61,7 @@ def measure(work: Callable[[], object], main: psutil.Process, everyone: list[psu
 
 def run_varve(files: list[Path], cores: list[int], memory_gb: int) -> str:
     paths = [str(file) for file in files]
-    with new_cluster(None, cores, coordinator_memory=f"{2 * memory_gb}GB") as cluster:
+    with new_cluster(None, cores, coordinator_memory=f"{memory_gb * 1024 / LOADS_SHARE:.0f}MB") as cluster:
         columns = duckdb.execute("DESCRIBE FROM read_parquet($1)", [paths[0]]).fetchall()
         definition = ", ".join(f"{name} {type_}" for name, type_, *_ in columns)
         cluster.sql(f"CREATE TABLE sales ({definition}) WITH (cluster_by = '{SORT_ORDER}')")

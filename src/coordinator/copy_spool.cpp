@@ -26,8 +26,8 @@ std::string Fingerprint(const std::filesystem::path& path) {
 }  // namespace
 
 CopySpool::CopySpool(const sql::CopyIn& statement, const std::map<std::string, std::string>& settings,
-                     const std::filesystem::path& scratch_dir)
-    : dir_(scratch_dir), location_(statement.location), options_{statement.format, statement.columns} {
+                     ScratchPool& folders)
+    : dir_(folders), location_(statement.location), options_{statement.format, statement.columns} {
   if (const auto zone = settings.find(sql::kTimeZoneSetting); zone != settings.end()) options_.time_zone = zone->second;
 }
 

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <filesystem>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "base/files.h"
+#include "base/scratch_pool.h"
 #include "coordinator/copy_locations.h"
 #include "exec/loader.h"
 #include "pgwire/backend.h"
@@ -19,8 +18,7 @@ class CopySpool {
  public:
   static constexpr size_t kMostFiles = 100'000;
 
-  CopySpool(const sql::CopyIn& statement, const std::map<std::string, std::string>& settings,
-            const std::filesystem::path& scratch_dir);
+  CopySpool(const sql::CopyIn& statement, const std::map<std::string, std::string>& settings, ScratchPool& folders);
 
   // Reads the client's data to its end or, if the statement names a location, what is there.
   void Fill(const pgwire::CopySource& source, const CopyLocations& locations, const Cancellation& cancel);
@@ -35,7 +33,7 @@ class CopySpool {
   void ReadBundle(const pgwire::CopySource& source);
   File AddFile(std::string name);
 
-  ScratchDir dir_;
+  ScratchPool::Loan dir_;
   const std::optional<std::string> location_;
   exec::InputOptions options_;
   std::vector<exec::InputFile> files_;

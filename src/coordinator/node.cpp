@@ -31,8 +31,7 @@ struct Node::State : pgwire::Backend {
         queries(admission,
                 {kStatementThreads - kReserveThreads, std::max(options.memory_bytes / 4, kLeastUnreadBytes)}),
         cluster(options.name, options.secret, queries, meta),
-        services{
-            meta, engine, loader, dispatcher, queries, cluster, signals, scratch / "copy", options.copy_locations} {}
+        services{meta, engine, loader, dispatcher, queries, cluster, signals, spool_folders, options.copy_locations} {}
 
   // Sessions end first, since their scans need the loop.
   ~State() override {
@@ -67,6 +66,7 @@ struct Node::State : pgwire::Backend {
   }
 
   const std::filesystem::path scratch;
+  ScratchPool spool_folders{scratch / "copy"};
   const std::string verifier;
   Admission admission;
   net::EventLoop loop;

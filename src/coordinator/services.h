@@ -1,7 +1,6 @@
 #pragma once
 
-#include <filesystem>
-
+#include "base/scratch_pool.h"
 #include "coordinator/cluster_view.h"
 #include "coordinator/copy_locations.h"
 #include "coordinator/query_log.h"
@@ -22,7 +21,7 @@ struct Services {
   QueryLog& queries;
   ClusterView& cluster;
   Signals& signals;
-  std::filesystem::path spool_dir;
+  ScratchPool& spool_folders;
   CopyLocations copy_locations;
 };
 

@@ -215,7 +215,7 @@ Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementW
   if (settings().read_only()) throw Error(sqlstate::kReadOnly, "cannot write in a read-only transaction");
   std::optional<CopySpool> spool;
   if (const auto* copy = std::get_if<sql::CopyIn>(&call.statement.body)) {
-    spool.emplace(*copy, settings().all(), services_.spool_dir);
+    spool.emplace(*copy, settings().all(), services_.spool_folders);
     spool->Fill(*call.copy, services_.copy_locations, *call.run->cancel());
   }
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "base/files.h"
+#include "base/scratch_pool.h"
 #include "exec/load/column_match.h"
 #include "exec/load/cursor_scan.h"
 #include "exec/load/exact_cast.h"
@@ -56,7 +56,7 @@ struct Loader::State {
   template <typename Work>
   auto Run(const Cancellation& cancel, const Work& work) {
     try {
-      const ScratchDir dir(scratch.path());
+      const ScratchPool::Loan dir(folders);
       LoadSession session(database, read_ahead_bytes, cancel);
       return work(session, dir.path());
     } catch (...) {
@@ -84,6 +84,7 @@ struct Loader::State {
   }
 
   ScratchDir scratch;
+  ScratchPool folders{scratch.path()};
   duckdb::DuckDB database;
   WriteResources resources;
   const uint64_t read_ahead_bytes;

@@ -80,8 +80,9 @@ def test_rows_of_psycopg_go_in_and_come_out_unchanged(db, options):
     "query",
     [
         "SELECT unnest(%(texts)s::VARCHAR[]) AS s UNION ALL SELECT NULL",
-        """SELECT s, [s, NULL] l, {a: s, b: [1.5]} r, MAP {s: [[1]]} m, encode(s) b, to_json(s) j, DATE '0044-03-15 (BC)' d,
-                  INTERVAL '-1 month 2 days -3 seconds' i, [1, 2]::INT[2] a, TIMESTAMPTZ '1900-01-01 00:00:00+00' z
+        """SELECT s, [s, NULL] l, {a: s, b: [1.5]} r, MAP {s: [[1]]} m, encode(s) b, to_json(s) j,
+                  DATE '0044-03-15 (BC)' d, INTERVAL '-1 month 2 days -3 seconds' i, [1, 2]::INT[2] a,
+                  TIMESTAMPTZ '1900-01-01 00:00:00+00' z
            FROM (SELECT unnest(%(texts)s::VARCHAR[]) AS s) UNION ALL BY NAME SELECT NULL AS s""",
     ],
     ids=["one column", "nested"],
@@ -175,7 +176,7 @@ def test_output_that_fails_half_way_ends_in_the_error(db):
 def test_output_waits_for_its_reader(cluster, db):
     endless = "COPY (FROM range(1000000000000)) TO STDOUT"
     [coordinator] = [process for process in cluster.processes() if process.cmdline()[1] == "coordinator"]
-    with pytest.raises(psycopg.errors.QueryCanceled), db.cursor().copy(endless) as copy:  # noqa: PT012
+    with pytest.raises(psycopg.errors.QueryCanceled), db.cursor().copy(endless) as copy:
         assert bytes(copy.read()) == b"0\n"
         before = coordinator.memory_info().rss
         time.sleep(2)

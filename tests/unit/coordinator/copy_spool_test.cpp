@@ -14,9 +14,9 @@ std::unique_ptr<CopySpool> Spool(std::string stream, size_t message_bytes) {
     stream.erase(0, message_bytes);
     return message;
   };
-  auto spool =
-      std::make_unique<CopySpool>(sql::CopyIn{.format = {.kind = sql::CopyFormat::Kind::kBundle}},
-                                  std::map<std::string, std::string>(), std::filesystem::temp_directory_path());
+  static ScratchPool folders(std::filesystem::temp_directory_path());
+  auto spool = std::make_unique<CopySpool>(sql::CopyIn{.format = {.kind = sql::CopyFormat::Kind::kBundle}},
+                                           std::map<std::string, std::string>(), folders);
   spool->Fill(source, {}, Cancellation());
   return spool;
 }
