@@ -43,6 +43,8 @@ class FileIndex {
   std::vector<FileId> Collect(const KeptVersions& kept, Version end, size_t limit);
 
   bool empty() const { return !root_; }
+  // Unless it is empty.
+  const IndexNode& root() const { return *root_; }
   std::vector<LiveFile> Prune(const Predicate& predicate, Version at) const;
   std::vector<IndexedFile> LiveAt(Version at) const;
   // The files that a version in (after, through] added or removed, and that may hold a matching row.

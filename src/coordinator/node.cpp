@@ -1,10 +1,11 @@
 #include "coordinator/node.h"
 
 #include "coordinator/admission/load_monitor.h"
-#include "coordinator/scan/owner_warmer.h"
+#include "coordinator/change/compactor.h"
 #include "coordinator/session.h"
 #include "pgwire/server.h"
 #include "placement/new_member.h"
+#include "worker/handover/owner_warmer.h"
 
 namespace varve::coordinator {
 
@@ -25,18 +26,20 @@ struct Node::State : pgwire::Backend {
         engine({scratch / "query", options.memory_bytes / 8 * 3}),
         warmer(options.secret),
         loader({scratch / "load", options.memory_bytes / 8 * 3, options.load_threads,
-                std::bind_front(&OwnerWarmer::Warm, &warmer)},
+                std::bind_front(&worker::OwnerWarmer::Warm, &warmer)},
                store),
         dispatcher(loop, options.secret),
         queries(admission,
                 {kStatementThreads - kReserveThreads, std::max(options.memory_bytes / 4, kLeastUnreadBytes)}),
         cluster(options.name, options.secret, queries, meta),
-        services{meta, engine, loader, dispatcher, queries, cluster, signals, spool_folders, options.copy_locations} {}
+        services{meta,    engine,  loader,     dispatcher,    queries,
+                 cluster, signals, file_names, spool_folders, options.copy_locations} {}
 
   // Sessions end first, since their scans need the loop.
   ~State() override {
     signals.SetClients(nullptr);
     clients.reset();
+    compactor.reset();
     loop.Stop();
   }
 
@@ -72,19 +75,21 @@ struct Node::State : pgwire::Backend {
   net::EventLoop loop;
   meta::Client meta;
   sql::Engine engine;
-  OwnerWarmer warmer;
+  worker::OwnerWarmer warmer;
   exec::Loader loader;
   Dispatcher dispatcher;
   QueryLog queries;
   ClusterView cluster;
   Signals signals{cluster};
   LoadMonitor monitor{admission, cluster, meta};
+  FileNames file_names;
   const Services services;
 
   placement::pb::Member self;
   std::atomic<uint32_t> current_pid_prefix = 0;
   std::optional<net::Server> server;
   std::optional<placement::DirectoryClient> directory;
+  std::optional<Compactor> compactor;
   std::optional<pgwire::Server> clients;
 };
 
@@ -104,6 +109,8 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
                           });
   state.self = placement::NewMember(placement::pb::Member::COORDINATOR, options.name, state.server->address(),
                                     options.advertised_host);
+  state.file_names.Serve(*state.server, state.self.address());
+  state.compactor.emplace(state.services, options.name);
   state.AnnounceIfChanged();
   state.loop.Every(QueryLog::kSweepPeriod, [&state] {
     state.queries.Sweep();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/scratch_pool.h"
+#include "coordinator/change/file_names.h"
 #include "coordinator/cluster_view.h"
 #include "coordinator/copy_locations.h"
 #include "coordinator/query_log.h"
@@ -21,6 +22,7 @@ struct Services {
   QueryLog& queries;
   ClusterView& cluster;
   Signals& signals;
+  FileNames& file_names;
   ScratchPool& spool_folders;
   CopyLocations copy_locations;
 };

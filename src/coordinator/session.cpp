@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "base/text.h"
+#include "coordinator/change/compaction.h"
 #include "coordinator/definition_writer.h"
 #include "coordinator/option_values.h"
 #include "coordinator/system_tables.h"
@@ -19,6 +20,8 @@ constexpr const char* kVersionParameter = "varve.version";
 constexpr const char* kPlanColumn = "QUERY PLAN";
 // A statement that is its own transaction starts over after a conflict, this many times at most.
 constexpr int kMostRestarts = 8;
+// One that changes rows only catches up on what is new, so it can afford more.
+constexpr int kMostCatchUps = 100;
 
 // The query whose parameters are the statement's.
 const sql::Query* QueryOf(const sql::Statement& statement) {
@@ -27,6 +30,7 @@ const sql::Query* QueryOf(const sql::Statement& statement) {
           [](const sql::Query& query) { return &query; }, [](const sql::Explain& explain) { return &explain.query; },
           [](const sql::DeclareCursor& declare) { return &declare.query; },
           [](const sql::CopyOut& copy) { return &copy.query; }, [](const sql::Insert& insert) { return &insert.rows; },
+          [](const sql::Change& change) { return &change.rows; },
           [](const sql::CreateTable& create) { return create.as ? &*create.as : nullptr; },
           [](const sql::Definition& definition) { return definition.query(); }, [](const auto&) { return nullptr; }},
       statement.body);
@@ -210,9 +214,25 @@ Outcome Session::Run(const sql::DiscardAll&, const Call& call) {
   return {"DISCARD ALL"};
 }
 
+Outcome Session::Run(const sql::Optimize& optimize, const Call& call) {
+  RefuseIfReadOnly();
+  if (status_ != TransactionStatus::kIdle || transaction_) {
+    throw Error(sqlstate::kActiveTransaction, "OPTIMIZE cannot run inside a transaction");
+  }
+  Transaction& lookup = OpenTransaction(*call.run, meta::PinScope::kTablesRead);
+  lookup.set_search_path(sql::ParseSearchPath(settings().Show(sql::kSearchPathSetting)));
+  const catalog::TableName table = lookup.Require(optimize.table).name;
+  const auto exchange = Context(call.run).exchange;
+  transaction_.reset();
+  const size_t at_once = RewritesAtOnce(services_, settings().warehouse());
+  Compaction compaction{services_, *exchange, *call.run->cancel(), Effort::kComplete, at_once, user_};
+  compaction.Complete(table, call.run->id());
+  NoteVersion(compaction.newest_version, *call.run);
+  return {"OPTIMIZE"};
+}
+
 Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementWriter&)>& stage) {
-  if (settings().as_of()) throw Error(sqlstate::kReadOnly, "cannot write while as_of is set; RESET as_of first");
-  if (settings().read_only()) throw Error(sqlstate::kReadOnly, "cannot write in a read-only transaction");
+  RefuseIfReadOnly();
   std::optional<CopySpool> spool;
   if (const auto* copy = std::get_if<sql::CopyIn>(&call.statement.body)) {
     spool.emplace(*copy, settings().all(), services_.spool_folders);
@@ -221,17 +241,18 @@ Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementW
 
   const bool commits = call.last && status_ == TransactionStatus::kIdle;
   const bool alone = commits && !transaction_;
+  const meta::PinScope scope = alone ? meta::PinScope::kTablesRead : meta::PinScope::kAllTables;
+  const int most_restarts = std::holds_alternative<sql::Change>(call.statement.body) ? kMostCatchUps : kMostRestarts;
+  Transaction& transaction = OpenTransaction(*call.run, scope);
+  transaction.set_search_path(sql::ParseSearchPath(settings().Show(sql::kSearchPathSetting)));
+  transaction.NoteRequest(RequestContent(call.statement, call.parameters, spool));
+  const WriteTools tools{services_, call.parameters, [&] { return Context(call.run); }, settings().warehouse()};
+  RowChange change(tools);
   for (int restarts = 0;; ++restarts) {
-    Transaction& transaction =
-        OpenTransaction(*call.run, alone ? meta::PinScope::kTablesRead : meta::PinScope::kAllTables);
-    transaction.set_search_path(sql::ParseSearchPath(settings().Show(sql::kSearchPathSetting)));
-    transaction.NoteRequest(RequestContent(call.statement, call.parameters, spool));
     uint64_t rows = 0;
     // A request that is known to have committed is only compared: its tables may have changed in any way since.
     if (request_id_.empty() || !transaction.snapshot()->FindRequest(request_id_)) {
-      const auto start_query = [&](const sql::Query& query) { return StartQuery(query, call); };
-      StatementWriter writer(transaction, services_.loader, start_query, spool ? &*spool : nullptr,
-                             *call.run->cancel());
+      StatementWriter writer(transaction, tools, change, spool ? &*spool : nullptr, *call.run->cancel());
       rows = stage(writer);
     }
     try {
@@ -240,10 +261,15 @@ Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementW
     } catch (const Error& error) {
       const bool lost_a_race = error.code() == sqlstate::kWriteConflict || error.code() == sqlstate::kDuplicateTable ||
                                error.code() == sqlstate::kUndefinedTable || error.code() == sqlstate::kDuplicateSchema;
-      if (!alone || !lost_a_race || restarts == kMostRestarts) throw;
-      transaction_.reset();
+      if (!alone || !lost_a_race || restarts == most_restarts) throw;
+      transaction.Rebase(services_.meta.Pin(call.run->id(), scope, *call.run->cancel()));
     }
   }
+}
+
+void Session::RefuseIfReadOnly() const {
+  if (settings().as_of()) throw Error(sqlstate::kReadOnly, "cannot write while as_of is set; RESET as_of first");
+  if (settings().read_only()) throw Error(sqlstate::kReadOnly, "cannot write in a read-only transaction");
 }
 
 void Session::RefuseIfFailed(const sql::Statement& statement) const {

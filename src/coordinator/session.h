@@ -46,8 +46,10 @@ class Session : public pgwire::Session {
   pgwire::Outcome Run(const sql::Commit& commit, const Call& call);
   pgwire::Outcome Run(const sql::Rollback& rollback, const Call& call);
   pgwire::Outcome Run(const sql::DiscardAll& discard, const Call& call);
+  pgwire::Outcome Run(const sql::Optimize& optimize, const Call& call);
   pgwire::Outcome Write(const Call& call, const std::function<uint64_t(StatementWriter&)>& stage);
 
+  void RefuseIfReadOnly() const;
   void RefuseIfFailed(const sql::Statement& statement) const;
   std::optional<std::string> Resolve(const std::string& setting, const std::optional<std::string>& value,
                                      QueryRun& run);

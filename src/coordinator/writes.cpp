@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "base/text.h"
+#include "coordinator/change/insertion.h"
 #include "coordinator/operations.h"
 #include "coordinator/option_values.h"
 #include "coordinator/table_options.h"
@@ -33,9 +34,14 @@ const char* Label(Verb verb) {
 
 }  // namespace
 
-StatementWriter::StatementWriter(Transaction& transaction, exec::Loader& loader, RunQuery run_query,
+StatementWriter::StatementWriter(Transaction& transaction, const WriteTools& tools, RowChange& change,
                                  const CopySpool* spool, const Cancellation& cancel)
-    : transaction_(transaction), loader_(loader), run_query_(std::move(run_query)), spool_(spool), cancel_(cancel) {}
+    : transaction_(transaction),
+      loader_(tools.services.loader),
+      tools_(tools),
+      change_(change),
+      spool_(spool),
+      cancel_(cancel) {}
 
 uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   std::vector<Operation> operations;
@@ -46,11 +52,12 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
       throw Error(sqlstate::kDuplicateTable, "table \"{}\" already exists", existing->name.name);
     operations.push_back(Drop(Require(name)));
   }
-  const std::unique_ptr<sql::Cursor> rows = statement.as ? run_query_(*statement.as) : nullptr;
-  TableDefinition table{.name = name, .columns = rows ? rows->TableColumns() : statement.columns};
+  std::optional<Insertion> rows;
+  if (statement.as) rows.emplace(tools_, transaction_, *statement.as, nullptr);
+  TableDefinition table{.name = name, .columns = rows ? rows->columns() : statement.columns};
   table.options = ParseTableOptions(statement.options, table.columns).options();
   operations.push_back(Create(table));
-  const auto files = rows ? loader_.WriteRows(*rows, Target(table), cancel_) : std::vector<NewFile>();
+  const auto files = rows ? rows->Write(table) : std::vector<NewFile>();
   if (!files.empty()) operations.push_back(Append(table, "INSERT", files));
   transaction_.Stage(std::move(operations));
   return CountRows(files);
@@ -70,9 +77,14 @@ uint64_t StatementWriter::Stage(const sql::Truncate& statement) {
 
 uint64_t StatementWriter::Stage(const sql::Insert& statement) {
   const TableDefinition table = Require(statement.table);
-  const auto files = loader_.WriteRows(*run_query_(statement.rows), Target(table), cancel_);
+  const auto files = Insertion(tools_, transaction_, statement.rows, transaction_.Find(table.name)).Write(table);
   transaction_.Stage({Append(table, "INSERT", files)});
   return CountRows(files);
+}
+
+uint64_t StatementWriter::Stage(const sql::Change& statement) {
+  Require(statement.table);
+  return change_.Stage(statement, transaction_);
 }
 
 uint64_t StatementWriter::Stage(const sql::SetTableOptions& statement) {
@@ -136,6 +148,7 @@ std::string WriteTag(const sql::Statement& statement, uint64_t rows) {
           [](const sql::DropTable&) { return "DROP TABLE"; },
           [](const sql::Truncate&) { return "TRUNCATE TABLE"; },
           [&](const sql::Insert&) { return fmt::format("INSERT 0 {}", rows); },
+          [&](const sql::Change& change) { return fmt::format("{} {}", change.verb, rows); },
           [&](const sql::CopyIn&) { return fmt::format("COPY {}", rows); },
           [](const sql::WarehouseChange& change) { return Label(change.verb); },
           [](const sql::Definition& definition) { return definition.tag; },

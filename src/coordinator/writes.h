@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "coordinator/change/row_change.h"
 #include "coordinator/copy_spool.h"
 #include "coordinator/transaction.h"
 #include "exec/loader.h"
@@ -15,16 +16,15 @@ namespace varve::coordinator {
 // Each Stage returns the number of rows written.
 class StatementWriter {
  public:
-  using RunQuery = std::function<std::unique_ptr<sql::Cursor>(const sql::Query&)>;
-
   // `spool` is for COPY only.
-  StatementWriter(Transaction& transaction, exec::Loader& loader, RunQuery run_query, const CopySpool* spool,
+  StatementWriter(Transaction& transaction, const WriteTools& tools, RowChange& change, const CopySpool* spool,
                   const Cancellation& cancel);
 
   uint64_t Stage(const sql::CreateTable& statement);
   uint64_t Stage(const sql::DropTable& statement);
   uint64_t Stage(const sql::Truncate& statement);
   uint64_t Stage(const sql::Insert& statement);
+  uint64_t Stage(const sql::Change& statement);
   uint64_t Stage(const sql::SetTableOptions& statement);
   uint64_t Stage(const sql::CopyIn& statement);
   uint64_t Stage(const sql::WarehouseChange& statement);
@@ -36,7 +36,8 @@ class StatementWriter {
 
   Transaction& transaction_;
   exec::Loader& loader_;
-  const RunQuery run_query_;
+  const WriteTools& tools_;
+  RowChange& change_;
   const CopySpool* const spool_;
   const Cancellation& cancel_;
 };

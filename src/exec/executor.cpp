@@ -12,6 +12,7 @@
 
 #include "exec/file_scanner.h"
 #include "exec/fragment/runner.h"
+#include "exec/write/fragment_writer.h"
 #include "sql/kernel.h"
 #include "sql/split/fragment_plan.h"
 
@@ -26,12 +27,12 @@ constexpr uint64_t kMaxRunGrowth = 4;
 
 class Fragment : public OpenFragment {
  public:
-  Fragment(duckdb::DatabaseInstance& database, FileScanner& scanner, const std::string& plan,
+  Fragment(duckdb::DatabaseInstance& database, FileScanner& scanner, sql::pb::FragmentPlan plan,
            std::shared_ptr<cache::ReadContext> reads)
       : database_(database),
         scanner_(scanner),
         reads_(std::move(reads)),
-        plan_(sql::ParsePlan(plan)),
+        plan_(std::move(plan)),
         builder_(NewRunner(nullptr)),
         idle_{builder_} {
     builder_->PrefetchJoins();
@@ -125,13 +126,16 @@ std::unique_ptr<duckdb::DBConfig> WorkerConfig(const ExecutorOptions& options) {
 
 struct Executor::State {
   State(const ExecutorOptions& options, cache::ChunkReader& reader)
-      : database(nullptr, WorkerConfig(options).get()), scanner(*database.instance, reader) {
+      : database(nullptr, WorkerConfig(options).get()),
+        scanner(*database.instance, reader),
+        writer(options.writes, *database.instance, scanner) {
     VARVE_CHECK(!duckdb::BufferManager::GetBufferManager(*database.instance).HasTemporaryDirectory());
     duckdb::ExtensionLoader(*database.instance, "varve").RegisterFunction(TableReaderFunction());
   }
 
   duckdb::DuckDB database;
   FileScanner scanner;
+  FragmentWriter writer;
 };
 
 Executor::Executor(ExecutorOptions options, cache::ChunkReader& reader)
@@ -140,8 +144,25 @@ Executor::Executor(ExecutorOptions options, cache::ChunkReader& reader)
 Executor::~Executor() = default;
 
 std::shared_ptr<OpenFragment> Executor::Open(const std::string& plan, std::shared_ptr<cache::ReadContext> reads) {
-  return sql::IntoKernel(
-      [&] { return std::make_shared<Fragment>(*state_->database.instance, state_->scanner, plan, std::move(reads)); });
+  return sql::IntoKernel([&] {
+    sql::pb::FragmentPlan parsed = sql::ParsePlan(plan);
+    const bool writes = parsed.has_write();
+    pb::WritePlan write;
+    if (!write.ParseFromString(parsed.write())) throw Error(sqlstate::kCorrupt, "a fragment's plan is damaged");
+    std::shared_ptr<OpenFragment> rows;
+    if (write.inputs().empty()) {
+      rows = std::make_shared<Fragment>(*state_->database.instance, state_->scanner, std::move(parsed), reads);
+    }
+    return writes ? state_->writer.Open(std::move(write), std::move(rows), std::move(reads)) : rows;
+  });
+}
+
+// Two messages in a row are read as one with the fields of both.
+std::string WithWriting(std::string plan, const pb::WritePlan& write) {
+  sql::pb::FragmentPlan more;
+  more.set_format(sql::PlanFormat());
+  more.set_write(write.SerializeAsString());
+  return std::move(plan) + more.SerializeAsString();
 }
 
 }  // namespace varve::exec

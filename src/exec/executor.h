@@ -2,11 +2,14 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 
 #include "cache/chunk_reader.h"
+#include "exec/loader.h"
 #include "exec/unit.h"
+#include "exec/write/write_plan.pb.h"
 
 namespace varve::exec {
 
@@ -23,9 +26,20 @@ class OpenFragment {
   virtual void Prefetch(const Unit& unit) = 0;
 };
 
+// The plan of a fragment that writes files: the rows of the fragment with `plan`, or without one, `write`'s inputs.
+std::string WithWriting(std::string plan, const pb::WritePlan& write);
+
+// For the fragments that write files.
+struct WorkerWrites {
+  LoaderOptions loader;
+  std::shared_ptr<store::ObjectStore> store;
+  std::function<catalog::FileId(const pb::FileNamer&)> new_file_id;  // Thread-safe.
+};
+
 struct ExecutorOptions {
   std::filesystem::path scratch_dir;
   uint64_t memory_bytes = 0;
+  WorkerWrites writes;
 };
 
 // A worker's SQL kernel. Thread-safe; it and its fragments throw nothing but varve::Error.

@@ -18,7 +18,7 @@ constexpr size_t kFooterThreads = 16;
 constexpr size_t kMaxPrefetchesAwaitingFooters = 256;
 
 void PrefetchChunks(const std::vector<ScanColumn>& columns, FileBytes& bytes, const Footer& footer, const Unit& unit) {
-  if (const auto plan = PlanUnit(columns, footer, unit.row_group)) bytes.Prefetch(plan->chunks);
+  if (const auto plan = PlanUnit(columns, footer, unit)) bytes.Prefetch(plan->chunks);
 }
 
 }  // namespace

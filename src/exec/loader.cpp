@@ -126,15 +126,17 @@ std::vector<catalog::pb::NewFile> Loader::WriteFiles(const std::vector<InputFile
   });
 }
 
-std::vector<catalog::pb::NewFile> Loader::WriteRows(sql::Cursor& rows, const WriteTarget& target,
+std::vector<catalog::pb::NewFile> Loader::WriteRows(const RowSource& rows, const WriteTarget& target,
                                                     const Cancellation& cancel) {
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
     if (!target.table.options.cluster_by().empty()) {
+      std::optional<Turns::Turn> turn;
+      if (target.waits_to_sort) turn.emplace(state_->large_loads, cancel);
       return state_->WriteQueries(session, {Sorted(CursorSql(session, rows, target.table.columns), target.table)},
                                   target, dir);
     }
     TableWriter writer(session, state_->resources, target, dir);
-    while (const duckdb::DataChunk* chunk = rows.NextChunk()) {
+    while (const duckdb::DataChunk* chunk = rows()) {
       cancel.ThrowIfCanceled();
       writer.AppendCopy(*chunk);
     }

@@ -16,6 +16,9 @@
 
 namespace varve::exec {
 
+// A table file ends with the row group that takes it past this.
+inline constexpr uint64_t kFileBytes = 100 << 20;
+
 // A user's file, already on the local disk.
 struct InputFile {
   std::filesystem::path path;
@@ -32,7 +35,11 @@ struct InputOptions {
 struct WriteTarget {
   catalog::TableDefinition table;
   std::function<catalog::FileId()> new_file_id;  // Thread-safe.
+  bool waits_to_sort = false;  // For its turn among the large loads. Its rows must not depend on another load.
 };
+
+// Gives rows that are valid until its next call, and null at the end. It may be called on any thread, one at a time.
+using RowSource = std::function<duckdb::DataChunk*()>;
 
 struct LoaderOptions {
   std::filesystem::path scratch_dir;
@@ -55,7 +62,12 @@ class Loader {
   std::vector<catalog::pb::NewFile> WriteFiles(const std::vector<InputFile>& files, const WriteTarget& target,
                                                const Cancellation& cancel, const InputOptions& options = {});
   // `rows` has the table's columns, in its order.
-  std::vector<catalog::pb::NewFile> WriteRows(sql::Cursor& rows, const WriteTarget& target, const Cancellation& cancel);
+  std::vector<catalog::pb::NewFile> WriteRows(const RowSource& rows, const WriteTarget& target,
+                                              const Cancellation& cancel);
+  std::vector<catalog::pb::NewFile> WriteRows(sql::Cursor& rows, const WriteTarget& target,
+                                              const Cancellation& cancel) {
+    return WriteRows([&] { return rows.NextChunk(); }, target, cancel);
+  }
 
  private:
   struct State;

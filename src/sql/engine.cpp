@@ -152,7 +152,7 @@ Description Engine::Describe(const Query& query, std::span<const TypeOid> parame
       description.parameters.push_back(declared ? parameter_types[i]
                                                 : signature.parameters[i].transform(OidOf).value_or(kTextOid));
     }
-    if (parsed.statement->type == duckdb::StatementType::INSERT_STATEMENT) return description;
+    if (parsed.statement->type != duckdb::StatementType::SELECT_STATEMENT) return description;
     NameColumns(parsed, signature.names);
     description.columns = DescribeColumns(signature.names, signature.types);
     // A decimal's width and scale may follow a parameter's value.

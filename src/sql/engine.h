@@ -12,6 +12,7 @@
 
 #include "base/cancel.h"
 #include "catalog/snapshot.h"
+#include "sql/change_scan.h"
 #include "sql/exchange.h"
 #include "sql/split/options.h"
 #include "sql/statement.h"
@@ -48,6 +49,7 @@ struct StatementContext {
   int32_t process_id = 0;
   // For pg_cancel_backend() and pg_terminate_backend(). Returns whether there is such a connection.
   std::function<bool(int32_t process_id, bool terminate)> signal;
+  std::shared_ptr<ChangeScan> change;  // A DELETE, UPDATE or MERGE needs it to run.
 };
 
 // A running query. It keeps its context, and so its pin, until it is destroyed, which may be on any thread.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "catalog/write.pb.h"
 
 namespace varve::sql {
@@ -15,6 +16,8 @@ struct Fragment {
   std::string plan;  // For exec::Executor::Open. Self-contained: settings and joined tables' files are inside.
   std::vector<catalog::pb::DataFile> files;
   uint64_t files_pruned = 0;
+  bool gives_result = false;  // Its rows are the query's, with no step left for the coordinator.
+  Duration batch_time{};      // How long a batch is expected to take, if it is a long one.
 };
 
 struct ScanCounters {

@@ -32,6 +32,7 @@ constexpr auto kMappings = std::to_array<Mapping>({
     {ExceptionType::BINDER, "Max expression depth", sqlstate::kTooComplex},
     {ExceptionType::BINDER, "Maximum recursion depth", sqlstate::kTooComplex},
     {ExceptionType::BINDER, "Referenced column", sqlstate::kUndefinedColumn},
+    {ExceptionType::BINDER, "Referenced update column", sqlstate::kUndefinedColumn},
     {ExceptionType::BINDER, "does not have a column", sqlstate::kUndefinedColumn},
     {ExceptionType::BINDER, "Referenced table", sqlstate::kUndefinedTable},
     {ExceptionType::BINDER, "Catalog \"", sqlstate::kUndefinedTable},

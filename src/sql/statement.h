@@ -49,6 +49,17 @@ struct Insert {
   Query rows;  // Evaluates to all the table's columns, in its order and types.
 };
 
+// DELETE, UPDATE or MERGE.
+struct Change {
+  const char* verb = nullptr;
+  catalog::TableName table;
+  Query rows;  // Evaluates to its changes, as StatementContext::change describes.
+};
+
+struct Optimize {
+  catalog::TableName table;
+};
+
 struct SetTableOptions {
   catalog::TableName table;
   OptionList options;
@@ -118,9 +129,9 @@ struct DiscardAll {};
 
 struct Statement {
   std::string text;
-  std::variant<Query, Explain, CreateTable, DropTable, Truncate, Insert, SetTableOptions, CopyIn, CopyOut,
-               WarehouseChange, Set, Show, Begin, Commit, Rollback, DeclareCursor, Fetch, CloseCursor, Deallocate,
-               DiscardAll, Definition>
+  std::variant<Query, Explain, CreateTable, DropTable, Truncate, Insert, Change, Optimize, SetTableOptions, CopyIn,
+               CopyOut, WarehouseChange, Set, Show, Begin, Commit, Rollback, DeclareCursor, Fetch, CloseCursor,
+               Deallocate, DiscardAll, Definition>
       body;
 };
 

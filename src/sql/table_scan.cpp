@@ -8,6 +8,7 @@
 #include <duckdb/storage/statistics/node_statistics.hpp>
 
 #include "sql/column_type.h"
+#include "sql/hidden_columns.h"
 #include "sql/kernel.h"
 #include "sql/order_key.h"
 
@@ -101,7 +102,9 @@ unique_ptr<FunctionData> Deserialize(duckdb::Deserializer& deserializer, duckdb:
 }
 
 duckdb::virtual_column_map_t VirtualColumns(ClientContext&, duckdb::optional_ptr<FunctionData>) {
-  return {{duckdb::COLUMN_IDENTIFIER_EMPTY, duckdb::TableColumn("", duckdb::LogicalType::BOOLEAN)}};
+  duckdb::virtual_column_map_t columns = HiddenColumns();
+  columns.emplace(duckdb::COLUMN_IDENTIFIER_EMPTY, duckdb::TableColumn("", duckdb::LogicalType::BOOLEAN));
+  return columns;
 }
 
 duckdb::InsertionOrderPreservingMap<std::string> Describe(duckdb::TableFunctionToStringInput& input) {

@@ -23,7 +23,7 @@ struct BoundTables : duckdb::ClientContextState {
 // The bind data of every LogicalGet over a Varve table.
 struct TableScanData : duckdb::TableFunctionData {
   pb::TableScan scan;
-  std::shared_ptr<const catalog::Table> table;            // On the coordinator only.
+  std::shared_ptr<const catalog::Table> table;            // On the coordinator only; null for table_changes.
   duckdb::optional_ptr<duckdb::TableCatalogEntry> entry;  // While binding only.
   uint32_t slot = 0;                                      // Of `table` in BoundTables.
   uint64_t files_pruned = 0;                              // On the coordinator only.

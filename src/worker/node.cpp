@@ -7,6 +7,7 @@
 #include "placement/new_member.h"
 #include "store/database_id.h"
 #include "worker/handover/handover.h"
+#include "worker/handover/owner_warmer.h"
 #include "worker/scan_service.h"
 #include "worker/services.h"
 
@@ -20,22 +21,41 @@ constexpr uint64_t kChunkMemoryDivisor = 4;
 // In and out together. Copying costs about a core for each GB/s, so this takes a few percent of a worker.
 constexpr uint64_t kHandoverBytesPerThreadSecond = 32 << 20;
 constexpr Duration kCoolingPeriod = 10min;
+// Of the worker's memory again, and only while it writes files. A sort needs the second figure, however much it spills.
+constexpr uint64_t kWriteMemoryDivisor = 3;
+constexpr uint64_t kLeastWriteMemory = 384 << 20;
+constexpr Duration kFileNameTimeout = 20s;
+
+exec::WorkerWrites Writes(const NodeOptions& options, std::shared_ptr<store::ObjectStore> store, net::Caller& caller,
+                          OwnerWarmer& warmer) {
+  return {.loader = {.scratch_dir = options.dir / "scratch" / "write",
+                     .memory_bytes = std::max(options.memory_bytes / kWriteMemoryDivisor, kLeastWriteMemory),
+                     .threads = options.threads,
+                     .on_file = std::bind_front(&OwnerWarmer::Warm, &warmer)},
+          .store = std::move(store),
+          .new_file_id = [&caller](const exec::pb::FileNamer& namer) {
+            const net::Address coordinator = net::Address::Parse(namer.address());
+            return std::stoull(
+                caller.Call(coordinator, kFileNameService, std::to_string(namer.ticket()), kFileNameTimeout).get());
+          }};
+}
 
 // All that needs to know which database the cache belongs to.
 struct Work {
   Work(const NodeOptions& options, std::string database, std::shared_ptr<store::ObjectStore> store,
-       net::EventLoop& loop, net::Server& server, Neighbours& neighbours)
+       net::EventLoop& loop, net::Server& server, Neighbours& neighbours, OwnerWarmer& warmer)
       : caller(options.secret),
         peers(caller, neighbours),
         reader({.dir = options.dir / "cache",
                 .capacity_bytes = options.cache_bytes,
                 .memory_bytes = options.memory_bytes / kChunkMemoryDivisor,
                 .scope = std::move(database)},
-               std::move(store)),
+               store),
         shelf(reader.cache(), neighbours, options.threads * kHandoverBytesPerThreadSecond),
         handover(shelf, neighbours, caller),
         executor(
-            {EmptiedDir(options.dir / "scratch"), options.memory_bytes - options.memory_bytes / kChunkMemoryDivisor},
+            {EmptiedDir(options.dir / "scratch"), options.memory_bytes - options.memory_bytes / kChunkMemoryDivisor,
+             Writes(options, std::move(store), caller, warmer)},
             reader),
         scans(loop, server, executor, peers, options.threads) {
     ServeChunks(server, reader, peers);
@@ -75,7 +95,12 @@ struct Node::State {
   explicit State(const NodeOptions& options)
       : server(std::in_place, loop, options.listen, options.secret),
         neighbours(options.name, options.warehouse),
-        directory(loop, options.replicas, options.secret, [this](const auto& roster) { neighbours.OnRoster(*roster); }),
+        warmer(options.secret),
+        directory(loop, options.replicas, options.secret,
+                  [this](const auto& roster) {
+                    neighbours.OnRoster(*roster);
+                    warmer.OnRoster(roster);
+                  }),
         self(placement::NewMember(placement::pb::Member::WORKER, options.name, server->address(),
                                   options.advertised_host)) {
     self.set_warehouse(options.warehouse);
@@ -97,6 +122,7 @@ struct Node::State {
   net::EventLoop loop;
   std::optional<net::Server> server;
   Neighbours neighbours;
+  OwnerWarmer warmer;
   placement::DirectoryClient directory;
   placement::pb::Member self;
   std::optional<Work> work;
@@ -108,7 +134,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store) : sta
   state_->starter = std::jthread([&state = *state_, options, store](const std::stop_token& stop) {
     const std::optional<std::string> database = AwaitDatabase(*store, stop);
     if (!database) return;
-    state.work.emplace(options, *database, store, state.loop, *state.server, state.neighbours);
+    state.work.emplace(options, *database, store, state.loop, *state.server, state.neighbours, state.warmer);
     state.working = true;
     state.Announce(placement::pb::Member::WARMING);
     state.work->handover.Join(stop);

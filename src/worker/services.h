@@ -9,6 +9,8 @@ inline constexpr const char* kScanService = "scan";
 inline constexpr const char* kChunkService = "chunk";
 inline constexpr const char* kHandoverService = "handover";
 inline constexpr const char* kUsageService = "usage";
+// The other way round: a worker sends a write's ticket to its coordinator and gets a new file's ID, both in decimal.
+inline constexpr const char* kFileNameService = "file-name";
 
 inline constexpr Duration kHeartbeatPeriod = 50ms;
 // A batch ends at the first unit boundary after this long, which bounds the work that is lost with a worker.

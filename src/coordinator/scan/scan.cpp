@@ -36,7 +36,8 @@ Scan::Scan(ScanId id, ScanRequest request, Workers& workers, ScanEffects& effect
       workers_(workers),
       effects_(effects),
       ledger_(std::move(request.fragment.files)),
-      last_had_workers_(now) {
+      last_had_workers_(now),
+      longest_batch_(request.fragment.batch_time) {
   counters_.files_pruned = request.fragment.files_pruned;
   counters_.files_total = counters_.files_pruned + ledger_.file_count();
   const Owners owners(workers_, warehouse_);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/hidden_columns.h"
 #include "sql/kernel.h"
 #include "sql/table_scan.h"
 
@@ -118,9 +119,7 @@ ScanRequest MakeRequest(const duckdb::PhysicalTableScan& scan, const duckdb::Tab
   request.reads = std::move(reads);
   for (size_t position = 0; position < scan.column_ids.size(); ++position) {
     const duckdb::ColumnIndex& column = scan.column_ids[position];
-    request.columns.push_back(column.IsVirtualColumn()
-                                  ? catalog::pb::Column()
-                                  : ScanOf(scan).columns(static_cast<int>(column.GetPrimaryIndex())));
+    request.columns.push_back(sql::ColumnAt(ScanOf(scan), column.GetPrimaryIndex()).value_or(catalog::pb::Column()));
     if (!scan.projection_ids.empty() && !std::ranges::contains(scan.projection_ids, position)) {
       request.filter_only.push_back(position);
     }

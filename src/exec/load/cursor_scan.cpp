@@ -12,7 +12,7 @@ namespace {
 constexpr const char* kFunctionName = "varve_cursor";
 
 struct CursorState : duckdb::ClientContextState {
-  sql::Cursor* rows = nullptr;
+  RowSource rows;
   duckdb::vector<duckdb::LogicalType> types;
 };
 
@@ -31,7 +31,7 @@ duckdb::unique_ptr<duckdb::FunctionData> Bind(duckdb::ClientContext& context, du
 void Scan(duckdb::ClientContext& context, duckdb::TableFunctionInput&, duckdb::DataChunk& out) {
   sql::FromKernel([&] {
     // An empty chunk would end the scan.
-    while (duckdb::DataChunk* chunk = StateOf(context).rows->NextChunk()) {
+    while (duckdb::DataChunk* chunk = StateOf(context).rows()) {
       if (chunk->size() > 0) return out.Reference(*chunk);
     }
   });
@@ -43,9 +43,9 @@ void RegisterCursorScan(duckdb::DatabaseInstance& database) {
   duckdb::ExtensionLoader(database, "varve").RegisterFunction(duckdb::TableFunction(kFunctionName, {}, Scan, Bind));
 }
 
-std::string CursorSql(LoadSession& session, sql::Cursor& rows, const std::vector<catalog::pb::Column>& columns) {
+std::string CursorSql(LoadSession& session, const RowSource& rows, const std::vector<catalog::pb::Column>& columns) {
   CursorState& state = StateOf(session.context());
-  state.rows = &rows;
+  state.rows = rows;
   for (const auto& column : columns) state.types.push_back(sql::ParseType(column.type()));
   return fmt::format("SELECT * FROM {}()", kFunctionName);
 }

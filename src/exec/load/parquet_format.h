@@ -16,8 +16,6 @@ namespace varve::exec {
 inline constexpr uint64_t kRowGroupRows = 122880;
 // Decoded. It bounds the memory of writers and readers when rows are wide.
 inline constexpr uint64_t kRowGroupBytes = 32 << 20;
-// A file ends with the row group that takes it past this.
-inline constexpr uint64_t kFileBytes = 100 << 20;
 
 // The type in which Parquet holds every value of `type` exactly; casting back gives the value again.
 duckdb::LogicalType StoredType(const duckdb::LogicalType& type);

@@ -61,7 +61,7 @@ Footer ParseFooter(const catalog::pb::DataFile& file, std::string_view bytes, Fi
   uint64_t rows = 0;
   for (duckdb_parquet::RowGroup& source : metadata.row_groups) {
     if (source.columns.size() != footer.schema->leaf_count()) ThrowDamaged(file, "a row group lacks columns");
-    RowGroupInfo& group = footer.row_groups.emplace_back(source.num_rows);
+    RowGroupInfo& group = footer.row_groups.emplace_back(rows, source.num_rows);
     rows += group.rows;
     group.chunks.reserve(source.columns.size());
     for (duckdb_parquet::ColumnChunk& column : source.columns) {

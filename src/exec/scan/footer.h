@@ -27,6 +27,7 @@ struct ChunkInfo {
 };
 
 struct RowGroupInfo {
+  uint64_t first_row = 0;
   uint64_t rows = 0;
   std::vector<ChunkInfo> chunks;
 

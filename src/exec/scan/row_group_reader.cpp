@@ -29,7 +29,7 @@ void RowGroupReader::Start(const Unit& unit) {
     return;
   }
   footer_ = footers_.Get(bytes_.emplace(chunks_, unit.file, reads_));
-  if (auto plan = PlanUnit(request_, *footer_, row_group_)) {
+  if (auto plan = PlanUnit(request_, *footer_, unit)) {
     if (plan->chunks.size() > 1 && !bytes_->is_one_chunk()) bytes_->Prefetch(plan->chunks);
     Follow(std::move(*plan));
     row_count_ = footer_->row_groups[row_group_].rows;
@@ -72,7 +72,10 @@ void RowGroupReader::ReadColumn(size_t position, Selection& selection, duckdb::V
     if (column.decoder) column.decoder->Skip(selection.total);
     return;
   }
-  if (plan.source == nullptr) {
+  if (plan.counts_up) {
+    std::iota(duckdb::FlatVector::GetData<int64_t>(out), duckdb::FlatVector::GetData<int64_t>(out) + selection.total,
+              plan.constant.GetValue<int64_t>() + static_cast<int64_t>(next_row_));
+  } else if (plan.source == nullptr) {
     out.Reference(plan.constant.IsNull() ? duckdb::Value(out.GetType()) : plan.constant);
   } else if (!column.decoder) {
     column.decoder = std::make_unique<ColumnDecoder>(context_, *bytes_, *footer_, row_group_, *plan.source, next_row_);

@@ -6,6 +6,7 @@
 
 #include "exec/scan/filter_bounds.h"
 #include "sql/column_type.h"
+#include "sql/hidden_columns.h"
 
 namespace varve::exec {
 namespace {
@@ -25,6 +26,20 @@ ColumnBounds BoundsOf(const ScanColumn& column, const FileColumn* source, const 
   duckdb::Value max = duckdb::ParquetStatisticsUtils::ConvertValue(schema.type, schema, chunk.bounds->second);
   if (!min.IsNull() && !max.IsNull()) bounds.range.emplace(std::move(min), std::move(max));
   return bounds;
+}
+
+ColumnBounds Between(int64_t min, int64_t max) {
+  return {.may_have_null = false, .range = std::pair(duckdb::Value::BIGINT(min), duckdb::Value::BIGINT(max))};
+}
+
+// For a hidden column that the row group holds no value of.
+ColumnBounds ImpliedBounds(catalog::ColumnId id, const Unit& unit, const RowGroupInfo& group) {
+  if (id == sql::kFileColumn) return Between(unit.file.id(), unit.file.id());
+  if (id == sql::kChangeColumn) return Between(unit.file.change(), unit.file.change());
+  if (id == sql::kRowColumn) return Between(group.first_row, group.first_row + group.rows - 1);
+  const catalog::Version birth = unit.file.birth_version();
+  if (id == catalog::kLoadedVersionColumn && birth != 0) return Between(birth, birth);
+  return {.may_have_value = false};
 }
 
 std::optional<duckdb::Value> OnlyValue(const ColumnBounds& bounds, const duckdb::LogicalType& type) {
@@ -54,15 +69,16 @@ bool NeedsNoRead(const std::vector<ScanColumn>& columns, const Unit& unit) {
   return unit.file.row_groups() == 1 && std::ranges::all_of(columns, [](const auto& column) { return column.id == 0; });
 }
 
-std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const Footer& footer, uint32_t row_group) {
-  const RowGroupInfo& group = footer.row_groups.at(row_group);
+std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const Footer& footer, const Unit& unit) {
+  const RowGroupInfo& group = footer.row_groups.at(unit.row_group);
   UnitPlan plan{.columns = std::vector<ColumnPlan>(columns.size())};
   for (size_t i = 0; i < columns.size(); ++i) {
     const ScanColumn& column = columns[i];
     if (column.id == 0) continue;
     ColumnPlan& step = plan.columns[i];
     const FileColumn* source = footer.schema->Find(column.id);
-    const ColumnBounds bounds = BoundsOf(column, source, group);
+    ColumnBounds bounds = BoundsOf(column, source, group);
+    if (!bounds.may_have_value) bounds = ImpliedBounds(column.id, unit, group);
     if (column.filter != nullptr) {
       if (Excludes(*column.filter, bounds)) return std::nullopt;
       step.filter = Residual(*column.filter, bounds, column.type);
@@ -70,6 +86,11 @@ std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const F
     if (!column.is_output && !step.filter) continue;
     if (auto value = OnlyValue(bounds, column.type)) {
       step.constant = std::move(*value);
+      continue;
+    }
+    if (column.id == sql::kRowColumn) {
+      step.constant = bounds.range->first;
+      step.counts_up = true;
       continue;
     }
     step.source = source;

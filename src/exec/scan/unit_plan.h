@@ -29,6 +29,7 @@ bool NeedsNoRead(const std::vector<ScanColumn>& columns, const Unit& unit);
 struct ColumnPlan {
   const FileColumn* source = nullptr;  // Null if nothing need be read: every row then has `constant`.
   duckdb::Value constant;
+  bool counts_up = false;                          // From `constant`, which only the first row has.
   duckdb::unique_ptr<duckdb::TableFilter> filter;  // What statistics left open; may be null.
 };
 
@@ -38,6 +39,6 @@ struct UnitPlan {
 };
 
 // Empty if statistics show that no row passes the filters.
-std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const Footer& footer, uint32_t row_group);
+std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const Footer& footer, const Unit& unit);
 
 }  // namespace varve::exec

@@ -5,8 +5,12 @@
 #include <duckdb/parser/parsed_data/create_type_info.hpp>
 #include <duckdb/parser/parser.hpp>
 #include <duckdb/parser/statement/create_statement.hpp>
+#include <duckdb/parser/statement/delete_statement.hpp>
 #include <duckdb/parser/statement/insert_statement.hpp>
+#include <duckdb/parser/statement/merge_into_statement.hpp>
 #include <duckdb/parser/statement/multi_statement.hpp>
+#include <duckdb/parser/statement/update_statement.hpp>
+#include <duckdb/parser/tableref/basetableref.hpp>
 
 #include "base/error.h"
 #include "sql/column_type.h"
@@ -59,6 +63,15 @@ Insert ToInsert(ParsedQuery query) {
   return {std::move(table), Share(std::move(query))};
 }
 
+template <typename Parsed>
+Change ToChange(const char* verb, duckdb::unique_ptr<duckdb::TableRef> Parsed::* target, ParsedQuery query) {
+  const auto& change = query.statement->Cast<Parsed>();
+  if (!change.returning_list.empty()) Unsupported("RETURNING");
+  const auto& named = (change.*target)->template Cast<duckdb::BaseTableRef>();
+  catalog::TableName table = TargetName(named.catalog_name, named.schema_name, named.table_name);
+  return {verb, std::move(table), Share(std::move(query))};
+}
+
 std::vector<catalog::pb::Column> ToColumns(const duckdb::CreateTableInfo& info) {
   for (const duckdb::ColumnDefinition& column : info.columns.Logical()) {
     if (column.Generated()) Unsupported("a generated column");
@@ -105,6 +118,12 @@ StatementBody ParseByKernel(std::string_view text) {
       return Share(std::move(query));
     case StatementType::INSERT_STATEMENT:
       return ToInsert(std::move(query));
+    case StatementType::DELETE_STATEMENT:
+      return ToChange("DELETE", &duckdb::DeleteStatement::table, std::move(query));
+    case StatementType::UPDATE_STATEMENT:
+      return ToChange("UPDATE", &duckdb::UpdateStatement::table, std::move(query));
+    case StatementType::MERGE_INTO_STATEMENT:
+      return ToChange("MERGE", &duckdb::MergeIntoStatement::target, std::move(query));
     case StatementType::CREATE_STATEMENT:
       if (query.statement->Cast<duckdb::CreateStatement>().info->type != duckdb::CatalogType::TABLE_ENTRY) break;
       return ToCreateTable(std::move(query));

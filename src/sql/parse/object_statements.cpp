@@ -187,6 +187,7 @@ std::optional<StatementBody> ParseObjectStatement(TokenReader& reader) {
     return DropTable{ReadTableToRemove(reader), if_exists};
   }
   if (reader.Accept({"truncate", "table"}) || reader.Accept({"truncate"})) return Truncate{ReadTableToRemove(reader)};
+  if (reader.Accept({"optimize", "table"}) || reader.Accept({"optimize"})) return Optimize{ReadTableName(reader)};
   if (reader.Accept({"copy"})) return ParseCopy(reader);
   if (reader.Accept({"create", "warehouse"})) return ParseWarehouse(reader, kCreate);
   if (reader.Accept({"alter", "warehouse"})) return ParseWarehouse(reader, kAlter);

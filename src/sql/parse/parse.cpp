@@ -44,8 +44,8 @@ Explain ParseExplain(TokenReader& reader) {
 
 // Statements of PostgreSQL and of other warehouses that DuckDB's parser would call bad syntax.
 void RefuseKnownStatements(TokenReader reader) {
-  if (reader.AtAnyOf({"cluster", "do", "grant", "listen", "lock", "notify", "optimize", "refresh", "reindex", "release",
-                      "revoke", "savepoint", "undrop", "unlisten"})) {
+  if (reader.AtAnyOf({"cluster", "do", "grant", "listen", "lock", "notify", "refresh", "reindex", "release", "revoke",
+                      "savepoint", "undrop", "unlisten"})) {
     Unsupported(duckdb::StringUtil::Upper(reader.Name()));
   }
   if (reader.AtAnyOf({"alter", "create", "discard", "drop"})) {

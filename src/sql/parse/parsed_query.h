@@ -20,7 +20,7 @@ struct ParsedQuery {
   };
 
   std::string text;
-  duckdb::unique_ptr<duckdb::SQLStatement> statement;  // A SELECT, or an INSERT whose rows are wanted.
+  duckdb::unique_ptr<duckdb::SQLStatement> statement;  // A SELECT, or a write whose rows or changes are wanted.
   std::vector<PivotColumns> pivots;
   std::vector<std::string> column_names;  // These replace the first columns' own.
   size_t parameter_count = 0;

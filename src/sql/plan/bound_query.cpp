@@ -10,6 +10,9 @@
 #include <duckdb/planner/planner.hpp>
 
 #include "base/error.h"
+#include "sql/plan/changed_rows.h"
+#include "sql/plan/changed_table.h"
+#include "sql/plan/statement_state.h"
 #include "sql/plan/syntax_tree.h"
 
 namespace varve::sql {
@@ -85,7 +88,15 @@ BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStateme
     throw Error(sqlstate::kIndeterminateType, "the type of a parameter is unclear; give it a cast");
   }
   BoundQuery query{planner.binder, std::move(planner.plan), std::move(planner.names), std::move(planner.types)};
-  if (statement.type == duckdb::StatementType::INSERT_STATEMENT) KeepInsertedRows(query);
+  if (statement.type == duckdb::StatementType::SELECT_STATEMENT) return query;
+  const std::shared_ptr<ChangeScan>& scan = StatementState::Find(connection)->context.change;
+  if (scan) WatchChangedTable(query, scan);
+  if (statement.type == duckdb::StatementType::INSERT_STATEMENT) {
+    KeepInsertedRows(query);
+  } else {
+    VARVE_CHECK(scan);
+    KeepChangedRows(query, *scan);
+  }
   return query;
 }
 

@@ -4,6 +4,7 @@
 #include <duckdb/planner/expression/bound_parameter_data.hpp>
 #include <duckdb/planner/logical_operator.hpp>
 
+#include <functional>
 #include <string>
 
 namespace varve::sql {
@@ -15,11 +16,12 @@ struct BoundQuery {
   duckdb::shared_ptr<duckdb::Binder> binder;
   duckdb::unique_ptr<duckdb::LogicalOperator> plan;
   duckdb::vector<std::string> names;
-  duckdb::vector<duckdb::LogicalType> types;  // A bare NULL still has the type "NULL".
+  duckdb::vector<duckdb::LogicalType> types;                               // A bare NULL still has the type "NULL".
+  std::function<void(duckdb::LogicalOperator& optimised)> before_pruning;  // May be empty.
 };
 
-// Binds a copy of a SELECT, or of an INSERT as the query for its table's rows. Parameters become constants, so that
-// they prune files like any other.
+// Binds a copy of a SELECT, or of a statement that writes as the query for its rows or changes. Parameters become
+// constants, so that they prune files like any other.
 BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement,
                      ParameterValues parameters);
 

@@ -22,6 +22,7 @@ void DescribeTree(duckdb::LogicalOperator& node, size_t depth, std::vector<std::
 Execution::Execution(Workspace& workspace, BoundQuery query) : workspace_(workspace), query_(std::move(query)) {
   RepairForOptimizer(workspace_.connection(), *query_.plan);
   query_.plan = duckdb::Optimizer(*query_.binder, workspace_.connection()).Optimize(std::move(query_.plan));
+  if (query_.before_pruning) query_.before_pruning(*query_.plan);
   PruneScans(*query_.plan);
   fragments_ = Split(*query_.binder, query_.plan, workspace_.split());
   RepairForEvaluation(*query_.plan);

@@ -47,6 +47,9 @@ constexpr auto kAllowedTableFunctions = std::to_array<std::string_view>({
     "duckdb_views",
     "pragma_show",
     "pragma_table_info",
+    // Its tables' past.
+    "table_changes",
+    "varve_changed_files",
 });
 
 constexpr auto kDeniedScalarFunctions = std::to_array<std::string_view>({

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "sql/hidden_columns.h"
 #include "sql/order_key.h"
 #include "sql/plan/cast_bounds.h"
 #include "sql/split/plan_tree.h"
@@ -97,8 +98,7 @@ class Translator {
       const duckdb::ColumnBinding binding = expression.Cast<duckdb::BoundColumnRefExpression>().binding;
       if (binding.table_index == get_.table_index) index = get_.GetColumnIds()[binding.column_index].GetPrimaryIndex();
     }
-    if (duckdb::IsVirtualColumn(index)) return std::nullopt;
-    return scan_.columns(static_cast<int>(index)).id();
+    return ColumnAt(scan_, index).transform(&catalog::pb::Column::id);
   }
 
   Predicate Range(const Expression& input, std::optional<End> lower, std::optional<End> upper) const {
@@ -220,7 +220,7 @@ void PruneScan(duckdb::LogicalGet& get, TableScanData& data, const duckdb::Logic
   const Translator translator(get, data.scan);
   std::vector<Predicate> conditions;
   for (const auto& [index, filter] : get.table_filters.filters) {
-    const duckdb::BoundReferenceExpression column(get.returned_types[index], index);
+    const duckdb::BoundReferenceExpression column(get.GetColumnType(duckdb::ColumnIndex(index)), index);
     conditions.push_back(translator.Translate(*filter->ToExpression(column)));
   }
   if (parent != nullptr && parent->type == duckdb::LogicalOperatorType::LOGICAL_FILTER) {
@@ -238,7 +238,9 @@ void PruneScan(duckdb::LogicalGet& get, TableScanData& data, const duckdb::Logic
 
 void PruneBelow(duckdb::LogicalOperator& node, const duckdb::LogicalOperator* parent) {
   for (const auto& child : node.children) PruneBelow(*child, &node);
-  if (TableScanData* data = AsTableScan(node)) PruneScan(node.Cast<duckdb::LogicalGet>(), *data, parent);
+  // A scan without a table came with its files.
+  if (TableScanData* data = AsTableScan(node); data && data->table)
+    PruneScan(node.Cast<duckdb::LogicalGet>(), *data, parent);
 }
 
 }  // namespace

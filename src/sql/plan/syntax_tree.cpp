@@ -4,12 +4,51 @@
 #include <duckdb/parser/expression/subquery_expression.hpp>
 #include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/parser/query_node/select_node.hpp>
+#include <duckdb/parser/statement/delete_statement.hpp>
 #include <duckdb/parser/statement/insert_statement.hpp>
+#include <duckdb/parser/statement/merge_into_statement.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
+#include <duckdb/parser/statement/update_statement.hpp>
 
 namespace varve::sql {
 
 using duckdb::ExpressionClass;
+using duckdb::StatementType;
+
+namespace {
+
+// The parts of the statements that write. Those that may be missing are skipped.
+struct WriteVisitor {
+  void Visit(duckdb::CommonTableExpressionMap& queries) const {
+    for (auto& named : queries.map) visitor.Visit(*named.second->query);
+  }
+  void Visit(SyntaxVisitor::Expression& expression) const {
+    if (expression) visitor.Visit(expression);
+  }
+  void Visit(duckdb::unique_ptr<duckdb::TableRef>& table) const {
+    if (!table) return;
+    duckdb::ParsedExpressionIterator::EnumerateTableRefChildren(
+        *table, [&](SyntaxVisitor::Expression& expression) { Visit(expression); }, visitor.table);
+  }
+  void Visit(duckdb::unique_ptr<duckdb::SelectStatement>& query) const {
+    if (query) visitor.Visit(*query);
+  }
+  void Visit(duckdb::unique_ptr<duckdb::UpdateSetInfo>& set) const {
+    if (set) VisitAll(set->condition, set->expressions);
+  }
+  void Visit(duckdb::unique_ptr<duckdb::MergeIntoAction>& action) const {
+    VisitAll(action->condition, action->update_info, action->expressions);
+  }
+  template <typename Part>
+  void Visit(duckdb::vector<Part>& parts) const {
+    for (Part& part : parts) Visit(part);
+  }
+  void VisitAll(auto&... parts) const { (Visit(parts), ...); }
+
+  const SyntaxVisitor& visitor;
+};
+
+}  // namespace
 
 void SyntaxVisitor::Visit(duckdb::SQLStatement& statement) const {
   if (statement.type == duckdb::StatementType::SELECT_STATEMENT) {
@@ -17,9 +56,21 @@ void SyntaxVisitor::Visit(duckdb::SQLStatement& statement) const {
         *statement.Cast<duckdb::SelectStatement>().node, [&](Expression& expression) { Visit(expression); }, table);
     return;
   }
-  auto& insert = statement.Cast<duckdb::InsertStatement>();
-  for (auto& named : insert.cte_map.map) Visit(*named.second->query);
-  if (insert.select_statement) Visit(*insert.select_statement);
+  const WriteVisitor parts{*this};
+  if (statement.type == StatementType::INSERT_STATEMENT) {
+    auto& insert = statement.Cast<duckdb::InsertStatement>();
+    parts.VisitAll(insert.cte_map, insert.select_statement);
+  } else if (statement.type == StatementType::DELETE_STATEMENT) {
+    auto& removal = statement.Cast<duckdb::DeleteStatement>();
+    parts.VisitAll(removal.cte_map, removal.using_clauses, removal.condition);
+  } else if (statement.type == StatementType::UPDATE_STATEMENT) {
+    auto& update = statement.Cast<duckdb::UpdateStatement>();
+    parts.VisitAll(update.cte_map, update.from_table, update.set_info);
+  } else {
+    auto& merge = statement.Cast<duckdb::MergeIntoStatement>();
+    parts.VisitAll(merge.cte_map, merge.source, merge.join_condition);
+    for (auto& [match, actions] : merge.actions) parts.Visit(actions);
+  }
 }
 
 void SyntaxVisitor::Visit(Expression& expression) const {

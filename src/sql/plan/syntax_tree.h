@@ -8,7 +8,7 @@
 
 namespace varve::sql {
 
-// Visits the expressions and tables of a SELECT or an INSERT, also inside subqueries. It misses a few rare places, such
+// Visits the expressions and tables of a query or a write, also inside subqueries. It misses a few rare places, such
 // as under DESCRIBE, so no answer may depend on it.
 struct SyntaxVisitor {
   using Expression = duckdb::unique_ptr<duckdb::ParsedExpression>;

@@ -9,6 +9,7 @@
 #include <duckdb/storage/table_storage_info.hpp>
 
 #include "sql/column_type.h"
+#include "sql/hidden_columns.h"
 #include "sql/kernel.h"
 #include "sql/plan/statement_state.h"
 #include "sql/table_scan.h"
@@ -42,6 +43,14 @@ class TableEntry : public ReadOnlyEntry {
   TableEntry(duckdb::SchemaCatalogEntry& parent, duckdb::CreateTableInfo& info, catalog::TableId id,
              catalog::Version version)
       : ReadOnlyEntry(parent, info, kFirstTableOid + id), version_(version) {}
+
+  duckdb::virtual_column_map_t GetVirtualColumns() const override { return HiddenColumns(); }
+  duckdb::vector<duckdb::column_t> GetRowIdColumns() const override {
+    return {HiddenIndex(kFileColumn), HiddenIndex(kRowColumn)};
+  }
+  // DuckDB's own tables need further columns to update a list.
+  void BindUpdateConstraints(duckdb::Binder&, duckdb::LogicalGet&, duckdb::LogicalProjection&, duckdb::LogicalUpdate&,
+                             ClientContext&) override {}
 
   TableFunction GetScanFunction(ClientContext& connection, unique_ptr<FunctionData>& bind_data) override {
     auto data = duckdb::make_uniq<TableScanData>();

@@ -11,6 +11,7 @@
 #include "sql/plan/guard.h"
 #include "sql/plan/session_functions.h"
 #include "sql/plan/snapshot_catalog.h"
+#include "sql/plan/table_changes.h"
 #include "sql/plan/table_entries.h"
 #include "sql/search_path.h"
 #include "sql/split/splitter.h"
@@ -58,6 +59,7 @@ PlanningDatabase::PlanningDatabase(const EngineOptions& options)
   duckdb::ExtensionLoader loader(*database_.instance, kDatabaseName);
   loader.RegisterFunction(TableScanFunction());
   loader.RegisterFunction(SystemScanFunction());
+  RegisterTableChanges(loader);
 
   duckdb::Connection setup(database_);
   duckdb::ClientContext& connection = *setup.context;

@@ -26,13 +26,11 @@ using duckdb::ClientContext;
 using duckdb::LogicalOperator;
 using duckdb::LogicalOperatorType;
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 constexpr duckdb::field_id_t kTypeField = 100;
 constexpr duckdb::field_id_t kStatisticsField = 101;
 constexpr const char* kTimeZone = "TimeZone";
 constexpr const char* kCalendar = "Calendar";
-
-std::string PlanFormat() { return fmt::format("{}/{}", kFormatVersion, duckdb::DuckDB::SourceID()); }
 
 std::string Setting(const ClientContext& context, const std::string& name) {
   duckdb::Value value;
@@ -102,6 +100,8 @@ void ApplyNotes(const pb::FragmentPlan& plan, OperatorPtr& op, int& next) {
 }
 
 }  // namespace
+
+std::string PlanFormat() { return fmt::format("{}/{}", kFormatVersion, duckdb::DuckDB::SourceID()); }
 
 pb::FragmentPlan EncodePlan(ClientContext& context, LogicalOperator& root,
                             const std::vector<const LogicalOperator*>& placeholders) {

@@ -11,6 +11,8 @@
 // A fragment's operators on their way from the coordinator to a worker.
 namespace varve::sql {
 
+std::string PlanFormat();
+
 // `placeholders` are the operators under `root` that stand for the plan's inputs, in order. The caller adds the inputs
 // and the exports.
 pb::FragmentPlan EncodePlan(duckdb::ClientContext& context, duckdb::LogicalOperator& root,

@@ -23,6 +23,8 @@ class Gather {
   // The workers' operators, with the types that they send.
   duckdb::LogicalOperator& plan() const { return *operators_; }
 
+  void MarkAsResult() { fragment_.gives_result = true; }
+
   // The fragment starts at once, or when the last of its inputs is added.
   void Connect(Exchange& exchange);
   void AddInput(std::string batch);

@@ -83,7 +83,10 @@ class Splitter {
       : binder_(binder), context_(binder.context), options_(options) {}
 
   std::vector<std::shared_ptr<Gather>> Run(OperatorPtr& plan) && {
-    MakeWhole(plan, Place(*plan));
+    Distribution distribution = Place(*plan);
+    const bool all_on_workers = distribution.has_value();
+    MakeWhole(plan, std::move(distribution));
+    if (all_on_workers) gathers_.back()->MarkAsResult();
     return std::move(gathers_);
   }
 

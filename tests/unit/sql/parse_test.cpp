@@ -143,7 +143,7 @@ TEST(Parse, RefusesWhatWouldNotBeHonoured) {
                            "alter table t alter c set default 1",
                            "alter table t owner to me",
                            "drop table a, b",
-                           "delete from t",
+                           "delete from t returning a",
                            "begin isolation level serializable",
                            "savepoint s",
                            "rollback to s",

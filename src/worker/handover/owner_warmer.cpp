@@ -1,4 +1,4 @@
-#include "coordinator/scan/owner_warmer.h"
+#include "worker/handover/owner_warmer.h"
 
 #include <spdlog/spdlog.h>
 
@@ -7,7 +7,7 @@
 #include "worker/handover/calls.h"
 #include "worker/handover/plan.h"
 
-namespace varve::coordinator {
+namespace varve::worker {
 namespace {
 
 // Each holds a descriptor, and its space on the disk.
@@ -15,11 +15,11 @@ constexpr size_t kMostWaitingFiles = 256;
 constexpr uint64_t kMostWaitingBytes = 1 << 30;
 
 // Takes about one batch from the front of `chunks`.
-worker::pb::HandoverRequest NextBatch(const exec::WrittenFile& file, std::span<const store::ByteRange>& chunks) {
-  worker::pb::HandoverRequest request;
-  for (uint64_t bytes = 0; bytes < worker::kBatchBytes && !chunks.empty(); chunks = chunks.subspan(1)) {
+pb::HandoverRequest NextBatch(const exec::WrittenFile& file, std::span<const store::ByteRange>& chunks) {
+  pb::HandoverRequest request;
+  for (uint64_t bytes = 0; bytes < kBatchBytes && !chunks.empty(); chunks = chunks.subspan(1)) {
     const store::ByteRange range = chunks.front();
-    worker::pb::Entry& entry = *request.mutable_give()->add_entries();
+    pb::Entry& entry = *request.mutable_give()->add_entries();
     entry.set_name(cache::EntryName({file.id, range}));
     entry.set_size(range.length);
     entry.mutable_content()->resize(range.length);
@@ -69,8 +69,8 @@ std::set<std::string> OwnerWarmer::OwnersOf(catalog::FileId file) {
 
 void OwnerWarmer::Give(const exec::WrittenFile& file, std::set<std::string> owners) {
   for (std::span<const store::ByteRange> chunks = file.chunks; !chunks.empty() && !owners.empty();) {
-    const worker::pb::HandoverRequest request = NextBatch(file, chunks);
-    std::map<std::string, worker::HandoverCall> calls;
+    const pb::HandoverRequest request = NextBatch(file, chunks);
+    std::map<std::string, HandoverCall> calls;
     for (const std::string& owner : owners) calls.try_emplace(owner, caller_, owner, request);
     for (auto& [owner, call] : calls) {
       if (!call.Await()) owners.erase(owner);
@@ -78,4 +78,4 @@ void OwnerWarmer::Give(const exec::WrittenFile& file, std::set<std::string> owne
   }
 }
 
-}  // namespace varve::coordinator
+}  // namespace varve::worker

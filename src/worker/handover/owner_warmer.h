@@ -11,7 +11,7 @@
 #include "net/caller.h"
 #include "placement/directory_client.h"
 
-namespace varve::coordinator {
+namespace varve::worker {
 
 // Gives new files to their owners in every warehouse while they are being uploaded and committed, so that the first
 // query on them reads nothing from the store. A write never waits for it. Thread-safe.
@@ -37,4 +37,4 @@ class OwnerWarmer {
   ThreadPool pool_{kThreads};
 };
 
-}  // namespace varve::coordinator
+}  // namespace varve::worker

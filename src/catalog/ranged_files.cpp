@@ -1,0 +1,43 @@
+#include "catalog/ranged_files.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "catalog/table_files.h"
+
+namespace varve::catalog {
+namespace {
+
+struct Search {
+  void Visit(const IndexNode& node) {
+    if (found.size() == limit || node.first_added > at || node.last_removed <= at) return;
+    for (const IndexNodePtr& child : node.children | std::views::reverse) Visit(*child);
+    if (!node.is_segment()) return;
+    const std::vector<StatsRow> stats = column == 0 ? std::vector<StatsRow>(node.size()) : node.stats->Unpack();
+    for (const auto& [file, row] : std::views::zip(node.files, stats) | std::views::reverse) {
+      if (!file.IsLiveAt(at) || found.size() == limit) continue;
+      RangedFile& ranged = found.emplace_back(LiveFile{file.ToDataFile(), file.added});
+      const Bounds bounds = row.Find(column);
+      if (bounds.Has(Bounds::kHasMin) && bounds.Has(Bounds::kHasMax)) {
+        ranged.range.emplace(bounds.min.view(), bounds.max.view());
+      }
+    }
+  }
+
+  ColumnId column;
+  Version at;
+  size_t limit;
+  std::vector<RangedFile> found;
+};
+
+}  // namespace
+
+std::vector<RangedFile> NewestFiles(const Table& table, ColumnId column, size_t limit) {
+  const TableFiles& files = table.files();
+  Search search{column, files.at, limit};
+  if (!files.index.empty()) search.Visit(files.index.root());
+  std::ranges::reverse(search.found);
+  return std::move(search.found);
+}
+
+}  // namespace varve::catalog

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "catalog/snapshot.h"
+
+namespace varve::catalog {
+
+struct RangedFile {
+  LiveFile live;
+  std::optional<std::pair<std::string, std::string>> range;  // Order keys that enclose one column's values.
+};
+
+// Up to `limit` of the table's files, the most recently added ones, oldest first and with the ranges of `column`.
+std::vector<RangedFile> NewestFiles(const Table& table, ColumnId column, size_t limit);
+
+}  // namespace varve::catalog

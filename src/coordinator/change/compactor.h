@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <thread>
+
+#include "coordinator/services.h"
+
+namespace varve::coordinator {
+
+// Compacts, in the background and one rewrite at a time, the tables that hash to this coordinator. If two coordinators
+// disagree about that, the catalog refuses the second one's commit.
+class Compactor {
+ public:
+  Compactor(const Services& services, std::string coordinator_name);
+
+ private:
+  void Work(const std::stop_token& stop);
+  // Returns whether there may be more to do at once.
+  bool VisitTables();
+  bool Visit(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::TableName& name);
+
+  const Services& services_;
+  const std::string name_;
+  const std::shared_ptr<Cancellation> cancel_ = std::make_shared<Cancellation>();
+  std::map<catalog::TableId, catalog::Version> settled_;  // The last change of each table that had nothing to do.
+  std::jthread thread_;
+};
+
+}  // namespace varve::coordinator

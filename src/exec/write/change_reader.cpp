@@ -1,0 +1,112 @@
+#include "exec/write/change_reader.h"
+
+#include <ranges>
+
+#include "sql/kernel.h"
+#include "sql/split/batch.h"
+
+namespace varve::exec {
+namespace {
+
+using duckdb::FlatVector;
+using duckdb::idx_t;
+
+constexpr size_t kMaxChangeBytes = 32 << 20;
+
+enum : uint8_t { kFile, kRow, kAction, kFirstValue };
+
+}  // namespace
+
+struct ChangeReader::State {
+  // Whether there is a row at `next`.
+  bool Fill() {
+    while (!ended && (chunk == nullptr || next == chunk->size())) {
+      chunk = cursor.NextChunk();
+      next = 0;
+      ended = chunk == nullptr;
+      if (!ended) chunk->Flatten();
+    }
+    return !ended;
+  }
+
+  // Of the row at `next`; empty at an inserted row and at the end.
+  std::optional<catalog::FileId> File() {
+    if (!Fill() || FlatVector::IsNull(chunk->data[kFile], next)) return std::nullopt;
+    return FlatVector::GetData<int64_t>(chunk->data[kFile])[next];
+  }
+
+  // The selected rows of the chunk, from its column `first` on.
+  duckdb::DataChunk& Select(size_t first, const duckdb::SelectionVector& rows, idx_t count) {
+    selected.Destroy();
+    for (duckdb::Vector& column : chunk->data | std::views::drop(first))
+      selected.data.emplace_back(column, rows, count);
+    selected.SetCapacity(STANDARD_VECTOR_SIZE);
+    selected.SetCardinality(count);
+    return selected;
+  }
+
+  // Takes the chunk's further rows of `file`, each row of it once.
+  duckdb::DataChunk& Take(catalog::FileId file, FileChanges& changes) {
+    const auto* numbers = FlatVector::GetData<int64_t>(chunk->data[kRow]);
+    const auto* actions = FlatVector::GetData<int32_t>(chunk->data[kAction]);
+    duckdb::SelectionVector taken(STANDARD_VECTOR_SIZE);
+    idx_t count = 0;
+    for (; next < chunk->size() && File() == file; ++next) {
+      if (std::cmp_less(numbers[next], untouched_from)) {
+        if (!scan.shape.refuses_repeats()) continue;
+        throw Error("21000", "MERGE would change a row twice, because several rows of its source match that row");
+      }
+      untouched_from = numbers[next] + 1;
+      ++(scan.shape.actions(actions[next]).deletes() ? changes.deleted : changes.updated);
+      taken.set_index(count++, next);
+    }
+    return Select(kRow, taken, count);
+  }
+
+  FileChanges Read(catalog::FileId file) {
+    FileChanges changes;
+    *changes.input.mutable_file() = scan.scanned.at(file).file;
+    changes.input.set_begin_row(untouched_from);
+    const auto types = chunk->GetTypes();
+    sql::BatchWriter batch(duckdb::Allocator::DefaultAllocator(), {types.begin() + kRow, types.end()});
+    while (File() == file && batch.Measure() < kMaxChangeBytes) batch.Append(Take(file, changes));
+    changes.input.set_changes(batch.Finish());
+    changes.input.set_end_row(untouched_from);
+    if (File() != file) {
+      changes.input.set_end_row(changes.input.file().row_count());
+      untouched_from = 0;
+    }
+    return changes;
+  }
+
+  duckdb::DataChunk* NextInserted() {
+    if (!Fill()) return nullptr;
+    const idx_t first = std::exchange(next, chunk->size());
+    return &Select(kFirstValue, duckdb::SelectionVector(first, next - first), next - first);
+  }
+
+  sql::Cursor& cursor;
+  const sql::ChangeScan& scan;
+  duckdb::DataChunk* chunk = nullptr;
+  idx_t next = 0;
+  bool ended = false;
+  uint64_t untouched_from = 0;  // In the current file.
+  duckdb::DataChunk selected;
+};
+
+ChangeReader::ChangeReader(sql::Cursor& rows, const sql::ChangeScan& scan)
+    : state_(std::make_unique<State>(rows, scan)) {}
+
+ChangeReader::~ChangeReader() = default;
+
+std::optional<FileChanges> ChangeReader::Next() {
+  return sql::IntoKernel(
+      [&] { return state_->File().transform([&](catalog::FileId file) { return state_->Read(file); }); });
+}
+
+std::optional<RowSource> ChangeReader::InsertedRows() {
+  if (!state_->Fill()) return std::nullopt;
+  return [&state = *state_] { return state.NextInserted(); };
+}
+
+}  // namespace varve::exec

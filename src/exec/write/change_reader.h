@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "exec/loader.h"
+#include "exec/write/write_plan.pb.h"
+#include "sql/change_scan.h"
+
+namespace varve::exec {
+
+// The changes to one file, or to a range of its rows if they are too many for one message.
+struct FileChanges {
+  pb::RewriteInput input;
+  uint64_t deleted = 0;
+  uint64_t updated = 0;
+
+  uint64_t rows() const { return input.end_row() - input.begin_row(); }
+};
+
+// Cuts the rows of a DELETE, UPDATE or MERGE into the changes to each file. For one thread.
+class ChangeReader {
+ public:
+  // Both must outlive the reader.
+  ChangeReader(sql::Cursor& rows, const sql::ChangeScan& scan);
+  ~ChangeReader();
+
+  // The ranges given for one file cover it. Throws 21000 if a MERGE changes a row twice.
+  std::optional<FileChanges> Next();
+  // Once Next has given nothing: the rows that a MERGE inserts, if there are any.
+  std::optional<RowSource> InsertedRows();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace varve::exec

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <duckdb.hpp>
+
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "exec/executor.h"
+#include "exec/file_scanner.h"
+
+namespace varve::exec {
+
+// Opens the fragments that write files. Their batches are pb::Written. Thread-safe.
+class FragmentWriter {
+ public:
+  FragmentWriter(WorkerWrites options, duckdb::DatabaseInstance& database, FileScanner& scanner)
+      : options_(std::move(options)), database_(database), scanner_(scanner) {}
+
+  // `rows` gives the rows to write; it is null for a plan with inputs.
+  std::shared_ptr<OpenFragment> Open(pb::WritePlan plan, std::shared_ptr<OpenFragment> rows,
+                                     std::shared_ptr<cache::ReadContext> reads);
+
+ private:
+  class Rewrite;
+  class Insertion;
+
+  void Write(const pb::WritePlan& plan, const RowSource& rows, const Cancellation& cancel, pb::Written& written);
+
+  const WorkerWrites options_;
+  duckdb::DatabaseInstance& database_;
+  FileScanner& scanner_;
+  std::once_flag loader_made_;
+  std::optional<Loader> loader_;  // Most workers never need its threads and memory.
+};
+
+}  // namespace varve::exec

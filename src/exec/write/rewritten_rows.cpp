@@ -1,0 +1,151 @@
+#include "exec/write/rewritten_rows.h"
+
+#include <duckdb/planner/filter/constant_filter.hpp>
+
+#include "sql/column_type.h"
+#include "sql/hidden_columns.h"
+
+namespace varve::exec {
+namespace {
+
+using duckdb::FlatVector;
+using duckdb::idx_t;
+using duckdb::LogicalType;
+
+constexpr int kPrefetchedUnits = 8;
+
+enum : uint8_t { kRow, kAction, kFirstValue };
+
+// A column's old values followed by the new ones of a chunk's changes, and which of them each row gets.
+struct Overlay {
+  Overlay(duckdb::Vector& old, idx_t rows) : values(old.GetType(), 2 * STANDARD_VECTOR_SIZE), choice(0, rows) {
+    duckdb::VectorOperations::Copy(old, values, rows, 0, 0);
+  }
+
+  duckdb::Vector values;
+  duckdb::SelectionVector choice;
+};
+
+}  // namespace
+
+RewrittenRows::RewrittenRows(duckdb::DatabaseInstance& database, FileScanner& scanner, const pb::WritePlan& plan,
+                             std::shared_ptr<cache::ReadContext> reads)
+    : plan_(plan),
+      scanner_(scanner),
+      connection_(database),
+      request_{.columns = {plan.columns().begin(), plan.columns().end()}, .reads = std::move(reads)} {
+  duckdb::vector<LogicalType> types;
+  for (const catalog::pb::Column& column : plan.columns()) types.push_back(sql::ParseType(column.type()));
+  result_.InitializeEmpty(types);
+
+  duckdb::vector<LogicalType> change_types = {LogicalType::BIGINT, LogicalType::INTEGER};
+  for (const uint32_t column : plan.shape().columns()) change_types.push_back(types.at(column));
+  changes_.Initialize(*connection_.context, change_types);
+
+  request_.columns.push_back(sql::HiddenColumn(sql::kRowColumn));
+  types.emplace_back(LogicalType::BIGINT);
+  read_.Initialize(*connection_.context, types);
+  for (int i = 0; i < kPrefetchedUnits; ++i) PrefetchAhead();
+}
+
+duckdb::DataChunk* RewrittenRows::Next() {
+  do {
+    if (!ReadChunk()) return nullptr;
+    ApplyChanges();
+  } while (result_.size() == 0);
+  return &result_;
+}
+
+bool RewrittenRows::Advance(Position& position) const {
+  if (position.input == plan_.inputs_size()) return false;
+  if (position.input < 0 || ++position.row_group == plan_.inputs(position.input).file().row_groups()) {
+    position = {position.input + 1, 0};
+  }
+  return position.input < plan_.inputs_size();
+}
+
+void RewrittenRows::PrefetchAhead() {
+  if (Advance(prefetched_))
+    scanner_.Prefetch(request_, {plan_.inputs(prefetched_.input).file(), prefetched_.row_group});
+}
+
+bool RewrittenRows::ReadChunk() {
+  while (!reader_ || !reader_->Next(read_)) {
+    const bool more = Advance(position_);
+    if ((!more || position_.row_group == 0) && FillChanges()) {
+      throw Error(sqlstate::kInternal, "internal error: a change names a row that its file does not have");
+    }
+    if (!more) return false;
+    if (position_.row_group == 0) StartInput();
+    PrefetchAhead();
+    reader_->Start({plan_.inputs(position_.input).file(), position_.row_group});
+  }
+  return true;
+}
+
+void RewrittenRows::StartInput() {
+  const pb::RewriteInput& input = plan_.inputs(position_.input);
+  reader_.reset();
+  row_range_.filters.clear();
+  const auto bound = [&](duckdb::ExpressionType comparison, uint64_t row) {
+    row_range_.PushFilter(
+        duckdb::ColumnIndex(plan_.columns_size()),
+        duckdb::make_uniq<duckdb::ConstantFilter>(comparison, duckdb::Value::BIGINT(static_cast<int64_t>(row))));
+  };
+  bound(duckdb::ExpressionType::COMPARE_GREATERTHANOREQUALTO, input.begin_row());
+  bound(duckdb::ExpressionType::COMPARE_LESSTHAN, input.end_row());
+  ScanRequest request = request_;
+  request.filters = &row_range_;
+  // Only the one input of a plan can be a part of a file, and its range is as good for prefetching.
+  if (plan_.inputs_size() == 1) request_ = request;
+  reader_ = scanner_.NewReader(*connection_.context, std::move(request));
+  change_batch_ = sql::BatchReader(input.changes());
+}
+
+bool RewrittenRows::FillChanges() {
+  if (next_change_ < changes_.size()) return true;
+  changes_.Reset();
+  next_change_ = 0;
+  if (!change_batch_.Next(changes_)) return false;
+  changes_.Flatten();
+  return true;
+}
+
+void RewrittenRows::ApplyChanges() {
+  const idx_t rows = read_.size();
+  const int64_t first_row = read_.data.back().GetValue(0).GetValue<int64_t>();
+  const sql::pb::ChangeShape& shape = plan_.shape();
+  std::vector<bool> deleted(rows);
+  std::vector<Overlay> overlays;
+  for (idx_t values = rows; FillChanges();) {
+    const auto* numbers = FlatVector::GetData<int64_t>(changes_.data[kRow]);
+    const auto* actions = FlatVector::GetData<int32_t>(changes_.data[kAction]);
+    const idx_t begin = next_change_;
+    while (next_change_ < changes_.size() && std::cmp_less(numbers[next_change_] - first_row, rows)) ++next_change_;
+    if (next_change_ == begin) break;
+    for (int i = 0; i < shape.columns_size(); ++i) {
+      if (values == rows) overlays.emplace_back(read_.data[shape.columns(i)], rows);
+      duckdb::VectorOperations::Copy(changes_.data[kFirstValue + i], overlays[i].values, next_change_, begin, values);
+    }
+    for (idx_t change = begin; change < next_change_; ++change, ++values) {
+      const idx_t row = numbers[change] - first_row;
+      const sql::pb::ChangeShape::Action& action = shape.actions(actions[change]);
+      deleted.at(row) = action.deletes();
+      for (const uint32_t value : action.values()) overlays.at(value).choice.set_index(row, values);
+    }
+  }
+
+  for (size_t i = 0; i < result_.ColumnCount(); ++i) result_.data[i].Reference(read_.data[i]);
+  for (size_t i = 0; i < overlays.size(); ++i) {
+    result_.data[shape.columns(static_cast<int>(i))].Slice(overlays[i].values, overlays[i].choice, rows);
+  }
+  result_.SetCardinality(rows);
+  duckdb::SelectionVector kept(rows);
+  idx_t count = 0;
+  for (idx_t row = 0; row < rows; ++row) {
+    if (!deleted[row]) kept.set_index(count++, row);
+  }
+  if (count < rows) result_.Slice(kept, count);
+}
+
+}  // namespace varve::exec

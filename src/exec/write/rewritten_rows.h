@@ -1,0 +1,53 @@
+#pragma once
+
+#include <duckdb.hpp>
+
+#include <memory>
+
+#include "exec/file_scanner.h"
+#include "exec/write/write_plan.pb.h"
+#include "sql/split/batch.h"
+
+namespace varve::exec {
+
+// The rows of a plan's inputs, in order and with their changes made. For one thread at a time.
+class RewrittenRows {
+ public:
+  // `plan` must outlive it.
+  RewrittenRows(duckdb::DatabaseInstance& database, FileScanner& scanner, const pb::WritePlan& plan,
+                std::shared_ptr<cache::ReadContext> reads);
+
+  // With the plan's columns. Valid until the next call; null at the end.
+  duckdb::DataChunk* Next();
+
+ private:
+  bool ReadChunk();
+  void StartInput();
+  void PrefetchAhead();
+  void ApplyChanges();
+  // Whether there is a change at next_change_.
+  bool FillChanges();
+
+  const pb::WritePlan& plan_;
+  FileScanner& scanner_;
+  duckdb::Connection connection_;
+  duckdb::TableFilterSet row_range_;
+  ScanRequest request_;  // The plan's columns, then the row's number.
+  std::unique_ptr<UnitReader> reader_;
+
+  struct Position {
+    int input = -1;
+    uint32_t row_group = 0;
+  };
+  bool Advance(Position& position) const;
+  Position position_;
+  Position prefetched_;
+
+  sql::BatchReader change_batch_;
+  duckdb::DataChunk changes_;
+  duckdb::idx_t next_change_ = 0;
+  duckdb::DataChunk read_;
+  duckdb::DataChunk result_;
+};
+
+}  // namespace varve::exec

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <memory>
+
+#include "sql/change_scan.h"
+#include "sql/plan/bound_query.h"
+
+namespace varve::sql {
+
+// Makes every scan of the table that a bound INSERT, DELETE, UPDATE or MERGE writes follow `scan` and report to it.
+void WatchChangedTable(BoundQuery& query, const std::shared_ptr<ChangeScan>& scan);
+
+}  // namespace varve::sql

@@ -1,0 +1,211 @@
+"""Changes and compaction beside other writers, and while workers fail."""
+
+import contextlib
+import itertools
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from tools.local_cluster import wait_until
+
+CLUSTER_OPTIONS = {"workers": 3, "coordinators": 2, "store_latency_ms": 10}
+numbers = itertools.count()
+
+
+@pytest.fixture
+def table(cluster):
+    """Ten days of a hundred rows, one file each."""
+    name = f"t{next(numbers)}"
+    cluster.sql(
+        f"CREATE TABLE {name} WITH (file_rows = 100, auto_compact = false) AS"
+        " SELECT i AS id, i // 100 AS day, 0 AS n FROM range(1000) r(i)"
+    )
+    cluster.sql(f"ALTER TABLE {name} RESET (file_rows)")
+    return name
+
+
+def version(connection):
+    return int(connection.info.parameter_status("varve.version"))
+
+
+def file_count(cluster, table):
+    return cluster.sql("SELECT count(*) FROM sys.files WHERE table_name = %s", [table])[0][0]
+
+
+@contextlib.contextmanager
+def repeating(action, pause_s):
+    """Calls action(0), action(1) and so on in the background, and raises what it raises."""
+    stop = threading.Event()
+
+    def repeat():
+        for count in itertools.count():
+            action(count)
+            if stop.wait(pause_s):
+                return
+
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(repeat)
+        try:
+            yield
+        finally:
+            stop.set()
+        running.result()
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE {t} SET n = n + 1",
+        "UPDATE {t} SET n = n + 1 WHERE id IN (SELECT id FROM {t})",
+        """MERGE INTO {t} USING (SELECT range AS id FROM range(5000)) s USING (id)
+           WHEN MATCHED THEN UPDATE SET n = n + 1 WHEN NOT MATCHED AND s.id < 0 THEN INSERT (id) VALUES (s.id)""",
+    ],
+)
+def test_a_statement_takes_effect_at_its_commit_while_loads_go_on(cluster, table, statement):
+    commits = []
+    with cluster.connect(0) as repairer, cluster.connect(1) as loader:
+        with repeating(lambda count: loader.execute(f"INSERT INTO {table} VALUES ({1000 + count}, 10, 0)"), 0.3):
+            for _ in range(8):
+                count = repairer.execute(statement.format(t=table)).rowcount
+                commits.append((version(repairer), count))
+        rows = repairer.execute(f"SELECT _loaded_version, n FROM {table}").fetchall()
+    assert all(n == sum(loaded < committed for committed, _ in commits) for loaded, n in rows)
+    assert all(count == sum(loaded < committed for loaded, _ in rows) for committed, count in commits)
+
+
+def test_concurrent_statements_and_compaction_lose_no_update(cluster, table):
+    def increment(client):
+        with cluster.connect(client % 2) as connection:
+            for _ in range(5):
+                connection.execute(f"UPDATE {table} SET n = n + 1 WHERE id % 100 < 2")
+                connection.execute(
+                    f"MERGE INTO {table} USING (SELECT -1 AS id) s USING (id)"
+                    " WHEN MATCHED THEN UPDATE SET n = n + 1 WHEN NOT MATCHED THEN INSERT VALUES (-1, -1, 1)"
+                )
+
+    with repeating(lambda _: cluster.sql(f"OPTIMIZE {table}"), 0.1), ThreadPoolExecutor(3) as pool:
+        list(pool.map(increment, range(3)))
+    # Row -1 is also among those that the UPDATE matches, from whenever it exists.
+    counts = f"SELECT n, count(*) FROM {table} WHERE id >= 0 GROUP BY n ORDER BY n"
+    assert cluster.sql(counts) == [(0, 980), (15, 20)]
+    ((merged,),) = cluster.sql(f"SELECT n FROM {table} WHERE id = -1")
+    inserted = f"(SELECT _loaded_version FROM {table} WHERE id = -1)"
+    later = f"FROM sys.history WHERE table_name = '{table}' AND operation = 'UPDATE' AND version > {inserted}"
+    assert merged == 15 + len(cluster.sql(later))
+
+
+@pytest.mark.parametrize(
+    ("meanwhile", "conflicts"),
+    [
+        ("INSERT INTO {t} VALUES (2000, 20, 0)", False),
+        ("UPDATE {t} SET n = 1 WHERE day = 6", False),
+        ("OPTIMIZE {t}", False),
+        ("INSERT INTO {t} VALUES (2000, 5, 0)", True),
+        ("UPDATE {t} SET n = 1 WHERE id = 500", True),
+    ],
+)
+def test_a_transaction_conflicts_only_with_rows_that_it_may_match(cluster, table, meanwhile, conflicts):
+    with cluster.connect() as connection:
+        connection.execute("BEGIN")
+        assert connection.execute(f"DELETE FROM {table} WHERE day = 5 AND id % 2 = 0").rowcount == 50
+        cluster.sql(meanwhile.format(t=table), coordinator=1)
+        with pytest.raises(psycopg.errors.SerializationFailure) if conflicts else contextlib.nullcontext():
+            connection.execute("COMMIT")
+    counts = f"SELECT count(*), count(DISTINCT id) FROM {table} WHERE id < 1000"
+    assert cluster.sql(counts) == [(1000, 1000) if conflicts else (950, 950)]
+
+
+def test_a_condition_that_no_row_meets_yet_still_conflicts(cluster, table):
+    with cluster.connect() as connection:
+        connection.execute(f"BEGIN; DELETE FROM {table} WHERE day = 3 OR day = 99")
+        cluster.sql(f"INSERT INTO {table} VALUES (2000, 99, 0)")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute("COMMIT")
+
+
+def test_optimize_merges_small_files_and_sorts_overlapping_ones(cluster, table):
+    content = f"SELECT *, _loaded_version FROM {table} ORDER BY ALL"
+    cluster.sql(f"INSERT INTO {table} SELECT 1000 + range, range % 10, 0 FROM range(1000)")
+    before = cluster.sql(content)
+    cluster.sql(f"OPTIMIZE {table}")
+    assert (file_count(cluster, table), cluster.sql(content)) == (1, before)
+
+    cluster.sql(f"ALTER TABLE {table} SET (file_rows = 200); UPDATE {table} SET n = 0")
+    cluster.sql(f"ALTER TABLE {table} SET (cluster_by = 'day')")
+    with cluster.connect() as connection:
+        connection.execute(f"OPTIMIZE {table}")
+        optimized = version(connection)
+        connection.execute(f"OPTIMIZE {table}")
+        assert version(connection) == optimized
+        with pytest.raises(psycopg.errors.ActiveSqlTransaction):
+            connection.execute(f"BEGIN; OPTIMIZE {table}")
+    assert cluster.sql(content) == before
+    assert any("1 of 10 files" in line for (line,) in cluster.sql(f"EXPLAIN FROM {table} WHERE day = 4"))
+
+
+def test_small_loads_are_compacted_unasked_unless_that_is_off(cluster, table):
+    cluster.sql("CREATE TABLE trickle (n INTEGER)")
+    for n in range(30):
+        cluster.sql(f"INSERT INTO trickle VALUES ({n}); INSERT INTO {table} VALUES ({n}, 0, 0)")
+    wait_until(lambda: file_count(cluster, "trickle") < 10 or None, "compaction")
+    assert cluster.sql("SELECT sum(n), count(DISTINCT _loaded_version) FROM trickle") == [(435, 30)]
+    compactions = "SELECT DISTINCT table_name, rows_added, rows_removed FROM sys.history WHERE operation = 'COMPACT'"
+    assert cluster.sql(compactions) == [("trickle", 0, 0)]
+    assert file_count(cluster, table) == 40
+
+
+def test_a_change_outlives_the_compaction_and_expiry_of_its_files(make_cluster):
+    cluster = make_cluster(workers=2, retention="1s", gc_interval="200ms")
+    cluster.sql("CREATE TABLE t (id INTEGER) WITH (auto_compact = false)")
+    for start in (0, 10, 20):
+        cluster.sql(f"INSERT INTO t FROM range({start}, {start + 10})")
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; DELETE FROM t WHERE id = 5")
+        pinned = version(connection)
+        cluster.sql("OPTIMIZE t")
+        readable = f"SELECT readable FROM sys.history WHERE version = {pinned}"
+        wait_until(lambda: cluster.sql(readable) == [(False,)] or None, "expiry")
+        connection.execute("COMMIT")
+    cluster.empty_caches()
+    assert cluster.sql("FROM t ORDER BY id") == [(id,) for id in range(30) if id != 5]
+
+
+def test_one_attempt_counts_while_workers_are_killed_and_paused(make_cluster):
+    cluster = make_cluster(workers=4, store_latency_ms=27, retention="1s", gc_interval="300ms")
+    rows = 600_000
+    cluster.sql(f"CREATE TABLE t WITH (file_rows = 60000) AS SELECT i, md5(i::VARCHAR) h, 0 n FROM range({rows}) r(i)")
+    workers = [node.name for node in cluster.nodes("worker")]
+    chance = random.Random(1)
+
+    def disturb(count):
+        cluster.wait_for_workers(len(workers))
+        victim = chance.choice(workers)
+        if count % 2:
+            killed = cluster.kill(victim)
+            wait_until(lambda: cluster.node(victim).pid not in (None, killed) or None, "a replacement")
+        else:
+            cluster.pause(victim)
+            time.sleep(0.7)
+            cluster.resume(victim)
+
+    rounds = 0
+    reissued = "SELECT count(*) FROM sys.queries WHERE files_reissued > 0 AND sql SIMILAR TO '(UPDATE|CREATE).*'"
+    with cluster.connect() as connection, repeating(disturb, 0.1):
+        while rounds < 4 or connection.execute(reissued).fetchone()[0] < 4:
+            rounds += 1
+            assert connection.execute("UPDATE t SET n = n + 1").rowcount == rows
+            assert connection.execute("CREATE OR REPLACE TABLE u AS FROM t").rowcount == rows
+            assert connection.execute("DELETE FROM u WHERE i % 3 = 0").rowcount == rows // 3
+            connection.execute("OPTIMIZE u")
+            check = "SELECT count(*), count(DISTINCT i), min(n), max(n), bool_and(h = md5(i::VARCHAR)) FROM {}"
+            for name, count in [("t", rows), ("u", rows // 3 * 2)]:
+                assert connection.execute(check.format(name)).fetchone() == (count, count, rounds, rounds, True)
+
+    def only_live_files_remain():
+        return cluster.status()["store"]["data_objects"] == file_count(cluster, "t") + file_count(cluster, "u") or None
+
+    wait_until(only_live_files_remain, "the sweep of losing attempts", timeout_s=180)
