@@ -2,8 +2,9 @@
 
 import itertools
 
-import psycopg
 import pytest
+
+from tests.support.sessions import commit, sqlstate
 
 CLUSTER_OPTIONS = {"workers": 2}
 numbers = itertools.count()
@@ -15,8 +16,7 @@ class Table:
         self.created = self.write("CREATE TABLE {t} (n INTEGER, note VARCHAR) WITH (auto_compact = false)")
 
     def write(self, statement):
-        self.connection.execute(statement.format(t=self.name))
-        return int(self.connection.info.parameter_status("varve.version"))
+        return commit(self.connection, statement.format(t=self.name))
 
     def load(self, first, end):
         return self.write(f"INSERT INTO {{t}} SELECT range, 'x' FROM range({first}, {end})")
@@ -108,6 +108,4 @@ def test_table_changes_refuses_what_it_cannot_answer(table):
         (f"'{{t}}', NULL, {last}", "22023"),
         (f"'{{t}}', {last}, {replaced}", "0A000"),
     ]:
-        with pytest.raises(psycopg.Error) as caught:
-            table.rows(f"FROM table_changes({arguments})")
-        assert caught.value.sqlstate == code
+        assert sqlstate(table.connection, f"FROM table_changes({arguments})".format(t=table.name)) == code

@@ -4,8 +4,9 @@ import itertools
 import random
 
 import duckdb
-import psycopg
 import pytest
+
+from tests.support.sessions import sqlstate
 
 CLUSTER_OPTIONS = {"workers": 3}
 numbers = itertools.count()
@@ -89,12 +90,6 @@ class Pair:
 def connection(cluster):
     with cluster.connect() as opened:
         yield opened
-
-
-def sqlstate(connection, statement):
-    with pytest.raises(psycopg.Error) as caught:
-        connection.execute(statement)
-    return caught.value.sqlstate
 
 
 @pytest.mark.parametrize("statement", STATEMENTS)

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from tests.support.sessions import version
 from tools.local_cluster import wait_until
 
 CLUSTER_OPTIONS = {"workers": 3, "coordinators": 2, "store_latency_ms": 10}
@@ -26,10 +27,6 @@ def table(cluster):
     )
     cluster.sql(f"ALTER TABLE {name} RESET (file_rows)")
     return name
-
-
-def version(connection):
-    return int(connection.info.parameter_status("varve.version"))
 
 
 def file_count(cluster, table):
