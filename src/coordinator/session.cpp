@@ -3,6 +3,7 @@
 #include "base/overloaded.h"
 #include "base/text.h"
 #include "coordinator/change/compaction.h"
+#include "coordinator/change/rows_read.h"
 #include "coordinator/definition_writer.h"
 #include "coordinator/option_values.h"
 #include "coordinator/system_tables.h"
@@ -327,8 +328,11 @@ sql::StatementContext Session::Context(const std::shared_ptr<QueryRun>& run) {
 }
 
 std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const Call& call) {
-  auto cursor = services_.engine.Execute(query, call.parameters, Context(call.run));
-  if (transaction_) transaction_->NoteReads(cursor->TablesRead());
+  sql::StatementContext context = Context(call.run);
+  if (!transaction_) return services_.engine.Execute(query, call.parameters, std::move(context));
+  auto cursor = services_.engine.Execute(query, call.parameters, context);
+  transaction_->NoteReads(cursor->TablesRead(),
+                          RowsReadBy(services_.engine, query, call.parameters, std::move(context)));
   return cursor;
 }
 

@@ -54,6 +54,12 @@ void Transaction::NoteReads(const std::vector<catalog::TableId>& tables) {
   for (const catalog::TableId table : tables) NoteRead(table, {});
 }
 
+void Transaction::NoteReads(const std::vector<catalog::TableId>& tables, const RowsRead& rows) {
+  constexpr size_t kMostKeptQueries = 64;
+  if (queries_.size() + tables.size() > kMostKeptQueries) return NoteReads(tables);
+  for (const catalog::TableId table : tables) queries_.emplace(table, rows);
+}
+
 void Transaction::NoteRead(catalog::TableId table, const catalog::Predicate& rows) {
   using Kind = catalog::Predicate::Kind;
   auto& any_of = rows_read_.try_emplace(table, Kind::kOr).first->second.children;
@@ -69,6 +75,7 @@ void Transaction::Rebase(std::shared_ptr<catalog::Snapshot> base) {
   view_ = base_ = std::move(base);
   write_.Clear();
   rows_read_.clear();
+  queries_.clear();
 }
 
 void Transaction::Stage(std::vector<catalog::pb::Operation> operations) {
@@ -96,6 +103,8 @@ catalog::Version Transaction::Commit(const std::string& user, const std::string&
   write_.set_request_id(request_id);
   write_.set_request_digest(digest_);
   for (const catalog::pb::Operation& operation : write_.operations()) {
+    while (const auto query = queries_.extract(operation.table().id()))
+      NoteRead(query.key(), query.mapped()(query.key()));
     const auto read = rows_read_.extract(operation.table().id());
     if (!read || read.key() == 0) continue;
     auto& noted = *write_.add_reads();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -13,6 +14,9 @@ namespace varve::coordinator {
 // One pinned snapshot and the changes staged on top of it. Destroying it rolls them back.
 class Transaction {
  public:
+  // A condition that holds for every row of the table that some query could have used.
+  using RowsRead = std::function<catalog::Predicate(catalog::TableId)>;
+
   Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base);
 
   catalog::Version version() const { return base_->version(); }
@@ -37,6 +41,8 @@ class Transaction {
   // Every writing statement passes what the user sent, which a repeated request_id must match.
   void NoteRequest(std::string_view content);
   void NoteReads(const std::vector<catalog::TableId>& tables);
+  // `rows` is asked at the commit, for those of the tables that were also written.
+  void NoteReads(const std::vector<catalog::TableId>& tables, const RowsRead& rows);
   // Only the rows that may match were read, so changes to others are no conflict.
   void NoteRead(catalog::TableId table, const catalog::Predicate& rows);
   // All or none: throws if the catalog would refuse them.
@@ -57,6 +63,7 @@ class Transaction {
   std::string digest_;
   std::vector<std::string> search_path_ = {catalog::kDefaultSchema};
   std::map<catalog::TableId, catalog::Predicate> rows_read_;  // Each a kOr.
+  std::multimap<catalog::TableId, RowsRead> queries_;
   std::unique_ptr<meta::Upload> upload_;
 };
 

@@ -116,11 +116,23 @@ def test_a_transaction_conflicts_only_with_rows_that_it_may_match(cluster, table
     assert cluster.sql(counts) == [(1000, 1000) if conflicts else (950, 950)]
 
 
-def test_a_condition_that_no_row_meets_yet_still_conflicts(cluster, table):
+@pytest.mark.parametrize(("day", "conflicts"), [(99, True), (98, False)])
+@pytest.mark.parametrize(
+    "reading",
+    [
+        "DELETE FROM {t} WHERE day = 3 OR day = %s",
+        "SELECT count(*) FROM {t} WHERE day = 3 OR day = %s",
+        "SELECT count(*) FROM {t} a JOIN {t} b USING (day) WHERE day >= %s",
+        "INSERT INTO {t} FROM {t} WHERE day = %s",
+    ],
+)
+def test_a_condition_that_no_row_meets_yet_still_conflicts(cluster, table, reading, day, conflicts):
     with cluster.connect() as connection:
-        connection.execute(f"BEGIN; DELETE FROM {table} WHERE day = 3 OR day = 99")
-        cluster.sql(f"INSERT INTO {table} VALUES (2000, 99, 0)")
-        with pytest.raises(psycopg.errors.SerializationFailure):
+        connection.execute("BEGIN")
+        connection.execute(reading.format(t=table), [99])
+        connection.execute(f"INSERT INTO {table} VALUES (3000, 0, 0)")
+        cluster.sql(f"INSERT INTO {table} VALUES (2000, {day}, 0)")
+        with pytest.raises(psycopg.errors.SerializationFailure) if conflicts else contextlib.nullcontext():
             connection.execute("COMMIT")
 
 

@@ -171,19 +171,20 @@ void RowChange::Flush(Pass& pass) {
 }
 
 uint64_t RowChange::StagePieces(const Pass& pass) const {
-  std::vector<LiveFile> removed;
-  std::set<catalog::FileId> listed;
+  std::set<catalog::FileId> replaced;
   NewFiles added;
   uint64_t affected_rows = 0;
   uint64_t carried_rows = 0;
   for (const Piece& piece : pieces_) {
-    for (const LiveFile& live : piece.inputs) {
-      if (listed.insert(live.file.id()).second) removed.push_back(live);
-    }
+    replaced.merge(IdsOf(piece.inputs));
     added.append_range(piece.outputs);
     affected_rows += piece.affected_rows;
     carried_rows += piece.carried_rows;
   }
+  // Listed anew, because a file that was removed and restored since an earlier pass has another added_version.
+  std::vector<LiveFile> removed = pass.table->Prune(reads_);
+  std::erase_if(removed, [&](const LiveFile& live) { return !replaced.contains(live.file.id()); });
+  if (removed.size() != replaced.size()) throw Error(sqlstate::kInternal, "internal error: a changed file is not live");
   const catalog::TableDefinition& table = pass.table->definition();
   catalog::pb::Operation operation = RewriteOperation(table, pass.statement.verb, removed, added);
   operation.mutable_rewrite()->set_rows_carried(carried_rows);

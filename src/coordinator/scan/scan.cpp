@@ -32,7 +32,7 @@ Scan::Scan(ScanId id, ScanRequest request, Workers& workers, ScanEffects& effect
       plan_(std::move(request.fragment.plan)),
       warehouse_(std::move(request.warehouse)),
       stealing_(request.stealing),
-      is_long_(request.is_long),
+      is_long_(request.is_long || request.fragment.batch_time > 0s),
       workers_(workers),
       effects_(effects),
       ledger_(std::move(request.fragment.files)),

@@ -88,9 +88,9 @@ BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStateme
     throw Error(sqlstate::kIndeterminateType, "the type of a parameter is unclear; give it a cast");
   }
   BoundQuery query{planner.binder, std::move(planner.plan), std::move(planner.names), std::move(planner.types)};
-  if (statement.type == duckdb::StatementType::SELECT_STATEMENT) return query;
   const std::shared_ptr<ChangeScan>& scan = StatementState::Find(connection)->context.change;
   if (scan) WatchChangedTable(query, scan);
+  if (statement.type == duckdb::StatementType::SELECT_STATEMENT) return query;
   if (statement.type == duckdb::StatementType::INSERT_STATEMENT) {
     KeepInsertedRows(query);
   } else {

@@ -74,12 +74,13 @@ bool MayJoinOtherRows(LogicalOperator& plan) {
   return joins && varies;
 }
 
-const duckdb::TableCatalogEntry& TargetOf(LogicalOperator& op) {
-  if (op.type == LogicalOperatorType::LOGICAL_INSERT) return op.Cast<duckdb::LogicalInsert>().table;
-  if (op.type == LogicalOperatorType::LOGICAL_DELETE) return op.Cast<duckdb::LogicalDelete>().table;
-  if (op.type == LogicalOperatorType::LOGICAL_UPDATE) return op.Cast<duckdb::LogicalUpdate>().table;
-  if (op.type == LogicalOperatorType::LOGICAL_MERGE_INTO) return op.Cast<duckdb::LogicalMergeInto>().table;
-  return TargetOf(*op.children.back());
+// Null for a query.
+const duckdb::TableCatalogEntry* TargetOf(LogicalOperator& op) {
+  if (op.type == LogicalOperatorType::LOGICAL_INSERT) return &op.Cast<duckdb::LogicalInsert>().table;
+  if (op.type == LogicalOperatorType::LOGICAL_DELETE) return &op.Cast<duckdb::LogicalDelete>().table;
+  if (op.type == LogicalOperatorType::LOGICAL_UPDATE) return &op.Cast<duckdb::LogicalUpdate>().table;
+  if (op.type == LogicalOperatorType::LOGICAL_MERGE_INTO) return &op.Cast<duckdb::LogicalMergeInto>().table;
+  return op.children.empty() ? nullptr : TargetOf(*op.children.back());
 }
 
 }  // namespace
@@ -87,12 +88,16 @@ const duckdb::TableCatalogEntry& TargetOf(LogicalOperator& op) {
 void WatchChangedTable(BoundQuery& query, const std::shared_ptr<ChangeScan>& scan) {
   const auto watched = std::make_shared<WatchedTable>(scan);
   auto& bound = query.binder->context.registered_state->GetOrCreate<BoundTables>(BoundTables::kKey)->tables;
-  const duckdb::TableCatalogEntry& target = TargetOf(*query.plan);
+  const duckdb::TableCatalogEntry* target = TargetOf(*query.plan);
+  const auto is_watched = [&](const TableScanData& data) {
+    if (target == nullptr) return data.table && data.table->definition().id == scan->table->definition().id;
+    // A scan that the binder has copied has lost its entry, and shares its slot with the original.
+    return data.entry.get() == target || bound.at(data.slot) == watched;
+  };
   size_t scans = 0;
   ForEachOperator(*query.plan, [&](LogicalOperator& op) {
     TableScanData* data = AsTableScan(op);
-    // A scan that the binder has copied has lost its entry, and shares its slot with the original.
-    if (data == nullptr || (data->entry.get() != &target && bound.at(data->slot) != watched)) return;
+    if (data == nullptr || !is_watched(*data)) return;
     data->table = bound.at(data->slot) = watched;
     ++scans;
   });
