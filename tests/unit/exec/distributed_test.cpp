@@ -283,7 +283,7 @@ TEST_F(DistributedTest, CancelingInterruptsARun) {
 
 TEST_F(DistributedTest, APlanOfAnotherFormatIsRefused) {
   std::string plan = FragmentOf("FROM facts").plan;
-  plan[plan.find("1/")] = '2';
+  plan.at(plan.find(duckdb::DuckDB::SourceID()) - 2) = '0';
   EXPECT_EQ(CodeThrownBy([&] { executor_->Open(plan, std::make_shared<cache::ReadContext>()); }),
             sqlstate::kNotSupported);
 }
