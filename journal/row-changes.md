@@ -1,0 +1,64 @@
+# Changing rows in immutable files
+
+## Problem
+
+`DELETE`, `UPDATE` and `MERGE` must rewrite only the files that hold affected rows, on the workers, with any subquery or
+join, exactly once under stealing and failures, and without starving while a load commits every second.
+
+## Two steps instead of one
+
+| Option | Built | Outcome |
+|---|---|---|
+| One fragment that evaluates the statement and writes the result | No | Works only when the whole plan runs on workers, so subqueries on the table and most `MERGE`s would need a second mechanism. A batch is a set of row groups, so it cannot know whether its file has an affected row |
+| Deletion vectors, applied by scans | No | Cheapest write, but a file would stop being its own content, which caches and partial results rely on |
+| A query for (file, row, action, new values), then a rewrite of each file | Yes | One mechanism for all three statements, and `random()` is evaluated once |
+
+The price is that every change passes through a sort on the coordinator. That sort is also what groups changes by file in
+bounded memory, and what puts two changes to one row side by side, which `MERGE` must refuse.
+
+DuckDB binds the statement itself, with two hidden columns as the row ID, and we replace its top operator by a
+projection. Rewriting the syntax tree into a `SELECT` would have meant restating its rules for casts, `DEFAULT` and
+`BY NAME`. The 29 statements first compared with plain DuckDB agreed in every row. One count differed: for
+`UPDATE ... FROM` with repeated matches DuckDB reported 250,000 joined rows, and we report the 2,500 changed ones, as
+PostgreSQL does.
+
+A well-compressed file can hold a hundred million rows, so its changes may not fit one message. Past 32 MB the file is
+rewritten in ranges of rows.
+
+## Rewrites are scans
+
+A rewrite is a fragment with one unit, which gives it the ledger, the detection of lost workers and hedging for free. Two
+things had to change:
+
+- **Names.** A reissued fragment has the same plan, so IDs inside the plan would let two attempts write one key. Handing
+  them out with each assignment needs their number in advance, which `INSERT ... SELECT` does not know. So a worker asks
+  the coordinator for each ID, at the cost of one call beside a PUT.
+- **Time.** A scan repeats a unit after 400 ms, and a rewrite takes seconds, so the fragment says how long to expect. To
+  keep a rewrite from holding a thread that dashboards need, we first gave each worker spare threads that a writer handed
+  its place to. The lane for long scans does the same, so those were removed.
+
+## Catching up
+
+The catalog refuses a commit if a file that may match the statement's conditions came or went since its snapshot. Starting
+over would starve any statement that takes longer than the gap between loads. When a row's fate depends on that row alone,
+only the new files are examined, and each pass is shorter than the last. A `MERGE` that inserts is not like that, since a
+new row can match a source row that was to be inserted, so it first asks whether the new files join the source at all.
+
+**The trap:** the conditions come from pruning, which runs after the optimiser, and the optimiser removes what table
+statistics prove false. `day = 3 OR day = 99` would be noted as `day = 3`, and a concurrent load of day 99 missed. So the
+written table shows the optimiser no bounds. For a `SELECT` in a transaction that would cost read-only clients their
+perfect hash joins, so it is planned a second time, and only at a commit that writes the same table.
+
+Not solved: a statement that reads all of its own table twice and takes longer than the gap between loads gets `40001`
+after 100 tries. Finishing it would mean holding the loads back.
+
+## Compaction
+
+Small files are merged by tiers of a factor of ten in rows, so a row is rewritten about once for each tier. Merging
+whenever there are ten small files would rewrite a growing 50 MB file every ten loads. Overlapping files are sorted five
+at a time in the order of their ranges, which needs no shuffle and converges over rounds. In a model of the planner
+(`compaction_plan_test`), 5,000 loads are rewritten at most three times each, and 50 wholly overlapping files are sorted
+within the 32 rounds that `OPTIMIZE` allows.
+
+The catalog cuts long bounds and rounds the upper one up, so two sorted neighbours could seem to overlap for ever. The
+planner ignores the last bytes of a bound.
