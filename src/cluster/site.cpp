@@ -1,5 +1,6 @@
 #include "cluster/site.h"
 
+#include <absl/strings/str_split.h>
 #include <csignal>
 #include <fstream>
 #include <thread>
@@ -70,9 +71,19 @@ void Site::Unbar(const std::string& name) const { fs::remove(BarOf(LockOf(name))
 
 bool Site::IsBarred(const std::string& name) const { return fs::exists(BarOf(LockOf(name))); }
 
-Workers Site::LoadWorkers() const {
+Workers Site::LoadWorkers() const try {
   const fs::path path = RunDir() / kWorkersFile;
   return fs::exists(path) ? ReadJsonFile(path).get<Workers>() : Workers();
+} catch (const Error& error) {
+  if (error.code() != sqlstate::kCorrupt) throw;
+  // The workers' locks, named worker-WAREHOUSE-NUMBER, say the same.
+  Workers workers;
+  for (const fs::path& lock : fs::directory_iterator(RunDir())) {
+    const std::string name = lock.stem();
+    const std::vector<std::string> parts = absl::StrSplit(name, '-');
+    if (lock == LockOf(name) && parts.size() == 3 && parts[0] == "worker") workers[name] = parts[1];
+  }
+  return workers;
 }
 
 void Site::SaveWorkers(const Workers& workers) const {

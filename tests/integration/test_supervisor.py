@@ -145,6 +145,15 @@ def test_queries_go_on_without_the_supervisor_and_the_next_one_adopts_its_worker
     cluster.resize(1)
 
 
+def test_a_supervisor_starts_although_its_list_of_workers_is_damaged(cluster):
+    before = workers(cluster)
+    cluster.kill("host")
+    (cluster.dir / "run/workers.json").write_text('{"format": 1, "cont')
+    cluster.up()
+    assert workers(cluster) == before
+    await_replacement(cluster, "worker-main-0", cluster.kill("worker-main-0"))
+
+
 def test_workers_stay_listed_while_replicas_restart_or_pause(cluster):
     before = workers(cluster)
     for name in ("meta-0", "meta-1", "meta-2"):
