@@ -32,26 +32,32 @@ Lazy shrinking is cheap here only because the old owners still had the files fro
 the store while steady. The likely cause, not confirmed, is that units repeated for a slow worker go to its runner-up,
 which with handover asks the owner's cache first.
 
-## The p99 aim is met only against the new size
+## The p99 aim is missed while growing
 
 | Run | Growing, against steady at 64 | At 96 | Shrinking, against steady at 64 |
 |---|---|---|---|
-| 10 s phases, thieves keeping copies on disk, while a stray process stalled the machine | 3.36 | 2.45 | 1.39 |
+| 10 s phases, thieves keeping copies on disk, at a load average of 103 | 3.36 | 2.45 | 1.39 |
 | The same again | 1.98 | 0.60 | 1.11 |
 | 12 s phases, the same design | 1.79 | 0.92 | 1.19 |
 | 20 s phases, as shipped, seed 1 | 1.63 | 1.02 | 0.96 |
 | Seed 2 | 1.41 | 1.10 | 0.83 |
+| Seed 3, at 17 queries a second | 1.30 | 1.27 | 1.13 |
 
 My first guess was that starting 32 processes caused the growing phase's p99. But the slowest queries come 4 to 16 s after
 the resize, at the same bursts as in the steady phase at 96. Capacity was 25.4 queries a second with 64 workers and 21.2
 with 96: a 90-day query touches nearly every worker, and each builds its 100,000-row join again. Sharing join tables
-between queries should close that gap; moving caches cannot.
+between queries should close that gap; moving caches cannot. Seed 3 is the exception: both sizes were equally fast, and
+the two seconds after the resize did stand out (1.7 s at worst, against 1.0 to 1.2 s). Starting the new workers one by one
+was not tried.
+
+Before that run, the closed loop on 96 workers had a p99 of 8 s and a worst case of 14 s, with a median of 0.6 s and a
+quarter of the cores unused. The cause is not known.
 
 ## Hot files needed nothing new, but stealing needed a bound
 
 I had planned to place a busy file on its next-ranked owners. Measured first, stealing with reads through the owner
-already gave 93 to 105% of the even throughput with 90% of queries on one file (four runs), against an aim of 70%. So
-that was not built.
+already gave 93 to 105% of the even throughput with 90% of queries on one file (four runs), against an aim of 70%;
+without stealing it is 37 to 42%. So that was not built.
 
 The measurement showed another problem. Every thief kept what it stole, and under load everyone steals everything in time:
 
