@@ -96,6 +96,22 @@ def test_what_copy_writes_it_reads_back(db, query, options):
     assert db.execute("FROM source EXCEPT ALL FROM t").fetchall() == []
 
 
+@pytest.mark.parametrize(
+    ("options", "data", "rows"),
+    [
+        ("CSV", '"a\r\nb",c\nd,\n', [("a\r\nb", "c"), ("d", None)]),
+        ("CSV", '"a\nb",c\r\n,\r\n', [("a\nb", "c"), (None, None)]),
+        ("CSV ESCAPE '\\'", '"a\\"b\\\\","c\\d"\ne\\f,g\n', [('a"b\\', "c\\d"), ("e\\f", "g")]),
+        ("CSV NULL 'NA'", 'NA,\n"NA",""\n', [(None, ""), ("NA", "")]),
+        ("", "a\\r\\nb\t\\\\N\r\n", [("a\r\nb", "\\N")]),
+    ],
+)
+def test_input_is_read_as_in_postgresql(db, options, data, rows):
+    db.execute("CREATE OR REPLACE TABLE t (a TEXT, b TEXT)")
+    copy_in(db, f"COPY t FROM STDIN {options}", data)
+    assert db.execute("FROM t").fetchall() == rows
+
+
 def test_output_is_spelled_as_in_postgresql(db):
     query = """COPY (SELECT '' "a b", NULL "c,d", E'x\\t"\\\\' e, true f) TO STDOUT """
     assert copy_out(db, query) == b'\t\\N\tx\\t"\\\\\tt\n'
@@ -184,3 +200,16 @@ def test_output_waits_for_its_reader(cluster, db):
         db.cancel()
         while copy.read():
             pass
+
+
+@pytest.mark.parametrize("columns", [1, 2])
+@pytest.mark.parametrize("options", FORMATS[:-1])
+def test_random_marks_and_line_breaks_survive_a_round_trip(db, options, columns):
+    """There is enough of them for DuckDB's threads to start in the middle of the data."""
+    text = "array_to_string([(%(marks)s::TEXT[])[1 + (hash(i, k, {0}) %% 13)::INT] FOR k IN range(i * {0} %% 61)], '')"
+    values = ", ".join(f"if(hash(i, {c}) %% 11 > 0, {text.format(c)}, NULL) c{c}" for c in range(1, columns + 1))
+    marks = [*",;|\"'\\.N \t\n\r", "some letters"]
+    db.execute(f"CREATE OR REPLACE TABLE source AS SELECT {values} FROM range(200000) r(i)", {"marks": marks})
+    db.execute("CREATE OR REPLACE TABLE t AS FROM source LIMIT 0")
+    assert copy_in(db, f"COPY t FROM STDIN {options}", copy_out(db, f"COPY source TO STDOUT {options}")) == 200_000
+    assert db.execute("FROM source EXCEPT ALL FROM t LIMIT 3").fetchall() == []

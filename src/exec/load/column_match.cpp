@@ -96,6 +96,7 @@ std::optional<BadValue> FindBadValue(duckdb::ClientContext& context, duckdb::Vec
 void CheckRows(LoadSession& session, const SourceFile& file, const std::vector<Column>& columns) {
   std::vector<std::string> list;
   const std::vector<Input> inputs = MatchColumns(file.layout, columns);
+  list.reserve(inputs.size());
   for (const Input& input : inputs) list.push_back(input.sql);
   uint64_t rows_before = 0;
   const auto check = [&](auto chunk) {

@@ -16,9 +16,30 @@ constexpr size_t kCrlfBytes = 2;
 constexpr size_t kShortLineBytes = 4096;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
+// Inside quotes, an escape character that escapes nothing is itself. DuckDB would drop it.
+std::string WithLoneEscapesDoubled(std::string_view row, const CsvDialect& dialect) {
+  std::string doubled;
+  bool quoted = false;
+  bool at_field_start = true;
+  for (size_t i = 0; i < row.size(); ++i) {
+    const char c = row[i];
+    doubled += c;
+    if (quoted && c == dialect.escape) {
+      const bool escapes = row.substr(i + 1).starts_with(dialect.quote) || row.substr(i + 1).starts_with(c);
+      doubled += escapes ? row[++i] : c;
+    } else if (c == dialect.quote && (quoted || at_field_start)) {
+      quoted = !quoted;
+    } else if (!quoted) {
+      at_field_start = c == dialect.delimiter || (at_field_start && c == ' ');
+    }
+  }
+  return doubled;
+}
+
 // What DuckDB should see instead of a row, if anything.
 std::optional<std::string> Replacement(std::string_view row, uint64_t line, const CsvShape& shape, EmptyRows rule) {
   const CsvDialect& dialect = shape.dialect;
+  if (dialect.escape != dialect.quote && row.contains(dialect.escape)) return WithLoneEscapesDoubled(row, dialect);
   // DuckDB would skip this row, where it is an empty string and not a NULL.
   if (shape.columns == 1 && row.empty() && !dialect.null.empty()) return std::string(2, dialect.quote);
   if (shape.columns == 1 || row.empty() || FilledFields(row, {&dialect.delimiter, 1}, dialect) > 0) return std::nullopt;
@@ -30,25 +51,29 @@ std::optional<std::string> Replacement(std::string_view row, uint64_t line, cons
               line);
 }
 
-// Calls visit(record) for each record, as DuckDB should see it. Returns whether that differs from the file.
-bool ForEachTidyRecord(const std::filesystem::path& file, const CsvShape& shape, const sql::CopyFormat& format,
-                       const Cancellation& cancel, const std::invocable<std::string_view> auto& visit) {
+// Writes the records as DuckDB should see them. Without `output`, it only finds out whether that differs from the file.
+bool TidyRecords(const std::filesystem::path& file, const CsvShape& shape, const sql::CopyFormat& format,
+                 const Cancellation& cancel, BufferedFile* output) {
+  const auto write = [&](std::string_view record) {
+    if (output == nullptr) return;
+    output->Write(record);
+    output->Write("\n");
+  };
   RecordReader records(file, shape.dialect);
   for (uint64_t i = 0; i < shape.titles; ++i) records.Next();
-  if (shape.dialect.header) visit(records.Next().value_or(""));
-  for (uint64_t line = 1; line < records.line(); ++line) visit("");
-  bool changed = shape.titles > 0;
-  std::string first_ending(records.ending());
+  if (shape.dialect.header) write(records.Next().value_or(""));
+  for (uint64_t line = 1; line < records.line(); ++line) write("");
+  bool changed = shape.titles > 0 || records.ending().contains('\r');
   while (const auto row = records.Next()) {
     cancel.ThrowIfCanceled();
-    if (first_ending.empty()) first_ending = records.ending();
     if (format.kind == sql::CopyFormat::Kind::kCsv && *row == sql::kCopyEndMarker) {
       if (!records.Next()) return true;
       throw Error(sqlstate::kBadFile, "line {}: data follows the end marker \\.", records.line());
     }
     const auto replacement = Replacement(*row, records.line(), shape, format.empty_rows);
-    changed |= replacement || (!records.ending().empty() && records.ending() != first_ending);
-    visit(replacement ? *replacement : *row);
+    changed |= replacement || records.ending().contains('\r');
+    if (changed && output == nullptr) break;
+    write(replacement ? *replacement : *row);
   }
   return changed;
 }
@@ -157,12 +182,9 @@ int FilledFields(std::string_view record, std::string_view delimiters, const Csv
 
 bool Tidy(const std::filesystem::path& file, const CsvShape& shape, const sql::CopyFormat& format,
           const std::filesystem::path& tidied, const Cancellation& cancel) {
-  if (!ForEachTidyRecord(file, shape, format, cancel, [](std::string_view) {})) return false;
+  if (!TidyRecords(file, shape, format, cancel, nullptr)) return false;
   BufferedFile output(tidied);
-  ForEachTidyRecord(file, shape, format, cancel, [&](std::string_view record) {
-    output.Write(record);
-    output.Write("\n");
-  });
+  TidyRecords(file, shape, format, cancel, &output);
   output.Flush();
   return true;
 }

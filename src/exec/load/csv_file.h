@@ -80,8 +80,8 @@ struct CsvShape {
   uint64_t titles = 0;  // The records above the header.
 };
 
-// DuckDB's strict reader needs lines that end alike, and knows no titles, empty rows or end marker. If the file has any
-// of these, writes it to `tidied` without them, each row on its old line, and returns true.
+// DuckDB's strict reader knows no titles, empty rows or end marker, and mistakes CRLF beside quoted line breaks. If the
+// file has any of these, writes it to `tidied` without them, each row on its old line, and returns true.
 bool Tidy(const std::filesystem::path& file, const CsvShape& shape, const sql::CopyFormat& format,
           const std::filesystem::path& tidied, const Cancellation& cancel);
 

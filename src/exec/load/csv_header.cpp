@@ -18,7 +18,8 @@ constexpr std::string_view kUsualDelimiters = ",;\t|";
 
 std::string CsvOptionsSql(const CsvDialect& dialect, bool with_delimiter) {
   return fmt::format(
-      "header = {}, skip = 0, quote = {}, escape = {}, nullstr = {}, comment = '', strict_mode = true, "
+      "header = {}, skip = 0, quote = {}, escape = {}, nullstr = {}, new_line = '\\n', comment = '', strict_mode = "
+      "true, "
       "compression = 'none', hive_partitioning = false{}",
       dialect.header, Literal({dialect.quote}), Literal({dialect.escape}), Literal(dialect.null),
       with_delimiter ? ", delim = " + Literal({dialect.delimiter}) : "");

@@ -151,6 +151,7 @@ void BinaryToCsv(LoadSession& session, const std::filesystem::path& from,
   }
   input.Bytes(input.Int<uint32_t>());  // An extension, which readers may skip.
   std::vector<sql::TypeOid> types;
+  types.reserve(columns.size());
   for (const auto& column : columns) types.push_back(sql::OidOf(sql::ParseType(column.type())));
   BufferedFile output(to);
   Row row(columns.size());

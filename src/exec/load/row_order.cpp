@@ -100,6 +100,7 @@ std::vector<std::string> SortedPieces(LoadSession& session, const std::vector<So
   for (const auto& column : table.columns) row_bytes += GetTypeIdSize(sql::ParseType(column.type()).InternalType());
 
   std::vector<Piece> pieces;
+  pieces.reserve(files.size());
   for (const SourceFile& file : files) pieces.push_back(Survey(session, file, table, files.size() == 1));
   std::ranges::stable_sort(pieces, {}, [](const Piece& piece) { return std::tie(piece.lowest, piece.highest); });
   pieces = Joined(std::move(pieces), [](const Piece& one, const Piece& next) { return next.lowest < one.highest; });
