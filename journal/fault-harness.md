@@ -30,6 +30,7 @@ None was a wrong answer or a lost write.
 | ThreadSanitizer | Lock-order inversion in the worker | Fragments were closed under the scan queue's lock, which a turn takes while it holds DuckDB's. Scan threads now close them unlocked |
 | A full cache disk just after a restart | Workers exited as they started | They could not write their address into the lock file, which is now a warning. The fault now always restarts a worker |
 | The first 30-minute run | Reads by time waited 10 s and got `57P03` while a majority's clocks were a minute behind | The log's time stood still, and a time under 1 s past it looked near for ever. It is now `22023` after 1 s |
+| The same run | A supervisor did not start: its list of workers had been corrupted along with the caches | It rebuilds the list from the workers' locks. My first fix only ignored the file, which left running workers unsupervised |
 
 The checker did not catch the first: it excused `22023` for any time past the newest version seen. I noticed it among the
 error messages. With the rule tightened, the old binary broke it 11 times in one run.
@@ -70,11 +71,14 @@ landed, so the record showed no breach. The simulator catches that removal.
 | A harmless run: three commits got `40003` after 57 s | An unrelated process used up the memory, and the whole machine stood still | Nothing |
 | The first start of the long run, stopped after 2 minutes: over 1,600 breaches | The machine's disk filled, clients could not write the record, and the one that notes timestamps died | Nothing |
 | Its second start, stopped after 7 minutes: one late expiry, four failed operations | The machine stood still again, for 70 s | The harness notes a stall of its own process of over 3 s as a disruptive fault |
-| The 30-minute run: a connection lost in a calm stretch | It had been idle since its coordinator was killed | A connection that fails at its first statement is excused by a fault since its last use |
+| The 30-minute run: three connections lost in calm stretches | They had been idle since their coordinator was killed | A connection that fails at its first statement is excused by a fault since its last use |
 | ThreadSanitizer: a race on an error's message | Copies of `std::runtime_error` share it, and the uninstrumented libstdc++ counts the references | That one free is filtered. AddressSanitizer would still see a real use after it |
 
 ThreadSanitizer's own suppressions match any frame of a stack. One for DuckDB would hide races in every scan callback, so
 the harness filters reports by who made the two accesses.
+
+A repeat of the long run with the clock fix had no breach in 13 minutes and 60,875 operations. I stopped it before its
+closing audit, to start again with the supervisor's fix too.
 
 ## Separate hosts
 
