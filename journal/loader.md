@@ -24,8 +24,8 @@ tasks in the shared pools, and encodes its last row group itself, so a small loa
 The first try assumed that a small buffer would do. But a merge thread produces 13 MB at a time and stalls unless it can
 put that somewhere. Now the CPU time is level with DuckDB's: the cheaper codec is spent on exact statistics and distinct
 counts (about 8% of a profile) and on two more copies. The spread of DuckDB's own times shows that these runs cannot rank
-the two by wall time. Compressing the 14 GB spill took about a fifth of the profile; input that is already ordered by the
-first key could be sorted piecewise and skip it, which is not built.
+the two by wall time. Compressing the 14 GB spill took about a fifth of the profile; [sorting in pieces](bulk-loads.md) later
+removed it for most inputs.
 
 ## Concurrent loads
 
@@ -53,9 +53,8 @@ Errors are located afterwards: the parallel query only says that something faile
 files finds the first bad row. The fast path carries no row numbers, and the same input always gives the same message.
 
 About 80 respellings of one CSV file (line endings, delimiters, number and date styles, extra rows) were loaded into a
-typed table and into a new one. The typed table misread none; `""` stays an empty string and a row of bare commas is a
-row of NULLs, both as in PostgreSQL. The new table exposed the title row above. Mixed line endings are refused, because
-DuckDB accepts them only in a mode that also lets malformed rows through.
+typed table and into a new one. The new table exposed the title row above. [COPY's formats](copy-formats.md) has the
+second round.
 
 Of the 47 files taken from Apache's parquet-testing collection, the 44 that DuckDB reads load and read back equal, and
 the other 3 are refused.

@@ -29,6 +29,13 @@ def test_dashboards_stay_right_through_loads_a_resize_and_a_kill(data, pytestcon
     assert output.count(" 0 failed") == 4, output
 
 
+def test_bulk_loads_and_many_writers_lose_no_row(data, pytestconfig):
+    flags = f"--year-rows {ROWS} --days 3 --inputs mixed --memory-gb 1 --writers 16 --seconds 2 --cores 2"
+    command = [sys.executable, "-m", "bench.loading", "--data", data.folder.parent, *flags.split()]
+    output = subprocess.run(command, cwd=pytestconfig.rootpath, check=True, stdout=subprocess.PIPE, text=True).stdout
+    assert (output.count(" 0 failed"), output.count("of scratch disk")) == (2, 2), output
+
+
 def test_the_oracle_notices_a_missing_row_and_a_missed_load(data):
     oracle = Oracle(data)
     query = next(q for q in fresh_queries("1") if q.shape == "region_by_channel" and q.last_day.day > 25)

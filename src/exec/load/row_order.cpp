@@ -96,6 +96,13 @@ std::string Sorted(const std::string& query, const catalog::TableDefinition& tab
 
 std::vector<std::string> SortedPieces(LoadSession& session, const std::vector<SourceFile>& files,
                                       const catalog::TableDefinition& table, uint64_t piece_bytes) {
+  // Parsing CSV a second time costs more than a sort in memory.
+  uint64_t bytes = 0;
+  for (const SourceFile& file : files) bytes += file_size(file.path);
+  if (bytes <= piece_bytes && std::ranges::none_of(files, &SourceLayout::is_parquet, &SourceFile::layout)) {
+    return {Sorted(SelectSql(files, table.columns), table)};
+  }
+
   uint64_t row_bytes = kRowOverheadBytes;
   for (const auto& column : table.columns) row_bytes += GetTypeIdSize(sql::ParseType(column.type()).InternalType());
 
