@@ -12,7 +12,8 @@ CLUSTER_OPTIONS = {"workers": 3}
 numbers = itertools.count()
 
 ROWS = """
-    SELECT i::INTEGER AS id, (i // 500)::INTEGER AS day, (CASE WHEN i % 11 > 0 THEN i % 97 / 4 END)::DECIMAL(8, 2) AS amount,
+    SELECT i::INTEGER AS id, (i // 500)::INTEGER AS day,
+           (CASE WHEN i % 11 > 0 THEN i % 97 / 4 END)::DECIMAL(8, 2) AS amount,
            'note ' || i % 13 AS note, [i % 3, NULL, i]::INTEGER[] AS tags
     FROM range(12000) r(i)"""
 SOURCE = "SELECT (i * 7)::INTEGER AS id, (i % 5)::INTEGER AS kind, 'from ' || i AS note FROM range(1500, 2000) r(i)"

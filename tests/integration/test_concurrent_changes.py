@@ -7,6 +7,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import duckdb
 import psycopg
 import pytest
 
@@ -51,6 +52,25 @@ def repeating(action, pause_s):
         finally:
             stop.set()
         running.result()
+
+
+def failing_workers(cluster):
+    """Pauses one and kills one, in turn, for as long as the context lasts."""
+    workers = [node.name for node in cluster.nodes("worker")]
+    chance = random.Random(1)
+
+    def disturb(count):
+        cluster.wait_for_workers(len(workers))
+        victim = chance.choice(workers)
+        if count % 2:
+            killed = cluster.kill(victim)
+            wait_until(lambda: cluster.node(victim).pid not in (None, killed) or None, "a replacement")
+        else:
+            cluster.pause(victim)
+            time.sleep(0.7)
+            cluster.resume(victim)
+
+    return repeating(disturb, 0.1)
 
 
 @pytest.mark.parametrize(
@@ -187,23 +207,9 @@ def test_one_attempt_counts_while_workers_are_killed_and_paused(make_cluster):
     cluster = make_cluster(workers=4, store_latency_ms=27, retention="1s", gc_interval="300ms")
     rows = 600_000
     cluster.sql(f"CREATE TABLE t WITH (file_rows = 60000) AS SELECT i, md5(i::VARCHAR) h, 0 n FROM range({rows}) r(i)")
-    workers = [node.name for node in cluster.nodes("worker")]
-    chance = random.Random(1)
-
-    def disturb(count):
-        cluster.wait_for_workers(len(workers))
-        victim = chance.choice(workers)
-        if count % 2:
-            killed = cluster.kill(victim)
-            wait_until(lambda: cluster.node(victim).pid not in (None, killed) or None, "a replacement")
-        else:
-            cluster.pause(victim)
-            time.sleep(0.7)
-            cluster.resume(victim)
-
     rounds = 0
     reissued = "SELECT count(*) FROM sys.queries WHERE files_reissued > 0 AND sql SIMILAR TO '(UPDATE|CREATE).*'"
-    with cluster.connect() as connection, repeating(disturb, 0.1):
+    with cluster.connect() as connection, failing_workers(cluster):
         while rounds < 4 or connection.execute(reissued).fetchone()[0] < 4:
             rounds += 1
             assert connection.execute("UPDATE t SET n = n + 1").rowcount == rows
@@ -218,3 +224,66 @@ def test_one_attempt_counts_while_workers_are_killed_and_paused(make_cluster):
         return cluster.status()["store"]["data_objects"] == file_count(cluster, "t") + file_count(cluster, "u") or None
 
     wait_until(only_live_files_remain, "the sweep of losing attempts", timeout_s=180)
+
+
+def random_statement(chance, fresh_id):
+    day, modulus = chance.randrange(12), chance.randint(2, 9)
+    source = f"(SELECT range AS id FROM range({day * 100}, {day * 100 + 40})) s USING (id)"
+    return chance.choice(
+        [
+            *[f"INSERT INTO t SELECT {fresh_id} + range, {day}, 0 FROM range(30)"] * 3,
+            f"INSERT INTO t SELECT {fresh_id}, max(day), count(*) FROM t WHERE day = {day}",
+            f"DELETE FROM t WHERE day = {day}",
+            f"DELETE FROM t WHERE id % {modulus * 5} = 1",
+            f"DELETE FROM t WHERE id = (SELECT max(id) FROM t WHERE day = {day})",
+            f"UPDATE t SET n = n * 3 % 1000 + {modulus} WHERE day = {day}",
+            f"UPDATE t SET day = (day + 1) % 12 WHERE id % {modulus * 3} = 0",
+            f"MERGE INTO t USING {source} WHEN MATCHED AND n % 2 = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET n = n + 1",
+            f"MERGE INTO t USING {source} WHEN MATCHED AND n > {modulus} THEN UPDATE SET n = 1"
+            f" WHEN NOT MATCHED THEN INSERT VALUES (s.id, {day}, {modulus})",
+            f"SELECT count(*), sum(n) FROM t WHERE day = {day}",
+        ]
+    )
+
+
+def test_every_version_is_what_its_commits_give_one_after_another(make_cluster):
+    cluster = make_cluster(workers=3, coordinators=2, store_latency_ms=5)
+    rows = "SELECT i AS id, i // 100 AS day, 0::BIGINT AS n FROM range(1000) r(i)"
+    commits = {}  # By version: each statement with its reply.
+
+    def reply(cursor):
+        return cursor.fetchone() if cursor.description else (cursor.rowcount,)
+
+    def write(client):
+        chance, fresh_ids = random.Random(client), itertools.count((client + 1) * 1_000_000, 100)
+        with cluster.connect(client % 2) as connection:
+            for _ in range(30):
+                statements = [random_statement(chance, next(fresh_ids)) for _ in range(chance.choice([1, 1, 1, 3]))]
+                if all(statement.startswith("SELECT") for statement in statements):
+                    connection.execute("OPTIMIZE t")
+                    continue
+                if chance.random() < 0.04:
+                    statements = [f"RESTORE TABLE t TO VERSION {chance.choice([first, *commits])}"]
+                # Only these may be refused: a transaction, or an INSERT that keeps losing the race for its own table.
+                may_conflict = len(statements) > 1 or "count(*)" in statements[0]
+                with contextlib.suppress(psycopg.errors.SerializationFailure if may_conflict else ()):
+                    with connection.transaction() if len(statements) > 1 else contextlib.nullcontext():
+                        replies = [(statement, reply(connection.execute(statement))) for statement in statements]
+                    commits[version(connection)] = replies
+
+    with cluster.connect() as connection:
+        connection.execute(f"CREATE TABLE t WITH (cluster_by = 'day', file_rows = 150) AS {rows}")
+        first = version(connection)
+        with failing_workers(cluster), ThreadPoolExecutor(4) as pool:
+            list(pool.map(write, range(4)))
+
+        plain = duckdb.connect().execute(f"CREATE TABLE t AS {rows}")
+        for number in range(first, max(commits) + 1):
+            for statement, replied in commits.get(number, []):
+                if statement.startswith("RESTORE"):
+                    plain.execute(f"CREATE OR REPLACE TABLE t AS FROM t_{statement.split()[-1]}")
+                else:
+                    assert plain.execute(statement).fetchone() == replied, (number, statement)
+            expected = plain.execute(f"CREATE TABLE t_{number} AS FROM t; FROM t ORDER BY ALL").fetchall()
+            assert connection.execute(f"FROM t AT (VERSION => {number}) ORDER BY ALL").fetchall() == expected, number
+        assert max(commits) - first > len(commits) > 60, "too few commits, or no compaction among them"
