@@ -238,7 +238,8 @@ def random_statement(chance, fresh_id):
             f"DELETE FROM t WHERE id = (SELECT max(id) FROM t WHERE day = {day})",
             f"UPDATE t SET n = n * 3 % 1000 + {modulus} WHERE day = {day}",
             f"UPDATE t SET day = (day + 1) % 12 WHERE id % {modulus * 3} = 0",
-            f"MERGE INTO t USING {source} WHEN MATCHED AND n % 2 = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET n = n + 1",
+            f"MERGE INTO t USING {source} WHEN MATCHED AND n % 2 = 0 THEN DELETE"
+            " WHEN MATCHED THEN UPDATE SET n = n + 1",
             f"MERGE INTO t USING {source} WHEN MATCHED AND n > {modulus} THEN UPDATE SET n = 1"
             f" WHEN NOT MATCHED THEN INSERT VALUES (s.id, {day}, {modulus})",
             f"SELECT count(*), sum(n) FROM t WHERE day = {day}",
