@@ -52,6 +52,10 @@ perfect hash joins, so it is planned a second time, and only at a commit that wr
 Not solved: a statement that reads all of its own table twice and takes longer than the gap between loads gets `40001`
 after 100 tries. Finishing it would mean holding the loads back.
 
+A test replays four clients' random statements, transactions, restores and `OPTIMIZE`s in DuckDB, in the order of their
+versions, while workers are killed and paused. It found nothing in 7 runs. With the `MERGE` rule above switched off, it
+failed at once.
+
 ## Compaction
 
 Small files are merged by tiers of a factor of ten in rows, so a row is rewritten about once for each tier. Merging
@@ -62,3 +66,15 @@ within the 32 rounds that `OPTIMIZE` allows.
 
 The catalog cuts long bounds and rounds the upper one up, so two sorted neighbours could seem to overlap for ever. The
 planner ignores the last bytes of a bound.
+
+## Measured, and left as it is
+
+Single runs on 13 million sales in three files, with two workers on cores that other work overloaded:
+
+| Statement | Seconds | Why |
+|---|--:|---|
+| `UPDATE` of one row | 2.6 | A full file is rewritten by one worker. Ranges of rows could share that out, but would leave small files |
+| `table_changes` of that version | 4.9 | Both files are grouped on the coordinator |
+| `MERGE` of 1,000 rows with inserts | 0.5 | The table's keys travel to the coordinator, so this grows with the table |
+| `OPTIMIZE` to a new `cluster_by` | 7.0 | One sort on one worker |
+| `CREATE TABLE AS` of all rows | 4.6 | It left 72 files, since a batch ends after 200 ms |
