@@ -7,7 +7,7 @@ capacity nothing finished for a long while: median 24 s, 20 GB of memory, and re
 
 All figures here are from `python -m bench.overload` ([docs/overload.md](../docs/overload.md) has the method), one run
 each, every answer checked. The machine had a load average of 25 to 160 from other work, some of it on the same cores,
-and the closed loop varied from 46 to 64 queries a second. Differences under a fifth mean nothing.
+and the closed loop varied from 46 to 89 queries a second. Differences under a fifth mean nothing.
 
 ## The queue
 
@@ -18,7 +18,8 @@ Commit 7a8857f has all the rules, chosen by an environment variable. Surges of 1
 | No limit but the 512 | 70% | 16 s | 22 ms | 24 s | 19.8 GB |
 | First come, refused after 3 s | 90% | 3.3 s | 3.0 s | 3.4 s | 9.5 GB |
 | Last come, refused after 3 s | 88% | 0.55 s | 3.0 s | 3.1 s | 9.5 GB |
-| Small first, cut to 0.5 s once it stands (shipped), two runs | 95%, 90% | 0.75 s, 0.83 s | 19 ms, 24 ms | 0.8 s, 0.9 s | 10.5 GB, 9.9 GB |
+| Small first, cut to 0.5 s once it stands (shipped), three runs | 95%, 90%, 89% | 0.64-0.83 s | 15-24 ms | 0.8-1.0 s | 9.9-12.2 GB |
+| The same with 64 widths instead of 16 | 90% | 1.2 s | 16 ms | 2.4 s | 11.1 GB |
 
 Any limit restores the throughput; the rules differ in who waits. Last come answers soonest, but every refusal takes the
 whole timeout and holds a connection meanwhile, and it refused two queries of a mere closed loop. A short fixed queue
@@ -27,8 +28,8 @@ drains. The price is the start of a surge: the 1% of refusals that are slowest c
 
 With no limit, one of the eight shapes completed once while another completed 130 times. The shipped rule refuses the
 newest whatever their size, which keeps the mix (106 to 125). Refusing the costliest would raise the count of completed
-queries by leaving every dashboard with the same tiles missing. That rule, and limits of 4 and 64 widths, are in the
-same commit but were not measured, so 16 is a first guess that sufficed.
+queries by leaving every dashboard with the same tiles missing. That rule and a limit of 4 widths are in the same
+commit, but were not measured.
 
 ## A fixed or an adaptive limit
 
@@ -49,7 +50,7 @@ Dashboards at half of capacity, beside three analysts who never pause.
 |---|---|---|---|
 | One set of threads, turns by age (7a8857f), three runs | 1,494, 914, 1,071 ms | 17%, 3%, 8% | 42% |
 | Own threads for long scans, niceness 5 (a024775), two runs | 1,002, 1,092 ms | 12%, 9% | 54% |
-| Niceness 10 (shipped) | 655 ms | 2% | 73% |
+| Niceness 10 (shipped), two runs | 655, 535 ms | 2%, 3% | 73%, 54% |
 
 The first guess was that long scans held threads while they waited for the store. That was true of the first run, whose
 caches were too small, but own threads alone changed little: the cores were full. Linux groups each session's threads
@@ -61,6 +62,9 @@ It would also send a paused worker a hang-up when its supervisor dies. That one-
 In a quieter moment, 7 s at 28 dashboard queries a second gave a p99 of 304 ms alone, and 717, 772 and 915 ms beside two
 analysts running the long scan, the large grouping and the distinct count. The grouping sends 809 MB to the coordinator,
 since groupings are merged there.
+
+The target of 1 s beside three analysts is not met. The next thing to try is to pause long scans on all of a host's
+workers while any has short work.
 
 ## Slow clients
 

@@ -1,5 +1,9 @@
 #include "coordinator/session.h"
 
+#include <absl/hash/hash.h>
+
+#include <ranges>
+
 #include "base/overloaded.h"
 #include "base/text.h"
 #include "coordinator/change/compaction.h"
@@ -133,7 +137,11 @@ std::map<std::string, std::string> Session::TakeChangedSettings() {
   return changed;
 }
 
-Outcome Session::Run(const sql::Query& query, const Call& call) { return {"SELECT", StartQuery(query, call)}; }
+Outcome Session::Run(const sql::Query& query, const Call& call) {
+  const auto bytes = call.parameters | std::views::transform(&sql::Parameter::bytes);
+  call.run->ticket().RefuseEarly(absl::HashOf(call.statement.text, std::ranges::to<std::vector>(bytes)));
+  return {"SELECT", StartQuery(query, call)};
+}
 
 Outcome Session::Run(const sql::CopyOut& copy, const Call& call) { return {"COPY", StartQuery(copy.query, call)}; }
 

@@ -3,6 +3,24 @@
 #include <algorithm>
 
 namespace varve::coordinator {
+namespace {
+
+constexpr size_t kMostRefusalsKept = 16'384;
+
+Error Refusal(const std::string& warehouse) {
+  return Error(sqlstate::kOverloaded, "warehouse \"{}\" is overloaded and its queue is full; try again, or enlarge it",
+               warehouse);
+}
+
+}  // namespace
+
+void Admission::Ticket::RefuseEarly(uint64_t statement_hash) {
+  const std::lock_guard lock(admission_.mutex_);
+  statement_hash_ = statement_hash;
+  const auto refused = admission_.refused_.find(warehouse_);
+  if (refused == admission_.refused_.end() || !refused->second.contains(statement_hash)) return;
+  if (admission_.queues_[warehouse_].Full(Now())) throw Refusal(warehouse_);
+}
 
 void Admission::Ticket::Enter(ScanSize size, const Cancellation& cancel) {
   std::unique_lock lock(admission_.mutex_);
@@ -24,8 +42,10 @@ void Admission::Ticket::Enter(ScanSize size, const Cancellation& cancel) {
   }
   cancel.ThrowIfCanceled();
   if (admitted_) return;
-  throw Error(sqlstate::kOverloaded, "warehouse \"{}\" is overloaded and its queue is full; try again, or enlarge it",
-              warehouse_);
+  std::set<uint64_t>& refused = admission_.refused_[warehouse_];
+  if (refused.size() >= kMostRefusalsKept) refused.clear();
+  if (statement_hash_ && !is_long_) refused.insert(*statement_hash_);
+  throw Refusal(warehouse_);
 }
 
 void Admission::Ticket::SetAway(bool away) {
@@ -72,6 +92,7 @@ std::map<std::string, Admission::Use> Admission::TakeUse() {
 void Admission::Tick() {
   const std::lock_guard lock(mutex_);
   std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(refused_, [this](const auto& entry) { return !queues_.contains(entry.first); });
   for (const auto& [warehouse, queue] : queues_) Change(warehouse, &AdmissionQueue::Tick);
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/cancel.h"
@@ -36,6 +37,9 @@ class Admission {
     Ticket(Admission& admission, std::string warehouse) : admission_(admission), warehouse_(std::move(warehouse)) {}
     ~Ticket() { SetAway(true); }
 
+    // Call before planning, which is most of what a refusal costs. Throws 53000 if the same statement was refused in
+    // this overload, and so is known to scan, and the queue is full.
+    void RefuseEarly(uint64_t statement_hash);
     // Call before each scan. The first call waits for its turn, or throws 53000.
     void Enter(ScanSize size, const Cancellation& cancel);
     // A statement that waits for its client, or has ended, has no place. It comes back without queueing.
@@ -55,6 +59,7 @@ class Admission {
     Admission& admission_;
     const std::string warehouse_;
     bool is_long_ = false;
+    std::optional<uint64_t> statement_hash_;
     // These are guarded by the admission's lock.
     AdmissionQueue::Id id_ = 0;
     ScanSize size_;
@@ -76,7 +81,8 @@ class Admission {
 
   mutable std::mutex mutex_;
   std::map<std::string, Supply> supply_;
-  std::map<std::string, AdmissionQueue> queues_;  // Of the warehouses in use.
+  std::map<std::string, AdmissionQueue> queues_;       // Of the warehouses in use.
+  std::map<std::string, std::set<uint64_t>> refused_;  // Short statements, while their warehouse is in use.
   std::map<std::string, Duration> work_;
   std::map<AdmissionQueue::Id, Ticket*> waiting_;
   AdmissionQueue::Id last_id_ = 0;

@@ -76,9 +76,7 @@ void AdmissionQueue::StartLong(Instant now) {
 void AdmissionQueue::Shed(Instant now) {
   while (!recent_starts_.empty() && now - recent_starts_.front() > kLongestBurst) recent_starts_.pop_front();
   const auto waiting = In(Stage::kShortWaiting);
-  const size_t room = now - last_empty_ < kLongestBurst
-                          ? waiting.size()
-                          : std::max<size_t>(kAlwaysQueued, recent_starts_.size() * kStandingWait / kLongestBurst);
+  const size_t room = Room(now);
   for (const auto [place, entry] : std::views::enumerate(waiting)) {
     if (std::cmp_greater_equal(place, room) || now - entry->second.since >= kLongestWait) Refuse(entry);
   }
@@ -101,6 +99,11 @@ std::vector<AdmissionQueue::Entries::iterator> AdmissionQueue::In(Stage stage) {
     if (entry->second.stage == stage) found.push_back(entry);
   }
   return found;
+}
+
+size_t AdmissionQueue::Room(Instant now) const {
+  if (now - last_empty_ < kLongestBurst) return SIZE_MAX;
+  return std::max<size_t>(kAlwaysQueued, recent_starts_.size() * kStandingWait / kLongestBurst);
 }
 
 double AdmissionQueue::Width(Stage stage) const {

@@ -69,6 +69,8 @@ class AdmissionQueue {
 
   // The width of all that runs or waits.
   double demand() const;
+  // Whether a short statement would be refused now.
+  bool Full(Instant now) { return In(Stage::kShortWaiting).size() >= Room(now); }
   bool IsLong(ScanSize size) const { return size.rows > capacity_.threads * kLongRowsPerThread; }
   bool empty() const { return entries_.empty(); }
 
@@ -93,6 +95,7 @@ class AdmissionQueue {
 
   // In order of arrival.
   std::vector<Entries::iterator> In(Stage stage);
+  size_t Room(Instant now) const;
   double Width(Stage stage) const;
   double WidthOf(ScanSize size) const;
 

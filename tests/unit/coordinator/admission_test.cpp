@@ -91,6 +91,9 @@ TEST_F(AdmissionQueueTest, TakesABurstButCutsAStandingQueue) {
   EXPECT_NEAR(last_id - decided.size(), 50, 2);
   const Id late = Arrive(kTile, 5);
   EXPECT_EQ(refused.back(), late);
+  EXPECT_TRUE(queue.Full(now));
+  FinishOldest();
+  EXPECT_FALSE(queue.Full(now));
 }
 
 TEST_F(AdmissionQueueTest, LongStatementsHaveTheirOwnLaneAndBlockNobodyForGood) {
