@@ -80,6 +80,23 @@ the harness filters reports by who made the two accesses.
 A repeat of the long run with the clock fix had no breach in 13 minutes and 60,875 operations. I stopped it before its
 closing audit, to start again with the supervisor's fix too.
 
+## A second look at those changes
+
+Each of the first tests was wrong, but three of the replacements excused too much.
+
+| Change | What it let through | Now |
+|---|---|---|
+| Stalls | One stall excuses over 18 s, about half of a short harmless run, and no minimum asked for calm time. A stall of the harness alone counted too | Clients must have had no answer for 3 s. Hidden harmless faults are repeated, and excused failures counted |
+| Idle connections | Any disruptive fault excused the loss, even a pause of the store. Most reads are one statement, so that covered a connection dropped in mid-query | Only a kill of that connection's coordinator excuses it |
+| The freed message | The other access was not looked at | It must be a read. A dangling `what()` would look the same; no code keeps that pointer. The report did not recur in two runs, so its second stack is still unseen |
+| Own sessions | Nothing. A stopped child in an orphaned process group died, and one in its own session did not | Unchanged |
+
+The 30-minute run was judged by the wider rules. Its record does not say which coordinator a fault killed.
+
+Writers now warm the caches of a new file's owners, which could hide a file that is collected early. So I deleted files
+from the store a fixed time after they left `sys.files`, in one short harmless run each. After 2 s, inside retention, that
+gave 15 breaches; after 4 s, where only pins protect a file, 6. All were `58P01`.
+
 ## Separate hosts
 
 The long run was meant for separate machines, but none could be had in three tries. What stood in for them: namespaces,

@@ -74,7 +74,15 @@ class Checker:
         self.counts = self._count()
 
     def shortfalls(self, scale=1):
-        return {kind: self.counts[kind] for kind, least in MINIMUMS.items() if self.counts[kind] < least * scale}
+        few = {kind: self.counts[kind] for kind, least in MINIMUMS.items() if self.counts[kind] < least * scale}
+        return few | {f"{name} outside a stall": 0 for name in self._hidden_by_stalls()}
+
+    def _hidden_by_stalls(self):
+        """A harmless fault must fail nothing, and it shows that only while nothing is excused."""
+        history = self._history
+        harmless = [fault for fault in history.entries["fault"] if fault["harmless"]]
+        hidden = {fault["name"] for fault in harmless if history.only_a_stall_excuses(fault)}
+        return sorted(hidden - {fault["name"] for fault in harmless if history.is_calm(fault)})
 
     def report(self, scale=1):
         lines = [f"{count:>9,}  {kind}" for kind, count in sorted(self.counts.items())]
@@ -191,6 +199,8 @@ class Checker:
             counts["operations that no fault excused"] += history.is_calm(entry)
             if entry["outcome"] != "ok":
                 counts[f"failed: {entry.get('sqlstate') or entry['outcome']}"] += 1
+                if history.only_a_stall_excuses(entry) and not is_provoked(entry):
+                    counts["failures that only a stall excused"] += 1
             elif "form" in entry:
                 counts[entry["form"]] += 1
         for write in history.writes.values():

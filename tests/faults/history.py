@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from tests.faults.record import Timing
 
 OPERATIONS = ("write", "read", "history", "rescheduling", "files")
+STALL, STALL_S = "machine_stall", 3
 
 
 def outcome_is_unknown(attempt):
@@ -44,7 +45,7 @@ class History:
         self.timing = Timing(**self.entries["settings"][0]["timing"])
         self.operations = [entry for kind in OPERATIONS for entry in self.entries[kind]]
         self._collect_writes()
-        self._collect_idle_connections()
+        self._collect_dead_connections()
         self._collect_timestamps()
         self._collect_sightings()
         self._collect_disruptions()
@@ -67,16 +68,19 @@ class History:
             for table in write.clears:
                 self._clearings[table].append(version)
 
-    def _collect_idle_connections(self):
-        """A client learns that an idle connection broke only when it next uses it."""
-        self._idle_since, last_used = {}, {}
+    def _collect_dead_connections(self):
+        """A client learns that an idle connection's coordinator was killed only when it next uses it."""
+        kills = [(index, fault) for fault in self.entries["fault"] for index in fault.get("killed_coordinators", [])]
+        self._found_dead, last_used = set(), {}
         for entry in sorted(self.operations, key=lambda entry: entry["start"]):
             connection = (entry.get("client"), entry.get("coordinator"))
-            since = last_used.pop(connection, None)
+            since = last_used.pop(connection, math.inf)
             if entry["outcome"] == "ok" and not entry.get("impatient"):
                 last_used[connection] = entry["end"]
-            elif entry["outcome"] == "lost" and since and len(entry.get("sent", [])) == 1:
-                self._idle_since[id(entry)] = since
+            elif entry["outcome"] == "lost" and len(entry.get("sent", [])) == 1:
+                its_kills = (fault for index, fault in kills if index == entry["coordinator"])
+                if any(since < fault["end"] < entry["start"] for fault in its_kills):
+                    self._found_dead.add(id(entry))
 
     def _collect_sightings(self):
         seen = [(entry["end"], entry["version"]) for entry in self.entries["write"] if "version" in entry]
@@ -94,15 +98,22 @@ class History:
         self.timestamps = sorted({(version, stamp) for version, stamp, *_ in self.log})
 
     def _collect_disruptions(self):
-        """Merged spans in which failures are excused. So is the start, when nodes are still coming up."""
-        ready = min((entry["end"] for entry in self.entries["ready"]), default=math.inf)
+        """The harness sees only its own process stall, so a stall counts only if no client had an answer either."""
+        answers = sorted(entry["end"] for entry in self.operations if entry["outcome"] == "ok")
+        silences = [(a, b) for a, b in itertools.pairwise([*answers, math.inf]) if b - a > STALL_S]
         faults = [fault for fault in self.entries["fault"] if not fault["harmless"]]
-        self._disruptions = [[-math.inf, ready]]
+        self._disruptions = self._spans(f for f in faults if f["name"] != STALL or overlaps(f, silences))
+        self._injected = self._spans(f for f in faults if f["name"] != STALL)
+
+    def _spans(self, faults):
+        """Merged spans in which failures are excused. So is the start, when nodes are still coming up."""
+        spans = [[-math.inf, min((entry["end"] for entry in self.entries["ready"]), default=math.inf)]]
         for fault in faults:
             start, end = fault["start"], fault["end"] + self.timing.recovery
-            if start > self._disruptions[-1][1]:
-                self._disruptions.append([start, end])
-            self._disruptions[-1][1] = max(self._disruptions[-1][1], end)
+            if start > spans[-1][1]:
+                spans.append([start, end])
+            spans[-1][1] = max(spans[-1][1], end)
+        return spans
 
     def newest_seen_before(self, time):
         return self._newest_seen[bisect.bisect_left(self._sighting_times, time)]
@@ -133,8 +144,14 @@ class History:
         return max(longest, end - start)
 
     def is_calm(self, entry):
-        start = self._idle_since.get(id(entry), entry["start"])
-        return not any(begins <= entry["end"] and start <= ends for begins, ends in self._disruptions)
+        return id(entry) not in self._found_dead and not overlaps(entry, self._disruptions)
+
+    def only_a_stall_excuses(self, entry):
+        return overlaps(entry, self._disruptions) and not overlaps(entry, self._injected)
+
+
+def overlaps(entry, spans):
+    return any(begins <= entry["end"] and entry["start"] <= ends for begins, ends in spans)
 
 
 def between(versions, first, last):

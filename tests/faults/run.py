@@ -17,8 +17,9 @@ from pathlib import Path
 
 from tests.faults import hosts, sanitizers
 from tests.faults.checker import Checker
-from tests.faults.deployment import NODES, STORE, Deployment
+from tests.faults.deployment import COORDINATORS, NODES, STORE, Deployment
 from tests.faults.faults import CLOCK_JUMP_S, FAULTS, save_disks
+from tests.faults.history import STALL, STALL_S
 from tests.faults.record import Recorder, Timing, now, read_record
 from tests.support.cluster import default_binary, to_flags, wait_until
 
@@ -27,7 +28,6 @@ MIXES = {"harmless": [True], "disruptive": [False], "all": [True, False]}
 SHORT_S, LONG_S, LONG_SHARE = (0.3, 2), 6.5, 0.2
 GAP_S = (0.5, 2)
 OVERTIME_S = 240
-STALL_S = 3
 
 
 class Run:
@@ -66,10 +66,10 @@ class Run:
             time.sleep(0.1)
             start, last = last, now()
             if last - start > STALL_S:
-                self._note_fault("machine_stall", False, start)
+                self._note_fault(STALL, False, start)
 
-    def _note_fault(self, name, harmless, start):
-        self._recorder.add({"kind": "fault", "name": name, "harmless": harmless, "start": start, "end": now()})
+    def _note_fault(self, name, harmless, start, **more):
+        self._recorder.add({"kind": "fault", "name": name, "harmless": harmless, "start": start, "end": now(), **more})
 
     def _check(self):
         return Checker(read_record(self._record, self._fault_record))
@@ -112,6 +112,7 @@ class Run:
     def _inject(self, fault):
         """A disruptive fault may have a worker killed or paused on top of it."""
         start, choices = now(), random.Random(self._random.random())
+        pids = [self._cluster.pid(name) for name in COORDINATORS]
         with fault.inject(self._cluster, choices):
             extra = contextlib.nullcontext()
             if not fault.harmless and self._random.random() < 0.5:
@@ -119,7 +120,8 @@ class Run:
                 extra = on_top.inject(self._cluster, choices)
             with extra:
                 time.sleep(fault.seconds or self._draw_seconds())
-        self._note_fault(fault.name, fault.harmless, start)
+        killed = [index for index, name in enumerate(COORDINATORS) if self._cluster.pid(name) != pids[index]]
+        self._note_fault(fault.name, fault.harmless, start, killed_coordinators=killed)
 
 
 def main():

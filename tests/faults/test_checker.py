@@ -7,6 +7,7 @@ import pytest
 from tests.faults import data, sanitizers
 from tests.faults.checker import MINIMUMS, Checker
 from tests.faults.deployment import crashed_workers
+from tests.faults.history import STALL
 from tests.faults.record import Timing
 
 TIMING = Timing()
@@ -51,8 +52,8 @@ class Story:
     def history(self, *rows):
         self.operation("history", rows=[[2, 200, table, None, ROWS] for table in BOTH] + list(rows))
 
-    def fault(self, seconds=1, harmless=False):
-        self.add("fault", name="test", harmless=harmless)["end"] += seconds
+    def fault(self, seconds=1, harmless=False, name="test", **fields):
+        self.add("fault", name=name, harmless=harmless, **fields)["end"] += seconds
 
     def broken(self):
         return {breach.promise for breach in Checker(self.record).breaches}
@@ -261,15 +262,42 @@ def test_which_failures_a_fault_excuses(story, harmless, wait, sqlstate, broken)
     assert story.broken() == broken
 
 
-@pytest.mark.parametrize(("used_since", "broken"), [(False, set()), (True, {"available"})])
-def test_a_fault_excuses_a_connection_that_was_idle_through_it(story, used_since, broken):
-    story.read(3, [2, 3])
-    story.fault()
-    story.time += 2 * TIMING.recovery
+@pytest.mark.parametrize(
+    ("killed", "used_since", "broken"),
+    [([0], False, set()), ([0], True, {"available"}), ([1], False, {"available"}), ([], False, {"available"})],
+)
+def test_an_idle_connection_may_be_lost_only_with_its_coordinator(story, killed, used_since, broken):
+    story.read(3, [2, 3], coordinator=0)
+    story.fault(killed_coordinators=killed)
+    story.time += TIMING.recovery / 2
     if used_since:
-        story.read(3, [2, 3])
-    story.refusal(None, outcome="lost", sent=["SELECT 1"])
+        story.read(3, [2, 3], coordinator=0)
+    story.time += TIMING.recovery
+    story.refusal(None, outcome="lost", sent=["SELECT 1"], coordinator=0)
     assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("clients_stalled", "broken"), [(True, set()), (False, {"available"})])
+def test_a_stall_excuses_a_failure_only_if_it_stopped_the_clients_too(story, clients_stalled, broken):
+    story.fault(5, name=STALL)
+    for _ in range(5):
+        story.time += 1
+        if not clients_stalled:
+            story.read(3, [2, 3])
+    story.read(3, [2, 3])
+    story.refusal("57P03")
+    assert story.broken() == broken
+    assert Checker(story.record).counts["failures that only a stall excused"] == clients_stalled
+
+
+def test_a_harmless_fault_that_a_stall_hid_must_be_repeated(story):
+    story.fault(5, name=STALL)
+    story.time += 5
+    story.fault(harmless=True)
+    assert "test outside a stall" in Checker(story.record).shortfalls()
+    story.time += TIMING.recovery
+    story.fault(harmless=True)
+    assert "test outside a stall" not in Checker(story.record).shortfalls()
 
 
 def test_a_lost_pin(story):
@@ -327,10 +355,16 @@ def test_only_races_between_prebuilt_libraries_are_left_out(tmp_path, first, sec
 
 
 @pytest.mark.parametrize(
-    ("caller", "count"), [("std::runtime_error::~runtime_error()", 0), ("std::string::clear()", 1)]
+    ("caller", "other_access", "count"),
+    [
+        ("std::runtime_error::~runtime_error()", "read", 0),
+        ("std::runtime_error::~runtime_error()", "write", 1),
+        ("std::string::clear()", "read", 1),
+    ],
 )
-def test_freeing_an_errors_shared_message_is_no_race(tmp_path, caller, count):
+def test_freeing_an_errors_shared_message_is_no_race_with_a_read(tmp_path, caller, other_access, count):
     frames = ["operator delete(void*) (libtsan.so.2+0x1)", f"{caller} (libstdc++.so.6+0x2)", "f() (varve+0x3)"]
     stack = "".join(f"    #{number} {frame}\n" for number, frame in enumerate(frames))
-    (tmp_path / "sanitizer.1").write_text(f"WARNING: ThreadSanitizer: data race\n  Write of size 8:\n{stack}")
+    other = f"  Previous {other_access} of size 1:\n    #0 g() (varve+0x4)\n"
+    (tmp_path / "sanitizer.1").write_text(f"WARNING: ThreadSanitizer: data race\n  Write of size 8:\n{stack}\n{other}")
     assert len(sanitizers.reports(tmp_path)) == count

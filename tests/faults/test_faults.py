@@ -3,9 +3,11 @@
 import shutil
 import subprocess
 import sys
+import warnings
 
 import pytest
 
+from tests.faults.history import STALL
 from tests.faults.hosts import why_no_isolation
 
 
@@ -16,5 +18,7 @@ def test_the_promises_hold_through_faults(tmp_path, mix, seed):
     result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     assert result.returncode == 0, f"{result.stdout}\nThe record and the logs are in {folder}"
     shutil.rmtree(folder)
+    if STALL in result.stdout:
+        warnings.warn(f"the machine stalled during the run:\n{result.stdout}", stacklevel=1)
     if reason := why_no_isolation():
         pytest.skip(f"passed, but without partitions and full disks: {reason}")
