@@ -116,7 +116,9 @@ const TableHistory* Tables::LastDropped(const TableName& name, Version at) const
     if (binding.to > at) continue;
     const TableHistory* table = Find(binding.table);
     if (!table) throw Expired(name, binding.to - 1);
-    if (table->dropped() == binding.to && !table->undropped()) return table;
+    if (table->dropped() != binding.to || table->undropped()) continue;
+    const auto last = table->At(binding.to - 1);
+    if (!last || last->definition().kind == pb::TABLE) return table;
   }
   return nullptr;
 }

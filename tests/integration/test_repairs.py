@@ -69,6 +69,8 @@ def test_undrop_brings_back_the_tables_of_a_name_latest_first(db):
     db.execute("DROP TABLE t")
     db.execute("UNDROP TABLE t")
     db.execute("ALTER TABLE t RENAME TO second")
+    db.execute("CREATE VIEW t AS SELECT 3")
+    db.execute("DROP VIEW t")
     db.execute("UNDROP TABLE t")
     assert (rows(db, "t"), rows(db, "second")) == ([(1,)], [(2,)])
 

@@ -27,7 +27,7 @@ using Generator = duckdb::PhysicalPlanGenerator;
 
 // For the past, a table's own name decides whether it exists, and it may be kept for longer than its schema is.
 std::optional<catalog::TableDefinition> FindSchema(StatementState& state, const duckdb::EntryLookupInfo& lookup) {
-  const catalog::TableDefinition presumed{.name = catalog::NameOfSchema(lookup.GetEntryName())};
+  catalog::TableDefinition presumed{.name = catalog::NameOfSchema(lookup.GetEntryName())};
   if (lookup.GetAtClause()) return presumed;
   try {
     const auto schema = state.context.snapshot->FindTable(presumed.name, state.default_version());
