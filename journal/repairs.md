@@ -96,3 +96,14 @@ Printing DuckDB's parsed tree back to SQL would have been shorter, but makes eve
 
 Views and schemas are entries of the same kind as tables, without files. Versions, retention, pins and transactions came
 with no further code.
+
+## What the random test showed
+
+`tests/integration/test_random_writes.py` has found no wrong answer; 20 seeds were run, 19 of them with faults, of about 750
+versions and 5,500 reads each. Its own first versions were weak in three ways, each seen only by counting what a run did:
+no table ever had enough small files to be compacted, up to two thirds of the final reads had expired and so proved
+nothing, and most runs ended before any fault had left a commit's outcome unknown.
+
+With pauses longer than a lease, one run of eight failed: a plain query got 72000 for its own version. The test had
+forbidden what a closed lease allows. It now accepts that error, and 58P01, only from a step that took longer than a lease.
+Starting such a query again at a newer version, if it has sent no row, would be kinder and is not built.

@@ -118,6 +118,19 @@ def test_a_transaction_swaps_two_tables_in_one_version(db, other):
     assert rows(other, f"u AT (VERSION => {before})") == [("new",)]
 
 
+def test_rows_change_through_the_search_path_and_after_changes_of_columns(db):
+    loaded = version(db)
+    db.execute("ALTER TABLE t ADD c TEXT, ALTER n TYPE BIGINT; CREATE VIEW v AS SELECT n, c FROM t")
+    before = version(db)
+    db.execute("UPDATE t SET n = 5000000000, c = 'x' WHERE n IN (SELECT max(n) FROM v WHERE c IS NULL)")
+    changes = f"(SELECT n, c, _change FROM table_changes('t', {before}, {version(db)}))"
+    assert rows(db, changes) == [(2, None, "delete"), (5000000000, "x", "insert")]
+    db.execute("CREATE TABLE trial CLONE t")
+    assert db.execute(f"DELETE FROM trial WHERE _loaded_version = {loaded} AND c IS NULL").rowcount == 1
+    assert (len(rows(db, "v")), len(rows(db, "trial"))) == (2, 1)
+    assert sqlstate(db, "DELETE FROM v") == "42809"
+
+
 def test_a_view_has_its_past_definition_over_the_past_rows(db):
     before = commit(db, "CREATE VIEW v (total) AS SELECT sum(n) FROM t -- all of it")
     db.execute("CREATE OR REPLACE VIEW v AS SELECT max(n) AS most FROM t; INSERT INTO t VALUES (9)")
