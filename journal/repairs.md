@@ -86,6 +86,9 @@ snapshot. `SET NOT NULL` is decided from null counts when the command is applied
 Missing statistics mean "unknown", which is safe but made a filter on a new column visit every old file. Each file now has
 one more hidden statistic, the highest column ID that it can hold, and a condition on a later column is judged as on NULL.
 
+The birth version and the two hidden statistics raised the catalog at 8 million files from 2,002 to 2,085 MiB resident, and
+its checkpoint from 1,422 to 1,471 MiB. That is past the 2 GB aimed at.
+
 ## Views
 
 DuckDB matches a view's columns by position and refuses the view once a type differs. With its check off, `SELECT *` over a
