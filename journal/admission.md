@@ -7,7 +7,7 @@ capacity nothing finished for a long while: median 24 s, 20 GB of memory, and re
 
 All figures here are from `python -m bench.overload` ([docs/overload.md](../docs/overload.md) has the method), one run
 each, every answer checked. The machine had a load average of 25 to 160 from other work, some of it on the same cores,
-and the closed loop varied from 46 to 89 queries a second. Differences under a fifth mean nothing.
+and the closed loop varied from 46 to 90 queries a second. Differences under a fifth mean nothing.
 
 ## The queue
 
@@ -18,8 +18,9 @@ Commit 7a8857f has all the rules, chosen by an environment variable. Surges of 1
 | No limit but the 512 | 70% | 16 s | 22 ms | 24 s | 19.8 GB |
 | First come, refused after 3 s | 90% | 3.3 s | 3.0 s | 3.4 s | 9.5 GB |
 | Last come, refused after 3 s | 88% | 0.55 s | 3.0 s | 3.1 s | 9.5 GB |
-| Small first, cut to 0.5 s once it stands (shipped), three runs | 95%, 90%, 89% | 0.64-0.83 s | 15-24 ms | 0.8-1.0 s | 9.9-12.2 GB |
-| The same with 64 widths instead of 16 | 90% | 1.2 s | 16 ms | 2.4 s | 11.1 GB |
+| Small first, cut to 0.5 s once it stands, three runs | 95%, 90%, 89% | 0.64-0.83 s | 15-24 ms | 0.8-1.0 s | 9.9-12.2 GB |
+| The same, refusing repeats unplanned (shipped), two runs | 104%, 92% | 0.66 s, 0.63 s | 12 ms, 7 ms | 0.8 s | 10.6 GB, 10.8 GB |
+| Small first, with 64 widths instead of 16 | 90% | 1.2 s | 16 ms | 2.4 s | 11.1 GB |
 
 Any limit restores the throughput; the rules differ in who waits. Last come answers soonest, but every refusal takes the
 whole timeout and holds a connection meanwhile, and it refused two queries of a mere closed loop. A short fixed queue
@@ -40,7 +41,9 @@ commit, but were not measured.
   Only the queue's length adapts, to the measured rate.
 
 The place belongs to the statement, not the scan: a join's second scan would otherwise wait for a place that its first
-holds. It is taken after planning, when the pruned size is known, so a refusal costs a plan.
+holds. It is taken after planning, when the pruned size is known, so a refusal cost a plan. That seemed
+to be the missing tenth of the throughput, so a query that was refused once is now refused on its text while the queue is
+full. The two runs since are better, but within the noise. The runs beside analysts came before this change.
 
 ## Heavy queries beside dashboards
 
