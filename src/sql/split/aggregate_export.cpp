@@ -2,6 +2,7 @@
 
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 
+#include <array>
 #include <cstring>
 
 #include "sql/split/distinct_count.h"
@@ -30,14 +31,21 @@ uint64_t* StateAt(Vector& column, idx_t row) {
          row * duckdb::ArrayType::GetSize(column.GetType());
 }
 
-// DuckDB pads every state to whole words.
+// The state of an ungrouped aggregate is not padded, and a finaliser is not told its size.
+template <size_t kPadding>
 void CopyStatesOut(Vector& states, AggregateInputData&, Vector& result, idx_t count, idx_t offset) {
   states.Flatten(count);
   const auto* pointers = FlatVector::GetData<data_ptr_t>(states);
   const idx_t words = duckdb::ArrayType::GetSize(result.GetType());
   uint64_t* out = StateAt(result, offset);
-  for (idx_t row = 0; row < count; ++row) std::memcpy(out + row * words, pointers[row], words * sizeof(uint64_t));
+  for (idx_t row = 0; row < count; ++row, out += words) {
+    out[words - 1] = 0;
+    std::memcpy(out, pointers[row], words * sizeof(uint64_t) - kPadding);
+  }
 }
+
+constexpr std::array kCopiersByPadding = {CopyStatesOut<0>, CopyStatesOut<1>, CopyStatesOut<2>, CopyStatesOut<3>,
+                                          CopyStatesOut<4>, CopyStatesOut<5>, CopyStatesOut<6>, CopyStatesOut<7>};
 
 // The aggregate whose states are merged.
 struct Original : FunctionData {
@@ -93,7 +101,8 @@ void MergeStates(BoundAggregateExpression& merge) {
 
 void ExportAggregate(BoundAggregateExpression& partial, const pb::AggregateExport& how) {
   if (how.has_state()) {
-    partial.function.finalize = CopyStatesOut;
+    const idx_t bytes = partial.function.state_size(partial.function);
+    partial.function.finalize = kCopiersByPadding.at(duckdb::AlignValue(bytes) - bytes);
     partial.function.return_type = StateType(partial.function);
   } else if (how.has_distinct_values()) {
     CollectDistinctValues(partial, how.distinct_values());
