@@ -1,6 +1,6 @@
 #pragma once
 
-// The slow, stable headers that most of sql/ and exec/ need. Sources still include what they use.
+// For sql/ and exec/ and their tests.
 
 #include <duckdb.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
@@ -12,5 +12,4 @@
 #include <duckdb/planner/operator/list.hpp>
 #include <duckdb/planner/planner.hpp>
 
-#include <fmt/format.h>
-#include <google/protobuf/message.h>
+#include "base/precompiled.h"

@@ -15,10 +15,12 @@ add_library(simulator OBJECT ${simulated} ${scenarios})
 target_compile_definitions(simulator PUBLIC VARVE_SIMULATOR)
 target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulator PUBLIC varve_base)
+use_precompiled_header(simulator base)
 
 add_executable(simulate main.cpp)
 target_link_libraries(simulate PRIVATE simulator CLI11::CLI11)
 
 add_executable(sim_test ${tests})
+use_precompiled_header(sim_test base)
 target_link_libraries(sim_test PRIVATE simulator GTest::gtest_main)
 gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
