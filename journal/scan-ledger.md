@@ -56,6 +56,9 @@ leaves one thread with 300 ms units and about 1,250 of them, which took 732 simu
 where 600 were allowed.
 The limit stays, and a run that passes it must now deliver a batch every minute and have none rejected.
 
+A million seeds then passed, at commit `37d296c`. A review found that the new check had lost its bound on time: a
+scheduler that delivered one batch a minute would pass.
+
 ## Measuring single faults
 
 Stealing normally starts when the first worker runs dry, near a scan's end, too late to aim a fault at. The benchmark
