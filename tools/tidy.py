@@ -1,6 +1,6 @@
 """Usage: tidy.py BUILD JOBS SOURCE...
 
-Runs clang-tidy. Clang cannot read GCC's precompiled headers, so it gets its own, which halves the time.
+Runs clang-tidy. Clang cannot read GCC's precompiled headers, so it gets its own.
 """
 
 import json
@@ -29,7 +29,8 @@ def translate_commands(build: Path, folder: Path) -> list[str]:
         if entry["file"].endswith("cmake_pch.hxx.cxx") and (header := GCC_HEADER.search(command)):
             flags = command[command.index(" ") : header.start()]
             output = folder / f"{header[2]}.pch"
-            precompile.append(f"clang++ {flags} -fpch-instantiate-templates -x c++-header {header[1]} -o {output}")
+            source = f"-x c++-header -Xclang -include -Xclang {header[1]} {entry['file']}"
+            precompile.append(f"clang -c {flags} -fpch-instantiate-templates {source} -o {output}")
         entry["command"] = GCC_HEADER.sub(rf" -include-pch {folder}/\2.pch", command)
     folder.mkdir(exist_ok=True)
     (folder / "compile_commands.json").write_text(json.dumps(entries))
