@@ -108,5 +108,19 @@ no table ever had enough small files to be compacted, up to two thirds of the fi
 nothing, and most runs ended before any fault had left a commit's outcome unknown.
 
 With pauses longer than a lease, one run of eight failed: a plain query got 72000 for its own version. The test had
-forbidden what a closed lease allows. It now accepts that error, and 58P01, only from a step that took longer than a lease.
+forbidden what a closed lease allows. A transaction that waits 3.5 s while its table is updated, under a lease of 2 s, shows
+that both conditions are needed:
+
+| Retention | Its coordinator is paused for | Its next query |
+|---|---|---|
+| 2 s | 3 s | 72000 |
+| 1 day | 3 s | Right answer |
+| 2 s | 1 s, or not at all | Right answer |
+
+The first correction accepted 72000 and 58P01 from any step that took longer than a lease. That was too wide: a step can be
+slow because a worker died, and it excused a missing file of a table with a day's retention. Any write could also get 72000,
+even without faults. Now each such error is checked after the run: the statement's own coordinator must have been paused
+for longer than a lease while it ran, and a table that it read must have a short retention and a version old enough to have
+left it. Only a write that names a past version may get 72000 otherwise, and a read `AT` a version of a short-lived table.
+Nine runs with faults gave four such errors, all 72000, and each met both conditions.
 Starting such a query again at a newer version, if it has sent no row, would be kinder and is not built.

@@ -22,8 +22,9 @@ TABLES = ["a", "b", "c"]
 COLUMNS = ["x", "y", "z"]
 TYPES = {23: "INTEGER", 20: "BIGINT"}
 WRITERS, LEAST_WRITES_EACH, LEASE_S = 4, 150, 2
-# What a statement may be told when another has changed its table, or its version has expired.
-REFUSALS = {"40001", "42P01", "42P07", "42701", "42703", "23502", "72000"}
+# What a statement may be told when another has changed its table.
+REFUSALS = {"40001", "42P01", "42P07", "42701", "42703", "23502"}
+COLLECTED = {"72000", "58P01"}
 FAULT_ERRORS = {None, "40003", "57P01", "57P03"}  # None: the connection was lost.
 
 
@@ -48,20 +49,39 @@ def tolerating(codes):
         time.sleep(0.05)
 
 
-@contextlib.contextmanager
-def may_lose_its_pin(expected_errors):
-    """Only a step that stalls for longer than a lease, amid faults, may find its own version collected."""
-    began = time.monotonic()
-    try:
-        yield
-    except psycopg.Error as error:
-        if not (expected_errors and error.sqlstate in ("72000", "58P01") and time.monotonic() - began > LEASE_S):
-            raise
+class LostPins:
+    """A statement may find its version collected only if its lease was closed and that version has left retention."""
+
+    def __init__(self):
+        self.losses = []
+        self.pauses = collections.defaultdict(list)  # By node: from when to when.
+
+    @contextlib.contextmanager
+    def noting(self, coordinator, tables, *, past=(), present=True):
+        """Around statements that read `tables` at the versions `past`, and at their own if `present`."""
+        began = time.time()
+        try:
+            yield
+        except psycopg.Error as error:
+            if error.sqlstate not in COLLECTED:
+                raise
+            self.losses.append((error, f"coordinator-{coordinator}", began, time.time(), tables, past, present))
+
+    def check(self, model, replaced_at):
+        """`replaced_at` has the time at which each version but the last was followed by the next."""
+        for error, node, began, ended, tables, past, present in self.losses:
+            paused = max((min(ended, end) - max(began, start) for start, end in self.pauses[node]), default=0)
+            assert paused > LEASE_S, f"{node} was not paused for a lease, yet: {error}"
+            # A commit is stamped before it is confirmed, so a statement can still get the version that it replaces.
+            own = [at for at, moment in enumerate(replaced_at) if present and moment > began - LEASE_S]
+            aged = [at for at in [*past, *own] if at < model.version and replaced_at[at] < ended - m.FLEETING_S]
+            used = [model.versions[at].get(name) for at in aged for name in tables]
+            assert any(table and table.fleeting for table in used), f"{tables} stayed in retention, yet: {error}"
 
 
 class Client:
-    def __init__(self, cluster, seed, number, expected_errors):
-        self.cluster, self.number, self.expected_errors = cluster, number, expected_errors
+    def __init__(self, cluster, seed, number, expected_errors, pins):
+        self.cluster, self.number, self.expected_errors, self.pins = cluster, number, expected_errors, pins
         self.random = random.Random(f"{seed} {number}")
         self.keys = itertools.count(number, WRITERS)
         self.last_key = number
@@ -73,33 +93,43 @@ class Client:
             coordinator = self.random.randrange(2)
             with tolerating(self.expected_errors), self.cluster.connect(coordinator) as connection:
                 for step in [self.read, self.write] * 10:
-                    with may_lose_its_pin(self.expected_errors):
-                        step(connection)
+                    step(connection, coordinator)
         return self
 
     def past(self, connection):
         return max(version(connection) - self.random.choice([0, 1, 3, 10, 40]), 0)
 
-    def read(self, connection):
+    def read(self, connection, coordinator):
         connection.execute("SELECT 1")
         table, at = self.random.choice(TABLES), self.past(connection)
-        self.reads.append((table, at, read(connection, table, at)))
+        with self.pins.noting(coordinator, [table], past=[at], present=False):
+            self.reads.append((table, at, read(connection, table, at)))
 
-    def write(self, connection):
+    def write(self, connection, coordinator):
         count = self.random.choice([1, 1, 1, 2, 3])
-        statements = [self.draw(connection, name, alone=count == 1) for name in self.random.choices(TABLES, k=count)]
+        tables = self.random.choices(TABLES, k=count)
+        with self.pins.noting(coordinator, TABLES):  # Listing columns reads every table.
+            statements = [self.draw(connection, name, alone=count == 1) for name in tables]
+            tables += [statement.source for statement in statements if isinstance(statement, m.Clone)]
+            past = [statement.version for statement in statements if isinstance(statement, m.Clone | m.Restore)]
+            with self.pins.noting(coordinator, tables, past=past):
+                self.commit(connection, statements)
+
+    def commit(self, connection, statements):
         request = f"{self.number}-{len(self.writes)}"
         self.writes[request] = (statements, None)
         try:
             connection.execute(f"SET request_id = '{request}'")
-            with connection.transaction() if count > 1 else contextlib.nullcontext():
+            with connection.transaction() if len(statements) > 1 else contextlib.nullcontext():
                 for statement in statements:
                     connection.execute(statement.sql())
             self.writes[request] = (statements, version(connection))
         except psycopg.Error as error:
-            if error.sqlstate not in REFUSALS:
+            if error.sqlstate in REFUSALS | COLLECTED:
+                self.writes[request] = (statements, error.sqlstate)
+            names_the_past = any(isinstance(statement, m.Clone | m.Restore | m.Undrop) for statement in statements)
+            if error.sqlstate not in REFUSALS and not (error.sqlstate == "72000" and names_the_past):
                 raise
-            self.writes[request] = (statements, error.sqlstate)
 
     def new_keys(self, count):
         keys = list(itertools.islice(self.keys, count))
@@ -139,16 +169,16 @@ class Client:
         )
 
 
-def keep_compacting(cluster, expected_errors, done):
+def keep_compacting(cluster, expected_errors, pins, done):
     """Far more often than the background would, so that writes run into it."""
     for table in itertools.cycle(TABLES):
         if done.wait(0.03):
             return
-        with tolerating({"42P01", *expected_errors}), may_lose_its_pin(expected_errors):
+        with tolerating({"42P01", *expected_errors}), pins.noting(0, [table]):
             cluster.sql(f"OPTIMIZE {table}")
 
 
-def follow(cluster, expected_errors, done):
+def follow(cluster, expected_errors, pins, done):
     """Reads each version as soon as it exists, because many will have expired by the end."""
     reads, at = [], 0
     for coordinator in itertools.cycle(range(2)):
@@ -157,13 +187,14 @@ def follow(cluster, expected_errors, done):
         with tolerating(expected_errors), cluster.connect(coordinator) as connection:
             connection.execute("SELECT 1")
             while at <= version(connection):
-                with may_lose_its_pin(expected_errors):
-                    reads += [(table, at, read(connection, table, at)) for table in TABLES]
+                for table in TABLES:
+                    with pins.noting(coordinator, [table], past=[at], present=False):
+                        reads.append((table, at, read(connection, table, at)))
                 at += 1
     return reads
 
 
-def inject_faults(cluster, seed):
+def inject_faults(cluster, seed, pauses):
     """Kills and pauses every node but the store, and the coordinators more often: once for longer than a lease."""
     chosen = random.Random(seed)
     nodes = [node.name for node in cluster.nodes() if node.role != "store"]
@@ -172,9 +203,12 @@ def inject_faults(cluster, seed):
     faults += [(name, False, LEASE_S + 1) for name in coordinators]
     for name, kills, seconds in chosen.sample(faults, len(faults)):
         time.sleep(chosen.uniform(0.1, 0.5))
+        began = time.time()
         (cluster.kill if kills else cluster.pause)(name)
         time.sleep(seconds)
         (cluster.start_node if kills else cluster.resume)(name)
+        if not kills:
+            pauses[name].append((began, time.time()))
 
 
 def replay(history, writes):
@@ -209,13 +243,13 @@ def check(model, table, at, found):
 @pytest.mark.parametrize(("seed", "faulty"), [(1, False), (2, True)])
 def test_every_version_matches_the_model(make_cluster, seed, faulty):
     cluster = make_cluster(coordinators=2, gc_interval="300ms", lease_timeout=f"{LEASE_S}s", store_latency_ms=2)
-    done, errors = threading.Event(), FAULT_ERRORS if faulty else set()
+    done, errors, pins = threading.Event(), FAULT_ERRORS if faulty else set(), LostPins()
     with ThreadPoolExecutor(WRITERS + 3) as pool:
-        follower = pool.submit(follow, cluster, errors, done)
-        compactor = pool.submit(keep_compacting, cluster, errors, done)
-        faults = pool.submit(inject_faults if faulty else lambda *_: None, cluster, seed)
+        follower = pool.submit(follow, cluster, errors, pins, done)
+        compactor = pool.submit(keep_compacting, cluster, errors, pins, done)
+        faults = pool.submit(inject_faults if faulty else lambda *_: None, cluster, seed, pins.pauses)
         try:
-            clients = list(pool.map(lambda number: Client(cluster, seed, number, errors).run(faults), range(WRITERS)))
+            clients = list(pool.map(lambda n: Client(cluster, seed, n, errors, pins).run(faults), range(WRITERS)))
         finally:
             done.set()
     compactor.result()
@@ -229,10 +263,13 @@ def test_every_version_matches_the_model(make_cluster, seed, faulty):
         reads += [(name, at, read(connection, name, at)) for at in range(model.version + 1) for name in TABLES]
     for table, at, found in reads:
         check(model, table, at, found)
+    times = cluster.sql("SELECT epoch(min(committed_at)) FROM sys.history GROUP BY version ORDER BY version")
+    pins.check(model, [moment for (moment,) in times[: model.version]])
 
     seen = collections.Counter(type(statement).__name__ for statements in commits for statement in statements)
     seen["compaction"] = model.version - len(commits)
     seen["expired"] = sum(found == "72000" for _, _, found in reads)
+    seen["lost pin"] = len(pins.losses)
     seen["unknown outcome"] = sum(outcome is None for client in clients for _, outcome in client.writes.values())
     print(f"{model.version} versions, {len(reads)} reads: {dict(seen)}")
     assert all(seen[kind] for kind in ("Insert", "Delete", "AddColumn", "Restore", "compaction")), seen

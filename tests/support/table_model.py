@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 identities = itertools.count()
 LOADED = "_loaded_version"
+FLEETING_S = 2
 
 
 @dataclass
@@ -77,7 +78,8 @@ class Create(Statement):
     fleeting: bool
 
     def sql(self):
-        return f"CREATE TABLE {self.table} (k INTEGER) WITH (retention = '{'2s' if self.fleeting else '1d'}')"
+        retention = f"{FLEETING_S}s" if self.fleeting else "1d"
+        return f"CREATE TABLE {self.table} (k INTEGER) WITH (retention = '{retention}')"
 
     def apply(self, model):
         model.create(self.table, Table(self.fleeting))
