@@ -59,6 +59,10 @@ The limit stays, and a run that passes it must now deliver a batch every minute 
 A million seeds then passed, at commit `37d296c`. A review found that the new check had lost its bound on time: a
 scheduler that delivered one batch a minute would pass.
 
+The resize scenario failed in the same way at seed 118, where the only worker drew a unit of 808 s. In 10,000 seeds, all 21
+such failures had a unit of over 800 s under way. Our first cure restarted every worker at the end, but a restart issues
+all held units again, and so would hide stuck ones. The scenario now waits for the units under way before its limit starts.
+
 ## Measuring single faults
 
 Stealing normally starts when the first worker runs dry, near a scan's end, too late to aim a fault at. The benchmark

@@ -48,11 +48,13 @@ class ScanCluster {
       }
     }
     world_.RunFor(kResizing + kLongestFault);
-    // Once more, or a unit that began just now could take half an hour.
+    // A unit under way may take half an hour. Wait for it: a restart would also free work that was stuck.
+    Instant slow_until = world_.now();
     for (ScanWorker& worker : workers_) {
       worker.unit_time = 5ms;
-      Leave(worker, kLongestFault);
+      slow_until = std::max(slow_until, worker.busy_until);
     }
+    world_.RunFor(slow_until - world_.now());
     AwaitEnd();
   }
 

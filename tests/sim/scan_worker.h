@@ -23,6 +23,7 @@ class ScanWorker : worker::ScanQueue::Effects {
     links_.clear();
     queue_.emplace(static_cast<Effects&>(*this));
     free_threads_ = threads_;
+    busy_until = world_.now();
     process.Every(worker::kHeartbeatPeriod, [this] { queue_->Heartbeat(); });
   }
 
@@ -52,6 +53,7 @@ class ScanWorker : worker::ScanQueue::Effects {
   size_t padding_bytes = 0;
   bool reaches_store = true;
   Instant warming_until;
+  Instant busy_until;
 
  private:
   struct NoAttachment : worker::ScanQueue::Attachment {
@@ -88,7 +90,9 @@ class ScanWorker : worker::ScanQueue::Effects {
     if (step) {
       thread->output += fmt::format("{} {}\n", step->unit.file.id(), step->unit.row_group);
       const Duration longest = world_.random.Chance(0.01) ? 100 * unit_time : 2 * unit_time;
-      process.After(world_.random.Between(10us, longest), [this, thread] { Step(thread); });
+      const Duration time = world_.random.Between(10us, longest);
+      busy_until = std::max(busy_until, world_.now() + time);
+      process.After(time, [this, thread] { Step(thread); });
       return;
     }
     if (reaches_store) {
