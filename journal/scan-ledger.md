@@ -57,7 +57,8 @@ where 600 were allowed.
 The limit stays, and a run that passes it must now deliver a batch every minute and have none rejected.
 
 A million seeds then passed, at commit `37d296c`. A review found that the new check had lost its bound on time: a
-scheduler that delivered one batch a minute would pass.
+scheduler that delivered one batch a minute would pass. Past the limit, some worker must now be scanning at
+all times too, so the work itself bounds the time.
 
 The resize scenario failed in the same way at seed 118, where the only worker drew a unit of 808 s. In 10,000 seeds, all 21
 such failures had a unit of over 800 s under way. Our first cure restarted every worker at the end, but a restart issues

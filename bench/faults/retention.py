@@ -11,7 +11,7 @@ from tools.local_cluster import Cluster, wait_until
 FILES = 400
 FILE_ROWS = 10
 # Wide enough that the scan stalls behind its reader, with most files unread.
-ROW_BYTES = 100_000
+ROW_BYTES = 200_000
 ROWS = FILES * FILE_ROWS
 
 

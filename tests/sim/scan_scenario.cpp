@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kStorm = 3s;
 constexpr Duration kResizing = 30s;
 constexpr Duration kLongestFault = 2s;
+// Enough for a batch to reach a slow reader, and its credit to come back.
+constexpr Duration kLongestRest = 600ms;
 
 class ScanCluster {
  public:
@@ -71,10 +73,15 @@ class ScanCluster {
   void AwaitEnd() {
     const auto scans_ended = [&] { return std::ranges::all_of(coordinators_, &ScanCoordinator::done); };
     world_.RunUntil(scans_ended, 10min);
-    // One slow thread may need longer. From here on it must deliver every minute, and waste nothing.
+    // One slow thread may need longer. From here on it must never rest, deliver every minute, and waste nothing.
+    const auto resting = [&] {
+      return std::ranges::all_of(
+          workers_, [&](const ScanWorker& worker) { return worker.busy_until + kLongestRest < world_.now(); });
+    };
     while (!scans_ended()) {
       const auto [received, accepted] = CountBatches();
-      world_.RunUntil(scans_ended, 1min);
+      world_.RunUntil([&] { return scans_ended() || resting(); }, 1min);
+      if (!scans_ended() && resting()) throw Breach("a scan never ended");
       const auto [now_received, now_accepted] = CountBatches();
       world_.Trace("{} more batches, {} of them accepted", now_received - received, now_accepted - accepted);
       if (now_accepted == accepted || now_received - received != now_accepted - accepted)
