@@ -15,7 +15,7 @@ A write whose connection broke may have committed, and nobody knows its version.
 
 Versions have no gaps, so a write that commits twice, or after a plain error, leaves a version that nobody can claim, even
 if a TRUNCATE removes its rows before anyone reads them. `sys.history` is checked against the record, and trusted only
-for timestamps.
+for timestamps and to name [compactions](#compaction).
 
 Hosts are network namespaces around one router, and a cut is a blackhole rule. A relay would have needed to know every
 worker's port, and would have acknowledged packets that a real cut drops.
@@ -96,6 +96,35 @@ The 30-minute run was judged by the wider rules. Its record does not say which c
 Writers now warm the caches of a new file's owners, which could hide a file that is collected early. So I deleted files
 from the store a fixed time after they left `sys.files`, in one short harmless run each. After 2 s, inside retention, that
 gave 15 breaches; after 4 s, where only pins protect a file, 6. All were `58P01`.
+
+## Compaction
+
+Background compaction makes versions that no client sent, which the checker reported as breaches.
+
+| Option | Verdict |
+|---|---|
+| Set `auto_compact = false` on the workload's tables | Done at first, in `c2614c5`. It left the default untested under faults |
+| Excuse any unclaimed version that changed no read | Hides a doubled commit whose rows were truncated unread |
+| **Excuse a version only if `sys.history` shows a compaction in every column, and let no write claim it** | Chosen |
+
+The price is some trust in the server: a commit that no read saw, and that is listed with a false operation, user,
+`request_id` and row counts, would pass.
+
+Two more rules had assumed that only clients commit. I changed both from reading the code, before any run.
+
+- A compaction replaces its table's version, so retention starts there. It is dated by the record alone: after every
+  earlier acknowledged write was sent, and before any client saw its version or a later one. Expiry is demanded from it too.
+- The closing audit listed the live files once, and a compaction can change them afterwards. It now lists them before and
+  after each listing of the store, and ends at once if a file in both is missing.
+
+| One run each, with no breach | Versions | Compactions | Reads of compacted rows |
+|---|--:|--:|--:|
+| Harmless, seed 1 | 671 | 7 | 91 |
+| Disruptive, seed 2 | 518 | 2 | 20 |
+| Both kinds, `--seed 7 --seconds 170` | 1,742 | 12 | 209 |
+
+Compactions are rare here: the compactor looks every 5 s, and the small tables are truncated more often than that. A run
+goes on until it has two, but few faults will have met one in progress.
 
 ## Separate hosts
 

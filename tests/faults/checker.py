@@ -9,7 +9,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from tests.faults.contents import Contents, version_read
-from tests.faults.history import History, between, outcome_is_unknown
+from tests.faults.history import COMPACT, COMPACTOR, History, between, outcome_is_unknown
 from tests.faults.record import read_record
 
 # Classes or codes that a fault excuses: no connection, overload, shutdown, a part that is down, a closed lease.
@@ -39,6 +39,8 @@ MINIMUMS = {
     "past reads that had to succeed": 5,
     "past reads refused": 5,
     "reads that outlived their version's retention": 1,
+    "compactions": 2,
+    "reads of compacted rows": 10,
     "unknown outcomes": 2,
     "repeats of a committed request": 3,
     "queries with stolen files": 1,
@@ -121,8 +123,10 @@ class Checker:
         for (earlier, first), (later, second) in itertools.pairwise(history.timestamps):
             if later != earlier + 1 or second <= first:
                 yield "history", f"version {earlier} at {first} is followed by version {later} at {second}", None
-        for version, _, table, request_id, rows in history.log:
-            logged[version][table] = (request_id or None, rows or 0)
+        for row in history.log:
+            logged[row.version][row.table] = (row.request_id or None, row.rows_added or 0)
+            if (COMPACT in row.operation or row.user == COMPACTOR) and row.version not in history.compactions:
+                yield "history", f"version {row.version} is a client's, or more than a compaction: {row}", None
         for version in logged.keys() & history.committed.keys():
             write = history.committed[version]
             told = {table: (write.request_id, write.adds.get(table, 0)) for table in write.tables or [None]}
@@ -130,17 +134,18 @@ class Checker:
                 yield "history", f"version {version} is listed as {logged[version]}, not {told}", None
 
     def _earliest_expiry(self, tables, version):
-        """No write can have replaced the version before it was sent."""
+        """No write or compaction can have replaced the version before it was sent."""
         history, known = self._history, self._history.replacement(tables, version)
         unclaimed = between(history.unclaimed, version + 1, known.version if known else math.inf)
         suspects = [write for v in unclaimed for write in self._contents.claimants(v) if write.tables & {*tables}]
-        sent = [write.sent for write in [*suspects, known] if write]
+        sent = [write.sent for write in [*suspects, known, history.next_compaction(tables, version)] if write]
         return min(sent, default=math.inf) + self._timing.retention
 
     def _must_be_expired(self, tables, version, time):
         """Time counts only while the log moves, so only calm time is held against the cluster."""
-        write = self._history.replacement(tables, version)
-        return bool(write) and self._history.longest_calm(write.acknowledged, time) > self._timing.expiry
+        history = self._history
+        commits = filter(None, [history.replacement(tables, version), history.next_compaction(tables, version)])
+        return any(history.longest_calm(commit.acknowledged, time) > self._timing.expiry for commit in commits)
 
     def _past_reads(self):
         for read in self._history.entries["read"]:
@@ -192,6 +197,12 @@ class Checker:
             if stored - needed:
                 yield "collection", f"{len(stored - needed)} files are left over: {sorted(stored - needed)[:5]}", None
 
+    def _has_compacted_rows(self, read, view):
+        history, tables = self._history, view["tables"]
+        version = version_read(history, read, view) or 0
+        compaction = history.next_compaction(tables, history.last_clearing(tables, version))
+        return bool(view["batches"] and compaction) and compaction.version <= version
+
     def _count(self):
         history, counts = self._history, Counter()
         for entry in history.operations:
@@ -213,6 +224,7 @@ class Checker:
             if read["outcome"] == "ok":
                 counts["past reads that had to succeed"] += read["end"] < self._earliest_expiry(read["tables"], version)
         for read in history.entries["read"]:
+            counts["reads of compacted rows"] += any(self._has_compacted_rows(read, view) for view in read["views"])
             if read["outcome"] == "ok" and read["form"] in ("cursor", "snapshot"):
                 views = read["views"]
                 write = history.replacement({view["tables"][0] for view in views}, views[0]["version"])
@@ -221,7 +233,8 @@ class Checker:
         scans = {tuple(row) for entry in history.entries["rescheduling"] for row in entry.get("rows", [])}
         counts["queries with stolen files"] = sum(stolen > 0 for _, stolen, _ in scans)
         counts["queries with reissued files"] = sum(reissued > 0 for _, _, reissued in scans)
-        counts["versions"] = len(history.committed) + len(history.unclaimed)
+        counts["compactions"] = len(history.compactions)
+        counts["versions"] = len(history.committed) + len(history.unclaimed) + len(history.compactions)
         counts["versions whose writer never learned of them"] = len(history.unclaimed)
         counts.update(f"fault: {fault['name']}" for fault in history.entries["fault"])
         return counts

@@ -2,7 +2,8 @@
 
 An acknowledged write's version is known. Versions have no gaps, so each of the others belongs to a write whose outcome
 stayed unknown. Every read narrows down the versions that such a write can have, and in the end the unclaimed versions
-and the unknown writes must pair off. The server's own account, sys.history, is not consulted.
+and the unknown writes must pair off. The server's own account, sys.history, only says which versions are compactions.
+No write can have one of those, so any row that comes or goes with one is a breach.
 """
 
 from tests.faults import data

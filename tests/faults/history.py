@@ -3,13 +3,19 @@
 import bisect
 import itertools
 import math
-from collections import defaultdict
+from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
 
+from tests.faults import data
 from tests.faults.record import Timing
 
 OPERATIONS = ("write", "read", "history", "rescheduling", "files")
 STALL, STALL_S = "machine_stall", 3
+COMPACT, COMPACTOR = "COMPACT", "compaction"
+
+LogRow = namedtuple("LogRow", "version stamp table request_id rows_added rows_removed operation user")
+# No client sends one. It committed after `sent`, and before `acknowledged`.
+Compaction = namedtuple("Compaction", "version sent acknowledged")
 
 
 def outcome_is_unknown(attempt):
@@ -48,6 +54,7 @@ class History:
         self._collect_dead_connections()
         self._collect_timestamps()
         self._collect_sightings()
+        self._collect_compactions()
         self._collect_disruptions()
 
     def _collect_writes(self):
@@ -90,11 +97,28 @@ class History:
         seen.sort()
         self._sighting_times = [time for time, _ in seen]
         self._newest_seen = [0, *itertools.accumulate((version for _, version in seen), max)]
-        first, last = min(self.committed, default=1), self._newest_seen[-1]
-        self.unclaimed = [version for version in range(first, last + 1) if version not in self.committed]
+
+    def _collect_compactions(self):
+        """A version needs no client only if every listing of it shows a compaction of one table, and nothing else."""
+        listed = defaultdict(list)
+        for row in self.log:
+            listed[row.version].append(row)
+        self.compactions, self._compacted, sent = {}, defaultdict(list), -math.inf
+        for version in sorted({*listed, *self.committed}):
+            if version in self.committed:
+                sent = max(sent, self.committed[version].sent)
+            elif len(rows := listed[version]) == 1 and is_plain_compaction(rows[0]):
+                self.compactions[version] = Compaction(version, sent, self._first_seen(version))
+                self._compacted[rows[0].table].append(version)
+        versions = range(min(self.committed, default=1), self._newest_seen[-1] + 1)
+        self.unclaimed = [v for v in versions if v not in self.committed and v not in self.compactions]
+
+    def _first_seen(self, version):
+        index = bisect.bisect_left(self._newest_seen, version)
+        return self._sighting_times[index - 1] if index < len(self._newest_seen) else math.inf
 
     def _collect_timestamps(self):
-        self.log = sorted({tuple(row) for entry in self.entries["history"] for row in entry.get("rows", [])}, key=str)
+        self.log = sorted({LogRow(*row) for entry in self.entries["history"] for row in entry.get("rows", [])}, key=str)
         self.timestamps = sorted({(version, stamp) for version, stamp, *_ in self.log})
 
     def _collect_disruptions(self):
@@ -132,9 +156,10 @@ class History:
 
     def replacement(self, tables, version):
         """The first acknowledged write after `version` that changed one of the tables."""
-        changes = [self._changes[table] for table in tables]
-        later = [versions[i] for versions in changes if (i := bisect.bisect_right(versions, version)) < len(versions)]
-        return self.committed[min(later)] if later else None
+        return self.committed.get(first_after(version, [self._changes[table] for table in tables]))
+
+    def next_compaction(self, tables, version):
+        return self.compactions.get(first_after(version, [self._compacted[table] for table in tables]))
 
     def longest_calm(self, start, end):
         """The longest stretch between the two times that no disruptive fault excuses."""
@@ -148,6 +173,16 @@ class History:
 
     def only_a_stall_excuses(self, entry):
         return overlaps(entry, self._disruptions) and not overlaps(entry, self._injected)
+
+
+def is_plain_compaction(row):
+    changes_nothing = row.rows_added == row.rows_removed == 0 and not row.request_id
+    return (row.operation, row.user) == (COMPACT, COMPACTOR) and row.table in data.FILE_ROWS and changes_nothing
+
+
+def first_after(version, lists):
+    later = (versions[i] for versions in lists if (i := bisect.bisect_right(versions, version)) < len(versions))
+    return min(later, default=None)
 
 
 def overlaps(entry, spans):

@@ -104,7 +104,9 @@ class Readers:
             )
 
     def history(self, client):
-        columns = "version, epoch_us(committed_at), table_name, request_id, rows_added"
+        columns = (
+            "version, epoch_us(committed_at), table_name, request_id, rows_added, rows_removed, operation, user_name"
+        )
 
         def body(entry):
             entry["rows"] = client.execute(f"SELECT {columns} FROM sys.history WHERE version >= {self._next_version}")

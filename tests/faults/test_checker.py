@@ -1,14 +1,15 @@
 """Each kind of breach is planted in a sound record, and must be caught."""
 
+import argparse
 import dataclasses
 
 import pytest
 
-from tests.faults import data, sanitizers
+from tests.faults import data, sanitizers, store_listing, workload
 from tests.faults.checker import MINIMUMS, Checker
 from tests.faults.deployment import crashed_workers
-from tests.faults.history import STALL
-from tests.faults.record import Timing
+from tests.faults.history import STALL, LogRow
+from tests.faults.record import Timing, read_record
 
 TIMING = Timing()
 ROWS = 5
@@ -50,7 +51,12 @@ class Story:
         return self.operation("read", sqlstate, form="query", views=[], **fields)
 
     def history(self, *rows):
-        self.operation("history", rows=[[2, 200, table, None, ROWS] for table in BOTH] + list(rows))
+        inserts = [[2, 200, table, None, ROWS] for table in BOTH] + list(rows)
+        self.operation("history", rows=[[*row, 0, "INSERT", "client"] for row in inserts])
+
+    def compaction(self, version, **changes):
+        row = LogRow(version, 100 * version, "orders", None, 0, 0, "COMPACT", "compaction")
+        self.operation("history", rows=[list(row._replace(**changes))])
 
     def fault(self, seconds=1, harmless=False, name="test", **fields):
         self.add("fault", name=name, harmless=harmless, **fields)["end"] += seconds
@@ -245,6 +251,104 @@ def test_a_false_history(story, row):
     assert story.broken() == {"history"}
 
 
+def test_a_compaction_needs_no_client(story):
+    story.read(3, [2, 3])
+    story.compaction(4)
+    story.read(4, [2, 3])
+    story.read(4, [2], ["payments"])
+    assert story.broken() == set()
+    counts = Checker(story.record).counts
+    assert (counts["compactions"], counts["reads of compacted rows"]) == (1, 1)
+
+
+@pytest.mark.parametrize(("batches", "broken"), [([2], {"durable"}), ([2, 3, 9], {"exact"})])
+def test_a_compaction_that_loses_or_invents_a_batch(story, batches, broken):
+    story.compaction(4)
+    story.read(4, batches)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize("column", [1, 2, 3])
+def test_a_compaction_that_doubles_or_alters_rows(story, column):
+    story.compaction(4)
+    story.read(4, [2, 3])["views"][0]["batches"][0][column] *= 2
+    assert story.broken() == {"exact"}
+
+
+def test_a_compaction_that_brings_back_truncated_rows(story):
+    story.write(4, adds=[], clears=["orders"], version=4)
+    story.compaction(5)
+    story.read(5, [2, 3])
+    assert story.broken() == {"exact"}
+
+
+def test_an_unknown_write_that_appears_with_a_compaction(story):
+    story.unknown_write(4)
+    story.compaction(4)
+    story.read(4, [2, 3, 4])
+    assert story.broken() == {"exact"}
+
+
+def test_an_acknowledged_write_that_is_listed_as_a_compaction(story):
+    story.write(4, adds=[], clears=["orders"], version=4)
+    story.compaction(4)
+    assert story.broken() == {"history"}
+
+
+@pytest.mark.parametrize("listed", [True, False])
+def test_a_request_that_commits_twice_beside_a_compaction(story, listed):
+    story.unknown_write(4, request_id="fourth")
+    story.compaction(4)
+    if listed:
+        story.compaction(5, operation="INSERT", user="client", request_id="fourth", rows_added=ROWS)
+    story.write(4, request_id="fourth", version=6)
+    assert story.broken() == {"exactly once"}
+
+
+@pytest.mark.parametrize(
+    "sign",
+    [
+        {"request_id": "third"},
+        {"rows_added": ROWS},
+        {"rows_removed": ROWS},
+        {"rows_added": ROWS, "rows_removed": ROWS},
+        {"user": "client"},
+        {"operation": "TRUNCATE"},
+        {"operation": "COMPACT, INSERT"},
+        {"table": None},
+    ],
+)
+@pytest.mark.parametrize("also_listed_plainly", [True, False])
+def test_an_unread_commit_that_poses_as_a_compaction(story, sign, also_listed_plainly):
+    story.compaction(4, **sign)
+    if also_listed_plainly:
+        story.compaction(4)
+    story.write(4, adds=[], clears=["orders"], version=5)
+    assert story.broken() == {"history", "exactly once"}
+
+
+@pytest.mark.parametrize(
+    ("table", "wait", "broken"),
+    [("orders", 0, {"retention"}), ("orders", TIMING.retention, set()), ("payments", 1000, {"retention"})],
+)
+def test_a_compaction_starts_the_retention_of_its_table_alone(story, table, wait, broken):
+    story.time += 1000
+    story.write(4, adds=["chain"], version=4)
+    story.compaction(5, table=table)
+    story.time += wait
+    story.refusal("72000", tables=["orders"], at_version=3)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("version", "broken"), [(3, {"expiry"}), (4, set())])
+def test_a_read_long_after_a_compaction(story, version, broken):
+    story.compaction(4)
+    story.read(4, [2, 3])
+    story.time += TIMING.expiry
+    story.read(4, [2, 3], tables=["orders"], at_version=version)
+    assert story.broken() == broken
+
+
 @pytest.mark.parametrize(
     ("harmless", "wait", "sqlstate", "broken"),
     [
@@ -320,6 +424,22 @@ def test_a_hang(story, ending):
 @pytest.mark.parametrize(("stored", "broken"), [([], {"durable"}), (["a", "b"], {"collection"})])
 def test_the_store_at_the_end(story, stored, broken):
     story.store["stored"] = stored
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(
+    ("listings", "broken"), [(["ab", "abc", "c"], set()), (["a", "abc", "c"], {"durable", "collection"})]
+)
+def test_a_compaction_during_the_closing_audit(story, tmp_path, monkeypatch, listings, broken):
+    """The files a and b are merged into c after the store's first listing, which also shows a dead file."""
+    live, stored = iter(["ab", "ab", "c", "c"]), iter([listings[0] + "z", *listings[1:]])
+    monkeypatch.setattr(workload, "POLL_S", 0)
+    monkeypatch.setattr(workload.Workload, "_live_files", lambda *_: set(next(live)))
+    monkeypatch.setattr(store_listing, "table_files", lambda *_: next(stored))
+    record = tmp_path / "record.jsonl"
+    options = argparse.Namespace(record=record, binary="", store="", store_endpoint="", **dataclasses.asdict(TIMING))
+    workload.Workload(options)._audit_store(None)
+    story.store.update(read_record(record)[0])
     assert story.broken() == broken
 
 

@@ -97,17 +97,27 @@ class Workload:
             self._until_ok(self._writers.probe, client, coordinator)
             self._until_ok(self._readers.everything, client, coordinator)
         self._until_ok(self._readers.history, client)
+        self._audit_store(client)
 
-        def list_needed(entry):
-            entry["rows"] = client.execute("SELECT object_key FROM sys.files")
-
-        needed = sorted(key for (key,) in self._until_ok(client.run, "files", list_needed)["rows"])
-        began, stored = now(), None
-        while stored != needed and now() < began + CLEAN_UP_LIMIT_S:
+    def _audit_store(self, client):
+        """Compaction goes on, so a listing is held against the files that were live both before and after it."""
+        after = self._live_files(client)
+        began, needed, stored = now(), after, set()
+        while now() < began + CLEAN_UP_LIMIT_S:
             time.sleep(POLL_S)
             with contextlib.suppress(OSError, http.client.HTTPException):
-                stored = sorted(store_listing.table_files(self._options.store_endpoint, self._options.store))
-        self._note("store", start=began, needed=needed, stored=stored)
+                stored = set(store_listing.table_files(self._options.store_endpoint, self._options.store))
+                before, after = after, self._live_files(client)
+                needed = before & after
+                if needed - stored or before == after == stored:
+                    break
+        self._note("store", start=began, needed=sorted(needed), stored=sorted(stored))
+
+    def _live_files(self, client):
+        def body(entry):
+            entry["rows"] = client.execute("SELECT object_key FROM sys.files")
+
+        return {key for (key,) in self._until_ok(client.run, "files", body)["rows"]}
 
     def _until_ok(self, operation, *arguments):
         while (entry := operation(*arguments))["outcome"] != "ok":

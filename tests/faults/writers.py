@@ -29,10 +29,7 @@ class Writers:
     def create_tables(self, client):
         statements = []
         for table, rows in data.FILE_ROWS.items():
-            statements += [
-                f"CREATE TABLE {table} ({data.COLUMNS})",
-                f"ALTER TABLE {table} SET (file_rows = {rows}, auto_compact = false)",
-            ]
+            statements += [f"CREATE TABLE {table} ({data.COLUMNS})", f"ALTER TABLE {table} SET (file_rows = {rows})"]
         return self._sql(client, self._new("create", clears=list(data.FILE_ROWS)), statements)
 
     def insert(self, client):
