@@ -35,7 +35,7 @@ a thief waits until the victim has a 20 ms backlog, and then builds the query's 
 
 The option not built was hashing (file, range of row groups). It balances without any message, but every small query
 then contacts every worker and builds its joins on each. In one process, the seven shapes without a distinct count cost
-972 ms of CPU on one worker and 1,695 ms on twelve ([shared-builds.md](shared-builds.md)). Stealing pays that only while
+972 ms of CPU on one worker and 1,695 ms on twelve (`bench/micro/exec_fragments.cpp`, on a busy host). Stealing pays that only while
 a worker is idle.
 
 ## A thief reads through the owner

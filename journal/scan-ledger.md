@@ -57,8 +57,10 @@ where 600 were allowed.
 The limit stays, and a run that passes it must now deliver a batch every minute and have none rejected.
 
 A million seeds then passed, at commit `37d296c`. A review found that the new check had lost its bound on time: a
-scheduler that delivered one batch a minute would pass. Past the limit, some worker must now be scanning at
-all times too, so the work itself bounds the time.
+scheduler that delivered one batch a minute would pass. Requiring a busy worker past the limit was
+still too lax: workers that stalled for 585 s and then recovered passed in all of 200 seeds, where the plain limit failed
+11. Now a run gets extra time only if, from 10 s after the last fault, some worker was always scanning and no batch was
+rejected. Seed 551289, which takes 620 s, keeps that path tested.
 
 The resize scenario failed in the same way at seed 118, where the only worker drew a unit of 808 s. In 10,000 seeds, all 21
 such failures had a unit of over 800 s under way. Our first cure restarted every worker at the end, but a restart issues

@@ -14,6 +14,8 @@ constexpr Duration kResizing = 30s;
 constexpr Duration kLongestFault = 2s;
 // Enough for a batch to reach a slow reader, and its credit to come back.
 constexpr Duration kLongestRest = 600ms;
+// For the last faults to be noticed.
+constexpr Duration kSettling = 10s;
 
 class ScanCluster {
  public:
@@ -72,20 +74,21 @@ class ScanCluster {
 
   void AwaitEnd() {
     const auto scans_ended = [&] { return std::ranges::all_of(coordinators_, &ScanCoordinator::done); };
-    world_.RunUntil(scans_ended, 10min);
-    // One slow thread may need longer. From here on it must never rest, deliver every minute, and waste nothing.
-    const auto resting = [&] {
-      return std::ranges::all_of(
+    world_.RunUntil(scans_ended, kSettling);
+    const size_t rejected = CountBatches().rejected;
+    bool rested = false;
+    const auto watch = [&] {
+      rested |= std::ranges::all_of(
           workers_, [&](const ScanWorker& worker) { return worker.busy_until + kLongestRest < world_.now(); });
+      return scans_ended();
     };
+    world_.RunUntil(watch, 10min - kSettling);
+    // One slow thread may need longer, but only if it has never rested or wasted a batch, and delivers every minute.
     while (!scans_ended()) {
-      const auto [received, accepted] = CountBatches();
-      world_.RunUntil([&] { return scans_ended() || resting(); }, 1min);
-      if (!scans_ended() && resting()) throw Breach("a scan never ended");
-      const auto [now_received, now_accepted] = CountBatches();
-      world_.Trace("{} more batches, {} of them accepted", now_received - received, now_accepted - accepted);
-      if (now_accepted == accepted || now_received - received != now_accepted - accepted)
-        throw Breach("a scan never ended");
+      const size_t accepted = CountBatches().accepted;
+      world_.RunUntil(watch, 1min);
+      const Batches batches = CountBatches();
+      if (rested || batches.rejected > rejected || batches.accepted == accepted) throw Breach("a scan never ended");
     }
     const auto workers_clean = [&] {
       return std::ranges::all_of(
@@ -94,13 +97,18 @@ class ScanCluster {
     if (!world_.RunUntil(workers_clean, 1min)) throw Breach("a worker kept a scan that had ended");
   }
 
-  std::pair<size_t, size_t> CountBatches() const {
-    std::pair<size_t, size_t> counts;
+  struct Batches {
+    size_t accepted = 0;
+    size_t rejected = 0;
+  };
+
+  Batches CountBatches() const {
+    Batches batches;
     for (const ScanCoordinator& coordinator : coordinators_) {
-      counts.first += coordinator.batches_received;
-      counts.second += coordinator.batches_accepted;
+      batches.accepted += coordinator.batches_accepted;
+      batches.rejected += coordinator.batches_received - coordinator.batches_accepted;
     }
-    return counts;
+    return batches;
   }
 
   void KeepConnecting() {

@@ -10,6 +10,10 @@ TEST(ScanSimulation, CountsEveryRowGroupOnce) {
   EXPECT_FALSE(failure) << "seed " << failure->seed << ": " << failure->reason;
 }
 
+TEST(ScanSimulation, OneSlowThreadFinishesAfterTheUsualLimit) {
+  EXPECT_FALSE(RunSeeds(Scenarios().at("scan"), {.first_seed = 551'289}));
+}
+
 TEST(ScanSimulation, FinishesHoweverOftenTheWarehouseResizes) {
   const auto failure = RunSeeds(Scenarios().at("scan-resizes"), {.seeds = 1'000, .threads = 2});
   EXPECT_FALSE(failure) << "seed " << failure->seed << ": " << failure->reason;
