@@ -80,6 +80,10 @@ the harness filters reports by who made the two accesses.
 A repeat of the long run with the clock fix had no breach in 13 minutes and 60,875 operations. I stopped it before its
 closing audit, to start again with the supervisor's fix too.
 
+The first full run, at `b46b0c9`, had 232 faults, 136,695 operations and 8 breaches, none of them a wrong answer or a
+lost write: seven `57P03` for reads by time after the clocks stepped back, and one supervisor that did not start. With
+both fixed, the same seed at `302b5d8` had 233 faults, 155,944 operations and no breach.
+
 ## A second look at those changes
 
 Each of the first tests was wrong, but three of the replacements excused too much.

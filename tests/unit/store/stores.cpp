@@ -3,11 +3,12 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
 
 #include <csignal>
+#include <list>
 #include <thread>
+
+#include "cluster/ports.h"
 
 namespace varve::store {
 
@@ -21,9 +22,9 @@ HttpResponse SendRaw(const net::Address& address, const HttpRequest& request) {
 }
 
 net::Address FreeAddress() {
-  boost::asio::io_context context;
-  const boost::asio::ip::tcp::acceptor probe(context, {boost::asio::ip::address_v4::loopback(), 0});
-  return {.port = probe.local_endpoint().port()};
+  // A port that the kernel picks could go to another test's connection before our server binds it.
+  static std::list<cluster::PortReservation> reserved;
+  return {.port = reserved.emplace_back(1).first()};
 }
 
 bool Eventually(const std::function<bool()>& condition) {
