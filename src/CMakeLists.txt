@@ -28,8 +28,9 @@ target_link_libraries(varve_sql PRIVATE duckdb)
 target_link_libraries(varve_exec PRIVATE duckdb ZLIB::ZLIB)
 target_link_libraries(varve_cli PUBLIC CLI11::CLI11 ${PQ_LIBRARY})
 
-target_precompile_headers(varve_base PRIVATE base/precompiled.h)
-target_precompile_headers(varve_sql PRIVATE sql/precompiled.h)
+# In brackets, so that the generated header holds no absolute path and checkouts share their ccache entries.
+target_precompile_headers(varve_base PRIVATE <base/precompiled.h>)
+target_precompile_headers(varve_sql PRIVATE <sql/precompiled.h>)
 foreach(layer ${layers})
   if(NOT layer MATCHES "^(base|sql)$")
     use_precompiled_header(varve_${layer} ${layer})
