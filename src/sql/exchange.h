@@ -1,23 +1,46 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "base/time.h"
 #include "catalog/write.pb.h"
 
 namespace varve::sql {
 
-// The part of a plan that workers run, over every row group of `files`, in any grouping and order.
+class Shuffle;
+
+// An earlier fragment's output, as a leaf of a later one's plan.
+struct ShuffleInput {
+  std::shared_ptr<Shuffle> shuffle;
+  // Every run sees all its rows, which is a broadcast. Otherwise a run sees the rows of its own partitions.
+  bool whole = false;
+};
+
+// One stage of a query. Workers run it over every row group of `files` or, if an input is not read whole, over every
+// partition, in any grouping and order. A run sees the same partitions of all such inputs.
 struct Fragment {
   std::string plan;  // For exec::Executor::Open. Self-contained: settings and joined tables' files are inside.
   std::vector<catalog::pb::DataFile> files;
   uint64_t files_pruned = 0;
   bool gives_result = false;  // Its rows are the query's, with no step left for the coordinator.
   Duration batch_time{};      // How long a batch is expected to take, if it is a long one.
+
+  std::vector<ShuffleInput> inputs;  // They need not have finished.
+  // Each run takes consecutive partitions, and the batches are read in the partitions' order.
+  bool ordered = false;
+  // Given the same inputs, each row group or partition adds the same to the query's answer in every attempt, but for
+  // the rounding of floating-point sums. False with random(), a limit or anything else that may pick other rows.
+  bool repeatable = true;
+
+  bool driven_by_partitions() const {
+    return std::ranges::any_of(inputs, [](const ShuffleInput& input) { return !input.whole; });
+  }
 };
 
 struct ScanCounters {
@@ -34,6 +57,7 @@ struct ScanCounters {
   uint64_t units_wasted = 0;
   uint64_t output_bytes = 0;  // Of accepted batches.
   uint64_t worker_us = 0;     // Summed over the threads that made batches.
+  uint64_t spilled_bytes = 0;
 };
 
 // A fragment's output. Destroying it early stops the scan.
@@ -46,11 +70,32 @@ class BatchStream {
   virtual ScanCounters counters() const = 0;
 };
 
-// Runs fragments on a warehouse. Streams are independent: one that nobody reads pauses, and blocks no other.
+struct ShuffleSize {
+  uint64_t rows = 0;
+  uint64_t bytes = 0;
+};
+
+// A fragment's output that stays on the workers, for any number of later fragments to read. The last column of the
+// fragment's plan is each row's route, a UBIGINT that is never NULL and is not kept. A partition is a range of routes,
+// the same for all shuffles of a query; how many there are is the exchange's choice. Routes are hashes, or the ranks of
+// ranges spread over all 64 bits. The last reference stops the fragment and frees its output.
+class Shuffle {
+ public:
+  virtual ~Shuffle() = default;
+  // Blocks until the fragment has covered its input. Throws if it fails or the statement is canceled.
+  virtual ShuffleSize Wait() = 0;
+  virtual ScanCounters counters() const = 0;
+};
+
+// Runs fragments on a warehouse. Streams are independent: one that nobody reads pauses, and blocks no other. The
+// planner may wait for a shuffle's size before it decides on the next fragment. Neither call waits for workers.
 class Exchange {
  public:
   virtual ~Exchange() = default;
   virtual std::unique_ptr<BatchStream> Start(Fragment fragment) = 0;
+  virtual std::shared_ptr<Shuffle> StartShuffle(Fragment) {
+    throw Error(sqlstate::kNotSupported, "this statement cannot shuffle rows between workers");
+  }
 };
 
 }  // namespace varve::sql

@@ -89,14 +89,15 @@ class LogicalInput : public LogicalStandIn {
   std::string_view batch_;
 };
 
-void ApplyNotes(const pb::FragmentPlan& plan, OperatorPtr& op, int& next) {
+void ApplyNotes(const pb::FragmentPlan& plan, const ShuffleLeafMaker& make_shuffle_leaf, OperatorPtr& op, int& next) {
   const pb::OperatorNote& note = plan.notes().at(next++);
   op->SetEstimatedCardinality(note.estimated_rows());
   if (auto* statistics = StatisticsOf(*op)) {
     for (const std::string& bytes : note.statistics()) statistics->push_back(DecodeStatistics(bytes));
   }
   if (note.has_input()) op = duckdb::make_uniq<LogicalInput>(*op, plan.inputs().at(static_cast<int>(note.input())));
-  for (OperatorPtr& child : op->children) ApplyNotes(plan, child, next);
+  if (note.has_shuffle()) op = make_shuffle_leaf(*op, note.shuffle());
+  for (OperatorPtr& child : op->children) ApplyNotes(plan, make_shuffle_leaf, child, next);
 }
 
 }  // namespace
@@ -133,14 +134,14 @@ pb::FragmentPlan ParsePlan(const std::string& bytes) {
   return plan;
 }
 
-OperatorPtr DecodePlan(ClientContext& context, const pb::FragmentPlan& plan) {
+OperatorPtr DecodePlan(ClientContext& context, const pb::FragmentPlan& plan, const ShuffleLeafMaker& make_shuffle_leaf) {
   context.config.set_variables[kTimeZone] = duckdb::Value(plan.time_zone());
   context.config.set_variables[kCalendar] = duckdb::Value(plan.calendar());
   duckdb::MetaTransaction::Get(context).start_timestamp = duckdb::timestamp_t(plan.now_us());
 
   OperatorPtr root = DeserializeNode<LogicalOperator>(context, plan.operators());
   int next_note = 0;
-  ApplyNotes(plan, root, next_note);
+  ApplyNotes(plan, make_shuffle_leaf, root, next_note);
   for (int i = 0; i < plan.exports_size(); ++i) {
     ExportAggregate(root->expressions[i]->Cast<duckdb::BoundAggregateExpression>(), plan.exports(i));
   }

@@ -2,6 +2,7 @@
 
 #include <duckdb/main/client_context.hpp>
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -21,8 +22,12 @@ pb::FragmentPlan EncodePlan(duckdb::ClientContext& context, duckdb::LogicalOpera
 // Throws if the bytes are damaged or come from another version.
 pb::FragmentPlan ParsePlan(const std::string& bytes);
 
+// Makes the leaf, usually a LogicalStandIn, that takes the place of `placeholder`.
+using ShuffleLeafMaker = std::function<OperatorPtr(duckdb::LogicalOperator& placeholder, const pb::ShuffleRead&)>;
+
 // Gives `context`, which must be in a transaction, the query's settings and time, and returns operators that are ready
-// for physical planning. Their leftmost leaf is the driving scan.
-OperatorPtr DecodePlan(duckdb::ClientContext& context, const pb::FragmentPlan& plan);
+// for physical planning. Unless partitions drive them, their leftmost leaf is the driving scan.
+OperatorPtr DecodePlan(duckdb::ClientContext& context, const pb::FragmentPlan& plan,
+                       const ShuffleLeafMaker& make_shuffle_leaf = {});
 
 }  // namespace varve::sql
