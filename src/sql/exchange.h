@@ -20,6 +20,8 @@ struct ShuffleInput {
   std::shared_ptr<Shuffle> shuffle;
   // Every run sees all its rows, which is a broadcast. Otherwise a run sees the rows of its own partitions.
   bool whole = false;
+  // For skew: a partition of this input may be cut into pieces, each run with all of that partition of the others.
+  bool divisible = false;
 };
 
 // One stage of a query. Workers run it over every row group of `files` or, if an input is not read whole, over every
@@ -37,6 +39,7 @@ struct Fragment {
   // Given the same inputs, each row group or partition adds the same to the query's answer in every attempt, but for
   // the rounding of floating-point sums. False with random(), a limit or anything else that may pick other rows.
   bool repeatable = true;
+  uint64_t estimated_bytes = 0;  // Of its output; may be far off.
 
   bool driven_by_partitions() const {
     return std::ranges::any_of(inputs, [](const ShuffleInput& input) { return !input.whole; });
