@@ -1,6 +1,7 @@
-"""Usage: tpc_data.py FOLDER
+"""Usage: tpc_data.py FOLDER [SUITE SCALE]
 
 Writes the TPC-H and TPC-DS tables, their queries and TPC-H's published answers into FOLDER, unless they are there.
+With SUITE and SCALE, it writes only that suite, into FOLDER/SUITE-SCALE.
 Run it with the Python of tools/tpc-environment.txt.
 """
 
@@ -13,8 +14,8 @@ import duckdb
 SUITES = {"tpch": ("dbgen", 1), "tpcds": ("dsdgen", 0.1)}
 
 
-def generate(suite: str, folder: Path) -> None:
-    generator, scale = SUITES[suite]
+def generate(suite: str, scale: float, folder: Path) -> None:
+    generator, _ = SUITES[suite]
     with duckdb.connect(config={"autoinstall_known_extensions": False}) as database:
         database.execute(f"CALL {generator}(sf = {scale})")
         for (table,) in database.execute("SHOW TABLES").fetchall():
@@ -27,17 +28,24 @@ def generate(suite: str, folder: Path) -> None:
                 (folder / f"{number}.csv").write_text(answer)
 
 
-def main(root: Path) -> None:
-    for suite in SUITES:
-        if (root / suite).exists():
-            continue
-        print(f"Generating {root / suite}")
-        unfinished = root / f"{suite}.unfinished"
-        shutil.rmtree(unfinished, ignore_errors=True)
-        unfinished.mkdir(parents=True)
-        generate(suite, unfinished)
-        unfinished.rename(root / suite)
+def provide(suite: str, scale: float, folder: Path) -> None:
+    if folder.exists():
+        return
+    print(f"Generating {folder}")
+    unfinished = folder.with_name(f"{folder.name}.unfinished")
+    shutil.rmtree(unfinished, ignore_errors=True)
+    unfinished.mkdir(parents=True)
+    generate(suite, scale, unfinished)
+    unfinished.rename(folder)
+
+
+def main(root: str, suite: str | None = None, scale: str | None = None) -> None:
+    if suite and scale:
+        provide(suite, float(scale), Path(root) / f"{suite}-{scale}")
+        return
+    for name, (_, default_scale) in SUITES.items():
+        provide(name, default_scale, Path(root) / name)
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]))
+    main(*sys.argv[1:])

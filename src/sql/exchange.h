@@ -30,8 +30,9 @@ struct Fragment {
   std::string plan;  // For exec::Executor::Open. Self-contained: settings and joined tables' files are inside.
   std::vector<catalog::pb::DataFile> files;
   uint64_t files_pruned = 0;
-  bool gives_result = false;  // Its rows are the query's, with no step left for the coordinator.
-  Duration batch_time{};      // How long a batch is expected to take, if it is a long one.
+  bool gives_result = false;          // Its rows are the query's, with no step left for the coordinator.
+  std::vector<uint32_t> file_groups;  // One for each file, or none. A batch covers files of one group only.
+  Duration batch_time{};              // How long a batch is expected to take, if it is a long one.
 
   std::vector<ShuffleInput> inputs;  // They need not have finished.
   // Each run takes consecutive partitions, and the batches are read in the partitions' order.
@@ -71,6 +72,8 @@ class BatchStream {
   // once; a fragment without files has no batch. Throws if the scan fails or the statement is canceled.
   virtual std::optional<std::string> Next() = 0;
   virtual ScanCounters counters() const = 0;
+  // The entry of Fragment::file_groups for the batch that Next gave last.
+  virtual uint32_t last_group() const { return 0; }
 };
 
 struct ShuffleSize {

@@ -14,6 +14,7 @@
 
 #include "base/error.h"
 #include "sql/expression_repairs.h"
+#include "sql/plan/statement_state.h"
 #include "sql/split/aggregate_export.h"
 #include "sql/split/batch.h"
 #include "sql/split/operators.h"
@@ -31,6 +32,7 @@ constexpr duckdb::field_id_t kTypeField = 100;
 constexpr duckdb::field_id_t kStatisticsField = 101;
 constexpr const char* kTimeZone = "TimeZone";
 constexpr const char* kCalendar = "Calendar";
+const std::pair<const std::string, std::string> kReuseAllowed = {"result_reuse", "on"};
 
 std::string Setting(const ClientContext& context, const std::string& name) {
   duckdb::Value value;
@@ -111,6 +113,8 @@ pb::FragmentPlan EncodePlan(ClientContext& context, LogicalOperator& root,
   plan.set_time_zone(Setting(context, kTimeZone));
   plan.set_calendar(Setting(context, kCalendar));
   plan.set_now_us(duckdb::MetaTransaction::Get(context).start_timestamp.value);
+  const StatementState* statement = StatementState::Find(context);
+  plan.set_result_reuse(statement && std::ranges::contains(statement->context.settings, kReuseAllowed));
   plan.set_operators(SerializeNode(root));
   ForEachOperator(root, [&](LogicalOperator& op) {
     pb::OperatorNote& note = *plan.add_notes();
@@ -134,7 +138,8 @@ pb::FragmentPlan ParsePlan(const std::string& bytes) {
   return plan;
 }
 
-OperatorPtr DecodePlan(ClientContext& context, const pb::FragmentPlan& plan, const ShuffleLeafMaker& make_shuffle_leaf) {
+OperatorPtr DecodePlan(ClientContext& context, const pb::FragmentPlan& plan,
+                       const ShuffleLeafMaker& make_shuffle_leaf) {
   context.config.set_variables[kTimeZone] = duckdb::Value(plan.time_zone());
   context.config.set_variables[kCalendar] = duckdb::Value(plan.calendar());
   duckdb::MetaTransaction::Get(context).start_timestamp = duckdb::timestamp_t(plan.now_us());
