@@ -19,6 +19,7 @@ class StatementStream : public sql::BatchStream {
     const auto scan = scan_.load();
     run_->cancel()->ThrowIfCanceled();
     std::optional<std::string> batch = scan->Next();
+    last_group_ = scan->last_group();
     bytes_read_ += batch ? batch->size() : 0;
     run_->NoteOutputRead(batch ? batch->size() : 0);
     return batch;
@@ -29,10 +30,13 @@ class StatementStream : public sql::BatchStream {
     return scan ? scan->counters() : sql::ScanCounters();
   }
 
+  uint32_t last_group() const override { return last_group_; }
+
  private:
   const std::shared_ptr<QueryRun> run_;
   std::atomic<std::shared_ptr<sql::BatchStream>> scan_;  // Null once canceled.
   uint64_t bytes_read_ = 0;
+  uint32_t last_group_ = 0;
   std::stop_callback<std::function<void()>> on_cancel_;
 };
 

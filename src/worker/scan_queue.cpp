@@ -30,6 +30,7 @@ struct ScanQueue::Scan {
   struct Waiting {
     std::shared_ptr<const catalog::pb::DataFile> file;
     uint32_t row_group = 0;
+    uint32_t file_group = 0;
     bool prefetched = false;
   };
 
@@ -118,7 +119,9 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
   for (const pb::FileWork& work : assign.work()) {
     scan.attachment->OnWork(work);
     const auto file = std::make_shared<const catalog::pb::DataFile>(work.file());
-    for (const uint32_t group : work.row_groups()) scan.unstarted[work.first_unit() + group] = {file, group};
+    for (const uint32_t row_group : work.row_groups()) {
+      scan.unstarted[work.first_unit() + row_group] = {file, row_group, work.group()};
+    }
   }
   if (draining_) YieldAll(scan);
 }
@@ -183,6 +186,8 @@ std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {
   Scan& scan = *turn.scan;
   if (scan.unstarted.empty() || (!turn.units.empty() && ShouldMakeWay(turn, now))) return std::nullopt;
   const auto first = scan.unstarted.begin();
+  if (!turn.units.empty() && first->second.file_group != turn.group) return std::nullopt;
+  turn.group = first->second.file_group;
   Step step{.unit = {*first->second.file, first->second.row_group}};
   turn.units.push_back(first->first);
   scan.unstarted.erase(first);
@@ -216,6 +221,7 @@ void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant no
   if (!scan.dropped && !turn.units.empty()) {
     scan.credit_bytes -= std::ssize(batch.output());
     batch.mutable_units()->Assign(turn.units.begin(), turn.units.end());
+    batch.set_group(turn.group);
     batch.set_elapsed_us((now - turn.began).count());
     pb::FromWorker message = scan.NewMessage();
     *message.mutable_batch() = std::move(batch);

@@ -51,6 +51,7 @@ class ScanQueue {
     Lane lane = Lane::kShort;
     Instant began;
     std::vector<uint32_t> units;
+    uint32_t group = 0;  // Of their files.
   };
 
   struct Step {

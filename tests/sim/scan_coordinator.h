@@ -109,17 +109,18 @@ class ScanCoordinator : coordinator::ScanEffects {
                             [worker = links.at(id).worker, id, message] { worker->Receive(id, message); });
   }
 
-  void Deliver(coordinator::ScanId scan, coordinator::WorkerId from, std::string output,
+  void Deliver(coordinator::ScanId scan, coordinator::WorkerId from, worker::pb::FromWorker::Batch& batch,
                const sql::ScanCounters&) override {
     Client& client = clients_.at(scan);
     ++batches_accepted;
-    std::istringstream lines(output);
+    std::istringstream lines(batch.output());
     for (std::pair<uint64_t, uint32_t> unit; lines >> unit.first >> unit.second;) {
       if (client.missing.erase(unit) == 0)
         throw Breach("scan {} counted a row group of file {} twice", scan, unit.first);
     }
-    process.After(world_.random.Between(0s, client.read_time),
-                  [this, scan, from, bytes = output.size()] { scheduler_.Consumed(scan, from, bytes, world_.now()); });
+    process.After(world_.random.Between(0s, client.read_time), [this, scan, from, bytes = batch.output().size()] {
+      scheduler_.Consumed(scan, from, bytes, world_.now());
+    });
   }
 
   void End(coordinator::ScanId scan, std::optional<Error> error, const sql::ScanCounters& counters) override {

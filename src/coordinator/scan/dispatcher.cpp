@@ -13,7 +13,7 @@ struct Dispatcher::Inbox {
 
   std::mutex mutex;
   std::condition_variable_any changed;
-  std::deque<std::pair<WorkerId, std::string>> batches;
+  std::deque<std::tuple<WorkerId, uint32_t, std::string>> batches;  // With their senders and file groups.
   sql::ScanCounters counters;
   bool ended = false;
   std::optional<Error> error;
@@ -39,7 +39,8 @@ class Dispatcher::Stream : public sql::BatchStream {
     cancel_->ThrowIfCanceled();
     if (inbox_->error) throw Error(*inbox_->error);
     if (inbox_->batches.empty()) return std::nullopt;
-    auto [worker, output] = std::move(inbox_->batches.front());
+    auto [worker, group, output] = std::move(inbox_->batches.front());
+    last_group_ = group;
     inbox_->batches.pop_front();
     if (!inbox_->ended) {
       dispatcher_.loop_.Post([&dispatcher = dispatcher_, id = id_, worker, bytes = output.size()] {
@@ -54,11 +55,14 @@ class Dispatcher::Stream : public sql::BatchStream {
     return inbox_->counters;
   }
 
+  uint32_t last_group() const override { return last_group_; }
+
  private:
   Dispatcher& dispatcher_;
   const ScanId id_;
   const std::shared_ptr<Inbox> inbox_;
   const std::shared_ptr<const Cancellation> cancel_;
+  uint32_t last_group_ = 0;
 };
 
 Dispatcher::Dispatcher(net::EventLoop& loop, std::string secret) : loop_(loop), secret_(std::move(secret)) {}
@@ -138,12 +142,13 @@ void Dispatcher::Send(WorkerId worker, const worker::pb::ToWorker& message) {
   links_.at(worker)->Send(message.SerializeAsString());
 }
 
-void Dispatcher::Deliver(ScanId scan, WorkerId worker, std::string output, const sql::ScanCounters& counters) {
+void Dispatcher::Deliver(ScanId scan, WorkerId worker, worker::pb::FromWorker::Batch& batch,
+                         const sql::ScanCounters& counters) {
   Inbox& inbox = *inboxes_.at(scan);
   inbox.on_counters(scan, counters);
   {
     const std::lock_guard lock(inbox.mutex);
-    inbox.batches.emplace_back(worker, std::move(output));
+    inbox.batches.emplace_back(worker, batch.group(), std::move(*batch.mutable_output()));
     inbox.counters = counters;
   }
   inbox.changed.notify_one();

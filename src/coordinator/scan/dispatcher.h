@@ -42,7 +42,8 @@ class Dispatcher : ScanEffects {
   };
 
   void Send(WorkerId worker, const worker::pb::ToWorker& message) override;
-  void Deliver(ScanId scan, WorkerId worker, std::string output, const sql::ScanCounters& counters) override;
+  void Deliver(ScanId scan, WorkerId worker, worker::pb::FromWorker::Batch& batch,
+               const sql::ScanCounters& counters) override;
   void End(ScanId scan, std::optional<Error> error, const sql::ScanCounters& counters) override;
 
   void Connect(Connection& connection);

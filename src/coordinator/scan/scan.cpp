@@ -30,6 +30,7 @@ constexpr int kMostOutages = 2;
 Scan::Scan(ScanId id, ScanRequest request, Workers& workers, ScanEffects& effects, Instant now)
     : id_(id),
       plan_(std::move(request.fragment.plan)),
+      file_groups_(std::move(request.fragment.file_groups)),
       warehouse_(std::move(request.warehouse)),
       stealing_(request.stealing),
       is_long_(request.is_long || request.fragment.batch_time > 0s),
@@ -75,7 +76,7 @@ void Scan::OnBatch(WorkerId from, FromWorker::Batch& batch, Instant now) {
   losses_.clear();
   longest_batch_ = std::max(longest_batch_, Duration(batch.elapsed_us()));
   counters_.output_bytes += batch.output().size();
-  effects_.Deliver(id_, from, std::move(*batch.mutable_output()), Counters());
+  effects_.Deliver(id_, from, batch, Counters());
   if (ledger_.complete()) return End(std::nullopt);
 
   // A late original won. Left in the new holder's queue, these units would spoil its batch.
@@ -239,6 +240,7 @@ void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant
     worker::pb::FileWork& work = *messages[holder].mutable_assign()->add_work();
     *work.mutable_file() = ledger_.file(file);
     work.set_first_unit(ledger_.first_unit(file));
+    if (!file_groups_.empty()) work.set_group(file_groups_[file]);
     for (const UnitId unit : units_of_file) work.add_row_groups(unit - work.first_unit());
     if (owner != holder && owner != kNobody) work.set_owner(workers_.at(owner).address);
   }

@@ -30,7 +30,8 @@ class ScanEffects {
   virtual ~ScanEffects() = default;
   virtual void Send(WorkerId worker, const worker::pb::ToWorker& message) = 0;
   // An accepted batch. Its bytes count against the worker's window until they are reported as consumed.
-  virtual void Deliver(ScanId scan, WorkerId worker, std::string output, const sql::ScanCounters& counters) = 0;
+  virtual void Deliver(ScanId scan, WorkerId worker, worker::pb::FromWorker::Batch& batch,
+                       const sql::ScanCounters& counters) = 0;
   virtual void End(ScanId scan, std::optional<Error> error, const sql::ScanCounters& counters) = 0;
 };
 
@@ -97,6 +98,7 @@ class Scan {
 
   const ScanId id_;
   const std::string plan_;
+  const std::vector<uint32_t> file_groups_;
   const std::string warehouse_;
   const bool stealing_;
   const bool is_long_;

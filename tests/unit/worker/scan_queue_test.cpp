@@ -67,6 +67,24 @@ TEST_F(ScanQueueTest, ABatchEndsAfterOneSlice) {
   EXPECT_EQ(sent.back().batch().units_size(), kLongestSlice / 10ms);
 }
 
+TEST_F(ScanQueueTest, ABatchNeverMixesFileGroups) {
+  pb::ToWorker message;
+  message.mutable_assign()->set_plan("");
+  message.mutable_assign()->set_window_bytes(100);
+  for (const uint32_t group : {4, 4, 7}) {
+    pb::FileWork& work = *message.mutable_assign()->add_work();
+    work.set_first_unit(message.assign().work_size());
+    work.add_row_groups(0);
+    work.set_group(group);
+  }
+  queue.Receive(kLink, message, now);
+  for (const auto& [group, units] : {std::pair(4U, 2), std::pair(7U, 1)}) {
+    RunTurn();
+    EXPECT_EQ(sent.back().batch().group(), group);
+    EXPECT_EQ(sent.back().batch().units_size(), units);
+  }
+}
+
 TEST_F(ScanQueueTest, ShortScansOvertakeALongOneThatStillFinishes) {
   Assign(1, 80);
   RunTurn();
