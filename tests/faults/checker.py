@@ -8,14 +8,16 @@ import sys
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
+from tests.faults import data, steps
 from tests.faults.contents import Contents, version_read
-from tests.faults.history import COMPACT, COMPACTOR, History, between, outcome_is_unknown
+from tests.faults.history import COMPACT, COMPACTOR, OPTIMIZE, History, between, outcome_is_unknown
 from tests.faults.record import read_record
+from tests.faults.replay import Replay, is_refusal
 
 # Classes or codes that a fault excuses: no connection, overload, shutdown, a part that is down, a closed lease.
 EXCUSED_BY_FAULTS = ("08", "53", "57P01", "57P03", "40001", "40003")
 FILES_GONE = ("72000", "58P01")
-BLIND_APPENDS = ("insert", "transaction", "load")
+MAY_CONFLICT = ("chain", "truncate", "refill", "resize", "create", "misuse", "rollback", "row changes")
 SHOWN_BREACHES = 20
 
 # A run with fewer of any of these has shown too little.
@@ -28,6 +30,8 @@ MINIMUMS = {
     "refill": 5,
     "resize": 2,
     "rollback": 2,
+    **dict.fromkeys(["append", "optimize", "repaired", "repaired past"], 5),
+    **dict.fromkeys([*steps.SQL.keys() - {"append"}, "row changes", "changes"], 1),
     "query": 20,
     "join": 10,
     "scan": 10,
@@ -40,6 +44,7 @@ MINIMUMS = {
     "past reads refused": 5,
     "reads that outlived their version's retention": 1,
     "compactions": 2,
+    "merges by OPTIMIZE": 2,
     "reads of compacted rows": 10,
     "unknown outcomes": 2,
     "repeats of a committed request": 3,
@@ -65,6 +70,7 @@ class Checker:
         self._timing = self._history.timing
         checks = [
             self._contents.breaches,
+            Replay(self._history).breaches,
             self._order,
             self._requests,
             self._log,
@@ -107,10 +113,12 @@ class Checker:
     def _requests(self):
         history = self._history
         for attempt in history.entries["write"]:
-            if "version" not in attempt:
-                continue
             write = history.writes[attempt["batch"]]
-            if attempt["form"] == "misuse":
+            if "version" not in attempt:
+                is_repeat = write.version and write.version <= history.newest_seen_before(attempt["start"])
+                if is_repeat and (is_refusal(attempt) or attempt.get("sqlstate") == "72000"):
+                    yield "exactly once", f"a request that had made version {write.version} was refused", attempt
+            elif attempt["form"] == "misuse":
                 yield "exactly once", "a request_id was accepted for different content", attempt
             elif attempt["version"] != write.version:
                 yield "exactly once", f"the same request got version {write.version} too", attempt
@@ -124,8 +132,10 @@ class Checker:
             if later != earlier + 1 or second <= first:
                 yield "history", f"version {earlier} at {first} is followed by version {later} at {second}", None
         for row in history.log:
-            logged[row.version][row.table] = (row.request_id or None, row.rows_added or 0)
-            if (COMPACT in row.operation or row.user == COMPACTOR) and row.version not in history.compactions:
+            rows_added = 0 if row.table in data.REPAIRED else row.rows_added or 0  # `Replay` knows those.
+            logged[row.version][row.table] = (row.request_id or None, rows_added)
+            is_merge = COMPACT in row.operation or OPTIMIZE in row.operation or row.user == COMPACTOR
+            if is_merge and row.version not in history.compactions:
                 yield "history", f"version {row.version} is a client's, or more than a compaction: {row}", None
         for version in logged.keys() & history.committed.keys():
             write = history.committed[version]
@@ -160,6 +170,12 @@ class Checker:
 
     def _past(self):
         history = self._history
+        for attempt in (attempt for attempt in history.entries["write"] if "at_version" in attempt):
+            tables, version, write = attempt["tables"], attempt["at_version"], history.writes[attempt["batch"]]
+            if "version" in attempt and self._must_be_expired(tables, version, write.sent):
+                yield "expiry", f"version {version} was brought back too long after its retention", attempt
+            elif attempt.get("sqlstate") in FILES_GONE and attempt["end"] < self._earliest_expiry(tables, version):
+                yield "retention", f"version {version} was refused inside its retention", attempt
         for read, version in self._past_reads():
             state, tables = read.get("sqlstate"), read["tables"]
             if read["views"] and version > history.newest_seen_before(math.inf):
@@ -201,7 +217,7 @@ class Checker:
         history, tables = self._history, view["tables"]
         version = version_read(history, read, view) or 0
         compaction = history.next_compaction(tables, history.last_clearing(tables, version))
-        return bool(view["batches"] and compaction) and compaction.version <= version
+        return bool(tables[0] in data.FILE_ROWS and view["batches"] and compaction) and compaction.version <= version
 
     def _count(self):
         history, counts = self._history, Counter()
@@ -233,23 +249,26 @@ class Checker:
         scans = {tuple(row) for entry in history.entries["rescheduling"] for row in entry.get("rows", [])}
         counts["queries with stolen files"] = sum(stolen > 0 for _, stolen, _ in scans)
         counts["queries with reissued files"] = sum(reissued > 0 for _, _, reissued in scans)
-        counts["compactions"] = len(history.compactions)
-        counts["versions"] = len(history.committed) + len(history.unclaimed) + len(history.compactions)
-        counts["versions whose writer never learned of them"] = len(history.unclaimed)
+        counts["compactions"] = sum(row.operation == COMPACT for row in history.log)
+        counts["merges by OPTIMIZE"] = sum(row.operation == OPTIMIZE for row in history.log)
+        untold = len(history.unclaimed) + len(history.unclaimed_repairs)
+        counts["versions"] = len(history.committed) + untold + len(history.compactions)
+        counts["versions whose writer never learned of them"] = untold
+        counts["repairs whose writer never learned of them"] = len(history.unclaimed_repairs)
         counts.update(f"fault: {fault['name']}" for fault in history.entries["fault"])
         return counts
 
 
 def is_provoked(entry):
-    """Failures that the workload brings on itself, with or without faults. `_past` judges those of past reads."""
+    """Failures that the workload brings on itself, with or without faults. `_past` and `Replay` judge them."""
     state = entry.get("sqlstate")
     if entry.get("impatient") and (entry["outcome"] == "lost" or state in ("57014", "40003")):
         return True
+    if is_refusal(entry) or ("tables" in entry and state == "72000"):
+        return True
     if entry["kind"] == "write":
-        return (state == "22023" and entry["form"] == "misuse") or (
-            state == "40001" and entry["form"] not in BLIND_APPENDS
-        )
-    return "tables" in entry and state in ("72000", "22023")
+        return (state == "22023" and entry["form"] == "misuse") or (state == "40001" and entry["form"] in MAY_CONFLICT)
+    return "tables" in entry and state == "22023"
 
 
 def main():

@@ -23,7 +23,7 @@ class Contents:
         self._history = history
         self.candidates = {}  # By batch: the versions that an unknown write can have.
         self._claimants = {version: [] for version in history.unclaimed}
-        for write in history.unknown:
+        for write in (write for write in history.unknown if not write.steps):
             floor = history.newest_seen_before(write.sent)
             versions = [version for version in history.unclaimed if version > floor]
             self.candidates[write.batch] = {NEVER, *versions}
@@ -32,7 +32,7 @@ class Contents:
 
     def breaches(self):
         for read in self._history.entries["read"]:
-            for view in read["views"]:
+            for view in (view for view in read["views"] if view["tables"][0] in data.FILE_ROWS):
                 if (version := version_read(self._history, read, view)) is not None:
                     yield from ((promise, text, read) for promise, text in self._check(view, version))
         yield from self._pair_off()

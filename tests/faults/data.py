@@ -7,6 +7,9 @@ MODULUS = 1_000_003
 COLUMNS = "batch BIGINT NOT NULL, i BIGINT NOT NULL, amount BIGINT NOT NULL"
 # The rows that a file may hold. `shards` has many small files, and `bulk` has files of several row groups.
 FILE_ROWS = {"orders": 100, "payments": 100, "shards": 1_000, "bulk": 400_000, "chain": 100}
+# The tables of `repairers`. The first always exists, and the second is its clone.
+REPAIRED = ("stock", "trial")
+CREATED = FILE_ROWS | {"stock": 200}
 
 
 def amount(batch, i):

@@ -9,13 +9,13 @@ from dataclasses import dataclass, field
 from tests.faults import data
 from tests.faults.record import Timing
 
-OPERATIONS = ("write", "read", "history", "rescheduling", "files")
+OPERATIONS = ("write", "read", "history", "rescheduling", "files", "optimize")
 STALL, STALL_S = "machine_stall", 3
-COMPACT, COMPACTOR = "COMPACT", "compaction"
+COMPACT, COMPACTOR, OPTIMIZE = "COMPACT", "compaction", "OPTIMIZE"
 
 LogRow = namedtuple("LogRow", "version stamp table request_id rows_added rows_removed operation user")
-# No client sends one. It committed after `sent`, and before `acknowledged`.
-Compaction = namedtuple("Compaction", "version sent acknowledged")
+# One that no client was told of. It committed after `sent`, and before `acknowledged`.
+Untold = namedtuple("Untold", "version sent acknowledged")
 
 
 def outcome_is_unknown(attempt):
@@ -30,6 +30,7 @@ class Write:
     adds: dict
     clears: list
     request_id: str | None
+    steps: list  # If it is a repairer's.
     attempts: list = field(default_factory=list)  # Those that committed, or may have.
     version: int | None = None
     acknowledged: float = math.inf
@@ -40,7 +41,7 @@ class Write:
 
     @property
     def tables(self):
-        return {*self.adds, *self.clears}
+        return {*self.adds, *self.clears, *(step[1] for step in self.steps)}
 
 
 class History:
@@ -54,14 +55,14 @@ class History:
         self._collect_dead_connections()
         self._collect_timestamps()
         self._collect_sightings()
-        self._collect_compactions()
+        self._collect_untold()
         self._collect_disruptions()
 
     def _collect_writes(self):
         self.writes = {}
         for attempt in self.entries["write"]:
             fields = {name: attempt[name] for name in ("batch", "adds", "clears", "request_id")}
-            write = self.writes.setdefault(attempt["batch"], Write(**fields))
+            write = self.writes.setdefault(attempt["batch"], Write(**fields, steps=attempt.get("steps", [])))
             if "version" in attempt or outcome_is_unknown(attempt):
                 write.attempts.append(attempt)
             if "version" in attempt and attempt["end"] < write.acknowledged:
@@ -98,20 +99,32 @@ class History:
         self._sighting_times = [time for time, _ in seen]
         self._newest_seen = [0, *itertools.accumulate((version for _, version in seen), max)]
 
-    def _collect_compactions(self):
-        """A version needs no client only if every listing of it shows a compaction of one table, and nothing else."""
+    def _collect_untold(self):
+        """A version needs no writer only if every listing of it shows a compaction of one table, and nothing else."""
         listed = defaultdict(list)
         for row in self.log:
             listed[row.version].append(row)
         self.compactions, self._compacted, sent = {}, defaultdict(list), -math.inf
+        self.unclaimed_repairs = {}
         for version in sorted({*listed, *self.committed}):
             if version in self.committed:
                 sent = max(sent, self.committed[version].sent)
-            elif len(rows := listed[version]) == 1 and is_plain_compaction(rows[0]):
-                self.compactions[version] = Compaction(version, sent, self._first_seen(version))
-                self._compacted[rows[0].table].append(version)
+                continue
+            untold, (row, *more) = Untold(version, sent, self._first_seen(version)), listed[version]
+            if not more and (is_plain_compaction(row) or self._was_optimized(row, untold)):
+                self.compactions[version] = untold
+                self._compacted[row.table].append(version)
+            elif row.table in data.REPAIRED and all(other.table == row.table for other in more):
+                self.unclaimed_repairs[version] = untold
+                bisect.insort(self._changes[row.table], version)
         versions = range(min(self.committed, default=1), self._newest_seen[-1] + 1)
-        self.unclaimed = [v for v in versions if v not in self.committed and v not in self.compactions]
+        explained = {*self.committed, *self.compactions, *self.unclaimed_repairs}
+        self.unclaimed = [version for version in versions if version not in explained]
+
+    def _was_optimized(self, row, untold):
+        is_plain = (row.operation, row.table) == (OPTIMIZE, data.REPAIRED[0]) and changes_nothing(row)
+        statements = (entry for entry in self.entries["optimize"] if entry["start"] < untold.acknowledged)
+        return is_plain and any(entry["outcome"] != "ok" or entry["end"] > untold.sent for entry in statements)
 
     def _first_seen(self, version):
         index = bisect.bisect_left(self._newest_seen, version)
@@ -155,8 +168,9 @@ class History:
         return [self.committed[version] for version in between(self._changes[table], first, last)]
 
     def replacement(self, tables, version):
-        """The first acknowledged write after `version` that changed one of the tables."""
-        return self.committed.get(first_after(version, [self._changes[table] for table in tables]))
+        """The first write after `version` that is known to have changed one of the tables."""
+        first = first_after(version, [self._changes[table] for table in tables])
+        return self.committed.get(first) or self.unclaimed_repairs.get(first)
 
     def next_compaction(self, tables, version):
         return self.compactions.get(first_after(version, [self._compacted[table] for table in tables]))
@@ -175,9 +189,13 @@ class History:
         return overlaps(entry, self._disruptions) and not overlaps(entry, self._injected)
 
 
+def changes_nothing(row):
+    return row.rows_added == row.rows_removed == 0 and not row.request_id
+
+
 def is_plain_compaction(row):
-    changes_nothing = row.rows_added == row.rows_removed == 0 and not row.request_id
-    return (row.operation, row.user) == (COMPACT, COMPACTOR) and row.table in data.FILE_ROWS and changes_nothing
+    is_ours = row.table in (*data.FILE_ROWS, *data.REPAIRED)
+    return (row.operation, row.user) == (COMPACT, COMPACTOR) and is_ours and changes_nothing(row)
 
 
 def first_after(version, lists):

@@ -73,14 +73,20 @@ class Readers:
 
         self._read(client, "cursor", body)
 
-    def past(self, client):
-        """Aims inside retention, at its edge, outside it, or at the future."""
+    def pick_commit(self, client, weights=None):
+        """The version and timestamp of one inside retention, at its edge, or outside it. None at the very start."""
         retention, expiry = self._timing.retention, self._timing.expiry
-        ages = client.random.choice([(0, retention), (retention, expiry + 1), (expiry + 1, 3 * expiry)])
+        ages = client.random.choices([(0, retention), (retention, expiry + 1), (expiry + 1, 3 * expiry)], weights)[0]
         before, commits = now() - client.random.uniform(*ages), list(self._commits)
         if len(commits) < 2:
+            return None
+        return next((commit for commit in commits[:0:-1] if commit[0] <= before), commits[1])[1:]
+
+    def past(self, client):
+        """Now and then it aims at the future."""
+        if not (commit := self.pick_commit(client)):
             return
-        _, version, stamp = next((commit for commit in commits[:0:-1] if commit[0] <= before), commits[1])
+        version, stamp = commit
         if client.random.random() < 0.5:
             point = {"at_version": version + client.random.choices([0, FAR_AHEAD], [30, 1])[0]}
             at, setting = f"VERSION => {point['at_version']}", point["at_version"]

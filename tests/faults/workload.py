@@ -19,6 +19,7 @@ from tests.faults import store_listing, writers
 from tests.faults.client import Client
 from tests.faults.readers import Readers
 from tests.faults.record import Recorder, Timing, now
+from tests.faults.repairers import Repairers
 
 CLEAN_UP_LIMIT_S = 120
 POLL_S = 0.3
@@ -37,6 +38,7 @@ class Workload:
         self._note("settings", timing=dataclasses.asdict(self._timing), coordinators=len(self._options.dsn))
         auditor = self._new_client("auditor")
         self._readers = Readers(self._timing, self._writers.create_tables(auditor)["version"])
+        self._repairers = Repairers(self._writers, self._readers, self._timing)
         self._writers.fill(auditor, "shards", writers.SHARD_ROWS)
         self._writers.fill(auditor, "bulk", writers.BULK_ROWS)
         self._note("ready")
@@ -48,16 +50,21 @@ class Workload:
 
     def _roles(self):
         """Each client's task, and its mean pause between two operations."""
-        write, read = self._writers, self._readers
+        write, read, repair = self._writers, self._readers, self._repairers
         single = [
             (write.refill, 1),
             (write.resize, 4),
             (read.history, 0.3),
             (read.rescheduling, 2),
+            (repair.change_columns, 0.4),
+            (repair.restore, 1.5),
+            (repair.rehearse, 0.2),
+            (repair.optimize, 1),
         ]
         many = [(write.insert, 0.1), (write.transaction, 0.2), (write.load, 0.3), (write.extend_chain, 0.4)]
         many += [(read.small, 0.1), (read.scan, 0.1), (read.past, 0.1), (read.cursor, 0.2), (read.snapshot, 0.2)]
         many += [(write.truncate, 2)]
+        many += [(repair.append, 0.3), (repair.change_rows, 0.3), (repair.read, 0.2), (repair.read_past, 0.2)]
         homes = [n % len(self._options.dsn) for n in range(self._options.clients)]
         roles = [(*role, None) for role in single] + [(*role, home) for home in homes for role in many]
         return [
@@ -96,6 +103,7 @@ class Workload:
         for coordinator in range(len(self._options.dsn)):
             self._until_ok(self._writers.probe, client, coordinator)
             self._until_ok(self._readers.everything, client, coordinator)
+            self._until_ok(self._repairers.read, client, coordinator)
         self._until_ok(self._readers.history, client)
         self._audit_store(client)
 
@@ -137,7 +145,7 @@ def main():
     parser.add_argument("--record", required=True, help="the file to write")
     parser.add_argument("--seconds", type=float)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--clients", type=int, default=2, help="of each of the ten busy kinds")
+    parser.add_argument("--clients", type=int, default=2, help="of each of the 14 busy kinds")
     for field in dataclasses.fields(Timing):
         parser.add_argument("--" + field.name.replace("_", "-"), type=float, default=field.default, help="seconds")
     workload = Workload(parser.parse_args())

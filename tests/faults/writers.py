@@ -10,7 +10,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from tests.faults import data
+from tests.faults import data, steps
 
 RETRY_PAUSE_S = 0.1
 IMPATIENT_SHARE = 0.15
@@ -18,6 +18,7 @@ REPEATED_SHARE = 0.15
 SHARD_ROWS = 40_000
 BULK_ROWS = 400_000
 WAREHOUSE_SIZES = (3, 5, 4, 6)
+FINAL_REFUSALS = (*steps.REFUSALS, "72000")
 
 
 class Writers:
@@ -28,39 +29,39 @@ class Writers:
 
     def create_tables(self, client):
         statements = []
-        for table, rows in data.FILE_ROWS.items():
+        for table, rows in data.CREATED.items():
             statements += [f"CREATE TABLE {table} ({data.COLUMNS})", f"ALTER TABLE {table} SET (file_rows = {rows})"]
-        return self._sql(client, self._new("create", clears=list(data.FILE_ROWS)), statements)
+        return self.send(client, self.new("create", clears=list(data.CREATED)), statements)
 
     def insert(self, client):
         adds = {client.random.choice(["orders", "payments"]): client.random.randint(1, 300)}
-        self._sql(client, self._new("insert", adds, named=client.random.random() < 0.5))
+        self.send(client, self.new("insert", adds, named=client.random.random() < 0.5))
 
     def transaction(self, client):
         adds = dict.fromkeys(["orders", "payments"], client.random.randint(1, 300))
         form = client.random.choices(["transaction", "rollback"], [5, 1])[0]
-        self._sql(client, self._new(form, adds, named=form == "transaction" and client.random.random() < 0.5))
+        self.send(client, self.new(form, adds, named=form == "transaction" and client.random.random() < 0.5))
 
     def extend_chain(self, client):
-        self._sql(client, self._new("chain", {"chain": 1}, named=client.random.random() < 0.5))
+        self.send(client, self.new("chain", {"chain": 1}, named=client.random.random() < 0.5))
 
     def truncate(self, client):
         tables = client.random.choice([["orders"], ["payments"], ["orders", "payments"], ["chain"]])
-        self._sql(client, self._new("truncate", clears=tables))
+        self.send(client, self.new("truncate", clears=tables))
 
     def refill(self, client):
         table, rows = client.random.choice([("shards", SHARD_ROWS), ("bulk", BULK_ROWS)])
         self.fill(client, table, rows, replace=client.random.random() < 0.35)
 
     def fill(self, client, table, rows, replace=False):
-        self._sql(client, self._new("refill", {table: rows}, clears=[table] if replace else []))
+        self.send(client, self.new("refill", {table: rows}, clears=[table] if replace else []))
 
     def resize(self, client):
-        self._sql(client, self._new("resize"), [f"ALTER WAREHOUSE main SET SIZE = {next(self._sizes)}"])
+        self.send(client, self.new("resize"), [f"ALTER WAREHOUSE main SET SIZE = {next(self._sizes)}"])
 
     def load(self, client):
         table, rows = client.random.choice(["orders", "payments"]), client.random.randint(2, 500)
-        write = self._new("load", {table: rows}, named=client.random.random() < 0.5)
+        write = self.new("load", {table: rows}, named=client.random.random() < 0.5)
         with tempfile.TemporaryDirectory() as folder:
             files = [Path(folder, f"{half}.csv") for half in range(2)]
             for half, file in enumerate(files):
@@ -71,17 +72,17 @@ class Writers:
 
     def probe(self, client, coordinator):
         """One attempt through one coordinator."""
-        write = self._new("insert", {"orders": 1}, named=False)
+        write = self.new("insert", {"orders": 1}, named=False)
         statements = [data.insert("orders", write["batch"], 1)]
         return self._attempt(client, write, statements, coordinator=coordinator)
 
-    def _new(self, form, adds=None, clears=(), named=True):
+    def new(self, form, adds=None, clears=(), named=True):
         """A write that clears a table always has a request_id, so the checker knows its version."""
         batch = next(self._batches)
         request_id = f"batch-{batch}" if named else None
         return {"form": form, "batch": batch, "adds": adds or {}, "clears": list(clears), "request_id": request_id}
 
-    def _sql(self, client, write, statements=None):
+    def send(self, client, write, statements=None):
         statements = statements or [
             *(f"TRUNCATE {table}" for table in write["clears"]),
             *(data.insert(table, write["batch"], rows) for table, rows in write["adds"].items()),
@@ -93,18 +94,18 @@ class Writers:
 
         first = self._deliver(client, write, attempt)
         if write["form"] == "insert" and write["request_id"] and client.random.random() < REPEATED_SHARE:
-            other = self._new("misuse", {"orders": 1}) | {"request_id": write["request_id"]}
+            other = self.new("misuse", {"orders": 1}) | {"request_id": write["request_id"]}
             self._attempt(client, other, [data.insert("orders", other["batch"], 1)])
         return first
 
     def _deliver(self, client, write, attempt):
-        """A write with a request_id is sent until it succeeds, and sometimes once more. Any other is sent once."""
+        """A write with a request_id is sent until it is answered, and sometimes once more. Any other is sent once."""
         result = attempt()
         if write["request_id"]:
-            while result["outcome"] != "ok":
+            while result["outcome"] != "ok" and not ("steps" in write and result["sqlstate"] in FINAL_REFUSALS):
                 time.sleep(RETRY_PAUSE_S)
                 result = attempt()
-            if client.random.random() < REPEATED_SHARE:
+            if result["outcome"] == "ok" and client.random.random() < REPEATED_SHARE:
                 attempt()
         return result
 

@@ -1,0 +1,124 @@
+"""The clients of `stock` and `trial`, which change rows and columns, restore, clone, drop and undrop.
+
+Their writes are recorded like any other, with their `steps`. One that names a past version has its `tables` and
+`at_version`, like a read of the past. A view of these tables has `added` columns and a fingerprint of its `batches`; or
+the `changes` of each version after `at_version`, up to `until`.
+"""
+
+import time
+
+from tests.faults import data, steps
+
+STOCK, TRIAL = data.REPAIRED
+COLUMN_NAMES = ("x", "y")
+TYPES = {23: "INTEGER", 20: "BIGINT"}
+RECENT_BATCHES = 60
+KEPT_VERSIONS = 300
+CHANGED_VERSIONS = 40
+MOSTLY_RETAINED = (6, 3, 1)
+
+
+class Repairers:
+    def __init__(self, writers, readers, timing):
+        self._writers, self._readers, self._timing = writers, readers, timing
+        self._newest_batch = self._newest_version = 0
+        self._added = []
+
+    def append(self, client):
+        """Files this small are soon compacted."""
+        self._send(client, "append", lambda batch: [["append", STOCK, batch, client.random.randint(2, 30)]])
+
+    def change_rows(self, client):
+        if client.random.random() < 0.2:
+            self._send(client, "row changes", lambda batch: [self._row_change(client, STOCK, batch) for _ in range(2)])
+        else:
+            self._change_rows(client, STOCK)
+
+    def change_columns(self, client):
+        """Aims at the columns that were last read. They may have changed since, and then it is refused."""
+        pick, free = client.random.choice, [name for name in COLUMN_NAMES if name not in self._added]
+        column, value = pick(self._added or COLUMN_NAMES), client.random.randrange(1000)
+        choices = [["add_column", STOCK, name] for name in free]
+        if self._added:
+            choices += [["drop_column", STOCK, column], ["widen_column", STOCK, column]]
+            choices += [["set_column", STOCK, column, value]] * 2 + [["rename_column", STOCK, column, n] for n in free]
+        step = pick(choices)
+        self._send(client, step[0], lambda _: [step])
+
+    def restore(self, client):
+        if past := self._readers.pick_commit(client, MOSTLY_RETAINED):
+            self._send(client, "restore", lambda _: [["restore", STOCK, past[0]]], tables=[STOCK], at_version=past[0])
+
+    def rehearse(self, client):
+        """The clone, and then the dropped table, are often the last to need files that `stock` has rewritten."""
+        if not (past := self._readers.pick_commit(client, MOSTLY_RETAINED)):
+            return
+        source = {"tables": [STOCK], "at_version": past[0]}
+        if "version" not in self._send(client, "clone", lambda _: [["clone", TRIAL, past[0]]], named=True, **source):
+            return
+        time.sleep(client.random.choices([0, self._timing.expiry], [4, 1])[0])
+        self._change_rows(client, TRIAL)
+        if drop := self._send(client, "drop", lambda _: [["drop", TRIAL]], named=True).get("version"):
+            time.sleep(client.random.choices([0, client.random.uniform(0, self._timing.expiry + 1)], [2, 1])[0])
+            self._send(client, "undrop", lambda _: [["undrop", TRIAL]], named=True, tables=[TRIAL], at_version=drop - 1)
+            client.run("read", lambda entry: self._view(client, entry, TRIAL), form="repaired", views=[], table=TRIAL)
+
+    def optimize(self, client):
+        """Far more often than the background would, so that writes and faults run into it."""
+        client.run("optimize", lambda _: client.execute(f"OPTIMIZE {STOCK}"), form="optimize")
+
+    def read(self, client, coordinator=None):
+        table = client.random.choices([STOCK, TRIAL], [2, 1])[0] if coordinator is None else STOCK
+        fields = {"form": "repaired", "views": [], "table": table}
+        return client.run("read", lambda entry: self._view(client, entry, table), coordinator, **fields)
+
+    def read_past(self, client):
+        if not (past := self._readers.pick_commit(client)):
+            return
+        table, version = client.random.choices([STOCK, TRIAL], [2, 1])[0], past[0]
+        fields = {"views": [], "table": table, "tables": [table], "at_version": version}
+        if table == STOCK and version < self._newest_version and client.random.random() < 0.3:
+            until = min(version + CHANGED_VERSIONS, self._newest_version)
+            client.run("read", lambda entry: self._changes(client, entry), form="changes", until=until, **fields)
+        else:
+            at = f"AT (VERSION => {version})"
+            client.run("read", lambda entry: self._view(client, entry, table, at), form="repaired past", **fields)
+
+    def _change_rows(self, client, table):
+        step = self._row_change(client, table, client.random.randrange(1, 1000))
+        self._send(client, step[0], lambda _: [step])
+
+    def _row_change(self, client, table, by):
+        """Applying any of them twice, or to the wrong version, shows."""
+        number, first = client.random.randrange, max(0, self._newest_batch - client.random.randrange(RECENT_BATCHES))
+        return client.random.choice(
+            [
+                ["update", table, by, client.random.choice([0, first, first]), number(3)],
+                ["delete", table, first, number(7)],
+                ["unload", table, self._newest_version - KEPT_VERSIONS],
+                ["merge", table, by, self._newest_batch, number(2, 40)],
+            ]
+        )
+
+    def _send(self, client, form, make_steps, named=False, **fields):
+        write = self._writers.new(form, named=named or client.random.random() < 0.5) | fields
+        write["steps"] = make_steps(write["batch"])
+        entry = self._writers.send(client, write, list(map(steps.sql, write["steps"])))
+        self._newest_version = max(self._newest_version, entry.get("version", 0))
+        if form == "append":
+            self._newest_batch = write["batch"]
+        return entry
+
+    def _view(self, client, entry, table, at=""):
+        rows = client.execute(f"SELECT batch, i, amount, _loaded_version, * FROM {table} {at}")
+        skipped = steps.FIXED + 3
+        added = [[column.name, TYPES[column.type_code]] for column in client.columns[skipped:]]
+        batches = steps.fingerprint(row[: steps.FIXED] + row[skipped:] for row in rows)
+        entry["views"].append({"tables": [table], "version": client.version(), "added": added, "batches": batches})
+        if table == STOCK and not at:
+            self._added = [name for name, _ in added]
+
+    def _changes(self, client, entry):
+        source = f"table_changes('{STOCK}', {entry['at_version']}, {entry['until']})"
+        rows = client.execute(f"SELECT if(_change = 'insert', 1, -1), _version, batch, i, amount FROM {source}")
+        entry["views"].append({"tables": [STOCK], "version": client.version(), "changes": steps.net_changes(rows)})
