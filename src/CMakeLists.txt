@@ -25,7 +25,7 @@ target_link_libraries(varve_base PUBLIC
 target_link_libraries(varve_net PUBLIC OpenSSL::SSL)
 target_link_libraries(varve_store PUBLIC CURL::libcurl pugixml::pugixml)
 target_link_libraries(varve_sql PRIVATE duckdb)
-target_link_libraries(varve_exec PRIVATE duckdb ZLIB::ZLIB)
+target_link_libraries(varve_exec PRIVATE duckdb hwy::hwy ZLIB::ZLIB)
 target_link_libraries(varve_cli PUBLIC CLI11::CLI11 ${PQ_LIBRARY})
 
 # In brackets, so that the generated header holds no absolute path and checkouts share their ccache entries.
