@@ -27,14 +27,8 @@ constexpr uint64_t kMaxRunGrowth = 4;
 
 class Fragment : public OpenFragment {
  public:
-  Fragment(duckdb::DatabaseInstance& database, FileScanner& scanner, sql::pb::FragmentPlan plan,
-           std::shared_ptr<cache::ReadContext> reads)
-      : database_(database),
-        scanner_(scanner),
-        reads_(std::move(reads)),
-        plan_(std::move(plan)),
-        builder_(NewRunner(nullptr)),
-        idle_{builder_} {
+  explicit Fragment(RunnerSetup setup)
+      : setup_(std::move(setup)), builder_(std::make_shared<Runner>(setup_, nullptr)), idle_{builder_} {
     builder_->PrefetchJoins();
   }
 
@@ -49,32 +43,30 @@ class Fragment : public OpenFragment {
   }
 
   void Prefetch(const Unit& unit) override {
-    const duckdb::PhysicalTableScan& scan = builder_->driving_scan();
+    if (!builder_->driving_scan()) return;
+    const duckdb::PhysicalTableScan& scan = *builder_->driving_scan();
     std::unique_lock lock(mutex_);
     const duckdb::TableFilterSet* filters = join_filters_ ? join_filters_.get() : scan.table_filters.get();
     lock.unlock();
-    sql::IntoKernel([&] { scanner_.Prefetch(MakeRequest(scan, filters, reads_), unit); });
+    sql::IntoKernel([&] { setup_.scanner.Prefetch(MakeRequest(scan, filters, setup_.reads), unit); });
   }
 
  private:
-  std::shared_ptr<Runner> NewRunner(std::shared_ptr<Runner> builder) const {
-    return std::make_shared<Runner>(database_, scanner_, plan_, reads_, std::move(builder));
-  }
-
   void BuildJoinsOnce() {
     const std::lock_guard build_lock(build_mutex_);
     if (build_error_) throw Error(*build_error_);
     if (std::exchange(built_, true)) return;
     try {
-      builder_->BuildJoins();
+      joins_fit_ = builder_->BuildJoins();
     } catch (...) {
       build_error_ = sql::CurrentKernelError();
       throw Error(*build_error_);
     }
-    const duckdb::PhysicalTableScan& scan = builder_->driving_scan();
-    if (!scan.dynamic_filters || !scan.dynamic_filters->HasFilters()) return;
     const std::lock_guard lock(mutex_);
-    join_filters_ = scan.dynamic_filters->GetFinalTableFilters(scan, scan.table_filters.get());
+    if (!joins_fit_) idle_.clear();
+    const duckdb::PhysicalTableScan* scan = builder_->driving_scan();
+    if (!scan || !scan->dynamic_filters || !scan->dynamic_filters->HasFilters()) return;
+    join_filters_ = scan->dynamic_filters->GetFinalTableFilters(*scan, scan->table_filters.get());
   }
 
   std::pair<std::shared_ptr<Runner>, uint64_t> TakeRunner() {
@@ -82,7 +74,7 @@ class Fragment : public OpenFragment {
     const uint64_t row_limit = row_limit_;
     if (idle_.empty()) {
       lock.unlock();
-      return {NewRunner(builder_), row_limit};
+      return {joins_fit_ ? std::make_shared<Runner>(setup_, builder_) : std::make_shared<Runner>(setup_), row_limit};
     }
     std::shared_ptr<Runner> runner = std::move(idle_.back());
     idle_.pop_back();
@@ -97,14 +89,12 @@ class Fragment : public OpenFragment {
     row_limit_ = std::clamp<uint64_t>(fitting, 1, std::max(row_limit_, result.rows * kMaxRunGrowth));
   }
 
-  duckdb::DatabaseInstance& database_;
-  FileScanner& scanner_;
-  const std::shared_ptr<cache::ReadContext> reads_;
-  const sql::pb::FragmentPlan plan_;
+  const RunnerSetup setup_;
   const std::shared_ptr<Runner> builder_;
 
   std::mutex build_mutex_;  // Held while building, so that other threads wait for the tables.
   bool built_ = false;
+  bool joins_fit_ = true;  // Otherwise each run builds them again, and spills.
   std::optional<Error> build_error_;
 
   std::mutex mutex_;
@@ -114,8 +104,7 @@ class Fragment : public OpenFragment {
 };
 
 std::unique_ptr<duckdb::DBConfig> WorkerConfig(const ExecutorOptions& options) {
-  // No folder to spill to: a join that spills defers rows to a second pass, and a shared table has none.
-  auto config = sql::KernelConfig({.memory_bytes = options.memory_bytes});
+  auto config = sql::KernelConfig({.scratch_dir = options.scratch_dir, .memory_bytes = options.memory_bytes});
   // Rules out the one kind of join that has no probing half, the IEJoin.
   config->options.set_variables[duckdb::MergeJoinThresholdSetting::Name] =
       duckdb::Value::UBIGINT(std::numeric_limits<uint64_t>::max());
@@ -129,7 +118,6 @@ struct Executor::State {
       : database(nullptr, WorkerConfig(options).get()),
         scanner(*database.instance, reader),
         writer(options.writes, *database.instance, scanner) {
-    VARVE_CHECK(!duckdb::BufferManager::GetBufferManager(*database.instance).HasTemporaryDirectory());
     duckdb::ExtensionLoader(*database.instance, "varve").RegisterFunction(TableReaderFunction());
   }
 
@@ -143,7 +131,8 @@ Executor::Executor(ExecutorOptions options, cache::ChunkReader& reader)
 
 Executor::~Executor() = default;
 
-std::shared_ptr<OpenFragment> Executor::Open(const std::string& plan, std::shared_ptr<cache::ReadContext> reads) {
+std::shared_ptr<OpenFragment> Executor::Open(const std::string& plan, std::shared_ptr<cache::ReadContext> reads,
+                                             std::shared_ptr<ShuffleSession> shuffles) {
   return sql::IntoKernel([&] {
     sql::pb::FragmentPlan parsed = sql::ParsePlan(plan);
     const bool writes = parsed.has_write();
@@ -151,7 +140,8 @@ std::shared_ptr<OpenFragment> Executor::Open(const std::string& plan, std::share
     if (!write.ParseFromString(parsed.write())) throw Error(sqlstate::kCorrupt, "a fragment's plan is damaged");
     std::shared_ptr<OpenFragment> rows;
     if (write.inputs().empty()) {
-      rows = std::make_shared<Fragment>(*state_->database.instance, state_->scanner, std::move(parsed), reads);
+      rows = std::make_shared<Fragment>(
+          RunnerSetup{*state_->database.instance, state_->scanner, std::move(parsed), reads, std::move(shuffles)});
     }
     return writes ? state_->writer.Open(std::move(write), std::move(rows), std::move(reads)) : rows;
   });

@@ -13,6 +13,8 @@
 
 namespace varve::exec {
 
+class ShuffleSession;
+
 // One fragment of one query on one worker. Thread-safe: the worker's threads all call Run, and share the hash tables of
 // its joins, which the first of them builds.
 class OpenFragment {
@@ -37,7 +39,7 @@ struct WorkerWrites {
 };
 
 struct ExecutorOptions {
-  std::filesystem::path scratch_dir;
+  std::filesystem::path scratch_dir;  // For spilling; without one, what does not fit gives 53200.
   uint64_t memory_bytes = 0;
   WorkerWrites writes;
 };
@@ -49,7 +51,9 @@ class Executor {
   ~Executor();
 
   // Does not wait for I/O. `plan` is sql::Fragment::plan. Canceling `reads` interrupts the fragment's runs.
-  std::shared_ptr<OpenFragment> Open(const std::string& plan, std::shared_ptr<cache::ReadContext> reads);
+  // A plan that reads or makes a shuffle needs `shuffles`; the batches of one that makes it are pb::KeptOutput.
+  std::shared_ptr<OpenFragment> Open(const std::string& plan, std::shared_ptr<cache::ReadContext> reads,
+                                     std::shared_ptr<ShuffleSession> shuffles = nullptr);
 
  private:
   struct State;

@@ -53,10 +53,10 @@ struct Work {
                store),
         shelf(reader.cache(), neighbours, options.threads * kHandoverBytesPerThreadSecond),
         handover(shelf, neighbours, caller),
-        executor(
-            {EmptiedDir(options.dir / "scratch"), options.memory_bytes - options.memory_bytes / kChunkMemoryDivisor,
-             Writes(options, std::move(store), caller, warmer)},
-            reader),
+        executor({EmptiedDir(options.dir / "scratch") / "spill",
+                  options.memory_bytes - options.memory_bytes / kChunkMemoryDivisor,
+                  Writes(options, std::move(store), caller, warmer)},
+                 reader),
         scans(loop, server, executor, peers, options.threads) {
     ServeChunks(server, reader, peers);
     server.ServeCalls(kHandoverService, std::bind_front(&Shelf::Answer, &shelf));

@@ -61,7 +61,10 @@ class LocalWarehouse {
   }
 
   std::unique_ptr<exec::Executor> NewExecutor(uint64_t memory_bytes = kMemoryBytes) {
-    return std::make_unique<exec::Executor>(exec::ExecutorOptions{.memory_bytes = memory_bytes}, reader_);
+    return std::make_unique<exec::Executor>(
+        exec::ExecutorOptions{.scratch_dir = dir_.path() / fmt::format("spill-{}", ++executors_),
+                              .memory_bytes = memory_bytes},
+        reader_);
   }
 
   sql::StatementContext NewContext(std::shared_ptr<sql::Exchange> exchange) {
@@ -83,6 +86,7 @@ class LocalWarehouse {
   }
 
   ScratchDir dir_;
+  int executors_ = 0;
   duckdb::DuckDB database_{nullptr};
   duckdb::Connection plain_{database_};
   LocalCatalog catalog_;

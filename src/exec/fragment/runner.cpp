@@ -1,5 +1,6 @@
 #include "exec/fragment/runner.h"
 
+#include <duckdb/execution/operator/join/physical_join.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
 
@@ -17,13 +18,13 @@ using duckdb::ExecutionContext;
 using duckdb::GlobalOperatorState;
 using duckdb::OperatorState;
 using duckdb::PhysicalOperator;
+using duckdb::PhysicalOperatorType;
 
 // The probing half of a join that was built earlier, perhaps in another plan. Probing only reads the join's state.
 class Probe : public PhysicalOperator {
  public:
   Probe(duckdb::PhysicalPlan& plan, const PhysicalOperator& join, PhysicalOperator& input)
-      : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, join.types, join.estimated_cardinality),
-        join_(join) {
+      : PhysicalOperator(plan, PhysicalOperatorType::EXTENSION, join.types, join.estimated_cardinality), join_(join) {
     children.push_back(input);
   }
 
@@ -46,7 +47,7 @@ class Probe : public PhysicalOperator {
 };
 
 void PrefetchScans(const PhysicalOperator& op, const ScanEnvironment& environment) {
-  if (op.type == duckdb::PhysicalOperatorType::TABLE_SCAN) {
+  if (op.type == PhysicalOperatorType::TABLE_SCAN) {
     PrefetchFiles(op.Cast<duckdb::PhysicalTableScan>(), environment);
   }
   for (const PhysicalOperator& child : op.children) PrefetchScans(child, environment);
@@ -58,23 +59,53 @@ void DropSinkStates(PhysicalOperator& op) {
   for (PhysicalOperator& child : op.children) DropSinkStates(child);
 }
 
+// Whether it gives the same rows in every run. Leaves that read another operator's state do not.
+bool IsConstant(const PhysicalOperator& op) {
+  if (const sql::pb::ShuffleRead* read = AsShuffleLeaf(op)) return read->whole();
+  if (op.children.empty()) {
+    return op.type == PhysicalOperatorType::TABLE_SCAN || op.type == PhysicalOperatorType::COLUMN_DATA_SCAN;
+  }
+  for (const PhysicalOperator& child : op.children) {
+    if (!IsConstant(child)) return false;
+  }
+  return true;
+}
+
+bool HasProbingHalf(const PhysicalOperator& op) {
+  return op.type == PhysicalOperatorType::HASH_JOIN &&
+         !duckdb::PropagatesBuildSide(op.Cast<duckdb::PhysicalJoin>().join_type);
+}
+
+// A join that has spilled defers rows to a second pass, which a Probe never runs. DuckDB tells only through its
+// progress, which it then counts in partitions.
+bool HasSpilled(duckdb::ClientContext& context, const PhysicalOperator& join) {
+  if (join.type != PhysicalOperatorType::HASH_JOIN) return false;
+  return join.GetProgress(context, *join.GetGlobalSourceState(context)).total != 1;
+}
+
 }  // namespace
 
-Runner::Runner(duckdb::DatabaseInstance& database, FileScanner& scanner, const sql::pb::FragmentPlan& plan,
-               std::shared_ptr<cache::ReadContext> reads, std::shared_ptr<Runner> builder)
-    : builder_(std::move(builder)),
-      connection_(database),
-      environment_(duckdb::make_shared_ptr<ScanEnvironment>(scanner, std::move(reads))),
-      statement_(duckdb::make_shared_ptr<duckdb::PreparedStatementData>(duckdb::StatementType::SELECT_STATEMENT)) {
+Runner::Runner(const RunnerSetup& setup)
+    : connection_(setup.database),
+      environment_(duckdb::make_shared_ptr<ScanEnvironment>(setup.scanner, setup.reads)),
+      shuffle_reading_{.session = setup.shuffles, .cancel = &setup.reads->cancel},
+      statement_(duckdb::make_shared_ptr<duckdb::PreparedStatementData>(duckdb::StatementType::SELECT_STATEMENT)),
+      routed_(setup.plan.routed()) {
   duckdb::ClientContext& context = *connection_.context;
   context.registered_state->Insert(ScanEnvironment::kKey, environment_);
   context.transaction.SetAutoCommit(false);  // One transaction, and so one now(), for all runs.
 
-  statement_->physical_plan = duckdb::PhysicalPlanGenerator(context).Plan(sql::DecodePlan(context, plan));
+  statement_->physical_plan = duckdb::PhysicalPlanGenerator(context).Plan(
+      sql::DecodePlan(context, setup.plan, std::bind_front(MakeShuffleLeaf, std::cref(shuffle_reading_))));
   duckdb::PhysicalPlan& physical = *statement_->physical_plan;
-  output_ = &physical.Make<sql::BatchSink>(physical.Root()).Cast<sql::BatchSink>();
+  output_ = routed_ ? &physical.Make<ShuffleSink>(physical.Root(), *setup.shuffles)
+                    : &physical.Make<sql::BatchSink>(physical.Root());
   root_ = &physical.Make<sql::AfterSinks>(std::vector<PhysicalOperator*>{output_});
-  ShareJoins(*output_);
+  if (!setup.plan.driven_by_partitions()) {
+    PhysicalOperator* leaf = output_;
+    while (!leaf->children.empty()) leaf = &leaf->children[0].get();
+    driving_scan_ = &leaf->Cast<duckdb::PhysicalTableScan>();
+  }
 
   statement_->types = root_->types;
   statement_->names = {"done"};
@@ -82,30 +113,57 @@ Runner::Runner(duckdb::DatabaseInstance& database, FileScanner& scanner, const s
   statement_->unbound_statement = duckdb::make_uniq<duckdb::SelectStatement>();  // Required, and never used.
 }
 
-// Replaces each join on the way to the driving scan by a probe of the builder's.
-void Runner::ShareJoins(PhysicalOperator& parent) {
-  if (parent.children.empty()) {
-    driving_scan_ = &parent.Cast<duckdb::PhysicalTableScan>();
-    if (builder_) driving_scan_->dynamic_filters = builder_->driving_scan_->dynamic_filters;
+Runner::Runner(const RunnerSetup& setup, std::shared_ptr<Runner> builder) : Runner(setup) {
+  builder_ = std::move(builder);
+  if (!driving_scan_) {
+    SharePartitionJoins(*output_);
     return;
   }
-  PhysicalOperator& child = parent.children[0];
-  if (child.children.size() == 2) {
-    joins_.push_back(builder_ ? builder_->joins_.at(joins_.size()) : &child);
-    parent.children[0] = statement_->physical_plan->Make<Probe>(*joins_.back(), child.children[0].get());
-  }
+  ShareJoins(*output_);
+  if (builder_) driving_scan_->dynamic_filters = builder_->driving_scan_->dynamic_filters;
+}
+
+// Each join on the way to the driving scan.
+void Runner::ShareJoins(PhysicalOperator& parent) {
+  if (parent.children.empty()) return;
+  if (parent.children[0].get().children.size() == 2) Share(parent.children[0]);
   ShareJoins(parent.children[0]);
+}
+
+// Each join of a partition to a side that is always the same.
+void Runner::SharePartitionJoins(PhysicalOperator& parent) {
+  for (auto& child : parent.children) {
+    PhysicalOperator& op = child;
+    // These keep references to their children, and run them in ways of their own.
+    if (op.type == PhysicalOperatorType::LEFT_DELIM_JOIN || op.type == PhysicalOperatorType::RIGHT_DELIM_JOIN ||
+        op.type == PhysicalOperatorType::CTE || op.type == PhysicalOperatorType::RECURSIVE_CTE || IsConstant(op)) {
+      continue;
+    }
+    if (HasProbingHalf(op) && IsConstant(op.children[1])) Share(child);
+    SharePartitionJoins(child);
+  }
+}
+
+// Replaces it by a probe of the builder's.
+void Runner::Share(std::reference_wrapper<PhysicalOperator>& join) {
+  joins_.push_back(builder_ ? builder_->joins_.at(joins_.size()) : &join.get());
+  join = statement_->physical_plan->Make<Probe>(*joins_.back(), join.get().children[0].get());
 }
 
 void Runner::PrefetchJoins() const {
   for (const PhysicalOperator* join : joins_) PrefetchScans(join->children[1], *environment_);
 }
 
-void Runner::BuildJoins() {
-  if (!joins_.empty()) Execute(statement_->physical_plan->Make<sql::AfterSinks>(joins_));
+bool Runner::BuildJoins() {
+  if (joins_.empty()) return true;
+  Execute(statement_->physical_plan->Make<sql::AfterSinks>(joins_));
+  for (PhysicalOperator* join : joins_) DropSinkStates(join->children[1]);
+  if (std::ranges::none_of(joins_, [&](auto* join) { return HasSpilled(*connection_.context, *join); })) return true;
+  for (PhysicalOperator* join : joins_) join->sink_state.reset();
+  return false;
 }
 
-// Only joins that drop every row say so, and every operator above them passes that on.
+// Only joins that drop every row say so, and every operator above a driving scan passes that on.
 bool Runner::JoinsMatchNothing() const {
   return std::ranges::any_of(joins_, [](const PhysicalOperator* join) {
     return join->sink_state->state == duckdb::SinkFinalizeType::NO_OUTPUT_POSSIBLE;
@@ -114,16 +172,22 @@ bool Runner::JoinsMatchNothing() const {
 
 Runner::Result Runner::Run(UnitSource& units, const Limits& limits) {
   Result result;
-  if (JoinsMatchNothing()) {
+  if (!driving_scan_) {
+    const std::optional<Unit> unit = units.Next();
+    if (!unit) return result;
+    shuffle_reading_.partition = shuffle_reading_.session->task().partitions().at(static_cast<int>(unit->row_group));
+  } else if (JoinsMatchNothing()) {
     while (units.Next()) environment_->reads->cancel.ThrowIfCanceled();
     return result;
   }
   environment_->next_unit = [&](uint64_t rows) {
     result.rows = rows;
-    return rows < limits.rows && output_->bytes() < limits.bytes ? units.Next() : std::nullopt;
+    const bool has_room = rows < limits.rows && (routed_ || output_->Cast<sql::BatchSink>().bytes() < limits.bytes);
+    return has_room ? units.Next() : std::nullopt;
   };
   Execute(*root_);
-  result.batch = output_->TakeBatch();
+  result.batch =
+      routed_ ? output_->Cast<ShuffleSink>().Finish().SerializeAsString() : output_->Cast<sql::BatchSink>().TakeBatch();
   DropSinkStates(*output_);
   return result;
 }

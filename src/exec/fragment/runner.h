@@ -9,13 +9,23 @@
 #include <vector>
 
 #include "exec/fragment/table_reader.h"
+#include "exec/shuffle/operators.h"
 #include "sql/split/fragment_plan.pb.h"
 #include "sql/split/operators.h"
 
 namespace varve::exec {
 
+// What all runners of a fragment have in common.
+struct RunnerSetup {
+  duckdb::DatabaseInstance& database;
+  FileScanner& scanner;
+  sql::pb::FragmentPlan plan;
+  std::shared_ptr<cache::ReadContext> reads;
+  std::shared_ptr<ShuffleSession> shuffles;  // Null if the plan has none.
+};
+
 // A fragment's physical plan with a connection of its own, on which one thread at a time runs it again and again. The
-// first runner of a fragment builds the joins' tables, and all of them probe those.
+// first runner of a fragment builds the tables that are the same in every run, and all of them probe those.
 class Runner {
  public:
   struct Limits {
@@ -27,31 +37,37 @@ class Runner {
     uint64_t rows = 0;
   };
 
+  // Each run builds all its tables itself, and so may spill them.
+  explicit Runner(const RunnerSetup& setup);
   // `builder` is null for the first runner. Otherwise it is that one, and has built its joins.
-  Runner(duckdb::DatabaseInstance& database, FileScanner& scanner, const sql::pb::FragmentPlan& plan,
-         std::shared_ptr<cache::ReadContext> reads, std::shared_ptr<Runner> builder);
+  Runner(const RunnerSetup& setup, std::shared_ptr<Runner> builder);
 
   // For the first runner: starts fetching the tables that its joins read.
   void PrefetchJoins() const;
-  // For the first runner, once, before it runs.
-  void BuildJoins();
-  // Takes no further unit once it has passed a limit. After it has thrown, the runner cannot run again.
+  // For the first runner, once, before it runs. False if they do not fit in memory; it cannot run then.
+  bool BuildJoins();
+  // Takes one partition, or row groups until it has passed a limit. After it has thrown, the runner cannot run again.
   Result Run(UnitSource& units, const Limits& limits);
 
-  const duckdb::PhysicalTableScan& driving_scan() const { return *driving_scan_; }
+  // Null if partitions drive the fragment.
+  const duckdb::PhysicalTableScan* driving_scan() const { return driving_scan_; }
 
  private:
   void Execute(duckdb::PhysicalOperator& root);
   void ShareJoins(duckdb::PhysicalOperator& parent);
+  void SharePartitionJoins(duckdb::PhysicalOperator& parent);
+  void Share(std::reference_wrapper<duckdb::PhysicalOperator>& join);
   bool JoinsMatchNothing() const;
 
   // In the order of their lifetimes: a hash table refers to its connection, and operators to the builder's joins.
   std::shared_ptr<Runner> builder_;
   duckdb::Connection connection_;
   duckdb::shared_ptr<ScanEnvironment> environment_;
+  ShuffleReading shuffle_reading_;
   duckdb::shared_ptr<duckdb::PreparedStatementData> statement_;
 
-  sql::BatchSink* output_ = nullptr;
+  duckdb::PhysicalOperator* output_ = nullptr;  // A ShuffleSink if `routed_`, else a BatchSink.
+  const bool routed_;
   duckdb::PhysicalOperator* root_ = nullptr;
   duckdb::PhysicalTableScan* driving_scan_ = nullptr;
   std::vector<duckdb::PhysicalOperator*> joins_;  // The builder's, from the top down.

@@ -229,9 +229,21 @@ TEST_F(DistributedTest, AMissingFileIsAnError) {
   EXPECT_EQ(ErrorCode("SELECT sum(twin) FROM facts JOIN lost USING (shop)"), sqlstate::kMissingFile);
 }
 
+TEST_F(DistributedTest, AJoinSideLargerThanAWorkersMemoryLosesNoRows) {
+  warehouse_.Plain("CREATE TABLE many AS SELECT i::INTEGER k FROM range(300000) t(i)");
+  warehouse_.Plain("CREATE TABLE more AS SELECT (i % 300000)::INTEGER k FROM range(2000000) t(i)");
+  warehouse_.Load("many", 1 << 20);
+  warehouse_.Load("more", 1 << 20);
+  executor_ = warehouse_.NewExecutor(64 << 20);
+  const std::string text =
+      "SELECT count(*), sum(length(t)) FROM more JOIN (SELECT k, repeat('x', 300) || k t FROM many) USING (k)";
+  EXPECT_TRUE(SameRows(Run(text, *engine_, {}), Expected(text)));
+  EXPECT_LT(exchange_->batch_bytes, 1000);
+}
+
 TEST_F(DistributedTest, AWorkerOutOfMemoryRefusesAndRecovers) {
   executor_ = warehouse_.NewExecutor(32 << 20);
-  EXPECT_EQ(ErrorCode("SELECT count(t) FROM facts JOIN (SELECT item, repeat(kind, 5000) t FROM items) USING (item)"),
+  EXPECT_EQ(ErrorCode("SELECT count(t) FROM facts JOIN (SELECT item, repeat(kind, 50000) t FROM items) USING (item)"),
             sqlstate::kOutOfMemory);
   EXPECT_TRUE(SameRows(Run("SELECT sum(price) FROM facts"), Expected("SELECT sum(price) FROM facts")));
 }

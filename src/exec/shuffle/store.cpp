@@ -1,0 +1,243 @@
+#include "exec/shuffle/store.h"
+
+#include <algorithm>
+#include <optional>
+#include <random>
+
+#include "base/files.h"
+#include "base/hash.h"
+#include "exec/shuffle/slice.h"
+
+namespace varve::exec {
+namespace {
+
+// A reply takes no further slice past this.
+constexpr size_t kReplyBytes = 1 << 20;
+// So that the link can add its own bytes without a copy.
+constexpr size_t kReplySlack = 64;
+// On disk, each has a checksum.
+constexpr size_t kPageBytes = 4096;
+
+uint32_t Checksum(std::string_view page) { return static_cast<uint32_t>(HashBytes(page)); }
+
+// The values of a stream in a range of buckets.
+struct Cut {
+  const pb::SegmentLayout::Stream* stream;
+  uint64_t first;
+  uint64_t count;
+};
+
+std::vector<Cut> CutsOf(const pb::SegmentLayout& layout, const pb::SliceRequest& request) {
+  std::vector<Cut> cuts;
+  for (const uint32_t column : request.columns()) {
+    for (const pb::SegmentLayout::Stream& stream : layout.streams()) {
+      if (stream.column() != column) continue;
+      const auto& starts = layout.indexes(static_cast<int>(stream.index())).starts();
+      const uint64_t first = starts[static_cast<int>(request.first_bucket())];
+      const uint64_t end = starts[static_cast<int>(request.end_bucket())];
+      cuts.push_back({&stream, first * stream.stride(), (end - first) * stream.stride()});
+    }
+  }
+  return cuts;
+}
+
+}  // namespace
+
+class ShuffleStore::Segment {
+ public:
+  Segment(ShuffleStore& store, uint64_t query, pb::SegmentLayout layout, std::string data)
+      : store_(store),
+        query_(query),
+        layout_(std::move(layout)),
+        size_(data.size()),
+        charge_(size_ + layout_.SpaceUsedLong()),
+        data_(std::move(data)),
+        in_memory_(store.Reserve(query, charge_)) {}
+  Segment(const Segment&) = delete;
+
+  ~Segment() {
+    std::error_code ignored;
+    if (!path_.empty()) std::filesystem::remove(path_, ignored);
+    store_.Return(query_, charge_, in_memory_);
+  }
+
+  void Spill(std::filesystem::path path) {
+    path_ = std::move(path);
+    const std::string data = std::move(data_);
+    for (size_t start = 0; start < size_; start += kPageBytes) {
+      checksums_.push_back(Checksum(std::string_view(data).substr(start, kPageBytes)));
+    }
+    File(path_, O_WRONLY | O_CREAT | O_TRUNC).Write(data);
+  }
+
+  void AppendSlice(const pb::SliceRequest& request, std::string& reply) const {
+    const auto& rows = layout_.indexes(0).starts();
+    if (request.first_bucket() > request.end_bucket() || std::cmp_greater_equal(request.end_bucket(), rows.size())) {
+      throw Error(sqlstate::kProtocolViolation, "a shuffle has no such buckets");
+    }
+    const uint32_t count =
+        rows[static_cast<int>(request.end_bucket())] - rows[static_cast<int>(request.first_bucket())];
+    if (count == 0) return;
+    const std::vector<Cut> cuts = CutsOf(layout_, request);
+    size_t bytes = reply.size() + sizeof(SliceHeader) + kReplySlack;
+    for (const Cut& cut : cuts) bytes += sizeof(StreamHeader) + cut.count * cut.stream->width();
+    reply.reserve(bytes);
+    AppendHeader(reply, SliceHeader{count, static_cast<uint32_t>(cuts.size())});
+    std::optional<File> file;
+    for (const auto& [stream, first, values] : cuts) {
+      AppendHeader(reply, StreamHeader{stream->base(), stream->width(), static_cast<uint32_t>(values)});
+      Append(stream->offset() + first * stream->width(), values * stream->width(), file, reply);
+    }
+  }
+
+  void CopyTo(pb::SegmentCopy& copy) const {
+    *copy.mutable_layout() = layout_;
+    std::optional<File> file;
+    Append(0, size_, file, *copy.mutable_data());
+  }
+
+  size_t size() const { return size_; }
+  bool in_memory() const { return in_memory_; }
+
+ private:
+  void Append(size_t offset, size_t length, std::optional<File>& file, std::string& out) const {
+    if (length == 0) return;
+    if (in_memory_) {
+      out.append(data_, offset, length);
+      return;
+    }
+    const size_t start = offset / kPageBytes * kPageBytes;
+    const size_t size = std::min((offset + length + kPageBytes - 1) / kPageBytes * kPageBytes, size_) - start;
+    const auto buffer = std::make_unique_for_overwrite<char[]>(size);
+    const std::string_view pages(buffer.get(), size);
+    try {
+      if (!file) file.emplace(path_, O_RDONLY);
+      file->ReadAt(start, {buffer.get(), size});
+    } catch (const Error& error) {
+      throw Error(sqlstate::kUnavailable, "shuffled rows are lost: {}", error.what());
+    }
+    for (size_t page = 0; page < size; page += kPageBytes) {
+      if (Checksum(pages.substr(page, kPageBytes)) == checksums_[(start + page) / kPageBytes]) continue;
+      throw Error(sqlstate::kUnavailable, "shuffled rows in {} are damaged", path_.string());
+    }
+    out.append(pages.substr(offset - start, length));
+  }
+
+  ShuffleStore& store_;
+  const uint64_t query_;
+  const pb::SegmentLayout layout_;
+  const size_t size_;
+  const size_t charge_;
+  std::string data_;
+  const bool in_memory_;
+  std::filesystem::path path_;
+  std::vector<uint32_t> checksums_;
+};
+
+ShuffleStore::ShuffleStore(ShuffleStoreOptions options) : options_(std::move(options)) {
+  std::random_device random;
+  last_id_ = (uint64_t{random()} << 31) ^ random();
+}
+
+std::shared_ptr<const ShuffleStore::Segment> ShuffleStore::Add(uint64_t query, pb::SegmentLayout layout,
+                                                               std::string data) {
+  const auto segment = std::make_shared<Segment>(*this, query, std::move(layout), std::move(data));
+  if (!segment->in_memory()) segment->Spill(options_.dir / fmt::format("shuffle-{:x}", NewId()));
+  return segment;
+}
+
+bool ShuffleStore::Reserve(uint64_t query, uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t free = options_.memory_bytes - memory_bytes_;
+  const uint64_t held = memory_of_query_.contains(query) ? memory_of_query_.at(query) : 0;
+  // A query takes at most three quarters of what the others leave, so that a small one still finds room.
+  if (bytes <= free && held + bytes <= 3 * (free - bytes)) {
+    memory_bytes_ += bytes;
+    memory_of_query_[query] += bytes;
+    return true;
+  }
+  if (bytes > options_.disk_bytes - disk_bytes_) {
+    throw Error("53100", "shuffled rows need more than the {} MB of disk that a worker has for them",
+                options_.disk_bytes >> 20);
+  }
+  disk_bytes_ += bytes;
+  return false;
+}
+
+void ShuffleStore::Return(uint64_t query, uint64_t bytes, bool in_memory) {
+  const std::lock_guard lock(mutex_);
+  (in_memory ? memory_bytes_ : disk_bytes_) -= bytes;
+  if (!in_memory) return;
+  memory_of_query_.at(query) -= bytes;
+  if (memory_of_query_.at(query) == 0) memory_of_query_.erase(query);
+}
+
+pb::KeptOutput ShuffleStore::Publish(Output output) {
+  pb::KeptOutput kept;
+  if (output.empty()) return kept;
+  for (const auto& segment : output) {
+    kept.set_stored_bytes(kept.stored_bytes() + segment->size());
+    if (!segment->in_memory()) kept.set_spilled_bytes(kept.spilled_bytes() + segment->size());
+  }
+  kept.set_id(NewId());
+  const std::lock_guard lock(mutex_);
+  outputs_[kept.id()] = std::move(output);
+  return kept;
+}
+
+ShuffleStore::Output ShuffleStore::Take(OutputId id) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = outputs_.extract(id);
+  return entry ? std::move(entry.mapped()) : Output();
+}
+
+bool ShuffleStore::Has(OutputId id) const {
+  const std::lock_guard lock(mutex_);
+  return outputs_.contains(id);
+}
+
+std::string ShuffleStore::Read(const pb::SliceRequest& request) const {
+  ReplyHeader next{.next_segment = request.first_segment()};
+  std::string reply(sizeof next, '\0');
+  while (std::cmp_less(next.outputs_done, request.outputs_size()) && reply.size() < kReplyBytes) {
+    const Output output = Find(request.outputs(static_cast<int>(next.outputs_done)));
+    while (next.next_segment < output.size() && reply.size() < kReplyBytes) {
+      output[next.next_segment++]->AppendSlice(request, reply);
+    }
+    if (next.next_segment >= output.size()) next = {.outputs_done = next.outputs_done + 1};
+  }
+  std::memcpy(reply.data(), &next, sizeof next);
+  return reply;
+}
+
+pb::SegmentCopy ShuffleStore::Copy(const pb::SegmentRequest& request) const {
+  const Output output = Find(request.output());
+  pb::SegmentCopy copy;
+  output.at(request.segment())->CopyTo(copy);
+  copy.set_is_last(request.segment() + 1 == output.size());
+  return copy;
+}
+
+uint64_t ShuffleStore::memory_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return memory_bytes_;
+}
+
+uint64_t ShuffleStore::disk_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return disk_bytes_;
+}
+
+ShuffleStore::Output ShuffleStore::Find(OutputId id) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = outputs_.find(id);
+  if (found == outputs_.end()) throw Error(sqlstate::kUnavailable, "shuffled rows are no longer on their worker");
+  return found->second;
+}
+
+ShuffleStore::OutputId ShuffleStore::NewId() {
+  const std::lock_guard lock(mutex_);
+  return ++last_id_;
+}
+
+}  // namespace varve::exec
