@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "store/s3_text.h"
 #include "store/standin/counters.h"
 
@@ -75,7 +76,14 @@ void Api::Count(Operation operation) {
 }
 
 Reply Api::Get(const Request& request) {
-  const std::optional<ObjectFolder::Object> object = objects_.Open(request.path);
+  std::optional<ObjectFolder::Object> object;
+  try {
+    object = objects_.Open(request.path);
+  } catch (const Error& error) {
+    if (error.code() != sqlstate::kCorrupt) throw;
+    // A 500 would be retried in vain, and a 404 for a log slot would read as the end of the log.
+    return ErrorReply({410, "ObjectLost", error.what()});
+  }
   if (!object) return ErrorReply({404, "NoSuchKey", "The key does not exist."});
   Reply reply{.file = object->file, .file_range = object->content};
   if (const std::string_view header = request.Header("Range"); !header.empty()) {

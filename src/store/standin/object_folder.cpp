@@ -89,8 +89,10 @@ std::optional<ObjectFolder::Object> ObjectFolder::Open(const std::string& name) 
   try {
     file = std::make_shared<File>(PathOf(name), O_RDONLY);
   } catch (const Error&) {
-    if (ContainsOnceSettled(name)) throw;
-    return std::nullopt;
+    const Claim claim(*this, {name});
+    if (!Contains(name)) return std::nullopt;
+    if (!fs::exists(PathOf(name))) throw Error(sqlstate::kCorrupt, "{} is gone", PathOf(name).string());
+    throw;
   }
   // The file may be a replacement that is not durable yet.
   if (!ContainsOnceSettled(name)) return std::nullopt;

@@ -34,7 +34,8 @@ class ObjectFolder {
   std::shared_ptr<StagedFile> Stage(std::string name) const;
   // False, with no effect, if `only_if_absent` and the name is taken.
   bool Publish(StagedFile& staged, bool only_if_absent);
-  // Waits for a sync only while this very object is being replaced or removed.
+  // Waits for a sync only while this very object is being replaced or removed. Throws XX001 if its file is damaged or
+  // gone.
   std::optional<Object> Open(const std::string& name);
   void Remove(const std::vector<std::string>& names);
   std::vector<ObjectInfo> List(const std::string& prefix, const std::string& start_after, size_t limit);

@@ -104,8 +104,14 @@ TEST_F(Standin, RefusesWhatItCannotServe) {
 TEST_F(Standin, ADamagedObjectIsAnErrorAndNeverAbsent) {
   store_->Put("key", "bytes");
   ReplaceFile(fs::directory_iterator(dir_.path() / "store" / "objects")->path(), "\2 a newer format");
-  EXPECT_EQ(StatusOf({.target = "/varve/test/key"}), 500);
+  EXPECT_EQ(StatusOf({.target = "/varve/test/key"}), 410);
   EXPECT_EQ(ErrorOf([&] { Restart(); }).code(), sqlstate::kCorrupt);
+}
+
+TEST_F(Standin, AnObjectThatLeftItsDiskIsALastingErrorAndNeverAbsent) {
+  store_->Put("key", "bytes");
+  fs::remove(fs::directory_iterator(dir_.path() / "store" / "objects")->path());
+  EXPECT_EQ(ErrorOf([&] { store_->Get("key"); }).code(), sqlstate::kIoError);
 }
 
 TEST_F(Standin, RefusesAFolderInUseAndBadOptions) {
