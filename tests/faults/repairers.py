@@ -5,6 +5,7 @@ Their writes are recorded like any other, with their `steps`. One that names a p
 the `changes` of each version after `at_version`, up to `until`.
 """
 
+import collections
 import time
 
 from tests.faults import data, steps
@@ -23,6 +24,7 @@ class Repairers:
         self._writers, self._readers, self._timing = writers, readers, timing
         self._newest_batch = self._newest_version = 0
         self._added = []
+        self._column_changes = collections.Counter()
 
     def append(self, client):
         """Files this small are soon compacted."""
@@ -35,15 +37,15 @@ class Repairers:
             self._change_rows(client, STOCK)
 
     def change_columns(self, client):
-        """Aims at the columns that were last read. They may have changed since, and then it is refused."""
+        """Sends the rarest kind that fits the columns last read. If they have changed since, it is refused."""
         pick, free = client.random.choice, [name for name in COLUMN_NAMES if name not in self._added]
         column, value = pick(self._added or COLUMN_NAMES), client.random.randrange(1000)
         choices = [["add_column", STOCK, name] for name in free]
         if self._added:
             choices += [["drop_column", STOCK, column], ["widen_column", STOCK, column]]
-            choices += [["set_column", STOCK, column, value]] * 2 + [["rename_column", STOCK, column, n] for n in free]
-        step = pick(choices)
-        self._send(client, step[0], lambda _: [step])
+            choices += [["set_column", STOCK, column, value]] + [["rename_column", STOCK, column, n] for n in free]
+        step = min(client.random.sample(choices, len(choices)), key=lambda step: self._column_changes[step[0]])
+        self._column_changes[step[0]] += "version" in self._send(client, step[0], lambda _: [step])
 
     def restore(self, client):
         if past := self._readers.pick_commit(client, MOSTLY_RETAINED):
