@@ -11,6 +11,7 @@ pb::CheckpointHead Describe(const State& state) {
   *head.mutable_settings() = state.settings;
   head.mutable_warehouses()->Add(state.warehouses->begin(), state.warehouses->end());
   head.set_warehouse_revision(state.warehouse_revision);
+  state.users->Save(*head.mutable_users());
   state.timeline.Save(*head.mutable_timeline());
   state.leases.Save(*head.mutable_leases());
   state.files.Save(*head.mutable_files());
@@ -39,6 +40,7 @@ Catalog Catalog::Load(std::string_view checkpoint) {
   state.settings = head.settings();
   state.SetWarehouses({head.warehouses().begin(), head.warehouses().end()});
   state.warehouse_revision = head.warehouse_revision();
+  state.users = std::make_shared<Users>(head.users());
   state.timeline = Timeline(head.timeline());
   state.leases = Leases(head.leases());
   state.files = FileFates(head.files());

@@ -59,6 +59,8 @@ class LatestState final : public DraftBase {
   Version version() const override { return state_.timeline.version(); }
   bool is_commit() const override { return true; }
   std::vector<pb::Warehouse> Warehouses() const override { return *state_.warehouses; }
+  std::shared_ptr<const Users> users() const override { return state_.users; }
+  std::optional<TableName> LastName(TableId id) const override { return state_.tables.LastName(id, version()); }
   std::vector<TableName> Names() const override { return state_.tables.Names(version()); }
 
   std::shared_ptr<const Table> Current(const TableName& name) const override {
@@ -101,19 +103,32 @@ void AddHistory(State& state, const pb::Write& write, const std::vector<std::str
   if (state.history.size() > kMaxHistoryRows) state.history.Pop(1);
 }
 
+void GrantOnNewTable(Users& users, const Tables& tables, TableId id, const TableChange& change) {
+  // A dropped table's grants cover its past, so they last until it is forgotten.
+  users.RevokeIf([&](const pb::Grant& old) { return old.scope() == pb::Grant::TABLE && !tables.Find(old.table_id()); });
+  for (const auto& [user, level] : change.grants) {
+    if (users.Find(user)) users.SetLevel(user, OnTable(id), level);
+  }
+}
+
 void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) {
   const Version version = state.timeline.Commit(time);
   for (TableChange& change : draft.tables) {
     pb::HistoryRecord row;
     row.set_table_id(state.tables.Apply(change, version));
+    if (!change.grants.empty()) {
+      GrantOnNewTable(draft.users ? *draft.users : draft.users.emplace(*state.users), state.tables, row.table_id(),
+                      change);
+    }
     row.set_table_name(DisplayName(change.definition.name));
     row.set_rows_added(change.rows_added);
     row.set_rows_removed(change.rows_removed);
     AddHistory(state, write, change.labels, std::move(row));
     state.files.Refer(std::move(change.references));
   }
-  if (!draft.warehouse_labels.empty()) state.SetWarehouses(std::move(draft.warehouses));
-  if (!draft.warehouse_labels.empty() || draft.tables.empty()) AddHistory(state, write, draft.warehouse_labels, {});
+  if (draft.changes_warehouses) state.SetWarehouses(std::move(draft.warehouses));
+  if (draft.users) state.users = std::make_shared<Users>(*std::move(draft.users));
+  if (!draft.labels.empty() || draft.tables.empty()) AddHistory(state, write, draft.labels, {});
   if (!write.request_id().empty()) {
     pb::SavedRequest request;
     request.set_id(write.request_id());

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/sabotage.h"
+#include "catalog/access_draft.h"
 #include "catalog/definition.h"
 #include "catalog/names.h"
 #include "catalog/warehouses.h"
@@ -25,12 +26,26 @@ TableName NameOf(const pb::TableRef& table) { return NameOf(table.schema(), tabl
 
 class Drafter {
  public:
-  Drafter(const DraftBase& base, Version writer_saw)
-      : base_(base), writer_saw_(writer_saw), version_(base.version() + 1), draft_{.warehouses = base.Warehouses()} {}
+  Drafter(const DraftBase& base, const pb::Write& write)
+      : base_(base),
+        writer_saw_(write.base_version()),
+        version_(base.version() + 1),
+        draft_{.warehouses = base.Warehouses()},
+        access_(base.users(), write) {}
 
   void Add(const pb::Operation& operation) {
-    if (ChangeWarehouses(draft_.warehouses, operation)) return AddLabel(draft_.warehouse_labels, operation.label());
-    AddLabel(Apply(operation).labels, operation.label());
+    access_.Authorize(operation);
+    if (operation.has_change_user()) {
+      access_.ChangeUser(operation.change_user());
+    } else if (operation.has_change_grant()) {
+      Grant(operation.change_grant(), operation.table());
+    } else if (ChangeWarehouses(draft_.warehouses, operation)) {
+      draft_.changes_warehouses = true;
+      if (operation.has_drop_warehouse()) access_.OnDropped(OnWarehouse(operation.drop_warehouse().name()));
+    } else {
+      return AddLabel(Apply(operation).labels, operation.label());
+    }
+    AddLabel(draft_.labels, operation.label());
   }
 
   Draft Finish() && {
@@ -38,15 +53,21 @@ class Drafter {
       const bool leaves_no_trace = change.labels.empty() || (change.dropped && !change.base);
       if (!leaves_no_trace) draft_.tables.push_back(std::move(change));
     }
+    draft_.users = std::move(access_).Finish();
     return std::move(draft_);
   }
 
  private:
   TableChange& Apply(const pb::Operation& operation) {
     const TableName name = NameOf(operation.table());
-    if (operation.has_create_table()) return Create(NewDefinition(name, operation.create_table()));
-    if (operation.has_clone()) return Clone(name, operation.clone());
+    if (operation.has_create_table() || operation.has_clone()) {
+      TableChange& created = operation.has_clone() ? Clone(name, operation.clone())
+                                                   : Create(NewDefinition(name, operation.create_table()));
+      access_.OnCreated(created);
+      return created;
+    }
     TableChange& change = Existing(operation.table());
+    access_.Authorize(operation, change.definition);
     if (operation.has_drop_table()) {
       Drop(change);
     } else if (operation.has_rename()) {
@@ -56,6 +77,26 @@ class Drafter {
       ChangeTable(change, operation);
     }
     return change;
+  }
+
+  void Grant(const pb::GrantChange& change, const pb::TableRef& table) {
+    const pb::Grant& object = change.grant();
+    if (object.scope() == pb::Grant::TABLE) {
+      TableChange& granted = Existing(table);
+      access_.rights().Require(pb::ADMIN, granted.definition);
+      return access_.Grant(change, granted);
+    }
+    access_.rights().Require(pb::ADMIN, object);
+    if (object.scope() == pb::Grant::SCHEMA) {
+      SchemaSpelling(object.name());
+    } else if (!std::ranges::contains(draft_.warehouses, object.name(), &pb::Warehouse::name)) {
+      throw Error(sqlstate::kUndefinedObject, "warehouse \"{}\" does not exist", object.name());
+    }
+    access_.Grant(change, object);
+  }
+
+  void RequireOnSource(pb::Level level, const TableDefinition& source) const {
+    access_.rights().Require(level, source, base_.LastName(source.id).value_or(source.name).schema);
   }
 
   void ChangeTable(TableChange& change, const pb::Operation& operation) {
@@ -71,6 +112,7 @@ class Drafter {
     }
     if (operation.has_restore()) {
       const auto source = Past(operation.restore().source_id(), operation.restore().version());
+      RequireOnSource(pb::READ, source->definition());
       change.Restore(source->files());
       RestoreColumns(change, source->definition());
     }
@@ -143,6 +185,7 @@ class Drafter {
     const TableChange* own = past ? nullptr : &Existing(clone.source());
     TableDefinition definition = past ? past->definition() : own->definition;
     RequireKind(definition, pb::TABLE);
+    RequireOnSource(clone.undrop() ? pb::ADMIN : pb::READ, definition);
     definition.id = 0;
     definition.name = name;
     definition.columns_changed = 0;
@@ -153,7 +196,10 @@ class Drafter {
   }
 
   void Drop(TableChange& change) {
-    if (change.definition.kind == pb::SCHEMA) RequireEmpty(change.definition.name.schema);
+    if (change.definition.kind == pb::SCHEMA) {
+      RequireEmpty(change.definition.name.schema);
+      access_.OnDropped(OnSchema(change.definition.name.schema));
+    }
     named_[KeyOf(change.definition.name)] = nullptr;
     change.Truncate();
     change.dropped = true;
@@ -183,6 +229,7 @@ class Drafter {
   const Version writer_saw_;
   const Version version_;
   Draft draft_;
+  AccessDraft access_;
   std::deque<TableChange> changes_;
   std::map<NameKey, TableChange*> named_;  // Null for a name that is known to be free.
 };
@@ -190,7 +237,7 @@ class Drafter {
 }  // namespace
 
 Draft MakeDraft(const pb::Write& write, const DraftBase& base) {
-  Drafter drafter(base, write.base_version());
+  Drafter drafter(base, write);
   for (const pb::Operation& operation : write.operations()) {
     if (operation.kind_case() == pb::Operation::KIND_NOT_SET) {
       throw Error(sqlstate::kNotSupported, "the write has an operation of no known kind");

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "catalog/table_change.h"
+#include "catalog/users.h"
 
 namespace varve::catalog {
 
@@ -13,7 +14,9 @@ namespace varve::catalog {
 struct Draft {
   std::vector<TableChange> tables;
   std::vector<pb::Warehouse> warehouses;
-  std::vector<std::string> warehouse_labels;  // Empty if the warehouses are unchanged.
+  bool changes_warehouses = false;
+  std::optional<Users> users;       // Empty if they are unchanged.
+  std::vector<std::string> labels;  // Of the operations that change no table.
 };
 
 // The database that a write is applied to: the latest one when it commits, and its own snapshot until then.
@@ -24,6 +27,8 @@ class DraftBase {
   virtual Version version() const = 0;
   virtual bool is_commit() const = 0;
   virtual std::vector<pb::Warehouse> Warehouses() const = 0;
+  virtual std::shared_ptr<const Users> users() const = 0;
+  virtual std::optional<TableName> LastName(TableId table) const = 0;
   virtual std::vector<TableName> Names() const = 0;
   // Both are null if there is no such table.
   virtual std::shared_ptr<const Table> Current(const TableName& name) const = 0;

@@ -12,6 +12,7 @@ inline constexpr size_t kMaxColumns = 1600;
 inline constexpr size_t kMaxTables = 100'000;  // Dropped ones count until they leave retention.
 inline constexpr Duration kMaxRetention = std::chrono::days(36'500);
 
+inline constexpr size_t kMaxUsers = 100'000;
 inline constexpr size_t kMaxWarehouses = 256;
 inline constexpr size_t kMaxWarehouseNameBytes = 40;
 inline constexpr uint32_t kMaxWarehouseSize = 1024;

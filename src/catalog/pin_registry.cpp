@@ -23,6 +23,7 @@ struct SlotView {
   Version version;
   Timestamp time;
   std::shared_ptr<const std::vector<pb::Warehouse>> warehouses;
+  std::shared_ptr<const Users> users;
 };
 
 struct Reader {
@@ -44,16 +45,17 @@ ReadableRanges FindReadableRanges(const State& state) {
 
 HistoryEntry ToEntry(const pb::HistoryRecord& row, const ReadableRanges& ranges) {
   const auto range = ranges.find(row.table_id());
-  return {.version = row.version(),
-          .committed_at = Timestamp(Duration(row.committed_at_us())),
-          .table_name = row.table_name(),
-          .operation = row.operation(),
-          .user_name = row.user_name(),
-          .request_id = row.request_id(),
-          .rows_added = row.rows_added(),
-          .rows_removed = row.rows_removed(),
-          .readable =
-              range != ranges.end() && row.version() >= range->second.first && row.version() < range->second.second};
+  return {
+      .version = row.version(),
+      .committed_at = Timestamp(Duration(row.committed_at_us())),
+      .table_name = row.table_name(),
+      .operation = row.operation(),
+      .user_name = row.user_name(),
+      .request_id = row.request_id(),
+      .rows_added = row.rows_added(),
+      .rows_removed = row.rows_removed(),
+      .readable = range != ranges.end() && row.version() >= range->second.first && row.version() < range->second.second,
+      .table_id = row.table_id()};
 }
 
 }  // namespace
@@ -67,7 +69,8 @@ struct PinRegistry::Shared {
   uint64_t holds_made = 0;
 
   void RememberSlot() {
-    recent.push_back({catalog.slot(), catalog.version(), catalog.time(), catalog.state().warehouses});
+    recent.push_back(
+        {catalog.slot(), catalog.version(), catalog.time(), catalog.state().warehouses, catalog.state().users});
     if (recent.size() > kMaxRecentSlots) recent.pop_front();
   }
 
@@ -98,6 +101,12 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
 
   Version version() const override { return view_.version; }
   std::vector<pb::Warehouse> Warehouses() override { return *view_.warehouses; }
+  std::shared_ptr<const Users> users() override { return view_.users; }
+
+  std::optional<TableName> LastName(TableId id) override {
+    const std::lock_guard lock(shared_->mutex);
+    return state().tables.LastName(id, state().timeline.version());
+  }
 
   std::shared_ptr<const Table> FindTable(const TableName& name, Version at) override {
     const std::lock_guard lock(shared_->mutex);

@@ -43,6 +43,7 @@ struct LiveFile {
 };
 
 struct TableFiles;
+class Users;
 
 // One table at one version. Immutable and thread-safe. Its files exist while the snapshot that gave it is held.
 class Table {
@@ -93,6 +94,7 @@ struct HistoryEntry {
   uint64_t rows_added = 0;
   uint64_t rows_removed = 0;
   bool readable = false;
+  TableId table_id = 0;
 };
 
 struct KnownRequest {
@@ -125,6 +127,9 @@ class Snapshot {
   // A very recent time may give a version past version(), which this snapshot can then read too.
   virtual Version VersionAt(Timestamp time) = 0;
   virtual std::vector<pb::Warehouse> Warehouses() = 0;
+  virtual std::shared_ptr<const Users> users() = 0;
+  // The newest name of a table, also of a dropped one, as long as it is kept.
+  virtual std::optional<TableName> LastName(TableId id) = 0;
   virtual std::vector<HistoryEntry> History() = 0;
   // The write that was committed with this request_id, at or before version().
   virtual std::optional<KnownRequest> FindRequest(const std::string& /*request_id*/) { return std::nullopt; }

@@ -9,6 +9,7 @@
 #include "catalog/requests.h"
 #include "catalog/tables.h"
 #include "catalog/timeline.h"
+#include "catalog/users.h"
 
 namespace varve::catalog {
 
@@ -18,6 +19,7 @@ struct State {
   pb::Settings settings;
   std::shared_ptr<const std::vector<pb::Warehouse>> warehouses = std::make_shared<std::vector<pb::Warehouse>>();
   uint64_t warehouse_revision = 0;
+  std::shared_ptr<const Users> users = std::make_shared<Users>();
   Timeline timeline;
   Leases leases;
   FileFates files;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -40,6 +41,7 @@ struct TableChange {
   bool dropped = false;
   bool changes_rows = false;
   TableId undrops = 0;
+  std::map<std::string, pb::Level> grants;  // By user, for a table that has no ID yet.
   uint64_t rows_added = 0;
   uint64_t rows_removed = 0;
 

@@ -102,6 +102,12 @@ const Tables::Binding* Tables::BindingAt(const NameKey& name, Version at) const 
   return binding != bindings->second.end() && binding->from <= at ? &*binding : nullptr;
 }
 
+std::optional<TableName> Tables::LastName(TableId id, Version newest) const {
+  const TableHistory* history = Find(id);
+  const auto table = history ? history->At(std::min(newest, history->dropped() - 1)) : nullptr;
+  return table ? std::optional(table->definition().name) : std::nullopt;
+}
+
 const TableHistory* Tables::Resolve(const TableName& name, Version at) const {
   const Binding* binding = BindingAt(KeyOf(name), at);
   const TableHistory* table = binding ? Find(binding->table) : nullptr;

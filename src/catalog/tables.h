@@ -28,6 +28,7 @@ class Tables {
   size_t size() const { return tables_.size(); }
   const std::map<TableId, TableHistory>& all() const { return tables_; }
   const TableHistory* Find(TableId id) const;
+  std::optional<TableName> LastName(TableId id, Version newest) const;
   // Null if no table had the name at that version. Throws 72000 if one did, or may have, and is forgotten.
   const TableHistory* Resolve(const TableName& name, Version at) const;
   // The table that was last dropped under the name by version `at`, and not brought back. Throws 72000 if it is

@@ -15,6 +15,8 @@ class SnapshotBase final : public DraftBase {
   Version version() const override { return snapshot_.version(); }
   bool is_commit() const override { return false; }
   std::vector<pb::Warehouse> Warehouses() const override { return snapshot_.Warehouses(); }
+  std::shared_ptr<const Users> users() const override { return snapshot_.users(); }
+  std::optional<TableName> LastName(TableId id) const override { return snapshot_.LastName(id); }
   std::shared_ptr<const Table> Current(const TableName& name) const override {
     return snapshot_.FindTable(name, version());
   }
@@ -44,11 +46,14 @@ class UncommittedSnapshot final : public Snapshot {
           MakeTable(std::make_shared<TableDefinition>(change.definition), std::move(change.files));
     }
     warehouses_ = std::move(draft.warehouses);
+    users_ = draft.users ? std::make_shared<const Users>(*std::move(draft.users)) : base_->users();
   }
 
   Version version() const override { return base_->version(); }
   Version VersionAt(Timestamp time) override { return base_->VersionAt(time); }
   std::vector<pb::Warehouse> Warehouses() override { return warehouses_; }
+  std::shared_ptr<const Users> users() override { return users_; }
+  std::optional<TableName> LastName(TableId id) override { return base_->LastName(id); }
   std::optional<KnownRequest> FindRequest(const std::string& id) override { return base_->FindRequest(id); }
   std::vector<HistoryEntry> History() override { return base_->History(); }
 
@@ -78,6 +83,7 @@ class UncommittedSnapshot final : public Snapshot {
   std::shared_ptr<Snapshot> base_;
   std::map<NameKey, std::shared_ptr<const Table>> changed_;  // Null if dropped or renamed.
   std::vector<pb::Warehouse> warehouses_;
+  std::shared_ptr<const Users> users_;
 };
 
 }  // namespace

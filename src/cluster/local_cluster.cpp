@@ -1,4 +1,5 @@
 #include "cluster/local_cluster.h"
+#include "catalog/users.h"
 
 #include <sys/file.h>
 #include <sys/wait.h>
@@ -66,7 +67,7 @@ std::vector<std::string> LocalCluster::Dsns() const {
   const std::string password = PercentEncode(ReadPassword(SecretFiles(site_).admin_password));
   std::vector<std::string> dsns;
   for (const net::Address& address : config_.SqlAddresses()) {
-    dsns.push_back(fmt::format("postgresql://{}:{}@{}/varve", coordinator::kAdminUser, password, address.ToString()));
+    dsns.push_back(fmt::format("postgresql://{}:{}@{}/varve", catalog::kAdminUser, password, address.ToString()));
   }
   return dsns;
 }

@@ -134,6 +134,7 @@ void Run(CoordinatorRole role) {
   coordinator::NodeOptions& options = role.node;
   Join(role.cluster, options);
   options.admin_password = ReadPassword(role.admin_password_file);
+  if (!role.tls_key_file.empty()) options.tls_key = ReadPassword(role.tls_key_file);
   NodeProcess process(role.process);
   options.dir = process.DataDir();
   const HostResources host = MeasureHost(options.dir);

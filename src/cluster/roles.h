@@ -50,6 +50,7 @@ struct CoordinatorRole {
   ClusterOptions cluster;
   coordinator::NodeOptions node;
   std::filesystem::path admin_password_file;
+  std::filesystem::path tls_key_file;
   size_t coordinators_on_host = 1;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "coordinator/access_changes.h"
 #include "coordinator/column_changes.h"
 #include "coordinator/operations.h"
 
@@ -141,6 +142,9 @@ void DefinitionWriter::Stage(const sql::DropSchema& statement) {
   operations.push_back(Drop(schema->definition()));
   transaction_.Stage(std::move(operations));
 }
+
+void DefinitionWriter::Stage(const sql::ChangeUser& statement) { StageAccessChange(transaction_, statement); }
+void DefinitionWriter::Stage(const sql::ChangeGrants& statement) { StageAccessChange(transaction_, statement); }
 
 catalog::Version DefinitionWriter::Evaluate(const sql::PastVersion& version) {
   return engine_.Evaluate(version, parameters_, context_());

@@ -28,6 +28,8 @@ class DefinitionWriter {
   void Stage(const sql::DropView& statement);
   void Stage(const sql::CreateSchema& statement);
   void Stage(const sql::DropSchema& statement);
+  void Stage(const sql::ChangeUser& statement);
+  void Stage(const sql::ChangeGrants& statement);
 
   catalog::Version Evaluate(const sql::PastVersion& version);
   catalog::pb::Operation::Clone CloneSource(const sql::CloneTable& statement);

@@ -3,6 +3,7 @@
 #include "coordinator/admission/load_monitor.h"
 #include "coordinator/change/compactor.h"
 #include "coordinator/session.h"
+#include "pgwire/scram.h"
 #include "pgwire/server.h"
 #include "placement/new_member.h"
 #include "worker/handover/owner_warmer.h"
@@ -15,6 +16,12 @@ constexpr size_t kStatementThreads = 2048;
 constexpr size_t kReserveThreads = 256;
 // Even the smallest coordinator has room for a few cursors, to each of which every worker may send a batch.
 constexpr uint64_t kLeastUnreadBytes = 512 << 20;
+
+std::shared_ptr<const pgwire::TlsIdentity> TlsFor(const NodeOptions& options) {
+  if (!options.tls_key.empty())
+    return std::make_shared<pgwire::TlsIdentity>(options.tls_certificate_file, options.tls_key);
+  return options.sql_listen.IsLoopback() ? nullptr : std::make_shared<pgwire::TlsIdentity>();
+}
 
 }  // namespace
 
@@ -44,7 +51,10 @@ struct Node::State : pgwire::Backend {
   }
 
   std::optional<std::string> FindVerifier(const std::string& user) override {
-    return user == kAdminUser ? std::optional(verifier) : std::nullopt;
+    if (user == catalog::kAdminUser) return verifier;
+    const auto users = meta.Pin("login", meta::PinScope::kTablesRead, Cancellation())->users();
+    const catalog::pb::User* found = users->Find(user);
+    return found && !found->verifier().empty() ? std::optional(found->verifier()) : std::nullopt;
   }
 
   std::unique_ptr<pgwire::Session> OpenSession(pgwire::Login login) override {
@@ -121,6 +131,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
     state.AnnounceIfChanged();
   });
   state.clients.emplace(pgwire::ServerOptions{.listen = options.sql_listen,
+                                              .tls = TlsFor(options),
                                               .max_running_statements = kStatementThreads,
                                               .idle_pin_limit = options.idle_pin_limit},
                         state);

@@ -13,8 +13,6 @@
 
 namespace varve::coordinator {
 
-inline constexpr const char* kAdminUser = "varve";
-
 struct NodeOptions {
   std::string name;
   std::filesystem::path dir;
@@ -24,6 +22,8 @@ struct NodeOptions {
   std::vector<net::Address> replicas;
   std::string secret;
   std::string admin_password;
+  std::filesystem::path tls_certificate_file;  // Without one, a port beyond loopback signs its own.
+  std::string tls_key;
   uint64_t memory_bytes = 0;
   size_t load_threads = 1;
   Duration idle_pin_limit = 1h;

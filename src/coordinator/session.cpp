@@ -56,11 +56,20 @@ std::string RequestContent(const sql::Statement& statement, std::span<const sql:
   return spool ? content + spool->digest() : content;
 }
 
+// The user may have been changed or replaced while the client was proving its password.
+catalog::Principal Identify(meta::Client& meta, const pgwire::Login& login) {
+  if (login.user == catalog::kAdminUser) return {login.user};
+  const auto users = meta.Pin("login", meta::PinScope::kTablesRead, Cancellation())->users();
+  const catalog::pb::User* user = users->Find(login.user);
+  if (!user || user->verifier() != login.verifier) throw pgwire::WrongPassword(login.user);
+  return {login.user, user->id()};
+}
+
 }  // namespace
 
 Session::Session(const Services& services, const pgwire::Login& login)
     : services_(services),
-      user_(login.user),
+      user_(Identify(services.meta, login)),
       process_id_(login.process_id),
       settings_(Settings(services.engine, login.user)) {
   Settings initial = settings();
@@ -230,12 +239,13 @@ Outcome Session::Run(const sql::Optimize& optimize, const Call& call) {
   }
   Transaction& lookup = OpenTransaction(*call.run, meta::PinScope::kTablesRead);
   lookup.set_search_path(sql::ParseSearchPath(settings().Show(sql::kSearchPathSetting)));
-  const catalog::TableName table = lookup.Require(optimize.table).name;
+  const catalog::TableDefinition table = lookup.Require(optimize.table);
+  lookup.rights().Require(catalog::pb::WRITE, table);
   const auto exchange = Context(call.run).exchange;
   transaction_.reset();
   const size_t at_once = RewritesAtOnce(services_, settings().warehouse());
-  Compaction compaction{services_, *exchange, *call.run->cancel(), Effort::kComplete, at_once, user_};
-  compaction.Complete(table, call.run->id());
+  Compaction compaction{services_, *exchange, *call.run->cancel(), Effort::kComplete, at_once, user_.name};
+  compaction.Complete(table.name, call.run->id());
   NoteVersion(compaction.newest_version, *call.run);
   return {"OPTIMIZE"};
 }
@@ -271,7 +281,7 @@ Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementW
       const bool lost_a_race = error.code() == sqlstate::kWriteConflict || error.code() == sqlstate::kDuplicateTable ||
                                error.code() == sqlstate::kUndefinedTable || error.code() == sqlstate::kDuplicateSchema;
       if (!alone || !lost_a_race || restarts == most_restarts) throw;
-      transaction.Rebase(services_.meta.Pin(call.run->id(), scope, *call.run->cancel()));
+      transaction.Rebase(Pin(*call.run, scope));
     }
   }
 }
@@ -304,16 +314,20 @@ std::optional<std::string> Session::Resolve(const std::string& setting, const st
   return std::to_string(*version);
 }
 
+std::shared_ptr<catalog::Snapshot> Session::Pin(QueryRun& run, meta::PinScope scope) const {
+  return catalog::SeenBy(user_, services_.meta.Pin(run.id(), scope, *run.cancel()));
+}
+
 std::shared_ptr<catalog::Snapshot> Session::Snapshot(QueryRun& run) {
   if (transaction_ || status_ == TransactionStatus::kOpen)
     return OpenTransaction(run, meta::PinScope::kAllTables).snapshot();
-  auto snapshot = services_.meta.Pin(run.id(), meta::PinScope::kTablesRead, *run.cancel());
+  auto snapshot = Pin(run, meta::PinScope::kTablesRead);
   NoteVersion(snapshot->version(), run);
   return snapshot;
 }
 
 Transaction& Session::OpenTransaction(QueryRun& run, meta::PinScope scope) {
-  if (!transaction_) transaction_.emplace(services_.meta, services_.meta.Pin(run.id(), scope, *run.cancel()));
+  if (!transaction_) transaction_.emplace(services_.meta, Pin(run, scope), user_);
   NoteVersion(transaction_->version(), run);
   return *transaction_;
 }
@@ -321,18 +335,21 @@ Transaction& Session::OpenTransaction(QueryRun& run, meta::PinScope scope) {
 sql::StatementContext Session::Context(const std::shared_ptr<QueryRun>& run) {
   const auto snapshot = Snapshot(*run);
   const auto as_of = settings().as_of();
-  return {
-      .snapshot = snapshot,
-      .as_of = as_of,
-      .system_tables =
-          SystemTables({services_.cluster, snapshot, as_of.value_or(snapshot->version()), settings().warehouse()}),
-      .exchange = WarehouseExchange(services_, snapshot, settings(), run),
-      .cancel = run->cancel(),
-      .user_name = user_,
-      .now = transaction_start_.value_or(WallNow()),
-      .settings = settings().all(),
-      .process_id = process_id_,
-      .signal = [&signals = services_.signals](int32_t pid, bool terminate) { return signals.Send({pid, terminate}); }};
+  const auto only_user =
+      catalog::Rights(snapshot->users(), user_).is_admin() ? std::nullopt : std::optional(user_.name);
+  return {.snapshot = snapshot,
+          .as_of = as_of,
+          .system_tables = SystemTables(
+              {services_.cluster, snapshot, as_of.value_or(snapshot->version()), settings().warehouse(), only_user}),
+          .exchange = WarehouseExchange(services_, snapshot, settings(), run),
+          .cancel = run->cancel(),
+          .user_name = user_.name,
+          .now = transaction_start_.value_or(WallNow()),
+          .settings = settings().all(),
+          .process_id = process_id_,
+          .signal = [&signals = services_.signals, only_user](int32_t pid, bool terminate) {
+            return signals.Send({.process_id = pid, .terminate = terminate, .user = only_user});
+          }};
 }
 
 std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const Call& call) {
@@ -351,7 +368,7 @@ void Session::NoteVersion(catalog::Version version, QueryRun& run) {
 
 void Session::Commit(QueryRun& run) {
   if (transaction_ && transaction_->has_writes()) {
-    NoteVersion(transaction_->Commit(user_, request_id_, *run.cancel()), run);
+    NoteVersion(transaction_->Commit(user_.name, request_id_, *run.cancel()), run);
     request_id_.clear();
   }
   settings_.Commit();
@@ -367,7 +384,7 @@ void Session::Rollback() {
 }
 
 std::shared_ptr<QueryRun> Session::NewRun(std::string_view sql) const {
-  return services_.queries.Begin(user_, process_id_, settings().warehouse(), sql);
+  return services_.queries.Begin(user_.name, process_id_, settings().warehouse(), sql);
 }
 
 }  // namespace varve::coordinator

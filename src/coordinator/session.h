@@ -53,6 +53,8 @@ class Session : public pgwire::Session {
   void RefuseIfFailed(const sql::Statement& statement) const;
   std::optional<std::string> Resolve(const std::string& setting, const std::optional<std::string>& value,
                                      QueryRun& run);
+  // Of what the user may see.
+  std::shared_ptr<catalog::Snapshot> Pin(QueryRun& run, meta::PinScope scope) const;
   // The transaction's snapshot, or a new one for this statement alone.
   std::shared_ptr<catalog::Snapshot> Snapshot(QueryRun& run);
   Transaction& OpenTransaction(QueryRun& run, meta::PinScope scope);
@@ -65,7 +67,7 @@ class Session : public pgwire::Session {
   const Settings& settings() const { return settings_.current(); }
 
   const Services& services_;
-  const std::string user_;
+  const catalog::Principal user_;
   const int32_t process_id_;
   SessionSettings settings_;
   // Outlives failures and rollbacks, so that a statement repeated after an unknown outcome is still covered.

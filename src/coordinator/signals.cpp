@@ -28,7 +28,8 @@ void Signals::Serve(net::Server& server) {
     pb::Signal signal;
     if (!signal.ParseFromString(bytes)) throw Error(sqlstate::kProtocolViolation, "malformed signal");
     const auto secret = signal.has_secret() ? std::optional(signal.secret()) : std::nullopt;
-    return std::string(DeliverHere({signal.process_id(), signal.terminate(), secret}) ? "found" : "");
+    const auto user = signal.has_user() ? std::optional(signal.user()) : std::nullopt;
+    return std::string(DeliverHere({signal.process_id(), signal.terminate(), secret, user}) ? "found" : "");
   });
 }
 
@@ -43,6 +44,7 @@ bool Signals::Send(const pgwire::Order& order) {
   signal.set_process_id(order.process_id);
   signal.set_terminate(order.terminate);
   if (order.secret) signal.set_secret(*order.secret);
+  if (order.user) signal.set_user(*order.user);
   const auto is_home = [&](const Member& member) { return member.pid_prefix() == pgwire::PidPrefix(order.process_id); };
   auto calls = cluster_.CallCoordinators(kSignalService, signal.SerializeAsString(), is_home);
   return std::ranges::any_of(calls, [](auto& call) { return !call.get().empty(); });

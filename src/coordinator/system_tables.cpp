@@ -3,8 +3,11 @@
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "base/text.h"
 #include "base/units.h"
+#include "catalog/users.h"
 #include "placement/rendezvous.h"
 
 namespace varve::coordinator {
@@ -23,6 +26,8 @@ Cell ToCell(const std::optional<T>& value) {
 sql::TextRow Row(const auto&... values) { return {ToCell(values)...}; }
 
 Cell NullIfEmpty(const std::string& text) { return text.empty() ? std::nullopt : Cell(text); }
+
+bool MaySee(const SystemScope& scope, const std::string& user) { return scope.only_user.value_or(user) == user; }
 
 Rows History(const SystemScope& scope) {
   Rows rows;
@@ -84,7 +89,9 @@ Rows Warehouses(const SystemScope& scope) {
 
 Rows Workers(const SystemScope& scope) {
   Rows rows;
+  const auto usable = scope.snapshot->Warehouses();
   for (const auto& [member, cache_bytes] : scope.cluster.Workers()) {
+    if (scope.only_user && !std::ranges::contains(usable, member.warehouse(), &catalog::pb::Warehouse::name)) continue;
     rows.push_back(Row(member.warehouse(), member.name(), Lowercase(Member::State_Name(member.state())), cache_bytes,
                        member.address(), member.threads()));
   }
@@ -95,6 +102,7 @@ Rows Queries(const SystemScope& scope) {
   Rows rows;
   for (const pb::Activity& activity : scope.cluster.Queries()) {
     for (const pb::QueryRecord& query : activity.queries()) {
+      if (!MaySee(scope, query.user_name())) continue;
       rows.push_back(Row(query.query_id(), query.user_name(), query.warehouse(), query.sql(),
                          query.has_version() ? ToCell(query.version()) : Cell(), query.state(),
                          static_cast<double>(query.elapsed_us()) / 1e3, activity.coordinator(),
@@ -107,9 +115,43 @@ Rows Queries(const SystemScope& scope) {
 }
 
 Rows Pins(const SystemScope& scope) {
+  std::set<Cell> own_queries;
+  for (const sql::TextRow& query : scope.only_user ? Queries(scope) : Rows()) own_queries.insert(query.front());
   Rows rows;
   for (const pb::Activity& activity : scope.cluster.Pins()) {
-    for (const auto& pin : activity.pins()) rows.push_back(Row(pin.query_id(), activity.coordinator(), pin.version()));
+    for (const auto& pin : activity.pins()) {
+      if (scope.only_user && !own_queries.contains(pin.query_id())) continue;
+      rows.push_back(Row(pin.query_id(), activity.coordinator(), pin.version()));
+    }
+  }
+  return rows;
+}
+
+Rows Users(const SystemScope& scope) {
+  Rows rows;
+  if (!scope.only_user) rows.push_back(Row(catalog::kAdminUser, true));
+  for (const auto users = scope.snapshot->users(); const catalog::pb::User* user : users->All()) {
+    if (user->id() != 0 && MaySee(scope, user->name())) rows.push_back(Row(user->name(), user->admin()));
+  }
+  return rows;
+}
+
+Rows Grants(const SystemScope& scope) {
+  using catalog::pb::Grant;
+  std::map<catalog::TableId, std::string> tables;
+  for (const catalog::TableDefinition& table : scope.snapshot->ListObjects(scope.snapshot->version())) {
+    tables[table.id] = catalog::DisplayName(table.name);
+  }
+  Rows rows;
+  for (const auto users = scope.snapshot->users(); const catalog::pb::User* user : users->All()) {
+    if (user->id() != 0 && !MaySee(scope, user->name())) continue;
+    for (const Grant& grant : user->grants()) {
+      const bool on_table = grant.scope() == Grant::TABLE;
+      if (on_table && !tables.contains(grant.table_id())) continue;
+      rows.push_back(Row(user->name(), Lowercase(Grant::Scope_Name(grant.scope())),
+                         on_table ? tables.at(grant.table_id()) : grant.name(),
+                         Lowercase(catalog::pb::Level_Name(grant.level()))));
+    }
   }
   return rows;
 }
@@ -146,6 +188,8 @@ std::vector<Definition> Definitions() {
       {"workers", Workers,
        {{"warehouse", kText}, {"name", kText}, {"state", kText}, {"cache_bytes", kNumber}, {"address", kText},
         {"threads", kNumber}}},
+      {"users", Users, {{"user_name", kText}, {"admin", "BOOLEAN"}}},
+      {"grants", Grants, {{"user_name", kText}, {"scope", kText}, {"object_name", kText}, {"level", kText}}},
       {"pins", Pins, {{"query_id", kText}, {"coordinator", kText}, {"version", kNumber}}},
   };
   // clang-format on

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,7 @@ struct SystemScope {
   std::shared_ptr<catalog::Snapshot> snapshot;
   catalog::Version version = 0;  // Of sys.files and sys.tables: the snapshot's, or as_of.
   std::string warehouse;
+  std::optional<std::string> only_user;  // Whose activity may be seen; empty for an administrator.
 };
 
 std::vector<sql::SystemTable> SystemTables(SystemScope scope);

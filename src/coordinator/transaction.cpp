@@ -7,8 +7,8 @@
 
 namespace varve::coordinator {
 
-Transaction::Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base)
-    : meta_(meta), base_(std::move(base)), view_(base_) {}
+Transaction::Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base, catalog::Principal user)
+    : meta_(meta), user_(std::move(user)), base_(std::move(base)), view_(base_) {}
 
 std::vector<catalog::TableName> Transaction::Candidates(const catalog::TableName& name) const {
   if (!name.schema.empty()) return {name};
@@ -81,6 +81,8 @@ void Transaction::Rebase(std::shared_ptr<catalog::Snapshot> base) {
 void Transaction::Stage(std::vector<catalog::pb::Operation> operations) {
   catalog::pb::Write extended = write_;
   extended.set_base_version(version());
+  extended.set_user_name(user_.name);
+  extended.set_user_id(user_.id);
   for (catalog::pb::Operation& operation : operations) *extended.add_operations() = std::move(operation);
   view_ = catalog::WithUncommitted(base_, extended);
   write_ = std::move(extended);

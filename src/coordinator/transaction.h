@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/rights.h"
 #include "meta/client.h"
 
 namespace varve::coordinator {
@@ -17,12 +18,14 @@ class Transaction {
   // A condition that holds for every row of the table that some query could have used.
   using RowsRead = std::function<catalog::Predicate(catalog::TableId)>;
 
-  Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base);
+  Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base, catalog::Principal user = {});
 
   catalog::Version version() const { return base_->version(); }
   // With the staged changes.
   const std::shared_ptr<catalog::Snapshot>& snapshot() const { return view_; }
   catalog::Snapshot& committed() const { return *base_; }
+  // For refusing early. The catalog checks each operation when it is staged, and again at the commit.
+  catalog::Rights rights() const { return {base_->users(), user_}; }
   bool has_writes() const { return !digest_.empty(); }
 
   // Where the names that have no schema are looked up, for the statement that is being staged.
@@ -57,6 +60,7 @@ class Transaction {
 
  private:
   meta::Client& meta_;
+  catalog::Principal user_;
   std::shared_ptr<catalog::Snapshot> base_;
   std::shared_ptr<catalog::Snapshot> view_;
   catalog::pb::Write write_;

@@ -52,6 +52,7 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
       throw Error(sqlstate::kDuplicateTable, "table \"{}\" already exists", existing->name.name);
     operations.push_back(Drop(Require(name)));
   }
+  transaction_.rights().Require(catalog::pb::WRITE, catalog::OnSchema(name.schema));
   std::optional<Insertion> rows;
   if (statement.as) rows.emplace(tools_, transaction_, *statement.as, nullptr);
   TableDefinition table{.name = name, .columns = rows ? rows->columns() : statement.columns};
@@ -97,7 +98,8 @@ uint64_t StatementWriter::Stage(const sql::SetTableOptions& statement) {
 
 uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
   std::vector<Operation> operations;
-  std::optional<TableDefinition> table = spool_->may_create_table() ? Find(statement.table) : Require(statement.table);
+  std::optional<TableDefinition> table =
+      spool_->may_create_table() && !Find(statement.table) ? std::nullopt : std::optional(Require(statement.table));
   if (!table) {
     table = {.name = transaction_.NewName(statement.table),
              .columns = loader_.InferColumns(spool_->files(), cancel_, spool_->options())};
@@ -135,7 +137,11 @@ std::optional<TableDefinition> StatementWriter::Find(const catalog::TableName& n
   return table ? std::optional(table->definition()) : std::nullopt;
 }
 
-TableDefinition StatementWriter::Require(const catalog::TableName& name) const { return transaction_.Require(name); }
+TableDefinition StatementWriter::Require(const catalog::TableName& name) const {
+  TableDefinition table = transaction_.Require(name);
+  transaction_.rights().Require(catalog::pb::WRITE, table);
+  return table;
+}
 
 exec::WriteTarget StatementWriter::Target(const TableDefinition& table) {
   return {table, [&upload = transaction_.upload()] { return upload.NewFileId(); }};

@@ -54,7 +54,12 @@ struct Login {
   std::string user;
   std::map<std::string, std::string> settings;  // From the start-up packet and its "options", with lowercase names.
   int32_t process_id = 0;
+  std::string verifier;  // That the password matched.
 };
+
+inline Error WrongPassword(const std::string& user) {
+  return {sqlstate::kInvalidPassword, "password authentication failed for user \"{}\"", user};
+}
 
 // A process ID names a connection. Its high bits, from 1, name the server.
 inline constexpr int kPidLowBits = 16;
@@ -65,7 +70,8 @@ inline uint32_t PidPrefix(int32_t process_id) { return static_cast<uint32_t>(pro
 struct Order {
   int32_t process_id = 0;
   bool terminate = false;
-  std::optional<uint32_t> secret;  // Needed from those who have not logged in.
+  std::optional<uint32_t> secret;   // Needed from those who have not logged in.
+  std::optional<std::string> user;  // Applies only to a connection of this user.
 };
 
 class Backend {

@@ -15,6 +15,10 @@ constexpr size_t kReadBytes = size_t{64} << 10;
 constexpr size_t kUncountedInputBytes = 4 * kReadBytes;
 constexpr size_t kSecretBytes = 24;
 
+Handshake::Encryption EncryptionFor(const Socket& socket, const TlsIdentity* tls) {
+  return {.offered = tls != nullptr, .required = !socket.IsFromLoopback(), .end_point = tls ? tls->end_point() : ""};
+}
+
 }  // namespace
 
 Commons::Commons(ServerOptions server_options, Backend& server_backend)
@@ -30,7 +34,8 @@ Connection::Connection(Commons& commons, Socket socket, int32_t process_id)
     : commons_(commons),
       key_{process_id, static_cast<uint32_t>(RandomId())},
       socket_(std::move(socket)),
-      handshake_(std::make_unique<Handshake>(commons.backend, commons.decoy_secret, RandomBytes(kSecretBytes))),
+      handshake_(std::make_unique<Handshake>(commons.backend, commons.decoy_secret, RandomBytes(kSecretBytes),
+                                             EncryptionFor(socket_, commons.options.tls.get()))),
       deadline_(Now() + commons.options.login_timeout) {}
 
 void Connection::OnReady(bool hung_up) {
@@ -57,7 +62,8 @@ void Connection::OnTick(Instant now) {
 
 bool Connection::Obey(const Order& order) {
   const std::lock_guard lock(mutex_);
-  if (order.secret.value_or(key_.secret) != key_.secret || !conversation_) return false;
+  if (order.secret.value_or(key_.secret) != key_.secret || order.user.value_or(user_) != user_ || !conversation_)
+    return false;
   if (order.terminate) {
     AbortLocked(Error(sqlstate::kShutdown, "terminating connection due to administrator command"));
     return true;
@@ -121,6 +127,11 @@ bool Connection::Greet() {
     while (Flush() && Receive() > 0) {
       std::optional<Handshake::Result> result = handshake_->Advance(in_, out_);
       if (!result) continue;
+      if (std::holds_alternative<Handshake::StartTls>(*result)) {
+        if (!Flush()) throw ClientGone();  // One byte always fits a new socket's buffer.
+        socket_.StartTls(*commons_.options.tls);
+        continue;
+      }
       if (const auto* key = std::get_if<CancelKey>(&*result)) {
         commons_.cancel(*key);
         return false;
@@ -139,12 +150,12 @@ void Connection::OpenSession(Login login) {
   }
   handshake_.reset();  // From here on, Close gives the slot back.
   login.process_id = key_.process_id;
-  auto conversation =
-      std::make_unique<Conversation>(commons_.backend.OpenSession(std::move(login)),
-                                     Channel{in_, out_, [this] { AwaitCopyData(); }, commons_.copy_slots}, key_);
+  auto conversation = std::make_unique<Conversation>(
+      commons_.backend.OpenSession(login), Channel{in_, out_, [this] { AwaitCopyData(); }, commons_.copy_slots}, key_);
   {
     const std::lock_guard lock(mutex_);
     conversation_ = std::move(conversation);
+    user_ = login.user;
     deadline_ = Instant::max();
     if (hung_up_) throw ClientGone();
   }

@@ -85,7 +85,7 @@ std::optional<Handshake::Result> Handshake::Advance(Inbox& in, Outbox& out) {
   while (!login_) {
     const auto packet = in.TakeUntyped(kMaxLoginMessageBytes);
     if (!packet) return std::nullopt;
-    if (const auto cancel = OnFirstPacket(*packet, out)) return *cancel;
+    if (auto result = OnFirstPacket(*packet, in, out)) return result;
   }
   while (const auto message = in.Take(kMaxLoginMessageBytes)) {
     if (message->type != 'p') throw Error(sqlstate::kProtocolViolation, "expected a SASL response");
@@ -98,34 +98,42 @@ std::optional<Handshake::Result> Handshake::Advance(Inbox& in, Outbox& out) {
   return std::nullopt;
 }
 
-std::optional<CancelKey> Handshake::OnFirstPacket(std::string_view packet, Outbox& out) {
+std::optional<Handshake::Result> Handshake::OnFirstPacket(std::string_view packet, const Inbox& in, Outbox& out) {
   sql::FieldReader reader(packet);
   const auto code = reader.Int<int32_t>();
   if (code == kCancelRequest) return CancelKey{reader.Int<int32_t>(), reader.Int<uint32_t>()};
   if ((code == kSslRequest || code == kGssRequest) && ++encryption_requests_ <= kMaxEncryptionRequests) {
-    out.DeclineEncryption();
-  } else {
-    login_ = ReadStartup(code, reader, out);
-    out.Authentication(AuthenticationStep::kSasl, std::string(kScramMechanism).append(2, '\0'));
+    const bool accept = code == kSslRequest && encryption_.offered && !encrypted_;
+    // It would pass for part of the encrypted stream.
+    if (accept && !in.empty()) throw Error(sqlstate::kProtocolViolation, "plain data followed the request for TLS");
+    out.AnswerEncryptionRequest(accept);
+    encrypted_ |= accept;
+    return accept ? std::optional<Result>(StartTls()) : std::nullopt;
   }
+  if (encryption_.required && !encrypted_) {
+    throw Error(sqlstate::kInvalidAuthorization, "connections from other hosts need TLS; set sslmode=require");
+  }
+  login_ = ReadStartup(code, reader, out);
+  const std::string bound = end_point().empty() ? "" : std::string(kBoundScramMechanism) + '\0';
+  out.Authentication(AuthenticationStep::kSasl, bound + std::string(kScramMechanism).append(2, '\0'));
   return std::nullopt;
 }
 
 void Handshake::OnSaslStart(std::string_view body, Outbox& out) {
   sql::FieldReader reader(body);
-  if (reader.Text() != kScramMechanism) throw Error(sqlstate::kProtocolViolation, "expected {}", kScramMechanism);
+  const std::string mechanism = reader.Text();
+  const bool bound = mechanism == kBoundScramMechanism && !end_point().empty();
+  if (mechanism != kScramMechanism && !bound) throw Error(sqlstate::kProtocolViolation, "expected {}", kScramMechanism);
   const std::string client_first = reader.Sized().value_or("");
   reader.ExpectEnd();
-  scram_.emplace(backend_.FindVerifier(login_->user).value_or(DecoyVerifier(decoy_secret_ + login_->user)),
-                 random_bytes_);
-  out.Authentication(AuthenticationStep::kSaslContinue, scram_->Challenge(client_first));
+  login_->verifier = backend_.FindVerifier(login_->user).value_or(DecoyVerifier(decoy_secret_ + login_->user));
+  scram_.emplace(login_->verifier, random_bytes_);
+  out.Authentication(AuthenticationStep::kSaslContinue, scram_->Challenge(client_first, end_point(), bound));
 }
 
 void Handshake::OnSaslProof(std::string_view body, Outbox& out) {
   const auto signature = scram_->Verify(body);
-  if (!signature) {
-    throw Error(sqlstate::kInvalidPassword, "password authentication failed for user \"{}\"", login_->user);
-  }
+  if (!signature) throw WrongPassword(login_->user);
   out.Authentication(AuthenticationStep::kSaslFinal, *signature);
   out.Authentication(AuthenticationStep::kOk);
 }

@@ -33,7 +33,7 @@ enum class AuthenticationStep : int32_t { kOk = 0, kSasl = 10, kSaslContinue = 1
 // The bytes that wait to go to a client. Methods are named after the protocol's messages.
 class Outbox {
  public:
-  void DeclineEncryption() { bytes_ += 'N'; }
+  void AnswerEncryptionRequest(bool accept) { bytes_ += accept ? 'S' : 'N'; }
   void NegotiateProtocolVersion(int32_t version, std::span<const std::string> unknown_options);
   void Authentication(AuthenticationStep step, std::string_view data = {});
   void BackendKeyData(CancelKey key);

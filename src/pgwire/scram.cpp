@@ -9,7 +9,6 @@
 
 #include "base/crypto.h"
 #include "base/error.h"
-#include "pgwire/server.h"
 
 namespace varve::pgwire {
 namespace {
@@ -29,6 +28,10 @@ bool DecodeDigest(std::string_view text, std::string& digest) {
   return absl::Base64Unescape(text, &digest) && digest.size() == SHA256_DIGEST_LENGTH;
 }
 
+std::vector<std::string_view> SplitVerifier(std::string_view text) {
+  return absl::StrSplit(text, absl::ByAnyChar("$:"));
+}
+
 }  // namespace
 
 std::string MakeScramVerifier(std::string_view password) {
@@ -40,32 +43,39 @@ std::string MakeScramVerifier(std::string_view password) {
   return FormatVerifier(salt, salted);
 }
 
+bool IsScramVerifier(std::string_view text) {
+  const std::vector<std::string_view> parts = SplitVerifier(text);
+  std::string key;
+  return parts.size() == 5 && parts[0] == kScramMechanism && DecodeDigest(parts[3], key) && DecodeDigest(parts[4], key);
+}
+
 std::string DecoyVerifier(std::string_view seed) {
   return FormatVerifier(HmacSha256(seed, "salt").substr(0, kSaltBytes), HmacSha256(seed, "password"));
 }
 
 ScramExchange::ScramExchange(std::string_view verifier, std::string_view random_bytes) : nonce_(Base64(random_bytes)) {
-  const std::vector<std::string_view> parts = absl::StrSplit(verifier, absl::ByAnyChar("$:"));
-  if (parts.size() != 5 || parts[0] != kScramMechanism || !DecodeDigest(parts[3], stored_key_) ||
-      !DecodeDigest(parts[4], server_key_)) {
+  const std::vector<std::string_view> parts = SplitVerifier(verifier);
+  if (!IsScramVerifier(verifier) || !DecodeDigest(parts[3], stored_key_) || !DecodeDigest(parts[4], server_key_)) {
     throw Error(sqlstate::kCorrupt, "the stored password is not a {} verifier", kScramMechanism);
   }
   iterations_ = parts[1];
   encoded_salt_ = parts[2];
 }
 
-// The client sends "n,,n=USER,r=NONCE". It starts with y instead if it could bind the channel but thinks that we
-// cannot.
-std::string ScramExchange::Challenge(std::string_view client_first) {
+// The client sends "n,,n=USER,r=NONCE". It starts with p=TYPE instead if it binds the channel, and with y if it could
+// but thinks that we cannot: if we offered to, someone in between has removed the offer.
+std::string ScramExchange::Challenge(std::string_view client_first, std::string_view end_point, bool bound) {
   const std::vector<std::string_view> parts = absl::StrSplit(client_first, ',');
-  if (parts.size() < 4 || (parts[0] != "n" && parts[0] != "y") || !parts[1].empty() || !parts[2].starts_with("n=") ||
-      !parts[3].starts_with("r=")) {
+  const bool agrees =
+      bound ? parts[0] == "p=tls-server-end-point" : parts[0] == "n" || (parts[0] == "y" && end_point.empty());
+  if (parts.size() < 4 || !agrees || !parts[1].empty() || !parts[2].starts_with("n=") || !parts[3].starts_with("r=")) {
     FailMalformed();
   }
-  binding_header_ = fmt::format("{},,", parts[0]);
+  const std::string header = fmt::format("{},,", parts[0]);
+  binding_ = header + std::string(bound ? end_point : "");
   nonce_.insert(0, parts[3].substr(2));
   std::string challenge = fmt::format("r={},s={},i={}", nonce_, encoded_salt_, iterations_);
-  transcript_ = fmt::format("{},{},", client_first.substr(binding_header_.size()), challenge);
+  transcript_ = fmt::format("{},{},", client_first.substr(header.size()), challenge);
   return challenge;
 }
 
@@ -73,7 +83,7 @@ std::string ScramExchange::Challenge(std::string_view client_first) {
 std::optional<std::string> ScramExchange::Verify(std::string_view client_final) const {
   const std::vector<std::string_view> parts = absl::StrSplit(client_final, ',');
   std::string client_key;
-  if (parts.size() < 3 || parts[0] != "c=" + Base64(binding_header_) || parts[1] != "r=" + nonce_ ||
+  if (parts.size() < 3 || parts[0] != "c=" + Base64(binding_) || parts[1] != "r=" + nonce_ ||
       !parts.back().starts_with("p=") || !DecodeDigest(parts.back().substr(2), client_key)) {
     FailMalformed();
   }

@@ -2,20 +2,18 @@
 
 #include <cstddef>
 #include <memory>
-#include <string>
-#include <string_view>
 
 #include "base/time.h"
 #include "net/address.h"
 #include "pgwire/backend.h"
+#include "pgwire/tls.h"
 
 namespace varve::pgwire {
 
-// In the form that PostgreSQL stores: SCRAM-SHA-256$iterations:salt$stored key:server key.
-std::string MakeScramVerifier(std::string_view password);
-
 struct ServerOptions {
   net::Address listen;
+  // Offered to every client. One that is not on loopback is refused without it.
+  std::shared_ptr<const TlsIdentity> tls;
   size_t max_connections = 10'000;
   // Each has a thread. Further statements wait their turn, and only a quarter of these may be COPY.
   size_t max_running_statements = 512;

@@ -2,6 +2,8 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -26,6 +28,12 @@ size_t Transferred(ssize_t count) {
   if (count > 0) return count;
   if (count < 0 && errno == EAGAIN) return 0;
   throw ClientGone();
+}
+
+bool WouldBlock(SSL* session) {
+  const int reason = SSL_get_error(session, 0);
+  ERR_clear_error();
+  return reason == SSL_ERROR_WANT_READ || reason == SSL_ERROR_WANT_WRITE;
 }
 
 // Notes the port that was bound in `address`.
@@ -55,10 +63,30 @@ Socket::Socket(Descriptor descriptor) : descriptor_(std::move(descriptor)) {
   SetOption(descriptor_, IPPROTO_TCP, TCP_KEEPCNT, kKeepAliveProbes);
 }
 
-size_t Socket::Read(std::span<char> buffer) { return Transferred(recv(descriptor(), buffer.data(), buffer.size(), 0)); }
+bool Socket::IsFromLoopback() const {
+  boost::asio::ip::tcp::endpoint peer;
+  socklen_t size = peer.capacity();
+  return getpeername(descriptor(), peer.data(), &size) == 0 && peer.address().is_loopback();
+}
+
+size_t Socket::Read(std::span<char> buffer) {
+  if (!tls_) return Transferred(recv(descriptor(), buffer.data(), buffer.size(), 0));
+  ERR_clear_error();  // Threads take turns, and others use OpenSSL too.
+  size_t total = 0;
+  for (size_t count = 0; total < buffer.size(); total += count) {
+    if (SSL_read_ex(tls_.get(), buffer.data() + total, buffer.size() - total, &count) == 1) continue;
+    if (!WouldBlock(tls_.get()) && total == 0) throw ClientGone();
+    break;
+  }
+  return total;
+}
 
 size_t Socket::Write(std::string_view bytes) {
-  return Transferred(send(descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
+  if (!tls_) return Transferred(send(descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
+  ERR_clear_error();
+  size_t count = 0;
+  if (SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &count) == 1) return count;
+  return WouldBlock(tls_.get()) ? 0 : throw ClientGone();
 }
 
 Listener::Listener(net::Address address) : address_(std::move(address)), descriptor_(Listen(address_)) {}

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "net/address.h"
+#include "pgwire/tls.h"
 
 namespace varve::pgwire {
 
@@ -32,12 +33,17 @@ class Socket {
  public:
   explicit Socket(Descriptor descriptor);
 
+  bool IsFromLoopback() const;
+  // From here on, the calls also carry out the TLS handshake. SIGPIPE must be ignored.
+  void StartTls(const TlsIdentity& identity) { tls_ = identity.Accept(descriptor()); }
+  // Short of filling `buffer`, it gives all that has arrived.
   size_t Read(std::span<char> buffer);
   size_t Write(std::string_view bytes);
   int descriptor() const { return descriptor_.number(); }
 
  private:
   Descriptor descriptor_;
+  TlsSession tls_;
 };
 
 class Listener {

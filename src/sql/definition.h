@@ -85,10 +85,24 @@ struct DropSchema {
   bool cascade = false;
 };
 
+struct ChangeUser {
+  bool optional = false;  // IF EXISTS, or IF NOT EXISTS.
+  catalog::pb::UserChange change;
+  std::optional<std::string> password;
+};
+
+struct ChangeGrants {
+  bool revoke = false;
+  catalog::pb::Level level = catalog::pb::NONE;
+  catalog::pb::Grant::Scope scope = catalog::pb::Grant::TABLE;
+  std::vector<catalog::TableName> objects;  // Of a schema or warehouse, only `name` is set.
+  std::vector<std::string> users;
+};
+
 struct Definition {
   std::string tag;
   std::variant<AlterColumns, Rename, RestoreTable, CloneTable, UndropTable, CreateView, DropView, CreateSchema,
-               DropSchema>
+               DropSchema, ChangeUser, ChangeGrants>
       action;
 
   // The query whose parameters are the statement's, if there is one.

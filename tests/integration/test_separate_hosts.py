@@ -57,11 +57,11 @@ class Hosts:
         self.start("store", "store", listen=f"{self.host(1)}:9000")
         wait_until(lambda: "serving" in self.log("store"), "the store")
 
-    def start_core(self, workers=0):
+    def start_core(self, workers=0, **flags):
         """In the reverse order of need."""
         password_file = self.private_file("password", self.password)
         addresses = {"listen": f"{self.host(20)}:7400", "sql_listen": f"{self.host(20)}:15432"}
-        self.start("coordinator", "coordinator", name="c", admin_password_file=password_file, **addresses)
+        self.start("coordinator", "coordinator", name="c", admin_password_file=password_file, **addresses, **flags)
         for i in range(3):
             self.start("meta", f"meta-{i}", index=i, initial_workers=max(workers, 1))
         self.start_store()
@@ -70,8 +70,9 @@ class Hosts:
         path = self.folder / folder / "node.log"
         return path.read_text() if path.exists() else ""
 
-    def sql(self, query):
-        with psycopg.connect(f"postgresql://varve:{self.password}@{self.host(20)}:15432/varve", autocommit=True) as db:
+    def sql(self, query, **options):
+        dsn = f"postgresql://varve:{self.password}@{self.host(20)}:15432/varve"
+        with psycopg.connect(dsn, autocommit=True, **options) as db:
             cursor = db.execute(query)
             return cursor.fetchall() if cursor.description else []
 
@@ -125,7 +126,33 @@ def test_nodes_with_the_secret_form_a_cluster_and_others_stay_out(hosts):
     hosts.sql("INSERT INTO t SELECT * FROM range(100000)")
     assert hosts.sql("SELECT count(DISTINCT x) FROM t WHERE x % 2 = 0") == [(50_000,)]
     assert asks_to_encrypt(hosts.host(32), 7400) == bool(PRIVATE_NETWORK)
+    if PRIVATE_NETWORK:
+        assert hosts.sql("SELECT 1", channel_binding="require") == [(1,)]
+        with pytest.raises(psycopg.OperationalError, match="need TLS"):
+            hosts.sql("SELECT 1", sslmode="disable")
     assert [hosts.stop(name) for name in ("w1", "coordinator", "meta-0", "store")] == [0] * 4
+
+
+def test_clients_can_verify_the_operators_certificate(hosts):
+    def make_certificate(name):
+        certificate, key = hosts.folder / f"{name}.crt", hosts.folder / f"{name}.key"
+        subject = ["-subj", "/CN=test", "-addext", f"subjectAltName=IP:{hosts.host(20)}"]
+        command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-out", certificate, "-keyout", key]
+        subprocess.run(command + subject, check=True, capture_output=True)
+        return certificate, key
+
+    (certificate, key), (other, other_key) = make_certificate("ours"), make_certificate("other")
+    flags = {"name": "c", "admin_password_file": hosts.private_file("password", "p"), "tls_cert_file": certificate}
+    assert "TLS key" in hosts.refusal("coordinator", "c", tls_key_file=other_key, **flags)
+    hosts.start_core(tls_cert_file=certificate, tls_key_file=key)
+    hosts.await_workers([])
+
+    verified = {"sslmode": "verify-full", "sslrootcert": certificate}
+    text = secrets.token_hex(2_000_000)  # Many records each way, and more than the sockets' buffers.
+    assert hosts.sql(f"SELECT '{text}' FROM range(5)", channel_binding="require", **verified) == [(text,)] * 5
+    assert hosts.sql("SELECT 1", channel_binding="disable", **verified) == [(1,)]
+    with pytest.raises(psycopg.OperationalError, match="certificate verify failed"):
+        hosts.sql("SELECT 1", sslmode="verify-full", sslrootcert=other)
 
 
 def test_supervisors_share_a_warehouse_and_cover_for_each_other(hosts):

@@ -8,6 +8,7 @@
 
 #include "base/cancel.h"
 #include "pgwire/backend.h"
+#include "pgwire/scram.h"
 #include "pgwire/server.h"
 #include "sql/pg_bytes.h"
 #include "sql/text_rows.h"

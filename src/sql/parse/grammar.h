@@ -15,6 +15,10 @@ using StatementBody = decltype(Statement::body);
 std::optional<StatementBody> ParseSessionStatement(TokenReader& reader);
 std::optional<StatementBody> ParseObjectStatement(TokenReader& reader);
 std::optional<Definition> ParseDefinition(TokenReader& reader);
+std::optional<Definition> ParseAccessStatement(TokenReader& reader);
+
+// The text that may be shown and kept.
+std::string WithoutPassword(std::string_view text, const StatementBody& body);
 
 // By DuckDB's parser: a query, an INSERT, or a CREATE TABLE without options.
 StatementBody ParseByKernel(std::string_view text);

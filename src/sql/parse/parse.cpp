@@ -44,8 +44,8 @@ Explain ParseExplain(TokenReader& reader) {
 
 // Statements of PostgreSQL and of other warehouses that DuckDB's parser would call bad syntax.
 void RefuseKnownStatements(TokenReader reader) {
-  if (reader.AtAnyOf({"cluster", "do", "grant", "listen", "lock", "notify", "refresh", "reindex", "release", "revoke",
-                      "savepoint", "undrop", "unlisten"})) {
+  if (reader.AtAnyOf({"cluster", "do", "listen", "lock", "notify", "refresh", "reindex", "release", "savepoint",
+                      "undrop", "unlisten"})) {
     Unsupported(duckdb::StringUtil::Upper(reader.Name()));
   }
   if (reader.AtAnyOf({"alter", "create", "discard", "drop"})) {
@@ -96,6 +96,7 @@ StatementBody ParseBody(TokenReader reader) {
   CheckTreeSize(reader);
   std::optional<StatementBody> body = ParseSessionStatement(reader);
   if (!body) body = ParseDefinition(reader);
+  if (!body) body = ParseAccessStatement(reader);
   if (!body) body = ParseObjectStatement(reader);
   if (!body && reader.Accept({"explain"})) body = ParseExplain(reader);
   if (body) {
@@ -114,7 +115,8 @@ std::vector<Statement> ParseAll(std::string_view text) {
     const bool closed = count < rest.size();
     if (count > 0) {
       const std::string_view own(rest.front().text.begin(), closed ? rest[count].text.begin() : text.end());
-      statements.push_back({std::string(own), ParseBody(TokenReader(rest.first(count), own))});
+      StatementBody body = ParseBody(TokenReader(rest.first(count), own));
+      statements.push_back({WithoutPassword(own, body), std::move(body)});
     }
     rest = rest.subspan(closed ? count + 1 : count);
   }

@@ -17,7 +17,7 @@ std::string Answer(std::string_view bytes, bool raw = false) {
   Outbox out;
   in.Receive(bytes);
   try {
-    EXPECT_FALSE(Handshake(backend, "decoy", "random").Advance(in, out));
+    EXPECT_FALSE(Handshake(backend, "decoy", "random", {}).Advance(in, out));
     return raw ? std::string(out.unsent()) : Transcribe(out);
   } catch (const Error& error) {
     return error.code();

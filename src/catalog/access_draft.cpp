@@ -1,0 +1,62 @@
+#include "catalog/access_draft.h"
+
+namespace varve::catalog {
+namespace {
+
+pb::Grant OnSchemaOrDefault(const std::string& schema) { return OnSchema(schema.empty() ? kDefaultSchema : schema); }
+
+}  // namespace
+
+AccessDraft::AccessDraft(std::shared_ptr<const Users> users, const pb::Write& write)
+    : before_(std::move(users)), writer_(write.user_name()), rights_(before_, {writer_, write.user_id()}) {}
+
+void AccessDraft::Authorize(const pb::Operation& operation) const {
+  if (rights_.is_admin()) return;
+  if (const pb::UserChange& change = operation.change_user(); operation.has_change_user()) {
+    const bool own_password = change.verb() == pb::UserChange::ALTER && change.name() == writer_ && !change.has_admin();
+    if (!own_password) rights_.RequireAdmin("create, change or drop users");
+  }
+  if (operation.has_create_warehouse()) rights_.RequireAdmin("create warehouses");
+  if (operation.has_alter_warehouse()) rights_.Require(pb::WRITE, OnWarehouse(operation.alter_warehouse().name()));
+  if (operation.has_drop_warehouse()) rights_.Require(pb::ADMIN, OnWarehouse(operation.drop_warehouse().name()));
+  if (operation.create_table().kind() == pb::SCHEMA) rights_.RequireAdmin("create schemas");
+  if (operation.has_create_table() || operation.has_clone()) {
+    rights_.Require(pb::WRITE, OnSchemaOrDefault(operation.table().schema()));
+  }
+}
+
+void AccessDraft::Authorize(const pb::Operation& operation, const TableDefinition& table) const {
+  if (rights_.is_admin()) return;
+  const bool changes_only_rows =
+      operation.has_append() || operation.has_rewrite() || operation.has_truncate() || operation.has_restore();
+  rights_.Require(changes_only_rows ? pb::WRITE : pb::ADMIN, table);
+  if (!operation.has_rename()) return;
+  const pb::Grant target = OnSchemaOrDefault(operation.rename().schema());
+  if (target.name() != OnSchema(table.name.schema).name()) rights_.Require(pb::WRITE, target);
+}
+
+void AccessDraft::Grant(const pb::GrantChange& change, const pb::Grant& object) {
+  users().SetLevel(change.user(), object, LevelAfter(LevelOf(current().Require(change.user()), object), change));
+}
+
+void AccessDraft::Grant(const pb::GrantChange& change, TableChange& table) {
+  if (table.base) return Grant(change, OnTable(table.definition.id));
+  pb::Level& level = table.grants[current().Require(change.user()).name()];
+  level = LevelAfter(level, change);
+}
+
+void AccessDraft::OnCreated(TableChange& table) {
+  if (table.undrops != 0) {
+    for (const pb::User* user : current().All()) {
+      if (const pb::Level level = LevelOf(*user, OnTable(table.undrops))) table.grants[user->name()] = level;
+    }
+  }
+  if (!rights_.is_admin()) table.grants[writer_] = pb::ADMIN;
+}
+
+void AccessDraft::OnDropped(const pb::Grant& object) {
+  users().RevokeIf(
+      [&](const pb::Grant& grant) { return grant.scope() == object.scope() && grant.name() == object.name(); });
+}
+
+}  // namespace varve::catalog

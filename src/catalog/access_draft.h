@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "catalog/rights.h"
+#include "catalog/table_change.h"
+
+namespace varve::catalog {
+
+// The part of a draft that is about users: whether the writer may do an operation, and the users as it leaves them.
+class AccessDraft {
+ public:
+  AccessDraft(std::shared_ptr<const Users> users, const pb::Write& write);
+
+  // As they were before the write.
+  const Rights& rights() const { return rights_; }
+
+  // For all that does not depend on an existing table.
+  void Authorize(const pb::Operation& operation) const;
+  void Authorize(const pb::Operation& operation, const TableDefinition& table) const;
+
+  void ChangeUser(const pb::UserChange& change) { users().Apply(change); }
+  void Grant(const pb::GrantChange& change, const pb::Grant& object);
+  void Grant(const pb::GrantChange& change, TableChange& table);
+  // The creator administers it, and a table that is brought back has its old grants.
+  void OnCreated(TableChange& table);
+  void OnDropped(const pb::Grant& object);
+
+  // Empty if they are unchanged.
+  std::optional<Users> Finish() && { return std::move(changed_); }
+
+ private:
+  const Users& current() const { return changed_ ? *changed_ : *before_; }
+  Users& users() { return changed_ ? *changed_ : changed_.emplace(*before_); }
+
+  const std::shared_ptr<const Users> before_;
+  const std::string writer_;
+  const Rights rights_;
+  std::optional<Users> changed_;
+};
+
+}  // namespace varve::catalog

@@ -1,0 +1,126 @@
+#include "catalog/rights.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/text.h"
+#include "catalog/definition.h"
+
+namespace varve::catalog {
+namespace {
+
+class RestrictedSnapshot final : public Snapshot {
+ public:
+  RestrictedSnapshot(std::shared_ptr<Snapshot> base, Rights rights, std::string user)
+      : base_(std::move(base)), rights_(std::move(rights)), user_(std::move(user)) {}
+
+  Version version() const override { return base_->version(); }
+  Version VersionAt(Timestamp time) override { return base_->VersionAt(time); }
+  std::optional<KnownRequest> FindRequest(const std::string& id) override { return base_->FindRequest(id); }
+  std::shared_ptr<const Users> users() override { return base_->users(); }
+  std::optional<TableName> LastName(TableId id) override { return base_->LastName(id); }
+
+  std::shared_ptr<const Table> FindTable(const TableName& name, Version at) override {
+    return Checked(base_->FindTable(name, at));
+  }
+  std::shared_ptr<const Table> FindTableById(TableId id, Version at) override {
+    return Checked(base_->FindTableById(id, at));
+  }
+  std::shared_ptr<const Table> FindDropped(const TableName& name) override { return Checked(base_->FindDropped(name)); }
+
+  std::vector<VersionChange> Changes(const TableName& name, Version after, Version through) override {
+    std::vector<VersionChange> changes = base_->Changes(name, after, through);
+    for (const VersionChange& change : changes) {
+      Checked(change.before);
+      Checked(change.after);
+    }
+    return changes;
+  }
+
+  std::vector<TableDefinition> ListObjects(Version at) override {
+    std::vector<TableDefinition> objects = base_->ListObjects(at);
+    std::erase_if(objects, [&](const auto& object) { return object.kind != pb::SCHEMA && !MayRead(object.id); });
+    return objects;
+  }
+
+  std::vector<pb::Warehouse> Warehouses() override {
+    std::vector<pb::Warehouse> warehouses = base_->Warehouses();
+    std::erase_if(warehouses, [&](const auto& other) { return rights_.On(OnWarehouse(other.name())) == pb::NONE; });
+    return warehouses;
+  }
+
+  std::vector<HistoryEntry> History() override {
+    std::vector<HistoryEntry> entries = base_->History();
+    std::map<TableId, bool> readable;
+    std::erase_if(entries, [&](const HistoryEntry& entry) {
+      if (entry.table_id == 0) return entry.user_name != user_;
+      const auto [known, is_new] = readable.try_emplace(entry.table_id);
+      if (is_new) known->second = MayRead(entry.table_id);
+      return !known->second;
+    });
+    return entries;
+  }
+
+ private:
+  // A table that was moved out of a schema takes its past along.
+  std::string SchemaOf(TableId id) {
+    const auto name = base_->LastName(id);
+    return name ? name->schema : "";
+  }
+
+  bool MayRead(TableId id) { return rights_.OnTableIn(SchemaOf(id), id) != pb::NONE; }
+
+  std::shared_ptr<const Table> Checked(std::shared_ptr<const Table> table) {
+    if (table && table->definition().kind != pb::SCHEMA) {
+      rights_.Require(pb::READ, table->definition(), SchemaOf(table->definition().id));
+    }
+    return table;
+  }
+
+  const std::shared_ptr<Snapshot> base_;
+  const Rights rights_;
+  const std::string user_;
+};
+
+}  // namespace
+
+Rights::Rights(std::shared_ptr<const Users> users, const Principal& principal) : users_(std::move(users)) {
+  if (principal.id == 0) return;
+  user_ = users_->Find(principal.name);
+  if (!user_ || user_->id() != principal.id) {
+    throw Error(sqlstate::kInvalidAuthorization, "user \"{}\" has been dropped", principal.name);
+  }
+}
+
+pb::Level Rights::On(const pb::Grant& object) const {
+  return is_admin() ? pb::ADMIN : std::max(LevelOf(*user_, object), LevelOf(users_->Require(kEveryone), object));
+}
+
+pb::Level Rights::OnTableIn(const std::string& schema, TableId table) const {
+  return is_admin() || table == 0 ? pb::ADMIN : std::max(On(OnTable(table)), On(OnSchema(schema)));
+}
+
+void Rights::Require(pb::Level level, const pb::Grant& object) const {
+  if (On(object) < level) Refuse(level, Lowercase(pb::Grant::Scope_Name(object.scope())), object.name());
+}
+
+void Rights::Require(pb::Level level, const TableDefinition& table, const std::string& schema) const {
+  if (OnTableIn(schema, table.id) < level) Refuse(level, KindName(table.kind), DisplayName(table.name));
+}
+
+void Rights::RequireAdmin(std::string_view action) const {
+  if (!is_admin()) throw Error(sqlstate::kNotAllowed, "permission denied: only an administrator may {}", action);
+}
+
+void Rights::Refuse(pb::Level level, std::string_view kind, std::string_view name) const {
+  throw Error(sqlstate::kNotAllowed, "permission denied: user \"{}\" needs {} on {} \"{}\"", user_->name(),
+              pb::Level_Name(level), kind, name);
+}
+
+std::shared_ptr<Snapshot> SeenBy(const Principal& principal, std::shared_ptr<Snapshot> snapshot) {
+  Rights rights(snapshot->users(), principal);
+  if (rights.is_admin()) return snapshot;
+  return std::make_shared<RestrictedSnapshot>(std::move(snapshot), std::move(rights), principal.name);
+}
+
+}  // namespace varve::catalog

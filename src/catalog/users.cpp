@@ -1,0 +1,148 @@
+#include "catalog/users.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "base/text.h"
+#include "catalog/limits.h"
+
+namespace varve::catalog {
+namespace {
+
+pb::Grant OnName(pb::Grant::Scope scope, const std::string& name) {
+  pb::Grant object;
+  object.set_scope(scope);
+  object.set_name(Lowercase(name));
+  return object;
+}
+
+auto ObjectOf(const pb::Grant& grant) {
+  return std::tuple(grant.scope(), grant.table_id(), std::string_view(grant.name()));
+}
+
+int PlaceOf(const pb::User& user, const pb::Grant& object) {
+  return std::ranges::lower_bound(user.grants(), ObjectOf(object), {}, ObjectOf) - user.grants().begin();
+}
+
+void CheckName(const std::string& name) {
+  if (name == kAdminUser || name == kEveryone) {
+    throw Error(sqlstate::kNotAllowed, "\"{}\" is built in, and cannot be created, changed or dropped", name);
+  }
+  if (name.size() > kMaxNameBytes) {
+    throw Error(sqlstate::kLimitExceeded, "a user's name may have at most {} bytes", kMaxNameBytes);
+  }
+}
+
+}  // namespace
+
+pb::Grant OnTable(TableId table) {
+  pb::Grant object;
+  object.set_table_id(table);
+  return object;
+}
+
+pb::Grant OnSchema(const std::string& schema) { return OnName(pb::Grant::SCHEMA, schema); }
+pb::Grant OnWarehouse(const std::string& warehouse) { return OnName(pb::Grant::WAREHOUSE, warehouse); }
+
+pb::Level LevelOf(const pb::User& user, const pb::Grant& object) {
+  const int place = PlaceOf(user, object);
+  const bool found = place < user.grants_size() && ObjectOf(user.grants(place)) == ObjectOf(object);
+  return found ? user.grants(place).level() : pb::NONE;
+}
+
+pb::Level LevelAfter(pb::Level before, const pb::GrantChange& change) {
+  const pb::Level named = change.grant().level();
+  return change.revoke() ? std::min(before, static_cast<pb::Level>(named - 1)) : std::max(before, named);
+}
+
+Users::Users() {
+  shards_.fill(std::make_shared<Shard>());
+  pb::User everyone;
+  everyone.set_name(kEveryone);
+  Put(kEveryone, std::make_shared<pb::User>(everyone));
+  SetLevel(kEveryone, OnWarehouse(kDefaultWarehouse), pb::READ);
+}
+
+Users::Users(const pb::SavedUsers& saved) : Users() {
+  last_id_ = saved.last_id();
+  for (const pb::User& user : saved.users()) Put(user.name(), std::make_shared<pb::User>(user));
+}
+
+void Users::Save(pb::SavedUsers& saved) const {
+  saved.set_last_id(last_id_);
+  for (const pb::User* user : All()) *saved.add_users() = *user;
+}
+
+std::vector<const pb::User*> Users::All() const {
+  std::vector<const pb::User*> users;
+  for (const auto& shard : shards_) {
+    for (const auto& [name, user] : *shard) users.push_back(user.get());
+  }
+  std::ranges::sort(users, {}, &pb::User::name);
+  return users;
+}
+
+const pb::User* Users::Find(const std::string& name) const {
+  const Shard& shard = *shards_[HashBytes(name) % shards_.size()];
+  const auto found = shard.find(name);
+  return found == shard.end() ? nullptr : found->second.get();
+}
+
+const pb::User& Users::Require(const std::string& name) const {
+  if (const pb::User* user = Find(name)) return *user;
+  CheckName(name);
+  throw Error(sqlstate::kUndefinedObject, "user \"{}\" does not exist", name);
+}
+
+void Users::Apply(const pb::UserChange& change) {
+  const std::string& name = change.name();
+  CheckName(name);
+  pb::User user;
+  if (change.verb() != pb::UserChange::CREATE) {
+    user = Require(name);
+  } else if (Find(name)) {
+    throw Error(sqlstate::kDuplicateObject, "user \"{}\" already exists", name);
+  } else if (count_ > kMaxUsers) {
+    throw Error(sqlstate::kLimitExceeded, "there may be at most {} users", kMaxUsers);
+  } else {
+    user.set_name(name);
+    user.set_id(++last_id_);
+  }
+  if (change.has_verifier()) user.set_verifier(change.verifier());
+  if (change.has_admin()) user.set_admin(change.admin());
+  Put(name, change.verb() == pb::UserChange::DROP ? nullptr : std::make_shared<pb::User>(std::move(user)));
+}
+
+void Users::SetLevel(const std::string& name, pb::Grant object, pb::Level level) {
+  const auto user = std::make_shared<pb::User>(Require(name));
+  auto& grants = *user->mutable_grants();
+  const int place = PlaceOf(*user, object);
+  if (LevelOf(*user, object) != pb::NONE) grants.DeleteSubrange(place, 1);
+  if (level != pb::NONE) {
+    object.set_level(level);
+    grants.Add(std::move(object));
+    std::rotate(grants.pointer_begin() + place, grants.pointer_end() - 1, grants.pointer_end());
+  }
+  Put(name, user);
+}
+
+void Users::RevokeIf(const std::function<bool(const pb::Grant&)>& gone) {
+  for (const pb::User* user : All()) {
+    if (std::ranges::none_of(user->grants(), gone)) continue;
+    const auto changed = std::make_shared<pb::User>(*user);
+    auto& grants = *changed->mutable_grants();
+    grants.erase(std::remove_if(grants.begin(), grants.end(), gone), grants.end());
+    Put(changed->name(), changed);
+  }
+}
+
+void Users::Put(const std::string& name, std::shared_ptr<const pb::User> user) {
+  auto& shard = shards_[HashBytes(name) % shards_.size()];
+  const auto changed = std::make_shared<Shard>(*shard);
+  count_ -= changed->erase(name);
+  if (user) count_ += changed->emplace(name, std::move(user)).second ? 1 : 0;
+  shard = changed;
+}
+
+}  // namespace varve::catalog

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "catalog/access.pb.h"
+#include "catalog/ids.h"
+
+namespace varve::catalog {
+
+// Is not in the catalog, so it can log in to an empty one: each coordinator is given its password.
+inline constexpr const char* kAdminUser = "varve";
+// Holds the grants that every user has.
+inline constexpr const char* kEveryone = "public";
+
+// Who asks. ID 0 is the built-in administrator, or the system itself.
+struct Principal {
+  std::string name;
+  uint64_t id = 0;
+};
+
+// Without a level.
+pb::Grant OnTable(TableId table);
+pb::Grant OnSchema(const std::string& schema);
+pb::Grant OnWarehouse(const std::string& warehouse);
+
+pb::Level LevelOf(const pb::User& user, const pb::Grant& object);
+pb::Level LevelAfter(pb::Level before, const pb::GrantChange& change);
+
+// All users with their grants. A copy shares the records.
+class Users {
+ public:
+  // Everyone may run queries on the default warehouse.
+  Users();
+  explicit Users(const pb::SavedUsers& saved);
+  void Save(pb::SavedUsers& saved) const;
+
+  // By name, with kEveryone.
+  std::vector<const pb::User*> All() const;
+  const pb::User* Find(const std::string& name) const;
+  // Throws 42704.
+  const pb::User& Require(const std::string& name) const;
+
+  void Apply(const pb::UserChange& change);
+  void SetLevel(const std::string& user, pb::Grant object, pb::Level level);
+  void RevokeIf(const std::function<bool(const pb::Grant&)>& gone);
+
+ private:
+  using Shard = std::map<std::string, std::shared_ptr<const pb::User>>;
+
+  // Null removes the user.
+  void Put(const std::string& name, std::shared_ptr<const pb::User> user);
+
+  // Recent slots each keep their own copy, so a change must copy few of thousands of users.
+  std::array<std::shared_ptr<const Shard>, 128> shards_;
+  size_t count_ = 0;
+  uint64_t last_id_ = 0;
+};
+
+}  // namespace varve::catalog

@@ -1,0 +1,218 @@
+"""Users and grants, as clients meet them."""
+
+import itertools
+import time
+
+import psycopg
+import pytest
+
+from tests.support.sessions import commit, rows, sqlstate
+
+CLUSTER_OPTIONS = {"coordinators": 2}
+DENIED = "42501"
+numbers = itertools.count()
+
+
+class Shop:
+    """A schema with a table, and a user without grants, who connects to the other coordinator."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.name = f"u{next(numbers)}"
+        self.schema = f"s_{self.name}"
+        self.admin = cluster.connect(options=f"-c search_path={self.schema}")
+        self.admin.execute(f"CREATE SCHEMA {self.schema}; CREATE USER {self.name} PASSWORD 'pässword'")
+        self.loaded = commit(self.admin, "CREATE TABLE t AS SELECT 1 AS x")
+        self.user = self.login()
+
+    def login(self, password="pässword"):
+        return self.cluster.connect(1, user=self.name, password=password, options=f"-c search_path={self.schema}")
+
+    def grant(self, what):
+        self.admin.execute(f"GRANT {what} TO {self.name}")
+
+    def revoke(self, what):
+        self.admin.execute(f"REVOKE {what} FROM {self.name}")
+
+
+@pytest.fixture
+def shop(cluster):
+    shop = Shop(cluster)
+    with shop.admin, shop.user:
+        yield shop
+
+
+def reads(shop):
+    return [
+        "SELECT sum(x) FROM t",
+        "SELECT count(*) FROM t",
+        "SELECT (SELECT x FROM t LIMIT 1)",
+        "EXPLAIN SELECT * FROM t",
+        "DESCRIBE t",
+        f"SELECT * FROM t AT (VERSION => {shop.loaded})",
+        f"SELECT * FROM table_changes('t', {shop.loaded - 1}, {shop.loaded})",
+        f"BEGIN; SET LOCAL as_of = {shop.loaded}; SELECT * FROM t; COMMIT",
+    ]
+
+
+WRITES = ["INSERT INTO t VALUES (2)", "UPDATE t SET x = 3 WHERE x = 2", "DELETE FROM t WHERE false", "OPTIMIZE t"]
+CHANGES = [
+    "ALTER TABLE t ADD y INT",
+    "ALTER TABLE t SET (retention = '1d')",
+    "GRANT READ ON t TO PUBLIC",
+    "DROP TABLE t",
+]
+
+
+def check(connection, allowed, denied):
+    for statement in denied:
+        assert sqlstate(connection, statement) == DENIED, statement
+        connection.rollback()
+    for statement in allowed:
+        connection.execute(statement)
+
+
+def test_each_level_allows_its_statements_and_no_more(shop):
+    for statement in reads(shop) * 2:
+        shop.admin.execute(statement)  # Leaves results that could be reused.
+    check(shop.user, [], reads(shop) + WRITES + CHANGES)
+    shop.grant("READ ON t")
+    writes = [*WRITES, "TRUNCATE t", f"RESTORE TABLE t TO VERSION {shop.loaded}"]
+    check(shop.user, reads(shop) * 2, writes + CHANGES)
+    shop.revoke("ALL ON t")
+    check(shop.user, [], reads(shop))
+    shop.grant("ADMIN ON TABLE t")
+    shop.revoke("ADMIN ON t")
+    check(shop.user, writes, [*CHANGES, "CREATE TABLE mine (x INT)", "CREATE TABLE mine CLONE t"])
+    shop.grant("ALL ON t")
+    check(shop.user, CHANGES, ["CREATE SCHEMA other", "CREATE WAREHOUSE w", "CREATE USER v PASSWORD 'p'"])
+
+
+def test_copy_and_prepared_statements_are_checked_each_time(shop):
+    shop.grant("READ ON t")
+    for _ in range(3):
+        assert shop.user.execute("SELECT x FROM t WHERE x = %s", [1], prepare=True).fetchall() == [(1,)]
+    with pytest.raises(psycopg.errors.InsufficientPrivilege), shop.user.cursor().copy("COPY t FROM STDIN") as copy:
+        copy.write_row([5])
+    shop.revoke("READ ON t")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        shop.user.execute("SELECT x FROM t WHERE x = %s", [1], prepare=True)
+    with pytest.raises(psycopg.errors.InsufficientPrivilege), shop.user.cursor().copy("COPY t TO STDOUT") as copy:
+        list(copy)
+
+
+def test_a_grant_follows_its_table_and_not_its_name(shop):
+    shop.grant("READ ON t")
+    shop.admin.execute("ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT 2 AS x")
+    assert rows(shop.user, "old") == rows(shop.user, f"t AT (VERSION => {shop.loaded})") == [(1,)]
+    check(shop.user, [], ["SELECT * FROM t"])
+    shop.revoke("READ ON old")
+    shop.grant("WRITE ON t")
+    check(shop.user, [], [f"FROM t AT (VERSION => {shop.loaded})", f"RESTORE TABLE t TO VERSION {shop.loaded}"])
+    shop.admin.execute("DROP TABLE t")
+    shop.admin.execute("UNDROP TABLE t")
+    assert rows(shop.user, "t") == [(2,)]
+
+
+def test_a_table_that_leaves_a_schema_takes_its_past_along(shop):
+    shop.grant(f"WRITE ON SCHEMA {shop.schema}")
+    past = f"t AT (VERSION => {shop.loaded})"
+    assert rows(shop.user, past) == [(1,)]
+    shop.admin.execute(f"CREATE SCHEMA {shop.name}_secret; ALTER TABLE t SET SCHEMA {shop.name}_secret")
+    denied = [f"FROM {past}", f"CREATE TABLE c CLONE {past}", f"CREATE TABLE c CLONE {shop.name}_secret.t"]
+    check(shop.user, [], denied)
+    shop.admin.execute(f"DROP TABLE {shop.name}_secret.t")
+    check(shop.user, [], [*denied[:2], f"UNDROP TABLE {shop.name}_secret.t"])
+
+
+def test_a_creator_administers_a_table_and_a_view_needs_its_tables(shop):
+    shop.grant("WRITE ON SCHEMA public")
+    mine = f"public.{shop.name}"
+    check(shop.user, [], [f"CREATE TABLE {mine} AS FROM t", f"CREATE VIEW {mine} AS FROM t"])
+    shop.user.execute(f"BEGIN; CREATE TABLE {mine} AS SELECT 7 AS x; GRANT READ ON {mine} TO PUBLIC; COMMIT")
+    shop.revoke("ALL ON SCHEMA public")
+    grants = rows(shop.user, f"(SELECT user_name, level FROM sys.grants WHERE object_name = '{shop.name}')")
+    assert grants == [("public", "read"), (shop.name, "admin")]
+    check(shop.user, [f"DROP TABLE {mine}"], [f"ALTER TABLE {mine} SET SCHEMA {shop.schema}"])
+
+    shop.admin.execute("CREATE VIEW v AS FROM t")
+    shop.grant("READ ON v")
+    check(shop.user, [], ["FROM v"])
+    shop.grant("READ ON t")
+    assert rows(shop.user, "v") == [(1,)]
+
+
+def test_system_tables_show_only_what_the_user_may_read(shop):
+    shop.admin.execute("CREATE TABLE open AS SELECT 1 AS x")
+    shop.grant("READ ON open")
+    name = f"{shop.schema}.open"
+    for table in ("tables", "files", "history"):
+        listed = f"(SELECT DISTINCT table_name FROM sys.{table} WHERE table_name LIKE '{shop.schema}.%')"
+        assert rows(shop.user, listed) == [(name,)]
+    columns = f"(SELECT table_name FROM information_schema.columns WHERE table_schema = '{shop.schema}')"
+    assert rows(shop.user, columns) == [("open",)]
+    for table in ("queries", "users"):
+        assert rows(shop.user, f"(SELECT DISTINCT user_name FROM sys.{table})") == [(shop.name,)]
+    with shop.admin.transaction():
+        shop.admin.execute("FROM t")
+        assert rows(shop.user, "(SELECT query_id FROM sys.pins EXCEPT SELECT query_id FROM sys.queries)") == []
+
+
+def test_only_administrators_signal_the_connections_of_others(shop):
+    assert not shop.user.execute("SELECT pg_terminate_backend(%s)", [shop.admin.info.backend_pid]).fetchone()[0]
+    with shop.login() as second:
+        assert shop.user.execute("SELECT pg_cancel_backend(%s)", [second.info.backend_pid]).fetchone()[0]
+        assert shop.admin.execute("SELECT pg_cancel_backend(%s)", [second.info.backend_pid]).fetchone()[0]
+
+
+def test_warehouses_have_their_own_grants(shop):
+    shop.grant("READ ON t")
+    shop.admin.execute("CREATE WAREHOUSE etl")
+    assert sqlstate(shop.user, "SET warehouse = etl") == "42704"
+    shop.grant("READ ON WAREHOUSE etl")
+    check(shop.user, ["SET warehouse = etl", "FROM t"], ["ALTER WAREHOUSE etl SET SIZE = 1"])
+    shop.grant("WRITE ON WAREHOUSE etl")
+    check(shop.user, ["ALTER WAREHOUSE etl SET SIZE = 1"], ["DROP WAREHOUSE etl", "ALTER WAREHOUSE main SET SIZE = 1"])
+    shop.admin.execute("DROP WAREHOUSE etl; CREATE WAREHOUSE etl")
+    assert sqlstate(shop.user, "SELECT sum(x + 41) FROM t") == "42704"
+    shop.admin.execute("DROP WAREHOUSE etl")
+
+
+def test_a_commit_needs_the_grants_of_its_own_moment(shop):
+    shop.admin.execute(f"ALTER USER {shop.name} ADMIN")
+    shop.user.execute(f"BEGIN; INSERT INTO t VALUES (2); ALTER USER {shop.name} ADMIN")
+    shop.admin.execute(f"ALTER USER {shop.name} NOADMIN")
+    assert sqlstate(shop.user, "COMMIT") == DENIED
+    assert rows(shop.admin, "t") == [(1,)]
+    check(shop.user, [], [f"ALTER USER {shop.name} ADMIN", "ALTER USER varve PASSWORD 'p'"])
+
+
+def test_a_session_ends_with_its_user(shop):
+    shop.admin.execute(f"DROP USER {shop.name}; CREATE USER {shop.name} PASSWORD 'another' ADMIN")
+    assert sqlstate(shop.user, "FROM t") == "28000"
+    for name, password in [(shop.name, "pässword"), ("public", "p"), ("nobody", "p")]:
+        with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+            shop.cluster.connect(user=name, password=password)
+
+
+def test_passwords_change_and_are_kept_nowhere(shop):
+    secret = f"secret-{time.time_ns()}"
+    shop.user.execute(f"ALTER USER {shop.name} PASSWORD '{secret}'")
+    shop.login(secret).close()
+    assert secret not in str(rows(shop.admin, "(SELECT sql FROM sys.queries)"))
+    files = [path for part in ("store", "coordinator-1") for path in (shop.cluster.dir / part).rglob("*")]
+    assert not [path for path in files if path.is_file() and secret.encode() in path.read_bytes()]
+
+    shop.user.pgconn.change_password(shop.name.encode(), b"as psql sends it")
+    shop.login("as psql sends it").close()
+    assert sqlstate(shop.user, f"ALTER USER {shop.name} PASSWORD ''") == "22023"
+
+
+def test_users_and_grants_survive_the_loss_of_every_process(make_cluster):
+    cluster = make_cluster(workers=1, coordinators=2)
+    shop = Shop(cluster)
+    shop.grant("READ ON t")
+    cluster.kill_all()
+    cluster.up()
+    with shop.login() as user:
+        check(user, ["FROM t"], WRITES)
