@@ -51,7 +51,10 @@ tpc-data: deps
 integration: build tpc-data
 	@python -m pytest tests --dist loadfile --numprocesses $$(( ($(JOBS) + 3) / 4 ))
 
-sanitize: sanitize-address sanitize-thread
+# Two more builds would take a small machine over an hour. There, ask for each by name.
+sanitize:
+	@if [ $$(nproc) -ge 8 ]; then $(MAKE) --no-print-directory sanitize-address sanitize-thread; \
+	else echo "Skipped on fewer than 8 cores: make sanitize-address sanitize-thread"; fi
 
 sanitize-%:
 	@$(MAKE) --no-print-directory build BUILD=build-$* SANITIZE=$*

@@ -55,6 +55,7 @@ const std::map<std::string, Definition>& Definitions() {
       {"client_encoding", SpelledAs("UTF8", {"utf8", "unicode", "sql_ascii"})},
       {"datestyle", SpelledAs("ISO, MDY", {"iso", "iso,mdy"})},
       {"intervalstyle", SpelledAs("postgres", {"postgres"})},
+      {"password_encryption", SpelledAs("scram-sha-256", {"scramsha256"})},
       {"search_path", {catalog::kDefaultSchema, Schemas}},
       {"standard_conforming_strings", SpelledAs("on", {"on", "true"})},
       {"transaction_isolation", isolation},
