@@ -17,18 +17,25 @@ namespace {
 constexpr size_t kMaxFetches = 128;
 constexpr size_t kMaxFetchesForPrefetch = 64;
 constexpr uint64_t kMaxBytesForPrefetch = 128 << 20;
+// Until the disk is this full, a form pushes nothing out.
+constexpr uint64_t kRoomyDivisor = 2;
 
-std::optional<std::string> AskPeer(const ChunkId& id, const ReadContext& context) try {
-  std::optional<std::string> bytes = context.ask_peer ? context.ask_peer(id) : std::nullopt;
-  return bytes && bytes->size() == id.range.length ? std::move(bytes) : std::nullopt;
+std::optional<Found> AskPeer(const ChunkId& id, const ReadContext& context) try {
+  std::optional<Found> found = context.ask_peer ? context.ask_peer(id) : std::nullopt;
+  const bool fits = found && (found->is_form ? !id.form.empty() : found->bytes.size() == id.range.length);
+  return fits ? std::move(found) : std::nullopt;
 } catch (const std::exception& error) {
   spdlog::debug("a peer gave no chunk: {}", error.what());
   return std::nullopt;
 }
 
+std::string FetchName(const ChunkId& id) { return id.form.empty() ? EntryName(id) : id.form; }
+
+bool IsJoined(const ChunkId& id, const ReadContext& context) { return context.is_joined && context.is_joined(id.file); }
+
 struct Fetch {
   std::condition_variable_any finished;
-  std::optional<std::expected<Chunk, Error>> outcome;
+  std::optional<std::expected<Found, Error>> outcome;
 };
 
 }  // namespace
@@ -42,7 +49,18 @@ struct ChunkReader::State {
   State(const ChunkReaderOptions& options, std::shared_ptr<store::ObjectStore> store)
       : cache(options), store(std::move(store)) {}
 
-  Chunk AwaitFetch(const ChunkId& id, const std::string& name, const std::shared_ptr<ReadContext>& context) {
+  std::optional<Found> Get(const ChunkId& id) {
+    const auto form = [&]() -> std::optional<Found> {
+      std::optional<Chunk> cached = id.form.empty() ? std::nullopt : cache.Get(id.form);
+      return cached ? std::optional(Found{std::move(*cached), true}) : std::nullopt;
+    };
+    if (std::optional<Found> found = form()) return found;
+    if (std::optional<Chunk> cached = cache.Get(EntryName(id))) return Found{std::move(*cached)};
+    return form();  // It may have replaced the chunk between the two looks.
+  }
+
+  Found AwaitFetch(const ChunkId& id, const std::shared_ptr<ReadContext>& context) {
+    const std::string name = FetchName(id);
     const std::stop_token stop = context->cancel.token();
     std::unique_lock lock(mutex);
     fetch_ended.wait(lock, stop, [&] { return fetches.size() < kMaxFetches || fetches.contains(name); });
@@ -60,7 +78,7 @@ struct ChunkReader::State {
     fetches.emplace(name, std::make_shared<Fetch>());
     bytes_in_flight += id.range.length;
     pool.Submit([this, id, name, context] {
-      std::expected<Chunk, Error> outcome = Obtain(id, name, *context);
+      std::expected<Found, Error> outcome = Obtain(id, *context);
       const std::lock_guard lock(mutex);
       const std::shared_ptr<Fetch> fetch = fetches.extract(name).mapped();
       bytes_in_flight -= id.range.length;
@@ -70,21 +88,22 @@ struct ChunkReader::State {
     });
   }
 
-  std::expected<Chunk, Error> Obtain(const ChunkId& id, const std::string& name, ReadContext& context) try {
+  std::expected<Found, Error> Obtain(const ChunkId& id, ReadContext& context) try {
     // An earlier fetch may have ended since the caller missed.
-    if (std::optional<Chunk> cached = cache.Get(name)) return std::move(*cached);
-    std::optional<std::string> from_peer = AskPeer(id, context);
-    Chunk chunk = Chunk::Of(from_peer ? std::move(*from_peer) : store->GetRange(catalog::DataKey(id.file), id.range));
-    if (chunk.bytes.size() != id.range.length) {
+    if (std::optional<Found> cached = Get(id)) return std::move(*cached);
+    const std::optional<Found> from_peer = AskPeer(id, context);
+    Found found = from_peer ? *from_peer : Found{Chunk::Of(store->GetRange(catalog::DataKey(id.file), id.range))};
+    if (!found.is_form && found.bytes.size() != id.range.length) {
       throw Error(sqlstate::kCorrupt, "{} is shorter than its catalog entry says", catalog::DataKey(id.file));
     }
     (from_peer ? context.bytes_from_peers : context.bytes_from_store) += id.range.length;
+    const std::string name = found.is_form ? id.form : EntryName(id);
     if (context.is_borrowed && context.is_borrowed(id.file)) {
-      cache.KeepInMemory(name, chunk);
+      cache.KeepInMemory(name, found);
     } else {
-      cache.Put(name, chunk);
+      cache.Put(name, found);
     }
-    return chunk;
+    return found;
   } catch (...) {
     return std::unexpected(CurrentError());
   }
@@ -103,19 +122,26 @@ ChunkReader::ChunkReader(const ChunkReaderOptions& options, std::shared_ptr<stor
 
 ChunkReader::~ChunkReader() = default;
 
-Chunk ChunkReader::Read(const ChunkId& id, const std::shared_ptr<ReadContext>& context) {
-  const std::string name = EntryName(id);
-  std::optional<Chunk> chunk = state_->cache.Get(name);
-  if (!chunk) chunk = state_->AwaitFetch(id, name, context);
-  if (Touch(id, *context)) context->bytes_from_cache += id.range.length;
-  return std::move(*chunk);
+Found ChunkReader::Read(const ChunkId& id, const std::shared_ptr<ReadContext>& context) {
+  std::optional<Found> found = state_->Get(id);
+  if (!found) found = state_->AwaitFetch(id, context);
+  found->reused = found->is_form ? state_->cache.Touch(id.form, IsJoined(id, *context)) : Touch(id, *context);
+  if (found->reused) context->bytes_from_cache += id.range.length;
+  return std::move(*found);
 }
+
+bool ChunkReader::Deserves(const Found& found, uint64_t form_bytes) {
+  const DiskCache& cache = state_->cache;
+  return cache.Admits(form_bytes) && (found.reused || cache.disk_bytes() < cache.capacity_bytes() / kRoomyDivisor);
+}
+
+void ChunkReader::Replace(const ChunkId& id, const Chunk& form) { state_->cache.Replace(EntryName(id), id.form, form); }
 
 void ChunkReader::Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context) {
   if (context->cancel.canceled()) return;
   for (const ChunkId& id : ids) {
-    const std::string name = EntryName(id);
-    if (state_->cache.Contains(name)) continue;
+    if (state_->cache.Contains(id.form) || state_->cache.Contains(EntryName(id))) continue;
+    const std::string name = FetchName(id);
     const std::lock_guard lock(state_->mutex);
     if (state_->fetches.size() >= kMaxFetchesForPrefetch || state_->bytes_in_flight >= kMaxBytesForPrefetch) return;
     if (!state_->fetches.contains(name)) state_->StartFetch(id, name, context);
@@ -123,7 +149,7 @@ void ChunkReader::Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<R
 }
 
 bool ChunkReader::Touch(const ChunkId& id, const ReadContext& context) {
-  return state_->cache.Touch(EntryName(id), context.is_joined && context.is_joined(id.file));
+  return state_->cache.Touch(EntryName(id), IsJoined(id, context));
 }
 
 DiskCache& ChunkReader::cache() { return state_->cache; }

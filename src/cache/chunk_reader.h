@@ -20,17 +20,25 @@ namespace varve::cache {
 struct ChunkId {
   catalog::FileId file = 0;
   store::ByteRange range;
+  // If set, names an entry that is made from the chunk and serves the reader better: its scan-ready form.
+  std::string form;
+};
+
+struct Found : Chunk {
+  bool is_form = false;
+  bool reused = false;
 };
 
 std::string EntryName(const ChunkId& id);
 
-// The reads of one scan. A prefetched chunk counts under its source, and not again when it is first read.
+// The reads of one scan, by the size of the chunks even where forms stood in. A prefetched chunk counts under its
+// source, and not again when it is first read.
 struct ReadContext {
   std::atomic<uint64_t> bytes_from_cache = 0;
   std::atomic<uint64_t> bytes_from_peers = 0;
   std::atomic<uint64_t> bytes_from_store = 0;
   // If set, a miss asks this before the store. It may block briefly, and gives nothing if no peer has the chunk.
-  std::function<std::optional<std::string>(const ChunkId&)> ask_peer;
+  std::function<std::optional<Found>(const ChunkId&)> ask_peer;
   // If set, says whether the scan reads a file for a joined table.
   std::function<bool(catalog::FileId)> is_joined;
   // If set, says whether a file's chunks are kept in memory only, since other workers' disks have them.
@@ -48,9 +56,13 @@ class ChunkReader {
   // Waits for the fetches in flight.
   ~ChunkReader();
 
-  Chunk Read(const ChunkId& id, const std::shared_ptr<ReadContext>& context);
+  // The form if this cache or a peer has it, and otherwise the chunk.
+  Found Read(const ChunkId& id, const std::shared_ptr<ReadContext>& context);
   // Starts fetching the missing chunks in parallel. Never blocks; past a bound on fetches in flight it does nothing.
   void Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context);
+  // Whether a form made of `found` should take its place. Not while the disk is scarce and this may be a one-off scan.
+  bool Deserves(const Found& found, uint64_t form_bytes);
+  void Replace(const ChunkId& id, const Chunk& form);
   // Counts a use, for a reader that keeps what it made of the chunk. Says whether it was a reuse.
   bool Touch(const ChunkId& id, const ReadContext& context);
 

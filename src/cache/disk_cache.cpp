@@ -69,6 +69,27 @@ void DiskCache::Put(std::string_view name, const Chunk& chunk) {
   KeepInMemory(name, chunk);
 }
 
+void DiskCache::Replace(std::string_view old_name, std::string_view name, const Chunk& chunk) {
+  std::shared_lock lock(mutex_);
+  const bool on_disk = on_disk_.Find(old_name) != nullptr;
+  const Heat heat = on_disk ? on_disk_.HeatOf(old_name) : in_memory_.HeatOf(old_name);
+  lock.unlock();
+  KeepInMemory(name, chunk, heat);
+  if (on_disk) Adopt(name, chunk.bytes, heat);
+  if (on_disk ? ContainsOnDisk(name) : Contains(name)) Erase(old_name);
+}
+
+void DiskCache::Erase(std::string_view name) {
+  std::unique_lock lock(mutex_);
+  in_memory_.Erase(name);
+  const EntryFile* found = on_disk_.Find(name);
+  if (found == nullptr) return;
+  const EntryFile file = *found;
+  on_disk_.Erase(name);
+  lock.unlock();
+  folder_.Remove(name, file);
+}
+
 void DiskCache::Adopt(std::string_view name, std::string_view content, Heat heat) try {
   VARVE_CHECK(name.size() <= kMaxNameBytes);
   KeepOnDisk(name, content, heat);
@@ -104,7 +125,7 @@ void DiskCache::Restore() try {
   NoteDiskFault(fault);
 }
 
-void DiskCache::KeepInMemory(std::string_view name, const Chunk& chunk) {
+void DiskCache::KeepInMemory(std::string_view name, const Chunk& chunk, Heat heat) {
   const uint64_t bytes = chunk.bytes.size() + kMemoryOverheadPerEntry;
   if (!in_memory_.Admits(bytes)) return;
   std::vector<Chunk> freed_after_unlocking;
@@ -113,7 +134,7 @@ void DiskCache::KeepInMemory(std::string_view name, const Chunk& chunk) {
   while (auto evicted = in_memory_.EvictAbove(MemoryLimit(options_) - bytes)) {
     freed_after_unlocking.push_back(std::move(evicted->value));
   }
-  in_memory_.Insert(std::string(name), bytes, chunk);
+  in_memory_.Insert(std::string(name), bytes, chunk, heat);
 }
 
 void DiskCache::KeepOnDisk(std::string_view name, std::string_view content, Heat heat) {

@@ -43,7 +43,11 @@ class DiskCache {
   // Keeps `chunk` if it can.
   void Put(std::string_view name, const Chunk& chunk);
   // The same, but not on the disk.
-  void KeepInMemory(std::string_view name, const Chunk& chunk);
+  void KeepInMemory(std::string_view name, const Chunk& chunk, Heat heat = {});
+  // Keeps `chunk` with the heat of `old_name`, and then drops that entry from each tier that took the new one. The disk
+  // is left alone unless it has the old entry.
+  void Replace(std::string_view old_name, std::string_view name, const Chunk& chunk);
+  void Erase(std::string_view name);
   // For an entry that was used elsewhere. It goes to the disk only, until it is read.
   void Adopt(std::string_view name, std::string_view content, Heat heat);
 
@@ -52,6 +56,8 @@ class DiskCache {
   // Makes the uses so far count half, so that yesterday's favourites do not stay the hottest.
   void Cool();
 
+  // Whether an entry of this size is small enough for the disk.
+  bool Admits(uint64_t bytes) const { return on_disk_.Admits(bytes); }
   uint64_t disk_bytes() const;
   uint64_t capacity_bytes() const { return options_.capacity_bytes; }
 

@@ -40,6 +40,11 @@ class EvictionMap {
     return found == index_.end() ? nullptr : &found->second->value;
   }
 
+  Heat HeatOf(std::string_view name) const {
+    const auto found = index_.find(name);
+    return found == index_.end() ? Heat() : Heat{found->second->uses, found->second->joined};
+  }
+
   // Records a use, and says whether it was a reuse. The first use is the one that the entry was inserted for.
   bool Touch(std::string_view name, bool joined = false) const {
     const auto found = index_.find(name);

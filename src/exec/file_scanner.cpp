@@ -61,6 +61,12 @@ std::unique_ptr<UnitReader> FileScanner::NewReader(duckdb::ClientContext& contex
   return std::make_unique<RowGroupReader>(context, state_->chunks, state_->footers, request);
 }
 
+std::unique_ptr<columns::ColumnSource> FileScanner::NewColumnSource(duckdb::ClientContext& context,
+                                                                    const ScanRequest& request) {
+  return std::make_unique<UnitColumns>(context, state_->chunks, state_->footers, request,
+                                       UnitColumns::Convert::kAlways);
+}
+
 void FileScanner::Prefetch(const ScanRequest& request, const Unit& unit) {
   const std::vector<ScanColumn> columns = ScanColumnsOf(request);
   if (NeedsNoRead(columns, unit)) return;
@@ -69,7 +75,7 @@ void FileScanner::Prefetch(const ScanRequest& request, const Unit& unit) {
     PrefetchChunks(columns, bytes, *footer, unit);
     return;
   }
-  bytes.Prefetch(std::array{bytes.footer_range()});
+  bytes.Prefetch(std::array{bytes.footer()});
   if (!bytes.is_one_chunk()) state_->PrefetchAfterFooter(request, unit);
 }
 

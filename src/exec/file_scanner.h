@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cache/chunk_reader.h"
+#include "exec/columns/column_source.h"
 #include "exec/unit.h"
 
 namespace varve::exec {
@@ -41,6 +42,8 @@ class FileScanner {
 
   // `context` and the request's filters must outlive the reader.
   std::unique_ptr<UnitReader> NewReader(duckdb::ClientContext& context, ScanRequest request);
+  // The same, for a request whose columns all have a scan-ready form.
+  std::unique_ptr<columns::ColumnSource> NewColumnSource(duckdb::ClientContext& context, const ScanRequest& request);
   // Never blocks, and keeps no reference to `request`.
   void Prefetch(const ScanRequest& request, const Unit& unit);
 

@@ -2,7 +2,6 @@
 
 #include "base/error.h"
 #include "worker/handover/calls.h"
-#include "worker/scan.pb.h"
 #include "worker/services.h"
 
 namespace varve::worker {
@@ -17,42 +16,55 @@ constexpr size_t kCopiesOnDisk = 2;
 
 void ServeChunks(net::Server& server, cache::ChunkReader& reader, PeerReads& peers) {
   server.ServeCalls(kChunkService, [&reader, &peers](std::string bytes) {
-    pb::ChunkRequest request;
+    pb::ChunkRead request;
     if (!request.ParseFromString(bytes)) throw Error(sqlstate::kProtocolViolation, "malformed chunk request");
-    const cache::ChunkId chunk{request.file(), {request.offset(), request.length()}};
+    const cache::ChunkId chunk{request.file(), {request.offset(), request.length()}, request.form()};
     const auto reads = std::make_shared<cache::ReadContext>();
     reads->ask_peer = std::bind_front(&PeerReads::ReadOwn, &peers);
-    return std::string(reader.Read(chunk, reads).bytes);
+    const cache::Found found = reader.Read(chunk, reads);
+    std::string reply;
+    reply.reserve(found.bytes.size() + 1);
+    reply.append(found.bytes).push_back(static_cast<char>(found.is_form));
+    return reply;
   });
 }
 
-std::optional<std::string> PeerReads::ReadThrough(const std::string& owner, const cache::ChunkId& chunk) {
+std::optional<cache::Found> PeerReads::ReadThrough(const std::string& owner, const cache::ChunkId& chunk) {
   if (Shunned(owner)) return std::nullopt;
-  pb::ChunkRequest request;
+  pb::ChunkRead request;
   request.set_file(chunk.file);
   request.set_offset(chunk.range.offset);
   request.set_length(chunk.range.length);
+  request.set_form(chunk.form);
   try {
-    return caller_.Call(net::Address::Parse(owner), kChunkService, request.SerializeAsString(), kPatience).get();
+    std::string reply =
+        caller_.Call(net::Address::Parse(owner), kChunkService, request.SerializeAsString(), kPatience).get();
+    if (reply.empty()) return std::nullopt;
+    const bool is_form = reply.back() != 0;
+    reply.pop_back();
+    return cache::Found{cache::Chunk::Of(std::move(reply)), is_form};
   } catch (const Error&) {
     Shun(owner);
     return std::nullopt;
   }
 }
 
-std::optional<std::string> PeerReads::ReadOwn(const cache::ChunkId& chunk) {
+std::optional<cache::Found> PeerReads::ReadOwn(const cache::ChunkId& chunk) {
   pb::HandoverRequest request;
+  if (!chunk.form.empty()) request.mutable_read()->add_entries()->set_name(chunk.form);
   request.mutable_read()->add_entries()->set_name(cache::EntryName(chunk));
   for (const std::string& holder : neighbours_.OtherHolders(chunk.file)) {
     if (Shunned(holder)) continue;
     std::optional<pb::Entries> reply = HandoverCall(caller_, holder, request, kPatience).Await();
     if (!reply) Shun(holder);
-    if (reply && reply->entries_size() > 0) return std::move(*reply->mutable_entries(0)->mutable_content());
+    if (!reply || reply->entries().empty()) continue;
+    pb::Entry& entry = *reply->mutable_entries(0);
+    return cache::Found{cache::Chunk::Of(std::move(*entry.mutable_content())), entry.name() == chunk.form};
   }
   return std::nullopt;
 }
 
-std::optional<std::string> PeerReads::ReadJoined(const cache::ChunkId& chunk) {
+std::optional<cache::Found> PeerReads::ReadJoined(const cache::ChunkId& chunk) {
   const Neighbours::View view = neighbours_.view();
   const placement::pb::Member* owner = view->serving.OwnerOf(chunk.file);
   if (owner == nullptr || owner->name() == neighbours_.self()) return ReadOwn(chunk);

@@ -20,11 +20,11 @@ class PeerReads {
   PeerReads(net::Caller& caller, const Neighbours& neighbours) : caller_(caller), neighbours_(neighbours) {}
 
   // Of another worker's file. The owner fetches it if need be, so a warehouse reads each chunk from the store once.
-  std::optional<std::string> ReadThrough(const std::string& owner, const cache::ChunkId& chunk);
+  std::optional<cache::Found> ReadThrough(const std::string& owner, const cache::ChunkId& chunk);
   // Of this worker's file, from the caches of its owners before or after a resize.
-  std::optional<std::string> ReadOwn(const cache::ChunkId& chunk);
+  std::optional<cache::Found> ReadOwn(const cache::ChunkId& chunk);
   // Of a joined table's file, for which the coordinator names no owner.
-  std::optional<std::string> ReadJoined(const cache::ChunkId& chunk);
+  std::optional<cache::Found> ReadJoined(const cache::ChunkId& chunk);
   // Whether this worker is the file's owner or runner-up. If every thief kept what it stole on its disk, a busy
   // warehouse would end up with the same chunks in all of its caches.
   bool KeepsCopyOf(catalog::FileId file) const;

@@ -10,6 +10,8 @@ namespace varve::exec::columns {
 
 // Some of the rows from `first` on, within one vector's span of them.
 struct Rows {
+  uint32_t operator[](uint32_t i) const { return first + (offsets == nullptr ? i : offsets[i]); }
+
   uint32_t first = 0;  // A multiple of kZoneRows.
   uint32_t count = 0;
   const uint32_t* offsets = nullptr;  // From `first`, ascending. Null means 0, 1, 2 and so on.
@@ -25,7 +27,7 @@ void DecodeIntegers(const Column& column, Rows rows, int64_t* out);
 // alive if it points into it.
 void Decode(const Column& column, Rows rows, duckdb::Vector& out);
 
-// A flat vector of all of `column.strings`, which keeps their memory alive.
+// A flat vector of all of `column.strings` and then one NULL. It keeps their memory alive.
 duckdb::Vector StringsOf(const Column& column, const duckdb::LogicalType& type);
 
 }  // namespace varve::exec::columns

@@ -7,17 +7,18 @@
 
 namespace varve::exec {
 
-ColumnDecoder::ColumnDecoder(duckdb::ClientContext& context, FileBytes& bytes, const Footer& footer, uint32_t row_group,
-                             const FileColumn& column, uint64_t skipped_rows)
+ColumnDecoder::ColumnDecoder(duckdb::ClientContext& context, catalog::FileId file, const Footer& footer,
+                             uint32_t row_group, const FileColumn& column, std::vector<cache::Chunk> pages)
     : context_(context),
       schema_(*column.schema),
+      held_(std::move(pages)),
       transport_(std::make_shared<duckdb::ThriftFileTransport>(footer.schema->host().GetHandle(), false)),
       protocol_(transport_) {
   for (const ChunkInfo& chunk : footer.row_groups[row_group].ChunksOf(column)) {
-    const std::string_view pages = held_.emplace_back(bytes.Read(chunk.range)).bytes;
-    transport_->RegisterPrefetch(chunk.range.offset, pages.size(), false);
+    const std::string_view bytes = held_.at(chunks_.size()).bytes;
+    transport_->RegisterPrefetch(chunk.range.offset, bytes.size(), false);
     duckdb::ReadHead& head = *transport_->GetReadHead(chunk.range.offset);
-    head.buffer_ptr = reinterpret_cast<duckdb::data_ptr_t>(const_cast<char*>(pages.data()));
+    head.buffer_ptr = reinterpret_cast<duckdb::data_ptr_t>(const_cast<char*>(bytes.data()));
     head.data_isset = true;
 
     duckdb_parquet::ColumnMetaData& metadata = chunks_.emplace_back().meta_data;
@@ -26,9 +27,8 @@ ColumnDecoder::ColumnDecoder(duckdb::ClientContext& context, FileBytes& bytes, c
     metadata.codec = chunk.codec;
   }
   size_t next_leaf = 0;
-  reader_ = NewReader(footer.schema->host(), schema_, bytes.file().id(), next_leaf);
+  reader_ = NewReader(footer.schema->host(), schema_, file, next_leaf);
   reader_->InitializeRead(row_group, chunks_, protocol_);
-  reader_->Skip(skipped_rows);
 }
 
 duckdb::unique_ptr<duckdb::ColumnReader> ColumnDecoder::NewReader(duckdb::ParquetReader& host,
@@ -49,6 +49,7 @@ duckdb::unique_ptr<duckdb::ColumnReader> ColumnDecoder::NewReader(duckdb::Parque
 }
 
 void ColumnDecoder::Read(const Selection& selection, duckdb::Vector& out) {
+  next_row_ += selection.total;
   if (out.GetType() == schema_.type && schema_.children.empty()) {
     reader_->Select(selection.total, definitions_.data(), repetitions_.data(), out, selection.rows, selection.count);
     return;
@@ -67,6 +68,7 @@ void ColumnDecoder::Read(const Selection& selection, duckdb::Vector& out) {
 void ColumnDecoder::Filter(const duckdb::TableFilter& filter, duckdb::TableFilterState& state, bool leads,
                            Selection& selection, duckdb::Vector& out) {
   if (leads && out.GetType() == schema_.type) {
+    next_row_ += selection.total;
     reader_->Filter(selection.total, definitions_.data(), repetitions_.data(), out, filter, state, selection.rows,
                     selection.count, true);
     return;

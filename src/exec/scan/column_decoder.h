@@ -10,7 +10,7 @@
 #include <span>
 #include <vector>
 
-#include "exec/scan/file_bytes.h"
+#include "cache/chunk.h"
 #include "exec/scan/footer.h"
 
 namespace varve::exec {
@@ -26,11 +26,12 @@ struct Selection {
 // Values outside the selection are unspecified.
 class ColumnDecoder {
  public:
-  // Reads the column's chunks and skips its first `skipped_rows`. `footer` must outlive the decoder.
-  ColumnDecoder(duckdb::ClientContext& context, FileBytes& bytes, const Footer& footer, uint32_t row_group,
-                const FileColumn& column, uint64_t skipped_rows);
+  // `pages` has a chunk for each of the column's leaves. `footer` must outlive the decoder.
+  ColumnDecoder(duckdb::ClientContext& context, catalog::FileId file, const Footer& footer, uint32_t row_group,
+                const FileColumn& column, std::vector<cache::Chunk> pages);
 
-  void Skip(duckdb::idx_t rows) { reader_->Skip(rows); }
+  // Forwards only.
+  void SkipTo(uint64_t row) { reader_->Skip(row - std::exchange(next_row_, row)); }
   void Read(const Selection& selection, duckdb::Vector& out);
   // Narrows `selection`. A decoder that ever leads must always lead, with the same filter: it may then test each
   // dictionary entry once instead of each row.
@@ -43,7 +44,8 @@ class ColumnDecoder {
 
   duckdb::ClientContext& context_;
   duckdb::ParquetColumnSchema schema_;
-  std::vector<cache::Chunk> held_;
+  const std::vector<cache::Chunk> held_;
+  uint64_t next_row_ = 0;
   duckdb::vector<duckdb_parquet::ColumnChunk> chunks_;
   std::shared_ptr<duckdb::ThriftFileTransport> transport_;
   duckdb_apache::thrift::protocol::TCompactProtocolT<duckdb::ThriftFileTransport> protocol_;

@@ -1,24 +1,33 @@
 #include "exec/scan/file_bytes.h"
 
-#include <vector>
+#include <array>
 
 namespace varve::exec {
 
-cache::Chunk FileBytes::Read(store::ByteRange range) {
-  if (!is_one_chunk()) return reader_.Read({file_.id(), range}, reads_);
+cache::Found FileBytes::Read(const cache::ChunkId& id) {
+  if (!is_one_chunk()) return reader_.Read(id, reads_);
+  if (std::optional<cache::Chunk> form = reader_.cache().Get(id.form)) {
+    reader_.cache().Touch(id.form);
+    if (!std::exchange(whole_file_counted_, true)) {
+      reader_.Touch(WholeFile(), *reads_);
+      reads_->bytes_from_cache += file_.bytes();
+    }
+    return {std::move(*form), true};
+  }
   if (!whole_file_) whole_file_ = reader_.Read(WholeFile(), reads_);
-  return {whole_file_->bytes.substr(range.offset, range.length), whole_file_->owner};
+  whole_file_counted_ = true;
+  return {
+      {whole_file_->bytes.substr(id.range.offset, id.range.length), whole_file_->owner}, false, whole_file_->reused};
 }
 
-void FileBytes::Prefetch(std::span<const store::ByteRange> ranges) {
-  if (ranges.empty() || whole_file_) return;
-  std::vector<cache::ChunkId> ids;
-  if (is_one_chunk()) {
-    ids.push_back(WholeFile());
-  } else {
-    for (const store::ByteRange& range : ranges) ids.push_back({file_.id(), range});
-  }
-  reader_.Prefetch(ids, reads_);
+void FileBytes::Prefetch(std::span<const cache::ChunkId> ids) {
+  if (!is_one_chunk()) return reader_.Prefetch(ids, reads_);
+  if (!ids.empty() && !whole_file_) reader_.Prefetch(std::array{WholeFile()}, reads_);
+}
+
+void FileBytes::Keep(const cache::ChunkId& id, const cache::Chunk& form) {
+  if (!is_one_chunk()) return reader_.Replace(id, form);
+  reader_.cache().KeepInMemory(id.form, form, {.uses = 1});
 }
 
 }  // namespace varve::exec

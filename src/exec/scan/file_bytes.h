@@ -27,15 +27,18 @@ class FileBytes {
 
   const catalog::pb::DataFile& file() const { return file_; }
   bool is_one_chunk() const { return IsOneChunk(file_); }
-  store::ByteRange footer_range() const { return FooterRange(file_); }
+  cache::ChunkId footer() const { return {file_.id(), FooterRange(file_)}; }
 
-  // `range` is the footer or a column chunk.
-  cache::Chunk Read(store::ByteRange range);
+  // `id` is the footer or a column chunk.
+  cache::Found Read(const cache::ChunkId& id);
   // Never blocks.
-  void Prefetch(std::span<const store::ByteRange> ranges);
+  void Prefetch(std::span<const cache::ChunkId> ids);
+  // The forms of a small file's columns are kept in memory only: each would take a block of the disk, and is quickly
+  // made again.
+  void Keep(const cache::ChunkId& id, const cache::Chunk& form);
   // Counts a use of the footer without reading it, so that it stays cached, and is handed over, with the columns.
   void TouchFooter() {
-    if (!is_one_chunk()) reader_.Touch({file_.id(), footer_range()}, *reads_);
+    if (!is_one_chunk()) reader_.Touch(footer(), *reads_);
   }
 
  private:
@@ -44,7 +47,8 @@ class FileBytes {
   cache::ChunkReader& reader_;
   catalog::pb::DataFile file_;
   std::shared_ptr<cache::ReadContext> reads_;
-  std::optional<cache::Chunk> whole_file_;
+  std::optional<cache::Found> whole_file_;
+  bool whole_file_counted_ = false;
 };
 
 }  // namespace varve::exec

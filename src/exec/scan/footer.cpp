@@ -43,6 +43,7 @@ duckdb_parquet::FileMetaData Decode(const catalog::pb::DataFile& file, std::stri
 ChunkInfo Summarize(duckdb_parquet::ColumnMetaData& chunk) {
   const int64_t offset = chunk.__isset.dictionary_page_offset ? chunk.dictionary_page_offset : chunk.data_page_offset;
   ChunkInfo info{.range = {static_cast<uint64_t>(offset), static_cast<uint64_t>(chunk.total_compressed_size)},
+                 .uncompressed_bytes = static_cast<uint64_t>(chunk.total_uncompressed_size),
                  .values = chunk.num_values,
                  .codec = chunk.codec};
   duckdb_parquet::Statistics& statistics = chunk.statistics;

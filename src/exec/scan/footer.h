@@ -19,6 +19,7 @@ namespace varve::exec {
 // What a scan needs to know of one column chunk, in a tenth of the memory that Parquet's own structure takes.
 struct ChunkInfo {
   store::ByteRange range;
+  uint64_t uncompressed_bytes = 0;
   int64_t values = 0;
   duckdb_parquet::CompressionCodec::type codec = duckdb_parquet::CompressionCodec::UNCOMPRESSED;
   std::optional<uint64_t> null_count;

@@ -22,7 +22,7 @@ class FooterCache {
       bytes.TouchFooter();
       return footer;
     }
-    auto footer = std::make_shared<const Footer>(ParseFooter(file, bytes.Read(bytes.footer_range()).bytes, schemas_));
+    auto footer = std::make_shared<const Footer>(ParseFooter(file, bytes.Read(bytes.footer()).bytes, schemas_));
     footers_.Insert(file.id(), footer, footer->memory_bytes);
     return footer;
   }

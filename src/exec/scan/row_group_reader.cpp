@@ -4,96 +4,118 @@
 #include <numeric>
 
 namespace varve::exec {
+namespace {
+
+// Operators do some work for each entry of a dictionary, which pays only if it has many more rows than entries.
+constexpr uint32_t kLeastRowsPerEntry = 2;
+
+}  // namespace
 
 RowGroupReader::RowGroupReader(duckdb::ClientContext& context, cache::ChunkReader& chunks, FooterCache& footers,
                                const ScanRequest& request)
     : context_(context),
-      chunks_(chunks),
-      footers_(footers),
-      reads_(request.reads),
-      request_(ScanColumnsOf(request)),
-      columns_(request_.size()),
-      order_(request_.size()) {
-  std::ranges::iota(order_, 0);
-}
+      source_(context, chunks, footers, request, UnitColumns::Convert::kIfKept),
+      codes_(request.columns.size()) {}
 
 void RowGroupReader::Start(const Unit& unit) {
-  for (Column& column : columns_) {
-    column.decoder.reset();
-    column.filter_state.reset();
-  }
+  columns_.clear();
+  columns_.resize(codes_.size());
+  file_ = unit.file.id();
   row_group_ = unit.row_group;
-  row_count_ = next_row_ = 0;
-  if (NeedsNoRead(request_, unit)) {
-    row_count_ = unit.file.row_count();
-    return;
-  }
-  footer_ = footers_.Get(bytes_.emplace(chunks_, unit.file, reads_));
-  if (auto plan = PlanUnit(request_, *footer_, unit)) {
-    if (plan->chunks.size() > 1 && !bytes_->is_one_chunk()) bytes_->Prefetch(plan->chunks);
-    Follow(std::move(*plan));
-    row_count_ = footer_->row_groups[row_group_].rows;
-  }
-}
-
-void RowGroupReader::Follow(UnitPlan plan) {
-  for (size_t i = 0; i < columns_.size(); ++i) {
-    Column& column = columns_[i];
-    column.plan = std::move(plan.columns[i]);
-    if (column.plan.filter) column.filter_state = duckdb::TableFilterState::Initialize(context_, *column.plan.filter);
-  }
-  std::ranges::sort(order_, {}, [&](size_t position) {
-    const Column& column = columns_[position];
-    return std::tuple(!column.plan.filter, column.rows_passed / column.rows_tested, position);
-  });
+  row_count_ = source_.Start(unit);
 }
 
 bool RowGroupReader::Next(duckdb::DataChunk& out) {
-  while (next_row_ < row_count_) {
-    reads_->cancel.ThrowIfCanceled();
+  while (true) {
     out.Reset();
-    const duckdb::idx_t rows = std::min<uint64_t>(STANDARD_VECTOR_SIZE, row_count_ - next_row_);
-    Selection selection{.total = rows, .count = rows};
-    for (const size_t position : order_) ReadColumn(position, selection, out.data[position]);
-    next_row_ += rows;
+    const columns::Rows rows = source_.NextRows();
+    if (rows.count == 0) return false;
+    Selection selection{.total = std::min<uint32_t>(STANDARD_VECTOR_SIZE, row_count_ - rows.first),
+                        .count = rows.count,
+                        .rows = duckdb::SelectionVector(const_cast<uint32_t*>(rows.offsets))};
+    FilterParquet(rows.first, selection, out);
     if (selection.count == 0) continue;
-    out.SetCardinality(rows);
-    if (selection.count < rows) out.Slice(selection.rows, selection.count);
+    for (size_t position = 0; position < columns_.size(); ++position) {
+      Emit(position, rows.first, selection, out.data[position]);
+    }
+    out.SetCardinality(selection.count);
     return true;
   }
-  out.Reset();
-  return false;
 }
 
-void RowGroupReader::ReadColumn(size_t position, Selection& selection, duckdb::Vector& out) {
-  Column& column = columns_[position];
-  const ColumnPlan& plan = column.plan;
-  if (selection.count == 0) {
-    if (column.decoder) column.decoder->Skip(selection.total);
-    return;
+void RowGroupReader::FilterParquet(uint32_t first, Selection& selection, duckdb::DataChunk& out) {
+  bool leads = std::ranges::none_of(source_.filtered(), [&](size_t at) { return source_.Find(at) != nullptr; });
+  for (const size_t position : source_.filtered()) {
+    const ColumnPlan& plan = source_.plan(position);
+    if (!plan.filter || source_.Find(position) != nullptr) continue;
+    auto& state = columns_[position].filter_state;
+    if (!state) state = duckdb::TableFilterState::Initialize(context_, *plan.filter);
+    duckdb::Vector& values = out.data[position];
+    const uint32_t tested = selection.count;
+    if (plan.source != nullptr) {
+      DecoderAt(position, first).Filter(*plan.filter, *state, leads, selection, values);
+    } else {
+      values.Reference(duckdb::Value(values.GetType()));
+      duckdb::ColumnReader::ApplyFilter(values, *plan.filter, *state, selection.total, selection.rows, selection.count);
+    }
+    source_.CountTested(position, tested, selection.count);
+    if (selection.count == 0) return;
+    leads = false;
   }
-  if (plan.counts_up) {
-    std::iota(duckdb::FlatVector::GetData<int64_t>(out), duckdb::FlatVector::GetData<int64_t>(out) + selection.total,
-              plan.constant.GetValue<int64_t>() + static_cast<int64_t>(next_row_));
-  } else if (plan.source == nullptr) {
-    out.Reference(plan.constant.IsNull() ? duckdb::Value(out.GetType()) : plan.constant);
-  } else if (!column.decoder) {
-    column.decoder = std::make_unique<ColumnDecoder>(context_, *bytes_, *footer_, row_group_, *plan.source, next_row_);
+}
+
+ColumnDecoder& RowGroupReader::DecoderAt(size_t position, uint32_t row) {
+  std::unique_ptr<ColumnDecoder>& decoder = columns_[position].decoder;
+  if (!decoder) decoder = source_.NewDecoder(position);
+  decoder->SkipTo(row);
+  return *decoder;
+}
+
+void RowGroupReader::Emit(size_t position, uint32_t first, const Selection& selection, duckdb::Vector& out) {
+  const ColumnPlan& plan = source_.plan(position);
+  const bool is_output = source_.request()[position].is_output;
+  const bool is_whole = selection.count == selection.total;
+  if (const columns::Column* form = is_output ? source_.Find(position) : nullptr) {
+    return EmitForm(position, *form,
+                    {first, static_cast<uint32_t>(selection.count), is_whole ? nullptr : selection.rows.data()}, out);
   }
-  if (!plan.filter) {
-    if (column.decoder) column.decoder->Read(selection, out);
-    return;
-  }
-  column.rows_tested += selection.count;
-  if (column.decoder) {
-    column.decoder->Filter(*plan.filter, *column.filter_state, position == order_.front(), selection, out);
+  if (is_output && plan.source != nullptr) {
+    if (!plan.filter) DecoderAt(position, first).Read(selection, out);
+    if (!is_whole) out.Slice(selection.rows, selection.count);
+  } else if (columns_[position].decoder || out.GetType().IsNested()) {
+    // Setting it to NULL in place would write into a mask shared with the decoder's dictionary.
+    out.Reference(duckdb::Vector(duckdb::Value(out.GetType())));
   } else {
-    duckdb::ColumnReader::ApplyFilter(out, *plan.filter, *column.filter_state, selection.total, selection.rows,
-                                      selection.count);
+    out.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
+    duckdb::ConstantVector::SetNull(out, true);
   }
-  column.rows_passed += selection.count;
-  // Spares slicing it. Referencing the bare value would write its NULL into a mask shared with the dictionary.
-  if (!request_[position].is_output) out.Reference(duckdb::Vector(duckdb::Value(out.GetType())));
+}
+
+void RowGroupReader::EmitForm(size_t position, const columns::Column& form, columns::Rows rows, duckdb::Vector& out) {
+  if (form.is_constant() && (form.nulls == 0 || form.nulls == form.rows)) {
+    columns::Decode(form, {.count = 1}, out);
+    out.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
+    return;
+  }
+  Column& column = columns_[position];
+  const uint32_t entries = form.strings.count;
+  const uint64_t rows_to_come = uint64_t{rows.count} * ((form.rows - rows.first - 1) / STANDARD_VECTOR_SIZE + 1);
+  if (form.encoding != columns::Encoding::kDictionary ||
+      (!column.dictionary && rows_to_come < uint64_t{entries} * kLeastRowsPerEntry)) {
+    return columns::Decode(form, rows, out);
+  }
+  if (!column.dictionary) {
+    column.dictionary.emplace(columns::StringsOf(form, out.GetType()));
+    column.dictionary_id = fmt::format("{}.{}.{}", file_, row_group_, source_.request()[position].id);
+  }
+  duckdb::SelectionVector& codes = codes_[position];
+  if (!codes.IsSet()) codes.Initialize();
+  columns::DecodeCodes(form, rows, codes.data());
+  for (uint32_t i = 0; i < rows.count && form.nulls != 0; ++i) {
+    codes[i] = form.IsValid(rows[i]) ? codes[i] : entries;
+  }
+  out.Dictionary(*column.dictionary, entries + (form.nulls != 0 ? 1 : 0), codes, rows.count);
+  duckdb::DictionaryVector::SetDictionaryId(out, column.dictionary_id);
 }
 
 }  // namespace varve::exec

@@ -2,16 +2,15 @@
 
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "exec/file_scanner.h"
-#include "exec/scan/column_decoder.h"
-#include "exec/scan/footer_cache.h"
-#include "exec/scan/unit_plan.h"
+#include "exec/scan/unit_columns.h"
 
 namespace varve::exec {
 
-// Decodes the filtered columns first, the most selective one leading, and the others only where rows are left.
+// Makes DuckDB's vectors of the rows that pass the filters, from each column's scan-ready form or else from Parquet.
 class RowGroupReader : public UnitReader {
  public:
   RowGroupReader(duckdb::ClientContext& context, cache::ChunkReader& chunks, FooterCache& footers,
@@ -21,32 +20,27 @@ class RowGroupReader : public UnitReader {
   bool Next(duckdb::DataChunk& out) override;
 
  private:
+  // What the current unit has needed so far.
   struct Column {
-    // For the current unit.
-    ColumnPlan plan;
     duckdb::unique_ptr<duckdb::TableFilterState> filter_state;
-    std::unique_ptr<ColumnDecoder> decoder;  // Null until a row is wanted.
-    // Across units.
-    double rows_tested = 1;
-    double rows_passed = 1;
+    std::unique_ptr<ColumnDecoder> decoder;
+    std::optional<duckdb::Vector> dictionary;
+    std::string dictionary_id;
   };
 
-  void Follow(UnitPlan plan);
-  void ReadColumn(size_t position, Selection& selection, duckdb::Vector& out);
+  // Applies the filters of the columns that have no form, and leaves all their rows in `out`.
+  void FilterParquet(uint32_t first, Selection& selection, duckdb::DataChunk& out);
+  ColumnDecoder& DecoderAt(size_t position, uint32_t row);
+  void Emit(size_t position, uint32_t first, const Selection& selection, duckdb::Vector& out);
+  void EmitForm(size_t position, const columns::Column& form, columns::Rows rows, duckdb::Vector& out);
 
   duckdb::ClientContext& context_;
-  cache::ChunkReader& chunks_;
-  FooterCache& footers_;
-  const std::shared_ptr<cache::ReadContext> reads_;
-  const std::vector<ScanColumn> request_;
-
-  std::optional<FileBytes> bytes_;
-  std::shared_ptr<const Footer> footer_;
+  UnitColumns source_;
+  catalog::FileId file_ = 0;
   uint32_t row_group_ = 0;
-  uint64_t row_count_ = 0;
-  uint64_t next_row_ = 0;
+  uint32_t row_count_ = 0;
   std::vector<Column> columns_;
-  std::vector<size_t> order_;
+  std::vector<duckdb::SelectionVector> codes_;
 };
 
 }  // namespace varve::exec

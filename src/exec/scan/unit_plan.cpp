@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+#include "cache/entry_name.h"
+#include "exec/columns/layout.h"
 #include "exec/scan/filter_bounds.h"
 #include "sql/column_type.h"
 #include "sql/hidden_columns.h"
@@ -49,6 +52,13 @@ std::optional<duckdb::Value> OnlyValue(const ColumnBounds& bounds, const duckdb:
   return bounds.range->first == bounds.range->second ? std::optional(bounds.range->first) : std::nullopt;
 }
 
+std::string FormName(const ScanColumn& column, const Unit& unit) {
+  const std::array<uint64_t, 3> part = {(uint64_t{unit.row_group} << 32) | column.id, column.type_hash,
+                                        columns::kLayoutVersion};
+  return cache::EntryName(cache::EntryKind::kColumn, unit.file.id(),
+                          {reinterpret_cast<const char*>(&part), sizeof part});
+}
+
 }  // namespace
 
 std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request) {
@@ -57,6 +67,7 @@ std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request) {
   for (const catalog::pb::Column& column : request.columns) {
     columns.push_back({.id = column.id(),
                        .type = column.id() == 0 ? duckdb::LogicalType::SQLNULL : sql::ParseType(column.type()),
+                       .type_hash = HashBytes(column.type()),
                        .is_output = column.id() != 0 && !std::ranges::contains(request.filter_only, columns.size())});
   }
   if (request.filters != nullptr) {
@@ -94,7 +105,9 @@ std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const F
       continue;
     }
     step.source = source;
-    for (const ChunkInfo& chunk : group.ChunksOf(*source)) plan.chunks.push_back(chunk.range);
+    step.first_chunk = plan.chunks.size();
+    for (const ChunkInfo& chunk : group.ChunksOf(*source)) plan.chunks.push_back({unit.file.id(), chunk.range});
+    if (columns::HasScanReadyForm(column.type)) plan.chunks.back().form = FormName(column, unit);
   }
   return plan;
 }

@@ -15,6 +15,7 @@ namespace varve::exec {
 struct ScanColumn {
   catalog::ColumnId id = 0;
   duckdb::LogicalType type;
+  uint64_t type_hash = 0;
   const duckdb::TableFilter* filter = nullptr;
   bool is_output = true;
 };
@@ -28,6 +29,7 @@ bool NeedsNoRead(const std::vector<ScanColumn>& columns, const Unit& unit);
 // How one column gets its values in one row group.
 struct ColumnPlan {
   const FileColumn* source = nullptr;  // Null if nothing need be read: every row then has `constant`.
+  size_t first_chunk = 0;              // In the unit's plan.
   duckdb::Value constant;
   bool counts_up = false;                          // From `constant`, which only the first row has.
   duckdb::unique_ptr<duckdb::TableFilter> filter;  // What statistics left open; may be null.
@@ -35,7 +37,7 @@ struct ColumnPlan {
 
 struct UnitPlan {
   std::vector<ColumnPlan> columns;
-  std::vector<store::ByteRange> chunks;  // All that it may read.
+  std::vector<cache::ChunkId> chunks;  // All that it may read.
 };
 
 // Empty if statistics show that no row passes the filters.

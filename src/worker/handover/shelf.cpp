@@ -24,7 +24,7 @@ std::string Shelf::Answer(const std::string& request_bytes) {
       TakeOut(*request.mutable_pull());
       return request.pull().SerializeAsString();
     case pb::HandoverRequest::kRead:
-      Fill(*request.mutable_read());
+      Fill(*request.mutable_read(), 1);
       return request.read().SerializeAsString();
     case pb::HandoverRequest::kOffer:
       return Accept(request.offer()).SerializeAsString();
@@ -79,7 +79,7 @@ pb::Entries Shelf::Accept(const pb::Entries& offer) const {
 
 uint64_t Shelf::TakeOut(pb::Entries& entries) {
   const uint64_t bytes = Pace(entries);
-  Fill(entries);
+  Fill(entries, entries.entries_size());
   return bytes;
 }
 
@@ -93,9 +93,10 @@ uint64_t Shelf::PutIn(const pb::Entries& entries) {
   return bytes;
 }
 
-void Shelf::Fill(pb::Entries& entries) {
+void Shelf::Fill(pb::Entries& entries, int most) {
   pb::Entries filled;
   for (pb::Entry& entry : *entries.mutable_entries()) {
+    if (filled.entries_size() == most) break;
     const std::optional<cache::Chunk> cached = cache_.Get(entry.name());
     if (!cached) continue;
     entry.set_content(cached->bytes);

@@ -32,8 +32,8 @@ class Shelf {
  private:
   pb::Entries ListFor(const pb::HandoverRequest::List& request) const;
   pb::Entries Accept(const pb::Entries& offer) const;
-  // Adds their content, and drops those that are not cached.
-  void Fill(pb::Entries& entries);
+  // Adds their content, and drops those that are not cached or come after the `most` that are.
+  void Fill(pb::Entries& entries, int most);
   uint64_t Pace(const pb::Entries& entries);
 
   cache::DiskCache& cache_;

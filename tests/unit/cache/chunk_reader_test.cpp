@@ -80,9 +80,9 @@ class ChunkReaderTest : public ::testing::Test {
 
 TEST_F(ChunkReaderTest, CountsEachReadUnderItsSource) {
   const auto context = NewContext();
-  context->ask_peer = [this](const ChunkId& id) -> std::optional<std::string> {
-    if (id.range.offset == 0) return file_.substr(0, kChunkBytes);
-    if (id.range.offset == kChunkBytes) return "of the wrong length";
+  context->ask_peer = [this](const ChunkId& id) -> std::optional<Found> {
+    if (id.range.offset == 0) return Found{Chunk::Of(file_.substr(0, kChunkBytes))};
+    if (id.range.offset == kChunkBytes) return Found{Chunk::Of("of the wrong length")};
     if (id.range.offset == 2 * kChunkBytes) throw Error(sqlstate::kUnavailable, "the peer died");
     return std::nullopt;
   };

@@ -94,13 +94,17 @@ class LoadFixture : public ::testing::Test {
     return units;
   }
 
-  Lines Scan(ScanRequest request) {
+  static duckdb::vector<duckdb::LogicalType> TypesOf(const ScanRequest& request) {
     duckdb::vector<duckdb::LogicalType> types;
     for (const auto& column : request.columns) types.push_back(sql::ParseType(column.type()));
+    return types;
+  }
+
+  Lines ScanWith(FileScanner& scanner, ScanRequest request) {
     duckdb::DataChunk chunk;
-    chunk.Initialize(*oracle_.context, types);
+    chunk.Initialize(*oracle_.context, TypesOf(request));
     if (!request.reads) request.reads = std::make_shared<cache::ReadContext>();
-    const auto reader = scanner_.NewReader(*oracle_.context, std::move(request));
+    const auto reader = scanner.NewReader(*oracle_.context, std::move(request));
     Lines lines;
     for (const Unit& unit : Units()) {
       reader->Start(unit);
@@ -109,6 +113,7 @@ class LoadFixture : public ::testing::Test {
     return lines;
   }
 
+  Lines Scan(ScanRequest request) { return ScanWith(scanner_, std::move(request)); }
   Lines ScanAll() { return Scan({.columns = target_.table.columns}); }
 
   ScratchDir dir_;

@@ -14,6 +14,8 @@
 
 #include "exec/load/parquet_format.h"
 #include "exec/scan/bounded_map.h"
+#include "exec/scan/footer_cache.h"
+#include "exec/scan/unit_plan.h"
 #include "support/eventually.h"
 #include "unit/exec/load_fixture.h"
 
@@ -56,7 +58,15 @@ class ScanTest : public LoadFixture {
                          kRowGroupRows, 3 * kRowGroupRows));
   }
 
+  std::vector<std::string> FormNames(const ScanRequest& request, const Unit& unit) {
+    FileBytes bytes(chunks_, unit.file, request.reads);
+    const auto plan = PlanUnit(ScanColumnsOf(request), *footers_.Get(bytes), unit);
+    return plan->chunks | std::views::transform(&cache::ChunkId::form) | std::ranges::to<std::vector>();
+  }
+
   const catalog::pb::Column& column(size_t position) const { return target_.table.columns.at(position); }
+
+  FooterCache footers_{*database_.instance};
 };
 
 TEST_F(ScanTest, NanIsAboveEveryNumber) {
@@ -140,6 +150,17 @@ TEST_F(ScanTest, RandomFiltersAgreeWithDuckDb) {
         return Compare(kComparisons[random() % kComparisons.size()], constant(position));
     }
   };
+  // Its cache is too small to make forms, and has those of every second column.
+  cache::ChunkReader small({.dir = dir_.path() / "small", .capacity_bytes = 256 << 10}, store_);
+  FileScanner mixed(*database_.instance, small);
+  ScanRequest some{.reads = std::make_shared<cache::ReadContext>()};
+  for (size_t i = 0; i < target_.table.columns.size(); i += 2) some.columns.push_back(column(i));
+  Scan(some);
+  for (const Unit& unit : Units()) {
+    for (const std::string& name : FormNames(some, unit)) {
+      if (const auto form = chunks_.cache().Get(name)) small.cache().KeepInMemory(name, *form);
+    }
+  }
   for (int round = 0; round < 150; ++round) {
     duckdb::TableFilterSet filters;
     std::string condition = "true";
@@ -152,10 +173,12 @@ TEST_F(ScanTest, RandomFiltersAgreeWithDuckDb) {
     }
     ASSERT_TRUE(Scan({.columns = target_.table.columns, .filters = &filters}) == Expected("FROM t WHERE " + condition))
         << condition;
+    ASSERT_TRUE(ScanWith(mixed, {target_.table.columns, &filters}) == Expected("FROM t WHERE " + condition))
+        << condition;
     // Again with every column but the first for the filters only.
     ScanRequest first_only{.columns = target_.table.columns, .filters = &filters};
     for (size_t i = 1; i < first_only.columns.size(); ++i) first_only.filter_only.push_back(i);
-    Lines lines = Scan(first_only);
+    Lines lines = ScanWith(round % 2 == 0 ? scanner_ : mixed, first_only);
     for (std::string& line : lines) line.resize(line.find('|'));
     ASSERT_TRUE(lines == Expected("SELECT i FROM t WHERE " + condition)) << condition;
   }
@@ -206,17 +229,17 @@ TEST_F(ScanTest, ASmallFileTakesOneRead) {
   EXPECT_EQ(store_->range_reads, 1);
 }
 
-TEST_F(ScanTest, OptionalAndDynamicFiltersSkipRowGroups) {
+TEST_F(ScanTest, OptionalAndDynamicFiltersSkipRows) {
   CreateThreeDays();
   const auto optional = [](Filter filter) { return duckdb::make_uniq<duckdb::OptionalFilter>(std::move(filter)); };
   EXPECT_EQ(Where(3, optional(duckdb::make_uniq<duckdb::InFilter>(duckdb::vector<Value>{Value::BIGINT(11)}))).size(),
-            kRowGroupRows);
+            kRowGroupRows / 10);
 
   const auto boundary = duckdb::make_shared_ptr<duckdb::DynamicFilterData>();
   boundary->filter = duckdb::make_uniq<duckdb::ConstantFilter>(kLess, Value::BIGINT(0));
   EXPECT_EQ(Where(0, optional(duckdb::make_uniq<duckdb::DynamicFilter>(boundary))).size(), 3 * kRowGroupRows);
   boundary->SetValue(Value::BIGINT(5));
-  EXPECT_EQ(Where(0, optional(duckdb::make_uniq<duckdb::DynamicFilter>(boundary))).size(), kRowGroupRows);
+  EXPECT_EQ(Where(0, optional(duckdb::make_uniq<duckdb::DynamicFilter>(boundary))).size(), 5);
   EXPECT_EQ(Where(0, duckdb::make_uniq<duckdb::DynamicFilter>(boundary)).size(), 5);
 }
 
