@@ -18,7 +18,7 @@ from bench.varve_cluster import new_cluster
 from tools.local_cluster import Cluster
 
 DASHBOARD_CLIENTS = 4
-DAYS_PER_LOAD = 8
+DAYS_PER_LOAD = 61
 FIRST_BAD_LOAD = 1000
 
 
@@ -38,6 +38,7 @@ class Repairs:
         self.cluster, self.data = cluster, data
         self.connection = cluster.connect()
         self.bad_loads = count(FIRST_BAD_LOAD)
+        self.files_rewritten = 0
 
     def value(self, query: str) -> Any:  # noqa: ANN401
         return self.connection.execute(query.encode()).fetchall()[0][0]
@@ -50,19 +51,52 @@ class Repairs:
             raise AssertionError(f"{statement} affected {affected} rows, not {rows}")
         return seconds
 
+    def version(self) -> int:
+        return int(self.connection.info.parameter_status("varve.version") or "")
+
+    def checksum(self, version: int, condition: str = "true", table: str = "sales") -> Any:  # noqa: ANN401
+        """Of the days that loads reach."""
+        first = sales.LAST_DAY - timedelta(sales.LATEST_ARRIVAL_DAYS)
+        return self.value(f"""SELECT [count(*), sum(hash(sale_id, cost))]::VARCHAR FROM {table} AT (VERSION => {version})
+                              WHERE sale_date >= '{first}' AND {condition}""")
+
+    def files(self) -> dict[int, int]:
+        return dict(self.connection.execute("SELECT file_id, added_version FROM sys.files").fetchall())
+
     def delete_load(self, *, compacted: bool) -> float:
         loaded = self.cluster.load("sales", self.data.load_file(next(self.bad_loads)))
-        while compacted and self.value(f"SELECT count(*) FROM sys.files WHERE added_version = {loaded}"):
+        while compacted and loaded in self.files().values():
             time.sleep(0.2)
-        return self.timed(f"DELETE FROM sales WHERE _loaded_version = {loaded}", sales.LOAD_ROWS)
+        seconds = self.timed(f"DELETE FROM sales WHERE _loaded_version = {loaded}", sales.LOAD_ROWS)
+        version = self.version()
+        if self.checksum(version) != self.checksum(version - 1, f"_loaded_version <> {loaded}"):
+            raise AssertionError(f"version {version} did not delete exactly the rows of version {loaded}")
+        return seconds
 
     def update_day(self, days_back: int) -> float:
         day = f"sale_date = '{sales.LAST_DAY - timedelta(days_back)}'"
-        return self.timed(f"UPDATE sales SET cost = cost + 1 WHERE {day}")
+        seconds = self.timed(f"UPDATE sales SET cost = cost + 1 WHERE {day}")
+        version = self.version()
+        self.files_rewritten = list(self.files().values()).count(version)
+        return seconds
 
-    def files_of_last_write(self) -> int:
-        version = self.connection.info.parameter_status("varve.version")
-        return int(self.value(f"SELECT count(*) FROM sys.files WHERE added_version = {version}"))
+    def clone(self) -> float:
+        seconds = self.timed("CREATE TABLE trial CLONE sales")
+        version = self.version()
+        if self.checksum(version, table="trial") != self.checksum(version):
+            raise AssertionError("the clone differs from its source")
+        self.timed("DROP TABLE trial")
+        return seconds
+
+    def restore(self, earlier: int) -> float:
+        seconds = self.timed(f"RESTORE TABLE sales TO VERSION {earlier}")
+        if self.checksum(self.version()) != self.checksum(earlier):
+            raise AssertionError(f"the restored table differs from version {earlier}")
+        return seconds
+
+    def restore_after_deleting_half(self) -> float:
+        self.timed(f"DELETE FROM sales WHERE sale_date > '{sales.LAST_DAY - timedelta(sales.DAYS // 2)}'")
+        return self.restore(self.version() - 1)
 
 
 def report(name: str, measure: Callable[[], float], rounds: int) -> None:
@@ -74,8 +108,10 @@ def measure_repairs(repairs: Repairs, rounds: int) -> None:
     report("DELETE of a load", lambda: repairs.delete_load(compacted=False), rounds)
     report("The same after compaction", lambda: repairs.delete_load(compacted=True), rounds)
     report("UPDATE of an old day", lambda: repairs.update_day(20), rounds)
-    print(f"  wrote {repairs.files_of_last_write()} of {repairs.value('SELECT count(*) FROM sys.files')} files")
+    print(f"  wrote {repairs.files_rewritten} of {len(repairs.files())} files")
     report("UPDATE of the day being loaded", lambda: repairs.update_day(0), rounds)
+    report("CLONE", repairs.clone, rounds)
+    report("RESTORE after half the year was deleted", repairs.restore_after_deleting_half, rounds)
 
 
 def main() -> None:
@@ -101,6 +137,7 @@ def main() -> None:
 
     def keep_asking(client: int) -> None:
         with cluster.connect() as connection:
+            connection.execute("SET result_reuse = off")
             for query in fresh_queries(str(client)):
                 start = time.monotonic()
                 connection.execute(query.sql.encode())

@@ -8,21 +8,23 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
 
 import duckdb
 import psutil
 
-from bench.sales import PARQUET, SORT_ORDER, write_parquet
+from bench.sales import PARQUET, SORT_ORDER
 from bench.varve_cluster import new_cluster, private_bytes
 
-# For each kind of input, the query for one of its files, given that day's file. None takes the days' files as they are.
+# For each kind of input, the query for one of its files, given that day's file.
 INPUTS = {
-    "ordered": None,
+    "ordered": "FROM '{day}'",
     "daily": "FROM '{day}' ORDER BY sold_at",
     "mixed": """SELECT * REPLACE (DATE '2025-01-01' + (hash(sale_id) % {days})::INT AS sale_date)
                 FROM '{day}' ORDER BY sold_at""",
 }
+FORMATS = {"parquet": PARQUET, "csv": "(FORMAT csv)"}
 CHECKSUM = "SELECT count(*), bit_xor(hash(COLUMNS(*))) FROM {}"
 LOADS_SHARE = 3 / 8  # Of a coordinator's memory.
 SAMPLE_PERIOD_S = 0.1
@@ -54,28 +56,50 @@ def measure(work: Callable[[], object], main: psutil.Process, everyone: list[psu
     seconds = time.monotonic() - start
     done.set()
     return (
-        f"{seconds:.1f} s, {cpu_s() - cpu_before:.0f} s of CPU, "
+        f"{seconds:.2f} s, {cpu_s() - cpu_before:.0f} s of CPU, "
         f"{peaks[0] / 1e9:.1f} GB of memory, {peaks[1] / 1e9:.1f} GB of scratch disk"
     )
 
 
-def run_varve(files: list[Path], cores: list[int], memory_gb: int) -> str:
-    paths = [str(file) for file in files]
+@dataclass(frozen=True)
+class Input:
+    files: list[Path]
+    types: dict[str, str]
+
+    def scan(self) -> str:
+        paths = [str(file) for file in self.files]
+        return f"read_csv({paths}, columns = {self.types})" if paths[0].endswith(".csv") else f"read_parquet({paths})"
+
+
+def make_input(name: str, format_: str, days: list[Path], folder: Path) -> Input:
+    def write(day: Path) -> Path:
+        path = folder / f"{day.stem}.{format_}"
+        with duckdb.connect(config={"threads": 1}) as db:
+            db.execute(f"COPY ({INPUTS[name].format(day=day, days=len(days))}) TO '{path}' {FORMATS[format_]}")
+        return path
+
+    columns = duckdb.execute(f"DESCRIBE FROM '{days[0]}'").fetchall()
+    types = {column: type_ for column, type_, *_ in columns}
+    if (name, format_) == ("ordered", "parquet"):
+        return Input(days, types)
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
+        return Input(list(threads.map(write, days)), types)
+
+
+def run_varve(source: Input, checksum: list[tuple[int, ...]], cores: list[int], memory_gb: int) -> str:
     with new_cluster(None, cores, coordinator_memory=f"{memory_gb * 1024 / LOADS_SHARE:.0f}MB") as cluster:
-        columns = duckdb.execute("DESCRIBE FROM read_parquet($1)", [paths[0]]).fetchall()
-        definition = ", ".join(f"{name} {type_}" for name, type_, *_ in columns)
+        definition = ", ".join(f"{name} {type_}" for name, type_ in source.types.items())
         cluster.sql(f"CREATE TABLE sales ({definition}) WITH (cluster_by = '{SORT_ORDER}')")
         node = cluster.node("coordinator-0")
         figures = measure(
-            lambda: cluster.load("sales", *files), psutil.Process(node.pid), cluster.processes(), node.dir
+            lambda: cluster.load("sales", *source.files), psutil.Process(node.pid), cluster.processes(), node.dir
         )
-        expected = duckdb.execute(CHECKSUM.format("read_parquet($1)"), [paths]).fetchall()
-        if cluster.sql(CHECKSUM.format("sales")) != expected:
+        if cluster.sql(CHECKSUM.format("sales")) != checksum:
             raise AssertionError("the table does not hold the files' rows")
     return figures
 
 
-def run_duckdb(files: list[Path], cores: list[int], memory_gb: int) -> str:
+def run_duckdb(source: Input, cores: list[int], memory_gb: int) -> str:
     """In a process of its own."""
     os.sched_setaffinity(0, cores)
     with tempfile.TemporaryDirectory(prefix="varve-") as folder:
@@ -84,19 +108,18 @@ def run_duckdb(files: list[Path], cores: list[int], memory_gb: int) -> str:
             config={"threads": len(cores), "memory_limit": f"{memory_gb}GiB", "temp_directory": str(spill)}
         )
         db.execute("SET enable_progress_bar = false")
-        copy = f"COPY (FROM read_parquet($1) ORDER BY {SORT_ORDER}) TO '{folder}/out.parquet' {PARQUET}"
-        return measure(lambda: db.execute(copy, [list(map(str, files))]), psutil.Process(), [psutil.Process()], spill)
+        copy = f"COPY (FROM {source.scan()} ORDER BY {SORT_ORDER}) TO '{folder}/out.parquet' {PARQUET}"
+        return measure(lambda: db.execute(copy), psutil.Process(), [psutil.Process()], spill)
 
 
-def run(name: str, days: list[Path], cores: list[int], memory_gb: int) -> None:
+def run(name: str, format_: str, days: list[Path], cores: list[int], memory_gb: int) -> None:
     with tempfile.TemporaryDirectory(prefix="varve-") as folder:
-        files = days
-        if query := INPUTS[name]:
-            queries = [query.format(day=day, days=len(days)) for day in days]
-            with ThreadPoolExecutor(len(cores)) as threads:
-                files = list(threads.map(write_parquet, queries, [Path(folder, day.name) for day in days]))
-        [(rows,)] = duckdb.execute("SELECT count(*) FROM read_parquet($1)", [list(map(str, files))]).fetchall()
-        print(f"{name}: {rows:,} rows in {len(files)} files, {sum(file.stat().st_size for file in files) / 1e9:.2f} GB")
-        print(f"    Varve: {run_varve(files, cores, memory_gb)}")
+        source = make_input(name, format_, days, Path(folder))
+        with duckdb.connect(config={"threads": len(cores)}) as db:
+            db.execute("SET enable_progress_bar = false")
+            checksum = db.execute(CHECKSUM.format(source.scan())).fetchall()
+        gigabytes = sum(file.stat().st_size for file in source.files) / 1e9
+        print(f"{name} {format_}: {checksum[0][0]:,} rows in {len(days)} files, {gigabytes:.2f} GB")
+        print(f"    Varve: {run_varve(source, checksum, cores, memory_gb)}")
         with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
-            print(f"    DuckDB {duckdb.__version__}: {process.submit(run_duckdb, files, cores, memory_gb).result()}")
+            print(f"    DuckDB {duckdb.__version__}: {process.submit(run_duckdb, source, cores, memory_gb).result()}")

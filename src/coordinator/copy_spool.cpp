@@ -2,12 +2,14 @@
 
 #include "base/crypto.h"
 #include "base/hash.h"
+#include "base/in_parallel.h"
 #include "coordinator/option_values.h"
 
 namespace varve::coordinator {
 namespace {
 
 constexpr size_t kLongestHeader = 8192;
+constexpr size_t kDigestThreads = 8;
 constexpr size_t kDigestBlockBytes = size_t{1} << 20;
 
 // Block by block, so that it does not depend on how the client cut its messages.
@@ -40,7 +42,10 @@ void CopySpool::Fill(const pgwire::CopySource& source, const CopyLocations& loca
     File file = AddFile("stdin");
     while (const auto data = source()) file.Write(*data);
   }
-  for (const exec::InputFile& file : files_) digest_ = Sha256(digest_ + Fingerprint(file.path));
+  std::vector<std::string> fingerprints(files_.size());
+  InParallel(files_.size(), kDigestThreads,
+             [&](size_t file, size_t) { fingerprints[file] = Fingerprint(files_[file].path); });
+  for (const std::string& fingerprint : fingerprints) digest_ = Sha256(digest_ + fingerprint);
 }
 
 void CopySpool::ReadBundle(const pgwire::CopySource& source) {

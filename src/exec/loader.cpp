@@ -5,11 +5,12 @@
 
 #include "base/scratch_pool.h"
 #include "exec/load/column_match.h"
-#include "exec/load/cursor_scan.h"
 #include "exec/load/exact_cast.h"
 #include "exec/load/row_order.h"
+#include "exec/load/sort/sorter.h"
 #include "exec/load/table_writer.h"
 #include "exec/load/turns.h"
+#include "sql/column_type.h"
 #include "sql/kernel.h"
 
 namespace varve::exec {
@@ -17,8 +18,11 @@ namespace {
 
 // A thread that sorts or reads CSV needs about this much that it cannot spill.
 constexpr uint64_t kMemoryPerThread = 192 << 20;
-// Rows leave the sort in order, so its threads work in parallel only if each may run some row groups ahead.
-constexpr uint64_t kReadAheadPerThread = 96 << 20;
+// Rows are read in order, so threads work in parallel only if each may run some row groups ahead.
+constexpr uint64_t kReadAheadPerThread = 32 << 20;
+// Longer runs would sort more slowly, for want of the processor's cache.
+constexpr uint64_t kMostRunBytes = 48 << 20;
+constexpr uint64_t kRunsPerMemory = 6;
 // Files of up to this share of the memory need only a few percent of it when decoded.
 constexpr uint64_t kSmallLoadsPerMemory = 256;
 constexpr uint64_t kDefaultMemoryBytes = 2ULL << 30;
@@ -46,10 +50,10 @@ struct Loader::State {
                   .encoder_bytes = options.memory_bytes / 10,
                   .on_file = options.on_file},
         read_ahead_bytes(std::min(options.memory_bytes / 6, options.threads * kReadAheadPerThread)),
-        piece_bytes(options.memory_bytes / 8),
+        piece_bytes(options.memory_bytes / 4),
+        sort_limits{options.threads, std::min(kMostRunBytes, options.memory_bytes / options.threads / kRunsPerMemory)},
         small_load_bytes(options.memory_bytes / kSmallLoadsPerMemory) {
     RegisterExactCast(*database.instance);
-    RegisterCursorScan(*database.instance);
   }
 
   // Runs work(session, scratch_dir) for one load.
@@ -76,10 +80,33 @@ struct Loader::State {
     return std::optional<Turns::Turn>(std::in_place, large_loads, cancel);
   }
 
-  std::vector<catalog::pb::NewFile> WriteQueries(LoadSession& session, const std::vector<std::string>& queries,
-                                                 const WriteTarget& target, const std::filesystem::path& dir) {
+  std::vector<SourceFile> Open(LoadSession& session, const std::vector<InputFile>& files, const InputOptions& options,
+                               const std::vector<catalog::pb::Column>& columns,
+                               const std::filesystem::path& dir) const {
+    uint64_t bytes = 0;
+    for (const InputFile& file : files) bytes += file_size(file.path);
+    return OpenSources(session, files, options, columns, dir, bytes > small_load_bytes ? sort_limits.threads : 1);
+  }
+
+  Sorter NewSorter(const catalog::TableDefinition& table, const std::filesystem::path& dir,
+                   const Cancellation& cancel) {
+    duckdb::vector<duckdb::LogicalType> types;
+    for (const catalog::pb::Column& column : table.columns) types.push_back(sql::ParseType(column.type()));
+    return {std::move(types), KeyPositions(table), sort_limits, resources.encoders, dir, cancel};
+  }
+
+  std::vector<catalog::pb::NewFile> WritePieces(LoadSession& session, const std::vector<Piece>& pieces,
+                                                const WriteTarget& target, const std::filesystem::path& dir) {
     TableWriter writer(session, resources, target, dir);
-    for (const std::string& query : queries) session.Stream(query, [&](auto rows) { writer.Append(std::move(rows)); });
+    Sorter sorter = NewSorter(target.table, dir, session.cancel());
+    for (const Piece& piece : pieces) {
+      if (piece.in_order) {
+        session.Stream(piece.query, [&](auto rows) { writer.Append(SizedChunk(std::move(rows))); });
+      } else {
+        session.Visit(piece.query, std::bind_front(&Sorter::Add, &sorter));
+        sorter.Drain(std::bind_front(&TableWriter::Append, &writer));
+      }
+    }
     return writer.Finish();
   }
 
@@ -89,6 +116,7 @@ struct Loader::State {
   WriteResources resources;
   const uint64_t read_ahead_bytes;
   const uint64_t piece_bytes;
+  const SortLimits sort_limits;
   const uint64_t small_load_bytes;
   Turns large_loads;
 };
@@ -101,9 +129,9 @@ Loader::~Loader() = default;
 std::vector<catalog::pb::Column> Loader::InferColumns(const std::vector<InputFile>& files, const Cancellation& cancel,
                                                       const InputOptions& options) {
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
-    const std::vector<SourceFile> sources = OpenSources(session, files, options, {}, dir);
+    const std::vector<SourceFile> sources = state_->Open(session, files, options, {}, dir);
     const auto turn = state_->TurnIfLarge(sources, cancel);
-    return UniteColumns(session, sources);
+    return UniteColumns(session, sources, turn ? std::max<size_t>(1, state_->sort_limits.threads / 2) : 1);
   });
 }
 
@@ -111,14 +139,18 @@ std::vector<catalog::pb::NewFile> Loader::WriteFiles(const std::vector<InputFile
                                                      const Cancellation& cancel, const InputOptions& options) {
   if (files.empty()) return {};
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
-    const std::vector<SourceFile> sources = OpenSources(session, files, options, target.table.columns, dir);
+    const std::vector<SourceFile> sources = state_->Open(session, files, options, target.table.columns, dir);
     const std::string query = SelectSql(sources, target.table.columns);
     const auto turn = state_->TurnIfLarge(sources, cancel);
     try {
-      const bool is_large_sort = turn && !target.table.options.cluster_by().empty();
-      const auto queries = is_large_sort ? SortedPieces(session, sources, target.table, state_->piece_bytes)
-                                         : std::vector{Sorted(query, target.table)};
-      return sql::IntoKernel([&] { return state_->WriteQueries(session, queries, target, dir); });
+      const bool sorts = !target.table.options.cluster_by().empty();
+      return sql::IntoKernel([&] {
+        std::vector<Piece> pieces{{query, !sorts}};
+        if (sorts && turn) {
+          pieces = CutIntoPieces(session, sources, target.table, state_->piece_bytes, state_->sort_limits.threads);
+        }
+        return state_->WritePieces(session, pieces, target, dir);
+      });
     } catch (const Error& error) {
       if (MayBeBadInput(error)) ThrowFirstBadRow(session, sources, target.table.columns);
       throw;
@@ -129,17 +161,20 @@ std::vector<catalog::pb::NewFile> Loader::WriteFiles(const std::vector<InputFile
 std::vector<catalog::pb::NewFile> Loader::WriteRows(const RowSource& rows, const WriteTarget& target,
                                                     const Cancellation& cancel) {
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
-    if (!target.table.options.cluster_by().empty()) {
-      std::optional<Turns::Turn> turn;
-      if (target.waits_to_sort) turn.emplace(state_->large_loads, cancel);
-      return state_->WriteQueries(session, {Sorted(CursorSql(session, rows, target.table.columns), target.table)},
-                                  target, dir);
-    }
     TableWriter writer(session, state_->resources, target, dir);
-    while (const duckdb::DataChunk* chunk = rows()) {
+    Sorter sorter = state_->NewSorter(target.table, dir, cancel);
+    while (duckdb::DataChunk* chunk = rows()) {
       cancel.ThrowIfCanceled();
-      writer.AppendCopy(*chunk);
+      if (target.table.options.cluster_by().empty()) {
+        writer.AppendCopy(*chunk);
+      } else {
+        sorter.Add(*chunk);
+      }
     }
+    // Only now, so that whatever makes the rows is not kept waiting.
+    std::optional<Turns::Turn> turn;
+    if (!sorter.fits_one_run()) turn.emplace(state_->large_loads, cancel);
+    sorter.Drain(std::bind_front(&TableWriter::Append, &writer));
     return writer.Finish();
   });
 }

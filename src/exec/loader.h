@@ -35,10 +35,9 @@ struct InputOptions {
 struct WriteTarget {
   catalog::TableDefinition table;
   std::function<catalog::FileId()> new_file_id;  // Thread-safe.
-  bool waits_to_sort = false;  // For its turn among the large loads. Its rows must not depend on another load.
 };
 
-// Gives rows that are valid until its next call, and null at the end. It may be called on any thread, one at a time.
+// Gives rows that are valid until its next call, and null at the end.
 using RowSource = std::function<duckdb::DataChunk*()>;
 
 struct LoaderOptions {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <ranges>
 
 #include "base/text.h"
 #include "exec/load/exact_cast.h"
@@ -53,7 +54,8 @@ std::vector<Input> MatchColumns(const SourceLayout& layout, const std::vector<Co
     // Some programs quote every field, so "" is an empty string only where a column can hold one.
     const LogicalType type = sql::ParseType(columns[found->second].type());
     const bool empty_is_null = is_csv && type != LogicalType::VARCHAR && type != LogicalType::BLOB;
-    inputs[found->second] = {empty_is_null ? fmt::format("nullif(c{}, '')", i) : fmt::format("c{}", i), layout.types[i],
+    const std::string field = fmt::format("c{}", i);
+    inputs[found->second] = {empty_is_null ? EmptyAsNullSql(field) : field, layout.types[i],
                              DateFormatFor(type, layout)};
   }
   return inputs;
@@ -114,12 +116,14 @@ void CheckRows(LoadSession& session, const SourceFile& file, const std::vector<C
 
 }  // namespace
 
-std::vector<Column> UniteColumns(LoadSession& session, const std::vector<SourceFile>& files) {
+std::vector<Column> UniteColumns(LoadSession& session, const std::vector<SourceFile>& files, size_t threads) {
+  std::vector<std::vector<LogicalType>> inferred(files.size());
+  session.InParallel(files.size(), threads,
+                     [&](size_t file, size_t, LoadSession& own) { inferred[file] = InferTypes(own, files[file]); });
   std::vector<std::string> names;
   std::vector<LogicalType> types;
   std::map<std::string, size_t> by_name;
-  for (const SourceFile& file : files) {
-    const std::vector<LogicalType> file_types = InferTypes(session, file);
+  for (const auto& [file, file_types] : std::views::zip(files, inferred)) {
     for (size_t i = 0; i < file_types.size(); ++i) {
       const size_t position = by_name.emplace(Lowercase(file.layout.names[i]), names.size()).first->second;
       if (position == names.size()) {

@@ -9,7 +9,8 @@
 namespace varve::exec {
 
 // The columns of a table that can hold all the files: every name that occurs, in a type wide enough for each file.
-std::vector<catalog::pb::Column> UniteColumns(LoadSession& session, const std::vector<SourceFile>& files);
+std::vector<catalog::pb::Column> UniteColumns(LoadSession& session, const std::vector<SourceFile>& files,
+                                              size_t threads);
 
 // For each of the table's columns, its value in a row of the file's ScanSql. A column that the file lacks is NULL.
 // Throws 42703 for a column that the table lacks.

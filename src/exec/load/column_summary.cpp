@@ -3,6 +3,8 @@
 #include <duckdb/common/operator/comparison_operators.hpp>
 
 #include <algorithm>
+#include <array>
+#include <bit>
 
 #include "base/error.h"
 #include "exec/load/vector_leaves.h"
@@ -10,7 +12,26 @@
 
 namespace varve::exec {
 
+namespace {
+
 using duckdb::PhysicalType;
+
+constexpr size_t kRememberedTexts = 64;
+
+uint64_t Mix(uint64_t bits) {
+  const __uint128_t product = static_cast<__uint128_t>(bits ^ 0x2d358dccaa6c78a5) * 0x9e3779b97f4a7c15;
+  return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+}
+
+// As InsertElement, which is a call and a store for each value.
+void Note(uint64_t hash, duckdb::HyperLogLog& distinct) {
+  using duckdb::HyperLogLog;
+  const int zeros = std::countr_zero(hash >> HyperLogLog::P | uint64_t{1} << HyperLogLog::Q);
+  if (zeros >= distinct.GetRegister(hash % HyperLogLog::M)) [[unlikely]]
+    distinct.InsertElement(hash);
+}
+
+}  // namespace
 
 void ColumnSummary::Add(duckdb::Vector& values, duckdb::idx_t count) {
   const duckdb::idx_t present = duckdb::FlatVector::Validity(values).CountValid(count);
@@ -18,11 +39,12 @@ void ColumnSummary::Add(duckdb::Vector& values, duckdb::idx_t count) {
   value_count_ += present;
   if (present == 0 || values.GetType().IsNested()) return;
 
-  duckdb::Vector hashes(duckdb::LogicalType::HASH, count);
-  duckdb::VectorOperations::Hash(values, hashes, count);
-  distinct_.Update(values, hashes, count);
-
-  if (!sql::HasOrderKeys(values.GetType())) return;
+  if (!sql::HasOrderKeys(values.GetType())) {
+    duckdb::Vector hashes(duckdb::LogicalType::HASH, count);
+    duckdb::VectorOperations::Hash(values, hashes, count);
+    distinct_.Update(values, hashes, count);
+    return;
+  }
   switch (values.GetType().InternalType()) {
     case PhysicalType::BOOL:
     case PhysicalType::UINT8:
@@ -62,10 +84,34 @@ void ColumnSummary::WidenTo(duckdb::Vector& values, duckdb::idx_t count) {
   while (duckdb::FlatVector::IsNull(values, first)) ++first;
   T min = rows[first];
   T max = min;
-  ForEachValue<T>(values, count, [&](const T& value) {
-    if (duckdb::GreaterThan::Operation(min, value)) min = value;
-    if (duckdb::GreaterThan::Operation(value, max)) max = value;
-  });
+  const auto widen = [&](const T& value, uint64_t hash) {
+    Note(hash, distinct_);
+    min = duckdb::GreaterThan::Operation(min, value) ? value : min;
+    max = duckdb::GreaterThan::Operation(value, max) ? value : max;
+  };
+  if constexpr (std::is_same_v<T, duckdb::string_t>) {
+    // Comparing is slow, and most text columns repeat a few short values.
+    std::array<__uint128_t, kRememberedTexts> seen{};
+    seen.fill(~__uint128_t{0});
+    ForEachValue<T>(values, count, [&](const T& text) {
+      if (!text.IsInlined()) return widen(text, duckdb::Hash(text));
+      const auto bits = std::bit_cast<__uint128_t>(text);
+      const uint64_t hash = Mix(Mix(static_cast<uint64_t>(bits)) ^ static_cast<uint64_t>(bits >> 64));
+      if (std::exchange(seen[hash % seen.size()], bits) != bits) widen(text, hash);
+    });
+  } else if constexpr (std::is_integral_v<T>) {
+    ForEachValue<T>(values, count, [&](T value) {
+      min = std::min(min, value);
+      max = std::max(max, value);
+    });
+    if (min == max) {
+      Note(Mix(Mix(min)), distinct_);
+    } else {
+      ForEachValue<T>(values, count, [&](T value) { Note(Mix(Mix(value)), distinct_); });
+    }
+  } else {
+    ForEachValue<T>(values, count, [&](const T& value) { widen(value, duckdb::Hash(value)); });
+  }
   const auto to_value = [&](T& bound) {
     return duckdb::Vector(values.GetType(), reinterpret_cast<duckdb::data_ptr_t>(&bound)).GetValue(0);
   };
@@ -88,7 +134,7 @@ catalog::pb::ColumnStats ColumnSummary::ToStats(uint32_t column_id) const {
   catalog::pb::ColumnStats stats;
   stats.set_column_id(column_id);
   stats.set_null_count(null_count_);
-  stats.set_distinct_count(std::min<uint64_t>(distinct_.Count(), value_count_));
+  stats.set_distinct_count(distinct_count());
   sql::SetBounds(min_, max_, stats);
   return stats;
 }

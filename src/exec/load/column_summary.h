@@ -3,6 +3,7 @@
 #include <duckdb.hpp>
 #include <duckdb/common/types/hyperloglog.hpp>
 
+#include <algorithm>
 #include <cstdint>
 
 #include "catalog/write.pb.h"
@@ -17,6 +18,8 @@ class ColumnSummary {
   void Merge(const ColumnSummary& other);
 
   uint64_t null_count() const { return null_count_; }
+  // An estimate, within about 13%.
+  uint64_t distinct_count() const { return std::min<uint64_t>(distinct_.Count(), value_count_); }
   catalog::pb::ColumnStats ToStats(uint32_t column_id) const;
 
  private:

@@ -3,6 +3,7 @@
 #include <zlib.h>
 
 #include <algorithm>
+#include <array>
 #include <memory>
 #include <vector>
 
@@ -12,6 +13,7 @@ namespace {
 using EmptyRows = sql::CopyFormat::EmptyRows;
 
 constexpr unsigned kBufferBytes = 1 << 20;
+constexpr size_t kLookBytes = 256 << 10;
 constexpr size_t kCrlfBytes = 2;
 constexpr size_t kShortLineBytes = 4096;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
@@ -49,6 +51,33 @@ std::optional<std::string> Replacement(std::string_view row, uint64_t line, cons
               "line {} has nothing but delimiters, which may be an empty row or a row of NULLs; say which with "
               "--empty-rows skip|null, or EMPTY_ROWS in COPY",
               line);
+}
+
+// A quick look that passes most files as programs write them: it finds no CR, and each line starts with a value.
+bool IsPlainlyTidy(const std::filesystem::path& path, const CsvShape& shape, const Cancellation& cancel) {
+  const CsvDialect& dialect = shape.dialect;
+  if (shape.titles > 0 || dialect.escape != dialect.quote) return false;
+  const auto starts_with_value = [&](std::string_view line) {
+    if (line.starts_with(dialect.quote)) line.remove_prefix(1);
+    const std::array doubtful{dialect.delimiter, dialect.quote, ' ', '\t', '\n', '\\', kByteOrderMark[0]};
+    return !line.empty() && !std::ranges::contains(doubtful, line[0]);
+  };
+  const File file(path, O_RDONLY);
+  std::string buffer;
+  for (uint64_t offset = 0, size = file.Size(); offset < size;) {
+    cancel.ThrowIfCanceled();
+    buffer.resize(std::min<uint64_t>(kLookBytes, size - offset));
+    file.ReadAt(offset, buffer);
+    // A last line that does not end is left to the next look.
+    const size_t whole = offset + buffer.size() == size ? buffer.size() : buffer.rfind('\n') + 1;
+    const std::string_view lines(buffer.data(), whole);
+    if (lines.empty() || lines.contains('\r')) return false;
+    for (size_t at = 0; at < lines.size(); at = std::min(lines.find('\n', at), lines.size()) + 1) {
+      if (!starts_with_value(lines.substr(at))) return false;
+    }
+    offset += whole;
+  }
+  return true;
 }
 
 // Writes the records as DuckDB should see them. Without `output`, it only finds out whether that differs from the file.
@@ -182,7 +211,7 @@ int FilledFields(std::string_view record, std::string_view delimiters, const Csv
 
 bool Tidy(const std::filesystem::path& file, const CsvShape& shape, const sql::CopyFormat& format,
           const std::filesystem::path& tidied, const Cancellation& cancel) {
-  if (!TidyRecords(file, shape, format, cancel, nullptr)) return false;
+  if (IsPlainlyTidy(file, shape, cancel) || !TidyRecords(file, shape, format, cancel, nullptr)) return false;
   BufferedFile output(tidied);
   TidyRecords(file, shape, format, cancel, &output);
   output.Flush();

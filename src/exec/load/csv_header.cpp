@@ -91,13 +91,12 @@ CsvColumns HeaderReader::Parse(std::string_view header, uint64_t line, const sql
   if (text.contains('\0') || !duckdb::Value::StringIsValid(text)) {
     throw Error(sqlstate::kBadFile, "it is not UTF-8 text; save it as UTF-8");
   }
-  const std::filesystem::path path = scratch_dir_ / "header";
-  File(path, O_WRONLY | O_CREAT | O_TRUNC).Write(text);
+  File(scratch_file_, O_WRONLY | O_CREAT | O_TRUNC).Write(text);
   const CsvDialect dialect = DialectOf(format);
   CsvColumns columns;
   try {
-    columns =
-        Sniff(session_, path, dialect, CsvOptionsSql(dialect, format.delimiter.has_value()) + ", all_varchar = true");
+    columns = Sniff(session_, scratch_file_, dialect,
+                    CsvOptionsSql(dialect, format.delimiter.has_value()) + ", all_varchar = true");
   } catch (const Error& error) {
     if (error.code() != sqlstate::kDataException) throw;
     throw Error(sqlstate::kBadFile, "line {} must name the columns, but is not valid CSV; check its quotes", line);

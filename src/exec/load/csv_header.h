@@ -30,8 +30,8 @@ class HeaderReader {
  public:
   using IsColumn = std::function<bool(const std::string& name)>;
 
-  HeaderReader(LoadSession& session, std::filesystem::path scratch_dir)
-      : session_(session), scratch_dir_(std::move(scratch_dir)) {}
+  HeaderReader(LoadSession& session, std::filesystem::path scratch_file)
+      : session_(session), scratch_file_(std::move(scratch_file)) {}
 
   // The header is the first line that is not empty. But lines with a single field are a title if the next line has
   // several, and `is_column` knows them all.
@@ -41,7 +41,7 @@ class HeaderReader {
   CsvColumns Parse(std::string_view header, uint64_t line, const sql::CopyFormat& format);
 
   LoadSession& session_;
-  const std::filesystem::path scratch_dir_;
+  const std::filesystem::path scratch_file_;
   std::map<std::string, CsvColumns> by_text_;
 };
 

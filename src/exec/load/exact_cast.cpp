@@ -7,6 +7,7 @@
 
 #include <vector>
 
+#include "exec/load/plain_text.h"
 #include "exec/load/respell.h"
 #include "exec/load/session.h"
 #include "exec/load/text_loss.h"
@@ -22,6 +23,7 @@ using duckdb::LogicalTypeId;
 using duckdb::Vector;
 
 constexpr const char* kFunctionName = "varve_cast_exactly";
+constexpr const char* kEmptyAsNullName = "varve_empty_as_null";
 
 bool TryCast(duckdb::ClientContext& context, Vector& from, Vector& to, duckdb::idx_t count) {
   std::string error;
@@ -114,12 +116,28 @@ std::optional<std::string> JudgeTexts(duckdb::ClientContext& context, Vector& te
 std::optional<std::string> CastText(duckdb::ClientContext& context, Vector& from, Vector& to, duckdb::idx_t count,
                                     const std::string& date_format) {
   if (count == 0) return std::nullopt;  // A vector without room has no buffer.
+  from.Flatten(count);
+  if (date_format.empty() && CastPlainTexts(from, to, count)) return std::nullopt;
   const LogicalType type = to.GetType();
   Vector texts(LogicalType::VARCHAR, count);
   if (!Respell(context, from, count, type, date_format, texts) || !TryCast(context, texts, to, count)) {
     return NotValid(type, date_format);
   }
   return JudgeTexts(context, texts, count, type);
+}
+
+// As nullif(text, ''), which would copy every text.
+void EmptyAsNull(duckdb::DataChunk& arguments, duckdb::ExpressionState&, Vector& result) {
+  const duckdb::idx_t count = arguments.size();
+  result.Reference(arguments.data[0]);
+  result.Flatten(count);
+  const auto* texts = duckdb::FlatVector::GetData<duckdb::string_t>(result);
+  duckdb::ValidityMask validity;
+  validity.Copy(duckdb::FlatVector::Validity(result), count);
+  for (duckdb::idx_t row = 0; row < count; ++row) {
+    if (texts[row].Empty()) validity.SetInvalid(row);
+  }
+  duckdb::FlatVector::SetValidity(result, validity);
 }
 
 }  // namespace
@@ -140,6 +158,9 @@ std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, Vector
 }
 
 void RegisterExactCast(duckdb::DatabaseInstance& database) {
+  duckdb::ExtensionLoader loader(database, "varve");
+  loader.RegisterFunction(
+      duckdb::ScalarFunction(kEmptyAsNullName, {LogicalType::VARCHAR}, LogicalType::VARCHAR, EmptyAsNull));
   const auto run = [](duckdb::DataChunk& arguments, duckdb::ExpressionState& state, Vector& result) {
     const std::string date_format = arguments.GetValue(2, 0).ToString();
     if (const auto problem =
@@ -157,8 +178,10 @@ void RegisterExactCast(duckdb::DatabaseInstance& database) {
                                   LogicalType::ANY, run, bind);
   function.null_handling = duckdb::FunctionNullHandling::SPECIAL_HANDLING;
   function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
-  duckdb::ExtensionLoader(database, "varve").RegisterFunction(function);
+  loader.RegisterFunction(function);
 }
+
+std::string EmptyAsNullSql(const std::string& text) { return fmt::format("{}({})", kEmptyAsNullName, text); }
 
 std::string ExactCastSql(const std::string& expression, const std::string& type, const std::string& date_format) {
   return fmt::format("{}({}, {}, {})", kFunctionName, expression, Literal(type), Literal(date_format));

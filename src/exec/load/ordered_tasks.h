@@ -24,6 +24,7 @@ class OrderedTasks {
     for (Task& task : tasks_) task.result.wait();
   }
 
+  size_t size() const { return tasks_.size(); }
   bool empty() const { return tasks_.empty(); }
   bool full() const { return tasks_.size() >= max_tasks_ || bytes_ >= max_bytes_; }
   bool oldest_is_done() const {

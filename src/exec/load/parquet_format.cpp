@@ -50,8 +50,9 @@ std::unique_ptr<duckdb::ParquetWriter> NewParquetWriter(duckdb::ClientContext& c
     names.push_back(column.name());
     field_ids.ids->emplace(column.name(), duckdb::FieldID(static_cast<int32_t>(column.id())));
   }
-  const auto max_dictionary_entries =
-      dictionaries == Dictionaries::kNever ? duckdb::optional_idx(0) : duckdb::optional_idx();
+  duckdb::optional_idx max_dictionary_entries;
+  if (dictionaries == Dictionaries::kOnlySmall) max_dictionary_entries = kSmallDictionaryEntries;
+  if (dictionaries == Dictionaries::kNever) max_dictionary_entries = 0;
   return std::make_unique<duckdb::ParquetWriter>(
       context, context.db->GetFileSystem(), path, std::move(types), std::move(names), kCodec, std::move(field_ids),
       duckdb::vector<std::pair<std::string, std::string>>(), /*encryption_config=*/nullptr, max_dictionary_entries,

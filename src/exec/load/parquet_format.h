@@ -20,7 +20,11 @@ inline constexpr uint64_t kRowGroupBytes = 32 << 20;
 // The type in which Parquet holds every value of `type` exactly; casting back gives the value again.
 duckdb::LogicalType StoredType(const duckdb::LogicalType& type);
 
-enum class Dictionaries { kWhereTheyPay, kNever };
+// DuckDB tries a dictionary of up to a fifth of the rows. For integers, one of more than this saves nothing over
+// deltas, and is the slowest part of writing them.
+inline constexpr uint64_t kSmallDictionaryEntries = 4096;
+
+enum class Dictionaries { kWhereTheyPay, kOnlySmall, kNever };
 
 std::unique_ptr<duckdb::ParquetWriter> NewParquetWriter(duckdb::ClientContext& context,
                                                         const std::vector<catalog::pb::Column>& columns,

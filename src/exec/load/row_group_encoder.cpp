@@ -6,7 +6,6 @@
 
 #include "base/error.h"
 #include "exec/load/exact_cast.h"
-#include "exec/load/parquet_format.h"
 #include "exec/load/vector_leaves.h"
 #include "sql/column_type.h"
 
@@ -29,12 +28,32 @@ bool HasNegativeZero(duckdb::DataChunk& chunk) {
 }  // namespace
 
 RowGroupEncoder::RowGroupEncoder(duckdb::ClientContext& context, const std::vector<catalog::pb::Column>& columns,
-                                 const std::filesystem::path& scratch_dir)
-    : context_(context),
-      columns_(columns),
-      writer_(NewParquetWriter(context, columns, scratch_dir / "encoder")),
-      plain_writer_(NewParquetWriter(context, columns, scratch_dir / "plain-encoder", Dictionaries::kNever)) {
+                                 std::filesystem::path scratch_dir)
+    : context_(context), columns_(columns), scratch_dir_(std::move(scratch_dir)) {
   for (const auto& column : columns) stored_types_.push_back(StoredType(sql::ParseType(column.type())));
+}
+
+// A writer has one limit for all its columns.
+Dictionaries RowGroupEncoder::DictionariesFor(const EncodedRowGroup& group) const {
+  if (group.rows < kRowGroupRows / 4) return Dictionaries::kWhereTheyPay;
+  for (size_t i = 0; i < columns_.size(); ++i) {
+    const duckdb::PhysicalType type = stored_types_[i].InternalType();
+    if (type == duckdb::PhysicalType::INT32 || type == duckdb::PhysicalType::INT64) continue;
+    const uint64_t distinct = group.summaries[i].distinct_count();
+    const bool needs_large = distinct > kSmallDictionaryEntries / 2 && distinct < group.rows / 3;
+    if (needs_large || stored_types_[i].IsNested()) return Dictionaries::kWhereTheyPay;
+  }
+  return Dictionaries::kOnlySmall;
+}
+
+duckdb::ParquetWriter& RowGroupEncoder::WriterWith(Dictionaries dictionaries) const {
+  const std::lock_guard lock(mutex_);
+  auto& writer = writers_[dictionaries];
+  if (!writer) {
+    const auto path = scratch_dir_ / fmt::format("encoder-{}", std::to_underlying(dictionaries));
+    writer = NewParquetWriter(context_, columns_, path, dictionaries);
+  }
+  return *writer;
 }
 
 void RowGroupEncoder::CastForStorage(duckdb::DataChunk& chunk) const {
@@ -70,7 +89,8 @@ std::unique_ptr<EncodedRowGroup> RowGroupEncoder::Encode(Chunks chunks) const {
     chunk.reset();
   }
   group->rows = group->values->Count();
-  (has_negative_zero ? plain_writer_ : writer_)->PrepareRowGroup(*group->values, group->pages);
+  WriterWith(has_negative_zero ? Dictionaries::kNever : DictionariesFor(*group))
+      .PrepareRowGroup(*group->values, group->pages);
   return group;
 }
 

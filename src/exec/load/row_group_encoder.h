@@ -4,11 +4,14 @@
 #include <parquet_writer.hpp>
 
 #include <filesystem>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "catalog/write.pb.h"
 #include "exec/load/column_summary.h"
+#include "exec/load/parquet_format.h"
 
 namespace varve::exec {
 
@@ -26,21 +29,23 @@ struct EncodedRowGroup {
 class RowGroupEncoder {
  public:
   RowGroupEncoder(duckdb::ClientContext& context, const std::vector<catalog::pb::Column>& columns,
-                  const std::filesystem::path& scratch_dir);
+                  std::filesystem::path scratch_dir);
 
   // `chunks` have the table's columns. Throws 23502 for a NULL in a NOT NULL column.
   std::unique_ptr<EncodedRowGroup> Encode(Chunks chunks) const;
 
  private:
+  Dictionaries DictionariesFor(const EncodedRowGroup& group) const;
+  duckdb::ParquetWriter& WriterWith(Dictionaries dictionaries) const;
   // Makes the chunk's vectors those of the stored types.
   void CastForStorage(duckdb::DataChunk& chunk) const;
 
   duckdb::ClientContext& context_;
   const std::vector<catalog::pb::Column>& columns_;
   duckdb::vector<duckdb::LogicalType> stored_types_;
-  // These only encode; their files stay empty.
-  std::unique_ptr<duckdb::ParquetWriter> writer_;
-  std::unique_ptr<duckdb::ParquetWriter> plain_writer_;
+  const std::filesystem::path scratch_dir_;
+  mutable std::mutex mutex_;
+  mutable std::map<Dictionaries, std::unique_ptr<duckdb::ParquetWriter>> writers_;  // Their files stay empty.
 };
 
 }  // namespace varve::exec

@@ -7,13 +7,18 @@
 
 namespace varve::exec {
 
-// `query`, which gives the table's columns, in the order of its cluster_by.
-std::string Sorted(const std::string& query, const catalog::TableDefinition& table);
+// The positions of the table's cluster_by columns.
+std::vector<size_t> KeyPositions(const catalog::TableDefinition& table);
 
-// Queries that give the files' rows in that order if they are run one after another. It reads the keys first, so that
-// files that are in order are not sorted, and those that do not overlap are sorted apart, about `piece_bytes` of
-// decoded rows at a time. Such pieces need not spill to disk.
-std::vector<std::string> SortedPieces(LoadSession& session, const std::vector<SourceFile>& files,
-                                      const catalog::TableDefinition& table, uint64_t piece_bytes);
+// A query for some of a load's rows, whose keys come after those of the piece before.
+struct Piece {
+  std::string query;
+  bool in_order = false;
+};
+
+// Reads the keys of Parquet files first, so that files in order are not sorted, and those that do not overlap are
+// sorted apart, about `piece_bytes` of decoded rows at a time. That bounds the scratch disk.
+std::vector<Piece> CutIntoPieces(LoadSession& session, const std::vector<SourceFile>& files,
+                                 const catalog::TableDefinition& table, uint64_t piece_bytes, size_t threads);
 
 }  // namespace varve::exec

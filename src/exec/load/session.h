@@ -24,8 +24,21 @@ class LoadSession {
 
   // Gives the query's rows, in order and as flat vectors, to `consume`. Throws varve::Error.
   void Stream(const std::string& query, const ChunkConsumer& consume);
+  // Shows them in no order, on the threads that make them, and so without a copy. `visit` is thread-safe.
+  void Visit(const std::string& query, const std::function<void(duckdb::DataChunk&)>& visit);
+
+  // Calls work(item, thread, session) for each item below `items`, on up to `threads` threads with a session each.
+  void InParallel(size_t items, size_t threads, const std::function<void(size_t, size_t, LoadSession&)>& work);
+  // For times that name none.
+  void SetTimeZone(const std::string& name);
 
  private:
+  void Check(duckdb::BaseQueryResult& result) const;
+  duckdb::unique_ptr<duckdb::QueryResult> Start(const std::string& query, bool streaming);
+
+  duckdb::DuckDB& database_;
+  const uint64_t read_ahead_bytes_;
+  std::string time_zone_;
   duckdb::Connection connection_;
   const Cancellation& cancel_;
   std::stop_callback<std::function<void()>> interrupt_;

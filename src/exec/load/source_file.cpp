@@ -44,9 +44,10 @@ Kind KindOf(std::string_view name, Kind stated) {
 
 class SourceOpener {
  public:
+  // Its files' names start with `scratch_prefix`.
   SourceOpener(LoadSession& session, const InputOptions& options, const std::vector<Column>& columns,
-               const std::filesystem::path& scratch_dir)
-      : session_(session), options_(options), scratch_dir_(scratch_dir), headers_(session, scratch_dir) {
+               std::string scratch_prefix)
+      : session_(session), options_(options), scratch_prefix_(std::move(scratch_prefix)), headers_(session, NewPath()) {
     for (const Column& column : columns) by_name_.emplace(Lowercase(column.name()), &column);
     for (const std::string& name : options.columns) {
       if (!IsColumn(name)) throw Error(sqlstate::kUndefinedColumn, "the table has no column \"{}\"", name);
@@ -84,7 +85,7 @@ class SourceOpener {
 
   const sql::CopyFormat& format() const { return options_.format; }
   bool IsColumn(const std::string& name) const { return by_name_.contains(Lowercase(name)); }
-  std::filesystem::path NewPath() { return scratch_dir_ / fmt::format("input-{}", ++copies_); }
+  std::filesystem::path NewPath() { return fmt::format("{}-{}", scratch_prefix_, ++copies_); }
 
   void Rewrite(SourceFile& source, const std::function<void(const std::filesystem::path&)>& write) {
     const std::filesystem::path to = NewPath();
@@ -134,11 +135,11 @@ class SourceOpener {
 
   LoadSession& session_;
   const InputOptions& options_;
-  const std::filesystem::path& scratch_dir_;
+  const std::string scratch_prefix_;
+  size_t copies_ = 0;
   HeaderReader headers_;
   std::map<std::string, const Column*> by_name_;
   std::vector<Column> listed_;  // Those that the fields of a file without names fill.
-  size_t copies_ = 0;
 };
 
 // One line, without the scratch path, DuckDB's advice or the whole of a long row.
@@ -161,15 +162,16 @@ std::string ForUser(std::string message, const SourceFile& file) {
 
 std::vector<SourceFile> OpenSources(LoadSession& session, const std::vector<InputFile>& files,
                                     const InputOptions& options, const std::vector<Column>& columns,
-                                    const std::filesystem::path& scratch_dir) {
-  if (!options.time_zone.empty()) session.Stream("SET SESSION TimeZone = " + Literal(options.time_zone), [](auto) {});
-  SourceOpener opener(session, options, columns, scratch_dir);
-  std::vector<SourceFile> sources;
-  for (const InputFile& file : files) {
-    session.cancel().ThrowIfCanceled();
-    SourceFile& source = sources.emplace_back(file.name, file.path);
-    ReadingFile(source, [&] { opener.Open(source); });
-  }
+                                    const std::filesystem::path& scratch_dir, size_t threads) {
+  session.SetTimeZone(options.time_zone);
+  std::vector<SourceFile> sources(files.size());
+  std::vector<std::optional<SourceOpener>> openers(threads);
+  session.InParallel(files.size(), threads, [&](size_t file, size_t thread, LoadSession& own) {
+    auto& opener = openers[thread];
+    if (!opener) opener.emplace(own, options, columns, scratch_dir / fmt::format("input-{}", thread));
+    sources[file] = {files[file].name, files[file].path};
+    ReadingFile(sources[file], [&] { opener->Open(sources[file]); });
+  });
   return sources;
 }
 

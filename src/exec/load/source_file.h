@@ -40,7 +40,7 @@ struct SourceFile {
 // `scratch_dir`.
 std::vector<SourceFile> OpenSources(LoadSession& session, const std::vector<InputFile>& files,
                                     const InputOptions& options, const std::vector<catalog::pb::Column>& columns,
-                                    const std::filesystem::path& scratch_dir);
+                                    const std::filesystem::path& scratch_dir, size_t threads);
 
 // For a FROM clause: the rows of files that share `layout`, in order, as the columns c0, c1 and so on.
 std::string ScanSql(const SourceLayout& layout, std::span<const std::string> paths);

@@ -4,23 +4,9 @@
 #include <limits>
 
 #include "exec/load/parquet_format.h"
-#include "exec/load/vector_leaves.h"
 
 namespace varve::exec {
 namespace {
-
-uint64_t DecodedBytes(duckdb::DataChunk& chunk) {
-  uint64_t bytes = 0;
-  for (duckdb::Vector& column : chunk.data) {
-    ForEachLeaf(column, chunk.size(), [&](duckdb::Vector& leaf, duckdb::idx_t count) {
-      const duckdb::PhysicalType type = leaf.GetType().InternalType();
-      bytes += count * duckdb::GetTypeIdSize(type);
-      if (type != duckdb::PhysicalType::VARCHAR) return;
-      ForEachValue<duckdb::string_t>(leaf, count, [&](const auto& text) { bytes += text.GetSize(); });
-    });
-  }
-  return bytes;
-}
 
 // A copy no larger than it need be: a small row group that kept whole chunks would hold far more than it counts.
 duckdb::unique_ptr<duckdb::DataChunk> CopyRows(const duckdb::DataChunk& chunk, duckdb::idx_t begin, duckdb::idx_t end) {
@@ -45,27 +31,27 @@ TableWriter::TableWriter(LoadSession& session, WriteResources& resources, const 
 
 uint64_t TableWriter::Room() const { return std::min(kRowGroupRows - gathered_rows_, max_file_rows_ - file_rows_); }
 
-void TableWriter::Append(duckdb::unique_ptr<duckdb::DataChunk> rows) {
-  if (rows->size() <= Room() && rows->size() >= STANDARD_VECTOR_SIZE / 2) {
-    Gather(std::move(rows));
+void TableWriter::Append(SizedChunk chunk) {
+  if (chunk.rows->size() <= Room() && chunk.rows->size() >= STANDARD_VECTOR_SIZE / 2) {
+    Gather(std::move(chunk));
   } else {
-    AppendCopy(*rows);
+    AppendCopy(*chunk.rows);
   }
 }
 
 void TableWriter::AppendCopy(const duckdb::DataChunk& rows) {
   for (duckdb::idx_t begin = 0; begin < rows.size();) {
     const duckdb::idx_t end = std::min<uint64_t>(rows.size(), begin + Room());
-    Gather(CopyRows(rows, begin, end));
+    Gather(SizedChunk(CopyRows(rows, begin, end)));
     begin = end;
   }
 }
 
-void TableWriter::Gather(duckdb::unique_ptr<duckdb::DataChunk> rows) {
-  gathered_rows_ += rows->size();
-  file_rows_ += rows->size();
-  gathered_bytes_ += DecodedBytes(*rows);
-  gathered_.push_back(std::move(rows));
+void TableWriter::Gather(SizedChunk chunk) {
+  gathered_rows_ += chunk.rows->size();
+  file_rows_ += chunk.rows->size();
+  gathered_bytes_ += chunk.bytes;
+  gathered_.push_back(std::move(chunk.rows));
   if (Room() > 0 && gathered_bytes_ < kRowGroupBytes) return;
 
   const bool ends_file = file_rows_ == max_file_rows_;

@@ -5,6 +5,7 @@
 
 #include "exec/load/file_writer.h"
 #include "exec/load/session.h"
+#include "exec/load/sized_chunk.h"
 
 namespace varve::exec {
 
@@ -16,7 +17,7 @@ class TableWriter {
               const std::filesystem::path& scratch_dir);
 
   // `rows` has the table's columns.
-  void Append(duckdb::unique_ptr<duckdb::DataChunk> rows);
+  void Append(SizedChunk chunk);
   void AppendCopy(const duckdb::DataChunk& rows);
   std::vector<catalog::pb::NewFile> Finish();
 
@@ -28,7 +29,7 @@ class TableWriter {
 
   // The rows that the current row group can still take.
   uint64_t Room() const;
-  void Gather(duckdb::unique_ptr<duckdb::DataChunk> rows);
+  void Gather(SizedChunk chunk);
   void Write(const Encoded& encoded);
 
   const uint64_t max_file_rows_;

@@ -45,4 +45,15 @@ void ForEachValue(duckdb::Vector& vector, duckdb::idx_t count, const Visit& visi
   }
 }
 
+inline uint64_t DecodedBytes(duckdb::Vector& vector, duckdb::idx_t count) {
+  uint64_t bytes = 0;
+  ForEachLeaf(vector, count, [&](duckdb::Vector& leaf, duckdb::idx_t leaf_count) {
+    const duckdb::PhysicalType type = leaf.GetType().InternalType();
+    bytes += leaf_count * duckdb::GetTypeIdSize(type);
+    if (type != duckdb::PhysicalType::VARCHAR) return;
+    ForEachValue<duckdb::string_t>(leaf, leaf_count, [&](const auto& text) { bytes += text.GetSize(); });
+  });
+  return bytes;
+}
+
 }  // namespace varve::exec

@@ -105,8 +105,7 @@ void FragmentWriter::Write(const pb::WritePlan& plan, const RowSource& rows, con
   std::call_once(loader_made_, [&] { loader_.emplace(options_.loader, options_.store); });
   const WriteTarget target{
       .table = {.columns = {plan.columns().begin(), plan.columns().end()}, .options = plan.options()},
-      .new_file_id = [&] { return options_.new_file_id(plan.namer()); },
-      .waits_to_sort = true};
+      .new_file_id = [&] { return options_.new_file_id(plan.namer()); }};
   for (catalog::pb::NewFile& file : loader_->WriteRows(rows, target, cancel)) *written.add_files() = std::move(file);
 }
 

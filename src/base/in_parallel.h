@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstddef>
+#include <exception>
+#include <thread>
+#include <vector>
+
+namespace varve {
+
+// Calls work(item, thread) for each item below `items`, on up to `threads` threads of which number 0 is the caller's.
+// If any call throws, the rest may be left out, and this throws what the lowest item did.
+template <typename Work>
+void InParallel(size_t items, size_t threads, const Work& work) {
+  std::vector<std::exception_ptr> errors(items);
+  std::atomic<size_t> next = 0;
+  const auto take_items = [&](size_t thread) {
+    for (size_t item = next++; item < items; item = next++) {
+      try {
+        work(item, thread);
+      } catch (...) {
+        errors[item] = std::current_exception();
+        next = items;
+      }
+    }
+  };
+  {
+    std::vector<std::jthread> helpers;
+    for (size_t thread = 1; thread < std::min(threads, items); ++thread) helpers.emplace_back(take_items, thread);
+    take_items(0);
+  }
+  for (const std::exception_ptr& error : errors) {
+    if (error) std::rethrow_exception(error);
+  }
+}
+
+}  // namespace varve
