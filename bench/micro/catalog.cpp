@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "../scale/synthetic_files.h"
 #include "base/error.h"
 #include "catalog/limits.h"
 #include "catalog/pin_registry.h"
@@ -16,24 +17,10 @@
 namespace varve::catalog {
 namespace {
 
-constexpr ColumnId kColumns = 20;
-constexpr ColumnId kOrderId = 1;
-constexpr ColumnId kDate = 2;
-constexpr ColumnId kStore = 3;
+using namespace bench;
+
 constexpr uint64_t kFilesPerCommit = 13;
-constexpr uint64_t kRowsPerFile = 5'000'000;
-constexpr uint64_t kFilesPerDay = 2'000;
 constexpr LeaseId kLease = 1;
-
-std::string IntegerKey(uint64_t value) {
-  std::string key;
-  for (; value > 0; value >>= 8) key.insert(key.begin(), static_cast<char>(value));
-  return static_cast<char>(0x80 + key.size()) + key;
-}
-
-Predicate Between(ColumnId column, uint64_t low, uint64_t high) {
-  return {Predicate::Kind::kRange, {}, column, Predicate::Bound{IntegerKey(low)}, Predicate::Bound{IntegerKey(high)}};
-}
 
 template <typename Action>
 double Micros(Action action) {
@@ -114,48 +101,22 @@ class Bench {
     Commit(operation);
   }
 
-  // Three columns follow the load order. In a file of millions of rows, the others nearly span their whole range:
-  // small codes, large keys, doubles, and names.
-  std::pair<std::string, std::string> MakeBounds(ColumnId column) {
-    const auto text = [&](const std::string& start, size_t letters) {
-      std::string key = start;
-      while (key.size() < start.size() + letters) key += static_cast<char>('a' + Below(26));
-      return key;
-    };
-    if (column == kOrderId) return {IntegerKey(files_ * kRowsPerFile), IntegerKey((files_ + 1) * kRowsPerFile - 1)};
-    if (column == kDate)
-      return {IntegerKey(16'000 + files_ / kFilesPerDay), IntegerKey(16'000 + files_ / kFilesPerDay)};
-    if (column == kStore) return {IntegerKey(files_ % kFilesPerDay * 5), IntegerKey(files_ % kFilesPerDay * 5 + 4)};
-    if (column <= 9) return {IntegerKey(1), IntegerKey(10 * column)};
-    if (column <= 15) return {IntegerKey(Below(400)), IntegerKey(100'000'000 - Below(400))};
-    if (column <= 18) return {text("\xbf", 7), text("\xc0", 7)};
-    return {text("Aa", 4 + Below(12)), text("Zy", 4 + Below(12))};
-  }
-
   void Append(uint64_t count) {
     pb::Operation operation;
     for (; count > 0; --count, ++files_) {
-      pb::NewFile& file = *operation.mutable_append()->add_files();
-      file.mutable_file()->set_id(MakeFileId(kLease, files_));
-      file.mutable_file()->set_row_count(kRowsPerFile);
-      for (ColumnId column = 1; column <= kColumns; ++column) {
-        auto [min, max] = MakeBounds(column);
-        pb::ColumnStats& stats = *file.add_stats();
-        stats.set_column_id(column);
-        stats.set_min(std::move(min));
-        stats.set_max(std::move(max));
-        stats.set_null_count(0);
-      }
+      *operation.mutable_append()->add_files() = SyntheticFile(MakeFileId(kLease, files_), files_);
     }
     Commit(std::move(operation));
   }
 
   void Checkpoint() {
     Catalog copy;
-    std::string bytes;
+    Blobs blobs;
     ReportOnce("copy for a checkpoint", [&] { copy = catalog_; });
-    ReportOnce("save", [&] { bytes = copy.Save(); });
-    ReportOnce(fmt::format("load {} MiB", bytes.size() >> 20), [&] { copy = Catalog::Load(bytes); });
+    ReportOnce("save", [&] { blobs = copy.Save(); });
+    size_t bytes = 0;
+    for (const Blob& blob : blobs) bytes += blob->size();
+    ReportOnce(fmt::format("load {} MiB", bytes >> 20), [&] { copy = Catalog::Load(blobs); });
   }
 
   void Read() {
@@ -177,7 +138,7 @@ class Bench {
              [&] { VARVE_CHECK(query(orders)); });
     }
     const auto month_of_one_store = [&](uint64_t file) {
-      const uint64_t day = 16'000 + file / kFilesPerDay;
+      const uint64_t day = kFirstDay + file / kFilesPerDay;
       return Predicate{Predicate::Kind::kAnd, {Between(kDate, day - 29, day), Between(kStore, 77, 77)}};
     };
     Report("pin, prune to one store's month", 2000, [&] { query(month_of_one_store); });
@@ -225,7 +186,7 @@ class Bench {
     Log(command);
     command.mutable_round();
     ReportOnce("a round that condemns all it may", [&] { Log(command); });
-    VARVE_CHECK(catalog_.Condemned(files_).size() == std::min(files_, kMaxCondemnedPerRound));
+    VARVE_CHECK(catalog_.Condemned(files_).size() == std::min(files_, kMaxCondemnedPerStep));
   }
 
   Catalog catalog_;

@@ -66,6 +66,16 @@ void ForgetThePast(State& state, Duration longest_retention) {
   timeline.ForgetAgesOver(std::max(longest_retention, kRequestIdLifetime));
 }
 
+void Collect(State& state) {
+  state.has_more_garbage = false;
+  const Holds holds = state.leases.CombineHolds(state.slot);
+  // A lease that has yet to log a hold may be about to pin again what only other leases' pins have kept.
+  if (holds.seen_slot == 0) return;
+  Garbage garbage = state.tables.Collect(holds);
+  state.has_more_garbage = garbage.full();
+  state.files.Release(std::move(garbage.dead.ids));
+}
+
 // Before the settings are logged, a round would take their zeros for the retention and the lease timeout.
 bool RunRound(State& state, const pb::Command::Round& round) {
   if (state.settings.max_silent_rounds() == 0) return false;
@@ -74,10 +84,7 @@ bool RunRound(State& state, const pb::Command::Round& round) {
   state.timeline.CountRound(Duration(round.elapsed_us()));
   for (const LeaseId lease : state.leases.CountSilence(state.settings.max_silent_rounds())) CloseLease(state, lease);
   state.tables.AdvanceHorizons(state.timeline, retention, state.slot);
-  // A lease that has yet to log a hold may be about to pin again what only other leases' pins have kept.
-  if (const Holds holds = state.leases.CombineHolds(state.slot); holds.seen_slot != 0) {
-    state.files.Release(state.tables.Collect(holds));
-  }
+  Collect(state);
   ForgetThePast(state, state.tables.LongestRetention(retention));
   return true;
 }
@@ -107,6 +114,9 @@ pb::Outcome ApplyCommand(State& state, const pb::Command& command, Timestamp tim
       break;
     case pb::Command::kRound:
       outcome.set_ignored(!RunRound(state, command.round()));
+      break;
+    case pb::Command::kCollect:
+      Collect(state);
       break;
     case pb::Command::KIND_NOT_SET:
       break;
@@ -146,6 +156,7 @@ const pb::Settings& Catalog::settings() const { return state_->settings; }
 std::vector<pb::Warehouse> Catalog::warehouses() const { return *state_->warehouses; }
 uint64_t Catalog::warehouse_revision() const { return state_->warehouse_revision; }
 bool Catalog::IsOpen(LeaseId lease) const { return state_->leases.Find(lease) != nullptr; }
+bool Catalog::has_more_garbage() const { return state_->has_more_garbage; }
 std::vector<FileId> Catalog::Condemned(size_t limit) const { return state_->files.Condemned(limit); }
 
 bool Catalog::MaySweep(FileId file) const {

@@ -3,11 +3,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <string>
-#include <string_view>
 #include <vector>
 
 #include "base/time.h"
+#include "catalog/blobs.h"
 #include "catalog/command.pb.h"
 #include "catalog/ids.h"
 
@@ -25,9 +24,9 @@ class Catalog {
   Catalog& operator=(Catalog other) noexcept;
   ~Catalog();
 
-  // Throws XX001 for damaged bytes and 0A000 for a newer format.
-  static Catalog Load(std::string_view checkpoint);
-  std::string Save() const;
+  // Saving and loading copy none of the bulk. Whoever stores the blobs must keep their order and notice damage.
+  static Catalog Load(const Blobs& blobs);
+  Blobs Save() const;
 
   // `slot` must be slot() + 1. One outcome for each command. Throws 0A000, and changes nothing, only if the batch has a
   // command from a newer release.
@@ -45,6 +44,8 @@ class Catalog {
   uint64_t warehouse_revision() const;
   bool IsOpen(LeaseId lease) const;
 
+  // Whether a collect command has work to do.
+  bool has_more_garbage() const;
   // Files to delete from the store and then to forget.
   std::vector<FileId> Condemned(size_t limit) const;
   // Whether an object found in the store may be deleted. Once true it stays true, so a lagging catalog is safe to ask.

@@ -1,11 +1,10 @@
 #include "catalog/catalog.h"
-#include "catalog/records.h"
 #include "catalog/state.h"
 
 namespace varve::catalog {
 namespace {
 
-pb::CheckpointHead Describe(const State& state) {
+pb::CheckpointHead Describe(const State& state, BlobNumbers& blobs) {
   pb::CheckpointHead head;
   head.set_slot(state.slot);
   *head.mutable_settings() = state.settings;
@@ -15,25 +14,26 @@ pb::CheckpointHead Describe(const State& state) {
   state.timeline.Save(*head.mutable_timeline());
   state.leases.Save(*head.mutable_leases());
   state.files.Save(*head.mutable_files());
-  state.tables.Describe(*head.mutable_tables());
-  for (const auto& row : state.history.items()) *head.add_history() = row;
-  for (const auto& request : state.requests.oldest_first().items()) *head.add_requests() = request;
+  state.tables.Save(*head.mutable_tables(), blobs);
+  head.set_has_more_garbage(state.has_more_garbage);
+  state.history.Save(*head.mutable_history(), blobs);
+  state.requests.Save(*head.mutable_requests(), blobs);
   return head;
 }
 
 }  // namespace
 
-std::string Catalog::Save() const {
-  RecordWriter writer;
-  writer.Write(Describe(*state_));
-  state_->tables.SaveSegments(writer);
-  return std::move(writer).Finish();
+Blobs Catalog::Save() const {
+  BlobNumbers blobs;
+  blobs.Of(MakeBlob(Describe(*state_, blobs).SerializeAsString()));
+  return std::move(blobs).Finish();
 }
 
-Catalog Catalog::Load(std::string_view checkpoint) {
-  RecordReader reader(checkpoint);
+Catalog Catalog::Load(const Blobs& blobs) {
   pb::CheckpointHead head;
-  reader.Read(head);
+  if (blobs.empty() || !head.ParseFromString(*blobs.back())) {
+    throw Error(sqlstate::kCorrupt, "the catalog checkpoint is damaged");
+  }
   Catalog catalog;
   State& state = *catalog.state_;
   state.slot = head.slot();
@@ -44,9 +44,10 @@ Catalog Catalog::Load(std::string_view checkpoint) {
   state.timeline = Timeline(head.timeline());
   state.leases = Leases(head.leases());
   state.files = FileFates(head.files());
-  state.tables = Tables(head.tables(), reader);
-  for (auto& row : *head.mutable_history()) state.history.Push(std::move(row));
-  for (auto& request : *head.mutable_requests()) state.requests.Remember(std::move(request));
+  state.tables = Tables(head.tables(), blobs);
+  state.has_more_garbage = head.has_more_garbage();
+  state.history = {head.history(), blobs};
+  state.requests = Requests(head.requests(), blobs);
   return catalog;
 }
 

@@ -99,7 +99,7 @@ void AddHistory(State& state, const pb::Write& write, const std::vector<std::str
   row.set_operation(fmt::to_string(fmt::join(labels, ", ")));
   row.set_user_name(write.user_name());
   row.set_request_id(write.request_id());
-  state.history.Push(std::move(row));
+  state.history.Push(row);
   if (state.history.size() > kMaxHistoryRows) state.history.Pop(1);
 }
 
@@ -134,7 +134,7 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
     request.set_id(write.request_id());
     request.set_digest(write.request_digest());
     request.set_version(version);
-    state.requests.Remember(std::move(request));
+    state.requests.Remember(request);
   }
 }
 

@@ -1,8 +1,5 @@
 #include "catalog/file_fates.h"
 
-#include <algorithm>
-#include <ranges>
-
 #include "base/sabotage.h"
 
 namespace varve::catalog {
@@ -46,16 +43,15 @@ std::vector<FileId> FileFates::Condemned(size_t limit) const {
   return files;
 }
 
-std::vector<FileFates::Run> FileFates::RunsOf(std::vector<FileId> files) {
-  if (!std::ranges::is_sorted(files)) std::ranges::sort(files);
+std::vector<FileFates::Run> FileFates::RunsOf(IdList files) {
+  files.Sort();
   std::vector<Run> runs;
-  for (const auto ids : files | std::views::chunk_by([](FileId a, FileId b) { return a + 1 == b; })) {
-    runs.emplace_back(ids.front(), ids.back() + 1);
-  }
+  runs.reserve(files.runs().size());
+  for (const IdRun run : files.runs()) runs.emplace_back(run.begin, run.end);
   return runs;
 }
 
-void FileFates::Refer(std::vector<FileId> files) {
+void FileFates::Refer(IdList files) {
   for (const Run& run : RunsOf(std::move(files))) {
     if (!Sabotaged("shared-files")) {
       for (const Run& again : referenced_& run) shared_.add({again, 1});
@@ -75,7 +71,7 @@ void FileFates::SettleAllOf(LeaseId lease) {
   settled_.add(Run(lease << kFileNumberBits, (lease + 1) << kFileNumberBits));
 }
 
-void FileFates::Release(std::vector<FileId> files) {
+void FileFates::Release(IdList files) {
   for (const Run& run : RunsOf(std::move(files))) {
     Runs unused(run);
     for (const auto& [kept, count] : shared_& run) {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "catalog/checkpoint.pb.h"
-#include "catalog/ids.h"
+#include "catalog/id_set.h"
 
 namespace varve::catalog {
 
@@ -24,12 +24,12 @@ class FileFates {
   std::vector<FileId> Condemned(size_t limit) const;
 
   // Counts a reference for each entry that a table's index got: a file has several once it is cloned or restored.
-  void Refer(std::vector<FileId> files);
+  void Refer(IdList files);
   // Condemns the file unless it is settled.
   void GiveUp(FileId file);
   void SettleAllOf(LeaseId lease);
   // Takes back a reference for each, and condemns the files that lose their last.
-  void Release(std::vector<FileId> files);
+  void Release(IdList files);
   void Forget(FileId file);
 
  private:
@@ -39,7 +39,7 @@ class FileFates {
                                           boost::icl::inplace_plus, boost::icl::inter_section, Run>;
 
   // A file that is listed twice is in two runs.
-  static std::vector<Run> RunsOf(std::vector<FileId> files);
+  static std::vector<Run> RunsOf(IdList files);
 
   Runs settled_;
   Runs referenced_;

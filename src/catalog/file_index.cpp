@@ -1,18 +1,13 @@
 #include "catalog/file_index.h"
 
 #include <algorithm>
+#include <optional>
+#include <ranges>
 
 #include "catalog/implied_stats.h"
 
 namespace varve::catalog {
 namespace {
-
-template <typename Visit>
-void ForEachSegment(const IndexNodePtr& node, const Visit& visit) {
-  if (!node) return;
-  if (node->is_segment()) visit(*node);
-  for (const IndexNodePtr& child : node->children) ForEachSegment(child, visit);
-}
 
 // Returns the nodes that take the place of `node`. `added` is files, or else segments, and then `node` is not one.
 IndexEntries AppendUnder(const IndexNode& node, IndexEntries added) {
@@ -26,50 +21,92 @@ IndexEntries AppendUnder(const IndexNode& node, IndexEntries added) {
   return entries.Seal();
 }
 
+size_t RoomInLastSegment(const IndexNode& node) {
+  return node.is_segment() ? kSegmentFiles - node.size() : RoomInLastSegment(*node.children.back());
+}
+
+// With more files in its last segment, which has room for them. `enclosing` is their summary.
+IndexNodePtr Grown(const IndexNode& node, const IndexEntries& added, const StatsRow& enclosing) {
+  auto copy = std::make_shared<IndexNode>();
+  if (node.is_segment()) {
+    std::vector<IndexedFile> files = node.Files();
+    files.append_range(added.files);
+    copy->block = FileBlock(files);
+    copy->SetLives(files);
+    copy->stats = node.stats.WithMoreRows(added.stats);
+  } else {
+    copy->children = node.children;
+    copy->children.back() = Grown(*node.children.back(), added, enclosing);
+    copy->stats = node.stats.WithWiderLastRow(enclosing);
+  }
+  copy->ComputeVersions();
+  return copy;
+}
+
 // The segments under `node`, which `summary` encloses, each with its own summary.
 void ListSegments(const IndexNodePtr& node, StatsRow summary, IndexEntries& segments) {
   if (node->is_segment()) return segments.Add(node, std::move(summary));
-  std::vector<StatsRow> stats = node->stats->Unpack();
+  std::vector<StatsRow> stats = node->stats.Unpack();
   for (size_t i = 0; i < node->size(); ++i) ListSegments(node->children[i], std::move(stats[i]), segments);
 }
 
 enum class Edit { kKeep, kChange, kDrop };
 
-std::shared_ptr<const StatsBlock> StatsOfRows(const IndexNode& node, const std::vector<size_t>& rows) {
+StatsBlock StatsOfRows(const IndexNode& node, const std::vector<size_t>& rows) {
   if (rows.size() == node.size()) return node.stats;
-  std::vector<StatsRow> all = node.stats->Unpack();
+  std::vector<StatsRow> all = node.stats.Unpack();
   std::vector<StatsRow> some;
   some.reserve(rows.size());
   for (const size_t row : rows) some.push_back(std::move(all[row]));
-  return std::make_shared<StatsBlock>(some);
+  return StatsBlock(some);
+}
+
+IndexNodePtr WithLives(const IndexNode& segment, std::vector<Life> lives) {
+  auto copy = std::make_shared<IndexNode>(segment.block, std::move(lives), std::vector<IndexNodePtr>(), segment.stats);
+  copy->ComputeVersions();
+  return copy;
+}
+
+// Null if no file is left. `edit` may change a file's life, and says what it did.
+template <typename EditFile>
+IndexNodePtr WithEditedFiles(const IndexNodePtr& segment, const EditFile& edit) {
+  std::vector<IndexedFile> files = segment->Files();
+  std::vector<size_t> rows;
+  bool changed = false;
+  for (size_t i = 0; i < files.size(); ++i) {
+    const Edit done = edit(files[i]);
+    changed |= done != Edit::kKeep;
+    if (done == Edit::kDrop) continue;
+    files[rows.size()] = files[i];
+    rows.push_back(i);
+  }
+  if (!changed) return segment;
+  if (rows.empty()) return nullptr;
+  files.resize(rows.size());
+  auto copy = std::make_shared<IndexNode>();
+  copy->block = rows.size() == segment->size() ? segment->block : FileBlock(files);
+  copy->stats = StatsOfRows(*segment, rows);
+  copy->SetLives(files);
+  copy->ComputeVersions();
+  return copy;
 }
 
 // A copy of `node` that shares what is unchanged; null if nothing is left. `judge` says whether a node is to be kept or
-// dropped whole, or looked into. `edit` may change a file, and says what it did.
-template <typename Judge, typename EditFile>
-IndexNodePtr Edited(const IndexNodePtr& node, const Judge& judge, const EditFile& edit) {
+// dropped whole, or looked into. `edit` gives what takes a segment's place.
+template <typename Judge, typename EditSegment>
+IndexNodePtr Edited(const IndexNodePtr& node, const Judge& judge, const EditSegment& edit) {
   const Edit whole = node ? judge(*node) : Edit::kDrop;
   if (whole != Edit::kChange) return whole == Edit::kKeep ? node : nullptr;
+  if (node->is_segment()) return edit(node);
   auto copy = std::make_shared<IndexNode>();
-  copy->files.reserve(node->files.size());
   std::vector<size_t> rows;
-  bool changed = false;
-  for (size_t i = 0; i < node->files.size(); ++i) {
-    IndexedFile file = node->files[i];
-    const Edit done = edit(file);
-    changed |= done != Edit::kKeep;
-    if (done == Edit::kDrop) continue;
-    copy->files.push_back(file);
-    rows.push_back(i);
-  }
   for (size_t i = 0; i < node->children.size(); ++i) {
     IndexNodePtr child = Edited(node->children[i], judge, edit);
-    changed |= child != node->children[i];
     if (!child) continue;
     copy->children.push_back(std::move(child));
     rows.push_back(i);
   }
-  if (!changed) return node;
+  if (copy->children == node->children) return node;
   if (rows.empty()) return nullptr;
   copy->stats = StatsOfRows(*node, rows);
   copy->ComputeVersions();
@@ -79,30 +116,50 @@ IndexNodePtr Edited(const IndexNodePtr& node, const Judge& judge, const EditFile
 struct Collection {
   const KeptVersions& kept;
   Version end;
-  size_t limit;
-  std::vector<FileId> dead;
+  Garbage& garbage;
 
-  bool Keeps(Version added, Version removed) const {
-    return dead.size() == limit || kept.AnyIn(added, std::min(removed, end));
+  bool Keeps(Version added, Version removed) const { return kept.AnyIn(added, std::min(removed, end)); }
+
+  // Empty if the node stays as it is.
+  std::optional<IndexEntries> Survivors(const IndexNode& node) {
+    if (garbage.full() || Keeps(node.last_added, node.first_removed)) return std::nullopt;
+    return node.is_segment() ? SurvivingFiles(node) : SurvivingChildren(node);
   }
-  bool KeepsAll(const IndexNode& node) const { return Keeps(node.last_added, node.first_removed); }
 
-  IndexEntries Survivors(const IndexNodePtr& node) {
+  std::optional<IndexEntries> SurvivingFiles(const IndexNode& segment) {
+    const auto stays = [&](const Life& life) { return Keeps(life.added, life.removed); };
+    if (std::ranges::all_of(segment.lives, stays)) return std::nullopt;
     IndexEntries survivors;
-    if (node->is_segment() && dead.size() + node->size() <= limit && !Keeps(node->first_added, node->last_removed)) {
-      for (const IndexedFile& file : node->files) dead.push_back(file.id);
+    if (std::ranges::none_of(segment.lives, stays) && garbage.dead.ids.size() + segment.size() <= garbage.max_files) {
+      segment.block.AddTo(garbage.dead);
       return survivors;
     }
-    std::vector<StatsRow> stats = node->stats->Unpack();
-    for (size_t i = 0; i < node->files.size(); ++i) {
-      const IndexedFile& file = node->files[i];
-      Keeps(file.added, file.removed) ? survivors.Add(file, std::move(stats[i])) : dead.push_back(file.id);
+    IndexEntries all = IndexEntries::Of(segment);
+    for (size_t i = 0; i < all.files.size(); ++i) {
+      const IndexedFile& file = all.files[i];
+      const bool survives = garbage.full() || Keeps(file.added, file.removed);
+      survives ? survivors.Add(file, std::move(all.stats[i])) : garbage.dead.Add(file);
     }
-    for (size_t i = 0; i < node->children.size(); ++i) {
-      const IndexNodePtr& child = node->children[i];
-      KeepsAll(*child) ? survivors.Add(child, std::move(stats[i])) : AddMerging(survivors, Survivors(child));
-    }
+    ++garbage.repacks;
     return survivors;
+  }
+
+  std::optional<IndexEntries> SurvivingChildren(const IndexNode& node) {
+    IndexEntries survivors;
+    std::vector<StatsRow> stats;  // Unpacked at the first change.
+    for (size_t i = 0; i < node.children.size(); ++i) {
+      std::optional<IndexEntries> left = Survivors(*node.children[i]);
+      if (left && stats.empty()) {
+        stats = node.stats.Unpack();
+        for (size_t before = 0; before < i; ++before) survivors.Add(node.children[before], std::move(stats[before]));
+      }
+      if (left) {
+        AddMerging(survivors, *std::move(left));
+      } else if (!stats.empty()) {
+        survivors.Add(node.children[i], std::move(stats[i]));
+      }
+    }
+    return stats.empty() ? std::nullopt : std::optional(std::move(survivors));
   }
 
   // Thinned neighbours become one node, or compaction would leave a segment for every file.
@@ -129,42 +186,84 @@ void Search(const IndexNodePtr& node, const Predicate& predicate, Match known, c
   if (known == Match::kAll) {
     matches.fill(Match::kAll);
   } else {
-    matches = node->stats->Judge(predicate);
+    matches = node->stats.Judge(predicate);
   }
-  for (size_t i = 0; i < node->size(); ++i) {
+  std::vector<IndexedFile> files;
+  for (size_t i = 0, size = node->size(); i < size; ++i) {
     if (matches[i] == Match::kNone) continue;
-    node->is_segment() ? visit(node->files[i], matches[i])
-                       : Search(node->children[i], predicate, matches[i], enters, visit);
+    if (files.empty()) files = node->Files();
+    node->is_segment() ? visit(files[i], matches[i]) : Search(node->children[i], predicate, matches[i], enters, visit);
   }
 }
 
-auto MayHaveFilesAt(Version at) {
-  return [at](const IndexNode& node) { return node.first_added <= at && at < node.last_removed; };
+// Gathers the files that are live at one version and not at another.
+struct Difference {
+  Version at;
+  Version other;
+  FileTally files;
+  std::vector<Version> added;
+
+  void Visit(const IndexNode& node) {
+    const bool may_differ =
+        other < at ? node.last_added > other : node.first_removed <= other && node.last_removal > at;
+    if (!may_differ || !node.MayHaveFilesAt(at)) return;
+    for (const IndexNodePtr& child : node.children) Visit(*child);
+    if (!node.is_segment()) return;
+    added.push_back(node.first_added);
+    if (node.AllLiveAt(at) && !node.MayHaveFilesAt(other)) return node.block.AddTo(files);
+    for (const IndexedFile& file : node.Files()) {
+      if (!file.IsLiveAt(at) || file.IsLiveAt(other)) continue;
+      files.Add(file);
+      if (file.added != added.back()) added.push_back(file.added);
+    }
+  }
+};
+
+// Each node is followed by its children.
+void SaveNode(const IndexNode& node, pb::SavedIndex& saved, BlobNumbers& blobs) {
+  const auto add = [&](auto... numbers) { (saved.add_nodes(numbers), ...); };
+  add(blobs.Of(node.stats.blob()), node.children.size());
+  for (const IndexNodePtr& child : node.children) SaveNode(*child, saved, blobs);
+  if (!node.is_segment()) return;
+  add(blobs.Of(node.block.blob()), node.lives.size());
+  for (const Life& life : node.lives) add(life.added, life.removed == kNever ? 0 : life.removed, life.files);
+}
+
+IndexNodePtr LoadNode(const uint64_t*& in, const Blobs& blobs) {
+  auto node = std::make_shared<IndexNode>();
+  node->stats = StatsBlock(blobs.at(*in++));
+  node->children.resize(*in++);
+  for (IndexNodePtr& child : node->children) child = LoadNode(in, blobs);
+  if (node->is_segment()) {
+    node->block = FileBlock(blobs.at(*in++));
+    node->lives.resize(*in++);
+    for (Life& life : node->lives) {
+      life = {in[0], in[1] == 0 ? kNever : in[1], in[2]};
+      in += 3;
+    }
+  }
+  node->ComputeVersions();
+  return node;
 }
 
 }  // namespace
 
 FileSelection FileSelection::Of(std::span<const IndexedFile> files) {
-  FileSelection selection;
+  IdList ids;
+  std::vector<Version> added;
   for (const IndexedFile& file : files) {
-    selection.ids.push_back(file.id);
-    if (selection.added.empty() || selection.added.back() != file.added) selection.added.push_back(file.added);
+    ids.Add(file.id);
+    if (added.empty() || added.back() != file.added) added.push_back(file.added);
   }
-  selection.Sort();
-  return selection;
-}
-
-void FileSelection::Sort() {
-  std::ranges::sort(ids);
   std::ranges::sort(added);
+  return {IdSet(std::move(ids)), std::move(added)};
 }
 
-bool FileSelection::MayBeIn(const IndexNode& node) const {
+Match FileSelection::Covers(const IndexNode& node) const {
   const auto version = std::ranges::lower_bound(added, node.first_added);
-  return node.last_added > or_after || (version != added.end() && *version <= node.last_added);
+  if (node.last_added <= or_after && (version == added.end() || *version > node.last_added)) return Match::kNone;
+  return node.is_segment() ? node.block.AreIn(ids) : Match::kSome;
 }
-
-bool FileSelection::Has(FileId file) const { return std::ranges::binary_search(ids, file); }
 
 // Values beyond all earlier ones are new, as with keys and dates; values among them are taken to be repeats.
 void FileIndex::Totals::Include(const pb::NewFile& file, const StatsRow& row) {
@@ -190,22 +289,35 @@ void FileIndex::Append(std::span<const pb::NewFile* const> files, Version versio
   }
   Totals totals = totals_ ? *totals_ : Totals{.stats = entries.stats.front()};
   for (size_t i = 0; i < files.size(); ++i) totals.Include(*files[i], entries.stats[i]);
-  SetRoot(root_ ? AppendUnder(*root_, std::move(entries)) : entries.Seal());
+  if (root_ && files.size() <= RoomInLastSegment(*root_)) {
+    StatsRow enclosing = entries.stats.front();
+    for (const StatsRow& row : entries.stats | std::views::drop(1)) enclosing.Include(row);
+    root_ = Grown(*root_, entries, enclosing);
+  } else {
+    SetRoot(root_ ? AppendUnder(*root_, std::move(entries)) : entries.Seal());
+  }
   totals_ = std::make_shared<Totals>(std::move(totals));
 }
 
-std::vector<IndexedFile> FileIndex::Adopt(const FileIndex& source, Version at, const FileSelection* only,
-                                          Version version) {
-  std::vector<IndexedFile> adopted;
+FileTally FileIndex::Adopt(const FileIndex& source, Version at, const FileSelection* only, Version version) {
+  FileTally adopted;
+  const auto covered = [&](const IndexNode& node) { return only ? only->Covers(node) : Match::kAll; };
   const auto judge = [&](const IndexNode& node) {
-    return MayHaveFilesAt(at)(node) && (!only || only->MayBeIn(node)) ? Edit::kChange : Edit::kDrop;
+    return node.MayHaveFilesAt(at) && covered(node) != Match::kNone ? Edit::kChange : Edit::kDrop;
   };
-  const IndexNodePtr tree = Edited(source.root_, judge, [&](IndexedFile& file) {
-    if (!file.IsLiveAt(at) || (only && !only->Has(file.id))) return Edit::kDrop;
-    file.added = version;
-    file.removed = kNever;
-    adopted.push_back(file);
-    return Edit::kChange;
+  const IndexNodePtr tree = Edited(source.root_, judge, [&](const IndexNodePtr& segment) {
+    if (segment->AllLiveAt(at) && covered(*segment) == Match::kAll) {
+      const uint64_t before = adopted.ids.size();
+      segment->block.AddTo(adopted);
+      return WithLives(*segment, {{version, kNever, adopted.ids.size() - before}});
+    }
+    return WithEditedFiles(segment, [&](IndexedFile& file) {
+      if (!file.IsLiveAt(at) || (only && !only->ids.Has(file.id))) return Edit::kDrop;
+      file.added = version;
+      file.removed = kNever;
+      adopted.Add(file);
+      return Edit::kChange;
+    });
   });
   if (!tree) return adopted;
 
@@ -218,22 +330,30 @@ std::vector<IndexedFile> FileIndex::Adopt(const FileIndex& source, Version at, c
   }
   const bool under_root = !root_->is_segment();
   IndexEntries segments;
-  if (!under_root) segments.Add(root_, root_->stats->Summarize());
-  ListSegments(tree, tree->stats->Summarize(), segments);
+  if (!under_root) segments.Add(root_, root_->stats.Summarize());
+  ListSegments(tree, tree->stats.Summarize(), segments);
   SetRoot(under_root ? AppendUnder(*root_, std::move(segments)) : std::move(segments));
   return adopted;
 }
 
-std::vector<IndexedFile> FileIndex::Remove(const FileSelection& files, Version version) {
-  std::vector<IndexedFile> removed;
+FileTally FileIndex::Remove(const FileSelection& files, Version version) {
+  FileTally removed;
   const auto judge = [&](const IndexNode& node) {
-    return node.last_removed == kNever && files.MayBeIn(node) ? Edit::kChange : Edit::kKeep;
+    return node.last_removed == kNever && files.Covers(node) != Match::kNone ? Edit::kChange : Edit::kKeep;
   };
-  root_ = Edited(root_, judge, [&](IndexedFile& file) {
-    if (file.removed != kNever || !files.Has(file.id)) return Edit::kKeep;
-    file.removed = version;
-    removed.push_back(file);
-    return Edit::kChange;
+  root_ = Edited(root_, judge, [&](const IndexNodePtr& segment) {
+    if (segment->first_removed == kNever && files.Covers(*segment) == Match::kAll) {
+      segment->block.AddTo(removed);
+      std::vector<Life> lives = segment->lives;
+      for (Life& life : lives) life.removed = version;
+      return WithLives(*segment, std::move(lives));
+    }
+    return WithEditedFiles(segment, [&](IndexedFile& file) {
+      if (file.removed != kNever || !files.ids.Has(file.id)) return Edit::kKeep;
+      file.removed = version;
+      removed.Add(file);
+      return Edit::kChange;
+    });
   });
   return removed;
 }
@@ -243,18 +363,18 @@ void FileIndex::Rewind(Version version) {
     if (node.first_added > version) return Edit::kDrop;
     return std::max(node.last_added, node.last_removal) > version ? Edit::kChange : Edit::kKeep;
   };
-  root_ = Edited(root_, judge, [&](IndexedFile& file) {
-    if (file.added > version) return Edit::kDrop;
-    if (file.removed <= version || file.removed == kNever) return Edit::kKeep;
-    file.removed = kNever;
-    return Edit::kChange;
+  root_ = Edited(root_, judge, [&](const IndexNodePtr& segment) {
+    return WithEditedFiles(segment, [&](IndexedFile& file) {
+      if (file.added > version) return Edit::kDrop;
+      if (file.removed <= version || file.removed == kNever) return Edit::kKeep;
+      file.removed = kNever;
+      return Edit::kChange;
+    });
   });
 }
 
-std::vector<FileId> FileIndex::Collect(const KeptVersions& kept, Version end, size_t limit) {
-  Collection collection{kept, end, limit};
-  if (root_ && !collection.KeepsAll(*root_)) SetRoot(collection.Survivors(root_).Seal());
-  return std::move(collection.dead);
+void FileIndex::Collect(const KeptVersions& kept, Version end, Garbage& garbage) {
+  if (const auto left = root_ ? Collection{kept, end, garbage}.Survivors(*root_) : std::nullopt) SetRoot(left->Seal());
 }
 
 void FileIndex::SetRoot(IndexEntries nodes) {
@@ -264,19 +384,29 @@ void FileIndex::SetRoot(IndexEntries nodes) {
 
 std::vector<LiveFile> FileIndex::Prune(const Predicate& predicate, Version at) const {
   std::vector<LiveFile> found;
-  Search(root_, WithAbsentColumns(predicate, Enclose(kLastColumn)), Match::kSome, MayHaveFilesAt(at),
+  const auto enters = [at](const IndexNode& node) { return node.MayHaveFilesAt(at); };
+  Search(root_, WithAbsentColumns(predicate, Enclose(kLastColumn)), Match::kSome, enters,
          [&](const IndexedFile& file, Match match) {
            if (file.IsLiveAt(at)) found.emplace_back(file.ToDataFile(), file.added, match);
          });
   return found;
 }
 
-std::vector<IndexedFile> FileIndex::LiveAt(Version at) const {
-  std::vector<IndexedFile> found;
-  Search(root_, {}, Match::kAll, MayHaveFilesAt(at), [&](const IndexedFile& file, Match) {
-    if (file.IsLiveAt(at)) found.push_back(file);
+std::vector<LiveFile> FileIndex::List(const FileSelection& files, Version at) const {
+  std::vector<LiveFile> found;
+  const auto enters = [&](const IndexNode& node) {
+    return node.MayHaveFilesAt(at) && files.Covers(node) != Match::kNone;
+  };
+  Search(root_, {}, Match::kAll, enters, [&](const IndexedFile& file, Match) {
+    if (file.IsLiveAt(at) && files.ids.Has(file.id)) found.emplace_back(file.ToDataFile(), file.added);
   });
   return found;
+}
+
+FileSelection FileIndex::OnlyAt(Version at, Version other) const {
+  Difference difference{at, other};
+  if (root_) difference.Visit(*root_);
+  return {IdSet(std::move(difference.files.ids)), std::move(difference.added)};
 }
 
 std::vector<IndexedFile> FileIndex::Changed(Version after, Version through, const Predicate& predicate) const {
@@ -298,52 +428,22 @@ uint64_t FileIndex::EstimateDistinct(ColumnId column) const {
   return totals_ && totals_->distinct.contains(column) ? totals_->distinct.at(column) : 0;
 }
 
-void FileIndex::Describe(pb::SavedIndex& saved) const {
-  ForEachSegment(root_, [&](const IndexNode&) { saved.set_segments(saved.segments() + 1); });
+void FileIndex::Save(pb::SavedIndex& saved, BlobNumbers& blobs) const {
+  if (root_) SaveNode(*root_, saved, blobs);
   if (!totals_) return;
-  StatsBlock(std::span(&totals_->stats, 1)).Save(*saved.mutable_totals());
+  saved.set_totals(*StatsBlock(std::span(&totals_->stats, 1)).blob());
   for (const auto& cell : totals_->stats.cells()) saved.add_distinct_counts(EstimateDistinct(cell.column));
 }
 
-void FileIndex::SaveSegments(RecordWriter& writer) const {
-  pb::SavedSegment saved;
-  ForEachSegment(root_, [&](const IndexNode& segment) {
-    saved.Clear();
-    for (const IndexedFile& file : segment.files) {
-      auto& out = *saved.add_files();
-      *out.mutable_file() = file.ToDataFile();
-      out.set_added(file.added);
-      if (file.removed != kNever) out.set_removed(file.removed);
-    }
-    segment.stats->Save(*saved.mutable_stats());
-    writer.Write(saved);
-  });
-}
-
-FileIndex FileIndex::Load(const pb::SavedIndex& saved, RecordReader& segments) {
-  IndexEntries nodes;
-  pb::SavedSegment record;
-  for (uint64_t i = 0; i < saved.segments(); ++i) {
-    segments.Read(record);
-    auto segment = std::make_shared<IndexNode>();
-    segment->files.reserve(record.files_size());
-    for (const auto& file : record.files()) {
-      segment->files.push_back(IndexedFile::From(file.file(), file.added()));
-      if (file.has_removed()) segment->files.back().removed = file.removed();
-    }
-    segment->stats = std::make_shared<StatsBlock>(std::move(*record.mutable_stats()));
-    segment->ComputeVersions();
-    nodes.Add(segment, segment->stats->Summarize());
-  }
+FileIndex FileIndex::Load(const pb::SavedIndex& saved, const Blobs& blobs) {
   FileIndex index;
-  index.SetRoot(std::move(nodes));
-  if (saved.has_totals()) {
-    Totals totals{.stats = StatsBlock(pb::SavedStats(saved.totals())).Summarize()};
-    for (int i = 0; i < saved.distinct_counts_size(); ++i) {
-      totals.distinct[saved.totals().columns(i).id()] = saved.distinct_counts(i);
-    }
-    index.totals_ = std::make_shared<Totals>(std::move(totals));
+  if (const uint64_t* in = saved.nodes().data(); !saved.nodes().empty()) index.root_ = LoadNode(in, blobs);
+  if (saved.totals().empty()) return index;
+  Totals totals{.stats = StatsBlock(MakeBlob(saved.totals())).Unpack().front()};
+  for (int i = 0; i < saved.distinct_counts_size(); ++i) {
+    totals.distinct[totals.stats.cells()[i].column] = saved.distinct_counts(i);
   }
+  index.totals_ = std::make_shared<Totals>(std::move(totals));
   return index;
 }
 

@@ -5,25 +5,32 @@
 
 namespace varve::catalog {
 
-IndexedFile IndexedFile::From(const pb::DataFile& file, Version added) {
-  return {file.id(),           file.row_count(),     file.bytes(), file.row_groups(),
-          file.footer_bytes(), file.birth_version(), added};
+std::vector<IndexedFile> IndexNode::Files() const {
+  if (!is_segment()) return {};
+  std::vector<IndexedFile> files = block.Unpack();
+  auto file = files.begin();
+  for (const Life& life : lives) {
+    for (const auto end = file + life.files; file != end; ++file) {
+      file->added = life.added;
+      file->removed = life.removed;
+    }
+  }
+  return files;
 }
 
-pb::DataFile IndexedFile::ToDataFile() const {
-  pb::DataFile file;
-  file.set_id(id);
-  file.set_row_count(row_count);
-  file.set_bytes(bytes);
-  file.set_row_groups(row_groups);
-  file.set_footer_bytes(footer_bytes);
-  file.set_birth_version(born);
-  return file;
+void IndexNode::SetLives(std::span<const IndexedFile> files) {
+  lives.clear();
+  for (const IndexedFile& file : files) {
+    const bool same = !lives.empty() && lives.back().added == file.added && lives.back().removed == file.removed;
+    if (!same) lives.push_back({file.added, file.removed});
+    ++lives.back().files;
+  }
+  lives.shrink_to_fit();
 }
 
 void IndexNode::ComputeVersions() {
-  first_added = is_segment() ? files.front().added : children.front()->first_added;
-  last_added = is_segment() ? files.back().added : children.back()->last_added;
+  first_added = is_segment() ? lives.front().added : children.front()->first_added;
+  last_added = is_segment() ? lives.back().added : children.back()->last_added;
   first_removed = kNever;
   last_removed = 0;
   last_removal = 0;
@@ -32,11 +39,11 @@ void IndexNode::ComputeVersions() {
     last_removed = std::max(last_removed, last);
     last_removal = std::max(last_removal, removal);
   };
-  for (const IndexedFile& file : files) include(file.removed, file.removed, file.removed == kNever ? 0 : file.removed);
+  for (const Life& life : lives) include(life.removed, life.removed, life.removed == kNever ? 0 : life.removed);
   for (const IndexNodePtr& child : children) include(child->first_removed, child->last_removed, child->last_removal);
 }
 
-IndexEntries IndexEntries::Of(const IndexNode& node) { return {node.files, node.children, node.stats->Unpack()}; }
+IndexEntries IndexEntries::Of(const IndexNode& node) { return {node.Files(), node.children, node.stats.Unpack()}; }
 
 void IndexEntries::Add(const IndexedFile& file, StatsRow row) {
   files.push_back(file);
@@ -66,13 +73,15 @@ IndexEntries IndexEntries::Seal() const {
     const size_t end = std::min(begin + capacity, stats.size());
     auto node = std::make_shared<IndexNode>();
     if (children.empty()) {
-      node->files.assign(files.begin() + begin, files.begin() + end);
+      const auto some = std::span(files).subspan(begin, end - begin);
+      node->block = FileBlock(some);
+      node->SetLives(some);
     } else {
       node->children.assign(children.begin() + begin, children.begin() + end);
     }
-    node->stats = std::make_shared<StatsBlock>(std::span(stats).subspan(begin, end - begin));
+    node->stats = StatsBlock(std::span(stats).subspan(begin, end - begin));
     node->ComputeVersions();
-    nodes.Add(node, node->stats->Summarize());
+    nodes.Add(node, node->stats.Summarize());
   }
   return nodes;
 }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "catalog/file_block.h"
 #include "catalog/stats_block.h"
 
 namespace varve::catalog {
@@ -12,20 +13,11 @@ namespace varve::catalog {
 inline constexpr size_t kSegmentFiles = 128;
 inline constexpr size_t kSummaryFanout = 32;
 
-// Live in the versions [added, removed).
-struct IndexedFile {
-  FileId id = 0;
-  uint64_t row_count = 0;
-  uint64_t bytes = 0;
-  uint32_t row_groups = 0;
-  uint32_t footer_bytes = 0;
-  Version born = 0;
+// The versions [added, removed) in which some consecutive files of a segment are live.
+struct Life {
   Version added = 0;
   Version removed = kNever;
-
-  static IndexedFile From(const pb::DataFile& file, Version added);
-  pb::DataFile ToDataFile() const;
-  bool IsLiveAt(Version version) const { return added <= version && version < removed; }
+  size_t files = 0;
 };
 
 struct IndexNode;
@@ -33,9 +25,10 @@ using IndexNodePtr = std::shared_ptr<const IndexNode>;
 
 // Part of a FileIndex: a segment of files, or a summary of other nodes. Never changed once it is shared.
 struct IndexNode {
-  std::vector<IndexedFile> files;
+  FileBlock block;
+  std::vector<Life> lives;
   std::vector<IndexNodePtr> children;
-  std::shared_ptr<const StatsBlock> stats;  // A row for each file or child.
+  StatsBlock stats;  // A row for each file or child.
   Version first_added = 0;
   Version last_added = 0;
   Version first_removed = 0;
@@ -43,8 +36,13 @@ struct IndexNode {
   Version last_removal = 0;  // As last_removed, but without the files that are still live.
 
   bool is_segment() const { return children.empty(); }
-  size_t size() const { return files.size() + children.size(); }
+  size_t size() const { return is_segment() ? stats.rows() : children.size(); }
   size_t capacity() const { return is_segment() ? kSegmentFiles : kSummaryFanout; }
+  bool AllLiveAt(Version version) const { return last_added <= version && version < first_removed; }
+  bool MayHaveFilesAt(Version version) const { return first_added <= version && version < last_removed; }
+  // None in a summary.
+  std::vector<IndexedFile> Files() const;
+  void SetLives(std::span<const IndexedFile> files);
   void ComputeVersions();
 };
 

@@ -33,8 +33,9 @@ inline constexpr int kMaxCompactionsUndone = 1000;
 inline constexpr size_t kMaxConditionTerms = 4096;
 inline constexpr int kMaxConditionDepth = 16;
 
-// Queries cannot pin while a round is applied.
-inline constexpr size_t kMaxCondemnedPerRound = 100'000;
+// Queries cannot pin while a step of collection is applied. A segment that loses only some files is repacked.
+inline constexpr size_t kMaxCondemnedPerStep = 100'000;
+inline constexpr size_t kMaxRepacksPerStep = 64;
 inline constexpr size_t kMaxForgottenNames = 10'000;
 inline constexpr size_t kMaxOutcomesPerLease = 65'536;
 

@@ -162,7 +162,7 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
 
   std::vector<HistoryEntry> History() override {
     std::unique_lock lock(shared_->mutex);
-    const SharedQueue<pb::HistoryRecord> rows = state().history;
+    const PackedQueue<pb::HistoryRecord> rows = state().history;
     const ReadableRanges ranges = FindReadableRanges(state());
     lock.unlock();
     std::vector<HistoryEntry> entries;
@@ -174,7 +174,7 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
 
   std::optional<KnownRequest> FindRequest(const std::string& request_id) override {
     const std::lock_guard lock(shared_->mutex);
-    const pb::SavedRequest* request = state().requests.Find(request_id);
+    const std::optional<pb::SavedRequest> request = state().requests.Find(request_id);
     if (!request || request->version() > view_.version) return std::nullopt;
     return KnownRequest{request->version(), request->digest()};
   }
@@ -255,6 +255,11 @@ void PinRegistry::Reset(Catalog catalog) {
   std::swap(shared_->catalog, catalog);  // The old one is freed outside the lock.
   shared_->recent.clear();
   shared_->RememberSlot();
+}
+
+Catalog PinRegistry::Copy() const {
+  const std::lock_guard lock(shared_->mutex);
+  return shared_->catalog;
 }
 
 Slot PinRegistry::slot() const {

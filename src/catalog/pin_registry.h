@@ -38,6 +38,7 @@ class PinRegistry {
   // Jumps ahead to a loaded checkpoint. Snapshots and their pins stay.
   void Reset(Catalog catalog);
 
+  Catalog Copy() const;
   Slot slot() const;
   Timestamp time() const;
   bool IsOpen(LeaseId lease) const;

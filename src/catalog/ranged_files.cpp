@@ -10,11 +10,12 @@ namespace {
 
 struct Search {
   void Visit(const IndexNode& node) {
-    if (found.size() == limit || node.first_added > at || node.last_removed <= at) return;
+    if (found.size() == limit || !node.MayHaveFilesAt(at)) return;
     for (const IndexNodePtr& child : node.children | std::views::reverse) Visit(*child);
     if (!node.is_segment()) return;
-    const std::vector<StatsRow> stats = column == 0 ? std::vector<StatsRow>(node.size()) : node.stats->Unpack();
-    for (const auto& [file, row] : std::views::zip(node.files, stats) | std::views::reverse) {
+    const std::vector<StatsRow> stats = column == 0 ? std::vector<StatsRow>(node.size()) : node.stats.Unpack();
+    const std::vector<IndexedFile> files = node.Files();
+    for (const auto& [file, row] : std::views::zip(files, stats) | std::views::reverse) {
       if (!file.IsLiveAt(at) || found.size() == limit) continue;
       RangedFile& ranged = found.emplace_back(LiveFile{file.ToDataFile(), file.added});
       const Bounds bounds = row.Find(column);

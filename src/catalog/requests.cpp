@@ -6,13 +6,18 @@
 
 namespace varve::catalog {
 
-const pb::SavedRequest* Requests::Find(const std::string& id) const {
+Requests::Requests(const pb::SavedQueue& saved, const Blobs& blobs) : requests_(saved, blobs) {
+  for (const pb::SavedRequest& request : requests_.items())
+    by_hash_.emplace(HashBytes(request.id()), request.version());
+}
+
+std::optional<pb::SavedRequest> Requests::Find(const std::string& id) const {
   const uint64_t hash = HashBytes(id);
   for (auto entry = by_hash_.lower_bound({hash, 0}); entry != by_hash_.end() && entry->first == hash; ++entry) {
     const size_t index = requests_.CountLeading([&](const auto& old) { return old.version() < entry->second; });
-    if (requests_[index].id() == id) return &requests_[index];
+    if (pb::SavedRequest request = requests_[index]; request.id() == id) return request;
   }
-  return nullptr;
+  return std::nullopt;
 }
 
 std::optional<Version> Requests::Check(const pb::Write& write) const {
@@ -21,7 +26,7 @@ std::optional<Version> Requests::Check(const pb::Write& write) const {
   if (id.size() > kMaxRequestIdBytes) {
     throw Error(sqlstate::kLimitExceeded, "a request_id may have at most {} bytes", kMaxRequestIdBytes);
   }
-  if (const pb::SavedRequest* first = Find(id)) {
+  if (const auto first = Find(id)) {
     if (first->digest() == write.request_digest()) return first->version();
     throw Error(sqlstate::kInvalidParameter, "request_id \"{}\" already made version {}, with different content", id,
                 first->version());
@@ -32,14 +37,16 @@ std::optional<Version> Requests::Check(const pb::Write& write) const {
   return std::nullopt;
 }
 
-void Requests::Remember(pb::SavedRequest request) {
+void Requests::Remember(const pb::SavedRequest& request) {
   by_hash_.emplace(HashBytes(request.id()), request.version());
-  requests_.Push(std::move(request));
+  requests_.Push(request);
 }
 
 void Requests::ForgetThrough(Version version) {
   const size_t count = requests_.CountLeading([&](const auto& old) { return old.version() <= version; });
-  for (size_t i = 0; i < count; ++i) by_hash_.erase({HashBytes(requests_[i].id()), requests_[i].version()});
+  for (const pb::SavedRequest& old : requests_.items() | std::views::take(count)) {
+    by_hash_.erase({HashBytes(old.id()), old.version()});
+  }
   requests_.Pop(count);
 }
 

@@ -14,11 +14,10 @@ std::string DisplayName(const TableName& name) {
 
 FileDiff DiffFiles(const Table* before, const Table* after) {
   const TableFiles none;
-  const IndexDiff diff = Diff(before ? before->files() : none, after ? after->files() : none);
-  FileDiff files;
-  for (const IndexedFile& file : diff.added) files.added.emplace_back(file.ToDataFile(), file.added);
-  for (const IndexedFile& file : diff.removed) files.removed.emplace_back(file.ToDataFile(), file.added);
-  return files;
+  const TableFiles& old_files = before ? before->files() : none;
+  const TableFiles& new_files = after ? after->files() : none;
+  const IndexDiff diff = Diff(old_files, new_files);
+  return {new_files.index.List(diff.added, new_files.at), old_files.index.List(diff.removed, old_files.at)};
 }
 
 const google::protobuf::RepeatedPtrField<pb::NewFile>& NewFilesOf(const pb::Operation& operation) {

@@ -24,7 +24,8 @@ struct State {
   Leases leases;
   FileFates files;
   Tables tables;
-  SharedQueue<pb::HistoryRecord> history;
+  bool has_more_garbage = false;  // The last step of collection stopped at its bound.
+  PackedQueue<pb::HistoryRecord> history;
   Requests requests;
 
   void SetWarehouses(std::vector<pb::Warehouse> changed) {

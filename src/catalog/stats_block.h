@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "catalog/blobs.h"
 #include "catalog/bounds.h"
-#include "catalog/checkpoint.pb.h"
 
 namespace varve::catalog {
 
@@ -32,16 +32,23 @@ class StatsRow {
   std::vector<Cell> cells_;  // By column.
 };
 
-// A few StatsRows, stored column by column. Each column is one string, the same in memory as in a checkpoint, in which
-// what the minimums have in common stands once, and likewise the maximums.
+// A few StatsRows, stored column by column. What a column's minimums have in common stands once, and likewise the
+// maximums.
 class StatsBlock {
  public:
   static constexpr size_t kMaxRows = 128;
   using Matches = std::array<Match, kMaxRows>;
 
+  StatsBlock() = default;
   explicit StatsBlock(std::span<const StatsRow> rows);
-  explicit StatsBlock(pb::SavedStats&& saved);
-  void Save(pb::SavedStats& saved) const;
+  explicit StatsBlock(Blob blob) : blob_(std::move(blob)) {}
+  const Blob& blob() const { return blob_; }
+
+  size_t rows() const;
+  // These two copy, without unpacking it, each column whose layout suits the new bounds, as it does in most commits.
+  StatsBlock WithMoreRows(std::span<const StatsRow> more) const;
+  // With the last row widened to enclose `more`.
+  StatsBlock WithWiderLastRow(const StatsRow& more) const;
 
   std::vector<StatsRow> Unpack() const;
   // One row that encloses them all.
@@ -50,13 +57,7 @@ class StatsBlock {
   Matches Judge(const Predicate& predicate) const;
 
  private:
-  struct Column {
-    ColumnId id;
-    std::string packed;
-  };
-
-  size_t rows_;
-  std::vector<Column> columns_;  // By ID.
+  Blob blob_;
 };
 
 }  // namespace varve::catalog

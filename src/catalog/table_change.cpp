@@ -28,12 +28,11 @@ void TableChange::Append(const google::protobuf::RepeatedPtrField<pb::NewFile>& 
 
 void TableChange::Rewrite(const pb::Operation::Rewrite& rewrite, Version base_version, Version born,
                           const FindCompaction& find) {
-  FileSelection selection{.or_after = base_version};
-  for (const auto& file : rewrite.removed()) {
-    selection.ids.push_back(file.id());
-    selection.added.push_back(file.added_version());
-  }
-  selection.Sort();
+  std::vector<IndexedFile> named;
+  named.reserve(rewrite.removed_size());
+  for (const auto& file : rewrite.removed()) named.push_back({.id = file.id(), .added = file.added_version()});
+  FileSelection selection = FileSelection::Of(named);
+  selection.or_after = base_version;
   const uint64_t removed = Remove(selection, rewrite.same_rows() ? nullptr : find);
   const uint64_t added = Add(rewrite.files(), born);
   const uint64_t carried = rewrite.same_rows() ? std::max(added, removed) : rewrite.rows_carried();
@@ -47,7 +46,7 @@ void TableChange::Rewrite(const pb::Operation::Rewrite& rewrite, Version base_ve
 
 void TableChange::Truncate() {
   files = {.table = files.table, .generation = files.at, .at = files.at, .committed = false};
-  references.clear();
+  references = {};
   rows_added = 0;
   rows_removed = base ? base->row_count() : 0;
   changes_rows = true;
@@ -60,10 +59,9 @@ void TableChange::Restore(const TableFiles& source) {
     return;
   }
   const IndexDiff since = Diff(source, files);
-  const FileSelection lost = FileSelection::Of(since.removed);
-  rows_removed += Remove(FileSelection::Of(since.added), nullptr);
-  rows_added += Adopt(source.index, source.at, &lost);
-  changes_rows |= !since.added.empty() || !since.removed.empty();
+  rows_removed += Remove(since.added, nullptr);
+  rows_added += Adopt(source.index, source.at, &since.removed);
+  changes_rows |= !since.added.ids.empty() || !since.removed.ids.empty();
 }
 
 uint64_t TableChange::Add(const google::protobuf::RepeatedPtrField<pb::NewFile>& added, Version born) {
@@ -71,7 +69,7 @@ uint64_t TableChange::Add(const google::protobuf::RepeatedPtrField<pb::NewFile>&
   uint64_t rows = 0;
   for (const pb::NewFile& file : added) {
     list.push_back(&file);
-    references.push_back(file.file().id());
+    references.Add(file.file().id());
     rows += file.file().row_count();
   }
   files.index.Append(list, files.at, born, definition.last_column_id);
@@ -81,28 +79,22 @@ uint64_t TableChange::Add(const google::protobuf::RepeatedPtrField<pb::NewFile>&
 }
 
 uint64_t TableChange::Adopt(const FileIndex& source, Version at, const FileSelection* only) {
-  uint64_t rows = 0;
-  for (const IndexedFile& file : files.index.Adopt(source, at, only, files.at)) {
-    references.push_back(file.id);
-    rows += file.row_count;
-    ++files.file_count;
-  }
-  files.row_count += rows;
-  return rows;
+  const FileTally adopted = files.index.Adopt(source, at, only, files.at);
+  references.AddAll(adopted.ids);
+  files.file_count += adopted.ids.size();
+  files.row_count += adopted.rows;
+  return adopted.rows;
 }
 
 uint64_t TableChange::Remove(const FileSelection& selection, const FindCompaction& find, int depth) {
   uint64_t rows = 0;
   FileSelection left = selection;
   for (size_t before = 0; !left.ids.empty();) {
-    const std::vector<IndexedFile> removed = files.index.Remove(left, files.at);
-    for (const IndexedFile& file : removed) {
-      rows += file.row_count;
-      files.row_count -= file.row_count;
-      --files.file_count;
-    }
-    const FileSelection done = FileSelection::Of(removed);
-    std::erase_if(left.ids, [&](FileId file) { return done.Has(file); });
+    FileTally removed = files.index.Remove(left, files.at);
+    rows += removed.rows;
+    files.row_count -= removed.rows;
+    files.file_count -= removed.ids.size();
+    left.ids = left.ids.Without(IdSet(std::move(removed.ids)));
     if (left.ids.empty() || Sabotaged("removed-is-live")) break;
     if (!find || std::exchange(before, left.ids.size()) == left.ids.size()) RefuseReplacedFile();
     UndoCompactionOf(left.ids.front(), selection.or_after, find, depth);

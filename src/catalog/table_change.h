@@ -35,7 +35,7 @@ struct TableChange {
   std::shared_ptr<const Table> base;  // Null for a table that the write creates.
   TableDefinition definition;
   TableFiles files;
-  std::vector<FileId> references;  // One for each entry that the index has gained.
+  IdList references;  // One for each entry that the index has gained.
   std::vector<std::string> labels;
   bool redefined = false;
   bool dropped = false;

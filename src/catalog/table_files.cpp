@@ -39,12 +39,8 @@ class IndexedTable final : public Table {
 std::optional<IndexDiff> DiffInOneIndex(const TableFiles& before, const TableFiles& after) {
   const bool in_order = before.committed && (before.at < after.at || (before.at == after.at && after.committed));
   if (!in_order || before.table != after.table || before.generation != after.generation) return std::nullopt;
-  IndexDiff diff;
-  for (const IndexedFile& file : after.index.Changed(before.at, after.at)) {
-    const bool is_live = file.IsLiveAt(after.at);
-    if (is_live != file.IsLiveAt(before.at)) (is_live ? diff.added : diff.removed).push_back(file);
-  }
-  const bool none_collected = before.file_count + diff.added.size() == after.file_count + diff.removed.size();
+  IndexDiff diff{after.index.OnlyAt(after.at, before.at), after.index.OnlyAt(before.at, after.at)};
+  const bool none_collected = before.file_count + diff.added.ids.size() == after.file_count + diff.removed.ids.size();
   return none_collected ? std::optional(std::move(diff)) : std::nullopt;
 }
 
@@ -56,14 +52,10 @@ std::shared_ptr<const Table> MakeTable(std::shared_ptr<const TableDefinition> de
 
 IndexDiff Diff(const TableFiles& before, const TableFiles& after) {
   std::optional<IndexDiff> diff = DiffInOneIndex(before, after);
-  if (!diff) diff = {after.index.LiveAt(after.at), before.index.LiveAt(before.at)};
-  if (!diff->added.empty() && !diff->removed.empty()) {
-    // A file that was restored or cloned is in both.
-    const FileSelection added = FileSelection::Of(diff->added);
-    const FileSelection removed = FileSelection::Of(diff->removed);
-    std::erase_if(diff->added, [&](const IndexedFile& file) { return removed.Has(file.id); });
-    std::erase_if(diff->removed, [&](const IndexedFile& file) { return added.Has(file.id); });
-  }
+  if (!diff) diff = {after.index.OnlyAt(after.at, 0), before.index.OnlyAt(before.at, 0)};
+  // A file that was restored or cloned is in both.
+  const IdSet added = std::exchange(diff->added.ids, diff->added.ids.Without(diff->removed.ids));
+  diff->removed.ids = diff->removed.ids.Without(added);
   return *std::move(diff);
 }
 

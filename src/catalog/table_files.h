@@ -22,8 +22,8 @@ struct TableFiles {
 std::shared_ptr<const Table> MakeTable(std::shared_ptr<const TableDefinition> definition, TableFiles files);
 
 struct IndexDiff {
-  std::vector<IndexedFile> added;    // As the index of `after` has them.
-  std::vector<IndexedFile> removed;  // As that of `before` does.
+  FileSelection added;    // In the index of `after`.
+  FileSelection removed;  // In that of `before`.
 };
 
 // The files that only one of them has.

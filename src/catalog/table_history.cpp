@@ -6,7 +6,7 @@ namespace varve::catalog {
 
 namespace {
 
-void Save(const TableDefinition& definition, pb::SavedTable::Definition& saved) {
+void SaveDefinition(const TableDefinition& definition, pb::SavedTable::Definition& saved) {
   saved.set_schema(definition.name.schema);
   saved.set_name(definition.name.name);
   saved.mutable_columns()->Add(definition.columns.begin(), definition.columns.end());
@@ -64,20 +64,18 @@ void TableHistory::AdvanceHorizon(Version aged, Slot slot) {
   if (next > horizon()) steps_.push_back({slot, next});
 }
 
-std::vector<FileId> TableHistory::Collect(Slot seen_slot, std::set<Version> pinned, size_t limit) {
+void TableHistory::Collect(Slot seen_slot, std::set<Version> pinned, Garbage& garbage) {
   for (; !steps_.empty() && steps_.front().slot <= seen_slot; steps_.pop_front()) floor_ = steps_.front().horizon;
   PinCompactionInputs(pinned);
   const KeptVersions kept{floor_, std::move(pinned)};
   CollectStates(kept);
 
-  std::vector<FileId> dead;
   auto generation = generations_.begin();
   for (Version from = 0; generation != generations_.end() && from <= floor_; from = generation++->to) {
-    std::ranges::copy(generation->index.Collect(kept, generation->to, limit - dead.size()), std::back_inserter(dead));
+    generation->index.Collect(kept, generation->to, garbage);
   }
   const auto unused = [&](const Generation& old) { return old.to <= floor_ && old.index.empty(); };
   generations_.erase(std::remove_if(generations_.begin(), generation, unused), generation);
-  return dead;
 }
 
 // Whoever pinned a version may be about to rewrite one of its files, and would have to undo the compactions since.
@@ -148,7 +146,7 @@ Duration TableHistory::Retention(Duration by_default) const {
   return options.has_retention_us() ? Duration(options.retention_us()) : by_default;
 }
 
-void TableHistory::Describe(pb::SavedTable& saved) const {
+void TableHistory::Save(pb::SavedTable& saved, BlobNumbers& blobs) const {
   saved.set_id(id_);
   saved.set_dropped(dropped_);
   saved.set_floor(floor_);
@@ -173,7 +171,7 @@ void TableHistory::Describe(pb::SavedTable& saved) const {
     out->set_row_count(state.row_count);
     out->set_file_count(state.file_count);
     if (std::exchange(previous, state.definition.get()) != state.definition.get()) {
-      Save(*state.definition, *out->mutable_definition());
+      SaveDefinition(*state.definition, *out->mutable_definition());
     }
     return out;
   };
@@ -183,15 +181,11 @@ void TableHistory::Describe(pb::SavedTable& saved) const {
     auto& out = *saved.add_generations();
     out.set_from(generation.from);
     out.set_to(generation.to);
-    generation.index.Describe(*out.mutable_index());
+    generation.index.Save(*out.mutable_index(), blobs);
   }
 }
 
-void TableHistory::SaveSegments(RecordWriter& writer) const {
-  for (const Generation& generation : generations_) generation.index.SaveSegments(writer);
-}
-
-TableHistory TableHistory::Load(const pb::SavedTable& saved, RecordReader& segments) {
+TableHistory TableHistory::Load(const pb::SavedTable& saved, const Blobs& blobs) {
   TableHistory table(saved.id(), saved.created());
   table.floor_ = saved.floor();
   table.dropped_ = saved.dropped();
@@ -207,7 +201,7 @@ TableHistory TableHistory::Load(const pb::SavedTable& saved, RecordReader& segme
     in.has_to() ? table.pinned_.push_back({std::move(state), in.to()}) : table.states_.Push(std::move(state));
   }
   for (const auto& in : saved.generations()) {
-    table.generations_.push_back({in.from(), in.to(), FileIndex::Load(in.index(), segments)});
+    table.generations_.push_back({in.from(), in.to(), FileIndex::Load(in.index(), blobs)});
   }
   return table;
 }

@@ -20,8 +20,8 @@ class TableHistory {
   void Apply(const TableChange& change, Version version);
   // Lets every version go that a commit up to `aged` has replaced.
   void AdvanceHorizon(Version aged, Slot slot);
-  // Returns up to `limit` files that nobody can read any more.
-  std::vector<FileId> Collect(Slot seen_slot, std::set<Version> pinned, size_t limit);
+  // Takes out files that nobody can read any more, until `garbage` is full.
+  void Collect(Slot seen_slot, std::set<Version> pinned, Garbage& garbage);
 
   // Null if that version was collected, which a version from the horizon on never is.
   std::shared_ptr<const Table> At(Version version) const;
@@ -42,9 +42,8 @@ class TableHistory {
   Duration Retention(Duration by_default) const;
   bool collected() const { return states_.empty() && pinned_.empty() && generations_.empty(); }
 
-  void Describe(pb::SavedTable& saved) const;
-  void SaveSegments(RecordWriter& writer) const;
-  static TableHistory Load(const pb::SavedTable& saved, RecordReader& segments);
+  void Save(pb::SavedTable& saved, BlobNumbers& blobs) const;
+  static TableHistory Load(const pb::SavedTable& saved, const Blobs& blobs);
 
  private:
   struct State {

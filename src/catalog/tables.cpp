@@ -7,15 +7,15 @@
 
 namespace varve::catalog {
 
-Tables::Tables(const pb::SavedTables& saved, RecordReader& segments)
+Tables::Tables(const pb::SavedTables& saved, const Blobs& blobs)
     : last_id_(saved.last_id()), names_known_from_(saved.names_known_from()) {
   for (const auto& in : saved.bindings()) {
     bindings_[{in.schema(), in.name()}].push_back({in.table_id(), in.from(), in.to()});
   }
-  for (const auto& table : saved.tables()) tables_.emplace(table.id(), TableHistory::Load(table, segments));
+  for (const auto& table : saved.tables()) tables_.emplace(table.id(), TableHistory::Load(table, blobs));
 }
 
-void Tables::Describe(pb::SavedTables& saved) const {
+void Tables::Save(pb::SavedTables& saved, BlobNumbers& blobs) const {
   saved.set_last_id(last_id_);
   saved.set_names_known_from(names_known_from_);
   for (const auto& [name, bindings] : bindings_) {
@@ -28,11 +28,7 @@ void Tables::Describe(pb::SavedTables& saved) const {
       out.set_to(binding.to);
     }
   }
-  for (const auto& [id, table] : tables_) table.Describe(*saved.add_tables());
-}
-
-void Tables::SaveSegments(RecordWriter& writer) const {
-  for (const auto& [id, table] : tables_) table.SaveSegments(writer);
+  for (const auto& [id, table] : tables_) table.Save(*saved.add_tables(), blobs);
 }
 
 TableId Tables::Apply(const TableChange& change, Version version) {
@@ -58,15 +54,12 @@ void Tables::AdvanceHorizons(const Timeline& timeline, Duration default_retentio
   }
 }
 
-std::vector<FileId> Tables::Collect(const Holds& holds) {
-  std::vector<FileId> dead;
-  for (auto& [id, table] : tables_) {
-    std::ranges::copy(table.Collect(holds.seen_slot, holds.PinsOf(id), kMaxCondemnedPerRound - dead.size()),
-                      std::back_inserter(dead));
-  }
+Garbage Tables::Collect(const Holds& holds) {
+  Garbage garbage{.max_files = kMaxCondemnedPerStep, .max_repacks = kMaxRepacksPerStep};
+  for (auto& [id, table] : tables_) table.Collect(holds.seen_slot, holds.PinsOf(id), garbage);
   std::erase_if(tables_, [](const auto& entry) { return entry.second.collected(); });
   ForgetOldestNames();
-  return dead;
+  return garbage;
 }
 
 bool Tables::IsForgotten(const Binding& binding) const {

@@ -16,14 +16,13 @@ namespace varve::catalog {
 class Tables {
  public:
   Tables() = default;
-  Tables(const pb::SavedTables& saved, RecordReader& segments);
-  void Describe(pb::SavedTables& saved) const;
-  void SaveSegments(RecordWriter& writer) const;
+  Tables(const pb::SavedTables& saved, const Blobs& blobs);
+  void Save(pb::SavedTables& saved, BlobNumbers& blobs) const;
 
   TableId Apply(const TableChange& change, Version version);
   void AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot);
-  // Returns files that nobody can read any more, as many as one round may condemn.
-  std::vector<FileId> Collect(const Holds& holds);
+  // Returns files that nobody can read any more, as many as one step may condemn.
+  Garbage Collect(const Holds& holds);
 
   size_t size() const { return tables_.size(); }
   const std::map<TableId, TableHistory>& all() const { return tables_; }

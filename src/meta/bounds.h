@@ -31,8 +31,12 @@ struct LogSizes {
   size_t tail_slots = 4096;
   // Keys in one listing or deletion.
   size_t page_keys = 1000;
+  // A part of a checkpoint takes no further blob once it has this many bytes.
+  size_t part_bytes = size_t{2} << 20;
 };
 
-inline constexpr uint64_t kMaxCheckpointGap = 32;
+// These bound the log that a starting node has to read and apply, to a few seconds each.
+inline constexpr uint64_t kMaxCheckpointGap = 16;
+inline constexpr size_t kMaxCommandsSinceCheckpoint = 16384;
 
 }  // namespace varve::meta

@@ -8,24 +8,41 @@ namespace varve::meta {
 namespace {
 
 constexpr Duration kSweepPagePause = 1s;
+constexpr size_t kPagesDeletedAtOnce = 4;
 
 }  // namespace
 
 void Collector::Tick(Instant now) {
   now_ = now;
-  if (!deleter_.running() && !queue_.Contains(command_id_)) {
-    std::vector<catalog::FileId> files = catalog_.Condemned(options_.page_keys);
+  if (catalog_.has_more_garbage() && !queue_.Contains(collect_id_)) {
+    catalog::pb::Command command;
+    command.mutable_collect();
+    collect_id_ = Log(std::move(command));
+  }
+  if (!deleter_.running() && !queue_.Contains(forget_id_)) {
+    std::vector<catalog::FileId> files = catalog_.Condemned(kPagesDeletedAtOnce * options_.page_keys);
     if (!files.empty()) deleter_.Start(DeleteCondemned(std::move(files)));
   }
   if (!sweeper_.running() && now >= next_sweep_) sweeper_.Start(SweepPage());
 }
 
+uint64_t Collector::Log(catalog::pb::Command command) {
+  pb::Submission submission;
+  submission.set_id(++last_id_);
+  *submission.mutable_command() = std::move(command);
+  queue_.Add(now_, submission);
+  return last_id_;
+}
+
 Task Collector::DeleteCondemned(std::vector<catalog::FileId> files) {
-  co_await calls_.Delete(files | std::views::transform(catalog::DataKey) | std::ranges::to<std::vector>());
-  pb::Submission forget;
-  forget.set_id(++command_id_);
-  forget.mutable_command()->mutable_forget()->mutable_ids()->Assign(files.begin(), files.end());
-  queue_.Add(now_, forget);
+  std::vector<StoreCalls::Pending<size_t>> deletions;
+  for (const auto page : files | std::views::chunk(options_.page_keys)) {
+    deletions.push_back(calls_.Delete(page | std::views::transform(catalog::DataKey) | std::ranges::to<std::vector>()));
+  }
+  for (auto& deletion : deletions) co_await deletion;
+  catalog::pb::Command command;
+  command.mutable_forget()->mutable_ids()->Assign(files.begin(), files.end());
+  forget_id_ = Log(std::move(command));
 }
 
 Task Collector::SweepPage() {

@@ -20,12 +20,14 @@ class Collector {
   };
 
   Collector(Options options, const catalog::Catalog& catalog, StoreCalls& calls, CommandQueue& queue)
-      : options_(options), catalog_(catalog), calls_(calls), queue_(queue), command_id_(options.first_command_id) {}
+      : options_(options), catalog_(catalog), calls_(calls), queue_(queue), last_id_(options.first_command_id) {}
 
   // To be called on every tick of the replica that is to collect.
   void Tick(Instant now);
 
  private:
+  // Returns its ID.
+  uint64_t Log(catalog::pb::Command command);
   Task DeleteCondemned(std::vector<catalog::FileId> files);
   // Goes round and round the store's table files, a page at a time, for uploads that no commit named. As it never
   // stops, it also finds a PUT that lands long after its writer gave up.
@@ -36,7 +38,9 @@ class Collector {
   StoreCalls& calls_;
   CommandQueue& queue_;
   Instant now_;
-  uint64_t command_id_;
+  uint64_t last_id_;
+  uint64_t forget_id_ = 0;
+  uint64_t collect_id_ = 0;
   std::string sweep_cursor_;
   Instant next_sweep_;
   Task deleter_;

@@ -7,8 +7,8 @@
 namespace varve::meta {
 namespace {
 
-// Enough for a window of log reads, with a proposal, a checkpoint and collection beside it.
-constexpr size_t kMaxStoreThreads = 40;
+// Only a node that catches up from the store uses many.
+constexpr size_t kMaxStoreThreads = 64;
 constexpr Duration kWarningPeriod = 10s;
 
 }  // namespace

@@ -47,6 +47,7 @@ class Follower final : public Node {
   };
 
   bool IsActive() const override { return true; }
+  catalog::Catalog CopyCatalog() const override { return registry_.Copy(); }
   void Describe(pb::Message& /*status*/) const override {}
   void OnMessage(NodeId from, const pb::Message& message) override;
   void OnTick() override;

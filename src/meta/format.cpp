@@ -53,7 +53,18 @@ std::string Decompress(std::string_view frame) {
   return bytes;
 }
 
+template <typename Message>
+Message Parse(std::string_view payload, std::string_view what) {
+  Message message;
+  if (!message.ParseFromString(payload)) throw Damaged(what);
+  return message;
+}
+
 }  // namespace
+
+std::string PartKey(Slot slot, uint64_t writer, size_t part) {
+  return fmt::format("{}-{:016x}-{}", NumberedKey(kPartPrefix, slot), writer, part);
+}
 
 std::string NumberedKey(std::string_view prefix, uint64_t number) { return fmt::format("{}{:020}", prefix, number); }
 
@@ -66,28 +77,26 @@ uint64_t KeyNumber(std::string_view prefix, std::string_view key) {
 
 std::string EncodeSlot(const pb::Slot& slot) { return Seal(slot.SerializeAsString()); }
 
-pb::Slot DecodeSlot(std::string_view bytes) {
-  pb::Slot slot;
-  if (!slot.ParseFromString(Unseal(bytes, "log slot"))) throw Damaged("log slot");
-  return slot;
+pb::Slot DecodeSlot(std::string_view bytes) { return Parse<pb::Slot>(Unseal(bytes, "log slot"), "log slot"); }
+
+pb::SlotLink DecodeSlotLink(std::string_view bytes) {
+  return Parse<pb::SlotLink>(Unseal(bytes, "log slot"), "log slot");
 }
 
-// The catalog stays outside the protobuf message, which could hold no more than 2 GB.
-std::string EncodeCheckpoint(const Checkpoint& checkpoint) {
-  pb::CheckpointTrailer trailer;
-  trailer.set_slot_hash(checkpoint.slot_hash);
-  trailer.mutable_replicas()->Assign(checkpoint.replicas.begin(), checkpoint.replicas.end());
-  return Seal(Compress(checkpoint.catalog.Save()) + trailer.SerializeAsString());
+std::string EncodeManifest(const pb::Manifest& manifest) { return Seal(manifest.SerializeAsString()); }
+
+pb::Manifest DecodeManifest(std::string_view bytes) {
+  return Parse<pb::Manifest>(Unseal(bytes, "checkpoint"), "checkpoint");
 }
 
-Checkpoint DecodeCheckpoint(std::string_view bytes) {
-  const std::string_view payload = Unseal(bytes, "checkpoint");
-  const size_t frame_bytes = ZSTD_findFrameCompressedSize(payload.data(), payload.size());
-  pb::CheckpointTrailer trailer;
-  if (ZSTD_isError(frame_bytes) || !trailer.ParseFromString(payload.substr(frame_bytes))) throw Damaged("checkpoint");
-  return {.slot_hash = trailer.slot_hash(),
-          .replicas = {trailer.replicas().begin(), trailer.replicas().end()},
-          .catalog = catalog::Catalog::Load(Decompress(payload.substr(0, frame_bytes)))};
+std::string EncodePart(std::span<const catalog::Blob> blobs) {
+  pb::Part part;
+  for (const catalog::Blob& blob : blobs) part.add_blobs(*blob);
+  return Seal(Compress(part.SerializeAsString()));
+}
+
+pb::Part DecodePart(std::string_view bytes) {
+  return Parse<pb::Part>(Decompress(Unseal(bytes, "checkpoint")), "checkpoint");
 }
 
 std::string EncodeMarker() { return Seal(""); }

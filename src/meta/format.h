@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,7 +17,9 @@ using catalog::Slot;
 inline constexpr std::string_view kSlotPrefix = "meta/log/";
 inline constexpr std::string_view kMarkerPrefix = "meta/truncated/";
 inline constexpr std::string_view kCheckpointPrefix = "meta/checkpoints/";
+inline constexpr std::string_view kPartPrefix = "meta/parts/";
 
+std::string PartKey(Slot slot, uint64_t writer, size_t part);
 std::string NumberedKey(std::string_view prefix, uint64_t number);
 // 0 for a key that NumberedKey did not make.
 uint64_t KeyNumber(std::string_view prefix, std::string_view key);
@@ -32,8 +35,11 @@ struct Checkpoint {
 // damaged bytes and 0A000 for a newer format.
 std::string EncodeSlot(const pb::Slot& slot);
 pb::Slot DecodeSlot(std::string_view bytes);
-std::string EncodeCheckpoint(const Checkpoint& checkpoint);
-Checkpoint DecodeCheckpoint(std::string_view bytes);
+pb::SlotLink DecodeSlotLink(std::string_view bytes);
+std::string EncodeManifest(const pb::Manifest& manifest);
+pb::Manifest DecodeManifest(std::string_view bytes);
+std::string EncodePart(std::span<const catalog::Blob> blobs);
+pb::Part DecodePart(std::string_view bytes);
 std::string EncodeMarker();
 
 }  // namespace varve::meta

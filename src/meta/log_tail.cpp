@@ -13,7 +13,7 @@ constexpr size_t kMaxTailBytes = size_t{64} << 20;
 
 void LogTail::Append(Slot number, std::string bytes) {
   if (number != head() + 1) return;
-  pb::Slot slot = DecodeSlot(bytes);
+  const pb::SlotLink slot = DecodeSlotLink(bytes);
   if (slot.number() != number || slot.previous_hash() != head_hash_) {
     throw Error(sqlstate::kCorrupt,
                 "metadata slot {} belongs to another log: all nodes must use one store location, and the store must "
@@ -21,7 +21,7 @@ void LogTail::Append(Slot number, std::string bytes) {
                 number);
   }
   head_hash_ = HashBytes(bytes);
-  unapplied_.push_back(std::move(slot));
+  unapplied_.push_back(bytes);
   recent_bytes_ += bytes.size();
   recent_.push_back(std::move(bytes));
   // The newest slot always stays: a read may have to pass it on while the store is down.
@@ -53,8 +53,8 @@ void LogTail::CopySlots(Slot after, pb::Message& message) const {
 }
 
 std::optional<pb::Slot> LogTail::TakeSlot(Slot at_most) {
-  if (unapplied_.empty() || unapplied_.front().number() > at_most) return std::nullopt;
-  std::optional<pb::Slot> slot = std::move(unapplied_.front());
+  if (unapplied_.empty() || head() - unapplied_.size() >= at_most) return std::nullopt;
+  std::optional<pb::Slot> slot = DecodeSlot(unapplied_.front());
   unapplied_.pop_front();
   return slot;
 }

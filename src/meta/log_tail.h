@@ -37,7 +37,7 @@ class LogTail {
   std::deque<std::string> recent_;
   size_t recent_bytes_ = 0;
   std::optional<Checkpoint> checkpoint_;
-  std::deque<pb::Slot> unapplied_;
+  std::deque<std::string> unapplied_;  // Up to the head. Parsed, they would take seven times the memory.
 };
 
 }  // namespace varve::meta

@@ -14,7 +14,8 @@ Node::Node(size_t replica_count, const LogSizes& sizes, Effects& effects)
     : effects_(effects),
       calls_(effects),
       tail_(sizes.tail_slots),
-      stored_log_(sizes, calls_, tail_),
+      checkpoints_(sizes, calls_, [this] { return CopyCatalog(); }),
+      stored_log_(sizes, calls_, tail_, checkpoints_),
       replica_heads_(replica_count) {}
 
 void Node::Receive(Clocks clocks, NodeId from, const pb::Message& message) {

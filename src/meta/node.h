@@ -28,6 +28,7 @@ class Node {
 
   // Whether the node talks to others yet.
   virtual bool IsActive() const = 0;
+  virtual catalog::Catalog CopyCatalog() const = 0;
   // Fills in the fields that are particular to the role.
   virtual void Describe(pb::Message& status) const = 0;
   virtual void OnMessage(NodeId from, const pb::Message& message) = 0;
@@ -48,6 +49,7 @@ class Node {
   Clocks clocks_;
   StoreCalls calls_;
   LogTail tail_;
+  StoredCheckpoints checkpoints_;
   StoredLog stored_log_;
   Task reader_;
 

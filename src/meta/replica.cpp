@@ -17,7 +17,7 @@ constexpr int kRoundsPerInterval = 2;
 // A follower answers a round with a hold, which can take a few more rounds to be logged.
 constexpr int64_t kMinSilentRounds = 5;
 // Replaying the log costs more a byte than loading a checkpoint, so one is due well before the log has its size.
-constexpr size_t kCheckpointBytesPerLogByte = 4;
+constexpr size_t kCheckpointBytesPerLogByte = 8;
 
 Duration RoundPeriod(const ReplicaConfig& config) { return std::max(config.gc_interval / kRoundsPerInterval, 1us); }
 
@@ -81,8 +81,8 @@ void Replica::OnTick() {
   if (!IsPreferred() || confirmed() < tail_.head() || catalog_.slot() < tail_.head()) return;
   collector_.Tick(clocks_.now);
   if (IsCheckpointDue()) {
-    bytes_since_checkpoint_ = 0;
-    truncator_.Start(stored_log_.Truncate({tail_.head_hash(), recorded_replicas_, catalog_}));
+    since_checkpoint_ = {};
+    truncator_.Start(stored_log_.Truncate({tail_.head_hash(), recorded_replicas_, catalog_}, config_.seed));
   }
 }
 
@@ -99,7 +99,7 @@ void Replica::ApplyNewSlots() {
   if (std::optional<Checkpoint> checkpoint = tail_.TakeCheckpoint()) {
     catalog_ = std::move(checkpoint->catalog);
     recorded_replicas_ = std::move(checkpoint->replicas);
-    bytes_since_checkpoint_ = 0;
+    since_checkpoint_ = {};
     round_timer_.Restart(clocks_, catalog_.rounds(), false);
   }
   while (const std::optional<pb::Slot> slot = tail_.TakeSlot(tail_.head())) Apply(*slot);
@@ -110,7 +110,8 @@ void Replica::Apply(const pb::Slot& slot) {
   catalog_.Apply(slot.number(), slot.batch());
   if (!slot.replicas().empty()) recorded_replicas_.assign(slot.replicas().begin(), slot.replicas().end());
   for (const uint64_t id : slot.command_ids()) queue_.MarkLogged(id);
-  bytes_since_checkpoint_ += slot.ByteSizeLong();
+  since_checkpoint_.bytes += slot.ByteSizeLong();
+  since_checkpoint_.commands += slot.command_ids_size();
 
   const bool contested = slot.number() == proposal_.number;
   const bool own = contested && slot.proposer_seed() == config_.seed;
@@ -216,9 +217,10 @@ void Replica::HandCommandsTo(NodeId winner) {
 }
 
 bool Replica::IsCheckpointDue() const {
-  const uint64_t slots = catalog_.slot() - std::min(catalog_.slot(), stored_log_.checkpoint_slot());
+  const uint64_t slots = catalog_.slot() - std::min(catalog_.slot(), checkpoints_.slot());
   if (truncator_.running() || slots < config_.sizes.checkpoint_slots) return false;
-  return bytes_since_checkpoint_ * kCheckpointBytesPerLogByte >= stored_log_.checkpoint_bytes() ||
+  return since_checkpoint_.bytes * kCheckpointBytesPerLogByte >= checkpoints_.bytes() ||
+         since_checkpoint_.commands >= kMaxCommandsSinceCheckpoint ||
          slots >= kMaxCheckpointGap * config_.sizes.checkpoint_slots;
 }
 

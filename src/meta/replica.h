@@ -36,6 +36,7 @@ class Replica final : public Node {
  private:
   enum class Phase { kNew, kReading, kServing };
 
+  catalog::Catalog CopyCatalog() const override { return catalog_; }
   void Describe(pb::Message& status) const override;
   void OnMessage(NodeId from, const pb::Message& message) override;
   void OnTick() override;
@@ -64,7 +65,10 @@ class Replica final : public Node {
   Phase phase_ = Phase::kNew;
   catalog::Catalog catalog_;
   std::vector<std::string> recorded_replicas_;
-  size_t bytes_since_checkpoint_ = 0;
+  struct {
+    size_t bytes = 0;
+    size_t commands = 0;
+  } since_checkpoint_;
 
   Peers peers_;
   std::map<NodeId, uint64_t> followers_;  // With the last read round of each.

@@ -8,14 +8,8 @@
 namespace varve::meta {
 namespace {
 
-constexpr uint64_t kMaxParallelReads = 32;
+constexpr uint64_t kMaxParallelReads = 256;
 constexpr int kAttemptsWithoutPause = 3;
-constexpr size_t kMaxListedCheckpoints = 1000;
-
-struct LoadedCheckpoint {
-  std::optional<Checkpoint> checkpoint;  // Empty if a newer one has just replaced it.
-  size_t bytes = 0;
-};
 
 auto CreateSlot(StoreCalls& calls, Slot number, std::string bytes) {
   return calls.Start([key = NumberedKey(kSlotPrefix, number), bytes = std::move(bytes)](store::ObjectStore& store) {
@@ -27,21 +21,6 @@ auto PutMarker(StoreCalls& calls, uint64_t segment) {
   return calls.Start([segment](store::ObjectStore& store) {
     store.Put(NumberedKey(kMarkerPrefix, segment), EncodeMarker());
     return true;
-  });
-}
-
-auto PutCheckpoint(StoreCalls& calls, Checkpoint checkpoint) {
-  return calls.Start([shared = std::make_shared<const Checkpoint>(std::move(checkpoint))](store::ObjectStore& store) {
-    const std::string bytes = EncodeCheckpoint(*shared);
-    store.Put(NumberedKey(kCheckpointPrefix, shared->catalog.slot()), bytes);
-    return bytes.size();
-  });
-}
-
-auto GetCheckpoint(StoreCalls& calls, Slot slot) {
-  return calls.Start([slot](store::ObjectStore& store) {
-    const std::optional<std::string> bytes = store.Get(NumberedKey(kCheckpointPrefix, slot));
-    return bytes ? LoadedCheckpoint{DecodeCheckpoint(*bytes), bytes->size()} : LoadedCheckpoint{};
   });
 }
 
@@ -94,30 +73,18 @@ Task StoredLog::Propose(Slot number, std::string bytes) {
 
 Task StoredLog::SkipTruncatedSlots() {
   const Slot head = tail_.head();
-  co_await LoadNewestCheckpoint();
+  std::optional<Checkpoint> newer;
+  co_await checkpoints_.LoadNewest(head, newer);
+  if (newer) tail_.JumpTo(*std::move(newer));
   if (tail_.head() == head) co_await calls_.Pause();
 }
 
-Task StoredLog::LoadNewestCheckpoint() {
-  const std::vector<std::string> keys = co_await calls_.List(kCheckpointPrefix, "", kMaxListedCheckpoints);
-  Slot newest = 0;
-  for (const std::string& key : keys) newest = std::max(newest, KeyNumber(kCheckpointPrefix, key));
-  if (newest <= tail_.head()) co_return;
-
-  LoadedCheckpoint loaded = co_await GetCheckpoint(calls_, newest);
-  if (!loaded.checkpoint) co_return;
-  checkpoint_slot_ = newest;
-  checkpoint_bytes_ = loaded.bytes;
-  tail_.JumpTo(std::move(*loaded.checkpoint));
-}
-
-Task StoredLog::Truncate(Checkpoint checkpoint) {
+Task StoredLog::Truncate(Checkpoint checkpoint, uint64_t writer) {
   const Slot slot = checkpoint.catalog.slot();
   if (Sabotaged("checkpoint-before-marker")) co_await DeleteSegmentsBefore(SegmentOf(slot + 1));
-  checkpoint_bytes_ = co_await PutCheckpoint(calls_, std::move(checkpoint));
-  checkpoint_slot_ = slot;
+  co_await checkpoints_.Save(std::move(checkpoint), writer);
   co_await DeleteSegmentsBefore(SegmentOf(slot + 1));
-  co_await DeleteCheckpointsBefore(slot);
+  co_await checkpoints_.DeleteBefore(slot);
 }
 
 // Listing, rather than counting from the last checkpoint, also finds slots that were created again.
@@ -137,15 +104,6 @@ Task StoredLog::DeleteSegmentsBefore(uint64_t segment) {
     for (const uint64_t doomed : segments) co_await PutMarker(calls_, doomed);
     co_await calls_.Delete(std::move(keys));
   }
-}
-
-Task StoredLog::DeleteCheckpointsBefore(Slot slot) {
-  std::vector<std::string> keys = co_await calls_.List(kCheckpointPrefix, "", kMaxListedCheckpoints);
-  std::erase_if(keys, [slot](const std::string& key) {
-    const Slot covered = KeyNumber(kCheckpointPrefix, key);
-    return covered == 0 || covered >= slot;
-  });
-  if (!keys.empty()) co_await calls_.Delete(std::move(keys));
 }
 
 }  // namespace varve::meta

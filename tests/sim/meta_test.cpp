@@ -77,6 +77,7 @@ const std::vector<Sabotage> kSabotages = {
     {"marker-after-404", "promise 2"},
     {"marker-before-delete", "another log"},
     {"checkpoint-before-marker", "liveness"},
+    {"checkpoint-before-deleting", "missing from the store"},
     // Outcomes.
     {"dedupe", "exactly once"},
     {"closed-lease", "exactly once"},

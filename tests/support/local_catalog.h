@@ -87,7 +87,7 @@ class LocalCatalog {
   }
 
   void RestartFromCheckpoint() {
-    const std::string checkpoint = replica.Save();
+    const catalog::Blobs checkpoint = replica.Save();
     replica = catalog::Catalog::Load(checkpoint);
     registry.Reset(catalog::Catalog::Load(checkpoint));
   }

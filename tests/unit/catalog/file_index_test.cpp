@@ -176,12 +176,45 @@ void CheckPrune(const FileIndex& index, const std::vector<RandomFiles::Entry>& m
 
 FileIndex Reloaded(const FileIndex& index) {
   pb::SavedIndex saved;
-  index.Describe(saved);
-  RecordWriter writer;
-  index.SaveSegments(writer);
-  const std::string bytes = std::move(writer).Finish();
-  RecordReader reader(bytes);
-  return FileIndex::Load(saved, reader);
+  BlobNumbers blobs;
+  index.Save(saved, blobs);
+  return FileIndex::Load(saved, std::move(blobs).Finish());
+}
+
+FileIds Listed(const IdList& files) {
+  FileIds ids;
+  for (const IdRun run : files.runs()) ids.append_range(std::views::iota(run.begin, run.end));
+  return ids;
+}
+
+FileIds Collected(FileIndex& index, const KeptVersions& kept, size_t limit) {
+  Garbage garbage{.max_files = limit, .max_repacks = SIZE_MAX};
+  index.Collect(kept, kNever, garbage);
+  return Listed(garbage.dead.ids);
+}
+
+// What one version has and another lacks is found, and can be given to another index.
+void CheckDifference(const FileIndex& index, const std::vector<RandomFiles::Entry>& model, Version at, Version other) {
+  FileIds expected;
+  uint64_t rows = 0;
+  for (const auto& entry : model) {
+    const auto is_live = [&](Version version) { return entry.added <= version && version < entry.removed; };
+    if (!is_live(at) || is_live(other)) continue;
+    expected.push_back(entry.file.file().id());
+    rows += entry.rows.size();
+  }
+  const auto ids_of = [](const std::vector<LiveFile>& files) {
+    return files | std::views::transform([](auto& live) { return live.file.id(); }) | std::ranges::to<FileIds>();
+  };
+  const FileSelection difference = index.OnlyAt(at, other);
+  ASSERT_EQ(ids_of(index.List(difference, at)), expected);
+  FileIndex copy;
+  const FileTally adopted = copy.Adopt(index, at, &difference, 100);
+  ASSERT_EQ(Listed(adopted.ids), expected);
+  ASSERT_EQ(adopted.rows, rows);
+  ASSERT_EQ(copy.Remove(copy.OnlyAt(100, 0), 101).rows, rows);
+  ASSERT_EQ(ids_of(Reloaded(copy).Prune({}, 100)), expected);
+  ASSERT_TRUE(copy.Prune({}, 101).empty());
 }
 
 void CheckCollect(FileIndex& index, std::vector<RandomFiles::Entry>& model, const KeptVersions& kept) {
@@ -193,8 +226,59 @@ void CheckCollect(FileIndex& index, std::vector<RandomFiles::Entry>& model, cons
     dead.push_back(entry.file.file().id());
   }
   const size_t half = dead.size() / 2;
-  ASSERT_EQ(index.Collect(kept, kNever, half), FileIds(dead.begin(), dead.begin() + half));
-  ASSERT_EQ(index.Collect(kept, kNever, model.size()), FileIds(dead.begin() + half, dead.end()));
+  ASSERT_EQ(Collected(index, kept, half), FileIds(dead.begin(), dead.begin() + half));
+  ASSERT_EQ(Collected(index, kept, model.size()), FileIds(dead.begin() + half, dead.end()));
+}
+
+TEST(FileIndexTest, ACloneSharesItsBlobsThroughACheckpoint) {
+  const pb::NewFile file = File(1, "a", "b");
+  const FileIndex index = IndexOf(file);
+  FileIndex clone;
+  clone.Adopt(index, 1, nullptr, 2);
+  std::array<pb::SavedIndex, 2> saved;
+  BlobNumbers numbers;
+  index.Save(saved[0], numbers);
+  clone.Save(saved[1], numbers);
+  const Blobs blobs = std::move(numbers).Finish();
+  EXPECT_EQ(FileIndex::Load(saved[0], blobs).root().stats.blob(), FileIndex::Load(saved[1], blobs).root().stats.blob());
+  EXPECT_EQ(blobs.size(), 2);
+}
+
+TEST(FileIndexTest, MatchesAFlatListThroughSmallAppends) {
+  RandomFiles random(7);
+  std::vector<RandomFiles::Entry> model;
+  FileIndex index;
+  for (Version version = 1; version <= 6 * kSegmentFiles; ++version) {
+    model.push_back(random.MakeFile(model.size(), version));
+    index.Append(std::array<const pb::NewFile*, 1>{&model.back().file}, version, version);
+    if (version % 4 == 0) CheckPrune(index, model, random.MakePredicate(model.size()), version);
+  }
+}
+
+TEST(IdSetTest, AgreesWithASetOfNumbers) {
+  RandomFiles random(1);
+  const auto make = [&](std::set<FileId>& model) {
+    IdList list;
+    for (size_t runs = random.Below(8); runs > 0; --runs) {
+      const FileId begin = random.Below(30);
+      const FileId end = begin + random.Below(8);
+      list.Add({begin, end});
+      model.insert_range(std::views::iota(begin, end));
+    }
+    return IdSet(list);
+  };
+  for (int i = 0; i < 2000; ++i) {
+    std::set<FileId> model;
+    std::set<FileId> gone;
+    const IdSet rest = make(model).Without(make(gone));
+    for (const FileId file : gone) model.erase(file);
+    ASSERT_EQ(rest.size(), model.size());
+    for (FileId file = 0; file < 40; ++file) {
+      const size_t count = model.count(file) + model.count(file + 1);
+      ASSERT_EQ(rest.Has(file), model.contains(file));
+      ASSERT_EQ(rest.Covers({file, file + 2}), (std::array{Match::kNone, Match::kSome, Match::kAll}[count]));
+    }
+  }
 }
 
 TEST(FileIndexTest, MatchesAFlatListThroughAppendsRemovalsAndCollection) {
@@ -214,7 +298,8 @@ TEST(FileIndexTest, MatchesAFlatListThroughAppendsRemovalsAndCollection) {
       index.Append(files, version, version);
 
       for (size_t id = random.Below(model.size()), left = random.Below(400); id < model.size() && left > 0; --left) {
-        ASSERT_EQ(index.Remove({{id}, {model[id].added}}, version).size(), model[id].removed == kNever ? 1 : 0);
+        const IndexedFile file{.id = id, .added = model[id].added};
+        ASSERT_EQ(index.Remove(FileSelection::Of({&file, 1}), version).ids.size(), model[id].removed == kNever ? 1 : 0);
         model[id].removed = std::min(model[id].removed, version);
         id += 1 + random.Below(20) / 19;
       }
@@ -228,6 +313,8 @@ TEST(FileIndexTest, MatchesAFlatListThroughAppendsRemovalsAndCollection) {
       if (random.Below(10) == 0) index = Reloaded(index);
       CheckPrune(index, model, random.MakePredicate(model.size()), kept.floor + random.Below(version - kept.floor + 1));
       if (!kept.pinned.empty()) CheckPrune(index, model, random.MakePredicate(model.size()), *kept.pinned.begin());
+      const auto any_kept = [&] { return kept.floor + random.Below(version - kept.floor + 1); };
+      CheckDifference(index, model, any_kept(), random.Below(4) == 0 ? 0 : any_kept());
       ASSERT_FALSE(HasFailure());
     }
     CheckPrune(early_copy, model, {}, 9);

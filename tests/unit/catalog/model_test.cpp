@@ -66,9 +66,9 @@ class RandomRun {
     if (choice < 60) return readers_.push_back(NewReader());
     if (choice < 92) return readers_.empty() ? void() : Read(*AnyReader());
     if (choice < 98) return readers_.empty() ? void() : void(readers_.erase(AnyReader()));
-    const std::string checkpoint = db_.replica.Save();
+    const Blobs checkpoint = db_.replica.Save();
     db_.RestartFromCheckpoint();
-    EXPECT_EQ(db_.replica.Save(), checkpoint);
+    EXPECT_TRUE(std::ranges::equal(db_.replica.Save(), checkpoint, [](auto& a, auto& b) { return *a == *b; }));
   }
 
   void CheckNothingNeededIsCondemned() const {

@@ -1,6 +1,7 @@
 #include <atomic>
 #include <thread>
 
+#include "catalog/index_node.h"
 #include "catalog/limits.h"
 #include "writes.h"
 
@@ -168,15 +169,41 @@ TEST_F(RetentionTest, RefusesThePastOnceEvenItsNamesAreForgotten) {
 
 TEST_F(RetentionTest, CollectsAHugeTableOverSeveralRounds) {
   pb::Operation append = Append("t", 1, File(db.NewFileId()));
-  for (size_t i = 0; i < kMaxCondemnedPerRound; ++i) *append.mutable_append()->add_files() = File(db.NewFileId());
+  for (size_t i = 0; i < kMaxCondemnedPerStep; ++i) *append.mutable_append()->add_files() = File(db.NewFileId());
   db.Commit(WriteOf({append}));
   db.Commit(WriteOf({Drop("t", 1)}));
   db.Age(1h);
-  EXPECT_EQ(db.replica.Condemned(SIZE_MAX).size(), kMaxCondemnedPerRound);
+  EXPECT_EQ(db.replica.Condemned(SIZE_MAX).size(), kMaxCondemnedPerStep);
   EXPECT_TRUE(Read(2).starts_with("72000"));
   db.RestartFromCheckpoint();
   db.Round(0s);
-  EXPECT_EQ(db.replica.Condemned(SIZE_MAX).size(), kMaxCondemnedPerRound + 2);
+  EXPECT_EQ(db.replica.Condemned(SIZE_MAX).size(), kMaxCondemnedPerStep + 2);
+}
+
+TEST_F(RetentionTest, CollectsScatteredFilesInStepsBetweenRounds) {
+  constexpr size_t kSegments = 2 * kMaxRepacksPerStep + 1;
+  db.Age(1h);
+  const size_t before = db.replica.Condemned(SIZE_MAX).size();
+  pb::Operation append = Append("t", 1, File(db.NewFileId()));
+  pb::Operation remove = append;
+  for (size_t i = 0; i < kSegments * kSegmentFiles; ++i) {
+    const FileId file = db.NewFileId();
+    *append.mutable_append()->add_files() = File(file);
+    if (i % kSegmentFiles == 0) remove.mutable_rewrite()->add_removed()->set_id(file);
+  }
+  db.Commit(WriteOf({append}));
+  db.Commit(WriteOf({remove}));
+  db.Age(1h);
+  pb::Batch collect;
+  collect.add_commands()->mutable_collect();
+  for (const size_t steps : {1, 2}) {
+    EXPECT_EQ(db.replica.Condemned(SIZE_MAX).size(), before + steps * kMaxRepacksPerStep);
+    db.replica = Catalog::Load(db.replica.Save());
+    EXPECT_TRUE(db.replica.has_more_garbage());
+    db.replica.Apply(db.replica.slot() + 1, collect);
+  }
+  EXPECT_EQ(db.replica.Condemned(SIZE_MAX).size(), before + kSegments);
+  EXPECT_FALSE(db.replica.has_more_garbage());
 }
 
 TEST_F(RetentionTest, TimestampsRiseAndAnAnsweredTimeStaysAnswered) {

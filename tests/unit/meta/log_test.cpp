@@ -15,7 +15,8 @@ TEST(MetaFormat, DamageAndNewerVersionsAreRefused) {
   slot.set_number(7);
   using Decode = std::function<void(std::string_view)>;
   const std::pair<std::string, Decode> objects[] = {{EncodeSlot(slot), DecodeSlot},
-                                                    {EncodeCheckpoint({.replicas = {"a"}}), DecodeCheckpoint}};
+                                                    {EncodeManifest({}), DecodeManifest},
+                                                    {EncodePart(catalog::Catalog().Save()), DecodePart}};
   for (const auto& [bytes, decode] : objects) {
     EXPECT_EQ(CodeOf([&] { decode(bytes); }), "none");
     for (size_t i = 0; i < bytes.size(); ++i) {

@@ -1,0 +1,2 @@
+add_executable(scale_client EXCLUDE_FROM_ALL scale_client.cpp)
+target_link_libraries(scale_client PRIVATE varve_cluster)

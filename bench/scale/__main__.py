@@ -1,0 +1,32 @@
+"""Varve at its target size on one host: millions of files, hundreds of workers, thousands of users."""
+
+import argparse
+import os
+import sys
+from pathlib import Path
+
+from bench.scale import catalog
+from bench.varve_cluster import new_cluster
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--dir", type=Path, help="keeps the cluster, so that the next run need not fill it")
+    parser.add_argument("--cores", type=int, default=20, help="for Varve")
+    runs = parser.add_subparsers(dest="run", required=True)
+    run = runs.add_parser("catalog", help=catalog.__doc__)
+    run.add_argument("--files", nargs="*", type=int, default=[80_000, 800_000, 8_000_000])
+    run.add_argument("--keep", action="store_true", help="skip the clone, restores and collection")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_arguments()
+    sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
+    cores = sorted(os.sched_getaffinity(0))[-options.cores :]
+    with new_cluster(options.dir, cores, workers=8, coordinators=2, gc_interval="10s") as cluster:
+        catalog.run(cluster, options.files, upkeep=not options.keep)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,170 @@
+"""Many connections that ask in an open loop, from a few processes, and reconnect when their coordinator goes."""
+
+import asyncio
+import contextlib
+import random
+import resource
+import time
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from multiprocessing import get_context
+from multiprocessing.connection import Connection
+from typing import Any
+
+import psycopg
+
+RATE_PER_PROCESS = 500
+CONNECTIONS_PER_PROCESS = 500
+RECONNECT_PAUSE_S = 0.1
+
+
+@dataclass(frozen=True)
+class Question:
+    sql: str
+    rows: list[tuple[Any, ...]]
+
+
+type Asker = Callable[[random.Random], Question]
+
+
+@dataclass(frozen=True)
+class Answer:
+    due: float
+    done: float
+    error: str | None = None
+
+
+@dataclass
+class Record:
+    answers: list[Answer] = field(default_factory=list)
+    reconnected: list[float] = field(default_factory=list)
+
+    def between(self, start: float, end: float) -> "Record":
+        return Record([answer for answer in self.answers if start <= answer.due < end])
+
+    def summary(self) -> str:
+        errors = [answer.error for answer in self.answers if answer.error]
+        text = f"{len(self.answers)} queries, {spread([1000 * (a.done - a.due) for a in self.answers])}"
+        wrong = sum(error.startswith("wrong") for error in errors)
+        return f"{text}, {wrong} wrong, {len(errors) - wrong} failed" + (f" ({errors[0][:150]})" if errors else "")
+
+
+def spread(millis: Sequence[float]) -> str:
+    ordered = sorted(millis)
+    median, p99 = (ordered[int(len(ordered) * share)] for share in (0.5, 0.99))
+    return f"median {median:.2f} ms, p99 {p99:.2f} ms, slowest {ordered[-1]:.1f} ms"
+
+
+@dataclass(frozen=True)
+class Crowd:
+    """One process's share of the users."""
+
+    dsns: tuple[str, ...]
+    connections: int
+    settings: tuple[str, ...]
+    record: Record = field(default_factory=Record)
+
+    async def connect(self, number: int) -> psycopg.AsyncConnection[Any]:
+        options = " ".join(f"-c {setting}" for setting in self.settings)
+        dsn = self.dsns[number % len(self.dsns)]
+        return await psycopg.AsyncConnection.connect(dsn, autocommit=True, prepare_threshold=None, options=options)
+
+    async def reconnect(self, number: int) -> psycopg.AsyncConnection[Any]:
+        while True:
+            number += 1
+            with contextlib.suppress(psycopg.OperationalError):
+                connection = await self.connect(number)
+                await connection.execute("SELECT 1")
+                self.record.reconnected.append(time.monotonic())
+                return connection
+            await asyncio.sleep(RECONNECT_PAUSE_S)
+
+    async def be_user(self, number: int, connection: psycopg.AsyncConnection[Any], idle: asyncio.Queue[Any]) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            # An idle connection becomes readable only when it breaks. Then its turn is a check.
+            turn = loop.create_future()
+            idle.put_nowait(turn)
+            loop.add_reader(connection.fileno(), lambda turn=turn: turn.done() or turn.set_result(None))
+            asked = await turn
+            loop.remove_reader(connection.fileno())
+            due, question = asked or (0, Question("SELECT 1", [(1,)]))
+            try:
+                rows = await (await connection.execute(question.sql.encode())).fetchall()
+                error = None if rows == question.rows else f"wrong: {question} gave {rows}"
+            except psycopg.Error as failure:
+                error = f"{failure.sqlstate}: {failure}"
+            if asked:
+                self.record.answers.append(Answer(due, time.monotonic(), error))
+            if connection.broken:
+                connection = await self.reconnect(number)
+
+    async def ask(self, asker: Asker, rate: float, idle: asyncio.Queue[Any], stop: Callable[[], bool]) -> int:
+        chance, due, asked = random.Random(), time.monotonic(), 0
+        while not stop():
+            due += chance.expovariate(rate)
+            question = asker(chance)
+            await asyncio.sleep(due - time.monotonic())
+            while (turn := await idle.get()).done():
+                pass
+            turn.set_result((due, question))
+            asked += 1
+        return asked
+
+    async def serve(self, pipe: Connection) -> None:
+        idle: asyncio.Queue[Any] = asyncio.Queue()
+        users = [asyncio.create_task(self.be_user(n, await self.connect(n), idle)) for n in range(self.connections)]
+        pipe.send(None)
+        while order := await asyncio.to_thread(pipe.recv):
+            asked = await self.ask(*order, idle, pipe.poll)
+            pipe.recv()
+            while len(self.record.answers) < asked:
+                await asyncio.sleep(0.01)
+            pipe.send(self.record)
+            self.record.answers.clear()
+            self.record.reconnected.clear()
+        del users
+
+    def run(self, pipe: Connection) -> None:
+        limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+        asyncio.run(self.serve(pipe))
+
+
+class Users:
+    """Connects them all, evenly over the addresses."""
+
+    def __init__(self, dsns: Sequence[str], connections: int, top_rate: float, settings: Sequence[str] = ()) -> None:
+        count = max(-(-connections // CONNECTIONS_PER_PROCESS), -(-int(top_rate) // RATE_PER_PROCESS))
+        crowd = Crowd(tuple(dsns), connections // count, ("result_reuse=off", *settings))
+        context = get_context("spawn")
+        self.pipes: list[Connection] = []
+        for _ in range(count):
+            ours, theirs = context.Pipe()
+            context.Process(target=crowd.run, args=(theirs,), daemon=True).start()
+            self.pipes.append(ours)
+        for pipe in self.pipes:
+            pipe.recv()
+
+    def close(self) -> None:
+        for pipe in self.pipes:
+            pipe.send(None)
+
+    @contextlib.contextmanager
+    def asking(self, asker: Asker, rate: float) -> Iterator[Record]:
+        """Latency counts from the moment that a query is due. The record is filled in when the block ends."""
+        record = Record()
+        for pipe in self.pipes:
+            pipe.send((asker, rate / len(self.pipes)))
+        yield record
+        for pipe in self.pipes:
+            pipe.send("stop")
+        for pipe in self.pipes:
+            part: Record = pipe.recv()
+            record.answers += part.answers
+            record.reconnected += part.reconnected
+
+    def ask_for(self, seconds: float, asker: Asker, rate: float) -> Record:
+        with self.asking(asker, rate) as record:
+            time.sleep(seconds)
+        return record

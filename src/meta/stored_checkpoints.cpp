@@ -1,0 +1,167 @@
+#include "meta/stored_checkpoints.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "base/sabotage.h"
+
+namespace varve::meta {
+namespace {
+
+using catalog::Blob;
+using catalog::Blobs;
+
+// Saving shares its host with queries, and nothing waits for it.
+constexpr size_t kPartsSavedAtOnce = 6;
+constexpr size_t kPartsLoadedAtOnce = 32;
+constexpr size_t kMaxListedCheckpoints = 1000;
+
+using BlobsByContent = absl::flat_hash_map<std::string_view, Blob>;
+
+size_t BytesOf(const Blobs& blobs) {
+  return std::ranges::fold_left(blobs, size_t{0}, [](size_t sum, const Blob& blob) { return sum + blob->size(); });
+}
+
+auto TakeApart(StoreCalls& calls, catalog::Catalog catalog) {
+  return calls.Start([shared = std::make_shared<const catalog::Catalog>(std::move(catalog))](store::ObjectStore&) {
+    return shared->Save();
+  });
+}
+
+auto PutTogether(StoreCalls& calls, Blobs blobs) {
+  return calls.Start([shared = std::make_shared<const Blobs>(std::move(blobs))](store::ObjectStore&) {
+    return catalog::Catalog::Load(*shared);
+  });
+}
+
+auto IndexBlobs(StoreCalls& calls, catalog::Catalog catalog) {
+  return calls.Start([shared = std::make_shared<const catalog::Catalog>(std::move(catalog))](store::ObjectStore&) {
+    auto known = std::make_shared<BlobsByContent>();
+    for (const Blob& blob : shared->Save()) known->try_emplace(*blob, blob);
+    return known;
+  });
+}
+
+// Gives its hash.
+auto PutPart(StoreCalls& calls, std::string key, Blobs blobs) {
+  return calls.Start([key = std::move(key), blobs = std::move(blobs)](store::ObjectStore& store) {
+    const std::string bytes = EncodePart(blobs);
+    store.Put(key, bytes);
+    return HashBytes(bytes);
+  });
+}
+
+auto GetPart(StoreCalls& calls, std::string key, uint64_t hash, std::shared_ptr<const BlobsByContent> known) {
+  return calls.Start(
+      [key = std::move(key), hash, known = std::move(known)](store::ObjectStore& store) -> std::optional<Blobs> {
+        const std::optional<std::string> bytes = store.Get(key);
+        if (!bytes) return std::nullopt;
+        pb::Part part = DecodePart(*bytes);
+        if (HashBytes(*bytes) != hash) throw Error(sqlstate::kCorrupt, "{} belongs to another checkpoint", key);
+        Blobs blobs;
+        for (std::string& blob : *part.mutable_blobs()) {
+          const auto same = known->find(blob);
+          blobs.push_back(same != known->end() ? same->second : catalog::MakeBlob(std::move(blob)));
+        }
+        return blobs;
+      });
+}
+
+auto PutManifest(StoreCalls& calls, Slot slot, const pb::Manifest& manifest) {
+  return calls.Start([slot, bytes = EncodeManifest(manifest)](store::ObjectStore& store) {
+    store.Put(NumberedKey(kCheckpointPrefix, slot), bytes);
+    return true;
+  });
+}
+
+}  // namespace
+
+Task StoredCheckpoints::Save(Checkpoint checkpoint, uint64_t writer) {
+  const Slot slot = checkpoint.catalog.slot();
+  pb::Manifest manifest;
+  manifest.set_slot_hash(checkpoint.slot_hash);
+  manifest.mutable_replicas()->Assign(checkpoint.replicas.begin(), checkpoint.replicas.end());
+  manifest.set_writer(writer);
+  if (Sabotaged("checkpoint-before-deleting")) co_await DeleteBefore(slot);
+
+  const Blobs blobs = co_await TakeApart(calls_, std::move(checkpoint.catalog));
+  std::deque<StoreCalls::Pending<uint64_t>> puts;
+  for (auto next = blobs.begin(); next != blobs.end() || !puts.empty(); puts.pop_front()) {
+    while (next != blobs.end() && puts.size() < kPartsSavedAtOnce) {
+      Blobs part;
+      for (size_t bytes = 0; next != blobs.end() && bytes < sizes_.part_bytes; bytes += (*next++)->size()) {
+        part.push_back(*next);
+      }
+      puts.push_back(
+          PutPart(calls_, PartKey(slot, writer, manifest.part_hashes_size() + puts.size()), std::move(part)));
+    }
+    manifest.add_part_hashes(co_await puts.front());
+  }
+  co_await PutManifest(calls_, slot, manifest);
+  slot_ = slot;
+  bytes_ = BytesOf(blobs);
+}
+
+Task StoredCheckpoints::FindNewest(Slot& newest) {
+  const std::vector<std::string> keys = co_await calls_.List(kCheckpointPrefix, "", kMaxListedCheckpoints);
+  for (const std::string& key : keys) newest = std::max(newest, KeyNumber(kCheckpointPrefix, key));
+}
+
+Task StoredCheckpoints::LoadNewest(Slot after, std::optional<Checkpoint>& loaded) {
+  Slot slot = 0;
+  co_await FindNewest(slot);
+  if (slot <= after) co_return;
+  const std::optional<std::string> bytes = co_await calls_.Get(NumberedKey(kCheckpointPrefix, slot));
+  if (!bytes) co_return;
+  const pb::Manifest manifest = DecodeManifest(*bytes);
+
+  std::optional<Blobs> blobs;
+  co_await LoadParts(slot, manifest, blobs);
+  if (!blobs) {
+    // Parts are deleted only once a newer checkpoint is whole.
+    Slot newest = 0;
+    co_await FindNewest(newest);
+    if (newest > slot) co_return;
+    throw Error(sqlstate::kCorrupt, "a part of metadata checkpoint {} is missing from the store", slot);
+  }
+  slot_ = slot;
+  bytes_ = BytesOf(*blobs);
+  catalog::Catalog catalog = co_await PutTogether(calls_, *std::move(blobs));
+  loaded = {manifest.slot_hash(), {manifest.replicas().begin(), manifest.replicas().end()}, std::move(catalog)};
+}
+
+Task StoredCheckpoints::LoadParts(Slot slot, const pb::Manifest& manifest, std::optional<Blobs>& blobs) {
+  const std::shared_ptr<const BlobsByContent> known = co_await IndexBlobs(calls_, copy_catalog_());
+  blobs.emplace();
+  std::deque<StoreCalls::Pending<std::optional<Blobs>>> gets;
+  for (int next = 0;; gets.pop_front()) {
+    for (; blobs && next < manifest.part_hashes_size() && gets.size() < kPartsLoadedAtOnce; ++next) {
+      gets.push_back(GetPart(calls_, PartKey(slot, manifest.writer(), next), manifest.part_hashes(next), known));
+    }
+    if (gets.empty()) co_return;
+    std::optional<Blobs> part = co_await gets.front();
+    if (!part) blobs.reset();
+    if (part && blobs) std::ranges::move(*part, std::back_inserter(*blobs));
+  }
+}
+
+// Listing also finds the parts of checkpoints that were never finished.
+Task StoredCheckpoints::DeleteBefore(Slot slot) {
+  for (const std::string_view prefix : {kCheckpointPrefix, kPartPrefix}) {
+    const std::string first_kept = NumberedKey(prefix, slot);
+    for (std::string cursor; cursor < first_kept;) {
+      std::vector<std::string> keys = co_await calls_.List(prefix, cursor, sizes_.page_keys);
+      cursor = keys.size() < sizes_.page_keys ? first_kept : keys.back();
+      std::erase_if(keys, [&](const std::string& key) {
+        return key >= first_kept || KeyNumber(prefix, key.substr(0, first_kept.size())) == 0;
+      });
+      if (!keys.empty()) co_await calls_.Delete(std::move(keys));
+    }
+  }
+}
+
+}  // namespace varve::meta
