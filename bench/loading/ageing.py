@@ -34,7 +34,9 @@ def load_all(cluster: Cluster, files: list[Path]) -> list[int]:
 
 
 def ask_both(cluster: Cluster, seconds: float, seed: str) -> tuple[list[Reply], list[Reply]]:
-    clients = [Varve((cluster.dsn,), (NO_REUSE, f"search_path = {path}")).connect(0) for path in ("earlier, public", "public")]
+    clients = [
+        Varve((cluster.dsn,), (NO_REUSE, f"search_path = {path}")).connect(0) for path in ("earlier, public", "public")
+    ]
     replies: tuple[list[Reply], list[Reply]] = [], []
     end = time.monotonic() + seconds
     for number, query in enumerate(fresh_queries(seed)):
@@ -54,9 +56,15 @@ def report(earlier: list[Reply], aged: list[Reply]) -> None:
             pairs[name].append((before.latency, after.latency))
     for name, latencies in sorted(pairs.items()):
         befores, afters = map(list, zip(*latencies, strict=True))
-        figures = [(label, percentile_ms(befores, share), percentile_ms(afters, share)) for label, share in (("median", 0.5), ("p95", 0.95))]
+        figures = [
+            (label, percentile_ms(befores, share), percentile_ms(afters, share))
+            for label, share in (("median", 0.5), ("p95", 0.95))
+        ]
         figures.append(("mean", 1000 * statistics.mean(befores), 1000 * statistics.mean(afters)))
-        print(f"    {name}, {len(befores)} queries: " + "; ".join(f"{label} {b:.1f} to {a:.1f} ms, {a / b:.2f}x" for label, b, a in figures))
+        print(
+            f"    {name}, {len(befores)} queries: "
+            + "; ".join(f"{label} {b:.1f} to {a:.1f} ms, {a / b:.2f}x" for label, b, a in figures)
+        )
 
 
 def describe_files(cluster: Cluster, since: int) -> str:

@@ -174,7 +174,9 @@ def measure_upkeep(cluster: Cluster, synthetic: SyntheticFiles) -> None:
         report_memory(cluster)
         cluster.sql("ALTER TABLE trial SET (retention = '0s'); DROP TABLE trial")
         files = synthetic.count()
-        reads_during(cluster, users, f"DELETE FROM sales WHERE order_id BETWEEN 0 AND {files // 8 * SYNTHETIC_ROWS - 1}")
+        reads_during(
+            cluster, users, f"DELETE FROM sales WHERE order_id BETWEEN 0 AND {files // 8 * SYNTHETIC_ROWS - 1}"
+        )
         reads_during(cluster, users, "DELETE FROM sales WHERE store < 50")
         doomed = files - synthetic.count()
         print(f"  which removed {doomed:,} files. Until the store has been told to delete as many:")

@@ -55,6 +55,11 @@ def spread(millis: Sequence[float]) -> str:
     return f"median {median:.2f} ms, p99 {p99:.2f} ms, slowest {ordered[-1]:.1f} ms"
 
 
+def interrupt(turn: asyncio.Future[Any]) -> None:
+    if not turn.done():
+        turn.set_result(None)
+
+
 @dataclass(frozen=True)
 class Crowd:
     """One process's share of the users."""
@@ -85,7 +90,7 @@ class Crowd:
             # An idle connection becomes readable only when it breaks. Then its turn is a check.
             turn = loop.create_future()
             idle.put_nowait(turn)
-            loop.add_reader(connection.fileno(), lambda turn=turn: turn.done() or turn.set_result(None))
+            loop.add_reader(connection.fileno(), interrupt, turn)
             asked = await turn
             loop.remove_reader(connection.fileno())
             due, question = asked or (0, Question("SELECT 1", [(1,)]))
@@ -116,7 +121,8 @@ class Crowd:
         users = [asyncio.create_task(self.be_user(n, await self.connect(n), idle)) for n in range(self.connections)]
         pipe.send(None)
         while order := await asyncio.to_thread(pipe.recv):
-            asked = await self.ask(*order, idle, pipe.poll)
+            asker, rate = order
+            asked = await self.ask(asker, rate, idle, pipe.poll)
             pipe.recv()
             while len(self.record.answers) < asked:
                 await asyncio.sleep(0.01)

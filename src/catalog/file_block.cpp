@@ -1,7 +1,5 @@
 #include "catalog/file_block.h"
 
-#include <optional>
-
 namespace varve::catalog {
 namespace {
 
@@ -95,16 +93,6 @@ std::vector<IndexedFile> FileBlock::Unpack() const {
 void FileBlock::AddTo(FileTally& tally) const {
   const char* in = blob_->data();
   tally.rows += ReadRuns(in, [&](IdRun run) { tally.ids.Add(run); });
-}
-
-Match FileBlock::AreIn(const IdSet& set) const {
-  const char* in = blob_->data();
-  std::optional<Match> all;
-  ReadRuns(in, [&](IdRun run) {
-    const Match match = set.Covers(run);
-    all = all.value_or(match) == match ? match : Match::kSome;
-  });
-  return all.value_or(Match::kNone);
 }
 
 }  // namespace varve::catalog

@@ -49,8 +49,6 @@ class FileBlock {
   // Without `added` and `removed`.
   std::vector<IndexedFile> Unpack() const;
   void AddTo(FileTally& tally) const;
-  // Whether the set has all of the files, some or none.
-  Match AreIn(const IdSet& set) const;
 
  private:
   Blob blob_;

@@ -9,67 +9,53 @@
 namespace varve::catalog {
 namespace {
 
-// Returns the nodes that take the place of `node`. `added` is files, or else segments, and then `node` is not one.
+// Returns the nodes that take the place of `node`. `added` is files, or else nodes that are lower than it.
 IndexEntries AppendUnder(const IndexNode& node, IndexEntries added) {
   IndexEntries entries = IndexEntries::Of(node);
-  if (node.is_segment() || (!added.children.empty() && node.children.back()->is_segment())) {
-    entries.AddAll(std::move(added));
-  } else {
+  if (node.height() > (added.children.empty() ? 0 : added.children.front()->height() + 1)) {
+    added = AppendUnder(*entries.children.back(), std::move(added));
     entries.RemoveLastChild();
-    entries.AddAll(AppendUnder(*node.children.back(), std::move(added)));
   }
+  entries.AddAll(std::move(added));
   return entries.Seal();
 }
 
 size_t RoomInLastSegment(const IndexNode& node) {
-  return node.is_segment() ? kSegmentFiles - node.size() : RoomInLastSegment(*node.children.back());
+  return node.is_segment() ? kSegmentFiles - node.size() : RoomInLastSegment(*node.Child(node.size() - 1));
 }
 
 // With more files in its last segment, which has room for them. `enclosing` is their summary.
 IndexNodePtr Grown(const IndexNode& node, const IndexEntries& added, const StatsRow& enclosing) {
-  auto copy = std::make_shared<IndexNode>();
   if (node.is_segment()) {
     std::vector<IndexedFile> files = node.Files();
     files.append_range(added.files);
-    copy->block = FileBlock(files);
-    copy->SetLives(files);
-    copy->stats = node.stats.WithMoreRows(added.stats);
-  } else {
-    copy->children = node.children;
-    copy->children.back() = Grown(*node.children.back(), added, enclosing);
-    copy->stats = node.stats.WithWiderLastRow(enclosing);
+    return std::make_shared<IndexNode>(files, node.stats().WithMoreRows(added.stats));
   }
-  copy->ComputeVersions();
-  return copy;
+  std::vector<IndexNodePtr> children = node.Children();
+  children.back() = Grown(*children.back(), added, enclosing);
+  return std::make_shared<IndexNode>(std::move(children), node.stats().WithWiderLastRow(enclosing));
 }
 
-// The segments under `node`, which `summary` encloses, each with its own summary.
-void ListSegments(const IndexNodePtr& node, StatsRow summary, IndexEntries& segments) {
-  if (node->is_segment()) return segments.Add(node, std::move(summary));
-  std::vector<StatsRow> stats = node->stats.Unpack();
-  for (size_t i = 0; i < node->size(); ++i) ListSegments(node->children[i], std::move(stats[i]), segments);
+// The nodes of that height under `node`, which `summary` encloses, each with its own summary.
+void ListNodes(const IndexNodePtr& node, StatsRow summary, int height, IndexEntries& nodes) {
+  if (node->height() == height) return nodes.Add(node, std::move(summary));
+  std::vector<StatsRow> stats = node->stats().Unpack();
+  for (size_t i = 0; i < node->size(); ++i) ListNodes(node->Child(i), std::move(stats[i]), height, nodes);
 }
 
 enum class Edit { kKeep, kChange, kDrop };
 
 StatsBlock StatsOfRows(const IndexNode& node, const std::vector<size_t>& rows) {
-  if (rows.size() == node.size()) return node.stats;
-  std::vector<StatsRow> all = node.stats.Unpack();
+  if (rows.size() == node.size()) return node.stats();
+  std::vector<StatsRow> all = node.stats().Unpack();
   std::vector<StatsRow> some;
   some.reserve(rows.size());
   for (const size_t row : rows) some.push_back(std::move(all[row]));
   return StatsBlock(some);
 }
 
-IndexNodePtr WithLives(const IndexNode& segment, std::vector<Life> lives) {
-  auto copy = std::make_shared<IndexNode>(segment.block, std::move(lives), std::vector<IndexNodePtr>(), segment.stats);
-  copy->ComputeVersions();
-  return copy;
-}
-
-// Null if no file is left. `edit` may change a file's life, and says what it did.
 template <typename EditFile>
-IndexNodePtr WithEditedFiles(const IndexNodePtr& segment, const EditFile& edit) {
+IndexNodePtr EditedSegment(const IndexNodePtr& segment, const EditFile& edit) {
   std::vector<IndexedFile> files = segment->Files();
   std::vector<size_t> rows;
   bool changed = false;
@@ -82,35 +68,31 @@ IndexNodePtr WithEditedFiles(const IndexNodePtr& segment, const EditFile& edit) 
   }
   if (!changed) return segment;
   if (rows.empty()) return nullptr;
-  files.resize(rows.size());
-  auto copy = std::make_shared<IndexNode>();
-  copy->block = rows.size() == segment->size() ? segment->block : FileBlock(files);
-  copy->stats = StatsOfRows(*segment, rows);
-  copy->SetLives(files);
-  copy->ComputeVersions();
-  return copy;
+  return std::make_shared<IndexNode>(std::span(files).first(rows.size()), StatsOfRows(*segment, rows),
+                                     rows.size() == files.size() ? segment->block() : FileBlock());
 }
 
-// A copy of `node` that shares what is unchanged; null if nothing is left. `judge` says whether a node is to be kept or
-// dropped whole, or looked into. `edit` gives what takes a segment's place.
-template <typename Judge, typename EditSegment>
-IndexNodePtr Edited(const IndexNodePtr& node, const Judge& judge, const EditSegment& edit) {
-  const Edit whole = node ? judge(*node) : Edit::kDrop;
-  if (whole != Edit::kChange) return whole == Edit::kKeep ? node : nullptr;
-  if (node->is_segment()) return edit(node);
-  auto copy = std::make_shared<IndexNode>();
+// What takes a node's place, with null for nothing. Empty if the node must be looked into.
+using Verdict = std::optional<IndexNodePtr>;
+
+// A copy of `node` that shares what is unchanged; null if nothing is left. `judge` gives a Verdict on a node. `edit`
+// may change a file's life, and says what it did.
+template <typename Judge, typename EditFile>
+IndexNodePtr Edited(const IndexNodePtr& node, const Judge& judge, const EditFile& edit) {
+  if (!node) return nullptr;
+  if (Verdict whole = judge(node)) return *std::move(whole);
+  if (node->is_segment()) return EditedSegment(node, edit);
+  const std::vector<IndexNodePtr> before = node->Children();
+  std::vector<IndexNodePtr> children;
   std::vector<size_t> rows;
-  for (size_t i = 0; i < node->children.size(); ++i) {
-    IndexNodePtr child = Edited(node->children[i], judge, edit);
+  for (size_t i = 0; i < before.size(); ++i) {
+    IndexNodePtr child = Edited(before[i], judge, edit);
     if (!child) continue;
-    copy->children.push_back(std::move(child));
+    children.push_back(std::move(child));
     rows.push_back(i);
   }
-  if (copy->children == node->children) return node;
-  if (rows.empty()) return nullptr;
-  copy->stats = StatsOfRows(*node, rows);
-  copy->ComputeVersions();
-  return copy;
+  if (children == before) return node;
+  return rows.empty() ? nullptr : std::make_shared<IndexNode>(std::move(children), StatsOfRows(*node, rows));
 }
 
 struct Collection {
@@ -122,16 +104,16 @@ struct Collection {
 
   // Empty if the node stays as it is.
   std::optional<IndexEntries> Survivors(const IndexNode& node) {
-    if (garbage.full() || Keeps(node.last_added, node.first_removed)) return std::nullopt;
+    if (garbage.full() || Keeps(node.versions().last_added, node.versions().first_removed)) return std::nullopt;
     return node.is_segment() ? SurvivingFiles(node) : SurvivingChildren(node);
   }
 
   std::optional<IndexEntries> SurvivingFiles(const IndexNode& segment) {
     const auto stays = [&](const Life& life) { return Keeps(life.added, life.removed); };
-    if (std::ranges::all_of(segment.lives, stays)) return std::nullopt;
+    if (std::ranges::all_of(segment.lives(), stays)) return std::nullopt;
     IndexEntries survivors;
-    if (std::ranges::none_of(segment.lives, stays) && garbage.dead.ids.size() + segment.size() <= garbage.max_files) {
-      segment.block.AddTo(garbage.dead);
+    if (std::ranges::none_of(segment.lives(), stays) && garbage.dead.ids.size() + segment.size() <= garbage.max_files) {
+      segment.AddTo(garbage.dead);
       return survivors;
     }
     IndexEntries all = IndexEntries::Of(segment);
@@ -147,16 +129,17 @@ struct Collection {
   std::optional<IndexEntries> SurvivingChildren(const IndexNode& node) {
     IndexEntries survivors;
     std::vector<StatsRow> stats;  // Unpacked at the first change.
-    for (size_t i = 0; i < node.children.size(); ++i) {
-      std::optional<IndexEntries> left = Survivors(*node.children[i]);
+    const std::vector<IndexNodePtr> children = node.Children();
+    for (size_t i = 0; i < children.size(); ++i) {
+      std::optional<IndexEntries> left = Survivors(*children[i]);
       if (left && stats.empty()) {
-        stats = node.stats.Unpack();
-        for (size_t before = 0; before < i; ++before) survivors.Add(node.children[before], std::move(stats[before]));
+        stats = node.stats().Unpack();
+        for (size_t before = 0; before < i; ++before) survivors.Add(children[before], std::move(stats[before]));
       }
       if (left) {
         AddMerging(survivors, *std::move(left));
       } else if (!stats.empty()) {
-        survivors.Add(node.children[i], std::move(stats[i]));
+        survivors.Add(children[i], std::move(stats[i]));
       }
     }
     return stats.empty() ? std::nullopt : std::optional(std::move(survivors));
@@ -186,13 +169,13 @@ void Search(const IndexNodePtr& node, const Predicate& predicate, Match known, c
   if (known == Match::kAll) {
     matches.fill(Match::kAll);
   } else {
-    matches = node->stats.Judge(predicate);
+    matches = node->stats().Judge(predicate);
   }
   std::vector<IndexedFile> files;
   for (size_t i = 0, size = node->size(); i < size; ++i) {
     if (matches[i] == Match::kNone) continue;
     if (files.empty()) files = node->Files();
-    node->is_segment() ? visit(files[i], matches[i]) : Search(node->children[i], predicate, matches[i], enters, visit);
+    node->is_segment() ? visit(files[i], matches[i]) : Search(node->Child(i), predicate, matches[i], enters, visit);
   }
 }
 
@@ -201,20 +184,22 @@ struct Difference {
   Version at;
   Version other;
   FileTally files;
-  std::vector<Version> added;
+  IdList added;
 
   void Visit(const IndexNode& node) {
+    const Versions& lives = node.versions();
     const bool may_differ =
-        other < at ? node.last_added > other : node.first_removed <= other && node.last_removal > at;
-    if (!may_differ || !node.MayHaveFilesAt(at)) return;
-    for (const IndexNodePtr& child : node.children) Visit(*child);
-    if (!node.is_segment()) return;
-    added.push_back(node.first_added);
-    if (node.AllLiveAt(at) && !node.MayHaveFilesAt(other)) return node.block.AddTo(files);
+        other < at ? lives.last_added > other : lives.first_removed <= other && lives.last_removal > at;
+    if (!may_differ || !lives.MayBeLiveAt(at)) return;
+    if (node.is_tallied() && lives.AllLiveAt(at) && !lives.MayBeLiveAt(other)) {
+      added.Add({lives.first_added, lives.last_added + 1});
+      return node.AddTo(files);
+    }
+    for (const IndexNodePtr& child : node.Children()) Visit(*child);
     for (const IndexedFile& file : node.Files()) {
       if (!file.IsLiveAt(at) || file.IsLiveAt(other)) continue;
       files.Add(file);
-      if (file.added != added.back()) added.push_back(file.added);
+      added.Add(file.added);
     }
   }
 };
@@ -222,47 +207,46 @@ struct Difference {
 // Each node is followed by its children.
 void SaveNode(const IndexNode& node, pb::SavedIndex& saved, BlobNumbers& blobs) {
   const auto add = [&](auto... numbers) { (saved.add_nodes(numbers), ...); };
-  add(blobs.Of(node.stats.blob()), node.children.size());
-  for (const IndexNodePtr& child : node.children) SaveNode(*child, saved, blobs);
+  const std::vector<IndexNodePtr> children = node.Children();
+  add(blobs.Of(node.stats().blob()), children.size());
+  for (const IndexNodePtr& child : children) SaveNode(*child, saved, blobs);
   if (!node.is_segment()) return;
-  add(blobs.Of(node.block.blob()), node.lives.size());
-  for (const Life& life : node.lives) add(life.added, life.removed == kNever ? 0 : life.removed, life.files);
+  add(blobs.Of(node.block().blob()), node.lives().size());
+  for (const Life& life : node.lives()) add(life.added, life.removed == kNever ? 0 : life.removed, life.files);
 }
 
 IndexNodePtr LoadNode(const uint64_t*& in, const Blobs& blobs) {
-  auto node = std::make_shared<IndexNode>();
-  node->stats = StatsBlock(blobs.at(*in++));
-  node->children.resize(*in++);
-  for (IndexNodePtr& child : node->children) child = LoadNode(in, blobs);
-  if (node->is_segment()) {
-    node->block = FileBlock(blobs.at(*in++));
-    node->lives.resize(*in++);
-    for (Life& life : node->lives) {
-      life = {in[0], in[1] == 0 ? kNever : in[1], in[2]};
-      in += 3;
-    }
+  StatsBlock stats(blobs.at(*in++));
+  if (std::vector<IndexNodePtr> children(*in++); !children.empty()) {
+    for (IndexNodePtr& child : children) child = LoadNode(in, blobs);
+    return std::make_shared<IndexNode>(std::move(children), std::move(stats));
   }
-  node->ComputeVersions();
-  return node;
+  FileBlock block(blobs.at(*in++));
+  std::vector<Life> lives(*in++);
+  for (Life& life : lives) {
+    life = {in[0], in[1] == 0 ? kNever : in[1], in[2]};
+    in += 3;
+  }
+  return std::make_shared<IndexNode>(std::move(block), std::move(lives), std::move(stats));
 }
 
 }  // namespace
 
 FileSelection FileSelection::Of(std::span<const IndexedFile> files) {
   IdList ids;
-  std::vector<Version> added;
+  IdList added;
   for (const IndexedFile& file : files) {
     ids.Add(file.id);
-    if (added.empty() || added.back() != file.added) added.push_back(file.added);
+    if (added.empty() || added.runs().back().end != file.added + 1) added.Add(file.added);
   }
-  std::ranges::sort(added);
-  return {IdSet(std::move(ids)), std::move(added)};
+  return {IdSet(std::move(ids)), IdSet(std::move(added))};
 }
 
 Match FileSelection::Covers(const IndexNode& node) const {
-  const auto version = std::ranges::lower_bound(added, node.first_added);
-  if (node.last_added <= or_after && (version == added.end() || *version > node.last_added)) return Match::kNone;
-  return node.is_segment() ? node.block.AreIn(ids) : Match::kSome;
+  const Versions& lives = node.versions();
+  const IdRun versions{lives.first_added, lives.last_added + 1};
+  if (lives.last_added <= or_after && added.Covers(versions) == Match::kNone) return Match::kNone;
+  return node.is_tallied() ? node.AreIn(ids) : Match::kSome;
 }
 
 // Values beyond all earlier ones are new, as with keys and dates; values among them are taken to be repeats.
@@ -301,23 +285,20 @@ void FileIndex::Append(std::span<const pb::NewFile* const> files, Version versio
 
 FileTally FileIndex::Adopt(const FileIndex& source, Version at, const FileSelection* only, Version version) {
   FileTally adopted;
-  const auto covered = [&](const IndexNode& node) { return only ? only->Covers(node) : Match::kAll; };
-  const auto judge = [&](const IndexNode& node) {
-    return node.MayHaveFilesAt(at) && covered(node) != Match::kNone ? Edit::kChange : Edit::kDrop;
+  const auto judge = [&](const IndexNodePtr& node) -> Verdict {
+    if (!node->versions().MayBeLiveAt(at)) return nullptr;
+    const Match selected = only ? only->Covers(*node) : Match::kAll;
+    if (selected == Match::kNone) return nullptr;
+    if (selected == Match::kSome || !node->is_tallied() || !node->versions().AllLiveAt(at)) return std::nullopt;
+    node->AddTo(adopted);
+    return node->Relived(version, kNever);
   };
-  const IndexNodePtr tree = Edited(source.root_, judge, [&](const IndexNodePtr& segment) {
-    if (segment->AllLiveAt(at) && covered(*segment) == Match::kAll) {
-      const uint64_t before = adopted.ids.size();
-      segment->block.AddTo(adopted);
-      return WithLives(*segment, {{version, kNever, adopted.ids.size() - before}});
-    }
-    return WithEditedFiles(segment, [&](IndexedFile& file) {
-      if (!file.IsLiveAt(at) || (only && !only->ids.Has(file.id))) return Edit::kDrop;
-      file.added = version;
-      file.removed = kNever;
-      adopted.Add(file);
-      return Edit::kChange;
-    });
+  const IndexNodePtr tree = Edited(source.root_, judge, [&](IndexedFile& file) {
+    if (!file.IsLiveAt(at) || (only && !only->ids.Has(file.id))) return Edit::kDrop;
+    file.added = version;
+    file.removed = kNever;
+    adopted.Add(file);
+    return Edit::kChange;
   });
   if (!tree) return adopted;
 
@@ -328,48 +309,45 @@ FileTally FileIndex::Adopt(const FileIndex& source, Version at, const FileSelect
     root_ = tree;
     return adopted;
   }
-  const bool under_root = !root_->is_segment();
-  IndexEntries segments;
-  if (!under_root) segments.Add(root_, root_->stats.Summarize());
-  ListSegments(tree, tree->stats.Summarize(), segments);
-  SetRoot(under_root ? AppendUnder(*root_, std::move(segments)) : std::move(segments));
+  // Many files come with their summaries; a few would leave those nearly empty.
+  const int height = std::min(adopted.ids.size() > kSegmentFiles * kSummaryFanout ? 1 : 0, root_->height());
+  const bool under_root = root_->height() > height;
+  IndexEntries nodes;
+  if (!under_root) nodes.Add(root_, root_->stats().Summarize());
+  ListNodes(tree, tree->stats().Summarize(), height, nodes);
+  SetRoot(under_root ? AppendUnder(*root_, std::move(nodes)) : std::move(nodes));
   return adopted;
 }
 
 FileTally FileIndex::Remove(const FileSelection& files, Version version) {
   FileTally removed;
-  const auto judge = [&](const IndexNode& node) {
-    return node.last_removed == kNever && files.Covers(node) != Match::kNone ? Edit::kChange : Edit::kKeep;
+  const auto judge = [&](const IndexNodePtr& node) -> Verdict {
+    const Match selected = node->versions().last_removed == kNever ? files.Covers(*node) : Match::kNone;
+    if (selected == Match::kNone) return node;
+    if (selected == Match::kSome || node->versions().first_removed != kNever) return std::nullopt;
+    node->AddTo(removed);
+    return node->Relived(0, version);
   };
-  root_ = Edited(root_, judge, [&](const IndexNodePtr& segment) {
-    if (segment->first_removed == kNever && files.Covers(*segment) == Match::kAll) {
-      segment->block.AddTo(removed);
-      std::vector<Life> lives = segment->lives;
-      for (Life& life : lives) life.removed = version;
-      return WithLives(*segment, std::move(lives));
-    }
-    return WithEditedFiles(segment, [&](IndexedFile& file) {
-      if (file.removed != kNever || !files.ids.Has(file.id)) return Edit::kKeep;
-      file.removed = version;
-      removed.Add(file);
-      return Edit::kChange;
-    });
+  root_ = Edited(root_, judge, [&](IndexedFile& file) {
+    if (file.removed != kNever || !files.ids.Has(file.id)) return Edit::kKeep;
+    file.removed = version;
+    removed.Add(file);
+    return Edit::kChange;
   });
   return removed;
 }
 
 void FileIndex::Rewind(Version version) {
-  const auto judge = [&](const IndexNode& node) {
-    if (node.first_added > version) return Edit::kDrop;
-    return std::max(node.last_added, node.last_removal) > version ? Edit::kChange : Edit::kKeep;
+  const auto judge = [&](const IndexNodePtr& node) -> Verdict {
+    const Versions& lives = node->versions();
+    if (lives.first_added > version) return nullptr;
+    return std::max(lives.last_added, lives.last_removal) > version ? Verdict() : node;
   };
-  root_ = Edited(root_, judge, [&](const IndexNodePtr& segment) {
-    return WithEditedFiles(segment, [&](IndexedFile& file) {
-      if (file.added > version) return Edit::kDrop;
-      if (file.removed <= version || file.removed == kNever) return Edit::kKeep;
-      file.removed = kNever;
-      return Edit::kChange;
-    });
+  root_ = Edited(root_, judge, [&](IndexedFile& file) {
+    if (file.added > version) return Edit::kDrop;
+    if (file.removed <= version || file.removed == kNever) return Edit::kKeep;
+    file.removed = kNever;
+    return Edit::kChange;
   });
 }
 
@@ -384,7 +362,7 @@ void FileIndex::SetRoot(IndexEntries nodes) {
 
 std::vector<LiveFile> FileIndex::Prune(const Predicate& predicate, Version at) const {
   std::vector<LiveFile> found;
-  const auto enters = [at](const IndexNode& node) { return node.MayHaveFilesAt(at); };
+  const auto enters = [at](const IndexNode& node) { return node.versions().MayBeLiveAt(at); };
   Search(root_, WithAbsentColumns(predicate, Enclose(kLastColumn)), Match::kSome, enters,
          [&](const IndexedFile& file, Match match) {
            if (file.IsLiveAt(at)) found.emplace_back(file.ToDataFile(), file.added, match);
@@ -395,7 +373,7 @@ std::vector<LiveFile> FileIndex::Prune(const Predicate& predicate, Version at) c
 std::vector<LiveFile> FileIndex::List(const FileSelection& files, Version at) const {
   std::vector<LiveFile> found;
   const auto enters = [&](const IndexNode& node) {
-    return node.MayHaveFilesAt(at) && files.Covers(node) != Match::kNone;
+    return node.versions().MayBeLiveAt(at) && files.Covers(node) != Match::kNone;
   };
   Search(root_, {}, Match::kAll, enters, [&](const IndexedFile& file, Match) {
     if (file.IsLiveAt(at) && files.ids.Has(file.id)) found.emplace_back(file.ToDataFile(), file.added);
@@ -406,13 +384,14 @@ std::vector<LiveFile> FileIndex::List(const FileSelection& files, Version at) co
 FileSelection FileIndex::OnlyAt(Version at, Version other) const {
   Difference difference{at, other};
   if (root_) difference.Visit(*root_);
-  return {IdSet(std::move(difference.files.ids)), std::move(difference.added)};
+  return {IdSet(std::move(difference.files.ids)), IdSet(std::move(difference.added))};
 }
 
 std::vector<IndexedFile> FileIndex::Changed(Version after, Version through, const Predicate& predicate) const {
   const auto overlaps = [&](Version first, Version last) { return first <= through && last > after; };
   const auto enters = [&](const IndexNode& node) {
-    return overlaps(node.first_added, node.last_added) || overlaps(node.first_removed, node.last_removal);
+    const Versions& lives = node.versions();
+    return overlaps(lives.first_added, lives.last_added) || overlaps(lives.first_removed, lives.last_removal);
   };
   std::vector<IndexedFile> found;
   Search(root_, predicate, Match::kSome, enters, [&](const IndexedFile& file, Match) {

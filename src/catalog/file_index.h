@@ -15,12 +15,12 @@ namespace varve::catalog {
 // Some files of an index, with the versions that added them, which tell where to look.
 struct FileSelection {
   IdSet ids;
-  std::vector<Version> added;  // Sorted.
-  Version or_after = kNever;   // They may also have been added by any version after this one.
+  IdSet added;                // Versions.
+  Version or_after = kNever;  // They may also have been added by any version after this one.
 
   static FileSelection Of(std::span<const IndexedFile> files);
   bool MayBeIn(const IndexNode& node) const;
-  // kAll only for a segment.
+  // kAll only for a node that is tallied.
   Match Covers(const IndexNode& node) const;
 };
 

@@ -38,6 +38,11 @@ Match IdSet::Covers(IdRun run) const {
   return own->begin <= run.begin && run.end <= own->end ? Match::kAll : Match::kSome;
 }
 
+Match IdSet::Covers(const IdList& files) const {
+  const Match first = files.empty() ? Match::kNone : Covers(files.runs().front());
+  return std::ranges::all_of(files.runs(), [&](IdRun run) { return Covers(run) == first; }) ? first : Match::kSome;
+}
+
 IdSet IdSet::Without(const IdSet& other) const {
   const std::vector<IdRun>& gaps = other.files_.runs();
   IdSet rest;

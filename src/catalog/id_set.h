@@ -40,8 +40,10 @@ class IdSet {
   bool empty() const { return files_.empty(); }
   uint64_t size() const { return files_.size(); }
   FileId front() const { return files_.runs().front().begin; }
-  bool Has(FileId file) const { return Covers({file, file + 1}) == Match::kAll; }
+  bool Has(FileId file) const { return Covers(IdRun{file, file + 1}) == Match::kAll; }
+  // Whether it has all of them, some or none.
   Match Covers(IdRun run) const;
+  Match Covers(const IdList& files) const;
   IdSet Without(const IdSet& other) const;
 
  private:

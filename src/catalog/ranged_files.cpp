@@ -10,10 +10,10 @@ namespace {
 
 struct Search {
   void Visit(const IndexNode& node) {
-    if (found.size() == limit || !node.MayHaveFilesAt(at)) return;
-    for (const IndexNodePtr& child : node.children | std::views::reverse) Visit(*child);
+    if (found.size() == limit || !node.versions().MayBeLiveAt(at)) return;
+    for (const IndexNodePtr& child : node.Children() | std::views::reverse) Visit(*child);
     if (!node.is_segment()) return;
-    const std::vector<StatsRow> stats = column == 0 ? std::vector<StatsRow>(node.size()) : node.stats.Unpack();
+    const std::vector<StatsRow> stats = column == 0 ? std::vector<StatsRow>(node.size()) : node.stats().Unpack();
     const std::vector<IndexedFile> files = node.Files();
     for (const auto& [file, row] : std::views::zip(files, stats) | std::views::reverse) {
       if (!file.IsLiveAt(at) || found.size() == limit) continue;

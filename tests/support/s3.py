@@ -5,12 +5,21 @@ import hmac
 import time
 import urllib.parse
 import urllib.request
+from collections.abc import Mapping
 
 REGION = "us-east-1"
 TIMEOUT_S = 10
 
 
-def signed_request(method, endpoint, path, keys, *, parameters=None, body=None):
+def signed_request(
+    method: str,
+    endpoint: str,
+    path: str,
+    keys: Mapping[str, str],
+    *,
+    parameters: Mapping[str, str] | None = None,
+    body: bytes | None = None,
+) -> bytes:
     """`keys` holds AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. Gives the reply's body, or raises OSError."""
     path = urllib.parse.quote(path)
     query = urllib.parse.urlencode(sorted((parameters or {}).items()), quote_via=urllib.parse.quote)
@@ -27,4 +36,4 @@ def signed_request(method, endpoint, path, keys, *, parameters=None, body=None):
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     signed = urllib.request.Request(f"{endpoint}{path}?{query}", body, headers, method=method)
     with direct.open(signed, timeout=TIMEOUT_S) as reply:
-        return reply.read()
+        return bytes(reply.read())

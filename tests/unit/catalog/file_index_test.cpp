@@ -240,7 +240,8 @@ TEST(FileIndexTest, ACloneSharesItsBlobsThroughACheckpoint) {
   index.Save(saved[0], numbers);
   clone.Save(saved[1], numbers);
   const Blobs blobs = std::move(numbers).Finish();
-  EXPECT_EQ(FileIndex::Load(saved[0], blobs).root().stats.blob(), FileIndex::Load(saved[1], blobs).root().stats.blob());
+  EXPECT_EQ(FileIndex::Load(saved[0], blobs).root().stats().blob(),
+            FileIndex::Load(saved[1], blobs).root().stats().blob());
   EXPECT_EQ(blobs.size(), 2);
 }
 
@@ -253,6 +254,46 @@ TEST(FileIndexTest, MatchesAFlatListThroughSmallAppends) {
     index.Append(std::array<const pb::NewFile*, 1>{&model.back().file}, version, version);
     if (version % 4 == 0) CheckPrune(index, model, random.MakePredicate(model.size()), version);
   }
+}
+
+// Whole summaries are removed, adopted and appended to here, with the IDs of two leases interleaved.
+TEST(FileIndexTest, LargeRestoresKeepEveryVersion) {
+  RandomFiles random(3);
+  FileIndex index;
+  std::vector<std::set<FileId>> live(1);
+  std::array<FileId, 2> next = {MakeFileId(1, 0), MakeFileId(2, 0)};
+  for (Version version = 1; version <= 24; ++version) {
+    if (version > 3 && random.Below(3) > 0) {
+      const Version target = random.Below(version);
+      const FileIndex before = index;
+      const auto ids_at = [&](Version at) { return before.OnlyAt(at, 0).ids; };
+      FileSelection going = before.OnlyAt(version - 1, target);
+      FileSelection coming = before.OnlyAt(target, version - 1);
+      going.ids = going.ids.Without(ids_at(target));
+      coming.ids = coming.ids.Without(ids_at(version - 1));
+      ASSERT_EQ(index.Remove(going, version).ids.size(), going.ids.size());
+      ASSERT_EQ(index.Adopt(before, target, &coming, version).ids.size(), coming.ids.size());
+      live.push_back(live[target]);
+    } else {
+      live.push_back(live.back());
+      std::vector<pb::NewFile> files(version <= 3 ? 2 * kSegmentFiles * kSummaryFanout + 5 : 1 + random.Below(200));
+      std::vector<const pb::NewFile*> pointers;
+      for (pb::NewFile& file : files) {
+        pointers.push_back(&(file = File(*live.back().insert(next[random.Below(2)]++).first)));
+      }
+      index.Append(pointers, version, version);
+    }
+    if (version % 7 == 0) index = Reloaded(index);
+  }
+  const auto check = [&](Version at) {
+    FileIds ids;
+    for (const LiveFile& found : index.Prune({}, at)) ids.push_back(found.file.id());
+    std::ranges::sort(ids);
+    EXPECT_TRUE(std::ranges::equal(ids, live[at])) << at;
+  };
+  for (Version at = 0; at <= 24; ++at) check(at);
+  EXPECT_FALSE(Collected(index, {.floor = 20, .pinned = {5}}, SIZE_MAX).empty());
+  for (const Version at : {5, 20, 21, 22, 23, 24}) check(at);
 }
 
 TEST(IdSetTest, AgreesWithASetOfNumbers) {
@@ -276,7 +317,7 @@ TEST(IdSetTest, AgreesWithASetOfNumbers) {
     for (FileId file = 0; file < 40; ++file) {
       const size_t count = model.count(file) + model.count(file + 1);
       ASSERT_EQ(rest.Has(file), model.contains(file));
-      ASSERT_EQ(rest.Covers({file, file + 2}), (std::array{Match::kNone, Match::kSome, Match::kAll}[count]));
+      ASSERT_EQ(rest.Covers(IdRun{file, file + 2}), (std::array{Match::kNone, Match::kSome, Match::kAll}[count]));
     }
   }
 }

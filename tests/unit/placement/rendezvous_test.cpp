@@ -43,5 +43,14 @@ TEST(Rendezvous, SpreadsFilesEvenly) {
   EXPECT_LT(std::ranges::max(counts), 1.15 * kFiles / counts.size());
 }
 
+TEST(Rendezvous, TheOwnerScoresHighestInAWarehouseOfAnySize) {
+  std::vector<WorkerSeed> seeds;
+  for (size_t workers = 1; workers <= 200; ++workers) {
+    seeds.push_back(SeedOf(std::to_string(workers)));
+    for (catalog::FileId file = 0; file < 200; ++file)
+      ASSERT_TRUE(RanksWithin(1, file, seeds[Owner(file, seeds)], seeds));
+  }
+}
+
 }  // namespace
 }  // namespace varve::placement
