@@ -1,4 +1,4 @@
-"""What a resize, a hot file and a full scan cost the dashboards. Reuse is off, and every answer is checked."""
+"""What a resize, a hot file, a full scan and empty caches cost the dashboards. Reuse is off, and every answer is checked."""
 
 import argparse
 import os
@@ -6,12 +6,18 @@ import sys
 import tempfile
 from pathlib import Path
 
-from bench.elasticity import beside_scans, hot_file, owners, resize
+from bench.elasticity import beside_scans, cold, hot_file, owners, resize
 from bench.elasticity.rig import Rig
 from bench.oracle import Oracle
 from bench.sales import Sales
 
-RUNS = {"owners": owners.run, "resize": resize.run, "hot-file": hot_file.run, "beside-scans": beside_scans.run}
+RUNS = {
+    "owners": owners.run,
+    "resize": resize.run,
+    "hot-file": hot_file.run,
+    "beside-scans": beside_scans.run,
+    "cold": cold.run,
+}
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from bench import sales, traffic
+from bench import dashboards, sales, traffic
 from bench.dashboards import Query
 from bench.oracle import Oracle
 from bench.report import print_run
@@ -36,7 +36,15 @@ def load_days(cluster: Cluster, data: sales.Sales) -> None:
         cluster.load("sales", day)
 
 
-LAYOUTS = {"year": load_year, "days": load_days}
+def load_recent(cluster: Cluster, data: sales.Sales) -> None:
+    """Only the days that the dashboards read, in files of the default size."""
+    days = data.table_files()["sales"][-(dashboards.LONGEST_WINDOW + dashboards.WINDOW_ENDS) :]
+    cluster.load("sales", days[0])
+    cluster.sql(f"ALTER TABLE sales SET (cluster_by = '{sales.SORT_ORDER}')")
+    cluster.load("sales", *days[1:])
+
+
+LAYOUTS = {"year": load_year, "days": load_days, "recent": load_recent}
 
 
 def drawn_from(queries: list[Query]) -> Queries:

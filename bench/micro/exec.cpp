@@ -26,6 +26,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr uint64_t kCacheBytes = uint64_t{16} << 30;
+
 struct Options {
   std::vector<std::string> files;
   int repeats = 1;
@@ -90,6 +92,7 @@ void Load(const Options& options) {
 // Parquet files with field IDs from 1, as a table function over the scanner.
 struct ScannedTable : duckdb::TableFunctionInfo {
   exec::FileScanner* scanner = nullptr;
+  bool keeps_parquet = false;
   std::vector<catalog::pb::Column> columns;
   std::vector<exec::Unit> units;
   uint64_t rows = 0;
@@ -142,6 +145,7 @@ struct ScannedTable : duckdb::TableFunctionInfo {
     const ScannedTable& table = *input.bind_data->Cast<Bound>().table;
     auto running = duckdb::make_uniq<Running>();
     exec::ScanRequest request{.filters = input.filters.get(), .reads = std::make_shared<cache::ReadContext>()};
+    request.is_last_read = table.keeps_parquet;
     duckdb::vector<duckdb::LogicalType> types;
     for (size_t i = 0; i < input.column_ids.size(); ++i) {
       request.columns.push_back(table.columns.at(input.column_ids[i]));
@@ -169,9 +173,7 @@ struct ScannedTable : duckdb::TableFunctionInfo {
 void Scan(const Options& options) {
   const ScratchDir dir;
   const auto store = std::make_shared<testing::MemoryStore>();
-  cache::ChunkReader chunks({.dir = dir.path(), .capacity_bytes = 16ULL << 30}, store);
-  duckdb::DuckDB database(nullptr, sql::KernelConfig({}).get());
-  exec::FileScanner scanner(*database.instance, chunks);
+  duckdb::DuckDB database(dir.path() / "native.duckdb", sql::KernelConfig({}).get());
   duckdb::Connection connection(database);
   const auto run = [&](const std::string& query) {
     const auto result = connection.Query(query);
@@ -180,7 +182,6 @@ void Scan(const Options& options) {
   };
 
   const auto table = duckdb::make_shared_ptr<ScannedTable>();
-  table->scanner = &scanner;
   for (size_t i = 0; i < options.files.size(); ++i) table->Add(*connection.context, options.files[i], i + 1, *store);
   duckdb::TableFunction function("scanner", {}, ScannedTable::Next, ScannedTable::Bind, ScannedTable::Begin);
   function.function_info = table;
@@ -190,15 +191,39 @@ void Scan(const Options& options) {
   };
   duckdb::ExtensionLoader(*database.instance, "bench").RegisterFunction(function);
 
-  run("SET parquet_metadata_cache = true");
-  const std::string peer = fmt::format("read_parquet(['{}'])", fmt::join(options.files, "', '"));
-  fmt::println("{} units; ms of CPU for the scanner and for read_parquet", table->units.size());
+  // The scanner's table has no statistics, and only the scans should differ.
+  run("SET disabled_optimizers = 'statistics_propagation'");
+  run(fmt::format("CREATE TABLE native AS FROM read_parquet(['{}']); CHECKPOINT", fmt::join(options.files, "', '")));
+
+  fmt::println(
+      "{} units. MB cached as Parquet and as forms. Then ms of CPU: on cached Parquet, while converting it,\n"
+      "on forms in memory, on forms in the page cache only, and on DuckDB's own storage.",
+      table->units.size());
   for (const std::string& query : options.queries) {
     const std::string ours = fmt::format(fmt::runtime(query), "scanner()");
-    const std::string theirs = fmt::format(fmt::runtime(query), peer);
-    if (run(ours) != run(theirs)) throw std::runtime_error("the answers differ for " + query);
-    fmt::println("{:8.1f} {:8.1f}  {}", Measure(options.repeats, [&] { run(ours); }).cpu_ms,
-                 Measure(options.repeats, [&] { run(theirs); }).cpu_ms, query);
+    const std::string theirs = fmt::format(fmt::runtime(query), "native");
+    const std::string expected = run(theirs);
+    const auto time = [&](int repeats, const std::string& sql) {
+      return Measure(repeats, [&] { VARVE_CHECK(run(sql) == expected); }).cpu_ms;
+    };
+    const ScratchDir cache_dir;
+    std::vector<double> sizes;
+    std::vector<double> times;
+    for (const uint64_t memory_bytes : {kCacheBytes, uint64_t{0}}) {
+      cache::ChunkReader chunks({cache_dir.path(), kCacheBytes, memory_bytes}, store);
+      exec::FileScanner scanner(*database.instance, chunks);
+      table->scanner = &scanner;
+      if (memory_bytes != 0) {
+        for (const bool keeps_parquet : {true, false}) {
+          table->keeps_parquet = keeps_parquet;
+          times.push_back(time(keeps_parquet ? options.repeats : 1, ours));
+          sizes.push_back(static_cast<double>(chunks.cache().disk_bytes()) / 1e6);
+        }
+      }
+      times.push_back(time(options.repeats, ours));
+    }
+    times.push_back(time(options.repeats, theirs));
+    fmt::println("{:6.1f} | {:7.1f} | {}", fmt::join(sizes, " "), fmt::join(times, " "), query);
   }
 }
 

@@ -21,6 +21,8 @@ struct ScanRequest {
   std::shared_ptr<cache::ReadContext> reads;
   // Positions in `columns` that only the filters need. Their values in the output are unspecified.
   std::vector<size_t> filter_only;
+  // The files are about to be replaced, so a scan-ready form of them would never be used.
+  bool is_last_read = false;
 };
 
 // Reads units for one request, one after another. For one thread. Throws both varve::Error and DuckDB's exceptions.

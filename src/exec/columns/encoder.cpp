@@ -65,13 +65,23 @@ void FillNulls(std::span<T> values, const std::vector<uint64_t>& validity) {
 
 template <typename T>
 std::pair<T, T> MinAndMax(std::span<const T> values) {
-  T min = values.front();
-  T max = min;
-  for (const T value : values) {
-    min = std::min(min, value);
-    max = std::max(max, value);
+  // Several of each, so that no comparison waits for the one before it.
+  constexpr size_t kWays = 4;
+  std::array<T, kWays> min;
+  min.fill(values.back());
+  std::array<T, kWays> max = min;
+  for (; values.size() >= kWays; values = values.subspan(kWays)) {
+#pragma GCC unroll kWays
+    for (size_t i = 0; i < kWays; ++i) {
+      min[i] = std::min(min[i], values[i]);
+      max[i] = std::max(max[i], values[i]);
+    }
   }
-  return {min, max};
+  for (size_t i = 0; i < values.size(); ++i) {
+    min[i] = std::min(min[i], values[i]);
+    max[i] = std::max(max[i], values[i]);
+  }
+  return {std::ranges::min(min), std::ranges::max(max)};
 }
 
 // 0 if they are too short to be worth keeping.

@@ -34,6 +34,7 @@ UnitColumns::UnitColumns(duckdb::ClientContext& context, cache::ChunkReader& chu
       reads_(request.reads),
       request_(ScanColumnsOf(request)),
       convert_(convert),
+      is_last_read_(request.is_last_read),
       slots_(request_.size()) {}
 
 uint32_t UnitColumns::Start(const Unit& unit) {
@@ -100,7 +101,7 @@ void UnitColumns::ReadStored(size_t position) {
     found = bytes_->Read({id.file, id.range});
   }
   const ChunkInfo& chunk = footer_->row_groups[row_group_].chunks[step.source->first_leaf];
-  const bool keep = chunks_.Deserves(found, chunk.uncompressed_bytes + kMostBytesPerRow * row_count_);
+  const bool keep = !is_last_read_ && chunks_.Deserves(found, chunk.uncompressed_bytes + kMostBytesPerRow * row_count_);
   slot.pages = std::move(found);
   if (!keep && convert_ == Convert::kIfKept) return;
   const cache::Chunk form = Encode(position);

@@ -66,6 +66,7 @@ class UnitColumns : public columns::ColumnSource {
   const std::shared_ptr<cache::ReadContext> reads_;
   const std::vector<ScanColumn> request_;
   const Convert convert_;
+  const bool is_last_read_;
 
   std::optional<FileBytes> bytes_;
   std::shared_ptr<const Footer> footer_;
