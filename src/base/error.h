@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <exception>
 #include <source_location>
-#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -69,16 +69,19 @@ inline constexpr std::string_view kCorrupt = "XX001";
 }  // namespace sqlstate
 
 // The one exception that crosses layers. Its message is written for the user who will read it.
-class Error : public std::runtime_error {
+// Each copy owns its message: those of std::runtime_error share one, in a way that ThreadSanitizer takes for a race.
+class Error : public std::exception {
  public:
   template <typename... Args>
   Error(std::string_view code, fmt::format_string<Args...> format, Args&&... args)
-      : std::runtime_error(fmt::format(format, std::forward<Args>(args)...)), code_(code) {}
+      : message_(fmt::format(format, std::forward<Args>(args)...)), code_(code) {}
 
+  const char* what() const noexcept override { return message_.c_str(); }
   // The SQLSTATE.
   const std::string& code() const { return code_; }
 
  private:
+  std::string message_;
   std::string code_;
 };
 

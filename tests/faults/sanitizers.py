@@ -15,8 +15,6 @@ ACCESS = re.compile(
 MODULE = re.compile(r"\(([^() ]+)\+0x[0-9a-f]+\)")
 RUNTIMES = ("libtsan.", "libstdc++.", "libc.")
 PREBUILT = ("libduckdb.", "libcrypto.", "libssl.")
-# Copies of a std::runtime_error share their message, and the prebuilt libstdc++ counts the references.
-FREES_SHARED_MESSAGE = re.compile(r"\A    #0 operator delete.*\n(.*\(libstdc.*\n)*.*~runtime_error\(\).*\(libstdc")
 
 
 def environment(folder):
@@ -30,17 +28,9 @@ def is_prebuilt(stack):
     return module.startswith(PREBUILT)
 
 
-def frees_a_message_that_was_only_read(report):
-    """The message never changes, so a race with any other write, even the one that made it, is real."""
-    others = [access[0] for access in ACCESS.finditer(report) if not FREES_SHARED_MESSAGE.match(access[1])]
-    return len(ACCESS.findall(report)) == 2 and len(others) == 1 and "read of size" in others[0].lower()
-
-
 def lies_in_prebuilt_code(report):
     stacks = ACCESS.findall(report)
-    if "ThreadSanitizer: data race" not in report or not stacks:
-        return False
-    return all(map(is_prebuilt, stacks)) or frees_a_message_that_was_only_read(report)
+    return "ThreadSanitizer: data race" in report and bool(stacks) and all(map(is_prebuilt, stacks))
 
 
 def reports(folder):

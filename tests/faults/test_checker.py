@@ -416,19 +416,3 @@ def test_only_races_between_prebuilt_libraries_are_left_out(tmp_path, first, sec
     assert len(sanitizers.reports(tmp_path)) == count
     (tmp_path / "sanitizer.2").write_text("==2==ERROR: AddressSanitizer: heap-use-after-free\n" + stacks[0])
     assert len(sanitizers.reports(tmp_path)) == count + 1
-
-
-@pytest.mark.parametrize(
-    ("caller", "other_access", "count"),
-    [
-        ("std::runtime_error::~runtime_error()", "read", 0),
-        ("std::runtime_error::~runtime_error()", "write", 1),
-        ("std::string::clear()", "read", 1),
-    ],
-)
-def test_freeing_an_errors_shared_message_is_no_race_with_a_read(tmp_path, caller, other_access, count):
-    frames = ["operator delete(void*) (libtsan.so.2+0x1)", f"{caller} (libstdc++.so.6+0x2)", "f() (varve+0x3)"]
-    stack = "".join(f"    #{number} {frame}\n" for number, frame in enumerate(frames))
-    other = f"  Previous {other_access} of size 1:\n    #0 g() (varve+0x4)\n"
-    (tmp_path / "sanitizer.1").write_text(f"WARNING: ThreadSanitizer: data race\n  Write of size 8:\n{stack}\n{other}")
-    assert len(sanitizers.reports(tmp_path)) == count
