@@ -44,7 +44,10 @@ class Scan:
     def run(self, meanwhile: Callable[[str], None] = lambda _: None, stealing: bool = True) -> Run:
         """`meanwhile` gets the query's text, by which sys.queries knows it."""
         sql = f"{self._query} AS run_{next(self._tags)}"
-        with self.cluster.connect(options=f"-c work_stealing={stealing}") as db, ThreadPoolExecutor() as pool:
+        with (
+            self.cluster.connect(options=f"-c result_reuse=off -c work_stealing={stealing}") as db,
+            ThreadPoolExecutor() as pool,
+        ):
             start = time.monotonic()
             side = pool.submit(meanwhile, sql)
             rows = db.execute(sql.encode()).fetchall()

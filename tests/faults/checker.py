@@ -116,7 +116,7 @@ class Checker:
             write = history.writes[attempt["batch"]]
             if "version" not in attempt:
                 is_repeat = write.version and write.version <= history.newest_seen_before(attempt["start"])
-                if is_repeat and (is_refusal(attempt) or attempt.get("sqlstate") == "72000"):
+                if is_repeat and (is_refusal(attempt) or attempt.get("sqlstate") in ("72000", "40001")):
                     yield "exactly once", f"a request that had made version {write.version} was refused", attempt
             elif attempt["form"] == "misuse":
                 yield "exactly once", "a request_id was accepted for different content", attempt
@@ -247,8 +247,10 @@ class Checker:
                 outlived = write is not None and read["end"] > write.acknowledged + self._timing.expiry
                 counts["reads that outlived their version's retention"] += outlived
         scans = {tuple(row) for entry in history.entries["rescheduling"] for row in entry.get("rows", [])}
-        counts["queries with stolen files"] = sum(stolen > 0 for _, stolen, _ in scans)
-        counts["queries with reissued files"] = sum(reissued > 0 for _, _, reissued in scans)
+        counts["queries with stolen files"] = sum(stolen > 0 for _, stolen, *_ in scans)
+        counts["queries with reissued files"] = sum(reissued > 0 for _, _, reissued, *_ in scans)
+        counts["queries that reused some files"] = sum(0 < reused < counted for *_, reused, counted in scans)
+        counts["queries that reused all files"] = sum(0 < reused == counted for *_, reused, counted in scans)
         counts["compactions"] = sum(row.operation == COMPACT for row in history.log)
         counts["merges by OPTIMIZE"] = sum(row.operation == OPTIMIZE for row in history.log)
         untold = len(history.unclaimed) + len(history.unclaimed_repairs)

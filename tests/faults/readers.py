@@ -124,18 +124,25 @@ class Readers:
         return entry
 
     def rescheduling(self, client):
-        """Shows that faults did hit running scans."""
+        """Shows that faults did hit running scans, and that results were reused."""
 
         def body(entry):
             entry["rows"] = client.execute(
-                "SELECT query_id::VARCHAR, files_stolen, files_reissued FROM sys.queries WHERE state = 'finished' "
-                "AND files_stolen + files_reissued > 0 AND started_at > now() - INTERVAL 10 SECOND"
+                "SELECT query_id::VARCHAR, files_stolen, files_reissued, files_reused, files_counted FROM sys.queries "
+                "WHERE state = 'finished' AND files_stolen + files_reissued + files_reused > 0 "
+                "AND started_at > now() - INTERVAL 10 SECOND"
             )
 
         client.run("rescheduling", body)
 
     def _read(self, client, form, body, **fields):
-        return client.run("read", body, form=form, views=[], **fields)
+        """Half the reads forbid reuse, which would keep them from the workers and the store."""
+
+        def with_or_without_reuse(entry):
+            client.execute(f"SET result_reuse = {client.random.choice(['on', 'off'])}")
+            body(entry)
+
+        return client.run("read", with_or_without_reuse, form=form, views=[], **fields)
 
     def _view(self, client, entry, tables, at="", min_batch=0, slow=False):
         batches = client.execute(data.summary(tables, at, min_batch, slow))

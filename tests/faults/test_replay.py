@@ -194,9 +194,11 @@ def test_an_unknown_change_cannot_explain_another_tables_version(story):
     assert story.broken() == {"exactly once"}
 
 
-def test_a_repeat_that_is_refused_because_it_had_committed(story):
+@pytest.mark.parametrize("sqlstate", ["42701", "40001"])
+def test_a_repeat_that_is_refused_because_it_had_committed(story, sqlstate):
+    story.fault()
     first = story.commit(ADD_X, request_id="add")
-    story.send(ADD_X, batch=first["batch"], request_id="add", sqlstate="42701")
+    story.send(ADD_X, batch=first["batch"], request_id="add", sqlstate=sqlstate)
     assert story.broken() == {"exactly once"}
 
 

@@ -18,7 +18,8 @@ REPEATED_SHARE = 0.15
 SHARD_ROWS = 40_000
 BULK_ROWS = 400_000
 WAREHOUSE_SIZES = (3, 5, 4, 6)
-FINAL_REFUSALS = (*steps.REFUSALS, "72000")
+# A repairer's transaction may conflict with the steady appends however often it is sent.
+FINAL_REFUSALS = (*steps.REFUSALS, "72000", "40001")
 
 
 class Writers:
