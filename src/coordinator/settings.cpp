@@ -45,6 +45,7 @@ const std::map<std::string, Definition>& Definitions() {
       {"warehouse", {catalog::kDefaultWarehouse, Name}},
       {"as_of", {"", AnyText}},
       {"result_reuse", {"on", Switch}},
+      {"fused_kernels", {"on", Switch}},
       {"work_stealing", {"on", Switch}},
       {"statement_timeout", {"0", Timeout}},
       {"default_transaction_read_only", {"off", Switch}},

@@ -12,6 +12,7 @@
 
 #include "exec/file_scanner.h"
 #include "exec/fragment/runner.h"
+#include "exec/fused/kernels.h"
 #include "exec/write/fragment_writer.h"
 #include "sql/kernel.h"
 #include "sql/split/fragment_plan.h"
@@ -123,6 +124,7 @@ struct Executor::State {
 
   duckdb::DuckDB database;
   FileScanner scanner;
+  fused::Kernels kernels{*database.instance, scanner};
   FragmentWriter writer;
 };
 
@@ -139,7 +141,8 @@ std::shared_ptr<OpenFragment> Executor::Open(const std::string& plan, std::share
     pb::WritePlan write;
     if (!write.ParseFromString(parsed.write())) throw Error(sqlstate::kCorrupt, "a fragment's plan is damaged");
     std::shared_ptr<OpenFragment> rows;
-    if (write.inputs().empty()) {
+    if (write.inputs().empty()) rows = state_->kernels.Open(parsed, reads);
+    if (write.inputs().empty() && !rows) {
       rows = std::make_shared<Fragment>(
           RunnerSetup{*state_->database.instance, state_->scanner, std::move(parsed), reads, std::move(shuffles)});
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "sql/fused/choice.h"
 #include "sql/split/aggregate_export.h"
 #include "sql/split/fragment_plan.h"
 
@@ -76,6 +77,7 @@ void Gather::Describe(std::vector<std::string>& lines) const {
   if (const auto counters = stream_ ? stream_->counters() : final_counters_) {
     lines.push_back(DescribeCounters(*counters));
   }
+  lines.push_back(fused::DescribePath(encoded_.fused(), *operators_));
   DescribeTree(*operators_, 1, lines);
 }
 

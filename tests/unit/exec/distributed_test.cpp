@@ -242,6 +242,7 @@ TEST_F(DistributedTest, AJoinSideLargerThanAWorkersMemoryLosesNoRows) {
 }
 
 TEST_F(DistributedTest, AWorkerOutOfMemoryRefusesAndRecovers) {
+  settings_["fused_kernels"] = "off";  // They would never hold all the long strings.
   executor_ = warehouse_.NewExecutor(32 << 20);
   EXPECT_EQ(ErrorCode("SELECT count(t) FROM facts JOIN (SELECT item, repeat(kind, 50000) t FROM items) USING (item)"),
             sqlstate::kOutOfMemory);

@@ -1,0 +1,201 @@
+#include "exec/fused/aggregation.h"
+
+#include <duckdb/storage/buffer_manager.hpp>
+
+namespace varve::exec::fused {
+namespace {
+
+using duckdb::BoundAggregateExpression;
+using duckdb::data_ptr_t;
+using duckdb::hugeint_t;
+using duckdb::Vector;
+
+constexpr size_t kFullBytes = 32 << 20;
+constexpr size_t kStatesPerBlock = 64;
+
+// DuckDB's states, whose definitions it does not export.
+template <typename T>
+struct SumState {
+  bool is_set;
+  T sum;
+};
+template <typename T>
+struct AverageState {
+  uint64_t count;
+  T sum;
+};
+
+using AddTotals = void (*)(data_ptr_t state, int64_t count, int64_t sum);
+
+void AddToCount(data_ptr_t state, int64_t count, int64_t) { *reinterpret_cast<int64_t*>(state) += count; }
+
+template <typename T>
+void AddToSum(data_ptr_t state, int64_t count, int64_t sum) {
+  reinterpret_cast<SumState<T>*>(state)->is_set |= count != 0;
+  reinterpret_cast<SumState<T>*>(state)->sum += sum;
+}
+
+template <typename T>
+void AddToAverage(data_ptr_t state, int64_t count, int64_t sum) {
+  reinterpret_cast<AverageState<T>*>(state)->count += count;
+  reinterpret_cast<AverageState<T>*>(state)->sum += sum;
+}
+
+// Null unless the aggregate's state follows from a count and an exact sum.
+AddTotals KernelOf(const BoundAggregateExpression& call) {
+  const std::string& name = call.function.name;
+  if (name == "count" || name == "count_star") return AddToCount;
+  if (call.children.size() != 1) return nullptr;
+  const duckdb::LogicalType& type = call.children[0]->return_type;
+  const bool is_exact =
+      type.IsIntegral() || type.id() == duckdb::LogicalTypeId::DECIMAL || type.id() == duckdb::LogicalTypeId::BOOLEAN;
+  if (!is_exact) return nullptr;
+  const size_t bytes = call.function.state_size(call.function);
+  if (name == "sum" || name == "sum_no_overflow" || name == "count_if" || name == "countif") {
+    if (bytes == sizeof(SumState<int64_t>)) return AddToSum<int64_t>;
+    if (bytes == sizeof(SumState<hugeint_t>)) return AddToSum<hugeint_t>;
+  } else if (name == "avg" || name == "mean") {
+    if (bytes == sizeof(AverageState<int64_t>)) return AddToAverage<int64_t>;
+    if (bytes == sizeof(AverageState<hugeint_t>)) return AddToAverage<hugeint_t>;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+// One aggregate's states, by group.
+class Aggregation::States {
+ public:
+  States(Terms& terms, const BoundAggregateExpression& call, Sums& sums, duckdb::ArenaAllocator& arena)
+      : call_(call),
+        sums_(sums),
+        input_(call.bind_info.get(), arena),
+        state_bytes_(duckdb::AlignValue(call.function.state_size(call.function))),
+        filter_(call.filter ? &terms.Get(*call.filter) : nullptr),
+        add_totals_(KernelOf(call)) {
+    for (const sql::ExpressionPtr& argument : call.children) arguments_.push_back(&terms.Get(*argument));
+    if (add_totals_ == nullptr) return;
+    total_ = sums.Declare(arguments_.empty() ? nullptr : arguments_[0], filter_, add_totals_ != AddToCount);
+  }
+
+  ~States() {
+    for (size_t first = 0; call_.function.destructor != nullptr && first < size_; first += kBatchRows) {
+      const size_t count = std::min(kBatchRows, size_ - first);
+      call_.function.destructor(Range(first, count), input_, count);
+    }
+  }
+
+  // After the sums have seen the batch.
+  void Add(const Batch& batch, const int64_t* groups, size_t group_count) {
+    if (add_totals_ != nullptr && sums_.TookBatch(total_)) return;
+    Grow(group_count);
+    vectors_.clear();
+    for (Term* argument : arguments_) vectors_.emplace_back(argument->AsVector(batch));
+    size_t count = batch.size;
+    if (filter_ != nullptr) {
+      count = simd::ListFlags(filter_->Truth(batch), 1, count, positions_.get());
+      if (count == 0) return;
+      duckdb::SelectionVector chosen(count);
+      for (size_t i = 0; i < count; ++i) chosen.set_index(i, positions_.get()[i]);
+      for (Vector& vector : vectors_) vector.Slice(chosen, count);
+      simd::LookUp(groups, kBatchRows, positions_.get(), count, chosen_groups_.get());
+      groups = chosen_groups_.get();
+    }
+    if (group_count == 1 && call_.function.simple_update != nullptr) {
+      return call_.function.simple_update(vectors_.data(), input_, vectors_.size(), At(0), count);
+    }
+    auto* pointers = duckdb::FlatVector::GetData<data_ptr_t>(pointers_);
+    for (size_t i = 0; i < count; ++i) pointers[i] = At(groups[i]);
+    call_.function.update(vectors_.data(), input_, vectors_.size(), pointers_, count);
+  }
+
+  void Finalize(size_t first, size_t count, Vector& out) {
+    Grow(first + count);
+    for (size_t group = first; add_totals_ != nullptr && group < first + count; ++group) {
+      add_totals_(At(group), sums_.CountOf(total_, group), sums_.SumOf(total_, group));
+    }
+    call_.function.finalize(Range(first, count), input_, out, count, 0);
+  }
+
+  size_t state_bytes() const { return state_bytes_; }
+
+ private:
+  data_ptr_t At(size_t group) const {
+    return blocks_[group / kStatesPerBlock] + group % kStatesPerBlock * state_bytes_;
+  }
+
+  Vector& Range(size_t first, size_t count) {
+    for (size_t i = 0; i < count; ++i) duckdb::FlatVector::GetData<data_ptr_t>(pointers_)[i] = At(first + i);
+    return pointers_;
+  }
+
+  void Grow(size_t groups) {
+    for (; size_ < groups; ++size_) {
+      if (size_ % kStatesPerBlock == 0) {
+        blocks_.push_back(input_.allocator.AllocateAligned(kStatesPerBlock * state_bytes_));
+        std::memset(blocks_.back(), 0, kStatesPerBlock * state_bytes_);  // A state's padding is sent too.
+      }
+      call_.function.initialize(call_.function, At(size_));
+    }
+  }
+
+  const BoundAggregateExpression& call_;
+  Sums& sums_;
+  duckdb::AggregateInputData input_;
+  const size_t state_bytes_;
+  std::vector<Term*> arguments_;
+  Term* const filter_;
+  const AddTotals add_totals_;
+  size_t total_ = 0;
+
+  std::vector<data_ptr_t> blocks_;
+  size_t size_ = 0;
+  std::vector<Vector> vectors_;
+  Vector pointers_{duckdb::LogicalType::POINTER, kBatchRows};
+  Buffer positions_, chosen_groups_;
+};
+
+Aggregation::Aggregation(Terms& terms)
+    : pipeline_(terms.scan().pipeline),
+      arena_(duckdb::BufferAllocator::Get(terms.scan().context)),
+      grouping_(terms, pipeline_.outputs) {
+  for (const sql::ExpressionPtr& call : pipeline_.aggregates) {
+    states_.push_back(std::make_unique<States>(terms, call->Cast<BoundAggregateExpression>(), sums_, arena_));
+  }
+}
+
+Aggregation::~Aggregation() = default;
+
+void Aggregation::Add(const Batch& batch) {
+  const int64_t* groups = grouping_.Assign(batch);
+  sums_.Add(batch, groups, grouping_.size());
+  for (const auto& states : states_) states->Add(batch, groups, grouping_.size());
+}
+
+void Aggregation::Finish(absl::FunctionRef<void(duckdb::DataChunk&)> consume) {
+  const size_t groups = grouping_.size();
+  if (groups == 0) return;
+  duckdb::vector<duckdb::LogicalType> types;
+  for (const sql::ExpressionPtr& key : pipeline_.outputs) types.push_back(key->return_type);
+  for (const sql::ExpressionPtr& call : pipeline_.aggregates) types.push_back(call->return_type);
+  duckdb::DataChunk chunk;
+  chunk.Initialize(duckdb::Allocator::DefaultAllocator(), types, std::min(kBatchRows, groups));
+  sums_.Grow(groups);
+  for (size_t first = 0; first < groups; first += kBatchRows) {
+    const size_t count = std::min(kBatchRows, groups - first);
+    if (first != 0) chunk.Reset();
+    grouping_.Decode(first, count, chunk);
+    for (size_t i = 0; i < states_.size(); ++i)
+      states_[i]->Finalize(first, count, chunk.data[pipeline_.outputs.size() + i]);
+    chunk.SetCardinality(count);
+    consume(chunk);
+  }
+}
+
+bool Aggregation::is_full() const {
+  size_t bytes = grouping_.bytes() + arena_.SizeInBytes();
+  for (const auto& states : states_) bytes += grouping_.size() * states->state_bytes();
+  return bytes > kFullBytes || sums_.is_nearly_full();
+}
+
+}  // namespace varve::exec::fused

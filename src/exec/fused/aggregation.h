@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "exec/fused/grouping.h"
+#include "exec/fused/sums.h"
+
+namespace varve::exec::fused {
+
+// A pipeline's partial aggregate, for one run. Exact sums, counts and averages have kernels. Any other aggregate
+// updates DuckDB's own states, which are also what all of them send.
+class Aggregation {
+ public:
+  explicit Aggregation(Terms& terms);
+  ~Aggregation();
+
+  void Add(const Batch& batch);
+  // Hands over the groups, a chunk at a time. Only once.
+  void Finish(absl::FunctionRef<void(duckdb::DataChunk&)> consume);
+
+  // Whether the run should end, to keep its output small or its sums narrow.
+  bool is_full() const;
+
+ private:
+  class States;
+
+  const sql::fused::Pipeline& pipeline_;
+  duckdb::ArenaAllocator arena_;
+  Grouping grouping_;
+  Sums sums_;
+  std::vector<std::unique_ptr<States>> states_;
+};
+
+}  // namespace varve::exec::fused

@@ -1,0 +1,50 @@
+#include "exec/fused/join_side.h"
+
+namespace varve::exec::fused {
+
+JoinSide::JoinSide(IndexedTable table, const std::vector<uint32_t>& key_columns, RowMask passing)
+    : table_(std::move(table)), passing_(std::move(passing)), passing_rows_(passing_.Count()) {
+  for (const uint32_t column : key_columns) {
+    const uint64_t* valid = table_.columns[column]->validity;
+    for (size_t word = 0; valid != nullptr && word < passing_.words().size(); ++word) {
+      has_null_key_ |= (passing_.words()[word] & ~valid[word]) != 0;
+    }
+  }
+  if (!table_.index->is_unique()) ChainRows();
+  if (table_.index->is_dense()) keys_ = CollectKeys(*table_.columns[key_columns[0]]);
+}
+
+void JoinSide::ChainRows() {
+  first_passing_.assign(table_.rows, -1);
+  next_rows_.assign(table_.rows, -1);
+  passing_.ForEach([&](size_t row) {
+    const int32_t first = table_.index->first_rows()[row];
+    if (first < 0) return;
+    next_rows_[row] = std::exchange(first_passing_[first], static_cast<int32_t>(row));
+    unique_ = unique_ && next_rows_[row] < 0;
+  });
+}
+
+IntegerBits JoinSide::CollectKeys(const columns::Column& key) const {
+  if (table_.index->counts_up()) return IntegerBits::Of(passing_.words(), key.min());
+  std::vector<uint64_t> bits(key.max_code * key.step / 64 + 1);
+  passing_.ForEach([&](size_t row) {
+    const uint64_t offset = key.StoredCode(row) * key.step;
+    bits[offset / 64] |= uint64_t{key.IsValid(row)} << (offset % 64);
+  });
+  return IntegerBits::Of(std::move(bits), key.min());
+}
+
+bool JoinSide::Find(std::span<const Keys> key, size_t count, Buffer& scratch, int64_t* rows) const {
+  const bool missing = table_.index->Find(key, count, scratch, rows);
+  if (passing_rows_ == table_.rows && first_passing_.empty()) return missing;
+  int64_t signs = 0;
+  for (size_t i = 0; i < count; ++i) {
+    const int64_t row = std::max<int64_t>(rows[i], 0);
+    rows[i] = first_passing_.empty() ? rows[i] | (passing_.Has(row) ? 0 : -1) : rows[i] >> 63 | first_passing_[row];
+    signs |= rows[i];
+  }
+  return signs < 0;
+}
+
+}  // namespace varve::exec::fused

@@ -1,0 +1,209 @@
+#include "exec/fused/kernels.h"
+
+#include <duckdb/planner/filter/constant_filter.hpp>
+#include <duckdb/storage/buffer_manager.hpp>
+
+#include <mutex>
+
+#include "exec/fragment/table_reader.h"
+#include "exec/fused/aggregation.h"
+#include "exec/fused/computed_side.h"
+#include "exec/fused/selector.h"
+#include "sql/kernel.h"
+#include "sql/split/batch.h"
+#include "sql/split/fragment_plan.h"
+
+namespace varve::exec::fused {
+namespace {
+
+using sql::fused::Relation;
+using sql::fused::Step;
+
+// Kept columns and indexes of joined tables take at most this part of the worker's memory.
+constexpr size_t kDimensionShare = 4;
+// A run that does not aggregate takes no further unit once its batch is this large.
+constexpr size_t kTargetBatchBytes = 8 << 20;
+
+duckdb::vector<duckdb::LogicalType> OutputTypes(const sql::fused::Pipeline& pipeline) {
+  duckdb::vector<duckdb::LogicalType> types;
+  for (const sql::ExpressionPtr& output : pipeline.outputs) types.push_back(output->return_type);
+  for (const sql::ExpressionPtr& call : pipeline.aggregates) types.push_back(call->return_type);
+  return types;
+}
+
+class Fragment : public OpenFragment {
+ public:
+  Fragment(duckdb::DatabaseInstance& database, FileScanner& scanner, Dimensions& dimensions,
+           std::shared_ptr<cache::ReadContext> reads)
+      : scanner_(scanner), dimensions_(dimensions), reads_(std::move(reads)), connection_(database) {}
+
+  // False if it needs the general path.
+  bool Prepare(sql::pb::FragmentPlan plan) {
+    encoded_ = std::move(plan);
+    context().registered_state->Insert(ScanEnvironment::kKey,
+                                       duckdb::make_shared_ptr<ScanEnvironment>(scanner_, reads_));
+    context().transaction.SetAutoCommit(false);
+    plan_ = sql::DecodePlan(context(), encoded_, nullptr);
+    auto pipeline = sql::fused::MakePipeline(*plan_);
+    if (!pipeline) return false;
+    pipeline_ = std::move(*pipeline);
+    filters_ = ScanFilters();
+    for (const Relation& relation : pipeline_.relations | std::views::drop(1)) {
+      if (relation.scan != nullptr) dimensions_.Prefetch(relation, reads_);
+    }
+    return true;
+  }
+
+  std::string Run(UnitSource& units) override {
+    return sql::IntoKernel([&] {
+      JoinOnce();
+      sql::BatchWriter writer(duckdb::BufferAllocator::Get(context()), OutputTypes(pipeline_));
+      const std::unique_ptr<columns::ColumnSource> source = scanner_.NewColumnSource(context(), Request(*Filters()));
+      Scan scan{context(), pipeline_, sides_, 0, [&](uint32_t i) -> const auto& { return source->Get(i); }};
+      Terms terms(scan);
+      Selector selector(terms, reads_->cancel);
+      const auto scan_unit = [&](const Selector::Consume& consume) {
+        reads_->cancel.ThrowIfCanceled();
+        const std::optional<Unit> unit = units.Next();
+        ++scan.unit;
+        scan.rows = unit && !matches_nothing_ ? source->Start(*unit) : 0;
+        if (scan.rows != 0) selector.ForEachBatch(consume);
+        return unit.has_value();
+      };
+
+      if (pipeline_.aggregates_rows) {
+        Aggregation aggregation(terms);
+        while (scan_unit([&](const Batch& batch) { aggregation.Add(batch); }) && !aggregation.is_full()) continue;
+        aggregation.Finish([&](duckdb::DataChunk& chunk) { writer.Append(chunk); });
+        return writer.Finish();
+      }
+      duckdb::DataChunk chunk;
+      chunk.InitializeEmpty(OutputTypes(pipeline_));
+      const auto write = [&](const Batch& batch) {
+        for (auto [out, output] : std::views::zip(chunk.data, pipeline_.outputs)) {
+          out.Reference(terms.Get(*output).AsVector(batch));
+        }
+        chunk.SetCardinality(batch.size);
+        writer.Append(chunk);
+      };
+      while (scan_unit(write) && writer.Measure() < kTargetBatchBytes) continue;
+      return writer.Finish();
+    });
+  }
+
+  void Prefetch(const Unit& unit) override {
+    sql::IntoKernel([&] {
+      if (!matches_nothing_) scanner_.Prefetch(Request(*Filters()), unit);
+    });
+  }
+
+ private:
+  duckdb::ClientContext& context() const { return *connection_.context; }
+
+  std::shared_ptr<const duckdb::TableFilterSet> Filters() {
+    const std::lock_guard lock(filters_mutex_);
+    return filters_;
+  }
+
+  ScanRequest Request(const duckdb::TableFilterSet& filters) const {
+    return {.columns = pipeline_.relations[0].columns, .filters = &filters, .reads = reads_};
+  }
+
+  // They only spare reading the row groups that statistics rule out.
+  std::shared_ptr<duckdb::TableFilterSet> ScanFilters() const {
+    auto filters = std::make_shared<duckdb::TableFilterSet>();
+    const duckdb::LogicalGet& get = *pipeline_.relations[0].scan;
+    for (const auto [position, column] : std::views::enumerate(get.GetColumnIds())) {
+      const auto filter = get.table_filters.filters.find(column.GetPrimaryIndex());
+      if (filter != get.table_filters.filters.end()) filters->filters[position] = filter->second->Copy();
+    }
+    return filters;
+  }
+
+  void JoinOnce() {
+    const std::lock_guard lock(join_mutex_);
+    if (join_error_) throw Error(*join_error_);
+    if (!sides_.empty()) return;
+    try {
+      sides_.resize(pipeline_.relations.size());
+      for (size_t relation = sides_.size() - 1; relation > 0; --relation) sides_[relation] = NewSide(relation);
+      FilterByKeys();
+    } catch (...) {
+      join_error_ = sql::CurrentKernelError();
+      throw Error(*join_error_);
+    }
+  }
+
+  std::shared_ptr<const JoinSide> NewSide(uint32_t number) {
+    Relation& relation = pipeline_.relations[number];
+    IndexedTable table = relation.scan != nullptr
+                             ? dimensions_.Load(context(), relation, reads_)
+                             : dimensions_.Index(relation, *ComputeSide(connection_, relation, reads_->cancel));
+    const Scan scan{context(), pipeline_, sides_, number, [&](uint32_t i) -> const auto& { return *table.columns[i]; },
+                    table.rows};
+    Terms terms(scan);
+    RowMask passing = Selector(terms, reads_->cancel).Passing();
+    return std::make_shared<JoinSide>(std::move(table), relation.key_columns, std::move(passing));
+  }
+
+  // Row groups outside the range of a join's keys need not be fetched.
+  void FilterByKeys() {
+    std::shared_ptr<duckdb::TableFilterSet> filters = ScanFilters();
+    for (const Step& step : pipeline_.relations[0].steps) {
+      const Relation& relation = pipeline_.relations[step.relation];
+      if (step.kind != Step::Kind::kMatch || relation.join == duckdb::JoinType::ANTI) continue;
+      const JoinSide& side = *sides_[step.relation];
+      if (side.is_empty()) matches_nothing_ = true;
+      if (!side.keys() || side.passing_share() == 1 || !sql::fused::IsSlot(*relation.probe_keys[0])) continue;
+      const sql::fused::Slot slot = sql::fused::Slot::Of(*relation.probe_keys[0]);
+      const duckdb::LogicalType& type = relation.probe_keys[0]->return_type;
+      if (slot.relation != 0 || !(type.IsIntegral() || type == duckdb::LogicalType::DATE)) continue;
+      const simd::Bounds limits = LimitsOf(type);
+      for (const auto& [comparison, bound] :
+           {std::pair(duckdb::ExpressionType::COMPARE_GREATERTHANOREQUALTO, side.keys()->low),
+            std::pair(duckdb::ExpressionType::COMPARE_LESSTHANOREQUALTO, side.keys()->high)}) {
+        if (bound < limits.min || bound > limits.max) continue;
+        filters->PushFilter(duckdb::ColumnIndex(slot.column),
+                            duckdb::make_uniq<duckdb::ConstantFilter>(comparison, duckdb::Value::Numeric(type, bound)));
+      }
+    }
+    const std::lock_guard lock(filters_mutex_);
+    filters_ = std::move(filters);
+  }
+
+  FileScanner& scanner_;
+  Dimensions& dimensions_;
+  const std::shared_ptr<cache::ReadContext> reads_;
+  duckdb::Connection connection_;
+  sql::pb::FragmentPlan encoded_;  // The plan points into its inputs.
+  sql::OperatorPtr plan_;
+  sql::fused::Pipeline pipeline_;
+
+  std::mutex join_mutex_;  // Held while joining, so that other threads wait for the sides.
+  JoinSides sides_;
+  std::optional<Error> join_error_;
+  std::atomic<bool> matches_nothing_ = false;
+
+  std::mutex filters_mutex_;
+  std::shared_ptr<const duckdb::TableFilterSet> filters_;  // Replaced once, before any run reads it.
+};
+
+}  // namespace
+
+Kernels::Kernels(duckdb::DatabaseInstance& database, FileScanner& scanner)
+    : database_(database),
+      scanner_(scanner),
+      dimensions_(database, scanner,
+                  duckdb::BufferManager::GetBufferManager(database).GetMaxMemory() / kDimensionShare) {}
+
+std::shared_ptr<OpenFragment> Kernels::Open(const sql::pb::FragmentPlan& plan,
+                                            std::shared_ptr<cache::ReadContext> reads) {
+  if (!plan.fused() || plan.routed() || plan.driven_by_partitions() ||
+      std::ranges::any_of(plan.notes(), &sql::pb::OperatorNote::has_shuffle)) {
+    return nullptr;
+  }
+  auto fragment = std::make_shared<Fragment>(database_, scanner_, dimensions_, std::move(reads));
+  return fragment->Prepare(plan) ? fragment : nullptr;
+}
+
+}  // namespace varve::exec::fused

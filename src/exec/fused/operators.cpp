@@ -1,0 +1,323 @@
+#include "exec/fused/operators.h"
+
+#include <duckdb/common/types/decimal.hpp>
+
+#include "exec/columns/integers.h"
+#include "exec/fused/terms.h"
+
+namespace varve::exec::fused {
+namespace {
+
+using columns::Int128;
+using duckdb::Expression;
+using duckdb::ExpressionClass;
+using duckdb::ExpressionType;
+using duckdb::LogicalType;
+using simd::Operation;
+
+bool IsExact(const LogicalType& type) { return type.IsIntegral() || type.id() == duckdb::LogicalTypeId::DECIMAL; }
+
+int ScaleOf(const LogicalType& type) { return type.IsIntegral() ? 0 : duckdb::DecimalType::GetScale(type); }
+
+// Empty unless `type` holds all of `extremes`.
+std::optional<Integers> Bounded(const LogicalType& type, std::initializer_list<Int128> extremes) {
+  const auto [min, max] = std::minmax(extremes);
+  const simd::Bounds limits = LimitsOf(type);
+  if (min < limits.min || max > limits.max) return std::nullopt;
+  return Integers{.min = static_cast<int64_t>(min), .max = static_cast<int64_t>(max)};
+}
+
+class Constant : public Term {
+ public:
+  Constant(Terms& terms, const duckdb::BoundConstantExpression& constant) : Term(terms, constant) {
+    const Int128 value = constant.value.IsNull() ? 0 : columns::ClampedInteger(constant.value);
+    if (value < INT64_MIN || value > INT64_MAX) return;
+    const auto narrow = static_cast<int64_t>(value);
+    repeated_ = {values_.Fill(narrow), constant.value.IsNull() ? Repeated<1>() : nullptr, narrow, narrow};
+  }
+
+ private:
+  std::optional<Integers> ComputeIntegers(const Batch&) override { return repeated_; }
+
+  Buffer values_;
+  std::optional<Integers> repeated_;
+};
+
+class Rescale : public Term {
+ public:
+  Rescale(Terms& terms, const duckdb::BoundCastExpression& cast, int digits)
+      : Term(terms, cast), operand_(terms.Get(*cast.child)), factor_(PowerOfTen(digits)) {}
+
+ private:
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    const Integers* from = operand_.AsIntegers(batch);
+    if (from == nullptr) return std::nullopt;
+    std::optional<Integers> result = Bounded(type(), {Int128{from->min} * factor_, Int128{from->max} * factor_});
+    if (!result) return std::nullopt;
+    if (factor_ != 1) simd::Scale(from->values, factor_, 0, batch.size, room_.values.get());
+    result->values = factor_ != 1 ? room_.values.get() : from->values;
+    result->nulls = from->nulls;
+    return result;
+  }
+
+  Term& operand_;
+  const int64_t factor_;
+};
+
+class Binary : public Term {
+ public:
+  Binary(Terms& terms, const Expression& expression, Operation operation, const Expression& left,
+         const Expression& right)
+      : Term(terms, expression), operation_(operation), left_(terms.Get(left)), right_(terms.Get(right)) {}
+
+ private:
+  std::optional<Integers> BoundsOf(const Integers& a, const Integers& b) const {
+    const Int128 min = a.min;
+    const Int128 max = a.max;
+    if (operation_ == Operation::kAdd) return Bounded(type(), {min + b.min, max + b.max});
+    if (operation_ == Operation::kSubtract) return Bounded(type(), {min - b.max, max - b.min});
+    if (operation_ == Operation::kMultiply)
+      return Bounded(type(), {min * b.min, min * b.max, max * b.min, max * b.max});
+    return Integers{.max = 1};
+  }
+
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    const Integers* a = left_.AsIntegers(batch);
+    const Integers* b = right_.AsIntegers(batch);
+    std::optional<Integers> result = a != nullptr && b != nullptr ? BoundsOf(*a, *b) : std::nullopt;
+    if (!result) return std::nullopt;
+    simd::Apply(operation_, a->values, b->values, batch.size, room_.values.get());
+    result->values = room_.values.get();
+    result->nulls = Either(a->nulls, b->nulls, batch.size, room_.nulls);
+    return result;
+  }
+
+  const Operation operation_;
+  Term& left_;
+  Term& right_;
+};
+
+// AND and OR. A row is NULL if an operand is and no other decides it.
+class Logic : public Term {
+ public:
+  Logic(Terms& terms, const Expression& expression, bool is_and, const std::vector<const Expression*>& operands)
+      : Term(terms, expression), is_and_(is_and) {
+    for (const Expression* operand : operands) operands_.push_back(&terms.Get(*operand));
+  }
+
+ private:
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    const size_t count = batch.size;
+    int64_t* out = room_.values.get();
+    const int64_t* values = nullptr;
+    const int64_t* nulls = nullptr;
+    for (Term* term : operands_) {
+      const Integers& operand = *term->AsIntegers(batch);
+      const int64_t* deciding = operand.values;
+      if (operand.nulls != nullptr) {
+        int64_t* room = values == nullptr ? out : scratch_.get();
+        simd::Apply(is_and_ ? Operation::kOr : Operation::kAndNot, operand.values, operand.nulls, count, room);
+        deciding = room;
+      }
+      if (values != nullptr) simd::Apply(is_and_ ? Operation::kAnd : Operation::kOr, values, deciding, count, out);
+      values = values == nullptr ? deciding : out;
+      nulls = Either(nulls, operand.nulls, count, room_.nulls);
+    }
+    if (nulls == nullptr) return Integers{values, nullptr, 0, 1};
+    simd::Apply(is_and_ ? Operation::kAnd : Operation::kAndNot, nulls, values, count, room_.nulls.get());
+    return Integers{values, room_.nulls.get(), 0, 1};
+  }
+
+  const bool is_and_;
+  std::vector<Term*> operands_;
+  Buffer scratch_;
+};
+
+// NOT, IS NULL and IS NOT NULL.
+class Test : public Term {
+ public:
+  Test(Terms& terms, const duckdb::BoundOperatorExpression& test)
+      : Term(terms, test), operand_(terms.Get(*test.children[0])) {}
+
+ private:
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    Integers result{.max = 1};
+    if (expression_.GetExpressionType() == ExpressionType::OPERATOR_NOT) {
+      const Integers& operand = *operand_.AsIntegers(batch);
+      result.values = operand.values;
+      result.nulls = operand.nulls;
+    } else {
+      result.values = operand_.Nulls(batch);
+      if (result.values == nullptr) result.values = Repeated<0>();
+      if (expression_.GetExpressionType() == ExpressionType::OPERATOR_IS_NULL) return result;
+    }
+    simd::Apply(Operation::kAndNot, Repeated<1>(), result.values, batch.size, room_.values.get());
+    result.values = room_.values.get();
+    return result;
+  }
+
+  Term& operand_;
+};
+
+// CASE, and COALESCE, whose branches have no condition.
+class Choice : public Term {
+ public:
+  struct Branch {
+    Term* condition = nullptr;
+    Term* result = nullptr;
+  };
+
+  Choice(Terms& terms, const Expression& expression, std::vector<Branch> branches, const Expression& otherwise)
+      : Term(terms, expression), branches_(std::move(branches)), otherwise_(terms.Get(otherwise)) {}
+
+ private:
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    const Integers* last = otherwise_.AsIntegers(batch);
+    if (last == nullptr) return std::nullopt;
+    const auto or_none = [](const int64_t* nulls) { return nulls != nullptr ? nulls : Repeated<0>(); };
+    Integers rest = *last;
+    for (const Branch& branch : branches_ | std::views::reverse) {
+      const Integers* result = branch.result->AsIntegers(batch);
+      if (result == nullptr) return std::nullopt;
+      const int64_t* chosen = scratch_.get();
+      const int64_t* nulls = nullptr;
+      if (branch.condition != nullptr) {
+        chosen = branch.condition->Truth(batch);
+        nulls = result->nulls;
+      } else {
+        simd::Apply(Operation::kAndNot, Repeated<1>(), or_none(result->nulls), batch.size, scratch_.get());
+      }
+      simd::Choose(chosen, result->values, rest.values, batch.size, room_.values.get());
+      const bool has_nulls = nulls != nullptr || rest.nulls != nullptr;
+      if (has_nulls) simd::Choose(chosen, or_none(nulls), or_none(rest.nulls), batch.size, room_.nulls.get());
+      rest = {room_.values.get(), has_nulls ? room_.nulls.get() : nullptr, std::min(rest.min, result->min),
+              std::max(rest.max, result->max)};
+    }
+    return rest;
+  }
+
+  const std::vector<Branch> branches_;
+  Term& otherwise_;
+  Buffer scratch_;
+};
+
+std::unique_ptr<Term> NewCast(Terms& terms, const duckdb::BoundCastExpression& cast) {
+  const LogicalType& from = cast.child->return_type;
+  const bool is_flag = from.id() == duckdb::LogicalTypeId::BOOLEAN;
+  if (!(IsExact(from) || is_flag) || !IsExact(cast.return_type)) return nullptr;
+  const int digits = ScaleOf(cast.return_type) - (is_flag ? 0 : ScaleOf(from));
+  if (digits < 0 || digits > duckdb::Decimal::MAX_WIDTH_INT64) return nullptr;
+  return std::make_unique<Rescale>(terms, cast, digits);
+}
+
+std::unique_ptr<Term> NewArithmetic(Terms& terms, const duckdb::BoundFunctionExpression& call) {
+  if (call.children.size() != 2 || !IsExact(call.return_type)) return nullptr;
+  const Expression& left = *call.children[0];
+  const Expression& right = *call.children[1];
+  if (!IsExact(left.return_type) || !IsExact(right.return_type)) return nullptr;
+  const int scale = ScaleOf(call.return_type);
+  const std::string& name = call.function.name;
+  if (name == "*" && scale == ScaleOf(left.return_type) + ScaleOf(right.return_type)) {
+    return std::make_unique<Binary>(terms, call, Operation::kMultiply, left, right);
+  }
+  if ((name != "+" && name != "-") || scale != ScaleOf(left.return_type) || scale != ScaleOf(right.return_type)) {
+    return nullptr;
+  }
+  return std::make_unique<Binary>(terms, call, name == "+" ? Operation::kAdd : Operation::kSubtract, left, right);
+}
+
+bool AreComparable(const Expression& a, const Expression& b) {
+  return a.return_type == b.return_type && ComparesAsInteger(a.return_type);
+}
+
+std::unique_ptr<Term> NewComparison(Terms& terms, const duckdb::BoundComparisonExpression& comparison) {
+  const Expression& left = *comparison.left;
+  const Expression& right = *comparison.right;
+  if (!AreComparable(left, right)) return nullptr;
+  switch (comparison.GetExpressionType()) {
+    case ExpressionType::COMPARE_EQUAL:
+      return std::make_unique<Binary>(terms, comparison, Operation::kEqual, left, right);
+    case ExpressionType::COMPARE_NOTEQUAL:
+      return std::make_unique<Binary>(terms, comparison, Operation::kUnequal, left, right);
+    case ExpressionType::COMPARE_LESSTHAN:
+      return std::make_unique<Binary>(terms, comparison, Operation::kLess, left, right);
+    case ExpressionType::COMPARE_LESSTHANOREQUALTO:
+      return std::make_unique<Binary>(terms, comparison, Operation::kAtMost, left, right);
+    case ExpressionType::COMPARE_GREATERTHAN:
+      return std::make_unique<Binary>(terms, comparison, Operation::kLess, right, left);
+    case ExpressionType::COMPARE_GREATERTHANOREQUALTO:
+      return std::make_unique<Binary>(terms, comparison, Operation::kAtMost, right, left);
+    default:
+      return nullptr;
+  }
+}
+
+std::unique_ptr<Term> NewBetween(Terms& terms, const duckdb::BoundBetweenExpression& between) {
+  if (!AreComparable(*between.input, *between.lower) || !AreComparable(*between.input, *between.upper)) return nullptr;
+  const auto compare = [&](bool inclusive, const Expression& left, const Expression& right) {
+    const auto type = inclusive ? ExpressionType::COMPARE_LESSTHANOREQUALTO : ExpressionType::COMPARE_LESSTHAN;
+    auto comparison = duckdb::make_uniq<duckdb::BoundComparisonExpression>(type, left.Copy(), right.Copy());
+    const Expression* kept = comparison.get();
+    terms.Keep(std::move(comparison));
+    return kept;
+  };
+  return std::make_unique<Logic>(terms, between, true,
+                                 std::vector{compare(between.lower_inclusive, *between.lower, *between.input),
+                                             compare(between.upper_inclusive, *between.input, *between.upper)});
+}
+
+std::unique_ptr<Term> NewOperator(Terms& terms, const duckdb::BoundOperatorExpression& op) {
+  switch (op.GetExpressionType()) {
+    case ExpressionType::OPERATOR_NOT:
+    case ExpressionType::OPERATOR_IS_NULL:
+    case ExpressionType::OPERATOR_IS_NOT_NULL:
+      return std::make_unique<Test>(terms, op);
+    case ExpressionType::OPERATOR_COALESCE: {
+      std::vector<Choice::Branch> branches;
+      for (size_t i = 0; i + 1 < op.children.size(); ++i) branches.push_back({.result = &terms.Get(*op.children[i])});
+      return std::make_unique<Choice>(terms, op, std::move(branches), *op.children.back());
+    }
+    default:
+      return nullptr;
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<Term> NewOperatorTerm(Terms& terms, const Expression& expression) {
+  if (!columns::IsHeldAsInteger(expression.return_type)) return nullptr;
+  switch (expression.GetExpressionClass()) {
+    case ExpressionClass::BOUND_CONSTANT:
+      return std::make_unique<Constant>(terms, expression.Cast<duckdb::BoundConstantExpression>());
+    case ExpressionClass::BOUND_CAST:
+      return NewCast(terms, expression.Cast<duckdb::BoundCastExpression>());
+    case ExpressionClass::BOUND_FUNCTION:
+      return NewArithmetic(terms, expression.Cast<duckdb::BoundFunctionExpression>());
+    case ExpressionClass::BOUND_COMPARISON:
+      return NewComparison(terms, expression.Cast<duckdb::BoundComparisonExpression>());
+    case ExpressionClass::BOUND_BETWEEN:
+      return NewBetween(terms, expression.Cast<duckdb::BoundBetweenExpression>());
+    case ExpressionClass::BOUND_OPERATOR:
+      return NewOperator(terms, expression.Cast<duckdb::BoundOperatorExpression>());
+    case ExpressionClass::BOUND_CONJUNCTION: {
+      std::vector<const Expression*> operands;
+      for (const auto& child : expression.Cast<duckdb::BoundConjunctionExpression>().children) {
+        operands.push_back(child.get());
+      }
+      const bool is_and = expression.GetExpressionType() == ExpressionType::CONJUNCTION_AND;
+      return std::make_unique<Logic>(terms, expression, is_and, operands);
+    }
+    case ExpressionClass::BOUND_CASE: {
+      const auto& choice = expression.Cast<duckdb::BoundCaseExpression>();
+      std::vector<Choice::Branch> branches;
+      for (const duckdb::BoundCaseCheck& check : choice.case_checks) {
+        branches.push_back({&terms.Get(*check.when_expr), &terms.Get(*check.then_expr)});
+      }
+      return std::make_unique<Choice>(terms, expression, std::move(branches), *choice.else_expr);
+    }
+    default:
+      return nullptr;
+  }
+}
+
+}  // namespace varve::exec::fused

@@ -1,0 +1,443 @@
+#include "exec/fused/simd.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+// Only vectors of a fixed size, and only the x86 levels that differ for these loops.
+#define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL | HWY_AVX3_SPR | HWY_AVX10_2 | HWY_ALL_SVE | HWY_RVV)
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "exec/fused/simd.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace varve::exec::fused::simd::HWY_NAMESPACE {  // NOLINT(modernize-concat-nested-namespaces)
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+using Wide = hn::ScalableTag<int64_t>;
+constexpr Wide kWide;
+constexpr size_t kLanes = hn::MaxLanes(kWide);
+constexpr size_t kWordBits = 64;
+
+template <typename Use>
+HWY_INLINE void WithCodes(Codes codes, const Use& use) {
+  if (codes.width == 1) return use(static_cast<const uint8_t*>(codes.data));
+  if (codes.width == 2) return use(static_cast<const uint16_t*>(codes.data));
+  if (codes.width == 4) return use(static_cast<const uint32_t*>(codes.data));
+  use(static_cast<const uint64_t*>(codes.data));
+}
+
+template <typename Tag, typename T>
+HWY_INLINE auto LoadWidened(Tag tag, const T* from) {
+  if constexpr (sizeof(T) == sizeof(hn::TFromD<Tag>)) {
+    return hn::BitCast(tag, hn::LoadU(hn::Rebind<T, Tag>(), from));
+  } else {
+    return hn::PromoteTo(tag, hn::LoadU(hn::Rebind<T, Tag>(), from));
+  }
+}
+
+// `test_vector` judges the `lanes` codes at a pointer. A word with few rows left is tested row by row.
+template <typename T, typename TestVector>
+HWY_INLINE void KeepWords(const T* codes, const CodeTest test, uint64_t* mask, size_t begin, size_t end, size_t lanes,
+                          int few, const TestVector& test_vector) {
+  for (size_t word = begin; word < end; ++word) {
+    const T* first = codes + word * kWordBits;
+    uint64_t passed = 0;
+    // A last word may reach past the readable codes.
+    if (std::popcount(mask[word]) <= few || (sizeof(T) > 1 && word + 1 == end && mask[word] >> (kWordBits - 1) == 0)) {
+      for (uint64_t rest = mask[word]; rest != 0; rest &= rest - 1) {
+        const int row = std::countr_zero(rest);
+        const uint64_t offset = first[row] - test.low;
+        uint64_t passes = offset <= test.high - test.low;
+        if (test.bits != nullptr) {
+          const uint64_t bit = passes != 0 ? offset + test.first_bit : 0;
+          passes &= test.bits[bit / 32] >> (bit % 32);
+        }
+        passed |= passes << row;
+      }
+    } else {
+      HWY_UNROLL(4)
+      for (size_t row = 0; row < kWordBits; row += lanes) passed |= test_vector(first + row) << row;
+    }
+    mask[word] &= passed;
+  }
+}
+
+template <typename T>
+void KeepInRange(const T* codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end) {
+  const hn::ScalableTag<T> tag;
+  const auto low = hn::Set(tag, static_cast<T>(test.low));
+  const auto span = hn::Set(tag, static_cast<T>(test.high - test.low));
+  KeepWords(codes, test, mask, begin, end, hn::Lanes(tag), 0,
+            [&](const T* at) { return hn::BitsFromMask(tag, hn::Le(hn::Sub(hn::LoadU(tag, at), low), span)); });
+}
+
+template <typename T>
+void KeepInBitmap(const T* codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end) {
+  const hn::ScalableTag<uint32_t> tag;
+  const hn::RebindToSigned<decltype(tag)> indexes;
+  const auto low = hn::Set(tag, static_cast<uint32_t>(test.low));
+  const auto span = hn::Set(tag, static_cast<uint32_t>(test.high - test.low));
+  const auto first_bit = hn::Set(tag, test.first_bit);
+  const auto keep = [&](int few, const auto& read_words) HWY_ATTR {
+    KeepWords(codes, test, mask, begin, end, hn::Lanes(tag), few, [&](const T* at) HWY_ATTR {
+      const auto offset = hn::Sub(LoadWidened(tag, at), low);
+      const auto bit = hn::Add(hn::Min(offset, span), first_bit);
+      const auto shifted = hn::Shr(read_words(hn::ShiftRight<5>(bit)), hn::And(bit, hn::Set(tag, 31)));
+      return hn::BitsFromMask(tag, hn::And(hn::Le(offset, span), hn::TestBit(shifted, hn::Set(tag, 1))));
+    });
+  };
+  const size_t words = (test.high - test.low + test.first_bit) / 32 + 1;
+  if (words <= hn::Lanes(tag)) {
+    const auto table = hn::LoadN(tag, test.bits, words);
+    keep(0, [&](auto word) HWY_ATTR { return hn::TableLookupLanes(table, hn::IndicesFromVec(tag, word)); });
+  } else {
+    keep(kWordBits / 4,
+         [&](auto word) HWY_ATTR { return hn::GatherIndex(tag, test.bits, hn::BitCast(indexes, word)); });
+  }
+}
+
+void KeepPassing(Codes codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end) {
+  WithCodes(codes, [&]<typename T>(const T* data) HWY_ATTR {
+    if (test.bits == nullptr) {
+      KeepInRange(data, test, mask, begin, end);
+    } else if constexpr (sizeof(T) == sizeof(uint64_t)) {
+      KeepWords(data, test, mask, begin, end, kWordBits, kWordBits, [](const T*) { return uint64_t{0}; });
+    } else {
+      KeepInBitmap(data, test, mask, begin, end);
+    }
+  });
+}
+
+size_t CountBits(const uint64_t* mask, size_t words) {
+  size_t count = 0;
+  for (size_t word = 0; word < words; ++word) count += std::popcount(mask[word]);
+  return count;
+}
+
+size_t ListBits(const uint64_t* mask, size_t& next_word, size_t words, int64_t* out, size_t capacity) {
+  // Writing this many without looking spares a mispredicted branch for most words of a sparse mask.
+  constexpr int kBlind = 4;
+  size_t count = 0;
+  size_t word = next_word;
+  for (; word < words && count + kWordBits <= capacity; ++word) {
+    uint64_t bits = mask[word];
+    const auto first = static_cast<int64_t>(word * kWordBits);
+    const int set = std::popcount(bits);
+    int64_t* to = out + count;
+    count += set;
+    if (set <= kBlind) {
+      HWY_UNROLL(4)
+      for (int i = 0; i < kBlind; ++i, bits &= bits - 1) to[i] = first + std::countr_zero(bits);
+    } else if (bits == ~uint64_t{0}) {
+      for (size_t i = 0; i < kWordBits; i += kLanes) hn::StoreU(hn::Iota(kWide, first + i), kWide, to + i);
+    } else if constexpr (kLanes == 8) {
+      for (size_t i = 0; i < kWordBits; i += kLanes, bits >>= kLanes) {
+        const std::array<uint8_t, 8> byte = {static_cast<uint8_t>(bits)};
+        to += hn::CompressBitsStore(hn::Iota(kWide, first + i), byte.data(), kWide, to);
+      }
+    } else {
+      for (; bits != 0; bits &= bits - 1) *to++ = first + std::countr_zero(bits);
+    }
+  }
+  next_word = word;
+  return count;
+}
+
+size_t ListFlags(const int64_t* flags, int64_t wanted, size_t count, int64_t* out) {
+  size_t listed = 0;
+  for (size_t i = 0; i < count; i += kLanes) {
+    const auto chosen = hn::Eq(hn::LoadU(kWide, flags + i), hn::Set(kWide, wanted));
+    listed += hn::CompressStore(hn::Iota(kWide, i), hn::And(chosen, hn::FirstN(kWide, count - i)), kWide, out + listed);
+  }
+  return listed;
+}
+
+void Scale(const int64_t* values, int64_t factor, int64_t offset, size_t count, int64_t* out) {
+  for (size_t i = 0; i < count; i += kLanes) {
+    const auto product = hn::Mul(hn::LoadU(kWide, values + i), hn::Set(kWide, factor));
+    hn::StoreU(hn::Add(product, hn::Set(kWide, offset)), kWide, out + i);
+  }
+}
+
+// out = base + table[keys]. Neighbouring keys are often consecutive or equal, and then take one load. Otherwise scalar
+// loads are as fast as the gather instructions.
+template <typename T>
+HWY_INLINE void GatherFrom(const T* table, int64_t base, const int64_t* HWY_RESTRICT keys, size_t count,
+                           int64_t* HWY_RESTRICT out) {
+  const auto read = [&](size_t i) { return static_cast<int64_t>(static_cast<uint64_t>(base) + table[keys[i]]); };
+  size_t i = 0;
+  for (; i + kLanes <= count; i += kLanes) {
+    const auto distances = hn::Sub(hn::LoadU(kWide, keys + i), hn::Set(kWide, keys[i]));
+    if (hn::AllTrue(kWide, hn::Eq(distances, hn::Iota(kWide, 0)))) {
+      hn::StoreU(hn::Add(LoadWidened(kWide, table + keys[i]), hn::Set(kWide, base)), kWide, out + i);
+    } else if (hn::AllTrue(kWide, hn::Eq(distances, hn::Zero(kWide)))) {
+      hn::StoreU(hn::Set(kWide, read(i)), kWide, out + i);
+    } else {
+      HWY_UNROLL(8)
+      for (size_t lane = 0; lane < kLanes; ++lane) out[i + lane] = read(i + lane);
+    }
+  }
+  for (; i < count; ++i) out[i] = read(i);
+}
+
+void Gather(Codes codes, int64_t base, uint64_t step, const int64_t* rows, size_t count, int64_t* out) {
+  WithCodes(codes, [&](const auto* data) HWY_ATTR { GatherFrom(data, step == 1 ? base : 0, rows, count, out); });
+  if (step != 1) Scale(out, static_cast<int64_t>(step), base, count, out);
+}
+
+void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base, uint64_t step, const int64_t* rows,
+                size_t count, int64_t* out) {
+  WithCodes(codes, [&](const auto* data) HWY_ATTR {
+    for (size_t i = 0; i < count;) {
+      while (run_ends[run] <= rows[i]) ++run;
+      const auto value = hn::Set(kWide, static_cast<int64_t>(static_cast<uint64_t>(base) + data[run] * step));
+      const int64_t end = run_ends[run];
+      for (; i + kLanes < count && rows[i + kLanes] < end; i += kLanes) hn::StoreU(value, kWide, out + i);
+      hn::StoreU(value, kWide, out + i);
+      const auto inside = hn::Lt(hn::LoadU(kWide, rows + i), hn::Set(kWide, end));
+      i += hn::CountTrue(kWide, hn::And(inside, hn::FirstN(kWide, count - i)));
+    }
+  });
+}
+
+void GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, int64_t* out) {
+  HWY_UNROLL(4)
+  for (size_t i = 0; i < count; ++i) {
+    const auto row = static_cast<uint64_t>(rows[i]);
+    out[i] = static_cast<int64_t>(~bits[row / kWordBits] >> (row % kWordBits) & 1);
+  }
+}
+
+// For a table of up to two vectors.
+template <typename T>
+HWY_INLINE void Permute(const T* table, int64_t first, const int64_t* keys, size_t count, int64_t* out) {
+  const auto low = LoadWidened(kWide, table);
+  const auto high = LoadWidened(kWide, table + kLanes);
+  for (size_t i = 0; i < count; i += kLanes) {
+    const auto at = hn::And(hn::Sub(hn::LoadU(kWide, keys + i), hn::Set(kWide, first)), hn::Set(kWide, 2 * kLanes - 1));
+    hn::StoreU(hn::TwoTablesLookupLanes(kWide, low, high, hn::IndicesFromVec(kWide, at)), kWide, out + i);
+  }
+}
+
+bool LookUpNarrow(const int32_t* table, size_t size, int64_t first, const int64_t* keys, size_t count, int64_t* out) {
+  if (size <= 2 * kLanes) {
+    Permute(table, first, keys, count, out);
+  } else {
+    // Wraps around to where key 0 would be.
+    const uintptr_t origin = std::bit_cast<uintptr_t>(table) - static_cast<uintptr_t>(first) * sizeof(int32_t);
+    GatherFrom(std::bit_cast<const int32_t*>(origin), 0, keys, count, out);
+  }
+  auto signs = hn::Zero(kWide);
+  size_t i = 0;
+  for (; i + kLanes <= count; i += kLanes) signs = hn::Or(signs, hn::LoadU(kWide, out + i));
+  signs = hn::Or(signs, hn::LoadN(kWide, out + i, count - i));
+  return !hn::AllFalse(kWide, hn::IsNegative(signs));
+}
+
+void LookUpWide(const int64_t* table, size_t size, const int64_t* keys, size_t count, int64_t* out) {
+  if (size <= 2 * kLanes) return Permute(table, 0, keys, count, out);
+  GatherFrom(table, 0, keys, count, out);
+}
+
+void Apply(Operation operation, const int64_t* left, const int64_t* right, size_t count, int64_t* out) {
+  const auto loop = [&](const auto& combine) HWY_ATTR {
+    for (size_t i = 0; i < count; i += kLanes) {
+      hn::StoreU(combine(hn::LoadU(kWide, left + i), hn::LoadU(kWide, right + i)), kWide, out + i);
+    }
+  };
+  const auto flag = [](auto mask) HWY_ATTR { return hn::IfThenElseZero(mask, hn::Set(kWide, 1)); };
+  switch (operation) {
+    case Operation::kAdd:
+      return loop([](auto a, auto b) HWY_ATTR { return hn::Add(a, b); });
+    case Operation::kSubtract:
+      return loop([](auto a, auto b) HWY_ATTR { return hn::Sub(a, b); });
+    case Operation::kMultiply:
+      return loop([](auto a, auto b) HWY_ATTR { return hn::Mul(a, b); });
+    case Operation::kAnd:
+      return loop([](auto a, auto b) HWY_ATTR { return hn::And(a, b); });
+    case Operation::kOr:
+      return loop([](auto a, auto b) HWY_ATTR { return hn::Or(a, b); });
+    case Operation::kAndNot:
+      return loop([](auto a, auto b) HWY_ATTR { return hn::And(a, hn::Sub(b, hn::Set(kWide, 1))); });
+    case Operation::kEqual:
+      return loop([&](auto a, auto b) HWY_ATTR { return flag(hn::Eq(a, b)); });
+    case Operation::kUnequal:
+      return loop([&](auto a, auto b) HWY_ATTR { return flag(hn::Ne(a, b)); });
+    case Operation::kLess:
+      return loop([&](auto a, auto b) HWY_ATTR { return flag(hn::Lt(a, b)); });
+    case Operation::kAtMost:
+      return loop([&](auto a, auto b) HWY_ATTR { return flag(hn::Le(a, b)); });
+  }
+}
+
+// A quotient of two doubles is correctly rounded, so below 2^52 it never reaches the next integer.
+void Divide(const int64_t* values, int64_t origin, int64_t divisor, int64_t first, size_t count, int64_t* out) {
+  const hn::Rebind<double, Wide> reals;
+  for (size_t i = 0; i < count; i += kLanes) {
+    const auto difference = hn::ConvertTo(reals, hn::Sub(hn::LoadU(kWide, values + i), hn::Set(kWide, origin)));
+    const auto quotient = hn::ConvertTo(kWide, hn::Div(difference, hn::Set(reals, static_cast<double>(divisor))));
+    hn::StoreU(hn::Add(quotient, hn::Set(kWide, first)), kWide, out + i);
+  }
+}
+
+bool Offsets(const int64_t* values, int64_t first, uint64_t size, int64_t otherwise, size_t count, int64_t* out) {
+  const hn::RebindToUnsigned<Wide> naturals;
+  auto any_outside = hn::MaskFalse(kWide);
+  for (size_t i = 0; i < count; i += kLanes) {
+    const auto offset = hn::Sub(hn::LoadU(kWide, values + i), hn::Set(kWide, first));
+    const auto outside = hn::RebindMask(kWide, hn::Ge(hn::BitCast(naturals, offset), hn::Set(naturals, size)));
+    hn::StoreU(hn::IfThenElse(outside, hn::Set(kWide, otherwise), offset), kWide, out + i);
+    any_outside = hn::Or(any_outside, hn::And(outside, hn::FirstN(kWide, count - i)));
+  }
+  return !hn::AllFalse(kWide, any_outside);
+}
+
+void Choose(const int64_t* flags, const int64_t* yes, const int64_t* no, size_t count, int64_t* out) {
+  for (size_t i = 0; i < count; i += kLanes) {
+    const auto chosen = hn::Ne(hn::LoadU(kWide, flags + i), hn::Zero(kWide));
+    hn::StoreU(hn::IfThenElse(chosen, hn::LoadU(kWide, yes + i), hn::LoadU(kWide, no + i)), kWide, out + i);
+  }
+}
+
+Bounds FindBounds(const int64_t* values, size_t count) {
+  const auto first = hn::Set(kWide, values[0]);
+  auto min = first;
+  auto max = first;
+  for (size_t i = 0; i < count; i += kLanes) {
+    const auto some = hn::IfThenElse(hn::FirstN(kWide, count - i), hn::LoadU(kWide, values + i), first);
+    min = hn::Min(min, some);
+    max = hn::Max(max, some);
+  }
+  return {hn::ReduceMin(kWide, min), hn::ReduceMax(kWide, max)};
+}
+
+// With so few groups, adding to memory would wait for the last row's addition. Each group gets a register instead.
+template <size_t kGroups>
+void AddInRegisters(const int64_t* groups, size_t group_count, const int64_t* column, size_t count, int64_t* cells,
+                    size_t stride) {
+  hn::Vec<Wide> sums[kGroups];
+  HWY_UNROLL(8)
+  for (auto& sum : sums) sum = hn::Zero(kWide);
+  for (size_t i = 0; i < count; i += kLanes) {
+    auto values = column != nullptr ? hn::LoadU(kWide, column + i) : hn::Set(kWide, 1);
+    if (i + kLanes > count) values = hn::IfThenElseZero(hn::FirstN(kWide, count - i), values);
+    if constexpr (kGroups == 1) {
+      sums[0] = hn::Add(sums[0], values);
+    } else {
+      const auto of = hn::LoadU(kWide, groups + i);
+      HWY_UNROLL(8)
+      for (size_t group = 0; group < kGroups; ++group) {
+        sums[group] = hn::MaskedAddOr(sums[group], hn::Eq(of, hn::Set(kWide, group)), sums[group], values);
+      }
+    }
+  }
+  HWY_UNROLL(8)
+  for (size_t group = 0; group < kGroups; ++group) {
+    if (group < group_count) cells[group * stride] += hn::ReduceSum(kWide, sums[group]);
+  }
+}
+
+template <size_t kColumns, bool kFirstIsOnes>
+void AddInMemory(const int64_t* groups, const int64_t* const* columns, size_t count, int64_t* HWY_RESTRICT cells,
+                 size_t stride) {
+  std::array<const int64_t*, kColumns> from;
+  std::copy_n(columns, kColumns, from.begin());
+  for (size_t i = 0; i < count; ++i) {
+    int64_t* to = cells + groups[i] * stride;
+    HWY_UNROLL(4)
+    for (size_t column = 0; column < kColumns; ++column)
+      to[column] += kFirstIsOnes && column == 0 ? 1 : from[column][i];
+  }
+}
+
+void AddToGroups(const int64_t* groups, size_t group_count, const int64_t* const* columns, size_t column_count,
+                 size_t count, int64_t* cells, size_t stride) {
+  if (group_count <= kLanes) {
+    const auto add = group_count == 1 ? AddInRegisters<1> : group_count <= 4 ? AddInRegisters<4> : AddInRegisters<8>;
+    for (size_t i = 0; i < column_count; ++i) add(groups, group_count, columns[i], count, cells + i, stride);
+    return;
+  }
+  static constexpr std::array kWithOnes = {AddInMemory<1, true>, AddInMemory<2, true>, AddInMemory<3, true>,
+                                           AddInMemory<kMaxSummed, true>};
+  static constexpr std::array kWithout = {AddInMemory<1, false>, AddInMemory<2, false>, AddInMemory<3, false>,
+                                          AddInMemory<kMaxSummed, false>};
+  (columns[0] == nullptr ? kWithOnes : kWithout)[column_count - 1](groups, columns, count, cells, stride);
+}
+
+}  // namespace
+}  // namespace varve::exec::fused::simd::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace varve::exec::fused::simd {
+
+HWY_EXPORT(KeepPassing);
+HWY_EXPORT(CountBits);
+HWY_EXPORT(ListBits);
+HWY_EXPORT(ListFlags);
+HWY_EXPORT(Gather);
+HWY_EXPORT(GatherRuns);
+HWY_EXPORT(GatherClearBits);
+HWY_EXPORT(LookUpNarrow);
+HWY_EXPORT(LookUpWide);
+HWY_EXPORT(Apply);
+HWY_EXPORT(Scale);
+HWY_EXPORT(Divide);
+HWY_EXPORT(Offsets);
+HWY_EXPORT(Choose);
+HWY_EXPORT(FindBounds);
+HWY_EXPORT(AddToGroups);
+
+void KeepPassing(Codes codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end) {
+  HWY_DYNAMIC_DISPATCH(KeepPassing)(codes, test, mask, begin, end);
+}
+size_t CountBits(const uint64_t* mask, size_t words) { return HWY_DYNAMIC_DISPATCH(CountBits)(mask, words); }
+size_t ListBits(const uint64_t* mask, size_t& word, size_t words, int64_t* out, size_t capacity) {
+  return HWY_DYNAMIC_DISPATCH(ListBits)(mask, word, words, out, capacity);
+}
+size_t ListFlags(const int64_t* flags, int64_t wanted, size_t count, int64_t* out) {
+  return HWY_DYNAMIC_DISPATCH(ListFlags)(flags, wanted, count, out);
+}
+void Gather(Codes codes, int64_t base, uint64_t step, const int64_t* rows, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(Gather)(codes, base, step, rows, count, out);
+}
+void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base, uint64_t step, const int64_t* rows,
+                size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(GatherRuns)(codes, run_ends, run, base, step, rows, count, out);
+}
+void GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(GatherClearBits)(bits, rows, count, out);
+}
+bool LookUp(const int32_t* table, size_t size, int64_t first, const int64_t* keys, size_t count, int64_t* out) {
+  return HWY_DYNAMIC_DISPATCH(LookUpNarrow)(table, size, first, keys, count, out);
+}
+void LookUp(const int64_t* table, size_t size, const int64_t* keys, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(LookUpWide)(table, size, keys, count, out);
+}
+void Apply(Operation operation, const int64_t* left, const int64_t* right, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(Apply)(operation, left, right, count, out);
+}
+void Scale(const int64_t* values, int64_t factor, int64_t offset, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(Scale)(values, factor, offset, count, out);
+}
+void Divide(const int64_t* values, int64_t origin, int64_t divisor, int64_t first, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(Divide)(values, origin, divisor, first, count, out);
+}
+bool Offsets(const int64_t* values, int64_t first, uint64_t size, int64_t otherwise, size_t count, int64_t* out) {
+  return HWY_DYNAMIC_DISPATCH(Offsets)(values, first, size, otherwise, count, out);
+}
+void Choose(const int64_t* flags, const int64_t* yes, const int64_t* no, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(Choose)(flags, yes, no, count, out);
+}
+Bounds FindBounds(const int64_t* values, size_t count) { return HWY_DYNAMIC_DISPATCH(FindBounds)(values, count); }
+void AddToGroups(const int64_t* groups, size_t group_count, const int64_t* const* columns, size_t column_count,
+                 size_t count, int64_t* cells, size_t stride) {
+  HWY_DYNAMIC_DISPATCH(AddToGroups)(groups, group_count, columns, column_count, count, cells, stride);
+}
+
+}  // namespace varve::exec::fused::simd
+#endif
