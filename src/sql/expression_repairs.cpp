@@ -97,6 +97,11 @@ void RepairTryCast(ExpressionPtr& cast) {
   cast = std::move(cover);
 }
 
+// The statistics of date_trunc say that it is never NULL, since they take that from its first argument.
+void RepairTruncation(duckdb::ScalarFunction& function) {
+  if (function.name == "date_trunc" || function.name == "datetrunc") function.statistics = nullptr;
+}
+
 // Children first, and into the bodies of lambdas.
 void VisitTree(ExpressionPtr& expression, const auto& visit) {
   duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](ExpressionPtr& child) { VisitTree(child, visit); });
@@ -120,6 +125,9 @@ void ForEachExpression(duckdb::LogicalOperator& plan, const auto& visit) {
 
 void RepairForOptimizer(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
   ForEachExpression(plan, [&](ExpressionPtr& expression) {
+    if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
+      RepairTruncation(expression->Cast<duckdb::BoundFunctionExpression>().function);
+    }
     if (expression->GetExpressionClass() != duckdb::ExpressionClass::BOUND_CAST) return;
     RepairCastIntoZone(context, expression->Cast<duckdb::BoundCastExpression>());
     RepairTryCast(expression);

@@ -122,6 +122,13 @@ TEST_F(FusedTest, OverflowIsAnErrorOnlyForSelectedRows) {
   }
 }
 
+TEST_F(FusedTest, ATruncatedNullIsNull) {
+  const std::vector<std::string> expected = Run("SELECT count(*) FROM f WHERE old IS NULL", false).value();
+  for (const bool fused : {true, false}) {
+    EXPECT_TRUE(Agree(Run("SELECT count(*) - count(date_trunc('week', old)) FROM f", fused), expected));
+  }
+}
+
 TEST_F(FusedTest, ExplainNamesThePath) {
   const std::string text = "SELECT text, sum(price) FROM f JOIN items ON item = items.id GROUP BY 1";
   EXPECT_TRUE(Explain(text).contains("Path: fused"));
