@@ -25,6 +25,14 @@ def cluster(request):
         yield shared.up()
 
 
+@pytest.fixture(scope="module")
+def without_reuse():
+    """For modules whose queries must really scan. It holds for connections that give no options of their own."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PGOPTIONS", "-c result_reuse=off")
+        yield
+
+
 @pytest.fixture
 def make_cluster():
     """make_cluster(workers=4, retention="2s") starts a cluster that ends with the test."""

@@ -16,6 +16,7 @@ constexpr size_t kStatementThreads = 2048;
 constexpr size_t kReserveThreads = 256;
 // Even the smallest coordinator has room for a few cursors, to each of which every worker may send a batch.
 constexpr uint64_t kLeastUnreadBytes = 512 << 20;
+constexpr uint64_t kMostReuseBytes = uint64_t{2} << 30;
 
 std::shared_ptr<const pgwire::TlsIdentity> TlsFor(const NodeOptions& options) {
   if (!options.tls_key.empty())
@@ -30,7 +31,8 @@ struct Node::State : pgwire::Backend {
       : scratch(EmptiedDir(options.dir / "scratch")),
         verifier(pgwire::MakeScramVerifier(options.admin_password)),
         meta({options.name, options.replicas, options.secret}, store),
-        engine({scratch / "query", options.memory_bytes / 8 * 3}),
+        engine(
+            {scratch / "query", options.memory_bytes / 8 * 3, {}, std::min(options.memory_bytes / 8, kMostReuseBytes)}),
         warmer(options.secret),
         loader({scratch / "load", options.memory_bytes / 8 * 3, options.load_threads,
                 std::bind_front(&worker::OwnerWarmer::Warm, &warmer)},

@@ -5,6 +5,7 @@ namespace {
 
 constexpr uint64_t kSmallestScanBuffer = 8 << 20;
 constexpr uint64_t kLargestScanBuffer = 256 << 20;
+constexpr uint64_t kNoScan = 0;  // Scans are numbered from 1.
 
 std::string_view CutAtCharacter(std::string_view utf8, size_t most_bytes) {
   if (utf8.size() <= most_bytes) return utf8;
@@ -28,6 +29,11 @@ void QueryRun::SetVersion(catalog::Version version) {
 void QueryRun::SetCounters(uint64_t scan, const sql::ScanCounters& counters) {
   const std::lock_guard lock(mutex_);
   ticket_.NoteWork(Duration(counters.worker_us - std::exchange(scans_[scan], counters).worker_us));
+}
+
+void QueryRun::CountReused(const sql::ScanCounters& counters) {
+  const std::lock_guard lock(mutex_);
+  for (const NamedCounter& counter : kScanCounters) scans_[kNoScan].*counter.field += counters.*counter.field;
 }
 
 void QueryRun::NoteOutputRead(uint64_t bytes) {

@@ -52,6 +52,7 @@ class QueryRun {
 
   void SetVersion(catalog::Version version);
   void SetCounters(uint64_t scan, const sql::ScanCounters& counters);
+  void CountReused(const sql::ScanCounters& counters);
   void NoteOutputRead(uint64_t bytes);
   // Between these two a thread works for it. Otherwise it waits for its client.
   void BeginWork(std::optional<Instant> deadline);

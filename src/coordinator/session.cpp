@@ -146,11 +146,7 @@ std::map<std::string, std::string> Session::TakeChangedSettings() {
   return changed;
 }
 
-Outcome Session::Run(const sql::Query& query, const Call& call) {
-  const auto bytes = call.parameters | std::views::transform(&sql::Parameter::bytes);
-  call.run->ticket().RefuseEarly(absl::HashOf(call.statement.text, std::ranges::to<std::vector>(bytes)));
-  return {"SELECT", StartQuery(query, call)};
-}
+Outcome Session::Run(const sql::Query& query, const Call& call) { return {"SELECT", StartQuery(query, call)}; }
 
 Outcome Session::Run(const sql::CopyOut& copy, const Call& call) { return {"COPY", StartQuery(copy.query, call)}; }
 
@@ -347,15 +343,30 @@ sql::StatementContext Session::Context(const std::shared_ptr<QueryRun>& run) {
           .now = transaction_start_.value_or(WallNow()),
           .settings = settings().all(),
           .process_id = process_id_,
-          .signal = [&signals = services_.signals, only_user](int32_t pid, bool terminate) {
-            return signals.Send({.process_id = pid, .terminate = terminate, .user = only_user});
-          }};
+          .signal =
+              [&signals = services_.signals, only_user](int32_t pid, bool terminate) {
+                return signals.Send({.process_id = pid, .terminate = terminate, .user = only_user});
+              },
+          .count_reused =
+              [run, snapshot, warehouse = settings().warehouse()](const sql::ScanCounters& counters) {
+                RequireWarehouse(*snapshot, warehouse);
+                run->CountReused(counters);
+              }};
 }
 
 std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const Call& call) {
   sql::StatementContext context = Context(call.run);
-  if (!transaction_) return services_.engine.Execute(query, call.parameters, std::move(context));
-  auto cursor = services_.engine.Execute(query, call.parameters, context);
+  const bool is_plain = std::holds_alternative<sql::Query>(call.statement.body);
+  const auto start = [&](sql::StatementContext own) {
+    if (!is_plain) return services_.engine.Execute(query, call.parameters, std::move(own));
+    own.before_planning = [&call] {
+      const auto bytes = call.parameters | std::views::transform(&sql::Parameter::bytes);
+      call.run->ticket().RefuseEarly(absl::HashOf(call.statement.text, std::ranges::to<std::vector>(bytes)));
+    };
+    return services_.engine.Answer(query, call.parameters, std::move(own));
+  };
+  if (!transaction_) return start(std::move(context));
+  auto cursor = start(context);
   transaction_->NoteReads(cursor->TablesRead(),
                           RowsReadBy(services_.engine, query, call.parameters, std::move(context)));
   return cursor;

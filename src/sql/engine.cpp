@@ -17,6 +17,7 @@
 #include "sql/plan/snapshot_schema.h"
 #include "sql/plan/views.h"
 #include "sql/plan/workspace.h"
+#include "sql/reuse/reuse.h"
 
 namespace varve::sql {
 namespace {
@@ -99,6 +100,7 @@ LogicalType PromisedType(const LogicalType& actual, const LogicalType* described
 std::unique_ptr<Execution> Plan(Workspace& workspace, const ParsedQuery& query, std::span<const Parameter> parameters) {
   if (parameters.size() < query.parameter_count)
     throw Error("42P02", "there is no parameter ${}", query.parameter_count);
+  if (const auto& before_planning = workspace.state().context.before_planning) before_planning();
   duckdb::ClientContext& connection = workspace.connection();
   DefinePivotTypes(workspace, query);
 
@@ -128,15 +130,24 @@ double Milliseconds(Duration duration) { return std::chrono::duration<double, st
 }  // namespace
 
 struct Engine::State {
+  explicit State(const EngineOptions& options)
+      : database(std::make_shared<PlanningDatabase>(options)), reuse(options.reuse_bytes) {}
+
   std::unique_ptr<Workspace> Open(StatementContext context, std::string text = {}) const {
     return IntoKernel([&] { return std::make_unique<Workspace>(database, std::move(context), std::move(text)); });
   }
 
+  std::unique_ptr<Workspace> OpenToRun(StatementContext context, std::string text) {
+    auto workspace = Open(std::move(context), std::move(text));
+    if (Reuse::IsAllowed(workspace->state().context)) reuse.UsePartials(*workspace);
+    return workspace;
+  }
+
   std::shared_ptr<PlanningDatabase> database;  // Shared with cursors.
+  Reuse reuse;
 };
 
-Engine::Engine(EngineOptions options)
-    : state_(std::make_unique<State>(IntoKernel([&] { return std::make_shared<PlanningDatabase>(options); }))) {}
+Engine::Engine(EngineOptions options) : state_(IntoKernel([&] { return std::make_unique<State>(options); })) {}
 
 Engine::~Engine() = default;
 
@@ -165,16 +176,27 @@ Description Engine::Describe(const Query& query, std::span<const TypeOid> parame
 
 std::unique_ptr<Cursor> Engine::Execute(const Query& query, std::span<const Parameter> parameters,
                                         StatementContext context) {
-  auto workspace = state_->Open(std::move(context), query.parsed->text);
+  auto workspace = state_->OpenToRun(std::move(context), query.parsed->text);
   auto execution = workspace->Run([&] { return Plan(*workspace, *query.parsed, parameters); });
   workspace->Run([&] { execution->Start(); });
-  return MakeCursor(std::move(workspace), std::move(execution));
+  const Execution& described = *execution;
+  return MakeCursor(std::move(workspace), described.names(), described.types(),
+                    [execution = std::move(execution)] { return execution->Next(); });
+}
+
+std::unique_ptr<Cursor> Engine::Answer(const Query& query, std::span<const Parameter> parameters,
+                                       StatementContext context) {
+  if (!Reuse::IsAllowed(context)) return Execute(query, parameters, std::move(context));
+  const ParsedQuery& parsed = *query.parsed;
+  const std::string key = ResultKey(parsed.text, parameters, context.settings);
+  return state_->reuse.Answer(key, state_->Open(std::move(context), parsed.text),
+                              [&](Workspace& workspace) { return Plan(workspace, parsed, parameters); });
 }
 
 std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<const Parameter> parameters,
                                          StatementContext context) {
   const Instant began = Now();
-  const auto workspace = state_->Open(std::move(context), explain.query.parsed->text);
+  const auto workspace = state_->OpenToRun(std::move(context), explain.query.parsed->text);
   return workspace->Run([&] {
     const auto execution = Plan(*workspace, *explain.query.parsed, parameters);
     const Duration planning = Now() - began;

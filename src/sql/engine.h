@@ -25,6 +25,7 @@ class DataChunk;
 namespace varve::sql {
 
 inline constexpr const char* kTimeZoneSetting = "timezone";
+inline constexpr const char* kReuseSetting = "result_reuse";
 
 using TextRow = std::vector<std::optional<std::string>>;
 
@@ -50,6 +51,9 @@ struct StatementContext {
   // For pg_cancel_backend() and pg_terminate_backend(). Returns whether there is such a connection.
   std::function<bool(int32_t process_id, bool terminate)> signal;
   std::shared_ptr<ChangeScan> change;  // A DELETE, UPDATE or MERGE needs it to run.
+  // Both may be empty, and may throw to refuse the statement.
+  std::function<void()> before_planning;                  // Not called if a kept result is the answer.
+  std::function<void(const ScanCounters&)> count_reused;  // For files that the exchange never hears of.
 };
 
 // A running query. It keeps its context, and so its pin, until it is destroyed, which may be on any thread.
@@ -67,6 +71,7 @@ struct EngineOptions {
   std::filesystem::path scratch_dir;
   uint64_t memory_bytes = 0;  // For the steps that finish on the coordinator; past it they spill or get 53200.
   SplitOptions split;
+  uint64_t reuse_bytes = 0;  // For whole and partial results.
 };
 
 // Plans queries, hands their fragments to an exchange and runs the rest on the calling thread. Thread-safe.
@@ -80,6 +85,8 @@ class Engine {
   // has changed since or they depend on a parameter's value. The rows of an INSERT are described as no columns.
   Description Describe(const Query& query, std::span<const TypeOid> parameter_types, StatementContext context);
   std::unique_ptr<Cursor> Execute(const Query& query, std::span<const Parameter> parameters, StatementContext context);
+  // Like Execute, for a SELECT whose rows go to the client. With reuse on they may be those of another execution.
+  std::unique_ptr<Cursor> Answer(const Query& query, std::span<const Parameter> parameters, StatementContext context);
   // One line of text each.
   std::vector<std::string> Explain(const sql::Explain& explain, std::span<const Parameter> parameters,
                                    StatementContext context);

@@ -8,6 +8,7 @@ import pytest
 
 from tests.support.cluster import wait_until
 
+pytestmark = pytest.mark.usefixtures("without_reuse")
 FILES = 48
 ROWS = FILES * 25_000
 # Hashes do not compress, so files are large enough to be cached by column.

@@ -8,6 +8,7 @@ import pytest
 
 from tools.local_cluster import wait_until
 
+pytestmark = pytest.mark.usefixtures("without_reuse")
 ROWS = 100_000
 CREATE = f"CREATE TABLE t WITH (cluster_by = 'n', file_rows = 100, auto_compact = false) AS FROM range({ROWS}) AS r(n)"
 TOTALS = [(ROWS, sum(range(ROWS)))]

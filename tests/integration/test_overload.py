@@ -15,6 +15,7 @@ from psycopg.conninfo import conninfo_to_dict
 
 from tools.local_cluster import wait_until
 
+pytestmark = pytest.mark.usefixtures("without_reuse")
 CLUSTER_OPTIONS = {"workers": 1, "coordinators": 2, "worker_threads": 2}
 CANCEL_REQUEST = 80877102
 ROWS = 400_000
@@ -92,7 +93,10 @@ class Balancer(socketserver.ThreadingTCPServer):
 def test_an_overloaded_warehouse_refuses_and_leaves_the_others_and_the_operator_alone(cluster):
     cluster.sql("CREATE WAREHOUSE quiet SIZE = 1")
     cluster.wait_for_workers(1, "quiet")
-    with endless_queries(cluster, 100) as (_, futures), cluster.connect(options="-c warehouse=quiet") as quiet:
+    with (
+        endless_queries(cluster, 100) as (_, futures),
+        cluster.connect(options="-c warehouse=quiet -c result_reuse=off") as quiet,
+    ):
         # 16 run, 32 more once those are overdue, and 16 may always wait.
         wait_until(lambda: sum(future.done() for future in futures) >= 36, "refusals")
         assert {future.result() for future in futures if future.done()} == {"53000"}
@@ -119,7 +123,7 @@ def test_an_overloaded_warehouse_refuses_and_leaves_the_others_and_the_operator_
 
 def test_dropping_a_warehouse_ends_its_running_and_waiting_queries(cluster):
     cluster.sql("CREATE WAREHOUSE doomed")
-    with cluster.connect(options="-c warehouse=doomed") as db, ThreadPoolExecutor() as pool:
+    with cluster.connect(options="-c warehouse=doomed -c result_reuse=off") as db, ThreadPoolExecutor() as pool:
         running = pool.submit(outcome, db, ENDLESS)
         wait_until(lambda: count_active(cluster), "the query")
         cluster.wait_for_workers(1, "doomed")

@@ -82,11 +82,14 @@ BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStateme
   duckdb::Planner planner(connection);
   planner.parameter_data = std::move(parameters);
   planner.binder->SetCanContainNulls(true);
+  Stability& stability = StatementState::Find(connection)->stability;
+  planner.binder->SetCatalogLookupCallback([&stability](duckdb::CatalogEntry& entry) { stability.NoteLookup(entry); });
   planner.CreatePlan(std::move(copy));
   planner.binder->parameters = nullptr;  // They lived on CreatePlan's stack.
   if (!planner.plan || !planner.properties.bound_all_parameters) {
     throw Error(sqlstate::kIndeterminateType, "the type of a parameter is unclear; give it a cast");
   }
+  stability.NotePlan(*planner.plan);
   BoundQuery query{planner.binder, std::move(planner.plan), std::move(planner.names), std::move(planner.types)};
   const std::shared_ptr<ChangeScan>& scan = StatementState::Find(connection)->context.change;
   if (scan) WatchChangedTable(query, scan);

@@ -9,16 +9,17 @@ namespace {
 
 class QueryCursor : public Cursor {
  public:
-  QueryCursor(std::unique_ptr<Workspace> workspace, std::unique_ptr<Execution> execution)
+  QueryCursor(std::unique_ptr<Workspace> workspace, duckdb::vector<std::string> names,
+              duckdb::vector<duckdb::LogicalType> types, ChunkSource source)
       : workspace_(std::move(workspace)),
-        execution_(std::move(execution)),
-        columns_(DescribeColumns(execution_->names(), execution_->types())) {}
+        source_(std::move(source)),
+        names_(std::move(names)),
+        types_(std::move(types)),
+        columns_(DescribeColumns(names_, types_)) {}
 
   const std::vector<ResultColumn>& columns() const override { return columns_; }
 
-  std::vector<catalog::pb::Column> TableColumns() const override {
-    return MakeColumns(execution_->names(), execution_->types());
-  }
+  std::vector<catalog::pb::Column> TableColumns() const override { return MakeColumns(names_, types_); }
 
   std::vector<catalog::TableId> TablesRead() const override {
     const auto& tables = workspace_->state().tables_read;
@@ -40,7 +41,7 @@ class QueryCursor : public Cursor {
 
  private:
   duckdb::DataChunk* Advance() {
-    chunk_ = execution_->Next();
+    chunk_ = source_();
     encoded_ = 0;
     return chunk_.get();
   }
@@ -58,7 +59,9 @@ class QueryCursor : public Cursor {
   }
 
   std::unique_ptr<Workspace> workspace_;
-  std::unique_ptr<Execution> execution_;
+  ChunkSource source_;
+  duckdb::vector<std::string> names_;
+  duckdb::vector<duckdb::LogicalType> types_;
   std::vector<ResultColumn> columns_;
   duckdb::unique_ptr<duckdb::DataChunk> chunk_;
   size_t encoded_ = 0;  // Rows of chunk_.
@@ -75,8 +78,9 @@ std::vector<ResultColumn> DescribeColumns(const std::vector<std::string>& names,
   return columns;
 }
 
-std::unique_ptr<Cursor> MakeCursor(std::unique_ptr<Workspace> workspace, std::unique_ptr<Execution> execution) {
-  return std::make_unique<QueryCursor>(std::move(workspace), std::move(execution));
+std::unique_ptr<Cursor> MakeCursor(std::unique_ptr<Workspace> workspace, const duckdb::vector<std::string>& names,
+                                   const duckdb::vector<duckdb::LogicalType>& types, ChunkSource source) {
+  return std::make_unique<QueryCursor>(std::move(workspace), names, types, std::move(source));
 }
 
 }  // namespace varve::sql

@@ -111,6 +111,8 @@ class UserSchema : public ReadOnlySchema {
     const catalog::Version version =
         at ? VersionOf(Lowercase(at->Unit()) == "timestamp", at->GetValue(), connection, snapshot)
            : state.default_version();
+    // At a later snapshot this look-up would be taken for one of the current version.
+    if (at && version == snapshot.version()) state.stability.stable = false;
     const auto table = snapshot.FindTable({name, lookup.GetEntryName()}, version);
     if (table) {
       if (table->definition().kind == catalog::pb::VIEW) CountUse(table->definition(), state);

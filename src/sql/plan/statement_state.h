@@ -12,6 +12,7 @@
 #include <tuple>
 
 #include "sql/engine.h"
+#include "sql/reuse/stability.h"
 
 namespace varve::sql {
 
@@ -29,6 +30,7 @@ struct StatementState : duckdb::ClientContextState {
 
   StatementContext context;
   std::string text;
+  Stability stability;
   std::set<catalog::TableId> tables_read;                        // At the snapshot's own version.
   std::optional<std::vector<catalog::TableDefinition>> objects;  // At the default version, once they have been listed.
   std::map<std::pair<size_t, std::string>, std::string>

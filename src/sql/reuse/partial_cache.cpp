@@ -1,0 +1,188 @@
+#include "sql/reuse/partial_cache.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+
+#include "sql/kernel.h"
+#include "sql/reuse/roll_up.h"
+
+namespace varve::sql {
+namespace {
+
+// A smaller file costs less to scan than to send a batch for, so only a few of them get their own in one scan.
+constexpr uint64_t kLargeFileRows = 100'000;
+constexpr size_t kMostSmallFilesApart = 64;
+// A fragment that runs again rolls its batches up once it has merged this many.
+constexpr size_t kBatchesWorthRollingUp = 8;
+// One scan's output is kept only if it takes at most this share of the cache.
+constexpr size_t kScansThatFit = 16;
+constexpr size_t kBytesPerEntry = 256;
+
+using PartialPtr = std::shared_ptr<const Partial>;
+
+// Large and small files are rolled up apart, since compaction soon replaces the small ones.
+struct Tier {
+  std::string key;
+  bool ran_before = false;
+  std::vector<PartialPtr> partials;
+  std::vector<std::pair<catalog::FileId, uint64_t>> files;
+};
+
+size_t TierOf(const catalog::pb::DataFile& file) { return file.row_count() >= kLargeFileRows ? 0 : 1; }
+
+void Keep(PartialCache& cache, const std::string& key, PartialPtr partial) {
+  size_t bytes = kBytesPerEntry + 2 * key.size() + std::span(partial->files).size_bytes();
+  for (const std::string& batch : partial->batches) bytes += sizeof(std::string) + batch.capacity();
+  if (bytes <= cache.capacity_bytes() / kScansThatFit) cache.Insert(key, std::move(partial), bytes);
+}
+
+class PartialStream : public BatchStream {
+ public:
+  PartialStream(PartialCache& cache, duckdb::ClientContext& connection, FragmentKeys keys, Exchange& exchange,
+                Fragment fragment)
+      : cache_(cache), connection_(connection), keys_(std::move(keys)) {
+    const std::vector<catalog::pb::DataFile> files = std::exchange(fragment.files, {});
+    const std::vector<size_t> missing = TakeKept(files);
+    files_reused_ = files.size() - missing.size();
+    for (const Tier& tier : tiers_) {
+      for (const PartialPtr& partial : tier.partials) kept_batches_.append_range(partial->batches);
+    }
+    FormGroups(files, missing, fragment);
+    scan_ = exchange.Start(std::move(fragment));
+  }
+
+  std::optional<std::string> Next() override {
+    if (next_kept_ < kept_batches_.size()) return std::string(kept_batches_[next_kept_++]);
+    std::optional<std::string> batch = scan_->Next();
+    if (!keeping_) return batch;
+    if (batch) {
+      groups_.at(scan_->last_group()).partial->batches.push_back(*batch);
+      scanned_bytes_ += batch->size();
+      keeping_ = scanned_bytes_ <= cache_.capacity_bytes() / kScansThatFit;
+      if (!keeping_) groups_.clear();
+    } else {
+      keeping_ = false;
+      KeepScanned();
+    }
+    return batch;
+  }
+
+  ScanCounters counters() const override {
+    ScanCounters counters = scan_->counters();
+    counters.files_total += files_reused_;
+    counters.files_counted += files_reused_;
+    counters.files_reused = files_reused_;
+    return counters;
+  }
+
+ private:
+  // Files whose batches are not mixed with others'.
+  struct Group {
+    std::string key;  // Empty for the one that holds many small files.
+    size_t tier = 0;
+    std::shared_ptr<Partial> partial = std::make_shared<Partial>();
+  };
+
+  // Returns the positions of the files that are left to scan.
+  std::vector<size_t> TakeKept(const std::vector<catalog::pb::DataFile>& files) {
+    absl::flat_hash_map<std::pair<catalog::FileId, uint64_t>, size_t> uncovered;
+    for (size_t i = 0; i < files.size(); ++i) {
+      auto& listed = tiers_[TierOf(files[i])].files;
+      uncovered[listed.emplace_back(files[i].id(), files[i].birth_version())] = i;
+    }
+    for (size_t i = 0; i < tiers_.size(); ++i) {
+      Tier& tier = tiers_[i];
+      tier.key = fmt::format("{}:{}", i, keys_.whole);
+      const PartialPtr rolled = cache_.Find(tier.key);
+      tier.ran_before = rolled != nullptr;
+      if (!rolled || !std::ranges::all_of(rolled->files, [&](const auto& file) { return uncovered.contains(file); })) {
+        continue;
+      }
+      for (const auto& file : rolled->files) uncovered.erase(file);
+      tier.partials.push_back(rolled);
+    }
+    std::vector<size_t> missing;
+    for (const auto& [file, i] : uncovered) {
+      if (PartialPtr partial = cache_.Find(keys_.files[i])) {
+        tiers_[TierOf(files[i])].partials.push_back(std::move(partial));
+      } else {
+        missing.push_back(i);
+      }
+    }
+    std::ranges::sort(missing);
+    return missing;
+  }
+
+  void FormGroups(const std::vector<catalog::pb::DataFile>& files, const std::vector<size_t>& missing,
+                  Fragment& fragment) {
+    const size_t small = std::ranges::count_if(missing, [&](size_t i) { return TierOf(files[i]) == 1; });
+    const auto is_apart = [&](size_t i) { return TierOf(files[i]) == 0 || small <= kMostSmallFilesApart; };
+    for (const size_t i : missing | std::views::filter(is_apart)) {
+      fragment.files.push_back(files[i]);
+      fragment.file_groups.push_back(groups_.size());
+      groups_.push_back({std::move(keys_.files[i]), TierOf(files[i])});
+    }
+    if (small <= kMostSmallFilesApart) return;
+    for (const size_t i : missing | std::views::filter(std::not_fn(is_apart))) {
+      fragment.files.push_back(files[i]);
+      fragment.file_groups.push_back(groups_.size());
+    }
+    groups_.push_back({.tier = 1});
+  }
+
+  void KeepScanned() {
+    const bool has_mixed_group = !groups_.empty() && groups_.back().key.empty();
+    for (const Group& group : groups_) {
+      if (!group.key.empty()) Keep(cache_, group.key, group.partial);
+      tiers_[group.tier].partials.push_back(group.partial);
+    }
+    RollUpIfDue(tiers_[0], false);
+    RollUpIfDue(tiers_[1], has_mixed_group);
+  }
+
+  void RollUpIfDue(Tier& tier, bool has_mixed_group) {
+    std::vector<std::string_view> batches;
+    size_t bytes = 0;
+    for (const PartialPtr& partial : tier.partials) batches.append_range(partial->batches);
+    for (const std::string_view batch : batches) bytes += batch.size();
+    if (!has_mixed_group && batches.size() < kBatchesWorthRollingUp) return;
+    // Most queries never come again, so the first run only leaves a mark.
+    if (!has_mixed_group && !tier.ran_before) return Keep(cache_, tier.key, std::make_shared<Partial>());
+    if (bytes > cache_.capacity_bytes() / 2) return;
+    try {
+      std::string rolled = IntoKernel([&] { return RollUp(connection_, keys_, batches); });
+      Keep(cache_, tier.key, std::make_shared<Partial>(std::vector{std::move(rolled)}, std::move(tier.files)));
+    } catch (const Error& error) {
+      if (error.code() != sqlstate::kOutOfMemory) throw;  // The query itself does not need it.
+    }
+  }
+
+  PartialCache& cache_;
+  duckdb::ClientContext& connection_;
+  FragmentKeys keys_;
+  std::array<Tier, 2> tiers_;
+  uint64_t files_reused_ = 0;
+  std::vector<std::string_view> kept_batches_;  // Of the tiers' partials.
+  size_t next_kept_ = 0;
+
+  std::unique_ptr<BatchStream> scan_;
+  std::vector<Group> groups_;
+  size_t scanned_bytes_ = 0;
+  bool keeping_ = true;
+};
+
+}  // namespace
+
+std::unique_ptr<BatchStream> StartWithPartials(PartialCache& cache, duckdb::ClientContext& connection,
+                                               Exchange& exchange, Fragment fragment, uint64_t& files_reused) {
+  std::optional<FragmentKeys> keys = IntoKernel([&] { return KeysOf(connection, fragment); });
+  if (!keys) return exchange.Start(std::move(fragment));
+  auto stream = std::make_unique<PartialStream>(cache, connection, std::move(*keys), exchange, std::move(fragment));
+  files_reused += stream->counters().files_reused;
+  return stream;
+}
+
+}  // namespace varve::sql

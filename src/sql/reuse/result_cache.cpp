@@ -1,0 +1,100 @@
+#include "sql/reuse/result_cache.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/crypto.h"
+
+namespace varve::sql {
+namespace {
+
+// A query that fails, or whose result is too large to keep, would otherwise make its copies run one after another.
+constexpr int kMostWaits = 2;
+constexpr size_t kBytesPerResult = 1024;
+constexpr size_t kBytesPerColumn = 128;
+
+// Any other setting is part of the key. A query that reads one of these is not stable.
+constexpr auto kSettingsWithoutEffect =
+    std::to_array<std::string_view>({"application_name", "default_transaction_read_only", "session_authorization",
+                                     "statement_timeout", "transaction_read_only"});
+
+}  // namespace
+
+std::string ResultKey(const std::string& text, std::span<const Parameter> parameters,
+                      const std::map<std::string, std::string>& settings) {
+  std::string all;
+  const auto add_number = [&](uint64_t number) { all.append(reinterpret_cast<const char*>(&number), sizeof(number)); };
+  const auto add = [&](std::string_view field) {
+    add_number(field.size());
+    all += field;
+  };
+  add(text);
+  add_number(parameters.size());
+  for (const Parameter& parameter : parameters) {
+    add_number(parameter.type);
+    add(!parameter.bytes ? "null" : parameter.format == Format::kText ? "text" : "binary");
+    if (parameter.bytes) add(*parameter.bytes);
+  }
+  for (const auto& [name, value] : settings) {
+    if (std::ranges::contains(kSettingsWithoutEffect, name)) continue;
+    add(name);
+    add(value);
+  }
+  return Sha256(all);
+}
+
+ResultCache::Found ResultCache::Find(const std::string& key, catalog::Snapshot& snapshot, const Cancellation& cancel) {
+  std::shared_ptr<const KeptResult> result = results_.Find(key);
+  for (int waits = 0;; ++waits) {
+    if (result && result->reads.HoldAt(snapshot)) return {.result = std::move(result)};
+    std::unique_lock lock(mutex_);
+    const auto latest = flights_.find(key);
+    const std::shared_ptr<Flight> flight = latest == flights_.end() || waits == kMostWaits ? nullptr : latest->second;
+    bool worth_waiting = flight && flight->version == snapshot.version();
+    if (const auto reads = flight && !worth_waiting ? flight->reads : nullptr) {
+      lock.unlock();
+      worth_waiting = reads->HoldAt(snapshot);
+      lock.lock();
+    }
+    if (!worth_waiting) {
+      const auto own = flights_[key] = std::make_shared<Flight>();
+      own->version = snapshot.version();
+      return {.lead = std::make_unique<Lead>(*this, key, own)};
+    }
+    flight->landed.wait(lock, cancel.token(), [&] { return flight->ended; });
+    cancel.ThrowIfCanceled();
+    result = flight->result;
+  }
+}
+
+ResultCache::Lead::Lead(ResultCache& cache, std::string key, std::shared_ptr<Flight> flight)
+    : cache_(cache), key_(std::move(key)), flight_(std::move(flight)) {}
+
+ResultCache::Lead::~Lead() {
+  {
+    const std::lock_guard lock(cache_.mutex_);
+    flight_->ended = true;
+    const auto latest = cache_.flights_.find(key_);
+    if (latest != cache_.flights_.end() && latest->second == flight_) cache_.flights_.erase(latest);
+  }
+  flight_->landed.notify_all();
+}
+
+void ResultCache::Lead::Announce(TableReads reads) {
+  auto shared = std::make_shared<const TableReads>(std::move(reads));
+  const std::lock_guard lock(cache_.mutex_);
+  flight_->reads = std::move(shared);
+}
+
+void ResultCache::Lead::Keep(std::shared_ptr<const KeptResult> result) {
+  // An old transaction must not push out what everyone else asks for.
+  if (const auto kept = cache_.results_.Find(key_); !kept || kept->version <= result->version) {
+    size_t bytes = kBytesPerResult + result->rows.capacity() + result->reads.bytes();
+    for (const std::string& name : result->names) bytes += kBytesPerColumn + name.size();
+    cache_.results_.Insert(key_, result, bytes);
+  }
+  const std::lock_guard lock(cache_.mutex_);
+  flight_->result = std::move(result);
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <duckdb/common/types.hpp>
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <unordered_map>
+
+#include "base/bounded_map.h"
+#include "sql/engine.h"
+#include "sql/reuse/table_reads.h"
+
+namespace varve::sql {
+
+struct KeptResult {
+  catalog::Version version = 0;  // At which it was computed.
+  TableReads reads;
+  duckdb::vector<std::string> names;
+  duckdb::vector<duckdb::LogicalType> types;
+  std::string rows;  // As a batch.
+  ScanCounters scanned;
+};
+
+// Everything but the tables that a stable query's answer depends on.
+std::string ResultKey(const std::string& text, std::span<const Parameter> parameters,
+                      const std::map<std::string, std::string>& settings);
+
+// Whole results, and the executions that are about to give one. Thread-safe.
+class ResultCache {
+  struct Flight;
+
+ public:
+  // Makes those who ask for the same wait, until it is destroyed.
+  class Lead {
+   public:
+    Lead(ResultCache& cache, std::string key, std::shared_ptr<Flight> flight);
+    ~Lead();
+    Lead(const Lead&) = delete;
+    Lead& operator=(const Lead&) = delete;
+
+    // Lets queries at other versions tell whether the result will be theirs too.
+    void Announce(TableReads reads);
+    void Keep(std::shared_ptr<const KeptResult> result);
+
+   private:
+    ResultCache& cache_;
+    const std::string key_;
+    const std::shared_ptr<Flight> flight_;
+  };
+
+  // One of the two.
+  struct Found {
+    std::shared_ptr<const KeptResult> result;
+    std::unique_ptr<Lead> lead;
+  };
+
+  explicit ResultCache(size_t capacity_bytes) : results_(capacity_bytes) {}
+
+  // The answer at `snapshot`, or the task of computing it. May wait for another execution; throws if canceled.
+  Found Find(const std::string& key, catalog::Snapshot& snapshot, const Cancellation& cancel);
+
+ private:
+  struct Flight {
+    catalog::Version version = 0;
+    std::condition_variable_any landed;
+    // These are guarded by the cache's lock.
+    std::shared_ptr<const TableReads> reads;
+    std::shared_ptr<const KeptResult> result;
+    bool ended = false;
+  };
+
+  BoundedMap<std::string, KeptResult> results_;
+  std::mutex mutex_;
+  std::unordered_map<std::string, std::shared_ptr<Flight>> flights_;  // Each key's latest; at most one per thread.
+};
+
+}  // namespace varve::sql

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <duckdb/catalog/catalog_entry.hpp>
+#include <duckdb/planner/logical_operator.hpp>
+
+#include <set>
+#include <string>
+
+namespace varve::sql {
+
+// Whether a statement's answer follows from its text, its settings and its tables alone.
+struct Stability {
+  // For everything that the binder looks up. Plans would not do: constants are folded, and AT clauses are gone.
+  void NoteLookup(duckdb::CatalogEntry& entry);
+  // For the plan as it was bound.
+  void NotePlan(duckdb::LogicalOperator& plan);
+
+  bool stable = true;
+  bool calls_volatile = false;
+  // Those of its functions that read the clock, although DuckDB calls them consistent and so lets workers run them.
+  std::set<std::string> clock_functions;
+  bool casts_by_clock = false;  // A time without an offset gets today's.
+};
+
+}  // namespace varve::sql

@@ -1,0 +1,160 @@
+#include "sql/reuse/table_reads.h"
+
+#include <algorithm>
+
+#include "base/crypto.h"
+#include "base/error.h"
+#include "sql/reuse/coarse_bounds.h"
+
+namespace varve::sql {
+namespace {
+
+using catalog::Table;
+using catalog::TableDefinition;
+
+std::string DigestOf(const std::vector<catalog::LiveFile>& files) {
+  std::vector<uint64_t> words;
+  for (const catalog::LiveFile& live : files) words.insert(words.end(), {live.file.id(), live.file.birth_version()});
+  return Sha256({reinterpret_cast<const char*>(words.data()), words.size() * sizeof(uint64_t)});
+}
+
+bool AreAlike(const TableDefinition& a, const TableDefinition& b) {
+  const auto traits = [](const catalog::pb::Column& column) {
+    return std::tuple(column.id(), std::string_view(column.name()), std::string_view(column.type()), column.not_null());
+  };
+  return a.id == b.id && a.view_query == b.view_query && std::ranges::equal(a.columns, b.columns, {}, traits, traits);
+}
+
+// The number of distinct values is only ever an estimate.
+bool ProveTheSame(const catalog::pb::ColumnStats& a, const catalog::pb::ColumnStats& b) {
+  const auto facts = [](const catalog::pb::ColumnStats& stats) {
+    return std::tuple(stats.has_min(), std::string_view(stats.min()), stats.has_max(), std::string_view(stats.max()),
+                      stats.has_null_count() && stats.null_count() == 0);
+  };
+  return facts(a) == facts(b);
+}
+
+size_t BytesOf(const catalog::Predicate& predicate) {
+  size_t bytes = sizeof(predicate);
+  for (const auto& bound : {&predicate.lower, &predicate.upper}) bytes += *bound ? (*bound)->key.size() : 0;
+  for (const catalog::Predicate& child : predicate.children) bytes += BytesOf(child);
+  return bytes;
+}
+
+}  // namespace
+
+bool TableReads::Lookup::Holds(const Table* table) const {
+  if (table == nullptr || !definition) return table == nullptr && !definition;
+  const std::optional<catalog::Version> change = table->last_change();
+  if (!change || !AreAlike(table->definition(), *definition)) return false;
+  if (*change == *checked_change) return true;
+  for (const auto& [column, summary] : summaries) {
+    if (!ProveTheSame(summary, CoarseSummary(*table, column))) return false;
+  }
+  for (const Pruning& pruning : prunings) {
+    if (DigestOf(table->Prune(pruning.predicate)) != pruning.files_digest) return false;
+  }
+  *checked_change = *change;
+  return true;
+}
+
+bool TableReads::HoldAt(catalog::Snapshot& snapshot) const {
+  try {
+    return std::ranges::all_of(times_,
+                               [&](const auto& time) { return snapshot.VersionAt(time.first) == time.second; }) &&
+           std::ranges::all_of(lookups_, [&](const Lookup& lookup) {
+             return lookup.Holds(snapshot.FindTable(lookup.name, lookup.at.value_or(snapshot.version())).get());
+           });
+  } catch (const Error&) {
+    return false;  // Running the statement gives the error in its own words.
+  }
+}
+
+bool TableReads::has_tables() const { return std::ranges::any_of(lookups_, &Lookup::is_table); }
+
+std::vector<catalog::TableId> TableReads::TablesAt(catalog::Version version) const {
+  std::vector<catalog::TableId> tables;
+  for (const Lookup& lookup : lookups_) {
+    if (lookup.is_table() && lookup.at.value_or(version) == version) tables.push_back(lookup.definition->id);
+  }
+  return tables;
+}
+
+size_t TableReads::bytes() const {
+  size_t bytes = 0;
+  for (const Lookup& lookup : lookups_) {
+    bytes += sizeof(lookup) + (lookup.definition ? lookup.definition->view_query.size() : 0);
+    if (lookup.definition) {
+      for (const catalog::pb::Column& column : lookup.definition->columns) bytes += column.SpaceUsedLong();
+    }
+    for (const auto& [column, summary] : lookup.summaries) bytes += summary.SpaceUsedLong();
+    for (const Pruning& pruning : lookup.prunings) bytes += sizeof(pruning) + BytesOf(pruning.predicate);
+  }
+  return bytes;
+}
+
+class RecordingSnapshot::RecordingTable : public Table {
+ public:
+  RecordingTable(std::shared_ptr<const Table> table, std::shared_ptr<std::optional<TableReads>> reads, size_t lookup)
+      : table_(std::move(table)), reads_(std::move(reads)), lookup_(lookup) {}
+
+  const TableDefinition& definition() const override { return table_->definition(); }
+  std::optional<catalog::Version> last_change() const override { return table_->last_change(); }
+  // These two only guide estimates.
+  uint64_t row_count() const override { return table_->row_count(); }
+  uint64_t file_count() const override { return table_->file_count(); }
+
+  catalog::pb::ColumnStats Summarize(catalog::ColumnId column) const override {
+    if (!*reads_) return CoarseSummary(*table_, column);
+    auto& summaries = (*reads_)->lookups_[lookup_].summaries;
+    if (!summaries.contains(column)) summaries.emplace(column, CoarseSummary(*table_, column));
+    return summaries.at(column);
+  }
+
+  std::vector<catalog::LiveFile> Prune(const catalog::Predicate& predicate) const override {
+    std::vector<catalog::LiveFile> files = table_->Prune(predicate);
+    if (*reads_) (*reads_)->lookups_[lookup_].prunings.push_back({predicate, DigestOf(files)});
+    return files;
+  }
+
+  const catalog::TableFiles& files() const override {
+    reads_->reset();
+    return table_->files();
+  }
+
+ private:
+  const std::shared_ptr<const Table> table_;
+  const std::shared_ptr<std::optional<TableReads>> reads_;
+  const size_t lookup_;
+};
+
+RecordingSnapshot::RecordingSnapshot(std::shared_ptr<catalog::Snapshot> snapshot, bool as_of)
+    : snapshot_(std::move(snapshot)),
+      as_of_(as_of),
+      reads_(std::make_shared<std::optional<TableReads>>(TableReads())) {}
+
+std::shared_ptr<const Table> RecordingSnapshot::FindTable(const catalog::TableName& name, catalog::Version at) {
+  const std::tuple key(name.schema, name.name, at);
+  if (const auto known = found_.find(key); known != found_.end()) return known->second;
+  std::optional<TableReads> reads = std::exchange(*reads_, std::nullopt);  // Stays empty if this throws.
+  std::shared_ptr<const Table> table = snapshot_->FindTable(name, at);
+  if (reads && (!table || table->last_change())) {
+    TableReads::Lookup& lookup = reads->lookups_.emplace_back(name);
+    if (as_of_ || at != version()) lookup.at = at;
+    if (table) {
+      lookup.definition = table->definition();
+      lookup.checked_change = std::make_shared<std::atomic<catalog::Version>>(*table->last_change());
+    }
+    *reads_ = std::move(reads);
+  }
+  if (table) table = std::make_shared<RecordingTable>(table, reads_, *reads_ ? (*reads_)->lookups_.size() - 1 : 0);
+  return found_[key] = table;
+}
+
+catalog::Version RecordingSnapshot::VersionAt(Timestamp time) {
+  const catalog::Version version = snapshot_->VersionAt(time);
+  if (*reads_) (*reads_)->times_.emplace_back(time, version);
+  return version;
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/snapshot.h"
+
+namespace varve::sql {
+
+// All that a statement learned from its snapshot. Where another snapshot would have told it the same, it has the same
+// plan over the same files, and so the same answer. Thread-safe once it is complete.
+class TableReads {
+ public:
+  // Asks `snapshot` again, for every table and view. So they do not hold for a user who may not read one, nor at a
+  // version that has left retention.
+  bool HoldAt(catalog::Snapshot& snapshot) const;
+  bool has_tables() const;
+  // Those that are read at `version`, if that is the version of the snapshot at which they hold.
+  std::vector<catalog::TableId> TablesAt(catalog::Version version) const;
+  size_t bytes() const;
+
+ private:
+  friend class RecordingSnapshot;
+
+  struct Pruning {
+    catalog::Predicate predicate;
+    std::string files_digest;
+  };
+  struct Lookup {
+    bool Holds(const catalog::Table* table) const;
+    bool is_table() const { return definition && definition->kind == catalog::pb::TABLE; }
+
+    catalog::TableName name;
+    std::optional<catalog::Version> at;                  // Empty for the snapshot's own version.
+    std::optional<catalog::TableDefinition> definition;  // Empty if nothing had the name.
+    std::map<catalog::ColumnId, catalog::pb::ColumnStats> summaries;
+    std::vector<Pruning> prunings;
+    // A last change of the table with which all this held.
+    std::shared_ptr<std::atomic<catalog::Version>> checked_change;
+  };
+
+  std::vector<std::pair<Timestamp, catalog::Version>> times_;
+  std::vector<Lookup> lookups_;
+};
+
+// Passes everything on to another snapshot, with coarse summaries, and notes the answers. For one thread at a time.
+class RecordingSnapshot : public catalog::Snapshot {
+ public:
+  // With `as_of`, no version is meant as "the current one".
+  RecordingSnapshot(std::shared_ptr<catalog::Snapshot> snapshot, bool as_of);
+
+  // So far. Empty if the statement saw uncommitted changes, or asked what cannot be asked again cheaply.
+  const std::optional<TableReads>& reads() const { return *reads_; }
+
+  catalog::Version version() const override { return snapshot_->version(); }
+  std::shared_ptr<const catalog::Table> FindTable(const catalog::TableName& name, catalog::Version at) override;
+  catalog::Version VersionAt(Timestamp time) override;
+
+  std::shared_ptr<const catalog::Table> FindTableById(catalog::TableId id, catalog::Version at) override {
+    return Unrecorded().FindTableById(id, at);
+  }
+  std::shared_ptr<const catalog::Table> FindDropped(const catalog::TableName& name) override {
+    return Unrecorded().FindDropped(name);
+  }
+  std::vector<catalog::VersionChange> Changes(const catalog::TableName& name, catalog::Version after,
+                                              catalog::Version through) override {
+    return Unrecorded().Changes(name, after, through);
+  }
+  std::vector<catalog::TableDefinition> ListObjects(catalog::Version at) override {
+    return Unrecorded().ListObjects(at);
+  }
+  std::vector<catalog::pb::Warehouse> Warehouses() override { return Unrecorded().Warehouses(); }
+  std::shared_ptr<const catalog::Users> users() override { return Unrecorded().users(); }
+  std::optional<catalog::TableName> LastName(catalog::TableId id) override { return Unrecorded().LastName(id); }
+  std::vector<catalog::HistoryEntry> History() override { return Unrecorded().History(); }
+  std::optional<catalog::KnownRequest> FindRequest(const std::string& id) override {
+    return Unrecorded().FindRequest(id);
+  }
+
+ private:
+  class RecordingTable;
+
+  catalog::Snapshot& Unrecorded() {
+    reads_->reset();
+    return *snapshot_;
+  }
+
+  const std::shared_ptr<catalog::Snapshot> snapshot_;
+  const bool as_of_;
+  const std::shared_ptr<std::optional<TableReads>> reads_;  // Shared with its tables.
+  std::map<std::tuple<std::string, std::string, catalog::Version>, std::shared_ptr<const catalog::Table>> found_;
+};
+
+}  // namespace varve::sql

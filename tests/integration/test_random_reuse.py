@@ -1,0 +1,161 @@
+"""Reuse on, reuse off and plain DuckDB must agree on a few dashboards, whatever happens to the tables in between."""
+
+import os
+import random
+
+import duckdb
+import pytest
+
+from tests.support.sessions import commit
+
+CLUSTER_OPTIONS = {"workers": 3}
+SEEDS = [int(seed) for seed in os.environ.get("VARVE_REUSE_SEEDS", "1 2").split()]
+STEPS = 60
+QUERIES_PER_STEP = 8
+ZONES = ["UTC", "Asia/Kathmandu", "America/New_York"]
+
+KEYS = ["NULL::INT", "region", "shop", "day", "note", "hour(seen)", "seen::DATE", "region, day < DATE '2026-03-09'"]
+AGGREGATES = [
+    "count(*)",
+    "sum(amount), count(amount)",
+    "min(note), max(seen)",
+    "count(DISTINCT buyer)",
+    "count(DISTINCT note), sum(buyer)",
+    "sum(amount * buyer) FILTER (WHERE note > 'n3'), bool_or(amount > 90)",
+    "sum(CASE WHEN day >= DATE '2026-03-08' THEN amount ELSE -amount END)",
+    "round(avg(buyer), 4), median(buyer)",
+]
+WINDOWS = [
+    "day BETWEEN DATE '2026-03-01' + {first} AND DATE '2026-03-01' + {last}",
+    "day > DATE '2026-03-01' + {first}",
+    "day = DATE '2026-03-01' + {last}",
+    "seen >= TIMESTAMPTZ '2026-03-01' + to_days({first}) AND seen < TIMESTAMPTZ '2026-03-01' + to_days({last})",
+    "(day < DATE '2026-03-01' + {first} OR buyer > 100 * {last})",
+    "day >= TIMESTAMPTZ '2026-03-01 06:00' + to_days({first})",
+]
+FILTERS = [
+    "true",
+    "region = 'r1'",
+    "shop <= 6",
+    "amount >= 0",
+    "note >= 'n'",
+    "buyer IS NOT NULL",
+    "shop IN (2, 9, 30)",
+]
+
+
+class Scenario:
+    def __init__(self, cluster, seed):
+        self.rng = rng = random.Random(seed)
+        self.on, self.off = cluster.connect(), cluster.connect()
+        self.plain = duckdb.connect(config={"threads": 1})
+        self.plain.execute("PRAGMA disable_optimizer; SET TimeZone = 'UTC'")
+        self.on.execute(f"CREATE SCHEMA s{seed}")
+        for session, reuse in ((self.on, "on"), (self.off, "off")):
+            session.execute(f"SET search_path = s{seed}; SET result_reuse = {reuse}")
+        self.today = 8
+        self.versions = []
+        self.change("CREATE TABLE shops AS SELECT i::INT AS shop, 'r' || i % 3 AS region FROM range(10) r(i)")
+        self.change(
+            "CREATE TABLE sales (day DATE, seen TIMESTAMPTZ, shop INT, buyer INT, amount DECIMAL(9,2), note TEXT)"
+        )
+        self.on.execute("ALTER TABLE sales SET (auto_compact = false)")
+        for day in range(self.today):
+            self.load(day)
+        self.dashboards = [[rng.choice(parts) for parts in (KEYS, AGGREGATES, WINDOWS, FILTERS)] for _ in range(6)]
+
+    def change(self, statement, plainly=None):
+        self.versions.append(commit(self.on, statement))
+        self.plain.execute(plainly or statement)
+        for table in self.plain.execute("SELECT name FROM (SHOW TABLES) WHERE name = 'sales'").fetchall():
+            self.plain.execute(f"CREATE OR REPLACE TABLE sales_{self.versions[-1]} AS FROM {table[0]}")
+
+    def load(self, day=None):
+        rng = self.rng
+        if day is None:
+            self.today += rng.random() < 0.3
+            day = self.today - rng.choice([0, 0, 0, 4])
+        draw = f"(hash(i + {rng.randrange(10**9)}) >> 20)::BIGINT"
+        gap = rng.choice([7, 10**9, 10**9])
+        self.change(f"""
+            INSERT INTO sales (day, seen, shop, buyer, amount, note)
+            SELECT if(h % {gap} = 1, NULL, DATE '2026-03-01' + ({day} - h % {rng.choice([1, 1, 3])})::INT),
+                   TIMESTAMPTZ '2026-03-01 00:00:00+00' + to_hours({day} * 24 + h % 24), h % {rng.choice([10, 10, 40])},
+                   if(h % {gap} = 2, NULL, h % {rng.choice([900] * 9 + [5000])}), h % 10000 / 100, 'n' || h % 7
+            FROM (SELECT {draw} AS h FROM range({rng.choice([1, 30, 300])}) r(i))""")
+
+    def delete(self):
+        self.change(f"DELETE FROM sales WHERE shop = {self.rng.randrange(10)} AND day(day) = {self.rng.randrange(12)}")
+
+    def update(self):
+        self.change(f"UPDATE sales SET amount = -amount WHERE buyer = {self.rng.randrange(900)}")
+
+    def restore(self):
+        past = self.rng.choice(self.versions[2:][-8:])
+        self.change(f"RESTORE TABLE sales TO VERSION {past}", f"CREATE OR REPLACE TABLE sales AS FROM sales_{past}")
+
+    def clone(self):
+        past = self.rng.choice(self.versions[2:][-8:])
+        swap = (
+            f"CREATE TABLE copy CLONE sales AT (VERSION => {past}); DROP TABLE sales; ALTER TABLE copy RENAME TO sales"
+        )
+        self.change(swap, f"CREATE OR REPLACE TABLE sales AS FROM sales_{past}")
+        del self.versions[2:-1]
+
+    def alter(self):
+        swap = "ALTER TABLE sales RENAME {0} TO held; ALTER TABLE sales RENAME {1} TO {0}; ALTER TABLE sales RENAME held TO {1}"
+        choices = [
+            "ALTER TABLE sales DROP note; ALTER TABLE sales ADD note TEXT",
+            "ALTER TABLE sales ALTER buyer TYPE BIGINT",
+            swap.format("shop", "buyer"),
+        ]
+        self.change(self.rng.choice(choices))
+
+    def compact(self):
+        self.change("OPTIMIZE sales", "SELECT 1")
+
+    def change_shops(self):
+        shop = self.rng.randrange(40)
+        choices = [
+            f"INSERT INTO shops VALUES ({shop}, 'r1')",
+            f"UPDATE shops SET region = 'r2' WHERE shop = {shop % 10}",
+        ]
+        self.change(self.rng.choice(choices))
+
+    def travel(self):
+        zone = self.rng.choice(ZONES)
+        for session in (self.on, self.off, self.plain):
+            session.execute(f"SET TimeZone = '{zone}'")
+
+    def step(self):
+        rare = [self.delete, self.update, self.restore, self.clone, self.alter, self.compact, self.travel]
+        self.rng.choices([self.load, self.change_shops, *rare], [16, 2] + [1] * len(rare))[0]()
+
+    def check_a_query(self):
+        rng = self.rng
+        keys, aggregates, window, condition = rng.choice(self.dashboards)
+        last = self.today - rng.choice([0, 0, 1, 5])
+        where = f"{window.format(first=last - 6, last=last)} AND {condition}"
+        join = "JOIN shops USING (shop)" if "region" in keys + condition else ""
+        past = rng.choice(self.versions[2:]) if rng.random() < 0.1 else None
+        rows = f"(SELECT {keys}, {aggregates} FROM {{}} {join} WHERE {where} GROUP BY ALL)"
+        query = f"SELECT COLUMNS(*)::TEXT FROM {rows} ORDER BY ALL"
+        expected = self.plain.execute(query.format(f"sales_{past}" if past else "sales")).fetchall()
+        query = query.format(f"sales AT (VERSION => {past})" if past else "sales")
+        assert self.off.execute(query).fetchall() == expected, query
+        assert self.on.execute(query).fetchall() == expected, query
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_reuse_never_changes_an_answer(cluster, seed):
+    scenario = Scenario(cluster, seed)
+    with scenario.on, scenario.off:
+        for _ in range(STEPS):
+            scenario.step()
+            for _ in range(QUERIES_PER_STEP):
+                scenario.check_a_query()
+        kinds = scenario.on.execute("""
+            SELECT count_if(files_reused = 0), count_if(files_reused BETWEEN 1 AND files_counted - 1),
+                   count_if(files_reused = files_counted)
+            FROM sys.queries WHERE pid = pg_backend_pid() AND files_counted > 0 AND sql LIKE 'SELECT%'""").fetchone()
+    assert min(kinds) >= 10, "too few queries reused none, some or all of their files"

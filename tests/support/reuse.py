@@ -1,0 +1,18 @@
+"""How much of a statement was answered from earlier results."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Work:
+    """In files."""
+
+    scanned: int
+    reused: int
+
+
+def last_work(connection):
+    """Of the connection's previous statement."""
+    query = """SELECT files_counted - files_reused, files_reused FROM sys.queries
+               WHERE pid = pg_backend_pid() AND state <> 'running' ORDER BY started_at DESC LIMIT 1"""
+    return Work(*connection.execute(query).fetchone())
