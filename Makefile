@@ -22,6 +22,8 @@ demo: build
 
 bench: build
 	@tools/conda-env.sh $(DEPS)/bench bench/environment.txt
+	@tools/npm-unpack.sh $(DEPS)/clickhouse @chdb/lib-linux-x64-gnu 26.7.3-stable.1 \
+		c0d32b129e988f2b9a9a31c9141aecf5e1e2453f9a079efc4d36ab8e3f92b2ad package
 	@VARVE_BINARY=$(abspath $(BUILD))/bin/varve $(DEPS)/bench/bin/python -m bench $(ARGS)
 
 package: build

@@ -1,4 +1,4 @@
-"""The dashboards benchmark: Varve beside DuckDB on the same cores, with every answer checked."""
+"""The dashboards benchmark: Varve beside DuckDB and ClickHouse on the same cores, with every answer checked."""
 
 import argparse
 import os
@@ -6,12 +6,15 @@ import sys
 import time
 from pathlib import Path
 
+from bench import dashboards
 from bench.oracle import Oracle
 from bench.sales import Sales
-from bench.scenarios import Bench
+from bench.scenarios import PEERS, Bench
 from bench.varve_cluster import load_tables, new_cluster
 
-RUNS = ["capacity", "alone", "steady", "storm"]
+RUNS = ["capacity", "alone", "repeated", "steady", "highest", "storm"]
+# Of the highest rate, if that was searched for. Otherwise the storm runs at the first of --rates.
+STORM_SHARE = 0.7
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -27,8 +30,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--coordinators", type=int, default=2)
     parser.add_argument("--seconds", type=float, default=25, help="of each run")
     parser.add_argument("--rounds", type=int, default=3, help="of the closed loop")
-    parser.add_argument("--rates", nargs="+", type=float, default=[20], help="queries a second in the open loop")
-    parser.add_argument("--no-peers", action="store_true")
+    parser.add_argument("--rates", nargs="+", type=float, default=[100], help="queries a second in the open loop")
+    parser.add_argument("--reuse", nargs="+", choices=["on", "off"], default=["off", "on"], help="in the open loop")
+    parser.add_argument("--peers", nargs="*", choices=PEERS, default=list(PEERS))
+    parser.add_argument("--more-shapes", action="store_true", help="the other six shapes, except in the open loop")
     parser.add_argument("--set", action="append", default=[], help="a setting, such as 'work_stealing = off'")
     return parser.parse_args()
 
@@ -50,19 +55,25 @@ def main() -> None:
         )
         print(f"{options.workers} workers and {options.coordinators} coordinators on {len(cores)} cores")
 
-        peers = not options.no_peers and not {"capacity", "alone"}.isdisjoint(options.runs)
-        bench = Bench(cluster, data, Oracle(data), cores, options.seconds, options.seed, tuple(options.set), peers)
+        peers = () if {"capacity", "alone"}.isdisjoint(options.runs) else tuple(options.peers)
+        shapes = dashboards.MORE_SHAPES if options.more_shapes else dashboards.SHAPES
+        settings = tuple(options.set)
+        bench = Bench(cluster, data, Oracle(data), cores, options.seconds, options.seed, settings, peers, shapes)
         bench.warm_up()
         if "capacity" in options.runs:
             bench.capacity(options.rounds)
         if "alone" in options.runs:
             bench.alone()
-        if "steady" in options.runs:
-            for rate in options.rates:
-                bench.open_loop(rate, reuse=False, disturbed=False)
-                bench.open_loop(rate, reuse=True, disturbed=False)
-        if "storm" in options.runs:
-            bench.open_loop(options.rates[0], reuse=False, disturbed=True)
+        if "repeated" in options.runs:
+            bench.repeated()
+        for reuse in (setting == "on" for setting in options.reuse):
+            storm_rate = options.rates[0]
+            for rate in options.rates if "steady" in options.runs else []:
+                bench.open_loop(rate, reuse)
+            if "highest" in options.runs:
+                storm_rate = STORM_SHARE * bench.highest_rate(options.rates[-1], reuse)
+            if "storm" in options.runs:
+                bench.open_loop(storm_rate, reuse, disturbed=True)
 
 
 if __name__ == "__main__":

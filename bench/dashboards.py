@@ -1,8 +1,8 @@
 """The dashboards' queries, and the order in which they arrive."""
 
 import random
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
 from datetime import date, timedelta
 from itertools import accumulate
 
@@ -54,6 +54,45 @@ SHAPES = {
             WHERE {WINDOW} AND category = '{{category}}' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10""",
     ),
 }
+# Other SQL that dashboards send. They are measured apart, so that the main mix stays comparable.
+MORE_SHAPES = {
+    "basket_sizes": (
+        7,
+        f"""SELECT CASE WHEN revenue < 20 THEN 'small' WHEN revenue < 200 THEN 'medium' ELSE 'large' END AS size,
+                   count(*) AS sales, sum(CASE WHEN discount > 0 THEN revenue ELSE 0 END) AS discounted
+            FROM sales JOIN stores USING (store_id) WHERE {WINDOW} AND region = '{{region}}' GROUP BY 1 ORDER BY 1""",
+    ),
+    "stores_compared": (
+        28,
+        f"""SELECT store_id, payment, sum(revenue) AS takings, max(quantity) AS most FROM sales
+            WHERE {WINDOW} AND store_id IN ({{stores}}) AND channel IN ('web', 'app') GROUP BY 1, 2 ORDER BY 1, 2""",
+    ),
+    "promotions": (
+        28,
+        f"""SELECT promo_code, count(*) AS uses, sum(discount) AS given FROM sales
+            WHERE {WINDOW} AND promo_code LIKE 'PROMO{{digit}}%' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10""",
+    ),
+    "weekly_units": (
+        90,
+        f"""SELECT CAST(date_trunc('week', sale_date) AS DATE) AS week, sum(quantity) AS units
+            FROM sales JOIN products USING (product_id) WHERE {WINDOW} AND category = '{{category}}'
+            GROUP BY 1 ORDER BY 1""",
+    ),
+    "week_on_week": (
+        14,
+        f"""SELECT category, sum(revenue) FILTER (WHERE sale_date > DATE '{{last}}' - 7) AS this_week,
+                   sum(revenue) FILTER (WHERE sale_date <= DATE '{{last}}' - 7) AS last_week
+            FROM sales JOIN stores USING (store_id) JOIN products USING (product_id)
+            WHERE {WINDOW} AND region = '{{region}}' GROUP BY 1 ORDER BY 1""",
+    ),
+    "running_total": (
+        28,
+        f"""SELECT sale_date, sum(takings) OVER (ORDER BY sale_date) AS so_far
+            FROM (SELECT sale_date, sum(revenue) AS takings FROM sales JOIN stores USING (store_id)
+                  WHERE {WINDOW} AND region = '{{region}}' GROUP BY 1) AS days ORDER BY 1""",
+    ),
+}
+Shapes = dict[str, tuple[int, str]]
 WINDOW_ENDS = 30
 LONGEST_WINDOW = max(days for days, _ in SHAPES.values())
 REPEAT_SHARE = 0.8
@@ -66,29 +105,34 @@ class Query:
     sql: str
     first_day: date
     last_day: date
+    parameters: Mapping[str, object] | None = field(default=None, compare=False)
 
 
-def draw_dashboard(rng: random.Random) -> list[Query]:
+def draw_dashboard(rng: random.Random, shapes: Shapes = SHAPES) -> list[Query]:
     """One tile of each shape, all with the same random parameters."""
     last = sales.LAST_DAY - timedelta(rng.randrange(WINDOW_ENDS))
+    store = rng.randint(1, sales.STORES)
     parameters = {
         "region": f"Region {rng.randrange(sales.REGIONS)}",
         "category": f"Category {rng.randrange(sales.CATEGORIES)}",
-        "store": rng.randint(1, sales.STORES),
+        "store": store,
+        "stores": ", ".join(str((store + 397 * n) % sales.STORES + 1) for n in range(5)),
+        "digit": store % 10,
     }
     tiles = []
-    for shape, (days, template) in SHAPES.items():
+    for shape, (days, template) in shapes.items():
         first = last - timedelta(days - 1)
-        tiles.append(Query(shape, " ".join(template.format(first=first, last=last, **parameters).split()), first, last))
+        sql = " ".join(template.format(first=first, last=last, **parameters).split())
+        tiles.append(Query(shape, sql, first, last, parameters))
     rng.shuffle(tiles)
     return tiles
 
 
-def fresh_queries(seed: str) -> Iterator[Query]:
+def fresh_queries(seed: str, shapes: Shapes = SHAPES) -> Iterator[Query]:
     """The shapes in equal shares, for a closed loop."""
     rng = random.Random(seed)
     while True:
-        yield from draw_dashboard(rng)
+        yield from draw_dashboard(rng, shapes)
 
 
 def arrivals(seed: str, rate: float, seconds: float) -> list[tuple[float, Query]]:

@@ -1,13 +1,21 @@
 """Checks every answer against plain DuckDB over the source data, at the version that the reply reported."""
 
 import os
+import random
+from bisect import bisect_right
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 
+from bench.daily_sums import DailySums
+from bench.dashboards import Query
 from bench.peers import quoted
 from bench.sales import Sales
 from bench.traffic import Reply, Rows
+
+# Beyond this many new answers in a run, the others come from sums by day, which these must confirm.
+PLAIN_ANSWERS = 1000
+Key = tuple[Query, int]
 
 
 class WrongAnswer(Exception):
@@ -24,7 +32,8 @@ class Oracle:
             CREATE TABLE loaded AS SELECT *, 0 AS version FROM source.sales LIMIT 0""")
         self._data = data
         self._load_versions: list[int] = []
-        self._answers: dict[tuple[str, int], Rows] = {}
+        self._answers: dict[Key, Rows] = {}
+        self._sums: DailySums | None = None
 
     @property
     def loads(self) -> int:
@@ -39,19 +48,34 @@ class Oracle:
     def check(self, replies: list[Reply]) -> None:
         answered = [(reply, self._key(reply)) for reply in replies if reply.error is None]
         unknown = list({key for _, key in answered} - self._answers.keys())
-        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-            self._answers.update(zip(unknown, pool.map(self._compute, unknown), strict=True))
+        self._learn(unknown)
         for reply, key in answered:
             if reply.rows != self._answers[key]:
                 raise WrongAnswer(
                     f"{reply.query.sql}\nat version {reply.version} gave {reply.rows}\ninstead of {self._answers[key]}"
                 )
 
-    def _key(self, reply: Reply) -> tuple[str, int]:
-        """The query, and the last load that it must see. Peers have no versions, and get no loads."""
-        return reply.query.sql, max((v for v in self._load_versions if v <= (reply.version or 0)), default=0)
+    def expected(self, reply: Reply) -> Rows:
+        return self._compute(self._key(reply))
 
-    def _compute(self, key: tuple[str, int]) -> Rows:
-        sql, version = key
+    def _learn(self, keys: list[Key]) -> None:
+        summed = [key for key in keys if DailySums.covers(key[0])] if len(keys) > PLAIN_ANSWERS else []
+        plain = [*(set(keys) - set(summed)), *random.sample(summed, min(PLAIN_ANSWERS, len(summed)))]
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+            if summed:
+                sums = self._sums = self._sums or DailySums(self._db)
+                sums.catch_up()
+                self._answers.update(zip(summed, pool.map(lambda key: sums.answer(*key), summed), strict=True))
+            for key, rows in zip(plain, pool.map(self._compute, plain), strict=True):
+                if self._answers.setdefault(key, rows) != rows:
+                    raise WrongAnswer(f"the sums by day are wrong for {key}")
+
+    def _key(self, reply: Reply) -> Key:
+        """The query, and the last load that it must see. Peers have no versions, and get no loads."""
+        loads = bisect_right(self._load_versions, reply.version or 0)
+        return reply.query, self._load_versions[loads - 1] if loads else 0
+
+    def _compute(self, key: Key) -> Rows:
+        query, version = key
         state = f"FROM source.sales UNION ALL SELECT * EXCLUDE (version) FROM loaded WHERE version <= {version}"
-        return self._db.cursor().execute(f"WITH sales AS ({state}) {sql}").fetchall()
+        return self._db.cursor().execute(f"WITH sales AS ({state}) {query.sql}").fetchall()

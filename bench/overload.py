@@ -199,7 +199,7 @@ def main() -> None:
     shape = {name: getattr(options, name) for name in ("workers", "worker_threads", "coordinators")}
     with new_cluster(options.dir, cores, **shape) as cluster:
         load_tables(cluster, data)
-        bench = Bench(cluster, data, Oracle(data), cores, options.seconds, options.seed, with_peers=False)
+        bench = Bench(cluster, data, Oracle(data), cores, options.seconds, options.seed)
         if options.runs != ["autoscale"]:
             for sql in HEAVY.values():
                 cluster.sql(sql)

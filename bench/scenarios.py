@@ -1,20 +1,25 @@
 """The benchmark's runs. Each checks every answer before it prints a figure."""
 
+import math
 import os
+import random
 import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from datetime import timedelta
+from functools import partial
+from itertools import repeat
 from multiprocessing import get_context
 
 import psutil
 
 from bench import dashboards, sales, traffic
+from bench.clickhouse import ClickHouse
 from bench.oracle import Oracle
 from bench.peers import DuckDBNative, DuckDBOnParquet
-from bench.report import print_run, print_shapes
+from bench.report import latencies_of, percentile_ms, print_run, print_shapes
 from bench.traffic import Engine, Reply
 from bench.varve_cluster import Varve, watch_usage
 from tools.local_cluster import Cluster
@@ -22,6 +27,12 @@ from tools.local_cluster import Cluster
 LOAD_PERIOD_S = 2
 # More clients than cores, since a query of Varve's also waits for messages.
 CLIENTS_PER_CORE = 2
+P99_LIMIT_MS = 1000
+# The search for the highest rate ends once a rate that held and one that did not are this close.
+RATE_PRECISION = 1.15
+REPEATS = 500
+PAUSE_S = 5
+PEERS = {"duckdb-parquet": DuckDBOnParquet, "duckdb": DuckDBNative, "clickhouse": ClickHouse}
 
 
 @contextmanager
@@ -44,7 +55,8 @@ class Bench:
     seconds: float
     seed: int
     settings: tuple[str, ...] = ()
-    with_peers: bool = True
+    peers: tuple[str, ...] = ()
+    shapes: dashboards.Shapes = field(default_factory=dashboards.SHAPES.copy)
     _peers: dict[str, ProcessPoolExecutor] = field(default_factory=dict)
 
     @property
@@ -55,8 +67,7 @@ class Bench:
         return Varve(tuple(self.cluster.dsns), (f"result_reuse = {reuse}", *self.settings))
 
     def engines(self) -> list[Engine]:
-        peers: list[Engine] = [DuckDBOnParquet(self.data), DuckDBNative(self.data)] if self.with_peers else []
-        return [self.varve(reuse=False), *peers]
+        return [self.varve(reuse=False), *(PEERS[name](self.data) for name in self.peers)]
 
     def warm_up(self) -> None:
         """Varve reads the dashboards' months once. Then every engine runs queries other than those measured."""
@@ -66,11 +77,11 @@ class Bench:
             self.oracle.check(self.closed_loop(engine, self.seconds / 3, f"warm-up {self.seed}"))
 
     def closed_loop(self, engine: Engine, seconds: float, seed: str, clients: int | None = None) -> list[Reply]:
+        loop = partial(traffic.closed_loop, queries=partial(dashboards.fresh_queries, shapes=self.shapes))
         if isinstance(engine, Varve):
             with pinned(self.other_cores):
-                return traffic.closed_loop(engine, clients or len(self.cores) * CLIENTS_PER_CORE, seconds, seed)
-        run = self.peer_process(engine).submit(traffic.closed_loop, engine, clients or len(self.cores), seconds, seed)
-        return run.result()
+                return loop(engine, clients or len(self.cores) * CLIENTS_PER_CORE, seconds, seed)
+        return self.peer_process(engine).submit(loop, engine, clients or len(self.cores), seconds, seed).result()
 
     def peer_process(self, peer: Engine) -> ProcessPoolExecutor:
         """Its own, so that its memory can be told apart, and kept, so that it stays warm."""
@@ -99,13 +110,37 @@ class Bench:
             self.oracle.check(replies)
             print_shapes(f"Alone, {engine.name}", replies)
 
-    def open_loop(self, rate: float, reuse: bool, disturbed: bool) -> None:
-        """With a load every 2 s. If `disturbed`, the warehouse grows by half, and later a worker is killed."""
+    def repeated(self) -> None:
+        """One client sends each query many times in a row, with reuse on and no loads."""
+        replies = []
+        with pinned(self.other_cores):
+            client = self.varve(reuse=True).connect(0)
+            for query in dashboards.draw_dashboard(random.Random(self.seed), self.shapes):
+                replies += [traffic.ask(client, same, time.monotonic()) for same in repeat(query, REPEATS + 1)][1:]
+        self.oracle.check(replies)
+        median, p99 = (percentile_ms(latencies_of(replies), share) for share in (0.5, 0.99))
+        print_shapes(f"Repeated: median {median:.3f} ms, p99 {p99:.3f} ms; by shape", replies)
+
+    def highest_rate(self, first_rate: float, reuse: bool) -> float:
+        """Doubles the open loop's rate until its p99 passes the limit, and then narrows down."""
+        held, failed, rate = 0.0, math.inf, first_rate
+        while failed > held * RATE_PRECISION and rate >= 1:
+            if self.open_loop(rate, reuse) < P99_LIMIT_MS:
+                held = rate
+            else:
+                failed = rate
+            rate = min(2 * held, (held + failed) // 2) if held else rate // 2
+        print(f"Highest rate with p99 under {P99_LIMIT_MS} ms, reuse {'on' if reuse else 'off'}: {held:g} queries/s")
+        return held
+
+    def open_loop(self, rate: float, reuse: bool, disturbed: bool = False) -> float:
+        """With a load every 2 s; gives the p99 in ms. If `disturbed`, the warehouse grows by half, then the owner of
+        the newest large file is killed, and then it is paused."""
         seconds = self.seconds * (2 if disturbed else 1)
         schedule = dashboards.arrivals(f"{self.seed}/{self.oracle.loads}", rate, seconds)
         files = [self.data.load_file(self.oracle.loads + n) for n in range(int(seconds / LOAD_PERIOD_S))]
         workers = len(self.cluster.nodes("worker"))
-        start = time.monotonic() + traffic.LEAD_SECONDS
+        start = time.monotonic() + traffic.LEAD_SECONDS * (1 + rate / 2000)
 
         def keep_loading() -> list[int]:
             versions = []
@@ -115,13 +150,16 @@ class Bench:
             return versions
 
         def disturb() -> None:
-            traffic.sleep_until(start + seconds / 3)
+            owner = """SELECT owner FROM sys.files WHERE table_name = 'sales'
+                       ORDER BY row_count > 100000 DESC, file_id DESC LIMIT 1"""
+            traffic.sleep_until(start + seconds / 8)
             self.cluster.resize(workers + (workers + 1) // 2)
-            traffic.sleep_until(start + seconds * 2 / 3)
-            busiest = (
-                "SELECT owner FROM sys.files WHERE table_name = 'sales' ORDER BY row_count > 10000 DESC, file_id DESC"
-            )
-            self.cluster.kill(self.cluster.sql(busiest)[0][0])
+            traffic.sleep_until(start + seconds / 2)
+            self.cluster.kill(self.cluster.sql(owner)[0][0])
+            traffic.sleep_until(start + seconds * 3 / 4)
+            self.cluster.pause(paused := self.cluster.sql(owner)[0][0])
+            time.sleep(min(PAUSE_S, seconds / 8))
+            self.cluster.resume(paused)
 
         with pinned(self.other_cores), watch_usage(self.cluster) as usage, ThreadPoolExecutor() as pool:
             loads = pool.submit(keep_loading)
@@ -133,8 +171,9 @@ class Bench:
             self.oracle.note_load(version)
         self.oracle.check(replies)
         title = f"Open loop at {rate:g}/s, reuse {'on' if reuse else 'off'}"
-        print_run(title + (", with a resize and a kill" if disturbed else ""), replies, seconds, usage)
+        print_run(title + (", with a resize, a kill and a pause" if disturbed else ""), replies, seconds, usage)
         loaded = self.cluster.sql("SELECT sum(bytes) FROM sys.files WHERE added_version >= %s", [versions[0]])[0][0]
         seen = len({reply.version for reply in replies})
         print(f"    {len(versions)} loads wrote {loaded / 10**6:.2f} MB; the replies were at {seen} versions")
         self.cluster.resize(workers)
+        return percentile_ms(latencies_of(replies), 0.99)

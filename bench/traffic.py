@@ -1,7 +1,6 @@
 """Sends queries to an engine, in a closed or an open loop, and records every reply."""
 
 import os
-import queue
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -10,13 +9,16 @@ from functools import partial
 from multiprocessing import get_context
 from typing import Any, Protocol
 
+import psycopg
+
 from bench.dashboards import Query, fresh_queries
+from bench.sender import Outcome, Sender
 
 Rows = list[tuple[Any, ...]]
 Client = Callable[[Query], tuple[Rows, int | None]]
 # Time for the senders' processes to start and connect.
 LEAD_SECONDS = 3.0
-# One Python process keeps up with several times this.
+# A process can send far more; this keeps connections free through a stall of half a second.
 RATE_PER_PROCESS = 200
 CONNECTIONS_PER_PROCESS = 96
 
@@ -29,7 +31,11 @@ class Engine(Protocol):
         """A client for one thread. It gives a query's rows and, if the engine has versions, the one that it read."""
 
 
-@dataclass(frozen=True)
+class Server(Engine, Protocol):
+    def open(self, number: int) -> psycopg.Connection[Any]: ...
+
+
+@dataclass(frozen=True, slots=True)
 class Reply:
     query: Query
     due: float
@@ -81,29 +87,20 @@ def closed_loop(
         return flatten(pool.map(keep_asking, range(clients)))
 
 
-def send_on_schedule(engine: Engine, start: float, schedule: list[tuple[float, Query]]) -> list[Reply]:
-    free: queue.SimpleQueue[Client] = queue.SimpleQueue()
-    for number in range(CONNECTIONS_PER_PROCESS):
-        free.put(engine.connect(number))
-
-    def send(query: Query, due: float) -> Reply:
-        client = free.get()
-        reply = ask(client, query, due)
-        free.put(client)
-        return reply
-
-    with ThreadPoolExecutor(CONNECTIONS_PER_PROCESS) as pool:
-        pending = []
-        for moment, query in schedule:
-            sleep_until(start + moment)
-            pending.append(pool.submit(send, query, start + moment))
-        return [future.result() for future in pending]
-
-
-def open_loop(engine: Engine, schedule: list[tuple[float, Query]], start: float, senders: int = 0) -> list[Reply]:
+def open_loop(engine: Server, schedule: list[tuple[float, Query]], start: float, senders: int = 0) -> list[Reply]:
     """Sends each query at its time, whatever became of the earlier ones. Latency counts from that time."""
     rate = len(schedule) / max(schedule[-1][0], 1)
     processes = senders or min(1 + int(rate / RATE_PER_PROCESS), len(os.sched_getaffinity(0)))
     shares = [schedule[number::processes] for number in range(processes)]
     with ProcessPoolExecutor(processes, mp_context=get_context("spawn")) as pool:
-        return flatten(pool.map(partial(send_on_schedule, engine, start), shares))
+        outcomes = pool.map(partial(send_share, engine, start), [[(at, q.sql) for at, q in share] for share in shares])
+        return [
+            Reply(query, start + moment, *outcome)
+            for share, part in zip(shares, outcomes, strict=True)
+            for (moment, query), outcome in zip(share, part, strict=True)
+        ]
+
+
+def send_share(engine: Server, start: float, schedule: list[tuple[float, str]]) -> list[Outcome]:
+    connections = [engine.open(number) for number in range(CONNECTIONS_PER_PROCESS)]
+    return Sender(connections).run([(start + moment, sql) for moment, sql in schedule])

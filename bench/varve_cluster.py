@@ -26,10 +26,14 @@ class Varve:
     settings: tuple[str, ...] = ()
     name: str = "Varve"
 
-    def connect(self, number: int) -> Client:
+    def open(self, number: int) -> psycopg.Connection[Any]:
         connection = psycopg.connect(self.dsns[number % len(self.dsns)], autocommit=True, prepare_threshold=None)
         for setting in self.settings:
             connection.execute(f"SET {setting}".encode())
+        return connection
+
+    def connect(self, number: int) -> Client:
+        connection = self.open(number)
 
         def run(query: Query) -> tuple[Rows, int]:
             rows = connection.execute(query.sql.encode()).fetchall()
@@ -51,6 +55,9 @@ def new_cluster(folder: Path | None, cores: list[int], **options: Any) -> Cluste
 
 def load_tables(cluster: Cluster, data: sales.Sales) -> None:
     """Takes the tables back to the source data if the cluster has them from an earlier run."""
+    loaded = "SELECT max(version) FROM sys.history WHERE table_name = 'sales' AND readable AND rows_added = %s"
+    if version := cluster.sql(loaded, [data.rows - data.rows // sales.DAYS])[0][0]:
+        cluster.sql(f"RESTORE TABLE sales TO VERSION {version}")
     if cluster.sql("SELECT row_count FROM sys.tables WHERE table_name = 'sales'") == [(data.rows,)]:
         return
     files = data.table_files()

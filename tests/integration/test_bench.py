@@ -1,16 +1,18 @@
 """The benchmark at a tiny scale: it runs the main job with every answer checked. Its figures are not judged here."""
 
 import dataclasses
+import itertools
 import subprocess
 import sys
 
 import pytest
 
+from bench import oracle as oracle_module
 from bench.dashboards import fresh_queries
 from bench.oracle import Oracle, WrongAnswer
 from bench.peers import DuckDBOnParquet
 from bench.sales import Sales
-from bench.traffic import ask
+from bench.traffic import Reply, ask
 
 ROWS = 400_000
 
@@ -22,8 +24,9 @@ def data(tmp_path_factory):
     return made
 
 
-def test_dashboards_stay_right_through_loads_a_resize_and_a_kill(data, pytestconfig):
-    flags = f"--rows {ROWS} --workers 2 --cores 2 --seconds 6 --rounds 1 --rates 10 --runs capacity storm"
+def test_dashboards_stay_right_through_loads_a_resize_a_kill_and_a_pause(data, pytestconfig):
+    flags = f"--rows {ROWS} --workers 2 --cores 2 --seconds 6 --rounds 1 --rates 10 --runs capacity repeated storm"
+    flags += " --reuse on --peers duckdb duckdb-parquet"
     command = [sys.executable, "-m", "bench", "--data", data.folder.parent, *flags.split()]
     output = subprocess.run(command, cwd=pytestconfig.rootpath, check=True, stdout=subprocess.PIPE, text=True).stdout
     assert output.count(" 0 failed") == 4, output
@@ -45,3 +48,18 @@ def test_the_oracle_notices_a_missing_row_and_a_missed_load(data):
     for wrong in (dataclasses.replace(reply, rows=reply.rows[1:]), dataclasses.replace(reply, version=5)):
         with pytest.raises(WrongAnswer):
             oracle.check([wrong])
+
+
+def test_the_sums_by_day_give_the_plain_answers(data, monkeypatch):
+    plain, summing = Oracle(data), Oracle(data)
+    replies = []
+    for version, query in enumerate(itertools.islice(fresh_queries("2"), 48), start=1):
+        if version % 12 == 0:
+            for oracle in (plain, summing):
+                oracle.note_load(version)
+        reply = Reply(query, 0, 0, 0, version=version)
+        replies.append(dataclasses.replace(reply, rows=plain.expected(reply)))
+    monkeypatch.setattr(oracle_module, "PLAIN_ANSWERS", 1)
+    summing.check(replies)
+    with pytest.raises(WrongAnswer):
+        summing.check([dataclasses.replace(reply, version=1) for reply in replies])

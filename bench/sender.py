@@ -1,0 +1,76 @@
+"""Sends queries on schedule over many connections from one thread, so that a process can send thousands a second."""
+
+import gc
+import math
+import select
+import time
+from collections import deque
+from typing import Any, NamedTuple
+
+import psycopg
+from psycopg.adapt import Transformer
+from psycopg.pq import ExecStatus
+from psycopg.pq.abc import PGconn, PGresult
+
+
+class Outcome(NamedTuple):
+    sent: float
+    done: float
+    rows: list[tuple[Any, ...]] | None = None
+    version: int | None = None
+    error: str | None = None
+
+
+class Sender:
+    def __init__(self, connections: list[psycopg.Connection[Any]]) -> None:
+        self._connections = connections
+        self._transformer = Transformer(connections[0])
+        self._free = deque(connection.pgconn for connection in connections)
+        self._poller = select.epoll()
+        self._busy: dict[int, tuple[PGconn, int, float, list[PGresult]]] = {}
+        self._outcomes: dict[int, Outcome] = {}
+        # Most answers repeat, and are decoded and sent back only once.
+        self._decoded: dict[tuple[object, ...], list[tuple[Any, ...]]] = {}
+
+    def run(self, schedule: list[tuple[float, str]]) -> list[Outcome]:
+        """A query that is due while every connection is busy waits for one. Throws if a connection breaks."""
+        gc.disable()
+        for number, (due, sql) in enumerate(schedule):
+            while (wait := due - time.monotonic()) > 0 or not self._free:
+                self._receive(wait if self._free else math.inf)
+            connection = self._free.popleft()
+            self._busy[connection.socket] = connection, number, time.monotonic(), []
+            connection.send_query(sql.encode())
+            self._poller.register(connection.socket, select.EPOLLIN)
+            self._receive(0)
+        while self._busy:
+            self._receive(math.inf)
+        return [self._outcomes[number] for number in range(len(schedule))]
+
+    def _receive(self, wait: float) -> None:
+        if wait > 0:  # The poller's own timeout is in whole milliseconds.
+            select.select([self._poller], [], [], min(wait, 1))
+        for socket, _ in self._poller.poll(0):
+            connection, number, sent, results = self._busy[socket]
+            connection.consume_input()
+            while not connection.is_busy():
+                if (result := connection.get_result()) is not None:
+                    results.append(result)
+                    continue
+                self._outcomes[number] = self._outcome(connection, results[-1], sent)
+                self._poller.unregister(socket)
+                del self._busy[socket]
+                self._free.append(connection)
+                break
+
+    def _outcome(self, connection: PGconn, result: PGresult, sent: float) -> Outcome:
+        done = time.monotonic()
+        if result.status != ExecStatus.TUPLES_OK:
+            return Outcome(sent, done, error=result.get_error_message())
+        columns = range(result.nfields)
+        cells = (result.get_value(row, column) for row in range(result.ntuples) for column in columns)
+        key = (result.ntuples, *map(result.ftype, columns), *cells)
+        if key not in self._decoded:
+            self._transformer.set_pgresult(result)
+            self._decoded[key] = self._transformer.load_rows(0, result.ntuples, tuple)
+        return Outcome(sent, done, self._decoded[key], int(connection.parameter_status(b"varve.version") or b""))
