@@ -75,5 +75,6 @@ class DailySums:
         self._db.execute(f"""
             CREATE OR REPLACE TABLE {name}_{shape} AS
             SELECT {parameter or 0} AS chosen, sale_date, version, {columns}
-            FROM (SELECT *, store_id AS store FROM {table} JOIN stores USING (store_id) JOIN products USING (product_id))
+            FROM (SELECT *, store_id AS store FROM {table}
+                  JOIN stores USING (store_id) JOIN products USING (product_id))
             WHERE sale_date >= DATE '{first}' GROUP BY ALL ORDER BY 1, 2""")

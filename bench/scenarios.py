@@ -4,7 +4,7 @@ import math
 import os
 import random
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -32,7 +32,11 @@ P99_LIMIT_MS = 1000
 RATE_PRECISION = 1.15
 REPEATS = 500
 PAUSE_S = 5
-PEERS = {"duckdb-parquet": DuckDBOnParquet, "duckdb": DuckDBNative, "clickhouse": ClickHouse}
+PEERS: dict[str, Callable[[sales.Sales], Engine]] = {
+    "duckdb-parquet": DuckDBOnParquet,
+    "duckdb": DuckDBNative,
+    "clickhouse": ClickHouse,
+}
 
 
 @contextmanager

@@ -103,11 +103,11 @@ class Scenario:
         del self.versions[2:-1]
 
     def alter(self):
-        swap = "ALTER TABLE sales RENAME {0} TO held; ALTER TABLE sales RENAME {1} TO {0}; ALTER TABLE sales RENAME held TO {1}"
+        swap = ["shop TO held", "buyer TO shop", "held TO buyer"]
         choices = [
             "ALTER TABLE sales DROP note; ALTER TABLE sales ADD note TEXT",
             "ALTER TABLE sales ALTER buyer TYPE BIGINT",
-            swap.format("shop", "buyer"),
+            "; ".join(f"ALTER TABLE sales RENAME {step}" for step in swap),
         ]
         self.change(self.rng.choice(choices))
 
