@@ -30,11 +30,11 @@ class Repairers:
         """Files this small are soon compacted."""
         self._send(client, "append", lambda batch: [["append", STOCK, batch, client.random.randint(2, 30)]])
 
-    def change_rows(self, client):
-        if client.random.random() < 0.2:
-            self._send(client, "row changes", lambda batch: [self._row_change(client, STOCK, batch) for _ in range(2)])
-        else:
-            self._change_rows(client, STOCK)
+    def change_rows(self, client, table=STOCK, transaction_share=0.2):
+        """Most transactions on `stock` conflict with other clients."""
+        count = 2 if client.random.random() < transaction_share else 1
+        changes = [self._row_change(client, table, client.random.randrange(1, 1000)) for _ in range(count)]
+        self._send(client, changes[0][0] if count == 1 else "row changes", lambda _: changes)
 
     def change_columns(self, client):
         """Sends the rarest kind that fits the columns last read. If they have changed since, it is refused."""
@@ -59,7 +59,7 @@ class Repairers:
         if "version" not in self._send(client, "clone", lambda _: [["clone", TRIAL, past[0]]], named=True, **source):
             return
         time.sleep(client.random.choices([0, self._timing.expiry], [4, 1])[0])
-        self._change_rows(client, TRIAL)
+        self.change_rows(client, TRIAL, transaction_share=0.7)
         if drop := self._send(client, "drop", lambda _: [["drop", TRIAL]], named=True).get("version"):
             time.sleep(client.random.choices([0, client.random.uniform(0, self._timing.expiry + 1)], [2, 1])[0])
             self._send(client, "undrop", lambda _: [["undrop", TRIAL]], named=True, tables=[TRIAL], at_version=drop - 1)
@@ -85,10 +85,6 @@ class Repairers:
         else:
             at = f"AT (VERSION => {version})"
             client.run("read", lambda entry: self._view(client, entry, table, at), form="repaired past", **fields)
-
-    def _change_rows(self, client, table):
-        step = self._row_change(client, table, client.random.randrange(1, 1000))
-        self._send(client, step[0], lambda _: [step])
 
     def _row_change(self, client, table, by):
         """Applying any of them twice, or to the wrong version, shows."""
