@@ -71,6 +71,7 @@ class Node:
     dir: Path
     address: str | None
     state: str  # running, paused or stopped
+    metrics: str | None
 
     def log(self) -> str:
         return "".join(file.read_text(errors="replace") for file in sorted(self.dir.glob("*.log")))

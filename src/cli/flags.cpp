@@ -76,6 +76,12 @@ void AddProcessFlags(CLI::App& command, cluster::ProcessOptions& options) {
   command.add_option("--lock-file", options.lock_file, "Held while the node runs [default: DIR/node.lock]")
       ->type_name("FILE");
   command.add_flag("--quiet", options.quiet, "Log to DIR/node.log only, not to stderr as well");
+  AddAddress(command, "--metrics-listen", options.monitor.listen, "Where it serves /metrics and /health")
+      ->default_str(options.monitor.listen.ToString());
+  command
+      .add_option("--metrics-token-file", options.monitor.token_file,
+                  "Holds the bearer token that those need; required beyond loopback")
+      ->type_name("FILE");
 }
 
 void AddClusterFlags(CLI::App& command, cluster::ClusterOptions& options) {

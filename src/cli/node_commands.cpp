@@ -120,6 +120,9 @@ void AddHost(CLI::App& program) {
     cluster::Flags flags = GivenFlags(*shared);
     flags.merge(GivenFlags(*tuning));
     flags["--listen"] = listen.ToString();
+    const cluster::MonitorOptions& monitor = role.process.monitor;
+    flags["--metrics-listen"] = net::Address{monitor.listen.host}.ToString();
+    if (!monitor.token_file.empty()) flags["--metrics-token-file"] = monitor.token_file;
     options.worker_flags = cluster::ToArguments(flags);
     if (options.name.empty()) {
       const uint64_t folder = HashBytes(std::filesystem::absolute(role.process.dir).string());

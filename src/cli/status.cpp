@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster/monitor.h"
 #include "cluster/process.h"
 
 namespace varve::cli {
@@ -14,6 +15,10 @@ using Json = nlohmann::ordered_json;
 std::string StateOf(const cluster::NodeStatus& node) {
   if (!node.pid) return "stopped";
   return cluster::IsPaused(*node.pid) ? "paused" : "running";
+}
+
+std::optional<std::string> MetricsOf(const cluster::NodeStatus& node) {
+  return node.pid ? cluster::MonitorAddress(node.dir) : std::nullopt;
 }
 
 // Every figure is null if there are none.
@@ -35,8 +40,8 @@ Json CountersAsJson(const std::optional<store::standin::Counters>& known) {
 std::string StatusAsJson(const cluster::LocalCluster& cluster) {
   Json status = {{"dsns", cluster.Dsns()}, {"nodes", Json::array()}};
   for (const cluster::NodeStatus& node : cluster.Nodes()) {
-    Json entry = {{"name", node.name}, {"role", node.role},       {"pid", node.pid},
-                  {"dir", node.dir},   {"address", node.address}, {"state", StateOf(node)}};
+    Json entry = {{"name", node.name},       {"role", node.role},      {"pid", node.pid},           {"dir", node.dir},
+                  {"address", node.address}, {"state", StateOf(node)}, {"metrics", MetricsOf(node)}};
     if (node.role == "host") {
       status["supervisor"] = std::move(entry);
     } else {
@@ -48,11 +53,11 @@ std::string StatusAsJson(const cluster::LocalCluster& cluster) {
 }
 
 std::string StatusAsText(const cluster::LocalCluster& cluster) {
-  constexpr std::string_view kRow = "{:<22} {:<12} {:<8} {:>8}  {}\n";
-  std::string text = fmt::format(kRow, "NAME", "ROLE", "STATE", "PID", "ADDRESS");
+  constexpr std::string_view kRow = "{:<22} {:<12} {:<8} {:>8}  {:<21} {}\n";
+  std::string text = fmt::format(kRow, "NAME", "ROLE", "STATE", "PID", "ADDRESS", "METRICS");
   for (const cluster::NodeStatus& node : cluster.Nodes()) {
     text += fmt::format(kRow, node.name, node.role, StateOf(node), node.pid ? std::to_string(*node.pid) : "-",
-                        node.address.value_or("-"));
+                        node.address.value_or("-"), MetricsOf(node).value_or("-"));
   }
   if (const auto counters = cluster.StoreCounters()) {
     text += fmt::format("\nstore: {} table files; {} gets, {} puts and {} deletes since it started\n",

@@ -1,5 +1,4 @@
 #include "cluster/local_cluster.h"
-#include "catalog/users.h"
 
 #include <sys/file.h>
 #include <sys/wait.h>
@@ -10,6 +9,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "catalog/users.h"
 #include "cluster/ports.h"
 #include "cluster/process.h"
 #include "cluster/secrets.h"
@@ -155,7 +155,9 @@ void LocalCluster::StopNode(const std::string& name) const {
   const std::string role = RoleOf(name);
   if (role == kSupervisor) throw Error(sqlstate::kNotSupported, "the supervisor ends only with varve down");
   site_.Bar(name);
-  site_.Terminate({name}, role == "worker" ? kDrainLimit : kStopGrace);
+  site_.Terminate({name}, role == "worker"        ? kDrainLimit
+                          : role == "coordinator" ? coordinator::kDrainPatience + kStopGrace
+                                                  : kStopGrace);
 }
 
 void LocalCluster::Start(const std::vector<NodePlan>& nodes) const {

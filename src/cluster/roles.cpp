@@ -1,8 +1,6 @@
 #include "cluster/roles.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <spdlog/sinks/rotating_file_sink.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -10,6 +8,7 @@
 #include <regex>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "cluster/node_lock.h"
 #include "cluster/process.h"
 #include "cluster/secrets.h"
@@ -20,25 +19,24 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kMaxLogBytes = 16 << 20;
-constexpr size_t kOldLogsKept = 3;
 constexpr Duration kSupervisorStep = 50ms;
 
 // What the processes of all roles have: a folder, a lock, a log and a way to be stopped.
 class NodeProcess {
  public:
-  explicit NodeProcess(const ProcessOptions& options) : dir_(fs::absolute(options.dir)), lock_(LockPath(options)) {
-    std::vector<spdlog::sink_ptr> sinks = {
-        std::make_shared<spdlog::sinks::rotating_file_sink_mt>(dir_ / "node.log", kMaxLogBytes, kOldLogsKept)};
-    if (!options.quiet) sinks.push_back(std::make_shared<spdlog::sinks::stderr_sink_mt>());
-    spdlog::set_default_logger(std::make_shared<spdlog::logger>("", sinks.begin(), sinks.end()));
-    spdlog::flush_on(spdlog::level::trace);
+  explicit NodeProcess(const ProcessOptions& options)
+      : dir_(fs::absolute(options.dir)), lock_(LockPath(options)), monitor_(options.monitor) {
+    StartLog(dir_ / "node.log", !options.quiet);
     spdlog::info("Varve {} starts, pid {}", VARVE_VERSION, getpid());
   }
 
   fs::path DataDir() const {
     fs::create_directories(dir_ / "data");
     return dir_ / "data";
+  }
+
+  [[nodiscard]] Monitor Watch(HealthCheck health = [] { return ""; }, fs::path nodes_dir = {}) const {
+    return {monitor_, dir_, std::move(health), std::move(nodes_dir)};
   }
 
   void Publish(const std::string& address) {
@@ -67,11 +65,13 @@ class NodeProcess {
 
   const fs::path dir_;
   NodeLock lock_;
+  const MonitorOptions monitor_;
 };
 
 std::shared_ptr<store::ObjectStore> OpenStore(const ClusterOptions& cluster) {
   store::S3Options options = cluster.store;
   options.credentials = ReadStoreKeys(cluster.store_keys_file);
+  options.current_credentials = FollowStoreKeys(cluster.store_keys_file);
   return store::OpenS3(std::move(options));
 }
 
@@ -96,6 +96,7 @@ void Run(StoreRole role) {
   role.server.dir = process.DataDir();
   role.server.credentials = ReadStoreKeys(role.keys_file);
   const store::standin::Server server(std::move(role.server));
+  const Monitor monitor = process.Watch();
   process.ServeUntilStopped(server.address());
 }
 
@@ -126,6 +127,7 @@ void Run(MetaRole role) {
   };
   std::future<std::string> refused = refusal.get_future();
   service.emplace(std::move(options), loop, *server, store);
+  const Monitor monitor = process.Watch([&] { return service->is_active() ? "" : "reading the log from the store"; });
   process.ServeUntilStopped(server->address());
   if (refused.wait_for(0s) == std::future_status::ready) throw Error(sqlstate::kNotAllowed, "{}", refused.get());
 }
@@ -147,8 +149,10 @@ void Run(CoordinatorRole role) {
     elsewhere.store.location = "s3://" + bucket;
     return OpenStore(elsewhere);
   };
-  const coordinator::Node node(options, OpenStore(role.cluster));
+  coordinator::Node node(options, OpenStore(role.cluster));
+  const Monitor monitor = process.Watch([&] { return node.Trouble(); });
   process.ServeUntilStopped(options.sql_listen);
+  node.Drain();
 }
 
 void Run(WorkerRole role) {
@@ -163,6 +167,7 @@ void Run(WorkerRole role) {
   spdlog::info("{} threads, {} MB of memory, {} MB of cache", options.threads, options.memory_bytes >> 20,
                options.cache_bytes >> 20);
   worker::Node node(options, OpenStore(role.cluster));
+  const Monitor monitor = process.Watch([&] { return node.Trouble(); });
   process.ServeUntilStopped(node.address());
   node.Drain();
 }
@@ -175,6 +180,7 @@ void Run(HostRole role) {
   options.secret = role.workers.node.secret;
   if (options.workers_dir.empty()) options.workers_dir = role.process.dir;
   NodeProcess process(role.process);
+  const Monitor monitor = process.Watch([] { return ""; }, options.workers_dir);
   Supervisor supervisor(std::move(options));
   process.Publish(role.workers.node.listen.host);
   do {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/monitor.h"
 #include "cluster/sizing.h"
 #include "cluster/supervisor.h"
 #include "coordinator/node.h"
@@ -21,6 +22,7 @@ struct ProcessOptions {
   std::filesystem::path dir;
   std::filesystem::path lock_file;  // By default in `dir`.
   bool quiet = false;               // Log only to `dir`, not to stderr as well.
+  MonitorOptions monitor;
 };
 
 // How a node reaches the rest of its cluster.

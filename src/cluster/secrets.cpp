@@ -2,10 +2,12 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
 
 #include <cstdlib>
 #include <functional>
 #include <map>
+#include <mutex>
 
 #include "base/crypto.h"
 #include "base/error.h"
@@ -18,6 +20,7 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMinSecretLength = 32;
 constexpr size_t kNewSecretBytes = 24;
+constexpr Duration kKeysReadPeriod = 1s;
 constexpr const char* kAccessKey = "AWS_ACCESS_KEY_ID";
 constexpr const char* kSecretKey = "AWS_SECRET_ACCESS_KEY";
 constexpr const char* kSessionToken = "AWS_SESSION_TOKEN";
@@ -77,6 +80,25 @@ store::Credentials ReadStoreKeys(const fs::path& file) {
                 kSecretKey, file.empty() ? "the environment" : file.string());
   }
   return *keys;
+}
+
+std::function<store::Credentials()> FollowStoreKeys(const fs::path& file) {
+  struct Followed {
+    store::Credentials keys;
+    Instant read_at = Now();
+    std::mutex mutex;
+  };
+  return [file, followed = std::make_shared<Followed>(ReadStoreKeys(file))] {
+    const std::lock_guard lock(followed->mutex);
+    if (file.empty() || Now() - followed->read_at < kKeysReadPeriod) return followed->keys;
+    followed->read_at = Now();
+    try {
+      followed->keys = ReadStoreKeys(file);
+    } catch (const std::exception& error) {
+      spdlog::warn("keeping the store's earlier keys: {}", error.what());
+    }
+    return followed->keys;
+  };
 }
 
 void WriteStoreKeys(const fs::path& file, const store::Credentials& keys) {

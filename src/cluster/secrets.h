@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -20,6 +21,8 @@ std::string NewSecret();
 std::optional<store::Credentials> StoreKeysFromEnvironment();
 // From lines of NAME=VALUE for the same variables; with an empty path, from the environment.
 store::Credentials ReadStoreKeys(const std::filesystem::path& file);
+// Gives the file's keys as they are replaced, within a second. While it is unusable, the last good ones stay.
+std::function<store::Credentials()> FollowStoreKeys(const std::filesystem::path& file);
 void WriteStoreKeys(const std::filesystem::path& file, const store::Credentials& keys);
 
 }  // namespace varve::cluster

@@ -1,6 +1,10 @@
 #include "coordinator/current_run.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "base/log.h"
+#include "coordinator/statement_metrics.h"
 
 namespace varve::coordinator {
 namespace {
@@ -42,6 +46,7 @@ void CurrentRun::Cancel(Error reason) {
 void WorkFor(const std::shared_ptr<QueryRun>& run, CurrentRun& current, TimeBudget& budget,
              const std::function<void()>& work) {
   current.Set(run);
+  const LoggedQuery logged(run->id());
   const bool limited = budget.left > 0s;
   const Instant deadline = Now() + budget.left;
   run->BeginWork(limited ? std::optional(deadline) : std::nullopt);
@@ -50,8 +55,10 @@ void WorkFor(const std::shared_ptr<QueryRun>& run, CurrentRun& current, TimeBudg
     run->cancel()->ThrowIfCanceled();
     work();
   } catch (...) {
-    run->End(CurrentError().code());
-    throw CurrentError();
+    const Error error = CurrentError();
+    run->End(error.code());
+    if (IsSystemFault(error.code())) spdlog::warn("a statement failed with {}: {}", error.code(), error.what());
+    throw Error(error);
   }
   if (limited && !budget.renewed) budget.left = std::max<Duration>(deadline - Now(), 1us);
 }

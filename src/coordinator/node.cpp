@@ -13,6 +13,7 @@ namespace varve::coordinator {
 namespace {
 
 constexpr size_t kStatementThreads = 2048;
+constexpr Duration kHealthPatience = 900ms;
 constexpr size_t kReserveThreads = 256;
 // Even the smallest coordinator has room for a few cursors, to each of which every worker may send a batch.
 constexpr uint64_t kLeastUnreadBytes = 512 << 20;
@@ -99,6 +100,7 @@ struct Node::State : pgwire::Backend {
 
   placement::pb::Member self;
   std::atomic<uint32_t> current_pid_prefix = 0;
+  std::atomic<bool> draining = false;
   std::optional<net::Server> server;
   std::optional<placement::DirectoryClient> directory;
   std::optional<Compactor> compactor;
@@ -141,5 +143,24 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
 }
 
 Node::~Node() = default;
+
+std::string Node::Trouble() {
+  if (state_->draining) return "draining";
+  const auto cancel = std::make_shared<Cancellation>();
+  state_->loop.After(kHealthPatience, [cancel] {
+    cancel->Cancel(Error(sqlstate::kUnavailable, "no majority of the metadata replicas answers"));
+  });
+  try {
+    state_->meta.Pin("health", meta::PinScope::kTablesRead, *cancel);
+    return "";
+  } catch (const Error& error) {
+    return error.what();
+  }
+}
+
+void Node::Drain() {
+  state_->draining = true;
+  state_->clients->Drain(kDrainPatience);
+}
 
 }  // namespace varve::coordinator

@@ -13,6 +13,8 @@
 
 namespace varve::coordinator {
 
+inline constexpr Duration kDrainPatience = 25s;
+
 struct NodeOptions {
   std::string name;
   std::filesystem::path dir;
@@ -35,6 +37,11 @@ class Node {
  public:
   Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store);
   ~Node();
+
+  // Why it cannot answer queries now; empty if it can. May block for a second.
+  std::string Trouble();
+  // Takes no new work, and gives running statements and transactions up to kDrainPatience.
+  void Drain();
 
  private:
   struct State;

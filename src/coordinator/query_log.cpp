@@ -145,7 +145,7 @@ void QueryLog::Sweep() {
     run->EnforceDeadlines(now);
     const bool ended = run->ended();
     run->ticket().SetAway(ended || !run->working());
-    if (ended && !run->id().empty()) ended_.push_back(run);
+    if (ended && !run->id().empty()) metrics_.Add(ended_.emplace_back(run)->Record());
     return ended;
   });
   while (ended_.size() > kKeptQueries) ended_.pop_front();

@@ -14,6 +14,7 @@
 #include "catalog/ids.h"
 #include "coordinator/activity.pb.h"
 #include "coordinator/admission/admission.h"
+#include "coordinator/statement_metrics.h"
 #include "sql/exchange.h"
 
 namespace varve::coordinator {
@@ -130,6 +131,7 @@ class QueryLog {
   std::atomic<uint64_t> unread_bytes_ = 0;
   const uint32_t process_tag_ = RandomId();
   std::atomic<uint64_t> last_number_ = 0;
+  StatementMetrics metrics_;
   mutable std::mutex mutex_;
   std::vector<std::shared_ptr<QueryRun>> running_;
   std::deque<std::shared_ptr<QueryRun>> ended_;

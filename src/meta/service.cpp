@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/crypto.h"
+#include "base/metrics.h"
 #include "meta/driver.h"
 #include "meta/replica.h"
 #include "net/peer.h"
@@ -93,7 +94,10 @@ struct Service::State final : Driver {
 
   void AfterInput() override {
     const catalog::Catalog& catalog = replica.catalog();
-    if (!replica.IsActive() || catalog.warehouse_revision() == reported_revision) return;
+    active = replica.IsActive();
+    slot = catalog.slot();
+    version = catalog.version();
+    if (!active || catalog.warehouse_revision() == reported_revision) return;
     if (reported_revision == 0) spdlog::info("serving the metadata log from slot {}", catalog.slot());
     reported_revision = catalog.warehouse_revision();
     if (options.on_warehouses) options.on_warehouses(reported_revision, catalog.warehouses());
@@ -110,6 +114,13 @@ struct Service::State final : Driver {
   std::map<NodeId, net::LinkPtr> follower_links;
   NodeId last_follower;
   uint64_t reported_revision = 0;
+
+  std::atomic<bool> active = false;
+  std::atomic<uint64_t> slot = 0;
+  std::atomic<uint64_t> version = 0;
+  metrics::Gauge slot_metric{"log_slot", "The last slot that this replica has applied.",
+                             [this] { return slot.load(); }};
+  metrics::Gauge version_metric{"version", "The database's version there.", [this] { return version.load(); }};
 };
 
 Service::Service(ServiceOptions options, net::EventLoop& loop, net::Server& server,
@@ -119,5 +130,7 @@ Service::Service(ServiceOptions options, net::EventLoop& loop, net::Server& serv
 }
 
 Service::~Service() = default;
+
+bool Service::is_active() const { return state_->active; }
 
 }  // namespace varve::meta

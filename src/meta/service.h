@@ -36,6 +36,9 @@ class Service {
   Service(ServiceOptions options, net::EventLoop& loop, net::Server& server, std::shared_ptr<store::ObjectStore> store);
   ~Service();
 
+  // Whether it has read the log to its end. Thread-safe.
+  bool is_active() const;
+
  private:
   struct State;
   std::unique_ptr<State> state_;

@@ -74,6 +74,12 @@ bool Connection::Obey(const Order& order) {
   return true;
 }
 
+void Connection::Drain() {
+  const std::lock_guard lock(mutex_);
+  draining_ = true;
+  Wake();
+}
+
 void Connection::Abort(const Error& reason) {
   const std::lock_guard lock(mutex_);
   AbortLocked(reason);
@@ -189,6 +195,7 @@ bool Connection::Converse() {
 bool Connection::Park(bool pinned) {
   const std::lock_guard lock(mutex_);
   if (std::exchange(has_news_, false)) return false;
+  if (draining_ && !pinned) throw ServerStopping();
   if (conversation_) StartIdleClock(pinned);
   activity_ = Activity::kParked;
   return true;

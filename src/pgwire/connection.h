@@ -15,6 +15,8 @@
 
 namespace varve::pgwire {
 
+inline Error ServerStopping() { return {sqlstate::kShutdown, "the coordinator is stopping"}; }
+
 // What the connections of one server share.
 struct Commons {
   Commons(ServerOptions server_options, Backend& server_backend);
@@ -43,6 +45,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void OnTick(Instant now);
   // False unless it has a session, and the order is for that.
   bool Obey(const Order& order);
+  // Closes once no statement or transaction is under way.
+  void Drain();
   // Cancels what runs, tells the client why if it can, and closes.
   void Abort(const Error& reason);
 
@@ -90,6 +94,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool has_news_ = false;  // Something happened while it was running.
   bool waiting_ = true;    // For the client, so the deadline counts.
   bool hung_up_ = false;
+  bool draining_ = false;
   Instant deadline_;
   std::optional<Error> abort_reason_;
 };

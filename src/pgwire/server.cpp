@@ -12,6 +12,7 @@
 #include <thread>
 #include <unordered_map>
 
+#include "base/metrics.h"
 #include "pgwire/connection.h"
 
 namespace varve::pgwire {
@@ -21,6 +22,7 @@ constexpr size_t kStackBytes = size_t{8} << 20;  // DuckDB's planner recurses as
 // Sockets beyond max_connections, so that a full server can still refuse politely and hear cancel requests.
 constexpr size_t kSpareSockets = 1024;
 constexpr std::chrono::milliseconds kTick = 250ms;
+constexpr Duration kDrainPoll = 10ms;
 constexpr size_t kEventsPerWait = 256;
 constexpr int32_t kNoConnection = 0;  // Marks the events of the listener and of the doorbell.
 
@@ -104,7 +106,7 @@ struct Server::State {
   // Returns whether any is still open.
   bool AbortAll() {
     const auto open = All();
-    for (const auto& connection : open) connection->Abort(Error(sqlstate::kShutdown, "the coordinator is stopping"));
+    for (const auto& connection : open) connection->Abort(ServerStopping());
     return !open.empty();
   }
 
@@ -139,6 +141,8 @@ struct Server::State {
   std::unordered_map<int32_t, std::shared_ptr<Connection>> connections;
   uint16_t last_number = 0;  // The low bits of a process ID.
 
+  metrics::Gauge count{"connections", "Clients' open connections.", [this] { return All().size(); }};
+
   // Last, so that the threads end before anything that they use.
   Commons commons;
   std::jthread watcher;
@@ -148,6 +152,16 @@ Server::Server(ServerOptions options, Backend& backend)
     : state_(std::make_unique<State>(std::move(options), backend)) {}
 
 Server::~Server() = default;
+
+void Server::Drain(Duration patience) {
+  {
+    const std::lock_guard lock(state_->mutex);
+    state_->listener.Stop();
+  }
+  for (const auto& connection : state_->All()) connection->Drain();
+  const Instant deadline = Now() + patience;
+  while (!state_->All().empty() && Now() < deadline) std::this_thread::sleep_for(kDrainPoll);
+}
 
 const net::Address& Server::address() const { return state_->listener.address(); }
 

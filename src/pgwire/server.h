@@ -33,6 +33,9 @@ class Server {
   // Cancels running statements and closes every session.
   ~Server();
 
+  // Stops listening, and closes each connection once it is between transactions. Waits at most `patience` for that.
+  void Drain(Duration patience);
+
   const net::Address& address() const;
   // Whether it names a connection of this server. Thread-safe, and does not block.
   bool Deliver(const Order& order);

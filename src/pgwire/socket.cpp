@@ -91,6 +91,8 @@ size_t Socket::Write(std::string_view bytes) {
 
 Listener::Listener(net::Address address) : address_(std::move(address)), descriptor_(Listen(address_)) {}
 
+void Listener::Stop() { shutdown(descriptor(), SHUT_RDWR); }
+
 std::optional<Socket> Listener::Accept() {
   const int accepted = accept4(descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
   if (accepted < 0) return std::nullopt;

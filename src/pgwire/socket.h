@@ -52,6 +52,8 @@ class Listener {
 
   // Empty if nobody is waiting, or if the process is out of descriptors.
   std::optional<Socket> Accept();
+  // Clients are refused from now on.
+  void Stop();
   // With the port that was bound.
   const net::Address& address() const { return address_; }
   int descriptor() const { return descriptor_.number(); }

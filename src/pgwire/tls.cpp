@@ -79,9 +79,14 @@ TlsIdentity::TlsIdentity(const std::filesystem::path& certificate_file, const st
   end_point_ = EndPointOf(context_.get());
 }
 
-TlsSession TlsIdentity::Accept(int descriptor) const {
+TlsSession TlsIdentity::NewSession() const {
   TlsSession session(SSL_new(context_.get()));
-  if (!session || SSL_set_fd(session.get(), descriptor) != 1) throw std::bad_alloc();
+  return session ? std::move(session) : throw std::bad_alloc();
+}
+
+TlsSession TlsIdentity::Accept(int descriptor) const {
+  TlsSession session = NewSession();
+  if (SSL_set_fd(session.get(), descriptor) != 1) throw std::bad_alloc();
   SSL_set_accept_state(session.get());
   return session;
 }

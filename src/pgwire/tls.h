@@ -22,6 +22,7 @@ class TlsIdentity {
   // Both are PEM; the certificate may be followed by its chain. Throws 22023.
   TlsIdentity(const std::filesystem::path& certificate_file, const std::string& key);
 
+  TlsSession NewSession() const;
   TlsSession Accept(int descriptor) const;
   // What SCRAM binds a login to (tls-server-end-point, RFC 5929); empty if the signature names no hash.
   const std::string& end_point() const { return end_point_; }

@@ -81,7 +81,7 @@ class HttpClient::Transfer {
   }
 
   void Sign(const HttpClient& client, std::string_view body) {
-    const Credentials& credentials = client.credentials_;
+    const Credentials credentials = client.credentials_();
     Set(CURLOPT_AWS_SIGV4, client.signing_scope_.c_str());
     Set(CURLOPT_USERNAME, credentials.access_key.c_str());
     Set(CURLOPT_PASSWORD, credentials.secret_key.c_str());
@@ -134,10 +134,11 @@ class HttpClient::Transfer {
   std::string body_;
 };
 
-HttpClient::HttpClient(std::string endpoint, const std::string& region, Credentials credentials)
-    : endpoint_(std::move(endpoint)),
-      signing_scope_(fmt::format("aws:amz:{}:s3", region)),
-      credentials_(std::move(credentials)) {
+HttpClient::HttpClient(const S3Options& options)
+    : endpoint_(options.endpoint),
+      signing_scope_(fmt::format("aws:amz:{}:s3", options.region)),
+      credentials_(options.current_credentials ? options.current_credentials
+                                               : [fixed = options.credentials] { return fixed; }) {
   static const CURLcode initialized = curl_global_init(CURL_GLOBAL_DEFAULT);
   VARVE_CHECK(initialized == CURLE_OK);
   if (!std::regex_match(endpoint_, std::regex(R"(https?://([\w.-]+|\[[0-9a-fA-F:.]+\])(:\d{1,5})?/?)"))) {

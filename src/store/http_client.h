@@ -39,8 +39,8 @@ struct Patience {
 // Sends signed requests to one endpoint over kept-alive connections, on the caller's thread. Thread-safe.
 class HttpClient {
  public:
-  // Throws 22023 unless `endpoint` is http(s)://host[:port].
-  HttpClient(std::string endpoint, const std::string& region, Credentials credentials);
+  // Throws 22023 unless the endpoint is http(s)://host[:port].
+  explicit HttpClient(const S3Options& options);
 
   // One attempt.
   HttpResponse Send(const HttpRequest& request, Patience patience);
@@ -58,7 +58,7 @@ class HttpClient {
 
   std::string endpoint_;
   const std::string signing_scope_;
-  const Credentials credentials_;
+  const std::function<Credentials()> credentials_;
   std::mutex mutex_;
   std::vector<Channel> idle_channels_;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "base/metrics.h"
 #include "store/s3_text.h"
 
 namespace varve::store {
@@ -11,6 +12,16 @@ namespace {
 constexpr Duration kFirstReadTimeout = 2s;
 constexpr Duration kFirstWriteTimeout = 5s;
 constexpr uint64_t kSlowestStoredBytesPerSecond = 16 << 20;
+
+void Count(const HttpRequest& request, const HttpResponse& response, Duration elapsed) {
+  static metrics::Histogram reads("store_read_seconds", "GET requests to the object store.");
+  static metrics::Histogram writes("store_write_seconds", "Its other requests.");
+  static metrics::Counter failures("store_failures_total", "Those that got a 5xx or no answer.");
+  static metrics::Counter bytes("store_received_bytes_total", "The bytes of its answers.");
+  (request.method == "GET" ? reads : writes).Add(elapsed);
+  failures.Add(response.status == 0 || response.status >= 500 ? 1 : 0);
+  bytes.Add(response.body.size());
+}
 
 bool IsPassing(long status, std::string_view code) {
   if (status / 100 == 2) return true;  // With an error or nonsense inside.
@@ -47,8 +58,10 @@ Retries S3Caller::NewRetries(const S3Call& call) const {
 std::expected<S3Reply, std::string> S3Caller::Attempt(const S3Call& call, Duration timeout) {
   Patience patience{.abandon_after = timeout};
   if (call.hedge) patience.hedge_after = hedge_delay_.Get();
+  const Instant start = Now();
   S3Reply reply{.http = http_.Send(call.request, patience)};
   const HttpResponse& http = reply.http;
+  Count(call.request, http, Now() - start);
   const auto describe = [&](std::string_view cause) {
     return fmt::format("{} {}{}: {}", call.request.method, http_.endpoint(), call.request.target, cause);
   };

@@ -30,8 +30,7 @@ struct S3Reply {
 // once. Thread-safe.
 class S3Caller {
  public:
-  explicit S3Caller(const S3Options& options)
-      : http_(options.endpoint, options.region, options.credentials), give_up_after_(options.give_up_after) {}
+  explicit S3Caller(const S3Options& options) : http_(options), give_up_after_(options.give_up_after) {}
 
   // Retries passing faults, and throws 57P03 if they last.
   S3Reply Call(const S3Call& call);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -19,6 +20,8 @@ struct S3Options {
   std::string location;  // s3://BUCKET[/PREFIX]; a trailing slash makes no difference.
   std::string region = "us-east-1";
   Credentials credentials;  // The only source: the client never probes for others.
+  // If set, it replaces `credentials` for each request. Thread-safe.
+  std::function<Credentials()> current_credentials;
   Duration give_up_after = 30s;
 };
 

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
+#include "base/metrics.h"
+#include "base/text.h"
 #include "placement/directory_client.h"
 #include "placement/new_member.h"
 #include "store/database_id.h"
@@ -75,6 +77,8 @@ struct Work {
   Handover handover;
   exec::Executor executor;
   ScanService scans;
+  metrics::Gauge cache_bytes{"cache_bytes", "What the disk cache holds.",
+                             [this] { return reader.cache().disk_bytes(); }};
 };
 
 std::optional<std::string> AwaitDatabase(store::ObjectStore& store, const std::stop_token& stop) {
@@ -115,7 +119,7 @@ struct Node::State {
   }
 
   void Announce(placement::pb::Member::State state) {
-    self.set_state(state);
+    self.set_state(announced = state);
     directory.Announce(self);
   }
 
@@ -127,6 +131,7 @@ struct Node::State {
   placement::pb::Member self;
   std::optional<Work> work;
   std::atomic<bool> working = false;
+  std::atomic<placement::pb::Member::State> announced = placement::pb::Member::WARMING;
   std::jthread starter;
 };
 
@@ -150,6 +155,12 @@ void Node::Drain() {
   state_->Announce(placement::pb::Member::DRAINING);
   state_->work->handover.Leave();
   state_->work->scans.Drain(kDrainPatience);
+}
+
+std::string Node::Trouble() const {
+  if (!state_->working) return "waiting for the store";
+  const placement::pb::Member::State state = state_->announced;
+  return state == placement::pb::Member::READY ? "" : Lowercase(placement::pb::Member::State_Name(state));
 }
 
 net::Address Node::address() const { return state_->server->address(); }

@@ -33,6 +33,8 @@ class Node {
   // Hands the cache over, then tells coordinators to send no more work and finishes what is in hand. Takes a bounded
   // time.
   void Drain();
+  // Why it takes no scans now; empty if it does.
+  std::string Trouble() const;
   net::Address address() const;
 
  private:

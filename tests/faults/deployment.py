@@ -1,4 +1,4 @@
-"""A cluster whose nodes are each started by their own command, as docs/deployment.md describes."""
+"""A cluster whose nodes are each started by their own command, as docs/operations.md describes."""
 
 import contextlib
 import os

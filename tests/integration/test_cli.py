@@ -55,7 +55,7 @@ def test_everything_listens_on_loopback(cluster):
         for connection in process.net_connections()
         if connection.status == psutil.CONN_LISTEN
     ]
-    assert len(listeners) == 10
+    assert len(listeners) == 19
     assert set(listeners) == {"127.0.0.1"}
 
 

@@ -1,11 +1,13 @@
 """Each node started by its own command, on an address of its own."""
 
 import contextlib
+import http.client
 import os
 import random
 import secrets
 import shutil
 import socket
+import ssl
 import subprocess
 import sys
 
@@ -112,11 +114,23 @@ def asks_to_encrypt(host, port):
         return connection.recv(9, socket.MSG_WAITALL)[8] == 1
 
 
+def health(host, token):
+    if PRIVATE_NETWORK:
+        connection = http.client.HTTPSConnection(host, 9100, context=ssl._create_unverified_context())
+    else:
+        connection = http.client.HTTPConnection(host, 9100)
+    connection.request("GET", "/health", headers={"Authorization": f"Bearer {token}"})
+    return connection.getresponse().status
+
+
 def test_nodes_with_the_secret_form_a_cluster_and_others_stay_out(hosts):
     wrong_secret = hosts.private_file("wrong", secrets.token_hex(32))
     hosts.start("worker", "outsider", name="outsider", listen=f"{hosts.host(33)}:0", secret_file=wrong_secret)
     hosts.start("worker", "w1", name="w1", listen=f"{hosts.host(31)}:0")
     hosts.start("worker", "w2", name="w2", listen=f"{hosts.host(32)}:7400", advertise=hosts.host(32))
+    token = secrets.token_hex(32)
+    monitored = {"metrics_listen": f"{hosts.host(33)}:9100", "metrics_token_file": hosts.private_file("token", token)}
+    hosts.start("host", "host", worker_slots=1, listen=hosts.host(33), secret_file=wrong_secret, **monitored)
     hosts.start_core()
     wait_until(lambda: "different cluster secrets" in hosts.log("outsider"), "the outsider to be told")
     wait_until(lambda: any("different cluster secrets" in hosts.log(f"meta-{i}") for i in range(3)), "a refusal")
@@ -126,7 +140,10 @@ def test_nodes_with_the_secret_form_a_cluster_and_others_stay_out(hosts):
     hosts.sql("INSERT INTO t SELECT * FROM range(100000)")
     assert hosts.sql("SELECT count(DISTINCT x) FROM t WHERE x % 2 = 0") == [(50_000,)]
     assert asks_to_encrypt(hosts.host(32), 7400) == bool(PRIVATE_NETWORK)
+    wait_until(lambda: "serving" in hosts.log("host"), "the host")
+    assert [health(hosts.host(33), sent) for sent in (token, "wrong")] == [200, 401]
     if PRIVATE_NETWORK:
+        assert "--metrics-token-file" in hosts.refusal("worker", "w", name="w", metrics_listen=f"{hosts.host(34)}:0")
         assert hosts.sql("SELECT 1", channel_binding="require") == [(1,)]
         with pytest.raises(psycopg.OperationalError, match="need TLS"):
             hosts.sql("SELECT 1", sslmode="disable")

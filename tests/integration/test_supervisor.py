@@ -188,4 +188,4 @@ def test_workers_inherit_none_of_the_supervisors_descriptors(cluster):
 def test_default_threads_follow_the_usable_cpus(make_cluster):
     cpu = min(os.sched_getaffinity(0))
     cluster = make_cluster(workers=1, worker_threads=None, prefix=["taskset", "-c", str(cpu)])
-    assert "] 2 threads" in cluster.node("worker-main-0").log()
+    assert '"2 threads' in cluster.node("worker-main-0").log()

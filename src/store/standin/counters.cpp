@@ -24,7 +24,7 @@ std::string FormatCounters(const Counters& counters) {
 }
 
 Counters FetchCounters(const net::Address& address, const Credentials& credentials, Duration timeout) {
-  HttpClient http("http://" + address.ToString(), S3Options().region, credentials);
+  HttpClient http({.endpoint = "http://" + address.ToString(), .credentials = credentials});
   const HttpResponse response = http.Send({.target = "/?counters="}, {.abandon_after = timeout});
   const pugi::xml_document document = ParseXml(response.body);
   const pugi::xml_node root = document.child(kRoot);

@@ -63,7 +63,7 @@ TEST_F(StoreFaults, ReadsOutlastErrorsAndShortBodies) {
 TEST_F(StoreFaults, AHedgeAnswersForAStalledRead) {
   store_->Put("key", "bytes");
   const S3Options options = OptionsFor(server_->address());
-  HttpClient http(options.endpoint, options.region, options.credentials);
+  HttpClient http(options);
   server_->InjectOnce(Fault::kStall);
   const HttpResponse response = http.Send({.target = "/varve/test/key"}, {.abandon_after = 30s, .hedge_after = 100ms});
   EXPECT_TRUE(response.hedged);

@@ -18,7 +18,7 @@ S3Options OptionsFor(const net::Address& address) {
 
 HttpResponse SendRaw(const net::Address& address, const HttpRequest& request) {
   const S3Options options = OptionsFor(address);
-  return HttpClient(options.endpoint, options.region, options.credentials).Send(request, {.abandon_after = 60s});
+  return HttpClient(options).Send(request, {.abandon_after = 60s});
 }
 
 net::Address FreeAddress() {
