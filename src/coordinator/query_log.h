@@ -37,6 +37,9 @@ inline constexpr auto kScanCounters = std::to_array<NamedCounter>({
     {"bytes_from_store", &sql::ScanCounters::bytes_from_store},
     {"output_bytes", &sql::ScanCounters::output_bytes},
     {"worker_us", &sql::ScanCounters::worker_us},
+    {"shuffled_bytes", &sql::ScanCounters::shuffled_bytes},
+    {"spilled_bytes", &sql::ScanCounters::spilled_bytes},
+    {"units_redone", &sql::ScanCounters::units_redone},
 });
 
 class QueryLog;

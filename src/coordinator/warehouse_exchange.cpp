@@ -1,44 +1,45 @@
 #include "coordinator/warehouse_exchange.h"
 
+#include <random>
+
 namespace varve::coordinator {
 namespace {
 
 // Stops its scan as soon as the statement is canceled, also while that waits for a client that may never read.
 class StatementStream : public sql::BatchStream {
  public:
-  StatementStream(std::unique_ptr<sql::BatchStream> scan, std::shared_ptr<QueryRun> run)
-      : run_(std::move(run)),
-        scan_(std::move(scan)),
-        on_cancel_(run_->cancel()->token(), [this] { scan_ = nullptr; }) {}
-
-  ~StatementStream() override {
-    run_->NoteOutputRead(counters().output_bytes - std::min(bytes_read_, counters().output_bytes));
-  }
+  StatementStream(std::unique_ptr<sql::BatchStream> scan, std::shared_ptr<const Cancellation> cancel)
+      : cancel_(std::move(cancel)), scan_(std::move(scan)), on_cancel_(cancel_->token(), [this] { scan_ = nullptr; }) {}
 
   std::optional<std::string> Next() override {
     const auto scan = scan_.load();
-    run_->cancel()->ThrowIfCanceled();
+    cancel_->ThrowIfCanceled();
     std::optional<std::string> batch = scan->Next();
     last_group_ = scan->last_group();
-    bytes_read_ += batch ? batch->size() : 0;
-    run_->NoteOutputRead(batch ? batch->size() : 0);
     return batch;
   }
+
+  uint32_t last_group() const override { return last_group_; }
 
   sql::ScanCounters counters() const override {
     const auto scan = scan_.load();
     return scan ? scan->counters() : sql::ScanCounters();
   }
 
-  uint32_t last_group() const override { return last_group_; }
-
  private:
-  const std::shared_ptr<QueryRun> run_;
+  const std::shared_ptr<const Cancellation> cancel_;
   std::atomic<std::shared_ptr<sql::BatchStream>> scan_;  // Null once canceled.
-  uint64_t bytes_read_ = 0;
   uint32_t last_group_ = 0;
   std::stop_callback<std::function<void()>> on_cancel_;
 };
+
+// Equal for fragments that compute the same.
+std::string Identity(const sql::Fragment& fragment) {
+  std::string identity = fmt::format("{}:{}", fragment.plan.size(), fragment.plan);
+  for (const catalog::pb::DataFile& file : fragment.files) identity += fmt::format(" {}", file.id());
+  for (const sql::ShuffleInput& input : fragment.inputs) identity += fmt::format(" @{}", fmt::ptr(input.shuffle.get()));
+  return identity;
+}
 
 ScanSize SizeOf(const sql::Fragment& fragment) {
   ScanSize size;
@@ -60,22 +61,65 @@ class DispatchingExchange : public sql::Exchange {
         run_(std::move(run)) {}
 
   std::unique_ptr<sql::BatchStream> Start(sql::Fragment fragment) override {
+    const bool is_stage = fragment.single_run || !fragment.inputs.empty();
+    ScanRequest request = Admit(std::move(fragment), is_stage);
+    return std::make_unique<StatementStream>(
+        services_.dispatcher.Start(std::move(request), run_->cancel(), Watcher(), &services_.spool_folders),
+        run_->cancel());
+  }
+
+  std::shared_ptr<sql::Shuffle> StartShuffle(sql::Fragment fragment) override {
+    std::string identity = Identity(fragment);
+    const auto salvaged = salvaged_.extract(identity);
+    auto shuffle = salvaged
+                       ? salvaged.mapped()
+                       : services_.dispatcher.StartShuffle(Admit(std::move(fragment), true), run_->cancel(), Watcher());
+    shuffles_.emplace(std::move(identity), shuffle);
+    return shuffle;
+  }
+
+  void Restart() override {
+    ++attempt_;
+    for (const auto& [identity, weak] : std::exchange(shuffles_, {})) {
+      const std::shared_ptr<sql::Shuffle> shuffle = weak.lock();
+      if (shuffle && Dispatcher::HasFinished(*shuffle)) salvaged_.emplace(identity, shuffle);
+    }
+  }
+
+ private:
+  ScanRequest Admit(sql::Fragment fragment, bool is_stage) {
     RequireWarehouse(*snapshot_, warehouse_);
     if (!fragment.files.empty()) run_->ticket().Enter(SizeOf(fragment), *run_->cancel());
     ScanRequest request{std::move(fragment), warehouse_, stealing_};
     request.is_long = run_->ticket().is_long();
     request.buffer_bytes = services_.queries.ScanBufferBytes();
-    return std::make_unique<StatementStream>(
-        services_.dispatcher.Start(std::move(request), run_->cancel(), std::bind_front(&QueryRun::SetCounters, run_)),
-        run_);
+    if (!is_stage) return request;
+    if (query_ == 0) {
+      std::random_device random;
+      query_ = (uint64_t{random()} << 31) + random() + 1;
+      on_cancel_.emplace(run_->cancel()->token(), [this] { services_.dispatcher.Cancel(query_); });
+    }
+    request.query = query_;
+    request.attempt = attempt_;
+    return request;
   }
 
- private:
+  Dispatcher::Watcher Watcher() const {
+    return {std::bind_front(&QueryRun::SetCounters, run_), std::bind_front(&QueryRun::NoteOutputRead, run_)};
+  }
+
   const Services& services_;
   const std::shared_ptr<catalog::Snapshot> snapshot_;
   const std::string warehouse_;
   const bool stealing_;
   const std::shared_ptr<QueryRun> run_;
+
+  uint64_t query_ = 0;
+  uint32_t attempt_ = 0;
+  // By identity: those of this attempt, and those that earlier ones have finished.
+  std::multimap<std::string, std::weak_ptr<sql::Shuffle>> shuffles_;
+  std::multimap<std::string, std::shared_ptr<sql::Shuffle>> salvaged_;
+  std::optional<std::stop_callback<std::function<void()>>> on_cancel_;
 };
 
 }  // namespace

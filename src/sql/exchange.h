@@ -15,6 +15,9 @@ namespace varve::sql {
 
 class Shuffle;
 
+// Output was lost after the statement had used rows that depend on it. See Exchange::Restart.
+inline constexpr std::string_view kRestartStatement = "40000";
+
 // An earlier fragment's output, as a leaf of a later one's plan.
 struct ShuffleInput {
   std::shared_ptr<Shuffle> shuffle;
@@ -37,13 +40,15 @@ struct Fragment {
   std::vector<ShuffleInput> inputs;  // They need not have finished.
   // Each run takes consecutive partitions, and the batches are read in the partitions' order.
   bool ordered = false;
+  // It has no files and only whole inputs, and runs as a single partition.
+  bool single_run = false;
   // Given the same inputs, each row group or partition adds the same to the query's answer in every attempt, but for
   // the rounding of floating-point sums. False with random(), a limit or anything else that may pick other rows.
   bool repeatable = true;
   uint64_t estimated_bytes = 0;  // Of its output; may be far off.
 
   bool driven_by_partitions() const {
-    return std::ranges::any_of(inputs, [](const ShuffleInput& input) { return !input.whole; });
+    return single_run || std::ranges::any_of(inputs, [](const ShuffleInput& input) { return !input.whole; });
   }
 };
 
@@ -59,9 +64,11 @@ struct ScanCounters {
   uint64_t bytes_from_store = 0;
   // Scanning whose result was not accepted, as far as workers reported it.
   uint64_t units_wasted = 0;
-  uint64_t output_bytes = 0;  // Of accepted batches.
-  uint64_t worker_us = 0;     // Summed over the threads that made batches.
-  uint64_t spilled_bytes = 0;
+  uint64_t output_bytes = 0;    // Of accepted batches.
+  uint64_t worker_us = 0;       // Summed over the threads that made batches.
+  uint64_t shuffled_bytes = 0;  // Kept on the workers, as stored there.
+  uint64_t spilled_bytes = 0;   // The part of that on their disks.
+  uint64_t units_redone = 0;    // Accepted, and then lost or thrown away.
 };
 
 // A fragment's output. Destroying it early stops the scan.
@@ -102,6 +109,9 @@ class Exchange {
   virtual std::shared_ptr<Shuffle> StartShuffle(Fragment) {
     throw Error(sqlstate::kNotSupported, "this statement cannot shuffle rows between workers");
   }
+  // After kRestartStatement, if no row has left the statement: call this, then drop every stream and shuffle and run
+  // it again. A shuffle that had finished is handed back when an equal fragment asks for it.
+  virtual void Restart() {}
 };
 
 }  // namespace varve::sql

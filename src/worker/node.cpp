@@ -17,9 +17,18 @@ namespace varve::worker {
 namespace {
 
 constexpr Duration kDrainPatience = 3s;
+// With the cache's handover, this stays within the time that a supervisor allows.
+constexpr Duration kShuffleDrainPatience = 30s;
 constexpr Duration kStorePause = 250ms;
 // Of the worker's memory, for chunks that were verified and are kept in RAM.
 constexpr uint64_t kChunkMemoryDivisor = 4;
+// For hash tables and sorts, and for shuffled rows. Both spill. The last eighth is for rows on their way.
+constexpr uint64_t kKernelMemoryDivisor = 2;
+constexpr uint64_t kShuffleMemoryDivisor = 8;
+// A partition's hash tables take several times the size of its values, and each thread has a twin for long scans.
+constexpr uint64_t kMemoryPerPartitionByte = 8;
+// Larger ones gain nothing, and make a slow partition cost more.
+constexpr uint64_t kLargestPartition = 32 << 20;
 // In and out together. Copying costs about a core for each GB/s, so this takes a few percent of a worker.
 constexpr uint64_t kHandoverBytesPerThreadSecond = 32 << 20;
 constexpr Duration kCoolingPeriod = 10min;
@@ -42,6 +51,11 @@ exec::WorkerWrites Writes(const NodeOptions& options, std::shared_ptr<store::Obj
           }};
 }
 
+exec::ShuffleStoreOptions ShuffleRoom(const NodeOptions& options) {
+  const std::filesystem::path dir = EmptiedDir(options.dir / "scratch" / "shuffle");
+  return {dir, options.memory_bytes / kShuffleMemoryDivisor, std::filesystem::space(dir).available / 2};
+}
+
 // All that needs to know which database the cache belongs to.
 struct Work {
   Work(const NodeOptions& options, std::string database, std::shared_ptr<store::ObjectStore> store,
@@ -55,11 +69,13 @@ struct Work {
                store),
         shelf(reader.cache(), neighbours, options.threads * kHandoverBytesPerThreadSecond),
         handover(shelf, neighbours, caller),
-        executor({EmptiedDir(options.dir / "scratch") / "spill",
-                  options.memory_bytes - options.memory_bytes / kChunkMemoryDivisor,
+        executor({EmptiedDir(options.dir / "scratch") / "spill", options.memory_bytes / kKernelMemoryDivisor,
                   Writes(options, std::move(store), caller, warmer)},
                  reader),
-        scans(loop, server, executor, peers, options.threads) {
+        shuffles(server, options.secret, ShuffleRoom(options),
+                 std::min(options.memory_bytes / kKernelMemoryDivisor / options.threads / kMemoryPerPartitionByte,
+                          kLargestPartition)),
+        scans(loop, server, executor, peers, shuffles, options.threads) {
     ServeChunks(server, reader, peers);
     server.ServeCalls(kHandoverService, std::bind_front(&Shelf::Answer, &shelf));
     loop.Every(kCoolingPeriod, [this] { reader.cache().Cool(); });
@@ -76,6 +92,7 @@ struct Work {
   Shelf shelf;
   Handover handover;
   exec::Executor executor;
+  ShuffleService shuffles;
   ScanService scans;
   metrics::Gauge cache_bytes{"cache_bytes", "What the disk cache holds.",
                              [this] { return reader.cache().disk_bytes(); }};
@@ -154,7 +171,7 @@ void Node::Drain() {
   state_->starter = {};
   state_->Announce(placement::pb::Member::DRAINING);
   state_->work->handover.Leave();
-  state_->work->scans.Drain(kDrainPatience);
+  state_->work->scans.Drain(kDrainPatience, kShuffleDrainPatience);
 }
 
 std::string Node::Trouble() const {

@@ -18,7 +18,7 @@ constexpr Duration kLongestSetback = 1s;
 constexpr Duration kLongService = 1s;
 // A thief must first open the plan and build its joins; less waiting than this is not worth sharing.
 constexpr Duration kWorthStealing = 20ms;
-constexpr size_t kPrefetchUnits = 32;
+constexpr size_t kPrefetchUnits = 128;
 // A scan that waits for a slow client, or for other workers, gives up its hash tables after this long.
 constexpr Duration kIdleAfter = 2s;
 // Coordinators admit far fewer, but each open cursor may leave one here.
@@ -63,11 +63,12 @@ struct ScanQueue::Scan {
 };
 
 void ScanQueue::OpenLink(LinkId link) {
-  links_.insert(link);
+  links_[link] = {};
   SendStatus(link);
 }
 
 void ScanQueue::CloseLink(LinkId link) {
+  for (const OutputId output : links_[link].outputs) effects_.Discard(output);
   links_.erase(link);
   for (auto next = scans_.lower_bound({link, 0}); next != scans_.end() && next->first.first == link;) {
     Drop((next++)->first);
@@ -84,6 +85,13 @@ void ScanQueue::Receive(LinkId link, pb::ToWorker message, Instant now) {
     Assign(key, *message.mutable_assign(), now);
     // The coordinator takes an assignment to mean that we are busy.
     if (idle(Lane::kShort) && announced_idle_.first) SendStatus(link);
+  } else if (message.has_release()) {
+    for (const OutputId output : message.release().ids()) {
+      if (links_.at(link).outputs.erase(output) > 0) effects_.Discard(output);
+    }
+  } else if (message.has_adopt()) {
+    ++links_.at(link).adoptions;
+    effects_.Adopt(link, message.scan(), std::move(*message.mutable_adopt()));
   } else if (found == scans_.end()) {
     return;  // It failed here, which the coordinator is about to learn.
   } else if (message.has_steal()) {
@@ -92,6 +100,8 @@ void ScanQueue::Receive(LinkId link, pb::ToWorker message, Instant now) {
     for (const uint32_t unit : message.revoke().units()) found->second->unstarted.erase(unit);
   } else if (message.has_credit_bytes()) {
     found->second->credit_bytes += message.credit_bytes();
+  } else if (message.has_relocate()) {
+    found->second->attachment->OnRelocated(std::move(*message.mutable_relocate()));
   } else if (message.has_stop()) {
     Drop(key);
   }
@@ -105,7 +115,7 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
       return SendFailure(key, Error(sqlstate::kOverloaded, "a worker has {} scans open", kMostScans));
     }
     scans_[key] = std::make_shared<Scan>(Scan{.key = key,
-                                              .attachment = effects_.Attach(std::move(*assign.mutable_plan())),
+                                              .attachment = effects_.Attach(assign),
                                               .credit_bytes = static_cast<int64_t>(assign.window_bytes()),
                                               .lane = assign.is_long() ? Lane::kLong : Lane::kShort,
                                               .last_served = now});
@@ -154,16 +164,19 @@ void ScanQueue::Heartbeat() {
     if (scan->turns > 0 || scan->runnable()) continue;
     if (++scan->idle_heartbeats == kIdleAfter / kHeartbeatPeriod) scan->attachment->OnIdle();
   }
-  for (auto next = scans_.begin(); next != scans_.end(); next = scans_.lower_bound({next->first.first + 1, 0})) {
-    SendStatus(next->first.first);
+  for (const auto& [id, link] : links_) {
+    const auto scan = scans_.lower_bound({id, 0});
+    if (link.has_outputs() || (scan != scans_.end() && scan->first.first == id)) SendStatus(id);
   }
 }
 
 void ScanQueue::Drain() {
   draining_ = true;
-  for (const LinkId link : links_) SendStatus(link);
+  for (const LinkId link : links_ | std::views::keys) SendStatus(link);
   for (const auto& [key, scan] : scans_) YieldAll(*scan);
 }
+
+bool ScanQueue::has_outputs() const { return std::ranges::any_of(links_ | std::views::values, &Link::has_outputs); }
 
 bool ScanQueue::has_runnable(Lane lane) const {
   return std::ranges::any_of(scans_ | std::views::values,
@@ -193,10 +206,16 @@ std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {
   scan.unstarted.erase(first);
   ++scan.open_units;
   ++scan.units_started;
-  for (auto& [unit, waiting] : scan.unstarted | std::views::take(kPrefetchUnits)) {
-    if (!std::exchange(waiting.prefetched, true)) step.prefetch.push_back({*waiting.file, waiting.row_group});
-  }
+  step.prefetch = TakePrefetches(turn);
   return step;
+}
+
+std::vector<exec::Unit> ScanQueue::TakePrefetches(Turn& turn) {
+  std::vector<exec::Unit> units;
+  for (auto& [unit, waiting] : turn.scan->unstarted | std::views::take(kPrefetchUnits)) {
+    if (!std::exchange(waiting.prefetched, true)) units.push_back({*waiting.file, waiting.row_group});
+  }
+  return units;
 }
 
 bool ScanQueue::ShouldMakeWay(const Turn& turn, Instant now) const {
@@ -218,7 +237,11 @@ void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant no
   scan.running_time += (now - turn.began) / (scan.turns + 1);
   if (scan.running_time >= kLongService) scan.lane = Lane::kLong;
   scan.last_served = now;
-  if (!scan.dropped && !turn.units.empty()) {
+  const OutputId kept = batch.kept().id();
+  if (scan.dropped || turn.units.empty()) {
+    if (kept != 0) effects_.Discard(kept);
+  } else {
+    if (kept != 0) links_.at(scan.key.first).outputs.insert(kept);
     scan.credit_bytes -= std::ssize(batch.output());
     batch.mutable_units()->Assign(turn.units.begin(), turn.units.end());
     batch.set_group(turn.group);
@@ -230,13 +253,26 @@ void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant no
   AnnounceIdleness();
 }
 
-void ScanQueue::Fail(const Turn& turn, const Error& error) {
+void ScanQueue::Fail(const Turn& turn, const Error& error, std::optional<uint64_t> unreadable) {
   --turns_[turn.lane];
   if (!turn.scan->dropped) {
-    SendFailure(turn.scan->key, error);
+    SendFailure(turn.scan->key, error, unreadable);
     Drop(turn.scan->key);
   }
   AnnounceIdleness();
+}
+
+void ScanQueue::Adopted(LinkId link, uint64_t move, pb::Outputs copies) {
+  if (!links_.contains(link)) {
+    for (const OutputId copy : copies.ids()) effects_.Discard(copy);
+    return;
+  }
+  --links_.at(link).adoptions;
+  links_.at(link).outputs.insert(copies.ids().begin(), copies.ids().end());
+  pb::FromWorker message;
+  message.set_scan(move);
+  *message.mutable_adopted() = std::move(copies);
+  effects_.Send(link, std::move(message));
 }
 
 void ScanQueue::Drop(Key key) {
@@ -247,11 +283,12 @@ void ScanQueue::Drop(Key key) {
   entry.mapped()->attachment->OnDropped();
 }
 
-void ScanQueue::SendFailure(Key key, const Error& error) {
+void ScanQueue::SendFailure(Key key, const Error& error, std::optional<uint64_t> unreadable) {
   pb::FromWorker message;
   message.set_scan(key.second);
   message.mutable_failure()->set_sqlstate(error.code());
   message.mutable_failure()->set_message(error.what());
+  if (unreadable) message.mutable_failure()->set_unreadable(*unreadable);
   effects_.Send(key.first, std::move(message));
 }
 
@@ -261,6 +298,7 @@ void ScanQueue::SendStatus(LinkId link) {
   status.set_idle(idle(Lane::kShort));
   status.set_has_long_work(!idle(Lane::kLong));
   status.set_draining(draining_);
+  status.set_partition_bytes(partition_bytes_);
   for (auto next = scans_.lower_bound({link, 0}); next != scans_.end() && next->first.first == link; ++next) {
     if (next->second->open_units == 0) continue;
     auto& progress = *status.add_progress();
@@ -273,7 +311,7 @@ void ScanQueue::SendStatus(LinkId link) {
 void ScanQueue::AnnounceIdleness() {
   const std::pair now_idle(idle(Lane::kShort), idle(Lane::kLong));
   if (std::exchange(announced_idle_, now_idle) == now_idle) return;
-  for (const LinkId link : links_) SendStatus(link);
+  for (const LinkId link : links_ | std::views::keys) SendStatus(link);
 }
 
 }  // namespace varve::worker

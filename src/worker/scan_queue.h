@@ -16,6 +16,7 @@
 namespace varve::worker {
 
 using LinkId = uint64_t;
+using OutputId = uint64_t;
 
 // Each has threads of its own. Those for long scans run at a lower priority, so a short scan never waits for one of
 // them to end a unit or a read from the store, and the operating system still gives them a share.
@@ -33,13 +34,17 @@ class ScanQueue {
     virtual void OnDropped() = 0;
     // No batch runs, and none has for a while. What can be built again should be freed.
     virtual void OnIdle() {}
+    virtual void OnRelocated(exec::pb::InputLocations) {}
   };
 
   class Effects {
    public:
     virtual ~Effects() = default;
     virtual void Send(LinkId link, pb::FromWorker message) = 0;
-    virtual std::shared_ptr<Attachment> Attach(std::string plan) = 0;
+    virtual std::shared_ptr<Attachment> Attach(pb::ToWorker::Assign& first) = 0;
+    virtual void Discard(OutputId) {}
+    // Ends with a call of Adopted.
+    virtual void Adopt(LinkId, uint64_t /*move*/, pb::ToWorker::Adopt) {}
   };
 
   struct Scan;
@@ -56,10 +61,11 @@ class ScanQueue {
 
   struct Step {
     exec::Unit unit;
-    std::vector<exec::Unit> prefetch;  // Those that come soon, each named once.
+    std::vector<exec::Unit> prefetch;
   };
 
-  explicit ScanQueue(Effects& effects) : effects_(effects) {}
+  explicit ScanQueue(Effects& effects, uint64_t partition_bytes = 0)
+      : effects_(effects), partition_bytes_(partition_bytes) {}
 
   void OpenLink(LinkId link);
   void CloseLink(LinkId link);
@@ -73,27 +79,41 @@ class ScanQueue {
   std::optional<Turn> BeginTurn(Lane lane, Instant now);
   // Empty when the batch should end.
   std::optional<Step> NextUnit(Turn& turn, Instant now);
+  // The units that come soon, each named once.
+  std::vector<exec::Unit> TakePrefetches(Turn& turn);
   void Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now);
-  void Fail(const Turn& turn, const Error& error);
+  // `unreadable` as in pb::FromWorker::Failure.
+  void Fail(const Turn& turn, const Error& error, std::optional<uint64_t> unreadable = std::nullopt);
+  void Adopted(LinkId link, uint64_t move, pb::Outputs copies);
 
-  bool has_scans() const { return !scans_.empty(); }
+  bool has_scans() const { return !scans_.empty() || has_outputs(); }
+  // Kept, or on their way here.
+  bool has_outputs() const;
   bool has_runnable(Lane lane) const;
   bool idle(Lane lane) const { return turns_.at(lane) == 0 && !has_runnable(lane); }
 
  private:
   using Key = std::pair<LinkId, uint64_t>;
 
+  struct Link {
+    std::set<OutputId> outputs;
+    size_t adoptions = 0;
+
+    bool has_outputs() const { return !outputs.empty() || adoptions > 0; }
+  };
+
   void Assign(Key key, pb::ToWorker::Assign& assign, Instant now);
   void YieldToThief(Scan& scan, const pb::Units& wanted, Instant now);
   void YieldAll(Scan& scan);
   bool ShouldMakeWay(const Turn& turn, Instant now) const;
   void Drop(Key key);
-  void SendFailure(Key key, const Error& error);
+  void SendFailure(Key key, const Error& error, std::optional<uint64_t> unreadable = std::nullopt);
   void SendStatus(LinkId link);
   void AnnounceIdleness();
 
   Effects& effects_;
-  std::set<LinkId> links_;
+  const uint64_t partition_bytes_;
+  std::map<LinkId, Link> links_;
   std::map<Key, std::shared_ptr<Scan>> scans_;
   std::map<Lane, size_t> turns_ = {{Lane::kShort, 0}, {Lane::kLong, 0}};
   bool draining_ = false;

@@ -12,6 +12,7 @@ namespace {
 
 // Against a thread for short scans on the same core, one for long scans gets about a tenth of the time.
 constexpr int kLongLaneNiceness = 10;
+constexpr size_t kAdoptionsAtOnce = 8;
 
 // On Linux the process 0 is the calling thread.
 void LowerThreadPriority() {
@@ -46,7 +47,10 @@ class Owners {
 
 class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_shared_from_this<OpenScan> {
  public:
-  OpenScan(ScanService& service, std::string plan) : service_(service), plan_(std::move(plan)) {
+  OpenScan(ScanService& service, pb::ToWorker::Assign& first)
+      : service_(service),
+        plan_(std::move(*first.mutable_plan())),
+        shuffles_(first.has_shuffle() ? service.shuffles_.Open(std::move(*first.mutable_shuffle())) : nullptr) {
     reads_->ask_peer = [owners = owners_, &peers = service.peers_](const cache::ChunkId& chunk) {
       const std::optional<std::string> owner = owners->Find(chunk.file);
       if (!owner) return peers.ReadJoined(chunk);
@@ -61,19 +65,28 @@ class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_s
   void OnWork(const pb::FileWork& work) override { owners_->Set(work.file().id(), work.owner()); }
   void OnDropped() override {
     reads_->cancel.Cancel(Error(sqlstate::kCanceled, "the scan has ended"));
-    service_.dropped_.push_back(shared_from_this());
-    service_.work_arrived_.notify_one();
+    service_.FreeUnlocked(shared_from_this());
   }
 
   void OnIdle() override {
     const std::lock_guard lock(opening_);
-    service_.dropped_.push_back(std::move(fragment_));
-    service_.work_arrived_.notify_one();
+    service_.FreeUnlocked(std::move(fragment_));
+  }
+
+  void OnRelocated(exec::pb::InputLocations locations) override { shuffles_->Relocate(std::move(locations)); }
+  std::optional<uint64_t> unreadable() const { return shuffles_ ? shuffles_->unreadable() : std::nullopt; }
+
+  void SetOutput(std::string output, pb::FromWorker::Batch& batch) const {
+    if (shuffles_ && shuffles_->task().keeps_output()) {
+      VARVE_CHECK(batch.mutable_kept()->ParseFromString(output));
+    } else {
+      batch.set_output(std::move(output));
+    }
   }
 
   exec::OpenFragment& Fragment(exec::Executor& executor) {
     const std::lock_guard lock(opening_);
-    if (!fragment_) fragment_ = executor.Open(plan_, reads_);
+    if (!fragment_) fragment_ = executor.Open(plan_, reads_, shuffles_);
     return *fragment_;
   }
 
@@ -86,6 +99,7 @@ class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_s
  private:
   ScanService& service_;
   const std::string plan_;
+  const std::shared_ptr<exec::ShuffleSession> shuffles_;
   const std::shared_ptr<Owners> owners_ = std::make_shared<Owners>();
   const std::shared_ptr<cache::ReadContext> reads_ = std::make_shared<cache::ReadContext>();
   std::mutex opening_;
@@ -113,8 +127,8 @@ class ScanService::TurnUnits : public exec::UnitSource {
 };
 
 ScanService::ScanService(net::EventLoop& loop, net::Server& server, exec::Executor& executor, PeerReads& peers,
-                         size_t threads)
-    : loop_(loop), executor_(executor), peers_(peers) {
+                         ShuffleService& shuffles, size_t threads)
+    : loop_(loop), executor_(executor), peers_(peers), shuffles_(shuffles), adopters_(kAdoptionsAtOnce) {
   for (size_t i = 0; i < threads; ++i) {
     for (const Lane lane : {Lane::kShort, Lane::kLong})
       threads_.emplace_back([this, lane](const std::stop_token& stop) { Work(lane, stop); });
@@ -135,15 +149,18 @@ ScanService::ScanService(net::EventLoop& loop, net::Server& server, exec::Execut
 }
 
 ScanService::~ScanService() {
+  stopping_.request_stop();
   const std::lock_guard lock(mutex_);
   for (const auto& [id, link] : links_) queue_.CloseLink(id);
 }
 
-void ScanService::Drain(Duration patience) {
-  const Instant deadline = Now() + patience;
+void ScanService::Drain(Duration patience, Duration patience_with_outputs) {
+  const Instant began = Now();
   std::unique_lock lock(mutex_);
   queue_.Drain();
-  while (queue_.has_scans() && Now() < deadline) {
+  while (queue_.has_scans()) {
+    const bool has_outputs = queue_.has_outputs() || !queue_.idle(Lane::kLong);
+    if (Now() - began > (has_outputs ? patience_with_outputs : patience)) return;
     lock.unlock();
     std::this_thread::sleep_for(10ms);
     lock.lock();
@@ -152,8 +169,26 @@ void ScanService::Drain(Duration patience) {
 
 void ScanService::Send(LinkId link, pb::FromWorker message) { links_.at(link)->Send(message.SerializeAsString()); }
 
-std::shared_ptr<ScanQueue::Attachment> ScanService::Attach(std::string plan) {
-  return std::make_shared<OpenScan>(*this, std::move(plan));
+std::shared_ptr<ScanQueue::Attachment> ScanService::Attach(pb::ToWorker::Assign& first) {
+  return std::make_shared<OpenScan>(*this, first);
+}
+
+void ScanService::Discard(OutputId output) {
+  FreeUnlocked(std::make_shared<exec::ShuffleStore::Output>(shuffles_.store().Take(output)));
+}
+
+void ScanService::Adopt(LinkId link, uint64_t move, pb::ToWorker::Adopt request) {
+  // Holding the link keeps its ID from being used again.
+  adopters_.Submit([this, held = links_.at(link), move, request = std::move(request)] {
+    pb::Outputs copies = shuffles_.Adopt(request, stopping_.get_token());
+    const std::lock_guard lock(mutex_);
+    queue_.Adopted(IdOf(held), move, std::move(copies));
+  });
+}
+
+void ScanService::FreeUnlocked(std::shared_ptr<void> garbage) {
+  dropped_.push_back(std::move(garbage));
+  work_arrived_.notify_one();
 }
 
 void ScanService::Receive(const net::LinkPtr& link, const std::string& bytes) {
@@ -188,6 +223,7 @@ void ScanService::Work(Lane lane, const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     if (!arrived.wait(lock, stop, [&] { return (turn = queue_.BeginTurn(lane, Now())) || !dropped_.empty(); })) return;
     auto dropped = std::exchange(dropped_, {});
+    const std::vector<exec::Unit> ahead = turn ? queue_.TakePrefetches(*turn) : std::vector<exec::Unit>();
     lock.unlock();
     dropped.clear();
     if (!turn) continue;
@@ -195,11 +231,13 @@ void ScanService::Work(Lane lane, const std::stop_token& stop) {
     pb::FromWorker::Batch batch;
     try {
       exec::OpenFragment& fragment = scan.Fragment(executor_);
+      // Before the joins are built, so that the two wait for the store together.
+      for (const exec::Unit& unit : ahead) fragment.Prefetch(unit);
       TurnUnits units(*this, *turn, fragment);
-      batch.set_output(fragment.Run(units));
+      scan.SetOutput(fragment.Run(units), batch);
     } catch (...) {
       lock.lock();
-      queue_.Fail(*turn, CurrentError());
+      queue_.Fail(*turn, CurrentError(), scan.unreadable());
       continue;
     }
     if (!turn->units.empty()) scan.TakeCounters(batch);

@@ -2,12 +2,14 @@
 
 #include "base/time.h"
 
-// What a worker serves on its port. The messages are in scan.proto and handover.proto.
+// What a worker serves on its port. The messages are in scan.proto, handover.proto and exec/shuffle/shuffle.proto.
 namespace varve::worker {
 
 inline constexpr const char* kScanService = "scan";
 inline constexpr const char* kChunkService = "chunk";
 inline constexpr const char* kHandoverService = "handover";
+inline constexpr const char* kSliceService = "slice";
+inline constexpr const char* kSegmentService = "segment";
 inline constexpr const char* kUsageService = "usage";
 // The other way round: a worker sends a write's ticket to its coordinator and gets a new file's ID, both in decimal.
 inline constexpr const char* kFileNameService = "file-name";

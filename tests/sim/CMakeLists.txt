@@ -6,6 +6,7 @@ list(FILTER simulated EXCLUDE REGEX "/meta/(client|driver|service).cpp$")
 
 list(APPEND simulated ${src}/worker/scan_queue.cpp)
 list(APPEND simulated ${src}/coordinator/scan/ledger.cpp ${src}/coordinator/scan/scan.cpp ${src}/coordinator/scan/scheduler.cpp)
+list(APPEND simulated ${src}/coordinator/scan/partitions.cpp ${src}/coordinator/scan/stage_graph.cpp)
 
 file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
 file(GLOB scenarios CONFIGURE_DEPENDS *.cpp)

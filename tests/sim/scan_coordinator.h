@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <ranges>
 #include <set>
@@ -7,11 +8,12 @@
 
 #include "coordinator/scan/scheduler.h"
 #include "sim/scan_worker.h"
+#include "sim/shuffle_client.h"
 
 namespace varve::sim {
 
 // The shipped Scheduler with clients that check every scan: each row group is delivered exactly once, or it fails.
-class ScanCoordinator : coordinator::ScanEffects {
+class ScanCoordinator : coordinator::StageEffects {
  public:
   ScanCoordinator(World& world, std::string name) : process(world, std::move(name)), world_(world) {
     process.Start();
@@ -26,7 +28,10 @@ class ScanCoordinator : coordinator::ScanEffects {
     const auto link = std::make_shared<ScanLink>(world_, process, worker.process, max_delay);
     links[id] = {link, &worker};
     links[id].warming = world_.now() < worker.warming_until;
-    scheduler_.AddWorker(id, {.name = worker.process.name(), .warming = links[id].warming}, world_.now());
+    scheduler_.AddWorker(
+        id,
+        {.name = worker.process.name(), .address = worker.process.name(), .threads = 2, .warming = links[id].warming},
+        world_.now());
     link->OnClose(ScanLink::kCoordinator, [this, id] {
       links.erase(id);
       scheduler_.RemoveWorker(id, world_.now());
@@ -64,12 +69,16 @@ class ScanCoordinator : coordinator::ScanEffects {
     scheduler_.Start(id, std::move(request), world_.now());
     if (!world_.random.Chance(0.1)) return;
     process.After(world_.random.Between(0s, 300ms), [this, id] {
-      scheduler_.Stop(id);
+      scheduler_.Stop(id, world_.now());
       clients_.erase(id);
     });
   }
 
-  bool done() const { return clients_.empty(); }
+  void StartStatement(ShuffleBoard& board, ShuffleClient::Rules rules) {
+    statements_.emplace_back(world_, process, scheduler_, board, rules);
+  }
+
+  bool done() const { return clients_.empty() && std::ranges::all_of(statements_, &ShuffleClient::done); }
 
   struct Connection {
     std::shared_ptr<ScanLink> link;
@@ -111,8 +120,9 @@ class ScanCoordinator : coordinator::ScanEffects {
 
   void Deliver(coordinator::ScanId scan, coordinator::WorkerId from, worker::pb::FromWorker::Batch& batch,
                const sql::ScanCounters&) override {
-    Client& client = clients_.at(scan);
     ++batches_accepted;
+    if (!clients_.contains(scan)) return StatementOf(scan).Deliver(scan, from, batch);
+    Client& client = clients_.at(scan);
     std::istringstream lines(batch.output());
     for (std::pair<uint64_t, uint32_t> unit; lines >> unit.first >> unit.second;) {
       if (client.missing.erase(unit) == 0)
@@ -124,6 +134,7 @@ class ScanCoordinator : coordinator::ScanEffects {
   }
 
   void End(coordinator::ScanId scan, std::optional<Error> error, const sql::ScanCounters& counters) override {
+    if (!clients_.contains(scan)) return StatementOf(scan).End(scan, error, counters);
     const Client client = std::move(clients_.extract(scan).mapped());
     world_.Trace("{} ends scan {}: {}", process.name(), scan, error ? error->what() : "complete");
     if (error && !client.may_fail) throw Breach("scan {} failed: {}", scan, error->what());
@@ -132,10 +143,19 @@ class ScanCoordinator : coordinator::ScanEffects {
     }
   }
 
+  void LetGo(coordinator::ScanId stage) override { StatementOf(stage).LetGo(stage); }
+  void Retract(coordinator::ScanId stage) override { StatementOf(stage).Retract(stage); }
+  void NoteSize(coordinator::ScanId, sql::ShuffleSize) override {}
+
+  ShuffleClient& StatementOf(coordinator::ScanId stage) {
+    return *std::ranges::find_if(statements_, [&](const ShuffleClient& client) { return client.Owns(stage); });
+  }
+
   World& world_;
   coordinator::Scheduler scheduler_{*this};
   coordinator::ScanId last_scan_ = 0;
   std::map<coordinator::ScanId, Client> clients_;
+  std::deque<ShuffleClient> statements_;
 };
 
 }  // namespace varve::sim

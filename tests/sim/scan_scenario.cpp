@@ -1,5 +1,5 @@
-// Scans while workers are killed, paused, slowed, drained and cut off. Some workers never wake from a pause,
-// and some never finish warming.
+// Scans and shuffles while workers are killed, paused, slowed, drained and cut off. Some workers never wake from a
+// pause, and some never finish warming.
 
 #include <deque>
 
@@ -19,19 +19,39 @@ constexpr Duration kSettling = 10s;
 
 class ScanCluster {
  public:
-  explicit ScanCluster(World& world)
+  explicit ScanCluster(World& world, uint64_t most_workers = 6)
       : world_(world),
         random_(world.random),
         max_delay_(random_.OneOf<Duration>({200us, 5ms, 100ms})),
         store_faults_(random_.Chance(0.2)) {
     for (uint64_t i = 1 + random_.Below(2); i > 0; --i)
       coordinators_.emplace_back(world, fmt::format("coordinator-{}", i));
-    for (uint64_t i = 1 + random_.Below(6); i > 0; --i) {
-      ScanWorker& worker = workers_.emplace_back(world, fmt::format("worker-{}", i));
+    for (uint64_t i = 1 + random_.Below(most_workers); i > 0; --i) {
+      ScanWorker& worker = workers_.emplace_back(world, board_, fmt::format("worker-{}", i));
       worker.padding_bytes = random_.OneOf({0, 3000});
       Start(worker);
     }
     KeepConnecting();
+  }
+
+  // One worker may also be cut off from the others for good, while its coordinators still reach it.
+  void RunShuffleFaults() {
+    StartStatements({.may_fail = store_faults_});
+    if (random_.Chance(0.2)) {
+      world_.After(random_.Between(0s, kStorm), [this] { random_.Among(workers_).reaches_peers = false; });
+    }
+    RunFaults();
+  }
+
+  // All workers but one leave, each a moment after its last unit.
+  void RunShrinks() {
+    StartStatements({.may_redo = false});
+    for (ScanWorker& worker : workers_) {
+      worker.unit_time = random_.OneOf<Duration>({5ms, 50ms});
+      if (&worker != &workers_.front()) world_.After(random_.Between(0s, kStorm), [this, &worker] { Retire(worker); });
+    }
+    world_.RunFor(kStorm);
+    AwaitEnd();
   }
 
   void RunFaults() {
@@ -72,6 +92,21 @@ class ScanCluster {
     }
   }
 
+  void StartStatements(ShuffleClient::Rules rules) {
+    for (uint64_t i = 1 + random_.Below(4); i > 0; --i) {
+      world_.After(random_.Between(0s, kStorm), [this, rules] {
+        ScanCoordinator& coordinator = random_.Among(coordinators_);
+        coordinator.process.Run([this, &coordinator, rules] { coordinator.StartStatement(board_, rules); });
+      });
+    }
+  }
+
+  void Retire(ScanWorker& worker) {
+    worker.queue().Drain();
+    world_.After(std::max(worker.busy_until - world_.now(), Duration()) + kLongestFault,
+                 [&worker] { worker.Crash(1ms); });
+  }
+
   void AwaitEnd() {
     const auto scans_ended = [&] { return std::ranges::all_of(coordinators_, &ScanCoordinator::done); };
     world_.RunUntil(scans_ended, kSettling);
@@ -91,8 +126,10 @@ class ScanCluster {
       if (rested || batches.rejected > rejected || batches.accepted == accepted) throw Breach("a scan never ended");
     }
     const auto workers_clean = [&] {
-      return std::ranges::all_of(
-          workers_, [](ScanWorker& worker) { return worker.process.paused() || !worker.queue().has_scans(); });
+      return std::ranges::all_of(workers_, [](ScanWorker& worker) {
+        return !worker.process.up() || worker.process.paused() ||
+               (!worker.queue().has_scans() && worker.outputs.empty());
+      });
     };
     if (!world_.RunUntil(workers_clean, 1min)) throw Breach("a worker kept a scan that had ended");
   }
@@ -178,6 +215,7 @@ class ScanCluster {
   Random& random_;
   const Duration max_delay_;
   const bool store_faults_;
+  ShuffleBoard board_;
   std::deque<ScanCoordinator> coordinators_;
   std::deque<ScanWorker> workers_;
   coordinator::WorkerId last_link_ = 0;
@@ -185,6 +223,10 @@ class ScanCluster {
 
 const NamedScenario scan("scan", [](World& world) { ScanCluster(world).RunFaults(); });
 const NamedScenario resizes("scan-resizes", [](World& world) { ScanCluster(world).RunResizes(); });
+const NamedScenario shuffle("shuffle", [](World& world) { ScanCluster(world).RunShuffleFaults(); });
+// With enough workers that small broadcasts are collected.
+const NamedScenario wide("shuffle-wide", [](World& world) { ScanCluster(world, 40).RunShuffleFaults(); });
+const NamedScenario shrinks("shuffle-shrinks", [](World& world) { ScanCluster(world).RunShrinks(); });
 
 }  // namespace
 }  // namespace varve::sim

@@ -30,5 +30,29 @@ INSTANTIATE_TEST_SUITE_P(Rules, ScanSabotage,
                          ::testing::Values("reject-overlap", "reject-repeated-unit", "reissue-rejected", "reissue-lost",
                                            "reissue-silent", "use-warming", "spare-warming"));
 
+TEST(ShuffleSimulation, NeverMixesAttemptsOrLosesRows) {
+  for (const auto& [scenario, seeds] : {std::pair("shuffle", 3'000U), {"shuffle-wide", 500U}}) {
+    const auto failure = RunSeeds(Scenarios().at(scenario), {.seeds = seeds, .threads = 2});
+    EXPECT_FALSE(failure) << scenario << ", seed " << failure->seed << ": " << failure->reason;
+  }
+}
+
+TEST(ShuffleSimulation, AShrinkRedoesNothing) {
+  const auto failure = RunSeeds(Scenarios().at("shuffle-shrinks"), {.seeds = 2'000, .threads = 2});
+  EXPECT_FALSE(failure) << "seed " << failure->seed << ": " << failure->reason;
+  EXPECT_TRUE(RunSeeds(Scenarios().at("shuffle-shrinks"), {.seeds = 2'000, .threads = 2, .sabotage = "move-outputs"}));
+}
+
+class ShuffleSabotage : public ::testing::TestWithParam<const char*> {};
+
+TEST_P(ShuffleSabotage, IsCaught) {
+  EXPECT_TRUE(RunSeeds(Scenarios().at("shuffle"), {.seeds = 50'000, .threads = 2, .sabotage = GetParam()}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Rules, ShuffleSabotage,
+                         ::testing::Values("redo-lost-output", "redo-downstream", "redo-transitively",
+                                           "restart-statement", "fail-old-attempts", "discard-at-restart",
+                                           "avoid-unreadable", "release-unclaimed"));
+
 }  // namespace
 }  // namespace varve::sim

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "sim/scan_link.h"
+#include "sim/shuffle_rows.h"
 #include "worker/scan_queue.h"
 #include "worker/services.h"
 
@@ -11,17 +12,21 @@ namespace varve::sim {
 
 // The shipped ScanQueue with simulated threads. A batch's output lists the row groups that were really "scanned", as
 // lines of "file row_group", so that it can be checked without trusting the units that the batch names.
+// Stages give ShuffleRows instead; see shuffle_worker.cpp.
 class ScanWorker : worker::ScanQueue::Effects {
  public:
   using Receiver = std::function<void(worker::pb::FromWorker)>;
 
-  ScanWorker(World& world, std::string name)
-      : process(world, std::move(name)), world_(world), threads_(1 + world.random.Below(3)) {}
+  ScanWorker(World& world, ShuffleBoard& board, std::string name)
+      : process(world, std::move(name)), world_(world), board_(board), threads_(1 + world.random.Below(3)) {
+    board.workers[process.name()] = this;
+  }
 
   void Start() {
     process.Start();
     links_.clear();
-    queue_.emplace(static_cast<Effects&>(*this));
+    outputs.clear();
+    queue_.emplace(static_cast<Effects&>(*this), kPartitionBytes);
     free_threads_ = threads_;
     busy_until = world_.now();
     process.Every(worker::kHeartbeatPeriod, [this] { queue_->Heartbeat(); });
@@ -52,27 +57,55 @@ class ScanWorker : worker::ScanQueue::Effects {
   Duration unit_time = 5ms;
   size_t padding_bytes = 0;
   bool reaches_store = true;
+  bool reaches_peers = true;
+  std::map<worker::OutputId, std::shared_ptr<const ShuffleRows>> outputs;
   Instant warming_until;
   Instant busy_until;
 
  private:
-  struct NoAttachment : worker::ScanQueue::Attachment {
+  static constexpr uint64_t kPartitionBytes = 8 << 20;
+  static constexpr Duration kFetchTimeout = 3s;
+
+  struct OpenScan : worker::ScanQueue::Attachment {
     void OnWork(const worker::pb::FileWork&) override {}
-    void OnDropped() override {}
+    void OnDropped() override { dropped = true; }
+    void OnRelocated(exec::pb::InputLocations moved) override { *task.mutable_locations() = std::move(moved); }
+
+    std::optional<ShufflePlan> plan;  // Of a stage.
+    exec::pb::ShuffleTask task;
+    std::optional<ShuffleRows> broadcasts;  // Read once.
+    bool dropped = false;
   };
 
   struct Thread {
+    OpenScan& scan() const { return static_cast<OpenScan&>(*turn.attachment); }
+
     worker::ScanQueue::Turn turn;
     std::string output;
+    ShuffleRows rows;
   };
+
+  void Discard(worker::OutputId output) override { outputs.erase(output); }
+  void Adopt(worker::LinkId link, uint64_t move, worker::pb::ToWorker::Adopt request) override;
+  // Null if it cannot be had now.
+  std::shared_ptr<const ShuffleRows> Fetch(const std::string& address, worker::OutputId output) const;
+  // Gives the holder that it could not read, if any.
+  std::optional<uint64_t> ReadInput(const OpenScan& scan, int input, const exec::pb::Partition& part,
+                                    ShuffleRows& into) const;
+  std::optional<uint64_t> RunUnit(Thread& thread, const exec::Unit& unit);
+  void StepStage(const std::shared_ptr<Thread>& thread, const exec::Unit& unit, Instant give_up);
+  void SetStageOutput(Thread& thread, worker::pb::FromWorker::Batch& batch);
 
   void Send(worker::LinkId id, worker::pb::FromWorker message) override {
     const auto& [link, receive] = links_.at(id);
     link->Send(ScanLink::kCoordinator, [receive, message = std::move(message)] { receive(message); });
   }
 
-  std::shared_ptr<worker::ScanQueue::Attachment> Attach(std::string) override {
-    return std::make_shared<NoAttachment>();
+  std::shared_ptr<worker::ScanQueue::Attachment> Attach(worker::pb::ToWorker::Assign& first) override {
+    const auto scan = std::make_shared<OpenScan>();
+    if (first.has_shuffle()) scan->plan = board_.plans.at(std::stoull(first.plan()));
+    scan->task = first.shuffle();
+    return scan;
   }
 
   void Wake() {
@@ -92,16 +125,25 @@ class ScanWorker : worker::ScanQueue::Effects {
       const Duration longest = world_.random.Chance(0.01) ? 100 * unit_time : 2 * unit_time;
       const Duration time = world_.random.Between(10us, longest);
       busy_until = std::max(busy_until, world_.now() + time);
-      process.After(time, [this, thread] { Step(thread); });
+      process.After(time, [this, thread, unit = step->unit] {
+        thread->scan().plan ? StepStage(thread, unit, world_.now() + kFetchTimeout) : Step(thread);
+      });
       return;
     }
-    if (reaches_store) {
-      worker::pb::FromWorker::Batch batch;
-      batch.set_output(thread->output + std::string(padding_bytes, ' '));
-      queue_->Finish(thread->turn, std::move(batch), world_.now());
-    } else {
-      queue_->Fail(thread->turn, Error(sqlstate::kUnavailable, "no store"));
-    }
+    if (reaches_store) return Finish(*thread);
+    queue_->Fail(thread->turn, Error(sqlstate::kUnavailable, "no store"));
+    FreeThread();
+  }
+
+  void Finish(Thread& thread) {
+    worker::pb::FromWorker::Batch batch;
+    batch.set_output(thread.output + std::string(padding_bytes, ' '));
+    if (thread.scan().plan) SetStageOutput(thread, batch);
+    queue_->Finish(thread.turn, std::move(batch), world_.now());
+    FreeThread();
+  }
+
+  void FreeThread() {
     process.After(10us, [this] {
       ++free_threads_;
       Wake();
@@ -109,6 +151,7 @@ class ScanWorker : worker::ScanQueue::Effects {
   }
 
   World& world_;
+  ShuffleBoard& board_;
   const size_t threads_;
   size_t free_threads_ = 0;
   std::optional<worker::ScanQueue> queue_;

@@ -67,7 +67,8 @@ class LocalExchange : public sql::Exchange {
     }
     const auto divided = std::ranges::find_if(fragment.inputs, [](auto& in) { return in.divisible && !in.whole; });
     const uint32_t pieces = divided != fragment.inputs.end() && schedule_.lost_runs > 0 && !fragment.ordered ? 2 : 1;
-    for (uint32_t i = 0; fragment.driven_by_partitions() && i < schedule_.partitions * pieces; ++i) {
+    const uint32_t count = fragment.single_run ? 1 : schedule_.partitions * pieces;
+    for (uint32_t i = 0; fragment.driven_by_partitions() && i < count; ++i) {
       exec::pb::Partition& partition = *task.add_partitions();
       partition.set_first_bucket(i / pieces * kBuckets / schedule_.partitions);
       partition.set_end_bucket((i / pieces + 1) * kBuckets / schedule_.partitions);

@@ -22,8 +22,7 @@ class BackgroundExchange : public sql::Exchange {
       : dispatcher_(dispatcher), cancel_(std::move(cancel)) {}
 
   std::unique_ptr<sql::BatchStream> Start(sql::Fragment fragment) override {
-    return dispatcher_.Start({std::move(fragment), catalog::kDefaultWarehouse}, cancel_,
-                             [](ScanId, const sql::ScanCounters&) {});
+    return dispatcher_.Start({std::move(fragment), catalog::kDefaultWarehouse}, cancel_);
   }
 
  private:

@@ -19,6 +19,15 @@ class Insertion::WritingExchange : public sql::Exchange {
     return std::make_unique<Stream>(*this, std::move(fragment));
   }
 
+  std::shared_ptr<sql::Shuffle> StartShuffle(sql::Fragment fragment) override {
+    return workers_->StartShuffle(std::move(fragment));
+  }
+
+  void Restart() override {
+    files.clear();
+    workers_->Restart();
+  }
+
   std::optional<exec::pb::WritePlan> plan;
   NewFiles files;
 
@@ -44,6 +53,7 @@ class Insertion::WritingExchange : public sql::Exchange {
       if (exchange_.plan) {
         fragment_.plan = exec::WithWriting(std::move(fragment_.plan), *exchange_.plan);
         fragment_.batch_time = kWritingBatchTime;
+        fragment_.ordered = false;
       }
       batches_ = exchange_.workers_->Start(std::move(fragment_));
     }

@@ -3,65 +3,183 @@
 #include <condition_variable>
 #include <deque>
 
+#include "coordinator/scan/result_spool.h"
 #include "worker/services.h"
 
 namespace varve::coordinator {
+namespace {
+
+// On disk, for results that are held back. Each may take a quarter of what the others leave.
+constexpr uint64_t kMostSpooledBytes = uint64_t{32} << 30;
+// Of a scan's buffer, for the part of such a result that stays in memory.
+constexpr uint64_t kHeldInMemoryDivisor = 8;
+
+struct Delivery {
+  WorkerId worker = kNobody;
+  uint32_t group = 0;
+  UnitId first_unit = 0;
+  std::string output;
+};
+
+}  // namespace
 
 // Bounded by the workers' windows.
 struct Dispatcher::Inbox {
-  CounterWatcher on_counters;
+  ~Inbox() { DropBatches(); }
+
+  void NoteTaken(const Delivery& batch) const {
+    if (watcher.on_output_taken) watcher.on_output_taken(batch.output.size());
+  }
+  void DropBatches() {
+    for (const Delivery& batch : std::exchange(batches, {})) NoteTaken(batch);
+  }
+  void Count(ScanId scan, const sql::ScanCounters& totals) const {
+    if (watcher.on_counters) watcher.on_counters(scan, totals);
+  }
+
+  Watcher watcher;
+  bool is_stage = false;
+  bool shuffled = false;
 
   std::mutex mutex;
   std::condition_variable_any changed;
-  std::deque<std::tuple<WorkerId, uint32_t, std::string>> batches;  // With their senders and file groups.
+  std::deque<Delivery> batches;
+  bool held = false;
+  bool retracted = false;  // Batches that were taken no longer count.
   sql::ScanCounters counters;
+  sql::ShuffleSize size;
   bool ended = false;
   std::optional<Error> error;
 };
 
-class Dispatcher::Stream : public sql::BatchStream {
+// Starts a scan, and stops it on destruction.
+class Dispatcher::Handle {
  public:
-  Stream(Dispatcher& dispatcher, ScanId id, std::shared_ptr<Inbox> inbox, std::shared_ptr<const Cancellation> cancel)
-      : dispatcher_(dispatcher), id_(id), inbox_(std::move(inbox)), cancel_(std::move(cancel)) {}
+  Handle(Dispatcher& dispatcher, ScanRequest request, std::shared_ptr<const Cancellation> cancel, Watcher watcher);
+  Handle(const Handle&) = delete;
 
-  ~Stream() override {
-    const std::lock_guard lock(inbox_->mutex);
-    if (inbox_->ended) return;
-    dispatcher_.loop_.Post([&dispatcher = dispatcher_, id = id_] {
-      dispatcher.scheduler_.Stop(id);
+  ~Handle() {
+    const std::lock_guard lock(inbox->mutex);
+    if (inbox->ended && !inbox->is_stage) return;
+    dispatcher.loop_.Post([&dispatcher = dispatcher, id = id] {
+      dispatcher.scheduler_.Stop(id, Now());
       dispatcher.inboxes_.erase(id);
     });
   }
 
-  std::optional<std::string> Next() override {
-    std::unique_lock lock(inbox_->mutex);
-    inbox_->changed.wait(lock, cancel_->token(), [&] { return inbox_->ended || !inbox_->batches.empty(); });
+  // Returns with the inbox locked, once it has ended or `ready`. Throws if the scan has failed.
+  std::unique_lock<std::mutex> Await(auto ready) const {
+    std::unique_lock lock(inbox->mutex);
+    inbox->changed.wait(lock, cancel_->token(), [&] { return inbox->ended || ready(); });
     cancel_->ThrowIfCanceled();
-    if (inbox_->error) throw Error(*inbox_->error);
-    if (inbox_->batches.empty()) return std::nullopt;
-    auto [worker, group, output] = std::move(inbox_->batches.front());
-    last_group_ = group;
-    inbox_->batches.pop_front();
-    if (!inbox_->ended) {
-      dispatcher_.loop_.Post([&dispatcher = dispatcher_, id = id_, worker, bytes = output.size()] {
-        dispatcher.scheduler_.Consumed(id, worker, bytes, Now());
-      });
-    }
-    return std::move(output);
+    if (inbox->error) throw Error(*inbox->error);
+    return lock;
   }
 
-  sql::ScanCounters counters() const override {
-    const std::lock_guard lock(inbox_->mutex);
-    return inbox_->counters;
+  sql::ScanCounters counters() const {
+    const std::lock_guard lock(inbox->mutex);
+    return inbox->counters;
   }
 
-  uint32_t last_group() const override { return last_group_; }
+  Dispatcher& dispatcher;
+  const ScanId id;
+  const std::shared_ptr<Inbox> inbox = std::make_shared<Inbox>();
 
  private:
-  Dispatcher& dispatcher_;
-  const ScanId id_;
-  const std::shared_ptr<Inbox> inbox_;
   const std::shared_ptr<const Cancellation> cancel_;
+  const std::vector<sql::ShuffleInput> inputs_;  // In case their output must be read, or made, again.
+};
+
+class Dispatcher::Shuffle : public sql::Shuffle {
+ public:
+  Shuffle(Dispatcher& dispatcher, ScanRequest request, std::shared_ptr<const Cancellation> cancel, Watcher watcher)
+      : scan(dispatcher, std::move(request), std::move(cancel), std::move(watcher)) {}
+
+  sql::ShuffleSize Wait() override {
+    const auto lock = scan.Await([] { return false; });
+    return scan.inbox->size;
+  }
+  sql::ScanCounters counters() const override { return scan.counters(); }
+
+  const Handle scan;
+};
+
+Dispatcher::Handle::Handle(Dispatcher& dispatcher, ScanRequest request, std::shared_ptr<const Cancellation> cancel,
+                           Watcher watcher)
+    : dispatcher(dispatcher),
+      id(++dispatcher.last_scan_),
+      cancel_(std::move(cancel)),
+      inputs_(std::exchange(request.fragment.inputs, {})) {
+  for (const sql::ShuffleInput& input : inputs_) {
+    request.inputs.push_back({dynamic_cast<Shuffle&>(*input.shuffle).scan.id, input.whole, input.divisible});
+  }
+  inbox->watcher = std::move(watcher);
+  inbox->is_stage = inbox->held = request.query != 0;
+  inbox->shuffled = request.shuffled;
+  dispatcher.loop_.Post([&dispatcher, id = id, inbox = inbox, request = std::move(request)] mutable {
+    dispatcher.inboxes_[id] = inbox;
+    dispatcher.scheduler_.Start(id, std::move(request), Now());
+    dispatcher.KeepTicking();
+  });
+}
+
+class Dispatcher::Stream : public sql::BatchStream {
+ public:
+  Stream(Dispatcher& dispatcher, ScanRequest request, std::shared_ptr<const Cancellation> cancel, Watcher watcher,
+         std::unique_ptr<ResultSpool> spool)
+      : ordered_(request.fragment.ordered),
+        spool_(std::move(spool)),
+        scan_(dispatcher, std::move(request), std::move(cancel), std::move(watcher)) {}
+
+  std::optional<std::string> Next() override { return spool_ ? NextOfStage() : NextOfScan(); }
+  uint32_t last_group() const override { return last_group_; }
+  sql::ScanCounters counters() const override { return scan_.counters(); }
+
+ private:
+  std::optional<std::string> NextOfScan() {
+    const auto lock = scan_.Await([&] { return !scan_.inbox->batches.empty(); });
+    if (scan_.inbox->batches.empty()) return std::nullopt;
+    return Take().output;
+  }
+
+  // The reader's own thread writes the spool, so a slow disk holds up no other query.
+  std::optional<std::string> NextOfStage() {
+    Inbox& inbox = *scan_.inbox;
+    while (true) {
+      if (std::optional<std::string> batch = let_go_ ? spool_->Pop() : std::nullopt) return batch;
+      auto lock = scan_.Await([&] { return !inbox.batches.empty() || inbox.retracted || let_go_ == inbox.held; });
+      if (let_go_ && inbox.batches.empty()) {
+        if (!spool_->empty()) throw Error(sqlstate::kInternal, "a sorted result has a gap");
+        return std::nullopt;
+      }
+      const bool retracted = std::exchange(inbox.retracted, false);
+      let_go_ = !inbox.held;
+      std::optional<Delivery> batch = inbox.batches.empty() ? std::nullopt : std::optional(Take());
+      lock.unlock();
+      if (retracted) spool_->Clear();
+      if (batch) spool_->Add(ordered_ ? std::optional(batch->first_unit) : std::nullopt, std::move(batch->output));
+    }
+  }
+
+  // Needs the lock.
+  Delivery Take() {
+    Inbox& inbox = *scan_.inbox;
+    Delivery batch = std::move(inbox.batches.front());
+    inbox.batches.pop_front();
+    inbox.NoteTaken(batch);
+    last_group_ = batch.group;
+    if (inbox.ended) return batch;
+    Dispatcher& dispatcher = scan_.dispatcher;
+    dispatcher.loop_.Post([&dispatcher, id = scan_.id, worker = batch.worker, bytes = batch.output.size()] {
+      dispatcher.scheduler_.Consumed(id, worker, bytes, Now());
+    });
+    return batch;
+  }
+
+  const bool ordered_;
+  const std::unique_ptr<ResultSpool> spool_;  // Of a stage.
+  const Handle scan_;
+  bool let_go_ = false;
   uint32_t last_group_ = 0;
 };
 
@@ -98,7 +216,7 @@ void Dispatcher::Connect(Connection& connection) {
   handlers.on_open = [this, &connection, &member](const net::LinkPtr& link) {
     connection.id = ++last_worker_;
     links_[connection.id] = link;
-    scheduler_.AddWorker(connection.id, {member.name(), member.warehouse(), member.address()}, Now());
+    scheduler_.AddWorker(connection.id, {member.name(), member.warehouse(), member.address(), member.threads()}, Now());
     scheduler_.SetWarming(connection.id, connection.warming());
   };
   handlers.on_message = [this, &connection](const net::LinkPtr&, std::string bytes) {
@@ -117,16 +235,29 @@ void Dispatcher::Disconnected(Connection& connection) {
 }
 
 std::unique_ptr<sql::BatchStream> Dispatcher::Start(ScanRequest request, std::shared_ptr<const Cancellation> cancel,
-                                                    CounterWatcher on_counters) {
-  const ScanId id = ++last_scan_;
-  auto inbox = std::make_shared<Inbox>();
-  inbox->on_counters = std::move(on_counters);
-  loop_.Post([this, id, inbox, request = std::move(request)] mutable {
-    inboxes_[id] = inbox;
-    scheduler_.Start(id, std::move(request), Now());
-    KeepTicking();
-  });
-  return std::make_unique<Stream>(*this, id, std::move(inbox), std::move(cancel));
+                                                    Watcher watcher, ScratchPool* folders) {
+  std::unique_ptr<ResultSpool> spool;
+  if (request.query != 0) {
+    spool = std::make_unique<ResultSpool>(*folders, request.buffer_bytes / kHeldInMemoryDivisor, spooled_bytes_);
+    request.hold_bytes = (kMostSpooledBytes - std::min<uint64_t>(spooled_bytes_, kMostSpooledBytes)) / 4;
+  }
+  return std::make_unique<Stream>(*this, std::move(request), std::move(cancel), std::move(watcher), std::move(spool));
+}
+
+std::shared_ptr<sql::Shuffle> Dispatcher::StartShuffle(ScanRequest request, std::shared_ptr<const Cancellation> cancel,
+                                                       Watcher watcher) {
+  request.shuffled = true;
+  return std::make_shared<Shuffle>(*this, std::move(request), std::move(cancel), std::move(watcher));
+}
+
+void Dispatcher::Cancel(uint64_t query) {
+  loop_.Post([this, query] { scheduler_.Cancel(query); });
+}
+
+bool Dispatcher::HasFinished(const sql::Shuffle& shuffle) {
+  Inbox& inbox = *dynamic_cast<const Shuffle&>(shuffle).scan.inbox;
+  const std::lock_guard lock(inbox.mutex);
+  return inbox.ended && !inbox.error;
 }
 
 void Dispatcher::KeepTicking() {
@@ -145,25 +276,50 @@ void Dispatcher::Send(WorkerId worker, const worker::pb::ToWorker& message) {
 void Dispatcher::Deliver(ScanId scan, WorkerId worker, worker::pb::FromWorker::Batch& batch,
                          const sql::ScanCounters& counters) {
   Inbox& inbox = *inboxes_.at(scan);
-  inbox.on_counters(scan, counters);
+  inbox.Count(scan, counters);
   {
     const std::lock_guard lock(inbox.mutex);
-    inbox.batches.emplace_back(worker, batch.group(), std::move(*batch.mutable_output()));
     inbox.counters = counters;
+    if (inbox.shuffled) return;
+    inbox.batches.emplace_back(worker, batch.group(), batch.units(0), std::move(*batch.mutable_output()));
   }
   inbox.changed.notify_one();
 }
 
 void Dispatcher::End(ScanId scan, std::optional<Error> error, const sql::ScanCounters& counters) {
-  const std::shared_ptr<Inbox> inbox = inboxes_.extract(scan).mapped();
-  inbox->on_counters(scan, counters);
+  const std::shared_ptr<Inbox> inbox = inboxes_.at(scan);
+  if (!inbox->is_stage) inboxes_.erase(scan);
+  inbox->Count(scan, counters);
   {
     const std::lock_guard lock(inbox->mutex);
     inbox->ended = true;
+    inbox->held = false;
     inbox->error = std::move(error);
     inbox->counters = counters;
   }
-  inbox->changed.notify_one();
+  inbox->changed.notify_all();
+}
+
+void Dispatcher::LetGo(ScanId stage) {
+  Inbox& inbox = *inboxes_.at(stage);
+  const std::lock_guard lock(inbox.mutex);
+  inbox.held = false;
+  inbox.changed.notify_one();
+}
+
+void Dispatcher::Retract(ScanId stage) {
+  Inbox& inbox = *inboxes_.at(stage);
+  const std::lock_guard lock(inbox.mutex);
+  VARVE_CHECK(inbox.held);
+  inbox.DropBatches();
+  inbox.retracted = true;
+  inbox.changed.notify_one();
+}
+
+void Dispatcher::NoteSize(ScanId stage, sql::ShuffleSize size) {
+  Inbox& inbox = *inboxes_.at(stage);
+  const std::lock_guard lock(inbox.mutex);
+  inbox.size = size;
 }
 
 }  // namespace varve::coordinator

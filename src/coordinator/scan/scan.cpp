@@ -27,13 +27,15 @@ constexpr int kMostOutages = 2;
 
 }  // namespace
 
-Scan::Scan(ScanId id, ScanRequest request, Workers& workers, ScanEffects& effects, Instant now)
+Scan::Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Workers& workers, ScanEffects& effects,
+           Instant now)
     : id_(id),
       plan_(std::move(request.fragment.plan)),
       file_groups_(std::move(request.fragment.file_groups)),
       warehouse_(std::move(request.warehouse)),
       stealing_(request.stealing),
       is_long_(request.is_long || request.fragment.batch_time > 0s),
+      stage_(std::move(stage)),
       workers_(workers),
       effects_(effects),
       ledger_(std::move(request.fragment.files)),
@@ -41,7 +43,12 @@ Scan::Scan(ScanId id, ScanRequest request, Workers& workers, ScanEffects& effect
       longest_batch_(request.fragment.batch_time) {
   counters_.files_pruned = request.fragment.files_pruned;
   counters_.files_total = counters_.files_pruned + ledger_.file_count();
-  const Owners owners(workers_, warehouse_);
+  if (stage_) {
+    ledger_.Accept(stage_->done);
+    avoided_ = stage_->avoided;
+    longest_batch_ = std::max(longest_batch_, stage_->batch_time);
+  }
+  const Owners owners = OwnersWithout(kNobody);
   window_bytes_ = request.buffer_bytes / std::max(owners.size(), kFewestWindows);
   if (ledger_.complete()) End(std::nullopt);
   Issue(AllHeld(kNobody), owners, now);
@@ -97,10 +104,12 @@ void Scan::OnYield(WorkerId from, const worker::pb::Units& yielded, Instant now)
   if (stolen) {
     for (const UnitId unit : units) files_stolen_.insert(ledger_.FileIndex(unit));
   }
-  Issue(units, Owners(workers_, warehouse_), now, stolen ? thief : kNobody);
+  Issue(units, OwnersWithout(kNobody), now, stolen ? thief : kNobody);
 }
 
 void Scan::OnFailure(WorkerId from, const Error& error, Instant now) {
+  // A worker with a full disk is asked again only when no other is left, and then the scan fails.
+  if (error.code() == "53100" && avoided_.insert(from).second) return Abandon(from, now);
   // Only this worker may be cut off from the store; any other error would be the same everywhere.
   const bool others_may_succeed = error.code() == sqlstate::kUnavailable;
   if (!others_may_succeed || (!ledger_.HeldBy(from).empty() && ++outages_ > kMostOutages)) return End(error);
@@ -148,7 +157,7 @@ void Scan::Tick(Instant now) {
     if (workers_.at(worker).silent && !Sabotaged("reissue-silent")) stalled.push_back(worker);
   }
   if (!stalled.empty()) {
-    const Owners owners(workers_, warehouse_);
+    const Owners owners = OwnersWithout(kNobody);
     if (owners.size() == 0) {
       if (now - last_had_workers_ < kWaitForWorkers) return;
       return End(Error(sqlstate::kUnavailable, "no worker of warehouse \"{}\" has answered for {} s", warehouse_,
@@ -166,6 +175,12 @@ void Scan::Tick(Instant now) {
     }
   }
   last_had_workers_ = now;
+}
+
+void Scan::Relocate(const exec::pb::InputLocations& locations) {
+  ToWorker message = NewMessage();
+  *message.mutable_relocate() = *stage_->task.mutable_locations() = locations;
+  for (const auto& [worker, attempt] : attempts_) effects_.Send(worker, message);
 }
 
 void Scan::Stop() {
@@ -196,6 +211,7 @@ std::vector<Scan::Backlog> Scan::Backlogs(Instant now) const {
 }
 
 bool Scan::CanTake(WorkerId thief) const {
+  if (avoided_.contains(thief)) return false;
   if (is_long_ && workers_.at(thief).has_long_work) return false;
   if (workers_.at(thief).warehouse != warehouse_ || !ledger_.HeldBy(thief).empty()) return false;
   if (attempts_.contains(thief) && Throttled(attempts_.at(thief))) return false;
@@ -230,10 +246,14 @@ bool Scan::Overdue(const Attempt& attempt, Instant now) const {
 
 void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant now, WorkerId chosen) {
   std::map<WorkerId, ToWorker> messages;
-  const auto same_file = [&](UnitId a, UnitId b) { return ledger_.FileIndex(a) == ledger_.FileIndex(b); };
+  const bool partitions = stage_ && !stage_->task.partitions().empty();
+  const auto same_file = [&](UnitId a, UnitId b) {
+    return !partitions && ledger_.FileIndex(a) == ledger_.FileIndex(b);
+  };
   for (const auto units_of_file : units | std::views::chunk_by(same_file)) {
     const size_t file = ledger_.FileIndex(units_of_file.front());
-    const WorkerId owner = owners.Of(ledger_.file(file).id());
+    const WorkerId owner =
+        partitions ? owners.InTurn(stage_->task.query() + units_of_file.front()) : owners.Of(ledger_.file(file).id());
     const WorkerId holder = chosen == kNobody ? owner : chosen;
     for (const UnitId unit : units_of_file) ledger_.Issue(unit, holder);
     if (holder == kNobody) continue;
@@ -254,6 +274,7 @@ void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant
       message.mutable_assign()->set_plan(plan_);
       message.mutable_assign()->set_window_bytes(window_bytes_);
       message.mutable_assign()->set_is_long(is_long_);
+      if (stage_) *message.mutable_assign()->mutable_shuffle() = stage_->task;
     }
     workers_.at(holder).idle = false;
     effects_.Send(holder, message);
@@ -262,7 +283,7 @@ void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant
 
 void Scan::Reissue(const std::vector<UnitId>& units, WorkerId avoid, Instant now, WorkerId chosen) {
   for (const UnitId unit : units) files_reissued_.insert(ledger_.FileIndex(unit));
-  Issue(units, Owners(workers_, warehouse_, avoid), now, chosen);
+  Issue(units, OwnersWithout(avoid), now, chosen);
 }
 
 void Scan::Revoke(WorkerId worker, const std::vector<UnitId>& units) {

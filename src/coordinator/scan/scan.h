@@ -16,6 +16,13 @@ namespace varve::coordinator {
 
 using ScanId = uint64_t;
 
+// sql::ShuffleInput, by number.
+struct StageInput {
+  ScanId stage = 0;
+  bool whole = false;
+  bool divisible = false;
+};
+
 struct ScanRequest {
   sql::Fragment fragment;
   std::string warehouse;
@@ -23,6 +30,23 @@ struct ScanRequest {
   // Output that may wait for a slow reader, shared among the workers. Each may always send one batch.
   size_t buffer_bytes = size_t{256} << 20;
   bool is_long = false;
+
+  // The rest is for a stage: a fragment that reads or makes a shuffle. All stages of a query have the same random
+  // number.
+  uint64_t query = 0;
+  uint32_t attempt = 0;  // How often the statement has started again.
+  std::vector<StageInput> inputs;
+  bool shuffled = false;
+  // Otherwise its batches are held back until it ends or they pass this, so that a loss can still take them back.
+  uint64_t hold_bytes = 0;
+};
+
+// What one of a stage's scans has beyond the request.
+struct StageRun {
+  exec::pb::ShuffleTask task;
+  std::vector<UnitId> done;  // By earlier scans.
+  Duration batch_time{};
+  std::set<WorkerId> avoided;
 };
 
 class ScanEffects {
@@ -35,10 +59,20 @@ class ScanEffects {
   virtual void End(ScanId scan, std::optional<Error> error, const sql::ScanCounters& counters) = 0;
 };
 
+class StageEffects : public ScanEffects {
+ public:
+  // Of a stage whose batches are held back: they may be read now, as after End; or they no longer count.
+  virtual void LetGo(ScanId stage) = 0;
+  virtual void Retract(ScanId stage) = 0;
+  // Of a shuffle, before its End.
+  virtual void NoteSize(ScanId stage, sql::ShuffleSize size) = 0;
+};
+
 // One fragment on its way through the workers: who is given which units, and what happens when they fail to deliver.
 class Scan {
  public:
-  Scan(ScanId id, ScanRequest request, Workers& workers, ScanEffects& effects, Instant now);
+  Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Workers& workers, ScanEffects& effects,
+       Instant now);
 
   void Receive(WorkerId from, worker::pb::FromWorker& message, Instant now);
   void NoteProgress(WorkerId worker, uint32_t open_units);
@@ -47,6 +81,7 @@ class Scan {
   void OnWorkerLost(WorkerId worker, const Worker& lost, Instant now);
   // Issues units that nobody holds, or that a silent worker does.
   void Tick(Instant now);
+  void Relocate(const exec::pb::InputLocations& locations);
   // Tells the workers to forget the scan.
   void Stop();
 
@@ -83,7 +118,8 @@ class Scan {
   void OnYield(WorkerId from, const worker::pb::Units& units, Instant now);
   void OnFailure(WorkerId from, const Error& error, Instant now);
 
-  // Gives units to their files' owners, or to `chosen`.
+  Owners OwnersWithout(WorkerId except) const { return {workers_, warehouse_, except, avoided_}; }
+  // Gives units to their files' owners, partitions to the workers in turn, or either to `chosen`.
   void Issue(const std::vector<UnitId>& units, const Owners& owners, Instant now, WorkerId chosen = kNobody);
   void Reissue(const std::vector<UnitId>& units, WorkerId avoid, Instant now, WorkerId chosen = kNobody);
   void Abandon(WorkerId worker, Instant now);
@@ -102,12 +138,14 @@ class Scan {
   const std::string warehouse_;
   const bool stealing_;
   const bool is_long_;
+  std::optional<StageRun> stage_;
   Workers& workers_;
   ScanEffects& effects_;
 
   Ledger ledger_;
   size_t window_bytes_ = 0;
   std::map<WorkerId, Attempt> attempts_;
+  std::set<WorkerId> avoided_;
   bool ended_ = false;
 
   Instant last_had_workers_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/sabotage.h"
 #include "worker/services.h"
 
 namespace varve::coordinator {
@@ -21,39 +22,95 @@ void Scheduler::RemoveWorker(WorkerId id, Instant now) {
   const auto lost = workers_.extract(id);
   for (auto& [scan_id, scan] : scans_) scan.OnWorkerLost(id, lost.mapped(), now);
   ForgetEndedScans();
+  for (auto& [query, graph] : graphs_) graph.OnWorkerLost(id, lost.mapped());
+  AdvanceGraphs(now);
 }
 
 void Scheduler::Receive(WorkerId from, worker::pb::FromWorker message, Instant now) {
   Worker& worker = workers_.at(from);
   worker.last_heard = now;
   worker.silent = false;
-  if (message.has_status()) {
-    const bool became_idle = !worker.idle && message.status().idle();
-    worker.idle = message.status().idle();
-    worker.has_long_work = message.status().has_long_work();
-    worker.draining = message.status().draining();
-    for (const auto& progress : message.status().progress()) {
-      if (scans_.contains(progress.scan())) scans_.at(progress.scan()).NoteProgress(from, progress.open_units());
-    }
-    if (became_idle) MatchThieves(now);
+  if (message.has_status()) return OnStatus(from, message.status(), now);
+  if (message.has_adopted()) {
+    for (auto& [query, graph] : graphs_) graph.OnAdopted(message.scan(), *message.mutable_adopted());
+  } else if (message.failure().has_unreadable()) {
+    for (auto& [query, graph] : graphs_) graph.OnUnreadable(message.scan(), from, message.failure().unreadable());
   } else if (const auto found = scans_.find(message.scan()); found != scans_.end()) {
     found->second.Receive(from, message, now);
     if (found->second.ended()) scans_.erase(found);
     if (message.yielded().units_size() > 0) MatchThieves(now);
   }
+  if (message.scan() < kFirstOwnId) return;
+  ReleaseUnclaimed(from, message);
+  AdvanceGraphs(now);
+}
+
+void Scheduler::OnStatus(WorkerId from, const worker::pb::FromWorker::Status& status, Instant now) {
+  Worker& worker = workers_.at(from);
+  const bool became_idle = !worker.idle && status.idle();
+  worker.idle = status.idle();
+  worker.has_long_work = status.has_long_work();
+  worker.draining = status.draining();
+  worker.partition_bytes = status.partition_bytes();
+  for (const auto& progress : status.progress()) {
+    if (Scan* scan = Find(progress.scan())) scan->NoteProgress(from, progress.open_units());
+  }
+  if (became_idle) MatchThieves(now);
+}
+
+// The outputs of a batch that was not accepted, and copies that came too late.
+void Scheduler::ReleaseUnclaimed(WorkerId from, const worker::pb::FromWorker& message) {
+  worker::pb::ToWorker reply;
+  if (message.batch().kept().id() != 0) reply.mutable_release()->add_ids(message.batch().kept().id());
+  for (const uint64_t copy : message.adopted().ids()) {
+    if (copy != 0) reply.mutable_release()->add_ids(copy);
+  }
+  if (reply.has_release() && !Sabotaged("release-unclaimed")) effects_.Send(from, reply);
 }
 
 void Scheduler::Start(ScanId id, ScanRequest request, Instant now) {
-  const auto entry = scans_.try_emplace(id, id, std::move(request), workers_, effects_, now).first;
-  if (entry->second.ended()) scans_.erase(entry);
+  if (request.query == 0) {
+    const auto entry = scans_.try_emplace(id, id, std::move(request), std::nullopt, workers_, effects_, now).first;
+    if (entry->second.ended()) scans_.erase(entry);
+    return;
+  }
+  query_of_stage_[id] = request.query;
+  StageGraph& graph =
+      graphs_.try_emplace(request.query, static_cast<ScanRunner&>(*this), workers_, effects_).first->second;
+  graph.Add(id, std::move(request));
+  graph.Advance(now);
 }
 
-void Scheduler::Stop(ScanId id) {
-  if (const auto entry = scans_.extract(id)) entry.mapped().Stop();
+void Scheduler::Stop(ScanId id, Instant now) {
+  const auto stage = query_of_stage_.extract(id);
+  if (stage.empty()) return Halt(id);
+  StageGraph& graph = graphs_.at(stage.mapped());
+  graph.Remove(id);
+  graph.Advance(now);
+  if (graph.empty()) graphs_.erase(stage.mapped());
 }
 
 void Scheduler::Consumed(ScanId id, WorkerId worker, size_t bytes, Instant now) {
-  if (scans_.contains(id)) scans_.at(id).Consumed(worker, bytes, now);
+  if (Scan* scan = Find(id)) scan->Consumed(worker, bytes, now);
+  if (query_of_stage_.contains(id)) graphs_.at(query_of_stage_.at(id)).Consumed(id, worker, bytes, now);
+}
+
+void Scheduler::Cancel(uint64_t query) {
+  if (graphs_.contains(query)) graphs_.at(query).Cancel();
+}
+
+void Scheduler::Launch(ScanId id, ScanRequest request, StageRun run, ScanEffects& effects, Instant now) {
+  const auto entry = scans_.try_emplace(id, id, std::move(request), std::move(run), workers_, effects, now).first;
+  if (entry->second.ended()) scans_.erase(entry);
+}
+
+Scan* Scheduler::Find(ScanId id) {
+  const auto found = scans_.find(id);
+  return found == scans_.end() ? nullptr : &found->second;
+}
+
+void Scheduler::Halt(ScanId id) {
+  if (const auto entry = scans_.extract(id)) entry.mapped().Stop();
 }
 
 void Scheduler::Tick(Instant now) {
@@ -62,20 +119,31 @@ void Scheduler::Tick(Instant now) {
   FindSilentWorkers(now);
   for (auto& [id, scan] : scans_) scan.Tick(now);
   ForgetEndedScans();
+  for (auto& [query, graph] : graphs_) graph.Tick(now);
+  AdvanceGraphs(now);
   MatchThieves(now);
+}
+
+void Scheduler::AdvanceGraphs(Instant now) {
+  for (auto& [query, graph] : graphs_) graph.Advance(now);
 }
 
 void Scheduler::FindSilentWorkers(Instant now) {
   for (const auto& [scan_id, scan] : scans_) {
-    for (const auto& [id, awaited_since] : scan.Awaited()) {
-      Worker& worker = workers_.at(id);
-      if (worker.silent || now - std::max({worker.last_heard, awaited_since, awake_since_}) <= kSilenceLimit) continue;
-      worker.silent = true;
-      worker::pb::ToWorker ping;
-      ping.mutable_ping();
-      effects_.Send(id, ping);
-    }
+    for (const auto& [id, since] : scan.Awaited()) NoteIfSilent(id, since, now);
   }
+  for (const auto& [query, graph] : graphs_) {
+    for (const auto& [id, since] : graph.Awaited()) NoteIfSilent(id, since, now);
+  }
+}
+
+void Scheduler::NoteIfSilent(WorkerId id, Instant awaited_since, Instant now) {
+  Worker& worker = workers_.at(id);
+  if (worker.silent || now - std::max({worker.last_heard, awaited_since, awake_since_}) <= kSilenceLimit) return;
+  worker.silent = true;
+  worker::pb::ToWorker ping;
+  ping.mutable_ping();
+  effects_.Send(id, ping);
 }
 
 void Scheduler::MatchThieves(Instant now) {

@@ -23,7 +23,9 @@ class ScanQueueTest : public ::testing::Test, public ScanQueue::Effects {
   void Send(LinkId, pb::FromWorker message) override {
     if (!message.has_status()) sent.push_back(std::move(message));
   }
-  std::shared_ptr<ScanQueue::Attachment> Attach(std::string) override { return std::make_shared<NoAttachment>(); }
+  std::shared_ptr<ScanQueue::Attachment> Attach(pb::ToWorker::Assign&) override {
+    return std::make_shared<NoAttachment>();
+  }
 
   // The scan's file has the scan's number as its ID.
   void Assign(uint64_t scan, uint32_t units, bool is_long = false) {

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <stop_token>
+
+#include "exec/shuffle/session.h"
+#include "net/caller.h"
+#include "net/server.h"
+#include "worker/scan.pb.h"
+
+namespace varve::worker {
+
+// A worker's ShuffleStore, and its links to those of the others. Thread-safe.
+class ShuffleService {
+ public:
+  ShuffleService(net::Server& server, std::string secret, exec::ShuffleStoreOptions options, uint64_t partition_bytes);
+
+  std::shared_ptr<exec::ShuffleSession> Open(exec::pb::ShuffleTask task);
+  // Blocks while it copies. The list ends before the first output that it cannot get.
+  pb::Outputs Adopt(const pb::ToWorker::Adopt& request, const std::stop_token& stop);
+
+  exec::ShuffleStore& store() { return store_; }
+  uint64_t partition_bytes() const { return partition_bytes_; }
+
+ private:
+  exec::ShuffleStore store_;
+  const uint64_t partition_bytes_;
+  net::Caller caller_;  // Its own, so that bulk transfers hold up no read of a short scan.
+};
+
+}  // namespace varve::worker
