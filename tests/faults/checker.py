@@ -50,6 +50,8 @@ MINIMUMS = {
     "repeats of a committed request": 3,
     "queries with stolen files": 1,
     "queries with reissued files": 1,
+    "queries that reused some files": 1,
+    "queries that reused all files": 1,
 }
 
 
