@@ -42,7 +42,7 @@ SUMS = {
 
 
 class DailySums:
-    """`db` has the tables source.sales, stores and products, and the later loads' rows with their versions in loaded."""
+    """`db` has the tables source.sales, stores and products, and later rows with their versions in loaded."""
 
     def __init__(self, db: duckdb.DuckDBPyConnection) -> None:
         self._db = db
