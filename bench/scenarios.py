@@ -165,7 +165,7 @@ class Bench:
             time.sleep(min(PAUSE_S, seconds / 8))
             self.cluster.resume(paused)
 
-        with pinned(self.other_cores), watch_usage(self.cluster) as usage, ThreadPoolExecutor() as pool:
+        with pinned(self.other_cores), watch_usage(self.cluster, start) as usage, ThreadPoolExecutor() as pool:
             loads = pool.submit(keep_loading)
             disturbance = pool.submit(disturb if disturbed else lambda: None)
             replies = traffic.open_loop(self.varve(reuse), schedule, start)

@@ -84,8 +84,8 @@ def private_bytes(process: psutil.Process) -> int:
 
 
 @contextmanager
-def watch_usage(watched: Cluster | psutil.Process) -> Iterator[Usage]:
-    """Of a cluster's processes, or of a peer's. Complete once the block has ended."""
+def watch_usage(watched: Cluster | psutil.Process, busy_from: float = 0) -> Iterator[Usage]:
+    """Of a cluster's processes, or of a peer's. Complete once the block has ended. They idle until `busy_from`."""
     cluster = watched if isinstance(watched, Cluster) else None
     usage = Usage()
     stop = threading.Event()
@@ -113,7 +113,7 @@ def watch_usage(watched: Cluster | psutil.Process) -> Iterator[Usage]:
         return int(cluster.status()["store"]["data_bytes_read"]) if cluster else 0
 
     before = store_bytes()
-    start = time.monotonic()
+    start = max(time.monotonic(), busy_from)
     sample()
     sampler = threading.Thread(target=keep_sampling)
     sampler.start()

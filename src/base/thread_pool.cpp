@@ -1,6 +1,9 @@
 #include "base/thread_pool.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sched.h>
+
+#include <utility>
 
 #include "base/error.h"
 
@@ -11,27 +14,35 @@ ThreadPool::~ThreadPool() {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
   }
-  wake_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
+  for (Thread& thread : threads_) thread.wake.notify_one();
+  for (Thread& thread : threads_) thread.handle.join();
 }
 
 void ThreadPool::Submit(std::move_only_function<void()> task) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (stopping_) return;
-    tasks_.push_back(std::move(task));
-    if (tasks_.size() > idle_threads_ && threads_.size() < max_threads_) threads_.emplace_back([this] { Work(); });
+  const std::lock_guard lock(mutex_);
+  if (stopping_) return;
+  tasks_.push_back(std::move(task));
+  if (!idle_.empty()) {
+    Thread& thread = *idle_.back();
+    idle_.pop_back();
+    thread.called = true;
+    thread.wake.notify_one();
+  } else if (threads_.size() < max_threads_) {
+    Thread& thread = threads_.emplace_back();
+    absl::Cleanup forget = [this] { threads_.pop_back(); };
+    thread.handle = std::thread([this, &thread] { Work(thread); });
+    std::move(forget).Cancel();
   }
-  wake_.notify_one();
 }
 
-void ThreadPool::Work() {
+void ThreadPool::Work(Thread& self) {
   std::unique_lock lock(mutex_);
-  while (true) {
-    ++idle_threads_;
-    wake_.wait(lock, [this] { return stopping_ || !tasks_.empty(); });
-    --idle_threads_;
-    if (stopping_) return;
+  while (!stopping_) {
+    if (tasks_.empty()) {
+      idle_.push_back(&self);
+      self.wake.wait(lock, [&] { return stopping_ || std::exchange(self.called, false); });
+      continue;
+    }
     auto task = std::move(tasks_.front());
     tasks_.pop_front();
     lock.unlock();

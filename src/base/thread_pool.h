@@ -21,14 +21,19 @@ class ThreadPool {
   void Submit(std::move_only_function<void()> task);
 
  private:
-  void Work();
+  struct Thread {
+    std::thread handle;
+    std::condition_variable wake;
+    bool called = false;
+  };
+
+  void Work(Thread& self);
 
   const size_t max_threads_;
   std::mutex mutex_;
-  std::condition_variable wake_;
   std::deque<std::move_only_function<void()>> tasks_;
-  std::vector<std::thread> threads_;
-  size_t idle_threads_ = 0;
+  std::deque<Thread> threads_;
+  std::vector<Thread*> idle_;  // The last is called first: its stack and its allocator's pages are still warm.
   bool stopping_ = false;
 };
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/bounded_map.h"
 #include "base/text.h"
 #include "sql/kernel.h"
 #include "sql/parse/grammar.h"
@@ -11,6 +12,12 @@
 
 namespace varve::sql {
 namespace {
+
+// Of parsed queries, by an estimate.
+constexpr size_t kRememberedBytes = 32 << 20;
+constexpr size_t kLargestRemembered = 512 << 10;
+constexpr size_t kBytesPerToken = 200;
+constexpr size_t kCopiesOfText = 5;
 
 constexpr size_t kMaxTextBytes = 16 << 20;
 constexpr size_t kMaxTreeTokens = 2'000'000;
@@ -57,7 +64,7 @@ void RefuseKnownStatements(TokenReader reader) {
 
 // DuckDB's tree holds a copy of a whole WITH list for each query in that list, so a short text can take any amount of
 // memory. This counts tokens as often as they will be copied.
-void CheckTreeSize(TokenReader reader) {
+size_t CheckTreeSize(TokenReader reader) {
   struct Group {
     bool is_named_query = false;
     size_t tokens = 0;
@@ -90,10 +97,10 @@ void CheckTreeSize(TokenReader reader) {
   if (total > kMaxTreeTokens) {
     throw Error(sqlstate::kTooComplex, "the statement is too large, or has too many WITH queries");
   }
+  return total;
 }
 
 StatementBody ParseBody(TokenReader reader) {
-  CheckTreeSize(reader);
   std::optional<StatementBody> body = ParseSessionStatement(reader);
   if (!body) body = ParseDefinition(reader);
   if (!body) body = ParseAccessStatement(reader);
@@ -107,7 +114,8 @@ StatementBody ParseBody(TokenReader reader) {
   return ParseByKernel(reader.Rest());
 }
 
-std::vector<Statement> ParseAll(std::string_view text) {
+// Adds the size of their trees to `tree_tokens`.
+std::vector<Statement> ParseAll(std::string_view text, size_t& tree_tokens) {
   const std::vector<Token> tokens = Tokenize(text);
   std::vector<Statement> statements;
   for (std::span rest(tokens); !rest.empty();) {
@@ -115,7 +123,9 @@ std::vector<Statement> ParseAll(std::string_view text) {
     const bool closed = count < rest.size();
     if (count > 0) {
       const std::string_view own(rest.front().text.begin(), closed ? rest[count].text.begin() : text.end());
-      StatementBody body = ParseBody(TokenReader(rest.first(count), own));
+      const TokenReader reader(rest.first(count), own);
+      tree_tokens += CheckTreeSize(reader);
+      StatementBody body = ParseBody(reader);
       statements.push_back({WithoutPassword(own, body), std::move(body)});
     }
     rest = rest.subspan(closed ? count + 1 : count);
@@ -139,10 +149,21 @@ std::vector<Statement> Parse(std::string_view text) {
   if (text.size() > kMaxTextBytes) {
     throw Error(sqlstate::kLimitExceeded, "SQL text of {} bytes is past the limit of {}", text.size(), kMaxTextBytes);
   }
-  return IntoKernel([&] {
+  // Parsing would be a third of the work for a query whose result is kept.
+  static BoundedMap<std::string, Statement> queries(kRememberedBytes);
+  const std::string key(text);
+  if (const auto known = queries.Find(key)) return {*known};
+
+  size_t tree_tokens = 0;
+  std::vector<Statement> statements = IntoKernel([&] {
     std::string plain;
-    return ParseAll(duckdb::Parser::StripUnicodeSpaces(std::string(text), plain) ? std::string_view(plain) : text);
+    return ParseAll(duckdb::Parser::StripUnicodeSpaces(key, plain) ? plain : key, tree_tokens);
   });
+  const size_t bytes = kBytesPerToken * tree_tokens + kCopiesOfText * text.size();
+  if (statements.size() == 1 && std::holds_alternative<Query>(statements[0].body) && bytes <= kLargestRemembered) {
+    queries.Insert(key, std::make_shared<Statement>(statements[0]), bytes);
+  }
+  return statements;
 }
 
 }  // namespace varve::sql

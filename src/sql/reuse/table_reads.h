@@ -59,6 +59,8 @@ class RecordingSnapshot : public catalog::Snapshot {
   catalog::Version version() const override { return snapshot_->version(); }
   std::shared_ptr<const catalog::Table> FindTable(const catalog::TableName& name, catalog::Version at) override;
   catalog::Version VersionAt(Timestamp time) override;
+  // Their sizes only decide where a plan's parts run.
+  std::vector<catalog::pb::Warehouse> Warehouses() override { return snapshot_->Warehouses(); }
 
   std::shared_ptr<const catalog::Table> FindTableById(catalog::TableId id, catalog::Version at) override {
     return Unrecorded().FindTableById(id, at);
@@ -73,7 +75,6 @@ class RecordingSnapshot : public catalog::Snapshot {
   std::vector<catalog::TableDefinition> ListObjects(catalog::Version at) override {
     return Unrecorded().ListObjects(at);
   }
-  std::vector<catalog::pb::Warehouse> Warehouses() override { return Unrecorded().Warehouses(); }
   std::shared_ptr<const catalog::Users> users() override { return Unrecorded().users(); }
   std::optional<catalog::TableName> LastName(catalog::TableId id) override { return Unrecorded().LastName(id); }
   std::vector<catalog::HistoryEntry> History() override { return Unrecorded().History(); }
