@@ -261,17 +261,29 @@ def test_links_that_leave_loopback_are_encrypted():
     subprocess.run(command, env=os.environ | {"VARVE_TEST_NETWORK": "198.18.0"}, check=True)
 
 
-def test_a_worker_starts_on_a_full_disk(hosts):
-    mount = 'mount -t tmpfs -o size=4k none "$0" && exec "$@"'
-    small_disk = ["unshare", "--mount", "--map-root-user", "sh", "-c", mount]
-    if subprocess.run([*small_disk, hosts.folder, "true"], capture_output=True).returncode != 0:
+def start_worker_on_a_full_disk(hosts, name, number):
+    mount = 'mount -t tmpfs -o size=4k none "$0" && echo > "$0/filler" && exec "$@"'
+    full_disk = ["unshare", "--mount", "--map-root-user", "sh", "-c", mount, hosts.folder / name]
+    (hosts.folder / name).mkdir()
+    if subprocess.run([*full_disk, "true"], capture_output=True).returncode != 0:
         pytest.skip("needs user namespaces")
-    disk = hosts.folder / "full"
-    disk.mkdir()
-    fill = ["sh", "-c", 'echo > "$0/filler" && exec "$@"', disk]
-    worker = hosts.command("worker", "full", name="full", listen=f"{hosts.host(31)}:0")
-    hosts.processes["full"] = subprocess.Popen([*small_disk, disk, *fill, *worker], env=os.environ | KEYS)
+    worker = hosts.command("worker", name, name=name, listen=f"{hosts.host(number)}:0")
+    hosts.processes[name] = subprocess.Popen([*full_disk, *worker], env=os.environ | KEYS)
+
+
+def test_workers_on_full_disks_answer_queries_and_leave_writing_to_one_with_room(hosts):
+    full = ["full1", "full2", "full3"]
+    for number, name in enumerate(full, 31):
+        start_worker_on_a_full_disk(hosts, name, number)
     hosts.start_core()
-    hosts.await_workers(["full"])
+    hosts.await_workers(full)
     hosts.sql("CREATE TABLE t AS SELECT * FROM range(100000) t(x)")
     assert hosts.sql("SELECT count(DISTINCT x) FROM t WHERE x % 2 = 0") == [(50_000,)]
+    with pytest.raises(psycopg.errors.DiskFull):
+        hosts.sql("UPDATE t SET x = x + 1")
+
+    hosts.start("worker", "roomy", name="roomy", listen=f"{hosts.host(30)}:0")
+    hosts.await_workers([*full, "roomy"])
+    for _ in range(8):
+        hosts.sql("UPDATE t SET x = x + 1")
+    assert hosts.sql("SELECT count(*), min(x) FROM t") == [(100_000, 8)]
