@@ -130,8 +130,9 @@ class Deployment:
 def crashed_workers(supervisor_log, killed):
     """A worker that is told to leave ends with status 0, or by the signal that told it, or by SIGKILL if it is slow."""
     draining, crashes = set(), []
+    messages = re.findall(r'"message":"(.*?)"[,}]', supervisor_log)
     pattern = r"draining (\S+)|(\S+) \(pid (\d+)\) has ended with (.*)"
-    for drained, ended, pid, cause in re.findall(pattern, supervisor_log):
+    for drained, ended, pid, cause in re.findall(pattern, "\n".join(messages)):
         has_left = ended in draining and cause in ("status 0", "signal 9", "signal 15")
         if ended and not has_left and not (int(pid) in killed and cause == "signal 9"):
             crashes.append(f"{ended} (pid {pid}) ended by itself with {cause}")

@@ -400,6 +400,7 @@ def test_a_worker_that_ends_unasked_has_crashed():
         w1 (pid 8) has ended with status 0
         draining w1
         w1 (pid 9) has ended with signal 11"""
+    log = "".join(f'{{"level":"info","message":"{line.strip()}"}}\n' for line in log.splitlines())
     crashes = ["w1 (pid 8) ended by itself with status 0", "w1 (pid 9) ended by itself with signal 11"]
     assert crashed_workers(log, killed={7}) == crashes
 
