@@ -172,7 +172,7 @@ Committed Client::Commit(const catalog::pb::Write& write, const Cancellation& ca
   cancel.ThrowIfCanceled();
   state_->failure.ThrowIfCanceled();
   Reply<Committed> reply = state_->Ask<Committed>(
-      [&follower = state_->follower, write = write](Clocks clocks, Callback<Committed> done) mutable {
+      [&follower = state_->follower, write = PackedWrite(write)](Clocks clocks, Callback<Committed> done) mutable {
         follower.Commit(clocks, std::move(write), std::move(done));
       });
   if (reply.Wait(State::kWaitLimit, cancel.token()) || reply.Wait(kGrace)) return reply.Get();

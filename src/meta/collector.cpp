@@ -17,7 +17,7 @@ void Collector::Tick(Instant now) {
   if (catalog_.has_more_garbage() && !queue_.Contains(collect_id_)) {
     catalog::pb::Command command;
     command.mutable_collect();
-    collect_id_ = Log(std::move(command));
+    collect_id_ = Log(command);
   }
   if (!deleter_.running() && !queue_.Contains(forget_id_)) {
     std::vector<catalog::FileId> files = catalog_.Condemned(kPagesDeletedAtOnce * options_.page_keys);
@@ -26,10 +26,10 @@ void Collector::Tick(Instant now) {
   if (!sweeper_.running() && now >= next_sweep_) sweeper_.Start(SweepPage());
 }
 
-uint64_t Collector::Log(catalog::pb::Command command) {
+uint64_t Collector::Log(const catalog::pb::Command& command) {
   pb::Submission submission;
   submission.set_id(++last_id_);
-  *submission.mutable_command() = std::move(command);
+  submission.set_command(command.SerializeAsString());
   queue_.Add(now_, submission);
   return last_id_;
 }
@@ -42,7 +42,7 @@ Task Collector::DeleteCondemned(std::vector<catalog::FileId> files) {
   for (auto& deletion : deletions) co_await deletion;
   catalog::pb::Command command;
   command.mutable_forget()->mutable_ids()->Assign(files.begin(), files.end());
-  forget_id_ = Log(std::move(command));
+  forget_id_ = Log(command);
 }
 
 Task Collector::SweepPage() {

@@ -27,7 +27,7 @@ class Collector {
 
  private:
   // Returns its ID.
-  uint64_t Log(catalog::pb::Command command);
+  uint64_t Log(const catalog::pb::Command& command);
   Task DeleteCondemned(std::vector<catalog::FileId> files);
   // Goes round and round the store's table files, a page at a time, for uploads that no commit named. As it never
   // stops, it also finds a PUT that lands long after its writer gave up.

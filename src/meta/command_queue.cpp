@@ -7,6 +7,16 @@ namespace {
 
 constexpr size_t kRememberedCommands = 65536;
 
+// A command from a newer release, once logged, would stop every node that cannot apply it.
+bool IsUnderstood(const std::string& bytes) {
+  google::protobuf::Arena arena;
+  auto& command = *google::protobuf::Arena::Create<catalog::pb::Command>(&arena);
+  if (!command.ParseFromString(bytes)) return false;
+  const size_t parsed = command.ByteSizeLong();
+  command.DiscardUnknownFields();
+  return command.ByteSizeLong() == parsed;
+}
+
 }  // namespace
 
 void CommandQueue::Add(Instant now, const pb::Submission& submission) {
@@ -14,13 +24,9 @@ void CommandQueue::Add(Instant now, const pb::Submission& submission) {
   const size_t bytes = submission.ByteSizeLong();
   if (entries_.size() >= kMaxWaitingCommands || bytes_ + bytes > kMaxWaitingBytes) return;
 
-  // A command from a newer release, once logged, would stop every node that cannot apply it.
-  pb::Submission understood = submission;
-  understood.DiscardUnknownFields();
-  if (understood.ByteSizeLong() != bytes) return;
-
+  if (!IsUnderstood(submission.command())) return;
   bytes_ += bytes;
-  positions_[submission.id()] = entries_.insert(entries_.end(), {std::move(understood), bytes, now});
+  positions_[submission.id()] = entries_.insert(entries_.end(), {submission, bytes, now});
 }
 
 void CommandQueue::MarkLogged(uint64_t id) {

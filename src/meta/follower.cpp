@@ -23,6 +23,12 @@ constexpr size_t kMaxFilesGivenUpAtOnce = 65536;
 
 }  // namespace
 
+PackedWrite::PackedWrite(const catalog::pb::Write& write) : files(catalog::NewFileIds(write)) {
+  Command commit;
+  *commit.mutable_commit()->mutable_write() = write;
+  command = commit.SerializeAsString();
+}
+
 Follower::Follower(FollowerConfig config, catalog::PinRegistry& registry, Effects& effects)
     : Node(config.replica_count, config.sizes, effects),
       config_(std::move(config)),
@@ -38,9 +44,9 @@ void Follower::Read(Clocks clocks, Callback<Slot> done) {
   Advance();
 }
 
-void Follower::Commit(Clocks clocks, catalog::pb::Write write, Callback<Committed> done) {
+void Follower::Commit(Clocks clocks, PackedWrite write, Callback<Committed> done) {
   clocks_ = clocks;
-  const size_t bytes = write.ByteSizeLong();
+  const size_t bytes = write.command.size();
   if (bytes > kMaxCommandBytes) {
     return done(std::unexpected(Error(sqlstate::kLimitExceeded,
                                       "the commit has {} MB of metadata, and the limit is {} MB; commit fewer files",
@@ -49,7 +55,7 @@ void Follower::Commit(Clocks clocks, catalog::pb::Write write, Callback<Committe
   if (!submissions_.HasRoomFor(bytes)) {
     return done(std::unexpected(Error(sqlstate::kOverloaded, "too many commits are waiting; nothing was committed")));
   }
-  auto finish = [this, files = catalog::NewFileIds(write),
+  auto finish = [this, files = std::move(write.files),
                  done = std::move(done)](std::expected<Outcome, Error> outcome) mutable {
     if (!outcome) return done(std::unexpected(outcome.error()));
     if (!outcome->error_code().empty()) {
@@ -61,8 +67,9 @@ void Follower::Commit(Clocks clocks, catalog::pb::Write write, Callback<Committe
     done(Committed{outcome->version(), outcome->repeated()});
   };
   Command command;
-  *command.mutable_commit()->mutable_write() = std::move(write);
-  submissions_.Add(clocks.now, clocks.now + kRequestTimeout, std::move(command), std::move(finish));
+  command.mutable_commit();
+  submissions_.Add(clocks.now, clocks.now + kRequestTimeout, std::move(command), std::move(finish),
+                   std::move(write.command));
   Advance();
 }
 
@@ -162,7 +169,7 @@ void Follower::ApplyConfirmedSlots() {
     hold_due_ = true;
     NoticeClosedLease();
   }
-  while (const std::optional<pb::Slot> slot = tail_.TakeSlot(Sabotaged("confirm") ? tail_.head() : confirmed())) {
+  while (const auto slot = tail_.TakeSlot(Sabotaged("confirm") ? tail_.head() : confirmed())) {
     const std::vector<Outcome> outcomes = registry_.Apply(slot->number(), slot->batch());
     applied_ = slot->number();
     for (int i = 0; i < slot->command_ids_size(); ++i) submissions_.Logged(slot->command_ids(i), outcomes.at(i));

@@ -20,6 +20,15 @@ struct FollowerConfig {
   LogSizes sizes;
 };
 
+// A write as the follower needs it. Whoever commits makes this, so that a large one does not hold up the follower's
+// reads.
+struct PackedWrite {
+  explicit PackedWrite(const catalog::pb::Write& write);
+
+  std::string command;  // Without its lease and sequence numbers.
+  std::vector<catalog::FileId> files;
+};
+
 // A coordinator's side of the protocol. It applies only slots that a majority of the replicas has, so whatever its
 // catalog shows, be it a version or the outcome of a commit, every later read on any coordinator will see too.
 //
@@ -30,7 +39,7 @@ class Follower final : public Node {
 
   // Gives a slot to pin, under an open lease, that is at or past every one acknowledged or read before the call.
   void Read(Clocks clocks, Callback<Slot> done);
-  void Commit(Clocks clocks, catalog::pb::Write write, Callback<Committed> done);
+  void Commit(Clocks clocks, PackedWrite write, Callback<Committed> done);
   // Gives a slot after which no commit can get a timestamp at or before `time`.
   void AwaitTime(Clocks clocks, Timestamp time, Callback<Slot> done);
   void NewFileId(Clocks clocks, Callback<catalog::FileId> done);

@@ -75,9 +75,21 @@ uint64_t KeyNumber(std::string_view prefix, std::string_view key) {
   return NumberedKey(prefix, number) == key ? number : 0;
 }
 
-std::string EncodeSlot(const pb::Slot& slot) { return Seal(slot.SerializeAsString()); }
+std::string EncodeSlot(const pb::Slot& slot, std::span<const pb::Submission* const> more) {
+  pb::SlotCommands commands;
+  for (const pb::Submission* submission : more) {
+    commands.add_command_ids(submission->id());
+    commands.mutable_batch()->add_commands(submission->command());
+  }
+  return Seal(slot.SerializeAsString() + commands.SerializeAsString());
+}
 
-pb::Slot DecodeSlot(std::string_view bytes) { return Parse<pb::Slot>(Unseal(bytes, "log slot"), "log slot"); }
+std::shared_ptr<const pb::Slot> DecodeSlot(std::string_view bytes) {
+  const auto arena = std::make_shared<google::protobuf::Arena>();
+  auto* slot = google::protobuf::Arena::Create<pb::Slot>(arena.get());
+  if (!slot->ParseFromString(Unseal(bytes, "log slot"))) throw Damaged("log slot");
+  return {arena, slot};
+}
 
 pb::SlotLink DecodeSlotLink(std::string_view bytes) {
   return Parse<pb::SlotLink>(Unseal(bytes, "log slot"), "log slot");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -33,8 +34,8 @@ struct Checkpoint {
 
 // Each object is a format version byte, a checksum of the rest, and its content. Decoding throws XX001 for
 // damaged bytes and 0A000 for a newer format.
-std::string EncodeSlot(const pb::Slot& slot);
-pb::Slot DecodeSlot(std::string_view bytes);
+std::string EncodeSlot(const pb::Slot& slot, std::span<const pb::Submission* const> more = {});
+std::shared_ptr<const pb::Slot> DecodeSlot(std::string_view bytes);
 pb::SlotLink DecodeSlotLink(std::string_view bytes);
 std::string EncodeManifest(const pb::Manifest& manifest);
 pb::Manifest DecodeManifest(std::string_view bytes);

@@ -1,5 +1,8 @@
 #include "meta/log_tail.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/error.h"
 #include "base/hash.h"
 #include "meta/bounds.h"
@@ -52,9 +55,13 @@ void LogTail::CopySlots(Slot after, pb::Message& message) const {
   }
 }
 
-std::optional<pb::Slot> LogTail::TakeSlot(Slot at_most) {
-  if (unapplied_.empty() || head() - unapplied_.size() >= at_most) return std::nullopt;
-  std::optional<pb::Slot> slot = DecodeSlot(unapplied_.front());
+size_t LogTail::unapplied_bytes() const {
+  return std::ranges::fold_left(unapplied_ | std::views::transform(&std::string::size), size_t{0}, std::plus());
+}
+
+std::shared_ptr<const pb::Slot> LogTail::TakeSlot(Slot at_most) {
+  if (unapplied_.empty() || head() - unapplied_.size() >= at_most) return nullptr;
+  auto slot = DecodeSlot(unapplied_.front());
   unapplied_.pop_front();
   return slot;
 }

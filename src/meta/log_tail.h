@@ -26,9 +26,10 @@ class LogTail {
   // Adds the slots that follow `after`, as far as they are here and fit.
   void CopySlots(Slot after, pb::Message& message) const;
 
+  size_t unapplied_bytes() const;
   // What to apply, in order: first the checkpoint, if there is one, and then the slots.
   std::optional<Checkpoint> TakeCheckpoint() { return std::exchange(checkpoint_, std::nullopt); }
-  std::optional<pb::Slot> TakeSlot(Slot at_most);
+  std::shared_ptr<const pb::Slot> TakeSlot(Slot at_most);
 
  private:
   const size_t max_slots_;

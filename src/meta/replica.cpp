@@ -35,8 +35,8 @@ uint64_t HashOf(const catalog::pb::Settings& settings) {
   return MixBits(MixBits(settings.default_retention_us()) + settings.max_silent_rounds());
 }
 
-catalog::pb::Command& AddCommand(pb::Slot& slot, uint64_t id = 0) {
-  slot.add_command_ids(id);
+catalog::pb::Command& AddCommand(pb::Slot& slot) {
+  slot.add_command_ids(0);
   return *slot.mutable_batch()->add_commands();
 }
 
@@ -92,7 +92,7 @@ void Replica::Advance() {
   if (!IsActive()) return;
   RefuseOtherReplicaSet();
   Announce();
-  if (HasSlotToPropose()) Propose(NextSlot());
+  if (HasSlotToPropose()) Propose(NextSlot(), queue_.Oldest());
 }
 
 void Replica::ApplyNewSlots() {
@@ -102,7 +102,8 @@ void Replica::ApplyNewSlots() {
     since_checkpoint_ = {};
     round_timer_.Restart(clocks_, catalog_.rounds(), false);
   }
-  while (const std::optional<pb::Slot> slot = tail_.TakeSlot(tail_.head())) Apply(*slot);
+  since_checkpoint_.bytes += tail_.unapplied_bytes();
+  while (const auto slot = tail_.TakeSlot(tail_.head())) Apply(*slot);
 }
 
 void Replica::Apply(const pb::Slot& slot) {
@@ -110,7 +111,6 @@ void Replica::Apply(const pb::Slot& slot) {
   catalog_.Apply(slot.number(), slot.batch());
   if (!slot.replicas().empty()) recorded_replicas_.assign(slot.replicas().begin(), slot.replicas().end());
   for (const uint64_t id : slot.command_ids()) queue_.MarkLogged(id);
-  since_checkpoint_.bytes += slot.ByteSizeLong();
   since_checkpoint_.commands += slot.command_ids_size();
 
   const bool contested = slot.number() == proposal_.number;
@@ -132,7 +132,7 @@ void Replica::Join() {
   if (recorded_replicas_.empty() || (config_.take_over && recorded_replicas_ != config_.replicas)) {
     pb::Slot slot;
     slot.mutable_replicas()->Assign(config_.replicas.begin(), config_.replicas.end());
-    Propose(std::move(slot));
+    Propose(std::move(slot), {});
     return;
   }
   RefuseOtherReplicaSet();
@@ -195,17 +195,16 @@ pb::Slot Replica::NextSlot() {
   if (WantsOtherSettings()) *AddCommand(slot).mutable_configure() = settings_;
   // Before the commits, which have not happened yet at the time that the round measures.
   if (clocks_.now >= round_timer_.due()) *AddCommand(slot).mutable_round() = round_timer_.Make(clocks_);
-  for (const pb::Submission* submission : queue_.Oldest()) AddCommand(slot, submission->id()) = submission->command();
   return slot;
 }
 
-void Replica::Propose(pb::Slot slot) {
+void Replica::Propose(pb::Slot slot, const std::vector<const pb::Submission*>& commands) {
   slot.set_number(tail_.head() + 1);
   slot.set_previous_hash(tail_.head_hash());
   slot.set_proposer(config_.index);
   slot.set_proposer_seed(config_.seed);
   proposal_ = {.number = slot.number(), .began = clocks_.now};
-  proposer_.Start(stored_log_.Propose(slot.number(), EncodeSlot(slot)));
+  proposer_.Start(stored_log_.Propose(slot.number(), EncodeSlot(slot, commands)));
 }
 
 // Whoever won the last slot is first to know, and so keeps winning. Commands that only the loser has would starve.

@@ -55,7 +55,7 @@ class Replica final : public Node {
   bool HasSlotToPropose() const;
   bool WantsOtherSettings() const;
   pb::Slot NextSlot();
-  void Propose(pb::Slot slot);
+  void Propose(pb::Slot slot, const std::vector<const pb::Submission*>& commands);
   void HandCommandsTo(NodeId winner);
   bool IsCheckpointDue() const;
 

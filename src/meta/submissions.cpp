@@ -25,10 +25,10 @@ bool Submissions::HasRoomFor(size_t bytes) const {
 }
 
 void Submissions::Add(Instant send_at, Instant deadline, catalog::pb::Command command,
-                      Callback<catalog::pb::Outcome> done) {
-  const size_t bytes = command.ByteSizeLong();
+                      Callback<catalog::pb::Outcome> done, std::string rest) {
+  const size_t bytes = command.ByteSizeLong() + rest.size();
   bytes_ += bytes;
-  waiting_[++last_id_] = {std::move(command), std::move(done), bytes, deadline, send_at};
+  waiting_[++last_id_] = {std::move(command), std::move(rest), std::move(done), bytes, deadline, send_at};
   next_due_ = std::min(next_due_, send_at);
 }
 
@@ -41,7 +41,7 @@ void Submissions::CopyDue(Instant now, uint64_t lease, pb::Message& message) {
       entry.send_at = now + kFirstResendDelay * (1 << std::min(entry.sends++, kMaxResendDoublings));
       pb::Submission& submission = *message.add_submissions();
       submission.set_id(id);
-      *submission.mutable_command() = entry.command;
+      submission.set_command(entry.command.SerializeAsString() + entry.rest);
     }
     next_due_ = std::min(next_due_, entry.send_at);
   }

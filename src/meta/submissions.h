@@ -22,8 +22,10 @@ class Submissions {
  public:
   explicit Submissions(uint64_t seed);
 
-  // A commit gets its lease and sequence number here, and waits while there is no lease.
-  void Add(Instant send_at, Instant deadline, catalog::pb::Command command, Callback<catalog::pb::Outcome> done);
+  // A commit gets its lease and sequence number here, and waits while there is no lease. `rest` is more of the command,
+  // already serialised.
+  void Add(Instant send_at, Instant deadline, catalog::pb::Command command, Callback<catalog::pb::Outcome> done,
+           std::string rest = "");
   bool empty() const { return waiting_.empty(); }
   bool HasRoomFor(size_t bytes) const;
 
@@ -42,6 +44,7 @@ class Submissions {
  private:
   struct Entry {
     catalog::pb::Command command;
+    std::string rest;
     Callback<catalog::pb::Outcome> done;
     size_t bytes = 0;
     Instant deadline;

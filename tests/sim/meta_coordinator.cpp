@@ -137,7 +137,10 @@ Future<meta::Committed> Coordinator::Commit(catalog::pb::Write write, Duration p
     return committed;
   };
   const auto future = Ask<meta::Committed, meta::Committed>(
-      must_commit, [this, write](meta::Clocks clocks, auto done) { follower_->Commit(clocks, write, std::move(done)); },
+      must_commit,
+      [this, write](meta::Clocks clocks, auto done) {
+        follower_->Commit(clocks, meta::PackedWrite(write), std::move(done));
+      },
       judge);
   s_.world.After(patience, [future] { future.Set(std::unexpected(NoAnswer())); });
   return future;

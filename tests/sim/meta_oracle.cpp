@@ -32,7 +32,7 @@ Timestamp Oracle::TrueTime() const { return kStartOfTime + world_.now().time_sin
 void Oracle::SlotCreated(const std::string& key, const std::string& bytes) {
   const meta::Slot number = meta::KeyNumber(meta::kSlotPrefix, key);
   if (number <= catalog_.slot()) return;  // Created again after truncation.
-  const meta::pb::Slot slot = meta::DecodeSlot(bytes);
+  const meta::pb::Slot slot = *meta::DecodeSlot(bytes);
   if (number != catalog_.slot() + 1 || slot.previous_hash() != last_slot_hash_) {
     throw Breach("one log: slot {} was built on a slot that is not in the log", number);
   }

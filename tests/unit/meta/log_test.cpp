@@ -51,13 +51,14 @@ TEST(MetaCommandQueue, DropsCommandsThatAreLoggedTooNewOrTooMany) {
   const auto takes = [&](uint64_t id, const std::string& command_bytes = "") {
     pb::Submission submission;
     submission.set_id(id);
-    EXPECT_TRUE(submission.mutable_command()->ParseFromString(command_bytes));
+    submission.set_command(command_bytes);
     queue.Add(Instant(), submission);
     return queue.Contains(id);
   };
   queue.MarkLogged(1);
   EXPECT_FALSE(takes(1));
   EXPECT_FALSE(takes(2, "\xf8\x07\x01"));  // Field 127.
+  EXPECT_FALSE(takes(2, "\xff"));
   for (uint64_t i = 0; i < kMaxWaitingCommands; ++i) ASSERT_TRUE(takes(10 + i));
   EXPECT_FALSE(takes(3));
 }
