@@ -5,7 +5,7 @@ import os
 import sys
 from pathlib import Path
 
-from bench.scale import catalog
+from bench.scale import catalog, connections, workers
 from bench.varve_cluster import new_cluster
 
 
@@ -17,6 +17,14 @@ def parse_arguments() -> argparse.Namespace:
     run = runs.add_parser("catalog", help=catalog.__doc__)
     run.add_argument("--files", nargs="*", type=int, default=[80_000, 800_000, 8_000_000])
     run.add_argument("--keep", action="store_true", help="skip the clone, restores and collection")
+    run = runs.add_parser("workers", help=workers.__doc__)
+    run.add_argument("--workers", type=int, default=512)
+    run.add_argument("--files", nargs="+", type=int, default=[10_000, 100_000])
+    run.add_argument("--rate", type=float, default=100)
+    run = runs.add_parser("users", help=connections.__doc__)
+    run.add_argument("--connections", type=int, default=4000)
+    run.add_argument("--rates", nargs="+", type=float, default=[300, 1000, 2000, 3000])
+    run.add_argument("--seconds", type=float, default=20)
     return parser.parse_args()
 
 
@@ -24,8 +32,14 @@ def main() -> None:
     options = parse_arguments()
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
     cores = sorted(os.sched_getaffinity(0))[-options.cores :]
-    with new_cluster(options.dir, cores, workers=8, coordinators=2, gc_interval="10s") as cluster:
-        catalog.run(cluster, options.files, upkeep=not options.keep)
+    sizes = {"workers": 8, "coordinators": 2, "worker_threads": 2, "worker_memory": "512MB", "cache_size": "1GB"}
+    with new_cluster(options.dir, cores, gc_interval="10s", **sizes) as cluster:
+        if options.run == "catalog":
+            catalog.run(cluster, options.files, upkeep=not options.keep)
+        elif options.run == "workers":
+            workers.run(cluster, options.workers, options.files, options.rate)
+        else:
+            connections.run(cluster, options.connections, options.rates, options.seconds)
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ import resource
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import cycle, islice
 from multiprocessing import get_context
 from multiprocessing.connection import Connection
 from typing import Any
@@ -66,25 +67,23 @@ class Crowd:
 
     dsns: tuple[str, ...]
     connections: int
-    settings: tuple[str, ...]
+    spare: str | None
     record: Record = field(default_factory=Record)
 
-    async def connect(self, number: int) -> psycopg.AsyncConnection[Any]:
-        options = " ".join(f"-c {setting}" for setting in self.settings)
-        dsn = self.dsns[number % len(self.dsns)]
+    async def connect(self, dsn: str) -> psycopg.AsyncConnection[Any]:
+        options = "-c result_reuse=off"
         return await psycopg.AsyncConnection.connect(dsn, autocommit=True, prepare_threshold=None, options=options)
 
-    async def reconnect(self, number: int) -> psycopg.AsyncConnection[Any]:
+    async def reconnect(self, dsn: str) -> psycopg.AsyncConnection[Any]:
         while True:
-            number += 1
             with contextlib.suppress(psycopg.OperationalError):
-                connection = await self.connect(number)
+                connection = await self.connect(self.spare or dsn)
                 await connection.execute("SELECT 1")
                 self.record.reconnected.append(time.monotonic())
                 return connection
             await asyncio.sleep(RECONNECT_PAUSE_S)
 
-    async def be_user(self, number: int, connection: psycopg.AsyncConnection[Any], idle: asyncio.Queue[Any]) -> None:
+    async def be_user(self, dsn: str, connection: psycopg.AsyncConnection[Any], idle: asyncio.Queue[Any]) -> None:
         loop = asyncio.get_running_loop()
         while True:
             # An idle connection becomes readable only when it breaks. Then its turn is a check.
@@ -102,7 +101,7 @@ class Crowd:
             if asked:
                 self.record.answers.append(Answer(due, time.monotonic(), error))
             if connection.broken:
-                connection = await self.reconnect(number)
+                connection = await self.reconnect(dsn)
 
     async def ask(self, asker: Asker, rate: float, idle: asyncio.Queue[Any], stop: Callable[[], bool]) -> int:
         chance, due, asked = random.Random(), time.monotonic(), 0
@@ -118,7 +117,8 @@ class Crowd:
 
     async def serve(self, pipe: Connection) -> None:
         idle: asyncio.Queue[Any] = asyncio.Queue()
-        users = [asyncio.create_task(self.be_user(n, await self.connect(n), idle)) for n in range(self.connections)]
+        dsns = islice(cycle(self.dsns), self.connections)
+        users = [asyncio.create_task(self.be_user(dsn, await self.connect(dsn), idle)) for dsn in dsns]
         pipe.send(None)
         while order := await asyncio.to_thread(pipe.recv):
             asker, rate = order
@@ -138,11 +138,11 @@ class Crowd:
 
 
 class Users:
-    """Connects them all, evenly over the addresses."""
+    """Connects them all, evenly over the addresses. One whose connection breaks goes to `spare`, if there is one."""
 
-    def __init__(self, dsns: Sequence[str], connections: int, top_rate: float, settings: Sequence[str] = ()) -> None:
+    def __init__(self, dsns: Sequence[str], connections: int, top_rate: float, spare: str | None = None) -> None:
         count = max(-(-connections // CONNECTIONS_PER_PROCESS), -(-int(top_rate) // RATE_PER_PROCESS))
-        crowd = Crowd(tuple(dsns), connections // count, ("result_reuse=off", *settings))
+        crowd = Crowd(tuple(dsns), connections // count, spare)
         context = get_context("spawn")
         self.pipes: list[Connection] = []
         for _ in range(count):
