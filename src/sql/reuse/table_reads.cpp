@@ -14,7 +14,9 @@ using catalog::TableDefinition;
 
 std::string DigestOf(const std::vector<catalog::LiveFile>& files) {
   std::vector<uint64_t> words;
-  for (const catalog::LiveFile& live : files) words.insert(words.end(), {live.file.id(), live.file.birth_version()});
+  for (const catalog::LiveFile& live : files) {
+    words.insert(words.end(), {live.file.id(), live.file.birth_version(), static_cast<uint64_t>(live.match)});
+  }
   return Sha256({reinterpret_cast<const char*>(words.data()), words.size() * sizeof(uint64_t)});
 }
 
