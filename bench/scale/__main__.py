@@ -5,7 +5,8 @@ import os
 import sys
 from pathlib import Path
 
-from bench.scale import catalog, connections, workers
+from bench.sales import Sales
+from bench.scale import catalog, connections, hosts, soak, workers
 from bench.varve_cluster import new_cluster
 
 
@@ -13,6 +14,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--dir", type=Path, help="keeps the cluster, so that the next run need not fill it")
     parser.add_argument("--cores", type=int, default=20, help="for Varve")
+    parser.add_argument("--data", type=Path, default=Path(".deps/bench-data"), help="keeps the generated source files")
+    parser.add_argument("--rows", type=int, default=50_000_000, help="of the dashboards' table, for soak and hosts")
     runs = parser.add_subparsers(dest="run", required=True)
     run = runs.add_parser("catalog", help=catalog.__doc__)
     run.add_argument("--files", nargs="*", type=int, default=[80_000, 800_000, 8_000_000])
@@ -25,12 +28,32 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--connections", type=int, default=4000)
     run.add_argument("--rates", nargs="+", type=float, default=[300, 1000, 2000, 3000])
     run.add_argument("--seconds", type=float, default=20)
+    run = runs.add_parser("soak", help=soak.__doc__)
+    run.add_argument("--minutes", type=int, default=60)
+    run.add_argument("--rate", type=float, default=100)
+    run = runs.add_parser("hosts", help=hosts.__doc__)
+    run.add_argument("dsns", nargs="+")
+    run.add_argument("--workers", nargs="*", type=int, default=[4, 8, 16, 32])
+    run.add_argument("--seconds", type=float, default=20)
+    run.add_argument("--top-rate", type=float, default=8000, help="of small queries; takes a process for each 500")
     return parser.parse_args()
+
+
+def sales_data(options: argparse.Namespace) -> Sales:
+    data = Sales((options.data / f"sales-{options.rows}-1").resolve(), options.rows, 1)
+    data.generate()
+    return data
 
 
 def main() -> None:
     options = parse_arguments()
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
+    if options.run == "hosts":
+        remote = hosts.RemoteCluster(options.dsns)
+        if options.workers:
+            hosts.by_workers(remote, sales_data(options), options.workers, options.seconds)
+        hosts.by_coordinators(remote, options.seconds, options.top_rate)
+        return
     cores = sorted(os.sched_getaffinity(0))[-options.cores :]
     sizes = {"workers": 8, "coordinators": 2, "worker_threads": 2, "worker_memory": "512MB", "cache_size": "1GB"}
     with new_cluster(options.dir, cores, gc_interval="10s", **sizes) as cluster:
@@ -38,6 +61,8 @@ def main() -> None:
             catalog.run(cluster, options.files, upkeep=not options.keep)
         elif options.run == "workers":
             workers.run(cluster, options.workers, options.files, options.rate)
+        elif options.run == "soak":
+            soak.run(cluster, sales_data(options), cores, options.minutes, options.rate)
         else:
             connections.run(cluster, options.connections, options.rates, options.seconds)
 

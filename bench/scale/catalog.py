@@ -188,7 +188,7 @@ def measure_upkeep(cluster: Cluster, synthetic: SyntheticFiles) -> None:
 
 def run(cluster: Cluster, sizes: Sequence[int], upkeep: bool) -> None:
     SALES.create(cluster)
-    [(first_version,)] = cluster.sql("SELECT min(version) FROM sys.history WHERE rows_added > 0")
+    [(first_version,)] = cluster.sql("SELECT _loaded_version FROM sales WHERE order_id = -1")
     with closing(SyntheticFiles(cluster)) as synthetic:
         for size in sizes:
             start = time.monotonic()
