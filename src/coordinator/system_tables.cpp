@@ -17,6 +17,9 @@ using placement::pb::Member;
 using Rows = std::vector<sql::TextRow>;
 using Cell = std::optional<std::string>;
 
+// Each takes about 600 bytes while the statement runs.
+constexpr size_t kMaxListedFiles = 1'000'000;
+
 Cell ToCell(const auto& value) { return fmt::to_string(value); }
 Cell ToCell(const Timestamp& time) { return fmt::format("{:%F %T}+00", time); }
 template <typename T>
@@ -67,7 +70,12 @@ Rows Files(const SystemScope& scope) {
   }
   Rows rows;
   for (const catalog::TableDefinition& definition : scope.snapshot->ListTables(scope.version)) {
-    for (const catalog::LiveFile& live : scope.snapshot->FindTable(definition.name, scope.version)->Prune({})) {
+    const auto table = scope.snapshot->FindTable(definition.name, scope.version);
+    if (rows.size() + table->file_count() > kMaxListedFiles) {
+      throw Error(sqlstate::kLimitExceeded, "sys.files lists at most {} files; sys.tables has each table's count",
+                  kMaxListedFiles);
+    }
+    for (const catalog::LiveFile& live : table->Prune({})) {
       const catalog::pb::DataFile& file = live.file;
       const Cell owner = names.empty() ? Cell() : names[placement::Owner(file.id(), seeds)];
       rows.push_back(Row(catalog::DisplayName(definition.name), file.id(), file.row_count(), file.bytes(),
