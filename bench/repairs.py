@@ -57,8 +57,8 @@ class Repairs:
     def checksum(self, version: int, condition: str = "true", table: str = "sales") -> Any:  # noqa: ANN401
         """Of the days that loads reach."""
         first = sales.LAST_DAY - timedelta(sales.LATEST_ARRIVAL_DAYS)
-        return self.value(f"""SELECT [count(*), sum(hash(sale_id, cost))]::VARCHAR FROM {table} AT (VERSION => {version})
-                              WHERE sale_date >= '{first}' AND {condition}""")
+        rows = f"{table} AT (VERSION => {version}) WHERE sale_date >= '{first}' AND {condition}"
+        return self.value(f"SELECT [count(*), sum(hash(sale_id, cost))]::VARCHAR FROM {rows}")
 
     def files(self) -> dict[int, int]:
         return dict(self.connection.execute("SELECT file_id, added_version FROM sys.files").fetchall())

@@ -24,13 +24,13 @@ and reading overlapping input once for each range of keys, were considered and n
 The full-disk test showed that "large" cannot be judged by file size: 8 million rows in 200 KB of Parquet counted as a small
 load, took no turn and spilled. A Parquet file now counts as at least a byte for each value.
 
-## Still slower than DuckDB, except in order
+## With DuckDB's sort, slower than DuckDB except in order
 
-Varve is level only for 50 million rows in order: 8.2 s against 8.3 s, and in an earlier run with 3 GB, 5.8 s against 6.5 s.
+Varve was level only for 50 million rows in order: 8.2 s against 8.3 s, and in an earlier run with 3 GB, 5.8 s against 6.5 s.
 In pieces it takes less CPU than DuckDB (60 s against 66 s) and more time (8.9 s
 against 7.0 s), and small loads lose 0.5 to 0.8 s. DuckDB reads in place and writes an unsynced local file. Varve first receives
 the input, digests it and reads its keys, one file after another, and at the end waits for the last upload and the commit.
-These phases were not timed apart. Reading keys while the input arrives is the obvious next step.
+These phases were not timed apart. [A sort by columns](load-sort.md) closed most of the gap.
 
 ## 256 writers
 

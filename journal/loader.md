@@ -27,13 +27,17 @@ counts (about 8% of a profile) and on two more copies. The spread of DuckDB's ow
 the two by wall time. Compressing the 14 GB spill took about a fifth of the profile; [sorting in pieces](bulk-loads.md) later
 removed it for most inputs.
 
+Small writes, with 8 threads on a fully busy machine and still with DuckDB's sort: 1 million rows into 10,000 files at
+60 ms a PUT took 5.4 s, and 2,000 sorted rows 4 ms from Parquet and 12 ms from CSV. [A sort by columns](load-sort.md) has
+since replaced DuckDB's.
+
 ## Concurrent loads
 
 The guess was that DuckDB's memory manager would share memory among sorts. With six loads of 10 million rows at once and
 2 GB, five failed with 53200: every sort uses every thread, and each thread pins its run. Large loads now take turns.
 All six then finished, in 7 to 32 s, while 2,000-row loads beside them took a median of 0.29 s and at most 0.6 s,
 against 0.24 s alone. The price is that a load just over the threshold waits for a huge one. Sorted `INSERT ... SELECT`
-takes no turn, since its size is unknown and it would wait while holding workers' output.
+takes its turn only after its last row, since it would otherwise wait while holding workers' output.
 
 ## What DuckDB reads wrongly without a word
 

@@ -58,14 +58,41 @@ failed at once.
 
 ## Compaction
 
-Small files are merged by tiers of a factor of ten in rows, so a row is rewritten about once for each tier. Merging
-whenever there are ten small files would rewrite a growing 50 MB file every ten loads. Overlapping files are sorted five
-at a time in the order of their ranges, which needs no shuffle and converges over rounds. In a model of the planner
-(`compaction_plan_test`), 5,000 loads are rewritten at most three times each, and 50 wholly overlapping files are sorted
-within the 32 rounds that `OPTIMIZE` allows.
+Merging whenever there are ten small files would rewrite a growing 50 MB file every ten loads. The first rule, tiers of a
+factor of ten in rows, left 24 small files after 5,000 loads. Each costs every query a unit, so faster scans feel them more.
+A model of 20,000 loads of 2,000 rows, visited every fifth load:
+
+| Rule | Small files, mean | Most | Rewrites of a row | Of those, from files over a row group |
+|---|--:|--:|--:|--:|
+| Tiers of ten | 18.0 | 36 | 4.0 | 2.0 |
+| Tiers of four | 8.0 | 16 | 5.0 | 2.0 |
+| At ten files, merge the smallest so that each grows twofold | 7.5 | 13 | 4.6 | 2.0 |
+| **The same, threefold** | 8.7 | 15 | 4.4 | 1.5 |
+| The same, fivefold | 10.9 | 20 | 4.1 | 1.5 |
+
+Overlapping files are sorted a few at a time in the order of their ranges, which needs no shuffle and converges over
+rounds: 50 wholly overlapping files are sorted within the 32 rounds that `OPTIMIZE` allows. With a tenth of the rows up to
+14 days late, every full file overlaps its neighbours, and the first rule kept rewriting them. In a model at 0.5 to 10 files
+a day, with rows read by a one-day query against a perfect order:
+
+| Sort when a value is in | Rewrites of a row in a full file | Rows read |
+|---|--:|--:|
+| Never | 0 | 1.23 to 1.39 |
+| Four files | 2.5 to 3.2 | 0.96 to 1.07 |
+| **Five** | 1.7 to 2.2 | 0.97 to 1.10 |
+| Six | 0.8 to 1.7 | 0.98 to 1.15 |
+| Four, apart from a layer of narrow files that is left alone | 1.8 to 3.5 | 0.96 to 1.06 |
+
+The guess was that narrow, sorted files were being dragged into each sort, but sparing them gained nothing. At one file a
+week, five never share a value and such a query reads 1.32 times the rows, against 1.09 with four.
 
 The catalog cuts long bounds and rounds the upper one up, so two sorted neighbours could seem to overlap for ever. The
 planner ignores the last bytes of a bound.
+
+## `table_changes` is net within each version
+
+Netting across the range would hide a bad load that was later deleted, which is what an audit looks for, and would leave
+`_version` without a meaning. The net of a range is one `GROUP BY` over the result; the reverse cannot be had.
 
 ## Measured, and left as it is
 

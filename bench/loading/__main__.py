@@ -6,10 +6,10 @@ import sys
 from itertools import product
 from pathlib import Path
 
-from bench.loading import ageing, bulk, writers
+from bench.loading import ageing, beside, bulk, writers
 from bench.sales import Sales
 
-RUNS = ["bulk", "writers", "ageing"]
+RUNS = ["bulk", "writers", "ageing", "beside"]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -45,6 +45,9 @@ def main() -> None:
     if "ageing" in options.runs:
         data.generate()
         ageing.run(data, options.small_loads, options.seconds, cores)
+    if "beside" in options.runs:
+        data.generate()
+        beside.run(data, max(options.days), options.seconds, cores)
 
 
 if __name__ == "__main__":

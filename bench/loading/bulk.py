@@ -16,6 +16,7 @@ import psutil
 
 from bench.sales import PARQUET, SORT_ORDER
 from bench.varve_cluster import new_cluster, private_bytes
+from tools.local_cluster import Cluster
 
 # For each kind of input, the query for one of its files, given that day's file.
 INPUTS = {
@@ -86,10 +87,14 @@ def make_input(name: str, format_: str, days: list[Path], folder: Path) -> Input
         return Input(list(threads.map(write, days)), types)
 
 
+def create_table(cluster: Cluster, table: str, source: Input, more_options: str = "") -> None:
+    definition = ", ".join(f"{name} {type_}" for name, type_ in source.types.items())
+    cluster.sql(f"CREATE TABLE {table} ({definition}) WITH (cluster_by = '{SORT_ORDER}'{more_options})")
+
+
 def run_varve(source: Input, checksum: list[tuple[int, ...]], cores: list[int], memory_gb: int) -> str:
     with new_cluster(None, cores, coordinator_memory=f"{memory_gb * 1024 / LOADS_SHARE:.0f}MB") as cluster:
-        definition = ", ".join(f"{name} {type_}" for name, type_ in source.types.items())
-        cluster.sql(f"CREATE TABLE sales ({definition}) WITH (cluster_by = '{SORT_ORDER}')")
+        create_table(cluster, "sales", source)
         node = cluster.node("coordinator-0")
         figures = measure(
             lambda: cluster.load("sales", *source.files), psutil.Process(node.pid), cluster.processes(), node.dir

@@ -9,7 +9,7 @@ namespace varve::coordinator {
 namespace {
 
 constexpr size_t kLongestHeader = 8192;
-constexpr size_t kDigestThreads = 8;
+constexpr size_t kFileThreads = 8;
 constexpr size_t kDigestBlockBytes = size_t{1} << 20;
 
 // Block by block, so that it does not depend on how the client cut its messages.
@@ -33,22 +33,33 @@ CopySpool::CopySpool(const sql::CopyIn& statement, const std::map<std::string, s
   if (const auto zone = settings.find(sql::kTimeZoneSetting); zone != settings.end()) options_.time_zone = zone->second;
 }
 
-void CopySpool::Fill(const pgwire::CopySource& source, const CopyLocations& locations, const Cancellation& cancel) {
+// Freeing gigabytes takes one thread a good part of a second, which the client would wait for.
+CopySpool::~CopySpool() {
+  options_.head_start.reset();
+  InParallel(files_.size(), kFileThreads, [this](size_t file, size_t) {
+    std::error_code ignored;
+    std::filesystem::remove(files_[file].path, ignored);
+  });
+}
+
+void CopySpool::Fill(const pgwire::CopySource& source, const CopyLocations& locations, const Cancellation& cancel,
+                     const EarlyStart& start_early) {
   if (location_) {
     locations.Fetch(*location_, std::bind_front(&CopySpool::AddFile, this), cancel);
   } else if (options_.format.kind == sql::CopyFormat::Kind::kBundle) {
-    ReadBundle(source);
+    ReadBundle(source, start_early);
   } else {
     File file = AddFile("stdin");
     while (const auto data = source()) file.Write(*data);
   }
   std::vector<std::string> fingerprints(files_.size());
-  InParallel(files_.size(), kDigestThreads,
+  InParallel(files_.size(), kFileThreads,
              [&](size_t file, size_t) { fingerprints[file] = Fingerprint(files_[file].path); });
   for (const std::string& fingerprint : fingerprints) digest_ = Sha256(digest_ + fingerprint);
 }
 
-void CopySpool::ReadBundle(const pgwire::CopySource& source) {
+void CopySpool::ReadBundle(const pgwire::CopySource& source, const EarlyStart& start_early) {
+  uint64_t whole_bytes = 0;
   std::string header;
   std::optional<File> file;
   uint64_t missing = 0;
@@ -72,6 +83,9 @@ void CopySpool::ReadBundle(const pgwire::CopySource& source) {
       if (next != '\0' || space == std::string::npos || !size) {
         throw Error(sqlstate::kBadFile, "file {} of the bundle has a malformed header", files_.size() + 1);
       }
+      if (start_early && !options_.head_start) options_.head_start = start_early(whole_bytes, options_);
+      if (options_.head_start) options_.head_start->Offer(files_);
+      whole_bytes += *size;
       file.emplace(AddFile(header.substr(space + 1)));
       missing = *size;
       header.clear();

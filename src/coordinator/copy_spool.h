@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,10 +20,15 @@ class CopySpool {
  public:
   static constexpr size_t kMostFiles = 100'000;
 
+  // Asked between the files of a bundle, with the bytes so far, until it gives a head start.
+  using EarlyStart = std::function<std::shared_ptr<exec::HeadStart>(uint64_t bytes, const exec::InputOptions&)>;
+
   CopySpool(const sql::CopyIn& statement, const std::map<std::string, std::string>& settings, ScratchPool& folders);
+  ~CopySpool();
 
   // Reads the client's data to its end or, if the statement names a location, what is there.
-  void Fill(const pgwire::CopySource& source, const CopyLocations& locations, const Cancellation& cancel);
+  void Fill(const pgwire::CopySource& source, const CopyLocations& locations, const Cancellation& cancel,
+            const EarlyStart& start_early = {});
 
   const std::vector<exec::InputFile>& files() const { return files_; }
   const exec::InputOptions& options() const { return options_; }
@@ -30,7 +37,7 @@ class CopySpool {
   const std::string& digest() const { return digest_; }
 
  private:
-  void ReadBundle(const pgwire::CopySource& source);
+  void ReadBundle(const pgwire::CopySource& source, const EarlyStart& start_early);
   File AddFile(std::string name);
 
   ScratchPool::Loan dir_;

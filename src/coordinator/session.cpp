@@ -7,6 +7,7 @@
 #include "base/overloaded.h"
 #include "base/text.h"
 #include "coordinator/change/compaction.h"
+#include "coordinator/change/early_load.h"
 #include "coordinator/change/rows_read.h"
 #include "coordinator/definition_writer.h"
 #include "coordinator/option_values.h"
@@ -251,7 +252,9 @@ Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementW
   std::optional<CopySpool> spool;
   if (const auto* copy = std::get_if<sql::CopyIn>(&call.statement.body)) {
     spool.emplace(*copy, settings().all(), services_.spool_folders);
-    spool->Fill(*call.copy, services_.copy_locations, *call.run->cancel());
+    spool->Fill(*call.copy, services_.copy_locations, *call.run->cancel(),
+                EarlyLoad(services_, copy->table, sql::ParseSearchPath(settings().Show(sql::kSearchPathSetting)),
+                          *call.run->cancel()));
   }
 
   const bool commits = call.last && status_ == TransactionStatus::kIdle;

@@ -1,16 +1,17 @@
 #include "exec/loader.h"
 
 #include <algorithm>
+#include <future>
 #include <optional>
 
 #include "base/scratch_pool.h"
+#include "base/thread_priority.h"
 #include "exec/load/column_match.h"
 #include "exec/load/exact_cast.h"
+#include "exec/load/head_start.h"
 #include "exec/load/row_order.h"
-#include "exec/load/sort/sorter.h"
 #include "exec/load/table_writer.h"
 #include "exec/load/turns.h"
-#include "sql/column_type.h"
 #include "sql/kernel.h"
 
 namespace varve::exec {
@@ -21,7 +22,7 @@ constexpr uint64_t kMemoryPerThread = 192 << 20;
 // Rows are read in order, so threads work in parallel only if each may run some row groups ahead.
 constexpr uint64_t kReadAheadPerThread = 32 << 20;
 // Longer runs would sort more slowly, for want of the processor's cache.
-constexpr uint64_t kMostRunBytes = 48 << 20;
+constexpr uint64_t kMostRunBytes = 40 << 20;
 constexpr uint64_t kRunsPerMemory = 6;
 // Files of up to this share of the memory need only a few percent of it when decoded.
 constexpr uint64_t kSmallLoadsPerMemory = 256;
@@ -67,8 +68,7 @@ struct Loader::State {
       cancel.ThrowIfCanceled();
       const Error error = sql::CurrentKernelError();
       if (error.code() != "53100") throw Error(error);
-      throw Error(error.code(),
-                  "the coordinator's disk is too full for this write; give it room, or load less at once");
+      throw Error(error.code(), "a node's disk is too full for this write; give it room, or load less at once");
     }
   }
 
@@ -90,9 +90,7 @@ struct Loader::State {
 
   Sorter NewSorter(const catalog::TableDefinition& table, const std::filesystem::path& dir,
                    const Cancellation& cancel) {
-    duckdb::vector<duckdb::LogicalType> types;
-    for (const catalog::pb::Column& column : table.columns) types.push_back(sql::ParseType(column.type()));
-    return {std::move(types), KeyPositions(table), sort_limits, resources.encoders, dir, cancel};
+    return SorterFor(table, sort_limits, resources.encoders, dir, cancel);
   }
 
   std::vector<catalog::pb::NewFile> WritePieces(LoadSession& session, const std::vector<Piece>& pieces,
@@ -121,10 +119,23 @@ struct Loader::State {
   Turns large_loads;
 };
 
+// DuckDB's threads get the priority of the one that opens the database.
 Loader::Loader(LoaderOptions options, std::shared_ptr<store::ObjectStore> store)
-    : state_(sql::IntoKernel([&] { return std::make_unique<State>(WithinMemory(options), std::move(store)); })) {}
+    : state_(std::async(std::launch::async, [&] {
+               RunBehindQueries();
+               return sql::IntoKernel([&] { return std::make_unique<State>(WithinMemory(options), std::move(store)); });
+             }).get()) {}
 
 Loader::~Loader() = default;
+
+bool Loader::IsLarge(uint64_t bytes) const { return bytes > state_->small_load_bytes; }
+
+std::shared_ptr<HeadStart> Loader::StartEarly(const catalog::TableDefinition& table, const InputOptions& options) {
+  if (table.options.cluster_by().empty()) return nullptr;
+  const SortingHeadStart::Tools tools{state_->database, state_->folders, state_->large_loads,
+                                      state_->resources.encoders, state_->sort_limits};
+  return std::make_shared<SortingHeadStart>(tools, table, options);
+}
 
 std::vector<catalog::pb::Column> Loader::InferColumns(const std::vector<InputFile>& files, const Cancellation& cancel,
                                                       const InputOptions& options) {
@@ -139,6 +150,20 @@ std::vector<catalog::pb::NewFile> Loader::WriteFiles(const std::vector<InputFile
                                                      const Cancellation& cancel, const InputOptions& options) {
   if (files.empty()) return {};
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
+    auto* const head_start = static_cast<SortingHeadStart*>(options.head_start.get());
+    if (const auto work = head_start != nullptr ? head_start->Finish(files, target.table, cancel) : nullptr) {
+      try {
+        TableWriter writer(session, state_->resources, target, dir);
+        const std::stop_callback on_cancel(cancel.token(), [&] { work->Abandon(); });
+        work->sorter.Drain(std::bind_front(&TableWriter::Append, &writer));
+        return writer.Finish();
+      } catch (const Error& error) {
+        if (error.code() != sqlstate::kNotNullViolation) throw;
+        ThrowFirstBadRow(session, state_->Open(session, files, options, target.table.columns, dir),
+                         target.table.columns);
+        throw;
+      }
+    }
     const std::vector<SourceFile> sources = state_->Open(session, files, options, target.table.columns, dir);
     const std::string query = SelectSql(sources, target.table.columns);
     const auto turn = state_->TurnIfLarge(sources, cancel);

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -25,11 +26,20 @@ struct InputFile {
   std::string name;  // As the user knows it: for messages, and its ending tells the format and compression.
 };
 
+// Work on the first files of a load, begun while the rest arrive.
+class HeadStart {
+ public:
+  virtual ~HeadStart() = default;
+  // All the files that are whole so far. They must outlive this.
+  virtual void Offer(std::span<const InputFile> files) = 0;
+};
+
 // How to read all the files of one load.
 struct InputOptions {
   sql::CopyFormat format;
   std::vector<std::string> columns;  // Those that the fields fill, in order. By default a header says, or else all.
   std::string time_zone;             // Of times that name none; UTC if empty.
+  std::shared_ptr<HeadStart> head_start;  // From Loader::StartEarly, for these files.
 };
 
 struct WriteTarget {
@@ -54,6 +64,11 @@ class Loader {
  public:
   Loader(LoaderOptions options, std::shared_ptr<store::ObjectStore> store);
   ~Loader();
+
+  // Whether so much input takes turns with other loads.
+  bool IsLarge(uint64_t bytes) const;
+  // For a large load. Null if it would not help. It is harmless if the table changes before WriteFiles.
+  std::shared_ptr<HeadStart> StartEarly(const catalog::TableDefinition& table, const InputOptions& options);
 
   // The columns of a new table for these files, with IDs from 1.
   std::vector<catalog::pb::Column> InferColumns(const std::vector<InputFile>& files, const Cancellation& cancel,

@@ -12,7 +12,7 @@
 namespace varve::store {
 namespace {
 
-constexpr size_t kPartsInFlight = 4;
+constexpr size_t kPartsInFlight = 8;
 constexpr size_t kMaxParts = 10'000;
 constexpr std::string_view kForgotten = "NoSuchUpload";
 

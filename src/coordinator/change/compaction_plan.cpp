@@ -1,8 +1,6 @@
 #include "coordinator/change/compaction_plan.h"
 
 #include <algorithm>
-#include <cmath>
-#include <map>
 #include <ranges>
 #include <span>
 
@@ -18,14 +16,16 @@ using Group = std::vector<catalog::LiveFile>;
 // Rows that compress very well still cost time to rewrite, so this many fill a file too.
 constexpr double kFullFileRows = 16e6;
 constexpr double kSmall = 0.5;
-// Files within a factor of this are a tier, and a tier is merged once it has this many.
-constexpr size_t kFanIn = 10;
-constexpr double kLowestTierRows = 1000;
+// Small files are merged unasked once there are this many, and only so that each goes into one several times its size.
+constexpr size_t kSmallFilesTolerated = 10;
+constexpr uint64_t kLeastGrowth = 3;
+// Rewriting a file costs as much as if it had at least these.
+constexpr uint64_t kFewestRows = 1000;
 // As many full files must share a value before they are sorted together unasked.
-constexpr size_t kWorthwhileDepth = 4;
+constexpr size_t kWorthwhileDepth = 5;
 // What one worker is given, in full files.
 constexpr double kMergeLoad = 1;
-constexpr double kSortLoad = 5;
+constexpr double kSortLoad = 6;
 constexpr size_t kMostInputs = 1024;
 // The end of a longer bound may have been cut or rounded up, which would show overlaps that no sort removes.
 constexpr size_t kTrustedKeyBytes = catalog::kMaxKeyBytes - 4;
@@ -37,9 +37,19 @@ double Load(const RangedFile& ranged) {
                   static_cast<double>(file.row_count()) / kFullFileRows);
 }
 
-int Tier(const RangedFile& ranged) {
-  const double rows = std::max(static_cast<double>(ranged.live.file.row_count()), kLowestTierRows);
-  return static_cast<int>(std::log(rows) / std::log(kFanIn));
+// The rows of the largest file that is worth merging with all the smaller ones; 0 if none is.
+uint64_t LargestWorthMerging(const std::vector<RangedFile>& files) {
+  if (files.size() < kSmallFilesTolerated) return 0;
+  std::vector<uint64_t> sizes;
+  sizes.reserve(files.size());
+  for (const RangedFile& file : files) sizes.push_back(std::max(file.live.file.row_count(), kFewestRows));
+  std::ranges::sort(sizes);
+  uint64_t largest = 0;
+  for (uint64_t total = 0; const uint64_t rows : sizes) {
+    total += rows;
+    if (rows * kLeastGrowth <= total) largest = rows;
+  }
+  return largest;
 }
 
 class Planner {
@@ -72,12 +82,8 @@ class Planner {
 
   void MergeSmall(std::vector<RangedFile> files) {
     if (effort_ == Effort::kWorthwhile) {
-      std::map<int, size_t> counts;
-      int highest_full = 0;
-      for (const RangedFile& file : files) {
-        if (++counts[Tier(file)] == kFanIn) highest_full = std::max(highest_full, Tier(file));
-      }
-      std::erase_if(files, [&](const RangedFile& file) { return Tier(file) > highest_full; });
+      const uint64_t largest = LargestWorthMerging(files);
+      std::erase_if(files, [&](const RangedFile& file) { return file.live.file.row_count() > largest; });
     }
     for (std::span<const RangedFile> rest = files; !rest.empty();) {
       rest = Take(rest, kMergeLoad, 2, [](const RangedFile&) { return true; });

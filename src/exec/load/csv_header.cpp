@@ -14,6 +14,13 @@ constexpr std::string_view kUsualDelimiters = ",;\t|";
   throw Error(sqlstate::kBadFile, "its first line must name the columns, but is empty");
 }
 
+// Some programs end every line with the delimiter. DuckDB then accepts an empty last field, and refuses any other.
+std::string_view WithoutLastDelimiter(std::string_view header, std::string_view delimiters, const CsvDialect& dialect) {
+  const std::string_view last = header.substr(header.size() - 1);
+  if (delimiters.contains(last) && FilledFields(header, last, dialect) > 1) header.remove_suffix(1);
+  return header;
+}
+
 }  // namespace
 
 std::string CsvOptionsSql(const CsvDialect& dialect, bool with_delimiter) {
@@ -48,15 +55,15 @@ CsvColumns HeaderReader::Read(const std::filesystem::path& file, const sql::Copy
     uint64_t number = 0;
     uint64_t records = 0;
   };
+  const CsvDialect dialect = DialectOf(format);
+  const std::string_view delimiters = format.delimiter ? std::string_view(&dialect.delimiter, 1) : kUsualDelimiters;
   const auto parse = [&](const Line& line) {
-    CsvColumns header = Parse(line.text, line.number, format);
+    CsvColumns header = Parse(WithoutLastDelimiter(line.text, delimiters, dialect), line.number, format);
     header.titles = line.records - 1;
     // In such a file, an empty line is a row.
     if (header.titles > 0 && header.names.size() == 1) FailEmptyFirstLine();
     return header;
   };
-  const CsvDialect dialect = DialectOf(format);
-  const std::string_view delimiters = format.delimiter ? std::string_view(&dialect.delimiter, 1) : kUsualDelimiters;
   RecordReader records(file, dialect);
   std::optional<Line> first;
   for (uint64_t count = 1; count <= kMostLinesAboveHeader + 1; ++count) {

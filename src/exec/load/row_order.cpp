@@ -11,6 +11,16 @@
 namespace varve::exec {
 namespace {
 
+std::vector<size_t> KeyPositions(const catalog::TableDefinition& table) {
+  std::vector<size_t> positions;
+  for (const catalog::ColumnId id : table.options.cluster_by()) {
+    const auto column = std::ranges::find(table.columns, id, &catalog::pb::Column::id);
+    VARVE_CHECK(column != table.columns.end());
+    positions.push_back(column - table.columns.begin());
+  }
+  return positions;
+}
+
 // Files whose keys lie between those of the group before and the group after.
 struct FileGroup {
   std::vector<SourceFile> files;
@@ -68,14 +78,11 @@ std::vector<FileGroup> Joined(std::vector<FileGroup> groups, const auto& belong_
 
 }  // namespace
 
-std::vector<size_t> KeyPositions(const catalog::TableDefinition& table) {
-  std::vector<size_t> positions;
-  for (const catalog::ColumnId id : table.options.cluster_by()) {
-    const auto column = std::ranges::find(table.columns, id, &catalog::pb::Column::id);
-    VARVE_CHECK(column != table.columns.end());
-    positions.push_back(column - table.columns.begin());
-  }
-  return positions;
+Sorter SorterFor(const catalog::TableDefinition& table, const SortLimits& limits, ThreadPool& pool,
+                 const std::filesystem::path& scratch_dir, const Cancellation& cancel) {
+  duckdb::vector<duckdb::LogicalType> types;
+  for (const catalog::pb::Column& column : table.columns) types.push_back(sql::ParseType(column.type()));
+  return {std::move(types), KeyPositions(table), limits, pool, scratch_dir, cancel};
 }
 
 std::vector<Piece> CutIntoPieces(LoadSession& session, const std::vector<SourceFile>& files,

@@ -3,12 +3,14 @@
 #include <string>
 #include <vector>
 
+#include "exec/load/sort/sorter.h"
 #include "exec/load/source_file.h"
 
 namespace varve::exec {
 
-// The positions of the table's cluster_by columns.
-std::vector<size_t> KeyPositions(const catalog::TableDefinition& table);
+// For the table's rows, by its cluster_by.
+Sorter SorterFor(const catalog::TableDefinition& table, const SortLimits& limits, ThreadPool& pool,
+                 const std::filesystem::path& scratch_dir, const Cancellation& cancel);
 
 // A query for some of a load's rows, whose keys come after those of the piece before.
 struct Piece {

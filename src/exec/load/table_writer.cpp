@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/thread_priority.h"
 #include "exec/load/parquet_format.h"
 
 namespace varve::exec {
@@ -59,6 +60,7 @@ void TableWriter::Gather(SizedChunk chunk) {
   gathered_rows_ = 0;
   encodings_.Submit(std::exchange(gathered_bytes_, 0),
                     [this, ends_file, chunks = std::exchange(gathered_, {})] mutable {
+                      RunBehindQueries();
                       return Encoded{encoder_.Encode(std::move(chunks)), ends_file};
                     });
   while (encodings_.full() || encodings_.oldest_is_done()) Write(encodings_.TakeOldest());

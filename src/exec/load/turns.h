@@ -30,6 +30,11 @@ class Turns {
       turns_.moved_.notify_all();
     }
 
+    bool keeps_others_waiting() const {
+      const std::lock_guard lock(turns_.mutex_);
+      return turns_.line_.size() > 1;
+    }
+
    private:
     Turns& turns_;
   };

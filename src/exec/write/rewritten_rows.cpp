@@ -42,6 +42,7 @@ RewrittenRows::RewrittenRows(duckdb::DatabaseInstance& database, FileScanner& sc
   for (const uint32_t column : plan.shape().columns()) change_types.push_back(types.at(column));
   changes_.Initialize(*connection_.context, change_types);
 
+  request_.is_last_read = true;
   request_.columns.push_back(sql::HiddenColumn(sql::kRowColumn));
   types.emplace_back(LogicalType::BIGINT);
   read_.Initialize(*connection_.context, types);

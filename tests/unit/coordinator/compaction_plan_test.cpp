@@ -12,11 +12,13 @@
 namespace varve::coordinator {
 namespace {
 
-// A table whose files are lists of keys, a hundred of which fill a file.
+// A table whose files are lists of keys, by default a hundred of which fill a file.
 class Model {
  public:
   static constexpr size_t kFullKeys = 100;
   static constexpr uint64_t kRowsPerKey = 1000;
+
+  explicit Model(size_t full_keys = kFullKeys) : full_keys_(full_keys) {}
 
   void Add(std::vector<int> keys) { files[++last_id_] = std::move(keys); }
 
@@ -31,6 +33,7 @@ class Model {
 
   std::map<catalog::FileId, std::vector<int>> files;
   size_t keys_rewritten = 0;
+  size_t large_keys_rewritten = 0;
   std::string key_prefix;
 
  private:
@@ -40,7 +43,7 @@ class Model {
       catalog::RangedFile& ranged = described.emplace_back();
       ranged.live.file.set_id(id);
       ranged.live.file.set_row_count(keys.size() * kRowsPerKey);
-      ranged.live.file.set_bytes(keys.size() * exec::kFileBytes / kFullKeys);
+      ranged.live.file.set_bytes(keys.size() * exec::kFileBytes / full_keys_);
       const auto [min, max] = std::ranges::minmax(keys);
       ranged.range.emplace(fmt::format("{}{:06}", key_prefix, min), fmt::format("{}{:06}", key_prefix, max));
     }
@@ -51,13 +54,15 @@ class Model {
     std::vector<int> keys;
     for (const catalog::LiveFile& live : group) {
       keys.append_range(files.at(live.file.id()));
+      if (live.file.bytes() >= exec::kFileBytes / 2) large_keys_rewritten += files.at(live.file.id()).size();
       files.erase(live.file.id());
     }
     std::ranges::sort(keys);
     keys_rewritten += keys.size();
-    for (const auto part : keys | std::views::chunk(kFullKeys)) Add({part.begin(), part.end()});
+    for (const auto part : keys | std::views::chunk(full_keys_)) Add({part.begin(), part.end()});
   }
 
+  size_t full_keys_;
   catalog::FileId last_id_ = 0;
 };
 
@@ -77,9 +82,25 @@ TEST(CompactionPlanTest, SmallLoadsLeaveFewFilesAndAreRewrittenFewTimes) {
   for (int load = 0; load < 5000; ++load) {
     model.Add({load});
     model.Settle(Effort::kWorthwhile);
-    ASSERT_LE(model.files.size(), load / (Model::kFullKeys / 2) + 20);
+    ASSERT_LE(model.files.size(), load / (Model::kFullKeys / 2) + 12);
   }
   EXPECT_LE(model.keys_rewritten, 3 * 5000);
+}
+
+TEST(CompactionPlanTest, LateRowsDoNotHaveLargeFilesRewrittenAgainAndAgain) {
+  constexpr int kKeysPerLoad = 10;
+  constexpr int kLoads = 2000;
+  for (const int loads_per_day : {5, 25, 100, 1000}) {
+    Model model(500);
+    std::mt19937 random(1);
+    for (int load = 0; load < kLoads; ++load) {
+      std::vector<int> days(kKeysPerLoad, 14 + load / loads_per_day);
+      days[0] -= 1 + static_cast<int>(random() % 14);
+      model.Add(days);
+      model.Settle(Effort::kWorthwhile);
+    }
+    EXPECT_LE(model.large_keys_rewritten, 2.5 * kLoads * kKeysPerLoad) << loads_per_day;
+  }
 }
 
 TEST(CompactionPlanTest, AFewSmallFilesAreMergedOnlyWhenAsked) {
@@ -105,7 +126,7 @@ TEST(CompactionPlanTest, UnaskedSortingStopsAtAShallowOverlap) {
   Model model = Unsorted(200);
   EXPECT_LT(model.Settle(Effort::kWorthwhile), 32);
   const auto holds_day = [](const auto& file) { return file.second.front() < 180 && file.second.back() > 180; };
-  EXPECT_LT(std::ranges::count_if(model.files, holds_day), 4);
+  EXPECT_LT(std::ranges::count_if(model.files, holds_day), 5);
 }
 
 TEST(CompactionPlanTest, BoundsThatMayHaveBeenCutStartNoSort) {

@@ -82,6 +82,12 @@ TEST_F(LoadFilesTest, PassesOverTitlesEmptyRowsAndMixedLineEndings) {
   EXPECT_EQ(Load({gaps}, {.empty_rows = sql::CopyFormat::EmptyRows::kNull}), (Lines{"NULL|NULL", "1|NULL", "NULL|"}));
 }
 
+TEST_F(LoadFilesTest, ADelimiterMayEndEveryLineButHidesNoValue) {
+  Create("(a INT, b VARCHAR)");
+  EXPECT_EQ(Load({Text("a;b;\n1;x;\n2;;\n")}), (Lines{"1|x", "2|NULL"}));
+  EXPECT_TRUE(Refusal({Text("a,b,\n1,x,\n2,y,z\n")}).starts_with("22P04 in.csv"));
+}
+
 TEST_F(LoadFilesTest, SortsALargeLoadHoweverItsFilesOverlap) {
   Create("(day INT, h UBIGINT)");
   target_.table.options.add_cluster_by(1);
@@ -96,6 +102,41 @@ TEST_F(LoadFilesTest, SortsALargeLoadHoweverItsFilesOverlap) {
   EXPECT_TRUE(Load(inputs) == Expected("FROM t ORDER BY ALL"));
   inputs.push_back(Text("day,h\n8,1\n8.5,1\n", "late.csv"));
   EXPECT_TRUE(Refusal(inputs).starts_with("22P02 late.csv: line 3, column \"day\""));
+}
+
+TEST_F(LoadFilesTest, AHeadStartChangesNeitherTheRowsNorTheErrors) {
+  Create("(h UBIGINT, n INT)");
+  target_.table.options.add_cluster_by(1);
+  std::vector<InputFile> inputs;
+  for (int i = 0; i < 3; ++i) {
+    const std::string rows = fmt::format("SELECT hash(i, {0}) h, {0} n FROM range(20000) r(i)", i);
+    Query("INSERT INTO t " + rows);
+    inputs.push_back(Export(rows, "in.csv"));
+  }
+  const auto load = [&](const std::function<void()>& meanwhile) {
+    const InputOptions options{.head_start = loader_.StartEarly(target_.table, {})};
+    options.head_start->Offer(std::span(inputs).first(2));
+    meanwhile();
+    files_ = loader_.WriteFiles(inputs, target_, cancel_, options);
+    const Lines lines = ScanAll();
+    files_ = loader_.WriteFiles(inputs, target_, cancel_, options);  // As after a lost race.
+    EXPECT_TRUE(ScanAll() == lines);
+    return lines;
+  };
+  EXPECT_TRUE(load([] {}) == Expected("FROM t ORDER BY h"));
+  // A client that stalls keeps no other large load waiting.
+  const InputFile large = Export("SELECT hash(i) h FROM range(600000) r(i)");
+  EXPECT_TRUE(load([&] { loader_.WriteFiles({large}, target_, cancel_); }) == Expected("FROM t ORDER BY h"));
+  EXPECT_TRUE(load([&] {
+                target_.table.options.set_cluster_by(0, 2);
+                target_.table.options.add_cluster_by(1);
+              }) == Expected("FROM t ORDER BY n, h"));
+  target_.table.columns[1].set_not_null(true);
+  inputs[1] = Text("h,n\n1,1\n2,\n", "null.csv");
+  EXPECT_TRUE(ErrorOf([&] { load([] {}); }).starts_with("23502 null.csv: line 3"));
+  inputs[0] = Text("h,n\n1,1.5\n", "bad.csv");
+  EXPECT_TRUE(ErrorOf([&] { load([] {}); }).starts_with("22P02 bad.csv: line 2"));
+  loader_.StartEarly(target_.table, {})->Offer(inputs);  // And is abandoned.
 }
 
 TEST_F(LoadFilesTest, InfersTypesFromAllTheRowsOfAllTheFiles) {

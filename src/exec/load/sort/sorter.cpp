@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/thread_priority.h"
 #include "exec/load/ordered_tasks.h"
 
 namespace varve::exec {
@@ -101,6 +102,24 @@ void Sorter::Spill(RowBuffer& buffer) {
   runs_.push_back(std::move(run));
 }
 
+void Sorter::SpillAll() {
+  OrderedTasks<void> spills(pool_, filling_.size(), UINT64_MAX);
+  for (const Buffer& buffer : filling_ | std::views::values) spills.Submit(0, [this, &buffer] { Spill(*buffer); });
+  while (!spills.empty()) spills.TakeOldest();
+}
+
+void Sorter::FreeMemory() {
+  SpillAll();
+  filling_.clear();
+  idle_.clear();
+}
+
+void Sorter::Discard() {
+  filling_.clear();
+  idle_.clear();
+  runs_.clear();
+}
+
 uint64_t Sorter::ReadSorted(std::span<const Run> runs, const KeyRange& range, RowBuffer& buffer) const {
   std::vector<std::pair<size_t, size_t>> blocks_read;
   std::optional<File> file;
@@ -137,6 +156,7 @@ void Sorter::Merge(std::span<const Run> runs, const Work& work, const Take& take
   for (const KeyRange& range : CutIntoRanges(runs, limits_.run_bytes / 2)) {
     cancel_.ThrowIfCanceled();
     tasks.Submit(0, [this, runs, range, &work] {
+      RunBehindQueries();
       Buffer buffer = Borrow();
       auto result = work(*buffer, ReadSorted(runs, range, *buffer));
       GiveBack(std::move(buffer));
@@ -160,8 +180,7 @@ void Sorter::Drain(const std::function<void(SizedChunk)>& consume) {
   const auto consume_all = [&](std::vector<SizedChunk> chunks) {
     for (SizedChunk& chunk : chunks) consume(std::move(chunk));
   };
-  if (filling_.empty()) return;
-  if (fits_one_run()) {
+  if (!filling_.empty() && fits_one_run()) {
     RowBuffer& all = *filling_.begin()->second;
     for (const Buffer& other : filling_ | std::views::values | std::views::drop(1)) {
       for (const SizedChunk& chunk : ChunksOf(*other)) all.Append(*chunk.rows);
@@ -169,9 +188,7 @@ void Sorter::Drain(const std::function<void(SizedChunk)>& consume) {
     all.Sort();
     consume_all(ChunksOf(all));
   } else {
-    OrderedTasks<void> spills(pool_, filling_.size(), UINT64_MAX);
-    for (const Buffer& buffer : filling_ | std::views::values) spills.Submit(0, [this, &buffer] { Spill(*buffer); });
-    while (!spills.empty()) spills.TakeOldest();
+    SpillAll();
   }
   for (Buffer& buffer : filling_ | std::views::values) GiveBack(std::move(buffer));
   filling_.clear();

@@ -34,6 +34,10 @@ class Sorter {
   void Add(duckdb::DataChunk& rows);
   // If so, Drain works on its caller's thread alone, in little memory.
   bool fits_one_run() const;
+  // Until rows are added again, they are all in scratch files.
+  void FreeMemory();
+  // Frees the memory by forgetting the rows.
+  void Discard();
   // Gives up all the rows, in order. More can be added afterwards.
   void Drain(const std::function<void(SizedChunk)>& consume);
 
@@ -46,6 +50,7 @@ class Sorter {
   // `buffer` is sorted.
   Run Store(RowBuffer& buffer, uint64_t bytes);
   void Spill(RowBuffer& buffer);
+  void SpillAll();
   // Returns about how many bytes the range has.
   uint64_t ReadSorted(std::span<const Run> runs, const KeyRange& range, RowBuffer& buffer) const;
   // Calls work(buffer, bytes) for each range on the pool, and then take(result) for each in order. Deletes the runs.
