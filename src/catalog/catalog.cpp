@@ -148,6 +148,16 @@ std::vector<pb::Outcome> Catalog::Apply(Slot slot, const pb::Batch& batch) {
   return outcomes;
 }
 
+void Catalog::ForgetAllButPresent() {
+  State& state = *state_;
+  for (const LeaseId lease : state.leases.CountSilence(0)) CloseLease(state, lease);
+  state.tables.ExpirePast(version(), state.slot);
+  do {
+    Collect(state);
+  } while (state.has_more_garbage);
+  for (const FileId file : Condemned(SIZE_MAX)) state.files.Forget(file);
+}
+
 Slot Catalog::slot() const { return state_->slot; }
 Version Catalog::version() const { return state_->timeline.version(); }
 Timestamp Catalog::time() const { return state_->timeline.time(); }

@@ -32,6 +32,9 @@ class Catalog {
   // command from a newer release.
   std::vector<pb::Outcome> Apply(Slot slot, const pb::Batch& batch);
 
+  // For a copy that starts a new database: closes all leases, and drops every past version with its files.
+  void ForgetAllButPresent();
+
   Slot slot() const;
   Version version() const;
   // Every later commit gets a later timestamp.

@@ -46,6 +46,10 @@ TableId Tables::Apply(const TableChange& change, Version version) {
   return id;
 }
 
+void Tables::ExpirePast(Version current, Slot slot) {
+  for (auto& [id, table] : tables_) table.AdvanceHorizon(current, slot);
+}
+
 void Tables::AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot) {
   for (auto& [id, table] : tables_) {
     Version aged = timeline.AgedBy(table.Retention(default_retention));

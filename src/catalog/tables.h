@@ -20,6 +20,8 @@ class Tables {
   void Save(pb::SavedTables& saved, BlobNumbers& blobs) const;
 
   TableId Apply(const TableChange& change, Version version);
+  // Whatever the retention.
+  void ExpirePast(Version current, Slot slot);
   void AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot);
   // Returns files that nobody can read any more, as many as one step may condemn.
   Garbage Collect(const Holds& holds);

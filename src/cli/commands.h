@@ -9,6 +9,8 @@ namespace varve::cli {
 void AddClusterCommands(CLI::App& program);
 // sql, load
 void AddClientCommands(CLI::App& program);
+// backup, restore
+void AddBackupCommands(CLI::App& program);
 // store, meta, coordinator, worker, host
 void AddNodeCommands(CLI::App& program);
 

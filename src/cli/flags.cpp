@@ -92,6 +92,10 @@ void AddClusterFlags(CLI::App& command, cluster::ClusterOptions& options) {
   command.add_option("--secret-file", options.secret_file, "Holds the cluster secret: 32 random characters or more")
       ->required()
       ->type_name("FILE");
+  AddStoreFlags(command, options);
+}
+
+void AddStoreFlags(CLI::App& command, cluster::ClusterOptions& options) {
   command.add_option("--store", options.store.location, "Where the database lives")
       ->required()
       ->type_name("s3://BUCKET/PREFIX");

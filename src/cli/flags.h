@@ -16,6 +16,8 @@ CLI::Option* AddAddress(CLI::App& command, const std::string& flag, net::Address
 
 void AddProcessFlags(CLI::App& command, cluster::ProcessOptions& options);
 void AddClusterFlags(CLI::App& command, cluster::ClusterOptions& options);
+// The part of those that names the store.
+void AddStoreFlags(CLI::App& command, cluster::ClusterOptions& options);
 void AddAdvertiseFlag(CLI::App& command, std::string& host);
 
 // Each adds a group of flags, and returns it.

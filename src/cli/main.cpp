@@ -12,6 +12,7 @@ int main(int argc, char** argv) try {
   program.require_subcommand(1);
   varve::cli::AddClusterCommands(program);
   varve::cli::AddClientCommands(program);
+  varve::cli::AddBackupCommands(program);
   varve::cli::AddNodeCommands(program);
   CLI11_PARSE(program, argc, argv);
   return EXIT_SUCCESS;

@@ -81,6 +81,11 @@ std::string LocalCluster::WorkingDsn() const {
   throw Error(sqlstate::kConnectionFailure, "no coordinator runs; try: varve up --dir {}", site_.root().string());
 }
 
+ClusterOptions LocalCluster::Options() const {
+  const SecretFiles secrets(site_);
+  return {config_.Replicas(), secrets.cluster_secret, config_.StoreOptions(), secrets.store_keys};
+}
+
 std::vector<NodeStatus> LocalCluster::Nodes() const {
   std::vector<NodeStatus> nodes;
   const auto add = [&](const std::string& name, const std::string& role, const std::optional<net::Address>& address) {

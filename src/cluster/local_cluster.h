@@ -9,6 +9,7 @@
 
 #include "base/files.h"
 #include "cluster/local_config.h"
+#include "cluster/roles.h"
 #include "cluster/site.h"
 #include "store/standin/server.h"
 
@@ -44,6 +45,7 @@ class LocalCluster {
   // The first whose coordinator runs and is not paused.
   std::string WorkingDsn() const;
   // The supervisor, whose role is "host", is among them.
+  ClusterOptions Options() const;
   std::vector<NodeStatus> Nodes() const;
   // Nothing if the stand-in is not used or does not answer.
   std::optional<store::standin::Counters> StoreCounters() const;

@@ -68,13 +68,6 @@ class NodeProcess {
   const MonitorOptions monitor_;
 };
 
-std::shared_ptr<store::ObjectStore> OpenStore(const ClusterOptions& cluster) {
-  store::S3Options options = cluster.store;
-  options.credentials = ReadStoreKeys(cluster.store_keys_file);
-  options.current_credentials = FollowStoreKeys(cluster.store_keys_file);
-  return store::OpenS3(std::move(options));
-}
-
 // For the options of a coordinator or a worker.
 void Join(const ClusterOptions& cluster, auto& node) {
   if (node.advertised_host.empty() && (node.listen.host == "0.0.0.0" || node.listen.host == "::")) {
@@ -90,6 +83,13 @@ void SetIfZero(auto& size, uint64_t otherwise) {
 }
 
 }  // namespace
+
+std::shared_ptr<store::ObjectStore> OpenStore(const ClusterOptions& cluster) {
+  store::S3Options options = cluster.store;
+  options.credentials = ReadStoreKeys(cluster.store_keys_file);
+  options.current_credentials = FollowStoreKeys(cluster.store_keys_file);
+  return store::OpenS3(std::move(options));
+}
 
 void Run(StoreRole role) {
   NodeProcess process(role.process);

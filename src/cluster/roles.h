@@ -33,6 +33,8 @@ struct ClusterOptions {
   std::filesystem::path store_keys_file;  // Without it, the keys come from the environment.
 };
 
+std::shared_ptr<store::ObjectStore> OpenStore(const ClusterOptions& cluster);
+
 struct StoreRole {
   ProcessOptions process;
   store::standin::Options server;

@@ -182,6 +182,8 @@ Committed Client::Commit(const catalog::pb::Write& write, const Cancellation& ca
 
 std::unique_ptr<Upload> Client::BeginUpload() { return std::make_unique<LeasedUpload>(*state_); }
 
+catalog::Catalog Client::CopyCatalog() const { return state_->registry.Copy(); }
+
 std::vector<PinInfo> Client::Pins() const { return state_->registry.Pins(); }
 
 }  // namespace varve::meta

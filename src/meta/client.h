@@ -48,6 +48,9 @@ class Client {
 
   std::unique_ptr<Upload> BeginUpload();
 
+  // As far as this process has applied the log, which a majority has.
+  catalog::Catalog CopyCatalog() const;
+
   // One entry for each version that a live snapshot has pinned.
   std::vector<PinInfo> Pins() const;
 

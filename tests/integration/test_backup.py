@@ -1,0 +1,75 @@
+"""varve backup and varve restore."""
+
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.support.bucket import Bucket
+from tests.support.cluster import default_binary, to_flags
+from tests.support.sessions import commit, rows, sqlstate, version
+
+CLUSTER_OPTIONS = {"retention": "1s", "gc_interval": "200ms", "store_latency_ms": 5}
+
+
+def restore(cluster, backup, location):
+    bucket = Bucket(cluster, "restored")
+    flags = {"from": backup, "store": location, "store_endpoint": bucket.endpoint, "store_keys_file": bucket.keys_file}
+    return subprocess.run([default_binary(), "restore", *to_flags(flags)], capture_output=True, text=True)
+
+
+def test_a_backup_taken_under_writes_restores_one_version(cluster, make_cluster):
+    db = cluster.connect()
+    db.execute("CREATE TABLE t WITH (file_rows = 20) AS SELECT range AS id, 0 AS turn FROM range(400)")
+    db.execute("CREATE TABLE gone AS SELECT 1 AS x; CREATE SCHEMA s; CREATE TABLE s.twin CLONE t")
+    db.execute("DROP TABLE gone; CREATE VIEW v AS SELECT DISTINCT turn FROM t")
+    db.execute("CREATE USER ada PASSWORD 'p'; GRANT READ ON t TO ada")
+    db.execute("SET request_id = 'load'")
+    loaded = commit(db, "INSERT INTO t VALUES (1000, 0)")
+    turns = {loaded: 0}
+    done = threading.Event()
+
+    def keep_rewriting():
+        while not done.is_set():
+            turn = len(turns)
+            turns[commit(db, f"UPDATE t SET turn = {turn}")] = turn
+
+    with ThreadPoolExecutor() as pool:
+        writer = pool.submit(keep_rewriting)
+        try:
+            saved = int(cluster.varve("backup", "--to", "s3://backups/one").stdout.split()[-1])
+        finally:
+            done.set()
+        writer.result()
+    assert restore(cluster, "s3://backups/one", "s3://restored/one").returncode == 0
+
+    restored = make_cluster(workers=1, gc_interval="200ms", **Bucket(cluster, "restored").cluster_options("one"))
+    with restored.connect() as copy:
+        assert rows(copy, "v") == [(turns[max(made for made in turns if made <= saved)],)]
+        assert version(copy) >= saved
+        assert rows(copy, "(SELECT count(*), sum(id) FROM s.twin)") == [(400, 79_800)]
+        assert rows(copy, f"(SELECT id FROM t WHERE _loaded_version = {loaded})") == [(1000,)]
+        assert sqlstate(copy, f"FROM t AT (VERSION => {loaded - 1})") == sqlstate(copy, "UNDROP TABLE gone") == "72000"
+        copy.execute("SET request_id = 'load'")
+        assert commit(copy, "INSERT INTO t VALUES (1000, 0)") == loaded
+        assert commit(copy, "INSERT INTO t VALUES (1001, 0)") > saved
+    restored.kill_all()
+    with restored.up().connect(user="ada", password="p") as ada:
+        assert rows(ada, "(SELECT count(DISTINCT id), count(*) FROM t)") == [(402, 402)]
+
+
+def test_neither_command_overwrites_or_accepts_a_part(cluster):
+    cluster.sql("CREATE TABLE kept WITH (file_rows = 1, auto_compact = false) AS FROM range(3)")
+    cluster.varve("backup", "--to", "s3://backups/two")
+    assert "not empty" in cluster.varve("backup", "--to", "s3://backups/two/", check=False).stderr
+    assert "no complete backup" in restore(cluster, "s3://backups/none", "s3://restored/two").stderr
+    assert restore(cluster, "s3://backups/two", "s3://restored/two").returncode == 0
+    for taken in ("s3://restored/two", "s3://backups/two/backup", "s3://backups"):
+        assert "not empty" in restore(cluster, "s3://backups/two", taken).stderr
+
+    bucket = Bucket(cluster, "backups")
+    bucket.delete(bucket.list("two/backup/data/")[0])
+    assert "table files instead of" in restore(cluster, "s3://backups/two", "s3://restored/three").stderr
+    bucket.delete("two/backup/complete")
+    cluster.sql("DELETE FROM kept WHERE range = 1")
+    cluster.varve("backup", "--to", "s3://backups/two")
+    assert restore(cluster, "s3://backups/two", "s3://restored/three").returncode == 0

@@ -1,0 +1,51 @@
+"""Every build opens the databases that earlier ones stored, as make.py saved them."""
+
+import tarfile
+from decimal import Decimal
+from pathlib import Path
+
+import pytest
+
+from tests.support.bucket import Bucket
+from tests.support.cluster import CommandError
+from tests.support.sessions import commit, rows
+
+ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+CLUSTER_OPTIONS = {"workers": 1}
+
+
+def upload(bucket, prefix, archive_path):
+    with tarfile.open(archive_path) as archive:
+        for member in archive:
+            bucket.request("PUT", f"{prefix}/{member.name}", body=archive.extractfile(member).read())
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_a_stored_database_opens_whole(cluster, make_cluster, archive):
+    bucket = Bucket(cluster, "stored")
+    upload(bucket, archive.name, archive)
+    opened = make_cluster(workers=1, take_over=True, **bucket.cluster_options(archive.name))
+    with opened.connect() as db:
+        assert rows(db, "total") == [(Decimal("1226.75"),)]
+        assert rows(db, "(SELECT sum(amount), count(*) FROM sales AT (VERSION => 1))") == [(Decimal("1237.50"), 100)]
+        assert rows(db, "(SELECT tag, parts, note FROM sales WHERE id = 5)") == [("ü2", [5, None], None)]
+        assert rows(db, "(SELECT id FROM sales WHERE _loaded_version = 2 AND day > '2026-01-10')") == [(100,)]
+        assert rows(db, "(SELECT count(*) FROM table_changes('sales', 2, 3))") == [(18,)]
+        assert rows(db, "(SELECT operation FROM sys.history WHERE version = 3)") == [("UPDATE",)]
+        assert rows(db, "counted") == [(2,)]
+        db.execute("UNDROP TABLE trial.sales")
+        assert rows(db, "(SELECT count(*) FROM trial.sales)") == [(100,)]
+        assert commit(db, "SET request_id = 'load-2'; INSERT INTO sales VALUES (100, '2026-01-11', 0.5, NULL, [])") == 2
+        db.execute("OPTIMIZE sales")
+    with opened.connect(user="ada", password="p") as ada:
+        assert rows(ada, "(SELECT count(*) FROM sales)") == [(101,)]
+
+
+@pytest.mark.parametrize("folder", ["log", "checkpoints", "parts"])
+def test_a_newer_format_is_refused(cluster, make_cluster, folder):
+    bucket = Bucket(cluster, "future")
+    upload(bucket, folder, ARCHIVES[-1])
+    key = bucket.list(f"{folder}/meta/{folder}/")[-1]
+    bucket.request("PUT", key, body=b"\xff" + bucket.request("GET", key)[1:])
+    with pytest.raises(CommandError, match="has format 255, but this release reads only"):
+        make_cluster(workers=1, take_over=True, **bucket.cluster_options(folder))
