@@ -184,8 +184,24 @@ HWY_INLINE void GatherFrom(const T* table, int64_t base, const int64_t* HWY_REST
   for (; i < count; ++i) out[i] = read(i);
 }
 
+// The processor foresees only a steady stream. Asking for all other rows at once lets their cache misses overlap.
+template <typename T>
+HWY_INLINE void PrefetchScattered(const T* codes, const int64_t* rows, size_t count) {
+  constexpr size_t kStride = 8;
+  if (rows[count - 1] - rows[0] < static_cast<int64_t>(4 * count)) return;
+  for (size_t i = 0; i + kStride <= count; i += kStride) {
+    __builtin_prefetch(codes + rows[i], 0, 2);
+    if (rows[i + kStride - 1] - rows[i] < static_cast<int64_t>(2 * kStride)) continue;
+    HWY_UNROLL(8)
+    for (size_t next = 1; next < kStride; ++next) __builtin_prefetch(codes + rows[i + next], 0, 2);
+  }
+}
+
 void Gather(Codes codes, int64_t base, uint64_t step, const int64_t* rows, size_t count, int64_t* out) {
-  WithCodes(codes, [&](const auto* data) HWY_ATTR { GatherFrom(data, step == 1 ? base : 0, rows, count, out); });
+  WithCodes(codes, [&](const auto* data) HWY_ATTR {
+    PrefetchScattered(data, rows, count);
+    GatherFrom(data, step == 1 ? base : 0, rows, count, out);
+  });
   if (step != 1) Scale(out, static_cast<int64_t>(step), base, count, out);
 }
 

@@ -34,10 +34,14 @@ struct Domain : duckdb::FunctionData {
 
 IntegerSet::Space SpaceOf(AggregateInputData& input) { return {input.bind_data->Cast<Domain>().size, input.allocator}; }
 
+[[noreturn]] void ThrowOutsideDomain() {
+  throw duckdb::InternalException("a value lies outside its table's statistics");
+}
+
 template <typename T>
-void Add(IntegerSet& set, T value, int64_t min, const IntegerSet::Space& space) {
+[[gnu::always_inline]] inline void Add(IntegerSet& set, T value, int64_t min, const IntegerSet::Space& space) {
   const uint64_t offset = static_cast<uint64_t>(value) - static_cast<uint64_t>(min);
-  if (offset >= space.limit) throw duckdb::InternalException("a value lies outside its table's statistics");
+  if (offset >= space.limit) ThrowOutsideDomain();
   set.Insert(static_cast<uint32_t>(offset), space);
 }
 
@@ -55,6 +59,10 @@ void Update(Vector* columns, AggregateInputData& input, idx_t, Vector& states, i
   IntegerSet* const* sets = UnifiedVectorFormat::GetData<IntegerSet*>(targets);
   const int64_t min = input.bind_data->Cast<Domain>().min;
   const IntegerSet::Space space = SpaceOf(input);
+  if (!column.sel->IsSet() && !targets.sel->IsSet() && column.validity.AllValid()) {
+    for (idx_t row = 0; row < count; ++row) Add(*sets[row], values[row], min, space);
+    return;
+  }
   for (idx_t row = 0; row < count; ++row) {
     const idx_t index = column.sel->get_index(row);
     if (column.validity.RowIsValid(index)) Add(*sets[targets.sel->get_index(row)], values[index], min, space);
@@ -76,20 +84,22 @@ void Combine(Vector& sources, Vector& targets, AggregateInputData& input, idx_t 
   IntegerSet** from = Sets(sources, count);
   IntegerSet** to = Sets(targets, count);
   const IntegerSet::Space space = SpaceOf(input);
-  for (idx_t row = 0; row < count; ++row) from[row]->ForEach([&](uint32_t value) { to[row]->Insert(value, space); });
+  for (idx_t row = 0; row < count; ++row) to[row]->InsertAll(*from[row], space);
 }
 
-void Encode(Vector& states, AggregateInputData&, Vector& result, idx_t count, idx_t offset) {
+void Encode(Vector& states, AggregateInputData& input, Vector& result, idx_t count, idx_t offset) {
   IntegerSet** sets = Sets(states, count);
   for (idx_t row = 0; row < count; ++row) {
-    FlatVector::GetData<string_t>(result)[offset + row] =
-        duckdb::StringVector::AddStringOrBlob(result, sets[row]->Encode());
+    string_t& encoded = FlatVector::GetData<string_t>(result)[offset + row];
+    encoded = duckdb::StringVector::EmptyString(result, sets[row]->PrepareEncoding(SpaceOf(input)));
+    sets[row]->Encode(SpaceOf(input), encoded.GetDataWriteable());
+    encoded.Finalize();
   }
 }
 
-void Count(Vector& states, AggregateInputData&, Vector& result, idx_t count, idx_t offset) {
+void Count(Vector& states, AggregateInputData& input, Vector& result, idx_t count, idx_t offset) {
   IntegerSet** sets = Sets(states, count);
-  for (idx_t row = 0; row < count; ++row) FlatVector::GetData<int64_t>(result)[offset + row] = sets[row]->Count();
+  for (idx_t row = 0; row < count; ++row) FlatVector::GetData<int64_t>(result)[offset + row] = sets[row]->Count(SpaceOf(input));
 }
 
 template <typename T>

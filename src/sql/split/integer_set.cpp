@@ -2,94 +2,140 @@
 
 #include <duckdb/common/exception.hpp>
 
-#include <google/protobuf/io/coded_stream.h>
-
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <vector>
 
+// The encoding is a tag and then either the bitmap, or values in as many bytes as the limit needs, and padding.
 namespace varve::sql {
 namespace {
 
-constexpr uint32_t kFirstSlots = 4;
-// Setting a bit is so much faster than probing that the bitmap may be this many times larger than the table.
-constexpr uint64_t kBitmapSlack = 8;
-constexpr size_t kMaxVarintBytes = 5;
+constexpr char kBitmapTag = 'b';
+constexpr char kListTag = 'l';
+constexpr size_t kListPadding = sizeof(uint32_t) - 1;
+constexpr size_t kFirstCapacity = 8;
+constexpr uint64_t kFirstSearch = 64;
+// Searching a shorter list costs less than sending its repeats might.
+constexpr uint32_t kAlwaysSearched = 1024;
+constexpr uint64_t kMaxSearchGap = 1 << 18;
 constexpr uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
 
-template <typename T>
-T* AllocateZeros(duckdb::ArenaAllocator& arena, size_t count) {
-  return static_cast<T*>(std::memset(arena.AllocateAligned(count * sizeof(T)), 0, count * sizeof(T)));
+size_t WordsOf(const IntegerSet::Space& space) { return space.limit / 64 + 1; }
+size_t BitmapBytes(const IntegerSet::Space& space) { return WordsOf(space) * sizeof(uint64_t); }
+size_t ValueBytes(const IntegerSet::Space& space) { return (std::bit_width(space.limit | 1U) + 7) / 8; }
+
+[[noreturn]] void ThrowDamaged() { throw duckdb::SerializationException("a set of distinct values is damaged"); }
+
+#ifdef __x86_64__
+[[gnu::target_clones("popcnt", "default")]]
+#endif
+uint32_t CountBits(const uint64_t* words, size_t count) {
+  uint32_t bits = 0;
+  for (size_t word = 0; word < count; ++word) bits += __builtin_popcountll(words[word]);
+  return bits;
 }
 
 }  // namespace
 
-void IntegerSet::InsertSparse(uint32_t value, const Space& space) {
-  if (used_slots_ * 2 >= capacity_) {
-    Grow(space);
-    Insert(value, space);
+void IntegerSet::MakeBitmap(const Space& space) {
+  bitmap_ = static_cast<uint64_t*>(std::memset(space.arena.AllocateAligned(BitmapBytes(space)), 0, BitmapBytes(space)));
+  for (uint32_t i = 0; i < size_; ++i) SetBit(list_[i]);
+}
+
+void IntegerSet::MakeRoom(size_t more, const Space& space) {
+  const auto grown = [&] { return std::max(kFirstCapacity, 2 * (size_ + more)); };
+  if (grown() * sizeof(uint32_t) >= BitmapBytes(space)) return MakeBitmap(space);
+  if (size_ >= std::max<uint64_t>(next_search_, kFirstSearch)) {
+    const uint64_t before = size_;
+    RemoveRepeats();
+    const uint64_t later = size_ * 4 < before * 3 ? 0 : std::min(before * before / 4, std::max(kMaxSearchGap, 4 * before));
+    next_search_ = static_cast<uint32_t>(later);
+  }
+  if (grown() <= capacity_) return;
+  capacity_ = grown();
+  auto* larger = reinterpret_cast<uint32_t*>(space.arena.AllocateAligned(capacity_ * sizeof(uint32_t)));
+  std::copy_n(list_, size_, larger);
+  list_ = larger;
+}
+
+void IntegerSet::RemoveRepeats() {
+  if (size_ < 2) return;
+  const int bits = std::bit_width(size_) + 1;
+  std::vector<uint32_t> slots(size_t{1} << bits);  // Each holds a value plus one, or 0.
+  uint32_t kept = 0;
+  for (uint32_t i = 0; i < size_; ++i) {
+    const uint32_t value = list_[i];
+    size_t slot = value * kFibonacciMultiplier >> (64 - bits);
+    while (std::min(slots[slot], slots[slot] ^ (value + 1)) != 0) slot = (slot + 1) & (slots.size() - 1);
+    list_[kept] = value;
+    kept += std::exchange(slots[slot], value + 1) == 0 ? 1 : 0;
+  }
+  size_ = kept;
+}
+
+void IntegerSet::InsertAll(const IntegerSet& other, const Space& space) {
+  if (other.bitmap_ == nullptr) {
+    for (uint32_t i = 0; i < other.size_; ++i) Insert(other.list_[i], space);
     return;
   }
-  const uint32_t mask = capacity_ - 1;
-  uint32_t slot = static_cast<uint32_t>(value * kFibonacciMultiplier >> 32) & mask;
-  while (slots_[slot] != 0 && slots_[slot] != value + 1) slot = (slot + 1) & mask;
-  used_slots_ += slots_[slot] == 0;
-  slots_[slot] = value + 1;
+  if (bitmap_ == nullptr) MakeBitmap(space);
+  for (size_t word = 0; word < WordsOf(space); ++word) bitmap_[word] |= other.bitmap_[word];
 }
 
-void IntegerSet::Grow(const Space& space) {
-  const uint32_t slots = std::max(kFirstSlots, capacity_ * 2);
-  const uint32_t words = space.limit / kWordBits + 1;
-  IntegerSet larger;
-  if (words * sizeof(uint64_t) <= kBitmapSlack * slots * sizeof(uint32_t)) {
-    larger.bitmap_ = AllocateZeros<uint64_t>(space.arena, words);
-    larger.capacity_ = words;
+uint64_t IntegerSet::Count(const Space& space) {
+  if (bitmap_ != nullptr) {
+    size_ = CountBits(bitmap_, WordsOf(space));
   } else {
-    larger.slots_ = AllocateZeros<uint32_t>(space.arena, slots);
-    larger.capacity_ = slots;
+    RemoveRepeats();
   }
-  ForEach([&](uint32_t value) { larger.Insert(value, space); });
-  *this = larger;
+  return size_;
 }
 
-uint64_t IntegerSet::Count() const {
-  if (!bitmap_) return used_slots_;
-  uint64_t count = 0;
-  for (uint32_t word = 0; word < capacity_; ++word) count += std::popcount(bitmap_[word]);
-  return count;
+size_t IntegerSet::PrepareEncoding(const Space& space) {
+  if (bitmap_ != nullptr || size_ <= kAlwaysSearched) Count(space);
+  return 1 + std::min(BitmapBytes(space), size_ * ValueBytes(space) + kListPadding);
 }
 
-std::string IntegerSet::Encode() const {
-  std::string bytes;
-  bytes.resize_and_overwrite(Count() * kMaxVarintBytes, [&](char* begin, size_t) {
-    auto* out = reinterpret_cast<uint8_t*>(begin);
-    uint32_t previous = 0;
-    const auto write = [&](uint32_t value) {
-      out = google::protobuf::io::CodedOutputStream::WriteVarint32ToArray(value - std::exchange(previous, value), out);
-    };
-    if (bitmap_) {
-      ForEach(write);
-    } else {
-      std::vector<uint32_t> values;
-      values.reserve(used_slots_);
-      ForEach([&](uint32_t value) { values.push_back(value); });
-      std::ranges::sort(values);
-      std::ranges::for_each(values, write);
-    }
-    return reinterpret_cast<char*>(out) - begin;
-  });
-  return bytes;
+void IntegerSet::Encode(const Space& space, char* out) const {
+  const size_t width = ValueBytes(space);
+  if (BitmapBytes(space) <= size_ * width + kListPadding) {
+    *out++ = kBitmapTag;
+    std::memcpy(out, bitmap_, BitmapBytes(space));  // A list has turned into one long before.
+    return;
+  }
+  *out++ = kListTag;
+  std::memset(out + size_ * width, 0, kListPadding);
+  const auto write = [&](uint32_t value) { out = static_cast<char*>(std::memcpy(out, &value, sizeof(value))) + width; };
+  if (bitmap_ == nullptr) return void(std::for_each_n(list_, size_, write));
+  for (size_t word = 0; word < WordsOf(space); ++word) {
+    for (uint64_t bits = bitmap_[word]; bits != 0; bits &= bits - 1) write(word * 64 + std::countr_zero(bits));
+  }
 }
 
 void IntegerSet::InsertEncoded(std::string_view bytes, const Space& space) {
-  google::protobuf::io::CodedInputStream in(reinterpret_cast<const uint8_t*>(bytes.data()),
-                                            static_cast<int>(bytes.size()));
-  uint64_t value = 0;
-  for (uint32_t gap = 0; in.ReadVarint32(&gap);) {
-    value += gap;
-    if (value >= space.limit) throw duckdb::SerializationException("a set of distinct values is damaged");
-    Insert(static_cast<uint32_t>(value), space);
+  if (bytes.size() == 1 + BitmapBytes(space) && bytes[0] == kBitmapTag) {
+    if (bitmap_ == nullptr) MakeBitmap(space);
+    const auto* words = reinterpret_cast<duckdb::const_data_ptr_t>(bytes.data() + 1);
+    for (size_t word = 0; word < WordsOf(space); ++word) bitmap_[word] |= duckdb::Load<uint64_t>(words + 8 * word);
+    return;
   }
+  if (bytes.size() < 1 + kListPadding || bytes[0] != kListTag) ThrowDamaged();
+  const size_t width = ValueBytes(space);
+  const size_t count = (bytes.size() - 1 - kListPadding) / width;
+  if (bitmap_ == nullptr && size_ + count > capacity_) MakeRoom(count, space);
+  const auto for_each = [&, limit = space.limit](auto use) {
+    const auto* values = reinterpret_cast<duckdb::const_data_ptr_t>(bytes.data() + 1);
+    const uint32_t mask = UINT32_MAX >> (32 - 8 * width);
+    for (size_t i = 0; i < count; ++i) {
+      const uint32_t value = duckdb::Load<uint32_t>(values + i * width) & mask;
+      if (value >= limit) ThrowDamaged();
+      use(value);
+    }
+  };
+  if (bitmap_ != nullptr) return for_each([words = bitmap_](uint32_t value) { words[value / 64] |= uint64_t{1} << (value % 64); });
+  for_each([end = list_ + size_](uint32_t value) mutable { *end++ = value; });
+  size_ += count;
 }
 
 }  // namespace varve::sql

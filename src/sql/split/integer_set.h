@@ -2,15 +2,14 @@
 
 #include <duckdb/storage/arena_allocator.hpp>
 
-#include <bit>
 #include <cstdint>
-#include <string>
 #include <string_view>
 
 namespace varve::sql {
 
-// A set of integers below `limit`: a hash table while it is sparse, then a bitmap. It is an aggregate's state, so it
-// starts as zeros, is moved as bytes, and takes its memory from an arena.
+// A set of integers below `limit`: a list that may have repeats, and then a bitmap once that is as small. Most values
+// that one worker sees are new to it, so looking for repeats is put off for as long as it finds few. It is an
+// aggregate's state, so it starts as zeros, is moved as bytes, and takes its memory from an arena.
 class IntegerSet {
  public:
   struct Space {
@@ -20,42 +19,32 @@ class IntegerSet {
 
   // `value` must be below the limit.
   void Insert(uint32_t value, const Space& space) {
-    if (bitmap_) {
-      bitmap_[value / kWordBits] |= uint64_t{1} << (value % kWordBits);
+    if (size_ >= capacity_ && bitmap_ == nullptr) MakeRoom(1, space);
+    if (bitmap_ != nullptr) {
+      SetBit(value);
     } else {
-      InsertSparse(value, space);
+      list_[size_++] = value;
     }
   }
-
-  // In ascending order for a bitmap, and in any order before.
-  template <typename Visit>
-  void ForEach(const Visit& visit) const {
-    if (!bitmap_) {
-      for (uint32_t slot = 0; slot < capacity_; ++slot) {
-        if (slots_[slot] != 0) visit(slots_[slot] - 1);
-      }
-      return;
-    }
-    for (uint32_t word = 0; word < capacity_; ++word) {
-      for (uint64_t bits = bitmap_[word]; bits != 0; bits &= bits - 1) visit(word * kWordBits + std::countr_zero(bits));
-    }
-  }
-
-  uint64_t Count() const;
-  // The gaps between the sorted values, as varints.
-  std::string Encode() const;
+  void InsertAll(const IntegerSet& other, const Space& space);
   void InsertEncoded(std::string_view bytes, const Space& space);
 
- private:
-  static constexpr uint32_t kWordBits = 64;
+  uint64_t Count(const Space& space);
+  // Encode must follow at once, and fills this many bytes.
+  size_t PrepareEncoding(const Space& space);
+  void Encode(const Space& space, char* out) const;
 
-  void InsertSparse(uint32_t value, const Space& space);
-  void Grow(const Space& space);
+ private:
+  void SetBit(uint32_t value) { bitmap_[value / 64] |= uint64_t{1} << (value % 64); }
+  void MakeRoom(size_t more, const Space& space);
+  void MakeBitmap(const Space& space);
+  void RemoveRepeats();
 
   uint64_t* bitmap_ = nullptr;
-  uint32_t* slots_ = nullptr;  // Each holds a value plus one, or 0.
-  uint32_t capacity_ = 0;      // In words or in slots.
-  uint32_t used_slots_ = 0;
+  uint32_t* list_ = nullptr;
+  uint32_t size_ = 0;  // For a bitmap, only as of the last count.
+  uint32_t capacity_ = 0;
+  uint32_t next_search_ = 0;  // The size at which to look for repeats again.
 };
 
 }  // namespace varve::sql
