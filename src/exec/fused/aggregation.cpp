@@ -2,6 +2,8 @@
 
 #include <duckdb/storage/buffer_manager.hpp>
 
+#include "base/error.h"
+
 namespace varve::exec::fused {
 namespace {
 
@@ -9,6 +11,7 @@ using duckdb::BoundAggregateExpression;
 using duckdb::data_ptr_t;
 using duckdb::hugeint_t;
 using duckdb::Vector;
+using simd::Reduction;
 
 constexpr size_t kFullBytes = 32 << 20;
 constexpr size_t kStatesPerBlock = 64;
@@ -30,35 +33,47 @@ using AddTotals = void (*)(data_ptr_t state, int64_t count, int64_t sum);
 void AddToCount(data_ptr_t state, int64_t count, int64_t) { *reinterpret_cast<int64_t*>(state) += count; }
 
 template <typename T>
+T SumAs(int64_t sum) {
+  if constexpr (std::is_same_v<T, double>) return std::bit_cast<double>(sum);
+  return T(sum);
+}
+
+template <typename T>
 void AddToSum(data_ptr_t state, int64_t count, int64_t sum) {
   reinterpret_cast<SumState<T>*>(state)->is_set |= count != 0;
-  reinterpret_cast<SumState<T>*>(state)->sum += sum;
+  reinterpret_cast<SumState<T>*>(state)->sum += SumAs<T>(sum);
 }
 
 template <typename T>
 void AddToAverage(data_ptr_t state, int64_t count, int64_t sum) {
   reinterpret_cast<AverageState<T>*>(state)->count += count;
-  reinterpret_cast<AverageState<T>*>(state)->sum += sum;
+  reinterpret_cast<AverageState<T>*>(state)->sum += SumAs<T>(sum);
 }
 
-// Null unless the aggregate's state follows from a count and an exact sum.
-AddTotals KernelOf(const BoundAggregateExpression& call) {
+// How the kernels compute an aggregate: from a count of its rows, and either an exact sum or another reduction.
+struct Kernel {
+  AddTotals add_totals = nullptr;  // Null for an extreme, which goes into the state as one more row.
+  std::optional<Reduction> reduction;
+};
+
+std::optional<Kernel> KernelOf(const BoundAggregateExpression& call) {
   const std::string& name = call.function.name;
-  if (name == "count" || name == "count_star") return AddToCount;
-  if (call.children.size() != 1) return nullptr;
+  if (name == "count" || name == "count_star") return Kernel{AddToCount};
+  if (call.children.size() != 1) return std::nullopt;
   const duckdb::LogicalType& type = call.children[0]->return_type;
-  const bool is_exact =
-      type.IsIntegral() || type.id() == duckdb::LogicalTypeId::DECIMAL || type.id() == duckdb::LogicalTypeId::BOOLEAN;
-  if (!is_exact) return nullptr;
-  const size_t bytes = call.function.state_size(call.function);
-  if (name == "sum" || name == "sum_no_overflow" || name == "count_if" || name == "countif") {
-    if (bytes == sizeof(SumState<int64_t>)) return AddToSum<int64_t>;
-    if (bytes == sizeof(SumState<hugeint_t>)) return AddToSum<hugeint_t>;
-  } else if (name == "avg" || name == "mean") {
-    if (bytes == sizeof(AverageState<int64_t>)) return AddToAverage<int64_t>;
-    if (bytes == sizeof(AverageState<hugeint_t>)) return AddToAverage<hugeint_t>;
+  if ((name == "min" || name == "max") && FitsIntegers(type) && (ComparesAsInteger(type) || IsReal(type))) {
+    return Kernel{.reduction = name == "min" ? Reduction::kMin : Reduction::kMax};
   }
-  return nullptr;
+  const bool sums = name == "sum" || name == "sum_no_overflow" || name == "count_if" || name == "countif";
+  if (!sums && name != "avg" && name != "mean") return std::nullopt;
+  static_assert(sizeof(SumState<double>) == sizeof(AverageState<int64_t>));
+  const size_t bytes = call.function.state_size(call.function);
+  const bool is_narrow = bytes == sizeof(SumState<int64_t>);
+  if (IsReal(type) && is_narrow) return Kernel{sums ? AddToSum<double> : AddToAverage<double>, Reduction::kRealSum};
+  if (!IsExact(type) && type.id() != duckdb::LogicalTypeId::BOOLEAN) return std::nullopt;
+  if (is_narrow) return Kernel{sums ? AddToSum<int64_t> : AddToAverage<int64_t>};
+  VARVE_CHECK(bytes == sizeof(SumState<hugeint_t>));
+  return Kernel{sums ? AddToSum<hugeint_t> : AddToAverage<hugeint_t>};
 }
 
 }  // namespace
@@ -72,10 +87,11 @@ class Aggregation::States {
         input_(call.bind_info.get(), arena),
         state_bytes_(duckdb::AlignValue(call.function.state_size(call.function))),
         filter_(call.filter ? &terms.Get(*call.filter) : nullptr),
-        add_totals_(KernelOf(call)) {
+        kernel_(KernelOf(call)) {
     for (const sql::ExpressionPtr& argument : call.children) arguments_.push_back(&terms.Get(*argument));
-    if (add_totals_ == nullptr) return;
-    total_ = sums.Declare(arguments_.empty() ? nullptr : arguments_[0], filter_, add_totals_ != AddToCount);
+    if (!kernel_) return;
+    const bool needs_sum = kernel_->add_totals != AddToCount && !kernel_->reduction;
+    total_ = sums.Declare(arguments_.empty() ? nullptr : arguments_[0], filter_, needs_sum);
   }
 
   ~States() {
@@ -86,9 +102,53 @@ class Aggregation::States {
   }
 
   // After the sums have seen the batch.
-  void Add(const Batch& batch, const int64_t* groups, size_t group_count) {
-    if (add_totals_ != nullptr && sums_.TookBatch(total_)) return;
-    Grow(group_count);
+  void Add(const Batch& batch, const simd::Groups& groups) {
+    if (!kernel_ || !sums_.TookBatch(total_)) return Update(batch, groups);
+    if (!kernel_->reduction) return;
+    const Reduction reduction = *kernel_->reduction;
+    const int64_t* values = arguments_[0]->AsIntegers(batch)->values;
+    if (OrdersReals()) {
+      simd::OrderReals(values, false, batch.size, room_.values.get());
+      values = room_.values.get();
+    }
+    if (const int64_t* skipped = sums_.SkippedRows(total_)) {
+      simd::Choose(skipped, room_.nulls.Fill(IdentityOf(reduction), batch.size), values, batch.size,
+                   room_.values.get());
+      values = room_.values.get();
+    }
+    reduced_.resize(std::max<size_t>(reduced_.size(), groups.bounds.max + 1), IdentityOf(reduction));
+    simd::ReduceToGroups(reduction, groups, values, batch.size, reduced_.data());
+  }
+
+  void Finalize(size_t first, size_t count, Vector& out) {
+    Grow(first + count);
+    if (kernel_ && kernel_->reduction) reduced_.resize(std::max(reduced_.size(), first + count));
+    if (kernel_ && kernel_->add_totals == nullptr) AddExtremes(first, count);
+    for (size_t group = first; kernel_ && kernel_->add_totals != nullptr && group < first + count; ++group) {
+      const int64_t sum = kernel_->reduction ? reduced_[group] : sums_.SumOf(total_, group);
+      kernel_->add_totals(At(group), sums_.CountOf(total_, group), sum);
+    }
+    call_.function.finalize(Range(first, count), input_, out, count, 0);
+  }
+
+  size_t state_bytes() const { return state_bytes_; }
+
+ private:
+  bool OrdersReals() const { return kernel_->add_totals == nullptr && IsReal(call_.children[0]->return_type); }
+
+  void AddExtremes(size_t first, size_t count) {
+    for (size_t i = 0; i < count; ++i) {
+      room_.values.get()[i] = OrdersReals() ? simd::RealOfOrder(reduced_[first + i]) : reduced_[first + i];
+      room_.nulls.get()[i] = sums_.CountOf(total_, first + i) == 0 ? 1 : 0;
+    }
+    Vector extremes(call_.children[0]->return_type);
+    ToVector({room_.values.get(), room_.nulls.get()}, count, extremes);
+    call_.function.update(&extremes, input_, 1, Range(first, count), count);
+  }
+
+  void Update(const Batch& batch, const simd::Groups& of_rows) {
+    const int64_t* groups = of_rows.ids;
+    Grow(of_rows.bounds.max + 1);
     vectors_.clear();
     for (Term* argument : arguments_) vectors_.emplace_back(argument->AsVector(batch));
     size_t count = batch.size;
@@ -101,25 +161,14 @@ class Aggregation::States {
       simd::LookUp(groups, kBatchRows, positions_.get(), count, chosen_groups_.get());
       groups = chosen_groups_.get();
     }
-    if (group_count == 1 && call_.function.simple_update != nullptr) {
-      return call_.function.simple_update(vectors_.data(), input_, vectors_.size(), At(0), count);
+    if (of_rows.bounds.min == of_rows.bounds.max && call_.function.simple_update != nullptr) {
+      return call_.function.simple_update(vectors_.data(), input_, vectors_.size(), At(of_rows.bounds.min), count);
     }
     auto* pointers = duckdb::FlatVector::GetData<data_ptr_t>(pointers_);
     for (size_t i = 0; i < count; ++i) pointers[i] = At(groups[i]);
     call_.function.update(vectors_.data(), input_, vectors_.size(), pointers_, count);
   }
 
-  void Finalize(size_t first, size_t count, Vector& out) {
-    Grow(first + count);
-    for (size_t group = first; add_totals_ != nullptr && group < first + count; ++group) {
-      add_totals_(At(group), sums_.CountOf(total_, group), sums_.SumOf(total_, group));
-    }
-    call_.function.finalize(Range(first, count), input_, out, count, 0);
-  }
-
-  size_t state_bytes() const { return state_bytes_; }
-
- private:
   data_ptr_t At(size_t group) const {
     return blocks_[group / kStatesPerBlock] + group % kStatesPerBlock * state_bytes_;
   }
@@ -145,8 +194,10 @@ class Aggregation::States {
   const size_t state_bytes_;
   std::vector<Term*> arguments_;
   Term* const filter_;
-  const AddTotals add_totals_;
+  const std::optional<Kernel> kernel_;
   size_t total_ = 0;
+  std::vector<int64_t> reduced_;  // By group.
+  IntegerRoom room_;
 
   std::vector<data_ptr_t> blocks_;
   size_t size_ = 0;
@@ -167,9 +218,10 @@ Aggregation::Aggregation(Terms& terms)
 Aggregation::~Aggregation() = default;
 
 void Aggregation::Add(const Batch& batch) {
-  const int64_t* groups = grouping_.Assign(batch);
-  sums_.Add(batch, groups, grouping_.size());
-  for (const auto& states : states_) states->Add(batch, groups, grouping_.size());
+  const int64_t* ids = grouping_.Assign(batch);
+  const simd::Groups groups{ids, grouping_.size() == 1 ? simd::Bounds() : simd::FindBounds(ids, batch.size)};
+  sums_.Add(batch, groups);
+  for (const auto& states : states_) states->Add(batch, groups);
 }
 
 void Aggregation::Finish(absl::FunctionRef<void(duckdb::DataChunk&)> consume) {

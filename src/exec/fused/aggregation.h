@@ -9,7 +9,7 @@
 
 namespace varve::exec::fused {
 
-// A pipeline's partial aggregate, for one run. Exact sums, counts and averages have kernels. Any other aggregate
+// A pipeline's partial aggregate, for one run. Sums, counts, averages and extremes have kernels. Any other aggregate
 // updates DuckDB's own states, which are also what all of them send.
 class Aggregation {
  public:

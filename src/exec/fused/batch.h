@@ -47,7 +47,7 @@ const int64_t* Repeated() {
   return kItems.data();
 }
 
-// Values that DuckDB holds as integers, of any width.
+// Values that DuckDB holds as integers, of any width, or the bits of doubles.
 struct Integers {
   const int64_t* values = nullptr;
   const int64_t* nulls = nullptr;  // Null if there are none.
@@ -56,7 +56,7 @@ struct Integers {
   int64_t max = 0;
 };
 
-// Values to hash: narrow integers, or else a vector.
+// Values to hash: integers for a type that always fits them, or else a vector.
 struct Keys {
   const Integers* integers = nullptr;
   duckdb::Vector* vector = nullptr;

@@ -2,6 +2,12 @@
 
 namespace varve::exec::fused {
 
+namespace {
+
+constexpr uint64_t kMaxBitsPerRow = 128;
+
+}  // namespace
+
 JoinSide::JoinSide(IndexedTable table, const std::vector<uint32_t>& key_columns, RowMask passing)
     : table_(std::move(table)), passing_(std::move(passing)), passing_rows_(passing_.Count()) {
   for (const uint32_t column : key_columns) {
@@ -11,7 +17,11 @@ JoinSide::JoinSide(IndexedTable table, const std::vector<uint32_t>& key_columns,
     }
   }
   if (!table_.index->is_unique()) ChainRows();
-  if (table_.index->is_dense()) keys_ = CollectKeys(*table_.columns[key_columns[0]]);
+  if (key_columns.size() != 1) return;
+  const columns::Column& key = *table_.columns[key_columns[0]];
+  const bool repays_bits = key.encoding == columns::Encoding::kOffsets && passing_rows_ < table_.rows / 2 &&
+                           key.max_code * key.step < kMaxBitsPerRow * table_.rows;
+  if (table_.index->is_dense() || repays_bits) keys_ = CollectKeys(key);
 }
 
 void JoinSide::ChainRows() {

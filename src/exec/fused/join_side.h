@@ -32,7 +32,7 @@ class JoinSide {
   bool is_empty() const { return passing_rows_ == 0; }
   bool has_null_key() const { return has_null_key_; }
   double passing_share() const { return static_cast<double>(passing_rows_) / std::max(table_.rows, 1U); }
-  // The keys that have a partner, if the index is dense.
+  // The keys that have a partner, if they are integers that lie close enough together.
   const std::optional<IntegerBits>& keys() const { return keys_; }
 
  private:

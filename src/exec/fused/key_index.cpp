@@ -64,7 +64,8 @@ KeyIndex::KeyIndex(std::span<const KeyColumn> key, uint32_t rows) : first_rows_(
   std::vector<Keys> parts(key.size());
   Buffer numbers, scratch, ids;
   bool unique = true;
-  counts_up_ = dense_ && span_ == rows && key[0].column->nulls == 0;
+  rows_are_ids_ = span_ == rows && !key.empty() &&
+                  std::ranges::all_of(key, [](const KeyColumn& part) { return part.column->nulls == 0; });
   for (uint32_t first = 0; first < rows; first += kBatchRows) {
     const size_t count = std::min<size_t>(kBatchRows, rows - first);
     std::iota(numbers.get(), numbers.get() + count, int64_t{first});
@@ -79,13 +80,13 @@ KeyIndex::KeyIndex(std::span<const KeyColumn> key, uint32_t rows) : first_rows_(
       if (!std::ranges::all_of(key, [&](const KeyColumn& part) { return part.column->IsValid(row); })) continue;
       const int64_t id = ids.get()[row - first];
       unique = unique && rows_by_key_[id] < 0;
-      counts_up_ = counts_up_ && id == row;
+      rows_are_ids_ = rows_are_ids_ && id == row;
       if (rows_by_key_[id] < 0) rows_by_key_[id] = static_cast<int32_t>(row);
       first_rows_[row] = rows_by_key_[id];
     }
   }
   if (unique) first_rows_ = std::vector<int32_t>();
-  if (counts_up_) rows_by_key_ = std::vector<int32_t>();
+  if (rows_are_ids_) rows_by_key_ = std::vector<int32_t>();
 }
 
 bool KeyIndex::Find(std::span<const Keys> key, size_t count, Buffer& scratch, int64_t* rows) const {
@@ -93,12 +94,13 @@ bool KeyIndex::Find(std::span<const Keys> key, size_t count, Buffer& scratch, in
   if (!dense_) {
     NumberKeys(levels_, key, count, scratch, rows,
                [&](const ValueIds& level, const Keys& keys, int64_t* out) { level.Find(keys, count, out); });
+    if (rows_are_ids_) return true;
     simd::Offsets(rows, 0, span_, absent, count, scratch.get());
     return simd::LookUp(rows_by_key_.data(), span_ + 1, 0, scratch.get(), count, rows);
   }
   const Integers& keys = *key[0].integers;
   bool missing = false;
-  if (counts_up_) {
+  if (rows_are_ids_) {
     missing = simd::Offsets(keys.values, min_, span_, -1, count, rows);
   } else {
     simd::Offsets(keys.values, min_, span_, absent, count, scratch.get());

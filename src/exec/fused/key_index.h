@@ -30,7 +30,7 @@ class KeyIndex {
   // Its key is one integer from a range not much larger than the table.
   bool is_dense() const { return dense_; }
   // Each row's key is that of the first, plus its number.
-  bool counts_up() const { return counts_up_; }
+  bool counts_up() const { return dense_ && rows_are_ids_; }
   size_t bytes() const;
 
  private:
@@ -39,11 +39,11 @@ class KeyIndex {
                          const auto& number);
 
   bool dense_ = false;
-  bool counts_up_ = false;
+  bool rows_are_ids_ = false;
   int64_t min_ = 0;
   uint64_t span_ = 0;
   std::deque<ValueIds> levels_;
-  // By key - min_ or by the key's ID. It ends in -1, and padding.
+  // By key - min_ or by the key's ID. It ends in -1, and padding. Empty if those are the rows.
   std::vector<int32_t> rows_by_key_;
   std::vector<int32_t> first_rows_;
 };

@@ -15,8 +15,6 @@ using duckdb::ExpressionType;
 using duckdb::LogicalType;
 using simd::Operation;
 
-bool IsExact(const LogicalType& type) { return type.IsIntegral() || type.id() == duckdb::LogicalTypeId::DECIMAL; }
-
 int ScaleOf(const LogicalType& type) { return type.IsIntegral() ? 0 : duckdb::DecimalType::GetScale(type); }
 
 // Empty unless `type` holds all of `extremes`.
@@ -30,7 +28,11 @@ std::optional<Integers> Bounded(const LogicalType& type, std::initializer_list<I
 class Constant : public Term {
  public:
   Constant(Terms& terms, const duckdb::BoundConstantExpression& constant) : Term(terms, constant) {
-    const Int128 value = constant.value.IsNull() ? 0 : columns::ClampedInteger(constant.value);
+    Int128 value = 0;
+    if (!constant.value.IsNull()) {
+      value = IsReal(type()) ? std::bit_cast<int64_t>(constant.value.GetValue<double>())
+                             : columns::ClampedInteger(constant.value);
+    }
     if (value < INT64_MIN || value > INT64_MAX) return;
     const auto narrow = static_cast<int64_t>(value);
     repeated_ = {values_.Fill(narrow), constant.value.IsNull() ? Repeated<1>() : nullptr, narrow, narrow};
@@ -64,14 +66,38 @@ class Rescale : public Term {
   const int64_t factor_;
 };
 
+class ToReal : public Term {
+ public:
+  ToReal(Terms& terms, const duckdb::BoundCastExpression& cast, int digits)
+      : Term(terms, cast), operand_(terms.Get(*cast.child)), divisor_(static_cast<double>(PowerOfTen(digits))) {}
+
+ private:
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    // DuckDB converts a larger decimal in two parts.
+    constexpr int64_t kLimit = int64_t{1} << 52;
+    const Integers* from = operand_.AsIntegers(batch);
+    if (from == nullptr || from->min <= -kLimit || from->max >= kLimit) return std::nullopt;
+    simd::ToReals(from->values, divisor_, batch.size, room_.values.get());
+    return Integers{room_.values.get(), from->nulls, INT64_MIN, INT64_MAX};
+  }
+
+  Term& operand_;
+  const double divisor_;
+};
+
 class Binary : public Term {
  public:
   Binary(Terms& terms, const Expression& expression, Operation operation, const Expression& left,
          const Expression& right)
-      : Term(terms, expression), operation_(operation), left_(terms.Get(left)), right_(terms.Get(right)) {}
+      : Term(terms, expression),
+        operation_(operation),
+        left_(terms.Get(left)),
+        right_(terms.Get(right)),
+        on_reals_(IsReal(left.return_type)) {}
 
  private:
   std::optional<Integers> BoundsOf(const Integers& a, const Integers& b) const {
+    if (IsReal(type())) return Integers{.min = INT64_MIN, .max = INT64_MAX};
     const Int128 min = a.min;
     const Int128 max = a.max;
     if (operation_ == Operation::kAdd) return Bounded(type(), {min + b.min, max + b.max});
@@ -86,8 +112,17 @@ class Binary : public Term {
     const Integers* b = right_.AsIntegers(batch);
     std::optional<Integers> result = a != nullptr && b != nullptr ? BoundsOf(*a, *b) : std::nullopt;
     if (!result) return std::nullopt;
-    simd::Apply(operation_, a->values, b->values, batch.size, room_.values.get());
-    result->values = room_.values.get();
+    int64_t* out = room_.values.get();
+    if (!on_reals_) {
+      simd::Apply(operation_, a->values, b->values, batch.size, out);
+    } else if (IsReal(type())) {
+      simd::ApplyToReals(operation_, a->values, b->values, batch.size, out);
+    } else {
+      simd::OrderReals(a->values, true, batch.size, out);
+      simd::OrderReals(b->values, true, batch.size, scratch_.get());
+      simd::Apply(operation_, out, scratch_.get(), batch.size, out);
+    }
+    result->values = out;
     result->nulls = Either(a->nulls, b->nulls, batch.size, room_.nulls);
     return result;
   }
@@ -95,6 +130,8 @@ class Binary : public Term {
   const Operation operation_;
   Term& left_;
   Term& right_;
+  const bool on_reals_;
+  Buffer scratch_;
 };
 
 // AND and OR. A row is NULL if an operand is and no other decides it.
@@ -204,6 +241,9 @@ class Choice : public Term {
 std::unique_ptr<Term> NewCast(Terms& terms, const duckdb::BoundCastExpression& cast) {
   const LogicalType& from = cast.child->return_type;
   const bool is_flag = from.id() == duckdb::LogicalTypeId::BOOLEAN;
+  if (IsExact(from) && IsReal(cast.return_type) && ScaleOf(from) <= duckdb::Decimal::MAX_WIDTH_INT64) {
+    return std::make_unique<ToReal>(terms, cast, ScaleOf(from));
+  }
   if (!(IsExact(from) || is_flag) || !IsExact(cast.return_type)) return nullptr;
   const int digits = ScaleOf(cast.return_type) - (is_flag ? 0 : ScaleOf(from));
   if (digits < 0 || digits > duckdb::Decimal::MAX_WIDTH_INT64) return nullptr;
@@ -211,29 +251,37 @@ std::unique_ptr<Term> NewCast(Terms& terms, const duckdb::BoundCastExpression& c
 }
 
 std::unique_ptr<Term> NewArithmetic(Terms& terms, const duckdb::BoundFunctionExpression& call) {
-  if (call.children.size() != 2 || !IsExact(call.return_type)) return nullptr;
+  static const std::map<std::string, Operation> operations = {
+      {"+", Operation::kAdd}, {"-", Operation::kSubtract}, {"*", Operation::kMultiply}, {"/", Operation::kDivide}};
+  const auto named = operations.find(call.function.name);
+  if (named == operations.end() || call.children.size() != 2) return nullptr;
+  const Operation operation = named->second;
   const Expression& left = *call.children[0];
   const Expression& right = *call.children[1];
-  if (!IsExact(left.return_type) || !IsExact(right.return_type)) return nullptr;
-  const int scale = ScaleOf(call.return_type);
-  const std::string& name = call.function.name;
-  if (name == "*" && scale == ScaleOf(left.return_type) + ScaleOf(right.return_type)) {
-    return std::make_unique<Binary>(terms, call, Operation::kMultiply, left, right);
+  const std::array types = {&call.return_type, &left.return_type, &right.return_type};
+  if (!std::ranges::all_of(types, [](const LogicalType* type) { return IsReal(*type); })) {
+    if (!std::ranges::all_of(types, [](const LogicalType* type) { return IsExact(*type); })) return nullptr;
+    const int scale = ScaleOf(call.return_type);
+    const bool keeps_scales = operation == Operation::kMultiply
+                                  ? scale == ScaleOf(left.return_type) + ScaleOf(right.return_type)
+                                  : scale == ScaleOf(left.return_type) && scale == ScaleOf(right.return_type);
+    if (operation == Operation::kDivide || !keeps_scales) return nullptr;
   }
-  if ((name != "+" && name != "-") || scale != ScaleOf(left.return_type) || scale != ScaleOf(right.return_type)) {
-    return nullptr;
-  }
-  return std::make_unique<Binary>(terms, call, name == "+" ? Operation::kAdd : Operation::kSubtract, left, right);
+  return std::make_unique<Binary>(terms, call, operation, left, right);
 }
 
 bool AreComparable(const Expression& a, const Expression& b) {
-  return a.return_type == b.return_type && ComparesAsInteger(a.return_type);
+  return a.return_type == b.return_type && (ComparesAsInteger(a.return_type) || a.return_type.IsFloating());
 }
 
 std::unique_ptr<Term> NewComparison(Terms& terms, const duckdb::BoundComparisonExpression& comparison) {
-  const Expression& left = *comparison.left;
-  const Expression& right = *comparison.right;
-  if (!AreComparable(left, right)) return nullptr;
+  if (!AreComparable(*comparison.left, *comparison.right)) return nullptr;
+  const auto widened = [&](const Expression& operand) -> const Expression& {
+    if (operand.return_type.id() != duckdb::LogicalTypeId::FLOAT) return operand;
+    return terms.Keep(duckdb::BoundCastExpression::AddDefaultCastToType(operand.Copy(), LogicalType::DOUBLE));
+  };
+  const Expression& left = widened(*comparison.left);
+  const Expression& right = widened(*comparison.right);
   switch (comparison.GetExpressionType()) {
     case ExpressionType::COMPARE_EQUAL:
       return std::make_unique<Binary>(terms, comparison, Operation::kEqual, left, right);
@@ -256,10 +304,7 @@ std::unique_ptr<Term> NewBetween(Terms& terms, const duckdb::BoundBetweenExpress
   if (!AreComparable(*between.input, *between.lower) || !AreComparable(*between.input, *between.upper)) return nullptr;
   const auto compare = [&](bool inclusive, const Expression& left, const Expression& right) {
     const auto type = inclusive ? ExpressionType::COMPARE_LESSTHANOREQUALTO : ExpressionType::COMPARE_LESSTHAN;
-    auto comparison = duckdb::make_uniq<duckdb::BoundComparisonExpression>(type, left.Copy(), right.Copy());
-    const Expression* kept = comparison.get();
-    terms.Keep(std::move(comparison));
-    return kept;
+    return &terms.Keep(duckdb::make_uniq<duckdb::BoundComparisonExpression>(type, left.Copy(), right.Copy()));
   };
   return std::make_unique<Logic>(terms, between, true,
                                  std::vector{compare(between.lower_inclusive, *between.lower, *between.input),
@@ -285,7 +330,7 @@ std::unique_ptr<Term> NewOperator(Terms& terms, const duckdb::BoundOperatorExpre
 }  // namespace
 
 std::unique_ptr<Term> NewOperatorTerm(Terms& terms, const Expression& expression) {
-  if (!columns::IsHeldAsInteger(expression.return_type)) return nullptr;
+  if (!MayFitIntegers(expression.return_type)) return nullptr;
   switch (expression.GetExpressionClass()) {
     case ExpressionClass::BOUND_CONSTANT:
       return std::make_unique<Constant>(terms, expression.Cast<duckdb::BoundConstantExpression>());

@@ -14,7 +14,7 @@ using sql::fused::Step;
 
 constexpr uint64_t kMaxValueBits = 1 << 24;
 constexpr size_t kAlwaysTriedCodes = 64;
-constexpr size_t kRowsPerTriedCode = 3;
+constexpr size_t kRowsPerTriedCode = 2;
 
 // Roughly, in cycles for 64 rows.
 double CostOf(const Column& column, const CodeChoice& choice) {
@@ -124,7 +124,7 @@ void Sieve::TryEachCode(const Column& column) {
   const size_t rows = codes + (column.nulls != 0 ? 1 : 0);
   domain_codes_.assign(rows + columns::kSlackBytes, 0);
   std::iota(domain_codes_.data(), domain_codes_.data() + codes, 0);
-  domain_validity_.assign(rows / 64 + 1, 0);
+  domain_validity_.assign(rows / 64 + 2, 0);
   FillBits(domain_validity_.data(), 0, codes, true);
   domain_ = {.encoding = column.encoding,
              .width = sizeof(uint32_t),

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
+#include <limits>
 
 // Only vectors of a fixed size, and only the x86 levels that differ for these loops.
 #define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL | HWY_AVX3_SPR | HWY_AVX10_2 | HWY_ALL_SVE | HWY_RVV)
@@ -19,6 +21,7 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 using Wide = hn::ScalableTag<int64_t>;
 constexpr Wide kWide;
+constexpr hn::Rebind<double, Wide> kReals;
 constexpr size_t kLanes = hn::MaxLanes(kWide);
 constexpr size_t kWordBits = 64;
 
@@ -124,6 +127,11 @@ size_t ListBits(const uint64_t* mask, size_t& next_word, size_t words, int64_t* 
   size_t count = 0;
   size_t word = next_word;
   for (; word < words && count + kWordBits <= capacity; ++word) {
+    if (word % kLanes == 0 && word + kLanes <= words &&
+        hn::AllTrue(kWide, hn::Eq(hn::LoadU(kWide, reinterpret_cast<const int64_t*>(mask) + word), hn::Zero(kWide)))) {
+      word += kLanes - 1;
+      continue;
+    }
     uint64_t bits = mask[word];
     const auto first = static_cast<int64_t>(word * kWordBits);
     const int set = std::popcount(bits);
@@ -161,6 +169,17 @@ void Scale(const int64_t* values, int64_t factor, int64_t offset, size_t count, 
     const auto product = hn::Mul(hn::LoadU(kWide, values + i), hn::Set(kWide, factor));
     hn::StoreU(hn::Add(product, hn::Set(kWide, offset)), kWide, out + i);
   }
+}
+
+void Widen(Codes codes, bool is_signed, size_t count, int64_t* out) {
+  const auto widen = [&](const auto* from) HWY_ATTR {
+    size_t i = 0;
+    for (; i + kLanes <= count; i += kLanes) hn::StoreU(LoadWidened(kWide, from + i), kWide, out + i);
+    for (; i < count; ++i) out[i] = static_cast<int64_t>(from[i]);  // NOLINT(bugprone-signed-char-misuse): a number.
+  };
+  WithCodes(codes, [&]<typename T>(const T* data) HWY_ATTR {
+    is_signed ? widen(reinterpret_cast<const std::make_signed_t<T>*>(data)) : widen(data);
+  });
 }
 
 // out = base + table[keys]. Neighbouring keys are often consecutive or equal, and then take one load. Otherwise scalar
@@ -221,11 +240,24 @@ void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base,
 }
 
 void GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, int64_t* out) {
-  HWY_UNROLL(4)
-  for (size_t i = 0; i < count; ++i) {
-    const auto row = static_cast<uint64_t>(rows[i]);
-    out[i] = static_cast<int64_t>(~bits[row / kWordBits] >> (row % kWordBits) & 1);
+  const hn::RebindToUnsigned<Wide> naturals;
+  const auto read = [&](uint64_t row) { return static_cast<int64_t>(~bits[row / kWordBits] >> (row % kWordBits) & 1); };
+  size_t i = 0;
+  for (; i + kLanes <= count; i += kLanes) {
+    // Neighbouring rows often share the 64 bits from the first one's byte on.
+    const uint64_t byte = static_cast<uint64_t>(rows[i]) / 8;
+    const auto shifts = hn::Sub(hn::BitCast(naturals, hn::LoadU(kWide, rows + i)), hn::Set(naturals, byte * 8));
+    if (hn::AllTrue(naturals, hn::Lt(shifts, hn::Set(naturals, kWordBits)))) {
+      uint64_t word = 0;
+      std::memcpy(&word, reinterpret_cast<const char*>(bits) + byte, sizeof(word));
+      const auto flags = hn::AndNot(hn::Shr(hn::Set(naturals, word), shifts), hn::Set(naturals, 1));
+      hn::StoreU(hn::BitCast(kWide, flags), kWide, out + i);
+    } else {
+      HWY_UNROLL(8)
+      for (size_t lane = 0; lane < kLanes; ++lane) out[i + lane] = read(rows[i + lane]);
+    }
   }
+  for (; i < count; ++i) out[i] = read(rows[i]);
 }
 
 // For a table of up to two vectors.
@@ -273,6 +305,8 @@ void Apply(Operation operation, const int64_t* left, const int64_t* right, size_
       return loop([](auto a, auto b) HWY_ATTR { return hn::Sub(a, b); });
     case Operation::kMultiply:
       return loop([](auto a, auto b) HWY_ATTR { return hn::Mul(a, b); });
+    case Operation::kDivide:
+      std::unreachable();
     case Operation::kAnd:
       return loop([](auto a, auto b) HWY_ATTR { return hn::And(a, b); });
     case Operation::kOr:
@@ -292,10 +326,9 @@ void Apply(Operation operation, const int64_t* left, const int64_t* right, size_
 
 // A quotient of two doubles is correctly rounded, so below 2^52 it never reaches the next integer.
 void Divide(const int64_t* values, int64_t origin, int64_t divisor, int64_t first, size_t count, int64_t* out) {
-  const hn::Rebind<double, Wide> reals;
   for (size_t i = 0; i < count; i += kLanes) {
-    const auto difference = hn::ConvertTo(reals, hn::Sub(hn::LoadU(kWide, values + i), hn::Set(kWide, origin)));
-    const auto quotient = hn::ConvertTo(kWide, hn::Div(difference, hn::Set(reals, static_cast<double>(divisor))));
+    const auto difference = hn::ConvertTo(kReals, hn::Sub(hn::LoadU(kWide, values + i), hn::Set(kWide, origin)));
+    const auto quotient = hn::ConvertTo(kWide, hn::Div(difference, hn::Set(kReals, static_cast<double>(divisor))));
     hn::StoreU(hn::Add(quotient, hn::Set(kWide, first)), kWide, out + i);
   }
 }
@@ -331,30 +364,124 @@ Bounds FindBounds(const int64_t* values, size_t count) {
   return {hn::ReduceMin(kWide, min), hn::ReduceMax(kWide, max)};
 }
 
-// With so few groups, adding to memory would wait for the last row's addition. Each group gets a register instead.
-template <size_t kGroups>
-void AddInRegisters(const int64_t* groups, size_t group_count, const int64_t* column, size_t count, int64_t* cells,
-                    size_t stride) {
-  hn::Vec<Wide> sums[kGroups];
+void ApplyToReals(Operation operation, const int64_t* left, const int64_t* right, size_t count, int64_t* out) {
+  const auto loop = [&](const auto& combine) HWY_ATTR {
+    for (size_t i = 0; i < count; i += kLanes) {
+      const auto result =
+          combine(hn::BitCast(kReals, hn::LoadU(kWide, left + i)), hn::BitCast(kReals, hn::LoadU(kWide, right + i)));
+      hn::StoreU(hn::BitCast(kWide, result), kWide, out + i);
+    }
+  };
+  if (operation == Operation::kAdd) return loop([](auto a, auto b) HWY_ATTR { return hn::Add(a, b); });
+  if (operation == Operation::kSubtract) return loop([](auto a, auto b) HWY_ATTR { return hn::Sub(a, b); });
+  if (operation == Operation::kMultiply) return loop([](auto a, auto b) HWY_ATTR { return hn::Mul(a, b); });
+  loop([](auto a, auto b) HWY_ATTR { return hn::Div(a, b); });
+}
+
+void ToReals(const int64_t* values, double divisor, size_t count, int64_t* out) {
+  for (size_t i = 0; i < count; i += kLanes) {
+    const auto real = hn::ConvertTo(kReals, hn::LoadU(kWide, values + i));
+    hn::StoreU(hn::BitCast(kWide, divisor == 1 ? real : hn::Div(real, hn::Set(kReals, divisor))), kWide, out + i);
+  }
+}
+
+void OrderReals(const int64_t* values, bool joins_zeros, size_t count, int64_t* out) {
+  const auto zero = hn::Set(kReals, joins_zeros ? 0.0 : -0.0);
+  const auto nan = hn::Set(kWide, std::bit_cast<int64_t>(std::numeric_limits<double>::quiet_NaN()));
+  for (size_t i = 0; i < count; i += kLanes) {
+    const auto real = hn::Add(hn::BitCast(kReals, hn::LoadU(kWide, values + i)), zero);
+    const auto bits = hn::BitCast(kWide, real);
+    const auto order = hn::Xor(bits, hn::And(hn::BroadcastSignBit(bits), hn::Set(kWide, INT64_MAX)));
+    hn::StoreU(hn::IfThenElse(hn::RebindMask(kWide, hn::IsNaN(real)), nan, order), kWide, out + i);
+  }
+}
+
+struct IntegerSum {
+  static constexpr int64_t kIdentity = 0;
+  static HWY_INLINE auto Combine(auto a, auto b) { return hn::Add(a, b); }
+  static HWY_INLINE int64_t Total(auto lanes) { return hn::ReduceSum(kWide, lanes); }
+  static HWY_INLINE int64_t CombineOne(int64_t a, int64_t b) { return a + b; }
+};
+
+struct RealSum {
+  static constexpr int64_t kIdentity = IdentityOf(Reduction::kRealSum);
+  static HWY_INLINE auto Combine(auto a, auto b) {
+    return hn::BitCast(kWide, hn::Add(hn::BitCast(kReals, a), hn::BitCast(kReals, b)));
+  }
+  static HWY_INLINE int64_t Total(auto lanes) {
+    return std::bit_cast<int64_t>(hn::ReduceSum(kReals, hn::BitCast(kReals, lanes)));
+  }
+  static HWY_INLINE int64_t CombineOne(int64_t a, int64_t b) {
+    return std::bit_cast<int64_t>(std::bit_cast<double>(a) + std::bit_cast<double>(b));
+  }
+};
+
+struct Least {
+  static constexpr int64_t kIdentity = IdentityOf(Reduction::kMin);
+  static HWY_INLINE auto Combine(auto a, auto b) { return hn::Min(a, b); }
+  static HWY_INLINE int64_t Total(auto lanes) { return hn::ReduceMin(kWide, lanes); }
+  static HWY_INLINE int64_t CombineOne(int64_t a, int64_t b) { return a < b ? a : b; }
+};
+
+struct Greatest {
+  static constexpr int64_t kIdentity = IdentityOf(Reduction::kMax);
+  static HWY_INLINE auto Combine(auto a, auto b) { return hn::Max(a, b); }
+  static HWY_INLINE int64_t Total(auto lanes) { return hn::ReduceMax(kWide, lanes); }
+  static HWY_INLINE int64_t CombineOne(int64_t a, int64_t b) { return a < b ? b : a; }
+};
+
+// With so few groups, updating memory would wait for the last row's update. Each group gets a register instead.
+template <typename How, size_t kGroups>
+void ReduceInRegisters(const Groups& groups, const int64_t* column, size_t count, int64_t* cells, size_t stride) {
+  const auto identity = hn::Set(kWide, How::kIdentity);
+  const int64_t first = groups.bounds.min;
+  const int64_t* ids = groups.ids;
+  hn::Vec<Wide> results[kGroups];
   HWY_UNROLL(8)
-  for (auto& sum : sums) sum = hn::Zero(kWide);
+  for (auto& result : results) result = identity;
   for (size_t i = 0; i < count; i += kLanes) {
     auto values = column != nullptr ? hn::LoadU(kWide, column + i) : hn::Set(kWide, 1);
-    if (i + kLanes > count) values = hn::IfThenElseZero(hn::FirstN(kWide, count - i), values);
+    if (i + kLanes > count) values = hn::IfThenElse(hn::FirstN(kWide, count - i), values, identity);
     if constexpr (kGroups == 1) {
-      sums[0] = hn::Add(sums[0], values);
+      results[0] = How::Combine(results[0], values);
     } else {
-      const auto of = hn::LoadU(kWide, groups + i);
+      const auto of = hn::Sub(hn::LoadU(kWide, ids + i), hn::Set(kWide, first));
       HWY_UNROLL(8)
       for (size_t group = 0; group < kGroups; ++group) {
-        sums[group] = hn::MaskedAddOr(sums[group], hn::Eq(of, hn::Set(kWide, group)), sums[group], values);
+        results[group] =
+            hn::IfThenElse(hn::Eq(of, hn::Set(kWide, group)), How::Combine(results[group], values), results[group]);
       }
     }
   }
   HWY_UNROLL(8)
   for (size_t group = 0; group < kGroups; ++group) {
-    if (group < group_count) cells[group * stride] += hn::ReduceSum(kWide, sums[group]);
+    const int64_t id = first + static_cast<int64_t>(group);
+    if (id <= groups.bounds.max) cells[id * stride] = How::CombineOne(cells[id * stride], How::Total(results[group]));
   }
+}
+
+// Says whether the groups were few enough.
+template <typename How>
+bool ReduceFew(const Groups& groups, const int64_t* column, size_t count, int64_t* cells, size_t stride) {
+  const size_t span = groups.bounds.max - groups.bounds.min + 1;
+  if (span > kLanes) return false;
+  const auto reduce = span == 1   ? ReduceInRegisters<How, 1>
+                      : span <= 4 ? ReduceInRegisters<How, 4>
+                                  : ReduceInRegisters<How, 8>;
+  reduce(groups, column, count, cells, stride);
+  return true;
+}
+
+template <typename How>
+void Reduce(const Groups& groups, const int64_t* values, size_t count, int64_t* HWY_RESTRICT cells) {
+  if (ReduceFew<How>(groups, values, count, cells, 1)) return;
+  const int64_t* ids = groups.ids;
+  for (size_t i = 0; i < count; ++i) cells[ids[i]] = How::CombineOne(cells[ids[i]], values[i]);
+}
+
+void ReduceToGroups(Reduction reduction, const Groups& groups, const int64_t* values, size_t count, int64_t* cells) {
+  if (reduction == Reduction::kRealSum) return Reduce<RealSum>(groups, values, count, cells);
+  (reduction == Reduction::kMin ? Reduce<Least> : Reduce<Greatest>)(groups, values, count, cells);
 }
 
 template <size_t kColumns, bool kFirstIsOnes>
@@ -370,18 +497,16 @@ void AddInMemory(const int64_t* groups, const int64_t* const* columns, size_t co
   }
 }
 
-void AddToGroups(const int64_t* groups, size_t group_count, const int64_t* const* columns, size_t column_count,
-                 size_t count, int64_t* cells, size_t stride) {
-  if (group_count <= kLanes) {
-    const auto add = group_count == 1 ? AddInRegisters<1> : group_count <= 4 ? AddInRegisters<4> : AddInRegisters<8>;
-    for (size_t i = 0; i < column_count; ++i) add(groups, group_count, columns[i], count, cells + i, stride);
-    return;
-  }
+void AddToGroups(const Groups& groups, const int64_t* const* columns, size_t column_count, size_t count, int64_t* cells,
+                 size_t stride) {
+  size_t done = 0;
+  while (done < column_count && ReduceFew<IntegerSum>(groups, columns[done], count, cells + done, stride)) ++done;
+  if (done != 0) return;
   static constexpr std::array kWithOnes = {AddInMemory<1, true>, AddInMemory<2, true>, AddInMemory<3, true>,
                                            AddInMemory<kMaxSummed, true>};
   static constexpr std::array kWithout = {AddInMemory<1, false>, AddInMemory<2, false>, AddInMemory<3, false>,
                                           AddInMemory<kMaxSummed, false>};
-  (columns[0] == nullptr ? kWithOnes : kWithout)[column_count - 1](groups, columns, count, cells, stride);
+  (columns[0] == nullptr ? kWithOnes : kWithout)[column_count - 1](groups.ids, columns, count, cells, stride);
 }
 
 }  // namespace
@@ -395,6 +520,7 @@ HWY_EXPORT(KeepPassing);
 HWY_EXPORT(CountBits);
 HWY_EXPORT(ListBits);
 HWY_EXPORT(ListFlags);
+HWY_EXPORT(Widen);
 HWY_EXPORT(Gather);
 HWY_EXPORT(GatherRuns);
 HWY_EXPORT(GatherClearBits);
@@ -406,7 +532,11 @@ HWY_EXPORT(Divide);
 HWY_EXPORT(Offsets);
 HWY_EXPORT(Choose);
 HWY_EXPORT(FindBounds);
+HWY_EXPORT(ApplyToReals);
+HWY_EXPORT(ToReals);
+HWY_EXPORT(OrderReals);
 HWY_EXPORT(AddToGroups);
+HWY_EXPORT(ReduceToGroups);
 
 void KeepPassing(Codes codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end) {
   HWY_DYNAMIC_DISPATCH(KeepPassing)(codes, test, mask, begin, end);
@@ -417,6 +547,9 @@ size_t ListBits(const uint64_t* mask, size_t& word, size_t words, int64_t* out, 
 }
 size_t ListFlags(const int64_t* flags, int64_t wanted, size_t count, int64_t* out) {
   return HWY_DYNAMIC_DISPATCH(ListFlags)(flags, wanted, count, out);
+}
+void Widen(Codes codes, bool is_signed, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(Widen)(codes, is_signed, count, out);
 }
 void Gather(Codes codes, int64_t base, uint64_t step, const int64_t* rows, size_t count, int64_t* out) {
   HWY_DYNAMIC_DISPATCH(Gather)(codes, base, step, rows, count, out);
@@ -450,9 +583,21 @@ void Choose(const int64_t* flags, const int64_t* yes, const int64_t* no, size_t 
   HWY_DYNAMIC_DISPATCH(Choose)(flags, yes, no, count, out);
 }
 Bounds FindBounds(const int64_t* values, size_t count) { return HWY_DYNAMIC_DISPATCH(FindBounds)(values, count); }
-void AddToGroups(const int64_t* groups, size_t group_count, const int64_t* const* columns, size_t column_count,
-                 size_t count, int64_t* cells, size_t stride) {
-  HWY_DYNAMIC_DISPATCH(AddToGroups)(groups, group_count, columns, column_count, count, cells, stride);
+void ApplyToReals(Operation operation, const int64_t* left, const int64_t* right, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(ApplyToReals)(operation, left, right, count, out);
+}
+void ToReals(const int64_t* values, double divisor, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(ToReals)(values, divisor, count, out);
+}
+void OrderReals(const int64_t* values, bool joins_zeros, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(OrderReals)(values, joins_zeros, count, out);
+}
+void AddToGroups(const Groups& groups, const int64_t* const* columns, size_t column_count, size_t count, int64_t* cells,
+                 size_t stride) {
+  HWY_DYNAMIC_DISPATCH(AddToGroups)(groups, columns, column_count, count, cells, stride);
+}
+void ReduceToGroups(Reduction reduction, const Groups& groups, const int64_t* values, size_t count, int64_t* cells) {
+  HWY_DYNAMIC_DISPATCH(ReduceToGroups)(reduction, groups, values, count, cells);
 }
 
 }  // namespace varve::exec::fused::simd

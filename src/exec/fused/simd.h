@@ -23,7 +23,19 @@ struct CodeTest {
   uint32_t first_bit = 0;
 };
 
-enum class Operation : uint8_t { kAdd, kSubtract, kMultiply, kAnd, kOr, kAndNot, kEqual, kUnequal, kLess, kAtMost };
+enum class Operation : uint8_t {
+  kAdd,
+  kSubtract,
+  kMultiply,
+  kDivide,
+  kAnd,
+  kOr,
+  kAndNot,
+  kEqual,
+  kUnequal,
+  kLess,
+  kAtMost
+};
 
 struct Bounds {
   int64_t min = 0;
@@ -38,18 +50,21 @@ size_t ListBits(const uint64_t* mask, size_t& word, size_t words, int64_t* out, 
 // Lists the positions whose flag, 0 or 1, equals `wanted`.
 size_t ListFlags(const int64_t* flags, int64_t wanted, size_t count, int64_t* out);
 
+// Reads no further than `count`.
+void Widen(Codes codes, bool is_signed, size_t count, int64_t* out);
 // out = base + step * codes[rows]
 void Gather(Codes codes, int64_t base, uint64_t step, const int64_t* rows, size_t count, int64_t* out);
 // The same for a code a run. The rows ascend, and `run` is not past the run of the first.
 void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base, uint64_t step, const int64_t* rows,
                 size_t count, int64_t* out);
-// out = whether bit `rows` is clear
+// out = whether bit `rows` is clear. A further word of `bits` is readable.
 void GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, int64_t* out);
 // out = table[keys - first], where the keys lie in the table, which is padded too. Says whether any result is negative.
 bool LookUp(const int32_t* table, size_t size, int64_t first, const int64_t* keys, size_t count, int64_t* out);
 void LookUp(const int64_t* table, size_t size, const int64_t* keys, size_t count, int64_t* out);
 
-// Arithmetic wraps around, and comparisons give 0 or 1. kAndNot keeps `left` where the flag `right` is 0, else gives 0.
+// Not for kDivide. Arithmetic wraps around, and comparisons give 0 or 1. kAndNot keeps `left` where the flag `right` is
+// 0, else gives 0.
 void Apply(Operation operation, const int64_t* left, const int64_t* right, size_t count, int64_t* out);
 // out = values * factor + offset
 void Scale(const int64_t* values, int64_t factor, int64_t offset, size_t count, int64_t* out);
@@ -62,9 +77,29 @@ void Choose(const int64_t* flags, const int64_t* yes, const int64_t* no, size_t 
 // `count` is not 0.
 Bounds FindBounds(const int64_t* values, size_t count);
 
+// The next three hold doubles as their bits. This one is for kAdd, kSubtract, kMultiply and kDivide.
+void ApplyToReals(Operation operation, const int64_t* left, const int64_t* right, size_t count, int64_t* out);
+// out = values / divisor
+void ToReals(const int64_t* values, double divisor, size_t count, int64_t* out);
+// Integers in SQL's order of the doubles, where NaN is the greatest. Unless `joins_zeros`, -0 comes before 0.
+void OrderReals(const int64_t* values, bool joins_zeros, size_t count, int64_t* out);
+inline int64_t RealOfOrder(int64_t order) { return order < 0 ? order ^ INT64_MAX : order; }
+
+// Each row's group. If those lie close together, they are reduced in registers.
+struct Groups {
+  const int64_t* ids = nullptr;
+  Bounds bounds;
+};
+
 inline constexpr size_t kMaxSummed = 4;
-// For each row, adds each of `columns` to the cells from cells[groups * stride] on. A null column is all ones.
-void AddToGroups(const int64_t* groups, size_t group_count, const int64_t* const* columns, size_t column_count,
-                 size_t count, int64_t* cells, size_t stride);
+// For each row, adds each of `columns` to the cells from cells[group * stride] on. The first may be null for all ones.
+void AddToGroups(const Groups& groups, const int64_t* const* columns, size_t column_count, size_t count, int64_t* cells,
+                 size_t stride);
+
+enum class Reduction : uint8_t { kRealSum, kMin, kMax };
+constexpr int64_t IdentityOf(Reduction reduction) {
+  return reduction == Reduction::kMin ? INT64_MAX : reduction == Reduction::kMax ? INT64_MIN : 0;
+}
+void ReduceToGroups(Reduction reduction, const Groups& groups, const int64_t* values, size_t count, int64_t* cells);
 
 }  // namespace varve::exec::fused::simd

@@ -20,7 +20,7 @@ void Sums::Grow(size_t groups) {
   if (cells_.size() < groups * stride_) cells_.resize(groups * stride_);
 }
 
-const int64_t* Sums::Prepare(Total& total, const Batch& batch, const int64_t* groups, size_t group_count) {
+const int64_t* Sums::Prepare(Total& total, const Batch& batch, const simd::Groups& groups) {
   const int64_t* values = nullptr;
   const int64_t* skipped = nullptr;
   if (total.cell != 0) {
@@ -38,22 +38,23 @@ const int64_t* Sums::Prepare(Total& total, const Batch& batch, const int64_t* gr
     simd::Apply(simd::Operation::kAndNot, Repeated<1>(), total.filter->Truth(batch), batch.size, total.flags.get());
     skipped = Either(skipped, total.flags.get(), batch.size, total.flags);
   }
+  total.skipped_rows = skipped;
   if (skipped == nullptr) return values;
-  total.skipped.resize(group_count);
-  simd::AddToGroups(groups, group_count, &skipped, 1, batch.size, total.skipped.data(), 1);
+  total.skipped.resize(cells_.size() / stride_);
+  simd::AddToGroups(groups, &skipped, 1, batch.size, total.skipped.data(), 1);
   if (values == nullptr) return nullptr;
   simd::Apply(simd::Operation::kAndNot, values, skipped, batch.size, total.values.get());
   return total.values.get();
 }
 
-void Sums::Add(const Batch& batch, const int64_t* groups, size_t group_count) {
+void Sums::Add(const Batch& batch, const simd::Groups& groups) {
   if (totals_.empty()) return;
-  Grow(group_count);
+  Grow(groups.bounds.max + 1);
   columns_.assign(stride_, nullptr);
-  for (Total& total : totals_) columns_[total.cell] = Prepare(total, batch, groups, group_count);
+  for (Total& total : totals_) columns_[total.cell] = Prepare(total, batch, groups);
   for (size_t first = 0; first < stride_; first += simd::kMaxSummed) {
-    simd::AddToGroups(groups, group_count, &columns_[first], std::min(simd::kMaxSummed, stride_ - first), batch.size,
-                      &cells_[first], stride_);
+    simd::AddToGroups(groups, &columns_[first], std::min(simd::kMaxSummed, stride_ - first), batch.size, &cells_[first],
+                      stride_);
   }
 }
 

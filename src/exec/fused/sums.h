@@ -13,9 +13,11 @@ class Sums {
   size_t Declare(Term* value, Term* filter, bool needs_sum);
 
   void Grow(size_t groups);
-  void Add(const Batch& batch, const int64_t* groups, size_t group_count);
+  void Add(const Batch& batch, const simd::Groups& groups);
   // If not, the last batch is in neither the count nor the sum.
   bool TookBatch(size_t total) const { return totals_[total].took_batch; }
+  // Flags for the rows of the last batch that it left out. Null if there were none.
+  const int64_t* SkippedRows(size_t total) const { return totals_[total].skipped_rows; }
 
   int64_t CountOf(size_t total, size_t group) const;
   int64_t SumOf(size_t total, size_t group) const { return cells_[group * stride_ + totals_[total].cell]; }
@@ -30,11 +32,12 @@ class Sums {
     std::vector<int64_t> skipped;  // Rows by group; shorter if the later groups have none.
     uint64_t magnitude = 0;        // No group's sum is further from 0.
     bool took_batch = true;
+    const int64_t* skipped_rows = nullptr;
     Buffer flags, values;
   };
 
   // Gives what to add to the total's cell.
-  const int64_t* Prepare(Total& total, const Batch& batch, const int64_t* groups, size_t group_count);
+  const int64_t* Prepare(Total& total, const Batch& batch, const simd::Groups& groups);
 
   std::vector<Total> totals_;
   // For each group, its rows and then each sum.

@@ -2,7 +2,6 @@
 
 #include <duckdb/planner/expression_iterator.hpp>
 
-#include "exec/columns/integers.h"
 #include "exec/fused/terms.h"
 
 namespace varve::exec::fused {
@@ -81,7 +80,7 @@ Term::Executor& Term::Whole() {
 void Term::TryKernel(const Batch& batch) {
   if (kernel_stamp_ == batch.stamp) return;
   integers_.reset();
-  if (columns::IsHeldAsInteger(type())) Speculate([&] { integers_ = ComputeIntegers(batch); });
+  if (MayFitIntegers(type())) Speculate([&] { integers_ = ComputeIntegers(batch); });
   kernel_stamp_ = batch.stamp;
   integers_stamp_ = integers_ ? batch.stamp : 0;
 }
@@ -117,7 +116,7 @@ Vector& Term::AsVector(const Batch& batch) {
 }
 
 Keys Term::AsKeys(const Batch& batch) {
-  if (sql::fused::IsNarrowInteger(type())) return {.integers = AsIntegers(batch)};
+  if (FitsIntegers(type())) return {.integers = AsIntegers(batch)};
   return {.vector = &AsVector(batch)};
 }
 

@@ -20,7 +20,7 @@ class Term {
   Term(const Term&) = delete;
   virtual ~Term();
 
-  // For a type that is held as an integer. Null if a value does not fit, which a narrow one always does.
+  // For a type that may fit. Null if a value does not.
   const Integers* AsIntegers(const Batch& batch);
   duckdb::Vector& AsVector(const Batch& batch);
   Keys AsKeys(const Batch& batch);

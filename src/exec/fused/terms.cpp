@@ -1,5 +1,7 @@
 #include "exec/fused/terms.h"
 
+#include <duckdb/planner/expression_iterator.hpp>
+
 #include "exec/fused/granule.h"
 #include "exec/fused/operators.h"
 
@@ -93,7 +95,7 @@ class ColumnTerm : public Term {
 
   std::optional<Integers> ComputeIntegers(const Batch& batch) override {
     const Column& values = column();
-    if (values.encoding != Encoding::kOffsets) return std::nullopt;
+    if (values.encoding != Encoding::kOffsets && !IsReal(type())) return std::nullopt;
     return ReadIntegers(values, terms_.RowsOf(slot_.relation, batch), batch.size, room_);
   }
 
@@ -141,13 +143,13 @@ class MemoTerm : public Term {
   }
 
   std::optional<Integers> ComputeIntegers(const Batch& batch) override {
-    const int64_t* ids = sql::fused::IsNarrowInteger(type()) ? Ids(batch) : nullptr;
+    const int64_t* ids = FitsIntegers(type()) ? Ids(batch) : nullptr;
     if (ids == nullptr) return std::nullopt;
     return results_.IntegersOf(ids, batch.size, room_.values, room_.nulls);
   }
 
   Vector* ComputeVector(const Batch& batch) override {
-    const int64_t* ids = sql::fused::IsNarrowInteger(type()) ? nullptr : Ids(batch);
+    const int64_t* ids = FitsIntegers(type()) ? nullptr : Ids(batch);
     if (ids == nullptr) return nullptr;
     Vector& out = vector_room_.Fresh(type());
     results_.Decode(ids, batch.size, out);
@@ -163,6 +165,43 @@ bool IsWorthRemembering(const Expression& expression) {
   const std::vector<Slot> slots = sql::fused::SlotsOf(expression);
   return slots.size() == 1 && slots[0].column != Slot::kMark && !expression.return_type.IsNested() &&
          !expression.return_type.IsFloating();
+}
+
+// For a CASE that chooses among constants, the same with a number for each. Null for anything else.
+sql::ExpressionPtr BranchNumber(const Expression& expression) {
+  if (expression.GetExpressionClass() != duckdb::ExpressionClass::BOUND_CASE) return nullptr;
+  sql::ExpressionPtr copy = expression.Copy();
+  auto& choice = copy->Cast<duckdb::BoundCaseExpression>();
+  choice.return_type = duckdb::LogicalType::BIGINT;
+  std::vector<sql::ExpressionPtr*> results = {&choice.else_expr};
+  for (duckdb::BoundCaseCheck& check : choice.case_checks) results.push_back(&check.then_expr);
+  for (const auto [number, result] : std::views::enumerate(results)) {
+    if (!sql::fused::SlotsOf(**result).empty()) return nullptr;
+    *result = duckdb::make_uniq<duckdb::BoundConstantExpression>(duckdb::Value::BIGINT(number));
+  }
+  return copy;
+}
+
+// Encloses the values of ascending rows without reading them.
+simd::Bounds ZoneBounds(const Column& column, const Integers& rows, size_t count) {
+  uint64_t min = column.max_code;
+  uint64_t max = 0;
+  const size_t last = rows.values[count - 1] / columns::kZoneRows;
+  for (size_t zone = rows.values[0] / columns::kZoneRows; zone <= last && !column.zones.empty(); ++zone) {
+    min = std::min(min, column.zones[zone].min_code);
+    max = std::max(max, column.zones[zone].max_code);
+  }
+  return {column.ValueOf(min), column.ValueOf(std::max(min, max))};
+}
+
+// Expression::Equals takes it for 0.
+bool HasNegativeZero(const Expression& expression) {
+  bool found = false;
+  duckdb::ExpressionIterator::VisitExpression<duckdb::BoundConstantExpression>(expression, [&](const auto& constant) {
+    if (!constant.return_type.IsFloating() || constant.value.IsNull()) return;
+    found |= std::bit_cast<int64_t>(constant.value.template GetValue<double>()) == INT64_MIN;
+  });
+  return found;
 }
 
 std::unique_ptr<Term> NewTerm(Terms& terms, const Expression& expression) {
@@ -185,7 +224,8 @@ Terms::~Terms() = default;
 Term& Terms::Get(const Expression& expression) {
   if (const auto known = by_address_.find(&expression); known != by_address_.end()) return *known->second;
   for (const auto& [known, term] : terms_) {
-    if (known->Equals(expression)) return *(by_address_[&expression] = term.get());
+    if (known->Equals(expression) && !HasNegativeZero(*known) && !HasNegativeZero(expression))
+      return *(by_address_[&expression] = term.get());
   }
   std::unique_ptr<Term> term = NewTerm(*this, expression);
   return *terms_.emplace_back(&expression, std::move(term)).second;
@@ -198,8 +238,13 @@ const Integers& Terms::RowsOf(uint32_t relation, const Batch& batch) {
 
 ColumnMemo::ColumnMemo(Terms& terms, const Expression& expression, uint64_t entries_per_row)
     : terms_(terms), memo_(entries_per_row), misses_(terms.scan(), false) {
+  if (!terms.memoizes()) return;
+  if (sql::ExpressionPtr number = BranchNumber(expression)) {
+    branch_ = &terms.Get(terms.Keep(std::move(number)));
+    return;
+  }
   const std::vector<Slot> slots = sql::fused::SlotsOf(expression);
-  if (!terms.memoizes() || slots.size() != 1 || slots[0].column == Slot::kMark) return;
+  if (slots.size() != 1 || slots[0].column == Slot::kMark) return;
   slot_ = slots[0];
   const Granule granule = GranuleOf(terms.scan().context, expression);
   granule_ = granule.micros;
@@ -212,6 +257,8 @@ std::optional<Codes> ColumnMemo::CodesOf(const Batch& batch) {
   constexpr int64_t kMaxDivided = int64_t{1} << 51;
   constexpr uint64_t kEpochs = 4;
 
+  if (branch_ != nullptr) return Codes{*branch_->AsIntegers(batch)};
+  if (!slot_) return std::nullopt;
   const Scan& scan = terms_.scan();
   const Column& column = scan.ColumnAt(*slot_);
   const bool is_joined = slot_->relation != scan.relation;
@@ -224,8 +271,14 @@ std::optional<Codes> ColumnMemo::CodesOf(const Batch& batch) {
       column.max() < 2 * kMaxDivided && column.max() - column.min() < kMaxDivided) {
     const auto floor = [&](int64_t value) { return value / granule_ - (value % granule_ < 0 ? 1 : 0); };
     if (!memo_.Accepts(floor(column.min()), floor(column.max()), batch.size)) return std::nullopt;
-    const Integers values = ReadIntegers(column, rows(), batch.size, room_);
-    const int64_t first = floor(values.min);
+    const int64_t first = floor(column.min());
+    const Integers& at = rows();
+    const simd::Bounds near = is_joined ? simd::Bounds{column.min(), column.max()} : ZoneBounds(column, at, batch.size);
+    if (floor(near.min) == floor(near.max)) {
+      const int64_t* same = room_.values.Fill(floor(near.min), batch.size);
+      return Codes{{same, ReadNulls(column, at, batch.size, room_.nulls), first, floor(column.max())}, 1};
+    }
+    const Integers values = ReadIntegers(column, at, batch.size, room_);
     simd::Divide(values.values, first * granule_, granule_, first, batch.size, room_.values.get());
     return Codes{{room_.values.get(), values.nulls, first, floor(values.max)}, 1};
   }
@@ -241,7 +294,7 @@ std::optional<Codes> ColumnMemo::CodesOf(const Batch& batch) {
 }
 
 const int64_t* ColumnMemo::Get(const Batch& batch, Compute compute) {
-  const std::optional<Codes> codes = slot_ ? CodesOf(batch) : std::nullopt;
+  const std::optional<Codes> codes = CodesOf(batch);
   if (!codes) return nullptr;
   return memo_.Get(*codes, batch.size, [&](const int64_t* positions, size_t count, int64_t* results) {
     missed_.Take(batch, positions, count);

@@ -42,7 +42,7 @@ class Terms {
 
   // `expression` must outlive this object.
   Term& Get(const duckdb::Expression& expression);
-  void Keep(sql::ExpressionPtr expression) { kept_.push_back(std::move(expression)); }
+  const duckdb::Expression& Keep(sql::ExpressionPtr expression) { return *kept_.emplace_back(std::move(expression)); }
   // Row numbers in the relation, NULL where there is no partner.
   const Integers& RowsOf(uint32_t relation, const Batch& batch);
 
@@ -58,7 +58,8 @@ class Terms {
   std::vector<std::unique_ptr<Partners>> partners_;
 };
 
-// Computes something once for each value of the one column that an expression reads.
+// Computes something once for each value of the one column that an expression reads, or for each branch of a CASE
+// that chooses among constants.
 class ColumnMemo {
  public:
   // Gives the results for the rows of a batch, using terms that it is given.
@@ -73,6 +74,7 @@ class ColumnMemo {
   std::optional<Codes> CodesOf(const Batch& batch);
 
   Terms& terms_;
+  Term* branch_ = nullptr;
   std::optional<sql::fused::Slot> slot_;
   int64_t granule_ = 1;  // Values in one such step from 0 give the same result.
   int64_t granule_from_ = 0;

@@ -1,5 +1,8 @@
 #include "exec/fused/value_ids.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <cstring>
 
 #include "exec/fused/values.h"
@@ -11,36 +14,44 @@ constexpr uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
 // A larger table is likely not in the cache.
 constexpr int kCachedSlotBits = 15;
 
-// Calls `visit` with each row's position and its bytes, or nothing for a NULL.
-template <typename Visit>
-void ForEachValue(duckdb::Vector& vector, size_t count, const Visit& visit) {
-  duckdb::UnifiedVectorFormat format;
-  vector.ToUnifiedFormat(count, format);
-  const duckdb::PhysicalType type = vector.GetType().InternalType();
-  const size_t width = duckdb::GetTypeIdSize(type);
-  for (size_t i = 0; i < count; ++i) {
-    const size_t at = format.sel->get_index(i);
-    if (!format.validity.RowIsValid(at)) {
-      visit(i, std::optional<std::string_view>());
-    } else if (type == duckdb::PhysicalType::VARCHAR) {
-      const duckdb::string_t& text = format.GetData<duckdb::string_t>()[at];
-      visit(i, std::optional(std::string_view(text.GetData(), text.GetSize())));
-    } else {
-      visit(i, std::optional(std::string_view(reinterpret_cast<const char*>(format.data) + at * width, width)));
-    }
+constexpr auto kAlwaysSame = [](int64_t) { return true; };
+
+// The bytes of a vector's values.
+class Bytes {
+ public:
+  Bytes(duckdb::Vector& vector, size_t count)
+      : is_text_(vector.GetType().InternalType() == duckdb::PhysicalType::VARCHAR),
+        width_(duckdb::GetTypeIdSize(vector.GetType().InternalType())) {
+    vector.ToUnifiedFormat(count, format_);
   }
-}
+
+  bool IsNull(size_t row) const { return !format_.validity.RowIsValid(format_.sel->get_index(row)); }
+  std::string_view operator[](size_t row) const {
+    const char* item = reinterpret_cast<const char*>(format_.data) + format_.sel->get_index(row) * width_;
+    if (!is_text_) return {item, width_};
+    const auto& text = *reinterpret_cast<const duckdb::string_t*>(item);
+    return {text.GetData(), text.GetSize()};
+  }
+
+ private:
+  const bool is_text_;
+  const size_t width_;
+  duckdb::UnifiedVectorFormat format_;
+};
 
 }  // namespace
 
-size_t ValueIds::HomeOf(int64_t value) const {
+inline size_t ValueIds::HomeOf(int64_t value) const {
   const auto bits = static_cast<uint64_t>(value);
   return (bits ^ bits >> 29) * kFibonacciMultiplier >> (64 - slot_bits_);
 }
 
-size_t ValueIds::SlotOf(int64_t value) const {
+template <typename IsSame>
+[[gnu::always_inline]] inline size_t ValueIds::SlotOf(int64_t value, const IsSame& is_same) const {
   size_t slot = HomeOf(value);
-  while (slots_[slot].value != value && slots_[slot].id >= 0) slot = (slot + 1) & (slots_.size() - 1);
+  while (slots_[slot].id >= 0 && (slots_[slot].value != value || !is_same(slots_[slot].id))) {
+    slot = (slot + 1) & ((size_t{1} << slot_bits_) - 1);
+  }
   return slot;
 }
 
@@ -49,16 +60,17 @@ void ValueIds::Prefetch(const int64_t* values, size_t count) const {
   for (size_t i = 0; i < count; ++i) __builtin_prefetch(&slots_[HomeOf(values[i])], 0, 2);
 }
 
+// A slot's home is its hash's top bits, so moving the slots in order writes the larger table almost in order.
 void ValueIds::Reserve(size_t more) {
-  if (integers_.size() < size_ + more + simd::kPadding) integers_.resize(2 * size_ + more + simd::kPadding);
   if (2 * (size_ + more) <= slots_.size()) return;
   slot_bits_ = std::bit_width(2 * (size_ + more));
   for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(size_t{1} << slot_bits_))) {
-    if (slot.id >= 0) slots_[SlotOf(slot.value)] = slot;
+    if (slot.id >= 0) slots_[SlotOf(slot.value, [](int64_t) { return false; })] = slot;
   }
 }
 
 void ValueIds::Assign(const Keys& keys, size_t count, int64_t* ids) {
+  Reserve(count);
   if (keys.integers != nullptr) {
     AssignIntegers(*keys.integers, count, ids);
   } else {
@@ -67,24 +79,41 @@ void ValueIds::Assign(const Keys& keys, size_t count, int64_t* ids) {
 }
 
 void ValueIds::AssignIntegers(const Integers& keys, size_t count, int64_t* ids) {
-  Reserve(count);
+  if (integers_.size() < size_ + count + simd::kPadding) integers_.resize(2 * size_ + count + simd::kPadding);
   Prefetch(keys.values, count);
-  const auto add = [&](int64_t value) {
-    bounds_ = size_ == 0 ? simd::Bounds{value, value}
-                         : simd::Bounds{std::min(bounds_.min, value), std::max(bounds_.max, value)};
-    integers_[size_] = value;
-    return static_cast<int64_t>(size_++);
-  };
+  const size_t known = size_;
   for (size_t i = 0; i < count; ++i) {
     const int64_t value = keys.values[i];
-    if (keys.nulls != nullptr && keys.nulls[i] != 0) {
-      if (null_id_ < 0) null_id_ = add(value);
-      ids[i] = null_id_;
+    int64_t* id = &null_id_;
+    if (keys.nulls == nullptr || keys.nulls[i] == 0) {
+      Slot& slot = slots_[SlotOf(value, kAlwaysSame)];
+      slot.value = value;
+      id = &slot.id;
+    }
+    const bool is_new = *id < 0;
+    ids[i] = *id = is_new ? static_cast<int64_t>(size_) : *id;
+    integers_[size_] = value;
+    size_ += is_new ? 1 : 0;
+  }
+  if (size_ == known) return;
+  const simd::Bounds added = simd::FindBounds(&integers_[known], size_ - known);
+  bounds_ = known == 0 ? added : simd::Bounds{std::min(bounds_.min, added.min), std::max(bounds_.max, added.max)};
+}
+
+template <typename Visit>
+void ValueIds::ProbeBytes(duckdb::Vector& keys, size_t count, int64_t* scratch, const Visit& visit) const {
+  const Bytes values(keys, count);
+  for (size_t i = 0; i < count; ++i) {
+    scratch[i] = values.IsNull(i) ? 0 : static_cast<int64_t>(XXH3_64bits(values[i].data(), values[i].size()));
+  }
+  Prefetch(scratch, count);
+  for (size_t i = 0; i < count; ++i) {
+    if (values.IsNull(i)) {
+      visit(i, std::nullopt, 0, 0);
       continue;
     }
-    Slot& slot = slots_[SlotOf(value)];
-    if (slot.id < 0) slot = {value, add(value)};
-    ids[i] = slot.id;
+    const std::string_view value = values[i];
+    visit(i, value, scratch[i], SlotOf(scratch[i], [&](int64_t id) { return bytes_[id] == value; }));
   }
 }
 
@@ -95,32 +124,23 @@ void ValueIds::AssignBytes(duckdb::Vector& keys, size_t count, int64_t* ids) {
     bytes_.emplace_back(copy, value.size());
     return static_cast<int64_t>(size_++);
   };
-  ForEachValue(keys, count, [&](size_t i, std::optional<std::string_view> value) {
-    if (!value) {
-      if (null_id_ < 0) null_id_ = add({});
-      ids[i] = null_id_;
-      return;
-    }
-    ids[i] = ids_by_bytes_
-                 .lazy_emplace(*value,
-                               [&](const auto& emplace) {
-                                 const int64_t id = add(*value);
-                                 emplace(bytes_.back(), id);
-                               })
-                 ->second;
+  ProbeBytes(keys, count, ids, [&](size_t i, std::optional<std::string_view> value, int64_t hash, size_t slot) {
+    if (value && slots_[slot].id < 0) slots_[slot] = {hash, add(*value)};
+    if (!value && null_id_ < 0) null_id_ = add({});
+    ids[i] = value ? slots_[slot].id : null_id_;
   });
 }
 
 void ValueIds::Find(const Keys& keys, size_t count, int64_t* ids) const {
   if (keys.integers == nullptr) {
-    return ForEachValue(*keys.vector, count, [&](size_t i, std::optional<std::string_view> value) {
-      const auto found = value ? ids_by_bytes_.find(*value) : ids_by_bytes_.end();
-      ids[i] = found == ids_by_bytes_.end() ? -1 : found->second;
-    });
+    return ProbeBytes(*keys.vector, count, ids,
+                      [&](size_t i, std::optional<std::string_view> value, int64_t, size_t slot) {
+                        ids[i] = value ? slots_[slot].id : -1;
+                      });
   }
   const int64_t* values = keys.integers->values;
   Prefetch(values, count);
-  for (size_t i = 0; i < count; ++i) ids[i] = slots_[SlotOf(values[i])].id;
+  for (size_t i = 0; i < count; ++i) ids[i] = slots_[SlotOf(values[i], kAlwaysSame)].id;
   if (keys.integers->nulls != nullptr) simd::Choose(keys.integers->nulls, Repeated<-1>(), ids, count, ids);
 }
 
@@ -150,7 +170,7 @@ void ValueIds::Decode(const int64_t* ids, size_t count, duckdb::Vector& out) con
 
 size_t ValueIds::bytes() const {
   return slots_.size() * sizeof(Slot) + integers_.size() * sizeof(int64_t) + arena_.SizeInBytes() +
-         (ids_by_bytes_.capacity() * 3 / 2 + bytes_.capacity()) * sizeof(std::string_view);
+         bytes_.capacity() * sizeof(std::string_view);
 }
 
 }  // namespace varve::exec::fused

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <duckdb/storage/arena_allocator.hpp>
 
 #include <string_view>
@@ -30,12 +28,16 @@ class ValueIds {
   static constexpr size_t kFirstSlotBits = 6;
 
   struct Slot {
-    int64_t value = 0;
+    int64_t value = 0;  // Or the hash of its bytes.
     int64_t id = -1;
   };
 
   size_t HomeOf(int64_t value) const;
-  size_t SlotOf(int64_t value) const;
+  template <typename IsSame>
+  size_t SlotOf(int64_t value, const IsSame& is_same) const;
+  // Calls `visit` with each row's position, and unless it is NULL, its bytes and their hash and slot.
+  template <typename Visit>
+  void ProbeBytes(duckdb::Vector& keys, size_t count, int64_t* scratch, const Visit& visit) const;
   void Prefetch(const int64_t* values, size_t count) const;
   void AssignIntegers(const Integers& keys, size_t count, int64_t* ids);
   void AssignBytes(duckdb::Vector& keys, size_t count, int64_t* ids);
@@ -49,7 +51,6 @@ class ValueIds {
   std::vector<int64_t> integers_;  // By ID, and padded.
   simd::Bounds bounds_;
 
-  absl::flat_hash_map<std::string_view, int64_t> ids_by_bytes_;
   std::vector<std::string_view> bytes_;  // By ID.
   duckdb::ArenaAllocator arena_{duckdb::Allocator::DefaultAllocator()};
 };

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "exec/columns/integers.h"
+#include "sql/fused/pipeline.h"
 
 namespace varve::exec::fused {
 namespace {
@@ -23,6 +24,11 @@ void ReadScaled(const Column& column, int64_t base, uint64_t step, const int64_t
     const size_t run = column.zones[rows[0] / columns::kZoneRows].first_run;
     simd::GatherRuns(codes, column.run_ends.data(), run, base, step, rows, count, room.get());
   }
+}
+
+const duckdb::LogicalType& HeldAs(const duckdb::LogicalType& type) {
+  static const duckdb::LogicalType bits = duckdb::LogicalType::BIGINT;
+  return IsReal(type) ? bits : type;
 }
 
 void SetNulls(const int64_t* nulls, size_t count, Vector& out) {
@@ -65,6 +71,10 @@ Integers ReadCodes(const Column& column, const Integers& rows, size_t count, Int
 }
 
 Integers ReadIntegers(const Column& column, const Integers& rows, size_t count, IntegerRoom& room) {
+  if (column.encoding == columns::Encoding::kPlain) {
+    ReadScaled(column, 0, 1, rows.values, count, room.values);
+    return {room.values.get(), ReadNulls(column, rows, count, room.nulls), INT64_MIN, INT64_MAX};
+  }
   ReadScaled(column, column.base, column.step, rows.values, count, room.values);
   return {room.values.get(), ReadNulls(column, rows, count, room.nulls), column.min(), column.max()};
 }
@@ -88,7 +98,7 @@ void ReadVector(const Column& column, const Integers& rows, size_t count, Intege
 }
 
 void ToVector(const Integers& integers, size_t count, Vector& out) {
-  columns::WithIntegerType(out.GetType(), [&]<typename T>(T) {
+  columns::WithIntegerType(HeldAs(out.GetType()), [&]<typename T>(T) {
     duckdb::data_ptr_t to = out.GetData();
     const int64_t* from = integers.values;
     if constexpr (sizeof(T) == sizeof(int64_t)) {
@@ -104,8 +114,12 @@ std::optional<Integers> ToIntegers(Vector& vector, size_t count, IntegerRoom& ro
   vector.Flatten(count);
   int64_t* values = room.values.get();
   const int64_t* nulls = NullsOf(vector, count, room.nulls);
-  const bool fits = columns::WithIntegerType(vector.GetType(), [&]<typename T>(T) {
+  const bool fits = columns::WithIntegerType(HeldAs(vector.GetType()), [&]<typename T>(T) {
     const duckdb::const_data_ptr_t from = vector.GetData();
+    if (nulls == nullptr && (sizeof(T) < sizeof(int64_t) || std::is_same_v<T, int64_t>)) {
+      simd::Widen({from, sizeof(T)}, std::is_signed_v<T>, count, values);
+      return true;
+    }
     bool all_fit = true;
     for (size_t i = 0; i < count; ++i) {
       const T value = nulls != nullptr && nulls[i] != 0 ? T{} : duckdb::Load<T>(from + i * sizeof(T));
@@ -128,11 +142,19 @@ const int64_t* NullsOf(Vector& vector, size_t count, Buffer& room) {
   return nulls;
 }
 
+bool MayFitIntegers(const duckdb::LogicalType& type) { return IsReal(type) || columns::IsHeldAsInteger(type); }
+
+bool FitsIntegers(const duckdb::LogicalType& type) { return IsReal(type) || sql::fused::IsNarrowInteger(type); }
+
+bool IsExact(const duckdb::LogicalType& type) {
+  return type.IsIntegral() || type.id() == duckdb::LogicalTypeId::DECIMAL;
+}
+
 bool ComparesAsInteger(const duckdb::LogicalType& type) {
   using enum duckdb::LogicalTypeId;
-  return type.IsIntegral() || std::ranges::contains(std::array{BOOLEAN, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMP_TZ,
-                                                               TIMESTAMP_SEC, TIMESTAMP_MS, TIMESTAMP_NS},
-                                                    type.id());
+  return IsExact(type) || std::ranges::contains(std::array{BOOLEAN, DATE, TIME, TIMESTAMP, TIMESTAMP_TZ, TIMESTAMP_SEC,
+                                                           TIMESTAMP_MS, TIMESTAMP_NS},
+                                                type.id());
 }
 
 int64_t PowerOfTen(int digits) { return static_cast<int64_t>(duckdb::Hugeint::POWERS_OF_TEN[digits].lower); }

@@ -32,7 +32,7 @@ class VectorRoom {
 const int64_t* ReadNulls(const columns::Column& column, const Integers& rows, size_t count, Buffer& room);
 // For a column that has codes.
 Integers ReadCodes(const columns::Column& column, const Integers& rows, size_t count, IntegerRoom& room);
-// For a column of offsets.
+// For a column of offsets or of doubles.
 Integers ReadIntegers(const columns::Column& column, const Integers& rows, size_t count, IntegerRoom& room);
 // Strings point into the column.
 void ReadVector(const columns::Column& column, const Integers& rows, size_t count, IntegerRoom& scratch,
@@ -44,6 +44,12 @@ void ToVector(const Integers& integers, size_t count, duckdb::Vector& out);
 std::optional<Integers> ToIntegers(duckdb::Vector& vector, size_t count, IntegerRoom& room);
 const int64_t* NullsOf(duckdb::Vector& vector, size_t count, Buffer& room);
 
+inline bool IsReal(const duckdb::LogicalType& type) { return type.id() == duckdb::LogicalTypeId::DOUBLE; }
+// Whether Integers can hold some values of the type, and whether all.
+bool MayFitIntegers(const duckdb::LogicalType& type);
+bool FitsIntegers(const duckdb::LogicalType& type);
+// Integers and decimals.
+bool IsExact(const duckdb::LogicalType& type);
 // Whether SQL compares it as the integer that holds it.
 bool ComparesAsInteger(const duckdb::LogicalType& type);
 // Up to 18 digits.

@@ -86,9 +86,15 @@ void AddTableFilter(const duckdb::TableFilter& filter, const Expression& column,
 class Analysis {
  public:
   Pipeline Run(LogicalOperator& root) && {
-    pipeline_.aggregates_rows = root.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY;
+    const bool is_distinct = root.type == LogicalOperatorType::LOGICAL_DISTINCT;
+    pipeline_.aggregates_rows = is_distinct || root.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY;
     Rows rows = Walk(pipeline_.aggregates_rows ? *root.children[0] : root);
-    if (pipeline_.aggregates_rows) {
+    if (is_distinct) {
+      // The coordinator repeats the step, so it is enough to drop the rows that are alike in all columns.
+      const auto& distinct = root.Cast<duckdb::LogicalDistinct>();
+      if (distinct.distinct_type != duckdb::DistinctType::DISTINCT) throw Unsupported{"it has a step DISTINCT ON"};
+      for (const auto& binding : root.GetColumnBindings()) AddGroup(rows.columns.at(binding)->Copy());
+    } else if (pipeline_.aggregates_rows) {
       AddAggregate(root.Cast<duckdb::LogicalAggregate>(), rows);
     } else {
       if (relations().size() == 1) throw Unsupported{"it neither joins nor aggregates"};
@@ -102,12 +108,14 @@ class Analysis {
  private:
   std::vector<Relation>& relations() { return pipeline_.relations; }
 
+  void AddGroup(ExpressionPtr group) {
+    if (group->return_type.IsNested()) throw Unsupported{"it groups by a nested value"};
+    pipeline_.outputs.push_back(std::move(group));
+  }
+
   void AddAggregate(duckdb::LogicalAggregate& op, const Rows& rows) {
     if (op.grouping_sets.size() > 1 || !op.grouping_functions.empty()) throw Unsupported{"it has grouping sets"};
-    for (const ExpressionPtr& group : op.groups) {
-      if (group->return_type.IsNested()) throw Unsupported{"it groups by a nested value"};
-      pipeline_.outputs.push_back(Inline(*group, rows));
-    }
+    for (const ExpressionPtr& group : op.groups) AddGroup(Inline(*group, rows));
     for (const ExpressionPtr& expression : op.expressions) {
       const auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
       if (call.IsDistinct() || call.order_bys) throw Unsupported{"an aggregate needs all its rows"};

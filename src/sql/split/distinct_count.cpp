@@ -99,7 +99,8 @@ void Encode(Vector& states, AggregateInputData& input, Vector& result, idx_t cou
 
 void Count(Vector& states, AggregateInputData& input, Vector& result, idx_t count, idx_t offset) {
   IntegerSet** sets = Sets(states, count);
-  for (idx_t row = 0; row < count; ++row) FlatVector::GetData<int64_t>(result)[offset + row] = sets[row]->Count(SpaceOf(input));
+  for (idx_t row = 0; row < count; ++row)
+    FlatVector::GetData<int64_t>(result)[offset + row] = sets[row]->Count(SpaceOf(input));
 }
 
 template <typename T>

@@ -19,6 +19,8 @@ constexpr uint64_t kFirstSearch = 64;
 // Searching a shorter list costs less than sending its repeats might.
 constexpr uint32_t kAlwaysSearched = 1024;
 constexpr uint64_t kMaxSearchGap = 1 << 18;
+// Clearing this much of a bitmap costs less than hashing a value.
+constexpr uint64_t kScratchWordsPerValue = 8;
 constexpr uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
 
 size_t WordsOf(const IntegerSet::Space& space) { return space.limit / 64 + 1; }
@@ -48,8 +50,9 @@ void IntegerSet::MakeRoom(size_t more, const Space& space) {
   if (grown() * sizeof(uint32_t) >= BitmapBytes(space)) return MakeBitmap(space);
   if (size_ >= std::max<uint64_t>(next_search_, kFirstSearch)) {
     const uint64_t before = size_;
-    RemoveRepeats();
-    const uint64_t later = size_ * 4 < before * 3 ? 0 : std::min(before * before / 4, std::max(kMaxSearchGap, 4 * before));
+    RemoveRepeats(space);
+    const uint64_t later =
+        size_ * 4 < before * 3 ? 0 : std::min(before * before / 4, std::max(kMaxSearchGap, 4 * before));
     next_search_ = static_cast<uint32_t>(later);
   }
   if (grown() <= capacity_) return;
@@ -59,8 +62,19 @@ void IntegerSet::MakeRoom(size_t more, const Space& space) {
   list_ = larger;
 }
 
-void IntegerSet::RemoveRepeats() {
+void IntegerSet::RemoveRepeats(const Space& space) {
   if (size_ < 2) return;
+  if (WordsOf(space) <= kScratchWordsPerValue * size_) {
+    std::vector<uint64_t> seen(WordsOf(space));
+    uint32_t kept = 0;
+    for (uint32_t i = 0; i < size_; ++i) {
+      const uint32_t value = list_[kept] = list_[i];
+      kept += ~seen[value / 64] >> (value % 64) & 1;
+      seen[value / 64] |= uint64_t{1} << (value % 64);
+    }
+    size_ = kept;
+    return;
+  }
   const int bits = std::bit_width(size_) + 1;
   std::vector<uint32_t> slots(size_t{1} << bits);  // Each holds a value plus one, or 0.
   uint32_t kept = 0;
@@ -87,7 +101,7 @@ uint64_t IntegerSet::Count(const Space& space) {
   if (bitmap_ != nullptr) {
     size_ = CountBits(bitmap_, WordsOf(space));
   } else {
-    RemoveRepeats();
+    RemoveRepeats(space);
   }
   return size_;
 }
@@ -133,7 +147,8 @@ void IntegerSet::InsertEncoded(std::string_view bytes, const Space& space) {
       use(value);
     }
   };
-  if (bitmap_ != nullptr) return for_each([words = bitmap_](uint32_t value) { words[value / 64] |= uint64_t{1} << (value % 64); });
+  if (bitmap_ != nullptr)
+    return for_each([words = bitmap_](uint32_t value) { words[value / 64] |= uint64_t{1} << (value % 64); });
   for_each([end = list_ + size_](uint32_t value) mutable { *end++ = value; });
   size_ += count;
 }

@@ -38,7 +38,7 @@ class IntegerSet {
   void SetBit(uint32_t value) { bitmap_[value / 64] |= uint64_t{1} << (value % 64); }
   void MakeRoom(size_t more, const Space& space);
   void MakeBitmap(const Space& space);
-  void RemoveRepeats();
+  void RemoveRepeats(const Space& space);
 
   uint64_t* bitmap_ = nullptr;
   uint32_t* list_ = nullptr;

@@ -22,7 +22,9 @@ inline constexpr const char* kFusedTables = R"(
     CASE WHEN i < 9000 THEN pick(i, 11, 9) ELSE 18446744073709551615 - pick(i, 11, 9) END::UBIGINT AS huge,
     maybe(i, 12, (pick(i, 13, 200000) / 100 - 300)::DECIMAL(12, 2)) AS price, (pick(i, 14, 11) / 100)::DECIMAL(4, 2) AS rate,
     (CASE WHEN i % 9001 = 9000 THEN 1e25 ELSE pick(i, 15, 999) / 8 END)::DECIMAL(38, 3) AS big_price,
-    maybe(i, 16, pick(i, 17, 400) / 4) AS weight, maybe(i, 18, pick(i, 19, 2) = 0) AS flag,
+    maybe(i, 16, pick(i, 17, 400) / 4) AS weight, (pick(i, 41, 90) / 4 - 5)::FLOAT AS light,
+    maybe(i, 42, ['nan', '-nan', 'inf', '-inf', '0', '2', '-0.5'][pick(i, 43, 7) + 1]::DOUBLE) AS odd,
+    maybe(i, 18, pick(i, 19, 2) = 0) AS flag,
     DATE '2024-12-20' + (i // 300)::INTEGER AS day,
     maybe(i, 20, TIMESTAMP '1969-12-30' + to_microseconds(pick(i, 21, 400000000000))) AS old,
     CASE WHEN i = 7000 THEN 'infinity' ELSE TIMESTAMP '2025-03-28' + to_seconds(pick(i, 22, 400000)) END AS stamp,
@@ -59,8 +61,8 @@ class FusedQueries {
     const bool lists_rows = !columns.empty() && Below(10) == 0;
     if (lists_rows) filters.emplace_back("f.wide % 16 = 0");
     for (int i = lists_rows ? 0 : 1 + Below(4); i > 0; --i) columns.push_back(Aggregate());
-    return fmt::format("SELECT {} FROM {} WHERE {}{}", fmt::join(columns, ", "), from, fmt::join(filters, " AND "),
-                       lists_rows ? "" : " GROUP BY ALL");
+    return fmt::format("SELECT {}{} FROM {} WHERE {}{}", lists_rows && Below(2) == 0 ? "DISTINCT " : "",
+                       fmt::join(columns, ", "), from, fmt::join(filters, " AND "), lists_rows ? "" : " GROUP BY ALL");
   }
 
  private:
@@ -105,7 +107,8 @@ class FusedQueries {
   std::string Number(int depth) {
     switch (Below(depth == 0 ? 4 : 10)) {
       case 0:
-        return OneOf({"f.price", "f.price", "f.rate", "f.big_price", "f.weight", "f.huge", "f.extreme"});
+        return OneOf({"f.price", "f.price", "f.rate", "f.big_price", "f.weight", "f.weight", "f.light", "f.odd",
+                      "f.huge", "f.extreme"});
       case 1:
         return Below(2) == 0 ? Integer() : OneOf({"1", "100", "0.5", "-7", "NULL::INTEGER"});
       case 2:
@@ -121,9 +124,10 @@ class FusedQueries {
         return fmt::format("coalesce({}, {})", Number(depth - 1), Number(depth - 1));
       case 8:
         return fmt::format("{}({} AS {})", OneOf({"CAST", "TRY_CAST", "TRY_CAST"}), Number(depth - 1),
-                           OneOf({"SMALLINT", "BIGINT", "DECIMAL(9, 3)", "HUGEINT", "UINTEGER"}));
+                           OneOf({"SMALLINT", "BIGINT", "DECIMAL(9, 3)", "HUGEINT", "DOUBLE", "UINTEGER"}));
       default:
-        return OneOf({"length(" + Text() + ")", "(" + Integer() + " // 7)", "f.flag::INTEGER", "hour(f.old)",
+        return OneOf({"length(" + Text() + ")", "(" + Integer() + " // 7)", "(" + Number(0) + " / 4)",
+                      "f.flag::INTEGER", "hour(f.old)",
                       "CASE WHEN f.channel = '7' THEN f.channel::INTEGER * f.tiny ELSE 0 END"});
     }
   }

@@ -45,9 +45,12 @@ class FusedTest : public ::testing::Test {
         for (size_t row = 0; row < chunk->size(); ++row) {
           std::string& line = rows.emplace_back();
           for (size_t column = 0; column < chunk->ColumnCount(); ++column) {
-            const duckdb::Value value = chunk->GetValue(column, row);
+            duckdb::Value value = chunk->GetValue(column, row);
             const bool is_real = !value.IsNull() && value.type().IsFloating();
-            line += (is_real ? fmt::format("{:.6g}", value.GetValue<double>() + 0.0) : value.ToString()) + "|";
+            if (is_real && std::isnan(value.GetValue<double>())) value = duckdb::Value("NaN");
+            line += (is_real && value.type().IsFloating() ? fmt::format("{:.6g}", value.GetValue<double>() + 0.0)
+                                                          : value.ToString()) +
+                    "|";
           }
         }
       }
