@@ -276,12 +276,12 @@ bool AreComparable(const Expression& a, const Expression& b) {
 
 std::unique_ptr<Term> NewComparison(Terms& terms, const duckdb::BoundComparisonExpression& comparison) {
   if (!AreComparable(*comparison.left, *comparison.right)) return nullptr;
-  const auto widened = [&](const Expression& operand) -> const Expression& {
-    if (operand.return_type.id() != duckdb::LogicalTypeId::FLOAT) return operand;
-    return terms.Keep(duckdb::BoundCastExpression::AddDefaultCastToType(operand.Copy(), LogicalType::DOUBLE));
+  const auto widened = [&](const Expression& operand) {
+    if (operand.return_type.id() != duckdb::LogicalTypeId::FLOAT) return &operand;
+    return &terms.Keep(duckdb::BoundCastExpression::AddDefaultCastToType(operand.Copy(), LogicalType::DOUBLE));
   };
-  const Expression& left = widened(*comparison.left);
-  const Expression& right = widened(*comparison.right);
+  const Expression& left = *widened(*comparison.left);
+  const Expression& right = *widened(*comparison.right);
   switch (comparison.GetExpressionType()) {
     case ExpressionType::COMPARE_EQUAL:
       return std::make_unique<Binary>(terms, comparison, Operation::kEqual, left, right);

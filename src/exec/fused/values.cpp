@@ -26,9 +26,8 @@ void ReadScaled(const Column& column, int64_t base, uint64_t step, const int64_t
   }
 }
 
-const duckdb::LogicalType& HeldAs(const duckdb::LogicalType& type) {
-  static const duckdb::LogicalType bits = duckdb::LogicalType::BIGINT;
-  return IsReal(type) ? bits : type;
+duckdb::LogicalType HeldAs(const duckdb::LogicalType& type) {
+  return IsReal(type) ? duckdb::LogicalType::BIGINT : type;
 }
 
 void SetNulls(const int64_t* nulls, size_t count, Vector& out) {

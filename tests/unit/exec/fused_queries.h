@@ -9,7 +9,6 @@
 // Tables whose columns take every encoding, and random dashboard queries over them.
 namespace varve::testing {
 
-// Floating-point values are quarters, so that their sums are exact in any order.
 inline constexpr const char* kFusedTables = R"(
   CREATE MACRO pick(i, salt, n) AS (hash(i * 64 + salt) % n)::BIGINT;
   CREATE MACRO maybe(i, salt, value) AS CASE WHEN pick(i, salt, 7) > 0 THEN value END;

@@ -13,8 +13,29 @@
 namespace varve::testing {
 namespace {
 
-// Sorted rows, or an error's code.
-using Outcome = std::expected<std::vector<std::string>, std::string>;
+constexpr double kTolerance = 1e-9;  // Floating-point sums depend on their order.
+
+// Its finite floating-point numbers, and the text of the rest.
+using Row = std::pair<std::string, std::vector<double>>;
+// Sorted rows, or an error's code and message.
+using Outcome = std::expected<std::vector<Row>, std::string>;
+
+Row RowOf(const duckdb::DataChunk& chunk, size_t row) {
+  Row result;
+  for (size_t column = 0; column < chunk.ColumnCount(); ++column) {
+    const duckdb::Value value = chunk.GetValue(column, row);
+    const double real = !value.IsNull() && value.type().IsFloating() ? value.GetValue<double>() : INFINITY;
+    if (std::isfinite(real)) result.second.push_back(real);
+    result.first += (std::isfinite(real) ? "" : std::isnan(real) ? "NaN" : value.ToString()) + "|";
+  }
+  return result;
+}
+
+bool IsAlike(const Row& a, const Row& b) {
+  return a.first == b.first && std::ranges::equal(a.second, b.second, [](double x, double y) {
+           return std::abs(x - y) <= kTolerance * std::max(1.0, std::abs(x));
+         });
+}
 
 uint64_t FromEnvironment(const char* name, uint64_t otherwise) {
   const char* value = std::getenv(name);
@@ -40,19 +61,9 @@ class FusedTest : public ::testing::Test {
   Outcome Run(const std::string& text, bool fused) {
     try {
       const auto cursor = engine_->Execute(ParseQuery(text), {}, NewContext(fused));
-      std::vector<std::string> rows;
+      std::vector<Row> rows;
       while (const duckdb::DataChunk* chunk = cursor->NextChunk()) {
-        for (size_t row = 0; row < chunk->size(); ++row) {
-          std::string& line = rows.emplace_back();
-          for (size_t column = 0; column < chunk->ColumnCount(); ++column) {
-            duckdb::Value value = chunk->GetValue(column, row);
-            const bool is_real = !value.IsNull() && value.type().IsFloating();
-            if (is_real && std::isnan(value.GetValue<double>())) value = duckdb::Value("NaN");
-            line += (is_real && value.type().IsFloating() ? fmt::format("{:.6g}", value.GetValue<double>() + 0.0)
-                                                          : value.ToString()) +
-                    "|";
-          }
-        }
+        for (size_t row = 0; row < chunk->size(); ++row) rows.push_back(RowOf(*chunk, row));
       }
       std::ranges::sort(rows);
       return rows;
@@ -67,12 +78,12 @@ class FusedTest : public ::testing::Test {
     return fmt::to_string(fmt::join(engine_->Explain(explain, {}, NewContext(fused)), "\n"));
   }
 
-  static ::testing::AssertionResult Agree(const Outcome& fused, const std::vector<std::string>& general) {
+  static ::testing::AssertionResult Agree(const Outcome& fused, const std::vector<Row>& general) {
     if (!fused) return ::testing::AssertionFailure() << fused.error();
-    const auto [got, wanted] = std::ranges::mismatch(*fused, general);
+    const auto [got, wanted] = std::ranges::mismatch(*fused, general, IsAlike);
     if (got == fused->end() && wanted == general.end()) return ::testing::AssertionSuccess();
-    return ::testing::AssertionFailure() << (got == fused->end() ? "no row" : *got) << "\ninstead of\n"
-                                         << (wanted == general.end() ? "no row" : *wanted);
+    return ::testing::AssertionFailure() << (got == fused->end() ? "no row" : fmt::to_string(*got)) << "\ninstead of\n"
+                                         << (wanted == general.end() ? "no row" : fmt::to_string(*wanted));
   }
 
   LocalWarehouse warehouse_;
@@ -126,7 +137,7 @@ TEST_F(FusedTest, OverflowIsAnErrorOnlyForSelectedRows) {
 }
 
 TEST_F(FusedTest, ATruncatedNullIsNull) {
-  const std::vector<std::string> expected = Run("SELECT count(*) FROM f WHERE old IS NULL", false).value();
+  const std::vector<Row> expected = Run("SELECT count(*) FROM f WHERE old IS NULL", false).value();
   for (const bool fused : {true, false}) {
     EXPECT_TRUE(Agree(Run("SELECT count(*) - count(date_trunc('week', old)) FROM f", fused), expected));
   }
