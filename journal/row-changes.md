@@ -70,6 +70,9 @@ A model of 20,000 loads of 2,000 rows, visited every fifth load:
 | **The same, threefold** | 8.7 | 15 | 4.4 | 1.5 |
 | The same, fivefold | 10.9 | 20 | 4.1 | 1.5 |
 
+On a cluster the new rule left 7 small files. The median dashboard was 1.07 times slower after the loads with the old rule, and
+0.98 times with the new one and faster scans; both runs were too noisy to rank the rules by latency.
+
 Overlapping files are sorted a few at a time in the order of their ranges, which needs no shuffle and converges over
 rounds: 50 wholly overlapping files are sorted within the 32 rounds that `OPTIMIZE` allows. With a tenth of the rows up to
 14 days late, every full file overlaps its neighbours, and the first rule kept rewriting them. In a model at 0.5 to 10 files

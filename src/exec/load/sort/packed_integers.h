@@ -6,6 +6,7 @@
 #include <cstring>
 #include <span>
 #include <string>
+#include <type_traits>
 
 // Integers as their distance from the least, in as few whole bytes as the greatest needs. For scratch files.
 namespace varve::exec {
@@ -53,7 +54,7 @@ void PackIntegers(std::span<const T> values, std::string& out) {
 
 template <typename T>
 void UnpackIntegers(const char*& in, std::span<T> values) {
-  const auto least = static_cast<uint64_t>(Take<T>(in));
+  const uint64_t least = Take<std::make_unsigned_t<T>>(in);
   const auto width = Take<uint8_t>(in);
   const uint64_t mask = width == sizeof(uint64_t) ? UINT64_MAX : (uint64_t{1} << (8 * width)) - 1;
   const char* at = in;
