@@ -4,17 +4,20 @@ import os
 import random
 from bisect import bisect_right
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 
 import duckdb
 
 from bench.daily_sums import DailySums
 from bench.dashboards import Query
 from bench.peers import quoted
-from bench.sales import Sales
+from bench.sales import LAST_DAY, LATEST_ARRIVAL_DAYS, Sales
 from bench.traffic import Reply, Rows
 
-# Beyond this many new answers in a run, the others come from sums by day, which these must confirm.
+# More new answers than this come from sums by day. As many are held against plain ones, and a tenth as many in each
+# later run.
 PLAIN_ANSWERS = 1000
+EARLIEST_LOADED_DAY = LAST_DAY - timedelta(LATEST_ARRIVAL_DAYS)
 Key = tuple[Query, int]
 
 
@@ -59,8 +62,10 @@ class Oracle:
         return self._compute(self._key(reply))
 
     def _learn(self, keys: list[Key]) -> None:
-        summed = [key for key in keys if DailySums.covers(key[0])] if len(keys) > PLAIN_ANSWERS else []
-        plain = [*(set(keys) - set(summed)), *random.sample(summed, min(PLAIN_ANSWERS, len(summed)))]
+        many = len(keys) > PLAIN_ANSWERS or self._sums
+        summed = [key for key in keys if DailySums.covers(key[0])] if many else []
+        confirming = min(PLAIN_ANSWERS // 10 if self._sums else PLAIN_ANSWERS, len(summed))
+        plain = [*(set(keys) - set(summed)), *random.sample(summed, confirming)]
         with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
             if summed:
                 sums = self._sums = self._sums or DailySums(self._db)
@@ -73,6 +78,8 @@ class Oracle:
     def _key(self, reply: Reply) -> Key:
         """The query, and the last load that it must see. Peers have no versions, and get no loads."""
         loads = bisect_right(self._load_versions, reply.version or 0)
+        if reply.query.parameters and reply.query.last_day < EARLIEST_LOADED_DAY:
+            return reply.query, 0
         return reply.query, self._load_versions[loads - 1] if loads else 0
 
     def _compute(self, key: Key) -> Rows:
