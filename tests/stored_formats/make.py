@@ -13,8 +13,8 @@ from tests.support.cluster import Cluster, wait_until
 # Each makes one version.
 STATEMENTS = [
     """CREATE TABLE sales WITH (cluster_by = 'day', file_rows = 40, auto_compact = false, retention = '3650d') AS
-       SELECT range::INTEGER AS id, DATE '2026-01-01' + (range % 10)::INTEGER AS day, (range / 4)::DECIMAL(9,2) AS amount,
-              'ü' || range % 3 AS tag, [range, NULL] AS parts FROM range(100)""",
+       SELECT range::INTEGER AS id, DATE '2026-01-01' + (range % 10)::INTEGER AS day,
+              (range / 4)::DECIMAL(9,2) AS amount, 'ü' || range % 3 AS tag, [range, NULL] AS parts FROM range(100)""",
     "SET request_id = 'load-2'; INSERT INTO sales VALUES (100, '2026-01-11', 0.5, NULL, [])",
     "UPDATE sales SET amount = 0 WHERE id < 10",
     "CREATE SCHEMA trial; CREATE TABLE trial.sales CLONE sales AT (VERSION => 1)",
