@@ -43,7 +43,7 @@ the table differs, the load starts over in the ordinary way, so messages and ret
 
 ## Left
 
-Loads that DuckDB sorts in memory are still 0.4 to 0.8 s slower than it: starting an upload, its parts, completing it and
+Loads that DuckDB sorts in memory are still 0.4 to 1 s slower than it: starting an upload, its parts, completing it and
 the commit are round trips that a local file does not have. One huge CSV file, `COPY`, and tables without `cluster_by` get
 no head start. About a quarter of the CPU time is the kernel's, mostly for fresh pages.
 
