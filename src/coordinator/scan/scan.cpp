@@ -210,12 +210,18 @@ std::vector<Scan::Backlog> Scan::Backlogs(Instant now) const {
   return backlogs;
 }
 
-bool Scan::CanTake(WorkerId thief) const {
-  if (avoided_.contains(thief)) return false;
-  if (is_long_ && workers_.at(thief).has_long_work) return false;
-  if (workers_.at(thief).warehouse != warehouse_ || !ledger_.HeldBy(thief).empty()) return false;
-  if (attempts_.contains(thief) && Throttled(attempts_.at(thief))) return false;
-  return std::ranges::none_of(attempts_, [&](const auto& entry) { return entry.second.thief == thief; });
+std::vector<WorkerId> Scan::WhoCanTake(std::span<const WorkerId> thieves) const {
+  std::set<WorkerId> occupied;
+  for (const auto& [worker, attempt] : attempts_) {
+    if (attempt.thief != kNobody) occupied.insert(attempt.thief);
+    if (Throttled(attempt)) occupied.insert(worker);
+  }
+  const auto can_take = [&](WorkerId thief) {
+    if (occupied.contains(thief) || avoided_.contains(thief) || !ledger_.HeldBy(thief).empty()) return false;
+    const Worker& worker = workers_.at(thief);
+    return worker.warehouse == warehouse_ && !(is_long_ && worker.has_long_work);
+  };
+  return thieves | std::views::filter(can_take) | std::ranges::to<std::vector>();
 }
 
 void Scan::Help(WorkerId victim, WorkerId thief, Instant now) {

@@ -94,7 +94,7 @@ class Scan {
   };
   // The workers that an idle one might help.
   std::vector<Backlog> Backlogs(Instant now) const;
-  bool CanTake(WorkerId thief) const;
+  std::vector<WorkerId> WhoCanTake(std::span<const WorkerId> thieves) const;
   // Asks `victim` for unstarted units, or repeats its started ones if it is overdue.
   void Help(WorkerId victim, WorkerId thief, Instant now);
 

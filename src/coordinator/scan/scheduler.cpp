@@ -10,6 +10,33 @@ namespace {
 
 // A mistake costs only repeated work, so this is far shorter than any timeout that declares a node dead.
 constexpr Duration kSilenceLimit = 8 * worker::kHeartbeatPeriod;
+// Matching passes over every worker, so with many of them it waits for more to fall idle, or for the next tick.
+constexpr Duration kMatchPausePerWorker = 10us;
+
+// The idle workers that may take from one scan.
+class Thieves {
+ public:
+  Thieves(std::vector<WorkerId> ids, const Workers& workers) : ids_(std::move(ids)) {
+    for (const WorkerId id : ids_) seeds_.push_back(placement::SeedOf(workers.at(id).name));
+  }
+
+  // The one that the file ranks highest, or kNobody. It is added to `taken`.
+  WorkerId Take(catalog::FileId file, std::set<WorkerId>& taken) {
+    while (!ids_.empty()) {
+      const size_t best = placement::Owner(file, seeds_);
+      const WorkerId id = std::exchange(ids_[best], ids_.back());
+      seeds_[best] = seeds_.back();
+      ids_.pop_back();
+      seeds_.pop_back();
+      if (taken.insert(id).second) return id;
+    }
+    return kNobody;
+  }
+
+ private:
+  std::vector<WorkerId> ids_;
+  std::vector<placement::WorkerSeed> seeds_;
+};
 
 }  // namespace
 
@@ -38,7 +65,7 @@ void Scheduler::Receive(WorkerId from, worker::pb::FromWorker message, Instant n
   } else if (const auto found = scans_.find(message.scan()); found != scans_.end()) {
     found->second.Receive(from, message, now);
     if (found->second.ended()) scans_.erase(found);
-    if (message.yielded().units_size() > 0) MatchThieves(now);
+    if (message.yielded().units_size() > 0 && now >= next_match_) MatchThieves(now);
   }
   if (message.scan() < kFirstOwnId) return;
   ReleaseUnclaimed(from, message);
@@ -55,7 +82,7 @@ void Scheduler::OnStatus(WorkerId from, const worker::pb::FromWorker::Status& st
   for (const auto& progress : status.progress()) {
     if (Scan* scan = Find(progress.scan())) scan->NoteProgress(from, progress.open_units());
   }
-  if (became_idle) MatchThieves(now);
+  if (became_idle && now >= next_match_) MatchThieves(now);
 }
 
 // The outputs of a batch that was not accepted, and copies that came too late.
@@ -147,6 +174,7 @@ void Scheduler::NoteIfSilent(WorkerId id, Instant awaited_since, Instant now) {
 }
 
 void Scheduler::MatchThieves(Instant now) {
+  next_match_ = now + kMatchPausePerWorker * std::ssize(workers_);
   std::vector<WorkerId> thieves;
   for (const auto& [id, worker] : workers_) {
     if (worker.idle && worker.ready()) thieves.push_back(id);
@@ -159,17 +187,16 @@ void Scheduler::MatchThieves(Instant now) {
   }
   std::ranges::stable_sort(backlogs, std::greater(), [](const auto& entry) { return entry.first.units; });
 
+  std::map<Scan*, Thieves> able;
+  std::set<WorkerId> taken;
   for (const auto& [backlog, scan] : backlogs) {
-    if (thieves.empty()) return;
+    if (taken.size() == thieves.size()) return;
+    if (!able.contains(scan)) able.try_emplace(scan, scan->WhoCanTake(thieves), workers_);
     // The runner-up for the victim's last file: for a query on one hot file, always the same few workers.
     const Ledger& ledger = scan->ledger();
     const catalog::FileId file = ledger.file(ledger.FileIndex(*ledger.HeldBy(backlog.worker).rbegin())).id();
-    const auto rank = [&](WorkerId id) { return placement::Score(file, placement::SeedOf(workers_.at(id).name)); };
-    std::ranges::sort(thieves, std::greater(), rank);
-    const auto thief = std::ranges::find_if(thieves, [&](WorkerId id) { return scan->CanTake(id); });
-    if (thief == thieves.end()) continue;
-    scan->Help(backlog.worker, *thief, now);
-    thieves.erase(thief);
+    if (const WorkerId thief = able.at(scan).Take(file, taken); thief != kNobody)
+      scan->Help(backlog.worker, thief, now);
   }
 }
 

@@ -53,6 +53,7 @@ class Scheduler : ScanRunner {
   std::map<ScanId, uint64_t> query_of_stage_;
   ScanId next_own_id_ = kFirstOwnId;
   Instant last_tick_;
+  Instant next_match_;
   Instant awake_since_;
 };
 
