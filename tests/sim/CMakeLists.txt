@@ -2,7 +2,7 @@
 # (base/sabotage.h). It must not link the libraries that hold their ordinary build.
 set(src ${PROJECT_SOURCE_DIR}/src)
 file(GLOB simulated CONFIGURE_DEPENDS ${src}/catalog/*.cpp ${src}/meta/*.cpp)
-list(FILTER simulated EXCLUDE REGEX "/meta/(client|driver|service).cpp$")
+list(FILTER simulated EXCLUDE REGEX "/meta/(backup|client|driver|service).cpp$")
 
 list(APPEND simulated ${src}/worker/scan_queue.cpp)
 list(APPEND simulated ${src}/coordinator/scan/ledger.cpp ${src}/coordinator/scan/scan.cpp ${src}/coordinator/scan/scheduler.cpp)
