@@ -4,19 +4,23 @@
 
 #include <condition_variable>
 #include <expected>
+#include <list>
 #include <mutex>
 #include <unordered_map>
 
 #include "base/thread_pool.h"
-#include "cache/entry_name.h"
+#include "cache/lookahead.h"
 
 namespace varve::cache {
 namespace {
 
 // Each fetch has a thread. Prefetches get only some, so that a reader who waits never queues behind them.
-constexpr size_t kMaxFetches = 128;
-constexpr size_t kMaxFetchesForPrefetch = 64;
+constexpr size_t kMaxFetches = 224;
+constexpr size_t kMaxFetchesUnawaited = 192;
+constexpr size_t kMaxFetchesForPrefetch = 128;
 constexpr uint64_t kMaxBytesForPrefetch = 128 << 20;
+// Of the cache, for what one scan has fetched and not yet read. A few such scans fit on probation.
+constexpr uint64_t kLookaheadDivisor = 32;
 // Until the disk is this full, a form pushes nothing out.
 constexpr uint64_t kRoomyDivisor = 2;
 
@@ -33,17 +37,17 @@ std::string FetchName(const ChunkId& id) { return id.form.empty() ? EntryName(id
 
 bool IsJoined(const ChunkId& id, const ReadContext& context) { return context.is_joined && context.is_joined(id.file); }
 
+struct ScanAhead {
+  std::weak_ptr<ReadContext> context;
+  Lookahead chunks;
+};
+
 struct Fetch {
   std::condition_variable_any finished;
   std::optional<std::expected<Found, Error>> outcome;
 };
 
 }  // namespace
-
-std::string EntryName(const ChunkId& id) {
-  static_assert(std::has_unique_object_representations_v<store::ByteRange>);
-  return EntryName(EntryKind::kChunk, id.file, {reinterpret_cast<const char*>(&id.range), sizeof id.range});
-}
 
 struct ChunkReader::State {
   State(const ChunkReaderOptions& options, std::shared_ptr<store::ObjectStore> store)
@@ -85,7 +89,40 @@ struct ChunkReader::State {
       fetch->outcome = std::move(outcome);
       fetch->finished.notify_all();
       fetch_ended.notify_all();
+      FetchAhead();
     });
+  }
+
+  bool Lacks(const ChunkId& id) const { return !cache.Contains(id.form) && !cache.Contains(EntryName(id)); }
+
+  // Call these three with the mutex held.
+  void StartUnlessBusy(const ChunkId& id, const std::shared_ptr<ReadContext>& context) {
+    const std::string name = FetchName(id);
+    if (fetches.size() < kMaxFetchesUnawaited && !fetches.contains(name)) StartFetch(id, name, context);
+  }
+
+  Lookahead& LookaheadOf(const std::shared_ptr<ReadContext>& context) {
+    for (ScanAhead& scan : scans) {
+      if (scan.context.lock() == context) return scan.chunks;
+    }
+    context->has_lookahead = true;
+    return scans.emplace_back(context, Lookahead(cache.capacity_bytes() / kLookaheadDivisor)).chunks;
+  }
+
+  // The scans take turns, so a large one does not hold up the others.
+  void FetchAhead() {
+    for (size_t idle = 0; idle < scans.size();) {
+      if (fetches.size() >= kMaxFetchesForPrefetch || bytes_in_flight >= kMaxBytesForPrefetch) return;
+      const std::shared_ptr<ReadContext> context = scans.front().context.lock();
+      if (!context || context->cancel.canceled() || scans.front().chunks.empty()) {
+        scans.pop_front();
+        continue;
+      }
+      const std::optional<ChunkId> id = scans.front().chunks.Next();
+      if (id) StartUnlessBusy(*id, context);
+      idle = id ? 0 : idle + 1;
+      scans.splice(scans.end(), scans, scans.begin());
+    }
   }
 
   std::expected<Found, Error> Obtain(const ChunkId& id, ReadContext& context) try {
@@ -114,6 +151,7 @@ struct ChunkReader::State {
   std::condition_variable_any fetch_ended;
   std::unordered_map<std::string, std::shared_ptr<Fetch>> fetches;
   uint64_t bytes_in_flight = 0;
+  std::list<ScanAhead> scans;
   ThreadPool pool{kMaxFetches};  // Last, since its tasks use the rest.
 };
 
@@ -138,14 +176,33 @@ bool ChunkReader::Deserves(const Found& found, uint64_t form_bytes) {
 void ChunkReader::Replace(const ChunkId& id, const Chunk& form) { state_->cache.Replace(EntryName(id), id.form, form); }
 
 void ChunkReader::Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context) {
-  if (context->cancel.canceled()) return;
   for (const ChunkId& id : ids) {
-    if (state_->cache.Contains(id.form) || state_->cache.Contains(EntryName(id))) continue;
-    const std::string name = FetchName(id);
+    if (!state_->Lacks(id) || context->cancel.canceled()) continue;
+    // The rest of the scan waits for its joined tables.
+    const bool is_urgent = IsJoined(id, *context);
     const std::lock_guard lock(state_->mutex);
-    if (state_->fetches.size() >= kMaxFetchesForPrefetch || state_->bytes_in_flight >= kMaxBytesForPrefetch) return;
-    if (!state_->fetches.contains(name)) state_->StartFetch(id, name, context);
+    if (is_urgent && state_->bytes_in_flight < kMaxBytesForPrefetch) {
+      state_->StartUnlessBusy(id, context);
+    } else {
+      state_->LookaheadOf(context).Add(id);
+      state_->FetchAhead();
+    }
   }
+}
+
+void ChunkReader::FetchNow(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context) {
+  for (const ChunkId& id : ids) {
+    if (!state_->Lacks(id) || context->cancel.canceled()) continue;
+    const std::lock_guard lock(state_->mutex);
+    state_->StartUnlessBusy(id, context);
+  }
+}
+
+void ChunkReader::Pass(catalog::FileId file, store::ByteRange range, const std::shared_ptr<ReadContext>& context) {
+  if (!context->has_lookahead) return;
+  const std::lock_guard lock(state_->mutex);
+  state_->LookaheadOf(context).Pass(file, range);
+  state_->FetchAhead();
 }
 
 bool ChunkReader::Touch(const ChunkId& id, const ReadContext& context) {

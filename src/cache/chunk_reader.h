@@ -10,26 +10,17 @@
 
 #include "base/cancel.h"
 #include "cache/chunk.h"
+#include "cache/chunk_id.h"
 #include "cache/disk_cache.h"
 #include "catalog/ids.h"
 #include "store/object_store.h"
 
 namespace varve::cache {
 
-// A column chunk or a footer of a table file. The same chunk is always asked for by the same range.
-struct ChunkId {
-  catalog::FileId file = 0;
-  store::ByteRange range;
-  // If set, names an entry that is made from the chunk and serves the reader better: its scan-ready form.
-  std::string form;
-};
-
 struct Found : Chunk {
   bool is_form = false;
   bool reused = false;
 };
-
-std::string EntryName(const ChunkId& id);
 
 // The reads of one scan, by the size of the chunks even where forms stood in. A prefetched chunk counts under its
 // source, and not again when it is first read.
@@ -44,6 +35,7 @@ struct ReadContext {
   // If set, says whether a file's chunks are kept in memory only, since other workers' disks have them.
   std::function<bool(catalog::FileId)> is_borrowed;
   Cancellation cancel;
+  std::atomic<bool> has_lookahead = false;  // The reader's own note, which spares a warm scan its lock.
 };
 
 using ChunkReaderOptions = DiskCacheOptions;
@@ -58,8 +50,12 @@ class ChunkReader {
 
   // The form if this cache or a peer has it, and otherwise the chunk.
   Found Read(const ChunkId& id, const std::shared_ptr<ReadContext>& context);
-  // Starts fetching the missing chunks in parallel. Never blocks; past a bound on fetches in flight it does nothing.
+  // These two fetch the missing chunks in parallel. They never block, and past a bound they do nothing. Prefetch goes in
+  // order, and only as far ahead of the scan as the cache has room for.
+  void FetchNow(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context);
   void Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context);
+  // The scan has come to this part of the file, so what was prefetched of it no longer holds back the rest.
+  void Pass(catalog::FileId file, store::ByteRange range, const std::shared_ptr<ReadContext>& context);
   // Whether a form made of `found` should take its place. Not while the disk is scarce and this may be a one-off scan.
   bool Deserves(const Found& found, uint64_t form_bytes);
   void Replace(const ChunkId& id, const Chunk& form);

@@ -3,7 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
-#include <atomic>
+#include <map>
+#include <mutex>
 
 #include "base/thread_pool.h"
 #include "exec/scan/footer_cache.h"
@@ -14,8 +15,14 @@
 namespace varve::exec {
 namespace {
 
-constexpr size_t kFooterThreads = 16;
-constexpr size_t kMaxPrefetchesAwaitingFooters = 256;
+constexpr size_t kFooterThreads = 32;
+constexpr size_t kMaxPrefetchesAwaitingFooters = 1024;
+
+struct LaterPrefetch {
+  ScanRequest request;
+  duckdb::unique_ptr<duckdb::TableFilterSet> filters;
+  Unit unit;
+};
 
 void PrefetchChunks(const std::vector<ScanColumn>& columns, FileBytes& bytes, const Footer& footer, const Unit& unit) {
   if (const auto plan = PlanUnit(columns, footer, unit)) bytes.Prefetch(plan->chunks);
@@ -26,29 +33,54 @@ void PrefetchChunks(const std::vector<ScanColumn>& columns, FileBytes& bytes, co
 struct FileScanner::State {
   State(duckdb::DatabaseInstance& database, cache::ChunkReader& reader) : chunks(reader), footers(database) {}
 
-  void PrefetchAfterFooter(ScanRequest request, const Unit& unit);
+  void PrefetchAfterFooter(const ScanRequest& request, const Unit& unit);
+  void ServeAwaiting(const catalog::pb::DataFile& file, const std::shared_ptr<cache::ReadContext>& reads);
 
   cache::ChunkReader& chunks;
   FooterCache footers;
-  std::atomic<size_t> awaiting_footers = 0;
+  std::mutex mutex;
+  std::map<catalog::FileId, std::vector<LaterPrefetch>> awaiting_footers;
+  size_t awaiting_count = 0;
   ThreadPool footer_threads{kFooterThreads};
 };
 
-void FileScanner::State::PrefetchAfterFooter(ScanRequest request, const Unit& unit) {
-  if (awaiting_footers >= kMaxPrefetchesAwaitingFooters) return;
-  auto filters = request.filters != nullptr ? request.filters->Copy() : nullptr;
-  request.filters = filters.get();
-  ++awaiting_footers;
-  footer_threads.Submit([this, request = std::move(request), filters = std::move(filters), unit] {
+void FileScanner::State::PrefetchAfterFooter(const ScanRequest& request, const Unit& unit) {
+  LaterPrefetch later{request, request.filters != nullptr ? request.filters->Copy() : nullptr, unit};
+  later.request.filters = later.filters.get();
+  const std::lock_guard lock(mutex);
+  if (awaiting_count >= kMaxPrefetchesAwaitingFooters) return;
+  ++awaiting_count;
+  std::vector<LaterPrefetch>& awaiting = awaiting_footers[unit.file.id()];
+  awaiting.push_back(std::move(later));
+  if (awaiting.size() > 1) return;
+  footer_threads.Submit([this, file = unit.file, reads = request.reads] { ServeAwaiting(file, reads); });
+}
+
+void FileScanner::State::ServeAwaiting(const catalog::pb::DataFile& file,
+                                       const std::shared_ptr<cache::ReadContext>& reads) {
+  // The scan itself meets the same error, and reports it.
+  const auto attempt = [&](const auto& step) {
     try {
-      request.reads->cancel.ThrowIfCanceled();
-      FileBytes bytes(chunks, unit.file, request.reads);
-      PrefetchChunks(ScanColumnsOf(request), bytes, *footers.Get(bytes), unit);
+      step();
     } catch (...) {
-      // The scan itself meets the same error, and reports it.
-      spdlog::debug("prefetch of file {} failed: {}", unit.file.id(), sql::CurrentKernelError().what());
+      spdlog::debug("prefetch of file {} failed: {}", file.id(), sql::CurrentKernelError().what());
     }
-    --awaiting_footers;
+  };
+  std::shared_ptr<const Footer> footer;
+  attempt([&] {
+    FileBytes bytes(chunks, file, reads);
+    footer = footers.Get(bytes);
+  });
+  std::unique_lock lock(mutex);
+  const std::vector<LaterPrefetch> awaiting = std::move(awaiting_footers.extract(file.id()).mapped());
+  awaiting_count -= awaiting.size();
+  lock.unlock();
+  if (!footer) return;
+  attempt([&] {
+    for (const LaterPrefetch& later : awaiting) {
+      FileBytes bytes(chunks, file, later.request.reads);
+      PrefetchChunks(ScanColumnsOf(later.request), bytes, *footer, later.unit);
+    }
   });
 }
 
@@ -75,8 +107,9 @@ void FileScanner::Prefetch(const ScanRequest& request, const Unit& unit) {
     PrefetchChunks(columns, bytes, *footer, unit);
     return;
   }
-  bytes.Prefetch(std::array{bytes.footer()});
-  if (!bytes.is_one_chunk()) state_->PrefetchAfterFooter(request, unit);
+  if (bytes.is_one_chunk()) return bytes.Prefetch(std::array{bytes.footer()});
+  state_->chunks.FetchNow(std::array{bytes.footer()}, request.reads);
+  state_->PrefetchAfterFooter(request, unit);
 }
 
 }  // namespace varve::exec

@@ -25,6 +25,12 @@ void FileBytes::Prefetch(std::span<const cache::ChunkId> ids) {
   if (!ids.empty() && !whole_file_) reader_.Prefetch(std::array{WholeFile()}, reads_);
 }
 
+void FileBytes::Reach(store::ByteRange row_group, std::span<const cache::ChunkId> wanted) {
+  // A single chunk is fetched when it is read.
+  if (wanted.size() > 1 && !is_one_chunk()) reader_.FetchNow(wanted, reads_);
+  reader_.Pass(file_.id(), is_one_chunk() ? WholeFile().range : row_group, reads_);
+}
+
 void FileBytes::Keep(const cache::ChunkId& id, const cache::Chunk& form) {
   if (!is_one_chunk()) return reader_.Replace(id, form);
   reader_.cache().KeepInMemory(id.form, form, {.uses = 1});

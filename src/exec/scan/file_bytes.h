@@ -31,8 +31,9 @@ class FileBytes {
 
   // `id` is the footer or a column chunk.
   cache::Found Read(const cache::ChunkId& id);
-  // Never blocks.
+  // These two never block. The first is for a later row group, and the second for the one that the scan has come to.
   void Prefetch(std::span<const cache::ChunkId> ids);
+  void Reach(store::ByteRange row_group, std::span<const cache::ChunkId> wanted);
   // The forms of a small file's columns are kept in memory only: each would take a block of the disk, and is quickly
   // made again.
   void Keep(const cache::ChunkId& id, const cache::Chunk& form);

@@ -32,6 +32,11 @@ struct RowGroupInfo {
   uint64_t rows = 0;
   std::vector<ChunkInfo> chunks;
 
+  store::ByteRange range() const {
+    if (chunks.empty()) return {};
+    const uint64_t start = chunks.front().range.offset;
+    return {start, chunks.back().range.offset + chunks.back().range.length - start};
+  }
   std::span<const ChunkInfo> ChunksOf(const FileColumn& column) const {
     return std::span(chunks).subspan(column.first_leaf, column.leaf_count);
   }

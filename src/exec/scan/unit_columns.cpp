@@ -52,9 +52,9 @@ uint32_t UnitColumns::Start(const Unit& unit) {
   }
   footer_ = footers_.Get(bytes_.emplace(chunks_, unit.file, reads_));
   std::optional<UnitPlan> plan = PlanUnit(request_, *footer_, unit);
+  plan_ = plan ? std::move(*plan) : UnitPlan();
+  bytes_->Reach(footer_->row_groups[row_group_].range(), plan_.chunks);
   if (!plan) return 0;
-  plan_ = std::move(*plan);
-  if (plan_.chunks.size() > 1 && !bytes_->is_one_chunk()) bytes_->Prefetch(plan_.chunks);
 
   for (size_t position = 0; position < request_.size(); ++position) {
     const ColumnPlan& step = plan_.columns[position];
