@@ -50,8 +50,8 @@ class ChunkReader {
 
   // The form if this cache or a peer has it, and otherwise the chunk.
   Found Read(const ChunkId& id, const std::shared_ptr<ReadContext>& context);
-  // These two fetch the missing chunks in parallel. They never block, and past a bound they do nothing. Prefetch goes in
-  // order, and only as far ahead of the scan as the cache has room for.
+  // These two fetch the missing chunks in parallel. They never block, and past a bound they do nothing. Prefetch goes
+  // in order, and only as far ahead of the scan as the cache has room for.
   void FetchNow(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context);
   void Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context);
   // The scan has come to this part of the file, so what was prefetched of it no longer holds back the rest.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <atomic>
 #include <concepts>
@@ -9,7 +11,6 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <unordered_map>
 #include <unordered_set>
 #include <utility>
 
@@ -154,7 +155,7 @@ class EvictionMap {
   const uint64_t capacity_bytes_;
   Queue probation_;
   Queue main_;
-  std::unordered_map<std::string_view, Position> index_;  // Keys point into the entries.
+  absl::flat_hash_map<std::string_view, Position> index_;  // Keys point into the entries.
   std::deque<Ghost> ghost_order_;
   std::unordered_set<uint64_t> ghosts_;
   uint64_t ghost_bytes_ = 0;

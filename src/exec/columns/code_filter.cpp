@@ -29,6 +29,15 @@ CodeFilter::CodeFilter(const Column& column, CodeSet codes) : column_(column), c
   for (const auto [low, high] : codes_.ranges) SetBits(table_.data(), low - least, high - least);
 }
 
+uint32_t CodeFilter::SkipZones(uint32_t row) const {
+  for (; row < column_.rows; row += kZoneRows) {
+    const Zone zone = column_.zones.empty() ? Zone{.nulls = column_.nulls} : column_.zones[row / kZoneRows];
+    const CodeSet::Range* range = codes_.From(zone.min_code);
+    if ((range != nullptr && range->low <= zone.max_code) || (codes_.has_null && zone.nulls != 0)) break;
+  }
+  return row;
+}
+
 void CodeFilter::Narrow(uint32_t first, uint32_t count, RowBits& bits) const {
   for (uint32_t done = 0; done < count; done += kZoneRows) {
     const uint32_t rows = std::min(kZoneRows, count - done);

@@ -21,6 +21,8 @@ class CodeFilter {
   // `column` must outlive the filter.
   CodeFilter(const Column& column, CodeSet codes);
 
+  // The start of the first zone, from the one at `row`, in which a row may pass.
+  uint32_t SkipZones(uint32_t row) const;
   // Clears the bits of rows that fail, of `count` from `first`. It may leave some for Refine.
   void Narrow(uint32_t first, uint32_t count, RowBits& bits) const;
   bool needs_refining() const { return codes_.ranges.size() > kMostRangesMarked && column_.run_ends.empty(); }

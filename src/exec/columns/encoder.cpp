@@ -12,11 +12,18 @@ namespace {
 
 // Shorter runs take longer to walk than their codes take to scan.
 constexpr uint32_t kLeastMeanRun = 16;
-constexpr uint32_t kLeastRowsPerString = 4;
-constexpr uint32_t kStringsAlwaysInDictionary = 64;
 constexpr uint32_t kUnknown = UINT32_MAX;
 
 bool IsString(const duckdb::LogicalType& type) { return type.InternalType() == duckdb::PhysicalType::VARCHAR; }
+
+// Up to three quarters of the rows may differ. Text that is nearly all distinct is found out early, to spare its
+// hashing.
+bool FitsDictionary(uint64_t distinct, uint64_t rows_seen, uint64_t rows) {
+  constexpr uint64_t kAlwaysFit = 64;
+  constexpr uint64_t kEnoughToJudge = 16384;
+  if (distinct >= kEnoughToJudge && distinct * 10 > rows_seen * 9) return false;
+  return distinct <= kAlwaysFit || distinct * 4 <= rows * 3;
+}
 
 bool IsSet(const std::vector<uint64_t>& bits, size_t i) { return ((bits[i / 64] >> (i % 64)) & 1) != 0; }
 
@@ -145,11 +152,13 @@ void Encoder::Append(duckdb::Vector& values, uint32_t count) {
 void Encoder::AppendStrings(duckdb::Vector& values, const duckdb::UnifiedVectorFormat& format, uint32_t count) {
   uint32_t* out = reinterpret_cast<uint32_t*>(values_.get()) + appended_;
   const auto* texts = format.GetData<duckdb::string_t>();
-  const auto number_at = [&](size_t at) { return format.validity.RowIsValid(at) ? NumberOf(texts[at]) : 0; };
+  const auto number_at = [&](uint32_t i, size_t at) {
+    return format.validity.RowIsValid(at) ? NumberOf(texts[at], appended_ + i) : 0;
+  };
   if (values.GetVectorType() != duckdb::VectorType::DICTIONARY_VECTOR ||
       !duckdb::DictionaryVector::DictionarySize(values).IsValid() ||
       duckdb::DictionaryVector::DictionaryId(values).empty()) {
-    for (uint32_t i = 0; i < count; ++i) out[i] = number_at(format.sel->get_index(i));
+    for (uint32_t i = 0; i < count; ++i) out[i] = number_at(i, format.sel->get_index(i));
     return;
   }
   if (source_dictionary_ != duckdb::DictionaryVector::DictionaryId(values)) {
@@ -159,12 +168,12 @@ void Encoder::AppendStrings(duckdb::Vector& values, const duckdb::UnifiedVectorF
   for (uint32_t i = 0; i < count; ++i) {
     const size_t source_code = format.sel->get_index(i);
     uint32_t& number = numbers_by_source_code_[source_code];
-    if (number == kUnknown) number = number_at(source_code);
+    if (number == kUnknown) number = number_at(i, source_code);
     out[i] = number;
   }
 }
 
-uint32_t Encoder::NumberOf(const duckdb::string_t& text) {
+uint32_t Encoder::NumberOf(const duckdb::string_t& text, uint32_t row) {
   const std::string_view bytes(text.GetData(), text.GetSize());
   if (distinct_) {
     if (const auto found = numbers_.find(bytes); found != numbers_.end()) return found->second;
@@ -172,7 +181,7 @@ uint32_t Encoder::NumberOf(const duckdb::string_t& text) {
   auto* copy = reinterpret_cast<char*>(heap_.GetAllocator().Allocate(bytes.size() + 1));
   std::ranges::copy(bytes, copy);
   strings_.emplace_back(copy, bytes.size());
-  distinct_ = strings_.size() <= std::max(header_.rows / kLeastRowsPerString, kStringsAlwaysInDictionary);
+  distinct_ = distinct_ && FitsDictionary(strings_.size(), row + 1, header_.rows);
   if (distinct_) numbers_.emplace(strings_.back(), strings_.size() - 1);
   return strings_.size() - 1;
 }

@@ -27,7 +27,7 @@ class Encoder {
 
  private:
   void AppendStrings(duckdb::Vector& values, const duckdb::UnifiedVectorFormat& format, uint32_t count);
-  uint32_t NumberOf(const duckdb::string_t& text);
+  uint32_t NumberOf(const duckdb::string_t& text, uint32_t row);
   cache::Chunk FinishDictionary();
   cache::Chunk FinishPlainStrings();
   cache::Chunk FinishPlainValues();

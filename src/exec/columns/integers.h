@@ -67,8 +67,12 @@ Int128 Clamped(T value) {
 // The integer that holds `value`, which is not NULL.
 inline Int128 ClampedInteger(const duckdb::Value& value) {
   return WithIntegerType(value.type(), [&]<typename T>(T) {
-    const duckdb::Vector held(value);
-    return Clamped(duckdb::Load<T>(held.GetData()));
+    if constexpr (sizeof(T) == sizeof(int32_t) || sizeof(T) == sizeof(int64_t)) {
+      return Clamped(value.GetValueUnsafe<T>());
+    } else {
+      const duckdb::Vector held(value);
+      return Clamped(duckdb::Load<T>(held.GetData()));
+    }
   });
 }
 

@@ -1,7 +1,6 @@
 #include "exec/columns/loops.h"
 
 #include <algorithm>
-#include <bit>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "exec/columns/loops.cpp"
@@ -38,6 +37,12 @@ void MarkBetweenHere(const void* codes, size_t width, uint32_t count, uint64_t l
   if (width == 2) return MarkBetweenOf<uint16_t>(codes, count, low, high, bits);
   if (width == 4) return MarkBetweenOf<uint32_t>(codes, count, low, high, bits);
   MarkBetweenOf<uint64_t>(codes, count, low, high, bits);
+}
+
+uint32_t CountSetBitsHere(const uint64_t* bits, size_t words) {
+  uint32_t count = 0;
+  for (size_t word = 0; word < words; ++word) count += __builtin_popcountll(bits[word]);
+  return count;
 }
 
 uint32_t ListSetBitsHere(const uint64_t* bits, size_t words, uint32_t* positions) {
@@ -100,11 +105,16 @@ HWY_AFTER_NAMESPACE();
 namespace varve::exec::columns {
 
 HWY_EXPORT(MarkBetweenHere);
+HWY_EXPORT(CountSetBitsHere);
 HWY_EXPORT(ListSetBitsHere);
 HWY_EXPORT(ExpandHere);
 
 void MarkBetween(const void* codes, size_t width, uint32_t count, uint64_t low, uint64_t high, uint64_t* bits) {
   HWY_DYNAMIC_DISPATCH(MarkBetweenHere)(codes, width, count, low, high, bits);
+}
+
+uint32_t CountSetBits(const uint64_t* bits, size_t words) {
+  return HWY_DYNAMIC_DISPATCH(CountSetBitsHere)(bits, words);
 }
 
 uint32_t ListSetBits(const uint64_t* bits, size_t words, uint32_t* positions) {

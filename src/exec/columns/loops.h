@@ -13,6 +13,7 @@ inline constexpr size_t kListSlack = 16;
 // unspecified.
 void MarkBetween(const void* codes, size_t width, uint32_t count, uint64_t low, uint64_t high, uint64_t* bits);
 
+uint32_t CountSetBits(const uint64_t* bits, size_t words);
 uint32_t ListSetBits(const uint64_t* bits, size_t words, uint32_t* positions);
 
 // out[i] = base + codes[i] * step, in `out_width` bytes, which is no less than `width`.

@@ -59,17 +59,17 @@ void ColumnFilter::AddConjunct(const duckdb::TableFilter& filter) {
     for (const auto& child : filter.Cast<duckdb::ConjunctionAndFilter>().child_filters) AddConjunct(*child);
     return;
   }
-  required_.Add(Residual(filter, {}, type_));
+  required_.Add(RequiredPart(filter, type_));
   if (const auto passing = columns::IntegersPassing(filter, type_)) {
     if (MayChange(filter)) return changing_.push_back(&filter);
     integers_ = columns::Intersection(integers_, *passing);
   } else if (type_.InternalType() != duckdb::PhysicalType::VARCHAR) {
-    beyond_integers_.Add(Residual(filter, {}, type_));
+    beyond_integers_.Add(RequiredPart(filter, type_));
   } else if (filter.filter_type == TableFilterType::OPTIONAL_FILTER && !MayChange(filter)) {
     const duckdb::BoundReferenceExpression value(type_, 0);
     with_optional_.Add(duckdb::make_uniq<duckdb::ExpressionFilter>(filter.ToExpression(value)));
   } else {
-    with_optional_.Add(Residual(filter, {}, type_));
+    with_optional_.Add(RequiredPart(filter, type_));
   }
 }
 

@@ -21,6 +21,8 @@ class ColumnFilter {
 
   // `column` must outlive the calls that follow.
   void Start(const columns::Column& column);
+  // The start of the first zone, from the one at `row`, in which a row may pass.
+  uint32_t SkipZones(uint32_t row) const { return codes_ ? codes_->SkipZones(row) : row; }
   // The cheap step, over `count` rows from `first`.
   void Narrow(uint32_t first, uint32_t count, columns::RowBits& bits);
   bool needs_refining() const { return row_test_ != nullptr || (codes_ && codes_->needs_refining()); }

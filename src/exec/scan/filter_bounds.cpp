@@ -22,13 +22,8 @@ using duckdb::TableFilterType;
 
 Match Verdict(bool none, bool all) { return none ? Match::kNone : all ? Match::kAll : Match::kSome; }
 
-Match JudgeComparison(ExpressionType comparison, const duckdb::Value& constant, const ColumnBounds& bounds) {
-  // The one comparison with a constant that NULL passes.
-  if (comparison == ExpressionType::COMPARE_DISTINCT_FROM) return Match::kSome;
-  if (!bounds.may_have_value) return Match::kNone;
-  if (!bounds.range || constant.type() != bounds.range->first.type()) return Match::kSome;
-  const auto& [min, max] = *bounds.range;
-  const bool no_null = !bounds.may_have_null;
+template <typename T>
+Match JudgeRange(ExpressionType comparison, const T& constant, const T& min, const T& max, bool no_null) {
   switch (comparison) {
     case ExpressionType::COMPARE_EQUAL:
       return Verdict(constant < min || max < constant, no_null && min == max);
@@ -45,6 +40,20 @@ Match JudgeComparison(ExpressionType comparison, const duckdb::Value& constant, 
     default:
       return Match::kSome;
   }
+}
+
+Match JudgeComparison(ExpressionType comparison, const duckdb::Value& constant, const ColumnBounds& bounds) {
+  // The one comparison with a constant that NULL passes.
+  if (comparison == ExpressionType::COMPARE_DISTINCT_FROM) return Match::kSome;
+  if (!bounds.may_have_value) return Match::kNone;
+  if (!bounds.range || constant.type() != bounds.range->first.type()) return Match::kSome;
+  const auto& [min, max] = *bounds.range;
+  // Dates and keys are judged for every unit, and comparing them as Values takes several times as long.
+  if (constant.type().InternalType() == duckdb::PhysicalType::INT32 && !constant.IsNull()) {
+    return JudgeRange(comparison, constant.GetValueUnsafe<int32_t>(), min.GetValueUnsafe<int32_t>(),
+                      max.GetValueUnsafe<int32_t>(), !bounds.may_have_null);
+  }
+  return JudgeRange(comparison, constant, min, max, !bounds.may_have_null);
 }
 
 template <typename Items, typename Function>
@@ -98,17 +107,24 @@ bool Excludes(const duckdb::TableFilter& filter, const ColumnBounds& bounds) {
   return Judge(filter, bounds) == Match::kNone;
 }
 
-duckdb::unique_ptr<duckdb::TableFilter> Residual(const duckdb::TableFilter& filter, const ColumnBounds& bounds,
-                                                 const duckdb::LogicalType& type) {
+bool HasResidual(const duckdb::TableFilter& filter, const ColumnBounds& bounds) {
+  if (filter.filter_type == TableFilterType::CONJUNCTION_AND) {
+    return std::ranges::any_of(filter.Cast<duckdb::ConjunctionAndFilter>().child_filters,
+                               [&](const auto& child) { return HasResidual(*child, bounds); });
+  }
+  return filter.filter_type != TableFilterType::OPTIONAL_FILTER && Judge(filter, bounds) != Match::kAll;
+}
+
+duckdb::unique_ptr<duckdb::TableFilter> RequiredPart(const duckdb::TableFilter& filter,
+                                                     const duckdb::LogicalType& type) {
+  if (!HasResidual(filter, {})) return nullptr;
   if (filter.filter_type == TableFilterType::CONJUNCTION_AND) {
     auto rest = duckdb::make_uniq<duckdb::ConjunctionAndFilter>();
     for (const auto& child : filter.Cast<duckdb::ConjunctionAndFilter>().child_filters) {
-      if (auto residual = Residual(*child, bounds, type)) rest->child_filters.push_back(std::move(residual));
+      if (auto part = RequiredPart(*child, type)) rest->child_filters.push_back(std::move(part));
     }
-    if (rest->child_filters.empty()) return nullptr;
     return rest;
   }
-  if (filter.filter_type == TableFilterType::OPTIONAL_FILTER || Judge(filter, bounds) == Match::kAll) return nullptr;
   switch (filter.filter_type) {
     // The readers cannot evaluate the first two, and for the third they take quadratic time and reorder the rows.
     case TableFilterType::IN_FILTER:

@@ -19,9 +19,11 @@ struct ColumnBounds {
 // Whether no row can pass. Optional filters count, and dynamic ones as they stand now.
 bool Excludes(const duckdb::TableFilter& filter, const ColumnBounds& bounds);
 
-// The part of `filter` that must still be checked row by row, in a form that DuckDB's column readers evaluate; null if
-// there is none.
-duckdb::unique_ptr<duckdb::TableFilter> Residual(const duckdb::TableFilter& filter, const ColumnBounds& bounds,
-                                                 const duckdb::LogicalType& type);
+// Whether a part of `filter` that is not optional must still be checked row by row.
+bool HasResidual(const duckdb::TableFilter& filter, const ColumnBounds& bounds);
+
+// The part of `filter` that is not optional, in a form that DuckDB's column readers evaluate; null if there is none.
+duckdb::unique_ptr<duckdb::TableFilter> RequiredPart(const duckdb::TableFilter& filter,
+                                                     const duckdb::LogicalType& type);
 
 }  // namespace varve::exec

@@ -58,7 +58,9 @@ ChunkInfo Summarize(duckdb_parquet::ColumnMetaData& chunk) {
 
 Footer ParseFooter(const catalog::pb::DataFile& file, std::string_view bytes, FileSchemas& schemas) {
   duckdb_parquet::FileMetaData metadata = Decode(file, bytes);
-  Footer footer{.schema = schemas.Get(metadata.schema), .memory_bytes = sizeof(Footer)};
+  Footer footer{.schema = schemas.Get(metadata.schema),
+                .resident = std::make_unique<ResidentForms>(metadata.row_groups.size()),
+                .memory_bytes = sizeof(Footer)};
   uint64_t rows = 0;
   for (duckdb_parquet::RowGroup& source : metadata.row_groups) {
     if (source.columns.size() != footer.schema->leaf_count()) ThrowDamaged(file, "a row group lacks columns");
@@ -70,7 +72,7 @@ Footer ParseFooter(const catalog::pb::DataFile& file, std::string_view bytes, Fi
       if (chunk.range.offset > file.bytes() || chunk.range.length > file.bytes() - chunk.range.offset) {
         ThrowDamaged(file, "a column chunk lies outside it");
       }
-      footer.memory_bytes += sizeof chunk;
+      footer.memory_bytes += sizeof chunk + ResidentForms::kBytesPerChunk;
       if (chunk.bounds) footer.memory_bytes += chunk.bounds->first.size() + chunk.bounds->second.size();
     }
   }

@@ -12,6 +12,7 @@
 #include "base/files.h"
 #include "catalog/write.pb.h"
 #include "exec/scan/file_schema.h"
+#include "exec/scan/resident_forms.h"
 #include "store/object_store.h"
 
 namespace varve::exec {
@@ -45,6 +46,7 @@ struct RowGroupInfo {
 struct Footer {
   std::shared_ptr<const FileSchema> schema;
   std::vector<RowGroupInfo> row_groups;
+  std::unique_ptr<ResidentForms> resident;
   size_t memory_bytes = 0;
 };
 

@@ -19,7 +19,7 @@ class FooterCache {
   std::shared_ptr<const Footer> Get(FileBytes& bytes) {
     const catalog::pb::DataFile& file = bytes.file();
     if (auto footer = Find(file.id())) {
-      bytes.TouchFooter();
+      if (footer->resident->CountFooterUse(Now())) bytes.TouchFooter();
       return footer;
     }
     auto footer = std::make_shared<const Footer>(ParseFooter(file, bytes.Read(bytes.footer()).bytes, schemas_));
@@ -28,7 +28,7 @@ class FooterCache {
   }
 
  private:
-  static constexpr size_t kCapacityBytes = 64 << 20;  // About 40,000 row groups of 14 columns.
+  static constexpr size_t kCapacityBytes = 96 << 20;  // About 33,000 row groups of 14 columns.
 
   FileSchemas schemas_;
   BoundedMap<catalog::FileId, Footer> footers_{kCapacityBytes};

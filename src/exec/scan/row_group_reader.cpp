@@ -1,7 +1,10 @@
 #include "exec/scan/row_group_reader.h"
 
+#include <duckdb/planner/filter/conjunction_filter.hpp>
+
 #include <algorithm>
-#include <numeric>
+
+#include "exec/scan/filter_bounds.h"
 
 namespace varve::exec {
 namespace {
@@ -47,16 +50,22 @@ void RowGroupReader::FilterParquet(uint32_t first, Selection& selection, duckdb:
   bool leads = std::ranges::none_of(source_.filtered(), [&](size_t at) { return source_.Find(at) != nullptr; });
   for (const size_t position : source_.filtered()) {
     const ColumnPlan& plan = source_.plan(position);
-    if (!plan.filter || source_.Find(position) != nullptr) continue;
+    if (!plan.needs_filter || source_.Find(position) != nullptr) continue;
+    auto& filter = columns_[position].filter;
     auto& state = columns_[position].filter_state;
-    if (!state) state = duckdb::TableFilterState::Initialize(context_, *plan.filter);
+    if (!filter) {
+      filter = RequiredPart(*source_.request()[position].filter, source_.request()[position].type);
+      // A dynamic filter may have been reset since the plan.
+      if (!filter) filter = duckdb::make_uniq<duckdb::ConjunctionAndFilter>();
+      state = duckdb::TableFilterState::Initialize(context_, *filter);
+    }
     duckdb::Vector& values = out.data[position];
     const uint32_t tested = selection.count;
     if (plan.source != nullptr) {
-      DecoderAt(position, first).Filter(*plan.filter, *state, leads, selection, values);
+      DecoderAt(position, first).Filter(*filter, *state, leads, selection, values);
     } else {
       values.Reference(duckdb::Value(values.GetType()));
-      duckdb::ColumnReader::ApplyFilter(values, *plan.filter, *state, selection.total, selection.rows, selection.count);
+      duckdb::ColumnReader::ApplyFilter(values, *filter, *state, selection.total, selection.rows, selection.count);
     }
     source_.CountTested(position, tested, selection.count);
     if (selection.count == 0) return;
@@ -80,7 +89,7 @@ void RowGroupReader::Emit(size_t position, uint32_t first, const Selection& sele
                     {first, static_cast<uint32_t>(selection.count), is_whole ? nullptr : selection.rows.data()}, out);
   }
   if (is_output && plan.source != nullptr) {
-    if (!plan.filter) DecoderAt(position, first).Read(selection, out);
+    if (!plan.needs_filter) DecoderAt(position, first).Read(selection, out);
     if (!is_whole) out.Slice(selection.rows, selection.count);
   } else if (columns_[position].decoder || out.GetType().IsNested()) {
     // Setting it to NULL in place would write into a mask shared with the decoder's dictionary.

@@ -22,6 +22,7 @@ class RowGroupReader : public UnitReader {
  private:
   // What the current unit has needed so far.
   struct Column {
+    duckdb::unique_ptr<duckdb::TableFilter> filter;
     duckdb::unique_ptr<duckdb::TableFilterState> filter_state;
     std::unique_ptr<ColumnDecoder> decoder;
     std::optional<duckdb::Vector> dictionary;

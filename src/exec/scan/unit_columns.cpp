@@ -1,7 +1,6 @@
 #include "exec/scan/unit_columns.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "exec/columns/encoder.h"
 
@@ -10,12 +9,6 @@ namespace {
 
 // No form is larger than its uncompressed pages and this much for each row.
 constexpr uint64_t kMostBytesPerRow = 16;
-
-uint32_t CountBits(const columns::RowBits& bits) {
-  uint32_t count = 0;
-  for (const uint64_t word : bits) count += std::popcount(word);
-  return count;
-}
 
 columns::RowBits FirstBits(uint32_t count) {
   columns::RowBits bits{};
@@ -59,9 +52,10 @@ uint32_t UnitColumns::Start(const Unit& unit) {
   for (size_t position = 0; position < request_.size(); ++position) {
     const ColumnPlan& step = plan_.columns[position];
     const bool has_optional = step.source != nullptr && request_[position].filter != nullptr;
-    if (step.filter || has_optional) filtered_.push_back(position);
+    if (step.needs_filter || has_optional) filtered_.push_back(position);
   }
-  std::ranges::stable_sort(filtered_, {}, [&](size_t at) { return slots_[at].rows_passed / slots_[at].rows_tested; });
+  std::ranges::sort(filtered_, {},
+                    [&](size_t at) { return std::pair(slots_[at].rows_passed / slots_[at].rows_tested, at); });
   return row_count_ = footer_->row_groups[row_group_].rows;
 }
 
@@ -91,16 +85,24 @@ const columns::Column* UnitColumns::Find(size_t position) {
 void UnitColumns::ReadStored(size_t position) {
   Slot& slot = slots_[position];
   const ColumnPlan& step = plan_.columns[position];
+  const ChunkInfo& chunk = footer_->row_groups[row_group_].chunks[step.source->first_leaf];
+  if (step.form) {
+    slot.column = columns::View(*step.form);
+    reads_->bytes_from_cache += chunk.range.length;
+    return;
+  }
   const cache::ChunkId& id = plan_.chunks[step.first_chunk];
   cache::Found found = bytes_->Read(id);
   if (found.is_form) {
     slot.column = columns::View(found);
-    if (slot.column && slot.column->rows == row_count_) return;
+    if (slot.column && slot.column->rows == row_count_) {
+      return footer_->resident->Remember({row_group_, step.source->first_leaf, request_[position].type_hash}, found,
+                                         Now());
+    }
     slot.column.reset();
     chunks_.cache().Erase(id.form);
     found = bytes_->Read({id.file, id.range});
   }
-  const ChunkInfo& chunk = footer_->row_groups[row_group_].chunks[step.source->first_leaf];
   const bool keep = !is_last_read_ && chunks_.Deserves(found, chunk.uncompressed_bytes + kMostBytesPerRow * row_count_);
   slot.pages = std::move(found);
   if (!keep && convert_ == Convert::kIfKept) return;
@@ -151,9 +153,21 @@ void UnitColumns::CountTested(size_t position, uint32_t tested, uint32_t passed)
   slots_[position].rows_passed += passed;
 }
 
+bool UnitColumns::SkipZones() {
+  for (const size_t position : filtered_) {
+    const ColumnFilter* filter = FilterOf(position);
+    const uint32_t row = filter == nullptr ? next_row_ : std::min(filter->SkipZones(next_row_), row_count_);
+    CountTested(position, row - next_row_, 0);
+    next_row_ = row;
+    if (row == row_count_) return false;
+  }
+  return true;
+}
+
 columns::Rows UnitColumns::NextRows() {
   while (next_row_ < row_count_) {
     reads_->cancel.ThrowIfCanceled();
+    if (!SkipZones()) break;
     const uint32_t count = std::min<uint32_t>(STANDARD_VECTOR_SIZE, row_count_ - next_row_);
     const columns::Rows rows = Select(std::exchange(next_row_, next_row_ + count), count);
     if (rows.count != 0) return rows;
@@ -168,7 +182,7 @@ columns::Rows UnitColumns::Select(uint32_t first, uint32_t count) {
     ColumnFilter* filter = FilterOf(position);
     if (filter == nullptr) continue;
     filter->Narrow(first, count, bits);
-    const uint32_t tested = std::exchange(rows.count, CountBits(bits));
+    const uint32_t tested = std::exchange(rows.count, columns::CountSetBits(bits.data(), bits.size()));
     CountTested(position, tested, rows.count);
     if (rows.count == 0) return rows;
   }

@@ -58,6 +58,8 @@ class UnitColumns : public columns::ColumnSource {
   cache::Chunk Encode(size_t position);
   // Null if the column has no form.
   ColumnFilter* FilterOf(size_t position);
+  // False at the end of the unit.
+  bool SkipZones();
   columns::Rows Select(uint32_t first, uint32_t count);
 
   duckdb::ClientContext& context_;

@@ -82,6 +82,7 @@ bool NeedsNoRead(const std::vector<ScanColumn>& columns, const Unit& unit) {
 
 std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const Footer& footer, const Unit& unit) {
   const RowGroupInfo& group = footer.row_groups.at(unit.row_group);
+  const Instant now = Now();
   UnitPlan plan{.columns = std::vector<ColumnPlan>(columns.size())};
   for (size_t i = 0; i < columns.size(); ++i) {
     const ScanColumn& column = columns[i];
@@ -92,9 +93,9 @@ std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const F
     if (!bounds.may_have_value) bounds = ImpliedBounds(column.id, unit, group);
     if (column.filter != nullptr) {
       if (Excludes(*column.filter, bounds)) return std::nullopt;
-      step.filter = Residual(*column.filter, bounds, column.type);
+      step.needs_filter = HasResidual(*column.filter, bounds);
     }
-    if (!column.is_output && !step.filter) continue;
+    if (!column.is_output && !step.needs_filter) continue;
     if (auto value = OnlyValue(bounds, column.type)) {
       step.constant = std::move(*value);
       continue;
@@ -105,6 +106,8 @@ std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const F
       continue;
     }
     step.source = source;
+    step.form = footer.resident->Find({unit.row_group, source->first_leaf, column.type_hash}, now);
+    if (step.form) continue;
     step.first_chunk = plan.chunks.size();
     for (const ChunkInfo& chunk : group.ChunksOf(*source)) plan.chunks.push_back({unit.file.id(), chunk.range});
     if (columns::HasScanReadyForm(column.type)) plan.chunks.back().form = FormName(column, unit);

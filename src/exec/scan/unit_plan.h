@@ -29,10 +29,11 @@ bool NeedsNoRead(const std::vector<ScanColumn>& columns, const Unit& unit);
 // How one column gets its values in one row group.
 struct ColumnPlan {
   const FileColumn* source = nullptr;  // Null if nothing need be read: every row then has `constant`.
+  std::optional<cache::Chunk> form;    // If it is at hand; the column then has no chunk in the unit's plan.
   size_t first_chunk = 0;              // In the unit's plan.
   duckdb::Value constant;
-  bool counts_up = false;                          // From `constant`, which only the first row has.
-  duckdb::unique_ptr<duckdb::TableFilter> filter;  // What statistics left open; may be null.
+  bool counts_up = false;     // From `constant`, which only the first row has.
+  bool needs_filter = false;  // Statistics do not prove the filter's required part.
 };
 
 struct UnitPlan {

@@ -132,20 +132,31 @@ TEST_F(ChunkReaderTest, AStampedeSharesOneFetchThatOutlivesItsCanceledLeader) {
 
 TEST_F(ChunkReaderTest, PrefetchesAreBoundedAndLeaveRoomForReaders) {
   store_->Shut();
-  Prefetch(1, kChunks - 1, NewContext());
+  for (uint64_t chunk = 1; chunk < kChunks; ++chunk) Prefetch(chunk, 1, NewContext());
   auto reader = StartRead(0);
-  store_->AwaitArrivals(65);
+  store_->AwaitArrivals(129);
   store_->Open();
   EXPECT_EQ(reader.get(), "right");
   reader_.reset();
-  EXPECT_EQ(store_->range_reads, 65U);
+  EXPECT_EQ(store_->range_reads, 129U);
+}
+
+TEST_F(ChunkReaderTest, PrefetchesKeepAFixedDistanceAheadOfTheScan) {
+  const uint64_t ahead = (options_.capacity_bytes / 32 - 1) / kChunkBytes + 1;
+  const auto scan = NewContext();
+  Prefetch(0, kChunks, scan);
+  store_->AwaitArrivals(ahead);
+  reader_->Pass(kFile, {0, 3 * kChunkBytes}, scan);
+  store_->AwaitArrivals(ahead + 3);
+  reader_.reset();
+  EXPECT_EQ(store_->range_reads, ahead + 3);
 }
 
 TEST_F(ChunkReaderTest, ReadersPastTheBoundWaitAndCanBeCanceled) {
   store_->Shut();
-  std::vector<std::future<std::string>> readers(150);
+  std::vector<std::future<std::string>> readers(250);
   for (size_t chunk = 0; chunk < readers.size(); ++chunk) readers[chunk] = StartRead(chunk);
-  store_->AwaitArrivals(128);
+  store_->AwaitArrivals(224);
   const auto impatient = NewContext();
   auto canceled = StartRead(500, impatient);
   impatient->cancel.Cancel({sqlstate::kCanceled, "canceled"});
