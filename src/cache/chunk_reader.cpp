@@ -163,7 +163,7 @@ ChunkReader::~ChunkReader() = default;
 Found ChunkReader::Read(const ChunkId& id, const std::shared_ptr<ReadContext>& context) {
   std::optional<Found> found = state_->Get(id);
   if (!found) found = state_->AwaitFetch(id, context);
-  found->reused = found->is_form ? state_->cache.Touch(id.form, IsJoined(id, *context)) : Touch(id, *context);
+  found->reused = state_->cache.Touch(found->is_form ? id.form : EntryName(id), IsJoined(id, *context));
   if (found->reused) context->bytes_from_cache += id.range.length;
   return std::move(*found);
 }
@@ -206,7 +206,8 @@ void ChunkReader::Pass(catalog::FileId file, store::ByteRange range, const std::
 }
 
 bool ChunkReader::Touch(const ChunkId& id, const ReadContext& context) {
-  return state_->cache.Touch(EntryName(id), IsJoined(id, context));
+  DiskCache& cache = state_->cache;
+  return cache.Touch(cache.Contains(id.form) ? id.form : EntryName(id), IsJoined(id, context));
 }
 
 DiskCache& ChunkReader::cache() { return state_->cache; }

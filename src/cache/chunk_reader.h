@@ -59,7 +59,7 @@ class ChunkReader {
   // Whether a form made of `found` should take its place. Not while the disk is scarce and this may be a one-off scan.
   bool Deserves(const Found& found, uint64_t form_bytes);
   void Replace(const ChunkId& id, const Chunk& form);
-  // Counts a use, for a reader that keeps what it made of the chunk. Says whether it was a reuse.
+  // Counts a use of the form, or else of the chunk, without reading it. Says whether it was a reuse.
   bool Touch(const ChunkId& id, const ReadContext& context);
 
   DiskCache& cache();

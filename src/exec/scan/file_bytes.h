@@ -37,9 +37,9 @@ class FileBytes {
   // The forms of a small file's columns are kept in memory only: each would take a block of the disk, and is quickly
   // made again.
   void Keep(const cache::ChunkId& id, const cache::Chunk& form);
-  // Counts a use of the footer without reading it, so that it stays cached, and is handed over, with the columns.
-  void TouchFooter() {
-    if (!is_one_chunk()) reader_.Touch(footer(), *reads_);
+  // Counts a use without reading, so that the entry stays cached, and is handed over, with those that were read.
+  void Touch(const cache::ChunkId& id) {
+    if (!is_one_chunk()) reader_.Touch(id, *reads_);
   }
 
  private:

@@ -19,7 +19,7 @@ class FooterCache {
   std::shared_ptr<const Footer> Get(FileBytes& bytes) {
     const catalog::pb::DataFile& file = bytes.file();
     if (auto footer = Find(file.id())) {
-      if (footer->resident->CountFooterUse(Now())) bytes.TouchFooter();
+      if (footer->resident->CountFooterUse(Now())) bytes.Touch(bytes.footer());
       return footer;
     }
     auto footer = std::make_shared<const Footer>(ParseFooter(file, bytes.Read(bytes.footer()).bytes, schemas_));

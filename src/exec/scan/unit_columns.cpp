@@ -30,7 +30,17 @@ UnitColumns::UnitColumns(duckdb::ClientContext& context, cache::ChunkReader& chu
       is_last_read_(request.is_last_read),
       slots_(request_.size()) {}
 
+void UnitColumns::CountUnread() {
+  for (size_t position = 0; position < plan_.columns.size(); ++position) {
+    const ColumnPlan& step = plan_.columns[position];
+    if (step.source == nullptr || step.form || slots_[position].looked_up) continue;
+    for (size_t leaf = 0; leaf < step.source->leaf_count; ++leaf) bytes_->Touch(plan_.chunks[step.first_chunk + leaf]);
+  }
+}
+
 uint32_t UnitColumns::Start(const Unit& unit) {
+  CountUnread();
+  plan_ = {};
   for (Slot& slot : slots_) {
     slot.looked_up = slot.filter_started = false;
     slot.column.reset();
@@ -45,7 +55,7 @@ uint32_t UnitColumns::Start(const Unit& unit) {
   }
   footer_ = footers_.Get(bytes_.emplace(chunks_, unit.file, reads_));
   std::optional<UnitPlan> plan = PlanUnit(request_, *footer_, unit);
-  plan_ = plan ? std::move(*plan) : UnitPlan();
+  if (plan) plan_ = std::move(*plan);
   bytes_->Reach(footer_->row_groups[row_group_].range(), plan_.chunks);
   if (!plan) return 0;
 

@@ -26,6 +26,7 @@ class UnitColumns : public columns::ColumnSource {
 
   UnitColumns(duckdb::ClientContext& context, cache::ChunkReader& chunks, FooterCache& footers,
               const ScanRequest& request, Convert convert);
+  ~UnitColumns() override { CountUnread(); }
 
   uint32_t Start(const Unit& unit) override;
   const columns::Column& Get(size_t position) override;
@@ -54,6 +55,8 @@ class UnitColumns : public columns::ColumnSource {
     double rows_passed = 1;
   };
 
+  // Otherwise a column that is prefetched but seldom needed would stay cold, and be fetched again and again.
+  void CountUnread();
   void ReadStored(size_t position);
   cache::Chunk Encode(size_t position);
   // Null if the column has no form.
