@@ -54,8 +54,9 @@ std::vector<pb::Entry> Shelf::List(const std::function<bool(catalog::FileId, cac
 
 pb::Entries Shelf::ListFor(const pb::HandoverRequest::List& request) const {
   const auto wanted = [&](catalog::FileId file, cache::Heat heat) {
-    return heat.hot() &&
-           ((heat.joined && request.joined()) || placement::RanksWithin(1, file, request.heir(), request.workers()));
+    // A worker keeps what it built from a joined table, so that looks cold however often it is joined.
+    return (heat.joined && request.joined()) ||
+           (heat.hot() && placement::RanksWithin(1, file, request.heir(), request.workers()));
   };
   pb::Entries reply;
   for (pb::Entry& entry : List(wanted)) *reply.add_entries() = std::move(entry);
