@@ -1,4 +1,4 @@
-"""What a resize, a hot file, a full scan and empty caches cost the dashboards. Reuse is off, and every answer is checked."""
+"""What a resize, a hot file, a full scan and empty caches cost the dashboards, with reuse off and answers checked."""
 
 import argparse
 import os

@@ -95,7 +95,7 @@ TEST(Shelf, AnHeirPullsTheHotEntriesOfItsFilesWhateverTheirKind) {
   heir.shelf.PutIn(old_owner.Ask(request));
 
   for (catalog::FileId file = 0; file < kFiles; ++file) {
-    const bool due = file % 4 >= 2 && (file % 5 == 0 || placement::Owner(file, seeds) == 1);
+    const bool due = (file % 4 >= 1 && file % 5 == 0) || (file % 4 >= 2 && placement::Owner(file, seeds) == 1);
     EXPECT_EQ(heir.cache.Get(NameOf(file)).value_or(cache::Chunk()).bytes, due ? std::to_string(file) : "") << file;
   }
   heir.cache.ForEach([](std::string_view name, uint64_t, cache::Heat heat) {
