@@ -4,6 +4,7 @@ import os
 import random
 import signal
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -17,34 +18,33 @@ from tools.local_cluster import Cluster, wait_until
 FEW_WORKERS = 8
 REPEATS = 300
 IDLE_S = 10
+SLOW_SCAN_REPEATS = 400_000_000
 # A worker counts as contacted if it worked for this long on each repeat of a query. An idle one uses far less.
 CONTACT_S = 0.0001
 
 
-def scan_with_kills(cluster: Cluster, table: Table, workers: int) -> None:
+def full_scan(cluster: Cluster, table: Table, victims: Sequence[int] = ()) -> None:
+    """With victims, each row costs enough that they still have work when a tenth of the files is counted."""
     question = table.question(0, table.files)
-    victims = random.sample([node.pid for node in cluster.nodes("worker") if node.pid], workers // 10)
-    progress = "SELECT files_counted, files_reissued, state FROM sys.queries WHERE sql = %s ORDER BY started_at DESC"
-    for kill in (False, False, True):
-        start, killed = time.monotonic(), ""
-        with ThreadPoolExecutor(1) as pool, cluster.connect() as connection, cluster.connect() as watcher:
-            connection.execute("SET result_reuse = off")
-            answer = pool.submit(connection.execute, question.sql.encode())
+    sql = question.sql + (f" AND md5(repeat(name_19, {SLOW_SCAN_REPEATS // table.files})) <> ''" if victims else "")
+    start, killed = time.monotonic(), ""
+    with ThreadPoolExecutor(1) as pool, cluster.connect() as connection, cluster.connect() as watcher:
 
-            def counted() -> int:
-                files, _, state = watcher.execute(progress, [question.sql]).fetchone() or (0, 0, "")
-                return int(files) if state == "running" else 0
+        def progress() -> tuple[int, int]:
+            query = "SELECT files_counted, files_reissued FROM sys.queries WHERE pid = %s AND sql = %s"
+            return watcher.execute(query, [connection.info.backend_pid, sql]).fetchone() or (0, 0)
 
-            if kill:
-                wait_until(lambda: counted() > table.files // 10 or answer.done(), "the scan to be under way")  # noqa: B023
-                killed = f", {len(victims)} workers killed after {counted():,} files"
-                for pid in victims:
-                    os.kill(pid, signal.SIGKILL)
-            verdict = "right" if answer.result().fetchall() == question.rows else "WRONG"
+        connection.execute("SET result_reuse = off")
+        answer = pool.submit(connection.execute, sql.encode())
+        if victims:
+            wait_until(lambda: progress()[0] > table.files // 10, "the scan to be under way")
+            for pid in victims:
+                os.kill(pid, signal.SIGKILL)
+            killed = f", slowed down, with {len(victims)} workers killed after {progress()[0]:,} files"
+        verdict = "right" if answer.result().fetchall() == question.rows else "WRONG"
         elapsed = time.monotonic() - start
-        files, reissued, _ = cluster.sql(progress, [question.sql])[0]
-        print(f"  {files:,} files{killed}: {verdict} in {elapsed:.1f} s, {reissued:,} issued again")
-    cluster.wait_for_workers(workers)
+        files, reissued = progress()
+    print(f"  {files:,} files{killed}: {verdict} in {elapsed:.1f} s, {reissued:,} issued again")
 
 
 def repeat(cluster: Cluster, table: Table, files: int, repeats: int = REPEATS) -> None:
@@ -102,6 +102,10 @@ def run(cluster: Cluster, workers: int, file_counts: list[int], rate: float) -> 
     time.sleep(IDLE_S)
     print(f"  idle: {cores_text(cpu_seconds(cluster) - before, IDLE_S)}")
     for table in tables:
-        scan_with_kills(cluster, table, workers)
+        full_scan(cluster, table)
+        full_scan(
+            cluster, table, random.sample([node.pid for node in cluster.nodes("worker") if node.pid], workers // 10)
+        )
+        cluster.wait_for_workers(workers)
     cost_of_queries(cluster, tables)
     cluster.resize(FEW_WORKERS)
