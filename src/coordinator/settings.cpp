@@ -23,6 +23,11 @@ std::string Name(const std::string&, const std::string& value) { return Lowercas
 std::string Switch(const std::string& name, const std::string& value) {
   return ParseSwitch(name, value) ? "on" : "off";
 }
+std::string ExchangeKind(const std::string& name, const std::string& value) {
+  std::string kind = Lowercase(value);
+  if (kind == "off" || kind == "shuffle" || kind == "broadcast") return kind;
+  throw Error(sqlstate::kInvalidParameter, "{} must be off, shuffle or broadcast, not \"{}\"", name, value);
+}
 std::string Schemas(const std::string&, const std::string& value) {
   return fmt::to_string(fmt::join(sql::ParseSearchPath(value), ", "));
 }
@@ -46,6 +51,8 @@ const std::map<std::string, Definition>& Definitions() {
       {"as_of", {"", AnyText}},
       {"result_reuse", {"on", Switch}},
       {"fused_kernels", {"on", Switch}},
+      {sql::kPruningSetting, {"on", Switch}},
+      {sql::kForceExchangeSetting, {"off", ExchangeKind}},
       {"work_stealing", {"on", Switch}},
       {"statement_timeout", {"0", Timeout}},
       {"default_transaction_read_only", {"off", Switch}},

@@ -32,10 +32,12 @@ void CheckColumnCount(size_t count) {
 
 // Runs the query that finds a PIVOT's columns, at the statement's own snapshot.
 LogicalType FindPivotColumns(Workspace& workspace, const duckdb::SQLStatement& statement) {
-  BoundQuery query = BindQuery(workspace.connection(), statement, {});
-  if (query.types.size() != 1) throw Error(sqlstate::kSyntaxError, "the subquery of a PIVOT must return one column");
-  CastResult(query, {LogicalType::VARCHAR});
-  Execution execution(workspace, std::move(query));
+  Execution execution(workspace, [&] {
+    BoundQuery query = BindQuery(workspace.connection(), statement, {});
+    if (query.types.size() != 1) throw Error(sqlstate::kSyntaxError, "the subquery of a PIVOT must return one column");
+    CastResult(query, {LogicalType::VARCHAR});
+    return query;
+  });
   execution.Start();
 
   std::set<std::string> seen;
@@ -97,7 +99,23 @@ LogicalType PromisedType(const LogicalType& actual, const LogicalType* described
   return duckdb::ExpressionBinder::ExchangeNullType(actual);
 }
 
-std::unique_ptr<Execution> Plan(Workspace& workspace, const ParsedQuery& query, std::span<const Parameter> parameters) {
+BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery& query, ParameterValues values,
+                           const std::optional<Signature>& signature) {
+  BoundQuery bound = BindQuery(connection, *query.statement, std::move(values));
+  NameColumns(query, bound.names);
+
+  const bool described = signature && query.statement->type == duckdb::StatementType::SELECT_STATEMENT &&
+                         signature->types.size() == bound.types.size();
+  duckdb::vector<LogicalType> types;
+  for (size_t i = 0; i < bound.types.size(); ++i) {
+    types.push_back(PromisedType(bound.types[i], described ? &signature->types[i] : nullptr, connection));
+  }
+  CastResult(bound, types);
+  return bound;
+}
+
+std::unique_ptr<Execution> Plan(Workspace& workspace, const Query& statement, std::span<const Parameter> parameters) {
+  const ParsedQuery& query = *statement.parsed;
   if (parameters.size() < query.parameter_count)
     throw Error("42P02", "there is no parameter ${}", query.parameter_count);
   if (const auto& before_planning = workspace.state().context.before_planning) before_planning();
@@ -112,17 +130,9 @@ std::unique_ptr<Execution> Plan(Workspace& workspace, const ParsedQuery& query, 
     values.emplace(std::to_string(i + 1),
                    ValueOf(parameters[i], signature ? signature->parameters[i] : std::nullopt, connection));
   }
-  BoundQuery bound = BindQuery(connection, *query.statement, std::move(values));
-  NameColumns(query, bound.names);
-
-  const bool described = signature && query.statement->type == duckdb::StatementType::SELECT_STATEMENT &&
-                         signature->types.size() == bound.types.size();
-  duckdb::vector<LogicalType> types;
-  for (size_t i = 0; i < bound.types.size(); ++i) {
-    types.push_back(PromisedType(bound.types[i], described ? &signature->types[i] : nullptr, connection));
-  }
-  CastResult(bound, types);
-  return std::make_unique<Execution>(workspace, std::move(bound));
+  return std::make_unique<Execution>(workspace, [&connection, parsed = statement.parsed, values, signature] {
+    return BindAsDescribed(connection, *parsed, values, signature);
+  });
 }
 
 double Milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
@@ -177,7 +187,7 @@ Description Engine::Describe(const Query& query, std::span<const TypeOid> parame
 std::unique_ptr<Cursor> Engine::Execute(const Query& query, std::span<const Parameter> parameters,
                                         StatementContext context) {
   auto workspace = state_->OpenToRun(std::move(context), query.parsed->text);
-  auto execution = workspace->Run([&] { return Plan(*workspace, *query.parsed, parameters); });
+  auto execution = workspace->Run([&] { return Plan(*workspace, query, parameters); });
   workspace->Run([&] { execution->Start(); });
   const Execution& described = *execution;
   return MakeCursor(std::move(workspace), described.names(), described.types(),
@@ -190,7 +200,7 @@ std::unique_ptr<Cursor> Engine::Answer(const Query& query, std::span<const Param
   const ParsedQuery& parsed = *query.parsed;
   const std::string key = ResultKey(parsed.text, parameters, context.settings);
   return state_->reuse.Answer(key, state_->Open(std::move(context), parsed.text),
-                              [&](Workspace& workspace) { return Plan(workspace, parsed, parameters); });
+                              [&](Workspace& workspace) { return Plan(workspace, query, parameters); });
 }
 
 std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<const Parameter> parameters,
@@ -198,20 +208,11 @@ std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<
   const Instant began = Now();
   const auto workspace = state_->OpenToRun(std::move(context), explain.query.parsed->text);
   return workspace->Run([&] {
-    const auto execution = Plan(*workspace, *explain.query.parsed, parameters);
+    const auto execution = Plan(*workspace, explain.query, parameters);
     const Duration planning = Now() - began;
-    std::vector<std::string> lines = execution->DescribeCoordinatorPlan();
-    if (!explain.analyze) {
-      lines.append_range(execution->DescribeFragments());
-      return lines;
-    }
-    const Instant started = Now();
-    uint64_t rows = 0;
-    execution->Start();
-    while (const auto chunk = execution->Next()) rows += chunk->size();
-    const Duration running = Now() - started;
-    lines.append_range(execution->DescribeFragments());
-    lines.push_back(fmt::format("Rows: {}", rows));
+    std::vector<std::string> lines = execution->Explain(explain.analyze);
+    if (!explain.analyze) return lines;
+    const Duration running = Now() - began - planning;
     lines.push_back(fmt::format("Planning time: {:.3f} ms", Milliseconds(planning)));
     lines.push_back(fmt::format("Execution time: {:.3f} ms", Milliseconds(running)));
     return lines;
@@ -227,7 +228,7 @@ catalog::Version Engine::Evaluate(const PastVersion& version, std::span<const Pa
                                   StatementContext context) {
   const auto workspace = state_->Open(std::move(context), version.value.parsed->text);
   return workspace->Run([&] {
-    const auto execution = Plan(*workspace, *version.value.parsed, parameters);
+    const auto execution = Plan(*workspace, version.value, parameters);
     execution->Start();
     const duckdb::Value value = execution->Next()->GetValue(0, 0);
     return VersionOf(version.by_time, value, workspace->connection(), *workspace->state().context.snapshot);

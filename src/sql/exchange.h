@@ -42,10 +42,6 @@ struct Fragment {
   bool ordered = false;
   // It has no files and only whole inputs, and runs as a single partition.
   bool single_run = false;
-  // Given the same inputs, each row group or partition adds the same to the query's answer in every attempt, but for
-  // the rounding of floating-point sums. False with random(), a limit or anything else that may pick other rows.
-  bool repeatable = true;
-  uint64_t estimated_bytes = 0;  // Of its output; may be far off.
 
   bool driven_by_partitions() const {
     return single_run || std::ranges::any_of(inputs, [](const ShuffleInput& input) { return !input.whole; });

@@ -27,6 +27,7 @@ struct TableScanData : duckdb::TableFunctionData {
   duckdb::optional_ptr<duckdb::TableCatalogEntry> entry;  // While binding only.
   uint32_t slot = 0;                                      // Of `table` in BoundTables.
   uint64_t files_pruned = 0;                              // On the coordinator only.
+  std::optional<catalog::Predicate> conditions;           // That pruned it, if it may be pruned further.
 
   duckdb::unique_ptr<duckdb::FunctionData> Copy() const override;
   bool Equals(const duckdb::FunctionData& other) const override;

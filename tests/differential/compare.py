@@ -3,6 +3,7 @@
 import contextlib
 import enum
 import math
+import random
 import threading
 from collections import Counter
 from dataclasses import dataclass
@@ -18,6 +19,14 @@ DUCKDB_TIMEOUT_S = 10
 VARVE_TIMEOUT_S = 120
 SHOWN_ROWS = 4
 DUCKDB_ERRORS = (duckdb.Error, UnicodeDecodeError)  # Some of its messages are cut inside a character.
+
+# Each query runs under a random choice of these.
+SETTINGS = {
+    "force_exchange": ["off", "off", "shuffle", "shuffle", "broadcast"],
+    "pruning": ["on", "on", "off"],
+    "fused_kernels": ["on", "on", "off"],
+    "result_reuse": ["on", "off"],
+}
 
 
 class Verdict(enum.Enum):
@@ -119,11 +128,13 @@ class Comparison(contextlib.AbstractContextManager):
 
     def check(self, number):
         query = random_query(self.seed, number, self.tables)
+        rng = random.Random(f"settings {self.seed} {number}")
+        settings = "; ".join(f"SET {name} = {rng.choice(values)!r}" for name, values in SETTINGS.items())
+        self.varve.execute(settings)
         verdict, detail = self.judge(query)
         replay = f"--seed {self.seed} --query {number}"
-        return Outcome(
-            verdict, f"{verdict.value}: {replay}\n{detail}\n{query.time_zone} {query.parameters}\n{query.sql}"
-        )
+        context = f"{settings}\n{query.time_zone} {query.parameters}"
+        return Outcome(verdict, f"{verdict.value}: {replay}\n{detail}\n{context}\n{query.sql}")
 
     def judge(self, query):
         try:

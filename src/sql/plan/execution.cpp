@@ -7,64 +7,147 @@
 
 #include "sql/expression_repairs.h"
 #include "sql/plan/pruning.h"
-#include "sql/split/plan_tree.h"
+#include "sql/plan/shortcuts.h"
+#include "sql/split/splitter.h"
+#include "sql/split/steps.h"
 
 namespace varve::sql {
 namespace {
 
-void DescribeTree(duckdb::LogicalOperator& node, size_t depth, std::vector<std::string>& lines) {
-  lines.push_back(std::string(2 * depth, ' ') + DescribeOperator(node));
-  for (const auto& child : node.children) DescribeTree(*child, depth + 1, lines);
-}
+constexpr int kMaxRestarts = 8;
+
+// A plan that runs on the calling thread. A connection runs one at a time.
+class LocalRun {
+ public:
+  LocalRun(Workspace& workspace, duckdb::Binder& binder, OperatorPtr plan, duckdb::vector<std::string> names = {})
+      : connection_(workspace.connection()) {
+    PushJoinFiltersDown(binder, *plan);
+    RepairForEvaluation(*plan);
+    const auto prepared =
+        duckdb::make_shared_ptr<duckdb::PreparedStatementData>(duckdb::StatementType::SELECT_STATEMENT);
+    prepared->properties.allow_stream_result = true;
+    prepared->unbound_statement = duckdb::make_uniq<duckdb::SelectStatement>();  // Required, and never looked at.
+    prepared->physical_plan = duckdb::PhysicalPlanGenerator(connection_).Plan(std::move(plan));
+    prepared->types = prepared->physical_plan->Root().types;
+    prepared->names = std::move(names);
+    prepared->names.resize(prepared->types.size());
+
+    duckdb::vector<duckdb::Value> no_values;
+    pending_ = duckdb::PreparedStatement(connection_.shared_from_this(), prepared, "", {}).PendingQuery(no_values);
+    if (pending_->HasError()) pending_->ThrowError();
+    workspace.ThrowIfCanceled();  // Starting a query clears an earlier interrupt.
+  }
+
+  duckdb::unique_ptr<duckdb::DataChunk> Next() {
+    if (finished_) return nullptr;
+    if (!result_) result_ = pending_->Execute();
+    auto chunk = result_->HasError() ? nullptr : result_->Fetch();
+    if (result_->HasError()) result_->ThrowError();
+    finished_ = !chunk;
+    return chunk;
+  }
+
+ private:
+  duckdb::ClientContext& connection_;
+  duckdb::unique_ptr<duckdb::PendingQueryResult> pending_;
+  duckdb::unique_ptr<duckdb::QueryResult> result_;
+  bool finished_ = false;
+};
 
 }  // namespace
 
-Execution::Execution(Workspace& workspace, BoundQuery query) : workspace_(workspace), query_(std::move(query)) {
+struct Execution::Attempt {
+  Attempt(Workspace& workspace, duckdb::Binder& binder, Exchange* exchange, bool described)
+      : connection(workspace.connection()),
+        steps(
+            binder, exchange,
+            [&workspace, &binder](OperatorPtr plan, duckdb::ColumnDataCollection& rows) {
+              LocalRun run(workspace, binder, std::move(plan));
+              while (const auto chunk = run.Next()) rows.Append(*chunk);
+            },
+            described) {}
+
+  ~Attempt() {
+    connection.Interrupt();  // Or DuckDB would finish the queued tasks before it drops them.
+    connection.CancelTransaction();
+  }
+
+  duckdb::ClientContext& connection;
+  Steps steps;
+  std::vector<std::string> last_step = {"On the coordinator"};
+  std::optional<LocalRun> run;
+};
+
+Execution::Execution(Workspace& workspace, std::function<BoundQuery()> bind)
+    : workspace_(workspace),
+      bind_(std::move(bind)),
+      options_(WithSettings(workspace.split(), workspace.state().context.settings)) {
+  Optimize();
+}
+
+Execution::~Execution() = default;
+
+void Execution::Optimize() {
+  query_ = bind_();
   RepairForOptimizer(workspace_.connection(), *query_.plan);
   query_.plan = duckdb::Optimizer(*query_.binder, workspace_.connection()).Optimize(std::move(query_.plan));
   if (query_.before_pruning) query_.before_pruning(*query_.plan);
-  PruneScans(*query_.plan);
-  fragments_ = Split(*query_.binder, query_.plan, workspace_.split());
-  RepairForEvaluation(*query_.plan);
+  const ChangeScan* change = workspace_.state().context.change.get();
+  PruneScans(*query_.plan, options_.pruning, change ? std::optional(change->table->definition().id) : std::nullopt);
+  if (options_.pruning) TakeShortcuts(*query_.binder, query_.plan);
 }
 
-Execution::~Execution() {
-  workspace_.connection().Interrupt();  // Or DuckDB would finish the queued tasks before it drops them.
-  workspace_.connection().CancelTransaction();
+void Execution::Split(Exchange* exchange) {
+  attempt_ = std::make_unique<Attempt>(workspace_, *query_.binder, exchange, explained_);
+  sql::Split(*query_.binder, query_.plan, attempt_->steps, options_);
+  if (explained_) DescribeTree(*query_.plan, attempt_->last_step);
 }
 
-std::vector<std::string> Execution::DescribeCoordinatorPlan() const {
-  std::vector<std::string> lines = {"On the coordinator"};
-  DescribeTree(*query_.plan, 1, lines);
-  return lines;
+void Execution::StartAttempt() {
+  Exchange* exchange = workspace_.state().context.exchange.get();
+  if (!exchange) throw Error(sqlstate::kNotSupported, "this PIVOT needs an IN list to be described before it runs");
+  Split(exchange);
+  attempt_->run.emplace(workspace_, *query_.binder, std::move(query_.plan), query_.names);
+}
+
+template <typename Function>
+decltype(auto) Execution::WithRestarts(const Function& function) {
+  for (bool again = false;; again = true) {
+    try {
+      if (again) {
+        attempt_.reset();
+        Optimize();
+      }
+      if (!attempt_) StartAttempt();
+      return function();
+    } catch (...) {
+      if (gave_rows_ || CurrentKernelError().code() != kRestartStatement || ++restarts_ > kMaxRestarts) throw;
+    }
+  }
 }
 
 void Execution::Start() {
-  duckdb::ClientContext& connection = workspace_.connection();
-  const auto prepared = duckdb::make_shared_ptr<duckdb::PreparedStatementData>(duckdb::StatementType::SELECT_STATEMENT);
-  prepared->names = query_.names;
-  prepared->types = query_.types;
-  prepared->properties.allow_stream_result = true;
-  prepared->unbound_statement = duckdb::make_uniq<duckdb::SelectStatement>();  // Required, and never looked at.
-  prepared->physical_plan = duckdb::PhysicalPlanGenerator(connection).Plan(std::move(query_.plan));
-
-  const std::shared_ptr<Exchange>& exchange = workspace_.state().context.exchange;
-  if (!exchange) throw Error(sqlstate::kNotSupported, "this PIVOT needs an IN list to be described before it runs");
-  fragments_->Start(*exchange);
-
-  duckdb::vector<duckdb::Value> no_values;
-  pending_ = duckdb::PreparedStatement(connection.shared_from_this(), prepared, "", {}).PendingQuery(no_values);
-  if (pending_->HasError()) pending_->ThrowError();
-  workspace_.ThrowIfCanceled();  // Starting a query clears an earlier interrupt.
+  WithRestarts([] {});
 }
 
 duckdb::unique_ptr<duckdb::DataChunk> Execution::Next() {
-  if (finished_) return nullptr;
-  if (!result_) result_ = pending_->Execute();
-  auto chunk = result_->HasError() ? nullptr : result_->Fetch();
-  if (result_->HasError()) result_->ThrowError();
-  finished_ = !chunk;
+  auto chunk = WithRestarts([&] { return attempt_->run->Next(); });
+  gave_rows_ = true;
   return chunk;
+}
+
+std::vector<std::string> Execution::Explain(bool analyze) {
+  explained_ = true;
+  uint64_t rows = 0;
+  if (analyze) {
+    while (const auto chunk = Next()) rows += chunk->size();
+  } else {
+    Split(nullptr);
+  }
+  std::vector<std::string> lines = attempt_->last_step;
+  lines.append_range(attempt_->steps.Describe());
+  if (analyze) lines.push_back(fmt::format("Rows: {}", rows));
+  return lines;
 }
 
 }  // namespace varve::sql

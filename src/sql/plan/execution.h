@@ -2,21 +2,22 @@
 
 #include <duckdb.hpp>
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "sql/plan/bound_query.h"
 #include "sql/plan/workspace.h"
-#include "sql/split/splitter.h"
 
 namespace varve::sql {
 
 // One query from its bound plan to its last row. A workspace runs one at a time, and must outlive it.
 class Execution {
  public:
-  // Optimises, prunes and splits.
-  Execution(Workspace& workspace, BoundQuery query);
+  // Binds, optimises and prunes. It binds again if workers lose rows that the plan was built on before any row has
+  // left.
+  Execution(Workspace& workspace, std::function<BoundQuery()> bind);
   ~Execution();
   Execution(const Execution&) = delete;
   Execution& operator=(const Execution&) = delete;
@@ -24,22 +25,31 @@ class Execution {
   const duckdb::vector<std::string>& names() const { return query_.names; }
   const duckdb::vector<duckdb::LogicalType>& types() const { return query_.types; }
 
-  // Before Start.
-  std::vector<std::string> DescribeCoordinatorPlan() const;
-  std::vector<std::string> DescribeFragments() const { return fragments_->Describe(); }
-
-  // Sends the fragments off.
+  // Splits the plan and sends the fragments off. It waits for those on which the rest of the plan depends.
   void Start();
-  // Runs the coordinator's part, on this thread, up to its next rows. Null at the end.
+  // Runs the coordinator's last step, on this thread, up to its next rows. Null at the end.
   duckdb::unique_ptr<duckdb::DataChunk> Next();
 
+  // Instead of Start and Next. With `analyze` it runs the query; without, estimates stand in for observed sizes.
+  std::vector<std::string> Explain(bool analyze);
+
  private:
+  struct Attempt;
+
+  void Optimize();
+  void Split(Exchange* exchange);
+  void StartAttempt();
+  template <typename Function>
+  decltype(auto) WithRestarts(const Function& function);
+
   Workspace& workspace_;
+  std::function<BoundQuery()> bind_;
   BoundQuery query_;
-  std::unique_ptr<Fragments> fragments_;
-  duckdb::unique_ptr<duckdb::PendingQueryResult> pending_;
-  duckdb::unique_ptr<duckdb::QueryResult> result_;
-  bool finished_ = false;
+  SplitOptions options_;
+  std::unique_ptr<Attempt> attempt_;
+  int restarts_ = 0;
+  bool gave_rows_ = false;
+  bool explained_ = false;
 };
 
 }  // namespace varve::sql

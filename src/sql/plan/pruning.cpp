@@ -4,10 +4,14 @@
 #include <duckdb/planner/operator/logical_get.hpp>
 
 #include <algorithm>
+#include <numeric>
+#include <ranges>
+#include <unordered_set>
 
 #include "sql/hidden_columns.h"
 #include "sql/order_key.h"
 #include "sql/plan/cast_bounds.h"
+#include "sql/split/estimates.h"
 #include "sql/split/plan_tree.h"
 #include "sql/table_scan.h"
 
@@ -23,6 +27,10 @@ using Kind = Predicate::Kind;
 
 // A longer IN list prunes by its lowest and highest value alone.
 constexpr size_t kMaxListedValues = 1024;
+// More of a join's keys are gathered into this many ranges.
+constexpr size_t kMaxKeyRanges = 256;
+// Among fewer files there is little to gain.
+constexpr int kMinClusteredFiles = 4;
 
 Predicate AllOf(std::vector<Predicate> children) { return {.kind = Kind::kAnd, .children = std::move(children)}; }
 Predicate AnyOf(std::vector<Predicate> children) { return {.kind = Kind::kOr, .children = std::move(children)}; }
@@ -78,6 +86,8 @@ class Translator {
         return TranslateOperator(condition.Cast<duckdb::BoundOperatorExpression>());
       case ExpressionClass::BOUND_FUNCTION:
         return TranslatePrefix(condition.Cast<duckdb::BoundFunctionExpression>());
+      case ExpressionClass::BOUND_CONSTANT:  // What is left of a filter that a top-N sets while it runs.
+        return Value::NotDistinctFrom(*ConstantOf(condition), Value::BOOLEAN(true)) ? AllOf({}) : Predicate();
       default:
         return Equals(condition, Value::BOOLEAN(true));
     }
@@ -216,8 +226,8 @@ class Translator {
   const pb::TableScan& scan_;
 };
 
-void PruneScan(duckdb::LogicalGet& get, TableScanData& data, const duckdb::LogicalOperator* parent) {
-  const Translator translator(get, data.scan);
+Predicate ConditionsOn(duckdb::LogicalGet& get, const pb::TableScan& scan, const duckdb::LogicalOperator* parent) {
+  const Translator translator(get, scan);
   std::vector<Predicate> conditions;
   for (const auto& [index, filter] : get.table_filters.filters) {
     const duckdb::BoundReferenceExpression column(get.GetColumnType(duckdb::ColumnIndex(index)), index);
@@ -226,25 +236,105 @@ void PruneScan(duckdb::LogicalGet& get, TableScanData& data, const duckdb::Logic
   if (parent != nullptr && parent->type == duckdb::LogicalOperatorType::LOGICAL_FILTER) {
     for (const auto& condition : parent->expressions) conditions.push_back(translator.Translate(*condition));
   }
+  return AllOf(std::move(conditions));
+}
 
-  for (catalog::LiveFile& live : data.table->Prune(AllOf(std::move(conditions)))) {
-    *data.scan.add_files() = std::move(live.file);
-  }
+void NoteFiles(duckdb::LogicalGet& get, TableScanData& data) {
   data.files_pruned = data.table->file_count() - data.scan.files_size();
   const uint64_t rows = RowsInFiles(data);
   data.scan.set_estimated_rows(rows);
   if (get.has_estimated_cardinality) get.estimated_cardinality = std::min(get.estimated_cardinality, rows);
 }
 
-void PruneBelow(duckdb::LogicalOperator& node, const duckdb::LogicalOperator* parent) {
-  for (const auto& child : node.children) PruneBelow(*child, &node);
-  // A scan without a table came with its files.
-  if (TableScanData* data = AsTableScan(node); data && data->table)
-    PruneScan(node.Cast<duckdb::LogicalGet>(), *data, parent);
+struct Pruner {
+  void Visit(duckdb::LogicalOperator& node, const duckdb::LogicalOperator* parent) const {
+    for (const auto& child : node.children) Visit(*child, &node);
+    TableScanData* data = AsTableScan(node);
+    if (!data || !data->table) return;  // A scan without a table came with its files.
+    auto& get = node.Cast<duckdb::LogicalGet>();
+    const bool is_changed = data->table->definition().id == changed;
+    Predicate conditions = enabled || is_changed ? ConditionsOn(get, data->scan, parent) : Predicate();
+    for (catalog::LiveFile& live : data->table->Prune(conditions)) *data->scan.add_files() = std::move(live.file);
+    NoteFiles(get, *data);
+    if (enabled && !is_changed) data->conditions = std::move(conditions);
+  }
+
+  bool enabled;
+  std::optional<catalog::TableId> changed;
+};
+
+Predicate Between(catalog::ColumnId column, const std::string& lowest, const std::string& highest) {
+  return {
+      .kind = Kind::kRange, .column = column, .lower = Predicate::Bound{lowest}, .upper = Predicate::Bound{highest}};
 }
 
 }  // namespace
 
-void PruneScans(duckdb::LogicalOperator& plan) { PruneBelow(plan, nullptr); }
+void PruneScans(duckdb::LogicalOperator& plan, bool enabled, std::optional<catalog::TableId> changed) {
+  Pruner{enabled, changed}.Visit(plan, nullptr);
+}
+
+std::optional<catalog::ColumnId> PrunableColumn(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
+  const TableScanData& data = *AsTableScan(scan);
+  const duckdb::ColumnIndex& index = scan.GetColumnIds()[column.column_index];
+  if (!data.conditions || index.IsVirtualColumn() || !HasOrderKeys(scan.GetColumnType(index))) return std::nullopt;
+  return ColumnAt(data.scan, index.GetPrimaryIndex()).transform(&catalog::pb::Column::id);
+}
+
+std::vector<catalog::LiveFile> FindFiles(duckdb::LogicalGet& scan, Predicate further) {
+  const TableScanData& data = *AsTableScan(scan);
+  return data.table->Prune(AllOf({data.conditions.value(), std::move(further)}));
+}
+
+void KeepFiles(duckdb::LogicalGet& scan, const std::vector<catalog::LiveFile>& files) {
+  TableScanData& data = *AsTableScan(scan);
+  std::unordered_set<catalog::FileId> kept;
+  for (const catalog::LiveFile& live : files) kept.insert(live.file.id());
+  auto& listed = *data.scan.mutable_files();
+  const auto is_dropped = [&](const catalog::pb::DataFile& file) { return !kept.contains(file.id()); };
+  listed.erase(std::remove_if(listed.begin(), listed.end(), is_dropped), listed.end());
+  NoteFiles(scan, data);
+}
+
+// Of a column that is not, nearly every file reaches both into the lower and into the upper half of the range.
+bool IsClusteredBy(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
+  const TableScanData& data = *AsTableScan(scan);
+  const std::optional<catalog::ColumnId> id = PrunableColumn(scan, column);
+  if (!id || data.scan.files_size() < kMinClusteredFiles) return false;
+  if (std::ranges::contains(data.table->definition().options.cluster_by(), *id)) return true;
+  const duckdb::LogicalType& type = scan.GetColumnType(scan.GetColumnIds()[column.column_index]);
+  const catalog::pb::ColumnStats summary = data.table->Summarize(*id);
+  const std::optional<Value> min = summary.has_min() ? FromOrderKey(summary.min(), type) : std::nullopt;
+  const std::optional<Value> max = summary.has_max() ? FromOrderKey(summary.max(), type) : std::nullopt;
+  std::string middle;
+  const auto find_middle = [&]<typename T>(T) {
+    middle = OrderKey(Value::CreateValue(std::midpoint(min->GetValueUnsafe<T>(), max->GetValueUnsafe<T>())));
+  };
+  if (!min || !max || !WithIntegerType(type, find_middle)) return false;
+  return std::cmp_less_equal(2 * FindFiles(scan, Between(*id, middle, middle)).size(), data.scan.files_size());
+}
+
+void PruneByKeys(duckdb::LogicalGet& scan, duckdb::ColumnBinding column, const duckdb::ColumnDataCollection& keys,
+                 bool null_matches) {
+  const catalog::ColumnId id = PrunableColumn(scan, column).value();
+  std::vector<std::string> sorted;
+  bool has_null = false;
+  for (const duckdb::DataChunk& chunk : keys.Chunks()) {
+    for (size_t row = 0; row < chunk.size(); ++row) {
+      const Value key = chunk.GetValue(0, row);
+      has_null |= key.IsNull();
+      if (!key.IsNull()) sorted.push_back(OrderKey(key));
+    }
+  }
+  std::ranges::sort(sorted);
+  sorted.erase(std::ranges::unique(sorted).begin(), sorted.end());
+
+  std::vector<Predicate> choices;
+  for (const auto range : std::views::chunk(sorted, 1 + sorted.size() / kMaxKeyRanges)) {
+    choices.push_back(Between(id, range.front(), range.back()));
+  }
+  if (has_null && null_matches) choices.push_back({.kind = Kind::kIsNull, .column = id});
+  KeepFiles(scan, FindFiles(scan, AnyOf(std::move(choices))));
+}
 
 }  // namespace varve::sql

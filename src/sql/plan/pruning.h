@@ -1,10 +1,32 @@
 #pragma once
 
-#include <duckdb/planner/logical_operator.hpp>
+#include <duckdb/common/types/column/column_data_collection.hpp>
+#include <duckdb/planner/operator/logical_get.hpp>
+
+#include <optional>
+#include <vector>
+
+#include "catalog/snapshot.h"
 
 namespace varve::sql {
 
-// Gives each Varve scan of an optimised plan the files that its filters may match. The filters stay in the plan.
-void PruneScans(duckdb::LogicalOperator& plan);
+// Gives each Varve scan of the optimised plan the files that may hold a matching row or, unless `enabled`, all files.
+// The scans of a table that the statement changes are always pruned, and only here: the conditions become its read set.
+void PruneScans(duckdb::LogicalOperator& plan, bool enabled, std::optional<catalog::TableId> changed);
+
+// The rest is for scans that PruneScans has seen.
+
+// The ID of `column`, if the scan can be pruned further by it.
+std::optional<catalog::ColumnId> PrunableColumn(duckdb::LogicalGet& scan, duckdb::ColumnBinding column);
+// The files that may hold a row that meets both the scan's own conditions and `further`.
+std::vector<catalog::LiveFile> FindFiles(duckdb::LogicalGet& scan, catalog::Predicate further);
+// Drops the scan's other files.
+void KeepFiles(duckdb::LogicalGet& scan, const std::vector<catalog::LiveFile>& files);
+
+// Whether a value of `column` tends to occur in few of the scan's files.
+bool IsClusteredBy(duckdb::LogicalGet& scan, duckdb::ColumnBinding column);
+// Drops the files in which `column` has none of the values of the only column of `keys`.
+void PruneByKeys(duckdb::LogicalGet& scan, duckdb::ColumnBinding column, const duckdb::ColumnDataCollection& keys,
+                 bool null_matches);
 
 }  // namespace varve::sql

@@ -124,10 +124,29 @@ ExpressionPtr MergeExports(const BoundAggregateExpression& partial, const pb::Ag
     CountDistinctValues(merge, how.distinct_values());
     exported = merge.function.arguments[0];
   }
+  merge.aggr_type = duckdb::AggregateType::NON_DISTINCT;
   merge.filter = nullptr;
   merge.children.clear();
   merge.children.push_back(duckdb::make_uniq<duckdb::BoundColumnRefExpression>("partial", exported, column));
   return result;
+}
+
+AggregateHalf::AggregateHalf(const BoundAggregateExpression& plain, const pb::AggregateExport& how,
+                             std::optional<duckdb::ColumnBinding> merged_column)
+    : AggregateHalf(
+          (merged_column ? MergeExports(plain, how, *merged_column) : plain.Copy())->Cast<BoundAggregateExpression>(),
+          plain.Copy(), how, merged_column) {
+  if (!merged_column) ExportAggregate(*this, how);
+}
+
+AggregateHalf::AggregateHalf(BoundAggregateExpression& half, ExpressionPtr plain, const pb::AggregateExport& how,
+                             std::optional<duckdb::ColumnBinding> merged_column)
+    : BoundAggregateExpression(half.function, std::move(half.children), std::move(half.filter),
+                               std::move(half.bind_info), half.aggr_type),
+      plain(std::move(plain)),
+      how(how),
+      merged_column(merged_column) {
+  CopyProperties(half);
 }
 
 }  // namespace varve::sql

@@ -2,6 +2,8 @@
 
 #include <duckdb/planner/expression/bound_aggregate_expression.hpp>
 
+#include <optional>
+
 #include "sql/split/fragment_plan.pb.h"
 #include "sql/split/plan_tree.h"
 
@@ -14,5 +16,23 @@ void ExportAggregate(duckdb::BoundAggregateExpression& partial, const pb::Aggreg
 // The aggregate that computes the result of `partial`, which is not exported yet, from its exports in `column`.
 ExpressionPtr MergeExports(const duckdb::BoundAggregateExpression& partial, const pb::AggregateExport& how,
                            duckdb::ColumnBinding column);
+
+// Either half, in a plan on the coordinator. It travels as the plain aggregate, from which a worker makes it again.
+class AggregateHalf : public duckdb::BoundAggregateExpression {
+ public:
+  // The merging half if there is a `merged_column`.
+  AggregateHalf(const duckdb::BoundAggregateExpression& plain, const pb::AggregateExport& how,
+                std::optional<duckdb::ColumnBinding> merged_column);
+
+  void Serialize(duckdb::Serializer& serializer) const override { plain->Serialize(serializer); }
+
+  const ExpressionPtr plain;
+  const pb::AggregateExport how;
+  const std::optional<duckdb::ColumnBinding> merged_column;
+
+ private:
+  AggregateHalf(duckdb::BoundAggregateExpression& half, ExpressionPtr plain, const pb::AggregateExport& how,
+                std::optional<duckdb::ColumnBinding> merged_column);
+};
 
 }  // namespace varve::sql

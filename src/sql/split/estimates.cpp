@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <limits>
 
+#include "sql/split/key_filter.h"
+#include "sql/split/leaves.h"
+
 namespace varve::sql {
 namespace {
 
@@ -25,7 +28,7 @@ double RowBytes(const duckdb::vector<LogicalType>& types) {
   return bytes;
 }
 
-double BoundRows(LogicalOperator& op);
+double MaxRows(LogicalOperator& op);
 
 double BoundGroups(duckdb::LogicalAggregate& aggregate) {
   double combinations = 1;
@@ -35,10 +38,12 @@ double BoundGroups(duckdb::LogicalAggregate& aggregate) {
     combinations *= values ? static_cast<double>(*values) + 1 : kUnbounded;
   }
   const auto sets = static_cast<double>(std::max<size_t>(aggregate.grouping_sets.size(), 1));
-  return sets * std::min(combinations, std::max(BoundRows(*aggregate.children[0]), 1.0));
+  return sets * std::min(combinations, std::max(MaxRows(*aggregate.children[0]), 1.0));
 }
 
-double BoundRows(LogicalOperator& op) {
+double MaxRows(LogicalOperator& op) {
+  if (dynamic_cast<LogicalEarlierResult*>(&op)) return static_cast<double>(op.estimated_cardinality);
+  if (dynamic_cast<LogicalKeyFilter*>(&op)) return MaxRows(*op.children[0]);
   switch (op.type) {
     case LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY:
       return BoundGroups(op.Cast<duckdb::LogicalAggregate>());
@@ -47,7 +52,7 @@ double BoundRows(LogicalOperator& op) {
     case LogicalOperatorType::LOGICAL_LIMIT: {
       const duckdb::BoundLimitNode& limit = op.Cast<duckdb::LogicalLimit>().limit_val;
       const bool constant = limit.Type() == duckdb::LimitNodeType::CONSTANT_VALUE;
-      return constant ? static_cast<double>(limit.GetConstantValue()) : BoundRows(*op.children[0]);
+      return constant ? static_cast<double>(limit.GetConstantValue()) : MaxRows(*op.children[0]);
     }
     case LogicalOperatorType::LOGICAL_PROJECTION:
     case LogicalOperatorType::LOGICAL_FILTER:
@@ -55,9 +60,11 @@ double BoundRows(LogicalOperator& op) {
     case LogicalOperatorType::LOGICAL_DISTINCT:
     case LogicalOperatorType::LOGICAL_WINDOW:
     case LogicalOperatorType::LOGICAL_SAMPLE:
-      return BoundRows(*op.children[0]);
+      return MaxRows(*op.children[0]);
+    case LogicalOperatorType::LOGICAL_UNION:
+      return MaxRows(*op.children[0]) + MaxRows(*op.children[1]);
     case LogicalOperatorType::LOGICAL_CROSS_PRODUCT:
-      return BoundRows(*op.children[0]) * BoundRows(*op.children[1]);
+      return MaxRows(*op.children[0]) * MaxRows(*op.children[1]);
     case LogicalOperatorType::LOGICAL_GET: {
       const TableScanData* data = AsTableScan(op);
       return data ? static_cast<double>(RowsInFiles(*data)) : kUnbounded;
@@ -81,6 +88,8 @@ uint64_t EstimateWork(LogicalOperator& plan) {
       duckdb::vector<LogicalType> types;
       for (const duckdb::ColumnIndex& column : get.GetColumnIds()) types.push_back(get.GetColumnType(column));
       read += static_cast<double>(RowsInFiles(*data)) * RowBytes(types);
+    } else if (const auto* rows = dynamic_cast<LogicalEarlierResult*>(&op)) {
+      read += static_cast<double>(rows->bytes());
     } else if (op.children.size() > 1) {
       held = std::max(held, static_cast<double>(op.estimated_cardinality) * RowBytes(op.types));
     }
@@ -88,10 +97,16 @@ uint64_t EstimateWork(LogicalOperator& plan) {
   return static_cast<uint64_t>(std::min(std::max(read, held), kMaxBytes));
 }
 
-std::optional<uint64_t> BoundResultBytes(LogicalOperator& plan) {
-  const double bytes = BoundRows(plan) * RowBytes(plan.types);
-  if (bytes < kMaxBytes) return static_cast<uint64_t>(bytes);
-  return std::nullopt;
+uint64_t EstimateRowBytes(const Types& types) { return static_cast<uint64_t>(RowBytes(types)); }
+
+uint64_t EstimateResultBytes(LogicalOperator& plan) {
+  return static_cast<uint64_t>(
+      std::min(static_cast<double>(plan.estimated_cardinality) * RowBytes(plan.types), kMaxBytes));
+}
+
+std::optional<uint64_t> BoundRows(LogicalOperator& plan) {
+  const double rows = MaxRows(plan);
+  return rows < kMaxBytes ? std::optional(static_cast<uint64_t>(rows)) : std::nullopt;
 }
 
 std::optional<uint64_t> CountPossibleValues(const duckdb::BaseStatistics* statistics) {

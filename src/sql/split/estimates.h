@@ -13,8 +13,11 @@ namespace varve::sql {
 // An estimate of the bytes of values that the subplan reads or, if that is more, holds at any step of its joins.
 uint64_t EstimateWork(duckdb::LogicalOperator& plan);
 
-// An estimate of the size of the subplan's result from a proven bound on its rows; nothing without such a bound.
-std::optional<uint64_t> BoundResultBytes(duckdb::LogicalOperator& plan);
+uint64_t EstimateRowBytes(const Types& types);
+uint64_t EstimateResultBytes(duckdb::LogicalOperator& plan);
+
+// A proven bound on the subplan's rows, if there is one.
+std::optional<uint64_t> BoundRows(duckdb::LogicalOperator& plan);
 
 // Calls `use` with a value of the C++ type that holds `type`. False unless that is one of the common integers.
 template <typename Use>

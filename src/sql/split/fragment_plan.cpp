@@ -2,6 +2,7 @@
 
 #include <duckdb/common/types/column/column_data_collection.hpp>
 #include <duckdb/execution/operator/scan/physical_column_data_scan.hpp>
+#include <duckdb/execution/operator/set/physical_union.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/main/database.hpp>
 #include <duckdb/planner/binder.hpp>
@@ -18,6 +19,7 @@
 #include "sql/plan/statement_state.h"
 #include "sql/split/aggregate_export.h"
 #include "sql/split/batch.h"
+#include "sql/split/key_filter.h"
 #include "sql/split/operators.h"
 
 namespace varve::sql {
@@ -92,23 +94,75 @@ class LogicalInput : public LogicalStandIn {
   std::string_view batch_;
 };
 
-void ApplyNotes(const pb::FragmentPlan& plan, const ShuffleLeafMaker& make_shuffle_leaf, OperatorPtr& op, int& next) {
-  const pb::OperatorNote& note = plan.notes().at(next++);
-  op->SetEstimatedCardinality(note.estimated_rows());
-  if (auto* statistics = StatisticsOf(*op)) {
-    for (const std::string& bytes : note.statistics()) statistics->push_back(DecodeStatistics(bytes));
+// The rows of several shuffles under the bindings of one leaf.
+class LogicalConcatenation : public LogicalStandIn {
+ public:
+  using LogicalStandIn::LogicalStandIn;
+
+  duckdb::PhysicalOperator& CreatePlan(ClientContext&, duckdb::PhysicalPlanGenerator& planner) override {
+    duckdb::PhysicalOperator* all = nullptr;
+    for (OperatorPtr& child : children) {
+      duckdb::PhysicalOperator& next = planner.CreatePlan(*child);
+      all = all ? &planner.Make<duckdb::PhysicalUnion>(types, *all, next, estimated_cardinality, true) : &next;
+    }
+    return *all;
   }
-  if (note.has_input()) op = duckdb::make_uniq<LogicalInput>(*op, plan.inputs().at(static_cast<int>(note.input())));
-  if (note.has_shuffle()) op = make_shuffle_leaf(*op, note.shuffle());
-  for (OperatorPtr& child : op->children) ApplyNotes(plan, make_shuffle_leaf, child, next);
+};
+
+OperatorPtr ReadShuffles(LogicalOperator& placeholder, const pb::OperatorNote& note,
+                         const ShuffleLeafMaker& make_leaf) {
+  if (note.further_shuffles().empty()) return make_leaf(placeholder, note.shuffle());
+  OperatorPtr all = duckdb::make_uniq<LogicalConcatenation>(placeholder);
+  all->children.push_back(make_leaf(placeholder, note.shuffle()));
+  for (const pb::ShuffleRead& read : note.further_shuffles()) all->children.push_back(make_leaf(placeholder, read));
+  return all;
 }
+
+void NoteHalves(LogicalOperator& aggregate, pb::OperatorNote& note, pb::FragmentPlan& plan) {
+  for (size_t position = 0; position < aggregate.expressions.size(); ++position) {
+    const auto* half = dynamic_cast<const AggregateHalf*>(aggregate.expressions[position].get());
+    if (!half) continue;
+    if (!half->merged_column) {
+      *plan.add_exports() = half->how;
+      continue;
+    }
+    pb::AggregateMerge& merge = *note.add_merges();
+    merge.set_position(position);
+    *merge.mutable_how() = half->how;
+    merge.set_table_index(half->merged_column->table_index);
+    merge.set_column_index(half->merged_column->column_index);
+  }
+}
+
+struct NoteReader {
+  void Apply(OperatorPtr& op) {
+    const pb::OperatorNote& note = plan.notes().at(next++);
+    op->SetEstimatedCardinality(note.estimated_rows());
+    if (auto* statistics = StatisticsOf(*op)) {
+      for (const std::string& bytes : note.statistics()) statistics->push_back(DecodeStatistics(bytes));
+    }
+    for (const pb::AggregateMerge& merge : note.merges()) {
+      ExpressionPtr& call = op->expressions[merge.position()];
+      call = MergeExports(call->Cast<duckdb::BoundAggregateExpression>(), merge.how(),
+                          {merge.table_index(), merge.column_index()});
+    }
+    for (OperatorPtr& child : op->children) Apply(child);
+    if (note.has_input()) op = duckdb::make_uniq<LogicalInput>(*op, plan.inputs().at(static_cast<int>(note.input())));
+    if (note.has_shuffle()) op = ReadShuffles(*op, note, make_shuffle_leaf);
+    if (note.key_filter()) key_filters.push_back(&op);
+  }
+
+  const pb::FragmentPlan& plan;
+  const ShuffleLeafMaker& make_shuffle_leaf;
+  int next = 0;
+  std::vector<OperatorPtr*> key_filters;
+};
 
 }  // namespace
 
 std::string PlanFormat() { return fmt::format("{}/{}", kFormatVersion, duckdb::DuckDB::SourceID()); }
 
-pb::FragmentPlan EncodePlan(ClientContext& context, LogicalOperator& root,
-                            const std::vector<const LogicalOperator*>& placeholders) {
+pb::FragmentPlan EncodePlan(ClientContext& context, LogicalOperator& root) {
   pb::FragmentPlan plan;
   plan.set_format(PlanFormat());
   plan.set_time_zone(Setting(context, kTimeZone));
@@ -124,8 +178,8 @@ pb::FragmentPlan EncodePlan(ClientContext& context, LogicalOperator& root,
     if (const auto* statistics = StatisticsOf(op)) {
       for (const auto& column : *statistics) note.add_statistics(EncodeStatistics(column.get()));
     }
-    const auto input = std::ranges::find(placeholders, &op);
-    if (input != placeholders.end()) note.set_input(input - placeholders.begin());
+    note.set_key_filter(dynamic_cast<LogicalKeyFilter*>(&op) != nullptr);
+    if (op.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) NoteHalves(op, note, plan);
   });
   return plan;
 }
@@ -147,13 +201,15 @@ OperatorPtr DecodePlan(ClientContext& context, const pb::FragmentPlan& plan,
   duckdb::MetaTransaction::Get(context).start_timestamp = duckdb::timestamp_t(plan.now_us());
 
   OperatorPtr root = DeserializeNode<LogicalOperator>(context, plan.operators());
-  int next_note = 0;
-  ApplyNotes(plan, make_shuffle_leaf, root, next_note);
+  NoteReader notes{plan, make_shuffle_leaf};
+  notes.Apply(root);
+  LogicalOperator& partial = plan.routed() ? *root->children[0] : *root;
   for (int i = 0; i < plan.exports_size(); ++i) {
-    ExportAggregate(root->expressions[i]->Cast<duckdb::BoundAggregateExpression>(), plan.exports(i));
+    ExportAggregate(partial.expressions[i]->Cast<duckdb::BoundAggregateExpression>(), plan.exports(i));
   }
   RepairForEvaluation(*root);
   PushJoinFiltersDown(*duckdb::Binder::CreateBinder(context), *root);
+  for (OperatorPtr* join : notes.key_filters) ImplementKeyFilter(*join);
   return root;
 }
 

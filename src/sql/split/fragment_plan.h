@@ -14,10 +14,8 @@ namespace varve::sql {
 
 std::string PlanFormat();
 
-// `placeholders` are the operators under `root` that stand for the plan's inputs, in order. The caller adds the inputs
-// and the exports.
-pb::FragmentPlan EncodePlan(duckdb::ClientContext& context, duckdb::LogicalOperator& root,
-                            const std::vector<const duckdb::LogicalOperator*>& placeholders);
+// The caller adds what concerns the leaves that read earlier results, and the output.
+pb::FragmentPlan EncodePlan(duckdb::ClientContext& context, duckdb::LogicalOperator& root);
 
 // Throws if the bytes are damaged or come from another version.
 pb::FragmentPlan ParsePlan(const std::string& bytes);

@@ -3,8 +3,8 @@
 
 #include "sql/kernel.h"
 #include "sql/split/batch.h"
-#include "sql/split/gather.h"
 #include "sql/split/operators.h"
+#include "sql/split/stage.h"
 
 namespace varve::sql {
 namespace {
@@ -14,9 +14,9 @@ using duckdb::PhysicalOperator;
 
 constexpr const char* kName = "GATHER";
 
-duckdb::InsertionOrderPreservingMap<std::string> Parameters(const Gather& gather, duckdb::idx_t rows) {
+duckdb::InsertionOrderPreservingMap<std::string> Parameters(const Stage& stage, duckdb::idx_t rows) {
   duckdb::InsertionOrderPreservingMap<std::string> parameters;
-  parameters["Fragment"] = std::to_string(gather.number());
+  parameters["Fragment"] = std::to_string(stage.number());
   PhysicalOperator::SetEstimatedCardinality(parameters, rows);
   return parameters;
 }
@@ -24,12 +24,12 @@ duckdb::InsertionOrderPreservingMap<std::string> Parameters(const Gather& gather
 // DuckDB drops this as soon as its pipeline ends, so a satisfied LIMIT stops the scan while the query goes on.
 class GatherReader : public duckdb::LocalSourceState {
  public:
-  explicit GatherReader(std::shared_ptr<Gather> gather) : gather_(std::move(gather)) {}
-  ~GatherReader() override { gather_->Close(); }
+  explicit GatherReader(std::shared_ptr<Stage> stage) : stage_(std::move(stage)) {}
+  ~GatherReader() override { stage_->Close(); }
 
   bool Next(DataChunk& chunk) {
     while (!reader_.Next(chunk)) {
-      std::optional<std::string> batch = FromKernel([&] { return gather_->NextBatch(); });
+      std::optional<std::string> batch = FromKernel([&] { return stage_->NextBatch(); });
       if (!batch) return false;
       batch_ = std::move(*batch);
       reader_ = BatchReader(batch_);
@@ -40,31 +40,28 @@ class GatherReader : public duckdb::LocalSourceState {
   duckdb::ColumnDataScanState kept_position;
 
  private:
-  std::shared_ptr<Gather> gather_;
+  std::shared_ptr<Stage> stage_;
   std::string batch_;
   BatchReader reader_;
 };
 
-class PhysicalGather : public AfterSinks {
+class PhysicalGather : public PhysicalOperator {
  public:
-  PhysicalGather(duckdb::PhysicalPlan& plan, const duckdb::LogicalOperator& logical,
-                 const std::vector<PhysicalOperator*>& inputs, std::shared_ptr<Gather> gather, bool rescanned)
-      : AfterSinks(plan, inputs, logical.types, logical.estimated_cardinality),
-        inputs_(inputs),
-        gather_(std::move(gather)),
+  PhysicalGather(duckdb::PhysicalPlan& plan, const duckdb::LogicalOperator& logical, std::shared_ptr<Stage> stage,
+                 bool rescanned)
+      : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, logical.types, logical.estimated_cardinality),
+        stage_(std::move(stage)),
         rescanned_(rescanned) {}
 
+  bool IsSource() const override { return true; }
   std::string GetName() const override { return kName; }
   duckdb::InsertionOrderPreservingMap<std::string> ParamsToString() const override {
-    return Parameters(*gather_, estimated_cardinality);
+    return Parameters(*stage_, estimated_cardinality);
   }
 
   duckdb::unique_ptr<duckdb::LocalSourceState> GetLocalSourceState(duckdb::ExecutionContext& context,
                                                                    duckdb::GlobalSourceState&) const override {
-    auto reader = duckdb::make_uniq<GatherReader>(gather_);
-    for (PhysicalOperator* input : inputs_) {
-      FromKernel([&] { gather_->AddInput(input->Cast<BatchSink>().TakeBatch()); });
-    }
+    auto reader = duckdb::make_uniq<GatherReader>(stage_);
     if (rescanned_) {
       if (!kept_) KeepRows(context.client, *reader);
       kept_->InitializeScan(reader->kept_position);
@@ -86,39 +83,34 @@ class PhysicalGather : public AfterSinks {
     for (chunk.Initialize(context, types); reader.Next(chunk); chunk.Reset()) kept_->Append(chunk);
   }
 
-  std::vector<PhysicalOperator*> inputs_;
-  std::shared_ptr<Gather> gather_;
+  std::shared_ptr<Stage> stage_;
   bool rescanned_;
   mutable std::unique_ptr<duckdb::ColumnDataCollection> kept_;
 };
 
 class LogicalGather : public LogicalStandIn {
  public:
-  LogicalGather(std::shared_ptr<Gather> gather, bool rescanned)
-      : LogicalStandIn(gather->plan()), gather_(std::move(gather)), rescanned_(rescanned) {}
+  LogicalGather(std::shared_ptr<Stage> stage, bool rescanned)
+      : LogicalStandIn(stage->plan()), stage_(std::move(stage)), rescanned_(rescanned) {}
 
   std::string GetName() const override { return kName; }
   duckdb::InsertionOrderPreservingMap<std::string> ParamsToString() const override {
-    return Parameters(*gather_, estimated_cardinality);
+    return Parameters(*stage_, estimated_cardinality);
   }
 
   PhysicalOperator& CreatePlan(duckdb::ClientContext&, duckdb::PhysicalPlanGenerator& planner) override {
-    std::vector<PhysicalOperator*> inputs;
-    for (OperatorPtr& child : children) inputs.push_back(&planner.Make<BatchSink>(planner.CreatePlan(*child)));
-    return planner.Make<PhysicalGather>(*this, inputs, gather_, rescanned_);
+    return planner.Make<PhysicalGather>(*this, stage_, rescanned_);
   }
 
  private:
-  std::shared_ptr<Gather> gather_;
+  std::shared_ptr<Stage> stage_;
   bool rescanned_;
 };
 
 }  // namespace
 
-OperatorPtr MakeGatherOperator(std::shared_ptr<Gather> gather, duckdb::vector<OperatorPtr> inputs, bool rescanned) {
-  OperatorPtr op = duckdb::make_uniq<LogicalGather>(std::move(gather), rescanned);
-  op->children = std::move(inputs);
-  return op;
+OperatorPtr MakeGatherOperator(std::shared_ptr<Stage> stage, bool rescanned) {
+  return duckdb::make_uniq<LogicalGather>(std::move(stage), rescanned);
 }
 
 }  // namespace varve::sql

@@ -3,6 +3,8 @@
 #include <duckdb/planner/operator/logical_any_join.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 
+#include <algorithm>
+
 namespace varve::sql {
 namespace {
 
@@ -38,6 +40,12 @@ bool TypeDistributesOver(JoinType type, size_t side) {
   }
 }
 
+// `x IN (correlated subquery)`: DuckDB counts the rows and NULLs for each value of all conditions but the last.
+bool IsCorrelatedMark(const duckdb::LogicalComparisonJoin& join) {
+  return join.join_type == JoinType::MARK && !join.mark_types.empty() &&
+         join.mark_types.size() + 1 == join.conditions.size();
+}
+
 }  // namespace
 
 bool DistributesOver(LogicalOperator& op, size_t side) {
@@ -53,6 +61,63 @@ bool DistributesOver(LogicalOperator& op, size_t side) {
     default:
       return false;
   }
+}
+
+bool MayFilter(LogicalOperator& op, size_t side) {
+  if (op.type != LogicalOperatorType::LOGICAL_COMPARISON_JOIN) return false;
+  const auto& join = op.Cast<duckdb::LogicalComparisonJoin>();
+  switch (join.join_type) {
+    case JoinType::INNER:
+    case JoinType::SEMI:
+    case JoinType::RIGHT_SEMI:
+      return true;
+    case JoinType::LEFT:
+    case JoinType::ANTI:
+    case JoinType::SINGLE:
+      return side == 1;
+    case JoinType::RIGHT:
+    case JoinType::RIGHT_ANTI:
+      return side == 0;
+    case JoinType::MARK:
+      return side == 1 && std::ranges::all_of(join.conditions, ComparesNulls);
+    default:
+      return false;
+  }
+}
+
+bool IsEquality(const duckdb::JoinCondition& condition) {
+  return condition.comparison == duckdb::ExpressionType::COMPARE_EQUAL ||
+         condition.comparison == duckdb::ExpressionType::COMPARE_NOT_DISTINCT_FROM;
+}
+
+bool ComparesNulls(const duckdb::JoinCondition& condition) {
+  return condition.comparison == duckdb::ExpressionType::COMPARE_DISTINCT_FROM ||
+         condition.comparison == duckdb::ExpressionType::COMPARE_NOT_DISTINCT_FROM;
+}
+
+std::array<Keys, 2> FindJoinKeys(LogicalOperator& op) {
+  std::array<Keys, 2> keys;
+  if (op.type != LogicalOperatorType::LOGICAL_COMPARISON_JOIN && op.type != LogicalOperatorType::LOGICAL_DELIM_JOIN &&
+      op.type != LogicalOperatorType::LOGICAL_ASOF_JOIN) {
+    return keys;
+  }
+  const auto& join = op.Cast<duckdb::LogicalComparisonJoin>();
+  for (size_t i = 0; i + IsCorrelatedMark(join) < join.conditions.size(); ++i) {
+    const duckdb::JoinCondition& condition = join.conditions[i];
+    if (!IsEquality(condition) || condition.left->return_type != condition.right->return_type) continue;
+    keys[0].push_back(condition.left.get());
+    keys[1].push_back(condition.right.get());
+  }
+  return keys;
+}
+
+bool NeedsNullWitness(const duckdb::LogicalComparisonJoin& join) {
+  return join.join_type == JoinType::MARK && !IsCorrelatedMark(join) &&
+         !std::ranges::all_of(join.conditions, ComparesNulls);
+}
+
+bool CanSwapSides(const duckdb::LogicalComparisonJoin& join) {
+  return join.type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN && duckdb::HasInverseJoinType(join.join_type);
 }
 
 void SwapSides(LogicalOperator& join) {

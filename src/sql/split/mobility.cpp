@@ -10,6 +10,8 @@
 #include <array>
 #include <string_view>
 
+#include "sql/split/aggregate_export.h"
+
 namespace varve::sql {
 namespace {
 
@@ -105,7 +107,8 @@ Mobility MobilityOfCall(const duckdb::ScalarFunction& function) {
 Mobility MobilityOfTree(const Expression& expression, bool& has_call) {
   Mobility mobility = Mobility::kRepeatable;
   if (expression.GetExpressionClass() == ExpressionClass::BOUND_PARAMETER) return Mobility::kCoordinatorOnly;
-  has_call |= expression.GetExpressionClass() == ExpressionClass::BOUND_AGGREGATE;
+  has_call |= expression.GetExpressionClass() == ExpressionClass::BOUND_AGGREGATE ||
+              expression.GetExpressionClass() == ExpressionClass::BOUND_WINDOW;
   if (expression.GetExpressionClass() == ExpressionClass::BOUND_FUNCTION) {
     const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
     has_call = true;
@@ -138,7 +141,8 @@ bool HasLookalikes(const LogicalType& type) {
 }
 
 bool IgnoresOrder(const ExpressionPtr& expression) {
-  const auto& aggregate = expression->Cast<BoundAggregateExpression>();
+  const auto* half = dynamic_cast<const AggregateHalf*>(expression.get());
+  const auto& aggregate = (half ? half->plain : expression)->Cast<BoundAggregateExpression>();
   const PlainAggregate* plain = FindPlainAggregate(aggregate.function.name);
   return plain && plain->exact && std::ranges::none_of(aggregate.children, [](const ExpressionPtr& argument) {
            return argument->return_type.IsFloating();
@@ -179,7 +183,33 @@ bool IsRepeatableStep(LogicalOperator& op) {
   }
 }
 
+bool IsFirstHalf(const ExpressionPtr& expression) {
+  const auto* half = dynamic_cast<const AggregateHalf*>(expression.get());
+  return half && !half->merged_column;
+}
+
+bool StepAgrees(LogicalOperator& op) {
+  Mobility mobility = Mobility::kRepeatable;
+  bool has_call = false;
+  duckdb::LogicalOperatorVisitor::EnumerateExpressions(
+      op, [&](ExpressionPtr* expression) { mobility = std::min(mobility, MobilityOfTree(**expression, has_call)); });
+  if (mobility != Mobility::kRepeatable) return false;
+  switch (op.type) {
+    case LogicalOperatorType::LOGICAL_EXTENSION_OPERATOR:
+      return true;
+    case LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY:
+      return (!op.expressions.empty() && std::ranges::all_of(op.expressions, IsFirstHalf)) || IsRepeatableStep(op);
+    default:
+      return IsRepeatableStep(op);
+  }
+}
+
 }  // namespace
+
+bool AttemptsAgree(LogicalOperator& fragment) {
+  return StepAgrees(fragment) &&
+         std::ranges::all_of(fragment.children, [](OperatorPtr& child) { return AttemptsAgree(*child); });
+}
 
 Mobility MobilityOf(ClientContext& context, const Expression& expression) {
   bool has_call = false;

@@ -25,4 +25,8 @@ bool HasPlainState(const duckdb::BoundAggregateExpression& aggregate);
 // input.
 bool IsRepeatable(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
 
+// Whether two attempts at a part of a fragment can stand in for each other, also if they are mixed. The first half of
+// an aggregate always can. It takes the fragment's inputs as given.
+bool AttemptsAgree(duckdb::LogicalOperator& fragment);
+
 }  // namespace varve::sql

@@ -22,8 +22,15 @@ struct BatchSinkState : duckdb::GlobalSinkState {
 
 LogicalStandIn::LogicalStandIn(duckdb::LogicalOperator& replaced) : bindings_(replaced.GetColumnBindings()) {
   replaced.ResolveOperatorTypes();
-  types_ = replaced.types;
+  types = types_ = replaced.types;
   SetEstimatedCardinality(replaced.estimated_cardinality);
+}
+
+LogicalStandIn::LogicalStandIn(duckdb::vector<duckdb::ColumnBinding> bindings,
+                               duckdb::vector<duckdb::LogicalType> column_types, duckdb::idx_t rows)
+    : bindings_(std::move(bindings)), types_(std::move(column_types)) {
+  types = types_;
+  SetEstimatedCardinality(rows);
 }
 
 BatchSink::BatchSink(duckdb::PhysicalPlan& plan, PhysicalOperator& child)

@@ -13,10 +13,13 @@ namespace varve::sql {
 class LogicalStandIn : public duckdb::LogicalExtensionOperator {
  public:
   explicit LogicalStandIn(duckdb::LogicalOperator& replaced);
+  LogicalStandIn(duckdb::vector<duckdb::ColumnBinding> bindings, duckdb::vector<duckdb::LogicalType> column_types,
+                 duckdb::idx_t rows);
 
   duckdb::vector<duckdb::ColumnBinding> GetColumnBindings() override { return bindings_; }
 
  protected:
+  const duckdb::vector<duckdb::ColumnBinding>& bindings() const { return bindings_; }
   void ResolveTypes() override { types = types_; }
 
  private:

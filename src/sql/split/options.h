@@ -4,12 +4,24 @@
 
 namespace varve::sql {
 
+// Session settings.
+inline constexpr const char* kPruningSetting = "pruning";               // on, off
+inline constexpr const char* kForceExchangeSetting = "force_exchange";  // off, shuffle, broadcast
+
+// Every size is in bytes of values.
 struct SplitOptions {
-  // A join's other side goes with a fragment only if it reads at most this many bytes of values, by estimate. Every
-  // worker repeats that work.
-  uint64_t broadcast_bytes = 256 << 20;
-  // Otherwise the coordinator computes that side and sends it along, if it has so few rows that they take at most this.
+  // Each worker computes a join's other side for itself only if that reads at most this much, by estimate.
+  uint64_t repeated_bytes = 256 << 20;
+  // Rows that the coordinator has travel inside a plan only if they take at most this.
   uint64_t sent_bytes = 4 << 20;
+  // Every worker reads all of an earlier fragment's output only if it was seen to take at most this.
+  uint64_t broadcast_bytes = 64 << 20;
+  // The coordinator itself merges, sorts or joins rows only if it expects at most this many.
+  uint64_t gathered_rows = 150'000;
+  // A scan of fewer rows is not worth filtering by a join's keys.
+  uint64_t filtered_rows = 200'000;
+  bool always_broadcast = false;  // Wherever it is possible, even if a shuffle would be cheaper.
+  bool pruning = true;
 };
 
 }  // namespace varve::sql

@@ -28,11 +28,11 @@ bool MergesItself(const BoundAggregateExpression& aggregate, bool grouped) {
 
 // Nothing if the aggregate needs its rows.
 std::optional<pb::AggregateExport> ChooseExport(duckdb::ClientContext& context, LogicalAggregate& op,
-                                                const BoundAggregateExpression& aggregate) {
+                                                const BoundAggregateExpression& aggregate, Distincts distincts) {
   pb::AggregateExport how;
   if (aggregate.order_bys) return std::nullopt;
-  if (aggregate.IsDistinct()) {
-    if (aggregate.function.name != "count") return std::nullopt;
+  if (aggregate.IsDistinct() && distincts != Distincts::kDisjoint) {
+    if (distincts != Distincts::kAsSets || aggregate.function.name != "count") return std::nullopt;
     const auto domain = FindDomain(context, *aggregate.children[0], *op.children[0]);
     if (!domain) return std::nullopt;
     *how.mutable_distinct_values() = *domain;
@@ -66,21 +66,28 @@ void MoveGroups(LogicalAggregate& aggregate, LogicalAggregate& partial) {
 
 }  // namespace
 
-std::vector<pb::AggregateExport> AddPartialAggregate(duckdb::Binder& binder, LogicalAggregate& aggregate) {
+std::optional<Keys> FindExtraGroups(duckdb::ClientContext& context, LogicalAggregate& aggregate, Distincts distincts) {
+  Keys groups;
+  for (const ExpressionPtr& expression : aggregate.expressions) {
+    const auto& call = expression->Cast<BoundAggregateExpression>();
+    if (ChooseExport(context, aggregate, call, distincts)) continue;
+    if (!call.IsDistinct() || call.children.empty() || distincts == Distincts::kDisjoint) return std::nullopt;
+    duckdb::ExpressionIterator::EnumerateChildren(call,
+                                                  [&](const duckdb::Expression& read) { groups.push_back(&read); });
+  }
+  return groups;
+}
+
+void AddPartialAggregate(duckdb::Binder& binder, LogicalAggregate& aggregate, Distincts distincts) {
   duckdb::ClientContext& context = binder.context;
   std::vector<std::optional<pb::AggregateExport>> choices;
   for (const ExpressionPtr& expression : aggregate.expressions) {
-    const auto& call = expression->Cast<BoundAggregateExpression>();
-    choices.push_back(ChooseExport(context, aggregate, call));
-    if (!choices.back() && (!call.IsDistinct() || call.children.empty())) return {};
+    choices.push_back(ChooseExport(context, aggregate, expression->Cast<BoundAggregateExpression>(), distincts));
   }
-  if (MobilityOf(context, aggregate) == Mobility::kCoordinatorOnly) return {};
-
   const duckdb::idx_t group_index = binder.GenerateTableIndex();
   auto partial =
       duckdb::make_uniq<LogicalAggregate>(group_index, binder.GenerateTableIndex(), duckdb::vector<ExpressionPtr>());
   MoveGroups(aggregate, *partial);
-  std::vector<pb::AggregateExport> exports;
   for (size_t i = 0; i < choices.size(); ++i) {
     ExpressionPtr& expression = aggregate.expressions[i];
     if (!choices[i]) {
@@ -92,15 +99,14 @@ std::vector<pb::AggregateExport> AddPartialAggregate(duckdb::Binder& binder, Log
     // A state fits only the very function that made it, which is the one that the worker's deserialiser finds.
     ExpressionPtr part = DeserializeNode<duckdb::Expression>(context, SerializeNode(*expression));
     auto& call = part->Cast<BoundAggregateExpression>();
-    call.aggr_type = duckdb::AggregateType::NON_DISTINCT;
-    expression = MergeExports(call, *choices[i], ColumnBinding(partial->aggregate_index, exports.size()));
-    partial->expressions.push_back(std::move(part));
-    exports.push_back(*choices[i]);
+    if (distincts != Distincts::kDisjoint) call.aggr_type = duckdb::AggregateType::NON_DISTINCT;
+    const ColumnBinding column(partial->aggregate_index, partial->expressions.size());
+    expression = duckdb::make_uniq<AggregateHalf>(call, *choices[i], column);
+    partial->expressions.push_back(duckdb::make_uniq<AggregateHalf>(call, *choices[i], std::nullopt));
   }
   partial->group_stats.resize(partial->groups.size());
   partial->SetEstimatedCardinality(aggregate.estimated_cardinality);
   PutAbove(aggregate.children[0], std::move(partial));
-  return exports;
 }
 
 }  // namespace varve::sql

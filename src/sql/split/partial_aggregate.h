@@ -3,15 +3,25 @@
 #include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 
-#include <vector>
+#include <optional>
 
-#include "sql/split/fragment_plan.pb.h"
+#include "sql/split/partitioning.h"
 
+// An aggregate in two halves: one that shrinks any part of its input, and one that merges what the parts give.
 namespace varve::sql {
 
-// Puts an operator under `aggregate` that shrinks any part of its input, and rewrites `aggregate` to give the same
-// result from the outputs of all the parts. If the new operator is an aggregate, returns how each of its expressions
-// must be exported. If nothing can be done in parts, it changes nothing.
-std::vector<pb::AggregateExport> AddPartialAggregate(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate);
+// What the parts do for a DISTINCT aggregate.
+enum class Distincts {
+  kAsGroups,  // They group by its arguments too.
+  kAsSets,    // Likewise, but for a count of integers they send the set.
+  kDisjoint,  // They compute it, because no two of them share an argument.
+};
+
+// What the parts would group by beside the aggregate's own groups. Nothing if it needs all its rows in one place.
+std::optional<Keys> FindExtraGroups(duckdb::ClientContext& context, duckdb::LogicalAggregate& aggregate,
+                                    Distincts distincts);
+
+// Puts the first half under `aggregate`, and makes that the second. FindExtraGroups must have allowed it.
+void AddPartialAggregate(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate, Distincts distincts);
 
 }  // namespace varve::sql

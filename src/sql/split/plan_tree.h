@@ -6,8 +6,10 @@
 #include <duckdb/planner/expression.hpp>
 #include <duckdb/planner/logical_operator.hpp>
 
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "sql/table_scan.h"
 
@@ -16,6 +18,9 @@ namespace varve::sql {
 
 using OperatorPtr = duckdb::unique_ptr<duckdb::LogicalOperator>;
 using ExpressionPtr = duckdb::unique_ptr<duckdb::Expression>;
+using Expressions = duckdb::vector<ExpressionPtr>;
+using Bindings = duckdb::vector<duckdb::ColumnBinding>;
+using Types = duckdb::vector<duckdb::LogicalType>;
 
 // Null unless `op` scans a Varve table.
 TableScanData* AsTableScan(duckdb::LogicalOperator& op);
@@ -31,8 +36,21 @@ void ForEachOperator(duckdb::LogicalOperator& op, const Visit& visit) {
 // Puts `parent` in the place of `op`, and `op` under it.
 void PutAbove(OperatorPtr& op, OperatorPtr parent);
 
-// One line for EXPLAIN, without the children.
-std::string DescribeOperator(duckdb::LogicalOperator& op);
+void PutProjectionAbove(OperatorPtr& op, duckdb::idx_t table_index, Expressions columns);
+
+// A reference to each column that `op` gives.
+Expressions ColumnsOf(duckdb::LogicalOperator& op);
+// Without repeats.
+Bindings ColumnsUsedBy(const duckdb::Expression& expression);
+Expressions ListOf(ExpressionPtr only);
+// Of one of DuckDB's scalar functions.
+ExpressionPtr Call(duckdb::Binder& binder, const std::string& function, Expressions arguments);
+
+// How many rows of its input a LIMIT or top-N looks at, with those that it skips, if that is a constant.
+std::optional<uint64_t> RowsUpToLimit(duckdb::LogicalOperator& op);
+
+// For EXPLAIN: an indented line for each operator.
+void DescribeTree(duckdb::LogicalOperator& op, std::vector<std::string>& lines, size_t depth = 1);
 
 inline duckdb::SerializationOptions LatestSerialization() {
   duckdb::SerializationOptions options;

@@ -2,15 +2,13 @@
 
 #include <duckdb/common/enums/optimizer_type.hpp>
 #include <duckdb/planner/binder.hpp>
-#include <duckdb/planner/logical_operator.hpp>
 
 #include <array>
-#include <memory>
+#include <map>
 #include <string>
-#include <vector>
 
-#include "sql/exchange.h"
 #include "sql/split/options.h"
+#include "sql/split/plan_tree.h"
 
 namespace varve::sql {
 
@@ -22,30 +20,13 @@ inline constexpr std::array kPassesToDisable = {
     duckdb::OptimizerType::SAMPLING_PUSHDOWN,
 };
 
-class Gather;
+class Steps;
 
-// The fragments of one query. Whoever runs the coordinator's plan keeps this until that has ended.
-class Fragments {
- public:
-  explicit Fragments(std::vector<std::shared_ptr<Gather>> gathers);
-  // Stops the scans that still run.
-  ~Fragments();
-  Fragments(const Fragments&) = delete;
-  Fragments& operator=(const Fragments&) = delete;
+SplitOptions WithSettings(SplitOptions options, const std::map<std::string, std::string>& settings);
 
-  // Starts them all side by side. Call once, before running the coordinator's plan.
-  void Start(Exchange& exchange);
-  // For EXPLAIN. After Start it also shows what each fragment has scanned so far.
-  std::vector<std::string> Describe() const;
-
- private:
-  std::vector<std::shared_ptr<Gather>> gathers_;
-};
-
-// Moves every Varve scan of the optimised `plan` into a fragment, and leaves in `plan` what the coordinator runs, with
-// the same result columns. Call it inside the transaction and with the binder that made the plan, after the session's
-// settings were applied to the binder's context. It starts nothing.
-std::unique_ptr<Fragments> Split(duckdb::Binder& binder, duckdb::unique_ptr<duckdb::LogicalOperator>& plan,
-                                 const SplitOptions& options = {});
+// Moves every Varve scan of the optimised `plan` into one of `steps`, and leaves in `plan` what the coordinator runs
+// last, with the same result columns. It waits for the steps whose size or rows decide about later ones. Call it inside
+// the transaction and with the binder that made the plan, after the session's settings were applied to its context.
+void Split(duckdb::Binder& binder, OperatorPtr& plan, Steps& steps, const SplitOptions& options);
 
 }  // namespace varve::sql

@@ -114,25 +114,24 @@ class DistributedTest : public ::testing::Test {
     return CodeThrownBy([&] { Run(text); });
   }
 
-  // With joins' other sides computed by each worker, sent by the coordinator, and joined on the coordinator.
-  void ExpectPlainAnswers(std::span<const char* const> queries, bool with_joins) {
-    std::vector<std::unique_ptr<sql::Engine>> engines;
-    engines.push_back(warehouse_.NewEngine());
-    if (with_joins) {
-      engines.push_back(warehouse_.NewEngine({.broadcast_bytes = 0}));
-      engines.push_back(warehouse_.NewEngine({.broadcast_bytes = 0, .sent_bytes = 0}));
-    }
+  // As planned, and with each kind of exchange forced.
+  void ExpectPlainAnswers(std::span<const char* const> queries) {
+    const auto in_steps = warehouse_.NewEngine({.repeated_bytes = 0, .filtered_rows = 0});
+    const std::array<std::pair<sql::Engine*, const char*>, 4> ways = {
+        {{engine_.get(), "off"}, {in_steps.get(), "off"}, {engine_.get(), "shuffle"}, {engine_.get(), "broadcast"}}};
     Schedule schedule = kRough;
     for (const char* text : queries) {
       SCOPED_TRACE(text);
-      try {
-        const Table expected = Expected(text);
-        for (size_t i = 0; i < engines.size(); ++i) {
-          ++schedule.seed;
-          EXPECT_TRUE(SameRows(Run(text, *engines[i], schedule), expected)) << "engine " << i;
+      const Table expected = Expected(text);
+      for (const auto& [engine, forced] : ways) {
+        SCOPED_TRACE(fmt::format("forced: {}{}", forced, engine == engine_.get() ? "" : ", in steps"));
+        settings_[sql::kForceExchangeSetting] = forced;
+        ++schedule.seed;
+        try {
+          EXPECT_TRUE(SameRows(Run(text, *engine, schedule), expected));
+        } catch (const Error& error) {
+          ADD_FAILURE() << error.code() << " " << error.what();
         }
-      } catch (const Error& error) {
-        ADD_FAILURE() << error.code() << " " << error.what();
       }
     }
   }
@@ -156,19 +155,19 @@ class DistributedTest : public ::testing::Test {
   std::map<std::string, std::string> settings_;
 };
 
-TEST_F(DistributedTest, Scans) { ExpectPlainAnswers(kScans, false); }
-TEST_F(DistributedTest, Aggregates) { ExpectPlainAnswers(kAggregates, false); }
-TEST_F(DistributedTest, DistinctLimitsAndSamples) { ExpectPlainAnswers(kReducers, false); }
-TEST_F(DistributedTest, Joins) { ExpectPlainAnswers(kJoins, true); }
-TEST_F(DistributedTest, SubqueriesWindowsAndSetOperations) { ExpectPlainAnswers(kSubqueries, true); }
-TEST_F(DistributedTest, ArbitraryChoicesAreMadeOnce) { ExpectPlainAnswers(kVolatile, true); }
+TEST_F(DistributedTest, Scans) { ExpectPlainAnswers(kScans); }
+TEST_F(DistributedTest, Aggregates) { ExpectPlainAnswers(kAggregates); }
+TEST_F(DistributedTest, DistinctLimitsAndSamples) { ExpectPlainAnswers(kReducers); }
+TEST_F(DistributedTest, Joins) { ExpectPlainAnswers(kJoins); }
+TEST_F(DistributedTest, SubqueriesWindowsAndSetOperations) { ExpectPlainAnswers(kSubqueries); }
+TEST_F(DistributedTest, ArbitraryChoicesAreMadeOnce) { ExpectPlainAnswers(kVolatile); }
 
 TEST_F(DistributedTest, WorkersUseTheSessionsTimeZone) {
   settings_["timezone"] = "Asia/Kolkata";
   warehouse_.Plain("SET TimeZone = 'Asia/Kolkata'");
   constexpr std::array kQueries = {"SELECT hour(moment), moment::DATE, count(*) FROM facts GROUP BY ALL",
                                    "SELECT moment::VARCHAR, day::TIMESTAMPTZ FROM facts WHERE minute(moment) = 0"};
-  ExpectPlainAnswers(kQueries, false);
+  ExpectPlainAnswers(kQueries);
 }
 
 TEST_F(DistributedTest, OnlyPartialResultsReachTheCoordinator) {
@@ -185,18 +184,6 @@ TEST_F(DistributedTest, OnlyPartialResultsReachTheCoordinator) {
        }) {
     Run(text, *engine_, {.workers = 2});
     EXPECT_LT(exchange_->batch_bytes, kLessThanAByteARow) << text;
-  }
-}
-
-TEST_F(DistributedTest, AFewFilteredRowsGoToALargeSideInsteadOfItGoingToEveryWorker) {
-  warehouse_.Plain("CREATE TABLE many AS SELECT i::INTEGER AS item, i % 9 AS tag FROM range(25000) t(i)");
-  warehouse_.Plain("CREATE TABLE more AS SELECT i % 25000 AS item, i % 100 AS shop FROM range(200000) t(i)");
-  warehouse_.Load("many", 25000);
-  warehouse_.Load("more", 50000);
-  for (const auto& [filter, fragments] : {std::pair("shop = 7", 2), std::pair("true", 1)}) {
-    const auto text = fmt::format("SELECT tag, sum(shop) FROM more JOIN many USING (item) WHERE {} GROUP BY 1", filter);
-    EXPECT_TRUE(SameRows(Run(text), Expected(text)));
-    EXPECT_EQ(exchange_->fragments, fragments) << filter;
   }
 }
 

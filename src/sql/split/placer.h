@@ -1,0 +1,87 @@
+#pragma once
+
+#include <duckdb/planner/operator/list.hpp>
+
+#include <vector>
+
+#include "sql/split/options.h"
+#include "sql/split/partitioning.h"
+#include "sql/split/steps.h"
+
+namespace varve::sql {
+
+// The walk that decides where each operator runs. Going up from the scans, it starts a stage wherever rows must move,
+// and plans on with the size that the stage turned out to have. The driving leaf of a subplan in parts is its leftmost.
+class Placer {
+ public:
+  Placer(duckdb::Binder& binder, Steps& steps, const SplitOptions& options)
+      : binder_(binder), context_(binder.context), steps_(steps), options_(options) {}
+
+  // Leaves in `plan` what the coordinator runs last.
+  void PlaceQuery(OperatorPtr& plan);
+
+ private:
+  // placer.cpp. Each Place rewrites a subplan, keeps its bindings, and tells where it runs.
+  Distribution Place(OperatorPtr& op);
+  Distribution PlaceOperator(OperatorPtr& op);
+  Distribution PlaceChild(duckdb::LogicalOperator& op, size_t child);
+  Distribution PlaceKeepingOrder(OperatorPtr& op);
+  Distribution PlaceOnCoordinator(duckdb::LogicalOperator& op);
+  Distribution PlaceRowByRow(duckdb::LogicalOperator& op);
+  Distribution PlaceLimit(duckdb::LogicalOperator& op);
+  // Makes `op` whole.
+  Distribution Gather(OperatorPtr& op, const Distribution& distribution);
+  // Shuffles `op` unless it is partitioned by exactly `keys`.
+  Partitioning Partition(OperatorPtr& op, const Partitioning& now, const Keys& keys);
+  // Makes rows that agree in all `candidates` meet.
+  Partitioning BringTogether(OperatorPtr& op, const Partitioning& now, const Keys& candidates);
+  std::vector<size_t> ChooseKeys(duckdb::LogicalOperator& op, const Keys& candidates);
+  // Computes a placed subplan once and for all. If it is to be shuffled, then by `candidates`, if there are any.
+  Distribution Materialize(OperatorPtr& op, const Distribution& distribution, const Keys& candidates);
+  Keys WithoutVolatile(Keys keys);
+  bool IsFew(double rows) const { return rows < static_cast<double>(options_.gathered_rows); }
+  bool IsSurelySmall(duckdb::LogicalOperator& op) const;
+
+  // place_groups.cpp
+  Distribution PlaceAggregate(OperatorPtr& op);
+  bool SpreadDistinctArguments(duckdb::LogicalAggregate& aggregate, const Partitioning& input);
+  Distribution PlaceDistinct(duckdb::LogicalDistinct& distinct);
+  Distribution PlaceWindow(duckdb::LogicalOperator& window);
+  Distribution PlaceUnion(OperatorPtr& op);
+  Distribution PlaceSetComparison(duckdb::LogicalSetOperation& comparison);
+
+  // place_sort.cpp
+  Distribution PlaceSort(OperatorPtr& op);
+
+  // place_joins.cpp
+  Distribution PlaceJoin(duckdb::LogicalOperator& join);
+  Distribution PlaceJoinInSteps(duckdb::LogicalOperator& join, size_t first);
+  std::optional<size_t> FindRepeatedSide(duckdb::LogicalOperator& join);
+  bool FitsEveryWorker(duckdb::LogicalOperator& op) const;
+  bool IsBroadcastCheaper(duckdb::LogicalOperator& side, duckdb::LogicalOperator& other);
+  Distribution Broadcast(duckdb::LogicalOperator& join, size_t side, Partitioning other);
+  void AddNullWitness(duckdb::LogicalComparisonJoin& join);
+  uint64_t CountWorkers();
+
+  // place_join_filters.cpp
+  bool CouldPruneFiles(duckdb::LogicalOperator& join, size_t side);
+  void FilterByKeys(duckdb::LogicalOperator& join, size_t side);
+
+  // place_shared.cpp
+  Distribution PlaceCommonTable(OperatorPtr& op);
+  Distribution PlaceCorrelatedJoin(duckdb::LogicalComparisonJoin& join);
+
+  duckdb::Binder& binder_;
+  duckdb::ClientContext& context_;
+  Steps& steps_;
+  SplitOptions options_;
+  int recursion_depth_ = 0;
+  uint64_t workers_ = 0;  // 0 until it is needed.
+};
+
+// Whether it reads a table, or rows that are on the workers.
+bool InvolvesWorkers(duckdb::LogicalOperator& plan);
+// Whether it can run alone, without rows that an operator above it provides.
+bool IsSelfContained(duckdb::LogicalOperator& plan);
+
+}  // namespace varve::sql

@@ -1,0 +1,184 @@
+#include "sql/split/stage.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "sql/fused/choice.h"
+#include "sql/split/aggregate_export.h"
+#include "sql/split/estimates.h"
+#include "sql/split/fragment_plan.h"
+#include "sql/split/join_sides.h"
+#include "sql/split/key_filter.h"
+#include "sql/split/leaves.h"
+#include "sql/split/mobility.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::LogicalOperator;
+using duckdb::LogicalOperatorType;
+
+LogicalOperator& LeftmostLeaf(LogicalOperator& op) { return op.children.empty() ? op : LeftmostLeaf(*op.children[0]); }
+
+// Whether the results of `op` over the pieces of one child's rows serve as well as its result over all of them.
+bool TakesPiecesOf(LogicalOperator& op, size_t child) {
+  switch (op.type) {
+    case LogicalOperatorType::LOGICAL_PROJECTION:
+    case LogicalOperatorType::LOGICAL_FILTER:
+    case LogicalOperatorType::LOGICAL_UNNEST:
+    case LogicalOperatorType::LOGICAL_TOP_N:  // Workers only ever run the first half of these two.
+    case LogicalOperatorType::LOGICAL_LIMIT:
+      return true;
+    case LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY:
+      return !op.expressions.empty() && std::ranges::all_of(op.expressions, [](const ExpressionPtr& call) {
+        const auto* half = dynamic_cast<const AggregateHalf*>(call.get());
+        return half && !half->merged_column && !half->IsDistinct();
+      });
+    default:
+      return DistributesOver(op, child);
+  }
+}
+
+bool IsDivisible(LogicalOperator& op, const LogicalOperator& leaf) {
+  if (&op == &leaf) return true;
+  for (size_t child = 0; child < op.children.size(); ++child) {
+    if (TakesPiecesOf(op, child) && IsDivisible(*op.children[child], leaf)) return true;
+  }
+  return false;
+}
+
+std::string DescribeCounters(const ScanCounters& scan) {
+  return fmt::format(
+      "  Files: {} counted, {} reused, {} stolen, {} reissued  Bytes: {} from cache, {} from peers, {} from store, {} "
+      "sent, {} spilled  Workers' time: {:.3f} ms",
+      scan.files_counted, scan.files_reused, scan.files_stolen, scan.files_reissued, scan.bytes_from_cache,
+      scan.bytes_from_peers, scan.bytes_from_store, scan.output_bytes, scan.spilled_bytes,
+      static_cast<double>(scan.worker_us) / 1000);
+}
+
+}  // namespace
+
+Stage::Stage(size_t number, duckdb::ClientContext& context, OperatorPtr plan, Output output, Exchange* exchange)
+    : number_(number), plan_(std::move(plan)), output_(output), may_fuse_(fused::IsAllowed(context)) {
+  plan_->ResolveOperatorTypes();
+  StartBranches(plan_, context, exchange);
+}
+
+// Each branch of a union is a projection with the union's own bindings, so it can take the union's place for a moment.
+void Stage::StartBranches(OperatorPtr& from, duckdb::ClientContext& context, Exchange* exchange) {
+  if (from->children.empty()) return StartFragment(context, exchange);
+  if (from->type != LogicalOperatorType::LOGICAL_UNION) return StartBranches(from->children[0], context, exchange);
+  OperatorPtr both = std::move(from);
+  for (OperatorPtr& branch : both->children) {
+    from = std::move(branch);
+    StartBranches(from, context, exchange);
+    branch = std::move(from);
+  }
+  from = std::move(both);
+}
+
+void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
+  Branch& branch = branches_.emplace_back();
+  Fragment fragment;
+  TableScanData* driving = AsTableScan(LeftmostLeaf(*plan_));
+  if (driving) {
+    driving->scan.set_driving(true);
+    fragment.files.assign(driving->scan.files().begin(), driving->scan.files().end());
+    fragment.files_pruned = driving->files_pruned;
+    driving->scan.clear_files();
+    branch.source = fmt::format("{} of {} files of {}", fragment.files.size(),
+                                fragment.files.size() + fragment.files_pruned, driving->scan.table_name());
+  } else {
+    branch.source = "by partition";
+  }
+  if (!exchange) return;
+
+  const bool routed = output_ == Output::kShuffled;
+  pb::FragmentPlan encoded = EncodePlan(context, *plan_);
+  bool filters_by_keys = false;
+  int next_note = 0;
+  ForEachOperator(*plan_, [&](LogicalOperator& op) {
+    pb::OperatorNote& note = *encoded.mutable_notes(next_note++);
+    filters_by_keys |= note.key_filter();
+    if (const auto* computed = dynamic_cast<LogicalComputed*>(&op)) {
+      note.set_input(encoded.inputs_size());
+      encoded.add_inputs(computed->ToBatch(context));
+    } else if (const auto* leaf = dynamic_cast<LogicalShuffled*>(&op)) {
+      for (const Branch& source : leaf->stage().branches_) {
+        pb::ShuffleRead& read = note.has_shuffle() ? *note.add_further_shuffles() : *note.mutable_shuffle();
+        read.set_input(fragment.inputs.size());
+        read.set_whole(leaf->whole);
+        read.mutable_columns()->Assign(leaf->positions().begin(), leaf->positions().end());
+        const bool divisible = !leaf->whole && leaf->stage().branches_.size() == 1 && IsDivisible(*plan_, op);
+        fragment.inputs.push_back({.shuffle = source.shuffle, .whole = leaf->whole, .divisible = divisible});
+      }
+    }
+  });
+  fragment.gives_result = output_ == Output::kResult && driving;
+  fragment.ordered = output_ == Output::kOrdered;
+  encoded.set_routed(routed);
+  encoded.set_driven_by_partitions(!driving);
+  encoded.set_reusable(!routed && fragment.inputs.empty() && !filters_by_keys && AttemptsAgree(*plan_));
+  fragment.plan = encoded.SerializeAsString();
+  if (routed) {
+    branch.shuffle = exchange->StartShuffle(std::move(fragment));
+  } else {
+    branch.stream = exchange->Start(std::move(fragment));
+  }
+}
+
+std::optional<std::string> Stage::NextBatch() {
+  for (; read_branches_ < branches_.size(); ++read_branches_) {
+    const std::unique_ptr<BatchStream>& stream = branches_[read_branches_].stream;
+    // Never an empty result: that would be a wrong answer.
+    if (!stream) throw Error(sqlstate::kInternal, "fragment {} was read while it was not running", number_);
+    if (std::optional<std::string> batch = stream->Next()) return batch;
+  }
+  if (!elapsed_) elapsed_ = Now() - started_;
+  return std::nullopt;
+}
+
+ShuffleSize Stage::WaitForSize() {
+  if (size_) return *size_;
+  if (!branches_[0].shuffle) return {.rows = plan_->estimated_cardinality, .bytes = EstimateResultBytes(*plan_)};
+  ShuffleSize total;
+  for (const Branch& branch : branches_) {
+    const ShuffleSize size = branch.shuffle->Wait();
+    total.rows += size.rows;
+    total.bytes += size.bytes;
+  }
+  elapsed_ = Now() - started_;
+  return size_.emplace(total);
+}
+
+void Stage::Close() {
+  for (Branch& branch : branches_) {
+    if (branch.stream) branch.final_counters = branch.stream->counters();
+    branch.stream.reset();
+    branch.shuffle.reset();
+  }
+}
+
+void Stage::Describe(std::vector<std::string>& lines) const {
+  std::vector<std::string> sources;
+  for (const Branch& branch : branches_) sources.push_back(branch.source);
+  const char* output = output_ == Output::kShuffled ? "; shuffled" : output_ == Output::kOrdered ? "; in order" : "";
+  lines.push_back(fmt::format("Fragment {}, on workers: {}{}", number_, fmt::join(sources, ", "), output));
+  if (elapsed_) {
+    const double milliseconds = std::chrono::duration<double, std::milli>(*elapsed_).count();
+    lines.push_back(
+        fmt::format("{}  Time: {:.3f} ms", size_ ? fmt::format("  Rows: {}", size_->rows) : "", milliseconds));
+  }
+  for (const Branch& branch : branches_) {
+    const auto counters = branch.stream    ? branch.stream->counters()
+                          : branch.shuffle ? branch.shuffle->counters()
+                                           : branch.final_counters;
+    if (counters) lines.push_back(DescribeCounters(*counters));
+  }
+  if (AsTableScan(LeftmostLeaf(*plan_))) lines.push_back(fused::DescribePath(may_fuse_, *plan_));
+  DescribeTree(*plan_, lines);
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sql/exchange.h"
+#include "sql/split/plan_tree.h"
+
+namespace varve::sql {
+
+// A subplan that workers run in parts, as the coordinator sees it. It is one fragment, or one for each branch of a
+// UNION ALL on its leftmost path. For one thread at a time.
+class Stage {
+ public:
+  enum class Output {
+    kGathered,
+    kResult,    // Gathered, and no step is left for the coordinator.
+    kOrdered,   // Gathered partition by partition.
+    kShuffled,  // By the plan's last column.
+  };
+
+  // Starts it, unless `exchange` is null because the query is only explained.
+  Stage(size_t number, duckdb::ClientContext& context, OperatorPtr plan, Output output, Exchange* exchange);
+
+  size_t number() const { return number_; }
+  // The workers' operators, with the types that they send.
+  duckdb::LogicalOperator& plan() const { return *plan_; }
+
+  // Of gathered output.
+  std::optional<std::string> NextBatch();
+  // Of shuffled output; an estimate if it does not run.
+  ShuffleSize WaitForSize();
+  // Stops what still runs.
+  void Close();
+
+  void Describe(std::vector<std::string>& lines) const;
+
+  // If the routes are the hashes of some of the output's columns, their positions.
+  std::vector<uint32_t> key_positions;
+
+ private:
+  struct Branch {
+    std::string source;  // For EXPLAIN.
+    std::unique_ptr<BatchStream> stream;
+    std::shared_ptr<Shuffle> shuffle;
+    std::optional<ScanCounters> final_counters;
+  };
+
+  void StartBranches(OperatorPtr& from, duckdb::ClientContext& context, Exchange* exchange);
+  void StartFragment(duckdb::ClientContext& context, Exchange* exchange);
+
+  size_t number_;
+  OperatorPtr plan_;
+  Output output_;
+  bool may_fuse_;
+  std::vector<Branch> branches_;
+  size_t read_branches_ = 0;
+  std::optional<ShuffleSize> size_;
+  Instant started_ = Now();
+  std::optional<Duration> elapsed_;
+};
+
+// The operator that reads the stage's batches in the coordinator's plan. With `rescanned` it keeps the rows, so that it
+// can be read again.
+OperatorPtr MakeGatherOperator(std::shared_ptr<Stage> stage, bool rescanned);
+
+}  // namespace varve::sql
