@@ -22,12 +22,9 @@ def loaded(cluster):
     return cluster
 
 
-def in_any_order(rows):
-    """Many of the queries leave ties in their ORDER BY."""
-    return sorted(rows, key=lambda row: [f"{value:.6g}" if isinstance(value, float) else str(value) for value in row])
-
-
 @pytest.mark.parametrize("number", range(1, 100))
 def test_agrees_with_duckdb(loaded, plain, number):
     query = tpc.query("tpcds", number)
-    tpc.assert_same_rows(in_any_order(loaded.sql(query)), in_any_order(plain.execute(query).fetchall()))
+    expected = tpc.in_any_order(plain.execute(query).fetchall())
+    for answer in tpc.answers(loaded, query):
+        tpc.assert_same_rows(tpc.in_any_order(answer), expected)

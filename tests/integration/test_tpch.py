@@ -16,4 +16,5 @@ def loaded(cluster):
 @pytest.mark.parametrize("number", range(1, 23))
 def test_published_answer(loaded, number):
     _header, *lines = (tpc.DATA / "tpch" / f"{number}.csv").read_text().splitlines()
-    tpc.assert_same_rows(loaded.sql(tpc.query("tpch", number)), [line.split("|") for line in lines])
+    for answer in tpc.answers(loaded, tpc.query("tpch", number)):
+        tpc.assert_same_rows(answer, [line.split("|") for line in lines])

@@ -15,12 +15,13 @@ def tables(suite):
     return {file.stem: file for file in files}
 
 
-def load(cluster, suite, file_rows):
+def load(cluster, suite, file_rows=None):
     for table, file in tables(suite).items():
         relation = duckdb.read_parquet(str(file))
         columns = ", ".join(f"{name} {kind}" for name, kind in zip(relation.columns, relation.types, strict=True))
         cluster.sql(f"CREATE TABLE {table} ({columns})")
-        cluster.sql(f"ALTER TABLE {table} SET (file_rows = {file_rows})")
+        if file_rows:
+            cluster.sql(f"ALTER TABLE {table} SET (file_rows = {file_rows})")
         cluster.load(table, file)
 
 
@@ -36,6 +37,19 @@ def same_value(actual, expected):
     if isinstance(expected, str):
         return actual == Decimal(expected) if isinstance(actual, Decimal) else str(actual) == expected
     return actual == expected
+
+
+def in_any_order(rows):
+    """Many of the queries leave ties in their ORDER BY."""
+    return sorted(rows, key=lambda row: [f"{value:.6g}" if isinstance(value, float) else str(value) for value in row])
+
+
+def answers(cluster, text):
+    """As planned, and with shuffles forced."""
+    with cluster.connect() as session:
+        for exchange in ("off", "shuffle"):
+            session.execute(f"SET force_exchange = '{exchange}'; SET result_reuse = off")
+            yield session.execute(text.encode()).fetchall()
 
 
 def assert_same_rows(actual, expected):

@@ -234,6 +234,44 @@ inline constexpr auto kSubqueries = std::to_array<const char*>({
     "nothing)",
 });
 
+// Where equal values look different, NULLs have a say, or one step relies on how another left its rows.
+inline constexpr auto kSeams = std::to_array<const char*>({
+    "SELECT count(*), count(DISTINCT a.id) FROM facts a JOIN (FROM facts WHERE id < 40) b USING (odd)",
+    "SELECT odd + 0 AS o, median(id) FROM facts GROUP BY odd",
+    "SELECT count(*) FROM facts a JOIN (FROM facts WHERE id < 9) b ON a.channel COLLATE NOCASE = b.channel",
+    "SELECT lower(any_value(channel)), median(id) FROM facts GROUP BY channel COLLATE NOCASE",
+    "SELECT id, count(*) OVER (PARTITION BY channel COLLATE NOCASE), max(id) OVER (PARTITION BY odd) FROM facts",
+    "SELECT count(*) FROM facts a JOIN twins ON to_days(a.units * 30) = to_months(twin::INT)",
+    "SELECT count(*) FROM facts a JOIN (FROM facts WHERE id < 30) b USING (tags, point)",
+    "SELECT id, twin FROM facts f JOIN twins t ON f.units = t.twin",
+    "SELECT id, buyer IN (SELECT buyer FROM facts WHERE id < 900), item IN (SELECT units FROM facts) FROM facts",
+    "SELECT id, buyer NOT IN (SELECT item FROM items), absent IN (SELECT item FROM items WHERE cost * 2 < 0) FROM facts",
+    "SELECT id, item IN (SELECT absent + id FROM facts) FROM facts",
+    "SELECT id, (shop, units) IN (SELECT shop, twin FROM twins) FROM facts",
+    "SELECT id, shop IN (SELECT g.shop FROM facts g WHERE g.item = f.item AND g.id <> f.id) FROM facts f",
+    "SELECT s.shop, count(*) FROM facts f LEFT JOIN shops s ON f.item = s.shop GROUP BY 1",
+    "SELECT f.item, count(*) FROM facts f RIGHT JOIN items i USING (item) GROUP BY 1",
+    "SELECT f.item, i.item, count(*) FROM facts f FULL JOIN items i USING (item) GROUP BY 1, 2",
+    "SELECT item, kind, median(price) FROM facts JOIN items USING (item) GROUP BY ALL",
+    "SELECT a.id, b.id FROM facts a ASOF LEFT JOIN facts b ON a.item = b.item AND a.id > b.id",
+    "SELECT item, shop, grouping(shop), sum(price) FROM facts GROUP BY item, ROLLUP (shop)",
+    "SELECT item, shop, grouping(shop, item), sum(price), min(note) FROM facts GROUP BY CUBE (item, shop)",
+    "SELECT item, count(*), count(DISTINCT note) FROM facts GROUP BY GROUPING SETS ((item), (), (item))",
+    "SELECT item, count(*), avg(price) FROM facts WHERE wide % 900 < 0 GROUP BY ROLLUP (item)",
+    "SELECT shop, count(*) FROM nothing GROUP BY ROLLUP (shop)",
+    "SELECT flag, count(DISTINCT note), count(DISTINCT note) FILTER (units > 5), sum(price) FROM facts GROUP BY 1",
+    "SELECT count(DISTINCT odd), count(*) FROM facts",
+    "SELECT count(DISTINCT region) FROM nothing",
+    "SELECT k, sum(v) FROM (SELECT item k, id v FROM facts UNION ALL SELECT item, maker FROM items UNION ALL SELECT "
+    "shop, count(*) FROM facts GROUP BY 1) JOIN items ON k = item GROUP BY 1",
+    "SELECT k, count(*) FROM (SELECT item k FROM facts UNION ALL VALUES (1), (NULL)) GROUP BY 1",
+    "SELECT r, count(id) FROM range(-5, 20) t(r) LEFT JOIN facts ON r = units GROUP BY 1",
+    "SELECT r FROM range(-5, 20) t(r) EXCEPT SELECT units FROM facts",
+    "SELECT string_agg(id::VARCHAR) FROM (FROM facts ORDER BY odd DESC, channel COLLATE NOCASE NULLS FIRST, tags, id)",
+    "SELECT id FROM facts WHERE day IN (SELECT opened FROM shops WHERE region = 'region 1')",
+    "SELECT f.id FROM facts f JOIN (SELECT nullif(twin * 500, 0) AS id FROM twins) t ON f.id IS NOT DISTINCT FROM t.id",
+});
+
 // Random values and arbitrary choices, in queries whose result shows whether they were made once.
 inline constexpr auto kVolatile = std::to_array<const char*>({
     "SELECT count(DISTINCT uuid()), count(*) FILTER (random() < 2) FROM facts",
@@ -242,6 +280,9 @@ inline constexpr auto kVolatile = std::to_array<const char*>({
     "SELECT count(DISTINCT shop) FROM facts JOIN (SELECT shop FROM twins ORDER BY random() LIMIT 1) USING (shop)",
     "SELECT count(DISTINCT shop) FROM facts JOIN (SELECT shop FROM twins USING SAMPLE 1 ROWS) USING (shop)",
     "SELECT count(DISTINCT r) FROM facts, (SELECT list_transform([shop], x -> random()) r FROM twins)",
+    "WITH t AS MATERIALIZED (SELECT id, random() r FROM facts) SELECT count(*) FROM t a JOIN t b USING (id, r)",
+    "SELECT count(*), count(DISTINCT id) FROM (SELECT id, rank() OVER (PARTITION BY random()) r FROM facts) WHERE r = 1",
+    "SELECT count(*) FROM (SELECT median(id) FROM facts GROUP BY random() < 0.5)",
     "SELECT sum(n) FROM (SELECT random() < 0.5 AS heads, count(*) n FROM facts GROUP BY 1)",
     "SELECT count(DISTINCT now() + to_days(id - id)), count(DISTINCT age(moment - to_minutes(id * 7))) FROM facts",
 });

@@ -139,7 +139,9 @@ class DistributedTest : public ::testing::Test {
   std::string Explain(const std::string& text, bool analyze) {
     const sql::Explain explain{ParseQuery(text), analyze};
     const auto exchange = std::make_shared<LocalExchange>(*executor_, kRough);
-    return fmt::to_string(fmt::join(engine_->Explain(explain, {}, warehouse_.NewContext(exchange)), "\n"));
+    sql::StatementContext context = warehouse_.NewContext(exchange);
+    context.settings = settings_;
+    return fmt::to_string(fmt::join(engine_->Explain(explain, {}, std::move(context)), "\n"));
   }
 
   sql::Fragment FragmentOf(const std::string& text) {
@@ -160,6 +162,7 @@ TEST_F(DistributedTest, Aggregates) { ExpectPlainAnswers(kAggregates); }
 TEST_F(DistributedTest, DistinctLimitsAndSamples) { ExpectPlainAnswers(kReducers); }
 TEST_F(DistributedTest, Joins) { ExpectPlainAnswers(kJoins); }
 TEST_F(DistributedTest, SubqueriesWindowsAndSetOperations) { ExpectPlainAnswers(kSubqueries); }
+TEST_F(DistributedTest, Seams) { ExpectPlainAnswers(kSeams); }
 TEST_F(DistributedTest, ArbitraryChoicesAreMadeOnce) { ExpectPlainAnswers(kVolatile); }
 
 TEST_F(DistributedTest, WorkersUseTheSessionsTimeZone) {
@@ -185,6 +188,83 @@ TEST_F(DistributedTest, OnlyPartialResultsReachTheCoordinator) {
     Run(text, *engine_, {.workers = 2});
     EXPECT_LT(exchange_->batch_bytes, kLessThanAByteARow) << text;
   }
+}
+
+TEST_F(DistributedTest, ShuffledStepsSendTheCoordinatorNoRows) {
+  constexpr size_t kLessThanAByteARow = 12000;
+  settings_[sql::kForceExchangeSetting] = "shuffle";
+  settings_[sql::kPruningSetting] = "off";
+  for (const char* rows : {
+           "SELECT a.id FROM facts a FULL JOIN facts b USING (wide)",
+           "SELECT id FROM facts WHERE (wide NOT IN (SELECT buyer FROM facts)) IS NULL",
+           "SELECT min(id) AS id FROM facts GROUP BY note",
+           "SELECT min(id) AS id FROM facts GROUP BY ROLLUP (note, shop)",
+           "SELECT median(id) AS id FROM facts GROUP BY note",
+           "SELECT count(DISTINCT note) AS id FROM facts",
+           "SELECT DISTINCT id, note FROM facts",
+           "SELECT sum(id) OVER (PARTITION BY item) + max(id) OVER (PARTITION BY shop) AS id FROM facts",
+           "SELECT id FROM facts UNION SELECT item FROM items",
+           "SELECT id FROM facts UNION ALL SELECT 7",
+           "SELECT id FROM facts EXCEPT ALL SELECT item FROM items",
+           "SELECT id FROM range(9) t(units) LEFT JOIN facts USING (units)",
+           "SELECT id FROM facts f WHERE price > (SELECT avg(price) FROM facts g WHERE g.item = f.item)",
+           "WITH t AS MATERIALIZED (FROM facts) SELECT a.id FROM t a JOIN t b ON a.id = b.item",
+       }) {
+    const std::string text = fmt::format("SELECT sum(id) FROM ({})", rows);
+    EXPECT_TRUE(SameRows(Run(text, *engine_, {.workers = 2}), Expected(text))) << text;
+    EXPECT_LT(exchange_->batch_bytes, kLessThanAByteARow) << text;
+  }
+}
+
+TEST_F(DistributedTest, TheSizeThatASideTurnsOutToHaveDecidesHowItTravels) {
+  engine_ = warehouse_.NewEngine({.repeated_bytes = 0, .broadcast_bytes = 5000, .gathered_rows = 1, .pruning = false});
+  const auto is_broadcast = [&](const char* condition) {
+    const auto text = fmt::format("SELECT count(kind) FROM facts JOIN items USING (item) WHERE {}", condition);
+    return Explain(text, true).contains("BROADCAST");
+  };
+  EXPECT_TRUE(is_broadcast("hash(cost) % 100 < 1"));
+  EXPECT_FALSE(is_broadcast("hash(cost) % 100 < 99"));
+}
+
+TEST_F(DistributedTest, FilesAreSkippedForJoinKeysLimitsAndCounts) {
+  for (const auto& [text, files] : {
+           std::pair("SELECT sum(price) FROM facts JOIN shops ON day = opened WHERE shops.shop IN (3, 39)", 2),
+           std::pair("SELECT count(note) >= 0 FROM (FROM facts LIMIT 2000)", 1),
+           std::pair("SELECT id FROM facts ORDER BY id DESC LIMIT 600", 2),
+           std::pair("SELECT id FROM facts WHERE id > 2500 ORDER BY day, id LIMIT 5", 2),
+           std::pair("SELECT count(*) FROM facts", 0),
+           std::pair("SELECT count(*) FROM facts WHERE id > 3000", 1),
+       }) {
+    settings_[sql::kPruningSetting] = "on";
+    EXPECT_TRUE(SameRows(Run(text), Expected(text))) << text;
+    EXPECT_TRUE(Explain(text, true).contains(fmt::format(" {} of 6 files of", files))) << Explain(text, true);
+    settings_[sql::kPruningSetting] = "off";
+    EXPECT_TRUE(Explain(text, true).contains(" 6 of 6 files of")) << text;
+  }
+}
+
+// Fails the first streams that are read, as if rows that they were made from had been lost.
+struct LosingExchange : LocalExchange {
+  struct Lost : FragmentRecorder::Empty {
+    std::optional<std::string> Next() override { throw Error(sql::kRestartStatement, "rows were lost"); }
+  };
+  using LocalExchange::LocalExchange;
+  std::unique_ptr<sql::BatchStream> Start(sql::Fragment fragment) override {
+    return ++streams % 2 == 0 && losses-- > 0 ? std::make_unique<Lost>() : LocalExchange::Start(std::move(fragment));
+  }
+  int streams = 0;
+  int losses = 0;
+};
+
+TEST_F(DistributedTest, AQueryStartsOverAfterALossButNotForEver) {
+  const std::string text = "SELECT count(*) FROM facts WHERE price > (SELECT avg(price) FROM facts)";
+  const auto run = [&](int losses) {
+    const auto exchange = std::make_shared<LosingExchange>(*executor_, kRough);
+    exchange->losses = losses;
+    return engine_->Execute(ParseQuery(text), {}, warehouse_.NewContext(exchange))->NextChunk()->GetValue(0, 0);
+  };
+  EXPECT_EQ(run(3), Expected(text)[0][0]);
+  EXPECT_EQ(CodeThrownBy([&] { run(100); }), sql::kRestartStatement);
 }
 
 TEST_F(DistributedTest, RecursionScansOnce) {
