@@ -12,10 +12,6 @@
 namespace varve::sql {
 namespace {
 
-std::vector<uint32_t> FirstPositions(size_t count) {
-  return std::views::iota(uint32_t{0}, static_cast<uint32_t>(count)) | std::ranges::to<std::vector>();
-}
-
 Types TypesAt(const Stage& stage, const std::vector<uint32_t>& positions) {
   Types types;
   for (const uint32_t position : positions) types.push_back(stage.plan().types[position]);
@@ -23,6 +19,10 @@ Types TypesAt(const Stage& stage, const std::vector<uint32_t>& positions) {
 }
 
 }  // namespace
+
+std::vector<uint32_t> FirstPositions(size_t count) {
+  return std::views::iota(uint32_t{0}, static_cast<uint32_t>(count)) | std::ranges::to<std::vector>();
+}
 
 void LogicalEarlierResult::Serialize(duckdb::Serializer& serializer) const {
   duckdb::LogicalEmptyResult(types, bindings()).Serialize(serializer);

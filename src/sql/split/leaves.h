@@ -15,6 +15,8 @@ namespace varve::sql {
 
 class Stage;
 
+std::vector<uint32_t> FirstPositions(size_t count);
+
 // It travels as an empty result, which a note in the plan replaces on the worker.
 class LogicalEarlierResult : public LogicalStandIn {
  public:

@@ -17,13 +17,15 @@ using duckdb::BoundAggregateExpression;
 using duckdb::ColumnBinding;
 using duckdb::LogicalAggregate;
 
+bool KeepsNulls(const std::string& name) { return name == "first" || name == "arbitrary" || name == "last"; }
+
 // Whether applying it to its own partial results gives its result.
 bool MergesItself(const BoundAggregateExpression& aggregate, bool grouped) {
   if (aggregate.children.size() != 1 || aggregate.children[0]->return_type != aggregate.return_type) return false;
   const std::string& name = aggregate.function.name;
   if (name == "min" || name == "max" || name == "any_value") return true;
   // These keep NULLs, so they must not see the NULL of a part that had no rows.
-  return (name == "first" || name == "arbitrary" || name == "last") && grouped && !aggregate.filter;
+  return KeepsNulls(name) && grouped && !aggregate.filter;
 }
 
 // Nothing if the aggregate needs its rows.
@@ -76,6 +78,12 @@ std::optional<Keys> FindExtraGroups(duckdb::ClientContext& context, LogicalAggre
                                                   [&](const duckdb::Expression& read) { groups.push_back(&read); });
   }
   return groups;
+}
+
+bool ToleratesEmptyParts(const LogicalAggregate& aggregate) {
+  return std::ranges::none_of(aggregate.expressions, [](const ExpressionPtr& call) {
+    return KeepsNulls(call->Cast<BoundAggregateExpression>().function.name);
+  });
 }
 
 void AddPartialAggregate(duckdb::Binder& binder, LogicalAggregate& aggregate, Distincts distincts) {

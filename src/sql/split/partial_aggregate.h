@@ -21,6 +21,9 @@ enum class Distincts {
 std::optional<Keys> FindExtraGroups(duckdb::ClientContext& context, duckdb::LogicalAggregate& aggregate,
                                     Distincts distincts);
 
+// Whether the merge is right also if a part gives a result for a group in which it has no row.
+bool ToleratesEmptyParts(const duckdb::LogicalAggregate& aggregate);
+
 // Puts the first half under `aggregate`, and makes that the second. FindExtraGroups must have allowed it.
 void AddPartialAggregate(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate, Distincts distincts);
 

@@ -1,6 +1,7 @@
 // Operators that need equal rows to meet: aggregates, DISTINCT, windows and set operations.
 
 #include <algorithm>
+#include <ranges>
 
 #include "sql/split/cardinality.h"
 #include "sql/split/mobility.h"
@@ -23,6 +24,18 @@ Keys GroupsOfEverySet(const LogicalAggregate& aggregate) {
     if (std::ranges::all_of(aggregate.grouping_sets, has_group)) groups.push_back(aggregate.groups[i].get());
   }
   return groups;
+}
+
+// Whether the parts can compute the grouping sets themselves, and mark each row with the set that it belongs to.
+bool CanKeepSetsApart(const LogicalAggregate& aggregate) {
+  constexpr size_t kMaxMarkedGroups = 62;
+  const auto& sets = aggregate.grouping_sets;
+  const auto is_repeated = [&](const duckdb::GroupingSet& set) { return std::ranges::count(sets, set) > 1; };
+  const auto has_twin = [&](const ExpressionPtr& group) {
+    return std::ranges::count_if(aggregate.groups, [&](const ExpressionPtr& other) { return other->Equals(*group); }) > 1;
+  };
+  return sets.size() > 1 && aggregate.groups.size() <= kMaxMarkedGroups && std::ranges::none_of(sets, is_repeated) &&
+         std::ranges::none_of(aggregate.groups, has_twin) && ToleratesEmptyParts(aggregate);
 }
 
 Keys PartitionsOfEveryWindow(const LogicalOperator& window) {
@@ -65,10 +78,46 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
       return Gather(child, input);
     }
   }
+  const bool sets_apart = CanKeepSetsApart(aggregate);
   if (extra_groups) AddPartialAggregate(binder_, aggregate, distincts);
   const Keys keys = WithoutVolatile(GroupsOfEverySet(aggregate));
-  if (IsFew(partial_rows) || keys.empty()) return Gather(child, input);
+  if (IsFew(partial_rows)) return Gather(child, input);
+  if (keys.empty()) return extra_groups && extra_groups->empty() && sets_apart ? SpreadGroupingSets(op) : Gather(child, input);
   return BringTogether(child, {}, keys).Renamed(aggregate.groups, aggregate.group_index);
+}
+
+// For sets that share no group. `op` is in two halves, of which the first groups by all the groups.
+Distribution Placer::SpreadGroupingSets(OperatorPtr& op) {
+  auto& merge = op->Cast<LogicalAggregate>();
+  OperatorPtr& child = merge.children[0];
+  auto& partial = child->Cast<LogicalAggregate>();
+  const size_t groups = merge.groups.size();
+  partial.grouping_sets = merge.grouping_sets;
+  partial.groupings_index = binder_.GenerateTableIndex();
+  partial.grouping_functions = merge.grouping_functions;
+  std::ranges::copy(std::views::iota(size_t{0}, groups), std::back_inserter(partial.grouping_functions.emplace_back()));
+  partial.group_stats.clear();
+  Expressions marks = ColumnsOf(partial);
+  marks.erase(marks.begin(), marks.end() - std::ssize(partial.grouping_functions));
+
+  Partitioning spread = Partition(child, {}, KeysOf(merge.groups));
+  // Where no part has run, the empty set lacks its row.
+  if (child->estimated_cardinality == 0) return Gather(child, spread);
+
+  Bindings bindings = merge.GetColumnBindings();
+  std::vector<uint32_t> positions;
+  const auto add_positions = [&](size_t first, size_t count) {
+    positions.append_range(std::views::iota(static_cast<uint32_t>(first), static_cast<uint32_t>(first + count)));
+  };
+  add_positions(0, groups);
+  add_positions(groups + marks.size(), merge.expressions.size());
+  add_positions(groups, merge.grouping_functions.size());
+  for (ExpressionPtr& mark : marks) merge.groups.push_back(std::move(mark));
+  merge.grouping_sets.clear();
+  merge.grouping_functions.clear();
+  merge.group_stats.clear();
+  merge.SetEstimatedCardinality(child->estimated_cardinality);
+  return Rebind(op, spread.Renamed(merge.groups, merge.group_index), positions, std::move(bindings));
 }
 
 // Once equal arguments have met, each part can finish with its own, and only plain states are left to merge.
@@ -105,13 +154,40 @@ Distribution Placer::PlaceDistinct(duckdb::LogicalDistinct& distinct) {
   return IsFew(rows) ? Gather(child, input) : BringTogether(child, {}, targets);
 }
 
-Distribution Placer::PlaceWindow(LogicalOperator& window) {
+Distribution Placer::PlaceWindow(OperatorPtr& op) {
+  LogicalOperator& window = *op;
   OperatorPtr& child = window.children[0];
   const Distribution input = PlaceChild(window, 0);
   if (!input || MobilityOf(context_, window) == Mobility::kCoordinatorOnly) return Gather(child, input);
   const Keys keys = WithoutVolatile(PartitionsOfEveryWindow(window));
   if (input->FindIn(keys)) return input;
-  return keys.empty() || IsSurelySmall(*child) ? Gather(child, input) : BringTogether(child, *input, keys);
+  if (IsSurelySmall(*child)) return Gather(child, input);
+  if (!keys.empty()) return BringTogether(child, *input, keys);
+
+  const auto keys_of = [&](const ExpressionPtr& call) {
+    return WithoutVolatile(KeysOf(call->Cast<duckdb::BoundWindowExpression>().partitions));
+  };
+  if (std::ranges::any_of(window.expressions, &Keys::empty, keys_of)) return Gather(child, input);
+  Bindings bindings = window.GetColumnBindings();
+  Partitioning spread = *input;
+  for (ExpressionPtr& call : window.expressions) {
+    spread = BringTogether(child, spread, keys_of(call));
+    OperatorPtr single = duckdb::make_uniq<duckdb::LogicalWindow>(binder_.GenerateTableIndex());
+    single->expressions.push_back(std::move(call));
+    single->SetEstimatedCardinality(child->estimated_cardinality);
+    PutAbove(child, std::move(single));
+  }
+  op = OperatorPtr(std::move(child));
+  return Rebind(op, spread, FirstPositions(op->GetColumnBindings().size()), std::move(bindings));
+}
+
+// A small input on the coordinator must not draw a large one there.
+std::array<Distribution, 2> Placer::PlaceSetInputs(LogicalOperator& op) {
+  std::array inputs = {PlaceKeepingOrder(op.children[0]), PlaceKeepingOrder(op.children[1])};
+  for (const size_t side : {0, 1}) {
+    if (inputs[1 - side] && !IsSurelySmall(*op.children[1 - side])) inputs[side] = SendToWorkers(op.children[side], inputs[side]);
+  }
+  return inputs;
 }
 
 Distribution Placer::PlaceUnion(OperatorPtr& op) {
@@ -121,8 +197,7 @@ Distribution Placer::PlaceUnion(OperatorPtr& op) {
     PutAbove(op, DistinctOver(ColumnsOf(both), both.estimated_cardinality));
     return Place(op);
   }
-  std::vector<Distribution> inputs;
-  for (OperatorPtr& child : both.children) inputs.push_back(PlaceKeepingOrder(child));
+  const std::array inputs = PlaceSetInputs(both);
   const bool in_parts = std::ranges::all_of(inputs, &Distribution::has_value);
   for (size_t i = 0; i < inputs.size(); ++i) {
     OperatorPtr& child = both.children[i];
@@ -136,8 +211,7 @@ Distribution Placer::PlaceUnion(OperatorPtr& op) {
 }
 
 Distribution Placer::PlaceSetComparison(duckdb::LogicalSetOperation& comparison) {
-  std::vector<Distribution> inputs;
-  for (OperatorPtr& child : comparison.children) inputs.push_back(PlaceKeepingOrder(child));
+  const std::array inputs = PlaceSetInputs(comparison);
   const bool spread = std::ranges::all_of(inputs, &Distribution::has_value) &&
                       !(IsSurelySmall(*comparison.children[0]) && IsSurelySmall(*comparison.children[1]));
   const std::vector<size_t> chosen = ChooseKeys(*comparison.children[0], KeysOf(ColumnsOf(*comparison.children[0])));

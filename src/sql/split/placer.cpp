@@ -112,7 +112,7 @@ Distribution Placer::PlaceOperator(OperatorPtr& op) {
     case LOGICAL_DISTINCT:
       return PlaceDistinct(op->Cast<duckdb::LogicalDistinct>());
     case LOGICAL_WINDOW:
-      return PlaceWindow(*op);
+      return PlaceWindow(op);
     case LOGICAL_UNION:
       return PlaceUnion(op);
     case LOGICAL_EXCEPT:
@@ -223,6 +223,20 @@ Distribution Placer::Materialize(OperatorPtr& op, const Distribution& distributi
   Keys keys = Pick(possible, distribution->FindIn(possible).value_or(ChooseKeys(*op, possible)));
   if (candidates.empty() && keys.size() > kMaxArbitraryKeys) keys.resize(kMaxArbitraryKeys);
   return Partition(op, {}, keys);
+}
+
+Distribution Placer::SendToWorkers(OperatorPtr& op, const Distribution& distribution) {
+  op->ResolveOperatorTypes();
+  if (distribution || !IsSelfContained(*op) || EstimateResultBytes(*op) >= options_.sent_bytes) return distribution;
+  Materialize(op, distribution, {});
+  return FitsEveryWorker(*op) ? Distribution(Partitioning()) : std::nullopt;
+}
+
+Distribution Placer::Rebind(OperatorPtr& op, const Partitioning& now, const std::vector<uint32_t>& positions,
+                            Bindings bindings) {
+  Materialize(op, now, {});
+  op = op->Cast<LogicalShuffled>().Select(positions, std::move(bindings));
+  return Place(op);
 }
 
 // A key is evaluated once for the route and again by the operator that needs it.

@@ -2,6 +2,7 @@
 
 #include <duckdb/planner/operator/list.hpp>
 
+#include <array>
 #include <vector>
 
 #include "sql/split/options.h"
@@ -38,15 +39,21 @@ class Placer {
   std::vector<size_t> ChooseKeys(duckdb::LogicalOperator& op, const Keys& candidates);
   // Computes a placed subplan once and for all. If it is to be shuffled, then by `candidates`, if there are any.
   Distribution Materialize(OperatorPtr& op, const Distribution& distribution, const Keys& candidates);
+  // Makes `op` a single part on the workers, if it is whole and small enough to send.
+  Distribution SendToWorkers(OperatorPtr& op, const Distribution& distribution);
+  // Ends the stage, after which its columns at `positions` go by `bindings`.
+  Distribution Rebind(OperatorPtr& op, const Partitioning& now, const std::vector<uint32_t>& positions, Bindings bindings);
   Keys WithoutVolatile(Keys keys);
   bool IsFew(double rows) const { return rows < static_cast<double>(options_.gathered_rows); }
   bool IsSurelySmall(duckdb::LogicalOperator& op) const;
 
   // place_groups.cpp
   Distribution PlaceAggregate(OperatorPtr& op);
+  Distribution SpreadGroupingSets(OperatorPtr& op);
   bool SpreadDistinctArguments(duckdb::LogicalAggregate& aggregate, const Partitioning& input);
   Distribution PlaceDistinct(duckdb::LogicalDistinct& distinct);
-  Distribution PlaceWindow(duckdb::LogicalOperator& window);
+  Distribution PlaceWindow(OperatorPtr& op);
+  std::array<Distribution, 2> PlaceSetInputs(duckdb::LogicalOperator& op);
   Distribution PlaceUnion(OperatorPtr& op);
   Distribution PlaceSetComparison(duckdb::LogicalSetOperation& comparison);
 

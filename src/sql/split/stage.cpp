@@ -91,7 +91,8 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
     branch.source = fmt::format("{} of {} files of {}", fragment.files.size(),
                                 fragment.files.size() + fragment.files_pruned, driving->scan.table_name());
   } else {
-    branch.source = "by partition";
+    fragment.single_run = dynamic_cast<LogicalComputed*>(&LeftmostLeaf(*plan_)) != nullptr;
+    branch.source = fragment.single_run ? "once" : "by partition";
   }
   if (!exchange) return;
 
