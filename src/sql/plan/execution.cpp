@@ -115,6 +115,7 @@ decltype(auto) Execution::WithRestarts(const Function& function) {
   for (bool again = false;; again = true) {
     try {
       if (again) {
+        workspace_.state().context.exchange->Restart();
         attempt_.reset();
         Optimize();
       }

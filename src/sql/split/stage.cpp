@@ -52,9 +52,9 @@ bool IsDivisible(LogicalOperator& op, const LogicalOperator& leaf) {
 std::string DescribeCounters(const ScanCounters& scan) {
   return fmt::format(
       "  Files: {} counted, {} reused, {} stolen, {} reissued  Bytes: {} from cache, {} from peers, {} from store, {} "
-      "sent, {} spilled  Workers' time: {:.3f} ms",
+      "gathered, {} shuffled, {} spilled  Workers' time: {:.3f} ms",
       scan.files_counted, scan.files_reused, scan.files_stolen, scan.files_reissued, scan.bytes_from_cache,
-      scan.bytes_from_peers, scan.bytes_from_store, scan.output_bytes, scan.spilled_bytes,
+      scan.bytes_from_peers, scan.bytes_from_store, scan.output_bytes, scan.shuffled_bytes, scan.spilled_bytes,
       static_cast<double>(scan.worker_us) / 1000);
 }
 
