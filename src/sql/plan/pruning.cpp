@@ -274,6 +274,10 @@ void PruneScans(duckdb::LogicalOperator& plan, bool enabled, std::optional<catal
   Pruner{enabled, changed}.Visit(plan, nullptr);
 }
 
+Predicate TranslateCondition(duckdb::LogicalGet& scan, const Expression& condition) {
+  return Translator(scan, AsTableScan(scan)->scan).Translate(condition);
+}
+
 std::optional<catalog::ColumnId> PrunableColumn(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
   const TableScanData& data = *AsTableScan(scan);
   const duckdb::ColumnIndex& index = scan.GetColumnIds()[column.column_index];

@@ -14,6 +14,9 @@ namespace varve::sql {
 // The scans of a table that the statement changes are always pruned, and only here: the conditions become its read set.
 void PruneScans(duckdb::LogicalOperator& plan, bool enabled, std::optional<catalog::TableId> changed);
 
+// The part of a condition on the scan's columns that statistics can judge.
+catalog::Predicate TranslateCondition(duckdb::LogicalGet& scan, const duckdb::Expression& condition);
+
 // The rest is for scans that PruneScans has seen.
 
 // The ID of `column`, if the scan can be pruned further by it.

@@ -3,6 +3,7 @@
 #include <duckdb/planner/operator/list.hpp>
 
 #include <algorithm>
+#include <numeric>
 
 #include "sql/order_key.h"
 #include "sql/plan/pruning.h"
@@ -17,8 +18,9 @@ using duckdb::LogicalGet;
 using duckdb::LogicalOperator;
 using duckdb::LogicalOperatorType;
 
-// A top-N first tries the last 2^-16th of its column's range, and then twice as much each time.
+// A top-N first tries this share of its column's range, as a power of two, and then twice as much each time.
 constexpr int kFinestShift = 16;
+constexpr int kRefinements = 5;
 
 // The scan that gives the rows of `op`, if pruning has seen every condition on them. `column` is followed down to it.
 LogicalGet* FindScan(LogicalOperator& op, const duckdb::Expression** column = nullptr) {
@@ -66,13 +68,10 @@ void KeepLeadingFiles(duckdb::ClientContext& context, duckdb::LogicalTopN& top, 
   const auto statistics = scan->function.statistics(context, scan->bind_data.get(),
                                                     scan->GetColumnIds()[binding.column_index].GetPrimaryIndex());
   const std::optional<uint64_t> values = CountPossibleValues(statistics.get());
-  if (!values) return;
+  if (!values || CountSureRows(FindFiles(*scan, {.kind = Predicate::Kind::kAnd})) < rows) return;
 
   const bool descending = order.type == duckdb::OrderType::DESCENDING;
-  std::optional<uint64_t> last_distance;
-  for (int shift = kFinestShift; shift > 0; --shift) {
-    const uint64_t distance = *values >> shift;
-    if (std::exchange(last_distance, distance) == distance) continue;
+  const auto find_files_within = [&](uint64_t distance) {
     Predicate leading{.kind = Predicate::Kind::kRange, .column = column};
     WithIntegerType(key->return_type, [&]<typename T>(T) {
       const uint64_t bound = descending
@@ -85,9 +84,20 @@ void KeepLeadingFiles(duckdb::ClientContext& context, duckdb::LogicalTopN& top, 
       leading = {.kind = Predicate::Kind::kOr,
                  .children = {leading, {.kind = Predicate::Kind::kIsNull, .column = column}}};
     }
-    const std::vector<LiveFile> files = FindFiles(*scan, std::move(leading));
-    if (CountSureRows(files) >= rows) return KeepFiles(*scan, files);
+    return FindFiles(*scan, std::move(leading));
+  };
+  uint64_t too_near = 0;
+  uint64_t far_enough = *values >> kFinestShift;
+  while (CountSureRows(find_files_within(far_enough)) < rows) {
+    if (far_enough == *values - 1) return;
+    too_near = far_enough;
+    far_enough += std::min(far_enough + 1, *values - 1 - far_enough);
   }
+  for (int i = 0; i < kRefinements; ++i) {
+    const uint64_t middle = std::midpoint(too_near, far_enough);
+    (CountSureRows(find_files_within(middle)) < rows ? too_near : far_enough) = middle;
+  }
+  KeepFiles(*scan, find_files_within(far_enough));
 }
 
 bool CountsRows(const ExpressionPtr& expression) {

@@ -138,7 +138,7 @@ std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Frag
   if (fragment.files.empty() || !fragment.inputs.empty() || fragment.gives_result) return std::nullopt;
   pb::FragmentPlan plan = ParsePlan(fragment.plan);
   const Stability& stability = StatementState::Find(connection)->stability;
-  if (stability.calls_volatile || ReadsClock(stability, plan)) return std::nullopt;
+  if (!plan.reusable() || ReadsClock(stability, plan)) return std::nullopt;
 
   OperatorPtr root = DeserializeNode<LogicalOperator>(connection, plan.operators());
   if (root->type != duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) return std::nullopt;

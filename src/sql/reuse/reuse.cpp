@@ -68,6 +68,11 @@ class Reuse::ReusingExchange : public Exchange {
     return workers_->StartShuffle(std::move(fragment));
   }
 
+  void Restart() override {
+    scanned_ = {};
+    workers_->Restart();
+  }
+
   // What a query saves that is given this one's result.
   const ScanCounters& scanned() const { return scanned_; }
 

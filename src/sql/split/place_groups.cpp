@@ -32,7 +32,8 @@ bool CanKeepSetsApart(const LogicalAggregate& aggregate) {
   const auto& sets = aggregate.grouping_sets;
   const auto is_repeated = [&](const duckdb::GroupingSet& set) { return std::ranges::count(sets, set) > 1; };
   const auto has_twin = [&](const ExpressionPtr& group) {
-    return std::ranges::count_if(aggregate.groups, [&](const ExpressionPtr& other) { return other->Equals(*group); }) > 1;
+    return std::ranges::count_if(aggregate.groups, [&](const ExpressionPtr& other) { return other->Equals(*group); }) >
+           1;
   };
   return sets.size() > 1 && aggregate.groups.size() <= kMaxMarkedGroups && std::ranges::none_of(sets, is_repeated) &&
          std::ranges::none_of(aggregate.groups, has_twin) && ToleratesEmptyParts(aggregate);
@@ -82,7 +83,8 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   if (extra_groups) AddPartialAggregate(binder_, aggregate, distincts);
   const Keys keys = WithoutVolatile(GroupsOfEverySet(aggregate));
   if (IsFew(partial_rows)) return Gather(child, input);
-  if (keys.empty()) return extra_groups && extra_groups->empty() && sets_apart ? SpreadGroupingSets(op) : Gather(child, input);
+  if (keys.empty())
+    return extra_groups && extra_groups->empty() && sets_apart ? SpreadGroupingSets(op) : Gather(child, input);
   return BringTogether(child, {}, keys).Renamed(aggregate.groups, aggregate.group_index);
 }
 
@@ -185,7 +187,8 @@ Distribution Placer::PlaceWindow(OperatorPtr& op) {
 std::array<Distribution, 2> Placer::PlaceSetInputs(LogicalOperator& op) {
   std::array inputs = {PlaceKeepingOrder(op.children[0]), PlaceKeepingOrder(op.children[1])};
   for (const size_t side : {0, 1}) {
-    if (inputs[1 - side] && !IsSurelySmall(*op.children[1 - side])) inputs[side] = SendToWorkers(op.children[side], inputs[side]);
+    if (inputs[1 - side] && !IsSurelySmall(*op.children[1 - side]))
+      inputs[side] = SendToWorkers(op.children[side], inputs[side]);
   }
   return inputs;
 }

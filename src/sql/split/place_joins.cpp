@@ -105,7 +105,8 @@ Distribution Placer::PlaceJoinInSteps(LogicalOperator& join, size_t first) {
   if (small || (!inputs[0] && !inputs[1])) return gather_both();
 
   for (const size_t side : {0, 1}) {
-    const bool draws_other = !DistributesOver(join, 1 - side) && inputs[1 - side] && !IsSurelySmall(*join.children[1 - side]);
+    const bool draws_other =
+        !DistributesOver(join, 1 - side) && inputs[1 - side] && !IsSurelySmall(*join.children[1 - side]);
     if (draws_other && !keys[side].empty()) inputs[side] = SendToWorkers(join.children[side], inputs[side]);
   }
   const bool can_shuffle = inputs[0] && inputs[1] && !keys[0].empty();

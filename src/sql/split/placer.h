@@ -42,7 +42,8 @@ class Placer {
   // Makes `op` a single part on the workers, if it is whole and small enough to send.
   Distribution SendToWorkers(OperatorPtr& op, const Distribution& distribution);
   // Ends the stage, after which its columns at `positions` go by `bindings`.
-  Distribution Rebind(OperatorPtr& op, const Partitioning& now, const std::vector<uint32_t>& positions, Bindings bindings);
+  Distribution Rebind(OperatorPtr& op, const Partitioning& now, const std::vector<uint32_t>& positions,
+                      Bindings bindings);
   Keys WithoutVolatile(Keys keys);
   bool IsFew(double rows) const { return rows < static_cast<double>(options_.gathered_rows); }
   bool IsSurelySmall(duckdb::LogicalOperator& op) const;

@@ -245,7 +245,8 @@ inline constexpr auto kSeams = std::to_array<const char*>({
     "SELECT count(*) FROM facts a JOIN (FROM facts WHERE id < 30) b USING (tags, point)",
     "SELECT id, twin FROM facts f JOIN twins t ON f.units = t.twin",
     "SELECT id, buyer IN (SELECT buyer FROM facts WHERE id < 900), item IN (SELECT units FROM facts) FROM facts",
-    "SELECT id, buyer NOT IN (SELECT item FROM items), absent IN (SELECT item FROM items WHERE cost * 2 < 0) FROM facts",
+    "SELECT id, buyer NOT IN (SELECT item FROM items), absent IN (SELECT item FROM items WHERE cost * 2 < 0) FROM "
+    "facts",
     "SELECT id, item IN (SELECT absent + id FROM facts) FROM facts",
     "SELECT id, (shop, units) IN (SELECT shop, twin FROM twins) FROM facts",
     "SELECT id, shop IN (SELECT g.shop FROM facts g WHERE g.item = f.item AND g.id <> f.id) FROM facts f",
@@ -281,7 +282,8 @@ inline constexpr auto kVolatile = std::to_array<const char*>({
     "SELECT count(DISTINCT shop) FROM facts JOIN (SELECT shop FROM twins USING SAMPLE 1 ROWS) USING (shop)",
     "SELECT count(DISTINCT r) FROM facts, (SELECT list_transform([shop], x -> random()) r FROM twins)",
     "WITH t AS MATERIALIZED (SELECT id, random() r FROM facts) SELECT count(*) FROM t a JOIN t b USING (id, r)",
-    "SELECT count(*), count(DISTINCT id) FROM (SELECT id, rank() OVER (PARTITION BY random()) r FROM facts) WHERE r = 1",
+    "SELECT count(*), count(DISTINCT id) FROM (SELECT id, rank() OVER (PARTITION BY random()) r FROM facts) WHERE r = "
+    "1",
     "SELECT count(*) FROM (SELECT median(id) FROM facts GROUP BY random() < 0.5)",
     "SELECT sum(n) FROM (SELECT random() < 0.5 AS heads, count(*) n FROM facts GROUP BY 1)",
     "SELECT count(DISTINCT now() + to_days(id - id)), count(DISTINCT age(moment - to_minutes(id * 7))) FROM facts",

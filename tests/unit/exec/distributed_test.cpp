@@ -230,7 +230,7 @@ TEST_F(DistributedTest, FilesAreSkippedForJoinKeysLimitsAndCounts) {
   for (const auto& [text, files] : {
            std::pair("SELECT sum(price) FROM facts JOIN shops ON day = opened WHERE shops.shop IN (3, 39)", 2),
            std::pair("SELECT count(note) >= 0 FROM (FROM facts LIMIT 2000)", 1),
-           std::pair("SELECT id FROM facts ORDER BY id DESC LIMIT 600", 2),
+           std::pair("SELECT id FROM facts ORDER BY id DESC LIMIT 600", 3),
            std::pair("SELECT id FROM facts WHERE id > 2500 ORDER BY day, id LIMIT 5", 2),
            std::pair("SELECT count(*) FROM facts", 0),
            std::pair("SELECT count(*) FROM facts WHERE id > 3000", 1),
