@@ -71,6 +71,28 @@ def test_a_sliding_window_scans_only_the_new_file_and_its_edge(session, days):
     assert run(session, query, ["2026-03-04 12:00:00+00"])[1] == Work(scanned=2, reused=7)
 
 
+@pytest.mark.parametrize(
+    "window",
+    [
+        "day > TIMESTAMPTZ '2026-03-01 06:00' + INTERVAL {} DAY",
+        "day BETWEEN TIMESTAMPTZ '2026-03-01 06:00' + INTERVAL {} DAY AND now()",
+        "seen::DATE > DATE '2026-03-01' + {}",
+        "seen > now() - (now() - TIMESTAMPTZ '2026-03-02') + INTERVAL {} DAY AND k <> 0",
+    ],
+)
+def test_a_window_slides_however_it_is_written_and_whatever_the_columns_are_called(session, days, window):
+    run(session, f"SELECT sum(v) AS total FROM {days} WHERE {window.format(0)}")
+    _, work = run(session, f"SELECT  sum(d.v) AS other FROM {days} d WHERE {window.format(1)}")
+    assert work.scanned <= 3 and work.reused >= 6
+
+
+def test_a_clone_shares_the_partial_results_of_its_files(session, days):
+    run(session, f"SELECT sum(v) FROM {days}")
+    session.execute(f"CREATE TABLE clone_of_{days} CLONE {days}")
+    add_day(session, f"clone_of_{days}", 4)
+    assert run(session, f"SELECT sum(v) FROM clone_of_{days}")[1] == Work(scanned=1, reused=10)
+
+
 def test_a_query_about_today_reuses_its_files(session, days):
     query = f"SELECT count(DISTINCT k), max(day) < current_date FROM {days} WHERE day > current_date - 100000"
     run(session, query)
@@ -142,7 +164,7 @@ def test_rows_beyond_the_statistics_that_a_plan_assumed_are_seen(session, days):
 def test_an_expired_version_is_refused_although_its_result_is_kept(session, days):
     past = version(session)
     add_day(session, days, 10)
-    query = f"SELECT count(*) FROM {days} AT (VERSION => {past})"
+    query = f"SELECT count(DISTINCT v) FROM {days} AT (VERSION => {past})"
     run(session, query)
     assert run(session, query) == ([(1000,)], Work(scanned=0, reused=10))
     session.execute(f"ALTER TABLE {days} SET (retention = '1ms')")

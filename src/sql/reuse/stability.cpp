@@ -48,9 +48,6 @@ bool CastsToZonedTime(const duckdb::Expression& expression) {
 void Stability::NoteLookup(duckdb::CatalogEntry& entry) {
   if (entry.type == CatalogType::SCALAR_FUNCTION_ENTRY) {
     stable &= IsStable(entry.Cast<duckdb::ScalarFunctionCatalogEntry>());
-    calls_volatile |=
-        entry.name != "error" && entry.Cast<duckdb::ScalarFunctionCatalogEntry>().functions.functions.at(0).stability ==
-                                     duckdb::FunctionStability::VOLATILE;
     if (std::ranges::contains(kClockFunctions, entry.name)) clock_functions.insert(entry.name);
   } else if (entry.type == CatalogType::TABLE_FUNCTION_ENTRY) {
     stable &= std::ranges::contains(kStableTableFunctions, entry.name);

@@ -16,7 +16,6 @@ struct Stability {
   void NotePlan(duckdb::LogicalOperator& plan);
 
   bool stable = true;
-  bool calls_volatile = false;
   // Those of its functions that read the clock, although DuckDB calls them consistent and so lets workers run them.
   std::set<std::string> clock_functions;
   bool casts_by_clock = false;  // A time without an offset gets today's.
