@@ -1,25 +1,14 @@
 #include "worker/scan_service.h"
 
-#include <spdlog/spdlog.h>
-#include <sys/resource.h>
-
 #include <bit>
 
+#include "base/thread_priority.h"
 #include "worker/services.h"
 
 namespace varve::worker {
 namespace {
 
-// Against a thread for short scans on the same core, one for long scans gets about a tenth of the time.
-constexpr int kLongLaneNiceness = 10;
 constexpr size_t kAdoptionsAtOnce = 8;
-
-// On Linux the process 0 is the calling thread.
-void LowerThreadPriority() {
-  if (setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kLongLaneNiceness) != 0) {
-    spdlog::warn("cannot lower the priority of a thread for long scans");
-  }
-}
 
 // Unique while the link is open, which is as long as the queue knows it.
 LinkId IdOf(const net::LinkPtr& link) { return std::bit_cast<uintptr_t>(link.get()); }
@@ -216,7 +205,7 @@ void ScanService::WakeThreads() {
 }
 
 void ScanService::Work(Lane lane, const std::stop_token& stop) {
-  if (lane == Lane::kLong) LowerThreadPriority();
+  if (lane == Lane::kLong) RunBehindQueries();
   auto& arrived = lane == Lane::kLong ? long_work_arrived_ : work_arrived_;
   while (true) {
     std::optional<ScanQueue::Turn> turn;  // Outlives the lock: it may be the last to hold the scan's hash tables.

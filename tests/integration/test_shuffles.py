@@ -1,0 +1,123 @@
+"""Shuffles on a running cluster: lost, paused and leaving workers, writes, spilling, and what is left behind."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from tests.support.cluster import wait_until
+
+WORKERS = 3
+CLUSTER_OPTIONS = {"workers": WORKERS, "worker_threads": 1, "worker_memory": "256MB"}
+OPTIONS = "-c result_reuse=off -c force_exchange=shuffle"
+ROWS = 1_000_000
+# Every attempt sends a row to another group, so a result that mixes two attempts has a wrong total.
+GROUPS = "SELECT (random() * 1e6)::INTEGER AS k, count(*) AS n, sum(id) AS ids FROM facts GROUP BY 1"
+TOTALS = [(ROWS, ROWS * (ROWS - 1) // 2)]
+
+
+def slow_groups(effort=100):
+    """Slow enough to aim a fault at the stage that reads the groups."""
+    return f"SELECT * FROM ({GROUPS}) WHERE sha256(repeat(n || ' ' || k, {effort})) <> ''"
+
+
+@pytest.fixture(scope="module")
+def loaded(cluster):
+    cluster.sql("CREATE TABLE facts (id BIGINT, hot BIGINT)")
+    cluster.sql("ALTER TABLE facts SET (file_rows = 50000)")
+    cluster.sql(f"INSERT INTO facts SELECT i, CASE WHEN i % 10 > 0 THEN 0 ELSE i END FROM range({ROWS}) t(i)")
+    return cluster
+
+
+@pytest.fixture
+def db(loaded):
+    loaded.resize(WORKERS)
+    with loaded.connect(options=OPTIONS) as connection:
+        yield connection
+
+
+def last_query(cluster, db, columns):
+    text = f"SELECT {columns} FROM sys.queries WHERE pid = %s ORDER BY string_split(query_id, '-')[2]::BIGINT DESC"
+    return next(iter(cluster.sql(text, [db.info.backend_pid])), None)
+
+
+def run_disturbed(cluster, db, statement, disturb):
+    """Disturbs it once its scan has ended, and so while the next stage reads the shuffle."""
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(db.execute, statement)
+        scanned = "state <> 'running' OR (shuffled_bytes > 0 AND files_counted = files_total)"
+        wait_until(lambda: last_query(cluster, db, scanned) == (True,), "the scan to end")
+        disturb()
+        return running.result()
+
+
+def totals(rows):
+    return [(sum(row[1] for row in rows), sum(row[2] for row in rows))]
+
+
+def test_a_killed_worker_leaves_no_mix_of_attempts(loaded, db):
+    rows = run_disturbed(loaded, db, slow_groups(), lambda: loaded.kill("worker-main-1")).fetchall()
+    assert totals(rows) == TOTALS
+    assert len({row[0] for row in rows}) == len(rows)
+    assert last_query(loaded, db, "units_redone > 0") == (True,)
+
+
+def test_a_paused_worker_is_not_waited_for(loaded, db):
+    try:
+        query = f"SELECT sum(n), sum(ids) FROM ({slow_groups()})"
+        assert run_disturbed(loaded, db, query, lambda: loaded.pause("worker-main-1")).fetchall() == TOTALS
+    finally:
+        loaded.resume("worker-main-1")
+
+
+def test_a_shrink_redoes_nothing(loaded, db):
+    """The query cannot end before its holders have gone, because its last stage is slow on the one that stays."""
+    query = f"SELECT sum(n), sum(ids) FROM ({slow_groups(600)})"
+
+    def shrink():
+        loaded.resize(1)
+        assert last_query(loaded, db, "state") == ("running",)
+
+    assert run_disturbed(loaded, db, query, shrink).fetchall() == TOTALS
+    assert last_query(loaded, db, "units_redone") == (0,)
+
+
+def test_a_write_counts_only_the_last_attempt(loaded, db):
+    run_disturbed(loaded, db, f"CREATE TABLE groups AS {slow_groups()}", lambda: loaded.kill("worker-main-2"))
+    assert last_query(loaded, db, "units_redone > 0") == (True,)
+    assert loaded.sql("SELECT sum(n), sum(ids) FROM groups") == TOTALS
+    assert loaded.sql("SELECT count(*) = count(DISTINCT k) FROM groups") == [(True,)]
+
+
+def test_changes_read_shuffles(loaded, db):
+    db.execute("CREATE TABLE counts AS SELECT hot, count(*) AS n FROM facts WHERE id < 1000 GROUP BY 1")
+    db.execute("INSERT INTO counts SELECT -id - 1, count(*) FROM facts WHERE id < 5000 GROUP BY id ORDER BY id")
+    db.execute("""MERGE INTO counts USING (SELECT hot, count(*) AS n FROM facts GROUP BY 1) s ON counts.hot = s.hot
+                  WHEN MATCHED THEN UPDATE SET n = s.n WHEN NOT MATCHED THEN INSERT VALUES (s.hot, s.n)""")
+    assert loaded.sql("SELECT count(*), sum(n) FROM counts") == [(ROWS // 10 + 5000, ROWS + 5000)]
+
+
+def spill_files(cluster):
+    return [file for node in cluster.nodes("worker") for file in (node.dir / "data/scratch/shuffle").iterdir()]
+
+
+@pytest.mark.parametrize("join", ["a JOIN b ON a.hot = b.id", "b LEFT JOIN a ON a.hot = b.id"])
+def test_a_skewed_join_spills_and_leaves_nothing(loaded, db, join):
+    """Nine rows in ten have the same key, and together they are larger than a worker's memory."""
+    wide = "SELECT id, hot, repeat(md5(id::VARCHAR), 10) AS text FROM facts"
+    query = f"WITH a AS ({wide}), b AS ({wide}) SELECT count(*) FILTER (a.text <> b.text), count(a.id) FROM {join}"
+    assert db.execute(query).fetchall() == [(ROWS * 9 // 10, ROWS)]
+    assert last_query(loaded, db, "spilled_bytes > 0") == (True,)
+    wait_until(lambda: not spill_files(loaded), "the spilled rows to be deleted")
+
+
+def test_a_dead_coordinator_leaves_nothing(loaded, db):
+    wide = "SELECT repeat(md5(id::VARCHAR), 10) AS text, count(*) AS n FROM facts GROUP BY 1"
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(db.execute, f"SELECT count(*) FROM ({wide}) WHERE sha256(repeat(text || n, 20)) <> ''")
+        wait_until(lambda: spill_files(loaded), "rows to spill")
+        loaded.kill("coordinator-0")
+        with pytest.raises(psycopg.OperationalError):
+            running.result()
+    wait_until(lambda: not spill_files(loaded), "the spilled rows to be deleted")
+    loaded.start_node("coordinator-0")

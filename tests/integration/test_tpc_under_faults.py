@@ -1,0 +1,64 @@
+"""TPC-H and TPC-DS queries give plain DuckDB's answers while a worker is killed or paused.
+
+By default a sample of them runs, on small data. All of them, on more data and workers:
+    VARVE_TPC_SUITES="tpch-10 tpcds-1" VARVE_TPC_EVERY=1 VARVE_TPC_WORKERS=8 pytest -s <this file>
+"""
+
+import os
+import random
+import signal
+import threading
+import time
+
+import duckdb
+import pytest
+
+from tests.support import tpc
+from tests.support.cluster import wait_until
+
+SUITES = os.environ.get("VARVE_TPC_SUITES", "tpch tpcds").split()
+EVERY = int(os.environ.get("VARVE_TPC_EVERY", "9"))
+WORKERS = int(os.environ.get("VARVE_TPC_WORKERS", "3"))
+
+
+def in_any_order(rows):
+    return sorted(rows, key=lambda row: [f"{value:.6g}" if isinstance(value, float) else str(value) for value in row])
+
+
+def run_with_fault(cluster, db, query, fault, rng):
+    """The fault comes at a random moment of the time that the query takes without one."""
+    start = time.monotonic()
+    db.execute(query)
+    delay = rng.uniform(0.2, 0.8) * (time.monotonic() - start)
+    pid = rng.choice(cluster.nodes("worker")).pid
+    timer = threading.Timer(delay, os.kill, [pid, fault])
+    timer.start()
+    try:
+        return db.execute(query).fetchall()
+    finally:
+        timer.join()
+        if fault == signal.SIGSTOP:
+            os.kill(pid, signal.SIGCONT)
+        else:
+            wait_until(lambda: all(node.pid not in (pid, None) for node in cluster.nodes("worker")), "a replacement")
+        cluster.wait_for_workers(WORKERS)
+
+
+@pytest.mark.parametrize("suite", SUITES)
+def test_answers_survive_faults(make_cluster, suite):
+    cluster = make_cluster(workers=WORKERS)
+    tpc.load(cluster, suite, file_rows=500_000 if suite.startswith("tpch") else 40_000)
+    plain = duckdb.connect()
+    for table, file in tpc.tables(suite).items():
+        plain.read_parquet(str(file)).create_view(table)
+    rng = random.Random(1)
+    for number in range(3 % EVERY or 1, len(list((tpc.DATA / suite).glob("*.sql"))) + 1, EVERY):
+        query = tpc.query(suite, number)
+        expected = in_any_order(plain.execute(query).fetchall())
+        for fault, forced in zip((signal.SIGKILL, signal.SIGSTOP), rng.sample([True, False], 2), strict=True):
+            options = "-c result_reuse=off" + (" -c force_exchange=shuffle" if forced else "")
+            with cluster.connect(options=options) as db:
+                tpc.assert_same_rows(in_any_order(run_with_fault(cluster, db, query, fault, rng)), expected)
+    redone = cluster.sql("SELECT count(*) FROM sys.queries WHERE units_redone > 0")[0][0]
+    print(f"{suite}: {redone} of the queries that sys.queries still lists made shuffled rows again")
+    assert redone > 0
