@@ -110,8 +110,9 @@ void Scan::OnYield(WorkerId from, const worker::pb::Units& yielded, Instant now)
 void Scan::OnFailure(WorkerId from, const Error& error, Instant now) {
   // A worker with a full disk is asked again only when no other is left, and then the scan fails.
   if (error.code() == "53100" && avoided_.insert(from).second) return Abandon(from, now);
-  // Only this worker may be cut off from the store; any other error would be the same everywhere.
-  const bool others_may_succeed = error.code() == sqlstate::kUnavailable;
+  // Only this worker may be cut off from the store, or have its memory full of other queries. Any other error would be
+  // the same everywhere.
+  const bool others_may_succeed = error.code() == sqlstate::kUnavailable || error.code() == sqlstate::kOutOfMemory;
   if (!others_may_succeed || (!ledger_.HeldBy(from).empty() && ++outages_ > kMostOutages)) return End(error);
   Abandon(from, now);
 }

@@ -3,6 +3,7 @@
 #include <duckdb/execution/operator/join/physical_join.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
+#include <duckdb/storage/buffer_manager.hpp>
 
 #include <algorithm>
 #include <stop_token>
@@ -19,6 +20,9 @@ using duckdb::GlobalOperatorState;
 using duckdb::OperatorState;
 using duckdb::PhysicalOperator;
 using duckdb::PhysicalOperatorType;
+
+// A run may always grow by this much, however full the worker is.
+constexpr uint64_t kLeastRunMemory = 16 << 20;
 
 // The probing half of a join that was built earlier, perhaps in another plan. Probing only reads the join's state.
 class Probe : public PhysicalOperator {
@@ -115,6 +119,7 @@ Runner::Runner(const RunnerSetup& setup)
 
 Runner::Runner(const RunnerSetup& setup, std::shared_ptr<Runner> builder) : Runner(setup) {
   builder_ = std::move(builder);
+  joins_may_spill_ = false;
   if (!driving_scan_) {
     SharePartitionJoins(*output_);
     return;
@@ -180,8 +185,12 @@ Runner::Result Runner::Run(UnitSource& units, const Limits& limits) {
     while (units.Next()) environment_->reads->cancel.ThrowIfCanceled();
     return result;
   }
-  environment_->next_unit = [&](uint64_t rows) {
+  const duckdb::BufferManager& memory = duckdb::BufferManager::GetBufferManager(*connection_.context);
+  const uint64_t memory_limit = std::max<uint64_t>(memory.GetMaxMemory() / 4, memory.GetUsedMemory() + kLeastRunMemory);
+  environment_->next_unit = [&](uint64_t rows) -> std::optional<Unit> {
     result.rows = rows;
+    // Ending a partial aggregate early is far cheaper than spilling it.
+    if (rows > 0 && !joins_may_spill_ && memory.GetUsedMemory() > memory_limit) return std::nullopt;
     const bool has_room = rows < limits.rows && (routed_ || output_->Cast<sql::BatchSink>().bytes() < limits.bytes);
     return has_room ? units.Next() : std::nullopt;
   };

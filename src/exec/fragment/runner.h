@@ -68,6 +68,7 @@ class Runner {
 
   duckdb::PhysicalOperator* output_ = nullptr;  // A ShuffleSink if `routed_`, else a BatchSink.
   const bool routed_;
+  bool joins_may_spill_ = true;
   duckdb::PhysicalOperator* root_ = nullptr;
   duckdb::PhysicalTableScan* driving_scan_ = nullptr;
   std::vector<duckdb::PhysicalOperator*> joins_;  // The builder's, from the top down.
