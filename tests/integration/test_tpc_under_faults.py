@@ -27,6 +27,7 @@ def in_any_order(rows):
 
 def run_with_fault(cluster, db, query, fault, rng):
     """The fault comes at a random moment of the time that the query takes without one."""
+    db.execute(query)  # Fills the caches, which the last fault may have emptied.
     start = time.monotonic()
     db.execute(query)
     delay = rng.uniform(0.2, 0.8) * (time.monotonic() - start)
