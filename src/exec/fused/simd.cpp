@@ -24,6 +24,13 @@ constexpr Wide kWide;
 constexpr hn::Rebind<double, Wide> kReals;
 constexpr size_t kLanes = hn::MaxLanes(kWide);
 constexpr size_t kWordBits = 64;
+constexpr size_t kLineBytes = 64;
+
+// The processor's own prefetching stops at the end of a page.
+HWY_INLINE void PrefetchAhead(const void* address) {
+  constexpr size_t kPageBytes = 4096;
+  __builtin_prefetch(static_cast<const char*>(address) + kPageBytes, 0, 2);
+}
 
 template <typename Use>
 HWY_INLINE void WithCodes(Codes codes, const Use& use) {
@@ -62,6 +69,7 @@ HWY_INLINE void KeepWords(const T* codes, const CodeTest test, uint64_t* mask, s
         passed |= passes << row;
       }
     } else {
+      for (size_t line = 0; line < sizeof(T); ++line) PrefetchAhead(first + line * kLineBytes / sizeof(T));
       HWY_UNROLL(4)
       for (size_t row = 0; row < kWordBits; row += lanes) passed |= test_vector(first + row) << row;
     }
@@ -203,11 +211,14 @@ HWY_INLINE void GatherFrom(const T* table, int64_t base, const int64_t* HWY_REST
   for (; i < count; ++i) out[i] = read(i);
 }
 
-// The processor foresees only a steady stream. Asking for all other rows at once lets their cache misses overlap.
+// Asking for scattered rows all at once lets their cache misses overlap.
 template <typename T>
-HWY_INLINE void PrefetchScattered(const T* codes, const int64_t* rows, size_t count) {
+HWY_INLINE void PrefetchRows(const T* codes, const int64_t* rows, size_t count) {
   constexpr size_t kStride = 8;
-  if (rows[count - 1] - rows[0] < static_cast<int64_t>(4 * count)) return;
+  if (const int64_t span = rows[count - 1] - rows[0]; span < static_cast<int64_t>(4 * count)) {
+    for (int64_t row = 0; row <= span; row += kLineBytes / sizeof(T)) PrefetchAhead(codes + rows[0] + row);
+    return;
+  }
   for (size_t i = 0; i + kStride <= count; i += kStride) {
     __builtin_prefetch(codes + rows[i], 0, 2);
     if (rows[i + kStride - 1] - rows[i] < static_cast<int64_t>(2 * kStride)) continue;
@@ -218,7 +229,7 @@ HWY_INLINE void PrefetchScattered(const T* codes, const int64_t* rows, size_t co
 
 void Gather(Codes codes, int64_t base, uint64_t step, const int64_t* rows, size_t count, int64_t* out) {
   WithCodes(codes, [&](const auto* data) HWY_ATTR {
-    PrefetchScattered(data, rows, count);
+    PrefetchRows(data, rows, count);
     GatherFrom(data, step == 1 ? base : 0, rows, count, out);
   });
   if (step != 1) Scale(out, static_cast<int64_t>(step), base, count, out);
