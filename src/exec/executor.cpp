@@ -141,10 +141,10 @@ std::shared_ptr<OpenFragment> Executor::Open(const std::string& plan, std::share
     pb::WritePlan write;
     if (!write.ParseFromString(parsed.write())) throw Error(sqlstate::kCorrupt, "a fragment's plan is damaged");
     std::shared_ptr<OpenFragment> rows;
-    if (write.inputs().empty()) rows = state_->kernels.Open(parsed, reads);
-    if (write.inputs().empty() && !rows) {
-      rows = std::make_shared<Fragment>(
-          RunnerSetup{*state_->database.instance, state_->scanner, std::move(parsed), reads, std::move(shuffles)});
+    if (write.inputs().empty()) {
+      rows = state_->kernels.Open(
+          {*state_->database.instance, state_->scanner, std::move(parsed), reads, std::move(shuffles)},
+          [](RunnerSetup setup) { return std::make_shared<Fragment>(std::move(setup)); });
     }
     return writes ? state_->writer.Open(std::move(write), std::move(rows), std::move(reads)) : rows;
   });

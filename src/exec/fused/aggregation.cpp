@@ -227,11 +227,8 @@ void Aggregation::Add(const Batch& batch) {
 void Aggregation::Finish(absl::FunctionRef<void(duckdb::DataChunk&)> consume) {
   const size_t groups = grouping_.size();
   if (groups == 0) return;
-  duckdb::vector<duckdb::LogicalType> types;
-  for (const sql::ExpressionPtr& key : pipeline_.outputs) types.push_back(key->return_type);
-  for (const sql::ExpressionPtr& call : pipeline_.aggregates) types.push_back(call->return_type);
   duckdb::DataChunk chunk;
-  chunk.Initialize(duckdb::Allocator::DefaultAllocator(), types, std::min(kBatchRows, groups));
+  chunk.Initialize(duckdb::Allocator::DefaultAllocator(), pipeline_.types(), std::min(kBatchRows, groups));
   sums_.Grow(groups);
   for (size_t first = 0; first < groups; first += kBatchRows) {
     const size_t count = std::min(kBatchRows, groups - first);

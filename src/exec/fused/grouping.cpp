@@ -18,7 +18,9 @@ class Grouping::Key {
 
   const int64_t* Assign(const Batch& batch) {
     const int64_t* known = by_column_.Get(batch, [&](Terms& terms, const Batch& missed, int64_t* results) {
-      ids.Assign(terms.Get(expression_).AsKeys(missed), missed.size, results);
+      const Keys keys = terms.Get(expression_).AsKeys(missed);
+      const bool are_new = sql::fused::IsSlot(expression_) && by_column_.has_lasting_codes();
+      are_new ? ids.Append(keys, missed.size, results) : ids.Assign(keys, missed.size, results);
     });
     if (known != nullptr) return known;
     const Keys keys = term_.AsKeys(batch);

@@ -9,7 +9,8 @@
 namespace varve::exec::fused {
 
 // Numbers the groups from 0. Each key's values are numbered, then pairs of those numbers, each through an array while
-// the numbers are few and otherwise through a hash table. Keys are decoded only at the end.
+// the numbers are few and otherwise through a hash table. Keys are decoded only at the end. Equal keys may
+// come out as several groups, which the merge unites like those of different runs.
 class Grouping {
  public:
   Grouping(Terms& terms, const std::vector<sql::ExpressionPtr>& keys);

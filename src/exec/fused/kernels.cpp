@@ -8,9 +8,9 @@
 #include "exec/fragment/table_reader.h"
 #include "exec/fused/aggregation.h"
 #include "exec/fused/computed_side.h"
+#include "exec/fused/output.h"
 #include "exec/fused/selector.h"
 #include "sql/kernel.h"
-#include "sql/split/batch.h"
 #include "sql/split/fragment_plan.h"
 
 namespace varve::exec::fused {
@@ -21,35 +21,24 @@ using sql::fused::Step;
 
 // Kept columns and indexes of joined tables take at most this part of the worker's memory.
 constexpr size_t kDimensionShare = 4;
-// A run that does not aggregate takes no further unit once its batch is this large.
-constexpr size_t kTargetBatchBytes = 8 << 20;
-
-duckdb::vector<duckdb::LogicalType> OutputTypes(const sql::fused::Pipeline& pipeline) {
-  duckdb::vector<duckdb::LogicalType> types;
-  for (const sql::ExpressionPtr& output : pipeline.outputs) types.push_back(output->return_type);
-  for (const sql::ExpressionPtr& call : pipeline.aggregates) types.push_back(call->return_type);
-  return types;
-}
 
 class Fragment : public OpenFragment {
  public:
-  Fragment(duckdb::DatabaseInstance& database, FileScanner& scanner, Dimensions& dimensions,
-           std::shared_ptr<cache::ReadContext> reads)
-      : scanner_(scanner), dimensions_(dimensions), reads_(std::move(reads)), connection_(database) {}
+  Fragment(const RunnerSetup& setup, Dimensions& dimensions, Kernels::OpenGeneral open_general)
+      : setup_(setup), dimensions_(dimensions), open_general_(std::move(open_general)), connection_(setup.database) {}
 
   // False if it needs the general path.
-  bool Prepare(sql::pb::FragmentPlan plan) {
-    encoded_ = std::move(plan);
+  bool Prepare() {
     context().registered_state->Insert(ScanEnvironment::kKey,
-                                       duckdb::make_shared_ptr<ScanEnvironment>(scanner_, reads_));
+                                       duckdb::make_shared_ptr<ScanEnvironment>(setup_.scanner, setup_.reads));
     context().transaction.SetAutoCommit(false);
-    plan_ = sql::DecodePlan(context(), encoded_, nullptr);
+    plan_ = sql::DecodePlan(context(), setup_.plan, std::bind_front(MakeShuffleLeaf, std::cref(shuffle_reading_)));
     auto pipeline = sql::fused::MakePipeline(*plan_);
     if (!pipeline) return false;
     pipeline_ = std::move(*pipeline);
     filters_ = ScanFilters();
     for (const Relation& relation : pipeline_.relations | std::views::drop(1)) {
-      if (relation.scan != nullptr) dimensions_.Prefetch(relation, reads_);
+      if (relation.scan != nullptr) dimensions_.Prefetch(relation, setup_.reads);
     }
     return true;
   }
@@ -57,13 +46,15 @@ class Fragment : public OpenFragment {
   std::string Run(UnitSource& units) override {
     return sql::IntoKernel([&] {
       JoinOnce();
-      sql::BatchWriter writer(duckdb::BufferAllocator::Get(context()), OutputTypes(pipeline_));
-      const std::unique_ptr<columns::ColumnSource> source = scanner_.NewColumnSource(context(), Request(*Filters()));
+      if (general_) return general_->Run(units);
+      Output output(context(), pipeline_, setup_.plan.routed() ? setup_.shuffles.get() : nullptr);
+      const std::unique_ptr<columns::ColumnSource> source =
+          setup_.scanner.NewColumnSource(context(), Request(*Filters()));
       Scan scan{context(), pipeline_, sides_, 0, [&](uint32_t i) -> const auto& { return source->Get(i); }};
       Terms terms(scan);
-      Selector selector(terms, reads_->cancel);
+      Selector selector(terms, setup_.reads->cancel);
       const auto scan_unit = [&](const Selector::Consume& consume) {
-        reads_->cancel.ThrowIfCanceled();
+        setup_.reads->cancel.ThrowIfCanceled();
         const std::optional<Unit> unit = units.Next();
         ++scan.unit;
         scan.rows = unit && !matches_nothing_ ? source->Start(*unit) : 0;
@@ -74,26 +65,26 @@ class Fragment : public OpenFragment {
       if (pipeline_.aggregates_rows) {
         Aggregation aggregation(terms);
         while (scan_unit([&](const Batch& batch) { aggregation.Add(batch); }) && !aggregation.is_full()) continue;
-        aggregation.Finish([&](duckdb::DataChunk& chunk) { writer.Append(chunk); });
-        return writer.Finish();
+        aggregation.Finish([&](duckdb::DataChunk& chunk) { output.Append(chunk); });
+        return output.Finish();
       }
       duckdb::DataChunk chunk;
-      chunk.InitializeEmpty(OutputTypes(pipeline_));
+      chunk.InitializeEmpty(pipeline_.types());
       const auto write = [&](const Batch& batch) {
-        for (auto [out, output] : std::views::zip(chunk.data, pipeline_.outputs)) {
-          out.Reference(terms.Get(*output).AsVector(batch));
+        for (auto [out, column] : std::views::zip(chunk.data, pipeline_.outputs)) {
+          out.Reference(terms.Get(*column).AsVector(batch));
         }
         chunk.SetCardinality(batch.size);
-        writer.Append(chunk);
+        output.Append(chunk);
       };
-      while (scan_unit(write) && writer.Measure() < kTargetBatchBytes) continue;
-      return writer.Finish();
+      while (scan_unit(write) && !output.IsFull()) continue;
+      return output.Finish();
     });
   }
 
   void Prefetch(const Unit& unit) override {
     sql::IntoKernel([&] {
-      if (!matches_nothing_) scanner_.Prefetch(Request(*Filters()), unit);
+      if (!matches_nothing_) setup_.scanner.Prefetch(Request(*Filters()), unit);
     });
   }
 
@@ -106,7 +97,7 @@ class Fragment : public OpenFragment {
   }
 
   ScanRequest Request(const duckdb::TableFilterSet& filters) const {
-    return {.columns = pipeline_.relations[0].columns, .filters = &filters, .reads = reads_};
+    return {.columns = pipeline_.relations[0].columns, .filters = &filters, .reads = setup_.reads};
   }
 
   // They only spare reading the row groups that statistics rule out.
@@ -130,19 +121,22 @@ class Fragment : public OpenFragment {
       FilterByKeys();
     } catch (...) {
       join_error_ = sql::CurrentKernelError();
-      throw Error(*join_error_);
+      if (join_error_->code() != sqlstate::kOutOfMemory) throw Error(*join_error_);
+      std::ranges::fill(sides_, nullptr);
+      general_ = open_general_(setup_);
+      join_error_.reset();
     }
   }
 
   std::shared_ptr<const JoinSide> NewSide(uint32_t number) {
     Relation& relation = pipeline_.relations[number];
     IndexedTable table = relation.scan != nullptr
-                             ? dimensions_.Load(context(), relation, reads_)
-                             : dimensions_.Index(relation, *ComputeSide(connection_, relation, reads_->cancel));
+                             ? dimensions_.Load(context(), relation, setup_.reads)
+                             : dimensions_.Index(relation, *ComputeSide(connection_, relation, setup_.reads->cancel));
     const Scan scan{context(), pipeline_, sides_, number, [&](uint32_t i) -> const auto& { return *table.columns[i]; },
                     table.rows};
     Terms terms(scan);
-    RowMask passing = Selector(terms, reads_->cancel).Passing();
+    RowMask passing = Selector(terms, setup_.reads->cancel).Passing();
     return std::make_shared<JoinSide>(std::move(table), relation.key_columns, std::move(passing));
   }
 
@@ -171,17 +165,18 @@ class Fragment : public OpenFragment {
     filters_ = std::move(filters);
   }
 
-  FileScanner& scanner_;
+  const RunnerSetup setup_;
   Dimensions& dimensions_;
-  const std::shared_ptr<cache::ReadContext> reads_;
+  const Kernels::OpenGeneral open_general_;
+  const ShuffleReading shuffle_reading_{.session = setup_.shuffles, .cancel = &setup_.reads->cancel};
   duckdb::Connection connection_;
-  sql::pb::FragmentPlan encoded_;  // The plan points into its inputs.
   sql::OperatorPtr plan_;
   sql::fused::Pipeline pipeline_;
 
   std::mutex join_mutex_;  // Held while joining, so that other threads wait for the sides.
   JoinSides sides_;
   std::optional<Error> join_error_;
+  std::shared_ptr<OpenFragment> general_;  // Takes over if the sides do not fit in memory, since it can spill.
   std::atomic<bool> matches_nothing_ = false;
 
   std::mutex filters_mutex_;
@@ -191,19 +186,15 @@ class Fragment : public OpenFragment {
 }  // namespace
 
 Kernels::Kernels(duckdb::DatabaseInstance& database, FileScanner& scanner)
-    : database_(database),
-      scanner_(scanner),
-      dimensions_(database, scanner,
+    : dimensions_(database, scanner,
                   duckdb::BufferManager::GetBufferManager(database).GetMaxMemory() / kDimensionShare) {}
 
-std::shared_ptr<OpenFragment> Kernels::Open(const sql::pb::FragmentPlan& plan,
-                                            std::shared_ptr<cache::ReadContext> reads) {
-  if (!plan.fused() || plan.routed() || plan.driven_by_partitions() ||
-      std::ranges::any_of(plan.notes(), &sql::pb::OperatorNote::has_shuffle)) {
-    return nullptr;
+std::shared_ptr<OpenFragment> Kernels::Open(RunnerSetup setup, const OpenGeneral& open_general) {
+  if (setup.plan.fused() && !setup.plan.driven_by_partitions()) {
+    auto fragment = std::make_shared<Fragment>(setup, dimensions_, open_general);
+    if (fragment->Prepare()) return fragment;
   }
-  auto fragment = std::make_shared<Fragment>(database_, scanner_, dimensions_, std::move(reads));
-  return fragment->Prepare(plan) ? fragment : nullptr;
+  return open_general(std::move(setup));
 }
 
 }  // namespace varve::exec::fused

@@ -1,24 +1,25 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "exec/executor.h"
+#include "exec/fragment/runner.h"
 #include "exec/fused/dimensions.h"
-#include "sql/split/fragment_plan.pb.h"
 
 namespace varve::exec::fused {
 
 // Runs the fragments that make a sql::fused::Pipeline. Their batches are those of the general path. Thread-safe.
 class Kernels {
  public:
+  using OpenGeneral = std::function<std::shared_ptr<OpenFragment>(RunnerSetup)>;
+
   Kernels(duckdb::DatabaseInstance& database, FileScanner& scanner);
 
-  // Null if the fragment needs the general path.
-  std::shared_ptr<OpenFragment> Open(const sql::pb::FragmentPlan& plan, std::shared_ptr<cache::ReadContext> reads);
+  // Calls `open_general` if the fragment needs the general path, which may show only at its first run.
+  std::shared_ptr<OpenFragment> Open(RunnerSetup setup, const OpenGeneral& open_general);
 
  private:
-  duckdb::DatabaseInstance& database_;
-  FileScanner& scanner_;
   Dimensions dimensions_;
 };
 

@@ -82,6 +82,11 @@ class Partners {
 
 namespace {
 
+// The epochs of a column's codes.
+constexpr uint64_t kOfGranules = 1;
+constexpr uint64_t kOfValues = 2;
+constexpr uint64_t kOfFirstUnit = 3;
+
 class ColumnTerm : public Term {
  public:
   ColumnTerm(Terms& terms, const Expression& expression) : Term(terms, expression), slot_(Slot::Of(expression)) {}
@@ -255,7 +260,6 @@ std::optional<Codes> ColumnMemo::CodesOf(const Batch& batch) {
   // Codes that are forgotten with each unit must be few to repay it.
   constexpr uint64_t kMaxStepsInUnit = 4096;
   constexpr int64_t kMaxDivided = int64_t{1} << 51;
-  constexpr uint64_t kEpochs = 4;
 
   if (branch_ != nullptr) return Codes{*branch_->AsIntegers(batch)};
   if (!slot_) return std::nullopt;
@@ -276,26 +280,27 @@ std::optional<Codes> ColumnMemo::CodesOf(const Batch& batch) {
     const simd::Bounds near = is_joined ? simd::Bounds{column.min(), column.max()} : ZoneBounds(column, at, batch.size);
     if (floor(near.min) == floor(near.max)) {
       const int64_t* same = room_.values.Fill(floor(near.min), batch.size);
-      return Codes{{same, ReadNulls(column, at, batch.size, room_.nulls), first, floor(column.max())}, 1};
+      return Codes{{same, ReadNulls(column, at, batch.size, room_.nulls), first, floor(column.max())}, kOfGranules};
     }
     const Integers values = ReadIntegers(column, at, batch.size, room_);
     simd::Divide(values.values, first * granule_, granule_, first, batch.size, room_.values.get());
-    return Codes{{room_.values.get(), values.nulls, first, floor(values.max)}, 1};
+    return Codes{{room_.values.get(), values.nulls, first, floor(values.max)}, kOfGranules};
   }
   if (column.encoding == Encoding::kOffsets && column.step == 1) {
     if (!memo_.Accepts(column.min(), column.max(), batch.size)) return std::nullopt;
-    return Codes{ReadIntegers(column, rows(), batch.size, room_), 2};
+    return Codes{ReadIntegers(column, rows(), batch.size, room_), kOfValues};
   }
   const bool too_many = column.encoding == Encoding::kOffsets && !is_joined && column.max_code > kMaxStepsInUnit;
   if (too_many || column.max_code > INT32_MAX || !memo_.Accepts(0, static_cast<int64_t>(column.max_code), batch.size)) {
     return std::nullopt;
   }
-  return Codes{ReadCodes(column, rows(), batch.size, room_), kEpochs + (is_joined ? 0 : scan.unit)};
+  return Codes{ReadCodes(column, rows(), batch.size, room_), is_joined ? 0 : kOfFirstUnit + scan.unit};
 }
 
 const int64_t* ColumnMemo::Get(const Batch& batch, Compute compute) {
   const std::optional<Codes> codes = CodesOf(batch);
   if (!codes) return nullptr;
+  has_lasting_codes_ = codes->epoch < kOfFirstUnit;
   return memo_.Get(*codes, batch.size, [&](const int64_t* positions, size_t count, int64_t* results) {
     missed_.Take(batch, positions, count);
     compute(misses_, missed_, results);

@@ -62,8 +62,9 @@ void ValueIds::Prefetch(const int64_t* values, size_t count) const {
 
 // A slot's home is its hash's top bits, so moving the slots in order writes the larger table almost in order.
 void ValueIds::Reserve(size_t more) {
-  if (2 * (size_ + more) <= slots_.size()) return;
-  slot_bits_ = std::bit_width(2 * (size_ + more));
+  const size_t needed = 2 * (size_ - appended_ + more);
+  if (needed <= slots_.size()) return;
+  slot_bits_ = std::bit_width(needed);
   for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(size_t{1} << slot_bits_))) {
     if (slot.id >= 0) slots_[SlotOf(slot.value, [](int64_t) { return false; })] = slot;
   }
@@ -79,7 +80,7 @@ void ValueIds::Assign(const Keys& keys, size_t count, int64_t* ids) {
 }
 
 void ValueIds::AssignIntegers(const Integers& keys, size_t count, int64_t* ids) {
-  if (integers_.size() < size_ + count + simd::kPadding) integers_.resize(2 * size_ + count + simd::kPadding);
+  ReserveIntegers(count);
   Prefetch(keys.values, count);
   const size_t known = size_;
   for (size_t i = 0; i < count; ++i) {
@@ -95,9 +96,17 @@ void ValueIds::AssignIntegers(const Integers& keys, size_t count, int64_t* ids) 
     integers_[size_] = value;
     size_ += is_new ? 1 : 0;
   }
-  if (size_ == known) return;
-  const simd::Bounds added = simd::FindBounds(&integers_[known], size_ - known);
-  bounds_ = known == 0 ? added : simd::Bounds{std::min(bounds_.min, added.min), std::max(bounds_.max, added.max)};
+  WidenBounds(known);
+}
+
+void ValueIds::ReserveIntegers(size_t more) {
+  if (integers_.size() < size_ + more + simd::kPadding) integers_.resize(2 * size_ + more + simd::kPadding);
+}
+
+void ValueIds::WidenBounds(size_t first_new) {
+  if (size_ == first_new) return;
+  const simd::Bounds added = simd::FindBounds(&integers_[first_new], size_ - first_new);
+  bounds_ = first_new == 0 ? added : simd::Bounds{std::min(bounds_.min, added.min), std::max(bounds_.max, added.max)};
 }
 
 template <typename Visit>
@@ -117,16 +126,39 @@ void ValueIds::ProbeBytes(duckdb::Vector& keys, size_t count, int64_t* scratch, 
   }
 }
 
+int64_t ValueIds::AddBytes(std::string_view value) {
+  auto* copy = reinterpret_cast<char*>(arena_.Allocate(value.size() + 1));
+  std::ranges::copy(value, copy);
+  bytes_.emplace_back(copy, value.size());
+  return static_cast<int64_t>(size_++);
+}
+
+void ValueIds::Append(const Keys& keys, size_t count, int64_t* ids) {
+  if (keys.integers == nullptr) {
+    const Bytes values(*keys.vector, count);
+    for (size_t i = 0; i < count; ++i) {
+      if (values.IsNull(i) && null_id_ < 0) null_id_ = AddBytes({});
+      ids[i] = values.IsNull(i) ? null_id_ : AddBytes(values[i]);
+      appended_ += values.IsNull(i) ? 0 : 1;
+    }
+    return;
+  }
+  ReserveIntegers(count);
+  const size_t known = size_;
+  for (size_t i = 0; i < count; ++i) {
+    const bool is_null = keys.integers->nulls != nullptr && keys.integers->nulls[i] != 0;
+    integers_[size_] = keys.integers->values[i];
+    if (is_null && null_id_ < 0) null_id_ = static_cast<int64_t>(size_++);
+    ids[i] = is_null ? null_id_ : static_cast<int64_t>(size_++);
+  }
+  appended_ += size_ - known;
+  WidenBounds(known);
+}
+
 void ValueIds::AssignBytes(duckdb::Vector& keys, size_t count, int64_t* ids) {
-  const auto add = [&](std::string_view value) {
-    auto* copy = reinterpret_cast<char*>(arena_.Allocate(value.size() + 1));
-    std::ranges::copy(value, copy);
-    bytes_.emplace_back(copy, value.size());
-    return static_cast<int64_t>(size_++);
-  };
   ProbeBytes(keys, count, ids, [&](size_t i, std::optional<std::string_view> value, int64_t hash, size_t slot) {
-    if (value && slots_[slot].id < 0) slots_[slot] = {hash, add(*value)};
-    if (!value && null_id_ < 0) null_id_ = add({});
+    if (value && slots_[slot].id < 0) slots_[slot] = {hash, AddBytes(*value)};
+    if (!value && null_id_ < 0) null_id_ = AddBytes({});
     ids[i] = value ? slots_[slot].id : null_id_;
   });
 }

@@ -14,6 +14,8 @@ class ValueIds {
  public:
   // NULL gets an ID too.
   void Assign(const Keys& keys, size_t count, int64_t* ids);
+  // The same for values that are expected to be new, without hashing them. Each gets an ID that Assign does not find.
+  void Append(const Keys& keys, size_t count, int64_t* ids);
   // Gives -1 for NULL and for an unknown value. Several threads may call it at once.
   void Find(const Keys& keys, size_t count, int64_t* ids) const;
 
@@ -42,8 +44,12 @@ class ValueIds {
   void AssignIntegers(const Integers& keys, size_t count, int64_t* ids);
   void AssignBytes(duckdb::Vector& keys, size_t count, int64_t* ids);
   void Reserve(size_t more);
+  void ReserveIntegers(size_t more);
+  void WidenBounds(size_t first_new);
+  int64_t AddBytes(std::string_view value);
 
   size_t size_ = 0;
+  size_t appended_ = 0;
   int64_t null_id_ = -1;
 
   std::vector<Slot> slots_ = std::vector<Slot>(size_t{1} << kFirstSlotBits);  // Linear probing.

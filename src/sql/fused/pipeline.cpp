@@ -24,6 +24,9 @@ constexpr size_t kMaxExpressionNodes = 20'000;
 // A larger table is not indexed whole: DuckDB filters it first.
 constexpr uint64_t kMaxWholeTableRows = 4 << 20;
 
+// Indexing more rows for one query gains nothing over DuckDB's join, which can also spill.
+constexpr uint64_t kMaxComputedRows = 1 << 20;
+
 struct Unsupported {
   std::string reason;
 };
@@ -83,14 +86,20 @@ void AddTableFilter(const duckdb::TableFilter& filter, const Expression& column,
   }
 }
 
+bool GroupsRows(const LogicalOperator& op) {
+  return op.type == LogicalOperatorType::LOGICAL_DISTINCT ||
+         op.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY;
+}
+
 class Analysis {
  public:
-  Pipeline Run(LogicalOperator& root) && {
-    const bool is_distinct = root.type == LogicalOperatorType::LOGICAL_DISTINCT;
-    pipeline_.aggregates_rows = is_distinct || root.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY;
+  Pipeline Run(LogicalOperator& top) && {
+    const bool finishes = top.type == LogicalOperatorType::LOGICAL_PROJECTION && GroupsRows(*top.children[0]);
+    LogicalOperator& root = finishes ? *top.children[0] : top;
+    pipeline_.aggregates_rows = GroupsRows(root);
     Rows rows = Walk(pipeline_.aggregates_rows ? *root.children[0] : root);
-    if (is_distinct) {
-      // The coordinator repeats the step, so it is enough to drop the rows that are alike in all columns.
+    if (root.type == LogicalOperatorType::LOGICAL_DISTINCT) {
+      // The step is repeated later, so it is enough to drop the rows that are alike in all columns.
       const auto& distinct = root.Cast<duckdb::LogicalDistinct>();
       if (distinct.distinct_type != duckdb::DistinctType::DISTINCT) throw Unsupported{"it has a step DISTINCT ON"};
       for (const auto& binding : root.GetColumnBindings()) AddGroup(rows.columns.at(binding)->Copy());
@@ -101,12 +110,22 @@ class Analysis {
       for (const auto& binding : root.GetColumnBindings())
         pipeline_.outputs.push_back(rows.columns.at(binding)->Copy());
     }
+    if (finishes) AddFinishing(top);
     relations()[0].steps = std::move(rows.steps);
     return std::move(pipeline_);
   }
 
  private:
   std::vector<Relation>& relations() { return pipeline_.relations; }
+
+  void AddFinishing(LogicalOperator& projection) {
+    Rows groups;
+    const auto types = pipeline_.types();
+    for (const auto [position, binding] : std::views::enumerate(projection.children[0]->GetColumnBindings())) {
+      groups.columns[binding] = duckdb::make_uniq<duckdb::BoundReferenceExpression>(types[position], position);
+    }
+    for (const ExpressionPtr& column : projection.expressions) pipeline_.finishing.push_back(Inline(*column, groups));
+  }
 
   void AddGroup(ExpressionPtr group) {
     if (group->return_type.IsNested()) throw Unsupported{"it groups by a nested value"};
@@ -191,8 +210,11 @@ class Analysis {
     if (keys.empty() && op.children[1]->estimated_cardinality > 1) throw Unsupported{"a join has no exact key"};
     if (!others.empty() && type != JoinType::INNER) throw Unsupported{"an outer or semi join has more than keys"};
 
+    if (op.GetName() == "KEY_FILTER") throw Unsupported{"it has a step KEY_FILTER"};
+
     Rows rows = Walk(*op.children[0]);
     std::optional<Rows> table = TryTableSide(*op.children[1], type, keys);
+    if (!table && op.children[1]->estimated_cardinality > kMaxComputedRows) throw Unsupported{"a join's side is large"};
     Rows side = table ? std::move(*table) : ComputedSide(op.children[1], keys);
     Relation& relation = relations()[side.relation];
     relation.join = type;
@@ -326,6 +348,13 @@ void CollectSlots(const Expression& expression, std::vector<Slot>& slots) {
 }
 
 }  // namespace
+
+duckdb::vector<LogicalType> Pipeline::types() const {
+  duckdb::vector<LogicalType> all;
+  for (const ExpressionPtr& output : outputs) all.push_back(output->return_type);
+  for (const ExpressionPtr& call : aggregates) all.push_back(call->return_type);
+  return all;
+}
 
 std::vector<Slot> SlotsOf(const Expression& expression) {
   std::vector<Slot> slots;

@@ -69,10 +69,15 @@ struct Relation {
 
 // It points into the plan that it was made from.
 struct Pipeline {
+  // Of the outputs, and then of the aggregates.
+  duckdb::vector<duckdb::LogicalType> types() const;
+
   std::vector<Relation> relations;  // The driving table is the first.
   bool aggregates_rows = false;
   std::vector<ExpressionPtr> outputs;  // The groups, if it aggregates.
   std::vector<ExpressionPtr> aggregates;
+  // If not empty, a projection of the groups and aggregates, which it names by position.
+  duckdb::vector<ExpressionPtr> finishing;
 };
 
 // Gives the reason if the kernels cannot run all of `root`, whose leftmost leaf is the driving scan.
