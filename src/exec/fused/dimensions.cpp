@@ -14,11 +14,14 @@ using sql::fused::Relation;
 
 constexpr size_t kPrefetchedUnits = 16;
 
+[[noreturn]] void ThrowTooLarge() { throw Error(sqlstate::kOutOfMemory, "a join's side is too large to index"); }
+
 // Takes any number of rows. For none it makes one NULL, so that a row without a partner has something to read.
 class Encoders {
  public:
-  Encoders(const duckdb::vector<duckdb::LogicalType>& types, uint64_t rows) {
-    if (rows > INT32_MAX) throw Error(sqlstate::kOutOfMemory, "a join's side has too many rows for one worker");
+  Encoders(const duckdb::vector<duckdb::LogicalType>& types, uint64_t rows, size_t max_bytes) : max_bytes_(max_bytes) {
+    if (rows > INT32_MAX) ThrowTooLarge();
+    for (const duckdb::LogicalType& type : types) Count(rows * duckdb::GetTypeIdSize(type.InternalType()));
     for (const duckdb::LogicalType& type : types) {
       encoders_.emplace_back(type, std::max<uint32_t>(rows, 1));
       if (rows != 0) continue;
@@ -28,7 +31,11 @@ class Encoders {
   }
 
   void Append(duckdb::DataChunk& chunk) {
-    for (size_t i = 0; i < encoders_.size(); ++i) encoders_[i].Append(chunk.data[i], chunk.size());
+    for (size_t i = 0; i < encoders_.size(); ++i) {
+      if (chunk.data[i].GetType().InternalType() == duckdb::PhysicalType::VARCHAR)
+        CountText(chunk.data[i], chunk.size());
+      encoders_[i].Append(chunk.data[i], chunk.size());
+    }
   }
 
   std::vector<cache::Chunk> Finish() {
@@ -38,6 +45,23 @@ class Encoders {
   }
 
  private:
+  // An encoder's memory is not counted against the worker's, so this bounds it.
+  void Count(size_t bytes) {
+    bytes_ += bytes;
+    if (bytes_ > max_bytes_) ThrowTooLarge();
+  }
+
+  void CountText(duckdb::Vector& texts, size_t count) {
+    duckdb::UnifiedVectorFormat format;
+    texts.ToUnifiedFormat(count, format);
+    for (size_t row = 0; row < count; ++row) {
+      const size_t at = format.sel->get_index(row);
+      if (format.validity.RowIsValid(at)) Count(format.GetData<duckdb::string_t>()[at].GetSize());
+    }
+  }
+
+  const size_t max_bytes_;
+  size_t bytes_ = 0;
   std::deque<columns::Encoder> encoders_;
 };
 
@@ -93,7 +117,10 @@ class Names {
 }  // namespace
 
 Dimensions::Dimensions(duckdb::DatabaseInstance& database, FileScanner& scanner, size_t capacity_bytes)
-    : memory_(duckdb::BufferManager::GetBufferManager(database)), scanner_(scanner), kept_(capacity_bytes) {}
+    : memory_(duckdb::BufferManager::GetBufferManager(database)),
+      scanner_(scanner),
+      capacity_bytes_(capacity_bytes),
+      kept_(capacity_bytes) {}
 
 template <typename T>
 std::shared_ptr<const T> Dimensions::Counted(std::shared_ptr<const T> object, size_t bytes) {
@@ -128,7 +155,7 @@ std::vector<cache::Chunk> Dimensions::ReadColumns(duckdb::ClientContext& context
     request.columns.push_back(relation.columns[column]);
     types.push_back(relation.types[column]);
   }
-  Encoders encoders(types, sql::RowsInFiles(ScanOf(relation)));
+  Encoders encoders(types, sql::RowsInFiles(ScanOf(relation)), capacity_bytes_);
   const std::unique_ptr<UnitReader> reader = scanner_.NewReader(context, request);
   duckdb::DataChunk chunk;
   chunk.Initialize(context, types);
@@ -177,7 +204,7 @@ IndexedTable Dimensions::Load(duckdb::ClientContext& context, const Relation& re
 }
 
 IndexedTable Dimensions::Index(const Relation& relation, duckdb::ColumnDataCollection& rows) {
-  Encoders encoders(relation.types, rows.Count());
+  Encoders encoders(relation.types, rows.Count(), capacity_bytes_);
   for (duckdb::DataChunk& chunk : rows.Chunks()) encoders.Append(chunk);
   IndexedTable table{.rows = static_cast<uint32_t>(rows.Count())};
   for (cache::Chunk& entry : encoders.Finish()) {

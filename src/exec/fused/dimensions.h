@@ -12,7 +12,8 @@
 namespace varve::exec::fused {
 
 // Puts the tables that are looked up into memory, counted against the worker's. Whole columns and key indexes are kept
-// for later queries under their files' IDs, which never change their meaning. Thread-safe.
+// for later queries under their files' IDs, which never change their meaning. Throws 53200 for a table that is
+// larger than the capacity, or does not fit in what is left. Thread-safe.
 class Dimensions {
  public:
   Dimensions(duckdb::DatabaseInstance& database, FileScanner& scanner, size_t capacity_bytes);
@@ -37,6 +38,7 @@ class Dimensions {
 
   duckdb::BufferManager& memory_;
   FileScanner& scanner_;
+  const size_t capacity_bytes_;
   BoundedMap<std::string, void> kept_;
 };
 
