@@ -255,3 +255,31 @@ def test_kept_rows_are_sent_in_any_format_and_large_results_whole(session, days)
     for _ in range(2):
         rows, work = run(session, large)
         assert (len(rows), work.reused) == (3000, 0)
+
+
+def test_the_least_recently_used_results_make_room(make_cluster):
+    with make_cluster(workers=1, coordinator_memory="256MB").connect() as session:
+        session.execute("CREATE TABLE wide AS FROM range(30000) r(n)")
+        whole = "SELECT n + {}, repeat('x', 20) FROM wide"
+        partial = "SELECT max(s) FROM (SELECT sum(n + {}) AS s FROM wide GROUP BY n)"
+        for query, ending in ((whole, ""), (partial, " -- not the same text")):
+            for number in [*range(1, 60), 59]:
+                session.execute(query.format(number))
+            assert last_work(session) == Work(scanned=0, reused=1)
+            session.execute(query.format(1) + ending)
+            assert last_work(session) == Work(scanned=1, reused=0)
+
+
+def test_roll_ups_keep_every_kind_of_aggregate(session):
+    session.execute("CREATE TABLE kinds (n BIGINT, s TEXT, x DOUBLE) WITH (auto_compact = false, file_rows = 20)")
+    calls = """count(*), count(DISTINCT n % 50), count(DISTINCT n), sum(DISTINCT n % 5), sum(n) FILTER (n % 2 = 0),
+               avg(n), min(s), max([s]), arg_max(n, n), bool_and(x > 0), max(x), round(stddev(n), 6)"""
+    groupings = ("", "GROUP BY n % 3", "GROUP BY s, x > 0", "GROUP BY ROLLUP (s, n % 2)")
+    for load in range(4):
+        rows = "i, nullif(repeat('long', i % 5), ''), if(i % 9 = 0, NULL, i - 100)"
+        session.execute(f"INSERT INTO kinds SELECT {rows} FROM range({load * 200}, {load * 200 + 200}) r(i)")
+        for grouping in groupings:
+            for columns in (calls, "count(*), min(s), count(DISTINCT n), avg(n)"):
+                run(session, f"SELECT {columns} FROM kinds {grouping} ORDER BY ALL")
+                work = run(session, f"SELECT {columns} FROM kinds {grouping} ORDER BY ALL -- anew")[1]
+                assert work == Work(scanned=0, reused=10 * (load + 1))

@@ -2,6 +2,7 @@
 
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/logical_operator_visitor.hpp>
+#include <duckdb/planner/operator/logical_aggregate.hpp>
 
 #include <algorithm>
 
@@ -44,6 +45,14 @@ bool ReadsClock(const Stability& stability, const pb::FragmentPlan& plan) {
          });
 }
 
+// Its rows are groups followed by exports, which is what a roll-up can merge.
+bool IsPlainPartial(const LogicalOperator& root, const pb::FragmentPlan& plan) {
+  if (root.type != duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) return false;
+  const auto& aggregate = root.Cast<duckdb::LogicalAggregate>();
+  return aggregate.grouping_sets.size() <= 1 && aggregate.grouping_functions.empty() &&
+         std::cmp_equal(aggregate.expressions.size(), plan.exports_size());
+}
+
 LogicalOperator& Leftmost(LogicalOperator& op) { return op.children.empty() ? op : Leftmost(*op.children[0]); }
 
 }  // namespace
@@ -55,8 +64,7 @@ std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Frag
   if (!plan.reusable() || ReadsClock(stability, plan)) return std::nullopt;
 
   OperatorPtr root = DeserializeNode<LogicalOperator>(connection, plan.operators());
-  if (root->type != duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) return std::nullopt;
-  if (std::cmp_not_equal(root->expressions.size(), plan.exports_size()) || !Normalize(*root)) return std::nullopt;
+  if (!IsPlainPartial(*root, plan) || !Normalize(*root)) return std::nullopt;
   const std::vector<ScanCondition> conditions = TakeScanConditions(*root);
 
   // Whatever else the plan holds is part of the key.
