@@ -130,8 +130,53 @@ Two more rules had assumed that only clients commit. I changed both from reading
 Compactions are rare here: the compactor looks every 5 s, and the small tables are truncated more often than that. A run
 goes on until it has two, but few faults will have met one in progress.
 
+## Changes, repairs and schema changes
+
+Three sums for each batch cannot follow an `UPDATE`, whose effect depends on every write before it. So these writes go to
+two tables of their own, and are replayed on a model. The hard part is again a write with an unknown outcome.
+
+| Option | Verdict |
+|---|---|
+| Give each a `request_id`, as the random writes do | A plain `UPDATE` that commits twice, or after failing, stays untested |
+| Have each add a marker row in the same transaction | No single statement is left, and those have their own retry code |
+| Try every unknown write at every unclaimed version | Writes that never committed stay candidates for ever, so the guesses multiply |
+| **Let `sys.history` propose the versions, and keep the 32 guesses that the reads bear out and that were least late** | Chosen. A wrong hint or a dropped guess can only raise a false alarm |
+
+Only the last was built. I removed one rule at a time from Varve, and made one short harmless run on each binary.
+
+| Removed | Breaches |
+|---|---|
+| Counting the tables that share a file | 628 `available`, 9 `retention`, and the audit never ended |
+| A removed file must be live | 7 `exact`, 2 `history`, 10 `available` |
+| The writer saw the current columns | 45 `exact`, 2 `serial writes` |
+| A write's reads are checked at its commit | 387 `exact`, 243 `serial writes`, 48 `history`, in the record of a run that I cut off at 200 s |
+
+The short runs are no longer for it. Side by side, once each, the harmless one took 57 s before and 59 s after, and the
+disruptive one 162 s and 76 s: its length is decided by when two background compactions happen.
+
+**A full worker disk failed writes.** The first long run got `53100` for ten changes while one host's disk was full and
+two had room. A scan took every error but `57P03` to be the same on all workers. It now avoids a full worker, and fails only
+when no other is left. The first short run had passed, because no rewrite met that host in the second or so of the fault.
+
+That run also showed a fault of my workload. It repeated a transaction with a `request_id` until it succeeded, but one that
+reads the newest batches conflicts with the appends every time. All three clients of row changes were soon stuck, and
+eleven minutes had only 54 updates. They now give up on `40001`, and a repeat of a committed request may not get that.
+
+## Two loose ends
+
+**A query that hung when objects were deleted from the stand-in's disk.** The store still had the key in its index, and
+answered 500. Workers retried that for 30 s each, and handed the file on: the query failed with `57P03` after 203 s. A 404
+would be quick, but for a log slot it means the end of the log. The answer is now 410, which no client retries, and the
+same test takes under a second.
+
+**ThreadSanitizer's report on an error's message** came four times in one run once writes conflicted often. The metadata
+client's thread freed the `Error` of a failed commit, and the session's thread had read the message of its own copy to send
+it to the client. That is safe, since libstdc++ counts the references, but ThreadSanitizer cannot see the count. An `Error` now
+owns its message, and the filter is gone. In a small program, an error passed through `std::promise` gave a like report, and a
+second one for `free`. `net::Caller` does that, but no run has shown it.
+
 ## Separate hosts
 
-The long run was meant for separate machines, but none could be had in three tries. What stood in for them: namespaces,
+The long run was meant for separate machines, but none could be had in five tries. What stood in for them: namespaces,
 an ext4 image that is shut down without a flush (a file written without fsync is gone afterwards), and libfaketime. That
 leaves out real networks, separate kernels, and power loss on any disk but the store's.

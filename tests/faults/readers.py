@@ -17,6 +17,12 @@ FETCH_ROWS = 5_000
 REMEMBERED_COMMITS = 5_000
 RECENT_S = 0.02
 FAR_AHEAD = 10**9
+# Reuse keeps reads from the workers and the store, and tables this small are shuffled only by force.
+SETTINGS = (
+    *["RESET result_reuse; RESET force_exchange"] * 2,
+    "SET result_reuse = off; RESET force_exchange",
+    "SET result_reuse = off; SET force_exchange = shuffle",
+)
 
 
 class Readers:
@@ -136,13 +142,11 @@ class Readers:
         client.run("rescheduling", body)
 
     def _read(self, client, form, body, **fields):
-        """Half the reads forbid reuse, which would keep them from the workers and the store."""
-
-        def with_or_without_reuse(entry):
-            client.execute(f"SET result_reuse = {client.random.choice(['on', 'off'])}")
+        def with_settings(entry):
+            client.execute(client.random.choice(SETTINGS))
             body(entry)
 
-        return client.run("read", with_or_without_reuse, form=form, views=[], **fields)
+        return client.run("read", with_settings, form=form, views=[], **fields)
 
     def _view(self, client, entry, tables, at="", min_batch=0, slow=False):
         batches = client.execute(data.summary(tables, at, min_batch, slow))
