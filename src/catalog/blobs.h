@@ -4,7 +4,7 @@
 
 #include <cstdint>
 #include <memory>
-#include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -12,13 +12,10 @@ namespace varve::catalog {
 
 // The bulk of a catalog is byte strings that never change, and are the same in memory as in a checkpoint. Copies of the
 // catalog, clones of a table and a checkpoint that is being written all share them.
-using Blob = std::shared_ptr<const std::string>;
+using Blob = std::shared_ptr<const std::string_view>;
 using Blobs = std::vector<Blob>;
 
-inline Blob MakeBlob(std::string bytes) {
-  bytes.shrink_to_fit();
-  return std::make_shared<const std::string>(std::move(bytes));
-}
+Blob MakeBlob(std::string_view bytes);
 
 // Numbers the blobs of a checkpoint, so that a shared one is saved once and is shared again when it is loaded.
 class BlobNumbers {
@@ -32,7 +29,7 @@ class BlobNumbers {
   Blobs Finish() && { return std::move(blobs_); }
 
  private:
-  absl::flat_hash_map<const std::string*, uint32_t> numbers_;
+  absl::flat_hash_map<const std::string_view*, uint32_t> numbers_;
   Blobs blobs_;
 };
 

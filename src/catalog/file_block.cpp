@@ -70,7 +70,7 @@ FileBlock::FileBlock(std::span<const IndexedFile> files) {
     }
     before = file;
   }
-  blob_ = MakeBlob(std::move(out));
+  blob_ = MakeBlob(out);
 }
 
 std::vector<IndexedFile> FileBlock::Unpack() const {

@@ -57,7 +57,7 @@ class PackedQueue {
     Offsets offsets{sizeof(Offsets)};
     for (size_t i = 0; i < kChunk; ++i) offsets[i + 1] = chunk.append(tail_[i]).size();
     std::memcpy(chunk.data(), offsets.data(), sizeof offsets);
-    chunks_.push_back(MakeBlob(std::move(chunk)));
+    chunks_.push_back(MakeBlob(chunk));
     tail_.clear();
   }
 

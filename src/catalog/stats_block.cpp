@@ -81,9 +81,9 @@ void WritePlain(const Plain& value, std::string& out) {
   out.append(reinterpret_cast<const char*>(&value), sizeof value);
 }
 
-Footer FooterOf(const std::string& block) { return ReadPlain<Footer>(&block[block.size() - sizeof(Footer)]); }
+Footer FooterOf(std::string_view block) { return ReadPlain<Footer>(&block[block.size() - sizeof(Footer)]); }
 
-auto ColumnsOf(const std::string& block) {
+auto ColumnsOf(std::string_view block) {
   const uint32_t count = FooterOf(block).columns;
   const char* entries = &block[block.size() - sizeof(Footer) - count * sizeof(ColumnEntry)];
   return std::views::iota(0U, count) | std::views::transform([entries](uint32_t i) {
@@ -132,13 +132,13 @@ void PackColumn(std::span<const Bounds* const> rows, std::string& block) {
 Blob Finish(std::string block, std::span<const ColumnEntry> columns, size_t rows) {
   for (const ColumnEntry column : columns) WritePlain(column, block);
   WritePlain(Footer(rows, columns.size()), block);
-  return MakeBlob(std::move(block));
+  return MakeBlob(block);
 }
 
 // Goes through one column's rows.
 class ColumnReader {
  public:
-  ColumnReader(const std::string& block, ColumnEntry column)
+  ColumnReader(std::string_view block, ColumnEntry column)
       : begin_(&block[column.offset]),
         layout_(ReadPlain<Layout>(begin_)),
         in_(begin_ + sizeof layout_),
@@ -168,6 +168,7 @@ class ColumnReader {
     }
     std::vector<Bounds> old(kept);
     std::vector<const Bounds*> rows;
+    rows.reserve(kept + more.size());
     for (Bounds& row : old) rows.push_back(&(row = Next()));
     rows.append_range(more);
     PackColumn(rows, block);
@@ -187,7 +188,7 @@ class ColumnReader {
 };
 
 template <typename Visit>
-void ForEachRow(const std::string& block, ColumnEntry column, Visit visit) {
+void ForEachRow(std::string_view block, ColumnEntry column, Visit visit) {
   ColumnReader reader(block, column);
   for (size_t row = 0, rows = FooterOf(block).rows; row < rows; ++row) visit(row, reader.Next());
 }

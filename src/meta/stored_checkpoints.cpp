@@ -17,7 +17,7 @@ using catalog::Blobs;
 
 // Saving shares its host with queries, and nothing waits for it.
 constexpr size_t kPartsSavedAtOnce = 6;
-constexpr size_t kPartsLoadedAtOnce = 32;
+constexpr size_t kPartsLoadedAtOnce = 16;
 constexpr size_t kMaxListedCheckpoints = 1000;
 
 using BlobsByContent = absl::flat_hash_map<std::string_view, Blob>;
@@ -60,12 +60,12 @@ auto GetPart(StoreCalls& calls, std::string key, uint64_t hash, std::shared_ptr<
       [key = std::move(key), hash, known = std::move(known)](store::ObjectStore& store) -> std::optional<Blobs> {
         const std::optional<std::string> bytes = store.Get(key);
         if (!bytes) return std::nullopt;
-        pb::Part part = DecodePart(*bytes);
+        const pb::Part part = DecodePart(*bytes);
         if (HashBytes(*bytes) != hash) throw Error(sqlstate::kCorrupt, "{} belongs to another checkpoint", key);
         Blobs blobs;
-        for (std::string& blob : *part.mutable_blobs()) {
+        for (const std::string& blob : part.blobs()) {
           const auto same = known->find(blob);
-          blobs.push_back(same != known->end() ? same->second : catalog::MakeBlob(std::move(blob)));
+          blobs.push_back(same != known->end() ? same->second : catalog::MakeBlob(blob));
         }
         return blobs;
       });

@@ -278,6 +278,7 @@ TEST(FileIndexTest, LargeRestoresKeepEveryVersion) {
       live.push_back(live.back());
       std::vector<pb::NewFile> files(version <= 3 ? 2 * kSegmentFiles * kSummaryFanout + 5 : 1 + random.Below(200));
       std::vector<const pb::NewFile*> pointers;
+      pointers.reserve(files.size());
       for (pb::NewFile& file : files) {
         pointers.push_back(&(file = File(*live.back().insert(next[random.Below(2)]++).first)));
       }
