@@ -6,6 +6,7 @@
 
 #include "base/overloaded.h"
 #include "base/text.h"
+#include "catalog/limits.h"
 #include "coordinator/change/compaction.h"
 #include "coordinator/change/early_load.h"
 #include "coordinator/change/rows_read.h"
@@ -28,6 +29,7 @@ constexpr const char* kPlanColumn = "QUERY PLAN";
 constexpr int kMostRestarts = 8;
 // One that changes rows only catches up on what is new, so it can afford more.
 constexpr int kMostCatchUps = 100;
+constexpr size_t kMaxSavepoints = 1000;
 
 // The query whose parameters are the statement's.
 const sql::Query* QueryOf(const sql::Statement& statement) {
@@ -137,7 +139,7 @@ void Session::Sync() {
 
 void Session::Fail(const Error&) {
   const bool in_block = status_ != TransactionStatus::kIdle;
-  Rollback();
+  if (!in_block || savepoints_.empty()) Rollback();
   if (in_block) status_ = TransactionStatus::kFailed;
 }
 
@@ -222,6 +224,30 @@ Outcome Session::Run(const sql::Rollback&, const Call&) {
   return {"ROLLBACK"};
 }
 
+Outcome Session::Run(const sql::Savepoint& command, const Call&) {
+  if (status_ == TransactionStatus::kIdle) throw Error(sqlstate::kNoTransaction, "a savepoint needs BEGIN first");
+  if (command.verb == sql::Savepoint::Verb::kMake) {
+    if (savepoints_.size() == kMaxSavepoints || command.name.size() > catalog::kMaxNameBytes) {
+      throw Error(sqlstate::kLimitExceeded, "a transaction may keep {} savepoints, with names of up to {} bytes",
+                  kMaxSavepoints, catalog::kMaxNameBytes);
+    }
+    savepoints_.push_back({command.name, ++savepoints_made_, transaction_ ? transaction_->mark() : Transaction::Mark(),
+                           settings_.mark()});
+    return {"SAVEPOINT"};
+  }
+  const auto named = std::ranges::find_last(savepoints_, command.name, &Savepoint::name).begin();
+  if (named == savepoints_.end()) throw Error("3B001", "savepoint \"{}\" does not exist", command.name);
+  if (command.verb == sql::Savepoint::Verb::kRelease) {
+    savepoints_.erase(named, savepoints_.end());
+    return {"RELEASE"};
+  }
+  if (transaction_) transaction_->RollBackTo(named->staged);
+  settings_.RollBackTo(named->settings);
+  savepoints_.erase(named + 1, savepoints_.end());
+  status_ = TransactionStatus::kOpen;
+  return {"ROLLBACK"};
+}
+
 Outcome Session::Run(const sql::DiscardAll&, const Call& call) {
   if (status_ != TransactionStatus::kIdle)
     throw Error(sqlstate::kActiveTransaction, "DISCARD ALL cannot run after BEGIN");
@@ -294,6 +320,8 @@ void Session::RefuseIfFailed(const sql::Statement& statement) const {
   if (status_ != TransactionStatus::kFailed) return;
   if (std::holds_alternative<sql::Commit>(statement.body) || std::holds_alternative<sql::Rollback>(statement.body))
     return;
+  const auto* savepoint = std::get_if<sql::Savepoint>(&statement.body);
+  if (savepoint && savepoint->verb == sql::Savepoint::Verb::kRollBackTo) return;
   throw Error(sqlstate::kFailedTransaction,
               "current transaction is aborted, commands ignored until end of transaction block");
 }
@@ -393,7 +421,7 @@ void Session::Rollback() {
   settings_.Rollback();
   transaction_.reset();
   transaction_start_.reset();
-
+  savepoints_.clear();
   status_ = TransactionStatus::kIdle;
 }
 

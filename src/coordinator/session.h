@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "coordinator/current_run.h"
 #include "coordinator/services.h"
@@ -22,6 +23,7 @@ class Session : public pgwire::Session {
   void Sync() override;
   void Fail(const Error& error) override;
   pgwire::TransactionStatus status() const override { return status_; }
+  uint64_t savepoint() const override { return savepoints_.empty() ? 0 : savepoints_.back().number; }
   std::map<std::string, std::string> TakeChangedSettings() override;
   void Cancel(Error reason) override { current_run_.Cancel(std::move(reason)); }
 
@@ -35,6 +37,13 @@ class Session : public pgwire::Session {
     std::shared_ptr<QueryRun> run;
   };
 
+  struct Savepoint {
+    std::string name;
+    uint64_t number = 0;
+    Transaction::Mark staged;
+    SessionSettings::Mark settings;
+  };
+
   pgwire::Outcome Run(const sql::Query& query, const Call& call);
   pgwire::Outcome Run(const sql::CopyOut& copy, const Call& call);
   pgwire::Outcome Run(const sql::DeclareCursor& declare, const Call& call);
@@ -45,6 +54,8 @@ class Session : public pgwire::Session {
   pgwire::Outcome Run(const sql::Begin& begin, const Call& call);
   pgwire::Outcome Run(const sql::Commit& commit, const Call& call);
   pgwire::Outcome Run(const sql::Rollback& rollback, const Call& call);
+  pgwire::Outcome Run(const sql::Savepoint& command, const Call& call);
+  static pgwire::Outcome Run(const sql::Unlisten& /*unlisten*/, const Call& /*call*/) { return {"UNLISTEN"}; }
   pgwire::Outcome Run(const sql::DiscardAll& discard, const Call& call);
   pgwire::Outcome Run(const sql::Optimize& optimize, const Call& call);
   pgwire::Outcome Write(const Call& call, const std::function<uint64_t(StatementWriter&)>& stage);
@@ -78,6 +89,8 @@ class Session : public pgwire::Session {
 
   std::optional<Timestamp> transaction_start_;
   std::optional<Transaction> transaction_;
+  std::vector<Savepoint> savepoints_;
+  uint64_t savepoints_made_ = 0;
   std::optional<catalog::Version> version_;
   bool version_changed_ = false;
 };

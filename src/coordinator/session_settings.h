@@ -12,6 +12,11 @@ namespace varve::coordinator {
 // back to the values of the connection's start.
 class SessionSettings {
  public:
+  struct Mark {
+    Settings current;
+    Settings on_commit;
+  };
+
   explicit SessionSettings(const Settings& initial)
       : initial_(initial), committed_(initial), on_commit_(initial), current_(initial) {}
 
@@ -24,6 +29,11 @@ class SessionSettings {
   void ResetAll() { current_ = on_commit_ = initial_; }
   void Commit() { current_ = committed_ = on_commit_; }
   void Rollback() { current_ = on_commit_ = committed_; }
+  Mark mark() const { return {current_, on_commit_}; }
+  void RollBackTo(const Mark& mark) {
+    current_ = mark.current;
+    on_commit_ = mark.on_commit;
+  }
 
   // The reported settings that changed since the last call.
   std::map<std::string, std::string> TakeChanged() {

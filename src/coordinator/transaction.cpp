@@ -88,6 +88,15 @@ void Transaction::Stage(std::vector<catalog::pb::Operation> operations) {
   write_ = std::move(extended);
 }
 
+void Transaction::RollBackTo(const Mark& mark) {
+  digest_ = mark.digest;
+  if (mark.operations == write_.operations_size()) return;
+  catalog::pb::Write kept = write_;
+  kept.mutable_operations()->DeleteSubrange(mark.operations, kept.operations_size() - mark.operations);
+  view_ = mark.operations == 0 ? base_ : catalog::WithUncommitted(base_, kept);
+  write_ = std::move(kept);
+}
+
 meta::Upload& Transaction::upload() {
   if (!upload_) upload_ = meta_.BeginUpload();
   return *upload_;

@@ -18,6 +18,12 @@ class Transaction {
   // A condition that holds for every row of the table that some query could have used.
   using RowsRead = std::function<catalog::Predicate(catalog::TableId)>;
 
+  // How much had been staged at some moment.
+  struct Mark {
+    int operations = 0;
+    std::string digest;
+  };
+
   Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base, catalog::Principal user = {});
 
   catalog::Version version() const { return base_->version(); }
@@ -51,6 +57,9 @@ class Transaction {
   // All or none: throws if the catalog would refuse them.
   void Stage(std::vector<catalog::pb::Operation> operations);
   meta::Upload& upload();
+  Mark mark() const { return {write_.operations_size(), digest_}; }
+  // Forgets the later writes, but not the later reads: the client has seen their results.
+  void RollBackTo(const Mark& mark);
   // After a conflict: starts again from a newer snapshot, with nothing staged or read. Uploaded files can be named
   // again.
   void Rebase(std::shared_ptr<catalog::Snapshot> base);

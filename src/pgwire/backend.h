@@ -43,6 +43,8 @@ class Session {
   virtual void Fail(const Error& error) = 0;
 
   virtual TransactionStatus status() const = 0;
+  // The innermost one's number, or 0. A later savepoint has a higher number.
+  virtual uint64_t savepoint() const { return 0; }
   // For ParameterStatus: all reported settings at first, then those that changed since the last call.
   virtual std::map<std::string, std::string> TakeChangedSettings() = 0;
 

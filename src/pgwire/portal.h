@@ -41,6 +41,7 @@ struct Portal {
   std::optional<sql::Description> promised;
 
   bool started = false;
+  uint64_t savepoint = 0;  // The session's, when it started.
   std::string tag;
   std::shared_ptr<sql::Rows> rows;  // A FETCH shares its cursor's.
   uint64_t rows_allowed = kAllRows;
@@ -103,10 +104,17 @@ class Registry {
     if (const auto entry = entries_.extract(name)) bytes_ -= entry.mapped().bytes;
   }
 
+  void RemoveIf(const auto& unwanted) {
+    std::erase_if(entries_, [&](const auto& named) {
+      if (!unwanted(*named.second.item)) return false;
+      bytes_ -= named.second.bytes;
+      return true;
+    });
+  }
+
   // All but `kept`.
   void Clear(const T* kept = nullptr) {
-    std::erase_if(entries_, [kept](const auto& named) { return named.second.item.get() != kept; });
-    bytes_ = entries_.empty() ? 0 : entries_.begin()->second.bytes;
+    RemoveIf([kept](const T& item) { return &item != kept; });
   }
 
   bool empty() const { return entries_.empty(); }

@@ -40,6 +40,7 @@ sql::Description StatementRunner::Describe(const Prepared& prepared, std::span<c
 void StatementRunner::Start(Portal& portal, bool last) {
   const Prepared& prepared = *portal.prepared;
   portal.started = true;
+  portal.savepoint = session_.savepoint();
   if (!prepared.statement) return;
   interrupt_.ThrowIfRequested();
   if (const auto* fetch = prepared.As<sql::Fetch>()) {
@@ -111,6 +112,7 @@ void StatementRunner::Declare(Portal& portal, const sql::DeclareCursor& declare,
       .parameters = portal.parameters,
       .formats = {declare.binary ? sql::Format::kBinary : sql::Format::kText},
       .started = true,
+      .savepoint = portal.savepoint,
       .tag = "SELECT",
   });
   portals_.Add(declare.name, cursor);
@@ -136,6 +138,10 @@ void StatementRunner::RunInSession(Portal& portal, bool last) {
   Outcome outcome =
       session_.Execute(*prepared.statement, portal.parameters, [&copy] { return copy.value().Next(); }, last);
   if (copy) copy->SkipRest();
+  if (const auto* to = prepared.As<sql::Savepoint>(); to && to->verb == sql::Savepoint::Verb::kRollBackTo) {
+    // Those opened since may be reading rows that have just been taken back.
+    portals_.RemoveIf([&](const Portal& other) { return other.rows && other.savepoint >= session_.savepoint(); });
+  }
   if (const auto* out = prepared.As<sql::CopyOut>()) outcome.rows = AsCopyData(std::move(outcome.rows), out->format);
   portal.tag = std::move(outcome.tag);
   portal.rows = std::move(outcome.rows);

@@ -105,6 +105,15 @@ struct Begin {
 struct Commit {};
 struct Rollback {};
 
+struct Savepoint {
+  enum class Verb { kMake, kRelease, kRollBackTo };
+  Verb verb = Verb::kMake;
+  std::string name;
+};
+
+// Connection pools send it. There is never anything to stop listening to.
+struct Unlisten {};
+
 struct DeclareCursor {
   std::string name;
   Query query;
@@ -130,8 +139,8 @@ struct DiscardAll {};
 struct Statement {
   std::string text;
   std::variant<Query, Explain, CreateTable, DropTable, Truncate, Insert, Change, Optimize, SetTableOptions, CopyIn,
-               CopyOut, WarehouseChange, Set, Show, Begin, Commit, Rollback, DeclareCursor, Fetch, CloseCursor,
-               Deallocate, DiscardAll, Definition>
+               CopyOut, WarehouseChange, Set, Show, Begin, Commit, Rollback, Savepoint, Unlisten, DeclareCursor, Fetch,
+               CloseCursor, Deallocate, DiscardAll, Definition>
       body;
 };
 

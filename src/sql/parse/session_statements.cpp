@@ -95,14 +95,21 @@ Set ParseSet(TokenReader& reader) {
   return {std::move(name), ReadSettingValue(reader), local};
 }
 
+Savepoint ParseSavepointUse(TokenReader& reader, Savepoint::Verb verb) {
+  reader.Accept({"savepoint"});
+  return {verb, reader.FoldedName()};
+}
+
 template <typename End>
-End ParseTransactionEnd(TokenReader& reader) {
+StatementBody ParseTransactionEnd(TokenReader& reader) {
   reader.AcceptAnyOf({"work", "transaction"});
-  if (reader.At({"to"})) Unsupported("SAVEPOINT");
+  if (std::same_as<End, Rollback> && reader.Accept({"to"})) {
+    return ParseSavepointUse(reader, Savepoint::Verb::kRollBackTo);
+  }
   if (reader.At({"prepared"})) Unsupported("a prepared transaction");
   if (reader.At({"and", "chain"})) Unsupported("AND CHAIN");
   reader.Accept({"and", "no", "chain"});
-  return {};
+  return End{};
 }
 
 DeclareCursor ParseDeclare(TokenReader& reader) {
@@ -161,6 +168,8 @@ std::optional<StatementBody> ParseSessionStatement(TokenReader& reader) {
   }
   if (reader.AcceptAnyOf({"commit", "end"})) return ParseTransactionEnd<Commit>(reader);
   if (reader.AcceptAnyOf({"rollback", "abort"})) return ParseTransactionEnd<Rollback>(reader);
+  if (reader.Accept({"savepoint"})) return Savepoint{.name = reader.FoldedName()};
+  if (reader.Accept({"release"})) return ParseSavepointUse(reader, Savepoint::Verb::kRelease);
 
   if (reader.Accept({"declare"})) return ParseDeclare(reader);
   if (reader.Accept({"fetch"})) return ParseFetch(reader, false);
@@ -170,6 +179,7 @@ std::optional<StatementBody> ParseSessionStatement(TokenReader& reader) {
     return Deallocate{ReadNameOrAll(reader)};
   }
   if (reader.Accept({"discard", "all"})) return DiscardAll{};
+  if (reader.Accept({"unlisten", "*"})) return Unlisten{};
   return std::nullopt;
 }
 

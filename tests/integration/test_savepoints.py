@@ -1,0 +1,62 @@
+import psycopg
+import pytest
+
+from tests.support.sessions import rows, sqlstate
+
+
+@pytest.fixture
+def db(cluster):
+    with cluster.connect() as connection:
+        connection.execute("CREATE OR REPLACE TABLE t (n INTEGER NOT NULL)")
+        yield connection
+
+
+def test_a_rollback_takes_back_only_what_followed(cluster, db):
+    db.execute("BEGIN; SAVEPOINT empty; INSERT INTO t VALUES (9); ROLLBACK TO empty")
+    db.execute("INSERT INTO t VALUES (1), (2); SAVEPOINT a; SET TimeZone = 'Asia/Tokyo'")
+    for _ in range(2):
+        db.execute("UPDATE t SET n = n * 10; SAVEPOINT b; DELETE FROM t WHERE n = 10; CREATE TABLE u AS FROM t")
+        assert rows(db, "u") == [(20,)]
+        db.execute("ROLLBACK TO SAVEPOINT a")
+        assert rows(db, "t") == [(1,), (2,)]
+    assert db.info.parameter_status("TimeZone") == "UTC"
+    assert sqlstate(db, "RELEASE b") == "3B001"
+    db.execute("ROLLBACK TO a; RELEASE a; INSERT INTO t VALUES (3); COMMIT")
+    assert cluster.sql("FROM t ORDER BY n") == [(1,), (2,), (3,)]
+    assert sqlstate(db, "FROM u") == "42P01"
+
+
+def test_an_error_needs_a_rollback_and_a_commit_without_one_keeps_nothing(db):
+    db.execute("BEGIN; INSERT INTO t VALUES (1); SAVEPOINT a")
+    assert sqlstate(db, "INSERT INTO t VALUES (NULL)") == "23502"
+    assert [sqlstate(db, text) for text in ("SELECT 1", "RELEASE a", "SAVEPOINT b")] == ["25P02"] * 3
+    assert db.execute("COMMIT").statusmessage == "ROLLBACK"
+    assert rows(db, "t") == []
+    assert sqlstate(db, "SAVEPOINT a") == "25P01"
+    assert sqlstate(db, "BEGIN; ROLLBACK TO a") == "3B001"
+
+
+def test_a_repeated_name_means_the_newest(db):
+    db.execute("BEGIN; SAVEPOINT a; INSERT INTO t VALUES (1); SAVEPOINT A; INSERT INTO t VALUES (2); ROLLBACK TO a")
+    assert rows(db, "t") == [(1,)]
+    db.execute("RELEASE a; ROLLBACK TO a; COMMIT")
+    assert rows(db, "t") == []
+
+
+def test_a_rollback_closes_only_later_cursors(db):
+    db.execute("BEGIN; DECLARE early CURSOR FOR FROM range(5); SAVEPOINT a; INSERT INTO t VALUES (1)")
+    db.execute("DECLARE late CURSOR FOR FROM t; ROLLBACK TO a")
+    assert db.execute("FETCH 1 FROM early").fetchall() == [(0,)]
+    assert sqlstate(db, "FETCH 1 FROM late") == "34000"
+
+
+def test_reads_that_were_rolled_back_still_conflict(cluster, db):
+    db.execute("BEGIN; SAVEPOINT a; SELECT count(*) FROM t; ROLLBACK TO a; INSERT INTO t VALUES (1)")
+    cluster.sql("INSERT INTO t VALUES (2)")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        db.execute("COMMIT")
+
+
+def test_savepoints_are_bounded(db):
+    db.execute("BEGIN;" + "SAVEPOINT a;" * 1000)
+    assert sqlstate(db, "SAVEPOINT a") == "54000"
