@@ -8,7 +8,7 @@
 namespace varve::sql {
 namespace {
 
-// A query that fails, or whose result is too large to keep, would otherwise make its copies run one after another.
+// A query that always fails would otherwise make its copies run one after another.
 constexpr int kMostWaits = 2;
 constexpr size_t kBytesPerResult = 1024;
 constexpr size_t kBytesPerColumn = 128;
@@ -46,7 +46,8 @@ std::string ResultKey(const std::string& text, std::span<const Parameter> parame
 ResultCache::Found ResultCache::Find(const std::string& key, catalog::Snapshot& snapshot, const Cancellation& cancel) {
   std::shared_ptr<const KeptResult> result = results_.Find(key);
   for (int waits = 0;; ++waits) {
-    if (result && result->reads.HoldAt(snapshot)) return {.result = std::move(result)};
+    if (result && !result->rows) waits = kMostWaits;
+    if (result && result->rows && result->reads.HoldAt(snapshot)) return {.result = std::move(result)};
     std::unique_lock lock(mutex_);
     const auto latest = flights_.find(key);
     const std::shared_ptr<Flight> flight = latest == flights_.end() || waits == kMostWaits ? nullptr : latest->second;
@@ -89,7 +90,7 @@ void ResultCache::Lead::Announce(TableReads reads) {
 void ResultCache::Lead::Keep(std::shared_ptr<const KeptResult> result) {
   // An old transaction must not push out what everyone else asks for.
   if (const auto kept = cache_.results_.Find(key_); !kept || kept->version <= result->version) {
-    size_t bytes = kBytesPerResult + result->rows.capacity() + result->reads.bytes();
+    size_t bytes = kBytesPerResult + (result->rows ? result->rows->capacity() : 0) + result->reads.bytes();
     for (const std::string& name : result->names) bytes += kBytesPerColumn + name.size();
     cache_.results_.Insert(key_, result, bytes);
   }

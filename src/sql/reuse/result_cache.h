@@ -20,7 +20,7 @@ struct KeptResult {
   TableReads reads;
   duckdb::vector<std::string> names;
   duckdb::vector<duckdb::LogicalType> types;
-  std::string rows;  // As a batch.
+  std::optional<std::string> rows;  // As a batch; empty if they were too many, so that nobody waits for them again.
   ScanCounters scanned;
 };
 

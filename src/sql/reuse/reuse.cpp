@@ -37,7 +37,7 @@ std::unique_ptr<Cursor> Replay(std::unique_ptr<Workspace> workspace, std::shared
   state.tables_read.insert_range(result->reads.TablesAt(state.context.snapshot->version()));
   if (state.context.count_reused) state.context.count_reused(result->scanned);
   return MakeCursor(std::move(workspace), result->names, result->types,
-                    [result, reader = BatchReader(result->rows)] mutable -> Chunk {
+                    [result, reader = BatchReader(*result->rows)] mutable -> Chunk {
                       Chunk chunk = duckdb::make_uniq<duckdb::DataChunk>();
                       chunk->Initialize(duckdb::Allocator::DefaultAllocator(), result->types, kRowsPerCopy);
                       return reader.Next(*chunk) ? std::move(chunk) : nullptr;
@@ -125,10 +125,11 @@ std::unique_ptr<Cursor> Reuse::Answer(const std::string& key, std::unique_ptr<Wo
   std::deque<Chunk> read;
   workspace->Run([&] {
     execution->Start();
-    std::optional<std::string> rows = lead ? ReadIfSmall(*execution, read) : std::nullopt;
-    if (!rows || !can_keep()) return;
+    if (!lead) return;
+    std::optional<std::string> rows = ReadIfSmall(*execution, read);
+    if (!can_keep()) return;
     lead->Keep(std::make_shared<KeptResult>(state.context.snapshot->version(), *reads, execution->names(),
-                                            execution->types(), *std::move(rows), watchers.exchange->scanned()));
+                                            execution->types(), std::move(rows), watchers.exchange->scanned()));
   });
   const Execution& described = *execution;
   return MakeCursor(std::move(workspace), described.names(), described.types(),
