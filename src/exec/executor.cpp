@@ -133,6 +133,8 @@ Executor::Executor(ExecutorOptions options, cache::ChunkReader& reader)
 
 Executor::~Executor() = default;
 
+void Executor::Prepare(const catalog::pb::DataFile& file) { state_->scanner.Prepare(file); }
+
 std::shared_ptr<OpenFragment> Executor::Open(const std::string& plan, std::shared_ptr<cache::ReadContext> reads,
                                              std::shared_ptr<ShuffleSession> shuffles) {
   return sql::IntoKernel([&] {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -17,6 +18,7 @@ namespace {
 
 constexpr size_t kFooterThreads = 32;
 constexpr size_t kMaxPrefetchesAwaitingFooters = 1024;
+constexpr size_t kMaxFilesToPrepare = 64;
 
 struct LaterPrefetch {
   ScanRequest request;
@@ -31,17 +33,23 @@ void PrefetchChunks(const std::vector<ScanColumn>& columns, FileBytes& bytes, co
 }  // namespace
 
 struct FileScanner::State {
-  State(duckdb::DatabaseInstance& database, cache::ChunkReader& reader) : chunks(reader), footers(database) {}
+  State(duckdb::DatabaseInstance& database, cache::ChunkReader& reader)
+      : chunks(reader), footers(database), preparing_connection(database) {}
 
   void PrefetchAfterFooter(const ScanRequest& request, const Unit& unit);
   void ServeAwaiting(const catalog::pb::DataFile& file, const std::shared_ptr<cache::ReadContext>& reads);
+
+  void ConvertHotColumns(const catalog::pb::DataFile& file);
 
   cache::ChunkReader& chunks;
   FooterCache footers;
   std::mutex mutex;
   std::map<catalog::FileId, std::vector<LaterPrefetch>> awaiting_footers;
   size_t awaiting_count = 0;
+  duckdb::Connection preparing_connection;
+  std::atomic<size_t> files_to_prepare = 0;
   ThreadPool footer_threads{kFooterThreads};
+  ThreadPool preparing_thread{1};
 };
 
 void FileScanner::State::PrefetchAfterFooter(const ScanRequest& request, const Unit& unit) {
@@ -84,6 +92,20 @@ void FileScanner::State::ServeAwaiting(const catalog::pb::DataFile& file,
   });
 }
 
+void FileScanner::State::ConvertHotColumns(const catalog::pb::DataFile& file) try {
+  ScanRequest request{.reads = std::make_shared<cache::ReadContext>()};
+  FileBytes bytes(chunks, file, request.reads);
+  request.columns = footers.Get(bytes)->schema->hot_columns().List(Now());
+  if (request.columns.empty()) return;
+  UnitColumns source(*preparing_connection.context, chunks, footers, request, UnitColumns::Convert::kIfKept);
+  for (uint32_t row_group = 0; row_group < file.row_groups(); ++row_group) {
+    source.Start({file, row_group});
+    for (size_t position = 0; position < request.columns.size(); ++position) source.Find(position);
+  }
+} catch (...) {
+  spdlog::debug("cannot prepare file {}: {}", file.id(), sql::CurrentKernelError().what());
+}
+
 FileScanner::FileScanner(duckdb::DatabaseInstance& database, cache::ChunkReader& reader)
     : state_(std::make_unique<State>(database, reader)) {}
 
@@ -97,6 +119,15 @@ std::unique_ptr<columns::ColumnSource> FileScanner::NewColumnSource(duckdb::Clie
                                                                     const ScanRequest& request) {
   return std::make_unique<UnitColumns>(context, state_->chunks, state_->footers, request,
                                        UnitColumns::Convert::kAlways);
+}
+
+void FileScanner::Prepare(const catalog::pb::DataFile& file) {
+  if (IsOneChunk(file) || state_->files_to_prepare >= kMaxFilesToPrepare) return;
+  ++state_->files_to_prepare;
+  state_->preparing_thread.Submit([&state = *state_, file] {
+    state.ConvertHotColumns(file);
+    --state.files_to_prepare;
+  });
 }
 
 void FileScanner::Prefetch(const ScanRequest& request, const Unit& unit) {

@@ -48,6 +48,8 @@ class FileScanner {
   std::unique_ptr<columns::ColumnSource> NewColumnSource(duckdb::ClientContext& context, const ScanRequest& request);
   // Never blocks, and keeps no reference to `request`.
   void Prefetch(const ScanRequest& request, const Unit& unit);
+  // Converts, in the background, those columns of a new file that are hot in the files with its schema.
+  void Prepare(const catalog::pb::DataFile& file);
 
  private:
   struct State;

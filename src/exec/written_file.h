@@ -4,14 +4,14 @@
 #include <vector>
 
 #include "base/files.h"
-#include "catalog/ids.h"
+#include "catalog/write.pb.h"
 #include "store/object_store.h"
 
 namespace varve::exec {
 
 // A table file that is complete on the local disk, and may or may not come to be committed.
 struct WrittenFile {
-  catalog::FileId id = 0;
+  catalog::pb::DataFile entry;
   File content;
   std::vector<store::ByteRange> chunks;  // As scans ask the cache for them.
 };

@@ -75,7 +75,7 @@ void FileWriter::Show(const catalog::pb::DataFile& entry) {
   shown_bytes_ += entry.bytes();
   File content(open_->path, O_RDONLY);
   std::vector<store::ByteRange> chunks = CachedRanges(entry, content);
-  on_file_({entry.id(), std::move(content), std::move(chunks)});
+  on_file_({entry, std::move(content), std::move(chunks)});
 }
 
 std::vector<catalog::pb::NewFile> FileWriter::Finish() {

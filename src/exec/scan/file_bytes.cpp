@@ -12,7 +12,7 @@ cache::Found FileBytes::Read(const cache::ChunkId& id) {
       reader_.Touch(WholeFile(), *reads_);
       reads_->bytes_from_cache += file_.bytes();
     }
-    return {std::move(*form), true};
+    return {std::move(*form), true, true};
   }
   if (!whole_file_) whole_file_ = reader_.Read(WholeFile(), reads_);
   whole_file_counted_ = true;

@@ -11,6 +11,7 @@
 
 #include "catalog/ids.h"
 #include "exec/scan/bounded_map.h"
+#include "exec/scan/hot_columns.h"
 
 namespace varve::exec {
 
@@ -21,7 +22,7 @@ struct FileColumn {
   size_t leaf_count = 0;
 };
 
-// The columns of all files that have one Parquet schema. Immutable.
+// The columns of all files that have one Parquet schema. Thread-safe.
 class FileSchema {
  public:
   FileSchema(duckdb::ClientContext& context, const duckdb::vector<duckdb_parquet::SchemaElement>& elements);
@@ -31,11 +32,13 @@ class FileSchema {
   size_t leaf_count() const { return leaf_count_; }
   // DuckDB's column readers take their allocator and options from this. It has no data to read.
   duckdb::ParquetReader& host() const { return *host_; }
+  HotColumns& hot_columns() const { return hot_columns_; }
 
  private:
   std::unique_ptr<duckdb::ParquetReader> host_;
   std::unordered_map<catalog::ColumnId, FileColumn> columns_;
   size_t leaf_count_ = 0;
+  mutable HotColumns hot_columns_;
 };
 
 // Interprets each distinct schema once: that costs more than scanning a small file. Thread-safe.

@@ -106,8 +106,11 @@ void UnitColumns::ReadStored(size_t position) {
   if (found.is_form) {
     slot.column = columns::View(found);
     if (slot.column && slot.column->rows == row_count_) {
-      return footer_->resident->Remember({row_group_, step.source->first_leaf, request_[position].type_hash}, found,
-                                         Now());
+      const ScanColumn& asked = request_[position];
+      const Instant now = Now();
+      footer_->resident->Remember({row_group_, step.source->first_leaf, asked.type_hash}, found, now);
+      if (found.reused) footer_->schema->hot_columns().NoteReuse(asked.id, asked.type_text, now);
+      return;
     }
     slot.column.reset();
     chunks_.cache().Erase(id.form);

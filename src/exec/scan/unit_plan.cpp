@@ -67,6 +67,7 @@ std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request) {
   for (const catalog::pb::Column& column : request.columns) {
     columns.push_back({.id = column.id(),
                        .type = column.id() == 0 ? duckdb::LogicalType::SQLNULL : sql::ParseType(column.type()),
+                       .type_text = column.type(),
                        .type_hash = HashBytes(column.type()),
                        .is_output = column.id() != 0 && !std::ranges::contains(request.filter_only, columns.size())});
   }

@@ -15,6 +15,7 @@ namespace varve::exec {
 struct ScanColumn {
   catalog::ColumnId id = 0;
   duckdb::LogicalType type;
+  std::string type_text;
   uint64_t type_hash = 0;
   const duckdb::TableFilter* filter = nullptr;
   bool is_output = true;

@@ -20,12 +20,13 @@ pb::HandoverRequest NextBatch(const exec::WrittenFile& file, std::span<const sto
   for (uint64_t bytes = 0; bytes < kBatchBytes && !chunks.empty(); chunks = chunks.subspan(1)) {
     const store::ByteRange range = chunks.front();
     pb::Entry& entry = *request.mutable_give()->add_entries();
-    entry.set_name(cache::EntryName({file.id, range}));
+    entry.set_name(cache::EntryName({file.entry.id(), range}));
     entry.set_size(range.length);
     entry.mutable_content()->resize(range.length);
     file.content.ReadAt(range.offset, *entry.mutable_content());
     bytes += range.length;
   }
+  if (chunks.empty()) *request.mutable_new_file() = file.entry;
   return request;
 }
 
@@ -44,9 +45,9 @@ void OwnerWarmer::Warm(exec::WrittenFile file) {
   waiting_bytes_ += bytes;
   pool_.Submit([this, bytes, file = std::move(file)] {
     try {
-      Give(file, OwnersOf(file.id));
+      Give(file, OwnersOf(file.entry.id()));
     } catch (const std::exception& error) {
-      spdlog::warn("cannot warm the owners of file {}: {}", file.id, error.what());
+      spdlog::warn("cannot warm the owners of file {}: {}", file.entry.id(), error.what());
     }
     --waiting_files_;
     waiting_bytes_ -= bytes;

@@ -30,6 +30,7 @@ std::string Shelf::Answer(const std::string& request_bytes) {
       return Accept(request.offer()).SerializeAsString();
     case pb::HandoverRequest::kGive:
       PutIn(request.give());
+      if (request.has_new_file() && on_new_file_) on_new_file_(request.new_file());
       return {};
     default:
       throw Error(sqlstate::kProtocolViolation, "unknown handover request");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 #include <vector>
 
@@ -13,8 +14,11 @@ namespace varve::worker {
 // A worker's cache as handover sees it: entries to list, take out and put in, all at one bounded rate. Thread-safe.
 class Shelf {
  public:
-  Shelf(cache::DiskCache& cache, const Neighbours& neighbours, uint64_t bytes_per_second)
-      : cache_(cache), neighbours_(neighbours), pacer_(bytes_per_second) {}
+  using OnNewFile = std::function<void(const catalog::pb::DataFile&)>;
+
+  // `on_new_file` is called once a writer has given all of a file's chunks.
+  Shelf(cache::DiskCache& cache, const Neighbours& neighbours, uint64_t bytes_per_second, OnNewFile on_new_file = {})
+      : cache_(cache), neighbours_(neighbours), on_new_file_(std::move(on_new_file)), pacer_(bytes_per_second) {}
 
   // The handover service.
   std::string Answer(const std::string& request_bytes);
@@ -38,6 +42,7 @@ class Shelf {
 
   cache::DiskCache& cache_;
   const Neighbours& neighbours_;
+  const OnNewFile on_new_file_;
   std::atomic<bool> closed_ = false;
   std::mutex pacer_mutex_;
   Pacer pacer_;

@@ -11,6 +11,7 @@
 #include "cache/entry_name.h"
 #include "exec/columns/encoder.h"
 #include "sql/hidden_columns.h"
+#include "support/eventually.h"
 #include "unit/exec/load_fixture.h"
 
 namespace varve::exec::columns {
@@ -248,6 +249,21 @@ TEST_F(ColumnsTest, AFullCacheConvertsOnlyWhatIsUsedAgain) {
     EXPECT_EQ(worker->Count(cache::EntryKind::kColumn), forms);
   }
   EXPECT_EQ(store_->range_reads, 4);
+}
+
+TEST_F(ColumnsTest, ANewFileIsPreparedInTheColumnsThatAreHot) {
+  CreateLarge();
+  const auto worker = NewWorker(64 << 20);
+  const auto& all = target_.table.columns;
+  ScanWith(worker->scanner, {all});
+  ScanWith(worker->scanner, {{all[2]}});
+  Insert("FROM t");
+  worker->scanner.Prepare(files_.back().file());
+  EXPECT_TRUE(test::Eventually([&] { return worker->Count(cache::EntryKind::kColumn) == 4; }));
+  const int reads = store_->range_reads;
+  EXPECT_EQ(ScanWith(worker->scanner, {{all[2]}}).size(), 80000);
+  EXPECT_EQ(store_->range_reads, reads);
+  EXPECT_EQ(worker->Count(cache::EntryKind::kColumn), 4);
 }
 
 TEST_F(ColumnsTest, DamagedFormsAreMadeAgain) {
