@@ -9,6 +9,8 @@
 
 #include "base/crypto.h"
 #include "base/error.h"
+#include "cache/entry_name.h"
+#include "cache/packing.h"
 
 namespace varve::cache {
 namespace {
@@ -114,7 +116,7 @@ uint64_t DiskCache::disk_bytes() const {
 
 void DiskCache::Restore() try {
   for (auto& [name, file] : folder_.List()) {
-    if (on_disk_.Find(name) != nullptr || !on_disk_.Admits(file.content_bytes)) {
+    if (on_disk_.Find(name) != nullptr || !on_disk_.Admits(file.stored_bytes)) {
       folder_.Remove(name, file);
     } else {
       on_disk_.Insert(std::move(name), file.DiskBytes(), file, {.uses = Heat::kHotUses});
@@ -138,11 +140,13 @@ void DiskCache::KeepInMemory(std::string_view name, const Chunk& chunk, Heat hea
 }
 
 void DiskCache::KeepOnDisk(std::string_view name, std::string_view content, Heat heat) {
-  const EntryFile file{.id = RandomId(), .content_bytes = content.size()};
+  const std::optional<std::string> packed = IsColumnEntry(name) ? Pack(content) : std::nullopt;
+  const std::string_view stored = packed ? *packed : content;
+  const EntryFile file{.id = RandomId(), .content_bytes = content.size(), .stored_bytes = stored.size()};
   if (!on_disk_.Admits(file.DiskBytes()) || !Reserve(file.DiskBytes())) return;
   bool keep = true;
   try {
-    folder_.Write(name, file, content);
+    folder_.Write(name, file, stored);
   } catch (const std::exception& fault) {
     NoteDiskFault(fault);
     keep = false;

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/files.h"
 #include "base/hash.h"
+#include "cache/packing.h"
 
 namespace varve::cache {
 namespace {
@@ -25,9 +26,9 @@ struct Header {
   uint64_t checksum;
 };
 
-// ID-BYTES-NAME, all in hex.
+// ID-CONTENT_BYTES-STORED_BYTES-NAME, all in hex.
 std::string FileName(std::string_view name, EntryFile file) {
-  std::string text = fmt::format("{:016x}-{:x}-", file.id, file.content_bytes);
+  std::string text = fmt::format("{:016x}-{:x}-{:x}-", file.id, file.content_bytes, file.stored_bytes);
   boost::algorithm::hex_lower(name, std::back_inserter(text));
   return text;
 }
@@ -36,7 +37,8 @@ std::optional<std::pair<std::string, EntryFile>> ParseFileName(const std::string
   EntryFile file;
   int name_start = 0;
   // NOLINTNEXTLINE(bugprone-unchecked-string-to-number-conversion): the result is checked by writing it out again.
-  std::sscanf(text.c_str(), "%" SCNx64 "-%" SCNx64 "-%n", &file.id, &file.content_bytes, &name_start);
+  std::sscanf(text.c_str(), "%" SCNx64 "-%" SCNx64 "-%" SCNx64 "-%n", &file.id, &file.content_bytes, &file.stored_bytes,
+              &name_start);
   std::string name = boost::algorithm::unhex(text.substr(name_start));
   if (FileName(name, file) != text) return std::nullopt;
   return std::pair(std::move(name), file);
@@ -47,7 +49,7 @@ std::optional<std::pair<std::string, EntryFile>> ParseFileName(const std::string
 }  // namespace
 
 uint64_t EntryFile::DiskBytes() const {
-  return (sizeof(Header) + content_bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+  return (sizeof(Header) + stored_bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
 }
 
 EntryFolder::EntryFolder(fs::path dir, std::string_view scope) : dir_(std::move(dir)), scope_hash_(HashBytes(scope)) {}
@@ -64,23 +66,25 @@ std::vector<std::pair<std::string, EntryFile>> EntryFolder::List() const {
 // The checksum is taken of a private copy. Mapped bytes could change, or vanish, after they were checked.
 Chunk EntryFolder::Read(std::string_view name, EntryFile file) const {
   const File opened(PathOf(name, file), O_RDONLY);
-  const size_t size = sizeof(Header) + file.content_bytes;
+  const size_t size = sizeof(Header) + file.stored_bytes;
   const std::shared_ptr<char[]> buffer = std::make_unique_for_overwrite<char[]>(size);
   opened.ReadAt(0, {buffer.get(), size});
   Header header{};
   std::memcpy(&header, buffer.get(), sizeof header);
-  const std::string_view content(buffer.get() + sizeof header, file.content_bytes);
-  if (header.format != kFormat || header.checksum != Checksum(name, content)) {
-    throw Error(sqlstate::kCorrupt, "{} is damaged, or of another format or database", PathOf(name, file));
+  const std::string_view stored(buffer.get() + sizeof header, file.stored_bytes);
+  if (header.format == kFormat && header.checksum == Checksum(name, file, stored)) {
+    if (file.stored_bytes == file.content_bytes) return {stored, buffer};
+    const std::shared_ptr<char[]> content = std::make_unique_for_overwrite<char[]>(file.content_bytes);
+    if (Unpack(stored, {content.get(), file.content_bytes})) return {{content.get(), file.content_bytes}, content};
   }
-  return {content, buffer};
+  throw Error(sqlstate::kCorrupt, "{} is damaged, or of another format or database", PathOf(name, file));
 }
 
-void EntryFolder::Write(std::string_view name, EntryFile file, std::string_view content) const {
-  const Header header{kFormat, Checksum(name, content)};
+void EntryFolder::Write(std::string_view name, EntryFile file, std::string_view stored) const {
+  const Header header{kFormat, Checksum(name, file, stored)};
   File created(PathOf(name, file), O_WRONLY | O_CREAT | O_EXCL);
   created.Write({reinterpret_cast<const char*>(&header), sizeof header});
-  created.Write(content);
+  created.Write(stored);
 }
 
 void EntryFolder::Remove(std::string_view name, EntryFile file) const noexcept { unlink(PathOf(name, file).c_str()); }
@@ -94,8 +98,8 @@ std::string EntryFolder::PathOf(std::string_view name, EntryFile file) const {
   return dir_.native() + "/" + FileName(name, file);
 }
 
-uint64_t EntryFolder::Checksum(std::string_view name, std::string_view content) const {
-  return MixBits(MixBits(scope_hash_ ^ HashBytes(name)) ^ HashBytes(content));
+uint64_t EntryFolder::Checksum(std::string_view name, EntryFile file, std::string_view stored) const {
+  return MixBits(MixBits(MixBits(scope_hash_ ^ HashBytes(name)) ^ file.content_bytes) ^ HashBytes(stored));
 }
 
 }  // namespace varve::cache

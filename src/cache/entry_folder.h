@@ -17,6 +17,7 @@ inline constexpr size_t kMaxNameBytes = 100;
 struct EntryFile {
   uint64_t id = 0;
   uint64_t content_bytes = 0;
+  uint64_t stored_bytes = 0;  // Fewer if it is packed.
 
   uint64_t DiskBytes() const;
 };
@@ -31,14 +32,14 @@ class EntryFolder {
   // Reads file names only. Files that are not the cache's are left out, and left alone.
   std::vector<std::pair<std::string, EntryFile>> List() const;
   Chunk Read(std::string_view name, EntryFile file) const;
-  void Write(std::string_view name, EntryFile file, std::string_view content) const;
+  void Write(std::string_view name, EntryFile file, std::string_view stored) const;
   void Remove(std::string_view name, EntryFile file) const noexcept;
   // Creates the folder if it is missing.
   uint64_t FreeBytes() const;
 
  private:
   std::string PathOf(std::string_view name, EntryFile file) const;
-  uint64_t Checksum(std::string_view name, std::string_view content) const;
+  uint64_t Checksum(std::string_view name, EntryFile file, std::string_view stored) const;
 
   const std::filesystem::path dir_;
   const uint64_t scope_hash_;

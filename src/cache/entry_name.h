@@ -26,4 +26,8 @@ inline std::optional<catalog::FileId> FileOfEntry(std::string_view name) {
   return file;
 }
 
+inline bool IsColumnEntry(std::string_view name) {
+  return name.starts_with(static_cast<char>(EntryKind::kColumn)) && FileOfEntry(name);
+}
+
 }  // namespace varve::cache

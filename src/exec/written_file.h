@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/files.h"
+#include "catalog/ids.h"
 #include "catalog/write.pb.h"
 #include "store/object_store.h"
 

@@ -1,0 +1,113 @@
+#include "cache/packing.h"
+
+#ifdef __x86_64__
+#include <immintrin.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+
+namespace varve::cache {
+namespace {
+
+// Each block is its mask and then its words' bits. After the last come the content's odd bytes and a word of padding.
+constexpr size_t kWord = sizeof(uint64_t);
+constexpr size_t kBlockWords = 512;
+// A word's bits are moved with one access, which may start at any bit of a byte.
+constexpr size_t kMostPackedBits = 56;
+constexpr uint64_t kAllBits = ~uint64_t{0};
+constexpr size_t kLeastSavingDivisor = 6;
+
+// The first two generations of Zen have these instructions in microcode, a hundred times slower.
+bool HasFastBitMoves() {
+  return __builtin_cpu_supports("bmi2") && !__builtin_cpu_is("amdfam17h") && !__builtin_cpu_is("amdfam15h");
+}
+
+uint64_t Load(const char* at) {
+  uint64_t word = 0;
+  std::memcpy(&word, at, kWord);
+  return word;
+}
+
+void Store(uint64_t word, char* at) { std::memcpy(at, &word, kWord); }
+
+size_t PackedBytes(uint64_t mask, size_t words) { return (std::popcount(mask) * words + 7) / 8; }
+
+// Writes up to a word past the packed bytes.
+[[gnu::target("bmi2")]] void PackBlock(const char* in, size_t words, uint64_t mask, char* out) {
+  const size_t bits = std::popcount(mask);
+  uint64_t pending = 0;
+  for (size_t i = 0, used = 0; i < words; ++i) {
+    pending |= _pext_u64(Load(in + i * kWord), mask) << used;
+    Store(pending, out);
+    used += bits;
+    out += used / 8;
+    pending >>= used / 8 * 8;
+    used %= 8;
+  }
+}
+
+[[gnu::target("bmi2")]] void UnpackBlock(const char* in, size_t words, uint64_t mask, char* out) {
+  const size_t bits = std::popcount(mask);
+  for (size_t i = 0, at = 0; i < words; ++i, at += bits) {
+    Store(_pdep_u64(Load(in + at / 8) >> (at % 8), mask), out + i * kWord);
+  }
+}
+
+}  // namespace
+
+std::optional<std::string> Pack(std::string_view content) {
+  if (!HasFastBitMoves()) return std::nullopt;
+  const size_t limit = content.size() - content.size() / kLeastSavingDivisor;
+  std::string packed(limit + (kBlockWords + 3) * kWord, '\0');
+  size_t size = 0;
+  while (content.size() >= kWord && size < limit) {
+    const size_t words = std::min(kBlockWords, content.size() / kWord);
+    uint64_t mask = 0;
+    for (size_t i = 0; i < words; ++i) mask |= Load(content.data() + i * kWord);
+    if (static_cast<size_t>(std::popcount(mask)) > kMostPackedBits) mask = kAllBits;
+    Store(mask, &packed[size]);
+    if (mask == kAllBits) {
+      content.copy(&packed[size + kWord], words * kWord);
+    } else {
+      PackBlock(content.data(), words, mask, &packed[size + kWord]);
+    }
+    size += kWord + PackedBytes(mask, words);
+    content.remove_prefix(words * kWord);
+  }
+  if (size + content.size() + kWord >= limit) return std::nullopt;
+  packed.resize(size);
+  packed.append(content).append(kWord, '\0');
+  return packed;
+}
+
+bool Unpack(std::string_view packed, std::span<char> content) {
+  if (!__builtin_cpu_supports("bmi2")) return false;
+  while (content.size() >= kWord) {
+    if (packed.size() < kWord) return false;
+    const size_t words = std::min(kBlockWords, content.size() / kWord);
+    const uint64_t mask = Load(packed.data());
+    packed.remove_prefix(kWord);
+    if (packed.size() < PackedBytes(mask, words) + kWord) return false;
+    if (mask == kAllBits) {
+      packed.copy(content.data(), words * kWord);
+    } else {
+      UnpackBlock(packed.data(), words, mask, content.data());
+    }
+    packed.remove_prefix(PackedBytes(mask, words));
+    content = content.subspan(words * kWord);
+  }
+  packed.copy(content.data(), content.size());
+  return packed.size() == content.size() + kWord;
+}
+
+}  // namespace varve::cache
+#else
+namespace varve::cache {
+
+std::optional<std::string> Pack(std::string_view) { return std::nullopt; }
+bool Unpack(std::string_view, std::span<char>) { return false; }
+
+}  // namespace varve::cache
+#endif
