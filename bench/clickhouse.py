@@ -1,5 +1,6 @@
 """ClickHouse as a peer: its embedded build on MergeTree tables, with one thread and one connection for each core."""
 
+import atexit
 import ctypes
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -39,6 +40,7 @@ def library() -> ctypes.CDLL:
     pointer, text = ctypes.c_void_p, ctypes.c_char_p
     for name, result, arguments in (
         ("connect", ctypes.POINTER(pointer), [ctypes.c_int, ctypes.POINTER(text)]),
+        ("close_conn", None, [ctypes.POINTER(pointer)]),
         ("query", pointer, [pointer, text, text]),
         ("result_error", text, [pointer]),
         ("result_buffer", pointer, [pointer]),
@@ -64,6 +66,7 @@ class Connection:
         handle = library().chdb_connect(len(arguments), arguments)
         if not handle:
             raise RuntimeError(f"ClickHouse cannot open {folder}")
+        atexit.register(library().chdb_close_conn, handle)
         self._handle = handle[0]
 
     def run(self, sql: str) -> Rows:
@@ -87,7 +90,8 @@ def connection(data: Sales, number: int) -> Connection:
         if db.run(f"EXISTS TABLE {table}") == [(1,)]:
             continue
         by_month = "PARTITION BY toYYYYMM(sale_date)" if table == "sales" else ""
-        db.run(f"CREATE OR REPLACE TABLE partial ({columns}) ENGINE = MergeTree {by_month} ORDER BY ({order})")
+        engine = f"MergeTree {by_month} ORDER BY ({order}) SETTINGS old_parts_lifetime = 0"
+        db.run(f"CREATE OR REPLACE TABLE partial ({columns}) ENGINE = {engine}")
         first, *others = data.table_files()[table]
         db.run(f"INSERT INTO partial SELECT * FROM file({quoted(first.with_stem('*') if others else first)})")
         db.run("OPTIMIZE TABLE partial FINAL")
