@@ -71,12 +71,8 @@ of 322, and their checkpoint 177 MiB instead of 236.
 | Save, load | 0.05 s, 0.04 s | 0.8 s, 0.9 s | 4.8 s, 5.3 s |
 | The round in which every version expires at once | 8 ms | 39 ms | 222 ms |
 
-## What does not meet the target yet
+## What came of it
 
-- **Memory** has no room at 8 million files, and a checkpoint is one string that is written whole each time. Segments
-  should become objects of their own in the store, with columns loaded when a filter first names them.
-- **Summaries follow commit order.** A filter on a column that is sorted only within each day (the 32 ms above) visits
-  every day. One on an unsorted column visits every file.
-- **Pauses.** A round that condemned a million files took 132 ms, during which no query can pin, so a round now condemns
-  at most 100,000. The pause at 8 million files remains. It grows with the versions that expire together, whose records
-  are freed under the lock; that cause is inferred, not profiled.
+These figures are of the first form. Memory, checkpoints and pauses did not meet the target, and
+[large-catalog.md](large-catalog.md) says what changed. One limit remains: **summaries follow commit order.** A filter on a
+column that is sorted only within each day (the 32 ms above) visits every day. One on an unsorted column visits every file.

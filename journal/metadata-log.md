@@ -21,7 +21,7 @@ None of these alternatives was built.
 
 **No disk at all.** The plan allowed a replica to cache the log on disk. It must read the store's log to its end at every
 start regardless, so the cache could save only the checkpoint's download, and it would be the one place where an old disk
-could matter. Start-up with millions of files has not been timed; that is what would bring the cache back.
+could matter. With 8 million files a start takes a few seconds ([large-catalog.md](large-catalog.md)), so there is still none.
 
 **The coordinator acknowledges its own commits.** It has the deterministic catalog anyway. If it applies only slots that
 a majority has, three rules (acknowledge after a majority, write back before reading, never read at a newer local head)

@@ -56,7 +56,8 @@ def main() -> None:
         return
     cores = sorted(os.sched_getaffinity(0))[-options.cores :]
     sizes = {"workers": 8, "coordinators": 2, "worker_threads": 2, "worker_memory": "512MB", "cache_size": "1GB"}
-    with new_cluster(options.dir, cores, gc_interval="10s", **sizes) as cluster:
+    # A coordinator that a run kills holds collection up until its lease times out.
+    with new_cluster(options.dir, cores, gc_interval="10s", lease_timeout="30s", **sizes) as cluster:
         if options.run == "catalog":
             catalog.run(cluster, options.files, upkeep=not options.keep)
         elif options.run == "workers":
