@@ -4,9 +4,9 @@
 
 #include <string>
 
+#include "base/bounded_map.h"
 #include "exec/file_scanner.h"
 #include "exec/fused/join_side.h"
-#include "exec/scan/bounded_map.h"
 #include "sql/fused/pipeline.h"
 
 namespace varve::exec::fused {

@@ -9,8 +9,8 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/bounded_map.h"
 #include "catalog/ids.h"
-#include "exec/scan/bounded_map.h"
 #include "exec/scan/hot_columns.h"
 
 namespace varve::exec {

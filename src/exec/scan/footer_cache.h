@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "exec/scan/bounded_map.h"
+#include "base/bounded_map.h"
 #include "exec/scan/file_bytes.h"
 #include "exec/scan/footer.h"
 

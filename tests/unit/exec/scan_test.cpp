@@ -12,8 +12,8 @@
 
 #include <random>
 
+#include "base/bounded_map.h"
 #include "exec/load/parquet_format.h"
-#include "exec/scan/bounded_map.h"
 #include "exec/scan/footer_cache.h"
 #include "exec/scan/unit_plan.h"
 #include "support/eventually.h"
