@@ -43,7 +43,7 @@ in ms, on a busy machine. The first five queries are those of [file-format.md](f
 
 A small unit costs 10 to 30 µs. With nothing to drop, the scanner is no faster than DuckDB, as the decoders are the same.
 The one loss was a single run and was not explained. In a profile of it, delta decoding led, at 15%, followed by the
-kernel clearing fresh pages, at 10%. A decoder of our own that unpacks only the selected rows is the next step.
+kernel clearing fresh pages, at 10%. Hot columns now take the path in [scan-ready-columns.md](scan-ready-columns.md).
 
 ## Traps
 
