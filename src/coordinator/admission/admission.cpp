@@ -48,16 +48,19 @@ void Admission::Ticket::Enter(ScanSize size, const Cancellation& cancel) {
   throw Refusal(warehouse_);
 }
 
+// The loop that reads scans' results calls this for every statement, and the next for every batch. Under overload, a
+// thousand threads may be waiting for the queues' lock.
 void Admission::Ticket::SetAway(bool away) {
+  if (!admitted_ || away_ == away) return;
   const std::lock_guard lock(admission_.mutex_);
-  if (!admitted_ || std::exchange(away_, away) == away) return;
+  if (!admitted_ || away_.exchange(away) == away) return;
   admission_.Change(warehouse_, [&](AdmissionQueue& queue, Instant now) {
     away ? queue.Leave(id_, now) : queue.Continue(id_, size_, now);
   });
 }
 
 void Admission::Ticket::NoteWork(Duration work) {
-  const std::lock_guard lock(admission_.mutex_);
+  const std::lock_guard lock(admission_.work_mutex_);
   admission_.work_[warehouse_] += work;
 }
 
@@ -82,7 +85,7 @@ void Admission::SetSupply(std::map<std::string, Supply> supply) {
 }
 
 std::map<std::string, Admission::Use> Admission::TakeUse() {
-  const std::lock_guard lock(mutex_);
+  const std::scoped_lock lock(mutex_, work_mutex_);
   std::map<std::string, Use> use;
   for (const auto& [warehouse, queue] : queues_) use[warehouse].demand = queue.demand();
   for (const auto& [warehouse, work] : std::exchange(work_, {})) use[warehouse].work = work;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <map>
@@ -60,13 +61,13 @@ class Admission {
     const std::string warehouse_;
     bool is_long_ = false;
     std::optional<uint64_t> statement_hash_;
-    // These are guarded by the admission's lock.
+    // These change only under the admission's lock.
     AdmissionQueue::Id id_ = 0;
     ScanSize size_;
     Instant arrived_;
     std::optional<Duration> waited_;
-    bool admitted_ = false;
-    bool away_ = false;
+    std::atomic<bool> admitted_ = false;
+    std::atomic<bool> away_ = false;
     std::condition_variable_any decided_;
   };
 
@@ -83,6 +84,7 @@ class Admission {
   std::map<std::string, Supply> supply_;
   std::map<std::string, AdmissionQueue> queues_;       // Of the warehouses in use.
   std::map<std::string, std::set<uint64_t>> refused_;  // Short statements, while their warehouse is in use.
+  std::mutex work_mutex_;
   std::map<std::string, Duration> work_;
   std::map<AdmissionQueue::Id, Ticket*> waiting_;
   AdmissionQueue::Id last_id_ = 0;
