@@ -16,6 +16,7 @@ ThreadPool::~ThreadPool() {
   }
   for (Thread& thread : threads_) thread.wake.notify_one();
   for (Thread& thread : threads_) thread.handle.join();
+  if (retired_.joinable()) retired_.join();
 }
 
 void ThreadPool::Submit(std::move_only_function<void()> task) {
@@ -28,20 +29,27 @@ void ThreadPool::Submit(std::move_only_function<void()> task) {
     thread.called = true;
     thread.wake.notify_one();
   } else if (threads_.size() < max_threads_) {
-    Thread& thread = threads_.emplace_back();
+    const auto thread = threads_.emplace(threads_.end());
     absl::Cleanup forget = [this] { threads_.pop_back(); };
-    thread.handle = std::thread([this, &thread] { Work(thread); });
+    thread->handle = std::thread([this, thread] { Work(thread); });
     std::move(forget).Cancel();
   }
 }
 
-void ThreadPool::Work(Thread& self) {
+void ThreadPool::Work(std::list<Thread>::iterator self) {
   std::unique_lock lock(mutex_);
   while (!stopping_) {
     if (tasks_.empty()) {
-      idle_.push_back(&self);
-      self.wake.wait(lock, [&] { return stopping_ || std::exchange(self.called, false); });
-      continue;
+      idle_.push_back(&*self);
+      if (self->wake.wait_for(lock, idle_limit_, [&] { return stopping_ || std::exchange(self->called, false); }))
+        continue;
+      // A thread holds its stack and its allocators' pages, a few MB, and a burst can start a thousand.
+      std::erase(idle_, &*self);
+      std::thread previous = std::exchange(retired_, std::move(self->handle));
+      threads_.erase(self);
+      lock.unlock();
+      if (previous.joinable()) previous.join();
+      return;
     }
     auto task = std::move(tasks_.front());
     tasks_.pop_front();

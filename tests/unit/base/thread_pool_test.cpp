@@ -1,0 +1,39 @@
+#include "base/thread_pool.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <latch>
+
+#include "support/eventually.h"
+
+namespace varve {
+namespace {
+
+ptrdiff_t CountThreads() { return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {}); }
+
+TEST(ThreadPool, EndsIdleThreadsAndStartsThemAgain) {
+  constexpr int kThreads = 16;
+  const ptrdiff_t before = CountThreads();
+  std::array<std::latch, 2> all_running = {std::latch(kThreads + 1), std::latch(kThreads + 1)};
+  ThreadPool pool(kThreads, 5ms);
+  for (std::latch& running : all_running) {
+    for (int i = 0; i < kThreads; ++i) pool.Submit([&running] { running.arrive_and_wait(); });
+    running.arrive_and_wait();
+    EXPECT_TRUE(test::Eventually([&] { return CountThreads() <= before; }));
+  }
+}
+
+TEST(ThreadPool, LosesNoTaskWhileThreadsEnd) {
+  constexpr int kTasks = 2000;
+  std::latch done(kTasks);
+  ThreadPool pool(3, 20us);
+  for (int i = 0; i < kTasks; ++i) {
+    pool.Submit([&done] { done.count_down(); });
+    if (i % 4 == 0) std::this_thread::sleep_for(20us);
+  }
+  done.wait();
+}
+
+}  // namespace
+}  // namespace varve
