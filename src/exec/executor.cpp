@@ -13,7 +13,6 @@
 #include "exec/file_scanner.h"
 #include "exec/fragment/runner.h"
 #include "exec/fused/kernels.h"
-#include "exec/kept_units.h"
 #include "exec/write/fragment_writer.h"
 #include "sql/kernel.h"
 #include "sql/split/fragment_plan.h"
@@ -138,15 +137,8 @@ void Executor::Prepare(const catalog::pb::DataFile& file) { state_->scanner.Prep
 
 std::shared_ptr<OpenFragment> Executor::Open(const std::string& plan, std::shared_ptr<cache::ReadContext> reads,
                                              std::shared_ptr<ShuffleSession> shuffles) {
-  return sql::IntoKernel([&] -> std::shared_ptr<OpenFragment> {
+  return sql::IntoKernel([&] {
     sql::pb::FragmentPlan parsed = sql::ParsePlan(plan);
-    if (!parsed.unknown_fields().empty()) {
-      sql::pb::FragmentPlan plain = parsed;
-      plain.mutable_unknown_fields()->Clear();
-      return std::make_shared<KeptUnits>(parsed.unknown_fields(), [=, this, bytes = plain.SerializeAsString()] {
-        return Open(bytes, reads, shuffles);
-      });
-    }
     const bool writes = parsed.has_write();
     pb::WritePlan write;
     if (!write.ParseFromString(parsed.write())) throw Error(sqlstate::kCorrupt, "a fragment's plan is damaged");

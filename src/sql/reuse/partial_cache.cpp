@@ -178,20 +178,8 @@ class PartialStream : public BatchStream {
 
 std::unique_ptr<BatchStream> StartWithPartials(PartialCache& cache, duckdb::ClientContext& connection,
                                                Exchange& exchange, Fragment fragment, uint64_t& files_reused) {
-  static const std::string trial = getenv("VARVE_PARTIALS") ? getenv("VARVE_PARTIALS") : "";
-  if (trial == "none") return exchange.Start(std::move(fragment));
   std::optional<FragmentKeys> keys = IntoKernel([&] { return KeysOf(connection, fragment); });
   if (!keys) return exchange.Start(std::move(fragment));
-  if (trial == "workers") {
-    pb::FragmentPlan more;
-    for (size_t i = 0; i < fragment.files.size(); ++i) {
-      const uint64_t id = fragment.files[i].id();
-      more.mutable_unknown_fields()->AddLengthDelimited(
-          99, std::string(reinterpret_cast<const char*>(&id), sizeof(id)) + keys->files[i]);
-    }
-    fragment.plan += more.SerializeAsString();
-    return exchange.Start(std::move(fragment));
-  }
   auto stream = std::make_unique<PartialStream>(cache, connection, std::move(*keys), exchange, std::move(fragment));
   files_reused += stream->counters().files_reused;
   return stream;
