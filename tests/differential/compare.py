@@ -122,34 +122,36 @@ class Comparison(contextlib.AbstractContextManager):
         with contextlib.suppress(*DUCKDB_ERRORS):
             return self.ask_duckdb(query, optimize=False)
 
-    def ask_varve(self, query):
+    def ask_varve(self, query, comment=""):
         self.varve.execute(f"SET TimeZone = '{query.time_zone}'")
-        return self.varve.execute(query.sql, query.parameters or None).fetchall()
+        return self.varve.execute(query.sql + comment, query.parameters or None).fetchall()
 
     def check(self, number):
         query = random_query(self.seed, number, self.tables)
         rng = random.Random(f"settings {self.seed} {number}")
         settings = "; ".join(f"SET {name} = {rng.choice(values)!r}" for name, values in SETTINGS.items())
         self.varve.execute(settings)
-        verdict, detail = self.judge(query)
+        verdict, detail = self.judge(query, reusing="result_reuse = 'on'" in settings)
         replay = f"--seed {self.seed} --query {number}"
         context = f"{settings}\n{query.time_zone} {query.parameters}"
         return Outcome(verdict, f"{verdict.value}: {replay}\n{detail}\n{context}\n{query.sql}")
 
-    def judge(self, query):
+    def judge(self, query, reusing):
         try:
             expected = self.ask_duckdb(query, self.optimize)
         except DUCKDB_ERRORS as error:
             return Verdict.SKIPPED, str(error)
         try:
-            actual = self.ask_varve(query)
+            # The second is answered by the kept result, and the third, whose text is new, by partial results.
+            answers = [self.ask_varve(query, comment) for comment in (["", "", " -- again"] if reusing else [""])]
         except psycopg.Error as error:
             if self.varve.broken:
                 raise
             # Which rows reach an expression that can fail is up to the plan.
             excused = is_about_values(error) and self.ask_without_optimizer(query) is None
             return Verdict.DUCKDB_DIFFERS if excused else Verdict.FAILED, f"{error.sqlstate} {error}"
-        if same_rows(query, expected, actual):
+        actual = next((answer for answer in answers if not same_rows(query, expected, answer)), None)
+        if actual is None:
             return Verdict.AGREED if expected else Verdict.AGREED_ON_NOTHING, ""
         plain = self.ask_without_optimizer(query)
         excused = plain is not None and same_rows(query, plain, actual)

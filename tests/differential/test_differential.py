@@ -18,6 +18,7 @@ def test_random_queries_agree_with_duckdb(cluster, seed, large_rows):
     findings = [outcome.report for outcome in outcomes if outcome.is_finding]
     assert not findings, f"replay with python -m tests.differential --large-rows {large_rows}\n" + "\n\n".join(findings)
     assert Counter(outcome.verdict for outcome in outcomes)[Verdict.AGREED] > QUERIES / 2
+    assert cluster.sql("SELECT sum(files_reused) > 0 FROM sys.queries") == [(True,)]
     assert cluster.nodes() == nodes
 
 

@@ -300,12 +300,11 @@ void KeepFiles(duckdb::LogicalGet& scan, const std::vector<catalog::LiveFile>& f
   NoteFiles(scan, data);
 }
 
-// Of a column that is not, nearly every file reaches both into the lower and into the upper half of the range.
+// If it is not, nearly every file spans the middle of its range.
 bool IsClusteredBy(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
   const TableScanData& data = *AsTableScan(scan);
   const std::optional<catalog::ColumnId> id = PrunableColumn(scan, column);
   if (!id || data.scan.files_size() < kMinClusteredFiles) return false;
-  if (std::ranges::contains(data.table->definition().options.cluster_by(), *id)) return true;
   const duckdb::LogicalType& type = scan.GetColumnType(scan.GetColumnIds()[column.column_index]);
   const catalog::pb::ColumnStats summary = data.table->Summarize(*id);
   const std::optional<Value> min = summary.has_min() ? FromOrderKey(summary.min(), type) : std::nullopt;
@@ -314,7 +313,10 @@ bool IsClusteredBy(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
   const auto find_middle = [&]<typename T>(T) {
     middle = OrderKey(Value::CreateValue(std::midpoint(min->GetValueUnsafe<T>(), max->GetValueUnsafe<T>())));
   };
-  if (!min || !max || !WithIntegerType(type, find_middle)) return false;
+  if (!min || !max || !WithIntegerType(type, find_middle)) {
+    const auto& order = data.table->definition().options.cluster_by();
+    return !order.empty() && order[0] == *id;
+  }
   return std::cmp_less_equal(2 * FindFiles(scan, Between(*id, middle, middle)).size(), data.scan.files_size());
 }
 

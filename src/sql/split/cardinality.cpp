@@ -126,13 +126,18 @@ class Estimator {
     return {.values = RowsOf(op), .in_table = RowsOf(op)};
   }
 
-  // A key keeps only the values that the other side has too.
+  // A key keeps only the values that the other side has too, and counts as a column of the smaller table.
   Spread AfterJoin(LogicalOperator& op, size_t side, ColumnBinding column, Spread spread) const {
     if (!MayFilter(op, side)) return spread;
     const std::array<Keys, 2> keys = FindJoinKeys(op);
     for (size_t i = 0; i < keys[side].size(); ++i) {
       if (ColumnsUsedBy(*keys[side][i]) != Bindings{column}) continue;
-      spread.values = std::min(spread.values, Of(*op.children[1 - side], *keys[1 - side][i]).values);
+      const Spread other = Of(*op.children[1 - side], *keys[1 - side][i]);
+      spread.values = std::min(spread.values, other.values);
+      if (other.table && other.table_rows < spread.table_rows) {
+        spread.table = other.table;
+        spread.table_rows = other.table_rows;
+      }
     }
     return spread;
   }
@@ -182,6 +187,11 @@ double EstimateJoin(duckdb::ClientContext& context, duckdb::LogicalComparisonJoi
 }
 
 }  // namespace
+
+void PrepareEstimates(duckdb::ClientContext& context, LogicalOperator& plan) {
+  plan.ResolveOperatorTypes();
+  ForEachOperator(plan, [&](LogicalOperator& op) { op.SetEstimatedCardinality(op.EstimateCardinality(context)); });
+}
 
 double EstimateGroups(duckdb::ClientContext& context, LogicalOperator& input, const Keys& keys) {
   std::vector<Spread> spreads;

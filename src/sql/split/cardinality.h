@@ -10,6 +10,9 @@
 // groupings to keep most of their input.
 namespace varve::sql {
 
+// Gives every operator its types and DuckDB's estimate of its rows.
+void PrepareEstimates(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
+
 // How many combinations `keys` take over the rows of `input`.
 double EstimateGroups(duckdb::ClientContext& context, duckdb::LogicalOperator& input, const Keys& keys);
 double EstimateGroups(duckdb::ClientContext& context, duckdb::LogicalAggregate& aggregate);

@@ -93,14 +93,24 @@ OperatorPtr ReadKeys(duckdb::Binder& binder, LogicalOperator& rows, const duckdb
 
 }  // namespace
 
-bool Placer::CouldPruneFiles(LogicalOperator& join, size_t side) {
+// The side runs once more, ahead of the fragment, which stays as it is.
+void Placer::PruneByRepeatedSide(LogicalOperator& join, size_t side) {
   LogicalOperator& rows = *join.children[side];
-  if (!options_.pruning || rows.estimated_cardinality > kMaxPruningKeys || !DropsRows(rows)) return false;
-  bool could = false;
-  ForEachTarget(join, side, [&](const duckdb::Expression&, ExpressionType, const Target& target) {
-    could = could || IsClusteredBy(*target.scan, target.column);
+  if (!options_.pruning || !steps_.runs() || rows.estimated_cardinality > kMaxPruningKeys || !DropsRows(rows)) return;
+  ForEachTarget(join, side, [&](const duckdb::Expression& key, ExpressionType comparison, const Target& target) {
+    if (key.IsVolatile() || !IsClusteredBy(*target.scan, target.column)) return;
+    OperatorPtr keys = rows.Copy(context_);
+    PrepareEstimates(context_, *keys);
+    PutProjectionAbove(keys, binder_.GenerateTableIndex(), ListOf(key.Copy()));
+    PruneFiles(std::move(keys), comparison, *target.scan, target.column);
   });
-  return could;
+}
+
+void Placer::PruneFiles(OperatorPtr keys, ExpressionType comparison, duckdb::LogicalGet& scan, ColumnBinding column) {
+  Materialize(keys, Gather(keys, Place(keys)), {});
+  if (!FitsEveryWorker(*keys)) return;
+  PruneByKeys(scan, column, keys->Cast<LogicalComputed>().rows(),
+              comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM);
 }
 
 void Placer::FilterByKeys(LogicalOperator& join, size_t side) {
@@ -110,10 +120,7 @@ void Placer::FilterByKeys(LogicalOperator& join, size_t side) {
   ForEachTarget(join, side, [&](const duckdb::Expression& key, ExpressionType comparison, const Target& target) {
     if (key.IsVolatile()) return;
     if (steps_.runs() && rows.estimated_cardinality <= kMaxPruningKeys && IsClusteredBy(*target.scan, target.column)) {
-      OperatorPtr keys = ReadKeys(binder_, rows, key, false);
-      Materialize(keys, Gather(keys, Place(keys)), {});
-      PruneByKeys(*target.scan, target.column, keys->Cast<LogicalComputed>().rows(),
-                  comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM);
+      PruneFiles(ReadKeys(binder_, rows, key, false), comparison, *target.scan, target.column);
     }
 
     if (rows.estimated_cardinality > kMaxFilterKeys || (!on_workers && !FitsEveryWorker(rows))) return;

@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "sql/fused/choice.h"
+#include "sql/fused/pipeline.h"
 #include "sql/plan/statement_state.h"
 #include "sql/split/cardinality.h"
 #include "sql/split/estimates.h"
@@ -35,6 +37,15 @@ size_t ChooseFirstSide(LogicalOperator& join) {
   return join.children[0]->estimated_cardinality / ratio < join.children[1]->estimated_cardinality ? 0 : 1;
 }
 
+// Whether the fused kernels can look `side` up in indexes of whole tables, which workers keep from query to query.
+bool IsLookUp(duckdb::ClientContext& context, LogicalOperator& join, size_t side) {
+  if (!fused::IsAllowed(context) || join.type != LogicalOperatorType::LOGICAL_COMPARISON_JOIN) return false;
+  if (side == 0) SwapSides(join);
+  const auto pipeline = fused::MakePipeline(join);
+  if (side == 0) SwapSides(join);
+  return pipeline && std::ranges::all_of(pipeline->relations, &fused::Relation::scan);
+}
+
 // Rows that an outer join fills with NULLs are not where their keys would be.
 Partitioning AfterJoin(JoinType type, Partitioning left, Partitioning right) {
   if (type == JoinType::INNER) left.AddAliases(right);
@@ -49,7 +60,7 @@ Distribution Placer::PlaceJoin(LogicalOperator& join) {
   if (!InvolvesWorkers(join) || MobilityOf(context_, join) == Mobility::kCoordinatorOnly)
     return PlaceOnCoordinator(join);
   if (const std::optional<size_t> side = FindRepeatedSide(join)) {
-    if (IsSelfContained(join) && CouldPruneFiles(join, *side)) return PlaceJoinInSteps(join, *side);
+    PruneByRepeatedSide(join, *side);
     if (const Distribution driving = PlaceChild(join, 1 - *side)) {
       if (*side == 0) SwapSides(join);
       return driving;
@@ -71,7 +82,8 @@ std::optional<size_t> Placer::FindRepeatedSide(LogicalOperator& join) {
     if (IsSurelySmall(other) && *BoundRows(other) * EstimateRowBytes(other.types) < work[1 - side] / kSmallShare)
       continue;
     const bool cheap = work[side] <= options_.repeated_bytes / kSmallShare ||
-                       work[side] * CountWorkers() * kMinDrivingRatio <= work[1 - side];
+                       work[side] * CountWorkers() * kMinDrivingRatio <= work[1 - side] ||
+                       (side == smaller && IsLookUp(context_, join, side));
     if (cheap && IsRepeatable(context_, *join.children[side])) return side;
   }
   return std::nullopt;

@@ -72,7 +72,9 @@ class Placer {
   uint64_t CountWorkers();
 
   // place_join_filters.cpp
-  bool CouldPruneFiles(duckdb::LogicalOperator& join, size_t side);
+  void PruneByRepeatedSide(duckdb::LogicalOperator& join, size_t side);
+  void PruneFiles(OperatorPtr keys, duckdb::ExpressionType comparison, duckdb::LogicalGet& scan,
+                  duckdb::ColumnBinding column);
   void FilterByKeys(duckdb::LogicalOperator& join, size_t side);
 
   // place_shared.cpp

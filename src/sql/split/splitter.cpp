@@ -1,5 +1,6 @@
 #include "sql/split/splitter.h"
 
+#include "sql/split/cardinality.h"
 #include "sql/split/placer.h"
 
 namespace varve::sql {
@@ -18,9 +19,7 @@ SplitOptions WithSettings(SplitOptions options, const std::map<std::string, std:
 }
 
 void Split(duckdb::Binder& binder, OperatorPtr& plan, Steps& steps, const SplitOptions& options) {
-  plan->ResolveOperatorTypes();
-  ForEachOperator(
-      *plan, [&](duckdb::LogicalOperator& op) { op.SetEstimatedCardinality(op.EstimateCardinality(binder.context)); });
+  PrepareEstimates(binder.context, *plan);
   Placer(binder, steps, options).PlaceQuery(plan);
 }
 

@@ -216,6 +216,19 @@ TEST_F(DistributedTest, ShuffledStepsSendTheCoordinatorNoRows) {
   }
 }
 
+TEST_F(DistributedTest, AStarJoinWithFewGroupsIsOneFusedFragment) {
+  engine_ = warehouse_.NewEngine({.gathered_rows = 1000, .filtered_rows = 0});
+  for (const char* text : {
+           "SELECT item, cost, sum(price) FROM facts JOIN items USING (item) WHERE kind = 'kind 1' GROUP BY 1, 2",
+           "SELECT hour(moment), sum(price) FROM facts JOIN shops USING (shop) WHERE region = 'region 1' GROUP BY 1",
+           "SELECT maker, sum(price) FROM facts JOIN items USING (item) WHERE shop = 7 GROUP BY 1 ORDER BY 2 LIMIT 3",
+           "SELECT channel, count(DISTINCT buyer) FROM facts JOIN shops USING (shop) GROUP BY 1",
+       }) {
+    const std::string plan = Explain(text, true);
+    EXPECT_TRUE(plan.contains("Path: fused") && !plan.contains("Fragment 2")) << plan;
+  }
+}
+
 TEST_F(DistributedTest, TheSizeThatASideTurnsOutToHaveDecidesHowItTravels) {
   engine_ = warehouse_.NewEngine({.repeated_bytes = 0, .broadcast_bytes = 5000, .gathered_rows = 1, .pruning = false});
   const auto is_broadcast = [&](const char* condition) {
