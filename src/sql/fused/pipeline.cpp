@@ -42,12 +42,6 @@ ExpressionPtr Reference(Slot slot, const LogicalType& type) {
   return duckdb::make_uniq<duckdb::BoundReferenceExpression>(type, slot.index());
 }
 
-// Whether two values are equal exactly if their bytes are.
-bool EqualsByBytes(const LogicalType& type) {
-  return !type.IsNested() && !type.IsFloating() && type.id() != duckdb::LogicalTypeId::INTERVAL &&
-         type.id() != duckdb::LogicalTypeId::TIME_TZ;
-}
-
 void StripWidening(ExpressionPtr& key) {
   while (key->GetExpressionClass() == ExpressionClass::BOUND_CAST) {
     ExpressionPtr& child = key->Cast<duckdb::BoundCastExpression>().child;
@@ -368,6 +362,11 @@ std::expected<Pipeline, std::string> MakePipeline(LogicalOperator& root) {
   } catch (const Unsupported& unsupported) {
     return std::unexpected(unsupported.reason);
   }
+}
+
+bool EqualsByBytes(const LogicalType& type) {
+  return !type.IsNested() && !type.IsFloating() && type.id() != duckdb::LogicalTypeId::INTERVAL &&
+         type.id() != duckdb::LogicalTypeId::TIME_TZ;
 }
 
 bool IsNarrowInteger(const LogicalType& type) {

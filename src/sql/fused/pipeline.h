@@ -83,6 +83,8 @@ struct Pipeline {
 // Gives the reason if the kernels cannot run all of `root`, whose leftmost leaf is the driving scan.
 std::expected<Pipeline, std::string> MakePipeline(duckdb::LogicalOperator& root);
 
+// Whether two values are equal exactly if their bytes are.
+bool EqualsByBytes(const duckdb::LogicalType& type);
 // Held as an integer that always fits an int64_t.
 bool IsNarrowInteger(const duckdb::LogicalType& type);
 

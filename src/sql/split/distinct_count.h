@@ -6,12 +6,12 @@
 
 #include "sql/split/fragment_plan.pb.h"
 
-// count(DISTINCT x) for integers with known bounds. Grouping by x on the workers barely shrinks their input, and leaves
-// the coordinator to hash every row again; sets of integers are small to send and cheap to unite.
+// count(DISTINCT x) by sets. Grouping by x on the workers barely shrinks their input, and every row is then hashed
+// twice more; sets are small to send and cheap to unite, above all those of integers with known bounds.
 namespace varve::sql {
 
-// The values that `argument` can take over the rows of `input`, if it is a column of a table whose statistics allow
-// fewer than 2^32 of them.
+// The values that `argument` can take over the rows of `input`, if tables' statistics allow fewer than 2^32 of them.
+// Otherwise a domain of size 0, which stands for any value, if hash sets are sure to fit. Else nothing.
 std::optional<pb::IntegerDomain> FindDomain(duckdb::ClientContext& context, const duckdb::Expression& argument,
                                             duckdb::LogicalOperator& input);
 

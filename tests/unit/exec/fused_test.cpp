@@ -148,6 +148,25 @@ TEST_F(FusedTest, ASideThatDoesNotFitInMemoryGoesToTheGeneralPath) {
   EXPECT_TRUE(Agree(Run(text, true), expected));
 }
 
+// Both paths share the sets, so here DuckDB is the oracle.
+TEST_F(FusedTest, DistinctCountsAreExactInEveryKindOfSet) {
+  for (const char* value :
+       {"run", "wide", "sparse", "id", "extreme", "large", "huge", "big_price", "price", "note", "channel", "old",
+        "tiny - 1::SMALLINT", "CASE WHEN flag THEN wide END", "CASE WHEN flag THEN wide ELSE -1 END"}) {
+    for (const char* groups : {"", "GROUP BY run", "GROUP BY ROLLUP (flag, late)"}) {
+      const std::string text =
+          fmt::format("SELECT count(DISTINCT {0}), count(DISTINCT {0}) FILTER (tiny > 2) FROM f {1}", value, groups);
+      std::vector<Row> expected;
+      const auto result = warehouse_.Plain(text);
+      for (const duckdb::DataChunk& chunk : result->Collection().Chunks()) {
+        for (size_t row = 0; row < chunk.size(); ++row) expected.push_back(RowOf(chunk, row));
+      }
+      std::ranges::sort(expected);
+      EXPECT_TRUE(Agree(Run(text, ++schedule_seed_ % 4 != 0), expected)) << text;
+    }
+  }
+}
+
 TEST_F(FusedTest, ATruncatedNullIsNull) {
   const std::vector<Row> expected = Run("SELECT count(*) FROM f WHERE old IS NULL", false).value();
   for (const bool fused : {true, false}) {
