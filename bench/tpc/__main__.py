@@ -10,15 +10,13 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 
 import duckdb
 
 from tests.support import tpc
 from tests.support.s3 import signed_request
+from tests.support.tpc import Rows
 from tools.local_cluster import Cluster
-
-type Rows = list[tuple[Any, ...]]
 
 VARVE = "Varve"
 ON_PARQUET = "DuckDB, Parquet"
@@ -58,7 +56,7 @@ def copy_stored_files(cluster: Cluster, folder: Path) -> dict[str, str]:
         file = folder / table / f"{number:020}.parquet"
         file.parent.mkdir(parents=True, exist_ok=True)
         if not file.exists():
-            file.write_bytes(signed_request("GET", endpoint, f"/varve/{key}", keys))
+            file.write_bytes(signed_request("GET", endpoint, f"/varve/db/{key}", keys))
         sources[table] = f"read_parquet('{file.parent}/*.parquet')"
     return sources
 
