@@ -32,7 +32,9 @@ class Fragment : public OpenFragment {
     context().registered_state->Insert(ScanEnvironment::kKey,
                                        duckdb::make_shared_ptr<ScanEnvironment>(setup_.scanner, setup_.reads));
     context().transaction.SetAutoCommit(false);
-    plan_ = sql::DecodePlan(context(), setup_.plan, std::bind_front(MakeShuffleLeaf, std::cref(shuffle_reading_)));
+    // A key filter stays the semi join as which it came, and is then exact.
+    for (sql::pb::OperatorNote& note : *encoded_.mutable_notes()) note.clear_key_filter();
+    plan_ = sql::DecodePlan(context(), encoded_, std::bind_front(MakeShuffleLeaf, std::cref(shuffle_reading_)));
     auto pipeline = sql::fused::MakePipeline(*plan_);
     if (!pipeline) return false;
     pipeline_ = std::move(*pipeline);
@@ -170,6 +172,7 @@ class Fragment : public OpenFragment {
   const Kernels::OpenGeneral open_general_;
   const ShuffleReading shuffle_reading_{.session = setup_.shuffles, .cancel = &setup_.reads->cancel};
   duckdb::Connection connection_;
+  sql::pb::FragmentPlan encoded_ = setup_.plan;
   sql::OperatorPtr plan_;
   sql::fused::Pipeline pipeline_;
 

@@ -407,6 +407,27 @@ void OrderReals(const int64_t* values, bool joins_zeros, size_t count, int64_t* 
   }
 }
 
+// Searches all the strings' bytes as one text, for places where the needle's first and last bytes fit.
+void FindInStrings(const char* bytes, const uint32_t* offsets, size_t count, std::string_view needle, int64_t* out) {
+  const hn::ScalableTag<uint8_t> tag;
+  const auto* text = reinterpret_cast<const uint8_t*>(bytes);
+  const auto first = hn::Set(tag, static_cast<uint8_t>(needle.front()));
+  const auto last = hn::Set(tag, static_cast<uint8_t>(needle.back()));
+  std::fill_n(out, count, 0);
+  size_t string = 0;
+  for (size_t at = offsets[0]; at + needle.size() <= offsets[count]; at += hn::Lanes(tag)) {
+    const auto fits =
+        hn::And(hn::Eq(hn::LoadU(tag, text + at), first), hn::Eq(hn::LoadU(tag, text + at + needle.size() - 1), last));
+    for (uint64_t places = hn::BitsFromMask(tag, fits); places != 0; places &= places - 1) {
+      const size_t place = at + std::countr_zero(places);
+      if (place + needle.size() > offsets[count]) return;
+      if (std::string_view(bytes + place, needle.size()) != needle) continue;
+      while (offsets[string + 1] <= place) ++string;
+      if (place + needle.size() <= offsets[string + 1]) out[string] = 1;
+    }
+  }
+}
+
 struct IntegerSum {
   static constexpr int64_t kIdentity = 0;
   static HWY_INLINE auto Combine(auto a, auto b) { return hn::Add(a, b); }
@@ -546,6 +567,7 @@ HWY_EXPORT(FindBounds);
 HWY_EXPORT(ApplyToReals);
 HWY_EXPORT(ToReals);
 HWY_EXPORT(OrderReals);
+HWY_EXPORT(FindInStrings);
 HWY_EXPORT(AddToGroups);
 HWY_EXPORT(ReduceToGroups);
 
@@ -602,6 +624,9 @@ void ToReals(const int64_t* values, double divisor, size_t count, int64_t* out) 
 }
 void OrderReals(const int64_t* values, bool joins_zeros, size_t count, int64_t* out) {
   HWY_DYNAMIC_DISPATCH(OrderReals)(values, joins_zeros, count, out);
+}
+void FindInStrings(const char* bytes, const uint32_t* offsets, size_t count, std::string_view needle, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(FindInStrings)(bytes, offsets, count, needle, out);
 }
 void AddToGroups(const Groups& groups, const int64_t* const* columns, size_t column_count, size_t count, int64_t* cells,
                  size_t stride) {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 
 // The vector loops, compiled for several instruction sets, of which the processor's best is chosen at the first call.
 // They work in whole vectors, so every array of int64_t has kPadding items after its last, which they read and write.
@@ -84,6 +85,10 @@ void ToReals(const int64_t* values, double divisor, size_t count, int64_t* out);
 // Integers in SQL's order of the doubles, where NaN is the greatest. Unless `joins_zeros`, -0 comes before 0.
 void OrderReals(const int64_t* values, bool joins_zeros, size_t count, int64_t* out);
 inline int64_t RealOfOrder(int64_t order) { return order < 0 ? order ^ INT64_MAX : order; }
+
+// Sets a flag for each of `count` strings that contains `needle`, which is not empty. String i is the bytes from
+// offsets[i] up to offsets[i + 1], and 64 more are readable after the last.
+void FindInStrings(const char* bytes, const uint32_t* offsets, size_t count, std::string_view needle, int64_t* out);
 
 // Each row's group. If those lie close together, they are reduced in registers.
 struct Groups {

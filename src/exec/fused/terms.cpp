@@ -137,6 +137,13 @@ class MemoTerm : public Term {
  public:
   MemoTerm(Terms& terms, const Expression& expression) : Term(terms, expression), memo_(terms, expression, 1) {}
 
+ protected:
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    const int64_t* ids = FitsIntegers(type()) ? Ids(batch) : nullptr;
+    if (ids == nullptr) return std::nullopt;
+    return results_.IntegersOf(ids, batch.size, room_.values, room_.nulls);
+  }
+
  private:
   static constexpr size_t kMaxResultBytes = 16 << 20;
 
@@ -145,12 +152,6 @@ class MemoTerm : public Term {
     return memo_.Get(batch, [&](Terms& terms, const Batch& missed, int64_t* ids) {
       results_.Assign(terms.Get(expression_).AsKeys(missed), missed.size, ids);
     });
-  }
-
-  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
-    const int64_t* ids = FitsIntegers(type()) ? Ids(batch) : nullptr;
-    if (ids == nullptr) return std::nullopt;
-    return results_.IntegersOf(ids, batch.size, room_.values, room_.nulls);
   }
 
   Vector* ComputeVector(const Batch& batch) override {
@@ -163,6 +164,50 @@ class MemoTerm : public Term {
 
   ColumnMemo memo_;
   ValueIds results_;
+};
+
+// `column LIKE '%needle%'`. If the batch's strings lie close together in the column, it searches them in one pass.
+class ContainsTerm : public MemoTerm {
+ public:
+  static bool Fits(const Expression& expression) {
+    if (expression.GetExpressionClass() != duckdb::ExpressionClass::BOUND_FUNCTION) return false;
+    const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
+    if (call.function.name != "contains" || !sql::fused::IsSlot(*call.children[0])) return false;
+    if (call.children[1]->GetExpressionClass() != duckdb::ExpressionClass::BOUND_CONSTANT) return false;
+    const duckdb::Value& needle = call.children[1]->Cast<duckdb::BoundConstantExpression>().value;
+    return needle.type() == duckdb::LogicalType::VARCHAR && !needle.IsNull() &&
+           !duckdb::StringValue::Get(needle).empty();
+  }
+
+  using MemoTerm::MemoTerm;
+
+ private:
+  static constexpr size_t kMaxStringsPerRow = 8;
+
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    if (std::optional<Integers> remembered = MemoTerm::ComputeIntegers(batch)) return remembered;
+    const auto& operands = expression_.Cast<duckdb::BoundFunctionExpression>().children;
+    const Slot slot = Slot::Of(*operands[0]);
+    const Column& column = terms_.scan().ColumnAt(slot);
+    Integers strings = terms_.RowsOf(slot.relation, batch);
+    if (column.has_codes()) {
+      strings = ReadCodes(column, strings, batch.size, room_);
+    } else {
+      strings.nulls = ReadNulls(column, strings, batch.size, room_.nulls);
+    }
+    const simd::Bounds bounds = simd::FindBounds(strings.values, batch.size);
+    const size_t span = bounds.max - bounds.min + 1;
+    if (span > kMaxStringsPerRow * batch.size) return std::nullopt;
+    found_.resize(span + simd::kPadding);
+    const std::string& needle = duckdb::StringValue::Get(operands[1]->Cast<duckdb::BoundConstantExpression>().value);
+    simd::FindInStrings(column.strings.bytes, column.strings.offsets + bounds.min, span, needle, found_.data());
+    simd::Scale(strings.values, 1, -bounds.min, batch.size, places_.get());
+    simd::LookUp(found_.data(), span, places_.get(), batch.size, room_.values.get());
+    return Integers{room_.values.get(), strings.nulls, 0, 1};
+  }
+
+  std::vector<int64_t> found_;
+  Buffer places_;
 };
 
 // Arithmetic on floating-point numbers costs less than looking its result up.
@@ -215,6 +260,7 @@ std::unique_ptr<Term> NewTerm(Terms& terms, const Expression& expression) {
     return std::make_unique<ColumnTerm>(terms, expression);
   }
   if (std::unique_ptr<Term> term = NewOperatorTerm(terms, expression)) return term;
+  if (ContainsTerm::Fits(expression)) return std::make_unique<ContainsTerm>(terms, expression);
   if (terms.memoizes() && IsWorthRemembering(expression)) return std::make_unique<MemoTerm>(terms, expression);
   return std::make_unique<Term>(terms, expression);
 }

@@ -2,6 +2,7 @@
 
 #include <duckdb/common/types/decimal.hpp>
 
+#include <bit>
 #include <cstring>
 
 #include "exec/columns/integers.h"
@@ -42,10 +43,18 @@ void SetNulls(const int64_t* nulls, size_t count, Vector& out) {
 }
 
 void ReadStrings(const columns::Strings& strings, const int64_t* indexes, size_t count, Vector& out) {
-  auto* texts = FlatVector::GetData<duckdb::string_t>(out);
+  static_assert(duckdb::string_t::INLINE_LENGTH == 12 && std::endian::native == std::endian::little);
+  const auto first_bytes = [](uint64_t word, size_t bytes) {
+    return bytes < 8 ? word & ((uint64_t{1} << 8 * bytes) - 1) : word;
+  };
+  auto* words = reinterpret_cast<uint64_t*>(out.GetData());
+  // What string_t's constructor does, without its branches on the size. It reads into the column's slack.
   for (size_t i = 0; i < count; ++i) {
     const std::string_view text = strings[indexes[i]];
-    texts[i] = duckdb::string_t(text.data(), text.size());
+    const auto* bytes = reinterpret_cast<duckdb::const_data_ptr_t>(text.data());
+    const uint64_t rest = first_bytes(duckdb::Load<uint64_t>(bytes + 4), std::max<size_t>(text.size(), 4) - 4);
+    words[2 * i] = text.size() | first_bytes(duckdb::Load<uint32_t>(bytes), text.size()) << 32;
+    words[2 * i + 1] = text.size() <= duckdb::string_t::INLINE_LENGTH ? rest : std::bit_cast<uint64_t>(bytes);
   }
 }
 

@@ -204,8 +204,6 @@ class Analysis {
     if (keys.empty() && op.children[1]->estimated_cardinality > 1) throw Unsupported{"a join has no exact key"};
     if (!others.empty() && type != JoinType::INNER) throw Unsupported{"an outer or semi join has more than keys"};
 
-    if (op.GetName() == "KEY_FILTER") throw Unsupported{"it has a step KEY_FILTER"};
-
     Rows rows = Walk(*op.children[0]);
     std::optional<Rows> table = TryTableSide(*op.children[1], type, keys);
     if (!table && op.children[1]->estimated_cardinality > kMaxComputedRows) throw Unsupported{"a join's side is large"};

@@ -29,7 +29,7 @@ inline constexpr const char* kFusedTables = R"(
     CASE WHEN i = 7000 THEN 'infinity' ELSE TIMESTAMP '2025-03-28' + to_seconds(pick(i, 22, 400000)) END AS stamp,
     (TIMESTAMP '2025-03-28' + to_seconds(pick(i, 23, 400000)))::TIMESTAMPTZ AS zoned,
     maybe(i, 24, ['', 'web', 'store', 'a rather long channel name', '7'][pick(i, 25, 3 + i // 6000) + 1]) AS channel,
-    'note ' || pick(i, 26, 9000) AS note, maybe(i, 27, 'c' || pick(i, 28, 45)) AS code,
+    maybe(i, 44, 'note ' || pick(i, 26, 9000 + i * 9) || repeat('x', i % 7)) AS note, maybe(i, 27, 'c' || pick(i, 28, 45)) AS code,
     CASE WHEN i >= 5000 THEN i % 3 END AS late
     FROM range(17000) t(i);
   CREATE TABLE items AS SELECT i::INTEGER AS id, maybe(i, 30, 'kind ' || pick(i, 31, 6)) AS text, 'item ' || i AS name,
@@ -144,8 +144,9 @@ class FusedQueries {
             "{} {} IN ({})", Integer(), OneOf({"", "NOT"}),
             OneOf({"1, 5", "0, 2, 3, 5, 10, 45, 299", "1, 2, 3, 4, 5, NULL", "SELECT id FROM " + Side()}));
       case 4:
-        return Text() + OneOf({" = 'web'", " <> 'kind 1'", " LIKE '%1%'", " < 'kind 3'", " IS NULL",
-                               " IN ('', 'c1', 'c2', 'store', 'kind 2', 'note 5')", " IS DISTINCT FROM 'c7'"});
+        return Text() +
+               OneOf({" = 'web'", " <> 'kind 1'", " LIKE '%1%'", " LIKE '%1n%'", " NOT LIKE '%e 12%'", " < 'kind 3'",
+                      " IS NULL", " IN ('', 'c1', 'c2', 'store', 'kind 2', 'note 5')", " IS DISTINCT FROM 'c7'"});
       case 5:
         return Number(0) + OneOf({" IS NULL", " IS NOT NULL", " % 3 = 1"});
       case 6:
