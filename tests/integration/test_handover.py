@@ -139,3 +139,16 @@ def test_a_long_query_uses_workers_that_join_and_outlasts_every_resize(loaded):
         seen += [x for x, _ in rows]
     assert sorted(seen) == list(range(ROWS))
     assert cluster.sql("SELECT files_stolen > 0 FROM sys.queries WHERE sql = %s", [wide]) == [(True,)]
+
+
+def test_an_owner_converts_the_hot_columns_of_a_new_file_unasked(loaded):
+    cluster = loaded(workers=1)
+    for _ in range(3):
+        cluster.sql("SELECT max(h % 7) FROM t")
+
+    def forms():
+        return len(list(cluster.node("worker-main-0").dir.rglob(f"*-*-*-{b's'.hex()}*")))
+
+    assert forms() == FILES
+    cluster.sql(f"INSERT INTO t {FILL} LIMIT {ROWS // FILES}")
+    wait_until(lambda: forms() == FILES + 1, "the form of h")
