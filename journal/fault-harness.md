@@ -72,7 +72,8 @@ landed, so the record showed no breach. The simulator catches that removal.
 | The first start of the long run, stopped after 2 minutes: over 1,600 breaches | The machine's disk filled, clients could not write the record, and the one that notes timestamps died | Nothing |
 | Its second start, stopped after 7 minutes: one late expiry, four failed operations | The machine stood still again, for 70 s | The harness notes a stall of its own process of over 3 s as a disruptive fault |
 | The 30-minute run: three connections lost in calm stretches | They had been idle since their coordinator was killed | A connection that fails at its first statement is excused by a fault since its last use |
-| ThreadSanitizer: a race on an error's message | Copies of `std::runtime_error` share it, and the uninstrumented libstdc++ counts the references | That one free is filtered. AddressSanitizer would still see a real use after it |
+| ThreadSanitizer: a race on an error's message | Copies of `std::runtime_error` share it, and the uninstrumented libstdc++ counts the references | That one free was filtered, until [errors owned their messages](#two-loose-ends) |
+| ThreadSanitizer: two workers "crashed" with status 66 | They left in a resize, after reports inside DuckDB's allocator that are left out | It no longer sets the status. Every other report is still read from its log |
 
 ThreadSanitizer's own suppressions match any frame of a stack. One for DuckDB would hide races in every scan callback, so
 the harness filters reports by who made the two accesses.
@@ -152,7 +153,8 @@ Only the last was built. I removed one rule at a time from Varve, and made one s
 | A write's reads are checked at its commit | 387 `exact`, 243 `serial writes`, 48 `history`, in the record of a run that I cut off at 200 s |
 
 The short runs are no longer for it. Side by side, once each, the harmless one took 57 s before and 59 s after, and the
-disruptive one 162 s and 76 s: its length is decided by when two background compactions happen.
+disruptive one 162 s and 76 s: its length is decided by when two background compactions happen and are read. Other
+runs of it took 110 to 181 s.
 
 **A full worker disk failed writes.** The first long run got `53100` for ten changes while one host's disk was full and
 two had room. A scan took every error but `57P03` to be the same on all workers. It now avoids a full worker, and fails only

@@ -13,14 +13,19 @@ ACCESS = re.compile(
     r"^  (?:previous )?(?:atomic )?(?:read|write) of size.*\n((?:    #.*\n)*)", re.MULTILINE | re.IGNORECASE
 )
 MODULE = re.compile(r"\(([^() ]+)\+0x[0-9a-f]+\)")
+CLOSING_COUNT = re.compile(r"^ThreadSanitizer: reported \d+ warnings$", re.MULTILINE)
 RUNTIMES = ("libtsan.", "libstdc++.", "libc.")
 PREBUILT = ("libduckdb.", "libcrypto.", "libssl.")
 
 
 def environment(folder):
-    """The prebuilt protobuf does not annotate its containers, and nodes end by SIGKILL, so leaks cannot be told."""
-    common = f"log_path={folder / 'sanitizer'} exitcode=66"
-    return {"ASAN_OPTIONS": f"{common} detect_container_overflow=0 detect_leaks=0", "TSAN_OPTIONS": common}
+    """The prebuilt protobuf does not annotate its containers, and nodes end by SIGKILL, so leaks cannot be told.
+
+    ThreadSanitizer would change a leaving worker's status even for reports that are left out. The logs have them all.
+    """
+    log = f"log_path={folder / 'sanitizer'}"
+    address = f"{log} exitcode=66 detect_container_overflow=0 detect_leaks=0"
+    return {"ASAN_OPTIONS": address, "TSAN_OPTIONS": f"{log} exitcode=0"}
 
 
 def is_prebuilt(stack):
@@ -34,7 +39,8 @@ def lies_in_prebuilt_code(report):
 
 
 def reports(folder):
-    found = [(file, report) for file in folder.glob("sanitizer.*") for report in file.read_text().split(RULE)]
+    logs = {file: CLOSING_COUNT.sub("", file.read_text()) for file in folder.glob("sanitizer.*")}
+    found = [(file, report) for file, log in logs.items() for report in log.split(RULE)]
     return [
         f"{file}:\n{text[:REPORT_LENGTH]}" for file, text in found if text.strip() and not lies_in_prebuilt_code(text)
     ]

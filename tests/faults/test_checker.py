@@ -413,7 +413,8 @@ def test_only_races_between_prebuilt_libraries_are_left_out(tmp_path, first, sec
     report = (
         f"WARNING: ThreadSanitizer: data race\n  Read of size 8:\n{stacks[0]}\n  Previous write of size 8:\n{stacks[1]}"
     )
-    (tmp_path / "sanitizer.1").write_text(f"{sanitizers.RULE}{report}{sanitizers.RULE}")
+    closing = "ThreadSanitizer: reported 1 warnings\n"
+    (tmp_path / "sanitizer.1").write_text(f"{sanitizers.RULE}{report}{sanitizers.RULE}{closing}")
     assert len(sanitizers.reports(tmp_path)) == count
     (tmp_path / "sanitizer.2").write_text("==2==ERROR: AddressSanitizer: heap-use-after-free\n" + stacks[0])
     assert len(sanitizers.reports(tmp_path)) == count + 1
