@@ -17,9 +17,9 @@ days of the 200 million sales, and one 4 s run each.
 The three changes of the second row were measured together. The third row is within the noise of the second and takes more
 memory, so it was dropped; it was six lines that set `DBConfig::allocator`.
 
-**The allocator.** glibc's `malloc` and `free` were 7 to 10% of the coordinators' samples. An
-[earlier trial](shared-builds.md) had preloaded mimalloc and seen no gain. conda-forge's build exports no `malloc`, so that
-trial changed nothing. Replacing `operator new` in the program reaches DuckDB's library as well.
+**The allocator.** glibc's `malloc` and `free` were 8 to 12% of the coordinators' samples. An
+[earlier trial](shared-builds.md) had preloaded mimalloc and seen no gain. The pinned conda-forge build exports no `malloc`,
+so preloading it changes nothing. Replacing `operator new` in the program reaches DuckDB's library as well.
 
 **Threads.** A pool woke the thread that had slept longest, so after one burst queries went round hundreds of cold
 stacks and heaps. It now calls the one that worked last, which also lets the others end after 10 s.

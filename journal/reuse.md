@@ -30,7 +30,8 @@ Rows are kept as DuckDB's vectors and encoded for each client, so text, binary a
 The bound plan is too late to look for `now()`: arguments of table functions and `AT` clauses are already values. The
 binder reports every catalog entry that it looks up, also inside views, macros and `query()`, so the check is there.
 DuckDB's own marks are not enough. Its source shows that `age(x)`, `current_localtime` and `current_localtimestamp` read
-the clock but are marked consistent, and a cast to `TIMETZ` takes today's offset.
+the clock but are marked consistent, and a cast to `TIMETZ` takes today's offset. `current_date` is in so
+many dashboards that it is treated like the catalog's answers: the date is kept with the result, and compared.
 
 ## Partial aggregates: where, and how fine
 
@@ -80,7 +81,7 @@ A follower waits only if the leader reads its version, or has planned and reads 
 query would double the time of a long one after each load. The leader reads its result before it answers its own client,
 so a client that stalls holds up nobody.
 
-Tests of overload and cancellation hung once their hundred identical queries became one. They now turn reuse off.
+The test of overload hung once its hundred identical queries became one. Tests that need real scans now turn reuse off.
 
 ## What limits it now
 

@@ -93,8 +93,8 @@ def test_a_clone_shares_the_partial_results_of_its_files(session, days):
     assert run(session, f"SELECT sum(v) FROM clone_of_{days}")[1] == Work(scanned=1, reused=10)
 
 
-def test_a_query_about_today_reuses_its_files(session, days):
-    query = f"SELECT count(DISTINCT k), max(day) < current_date FROM {days} WHERE day > current_date - 100000"
+def test_a_query_about_now_reuses_its_files(session, days):
+    query = f"SELECT count(DISTINCT k), max(seen) < now() FROM {days} WHERE seen > now() - INTERVAL 99 YEAR"
     run(session, query)
     assert run(session, query)[1] == Work(scanned=0, reused=10)
 

@@ -43,11 +43,14 @@ std::string ResultKey(const std::string& text, std::span<const Parameter> parame
   return Sha256(all);
 }
 
-ResultCache::Found ResultCache::Find(const std::string& key, catalog::Snapshot& snapshot, const Cancellation& cancel) {
+ResultCache::Found ResultCache::Find(const std::string& key, catalog::Snapshot& snapshot,
+                                     const std::function<int32_t()>& today, const Cancellation& cancel) {
   std::shared_ptr<const KeptResult> result = results_.Find(key);
   for (int waits = 0;; ++waits) {
     if (result && !result->rows) waits = kMostWaits;
-    if (result && result->rows && result->reads.HoldAt(snapshot)) return {.result = std::move(result)};
+    if (result && result->rows && (!result->today || *result->today == today()) && result->reads.HoldAt(snapshot)) {
+      return {.result = std::move(result)};
+    }
     std::unique_lock lock(mutex_);
     const auto latest = flights_.find(key);
     const std::shared_ptr<Flight> flight = latest == flights_.end() || waits == kMostWaits ? nullptr : latest->second;

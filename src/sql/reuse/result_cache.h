@@ -3,6 +3,7 @@
 #include <duckdb/common/types.hpp>
 
 #include <condition_variable>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -18,6 +19,7 @@ namespace varve::sql {
 struct KeptResult {
   catalog::Version version = 0;  // At which it was computed.
   TableReads reads;
+  std::optional<int32_t> today;  // The date that it holds on, if it depends on that.
   duckdb::vector<std::string> names;
   duckdb::vector<duckdb::LogicalType> types;
   std::optional<std::string> rows;  // As a batch; empty if they were too many, so that nobody waits for them again.
@@ -59,8 +61,10 @@ class ResultCache {
 
   explicit ResultCache(size_t capacity_bytes) : results_(capacity_bytes) {}
 
-  // The answer at `snapshot`, or the task of computing it. May wait for another execution; throws if canceled.
-  Found Find(const std::string& key, catalog::Snapshot& snapshot, const Cancellation& cancel);
+  // The answer at `snapshot` and on the date that `today` gives, or the task of computing it. May wait for another
+  // execution; throws if canceled.
+  Found Find(const std::string& key, catalog::Snapshot& snapshot, const std::function<int32_t()>& today,
+             const Cancellation& cancel);
 
  private:
   struct Flight {

@@ -32,6 +32,13 @@ std::optional<std::string> ReadIfSmall(Execution& execution, std::deque<Chunk>& 
   return writer.Finish();
 }
 
+// In the session's time zone.
+int32_t Today(Workspace& workspace) {
+  const duckdb::timestamp_tz_t now(workspace.state().context.now.time_since_epoch().count());
+  const duckdb::Value date = duckdb::Value::TIMESTAMPTZ(now).CastAs(workspace.connection(), duckdb::LogicalType::DATE);
+  return duckdb::DateValue::Get(date).days;
+}
+
 std::unique_ptr<Cursor> Replay(std::unique_ptr<Workspace> workspace, std::shared_ptr<const KeptResult> result) {
   StatementState& state = workspace->state();
   state.tables_read.insert_range(result->reads.TablesAt(state.context.snapshot->version()));
@@ -110,7 +117,8 @@ Reuse::Watchers Reuse::Watch(Workspace& workspace) {
 std::unique_ptr<Cursor> Reuse::Answer(const std::string& key, std::unique_ptr<Workspace> workspace,
                                       const Planner& plan) {
   const StatementState& state = workspace->state();
-  auto [kept, lead] = results_.Find(key, *state.context.snapshot, *state.context.cancel);
+  const auto today = [&] { return workspace->Run([&] { return Today(*workspace); }); };
+  auto [kept, lead] = results_.Find(key, *state.context.snapshot, today, *state.context.cancel);
   if (kept) return Replay(std::move(workspace), std::move(kept));
 
   const Watchers watchers = Watch(*workspace);
@@ -128,8 +136,9 @@ std::unique_ptr<Cursor> Reuse::Answer(const std::string& key, std::unique_ptr<Wo
     if (!lead) return;
     std::optional<std::string> rows = ReadIfSmall(*execution, read);
     if (!can_keep()) return;
-    lead->Keep(std::make_shared<KeptResult>(state.context.snapshot->version(), *reads, execution->names(),
-                                            execution->types(), std::move(rows), watchers.exchange->scanned()));
+    lead->Keep(std::make_shared<KeptResult>(
+        state.context.snapshot->version(), *reads, state.stability.reads_today ? std::optional(today()) : std::nullopt,
+        execution->names(), execution->types(), std::move(rows), watchers.exchange->scanned()));
   });
   const Execution& described = *execution;
   return MakeCursor(std::move(workspace), described.names(), described.types(),

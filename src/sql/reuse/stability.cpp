@@ -46,7 +46,9 @@ bool CastsToZonedTime(const duckdb::Expression& expression) {
 }  // namespace
 
 void Stability::NoteLookup(duckdb::CatalogEntry& entry) {
-  if (entry.type == CatalogType::SCALAR_FUNCTION_ENTRY) {
+  if (entry.type == CatalogType::SCALAR_FUNCTION_ENTRY && (entry.name == "current_date" || entry.name == "today")) {
+    reads_today = true;
+  } else if (entry.type == CatalogType::SCALAR_FUNCTION_ENTRY) {
     stable &= IsStable(entry.Cast<duckdb::ScalarFunctionCatalogEntry>());
     if (std::ranges::contains(kClockFunctions, entry.name)) clock_functions.insert(entry.name);
   } else if (entry.type == CatalogType::TABLE_FUNCTION_ENTRY) {

@@ -16,6 +16,7 @@ struct Stability {
   void NotePlan(duckdb::LogicalOperator& plan);
 
   bool stable = true;
+  bool reads_today = false;  // Then it is stable for a day.
   // Those of its functions that read the clock, although DuckDB calls them consistent and so lets workers run them.
   std::set<std::string> clock_functions;
   bool casts_by_clock = false;  // A time without an offset gets today's.
