@@ -51,7 +51,7 @@ the two seconds after the resize did stand out (1.7 s at worst, against 1.0 to 1
 was not tried.
 
 Before that run, the closed loop on 96 workers had a p99 of 8 s and a worst case of 14 s, with a median of 0.6 s and a
-quarter of the cores unused. A likely cause turned up later: see [many-workers.md](many-workers.md).
+quarter of the cores unused. The likely cause was the matching of thieves: see [many-workers.md](many-workers.md).
 
 ## Hot files needed nothing new, but stealing needed a bound
 

@@ -33,7 +33,7 @@ The process was much larger than its catalog, and the allocator decided by how m
 |---|--:|
 | All from glibc, after the load, on the replica that writes checkpoints | 2,064 |
 | All from mimalloc, after a start and a checkpoint | 1,870 |
-| **Blobs from glibc, the rest from mimalloc**, the same run | PEAK |
+| **Blobs from glibc, the rest from mimalloc**, the same run | 1,674 |
 
 ## Checkpoints
 
@@ -42,7 +42,7 @@ however many tables share it, and streams them out in parts of 2 MB; loading tak
 the blobs that it already has, so it does not hold two catalogs. The tree is saved as it is and not rebuilt, which makes
 its shape the same on every node. That is what allows a bound on a collection step to count repacked segments.
 
-Each checkpoint still writes everything: 0.9 GB in 15 s. Reusing old parts was not built, because of deletion. A replica
+Each checkpoint still writes everything: 0.9 GB in about 14 s. Reusing old parts was not built, because of deletion. A replica
 that finishes checkpoint N would delete parts that another one's checkpoint N + 1 is about to name, and nothing but the
 log could order the two. Without sharing, a part may go as soon as any newer manifest exists.
 

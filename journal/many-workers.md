@@ -17,9 +17,23 @@ does. With 8 workers that is 80 µs, and with 512 the tick. The scan then took 0
 A queue of thieves for each scan, kept up to date message by message, would avoid the passes altogether. It was not built:
 after this change the profile has no peak outside the kernel's socket code.
 
-This may also be why a closed loop on 96 workers once had a p99 of 8 s beside idle cores ([handover.md](handover.md)). Many
-scans and idle workers are this loop's worst case, and a saturated loop leaves the workers idle. That run was not repeated
-on the old code, so this is inferred.
+## The slow closed loop on 96 workers
+
+One closed loop on 96 workers once had a p99 of 8 s beside idle cores ([handover.md](handover.md)). Many scans and many idle
+workers are this code's worst case, and a saturated loop leaves the workers without work. With 96 workers, 24 clients and
+queries on 10 to 300 tiny files, for 10 s on shared cores, the same picture appears and then goes:
+
+| Build | Queries a second | p99 | Cores: workers, coordinator |
+|---|--:|--:|--:|
+| Before the change | 13 | 4.4 s | 1.0, 1.3 |
+| After it, with other changes of the same hour | 178 | 0.25 s | 8.5, 0.7 |
+
+## The same loop under overload
+
+At 2,000 queries a second on starved cores, the workers stood idle and 90% of queries were refused. The loop took the
+admission lock for every batch, and once for each of 2,000 statements in every sweep, behind as many threads. Without those
+two, 750 queries a second were answered instead of 260, in one run each. That is better and not cured: every statement that
+is refused is still planned first, on a thread of its own.
 
 ## A test that proved nothing
 

@@ -154,7 +154,7 @@ def reads_during(cluster: Cluster, users: Users, statement: str, until: Callable
         time.sleep(MARGIN_S)
         start = time.monotonic()
         cluster.sql(statement)
-        wait_until(until, f"the effect of {statement}", 900)
+        wait_until(until, f"the effect of {statement}", 180)
         elapsed = time.monotonic() - start
         time.sleep(MARGIN_S)
     print(f"  {statement} ({elapsed:.2f} s): {record.summary()}")
@@ -172,7 +172,8 @@ def measure_upkeep(cluster: Cluster, synthetic: SyntheticFiles) -> None:
         for target in (whole - 1000, whole // 2, whole):
             reads_during(cluster, users, f"RESTORE TABLE sales TO VERSION {target}")
         report_memory(cluster)
-        cluster.sql("ALTER TABLE trial SET (retention = '0s'); DROP TABLE trial")
+        cluster.sql("ALTER TABLE trial SET (retention = '0s')")
+        cluster.sql("DROP TABLE trial")
         files = synthetic.count()
         reads_during(
             cluster, users, f"DELETE FROM sales WHERE order_id BETWEEN 0 AND {files // 8 * SYNTHETIC_ROWS - 1}"

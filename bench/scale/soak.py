@@ -29,7 +29,10 @@ def print_usage(cluster: Cluster) -> None:
     for role in ("meta", "coordinator", "worker"):
         pids = [node.pid for node in cluster.nodes(role) if node.pid]
         descriptors = sum(len(list(Path(f"/proc/{pid}/fd").iterdir())) for pid in pids)
-        print(f"    {role}: {sum(map(memory_mb, pids))} MB, {descriptors} descriptors", end=";")
+        print(
+            f"    {role}: {sum(memory_mb(pid, 'RssAnon') for pid in pids)} MB private, {descriptors} descriptors",
+            end=";",
+        )
     [(cached,)] = cluster.sql("SELECT sum(cache_bytes) // 1000000 FROM sys.workers")
     objects = cluster.status()["store"]["data_objects"]
     print(f" caches: {cached} MB; store: {objects} table files, {folder_mb(cluster.node('store').dir)} MB with the log")
