@@ -25,7 +25,9 @@ would announce other writers, but not a disk that returns other bytes when the k
 the pages against that is a memory tier by another name. So forms are scanned in the verified memory tier. The price,
 when the hot set does not fit in it, is a read and a checksum of the whole column for each use. It hurts selective
 queries most: 73 ms instead of 1.7 for a few hundred rows of a text column. Checksums for each zone would mend that, and
-were not built.
+were not built. The dashboards' mix ran at half speed with half its hot set in memory. A third pair of runs, after
+packing, gave 141 and 121 queries a second with and without enough memory; it used nearly three times the CPU per query of
+a run a minute later, so it was probably disturbed.
 
 ## Byte-aligned on disk was a mistake
 
@@ -77,7 +79,9 @@ of two. A prefetch past 64 fetches was dropped, so that chunk later cost a round
 And the window grew from 32 row groups to 128, which is safe because it is also bounded in unread bytes. That bound cured
 another ill: two full scans of 4.3 GB through small caches had read 14 GB from the store, and now read 8.6.
 
-A ratio can be under 1 because slow reads are hedged, and the model's are not.
+A ratio can be under 1 because slow reads are hedged, and the model's are not. The largest query still misses the aim of
+1.5. It converts 1,300 chunks as it goes, about a second of CPU by the figures above, which is the likely cause but was not
+profiled. Writing forms to the disk on another thread, and merging adjacent chunks into one request, were not tried.
 
 ## Traps
 
