@@ -62,7 +62,8 @@ whatever statistics led to them, so a shifted key can cost a hit but never an an
 Bounds do shift it. They remove filters, choose `sum_no_overflow`, filter one side of a join by the other's range, and
 set the domain of a distinct count, and every load raises the highest timestamp and ID. Planning without them was not
 tried again: in the feasibility trial joins were three times slower. So they are rounded outwards to a power of two of at
-most an eighth of the range. A year of dates then changes the key once a month.
+most an eighth of the range. A year of dates then changes the key once a month. In a test whose 100 loads double a
+column's range, a distinct count scanned everything again after all 100 with exact bounds, and after at most 10 with these.
 
 A condition leaves a file's key if pruning by its opposite, or by NULL, excludes the file. That reuses the pruner, with
 its care for NaN, cut strings and casts. The first version understood only filters pushed into the scan, and so missed
@@ -82,6 +83,11 @@ query would double the time of a long one after each load. The leader reads its 
 so a client that stalls holds up nobody.
 
 The test of overload hung once its hundred identical queries became one. Tests that need real scans now turn reuse off.
+
+## Do the tests notice?
+
+Five checks were broken in turn: the summaries, the pruned files, the time zone, the joined files, and a condition's
+NULLs. The random test caught the first four. It missed the fifth, which now has a test of its own.
 
 ## What limits it now
 

@@ -86,6 +86,22 @@ def test_a_window_slides_however_it_is_written_and_whatever_the_columns_are_call
     assert work.scanned <= 3 and work.reused >= 6
 
 
+def test_a_condition_stays_in_the_key_of_a_file_with_nulls(session, days):
+    session.execute(f"INSERT INTO {days} (day, k) VALUES ('2026-03-09', 1), (NULL, 1)")
+    query = f"SELECT count(*), max(day), max(k) FROM {days} WHERE k > 0 {{}}"
+    assert [run(session, query.format(more))[0][0][0] for more in ("", "AND day > '2026-03-01'")] == [1002, 901]
+
+
+def test_a_change_to_a_joined_table_is_seen(session, days):
+    session.execute(f"CREATE TABLE names_{days} AS SELECT i AS k, 'old' AS name FROM range(1, 101) r(i)")
+    query = f"SELECT name, count(*) FROM {days} JOIN names_{days} USING (k) GROUP BY 1 ORDER BY 1"
+    run(session, query)
+    add_day(session, days, 3)
+    assert run(session, query) == ([("old", 1100)], Work(scanned=1, reused=10))
+    session.execute(f"UPDATE names_{days} SET name = 'new' WHERE k = 1")
+    assert run(session, query)[0] == [("new", 11), ("old", 1089)]
+
+
 def test_a_clone_shares_the_partial_results_of_its_files(session, days):
     run(session, f"SELECT sum(v) FROM {days}")
     session.execute(f"CREATE TABLE clone_of_{days} CLONE {days}")
