@@ -163,7 +163,7 @@ when no other is left. The first short run had passed, because no rewrite met th
 That run also showed a fault of my workload. It repeated a transaction with a `request_id` until it succeeded, but one that
 reads the newest batches conflicts with the appends every time. All three clients of row changes were soon stuck, and
 eleven minutes had only 54 updates. They now give up on `40001`, and a repeat of a committed request may not get that.
-With both fixed, the same seed at `be25cf9` had 245 faults, 153,939 operations and no breach.
+With both fixed, the same seed at `33c695b` had 245 faults, 153,939 operations and no breach.
 
 ## Two loose ends
 
