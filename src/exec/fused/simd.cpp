@@ -145,9 +145,11 @@ size_t ListBits(const uint64_t* mask, size_t& next_word, size_t words, int64_t* 
     const int set = std::popcount(bits);
     int64_t* to = out + count;
     count += set;
-    if (set <= kBlind) {
-      HWY_UNROLL(4)
-      for (int i = 0; i < kBlind; ++i, bits &= bits - 1) to[i] = first + std::countr_zero(bits);
+    if (set <= 4 * kBlind) {
+      do {
+        HWY_UNROLL(4)
+        for (int i = 0; i < kBlind; ++i, bits &= bits - 1) *to++ = first + std::countr_zero(bits);
+      } while (bits != 0);
     } else if (bits == ~uint64_t{0}) {
       for (size_t i = 0; i < kWordBits; i += kLanes) hn::StoreU(hn::Iota(kWide, first + i), kWide, to + i);
     } else if constexpr (kLanes == 8) {

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <cstring>
+#include <span>
 
 #include "exec/fused/values.h"
 
@@ -12,7 +13,8 @@ namespace {
 
 constexpr uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
 // A larger table is likely not in the cache.
-constexpr int kCachedSlotBits = 15;
+constexpr int kCachedSlotBits = 13;
+constexpr size_t kPrefetchedRows = 32;
 
 constexpr auto kAlwaysSame = [](int64_t) { return true; };
 
@@ -48,16 +50,19 @@ inline size_t ValueIds::HomeOf(int64_t value) const {
 
 template <typename IsSame>
 [[gnu::always_inline]] inline size_t ValueIds::SlotOf(int64_t value, const IsSame& is_same) const {
-  size_t slot = HomeOf(value);
-  while (slots_[slot].id >= 0 && (slots_[slot].value != value || !is_same(slots_[slot].id))) {
-    slot = (slot + 1) & ((size_t{1} << slot_bits_) - 1);
+  for (size_t at = HomeOf(value);; at = (at + 1) & ((size_t{1} << slot_bits_) - 1)) {
+    // One branch for both an empty and a matching slot, between which no predictor could tell.
+    const Slot& slot = slots_[at];
+    if (((slot.value ^ value) & ~(slot.id >> 63)) == 0 && is_same(slot.id)) return at;
   }
-  return slot;
 }
 
-void ValueIds::Prefetch(const int64_t* values, size_t count) const {
+// Called for each row in turn.
+[[gnu::always_inline]] inline void ValueIds::PrefetchAhead(const int64_t* values, size_t row, size_t count) const {
   if (slot_bits_ <= kCachedSlotBits) return;
-  for (size_t i = 0; i < count; ++i) __builtin_prefetch(&slots_[HomeOf(values[i])], 0, 2);
+  for (size_t ahead = row == 0 ? 0 : row + kPrefetchedRows; ahead <= row + kPrefetchedRows && ahead < count; ++ahead) {
+    __builtin_prefetch(&slots_[HomeOf(values[ahead])]);
+  }
 }
 
 // A slot's home is its hash's top bits, so moving the slots in order writes the larger table almost in order.
@@ -65,8 +70,14 @@ void ValueIds::Reserve(size_t more) {
   const size_t needed = 2 * (size_ - appended_ + more);
   if (needed <= slots_.size()) return;
   slot_bits_ = std::bit_width(needed);
-  for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(size_t{1} << slot_bits_))) {
-    if (slot.id >= 0) slots_[SlotOf(slot.value, [](int64_t) { return false; })] = slot;
+  std::vector<Slot> old = std::exchange(slots_, std::vector<Slot>(size_t{1} << slot_bits_));
+  size_t used = 0;
+  for (const Slot slot : old) {
+    old[used] = slot;
+    used += slot.id >= 0 ? 1 : 0;
+  }
+  for (const Slot& slot : std::span(old).first(used)) {
+    slots_[SlotOf(slot.value, [](int64_t id) { return id < 0; })] = slot;
   }
 }
 
@@ -81,9 +92,9 @@ void ValueIds::Assign(const Keys& keys, size_t count, int64_t* ids) {
 
 void ValueIds::AssignIntegers(const Integers& keys, size_t count, int64_t* ids) {
   ReserveIntegers(count);
-  Prefetch(keys.values, count);
   const size_t known = size_;
   for (size_t i = 0; i < count; ++i) {
+    PrefetchAhead(keys.values, i, count);
     const int64_t value = keys.values[i];
     int64_t* id = &null_id_;
     if (keys.nulls == nullptr || keys.nulls[i] == 0) {
@@ -115,14 +126,14 @@ void ValueIds::ProbeBytes(duckdb::Vector& keys, size_t count, int64_t* scratch, 
   for (size_t i = 0; i < count; ++i) {
     scratch[i] = values.IsNull(i) ? 0 : static_cast<int64_t>(XXH3_64bits(values[i].data(), values[i].size()));
   }
-  Prefetch(scratch, count);
   for (size_t i = 0; i < count; ++i) {
+    PrefetchAhead(scratch, i, count);
     if (values.IsNull(i)) {
       visit(i, std::nullopt, 0, 0);
       continue;
     }
     const std::string_view value = values[i];
-    visit(i, value, scratch[i], SlotOf(scratch[i], [&](int64_t id) { return bytes_[id] == value; }));
+    visit(i, value, scratch[i], SlotOf(scratch[i], [&](int64_t id) { return id < 0 || bytes_[id] == value; }));
   }
 }
 
@@ -171,8 +182,10 @@ void ValueIds::Find(const Keys& keys, size_t count, int64_t* ids) const {
                       });
   }
   const int64_t* values = keys.integers->values;
-  Prefetch(values, count);
-  for (size_t i = 0; i < count; ++i) ids[i] = slots_[SlotOf(values[i], kAlwaysSame)].id;
+  for (size_t i = 0; i < count; ++i) {
+    PrefetchAhead(values, i, count);
+    ids[i] = slots_[SlotOf(values[i], kAlwaysSame)].id;
+  }
   if (keys.integers->nulls != nullptr) simd::Choose(keys.integers->nulls, Repeated<-1>(), ids, count, ids);
 }
 

@@ -35,12 +35,13 @@ class ValueIds {
   };
 
   size_t HomeOf(int64_t value) const;
+  // The first slot that is empty or has `value`, and whose ID `is_same` accepts.
   template <typename IsSame>
   size_t SlotOf(int64_t value, const IsSame& is_same) const;
   // Calls `visit` with each row's position, and unless it is NULL, its bytes and their hash and slot.
   template <typename Visit>
   void ProbeBytes(duckdb::Vector& keys, size_t count, int64_t* scratch, const Visit& visit) const;
-  void Prefetch(const int64_t* values, size_t count) const;
+  void PrefetchAhead(const int64_t* values, size_t row, size_t count) const;
   void AssignIntegers(const Integers& keys, size_t count, int64_t* ids);
   void AssignBytes(duckdb::Vector& keys, size_t count, int64_t* ids);
   void Reserve(size_t more);
