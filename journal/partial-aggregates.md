@@ -40,5 +40,25 @@ Few pairs repeat within one run, so grouping does DuckDB's work twice, and the s
 set is a small hash table that turns into a bitmap over the column's range, and it travels as varint gaps. With 12
 workers each one clears, fills and encodes its own 1.25 MB bitmap per channel, which is where the extra time goes.
 
-The sets take counted memory but cannot spill, so very many large groups end in `53200` where grouping would have been
-slow. Strings, expressions and IDs that span more than 2³² still take the slow way until there is a shuffle.
+That form was a quarter of the workers' CPU once the scan itself was [fused](fused-kernels.md). A run sees each customer
+about once, so removing repeats there is nearly all waste. A set is now a plain list that is searched for repeats less
+and less often while few are found, becomes a bitmap when that is as small, and travels as whichever is smaller. For
+the benchmark's 1.5 million rows of a region, on a cluster of 8 workers on an overloaded host, in CPU ms:
+
+| Set | Workers | Coordinator |
+|---|--:|--:|
+| Hash table, then bitmap; varint gaps (until `77c4314`) | 92 | 21 |
+| List, then bitmap; three bytes a value | 25 | 12 |
+
+The price is about twice the bytes on the wire.
+
+Strings, expressions and IDs that span more than 2³² use hash sets. For 4 million rows, with DuckDB's one thread beside
+them:
+
+| Distinct | DuckDB | As an extra group | Rows shuffled | Hash sets |
+|---|--:|--:|--:|--:|
+| 64-bit sessions | 350 | 460-650 | 456 | 170 |
+| 50,000 URLs | 297 | 420-670 | | 349 |
+
+The sets take counted memory but cannot spill, and one thread unites them. So hash sets are chosen only for an input
+that is estimated at up to 32 million rows, and whose files' rows would fit even if all were distinct.
