@@ -20,6 +20,8 @@ class Encoder {
  public:
   Encoder(const duckdb::LogicalType& type, uint32_t rows);
 
+  // Before any row: keeps strings as they come, for a column that is too short-lived to repay a dictionary.
+  void ForgoDictionary() { distinct_ = false; }
   // Up to the capacity of `values`, which it may flatten.
   void Append(duckdb::Vector& values, uint32_t count);
   // Once all rows are in. View() reads the result. Throws 54000 for more than 4 GB of text.

@@ -30,6 +30,8 @@ class Encoders {
     }
   }
 
+  void ForgoDictionaries() { std::ranges::for_each(encoders_, &columns::Encoder::ForgoDictionary); }
+
   void Append(duckdb::DataChunk& chunk) {
     for (size_t i = 0; i < encoders_.size(); ++i) {
       if (chunk.data[i].GetType().InternalType() == duckdb::PhysicalType::VARCHAR)
@@ -205,6 +207,7 @@ IndexedTable Dimensions::Load(duckdb::ClientContext& context, const Relation& re
 
 IndexedTable Dimensions::Index(const Relation& relation, duckdb::ColumnDataCollection& rows) {
   Encoders encoders(relation.types, rows.Count(), capacity_bytes_);
+  if (rows.Count() != 0) encoders.ForgoDictionaries();
   for (duckdb::DataChunk& chunk : rows.Chunks()) encoders.Append(chunk);
   IndexedTable table{.rows = static_cast<uint32_t>(rows.Count())};
   for (cache::Chunk& entry : encoders.Finish()) {

@@ -19,7 +19,7 @@ class Grouping::Key {
   const int64_t* Assign(const Batch& batch) {
     const int64_t* known = by_column_.Get(batch, [&](Terms& terms, const Batch& missed, int64_t* results) {
       const Keys keys = terms.Get(expression_).AsKeys(missed);
-      const bool are_new = codes_name_values_ && by_column_.has_lasting_codes();
+      const bool are_new = sql::fused::IsSlot(expression_) && by_column_.has_lasting_codes();
       are_new ? ids.Append(keys, missed.size, results) : ids.Assign(keys, missed.size, results);
     });
     if (known != nullptr) return known;
@@ -44,10 +44,6 @@ class Grouping::Key {
  private:
   const duckdb::Expression& expression_;
   Term& term_;
-  // Other types have no codes, and a joined column's rows may repeat a few values.
-  const bool codes_name_values_ =
-      sql::fused::IsSlot(expression_) && (sql::fused::IsNarrowInteger(expression_.return_type) ||
-                                          expression_.return_type.id() == duckdb::LogicalTypeId::VARCHAR);
   ColumnMemo by_column_;
   Memo by_value_{kEntriesPerRow};
   Buffer assigned_;

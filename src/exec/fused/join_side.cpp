@@ -4,12 +4,15 @@ namespace varve::exec::fused {
 
 namespace {
 
-constexpr uint64_t kMaxBitsPerRow = 128;
+constexpr uint64_t kMaxBitsPerRow = 512;
+constexpr uint64_t kAlwaysBits = 1 << 24;
+constexpr uint64_t kMaxBits = 1 << 28;
 
 }  // namespace
 
-JoinSide::JoinSide(IndexedTable table, const std::vector<uint32_t>& key_columns, RowMask passing)
+JoinSide::JoinSide(IndexedTable table, const sql::fused::Relation& relation, RowMask passing)
     : table_(std::move(table)), passing_(std::move(passing)), passing_rows_(passing_.Count()) {
+  const std::vector<uint32_t>& key_columns = relation.key_columns;
   for (const uint32_t column : key_columns) {
     const uint64_t* valid = table_.columns[column]->validity;
     for (size_t word = 0; valid != nullptr && word < passing_.words().size(); ++word) {
@@ -19,8 +22,11 @@ JoinSide::JoinSide(IndexedTable table, const std::vector<uint32_t>& key_columns,
   if (!table_.index->is_unique()) ChainRows();
   if (key_columns.size() != 1) return;
   const columns::Column& key = *table_.columns[key_columns[0]];
-  const bool repays_bits = key.encoding == columns::Encoding::kOffsets && passing_rows_ < table_.rows / 2 &&
-                           key.max_code * key.step < kMaxBitsPerRow * table_.rows;
+  // Most rows find a partner in a whole dimension, so testing a bit first would spare few of them the hashing.
+  const bool is_whole = relation.scan != nullptr && relation.join == duckdb::JoinType::INNER && passing_share() > 0.5;
+  const bool repays_bits = !is_whole && relation.join != duckdb::JoinType::LEFT &&
+                           key.encoding == columns::Encoding::kOffsets &&
+                           key.max_code * key.step < std::clamp(kMaxBitsPerRow * table_.rows, kAlwaysBits, kMaxBits);
   if (table_.index->is_dense() || repays_bits) keys_ = CollectKeys(key);
 }
 

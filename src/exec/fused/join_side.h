@@ -6,6 +6,7 @@
 
 #include "exec/fused/key_index.h"
 #include "exec/fused/row_mask.h"
+#include "sql/fused/pipeline.h"
 
 namespace varve::exec::fused {
 
@@ -20,7 +21,7 @@ struct IndexedTable {
 // The rows of a joined table that one query's filters leave. Immutable, so its threads share it.
 class JoinSide {
  public:
-  JoinSide(IndexedTable table, const std::vector<uint32_t>& key_columns, RowMask passing);
+  JoinSide(IndexedTable table, const sql::fused::Relation& relation, RowMask passing);
 
   // Gives each key's first partner, or -1. Says whether it may have given -1.
   bool Find(std::span<const Keys> key, size_t count, Buffer& scratch, int64_t* rows) const;

@@ -118,16 +118,29 @@ class Fragment : public OpenFragment {
     if (join_error_) throw Error(*join_error_);
     if (!sides_.empty()) return;
     try {
-      sides_.resize(pipeline_.relations.size());
-      for (size_t relation = sides_.size() - 1; relation > 0; --relation) sides_[relation] = NewSide(relation);
-      FilterByKeys();
-    } catch (...) {
-      join_error_ = sql::CurrentKernelError();
-      if (join_error_->code() != sqlstate::kOutOfMemory) throw Error(*join_error_);
+      if (TryJoining()) return;
       std::ranges::fill(sides_, nullptr);
       general_ = open_general_(setup_);
-      join_error_.reset();
+    } catch (...) {
+      join_error_ = sql::CurrentKernelError();
+      throw Error(*join_error_);
     }
+  }
+
+  // False if the sides turn out to need the general path.
+  bool TryJoining() {
+    sides_.resize(pipeline_.relations.size());
+    for (size_t relation = sides_.size() - 1; relation > 0; --relation) {
+      try {
+        sides_[relation] = NewSide(relation);
+      } catch (...) {
+        if (sql::CurrentKernelError().code() == sqlstate::kOutOfMemory) return false;  // That path can spill.
+        throw;
+      }
+      if (pipeline_.relations[relation].matches_nulls && sides_[relation]->has_null_key()) return false;
+    }
+    FilterByKeys();
+    return true;
   }
 
   std::shared_ptr<const JoinSide> NewSide(uint32_t number) {
@@ -139,7 +152,7 @@ class Fragment : public OpenFragment {
                     table.rows};
     Terms terms(scan);
     RowMask passing = Selector(terms, setup_.reads->cancel).Passing();
-    return std::make_shared<JoinSide>(std::move(table), relation.key_columns, std::move(passing));
+    return std::make_shared<JoinSide>(std::move(table), relation, std::move(passing));
   }
 
   // Row groups outside the range of a join's keys need not be fetched.
@@ -150,7 +163,9 @@ class Fragment : public OpenFragment {
       if (step.kind != Step::Kind::kMatch || relation.join == duckdb::JoinType::ANTI) continue;
       const JoinSide& side = *sides_[step.relation];
       if (side.is_empty()) matches_nothing_ = true;
-      if (!side.keys() || side.passing_share() == 1 || !sql::fused::IsSlot(*relation.probe_keys[0])) continue;
+      if (!side.keys() || (relation.scan != nullptr && side.passing_share() == 1) ||
+          !sql::fused::IsSlot(*relation.probe_keys[0]))
+        continue;
       const sql::fused::Slot slot = sql::fused::Slot::Of(*relation.probe_keys[0]);
       const duckdb::LogicalType& type = relation.probe_keys[0]->return_type;
       if (slot.relation != 0 || !(type.IsIntegral() || type == duckdb::LogicalType::DATE)) continue;
@@ -179,7 +194,7 @@ class Fragment : public OpenFragment {
   std::mutex join_mutex_;  // Held while joining, so that other threads wait for the sides.
   JoinSides sides_;
   std::optional<Error> join_error_;
-  std::shared_ptr<OpenFragment> general_;  // Takes over if the sides do not fit in memory, since it can spill.
+  std::shared_ptr<OpenFragment> general_;  // Null unless it has taken over.
   std::atomic<bool> matches_nothing_ = false;
 
   std::mutex filters_mutex_;

@@ -57,6 +57,8 @@ KeyIndex::KeyIndex(std::span<const KeyColumn> key, uint32_t rows) : first_rows_(
   if (!dense_) {
     span_ = rows;
     levels_.resize(2 * key.size());
+    // Whole keys, which are mostly distinct.
+    if (!key.empty()) levels_[key.size() == 1 ? 0 : 2 * key.size() - 3].Reserve(rows);
   }
   rows_by_key_.assign(span_ + 1 + simd::kPadding, -1);
 

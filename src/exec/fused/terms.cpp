@@ -85,7 +85,8 @@ namespace {
 // The epochs of a column's codes.
 constexpr uint64_t kOfGranules = 1;
 constexpr uint64_t kOfValues = 2;
-constexpr uint64_t kOfFirstUnit = 3;
+constexpr uint64_t kOfRows = 3;
+constexpr uint64_t kOfFirstUnit = 4;
 
 class ColumnTerm : public Term {
  public:
@@ -315,7 +316,7 @@ std::optional<Codes> ColumnMemo::CodesOf(const Batch& batch) {
   const auto rows = [&]() -> const Integers& { return terms_.RowsOf(slot_->relation, batch); };
   if (column.encoding == Encoding::kPlain) {
     if (!is_joined || !memo_.Accepts(0, column.rows, batch.size)) return std::nullopt;
-    return Codes{rows()};
+    return Codes{rows(), kOfRows};
   }
   if (column.encoding == Encoding::kOffsets && granule_ > 1 && column.min() >= granule_from_ &&
       column.max() < 2 * kMaxDivided && column.max() - column.min() < kMaxDivided) {
@@ -346,7 +347,7 @@ std::optional<Codes> ColumnMemo::CodesOf(const Batch& batch) {
 const int64_t* ColumnMemo::Get(const Batch& batch, Compute compute) {
   const std::optional<Codes> codes = CodesOf(batch);
   if (!codes) return nullptr;
-  has_lasting_codes_ = codes->epoch < kOfFirstUnit;
+  has_lasting_codes_ = codes->epoch < kOfRows;
   return memo_.Get(*codes, batch.size, [&](const int64_t* positions, size_t count, int64_t* results) {
     missed_.Take(batch, positions, count);
     compute(misses_, missed_, results);

@@ -69,7 +69,7 @@ class ColumnMemo {
 
   // Null if the expression reads several columns, or this one has too many values.
   const int64_t* Get(const Batch& batch, Compute compute);
-  // During Compute: whether the codes mean the same in every unit, so that a value is seldom computed twice.
+  // During Compute: whether each value has one code, and the same in every unit, so that it is seldom computed twice.
   bool has_lasting_codes() const { return has_lasting_codes_; }
 
  private:

@@ -12,6 +12,8 @@ namespace varve::exec::fused {
 // Numbers distinct values from 0, in the order in which they come. Values are equal if their bytes are.
 class ValueIds {
  public:
+  // Makes room for `more` values.
+  void Reserve(size_t more);
   // NULL gets an ID too.
   void Assign(const Keys& keys, size_t count, int64_t* ids);
   // The same for values that are expected to be new, without hashing them. Each gets an ID that Assign does not find.
@@ -44,7 +46,6 @@ class ValueIds {
   void PrefetchAhead(const int64_t* values, size_t row, size_t count) const;
   void AssignIntegers(const Integers& keys, size_t count, int64_t* ids);
   void AssignBytes(duckdb::Vector& keys, size_t count, int64_t* ids);
-  void Reserve(size_t more);
   void ReserveIntegers(size_t more);
   void WidenBounds(size_t first_new);
   int64_t AddBytes(std::string_view value);

@@ -196,8 +196,10 @@ class Analysis {
     std::vector<const duckdb::JoinCondition*> keys;
     std::vector<const duckdb::JoinCondition*> others;
     for (const duckdb::JoinCondition& condition : conditions) {
-      const bool is_key = condition.comparison == ExpressionType::COMPARE_EQUAL &&
-                          EqualsByBytes(condition.left->return_type) &&
+      const bool is_equality =
+          condition.comparison == ExpressionType::COMPARE_EQUAL ||
+          (condition.comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM && type != JoinType::MARK);
+      const bool is_key = is_equality && EqualsByBytes(condition.left->return_type) &&
                           condition.left->return_type == condition.right->return_type;
       (is_key ? keys : others).push_back(&condition);
     }
@@ -211,6 +213,7 @@ class Analysis {
     Relation& relation = relations()[side.relation];
     relation.join = type;
     for (const duckdb::JoinCondition* key : keys) {
+      relation.matches_nulls |= key->comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM;
       StripWidening(relation.probe_keys.emplace_back(Inline(*key->left, rows)));
     }
 

@@ -63,6 +63,8 @@ struct Relation {
   // Each probe key must equal that column. Integers may differ in width.
   std::vector<ExpressionPtr> probe_keys;
   std::vector<uint32_t> key_columns;
+  // A NULL equals a NULL in some key. The kernels can run that only if no key of the side turns out to be NULL.
+  bool matches_nulls = false;
   // In the plan's order. Those of a joined relation choose among its rows, and only name later relations.
   std::vector<Step> steps;
 };

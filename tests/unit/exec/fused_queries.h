@@ -93,8 +93,8 @@ class FusedQueries {
     const std::string kind = OneOf({"", "", "", "LEFT", "LEFT", "SEMI", "ANTI"});
     const std::string condition =
         OneOf({Integer() + " = $.id", "f.item = $.id", "f.run = $.id", "f.sparse = $.id", "f.code = $.name",
-               "f.run = $.id AND f.tiny = $.number", "f.wide % 100 = $.id", "f.code = $.name AND f.null_run = $.id",
-               "f.item = $.id AND f.tiny < $.number"});
+               Integer() + " IS NOT DISTINCT FROM $.id", "f.run = $.id AND f.tiny = $.number", "f.wide % 100 = $.id",
+               "f.code = $.name AND f.null_run = $.id", "f.item = $.id AND f.tiny < $.number"});
     const std::string side = Side();
     if (kind.empty() || kind == "LEFT") {
       integers_.insert(integers_.end(), 4, alias + ".number");
@@ -133,6 +133,9 @@ class FusedQueries {
 
   std::string Condition(int depth) {
     const std::string comparison = OneOf({"=", "<>", "<", "<=", ">", ">=", ">="});
+    if (depth == 2 && Below(8) == 0) {
+      return fmt::format("{} EXISTS (FROM {} e WHERE e.id = {})", OneOf({"", "NOT"}), Side(), Integer());
+    }
     switch (Below(depth == 0 ? 7 : 11)) {
       case 0:
       case 1:
