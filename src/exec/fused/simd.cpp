@@ -69,7 +69,8 @@ HWY_INLINE void KeepWords(const T* codes, const CodeTest test, uint64_t* mask, s
         passed |= passes << row;
       }
     } else {
-      for (size_t line = 0; line < sizeof(T); ++line) PrefetchAhead(first + line * kLineBytes / sizeof(T));
+      constexpr size_t kLineRows = kLineBytes / sizeof(T);
+      for (size_t row = 0; row < kWordBits; row += kLineRows) PrefetchAhead(first + row);
       HWY_UNROLL(4)
       for (size_t row = 0; row < kWordBits; row += lanes) passed |= test_vector(first + row) << row;
     }
