@@ -133,7 +133,7 @@ class Bench:
                 held = rate
             else:
                 failed = rate
-            rate = min(2 * held, (held + failed) // 2) if held else rate // 2
+            rate = min(2 * held, (held + failed) / 2) if held else rate / 2
         print(f"Highest rate with p99 under {P99_LIMIT_MS} ms, reuse {'on' if reuse else 'off'}: {held:g} queries/s")
         return held
 

@@ -76,6 +76,10 @@ gives a batch for each worker and does nothing for many large files. So batches 
 one of the same form. Large and small files are rolled up apart, or each compaction would throw away the large files'
 roll-up too. A fragment's first run only leaves a mark, since most never come again.
 
+On 3,000 files of 500 rows, a grouping that ran after each of 30 further loads took 5.6 ms at the median and 9 ms of CPU,
+against 23 and 68 with reuse off (4 workers, a shared machine). Listing the files and their keys still grows with their
+number.
+
 ## Executions in flight
 
 A follower waits only if the leader reads its version, or has planned and reads the same files. Waiting for any identical
@@ -94,3 +98,6 @@ NULLs. The random test caught the first four. It missed the fifth, which now has
 At 5,000 queries a second the coordinators took 5 cores and the workers 3, and 0.6% were refused. The misses come all at
 once after each load, and fill the 512 places of the warehouse's queue. A miss is planned anew; keeping its plan is the
 next step ([fixed-cost.md](fixed-cost.md)).
+
+Empty caches cannot take such a rate. Started at 2,500 a second, a 12 s run had 12% refused; two runs later the same rate
+gave a p99 of 252 ms. A restarted coordinator has to compute every popular query again, and nothing hands its results over.

@@ -24,10 +24,10 @@ using duckdb::TableFilterType;
 using Conditions = std::vector<ScanCondition>;
 
 // What is NULL exactly when `expression` is.
-const Expression& BeforeCasts(const Expression& expression) {
-  if (expression.GetExpressionClass() != ExpressionClass::BOUND_CAST) return expression;
+ExpressionPtr BeforeCasts(const Expression& expression) {
+  if (expression.GetExpressionClass() != ExpressionClass::BOUND_CAST) return expression.Copy();
   const auto& cast = expression.Cast<duckdb::BoundCastExpression>();
-  return cast.try_cast ? expression : BeforeCasts(*cast.child);
+  return cast.try_cast ? expression.Copy() : BeforeCasts(*cast.child);
 }
 
 std::optional<ScanCondition::Judgement> Judge(LogicalGet& scan, const Expression& condition) {
@@ -42,7 +42,7 @@ std::optional<ScanCondition::Judgement> Judge(LogicalGet& scan, const Expression
   const BoundComparisonExpression opposite(duckdb::NegateComparisonExpression(type), comparison.left->Copy(),
                                            comparison.right->Copy());
   duckdb::BoundOperatorExpression is_null(ExpressionType::OPERATOR_IS_NULL, duckdb::LogicalType::BOOLEAN);
-  is_null.children.push_back(BeforeCasts(*comparison.left).Copy());
+  is_null.children.push_back(BeforeCasts(*comparison.left));
   return ScanCondition::Judgement{
       TranslateCondition(scan, condition),
       {.kind = Predicate::Kind::kOr,
