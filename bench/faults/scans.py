@@ -18,7 +18,9 @@ from tools.local_cluster import Cluster, wait_until
 
 FILE_ROWS = 100
 FAULTS = ["kill victim", "pause victim", "kill thief"]
-COUNTERS = "files_counted, files_stolen, files_reissued, units_wasted"
+# A reused answer would reach no worker.
+NO_REUSE = "-c result_reuse=off"
+COUNTERS = "files_counted - files_reused, files_stolen, files_reissued, units_wasted"
 
 
 @dataclass(frozen=True)
@@ -45,7 +47,7 @@ class Scan:
         """`meanwhile` gets the query's text, by which sys.queries knows it."""
         sql = f"{self._query} AS run_{next(self._tags)}"
         with (
-            self.cluster.connect(options=f"-c result_reuse=off -c work_stealing={stealing}") as db,
+            self.cluster.connect(options=f"{NO_REUSE} -c work_stealing={stealing}") as db,
             ThreadPoolExecutor() as pool,
         ):
             start = time.monotonic()
@@ -77,7 +79,8 @@ def run_with_stolen_files(scan: Scan, workers: int, fault: str | None, rng: rand
     victim, *thieves = rng.sample(worker_pids(scan.cluster), workers)
     send(thieves, signal.SIGSTOP)
     # Shows the coordinator who is silent.
-    scan.cluster.sql("SELECT sum(n) FROM numbers")
+    with scan.cluster.connect(options=NO_REUSE) as db:
+        db.execute("SELECT sum(n) FROM numbers")
 
     def meanwhile(sql: str) -> None:
         with scan.cluster.connect() as db:
