@@ -17,8 +17,9 @@ cheaper, but it would write those operators a second time. It was not built, and
 ## Traps
 
 - **A hash join that spills defers probe rows to a second pass**, which a shared table never runs: rows would vanish
-  without an error. Workers therefore have no spill folder, a check at start-up holds that, and a build that does not
-  fit gives `53200`.
+  without an error. At first workers had no spill folder for that reason. Now the builder checks whether a join spilled,
+  and if so each run builds its own. DuckDB shows that only in the join's progress, so a test guards it: with the check
+  removed, that test gets a wrong answer.
 - **IEJoin has no probing half.** Workers rule it out by a setting, and large range joins stay on the coordinator.
 - **Perfect hashing needs shipped statistics.** Rerunning the join filter pass finds the keys' range at run time, but
   DuckDB then refuses a range that is completely filled, which is the usual dimension table. So the plan carries the

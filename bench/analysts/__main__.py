@@ -56,7 +56,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--worker-threads", type=int, default=2)
     parser.add_argument("--worker-memory", default="2GB")
-    parser.add_argument("--cache-size", default="700MB")
+    parser.add_argument("--cache-size", default="950MB")
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--rate", type=float, default=150, help="dashboard queries a second")
     parser.add_argument("--analysts", type=int, default=3, help="each sends one heavy query after another")
@@ -76,7 +76,8 @@ def main() -> None:
     with new_cluster(options.dir, cores, **shape) as cluster:
         load_tables(cluster, data)
         bench = Bench(cluster, data, Oracle(data), cores, options.seconds, options.seed)
-        cluster.sql("SELECT min(hash(COLUMNS(*))) FROM sales")
+        for query in islice(queries.fresh_queries("warm-up"), 3 * len(queries.SHAPES)):
+            cluster.sql(query.sql)
         if "alone" in options.runs:
             alone(bench)
         if "beside" in options.runs:
@@ -85,6 +86,7 @@ def main() -> None:
         if "memory" in options.runs:
             cluster.down()
             cluster.up(workers=options.small_workers, worker_memory=options.small_memory)
+            cluster.wait_for_workers(options.small_workers)
             memory.run(cluster, data, options.export_rows)
 
 

@@ -18,6 +18,8 @@ namespace {
 constexpr size_t kMaxFetches = 224;
 constexpr size_t kMaxFetchesUnawaited = 192;
 constexpr size_t kMaxFetchesForPrefetch = 128;
+// Between these, they take a quarter as much again as the chunks in memory.
+constexpr uint64_t kLeastBytesForPrefetch = 8 << 20;
 constexpr uint64_t kMaxBytesForPrefetch = 128 << 20;
 // Of the cache, for what one scan has fetched and not yet read. A few such scans fit on probation.
 constexpr uint64_t kLookaheadDivisor = 32;
@@ -51,7 +53,9 @@ struct Fetch {
 
 struct ChunkReader::State {
   State(const ChunkReaderOptions& options, std::shared_ptr<store::ObjectStore> store)
-      : cache(options), store(std::move(store)) {}
+      : cache(options),
+        store(std::move(store)),
+        max_bytes_for_prefetch(std::clamp(options.memory_bytes / 4, kLeastBytesForPrefetch, kMaxBytesForPrefetch)) {}
 
   std::optional<Found> Get(const ChunkId& id) {
     const auto form = [&]() -> std::optional<Found> {
@@ -112,7 +116,7 @@ struct ChunkReader::State {
   // The scans take turns, so a large one does not hold up the others.
   void FetchAhead() {
     for (size_t idle = 0; idle < scans.size();) {
-      if (fetches.size() >= kMaxFetchesForPrefetch || bytes_in_flight >= kMaxBytesForPrefetch) return;
+      if (fetches.size() >= kMaxFetchesForPrefetch || bytes_in_flight >= max_bytes_for_prefetch) return;
       const std::shared_ptr<ReadContext> context = scans.front().context.lock();
       if (!context || context->cancel.canceled() || scans.front().chunks.empty()) {
         scans.pop_front();
@@ -147,6 +151,7 @@ struct ChunkReader::State {
 
   DiskCache cache;
   const std::shared_ptr<store::ObjectStore> store;
+  const uint64_t max_bytes_for_prefetch;
   std::mutex mutex;
   std::condition_variable_any fetch_ended;
   std::unordered_map<std::string, std::shared_ptr<Fetch>> fetches;
@@ -181,7 +186,7 @@ void ChunkReader::Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<R
     // The rest of the scan waits for its joined tables.
     const bool is_urgent = IsJoined(id, *context);
     const std::lock_guard lock(state_->mutex);
-    if (is_urgent && state_->bytes_in_flight < kMaxBytesForPrefetch) {
+    if (is_urgent && state_->bytes_in_flight < state_->max_bytes_for_prefetch) {
       state_->StartUnlessBusy(id, context);
     } else {
       state_->LookaheadOf(context).Add(id);

@@ -13,6 +13,7 @@
 #include "cluster/process.h"
 #include "cluster/secrets.h"
 #include "placement/directory_server.h"
+#include "worker/memory.h"
 
 namespace varve::cluster {
 namespace {
@@ -156,6 +157,7 @@ void Run(CoordinatorRole role) {
 }
 
 void Run(WorkerRole role) {
+  worker::UseOneHeap();
   worker::NodeOptions& options = role.node;
   Join(role.cluster, options);
   NodeProcess process(role.process);

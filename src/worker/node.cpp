@@ -10,6 +10,7 @@
 #include "store/database_id.h"
 #include "worker/handover/handover.h"
 #include "worker/handover/owner_warmer.h"
+#include "worker/memory.h"
 #include "worker/scan_service.h"
 #include "worker/services.h"
 
@@ -20,19 +21,11 @@ constexpr Duration kDrainPatience = 3s;
 // With the cache's handover, this stays within the time that a supervisor allows.
 constexpr Duration kShuffleDrainPatience = 30s;
 constexpr Duration kStorePause = 250ms;
-// Of the worker's memory, for chunks that were verified and are kept in RAM.
-constexpr uint64_t kChunkMemoryDivisor = 4;
-// For hash tables and sorts, and for shuffled rows. Both spill. The last eighth is for rows on their way.
-constexpr uint64_t kKernelMemoryDivisor = 2;
-constexpr uint64_t kShuffleMemoryDivisor = 8;
-// A partition's hash tables take several times the size of its values, and each thread has a twin for long scans.
-constexpr uint64_t kMemoryPerPartitionByte = 8;
-// Larger ones gain nothing, and make a slow partition cost more.
-constexpr uint64_t kLargestPartition = 32 << 20;
 // In and out together. Copying costs about a core for each GB/s, so this takes a few percent of a worker.
 constexpr uint64_t kHandoverBytesPerThreadSecond = 32 << 20;
 constexpr Duration kCoolingPeriod = 10min;
-// Of the worker's memory again, and only while it writes files. A sort needs the second figure, however much it spills.
+// Of the worker's memory, on top of its shares, and only while it writes files. A sort needs the second figure, however
+// much it spills.
 constexpr uint64_t kWriteMemoryDivisor = 3;
 constexpr uint64_t kLeastWriteMemory = 384 << 20;
 constexpr Duration kFileNameTimeout = 20s;
@@ -51,31 +44,30 @@ exec::WorkerWrites Writes(const NodeOptions& options, std::shared_ptr<store::Obj
           }};
 }
 
-exec::ShuffleStoreOptions ShuffleRoom(const NodeOptions& options) {
+exec::ShuffleStoreOptions ShuffleRoom(const NodeOptions& options, uint64_t memory_bytes) {
   const std::filesystem::path dir = EmptiedDir(options.dir / "scratch" / "shuffle");
-  return {dir, options.memory_bytes / kShuffleMemoryDivisor, std::filesystem::space(dir).available / 2};
+  return {dir, memory_bytes, std::filesystem::space(dir).available / 2};
 }
 
 // All that needs to know which database the cache belongs to.
 struct Work {
   Work(const NodeOptions& options, std::string database, std::shared_ptr<store::ObjectStore> store,
        net::EventLoop& loop, net::Server& server, Neighbours& neighbours, OwnerWarmer& warmer)
-      : caller(options.secret),
+      : memory(options.memory_bytes, options.threads),
+        caller(options.secret),
         peers(caller, neighbours),
         reader({.dir = options.dir / "cache",
                 .capacity_bytes = options.cache_bytes,
-                .memory_bytes = options.memory_bytes / kChunkMemoryDivisor,
+                .memory_bytes = memory.chunks,
                 .scope = std::move(database)},
                store),
         shelf(reader.cache(), neighbours, options.threads * kHandoverBytesPerThreadSecond,
               [this](const auto& file) { executor.Prepare(file); }),
         handover(shelf, neighbours, caller),
-        executor({EmptiedDir(options.dir / "scratch") / "spill", options.memory_bytes / kKernelMemoryDivisor,
+        executor({EmptiedDir(options.dir / "scratch") / "spill", memory.kernel,
                   Writes(options, std::move(store), caller, warmer)},
                  reader),
-        shuffles(server, options.secret, ShuffleRoom(options),
-                 std::min(options.memory_bytes / kKernelMemoryDivisor / options.threads / kMemoryPerPartitionByte,
-                          kLargestPartition)),
+        shuffles(server, options.secret, ShuffleRoom(options, memory.shuffles), memory.partition),
         scans(loop, server, executor, peers, shuffles, options.threads) {
     ServeChunks(server, reader, peers);
     server.ServeCalls(kHandoverService, std::bind_front(&Shelf::Answer, &shelf));
@@ -87,6 +79,7 @@ struct Work {
     });
   }
 
+  const MemoryShares memory;
   net::Caller caller;
   PeerReads peers;
   cache::ChunkReader reader;

@@ -12,6 +12,7 @@ namespace {
 
 // Each batch costs a set-up and a merge, so a turn lasts this long before it makes way for another scan.
 constexpr Duration kShortestSlice = 25ms;
+constexpr int kSliceOverSetup = 4;
 // Newer scans overtake an old one by at most this much, so it still finishes.
 constexpr Duration kLongestSetback = 1s;
 // A scan that seemed short is long once it has run for this long, on however many threads.
@@ -200,6 +201,7 @@ std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {
   if (scan.unstarted.empty() || (!turn.units.empty() && ShouldMakeWay(turn, now))) return std::nullopt;
   const auto first = scan.unstarted.begin();
   if (!turn.units.empty() && first->second.file_group != turn.group) return std::nullopt;
+  if (turn.units.empty()) turn.setup = now - turn.began;
   turn.group = first->second.file_group;
   Step step{.unit = {*first->second.file, first->second.row_group}};
   turn.units.push_back(first->first);
@@ -221,6 +223,8 @@ std::vector<exec::Unit> ScanQueue::TakePrefetches(Turn& turn) {
 bool ScanQueue::ShouldMakeWay(const Turn& turn, Instant now) const {
   const Duration elapsed = now - turn.began;
   if (elapsed < kShortestSlice) return false;
+  // Joins that spill are built again in every turn.
+  if (turn.lane == Lane::kLong && elapsed < kSliceOverSetup * turn.setup) return false;
   if (elapsed >= kLongestSlice) return true;
   return std::ranges::any_of(scans_ | std::views::values, [&](const auto& other) {
     return other->lane == turn.lane && other->runnable() && other->turns == 0 &&

@@ -55,6 +55,7 @@ class ScanQueue {
     std::shared_ptr<Attachment> attachment;
     Lane lane = Lane::kShort;
     Instant began;
+    Duration setup{};  // Until it took its first unit.
     std::vector<uint32_t> units;
     uint32_t group = 0;  // Of their files.
   };

@@ -68,6 +68,8 @@ class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_s
   void SetOutput(std::string output, pb::FromWorker::Batch& batch) const {
     if (shuffles_ && shuffles_->task().keeps_output()) {
       VARVE_CHECK(batch.mutable_kept()->ParseFromString(output));
+    } else if (output.size() > net::kMaxMessageBytes / 2) {
+      throw Error(sqlstate::kOutOfMemory, "one row group or partition gives {} MB of rows", output.size() >> 20);
     } else {
       batch.set_output(std::move(output));
     }

@@ -111,6 +111,15 @@ def test_a_skewed_join_spills_and_leaves_nothing(loaded, db, join):
     wait_until(lambda: not spill_files(loaded), "the spilled rows to be deleted")
 
 
+def test_a_join_that_multiplies_its_rows_gets_smaller_partitions(loaded, db):
+    """Its input is one partition's worth, and its output larger than a worker's memory."""
+    keys = "SELECT id % 200 AS k, id FROM facts WHERE id < 4000"
+    join = f"SELECT repeat('x', 2000) || (a.id + b.id) FROM ({keys}) a JOIN ({keys}) b USING (k)"
+    with db.cursor().copy(f"COPY ({join}) TO STDOUT") as rows:
+        assert sum(1 for _ in rows) == 200 * 20 * 20
+    assert last_query(loaded, db, "output_bytes > 150e6") == (True,)
+
+
 def test_a_dead_coordinator_leaves_nothing(loaded, db):
     wide = "SELECT repeat(md5(id::VARCHAR), 10) AS text, count(*) AS n FROM facts GROUP BY 1"
     with ThreadPoolExecutor() as pool:

@@ -52,7 +52,7 @@ TEST_P(ShuffleSabotage, IsCaught) {
 INSTANTIATE_TEST_SUITE_P(Rules, ShuffleSabotage,
                          ::testing::Values("redo-lost-output", "redo-downstream", "redo-transitively",
                                            "restart-statement", "fail-old-attempts", "discard-at-restart",
-                                           "avoid-unreadable", "release-unclaimed"));
+                                           "avoid-unreadable", "release-unclaimed", "relocate-whole-lists"));
 
 }  // namespace
 }  // namespace varve::sim

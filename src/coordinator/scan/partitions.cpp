@@ -30,7 +30,8 @@ std::vector<exec::pb::Partition> PlanPartitions(std::span<const PartitionedInput
   const uint64_t total = std::reduce(bytes.begin(), bytes.end());
   const uint64_t least = std::max(kLeastBytes, supply.holders * kLeastBytesPerHolder);
   const uint64_t target =
-      std::min(std::max(total / (kPartitionsPerThread * supply.threads), least), supply.most_bytes) + 1;
+      std::min(std::max(total / (kPartitionsPerThread * supply.threads), least), supply.most_bytes) / supply.fineness +
+      1;
 
   std::vector<exec::pb::Partition> partitions;
   for (uint32_t first = 0, end = 0; first < bytes.size(); first = end) {

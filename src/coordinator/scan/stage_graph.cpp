@@ -22,6 +22,9 @@ constexpr Duration kPatienceWithHolder = 1s;
 constexpr int kMostSetbacksOfOneWorker = 5;
 // After this many failed reads from it or by it, a worker gets no more of the query's work.
 constexpr int kMostFailedReads = 2;
+// A stage that runs out of memory, as when its output is far larger than its input, starts again on smaller partitions.
+constexpr uint64_t kFinerBy = 8;
+constexpr uint64_t kMostFineness = 64;
 constexpr Duration kPauseBetweenMoves = 50ms;
 // Every reader of a broadcast asks every holder, so small outputs on more workers than this are first collected.
 constexpr size_t kMostHoldersOfSmallBroadcast = 16;
@@ -88,6 +91,11 @@ void StageGraph::End(ScanId scan, std::optional<Error> error, const sql::ScanCou
   Count(stage, counters);
   stage.earlier = stage.counters;
   changed_ = true;
+  if (error && error->code() == sqlstate::kOutOfMemory && !stage.partitions.empty() && !stage.escaped &&
+      stage.fineness < kMostFineness) {
+    stage.fineness *= kFinerBy;
+    return TakeBack(id, stage);
+  }
   if (error) return Fail(id, *error);
 
   size_t units = stage.partitions.size();
@@ -194,7 +202,8 @@ void StageGraph::ChoosePartitions(Stage& stage) const {
   if (inputs.empty()) return;
   PartitionSupply supply{.threads = std::max<size_t>(Owners(workers_, stage.request.warehouse).threads(), 1),
                          .holders = holders.size(),
-                         .most_bytes = UINT32_MAX};
+                         .most_bytes = UINT32_MAX,
+                         .fineness = stage.fineness};
   for (const WorkerId holder : holders) {
     supply.most_bytes = std::min(supply.most_bytes, workers_.at(holder).partition_bytes);
   }
@@ -259,10 +268,14 @@ void StageGraph::DiscardDownstream(ScanId id) {
     const auto changes = [&](const StageInput& input) { return changing.contains(input.stage); };
     if (std::ranges::none_of(stage.request.inputs, changes)) continue;
     if (!Sabotaged("redo-transitively")) changing.insert(next);
-    stage.earlier.units_redone += stage.done.size();
-    Discard(stage);
-    if (!stage.request.shuffled && !stage.ended) effects_.Retract(next);
+    TakeBack(next, stage);
   }
+}
+
+void StageGraph::TakeBack(ScanId id, Stage& stage) {
+  stage.earlier.units_redone += stage.done.size();
+  Discard(stage);
+  if (!stage.request.shuffled && !stage.ended) effects_.Retract(id);
 }
 
 void StageGraph::Discard(Stage& stage) {

@@ -73,6 +73,7 @@ class StageGraph : ScanEffects {
     std::set<UnitId> done;
     std::vector<uint64_t> bucket_bytes;  // Also of outputs that were lost.
     uint64_t held_bytes = 0;
+    uint64_t fineness = 1;
 
     ScanId scan = 0;        // While it runs.
     bool complete = false;  // A scan has ended with every unit done, and none was lost since.
@@ -111,6 +112,7 @@ class StageGraph : ScanEffects {
   // The statement itself is downstream. Finished stages stay, for its next attempt to take.
   void RestartStatement();
   void DiscardDownstream(ScanId id);
+  void TakeBack(ScanId id, Stage& stage);
   void Discard(Stage& stage);
   void LoseOutputsOf(WorkerId holder);
   void NoteSetback(const std::string& worker);

@@ -7,6 +7,7 @@
 #include <deque>
 #include <functional>
 #include <numeric>
+#include <ranges>
 #include <span>
 
 #include "exec/shuffle/slice.h"
@@ -103,7 +104,7 @@ class SegmentEncoder {
   }
 
   void AddColumn(uint32_t column, Vector& vector) {
-    Add(vector, {.order = lists_.front(), .column = column});
+    Add(vector, {.order = lists_.front(), .column = column, .dense = true});
     Weigh(0, FixedBytes(vector.GetType()));
   }
 
@@ -123,6 +124,7 @@ class SegmentEncoder {
     uint32_t column = 0;
     uint32_t index = 0;
     uint32_t stride = 1;
+    bool dense = false;  // They are known to be its first ones, so they can also be read in turn.
   };
 
   void Add(Vector& vector, const Rows& rows) {
@@ -151,9 +153,14 @@ class SegmentEncoder {
   void AddNumbers(const Value* values, size_t step, const Rows& rows) {
     Value min = rows.order.empty() ? 0 : values[rows.order[0] * step];
     Value max = min;
-    for (const uint32_t row : rows.order) {
+    const auto widen = [&](size_t row) {
       min = std::min(min, values[row * step]);
       max = std::max(max, values[row * step]);
+    };
+    if (rows.dense) {
+      std::ranges::for_each(std::views::iota(size_t{0}, rows.order.size()), widen);
+    } else {
+      std::ranges::for_each(rows.order, widen);
     }
     const auto base = static_cast<uint64_t>(min + int64_t{0});
     const size_t range_bytes = (std::bit_width(static_cast<uint64_t>(max) - base) + 7) / 8;
@@ -246,7 +253,7 @@ class SegmentEncoder {
         for (size_t i = 0; i < size; ++i) order.push_back(row * size + i);
       }
     }
-    const Rows entries{order, rows.column, rows.index, static_cast<uint32_t>(rows.stride * size)};
+    const Rows entries{order, rows.column, rows.index, static_cast<uint32_t>(rows.stride * size), rows.dense};
     if (!words) return Add(child, entries);
     AddNulls(child, entries);
     AddWords(child, rows, size);

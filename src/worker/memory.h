@@ -1,0 +1,37 @@
+#pragma once
+
+#include <malloc.h>
+
+#include <algorithm>
+#include <cstdint>
+
+namespace varve::worker {
+
+// How a worker divides its memory. What is left over is for the program, and for rows and chunks on their way.
+struct MemoryShares {
+  MemoryShares(uint64_t bytes, size_t threads) {
+    const uint64_t left_over = std::clamp((uint64_t{48} + 24 * threads) << 20, bytes / 8, bytes / 8 * 3);
+    shuffles = (bytes - left_over) / 7;
+    chunks = 2 * shuffles;
+    kernel = 4 * shuffles;
+    // A partition's hash tables take several times the size of its values, and each thread has a twin for long scans.
+    // Beyond 32 MB a partition gains nothing, and a slow one costs more.
+    partition = std::min<uint64_t>(kernel / threads / 8, 32 << 20);
+  }
+
+  uint64_t chunks;    // That were verified.
+  uint64_t kernel;    // Hash tables and sorts, which spill.
+  uint64_t shuffles;  // Their outputs, which spill too.
+  uint64_t partition;
+};
+
+// Makes all threads take buffers from one heap, which keeps what they free. So the process is as large as the most that
+// it ever needed at once, and a block that is used again costs no page faults. Call it before threads start.
+inline void UseOneHeap() {
+  constexpr int kLargestBlockInHeap = 32 << 20;
+  mallopt(M_ARENA_MAX, 1);
+  mallopt(M_MMAP_THRESHOLD, kLargestBlockInHeap);
+  mallopt(M_TRIM_THRESHOLD, 4 * kLargestBlockInHeap);
+}
+
+}  // namespace varve::worker
