@@ -56,7 +56,7 @@ log could order the two. Without sharing, a part may go as soon as any newer man
 
 I expected the second to take 15 ms. It was 62,500 segments at several cache misses each. In the third, `IndexNode::Child`
 applies the note on the way down, so no traversal knows of it. The 27 ms were one run on a saturated host; in the cluster,
-the slowest query during a clone took 9 ms.
+the slowest query during a clone took 7 to 10 ms.
 
 ## Commits
 
@@ -68,6 +68,7 @@ only to be applied, into an arena (7d9d74e). The same fill then ran at 780 commi
 
 ## Still open
 
-- A `DELETE` of a million whole files names each in its command, and stops queries for 150 ms. It could name runs of IDs.
+- A `DELETE` of a million whole files names each in its command, and stops queries for up to 180 ms. It could name runs of
+  IDs. One of 35,000 scattered files takes nearly as long, probably for the 3,500 segments that it unpacks.
 - `FileFates` and clones cost little because a lease's IDs form runs. If each of millions of files came from a compaction,
   each would be a run of its own. By arithmetic that is 500 MB more, and clones would be slow again. Not measured.
