@@ -99,8 +99,10 @@ Runner::Runner(const RunnerSetup& setup)
   context.registered_state->Insert(ScanEnvironment::kKey, environment_);
   context.transaction.SetAutoCommit(false);  // One transaction, and so one now(), for all runs.
 
-  statement_->physical_plan = duckdb::PhysicalPlanGenerator(context).Plan(
-      sql::DecodePlan(context, setup.plan, std::bind_front(MakeShuffleLeaf, std::cref(shuffle_reading_))));
+  sql::OperatorPtr plan =
+      sql::DecodePlan(context, setup.plan, std::bind_front(MakeShuffleLeaf, std::cref(shuffle_reading_)));
+  if (setup.rewrite) setup.rewrite(plan);
+  statement_->physical_plan = duckdb::PhysicalPlanGenerator(context).Plan(std::move(plan));
   duckdb::PhysicalPlan& physical = *statement_->physical_plan;
   output_ = routed_ ? &physical.Make<ShuffleSink>(physical.Root(), *setup.shuffles)
                     : &physical.Make<sql::BatchSink>(physical.Root());

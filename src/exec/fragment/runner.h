@@ -21,7 +21,8 @@ struct RunnerSetup {
   FileScanner& scanner;
   sql::pb::FragmentPlan plan;
   std::shared_ptr<cache::ReadContext> reads;
-  std::shared_ptr<ShuffleSession> shuffles;  // Null if the plan has none.
+  std::shared_ptr<ShuffleSession> shuffles;        // Null if the plan has none.
+  std::function<void(sql::OperatorPtr&)> rewrite;  // If set, it changes the plan before physical planning.
 };
 
 // A fragment's physical plan with a connection of its own, on which one thread at a time runs it again and again. The

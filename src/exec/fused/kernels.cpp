@@ -8,8 +8,9 @@
 #include "exec/fragment/table_reader.h"
 #include "exec/fused/aggregation.h"
 #include "exec/fused/computed_side.h"
+#include "exec/fused/lower_part.h"
 #include "exec/fused/output.h"
-#include "exec/fused/selector.h"
+#include "sql/fused/choice.h"
 #include "sql/kernel.h"
 #include "sql/split/fragment_plan.h"
 
@@ -35,9 +36,10 @@ class Fragment : public OpenFragment {
     // A key filter stays the semi join as which it came, and is then exact.
     for (sql::pb::OperatorNote& note : *encoded_.mutable_notes()) note.clear_key_filter();
     plan_ = sql::DecodePlan(context(), encoded_, std::bind_front(MakeShuffleLeaf, std::cref(shuffle_reading_)));
-    auto pipeline = sql::fused::MakePipeline(*plan_);
-    if (!pipeline) return false;
-    pipeline_ = std::move(*pipeline);
+    sql::fused::Choice choice = sql::fused::ChoosePath(*plan_);
+    if (!choice.pipeline) return false;
+    pipeline_ = std::move(*choice.pipeline);
+    depth_ = choice.depth;
     filters_ = ScanFilters();
     for (const Relation& relation : pipeline_.relations | std::views::drop(1)) {
       if (relation.scan != nullptr) dimensions_.Prefetch(relation, setup_.reads);
@@ -50,36 +52,24 @@ class Fragment : public OpenFragment {
       JoinOnce();
       if (general_) return general_->Run(units);
       Output output(context(), pipeline_, setup_.plan.routed() ? setup_.shuffles.get() : nullptr);
-      const std::unique_ptr<columns::ColumnSource> source =
-          setup_.scanner.NewColumnSource(context(), Request(*Filters()));
-      Scan scan{context(), pipeline_, sides_, 0, [&](uint32_t i) -> const auto& { return source->Get(i); }};
-      Terms terms(scan);
-      Selector selector(terms, setup_.reads->cancel);
-      const auto scan_unit = [&](const Selector::Consume& consume) {
-        setup_.reads->cancel.ThrowIfCanceled();
-        const std::optional<Unit> unit = units.Next();
-        ++scan.unit;
-        scan.rows = unit && !matches_nothing_ ? source->Start(*unit) : 0;
-        if (scan.rows != 0) selector.ForEachBatch(consume);
-        return unit.has_value();
-      };
-
+      const std::unique_ptr<Cursor> cursor = NewCursor();
       if (pipeline_.aggregates_rows) {
-        Aggregation aggregation(terms);
-        while (scan_unit([&](const Batch& batch) { aggregation.Add(batch); }) && !aggregation.is_full()) continue;
+        Aggregation aggregation(cursor->terms());
+        while (cursor->Start(units.Next())) {
+          cursor->selector().Finish([&](const Batch& batch) { aggregation.Add(batch); });
+          if (aggregation.is_full()) break;
+        }
         aggregation.Finish([&](duckdb::DataChunk& chunk) { output.Append(chunk); });
         return output.Finish();
       }
       duckdb::DataChunk chunk;
       chunk.InitializeEmpty(pipeline_.types());
-      const auto write = [&](const Batch& batch) {
-        for (auto [out, column] : std::views::zip(chunk.data, pipeline_.outputs)) {
-          out.Reference(terms.Get(*column).AsVector(batch));
-        }
-        chunk.SetCardinality(batch.size);
-        output.Append(chunk);
-      };
-      while (scan_unit(write) && !output.IsFull()) continue;
+      while (!output.IsFull() && cursor->Start(units.Next())) {
+        cursor->selector().Finish([&](const Batch& batch) {
+          cursor->Show(batch, chunk);
+          output.Append(chunk);
+        });
+      }
       return output.Finish();
     });
   }
@@ -96,6 +86,22 @@ class Fragment : public OpenFragment {
   std::shared_ptr<const duckdb::TableFilterSet> Filters() {
     const std::lock_guard lock(filters_mutex_);
     return filters_;
+  }
+
+  std::unique_ptr<Cursor> NewCursor() {
+    auto source = matches_nothing_ ? nullptr : setup_.scanner.NewColumnSource(context(), Request(*Filters()));
+    return std::make_unique<Cursor>(context(), pipeline_, sides_, std::move(source), setup_.reads->cancel);
+  }
+
+  // The general path, with the kernels in place of the steps that they run.
+  std::shared_ptr<OpenFragment> OpenUpperPart() {
+    RunnerSetup upper = setup_;
+    upper.rewrite = [this](sql::OperatorPtr& root) {
+      sql::OperatorPtr* lower = &root;
+      for (size_t i = 0; i < depth_; ++i) lower = &(*lower)->children[0];
+      ScanWithKernels(*lower, [this] { return NewCursor(); });
+    };
+    return open_general_(std::move(upper));
   }
 
   ScanRequest Request(const duckdb::TableFilterSet& filters) const {
@@ -118,9 +124,12 @@ class Fragment : public OpenFragment {
     if (join_error_) throw Error(*join_error_);
     if (!sides_.empty()) return;
     try {
-      if (TryJoining()) return;
-      std::ranges::fill(sides_, nullptr);
-      general_ = open_general_(setup_);
+      if (!TryJoining()) {
+        std::ranges::fill(sides_, nullptr);
+        general_ = open_general_(setup_);
+      } else if (depth_ != 0) {
+        general_ = OpenUpperPart();
+      }
     } catch (...) {
       join_error_ = sql::CurrentKernelError();
       throw Error(*join_error_);
@@ -190,11 +199,12 @@ class Fragment : public OpenFragment {
   sql::pb::FragmentPlan encoded_ = setup_.plan;
   sql::OperatorPtr plan_;
   sql::fused::Pipeline pipeline_;
+  size_t depth_ = 0;
 
   std::mutex join_mutex_;  // Held while joining, so that other threads wait for the sides.
   JoinSides sides_;
   std::optional<Error> join_error_;
-  std::shared_ptr<OpenFragment> general_;  // Null unless it has taken over.
+  std::shared_ptr<OpenFragment> general_;  // Null if the kernels do everything.
   std::atomic<bool> matches_nothing_ = false;
 
   std::mutex filters_mutex_;

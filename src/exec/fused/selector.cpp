@@ -11,6 +11,7 @@ Selector::Selector(Terms& terms, const Cancellation& cancel) : terms_(terms), ca
   for (const Step& step : scan.pipeline.relations[scan.relation].steps) {
     if (step.kind == Step::Kind::kExpand && scan.sides[step.relation]->is_unique()) continue;
     steps_.push_back(&step);
+    repeats_rows_ |= step.kind == Step::Kind::kExpand;
     if (std::unique_ptr<Sieve> sieve = Sieve::For(scan, step)) sieves_.push_back(std::move(sieve));
   }
   rounds_.resize(steps_.size());
@@ -19,7 +20,7 @@ Selector::Selector(Terms& terms, const Cancellation& cancel) : terms_(terms), ca
 
 Selector::~Selector() = default;
 
-bool Selector::Sift() {
+void Selector::Start() {
   size_t rows = terms_.scan().rows;
   mask_.Reset(rows, true);
   left_ = steps_;
@@ -28,15 +29,12 @@ bool Selector::Sift() {
     if (rows == 0) break;
     if (sieve->Apply(mask_, rows)) std::erase(left_, &sieve->step());
   }
-  return rows != 0;
-}
-
-void Selector::ForEachBatch(const Consume& consume) {
-  if (Sift()) Finish(consume);
+  next_word_ = rows != 0 ? 0 : mask_.words().size();
 }
 
 RowMask Selector::Passing() {
-  if (!Sift() || left_.empty()) return mask_;
+  Start();
+  if (left_.empty()) return mask_;
   RowMask passing;
   passing.Reset(terms_.scan().rows, false);
   Finish([&](const Batch& batch) {
@@ -45,13 +43,17 @@ RowMask Selector::Passing() {
   return passing;
 }
 
-void Selector::Finish(const Consume& consume) {
+bool Selector::Advance(const Consume& consume) {
   const std::vector<uint64_t>& words = mask_.words();
-  for (size_t word = 0; word < words.size();) {
-    cancel_.ThrowIfCanceled();
-    batch_.Changed(simd::ListBits(words.data(), word, words.size(), batch_.rows[0].numbers.get(), kBatchRows));
-    if (batch_.size != 0) RunSteps(0, batch_, consume);
-  }
+  if (next_word_ == words.size()) return false;
+  cancel_.ThrowIfCanceled();
+  batch_.Changed(simd::ListBits(words.data(), next_word_, words.size(), batch_.rows[0].numbers.get(), kBatchRows));
+  if (batch_.size != 0) RunSteps(0, batch_, consume);
+  return true;
+}
+
+void Selector::Finish(const Consume& consume) {
+  while (Advance(consume)) continue;
 }
 
 void Selector::RunSteps(size_t first, Batch& batch, const Consume& consume) {

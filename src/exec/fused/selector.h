@@ -20,14 +20,16 @@ class Selector {
   Selector(Terms& terms, const Cancellation& cancel);
   ~Selector();
 
-  void ForEachBatch(const Consume& consume);
-  // For steps that repeat no row.
+  // Call it once the scan is at a new unit.
+  void Start();
+  // Runs the steps on the next rows, which gives at most one batch unless they repeat rows. False at the unit's end.
+  bool Advance(const Consume& consume);
+  void Finish(const Consume& consume);
+  bool repeats_rows() const { return repeats_rows_; }
+  // In place of those, for steps that repeat no row.
   RowMask Passing();
 
  private:
-  // Says whether any row is left.
-  bool Sift();
-  void Finish(const Consume& consume);
   void RunSteps(size_t first, Batch& batch, const Consume& consume);
   void Expand(size_t step, const Batch& batch, const Consume& consume);
 
@@ -36,7 +38,9 @@ class Selector {
   std::vector<const sql::fused::Step*> steps_;
   std::vector<std::unique_ptr<Sieve>> sieves_;
   std::vector<const sql::fused::Step*> left_;  // Those that the current unit still needs.
+  bool repeats_rows_ = false;
   RowMask mask_;
+  size_t next_word_ = 0;
   Batch batch_;
   Buffer positions_;
   std::vector<std::pair<Batch, Batch>> rounds_;  // By step.

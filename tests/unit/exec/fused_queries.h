@@ -60,8 +60,11 @@ class FusedQueries {
     const bool lists_rows = !columns.empty() && Below(10) == 0;
     if (lists_rows) filters.emplace_back("f.wide % 16 = 0");
     for (int i = lists_rows ? 0 : 1 + Below(4); i > 0; --i) columns.push_back(Aggregate());
+    // These keep the top of the fragment on the general path.
+    if (Below(12) == 0) filters.emplace_back("f.id + length(" + Text() + ") + random() >= 0");
+    const std::string top = lists_rows && Below(2) == 0 ? " ORDER BY ALL LIMIT 40" : "";
     return fmt::format("SELECT {}{} FROM {} WHERE {}{}", lists_rows && Below(2) == 0 ? "DISTINCT " : "",
-                       fmt::join(columns, ", "), from, fmt::join(filters, " AND "), lists_rows ? "" : " GROUP BY ALL");
+                       fmt::join(columns, ", "), from, fmt::join(filters, " AND "), lists_rows ? top : " GROUP BY ALL");
   }
 
  private:

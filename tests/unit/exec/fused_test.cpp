@@ -179,6 +179,8 @@ TEST_F(FusedTest, ExplainNamesThePath) {
   EXPECT_TRUE(Explain(text).contains("Path: fused"));
   EXPECT_TRUE(Explain(text, false).contains("Path: general, since fused_kernels is off"));
   EXPECT_TRUE(Explain("SELECT sum(random() * price) FROM f").contains("Path: general, since it calls random"));
+  EXPECT_TRUE(Explain("SELECT name FROM f JOIN items ON item = items.id ORDER BY price LIMIT 5")
+                  .contains("Path: fused look-ups, then general, since it has a step TOP_N"));
 }
 
 }  // namespace
