@@ -14,6 +14,8 @@ using duckdb::Vector;
 using simd::Reduction;
 
 constexpr size_t kFullBytes = 32 << 20;
+// Of a small worker's memory. Growing arrays take several times what is counted, and other threads do the same.
+constexpr size_t kFullShare = 16;
 constexpr size_t kStatesPerBlock = 64;
 
 // DuckDB's states, whose definitions it does not export.
@@ -208,6 +210,8 @@ class Aggregation::States {
 
 Aggregation::Aggregation(Terms& terms)
     : pipeline_(terms.scan().pipeline),
+      full_bytes_(std::min(kFullBytes,
+                           duckdb::BufferManager::GetBufferManager(terms.scan().context).GetMaxMemory() / kFullShare)),
       arena_(duckdb::BufferAllocator::Get(terms.scan().context)),
       grouping_(terms, pipeline_.outputs) {
   for (const sql::ExpressionPtr& call : pipeline_.aggregates) {
@@ -244,7 +248,7 @@ void Aggregation::Finish(absl::FunctionRef<void(duckdb::DataChunk&)> consume) {
 bool Aggregation::is_full() const {
   size_t bytes = grouping_.bytes() + arena_.SizeInBytes();
   for (const auto& states : states_) bytes += grouping_.size() * states->state_bytes();
-  return bytes > kFullBytes || sums_.is_nearly_full();
+  return bytes > full_bytes_ || sums_.is_nearly_full();
 }
 
 }  // namespace varve::exec::fused

@@ -27,6 +27,7 @@ class Aggregation {
   class States;
 
   const sql::fused::Pipeline& pipeline_;
+  const size_t full_bytes_;
   duckdb::ArenaAllocator arena_;
   Grouping grouping_;
   Sums sums_;
