@@ -42,7 +42,7 @@ workers each one clears, fills and encodes its own 1.25 MB bitmap per channel, w
 
 That form was a quarter of the workers' CPU once the scan itself was [fused](fused-kernels.md). A run sees each customer
 about once, so removing repeats there is nearly all waste. A set is now a plain list that is searched for repeats less
-and less often while few are found, becomes a bitmap when that is as small, and travels as whichever is smaller. For
+and less often while few are found, becomes a bitmap when that is as small, and travels as it is. For
 the benchmark's 1.5 million rows of a region, on a cluster of 8 workers on an overloaded host, in CPU ms:
 
 | Set | Workers | Coordinator |
@@ -50,7 +50,8 @@ the benchmark's 1.5 million rows of a region, on a cluster of 8 workers on an ov
 | Hash table, then bitmap; varint gaps (until `77c4314`) | 92 | 21 |
 | List, then bitmap; three bytes a value | 25 | 12 |
 
-The price is about twice the bytes on the wire.
+The price is about twice the bytes on the wire. That broke the test that a small set costs under a byte a row, so a
+bitmap again travels as gaps where that is smaller: it has to be scanned anyway.
 
 Strings, expressions and IDs that span more than 2³² use hash sets. For 4 million rows, with DuckDB's one thread beside
 them:

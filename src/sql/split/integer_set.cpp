@@ -5,14 +5,18 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <limits>
 #include <vector>
 
-// The encoding is a tag and then either the bitmap, or values in as many bytes as the limit needs, and padding.
+// The encoding is a tag and then a list's values, in as many bytes as the limit needs, and padding. A bitmap is sent as
+// it is or, if that is smaller, as the gaps between its values, where the largest gap only skips.
 namespace varve::sql {
 namespace {
 
 constexpr char kBitmapTag = 'b';
 constexpr char kListTag = 'l';
+constexpr char kByteGapsTag = '1';
+constexpr char kWordGapsTag = '2';
 constexpr size_t kListPadding = sizeof(uint32_t) - 1;
 constexpr size_t kFirstCapacity = 8;
 constexpr uint64_t kFirstSearch = 64;
@@ -28,6 +32,39 @@ size_t BitmapBytes(const IntegerSet::Space& space) { return WordsOf(space) * siz
 size_t ValueBytes(const IntegerSet::Space& space) { return (std::bit_width(space.limit | 1U) + 7) / 8; }
 
 [[noreturn]] void ThrowDamaged() { throw duckdb::SerializationException("a set of distinct values is damaged"); }
+
+template <typename Gap>
+size_t GapBytes(uint32_t values, const IntegerSet::Space& space) {
+  return (size_t{values} + space.limit / std::numeric_limits<Gap>::max()) * sizeof(Gap);
+}
+
+template <typename Gap>
+void WriteGaps(const uint64_t* words, uint32_t values, const IntegerSet::Space& space, char* out) {
+  constexpr Gap kSkip = std::numeric_limits<Gap>::max();
+  std::memset(out, 0xff, GapBytes<Gap>(values, space));
+  uint32_t previous = 0;
+  for (size_t word = 0, end = WordsOf(space); word < end; ++word) {
+    for (uint64_t bits = words[word]; bits != 0; bits &= bits - 1) {
+      const uint32_t value = word * 64 + std::countr_zero(bits);
+      const uint32_t gap = value - std::exchange(previous, value);
+      out += gap / kSkip * sizeof(Gap);
+      duckdb::Store(static_cast<Gap>(gap % kSkip), reinterpret_cast<duckdb::data_ptr_t>(out));
+      out += sizeof(Gap);
+    }
+  }
+}
+
+template <typename Gap>
+void ReadGaps(std::string_view bytes, uint32_t limit, uint64_t* words) {
+  uint64_t value = 0;
+  for (size_t at = 0; at + sizeof(Gap) <= bytes.size(); at += sizeof(Gap)) {
+    const auto gap = duckdb::Load<Gap>(reinterpret_cast<duckdb::const_data_ptr_t>(bytes.data() + at));
+    value += gap;
+    if (gap == std::numeric_limits<Gap>::max()) continue;
+    if (value >= limit) ThrowDamaged();
+    words[value / 64] |= uint64_t{1} << (value % 64);
+  }
+}
 
 #ifdef __x86_64__
 [[gnu::target_clones("popcnt", "default")]]
@@ -106,28 +143,32 @@ uint64_t IntegerSet::Count(const Space& space) {
   return size_;
 }
 
+std::pair<size_t, char> IntegerSet::SmallestEncoding(const Space& space) const {
+  if (bitmap_ == nullptr) return {size_ * ValueBytes(space) + kListPadding, kListTag};
+  return std::min({std::pair(BitmapBytes(space), kBitmapTag), std::pair(GapBytes<uint8_t>(size_, space), kByteGapsTag),
+                   std::pair(GapBytes<uint16_t>(size_, space), kWordGapsTag)});
+}
+
 size_t IntegerSet::PrepareEncoding(const Space& space) {
   if (bitmap_ != nullptr || size_ <= kAlwaysSearched) Count(space);
-  return 1 + std::min(BitmapBytes(space), size_ * ValueBytes(space) + kListPadding);
+  return 1 + SmallestEncoding(space).first;
 }
 
 void IntegerSet::Encode(const Space& space, char* out) const {
+  const char tag = *out++ = SmallestEncoding(space).second;
+  if (tag == kByteGapsTag) return WriteGaps<uint8_t>(bitmap_, size_, space, out);
+  if (tag == kWordGapsTag) return WriteGaps<uint16_t>(bitmap_, size_, space, out);
+  if (tag == kBitmapTag) return void(std::memcpy(out, bitmap_, BitmapBytes(space)));
   const size_t width = ValueBytes(space);
-  if (BitmapBytes(space) <= size_ * width + kListPadding) {
-    *out++ = kBitmapTag;
-    std::memcpy(out, bitmap_, BitmapBytes(space));  // A list has turned into one long before.
-    return;
-  }
-  *out++ = kListTag;
   std::memset(out + size_ * width, 0, kListPadding);
-  const auto write = [&](uint32_t value) { out = static_cast<char*>(std::memcpy(out, &value, sizeof(value))) + width; };
-  if (bitmap_ == nullptr) return void(std::for_each_n(list_, size_, write));
-  for (size_t word = 0; word < WordsOf(space); ++word) {
-    for (uint64_t bits = bitmap_[word]; bits != 0; bits &= bits - 1) write(word * 64 + std::countr_zero(bits));
-  }
+  for (uint32_t i = 0; i < size_; ++i) std::memcpy(out + i * width, &list_[i], sizeof(uint32_t));
 }
 
 void IntegerSet::InsertEncoded(std::string_view bytes, const Space& space) {
+  if (bytes.starts_with(kByteGapsTag) || bytes.starts_with(kWordGapsTag)) {
+    if (bitmap_ == nullptr) MakeBitmap(space);
+    return (bytes[0] == kByteGapsTag ? ReadGaps<uint8_t> : ReadGaps<uint16_t>)(bytes.substr(1), space.limit, bitmap_);
+  }
   if (bytes.size() == 1 + BitmapBytes(space) && bytes[0] == kBitmapTag) {
     if (bitmap_ == nullptr) MakeBitmap(space);
     const auto* words = reinterpret_cast<duckdb::const_data_ptr_t>(bytes.data() + 1);

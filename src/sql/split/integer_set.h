@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <string_view>
+#include <utility>
 
 namespace varve::sql {
 
@@ -36,6 +37,8 @@ class IntegerSet {
 
  private:
   void SetBit(uint32_t value) { bitmap_[value / 64] |= uint64_t{1} << (value % 64); }
+  // Its bytes after the tag, and that tag.
+  std::pair<size_t, char> SmallestEncoding(const Space& space) const;
   void MakeRoom(size_t more, const Space& space);
   void MakeBitmap(const Space& space);
   void RemoveRepeats(const Space& space);
