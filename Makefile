@@ -12,7 +12,7 @@ export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 export CCACHE_SLOPPINESS := pch_defines,time_macros,include_file_mtime,include_file_ctime
 
-.PHONY: build bench demo package deps configure test unit tpc-data integration sanitize lint format clean
+.PHONY: build bench demo package deps configure test unit tpc-data integration clients sanitize lint format clean
 
 build: configure
 	@cmake --build $(BUILD) --parallel $(JOBS) --target $(TARGET)
@@ -40,7 +40,7 @@ configure: deps
 		-DVARVE_SANITIZE=$(SANITIZE)
 
 test:
-	@$(MAKE) --no-print-directory lint unit integration sanitize
+	@$(MAKE) --no-print-directory lint unit integration clients sanitize
 
 unit:
 	@$(MAKE) --no-print-directory build TARGET=all
@@ -51,7 +51,14 @@ tpc-data: deps
 	@$(DEPS)/tpc/bin/python tools/tpc_data.py $(DEPS)/tpc-data
 
 integration: build tpc-data
-	@python -m pytest tests --dist loadfile --numprocesses $$(( ($(JOBS) + 3) / 4 ))
+	@python -m pytest tests --ignore tests/clients --dist loadfile --numprocesses $$(( ($(JOBS) + 3) / 4 ))
+
+clients: build
+	@tools/conda-env.sh $(DEPS)/clients tools/clients-environment.txt
+	@tools/deb-unpack.sh $(DEPS)/jdbc libpostgresql-jdbc-java
+	@test -d $(DEPS)/node-pg/node_modules/pg-cursor || PATH=$(DEPS)/clients/bin:$$PATH npm install --silent \
+		--ignore-scripts --no-package-lock --no-save --prefix $(DEPS)/node-pg pg@8.23.1 pg-cursor@2.22.1
+	@$(DEPS)/clients/bin/python -m pytest tests/clients
 
 # Two more builds would take a small machine over an hour. There, ask for each by name.
 sanitize:

@@ -74,6 +74,7 @@ const std::map<std::string, Definition>& Definitions() {
       {"server_encoding", {"UTF8"}},
       {"integer_datetimes", {"on"}},
       {"in_hot_standby", {"off"}},
+      {"default_table_access_method", {"parquet"}},
       {"max_identifier_length", {"63"}},
   };
   return definitions;

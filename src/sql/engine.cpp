@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "sql/kernel.h"
 #include "sql/parse/parsed_query.h"
+#include "sql/pg_catalog/pg_catalog.h"
 #include "sql/pg_parameter.h"
 #include "sql/pg_types.h"
 #include "sql/plan/bound_query.h"
@@ -108,7 +109,8 @@ BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery&
                          signature->types.size() == bound.types.size();
   duckdb::vector<LogicalType> types;
   for (size_t i = 0; i < bound.types.size(); ++i) {
-    types.push_back(PromisedType(bound.types[i], described ? &signature->types[i] : nullptr, connection));
+    types.push_back(
+        WithObjectNames(PromisedType(bound.types[i], described ? &signature->types[i] : nullptr, connection)));
   }
   CastResult(bound, types);
   return bound;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "sql/pg_catalog/pg_catalog.h"
 #include "sql/pg_oids.h"
 
 namespace varve::sql {
@@ -12,26 +13,30 @@ namespace {
 using duckdb::LogicalType;
 using Id = duckdb::LogicalTypeId;
 
-struct PgType {
-  TypeOid oid;
-  TypeOid array;
-  int16_t length;
-  Id parameter;
-};
-
 constexpr auto kTypes = std::to_array<PgType>({
-    {oid::kBool, 1000, 1, Id::BOOLEAN},        {oid::kBytea, 1001, -1, Id::BLOB},
-    {oid::kChar, 1002, 1, Id::VARCHAR},        {oid::kName, 1003, 64, Id::VARCHAR},
-    {oid::kInt8, 1016, 8, Id::BIGINT},         {oid::kInt2, 1005, 2, Id::SMALLINT},
-    {oid::kInt4, 1007, 4, Id::INTEGER},        {oid::kText, 1009, -1, Id::VARCHAR},
-    {oid::kOid, 1028, 4, Id::UINTEGER},        {oid::kJson, 199, -1, Id::VARCHAR},
-    {oid::kFloat4, 1021, 4, Id::FLOAT},        {oid::kFloat8, 1022, 8, Id::DOUBLE},
-    {oid::kBpchar, 1014, -1, Id::VARCHAR},     {oid::kVarchar, 1015, -1, Id::VARCHAR},
-    {oid::kDate, 1182, 4, Id::DATE},           {oid::kTime, 1183, 8, Id::TIME},
-    {oid::kTimestamp, 1115, 8, Id::TIMESTAMP}, {oid::kTimestampTz, 1185, 8, Id::TIMESTAMP_TZ},
-    {oid::kInterval, 1187, 16, Id::INTERVAL},  {oid::kTimeTz, 1270, 12, Id::TIME_TZ},
-    {oid::kNumeric, 1231, -1, Id::DECIMAL},    {oid::kUuid, 2951, 16, Id::UUID},
-    {oid::kJsonb, 3807, -1, Id::VARCHAR},
+    {oid::kBool, 1000, 1, Id::BOOLEAN, 'B', "bool", "boolean"},
+    {oid::kBytea, 1001, -1, Id::BLOB, 'U', "bytea", "bytea"},
+    {oid::kChar, 1002, 1, Id::VARCHAR, 'Z', "char", "char"},
+    {oid::kName, 1003, 64, Id::VARCHAR, 'S', "name", "name"},
+    {oid::kInt8, 1016, 8, Id::BIGINT, 'N', "int8", "bigint"},
+    {oid::kInt2, 1005, 2, Id::SMALLINT, 'N', "int2", "smallint"},
+    {oid::kInt4, 1007, 4, Id::INTEGER, 'N', "int4", "integer"},
+    {oid::kText, 1009, -1, Id::VARCHAR, 'S', "text", "text"},
+    {oid::kOid, 1028, 4, Id::UINTEGER, 'N', "oid", "oid"},
+    {oid::kJson, 199, -1, Id::VARCHAR, 'U', "json", "json"},
+    {oid::kFloat4, 1021, 4, Id::FLOAT, 'N', "float4", "real"},
+    {oid::kFloat8, 1022, 8, Id::DOUBLE, 'N', "float8", "double precision"},
+    {oid::kBpchar, 1014, -1, Id::VARCHAR, 'S', "bpchar", "character"},
+    {oid::kVarchar, 1015, -1, Id::VARCHAR, 'S', "varchar", "character varying"},
+    {oid::kDate, 1182, 4, Id::DATE, 'D', "date", "date"},
+    {oid::kTime, 1183, 8, Id::TIME, 'D', "time", "time without time zone"},
+    {oid::kTimestamp, 1115, 8, Id::TIMESTAMP, 'D', "timestamp", "timestamp without time zone"},
+    {oid::kTimestampTz, 1185, 8, Id::TIMESTAMP_TZ, 'D', "timestamptz", "timestamp with time zone"},
+    {oid::kInterval, 1187, 16, Id::INTERVAL, 'T', "interval", "interval"},
+    {oid::kTimeTz, 1270, 12, Id::TIME_TZ, 'D', "timetz", "time with time zone"},
+    {oid::kNumeric, 1231, -1, Id::DECIMAL, 'N', "numeric", "numeric"},
+    {oid::kUuid, 2951, 16, Id::UUID, 'U', "uuid", "uuid"},
+    {oid::kJsonb, 3807, -1, Id::VARCHAR, 'U', "jsonb", "jsonb"},
 });
 
 const PgType* Find(TypeOid value, TypeOid PgType::* field) {
@@ -46,8 +51,12 @@ TypeOid OidOfList(const LogicalType& element) {
 
 }  // namespace
 
+std::span<const PgType> PgTypes() { return kTypes; }
+
 TypeOid OidOf(const LogicalType& type) {
   switch (type.id()) {
+    case Id::BIGINT:
+      return HasObjectReference(type) ? oid::kText : oid::kInt8;
     case Id::TINYINT:
     case Id::UTINYINT:
       return oid::kInt2;
@@ -84,9 +93,9 @@ TypeOid OidOf(const LogicalType& type) {
 ResultColumn DescribeColumn(std::string name, const LogicalType& type) {
   ResultColumn column{.name = std::move(name), .type = OidOf(type)};
   if (const PgType* scalar = Find(column.type, &PgType::oid)) column.length = scalar->length;
-  if (type.id() == Id::DECIMAL) {
-    constexpr int32_t kModifierBias = 4;
-    column.modifier = (duckdb::DecimalType::GetWidth(type) << 16 | duckdb::DecimalType::GetScale(type)) + kModifierBias;
+  const LogicalType& item = type.id() == Id::LIST ? duckdb::ListType::GetChildType(type) : type;
+  if (item.id() == Id::DECIMAL) {
+    column.modifier = (duckdb::DecimalType::GetWidth(item) << 16 | duckdb::DecimalType::GetScale(item)) + kModifierBias;
   }
   return column;
 }

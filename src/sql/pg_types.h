@@ -3,12 +3,27 @@
 #include <duckdb.hpp>
 
 #include <optional>
+#include <span>
 #include <string>
 
 #include "sql/values.h"
 
 // Which PostgreSQL type stands for which of DuckDB's.
 namespace varve::sql {
+
+inline constexpr int32_t kModifierBias = 4;
+
+struct PgType {
+  TypeOid oid;
+  TypeOid array;
+  int16_t length;
+  duckdb::LogicalTypeId parameter;
+  char category;
+  const char* name;
+  const char* sql_name;
+};
+
+std::span<const PgType> PgTypes();
 
 // Every type has one: what PostgreSQL lacks travels as numeric (wide integers), json (structs, maps, nested lists)
 // or text.

@@ -16,6 +16,7 @@
 #include "sql/column_type.h"
 #include "sql/parse/grammar.h"
 #include "sql/parse/parsed_query.h"
+#include "sql/pg_catalog/pg_catalog.h"
 
 namespace varve::sql {
 namespace {
@@ -53,7 +54,11 @@ ParsedQuery SeparatePivots(duckdb::unique_ptr<duckdb::SQLStatement> statement) {
   return query;
 }
 
-Query Share(ParsedQuery query) { return {std::make_shared<const ParsedQuery>(std::move(query))}; }
+Query Share(ParsedQuery query) {
+  AdoptPgSpellings(*query.statement, query.text);
+  for (const auto& pivot : query.pivots) AdoptPgSpellings(*pivot.values, query.text);
+  return {std::make_shared<const ParsedQuery>(std::move(query))};
+}
 
 Insert ToInsert(ParsedQuery query) {
   const auto& insert = query.statement->Cast<duckdb::InsertStatement>();
@@ -108,7 +113,7 @@ CreateTable ToCreateTable(ParsedQuery query) {
 
 StatementBody ParseByKernel(std::string_view text) {
   duckdb::Parser parser;
-  parser.ParseQuery(std::string(text));
+  parser.ParseQuery(RespellForParser(text));
   if (parser.statements.size() != 1) throw Error(sqlstate::kSyntaxError, "syntax error at end of input");
   ParsedQuery query = SeparatePivots(std::move(parser.statements.front()));
   query.text = text;

@@ -35,7 +35,7 @@ constexpr auto kAllowedTableFunctions = std::to_array<std::string_view>({
     "icu_calendar_names",
     "pg_timezone_names",
     "pragma_collations",
-    // The statement's own catalog: information_schema, pg_catalog and SHOW TABLES are built on these.
+    // The statement's own catalog: SHOW TABLES, pg_catalog and information_schema are built on these.
     "duckdb_columns",
     "duckdb_constraints",
     "duckdb_databases",
@@ -47,6 +47,7 @@ constexpr auto kAllowedTableFunctions = std::to_array<std::string_view>({
     "duckdb_views",
     "pragma_show",
     "pragma_table_info",
+    "varve_catalog",
     // Its tables' past.
     "table_changes",
     "varve_changed_files",

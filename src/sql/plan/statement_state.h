@@ -16,6 +16,10 @@
 
 namespace varve::sql {
 
+namespace pg {
+class Objects;
+}
+
 // What a connection knows while it serves one statement, and forgets afterwards. Our catalog and functions keep nothing
 // themselves, so a statement cannot see another's.
 struct StatementState : duckdb::ClientContextState {
@@ -41,6 +45,7 @@ struct StatementState : duckdb::ClientContextState {
   std::map<std::tuple<std::string, std::string, catalog::Version>, std::unique_ptr<duckdb::CatalogEntry>> tables;
   duckdb::case_insensitive_map_t<duckdb::LogicalType> pivot_types;
   duckdb::case_insensitive_map_t<std::unique_ptr<duckdb::CatalogEntry>> types;
+  std::shared_ptr<const pg::Objects> pg_objects;
 };
 
 }  // namespace varve::sql

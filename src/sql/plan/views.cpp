@@ -13,6 +13,7 @@
 
 #include "sql/column_type.h"
 #include "sql/parse/parsed_query.h"
+#include "sql/pg_catalog/pg_catalog.h"
 #include "sql/plan/bound_query.h"
 #include "sql/plan/statement_state.h"
 #include "sql/plan/syntax_tree.h"
@@ -83,7 +84,8 @@ std::unique_ptr<duckdb::CatalogEntry> MakeViewEntry(duckdb::SchemaCatalogEntry& 
                                                     const catalog::TableDefinition& view) {
   duckdb::CreateViewInfo info(schema, view.name.name);
   info.sql = view.view_query;
-  info.query = duckdb::CreateViewInfo::ParseSelect(view.view_query);
+  info.query = duckdb::CreateViewInfo::ParseSelect(RespellForParser(view.view_query));
+  AdoptPgSpellings(*info.query, view.view_query);
   // These positions are not in the statement's text.
   SyntaxVisitor{.table = [](duckdb::TableRef& table) { table.query_location.SetInvalid(); }}.Visit(*info.query);
   for (const catalog::pb::Column& column : view.columns) {

@@ -8,6 +8,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sql/pg_catalog/pg_catalog.h"
 #include "sql/plan/guard.h"
 #include "sql/plan/session_functions.h"
 #include "sql/plan/snapshot_catalog.h"
@@ -67,6 +68,7 @@ PlanningDatabase::PlanningDatabase(const EngineOptions& options)
   connection.RunFunctionInTransaction([&] {
     duckdb::DatabaseManager::Get(connection).SetDefaultDatabase(connection, kDatabaseName);
     ReplaceSessionFunctions(connection);
+    InstallPgCatalog(connection);
     DisarmFunctions(connection);
   });
   Command(setup, "DETACH memory");

@@ -46,9 +46,11 @@ TEST_F(EngineTest, AtTimestampReadsInTheSessionsTimeZone) {
 
 TEST_F(EngineTest, CatalogViews) {
   Create("create table t (a int not null, b decimal(12,2))");
-  EXPECT_EQ(Rows("select table_catalog, table_schema, table_name from information_schema.tables"), "varve|public|t");
+  EXPECT_EQ(
+      Rows("select table_catalog, table_schema, table_name from information_schema.tables where table_type <> 'VIEW'"),
+      "varve|public|t");
   EXPECT_EQ(Rows("select column_name, data_type, is_nullable from information_schema.columns where table_name = 't'"),
-            "a|INTEGER|NO b|DECIMAL(12,2)|YES");
+            "a|integer|NO b|numeric|YES");
   EXPECT_EQ(Rows("select column_name, \"null\" from (describe t)"), "a|NO b|YES");
   const std::string oid = Rows("select oid from pg_catalog.pg_class where relname = 't'");
   EXPECT_EQ(Rows("select attname from pg_attribute where attrelid = " + oid), "a b");

@@ -31,15 +31,19 @@ TEST_F(GuardTest, NoWayLeadsToAFile) {
 
 TEST_F(GuardTest, TheKernelsStateIsOutOfReach) {
   for (const char* text :
-       {"from duckdb_settings()", "from pg_settings", "from duckdb_temporary_files()", "from duckdb_secrets()",
-        "from duckdb_extensions()", "from duckdb_logs", "from enable_logging()", "from checkpoint()",
-        "from pragma_database_size()", "from varve_scan()", "from varve_system_scan()", "select setseed(0.5)",
-        "select write_log('x')", "select list_transform([0.5], lambda x: x.setseed())",
-        "select current_connection_id()", "select finalize(sum(1) export_state)"}) {
+       {"from duckdb_settings()", "from duckdb_temporary_files()", "from duckdb_secrets()", "from duckdb_extensions()",
+        "from duckdb_logs", "from enable_logging()", "from checkpoint()", "from pragma_database_size()",
+        "from varve_scan()", "from varve_system_scan()", "select setseed(0.5)", "select write_log('x')",
+        "select list_transform([0.5], lambda x: x.setseed())", "select current_connection_id()",
+        "select finalize(sum(1) export_state)"}) {
     EXPECT_EQ(Failure(text), sqlstate::kNotAllowed) << text;
   }
   EXPECT_EQ(Failure("select current_setting('temp_directory')"), sqlstate::kUndefinedObject);
   EXPECT_EQ(Rows("select database_name, path from duckdb_databases() where path <> ''"), "");
+}
+
+TEST_F(GuardTest, PgSettingsHasOnlyTheSessions) {
+  EXPECT_EQ(Rows("from pg_settings where name in (select unnest(['temp_directory', 'threads', 'memory_limit']))"), "");
 }
 
 TEST_F(GuardTest, HarmlessTableFunctionsWork) {
@@ -52,9 +56,11 @@ TEST_F(GuardTest, HarmlessTableFunctionsWork) {
 // A new release of DuckDB brings new functions, which someone must judge.
 TEST_F(GuardTest, EveryVolatileFunctionHasBeenJudged) {
   EXPECT_EQ(Rows("select distinct function_name from duckdb_functions() where stability = 'VOLATILE' order by 1"),
-            "current_connection_id current_query current_query_id current_transaction_id currval error "
-            "gen_random_uuid nextval pg_cancel_backend pg_terminate_backend random setseed stats uuid uuidv4 uuidv7 "
-            "write_log");
+            "current_connection_id current_query current_query_id current_schemas current_transaction_id currval error "
+            "gen_random_uuid nextval pg_cancel_backend pg_get_userbyid pg_table_is_visible pg_table_size "
+            "pg_terminate_backend quote_ident random setseed stats to_regclass to_regnamespace to_regrole to_regtype "
+            "uuid uuidv4 uuidv7 varve_format_type varve_row_count varve_schema_privilege varve_table_privilege "
+            "varve_view_query write_log");
 }
 
 }  // namespace

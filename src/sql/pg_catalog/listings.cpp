@@ -1,0 +1,137 @@
+// varve_catalog(name): the rows from which the catalogs' views are made.
+
+#include <duckdb/main/extension/extension_loader.hpp>
+
+#include <generator>
+
+#include "sql/column_type.h"
+#include "sql/kernel.h"
+#include "sql/pg_catalog/objects.h"
+#include "sql/pg_types.h"
+
+namespace varve::sql::pg {
+namespace {
+
+using duckdb::ClientContext;
+using duckdb::LogicalType;
+using duckdb::Value;
+using Row = std::vector<Value>;
+using Rows = std::generator<Row, void, std::allocator<Row>>;  // GCC warns wrongly about the default allocator.
+
+Value Number(int64_t number) { return Value::BIGINT(number); }
+
+Rows Schemas(ClientContext* connection) {
+  for (const auto& [oid, name] : Objects::Of(*connection).schemas) co_yield Row{Number(oid), name};
+}
+
+Rows Relations(ClientContext* connection) {
+  for (const auto& [oid, relation] : Objects::Of(*connection).relations) {
+    const catalog::TableDefinition& table = *relation.definition;
+    const bool stored = !relation.built_in && table.kind == catalog::pb::TABLE;
+    co_yield Row{Number(oid), table.name.name, Number(relation.schema), stored ? "r" : "v",
+                 Number(table.columns.size())};
+  }
+}
+
+Rows Columns(ClientContext* connection) {
+  for (const auto& [oid, relation] : Objects::Of(*connection).relations) {
+    for (int64_t number = 0; const catalog::pb::Column& column : relation.definition->columns) {
+      const ResultColumn described = DescribeColumn(column.name(), ParseType(column.type()));
+      co_yield Row{Number(oid),
+                   column.name(),
+                   Number(++number),
+                   Number(described.type),
+                   Number(described.modifier),
+                   Value::BOOLEAN(column.not_null())};
+    }
+  }
+}
+
+Rows Types(ClientContext*) {
+  for (const PgType& type : PgTypes()) {
+    co_yield Row{Number(type.oid), type.name,         Number(type.length), std::string(1, type.category),
+                 Number(0),        Number(type.array)};
+    co_yield Row{Number(type.array), std::string("_") + type.name, Number(-1), "A", Number(type.oid), Number(0)};
+  }
+}
+
+Rows Roles(ClientContext* connection) {
+  const Objects& objects = Objects::Of(*connection);
+  for (const auto& [oid, role] : objects.roles) {
+    co_yield Row{Number(oid), role.name, Value::BOOLEAN(objects.RightsOf(oid).is_admin())};
+  }
+}
+
+Rows Settings(ClientContext* connection) {
+  for (const auto& [name, value] : StatementState::Find(*connection)->context.settings) co_yield Row{name, value};
+}
+
+struct Listing {
+  std::string name;
+  Rows (*rows)(ClientContext*);
+  const char* type;  // Of a row.
+};
+
+const std::vector<Listing>& Listings() {
+  static const std::vector<Listing> listings = {
+      {"schemas", Schemas, "STRUCT(oid oid, name text)"},
+      {"relations", Relations, "STRUCT(oid oid, name text, namespace oid, kind text, width int2)"},
+      {"columns", Columns, "STRUCT(relation oid, name text, number int2, typid oid, modifier int4, not_null bool)"},
+      {"types", Types, "STRUCT(oid oid, name text, length int2, category text, element oid, array_type oid)"},
+      {"roles", Roles, "STRUCT(oid oid, name text, is_admin bool)"},
+      {"settings", Settings, "STRUCT(name text, setting text)"},
+  };
+  return listings;
+}
+
+struct Choice : duckdb::TableFunctionData {
+  explicit Choice(const Listing& chosen) : listing(chosen) {}
+  duckdb::unique_ptr<FunctionData> Copy() const override { return duckdb::make_uniq<Choice>(listing); }
+
+  const Listing& listing;
+};
+
+struct Progress : duckdb::GlobalTableFunctionState {
+  explicit Progress(Rows all) : rows(std::move(all)), next(rows.begin()) {}
+
+  Rows rows;
+  std::ranges::iterator_t<Rows> next;
+};
+
+duckdb::unique_ptr<duckdb::FunctionData> Bind(ClientContext&, duckdb::TableFunctionBindInput& input,
+                                              duckdb::vector<LogicalType>& types, duckdb::vector<std::string>& names) {
+  const auto listing = std::ranges::find(Listings(), input.inputs.at(0).ToString(), &Listing::name);
+  if (listing == Listings().end()) ThrowThroughKernel(Error(sqlstate::kInvalidParameter, "there is no such listing"));
+  const LogicalType row = ParseType(listing->type);
+  for (const auto& [name, type] : duckdb::StructType::GetChildTypes(row)) {
+    names.push_back(name);
+    types.push_back(type);
+  }
+  return duckdb::make_uniq<Choice>(*listing);
+}
+
+duckdb::unique_ptr<duckdb::GlobalTableFunctionState> Start(ClientContext& connection,
+                                                           duckdb::TableFunctionInitInput& input) {
+  return FromKernel(
+      [&] { return duckdb::make_uniq<Progress>(input.bind_data->Cast<Choice>().listing.rows(&connection)); });
+}
+
+void Scan(ClientContext&, duckdb::TableFunctionInput& input, duckdb::DataChunk& out) {
+  auto& progress = input.global_state->Cast<Progress>();
+  size_t count = 0;
+  for (; count < STANDARD_VECTOR_SIZE && progress.next != progress.rows.end(); ++count) {
+    const Row row = *progress.next;
+    for (size_t column = 0; column < row.size(); ++column) out.SetValue(column, count, row[column]);
+    FromKernel([&] { ++progress.next; });
+  }
+  out.SetCardinality(count);
+}
+
+}  // namespace
+
+void InstallListings(ClientContext& connection) {
+  duckdb::ExtensionLoader(*connection.db, kDatabaseName)
+      .RegisterFunction(duckdb::TableFunction("varve_catalog", {LogicalType::VARCHAR}, Scan, Bind, Start));
+}
+
+}  // namespace varve::sql::pg

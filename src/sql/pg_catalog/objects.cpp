@@ -1,0 +1,194 @@
+#include "sql/pg_catalog/objects.h"
+
+#include <duckdb/catalog/catalog.hpp>
+#include <duckdb/catalog/catalog_entry/view_catalog_entry.hpp>
+#include <duckdb/catalog/catalog_search_path.hpp>
+#include <duckdb/common/types/hash.hpp>
+#include <duckdb/main/client_data.hpp>
+#include <duckdb/parser/qualified_name.hpp>
+
+#include "base/text.h"
+#include "sql/column_type.h"
+#include "sql/pg_oids.h"
+#include "sql/pg_types.h"
+#include "sql/plan/snapshot_schema.h"
+#include "sql/plan/table_entries.h"
+
+namespace varve::sql::pg {
+namespace {
+
+constexpr Oid kAdminOid = 10;
+constexpr Oid kFirstBuiltInOid = 12'000;
+constexpr Oid kFirstRoleOid = 100'000;
+constexpr Oid kFirstUncommittedOid = 400'000'000;
+
+// What the open transaction created has no ID yet, so its name stands in.
+Oid OidOf(const catalog::TableDefinition& object) {
+  if (object.id != 0) return kFirstTableOid + object.id;
+  const std::string name = Lowercase(object.name.schema + "." + object.name.name);
+  return kFirstUncommittedOid + (duckdb::Hash(name.data(), name.size()) % kFirstUncommittedOid);
+}
+
+template <typename T>
+Oid AddAtFreeOid(std::map<Oid, T>& objects, Oid oid, const T& object) {
+  while (!objects.emplace(oid, object).second) ++oid;
+  return oid;
+}
+
+template <typename Map>
+std::optional<Oid> Lookup(const Map& oids, const typename Map::key_type& key) {
+  const auto found = oids.find(key);
+  return found == oids.end() ? std::nullopt : std::optional(found->second);
+}
+
+void AddColumn(catalog::TableDefinition& table, const std::string& name, const std::string& type) {
+  catalog::pb::Column& column = table.columns.emplace_back();
+  column.set_name(name);
+  column.set_type(type);
+}
+
+}  // namespace
+
+const Objects& Objects::Of(duckdb::ClientContext& connection) {
+  auto& objects = StatementState::Find(connection)->pg_objects;
+  if (!objects) objects = std::make_shared<const Objects>(connection);
+  return *objects;
+}
+
+Objects::Objects(duckdb::ClientContext& connection)
+    : state(*StatementState::Find(connection)),
+      schemas{{11, kCatalogSchema},
+              {2200, catalog::kDefaultSchema},
+              {11'000, kInformationSchema},
+              {11'001, kSystemSchema}} {
+  for (const catalog::TableDefinition& object : ListObjects(state)) {
+    if (object.kind == catalog::pb::SCHEMA) AddAtFreeOid(schemas, OidOf(object), object.name.schema);
+  }
+  for (const auto& [oid, name] : schemas) schema_oids_[name] = oid;
+  for (const auto& entry : duckdb::ClientData::Get(connection).catalog_search_path->GetSetPaths()) {
+    if (const auto oid = Lookup(schema_oids_, entry.schema)) search_path.push_back(schemas.at(*oid));
+  }
+  AddBuiltIn(connection);
+  AddStored();
+  AddRoles();
+}
+
+void Objects::AddBuiltIn(duckdb::ClientContext& connection) {
+  for (const char* schema : {kCatalogSchema, kInformationSchema}) {
+    duckdb::Catalog::GetSystemCatalog(connection)
+        .GetSchema(connection, schema)
+        .Scan(connection, duckdb::CatalogType::VIEW_ENTRY, [&](duckdb::CatalogEntry& entry) {
+          const auto& view = entry.Cast<duckdb::ViewCatalogEntry>();
+          auto& table = built_in_.emplace_back(catalog::TableDefinition{.name = {schema, view.name}});
+          for (size_t i = 0; i < view.names.size(); ++i) AddColumn(table, view.names[i], view.types[i].ToString());
+        });
+  }
+  for (const SystemTable& system : state.context.system_tables) {
+    auto& table = built_in_.emplace_back(catalog::TableDefinition{.name = {kSystemSchema, system.name}});
+    for (const auto& [name, type] : system.columns) AddColumn(table, name, type);
+  }
+  for (const auto& table : built_in_) AddRelation(kFirstBuiltInOid + relations.size(), table, true);
+}
+
+void Objects::AddStored() {
+  for (const catalog::TableDefinition& object : ListObjects(state)) {
+    if (object.kind != catalog::pb::SCHEMA) AddRelation(OidOf(object), object, false);
+  }
+}
+
+void Objects::AddRelation(Oid oid, const catalog::TableDefinition& definition, bool built_in) {
+  const Relation relation{schema_oids_.at(definition.name.schema), &definition, built_in};
+  relation_oids_[{Lowercase(definition.name.schema), Lowercase(definition.name.name)}] =
+      AddAtFreeOid(relations, oid, relation);
+}
+
+// As in sys.users, only administrators see other users. The built-in one is no secret, and owns everything.
+void Objects::AddRoles() {
+  roles[kAdminOid] = {catalog::kAdminUser};
+  const auto users = state.context.snapshot->users();
+  const catalog::pb::User* asking = users->Find(state.context.user_name);
+  const bool sees_all = asking ? asking->admin() : state.context.user_name == catalog::kAdminUser;
+  for (const catalog::pb::User* user : users->All()) {
+    if (user->id() != 0 && (sees_all || user == asking)) roles[kFirstRoleOid + user->id()] = {user->name(), user->id()};
+  }
+}
+
+std::optional<Oid> Objects::FindSchema(const std::string& name) const {
+  const auto parsed = duckdb::QualifiedName::Parse(name);
+  return parsed.schema.empty() ? Lookup(schema_oids_, parsed.name) : std::nullopt;
+}
+
+std::optional<Oid> Objects::FindRelation(const std::string& name) const {
+  const auto parsed = duckdb::QualifiedName::Parse(name);
+  if (!parsed.catalog.empty() && Lowercase(parsed.catalog) != kDatabaseName) return std::nullopt;
+  return FindRelation(parsed.schema, parsed.name);
+}
+
+std::optional<Oid> Objects::FindRelation(const std::string& schema, const std::string& name) const {
+  if (!schema.empty()) return Lookup(relation_oids_, {Lowercase(schema), Lowercase(name)});
+  for (const std::string& candidate : search_path) {
+    if (const auto found = FindRelation(candidate, name)) return found;
+  }
+  return FindRelation(kCatalogSchema, name);
+}
+
+std::optional<Oid> Objects::FindRole(const std::string& name) const {
+  for (const auto& [oid, role] : roles) {
+    if (role.name == name || Lowercase(duckdb::QualifiedName::Parse(name).name) == role.name) return oid;
+  }
+  return std::nullopt;
+}
+
+bool Objects::IsVisible(const Relation& relation) const {
+  const auto found = FindRelation("", relation.definition->name.name);
+  return found && relations.at(*found).definition == relation.definition;
+}
+
+std::shared_ptr<const catalog::Table> Objects::StoredTable(Oid relation) const {
+  const auto found = relations.find(relation);
+  if (found == relations.end() || found->second.built_in) return nullptr;
+  const catalog::TableDefinition& table = *found->second.definition;
+  if (table.kind != catalog::pb::TABLE) return nullptr;
+  return state.context.snapshot->FindTable(table.name, state.default_version());
+}
+
+catalog::Rights Objects::RightsOf(Oid role) const {
+  if (!roles.contains(role)) throw Error(sqlstate::kUndefinedObject, "role {} does not exist", role);
+  return {state.context.snapshot->users(), roles.at(role)};
+}
+
+std::optional<Oid> FindType(const std::string& name) {
+  std::string plain = Lowercase(name);
+  std::erase(plain, '"');
+  if (const std::string prefix = std::string(kCatalogSchema) + "."; plain.starts_with(prefix)) {
+    plain.erase(0, prefix.size());
+  }
+  for (const PgType& type : PgTypes()) {
+    if (plain == type.name || plain == type.sql_name) return type.oid;
+    if (plain == fmt::format("_{}", type.name) || plain == fmt::format("{}[]", type.name) ||
+        plain == fmt::format("{}[]", type.sql_name)) {
+      return type.array;
+    }
+  }
+  try {
+    const duckdb::LogicalType type = ParseType(plain);
+    ColumnTypeText(type, name);  // Refuses unknown names.
+    return sql::OidOf(type);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+std::optional<std::string> FormatType(Oid type, int64_t modifier) {
+  for (const PgType& known : PgTypes()) {
+    if (type != known.oid && type != known.array) continue;
+    std::string text = known.oid == oid::kChar ? "\"char\"" : known.sql_name;
+    const int64_t size = modifier - kModifierBias;
+    if (size >= 0 && known.oid == oid::kNumeric) text += fmt::format("({},{})", size >> 16, size & UINT16_MAX);
+    if (size >= 0 && (known.oid == oid::kVarchar || known.oid == oid::kBpchar)) text += fmt::format("({})", size);
+    return type == known.oid ? text : text + "[]";
+  }
+  return std::nullopt;
+}
+
+}  // namespace varve::sql::pg

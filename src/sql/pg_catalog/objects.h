@@ -1,0 +1,76 @@
+#pragma once
+
+#include <duckdb/main/client_context.hpp>
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "catalog/rights.h"
+#include "sql/plan/statement_state.h"
+
+namespace varve::sql::pg {
+
+using Oid = int64_t;
+
+inline constexpr const char* kCatalogSchema = "pg_catalog";
+inline constexpr const char* kInformationSchema = "information_schema";
+
+struct Relation {
+  Oid schema = 0;
+  const catalog::TableDefinition* definition = nullptr;
+  bool built_in = false;
+};
+
+// What one statement may see, under OIDs that last from one statement to the next.
+class Objects {
+ public:
+  // Made at the statement's first use.
+  static const Objects& Of(duckdb::ClientContext& connection);
+  explicit Objects(duckdb::ClientContext& connection);
+
+  // Names are as in SQL: perhaps quoted, and in any letter case.
+  std::optional<Oid> FindSchema(const std::string& name) const;
+  std::optional<Oid> FindRelation(const std::string& name) const;
+  std::optional<Oid> FindRole(const std::string& name) const;
+  // Whether its name finds it without a schema.
+  bool IsVisible(const Relation& relation) const;
+  // Null unless it is a table with files.
+  std::shared_ptr<const catalog::Table> StoredTable(Oid relation) const;
+  // Throws 42704.
+  catalog::Rights RightsOf(Oid role) const;
+
+  StatementState& state;
+  std::map<Oid, std::string> schemas;
+  std::map<Oid, Relation> relations;
+  std::map<Oid, catalog::Principal> roles;
+  std::vector<std::string> search_path;  // Those of its schemas that exist.
+
+ private:
+  void AddBuiltIn(duckdb::ClientContext& connection);
+  void AddStored();
+  void AddRoles();
+  void AddRelation(Oid oid, const catalog::TableDefinition& definition, bool built_in);
+  std::optional<Oid> FindRelation(const std::string& schema, const std::string& name) const;
+
+  std::deque<catalog::TableDefinition> built_in_;
+  duckdb::case_insensitive_map_t<Oid> schema_oids_;
+  std::map<std::pair<std::string, std::string>, Oid> relation_oids_;  // By lowercase schema and name.
+};
+
+// Any spelling of a type that PostgreSQL or DuckDB has.
+std::optional<Oid> FindType(const std::string& name);
+// As in SQL, such as "numeric(12,2)[]".
+std::optional<std::string> FormatType(Oid type, int64_t modifier);
+
+// The parts of InstallPgCatalog.
+void InstallFunctions(duckdb::ClientContext& connection);
+void InstallListings(duckdb::ClientContext& connection);
+// Whether pg_catalog has a table of this name.
+bool IsCatalogTable(const std::string& name);
+
+}  // namespace varve::sql::pg

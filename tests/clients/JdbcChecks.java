@@ -1,0 +1,145 @@
+import java.math.BigDecimal;
+import java.sql.*;
+import java.time.*;
+import java.util.*;
+import java.util.concurrent.*;
+
+/** Each public method is a check, chosen by the argument. */
+public class JdbcChecks {
+  public static void main(String[] arguments) throws Exception {
+    try (Connection db = connect("127.0.0.1:" + System.getenv("PORT"), "")) {
+      JdbcChecks.class.getMethod(arguments[0], Connection.class).invoke(null, db);
+    }
+  }
+
+  public static void metadata(Connection db) throws Exception {
+    DatabaseMetaData meta = db.getMetaData();
+    expect("varve", rows(meta.getCatalogs(), "TABLE_CAT"));
+    expect("information_schema pg_catalog public scratch shop sys", rows(meta.getSchemas(), "TABLE_SCHEM"));
+    expect("sales|TABLE big_sales|VIEW", rows(meta.getTables(null, "public", "%", null), "TABLE_NAME", "TABLE_TYPE"));
+    expect("SYSTEM VIEW", rows(meta.getTables(null, null, "pg_class", null), "TABLE_TYPE"));
+    expect("storeXlist store_list", rows(meta.getTables(null, "shop", "store_list", null), "TABLE_NAME"));
+    String escaped = "store" + meta.getSearchStringEscape() + "_list";
+    expect("store_list", rows(meta.getTables(null, "shop", escaped, new String[] {"TABLE"}), "TABLE_NAME"));
+    expect("id|int8|-5|NO amount|numeric|2|YES note|text|12|YES sold_at|timestamptz|93|YES tags|_int4|2003|YES",
+        rows(meta.getColumns(null, "public", "sales", "%"), "COLUMN_NAME", "TYPE_NAME", "DATA_TYPE", "IS_NULLABLE"));
+    expect("12|2", rows(meta.getColumns(null, null, "sales", "amount"), "COLUMN_SIZE", "DECIMAL_DIGITS"));
+    for (ResultSet none : List.of(meta.getColumns(null, null, "salaries", "%"),
+             meta.getPrimaryKeys(null, "public", "sales"), meta.getImportedKeys(null, "public", "sales"),
+             meta.getExportedKeys(null, "public", "sales"), meta.getIndexInfo(null, "public", "sales", false, false),
+             meta.getBestRowIdentifier(null, "public", "sales", 0, true), meta.getProcedures(null, "public", "%"),
+             meta.getFunctions(null, "public", "%"), meta.getUDTs(null, "public", "%", null))) {
+      expect(false, none.next());
+    }
+    expect(true, rows(meta.getTypeInfo(), "TYPE_NAME", "DATA_TYPE").contains("float8|8"));
+    expect(true, meta.getSQLKeywords().contains("pivot") && !meta.getSQLKeywords().contains("select"));
+    expect(63, meta.getMaxTableNameLength());
+    expect("public", db.getSchema());
+    expect(Connection.TRANSACTION_REPEATABLE_READ, db.getTransactionIsolation());
+    expect(true, db.isValid(60));
+  }
+
+  public static void values(Connection db) throws Exception {
+    Object[] values = {true, 7, 1L << 40, 1.5, new BigDecimal("12.34"), System.getenv("HOSTILE"), UUID.randomUUID(),
+        LocalDate.of(2026, 3, 1), OffsetDateTime.parse("2026-03-01T12:00Z")};
+    PreparedStatement echo = db.prepareStatement("SELECT ?, ?, ?, ?, ?, ?, ?, ?, ?::timestamptz, ?");
+    for (int run = 0; run < 8; run++) {  // After five, it is prepared and binary.
+      for (int i = 0; i < values.length; i++) echo.setObject(i + 1, values[i]);
+      echo.setArray(values.length + 1, db.createArrayOf("int4", new Integer[] {1, null}));
+      ResultSet row = echo.executeQuery();
+      row.next();
+      for (int i = 0; i < values.length; i++) expect(values[i], row.getObject(i + 1, values[i].getClass()));
+      expect("[1, null]", Arrays.toString((Object[]) row.getArray(values.length + 1).getArray()));
+      expect("numeric", row.getMetaData().getColumnTypeName(5));
+    }
+  }
+
+  public static void fetchSize(Connection db) throws Exception {
+    db.setAutoCommit(false);
+    Statement statement = db.createStatement();
+    statement.setFetchSize(700);
+    // Only a result that comes in pieces can be read at all.
+    ResultSet endless = statement.executeQuery("FROM range(1000000000000000)");
+    for (long i = 0; i < 3000; i++) {
+      expect(i, endless.next() ? endless.getLong(1) : null);
+      if (i % 1000 == 0) expect("5000", query(db, "SELECT count(*) AS n FROM sales"));
+    }
+    db.commit();
+  }
+
+  public static void batches(Connection db) throws Exception {
+    db.createStatement().execute("CREATE TABLE scratch.batched (n INTEGER NOT NULL, note TEXT, sold TIMESTAMP)");
+    db.setAutoCommit(false);
+    expect(300, Arrays.stream(insert(db, 300, false)).sum());
+    Savepoint before = db.setSavepoint();
+    expect("23502", sqlState(() -> insert(db, 10, true)));
+    db.rollback(before);
+    db.commit();
+    try (Connection rewriting = connect("127.0.0.1:" + System.getenv("PORT"), "&reWriteBatchedInserts=true")) {
+      insert(rewriting, 300, false);
+    }
+    expect("600", query(db, "SELECT count(*) AS n FROM scratch.batched WHERE note = 'n' || n AND sold = '2026-03-01'"));
+  }
+
+  public static void cancel(Connection db) throws Exception {
+    Statement statement = db.createStatement();
+    var running = CompletableFuture.supplyAsync(() -> sqlState(() -> statement.execute(System.getenv("ENDLESS"))));
+    System.out.println("running");
+    System.in.read();
+    statement.cancel();
+    expect("57014", running.get());
+    expect("1", query(db, "SELECT 1 AS n"));
+  }
+
+  public static void failover(Connection unused) throws Exception {
+    String hosts = "127.0.0.1:" + System.getenv("DOOMED_PORT") + ",127.0.0.1:" + System.getenv("PORT");
+    Connection first = connect(hosts, "&targetServerType=primary");
+    ProcessHandle.of(Long.parseLong(System.getenv("DOOMED_PID"))).orElseThrow().destroyForcibly();
+    while (first.isValid(60)) Thread.sleep(10);
+    expect("5000", query(connect(hosts, "&targetServerType=primary"), "SELECT count(*) AS n FROM sales"));
+  }
+
+  static Connection connect(String hosts, String options) throws SQLException {
+    String tls = "sslmode=verify-full&sslrootcert=" + System.getenv("CERTIFICATE");
+    return DriverManager.getConnection(
+        "jdbc:postgresql://" + hosts + "/varve?" + tls + options, System.getenv("USER_NAME"), System.getenv("PASSWORD"));
+  }
+
+  static int[] insert(Connection db, int count, boolean spoilLast) throws SQLException {
+    PreparedStatement insert = db.prepareStatement("INSERT INTO scratch.batched VALUES (?, ?, ?)");
+    for (int i = 0; i < count; i++) {
+      insert.setObject(1, spoilLast && i == count - 1 ? null : i, Types.INTEGER);
+      insert.setString(2, "n" + i);
+      insert.setTimestamp(3, Timestamp.valueOf("2026-03-01 00:00:00"));
+      insert.addBatch();
+    }
+    return insert.executeBatch();
+  }
+
+  static String query(Connection db, String sql) throws SQLException {
+    return rows(db.createStatement().executeQuery(sql), "n");
+  }
+
+  static String rows(ResultSet result, String... columns) throws SQLException {
+    StringJoiner rows = new StringJoiner(" ");
+    while (result.next()) {
+      StringJoiner row = new StringJoiner("|");
+      for (String column : columns) row.add(result.getString(column));
+      rows.add(row.toString());
+    }
+    return rows.toString();
+  }
+
+  static String sqlState(Callable<?> action) {
+    try {
+      action.call();
+      return "no error";
+    } catch (Exception error) {
+      return ((SQLException) error).getSQLState();
+    }
+  }
+
+  static void expect(Object expected, Object actual) {
+    if (!expected.equals(actual)) throw new AssertionError("expected " + expected + " but got " + actual);
+  }
+}

@@ -1,0 +1,55 @@
+const assert = require('node:assert/strict')
+const { once } = require('node:events')
+const { readFileSync } = require('node:fs')
+const { Client } = require('pg')
+const Cursor = require('pg-cursor')
+
+const { USER_NAME, PASSWORD, CERTIFICATE, PORT, ENDLESS, HOSTILE } = process.env
+
+async function connect() {
+  const ssl = { ca: readFileSync(CERTIFICATE), host: '127.0.0.1' }
+  const db = new Client({ host: '127.0.0.1', port: PORT, user: USER_NAME, password: PASSWORD, ssl })
+  await db.connect()
+  return db
+}
+
+const checks = {
+  async values(db) {
+    const values = [true, 7, 1.5, '12.34', HOSTILE, Buffer.from([0, 255]), new Date(1e12), [1, null], { a: [1] }, null]
+    await db.query(`CREATE TABLE scratch.from_node (a bool, b int, c float8, d numeric(9,2), e text, f bytea,
+                    g timestamptz, h int[], i json, j text)`)
+    const text = `INSERT INTO scratch.from_node VALUES (${values.map((_, i) => `$${i + 1}`)})`
+    for (const name of [undefined, 'insert', 'insert']) assert.equal((await db.query({ name, text, values })).rowCount, 1)
+    const query = { text: 'FROM scratch.from_node WHERE e = $1 AND b = ANY($2)', rowMode: 'array' }
+    assert.deepEqual((await db.query(query, [HOSTILE, [7, 8]])).rows, [values, values, values])
+  },
+
+  async cursor(db) {
+    const cursor = db.query(new Cursor('SELECT id::int AS id FROM sales WHERE id >= $1 ORDER BY id', [10]))
+    const ids = []
+    for (let rows; (rows = await cursor.read(700)).length > 0; ) ids.push(...rows.map((row) => row.id))
+    assert.deepEqual(ids, Array.from({ length: 4990 }, (_, i) => i + 10))
+  },
+
+  async transactions(db) {
+    await db.query('BEGIN; CREATE TABLE scratch.undone AS SELECT 1 AS n; SAVEPOINT s; DELETE FROM scratch.undone')
+    await assert.rejects(db.query('FROM salaries WHERE hidden = $1', [1]), { code: '42501' })
+    await db.query('ROLLBACK TO s; COMMIT')
+    assert.deepEqual((await db.query('FROM scratch.undone')).rows, [{ n: 1 }])
+  },
+
+  // The driver's own way is a statement on a second connection.
+  async cancel(db) {
+    const running = assert.rejects(db.query(ENDLESS), { code: '57014' })
+    console.log('running')
+    await once(process.stdin, 'data')
+    const other = await connect()
+    await other.query('SELECT pg_cancel_backend($1)', [db.processID])
+    await Promise.all([running, other.end()])
+  },
+}
+
+connect().then(async (db) => {
+  await checks[process.argv[2]](db)
+  await db.end()
+})

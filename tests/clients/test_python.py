@@ -1,0 +1,121 @@
+"""psycopg 3, psycopg2 and asyncpg."""
+
+import asyncio
+import contextlib
+import datetime
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+
+import asyncpg
+import psycopg
+import psycopg2
+import pytest
+from psycopg.types import TypeInfo
+
+from tests.clients.service import ENDLESS, HOSTILE
+
+NOON = datetime.datetime(2026, 3, 1, 12, tzinfo=datetime.UTC)
+VALUES = (True, 2**40, 1.5, Decimal("12.345"), HOSTILE, b"\0\xff\\x41", NOON.date(), NOON, [1, None], ["a,b", "{"])
+TYPES = ("bool", "int8", "float8", "numeric(9,3)", "text", "bytea", "date", "timestamptz", "int4[]", "text[]")
+both_psycopgs = pytest.mark.parametrize("driver", [psycopg, psycopg2], ids=["psycopg", "psycopg2"])
+
+
+@pytest.fixture
+def db(service):
+    with psycopg.connect(service.uri()) as connection:
+        yield connection
+
+
+def create_for_values(name):
+    return f"CREATE TABLE scratch.{name} ({', '.join(f'c{i} {type}' for i, type in enumerate(TYPES))})"
+
+
+@pytest.mark.parametrize("binary", [False, True])
+def test_psycopg_parameters_stay_values(db, binary):
+    values = (*VALUES, uuid.uuid4(), datetime.timedelta(days=1, seconds=2))
+    query = "SELECT " + ", ".join(["%b" if binary else "%t"] * (len(values) - 3)) + ", %s::text[], %s, %s"
+    for _ in range(7):  # It prepares the sixth.
+        assert db.execute(query, values, binary=binary).fetchone() == values
+
+
+def test_psycopg_nested_transactions_and_pipelines(db):
+    with db.transaction():
+        db.execute("CREATE TABLE scratch.nested (n INTEGER NOT NULL)")
+        with pytest.raises(psycopg.errors.NotNullViolation), db.transaction():
+            db.cursor().executemany("INSERT INTO scratch.nested VALUES (%s)", [[1], [None], [2]])
+        with db.transaction(), db.cursor().copy("COPY scratch.nested FROM STDIN") as copy:
+            copy.write_row([3])
+    assert db.execute("FROM scratch.nested").fetchall() == [(3,)]
+
+
+def test_psycopg_looks_types_up(db):
+    found = TypeInfo.fetch(db, "double precision")
+    assert (found.name, found.oid, found.array_oid, found.regtype) == ("float8", 701, 1022, "double precision")
+    assert TypeInfo.fetch(db, "hstore") is None
+
+
+def test_psycopg2_inlines_values(service):
+    with psycopg2.connect(service.uri()) as db, db.cursor() as cursor:
+        cursor.execute(create_for_values("inlined"))
+        cursor.execute("INSERT INTO scratch.inlined VALUES %s", [VALUES])
+        cursor.execute("FROM scratch.inlined")
+        assert tuple(bytes(v) if isinstance(v, memoryview) else v for v in cursor.fetchone()) == VALUES
+
+
+@both_psycopgs
+def test_named_cursors(service, driver):
+    with driver.connect(service.uri()) as db, db.cursor("sales") as cursor:
+        cursor.execute("SELECT id FROM sales WHERE id >= %s ORDER BY id", [10])
+        assert [id for (id,) in cursor] == list(range(10, 5000))
+
+
+@both_psycopgs
+def test_cancel_through_another_coordinator(service, balanced_port, driver):
+    with contextlib.closing(driver.connect(service.uri(balanced_port))) as db:
+        running = ThreadPoolExecutor().submit(db.cursor().execute, ENDLESS)
+        service.await_endless()
+        db.cancel()
+        assert isinstance(running.exception(), driver.errors.QueryCanceled)
+
+
+@both_psycopgs
+def test_failover(service, doomed, driver):
+    uri = service.uri(doomed.port, service.port) + "&target_session_attrs=read-write"
+    first = driver.connect(uri)
+    assert first.info.port == doomed.port
+    doomed.kill()
+    with pytest.raises(driver.OperationalError):
+        first.cursor().execute("SELECT 1")
+    with driver.connect(uri) as db, db.cursor() as cursor:
+        cursor.execute("SELECT count(*) FROM sales")
+        assert cursor.fetchone() == (5000,)
+
+
+def test_asyncpg(service, doomed, balanced_port):
+    async def use_pool():
+        async with asyncpg.create_pool(service.uri(doomed.port, service.port), min_size=1, max_size=1) as pool:
+            await pool.execute(create_for_values("bound").replace("int4[]", "text[]"))
+            values = (*VALUES[:-2], ["1", None], VALUES[-1])
+            marks = ", ".join(f"${i + 1}" for i in range(len(VALUES)))
+            await pool.executemany(f"INSERT INTO scratch.bound VALUES ({marks})", [values] * 2)
+            doomed.kill()
+            await pool.expire_connections()
+            assert [tuple(row) for row in await pool.fetch("FROM scratch.bound")] == [values] * 2
+            async with pool.acquire() as db, db.transaction(), db.transaction():
+                rows = db.cursor(
+                    "SELECT id FROM sales WHERE note = ANY($1) ORDER BY id", ["n7", "n5", "n3"], prefetch=2
+                )
+                assert [row["id"] async for row in rows] == [3, 5, 7]
+
+    async def cancel():
+        db = await asyncpg.connect(service.uri(balanced_port))
+        running = asyncio.create_task(db.execute(ENDLESS))
+        await asyncio.to_thread(service.await_endless)
+        running.cancel()
+        await asyncio.wait([running])
+        assert await db.fetchval("SELECT 1") == 1
+        await db.close()
+
+    asyncio.run(use_pool())
+    asyncio.run(cancel())

@@ -1,0 +1,77 @@
+import pandas as pd
+import pytest
+import sqlalchemy as sa
+
+from tests.clients.service import HOST, HOSTILE
+
+pytestmark = pytest.mark.filterwarnings("error")
+
+
+@pytest.fixture(params=["psycopg", "psycopg2"])
+def engine(service, request):
+    engine = sa.create_engine(service.uri().replace("postgresql", f"postgresql+{request.param}", 1))
+    yield engine
+    engine.dispose()
+
+
+def test_inspection(engine):
+    inspector = sa.inspect(engine)
+    assert inspector.default_schema_name == "public"
+    assert inspector.get_schema_names() == ["information_schema", "public", "scratch", "shop", "sys"]
+    assert (inspector.get_table_names(), inspector.get_view_names()) == (["sales"], ["big_sales"])
+    assert sorted(inspector.get_table_names("shop")) == ["storeXlist", "store_list"]
+    assert [inspector.has_table(name) for name in ("sales", "salaries", "store_list")] == [True, False, False]
+    assert "amount > 1000" in inspector.get_view_definition("big_sales")
+    assert inspector.get_enums() == inspector.get_sequence_names() == inspector.get_materialized_view_names() == []
+
+
+def test_reflection(engine):
+    metadata = sa.MetaData()
+    metadata.reflect(engine, views=True)
+    sales = metadata.tables["sales"]
+    assert [(column.name, column.type.compile(engine.dialect), column.nullable) for column in sales.c] == [
+        ("id", "BIGINT", False),
+        ("amount", "NUMERIC(12, 2)", True),
+        ("note", "TEXT", True),
+        ("sold_at", "TIMESTAMP WITH TIME ZONE", True),
+        ("tags", "INTEGER[]", True),
+    ]
+    with engine.connect() as db:
+        query = sa.select(sales.c.note, sales.c.tags).where(sales.c.id.in_([1, 2, 3])).order_by(sales.c.id)
+        assert db.execute(query.limit(1).offset(1)).all() == [("n2", [2])]
+
+
+def test_tables_made_in_one_transaction_are_told_apart(engine):
+    with engine.connect() as db:
+        db.exec_driver_sql("CREATE TABLE scratch.one (a INTEGER); CREATE TABLE scratch.two (b TEXT)")
+        columns = sa.inspect(db).get_multi_columns("scratch", filter_names=["one", "two"])
+        assert {name: [c["name"] for c in found] for (_, name), found in columns.items()} == {
+            "one": ["a"],
+            "two": ["b"],
+        }
+
+
+@pytest.mark.parametrize("method", [None, "multi"])
+def test_pandas(engine, method):
+    frame = pd.DataFrame({"n": range(200), "Text": HOSTILE, "x": [0.1, None] * 100, "flag": [True, False] * 100})
+    frame["sold_at"] = pd.date_range("2026-03-01", periods=200, freq="h", tz="UTC")
+    for if_exists in ("replace", "append"):
+        frame.to_sql("frame", engine, schema="scratch", if_exists=if_exists, index=False, method=method)
+    doubled = pd.concat([frame, frame]).sort_values("n", ignore_index=True)
+    stored = pd.read_sql_table("frame", engine, schema="scratch").sort_values("n", ignore_index=True)
+    pd.testing.assert_frame_equal(stored, doubled)
+    query = sa.text('SELECT n FROM scratch.frame WHERE "Text" = :text AND n < :n')
+    assert [len(part) for part in pd.read_sql(query, engine, params={"text": HOSTILE, "n": 5}, chunksize=6)] == [6, 4]
+
+
+def test_a_pool_fails_over(service, doomed):
+    query = {"host": [f"{HOST}:{port}" for port in (doomed.port, service.port)]}
+    query |= {"sslmode": "verify-full", "sslrootcert": str(service.certificate)}
+    url = sa.URL.create("postgresql+psycopg", service.user, service.password, database="varve", query=query)
+    engine = sa.create_engine(url, pool_pre_ping=True)
+    for port in (doomed.port, service.port):
+        with engine.connect() as db:
+            assert db.connection.driver_connection.info.port == port
+            assert db.scalar(sa.text("SELECT count(*) FROM sales")) == 5000
+        doomed.kill()
+    engine.dispose()
