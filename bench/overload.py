@@ -13,10 +13,11 @@ from pathlib import Path
 from threading import Event
 
 from bench import dashboards, sales, traffic
+from bench.contest import pinned
 from bench.dashboards import Query
 from bench.oracle import Oracle
 from bench.report import percentile_ms, print_run
-from bench.scenarios import Bench, pinned
+from bench.scenarios import Bench
 from bench.traffic import Reply
 from bench.varve_cluster import load_tables, new_cluster, watch_usage
 
@@ -93,7 +94,7 @@ def print_heavy(replies: list[Reply]) -> None:
 def measure_capacity(bench: Bench) -> float:
     seconds = bench.seconds / 2
     with watch_usage(bench.cluster) as usage:
-        replies = bench.closed_loop(bench.varve(reuse=False), seconds, f"capacity {bench.seed}")
+        replies = bench.contest.closed_loop(bench.varve(reuse=False), seconds, f"capacity {bench.seed}")
     bench.oracle.check(replies)
     print_run("Closed loop", replies, seconds, usage)
     return len(replies) / seconds

@@ -25,11 +25,11 @@ def quoted(path: Path) -> str:
 
 @dataclass(frozen=True)
 class DuckDBNative:
-    data: Sales
+    database: Path
     name: str = f"DuckDB {duckdb.__version__}, own storage"
 
     def connect(self, number: int) -> Client:
-        db = shared_instance(self.data.native_copy).cursor()
+        db = shared_instance(self.database).cursor()
         return lambda query: (db.execute(query.sql).fetchall(), None)
 
 

@@ -70,6 +70,18 @@ def write_parquet(query: str, path: Path) -> Path:
     return path
 
 
+def write_native_copy(path: Path, table_files: dict[str, list[Path]]) -> None:
+    if path.exists():
+        return
+    partial = path.with_suffix(".partial")
+    partial.unlink(missing_ok=True)
+    with duckdb.connect(partial, config={"storage_compatibility_version": "latest"}) as db:
+        db.execute("SET enable_progress_bar = false")
+        for table, files in table_files.items():
+            db.execute(f"CREATE TABLE {table} AS FROM read_parquet($1)", [[str(file) for file in files]])
+    partial.rename(path)
+
+
 @dataclass(frozen=True)
 class Sales:
     """The source files, which are kept in `folder` and made when first needed."""
@@ -122,14 +134,4 @@ class Sales:
         ]
         with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
             list(pool.map(write_parquet, queries, files["sales"]))
-        if not self.native_copy.exists():
-            self._make_native_copy()
-
-    def _make_native_copy(self) -> None:
-        partial = self.native_copy.with_suffix(".partial")
-        partial.unlink(missing_ok=True)
-        with duckdb.connect(partial, config={"storage_compatibility_version": "latest"}) as db:
-            db.execute("SET enable_progress_bar = false")
-            for table, paths in self.table_files().items():
-                db.execute(f"CREATE TABLE {table} AS FROM read_parquet($1)", [[str(path) for path in paths]])
-        partial.rename(self.native_copy)
+        write_native_copy(self.native_copy, files)

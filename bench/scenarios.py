@@ -1,32 +1,26 @@
 """The benchmark's runs. Each checks every answer before it prints a figure."""
 
 import math
-import os
 import random
 import time
-from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import contextmanager
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from datetime import timedelta
-from functools import partial
+from functools import cached_property, partial
 from itertools import repeat
-from multiprocessing import get_context
-
-import psutil
 
 from bench import dashboards, sales, traffic
 from bench.clickhouse import ClickHouse
+from bench.contest import Contest, cores_besides, pinned
 from bench.oracle import Oracle
 from bench.peers import DuckDBNative, DuckDBOnParquet
 from bench.report import latencies_of, percentile_ms, print_run, print_shapes
-from bench.traffic import Engine, Reply
+from bench.traffic import Engine
 from bench.varve_cluster import Varve, watch_usage
 from tools.local_cluster import Cluster
 
 LOAD_PERIOD_S = 2
-# More clients than cores, since a query of Varve's also waits for messages.
-CLIENTS_PER_CORE = 2
 P99_LIMIT_MS = 1000
 # The search for the highest rate ends once a rate that held and one that did not are this close.
 RATE_PRECISION = 1.15
@@ -34,20 +28,9 @@ REPEATS = 500
 PAUSE_S = 5
 PEERS: dict[str, Callable[[sales.Sales], Engine]] = {
     "duckdb-parquet": DuckDBOnParquet,
-    "duckdb": DuckDBNative,
+    "duckdb": lambda data: DuckDBNative(data.native_copy),
     "clickhouse": ClickHouse,
 }
-
-
-@contextmanager
-def pinned(cores: list[int]) -> Iterator[None]:
-    """This thread, and the threads and processes that it starts."""
-    before = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, cores)
-    try:
-        yield
-    finally:
-        os.sched_setaffinity(0, before)
 
 
 @dataclass
@@ -61,11 +44,15 @@ class Bench:
     settings: tuple[str, ...] = ()
     peers: tuple[str, ...] = ()
     shapes: dashboards.Shapes = field(default_factory=dashboards.SHAPES.copy)
-    _peers: dict[str, ProcessPoolExecutor] = field(default_factory=dict)
+
+    @cached_property
+    def contest(self) -> Contest:
+        queries = partial(dashboards.fresh_queries, shapes=self.shapes)
+        return Contest(self.cluster, self.cores, queries, self.oracle.check)
 
     @property
     def other_cores(self) -> list[int]:
-        return sorted(os.sched_getaffinity(0) - set(self.cores)) or self.cores
+        return cores_besides(self.cores)
 
     def varve(self, reuse: bool) -> Varve:
         return Varve(tuple(self.cluster.dsns), (f"result_reuse = {reuse}", *self.settings))
@@ -78,39 +65,16 @@ class Bench:
         first = sales.LAST_DAY - timedelta(dashboards.WINDOW_ENDS + dashboards.LONGEST_WINDOW)
         self.cluster.sql(f"SELECT min(hash(COLUMNS(*))) FROM sales WHERE sale_date >= DATE '{first}'")
         for engine in self.engines():
-            self.oracle.check(self.closed_loop(engine, self.seconds / 3, f"warm-up {self.seed}"))
-
-    def closed_loop(self, engine: Engine, seconds: float, seed: str, clients: int | None = None) -> list[Reply]:
-        loop = partial(traffic.closed_loop, queries=partial(dashboards.fresh_queries, shapes=self.shapes))
-        if isinstance(engine, Varve):
-            with pinned(self.other_cores):
-                return loop(engine, clients or len(self.cores) * CLIENTS_PER_CORE, seconds, seed)
-        return self.peer_process(engine).submit(loop, engine, clients or len(self.cores), seconds, seed).result()
-
-    def peer_process(self, peer: Engine) -> ProcessPoolExecutor:
-        """Its own, so that its memory can be told apart, and kept, so that it stays warm."""
-        if peer.name not in self._peers:
-            self._peers[peer.name] = ProcessPoolExecutor(1, get_context("spawn"), os.sched_setaffinity, (0, self.cores))
-        return self._peers[peer.name]
-
-    def processes_of(self, engine: Engine) -> Cluster | psutil.Process:
-        if isinstance(engine, Varve):
-            return self.cluster
-        return psutil.Process(self.peer_process(engine).submit(os.getpid).result())
+            self.oracle.check(self.contest.closed_loop(engine, self.seconds / 3, f"warm-up {self.seed}"))
 
     def capacity(self, rounds: int) -> None:
-        """The engines take turns at the same queries, with reuse off."""
-        for number in range(1, rounds + 1):
-            for engine in self.engines():
-                with watch_usage(self.processes_of(engine)) as usage:
-                    replies = self.closed_loop(engine, self.seconds, f"{self.seed}/{number}")
-                self.oracle.check(replies)
-                print_run(f"Closed loop {number}, {engine.name}", replies, self.seconds, usage)
+        """With reuse off."""
+        self.contest.capacity(self.engines(), rounds, self.seconds, self.seed)
 
     def alone(self) -> None:
         """One query at a time. The peers keep their setting of one thread a query."""
         for engine in self.engines():
-            replies = self.closed_loop(engine, self.seconds / 3, f"alone {self.seed}", clients=1)
+            replies = self.contest.closed_loop(engine, self.seconds / 3, f"alone {self.seed}", clients=1)
             self.oracle.check(replies)
             print_shapes(f"Alone, {engine.name}", replies)
 

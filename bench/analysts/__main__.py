@@ -10,10 +10,11 @@ from pathlib import Path
 
 from bench import sales, traffic
 from bench.analysts import memory, queries
+from bench.contest import pinned
 from bench.oracle import Oracle
 from bench.overload import beside, print_heavy, run_phases, summary
 from bench.report import print_run
-from bench.scenarios import Bench, pinned
+from bench.scenarios import Bench
 from bench.varve_cluster import load_tables, new_cluster, watch_usage
 
 RUNS = ["alone", "beside", "memory"]
@@ -81,7 +82,7 @@ def main() -> None:
         if "alone" in options.runs:
             alone(bench)
         if "beside" in options.runs:
-            bench.closed_loop(bench.varve(reuse=False), options.seconds / 6, "warm-up")
+            bench.contest.closed_loop(bench.varve(reuse=False), options.seconds / 6, "warm-up")
             beside_dashboards(bench, options.rate, options.analysts)
         if "memory" in options.runs:
             cluster.down()
