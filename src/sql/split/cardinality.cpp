@@ -50,11 +50,12 @@ class Estimator {
       for (const auto& check : choice.case_checks) values += Of(input, *check.then_expr).values;
       return {.values = values, .in_table = values};
     }
-    double limit = RowsOf(input);
+    const double limit = RowsOf(input);
     duckdb::ExpressionIterator::EnumerateChildren(expression, [&](const Expression& argument) {
       if (argument.GetExpressionClass() == ExpressionClass::BOUND_CONSTANT) return;
       arguments.push_back(Of(input, argument));
-      if (argument.return_type.IsTemporal()) limit = std::min(limit, kValuesFromTime);
+      if (argument.return_type.IsTemporal())
+        arguments.back().values = std::min(arguments.back().values, kValuesFromTime);
     });
     if (expression.IsVolatile()) return {.values = limit, .in_table = limit};
     Spread spread = arguments.size() == 1 ? arguments[0] : Spread{.values = Combine(arguments)};

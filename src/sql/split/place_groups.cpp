@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/plan/pruning.h"
 #include "sql/split/cardinality.h"
+#include "sql/split/key_sources.h"
 #include "sql/split/mobility.h"
 #include "sql/split/partial_aggregate.h"
 #include "sql/split/placer.h"
@@ -16,6 +18,15 @@ using duckdb::LogicalOperator;
 
 // Fewer groups than this cannot keep a warehouse busy.
 constexpr double kTooFewToSpread = 1000;
+// With this many groups, one run of a fragment rarely sees a group twice, unless its rows lie together.
+constexpr double kTooManyToShrink = 1'000'000;
+
+bool LieTogether(OperatorPtr& input, const Keys& keys) {
+  return std::ranges::any_of(keys, [&](const duckdb::Expression* key) {
+    return std::ranges::any_of(FindKeySources(input, *key),
+                               [](const KeySource& source) { return IsClusteredBy(*source.scan, source.column); });
+  });
+}
 
 Keys GroupsOfEverySet(const LogicalAggregate& aggregate) {
   Keys groups;
@@ -67,6 +78,13 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   const double groups = EstimateGroups(context_, aggregate);
   aggregate.SetEstimatedCardinality(static_cast<uint64_t>(groups));
   if (input->FindIn(GroupsOfEverySet(aggregate))) return input->Renamed(aggregate.groups, aggregate.group_index);
+
+  if (groups >= kTooManyToShrink && !IsFew(groups)) {
+    const Keys keys = WithoutVolatile(GroupsOfEverySet(aggregate));
+    if (keys.size() == aggregate.groups.size() && !LieTogether(child, keys)) {
+      return BringTogether(child, *input, keys).Renamed(aggregate.groups, aggregate.group_index);
+    }
+  }
 
   // Sets of integers suit few groups only: they cannot spill.
   const Distincts distincts = IsFew(groups) ? Distincts::kAsSets : Distincts::kAsGroups;

@@ -7,6 +7,7 @@
 #include "sql/split/cardinality.h"
 #include "sql/split/join_sides.h"
 #include "sql/split/key_filter.h"
+#include "sql/split/key_sources.h"
 #include "sql/split/placer.h"
 
 namespace varve::sql {
@@ -16,7 +17,6 @@ using duckdb::BoundColumnRefExpression;
 using duckdb::ColumnBinding;
 using duckdb::ExpressionType;
 using duckdb::LogicalOperator;
-using duckdb::LogicalOperatorType;
 
 // Every worker reads all the keys.
 constexpr uint64_t kMaxFilterKeys = 8'000'000;
@@ -25,53 +25,14 @@ constexpr double kMaxKeptShare = 0.6;
 // The coordinator reads the keys to prune files.
 constexpr uint64_t kMaxPruningKeys = 20'000;
 
-// A table's column that feeds a join's key unchanged. Dropping a row there only drops rows with that key.
-struct Target {
-  OperatorPtr* filtered;  // The scan, with the key filters that it already has.
-  duckdb::LogicalGet* scan;
-  ColumnBinding column;
-};
-
-void FindTargets(OperatorPtr& op, const duckdb::Expression& key, std::vector<Target>& targets) {
-  if (key.GetExpressionClass() != duckdb::ExpressionClass::BOUND_COLUMN_REF) return;
-  const ColumnBinding column = key.Cast<BoundColumnRefExpression>().binding;
-  if (!std::ranges::contains(op->GetColumnBindings(), column)) return;
-  LogicalOperator* scan = op.get();
-  while (dynamic_cast<LogicalKeyFilter*>(scan)) scan = scan->children[0].get();
-  if (AsTableScan(*scan)) return targets.push_back({&op, &scan->Cast<duckdb::LogicalGet>(), column});
-
-  switch (op->type) {
-    using enum LogicalOperatorType;
-    case LOGICAL_PROJECTION:
-      return FindTargets(op->children[0], *op->expressions[column.column_index], targets);
-    case LOGICAL_FILTER:
-    case LOGICAL_ORDER_BY:
-    case LOGICAL_UNNEST:
-      return FindTargets(op->children[0], key, targets);
-    case LOGICAL_AGGREGATE_AND_GROUP_BY: {
-      const auto& aggregate = op->Cast<duckdb::LogicalAggregate>();
-      if (column.table_index != aggregate.group_index || aggregate.grouping_sets.size() > 1) return;
-      return FindTargets(op->children[0], *aggregate.groups[column.column_index], targets);
-    }
-    case LOGICAL_UNION:
-      for (OperatorPtr& child : op->children) FindTargets(child, *ColumnsOf(*child)[column.column_index], targets);
-      return;
-    default:
-      for (size_t side = 0; side < op->children.size(); ++side) {
-        if (DistributesOver(*op, side)) FindTargets(op->children[side], key, targets);
-      }
-  }
-}
-
 // Calls `use` with each equality's key in `side`, and each target that it has in the other side.
 template <typename Use>
 void ForEachTarget(LogicalOperator& join, size_t side, const Use& use) {
   if (!MayFilter(join, 1 - side)) return;
   for (const duckdb::JoinCondition& condition : join.Cast<duckdb::LogicalComparisonJoin>().conditions) {
     if (!IsEquality(condition)) continue;
-    std::vector<Target> targets;
-    FindTargets(join.children[1 - side], side == 0 ? *condition.right : *condition.left, targets);
-    for (const Target& target : targets)
+    const auto targets = FindKeySources(join.children[1 - side], side == 0 ? *condition.right : *condition.left);
+    for (const KeySource& target : targets)
       use(side == 0 ? *condition.left : *condition.right, condition.comparison, target);
   }
 }
@@ -97,7 +58,7 @@ OperatorPtr ReadKeys(duckdb::Binder& binder, LogicalOperator& rows, const duckdb
 void Placer::PruneByRepeatedSide(LogicalOperator& join, size_t side) {
   LogicalOperator& rows = *join.children[side];
   if (!options_.pruning || !steps_.runs() || rows.estimated_cardinality > kMaxPruningKeys || !DropsRows(rows)) return;
-  ForEachTarget(join, side, [&](const duckdb::Expression& key, ExpressionType comparison, const Target& target) {
+  ForEachTarget(join, side, [&](const duckdb::Expression& key, ExpressionType comparison, const KeySource& target) {
     if (key.IsVolatile() || !IsClusteredBy(*target.scan, target.column)) return;
     OperatorPtr keys = rows.Copy(context_);
     PrepareEstimates(context_, *keys);
@@ -117,7 +78,7 @@ void Placer::FilterByKeys(LogicalOperator& join, size_t side) {
   if (!options_.pruning) return;
   LogicalOperator& rows = *join.children[side];
   const bool on_workers = dynamic_cast<LogicalShuffled*>(&rows) != nullptr;
-  ForEachTarget(join, side, [&](const duckdb::Expression& key, ExpressionType comparison, const Target& target) {
+  ForEachTarget(join, side, [&](const duckdb::Expression& key, ExpressionType comparison, const KeySource& target) {
     if (key.IsVolatile()) return;
     if (steps_.runs() && rows.estimated_cardinality <= kMaxPruningKeys && IsClusteredBy(*target.scan, target.column)) {
       PruneFiles(ReadKeys(binder_, rows, key, false), comparison, *target.scan, target.column);

@@ -19,7 +19,7 @@ using duckdb::JoinType;
 using duckdb::LogicalOperator;
 using duckdb::LogicalOperatorType;
 
-// A side within this share of the limit is always worth repeating; a larger one only beside a much larger scan.
+// A side within this share of the limit is always worth repeating; a larger one only as a look-up.
 constexpr uint64_t kSmallShare = 16;
 constexpr uint64_t kMinDrivingRatio = 4;
 // Building this many rows, on all workers together, costs about as much as one more stage.
@@ -81,9 +81,12 @@ std::optional<size_t> Placer::FindRepeatedSide(LogicalOperator& join) {
     // A side that boils much input down to a few rows ends on the coordinator, however much it reads.
     if (IsSurelySmall(other) && *BoundRows(other) * EstimateRowBytes(other.types) < work[1 - side] / kSmallShare)
       continue;
-    const bool cheap = work[side] <= options_.repeated_bytes / kSmallShare ||
-                       work[side] * CountWorkers() * kMinDrivingRatio <= work[1 - side] ||
-                       (side == smaller && IsLookUp(context_, join, side));
+    // Workers keep a table's index, but each of them applies its filters anew.
+    const auto is_cheap_look_up = [&] {
+      return side == smaller && IsLookUp(context_, join, side) &&
+             (!DropsRows(*join.children[side]) || work[side] * CountWorkers() * kMinDrivingRatio <= work[1 - side]);
+    };
+    const bool cheap = work[side] <= options_.repeated_bytes / kSmallShare || is_cheap_look_up();
     if (cheap && IsRepeatable(context_, *join.children[side])) return side;
   }
   return std::nullopt;
@@ -101,6 +104,7 @@ Distribution Placer::PlaceJoinInSteps(LogicalOperator& join, size_t first) {
   // A few rows are better off inside the next plan than in a shuffle.
   const auto materialize = [&](size_t side) {
     OperatorPtr& child = join.children[side];
+    if (dynamic_cast<LogicalEarlierResult*>(child.get())) return;
     if (DistributesOver(join, 1 - side) && IsSurelySmall(*child)) inputs[side] = Gather(child, inputs[side]);
     inputs[side] = Materialize(child, inputs[side], keys[side]);
   };
@@ -111,7 +115,7 @@ Distribution Placer::PlaceJoinInSteps(LogicalOperator& join, size_t first) {
       !DistributesOver(join, second) && IsSurelySmall(*join.children[0]) && IsSurelySmall(*join.children[1]);
   if (could_spread && !small && InvolvesWorkers(*join.children[second])) {
     materialize(first);
-    FilterByKeys(join, first);
+    if (!std::ranges::contains(self_filtered_, &join)) FilterByKeys(join, first);
   }
   inputs[second] = PlaceChild(join, second);
   if (small || (!inputs[0] && !inputs[1])) return gather_both();

@@ -65,7 +65,10 @@ Distribution Placer::PlaceCorrelatedJoin(duckdb::LogicalComparisonJoin& join) {
   join.type = LogicalOperatorType::LOGICAL_COMPARISON_JOIN;
   join.duplicate_eliminated_columns.clear();
   join.delim_flipped = false;
-  return PlaceJoin(join);
+  self_filtered_.push_back(&join);
+  Distribution result = PlaceJoin(join);
+  self_filtered_.pop_back();
+  return result;
 }
 
 }  // namespace varve::sql

@@ -85,6 +85,8 @@ class Placer {
   duckdb::ClientContext& context_;
   Steps& steps_;
   SplitOptions options_;
+  // Joins whose second side is made from the keys of the first, and so needs no filter.
+  std::vector<const duckdb::LogicalOperator*> self_filtered_;
   int recursion_depth_ = 0;
   uint64_t workers_ = 0;  // 0 until it is needed.
 };
