@@ -21,7 +21,7 @@ def parse_arguments():
     parser.add_argument("--queries", type=int, default=500, help="for each seed")
     parser.add_argument("--query", type=int, help="run only the query with this number, and show it")
     parser.add_argument("--large-rows", type=int, default=300_000, help="rows in the largest table")
-    parser.add_argument("--workers", type=int, default=3)
+    parser.add_argument("--workers", type=int, nargs="+", default=[3], help="a cluster for each; seeds take turns")
     parser.add_argument("--jobs", type=int, default=4, help="seeds that run at once")
     parser.add_argument("--dsn", help="use this cluster instead of starting one")
     parser.add_argument("--unoptimized", action="store_true", help="turn the optimiser of plain DuckDB off")
@@ -44,14 +44,17 @@ def run_seed(arguments, dsn, seed):
 def main():
     arguments = parse_arguments()
     with contextlib.ExitStack() as stack:
-        cluster = None if arguments.dsn else stack.enter_context(Cluster(workers=arguments.workers))
-        nodes = cluster and cluster.nodes()
+        clusters = [] if arguments.dsn else [stack.enter_context(Cluster(workers=count)) for count in arguments.workers]
+        nodes = [cluster.nodes() for cluster in clusters]
+        dsns = [cluster.dsn for cluster in clusters] or [arguments.dsn]
         pool = stack.enter_context(ProcessPoolExecutor(arguments.jobs, multiprocessing.get_context("fork")))
         seeds = range(arguments.seed, arguments.seed + arguments.seeds)
-        tally = sum(pool.map(functools.partial(run_seed, arguments, arguments.dsn or cluster.dsn), seeds), Counter())
-        if cluster and cluster.nodes() != nodes:
-            print(f"A NODE CRASHED\n{cluster.log_tails()}")
-            tally["findings"] += 1
+        runs = pool.map(functools.partial(run_seed, arguments), [dsns[seed % len(dsns)] for seed in seeds], seeds)
+        tally = sum(runs, Counter())
+        for cluster, before in zip(clusters, nodes, strict=True):
+            if cluster.nodes() != before:
+                print(f"A NODE CRASHED\n{cluster.log_tails()}")
+                tally["findings"] += 1
     print(f"in all: {dict(tally)}")
     return tally["findings"] > 0
 

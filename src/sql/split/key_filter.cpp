@@ -111,16 +111,23 @@ class PhysicalKeyFilter : public duckdb::PhysicalJoin {
     auto& keys = input.global_state.Cast<Keys>();
     const auto guard = keys.Lock();
     WithIntegerKeys(chunk.data[0], chunk.size(), [&](const UnifiedVectorFormat& format, const auto& key_at) {
-      for (idx_t row = 0; row < chunk.size(); ++row) {
-        if (!format.validity.RowIsValid(format.sel->get_index(row))) {
+      // In locals, because the compiler must assume that setting a bit changes any other 64-bit field.
+      int64_t min = keys.min;
+      int64_t max = keys.max;
+      const idx_t rows = chunk.size();
+      const bool may_be_null = !format.validity.AllValid();
+      for (idx_t row = 0; row < rows; ++row) {
+        if (may_be_null && !format.validity.RowIsValid(format.sel->get_index(row))) {
           keys.passes_null = matches_null_;
           continue;
         }
         const int64_t key = key_at(row);
         keys.bitmap.Add(key);
-        keys.min = std::min(keys.min, key);
-        keys.max = std::max(keys.max, key);
+        min = std::min(min, key);
+        max = std::max(max, key);
       }
+      keys.min = min;
+      keys.max = max;
     });
     return duckdb::SinkResultType::NEED_MORE_INPUT;
   }
