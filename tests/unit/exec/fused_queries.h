@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+#include <array>
 #include <random>
 #include <string>
 #include <vector>
@@ -190,11 +192,21 @@ class FusedQueries {
     }
   }
 
+  // Floating-point extremes of both signs would cancel, and leave a sum that depends wholly on its order.
+  std::string Summand(int depth) {
+    while (true) {
+      std::string number = Number(depth);
+      const auto has = [&](const char* part) { return number.contains(part); };
+      if (!has("extreme") || std::ranges::none_of(std::array{"weight", "light", "odd", "DOUBLE", " / "}, has))
+        return number;
+    }
+  }
+
   std::string Aggregate() {
     const std::string call =
-        OneOf({"count(*)", "sum(" + Number(2) + ")", "sum(" + Number(1) + ")", "sum(f.price)", "avg(" + Number(1) + ")",
-               "count(" + Number(1) + ")", "count(" + Text() + ")", "min(" + Number(1) + ")", "max(" + Number(0) + ")",
-               OneOf({"max(" + Text() + ")", "min(f.old)", "max(f.day)", "bool_or(f.flag)"}),
+        OneOf({"count(*)", "sum(" + Summand(2) + ")", "sum(" + Summand(1) + ")", "sum(f.price)",
+               "avg(" + Summand(1) + ")", "count(" + Number(1) + ")", "count(" + Text() + ")", "min(" + Number(1) + ")",
+               "max(" + Number(0) + ")", OneOf({"max(" + Text() + ")", "min(f.old)", "max(f.day)", "bool_or(f.flag)"}),
                "count(DISTINCT " + (Below(4) == 0 ? Text() : Integer()) + ")", "count_if(" + Condition(1) + ")"});
     return Below(5) == 0 ? call + " FILTER (" + Condition(1) + ")" : call;
   }
