@@ -3,6 +3,7 @@
 #include <duckdb/storage/buffer_manager.hpp>
 
 #include "base/error.h"
+#include "exec/fused/first_rows.h"
 
 namespace varve::exec::fused {
 namespace {
@@ -78,6 +79,13 @@ std::optional<Kernel> KernelOf(const BoundAggregateExpression& call) {
   return Kernel{sums ? AddToSum<hugeint_t> : AddToAverage<hugeint_t>};
 }
 
+// Other types cost too little to hash or compare.
+bool IgnoresRepeatedText(const BoundAggregateExpression& call) {
+  constexpr std::array<std::string_view, 4> kNames = {"value_set", "approx_count_distinct", "min", "max"};
+  return !call.filter && call.children.size() == 1 && std::ranges::contains(kNames, call.function.name) &&
+         call.children[0]->return_type.InternalType() == duckdb::PhysicalType::VARCHAR;
+}
+
 }  // namespace
 
 // One aggregate's states, by group.
@@ -91,6 +99,7 @@ class Aggregation::States {
         filter_(call.filter ? &terms.Get(*call.filter) : nullptr),
         kernel_(KernelOf(call)) {
     for (const sql::ExpressionPtr& argument : call.children) arguments_.push_back(&terms.Get(*argument));
+    if (IgnoresRepeatedText(call)) first_rows_.emplace(terms, *call.children[0]);
     if (!kernel_) return;
     const bool needs_sum = kernel_->add_totals != AddToCount && !kernel_->reduction;
     total_ = sums.Declare(arguments_.empty() ? nullptr : arguments_[0], filter_, needs_sum);
@@ -151,6 +160,11 @@ class Aggregation::States {
   void Update(const Batch& batch, const simd::Groups& of_rows) {
     const int64_t* groups = of_rows.ids;
     Grow(of_rows.bounds.max + 1);
+    const auto update_first = [&](Vector& values, const int64_t* ids, size_t count) {
+      Vector shown(values);
+      call_.function.update(&shown, input_, 1, StatesOf(ids, count), count);
+    };
+    if (first_rows_ && first_rows_->Filter(batch, of_rows, update_first)) return;
     vectors_.clear();
     for (Term* argument : arguments_) vectors_.emplace_back(argument->AsVector(batch));
     size_t count = batch.size;
@@ -166,9 +180,13 @@ class Aggregation::States {
     if (of_rows.bounds.min == of_rows.bounds.max && call_.function.simple_update != nullptr) {
       return call_.function.simple_update(vectors_.data(), input_, vectors_.size(), At(of_rows.bounds.min), count);
     }
+    call_.function.update(vectors_.data(), input_, vectors_.size(), StatesOf(groups, count), count);
+  }
+
+  Vector& StatesOf(const int64_t* groups, size_t count) {
     auto* pointers = duckdb::FlatVector::GetData<data_ptr_t>(pointers_);
     for (size_t i = 0; i < count; ++i) pointers[i] = At(groups[i]);
-    call_.function.update(vectors_.data(), input_, vectors_.size(), pointers_, count);
+    return pointers_;
   }
 
   data_ptr_t At(size_t group) const {
@@ -197,6 +215,7 @@ class Aggregation::States {
   std::vector<Term*> arguments_;
   Term* const filter_;
   const std::optional<Kernel> kernel_;
+  std::optional<FirstRows> first_rows_;
   size_t total_ = 0;
   std::vector<int64_t> reduced_;  // By group.
   IntegerRoom room_;

@@ -72,9 +72,10 @@ class ColumnMemo {
   // During Compute: whether each value has one code, and the same in every unit, so that it is seldom computed twice.
   bool has_lasting_codes() const { return has_lasting_codes_; }
 
- private:
+  // What it remembers by; empty where Get gives null.
   std::optional<Codes> CodesOf(const Batch& batch);
 
+ private:
   Terms& terms_;
   Term* branch_ = nullptr;
   std::optional<sql::fused::Slot> slot_;

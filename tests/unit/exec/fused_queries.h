@@ -207,7 +207,7 @@ class FusedQueries {
         OneOf({"count(*)", "sum(" + Summand(2) + ")", "sum(" + Summand(1) + ")", "sum(f.price)",
                "avg(" + Summand(1) + ")", "count(" + Number(1) + ")", "count(" + Text() + ")", "min(" + Number(1) + ")",
                "max(" + Number(0) + ")", OneOf({"max(" + Text() + ")", "min(f.old)", "max(f.day)", "bool_or(f.flag)"}),
-               "count(DISTINCT " + (Below(4) == 0 ? Text() : Integer()) + ")", "count_if(" + Condition(1) + ")"});
+               "count(DISTINCT " + (Below(2) == 0 ? Text() : Integer()) + ")", "count_if(" + Condition(1) + ")"});
     return Below(5) == 0 ? call + " FILTER (" + Condition(1) + ")" : call;
   }
 
