@@ -43,7 +43,7 @@ class FirstRows {
  private:
   static constexpr uint64_t kEntriesPerRow = 1;
   // They are cleared for each unit, and a unit's rows should repeat them.
-  static constexpr int64_t kMaxPairs = 1 << 18;
+  static constexpr int64_t kMaxPairs = 1 << 16;
 
   const duckdb::Expression& value_;
   ColumnMemo column_;
