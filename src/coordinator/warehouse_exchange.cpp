@@ -1,5 +1,7 @@
 #include "coordinator/warehouse_exchange.h"
 
+#include <spdlog/spdlog.h>
+
 #include <random>
 
 namespace varve::coordinator {
@@ -79,6 +81,7 @@ class DispatchingExchange : public sql::Exchange {
   }
 
   void Restart() override {
+    spdlog::info("query {} starts again: it had used shuffled rows that were then lost", run_->id());
     ++attempt_;
     for (const auto& [identity, weak] : std::exchange(shuffles_, {})) {
       const std::shared_ptr<sql::Shuffle> shuffle = weak.lock();

@@ -1,5 +1,6 @@
 """Shuffles on a running cluster: lost, paused and leaving workers, writes, spilling, and what is left behind."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -13,6 +14,8 @@ OPTIONS = "-c result_reuse=off -c force_exchange=shuffle"
 ROWS = 1_000_000
 # Every attempt sends a row to another group, so a result that mixes two attempts has a wrong total.
 GROUPS = "SELECT (random() * 1e6)::INTEGER AS k, count(*) AS n, sum(id) AS ids FROM facts GROUP BY 1"
+SPILLING = """SELECT count(*) FROM (SELECT repeat(md5(id::VARCHAR), 10) AS text, count(*) AS n FROM facts GROUP BY 1)
+              WHERE sha256(repeat(text || n, 20)) <> ''"""
 TOTALS = [(ROWS, ROWS * (ROWS - 1) // 2)]
 
 
@@ -41,11 +44,11 @@ def last_query(cluster, db, columns):
     return next(iter(cluster.sql(text, [db.info.backend_pid])), None)
 
 
-def run_disturbed(cluster, db, statement, disturb):
+def run_disturbed(cluster, db, statement, disturb, when="true"):
     """Disturbs it once its scan has ended, and so while the next stage reads the shuffle."""
     with ThreadPoolExecutor() as pool:
         running = pool.submit(db.execute, statement)
-        scanned = "state <> 'running' OR (shuffled_bytes > 0 AND files_counted = files_total)"
+        scanned = f"state <> 'running' OR (shuffled_bytes > 0 AND files_counted = files_total AND {when})"
         wait_until(lambda: last_query(cluster, db, scanned) == (True,), "the scan to end")
         disturb()
         return running.result()
@@ -68,6 +71,34 @@ def test_a_paused_worker_is_not_waited_for(loaded, db):
         assert run_disturbed(loaded, db, query, lambda: loaded.pause("worker-main-1")).fetchall() == TOTALS
     finally:
         loaded.resume("worker-main-1")
+
+
+def test_a_statement_that_used_lost_rows_starts_again(loaded, db):
+    """The coordinator counts the groups, and hands the count to a later stage. Each attempt has other groups."""
+    query = f"""WITH g AS MATERIALIZED ({GROUPS})
+                SELECT count(*) - max(counted), sum(n), sum(ids) FROM g, (SELECT count(*) AS counted FROM g)
+                WHERE sha256(repeat(n || ' ' || k || counted, 200)) <> ''"""
+
+    def kill():
+        time.sleep(0.2)  # For the other workers' counts.
+        loaded.kill("worker-main-0")
+
+    assert run_disturbed(loaded, db, query, kill, when="output_bytes > 0").fetchall() == [(0, *TOTALS[0])]
+    assert "starts again" in loaded.node("coordinator-0").log()
+    assert (
+        last_query(loaded, db, "files_total")
+        == loaded.sql("SELECT count(*) FROM sys.files WHERE table_name = 'facts'")[0]
+    )
+
+
+def test_a_canceled_statement_leaves_nothing(loaded, db):
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(db.execute, SPILLING)
+        wait_until(lambda: spill_files(loaded), "rows to spill")
+        db.cancel()
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            running.result()
+    wait_until(lambda: not spill_files(loaded), "the spilled rows to be deleted")
 
 
 def test_a_shrink_redoes_nothing(loaded, db):
@@ -121,9 +152,8 @@ def test_a_join_that_multiplies_its_rows_gets_smaller_partitions(loaded, db):
 
 
 def test_a_dead_coordinator_leaves_nothing(loaded, db):
-    wide = "SELECT repeat(md5(id::VARCHAR), 10) AS text, count(*) AS n FROM facts GROUP BY 1"
     with ThreadPoolExecutor() as pool:
-        running = pool.submit(db.execute, f"SELECT count(*) FROM ({wide}) WHERE sha256(repeat(text || n, 20)) <> ''")
+        running = pool.submit(db.execute, SPILLING)
         wait_until(lambda: spill_files(loaded), "rows to spill")
         loaded.kill("coordinator-0")
         with pytest.raises(psycopg.OperationalError):
