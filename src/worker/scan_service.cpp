@@ -38,6 +38,7 @@ class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_s
  public:
   OpenScan(ScanService& service, pb::ToWorker::Assign& first)
       : service_(service),
+        lane_(first.is_long() ? Lane::kLong : Lane::kShort),
         plan_(std::move(*first.mutable_plan())),
         shuffles_(first.has_shuffle() ? service.shuffles_.Open(std::move(*first.mutable_shuffle())) : nullptr) {
     reads_->ask_peer = [owners = owners_, &peers = service.peers_](const cache::ChunkId& chunk) {
@@ -54,12 +55,12 @@ class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_s
   void OnWork(const pb::FileWork& work) override { owners_->Set(work.file().id(), work.owner()); }
   void OnDropped() override {
     reads_->cancel.Cancel(Error(sqlstate::kCanceled, "the scan has ended"));
-    service_.FreeUnlocked(shared_from_this());
+    service_.FreeUnlocked(lane_, shared_from_this());
   }
 
   void OnIdle() override {
     const std::lock_guard lock(opening_);
-    service_.FreeUnlocked(std::move(fragment_));
+    service_.FreeUnlocked(lane_, std::move(fragment_));
   }
 
   void OnRelocated(exec::pb::InputLocations locations) override { shuffles_->Relocate(std::move(locations)); }
@@ -89,6 +90,7 @@ class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_s
 
  private:
   ScanService& service_;
+  const Lane lane_;  // Where it began.
   const std::string plan_;
   const std::shared_ptr<exec::ShuffleSession> shuffles_;
   const std::shared_ptr<Owners> owners_ = std::make_shared<Owners>();
@@ -165,7 +167,7 @@ std::shared_ptr<ScanQueue::Attachment> ScanService::Attach(pb::ToWorker::Assign&
 }
 
 void ScanService::Discard(OutputId output) {
-  FreeUnlocked(std::make_shared<exec::ShuffleStore::Output>(shuffles_.store().Take(output)));
+  FreeUnlocked(Lane::kLong, std::make_shared<exec::ShuffleStore::Output>(shuffles_.store().Take(output)));
 }
 
 void ScanService::Adopt(LinkId link, uint64_t move, pb::ToWorker::Adopt request) {
@@ -177,9 +179,9 @@ void ScanService::Adopt(LinkId link, uint64_t move, pb::ToWorker::Adopt request)
   });
 }
 
-void ScanService::FreeUnlocked(std::shared_ptr<void> garbage) {
-  dropped_.push_back(std::move(garbage));
-  work_arrived_.notify_one();
+void ScanService::FreeUnlocked(Lane lane, std::shared_ptr<void> garbage) {
+  dropped_[lane].push_back(std::move(garbage));
+  (lane == Lane::kLong ? long_work_arrived_ : work_arrived_).notify_one();
 }
 
 void ScanService::Receive(const net::LinkPtr& link, const std::string& bytes) {
@@ -212,8 +214,9 @@ void ScanService::Work(Lane lane, const std::stop_token& stop) {
   while (true) {
     std::optional<ScanQueue::Turn> turn;  // Outlives the lock: it may be the last to hold the scan's hash tables.
     std::unique_lock lock(mutex_);
-    if (!arrived.wait(lock, stop, [&] { return (turn = queue_.BeginTurn(lane, Now())) || !dropped_.empty(); })) return;
-    auto dropped = std::exchange(dropped_, {});
+    if (!arrived.wait(lock, stop, [&] { return (turn = queue_.BeginTurn(lane, Now())) || !dropped_[lane].empty(); }))
+      return;
+    auto dropped = std::exchange(dropped_[lane], {});
     const std::vector<exec::Unit> ahead = turn ? queue_.TakePrefetches(*turn) : std::vector<exec::Unit>();
     lock.unlock();
     dropped.clear();

@@ -37,7 +37,7 @@ class ScanService : ScanQueue::Effects {
   void Adopt(LinkId link, uint64_t move, pb::ToWorker::Adopt request) override;
 
   void Receive(const net::LinkPtr& link, const std::string& bytes);
-  void FreeUnlocked(std::shared_ptr<void> garbage);
+  void FreeUnlocked(Lane lane, std::shared_ptr<void> garbage);
   void KeepHeartbeat();
   void WakeThreads();
   void Work(Lane lane, const std::stop_token& stop);
@@ -53,7 +53,7 @@ class ScanService : ScanQueue::Effects {
   std::map<LinkId, net::LinkPtr> links_;
   ScanQueue queue_{*this, shuffles_.partition_bytes()};
   // Closing a fragment takes DuckDB's locks, which a turn holds when it takes ours, so the threads do it unlocked.
-  std::vector<std::shared_ptr<void>> dropped_;
+  std::map<Lane, std::vector<std::shared_ptr<void>>> dropped_;
   bool heartbeat_scheduled_ = false;
   std::stop_source stopping_;
   ThreadPool adopters_;

@@ -15,6 +15,7 @@ using worker::pb::ToWorker;
 
 // A stage that reads more is long work.
 constexpr uint64_t kLongInputBytes = 32 << 20;
+constexpr uint64_t kLongInputRows = 4 << 20;
 // A slow thread's pace through a partition. One that is slower still is repeated elsewhere.
 constexpr uint64_t kSlowBytesPerSecond = 32 << 20;
 // Making outputs again costs far more than repeating a batch, so their holder gets longer. It doubles each time.
@@ -170,7 +171,9 @@ void StageGraph::Launch(ScanId id, Stage& stage, Instant now) {
     input_bytes += std::reduce(source.bucket_bytes.begin(), source.bucket_bytes.end());
     stage.request.is_long |= source.request.is_long;
   }
-  stage.request.is_long |= input_bytes > kLongInputBytes;
+  uint64_t input_rows = 0;
+  for (const catalog::pb::DataFile& file : stage.request.fragment.files) input_rows += file.row_count();
+  stage.request.is_long |= input_bytes > kLongInputBytes || input_rows > kLongInputRows;
   if (stage.partitions.empty()) ChoosePartitions(stage);
 
   StageRun run{.done = {stage.done.begin(), stage.done.end()}};
