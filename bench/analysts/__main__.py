@@ -57,7 +57,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--worker-threads", type=int, default=2)
     parser.add_argument("--worker-memory", default="2GB")
-    parser.add_argument("--cache-size", default="950MB")
+    parser.add_argument("--cache-size", default="1400MB")
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--rate", type=float, default=150, help="dashboard queries a second")
     parser.add_argument("--analysts", type=int, default=3, help="each sends one heavy query after another")

@@ -117,6 +117,8 @@ decltype(auto) Execution::WithRestarts(const Function& function) {
       if (again) {
         workspace_.state().context.exchange->Restart();
         attempt_.reset();
+        // Scans are numbered as before, so that the exchange knows the fragments that it has already run.
+        workspace_.connection().registered_state->Remove(BoundTables::kKey);
         Optimize();
       }
       if (!attempt_) StartAttempt();
