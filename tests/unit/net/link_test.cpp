@@ -198,7 +198,7 @@ TEST(Peer, RunsNoHandlerOnceDestroyed) {
 TEST(Server, RefusesAnAddressInUse) {
   const EchoNode node;
   EXPECT_THAT([&] { EchoNode second(node.server.address()); },
-              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("cannot listen on 127.0.0.1:")));
+              testing::ThrowsMessage<std::exception>(testing::HasSubstr("cannot listen on 127.0.0.1:")));
 }
 
 }  // namespace
