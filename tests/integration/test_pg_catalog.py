@@ -41,6 +41,13 @@ def test_catalog_queries_mean_what_they_do_in_postgresql(db, condition, names):
     assert column(db, NAMES.format(condition)) == names
 
 
+def test_writes_give_a_catalog_query_the_same_meaning(db):
+    query = NAMES.format("relname ~ 'x'")
+    with db.transaction(force_rollback=True):
+        db.execute(f"CREATE TABLE kept AS {query}; INSERT INTO kept {query}")
+        assert column(db, "FROM kept") == ["axb", "axb"]
+
+
 def test_queries_of_tables_keep_their_dialect(db):
     assert column(db, "SELECT DISTINCT [name ~ 'ale', n / 2 = 11.5] FROM a_b, pg_namespace") == [[False, True]]
     assert column(db, "SELECT DISTINCT name OPERATOR(pg_catalog.~) 'ale' FROM a_b") == [True]

@@ -2,11 +2,11 @@
 
 #include <duckdb/parser/expression/list.hpp>
 #include <duckdb/parser/query_node/list.hpp>
+#include <duckdb/parser/statement/insert_statement.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
 #include <duckdb/parser/tableref/list.hpp>
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
 #include "base/text.h"
@@ -84,8 +84,16 @@ bool ReadsOnlyCatalogs(duckdb::SelectStatement& query) {
 }
 
 // Ordinary statements go no further than this.
-bool MayNameCatalogs(std::string_view text) {
-  return absl::StrContainsIgnoreCase(text, "pg_") || absl::StrContainsIgnoreCase(text, pg::kInformationSchema);
+bool MayHavePgSpellings(std::string_view text) {
+  const std::string lower = absl::AsciiStrToLower(text);
+  return lower.contains("pg_") || lower.contains(pg::kInformationSchema) || lower.contains("bytea");
+}
+
+// Null for a statement that reads more than its query does.
+duckdb::SelectStatement* QueryOf(duckdb::SQLStatement& statement) {
+  auto* insert = dynamic_cast<duckdb::InsertStatement*>(&statement);
+  if (insert && insert->cte_map.map.empty()) return insert->select_statement.get();
+  return dynamic_cast<duckdb::SelectStatement*>(&statement);
 }
 
 // Of a string such as '\x00ff'.
@@ -222,7 +230,7 @@ void SortNullsAsLargest(QueryNode& node) {
 
 std::string RespellForParser(std::string_view text) {
   std::string respelled(text);
-  if (!MayNameCatalogs(text) && !absl::StrContainsIgnoreCase(text, "bytea")) return respelled;
+  if (!MayHavePgSpellings(text)) return respelled;
   const std::vector<Token> tokens = Tokenize(text);
   const auto replace = [&](const char* from, const char* to, std::string with) {
     with.resize(to - from, ' ');
@@ -241,8 +249,8 @@ std::string RespellForParser(std::string_view text) {
 }
 
 void AdoptPgSpellings(duckdb::SQLStatement& statement, std::string_view text) {
-  if (!MayNameCatalogs(text)) return;
-  auto* query = dynamic_cast<duckdb::SelectStatement*>(&statement);
+  if (!MayHavePgSpellings(text)) return;
+  duckdb::SelectStatement* query = QueryOf(statement);
   const bool of_catalogs = query && ReadsOnlyCatalogs(*query);
   const Rewriter rewriter(text, of_catalogs);
   SyntaxVisitor{.after_children = [&](Expression& expression) { rewriter.Rewrite(expression); },
