@@ -50,5 +50,6 @@ an OID from a hash of their name.
   without an error. That spelling is now rewritten before parsing.
 - **A wrong guess:** that all rewriting could be done on the syntax tree. `::pg_catalog.text` does not parse, as `text` is a
   keyword, so the schema is blanked out in the text, keeping every offset.
-- **Still failing:** asyncpg looks up an unknown array type with a query that uses `oid[]`. Here that is `int8[]`, which it
-  then looks up, without end. The cure is a real `oid` type, which DuckDB's parser turns into `BIGINT`.
+- asyncpg looks up an unknown array type with a query that uses `oid[]`. DuckDB's parser makes that `BIGINT[]`, which
+  asyncpg then looked up, without end. So catalog queries send such arrays as `oid[]`. A real `oid` type would be cleaner,
+  but needs every cast respelled and casts to every integer function.

@@ -75,6 +75,7 @@ const std::map<std::string, Definition>& Definitions() {
       {"integer_datetimes", {"on"}},
       {"in_hot_standby", {"off"}},
       {"default_table_access_method", {"parquet"}},
+      {"jit", {"off"}},
       {"max_identifier_length", {"63"}},
   };
   return definitions;

@@ -112,6 +112,7 @@ BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery&
     types.push_back(
         WithObjectNames(PromisedType(bound.types[i], described ? &signature->types[i] : nullptr, connection)));
   }
+  if (query.asks_catalogs) std::ranges::transform(types, types.begin(), WithOidArrays);
   CastResult(bound, types);
   return bound;
 }
@@ -169,6 +170,10 @@ Description Engine::Describe(const Query& query, std::span<const TypeOid> parame
   return workspace->Run([&] {
     DefinePivotTypes(*workspace, parsed);
     Signature signature = InferSignature(workspace->connection(), parsed, parameter_types);
+    if (parsed.asks_catalogs) {
+      std::ranges::transform(signature.types, signature.types.begin(), WithOidArrays);
+      for (auto& type : signature.parameters) type = type.transform(WithOidArrays);
+    }
     Description description;
     for (size_t i = 0; i < signature.parameters.size(); ++i) {
       const bool declared = i < parameter_types.size() && TypeOfOid(parameter_types[i]);

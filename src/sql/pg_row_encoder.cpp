@@ -158,6 +158,7 @@ Codec BinaryCodec(TypeOid type) {
     case oid::kInt2:
       return MakeCodec<int16_t, AppendInt<int16_t>>(stored);
     case oid::kInt4:
+    case oid::kOid:
     case oid::kFloat4:
       return MakeCodec<int32_t, AppendInt<int32_t>>(stored);
     case oid::kInt8:

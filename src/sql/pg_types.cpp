@@ -63,7 +63,7 @@ TypeOid OidOf(const LogicalType& type) {
     case Id::USMALLINT:
       return oid::kInt4;
     case Id::UINTEGER:
-      return oid::kInt8;
+      return type.HasAlias() ? oid::kOid : oid::kInt8;
     case Id::UBIGINT:
     case Id::HUGEINT:
     case Id::UHUGEINT:

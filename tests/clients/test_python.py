@@ -95,17 +95,14 @@ def test_failover(service, doomed, driver):
 def test_asyncpg(service, doomed, balanced_port):
     async def use_pool():
         async with asyncpg.create_pool(service.uri(doomed.port, service.port), min_size=1, max_size=1) as pool:
-            await pool.execute(create_for_values("bound").replace("int4[]", "text[]"))
-            values = (*VALUES[:-2], ["1", None], VALUES[-1])
+            await pool.execute(create_for_values("bound"))
             marks = ", ".join(f"${i + 1}" for i in range(len(VALUES)))
-            await pool.executemany(f"INSERT INTO scratch.bound VALUES ({marks})", [values] * 2)
+            await pool.executemany(f"INSERT INTO scratch.bound VALUES ({marks})", [VALUES] * 2)
             doomed.kill()
             await pool.expire_connections()
-            assert [tuple(row) for row in await pool.fetch("FROM scratch.bound")] == [values] * 2
+            assert [tuple(row) for row in await pool.fetch("FROM scratch.bound")] == [VALUES] * 2
             async with pool.acquire() as db, db.transaction(), db.transaction():
-                rows = db.cursor(
-                    "SELECT id FROM sales WHERE note = ANY($1) ORDER BY id", ["n7", "n5", "n3"], prefetch=2
-                )
+                rows = db.cursor("SELECT id FROM sales WHERE id = ANY($1) ORDER BY id", [7, 5, 3], prefetch=2)
                 assert [row["id"] async for row in rows] == [3, 5, 7]
 
     async def cancel():

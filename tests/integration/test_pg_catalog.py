@@ -64,6 +64,9 @@ def test_names_of_objects(db):
     assert column(db, "SELECT ['int', '_float8', 'decimal(3,1)']::regtype[]") == [
         ["integer", "double precision[]", "numeric"]
     ]
+    for binary in (False, True):
+        listed = db.execute("SELECT list(oid ORDER BY oid) FROM pg_type WHERE oid = ANY(%s)", [[23, 16]], binary=binary)
+        assert (listed.description[0].type_display, listed.fetchone()) == ("oid[]", ([16, 23],))
     # Workers know no such names.
     assert column(db, "SELECT count(*) FROM a_b WHERE n::regtype::text = 'integer' GROUP BY n::regtype::text") == [3]
     assert [sqlstate(db, f"SELECT 'none'::{type}") for type in ("regclass", "regtype")] == ["42P01", "42704"]
@@ -87,6 +90,11 @@ def test_answers_follow_every_change(cluster, db):
     db.execute(f"BEGIN; SET LOCAL as_of = {with_table}")
     assert counts() == {1}
     db.execute("ROLLBACK")
+
+
+def test_settings(db):
+    assert column(db, "SELECT set_config(name, setting, false) FROM pg_settings WHERE name = 'warehouse'") == ["main"]
+    assert sqlstate(db, "SELECT set_config('warehouse', 'etl', false)") == "0A000"
 
 
 def test_privileges(cluster, db):

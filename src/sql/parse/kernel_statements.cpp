@@ -54,8 +54,8 @@ ParsedQuery SeparatePivots(duckdb::unique_ptr<duckdb::SQLStatement> statement) {
   return query;
 }
 
-Query Share(ParsedQuery query) {
-  AdoptPgSpellings(*query.statement, query.text);
+Query Share(ParsedQuery query, bool is_select = false) {
+  query.asks_catalogs = AdoptPgSpellings(*query.statement, query.text) && is_select;
   for (const auto& pivot : query.pivots) AdoptPgSpellings(*pivot.values, query.text);
   return {std::make_shared<const ParsedQuery>(std::move(query))};
 }
@@ -120,7 +120,7 @@ StatementBody ParseByKernel(std::string_view text) {
   query.parameter_count = CountParameters(*query.statement);
   switch (query.statement->type) {
     case StatementType::SELECT_STATEMENT:
-      return Share(std::move(query));
+      return Share(std::move(query), true);
     case StatementType::INSERT_STATEMENT:
       return ToInsert(std::move(query));
     case StatementType::DELETE_STATEMENT:

@@ -24,6 +24,7 @@ struct ParsedQuery {
   std::vector<PivotColumns> pivots;
   std::vector<std::string> column_names;  // These replace the first columns' own.
   size_t parameter_count = 0;
+  bool asks_catalogs = false;  // A SELECT of pg_catalog and information_schema alone.
 };
 
 }  // namespace varve::sql

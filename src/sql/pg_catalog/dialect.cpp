@@ -248,8 +248,8 @@ std::string RespellForParser(std::string_view text) {
   return respelled;
 }
 
-void AdoptPgSpellings(duckdb::SQLStatement& statement, std::string_view text) {
-  if (!MayHavePgSpellings(text)) return;
+bool AdoptPgSpellings(duckdb::SQLStatement& statement, std::string_view text) {
+  if (!MayHavePgSpellings(text)) return false;
   duckdb::SelectStatement* query = QueryOf(statement);
   const bool of_catalogs = query && ReadsOnlyCatalogs(*query);
   const Rewriter rewriter(text, of_catalogs);
@@ -257,6 +257,7 @@ void AdoptPgSpellings(duckdb::SQLStatement& statement, std::string_view text) {
                 .table = [&](duckdb::TableRef& table) { rewriter.Rewrite(table); }}
       .Visit(statement);
   if (of_catalogs) VisitNodes(*query, SortNullsAsLargest);
+  return of_catalogs;
 }
 
 }  // namespace varve::sql

@@ -248,6 +248,14 @@ Value CurrentSchemas(const Call& call) {
   return Value::LIST(LogicalType::VARCHAR, std::move(names));
 }
 
+// Drivers call it to make sure of a setting. A query cannot reach its session to change one.
+Value ConfirmSetting(const Call& call) {
+  const auto& settings = StatementState::Find(call.connection)->context.settings;
+  const auto found = settings.find(Lowercase(call.text(0)));
+  if (found != settings.end() && found->second == call.text(1)) return found->second;
+  throw Error(sqlstate::kNotSupported, "set_config cannot change {}; use SET", call.text(0));
+}
+
 bool IsReference(const LogicalType& type) { return type.id() == LogicalType::BIGINT && type.HasAlias(); }
 
 }  // namespace
@@ -272,6 +280,7 @@ void InstallFunctions(ClientContext& connection) {
   add("pg_table_is_visible", Types{number}, flag, IsVisible);
   add("pg_table_size", Types{kClass.type()}, number, TableSize);
   add("quote_ident", Types{text}, text, [](const Call& call) { return Value(Quoted(call.text(0))); });
+  add("set_config", Types{text, text, flag}, text, ConfirmSetting);
   // Macros give these their optional arguments.
   add("varve_format_type", Types{number, number}, text,
       [](const Call& call) { return Value(FormatType(call.oid(0), call.oid(1)).value_or("???")); });
@@ -294,6 +303,13 @@ duckdb::LogicalType WithObjectNames(const duckdb::LogicalType& type) {
   return duckdb::TypeVisitor::VisitReplace(type, [](const duckdb::LogicalType& part) {
     return pg::IsReference(part) ? duckdb::LogicalType::VARCHAR : part;
   });
+}
+
+duckdb::LogicalType WithOidArrays(const duckdb::LogicalType& type) {
+  if (type != duckdb::LogicalType::LIST(duckdb::LogicalType::BIGINT)) return type;
+  duckdb::LogicalType oid = duckdb::LogicalType::UINTEGER;
+  oid.SetAlias("oid");
+  return duckdb::LogicalType::LIST(oid);
 }
 
 }  // namespace varve::sql

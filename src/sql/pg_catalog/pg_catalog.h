@@ -15,12 +15,14 @@ void InstallPgCatalog(duckdb::ClientContext& connection);
 // DuckDB's parser would refuse ::pg_catalog.text, and misread '\x00ff'::bytea. All else keeps its offset in the text.
 std::string RespellForParser(std::string_view text);
 // Resolves what else `text` spells with "pg_catalog.". If the statement reads the catalogs and no other table, it also
-// gets PostgreSQL's meaning wherever DuckDB has another.
-void AdoptPgSpellings(duckdb::SQLStatement& statement, std::string_view text);
+// gets PostgreSQL's meaning wherever DuckDB has another, and true is returned.
+bool AdoptPgSpellings(duckdb::SQLStatement& statement, std::string_view text);
 
 // Whether it is or holds a regclass or one of its kin: an OID whose text is its object's name.
 bool HasObjectReference(const duckdb::LogicalType& type);
 // With text in their place, which is how they leave a query.
 duckdb::LogicalType WithObjectNames(const duckdb::LogicalType& type);
+// The catalogs keep OIDs as BIGINT, but drivers that ask about arrays can only be answered with oid[].
+duckdb::LogicalType WithOidArrays(const duckdb::LogicalType& type);
 
 }  // namespace varve::sql

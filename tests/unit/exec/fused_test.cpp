@@ -151,8 +151,9 @@ TEST_F(FusedTest, ASideThatDoesNotFitInMemoryGoesToTheGeneralPath) {
 // Both paths share the sets, so here DuckDB is the oracle.
 TEST_F(FusedTest, DistinctCountsAreExactInEveryKindOfSet) {
   for (const char* value :
-       {"run", "wide", "sparse", "id", "extreme", "large", "huge", "big_price", "price", "note", "channel", "(CASE WHEN flag THEN id % 5 + same END)::TEXT", "late::TEXT", "old",
-        "tiny - 1::SMALLINT", "CASE WHEN flag THEN wide END", "CASE WHEN flag THEN wide ELSE -1 END"}) {
+       {"run", "wide", "sparse", "id", "extreme", "large", "huge", "big_price", "price", "note", "channel",
+        "(CASE WHEN flag THEN id % 5 + same END)::TEXT", "late::TEXT", "old", "tiny - 1::SMALLINT",
+        "CASE WHEN flag THEN wide END", "CASE WHEN flag THEN wide ELSE -1 END"}) {
     for (const char* groups : {"", "GROUP BY run", "GROUP BY ROLLUP (flag, late)"}) {
       const std::string text =
           fmt::format("SELECT count(DISTINCT {0}), count(DISTINCT {0}) FILTER (tiny > 2) FROM f {1}", value, groups);
