@@ -50,6 +50,8 @@ an OID from a hash of their name.
   without an error. That spelling is now rewritten before parsing.
 - **A wrong guess:** that all rewriting could be done on the syntax tree. `::pg_catalog.text` does not parse, as `text` is a
   keyword, so the schema is blanked out in the text, keeping every offset.
+- node `pg` shuts its side of the socket right after its goodbye. When we noticed the hang-up first we answered with an
+  error, which crashed the program as an unhandled event. A client that has hung up is now sent none.
 - asyncpg looks up an unknown array type with a query that uses `oid[]`. DuckDB's parser makes that `BIGINT[]`, which
   asyncpg then looked up, without end. So catalog queries send such arrays as `oid[]`. A real `oid` type would be cleaner,
   but needs every cast respelled and casts to every integer function.

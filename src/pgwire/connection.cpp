@@ -263,7 +263,8 @@ void Connection::Close(const std::optional<Error>& reason) {
   if (reason) {
     spdlog::log(reason->code() == sqlstate::kConnectionFailure ? spdlog::level::debug : spdlog::level::info,
                 "closing client connection {}: {} {:?}", key_.process_id, reason->code(), reason->what());
-    out_.Fatal(*reason);
+    // A hang-up can overtake the goodbye before it, and a client that still reads would take this for a failure.
+    if (std::string_view(reason->what()) != ClientGone().what()) out_.Fatal(*reason);
     try {
       Flush();
     } catch (const Error& error) {

@@ -38,6 +38,15 @@ const checks = {
     assert.deepEqual((await db.query('FROM scratch.undone')).rows, [{ n: 1 }])
   },
 
+  // The driver shuts its side right after its goodbye, and crashes if an error still comes.
+  async goodbye() {
+    for (let i = 0; i < 40; i++) {
+      const db = await connect()
+      await db.query('SELECT 1')
+      await db.end()
+    }
+  },
+
   // The driver's own way is a statement on a second connection.
   async cancel(db) {
     const running = assert.rejects(db.query(ENDLESS), { code: '57014' })
