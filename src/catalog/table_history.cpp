@@ -35,6 +35,7 @@ void TableHistory::Apply(const TableChange& change, Version version) {
   if (change.base && (change.dropped || new_generation)) generations_.back().to = version;
   if (change.dropped) {
     dropped_ = version;
+    if (change.redefined) options_at_drop_ = change.definition.options;
     return;
   }
   if (new_generation) generations_.push_back({.from = version});
@@ -142,7 +143,7 @@ std::optional<Compaction> TableHistory::CompactionAt(Version version) const {
 
 Duration TableHistory::Retention(Duration by_default) const {
   if (states_.empty()) return 0s;
-  const pb::TableOptions& options = states_.back().definition->options;
+  const pb::TableOptions& options = options_at_drop_ ? *options_at_drop_ : states_.back().definition->options;
   return options.has_retention_us() ? Duration(options.retention_us()) : by_default;
 }
 
@@ -152,6 +153,7 @@ void TableHistory::Save(pb::SavedTable& saved, BlobNumbers& blobs) const {
   saved.set_floor(floor_);
   saved.set_created(created_);
   saved.set_undropped(undropped_);
+  if (options_at_drop_) *saved.mutable_options_at_drop() = *options_at_drop_;
   saved.set_rows_changed(rows_changed_);
   for (const Compaction& compaction : compactions_.items()) {
     auto& out = *saved.add_compactions();
@@ -190,6 +192,7 @@ TableHistory TableHistory::Load(const pb::SavedTable& saved, const Blobs& blobs)
   table.floor_ = saved.floor();
   table.dropped_ = saved.dropped();
   table.undropped_ = saved.undropped();
+  if (saved.has_options_at_drop()) table.options_at_drop_ = saved.options_at_drop();
   table.rows_changed_ = saved.rows_changed();
   for (const auto& in : saved.compactions()) table.compactions_.Push({in.version(), in.inputs(), in.outputs()});
   for (const auto& step : saved.steps()) table.steps_.push_back({step.slot(), step.horizon()});

@@ -74,6 +74,7 @@ class TableHistory {
   TableId id_;
   Version created_;
   Version dropped_ = kNever;
+  std::optional<pb::TableOptions> options_at_drop_;  // If the transaction that dropped it changed it first.
   bool undropped_ = false;
   Version rows_changed_ = 0;  // The last version that did, which a compaction is not.
   Version floor_;

@@ -127,6 +127,7 @@ class RandomRun {
     if (is_new) return Create(name);
     const size_t choice = Below(10);
     if (choice == 0) {
+      if (id != 0) model_.retention[id] = table.retention;
       database.erase(name);
       return Drop(name, id);
     }

@@ -37,6 +37,15 @@ TEST_F(RetentionTest, AVersionAgesFromItsReplacement) {
   EXPECT_TRUE(Read(3).starts_with("22023"));
 }
 
+TEST_F(RetentionTest, ADroppedTableHasTheRetentionThatItsLastTransactionSet) {
+  db.Commit(WriteOf({SetRetention("t", 1, 10h), Drop("t", 1)}));
+  db.RestartFromCheckpoint();
+  db.Age(9h);
+  EXPECT_EQ(Read(1), "ok");
+  db.Age(1h);
+  EXPECT_EQ(Condemned(), FileIds{file});
+}
+
 TEST_F(RetentionTest, ARunningQueryKeepsItsFilesWhileNewOnesAreRefused) {
   Replace();
   const FileId second = FilesAt(*db.Pin(), "t", 2).front();
