@@ -24,6 +24,8 @@ TableName NameOf(const std::string& schema, const std::string& name) {
 
 TableName NameOf(const pb::TableRef& table) { return NameOf(table.schema(), table.name()); }
 
+}  // namespace
+
 class Drafter {
  public:
   Drafter(const DraftBase& base, const pb::Write& write)
@@ -234,17 +236,25 @@ class Drafter {
   std::map<NameKey, TableChange*> named_;  // Null for a name that is known to be free.
 };
 
-}  // namespace
-
-Draft MakeDraft(const pb::Write& write, const DraftBase& base) {
-  Drafter drafter(base, write);
-  for (const pb::Operation& operation : write.operations()) {
-    if (operation.kind_case() == pb::Operation::KIND_NOT_SET) {
-      throw Error(sqlstate::kNotSupported, "the write has an operation of no known kind");
-    }
-    drafter.Add(operation);
-  }
-  return std::move(drafter).Finish();
+GrowingDraft::GrowingDraft(const pb::Write& write, const DraftBase& base)
+    : drafter_(std::make_unique<Drafter>(base, write)) {
+  for (const pb::Operation& operation : write.operations()) Add(operation);
 }
+
+GrowingDraft::~GrowingDraft() = default;
+
+void GrowingDraft::Add(const pb::Operation& operation) {
+  if (operation.kind_case() == pb::Operation::KIND_NOT_SET) {
+    throw Error(sqlstate::kNotSupported, "the write has an operation of no known kind");
+  }
+  drafter_->Add(operation);
+}
+
+// The copy's named_ points into the original, but Finish does not use it.
+Draft GrowingDraft::SoFar() const { return Drafter(*drafter_).Finish(); }
+
+Draft GrowingDraft::Finish() && { return std::move(*drafter_).Finish(); }
+
+Draft MakeDraft(const pb::Write& write, const DraftBase& base) { return GrowingDraft(write, base).Finish(); }
 
 }  // namespace varve::catalog

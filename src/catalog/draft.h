@@ -36,6 +36,24 @@ class DraftBase {
   virtual std::optional<Compaction> CompactionAt(TableId table, Version at) const = 0;
 };
 
+class Drafter;
+
+// A draft that takes one operation at a time. `base` must outlive it.
+class GrowingDraft {
+ public:
+  // Takes the writer and the base version from `write`, and then its operations.
+  GrowingDraft(const pb::Write& write, const DraftBase& base);
+  ~GrowingDraft();
+
+  // Throws if the operation is not allowed, and is then of no further use.
+  void Add(const pb::Operation& operation);
+  Draft SoFar() const;
+  Draft Finish() &&;
+
+ private:
+  std::unique_ptr<Drafter> drafter_;
+};
+
 // Throws the error of the first operation that is not allowed.
 Draft MakeDraft(const pb::Write& write, const DraftBase& base);
 

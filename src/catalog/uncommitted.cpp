@@ -1,9 +1,9 @@
+#include "catalog/uncommitted.h"
+
 #include <algorithm>
 #include <map>
 
-#include "catalog/draft.h"
 #include "catalog/names.h"
-#include "catalog/snapshot.h"
 
 namespace varve::catalog {
 namespace {
@@ -37,8 +37,7 @@ class SnapshotBase final : public DraftBase {
 
 class UncommittedSnapshot final : public Snapshot {
  public:
-  UncommittedSnapshot(std::shared_ptr<Snapshot> base, const pb::Write& write) : base_(std::move(base)) {
-    Draft draft = MakeDraft(write, SnapshotBase(*base_));
+  UncommittedSnapshot(std::shared_ptr<Snapshot> base, Draft draft) : base_(std::move(base)) {
     for (TableChange& change : draft.tables) {
       if (change.base) changed_.try_emplace(KeyOf(change.base->definition().name));
       if (change.dropped) continue;
@@ -88,8 +87,15 @@ class UncommittedSnapshot final : public Snapshot {
 
 }  // namespace
 
+Uncommitted::Uncommitted(std::shared_ptr<Snapshot> base, const pb::Write& write)
+    : base_(std::move(base)), draft_base_(std::make_unique<SnapshotBase>(*base_)), draft_(write, *draft_base_) {}
+
+std::shared_ptr<Snapshot> Uncommitted::View() const {
+  return std::make_shared<UncommittedSnapshot>(base_, draft_.SoFar());
+}
+
 std::shared_ptr<Snapshot> WithUncommitted(std::shared_ptr<Snapshot> base, const pb::Write& write) {
-  return std::make_shared<UncommittedSnapshot>(std::move(base), write);
+  return Uncommitted(std::move(base), write).View();
 }
 
 }  // namespace varve::catalog

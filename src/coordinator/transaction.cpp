@@ -4,8 +4,15 @@
 #include "base/text.h"
 #include "catalog/definition.h"
 #include "catalog/limits.h"
+#include "meta/bounds.h"
 
 namespace varve::coordinator {
+namespace {
+
+// A writing statement makes one or two for each table that it changes.
+constexpr size_t kMaxOperations = 100'000;
+
+}  // namespace
 
 Transaction::Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base, catalog::Principal user)
     : meta_(meta), user_(std::move(user)), base_(std::move(base)), view_(base_) {}
@@ -74,18 +81,29 @@ void Transaction::NoteRead(catalog::TableId table, const catalog::Predicate& row
 void Transaction::Rebase(std::shared_ptr<catalog::Snapshot> base) {
   view_ = base_ = std::move(base);
   write_.Clear();
+  write_bytes_ = 0;
+  staged_.reset();
   rows_read_.clear();
   queries_.clear();
 }
 
 void Transaction::Stage(std::vector<catalog::pb::Operation> operations) {
-  catalog::pb::Write extended = write_;
-  extended.set_base_version(version());
-  extended.set_user_name(user_.name);
-  extended.set_user_id(user_.id);
-  for (catalog::pb::Operation& operation : operations) *extended.add_operations() = std::move(operation);
-  view_ = catalog::WithUncommitted(base_, extended);
-  write_ = std::move(extended);
+  size_t bytes = write_bytes_;
+  for (const catalog::pb::Operation& operation : operations) bytes += operation.ByteSizeLong();
+  if (write_.operations_size() + operations.size() > kMaxOperations || bytes > meta::kMaxCommandBytes) {
+    throw Error(sqlstate::kLimitExceeded,
+                "a transaction may make {} changes, with {} MB of metadata; commit more often", kMaxOperations,
+                meta::kMaxCommandBytes >> 20);
+  }
+  write_.set_base_version(version());
+  write_.set_user_name(user_.name);
+  write_.set_user_id(user_.id);
+  auto staged = staged_ ? std::move(staged_) : std::make_unique<catalog::Uncommitted>(base_, write_);
+  for (const catalog::pb::Operation& operation : operations) staged->Add(operation);
+  view_ = staged->View();
+  staged_ = std::move(staged);
+  for (catalog::pb::Operation& operation : operations) *write_.add_operations() = std::move(operation);
+  write_bytes_ = bytes;
 }
 
 void Transaction::RollBackTo(const Mark& mark) {
@@ -93,8 +111,11 @@ void Transaction::RollBackTo(const Mark& mark) {
   if (mark.operations == write_.operations_size()) return;
   catalog::pb::Write kept = write_;
   kept.mutable_operations()->DeleteSubrange(mark.operations, kept.operations_size() - mark.operations);
-  view_ = mark.operations == 0 ? base_ : catalog::WithUncommitted(base_, kept);
+  auto staged = std::make_unique<catalog::Uncommitted>(base_, kept);
+  view_ = mark.operations == 0 ? base_ : staged->View();
+  staged_ = std::move(staged);
   write_ = std::move(kept);
+  write_bytes_ = write_.ByteSizeLong();
 }
 
 meta::Upload& Transaction::upload() {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "catalog/rights.h"
+#include "catalog/uncommitted.h"
 #include "meta/client.h"
 
 namespace varve::coordinator {
@@ -54,7 +55,7 @@ class Transaction {
   void NoteReads(const std::vector<catalog::TableId>& tables, const RowsRead& rows);
   // Only the rows that may match were read, so changes to others are no conflict.
   void NoteRead(catalog::TableId table, const catalog::Predicate& rows);
-  // All or none: throws if the catalog would refuse them.
+  // All or none: throws if the catalog would refuse them, or 54000 if the transaction would be too large.
   void Stage(std::vector<catalog::pb::Operation> operations);
   meta::Upload& upload();
   Mark mark() const { return {write_.operations_size(), digest_}; }
@@ -73,6 +74,8 @@ class Transaction {
   std::shared_ptr<catalog::Snapshot> base_;
   std::shared_ptr<catalog::Snapshot> view_;
   catalog::pb::Write write_;
+  size_t write_bytes_ = 0;
+  std::unique_ptr<catalog::Uncommitted> staged_;  // Has the operations of write_, or is null.
   std::string digest_;
   std::vector<std::string> search_path_ = {catalog::kDefaultSchema};
   std::map<catalog::TableId, catalog::Predicate> rows_read_;  // Each a kOr.
