@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/text.h"
+#include "catalog/ids.h"
 #include "exec/load/ordered_tasks.h"
 
 namespace varve::coordinator {
@@ -32,6 +33,12 @@ bool Matches(const std::string& pattern, const std::string& key) {
          fnmatch(literal_brackets.erase(any_folders, 3).c_str(), key.c_str(), FNM_PATHNAME) == 0;
 }
 
+// A backup or another database may lie in an allowed folder, and reading its files would get around the grants.
+bool IsTableFile(std::string_view key) {
+  const size_t start = key.rfind(catalog::kDataPrefix);
+  return start != std::string_view::npos && catalog::ParseDataKey(key.substr(start));
+}
+
 std::vector<ObjectInfo> ListMatches(store::ObjectStore& bucket, const Location& pattern, const Location& database,
                                     const Cancellation& cancel) {
   const std::string prefix = pattern.key.substr(0, pattern.key.find_first_of("*?"));
@@ -42,7 +49,7 @@ std::vector<ObjectInfo> ListMatches(store::ObjectStore& bucket, const Location& 
     const std::vector<ObjectInfo> page = bucket.List(prefix, after, kKeysPerPage);
     for (const ObjectInfo& object : page) {
       const bool is_file = !object.key.ends_with('/') && !database.Holds({pattern.bucket, object.key});
-      if (is_file && Matches(pattern.key, object.key)) matches.push_back(object);
+      if (is_file && !IsTableFile(object.key) && Matches(pattern.key, object.key)) matches.push_back(object);
     }
     if (page.size() < kKeysPerPage) return matches;
     after = page.back().key;

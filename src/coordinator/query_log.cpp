@@ -109,10 +109,11 @@ pb::QueryRecord QueryRun::Record() const {
 }
 
 std::shared_ptr<QueryRun> QueryLog::Begin(const std::string& user, int32_t pid, const std::string& warehouse,
-                                          std::string_view sql) {
+                                          std::string_view sql, uint64_t user_id) {
   pb::QueryRecord record;
   record.set_query_id(fmt::format("{:08x}-{}", process_tag_, ++last_number_));
   record.set_user_name(user);
+  record.set_user_id(user_id);
   record.set_pid(pid);
   record.set_warehouse(warehouse);
   record.set_sql(CutAtCharacter(sql, kKeptSqlBytes));

@@ -111,7 +111,7 @@ class QueryLog {
   QueryLog(Admission& admission, Limits limits) : admission_(admission), limits_(limits) {}
 
   std::shared_ptr<QueryRun> Begin(const std::string& user, int32_t pid, const std::string& warehouse,
-                                  std::string_view sql);
+                                  std::string_view sql, uint64_t user_id = 0);
   // For work that sys.queries does not show. Like any run, it must be ended.
   std::shared_ptr<QueryRun> BeginUnlisted(const std::string& warehouse);
   // How much output a new scan may have waiting.

@@ -366,8 +366,8 @@ sql::StatementContext Session::Context(const std::shared_ptr<QueryRun>& run) {
       catalog::Rights(snapshot->users(), user_).is_admin() ? std::nullopt : std::optional(user_.name);
   return {.snapshot = snapshot,
           .as_of = as_of,
-          .system_tables = SystemTables(
-              {services_.cluster, snapshot, as_of.value_or(snapshot->version()), settings().warehouse(), only_user}),
+          .system_tables = SystemTables({services_.cluster, snapshot, as_of.value_or(snapshot->version()),
+                                         settings().warehouse(), only_user, user_.id}),
           .exchange = WarehouseExchange(services_, snapshot, settings(), run),
           .cancel = run->cancel(),
           .user_name = user_.name,
@@ -426,7 +426,7 @@ void Session::Rollback() {
 }
 
 std::shared_ptr<QueryRun> Session::NewRun(std::string_view sql) const {
-  return services_.queries.Begin(user_.name, process_id_, settings().warehouse(), sql);
+  return services_.queries.Begin(user_.name, process_id_, settings().warehouse(), sql, user_.id);
 }
 
 }  // namespace varve::coordinator

@@ -17,6 +17,7 @@ struct SystemScope {
   catalog::Version version = 0;  // Of sys.files and sys.tables: the snapshot's, or as_of.
   std::string warehouse;
   std::optional<std::string> only_user;  // Whose activity may be seen; empty for an administrator.
+  uint64_t user_id = 0;
 };
 
 std::vector<sql::SystemTable> SystemTables(SystemScope scope);

@@ -45,6 +45,13 @@ def test_patterns_choose_the_objects_and_one_commit_loads_them(cluster, put):
     assert copied(cluster, "'s3://lake/in/a/part-0' (FORMAT csv)") == (1, 4)
 
 
+def test_a_backup_in_an_allowed_folder_cannot_be_read(cluster):
+    cluster.sql("CREATE OR REPLACE TABLE t AS SELECT 7::BIGINT AS n")
+    cluster.varve("backup", "--to", "s3://lake/in/backup")
+    with pytest.raises(psycopg.errors.UndefinedFile):
+        copied(cluster, "'s3://lake/in/backup/**/*.parquet'")
+
+
 @pytest.mark.parametrize(
     ("location", "code"),
     [

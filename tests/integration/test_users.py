@@ -158,6 +158,89 @@ def test_system_tables_show_only_what_the_user_may_read(shop):
         assert rows(shop.user, "(SELECT query_id FROM sys.pins EXCEPT SELECT query_id FROM sys.queries)") == []
 
 
+def shown(connection, statement):
+    """All that the client learns, be it rows or an error."""
+    try:
+        cursor = connection.execute(statement)
+        return str(cursor.fetchall()) if cursor.description else ""
+    except psycopg.Error as error:
+        return str(error)
+    finally:
+        connection.rollback()
+
+
+def test_no_result_error_or_hint_shows_an_unreadable_table(shop):
+    made = commit(shop.admin, "CREATE TABLE pay AS SELECT range AS id, 'hush' || range AS hush_name FROM range(3)")
+    shop.admin.execute("CREATE VIEW v AS SELECT id FROM pay WHERE hush_name > 'hush'; CREATE TABLE twin CLONE pay")
+    shop.admin.execute("CREATE TABLE gone CLONE pay; CREATE TABLE was CLONE pay")
+    shop.admin.execute("DROP TABLE gone; CREATE OR REPLACE TABLE was AS SELECT 1 AS id")
+    last = commit(shop.admin, "CREATE TABLE mine (id INT, note TEXT)")
+    shop.grant("ADMIN ON mine, was")
+    shop.grant("WRITE ON SCHEMA public")
+    queries = [
+        "FROM pay",
+        "FROM twin",
+        "FROM v",
+        "FROM pai",
+        "SELECT hash_name FROM pay",
+        "SELECT min(COLUMNS(*)), max(COLUMNS(*)) FROM pay",
+        "SELECT id % 2, max(COLUMNS(*)) FROM pay GROUP BY 1",
+        "SUMMARIZE pay",
+        "DESCRIBE v",
+        "PIVOT (FROM pay AS p(a, b)) ON b USING count(*)",
+        "FROM query_table('pay')",
+        "FROM query('FROM pay')",
+        "EXPLAIN ANALYZE FROM pay",
+        "EXPLAIN FROM v",
+        f"FROM gone AT (VERSION => {last - 2})",
+        f"FROM was AT (VERSION => {last - 2})",
+        f"FROM table_changes('was', {made}, {last})",
+        f"FROM table_changes('pay', {made}, {made})",
+        f"FROM varve_changed_files('pay', {made - 1}, {made}, false)",
+        "SHOW ALL TABLES",
+        "SELECT * FROM (FROM mine LIMIT 0) FULL JOIN (SHOW ALL TABLES) ON true",
+        *(f"FROM duckdb_{what}()" for what in ("tables", "views", "columns", "types", "constraints")),
+        *(f"FROM information_schema.{what}" for what in ("columns", "views")),
+        *(f"FROM pg_catalog.pg_{what}" for what in ("attribute", "views", "enum")),
+        "FROM pragma_table_info('pay')",
+        *(f"FROM sys.{what}" for what in ("tables", "files", "history", "queries", "grants")),
+    ]
+    changes = [
+        "INSERT INTO mine FROM pay",
+        "INSERT INTO pay VALUES (1)",
+        "UPDATE mine SET note = (SELECT max(b) FROM pay AS p(a, b))::INT",
+        "UPDATE pay SET hash_name = 1",
+        "DELETE FROM mine USING pay WHERE hash_name = note",
+        "MERGE INTO mine USING pay ON false WHEN NOT MATCHED THEN INSERT VALUES (pay.id, hash_name)",
+        "ALTER TABLE pay SET (cluster_by = 'hash_name')",
+        "ALTER TABLE pay ALTER id TYPE DATE",
+        f"RESTORE TABLE was TO VERSION {last - 2}",
+        f"CREATE TABLE public.{shop.name} CLONE was AT (VERSION => {last - 2})",
+        f"CREATE VIEW public.{shop.name} AS FROM v",
+        "UNDROP TABLE gone",
+    ]
+    with shop.cluster.connect(1, options=f"-c search_path={shop.schema}") as admin:
+        # On the user's coordinator, which then has results and partial aggregates to reuse.
+        assert sum("hush" in shown(admin, query) for query in queries * 2) > len(queries)
+    assert [query for query in queries if "hush" in shown(shop.user, query)] == []
+    check(shop.user, [], changes)
+
+
+def test_a_reused_result_is_not_another_users(shop):
+    shop.grant("READ ON t")
+    with shop.cluster.connect(1, options=f"-c search_path={shop.schema}") as admin:
+        for query in ["SELECT current_user, x FROM t", "SELECT session_user, x FROM t"] * 2:
+            assert admin.execute(query).fetchall() == [("varve", 1)]
+            assert shop.user.execute(query).fetchall() == [(shop.name, 1)]
+
+
+def test_a_new_user_does_not_see_the_queries_of_a_former_one_of_that_name(shop):
+    shop.user.execute("SELECT 'hush'")
+    shop.admin.execute(f"DROP USER {shop.name}; CREATE USER {shop.name} PASSWORD 'another'")
+    with shop.login("another") as successor:
+        assert rows(successor, "(SELECT count(*) FROM sys.queries)") == [(1,)]
+
+
 def test_only_administrators_signal_the_connections_of_others(shop):
     assert not shop.user.execute("SELECT pg_terminate_backend(%s)", [shop.admin.info.backend_pid]).fetchone()[0]
     with shop.login() as second:
