@@ -34,6 +34,8 @@ void AddNodeAddress(CLI::App& command, net::Address& listen, std::string& advert
 void AddStore(CLI::App& program) {
   auto [command, role] = AddRole<cluster::StoreRole>(program, "store", "Run the stand-in object store");
   AddAddress(command, "--listen", role.server.listen, "Where it serves S3, over plain HTTP")->required();
+  command.add_flag("--unencrypted", role.unencrypted,
+                   "Allow --listen beyond loopback, where whoever sees the traffic sees all tables");
   command
       .add_option("--store-keys-file", role.keys_file,
                   "Lines that set the AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY that it accepts "

@@ -93,6 +93,11 @@ std::shared_ptr<store::ObjectStore> OpenStore(const ClusterOptions& cluster) {
 }
 
 void Run(StoreRole role) {
+  if (!role.server.listen.IsLoopback() && !role.unencrypted) {
+    throw Error(sqlstate::kInvalidParameter,
+                "the stand-in store has no TLS, so --listen beyond loopback needs --unencrypted; "
+                "for real data use S3 or MinIO over HTTPS");
+  }
   NodeProcess process(role.process);
   role.server.dir = process.DataDir();
   role.server.credentials = ReadStoreKeys(role.keys_file);

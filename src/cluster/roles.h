@@ -39,6 +39,7 @@ struct StoreRole {
   ProcessOptions process;
   store::standin::Options server;
   std::filesystem::path keys_file;
+  bool unencrypted = false;
 };
 
 struct MetaRole {

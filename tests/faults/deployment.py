@@ -9,6 +9,7 @@ import subprocess
 import psutil
 
 from tests.faults.power import PoweredDisk
+from tests.support import minio
 from tests.support.cluster import has_ended, to_flags, wait_until
 
 METAS = ("meta-0", "meta-1", "meta-2")
@@ -18,16 +19,17 @@ NODES = ("store", *METAS, *COORDINATORS, *SUPERVISORS)
 STORE = "s3://bucket/db"
 # A cache that is smaller than the data keeps reads going to the store, where a file deleted too early is missed.
 WORKER_FLAGS = {"worker_slots": 3, "worker_threads": 2, "worker_memory": "1GB", "cache_size": "4MB"}
-STORE_FLAGS = {"store_latency_ms": 27, "store_error_rate": 0.01}
+STORE_FLAGS = {"store_latency_ms": 27, "store_error_rate": 0.01, "unencrypted": True}
 
 
 class Deployment:
-    def __init__(self, folder, binary, hosts, timing, power_loss=False, faketime=None):
+    def __init__(self, folder, binary, hosts, timing, power_loss=False, faketime=None, on_minio=False):
         self.folder = folder
         self.hosts = hosts
         self.endpoint = f"http://{hosts.address['store']}:9000"
         self.env = os.environ | {"AWS_ACCESS_KEY_ID": "faults", "AWS_SECRET_ACCESS_KEY": secrets.token_hex(16)}
         self._binary = binary
+        self._on_minio = on_minio
         self._timing = timing
         self._faketime = faketime
         self._processes = {}
@@ -50,6 +52,8 @@ class Deployment:
         (self.folder / "clock").replace(self.folder / f"{name}.clock")
 
     def _environment(self, name):
+        if name == "store" and self._on_minio:
+            return self.env | minio.environment(self.env)
         if not self._faketime or name not in METAS + COORDINATORS:
             return self.env
         clock = {"LD_PRELOAD": self._faketime, "FAKETIME_TIMESTAMP_FILE": str(self.folder / f"{name}.clock")}
@@ -67,6 +71,8 @@ class Deployment:
         replicas = ",".join(f"{self.hosts.address[meta]}:7400" for meta in METAS)
         flags = {"dir": self.disk(name), "replicas": replicas, "secret_file": self.folder / "secret"}
         flags |= {"store": STORE, "store_endpoint": self.endpoint}
+        if role == "store" and self._on_minio:
+            return [*self.hosts.prefix(name), *minio.command(self.disk(name), f"{address}:9000")]
         if role == "store":
             flags = {"dir": self.disk(name), "listen": f"{address}:9000", **STORE_FLAGS}
         elif role == "meta":
@@ -79,6 +85,12 @@ class Deployment:
             flags |= {"dir": self.folder / name, "workers_dir": self.disk(name), "name": name, "listen": address}
             flags |= WORKER_FLAGS
         return [*self.hosts.prefix(name), self._binary, role, *to_flags(flags)]
+
+    def start_all(self):
+        for name in NODES:
+            self.start(name)
+            if name == "store" and self._on_minio:
+                minio.make_bucket(self.endpoint, STORE.split("/")[2], self.env)
 
     def start(self, name):
         if name not in self._processes:

@@ -41,14 +41,13 @@ class Run:
         os.environ.update(sanitizers.environment(options.dir))
         machines = hosts.IsolatedHosts(NODES) if options.isolated else hosts.LoopbackHosts(NODES)
         self._cluster = Deployment(
-            options.dir, options.binary, machines, self._timing, options.power_loss, options.faketime
+            options.dir, options.binary, machines, self._timing, options.power_loss, options.faketime, options.minio
         )
 
     def run(self):
         threading.Thread(target=self._watch_for_stalls, daemon=True).start()
         try:
-            for name in NODES:
-                self._cluster.start(name)
+            self._cluster.start_all()
             with self._workload():
                 wait_until(lambda: any(entry["kind"] == "ready" for entry in read_record(self._record)), "the tables")
                 save_disks(self._cluster)
@@ -136,6 +135,7 @@ def main():
     parser.add_argument("--only", nargs="+", choices=[fault.name for fault in FAULTS], metavar="FAULT")
     parser.add_argument("--clients", type=int, default=2, help="of each of the 14 busy kinds")
     parser.add_argument("--longest-fault", type=float, default=8, help="seconds")
+    parser.add_argument("--minio", action="store_true", help="MinIO in place of the stand-in store")
     parser.add_argument("--power-loss", action="store_true", help="the store's disk loses power too; needs root")
     parser.add_argument("--faketime", metavar="LIBRARY", help="clocks jump too; the path of libfaketimeMT.so.1")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)

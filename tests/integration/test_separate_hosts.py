@@ -56,7 +56,7 @@ class Hosts:
         return result.stderr.decode()
 
     def start_store(self):
-        self.start("store", "store", listen=f"{self.host(1)}:9000")
+        self.start("store", "store", listen=f"{self.host(1)}:9000", unencrypted=True if PRIVATE_NETWORK else None)
         wait_until(lambda: "serving" in self.log("store"), "the store")
 
     def start_core(self, workers=0, **flags):
@@ -248,6 +248,7 @@ def test_a_node_refuses_unsafe_or_senseless_flags(hosts):
     assert "of its own" in hosts.refusal("meta", "m", index=0, replicas="127.0.0.1:7400,127.0.0.1:7400")
     assert "--advertise" in hosts.refusal("worker", "w", name="w", listen="0.0.0.0:0")
     hosts.start_store()
+    assert "needs --unencrypted" in hosts.refusal("store", "open", listen="192.0.2.1:9000")
     assert "already runs" in hosts.refusal("store", "store", listen=f"{hosts.host(1)}:9001")
 
 
