@@ -21,4 +21,5 @@ foreach(layer ${VARVE_LAYERS})
   endif()
 endforeach()
 
+add_subdirectory(fuzz)
 add_subdirectory(sim)

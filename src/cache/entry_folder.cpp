@@ -66,7 +66,11 @@ std::vector<std::pair<std::string, EntryFile>> EntryFolder::List() const {
 // The checksum is taken of a private copy. Mapped bytes could change, or vanish, after they were checked.
 Chunk EntryFolder::Read(std::string_view name, EntryFile file) const {
   const File opened(PathOf(name, file), O_RDONLY);
-  const size_t size = sizeof(Header) + file.stored_bytes;
+  const size_t size = opened.Size();
+  // Before allocating: the file's name may be damaged too.
+  if (size < sizeof(Header) || size - sizeof(Header) != file.stored_bytes) {
+    throw Error(sqlstate::kCorrupt, "{} has another size than its name says", PathOf(name, file));
+  }
   const std::shared_ptr<char[]> buffer = std::make_unique_for_overwrite<char[]>(size);
   opened.ReadAt(0, {buffer.get(), size});
   Header header{};

@@ -14,6 +14,8 @@ namespace {
 constexpr uint8_t kFormatVersion = 1;
 constexpr size_t kHeaderBytes = 1 + sizeof(uint64_t);
 constexpr int kCompressionLevel = 1;
+// A block of zstd takes at least 4 bytes, and gives at most 128 KiB.
+constexpr uint64_t kBestCompression = 32 << 10;
 
 std::string Header(std::string_view payload) {
   static_assert(std::endian::native == std::endian::little);
@@ -46,10 +48,11 @@ std::string Compress(std::string_view bytes) {
   return frame;
 }
 
-// The frame has passed the object's checksum.
 std::string Decompress(std::string_view frame) {
-  std::string bytes(ZSTD_getFrameContentSize(frame.data(), frame.size()), '\0');
-  VARVE_CHECK(ZSTD_decompress(bytes.data(), bytes.size(), frame.data(), frame.size()) == bytes.size());
+  const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (size > INT32_MAX || size > frame.size() * kBestCompression) throw Damaged("checkpoint");
+  std::string bytes(size, '\0');
+  if (ZSTD_decompress(bytes.data(), size, frame.data(), frame.size()) != size) throw Damaged("checkpoint");
   return bytes;
 }
 

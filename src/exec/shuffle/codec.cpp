@@ -284,6 +284,8 @@ class SegmentEncoder {
   std::vector<std::function<void(char*)>> writes_;
 };
 
+Error Damaged() { return {sqlstate::kCorrupt, "shuffled rows are damaged"}; }
+
 class ReplyBuffer : public duckdb::VectorBuffer {
  public:
   explicit ReplyBuffer(std::string reply)
@@ -386,7 +388,8 @@ void SliceDecoder::StartSlice() {
   streams_.clear();
   for (uint32_t i = 0; i < slice.streams; ++i) {
     const auto [base, width, values] = TakeHeader<StreamHeader>(rest_);
-    streams_.push_back({base, width, TakeBytes(rest_, size_t{width} * values)});
+    if (width > sizeof base || std::popcount(width) > 1) throw Damaged();
+    streams_.push_back({base, width, values, TakeBytes(rest_, size_t{width} * values)});
   }
 }
 
@@ -443,7 +446,9 @@ void SliceDecoder::DecodeWords(Vector& out, size_t at, size_t count, size_t word
 void SliceDecoder::DecodeStrings(Vector& out, size_t at, size_t count) {
   numbers_.resize(count);
   NextStream().Read(numbers_.data(), count);
-  const char* bytes = NextStream().Take(std::reduce(numbers_.begin(), numbers_.end(), size_t{0}));
+  Stream& text = NextStream();
+  if (text.width != 1) throw Damaged();
+  const char* bytes = text.Take(std::accumulate(numbers_.begin(), numbers_.end(), size_t{0}));
   string_t* strings = FlatVector::GetData<string_t>(out) + at;
   for (const uint32_t length : numbers_) *strings++ = string_t(std::exchange(bytes, bytes + length), length);
   duckdb::StringVector::AddBuffer(out, reply_);
@@ -456,6 +461,7 @@ void SliceDecoder::DecodeLists(Vector& out, size_t at, size_t count) {
   size_t end = first;
   duckdb::list_entry_t* lists = ListVector::GetData(out) + at;
   for (const uint32_t length : numbers_) *lists++ = {std::exchange(end, end + length), length};
+  if (next_stream_ == streams_.size() || end - first > streams_[next_stream_].values) throw Damaged();
   ListVector::Reserve(out, end);
   ListVector::SetListSize(out, end);
   Decode(ListVector::GetEntry(out), first, end - first);

@@ -51,6 +51,7 @@ class SliceDecoder {
   struct Stream {
     uint64_t base = 0;
     uint32_t width = 0;
+    uint32_t values = 0;
     std::string_view rest;
 
     const char* Take(size_t count);

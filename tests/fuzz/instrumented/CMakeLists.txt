@@ -1,0 +1,33 @@
+# Builds only the parsers and the targets with clang, libFuzzer and AddressSanitizer. Whatever else they call comes from
+# the ordinary build in ORDINARY_BUILD.
+cmake_minimum_required(VERSION 3.28)
+project(varve_fuzz LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
+cmake_path(SET root NORMALIZE ${CMAKE_CURRENT_SOURCE_DIR}/../../..)
+include(${root}/cmake/dependencies.cmake)
+
+set(parsers
+  cache/packing.cpp
+  catalog/checkpoint.cpp catalog/file_block.cpp catalog/index_node.cpp catalog/stats_block.cpp catalog/catalog.cpp
+  exec/columns/decode.cpp exec/columns/layout.cpp exec/load/pg_file.cpp exec/shuffle/codec.cpp
+  meta/format.cpp
+  net/framed_link.cpp net/handshake.cpp
+  pgwire/conversation.cpp pgwire/copy_in.cpp pgwire/handshake.cpp pgwire/inbox.cpp pgwire/scram.cpp
+  pgwire/statement_runner.cpp
+  sql/copy_format.cpp sql/parse/*.cpp sql/split/batch.cpp
+  sql/pg_array_text.cpp sql/pg_bytes.cpp sql/pg_datetime.cpp sql/pg_numeric.cpp sql/pg_parameter.cpp)
+list(TRANSFORM parsers PREPEND ${root}src/)
+file(GLOB sources CONFIGURE_DEPENDS ${parsers} ../*_targets.cpp main.cpp)
+file(GLOB ordinary_libraries ${ORDINARY_BUILD}/src/*.a)
+
+add_executable(fuzz ${sources})
+# NDEBUG_SANITIZER keeps the layout of Abseil's containers the same as in the ordinary build.
+target_compile_definitions(fuzz PRIVATE NDEBUG NDEBUG_SANITIZER)
+target_compile_options(fuzz PRIVATE -O1 -gline-tables-only -w -fsanitize=fuzzer,address)
+target_link_options(fuzz PRIVATE -fsanitize=fuzzer,address -fuse-ld=mold)
+target_include_directories(fuzz PRIVATE ${root}src ${root}tests ${ORDINARY_BUILD}/src)
+target_precompile_headers(fuzz PRIVATE <sql/precompiled.h>)
+target_link_libraries(fuzz PRIVATE ${ordinary_libraries} duckdb protobuf::libprotobuf fmt::fmt spdlog::spdlog
+  OpenSSL::SSL CURL::libcurl pugixml::pugixml hwy::hwy ZLIB::ZLIB ${XXHASH_LIBRARY} ${ZSTD_LIBRARY})
