@@ -140,11 +140,9 @@ std::shared_ptr<const Column> Dimensions::Finish(cache::Chunk entry, size_t& byt
 }
 
 std::shared_ptr<const KeyIndex> Dimensions::NewIndex(const Relation& relation, const IndexedTable& table) {
-  std::vector<KeyIndex::KeyColumn> key;
-  key.reserve(relation.key_columns.size());
-  for (const uint32_t column : relation.key_columns)
-    key.push_back({table.columns[column].get(), relation.types[column]});
-  const auto index = std::make_shared<const KeyIndex>(key, table.rows);
+  RowMask all;
+  all.Reset(table.rows, true);
+  const std::shared_ptr<const KeyIndex> index = table.NewIndex(relation, all);
   return Counted(index, index->bytes());
 }
 

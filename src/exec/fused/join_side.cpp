@@ -5,10 +5,21 @@ namespace varve::exec::fused {
 namespace {
 
 constexpr uint64_t kMaxBitsPerRow = 512;
+// A hash table of the few rows that pass stays in the cache, and turns the other keys away without comparing them.
+constexpr uint32_t kRowsPerReindexedRow = 4;
+constexpr uint32_t kMaxReindexedRows = 1 << 15;
 constexpr uint64_t kAlwaysBits = 1 << 24;
 constexpr uint64_t kMaxBits = 1 << 28;
 
 }  // namespace
+
+std::shared_ptr<const KeyIndex> IndexedTable::NewIndex(const sql::fused::Relation& relation,
+                                                       const RowMask& chosen) const {
+  std::vector<KeyIndex::KeyColumn> key;
+  key.reserve(relation.key_columns.size());
+  for (const uint32_t column : relation.key_columns) key.push_back({columns[column].get(), relation.types[column]});
+  return std::make_shared<const KeyIndex>(key, rows, chosen);
+}
 
 JoinSide::JoinSide(IndexedTable table, const sql::fused::Relation& relation, RowMask passing)
     : table_(std::move(table)), passing_(std::move(passing)), passing_rows_(passing_.Count()) {
@@ -18,6 +29,9 @@ JoinSide::JoinSide(IndexedTable table, const sql::fused::Relation& relation, Row
     for (size_t word = 0; valid != nullptr && word < passing_.words().size(); ++word) {
       has_null_key_ |= (passing_.words()[word] & ~valid[word]) != 0;
     }
+  }
+  if (!table_.index->is_dense() && passing_rows_ <= std::min(table_.rows / kRowsPerReindexedRow, kMaxReindexedRows)) {
+    table_.index = table_.NewIndex(relation, passing_);
   }
   if (!table_.index->is_unique()) ChainRows();
   if (key_columns.size() != 1) return;

@@ -12,6 +12,8 @@ namespace varve::exec::fused {
 
 // A joined table in memory. It may be shared with other queries.
 struct IndexedTable {
+  std::shared_ptr<const KeyIndex> NewIndex(const sql::fused::Relation& relation, const RowMask& chosen) const;
+
   uint32_t rows = 0;
   // They have no runs, and at least one row even if the table has none. Null for a column that only counts rows.
   std::vector<std::shared_ptr<const columns::Column>> columns;

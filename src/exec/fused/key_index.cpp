@@ -1,7 +1,5 @@
 #include "exec/fused/key_index.h"
 
-#include <numeric>
-
 #include "exec/fused/values.h"
 #include "sql/fused/pipeline.h"
 
@@ -47,7 +45,8 @@ void KeyIndex::NumberKeys(auto& levels, std::span<const Keys> key, size_t count,
   }
 }
 
-KeyIndex::KeyIndex(std::span<const KeyColumn> key, uint32_t rows) : first_rows_(rows, -1) {
+KeyIndex::KeyIndex(std::span<const KeyColumn> key, uint32_t rows, const RowMask& chosen) : first_rows_(rows, -1) {
+  const size_t chosen_rows = chosen.Count();
   if (key.size() == 1 && sql::fused::IsNarrowInteger(key[0].type)) {
     min_ = key[0].column->min();
     const uint64_t range = key[0].column->max_code * key[0].column->step;
@@ -55,10 +54,10 @@ KeyIndex::KeyIndex(std::span<const KeyColumn> key, uint32_t rows) : first_rows_(
     span_ = range + 1;
   }
   if (!dense_) {
-    span_ = rows;
+    span_ = chosen_rows;
     levels_.resize(2 * key.size());
     // Whole keys, which are mostly distinct.
-    if (!key.empty()) levels_[key.size() == 1 ? 0 : 2 * key.size() - 3].Reserve(rows);
+    if (!key.empty()) levels_[key.size() == 1 ? 0 : 2 * key.size() - 3].Reserve(chosen_rows);
   }
   rows_by_key_.assign(span_ + 1 + simd::kPadding, -1);
 
@@ -66,11 +65,11 @@ KeyIndex::KeyIndex(std::span<const KeyColumn> key, uint32_t rows) : first_rows_(
   std::vector<Keys> parts(key.size());
   Buffer numbers, scratch, ids;
   bool unique = true;
-  rows_are_ids_ = span_ == rows && !key.empty() &&
+  rows_are_ids_ = span_ == rows && chosen_rows == rows && !key.empty() &&
                   std::ranges::all_of(key, [](const KeyColumn& part) { return part.column->nulls == 0; });
-  for (uint32_t first = 0; first < rows; first += kBatchRows) {
-    const size_t count = std::min<size_t>(kBatchRows, rows - first);
-    std::iota(numbers.get(), numbers.get() + count, int64_t{first});
+  for (size_t word = 0; word < chosen.words().size();) {
+    const size_t count = simd::ListBits(chosen.words().data(), word, chosen.words().size(), numbers.get(), kBatchRows);
+    if (count == 0) break;
     for (size_t i = 0; i < key.size(); ++i) parts[i] = readers[i].Read(key[i], {.values = numbers.get()}, count);
     if (dense_) {
       simd::Offsets(parts[0].integers->values, min_, span_, 0, count, ids.get());
@@ -78,9 +77,10 @@ KeyIndex::KeyIndex(std::span<const KeyColumn> key, uint32_t rows) : first_rows_(
       NumberKeys(levels_, parts, count, scratch, ids.get(),
                  [&](ValueIds& level, const Keys& keys, int64_t* out) { level.Assign(keys, count, out); });
     }
-    for (uint32_t row = first; row < first + count; ++row) {
+    for (size_t i = 0; i < count; ++i) {
+      const int64_t row = numbers.get()[i];
       if (!std::ranges::all_of(key, [&](const KeyColumn& part) { return part.column->IsValid(row); })) continue;
-      const int64_t id = ids.get()[row - first];
+      const int64_t id = ids.get()[i];
       unique = unique && rows_by_key_[id] < 0;
       rows_are_ids_ = rows_are_ids_ && id == row;
       if (rows_by_key_[id] < 0) rows_by_key_[id] = static_cast<int32_t>(row);

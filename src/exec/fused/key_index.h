@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "exec/columns/column.h"
+#include "exec/fused/row_mask.h"
 #include "exec/fused/value_ids.h"
 
 namespace varve::exec::fused {
@@ -17,15 +18,15 @@ class KeyIndex {
     duckdb::LogicalType type;
   };
 
-  // With no columns, all rows have the same key.
-  KeyIndex(std::span<const KeyColumn> key, uint32_t rows);
+  // Of the `chosen` rows, out of `rows`. With no columns, all rows have the same key.
+  KeyIndex(std::span<const KeyColumn> key, uint32_t rows, const RowMask& chosen);
 
   // Gives the first row that has each key, or -1. Says whether it may have given -1.
   bool Find(std::span<const Keys> key, size_t count, Buffer& scratch, int64_t* rows) const;
 
-  // Rows with a NULL in their key do not count.
+  // Rows with a NULL in their key, and those not chosen, do not count.
   bool is_unique() const { return first_rows_.empty(); }
-  // Unless it is unique: for each row, the first with the same key, or -1 if that has a NULL.
+  // Unless it is unique: for each row, the first with the same key, or -1 if it does not count.
   const std::vector<int32_t>& first_rows() const { return first_rows_; }
   // Its key is one integer from a range not much larger than the table.
   bool is_dense() const { return dense_; }

@@ -16,7 +16,9 @@ constexpr uint64_t kMaxValueBits = 1 << 24;
 constexpr size_t kAlwaysTriedCodes = 64;
 constexpr size_t kRowsPerTriedCode = 2;
 
-// Roughly, in cycles for 64 rows.
+// These are roughly cycles for 64 rows or codes.
+constexpr double kCostOfTrying = 2000;
+
 double CostOf(const Column& column, const CodeChoice& choice) {
   if (!choice.test || column.width == 0 || !column.run_ends.empty()) return 1;
   if (choice.test->bits == nullptr) return 4.0 * column.width;
@@ -86,18 +88,20 @@ bool Sieve::Apply(RowMask& mask, size_t& rows) {
   std::optional<CodeChoice> choice;
   if (values_ != nullptr && column.encoding == Encoding::kOffsets) choice = ChooseValues(*values_, column);
   if (choice) choice->has_null = null_passes_;
+  const bool tabulates = !choice;
   if (choice && inverts_) {
     RowMask matching = mask;
     matching.Keep(column, *choice);
     mask.Remove(matching);
   } else {
-    if (!choice) choice = Tabulate(column, rows);
+    if (tabulates) choice = Tabulate(column, rows);
     if (!choice) return false;
     mask.Keep(column, *choice);
   }
   const size_t before = std::exchange(rows, mask.Count());
   passing_share_ += (static_cast<double>(rows) / static_cast<double>(before) - passing_share_) / 4;
-  cost_ = CostOf(column, *choice);
+  const double tried = tabulates ? static_cast<double>(column.max_code) / column.rows : 0;
+  cost_ = CostOf(column, *choice) + kCostOfTrying * tried;
   return true;
 }
 
@@ -105,7 +109,12 @@ std::optional<CodeChoice> Sieve::Tabulate(const Column& column, size_t rows) {
   const bool is_known = domain_.rows != 0 && column.encoding == Encoding::kOffsets && column.base == domain_.base &&
                         column.step == domain_.step && column.max_code == domain_.max_code &&
                         (column.nulls == 0 || domain_.nulls != 0);
-  if (fails_ || (!is_known && column.max_code > std::max(kAlwaysTriedCodes, rows / kRowsPerTriedCode))) {
+  // The rows that are left will look their partners up again, and that would be most of them.
+  const bool repeats_look_ups = step_.kind == Step::Kind::kMatch && column.max_code > kBatchRows &&
+                                scan_.pipeline.relations[step_.relation].join == duckdb::JoinType::INNER &&
+                                scan_.sides[step_.relation]->passing_share() > 0.5;
+  if (fails_ || repeats_look_ups ||
+      (!is_known && column.max_code > std::max(kAlwaysTriedCodes, rows / kRowsPerTriedCode))) {
     return std::nullopt;
   }
   try {

@@ -128,6 +128,13 @@ void ValueIds::ProbeBytes(duckdb::Vector& keys, size_t count, int64_t* scratch, 
   }
   for (size_t i = 0; i < count; ++i) {
     PrefetchAhead(scratch, i, count);
+    // A likely match takes two more dependent reads: where its bytes are, and those.
+    if (slot_bits_ > kCachedSlotBits && i + kPrefetchedRows / 2 < count) {
+      const int64_t far = slots_[HomeOf(scratch[i + kPrefetchedRows / 2])].id;
+      const int64_t near = slots_[HomeOf(scratch[i + kPrefetchedRows / 4])].id;
+      if (far >= 0) __builtin_prefetch(&bytes_[far]);
+      if (near >= 0) __builtin_prefetch(bytes_[near].data());
+    }
     if (values.IsNull(i)) {
       visit(i, std::nullopt, 0, 0);
       continue;

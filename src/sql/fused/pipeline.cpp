@@ -222,7 +222,7 @@ class Analysis {
           Reference({side.relation, Slot::kMark}, LogicalType::BOOLEAN);
       return rows;
     }
-    if (type != JoinType::LEFT) rows.steps.push_back({.kind = Step::Kind::kMatch, .relation = side.relation});
+    if (type != JoinType::LEFT) AddMatch(side.relation, rows);
     if (type == JoinType::SEMI || type == JoinType::ANTI) return rows;
     rows.steps.push_back({.kind = Step::Kind::kExpand, .relation = side.relation});
     std::ranges::move(side.steps, std::back_inserter(rows.steps));
@@ -233,6 +233,21 @@ class Analysis {
     }
     rows.columns.merge(side.columns);
     return rows;
+  }
+
+  // If the keys are columns of a relation that was joined earlier, the match chooses among that one's rows, and so
+  // narrows its keys. A row without a partner there has NULL keys, which makes a left join an inner one.
+  void AddMatch(uint32_t number, Rows& rows) {
+    const Relation& side = relations()[number];
+    const uint32_t owner = side.probe_keys.empty() || !IsSlot(*side.probe_keys[0])
+                               ? rows.relation
+                               : Slot::Of(*side.probe_keys[0]).relation;
+    const bool is_chained = owner != rows.relation && side.join != JoinType::ANTI && !side.matches_nulls &&
+                            std::ranges::all_of(side.probe_keys, [&](const ExpressionPtr& key) {
+                              return IsColumnOf(*key, owner) && Slot::Of(*key).column != Slot::kMark;
+                            });
+    (is_chained ? relations()[owner].steps : rows.steps).push_back({.kind = Step::Kind::kMatch, .relation = number});
+    if (is_chained && std::exchange(relations()[owner].join, JoinType::INNER) == JoinType::LEFT) AddMatch(owner, rows);
   }
 
   // A side that is a table with filters and look-ups of its own, and whose keys are its columns.

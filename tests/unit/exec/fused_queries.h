@@ -97,9 +97,10 @@ class FusedQueries {
   std::string Join(const std::string& alias) {
     const std::string kind = OneOf({"", "", "", "LEFT", "LEFT", "SEMI", "ANTI"});
     const std::string condition =
-        OneOf({Integer() + " = $.id", "f.item = $.id", "f.run = $.id", "f.sparse = $.id", "f.code = $.name",
-               Integer() + " IS NOT DISTINCT FROM $.id", "f.run = $.id AND f.tiny = $.number", "f.wide % 100 = $.id",
-               "f.code = $.name AND f.null_run = $.id", "f.item = $.id AND f.tiny < $.number"});
+        OneOf({Integer() + " = $.id", integers_.back() + " = $.id", integers_.back() + " = $.id", "f.item = $.id",
+               "f.run = $.id", "f.sparse = $.id", "f.code = $.name", Integer() + " IS NOT DISTINCT FROM $.id",
+               "f.run = $.id AND f.tiny = $.number", "f.wide % 100 = $.id", "f.code = $.name AND f.null_run = $.id",
+               "f.item = $.id AND f.tiny < $.number"});
     const std::string side = Side();
     if (kind.empty() || kind == "LEFT") {
       integers_.insert(integers_.end(), 4, alias + ".number");

@@ -140,7 +140,7 @@ TEST_F(FusedTest, ASideThatDoesNotFitInMemoryGoesToTheGeneralPath) {
   warehouse_.Plain(
       "CREATE TABLE long AS SELECT i AS id, i % 100 AS part, repeat(md5(i::TEXT), 64) AS text FROM range(24000) t(i)");
   warehouse_.Load("long", 1000);
-  engine_ = warehouse_.NewEngine({.broadcast_bytes = uint64_t{1} << 40});
+  engine_ = warehouse_.NewEngine({.repeated_bytes = uint64_t{1} << 40});
   const std::string text = "SELECT max(text || channel) FROM f LEFT JOIN (FROM long WHERE part = 7) l ON l.id = wide";
   ASSERT_TRUE(Explain(text).contains("Path: fused"));
   const std::vector<Row> expected = Run(text, false).value();
