@@ -43,7 +43,11 @@ The dashboards in a closed loop, with reuse off:
 | Distinct sets as lists (`77c4314`; see [partial-aggregates.md](partial-aggregates.md)), prefetched gathers | 482 | 18.9 | 5.0 |
 | The first planner with shuffles | 217 | 45.1 | 5.5 |
 
-That planner put a key filter under two of the shapes, which the kernels then declined. Now it asks whether a side is a
+The benchmark itself, with every answer checked (`--runs capacity alone --seconds 9 --seed 9071`, at `6404077`), gave
+343, 370 and 344 queries a second against DuckDB 1.5.1's 97, 92 and 87. Alone, one store's trend was the only shape
+slower than the peer, 5.8 ms against 4.4. Its profile is flat: planning, allocation and waking threads.
+
+The planner of the last row put a key filter under two of the shapes, which the kernels then declined. Now it asks whether a side is a
 look-up, and a key filter that remains runs as a semi join.
 
 The fixed cost was expected to dominate, and a cache of plans was planned. It was not needed: a query that touches one
@@ -64,6 +68,13 @@ storage, in total CPU. In ms:
 | Hour and weekday of a `TIMESTAMPTZ` | 1,068 | 24 | 19 | Once for each hour, from the start |
 | Top 20 of 1 million users | 127 | 433 | 335 | Little: see below |
 | Top 20 of 50,000 URLs | 159 | 263 | 205 | The same |
+
+A join whose upper steps are not fused, such as a top-N, first made the whole fragment general, although the planner had
+chosen to repeat the side because it is cheap to look up. The kernels now act as the scan under those steps. A top 20
+joined to a million users took 350 ms without the kernels and 49 with them.
+
+On TPC-H at scale 1, the 22 queries took 4.8 s of CPU with the kernels and 6.1 without. Sides that are computed for one
+query gain nothing, and lost until their sparse keys became a sieve too.
 
 ## What stays slow
 
