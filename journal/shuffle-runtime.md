@@ -43,7 +43,8 @@ stage, on disk if need be. This gives up early first rows and the early end of a
 
 **Starting the statement again.** The planner reads some shuffles itself, for a join's keys or a sort's sample, and
 builds later plans from them. It is then downstream too. Planning again from nothing would repeat every scan, so the
-second attempt gets back each finished shuffle whose plan, files and inputs are equal.
+second attempt gets back each finished shuffle whose plan, files and inputs are equal. At first none ever was,
+though every answer was right: the second bind numbered its scans after the first one's. A test now counts the files.
 
 ## What the simulator showed
 
@@ -54,6 +55,8 @@ check if a row is missing or doubled, or if two attempts at one unit reach it. I
   so it depended on it once more, and the second gather forced another restart. A restart now discards at once.
 - **Two workers that cannot reach each other** (seed 2415). A failed read blames both ends, and when all workers were
   blamed the query fell back to all of them. It now falls back to one, which needs no other.
+
+Since then 300,000 seeds of `shuffle`, 50,000 of `shuffle-wide` and 200,000 of `shuffle-shrinks` have passed.
 
 | Rule removed | First failing seed |
 |---|--:|

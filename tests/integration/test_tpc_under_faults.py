@@ -21,10 +21,6 @@ EVERY = int(os.environ.get("VARVE_TPC_EVERY", "9"))
 WORKERS = int(os.environ.get("VARVE_TPC_WORKERS", "3"))
 
 
-def in_any_order(rows):
-    return sorted(rows, key=lambda row: [f"{value:.6g}" if isinstance(value, float) else str(value) for value in row])
-
-
 def run_with_fault(cluster, db, query, fault, rng):
     """The fault comes at a random moment of the time that the query takes without one."""
     db.execute(query)  # Fills the caches, which the last fault may have emptied.
@@ -47,7 +43,7 @@ def run_with_fault(cluster, db, query, fault, rng):
 
 @pytest.mark.parametrize("suite", SUITES)
 def test_answers_survive_faults(make_cluster, suite):
-    cluster = make_cluster(workers=WORKERS)
+    cluster = make_cluster(workers=WORKERS, cache_size="128MB")
     tpc.load(cluster, suite, file_rows=500_000 if suite.startswith("tpch") else 40_000)
     plain = duckdb.connect()
     for table, file in tpc.tables(suite).items():
@@ -55,11 +51,11 @@ def test_answers_survive_faults(make_cluster, suite):
     rng = random.Random(1)
     for number in range(3 % EVERY or 1, len(list((tpc.DATA / suite).glob("*.sql"))) + 1, EVERY):
         query = tpc.query(suite, number)
-        expected = in_any_order(plain.execute(query).fetchall())
+        expected = tpc.in_any_order(plain.execute(query).fetchall())
         for fault, forced in zip((signal.SIGKILL, signal.SIGSTOP), rng.sample([True, False], 2), strict=True):
             options = "-c result_reuse=off" + (" -c force_exchange=shuffle" if forced else "")
             with cluster.connect(options=options) as db:
-                tpc.assert_same_rows(in_any_order(run_with_fault(cluster, db, query, fault, rng)), expected)
+                tpc.assert_same_rows(tpc.in_any_order(run_with_fault(cluster, db, query, fault, rng)), expected)
     redone = cluster.sql("SELECT count(*) FROM sys.queries WHERE units_redone > 0")[0][0]
     print(f"{suite}: {redone} of the queries that sys.queries still lists made shuffled rows again")
     assert redone > 0
