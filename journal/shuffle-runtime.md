@@ -94,3 +94,16 @@ dashboards.
 
 DuckDB on one thread first looks at an aggregate's memory after 175,000 groups, which with keys of 320 bytes was too
 late for 128 MB. So a run takes no further row group once the worker's memory is a quarter full and has grown by 16 MB.
+
+## Beside dashboards
+
+`bench.analysts`, 8 workers on 12 cores, dashboards at 150 a second with reuse off, three analysts who never pause, 30 s.
+Alone the dashboards had a p99 of 252 ms. Beside the analysts a tenth of them were refused, and the slowest analyst took
+29 s, although only 7 of the cores were busy. Three causes were found, and changed together:
+
+- One shape, a distinct count of pairs, still sent 350 MB or more to the coordinator. Alone it took 4 to 6 s, and 1 s once
+  it was shuffled.
+- Admission calls a scan of 100 million rows short on 16 threads, so the first stage of most heavy queries held the
+  threads for short scans for a second. A stage that reads over 4 million rows is now long from its start, and the threads
+  for long scans free what it leaves.
+- Caches of 950 MB were too small for a year of columns, so dashboards waited for the store.
