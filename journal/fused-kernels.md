@@ -76,6 +76,17 @@ joined to a million users took 350 ms without the kernels and 49 with them.
 On TPC-H at scale 1, the 22 queries took 4.8 s of CPU with the kernels and 6.1 without. Sides that are computed for one
 query gain nothing, and lost until their sparse keys became a sieve too.
 
+The trips schema, written after all that, has a string key with 150,000 values and a filter behind a left join. Two
+alternating runs of each build, least CPU ms of four:
+
+| Query | Before | After | What changed |
+|---|--:|--:|---|
+| Poorly rated drivers | 598, 604 | 265, 281 | A small index of the keys that pass |
+| Payment mix | 276, 307 | 168, 167 | The later inner join narrows the left-joined table, which then sieves the scan |
+| Top drivers, cohorts, scorecard, weekly by market | 844, 781 | 769, 746 | Prefetching a key's bytes: within the noise |
+
+Such a key is still hashed once for each entry of each row group's dictionary, in every query.
+
 ## What stays slow
 
 With nearly as many groups as rows, sixteen threads each hash their share, and the groups are then sent and hashed
