@@ -49,6 +49,12 @@ std::vector<std::string> ColumnsOf(const sql::Show& show) {
   return {show.name};
 }
 
+bool CommitsOrRollsBack(const sql::Statement& statement) {
+  const auto* savepoint = std::get_if<sql::Savepoint>(&statement.body);
+  return std::holds_alternative<sql::Commit>(statement.body) || std::holds_alternative<sql::Rollback>(statement.body) ||
+         (savepoint && savepoint->verb == sql::Savepoint::Verb::kRollBackTo);
+}
+
 // What a repeated request_id must send again.
 std::string RequestContent(const sql::Statement& statement, std::span<const sql::Parameter> parameters,
                            const std::optional<CopySpool>& spool) {
@@ -89,8 +95,10 @@ sql::Description Session::Describe(const sql::Statement& statement, std::span<co
     TimeBudget budget{settings().statement_timeout()};
     // The version that a description was made at is nobody's result.
     const auto reported = std::pair(version_, version_changed_);
-    WorkFor(run, current_run_, budget,
-            [&] { description = services_.engine.Describe(*query, parameter_types, Context(run)); });
+    WorkFor(run, current_run_, budget, [&] {
+      StageHeldRowsBefore(statement, *run);
+      description = services_.engine.Describe(*query, parameter_types, Context(run));
+    });
     run->End();
     std::tie(version_, version_changed_) = reported;
   }
@@ -116,7 +124,10 @@ Outcome Session::Execute(const sql::Statement& statement, std::span<const sql::P
     }
   };
   Outcome outcome;
-  WorkFor(call.run, current_run_, budget, [&] { outcome = std::visit(run, statement.body); });
+  WorkFor(call.run, current_run_, budget, [&] {
+    StageHeldRowsBefore(statement, *call.run);
+    outcome = std::visit(run, statement.body);
+  });
   if (outcome.rows) {
     outcome.rows = TrackRows(std::move(outcome.rows), call.run, current_run_, budget);
   } else {
@@ -311,17 +322,19 @@ Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementW
   }
 }
 
+void Session::StageHeldRowsBefore(const sql::Statement& statement, QueryRun& run) {
+  if (!transaction_ || transaction_->held_rows().empty()) return;
+  if (CommitsOrRollsBack(statement) || sql::InsertsOnlyValues(statement)) return;
+  StageHeldRows(*transaction_, services_.loader, *run.cancel());
+}
+
 void Session::RefuseIfReadOnly() const {
   if (settings().as_of()) throw Error(sqlstate::kReadOnly, "cannot write while as_of is set; RESET as_of first");
   if (settings().read_only()) throw Error(sqlstate::kReadOnly, "cannot write in a read-only transaction");
 }
 
 void Session::RefuseIfFailed(const sql::Statement& statement) const {
-  if (status_ != TransactionStatus::kFailed) return;
-  if (std::holds_alternative<sql::Commit>(statement.body) || std::holds_alternative<sql::Rollback>(statement.body))
-    return;
-  const auto* savepoint = std::get_if<sql::Savepoint>(&statement.body);
-  if (savepoint && savepoint->verb == sql::Savepoint::Verb::kRollBackTo) return;
+  if (status_ != TransactionStatus::kFailed || CommitsOrRollsBack(statement)) return;
   throw Error(sqlstate::kFailedTransaction,
               "current transaction is aborted, commands ignored until end of transaction block");
 }
@@ -410,6 +423,7 @@ void Session::NoteVersion(catalog::Version version, QueryRun& run) {
 
 void Session::Commit(QueryRun& run) {
   if (transaction_ && transaction_->has_writes()) {
+    StageHeldRows(*transaction_, services_.loader, *run.cancel());
     NoteVersion(transaction_->Commit(user_.name, request_id_, *run.cancel()), run);
     request_id_.clear();
   }

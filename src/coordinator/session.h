@@ -60,6 +60,7 @@ class Session : public pgwire::Session {
   pgwire::Outcome Run(const sql::Optimize& optimize, const Call& call);
   pgwire::Outcome Write(const Call& call, const std::function<uint64_t(StatementWriter&)>& stage);
 
+  void StageHeldRowsBefore(const sql::Statement& statement, QueryRun& run);
   void RefuseIfReadOnly() const;
   void RefuseIfFailed(const sql::Statement& statement) const;
   std::optional<std::string> Resolve(const std::string& setting, const std::optional<std::string>& value,

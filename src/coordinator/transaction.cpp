@@ -108,6 +108,7 @@ void Transaction::Stage(std::vector<catalog::pb::Operation> operations) {
 
 void Transaction::RollBackTo(const Mark& mark) {
   digest_ = mark.digest;
+  held_rows_.clear();
   if (mark.operations == write_.operations_size()) return;
   catalog::pb::Write kept = write_;
   kept.mutable_operations()->DeleteSubrange(mark.operations, kept.operations_size() - mark.operations);
@@ -125,6 +126,7 @@ meta::Upload& Transaction::upload() {
 
 catalog::Version Transaction::Commit(const std::string& user, const std::string& request_id,
                                      const Cancellation& cancel) {
+  VARVE_CHECK(held_rows_.empty());
   if (const auto known = request_id.empty() ? std::nullopt : base_->FindRequest(request_id)) {
     if (known->digest == digest_) return known->version;
     throw Error(sqlstate::kInvalidParameter, "request_id \"{}\" was already used, for other content, in version {}",

@@ -10,6 +10,7 @@
 #include "catalog/rights.h"
 #include "catalog/uncommitted.h"
 #include "meta/client.h"
+#include "sql/row_buffer.h"
 
 namespace varve::coordinator {
 
@@ -58,6 +59,9 @@ class Transaction {
   // All or none: throws if the catalog would refuse them, or 54000 if the transaction would be too large.
   void Stage(std::vector<catalog::pb::Operation> operations);
   meta::Upload& upload();
+  // Rows of INSERT ... VALUES that wait for more, by table. They are not in snapshot() until StageHeldRows.
+  std::vector<sql::RowBuffer>& held_rows() { return held_rows_; }
+  // No rows may be held.
   Mark mark() const { return {write_.operations_size(), digest_}; }
   // Forgets the later writes, but not the later reads: the client has seen their results.
   void RollBackTo(const Mark& mark);
@@ -76,6 +80,7 @@ class Transaction {
   catalog::pb::Write write_;
   size_t write_bytes_ = 0;
   std::unique_ptr<catalog::Uncommitted> staged_;  // Has the operations of write_, or is null.
+  std::vector<sql::RowBuffer> held_rows_;
   std::string digest_;
   std::vector<std::string> search_path_ = {catalog::kDefaultSchema};
   std::map<catalog::TableId, catalog::Predicate> rows_read_;  // Each a kOr.

@@ -15,6 +15,14 @@ using catalog::pb::NewFile;
 using catalog::pb::Operation;
 using Verb = sql::WarehouseChange::Verb;
 
+// Drivers send a batch as one INSERT for each row, and a file for each would take time that grows with their square.
+constexpr size_t kMaxHeldBytes = 4 << 20;
+constexpr size_t kMaxHeldTables = 16;
+
+exec::WriteTarget Target(Transaction& transaction, const TableDefinition& table) {
+  return {table, [&upload = transaction.upload()] { return upload.NewFileId(); }};
+}
+
 Operation Append(const TableDefinition& table, const char* label, const std::vector<NewFile>& files) {
   Operation operation = NewOperation(table, label);
   operation.mutable_append()->mutable_files()->Assign(files.begin(), files.end());
@@ -78,6 +86,7 @@ uint64_t StatementWriter::Stage(const sql::Truncate& statement) {
 
 uint64_t StatementWriter::Stage(const sql::Insert& statement) {
   const TableDefinition table = Require(statement.table);
+  if (sql::InsertsOnlyValues(statement)) return Hold(table, statement.rows);
   const auto files = Insertion(tools_, transaction_, statement.rows, transaction_.Find(table.name)).Write(table);
   transaction_.Stage({Append(table, "INSERT", files)});
   return CountRows(files);
@@ -105,7 +114,7 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
              .columns = loader_.InferColumns(spool_->files(), cancel_, spool_->options())};
     operations.push_back(Create(*table));
   }
-  const auto files = loader_.WriteFiles(spool_->files(), Target(*table), cancel_, spool_->options());
+  const auto files = loader_.WriteFiles(spool_->files(), Target(transaction_, *table), cancel_, spool_->options());
   operations.push_back(Append(*table, "LOAD", files));
   transaction_.Stage(std::move(operations));
   return CountRows(files);
@@ -143,8 +152,28 @@ TableDefinition StatementWriter::Require(const catalog::TableName& name) const {
   return table;
 }
 
-exec::WriteTarget StatementWriter::Target(const TableDefinition& table) {
-  return {table, [&upload = transaction_.upload()] { return upload.NewFileId(); }};
+uint64_t StatementWriter::Hold(const TableDefinition& table, const sql::Query& values) {
+  std::vector<sql::RowBuffer>& held = transaction_.held_rows();
+  auto buffer = std::ranges::find_if(held, [&](const sql::RowBuffer& rows) {
+    return rows.table().name.schema == table.name.schema && rows.table().name.name == table.name.name;
+  });
+  if (buffer == held.end()) buffer = held.emplace(held.end(), table);
+  const uint64_t count =
+      buffer->Append(*tools_.services.engine.Execute(values, tools_.parameters, tools_.new_context()));
+  size_t bytes = 0;
+  for (const sql::RowBuffer& rows : held) bytes += rows.bytes();
+  // The writer refuses a broken constraint, and this is the statement that must hear of it.
+  if (buffer->breaks_constraint() || bytes > kMaxHeldBytes || held.size() > kMaxHeldTables) {
+    StageHeldRows(transaction_, loader_, cancel_);
+  }
+  return count;
+}
+
+void StageHeldRows(Transaction& transaction, exec::Loader& loader, const Cancellation& cancel) {
+  for (const sql::RowBuffer& rows : std::exchange(transaction.held_rows(), {})) {
+    const auto files = loader.WriteRows(rows.Read(), Target(transaction, rows.table()), cancel);
+    transaction.Stage({Append(rows.table(), "INSERT", files)});
+  }
 }
 
 std::string WriteTag(const sql::Statement& statement, uint64_t rows) {

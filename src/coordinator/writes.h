@@ -32,7 +32,7 @@ class StatementWriter {
  private:
   std::optional<catalog::TableDefinition> Find(const catalog::TableName& name) const;
   catalog::TableDefinition Require(const catalog::TableName& name) const;
-  exec::WriteTarget Target(const catalog::TableDefinition& table);
+  uint64_t Hold(const catalog::TableDefinition& table, const sql::Query& values);
 
   Transaction& transaction_;
   exec::Loader& loader_;
@@ -44,6 +44,9 @@ class StatementWriter {
 
 template <typename Body>
 concept WritingStatement = requires(StatementWriter writer, const Body& body) { writer.Stage(body); };
+
+// Writes them as files. It is due before the transaction does anything but insert more values or roll back.
+void StageHeldRows(Transaction& transaction, exec::Loader& loader, const Cancellation& cancel);
 
 // The command tag of a writing statement that wrote `rows` rows.
 std::string WriteTag(const sql::Statement& statement, uint64_t rows);
