@@ -7,7 +7,9 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "base/thread_pool.h"
 #include "cluster/process.h"
+#include "cluster/resize_pace.h"
 #include "cluster/staffing.h"
 
 namespace varve::cluster {
@@ -52,6 +54,7 @@ void Supervisor::Step() {
   ReapChildren();
   std::vector<std::string> gone;
   for (auto& [name, worker] : workers_) {
+    if (Now() < worker.turn) continue;
     try {
       if (!worker.leaving) {
         KeepRunning(name, worker);
@@ -80,9 +83,15 @@ void Supervisor::Follow(const placement::Roster& roster) {
 }
 
 void Supervisor::Claim(const Workers& claims) {
-  for (auto& [name, worker] : workers_) worker.leaving = !claims.contains(name);
+  const ResizePace pace{self_.claimed_workers_size(), std::ssize(claims), static_cast<int64_t>(UsableCpus())};
+  int64_t changed = 0;
+  for (auto& [name, worker] : workers_) {
+    const bool leaving = !claims.contains(name);
+    if (std::exchange(worker.leaving, leaving) != leaving) worker.turn = Now() + (leaving ? pace.Delay(changed++) : 0s);
+  }
   self_.clear_claimed_workers();
   for (const auto& [name, warehouse] : claims) {
+    if (!workers_.contains(name)) workers_[name].turn = Now() + pace.Delay(changed++);
     workers_[name].warehouse = warehouse;
     self_.add_claimed_workers(name);
   }

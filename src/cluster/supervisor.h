@@ -51,6 +51,7 @@ class Supervisor {
     bool leaving = false;
     pid_t child = 0;                 // While a process that this supervisor started has not ended.
     std::optional<Instant> kill_at;  // Once it was asked to end.
+    Instant turn{};                  // To start or to leave, in a resize.
     Instant started{};
     Duration restart_delay{};
   };

@@ -15,7 +15,7 @@ using placement::pb::Member;
 constexpr Duration kLongestJoin = 30s;
 constexpr Duration kLongestLeave = 20s;
 // For the others of the same resize to be listed. Without them, entries would go to a worker that does not keep them.
-constexpr Duration kWaitForOthers = 2s;
+constexpr Duration kWaitForOthers = 500ms;
 constexpr Duration kWaitForOtherLeavers = 1s;
 // Every worker has the joined tables, so a few are asked.
 constexpr size_t kSourcesOfJoined = 8;
