@@ -6,7 +6,7 @@
 namespace varve::coordinator {
 
 void AdmissionQueue::Arrive(Id id, ScanSize size, Instant now) {
-  const double length = static_cast<double>(size.rows) / static_cast<double>(capacity_.threads * kLongRowsPerThread);
+  const double length = static_cast<double>(size.rows) / static_cast<double>(MostShortRows());
   const bool is_long = IsLong(size);
   if (entries_.size() >= capacity_.statements || (is_long && In(Stage::kLongWaiting).size() >= kMostLongWaiting)) {
     verdicts_.push_back({id, false});

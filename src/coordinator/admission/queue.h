@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -28,6 +29,8 @@ class AdmissionQueue {
   static constexpr double kShortWidth = 16;
   // A statement is long if it has more rows than this for each thread.
   static constexpr uint64_t kLongRowsPerThread = 8'000'000;
+  // One core scans this many in well under kOverdueAfter, so the smallest warehouse need not set dashboards aside.
+  static constexpr uint64_t kAlwaysShortRows = 64'000'000;
   static constexpr double kLongWidth = 4;
   // One more long statement starts whenever none has for this long, so that those of an hour block no others.
   static constexpr Duration kLongPatience = 5s;
@@ -71,7 +74,7 @@ class AdmissionQueue {
   double demand() const;
   // Whether a short statement would be refused now.
   bool Full(Instant now) { return In(Stage::kShortWaiting).size() >= Room(now); }
-  bool IsLong(ScanSize size) const { return size.rows > capacity_.threads * kLongRowsPerThread; }
+  bool IsLong(ScanSize size) const { return size.rows > MostShortRows(); }
   bool empty() const { return entries_.empty(); }
 
  private:
@@ -95,6 +98,7 @@ class AdmissionQueue {
 
   // In order of arrival.
   std::vector<Entries::iterator> In(Stage stage);
+  uint64_t MostShortRows() const { return std::max(capacity_.threads * kLongRowsPerThread, kAlwaysShortRows); }
   size_t Room(Instant now) const;
   double Width(Stage stage) const;
   double WidthOf(ScanSize size) const;

@@ -96,6 +96,12 @@ TEST_F(AdmissionQueueTest, TakesABurstButCutsAStandingQueue) {
   EXPECT_FALSE(queue.Full(now));
 }
 
+TEST_F(AdmissionQueueTest, ATileIsShortEvenOnOneThread) {
+  queue.SetCapacity({.threads = 1});
+  EXPECT_FALSE(queue.IsLong(kTile));
+  EXPECT_TRUE(queue.IsLong(kLargeTile));
+}
+
 TEST_F(AdmissionQueueTest, LongStatementsHaveTheirOwnLaneAndBlockNobodyForGood) {
   Arrive(kHuge, 100);
   EXPECT_EQ(running.size(), 4U);
