@@ -34,6 +34,8 @@ SENDERS = 14
 NORMAL_LOAD = 0.5
 SURGE_LOAD = 5
 RECOVERY_S = 5
+# Of the capacity at MIN_SIZE.
+LOAD_BEFORE_STEP = 0.25
 
 type Phase = tuple[float, float]  # Queries a second, and seconds.
 
@@ -84,11 +86,15 @@ def summary(replies: list[Reply]) -> str:
     return f"{len(replies)} queries, {failed} failed; {figures}, max {percentile_ms(times, 1):.0f} ms"
 
 
+def print_errors(replies: list[Reply]) -> None:
+    for error, count in Counter(reply.error for reply in replies if reply.error).items():
+        print(f"    {count} times: {error}")
+
+
 def print_heavy(replies: list[Reply]) -> None:
     for shape in sorted({reply.query.shape for reply in replies}):
         print(f"    {shape}: {summary([reply for reply in replies if reply.query.shape == shape])}")
-    for error, count in Counter(reply.error for reply in replies if reply.error).items():
-        print(f"    {count} times: {error}")
+    print_errors(replies)
 
 
 def measure_capacity(bench: Bench) -> float:
@@ -151,11 +157,13 @@ def beside_analysts(bench: Bench, capacity: float, analysts: int) -> None:
     print_heavy(heavy)
 
 
-def autoscale(bench: Bench, rate: float, sizes: list[int]) -> None:
+def autoscale(bench: Bench, sizes: list[int]) -> None:
     """Start the cluster with few threads a worker, or more workers add no capacity."""
-    phases = [(rate, bench.seconds), (10 * rate, 2.5 * bench.seconds), (rate, 5 * bench.seconds)]
     before = len(bench.cluster.nodes("worker"))
     bench.cluster.resize(sizes[0])
+    bench.warm_up()
+    rate = LOAD_BEFORE_STEP * measure_capacity(bench)
+    phases = [(rate, 0.5 * bench.seconds), (10 * rate, 2.5 * bench.seconds), (rate, 7 * bench.seconds)]
     bench.cluster.sql(f"ALTER WAREHOUSE main SET MIN_SIZE = {sizes[0]}, MAX_SIZE = {sizes[1]}")
     start = time.monotonic() + 2 * traffic.LEAD_SECONDS
     watch = whole_table(
@@ -166,11 +174,12 @@ def autoscale(bench: Bench, rate: float, sizes: list[int]) -> None:
     bench.cluster.sql(f"ALTER WAREHOUSE main SET SIZE = {before}")
     bench.oracle.check(replies)
 
-    print("Autoscaling under " + ", then ".join(f"{rate:g}/s for {seconds:g} s" for rate, seconds in phases))
+    print("Autoscaling under " + ", then ".join(f"{rate:.0f}/s for {seconds:g} s" for rate, seconds in phases))
     for rows, same in groupby(watched, lambda reply: reply.rows):
         print(f"    at {next(same).due - start:.0f} s, size and ready workers: {rows}")
-    for tenth, part in groupby(sorted(replies, key=lambda r: r.due), lambda r: int((r.due - start) // 10)):
-        print(f"    from {10 * tenth} s: {summary(list(part))}")
+    for number, part in groupby(sorted(replies, key=lambda r: r.due), lambda r: int((r.due - start) // 5)):
+        print(f"    from {5 * number} s: {summary(list(part))}")
+    print_errors(replies)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -187,7 +196,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=20, help="of the surge; other phases are in proportion")
     parser.add_argument("--analysts", type=int, default=3, help="each sends one heavy query after another")
     parser.add_argument("--sizes", type=int, nargs=2, default=[2, 12], help="MIN_SIZE and MAX_SIZE for autoscaling")
-    parser.add_argument("--low-rate", type=float, default=3, help="queries a second before the tenfold step")
     return parser.parse_args()
 
 
@@ -214,7 +222,7 @@ def main() -> None:
         if "surge-analysts" in options.runs:
             surge(bench, capacity, options.analysts)
         if "autoscale" in options.runs:
-            autoscale(bench, options.low_rate, options.sizes)
+            autoscale(bench, options.sizes)
 
 
 if __name__ == "__main__":

@@ -25,14 +25,17 @@ CLIENTS_PER_CORE = 2
 def load_year(cluster: Cluster, data: sales.Sales) -> None:
     days = data.table_files()["sales"]
     cluster.load("sales", days[0])
-    options = f"cluster_by = '{sales.SORT_ORDER}', file_rows = {data.rows // FILES_A_YEAR}"
+    options = f"cluster_by = '{sales.SORT_ORDER}', file_rows = {data.rows // FILES_A_YEAR}, auto_compact = false"
     cluster.sql(f"ALTER TABLE sales SET ({options})")
     cluster.load("sales", *days[1:])
 
 
 def load_days(cluster: Cluster, data: sales.Sales) -> None:
     """Only the last days, each as one file."""
-    for day in data.table_files()["sales"][-DAY_FILES:]:
+    first, *rest = data.table_files()["sales"][-DAY_FILES:]
+    cluster.load("sales", first)
+    cluster.sql("ALTER TABLE sales SET (auto_compact = false)")
+    for day in rest:
         cluster.load("sales", day)
 
 
