@@ -21,8 +21,8 @@ constexpr Duration kDrainPatience = 3s;
 // With the cache's handover, this stays within the time that a supervisor allows.
 constexpr Duration kShuffleDrainPatience = 30s;
 constexpr Duration kStorePause = 250ms;
-// In and out together. Copying costs about a core for each GB/s, so this takes a few percent of a worker.
-constexpr uint64_t kHandoverBytesPerThreadSecond = 32 << 20;
+// In and out together. Copying costs about a core for each GB/s, so this takes up to an eighth of a worker.
+constexpr uint64_t kHandoverBytesPerThreadSecond = 128 << 20;
 constexpr Duration kCoolingPeriod = 10min;
 // Of the worker's memory, on top of its shares, and only while it writes files. A sort needs the second figure, however
 // much it spills.
