@@ -12,7 +12,7 @@ export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 export CCACHE_SLOPPINESS := pch_defines,time_macros,include_file_mtime,include_file_ctime
 
-.PHONY: build bench demo package deps configure test unit tpc-data integration clients sanitize lint format clean
+.PHONY: build bench demo package deps configure test unit tpc-data integration clients sanitize fuzz lint format clean
 
 build: configure
 	@cmake --build $(BUILD) --parallel $(JOBS) --target $(TARGET)
@@ -69,6 +69,14 @@ sanitize-%:
 	@$(MAKE) --no-print-directory build BUILD=build-$* SANITIZE=$*
 	@VARVE_BINARY=$(abspath build-$*)/bin/varve python -m pytest tests/faults/test_faults.py \
 		--numprocesses $$(( $(JOBS) < 16 ? 1 : 2 ))
+
+# FUZZ names targets; without it, all run.
+FUZZ_SECONDS ?= 180
+fuzz: build
+	@cmake -S tests/fuzz/instrumented -B build-fuzz -G Ninja --log-level=WARNING -DORDINARY_BUILD=$(abspath $(BUILD)) \
+		-DCMAKE_CXX_COMPILER=$(ENV)/bin/clang++-22 -DCMAKE_PREFIX_PATH=$(ENV) -DDUCKDB_SOURCE=$(DEPS)/duckdb
+	@cmake --build build-fuzz --parallel $(JOBS)
+	@tools/fuzz.sh build-fuzz $(FUZZ_SECONDS) $(JOBS) $(FUZZ)
 
 lint:
 	@$(MAKE) --no-print-directory build TARGET=protos
