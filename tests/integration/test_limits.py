@@ -31,6 +31,8 @@ PAST_A_LIMIT = {
     "table columns": (lambda: f"CREATE TABLE wide ({listed('c{} INT', 1601)})", "54011"),
     "name": (lambda: f"CREATE TABLE {'n' * 256} (x INT)", "54000"),
     "view": (lambda: f"CREATE VIEW v AS SELECT '{'a' * MIB}' AS x", "54000"),
+    "user name": (lambda: f"CREATE USER {'n' * 256} PASSWORD 'p'", "54000"),
+    "warehouses": (lambda: "".join(f"CREATE WAREHOUSE w{i};" for i in range(256)), "54000"),
     "request_id": (lambda: f"SET request_id = '{'r' * 256}'; TRUNCATE t", "54000"),
 }
 
@@ -45,6 +47,12 @@ def test_a_statement_past_a_limit_is_refused(db, limit):
 def test_too_long_a_message_ends_only_its_own_connection(cluster, db):
     with cluster.connect() as other, pytest.raises(psycopg.OperationalError):
         other.execute("SELECT %b", [bytes(64 * MIB)])
+    assert rows(db, "t") == [(1,)]
+
+
+def test_too_long_a_row_is_refused(db):
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded), db.cursor().copy("COPY t FROM STDIN") as copy:
+        copy.write("0" * 3 * MIB + "\n")
     assert rows(db, "t") == [(1,)]
 
 

@@ -1,0 +1,45 @@
+# Fuzzing, transaction size and what the grants missed
+
+## Fuzzing without a second full build
+
+A whole build with clang and libFuzzer is about 300 files, most of which include DuckDB. So only some 35 files that parse
+are instrumented, and linked with the ordinary g++ libraries. That needs `NDEBUG_SANITIZER`, since Abseil's tables
+otherwise have another layout under AddressSanitizer. The price: a fault in other code shows only if it crashes. Seeds
+come from the writers at run time, so no stored corpus goes stale with a format; only findings are kept.
+
+All four findings came within 8 s, and all were in bytes that come from our own nodes. The parsers of clients' bytes had
+none.
+
+| Target | Finding | Fix |
+|---|---|---|
+| `shuffle` | A stream of text with width 0 passed the length check and was read past its end | Check widths, and list lengths against their entries' stream |
+| `batch` | DuckDB's `Vector::Deserialize` trusts counts and list offsets | Our own reader of the same bytes. A checksum would have hidden the crash from the fuzzer, but not from a node with a bug |
+| `checkpoint` | A bad zstd frame under a right checksum stopped the process | `XX001`, like other damage |
+| `cache_entry` | A damaged size in a file's name was allocated. `bad_alloc` is no `Error`, so the entry was never dropped | Compare with the file's size first |
+
+One timeout in `pg_parameter` was the host running out of memory: the input takes 0.4 s in a new process.
+
+## Transaction size
+
+Each statement used to copy the staged write and apply all of it again, to get a view that was all or nothing. A limit
+low enough for that, a few thousand statements, would have been below real use. Now the draft is kept and grows, and is
+rebuilt only after a refusal or a rollback to a savepoint. Staging 2,000 and 4,000 `TRUNCATE`s in one transaction took
+0.78 and 2.04 s, and now takes 0.07 and 0.09 s; 100,000 take 1.15 s (one run each, on a busy shared host). A view still
+copies one entry for each table that the transaction has touched.
+
+## Grants
+
+`test_no_result_error_or_hint_shows_an_unreadable_table` tries some 50 statements, and none leaked: the restricted
+snapshot is below all of them, reuse included. The two leaks were in what does not pass through a snapshot:
+
+- `COPY` refused the database's own folder but not a backup in an allowed one. Table files are now known by their keys,
+  whose folder is a hash of the name, so a user's file is not mistaken for one.
+- `sys.queries` matched users by name, and so showed a dropped user's statements to a new one of that name.
+
+`ALTER TABLE ... SET (retention)` and `DROP` in one transaction kept the old retention, so files could go earlier than
+asked. The model test had the same mistake as the code.
+
+## The stand-in store beyond loopback
+
+Giving it TLS would need a certificate that every node trusts, for a server that only trials and tests use. It refuses
+instead, and the tests in private network namespaces pass `--unencrypted`.
