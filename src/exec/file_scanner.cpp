@@ -130,6 +130,12 @@ void FileScanner::Prepare(const catalog::pb::DataFile& file) {
   });
 }
 
+FileBytes FileScanner::BytesOf(const catalog::pb::DataFile& file, std::shared_ptr<cache::ReadContext> reads) {
+  return {state_->chunks, file, std::move(reads)};
+}
+
+std::shared_ptr<const Footer> FileScanner::FooterOf(FileBytes& bytes) { return state_->footers.Get(bytes); }
+
 void FileScanner::Prefetch(const ScanRequest& request, const Unit& unit) {
   const std::vector<ScanColumn> columns = ScanColumnsOf(request);
   if (NeedsNoRead(columns, unit)) return;

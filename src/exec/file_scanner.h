@@ -12,6 +12,9 @@
 
 namespace varve::exec {
 
+class FileBytes;
+struct Footer;
+
 struct ScanRequest {
   // In output order, matched to a file's columns by ID. ID 0 asks only for the rows' number: its values are
   // unspecified.
@@ -50,6 +53,10 @@ class FileScanner {
   void Prefetch(const ScanRequest& request, const Unit& unit);
   // Converts, in the background, those columns of a new file that are hot in the files with its schema.
   void Prepare(const catalog::pb::DataFile& file);
+
+  // For copying parts of a file without decoding them.
+  FileBytes BytesOf(const catalog::pb::DataFile& file, std::shared_ptr<cache::ReadContext> reads);
+  std::shared_ptr<const Footer> FooterOf(FileBytes& bytes);
 
  private:
   struct State;

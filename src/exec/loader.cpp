@@ -10,6 +10,7 @@
 #include "exec/load/exact_cast.h"
 #include "exec/load/head_start.h"
 #include "exec/load/row_order.h"
+#include "exec/load/splicer.h"
 #include "exec/load/table_writer.h"
 #include "exec/load/turns.h"
 #include "sql/kernel.h"
@@ -201,6 +202,18 @@ std::vector<catalog::pb::NewFile> Loader::WriteRows(const RowSource& rows, const
     if (!sorter.fits_one_run()) turn.emplace(state_->large_loads, cancel);
     sorter.Drain(std::bind_front(&TableWriter::Append, &writer));
     return writer.Finish();
+  });
+}
+
+std::vector<catalog::pb::NewFile> Loader::Splice(const RowGroupSource& groups, const WriteTarget& target,
+                                                 const Cancellation& cancel) {
+  return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
+    Splicer splicer(session, state_->resources, target, dir);
+    while (std::optional<SplicedRowGroup> group = groups()) {
+      cancel.ThrowIfCanceled();
+      splicer.Append(*std::move(group));
+    }
+    return splicer.Finish();
   });
 }
 

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -50,6 +51,9 @@ struct WriteTarget {
 // Gives rows that are valid until its next call, and null at the end.
 using RowSource = std::function<duckdb::DataChunk*()>;
 
+struct SplicedRowGroup;
+using RowGroupSource = std::function<std::optional<SplicedRowGroup>()>;
+
 struct LoaderOptions {
   std::filesystem::path scratch_dir;
   uint64_t memory_bytes = 0;
@@ -82,6 +86,9 @@ class Loader {
                                               const Cancellation& cancel) {
     return WriteRows([&] { return rows.NextChunk(); }, target, cancel);
   }
+  // At most one file, with these row groups.
+  std::vector<catalog::pb::NewFile> Splice(const RowGroupSource& groups, const WriteTarget& target,
+                                           const Cancellation& cancel);
 
  private:
   struct State;

@@ -39,6 +39,13 @@ def test_bulk_loads_and_many_writers_lose_no_row(data, pytestconfig):
     assert (output.count(" 0 failed"), output.count("of scratch disk")) == (2, 2), output
 
 
+def test_the_second_schema_gets_the_answers_of_duckdb(tmp_path, pytestconfig):
+    flags = "--rows 90000 --workers 2 --coordinators 1 --cores 2 --seconds 1 --runs alone"
+    command = [sys.executable, "-m", "bench.second_schema", "--data", tmp_path, *flags.split()]
+    output = subprocess.run(command, cwd=pytestconfig.rootpath, check=True, stdout=subprocess.PIPE, text=True).stdout
+    assert (output.count("| `"), output.count("| inf |")) == (30, 0), output
+
+
 def test_the_oracle_notices_a_missing_row_and_a_missed_load(data):
     oracle = Oracle(data)
     query = next(q for q in fresh_queries("1") if q.shape == "region_by_channel" and q.last_day.day > 25)

@@ -33,6 +33,12 @@ void Note(uint64_t hash, duckdb::HyperLogLog& distinct) {
 
 }  // namespace
 
+ColumnSummary::ColumnSummary(uint64_t rows, uint64_t nulls,
+                             const std::optional<std::pair<duckdb::Value, duckdb::Value>>& bounds)
+    : null_count_(nulls), value_count_(rows - nulls) {
+  if (bounds && nulls < rows) Widen(bounds->first, bounds->second);
+}
+
 void ColumnSummary::Add(duckdb::Vector& values, duckdb::idx_t count) {
   const duckdb::idx_t present = duckdb::FlatVector::Validity(values).CountValid(count);
   null_count_ += count - present;

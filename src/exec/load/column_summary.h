@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
+#include <utility>
 
 #include "catalog/write.pb.h"
 
@@ -13,6 +15,10 @@ namespace varve::exec {
 // Gathers the statistics of one column.
 class ColumnSummary {
  public:
+  ColumnSummary() = default;
+  // Of values that are not read. They add nothing to the distinct count.
+  ColumnSummary(uint64_t rows, uint64_t nulls, const std::optional<std::pair<duckdb::Value, duckdb::Value>>& bounds);
+
   // `values` is flat.
   void Add(duckdb::Vector& values, duckdb::idx_t count);
   void Merge(const ColumnSummary& other);

@@ -13,7 +13,6 @@ constexpr size_t kMaxUploadsPerLoad = WriteResources::kUploadThreads / 2;
 constexpr uint64_t kMaxUploadBytesPerLoad = 4 * kFileBytes;
 // A larger write is a backfill, and most of it will not be read soon.
 constexpr uint64_t kMostShownBytes = 256 << 20;
-constexpr uint32_t kTailBytes = 8;  // The footer's length and the magic.
 
 void Measure(const std::filesystem::path& path, catalog::pb::DataFile& entry) {
   const File file(path, O_RDONLY);
@@ -50,30 +49,35 @@ void FileWriter::Append(EncodedRowGroup& group) {
 void FileWriter::EndFile() {
   if (!open_) return;
   open_->writer->Finalize();
+  Publish(open_->path, open_->rows, open_->writer->NumberOfRowGroups(), open_->summaries);
+  open_.reset();
+}
+
+void FileWriter::Publish(const std::filesystem::path& path, uint64_t rows, size_t row_groups,
+                         const std::vector<ColumnSummary>& summaries) {
   catalog::pb::NewFile& file = files_.emplace_back();
   catalog::pb::DataFile& entry = *file.mutable_file();
   entry.set_id(target_.new_file_id());
-  entry.set_row_count(open_->rows);
-  entry.set_row_groups(open_->writer->NumberOfRowGroups());
-  Measure(open_->path, entry);
-  for (size_t i = 0; i < open_->summaries.size(); ++i) {
-    *file.add_stats() = open_->summaries[i].ToStats(target_.table.columns[i].id());
+  entry.set_row_count(rows);
+  entry.set_row_groups(row_groups);
+  Measure(path, entry);
+  for (size_t i = 0; i < summaries.size(); ++i) {
+    *file.add_stats() = summaries[i].ToStats(target_.table.columns[i].id());
   }
 
   while (uploads_.full() || uploads_.oldest_is_done()) uploads_.TakeOldest();
   cancel_.ThrowIfCanceled();
-  Show(entry);
-  uploads_.Submit(entry.bytes(), [&store = store_, key = catalog::DataKey(entry.id()), path = open_->path] {
+  Show(path, entry);
+  uploads_.Submit(entry.bytes(), [&store = store_, key = catalog::DataKey(entry.id()), path] {
     store.PutFile(key, path);
     std::filesystem::remove(path);
   });
-  open_.reset();
 }
 
-void FileWriter::Show(const catalog::pb::DataFile& entry) {
+void FileWriter::Show(const std::filesystem::path& path, const catalog::pb::DataFile& entry) {
   if (!on_file_ || shown_bytes_ >= kMostShownBytes) return;
   shown_bytes_ += entry.bytes();
-  File content(open_->path, O_RDONLY);
+  File content(path, O_RDONLY);
   std::vector<store::ByteRange> chunks = CachedRanges(entry, content);
   on_file_({entry, std::move(content), std::move(chunks)});
 }

@@ -32,6 +32,9 @@ class FileWriter {
   void Append(EncodedRowGroup& group);
   // Does nothing if no file has been begun.
   void EndFile();
+  // Takes over a complete file that was put together elsewhere.
+  void Publish(const std::filesystem::path& path, uint64_t rows, size_t row_groups,
+               const std::vector<ColumnSummary>& summaries);
   // Returns once all the files are in the store.
   std::vector<catalog::pb::NewFile> Finish();
 
@@ -43,7 +46,7 @@ class FileWriter {
     uint64_t rows = 0;
   };
 
-  void Show(const catalog::pb::DataFile& entry);
+  void Show(const std::filesystem::path& path, const catalog::pb::DataFile& entry);
 
   duckdb::ClientContext& context_;
   store::ObjectStore& store_;

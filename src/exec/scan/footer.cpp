@@ -1,5 +1,7 @@
 #include "exec/scan/footer.h"
 
+#include <parquet_statistics.hpp>
+
 #include <cstring>
 
 #include "base/error.h"
@@ -10,39 +12,12 @@ namespace {
 
 namespace thrift = duckdb_apache::thrift;
 
-constexpr std::string_view kMagic = "PAR1";
-
 [[noreturn]] void ThrowDamaged(const catalog::pb::DataFile& file, std::string_view cause) {
   throw Error(sqlstate::kCorrupt, "table file {} is damaged: {}", file.id(), cause);
 }
 
-duckdb_parquet::FileMetaData Decode(const catalog::pb::DataFile& file, std::string_view bytes) {
-  struct Source : thrift::transport::TVirtualTransport<Source> {
-    // NOLINTNEXTLINE(bugprone-derived-method-shadowing-base-method): how Thrift dispatches.
-    uint32_t read(uint8_t* out, uint32_t size) {
-      if (size > rest.size()) throw std::out_of_range("its footer is cut short");
-      std::memcpy(out, rest.data(), size);
-      rest.remove_prefix(size);
-      return size;
-    }
-    std::string_view rest;
-  };
-  if (!bytes.ends_with(kMagic)) ThrowDamaged(file, "it does not end as a Parquet file does");
-  const auto source = std::make_shared<Source>();
-  source->rest = bytes;
-  thrift::protocol::TCompactProtocolT<Source> protocol(source);
-  duckdb_parquet::FileMetaData metadata;
-  try {
-    metadata.read(&protocol);
-  } catch (const std::exception& error) {
-    ThrowDamaged(file, error.what());
-  }
-  return metadata;
-}
-
 ChunkInfo Summarize(duckdb_parquet::ColumnMetaData& chunk) {
-  const int64_t offset = chunk.__isset.dictionary_page_offset ? chunk.dictionary_page_offset : chunk.data_page_offset;
-  ChunkInfo info{.range = {static_cast<uint64_t>(offset), static_cast<uint64_t>(chunk.total_compressed_size)},
+  ChunkInfo info{.range = RangeOf(chunk),
                  .uncompressed_bytes = static_cast<uint64_t>(chunk.total_uncompressed_size),
                  .values = chunk.num_values,
                  .codec = chunk.codec};
@@ -56,8 +31,46 @@ ChunkInfo Summarize(duckdb_parquet::ColumnMetaData& chunk) {
 
 }  // namespace
 
+duckdb_parquet::FileMetaData DecodeFooter(const catalog::pb::DataFile& file, std::string_view bytes) {
+  struct Source : thrift::transport::TVirtualTransport<Source> {
+    // NOLINTNEXTLINE(bugprone-derived-method-shadowing-base-method): how Thrift dispatches.
+    uint32_t read(uint8_t* out, uint32_t size) {
+      if (size > rest.size()) throw std::out_of_range("its footer is cut short");
+      std::memcpy(out, rest.data(), size);
+      rest.remove_prefix(size);
+      return size;
+    }
+    std::string_view rest;
+  };
+  if (!bytes.ends_with(kParquetMagic)) ThrowDamaged(file, "it does not end as a Parquet file does");
+  const auto source = std::make_shared<Source>();
+  source->rest = bytes;
+  thrift::protocol::TCompactProtocolT<Source> protocol(source);
+  duckdb_parquet::FileMetaData metadata;
+  try {
+    metadata.read(&protocol);
+  } catch (const std::exception& error) {
+    ThrowDamaged(file, error.what());
+  }
+  return metadata;
+}
+
+store::ByteRange RangeOf(const duckdb_parquet::ColumnMetaData& chunk) {
+  const int64_t offset = chunk.__isset.dictionary_page_offset ? chunk.dictionary_page_offset : chunk.data_page_offset;
+  return {static_cast<uint64_t>(offset), static_cast<uint64_t>(chunk.total_compressed_size)};
+}
+
+std::optional<std::pair<duckdb::Value, duckdb::Value>> ValueRange(const ChunkInfo& chunk,
+                                                                  const duckdb::ParquetColumnSchema& schema) {
+  if (!chunk.bounds) return std::nullopt;
+  duckdb::Value min = duckdb::ParquetStatisticsUtils::ConvertValue(schema.type, schema, chunk.bounds->first);
+  duckdb::Value max = duckdb::ParquetStatisticsUtils::ConvertValue(schema.type, schema, chunk.bounds->second);
+  if (min.IsNull() || max.IsNull()) return std::nullopt;
+  return std::pair(std::move(min), std::move(max));
+}
+
 Footer ParseFooter(const catalog::pb::DataFile& file, std::string_view bytes, FileSchemas& schemas) {
-  duckdb_parquet::FileMetaData metadata = Decode(file, bytes);
+  duckdb_parquet::FileMetaData metadata = DecodeFooter(file, bytes);
   Footer footer{.schema = schemas.Get(metadata.schema),
                 .resident = std::make_unique<ResidentForms>(metadata.row_groups.size()),
                 .memory_bytes = sizeof(Footer)};
@@ -87,8 +100,8 @@ std::vector<store::ByteRange> CachedRanges(const catalog::pb::DataFile& file, co
   std::vector<store::ByteRange> ranges = {FooterRange(file)};
   std::string footer(file.footer_bytes(), '\0');
   content.ReadAt(ranges.front().offset, footer);
-  for (duckdb_parquet::RowGroup& group : Decode(file, footer).row_groups) {
-    for (duckdb_parquet::ColumnChunk& column : group.columns) ranges.push_back(Summarize(column.meta_data).range);
+  for (duckdb_parquet::RowGroup& group : DecodeFooter(file, footer).row_groups) {
+    for (duckdb_parquet::ColumnChunk& column : group.columns) ranges.push_back(RangeOf(column.meta_data));
   }
   return ranges;
 }

@@ -17,6 +17,9 @@
 
 namespace varve::exec {
 
+inline constexpr std::string_view kParquetMagic = "PAR1";
+inline constexpr uint32_t kTailBytes = 8;  // The footer's length and the magic.
+
 // What a scan needs to know of one column chunk, in a tenth of the memory that Parquet's own structure takes.
 struct ChunkInfo {
   store::ByteRange range;
@@ -52,6 +55,13 @@ struct Footer {
 
 // `bytes` are the last footer_bytes of `file`. Throws XX001 if they do not describe it.
 Footer ParseFooter(const catalog::pb::DataFile& file, std::string_view bytes, FileSchemas& schemas);
+
+duckdb_parquet::FileMetaData DecodeFooter(const catalog::pb::DataFile& file, std::string_view bytes);
+
+store::ByteRange RangeOf(const duckdb_parquet::ColumnMetaData& chunk);
+// The chunk's bounds as values of the file's own type, if it has them.
+std::optional<std::pair<duckdb::Value, duckdb::Value>> ValueRange(const ChunkInfo& chunk,
+                                                                  const duckdb::ParquetColumnSchema& schema);
 
 // All that scans may ask the cache for, of a file that has just been written: the footer first.
 std::vector<store::ByteRange> CachedRanges(const catalog::pb::DataFile& file, const File& content);

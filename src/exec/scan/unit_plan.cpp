@@ -1,7 +1,5 @@
 #include "exec/scan/unit_plan.h"
 
-#include <parquet_statistics.hpp>
-
 #include <algorithm>
 
 #include "base/hash.h"
@@ -25,9 +23,7 @@ ColumnBounds BoundsOf(const ScanColumn& column, const FileColumn* source, const 
   if (!chunk.bounds || schema.type != column.type) return bounds;
   // Without a filter, bounds matter only if they show the column to be constant.
   if (column.filter == nullptr && chunk.bounds->first != chunk.bounds->second) return bounds;
-  duckdb::Value min = duckdb::ParquetStatisticsUtils::ConvertValue(schema.type, schema, chunk.bounds->first);
-  duckdb::Value max = duckdb::ParquetStatisticsUtils::ConvertValue(schema.type, schema, chunk.bounds->second);
-  if (!min.IsNull() && !max.IsNull()) bounds.range.emplace(std::move(min), std::move(max));
+  bounds.range = ValueRange(chunk, schema);
   return bounds;
 }
 

@@ -1,6 +1,7 @@
 #include "exec/write/fragment_writer.h"
 
 #include "exec/write/rewritten_rows.h"
+#include "exec/write/spliced_row_groups.h"
 #include "sql/column_type.h"
 #include "sql/kernel.h"
 
@@ -10,6 +11,14 @@ namespace {
 // Of rows as they travel. Less goes to the coordinator, or a selective query would leave a tiny file for each thread.
 constexpr size_t kFewestBytesForFile = 2 << 20;
 constexpr size_t kMostGatheredBytes = 128 << 20;
+
+using NewFiles = std::vector<catalog::pb::NewFile>;
+
+std::string ListFiles(const NewFiles& files) {
+  pb::Written written;
+  written.mutable_files()->Assign(files.begin(), files.end());
+  return written.SerializeAsString();
+}
 
 // Remembers that its source has ended.
 class RemainingUnits : public UnitSource {
@@ -37,17 +46,21 @@ class FragmentWriter::Rewrite : public OpenFragment {
 
   std::string Run(UnitSource& units) override {
     if (!units.Next()) return {};
-    return sql::IntoKernel([&] {
-      RewrittenRows rows(writer_.database_, writer_.scanner_, plan_, reads_);
-      pb::Written written;
-      writer_.Write(plan_, [&] { return rows.Next(); }, reads_->cancel, written);
-      return written.SerializeAsString();
-    });
+    return ListFiles(sql::IntoKernel([&] { return Write(); }));
   }
 
   void Prefetch(const Unit&) override {}
 
  private:
+  NewFiles Write() {
+    const WriteTarget target = writer_.TargetOf(plan_);
+    if (const auto groups = SplicedRowGroups::For(writer_.database_, writer_.scanner_, plan_, reads_)) {
+      return writer_.loader().Splice([&] { return groups->Next(); }, target, reads_->cancel);
+    }
+    RewrittenRows rows(writer_.database_, writer_.scanner_, plan_, reads_);
+    return writer_.loader().WriteRows([&] { return rows.Next(); }, target, reads_->cancel);
+  }
+
   FragmentWriter& writer_;
   const pb::WritePlan plan_;
   const std::shared_ptr<cache::ReadContext> reads_;
@@ -63,19 +76,16 @@ class FragmentWriter::Insertion : public OpenFragment {
     RemainingUnits units(source);
     std::string batch;
     while (!units.ended() && batch.size() < kMostGatheredBytes) batch += rows_->Run(units);
+    if (batch.size() >= kFewestBytesForFile) return ListFiles(sql::IntoKernel([&] { return Write(batch); }));
     pb::Written written;
-    if (batch.size() < kFewestBytesForFile) {
-      written.set_rows(std::move(batch));
-    } else {
-      sql::IntoKernel([&] { Write(batch, written); });
-    }
+    written.set_rows(std::move(batch));
     return written.SerializeAsString();
   }
 
   void Prefetch(const Unit& unit) override { rows_->Prefetch(unit); }
 
  private:
-  void Write(std::string_view batch, pb::Written& written) {
+  NewFiles Write(std::string_view batch) {
     duckdb::vector<duckdb::LogicalType> types;
     for (const catalog::pb::Column& column : plan_.columns()) types.push_back(sql::ParseType(column.type()));
     duckdb::DataChunk chunk;
@@ -85,7 +95,7 @@ class FragmentWriter::Insertion : public OpenFragment {
       chunk.Reset();
       return reader.Next(chunk) ? &chunk : nullptr;
     };
-    writer_.Write(plan_, next, reads_->cancel, written);
+    return writer_.loader().WriteRows(next, writer_.TargetOf(plan_), reads_->cancel);
   }
 
   FragmentWriter& writer_;
@@ -100,13 +110,14 @@ std::shared_ptr<OpenFragment> FragmentWriter::Open(pb::WritePlan plan, std::shar
   return std::make_shared<Rewrite>(*this, std::move(plan), std::move(reads));
 }
 
-void FragmentWriter::Write(const pb::WritePlan& plan, const RowSource& rows, const Cancellation& cancel,
-                           pb::Written& written) {
+Loader& FragmentWriter::loader() {
   std::call_once(loader_made_, [&] { loader_.emplace(options_.loader, options_.store); });
-  const WriteTarget target{
-      .table = {.columns = {plan.columns().begin(), plan.columns().end()}, .options = plan.options()},
-      .new_file_id = [&] { return options_.new_file_id(plan.namer()); }};
-  for (catalog::pb::NewFile& file : loader_->WriteRows(rows, target, cancel)) *written.add_files() = std::move(file);
+  return *loader_;
+}
+
+WriteTarget FragmentWriter::TargetOf(const pb::WritePlan& plan) const {
+  return {.table = {.columns = {plan.columns().begin(), plan.columns().end()}, .options = plan.options()},
+          .new_file_id = [this, namer = plan.namer()] { return options_.new_file_id(namer); }};
 }
 
 }  // namespace varve::exec

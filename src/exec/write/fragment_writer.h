@@ -25,7 +25,8 @@ class FragmentWriter {
   class Rewrite;
   class Insertion;
 
-  void Write(const pb::WritePlan& plan, const RowSource& rows, const Cancellation& cancel, pb::Written& written);
+  Loader& loader();
+  WriteTarget TargetOf(const pb::WritePlan& plan) const;
 
   const WorkerWrites options_;
   duckdb::DatabaseInstance& database_;

@@ -26,21 +26,39 @@ struct Overlay {
   duckdb::SelectionVector choice;
 };
 
+duckdb::vector<LogicalType> ChangeTypes(const pb::WritePlan& plan) {
+  duckdb::vector<LogicalType> types = {LogicalType::BIGINT, LogicalType::INTEGER};
+  for (const uint32_t column : plan.shape().columns()) {
+    types.push_back(sql::ParseType(plan.columns().at(static_cast<int>(column)).type()));
+  }
+  return types;
+}
+
 }  // namespace
 
+void ForEachChange(const pb::WritePlan& plan, const pb::RewriteInput& input,
+                   const std::function<void(uint64_t row, const sql::pb::ChangeShape::Action&)>& visit) {
+  duckdb::DataChunk changes;
+  changes.Initialize(duckdb::Allocator::DefaultAllocator(), ChangeTypes(plan));
+  for (sql::BatchReader batch(input.changes()); batch.Next(changes); changes.Reset()) {
+    changes.Flatten();
+    const auto* numbers = FlatVector::GetData<int64_t>(changes.data[kRow]);
+    const auto* actions = FlatVector::GetData<int32_t>(changes.data[kAction]);
+    for (idx_t i = 0; i < changes.size(); ++i) visit(numbers[i], plan.shape().actions(actions[i]));
+  }
+}
+
 RewrittenRows::RewrittenRows(duckdb::DatabaseInstance& database, FileScanner& scanner, const pb::WritePlan& plan,
-                             std::shared_ptr<cache::ReadContext> reads)
+                             std::shared_ptr<cache::ReadContext> reads, UnreadColumns unread)
     : plan_(plan),
       scanner_(scanner),
+      unread_(std::move(unread)),
       connection_(database),
       request_{.columns = {plan.columns().begin(), plan.columns().end()}, .reads = std::move(reads)} {
   duckdb::vector<LogicalType> types;
   for (const catalog::pb::Column& column : plan.columns()) types.push_back(sql::ParseType(column.type()));
   result_.InitializeEmpty(types);
-
-  duckdb::vector<LogicalType> change_types = {LogicalType::BIGINT, LogicalType::INTEGER};
-  for (const uint32_t column : plan.shape().columns()) change_types.push_back(types.at(column));
-  changes_.Initialize(*connection_.context, change_types);
+  changes_.Initialize(*connection_.context, ChangeTypes(plan));
 
   request_.is_last_read = true;
   request_.columns.push_back(sql::HiddenColumn(sql::kRowColumn));
@@ -66,8 +84,14 @@ bool RewrittenRows::Advance(Position& position) const {
 }
 
 void RewrittenRows::PrefetchAhead() {
-  if (Advance(prefetched_))
-    scanner_.Prefetch(request_, {plan_.inputs(prefetched_.input).file(), prefetched_.row_group});
+  if (!Advance(prefetched_)) return;
+  scanner_.Prefetch(RequestFor(prefetched_.row_group), {plan_.inputs(prefetched_.input).file(), prefetched_.row_group});
+}
+
+ScanRequest RewrittenRows::RequestFor(uint32_t row_group) const {
+  ScanRequest request = request_;
+  if (!unread_.empty()) request.filter_only = unread_.at(row_group);
+  return request;
 }
 
 bool RewrittenRows::ReadChunk() {
@@ -77,9 +101,15 @@ bool RewrittenRows::ReadChunk() {
       throw Error(sqlstate::kInternal, "internal error: a change names a row that its file does not have");
     }
     if (!more) return false;
-    if (position_.row_group == 0) StartInput();
+    const uint32_t row_group = position_.row_group;
+    if (row_group == 0) StartInput();
+    if (row_group == 0 || (!unread_.empty() && unread_[row_group] != unread_[row_group - 1])) {
+      ScanRequest request = RequestFor(row_group);
+      request.filters = &row_range_;
+      reader_ = scanner_.NewReader(*connection_.context, std::move(request));
+    }
     PrefetchAhead();
-    reader_->Start({plan_.inputs(position_.input).file(), position_.row_group});
+    reader_->Start({plan_.inputs(position_.input).file(), row_group});
   }
   return true;
 }
@@ -95,11 +125,8 @@ void RewrittenRows::StartInput() {
   };
   bound(duckdb::ExpressionType::COMPARE_GREATERTHANOREQUALTO, input.begin_row());
   bound(duckdb::ExpressionType::COMPARE_LESSTHAN, input.end_row());
-  ScanRequest request = request_;
-  request.filters = &row_range_;
   // Only the one input of a plan can be a part of a file, and its range is as good for prefetching.
-  if (plan_.inputs_size() == 1) request_ = request;
-  reader_ = scanner_.NewReader(*connection_.context, std::move(request));
+  if (plan_.inputs_size() == 1) request_.filters = &row_range_;
   change_batch_ = sql::BatchReader(input.changes());
 }
 

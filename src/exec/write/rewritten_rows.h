@@ -2,7 +2,9 @@
 
 #include <duckdb.hpp>
 
+#include <functional>
 #include <memory>
+#include <vector>
 
 #include "exec/file_scanner.h"
 #include "exec/write/write_plan.pb.h"
@@ -10,19 +12,29 @@
 
 namespace varve::exec {
 
+// In the order of their rows.
+void ForEachChange(const pb::WritePlan& plan, const pb::RewriteInput& input,
+                   const std::function<void(uint64_t row, const sql::pb::ChangeShape::Action&)>& visit);
+
 // The rows of a plan's inputs, in order and with their changes made. For one thread at a time.
 class RewrittenRows {
  public:
+  // For each row group of a plan's only input, the columns whose values are left unspecified.
+  using UnreadColumns = std::vector<std::vector<size_t>>;
+
   // `plan` must outlive it.
   RewrittenRows(duckdb::DatabaseInstance& database, FileScanner& scanner, const pb::WritePlan& plan,
-                std::shared_ptr<cache::ReadContext> reads);
+                std::shared_ptr<cache::ReadContext> reads, UnreadColumns unread = {});
 
   // With the plan's columns. Valid until the next call; null at the end.
   duckdb::DataChunk* Next();
+  // Of the rows that Next gave last.
+  uint32_t row_group() const { return position_.row_group; }
 
  private:
   bool ReadChunk();
   void StartInput();
+  ScanRequest RequestFor(uint32_t row_group) const;
   void PrefetchAhead();
   void ApplyChanges();
   // Whether there is a change at next_change_.
@@ -30,6 +42,7 @@ class RewrittenRows {
 
   const pb::WritePlan& plan_;
   FileScanner& scanner_;
+  const UnreadColumns unread_;
   duckdb::Connection connection_;
   duckdb::TableFilterSet row_range_;
   ScanRequest request_;  // The plan's columns, then the row's number.

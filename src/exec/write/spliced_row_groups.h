@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "exec/load/splicer.h"
+#include "exec/scan/file_bytes.h"
+#include "exec/write/rewritten_rows.h"
+
+namespace varve::exec {
+
+// A rewrite of one file that decodes only the column chunks that its changes touch, and keeps the others' bytes. For
+// one thread.
+class SplicedRowGroups {
+ public:
+  // Null if the plan's rows must be, or are better, written anew. `plan` must outlive the result.
+  static std::unique_ptr<SplicedRowGroups> For(duckdb::DatabaseInstance& database, FileScanner& scanner,
+                                               const pb::WritePlan& plan,
+                                               const std::shared_ptr<cache::ReadContext>& reads);
+
+  // By row group, then by the plan's column. The chunks have no bytes yet.
+  using Kept = std::vector<std::vector<std::optional<KeptChunk>>>;
+  SplicedRowGroups(duckdb::DatabaseInstance& database, FileScanner& scanner, const pb::WritePlan& plan,
+                   const std::shared_ptr<cache::ReadContext>& reads, Kept kept);
+
+  std::optional<SplicedRowGroup> Next();
+
+ private:
+  std::vector<cache::ChunkId> KeptIds(size_t row_group) const;
+  void ReadKept(size_t row_group, SplicedRowGroup& group);
+
+  Kept kept_;
+  FileBytes bytes_;
+  const std::shared_ptr<const Footer> footer_;
+  RewrittenRows rows_;
+  duckdb::DataChunk* next_ = nullptr;  // The first rows of the next row group.
+  size_t prefetched_ = 0;
+};
+
+}  // namespace varve::exec
