@@ -19,6 +19,15 @@ constexpr char kCopyOutResponse = 'H';
 constexpr char kCopyData = 'd';
 constexpr char kCopyDone = 'c';
 
+// From a message that this process made, so without FieldReader's checks.
+template <std::integral T>
+T TakeInt(const char*& from) {
+  T value = 0;
+  std::memcpy(&value, from, sizeof value);
+  from += sizeof value;
+  return std::byteswap(value);
+}
+
 // Clients take each message for one row, and a binary header to come with the first.
 class CopyData : public sql::Rows {
  public:
@@ -85,7 +94,38 @@ class CopyData : public sql::Rows {
     });
   }
 
+  // In one pass and without a call for each field. False, with nothing appended, if a field needs quotes or escapes.
+  bool AppendPlainLine(std::string& out, std::string_view data_row) const {
+    const char* from = data_row.data();
+    const auto fields = TakeInt<uint16_t>(from);
+    const size_t start = out.size();
+    const char delimiter = *format_.delimiter;
+    bool plain = fields > 0;
+    out.resize_and_overwrite(start + data_row.size() + fields * format_.null.size(), [&](char* text, size_t) {
+      char* to = text + start;
+      for (int field = 0; plain && field < fields; ++field) {
+        if (const auto length = TakeInt<int32_t>(from); length == sql::kNullLength) {
+          to = std::ranges::copy(format_.null, to).out;
+        } else {
+          bool special = IsReserved({from, static_cast<size_t>(length)});
+          for (const char* end = from + length; from < end; ++from) {
+            special |= special_[static_cast<unsigned char>(*to++ = *from)];
+          }
+          plain = !special;
+        }
+        *to++ = field == fields - 1 ? '\n' : delimiter;
+      }
+      return plain ? to - text : start;
+    });
+    return plain;
+  }
+
+  bool IsReserved(std::string_view text) const {
+    return format_.kind == Kind::kCsv && (text == format_.null || text == sql::kCopyEndMarker);
+  }
+
   void AppendLine(std::string& out, std::string_view data_row) const {
+    if (AppendPlainLine(out, data_row)) return;
     sql::FieldReader fields(data_row);
     for (auto left = fields.Int<uint16_t>(); left > 0; --left) {
       const auto length = fields.Int<int32_t>();
@@ -96,7 +136,7 @@ class CopyData : public sql::Rows {
 
   void AppendField(std::string& out, std::string_view text) const {
     const bool plain = std::ranges::none_of(text, [&](unsigned char c) { return special_[c]; });
-    if (format_.kind == Kind::kCsv && (!plain || text == format_.null || text == sql::kCopyEndMarker)) {
+    if ((format_.kind == Kind::kCsv && !plain) || IsReserved(text)) {
       AppendQuoted(out, text);
     } else if (plain) {
       out += text;

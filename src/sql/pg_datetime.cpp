@@ -1,5 +1,6 @@
 #include "sql/pg_datetime.h"
 
+#include <array>
 #include <limits>
 
 namespace varve::sql {
@@ -20,6 +21,12 @@ void AppendPadded(std::string& out, uint64_t number, size_t width) {
   out.append(digits.data(), digits.size());
 }
 
+void AppendPart(std::string& out, char separator, uint64_t two_digits) {
+  const std::array text = {separator, static_cast<char>('0' + two_digits / 10),
+                           static_cast<char>('0' + two_digits % 10)};
+  out.append(text.data(), text.size());
+}
+
 // Returns the era, which follows the time of day.
 std::string_view AppendDay(std::string& out, duckdb::date_t date) {
   int32_t year = 0;
@@ -27,16 +34,16 @@ std::string_view AppendDay(std::string& out, duckdb::date_t date) {
   int32_t day = 0;
   duckdb::Date::Convert(date, year, month, day);
   AppendPadded(out, year > 0 ? year : 1 - year, 4);
-  AppendPadded(out += '-', month, 2);
-  AppendPadded(out += '-', day, 2);
+  AppendPart(out, '-', month);
+  AppendPart(out, '-', day);
   return year > 0 ? "" : kTrailingEra;
 }
 
 void AppendClock(std::string& out, uint64_t micros) {
   const uint64_t seconds = micros / Interval::MICROS_PER_SEC;
   AppendPadded(out, seconds / 3600, 2);
-  AppendPadded(out += ':', seconds / 60 % 60, 2);
-  AppendPadded(out += ':', seconds % 60, 2);
+  AppendPart(out, ':', seconds / 60 % 60);
+  AppendPart(out, ':', seconds % 60);
   if (const uint64_t fraction = micros % Interval::MICROS_PER_SEC) {
     AppendPadded(out += '.', fraction, 6);
     while (out.back() == '0') out.pop_back();

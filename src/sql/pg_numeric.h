@@ -9,6 +9,15 @@
 namespace varve::sql {
 
 void AppendBinaryNumeric(std::string& out, std::string_view decimal);
+
+// A DECIMAL of up to 18 digits, which is written without being made text first.
+struct SmallDecimal {
+  int64_t unscaled = 0;
+  int scale = 0;
+};
+void AppendDecimal(std::string& out, SmallDecimal decimal);
+void AppendBinaryDecimal(std::string& out, SmallDecimal decimal);
+
 // May also return NaN, Infinity or -Infinity.
 std::string ReadBinaryNumeric(FieldReader& reader);
 

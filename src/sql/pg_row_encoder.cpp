@@ -1,5 +1,6 @@
 #include "sql/pg_row_encoder.h"
 
+#include <duckdb/common/types/decimal.hpp>
 #include <duckdb/common/types/uuid.hpp>
 #include <duckdb/main/client_context.hpp>
 
@@ -183,11 +184,19 @@ Codec BinaryCodec(TypeOid type) {
   }
 }
 
+bool IsSmallDecimal(const LogicalType& type) {
+  return type.id() == duckdb::LogicalTypeId::DECIMAL && type.InternalType() != duckdb::PhysicalType::INT128;
+}
+
 // A range of one column, cast and flattened once so that writing a cell needs no decision about its type.
 class ColumnEncoder {
  public:
   ColumnEncoder(duckdb::ClientContext& context, const Vector& column, idx_t begin, idx_t count, Format format)
       : cells_(column, begin, begin + count), format_(format) {
+    if (IsSmallDecimal(column.GetType())) {
+      TakeDecimals(context, count);
+      return;
+    }
     const TypeOid type = OidOf(column.GetType());
     element_type_ = ElementOid(type);
     const TypeOid scalar = element_type_.value_or(type);
@@ -219,6 +228,20 @@ class ColumnEncoder {
       cells_.ReferenceAndSetType(cast);
     }
     cells_.Flatten(count);
+  }
+
+  void TakeDecimals(duckdb::ClientContext& context, idx_t count) {
+    const uint8_t scale = duckdb::DecimalType::GetScale(cells_.GetType());
+    const LogicalType type = LogicalType::DECIMAL(duckdb::Decimal::MAX_WIDTH_INT64, scale);
+    codec_ = format_ == Format::kText ? MakeCodec<SmallDecimal, AppendDecimal>(type)
+                                      : MakeCodec<SmallDecimal, AppendBinaryDecimal>(type);
+    if (cells_.GetType().InternalType() != type.InternalType()) CastTo(context, type, count);
+    cells_.Flatten(count);
+    const auto* unscaled = duckdb::FlatVector::GetData<int64_t>(cells_);
+    decimals_.resize(count);
+    for (idx_t row = 0; row < count; ++row) decimals_[row] = {unscaled[row], scale};
+    scalars_ = decimals_.data();
+    scalar_validity_ = duckdb::FlatVector::Validity(cells_);
   }
 
   void AppendScalar(std::string& out, idx_t row) const {
@@ -261,6 +284,7 @@ class ColumnEncoder {
   const void* scalars_ = nullptr;
   duckdb::ValidityMask scalar_validity_;
   std::vector<ZonedTimestamp> zoned_;
+  std::vector<SmallDecimal> decimals_;
 };
 
 }  // namespace

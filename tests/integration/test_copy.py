@@ -213,3 +213,14 @@ def test_random_marks_and_line_breaks_survive_a_round_trip(db, options, columns)
     db.execute("CREATE OR REPLACE TABLE t AS FROM source LIMIT 0")
     assert copy_in(db, f"COPY t FROM STDIN {options}", copy_out(db, f"COPY source TO STDOUT {options}")) == 200_000
     assert db.execute("FROM source EXCEPT ALL FROM t LIMIT 3").fetchall() == []
+
+
+@pytest.mark.parametrize("binary", [False, True])
+def test_decimals_of_every_scale_arrive_exactly(cluster, binary):
+    digits = ["0", "1", "-1", "10000", "-99990000", "123456789012345678", "-" + "9" * 18]
+    expected = [Decimal(text).scaleb(-scale) for scale in range(19) for text in digits]
+    columns = [f"'{number:f}'::DECIMAL(18, {-number.as_tuple().exponent})" for number in expected]
+    columns += ["-0.5::DECIMAL(1, 1)", "12.5::DECIMAL(9, 1)", "NULL::DECIMAL(4, 2)"]
+    with cluster.connect() as connection:
+        *row, null = connection.execute(f"SELECT {', '.join(columns)}", binary=binary).fetchone()
+    assert ([f"{n:f}" for n in row], null) == ([f"{n:f}" for n in expected] + ["-0.5", "12.5"], None)
