@@ -43,3 +43,16 @@ asked. The model test had the same mistake as the code.
 
 Giving it TLS would need a certificate that every node trusts, for a server that only trials and tests use. It refuses
 instead, and the tests in private network namespaces pass `--unencrypted`.
+
+## The fault harness on MinIO
+
+Two runs of `python -m tests.faults.run --minio --seed 1`, with the same binary, on a busy shared host:
+
+| Run | Operations | Breaches |
+|---|--:|---|
+| While other work ran the host out of memory | 4,475 | 46 of availability, and 1 version readable past its retention. No wrong answer or lost write |
+| With 46 GB available at the start | 9,889 | None |
+
+In the first, MinIO did not answer and nothing committed for 128 s, while builds on the same host stood still too. Versions
+age only by rounds that reach the log, which would explain the late expiry. The second run was made once, to test that
+explanation; it fits, but does not prove it. The harness excused only 4 s, because it notes only stalls of its own process.
