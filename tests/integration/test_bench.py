@@ -34,9 +34,10 @@ def test_dashboards_stay_right_through_loads_a_resize_a_kill_and_a_pause(data, p
 
 def test_bulk_loads_and_many_writers_lose_no_row(data, pytestconfig):
     flags = f"--year-rows {ROWS} --days 3 --inputs mixed --memory-gb 1 --writers 16 --seconds 2 --cores 2"
+    flags += " --runs bulk writers"
     command = [sys.executable, "-m", "bench.loading", "--data", data.folder.parent, *flags.split()]
     output = subprocess.run(command, cwd=pytestconfig.rootpath, check=True, stdout=subprocess.PIPE, text=True).stdout
-    assert (output.count(" 0 failed"), output.count("of scratch disk")) == (2, 2), output
+    assert (output.count(" 0 failed"), output.count("of scratch disk")) == (2, 4), output
 
 
 def test_the_second_schema_gets_the_answers_of_duckdb(tmp_path, pytestconfig):
