@@ -13,7 +13,7 @@ from bench.scenarios import PEERS, Bench
 from bench.varve_cluster import load_tables, new_cluster
 
 RUNS = ["capacity", "alone", "repeated", "steady", "highest", "storm"]
-# Of the highest rate, if that was searched for. Otherwise the storm runs at the first of --rates.
+# Of the highest rate, if that was searched for. Otherwise the storm runs at --storm-rate.
 STORM_SHARE = 0.7
 
 
@@ -31,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=25, help="of each run")
     parser.add_argument("--rounds", type=int, default=3, help="of the closed loop")
     parser.add_argument("--rates", nargs="+", type=float, default=[100], help="queries a second in the open loop")
+    parser.add_argument("--storm-rate", type=float, help="queries a second; the first of --rates if not given")
     parser.add_argument("--reuse", nargs="+", choices=["on", "off"], default=["off", "on"], help="in the open loop")
     parser.add_argument("--peers", nargs="*", choices=PEERS, default=list(PEERS))
     parser.add_argument("--more-shapes", action="store_true", help="the other six shapes, except in the open loop")
@@ -67,7 +68,7 @@ def main() -> None:
         if "repeated" in options.runs:
             bench.repeated()
         for reuse in (setting == "on" for setting in options.reuse):
-            storm_rate = options.rates[0]
+            storm_rate = options.storm_rate or options.rates[0]
             for rate in options.rates if "steady" in options.runs else []:
                 bench.open_loop(rate, reuse)
             if "highest" in options.runs:
