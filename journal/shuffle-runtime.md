@@ -58,7 +58,7 @@ check if a row is missing or doubled, or if two attempts at one unit reach it. I
 
 Since then 300,000 seeds of `shuffle`, 50,000 of `shuffle-wide` and 200,000 of `shuffle-shrinks` have passed.
 
-| Rule removed | First failing seed |
+| Rule removed | First failing seed, at 370d4e1 |
 |---|--:|
 | Make lost output again | 40 |
 | Discard the stages that read it | 16 |
@@ -107,3 +107,8 @@ Alone the dashboards had a p99 of 252 ms. Beside the analysts a tenth of them we
   threads for short scans for a second. A stage that reads over 4 million rows is now long from its start, and the threads
   for long scans free what it leaves.
 - Caches of 950 MB were too small for a year of columns, so dashboards waited for the store.
+
+With all three changed, and other work on the scan kernels that came in between, both targets were met
+([docs/shuffles.md](../docs/shuffles.md#measurements)). How much each gave was not measured. Threads for short scans still
+waited for a core 2.5 times as long as they ran, since Linux ranks threads only within a worker. At 300 a second the
+first build refused half of the dashboards; that rate was not tried again.
