@@ -24,6 +24,8 @@ SHOWN_BREACHES = 20
 MINIMUMS = {
     "insert": 20,
     "transaction": 10,
+    "values": 5,
+    "savepoints": 5,
     "load": 10,
     "chain": 5,
     "truncate": 5,
@@ -50,6 +52,7 @@ MINIMUMS = {
     "repeats of a committed request": 3,
     "queries with stolen files": 1,
     "queries with reissued files": 1,
+    "queries with a shuffle": 5,
     "queries that reused some files": 1,
     "queries that reused all files": 1,
 }
@@ -253,6 +256,9 @@ class Checker:
         counts["queries with reissued files"] = sum(reissued > 0 for _, _, reissued, *_ in scans)
         counts["queries that reused some files"] = sum(0 < reused < counted for *_, reused, counted in scans)
         counts["queries that reused all files"] = sum(0 < reused == counted for *_, reused, counted in scans)
+        shuffles = {tuple(row) for entry in history.entries["rescheduling"] for row in entry.get("shuffles", [])}
+        counts["queries with a shuffle"] = len(shuffles)
+        counts["queries that made shuffled rows again"] = sum(redone > 0 for _, redone in shuffles)
         counts["compactions"] = sum(row.operation == COMPACT for row in history.log)
         counts["merges by OPTIMIZE"] = sum(row.operation == OPTIMIZE for row in history.log)
         untold = len(history.unclaimed) + len(history.unclaimed_repairs)

@@ -32,6 +32,10 @@ def insert(table, batch, rows):
     return f"INSERT INTO {table} SELECT {batch}, i, (7 * i * i + {batch}) % {MODULUS} FROM range({rows}) t(i)"
 
 
+def insert_values(table, batch, numbers):
+    return f"INSERT INTO {table} VALUES " + ", ".join(f"({batch}, {i}, {amount(batch, i)})" for i in numbers)
+
+
 def summary(tables, at="", min_batch=0, slow=False):
     """Two tables are joined, which keeps the batches that both have. `slow` adds work for each row, and drops none."""
     source = f"{tables[0]} a {at}" + "".join(f" JOIN {table} b {at} USING (batch, i)" for table in tables[1:])

@@ -130,13 +130,17 @@ class Readers:
         return entry
 
     def rescheduling(self, client):
-        """Shows that faults did hit running scans, and that results were reused."""
+        """Shows that faults did hit running scans and shuffles, and that results were reused."""
 
         def body(entry):
             entry["rows"] = client.execute(
                 "SELECT query_id::VARCHAR, files_stolen, files_reissued, files_reused, files_counted FROM sys.queries "
                 "WHERE state = 'finished' AND files_stolen + files_reissued + files_reused > 0 "
                 "AND started_at > now() - INTERVAL 10 SECOND"
+            )
+            entry["shuffles"] = client.execute(
+                "SELECT query_id::VARCHAR, units_redone FROM sys.queries "
+                "WHERE state = 'finished' AND shuffled_bytes > 0 AND started_at > now() - INTERVAL 10 SECOND"
             )
 
         client.run("rescheduling", body)

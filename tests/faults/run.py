@@ -133,7 +133,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=0, help="go on for at least this long")
     parser.add_argument("--mix", choices=MIXES, default="all")
     parser.add_argument("--only", nargs="+", choices=[fault.name for fault in FAULTS], metavar="FAULT")
-    parser.add_argument("--clients", type=int, default=2, help="of each of the 14 busy kinds")
+    parser.add_argument("--clients", type=int, default=2, help="of each of the 15 busy kinds")
     parser.add_argument("--longest-fault", type=float, default=8, help="seconds")
     parser.add_argument("--minio", action="store_true", help="MinIO in place of the stand-in store")
     parser.add_argument("--power-loss", action="store_true", help="the store's disk loses power too; needs root")

@@ -65,6 +65,7 @@ class Workload:
         many += [(read.small, 0.1), (read.scan, 0.1), (read.past, 0.1), (read.cursor, 0.2), (read.snapshot, 0.2)]
         many += [(write.truncate, 2)]
         many += [(repair.append, 0.3), (repair.change_rows, 0.3), (repair.read, 0.2), (repair.read_past, 0.2)]
+        many += [(write.row_by_row, 0.3)]
         homes = [n % len(self._options.dsn) for n in range(self._options.clients)]
         roles = [(*role, None) for role in single] + [(*role, home) for home in homes for role in many]
         return [
@@ -145,7 +146,7 @@ def main():
     parser.add_argument("--record", required=True, help="the file to write")
     parser.add_argument("--seconds", type=float)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--clients", type=int, default=2, help="of each of the 14 busy kinds")
+    parser.add_argument("--clients", type=int, default=2, help="of each of the 15 busy kinds")
     for field in dataclasses.fields(Timing):
         parser.add_argument("--" + field.name.replace("_", "-"), type=float, default=field.default, help="seconds")
     workload = Workload(parser.parse_args())

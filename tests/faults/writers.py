@@ -43,6 +43,23 @@ class Writers:
         form = client.random.choices(["transaction", "rollback"], [5, 1])[0]
         self.send(client, self.new(form, adds, named=form == "transaction" and client.random.random() < 0.5))
 
+    def row_by_row(self, client):
+        """Several INSERT ... VALUES, whose rows wait in memory. A row that outlives ROLLBACK TO spoils the sums."""
+        choices, rows, pieces = client.random, client.random.randint(4, 60), client.random.randint(2, 4)
+        form = choices.choice(["values", "savepoints"])
+        write = self.new(form, dict.fromkeys(["orders", "payments"], rows), named=choices.random() < 0.5)
+        statements = []
+        for piece, table in itertools.product(range(pieces), write["adds"]):
+            kept = data.insert_values(table, write["batch"], range(piece, rows, pieces))
+            ways = [
+                [kept],
+                ["SAVEPOINT a", kept, "RELEASE a"],
+                ["SAVEPOINT a", kept, "ROLLBACK TO a", kept],
+                [kept, "SAVEPOINT a", kept, "SAVEPOINT b", data.insert(table, write["batch"], 1), "ROLLBACK TO a"],
+            ]
+            statements += [kept] if form == "values" else choices.choice(ways)
+        self.send(client, write, statements)
+
     def extend_chain(self, client):
         self.send(client, self.new("chain", {"chain": 1}, named=client.random.random() < 0.5))
 
