@@ -164,6 +164,8 @@ That run also showed a fault of my workload. It repeated a transaction with a `r
 reads the newest batches conflicts with the appends every time. All three clients of row changes were soon stuck, and
 eleven minutes had only 54 updates. They now give up on `40001`, and a repeat of a committed request may not get that.
 With both fixed, the same seed at `33c695b` had 245 faults, 153,939 operations and no breach.
+That run gave up single statements too, which hid one case: a statement that first conflicts under a fault, and then for
+ever. Only transactions are given up now.
 
 ## Two loose ends
 

@@ -8,6 +8,7 @@ import pytest
 from tests.faults import steps
 from tests.faults.history import LogRow
 from tests.faults.story import TIMING, Story
+from tests.faults.writers import is_answered
 
 # (batch, i, amount, _loaded_version)
 ROW_0, ROW_1, ROW_2 = LOADED = [(7, 0, 7, 4), (7, 1, 8, 4), (7, 2, 9, 4)]
@@ -192,6 +193,12 @@ def test_an_unknown_change_cannot_explain_another_tables_version(story):
     story.lose_reply(RAISE_ROW_1)
     story.write(99, version=6)
     assert story.broken() == {"exactly once"}
+
+
+@pytest.mark.parametrize("form", ["row changes", *steps.SQL])
+def test_only_a_transaction_is_given_up_after_a_conflict(form):
+    conflict = {"outcome": "error", "sqlstate": "40001"}
+    assert is_answered({"form": form, "steps": []}, conflict) == (form == "row changes")
 
 
 @pytest.mark.parametrize("sqlstate", ["42701", "40001"])

@@ -18,8 +18,17 @@ REPEATED_SHARE = 0.15
 SHARD_ROWS = 40_000
 BULK_ROWS = 400_000
 WAREHOUSE_SIZES = (3, 5, 4, 6)
-# A repairer's transaction may conflict with the steady appends however often it is sent.
-FINAL_REFUSALS = (*steps.REFUSALS, "72000", "40001")
+FINAL_REFUSALS = (*steps.REFUSALS, "72000")
+
+
+def is_answered(write, attempt):
+    """A repairer's transaction may conflict with the steady appends however often it is sent.
+
+    A single statement must get through in the end, even if a fault excused its first conflict.
+    """
+    if attempt["outcome"] == "ok" or (write["form"] == "row changes" and attempt["sqlstate"] == "40001"):
+        return True
+    return "steps" in write and attempt["sqlstate"] in FINAL_REFUSALS
 
 
 class Writers:
@@ -120,7 +129,7 @@ class Writers:
         """A write with a request_id is sent until it is answered, and sometimes once more. Any other is sent once."""
         result = attempt()
         if write["request_id"]:
-            while result["outcome"] != "ok" and not ("steps" in write and result["sqlstate"] in FINAL_REFUSALS):
+            while not is_answered(write, result):
                 time.sleep(RETRY_PAUSE_S)
                 result = attempt()
             if result["outcome"] == "ok" and client.random.random() < REPEATED_SHARE:
