@@ -72,6 +72,11 @@ Stealing normally starts when the first worker runs dry, near a scan's end, too 
 therefore pauses all workers but one until the coordinator has noticed, starts the scan, and wakes them: one victim holds
 all 10,000 files, and seven thieves start at once.
 
+Once reuse was on by default, the benchmark stopped with "the scan ended before its fault". Faster scans were the first
+guess, and wrong: the scan still took 3 s. The query that reveals the paused workers was now answered from an earlier
+result, in 7 ms, so they got their usual files. The first theft came after 2.9 s, against 0.2-0.3 s when that query
+reached the workers. It now forbids reuse, and a reused file no longer counts as scanned.
+
 Two early runs failed and are not among the figures. In one a warm read took 56 s during a store outage, and in the
 other a commit ended with 40003. Both spanned the same minute, in which an unrelated process exhausted the host's memory
 and the kernel stalled everything until it had killed it.
