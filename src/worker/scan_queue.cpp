@@ -19,6 +19,10 @@ constexpr Duration kLongestSetback = 1s;
 constexpr Duration kLongService = 1s;
 // A thief must first open the plan and build its joins; less waiting than this is not worth sharing.
 constexpr Duration kWorthStealing = 20ms;
+// Work that is over within this time is a burst. Sending its columns to thieves would cost as much as scanning them.
+constexpr Duration kLongestBurst = 200ms;
+// The first units of a scan also wait for its joins and for the store.
+constexpr size_t kUnitsToJudgePace = 4;
 constexpr size_t kPrefetchUnits = 128;
 // A scan that waits for a slow client, or for other workers, gives up its hash tables after this long.
 constexpr Duration kIdleAfter = 2s;
@@ -50,8 +54,15 @@ struct ScanQueue::Scan {
   Duration running_time{};
   // Since the queue last ran dry.
   Instant busy_since;
+  Instant first_unit_at;
   size_t units_started = 0;
 
+  // The time that the unstarted units will take, as far as it is known.
+  Duration Remaining(Instant now) const {
+    return units_started < kUnitsToJudgePace
+               ? 0s
+               : (now - first_unit_at) * std::ssize(unstarted) / static_cast<int64_t>(units_started);
+  }
   bool runnable() const { return !unstarted.empty() && credit_bytes > 0; }
   // The scan with the earliest goes next.
   Instant due() const { return last_served + std::min(service, kLongestSetback) + turns * kLongestSlice; }
@@ -123,6 +134,9 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
   }
   if (!scans_.contains(key)) return;
   Scan& scan = *scans_.at(key);
+  if (Backlog& backlog = backlogs_[scan.lane]; idle(scan.lane) && now - backlog.last_yield >= kWorthStealing) {
+    backlog.since = now;
+  }
   if (scan.unstarted.empty()) {
     scan.busy_since = now;
     scan.units_started = 0;
@@ -145,10 +159,13 @@ void ScanQueue::YieldToThief(Scan& scan, const pb::Units& wanted, Instant now) {
   const bool queued_for_long = scan.units_started == 0 && wait >= kWorthStealing && scan.turns == 0;
   // Half of a scan that is under way; all of one that has not begun, so that its joins are still built only once.
   size_t share = queued_for_long ? scan.unstarted.size() : (scan.unstarted.size() + 1) / 2;
-  if (wait < kWorthStealing) share = 0;
+  Backlog& backlog = backlogs_[scan.lane];
+  const bool is_burst = now - backlog.since + scan.Remaining(now) < kLongestBurst;
+  if (wait < kWorthStealing || is_burst) share = 0;
   for (const uint32_t unit : wanted.units()) {
     if (std::cmp_less(yielded.units_size(), share) && scan.unstarted.erase(unit) > 0) yielded.add_units(unit);
   }
+  if (yielded.units_size() > 0) backlog.last_yield = now;
   effects_.Send(scan.key.first, std::move(reply));
 }
 
@@ -207,7 +224,7 @@ std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {
   turn.units.push_back(first->first);
   scan.unstarted.erase(first);
   ++scan.open_units;
-  ++scan.units_started;
+  if (scan.units_started++ == 0) scan.first_unit_at = now;
   step.prefetch = TakePrefetches(turn);
   return step;
 }

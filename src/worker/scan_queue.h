@@ -103,6 +103,12 @@ class ScanQueue {
     bool has_outputs() const { return !outputs.empty() || adoptions > 0; }
   };
 
+  // A lane's time without a pause. One that thieves made does not count, or a hot file would keep falling back on us.
+  struct Backlog {
+    Instant since;
+    Instant last_yield;
+  };
+
   void Assign(Key key, pb::ToWorker::Assign& assign, Instant now);
   void YieldToThief(Scan& scan, const pb::Units& wanted, Instant now);
   void YieldAll(Scan& scan);
@@ -117,6 +123,7 @@ class ScanQueue {
   std::map<LinkId, Link> links_;
   std::map<Key, std::shared_ptr<Scan>> scans_;
   std::map<Lane, size_t> turns_ = {{Lane::kShort, 0}, {Lane::kLong, 0}};
+  std::map<Lane, Backlog> backlogs_;
   bool draining_ = false;
   std::pair<bool, bool> announced_idle_ = {true, true};  // Of each lane.
 };

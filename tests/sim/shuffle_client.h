@@ -161,7 +161,7 @@ class ShuffleClient {
   }
 
   void Restart() {
-    ++attempt_;
+    if (++attempt_ > kMostRestarts) throw Breach("a statement starts again for ever");
     for (Stage& stage : stages_ | std::views::reverse) {
       if (stage.id == 0 || (stage.request.shuffled && stage.ended && !stage.error)) continue;
       scheduler_.Stop(stage.id, world_.now());
@@ -181,6 +181,7 @@ class ShuffleClient {
   Stage& Find(coordinator::ScanId id) { return *std::ranges::find(stages_, id, &Stage::id); }
 
   static constexpr coordinator::ScanId kFirstStageId = 1000;
+  static constexpr uint32_t kMostRestarts = 1000;
 
   World& world_;
   Random& random_;

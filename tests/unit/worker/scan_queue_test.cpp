@@ -59,7 +59,7 @@ class ScanQueueTest : public ::testing::Test, public ScanQueue::Effects {
   }
 
   ScanQueue queue{*this};
-  Instant now;
+  Instant now{1h};
   std::vector<pb::FromWorker> sent;
 };
 
@@ -133,7 +133,32 @@ TEST_F(ScanQueueTest, AThiefGetsOnlyUnstartedUnitsAndOnlyWhenItPays) {
   now += 1ms;
   EXPECT_TRUE(Steal(1, {4, 3}).empty());
   now += 50ms;
+  EXPECT_TRUE(Steal(1, {4, 3}).empty());
+  now += 150ms;
   EXPECT_EQ(Steal(1, {0, 4, 3, 2, 1}), (std::vector<uint32_t>{4, 3}));
+}
+
+TEST_F(ScanQueueTest, ALargeScanIsSharedAsSoonAsItsPaceIsKnown) {
+  Assign(1, 1000);
+  auto turn = queue.BeginTurn(Lane::kShort, now).value();
+  for (int i = 0; i < 4; ++i) {
+    EXPECT_TRUE(Steal(1, {999}).empty());
+    queue.NextUnit(turn, now);
+    now += 1ms;
+  }
+  EXPECT_EQ(Steal(1, {999}).size(), 1U);
+}
+
+TEST_F(ScanQueueTest, AWorkerThatOnlyThievesRelieveGoesOnSharingUntilARealPause) {
+  const auto shares = [&](uint64_t scan, Duration waited) {
+    Assign(scan, 2);
+    now += waited;
+    return Steal(scan, {0, 1}).size() == 2;
+  };
+  EXPECT_TRUE(shares(1, 200ms));
+  EXPECT_TRUE(shares(2, 10ms));
+  now += 20ms;
+  EXPECT_FALSE(shares(3, 10ms));
 }
 
 TEST_F(ScanQueueTest, AScanWithoutCreditWaitsAndBlocksNoOther) {
