@@ -44,6 +44,7 @@ struct ScanQueue::Scan {
   absl::btree_map<uint32_t, Waiting> unstarted;
   int64_t credit_bytes = 0;
   Lane lane = Lane::kShort;
+  bool is_stage = false;
   bool dropped = false;
   size_t turns = 0;
   uint32_t open_units = 0;
@@ -130,6 +131,7 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
                                               .attachment = effects_.Attach(assign),
                                               .credit_bytes = static_cast<int64_t>(assign.window_bytes()),
                                               .lane = assign.is_long() ? Lane::kLong : Lane::kShort,
+                                              .is_stage = assign.has_shuffle(),
                                               .last_served = now});
   }
   if (!scans_.contains(key)) return;
@@ -160,7 +162,8 @@ void ScanQueue::YieldToThief(Scan& scan, const pb::Units& wanted, Instant now) {
   // Half of a scan that is under way; all of one that has not begun, so that its joins are still built only once.
   size_t share = queued_for_long ? scan.unstarted.size() : (scan.unstarted.size() + 1) / 2;
   Backlog& backlog = backlogs_[scan.lane];
-  const bool is_burst = now - backlog.since + scan.Remaining(now) < kLongestBurst;
+  // A stage's rows cross the network whoever makes them, so there is little to lose.
+  const bool is_burst = !scan.is_stage && now - backlog.since + scan.Remaining(now) < kLongestBurst;
   if (wait < kWorthStealing || is_burst) share = 0;
   for (const uint32_t unit : wanted.units()) {
     if (std::cmp_less(yielded.units_size(), share) && scan.unstarted.erase(unit) > 0) yielded.add_units(unit);
