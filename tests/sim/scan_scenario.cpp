@@ -54,6 +54,25 @@ class ScanCluster {
     AwaitEnd();
   }
 
+  // Workers crash while others drain, so that outputs move while some of their stage's are lost.
+  void RunChurn() {
+    StartStatements({});
+    for (ScanWorker& worker : workers_) worker.unit_time = random_.OneOf<Duration>({5ms, 50ms, 300ms});
+    // Each is lost four times at most, since a query may give up at the sixth.
+    for (uint64_t round = 0; round < 2; ++round) {
+      for (size_t i = 0; i < workers_.size(); ++i) {
+        const Duration at = random_.Between(0s, kStorm);
+        world_.After(at, [this, &worker = workers_[i]] {
+          if (worker.process.up()) Leave(worker, random_.Between(0s, kLongestFault));
+        });
+        world_.After(at + random_.Between(0s, 100ms + 2 * max_delay_),
+                     [this, &worker = workers_[(i + 1) % workers_.size()]] { Restart(worker, 100ms); });
+      }
+    }
+    world_.RunFor(kStorm + kLongestFault);
+    AwaitEnd();
+  }
+
   void RunFaults() {
     StartScans();
     for (uint64_t i = random_.Below(25); i > 0; --i) world_.After(random_.Between(0s, kStorm), [this] { Fault(); });
@@ -226,6 +245,7 @@ const NamedScenario resizes("scan-resizes", [](World& world) { ScanCluster(world
 const NamedScenario shuffle("shuffle", [](World& world) { ScanCluster(world).RunShuffleFaults(); });
 // With enough workers that small broadcasts are collected.
 const NamedScenario wide("shuffle-wide", [](World& world) { ScanCluster(world, 40).RunShuffleFaults(); });
+const NamedScenario churn("shuffle-churn", [](World& world) { ScanCluster(world).RunChurn(); });
 const NamedScenario shrinks("shuffle-shrinks", [](World& world) { ScanCluster(world).RunShrinks(); });
 
 }  // namespace

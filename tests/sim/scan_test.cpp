@@ -43,6 +43,14 @@ TEST(ShuffleSimulation, AShrinkRedoesNothing) {
   EXPECT_TRUE(RunSeeds(Scenarios().at("shuffle-shrinks"), {.seeds = 2'000, .threads = 2, .sabotage = "move-outputs"}));
 }
 
+// The other scenarios meet this less than once in 50,000 seeds.
+TEST(ShuffleSimulation, OutputsThatMoveDuringALossNeverPassForAWholeBroadcast) {
+  const Scenario churn = Scenarios().at("shuffle-churn");
+  const auto failure = RunSeeds(churn, {.seeds = 1'000, .threads = 2});
+  EXPECT_FALSE(failure) << "seed " << failure->seed << ": " << failure->reason;
+  EXPECT_TRUE(RunSeeds(churn, {.seeds = 50'000, .threads = 2, .sabotage = "relocate-whole-lists"}));
+}
+
 class ShuffleSabotage : public ::testing::TestWithParam<const char*> {};
 
 TEST_P(ShuffleSabotage, IsCaught) {
@@ -52,7 +60,7 @@ TEST_P(ShuffleSabotage, IsCaught) {
 INSTANTIATE_TEST_SUITE_P(Rules, ShuffleSabotage,
                          ::testing::Values("redo-lost-output", "redo-downstream", "redo-transitively",
                                            "restart-statement", "fail-old-attempts", "discard-at-restart",
-                                           "avoid-unreadable", "release-unclaimed", "relocate-whole-lists"));
+                                           "avoid-unreadable", "release-unclaimed"));
 
 }  // namespace
 }  // namespace varve::sim
