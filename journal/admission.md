@@ -80,3 +80,23 @@ that arrived are counted, not those that were allowed.
 Random IDs collide: about one cluster in 270 with 4,000 connections has a pair. A prefix from the coordinator's lease
 would make logging in wait for the metadata service. So a coordinator draws a 15-bit prefix and announces it, and the
 younger of two with the same draws again. A connection made in the moment before that can still share an ID.
+
+## After queries became four times cheaper
+
+The fused kernels took the closed loop from 73-90 queries a second to 268-323. The figures until then, at load averages
+of 40 to 100:
+
+| | Surge, two runs | Surge beside 3 analysts |
+|---|---|---|
+| Completed, of capacity | 104%; 92% | 54% |
+| p99 before, in the next 5 s, and after | 374, 776, 613 ms; 409, 440, 618 ms | 696, 1,126, 1,313 ms |
+| Peak memory | 10.6 GB; 10.8 GB | 15.0 GB |
+
+At normal load, dashboards had a p99 of 1.4 s beside one analyst, and 20 of 616 were refused beside three. Both now stay
+under 1 s, with no change to admission, so pausing long scans across a host was not built. The surge beside analysts was
+not run again.
+
+The limits in widths and the queue's length follow the measured rate, and held. One constant did not: 8 million rows a
+thread made a tile of 49 million rows long on a warehouse of two threads, where the long queue has no time limit. Raising
+it would make the analysts' 200 million rows short on 16 threads, so it got a floor of 64 million instead. That was
+reasoned, and not compared in a run.

@@ -59,3 +59,20 @@ The run is in [docs/overload.md](../docs/overload.md). Two things in it were not
 - The second doubling was decided on the backlog left from that wait. Four workers might have been enough.
 
 On the two threads at the start, the 90-day tiles counted as long, so they waited up to 10 s instead of being refused.
+
+## With faster queries
+
+The first run stepped from 3 to 30 queries a second: 4 workers were ready at 39 s and 8 at 60 s, after a step at 16 s. One
+query of 1,488 failed, and p99 reached 9.7 s. With the fused kernels, two workers served even 100 a second and rightly
+did not grow. So the run now starts at a quarter of the measured capacity, on warm caches.
+
+Warming was again most of the delay. It was bound by the handover's rate, of which a source with one thread has little.
+
+| Handover, for each thread | Asked for 4, to 4 ready | The step, to 8 ready | Refused during the step |
+|---|---|---|---|
+| 32 MB/s, on overloaded cores | 13 s | 31 s | 3,580 of 6,152 |
+| 128 MB/s (shipped) | 3 s | 15 s | 2,032 of 7,272 |
+
+The cores differed, so part of the gain may be theirs. The policy's constants were left: it asked 5 s after each step
+that it could see. Two doublings still cost 10 s of refusals. A step sized by the share of refused queries would save
+one, and warming workers could steal from a standing queue; neither was built.

@@ -90,3 +90,61 @@ saturated cores with its victim only adds work, and workers cannot see that yet.
 - The same warmth would let a cached copy hide a file that was collected too soon, so that test now empties the caches.
 - With 54 MB of cache a worker, two full scans of 4.3 GB read 14 GB from the store. Probably the 32 row groups that a
   scan prefetches do not fit, and are evicted unread. Caches of the default size are far larger than that.
+
+## Again, with fused kernels
+
+Capacity rose from 21 to 125 queries a second on 96 workers, and the resize now showed plainly. All rows are seed 1 at 87
+queries a second, with phases of 12 s, at load averages of 40 to 115. One run each; a p99 is the 11th slowest of 1,048
+queries, so one burst decides it.
+
+| p99 in ms | Steady at 64 | Growing | At 96 | Shrinking | Memory at 96 |
+|---|--:|--:|--:|--:|--:|
+| As it was | 413 | 1,276 | 755 | 923 | 19.1 GB |
+| Starts 250 ms apart, and the first rule against needless stealing | 475 | 608 | 803 | 755 | 15.7 GB |
+| The second rule | 535 | 560 | 543 | 1,043 | 9.5 GB |
+| The same without any stealing | 336 | 425 | 436 | Cut short | 7.3 GB |
+| Stops 250 ms apart too (shipped) | 286 | 459 | 549 | 719 | 6.7 GB |
+
+So the guess that I had dismissed was right after all, once queries were fast enough to show it. A worker's start takes
+70 ms of CPU, and up to 0.3 s more to warm; 32 of them at once put a second of work in front of the queries. Niceness
+would not help, since each worker is its own session ([admission.md](admission.md)). Pacing costs 8 s a resize instead
+of 2, so it is only for workers beyond the host's cores, which add no capacity. Building the joined tables before a
+worker is ready was not tried: after pacing, no second of the growth stands out against the steady phase at 96.
+
+What is left is that 96 workers are slower than 64 on the same cores, by 1.0 to 1.9 times in these p99s. A profile is flat:
+allocation, sockets and the kernels.
+
+### The three placements
+
+All with pacing, one after the other. The losers are the two commits above, applied to this code.
+
+| | Modulo | Rendezvous, lazy | With handover |
+|---|---|---|---|
+| Store reads: growing, at 96, shrinking | 6,356, 47, 4,148 MB | 212, 7, 57 MB | 0 |
+| Of the cached bytes | 1,574% | 43% | 0 |
+| Refused | 784 of 4,192 | 0 | 0 |
+| p99: steady at 64, growing | 272 ms, refused | 281, 589 ms | 286, 459 ms |
+| At 96, shrinking | 434 ms, refused | 467, 481 ms | 549, 719 ms |
+
+Pacing is hard on modulo hashing, which deals all files anew at each of 32 steps. Lazy hashing is worse while growing
+and was better while shrinking, where it moves nothing and the old owners still had most files.
+
+### Needless stealing
+
+Beside full scans, 12% of the dashboards' bytes came from peers (85.6% own, 12.7% peers and 1.7% store in the first
+measurement). A kernel scans a column about as fast as a worker can send it, so such a theft relieves nobody.
+
+| A worker gives units away if they would wait 20 ms, and | Own cache | Peers | Store | One hot file, of even traffic |
+|---|--:|--:|--:|---|
+| Nothing more | 87.3% | 12.3% | 0.4% | 105%, 99%, at 700 queries a second |
+| Its time without a pause, plus that wait, is 200 ms | 90.1% | 9.3% | 0.6% | 107%, 109% |
+| The same, with a wait from the pace of at least four units (shipped) | 98.5% | 0.9% | 0.6% | 105%, 91% |
+
+The first rule failed because the wait of a scan that had not begun was its time in the queue times its units: 15 ms
+passed for 240. A pause that thieves cause does not count as one, or a hot file would fall back on its owner every time.
+Stages of a shuffle are exempt, since their rows travel anyway. The price is that a skewed query of under 200 ms is not
+balanced; that was not measured.
+
+The changed timing exposed two weak simulator tests. One sabotaged run restarted for ever and took 20 GB instead of
+failing. Another sabotage had been caught by one seed in over 50,000, and has its own scenario now, which needs about
+3,500. That scenario first crashed a worker so often that a query gave up, as it may after six losses; it now stops at four.
