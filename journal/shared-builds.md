@@ -30,7 +30,8 @@ cheaper, but it would write those operators a second time. It was not built, and
 
 ## What it costs
 
-The figures are in [docs/query-execution.md](../docs/query-execution.md#cost). On one worker, splitting costs less than
+Measured with `exec_fragments_bench 12 90 5` (49 million rows, an overloaded host), eight dashboard shapes took 3,743 ms
+of CPU in plain DuckDB, 1,461 on one worker and 2,511 on twelve. On one worker, splitting costs less than
 the scanner saves: every shape took as much CPU as plain DuckDB or less.
 On twelve, the sum of the eight shapes is two thirds of
 DuckDB's, but only thanks to the distinct count; the other seven together take 28% more. Each further worker adds about

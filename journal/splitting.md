@@ -10,8 +10,8 @@ row groups to any worker in any grouping, more than once.
 One walk over DuckDB's optimised logical plan gives each subplan a property: *in parts* (its rows are the union of its
 results over the row groups of one scan) or *whole*. An operator either keeps the property, shrinks each part before
 it (aggregate, `DISTINCT`, top-N, limit), or needs its input whole, which makes a fragment. An operator that the walk
-does not know needs its input whole, so the default is slow and right. A hash-partitioned property can be added as a
-third value.
+does not know needs its input whole, so the default is slow and right. [planning-shuffles.md](planning-shuffles.md)
+later added partitioning, and replaced the bounds below by observed sizes.
 
 - **The gather keeps the bindings of the subplan that it replaces.** It is an extension operator. A table function was
   the first idea, but it has its own table index, so every expression above it would have had to be rewritten.
@@ -29,7 +29,8 @@ third value.
   "A store's top brands" then cost 300 ms of CPU on 12 workers against DuckDB's 127, because each worker hashed 100,000
   products to look up its share of one store's sales. Gathering both sides costs 105 ms. The price is a dependence on DuckDB's
   estimate: a filter on a very common value sends many rows to the coordinator. So the rule applies only to a scan with
-  no join in it. (Measured with `bench/micro/exec_fragments.cpp` on an overloaded host.)
+  no join in it. (Measured with `bench/micro/exec_fragments.cpp` on an overloaded host.) The rule was removed
+  once workers kept a dimension's index across queries: it then cost 10 ms a query and prevented reuse.
 
 ## What testing found
 
@@ -43,8 +44,3 @@ columns where `u` is 0: `TRY` writes into its argument's mask. Varve runs the sa
 
 A test of cancelling hung for ten minutes. It expected `(quick UNION ALL endless aggregate) LIMIT 1` to end early, but
 DuckDB finishes an aggregate before it starts the pipeline that reads it.
-
-## Not done
-
-Joins of two large inputs, joins that preserve the small side, `UNION ALL` under an aggregate, and correlated
-subqueries gather their inputs. Filters from a join that runs on the coordinator do not reach the workers' scans.

@@ -23,6 +23,18 @@ using duckdb::unique_ptr;
 constexpr duckdb::field_id_t kScanField = 100;
 constexpr duckdb::field_id_t kSlotField = 101;
 
+bool MayBeInfinite(const BaseStatistics& statistics) {
+  using duckdb::NumericStats;
+  if (!statistics.GetType().IsTemporal() || statistics.GetStatsType() != duckdb::StatisticsType::NUMERIC_STATS)
+    return false;
+  if (!NumericStats::HasMinMax(statistics)) return true;
+  const auto reaches_end = [&]<typename T>(T end) {
+    return NumericStats::GetMin<T>(statistics) <= -end || NumericStats::GetMax<T>(statistics) >= end;
+  };
+  return statistics.GetType() == duckdb::LogicalType::DATE ? reaches_end(duckdb::date_t::infinity().days)
+                                                           : reaches_end(duckdb::timestamp_t::infinity().value);
+}
+
 // The optimiser drops filters and overflow checks on the strength of these, so they hold only what is certain.
 // Bounds are for integers alone: a float's key forgets the sign of zero, and a string's may be cut.
 unique_ptr<BaseStatistics> Statistics(ClientContext&, const FunctionData* bind_data, duckdb::column_t index) {
@@ -46,6 +58,8 @@ unique_ptr<BaseStatistics> Statistics(ClientContext&, const FunctionData* bind_d
       duckdb::NumericStats::SetMax(statistics, *max);
     }
   }
+  // DuckDB takes the hour or month of a value that is not NULL to be none either, but that of an infinity is.
+  if (MayBeInfinite(statistics)) statistics.Set(duckdb::StatsInfo::CAN_HAVE_NULL_VALUES);
   return statistics.ToUnique();
 }
 

@@ -91,3 +91,16 @@ def test_selecting_from_empty_lists_gives_nulls(cluster):
     query = "SELECT list_select([i, 7], [2, 3, 1]), list_where([i, 7], [false, true, true]) FROM masks WHERE i = 1"
     assert cluster.sql(query) == [([7, None, 1], [7, None])]
     assert cluster.nodes() == nodes
+
+
+def test_the_hour_of_an_infinite_time_is_null(cluster):
+    cluster.sql("CREATE TABLE ends AS SELECT unnest(['-infinity', '2024-03-08 05:00'])::TIMESTAMP AS t, 'x' AS x")
+    assert cluster.sql("SELECT hour(t), list(x) FROM ends GROUP BY 1 ORDER BY 1") == [(5, ["x"]), (None, ["x"])]
+    assert cluster.sql("SELECT count(*) FROM ends WHERE month(t::DATE) IS NULL OR hour(t) IS NULL") == [(1,)]
+
+
+def test_null_structs_in_skipped_rows_leave_later_ones_alone(cluster):
+    rows = "SELECT i, CASE WHEN i >= 2048 THEN {a: i, b: 'x'} END AS point FROM range(6000) r(i)"
+    cluster.sql(f"CREATE TABLE points AS {rows}")
+    query = "SELECT count(*) FILTER (point::VARCHAR IS NULL), sum(point.a) FROM points WHERE i >= 3000"
+    assert cluster.sql(query) == [(0, sum(range(3000, 6000)))]

@@ -48,6 +48,16 @@ duckdb::unique_ptr<duckdb::ColumnReader> ColumnDecoder::NewReader(duckdb::Parque
   return duckdb::make_uniq<duckdb::ListColumnReader>(host, schema, std::move(children.front()));
 }
 
+// A struct's reader would take the NULLs of skipped rows for those of the next ones, if their page has none of its own.
+void ColumnDecoder::SkipTo(uint64_t row) {
+  if (schema_.children.empty()) return reader_->Skip(row - std::exchange(next_row_, row));
+  while (next_row_ < row) {
+    const duckdb::idx_t count = std::min<uint64_t>(row - next_row_, STANDARD_VECTOR_SIZE);
+    duckdb::Vector dropped(schema_.type);
+    Read({.total = count}, dropped);
+  }
+}
+
 void ColumnDecoder::Read(const Selection& selection, duckdb::Vector& out) {
   next_row_ += selection.total;
   if (out.GetType() == schema_.type && schema_.children.empty()) {

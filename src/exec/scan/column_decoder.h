@@ -31,7 +31,7 @@ class ColumnDecoder {
                 const FileColumn& column, std::vector<cache::Chunk> pages);
 
   // Forwards only.
-  void SkipTo(uint64_t row) { reader_->Skip(row - std::exchange(next_row_, row)); }
+  void SkipTo(uint64_t row);
   void Read(const Selection& selection, duckdb::Vector& out);
   // Narrows `selection`. A decoder that ever leads must always lead, with the same filter: it may then test each
   // dictionary entry once instead of each row.

@@ -21,10 +21,12 @@ constexpr double kTooFewToSpread = 1000;
 // With this many groups, one run of a fragment rarely sees a group twice, unless its rows lie together.
 constexpr double kTooManyToShrink = 1'000'000;
 
-bool LieTogether(OperatorPtr& input, const Keys& keys) {
-  return std::ranges::any_of(keys, [&](const duckdb::Expression* key) {
-    return std::ranges::any_of(FindKeySources(input, *key),
-                               [](const KeySource& source) { return IsClusteredBy(*source.scan, source.column); });
+// Whether the keys come from scans, and none of those is clustered by them.
+bool LieScattered(OperatorPtr& input, const Keys& keys) {
+  std::vector<KeySource> sources;
+  for (const duckdb::Expression* key : keys) sources.append_range(FindKeySources(input, *key));
+  return !sources.empty() && std::ranges::none_of(sources, [](const KeySource& source) {
+    return IsClusteredBy(*source.scan, source.column);
   });
 }
 
@@ -81,7 +83,7 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
 
   if (groups >= kTooManyToShrink && !IsFew(groups)) {
     const Keys keys = WithoutVolatile(GroupsOfEverySet(aggregate));
-    if (keys.size() == aggregate.groups.size() && !LieTogether(child, keys)) {
+    if (keys.size() == aggregate.groups.size() && LieScattered(child, keys)) {
       return BringTogether(child, *input, keys).Renamed(aggregate.groups, aggregate.group_index);
     }
   }
@@ -159,7 +161,7 @@ bool Placer::SpreadDistinctArguments(LogicalAggregate& aggregate, const Partitio
 
 Distribution Placer::PlaceDistinct(duckdb::LogicalDistinct& distinct) {
   OperatorPtr& child = distinct.children[0];
-  const Distribution input = PlaceChild(distinct, 0);
+  Distribution input = PlaceChild(distinct, 0);
   if (!input || MobilityOf(context_, distinct) != Mobility::kRepeatable) return Gather(child, input);
   const Keys targets = KeysOf(distinct.distinct_targets);
   const double rows = EstimateGroups(context_, *child, targets);
@@ -177,7 +179,7 @@ Distribution Placer::PlaceDistinct(duckdb::LogicalDistinct& distinct) {
 Distribution Placer::PlaceWindow(OperatorPtr& op) {
   LogicalOperator& window = *op;
   OperatorPtr& child = window.children[0];
-  const Distribution input = PlaceChild(window, 0);
+  Distribution input = PlaceChild(window, 0);
   if (!input || MobilityOf(context_, window) == Mobility::kCoordinatorOnly) return Gather(child, input);
   const Keys keys = WithoutVolatile(PartitionsOfEveryWindow(window));
   if (input->FindIn(keys)) return input;

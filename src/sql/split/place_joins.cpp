@@ -21,7 +21,7 @@ using duckdb::LogicalOperatorType;
 
 // A side within this share of the limit is always worth repeating; a larger one only as a look-up.
 constexpr uint64_t kSmallShare = 16;
-constexpr uint64_t kMinDrivingRatio = 4;
+constexpr uint64_t kMinDrivingRatio = 16;
 // Building this many rows, on all workers together, costs about as much as one more stage.
 constexpr uint64_t kRowsPerStage = 500'000;
 // Shuffling a row costs about as much as building this many.

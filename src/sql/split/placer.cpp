@@ -11,7 +11,6 @@
 namespace varve::sql {
 namespace {
 
-using duckdb::LimitNodeType;
 using duckdb::LogicalOperator;
 using duckdb::LogicalOperatorType;
 
@@ -169,7 +168,7 @@ Distribution Placer::PlaceOnCoordinator(LogicalOperator& op) {
 }
 
 Distribution Placer::PlaceRowByRow(LogicalOperator& op) {
-  const Distribution input = PlaceChild(op, 0);
+  Distribution input = PlaceChild(op, 0);
   if (!input || MobilityOf(context_, op) == Mobility::kCoordinatorOnly) return Gather(op.children[0], input);
   if (op.type != LogicalOperatorType::LOGICAL_PROJECTION) return input;
   return input->Renamed(op.expressions, op.Cast<duckdb::LogicalProjection>().table_index);
@@ -201,7 +200,7 @@ Partitioning Placer::BringTogether(OperatorPtr& op, const Partitioning& now, con
 }
 
 std::vector<size_t> Placer::ChooseKeys(LogicalOperator& op, const Keys& candidates) {
-  const auto all = std::views::iota(size_t{0}, candidates.size()) | std::ranges::to<std::vector>();
+  auto all = std::views::iota(size_t{0}, candidates.size()) | std::ranges::to<std::vector>();
   if (all.size() < 2) return all;
   // Integers hash faster, and are what later joins use.
   const auto merit = [&](size_t index) {

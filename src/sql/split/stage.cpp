@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.h"
 #include "sql/fused/choice.h"
@@ -163,8 +164,7 @@ void Stage::Close() {
 }
 
 void Stage::Describe(std::vector<std::string>& lines) const {
-  std::vector<std::string> sources;
-  for (const Branch& branch : branches_) sources.push_back(branch.source);
+  const auto sources = std::views::transform(branches_, &Branch::source);
   const char* output = output_ == Output::kShuffled ? "; shuffled" : output_ == Output::kOrdered ? "; in order" : "";
   lines.push_back(fmt::format("Fragment {}, on workers: {}{}", number_, fmt::join(sources, ", "), output));
   if (elapsed_) {
