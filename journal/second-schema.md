@@ -80,3 +80,58 @@ does not, so CPU time is the fair comparison.
   workers' time, reading the dictionary 20%, and the hash table 20%.
 - **A query alone costs more CPU than under load:** 142 ms on average, against 104 to 118 ms in the closed loop.
 - **Memory is eight times the peer's,** as each worker may use a sixteenth of the host's 125 GB.
+
+## The second run, at commit c61f4bf
+
+In between, the kernels gained a small index of a filtered side's passing keys, prefetching of key bytes, and a sieve for
+a filter beyond a left join. The queries have new parameters: `--seed 2`.
+
+| Closed loop | Queries a second | Median | p99 | Peak memory |
+|---|--:|--:|--:|--:|
+| DuckDB, round 1 | 34.5 | 159 ms | 2,697 ms | 1.7 GB |
+| Varve, round 1 | 119.8 | 162 ms | 698 ms | 13.8 GB |
+| DuckDB, round 2 | 34.5 | 156 ms | 2,699 ms | 1.7 GB |
+| Varve, round 2 | 106.4 | 178 ms | 805 ms | 14.2 GB |
+
+That is **3.5 and 3.1 times** the peer, again with every answer right. Varve's own rate rose by a tenth, which two rounds of
+15 s cannot tell from noise, and the peer's fell by 7%. By CPU time alone it is 3.0 times as fast over all 30, and 2.0 times
+without the two that truncate dates, but the peer's total was also 22% higher than in the first run. The clear gains are
+`poorly_rated_drivers` and `payment_mix`. Alone, `poorly_rated_drivers`, `campaign_search` and `wait_percentiles` still use
+1.4 to 1.5 times the peer's CPU.
+
+| Query | Varve, ms | Its CPU, ms | DuckDB, ms | Its CPU, ms |
+|---|--:|--:|--:|--:|
+| `weekly_by_market` | 51 | 406 | 1238 | 1226 |
+| `driver_cohorts` | 41 | 378 | 381 | 462 |
+| `poorly_rated_drivers` | 54 | 371 | 226 | 249 |
+| `airport_routes` | 41 | 241 | 330 | 339 |
+| `fleet_scorecard` | 73 | 224 | 573 | 574 |
+| `campaign_search` | 32 | 182 | 121 | 131 |
+| `payment_mix` | 32 | 179 | 1567 | 1890 |
+| `campaign_channels` | 27 | 138 | 337 | 381 |
+| `top_drivers` | 28 | 96 | 317 | 323 |
+| `distance_histogram` | 17 | 85 | 131 | 151 |
+| `weekend_subtotals` | 21 | 81 | 289 | 303 |
+| `month_on_month` | 24 | 75 | 251 | 270 |
+| `moving_average` | 18 | 65 | 179 | 176 |
+| `supply_and_demand` | 33 | 65 | 112 | 127 |
+| `completion_by_city` | 24 | 64 | 143 | 167 |
+| `local_hour_heatmap` | 15 | 64 | 78 | 88 |
+| `rider_frequency` | 24 | 59 | 74 | 83 |
+| `daily_active_riders` | 26 | 59 | 173 | 157 |
+| `wait_percentiles` | 20 | 52 | 34 | 38 |
+| `daily_bookings` | 13 | 49 | 1891 | 1857 |
+| `surge_tiers` | 15 | 39 | 160 | 162 |
+| `week_on_week` | 14 | 32 | 49 | 57 |
+| `slower_than_average` | 16 | 31 | 44 | 48 |
+| `top_zones_per_city` | 16 | 31 | 58 | 64 |
+| `median_fare` | 14 | 28 | 30 | 32 |
+| `dearest_trips` | 11 | 24 | 60 | 59 |
+| `cancel_reasons` | 9 | 23 | 82 | 83 |
+| `headline_numbers` | 11 | 23 | 70 | 68 |
+| `requests_by_5_minutes` | 13 | 19 | 21 | 20 |
+| `release_health` | 8 | 15 | 22 | 31 |
+| All | 742 | 3199 | 9044 | 9617 |
+
+Not tried: keeping the map from a row group's dictionary to a dimension's rows across queries, and collapsing a snowflake
+into one look-up, which is what `weekly_by_market` spends its time on.
