@@ -67,7 +67,7 @@ void ReadGaps(std::string_view bytes, uint32_t limit, uint64_t* words) {
 }
 
 #ifdef __x86_64__
-[[gnu::target_clones("popcnt", "default")]]
+[[gnu::target("popcnt")]]
 #endif
 uint32_t CountBits(const uint64_t* words, size_t count) {
   uint32_t bits = 0;
