@@ -81,7 +81,7 @@ does not, so CPU time is the fair comparison.
 - **A query alone costs more CPU than under load:** 142 ms on average, against 104 to 118 ms in the closed loop.
 - **Memory is eight times the peer's,** as each worker may use a sixteenth of the host's 125 GB.
 
-## The second run, at commit c61f4bf
+## The second run, with the kernels of commit c61f4bf
 
 In between, the kernels gained a small index of a filtered side's passing keys, prefetching of key bytes, and a sieve for
 a filter beyond a left join. The queries have new parameters: `--seed 2`.
