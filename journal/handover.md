@@ -111,6 +111,9 @@ would not help, since each worker is its own session ([admission.md](admission.m
 of 2, so it is only for workers beyond the host's cores, which add no capacity. Building the joined tables before a
 worker is ready was not tried: after pacing, no second of the growth stands out against the steady phase at 96.
 
+Pacing broke one thing, which a test on two cores found: a later newcomer took an earlier one for a file's old owner, and
+read the cold chunks from the store. A miss now follows the owners back by age. The figures here are from before that.
+
 What is left is that 96 workers are slower than 64 on the same cores, by 1.0 to 1.9 times in these p99s. A profile is flat:
 allocation, sockets and the kernels.
 

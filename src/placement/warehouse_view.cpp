@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace varve::placement {
+namespace {
+
+constexpr size_t kMostEarlierOwners = 4;
+
+}  // namespace
 
 void WorkerSet::Add(const pb::Member& worker) {
   members_.push_back(worker);
@@ -31,17 +36,21 @@ std::vector<std::string> OtherHolders(catalog::FileId file, const std::string& s
                                       const WorkerSet& predecessors) {
   const auto serving = view.serving.members();
   std::vector<std::string> addresses;
-  for (const WorkerSet* set : {&predecessors, &view.serving, &view.staying}) {
-    const pb::Member* owner = set->OwnerOf(file);
-    if (owner == nullptr || owner->name() == self) continue;
-    if (set == &predecessors) {
-      // It may have left since, or restarted on another port.
-      const auto now = std::ranges::find(serving, owner->name(), &pb::Member::name);
-      if (now == serving.end()) continue;
-      owner = &*now;
-    }
-    if (!std::ranges::contains(addresses, owner->address())) addresses.push_back(owner->address());
+  const auto add = [&](const pb::Member* holder) {
+    if (holder == nullptr || holder->name() == self || std::ranges::contains(addresses, holder->address())) return;
+    addresses.push_back(holder->address());
+  };
+  // The last owner may be new itself, and have left cold entries with the one before.
+  std::span<const pb::Member> older = predecessors.members();
+  for (size_t asked = 0; asked < kMostEarlierOwners && !older.empty(); ++asked) {
+    const pb::Member& owner = older[Owner(file, predecessors.seeds().first(older.size()))];
+    older = {older.begin(), std::ranges::lower_bound(older, owner.incarnation(), {}, &pb::Member::incarnation)};
+    // It may have left since, or restarted on another port.
+    const auto now = std::ranges::find(serving, owner.name(), &pb::Member::name);
+    if (now != serving.end()) add(&*now);
   }
+  add(view.serving.OwnerOf(file));
+  add(view.staying.OwnerOf(file));
   return addresses;
 }
 

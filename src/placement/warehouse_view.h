@@ -37,7 +37,7 @@ struct WarehouseView {
 };
 
 // The addresses of the workers other than `self` that may have cached what `self` lacks of a file, likeliest first.
-// `predecessors` were serving when `self` joined.
+// `predecessors` were serving when `self` joined, and are listed oldest first.
 std::vector<std::string> OtherHolders(catalog::FileId file, const std::string& self, const WarehouseView& view,
                                       const WorkerSet& predecessors);
 

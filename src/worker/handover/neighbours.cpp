@@ -1,5 +1,7 @@
 #include "worker/handover/neighbours.h"
 
+#include <algorithm>
+
 namespace varve::worker {
 namespace {
 
@@ -27,9 +29,12 @@ Neighbours::View Neighbours::Await(const std::function<bool(const placement::War
   return view_;
 }
 
-void Neighbours::SetPredecessors(placement::WorkerSet predecessors) {
+void Neighbours::SetPredecessors(const placement::WorkerSet& predecessors) {
+  std::vector<placement::pb::Member> by_age(std::from_range, predecessors.members());
+  std::ranges::sort(by_age, {}, &placement::pb::Member::incarnation);
   const std::lock_guard lock(mutex_);
-  predecessors_ = std::move(predecessors);
+  predecessors_ = {};
+  for (const placement::pb::Member& member : by_age) predecessors_.Add(member);
   joined_ = Now();
 }
 

@@ -27,8 +27,8 @@ class Neighbours {
   View Await(const std::function<bool(const placement::WarehouseView&)>& enough, Instant deadline,
              const std::stop_token& stop = {}) const;
 
-  // For a while, misses ask the owner among these.
-  void SetPredecessors(placement::WorkerSet predecessors);
+  // For a while, misses ask the earlier owners among these.
+  void SetPredecessors(const placement::WorkerSet& predecessors);
   std::vector<std::string> OtherHolders(catalog::FileId file) const;
 
  private:

@@ -39,6 +39,21 @@ TEST(OtherHolders, NameTheOldOwnerEvenIfOtherNewcomersRankHigher) {
   }
 }
 
+TEST(OtherHolders, ReachTheOldOwnerPastNewcomersThatCameFirst) {
+  const WarehouseView view = ViewOf("rrrrr");
+  WorkerSet old, before;
+  for (pb::Member member : view.serving.members().first(4)) {
+    member.set_incarnation(before.members().size());
+    if (before.members().size() < 2) old.Add(member);
+    before.Add(member);
+  }
+  for (catalog::FileId file = 0; file < 100; ++file) {
+    const Addresses holders = OtherHolders(file, "4", view, before);
+    EXPECT_EQ(holders.front(), before.OwnerOf(file)->address());
+    EXPECT_TRUE(std::ranges::contains(holders, old.OwnerOf(file)->address()));
+  }
+}
+
 TEST(OtherHolders, LinkALeaverAndItsHeirBothWays) {
   const WarehouseView view = ViewOf("rddd");
   for (catalog::FileId file = 0; file < 100; ++file) {
