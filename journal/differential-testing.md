@@ -54,3 +54,16 @@ optimiser than without, and a `LIKE` prefix whose last byte cannot be raised fai
 
 The generator does not yet cover loads from files, uncommitted rows, the wire encoding of values other than text, or
 join sides large enough to leave the workers.
+
+## With shuffles
+
+110,400 queries (seeds 1000-1137, 130,000 rows, 1, 3 and 8 workers, random settings) gave 101,758 agreements, 8,592 that
+DuckDB refused, and 41 where DuckDB without its optimiser sided with Varve. Of the nine findings, five were wrong answers,
+with three causes, none in a shuffle and all now repaired:
+
+- A struct came back NULL after skipped rows. DuckDB's reader leaves the skipped rows' definition levels in the buffer, and
+  a page without NULLs does not overwrite them. Nested columns now skip by reading.
+- `hour('-infinity')` is NULL, but statistics said that it could not be, so a grouping showed the NULL's raw bits.
+- `BIGNUM` `x - x` held unwritten bytes.
+
+Three were errors that depend on the plan, and one was a timeout on an overloaded host.

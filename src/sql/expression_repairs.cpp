@@ -73,6 +73,25 @@ void RepairListSelection(duckdb::BoundFunctionExpression& call) {
             });
 }
 
+// A BIGNUM sum that comes to zero keeps the length of its operands, with bytes that were never written.
+void RepairBignumZero(duckdb::BoundFunctionExpression& call) {
+  if (call.return_type.id() != duckdb::LogicalTypeId::BIGNUM || call.children.size() != 2) return;
+  call.function.function = [compute = call.function.function](duckdb::DataChunk& operands,
+                                                              duckdb::ExpressionState& state, duckdb::Vector& result) {
+    constexpr std::string_view kZero("\x80\x00\x01\x00", 4);  // Its header says: positive, one byte.
+    compute(operands, state, result);
+    result.Flatten(operands.size());
+    auto* numbers = duckdb::FlatVector::GetData<duckdb::string_t>(result);
+    for (duckdb::idx_t row = 0; row < operands.size(); ++row) {
+      if (duckdb::FlatVector::IsNull(result, row)) continue;
+      if (std::string_view(numbers[row].GetData(), numbers[row].GetSize()).starts_with(kZero)) {
+        numbers[row] = duckdb::string_t(kZero.data(), kZero.size());
+      }
+    }
+    if (operands.AllConstant()) result.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
+  };
+}
+
 // Two things take the time zone for UTC: the cast that IN (subquery) adds, which is bound again here, and statistics
 // that pass through a cast from DATE. They stop at a cast from TIMESTAMP.
 void RepairCastIntoZone(duckdb::ClientContext& context, duckdb::BoundCastExpression& cast) {
@@ -128,6 +147,9 @@ void RepairForOptimizer(duckdb::ClientContext& context, duckdb::LogicalOperator&
     if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
       RepairTruncation(expression->Cast<duckdb::BoundFunctionExpression>().function);
     }
+    if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
+      RepairBignumZero(expression->Cast<duckdb::BoundFunctionExpression>());  // For those that it folds.
+    }
     if (expression->GetExpressionClass() != duckdb::ExpressionClass::BOUND_CAST) return;
     RepairCastIntoZone(context, expression->Cast<duckdb::BoundCastExpression>());
     RepairTryCast(expression);
@@ -143,6 +165,7 @@ void RepairForEvaluation(duckdb::LogicalOperator& plan) {
     } else if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
       RepairCall(expression->Cast<duckdb::BoundFunctionExpression>().function);
       RepairListSelection(expression->Cast<duckdb::BoundFunctionExpression>());
+      RepairBignumZero(expression->Cast<duckdb::BoundFunctionExpression>());
     }
   });
 }

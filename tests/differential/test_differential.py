@@ -104,3 +104,13 @@ def test_null_structs_in_skipped_rows_leave_later_ones_alone(cluster):
     cluster.sql(f"CREATE TABLE points AS {rows}")
     query = "SELECT count(*) FILTER (point::VARCHAR IS NULL), sum(point.a) FROM points WHERE i >= 3000"
     assert cluster.sql(query) == [(0, sum(range(3000, 6000)))]
+
+
+def test_a_large_bignum_minus_itself_is_zero(cluster):
+    cluster.sql("CREATE TABLE big AS SELECT repeat('9', i) AS digits FROM range(1, 60) r(i)")
+    zeros = "(digits::BIGNUM - trim(digits)::BIGNUM)::VARCHAR, (digits::BIGNUM + -digits::BIGNUM)::VARCHAR"
+    assert cluster.sql(f"SELECT DISTINCT {zeros} FROM big") == [("0", "0")]
+    assert cluster.sql(f"SELECT {zeros} FROM (SELECT '99999' AS digits)") == [("0", "0")]
+    assert cluster.sql("SELECT (1000::BIGNUM - 1000::BIGNUM)::VARCHAR, (1000::BIGNUM - 1::BIGNUM)::VARCHAR") == [
+        ("0", "999")
+    ]
