@@ -111,6 +111,9 @@ would not help, since each worker is its own session ([admission.md](admission.m
 of 2, so it is only for workers beyond the host's cores, which add no capacity. Building the joined tables before a
 worker is ready was not tried: after pacing, no second of the growth stands out against the steady phase at 96.
 
+Seed 2 of the last row gave 211, 545, 1,453 and 1,103 ms, with clients so short of CPU that they sent up to 1 s late.
+Both seeds were run again on the final code, with a faster handover and a quieter machine; those are in the docs.
+
 Pacing broke one thing, which a test on two cores found: a later newcomer took an earlier one for a file's old owner, and
 read the cold chunks from the store. A miss now follows the owners back by age. The figures here are from before that.
 
