@@ -66,4 +66,6 @@ with three causes, none in a shuffle and all now repaired:
 - `hour('-infinity')` is NULL, but statistics said that it could not be, so a grouping showed the NULL's raw bits.
 - `BIGNUM` `x - x` held unwritten bytes.
 
-Three were errors that depend on the plan, and one was a timeout on an overloaded host.
+Three were errors that depend on the plan, and one is a timeout that repeats (`--seed 1130 --query 397`): DuckDB plans a
+correlated `EXISTS` on a `TRY_CAST` as a cross product of 2.4 billion rows, which takes it 4 s and Varve over 120. The cause
+of that gap was not found; the guess is that the cast runs for each pair instead of once for each outer value.

@@ -51,4 +51,6 @@ branch with all the operators above it, so neither needs anything from the runti
   foreign keys. Join order is still DuckDB's, from those counts.
 - A key filter runs above the scan, so the other columns are widened for rows that it then drops: 6% of the workers' CPU
   in a profile of eight join queries.
+- Sets for `count(DISTINCT)` are united on the coordinator for up to 150,000 groups. TPC-H Q16 spends 293 ms there, against
+  50 when it was shuffled; a lower limit for sets should cure that.
 - A top-N with a selective condition scans every file, instead of trying the newest first.
