@@ -71,7 +71,7 @@ std::optional<std::string> Pack(std::string_view content) {
     if (mask == kAllBits) {
       content.copy(&packed[size + kWord], words * kWord);
     } else {
-      PackBlock(content.data(), words, mask, &packed[size + kWord]);
+      PackBlock(&content.front(), words, mask, &packed[size + kWord]);
     }
     size += kWord + PackedBytes(mask, words);
     content.remove_prefix(words * kWord);
@@ -87,13 +87,13 @@ bool Unpack(std::string_view packed, std::span<char> content) {
   while (content.size() >= kWord) {
     if (packed.size() < kWord) return false;
     const size_t words = std::min(kBlockWords, content.size() / kWord);
-    const uint64_t mask = Load(packed.data());
+    const uint64_t mask = Load(&packed.front());
     packed.remove_prefix(kWord);
     if (packed.size() < PackedBytes(mask, words) + kWord) return false;
     if (mask == kAllBits) {
       packed.copy(content.data(), words * kWord);
     } else {
-      UnpackBlock(packed.data(), words, mask, content.data());
+      UnpackBlock(&packed.front(), words, mask, content.data());
     }
     packed.remove_prefix(PackedBytes(mask, words));
     content = content.subspan(words * kWord);

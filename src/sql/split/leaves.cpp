@@ -38,6 +38,7 @@ LogicalShuffled::LogicalShuffled(std::shared_ptr<Stage> stage, std::vector<uint3
 
 OperatorPtr LogicalShuffled::Select(const std::vector<uint32_t>& positions, Bindings bindings) const {
   std::vector<uint32_t> stored;
+  stored.reserve(positions.size());
   for (const uint32_t position : positions) stored.push_back(positions_[position]);
   return duckdb::make_uniq<LogicalShuffled>(stage_, std::move(stored), std::move(bindings));
 }
