@@ -18,6 +18,7 @@ using duckdb::LogicalOperator;
 
 // Fewer groups than this cannot keep a warehouse busy.
 constexpr double kTooFewToSpread = 1000;
+constexpr double kMostGroupsForSets = 10'000;
 // With this many groups, one run of a fragment rarely sees a group twice, unless its rows lie together.
 constexpr double kTooManyToShrink = 1'000'000;
 
@@ -88,8 +89,8 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
     }
   }
 
-  // Sets of integers suit few groups only: they cannot spill.
-  const Distincts distincts = IsFew(groups) ? Distincts::kAsSets : Distincts::kAsGroups;
+  // Sets of integers suit few groups only: they cannot spill, and the coordinator unites them one by one.
+  const Distincts distincts = IsFew(groups) && groups <= kMostGroupsForSets ? Distincts::kAsSets : Distincts::kAsGroups;
   const std::optional<Keys> extra_groups = FindExtraGroups(context_, aggregate, distincts);
   double partial_rows = groups;
   if (!extra_groups || !extra_groups->empty()) {
