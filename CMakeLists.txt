@@ -14,6 +14,8 @@ add_compile_options(-O2 -g1 -fpch-preprocess -Wall -Wextra -Werror -Wno-missing-
 add_link_options(-fuse-ld=mold -Wl,--as-needed)
 if(VARVE_SANITIZE)
   add_compile_options(-fsanitize=${VARVE_SANITIZE} -fno-omit-frame-pointer -Wno-error)
+  # Or Abseil's hash tables would change their layout, and no longer match its prebuilt library.
+  add_compile_definitions(NDEBUG_SANITIZER)
   add_link_options(-fsanitize=${VARVE_SANITIZE})
 endif()
 
