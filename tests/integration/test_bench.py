@@ -26,10 +26,10 @@ def data(tmp_path_factory):
 
 def test_dashboards_stay_right_through_loads_a_resize_a_kill_and_a_pause(data, pytestconfig):
     flags = f"--rows {ROWS} --workers 2 --cores 2 --seconds 6 --rounds 1 --rates 10 --runs capacity repeated storm"
-    flags += " --reuse on --peers duckdb duckdb-parquet"
+    flags += " --reuse off on --peers duckdb duckdb-parquet"
     command = [sys.executable, "-m", "bench", "--data", data.folder.parent, *flags.split()]
     output = subprocess.run(command, cwd=pytestconfig.rootpath, check=True, stdout=subprocess.PIPE, text=True).stdout
-    assert output.count(" 0 failed") == 4, output
+    assert output.count(" 0 failed") == 5, output
 
 
 def test_bulk_loads_and_many_writers_lose_no_row(data, pytestconfig):
