@@ -8,18 +8,29 @@ touches the benchmark's queries.
 ## Its figures
 
 200 million rows, 8 workers, 2 coordinators, 12 pinned cores of an idle 32-core AMD EPYC virtual machine, a store with
-27 ms latency and 0.5% errors. The method is in [docs/performance.md](../docs/performance.md). Every answer was right.
+27 ms latency and 0.5% errors. The method is in [docs/performance.md](../docs/performance.md), except that runs took 20 s
+and the storm 40 s, without a pause. DuckDB on Parquet was handed only the days' files. Every answer was right.
 
 | Query seed | 144140 | 741921 | 849852 | 706397 |
 |---|--:|--:|--:|--:|
 | Varve, closed loop, queries/s | 67.5 | 54.5 | 67.4 | 44.4 |
 | DuckDB 1.5.1 on Parquet | 29.1 | 27.2 | 30.5 | 18.6 |
 | DuckDB 1.5.1, own storage | 111.5 | 117.2 | 111.7 | 85.7 |
+| Varve's p99 in that loop, s | 1.1 | 1.3 | 1.1 | 1.6 |
+| DuckDB's on Parquet | 1.4 | 1.6 | 1.3 | 2.3 |
+| DuckDB's on its own storage | 0.5 | 0.4 | 0.5 | 0.5 |
 | Varve's store reads in that loop, MB | 0 | 0 | 0 | 0.42 |
 | Open loop at 30/s with loads, p99 ms | 2,048 | 1,168 | 1,858 | 2,412 |
+| Its median, ms | 167 | 177 | 235 | 342 |
+| That run again, p99 s | 1.1 | 1.2 | 1.0 | 1.3 |
+| Its median, ms | 180 | 213 | 150 | 210 |
 | The same with a resize to 12 and a kill, p99 ms | 1,383 | 1,277 | 1,148 | 7,079 |
+| Its median, ms | 222 | 224 | 167 | 485 |
 | Store reads in that run, MB | 185 | 188 | 172 | 177 |
 | Seconds that the machine waited for its host's CPUs | 4 | 19 | 21 | 150 |
+
+Varve's peak memory was 5.2-5.6 GB in the closed loop, 5.8-6.9 in the open loop and 8.6-12.0 with the resize. DuckDB's was
+0.9-1.0 GB on Parquet and 1.4 on its own storage. In the last run with a resize, the client fell 1.7 s behind its schedule.
 
 Six runs were planned; the time allowed four. The 0.42 MB of the last run was not traced. A thief that waits 400 ms for a
 file's owner goes to the store itself, which a starved host makes likely.
