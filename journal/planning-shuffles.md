@@ -51,6 +51,7 @@ branch with all the operators above it, so neither needs anything from the runti
   foreign keys. Join order is still DuckDB's, from those counts.
 - A key filter runs above the scan, so the other columns are widened for rows that it then drops: 6% of the workers' CPU
   in a profile of eight join queries.
-- Sets for `count(DISTINCT)` are united on the coordinator for up to 150,000 groups. TPC-H Q16 spends 293 ms there, against
-  50 when it was shuffled; a lower limit for sets should cure that.
+- Sets for `count(DISTINCT)` were at first united on the coordinator for up to 150,000 groups. TPC-H Q16 spent 293 ms
+  there, and took 2.4 times DuckDB's time on Parquet; the 22 queries took 4,944 ms against 6,726 on Parquet and 4,712 on
+  DuckDB's own storage. With a limit of 10,000 groups it spends 33 ms there and takes 1.3 times. No other limit was tried.
 - A top-N with a selective condition scans every file, instead of trying the newest first.

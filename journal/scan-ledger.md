@@ -80,3 +80,8 @@ reached the workers. It now forbids reuse, and a reused file no longer counts as
 Two early runs failed and are not among the figures. In one a warm read took 56 s during a store outage, and in the
 other a commit ended with 40003. Both spanned the same minute, in which an unrelated process exhausted the host's memory
 and the kernel stalled everything until it had killed it.
+
+## What the later steal rule costs a slow worker
+
+Since a worker yields only work that would keep it busy for 200 ms, a scan with one of 16 workers ten times slower takes
+1.22-1.23 times as long, against 1.06-1.14 before. The later runs shared their machine, so the rule may not be the cause.
