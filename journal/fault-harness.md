@@ -167,6 +167,36 @@ With both fixed, the same seed at `33c695b` had 245 faults, 153,939 operations a
 That run gave up single statements too, which hid one case: a statement that first conflicts under a fault, and then for
 ever. Only transactions are given up now.
 
+## The long runs
+
+Seed 31, before any query was shuffled:
+
+| At commit `33c695b`, with 50 clients | |
+|---|--:|
+| Faults, of 26 kinds | 245 |
+| Operations; those that no fault excused | 153,939; 80,075 |
+| Versions; those whose writer never learned of them | 33,766; 477 |
+| Writes with an unknown outcome; repeats of a committed request | 2,364; 2,800 |
+| Successful `UPDATE`; `DELETE`; `MERGE`; transactions of two | 485; 819; 413; 255 |
+| Successful `RESTORE`; `CLONE`; `UNDROP`; changes of columns | 503; 341; 287; 574 |
+| Compactions in the background; by `OPTIMIZE` | 146; 601 |
+| Queries with stolen files; with reissued files; with reused files | 16,632; 1,809; 25,575 |
+| Past reads that had to succeed; that had to be refused | 9,161; 6,540 |
+| Cursors and transactions that outlived their version's retention | 461 |
+| Breaches | 0 |
+
+The counts of successful statements include repeats. No query of that run was shuffled: only the short runs cover that.
+Its harness read the logs as commit `be25cf9` does, and did not repeat a single statement after an excused `40001`.
+
+Seed 47 at `41595eb` added shuffles, runs of `INSERT ... VALUES` and savepoints; [guarantees.md](../docs/guarantees.md#a-30-minute-run)
+has its figures. Its six breaches came within 0.25 s. A running worker is never moved, so workers 0 to 2 had gathered on one
+host, whose disk then filled just as the warehouse shrank from six to three. A shrink that keeps the spread over hosts would
+have avoided it, and so would small rewrites that need no disk. Neither is built, and the rule stays as it is.
+
+Only 30 of its 11,802 shuffled queries made rows again, since they are short. Two separate runs of two minutes aimed at that:
+1,896 statements, most with `random()` before a shuffle, through 77 kills, 24 pauses and 31 resizes. None was wrong. Eight
+got `40000`, three of them writes that had sent nothing to their client.
+
 ## Two loose ends
 
 **A query that hung when objects were deleted from the stand-in's disk.** The store still had the key in its index, and
