@@ -69,3 +69,14 @@ with three causes, none in a shuffle and all now repaired:
 Three were errors that depend on the plan, and one is a timeout that repeats (`--seed 1130 --query 397`): DuckDB plans a
 correlated `EXISTS` on a `TRY_CAST` as a cross product of 2.4 billion rows, which takes it 4 s and Varve over 120. The cause
 of that gap was not found; the guess is that the cast runs for each pair instead of once for each outer value.
+
+110,400 more (seeds 2000-2137) gave 101,705 agreements and seven findings:
+
+- An anti join with an inequality gave 2,917 rows shuffled, and 2,890 otherwise and in DuckDB. The first guess was the
+  shuffle, but a count in Python gave 2,955. When DuckDB builds on the kept side, one match marks every row with that key.
+  So comparing with DuckDB had hidden a wrong answer until a shuffle changed the rows' order. Such joins are now never
+  turned round.
+- Four, all on one table of seed 2052 (`--query 545` is the smallest), differ in which rows have `-0.0` and which `0.0`.
+  A fresh DuckDB holding only that table agrees with Varve on every row's sign, and on that query's grouping, so the
+  harness's copy is the suspect. The cause is not known.
+- Two were the known errors of `date_diff` with a bad part.

@@ -117,6 +117,9 @@ bool NeedsNullWitness(const duckdb::LogicalComparisonJoin& join) {
 }
 
 bool CanSwapSides(const duckdb::LogicalComparisonJoin& join) {
+  // DuckDB gets these wrong the other way round; see RepairJoins.
+  const bool only_tests = join.join_type == JoinType::SEMI || join.join_type == JoinType::ANTI;
+  if (only_tests && !std::ranges::all_of(join.conditions, IsEquality)) return false;
   return join.type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN && duckdb::HasInverseJoinType(join.join_type);
 }
 
