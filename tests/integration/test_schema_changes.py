@@ -216,4 +216,6 @@ def test_schemas_have_a_past_and_are_listed(db, schema):
 def test_a_refused_change_changes_nothing(db, statement, code):
     before = version(db)
     assert sqlstate(db, statement) == code
-    assert (rows(db, "t"), version(db)) == ([(1,), (2,)], before)
+    assert rows(db, "t") == [(1,), (2,)]
+    # Other tests' tables may be compacted meanwhile, which also makes versions.
+    assert rows(db, f"(FROM sys.history WHERE version > {before} AND operation <> 'COMPACT')") == []
