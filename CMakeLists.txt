@@ -8,10 +8,10 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_CXX_COMPILER_LAUNCHER ccache)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 
-# NDEBUG must match libduckdb's release build: its headers change with it. VARVE_CHECK stays on.
+# NDEBUG must match DuckDB's build: its headers change with it. VARVE_CHECK stays on.
 add_compile_definitions(NDEBUG VARVE_VERSION="${PROJECT_VERSION}")
 add_compile_options(-O2 -g1 -fpch-preprocess -Wall -Wextra -Werror -Wno-missing-field-initializers)
-add_link_options(-fuse-ld=mold -Wl,--as-needed)
+add_link_options(-fuse-ld=mold -Wl,--as-needed -Wl,--gc-sections)
 if(VARVE_SANITIZE)
   add_compile_options(-fsanitize=${VARVE_SANITIZE} -fno-omit-frame-pointer -Wno-error)
   # Or Abseil's hash tables would change their layout, and no longer match its prebuilt library.

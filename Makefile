@@ -12,7 +12,7 @@ export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 export CCACHE_SLOPPINESS := pch_defines,time_macros,include_file_mtime,include_file_ctime
 
-.PHONY: build bench demo package deps configure test unit tpc-data integration clients sanitize fuzz lint format clean
+.PHONY: build bench demo package deps duckdb configure test unit tpc-data integration clients sanitize fuzz lint format clean
 
 build: configure
 	@cmake --build $(BUILD) --parallel $(JOBS) --target $(TARGET)
@@ -32,12 +32,17 @@ package: build
 deps:
 	@mkdir -p $(DEPS)
 	@tools/conda-env.sh $(ENV) tools/environment.txt
-	@tools/duckdb-headers.sh $(DEPS)
+	@tools/duckdb-source.sh $(DEPS)
 
-configure: deps
+duckdb: deps
+	@python tools/duckdb_patches.py apply
+	@test -f build-duckdb/build.ninja || cmake -S duckdb -B build-duckdb -G Ninja --log-level=WARNING \
+		-DCMAKE_CXX_COMPILER=$(ENV)/bin/g++
+	@cmake --build build-duckdb --parallel $(JOBS)
+
+configure: duckdb
 	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
-		-DCMAKE_CXX_COMPILER=$(ENV)/bin/g++ -DCMAKE_PREFIX_PATH=$(ENV) -DDUCKDB_SOURCE=$(DEPS)/duckdb \
-		-DVARVE_SANITIZE=$(SANITIZE)
+		-DCMAKE_CXX_COMPILER=$(ENV)/bin/g++ -DCMAKE_PREFIX_PATH=$(ENV) -DVARVE_SANITIZE=$(SANITIZE)
 
 test:
 	@$(MAKE) --no-print-directory lint unit integration clients sanitize
@@ -74,7 +79,7 @@ sanitize-%:
 FUZZ_SECONDS ?= 180
 fuzz: build
 	@cmake -S tests/fuzz/instrumented -B build-fuzz -G Ninja --log-level=WARNING -DORDINARY_BUILD=$(abspath $(BUILD)) \
-		-DCMAKE_CXX_COMPILER=$(ENV)/bin/clang++-22 -DCMAKE_PREFIX_PATH=$(ENV) -DDUCKDB_SOURCE=$(DEPS)/duckdb
+		-DCMAKE_CXX_COMPILER=$(ENV)/bin/clang++-22 -DCMAKE_PREFIX_PATH=$(ENV)
 	@cmake --build build-fuzz --parallel $(JOBS)
 	@tools/fuzz.sh build-fuzz $(FUZZ_SECONDS) $(JOBS) $(FUZZ)
 

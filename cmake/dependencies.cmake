@@ -3,6 +3,7 @@ find_package(CURL REQUIRED)
 find_package(fmt CONFIG REQUIRED)
 find_package(GTest CONFIG REQUIRED)
 find_package(hwy CONFIG REQUIRED)
+find_package(ICU REQUIRED COMPONENTS i18n uc data)
 find_package(nlohmann_json CONFIG REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(protobuf CONFIG REQUIRED)
@@ -10,14 +11,16 @@ find_package(pugixml CONFIG REQUIRED)
 find_package(spdlog CONFIG REQUIRED)
 find_package(Threads REQUIRED)
 find_package(ZLIB REQUIRED)
-find_library(DUCKDB_LIBRARY duckdb REQUIRED)
 find_library(MIMALLOC_LIBRARY mimalloc REQUIRED)
 find_library(PQ_LIBRARY pq REQUIRED)
 find_library(XXHASH_LIBRARY xxhash REQUIRED)
 find_library(ZSTD_LIBRARY zstd REQUIRED)
 
+# `make duckdb` builds it.
+cmake_path(SET DUCKDB_BUILD NORMALIZE ${CMAKE_CURRENT_LIST_DIR}/../build-duckdb)
+set(DUCKDB_SOURCE ${DUCKDB_BUILD}/source)
 add_library(duckdb INTERFACE)
-target_link_libraries(duckdb INTERFACE ${DUCKDB_LIBRARY})
+target_link_libraries(duckdb INTERFACE ${DUCKDB_BUILD}/libduckdb.a ICU::i18n ICU::uc ICU::data ${CMAKE_DL_LIBS})
 target_include_directories(duckdb SYSTEM INTERFACE
   ${DUCKDB_SOURCE}/src/include
   ${DUCKDB_SOURCE}/extension/parquet/include
