@@ -14,7 +14,9 @@ file(GLOB sources ${root}/ub_*.cpp ${root}/extension/*/*.cpp ${root}/src/common/
   ${root}/src/main/extension/*.cpp ${root}/src/verification/*.cpp)
 file(GLOB_RECURSE bundled ${root}/third_party/*.cpp ${root}/third_party/*.cc)
 # ICU is conda-forge's: the bundled one has old zone rules and sorts some languages wrongly.
-list(FILTER sources EXCLUDE REGEX "third_party_icu")
+# extension_util.cpp is left over from an earlier release.
+list(FILTER sources EXCLUDE REGEX "third_party_icu|/extension_util.cpp")
+list(FILTER bundled EXCLUDE REGEX "utf8proc_data.cpp")  # Another file includes it.
 add_library(duckdb STATIC ${sources} ${bundled})
 
 set(includes concurrentqueue fast_float fastpforlib fmt/include fsst httplib hyperloglog jaro_winkler
@@ -28,7 +30,7 @@ foreach(extension core_functions icu json parquet)
   target_include_directories(duckdb PRIVATE ${root}/extension/${extension}/include)
   target_compile_definitions(duckdb PRIVATE DUCKDB_EXTENSION_${name}_LINKED)
 endforeach()
-target_compile_definitions(duckdb PRIVATE NDEBUG DUCKDB_DISABLE_EXTENSION_LOAD DUCKDB_DISABLE_BUILTIN_HTTPLIB)
+target_compile_definitions(duckdb PRIVATE NDEBUG)
 
 # Fused multiply-adds would change the last digits of results.
 target_compile_options(duckdb PRIVATE -w -O2 -march=x86-64-v3 -ffp-contract=off -fvect-cost-model=dynamic

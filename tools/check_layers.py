@@ -1,4 +1,4 @@
-"""Fails if a folder of src/ includes a later layer, or if DuckDB's headers leak out of sql/ and exec/."""
+"""Fails if a folder of src/ includes a later layer, or if DuckDB's headers leak out of the layers that may use them."""
 
 import re
 import sys
@@ -7,7 +7,7 @@ from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parent.parent / "src"
 LAYERS = (SOURCE / "layers.txt").read_text().split()
-DUCKDB_LAYERS = {"sql", "exec"}
+DUCKDB_LAYERS = (SOURCE / "duckdb_layers.txt").read_text().split()
 INCLUDE = re.compile(r'^#include ["<]([^/">.]+)', re.MULTILINE)
 
 

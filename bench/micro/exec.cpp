@@ -15,10 +15,10 @@
 #include <thread>
 
 #include "base/files.h"
-#include "exec/file_scanner.h"
-#include "exec/loader.h"
-#include "sql/column_type.h"
-#include "sql/kernel.h"
+#include "embedded/column_type.h"
+#include "embedded/instance.h"
+#include "load/loader.h"
+#include "scan/file_scanner.h"
 #include "support/memory_store.h"
 
 namespace varve {
@@ -32,7 +32,7 @@ struct Options {
   std::vector<std::string> files;
   int repeats = 1;
   fs::path out;
-  exec::LoaderOptions loader;
+  load::LoaderOptions loader;
   catalog::pb::TableOptions table;
   int put_ms = 0;
   std::vector<std::string> queries;
@@ -71,13 +71,13 @@ class FolderStore : public testing::MemoryStore {
 };
 
 void Load(const Options& options) {
-  exec::Loader loader(options.loader, std::make_shared<FolderStore>(options));
+  load::Loader loader(options.loader, std::make_shared<FolderStore>(options));
   const Cancellation cancel;
-  std::vector<exec::InputFile> inputs;
+  std::vector<load::InputFile> inputs;
   inputs.reserve(options.files.size());
   for (const std::string& file : options.files) inputs.push_back({file, file});
   std::atomic<catalog::FileId> last_id = 0;
-  const exec::WriteTarget target{{.columns = loader.InferColumns(inputs, cancel), .options = options.table},
+  const load::WriteTarget target{{.columns = loader.InferColumns(inputs, cancel), .options = options.table},
                                  [&] { return ++last_id; }};
   std::vector<catalog::pb::NewFile> written;
   const Timing timing = Measure(options.repeats, [&] { written = loader.WriteFiles(inputs, target, cancel); });
@@ -91,10 +91,10 @@ void Load(const Options& options) {
 
 // Parquet files with field IDs from 1, as a table function over the scanner.
 struct ScannedTable : duckdb::TableFunctionInfo {
-  exec::FileScanner* scanner = nullptr;
+  scan::FileScanner* scanner = nullptr;
   bool keeps_parquet = false;
   std::vector<catalog::pb::Column> columns;
-  std::vector<exec::Unit> units;
+  std::vector<columns::Unit> units;
   uint64_t rows = 0;
 
   struct Bound : duckdb::TableFunctionData {
@@ -102,7 +102,7 @@ struct ScannedTable : duckdb::TableFunctionInfo {
   };
 
   struct Running : duckdb::GlobalTableFunctionState {
-    std::unique_ptr<exec::UnitReader> reader;
+    std::unique_ptr<scan::UnitReader> reader;
     duckdb::DataChunk chunk;
     duckdb::vector<duckdb::idx_t> projection;
     size_t next_unit = 0;
@@ -125,7 +125,7 @@ struct ScannedTable : duckdb::TableFunctionInfo {
       names.push_back(column.name);
       types.push_back(column.type);
     }
-    columns = sql::MakeColumns(names, types);
+    columns = embedded::MakeColumns(names, types);
   }
 
   static duckdb::unique_ptr<duckdb::FunctionData> Bind(duckdb::ClientContext&, duckdb::TableFunctionBindInput& input,
@@ -135,7 +135,7 @@ struct ScannedTable : duckdb::TableFunctionInfo {
     bound->table = &input.info->Cast<ScannedTable>();
     for (const auto& column : bound->table->columns) {
       names.push_back(column.name());
-      types.push_back(sql::ParseType(column.type()));
+      types.push_back(embedded::ParseType(column.type()));
     }
     return bound;
   }
@@ -144,12 +144,12 @@ struct ScannedTable : duckdb::TableFunctionInfo {
                                                                     duckdb::TableFunctionInitInput& input) {
     const ScannedTable& table = *input.bind_data->Cast<Bound>().table;
     auto running = duckdb::make_uniq<Running>();
-    exec::ScanRequest request{.filters = input.filters.get(), .reads = std::make_shared<cache::ReadContext>()};
+    scan::ScanRequest request{.filters = input.filters.get(), .reads = std::make_shared<cache::ReadContext>()};
     request.is_last_read = table.keeps_parquet;
     duckdb::vector<duckdb::LogicalType> types;
     for (size_t i = 0; i < input.column_ids.size(); ++i) {
       request.columns.push_back(table.columns.at(input.column_ids[i]));
-      types.push_back(sql::ParseType(request.columns.back().type()));
+      types.push_back(embedded::ParseType(request.columns.back().type()));
       const bool is_output = input.projection_ids.empty() || std::ranges::contains(input.projection_ids, i);
       (is_output ? running->projection : request.filter_only).push_back(i);
     }
@@ -173,7 +173,7 @@ struct ScannedTable : duckdb::TableFunctionInfo {
 void Scan(const Options& options) {
   const ScratchDir dir;
   const auto store = std::make_shared<testing::MemoryStore>();
-  duckdb::DuckDB database(dir.path() / "native.duckdb", sql::KernelConfig({}).get());
+  duckdb::DuckDB database(dir.path() / "native.duckdb", embedded::InstanceConfig({}).get());
   duckdb::Connection connection(database);
   const auto run = [&](const std::string& query) {
     const auto result = connection.Query(query);
@@ -211,7 +211,7 @@ void Scan(const Options& options) {
     std::vector<double> times;
     for (const uint64_t memory_bytes : {kCacheBytes, uint64_t{0}}) {
       cache::ChunkReader chunks({cache_dir.path(), kCacheBytes, memory_bytes}, store);
-      exec::FileScanner scanner(*database.instance, chunks);
+      scan::FileScanner scanner(*database.instance, chunks);
       table->scanner = &scanner;
       if (memory_bytes != 0) {
         for (const bool keeps_parquet : {true, false}) {

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/files.h"
+#include "embedded/order_key.h"
 #include "sql/engine.h"
-#include "sql/order_key.h"
 #include "support/local_catalog.h"
 
 namespace varve::sql {
@@ -46,7 +46,7 @@ void AddTable(testing::LocalCatalog& catalog, const std::string& definition, int
     if (files == 1) continue;
     catalog::pb::ColumnStats& stats = *added.add_stats();
     stats.set_column_id(1);
-    SetBounds(duckdb::Value::INTEGER(kFirstDay + i), duckdb::Value::INTEGER(kFirstDay + i), stats);
+    embedded::SetBounds(duckdb::Value::INTEGER(kFirstDay + i), duckdb::Value::INTEGER(kFirstDay + i), stats);
   }
   for (catalog::pb::Operation& operation : *write.mutable_operations()) {
     operation.mutable_table()->set_schema(catalog::kDefaultSchema);
@@ -61,7 +61,7 @@ int64_t Median(std::vector<Duration> times) {
 }
 
 void Report(Engine& engine, const StatementContext& context, const std::string& name, const std::string& text,
-            const std::vector<Parameter>& parameters = {}) {
+            const std::vector<pgtypes::Parameter>& parameters = {}) {
   std::vector<Duration> parse;
   std::vector<Duration> plan;
   std::vector<Duration> run;

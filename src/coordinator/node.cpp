@@ -1,8 +1,8 @@
 #include "coordinator/node.h"
 
-#include "coordinator/admission/load_monitor.h"
-#include "coordinator/change/compactor.h"
-#include "coordinator/session.h"
+#include "coordinator/dispatch/load_monitor.h"
+#include "coordinator/session/session.h"
+#include "coordinator/write/compactor.h"
 #include "pgwire/scram.h"
 #include "pgwire/server.h"
 #include "placement/new_member.h"
@@ -89,7 +89,7 @@ struct Node::State : pgwire::Backend {
   meta::Client meta;
   sql::Engine engine;
   worker::OwnerWarmer warmer;
-  exec::Loader loader;
+  load::Loader loader;
   Dispatcher dispatcher;
   QueryLog queries;
   ClusterView cluster;
@@ -130,7 +130,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
     state.queries.Sweep();
     state.admission.Tick();
   });
-  state.loop.Every(ScalingPolicy::kSamplePeriod, [&state] {
+  state.loop.Every(schedule::ScalingPolicy::kSamplePeriod, [&state] {
     state.monitor.Tick();
     state.AnnounceIfChanged();
   });

@@ -1,13 +1,13 @@
 #pragma once
 
 #include "base/scratch_pool.h"
-#include "coordinator/change/file_names.h"
-#include "coordinator/cluster_view.h"
-#include "coordinator/copy_locations.h"
-#include "coordinator/query_log.h"
-#include "coordinator/scan/dispatcher.h"
-#include "coordinator/signals.h"
-#include "exec/loader.h"
+#include "coordinator/dispatch/dispatcher.h"
+#include "coordinator/session/signals.h"
+#include "coordinator/system/cluster_view.h"
+#include "coordinator/system/query_log.h"
+#include "coordinator/write/copy_locations.h"
+#include "coordinator/write/file_names.h"
+#include "load/loader.h"
 #include "meta/client.h"
 #include "sql/engine.h"
 
@@ -17,7 +17,7 @@ namespace varve::coordinator {
 struct Services {
   meta::Client& meta;
   sql::Engine& engine;
-  exec::Loader& loader;
+  load::Loader& loader;
   Dispatcher& dispatcher;
   QueryLog& queries;
   ClusterView& cluster;

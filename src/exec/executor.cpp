@@ -10,11 +10,11 @@
 #include <optional>
 #include <vector>
 
-#include "exec/file_scanner.h"
+#include "embedded/instance.h"
 #include "exec/fragment/runner.h"
-#include "exec/fused/kernels.h"
+#include "exec/kernels/kernels.h"
 #include "exec/write/fragment_writer.h"
-#include "sql/kernel.h"
+#include "scan/file_scanner.h"
 #include "sql/split/fragment_plan.h"
 
 namespace varve::exec {
@@ -33,8 +33,8 @@ class Fragment : public OpenFragment {
     builder_->PrefetchJoins();
   }
 
-  std::string Run(UnitSource& units) override {
-    return sql::IntoKernel([&] {
+  std::string Run(columns::UnitSource& units) override {
+    return embedded::IntoDuckDb([&] {
       BuildJoinsOnce();
       auto [runner, row_limit] = TakeRunner();
       Runner::Result result = runner->Run(units, {.rows = row_limit, .bytes = kTargetBatchBytes});
@@ -43,13 +43,13 @@ class Fragment : public OpenFragment {
     });
   }
 
-  void Prefetch(const Unit& unit) override {
+  void Prefetch(const columns::Unit& unit) override {
     if (!builder_->driving_scan()) return;
     const duckdb::PhysicalTableScan& scan = *builder_->driving_scan();
     std::unique_lock lock(mutex_);
     const duckdb::TableFilterSet* filters = join_filters_ ? join_filters_.get() : scan.table_filters.get();
     lock.unlock();
-    sql::IntoKernel([&] { setup_.scanner.Prefetch(MakeRequest(scan, filters, setup_.reads), unit); });
+    embedded::IntoDuckDb([&] { setup_.scanner.Prefetch(MakeRequest(scan, filters, setup_.reads), unit); });
   }
 
  private:
@@ -60,7 +60,7 @@ class Fragment : public OpenFragment {
     try {
       joins_fit_ = builder_->BuildJoins();
     } catch (...) {
-      build_error_ = sql::CurrentKernelError();
+      build_error_ = embedded::CurrentDuckDbError();
       throw Error(*build_error_);
     }
     const std::lock_guard lock(mutex_);
@@ -117,7 +117,7 @@ duckdb::unique_ptr<duckdb::Allocator> ProcessHeap() {
 }
 
 std::unique_ptr<duckdb::DBConfig> WorkerConfig(const ExecutorOptions& options) {
-  auto config = sql::KernelConfig({.scratch_dir = options.scratch_dir, .memory_bytes = options.memory_bytes});
+  auto config = embedded::InstanceConfig({.scratch_dir = options.scratch_dir, .memory_bytes = options.memory_bytes});
   config->allocator = ProcessHeap();
   // Rules out the one kind of join that has no probing half, the IEJoin.
   config->options.set_variables[duckdb::MergeJoinThresholdSetting::Name] =
@@ -136,13 +136,13 @@ struct Executor::State {
   }
 
   duckdb::DuckDB database;
-  FileScanner scanner;
-  fused::Kernels kernels{*database.instance, scanner};
+  scan::FileScanner scanner;
+  kernels::Kernels kernels{*database.instance, scanner};
   FragmentWriter writer;
 };
 
 Executor::Executor(ExecutorOptions options, cache::ChunkReader& reader)
-    : state_(sql::IntoKernel([&] { return std::make_unique<State>(options, reader); })) {}
+    : state_(embedded::IntoDuckDb([&] { return std::make_unique<State>(options, reader); })) {}
 
 Executor::~Executor() = default;
 
@@ -150,7 +150,7 @@ void Executor::Prepare(const catalog::pb::DataFile& file) { state_->scanner.Prep
 
 std::shared_ptr<OpenFragment> Executor::Open(const std::string& plan, std::shared_ptr<cache::ReadContext> reads,
                                              std::shared_ptr<ShuffleSession> shuffles) {
-  return sql::IntoKernel([&] {
+  return embedded::IntoDuckDb([&] {
     sql::pb::FragmentPlan parsed = sql::ParsePlan(plan);
     const bool writes = parsed.has_write();
     pb::WritePlan write;

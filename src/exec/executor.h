@@ -7,9 +7,9 @@
 #include <string>
 
 #include "cache/chunk_reader.h"
-#include "exec/loader.h"
-#include "exec/unit.h"
+#include "columns/unit.h"
 #include "exec/write/write_plan.pb.h"
+#include "load/loader.h"
 
 namespace varve::exec {
 
@@ -23,9 +23,9 @@ class OpenFragment {
 
   // Scans, on the calling thread, the units that `units` gives, and returns one batch that covers exactly those. It may
   // return before `units` ends: when its output has grown large, or when no further row could matter.
-  virtual std::string Run(UnitSource& units) = 0;
+  virtual std::string Run(columns::UnitSource& units) = 0;
   // Starts fetching what Run will read for `unit`, without blocking.
-  virtual void Prefetch(const Unit& unit) = 0;
+  virtual void Prefetch(const columns::Unit& unit) = 0;
 };
 
 // The plan of a fragment that writes files: the rows of the fragment with `plan`, or without one, `write`'s inputs.
@@ -33,7 +33,7 @@ std::string WithWriting(std::string plan, const pb::WritePlan& write);
 
 // For the fragments that write files.
 struct WorkerWrites {
-  LoaderOptions loader;
+  load::LoaderOptions loader;
   std::shared_ptr<store::ObjectStore> store;
   std::function<catalog::FileId(const pb::FileNamer&)> new_file_id;  // Thread-safe.
 };
@@ -44,7 +44,7 @@ struct ExecutorOptions {
   WorkerWrites writes;
 };
 
-// A worker's SQL kernel. Thread-safe; it and its fragments throw nothing but varve::Error.
+// A worker's DuckDB and kernels. Thread-safe; it and its fragments throw nothing but varve::Error.
 class Executor {
  public:
   Executor(ExecutorOptions options, cache::ChunkReader& reader);

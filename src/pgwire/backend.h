@@ -8,8 +8,8 @@
 #include <string>
 
 #include "base/error.h"
+#include "pgtypes/values.h"
 #include "sql/statement.h"
-#include "sql/values.h"
 
 namespace varve::pgwire {
 
@@ -22,7 +22,7 @@ using CopySource = std::function<std::optional<std::string>()>;
 struct Outcome {
   // With rows, the protocol adds their number to a tag of "SELECT".
   std::string tag;
-  std::unique_ptr<sql::Rows> rows;  // Destroyed before its session, and at the latest when its transaction ends.
+  std::unique_ptr<pgtypes::Rows> rows;  // Destroyed before its session, and at the latest when its transaction ends.
 };
 
 // What a connection's statements mean. Calls come one at a time, may block, and throw varve::Error.
@@ -33,9 +33,10 @@ class Session {
   // Rolls back an open transaction.
   virtual ~Session() = default;
 
-  virtual sql::Description Describe(const sql::Statement& statement, std::span<const sql::TypeOid> parameter_types) = 0;
+  virtual pgtypes::Description Describe(const sql::Statement& statement,
+                                        std::span<const pgtypes::TypeOid> parameter_types) = 0;
   // Outside BEGIN, statements join an implicit transaction that lasts until Sync. `last` says that Sync comes next.
-  virtual Outcome Execute(const sql::Statement& statement, std::span<const sql::Parameter> parameters,
+  virtual Outcome Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                           const CopySource& copy, bool last) = 0;
   // Commits the implicit transaction, if there is one.
   virtual void Sync() = 0;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/pg_oids.h"
+#include "pgtypes/oids.h"
 
 namespace varve::pgwire {
 namespace {
@@ -20,12 +20,12 @@ constexpr char kSync = 'S';
 constexpr char kTerminate = 'X';
 constexpr std::string_view kKnownTypes = "BCDEFHPQSXcdf";
 
-std::vector<sql::Format> ReadFormats(sql::FieldReader& reader) {
-  std::vector<sql::Format> formats(reader.Int<uint16_t>());
-  for (sql::Format& format : formats) {
+std::vector<pgtypes::Format> ReadFormats(pgtypes::FieldReader& reader) {
+  std::vector<pgtypes::Format> formats(reader.Int<uint16_t>());
+  for (pgtypes::Format& format : formats) {
     const auto code = reader.Int<uint16_t>();
     if (code > 1) throw Error(sqlstate::kInvalidParameter, "unsupported format code {}", code);
-    format = code == 0 ? sql::Format::kText : sql::Format::kBinary;
+    format = code == 0 ? pgtypes::Format::kText : pgtypes::Format::kBinary;
   }
   return formats;
 }
@@ -36,7 +36,7 @@ struct Target {
   std::string name;
 };
 
-Target ReadTarget(sql::FieldReader& reader) {
+Target ReadTarget(pgtypes::FieldReader& reader) {
   const char kind = reader.Bytes(1).front();
   if (kind != 'P' && kind != 'S') throw Error(sqlstate::kProtocolViolation, "expected a portal or a statement");
   Target target{kind == 'P', reader.Text()};
@@ -44,13 +44,13 @@ Target ReadTarget(sql::FieldReader& reader) {
   return target;
 }
 
-uint64_t ReadRowLimit(sql::FieldReader& reader) {
+uint64_t ReadRowLimit(pgtypes::FieldReader& reader) {
   const auto limit = reader.Int<int32_t>();
   reader.ExpectEnd();
   return limit > 0 ? limit : kAllRows;
 }
 
-std::optional<std::vector<sql::ResultColumn>> ColumnsOf(const Portal& started) {
+std::optional<std::vector<pgtypes::ResultColumn>> ColumnsOf(const Portal& started) {
   const bool has_data_rows = started.rows && !started.prepared->As<sql::CopyOut>();
   return has_data_rows ? std::optional(started.rows->columns()) : std::nullopt;
 }
@@ -92,7 +92,7 @@ Conversation::Next Conversation::Advance() {
 }
 
 void Conversation::Dispatch(const Message& message) {
-  sql::FieldReader reader(message.body);
+  pgtypes::FieldReader reader(message.body);
   switch (message.type) {
     case kQuery:
       return OnQuery(reader);
@@ -119,7 +119,7 @@ void Conversation::Dispatch(const Message& message) {
   }
 }
 
-void Conversation::OnQuery(sql::FieldReader& reader) {
+void Conversation::OnQuery(pgtypes::FieldReader& reader) {
   script_.emplace();
   runner_.statements().Remove("");
   runner_.portals().Remove("");
@@ -129,13 +129,13 @@ void Conversation::OnQuery(sql::FieldReader& reader) {
   if (script_->statements.empty()) channel_.out.Send(Signal::kEmptyQuery);
 }
 
-void Conversation::OnParse(sql::FieldReader& reader) {
+void Conversation::OnParse(pgtypes::FieldReader& reader) {
   const std::string name = reader.Text();
   if (name.empty()) runner_.statements().Remove(name);
   const std::string text = reader.Text();
   auto prepared = std::make_shared<Prepared>();
   prepared->declared_types.resize(reader.Int<uint16_t>());
-  for (sql::TypeOid& type : prepared->declared_types) type = reader.Int<sql::TypeOid>();
+  for (pgtypes::TypeOid& type : prepared->declared_types) type = reader.Int<pgtypes::TypeOid>();
   reader.ExpectEnd();
 
   std::vector<sql::Statement> statements = sql::Parse(text);
@@ -147,28 +147,29 @@ void Conversation::OnParse(sql::FieldReader& reader) {
   channel_.out.Send(Signal::kParseComplete);
 }
 
-void Conversation::OnBind(sql::FieldReader& reader) {
+void Conversation::OnBind(pgtypes::FieldReader& reader) {
   const std::string name = reader.Text();
   auto portal = std::make_shared<Portal>(Portal{.prepared = runner_.statements().Get(reader.Text())});
   const Prepared& prepared = *portal->prepared;
-  const std::vector<sql::Format> formats = ReadFormats(reader);
+  const std::vector<pgtypes::Format> formats = ReadFormats(reader);
   const size_t count = reader.Int<uint16_t>();
   const size_t needed = (prepared.promised ? prepared.promised->parameters : prepared.declared_types).size();
   if (prepared.promised ? count != needed : count < needed) {
     throw Error(sqlstate::kProtocolViolation, "{} parameters were given to a statement that has {}", count, needed);
   }
-  for (const sql::Format format : ExpandFormats(formats, count)) {
+  for (const pgtypes::Format format : ExpandFormats(formats, count)) {
     const size_t index = portal->parameters.size();
-    const sql::TypeOid type = index < prepared.declared_types.size() ? prepared.declared_types[index] : sql::oid::kOpen;
+    const pgtypes::TypeOid type =
+        index < prepared.declared_types.size() ? prepared.declared_types[index] : pgtypes::oid::kOpen;
     portal->parameters.push_back({type, format, reader.Sized()});
-    if (const auto& bytes = portal->parameters.back().bytes; bytes && format == sql::Format::kText) {
-      sql::CheckText(*bytes);
+    if (const auto& bytes = portal->parameters.back().bytes; bytes && format == pgtypes::Format::kText) {
+      pgtypes::CheckText(*bytes);
     }
   }
   portal->formats = ReadFormats(reader);
   reader.ExpectEnd();
   // An explicit request for text, which FETCH must not take for none.
-  if (portal->formats.empty()) portal->formats = {sql::Format::kText};
+  if (portal->formats.empty()) portal->formats = {pgtypes::Format::kText};
   TypeBinaryParameters(*portal);
   runner_.portals().Add(name, std::move(portal));
   channel_.out.Send(Signal::kBindComplete);
@@ -177,10 +178,11 @@ void Conversation::OnBind(sql::FieldReader& reader) {
 // Binary bytes mean nothing without a type: an open one is the type that the client was told, or would be told.
 void Conversation::TypeBinaryParameters(Portal& portal) {
   const Prepared& prepared = *portal.prepared;
-  std::optional<std::vector<sql::TypeOid>> types;
+  std::optional<std::vector<pgtypes::TypeOid>> types;
   for (size_t i = 0; i < portal.parameters.size(); ++i) {
-    sql::Parameter& parameter = portal.parameters[i];
-    if (parameter.format == sql::Format::kText || !parameter.bytes || !sql::oid::IsOpen(parameter.type)) continue;
+    pgtypes::Parameter& parameter = portal.parameters[i];
+    if (parameter.format == pgtypes::Format::kText || !parameter.bytes || !pgtypes::oid::IsOpen(parameter.type))
+      continue;
     if (!types) {
       types = prepared.promised ? prepared.promised->parameters
                                 : runner_.Describe(prepared, prepared.declared_types).parameters;
@@ -189,7 +191,7 @@ void Conversation::TypeBinaryParameters(Portal& portal) {
   }
 }
 
-void Conversation::OnDescribe(sql::FieldReader& reader) {
+void Conversation::OnDescribe(pgtypes::FieldReader& reader) {
   const Target target = ReadTarget(reader);
   target.is_portal ? DescribePortal(target.name) : DescribeStatement(*runner_.statements().Get(target.name));
 }
@@ -210,8 +212,8 @@ void Conversation::DescribePortal(const std::string& name) {
     SendColumns(ColumnsOf(*portal), portal->formats);
     return BeginDelivery(std::move(portal), *limit);
   }
-  std::vector<sql::TypeOid> types(portal->parameters.size());
-  std::ranges::transform(portal->parameters, types.begin(), &sql::Parameter::type);
+  std::vector<pgtypes::TypeOid> types(portal->parameters.size());
+  std::ranges::transform(portal->parameters, types.begin(), &pgtypes::Parameter::type);
   portal->promised = runner_.Describe(*portal->prepared, types);
   SendColumns(portal->promised->columns, portal->formats);
 }
@@ -220,19 +222,19 @@ void Conversation::DescribePortal(const std::string& name) {
 std::optional<uint64_t> Conversation::TakeExecuteOf(const std::string& name) {
   const auto next = channel_.in.Peek(kMaxMessageBytes);
   if (!next || next->type != kExecute) return std::nullopt;
-  sql::FieldReader reader(next->body);
+  pgtypes::FieldReader reader(next->body);
   if (reader.Text() != name) return std::nullopt;
   channel_.in.Take(kMaxMessageBytes);
   return ReadRowLimit(reader);
 }
 
-void Conversation::SendColumns(const std::optional<std::vector<sql::ResultColumn>>& columns,
-                               std::vector<sql::Format> formats) {
+void Conversation::SendColumns(const std::optional<std::vector<pgtypes::ResultColumn>>& columns,
+                               std::vector<pgtypes::Format> formats) {
   if (!columns) return channel_.out.Send(Signal::kNoData);
   channel_.out.RowDescription(*columns, ExpandFormats(std::move(formats), columns->size()));
 }
 
-void Conversation::OnExecute(sql::FieldReader& reader) {
+void Conversation::OnExecute(pgtypes::FieldReader& reader) {
   const std::string name = reader.Text();
   const uint64_t limit = ReadRowLimit(reader);
   if (!runner_.portals().Find(name)) runner_.RefuseInFailedTransaction();
@@ -245,7 +247,7 @@ void Conversation::OnExecute(sql::FieldReader& reader) {
   BeginDelivery(std::move(portal), limit);
 }
 
-void Conversation::OnClose(sql::FieldReader& reader) {
+void Conversation::OnClose(pgtypes::FieldReader& reader) {
   const Target target = ReadTarget(reader);
   target.is_portal ? runner_.portals().Remove(target.name) : runner_.statements().Remove(target.name);
   channel_.out.Send(Signal::kCloseComplete);
@@ -264,7 +266,7 @@ void Conversation::BeginDelivery(std::shared_ptr<Portal> portal, uint64_t limit)
   if (!portal->prepared->statement) return channel_.out.Send(Signal::kEmptyQuery);
   if (!portal->rows) return channel_.out.CommandComplete(portal->tag);
   if (portal->prepared->As<sql::CopyOut>()) limit = kAllRows;
-  std::vector<sql::Format> formats = ExpandFormats(portal->formats, portal->rows->columns().size());
+  std::vector<pgtypes::Format> formats = ExpandFormats(portal->formats, portal->rows->columns().size());
   delivery_ = {std::move(portal), std::move(formats), limit};
 }
 

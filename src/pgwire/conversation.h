@@ -6,11 +6,11 @@
 #include <string>
 #include <vector>
 
+#include "pgtypes/bytes.h"
 #include "pgwire/backend.h"
 #include "pgwire/copy_in.h"
 #include "pgwire/interrupt.h"
 #include "pgwire/statement_runner.h"
-#include "sql/pg_bytes.h"
 
 namespace varve::pgwire {
 
@@ -35,7 +35,7 @@ class Conversation {
   // The rows that answer one Execute, or one statement of a simple query.
   struct Delivery {
     std::shared_ptr<Portal> portal;
-    std::vector<sql::Format> formats;
+    std::vector<pgtypes::Format> formats;
     uint64_t limit = kAllRows;
     uint64_t sent = 0;
   };
@@ -47,17 +47,18 @@ class Conversation {
   };
 
   void Dispatch(const Message& message);
-  void OnQuery(sql::FieldReader& reader);
-  void OnParse(sql::FieldReader& reader);
-  void OnBind(sql::FieldReader& reader);
-  void OnDescribe(sql::FieldReader& reader);
-  void OnExecute(sql::FieldReader& reader);
-  void OnClose(sql::FieldReader& reader);
+  void OnQuery(pgtypes::FieldReader& reader);
+  void OnParse(pgtypes::FieldReader& reader);
+  void OnBind(pgtypes::FieldReader& reader);
+  void OnDescribe(pgtypes::FieldReader& reader);
+  void OnExecute(pgtypes::FieldReader& reader);
+  void OnClose(pgtypes::FieldReader& reader);
 
   void TypeBinaryParameters(Portal& portal);
   void DescribeStatement(Prepared& prepared);
   void DescribePortal(const std::string& name);
-  void SendColumns(const std::optional<std::vector<sql::ResultColumn>>& columns, std::vector<sql::Format> formats);
+  void SendColumns(const std::optional<std::vector<pgtypes::ResultColumn>>& columns,
+                   std::vector<pgtypes::Format> formats);
   std::optional<uint64_t> TakeExecuteOf(const std::string& name);
 
   void ContinueScript();

@@ -1,15 +1,15 @@
 #include "pgwire/copy_in.h"
 
+#include "pgtypes/bytes.h"
 #include "pgwire/limits.h"
-#include "sql/pg_bytes.h"
 
 namespace varve::pgwire {
 
 CopyIn::CopyIn(const sql::CopyIn& statement, Channel& channel, Interrupt& interrupt)
     : channel_(channel), interrupt_(interrupt) {
   // psql looks for lines, and for an end marker among them, unless it is told that the data is binary.
-  using enum sql::CopyFormat::Kind;
-  if (statement.format.kind != kText && statement.format.kind != kCsv) format_ = sql::Format::kBinary;
+  using enum pgtypes::CopyFormat::Kind;
+  if (statement.format.kind != kText && statement.format.kind != kCsv) format_ = pgtypes::Format::kBinary;
   if (!channel_.copy_slots.try_acquire()) {
     throw Error(sqlstate::kOverloaded, "too many COPY statements are running on this coordinator");
   }
@@ -34,7 +34,7 @@ std::optional<std::string> CopyIn::Next() {
         stage_ = Stage::kDone;
         break;
       case 'f':
-        throw Error(sqlstate::kCanceled, "COPY from stdin failed: {}", sql::FieldReader(message->body).Text());
+        throw Error(sqlstate::kCanceled, "COPY from stdin failed: {}", pgtypes::FieldReader(message->body).Text());
       case 'H':
       case 'S':
         break;  // Sent with the statement, before the client knew that it was a COPY.

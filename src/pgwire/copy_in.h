@@ -40,7 +40,7 @@ class CopyIn {
 
   Channel& channel_;
   Interrupt& interrupt_;
-  sql::Format format_ = sql::Format::kText;
+  pgtypes::Format format_ = pgtypes::Format::kText;
   Stage stage_ = Stage::kUnasked;
 };
 

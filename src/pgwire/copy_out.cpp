@@ -5,15 +5,15 @@
 #include <utility>
 
 #include "base/error.h"
+#include "pgtypes/bytes.h"
 #include "pgwire/portal.h"
-#include "sql/pg_bytes.h"
 
 namespace varve::pgwire {
 namespace {
 
-using Kind = sql::CopyFormat::Kind;
-using sql::AppendInt;
-using sql::AppendMessage;
+using Kind = pgtypes::CopyFormat::Kind;
+using pgtypes::AppendInt;
+using pgtypes::AppendMessage;
 
 constexpr char kCopyOutResponse = 'H';
 constexpr char kCopyData = 'd';
@@ -29,25 +29,26 @@ T TakeInt(const char*& from) {
 }
 
 // Clients take each message for one row, and a binary header to come with the first.
-class CopyData : public sql::Rows {
+class CopyData : public pgtypes::Rows {
  public:
-  CopyData(std::unique_ptr<sql::Rows> rows, const sql::CopyFormat& format)
+  CopyData(std::unique_ptr<pgtypes::Rows> rows, const pgtypes::CopyFormat& format)
       : rows_(std::move(rows)),
         format_(format),
-        formats_(ExpandFormats({binary() ? sql::Format::kBinary : sql::Format::kText}, rows_->columns().size())) {
+        formats_(
+            ExpandFormats({binary() ? pgtypes::Format::kBinary : pgtypes::Format::kText}, rows_->columns().size())) {
     const std::string controls = format.kind == Kind::kCsv ? std::string{format.quote, '\r', '\n'}
-                                                           : "\\" + std::string(sql::kCopyEscapedControls);
+                                                           : "\\" + std::string(pgtypes::kCopyEscapedControls);
     for (const unsigned char c : controls + *format.delimiter) special_[c] = true;
   }
 
-  const std::vector<sql::ResultColumn>& columns() const override { return rows_->columns(); }
+  const std::vector<pgtypes::ResultColumn>& columns() const override { return rows_->columns(); }
 
-  size_t Encode(size_t limit, std::span<const sql::Format>, std::string& out) override {
+  size_t Encode(size_t limit, std::span<const pgtypes::Format>, std::string& out) override {
     if (ended_) return 0;
     data_rows_.clear();
     const size_t count = rows_->Encode(limit, formats_, data_rows_);
     if (!std::exchange(begun_, true)) Begin(out);
-    sql::FieldReader messages(data_rows_);
+    pgtypes::FieldReader messages(data_rows_);
     for (size_t row = 0; row < count; ++row) {
       messages.Int<char>();
       const std::string_view body = messages.Bytes(messages.Int<uint32_t>() - sizeof(uint32_t));
@@ -67,12 +68,12 @@ class CopyData : public sql::Rows {
       for (size_t i = 0; i < formats_.size(); ++i) AppendInt<int16_t>(out, binary() ? 1 : 0);
     });
     if (binary()) {
-      lead_ = sql::kBinaryCopySignature;
+      lead_ = pgtypes::kBinaryCopySignature;
       AppendInt<int64_t>(lead_, 0);  // No flags, and no extension.
     }
     if (!format_.header) return;
     AppendData(out, [&] {
-      for (const sql::ResultColumn& column : columns()) {
+      for (const pgtypes::ResultColumn& column : columns()) {
         AppendField(out, column.name);
         out += *format_.delimiter;
       }
@@ -104,7 +105,7 @@ class CopyData : public sql::Rows {
     out.resize_and_overwrite(start + data_row.size() + fields * format_.null.size(), [&](char* text, size_t) {
       char* to = text + start;
       for (int field = 0; plain && field < fields; ++field) {
-        if (const auto length = TakeInt<int32_t>(from); length == sql::kNullLength) {
+        if (const auto length = TakeInt<int32_t>(from); length == pgtypes::kNullLength) {
           to = std::ranges::copy(format_.null, to).out;
         } else {
           bool special = IsReserved({from, static_cast<size_t>(length)});
@@ -121,15 +122,15 @@ class CopyData : public sql::Rows {
   }
 
   bool IsReserved(std::string_view text) const {
-    return format_.kind == Kind::kCsv && (text == format_.null || text == sql::kCopyEndMarker);
+    return format_.kind == Kind::kCsv && (text == format_.null || text == pgtypes::kCopyEndMarker);
   }
 
   void AppendLine(std::string& out, std::string_view data_row) const {
     if (AppendPlainLine(out, data_row)) return;
-    sql::FieldReader fields(data_row);
+    pgtypes::FieldReader fields(data_row);
     for (auto left = fields.Int<uint16_t>(); left > 0; --left) {
       const auto length = fields.Int<int32_t>();
-      length == sql::kNullLength ? void(out += format_.null) : AppendField(out, fields.Bytes(length));
+      length == pgtypes::kNullLength ? void(out += format_.null) : AppendField(out, fields.Bytes(length));
       out += left == 1 ? '\n' : *format_.delimiter;
     }
   }
@@ -157,14 +158,14 @@ class CopyData : public sql::Rows {
   void AppendEscaped(std::string& out, std::string_view text) const {
     for (const char c : text) {
       if (special_[static_cast<unsigned char>(c)]) out += '\\';
-      const size_t control = sql::kCopyEscapedControls.find(c);
-      out += control == std::string_view::npos ? c : sql::kCopyEscapeLetters[control];
+      const size_t control = pgtypes::kCopyEscapedControls.find(c);
+      out += control == std::string_view::npos ? c : pgtypes::kCopyEscapeLetters[control];
     }
   }
 
-  const std::unique_ptr<sql::Rows> rows_;
-  const sql::CopyFormat format_;
-  const std::vector<sql::Format> formats_;
+  const std::unique_ptr<pgtypes::Rows> rows_;
+  const pgtypes::CopyFormat format_;
+  const std::vector<pgtypes::Format> formats_;
   std::array<bool, 256> special_{};  // The bytes that a field cannot hold as they are.
   std::string data_rows_;
   std::string lead_;  // Goes before the next message's own data.
@@ -174,7 +175,7 @@ class CopyData : public sql::Rows {
 
 }  // namespace
 
-std::unique_ptr<sql::Rows> AsCopyData(std::unique_ptr<sql::Rows> rows, const sql::CopyFormat& format) {
+std::unique_ptr<pgtypes::Rows> AsCopyData(std::unique_ptr<pgtypes::Rows> rows, const pgtypes::CopyFormat& format) {
   return std::make_unique<CopyData>(std::move(rows), format);
 }
 

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/text.h"
+#include "pgtypes/bytes.h"
 #include "pgwire/limits.h"
-#include "sql/pg_bytes.h"
 
 namespace varve::pgwire {
 namespace {
@@ -52,7 +52,7 @@ void AddOptions(std::string_view options, std::map<std::string, std::string>& se
   settings.merge(found);
 }
 
-Login ReadStartup(int32_t version, sql::FieldReader& reader, Outbox& out) {
+Login ReadStartup(int32_t version, pgtypes::FieldReader& reader, Outbox& out) {
   if (version >> 16 != kProtocolVersion >> 16) {
     throw Error(sqlstate::kNotSupported, "unsupported protocol {}.{}; the server speaks 3.0", version >> 16,
                 version & 0xffff);
@@ -99,7 +99,7 @@ std::optional<Handshake::Result> Handshake::Advance(Inbox& in, Outbox& out) {
 }
 
 std::optional<Handshake::Result> Handshake::OnFirstPacket(std::string_view packet, const Inbox& in, Outbox& out) {
-  sql::FieldReader reader(packet);
+  pgtypes::FieldReader reader(packet);
   const auto code = reader.Int<int32_t>();
   if (code == kCancelRequest) return CancelKey{reader.Int<int32_t>(), reader.Int<uint32_t>()};
   if ((code == kSslRequest || code == kGssRequest) && ++encryption_requests_ <= kMaxEncryptionRequests) {
@@ -120,7 +120,7 @@ std::optional<Handshake::Result> Handshake::OnFirstPacket(std::string_view packe
 }
 
 void Handshake::OnSaslStart(std::string_view body, Outbox& out) {
-  sql::FieldReader reader(body);
+  pgtypes::FieldReader reader(body);
   const std::string mechanism = reader.Text();
   const bool bound = mechanism == kBoundScramMechanism && !end_point().empty();
   if (mechanism != kScramMechanism && !bound) throw Error(sqlstate::kProtocolViolation, "expected {}", kScramMechanism);

@@ -1,7 +1,7 @@
 #include "pgwire/inbox.h"
 
+#include "pgtypes/bytes.h"
 #include "pgwire/limits.h"
-#include "sql/pg_bytes.h"
 
 namespace varve::pgwire {
 namespace {
@@ -10,7 +10,7 @@ constexpr size_t kLengthBytes = sizeof(uint32_t);
 
 std::optional<std::string_view> BodyAfterLength(std::string_view bytes, size_t max_bytes) {
   if (bytes.size() < kLengthBytes) return std::nullopt;
-  const size_t length = sql::FieldReader(bytes).Int<uint32_t>();
+  const size_t length = pgtypes::FieldReader(bytes).Int<uint32_t>();
   if (length < kLengthBytes) throw Error(sqlstate::kProtocolViolation, "invalid message length");
   if (length > max_bytes) {
     throw Error(sqlstate::kLimitExceeded, "a message of {} bytes is past the limit of {}", length, max_bytes);

@@ -1,15 +1,15 @@
 #include "pgwire/outbox.h"
 
+#include "pgtypes/bytes.h"
 #include "pgwire/limits.h"
-#include "sql/pg_bytes.h"
 
 namespace varve::pgwire {
 namespace {
 
-using sql::AppendInt;
-using sql::AppendMessage;
+using pgtypes::AppendInt;
+using pgtypes::AppendMessage;
 
-int16_t CodeOf(sql::Format format) { return format == sql::Format::kBinary ? 1 : 0; }
+int16_t CodeOf(pgtypes::Format format) { return format == pgtypes::Format::kBinary ? 1 : 0; }
 
 }  // namespace
 
@@ -52,15 +52,15 @@ void Outbox::Send(Signal signal) {
   AppendMessage(bytes_, std::to_underlying(signal), [] {});
 }
 
-void Outbox::ParameterDescription(std::span<const sql::TypeOid> types) {
+void Outbox::ParameterDescription(std::span<const pgtypes::TypeOid> types) {
   if (types.size() > UINT16_MAX) throw Error(sqlstate::kLimitExceeded, "more than {} parameters", UINT16_MAX);
   AppendMessage(bytes_, 't', [&] {
     AppendInt<uint16_t>(bytes_, types.size());
-    for (const sql::TypeOid type : types) AppendInt(bytes_, type);
+    for (const pgtypes::TypeOid type : types) AppendInt(bytes_, type);
   });
 }
 
-void Outbox::RowDescription(std::span<const sql::ResultColumn> columns, std::span<const sql::Format> formats) {
+void Outbox::RowDescription(std::span<const pgtypes::ResultColumn> columns, std::span<const pgtypes::Format> formats) {
   AppendMessage(bytes_, 'T', [&] {
     AppendInt<int16_t>(bytes_, columns.size());
     for (size_t i = 0; i < columns.size(); ++i) {
@@ -75,7 +75,7 @@ void Outbox::RowDescription(std::span<const sql::ResultColumn> columns, std::spa
   });
 }
 
-size_t Outbox::DataRows(sql::Rows& rows, size_t limit, std::span<const sql::Format> formats) {
+size_t Outbox::DataRows(pgtypes::Rows& rows, size_t limit, std::span<const pgtypes::Format> formats) {
   const size_t whole = bytes_.size();
   try {
     return rows.Encode(limit, formats, bytes_);
@@ -85,7 +85,7 @@ size_t Outbox::DataRows(sql::Rows& rows, size_t limit, std::span<const sql::Form
   }
 }
 
-void Outbox::CopyInResponse(sql::Format format) {
+void Outbox::CopyInResponse(pgtypes::Format format) {
   AppendMessage(bytes_, 'G', [&] {
     AppendInt<int8_t>(bytes_, CodeOf(format));
     AppendInt<int16_t>(bytes_, 0);  // Columns with a format of their own.

@@ -7,8 +7,8 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "pgtypes/values.h"
 #include "pgwire/backend.h"
-#include "sql/values.h"
 
 namespace varve::pgwire {
 
@@ -41,11 +41,11 @@ class Outbox {
   void ReadyForQuery(TransactionStatus status);
 
   void Send(Signal signal);
-  void ParameterDescription(std::span<const sql::TypeOid> types);
-  void RowDescription(std::span<const sql::ResultColumn> columns, std::span<const sql::Format> formats);
+  void ParameterDescription(std::span<const pgtypes::TypeOid> types);
+  void RowDescription(std::span<const pgtypes::ResultColumn> columns, std::span<const pgtypes::Format> formats);
   // Returns their number, which is 0 at the end. Adds nothing if `rows` throws.
-  size_t DataRows(sql::Rows& rows, size_t limit, std::span<const sql::Format> formats);
-  void CopyInResponse(sql::Format format);
+  size_t DataRows(pgtypes::Rows& rows, size_t limit, std::span<const pgtypes::Format> formats);
+  void CopyInResponse(pgtypes::Format format);
   void CommandComplete(std::string_view tag);
   void ErrorResponse(const Error& error) { Report("ERROR", error); }
   // The connection closes after this one.

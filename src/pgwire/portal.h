@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
+#include "pgtypes/values.h"
 #include "pgwire/limits.h"
 #include "sql/statement.h"
-#include "sql/values.h"
 
 // What a client can create, name and come back to.
 namespace varve::pgwire {
@@ -19,9 +19,9 @@ inline constexpr uint64_t kAllRows = UINT64_MAX;
 
 struct Prepared {
   std::optional<sql::Statement> statement;  // Empty for text without a statement.
-  std::vector<sql::TypeOid> declared_types;
+  std::vector<pgtypes::TypeOid> declared_types;
   // The last description that the client was sent. It decodes rows by it, so results must keep to it.
-  std::optional<sql::Description> promised;
+  std::optional<pgtypes::Description> promised;
 
   // Null for another kind of statement.
   template <typename Body>
@@ -34,29 +34,29 @@ struct Prepared {
 // A statement with its parameters, and its progress. DECLARE makes one too.
 struct Portal {
   std::shared_ptr<Prepared> prepared;
-  std::vector<sql::Parameter> parameters;
+  std::vector<pgtypes::Parameter> parameters;
   // None for text, one for all columns, or one for each.
-  std::vector<sql::Format> formats;
+  std::vector<pgtypes::Format> formats;
   // As for Prepared, if the portal was described before it started.
-  std::optional<sql::Description> promised;
+  std::optional<pgtypes::Description> promised;
 
   bool started = false;
   uint64_t savepoint = 0;  // The session's, when it started.
   std::string tag;
-  std::shared_ptr<sql::Rows> rows;  // A FETCH shares its cursor's.
+  std::shared_ptr<pgtypes::Rows> rows;  // A FETCH shares its cursor's.
   uint64_t rows_allowed = kAllRows;
 
   size_t bytes() const {
     size_t total = prepared->bytes() + std::span(parameters).size_bytes();
-    for (const sql::Parameter& parameter : parameters) total += parameter.bytes ? parameter.bytes->size() : 0;
+    for (const pgtypes::Parameter& parameter : parameters) total += parameter.bytes ? parameter.bytes->size() : 0;
     return total;
   }
 };
 
 // One for each of `count` values. Throws if `formats` is meant for another number.
-inline std::vector<sql::Format> ExpandFormats(std::vector<sql::Format> formats, size_t count) {
+inline std::vector<pgtypes::Format> ExpandFormats(std::vector<pgtypes::Format> formats, size_t count) {
   if (count > UINT16_MAX) throw Error(sqlstate::kLimitExceeded, "a result has at most {} columns", UINT16_MAX);
-  if (formats.size() <= 1) formats.resize(count, formats.empty() ? sql::Format::kText : formats.front());
+  if (formats.size() <= 1) formats.resize(count, formats.empty() ? pgtypes::Format::kText : formats.front());
   if (formats.size() != count) {
     throw Error(sqlstate::kProtocolViolation, "{} formats were given for {} values", formats.size(), count);
   }

@@ -14,8 +14,8 @@ void RemoveOneOrAll(Registry<T>& registry, const std::optional<std::string>& nam
   registry.Remove(*name);
 }
 
-void CheckPromise(const std::optional<sql::Description>& promised, const sql::Rows& rows) {
-  constexpr auto kType = &sql::ResultColumn::type;
+void CheckPromise(const std::optional<pgtypes::Description>& promised, const pgtypes::Rows& rows) {
+  constexpr auto kType = &pgtypes::ResultColumn::type;
   if (promised && promised->columns && !std::ranges::equal(*promised->columns, rows.columns(), {}, kType, kType)) {
     throw Error(sqlstate::kNotSupported, "cached plan must not change result type; prepare the statement again");
   }
@@ -23,8 +23,9 @@ void CheckPromise(const std::optional<sql::Description>& promised, const sql::Ro
 
 }  // namespace
 
-sql::Description StatementRunner::Describe(const Prepared& prepared, std::span<const sql::TypeOid> parameter_types) {
-  sql::Description description{.parameters = {parameter_types.begin(), parameter_types.end()}};
+pgtypes::Description StatementRunner::Describe(const Prepared& prepared,
+                                               std::span<const pgtypes::TypeOid> parameter_types) {
+  pgtypes::Description description{.parameters = {parameter_types.begin(), parameter_types.end()}};
   if (const auto* fetch = prepared.As<sql::Fetch>()) {
     const auto cursor = portals_.Find(fetch->cursor);
     if (cursor && cursor->rows && !fetch->move) description.columns = cursor->rows->columns();
@@ -92,7 +93,7 @@ void StatementRunner::Fetch(Portal& portal, const sql::Fetch& fetch) {
     if (portal.formats.empty()) portal.formats = cursor->formats;
     return;
   }
-  const std::vector formats(cursor->rows->columns().size(), sql::Format::kBinary);
+  const std::vector formats(cursor->rows->columns().size(), pgtypes::Format::kBinary);
   uint64_t moved = 0;
   for (std::string skipped; moved < portal.rows_allowed; skipped.clear()) {
     interrupt_.ThrowIfRequested();
@@ -110,7 +111,7 @@ void StatementRunner::Declare(Portal& portal, const sql::DeclareCursor& declare,
   const auto cursor = std::make_shared<Portal>(Portal{
       .prepared = portal.prepared,
       .parameters = portal.parameters,
-      .formats = {declare.binary ? sql::Format::kBinary : sql::Format::kText},
+      .formats = {declare.binary ? pgtypes::Format::kBinary : pgtypes::Format::kText},
       .started = true,
       .savepoint = portal.savepoint,
       .tag = "SELECT",

@@ -22,7 +22,7 @@ class StatementRunner {
   Registry<Prepared>& statements() { return statements_; }
   Registry<Portal>& portals() { return portals_; }
 
-  sql::Description Describe(const Prepared& prepared, std::span<const sql::TypeOid> parameter_types);
+  pgtypes::Description Describe(const Prepared& prepared, std::span<const pgtypes::TypeOid> parameter_types);
   // Gives the portal its tag and rows. `last` says that the implicit transaction ends after it.
   void Start(Portal& portal, bool last);
 

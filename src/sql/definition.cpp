@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 
-#include "sql/column_type.h"
+#include "embedded/column_type.h"
 
 namespace varve::sql {
 
@@ -13,8 +13,8 @@ bool IsWidening(const std::string& from, const std::string& to) {
   using duckdb::DecimalType;
   using duckdb::LogicalTypeId;
   using duckdb::Value;
-  const duckdb::LogicalType narrow = ParseType(from);
-  const duckdb::LogicalType wide = ParseType(to);
+  const duckdb::LogicalType narrow = embedded::ParseType(from);
+  const duckdb::LogicalType wide = embedded::ParseType(to);
   if (narrow == wide) return from == to;
   if (narrow.id() == LogicalTypeId::FLOAT) return wide.id() == LogicalTypeId::DOUBLE;
   // Statistics hold a decimal's digits without the point, so the scale must stay.

@@ -6,11 +6,12 @@
 #include <set>
 
 #include "base/text.h"
-#include "sql/kernel.h"
+#include "embedded/instance.h"
+#include "pgtypes/object_reference.h"
+#include "pgtypes/parameter.h"
+#include "pgtypes/types.h"
 #include "sql/parse/parsed_query.h"
 #include "sql/pg_catalog/pg_catalog.h"
-#include "sql/pg_parameter.h"
-#include "sql/pg_types.h"
 #include "sql/plan/bound_query.h"
 #include "sql/plan/execution.h"
 #include "sql/plan/query_cursor.h"
@@ -71,10 +72,10 @@ void NameColumns(const ParsedQuery& query, std::vector<std::string>& names) {
 
 // If there is none, no client was promised one, and binding with the values will tell whether the query is wrong.
 std::optional<Signature> SignatureIfAny(duckdb::ClientContext& connection, const ParsedQuery& query,
-                                        std::span<const Parameter> parameters) {
+                                        std::span<const pgtypes::Parameter> parameters) {
   if (query.parameter_count == 0) return std::nullopt;
-  std::vector<TypeOid> declared(parameters.size());
-  std::ranges::transform(parameters, declared.begin(), &Parameter::type);
+  std::vector<pgtypes::TypeOid> declared(parameters.size());
+  std::ranges::transform(parameters, declared.begin(), &pgtypes::Parameter::type);
   try {
     return InferSignature(connection, query, declared);
   } catch (const Error&) {
@@ -82,18 +83,20 @@ std::optional<Signature> SignatureIfAny(duckdb::ClientContext& connection, const
   }
 }
 
-duckdb::Value ValueOf(Parameter parameter, const std::optional<LogicalType>& inferred,
+duckdb::Value ValueOf(pgtypes::Parameter parameter, const std::optional<LogicalType>& inferred,
                       duckdb::ClientContext& connection) {
-  if (!inferred || TypeOfOid(parameter.type)) return ParameterValue(parameter, connection);
-  if (inferred->id() != duckdb::LogicalTypeId::DECIMAL) return ParameterValue(parameter, *inferred, connection);
-  parameter.type = OidOf(*inferred);  // A number keeps its own digits: 1.005 is not rounded to a column's cents.
-  return ParameterValue(parameter, connection);
+  if (!inferred || pgtypes::TypeOfOid(parameter.type)) return pgtypes::ParameterValue(parameter, connection);
+  if (inferred->id() != duckdb::LogicalTypeId::DECIMAL)
+    return pgtypes::ParameterValue(parameter, *inferred, connection);
+  parameter.type =
+      pgtypes::OidOf(*inferred);  // A number keeps its own digits: 1.005 is not rounded to a column's cents.
+  return pgtypes::ParameterValue(parameter, connection);
 }
 
 // A constant can give a result a narrower type than its parameter promised; this widens it again.
 LogicalType PromisedType(const LogicalType& actual, const LogicalType* described, duckdb::ClientContext& connection) {
   if (described != nullptr &&
-      (duckdb::ExpressionBinder::ContainsNullType(actual) || OidOf(actual) != OidOf(*described)) &&
+      (duckdb::ExpressionBinder::ContainsNullType(actual) || pgtypes::OidOf(actual) != pgtypes::OidOf(*described)) &&
       duckdb::CastFunctionSet::ImplicitCastCost(connection, actual, *described) >= 0) {
     return *described;
   }
@@ -110,14 +113,15 @@ BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery&
   duckdb::vector<LogicalType> types;
   for (size_t i = 0; i < bound.types.size(); ++i) {
     types.push_back(
-        WithObjectNames(PromisedType(bound.types[i], described ? &signature->types[i] : nullptr, connection)));
+        pgtypes::WithObjectNames(PromisedType(bound.types[i], described ? &signature->types[i] : nullptr, connection)));
   }
-  if (query.asks_catalogs) std::ranges::transform(types, types.begin(), WithOidArrays);
+  if (query.asks_catalogs) std::ranges::transform(types, types.begin(), pgtypes::WithOidArrays);
   CastResult(bound, types);
   return bound;
 }
 
-std::unique_ptr<Execution> Plan(Workspace& workspace, const Query& statement, std::span<const Parameter> parameters) {
+std::unique_ptr<Execution> Plan(Workspace& workspace, const Query& statement,
+                                std::span<const pgtypes::Parameter> parameters) {
   const ParsedQuery& query = *statement.parsed;
   if (parameters.size() < query.parameter_count)
     throw Error("42P02", "there is no parameter ${}", query.parameter_count);
@@ -147,7 +151,8 @@ struct Engine::State {
       : database(std::make_shared<PlanningDatabase>(options)), reuse(options.reuse_bytes) {}
 
   std::unique_ptr<Workspace> Open(StatementContext context, std::string text = {}) const {
-    return IntoKernel([&] { return std::make_unique<Workspace>(database, std::move(context), std::move(text)); });
+    return embedded::IntoDuckDb(
+        [&] { return std::make_unique<Workspace>(database, std::move(context), std::move(text)); });
   }
 
   std::unique_ptr<Workspace> OpenToRun(StatementContext context, std::string text) {
@@ -160,38 +165,41 @@ struct Engine::State {
   Reuse reuse;
 };
 
-Engine::Engine(EngineOptions options) : state_(IntoKernel([&] { return std::make_unique<State>(options); })) {}
+Engine::Engine(EngineOptions options)
+    : state_(embedded::IntoDuckDb([&] { return std::make_unique<State>(options); })) {}
 
 Engine::~Engine() = default;
 
-Description Engine::Describe(const Query& query, std::span<const TypeOid> parameter_types, StatementContext context) {
+pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtypes::TypeOid> parameter_types,
+                                      StatementContext context) {
   const ParsedQuery& parsed = *query.parsed;
   const auto workspace = state_->Open(std::move(context), parsed.text);
   return workspace->Run([&] {
     DefinePivotTypes(*workspace, parsed);
     Signature signature = InferSignature(workspace->connection(), parsed, parameter_types);
     if (parsed.asks_catalogs) {
-      std::ranges::transform(signature.types, signature.types.begin(), WithOidArrays);
-      for (auto& type : signature.parameters) type = type.transform(WithOidArrays);
+      std::ranges::transform(signature.types, signature.types.begin(), pgtypes::WithOidArrays);
+      for (auto& type : signature.parameters) type = type.transform(pgtypes::WithOidArrays);
     }
-    Description description;
+    pgtypes::Description description;
     for (size_t i = 0; i < signature.parameters.size(); ++i) {
-      const bool declared = i < parameter_types.size() && TypeOfOid(parameter_types[i]);
-      description.parameters.push_back(declared ? parameter_types[i]
-                                                : signature.parameters[i].transform(OidOf).value_or(kTextOid));
+      const bool declared = i < parameter_types.size() && pgtypes::TypeOfOid(parameter_types[i]);
+      description.parameters.push_back(
+          declared ? parameter_types[i]
+                   : signature.parameters[i].transform(pgtypes::OidOf).value_or(pgtypes::kTextOid));
     }
     if (parsed.statement->type != duckdb::StatementType::SELECT_STATEMENT) return description;
     NameColumns(parsed, signature.names);
     description.columns = DescribeColumns(signature.names, signature.types);
     // A decimal's width and scale may follow a parameter's value.
-    for (ResultColumn& column : *description.columns) {
+    for (pgtypes::ResultColumn& column : *description.columns) {
       if (parsed.parameter_count > 0) column.modifier = -1;
     }
     return description;
   });
 }
 
-std::unique_ptr<Cursor> Engine::Execute(const Query& query, std::span<const Parameter> parameters,
+std::unique_ptr<Cursor> Engine::Execute(const Query& query, std::span<const pgtypes::Parameter> parameters,
                                         StatementContext context) {
   auto workspace = state_->OpenToRun(std::move(context), query.parsed->text);
   auto execution = workspace->Run([&] { return Plan(*workspace, query, parameters); });
@@ -201,7 +209,7 @@ std::unique_ptr<Cursor> Engine::Execute(const Query& query, std::span<const Para
                     [execution = std::move(execution)] { return execution->Next(); });
 }
 
-std::unique_ptr<Cursor> Engine::Answer(const Query& query, std::span<const Parameter> parameters,
+std::unique_ptr<Cursor> Engine::Answer(const Query& query, std::span<const pgtypes::Parameter> parameters,
                                        StatementContext context) {
   if (!Reuse::IsAllowed(context)) return Execute(query, parameters, std::move(context));
   const ParsedQuery& parsed = *query.parsed;
@@ -210,7 +218,7 @@ std::unique_ptr<Cursor> Engine::Answer(const Query& query, std::span<const Param
                               [&](Workspace& workspace) { return Plan(workspace, query, parameters); });
 }
 
-std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<const Parameter> parameters,
+std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<const pgtypes::Parameter> parameters,
                                          StatementContext context) {
   const Instant began = Now();
   const auto workspace = state_->OpenToRun(std::move(context), explain.query.parsed->text);
@@ -231,7 +239,7 @@ ViewText Engine::DefineView(const CreateView& view, StatementContext context) {
   return workspace->Run([&] { return sql::DefineView(workspace->connection(), view); });
 }
 
-catalog::Version Engine::Evaluate(const PastVersion& version, std::span<const Parameter> parameters,
+catalog::Version Engine::Evaluate(const PastVersion& version, std::span<const pgtypes::Parameter> parameters,
                                   StatementContext context) {
   const auto workspace = state_->Open(std::move(context), version.value.parsed->text);
   return workspace->Run([&] {

@@ -12,11 +12,11 @@
 
 #include "base/cancel.h"
 #include "catalog/snapshot.h"
-#include "sql/change_scan.h"
+#include "pgtypes/values.h"
 #include "sql/exchange.h"
 #include "sql/split/options.h"
 #include "sql/statement.h"
-#include "sql/values.h"
+#include "sql/write/change_scan.h"
 
 namespace duckdb {
 class DataChunk;
@@ -57,7 +57,7 @@ struct StatementContext {
 };
 
 // A running query. It keeps its context, and so its pin, until it is destroyed, which may be on any thread.
-class Cursor : public Rows {
+class Cursor : public pgtypes::Rows {
  public:
   // The result as a table's columns, with IDs from 1. Throws 0A000 for a type that a table cannot hold.
   virtual std::vector<catalog::pb::Column> TableColumns() const = 0;
@@ -83,20 +83,23 @@ class Engine {
 
   // Keeps the given parameter types and infers the others; Execute then returns the types described, unless a table
   // has changed since or they depend on a parameter's value. The rows of an INSERT are described as no columns.
-  Description Describe(const Query& query, std::span<const TypeOid> parameter_types, StatementContext context);
-  std::unique_ptr<Cursor> Execute(const Query& query, std::span<const Parameter> parameters, StatementContext context);
+  pgtypes::Description Describe(const Query& query, std::span<const pgtypes::TypeOid> parameter_types,
+                                StatementContext context);
+  std::unique_ptr<Cursor> Execute(const Query& query, std::span<const pgtypes::Parameter> parameters,
+                                  StatementContext context);
   // Like Execute, for a SELECT whose rows go to the client. With reuse on they may be those of another execution.
-  std::unique_ptr<Cursor> Answer(const Query& query, std::span<const Parameter> parameters, StatementContext context);
+  std::unique_ptr<Cursor> Answer(const Query& query, std::span<const pgtypes::Parameter> parameters,
+                                 StatementContext context);
   // One line of text each.
-  std::vector<std::string> Explain(const sql::Explain& explain, std::span<const Parameter> parameters,
+  std::vector<std::string> Explain(const sql::Explain& explain, std::span<const pgtypes::Parameter> parameters,
                                    StatementContext context);
 
   ViewText DefineView(const CreateView& view, StatementContext context);
   // Throws 22023 for a time in the future, but leaves it to the reader of a table to check a version.
-  catalog::Version Evaluate(const PastVersion& version, std::span<const Parameter> parameters,
+  catalog::Version Evaluate(const PastVersion& version, std::span<const pgtypes::Parameter> parameters,
                             StatementContext context);
 
-  // For a setting of the SQL kernel that sessions may change: its canonical value, or its default if `value` is empty.
+  // For a setting of DuckDB that sessions may change: its canonical value, or its default if `value` is empty.
   // Throws 42704 for any other name and 22023 for a bad value.
   std::string CheckSetting(const std::string& name, const std::optional<std::string>& value);
   // Reads text such as '2026-03-01 12:00' in the time zone of `settings`.

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "catalog/snapshot.h"
-#include "sql/copy_format.h"
+#include "pgtypes/copy_format.h"
 #include "sql/definition.h"
 
 namespace varve::sql {
@@ -70,13 +70,13 @@ struct CopyIn {
   catalog::TableName table;
   std::vector<std::string> columns;
   std::optional<std::string> location;
-  CopyFormat format;
+  pgtypes::CopyFormat format;
 };
 
 // COPY table [(columns)] | (query) TO STDOUT [(options)]
 struct CopyOut {
   Query query;
-  CopyFormat format;
+  pgtypes::CopyFormat format;
 };
 
 struct WarehouseChange {

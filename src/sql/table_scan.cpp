@@ -7,10 +7,10 @@
 #include <duckdb/storage/statistics/base_statistics.hpp>
 #include <duckdb/storage/statistics/node_statistics.hpp>
 
-#include "sql/column_type.h"
+#include "embedded/column_type.h"
+#include "embedded/instance.h"
+#include "embedded/order_key.h"
 #include "sql/hidden_columns.h"
-#include "sql/kernel.h"
-#include "sql/order_key.h"
 
 namespace varve::sql {
 namespace {
@@ -41,18 +41,18 @@ unique_ptr<BaseStatistics> Statistics(ClientContext&, const FunctionData* bind_d
   const auto& data = bind_data->Cast<TableScanData>();
   if (!data.table || duckdb::IsVirtualColumn(index)) return nullptr;
   const catalog::pb::Column& column = data.scan.columns(static_cast<int>(index));
-  const duckdb::LogicalType type = ParseType(column.type());
-  if (!HasOrderKeys(type)) return nullptr;
+  const duckdb::LogicalType type = embedded::ParseType(column.type());
+  if (!embedded::HasOrderKeys(type)) return nullptr;
 
-  const catalog::pb::ColumnStats summary = FromKernel([&] { return data.table->Summarize(column.id()); });
+  const catalog::pb::ColumnStats summary = embedded::FromDuckDb([&] { return data.table->Summarize(column.id()); });
   BaseStatistics statistics = BaseStatistics::CreateUnknown(type);
   if (summary.has_null_count() && summary.null_count() == 0) {
     statistics.Set(duckdb::StatsInfo::CANNOT_HAVE_NULL_VALUES);
   }
   statistics.SetDistinctCount(std::min(summary.distinct_count(), data.table->row_count()));
   if (summary.has_min() && summary.has_max() && !type.IsFloating()) {
-    const auto min = FromOrderKey(summary.min(), type);
-    const auto max = FromOrderKey(summary.max(), type);
+    const auto min = embedded::FromOrderKey(summary.min(), type);
+    const auto max = embedded::FromOrderKey(summary.max(), type);
     if (min && max) {
       duckdb::NumericStats::SetMin(statistics, *min);
       duckdb::NumericStats::SetMax(statistics, *max);
@@ -107,7 +107,7 @@ void Serialize(duckdb::Serializer& serializer, const duckdb::optional_ptr<Functi
 unique_ptr<FunctionData> Deserialize(duckdb::Deserializer& deserializer, duckdb::TableFunction&) {
   auto data = duckdb::make_uniq<TableScanData>();
   if (!data->scan.ParseFromString(deserializer.ReadProperty<std::string>(kScanField, "scan"))) {
-    ThrowThroughKernel(Error(sqlstate::kCorrupt, "a plan holds a damaged table scan"));
+    embedded::ThrowThroughDuckDb(Error(sqlstate::kCorrupt, "a plan holds a damaged table scan"));
   }
   data->slot = deserializer.ReadProperty<uint32_t>(kSlotField, "slot");
   const auto bound = deserializer.Get<ClientContext&>().registered_state->Get<BoundTables>(BoundTables::kKey);
@@ -129,7 +129,7 @@ duckdb::InsertionOrderPreservingMap<std::string> Describe(duckdb::TableFunctionT
 
 unique_ptr<FunctionData> RefuseCall(ClientContext&, duckdb::TableFunctionBindInput&,
                                     duckdb::vector<duckdb::LogicalType>&, duckdb::vector<std::string>&) {
-  ThrowThroughKernel(Error(sqlstate::kNotAllowed, "{} cannot be called by name", kTableScanName));
+  embedded::ThrowThroughDuckDb(Error(sqlstate::kNotAllowed, "{} cannot be called by name", kTableScanName));
 }
 
 }  // namespace

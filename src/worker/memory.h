@@ -13,15 +13,15 @@ struct MemoryShares {
     const uint64_t left_over = std::clamp((uint64_t{48} + 24 * threads) << 20, bytes / 8, bytes / 8 * 3);
     shuffles = (bytes - left_over) / 7;
     chunks = 2 * shuffles;
-    kernel = 4 * shuffles;
+    operators = 4 * shuffles;
     // A partition's hash tables take several times the size of its values, and each thread has a twin for long scans.
     // Beyond 32 MB a partition gains nothing, and a slow one costs more.
-    partition = std::min<uint64_t>(kernel / threads / 8, 32 << 20);
+    partition = std::min<uint64_t>(operators / threads / 8, 32 << 20);
   }
 
-  uint64_t chunks;    // That were verified.
-  uint64_t kernel;    // Hash tables and sorts, which spill.
-  uint64_t shuffles;  // Their outputs, which spill too.
+  uint64_t chunks;     // That were verified.
+  uint64_t operators;  // Hash tables and sorts, which spill.
+  uint64_t shuffles;   // Their outputs, which spill too.
   uint64_t partition;
 };
 

@@ -64,7 +64,7 @@ struct Work {
         shelf(reader.cache(), neighbours, options.threads * kHandoverBytesPerThreadSecond,
               [this](const auto& file) { executor.Prepare(file); }),
         handover(shelf, neighbours, caller),
-        executor({EmptiedDir(options.dir / "scratch") / "spill", memory.kernel,
+        executor({EmptiedDir(options.dir / "scratch") / "spill", memory.operators,
                   Writes(options, std::move(store), caller, warmer)},
                  reader),
         shuffles(server, options.secret, ShuffleRoom(options, memory.shuffles), memory.partition),
@@ -73,7 +73,7 @@ struct Work {
     server.ServeCalls(kHandoverService, std::bind_front(&Shelf::Answer, &shelf));
     loop.Every(kCoolingPeriod, [this] { reader.cache().Cool(); });
     server.ServeCalls(kUsageService, [this](const std::string&) {
-      pb::Usage usage;
+      schedule::pb::Usage usage;
       usage.set_cache_bytes(reader.cache().disk_bytes());
       return usage.SerializeAsString();
     });

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/thread_priority.h"
+#include "schedule/thresholds.h"
 #include "worker/services.h"
 
 namespace varve::worker {
@@ -11,7 +12,7 @@ namespace {
 constexpr size_t kAdoptionsAtOnce = 8;
 
 // Unique while the link is open, which is as long as the queue knows it.
-LinkId IdOf(const net::LinkPtr& link) { return std::bit_cast<uintptr_t>(link.get()); }
+schedule::LinkId IdOf(const net::LinkPtr& link) { return std::bit_cast<uintptr_t>(link.get()); }
 
 // The files that a scan has assigned to this worker, each with its owner's address unless that is this worker. Whatever
 // else the scan reads is of a joined table. Fetches may outlive their scan.
@@ -34,11 +35,11 @@ class Owners {
 
 }  // namespace
 
-class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_shared_from_this<OpenScan> {
+class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std::enable_shared_from_this<OpenScan> {
  public:
-  OpenScan(ScanService& service, pb::ToWorker::Assign& first)
+  OpenScan(ScanService& service, schedule::pb::ToWorker::Assign& first)
       : service_(service),
-        lane_(first.is_long() ? Lane::kLong : Lane::kShort),
+        lane_(first.is_long() ? schedule::Lane::kLong : schedule::Lane::kShort),
         plan_(std::move(*first.mutable_plan())),
         shuffles_(first.has_shuffle() ? service.shuffles_.Open(std::move(*first.mutable_shuffle())) : nullptr) {
     reads_->ask_peer = [owners = owners_, &peers = service.peers_](const cache::ChunkId& chunk) {
@@ -52,7 +53,7 @@ class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_s
     reads_->is_joined = [owners = owners_](catalog::FileId file) { return !owners->Find(file); };
   }
 
-  void OnWork(const pb::FileWork& work) override { owners_->Set(work.file().id(), work.owner()); }
+  void OnWork(const schedule::pb::FileWork& work) override { owners_->Set(work.file().id(), work.owner()); }
   void OnDropped() override {
     reads_->cancel.Cancel(Error(sqlstate::kCanceled, "the scan has ended"));
     service_.FreeUnlocked(lane_, shared_from_this());
@@ -66,7 +67,7 @@ class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_s
   void OnRelocated(exec::pb::InputLocations locations) override { shuffles_->Relocate(std::move(locations)); }
   std::optional<uint64_t> unreadable() const { return shuffles_ ? shuffles_->unreadable() : std::nullopt; }
 
-  void SetOutput(std::string output, pb::FromWorker::Batch& batch) const {
+  void SetOutput(std::string output, schedule::pb::FromWorker::Batch& batch) const {
     if (shuffles_ && shuffles_->task().keeps_output()) {
       VARVE_CHECK(batch.mutable_kept()->ParseFromString(output));
     } else if (output.size() > net::kMaxMessageBytes / 2) {
@@ -82,7 +83,7 @@ class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_s
     return *fragment_;
   }
 
-  void TakeCounters(pb::FromWorker::Batch& batch) {
+  void TakeCounters(schedule::pb::FromWorker::Batch& batch) {
     batch.set_bytes_from_cache(reads_->bytes_from_cache.exchange(0));
     batch.set_bytes_from_peers(reads_->bytes_from_peers.exchange(0));
     batch.set_bytes_from_store(reads_->bytes_from_store.exchange(0));
@@ -90,7 +91,7 @@ class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_s
 
  private:
   ScanService& service_;
-  const Lane lane_;  // Where it began.
+  const schedule::Lane lane_;  // Where it began.
   const std::string plan_;
   const std::shared_ptr<exec::ShuffleSession> shuffles_;
   const std::shared_ptr<Owners> owners_ = std::make_shared<Owners>();
@@ -99,23 +100,23 @@ class ScanService::OpenScan : public ScanQueue::Attachment, public std::enable_s
   std::shared_ptr<exec::OpenFragment> fragment_;
 };
 
-class ScanService::TurnUnits : public exec::UnitSource {
+class ScanService::TurnUnits : public columns::UnitSource {
  public:
-  TurnUnits(ScanService& service, ScanQueue::Turn& turn, exec::OpenFragment& fragment)
+  TurnUnits(ScanService& service, schedule::ScanQueue::Turn& turn, exec::OpenFragment& fragment)
       : service_(service), turn_(turn), fragment_(fragment) {}
 
-  std::optional<exec::Unit> Next() override {
+  std::optional<columns::Unit> Next() override {
     std::unique_lock lock(service_.mutex_);
     auto step = service_.queue_.NextUnit(turn_, Now());
     lock.unlock();
     if (!step) return std::nullopt;
-    for (const exec::Unit& unit : step->prefetch) fragment_.Prefetch(unit);
+    for (const columns::Unit& unit : step->prefetch) fragment_.Prefetch(unit);
     return std::move(step->unit);
   }
 
  private:
   ScanService& service_;
-  ScanQueue::Turn& turn_;
+  schedule::ScanQueue::Turn& turn_;
   exec::OpenFragment& fragment_;
 };
 
@@ -123,7 +124,7 @@ ScanService::ScanService(net::EventLoop& loop, net::Server& server, exec::Execut
                          ShuffleService& shuffles, size_t threads)
     : loop_(loop), executor_(executor), peers_(peers), shuffles_(shuffles), adopters_(kAdoptionsAtOnce) {
   for (size_t i = 0; i < threads; ++i) {
-    for (const Lane lane : {Lane::kShort, Lane::kLong})
+    for (const schedule::Lane lane : {schedule::Lane::kShort, schedule::Lane::kLong})
       threads_.emplace_back([this, lane](const std::stop_token& stop) { Work(lane, stop); });
   }
   net::LinkHandlers handlers;
@@ -152,7 +153,7 @@ void ScanService::Drain(Duration patience, Duration patience_with_outputs) {
   std::unique_lock lock(mutex_);
   queue_.Drain();
   while (queue_.has_scans()) {
-    const bool has_outputs = queue_.has_outputs() || !queue_.idle(Lane::kLong);
+    const bool has_outputs = queue_.has_outputs() || !queue_.idle(schedule::Lane::kLong);
     if (Now() - began > (has_outputs ? patience_with_outputs : patience)) return;
     lock.unlock();
     std::this_thread::sleep_for(10ms);
@@ -160,32 +161,34 @@ void ScanService::Drain(Duration patience, Duration patience_with_outputs) {
   }
 }
 
-void ScanService::Send(LinkId link, pb::FromWorker message) { links_.at(link)->Send(message.SerializeAsString()); }
+void ScanService::Send(schedule::LinkId link, schedule::pb::FromWorker message) {
+  links_.at(link)->Send(message.SerializeAsString());
+}
 
-std::shared_ptr<ScanQueue::Attachment> ScanService::Attach(pb::ToWorker::Assign& first) {
+std::shared_ptr<schedule::ScanQueue::Attachment> ScanService::Attach(schedule::pb::ToWorker::Assign& first) {
   return std::make_shared<OpenScan>(*this, first);
 }
 
-void ScanService::Discard(OutputId output) {
-  FreeUnlocked(Lane::kLong, std::make_shared<exec::ShuffleStore::Output>(shuffles_.store().Take(output)));
+void ScanService::Discard(schedule::OutputId output) {
+  FreeUnlocked(schedule::Lane::kLong, std::make_shared<exec::ShuffleStore::Output>(shuffles_.store().Take(output)));
 }
 
-void ScanService::Adopt(LinkId link, uint64_t move, pb::ToWorker::Adopt request) {
+void ScanService::Adopt(schedule::LinkId link, uint64_t move, schedule::pb::ToWorker::Adopt request) {
   // Holding the link keeps its ID from being used again.
   adopters_.Submit([this, held = links_.at(link), move, request = std::move(request)] {
-    pb::Outputs copies = shuffles_.Adopt(request, stopping_.get_token());
+    schedule::pb::Outputs copies = shuffles_.Adopt(request, stopping_.get_token());
     const std::lock_guard lock(mutex_);
     queue_.Adopted(IdOf(held), move, std::move(copies));
   });
 }
 
-void ScanService::FreeUnlocked(Lane lane, std::shared_ptr<void> garbage) {
+void ScanService::FreeUnlocked(schedule::Lane lane, std::shared_ptr<void> garbage) {
   dropped_[lane].push_back(std::move(garbage));
-  (lane == Lane::kLong ? long_work_arrived_ : work_arrived_).notify_one();
+  (lane == schedule::Lane::kLong ? long_work_arrived_ : work_arrived_).notify_one();
 }
 
 void ScanService::Receive(const net::LinkPtr& link, const std::string& bytes) {
-  pb::ToWorker message;
+  schedule::pb::ToWorker message;
   if (!message.ParseFromString(bytes)) throw Error(sqlstate::kProtocolViolation, "malformed scan message");
   const std::lock_guard lock(mutex_);
   queue_.Receive(IdOf(link), std::move(message), Now());
@@ -195,7 +198,7 @@ void ScanService::Receive(const net::LinkPtr& link, const std::string& bytes) {
 
 void ScanService::KeepHeartbeat() {
   if (!queue_.has_scans() || std::exchange(heartbeat_scheduled_, true)) return;
-  loop_.After(kHeartbeatPeriod, [this] {
+  loop_.After(schedule::kHeartbeatPeriod, [this] {
     const std::lock_guard lock(mutex_);
     heartbeat_scheduled_ = false;
     queue_.Heartbeat();
@@ -204,29 +207,30 @@ void ScanService::KeepHeartbeat() {
 }
 
 void ScanService::WakeThreads() {
-  if (queue_.has_runnable(Lane::kShort)) work_arrived_.notify_all();
-  if (queue_.has_runnable(Lane::kLong)) long_work_arrived_.notify_all();
+  if (queue_.has_runnable(schedule::Lane::kShort)) work_arrived_.notify_all();
+  if (queue_.has_runnable(schedule::Lane::kLong)) long_work_arrived_.notify_all();
 }
 
-void ScanService::Work(Lane lane, const std::stop_token& stop) {
-  if (lane == Lane::kLong) RunBehindQueries();
-  auto& arrived = lane == Lane::kLong ? long_work_arrived_ : work_arrived_;
+void ScanService::Work(schedule::Lane lane, const std::stop_token& stop) {
+  if (lane == schedule::Lane::kLong) RunBehindQueries();
+  auto& arrived = lane == schedule::Lane::kLong ? long_work_arrived_ : work_arrived_;
   while (true) {
-    std::optional<ScanQueue::Turn> turn;  // Outlives the lock: it may be the last to hold the scan's hash tables.
+    std::optional<schedule::ScanQueue::Turn>
+        turn;  // Outlives the lock: it may be the last to hold the scan's hash tables.
     std::unique_lock lock(mutex_);
     if (!arrived.wait(lock, stop, [&] { return (turn = queue_.BeginTurn(lane, Now())) || !dropped_[lane].empty(); }))
       return;
     auto dropped = std::exchange(dropped_[lane], {});
-    const std::vector<exec::Unit> ahead = turn ? queue_.TakePrefetches(*turn) : std::vector<exec::Unit>();
+    const std::vector<columns::Unit> ahead = turn ? queue_.TakePrefetches(*turn) : std::vector<columns::Unit>();
     lock.unlock();
     dropped.clear();
     if (!turn) continue;
     auto& scan = static_cast<OpenScan&>(*turn->attachment);
-    pb::FromWorker::Batch batch;
+    schedule::pb::FromWorker::Batch batch;
     try {
       exec::OpenFragment& fragment = scan.Fragment(executor_);
       // Before the joins are built, so that the two wait for the store together.
-      for (const exec::Unit& unit : ahead) fragment.Prefetch(unit);
+      for (const columns::Unit& unit : ahead) fragment.Prefetch(unit);
       TurnUnits units(*this, *turn, fragment);
       scan.SetOutput(fragment.Run(units), batch);
     } catch (...) {

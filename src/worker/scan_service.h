@@ -10,14 +10,14 @@
 #include "exec/executor.h"
 #include "net/event_loop.h"
 #include "net/server.h"
+#include "schedule/scan_queue.h"
 #include "worker/peer_reads.h"
-#include "worker/scan_queue.h"
 #include "worker/shuffle_service.h"
 
 namespace varve::worker {
 
 // Runs a ScanQueue on real links, threads and files. Destroy it after `loop` has stopped.
-class ScanService : ScanQueue::Effects {
+class ScanService : schedule::ScanQueue::Effects {
  public:
   ScanService(net::EventLoop& loop, net::Server& server, exec::Executor& executor, PeerReads& peers,
               ShuffleService& shuffles, size_t threads);
@@ -31,16 +31,16 @@ class ScanService : ScanQueue::Effects {
   class OpenScan;
   class TurnUnits;
 
-  void Send(LinkId link, pb::FromWorker message) override;
-  std::shared_ptr<ScanQueue::Attachment> Attach(pb::ToWorker::Assign& first) override;
-  void Discard(OutputId output) override;
-  void Adopt(LinkId link, uint64_t move, pb::ToWorker::Adopt request) override;
+  void Send(schedule::LinkId link, schedule::pb::FromWorker message) override;
+  std::shared_ptr<schedule::ScanQueue::Attachment> Attach(schedule::pb::ToWorker::Assign& first) override;
+  void Discard(schedule::OutputId output) override;
+  void Adopt(schedule::LinkId link, uint64_t move, schedule::pb::ToWorker::Adopt request) override;
 
   void Receive(const net::LinkPtr& link, const std::string& bytes);
-  void FreeUnlocked(Lane lane, std::shared_ptr<void> garbage);
+  void FreeUnlocked(schedule::Lane lane, std::shared_ptr<void> garbage);
   void KeepHeartbeat();
   void WakeThreads();
-  void Work(Lane lane, const std::stop_token& stop);
+  void Work(schedule::Lane lane, const std::stop_token& stop);
 
   net::EventLoop& loop_;
   exec::Executor& executor_;
@@ -50,10 +50,10 @@ class ScanService : ScanQueue::Effects {
   std::mutex mutex_;
   std::condition_variable_any work_arrived_;
   std::condition_variable_any long_work_arrived_;
-  std::map<LinkId, net::LinkPtr> links_;
-  ScanQueue queue_{*this, shuffles_.partition_bytes()};
+  std::map<schedule::LinkId, net::LinkPtr> links_;
+  schedule::ScanQueue queue_{*this, shuffles_.partition_bytes()};
   // Closing a fragment takes DuckDB's locks, which a turn holds when it takes ours, so the threads do it unlocked.
-  std::map<Lane, std::vector<std::shared_ptr<void>>> dropped_;
+  std::map<schedule::Lane, std::vector<std::shared_ptr<void>>> dropped_;
   bool heartbeat_scheduled_ = false;
   std::stop_source stopping_;
   ThreadPool adopters_;

@@ -1,8 +1,7 @@
 #pragma once
 
-#include "base/time.h"
-
-// What a worker serves on its port. The messages are in scan.proto, handover.proto and exec/shuffle/shuffle.proto.
+// What a worker serves on its port. The messages are in handover.proto, schedule/messages.proto and
+// exec/shuffle/shuffle.proto.
 namespace varve::worker {
 
 inline constexpr const char* kScanService = "scan";
@@ -13,9 +12,5 @@ inline constexpr const char* kSegmentService = "segment";
 inline constexpr const char* kUsageService = "usage";
 // The other way round: a worker sends a write's ticket to its coordinator and gets a new file's ID, both in decimal.
 inline constexpr const char* kFileNameService = "file-name";
-
-inline constexpr Duration kHeartbeatPeriod = 50ms;
-// A batch ends at the first unit boundary after this long, which bounds the work that is lost with a worker.
-inline constexpr Duration kLongestSlice = 200ms;
 
 }  // namespace varve::worker

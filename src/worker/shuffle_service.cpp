@@ -36,8 +36,8 @@ std::shared_ptr<exec::ShuffleSession> ShuffleService::Open(exec::pb::ShuffleTask
   return std::make_shared<exec::ShuffleSession>(store_, fetch, std::move(task));
 }
 
-pb::Outputs ShuffleService::Adopt(const pb::ToWorker::Adopt& request, const std::stop_token& stop) {
-  pb::Outputs copies;
+schedule::pb::Outputs ShuffleService::Adopt(const schedule::pb::ToWorker::Adopt& request, const std::stop_token& stop) {
+  schedule::pb::Outputs copies;
   try {
     const net::Address holder = net::Address::Parse(request.address());
     for (const uint64_t id : request.ids()) {

@@ -6,7 +6,7 @@
 #include "exec/shuffle/session.h"
 #include "net/caller.h"
 #include "net/server.h"
-#include "worker/scan.pb.h"
+#include "schedule/messages.pb.h"
 
 namespace varve::worker {
 
@@ -17,7 +17,7 @@ class ShuffleService {
 
   std::shared_ptr<exec::ShuffleSession> Open(exec::pb::ShuffleTask task);
   // Blocks while it copies. The list ends before the first output that it cannot get.
-  pb::Outputs Adopt(const pb::ToWorker::Adopt& request, const std::stop_token& stop);
+  schedule::pb::Outputs Adopt(const schedule::pb::ToWorker::Adopt& request, const std::stop_token& stop);
 
   exec::ShuffleStore& store() { return store_; }
   uint64_t partition_bytes() const { return partition_bytes_; }

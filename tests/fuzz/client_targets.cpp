@@ -2,15 +2,15 @@
 #include <fstream>
 
 #include "base/files.h"
-#include "exec/load/pg_file.h"
+#include "embedded/instance.h"
 #include "fuzz/targets.h"
+#include "load/pg_file.h"
+#include "pgtypes/oids.h"
+#include "pgtypes/parameter.h"
+#include "pgtypes/text_rows.h"
+#include "pgtypes/types.h"
 #include "pgwire/conversation.h"
 #include "pgwire/handshake.h"
-#include "sql/kernel.h"
-#include "sql/pg_oids.h"
-#include "sql/pg_parameter.h"
-#include "sql/pg_types.h"
-#include "sql/text_rows.h"
 
 namespace varve::fuzz {
 namespace {
@@ -20,27 +20,27 @@ using Seeds = std::vector<std::string>;
 
 std::string Message(char type, std::string_view body = "") {
   std::string bytes;
-  sql::AppendMessage(bytes, type, [&] { bytes += body; });
+  pgtypes::AppendMessage(bytes, type, [&] { bytes += body; });
   return bytes;
 }
 
 std::string Int32s(std::initializer_list<int32_t> numbers) {
   std::string bytes;
-  for (const int32_t number : numbers) sql::AppendInt(bytes, number);
+  for (const int32_t number : numbers) pgtypes::AppendInt(bytes, number);
   return bytes;
 }
 
 // Answers every statement, so that the protocol's own states are reached.
 class Session : public pgwire::Session {
  public:
-  sql::Description Describe(const sql::Statement& statement, std::span<const sql::TypeOid> types) override {
-    sql::Description description{.parameters = {types.begin(), types.end()}};
-    if (statement.text.contains("$1") && types.empty()) description.parameters = {sql::oid::kInt4};
+  pgtypes::Description Describe(const sql::Statement& statement, std::span<const pgtypes::TypeOid> types) override {
+    pgtypes::Description description{.parameters = {types.begin(), types.end()}};
+    if (statement.text.contains("$1") && types.empty()) description.parameters = {pgtypes::oid::kInt4};
     if (HasRows(statement)) description.columns = {{"n"}};
     return description;
   }
 
-  pgwire::Outcome Execute(const sql::Statement& statement, std::span<const sql::Parameter>,
+  pgwire::Outcome Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter>,
                           const pgwire::CopySource& copy, bool) override {
     const auto& body = statement.body;
     if (std::holds_alternative<sql::Truncate>(body)) throw Error(sqlstate::kUndefinedTable, "no such table");
@@ -49,7 +49,7 @@ class Session : public pgwire::Session {
     while (std::holds_alternative<sql::CopyIn>(body) && copy()) {
     }
     if (!HasRows(statement)) return {.tag = "DONE"};
-    return {"SELECT", sql::TextRows({"n"}, {{"1"}, {"2"}, {"3"}})};
+    return {"SELECT", pgtypes::TextRows({"n"}, {{"1"}, {"2"}, {"3"}})};
   }
 
   void Sync() override {}
@@ -147,7 +147,7 @@ Seeds Conversations() {
 }
 
 void ParseSql(std::string_view input) {
-  sql::CheckText(input);
+  pgtypes::CheckText(input);
   sql::Parse(input);
 }
 
@@ -168,23 +168,23 @@ Seeds Statements() {
 }
 
 duckdb::DuckDB& Database() {
-  static duckdb::DuckDB database(nullptr, sql::KernelConfig({.memory_bytes = 1 << 30}).get());
+  static duckdb::DuckDB database(nullptr, embedded::InstanceConfig({.memory_bytes = 1 << 30}).get());
   return database;
 }
 
-exec::LoadSession& Loading() {
+load::LoadSession& Loading() {
   static const Cancellation never;
-  static exec::LoadSession session(Database(), 1 << 20, never);
+  static load::LoadSession session(Database(), 1 << 20, never);
   return session;
 }
 
-const std::vector<sql::TypeOid>& KnownTypes() {
-  static const std::vector<sql::TypeOid> known = [] {
-    constexpr sql::TypeOid kLastBuiltIn = 4000;
-    std::vector<sql::TypeOid> types;
-    for (sql::TypeOid oid = 1; oid < kLastBuiltIn; ++oid) {
+const std::vector<pgtypes::TypeOid>& KnownTypes() {
+  static const std::vector<pgtypes::TypeOid> known = [] {
+    constexpr pgtypes::TypeOid kLastBuiltIn = 4000;
+    std::vector<pgtypes::TypeOid> types;
+    for (pgtypes::TypeOid oid = 1; oid < kLastBuiltIn; ++oid) {
       try {
-        if (sql::TypeOfOid(oid)) types.push_back(oid);
+        if (pgtypes::TypeOfOid(oid)) types.push_back(oid);
       } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
       }
     }
@@ -196,15 +196,16 @@ const std::vector<sql::TypeOid>& KnownTypes() {
 enum Form : char { kText, kBinary, kUntyped, kForms };
 
 void ReadParameter(std::string_view input) {
-  const sql::TypeOid type = KnownTypes()[TakeByte(input) % KnownTypes().size()];
+  const pgtypes::TypeOid type = KnownTypes()[TakeByte(input) % KnownTypes().size()];
   const size_t form = TakeByte(input) % kForms;
-  const sql::Parameter parameter{form == kUntyped ? sql::oid::kOpen : type,
-                                 form == kBinary ? sql::Format::kBinary : sql::Format::kText, std::string(input)};
+  const pgtypes::Parameter parameter{form == kUntyped ? pgtypes::oid::kOpen : type,
+                                     form == kBinary ? pgtypes::Format::kBinary : pgtypes::Format::kText,
+                                     std::string(input)};
   duckdb::ClientContext& context = Loading().context();
   // Printing shows a value that was accepted but is not valid.
-  sql::IntoKernel([&] {
-    if (form == kUntyped) return sql::ParameterValue(parameter, *sql::TypeOfOid(type), context).ToString();
-    return sql::ParameterValue(parameter, context).ToString();
+  embedded::IntoDuckDb([&] {
+    if (form == kUntyped) return pgtypes::ParameterValue(parameter, *pgtypes::TypeOfOid(type), context).ToString();
+    return pgtypes::ParameterValue(parameter, context).ToString();
   });
 }
 
@@ -212,7 +213,7 @@ Seeds Parameters() {
   Seeds seeds;
   for (size_t i = 0; i < KnownTypes().size(); ++i) {
     const auto choice = static_cast<char>(i);
-    const auto element = sql::ElementOid(KnownTypes()[i]);
+    const auto element = pgtypes::ElementOid(KnownTypes()[i]);
     const std::string header = element ? Int32s({1, 0, static_cast<int32_t>(*element), 1, 1, 8}) : "";
     seeds.push_back(std::string{choice, kBinary} + header + Int32s({0, 1}));
     seeds.push_back(std::string{choice, kText} + (element ? R"({"1",NULL,2.5e3})" : "2026-01-02 03:04:05+06 BC"));
@@ -225,21 +226,21 @@ void Copy(std::string_view input) {
   const auto from = dir.path() / "from";
   const auto to = dir.path() / "to";
   std::filesystem::remove(to);
-  const bool binary = input.starts_with(sql::kBinaryCopySignature);
+  const bool binary = input.starts_with(pgtypes::kBinaryCopySignature);
   std::ofstream(from) << input;
   if (!binary) {
-    const sql::CopyFormat format{.kind = sql::CopyFormat::Kind::kText, .delimiter = '\t', .null = "\\N"};
-    return exec::TextToCsv(Loading(), from, format, exec::ReadTextHeader(from, format).size(), to);
+    const pgtypes::CopyFormat format{.kind = pgtypes::CopyFormat::Kind::kText, .delimiter = '\t', .null = "\\N"};
+    return load::TextToCsv(Loading(), from, format, load::ReadTextHeader(from, format).size(), to);
   }
   std::vector<catalog::pb::Column> columns;
   for (const char* type : {"DECIMAL(9,2)", "INTEGER[]", "TIMESTAMP", "BLOB"}) columns.emplace_back().set_type(type);
-  sql::IntoKernel([&] { exec::BinaryToCsv(Loading(), from, columns, to); });
+  embedded::IntoDuckDb([&] { load::BinaryToCsv(Loading(), from, columns, to); });
 }
 
 Seeds CopyData() {
-  const std::string row = "\0\4"s + Int32s({8, 0, 2, 28, 1, 0, sql::oid::kInt4, 1, 1, 4, 7, 8, 0, 1, -1});
+  const std::string row = "\0\4"s + Int32s({8, 0, 2, 28, 1, 0, pgtypes::oid::kInt4, 1, 1, 4, 7, 8, 0, 1, -1});
   return {"a\tb\n\\x41\\101\\t\"\t\\N\r\n\\.\n",
-          std::string(sql::kBinaryCopySignature) + Int32s({0, 0}) + row + "\xff\xff"};
+          std::string(pgtypes::kBinaryCopySignature) + Int32s({0, 0}) + row + "\xff\xff"};
 }
 
 const bool registered = Register("pg_login", {LogIn, Logins}) &&

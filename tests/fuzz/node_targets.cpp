@@ -9,8 +9,9 @@
 #include "base/hash.h"
 #include "cache/entry_folder.h"
 #include "cache/packing.h"
-#include "exec/columns/decode.h"
-#include "exec/columns/encoder.h"
+#include "columns/decode.h"
+#include "columns/encoder.h"
+#include "embedded/instance.h"
 #include "exec/shuffle/codec.h"
 #include "exec/shuffle/slice.h"
 #include "fuzz/targets.h"
@@ -18,7 +19,6 @@
 #include "net/call_tag.h"
 #include "net/framed_link.h"
 #include "net/handshake.h"
-#include "sql/kernel.h"
 #include "sql/split/batch.h"
 #include "support/local_catalog.h"
 #include "support/table_writes.h"
@@ -107,7 +107,7 @@ void Touch(duckdb::DataChunk& chunk) {
 void ReadBatch(std::string_view input) {
   duckdb::DataChunk chunk;
   chunk.Initialize(duckdb::Allocator::DefaultAllocator(), {TakeType(input), LogicalType::UBIGINT});
-  sql::IntoKernel([&] {
+  embedded::IntoDuckDb([&] {
     for (sql::BatchReader reader(input); reader.Next(chunk); chunk.Reset()) Touch(chunk);
   });
 }
@@ -140,7 +140,7 @@ void ReadSlices(std::string_view input) {
   if (HasHugeStream(input)) return;
   exec::SliceDecoder decoder;
   decoder.Start(std::string(input));
-  sql::IntoKernel([&] {
+  embedded::IntoDuckDb([&] {
     for (int i = 0; i < kMostChunks; ++i, chunk.Reset()) {
       const bool more = decoder.Fill(chunk);
       Touch(chunk);
@@ -201,7 +201,7 @@ Seeds Packed() {
 // The cache's checksum vouches for a scan-ready form's arrays. So the input is checked as a header, and then gives the
 // values of a column that must come back from its form unchanged.
 void EncodeColumn(std::string_view input) {
-  exec::columns::View(cache::Chunk::Of(std::string(input)));
+  columns::View(cache::Chunk::Of(std::string(input)));
   static const std::array types = {LogicalType::BIGINT,  LogicalType::UBIGINT, LogicalType::TINYINT,
                                    LogicalType::HUGEINT, LogicalType::VARCHAR, LogicalType::DOUBLE};
   const LogicalType type = types[TakeByte(input) % types.size()];
@@ -219,10 +219,10 @@ void EncodeColumn(std::string_view input) {
   if (rows == 0) return;
   duckdb::Vector written(type);
   for (uint32_t row = 0; row < rows; ++row) written.SetValue(row, values[row]);
-  exec::columns::Encoder encoder(type, rows);
+  columns::Encoder encoder(type, rows);
   encoder.Append(written, rows);
   duckdb::Vector read(type);
-  exec::columns::Decode(exec::columns::View(encoder.Finish()).value(), {.count = rows}, read);
+  columns::Decode(columns::View(encoder.Finish()).value(), {.count = rows}, read);
   for (uint32_t row = 0; row < rows; ++row) VARVE_CHECK(Value::NotDistinctFrom(read.GetValue(row), values[row]));
 }
 

@@ -1,12 +1,8 @@
 # The simulator compiles the product's state machines once more, with the hook that lets it remove a safety rule
 # (base/sabotage.h). It must not link the libraries that hold their ordinary build.
 set(src ${PROJECT_SOURCE_DIR}/src)
-file(GLOB simulated CONFIGURE_DEPENDS ${src}/catalog/*.cpp ${src}/meta/*.cpp)
+file(GLOB simulated CONFIGURE_DEPENDS ${src}/catalog/*.cpp ${src}/meta/*.cpp ${src}/schedule/*.cpp)
 list(FILTER simulated EXCLUDE REGEX "/meta/(backup|client|driver|service).cpp$")
-
-list(APPEND simulated ${src}/worker/scan_queue.cpp)
-list(APPEND simulated ${src}/coordinator/scan/ledger.cpp ${src}/coordinator/scan/scan.cpp ${src}/coordinator/scan/scheduler.cpp)
-list(APPEND simulated ${src}/coordinator/scan/partitions.cpp ${src}/coordinator/scan/stage_graph.cpp)
 
 file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
 file(GLOB scenarios CONFIGURE_DEPENDS *.cpp)

@@ -6,23 +6,23 @@
 #include <set>
 #include <sstream>
 
-#include "coordinator/scan/scheduler.h"
+#include "schedule/scheduler.h"
 #include "sim/scan_worker.h"
 #include "sim/shuffle_client.h"
 
 namespace varve::sim {
 
 // The shipped Scheduler with clients that check every scan: each row group is delivered exactly once, or it fails.
-class ScanCoordinator : coordinator::StageEffects {
+class ScanCoordinator : schedule::StageEffects {
  public:
   ScanCoordinator(World& world, std::string name) : process(world, std::move(name)), world_(world) {
     process.Start();
-    process.Every(coordinator::Scheduler::kTickPeriod, [this] {
+    process.Every(schedule::Scheduler::kTickPeriod, [this] {
       if (scheduler_.has_scans()) scheduler_.Tick(world_.now());
     });
   }
 
-  void Connect(ScanWorker& worker, coordinator::WorkerId id, Duration max_delay) {
+  void Connect(ScanWorker& worker, schedule::WorkerId id, Duration max_delay) {
     if (!worker.process.up() || worker.process.paused() || process.paused()) return;
     if (std::ranges::any_of(links, [&](const auto& entry) { return entry.second.worker == &worker; })) return;
     const auto link = std::make_shared<ScanLink>(world_, process, worker.process, max_delay);
@@ -36,7 +36,7 @@ class ScanCoordinator : coordinator::StageEffects {
       links.erase(id);
       scheduler_.RemoveWorker(id, world_.now());
     });
-    worker.Accept(id, link, [this, id](worker::pb::FromWorker message) {
+    worker.Accept(id, link, [this, id](schedule::pb::FromWorker message) {
       links.at(id).last_heard = world_.now();
       links.at(id).draining |= message.status().draining();
       batches_received += message.has_batch() ? 1 : 0;
@@ -53,11 +53,11 @@ class ScanCoordinator : coordinator::StageEffects {
   }
 
   void StartScan(bool may_fail) {
-    const coordinator::ScanId id = ++last_scan_;
+    const schedule::ScanId id = ++last_scan_;
     Client& client = clients_[id];
     client.may_fail = may_fail;
     client.read_time = world_.random.OneOf<Duration>({0s, 0s, 300ms});
-    coordinator::ScanRequest request{.stealing = world_.random.Chance(0.9), .buffer_bytes = kBufferBytes};
+    schedule::ScanRequest request{.stealing = world_.random.Chance(0.9), .buffer_bytes = kBufferBytes};
     for (uint64_t file = world_.random.Below(world_.random.OneOf({4, 40})); file > 0; --file) {
       auto& data = request.fragment.files.emplace_back();
       data.set_id(file + 100 * (id % 3));
@@ -91,7 +91,7 @@ class ScanCoordinator : coordinator::StageEffects {
   Process process;
   size_t batches_received = 0;
   size_t batches_accepted = 0;
-  std::map<coordinator::WorkerId, Connection> links;
+  std::map<schedule::WorkerId, Connection> links;
 
  private:
   // Small, so that workers often run out of credit.
@@ -106,11 +106,11 @@ class ScanCoordinator : coordinator::StageEffects {
 
   size_t CountSurelyReady() const {
     return std::ranges::count_if(links | std::views::values, [&](const Connection& link) {
-      return !link.warming && !link.draining && link.last_heard > world_.now() - 4 * worker::kHeartbeatPeriod;
+      return !link.warming && !link.draining && link.last_heard > world_.now() - 4 * schedule::kHeartbeatPeriod;
     });
   }
 
-  void Send(coordinator::WorkerId id, const worker::pb::ToWorker& message) override {
+  void Send(schedule::WorkerId id, const schedule::pb::ToWorker& message) override {
     // One ready worker is not enough, since units that it has just failed go to any other.
     if (message.has_assign() && links.at(id).warming && CountSurelyReady() > 1)
       throw Breach("a warming worker got work");
@@ -118,7 +118,7 @@ class ScanCoordinator : coordinator::StageEffects {
                             [worker = links.at(id).worker, id, message] { worker->Receive(id, message); });
   }
 
-  void Deliver(coordinator::ScanId scan, coordinator::WorkerId from, worker::pb::FromWorker::Batch& batch,
+  void Deliver(schedule::ScanId scan, schedule::WorkerId from, schedule::pb::FromWorker::Batch& batch,
                const sql::ScanCounters&) override {
     ++batches_accepted;
     if (!clients_.contains(scan)) return StatementOf(scan).Deliver(scan, from, batch);
@@ -133,7 +133,7 @@ class ScanCoordinator : coordinator::StageEffects {
     });
   }
 
-  void End(coordinator::ScanId scan, std::optional<Error> error, const sql::ScanCounters& counters) override {
+  void End(schedule::ScanId scan, std::optional<Error> error, const sql::ScanCounters& counters) override {
     if (!clients_.contains(scan)) return StatementOf(scan).End(scan, error, counters);
     const Client client = std::move(clients_.extract(scan).mapped());
     world_.Trace("{} ends scan {}: {}", process.name(), scan, error ? error->what() : "complete");
@@ -143,18 +143,18 @@ class ScanCoordinator : coordinator::StageEffects {
     }
   }
 
-  void LetGo(coordinator::ScanId stage) override { StatementOf(stage).LetGo(stage); }
-  void Retract(coordinator::ScanId stage) override { StatementOf(stage).Retract(stage); }
-  void NoteSize(coordinator::ScanId, sql::ShuffleSize) override {}
+  void LetGo(schedule::ScanId stage) override { StatementOf(stage).LetGo(stage); }
+  void Retract(schedule::ScanId stage) override { StatementOf(stage).Retract(stage); }
+  void NoteSize(schedule::ScanId, sql::ShuffleSize) override {}
 
-  ShuffleClient& StatementOf(coordinator::ScanId stage) {
+  ShuffleClient& StatementOf(schedule::ScanId stage) {
     return *std::ranges::find_if(statements_, [&](const ShuffleClient& client) { return client.Owns(stage); });
   }
 
   World& world_;
-  coordinator::Scheduler scheduler_{*this};
-  coordinator::ScanId last_scan_ = 0;
-  std::map<coordinator::ScanId, Client> clients_;
+  schedule::Scheduler scheduler_{*this};
+  schedule::ScanId last_scan_ = 0;
+  std::map<schedule::ScanId, Client> clients_;
   std::deque<ShuffleClient> statements_;
 };
 

@@ -237,7 +237,7 @@ class ScanCluster {
   ShuffleBoard board_;
   std::deque<ScanCoordinator> coordinators_;
   std::deque<ScanWorker> workers_;
-  coordinator::WorkerId last_link_ = 0;
+  schedule::WorkerId last_link_ = 0;
 };
 
 const NamedScenario scan("scan", [](World& world) { ScanCluster(world).RunFaults(); });

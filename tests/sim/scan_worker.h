@@ -3,19 +3,19 @@
 #include <map>
 #include <optional>
 
+#include "schedule/scan_queue.h"
+#include "schedule/thresholds.h"
 #include "sim/scan_link.h"
 #include "sim/shuffle_rows.h"
-#include "worker/scan_queue.h"
-#include "worker/services.h"
 
 namespace varve::sim {
 
 // The shipped ScanQueue with simulated threads. A batch's output lists the row groups that were really "scanned", as
 // lines of "file row_group", so that it can be checked without trusting the units that the batch names.
 // Stages give ShuffleRows instead; see shuffle_worker.cpp.
-class ScanWorker : worker::ScanQueue::Effects {
+class ScanWorker : schedule::ScanQueue::Effects {
  public:
-  using Receiver = std::function<void(worker::pb::FromWorker)>;
+  using Receiver = std::function<void(schedule::pb::FromWorker)>;
 
   ScanWorker(World& world, ShuffleBoard& board, std::string name)
       : process(world, std::move(name)), world_(world), board_(board), threads_(1 + world.random.Below(3)) {
@@ -29,7 +29,7 @@ class ScanWorker : worker::ScanQueue::Effects {
     queue_.emplace(static_cast<Effects&>(*this), kPartitionBytes);
     free_threads_ = threads_;
     busy_until = world_.now();
-    process.Every(worker::kHeartbeatPeriod, [this] { queue_->Heartbeat(); });
+    process.Every(schedule::kHeartbeatPeriod, [this] { queue_->Heartbeat(); });
   }
 
   void Crash(Duration noticed_within) {
@@ -37,7 +37,7 @@ class ScanWorker : worker::ScanQueue::Effects {
     for (const auto& [id, link] : links_) link.first->Break(noticed_within);
   }
 
-  void Accept(worker::LinkId id, const std::shared_ptr<ScanLink>& link, Receiver coordinator) {
+  void Accept(schedule::LinkId id, const std::shared_ptr<ScanLink>& link, Receiver coordinator) {
     links_[id] = {link, std::move(coordinator)};
     link->OnClose(ScanLink::kWorker, [this, id] {
       queue_->CloseLink(id);
@@ -46,19 +46,19 @@ class ScanWorker : worker::ScanQueue::Effects {
     queue_->OpenLink(id);
   }
 
-  void Receive(worker::LinkId id, const worker::pb::ToWorker& message) {
+  void Receive(schedule::LinkId id, const schedule::pb::ToWorker& message) {
     queue_->Receive(id, message, world_.now());
     Wake();
   }
 
-  worker::ScanQueue& queue() { return *queue_; }
+  schedule::ScanQueue& queue() { return *queue_; }
 
   Process process;
   Duration unit_time = 5ms;
   size_t padding_bytes = 0;
   bool reaches_store = true;
   bool reaches_peers = true;
-  std::map<worker::OutputId, std::shared_ptr<const ShuffleRows>> outputs;
+  std::map<schedule::OutputId, std::shared_ptr<const ShuffleRows>> outputs;
   Instant warming_until;
   Instant busy_until;
 
@@ -66,8 +66,8 @@ class ScanWorker : worker::ScanQueue::Effects {
   static constexpr uint64_t kPartitionBytes = 8 << 20;
   static constexpr Duration kFetchTimeout = 3s;
 
-  struct OpenScan : worker::ScanQueue::Attachment {
-    void OnWork(const worker::pb::FileWork&) override {}
+  struct OpenScan : schedule::ScanQueue::Attachment {
+    void OnWork(const schedule::pb::FileWork&) override {}
     void OnDropped() override { dropped = true; }
     void OnRelocated(exec::pb::InputLocations moved) override { *task.mutable_locations() = std::move(moved); }
 
@@ -80,28 +80,28 @@ class ScanWorker : worker::ScanQueue::Effects {
   struct Thread {
     OpenScan& scan() const { return static_cast<OpenScan&>(*turn.attachment); }
 
-    worker::ScanQueue::Turn turn;
+    schedule::ScanQueue::Turn turn;
     std::string output;
     ShuffleRows rows;
   };
 
-  void Discard(worker::OutputId output) override { outputs.erase(output); }
-  void Adopt(worker::LinkId link, uint64_t move, worker::pb::ToWorker::Adopt request) override;
+  void Discard(schedule::OutputId output) override { outputs.erase(output); }
+  void Adopt(schedule::LinkId link, uint64_t move, schedule::pb::ToWorker::Adopt request) override;
   // Null if it cannot be had now.
-  std::shared_ptr<const ShuffleRows> Fetch(const std::string& address, worker::OutputId output) const;
+  std::shared_ptr<const ShuffleRows> Fetch(const std::string& address, schedule::OutputId output) const;
   // Gives the holder that it could not read, if any.
   std::optional<uint64_t> ReadInput(const OpenScan& scan, int input, const exec::pb::Partition& part,
                                     ShuffleRows& into) const;
-  std::optional<uint64_t> RunUnit(Thread& thread, const exec::Unit& unit);
-  void StepStage(const std::shared_ptr<Thread>& thread, const exec::Unit& unit, Instant give_up);
-  void SetStageOutput(Thread& thread, worker::pb::FromWorker::Batch& batch);
+  std::optional<uint64_t> RunUnit(Thread& thread, const columns::Unit& unit);
+  void StepStage(const std::shared_ptr<Thread>& thread, const columns::Unit& unit, Instant give_up);
+  void SetStageOutput(Thread& thread, schedule::pb::FromWorker::Batch& batch);
 
-  void Send(worker::LinkId id, worker::pb::FromWorker message) override {
+  void Send(schedule::LinkId id, schedule::pb::FromWorker message) override {
     const auto& [link, receive] = links_.at(id);
     link->Send(ScanLink::kCoordinator, [receive, message = std::move(message)] { receive(message); });
   }
 
-  std::shared_ptr<worker::ScanQueue::Attachment> Attach(worker::pb::ToWorker::Assign& first) override {
+  std::shared_ptr<schedule::ScanQueue::Attachment> Attach(schedule::pb::ToWorker::Assign& first) override {
     const auto scan = std::make_shared<OpenScan>();
     if (first.has_shuffle()) scan->plan = board_.plans.at(std::stoull(first.plan()));
     scan->task = first.shuffle();
@@ -110,8 +110,8 @@ class ScanWorker : worker::ScanQueue::Effects {
 
   void Wake() {
     while (free_threads_ > 0) {
-      auto turn = queue_->BeginTurn(worker::Lane::kShort, world_.now());
-      if (!turn) turn = queue_->BeginTurn(worker::Lane::kLong, world_.now());
+      auto turn = queue_->BeginTurn(schedule::Lane::kShort, world_.now());
+      if (!turn) turn = queue_->BeginTurn(schedule::Lane::kLong, world_.now());
       if (!turn) return;
       --free_threads_;
       Step(std::make_shared<Thread>(*std::move(turn)));
@@ -136,7 +136,7 @@ class ScanWorker : worker::ScanQueue::Effects {
   }
 
   void Finish(Thread& thread) {
-    worker::pb::FromWorker::Batch batch;
+    schedule::pb::FromWorker::Batch batch;
     batch.set_output(thread.output + std::string(padding_bytes, ' '));
     if (thread.scan().plan) SetStageOutput(thread, batch);
     queue_->Finish(thread.turn, std::move(batch), world_.now());
@@ -154,8 +154,8 @@ class ScanWorker : worker::ScanQueue::Effects {
   ShuffleBoard& board_;
   const size_t threads_;
   size_t free_threads_ = 0;
-  std::optional<worker::ScanQueue> queue_;
-  std::map<worker::LinkId, std::pair<std::shared_ptr<ScanLink>, Receiver>> links_;
+  std::optional<schedule::ScanQueue> queue_;
+  std::map<schedule::LinkId, std::pair<std::shared_ptr<ScanLink>, Receiver>> links_;
 };
 
 }  // namespace varve::sim

@@ -4,7 +4,7 @@
 #include <functional>
 #include <ranges>
 
-#include "coordinator/scan/scheduler.h"
+#include "schedule/scheduler.h"
 #include "sim/process.h"
 #include "sim/shuffle_rows.h"
 
@@ -19,17 +19,17 @@ class ShuffleClient {
     bool may_redo = true;
   };
 
-  ShuffleClient(World& world, Process& process, coordinator::Scheduler& scheduler, ShuffleBoard& board, Rules rules)
+  ShuffleClient(World& world, Process& process, schedule::Scheduler& scheduler, ShuffleBoard& board, Rules rules)
       : world_(world), random_(world.random), process_(process), scheduler_(scheduler), board_(board), rules_(rules) {
     for (uint64_t count = 2 + random_.Below(6); stages_.size() < count;) AddStage(stages_.size() + 1 == count);
     Later();
     if (random_.Chance(0.1)) process_.After(random_.Between(0s, 1s), [this] { Finish(); });
   }
 
-  bool Owns(coordinator::ScanId id) const { return std::ranges::contains(stages_, id, &Stage::id); }
+  bool Owns(schedule::ScanId id) const { return std::ranges::contains(stages_, id, &Stage::id); }
   bool done() const { return done_; }
 
-  void Deliver(coordinator::ScanId id, coordinator::WorkerId from, const worker::pb::FromWorker::Batch& batch) {
+  void Deliver(schedule::ScanId id, schedule::WorkerId from, const schedule::pb::FromWorker::Batch& batch) {
     Stage& stage = Find(id);
     if (stage.request.shuffled) return;
     stage.held.push_back(board_.results.at(std::stoull(batch.output())));
@@ -39,17 +39,17 @@ class ShuffleClient {
     });
   }
 
-  void LetGo(coordinator::ScanId id) {
+  void LetGo(schedule::ScanId id) {
     Find(id).let_go = true;
     Read(Find(id));
   }
 
-  void Retract(coordinator::ScanId id) {
+  void Retract(schedule::ScanId id) {
     if (Find(id).let_go) throw Breach("stage {} took back rows that were read", id);
     Find(id).held.clear();
   }
 
-  void End(coordinator::ScanId id, const std::optional<Error>& error, const sql::ScanCounters& counters) {
+  void End(schedule::ScanId id, const std::optional<Error>& error, const sql::ScanCounters& counters) {
     Stage& stage = Find(id);
     world_.Trace("{} ends stage {}: {}", process_.name(), id, error ? error->what() : "complete");
     if (counters.units_redone > 0 && !rules_.may_redo) throw Breach("stage {} ran units again", id);
@@ -68,12 +68,12 @@ class ShuffleClient {
 
  private:
   struct Stage {
-    coordinator::ScanRequest request;  // Its inputs are positions in `stages_`.
+    schedule::ScanRequest request;  // Its inputs are positions in `stages_`.
     ShufflePlan plan;
     std::vector<ShuffleRows::Row> rows;  // What it must give, sorted.
     bool awaited = false;                // Before the next one starts.
 
-    coordinator::ScanId id = 0;
+    schedule::ScanId id = 0;
     bool ended = false;
     bool let_go = false;
     std::optional<Error> error;
@@ -87,7 +87,7 @@ class ShuffleClient {
       if (stages_[i].request.shuffled) shuffles.push_back(i);
     }
     Stage stage;
-    coordinator::ScanRequest& request = stage.request;
+    schedule::ScanRequest& request = stage.request;
     request = {.stealing = random_.Chance(0.9), .buffer_bytes = 16'000, .query = query_};
     request.shuffled = shuffles.empty() || (!is_last && random_.Chance(0.75));
     request.hold_bytes = random_.OneOf<uint64_t>({0, 10'000, UINT64_MAX, UINT64_MAX});
@@ -143,11 +143,11 @@ class ShuffleClient {
 
   void Start(Stage& stage) {
     stage.id = stage.plan.stage = kFirstStageId + ++board_.last_number;
-    coordinator::ScanRequest request = stage.request;
+    schedule::ScanRequest request = stage.request;
     request.attempt = attempt_;
     request.fragment.plan = std::to_string(board_.plans.size());
     board_.plans.push_back(stage.plan);
-    for (coordinator::StageInput& input : request.inputs) input.stage = stages_[input.stage].id;
+    for (schedule::StageInput& input : request.inputs) input.stage = stages_[input.stage].id;
     world_.Trace("{} starts stage {} with {} inputs", process_.name(), stage.id, request.inputs.size());
     scheduler_.Start(stage.id, std::move(request), world_.now());
   }
@@ -178,15 +178,15 @@ class ShuffleClient {
     }
   }
 
-  Stage& Find(coordinator::ScanId id) { return *std::ranges::find(stages_, id, &Stage::id); }
+  Stage& Find(schedule::ScanId id) { return *std::ranges::find(stages_, id, &Stage::id); }
 
-  static constexpr coordinator::ScanId kFirstStageId = 1000;
+  static constexpr schedule::ScanId kFirstStageId = 1000;
   static constexpr uint32_t kMostRestarts = 1000;
 
   World& world_;
   Random& random_;
   Process& process_;
-  coordinator::Scheduler& scheduler_;
+  schedule::Scheduler& scheduler_;
   ShuffleBoard& board_;
   const Rules rules_;
   const uint64_t query_ = ++board_.last_number;

@@ -6,17 +6,17 @@
 
 namespace varve::sim {
 
-std::shared_ptr<const ShuffleRows> ScanWorker::Fetch(const std::string& address, worker::OutputId output) const {
+std::shared_ptr<const ShuffleRows> ScanWorker::Fetch(const std::string& address, schedule::OutputId output) const {
   const ScanWorker& holder = *board_.workers.at(address);
   const bool reachable = &holder == this || (reaches_peers && holder.reaches_peers);
   if (!reachable || !holder.process.up() || holder.process.paused() || !holder.outputs.contains(output)) return nullptr;
   return holder.outputs.at(output);
 }
 
-void ScanWorker::Adopt(worker::LinkId link, uint64_t move, worker::pb::ToWorker::Adopt request) {
+void ScanWorker::Adopt(schedule::LinkId link, uint64_t move, schedule::pb::ToWorker::Adopt request) {
   process.After(world_.random.Between(0s, 100ms), [=, this] {
-    worker::pb::Outputs copies;
-    for (const worker::OutputId id : request.ids()) {
+    schedule::pb::Outputs copies;
+    for (const schedule::OutputId id : request.ids()) {
       const auto output = Fetch(request.address(), id);
       if (!output) break;
       outputs[++board_.last_number] = output;
@@ -42,7 +42,7 @@ std::optional<uint64_t> ScanWorker::ReadInput(const OpenScan& scan, int input, c
   return std::nullopt;
 }
 
-std::optional<uint64_t> ScanWorker::RunUnit(Thread& thread, const exec::Unit& unit) {
+std::optional<uint64_t> ScanWorker::RunUnit(Thread& thread, const columns::Unit& unit) {
   OpenScan& scan = thread.scan();
   const ShufflePlan& plan = *scan.plan;
   exec::pb::Partition all;
@@ -72,7 +72,7 @@ std::optional<uint64_t> ScanWorker::RunUnit(Thread& thread, const exec::Unit& un
   return std::nullopt;
 }
 
-void ScanWorker::StepStage(const std::shared_ptr<Thread>& thread, const exec::Unit& unit, Instant give_up) {
+void ScanWorker::StepStage(const std::shared_ptr<Thread>& thread, const columns::Unit& unit, Instant give_up) {
   const std::optional<uint64_t> unreadable = RunUnit(*thread, unit);
   if (!unreadable) return thread->scan().task.partitions().empty() ? Step(thread) : Finish(*thread);
   if (world_.now() < give_up && !thread->scan().dropped) {
@@ -83,7 +83,7 @@ void ScanWorker::StepStage(const std::shared_ptr<Thread>& thread, const exec::Un
   FreeThread();
 }
 
-void ScanWorker::SetStageOutput(Thread& thread, worker::pb::FromWorker::Batch& batch) {
+void ScanWorker::SetStageOutput(Thread& thread, schedule::pb::FromWorker::Batch& batch) {
   const OpenScan& scan = thread.scan();
   const auto rows = std::make_shared<const ShuffleRows>(std::move(thread.rows));
   if (!scan.task.keeps_output()) {

@@ -7,11 +7,11 @@
 #include <mutex>
 
 #include "base/cancel.h"
+#include "pgtypes/bytes.h"
+#include "pgtypes/text_rows.h"
 #include "pgwire/backend.h"
 #include "pgwire/scram.h"
 #include "pgwire/server.h"
-#include "sql/pg_bytes.h"
-#include "sql/text_rows.h"
 
 namespace varve::test {
 
@@ -43,12 +43,12 @@ class FakeBackend : public pgwire::Backend {
   std::atomic<int> commits = 0;
   std::atomic<int> open_results = 0;
   std::atomic<uint64_t> rows_made = 0;
-  std::atomic<sql::TypeOid> result_type = sql::kTextOid;
+  std::atomic<pgtypes::TypeOid> result_type = pgtypes::kTextOid;
 
  private:
   using Status = pgwire::TransactionStatus;
 
-  class Counter : public sql::Rows {
+  class Counter : public pgtypes::Rows {
    public:
     Counter(FakeBackend& backend, std::shared_ptr<int> transaction, uint64_t count, bool broken)
         : backend_(backend), transaction_(std::move(transaction)), count_(count), broken_(broken) {
@@ -56,19 +56,19 @@ class FakeBackend : public pgwire::Backend {
     }
     ~Counter() override { --backend_.open_results; }
 
-    const std::vector<sql::ResultColumn>& columns() const override { return columns_; }
+    const std::vector<pgtypes::ResultColumn>& columns() const override { return columns_; }
 
-    size_t Encode(size_t limit, std::span<const sql::Format> formats, std::string& out) override {
+    size_t Encode(size_t limit, std::span<const pgtypes::Format> formats, std::string& out) override {
       if (made_ == count_ && broken_) {
         out += "half a message";
         throw Error(sqlstate::kUnavailable, "cut short");
       }
       const size_t batch = std::min<uint64_t>({limit, count_ - made_, 1000});
       for (size_t i = 0; i < batch; ++i) {
-        sql::AppendMessage(out, 'D', [&] {
-          sql::AppendInt<int16_t>(out, 1);
-          sql::AppendSized(out,
-                           [&] { out += fmt::format("{}{}", formats[0] == sql::Format::kText ? "" : "b", ++made_); });
+        pgtypes::AppendMessage(out, 'D', [&] {
+          pgtypes::AppendInt<int16_t>(out, 1);
+          pgtypes::AppendSized(
+              out, [&] { out += fmt::format("{}{}", formats[0] == pgtypes::Format::kText ? "" : "b", ++made_); });
         });
       }
       backend_.rows_made += batch;
@@ -78,7 +78,7 @@ class FakeBackend : public pgwire::Backend {
    private:
     FakeBackend& backend_;
     std::shared_ptr<int> transaction_;
-    std::vector<sql::ResultColumn> columns_{{"n", backend_.result_type}};
+    std::vector<pgtypes::ResultColumn> columns_{{"n", backend_.result_type}};
     uint64_t count_;
     bool broken_;
     uint64_t made_ = 0;
@@ -95,15 +95,15 @@ class FakeBackend : public pgwire::Backend {
       --backend_.sessions;
     }
 
-    sql::Description Describe(const sql::Statement& statement, std::span<const sql::TypeOid> types) override {
+    pgtypes::Description Describe(const sql::Statement& statement, std::span<const pgtypes::TypeOid> types) override {
       ++backend_.describes;
-      sql::Description description{.parameters = {types.begin(), types.end()}};
+      pgtypes::Description description{.parameters = {types.begin(), types.end()}};
       if (statement.text.contains("$1")) description.parameters = {types.empty() || types[0] == 0 ? 20 : types[0]};
       if (std::holds_alternative<sql::Query>(statement.body)) description.columns = {{"n", backend_.result_type}};
       return description;
     }
 
-    pgwire::Outcome Execute(const sql::Statement& statement, std::span<const sql::Parameter> parameters,
+    pgwire::Outcome Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                             const pgwire::CopySource& copy, bool last) override {
       const auto& [text, body] = statement;
       backend_.Log(fmt::format("[{}{}]", text, last ? "!" : ""));
@@ -120,8 +120,8 @@ class FakeBackend : public pgwire::Backend {
       }
       if (text.contains("hang")) Hang();
       if (text.contains("$1")) {
-        const sql::Parameter& first = parameters[0];
-        return {"SELECT", sql::TextRows({"n"}, {{fmt::format("{}:{}", first.type, first.bytes.value_or("null"))}})};
+        const pgtypes::Parameter& first = parameters[0];
+        return {"SELECT", pgtypes::TextRows({"n"}, {{fmt::format("{}:{}", first.type, first.bytes.value_or("null"))}})};
       }
       if (const size_t at = text.find("count("); at != std::string::npos) {
         return {"SELECT", std::make_unique<Counter>(backend_, transaction_, std::stoull(text.substr(at + 6)),

@@ -90,7 +90,7 @@ class LocalExchange : public sql::Exchange {
           shuffled_(shuffled) {
       exec::pb::ShuffleTask task = exchange.TaskOf(fragment);
       task.set_keeps_output(shuffled);
-      std::vector<exec::Unit> units(task.partitions_size());
+      std::vector<columns::Unit> units(task.partitions_size());
       for (uint32_t i = 0; i < units.size(); ++i) units[i].row_group = i;
       // Every output is in the one store, so nothing is ever fetched.
       const auto shuffles = std::make_shared<exec::ShuffleSession>(exchange.store_, nullptr, std::move(task));
@@ -104,7 +104,7 @@ class LocalExchange : public sql::Exchange {
       queues_.resize(std::min(schedule_.workers, units.size()));
       for (size_t i = 0; i < units.size(); ++i) queues_[i % queues_.size()].push_back(units[i]);
 
-      for (std::deque<exec::Unit>& queue : queues_) {
+      for (std::deque<columns::Unit>& queue : queues_) {
         const auto open = exchange.executor_.Open(fragment.plan, reads_, shuffles);
         for (size_t i = 0; i < schedule_.threads_per_worker; ++i) {
           threads_.emplace_back([this, open, &queue, seed = random()] { Work(*open, queue, seed); });
@@ -127,11 +127,11 @@ class LocalExchange : public sql::Exchange {
     sql::ScanCounters counters() const override { return counters_; }
 
    private:
-    struct Source : exec::UnitSource {
-      Source(std::mutex& mutex, std::deque<exec::Unit>& queue, size_t limit)
+    struct Source : columns::UnitSource {
+      Source(std::mutex& mutex, std::deque<columns::Unit>& queue, size_t limit)
           : mutex(mutex), queue(queue), limit(limit) {}
 
-      std::optional<exec::Unit> Next() override {
+      std::optional<columns::Unit> Next() override {
         const std::lock_guard lock(mutex);
         if (queue.empty() || taken.size() == limit) return std::nullopt;
         taken.push_back(queue.front());
@@ -140,12 +140,12 @@ class LocalExchange : public sql::Exchange {
       }
 
       std::mutex& mutex;
-      std::deque<exec::Unit>& queue;
+      std::deque<columns::Unit>& queue;
       size_t limit;
-      std::vector<exec::Unit> taken;
+      std::vector<columns::Unit> taken;
     };
 
-    void Work(exec::OpenFragment& fragment, std::deque<exec::Unit>& queue, uint64_t seed) {
+    void Work(exec::OpenFragment& fragment, std::deque<columns::Unit>& queue, uint64_t seed) {
       std::mt19937_64 random(seed);
       std::unique_lock lock(mutex_);
       while (!queue.empty() && !error_) {
@@ -177,7 +177,7 @@ class LocalExchange : public sql::Exchange {
     sql::ScanCounters counters_;
     std::mutex mutex_;
     std::condition_variable changed_;
-    std::vector<std::deque<exec::Unit>> queues_;
+    std::vector<std::deque<columns::Unit>> queues_;
     std::multimap<uint32_t, std::string> batches_;
     size_t unaccepted_ = 0;
     std::optional<Error> error_;

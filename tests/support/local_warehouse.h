@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "base/files.h"
-#include "exec/loader.h"
+#include "embedded/instance.h"
+#include "load/loader.h"
 #include "sql/engine.h"
-#include "sql/kernel.h"
 #include "support/local_catalog.h"
 #include "support/local_exchange.h"
 #include "support/memory_store.h"
@@ -27,17 +27,17 @@ class LocalWarehouse {
   // Throws if DuckDB refuses the statement.
   duckdb::unique_ptr<duckdb::MaterializedQueryResult> Plain(const std::string& text) {
     auto result = plain_.Query(text);
-    if (result->HasError()) throw sql::ToError(result->GetErrorObject());
+    if (result->HasError()) throw embedded::ToError(result->GetErrorObject());
     return result;
   }
 
   // Copies the table or view of this name from plain DuckDB. `cluster_by` holds column IDs, which count from 1.
   std::vector<catalog::pb::NewFile> Load(const std::string& name, uint64_t file_rows,
                                          const std::vector<uint32_t>& cluster_by = {}) {
-    const std::vector<exec::InputFile> input = {{dir_.path() / (name + ".parquet"), name + ".parquet"}};
+    const std::vector<load::InputFile> input = {{dir_.path() / (name + ".parquet"), name + ".parquet"}};
     Plain(fmt::format("COPY {} TO '{}'", name, input[0].path.string()));
     std::mutex mutex;
-    exec::WriteTarget target{.new_file_id = [&] {
+    load::WriteTarget target{.new_file_id = [&] {
       const std::lock_guard lock(mutex);
       return catalog_.NewFileId();
     }};
@@ -92,7 +92,7 @@ class LocalWarehouse {
   LocalCatalog catalog_;
   std::shared_ptr<MemoryStore> store_ = std::make_shared<MemoryStore>();
   cache::ChunkReader reader_{{.dir = dir_.path() / "cache", .capacity_bytes = kMemoryBytes}, store_};
-  exec::Loader loader_{{.scratch_dir = dir_.path() / "loader", .memory_bytes = kMemoryBytes, .threads = 4}, store_};
+  load::Loader loader_{{.scratch_dir = dir_.path() / "loader", .memory_bytes = kMemoryBytes, .threads = 4}, store_};
 };
 
 inline sql::Query ParseQuery(const std::string& text) { return std::get<sql::Query>(sql::Parse(text).at(0).body); }

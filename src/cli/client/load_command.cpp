@@ -5,7 +5,7 @@
 #include "base/files.h"
 #include "cli/client/commands.h"
 #include "cli/client/pg_client.h"
-#include "coordinator/bundle.h"
+#include "coordinator/write/bundle.h"
 
 namespace varve::cli {
 namespace {

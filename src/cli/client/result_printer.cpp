@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "sql/pg_oids.h"
+#include "pgtypes/oids.h"
 
 namespace varve::cli {
 namespace {
@@ -20,8 +20,8 @@ std::string_view Cell(const PGresult& rows, int row, int column) {
   return row == kHeading ? PQfname(&rows, column) : PQgetvalue(&rows, row, column);
 }
 
-bool IsNumber(sql::TypeOid type) {
-  namespace oid = sql::oid;
+bool IsNumber(pgtypes::TypeOid type) {
+  namespace oid = pgtypes::oid;
   return std::ranges::contains(
       std::initializer_list{oid::kInt2, oid::kInt4, oid::kInt8, oid::kFloat4, oid::kFloat8, oid::kNumeric}, type);
 }

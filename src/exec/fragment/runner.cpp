@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <stop_token>
 
-#include "sql/kernel.h"
+#include "embedded/instance.h"
 #include "sql/split/fragment_plan.h"
 
 namespace varve::exec {
@@ -177,10 +177,10 @@ bool Runner::JoinsMatchNothing() const {
   });
 }
 
-Runner::Result Runner::Run(UnitSource& units, const Limits& limits) {
+Runner::Result Runner::Run(columns::UnitSource& units, const Limits& limits) {
   Result result;
   if (!driving_scan_) {
-    const std::optional<Unit> unit = units.Next();
+    const std::optional<columns::Unit> unit = units.Next();
     if (!unit) return result;
     shuffle_reading_.partition = shuffle_reading_.session->task().partitions().at(static_cast<int>(unit->row_group));
   } else if (JoinsMatchNothing()) {
@@ -189,7 +189,7 @@ Runner::Result Runner::Run(UnitSource& units, const Limits& limits) {
   }
   const duckdb::BufferManager& memory = duckdb::BufferManager::GetBufferManager(*connection_.context);
   const uint64_t memory_limit = std::max<uint64_t>(memory.GetMaxMemory() / 4, memory.GetUsedMemory() + kLeastRunMemory);
-  environment_->next_unit = [&](uint64_t rows) -> std::optional<Unit> {
+  environment_->next_unit = [&](uint64_t rows) -> std::optional<columns::Unit> {
     result.rows = rows;
     // Ending a partial aggregate early is far cheaper than spilling it.
     if (rows > 0 && !joins_may_spill_ && memory.GetUsedMemory() > memory_limit) return std::nullopt;
@@ -210,13 +210,13 @@ void Runner::Execute(PhysicalOperator& root) {
   duckdb::vector<duckdb::Value> no_parameters;
   const auto pending =
       duckdb::PreparedStatement(connection_.context, statement_, "", {}).PendingQuery(no_parameters, false);
-  if (pending->HasError()) throw sql::ToError(pending->GetErrorObject());
+  if (pending->HasError()) throw embedded::ToError(pending->GetErrorObject());
   // Only now, because starting a query forgets earlier interrupts.
   const std::stop_callback interrupt(cancel.token(), [&] { context.Interrupt(); });
   const auto result = pending->Execute();
   if (!result->HasError()) return;
   cancel.ThrowIfCanceled();
-  throw sql::ToError(result->GetErrorObject());
+  throw embedded::ToError(result->GetErrorObject());
 }
 
 }  // namespace varve::exec

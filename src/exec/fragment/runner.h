@@ -18,7 +18,7 @@ namespace varve::exec {
 // What all runners of a fragment have in common.
 struct RunnerSetup {
   duckdb::DatabaseInstance& database;
-  FileScanner& scanner;
+  scan::FileScanner& scanner;
   sql::pb::FragmentPlan plan;
   std::shared_ptr<cache::ReadContext> reads;
   std::shared_ptr<ShuffleSession> shuffles;        // Null if the plan has none.
@@ -48,7 +48,7 @@ class Runner {
   // For the first runner, once, before it runs. False if they do not fit in memory; it cannot run then.
   bool BuildJoins();
   // Takes one partition, or row groups until it has passed a limit. After it has thrown, the runner cannot run again.
-  Result Run(UnitSource& units, const Limits& limits);
+  Result Run(columns::UnitSource& units, const Limits& limits);
 
   // Null if partitions drive the fragment.
   const duckdb::PhysicalTableScan* driving_scan() const { return driving_scan_; }

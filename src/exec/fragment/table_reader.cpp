@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "embedded/instance.h"
 #include "sql/hidden_columns.h"
-#include "sql/kernel.h"
 #include "sql/table_scan.h"
 
 namespace varve::exec {
@@ -18,13 +18,13 @@ const sql::pb::TableScan& ScanOf(const duckdb::PhysicalTableScan& scan) {
 }
 
 // All row groups of a scan's own files.
-class FileUnits : public UnitSource {
+class FileUnits : public columns::UnitSource {
  public:
   explicit FileUnits(const sql::pb::TableScan& scan) : scan_(scan) {}
 
-  std::optional<Unit> Next() override {
+  std::optional<columns::Unit> Next() override {
     for (; file_ < scan_.files_size(); ++file_, row_group_ = 0) {
-      if (row_group_ < scan_.files(file_).row_groups()) return Unit{scan_.files(file_), row_group_++};
+      if (row_group_ < scan_.files(file_).row_groups()) return columns::Unit{scan_.files(file_), row_group_++};
     }
     return std::nullopt;
   }
@@ -59,7 +59,7 @@ class TableReader : public duckdb::GlobalTableFunctionState {
     while (true) {
       environment_.reads->cancel.ThrowIfCanceled();
       if (in_unit_ && reader_->Next(columns_)) break;
-      const std::optional<Unit> unit = NextUnit();
+      const std::optional<columns::Unit> unit = NextUnit();
       in_unit_ = unit.has_value();
       if (!unit) return;
       reader_->Start(*unit);
@@ -73,16 +73,16 @@ class TableReader : public duckdb::GlobalTableFunctionState {
   }
 
  private:
-  std::optional<Unit> NextUnit() {
+  std::optional<columns::Unit> NextUnit() {
     if (ScanOf(scan_).driving()) return environment_.next_unit(rows_);
-    if (const std::optional<Unit> ahead = units_ahead_.Next()) environment_.scanner.Prefetch(request_, *ahead);
+    if (const std::optional<columns::Unit> ahead = units_ahead_.Next()) environment_.scanner.Prefetch(request_, *ahead);
     return own_units_.Next();
   }
 
   ScanEnvironment& environment_;
   const duckdb::PhysicalTableScan& scan_;
-  ScanRequest request_;
-  std::unique_ptr<UnitReader> reader_;
+  scan::ScanRequest request_;
+  std::unique_ptr<scan::UnitReader> reader_;
   FileUnits own_units_;
   FileUnits units_ahead_;
   duckdb::DataChunk columns_;
@@ -92,13 +92,13 @@ class TableReader : public duckdb::GlobalTableFunctionState {
 
 duckdb::unique_ptr<duckdb::GlobalTableFunctionState> StartScan(duckdb::ClientContext& context,
                                                                duckdb::TableFunctionInitInput& input) {
-  return sql::FromKernel([&] {
+  return embedded::FromDuckDb([&] {
     return duckdb::make_uniq<TableReader>(context, input.op->Cast<duckdb::PhysicalTableScan>(), input.filters.get());
   });
 }
 
 void Scan(duckdb::ClientContext&, duckdb::TableFunctionInput& input, duckdb::DataChunk& out) {
-  sql::FromKernel([&] { input.global_state->Cast<TableReader>().Read(out); });
+  embedded::FromDuckDb([&] { input.global_state->Cast<TableReader>().Read(out); });
 }
 
 }  // namespace
@@ -112,9 +112,9 @@ duckdb::TableFunction TableReaderFunction() {
   return function;
 }
 
-ScanRequest MakeRequest(const duckdb::PhysicalTableScan& scan, const duckdb::TableFilterSet* filters,
-                        std::shared_ptr<cache::ReadContext> reads) {
-  ScanRequest request;
+scan::ScanRequest MakeRequest(const duckdb::PhysicalTableScan& scan, const duckdb::TableFilterSet* filters,
+                              std::shared_ptr<cache::ReadContext> reads) {
+  scan::ScanRequest request;
   request.filters = filters;
   request.reads = std::move(reads);
   for (size_t position = 0; position < scan.column_ids.size(); ++position) {
@@ -128,10 +128,10 @@ ScanRequest MakeRequest(const duckdb::PhysicalTableScan& scan, const duckdb::Tab
 }
 
 void PrefetchFiles(const duckdb::PhysicalTableScan& scan, const ScanEnvironment& environment) {
-  const ScanRequest request = MakeRequest(scan, scan.table_filters.get(), environment.reads);
+  const scan::ScanRequest request = MakeRequest(scan, scan.table_filters.get(), environment.reads);
   FileUnits units(ScanOf(scan));
   for (size_t i = 0; i < kPrefetchedUnits; ++i) {
-    const std::optional<Unit> unit = units.Next();
+    const std::optional<columns::Unit> unit = units.Next();
     if (!unit) return;
     environment.scanner.Prefetch(request, *unit);
   }

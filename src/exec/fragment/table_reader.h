@@ -8,7 +8,7 @@
 #include <memory>
 #include <optional>
 
-#include "exec/file_scanner.h"
+#include "scan/file_scanner.h"
 
 // Connects the Varve scans of a plan to the file scanner.
 namespace varve::exec {
@@ -17,21 +17,21 @@ namespace varve::exec {
 struct ScanEnvironment : duckdb::ClientContextState {
   static constexpr const char* kKey = "varve_scan_environment";
 
-  ScanEnvironment(FileScanner& scanner, std::shared_ptr<cache::ReadContext> reads)
+  ScanEnvironment(scan::FileScanner& scanner, std::shared_ptr<cache::ReadContext> reads)
       : scanner(scanner), reads(std::move(reads)) {}
 
-  FileScanner& scanner;
+  scan::FileScanner& scanner;
   std::shared_ptr<cache::ReadContext> reads;
   // Feeds the driving scan. It is told how many rows that has produced since it started.
-  std::function<std::optional<Unit>(uint64_t rows)> next_unit;
+  std::function<std::optional<columns::Unit>(uint64_t rows)> next_unit;
 };
 
 // sql::TableScanFunction with the callbacks that read.
 duckdb::TableFunction TableReaderFunction();
 
 // What `scan` asks of the file scanner, given the filters that are known by now.
-ScanRequest MakeRequest(const duckdb::PhysicalTableScan& scan, const duckdb::TableFilterSet* filters,
-                        std::shared_ptr<cache::ReadContext> reads);
+scan::ScanRequest MakeRequest(const duckdb::PhysicalTableScan& scan, const duckdb::TableFilterSet* filters,
+                              std::shared_ptr<cache::ReadContext> reads);
 
 // Starts fetching the first units of a scan that reads its own files.
 void PrefetchFiles(const duckdb::PhysicalTableScan& scan, const ScanEnvironment& environment);

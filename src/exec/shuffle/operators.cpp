@@ -2,7 +2,7 @@
 
 #include <duckdb/execution/physical_plan_generator.hpp>
 
-#include "sql/kernel.h"
+#include "embedded/instance.h"
 #include "sql/split/operators.h"
 
 namespace varve::exec {
@@ -55,11 +55,11 @@ class PhysicalShuffleLeaf : public PhysicalOperator {
   std::string GetName() const override { return "SHUFFLED"; }
   bool IsSource() const override { return true; }
   duckdb::unique_ptr<duckdb::GlobalSourceState> GetGlobalSourceState(duckdb::ClientContext&) const override {
-    return sql::FromKernel([&] { return duckdb::make_uniq<ShuffleReader>(reading_, read_); });
+    return embedded::FromDuckDb([&] { return duckdb::make_uniq<ShuffleReader>(reading_, read_); });
   }
   duckdb::SourceResultType GetData(duckdb::ExecutionContext&, duckdb::DataChunk& chunk,
                                    duckdb::OperatorSourceInput& input) const override {
-    const bool more = sql::FromKernel([&] { return input.global_state.Cast<ShuffleReader>().Read(chunk); });
+    const bool more = embedded::FromDuckDb([&] { return input.global_state.Cast<ShuffleReader>().Read(chunk); });
     return more ? duckdb::SourceResultType::HAVE_MORE_OUTPUT : duckdb::SourceResultType::FINISHED;
   }
 
@@ -104,7 +104,7 @@ ShuffleSink::ShuffleSink(duckdb::PhysicalPlan& plan, PhysicalOperator& child, co
 duckdb::SinkResultType ShuffleSink::Sink(duckdb::ExecutionContext&, duckdb::DataChunk& chunk,
                                          duckdb::OperatorSinkInput& input) const {
   const auto guard = input.global_state.Lock();  // The branches of a union are separate pipelines.
-  sql::FromKernel([&] { writer_.Append(chunk); });
+  embedded::FromDuckDb([&] { writer_.Append(chunk); });
   return duckdb::SinkResultType::NEED_MORE_INPUT;
 }
 

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "sql/kernel.h"
+#include "embedded/instance.h"
 #include "sql/split/batch.h"
 
 namespace varve::exec {
@@ -100,11 +100,11 @@ ChangeReader::ChangeReader(sql::Cursor& rows, const sql::ChangeScan& scan)
 ChangeReader::~ChangeReader() = default;
 
 std::optional<FileChanges> ChangeReader::Next() {
-  return sql::IntoKernel(
+  return embedded::IntoDuckDb(
       [&] { return state_->File().transform([&](catalog::FileId file) { return state_->Read(file); }); });
 }
 
-std::optional<RowSource> ChangeReader::InsertedRows() {
+std::optional<load::RowSource> ChangeReader::InsertedRows() {
   if (!state_->Fill()) return std::nullopt;
   return [&state = *state_] { return state.NextInserted(); };
 }

@@ -4,9 +4,9 @@
 #include <memory>
 #include <optional>
 
-#include "exec/loader.h"
 #include "exec/write/write_plan.pb.h"
-#include "sql/change_scan.h"
+#include "load/loader.h"
+#include "sql/write/change_scan.h"
 
 namespace varve::exec {
 
@@ -29,7 +29,7 @@ class ChangeReader {
   // The ranges given for one file cover it. Throws 21000 if a MERGE changes a row twice.
   std::optional<FileChanges> Next();
   // Once Next has given nothing: the rows that a MERGE inserts, if there are any.
-  std::optional<RowSource> InsertedRows();
+  std::optional<load::RowSource> InsertedRows();
 
  private:
   struct State;

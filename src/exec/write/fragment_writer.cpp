@@ -1,9 +1,9 @@
 #include "exec/write/fragment_writer.h"
 
+#include "embedded/column_type.h"
+#include "embedded/instance.h"
 #include "exec/write/rewritten_rows.h"
 #include "exec/write/spliced_row_groups.h"
-#include "sql/column_type.h"
-#include "sql/kernel.h"
 
 namespace varve::exec {
 namespace {
@@ -21,19 +21,19 @@ std::string ListFiles(const NewFiles& files) {
 }
 
 // Remembers that its source has ended.
-class RemainingUnits : public UnitSource {
+class RemainingUnits : public columns::UnitSource {
  public:
-  explicit RemainingUnits(UnitSource& source) : source_(source) {}
+  explicit RemainingUnits(columns::UnitSource& source) : source_(source) {}
 
-  std::optional<Unit> Next() override {
-    std::optional<Unit> unit = ended_ ? std::nullopt : source_.Next();
+  std::optional<columns::Unit> Next() override {
+    std::optional<columns::Unit> unit = ended_ ? std::nullopt : source_.Next();
     ended_ = !unit;
     return unit;
   }
   bool ended() const { return ended_; }
 
  private:
-  UnitSource& source_;
+  columns::UnitSource& source_;
   bool ended_ = false;
 };
 
@@ -44,16 +44,16 @@ class FragmentWriter::Rewrite : public OpenFragment {
   Rewrite(FragmentWriter& writer, pb::WritePlan plan, std::shared_ptr<cache::ReadContext> reads)
       : writer_(writer), plan_(std::move(plan)), reads_(std::move(reads)) {}
 
-  std::string Run(UnitSource& units) override {
+  std::string Run(columns::UnitSource& units) override {
     if (!units.Next()) return {};
-    return ListFiles(sql::IntoKernel([&] { return Write(); }));
+    return ListFiles(embedded::IntoDuckDb([&] { return Write(); }));
   }
 
-  void Prefetch(const Unit&) override {}
+  void Prefetch(const columns::Unit&) override {}
 
  private:
   NewFiles Write() {
-    const WriteTarget target = writer_.TargetOf(plan_);
+    const load::WriteTarget target = writer_.TargetOf(plan_);
     if (const auto groups = SplicedRowGroups::For(writer_.database_, writer_.scanner_, plan_, reads_)) {
       return writer_.loader().Splice([&] { return groups->Next(); }, target, reads_->cancel);
     }
@@ -72,22 +72,22 @@ class FragmentWriter::Insertion : public OpenFragment {
             std::shared_ptr<cache::ReadContext> reads)
       : writer_(writer), plan_(std::move(plan)), rows_(std::move(rows)), reads_(std::move(reads)) {}
 
-  std::string Run(UnitSource& source) override {
+  std::string Run(columns::UnitSource& source) override {
     RemainingUnits units(source);
     std::string batch;
     while (!units.ended() && batch.size() < kMostGatheredBytes) batch += rows_->Run(units);
-    if (batch.size() >= kFewestBytesForFile) return ListFiles(sql::IntoKernel([&] { return Write(batch); }));
+    if (batch.size() >= kFewestBytesForFile) return ListFiles(embedded::IntoDuckDb([&] { return Write(batch); }));
     pb::Written written;
     written.set_rows(std::move(batch));
     return written.SerializeAsString();
   }
 
-  void Prefetch(const Unit& unit) override { rows_->Prefetch(unit); }
+  void Prefetch(const columns::Unit& unit) override { rows_->Prefetch(unit); }
 
  private:
   NewFiles Write(std::string_view batch) {
     duckdb::vector<duckdb::LogicalType> types;
-    for (const catalog::pb::Column& column : plan_.columns()) types.push_back(sql::ParseType(column.type()));
+    for (const catalog::pb::Column& column : plan_.columns()) types.push_back(embedded::ParseType(column.type()));
     duckdb::DataChunk chunk;
     chunk.Initialize(duckdb::Allocator::DefaultAllocator(), types);
     sql::BatchReader reader(batch);
@@ -110,12 +110,12 @@ std::shared_ptr<OpenFragment> FragmentWriter::Open(pb::WritePlan plan, std::shar
   return std::make_shared<Rewrite>(*this, std::move(plan), std::move(reads));
 }
 
-Loader& FragmentWriter::loader() {
+load::Loader& FragmentWriter::loader() {
   std::call_once(loader_made_, [&] { loader_.emplace(options_.loader, options_.store); });
   return *loader_;
 }
 
-WriteTarget FragmentWriter::TargetOf(const pb::WritePlan& plan) const {
+load::WriteTarget FragmentWriter::TargetOf(const pb::WritePlan& plan) const {
   return {.table = {.columns = {plan.columns().begin(), plan.columns().end()}, .options = plan.options()},
           .new_file_id = [this, namer = plan.namer()] { return options_.new_file_id(namer); }};
 }

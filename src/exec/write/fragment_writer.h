@@ -7,14 +7,14 @@
 #include <optional>
 
 #include "exec/executor.h"
-#include "exec/file_scanner.h"
+#include "scan/file_scanner.h"
 
 namespace varve::exec {
 
 // Opens the fragments that write files. Their batches are pb::Written. Thread-safe.
 class FragmentWriter {
  public:
-  FragmentWriter(WorkerWrites options, duckdb::DatabaseInstance& database, FileScanner& scanner)
+  FragmentWriter(WorkerWrites options, duckdb::DatabaseInstance& database, scan::FileScanner& scanner)
       : options_(std::move(options)), database_(database), scanner_(scanner) {}
 
   // `rows` gives the rows to write; it is null for a plan with inputs.
@@ -25,14 +25,14 @@ class FragmentWriter {
   class Rewrite;
   class Insertion;
 
-  Loader& loader();
-  WriteTarget TargetOf(const pb::WritePlan& plan) const;
+  load::Loader& loader();
+  load::WriteTarget TargetOf(const pb::WritePlan& plan) const;
 
   const WorkerWrites options_;
   duckdb::DatabaseInstance& database_;
-  FileScanner& scanner_;
+  scan::FileScanner& scanner_;
   std::once_flag loader_made_;
-  std::optional<Loader> loader_;  // Most workers never need its threads and memory.
+  std::optional<load::Loader> loader_;  // Most workers never need its threads and memory.
 };
 
 }  // namespace varve::exec

@@ -2,7 +2,7 @@
 
 #include <duckdb/planner/filter/constant_filter.hpp>
 
-#include "sql/column_type.h"
+#include "embedded/column_type.h"
 #include "sql/hidden_columns.h"
 
 namespace varve::exec {
@@ -29,7 +29,7 @@ struct Overlay {
 duckdb::vector<LogicalType> ChangeTypes(const pb::WritePlan& plan) {
   duckdb::vector<LogicalType> types = {LogicalType::BIGINT, LogicalType::INTEGER};
   for (const uint32_t column : plan.shape().columns()) {
-    types.push_back(sql::ParseType(plan.columns().at(static_cast<int>(column)).type()));
+    types.push_back(embedded::ParseType(plan.columns().at(static_cast<int>(column)).type()));
   }
   return types;
 }
@@ -48,7 +48,7 @@ void ForEachChange(const pb::WritePlan& plan, const pb::RewriteInput& input,
   }
 }
 
-RewrittenRows::RewrittenRows(duckdb::DatabaseInstance& database, FileScanner& scanner, const pb::WritePlan& plan,
+RewrittenRows::RewrittenRows(duckdb::DatabaseInstance& database, scan::FileScanner& scanner, const pb::WritePlan& plan,
                              std::shared_ptr<cache::ReadContext> reads, UnreadColumns unread)
     : plan_(plan),
       scanner_(scanner),
@@ -56,7 +56,7 @@ RewrittenRows::RewrittenRows(duckdb::DatabaseInstance& database, FileScanner& sc
       connection_(database),
       request_{.columns = {plan.columns().begin(), plan.columns().end()}, .reads = std::move(reads)} {
   duckdb::vector<LogicalType> types;
-  for (const catalog::pb::Column& column : plan.columns()) types.push_back(sql::ParseType(column.type()));
+  for (const catalog::pb::Column& column : plan.columns()) types.push_back(embedded::ParseType(column.type()));
   result_.InitializeEmpty(types);
   changes_.Initialize(*connection_.context, ChangeTypes(plan));
 
@@ -88,8 +88,8 @@ void RewrittenRows::PrefetchAhead() {
   scanner_.Prefetch(RequestFor(prefetched_.row_group), {plan_.inputs(prefetched_.input).file(), prefetched_.row_group});
 }
 
-ScanRequest RewrittenRows::RequestFor(uint32_t row_group) const {
-  ScanRequest request = request_;
+scan::ScanRequest RewrittenRows::RequestFor(uint32_t row_group) const {
+  scan::ScanRequest request = request_;
   if (!unread_.empty()) request.filter_only = unread_.at(row_group);
   return request;
 }
@@ -104,7 +104,7 @@ bool RewrittenRows::ReadChunk() {
     const uint32_t row_group = position_.row_group;
     if (row_group == 0) StartInput();
     if (row_group == 0 || (!unread_.empty() && unread_[row_group] != unread_[row_group - 1])) {
-      ScanRequest request = RequestFor(row_group);
+      scan::ScanRequest request = RequestFor(row_group);
       request.filters = &row_range_;
       reader_ = scanner_.NewReader(*connection_.context, std::move(request));
     }

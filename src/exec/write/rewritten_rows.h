@@ -6,8 +6,8 @@
 #include <memory>
 #include <vector>
 
-#include "exec/file_scanner.h"
 #include "exec/write/write_plan.pb.h"
+#include "scan/file_scanner.h"
 #include "sql/split/batch.h"
 
 namespace varve::exec {
@@ -23,7 +23,7 @@ class RewrittenRows {
   using UnreadColumns = std::vector<std::vector<size_t>>;
 
   // `plan` must outlive it.
-  RewrittenRows(duckdb::DatabaseInstance& database, FileScanner& scanner, const pb::WritePlan& plan,
+  RewrittenRows(duckdb::DatabaseInstance& database, scan::FileScanner& scanner, const pb::WritePlan& plan,
                 std::shared_ptr<cache::ReadContext> reads, UnreadColumns unread = {});
 
   // With the plan's columns. Valid until the next call; null at the end.
@@ -34,19 +34,19 @@ class RewrittenRows {
  private:
   bool ReadChunk();
   void StartInput();
-  ScanRequest RequestFor(uint32_t row_group) const;
+  scan::ScanRequest RequestFor(uint32_t row_group) const;
   void PrefetchAhead();
   void ApplyChanges();
   // Whether there is a change at next_change_.
   bool FillChanges();
 
   const pb::WritePlan& plan_;
-  FileScanner& scanner_;
+  scan::FileScanner& scanner_;
   const UnreadColumns unread_;
   duckdb::Connection connection_;
   duckdb::TableFilterSet row_range_;
-  ScanRequest request_;  // The plan's columns, then the row's number.
-  std::unique_ptr<UnitReader> reader_;
+  scan::ScanRequest request_;  // The plan's columns, then the row's number.
+  std::unique_ptr<scan::UnitReader> reader_;
 
   struct Position {
     int input = -1;

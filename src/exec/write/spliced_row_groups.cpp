@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "exec/load/vector_leaves.h"
-#include "exec/scan/footer.h"
-#include "sql/column_type.h"
+#include "embedded/column_type.h"
+#include "load/vector_leaves.h"
+#include "scan/footer.h"
 
 namespace varve::exec {
 namespace {
@@ -20,16 +20,17 @@ bool KeepsItsShape(const pb::WritePlan& plan) {
   const catalog::pb::DataFile& file = input.file();
   const uint64_t most_rows = plan.options().file_rows();
   return !input.changes().empty() && input.begin_row() == 0 && input.end_row() == file.row_count() &&
-         !IsOneChunk(file) && file.bytes() < 2 * kFileBytes && (most_rows == 0 || file.row_count() <= most_rows);
+         !scan::IsOneChunk(file) && file.bytes() < 2 * load::kFileBytes &&
+         (most_rows == 0 || file.row_count() <= most_rows);
 }
 
-bool HasOutgrown(const RowGroupInfo& group) {
+bool HasOutgrown(const scan::RowGroupInfo& group) {
   uint64_t bytes = 0;
-  for (const ChunkInfo& chunk : group.chunks) bytes += chunk.uncompressed_bytes;
-  return bytes > 2 * kRowGroupBytes;
+  for (const scan::ChunkInfo& chunk : group.chunks) bytes += chunk.uncompressed_bytes;
+  return bytes > 2 * load::kRowGroupBytes;
 }
 
-std::vector<Touch> TouchesOf(const pb::WritePlan& plan, const Footer& footer) {
+std::vector<Touch> TouchesOf(const pb::WritePlan& plan, const scan::Footer& footer) {
   std::vector<Touch> touches(footer.row_groups.size());
   size_t at = 0;
   ForEachChange(plan, plan.inputs(0), [&](uint64_t row, const sql::pb::ChangeShape::Action& action) {
@@ -40,19 +41,19 @@ std::vector<Touch> TouchesOf(const pb::WritePlan& plan, const Footer& footer) {
 }
 
 // Only a chunk that is stored as the column would be now, and whose statistics can stand in for reading it.
-std::optional<KeptChunk> Keep(const catalog::pb::Column& column, const duckdb::LogicalType& type,
-                              const FileSchema& schema, const RowGroupInfo& group,
-                              const duckdb_parquet::RowGroup& metadata) {
-  const FileColumn* source = schema.Find(column.id());
+std::optional<load::KeptChunk> Keep(const catalog::pb::Column& column, const duckdb::LogicalType& type,
+                                    const scan::FileSchema& schema, const scan::RowGroupInfo& group,
+                                    const duckdb_parquet::RowGroup& metadata) {
+  const scan::FileColumn* source = schema.Find(column.id());
   if (source == nullptr || type.IsNested() || source->schema->type != type) return std::nullopt;
-  const ChunkInfo& chunk = group.chunks[source->first_leaf];
+  const scan::ChunkInfo& chunk = group.chunks[source->first_leaf];
   if (!chunk.null_count) return std::nullopt;
   // A NULL in _loaded_version stands for the old file's own version.
   const bool takes_nulls = !column.not_null() && column.id() != catalog::kLoadedVersionColumn;
-  const auto bounds = ValueRange(chunk, *source->schema);
+  const auto bounds = scan::ValueRange(chunk, *source->schema);
   if ((*chunk.null_count > 0 && !takes_nulls) || (*chunk.null_count < group.rows && !bounds)) return std::nullopt;
-  return KeptChunk{.metadata = metadata.columns[source->first_leaf],
-                   .summary = ColumnSummary(group.rows, *chunk.null_count, bounds)};
+  return load::KeptChunk{.metadata = metadata.columns[source->first_leaf],
+                         .summary = load::ColumnSummary(group.rows, *chunk.null_count, bounds)};
 }
 
 RewrittenRows::UnreadColumns UnreadColumnsOf(const SplicedRowGroups::Kept& kept) {
@@ -65,14 +66,14 @@ RewrittenRows::UnreadColumns UnreadColumnsOf(const SplicedRowGroups::Kept& kept)
   return unread;
 }
 
-void AddFreshValues(const duckdb::DataChunk& rows, SplicedRowGroup& group) {
+void AddFreshValues(const duckdb::DataChunk& rows, load::SplicedRowGroup& group) {
   group.rows += rows.size();
   auto copy = duckdb::make_uniq<duckdb::DataChunk>();
   for (size_t i = 0; i < rows.ColumnCount(); ++i) {
     if (group.kept[i]) continue;
     duckdb::Vector& values = copy->data.emplace_back(rows.data[i].GetType(), rows.size());
     duckdb::VectorOperations::Copy(rows.data[i], values, rows.size(), 0, 0);
-    group.bytes += DecodedBytes(values, rows.size());
+    group.bytes += load::DecodedBytes(values, rows.size());
   }
   copy->SetCapacity(rows.size());
   copy->SetCardinality(rows.size());
@@ -81,24 +82,24 @@ void AddFreshValues(const duckdb::DataChunk& rows, SplicedRowGroup& group) {
 
 }  // namespace
 
-std::unique_ptr<SplicedRowGroups> SplicedRowGroups::For(duckdb::DatabaseInstance& database, FileScanner& scanner,
+std::unique_ptr<SplicedRowGroups> SplicedRowGroups::For(duckdb::DatabaseInstance& database, scan::FileScanner& scanner,
                                                         const pb::WritePlan& plan,
                                                         const std::shared_ptr<cache::ReadContext>& reads) {
   if (!KeepsItsShape(plan)) return nullptr;
-  FileBytes bytes = scanner.BytesOf(plan.inputs(0).file(), reads);
-  const std::shared_ptr<const Footer> footer = scanner.FooterOf(bytes);
+  scan::FileBytes bytes = scanner.BytesOf(plan.inputs(0).file(), reads);
+  const std::shared_ptr<const scan::Footer> footer = scanner.FooterOf(bytes);
   if (std::ranges::any_of(footer->row_groups, HasOutgrown)) return nullptr;
-  const auto metadata = DecodeFooter(bytes.file(), bytes.Read(bytes.footer()).bytes);
+  const auto metadata = scan::DecodeFooter(bytes.file(), bytes.Read(bytes.footer()).bytes);
   const std::vector<Touch> touches = TouchesOf(plan, *footer);
 
   Kept kept(touches.size(), Kept::value_type(plan.columns_size()));
   uint64_t kept_bytes = 0;
   for (int column = 0; column < plan.columns_size(); ++column) {
-    const duckdb::LogicalType type = sql::ParseType(plan.columns(column).type());
+    const duckdb::LogicalType type = embedded::ParseType(plan.columns(column).type());
     const Touch mildest = std::ranges::contains(plan.shape().columns(), column) ? Touch::kUpdates : Touch::kDeletes;
     for (size_t i = 0; i < touches.size(); ++i) {
       if (touches[i] >= mildest) continue;
-      std::optional<KeptChunk>& chunk = kept[i][column];
+      std::optional<load::KeptChunk>& chunk = kept[i][column];
       chunk = Keep(plan.columns(column), type, *footer->schema, footer->row_groups[i], metadata.row_groups[i]);
       if (chunk) kept_bytes += chunk->metadata.meta_data.total_compressed_size;
     }
@@ -108,18 +109,19 @@ std::unique_ptr<SplicedRowGroups> SplicedRowGroups::For(duckdb::DatabaseInstance
   return std::make_unique<SplicedRowGroups>(database, scanner, plan, reads, std::move(kept));
 }
 
-SplicedRowGroups::SplicedRowGroups(duckdb::DatabaseInstance& database, FileScanner& scanner, const pb::WritePlan& plan,
-                                   const std::shared_ptr<cache::ReadContext>& reads, Kept kept)
+SplicedRowGroups::SplicedRowGroups(duckdb::DatabaseInstance& database, scan::FileScanner& scanner,
+                                   const pb::WritePlan& plan, const std::shared_ptr<cache::ReadContext>& reads,
+                                   Kept kept)
     : kept_(std::move(kept)),
       bytes_(scanner.BytesOf(plan.inputs(0).file(), reads)),
       footer_(scanner.FooterOf(bytes_)),
       rows_(database, scanner, plan, reads, UnreadColumnsOf(kept_)),
       next_(rows_.Next()) {}
 
-std::optional<SplicedRowGroup> SplicedRowGroups::Next() {
+std::optional<load::SplicedRowGroup> SplicedRowGroups::Next() {
   if (next_ == nullptr) return std::nullopt;
   const uint32_t row_group = rows_.row_group();
-  SplicedRowGroup group;
+  load::SplicedRowGroup group;
   ReadKept(row_group, group);
   for (; next_ != nullptr && rows_.row_group() == row_group; next_ = rows_.Next()) AddFreshValues(*next_, group);
   const bool keeps_any = std::ranges::any_of(group.kept, [](const auto& chunk) { return chunk.has_value(); });
@@ -129,13 +131,13 @@ std::optional<SplicedRowGroup> SplicedRowGroups::Next() {
 
 std::vector<cache::ChunkId> SplicedRowGroups::KeptIds(size_t row_group) const {
   std::vector<cache::ChunkId> ids;
-  for (const std::optional<KeptChunk>& chunk : kept_[row_group]) {
-    if (chunk) ids.push_back({bytes_.file().id(), RangeOf(chunk->metadata.meta_data)});
+  for (const std::optional<load::KeptChunk>& chunk : kept_[row_group]) {
+    if (chunk) ids.push_back({bytes_.file().id(), scan::RangeOf(chunk->metadata.meta_data)});
   }
   return ids;
 }
 
-void SplicedRowGroups::ReadKept(size_t row_group, SplicedRowGroup& group) {
+void SplicedRowGroups::ReadKept(size_t row_group, load::SplicedRowGroup& group) {
   const size_t horizon = std::min(kept_.size(), row_group + kPrefetchedRowGroups);
   for (prefetched_ = std::max(prefetched_, row_group); prefetched_ < horizon; ++prefetched_) {
     bytes_.Prefetch(KeptIds(prefetched_));
@@ -144,7 +146,7 @@ void SplicedRowGroups::ReadKept(size_t row_group, SplicedRowGroup& group) {
   bytes_.Reach(footer_->row_groups[row_group].range(), ids);
   group.kept = std::move(kept_[row_group]);
   auto id = ids.begin();
-  for (std::optional<KeptChunk>& chunk : group.kept) {
+  for (std::optional<load::KeptChunk>& chunk : group.kept) {
     if (!chunk) continue;
     cache::Found found = bytes_.Read(*id++);
     VARVE_CHECK(!found.is_form);

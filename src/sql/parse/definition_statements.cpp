@@ -21,7 +21,7 @@ std::string_view ReadClause(TokenReader& reader, TokenReader::Phrase ends = {}) 
 
 // As CREATE TABLE reads it, so that the same types and clauses are accepted and refused.
 catalog::pb::Column ParseColumn(std::string_view definition) {
-  return std::get<CreateTable>(ParseByKernel(fmt::format("CREATE TABLE t ({}\n)", definition))).columns.at(0);
+  return std::get<CreateTable>(ParseByDuckDb(fmt::format("CREATE TABLE t ({}\n)", definition))).columns.at(0);
 }
 
 ColumnChange ParseAlterColumn(TokenReader& reader) {
@@ -82,7 +82,7 @@ Definition ParseAlter(TokenReader& reader, ObjectKind kind) {
 }
 
 PastVersion PastVersionOf(bool by_time, std::string_view expression) {
-  return {by_time, std::get<Query>(ParseByKernel(fmt::format("SELECT ({}\n)", expression)))};
+  return {by_time, std::get<Query>(ParseByDuckDb(fmt::format("SELECT ({}\n)", expression)))};
 }
 
 bool ReadIsTime(TokenReader& reader) {

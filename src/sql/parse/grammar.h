@@ -21,7 +21,7 @@ std::optional<Definition> ParseAccessStatement(TokenReader& reader);
 std::string WithoutPassword(std::string_view text, const StatementBody& body);
 
 // By DuckDB's parser: a query, an INSERT, or a CREATE TABLE without options.
-StatementBody ParseByKernel(std::string_view text);
+StatementBody ParseByDuckDb(std::string_view text);
 // Reads the rest of the statement, which must be a query.
 Query ParseQuery(TokenReader& reader);
 

@@ -55,7 +55,7 @@ CreateTable ParseCreateTable(TokenReader& reader, std::string_view text) {
   plain += reader.Rest();
   reader = TokenReader({}, {});
 
-  auto create = std::get<CreateTable>(ParseByKernel(plain));
+  auto create = std::get<CreateTable>(ParseByDuckDb(plain));
   create.options = std::move(options);
   return create;
 }
@@ -90,11 +90,11 @@ OptionList ReadOldCopyOptions(TokenReader& reader) {
   return options;
 }
 
-CopyFormat ReadCopyFormat(TokenReader& reader, CopyEnd end) {
+pgtypes::CopyFormat ReadCopyFormat(TokenReader& reader, pgtypes::CopyEnd end) {
   reader.Accept({"with"});
   const OptionList options = reader.At({"("}) ? ReadEnclosedOptions(reader) : ReadOldCopyOptions(reader);
   if (reader.At({"where"})) Unsupported("COPY ... WHERE");
-  return ParseCopyFormat(options, end);
+  return pgtypes::ParseCopyFormat(options, end);
 }
 
 CopyIn ParseCopyIn(TokenReader& reader) {
@@ -103,7 +103,7 @@ CopyIn ParseCopyIn(TokenReader& reader) {
   reader.Expect({"from"});
   if (!reader.Accept({"stdin"})) copy.location = reader.Value();
   if (copy.location && !copy.location->starts_with("s3://")) Unsupported("COPY FROM other than STDIN and 's3://...'");
-  copy.format = ReadCopyFormat(reader, copy.location ? CopyEnd::kFromStore : CopyEnd::kFromClient);
+  copy.format = ReadCopyFormat(reader, copy.location ? pgtypes::CopyEnd::kFromStore : pgtypes::CopyEnd::kFromClient);
   return copy;
 }
 
@@ -129,7 +129,7 @@ StatementBody ParseCopy(TokenReader& reader) {
   }
   reader.Expect({"to"});
   if (!reader.Accept({"stdout"})) Unsupported("COPY TO other than STDOUT");
-  return CopyOut{std::get<Query>(ParseByKernel(query)), ReadCopyFormat(reader, CopyEnd::kToClient)};
+  return CopyOut{std::get<Query>(ParseByDuckDb(query)), ReadCopyFormat(reader, pgtypes::CopyEnd::kToClient)};
 }
 
 WarehouseChange ParseWarehouse(TokenReader& reader, WarehouseChange::Verb verb) {

@@ -5,7 +5,7 @@
 
 #include "base/bounded_map.h"
 #include "base/text.h"
-#include "sql/kernel.h"
+#include "embedded/instance.h"
 #include "sql/parse/grammar.h"
 #include "sql/search_path.h"
 #include "sql/statement.h"
@@ -110,7 +110,7 @@ StatementBody ParseBody(TokenReader reader) {
     return *std::move(body);
   }
   RefuseKnownStatements(reader);
-  return ParseByKernel(reader.Rest());
+  return ParseByDuckDb(reader.Rest());
 }
 
 // Adds the size of their trees to `tree_tokens`.
@@ -154,7 +154,7 @@ std::vector<Statement> Parse(std::string_view text) {
   if (const auto known = queries.Find(key)) return {*known};
 
   size_t tree_tokens = 0;
-  std::vector<Statement> statements = IntoKernel([&] {
+  std::vector<Statement> statements = embedded::IntoDuckDb([&] {
     std::string plain;
     return ParseAll(duckdb::Parser::StripUnicodeSpaces(key, plain) ? plain : key, tree_tokens);
   });

@@ -10,8 +10,8 @@
 #include <absl/strings/strip.h>
 
 #include "base/text.h"
+#include "pgtypes/array_text.h"
 #include "sql/parse/grammar.h"
-#include "sql/pg_array_text.h"
 #include "sql/pg_catalog/objects.h"
 #include "sql/pg_catalog/pg_catalog.h"
 #include "sql/plan/syntax_tree.h"
@@ -115,7 +115,8 @@ void ReadAsArray(Expression& expression) {
   const std::string* text = TextOf(*expression);
   if (!text || !text->starts_with('{')) return;
   duckdb::vector<duckdb::Value> elements;
-  for (const auto& element : SplitArray(*text)) elements.push_back(element ? duckdb::Value(*element) : duckdb::Value());
+  for (const auto& element : pgtypes::SplitArray(*text))
+    elements.push_back(element ? duckdb::Value(*element) : duckdb::Value());
   expression = make_uniq<duckdb::ConstantExpression>(duckdb::Value::LIST(LogicalType::VARCHAR, std::move(elements)));
 }
 

@@ -2,7 +2,6 @@
 
 #include <duckdb/catalog/catalog.hpp>
 #include <duckdb/common/operator/cast_operators.hpp>
-#include <duckdb/common/type_visitor.hpp>
 #include <duckdb/function/cast/cast_function_set.hpp>
 #include <duckdb/parser/keyword_helper.hpp>
 #include <duckdb/parser/parsed_data/create_scalar_function_info.hpp>
@@ -13,7 +12,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/text.h"
-#include "sql/kernel.h"
+#include "embedded/instance.h"
 #include "sql/pg_catalog/objects.h"
 #include "sql/pg_catalog/pg_catalog.h"
 
@@ -107,11 +106,11 @@ bool CastNames(duckdb::Vector& source, duckdb::Vector& result, duckdb::idx_t cou
   bool all_found = true;
   for (size_t row = 0; row < count; ++row) {
     const Value value = source.GetValue(row);
-    const std::optional<Value> cast = value.IsNull() ? Value() : FromKernel([&] { return data.Cast(value); });
+    const std::optional<Value> cast = value.IsNull() ? Value() : embedded::FromDuckDb([&] { return data.Cast(value); });
     if (!cast) {
       const Error missing(data.reference.missing_code, "{} \"{}\" does not exist", data.reference.noun,
                           value.ToString());
-      if (!parameters.error_message) ThrowThroughKernel(missing);
+      if (!parameters.error_message) embedded::ThrowThroughDuckDb(missing);
       *parameters.error_message = missing.what();
       all_found = false;
     }
@@ -168,7 +167,7 @@ void AddFunction(ClientContext& connection, const std::string& name, duckdb::vec
       Call call{state.GetContext()};
       for (const duckdb::Vector& column : input.data) call.arguments.push_back(column.GetValue(row));
       const bool has_null = std::ranges::any_of(call.arguments, &Value::IsNull);
-      result.SetValue(row, has_null ? Value() : FromKernel([&] { return body(call); }));
+      result.SetValue(row, has_null ? Value() : embedded::FromDuckDb([&] { return body(call); }));
     }
   };
   duckdb::ScalarFunction function(name, std::move(parameters), type, run);
@@ -256,8 +255,6 @@ Value ConfirmSetting(const Call& call) {
   throw Error(sqlstate::kNotSupported, "set_config cannot change {}; use SET", call.text(0));
 }
 
-bool IsReference(const LogicalType& type) { return type.id() == LogicalType::BIGINT && type.HasAlias(); }
-
 }  // namespace
 
 void InstallFunctions(ClientContext& connection) {
@@ -291,25 +288,3 @@ void InstallFunctions(ClientContext& connection) {
 }
 
 }  // namespace varve::sql::pg
-
-namespace varve::sql {
-
-bool HasObjectReference(const duckdb::LogicalType& type) {
-  return type.AuxInfo() && duckdb::TypeVisitor::Contains(type, pg::IsReference);
-}
-
-duckdb::LogicalType WithObjectNames(const duckdb::LogicalType& type) {
-  if (!HasObjectReference(type)) return type;
-  return duckdb::TypeVisitor::VisitReplace(type, [](const duckdb::LogicalType& part) {
-    return pg::IsReference(part) ? duckdb::LogicalType::VARCHAR : part;
-  });
-}
-
-duckdb::LogicalType WithOidArrays(const duckdb::LogicalType& type) {
-  if (type != duckdb::LogicalType::LIST(duckdb::LogicalType::BIGINT)) return type;
-  duckdb::LogicalType oid = duckdb::LogicalType::UINTEGER;
-  oid.SetAlias("oid");
-  return duckdb::LogicalType::LIST(oid);
-}
-
-}  // namespace varve::sql

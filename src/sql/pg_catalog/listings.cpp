@@ -4,10 +4,10 @@
 
 #include <generator>
 
-#include "sql/column_type.h"
-#include "sql/kernel.h"
+#include "embedded/column_type.h"
+#include "embedded/instance.h"
+#include "pgtypes/types.h"
 #include "sql/pg_catalog/objects.h"
-#include "sql/pg_types.h"
 
 namespace varve::sql::pg {
 namespace {
@@ -36,7 +36,8 @@ Rows Relations(ClientContext* connection) {
 Rows Columns(ClientContext* connection) {
   for (const auto& [oid, relation] : Objects::Of(*connection).relations) {
     for (int64_t number = 0; const catalog::pb::Column& column : relation.definition->columns) {
-      const ResultColumn described = DescribeColumn(column.name(), ParseType(column.type()));
+      const pgtypes::ResultColumn described =
+          pgtypes::DescribeColumn(column.name(), embedded::ParseType(column.type()));
       co_yield Row{Number(oid),
                    column.name(),
                    Number(++number),
@@ -48,7 +49,7 @@ Rows Columns(ClientContext* connection) {
 }
 
 Rows Types(ClientContext*) {
-  for (const PgType& type : PgTypes()) {
+  for (const pgtypes::PgType& type : pgtypes::PgTypes()) {
     co_yield Row{Number(type.oid), type.name,         Number(type.length), std::string(1, type.category),
                  Number(0),        Number(type.array)};
     co_yield Row{Number(type.array), std::string("_") + type.name, Number(-1), "A", Number(type.oid), Number(0)};
@@ -101,8 +102,9 @@ struct Progress : duckdb::GlobalTableFunctionState {
 duckdb::unique_ptr<duckdb::FunctionData> Bind(ClientContext&, duckdb::TableFunctionBindInput& input,
                                               duckdb::vector<LogicalType>& types, duckdb::vector<std::string>& names) {
   const auto listing = std::ranges::find(Listings(), input.inputs.at(0).ToString(), &Listing::name);
-  if (listing == Listings().end()) ThrowThroughKernel(Error(sqlstate::kInvalidParameter, "there is no such listing"));
-  const LogicalType row = ParseType(listing->type);
+  if (listing == Listings().end())
+    embedded::ThrowThroughDuckDb(Error(sqlstate::kInvalidParameter, "there is no such listing"));
+  const LogicalType row = embedded::ParseType(listing->type);
   for (const auto& [name, type] : duckdb::StructType::GetChildTypes(row)) {
     names.push_back(name);
     types.push_back(type);
@@ -112,7 +114,7 @@ duckdb::unique_ptr<duckdb::FunctionData> Bind(ClientContext&, duckdb::TableFunct
 
 duckdb::unique_ptr<duckdb::GlobalTableFunctionState> Start(ClientContext& connection,
                                                            duckdb::TableFunctionInitInput& input) {
-  return FromKernel(
+  return embedded::FromDuckDb(
       [&] { return duckdb::make_uniq<Progress>(input.bind_data->Cast<Choice>().listing.rows(&connection)); });
 }
 
@@ -122,7 +124,7 @@ void Scan(ClientContext&, duckdb::TableFunctionInput& input, duckdb::DataChunk& 
   for (; count < STANDARD_VECTOR_SIZE && progress.next != progress.rows.end(); ++count) {
     const Row row = *progress.next;
     for (size_t column = 0; column < row.size(); ++column) out.SetValue(column, count, row[column]);
-    FromKernel([&] { ++progress.next; });
+    embedded::FromDuckDb([&] { ++progress.next; });
   }
   out.SetCardinality(count);
 }

@@ -8,9 +8,9 @@
 #include <duckdb/parser/qualified_name.hpp>
 
 #include "base/text.h"
-#include "sql/column_type.h"
-#include "sql/pg_oids.h"
-#include "sql/pg_types.h"
+#include "embedded/column_type.h"
+#include "pgtypes/oids.h"
+#include "pgtypes/types.h"
 #include "sql/plan/snapshot_schema.h"
 #include "sql/plan/table_entries.h"
 
@@ -163,7 +163,7 @@ std::optional<Oid> FindType(const std::string& name) {
   if (const std::string prefix = std::string(kCatalogSchema) + "."; plain.starts_with(prefix)) {
     plain.erase(0, prefix.size());
   }
-  for (const PgType& type : PgTypes()) {
+  for (const pgtypes::PgType& type : pgtypes::PgTypes()) {
     if (plain == type.name || plain == type.sql_name) return type.oid;
     if (plain == fmt::format("_{}", type.name) || plain == fmt::format("{}[]", type.name) ||
         plain == fmt::format("{}[]", type.sql_name)) {
@@ -171,21 +171,22 @@ std::optional<Oid> FindType(const std::string& name) {
     }
   }
   try {
-    const duckdb::LogicalType type = ParseType(plain);
-    ColumnTypeText(type, name);  // Refuses unknown names.
-    return sql::OidOf(type);
+    const duckdb::LogicalType type = embedded::ParseType(plain);
+    embedded::ColumnTypeText(type, name);  // Refuses unknown names.
+    return pgtypes::OidOf(type);
   } catch (const Error&) {
     return std::nullopt;
   }
 }
 
 std::optional<std::string> FormatType(Oid type, int64_t modifier) {
-  for (const PgType& known : PgTypes()) {
+  for (const pgtypes::PgType& known : pgtypes::PgTypes()) {
     if (type != known.oid && type != known.array) continue;
-    std::string text = known.oid == oid::kChar ? "\"char\"" : known.sql_name;
-    const int64_t size = modifier - kModifierBias;
-    if (size >= 0 && known.oid == oid::kNumeric) text += fmt::format("({},{})", size >> 16, size & UINT16_MAX);
-    if (size >= 0 && (known.oid == oid::kVarchar || known.oid == oid::kBpchar)) text += fmt::format("({})", size);
+    std::string text = known.oid == pgtypes::oid::kChar ? "\"char\"" : known.sql_name;
+    const int64_t size = modifier - pgtypes::kModifierBias;
+    if (size >= 0 && known.oid == pgtypes::oid::kNumeric) text += fmt::format("({},{})", size >> 16, size & UINT16_MAX);
+    if (size >= 0 && (known.oid == pgtypes::oid::kVarchar || known.oid == pgtypes::oid::kBpchar))
+      text += fmt::format("({})", size);
     return type == known.oid ? text : text + "[]";
   }
   return std::nullopt;

@@ -18,11 +18,4 @@ std::string RespellForParser(std::string_view text);
 // gets PostgreSQL's meaning wherever DuckDB has another, and true is returned.
 bool AdoptPgSpellings(duckdb::SQLStatement& statement, std::string_view text);
 
-// Whether it is or holds a regclass or one of its kin: an OID whose text is its object's name.
-bool HasObjectReference(const duckdb::LogicalType& type);
-// With text in their place, which is how they leave a query.
-duckdb::LogicalType WithObjectNames(const duckdb::LogicalType& type);
-// The catalogs keep OIDs as BIGINT, but drivers that ask about arrays can only be answered with oid[].
-duckdb::LogicalType WithOidArrays(const duckdb::LogicalType& type);
-
 }  // namespace varve::sql

@@ -10,10 +10,10 @@
 #include <duckdb/planner/planner.hpp>
 
 #include "base/error.h"
-#include "sql/plan/changed_rows.h"
-#include "sql/plan/changed_table.h"
 #include "sql/plan/statement_state.h"
 #include "sql/plan/syntax_tree.h"
+#include "sql/write/changed_rows.h"
+#include "sql/write/changed_table.h"
 
 namespace varve::sql {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <limits>
 
-#include "sql/order_key.h"
+#include "embedded/order_key.h"
 
 namespace varve::sql {
 namespace {
@@ -18,7 +18,7 @@ constexpr int64_t kFarFromInfinity = std::numeric_limits<int64_t>::max() / 2;
 
 // The days, microseconds or unscaled digits that a value is underneath.
 hugeint_t CountOf(const duckdb::Value& value) {
-  return FromOrderKey(OrderKey(value), LogicalType::HUGEINT).value().GetValue<hugeint_t>();
+  return embedded::FromOrderKey(embedded::OrderKey(value), LogicalType::HUGEINT).value().GetValue<hugeint_t>();
 }
 
 bool IsInstant(LogicalTypeId type) {
@@ -58,7 +58,7 @@ std::optional<catalog::Predicate::Bound> BoundBeforeCast(const duckdb::Value& li
   const bool instants = IsInstant(source.id()) && IsInstant(limit.type().id());
   const auto count = instants ? InstantBeforeCast(limit, source.id(), side) : NumberBeforeCast(limit, source);
   if (!count) return std::nullopt;
-  return catalog::Predicate::Bound{OrderKey(duckdb::Value::HUGEINT(*count))};
+  return catalog::Predicate::Bound{embedded::OrderKey(duckdb::Value::HUGEINT(*count))};
 }
 
 }  // namespace varve::sql

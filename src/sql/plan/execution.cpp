@@ -5,7 +5,7 @@
 #include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
 
-#include "sql/expression_repairs.h"
+#include "sql/plan/expression_repairs.h"
 #include "sql/plan/join_repairs.h"
 #include "sql/plan/pruning.h"
 #include "sql/plan/shortcuts.h"
@@ -126,7 +126,7 @@ decltype(auto) Execution::WithRestarts(const Function& function) {
       if (!attempt_) StartAttempt();
       return function();
     } catch (...) {
-      if (gave_rows_ || CurrentKernelError().code() != kRestartStatement || ++restarts_ > kMaxRestarts) throw;
+      if (gave_rows_ || embedded::CurrentDuckDbError().code() != kRestartStatement || ++restarts_ > kMaxRestarts) throw;
     }
   }
 }

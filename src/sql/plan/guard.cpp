@@ -9,7 +9,7 @@
 #include <array>
 #include <string_view>
 
-#include "sql/kernel.h"
+#include "embedded/instance.h"
 
 namespace varve::sql {
 namespace {
@@ -73,7 +73,7 @@ constexpr auto kDeniedScalarFunctions = std::to_array<std::string_view>({
 });
 
 [[noreturn]] void Refuse(const std::string& name) {
-  ThrowThroughKernel(Error(sqlstate::kNotAllowed, "the function {} is not allowed", name));
+  embedded::ThrowThroughDuckDb(Error(sqlstate::kNotAllowed, "the function {} is not allowed", name));
 }
 
 void Disarm(duckdb::TableFunction& function) {

@@ -8,8 +8,8 @@
 #include <ranges>
 #include <unordered_set>
 
+#include "embedded/order_key.h"
 #include "sql/hidden_columns.h"
-#include "sql/order_key.h"
 #include "sql/plan/cast_bounds.h"
 #include "sql/split/estimates.h"
 #include "sql/split/plan_tree.h"
@@ -112,7 +112,7 @@ class Translator {
   }
 
   Predicate Range(const Expression& input, std::optional<End> lower, std::optional<End> upper) const {
-    if (!HasOrderKeys(input.return_type)) return {};
+    if (!embedded::HasOrderKeys(input.return_type)) return {};
     for (const std::optional<End>& end : {lower, upper}) {
       if (end && (end->value == nullptr || end->value->type() != input.return_type)) return {};
       if (end && end->value->IsNull()) return AnyOf({});
@@ -122,7 +122,9 @@ class Translator {
     }
     const auto column = ColumnOf(input);
     if (!column) return {};
-    const auto to_bound = [](const End& end) { return Predicate::Bound{OrderKey(*end.value), end.inclusive}; };
+    const auto to_bound = [](const End& end) {
+      return Predicate::Bound{embedded::OrderKey(*end.value), end.inclusive};
+    };
     return {.kind = Kind::kRange,
             .column = *column,
             .lower = lower.transform(to_bound),
@@ -135,7 +137,7 @@ class Translator {
   // As in `sold_at > now() - INTERVAL 1 DAY`, where DuckDB casts the column and so pushes no filter down.
   Predicate RangeBeforeCast(const Expression& input, std::optional<End> lower, std::optional<End> upper) const {
     const auto column = ColumnOf(input);
-    if (!column || !HasOrderKeys(input.return_type)) return {};
+    if (!column || !embedded::HasOrderKeys(input.return_type)) return {};
     const auto bound = [&](const std::optional<End>& end, Side side) {
       return end ? BoundBeforeCast(*end->value, input.return_type, side) : std::nullopt;
     };
@@ -197,11 +199,12 @@ class Translator {
     std::vector<const Value*> values;
     for (size_t i = 1; i < condition.children.size(); ++i) {
       const Value* value = ConstantOf(*condition.children[i]);
-      if (value == nullptr || !HasOrderKeys(value->type())) return {};
+      if (value == nullptr || !embedded::HasOrderKeys(value->type())) return {};
       if (!value->IsNull()) values.push_back(value);
     }
     if (values.size() > kMaxListedValues) {
-      const auto [min, max] = std::ranges::minmax(values, {}, [](const Value* value) { return OrderKey(*value); });
+      const auto [min, max] =
+          std::ranges::minmax(values, {}, [](const Value* value) { return embedded::OrderKey(*value); });
       return Loosely(Range(input, End{min, true}, End{max, true}));
     }
     std::vector<Predicate> choices;
@@ -216,9 +219,9 @@ class Translator {
     const auto column = ColumnOf(*call.children[0]);
     const Value* prefix = ConstantOf(*call.children[1]);
     if (!column || prefix == nullptr || prefix->IsNull()) return {};
-    const std::string key = OrderKey(*prefix);
+    const std::string key = embedded::OrderKey(*prefix);
     Predicate range{.kind = Kind::kRange, .column = *column, .lower = Predicate::Bound{key}};
-    if (auto above = KeyAfterPrefix(key)) range.upper = Predicate::Bound{*std::move(above), false};
+    if (auto above = embedded::KeyAfterPrefix(key)) range.upper = Predicate::Bound{*std::move(above), false};
     return range;
   }
 
@@ -281,7 +284,8 @@ Predicate TranslateCondition(duckdb::LogicalGet& scan, const Expression& conditi
 std::optional<catalog::ColumnId> PrunableColumn(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
   const TableScanData& data = *AsTableScan(scan);
   const duckdb::ColumnIndex& index = scan.GetColumnIds()[column.column_index];
-  if (!data.conditions || index.IsVirtualColumn() || !HasOrderKeys(scan.GetColumnType(index))) return std::nullopt;
+  if (!data.conditions || index.IsVirtualColumn() || !embedded::HasOrderKeys(scan.GetColumnType(index)))
+    return std::nullopt;
   return ColumnAt(data.scan, index.GetPrimaryIndex()).transform(&catalog::pb::Column::id);
 }
 
@@ -307,11 +311,11 @@ bool IsClusteredBy(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
   if (!id || data.scan.files_size() < kMinClusteredFiles) return false;
   const duckdb::LogicalType& type = scan.GetColumnType(scan.GetColumnIds()[column.column_index]);
   const catalog::pb::ColumnStats summary = data.table->Summarize(*id);
-  const std::optional<Value> min = summary.has_min() ? FromOrderKey(summary.min(), type) : std::nullopt;
-  const std::optional<Value> max = summary.has_max() ? FromOrderKey(summary.max(), type) : std::nullopt;
+  const std::optional<Value> min = summary.has_min() ? embedded::FromOrderKey(summary.min(), type) : std::nullopt;
+  const std::optional<Value> max = summary.has_max() ? embedded::FromOrderKey(summary.max(), type) : std::nullopt;
   std::string middle;
   const auto find_middle = [&]<typename T>(T) {
-    middle = OrderKey(Value::CreateValue(std::midpoint(min->GetValueUnsafe<T>(), max->GetValueUnsafe<T>())));
+    middle = embedded::OrderKey(Value::CreateValue(std::midpoint(min->GetValueUnsafe<T>(), max->GetValueUnsafe<T>())));
   };
   if (!min || !max || !WithIntegerType(type, find_middle)) {
     const auto& order = data.table->definition().options.cluster_by();
@@ -329,7 +333,7 @@ void PruneByKeys(duckdb::LogicalGet& scan, duckdb::ColumnBinding column, const d
     for (size_t row = 0; row < chunk.size(); ++row) {
       const Value key = chunk.GetValue(0, row);
       has_null |= key.IsNull();
-      if (!key.IsNull()) sorted.push_back(OrderKey(key));
+      if (!key.IsNull()) sorted.push_back(embedded::OrderKey(key));
     }
   }
   std::ranges::sort(sorted);

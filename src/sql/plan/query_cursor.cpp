@@ -1,8 +1,8 @@
 #include "sql/plan/query_cursor.h"
 
-#include "sql/column_type.h"
-#include "sql/pg_row_encoder.h"
-#include "sql/pg_types.h"
+#include "embedded/column_type.h"
+#include "pgtypes/row_encoder.h"
+#include "pgtypes/types.h"
 
 namespace varve::sql {
 namespace {
@@ -17,9 +17,9 @@ class QueryCursor : public Cursor {
         types_(std::move(types)),
         columns_(DescribeColumns(names_, types_)) {}
 
-  const std::vector<ResultColumn>& columns() const override { return columns_; }
+  const std::vector<pgtypes::ResultColumn>& columns() const override { return columns_; }
 
-  std::vector<catalog::pb::Column> TableColumns() const override { return MakeColumns(names_, types_); }
+  std::vector<catalog::pb::Column> TableColumns() const override { return embedded::MakeColumns(names_, types_); }
 
   std::vector<catalog::TableId> TablesRead() const override {
     const auto& tables = workspace_->state().tables_read;
@@ -30,10 +30,10 @@ class QueryCursor : public Cursor {
     return Step([&] { return Advance(); });
   }
 
-  size_t Encode(size_t limit, std::span<const Format> formats, std::string& out) override {
+  size_t Encode(size_t limit, std::span<const pgtypes::Format> formats, std::string& out) override {
     return Step([&]() -> size_t {
       if ((!chunk_ || encoded_ == chunk_->size()) && Advance() == nullptr) return 0;
-      const size_t rows = EncodeRows(workspace_->connection(), *chunk_, encoded_, limit, formats, out);
+      const size_t rows = pgtypes::EncodeRows(workspace_->connection(), *chunk_, encoded_, limit, formats, out);
       encoded_ += rows;
       return rows;
     });
@@ -62,7 +62,7 @@ class QueryCursor : public Cursor {
   ChunkSource source_;
   duckdb::vector<std::string> names_;
   duckdb::vector<duckdb::LogicalType> types_;
-  std::vector<ResultColumn> columns_;
+  std::vector<pgtypes::ResultColumn> columns_;
   duckdb::unique_ptr<duckdb::DataChunk> chunk_;
   size_t encoded_ = 0;  // Rows of chunk_.
   std::optional<Error> failure_;
@@ -70,11 +70,11 @@ class QueryCursor : public Cursor {
 
 }  // namespace
 
-std::vector<ResultColumn> DescribeColumns(const std::vector<std::string>& names,
-                                          const std::vector<duckdb::LogicalType>& types) {
-  std::vector<ResultColumn> columns;
+std::vector<pgtypes::ResultColumn> DescribeColumns(const std::vector<std::string>& names,
+                                                   const std::vector<duckdb::LogicalType>& types) {
+  std::vector<pgtypes::ResultColumn> columns;
   columns.reserve(names.size());
-  for (size_t i = 0; i < names.size(); ++i) columns.push_back(DescribeColumn(names[i], types[i]));
+  for (size_t i = 0; i < names.size(); ++i) columns.push_back(pgtypes::DescribeColumn(names[i], types[i]));
   return columns;
 }
 

@@ -8,8 +8,8 @@
 
 namespace varve::sql {
 
-std::vector<ResultColumn> DescribeColumns(const std::vector<std::string>& names,
-                                          const std::vector<duckdb::LogicalType>& types);
+std::vector<pgtypes::ResultColumn> DescribeColumns(const std::vector<std::string>& names,
+                                                   const std::vector<duckdb::LogicalType>& types);
 
 // Gives a result's next rows, or null from its end on.
 using ChunkSource = std::move_only_function<duckdb::unique_ptr<duckdb::DataChunk>()>;

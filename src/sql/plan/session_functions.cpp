@@ -11,7 +11,7 @@
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 
 #include "base/text.h"
-#include "sql/kernel.h"
+#include "embedded/instance.h"
 #include "sql/plan/statement_state.h"
 
 namespace varve::sql {
@@ -32,13 +32,14 @@ Bound QueryText(Input& input) { return Constant(StatementState::Find(input.conte
 Bound Setting(Input& input) {
   const duckdb::Expression& argument = *input.children.at(0);
   if (argument.HasParameter()) throw duckdb::ParameterNotResolvedException();
-  if (!argument.IsFoldable()) ThrowThroughKernel(Error(sqlstate::kNotSupported, "current_setting needs a constant"));
+  if (!argument.IsFoldable())
+    embedded::ThrowThroughDuckDb(Error(sqlstate::kNotSupported, "current_setting needs a constant"));
   const std::string name = Lowercase(duckdb::ExpressionExecutor::EvaluateScalar(input.context, argument).ToString());
   const StatementContext& session = StatementState::Find(input.context)->context;
   if (name == "session_authorization") return Constant(session.user_name);
   if (name == kTimeZoneSetting) return Constant(input.context.GetClientProperties().time_zone);
   if (const auto found = session.settings.find(name); found != session.settings.end()) return Constant(found->second);
-  ThrowThroughKernel(Error(sqlstate::kUndefinedObject, "there is no setting \"{}\"", name));
+  embedded::ThrowThroughDuckDb(Error(sqlstate::kUndefinedObject, "there is no setting \"{}\"", name));
 }
 
 Bound ProcessId(Input& input) {
@@ -49,7 +50,7 @@ template <bool kTerminate>
 void Signal(duckdb::DataChunk& arguments, duckdb::ExpressionState& state, duckdb::Vector& result) {
   const StatementContext& session = StatementState::Find(state.GetContext())->context;
   duckdb::UnaryExecutor::Execute<int64_t, bool>(arguments.data[0], result, arguments.size(), [&](int64_t pid) {
-    return std::in_range<int32_t>(pid) && FromKernel([&] { return session.signal(pid, kTerminate); });
+    return std::in_range<int32_t>(pid) && embedded::FromDuckDb([&] { return session.signal(pid, kTerminate); });
   });
 }
 

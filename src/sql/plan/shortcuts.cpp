@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "sql/order_key.h"
+#include "embedded/order_key.h"
 #include "sql/plan/pruning.h"
 #include "sql/split/estimates.h"
 
@@ -78,7 +78,7 @@ void KeepLeadingFiles(duckdb::ClientContext& context, duckdb::LogicalTopN& top, 
                                  ? static_cast<uint64_t>(duckdb::NumericStats::GetMax<T>(*statistics)) - distance
                                  : static_cast<uint64_t>(duckdb::NumericStats::GetMin<T>(*statistics)) + distance;
       (descending ? leading.lower : leading.upper) =
-          Predicate::Bound{OrderKey(duckdb::Value::CreateValue(static_cast<T>(bound)))};
+          Predicate::Bound{embedded::OrderKey(duckdb::Value::CreateValue(static_cast<T>(bound)))};
     });
     if (order.null_order != duckdb::OrderByNullType::NULLS_LAST) {
       leading = {.kind = Predicate::Kind::kOr,

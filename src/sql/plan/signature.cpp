@@ -10,8 +10,8 @@
 #include <duckdb/planner/bound_parameter_map.hpp>
 
 #include "base/text.h"
-#include "sql/kernel.h"
-#include "sql/pg_types.h"
+#include "embedded/instance.h"
+#include "pgtypes/types.h"
 #include "sql/plan/bound_query.h"
 #include "sql/plan/syntax_tree.h"
 
@@ -165,7 +165,7 @@ class Inference {
       duckdb::BoundStatement bound = binder->Bind(statement);
       return Signature{.names = std::move(bound.names), .types = std::move(bound.types)};
     } catch (const duckdb::Exception&) {
-      const Error error = CurrentKernelError();
+      const Error error = embedded::CurrentDuckDbError();
       if (!failure_ && error.code() != sqlstate::kIndeterminateType) failure_ = error;
       return std::nullopt;
     }
@@ -180,11 +180,11 @@ class Inference {
 }  // namespace
 
 Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& query,
-                         std::span<const TypeOid> declared) {
+                         std::span<const pgtypes::TypeOid> declared) {
   Slots slots(std::max(query.parameter_count, declared.size()));
   for (size_t i = 0; i < declared.size(); ++i) {
     // Text may stand for anything, as a string literal does.
-    if (const auto type = TypeOfOid(declared[i]); type != LogicalType::VARCHAR) slots[i].type = type;
+    if (const auto type = pgtypes::TypeOfOid(declared[i]); type != LogicalType::VARCHAR) slots[i].type = type;
   }
   Inference inference(connection, *query.statement);
   std::optional<Signature> signature = inference.Search(std::move(slots));

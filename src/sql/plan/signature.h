@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "pgtypes/values.h"
 #include "sql/parse/parsed_query.h"
-#include "sql/values.h"
 
 namespace varve::sql {
 
@@ -21,6 +21,6 @@ struct Signature {
 
 // `declared` may be shorter than the query's parameters, or longer. Throws what binding the query does.
 Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& query,
-                         std::span<const TypeOid> declared);
+                         std::span<const pgtypes::TypeOid> declared);
 
 }  // namespace varve::sql

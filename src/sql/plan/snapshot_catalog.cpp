@@ -10,7 +10,7 @@
 #include <duckdb/transaction/transaction_manager.hpp>
 
 #include "catalog/ids.h"
-#include "sql/kernel.h"
+#include "embedded/instance.h"
 #include "sql/plan/snapshot_schema.h"
 #include "sql/plan/table_entries.h"
 #include "sql/search_path.h"
@@ -67,18 +67,19 @@ class SnapshotCatalog : public duckdb::Catalog {
     }
     StatementState* state = transaction.context ? StatementState::Find(*transaction.context) : nullptr;
     if (state && state->context.snapshot && !IsReservedSchema(lookup.GetEntryName())) {
-      const auto schema = FromKernel([&] { return FindSchema(*state, lookup); });
+      const auto schema = embedded::FromDuckDb([&] { return FindSchema(*state, lookup); });
       if (schema) return &EntryOf(*state, *schema);
     }
     if (if_missing == duckdb::OnEntryNotFound::RETURN_NULL) return nullptr;
-    ThrowThroughKernel(Error(sqlstate::kUndefinedSchema, "schema \"{}\" does not exist", lookup.GetEntryName()));
+    embedded::ThrowThroughDuckDb(
+        Error(sqlstate::kUndefinedSchema, "schema \"{}\" does not exist", lookup.GetEntryName()));
   }
 
   void ScanSchemas(ClientContext& connection, std::function<void(SchemaCatalogEntry&)> visit) override {
     for (const auto& schema : schemas_) visit(*schema);
     StatementState* state = StatementState::Find(connection);
     if (!state || !state->context.snapshot) return;
-    for (const auto& schema : FromKernel([&] { return ListSchemas(*state); })) visit(EntryOf(*state, schema));
+    for (const auto& schema : embedded::FromDuckDb([&] { return ListSchemas(*state); })) visit(EntryOf(*state, schema));
   }
 
   std::string GetCatalogType() override { return kDatabaseName; }

@@ -10,7 +10,7 @@
 #include <duckdb/planner/tableref/bound_at_clause.hpp>
 
 #include "base/text.h"
-#include "sql/kernel.h"
+#include "embedded/instance.h"
 #include "sql/plan/statement_state.h"
 #include "sql/plan/table_entries.h"
 #include "sql/plan/views.h"
@@ -53,13 +53,13 @@ class ReadOnlySchema : public duckdb::SchemaCatalogEntry {
     StatementState* state = StatementState::Find(transaction.GetContext());
     if (state == nullptr) return nullptr;
     if (wanted == CatalogType::TYPE_ENTRY) return FindPivotType(*state, lookup.GetEntryName());
-    return FromKernel([&] { return FindTable(transaction.GetContext(), *state, lookup); });
+    return embedded::FromDuckDb([&] { return FindTable(transaction.GetContext(), *state, lookup); });
   }
 
   void Scan(ClientContext& connection, CatalogType wanted, const Visitor& visit) override {
     StatementState* state = StatementState::Find(connection);
     const bool relations = wanted == CatalogType::TABLE_ENTRY || wanted == CatalogType::VIEW_ENTRY;
-    if (state != nullptr && relations) FromKernel([&] { VisitTables(*state, visit); });
+    if (state != nullptr && relations) embedded::FromDuckDb([&] { VisitTables(*state, visit); });
   }
   void Scan(CatalogType, const Visitor&) override {}
 
@@ -194,6 +194,8 @@ catalog::Version VersionOf(bool by_time, const duckdb::Value& value, ClientConte
   return version.GetValue<uint64_t>();
 }
 
-void RefuseChange() { ThrowThroughKernel(Error(sqlstate::kInternal, "internal error: a query changes the catalog")); }
+void RefuseChange() {
+  embedded::ThrowThroughDuckDb(Error(sqlstate::kInternal, "internal error: a query changes the catalog"));
+}
 
 }  // namespace varve::sql

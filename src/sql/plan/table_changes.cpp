@@ -11,9 +11,9 @@
 
 #include <algorithm>
 
-#include "sql/column_type.h"
+#include "embedded/column_type.h"
+#include "embedded/instance.h"
 #include "sql/hidden_columns.h"
-#include "sql/kernel.h"
 #include "sql/parse/grammar.h"
 #include "sql/plan/statement_state.h"
 #include "sql/search_path.h"
@@ -124,8 +124,8 @@ duckdb::unique_ptr<duckdb::LogicalOperator> BindChangedFiles(duckdb::ClientConte
                                                              duckdb::idx_t table_index,
                                                              duckdb::vector<std::string>& names) {
   auto data = duckdb::make_uniq<TableScanData>();
-  data->scan =
-      FromKernel([&] { return ScanOf(FindRange(connection, input.inputs), input.inputs[3].GetValue<bool>()); });
+  data->scan = embedded::FromDuckDb(
+      [&] { return ScanOf(FindRange(connection, input.inputs), input.inputs[3].GetValue<bool>()); });
   auto& bound = connection.registered_state->GetOrCreate<BoundTables>(BoundTables::kKey)->tables;
   data->slot = bound.size();
   bound.emplace_back();
@@ -133,7 +133,7 @@ duckdb::unique_ptr<duckdb::LogicalOperator> BindChangedFiles(duckdb::ClientConte
   duckdb::vector<LogicalType> types;
   for (const catalog::pb::Column& column : data->scan.columns()) {
     names.push_back(column.id() == kChangeColumn ? "change" : ColumnAlias(types.size()));
-    types.push_back(ParseType(column.type()));
+    types.push_back(embedded::ParseType(column.type()));
   }
   const duckdb::TableFunction function = TableScanFunction();
   auto get = duckdb::make_uniq<duckdb::LogicalGet>(table_index, function, std::move(data), types, names,
@@ -144,7 +144,7 @@ duckdb::unique_ptr<duckdb::LogicalOperator> BindChangedFiles(duckdb::ClientConte
 
 duckdb::unique_ptr<duckdb::TableRef> BindTableChanges(duckdb::ClientContext& connection,
                                                       duckdb::TableFunctionBindInput& input) {
-  const Range range = FromKernel([&] { return FindRange(connection, input.inputs); });
+  const Range range = embedded::FromDuckDb([&] { return FindRange(connection, input.inputs); });
   std::vector<std::string> columns;
   std::vector<std::string> named;
   for (const catalog::pb::Column& column : range.table.columns) {

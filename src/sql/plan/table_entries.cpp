@@ -8,9 +8,9 @@
 #include <duckdb/parser/parsed_data/create_table_info.hpp>
 #include <duckdb/storage/table_storage_info.hpp>
 
-#include "sql/column_type.h"
+#include "embedded/column_type.h"
+#include "embedded/instance.h"
 #include "sql/hidden_columns.h"
-#include "sql/kernel.h"
 #include "sql/plan/statement_state.h"
 #include "sql/table_scan.h"
 
@@ -57,7 +57,7 @@ class TableEntry : public ReadOnlyEntry {
     data->entry = this;
     StatementState& state = *StatementState::Find(connection);
     catalog::Snapshot& snapshot = *state.context.snapshot;
-    data->table = FromKernel([&] { return snapshot.FindTable({schema.name, name}, version_); });
+    data->table = embedded::FromDuckDb([&] { return snapshot.FindTable({schema.name, name}, version_); });
     VARVE_CHECK(data->table);
     auto& bound = connection.registered_state->GetOrCreate<BoundTables>(BoundTables::kKey)->tables;
     data->slot = bound.size();
@@ -112,7 +112,7 @@ unique_ptr<duckdb::GlobalTableFunctionState> FetchSystemRows(ClientContext& conn
                                                              duckdb::TableFunctionInitInput& input) {
   const auto& tables = StatementState::Find(connection)->context.system_tables;
   auto state = duckdb::make_uniq<SystemScanState>();
-  state->rows = FromKernel(tables.at(input.bind_data->Cast<SystemScanData>().index).rows);
+  state->rows = embedded::FromDuckDb(tables.at(input.bind_data->Cast<SystemScanData>().index).rows);
   return state;
 }
 
@@ -140,7 +140,7 @@ std::unique_ptr<duckdb::CatalogEntry> MakeTableEntry(duckdb::SchemaCatalogEntry&
   for (const catalog::pb::Column& column : definition.columns) {
     const duckdb::LogicalIndex index(info.columns.LogicalColumnCount());
     if (column.not_null()) info.constraints.push_back(duckdb::make_uniq<duckdb::NotNullConstraint>(index));
-    info.columns.AddColumn({column.name(), ParseType(column.type())});
+    info.columns.AddColumn({column.name(), embedded::ParseType(column.type())});
   }
   return std::make_unique<TableEntry>(schema, info, definition.id, version);
 }
@@ -148,7 +148,7 @@ std::unique_ptr<duckdb::CatalogEntry> MakeTableEntry(duckdb::SchemaCatalogEntry&
 std::unique_ptr<duckdb::CatalogEntry> MakeSystemEntry(duckdb::SchemaCatalogEntry& schema, const SystemTable& table,
                                                       size_t index) {
   duckdb::CreateTableInfo info(schema, table.name);
-  for (const auto& [name, type] : table.columns) info.columns.AddColumn({name, ParseType(type)});
+  for (const auto& [name, type] : table.columns) info.columns.AddColumn({name, embedded::ParseType(type)});
   return std::make_unique<SystemEntry>(schema, info, index);
 }
 

@@ -11,7 +11,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
-#include "sql/column_type.h"
+#include "embedded/column_type.h"
 #include "sql/parse/parsed_query.h"
 #include "sql/pg_catalog/pg_catalog.h"
 #include "sql/plan/bound_query.h"
@@ -70,7 +70,8 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
   for (duckdb::LogicalType& type : bound.types) type = duckdb::ExpressionBinder::ExchangeNullType(type);
 
   const auto copy = query.statement->Copy();
-  ViewText text{WithSchemas(query, *copy, *StatementState::Find(connection)), MakeColumns(names, bound.types)};
+  ViewText text{WithSchemas(query, *copy, *StatementState::Find(connection)),
+                embedded::MakeColumns(names, bound.types)};
   if (HasStar(*copy)) {
     // A view's columns are matched by position, so a star must not come to mean others.
     duckdb::QueryResult::DeduplicateColumns(bound.names);
@@ -90,7 +91,7 @@ std::unique_ptr<duckdb::CatalogEntry> MakeViewEntry(duckdb::SchemaCatalogEntry& 
   SyntaxVisitor{.table = [](duckdb::TableRef& table) { table.query_location.SetInvalid(); }}.Visit(*info.query);
   for (const catalog::pb::Column& column : view.columns) {
     info.names.push_back(column.name());
-    info.types.push_back(ParseType(column.type()));
+    info.types.push_back(embedded::ParseType(column.type()));
   }
   info.aliases = info.names;
   return std::make_unique<ViewEntry>(schema, info, view.id);

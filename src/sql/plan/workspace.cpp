@@ -29,7 +29,7 @@ std::filesystem::path Created(const std::filesystem::path& folder) {
 }
 
 std::unique_ptr<duckdb::DBConfig> PlanningConfig(const std::filesystem::path& spill_dir, uint64_t memory_bytes) {
-  auto config = KernelConfig({.scratch_dir = spill_dir, .memory_bytes = memory_bytes});
+  auto config = embedded::InstanceConfig({.scratch_dir = spill_dir, .memory_bytes = memory_bytes});
   config->options.disabled_optimizers.insert(kPassesToDisable.begin(), kPassesToDisable.end());
   config->storage_extensions[kDatabaseName] = SnapshotStorage();
   return config;
@@ -125,7 +125,7 @@ Workspace::~Workspace() {
     connection().config.set_variables.clear();
     database_->Return(std::move(connection_));
   } catch (...) {
-    spdlog::warn("closing a SQL connection that could not be cleared: {}", CurrentKernelError().what());
+    spdlog::warn("closing a SQL connection that could not be cleared: {}", embedded::CurrentDuckDbError().what());
   }
 }
 

@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "base/files.h"
+#include "embedded/instance.h"
 #include "sql/engine.h"
-#include "sql/kernel.h"
 #include "sql/plan/statement_state.h"
 
 namespace varve::sql {
@@ -49,7 +49,7 @@ class Workspace {
 
   void ThrowIfCanceled() const;
 
-  // Like IntoKernel. Once the statement is canceled, any failure is reported as that cancellation.
+  // Like IntoDuckDb. Once the statement is canceled, any failure is reported as that cancellation.
   template <typename Function>
   decltype(auto) Run(Function&& function) const {
     try {
@@ -57,7 +57,7 @@ class Workspace {
       return std::forward<Function>(function)();
     } catch (...) {
       ThrowIfCanceled();
-      throw CurrentKernelError();
+      throw embedded::CurrentDuckDbError();
     }
   }
 

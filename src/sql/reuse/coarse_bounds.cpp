@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <bit>
 
-#include "sql/column_type.h"
-#include "sql/order_key.h"
+#include "embedded/column_type.h"
+#include "embedded/order_key.h"
 
 namespace varve::sql {
 namespace {
@@ -60,7 +60,7 @@ Span RoundableSpan(const LogicalType& type) {
 }
 
 std::optional<int64_t> IntegerOf(std::string_view key) {
-  return FromOrderKey(key, LogicalType::BIGINT).transform(duckdb::BigIntValue::Get);
+  return embedded::FromOrderKey(key, LogicalType::BIGINT).transform(duckdb::BigIntValue::Get);
 }
 
 }  // namespace
@@ -70,15 +70,15 @@ catalog::pb::ColumnStats CoarseSummary(const catalog::Table& table, catalog::Col
   const auto& columns = table.definition().columns;
   const auto listed = std::ranges::find(columns, column, &catalog::pb::Column::id);
   if (listed == columns.end() || !summary.has_min() || !summary.has_max()) return summary;
-  const Span span = RoundableSpan(ParseType(listed->type()));
+  const Span span = RoundableSpan(embedded::ParseType(listed->type()));
   if (span.min == span.max) return summary;
   const std::optional<int64_t> min = IntegerOf(summary.min());
   const std::optional<int64_t> max = IntegerOf(summary.max());
   if (!min || !max || *min < span.min || *max > span.max || *min >= *max) return summary;
 
   const auto below_step = static_cast<int64_t>(std::bit_floor(std::max<uint64_t>((*max - *min) / kFewestSteps, 1))) - 1;
-  summary.set_min(OrderKey(duckdb::Value::BIGINT(std::max(*min & ~below_step, span.min))));
-  summary.set_max(OrderKey(duckdb::Value::BIGINT(std::min(*max | below_step, span.max))));
+  summary.set_min(embedded::OrderKey(duckdb::Value::BIGINT(std::max(*min & ~below_step, span.min))));
+  summary.set_max(embedded::OrderKey(duckdb::Value::BIGINT(std::min(*max | below_step, span.max))));
   summary.set_inexact(true);
   return summary;
 }

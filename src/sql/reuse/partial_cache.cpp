@@ -6,7 +6,7 @@
 #include <array>
 #include <ranges>
 
-#include "sql/kernel.h"
+#include "embedded/instance.h"
 #include "sql/reuse/roll_up.h"
 
 namespace varve::sql {
@@ -153,7 +153,7 @@ class PartialStream : public BatchStream {
     if (!has_mixed_group && !tier.ran_before) return Keep(cache_, tier.key, std::make_shared<Partial>());
     if (bytes > cache_.capacity_bytes() / 2) return;
     try {
-      std::string rolled = IntoKernel([&] { return RollUp(connection_, keys_, batches); });
+      std::string rolled = embedded::IntoDuckDb([&] { return RollUp(connection_, keys_, batches); });
       Keep(cache_, tier.key, std::make_shared<Partial>(std::vector{std::move(rolled)}, std::move(tier.files)));
     } catch (const Error& error) {
       if (error.code() != sqlstate::kOutOfMemory) throw;  // The query itself does not need it.
@@ -178,7 +178,7 @@ class PartialStream : public BatchStream {
 
 std::unique_ptr<BatchStream> StartWithPartials(PartialCache& cache, duckdb::ClientContext& connection,
                                                Exchange& exchange, Fragment fragment, uint64_t& files_reused) {
-  std::optional<FragmentKeys> keys = IntoKernel([&] { return KeysOf(connection, fragment); });
+  std::optional<FragmentKeys> keys = embedded::IntoDuckDb([&] { return KeysOf(connection, fragment); });
   if (!keys) return exchange.Start(std::move(fragment));
   auto stream = std::make_unique<PartialStream>(cache, connection, std::move(*keys), exchange, std::move(fragment));
   files_reused += stream->counters().files_reused;

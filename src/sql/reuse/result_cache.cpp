@@ -20,7 +20,7 @@ constexpr auto kSettingsWithoutEffect =
 
 }  // namespace
 
-std::string ResultKey(const std::string& text, std::span<const Parameter> parameters,
+std::string ResultKey(const std::string& text, std::span<const pgtypes::Parameter> parameters,
                       const std::map<std::string, std::string>& settings) {
   std::string all;
   const auto add_number = [&](uint64_t number) { all.append(reinterpret_cast<const char*>(&number), sizeof(number)); };
@@ -30,9 +30,9 @@ std::string ResultKey(const std::string& text, std::span<const Parameter> parame
   };
   add(text);
   add_number(parameters.size());
-  for (const Parameter& parameter : parameters) {
+  for (const pgtypes::Parameter& parameter : parameters) {
     add_number(parameter.type);
-    add(!parameter.bytes ? "null" : parameter.format == Format::kText ? "text" : "binary");
+    add(!parameter.bytes ? "null" : parameter.format == pgtypes::Format::kText ? "text" : "binary");
     if (parameter.bytes) add(*parameter.bytes);
   }
   for (const auto& [name, value] : settings) {

@@ -8,7 +8,7 @@
 #include <array>
 #include <limits>
 
-#include "sql/fused/pipeline.h"
+#include "sql/kernels/pipeline.h"
 #include "sql/split/estimates.h"
 #include "sql/split/integer_set.h"
 #include "sql/split/value_set.h"
@@ -207,7 +207,7 @@ struct Hashed {
 // Calls `use` with a value of the C++ type that holds `type`, and the aggregates for it. False if there are none.
 template <typename Use>
 bool WithHashedType(const LogicalType& type, const Use& use) {
-  if (!fused::EqualsByBytes(type)) return false;
+  if (!kernels::EqualsByBytes(type)) return false;
   if (type.InternalType() == duckdb::PhysicalType::VARCHAR) {
     use(string_t(), Hashed<std::string_view>());
   } else if (type.InternalType() == duckdb::PhysicalType::INT128) {

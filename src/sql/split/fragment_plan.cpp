@@ -14,8 +14,8 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "sql/expression_repairs.h"
-#include "sql/fused/choice.h"
+#include "sql/kernels/choice.h"
+#include "sql/plan/expression_repairs.h"
 #include "sql/plan/statement_state.h"
 #include "sql/split/aggregate_export.h"
 #include "sql/split/batch.h"
@@ -170,7 +170,7 @@ pb::FragmentPlan EncodePlan(ClientContext& context, LogicalOperator& root) {
   plan.set_now_us(duckdb::MetaTransaction::Get(context).start_timestamp.value);
   const StatementState* statement = StatementState::Find(context);
   plan.set_result_reuse(statement && std::ranges::contains(statement->context.settings, kReuseAllowed));
-  plan.set_fused(fused::IsAllowed(context));
+  plan.set_fused(kernels::IsAllowed(context));
   plan.set_operators(SerializeNode(root));
   ForEachOperator(root, [&](LogicalOperator& op) {
     pb::OperatorNote& note = *plan.add_notes();

@@ -1,7 +1,7 @@
 #include <duckdb/common/types/column/column_data_collection.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
 
-#include "sql/kernel.h"
+#include "embedded/instance.h"
 #include "sql/split/batch.h"
 #include "sql/split/operators.h"
 #include "sql/split/stage.h"
@@ -29,7 +29,7 @@ class GatherReader : public duckdb::LocalSourceState {
 
   bool Next(DataChunk& chunk) {
     while (!reader_.Next(chunk)) {
-      std::optional<std::string> batch = FromKernel([&] { return stage_->NextBatch(); });
+      std::optional<std::string> batch = embedded::FromDuckDb([&] { return stage_->NextBatch(); });
       if (!batch) return false;
       batch_ = std::move(*batch);
       reader_ = BatchReader(batch_);

@@ -10,7 +10,7 @@
 #include <array>
 #include <string_view>
 
-#include "sql/pg_catalog/pg_catalog.h"
+#include "pgtypes/object_reference.h"
 #include "sql/split/aggregate_export.h"
 
 namespace varve::sql {
@@ -108,7 +108,8 @@ Mobility MobilityOfCall(const duckdb::ScalarFunction& function) {
 Mobility MobilityOfTree(const Expression& expression, bool& has_call) {
   Mobility mobility = Mobility::kRepeatable;
   if (expression.GetExpressionClass() == ExpressionClass::BOUND_PARAMETER) return Mobility::kCoordinatorOnly;
-  if (HasObjectReference(expression.return_type)) return Mobility::kCoordinatorOnly;  // Workers have no catalog.
+  if (pgtypes::HasObjectReference(expression.return_type))
+    return Mobility::kCoordinatorOnly;  // Workers have no catalog.
   has_call |= expression.GetExpressionClass() == ExpressionClass::BOUND_AGGREGATE ||
               expression.GetExpressionClass() == ExpressionClass::BOUND_WINDOW;
   if (expression.GetExpressionClass() == ExpressionClass::BOUND_FUNCTION) {

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
-#include "sql/fused/choice.h"
-#include "sql/fused/pipeline.h"
+#include "sql/kernels/choice.h"
+#include "sql/kernels/pipeline.h"
 #include "sql/plan/statement_state.h"
 #include "sql/split/cardinality.h"
 #include "sql/split/estimates.h"
@@ -39,11 +39,11 @@ size_t ChooseFirstSide(LogicalOperator& join) {
 
 // Whether the fused kernels can look `side` up in indexes of whole tables, which workers keep from query to query.
 bool IsLookUp(duckdb::ClientContext& context, LogicalOperator& join, size_t side) {
-  if (!fused::IsAllowed(context) || join.type != LogicalOperatorType::LOGICAL_COMPARISON_JOIN) return false;
+  if (!kernels::IsAllowed(context) || join.type != LogicalOperatorType::LOGICAL_COMPARISON_JOIN) return false;
   if (side == 0) SwapSides(join);
-  const auto pipeline = fused::MakePipeline(join);
+  const auto pipeline = kernels::MakePipeline(join);
   if (side == 0) SwapSides(join);
-  return pipeline && std::ranges::all_of(pipeline->relations, &fused::Relation::scan);
+  return pipeline && std::ranges::all_of(pipeline->relations, &kernels::Relation::scan);
 }
 
 // Rows that an outer join fills with NULLs are not where their keys would be.

@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "base/error.h"
-#include "sql/fused/choice.h"
+#include "sql/kernels/choice.h"
 #include "sql/split/aggregate_export.h"
 #include "sql/split/estimates.h"
 #include "sql/split/fragment_plan.h"
@@ -62,7 +62,7 @@ std::string DescribeCounters(const ScanCounters& scan) {
 }  // namespace
 
 Stage::Stage(size_t number, duckdb::ClientContext& context, OperatorPtr plan, Output output, Exchange* exchange)
-    : number_(number), plan_(std::move(plan)), output_(output), may_fuse_(fused::IsAllowed(context)) {
+    : number_(number), plan_(std::move(plan)), output_(output), may_fuse_(kernels::IsAllowed(context)) {
   plan_->ResolveOperatorTypes();
   StartBranches(plan_, context, exchange);
 }
@@ -178,7 +178,7 @@ void Stage::Describe(std::vector<std::string>& lines) const {
                                            : branch.final_counters;
     if (counters) lines.push_back(DescribeCounters(*counters));
   }
-  if (AsTableScan(LeftmostLeaf(*plan_))) lines.push_back(fused::DescribePath(may_fuse_, *plan_));
+  if (AsTableScan(LeftmostLeaf(*plan_))) lines.push_back(kernels::DescribePath(may_fuse_, *plan_));
   DescribeTree(*plan_, lines);
 }
 

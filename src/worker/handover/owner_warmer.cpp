@@ -15,7 +15,7 @@ constexpr size_t kMostWaitingFiles = 256;
 constexpr uint64_t kMostWaitingBytes = 1 << 30;
 
 // Takes about one batch from the front of `chunks`.
-pb::HandoverRequest NextBatch(const exec::WrittenFile& file, std::span<const store::ByteRange>& chunks) {
+pb::HandoverRequest NextBatch(const load::WrittenFile& file, std::span<const store::ByteRange>& chunks) {
   pb::HandoverRequest request;
   for (uint64_t bytes = 0; bytes < kBatchBytes && !chunks.empty(); chunks = chunks.subspan(1)) {
     const store::ByteRange range = chunks.front();
@@ -37,7 +37,7 @@ void OwnerWarmer::OnRoster(std::shared_ptr<const placement::Roster> roster) {
   roster_ = std::move(roster);
 }
 
-void OwnerWarmer::Warm(exec::WrittenFile file) {
+void OwnerWarmer::Warm(load::WrittenFile file) {
   if (waiting_files_ >= kMostWaitingFiles || waiting_bytes_ >= kMostWaitingBytes) return;
   uint64_t bytes = 0;
   for (const store::ByteRange& chunk : file.chunks) bytes += chunk.length;
@@ -68,7 +68,7 @@ std::set<std::string> OwnerWarmer::OwnersOf(catalog::FileId file) {
   return addresses;
 }
 
-void OwnerWarmer::Give(const exec::WrittenFile& file, std::set<std::string> owners) {
+void OwnerWarmer::Give(const load::WrittenFile& file, std::set<std::string> owners) {
   for (std::span<const store::ByteRange> chunks = file.chunks; !chunks.empty() && !owners.empty();) {
     const pb::HandoverRequest request = NextBatch(file, chunks);
     std::map<std::string, HandoverCall> calls;

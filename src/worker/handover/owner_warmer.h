@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/thread_pool.h"
-#include "exec/written_file.h"
+#include "load/written_file.h"
 #include "net/caller.h"
 #include "placement/directory_client.h"
 
@@ -21,13 +21,13 @@ class OwnerWarmer {
 
   void OnRoster(std::shared_ptr<const placement::Roster> roster);
   // Skips the file if too much is waiting.
-  void Warm(exec::WrittenFile file);
+  void Warm(load::WrittenFile file);
 
  private:
   static constexpr size_t kThreads = 8;
 
   std::set<std::string> OwnersOf(catalog::FileId file);
-  void Give(const exec::WrittenFile& file, std::set<std::string> owners);
+  void Give(const load::WrittenFile& file, std::set<std::string> owners);
 
   net::Caller caller_;
   std::mutex mutex_;

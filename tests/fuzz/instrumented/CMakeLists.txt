@@ -11,13 +11,13 @@ include(${root}/cmake/dependencies.cmake)
 set(parsers
   cache/packing.cpp
   catalog/checkpoint.cpp catalog/file_block.cpp catalog/index_node.cpp catalog/stats_block.cpp catalog/catalog.cpp
-  exec/columns/decode.cpp exec/columns/layout.cpp exec/load/pg_file.cpp exec/shuffle/codec.cpp
+  columns/decode.cpp columns/layout.cpp load/pg_file.cpp exec/shuffle/codec.cpp
   meta/format.cpp
   net/framed_link.cpp net/handshake.cpp
   pgwire/conversation.cpp pgwire/copy_in.cpp pgwire/handshake.cpp pgwire/inbox.cpp pgwire/scram.cpp
   pgwire/statement_runner.cpp
-  sql/copy_format.cpp sql/parse/*.cpp sql/split/batch.cpp
-  sql/pg_array_text.cpp sql/pg_bytes.cpp sql/pg_datetime.cpp sql/pg_numeric.cpp sql/pg_parameter.cpp)
+  pgtypes/copy_format.cpp sql/parse/*.cpp sql/split/batch.cpp
+  pgtypes/array_text.cpp pgtypes/bytes.cpp pgtypes/datetime.cpp pgtypes/numeric.cpp pgtypes/parameter.cpp)
 list(TRANSFORM parsers PREPEND ${root}src/)
 file(GLOB sources CONFIGURE_DEPENDS ${parsers} ../*_targets.cpp main.cpp)
 file(GLOB ordinary_libraries ${ORDINARY_BUILD}/src/*.a)
@@ -28,6 +28,6 @@ target_compile_definitions(fuzz PRIVATE NDEBUG NDEBUG_SANITIZER)
 target_compile_options(fuzz PRIVATE -O1 -gline-tables-only -w -fsanitize=fuzzer,address)
 target_link_options(fuzz PRIVATE -fsanitize=fuzzer,address -fuse-ld=mold)
 target_include_directories(fuzz PRIVATE ${root}src ${root}tests ${ORDINARY_BUILD}/src)
-target_precompile_headers(fuzz PRIVATE <sql/precompiled.h>)
+target_precompile_headers(fuzz PRIVATE <embedded/precompiled.h>)
 target_link_libraries(fuzz PRIVATE ${ordinary_libraries} duckdb protobuf::libprotobuf fmt::fmt spdlog::spdlog
   OpenSSL::SSL CURL::libcurl pugixml::pugixml hwy::hwy ZLIB::ZLIB ${XXHASH_LIBRARY} ${ZSTD_LIBRARY})

@@ -5,7 +5,7 @@
 #include "base/files.h"
 #include "cli/client/commands.h"
 #include "cli/client/statement_splitter.h"
-#include "coordinator/bundle.h"
+#include "coordinator/write/bundle.h"
 #include "support/eventually.h"
 #include "support/fake_backend.h"
 

@@ -2,28 +2,28 @@
 
 #include <set>
 
-#include "coordinator/admission/queue.h"
-#include "coordinator/query_log.h"
-#include "coordinator/signals.h"
+#include "coordinator/session/signals.h"
+#include "coordinator/system/query_log.h"
+#include "schedule/admission_queue.h"
 #include "support/error_code.h"
 
 namespace varve::coordinator {
 namespace {
 
-using Id = AdmissionQueue::Id;
+using Id = schedule::AdmissionQueue::Id;
 
 constexpr uint64_t kThreads = 16;
-constexpr ScanSize kTiny{1000, 1};
-constexpr ScanSize kTile{10'000'000, 100};
-constexpr ScanSize kLargeTile{100'000'000, 1000};
-constexpr ScanSize kHuge{1'000'000'000, 10'000};
+constexpr schedule::ScanSize kTiny{1000, 1};
+constexpr schedule::ScanSize kTile{10'000'000, 100};
+constexpr schedule::ScanSize kLargeTile{100'000'000, 1000};
+constexpr schedule::ScanSize kHuge{1'000'000'000, 10'000};
 
 class AdmissionQueueTest : public ::testing::Test {
  protected:
   AdmissionQueueTest() { queue.SetCapacity({.threads = kThreads}); }
 
   // Returns the last.
-  Id Arrive(ScanSize size, int count = 1) {
+  Id Arrive(schedule::ScanSize size, int count = 1) {
     for (int i = 0; i < count; ++i) queue.Arrive(++last_id, size, now);
     Pass(0s);
     return last_id;
@@ -43,7 +43,7 @@ class AdmissionQueueTest : public ::testing::Test {
     Pass(0s);
   }
 
-  AdmissionQueue queue;
+  schedule::AdmissionQueue queue;
   Instant now{1h};
   Id last_id = 0;
   std::deque<Id> running;
@@ -71,7 +71,7 @@ TEST_F(AdmissionQueueTest, SmallStatementsOvertakeForALimitedTime) {
   }
   EXPECT_EQ(running.back(), large);
   EXPECT_GT(now - arrived, 500ms);
-  EXPECT_LE(now - arrived, AdmissionQueue::kLongestSetback);
+  EXPECT_LE(now - arrived, schedule::AdmissionQueue::kLongestSetback);
 }
 
 TEST_F(AdmissionQueueTest, TakesABurstButCutsAStandingQueue) {
@@ -105,12 +105,12 @@ TEST_F(AdmissionQueueTest, ATileIsShortEvenOnOneThread) {
 TEST_F(AdmissionQueueTest, LongStatementsHaveTheirOwnLaneAndBlockNobodyForGood) {
   Arrive(kHuge, 100);
   EXPECT_EQ(running.size(), 4U);
-  EXPECT_EQ(refused.size(), 100 - 4 - AdmissionQueue::kMostLongWaiting);
+  EXPECT_EQ(refused.size(), 100 - 4 - schedule::AdmissionQueue::kMostLongWaiting);
   Arrive(kTile, 16);
   EXPECT_EQ(running.size(), 20U);
-  Pass(AdmissionQueue::kLongPatience);
+  Pass(schedule::AdmissionQueue::kLongPatience);
   EXPECT_EQ(running.back(), 5U);
-  for (int i = 0; i < 100; ++i) Pass(AdmissionQueue::kLongPatience);
+  for (int i = 0; i < 100; ++i) Pass(schedule::AdmissionQueue::kLongPatience);
   EXPECT_EQ(running.size(), 16U + 16U);
 }
 
@@ -119,7 +119,7 @@ TEST_F(AdmissionQueueTest, StatementsThatOnlySeemedShortMakeRoomUpToALimit) {
   for (int i = 0; i < 10; ++i) Pass(1s);
   EXPECT_EQ(running.size(), 48U);
   EXPECT_TRUE(refused.empty());
-  Pass(AdmissionQueue::kLongestWait);
+  Pass(schedule::AdmissionQueue::kLongestWait);
   EXPECT_EQ(refused.size(), 12U);
 }
 
@@ -134,11 +134,11 @@ TEST_F(AdmissionQueueTest, AStatementBackFromItsClientTakesNobodysPlace) {
 }
 
 TEST(FairShareTest, GivesWhatOthersLeaveAndAtLeastAnEqualPart) {
-  EXPECT_EQ(FairShare({}), 1);
-  EXPECT_EQ(FairShare({0, 0, 0}), 1);
-  EXPECT_EQ(FairShare({4}), 0.75);
-  EXPECT_EQ(FairShare({100, 100, 100}), 0.25);
-  EXPECT_EQ(FairShare({100, 0}), 0.5);
+  EXPECT_EQ(schedule::FairShare({}), 1);
+  EXPECT_EQ(schedule::FairShare({0, 0, 0}), 1);
+  EXPECT_EQ(schedule::FairShare({4}), 0.75);
+  EXPECT_EQ(schedule::FairShare({100, 100, 100}), 0.25);
+  EXPECT_EQ(schedule::FairShare({100, 0}), 0.5);
 }
 
 class QueryLogTest : public ::testing::Test {

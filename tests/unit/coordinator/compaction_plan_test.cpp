@@ -1,4 +1,4 @@
-#include "coordinator/change/compaction_plan.h"
+#include "coordinator/write/compaction_plan.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -7,7 +7,7 @@
 #include <random>
 #include <ranges>
 
-#include "exec/loader.h"
+#include "load/loader.h"
 
 namespace varve::coordinator {
 namespace {
@@ -43,7 +43,7 @@ class Model {
       catalog::RangedFile& ranged = described.emplace_back();
       ranged.live.file.set_id(id);
       ranged.live.file.set_row_count(keys.size() * kRowsPerKey);
-      ranged.live.file.set_bytes(keys.size() * exec::kFileBytes / full_keys_);
+      ranged.live.file.set_bytes(keys.size() * load::kFileBytes / full_keys_);
       const auto [min, max] = std::ranges::minmax(keys);
       ranged.range.emplace(fmt::format("{}{:06}", key_prefix, min), fmt::format("{}{:06}", key_prefix, max));
     }
@@ -54,7 +54,7 @@ class Model {
     std::vector<int> keys;
     for (const catalog::LiveFile& live : group) {
       keys.append_range(files.at(live.file.id()));
-      if (live.file.bytes() >= exec::kFileBytes / 2) large_keys_rewritten += files.at(live.file.id()).size();
+      if (live.file.bytes() >= load::kFileBytes / 2) large_keys_rewritten += files.at(live.file.id()).size();
       files.erase(live.file.id());
     }
     std::ranges::sort(keys);

@@ -1,8 +1,8 @@
-#include "coordinator/copy_spool.h"
+#include "coordinator/write/copy_spool.h"
 
 #include <gtest/gtest.h>
 
-#include "coordinator/bundle.h"
+#include "coordinator/write/bundle.h"
 
 namespace varve::coordinator {
 namespace {
@@ -15,7 +15,7 @@ std::unique_ptr<CopySpool> Spool(std::string stream, size_t message_bytes) {
     return message;
   };
   static ScratchPool folders(std::filesystem::temp_directory_path());
-  auto spool = std::make_unique<CopySpool>(sql::CopyIn{.format = {.kind = sql::CopyFormat::Kind::kBundle}},
+  auto spool = std::make_unique<CopySpool>(sql::CopyIn{.format = {.kind = pgtypes::CopyFormat::Kind::kBundle}},
                                            std::map<std::string, std::string>(), folders);
   spool->Fill(source, {}, Cancellation());
   return spool;

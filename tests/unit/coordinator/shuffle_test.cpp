@@ -1,18 +1,18 @@
 #include <gtest/gtest.h>
 
-#include "coordinator/scan/partitions.h"
-#include "coordinator/scan/result_spool.h"
+#include "coordinator/dispatch/result_spool.h"
+#include "schedule/partitions.h"
 
 namespace varve::coordinator {
 namespace {
 
 constexpr uint64_t kMegabyte = 1 << 20;
-constexpr PartitionSupply kLargeWarehouse{.threads = 1024, .holders = 512, .most_bytes = 32 * kMegabyte};
+constexpr schedule::PartitionSupply kLargeWarehouse{.threads = 1024, .holders = 512, .most_bytes = 32 * kMegabyte};
 
-std::vector<exec::pb::Partition> Plan(const std::vector<uint64_t>& bucket_bytes, const PartitionSupply& supply,
-                                      size_t most_pieces = 1) {
-  const PartitionedInput input{.bucket_bytes = bucket_bytes, .most_pieces = most_pieces};
-  std::vector<exec::pb::Partition> partitions = PlanPartitions({&input, 1}, supply);
+std::vector<exec::pb::Partition> Plan(const std::vector<uint64_t>& bucket_bytes,
+                                      const schedule::PartitionSupply& supply, size_t most_pieces = 1) {
+  const schedule::PartitionedInput input{.bucket_bytes = bucket_bytes, .most_pieces = most_pieces};
+  std::vector<exec::pb::Partition> partitions = schedule::PlanPartitions({&input, 1}, supply);
   uint32_t end = 0;
   for (const exec::pb::Partition& partition : partitions) {
     if (partition.piece() == 0) {
@@ -24,7 +24,7 @@ std::vector<exec::pb::Partition> Plan(const std::vector<uint64_t>& bucket_bytes,
 }
 
 TEST(Partitions, FollowTheDataAndNotTheWarehouse) {
-  const size_t buckets = BucketCount(kLargeWarehouse.threads);
+  const size_t buckets = schedule::BucketCount(kLargeWarehouse.threads);
   EXPECT_EQ(Plan(std::vector<uint64_t>(buckets, 0), kLargeWarehouse).size(), 1);
   EXPECT_EQ(Plan(std::vector<uint64_t>(buckets, 4096), kLargeWarehouse).size(), 1);
   EXPECT_EQ(Plan(std::vector<uint64_t>(buckets, kMegabyte / 8), kLargeWarehouse).size(), 16);

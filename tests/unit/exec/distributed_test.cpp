@@ -338,14 +338,14 @@ TEST_F(DistributedTest, ExplainShowsWhatRunsWhere) {
   EXPECT_TRUE(Explain(text, true).contains("Files: 1 counted"));
 }
 
-struct EndlessUnits : exec::UnitSource {
+struct EndlessUnits : columns::UnitSource {
   explicit EndlessUnits(const catalog::pb::DataFile& file) : unit{file, 0} {}
-  std::optional<exec::Unit> Next() override {
+  std::optional<columns::Unit> Next() override {
     started.test_and_set();
     started.notify_all();
     return unit;
   }
-  exec::Unit unit;
+  columns::Unit unit;
   std::atomic_flag started;
 };
 

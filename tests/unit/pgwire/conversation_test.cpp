@@ -184,7 +184,7 @@ TEST_F(ConversationTest, RefusesBadText) {
 
 TEST_F(ConversationTest, EndsAtAMessageThatIsTooLarge) {
   std::string header = "Q";
-  sql::AppendInt<uint32_t>(header, kMaxMessageBytes + 1);
+  pgtypes::AppendInt<uint32_t>(header, kMaxMessageBytes + 1);
   EXPECT_THROW(Say(header), Error);
 }
 

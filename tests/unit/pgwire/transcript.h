@@ -6,19 +6,19 @@
 #include <string>
 #include <vector>
 
+#include "pgtypes/bytes.h"
 #include "pgwire/inbox.h"
 #include "pgwire/outbox.h"
-#include "sql/pg_bytes.h"
 
 // Writing a client's messages, and reading the server's.
 namespace varve::pgwire {
 
 inline void AppendField(std::string& out, std::string_view text) { out.append(text) += '\0'; }
-void AppendField(std::string& out, std::integral auto number) { sql::AppendInt(out, number); }
+void AppendField(std::string& out, std::integral auto number) { pgtypes::AppendInt(out, number); }
 
 std::string Packet(const auto&... fields) {
   std::string out;
-  sql::AppendSized<true>(out, [&] { (AppendField(out, fields), ...); });
+  pgtypes::AppendSized<true>(out, [&] { (AppendField(out, fields), ...); });
   return out;
 }
 
@@ -32,7 +32,7 @@ inline std::string Transcribe(Outbox& out) {
   std::vector<std::string> words;
   while (const auto message = in.Take(SIZE_MAX)) {
     std::string& word = words.emplace_back(1, message->type);
-    sql::FieldReader reader(message->body);
+    pgtypes::FieldReader reader(message->body);
     if (message->type == 'Z') word += reader.Rest();
     if (message->type == 'C' || message->type == 'S') word += "(" + reader.Text() + ")";
     if (message->type == 'D' && reader.Int<int16_t>() > 0) word += "(" + reader.Sized().value() + ")";

@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "base/files.h"
+#include "embedded/order_key.h"
 #include "sql/engine.h"
-#include "sql/order_key.h"
 #include "support/local_catalog.h"
 
 namespace varve::sql {
@@ -96,7 +96,7 @@ class EngineFixture : public ::testing::Test {
     return added.file().id();
   }
 
-  std::unique_ptr<Cursor> Start(const std::string& text, const std::vector<Parameter>& parameters = {}) {
+  std::unique_ptr<Cursor> Start(const std::string& text, const std::vector<pgtypes::Parameter>& parameters = {}) {
     return engine_.Execute(QueryOf(text), parameters, Context());
   }
 
@@ -114,11 +114,11 @@ class EngineFixture : public ::testing::Test {
     return fmt::to_string(fmt::join(rows, " "));
   }
 
-  std::string Rows(const std::string& text, const std::vector<Parameter>& parameters = {}) {
+  std::string Rows(const std::string& text, const std::vector<pgtypes::Parameter>& parameters = {}) {
     return Drain(*Start(text, parameters));
   }
 
-  std::string Failure(const std::string& text, const std::vector<Parameter>& parameters = {}) {
+  std::string Failure(const std::string& text, const std::vector<pgtypes::Parameter>& parameters = {}) {
     return CodeOf([&] { Rows(text, parameters); });
   }
 

@@ -193,7 +193,7 @@ TEST_F(EngineTest, CursorsStreamSideBySideAndMoveBetweenThreads) {
   Start(kEndless).reset();
 
   const auto cursor = Start("from range(5)");
-  const std::vector formats = {Format::kText};
+  const std::vector formats = {pgtypes::Format::kText};
   std::string out;
   EXPECT_EQ(cursor->Encode(3, formats, out), 3);
   EXPECT_EQ(cursor->Encode(3, formats, out), 2);

@@ -29,7 +29,7 @@ TEST_F(GuardTest, NoWayLeadsToAFile) {
   EXPECT_EQ(Failure("from read_csv($1)", {{.bytes = path}}), sqlstate::kNotAllowed);
 }
 
-TEST_F(GuardTest, TheKernelsStateIsOutOfReach) {
+TEST_F(GuardTest, DuckDbsStateIsOutOfReach) {
   for (const char* text :
        {"from duckdb_settings()", "from duckdb_temporary_files()", "from duckdb_secrets()", "from duckdb_extensions()",
         "from duckdb_logs", "from enable_logging()", "from checkpoint()", "from pragma_database_size()",

@@ -108,7 +108,8 @@ TEST(Parse, TablesAndWarehouses) {
 
   const auto copy = One<CopyIn>("copy t (a, b) from stdin with csv header delimiter as ';'");
   EXPECT_EQ(copy.columns.size(), 2);
-  EXPECT_TRUE(copy.format.kind == CopyFormat::Kind::kCsv && copy.format.header && copy.format.delimiter == ';');
+  EXPECT_TRUE(copy.format.kind == pgtypes::CopyFormat::Kind::kCsv && copy.format.header &&
+              copy.format.delimiter == ';');
   EXPECT_EQ(One<CopyIn>("copy t from stdin (format CSV, header, delimiter ';')").format, copy.format);
   EXPECT_EQ(One<CopyIn>("copy t from 's3://b/*.pq'").location, "s3://b/*.pq");
   EXPECT_EQ(One<CopyOut>("copy (select 1) to stdout").format.delimiter, '\t');

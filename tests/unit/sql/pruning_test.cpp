@@ -22,13 +22,13 @@ class PruningTest : public EngineFixture {
       catalog::pb::ColumnStats stats;
       stats.set_column_id(1);
       stats.set_null_count(rows - facts->GetValue<int64_t>(3, 0));
-      SetBounds(facts->GetValue(0, 0), facts->GetValue(1, 0), stats);
+      embedded::SetBounds(facts->GetValue(0, 0), facts->GetValue(1, 0), stats);
       ids_.push_back(AddFile("t", rows, {stats}));
     }
   }
 
   // The numbers of the files that are scanned. Fails the test if one with a matching row is not among them.
-  std::string Scanned(const std::string& condition, const std::vector<Parameter>& parameters = {}) {
+  std::string Scanned(const std::string& condition, const std::vector<pgtypes::Parameter>& parameters = {}) {
     exchange_->fragments.clear();
     Rows("select x from t where " + condition, parameters);
     std::string scanned;
@@ -105,7 +105,7 @@ TEST_F(PruningTest, NanIsHighestAndZeroHasNoSign) {
 }
 
 TEST_F(PruningTest, CutStrings) {
-  const std::string stem = std::string(kMaxBoundBytes - 1, 'a') + "é" + std::string(235, 'a');
+  const std::string stem = std::string(embedded::kMaxBoundBytes - 1, 'a') + "é" + std::string(235, 'a');
   Load("text", {"'" + stem + "b'", "'" + stem + "y'", "'Apple', 'Banana'", "'b', 'bz'", "''"});
   EXPECT_EQ(Scanned("x = '" + stem + "y'"), "01");
   EXPECT_EQ(Scanned("x > '" + stem + "c'"), "013");

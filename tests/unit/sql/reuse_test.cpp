@@ -19,7 +19,7 @@ class ReuseTest : public EngineFixture {
     catalog::pb::ColumnStats stats;
     stats.set_column_id(1);
     stats.set_null_count(0);
-    SetBounds(duckdb::Value::INTEGER(min), duckdb::Value::INTEGER(max), stats);
+    embedded::SetBounds(duckdb::Value::INTEGER(min), duckdb::Value::INTEGER(max), stats);
     AddFile("sales", 10, {stats});
   }
 

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <duckdb/common/types.hpp>
+
+#include <cstdint>
+
+#include "columns/column.h"
+#include "columns/decode.h"
+#include "columns/unit.h"
+
+namespace varve::columns {
+
+inline bool HasScanReadyForm(const duckdb::LogicalType& type) { return !type.IsNested(); }
+
+// The scan-ready columns of a request's units, one unit after another. For one thread. Throws both varve::Error and
+// DuckDB's exceptions.
+class ColumnSource {
+ public:
+  virtual ~ColumnSource() = default;
+
+  // Gives the unit's number of rows, or 0 if its statistics show that none passes the request's filters. Starts
+  // fetching the columns that are missing.
+  virtual uint32_t Start(const Unit& unit) = 0;
+  // The whole column at `position` of the request, in the request's type, whether it is stored, widened, added or
+  // hidden. Not for ID 0 or a filter-only column. It is read at the first call, and valid until the next Start unless
+  // it is copied.
+  virtual const Column& Get(size_t position) = 0;
+  // The next rows that pass all the request's filters, out of at most STANDARD_VECTOR_SIZE; none at the unit's end.
+  // Valid until the next call. A caller that filters for itself need not call it.
+  virtual Rows NextRows() = 0;
+};
+
+}  // namespace varve::columns

@@ -1,0 +1,336 @@
+#include "columns/encoder.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <numeric>
+
+#include "columns/integers.h"
+
+namespace varve::columns {
+namespace {
+
+// Shorter runs take longer to walk than their codes take to scan.
+constexpr uint32_t kLeastMeanRun = 16;
+constexpr uint32_t kUnknown = UINT32_MAX;
+
+bool IsString(const duckdb::LogicalType& type) { return type.InternalType() == duckdb::PhysicalType::VARCHAR; }
+
+// Up to three quarters of the rows may differ. Text that is nearly all distinct is found out early, to spare its
+// hashing.
+bool FitsDictionary(uint64_t distinct, uint64_t rows_seen, uint64_t rows) {
+  constexpr uint64_t kAlwaysFit = 64;
+  constexpr uint64_t kEnoughToJudge = 16384;
+  if (distinct >= kEnoughToJudge && distinct * 10 > rows_seen * 9) return false;
+  return distinct <= kAlwaysFit || distinct * 4 <= rows * 3;
+}
+
+bool IsSet(const std::vector<uint64_t>& bits, size_t i) { return ((bits[i / 64] >> (i % 64)) & 1) != 0; }
+
+// Divides multiples of `divisor` with one multiplication, by its inverse modulo 2^64.
+class ExactDivisor {
+ public:
+  explicit ExactDivisor(uint64_t divisor)
+      : shift_(std::countr_zero(divisor)), inverse_(divisor >> shift_), largest_quotient_(UINT64_MAX / divisor) {
+    const uint64_t odd = divisor >> shift_;
+    while (inverse_ * odd != 1) inverse_ *= 2 - odd * inverse_;
+  }
+
+  uint64_t Divide(uint64_t value) const { return std::rotr(value * inverse_, shift_); }
+  bool Divides(uint64_t value) const { return Divide(value) <= largest_quotient_; }
+
+ private:
+  int shift_;
+  uint64_t inverse_;
+  uint64_t largest_quotient_;
+};
+
+template <typename T>
+uint64_t Distance(int64_t base, T value) {
+  return static_cast<uint64_t>(value) - static_cast<uint64_t>(base);
+}
+
+// `base` is the least of `values`, and `range` the distance to the greatest, which is not 0.
+template <typename T>
+uint64_t CommonStep(std::span<const T> values, int64_t base, uint64_t range) {
+  uint64_t step = range;
+  for (size_t i = 0; i < values.size() && step != 1;) {
+    for (const ExactDivisor divisor(step); i < values.size() && divisor.Divides(Distance(base, values[i]));) ++i;
+    if (i < values.size()) step = std::gcd(step, Distance(base, values[i]));
+  }
+  return step;
+}
+
+// A NULL that repeats its neighbour widens no range and ends no run.
+template <typename T>
+void FillNulls(std::span<T> values, const std::vector<uint64_t>& validity) {
+  size_t first = 0;
+  while (first < values.size() && !IsSet(validity, first)) ++first;
+  T last = first < values.size() ? values[first] : T{};
+  for (size_t i = 0; i < values.size(); ++i) last = values[i] = IsSet(validity, i) ? values[i] : last;
+}
+
+template <typename T>
+std::pair<T, T> MinAndMax(std::span<const T> values) {
+  // Several of each, so that no comparison waits for the one before it.
+  constexpr size_t kWays = 4;
+  std::array<T, kWays> min;
+  min.fill(values.back());
+  std::array<T, kWays> max = min;
+  for (; values.size() >= kWays; values = values.subspan(kWays)) {
+#pragma GCC unroll kWays
+    for (size_t i = 0; i < kWays; ++i) {
+      min[i] = std::min(min[i], values[i]);
+      max[i] = std::max(max[i], values[i]);
+    }
+  }
+  for (size_t i = 0; i < values.size(); ++i) {
+    min[i] = std::min(min[i], values[i]);
+    max[i] = std::max(max[i], values[i]);
+  }
+  return {std::ranges::min(min), std::ranges::max(max)};
+}
+
+// 0 if they are too short to be worth keeping.
+template <typename T>
+uint32_t CountRuns(std::span<const T> values) {
+  const size_t most = values.size() / kLeastMeanRun;
+  uint32_t runs = 1;
+  for (size_t i = 1; i < values.size() && runs <= most; ++i) runs += values[i] != values[i - 1];
+  return runs <= most ? runs : 0;
+}
+
+uint8_t WidthOf(uint64_t max_code) {
+  return max_code == 0 ? 0 : std::bit_ceil(static_cast<unsigned>(std::bit_width(max_code) + 7) / 8);
+}
+
+void PutStrings(Entry& entry, std::ranges::input_range auto&& strings) {
+  auto* offset = entry.At<uint32_t>(entry.layout.string_offsets);
+  for (const std::string_view text : strings) {
+    std::ranges::copy(text, entry.At<char>(entry.layout.string_bytes) + offset[0]);
+    offset[1] = offset[0] + text.size();
+    ++offset;
+  }
+}
+
+uint32_t TotalBytes(std::ranges::input_range auto&& strings) {
+  uint64_t total = 0;
+  for (const std::string_view text : strings) total += text.size();
+  if (total > UINT32_MAX) throw Error(sqlstate::kLimitExceeded, "a row group has over 4 GB of text in one column");
+  return total;
+}
+
+}  // namespace
+
+Encoder::Encoder(const duckdb::LogicalType& type, uint32_t rows)
+    : type_(type),
+      value_bytes_(IsString(type) ? sizeof(uint32_t) : duckdb::GetTypeIdSize(type.InternalType())),
+      header_{.rows = rows},
+      validity_((rows + 63) / 64, ~uint64_t{0}),
+      values_(std::make_unique_for_overwrite<char[]>(rows * value_bytes_)) {
+  VARVE_CHECK(rows > 0 && !type.IsNested());
+}
+
+void Encoder::Append(duckdb::Vector& values, uint32_t count) {
+  VARVE_CHECK(count <= header_.rows - appended_);
+  if (!IsString(type_)) values.Flatten(count);
+  duckdb::UnifiedVectorFormat format;
+  values.ToUnifiedFormat(count, format);
+  if (IsString(type_)) {
+    AppendStrings(values, format, count);
+  } else {
+    std::memcpy(values_.get() + appended_ * value_bytes_, format.data, count * value_bytes_);
+  }
+  for (uint32_t i = 0; i < count && !format.validity.AllValid(); ++i) {
+    const uint64_t is_null = !format.validity.RowIsValidUnsafe(format.sel->get_index(i));
+    validity_[(appended_ + i) / 64] ^= is_null << ((appended_ + i) % 64);
+    header_.nulls += is_null;
+  }
+  appended_ += count;
+}
+
+void Encoder::AppendStrings(duckdb::Vector& values, const duckdb::UnifiedVectorFormat& format, uint32_t count) {
+  uint32_t* out = reinterpret_cast<uint32_t*>(values_.get()) + appended_;
+  const auto* texts = format.GetData<duckdb::string_t>();
+  const auto number_at = [&](uint32_t i, size_t at) {
+    return format.validity.RowIsValid(at) ? NumberOf(texts[at], appended_ + i) : 0;
+  };
+  if (values.GetVectorType() != duckdb::VectorType::DICTIONARY_VECTOR ||
+      !duckdb::DictionaryVector::DictionarySize(values).IsValid() ||
+      duckdb::DictionaryVector::DictionaryId(values).empty()) {
+    for (uint32_t i = 0; i < count; ++i) out[i] = number_at(i, format.sel->get_index(i));
+    return;
+  }
+  if (source_dictionary_ != duckdb::DictionaryVector::DictionaryId(values)) {
+    source_dictionary_ = duckdb::DictionaryVector::DictionaryId(values);
+    numbers_by_source_code_.assign(duckdb::DictionaryVector::DictionarySize(values).GetIndex(), kUnknown);
+  }
+  for (uint32_t i = 0; i < count; ++i) {
+    const size_t source_code = format.sel->get_index(i);
+    uint32_t& number = numbers_by_source_code_[source_code];
+    if (number == kUnknown) number = number_at(i, source_code);
+    out[i] = number;
+  }
+}
+
+uint32_t Encoder::NumberOf(const duckdb::string_t& text, uint32_t row) {
+  const std::string_view bytes(text.GetData(), text.GetSize());
+  if (distinct_) {
+    if (const auto found = numbers_.find(bytes); found != numbers_.end()) return found->second;
+  }
+  auto* copy = reinterpret_cast<char*>(heap_.GetAllocator().Allocate(bytes.size() + 1));
+  std::ranges::copy(bytes, copy);
+  strings_.emplace_back(copy, bytes.size());
+  distinct_ = distinct_ && FitsDictionary(strings_.size(), row + 1, header_.rows);
+  if (distinct_) numbers_.emplace(strings_.back(), strings_.size() - 1);
+  return strings_.size() - 1;
+}
+
+cache::Chunk Encoder::Finish() {
+  VARVE_CHECK(appended_ == header_.rows);
+  if (IsString(type_)) return distinct_ ? FinishDictionary() : FinishPlainStrings();
+  if (!IsHeldAsInteger(type_)) return FinishPlainValues();
+  return WithIntegerType(type_, [this]<typename T>(T) { return FinishIntegers<T>(); });
+}
+
+Entry Encoder::NewEntry(const Header& header) const {
+  Entry entry(header);
+  if (header.nulls != 0) std::ranges::copy(validity_, entry.At<uint64_t>(entry.layout.validity));
+  return entry;
+}
+
+template <typename T>
+Entry Encoder::EncodeCodes(Header header, T* values) {
+  const uint32_t rows = header.rows;
+  header.width = WidthOf(header.max_code);
+  if (header.width == 0) return NewEntry(header);
+  header.runs = CountRuns<T>({values, rows});
+  Entry entry = NewEntry(header);
+  const auto code_of = [base = header.base, step = ExactDivisor(header.step)](T value) {
+    return step.Divide(Distance(base, value));
+  };
+
+  Zone* zones = entry.At<Zone>(entry.layout.zones);
+  for (uint32_t first = 0; first < rows; first += kZoneRows) {
+    const uint32_t end = std::min(first + kZoneRows, rows);
+    Zone& zone = zones[first / kZoneRows];
+    for (uint32_t row = first; row < end; row += 64) zone.nulls += std::popcount(~validity_[row / 64]);
+    zone.min_code = UINT64_MAX;
+    if (zone.nulls == end - first) continue;
+    // The NULLs before the zone's first value repeat one from outside it.
+    uint32_t start = first;
+    while (!IsSet(validity_, start)) ++start;
+    const auto [min, max] = MinAndMax<T>({values + start, values + end});
+    zone.min_code = code_of(min);
+    zone.max_code = code_of(max);
+  }
+
+  uint32_t stored = rows;
+  if (header.runs != 0) {
+    auto* run_ends = entry.At<uint32_t>(entry.layout.run_ends);
+    uint32_t run = 0;
+    for (uint32_t row = 0; row < rows; ++row) {
+      if (values[row] != values[run]) values[++run] = values[row];
+      if (row % kZoneRows == 0) zones[row / kZoneRows].first_run = run;
+      run_ends[run] = row + 1;
+    }
+    stored = header.runs;
+  }
+  WithUnsigned(header.width, [&]<typename Code>(Code) {
+    std::transform(values, values + stored, entry.At<Code>(entry.layout.data), code_of);
+  });
+  return entry;
+}
+
+template <typename T>
+cache::Chunk Encoder::FinishIntegers() {
+  const std::span<T> values(reinterpret_cast<T*>(values_.get()), header_.rows);
+  if (header_.nulls != 0) FillNulls(values, validity_);
+  const auto [min, max] = MinAndMax<T>(values);
+  if (Clamped(min) < INT64_MIN || Clamped(max) > INT64_MAX) return FinishPlainValues();
+  header_.base = static_cast<int64_t>(min);  // NOLINT(bugprone-signed-char-misuse): it is a number.
+  const uint64_t range = Distance(header_.base, max);
+  if (range != 0) header_.step = CommonStep<T>(values, header_.base, range);
+  header_.max_code = range / header_.step;
+  return EncodeCodes(header_, values.data()).Finish();
+}
+
+cache::Chunk Encoder::FinishPlainValues() {
+  header_.encoding = Encoding::kPlain;
+  header_.width = value_bytes_;
+  Entry entry = NewEntry(header_);
+  char* data = entry.At<char>(entry.layout.data);
+  std::memcpy(data, values_.get(), header_.rows * value_bytes_);
+  for (uint32_t row = 0; row < header_.rows && header_.nulls != 0; ++row) {
+    if (!IsSet(validity_, row)) std::memset(data + row * value_bytes_, 0, value_bytes_);
+  }
+  return std::move(entry).Finish();
+}
+
+cache::Chunk Encoder::FinishDictionary() {
+  if (strings_.empty()) strings_.emplace_back();
+  std::vector<uint32_t> order(strings_.size());
+  std::ranges::iota(order, 0);
+  const auto text_of = [this](uint32_t number) { return strings_[number]; };
+  std::ranges::sort(order, {}, text_of);
+  std::vector<uint32_t> code_of(order.size());
+  for (uint32_t code = 0; code < order.size(); ++code) code_of[order[code]] = code;
+  const std::span<uint32_t> codes(reinterpret_cast<uint32_t*>(values_.get()), header_.rows);
+  for (uint32_t& code : codes) code = code_of[code];
+  if (header_.nulls != 0) FillNulls(codes, validity_);
+
+  header_.encoding = Encoding::kDictionary;
+  header_.strings = strings_.size();
+  header_.string_bytes = TotalBytes(strings_);
+  header_.max_code = strings_.size() - 1;
+  Entry entry = EncodeCodes(header_, codes.data());
+  PutStrings(entry, order | std::views::transform(text_of));
+  return std::move(entry).Finish();
+}
+
+cache::Chunk Encoder::FinishPlainStrings() {
+  const auto texts = std::views::iota(0U, header_.rows) | std::views::transform([this](uint32_t row) {
+                       const uint32_t number = reinterpret_cast<const uint32_t*>(values_.get())[row];
+                       return IsSet(validity_, row) ? strings_[number] : std::string_view();
+                     });
+  header_.encoding = Encoding::kPlain;
+  header_.strings = header_.rows;
+  header_.string_bytes = TotalBytes(texts);
+  Entry entry = NewEntry(header_);
+  PutStrings(entry, texts);
+  return std::move(entry).Finish();
+}
+
+Column ConstantColumn(const duckdb::Value& value, uint32_t rows) {
+  if (!value.IsNull() && IsHeldAsInteger(value.type())) {
+    const Int128 integer = ClampedInteger(value);
+    if (integer >= INT64_MIN && integer <= INT64_MAX) return {.rows = rows, .base = static_cast<int64_t>(integer)};
+  }
+  if (IsString(value.type()) || (value.IsNull() && IsHeldAsInteger(value.type()))) {
+    const bool has_text = IsString(value.type());
+    const std::string_view text = value.IsNull() ? std::string_view() : duckdb::StringValue::Get(value);
+    Entry entry({.rows = rows,
+                 .nulls = value.IsNull() ? rows : 0,
+                 .strings = has_text ? 1U : 0U,
+                 .string_bytes = static_cast<uint32_t>(text.size()),
+                 .encoding = has_text ? Encoding::kDictionary : Encoding::kOffsets});
+    if (has_text) PutStrings(entry, std::array{text});
+    return *View(std::move(entry).Finish());
+  }
+  Encoder encoder(value.type(), rows);
+  for (uint32_t first = 0; first < rows; first += STANDARD_VECTOR_SIZE) {
+    duckdb::Vector values(value);
+    encoder.Append(values, std::min<uint32_t>(STANDARD_VECTOR_SIZE, rows - first));
+  }
+  return *View(encoder.Finish());
+}
+
+Column CountingColumn(int64_t first, uint32_t rows) {
+  Encoder encoder(duckdb::LogicalType::BIGINT, rows);
+  duckdb::Vector values(duckdb::LogicalType::BIGINT, rows);
+  std::iota(duckdb::FlatVector::GetData<int64_t>(values), duckdb::FlatVector::GetData<int64_t>(values) + rows, first);
+  encoder.Append(values, rows);
+  return *View(encoder.Finish());
+}
+
+}  // namespace varve::columns

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <duckdb/common/types/string_heap.hpp>
+#include <duckdb/common/types/vector.hpp>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cache/chunk.h"
+#include "columns/layout.h"
+
+namespace varve::columns {
+
+// Makes the cache entry of a column whose type has a scan-ready form. Equal values give equal bytes.
+class Encoder {
+ public:
+  Encoder(const duckdb::LogicalType& type, uint32_t rows);
+
+  // Before any row: keeps strings as they come, for a column that is too short-lived to repay a dictionary.
+  void ForgoDictionary() { distinct_ = false; }
+  // Up to the capacity of `values`, which it may flatten.
+  void Append(duckdb::Vector& values, uint32_t count);
+  // Once all rows are in. View() reads the result. Throws 54000 for more than 4 GB of text.
+  cache::Chunk Finish();
+
+ private:
+  void AppendStrings(duckdb::Vector& values, const duckdb::UnifiedVectorFormat& format, uint32_t count);
+  uint32_t NumberOf(const duckdb::string_t& text, uint32_t row);
+  cache::Chunk FinishDictionary();
+  cache::Chunk FinishPlainStrings();
+  cache::Chunk FinishPlainValues();
+  Entry NewEntry(const Header& header) const;
+  // Sets the width and the runs, and fills in the codes and the zones.
+  template <typename T>
+  Entry EncodeCodes(Header header, T* values);
+  template <typename T>
+  cache::Chunk FinishIntegers();
+
+  const duckdb::LogicalType type_;
+  const size_t value_bytes_;  // For a string, of its number in `strings_`.
+  Header header_;
+  uint32_t appended_ = 0;
+  std::vector<uint64_t> validity_;
+  std::unique_ptr<char[]> values_;
+
+  duckdb::StringHeap heap_;
+  std::vector<std::string_view> strings_;
+  bool distinct_ = true;  // Until there are too many for a dictionary.
+  absl::flat_hash_map<std::string_view, uint32_t> numbers_;
+  std::string source_dictionary_;
+  std::vector<uint32_t> numbers_by_source_code_;
+};
+
+// Every row has `value`, which may be NULL.
+Column ConstantColumn(const duckdb::Value& value, uint32_t rows);
+// BIGINTs from `first` on.
+Column CountingColumn(int64_t first, uint32_t rows);
+
+}  // namespace varve::columns

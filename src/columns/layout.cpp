@@ -1,0 +1,59 @@
+#include "columns/layout.h"
+
+#include <cstring>
+
+namespace varve::columns {
+namespace {
+
+constexpr size_t kAlignment = 16;
+
+static_assert(std::has_unique_object_representations_v<Header> && std::has_unique_object_representations_v<Zone>);
+
+}  // namespace
+
+Layout::Layout(const Header& header) : total(0) {
+  const auto place = [this](size_t bytes) {
+    return std::exchange(total, total + (bytes + kAlignment - 1) / kAlignment * kAlignment);
+  };
+  const size_t rows = header.rows;
+  if (header.encoding != Encoding::kPlain && header.width != 0) zone_count = (rows + kZoneRows - 1) / kZoneRows;
+  place(sizeof header);
+  zones = place(zone_count * sizeof(Zone));
+  validity = place(header.nulls == 0 ? 0 : (rows + 63) / 64 * sizeof(uint64_t));
+  run_ends = place(header.runs * sizeof(uint32_t));
+  string_offsets = place(header.strings == 0 ? 0 : (header.strings + size_t{1}) * sizeof(uint32_t));
+  data = place((header.runs == 0 ? rows : header.runs) * header.width);
+  string_bytes = place(header.string_bytes);
+  place(kSlackBytes);
+}
+
+Entry::Entry(const Header& header) : layout(header), bytes_(layout.total, '\0') {
+  std::memcpy(bytes_.data(), &header, sizeof header);
+}
+
+std::optional<Column> View(cache::Chunk entry) {
+  Header header;
+  if (entry.bytes.size() < sizeof header) return std::nullopt;
+  const char* start = entry.bytes.data();
+  std::memcpy(&header, start, sizeof header);
+  const Layout layout(header);
+  if (layout.total != entry.bytes.size()) return std::nullopt;
+  return Column{
+      .encoding = header.encoding,
+      .width = header.width,
+      .rows = header.rows,
+      .nulls = header.nulls,
+      .data = start + layout.data,
+      .run_ends = {reinterpret_cast<const uint32_t*>(start + layout.run_ends), header.runs},
+      .validity = header.nulls == 0 ? nullptr : reinterpret_cast<const uint64_t*>(start + layout.validity),
+      .base = header.base,
+      .step = header.step,
+      .max_code = header.max_code,
+      .strings = {header.strings, reinterpret_cast<const uint32_t*>(start + layout.string_offsets),
+                  start + layout.string_bytes},
+      .zones = {reinterpret_cast<const Zone*>(start + layout.zones), layout.zone_count},
+      .owner = std::move(entry.owner),
+  };
+}
+
+}  // namespace varve::columns

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+// The vector loops over codes, for the CPU that runs them. They may read kSlackBytes past their input.
+namespace varve::columns {
+
+// Items that ListSetBits may write past those that it lists.
+inline constexpr size_t kListSlack = 16;
+
+// Sets a bit for each code from `low` to `high`, and clears the others. Those past `count` in the last word are
+// unspecified.
+void MarkBetween(const void* codes, size_t width, uint32_t count, uint64_t low, uint64_t high, uint64_t* bits);
+
+uint32_t CountSetBits(const uint64_t* bits, size_t words);
+uint32_t ListSetBits(const uint64_t* bits, size_t words, uint32_t* positions);
+
+// out[i] = base + codes[i] * step, in `out_width` bytes, which is no less than `width`.
+void Expand(const void* codes, size_t width, uint32_t count, uint64_t base, uint64_t step, void* out, size_t out_width);
+
+}  // namespace varve::columns

@@ -1,0 +1,122 @@
+#include "coordinator/dispatch/admission.h"
+
+#include <algorithm>
+
+namespace varve::coordinator {
+namespace {
+
+constexpr size_t kMostRefusalsKept = 16'384;
+
+Error Refusal(const std::string& warehouse) {
+  return Error(sqlstate::kOverloaded, "warehouse \"{}\" is overloaded and its queue is full; try again, or enlarge it",
+               warehouse);
+}
+
+}  // namespace
+
+void Admission::Ticket::RefuseEarly(uint64_t statement_hash) {
+  const std::lock_guard lock(admission_.mutex_);
+  statement_hash_ = statement_hash;
+  const auto refused = admission_.refused_.find(warehouse_);
+  if (refused == admission_.refused_.end() || !refused->second.contains(statement_hash)) return;
+  if (admission_.queues_[warehouse_].Full(Now())) throw Refusal(warehouse_);
+}
+
+void Admission::Ticket::Enter(schedule::ScanSize size, const Cancellation& cancel) {
+  std::unique_lock lock(admission_.mutex_);
+  size_.rows += size.rows;
+  size_.units += size.units;
+  away_ = false;
+  admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant) { is_long_ = queue.IsLong(size_); });
+  if (admitted_) {
+    return admission_.Change(warehouse_,
+                             [&](schedule::AdmissionQueue& queue, Instant now) { queue.Continue(id_, size_, now); });
+  }
+  id_ = ++admission_.last_id_;
+  waited_.reset();
+  admission_.waiting_[id_] = this;
+  admission_.Change(warehouse_,
+                    [&](schedule::AdmissionQueue& queue, Instant now) { queue.Arrive(id_, size_, arrived_ = now); });
+  if (!decided_.wait(lock, cancel.token(), [this] { return waited_.has_value(); })) {
+    waited_ = Now() - arrived_;
+    admission_.waiting_.erase(id_);
+    admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant now) { queue.Leave(id_, now); });
+  }
+  cancel.ThrowIfCanceled();
+  if (admitted_) return;
+  std::set<uint64_t>& refused = admission_.refused_[warehouse_];
+  if (refused.size() >= kMostRefusalsKept) refused.clear();
+  if (statement_hash_ && !is_long_) refused.insert(*statement_hash_);
+  throw Refusal(warehouse_);
+}
+
+// The loop that reads scans' results calls this for every statement, and the next for every batch. Under overload, a
+// thousand threads may be waiting for the queues' lock.
+void Admission::Ticket::SetAway(bool away) {
+  if (!admitted_ || away_ == away) return;
+  const std::lock_guard lock(admission_.mutex_);
+  if (!admitted_ || away_.exchange(away) == away) return;
+  admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant now) {
+    away ? queue.Leave(id_, now) : queue.Continue(id_, size_, now);
+  });
+}
+
+void Admission::Ticket::NoteWork(Duration work) {
+  const std::lock_guard lock(admission_.work_mutex_);
+  admission_.work_[warehouse_] += work;
+}
+
+bool Admission::Ticket::IsAt(const std::string& warehouse) const {
+  const std::lock_guard lock(admission_.mutex_);
+  return id_ != 0 && warehouse == warehouse_;
+}
+
+bool Admission::Ticket::waiting() const {
+  const std::lock_guard lock(admission_.mutex_);
+  return id_ != 0 && !waited_;
+}
+
+Duration Admission::Ticket::waited() const {
+  const std::lock_guard lock(admission_.mutex_);
+  return id_ == 0 ? 0s : waited_.value_or(Now() - arrived_);
+}
+
+void Admission::SetSupply(std::map<std::string, Supply> supply) {
+  const std::lock_guard lock(mutex_);
+  supply_ = std::move(supply);
+}
+
+std::map<std::string, Admission::Use> Admission::TakeUse() {
+  const std::scoped_lock lock(mutex_, work_mutex_);
+  std::map<std::string, Use> use;
+  for (const auto& [warehouse, queue] : queues_) use[warehouse].demand = queue.demand();
+  for (const auto& [warehouse, work] : std::exchange(work_, {})) use[warehouse].work = work;
+  return use;
+}
+
+void Admission::Tick() {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(refused_, [this](const auto& entry) { return !queues_.contains(entry.first); });
+  for (const auto& [warehouse, queue] : queues_) Change(warehouse, &schedule::AdmissionQueue::Tick);
+}
+
+void Admission::Change(const std::string& warehouse,
+                       const std::function<void(schedule::AdmissionQueue&, Instant)>& change) {
+  schedule::AdmissionQueue& queue = queues_[warehouse];
+  const Supply supply = supply_.contains(warehouse) ? supply_.at(warehouse) : Supply();
+  queue.SetCapacity(
+      {.threads = std::max<uint64_t>(supply.threads, 1),
+       .share = supply.share,
+       .statements = std::min(schedule::AdmissionQueue::kMostStatements, kMostStatements / queues_.size())});
+  const Instant now = Now();
+  change(queue, now);
+  for (const auto [id, admitted] : queue.TakeVerdicts()) {
+    Ticket& ticket = *waiting_.extract(id).mapped();
+    ticket.admitted_ = admitted;
+    ticket.waited_ = now - ticket.arrived_;
+    ticket.decided_.notify_one();
+  }
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/cancel.h"
+#include "schedule/admission_queue.h"
+
+namespace varve::coordinator {
+
+// Makes statements wait for their warehouse's AdmissionQueue. Thread-safe.
+class Admission {
+ public:
+  // For all warehouses together. Those in use share it equally, so one cannot take another's threads.
+  static constexpr size_t kMostStatements = 1024;
+
+  // A warehouse, as far as this coordinator knows.
+  struct Supply {
+    uint64_t threads = 0;
+    double share = 1;
+  };
+
+  // What this coordinator's statements ask of a warehouse.
+  struct Use {
+    double demand = 0;  // In widths, now.
+    Duration work{};    // The time of its threads, since the last call.
+  };
+
+  // One statement's place at its warehouse. It is given up on destruction.
+  class Ticket {
+   public:
+    Ticket(Admission& admission, std::string warehouse) : admission_(admission), warehouse_(std::move(warehouse)) {}
+    ~Ticket() { SetAway(true); }
+
+    // Call before planning, which is most of what a refusal costs. Throws 53000 if the same statement was refused in
+    // this overload, and so is known to scan, and the queue is full.
+    void RefuseEarly(uint64_t statement_hash);
+    // Call before each scan. The first call waits for its turn, or throws 53000.
+    void Enter(schedule::ScanSize size, const Cancellation& cancel);
+    // A statement that waits for its client, or has ended, has no place. It comes back without queueing.
+    void SetAway(bool away);
+    void NoteWork(Duration work);
+
+    // Judged by its scans so far.
+    bool is_long() const { return is_long_; }
+    // Whether it has entered that warehouse's queue.
+    bool IsAt(const std::string& warehouse) const;
+    bool waiting() const;
+    Duration waited() const;
+
+   private:
+    friend class Admission;
+
+    Admission& admission_;
+    const std::string warehouse_;
+    bool is_long_ = false;
+    std::optional<uint64_t> statement_hash_;
+    // These change only under the admission's lock.
+    schedule::AdmissionQueue::Id id_ = 0;
+    schedule::ScanSize size_;
+    Instant arrived_;
+    std::optional<Duration> waited_;
+    std::atomic<bool> admitted_ = false;
+    std::atomic<bool> away_ = false;
+    std::condition_variable_any decided_;
+  };
+
+  void SetSupply(std::map<std::string, Supply> supply);
+  std::map<std::string, Use> TakeUse();
+  // Call many times a second.
+  void Tick();
+
+ private:
+  // Runs change(queue, now) and wakes those whose turn has come. Needs the lock.
+  void Change(const std::string& warehouse, const std::function<void(schedule::AdmissionQueue&, Instant)>& change);
+
+  mutable std::mutex mutex_;
+  std::map<std::string, Supply> supply_;
+  std::map<std::string, schedule::AdmissionQueue> queues_;  // Of the warehouses in use.
+  std::map<std::string, std::set<uint64_t>> refused_;       // Short statements, while their warehouse is in use.
+  std::mutex work_mutex_;
+  std::map<std::string, Duration> work_;
+  std::map<schedule::AdmissionQueue::Id, Ticket*> waiting_;
+  schedule::AdmissionQueue::Id last_id_ = 0;
+};
+
+}  // namespace varve::coordinator

@@ -1,0 +1,328 @@
+#include "coordinator/dispatch/dispatcher.h"
+
+#include <condition_variable>
+#include <deque>
+
+#include "coordinator/dispatch/result_spool.h"
+#include "worker/services.h"
+
+namespace varve::coordinator {
+namespace {
+
+// On disk, for results that are held back. Each may take a quarter of what the others leave.
+constexpr uint64_t kMostSpooledBytes = uint64_t{32} << 30;
+// Of a scan's buffer, for the part of such a result that stays in memory.
+constexpr uint64_t kHeldInMemoryDivisor = 8;
+
+struct Delivery {
+  schedule::WorkerId worker = schedule::kNobody;
+  uint32_t group = 0;
+  schedule::UnitId first_unit = 0;
+  std::string output;
+};
+
+}  // namespace
+
+// Bounded by the workers' windows.
+struct Dispatcher::Inbox {
+  ~Inbox() { DropBatches(); }
+
+  void NoteTaken(const Delivery& batch) const {
+    if (watcher.on_output_taken) watcher.on_output_taken(batch.output.size());
+  }
+  void DropBatches() {
+    for (const Delivery& batch : std::exchange(batches, {})) NoteTaken(batch);
+  }
+  void Count(schedule::ScanId scan, const sql::ScanCounters& totals) const {
+    if (watcher.on_counters) watcher.on_counters(scan, totals);
+  }
+
+  Watcher watcher;
+  bool is_stage = false;
+  bool shuffled = false;
+
+  std::mutex mutex;
+  std::condition_variable_any changed;
+  std::deque<Delivery> batches;
+  bool held = false;
+  bool retracted = false;  // Batches that were taken no longer count.
+  sql::ScanCounters counters;
+  sql::ShuffleSize size;
+  bool ended = false;
+  std::optional<Error> error;
+};
+
+// Starts a scan, and stops it on destruction.
+class Dispatcher::Handle {
+ public:
+  Handle(Dispatcher& dispatcher, schedule::ScanRequest request, std::shared_ptr<const Cancellation> cancel,
+         Watcher watcher);
+  Handle(const Handle&) = delete;
+
+  ~Handle() {
+    const std::lock_guard lock(inbox->mutex);
+    if (inbox->ended && !inbox->is_stage) return;
+    dispatcher.loop_.Post([&dispatcher = dispatcher, id = id] {
+      dispatcher.scheduler_.Stop(id, Now());
+      dispatcher.inboxes_.erase(id);
+    });
+  }
+
+  // Returns with the inbox locked, once it has ended or `ready`. Throws if the scan has failed.
+  std::unique_lock<std::mutex> Await(auto ready) const {
+    std::unique_lock lock(inbox->mutex);
+    inbox->changed.wait(lock, cancel_->token(), [&] { return inbox->ended || ready(); });
+    cancel_->ThrowIfCanceled();
+    if (inbox->error) throw Error(*inbox->error);
+    return lock;
+  }
+
+  sql::ScanCounters counters() const {
+    const std::lock_guard lock(inbox->mutex);
+    return inbox->counters;
+  }
+
+  Dispatcher& dispatcher;
+  const schedule::ScanId id;
+  const std::shared_ptr<Inbox> inbox = std::make_shared<Inbox>();
+
+ private:
+  const std::shared_ptr<const Cancellation> cancel_;
+  const std::vector<sql::ShuffleInput> inputs_;  // In case their output must be read, or made, again.
+};
+
+class Dispatcher::Shuffle : public sql::Shuffle {
+ public:
+  Shuffle(Dispatcher& dispatcher, schedule::ScanRequest request, std::shared_ptr<const Cancellation> cancel,
+          Watcher watcher)
+      : scan(dispatcher, std::move(request), std::move(cancel), std::move(watcher)) {}
+
+  sql::ShuffleSize Wait() override {
+    const auto lock = scan.Await([] { return false; });
+    return scan.inbox->size;
+  }
+  sql::ScanCounters counters() const override { return scan.counters(); }
+
+  const Handle scan;
+};
+
+Dispatcher::Handle::Handle(Dispatcher& dispatcher, schedule::ScanRequest request,
+                           std::shared_ptr<const Cancellation> cancel, Watcher watcher)
+    : dispatcher(dispatcher),
+      id(++dispatcher.last_scan_),
+      cancel_(std::move(cancel)),
+      inputs_(std::exchange(request.fragment.inputs, {})) {
+  for (const sql::ShuffleInput& input : inputs_) {
+    request.inputs.push_back({dynamic_cast<Shuffle&>(*input.shuffle).scan.id, input.whole, input.divisible});
+  }
+  inbox->watcher = std::move(watcher);
+  inbox->is_stage = inbox->held = request.query != 0;
+  inbox->shuffled = request.shuffled;
+  dispatcher.loop_.Post([&dispatcher, id = id, inbox = inbox, request = std::move(request)] mutable {
+    dispatcher.inboxes_[id] = inbox;
+    dispatcher.scheduler_.Start(id, std::move(request), Now());
+    dispatcher.KeepTicking();
+  });
+}
+
+class Dispatcher::Stream : public sql::BatchStream {
+ public:
+  Stream(Dispatcher& dispatcher, schedule::ScanRequest request, std::shared_ptr<const Cancellation> cancel,
+         Watcher watcher, std::unique_ptr<ResultSpool> spool)
+      : ordered_(request.fragment.ordered),
+        spool_(std::move(spool)),
+        scan_(dispatcher, std::move(request), std::move(cancel), std::move(watcher)) {}
+
+  std::optional<std::string> Next() override { return spool_ ? NextOfStage() : NextOfScan(); }
+  uint32_t last_group() const override { return last_group_; }
+  sql::ScanCounters counters() const override { return scan_.counters(); }
+
+ private:
+  std::optional<std::string> NextOfScan() {
+    const auto lock = scan_.Await([&] { return !scan_.inbox->batches.empty(); });
+    if (scan_.inbox->batches.empty()) return std::nullopt;
+    return Take().output;
+  }
+
+  // The reader's own thread writes the spool, so a slow disk holds up no other query.
+  std::optional<std::string> NextOfStage() {
+    Inbox& inbox = *scan_.inbox;
+    while (true) {
+      if (std::optional<std::string> batch = let_go_ ? spool_->Pop() : std::nullopt) return batch;
+      auto lock = scan_.Await([&] { return !inbox.batches.empty() || inbox.retracted || let_go_ == inbox.held; });
+      if (let_go_ && inbox.batches.empty()) {
+        if (!spool_->empty()) throw Error(sqlstate::kInternal, "a sorted result has a gap");
+        return std::nullopt;
+      }
+      const bool retracted = std::exchange(inbox.retracted, false);
+      let_go_ = !inbox.held;
+      std::optional<Delivery> batch = inbox.batches.empty() ? std::nullopt : std::optional(Take());
+      lock.unlock();
+      if (retracted) spool_->Clear();
+      if (batch) spool_->Add(ordered_ ? std::optional(batch->first_unit) : std::nullopt, std::move(batch->output));
+    }
+  }
+
+  // Needs the lock.
+  Delivery Take() {
+    Inbox& inbox = *scan_.inbox;
+    Delivery batch = std::move(inbox.batches.front());
+    inbox.batches.pop_front();
+    inbox.NoteTaken(batch);
+    last_group_ = batch.group;
+    if (inbox.ended) return batch;
+    Dispatcher& dispatcher = scan_.dispatcher;
+    dispatcher.loop_.Post([&dispatcher, id = scan_.id, worker = batch.worker, bytes = batch.output.size()] {
+      dispatcher.scheduler_.Consumed(id, worker, bytes, Now());
+    });
+    return batch;
+  }
+
+  const bool ordered_;
+  const std::unique_ptr<ResultSpool> spool_;  // Of a stage.
+  const Handle scan_;
+  bool let_go_ = false;
+  uint32_t last_group_ = 0;
+};
+
+Dispatcher::Dispatcher(net::EventLoop& loop, std::string secret) : loop_(loop), secret_(std::move(secret)) {}
+
+Dispatcher::~Dispatcher() = default;
+
+void Dispatcher::OnRoster(const placement::Roster& roster) {
+  std::map<std::string, const placement::pb::Member*> listed;
+  for (const placement::pb::Member& member : roster.members) {
+    if (member.role() == placement::pb::Member::WORKER) listed[member.name()] = &member;
+  }
+  for (auto next = connections_.begin(); next != connections_.end();) {
+    auto& [name, connection] = *next;
+    if (listed.contains(name) && listed.at(name)->incarnation() == connection.member.incarnation()) {
+      ++next;
+      continue;
+    }
+    Disconnected(connection);
+    next = connections_.erase(next);
+  }
+  for (const auto& [name, member] : listed) {
+    const auto [entry, is_new] = connections_.try_emplace(name, *member);
+    Connection& connection = entry->second;
+    connection.member.set_state(member->state());
+    if (is_new) Connect(connection);
+    if (connection.id != schedule::kNobody) scheduler_.SetWarming(connection.id, connection.warming());
+  }
+}
+
+void Dispatcher::Connect(Connection& connection) {
+  const placement::pb::Member& member = connection.member;
+  net::LinkHandlers handlers;
+  handlers.on_open = [this, &connection, &member](const net::LinkPtr& link) {
+    connection.id = ++last_worker_;
+    links_[connection.id] = link;
+    scheduler_.AddWorker(connection.id, {member.name(), member.warehouse(), member.address(), member.threads()}, Now());
+    scheduler_.SetWarming(connection.id, connection.warming());
+  };
+  handlers.on_message = [this, &connection](const net::LinkPtr&, std::string bytes) {
+    schedule::pb::FromWorker message;
+    if (!message.ParseFromString(bytes)) throw Error(sqlstate::kProtocolViolation, "malformed scan message");
+    scheduler_.Receive(connection.id, std::move(message), Now());
+  };
+  handlers.on_close = [this, &connection](const net::LinkPtr&) { Disconnected(connection); };
+  connection.peer = std::make_unique<net::Peer>(loop_, net::Address::Parse(member.address()), secret_,
+                                                worker::kScanService, std::move(handlers));
+}
+
+void Dispatcher::Disconnected(Connection& connection) {
+  const schedule::WorkerId id = std::exchange(connection.id, schedule::kNobody);
+  if (links_.erase(id) > 0) scheduler_.RemoveWorker(id, Now());
+}
+
+std::unique_ptr<sql::BatchStream> Dispatcher::Start(schedule::ScanRequest request,
+                                                    std::shared_ptr<const Cancellation> cancel, Watcher watcher,
+                                                    ScratchPool* folders) {
+  std::unique_ptr<ResultSpool> spool;
+  if (request.query != 0) {
+    spool = std::make_unique<ResultSpool>(*folders, request.buffer_bytes / kHeldInMemoryDivisor, spooled_bytes_);
+    request.hold_bytes = (kMostSpooledBytes - std::min<uint64_t>(spooled_bytes_, kMostSpooledBytes)) / 4;
+  }
+  return std::make_unique<Stream>(*this, std::move(request), std::move(cancel), std::move(watcher), std::move(spool));
+}
+
+std::shared_ptr<sql::Shuffle> Dispatcher::StartShuffle(schedule::ScanRequest request,
+                                                       std::shared_ptr<const Cancellation> cancel, Watcher watcher) {
+  request.shuffled = true;
+  return std::make_shared<Shuffle>(*this, std::move(request), std::move(cancel), std::move(watcher));
+}
+
+void Dispatcher::Cancel(uint64_t query) {
+  loop_.Post([this, query] { scheduler_.Cancel(query); });
+}
+
+bool Dispatcher::HasFinished(const sql::Shuffle& shuffle) {
+  Inbox& inbox = *dynamic_cast<const Shuffle&>(shuffle).scan.inbox;
+  const std::lock_guard lock(inbox.mutex);
+  return inbox.ended && !inbox.error;
+}
+
+void Dispatcher::KeepTicking() {
+  if (!scheduler_.has_scans() || std::exchange(tick_scheduled_, true)) return;
+  loop_.After(schedule::Scheduler::kTickPeriod, [this] {
+    tick_scheduled_ = false;
+    scheduler_.Tick(Now());
+    KeepTicking();
+  });
+}
+
+void Dispatcher::Send(schedule::WorkerId worker, const schedule::pb::ToWorker& message) {
+  links_.at(worker)->Send(message.SerializeAsString());
+}
+
+void Dispatcher::Deliver(schedule::ScanId scan, schedule::WorkerId worker, schedule::pb::FromWorker::Batch& batch,
+                         const sql::ScanCounters& counters) {
+  Inbox& inbox = *inboxes_.at(scan);
+  inbox.Count(scan, counters);
+  {
+    const std::lock_guard lock(inbox.mutex);
+    inbox.counters = counters;
+    if (inbox.shuffled) return;
+    inbox.batches.emplace_back(worker, batch.group(), batch.units(0), std::move(*batch.mutable_output()));
+  }
+  inbox.changed.notify_one();
+}
+
+void Dispatcher::End(schedule::ScanId scan, std::optional<Error> error, const sql::ScanCounters& counters) {
+  const std::shared_ptr<Inbox> inbox = inboxes_.at(scan);
+  if (!inbox->is_stage) inboxes_.erase(scan);
+  inbox->Count(scan, counters);
+  {
+    const std::lock_guard lock(inbox->mutex);
+    inbox->ended = true;
+    inbox->held = false;
+    inbox->error = std::move(error);
+    inbox->counters = counters;
+  }
+  inbox->changed.notify_all();
+}
+
+void Dispatcher::LetGo(schedule::ScanId stage) {
+  Inbox& inbox = *inboxes_.at(stage);
+  const std::lock_guard lock(inbox.mutex);
+  inbox.held = false;
+  inbox.changed.notify_one();
+}
+
+void Dispatcher::Retract(schedule::ScanId stage) {
+  Inbox& inbox = *inboxes_.at(stage);
+  const std::lock_guard lock(inbox.mutex);
+  VARVE_CHECK(inbox.held);
+  inbox.DropBatches();
+  inbox.retracted = true;
+  inbox.changed.notify_one();
+}
+
+void Dispatcher::NoteSize(schedule::ScanId stage, sql::ShuffleSize size) {
+  Inbox& inbox = *inboxes_.at(stage);
+  const std::lock_guard lock(inbox.mutex);
+  inbox.size = size;
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "base/thread_pool.h"
+#include "coordinator/dispatch/admission.h"
+#include "coordinator/system/cluster_view.h"
+#include "meta/client.h"
+#include "schedule/scaling_policy.h"
+
+namespace varve::coordinator {
+
+// Coordinators tell each other what they ask of each warehouse. From the sum, each works out its own share and the
+// warehouse's size. There is no leader: of several that ask for the same step, the catalog accepts the first.
+class LoadMonitor {
+ public:
+  LoadMonitor(Admission& admission, ClusterView& cluster, meta::Client& meta)
+      : admission_(admission), cluster_(cluster), meta_(meta) {}
+  ~LoadMonitor();
+
+  void Serve(net::Server& server);
+  // Call every ScalingPolicy::kSamplePeriod, on one thread.
+  void Tick();
+
+ private:
+  struct Heard {
+    pb::LoadReport report;
+    Instant when;
+  };
+
+  pb::LoadReport OwnReport(Instant now);
+  // Null for each listed coordinator that has been silent.
+  std::vector<std::optional<pb::LoadReport>> OthersReports(const placement::Roster& roster, Instant now);
+  void AskForSize(const catalog::pb::Warehouse& warehouse, uint32_t size);
+
+  Admission& admission_;
+  ClusterView& cluster_;
+  meta::Client& meta_;
+  Instant last_tick_ = Now();
+  std::map<std::string, schedule::ScalingPolicy> policies_;
+
+  std::mutex mutex_;
+  std::map<std::string, Heard> heard_;
+
+  Cancellation stopping_;
+  std::atomic<size_t> steps_in_hand_ = 0;
+  ThreadPool committer_{1};
+};
+
+}  // namespace varve::coordinator

@@ -1,0 +1,72 @@
+#include "coordinator/session/current_run.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "base/log.h"
+#include "coordinator/system/statement_metrics.h"
+
+namespace varve::coordinator {
+namespace {
+
+class TrackedRows : public pgtypes::Rows {
+ public:
+  TrackedRows(std::unique_ptr<pgtypes::Rows> rows, std::shared_ptr<QueryRun> run, CurrentRun& current,
+              TimeBudget budget)
+      : rows_(std::move(rows)), run_(std::move(run)), current_(current), budget_(budget) {}
+  ~TrackedRows() override { run_->End(); }
+
+  const std::vector<pgtypes::ResultColumn>& columns() const override { return rows_->columns(); }
+
+  size_t Encode(size_t limit, std::span<const pgtypes::Format> formats, std::string& out) override {
+    size_t count = 0;
+    WorkFor(run_, current_, budget_, [&] { count = rows_->Encode(limit, formats, out); });
+    if (count == 0) run_->End();
+    return count;
+  }
+
+ private:
+  const std::unique_ptr<pgtypes::Rows> rows_;
+  const std::shared_ptr<QueryRun> run_;
+  CurrentRun& current_;
+  TimeBudget budget_;
+};
+
+}  // namespace
+
+void CurrentRun::Set(std::shared_ptr<QueryRun> run) {
+  const std::lock_guard lock(mutex_);
+  run_ = std::move(run);
+}
+
+void CurrentRun::Cancel(Error reason) {
+  const std::lock_guard lock(mutex_);
+  if (run_) run_->cancel()->Cancel(std::move(reason));
+}
+
+void WorkFor(const std::shared_ptr<QueryRun>& run, CurrentRun& current, TimeBudget& budget,
+             const std::function<void()>& work) {
+  current.Set(run);
+  const LoggedQuery logged(run->id());
+  const bool limited = budget.left > 0s;
+  const Instant deadline = Now() + budget.left;
+  run->BeginWork(limited ? std::optional(deadline) : std::nullopt);
+  const absl::Cleanup end_work = [&] { run->EndWork(); };
+  try {
+    run->cancel()->ThrowIfCanceled();
+    work();
+  } catch (...) {
+    const Error error = CurrentError();
+    run->End(error.code());
+    if (IsSystemFault(error.code())) spdlog::warn("a statement failed with {}: {}", error.code(), error.what());
+    throw Error(error);
+  }
+  if (limited && !budget.renewed) budget.left = std::max<Duration>(deadline - Now(), 1us);
+}
+
+std::unique_ptr<pgtypes::Rows> TrackRows(std::unique_ptr<pgtypes::Rows> rows, std::shared_ptr<QueryRun> run,
+                                         CurrentRun& current, TimeBudget budget) {
+  return std::make_unique<TrackedRows>(std::move(rows), std::move(run), current, budget);
+}
+
+}  // namespace varve::coordinator

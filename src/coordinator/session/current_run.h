@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "coordinator/system/query_log.h"
+#include "pgtypes/values.h"
+
+namespace varve::coordinator {
+
+// The statement that a session's cancel request would end. Thread-safe.
+class CurrentRun {
+ public:
+  void Set(std::shared_ptr<QueryRun> run);
+  void Cancel(Error reason);
+
+ private:
+  std::mutex mutex_;
+  std::shared_ptr<QueryRun> run_;
+};
+
+// What is left of a statement's timeout. It runs only while the server works, not while it waits for the client.
+struct TimeBudget {
+  Duration left{};       // Zero for no limit.
+  bool renewed = false;  // For each call, as for a cursor's FETCH.
+};
+
+// Runs `work` for the statement: cancelable, within its budget, and with a failure recorded in sys.queries.
+void WorkFor(const std::shared_ptr<QueryRun>& run, CurrentRun& current, TimeBudget& budget,
+             const std::function<void()>& work);
+
+// Does WorkFor for each read of `rows`, and ends the run with them. `current` must outlive the result.
+std::unique_ptr<pgtypes::Rows> TrackRows(std::unique_ptr<pgtypes::Rows> rows, std::shared_ptr<QueryRun> run,
+                                         CurrentRun& current, TimeBudget budget);
+
+}  // namespace varve::coordinator

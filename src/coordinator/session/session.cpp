@@ -1,0 +1,447 @@
+#include "coordinator/session/session.h"
+
+#include <absl/hash/hash.h>
+
+#include <ranges>
+
+#include "base/overloaded.h"
+#include "base/text.h"
+#include "catalog/limits.h"
+#include "coordinator/dispatch/warehouse_exchange.h"
+#include "coordinator/session/option_values.h"
+#include "coordinator/system/system_tables.h"
+#include "coordinator/write/compaction.h"
+#include "coordinator/write/definition_writer.h"
+#include "coordinator/write/early_load.h"
+#include "coordinator/write/rows_read.h"
+#include "pgtypes/text_rows.h"
+#include "sql/search_path.h"
+
+namespace varve::coordinator {
+namespace {
+
+using pgwire::Outcome;
+using pgwire::TransactionStatus;
+
+constexpr const char* kVersionParameter = "varve.version";
+constexpr const char* kPlanColumn = "QUERY PLAN";
+// A statement that is its own transaction starts over after a conflict, this many times at most.
+constexpr int kMostRestarts = 8;
+// One that changes rows only catches up on what is new, so it can afford more.
+constexpr int kMostCatchUps = 100;
+constexpr size_t kMaxSavepoints = 1000;
+
+// The query whose parameters are the statement's.
+const sql::Query* QueryOf(const sql::Statement& statement) {
+  return std::visit<const sql::Query*>(
+      Overloaded{
+          [](const sql::Query& query) { return &query; }, [](const sql::Explain& explain) { return &explain.query; },
+          [](const sql::DeclareCursor& declare) { return &declare.query; },
+          [](const sql::CopyOut& copy) { return &copy.query; }, [](const sql::Insert& insert) { return &insert.rows; },
+          [](const sql::Change& change) { return &change.rows; },
+          [](const sql::CreateTable& create) { return create.as ? &*create.as : nullptr; },
+          [](const sql::Definition& definition) { return definition.query(); }, [](const auto&) { return nullptr; }},
+      statement.body);
+}
+
+std::vector<std::string> ColumnsOf(const sql::Show& show) {
+  if (show.name == "all") return {"name", "setting"};
+  return {show.name};
+}
+
+bool CommitsOrRollsBack(const sql::Statement& statement) {
+  const auto* savepoint = std::get_if<sql::Savepoint>(&statement.body);
+  return std::holds_alternative<sql::Commit>(statement.body) || std::holds_alternative<sql::Rollback>(statement.body) ||
+         (savepoint && savepoint->verb == sql::Savepoint::Verb::kRollBackTo);
+}
+
+// What a repeated request_id must send again.
+std::string RequestContent(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
+                           const std::optional<CopySpool>& spool) {
+  std::string content = fmt::format("{}:{}", statement.text.size(), statement.text);
+  for (const pgtypes::Parameter& parameter : parameters) {
+    content += parameter.bytes ? fmt::format("{}:{}", parameter.bytes->size(), *parameter.bytes) : "-";
+  }
+  return spool ? content + spool->digest() : content;
+}
+
+// The user may have been changed or replaced while the client was proving its password.
+catalog::Principal Identify(meta::Client& meta, const pgwire::Login& login) {
+  if (login.user == catalog::kAdminUser) return {login.user};
+  const auto users = meta.Pin("login", meta::PinScope::kTablesRead, Cancellation())->users();
+  const catalog::pb::User* user = users->Find(login.user);
+  if (!user || user->verifier() != login.verifier) throw pgwire::WrongPassword(login.user);
+  return {login.user, user->id()};
+}
+
+}  // namespace
+
+Session::Session(const Services& services, const pgwire::Login& login)
+    : services_(services),
+      user_(Identify(services.meta, login)),
+      process_id_(login.process_id),
+      settings_(Settings(services.engine, login.user)) {
+  Settings initial = settings();
+  QueryRun run(services.queries, {});
+  for (const auto& [name, value] : login.settings) initial.Set(name, Resolve(name, value, run));
+  settings_ = SessionSettings(initial);
+}
+
+pgtypes::Description Session::Describe(const sql::Statement& statement,
+                                       std::span<const pgtypes::TypeOid> parameter_types) {
+  RefuseIfFailed(statement);
+  pgtypes::Description description{.parameters = {parameter_types.begin(), parameter_types.end()}};
+  if (const sql::Query* query = QueryOf(statement)) {
+    const auto run = services_.queries.BeginUnlisted(settings().warehouse());
+    TimeBudget budget{settings().statement_timeout()};
+    // The version that a description was made at is nobody's result.
+    const auto reported = std::pair(version_, version_changed_);
+    WorkFor(run, current_run_, budget, [&] {
+      StageHeldRowsBefore(statement, *run);
+      description = services_.engine.Describe(*query, parameter_types, Context(run));
+    });
+    run->End();
+    std::tie(version_, version_changed_) = reported;
+  }
+  if (!std::holds_alternative<sql::Query>(statement.body)) description.columns.reset();
+  if (std::holds_alternative<sql::Explain>(statement.body)) description.columns = pgtypes::TextColumns({kPlanColumn});
+  if (const auto* show = std::get_if<sql::Show>(&statement.body))
+    description.columns = pgtypes::TextColumns(ColumnsOf(*show));
+  return description;
+}
+
+Outcome Session::Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
+                         const pgwire::CopySource& copy, bool last) {
+  RefuseIfFailed(statement);
+  const Call call{statement, parameters, &copy, last, NewRun(statement.text)};
+  TimeBudget budget{settings().statement_timeout(), std::holds_alternative<sql::DeclareCursor>(statement.body)};
+  const auto run = [&]<typename Body>(const Body& body) -> Outcome {
+    if constexpr (WritingStatement<Body>) {
+      return Write(call, [&](StatementWriter& writer) { return writer.Stage(body); });
+    } else if constexpr (requires { this->Run(body, call); }) {
+      return Run(body, call);
+    } else {
+      throw Error(sqlstate::kInternal, "the protocol passed on a statement that is its own to handle");
+    }
+  };
+  Outcome outcome;
+  WorkFor(call.run, current_run_, budget, [&] {
+    StageHeldRowsBefore(statement, *call.run);
+    outcome = std::visit(run, statement.body);
+  });
+  if (outcome.rows) {
+    outcome.rows = TrackRows(std::move(outcome.rows), call.run, current_run_, budget);
+  } else {
+    call.run->End();
+  }
+  return outcome;
+}
+
+void Session::Sync() {
+  if (status_ == TransactionStatus::kIdle && transaction_) {
+    const auto run = NewRun("COMMIT");
+    TimeBudget budget{settings().statement_timeout()};
+    WorkFor(run, current_run_, budget, [&] { Commit(*run); });
+    run->End();
+  } else if (status_ == TransactionStatus::kIdle) {
+    settings_.Commit();
+  }
+  current_run_.Set(nullptr);
+}
+
+void Session::Fail(const Error&) {
+  const bool in_block = status_ != TransactionStatus::kIdle;
+  if (!in_block || savepoints_.empty()) Rollback();
+  if (in_block) status_ = TransactionStatus::kFailed;
+}
+
+std::map<std::string, std::string> Session::TakeChangedSettings() {
+  auto changed = settings_.TakeChanged();
+  if (std::exchange(version_changed_, false)) changed[kVersionParameter] = std::to_string(*version_);
+  return changed;
+}
+
+Outcome Session::Run(const sql::Query& query, const Call& call) { return {"SELECT", StartQuery(query, call)}; }
+
+Outcome Session::Run(const sql::CopyOut& copy, const Call& call) { return {"COPY", StartQuery(copy.query, call)}; }
+
+Outcome Session::Run(const sql::DeclareCursor& declare, const Call& call) {
+  if (status_ != TransactionStatus::kOpen) throw Error(sqlstate::kNoTransaction, "DECLARE CURSOR needs BEGIN first");
+  return {"DECLARE CURSOR", StartQuery(declare.query, call)};
+}
+
+Outcome Session::Run(const sql::Explain& explain, const Call& call) {
+  std::vector<std::vector<std::string>> rows;
+  for (std::string& line : services_.engine.Explain(explain, call.parameters, Context(call.run))) {
+    rows.push_back({std::move(line)});
+  }
+  return {"EXPLAIN", pgtypes::TextRows({kPlanColumn}, std::move(rows))};
+}
+
+Outcome Session::Run(const sql::Definition& definition, const Call& call) {
+  return Write(call, [&](StatementWriter&) {
+    DefinitionWriter(OpenTransaction(*call.run, meta::PinScope::kAllTables), services_.engine, call.parameters, [&] {
+      return Context(call.run);
+    }).Stage(definition);
+    return 0;
+  });
+}
+
+Outcome Session::Run(const sql::Set& set, const Call& call) {
+  if (set.name == "request_id") {
+    request_id_ = set.value.value_or("");
+  } else if (set.name == "all" && !set.value) {
+    settings_.ResetAll();
+    request_id_.clear();
+  } else {
+    settings_.Set(set.name, Resolve(set.name, set.value, *call.run), set.local);
+  }
+  return {set.value ? "SET" : "RESET"};
+}
+
+Outcome Session::Run(const sql::Show& show, const Call& call) {
+  if (show.name == "all") {
+    std::vector<std::vector<std::string>> rows;
+    for (const auto& [name, value] : settings().all()) rows.push_back({name, value});
+    return {"SHOW", pgtypes::TextRows(ColumnsOf(show), std::move(rows))};
+  }
+  std::string value;
+  if (show.name == "request_id") {
+    value = request_id_;
+  } else if (show.name == kVersionParameter) {
+    value = std::to_string(Snapshot(*call.run)->version());
+
+  } else {
+    value = settings().Show(show.name);
+  }
+  return {"SHOW", pgtypes::TextRows(ColumnsOf(show), {{value}})};
+}
+
+Outcome Session::Run(const sql::Begin& begin, const Call&) {
+  if (status_ == TransactionStatus::kIdle) transaction_start_ = WallNow();
+  if (begin.read_only) settings_.Set("transaction_read_only", "on", true);
+  status_ = TransactionStatus::kOpen;
+  return {"BEGIN"};
+}
+
+Outcome Session::Run(const sql::Commit&, const Call& call) {
+  if (status_ == TransactionStatus::kFailed) return Run(sql::Rollback(), call);
+  status_ = TransactionStatus::kIdle;  // Also if the commit fails.
+  Commit(*call.run);
+  return {"COMMIT"};
+}
+
+Outcome Session::Run(const sql::Rollback&, const Call&) {
+  Rollback();
+  return {"ROLLBACK"};
+}
+
+Outcome Session::Run(const sql::Savepoint& command, const Call&) {
+  if (status_ == TransactionStatus::kIdle) throw Error(sqlstate::kNoTransaction, "a savepoint needs BEGIN first");
+  if (command.verb == sql::Savepoint::Verb::kMake) {
+    if (savepoints_.size() == kMaxSavepoints || command.name.size() > catalog::kMaxNameBytes) {
+      throw Error(sqlstate::kLimitExceeded, "a transaction may keep {} savepoints, with names of up to {} bytes",
+                  kMaxSavepoints, catalog::kMaxNameBytes);
+    }
+    savepoints_.push_back({command.name, ++savepoints_made_, transaction_ ? transaction_->mark() : Transaction::Mark(),
+                           settings_.mark()});
+    return {"SAVEPOINT"};
+  }
+  const auto named = std::ranges::find_last(savepoints_, command.name, &Savepoint::name).begin();
+  if (named == savepoints_.end()) throw Error("3B001", "savepoint \"{}\" does not exist", command.name);
+  if (command.verb == sql::Savepoint::Verb::kRelease) {
+    savepoints_.erase(named, savepoints_.end());
+    return {"RELEASE"};
+  }
+  if (transaction_) transaction_->RollBackTo(named->staged);
+  settings_.RollBackTo(named->settings);
+  savepoints_.erase(named + 1, savepoints_.end());
+  status_ = TransactionStatus::kOpen;
+  return {"ROLLBACK"};
+}
+
+Outcome Session::Run(const sql::DiscardAll&, const Call& call) {
+  if (status_ != TransactionStatus::kIdle)
+    throw Error(sqlstate::kActiveTransaction, "DISCARD ALL cannot run after BEGIN");
+  Run(sql::Set{.name = "all"}, call);
+  return {"DISCARD ALL"};
+}
+
+Outcome Session::Run(const sql::Optimize& optimize, const Call& call) {
+  RefuseIfReadOnly();
+  if (status_ != TransactionStatus::kIdle || transaction_) {
+    throw Error(sqlstate::kActiveTransaction, "OPTIMIZE cannot run inside a transaction");
+  }
+  Transaction& lookup = OpenTransaction(*call.run, meta::PinScope::kTablesRead);
+  lookup.set_search_path(sql::ParseSearchPath(settings().Show(sql::kSearchPathSetting)));
+  const catalog::TableDefinition table = lookup.Require(optimize.table);
+  lookup.rights().Require(catalog::pb::WRITE, table);
+  const auto exchange = Context(call.run).exchange;
+  transaction_.reset();
+  const size_t at_once = RewritesAtOnce(services_, settings().warehouse());
+  Compaction compaction{services_, *exchange, *call.run->cancel(), Effort::kComplete, at_once, user_.name};
+  compaction.Complete(table.name, call.run->id());
+  NoteVersion(compaction.newest_version, *call.run);
+  return {"OPTIMIZE"};
+}
+
+Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementWriter&)>& stage) {
+  RefuseIfReadOnly();
+  std::optional<CopySpool> spool;
+  if (const auto* copy = std::get_if<sql::CopyIn>(&call.statement.body)) {
+    spool.emplace(*copy, settings().all(), services_.spool_folders);
+    spool->Fill(*call.copy, services_.copy_locations, *call.run->cancel(),
+                EarlyLoad(services_, copy->table, sql::ParseSearchPath(settings().Show(sql::kSearchPathSetting)),
+                          *call.run->cancel()));
+  }
+
+  const bool commits = call.last && status_ == TransactionStatus::kIdle;
+  const bool alone = commits && !transaction_;
+  const meta::PinScope scope = alone ? meta::PinScope::kTablesRead : meta::PinScope::kAllTables;
+  const int most_restarts = std::holds_alternative<sql::Change>(call.statement.body) ? kMostCatchUps : kMostRestarts;
+  Transaction& transaction = OpenTransaction(*call.run, scope);
+  transaction.set_search_path(sql::ParseSearchPath(settings().Show(sql::kSearchPathSetting)));
+  transaction.NoteRequest(RequestContent(call.statement, call.parameters, spool));
+  const WriteTools tools{services_, call.parameters, [&] { return Context(call.run); }, settings().warehouse()};
+  RowChange change(tools);
+  for (int restarts = 0;; ++restarts) {
+    uint64_t rows = 0;
+    // A request that is known to have committed is only compared: its tables may have changed in any way since.
+    if (request_id_.empty() || !transaction.snapshot()->FindRequest(request_id_)) {
+      StatementWriter writer(transaction, tools, change, spool ? &*spool : nullptr, *call.run->cancel());
+      rows = stage(writer);
+    }
+    try {
+      if (commits) Commit(*call.run);
+      return {WriteTag(call.statement, rows)};
+    } catch (const Error& error) {
+      const bool lost_a_race = error.code() == sqlstate::kWriteConflict || error.code() == sqlstate::kDuplicateTable ||
+                               error.code() == sqlstate::kUndefinedTable || error.code() == sqlstate::kDuplicateSchema;
+      if (!alone || !lost_a_race || restarts == most_restarts) throw;
+      transaction.Rebase(Pin(*call.run, scope));
+    }
+  }
+}
+
+void Session::StageHeldRowsBefore(const sql::Statement& statement, QueryRun& run) {
+  if (!transaction_ || transaction_->held_rows().empty()) return;
+  if (CommitsOrRollsBack(statement) || sql::InsertsOnlyValues(statement)) return;
+  StageHeldRows(*transaction_, services_.loader, *run.cancel());
+}
+
+void Session::RefuseIfReadOnly() const {
+  if (settings().as_of()) throw Error(sqlstate::kReadOnly, "cannot write while as_of is set; RESET as_of first");
+  if (settings().read_only()) throw Error(sqlstate::kReadOnly, "cannot write in a read-only transaction");
+}
+
+void Session::RefuseIfFailed(const sql::Statement& statement) const {
+  if (status_ != TransactionStatus::kFailed || CommitsOrRollsBack(statement)) return;
+  throw Error(sqlstate::kFailedTransaction,
+              "current transaction is aborted, commands ignored until end of transaction block");
+}
+
+std::optional<std::string> Session::Resolve(const std::string& setting, const std::optional<std::string>& value,
+                                            QueryRun& run) {
+  if (value && setting == "warehouse") RequireWarehouse(*Snapshot(run), Lowercase(*value));
+  if (!value || setting != "as_of") return value;
+  const auto snapshot = Snapshot(run);
+  const std::optional<catalog::Version> version = AsCount(*value);
+  // A recent time can mean a commit that was still under way when the snapshot was taken.
+  if (!version) return std::to_string(snapshot->VersionAt(services_.engine.ParseTimestamp(*value, settings().all())));
+  if (*version > snapshot->version()) {
+    throw Error(sqlstate::kInvalidParameter, "version {} does not exist yet; the newest is {}", *version,
+                snapshot->version());
+  }
+  return std::to_string(*version);
+}
+
+std::shared_ptr<catalog::Snapshot> Session::Pin(QueryRun& run, meta::PinScope scope) const {
+  return catalog::SeenBy(user_, services_.meta.Pin(run.id(), scope, *run.cancel()));
+}
+
+std::shared_ptr<catalog::Snapshot> Session::Snapshot(QueryRun& run) {
+  if (transaction_ || status_ == TransactionStatus::kOpen)
+    return OpenTransaction(run, meta::PinScope::kAllTables).snapshot();
+  auto snapshot = Pin(run, meta::PinScope::kTablesRead);
+  NoteVersion(snapshot->version(), run);
+  return snapshot;
+}
+
+Transaction& Session::OpenTransaction(QueryRun& run, meta::PinScope scope) {
+  if (!transaction_) transaction_.emplace(services_.meta, Pin(run, scope), user_);
+  NoteVersion(transaction_->version(), run);
+  return *transaction_;
+}
+
+sql::StatementContext Session::Context(const std::shared_ptr<QueryRun>& run) {
+  const auto snapshot = Snapshot(*run);
+  const auto as_of = settings().as_of();
+  const auto only_user =
+      catalog::Rights(snapshot->users(), user_).is_admin() ? std::nullopt : std::optional(user_.name);
+  return {.snapshot = snapshot,
+          .as_of = as_of,
+          .system_tables = SystemTables({services_.cluster, snapshot, as_of.value_or(snapshot->version()),
+                                         settings().warehouse(), only_user, user_.id}),
+          .exchange = WarehouseExchange(services_, snapshot, settings(), run),
+          .cancel = run->cancel(),
+          .user_name = user_.name,
+          .now = transaction_start_.value_or(WallNow()),
+          .settings = settings().all(),
+          .process_id = process_id_,
+          .signal =
+              [&signals = services_.signals, only_user](int32_t pid, bool terminate) {
+                return signals.Send({.process_id = pid, .terminate = terminate, .user = only_user});
+              },
+          .count_reused =
+              [run, snapshot, warehouse = settings().warehouse()](const sql::ScanCounters& counters) {
+                RequireWarehouse(*snapshot, warehouse);
+                run->CountReused(counters);
+              }};
+}
+
+std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const Call& call) {
+  sql::StatementContext context = Context(call.run);
+  const bool is_plain = std::holds_alternative<sql::Query>(call.statement.body);
+  const auto start = [&](sql::StatementContext own) {
+    if (!is_plain) return services_.engine.Execute(query, call.parameters, std::move(own));
+    own.before_planning = [&call] {
+      const auto bytes = call.parameters | std::views::transform(&pgtypes::Parameter::bytes);
+      call.run->ticket().RefuseEarly(absl::HashOf(call.statement.text, std::ranges::to<std::vector>(bytes)));
+    };
+    return services_.engine.Answer(query, call.parameters, std::move(own));
+  };
+  if (!transaction_) return start(std::move(context));
+  auto cursor = start(context);
+  transaction_->NoteReads(cursor->TablesRead(),
+                          RowsReadBy(services_.engine, query, call.parameters, std::move(context)));
+  return cursor;
+}
+
+void Session::NoteVersion(catalog::Version version, QueryRun& run) {
+  run.SetVersion(version);
+  version_changed_ |= std::exchange(version_, version) != version;
+}
+
+void Session::Commit(QueryRun& run) {
+  if (transaction_ && transaction_->has_writes()) {
+    StageHeldRows(*transaction_, services_.loader, *run.cancel());
+    NoteVersion(transaction_->Commit(user_.name, request_id_, *run.cancel()), run);
+    request_id_.clear();
+  }
+  settings_.Commit();
+  Rollback();
+}
+
+void Session::Rollback() {
+  settings_.Rollback();
+  transaction_.reset();
+  transaction_start_.reset();
+  savepoints_.clear();
+  status_ = TransactionStatus::kIdle;
+}
+
+std::shared_ptr<QueryRun> Session::NewRun(std::string_view sql) const {
+  return services_.queries.Begin(user_.name, process_id_, settings().warehouse(), sql, user_.id);
+}
+
+}  // namespace varve::coordinator

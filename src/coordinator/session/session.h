@@ -1,0 +1,100 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/services.h"
+#include "coordinator/session/current_run.h"
+#include "coordinator/session/session_settings.h"
+#include "coordinator/write/writes.h"
+#include "pgwire/backend.h"
+
+namespace varve::coordinator {
+
+// One client's connection: its settings and transaction, and what each statement does to them.
+class Session : public pgwire::Session {
+ public:
+  Session(const Services& services, const pgwire::Login& login);
+
+  pgtypes::Description Describe(const sql::Statement& statement,
+                                std::span<const pgtypes::TypeOid> parameter_types) override;
+  pgwire::Outcome Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
+                          const pgwire::CopySource& copy, bool last) override;
+  void Sync() override;
+  void Fail(const Error& error) override;
+  pgwire::TransactionStatus status() const override { return status_; }
+  uint64_t savepoint() const override { return savepoints_.empty() ? 0 : savepoints_.back().number; }
+  std::map<std::string, std::string> TakeChangedSettings() override;
+  void Cancel(Error reason) override { current_run_.Cancel(std::move(reason)); }
+
+ private:
+  // One statement on its way through the session.
+  struct Call {
+    const sql::Statement& statement;
+    std::span<const pgtypes::Parameter> parameters;
+    const pgwire::CopySource* copy = nullptr;
+    bool last = false;
+    std::shared_ptr<QueryRun> run;
+  };
+
+  struct Savepoint {
+    std::string name;
+    uint64_t number = 0;
+    Transaction::Mark staged;
+    SessionSettings::Mark settings;
+  };
+
+  pgwire::Outcome Run(const sql::Query& query, const Call& call);
+  pgwire::Outcome Run(const sql::CopyOut& copy, const Call& call);
+  pgwire::Outcome Run(const sql::DeclareCursor& declare, const Call& call);
+  pgwire::Outcome Run(const sql::Explain& explain, const Call& call);
+  pgwire::Outcome Run(const sql::Definition& definition, const Call& call);
+  pgwire::Outcome Run(const sql::Set& set, const Call& call);
+  pgwire::Outcome Run(const sql::Show& show, const Call& call);
+  pgwire::Outcome Run(const sql::Begin& begin, const Call& call);
+  pgwire::Outcome Run(const sql::Commit& commit, const Call& call);
+  pgwire::Outcome Run(const sql::Rollback& rollback, const Call& call);
+  pgwire::Outcome Run(const sql::Savepoint& command, const Call& call);
+  static pgwire::Outcome Run(const sql::Unlisten& /*unlisten*/, const Call& /*call*/) { return {"UNLISTEN"}; }
+  pgwire::Outcome Run(const sql::DiscardAll& discard, const Call& call);
+  pgwire::Outcome Run(const sql::Optimize& optimize, const Call& call);
+  pgwire::Outcome Write(const Call& call, const std::function<uint64_t(StatementWriter&)>& stage);
+
+  void StageHeldRowsBefore(const sql::Statement& statement, QueryRun& run);
+  void RefuseIfReadOnly() const;
+  void RefuseIfFailed(const sql::Statement& statement) const;
+  std::optional<std::string> Resolve(const std::string& setting, const std::optional<std::string>& value,
+                                     QueryRun& run);
+  // Of what the user may see.
+  std::shared_ptr<catalog::Snapshot> Pin(QueryRun& run, meta::PinScope scope) const;
+  // The transaction's snapshot, or a new one for this statement alone.
+  std::shared_ptr<catalog::Snapshot> Snapshot(QueryRun& run);
+  Transaction& OpenTransaction(QueryRun& run, meta::PinScope scope);
+  sql::StatementContext Context(const std::shared_ptr<QueryRun>& run);
+  std::unique_ptr<sql::Cursor> StartQuery(const sql::Query& query, const Call& call);
+  void NoteVersion(catalog::Version version, QueryRun& run);
+  void Commit(QueryRun& run);
+  void Rollback();
+  std::shared_ptr<QueryRun> NewRun(std::string_view sql) const;
+  const Settings& settings() const { return settings_.current(); }
+
+  const Services& services_;
+  const catalog::Principal user_;
+  const int32_t process_id_;
+  SessionSettings settings_;
+  // Outlives failures and rollbacks, so that a statement repeated after an unknown outcome is still covered.
+  std::string request_id_;
+  CurrentRun current_run_;
+
+  pgwire::TransactionStatus status_ = pgwire::TransactionStatus::kIdle;
+
+  std::optional<Timestamp> transaction_start_;
+  std::optional<Transaction> transaction_;
+  std::vector<Savepoint> savepoints_;
+  uint64_t savepoints_made_ = 0;
+  std::optional<catalog::Version> version_;
+  bool version_changed_ = false;
+};
+
+}  // namespace varve::coordinator

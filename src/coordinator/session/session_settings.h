@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "coordinator/session/settings.h"
+
+namespace varve::coordinator {
+
+// Settings as PostgreSQL scopes them: a rollback undoes SET, any end of a transaction undoes SET LOCAL, and RESET goes
+// back to the values of the connection's start.
+class SessionSettings {
+ public:
+  struct Mark {
+    Settings current;
+    Settings on_commit;
+  };
+
+  explicit SessionSettings(const Settings& initial)
+      : initial_(initial), committed_(initial), on_commit_(initial), current_(initial) {}
+
+  const Settings& current() const { return current_; }
+
+  void Set(const std::string& name, const std::optional<std::string>& value, bool local) {
+    current_.Set(name, value ? *value : initial_.Show(name));
+    if (!local && name != "transaction_read_only") on_commit_.Set(name, current_.Show(name));
+  }
+  void ResetAll() { current_ = on_commit_ = initial_; }
+  void Commit() { current_ = committed_ = on_commit_; }
+  void Rollback() { current_ = on_commit_ = committed_; }
+  Mark mark() const { return {current_, on_commit_}; }
+  void RollBackTo(const Mark& mark) {
+    current_ = mark.current;
+    on_commit_ = mark.on_commit;
+  }
+
+  // The reported settings that changed since the last call.
+  std::map<std::string, std::string> TakeChanged() {
+    if (reported_ == current_) return {};
+    auto changed = current_.Reported();
+    if (reported_)
+      std::erase_if(changed,
+                    [old = reported_->Reported()](const auto& entry) { return old.at(entry.first) == entry.second; });
+    reported_ = current_;
+    return changed;
+  }
+
+ private:
+  Settings initial_;
+  Settings committed_;
+  Settings on_commit_;
+  Settings current_;
+  std::optional<Settings> reported_;
+};
+
+}  // namespace varve::coordinator

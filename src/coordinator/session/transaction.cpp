@@ -1,0 +1,151 @@
+#include "coordinator/session/transaction.h"
+
+#include "base/crypto.h"
+#include "base/text.h"
+#include "catalog/definition.h"
+#include "catalog/limits.h"
+#include "meta/bounds.h"
+
+namespace varve::coordinator {
+namespace {
+
+// A writing statement makes one or two for each table that it changes.
+constexpr size_t kMaxOperations = 100'000;
+
+}  // namespace
+
+Transaction::Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base, catalog::Principal user)
+    : meta_(meta), user_(std::move(user)), base_(std::move(base)), view_(base_) {}
+
+std::vector<catalog::TableName> Transaction::Candidates(const catalog::TableName& name) const {
+  if (!name.schema.empty()) return {name};
+  std::vector<catalog::TableName> names;
+  names.reserve(search_path_.size());
+  for (const std::string& schema : search_path_) names.push_back({schema, name.name});
+  return names;
+}
+
+std::shared_ptr<const catalog::Table> Transaction::Find(const catalog::TableName& name) const {
+  for (const catalog::TableName& candidate : Candidates(name)) {
+    if (auto table = view_->FindTable(candidate, version())) return table;
+  }
+  return nullptr;
+}
+
+catalog::TableDefinition Transaction::Require(const catalog::TableName& name, catalog::pb::ObjectKind kind) const {
+  const auto object = Find(name);
+  if (!object) {
+    if (!name.schema.empty()) NewName(name);
+    throw Error(sqlstate::kUndefinedTable, "{} \"{}\" does not exist", catalog::KindName(kind),
+                catalog::DisplayName(name));
+  }
+  catalog::RequireKind(object->definition(), kind);
+  return object->definition();
+}
+
+catalog::TableName Transaction::NewName(const catalog::TableName& name) const {
+  for (catalog::TableName& candidate : Candidates(name)) {
+    if (HasSchema(candidate.schema)) return std::move(candidate);
+  }
+  if (name.schema.empty()) throw Error(sqlstate::kUndefinedSchema, "search_path names no schema to create in");
+  throw Error(sqlstate::kUndefinedSchema, "schema \"{}\" does not exist", name.schema);
+}
+
+bool Transaction::HasSchema(const std::string& schema) const {
+  return Lowercase(schema) == catalog::kDefaultSchema || view_->FindTable(catalog::NameOfSchema(schema), version());
+}
+
+void Transaction::NoteRequest(std::string_view content) { digest_ = Sha256(digest_ + Sha256(content)); }
+
+void Transaction::NoteReads(const std::vector<catalog::TableId>& tables) {
+  for (const catalog::TableId table : tables) NoteRead(table, {});
+}
+
+void Transaction::NoteReads(const std::vector<catalog::TableId>& tables, const RowsRead& rows) {
+  constexpr size_t kMostKeptQueries = 64;
+  if (queries_.size() + tables.size() > kMostKeptQueries) return NoteReads(tables);
+  for (const catalog::TableId table : tables) queries_.emplace(table, rows);
+}
+
+void Transaction::NoteRead(catalog::TableId table, const catalog::Predicate& rows) {
+  using Kind = catalog::Predicate::Kind;
+  auto& any_of = rows_read_.try_emplace(table, Kind::kOr).first->second.children;
+  if (!any_of.empty() && any_of.front().kind == Kind::kOpaque) return;
+  if (rows.kind == Kind::kOpaque || any_of.size() == catalog::kMaxConditionTerms) {
+    any_of = {catalog::Predicate()};
+  } else {
+    any_of.push_back(rows);
+  }
+}
+
+void Transaction::Rebase(std::shared_ptr<catalog::Snapshot> base) {
+  view_ = base_ = std::move(base);
+  write_.Clear();
+  write_bytes_ = 0;
+  staged_.reset();
+  rows_read_.clear();
+  queries_.clear();
+}
+
+void Transaction::Stage(std::vector<catalog::pb::Operation> operations) {
+  size_t bytes = write_bytes_;
+  for (const catalog::pb::Operation& operation : operations) bytes += operation.ByteSizeLong();
+  if (write_.operations_size() + operations.size() > kMaxOperations || bytes > meta::kMaxCommandBytes) {
+    throw Error(sqlstate::kLimitExceeded,
+                "a transaction may make {} changes, with {} MB of metadata; commit more often", kMaxOperations,
+                meta::kMaxCommandBytes >> 20);
+  }
+  write_.set_base_version(version());
+  write_.set_user_name(user_.name);
+  write_.set_user_id(user_.id);
+  auto staged = staged_ ? std::move(staged_) : std::make_unique<catalog::Uncommitted>(base_, write_);
+  for (const catalog::pb::Operation& operation : operations) staged->Add(operation);
+  view_ = staged->View();
+  staged_ = std::move(staged);
+  for (catalog::pb::Operation& operation : operations) *write_.add_operations() = std::move(operation);
+  write_bytes_ = bytes;
+}
+
+void Transaction::RollBackTo(const Mark& mark) {
+  digest_ = mark.digest;
+  held_rows_.clear();
+  if (mark.operations == write_.operations_size()) return;
+  catalog::pb::Write kept = write_;
+  kept.mutable_operations()->DeleteSubrange(mark.operations, kept.operations_size() - mark.operations);
+  auto staged = std::make_unique<catalog::Uncommitted>(base_, kept);
+  view_ = mark.operations == 0 ? base_ : staged->View();
+  staged_ = std::move(staged);
+  write_ = std::move(kept);
+  write_bytes_ = write_.ByteSizeLong();
+}
+
+meta::Upload& Transaction::upload() {
+  if (!upload_) upload_ = meta_.BeginUpload();
+  return *upload_;
+}
+
+catalog::Version Transaction::Commit(const std::string& user, const std::string& request_id,
+                                     const Cancellation& cancel) {
+  VARVE_CHECK(held_rows_.empty());
+  if (const auto known = request_id.empty() ? std::nullopt : base_->FindRequest(request_id)) {
+    if (known->digest == digest_) return known->version;
+    throw Error(sqlstate::kInvalidParameter, "request_id \"{}\" was already used, for other content, in version {}",
+                request_id, known->version);
+  }
+  if (write_.operations().empty()) return version();
+  write_.set_user_name(user);
+  write_.set_request_id(request_id);
+  write_.set_request_digest(digest_);
+  for (const catalog::pb::Operation& operation : write_.operations()) {
+    while (const auto query = queries_.extract(operation.table().id()))
+      NoteRead(query.key(), query.mapped()(query.key()));
+    const auto read = rows_read_.extract(operation.table().id());
+    if (!read || read.key() == 0) continue;
+    auto& noted = *write_.add_reads();
+    noted.set_table_id(read.key());
+    *noted.mutable_rows() = catalog::ToCondition(read.mapped());
+  }
+  return meta_.Commit(write_, cancel).version;
+}
+
+}  // namespace varve::coordinator

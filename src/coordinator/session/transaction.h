@@ -1,0 +1,91 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/rights.h"
+#include "catalog/uncommitted.h"
+#include "meta/client.h"
+#include "sql/write/row_buffer.h"
+
+namespace varve::coordinator {
+
+// One pinned snapshot and the changes staged on top of it. Destroying it rolls them back.
+class Transaction {
+ public:
+  // A condition that holds for every row of the table that some query could have used.
+  using RowsRead = std::function<catalog::Predicate(catalog::TableId)>;
+
+  // How much had been staged at some moment.
+  struct Mark {
+    int operations = 0;
+    std::string digest;
+  };
+
+  Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base, catalog::Principal user = {});
+
+  catalog::Version version() const { return base_->version(); }
+  // With the staged changes.
+  const std::shared_ptr<catalog::Snapshot>& snapshot() const { return view_; }
+  catalog::Snapshot& committed() const { return *base_; }
+  // For refusing early. The catalog checks each operation when it is staged, and again at the commit.
+  catalog::Rights rights() const { return {base_->users(), user_}; }
+  bool has_writes() const { return !digest_.empty(); }
+
+  // Where the names that have no schema are looked up, for the statement that is being staged.
+  void set_search_path(std::vector<std::string> schemas) { search_path_ = std::move(schemas); }
+  // What the name may mean, in order.
+  std::vector<catalog::TableName> Candidates(const catalog::TableName& name) const;
+  // With the staged changes; null if there is no such table or view.
+  std::shared_ptr<const catalog::Table> Find(const catalog::TableName& name) const;
+  // Throws 42P01, or 42809 for an object of another kind.
+  catalog::TableDefinition Require(const catalog::TableName& name,
+                                   catalog::pb::ObjectKind kind = catalog::pb::TABLE) const;
+  // For a table or view that is to be created. Throws 3F000 if there is no schema for it.
+  catalog::TableName NewName(const catalog::TableName& name) const;
+  bool HasSchema(const std::string& schema) const;
+
+  // Every writing statement passes what the user sent, which a repeated request_id must match.
+  void NoteRequest(std::string_view content);
+  void NoteReads(const std::vector<catalog::TableId>& tables);
+  // `rows` is asked at the commit, for those of the tables that were also written.
+  void NoteReads(const std::vector<catalog::TableId>& tables, const RowsRead& rows);
+  // Only the rows that may match were read, so changes to others are no conflict.
+  void NoteRead(catalog::TableId table, const catalog::Predicate& rows);
+  // All or none: throws if the catalog would refuse them, or 54000 if the transaction would be too large.
+  void Stage(std::vector<catalog::pb::Operation> operations);
+  meta::Upload& upload();
+  // Rows of INSERT ... VALUES that wait for more, by table. They are not in snapshot() until StageHeldRows.
+  std::vector<sql::RowBuffer>& held_rows() { return held_rows_; }
+  // No rows may be held.
+  Mark mark() const { return {write_.operations_size(), digest_}; }
+  // Forgets the later writes, but not the later reads: the client has seen their results.
+  void RollBackTo(const Mark& mark);
+  // After a conflict: starts again from a newer snapshot, with nothing staged or read. Uploaded files can be named
+  // again.
+  void Rebase(std::shared_ptr<catalog::Snapshot> base);
+
+  // The version that holds the changes, or the pinned one if there were none.
+  catalog::Version Commit(const std::string& user, const std::string& request_id, const Cancellation& cancel);
+
+ private:
+  meta::Client& meta_;
+  catalog::Principal user_;
+  std::shared_ptr<catalog::Snapshot> base_;
+  std::shared_ptr<catalog::Snapshot> view_;
+  catalog::pb::Write write_;
+  size_t write_bytes_ = 0;
+  std::unique_ptr<catalog::Uncommitted> staged_;  // Has the operations of write_, or is null.
+  std::vector<sql::RowBuffer> held_rows_;
+  std::string digest_;
+  std::vector<std::string> search_path_ = {catalog::kDefaultSchema};
+  std::map<catalog::TableId, catalog::Predicate> rows_read_;  // Each a kOr.
+  std::multimap<catalog::TableId, RowsRead> queries_;
+  std::unique_ptr<meta::Upload> upload_;
+};
+
+}  // namespace varve::coordinator

@@ -1,0 +1,93 @@
+#include "coordinator/system/cluster_view.h"
+
+#include "schedule/messages.pb.h"
+#include "worker/services.h"
+
+namespace varve::coordinator {
+namespace {
+
+using placement::pb::Member;
+
+constexpr const char* kActivityService = "activity";
+constexpr Duration kPatience = 1s;
+
+template <typename Reply>
+std::optional<Reply> Await(std::future<std::string>& call) {
+  try {
+    if (Reply reply; reply.ParseFromString(call.get())) return reply;
+    return std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+ClusterView::ClusterView(std::string name, const std::string& secret, const QueryLog& log, const meta::Client& meta)
+    : name_(std::move(name)), log_(log), meta_(meta), caller_(secret) {}
+
+void ClusterView::Serve(net::Server& server) {
+  server.ServeCalls(kActivityService,
+                    [this](const std::string& topic) { return OwnActivity(topic).SerializeAsString(); });
+}
+
+void ClusterView::OnRoster(std::shared_ptr<const placement::Roster> roster) {
+  const std::lock_guard lock(mutex_);
+  roster_ = std::move(roster);
+}
+
+std::shared_ptr<const placement::Roster> ClusterView::roster() const {
+  const std::lock_guard lock(mutex_);
+  return roster_;
+}
+
+std::vector<ClusterView::WorkerInfo> ClusterView::Workers() {
+  std::vector<WorkerInfo> workers;
+  std::vector<std::future<std::string>> calls;
+  for (const auto known = roster(); const Member& member : known->members) {
+    if (member.role() != Member::WORKER) continue;
+    workers.push_back({member});
+    calls.push_back(caller_.Call(net::Address::Parse(member.address()), worker::kUsageService, "", kPatience));
+  }
+  for (size_t i = 0; i < calls.size(); ++i) {
+    workers[i].cache_bytes = Await<schedule::pb::Usage>(calls[i]).transform(&schedule::pb::Usage::cache_bytes);
+  }
+  return workers;
+}
+
+pb::Activity ClusterView::OwnActivity(const std::string& topic) const {
+  pb::Activity activity;
+  activity.set_coordinator(name_);
+  if (topic == "queries") {
+    log_.Report(activity);
+    return activity;
+  }
+  for (const meta::PinInfo& pin : meta_.Pins()) {
+    pb::PinRecord& record = *activity.add_pins();
+    record.set_query_id(pin.holder);
+    record.set_version(pin.version);
+  }
+  return activity;
+}
+
+std::vector<std::future<std::string>> ClusterView::CallCoordinators(const std::string& service,
+                                                                    const std::string& request,
+                                                                    const std::function<bool(const Member&)>& wanted) {
+  std::vector<std::future<std::string>> calls;
+  for (const auto known = roster(); const Member& member : known->members) {
+    if (member.role() != Member::COORDINATOR || member.name() == name_ || (wanted && !wanted(member))) continue;
+    calls.push_back(caller_.Call(net::Address::Parse(member.address()), service, request, kPatience));
+  }
+  return calls;
+}
+
+std::vector<pb::Activity> ClusterView::AskCoordinators(const std::string& topic) {
+  auto calls = CallCoordinators(kActivityService, topic);
+  std::vector<pb::Activity> activities = {OwnActivity(topic)};
+  for (auto& call : calls) {
+    if (auto activity = Await<pb::Activity>(call)) activities.push_back(std::move(*activity));
+  }
+  return activities;
+}
+
+}  // namespace varve::coordinator

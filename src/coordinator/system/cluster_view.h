@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/system/query_log.h"
+#include "meta/client.h"
+#include "net/caller.h"
+#include "net/server.h"
+#include "placement/directory_client.h"
+
+namespace varve::coordinator {
+
+// What the other nodes are doing, for the system tables. A node that does not answer in time is left out. Thread-safe.
+class ClusterView {
+ public:
+  struct WorkerInfo {
+    placement::pb::Member member;
+    std::optional<uint64_t> cache_bytes;
+  };
+
+  ClusterView(std::string name, const std::string& secret, const QueryLog& log, const meta::Client& meta);
+
+  // Lets the other coordinators ask this one.
+  void Serve(net::Server& server);
+  void OnRoster(std::shared_ptr<const placement::Roster> roster);
+
+  // Calls a service of the other coordinators, or of those among them that are `wanted`.
+  std::vector<std::future<std::string>> CallCoordinators(
+      const std::string& service, const std::string& request,
+      const std::function<bool(const placement::pb::Member&)>& wanted = {});
+
+  const std::string& name() const { return name_; }
+  std::shared_ptr<const placement::Roster> roster() const;
+  std::vector<WorkerInfo> Workers();
+  std::vector<pb::Activity> Queries() { return AskCoordinators("queries"); }
+  std::vector<pb::Activity> Pins() { return AskCoordinators("pins"); }
+
+ private:
+  pb::Activity OwnActivity(const std::string& topic) const;
+  std::vector<pb::Activity> AskCoordinators(const std::string& topic);
+
+  const std::string name_;
+  const QueryLog& log_;
+  const meta::Client& meta_;
+  net::Caller caller_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const placement::Roster> roster_ = std::make_shared<placement::Roster>();
+};
+
+}  // namespace varve::coordinator

@@ -1,0 +1,196 @@
+#include "coordinator/system/query_log.h"
+
+namespace varve::coordinator {
+namespace {
+
+constexpr uint64_t kSmallestScanBuffer = 8 << 20;
+constexpr uint64_t kLargestScanBuffer = 256 << 20;
+constexpr uint64_t kNoScan = 0;  // Scans are numbered from 1.
+
+std::string_view CutAtCharacter(std::string_view utf8, size_t most_bytes) {
+  if (utf8.size() <= most_bytes) return utf8;
+  while (most_bytes > 0 && (utf8[most_bytes] & 0xC0) == 0x80) --most_bytes;
+  return utf8.substr(0, most_bytes);
+}
+
+}  // namespace
+
+QueryRun::QueryRun(QueryLog& log, pb::QueryRecord record)
+    : log_(log), id_(record.query_id()), ticket_(log.admission_, record.warehouse()), record_(std::move(record)) {
+  record_.set_state("running");
+  record_.set_started_at_us(WallNow().time_since_epoch().count());
+}
+
+void QueryRun::SetVersion(catalog::Version version) {
+  const std::lock_guard lock(mutex_);
+  record_.set_version(version);
+}
+
+void QueryRun::SetCounters(uint64_t scan, const sql::ScanCounters& counters) {
+  const std::lock_guard lock(mutex_);
+  ticket_.NoteWork(Duration(counters.worker_us - std::exchange(scans_[scan], counters).worker_us));
+}
+
+void QueryRun::CountReused(const sql::ScanCounters& counters) {
+  const std::lock_guard lock(mutex_);
+  for (const NamedCounter& counter : kScanCounters) scans_[kNoScan].*counter.field += counters.*counter.field;
+}
+
+void QueryRun::NoteOutputRead(uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  output_bytes_read_ += bytes;
+}
+
+uint64_t QueryRun::UnreadBytes() const {
+  const std::lock_guard lock(mutex_);
+  uint64_t output_bytes = 0;
+  for (const auto& [scan, counters] : scans_) output_bytes += counters.output_bytes;
+  return output_bytes - std::min(output_bytes, output_bytes_read_);
+}
+
+void QueryRun::BeginWork(std::optional<Instant> deadline) {
+  const std::lock_guard lock(mutex_);
+  working_ = true;
+  deadline_ = deadline;
+  if (++log_.working_ > log_.limits_.threads_before_reserve) reserve_deadline_ = Now() + QueryLog::kLongestInReserve;
+}
+
+void QueryRun::EndWork() {
+  EnforceDeadlines(Now());
+  const std::lock_guard lock(mutex_);
+  working_ = false;
+  deadline_ = reserve_deadline_ = std::nullopt;
+  --log_.working_;
+}
+
+bool QueryRun::working() const {
+  const std::lock_guard lock(mutex_);
+  return working_;
+}
+
+void QueryRun::EnforceDeadlines(Instant now) {
+  std::unique_lock lock(mutex_);
+  const bool timed_out = deadline_ && now >= *deadline_;
+  const bool overstayed = reserve_deadline_ && now >= *reserve_deadline_;
+  lock.unlock();
+  if (timed_out) cancel_->Cancel(Error(sqlstate::kCanceled, "canceling statement due to statement timeout"));
+  if (overstayed && log_.working_ > log_.limits_.threads_before_reserve) {
+    cancel_->Cancel(
+        Error(sqlstate::kOverloaded, "this coordinator runs too many statements; try again, or use another"));
+  }
+}
+
+void QueryRun::End(std::string_view code) {
+  ticket_.SetAway(true);
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(ended_, true)) return;
+  record_.set_elapsed_us((Now() - started_).count());
+  record_.set_sqlstate(code);
+  record_.set_state(code.empty() ? "finished" : code == sqlstate::kCanceled ? "canceled" : "failed");
+}
+
+bool QueryRun::ended() const {
+  const std::lock_guard lock(mutex_);
+  return ended_;
+}
+
+pb::QueryRecord QueryRun::Record() const {
+  const std::lock_guard lock(mutex_);
+  pb::QueryRecord record = record_;
+  if (!ended_) record.set_elapsed_us((Now() - started_).count());
+  if (!ended_ && ticket_.waiting()) record.set_state("queued");
+  record.set_queued_us(ticket_.waited().count());
+  for (const NamedCounter& counter : kScanCounters) {
+    uint64_t total = 0;
+    for (const auto& [scan, counters] : scans_) total += counters.*counter.field;
+    record.add_counters(total);
+  }
+  return record;
+}
+
+std::shared_ptr<QueryRun> QueryLog::Begin(const std::string& user, int32_t pid, const std::string& warehouse,
+                                          std::string_view sql, uint64_t user_id) {
+  pb::QueryRecord record;
+  record.set_query_id(fmt::format("{:08x}-{}", process_tag_, ++last_number_));
+  record.set_user_name(user);
+  record.set_user_id(user_id);
+  record.set_pid(pid);
+  record.set_warehouse(warehouse);
+  record.set_sql(CutAtCharacter(sql, kKeptSqlBytes));
+  return Add(std::move(record));
+}
+
+std::shared_ptr<QueryRun> QueryLog::BeginUnlisted(const std::string& warehouse) {
+  pb::QueryRecord record;
+  record.set_warehouse(warehouse);
+  return Add(std::move(record));
+}
+
+std::shared_ptr<QueryRun> QueryLog::Add(pb::QueryRecord record) {
+  auto run = std::make_shared<QueryRun>(*this, std::move(record));
+  const std::lock_guard lock(mutex_);
+  running_.push_back(run);
+  return run;
+}
+
+// Buffers shrink as the limit nears, so that it takes many stalled clients to reach it.
+uint64_t QueryLog::ScanBufferBytes() const {
+  const uint64_t room = limits_.unread_bytes - std::min<uint64_t>(unread_bytes_, limits_.unread_bytes);
+  return std::clamp(room / 8, kSmallestScanBuffer, kLargestScanBuffer);
+}
+
+void QueryLog::Sweep() {
+  const Instant now = Now();
+  const std::lock_guard lock(mutex_);
+  std::erase_if(running_, [&](const std::shared_ptr<QueryRun>& run) {
+    run->EnforceDeadlines(now);
+    const bool ended = run->ended();
+    run->ticket().SetAway(ended || !run->working());
+    if (ended && !run->id().empty()) metrics_.Add(ended_.emplace_back(run)->Record());
+    return ended;
+  });
+  while (ended_.size() > kKeptQueries) ended_.pop_front();
+  BoundUnreadOutput();
+}
+
+// Refusing new statements instead would let stalled clients hold back everyone else.
+void QueryLog::BoundUnreadOutput() {
+  std::vector<std::pair<uint64_t, QueryRun*>> stalled;
+  uint64_t total = 0;
+  for (const auto& run : running_) {
+    if (run->working() || run->cancel()->canceled()) continue;
+    total += stalled.emplace_back(kOpenResultBytes + run->UnreadBytes(), run.get()).first;
+  }
+  if (total > limits_.unread_bytes) std::ranges::sort(stalled);
+  for (; total > limits_.unread_bytes && stalled.size() > 1; stalled.pop_back()) {
+    total -= stalled.back().first;
+    stalled.back().second->cancel()->Cancel(
+        Error(sqlstate::kOutOfMemory,
+              "results that clients have not read fill the {} MB that this coordinator has for "
+              "them, and this one was the largest",
+              limits_.unread_bytes >> 20));
+  }
+  unread_bytes_ = total;
+}
+
+void QueryLog::OnWarehouseDropped(const std::string& warehouse) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& run : running_) {
+    if (!run->ticket().IsAt(warehouse)) continue;
+    run->cancel()->Cancel(Error(sqlstate::kUndefinedObject, "warehouse \"{}\" was dropped", warehouse));
+  }
+}
+
+void QueryLog::Report(pb::Activity& activity) const {
+  std::vector<std::shared_ptr<QueryRun>> runs;
+  {
+    const std::lock_guard lock(mutex_);
+    runs.append_range(ended_);
+    runs.append_range(running_);
+  }
+  for (const auto& run : runs) {
+    if (!run->id().empty()) *activity.add_queries() = run->Record();
+  }
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,143 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "base/cancel.h"
+#include "base/crypto.h"
+#include "base/time.h"
+#include "catalog/ids.h"
+#include "coordinator/dispatch/admission.h"
+#include "coordinator/system/activity.pb.h"
+#include "coordinator/system/statement_metrics.h"
+#include "sql/exchange.h"
+
+namespace varve::coordinator {
+
+struct NamedCounter {
+  const char* name;
+  uint64_t sql::ScanCounters::* field;
+};
+
+inline constexpr auto kScanCounters = std::to_array<NamedCounter>({
+    {"files_total", &sql::ScanCounters::files_total},
+    {"files_pruned", &sql::ScanCounters::files_pruned},
+    {"files_counted", &sql::ScanCounters::files_counted},
+    {"files_reused", &sql::ScanCounters::files_reused},
+    {"files_stolen", &sql::ScanCounters::files_stolen},
+    {"files_reissued", &sql::ScanCounters::files_reissued},
+    {"units_wasted", &sql::ScanCounters::units_wasted},
+    {"bytes_from_cache", &sql::ScanCounters::bytes_from_cache},
+    {"bytes_from_peers", &sql::ScanCounters::bytes_from_peers},
+    {"bytes_from_store", &sql::ScanCounters::bytes_from_store},
+    {"output_bytes", &sql::ScanCounters::output_bytes},
+    {"worker_us", &sql::ScanCounters::worker_us},
+    {"shuffled_bytes", &sql::ScanCounters::shuffled_bytes},
+    {"spilled_bytes", &sql::ScanCounters::spilled_bytes},
+    {"units_redone", &sql::ScanCounters::units_redone},
+});
+
+class QueryLog;
+
+// One run of one statement: its entry in sys.queries, its place at its warehouse, its cancellation and its timeout.
+// Thread-safe.
+class QueryRun {
+ public:
+  QueryRun(QueryLog& log, pb::QueryRecord record);
+
+  const std::string& id() const { return id_; }
+  const std::shared_ptr<Cancellation>& cancel() const { return cancel_; }
+  Admission::Ticket& ticket() { return ticket_; }
+
+  void SetVersion(catalog::Version version);
+  void SetCounters(uint64_t scan, const sql::ScanCounters& counters);
+  void CountReused(const sql::ScanCounters& counters);
+  void NoteOutputRead(uint64_t bytes);
+  // Between these two a thread works for it. Otherwise it waits for its client.
+  void BeginWork(std::optional<Instant> deadline);
+  void EndWork();
+  // Only the first call counts. No SQLSTATE means success.
+  void End(std::string_view sqlstate = {});
+
+  bool ended() const;
+  pb::QueryRecord Record() const;
+
+ private:
+  friend class QueryLog;
+
+  void EnforceDeadlines(Instant now);
+  bool working() const;
+  uint64_t UnreadBytes() const;
+
+  QueryLog& log_;
+  const std::string id_;
+  const Instant started_ = Now();
+  const std::shared_ptr<Cancellation> cancel_ = std::make_shared<Cancellation>();
+  Admission::Ticket ticket_;
+
+  mutable std::mutex mutex_;
+  pb::QueryRecord record_;
+  std::map<uint64_t, sql::ScanCounters> scans_;
+  uint64_t output_bytes_read_ = 0;
+  std::optional<Instant> deadline_;
+  std::optional<Instant> reserve_deadline_;
+  bool working_ = false;
+  bool ended_ = false;
+};
+
+// A coordinator's running statements and its most recent ones. It bounds the threads and the memory that they hold
+// together. Thread-safe.
+class QueryLog {
+ public:
+  static constexpr size_t kKeptQueries = 10'000;
+  static constexpr size_t kKeptSqlBytes = 4096;
+  static constexpr Duration kSweepPeriod = 25ms;
+
+  // The last threads are a reserve for work that ends this soon, so that an operator can always look and cancel.
+  static constexpr Duration kLongestInReserve = 2s;
+  // What an open result is taken to hold besides its unread output.
+  static constexpr uint64_t kOpenResultBytes = 256 << 10;
+
+  struct Limits {
+    size_t threads_before_reserve = 0;
+    uint64_t unread_bytes = 0;  // For all statements that wait for their clients.
+  };
+
+  QueryLog(Admission& admission, Limits limits) : admission_(admission), limits_(limits) {}
+
+  std::shared_ptr<QueryRun> Begin(const std::string& user, int32_t pid, const std::string& warehouse,
+                                  std::string_view sql, uint64_t user_id = 0);
+  // For work that sys.queries does not show. Like any run, it must be ended.
+  std::shared_ptr<QueryRun> BeginUnlisted(const std::string& warehouse);
+  // How much output a new scan may have waiting.
+  uint64_t ScanBufferBytes() const;
+  // Call every kSweepPeriod: enforces timeouts and limits, and retires what has ended.
+  void Sweep();
+  // Ends the statements that scan on a warehouse, or wait to.
+  void OnWarehouseDropped(const std::string& warehouse);
+  void Report(pb::Activity& activity) const;
+
+ private:
+  friend class QueryRun;
+
+  std::shared_ptr<QueryRun> Add(pb::QueryRecord record);
+  void BoundUnreadOutput();
+
+  Admission& admission_;
+  const Limits limits_;
+  std::atomic<size_t> working_ = 0;
+  std::atomic<uint64_t> unread_bytes_ = 0;
+  const uint32_t process_tag_ = RandomId();
+  std::atomic<uint64_t> last_number_ = 0;
+  StatementMetrics metrics_;
+  mutable std::mutex mutex_;
+  std::vector<std::shared_ptr<QueryRun>> running_;
+  std::deque<std::shared_ptr<QueryRun>> ended_;
+};
+
+}  // namespace varve::coordinator

@@ -1,0 +1,219 @@
+#include "coordinator/system/system_tables.h"
+
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "base/text.h"
+#include "base/units.h"
+#include "catalog/users.h"
+#include "placement/rendezvous.h"
+
+namespace varve::coordinator {
+namespace {
+
+using placement::pb::Member;
+using Rows = std::vector<sql::TextRow>;
+using Cell = std::optional<std::string>;
+
+// Each takes about 600 bytes while the statement runs.
+constexpr size_t kMaxListedFiles = 1'000'000;
+
+Cell ToCell(const auto& value) { return fmt::to_string(value); }
+Cell ToCell(const Timestamp& time) { return fmt::format("{:%F %T}+00", time); }
+template <typename T>
+Cell ToCell(const std::optional<T>& value) {
+  return value ? ToCell(*value) : std::nullopt;
+}
+sql::TextRow Row(const auto&... values) { return {ToCell(values)...}; }
+
+Cell NullIfEmpty(const std::string& text) { return text.empty() ? std::nullopt : Cell(text); }
+
+bool MaySee(const SystemScope& scope, const std::string& user) { return scope.only_user.value_or(user) == user; }
+
+Rows History(const SystemScope& scope) {
+  Rows rows;
+  for (const catalog::HistoryEntry& entry : scope.snapshot->History()) {
+    rows.push_back(Row(entry.version, entry.committed_at, NullIfEmpty(entry.table_name), entry.operation,
+                       entry.user_name, NullIfEmpty(entry.request_id), entry.rows_added, entry.rows_removed,
+                       entry.readable));
+  }
+  return rows;
+}
+
+Rows Tables(const SystemScope& scope) {
+  Rows rows;
+  for (const catalog::TableDefinition& definition : scope.snapshot->ListTables(scope.version)) {
+    const auto table = scope.snapshot->FindTable(definition.name, scope.version);
+    const catalog::pb::TableOptions& options = definition.options;
+    std::vector<std::string> keys;
+    for (const catalog::ColumnId id : options.cluster_by()) {
+      keys.push_back(std::ranges::find(definition.columns, id, &catalog::pb::Column::id)->name());
+    }
+    rows.push_back(Row(catalog::DisplayName(definition.name), table->row_count(), table->file_count(),
+                       NullIfEmpty(fmt::to_string(fmt::join(keys, ", "))),
+                       options.has_retention_us() ? Cell(FormatDuration(Duration(options.retention_us()))) : Cell(),
+                       options.file_rows() > 0 ? ToCell(options.file_rows()) : Cell(), !options.manual_compaction()));
+  }
+  return rows;
+}
+
+Rows Files(const SystemScope& scope) {
+  std::vector<std::string> names;
+  std::vector<placement::WorkerSeed> seeds;
+  for (const auto roster = scope.cluster.roster(); const Member& member : roster->members) {
+    if (member.role() != Member::WORKER || member.warehouse() != scope.warehouse) continue;
+    if (member.state() != Member::READY) continue;
+    names.push_back(member.name());
+    seeds.push_back(placement::SeedOf(member.name()));
+  }
+  Rows rows;
+  for (const catalog::TableDefinition& definition : scope.snapshot->ListTables(scope.version)) {
+    const auto table = scope.snapshot->FindTable(definition.name, scope.version);
+    if (rows.size() + table->file_count() > kMaxListedFiles) {
+      throw Error(sqlstate::kLimitExceeded, "sys.files lists at most {} files; sys.tables has each table's count",
+                  kMaxListedFiles);
+    }
+    for (const catalog::LiveFile& live : table->Prune({})) {
+      const catalog::pb::DataFile& file = live.file;
+      const Cell owner = names.empty() ? Cell() : names[placement::Owner(file.id(), seeds)];
+      rows.push_back(Row(catalog::DisplayName(definition.name), file.id(), file.row_count(), file.bytes(),
+                         live.added_version, owner, file.row_groups(), catalog::DataKey(file.id())));
+    }
+  }
+  return rows;
+}
+
+Rows Warehouses(const SystemScope& scope) {
+  Rows rows;
+  for (const auto& warehouse : scope.snapshot->Warehouses()) {
+    const bool scales = warehouse.has_max_size();
+    rows.push_back(Row(warehouse.name(), warehouse.size(), scales ? warehouse.min_size() : warehouse.size(),
+                       scales ? warehouse.max_size() : warehouse.size()));
+  }
+  return rows;
+}
+
+Rows Workers(const SystemScope& scope) {
+  Rows rows;
+  const auto usable = scope.snapshot->Warehouses();
+  for (const auto& [member, cache_bytes] : scope.cluster.Workers()) {
+    if (scope.only_user && !std::ranges::contains(usable, member.warehouse(), &catalog::pb::Warehouse::name)) continue;
+    rows.push_back(Row(member.warehouse(), member.name(), Lowercase(Member::State_Name(member.state())), cache_bytes,
+                       member.address(), member.threads()));
+  }
+  return rows;
+}
+
+Rows Queries(const SystemScope& scope) {
+  Rows rows;
+  for (const pb::Activity& activity : scope.cluster.Queries()) {
+    for (const pb::QueryRecord& query : activity.queries()) {
+      if (scope.only_user && query.user_id() != scope.user_id) continue;
+      rows.push_back(Row(query.query_id(), query.user_name(), query.warehouse(), query.sql(),
+                         query.has_version() ? ToCell(query.version()) : Cell(), query.state(),
+                         static_cast<double>(query.elapsed_us()) / 1e3, activity.coordinator(),
+                         Timestamp(Duration(query.started_at_us())), NullIfEmpty(query.sqlstate()), query.pid(),
+                         static_cast<double>(query.queued_us()) / 1e3));
+      for (const uint64_t counter : query.counters()) rows.back().push_back(ToCell(counter));
+    }
+  }
+  return rows;
+}
+
+Rows Pins(const SystemScope& scope) {
+  std::set<Cell> own_queries;
+  for (const sql::TextRow& query : scope.only_user ? Queries(scope) : Rows()) own_queries.insert(query.front());
+  Rows rows;
+  for (const pb::Activity& activity : scope.cluster.Pins()) {
+    for (const auto& pin : activity.pins()) {
+      if (scope.only_user && !own_queries.contains(pin.query_id())) continue;
+      rows.push_back(Row(pin.query_id(), activity.coordinator(), pin.version()));
+    }
+  }
+  return rows;
+}
+
+Rows Users(const SystemScope& scope) {
+  Rows rows;
+  if (!scope.only_user) rows.push_back(Row(catalog::kAdminUser, true));
+  for (const auto users = scope.snapshot->users(); const catalog::pb::User* user : users->All()) {
+    if (user->id() != 0 && MaySee(scope, user->name())) rows.push_back(Row(user->name(), user->admin()));
+  }
+  return rows;
+}
+
+Rows Grants(const SystemScope& scope) {
+  using catalog::pb::Grant;
+  std::map<catalog::TableId, std::string> tables;
+  for (const catalog::TableDefinition& table : scope.snapshot->ListObjects(scope.snapshot->version())) {
+    tables[table.id] = catalog::DisplayName(table.name);
+  }
+  Rows rows;
+  for (const auto users = scope.snapshot->users(); const catalog::pb::User* user : users->All()) {
+    if (user->id() != 0 && !MaySee(scope, user->name())) continue;
+    for (const Grant& grant : user->grants()) {
+      const bool on_table = grant.scope() == Grant::TABLE;
+      if (on_table && !tables.contains(grant.table_id())) continue;
+      rows.push_back(Row(user->name(), Lowercase(Grant::Scope_Name(grant.scope())),
+                         on_table ? tables.at(grant.table_id()) : grant.name(),
+                         Lowercase(catalog::pb::Level_Name(grant.level()))));
+    }
+  }
+  return rows;
+}
+
+struct Definition {
+  const char* name;
+  Rows (*rows)(const SystemScope&);
+  std::vector<std::pair<std::string, std::string>> columns;
+};
+
+std::vector<Definition> Definitions() {
+  constexpr const char* kText = "VARCHAR";
+  constexpr const char* kNumber = "BIGINT";
+  constexpr const char* kTime = "TIMESTAMP WITH TIME ZONE";
+  // clang-format off
+  Definition queries = {"queries", Queries,
+      {{"query_id", kText}, {"user_name", kText}, {"warehouse", kText}, {"sql", kText}, {"version", kNumber},
+       {"state", kText}, {"elapsed_ms", "DOUBLE"}, {"coordinator", kText}, {"started_at", kTime}, {"sqlstate", kText},
+       {"pid", "INTEGER"}, {"queued_ms", "DOUBLE"}}};
+  for (const NamedCounter& counter : kScanCounters) queries.columns.emplace_back(counter.name, kNumber);
+  return {
+      queries,
+      {"history", History,
+       {{"version", kNumber}, {"committed_at", kTime}, {"table_name", kText}, {"operation", kText},
+        {"user_name", kText}, {"request_id", kText}, {"rows_added", kNumber}, {"rows_removed", kNumber},
+        {"readable", "BOOLEAN"}}},
+      {"tables", Tables,
+       {{"table_name", kText}, {"row_count", kNumber}, {"file_count", kNumber}, {"cluster_by", kText},
+        {"retention", kText}, {"file_rows", kNumber}, {"auto_compact", "BOOLEAN"}}},
+      {"files", Files,
+       {{"table_name", kText}, {"file_id", kNumber}, {"row_count", kNumber}, {"bytes", kNumber},
+        {"added_version", kNumber}, {"owner", kText}, {"row_groups", kNumber}, {"object_key", kText}}},
+      {"warehouses", Warehouses, {{"name", kText}, {"size", kNumber}, {"min_size", kNumber}, {"max_size", kNumber}}},
+      {"workers", Workers,
+       {{"warehouse", kText}, {"name", kText}, {"state", kText}, {"cache_bytes", kNumber}, {"address", kText},
+        {"threads", kNumber}}},
+      {"users", Users, {{"user_name", kText}, {"admin", "BOOLEAN"}}},
+      {"grants", Grants, {{"user_name", kText}, {"scope", kText}, {"object_name", kText}, {"level", kText}}},
+      {"pins", Pins, {{"query_id", kText}, {"coordinator", kText}, {"version", kNumber}}},
+  };
+  // clang-format on
+}
+
+}  // namespace
+
+std::vector<sql::SystemTable> SystemTables(SystemScope scope) {
+  static const std::vector<Definition> definitions = Definitions();
+  const auto shared = std::make_shared<const SystemScope>(std::move(scope));
+  std::vector<sql::SystemTable> tables;
+  tables.reserve(definitions.size());
+  for (const Definition& table : definitions) {
+    tables.push_back({table.name, table.columns, [shared, rows = table.rows] { return rows(*shared); }});
+  }
+  return tables;
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/system/cluster_view.h"
+#include "sql/engine.h"
+
+namespace varve::coordinator {
+
+// What one statement's system tables are read from.
+struct SystemScope {
+  ClusterView& cluster;
+  std::shared_ptr<catalog::Snapshot> snapshot;
+  catalog::Version version = 0;  // Of sys.files and sys.tables: the snapshot's, or as_of.
+  std::string warehouse;
+  std::optional<std::string> only_user;  // Whose activity may be seen; empty for an administrator.
+  uint64_t user_id = 0;
+};
+
+std::vector<sql::SystemTable> SystemTables(SystemScope scope);
+
+}  // namespace varve::coordinator

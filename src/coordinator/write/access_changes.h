@@ -1,0 +1,12 @@
+#pragma once
+
+#include "coordinator/session/transaction.h"
+#include "sql/definition.h"
+
+namespace varve::coordinator {
+
+// The catalog decides whether the transaction's user may.
+void StageAccessChange(Transaction& transaction, const sql::ChangeUser& statement);
+void StageAccessChange(Transaction& transaction, const sql::ChangeGrants& statement);
+
+}  // namespace varve::coordinator

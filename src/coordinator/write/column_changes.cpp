@@ -1,0 +1,56 @@
+#include "coordinator/write/column_changes.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/text.h"
+
+namespace varve::coordinator {
+namespace {
+
+using catalog::pb::Column;
+using Verb = sql::ColumnChange::Verb;
+
+void Widen(Column& column, const std::string& type) {
+  if (!sql::IsWidening(column.type(), type)) {
+    throw Error(sqlstate::kNotSupported,
+                "column \"{}\" cannot change from {} to {}: only integers, FLOAT and the precision of a DECIMAL can be "
+                "widened in place; use CREATE OR REPLACE TABLE ... AS SELECT with a cast",
+                column.name(), column.type(), type);
+  }
+  column.set_type(type);
+}
+
+void Apply(const sql::ColumnChange& change, catalog::TableDefinition& table) {
+  const auto column = std::ranges::find(table.columns, Lowercase(change.name),
+                                        [](const Column& known) { return Lowercase(known.name()); });
+  const bool exists = column != table.columns.end();
+  if (exists == (change.verb == Verb::kAdd)) {
+    if (change.optional) return;
+    throw Error(exists ? sqlstate::kDuplicateColumn : sqlstate::kUndefinedColumn, "column \"{}\" of table \"{}\" {}",
+                change.name, table.name.name, exists ? "already exists" : "does not exist");
+  }
+  switch (change.verb) {
+    case Verb::kAdd:
+      return table.columns.emplace_back(change.to).set_id(++table.last_column_id);
+    case Verb::kRename:
+      return column->set_name(change.to.name());
+    case Verb::kSetType:
+      return Widen(*column, change.to.type());
+    case Verb::kSetNotNull:
+      return column->set_not_null(change.to.not_null());
+    case Verb::kDrop:
+      table.columns.erase(column);
+  }
+}
+
+}  // namespace
+
+std::vector<Column> ChangedColumns(const catalog::TableDefinition& table,
+                                   const std::vector<sql::ColumnChange>& changes) {
+  catalog::TableDefinition changed = table;
+  for (const sql::ColumnChange& change : changes) Apply(change, changed);
+  return std::move(changed.columns);
+}
+
+}  // namespace varve::coordinator

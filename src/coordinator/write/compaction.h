@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "coordinator/services.h"
+#include "coordinator/write/compaction_plan.h"
+
+namespace varve::coordinator {
+
+// Has workers merge and sort a table's files, and commits each set of them as a version of its own.
+struct Compaction {
+  // One round, planned on the table as `snapshot` has it. Returns whether there was anything to do. A set that a user's
+  // write has changed meanwhile is left alone.
+  bool RunRound(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::Table& table);
+  // OPTIMIZE: rounds until nothing is left to do among the files that the table had at first, and their successors.
+  void Complete(const catalog::TableName& name, const std::string& pin_holder);
+
+  const Services& services;
+  sql::Exchange& exchange;
+  const Cancellation& cancel;
+  const Effort effort;
+  const size_t rewrites_at_once;
+  const std::string user;
+
+  catalog::Version newest_version = 0;  // That it has committed or seen.
+  // While set, only the files born by `born_by` and those in `written` are considered.
+  std::optional<catalog::Version> born_by;
+  std::set<catalog::FileId> written;
+};
+
+}  // namespace varve::coordinator

@@ -1,0 +1,96 @@
+#include "coordinator/write/compactor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+
+#include "coordinator/write/compaction.h"
+#include "placement/rendezvous.h"
+
+namespace varve::coordinator {
+namespace {
+
+constexpr Duration kPeriod = 5s;
+// Between rounds that had work, which leaves the workers to the queries for a while.
+constexpr Duration kPause = 500ms;
+constexpr const char* kName = "compaction";
+
+// Past admission, which would have it compete with the users for their places.
+class BackgroundExchange : public sql::Exchange {
+ public:
+  BackgroundExchange(Dispatcher& dispatcher, std::shared_ptr<const Cancellation> cancel)
+      : dispatcher_(dispatcher), cancel_(std::move(cancel)) {}
+
+  std::unique_ptr<sql::BatchStream> Start(sql::Fragment fragment) override {
+    return dispatcher_.Start({std::move(fragment), catalog::kDefaultWarehouse}, cancel_);
+  }
+
+ private:
+  Dispatcher& dispatcher_;
+  const std::shared_ptr<const Cancellation> cancel_;
+};
+
+}  // namespace
+
+Compactor::Compactor(const Services& services, std::string coordinator_name)
+    : services_(services), name_(std::move(coordinator_name)), thread_(std::bind_front(&Compactor::Work, this)) {}
+
+void Compactor::Work(const std::stop_token& stop) {
+  const std::stop_callback on_stop(stop, [&] { cancel_->Cancel(Error(sqlstate::kShutdown, "shutting down")); });
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  for (bool busy = false;;) {
+    std::condition_variable_any().wait_for(lock, stop, busy ? kPause : kPeriod, [] { return false; });
+    if (stop.stop_requested()) return;
+    try {
+      busy = VisitTables();
+    } catch (...) {
+      spdlog::debug("no compaction for now: {}", CurrentError().what());
+      busy = false;
+    }
+  }
+}
+
+bool Compactor::VisitTables() {
+  std::vector<placement::WorkerSeed> coordinators = {placement::SeedOf(name_)};
+  for (const auto roster = services_.cluster.roster(); const placement::pb::Member& member : roster->members) {
+    if (member.role() == placement::pb::Member::COORDINATOR) coordinators.push_back(placement::SeedOf(member.name()));
+  }
+  std::vector<catalog::TableName> changed;
+  {
+    const auto snapshot = services_.meta.Pin(kName, meta::PinScope::kTablesRead, *cancel_);
+    std::map<catalog::TableId, catalog::Version> settled;
+    for (const catalog::TableDefinition& table : snapshot->ListTables(snapshot->version())) {
+      if (table.options.manual_compaction() || placement::Owner(table.id, coordinators) != 0) continue;
+      auto known = settled_.extract(table.id);
+      if (known && known.mapped() == snapshot->FindTable(table.name, snapshot->version())->last_change()) {
+        settled.insert(std::move(known));
+      } else {
+        changed.push_back(table.name);
+      }
+    }
+    settled_ = std::move(settled);
+  }
+  bool busy = false;
+  for (const catalog::TableName& name : changed) {
+    busy |= Visit(services_.meta.Pin(kName, meta::PinScope::kTablesRead, *cancel_), name);
+  }
+  return busy;
+}
+
+bool Compactor::Visit(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::TableName& name) {
+  const auto table = snapshot->FindTable(name, snapshot->version());
+  if (!table || table->definition().options.manual_compaction()) return false;
+  BackgroundExchange exchange(services_.dispatcher, cancel_);
+  try {
+    if (Compaction{services_, exchange, *cancel_, Effort::kWorthwhile, 1, kName}.RunRound(snapshot, *table))
+      return true;
+    settled_[table->definition().id] = table->last_change().value_or(0);
+  } catch (const Error& error) {
+    cancel_->ThrowIfCanceled();
+    spdlog::warn("cannot compact {} just now: {}", catalog::DisplayName(name), error.what());
+  }
+  return false;
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,103 @@
+#include "coordinator/write/copy_spool.h"
+
+#include "base/crypto.h"
+#include "base/hash.h"
+#include "base/in_parallel.h"
+#include "coordinator/session/option_values.h"
+
+namespace varve::coordinator {
+namespace {
+
+constexpr size_t kLongestHeader = 8192;
+constexpr size_t kFileThreads = 8;
+constexpr size_t kDigestBlockBytes = size_t{1} << 20;
+
+// Block by block, so that it does not depend on how the client cut its messages.
+std::string Fingerprint(const std::filesystem::path& path) {
+  const File file(path, O_RDONLY);
+  std::string fingerprint = fmt::format("{}:", file.Size());
+  std::string block;
+  for (uint64_t offset = 0, size = file.Size(); offset < size; offset += block.size()) {
+    block.resize(std::min<uint64_t>(kDigestBlockBytes, size - offset));
+    file.ReadAt(offset, block);
+    fingerprint += fmt::format("{:x} ", HashBytes(block));
+  }
+  return fingerprint;
+}
+
+}  // namespace
+
+CopySpool::CopySpool(const sql::CopyIn& statement, const std::map<std::string, std::string>& settings,
+                     ScratchPool& folders)
+    : dir_(folders), location_(statement.location), options_{statement.format, statement.columns} {
+  if (const auto zone = settings.find(sql::kTimeZoneSetting); zone != settings.end()) options_.time_zone = zone->second;
+}
+
+// Freeing gigabytes takes one thread a good part of a second, which the client would wait for.
+CopySpool::~CopySpool() {
+  options_.head_start.reset();
+  InParallel(files_.size(), kFileThreads, [this](size_t file, size_t) {
+    std::error_code ignored;
+    std::filesystem::remove(files_[file].path, ignored);
+  });
+}
+
+void CopySpool::Fill(const pgwire::CopySource& source, const CopyLocations& locations, const Cancellation& cancel,
+                     const EarlyStart& start_early) {
+  if (location_) {
+    locations.Fetch(*location_, std::bind_front(&CopySpool::AddFile, this), cancel);
+  } else if (options_.format.kind == pgtypes::CopyFormat::Kind::kBundle) {
+    ReadBundle(source, start_early);
+  } else {
+    File file = AddFile("stdin");
+    while (const auto data = source()) file.Write(*data);
+  }
+  std::vector<std::string> fingerprints(files_.size());
+  InParallel(files_.size(), kFileThreads,
+             [&](size_t file, size_t) { fingerprints[file] = Fingerprint(files_[file].path); });
+  for (const std::string& fingerprint : fingerprints) digest_ = Sha256(digest_ + fingerprint);
+}
+
+void CopySpool::ReadBundle(const pgwire::CopySource& source, const EarlyStart& start_early) {
+  uint64_t whole_bytes = 0;
+  std::string header;
+  std::optional<File> file;
+  uint64_t missing = 0;
+  while (const auto data = source()) {
+    for (std::string_view rest = *data; !rest.empty();) {
+      if (missing > 0) {
+        const std::string_view part = rest.substr(0, missing);
+        file->Write(part);
+        missing -= part.size();
+        rest.remove_prefix(part.size());
+        continue;
+      }
+      const char next = rest.front();
+      rest.remove_prefix(1);
+      if (next != '\0' && header.size() < kLongestHeader) {
+        header += next;
+        continue;
+      }
+      const size_t space = header.find(' ');
+      const auto size = AsCount(header.substr(0, space));
+      if (next != '\0' || space == std::string::npos || !size) {
+        throw Error(sqlstate::kBadFile, "file {} of the bundle has a malformed header", files_.size() + 1);
+      }
+      if (start_early && !options_.head_start) options_.head_start = start_early(whole_bytes, options_);
+      if (options_.head_start) options_.head_start->Offer(files_);
+      whole_bytes += *size;
+      file.emplace(AddFile(header.substr(space + 1)));
+      missing = *size;
+      header.clear();
+    }
+  }
+  if (missing > 0 || !header.empty() || files_.empty()) throw Error(sqlstate::kBadFile, "the bundle ends early");
+}
+
+File CopySpool::AddFile(std::string name) {
+  if (files_.size() == kMostFiles) throw Error(sqlstate::kLimitExceeded, "a load takes at most {} files", kMostFiles);
+  files_.push_back({dir_.path() / std::to_string(files_.size()), std::move(name)});
+  return {files_.back().path, O_WRONLY | O_CREAT | O_EXCL};
+}
+
+}  // namespace varve::coordinator

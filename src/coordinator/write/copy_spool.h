@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/scratch_pool.h"
+#include "coordinator/write/copy_locations.h"
+#include "load/loader.h"
+#include "pgwire/backend.h"
+#include "sql/statement.h"
+
+namespace varve::coordinator {
+
+// The files of one COPY ... FROM, on the local disk until this is destroyed.
+class CopySpool {
+ public:
+  static constexpr size_t kMostFiles = 100'000;
+
+  // Asked between the files of a bundle, with the bytes so far, until it gives a head start.
+  using EarlyStart = std::function<std::shared_ptr<load::HeadStart>(uint64_t bytes, const load::InputOptions&)>;
+
+  CopySpool(const sql::CopyIn& statement, const std::map<std::string, std::string>& settings, ScratchPool& folders);
+  ~CopySpool();
+
+  // Reads the client's data to its end or, if the statement names a location, what is there.
+  void Fill(const pgwire::CopySource& source, const CopyLocations& locations, const Cancellation& cancel,
+            const EarlyStart& start_early = {});
+
+  const std::vector<load::InputFile>& files() const { return files_; }
+  const load::InputOptions& options() const { return options_; }
+  bool may_create_table() const { return options_.format.kind == pgtypes::CopyFormat::Kind::kBundle; }
+  // Of the files' content, whatever their names.
+  const std::string& digest() const { return digest_; }
+
+ private:
+  void ReadBundle(const pgwire::CopySource& source, const EarlyStart& start_early);
+  File AddFile(std::string name);
+
+  ScratchPool::Loan dir_;
+  const std::optional<std::string> location_;
+  load::InputOptions options_;
+  std::vector<load::InputFile> files_;
+  std::string digest_;
+};
+
+}  // namespace varve::coordinator

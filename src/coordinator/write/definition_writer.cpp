@@ -1,0 +1,153 @@
+#include "coordinator/write/definition_writer.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "coordinator/write/access_changes.h"
+#include "coordinator/write/column_changes.h"
+#include "coordinator/write/operations.h"
+
+namespace varve::coordinator {
+
+using catalog::TableDefinition;
+using catalog::TableName;
+using catalog::pb::Operation;
+
+DefinitionWriter::DefinitionWriter(Transaction& transaction, sql::Engine& engine,
+                                   std::span<const pgtypes::Parameter> parameters,
+                                   std::function<sql::StatementContext()> context)
+    : transaction_(transaction), engine_(engine), parameters_(parameters), context_(std::move(context)) {}
+
+void DefinitionWriter::Stage(const sql::Definition& statement) {
+  std::visit([&](const auto& action) { Stage(action); }, statement.action);
+}
+
+void DefinitionWriter::Stage(const sql::AlterColumns& statement) {
+  if (statement.if_exists && !transaction_.Find(statement.table)) return;
+  const TableDefinition table = transaction_.Require(statement.table);
+  const std::vector<catalog::pb::Column> columns = ChangedColumns(table, statement.changes);
+  Operation operation = NewOperation(table, "ALTER TABLE");
+  operation.mutable_set_columns()->mutable_columns()->Assign(columns.begin(), columns.end());
+  transaction_.Stage({operation});
+}
+
+void DefinitionWriter::Stage(const sql::Rename& statement) {
+  if (statement.if_exists && !transaction_.Find(statement.from)) return;
+  const TableDefinition object = transaction_.Require(statement.from, statement.kind);
+  Operation operation = NewOperation(object, "RENAME");
+  const bool moves = !statement.to.schema.empty();
+  operation.mutable_rename()->set_schema(moves ? statement.to.schema : object.name.schema);
+  operation.mutable_rename()->set_name(moves ? object.name.name : statement.to.name);
+  transaction_.Stage({operation});
+}
+
+// The table becomes what AT shows under its name, or else what it was itself under an earlier name.
+void DefinitionWriter::Stage(const sql::RestoreTable& statement) {
+  const TableDefinition table = transaction_.Require(statement.table);
+  const catalog::Version version = Evaluate(statement.to);
+  auto source = transaction_.committed().FindTable(table.name, version);
+  if (!source && table.id != 0) source = transaction_.committed().FindTableById(table.id, version);
+  if (!source)
+    throw Error(sqlstate::kUndefinedTable, "table \"{}\" did not exist at version {}", table.name.name, version);
+  Operation operation = NewOperation(table, "RESTORE");
+  operation.mutable_restore()->set_source_id(source->definition().id);
+  operation.mutable_restore()->set_version(version);
+  transaction_.Stage({operation});
+}
+
+void DefinitionWriter::Stage(const sql::CloneTable& statement) {
+  const TableName name = transaction_.NewName(statement.table);
+  const auto existing = transaction_.Find(name);
+  if (existing && statement.if_not_exists) return;
+  std::vector<Operation> operations;
+  if (existing && statement.or_replace) operations.push_back(Drop(transaction_.Require(name)));
+  *operations.emplace_back(NewOperation({.name = name}, "CLONE")).mutable_clone() = CloneSource(statement);
+  transaction_.Stage(std::move(operations));
+}
+
+Operation::Clone DefinitionWriter::CloneSource(const sql::CloneTable& statement) {
+  Operation::Clone clone;
+  if (!statement.at) {
+    const TableDefinition source = transaction_.Require(statement.source);
+    transaction_.NoteReads({source.id});
+    *clone.mutable_source() = RefOf(source);
+    const bool unchanged = transaction_.Find(source.name)->last_change().has_value();
+    if (unchanged) clone.set_version(transaction_.version());
+    return clone;
+  }
+  clone.set_version(Evaluate(*statement.at));
+  for (const TableName& name : transaction_.Candidates(statement.source)) {
+    if (const auto source = transaction_.committed().FindTable(name, clone.version())) {
+      *clone.mutable_source() = RefOf(source->definition());
+      return clone;
+    }
+  }
+  throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist at version {}", statement.source.name,
+              clone.version());
+}
+
+void DefinitionWriter::Stage(const sql::UndropTable& statement) {
+  for (const TableName& name : transaction_.Candidates(statement.table)) {
+    const auto live = transaction_.committed().FindTable(name, transaction_.version());
+    if (live && !std::ranges::contains(transaction_.snapshot()->ListObjects(transaction_.version()),
+                                       live->definition().id, &TableDefinition::id)) {
+      throw Error(sqlstate::kNotSupported, "\"{}\" was dropped by this transaction; ROLLBACK brings it back",
+                  name.name);
+    }
+    const auto dropped = transaction_.committed().FindDropped(name);
+    if (!dropped) continue;
+    Operation operation = NewOperation({.name = dropped->definition().name}, "UNDROP");
+    *operation.mutable_clone()->mutable_source() = RefOf(dropped->definition());
+    operation.mutable_clone()->set_version(dropped->last_change().value_or(0));
+    operation.mutable_clone()->set_undrop(true);
+    return transaction_.Stage({operation});
+  }
+  throw Error(sqlstate::kUndefinedTable, "there is no dropped table \"{}\"", statement.table.name);
+}
+
+void DefinitionWriter::Stage(const sql::CreateView& statement) {
+  const TableName name = transaction_.NewName(statement.name);
+  const auto existing = transaction_.Find(name);
+  if (existing && statement.if_not_exists) return;
+  // Before the query is bound, so that a view cannot come to read itself.
+  if (existing && statement.or_replace) transaction_.Stage({Drop(transaction_.Require(name, catalog::pb::VIEW))});
+  sql::ViewText view = engine_.DefineView(statement, context_());
+  transaction_.Stage({Create({.name = name,
+                              .columns = std::move(view.columns),
+                              .kind = catalog::pb::VIEW,
+                              .view_query = std::move(view.query)})});
+}
+
+void DefinitionWriter::Stage(const sql::DropView& statement) {
+  if (statement.if_exists && !transaction_.Find(statement.name)) return;
+  transaction_.Stage({Drop(transaction_.Require(statement.name, catalog::pb::VIEW))});
+}
+
+void DefinitionWriter::Stage(const sql::CreateSchema& statement) {
+  if (statement.if_not_exists && transaction_.HasSchema(statement.name)) return;
+  transaction_.Stage({Create({.name = catalog::NameOfSchema(statement.name), .kind = catalog::pb::SCHEMA})});
+}
+
+void DefinitionWriter::Stage(const sql::DropSchema& statement) {
+  const std::string key = Lowercase(statement.name);
+  if (key == catalog::kDefaultSchema) throw Error(sqlstate::kNotAllowed, "the schema public cannot be dropped");
+  const auto schema = transaction_.Find(catalog::NameOfSchema(statement.name));
+  if (!schema && statement.if_exists) return;
+  if (!schema) throw Error(sqlstate::kUndefinedSchema, "schema \"{}\" does not exist", statement.name);
+  std::vector<Operation> operations;
+  for (const TableDefinition& object : transaction_.snapshot()->ListObjects(transaction_.version())) {
+    const bool inside = object.kind != catalog::pb::SCHEMA && Lowercase(object.name.schema) == key;
+    if (inside && statement.cascade) operations.push_back(Drop(object));
+  }
+  operations.push_back(Drop(schema->definition()));
+  transaction_.Stage(std::move(operations));
+}
+
+void DefinitionWriter::Stage(const sql::ChangeUser& statement) { StageAccessChange(transaction_, statement); }
+void DefinitionWriter::Stage(const sql::ChangeGrants& statement) { StageAccessChange(transaction_, statement); }
+
+catalog::Version DefinitionWriter::Evaluate(const sql::PastVersion& version) {
+  return engine_.Evaluate(version, parameters_, context_());
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "coordinator/session/transaction.h"
+#include "sql/engine.h"
+
+namespace varve::coordinator {
+
+// Stages the statements that write no file: changes of columns and names, views, schemas, RESTORE, CLONE and UNDROP.
+class DefinitionWriter {
+ public:
+  // `context` gives the transaction as it is at the call.
+  DefinitionWriter(Transaction& transaction, sql::Engine& engine, std::span<const pgtypes::Parameter> parameters,
+                   std::function<sql::StatementContext()> context);
+
+  void Stage(const sql::Definition& statement);
+
+ private:
+  void Stage(const sql::AlterColumns& statement);
+  void Stage(const sql::Rename& statement);
+  void Stage(const sql::RestoreTable& statement);
+  void Stage(const sql::CloneTable& statement);
+  void Stage(const sql::UndropTable& statement);
+  void Stage(const sql::CreateView& statement);
+  void Stage(const sql::DropView& statement);
+  void Stage(const sql::CreateSchema& statement);
+  void Stage(const sql::DropSchema& statement);
+  void Stage(const sql::ChangeUser& statement);
+  void Stage(const sql::ChangeGrants& statement);
+
+  catalog::Version Evaluate(const sql::PastVersion& version);
+  catalog::pb::Operation::Clone CloneSource(const sql::CloneTable& statement);
+
+  Transaction& transaction_;
+  sql::Engine& engine_;
+  const std::span<const pgtypes::Parameter> parameters_;
+  const std::function<sql::StatementContext()> context_;
+};
+
+}  // namespace varve::coordinator

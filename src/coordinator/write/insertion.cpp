@@ -1,0 +1,98 @@
+#include "coordinator/write/insertion.h"
+
+#include "exec/executor.h"
+
+namespace varve::coordinator {
+namespace {
+
+constexpr Duration kWritingBatchTime = 2s;
+
+}  // namespace
+
+// Has the fragment that gives the result write it, and keeps the files of its accepted batches.
+class Insertion::WritingExchange : public sql::Exchange {
+ public:
+  explicit WritingExchange(std::shared_ptr<sql::Exchange> workers) : workers_(std::move(workers)) {}
+
+  std::unique_ptr<sql::BatchStream> Start(sql::Fragment fragment) override {
+    if (!fragment.gives_result) return workers_->Start(std::move(fragment));
+    return std::make_unique<Stream>(*this, std::move(fragment));
+  }
+
+  std::shared_ptr<sql::Shuffle> StartShuffle(sql::Fragment fragment) override {
+    return workers_->StartShuffle(std::move(fragment));
+  }
+
+  void Restart() override {
+    files.clear();
+    workers_->Restart();
+  }
+
+  std::optional<exec::pb::WritePlan> plan;
+  NewFiles files;
+
+ private:
+  // It starts when it is first read: a new table's columns are known only once its query is planned.
+  class Stream : public sql::BatchStream {
+   public:
+    Stream(WritingExchange& exchange, sql::Fragment fragment) : exchange_(exchange), fragment_(std::move(fragment)) {}
+
+    std::optional<std::string> Next() override {
+      if (!batches_) Start();
+      std::optional<std::string> batch = batches_->Next();
+      if (!batch || !exchange_.plan) return batch;
+      exec::pb::Written written = ParseWritten(*batch);
+      exchange_.files.append_range(written.files());
+      return std::move(*written.mutable_rows());
+    }
+
+    sql::ScanCounters counters() const override { return batches_ ? batches_->counters() : sql::ScanCounters(); }
+
+   private:
+    void Start() {
+      if (exchange_.plan) {
+        fragment_.plan = exec::WithWriting(std::move(fragment_.plan), *exchange_.plan);
+        fragment_.batch_time = kWritingBatchTime;
+        fragment_.ordered = false;
+      }
+      batches_ = exchange_.workers_->Start(std::move(fragment_));
+    }
+
+    WritingExchange& exchange_;
+    sql::Fragment fragment_;
+    std::unique_ptr<sql::BatchStream> batches_;
+  };
+
+  const std::shared_ptr<sql::Exchange> workers_;
+};
+
+Insertion::Insertion(const WriteTools& tools, Transaction& transaction, const sql::Query& query,
+                     std::shared_ptr<const catalog::Table> target)
+    : tools_(tools), upload_(transaction.upload()), ticket_(tools.services.file_names, upload_) {
+  sql::StatementContext context = tools.new_context();
+  cancel_ = context.cancel;
+  context.exchange = exchange_ = std::make_shared<WritingExchange>(context.exchange);
+  const auto scan = context.change = target ? std::make_shared<sql::ChangeScan>(std::move(target)) : nullptr;
+  rows_ = tools.services.engine.Execute(query, tools.parameters, std::move(context));
+  if (scan) {
+    NoteReadsOfWrite(transaction, rows_->TablesRead(), scan->table->definition().id, scan->reads);
+  } else {
+    transaction.NoteReads(rows_->TablesRead());
+  }
+}
+
+Insertion::~Insertion() = default;
+
+NewFiles Insertion::Write(const catalog::TableDefinition& table) {
+  if (table.options.cluster_by().empty()) {
+    exec::pb::WritePlan& plan = exchange_->plan.emplace();
+    *plan.mutable_namer() = ticket_.namer();
+    plan.mutable_columns()->Assign(table.columns.begin(), table.columns.end());
+    *plan.mutable_options() = table.options;
+  }
+  NewFiles files = tools_.services.loader.WriteRows(*rows_, {table, [&] { return upload_.NewFileId(); }}, *cancel_);
+  files.append_range(exchange_->files);
+  return files;
+}
+
+}  // namespace varve::coordinator

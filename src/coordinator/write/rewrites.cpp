@@ -1,0 +1,80 @@
+#include "coordinator/write/rewrites.h"
+
+#include "base/error.h"
+#include "coordinator/write/operations.h"
+#include "exec/executor.h"
+
+namespace varve::coordinator {
+namespace {
+
+constexpr size_t kMostPlanBytes = 256 << 20;
+// Generous, since they only decide when an idle worker repeats a rewrite.
+constexpr Duration kTimeToStore = 1s;
+constexpr uint64_t kValuesPerMicrosecond = 8;
+
+// The rewrite goes to the owner of its first file.
+sql::Fragment FragmentOf(const exec::pb::WritePlan& plan) {
+  uint64_t rows = 0;
+  for (const exec::pb::RewriteInput& input : plan.inputs()) rows += input.end_row() - input.begin_row();
+  sql::Fragment fragment{.plan = exec::WithWriting({}, plan), .files = {plan.inputs(0).file()}};
+  fragment.files[0].set_row_groups(1);
+  fragment.files[0].set_row_count(rows);
+  fragment.batch_time = kTimeToStore + Duration(rows * plan.columns_size() / kValuesPerMicrosecond);
+  return fragment;
+}
+
+}  // namespace
+
+exec::pb::WritePlan RewritePlan(const catalog::TableDefinition& table, bool sorted) {
+  exec::pb::WritePlan plan;
+  plan.mutable_columns()->Assign(table.columns.begin(), table.columns.end());
+  catalog::pb::Column& loaded_version = *plan.add_columns();
+  loaded_version.set_id(catalog::kLoadedVersionColumn);
+  loaded_version.set_name(catalog::kLoadedVersionName);
+  loaded_version.set_type("BIGINT");
+  *plan.mutable_options() = table.options;
+  if (!sorted) plan.mutable_options()->clear_cluster_by();
+  return plan;
+}
+
+catalog::pb::Operation RewriteOperation(const catalog::TableDefinition& table, const char* label,
+                                        const std::vector<catalog::LiveFile>& removed, const NewFiles& added) {
+  catalog::pb::Operation operation = NewOperation(table, label);
+  operation.mutable_rewrite()->mutable_files()->Assign(added.begin(), added.end());
+  for (const catalog::LiveFile& live : removed) {
+    auto& entry = *operation.mutable_rewrite()->add_removed();
+    entry.set_id(live.file.id());
+    entry.set_added_version(live.added_version);
+  }
+  return operation;
+}
+
+exec::pb::Written ParseWritten(const std::string& batch) {
+  exec::pb::Written written;
+  if (!written.ParseFromString(batch)) throw Error(sqlstate::kCorrupt, "a worker's list of written files is damaged");
+  return written;
+}
+
+void Rewrites::Start(const exec::pb::WritePlan& plan, std::function<void(NewFiles)> done) {
+  while (running_.size() >= most_at_once_ || bytes_ >= kMostPlanBytes) FinishOldest();
+  sql::Fragment fragment = FragmentOf(plan);
+  const size_t bytes = fragment.plan.size();
+  running_.push_back({exchange_.Start(std::move(fragment)), std::move(done), bytes});
+  bytes_ += bytes;
+}
+
+void Rewrites::Finish() {
+  while (!running_.empty()) FinishOldest();
+}
+
+void Rewrites::FinishOldest() {
+  const Running oldest = std::move(running_.front());
+  running_.pop_front();
+  bytes_ -= oldest.bytes;
+  const std::optional<std::string> batch = oldest.batches->Next();
+  VARVE_CHECK(batch);
+  const exec::pb::Written written = ParseWritten(*batch);
+  oldest.done({written.files().begin(), written.files().end()});
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "coordinator/session/transaction.h"
+#include "coordinator/write/rewrites.h"
+#include "coordinator/write/write_tools.h"
+#include "exec/write/change_reader.h"
+
+namespace varve::coordinator {
+
+// One DELETE, UPDATE or MERGE: finds the affected rows with a query, and has workers rewrite their files.
+class RowChange {
+ public:
+  explicit RowChange(const WriteTools& tools) : tools_(tools) {}
+
+  // Returns the number of rows affected. Called again after a conflict, with the same transaction on a newer snapshot,
+  // it keeps what still holds and catches up on the rest.
+  uint64_t Stage(const sql::Change& statement, Transaction& transaction);
+
+ private:
+  // Files that are replaced together, or a range of one file's rows.
+  struct Piece {
+    std::vector<catalog::LiveFile> inputs;
+    NewFiles outputs;
+    uint64_t affected_rows = 0;
+    uint64_t carried_rows = 0;
+  };
+  struct Pass;
+
+  void ForgetIfLeaseClosed(meta::Upload& upload);
+  void StartOver(Pass& pass);
+  bool CatchUp(Pass& pass);
+  bool JoinsAnyOf(const Pass& pass, std::shared_ptr<const catalog::Table> table,
+                  const std::vector<catalog::LiveFile>& files) const;
+  void Apply(Pass& pass);
+  void Add(Pass& pass, exec::FileChanges changes);
+  void Flush(Pass& pass);
+  uint64_t StagePieces(const Pass& pass) const;
+
+  const WriteTools& tools_;
+  sql::StatementContext context_;  // Other tables are read at its snapshot.
+  std::shared_ptr<catalog::Snapshot> pin_;
+  std::shared_ptr<const catalog::Table> table_;  // As of `pin_`; the pieces are the statement's effect on it.
+  sql::ChangeScan::Reach reach_ = sql::ChangeScan::Reach::kWholeResult;
+  catalog::Predicate reads_;
+  std::vector<catalog::TableId> tables_read_;
+  std::list<Piece> pieces_;
+  std::map<std::string, NewFiles> written_;  // By the digest of their plan.
+};
+
+}  // namespace varve::coordinator

@@ -1,0 +1,57 @@
+#include "coordinator/write/table_options.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include "base/error.h"
+#include "base/text.h"
+#include "base/units.h"
+#include "coordinator/session/option_values.h"
+
+namespace varve::coordinator {
+namespace {
+
+void ParseClusterBy(const std::string& list, const std::vector<catalog::pb::Column>& columns,
+                    catalog::pb::TableOptions& options) {
+  for (const std::string_view item : absl::StrSplit(list, ',', absl::SkipWhitespace())) {
+    const std::string name =
+        Lowercase(absl::StripSuffix(absl::StripPrefix(absl::StripAsciiWhitespace(item), "\""), "\""));
+    const auto column = std::ranges::find(columns, name, [](const auto& known) { return Lowercase(known.name()); });
+    if (column == columns.end()) {
+      throw Error(sqlstate::kUndefinedColumn, "cluster_by names \"{}\", which is not a column of the table", name);
+    }
+    if (!std::ranges::contains(options.cluster_by(), column->id())) options.add_cluster_by(column->id());
+  }
+}
+
+}  // namespace
+
+catalog::pb::Operation::SetOptions ParseTableOptions(const sql::OptionList& options,
+                                                     const std::vector<catalog::pb::Column>& columns) {
+  catalog::pb::Operation::SetOptions change;
+  catalog::pb::TableOptions& parsed = *change.mutable_options();
+  for (const auto& [name, value] : options) {
+    if (name == "cluster_by") {
+      change.set_cluster_by(true);
+      parsed.clear_cluster_by();
+      ParseClusterBy(value.value_or(""), columns, parsed);
+    } else if (name == "retention") {
+      change.set_retention(true);
+      if (value) parsed.set_retention_us(ParseDuration(*value).count());
+    } else if (name == "file_rows") {
+      change.set_file_rows(true);
+      parsed.set_file_rows(value ? ParseCount(name, *value) : 0);
+      if (value && parsed.file_rows() == 0) throw Error(sqlstate::kInvalidParameter, "file_rows must be at least 1");
+    } else if (name == "auto_compact") {
+      change.set_manual_compaction(true);
+      parsed.set_manual_compaction(value && !ParseSwitch(name, *value));
+    } else {
+      throw Error(sqlstate::kInvalidParameter,
+                  "unknown table option \"{}\"; there are cluster_by, retention, file_rows and auto_compact", name);
+    }
+  }
+  return change;
+}
+
+}  // namespace varve::coordinator

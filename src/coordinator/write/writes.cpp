@@ -1,0 +1,195 @@
+#include "coordinator/write/writes.h"
+
+#include "base/overloaded.h"
+#include "base/text.h"
+#include "coordinator/session/option_values.h"
+#include "coordinator/write/insertion.h"
+#include "coordinator/write/operations.h"
+#include "coordinator/write/table_options.h"
+
+namespace varve::coordinator {
+namespace {
+
+using catalog::TableDefinition;
+using catalog::pb::NewFile;
+using catalog::pb::Operation;
+using Verb = sql::WarehouseChange::Verb;
+
+// Drivers send a batch as one INSERT for each row, and a file for each would take time that grows with their square.
+constexpr size_t kMaxHeldBytes = 4 << 20;
+constexpr size_t kMaxHeldTables = 16;
+
+load::WriteTarget Target(Transaction& transaction, const TableDefinition& table) {
+  return {table, [&upload = transaction.upload()] { return upload.NewFileId(); }};
+}
+
+Operation Append(const TableDefinition& table, const char* label, const std::vector<NewFile>& files) {
+  Operation operation = NewOperation(table, label);
+  operation.mutable_append()->mutable_files()->Assign(files.begin(), files.end());
+  return operation;
+}
+
+uint64_t CountRows(const std::vector<NewFile>& files) {
+  uint64_t rows = 0;
+  for (const NewFile& file : files) rows += file.file().row_count();
+  return rows;
+}
+
+const char* Label(Verb verb) {
+  if (verb == Verb::kAlter) return "ALTER WAREHOUSE";
+  return verb == Verb::kCreate ? "CREATE WAREHOUSE" : "DROP WAREHOUSE";
+}
+
+}  // namespace
+
+StatementWriter::StatementWriter(Transaction& transaction, const WriteTools& tools, RowChange& change,
+                                 const CopySpool* spool, const Cancellation& cancel)
+    : transaction_(transaction),
+      loader_(tools.services.loader),
+      tools_(tools),
+      change_(change),
+      spool_(spool),
+      cancel_(cancel) {}
+
+uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
+  std::vector<Operation> operations;
+  const catalog::TableName name = transaction_.NewName(statement.table);
+  if (const auto existing = Find(name)) {
+    if (statement.if_not_exists) return 0;
+    if (!statement.or_replace)
+      throw Error(sqlstate::kDuplicateTable, "table \"{}\" already exists", existing->name.name);
+    operations.push_back(Drop(Require(name)));
+  }
+  transaction_.rights().Require(catalog::pb::WRITE, catalog::OnSchema(name.schema));
+  std::optional<Insertion> rows;
+  if (statement.as) rows.emplace(tools_, transaction_, *statement.as, nullptr);
+  TableDefinition table{.name = name, .columns = rows ? rows->columns() : statement.columns};
+  table.options = ParseTableOptions(statement.options, table.columns).options();
+  operations.push_back(Create(table));
+  const auto files = rows ? rows->Write(table) : std::vector<NewFile>();
+  if (!files.empty()) operations.push_back(Append(table, "INSERT", files));
+  transaction_.Stage(std::move(operations));
+  return CountRows(files);
+}
+
+uint64_t StatementWriter::Stage(const sql::DropTable& statement) {
+  if (!statement.if_exists || Find(statement.table)) transaction_.Stage({Drop(Require(statement.table))});
+  return 0;
+}
+
+uint64_t StatementWriter::Stage(const sql::Truncate& statement) {
+  Operation operation = NewOperation(Require(statement.table), "TRUNCATE");
+  operation.mutable_truncate();
+  transaction_.Stage({operation});
+  return 0;
+}
+
+uint64_t StatementWriter::Stage(const sql::Insert& statement) {
+  const TableDefinition table = Require(statement.table);
+  if (sql::InsertsOnlyValues(statement)) return Hold(table, statement.rows);
+  const auto files = Insertion(tools_, transaction_, statement.rows, transaction_.Find(table.name)).Write(table);
+  transaction_.Stage({Append(table, "INSERT", files)});
+  return CountRows(files);
+}
+
+uint64_t StatementWriter::Stage(const sql::Change& statement) {
+  Require(statement.table);
+  return change_.Stage(statement, transaction_);
+}
+
+uint64_t StatementWriter::Stage(const sql::SetTableOptions& statement) {
+  const TableDefinition table = Require(statement.table);
+  Operation operation = NewOperation(table, "ALTER TABLE");
+  *operation.mutable_set_options() = ParseTableOptions(statement.options, table.columns);
+  transaction_.Stage({operation});
+  return 0;
+}
+
+uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
+  std::vector<Operation> operations;
+  std::optional<TableDefinition> table =
+      spool_->may_create_table() && !Find(statement.table) ? std::nullopt : std::optional(Require(statement.table));
+  if (!table) {
+    table = {.name = transaction_.NewName(statement.table),
+             .columns = loader_.InferColumns(spool_->files(), cancel_, spool_->options())};
+    operations.push_back(Create(*table));
+  }
+  const auto files = loader_.WriteFiles(spool_->files(), Target(transaction_, *table), cancel_, spool_->options());
+  operations.push_back(Append(*table, "LOAD", files));
+  transaction_.Stage(std::move(operations));
+  return CountRows(files);
+}
+
+uint64_t StatementWriter::Stage(const sql::WarehouseChange& statement) {
+  Operation operation;
+  operation.set_label(Label(statement.verb));
+  catalog::pb::Warehouse& warehouse = statement.verb == Verb::kCreate  ? *operation.mutable_create_warehouse()
+                                      : statement.verb == Verb::kAlter ? *operation.mutable_alter_warehouse()
+                                                                       : *operation.mutable_drop_warehouse();
+  warehouse.set_name(Lowercase(statement.name));
+  if (statement.options.empty()) warehouse.set_size(1);
+  for (const auto& [name, value] : statement.options) {
+    if (name != "size" && name != "min_size" && name != "max_size") {
+      throw Error(sqlstate::kNotSupported, "a warehouse has no option \"{}\", only SIZE, MIN_SIZE and MAX_SIZE", name);
+    }
+    const uint32_t workers = std::min<uint64_t>(ParseCount(name, value.value_or("")), UINT32_MAX);
+    if (name == "size") warehouse.set_size(workers);
+    if (name == "min_size") warehouse.set_min_size(workers);
+    if (name == "max_size") warehouse.set_max_size(workers);
+  }
+  transaction_.Stage({operation});
+  return 0;
+}
+
+std::optional<TableDefinition> StatementWriter::Find(const catalog::TableName& name) const {
+  const auto table = transaction_.Find(name);
+  return table ? std::optional(table->definition()) : std::nullopt;
+}
+
+TableDefinition StatementWriter::Require(const catalog::TableName& name) const {
+  TableDefinition table = transaction_.Require(name);
+  transaction_.rights().Require(catalog::pb::WRITE, table);
+  return table;
+}
+
+uint64_t StatementWriter::Hold(const TableDefinition& table, const sql::Query& values) {
+  std::vector<sql::RowBuffer>& held = transaction_.held_rows();
+  auto buffer = std::ranges::find_if(held, [&](const sql::RowBuffer& rows) {
+    return rows.table().name.schema == table.name.schema && rows.table().name.name == table.name.name;
+  });
+  if (buffer == held.end()) buffer = held.emplace(held.end(), table);
+  const uint64_t count =
+      buffer->Append(*tools_.services.engine.Execute(values, tools_.parameters, tools_.new_context()));
+  size_t bytes = 0;
+  for (const sql::RowBuffer& rows : held) bytes += rows.bytes();
+  // The writer refuses a broken constraint, and this is the statement that must hear of it.
+  if (buffer->breaks_constraint() || bytes > kMaxHeldBytes || held.size() > kMaxHeldTables) {
+    StageHeldRows(transaction_, loader_, cancel_);
+  }
+  return count;
+}
+
+void StageHeldRows(Transaction& transaction, load::Loader& loader, const Cancellation& cancel) {
+  for (const sql::RowBuffer& rows : std::exchange(transaction.held_rows(), {})) {
+    const auto files = loader.WriteRows(rows.Read(), Target(transaction, rows.table()), cancel);
+    transaction.Stage({Append(rows.table(), "INSERT", files)});
+  }
+}
+
+std::string WriteTag(const sql::Statement& statement, uint64_t rows) {
+  return std::visit<std::string>(
+      Overloaded{
+          [&](const sql::CreateTable& create) { return create.as ? fmt::format("SELECT {}", rows) : "CREATE TABLE"; },
+          [](const sql::DropTable&) { return "DROP TABLE"; },
+          [](const sql::Truncate&) { return "TRUNCATE TABLE"; },
+          [&](const sql::Insert&) { return fmt::format("INSERT 0 {}", rows); },
+          [&](const sql::Change& change) { return fmt::format("{} {}", change.verb, rows); },
+          [&](const sql::CopyIn&) { return fmt::format("COPY {}", rows); },
+          [](const sql::WarehouseChange& change) { return Label(change.verb); },
+          [](const sql::Definition& definition) { return definition.tag; },
+          [](const auto&) { return "ALTER TABLE"; },
+      },
+      statement.body);
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "coordinator/session/transaction.h"
+#include "coordinator/write/copy_spool.h"
+#include "coordinator/write/row_change.h"
+#include "load/loader.h"
+#include "sql/statement.h"
+
+namespace varve::coordinator {
+
+// Turns one writing statement into files in the store and operations staged in its transaction.
+// Each Stage returns the number of rows written.
+class StatementWriter {
+ public:
+  // `spool` is for COPY only.
+  StatementWriter(Transaction& transaction, const WriteTools& tools, RowChange& change, const CopySpool* spool,
+                  const Cancellation& cancel);
+
+  uint64_t Stage(const sql::CreateTable& statement);
+  uint64_t Stage(const sql::DropTable& statement);
+  uint64_t Stage(const sql::Truncate& statement);
+  uint64_t Stage(const sql::Insert& statement);
+  uint64_t Stage(const sql::Change& statement);
+  uint64_t Stage(const sql::SetTableOptions& statement);
+  uint64_t Stage(const sql::CopyIn& statement);
+  uint64_t Stage(const sql::WarehouseChange& statement);
+
+ private:
+  std::optional<catalog::TableDefinition> Find(const catalog::TableName& name) const;
+  catalog::TableDefinition Require(const catalog::TableName& name) const;
+  uint64_t Hold(const catalog::TableDefinition& table, const sql::Query& values);
+
+  Transaction& transaction_;
+  load::Loader& loader_;
+  const WriteTools& tools_;
+  RowChange& change_;
+  const CopySpool* const spool_;
+  const Cancellation& cancel_;
+};
+
+template <typename Body>
+concept WritingStatement = requires(StatementWriter writer, const Body& body) { writer.Stage(body); };
+
+// Writes them as files. It is due before the transaction does anything but insert more values or roll back.
+void StageHeldRows(Transaction& transaction, load::Loader& loader, const Cancellation& cancel);
+
+// The command tag of a writing statement that wrote `rows` rows.
+std::string WriteTag(const sql::Statement& statement, uint64_t rows);
+
+}  // namespace varve::coordinator

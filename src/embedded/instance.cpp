@@ -1,0 +1,126 @@
+#include "embedded/instance.h"
+
+#include <duckdb/common/error_data.hpp>
+
+#include <array>
+#include <string_view>
+
+namespace varve::embedded {
+namespace {
+
+using duckdb::ExceptionType;
+
+constexpr const char* kCodeKey = "sqlstate";
+
+// DuckDB's exception types are coarser than SQLSTATEs, so the message decides within a type. The first match wins.
+struct Mapping {
+  ExceptionType type;
+  std::string_view phrase;
+  std::string_view code;
+};
+
+constexpr auto kMappings = std::to_array<Mapping>({
+    {ExceptionType::PARSER, "Max expression depth", sqlstate::kTooComplex},
+    {ExceptionType::PARSER, "memory exhausted", sqlstate::kTooComplex},
+    {ExceptionType::PARSER, "", sqlstate::kSyntaxError},
+    {ExceptionType::SYNTAX, "", sqlstate::kSyntaxError},
+    {ExceptionType::CATALOG, "Function with name", sqlstate::kUndefinedFunction},
+    {ExceptionType::CATALOG, "already exists", sqlstate::kDuplicateColumn},
+    {ExceptionType::CATALOG, "Table with name", sqlstate::kUndefinedTable},
+    {ExceptionType::CATALOG, "Schema with name", sqlstate::kUndefinedSchema},
+    {ExceptionType::CATALOG, "", sqlstate::kUndefinedObject},
+    {ExceptionType::BINDER, "Max expression depth", sqlstate::kTooComplex},
+    {ExceptionType::BINDER, "Maximum recursion depth", sqlstate::kTooComplex},
+    {ExceptionType::BINDER, "Referenced column", sqlstate::kUndefinedColumn},
+    {ExceptionType::BINDER, "Referenced update column", sqlstate::kUndefinedColumn},
+    {ExceptionType::BINDER, "does not have a column", sqlstate::kUndefinedColumn},
+    {ExceptionType::BINDER, "Referenced table", sqlstate::kUndefinedTable},
+    {ExceptionType::BINDER, "Catalog \"", sqlstate::kUndefinedTable},
+    {ExceptionType::BINDER, "Ambiguous reference", "42702"},
+    {ExceptionType::BINDER, "values were supplied", sqlstate::kSyntaxError},
+    {ExceptionType::BINDER, "No function matches", sqlstate::kUndefinedFunction},
+    {ExceptionType::BINDER, "Could not choose a best candidate", "42725"},
+    {ExceptionType::BINDER, "GROUP BY", "42803"},
+    {ExceptionType::BINDER, "explicit cast", sqlstate::kTypeMismatch},
+    {ExceptionType::BINDER, "", "42000"},
+    {ExceptionType::MISMATCH_TYPE, "", sqlstate::kTypeMismatch},
+    {ExceptionType::INVALID_TYPE, "", sqlstate::kTypeMismatch},
+    {ExceptionType::PARAMETER_NOT_RESOLVED, "", sqlstate::kIndeterminateType},
+    {ExceptionType::PARAMETER_NOT_ALLOWED, "", sqlstate::kNotSupported},
+    {ExceptionType::NOT_IMPLEMENTED, "", sqlstate::kNotSupported},
+    {ExceptionType::MISSING_EXTENSION, "", sqlstate::kNotSupported},
+    {ExceptionType::AUTOLOAD, "", sqlstate::kNotSupported},
+    {ExceptionType::CONVERSION, "field value out of range", "22008"},
+    {ExceptionType::CONVERSION, "field format", "22007"},
+    {ExceptionType::CONVERSION, "out of range", sqlstate::kOutOfRange},
+    {ExceptionType::CONVERSION, "Could not cast value", sqlstate::kOutOfRange},
+    {ExceptionType::CONVERSION, "Unimplemented type for cast", "42846"},
+    {ExceptionType::CONVERSION, "", sqlstate::kInvalidText},
+    {ExceptionType::OUT_OF_RANGE, "", sqlstate::kOutOfRange},
+    {ExceptionType::DECIMAL, "", sqlstate::kOutOfRange},
+    {ExceptionType::DIVIDE_BY_ZERO, "", "22012"},
+    {ExceptionType::INVALID_INPUT, "More than one row returned by a subquery", "21000"},
+    {ExceptionType::INVALID_INPUT, "", sqlstate::kDataException},
+    {ExceptionType::CONSTRAINT, "", sqlstate::kNotNullViolation},
+    {ExceptionType::OBJECT_SIZE, "", sqlstate::kLimitExceeded},
+    {ExceptionType::OUT_OF_MEMORY, "max_temp_directory_size", "53100"},
+    {ExceptionType::IO, "No space left on device", "53100"},
+    {ExceptionType::OUT_OF_MEMORY, "", sqlstate::kOutOfMemory},
+    {ExceptionType::INTERRUPT, "", sqlstate::kCanceled},
+    {ExceptionType::PERMISSION, "", sqlstate::kNotAllowed},
+    {ExceptionType::IO, "", sqlstate::kIoError},
+});
+
+// What DuckDB appends for its own users: advice on settings and extensions that ours cannot follow, and stack traces.
+constexpr auto kCutFrom =
+    std::to_array<std::string_view>({"\n\nPossible solutions:", "\n\nStack Trace:", "\n\nPlease try installing",
+                                     "\n\nUse \"SET ", " Use \"SET ", "\nDatabase is launched in in-memory mode"});
+
+}  // namespace
+
+std::unique_ptr<duckdb::DBConfig> InstanceConfig(const InstanceOptions& options) {
+  auto config = std::make_unique<duckdb::DBConfig>();
+  duckdb::DBConfigOptions& chosen = config->options;
+  chosen.maximum_threads = options.threads;
+  if (options.memory_bytes > 0) chosen.maximum_memory = options.memory_bytes;
+  chosen.use_temporary_directory = !options.scratch_dir.empty();
+  chosen.temporary_directory = options.scratch_dir;
+  chosen.autoload_known_extensions = false;
+  chosen.autoinstall_known_extensions = false;
+  chosen.disable_database_invalidation = true;
+  chosen.enable_external_file_cache = false;
+  chosen.pin_threads = duckdb::ThreadPinMode::OFF;
+  // Left alone, these two follow the host's environment.
+  chosen.set_variables["TimeZone"] = duckdb::Value("UTC");
+  chosen.set_variables["Calendar"] = duckdb::Value("gregorian");
+  return config;
+}
+
+void ThrowThroughDuckDb(const Error& error) {
+  // Of a type that neither TRY() nor the binder's second attempts swallow.
+  throw duckdb::Exception(ExceptionType::EXECUTOR, error.what(), {{kCodeKey, error.code()}});
+}
+
+Error ToError(const duckdb::ErrorData& error) {
+  std::string_view message = error.RawMessage();
+  if (const auto ours = error.ExtraInfo().find(kCodeKey); ours != error.ExtraInfo().end()) {
+    return {ours->second, "{}", message};
+  }
+  for (const std::string_view tail : kCutFrom) message = message.substr(0, message.find(tail));
+  for (const Mapping& mapping : kMappings) {
+    if (mapping.type == error.Type() && message.contains(mapping.phrase)) return {mapping.code, "{}", message};
+  }
+  return {sqlstate::kInternal, "internal error: {}", message};
+}
+
+Error CurrentDuckDbError() {
+  try {
+    throw;
+  } catch (const duckdb::Exception& error) {
+    return ToError(duckdb::ErrorData(error));
+  } catch (...) {
+    return CurrentError();
+  }
+}
+
+}  // namespace varve::embedded

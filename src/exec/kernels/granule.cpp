@@ -1,0 +1,99 @@
+#include "exec/kernels/granule.h"
+
+#include <duckdb/common/enums/date_part_specifier.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+
+#include <numeric>
+#include <optional>
+
+#include "sql/kernels/pipeline.h"
+
+namespace varve::exec::kernels {
+namespace {
+
+using duckdb::Expression;
+using duckdb::ExpressionClass;
+using duckdb::Interval;
+using duckdb::LogicalTypeId;
+
+constexpr int64_t kDay = Interval::MICROS_PER_DAY;
+// Since then, every time zone's offsets and transitions have been whole minutes.
+constexpr int64_t kYear1973 = 1096 * kDay;
+constexpr int64_t kYear1900 = -25567 * kDay;
+
+int64_t GranuleOfPart(const std::string& name) {
+  using enum duckdb::DatePartSpecifier;
+  if (name == "monthname" || name == "dayname" || name == "last_day") return kDay;
+  duckdb::DatePartSpecifier part{};
+  if (!duckdb::TryGetDatePartSpecifier(name, part)) return 1;
+  if (part == HOUR) return Interval::MICROS_PER_HOUR;
+  if (part == MINUTE) return Interval::MICROS_PER_MINUTE;
+  constexpr std::array kOfDay = {YEAR, MONTH, DAY, DECADE, CENTURY, QUARTER, DOW, ISODOW, WEEK, ISOYEAR, DOY, YEARWEEK};
+  return std::ranges::contains(kOfDay, part) ? kDay : 1;
+}
+
+int64_t GranuleOfFormat(std::string_view format) {
+  int64_t granule = kDay;
+  for (size_t at = format.find('%'); at != std::string_view::npos; at = format.find('%', at + 1)) {
+    at = format.find_first_not_of('-', at + 1);
+    if (at == std::string_view::npos || !std::string_view("aAwudbBmyYjUWVGHIpM").contains(format[at])) return 1;
+    if (std::string_view("HIp").contains(format[at])) granule = std::min(granule, Interval::MICROS_PER_HOUR);
+    if (format[at] == 'M') granule = Interval::MICROS_PER_MINUTE;
+  }
+  return granule;
+}
+
+std::optional<duckdb::Value> ConstantOf(const Expression& expression, LogicalTypeId type) {
+  if (expression.GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) return std::nullopt;
+  const duckdb::Value& value = expression.Cast<duckdb::BoundConstantExpression>().value;
+  return value.IsNull() || value.type().id() != type ? std::nullopt : std::optional(value);
+}
+
+// For a call that has the column among its arguments.
+int64_t GranuleOfCall(const duckdb::BoundFunctionExpression& call) {
+  const std::string& name = call.function.name;
+  if (call.children.size() == 1) return GranuleOfPart(name);
+  if (call.children.size() != 2) return 1;
+  if (name == "date_trunc" || name == "datetrunc" || name == "date_part" || name == "datepart") {
+    const auto part = ConstantOf(*call.children[0], LogicalTypeId::VARCHAR);
+    return part ? GranuleOfPart(duckdb::StringValue::Get(*part)) : 1;
+  }
+  if (name == "strftime") {
+    const auto format = ConstantOf(*call.children[1], LogicalTypeId::VARCHAR);
+    return format ? GranuleOfFormat(duckdb::StringValue::Get(*format)) : 1;
+  }
+  const auto width = name == "time_bucket" ? ConstantOf(*call.children[0], LogicalTypeId::INTERVAL) : std::nullopt;
+  // Buckets count from a midnight.
+  return width ? std::gcd(duckdb::IntervalValue::Get(*width).micros % kDay, kDay) : 1;
+}
+
+// 0 if it does not read the column.
+int64_t MicrosOf(const Expression& expression, LogicalTypeId& column_type) {
+  int64_t granule = 0;
+  duckdb::ExpressionIterator::EnumerateChildren(expression, [&](const Expression& child) {
+    int64_t micros = 1;
+    if (!sql::kernels::IsSlot(child)) {
+      micros = MicrosOf(child, column_type);
+    } else if (column_type = child.return_type.id(); expression.GetExpressionClass() == ExpressionClass::BOUND_CAST) {
+      micros = expression.return_type.id() == LogicalTypeId::DATE ? kDay : 1;
+    } else if (expression.GetExpressionClass() == ExpressionClass::BOUND_FUNCTION) {
+      micros = GranuleOfCall(expression.Cast<duckdb::BoundFunctionExpression>());
+    }
+    granule = std::gcd(granule, micros);
+  });
+  return granule;
+}
+
+}  // namespace
+
+Granule GranuleOf(duckdb::ClientContext& context, const Expression& expression) {
+  LogicalTypeId type = LogicalTypeId::INVALID;
+  const int64_t micros = MicrosOf(expression, type);
+  if (type == LogicalTypeId::TIMESTAMP) return {micros, kYear1900};
+  if (type != LogicalTypeId::TIMESTAMP_TZ) return {};
+  duckdb::Value zone;
+  const bool is_utc = context.TryGetCurrentSetting("TimeZone", zone) && zone.ToString() == "UTC";
+  return {is_utc ? micros : std::gcd(micros, Interval::MICROS_PER_MINUTE), kYear1973};
+}
+
+}  // namespace varve::exec::kernels

@@ -1,0 +1,228 @@
+#include "exec/kernels/kernels.h"
+
+#include <duckdb/planner/filter/constant_filter.hpp>
+#include <duckdb/storage/buffer_manager.hpp>
+
+#include <mutex>
+
+#include "embedded/instance.h"
+#include "exec/fragment/table_reader.h"
+#include "exec/kernels/aggregation.h"
+#include "exec/kernels/computed_side.h"
+#include "exec/kernels/lower_part.h"
+#include "exec/kernels/output.h"
+#include "sql/kernels/choice.h"
+#include "sql/split/fragment_plan.h"
+
+namespace varve::exec::kernels {
+namespace {
+
+using sql::kernels::Relation;
+using sql::kernels::Step;
+
+// Kept columns and indexes of joined tables take at most this part of the worker's memory.
+constexpr size_t kDimensionShare = 4;
+
+class Fragment : public OpenFragment {
+ public:
+  Fragment(const RunnerSetup& setup, Dimensions& dimensions, Kernels::OpenGeneral open_general)
+      : setup_(setup), dimensions_(dimensions), open_general_(std::move(open_general)), connection_(setup.database) {}
+
+  // False if it needs the general path.
+  bool Prepare() {
+    context().registered_state->Insert(ScanEnvironment::kKey,
+                                       duckdb::make_shared_ptr<ScanEnvironment>(setup_.scanner, setup_.reads));
+    context().transaction.SetAutoCommit(false);
+    // A key filter stays the semi join as which it came, and is then exact.
+    for (sql::pb::OperatorNote& note : *encoded_.mutable_notes()) note.clear_key_filter();
+    plan_ = sql::DecodePlan(context(), encoded_, std::bind_front(MakeShuffleLeaf, std::cref(shuffle_reading_)));
+    sql::kernels::Choice choice = sql::kernels::ChoosePath(*plan_);
+    if (!choice.pipeline) return false;
+    pipeline_ = std::move(*choice.pipeline);
+    depth_ = choice.depth;
+    filters_ = ScanFilters();
+    for (const Relation& relation : pipeline_.relations | std::views::drop(1)) {
+      if (relation.scan != nullptr) dimensions_.Prefetch(relation, setup_.reads);
+    }
+    return true;
+  }
+
+  std::string Run(columns::UnitSource& units) override {
+    return embedded::IntoDuckDb([&] {
+      JoinOnce();
+      if (general_) return general_->Run(units);
+      Output output(context(), pipeline_, setup_.plan.routed() ? setup_.shuffles.get() : nullptr);
+      const std::unique_ptr<Cursor> cursor = NewCursor();
+      if (pipeline_.aggregates_rows) {
+        Aggregation aggregation(cursor->terms());
+        while (cursor->Start(units.Next())) {
+          cursor->selector().Finish([&](const Batch& batch) { aggregation.Add(batch); });
+          if (aggregation.is_full()) break;
+        }
+        aggregation.Finish([&](duckdb::DataChunk& chunk) { output.Append(chunk); });
+        return output.Finish();
+      }
+      duckdb::DataChunk chunk;
+      chunk.InitializeEmpty(pipeline_.types());
+      while (!output.IsFull() && cursor->Start(units.Next())) {
+        cursor->selector().Finish([&](const Batch& batch) {
+          cursor->Show(batch, chunk);
+          output.Append(chunk);
+        });
+      }
+      return output.Finish();
+    });
+  }
+
+  void Prefetch(const columns::Unit& unit) override {
+    embedded::IntoDuckDb([&] {
+      if (!matches_nothing_) setup_.scanner.Prefetch(Request(*Filters()), unit);
+    });
+  }
+
+ private:
+  duckdb::ClientContext& context() const { return *connection_.context; }
+
+  std::shared_ptr<const duckdb::TableFilterSet> Filters() {
+    const std::lock_guard lock(filters_mutex_);
+    return filters_;
+  }
+
+  std::unique_ptr<Cursor> NewCursor() {
+    auto source = matches_nothing_ ? nullptr : setup_.scanner.NewColumnSource(context(), Request(*Filters()));
+    return std::make_unique<Cursor>(context(), pipeline_, sides_, std::move(source), setup_.reads->cancel);
+  }
+
+  // The general path, with the kernels in place of the steps that they run.
+  std::shared_ptr<OpenFragment> OpenUpperPart() {
+    RunnerSetup upper = setup_;
+    upper.rewrite = [this](sql::OperatorPtr& root) {
+      sql::OperatorPtr* lower = &root;
+      for (size_t i = 0; i < depth_; ++i) lower = &(*lower)->children[0];
+      ScanWithKernels(*lower, [this] { return NewCursor(); });
+    };
+    return open_general_(std::move(upper));
+  }
+
+  scan::ScanRequest Request(const duckdb::TableFilterSet& filters) const {
+    return {.columns = pipeline_.relations[0].columns, .filters = &filters, .reads = setup_.reads};
+  }
+
+  // They only spare reading the row groups that statistics rule out.
+  std::shared_ptr<duckdb::TableFilterSet> ScanFilters() const {
+    auto filters = std::make_shared<duckdb::TableFilterSet>();
+    const duckdb::LogicalGet& get = *pipeline_.relations[0].scan;
+    for (const auto [position, column] : std::views::enumerate(get.GetColumnIds())) {
+      const auto filter = get.table_filters.filters.find(column.GetPrimaryIndex());
+      if (filter != get.table_filters.filters.end()) filters->filters[position] = filter->second->Copy();
+    }
+    return filters;
+  }
+
+  void JoinOnce() {
+    const std::lock_guard lock(join_mutex_);
+    if (join_error_) throw Error(*join_error_);
+    if (!sides_.empty()) return;
+    try {
+      if (!TryJoining()) {
+        std::ranges::fill(sides_, nullptr);
+        general_ = open_general_(setup_);
+      } else if (depth_ != 0) {
+        general_ = OpenUpperPart();
+      }
+    } catch (...) {
+      join_error_ = embedded::CurrentDuckDbError();
+      throw Error(*join_error_);
+    }
+  }
+
+  // False if the sides turn out to need the general path.
+  bool TryJoining() {
+    sides_.resize(pipeline_.relations.size());
+    for (size_t relation = sides_.size() - 1; relation > 0; --relation) {
+      try {
+        sides_[relation] = NewSide(relation);
+      } catch (...) {
+        if (embedded::CurrentDuckDbError().code() == sqlstate::kOutOfMemory) return false;  // That path can spill.
+        throw;
+      }
+      if (pipeline_.relations[relation].matches_nulls && sides_[relation]->has_null_key()) return false;
+    }
+    FilterByKeys();
+    return true;
+  }
+
+  std::shared_ptr<const JoinSide> NewSide(uint32_t number) {
+    Relation& relation = pipeline_.relations[number];
+    IndexedTable table = relation.scan != nullptr
+                             ? dimensions_.Load(context(), relation, setup_.reads)
+                             : dimensions_.Index(relation, *ComputeSide(connection_, relation, setup_.reads->cancel));
+    const Scan scan{context(), pipeline_, sides_, number, [&](uint32_t i) -> const auto& { return *table.columns[i]; },
+                    table.rows};
+    Terms terms(scan);
+    RowMask passing = Selector(terms, setup_.reads->cancel).Passing();
+    return std::make_shared<JoinSide>(std::move(table), relation, std::move(passing));
+  }
+
+  // Row groups outside the range of a join's keys need not be fetched.
+  void FilterByKeys() {
+    std::shared_ptr<duckdb::TableFilterSet> filters = ScanFilters();
+    for (const Step& step : pipeline_.relations[0].steps) {
+      const Relation& relation = pipeline_.relations[step.relation];
+      if (step.kind != Step::Kind::kMatch || relation.join == duckdb::JoinType::ANTI) continue;
+      const JoinSide& side = *sides_[step.relation];
+      if (side.is_empty()) matches_nothing_ = true;
+      if (!side.keys() || (relation.scan != nullptr && side.passing_share() == 1) ||
+          !sql::kernels::IsSlot(*relation.probe_keys[0]))
+        continue;
+      const sql::kernels::Slot slot = sql::kernels::Slot::Of(*relation.probe_keys[0]);
+      const duckdb::LogicalType& type = relation.probe_keys[0]->return_type;
+      if (slot.relation != 0 || !(type.IsIntegral() || type == duckdb::LogicalType::DATE)) continue;
+      const simd::Bounds limits = LimitsOf(type);
+      for (const auto& [comparison, bound] :
+           {std::pair(duckdb::ExpressionType::COMPARE_GREATERTHANOREQUALTO, side.keys()->low),
+            std::pair(duckdb::ExpressionType::COMPARE_LESSTHANOREQUALTO, side.keys()->high)}) {
+        if (bound < limits.min || bound > limits.max) continue;
+        filters->PushFilter(duckdb::ColumnIndex(slot.column),
+                            duckdb::make_uniq<duckdb::ConstantFilter>(comparison, duckdb::Value::Numeric(type, bound)));
+      }
+    }
+    const std::lock_guard lock(filters_mutex_);
+    filters_ = std::move(filters);
+  }
+
+  const RunnerSetup setup_;
+  Dimensions& dimensions_;
+  const Kernels::OpenGeneral open_general_;
+  const ShuffleReading shuffle_reading_{.session = setup_.shuffles, .cancel = &setup_.reads->cancel};
+  duckdb::Connection connection_;
+  sql::pb::FragmentPlan encoded_ = setup_.plan;
+  sql::OperatorPtr plan_;
+  sql::kernels::Pipeline pipeline_;
+  size_t depth_ = 0;
+
+  std::mutex join_mutex_;  // Held while joining, so that other threads wait for the sides.
+  JoinSides sides_;
+  std::optional<Error> join_error_;
+  std::shared_ptr<OpenFragment> general_;  // Null if the kernels do everything.
+  std::atomic<bool> matches_nothing_ = false;
+
+  std::mutex filters_mutex_;
+  std::shared_ptr<const duckdb::TableFilterSet> filters_;  // Replaced once, before any run reads it.
+};
+
+}  // namespace
+
+Kernels::Kernels(duckdb::DatabaseInstance& database, scan::FileScanner& scanner)
+    : dimensions_(database, scanner,
+                  duckdb::BufferManager::GetBufferManager(database).GetMaxMemory() / kDimensionShare) {}
+
+std::shared_ptr<OpenFragment> Kernels::Open(RunnerSetup setup, const OpenGeneral& open_general) {
+  if (setup.plan.fused() && !setup.plan.driven_by_partitions()) {
+    auto fragment = std::make_shared<Fragment>(setup, dimensions_, open_general);
+    if (fragment->Prepare()) return fragment;
+  }
+  return open_general(std::move(setup));
+}
+
+}  // namespace varve::exec::kernels

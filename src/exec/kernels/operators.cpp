@@ -1,0 +1,368 @@
+#include "exec/kernels/operators.h"
+
+#include <duckdb/common/types/decimal.hpp>
+
+#include "columns/integers.h"
+#include "exec/kernels/terms.h"
+
+namespace varve::exec::kernels {
+namespace {
+
+using columns::Int128;
+using duckdb::Expression;
+using duckdb::ExpressionClass;
+using duckdb::ExpressionType;
+using duckdb::LogicalType;
+using simd::Operation;
+
+int ScaleOf(const LogicalType& type) { return type.IsIntegral() ? 0 : duckdb::DecimalType::GetScale(type); }
+
+// Empty unless `type` holds all of `extremes`.
+std::optional<Integers> Bounded(const LogicalType& type, std::initializer_list<Int128> extremes) {
+  const auto [min, max] = std::minmax(extremes);
+  const simd::Bounds limits = LimitsOf(type);
+  if (min < limits.min || max > limits.max) return std::nullopt;
+  return Integers{.min = static_cast<int64_t>(min), .max = static_cast<int64_t>(max)};
+}
+
+class Constant : public Term {
+ public:
+  Constant(Terms& terms, const duckdb::BoundConstantExpression& constant) : Term(terms, constant) {
+    Int128 value = 0;
+    if (!constant.value.IsNull()) {
+      value = IsReal(type()) ? std::bit_cast<int64_t>(constant.value.GetValue<double>())
+                             : columns::ClampedInteger(constant.value);
+    }
+    if (value < INT64_MIN || value > INT64_MAX) return;
+    const auto narrow = static_cast<int64_t>(value);
+    repeated_ = {values_.Fill(narrow), constant.value.IsNull() ? Repeated<1>() : nullptr, narrow, narrow};
+  }
+
+ private:
+  std::optional<Integers> ComputeIntegers(const Batch&) override { return repeated_; }
+
+  Buffer values_;
+  std::optional<Integers> repeated_;
+};
+
+class Rescale : public Term {
+ public:
+  Rescale(Terms& terms, const duckdb::BoundCastExpression& cast, int digits)
+      : Term(terms, cast), operand_(terms.Get(*cast.child)), factor_(PowerOfTen(digits)) {}
+
+ private:
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    const Integers* from = operand_.AsIntegers(batch);
+    if (from == nullptr) return std::nullopt;
+    std::optional<Integers> result = Bounded(type(), {Int128{from->min} * factor_, Int128{from->max} * factor_});
+    if (!result) return std::nullopt;
+    if (factor_ != 1) simd::Scale(from->values, factor_, 0, batch.size, room_.values.get());
+    result->values = factor_ != 1 ? room_.values.get() : from->values;
+    result->nulls = from->nulls;
+    return result;
+  }
+
+  Term& operand_;
+  const int64_t factor_;
+};
+
+class ToReal : public Term {
+ public:
+  ToReal(Terms& terms, const duckdb::BoundCastExpression& cast, int digits)
+      : Term(terms, cast), operand_(terms.Get(*cast.child)), divisor_(static_cast<double>(PowerOfTen(digits))) {}
+
+ private:
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    // DuckDB converts a larger decimal in two parts.
+    constexpr int64_t kLimit = int64_t{1} << 52;
+    const Integers* from = operand_.AsIntegers(batch);
+    if (from == nullptr || from->min <= -kLimit || from->max >= kLimit) return std::nullopt;
+    simd::ToReals(from->values, divisor_, batch.size, room_.values.get());
+    return Integers{room_.values.get(), from->nulls, INT64_MIN, INT64_MAX};
+  }
+
+  Term& operand_;
+  const double divisor_;
+};
+
+class Binary : public Term {
+ public:
+  Binary(Terms& terms, const Expression& expression, Operation operation, const Expression& left,
+         const Expression& right)
+      : Term(terms, expression),
+        operation_(operation),
+        left_(terms.Get(left)),
+        right_(terms.Get(right)),
+        on_reals_(IsReal(left.return_type)) {}
+
+ private:
+  std::optional<Integers> BoundsOf(const Integers& a, const Integers& b) const {
+    if (IsReal(type())) return Integers{.min = INT64_MIN, .max = INT64_MAX};
+    const Int128 min = a.min;
+    const Int128 max = a.max;
+    if (operation_ == Operation::kAdd) return Bounded(type(), {min + b.min, max + b.max});
+    if (operation_ == Operation::kSubtract) return Bounded(type(), {min - b.max, max - b.min});
+    if (operation_ == Operation::kMultiply)
+      return Bounded(type(), {min * b.min, min * b.max, max * b.min, max * b.max});
+    return Integers{.max = 1};
+  }
+
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    const Integers* a = left_.AsIntegers(batch);
+    const Integers* b = right_.AsIntegers(batch);
+    std::optional<Integers> result = a != nullptr && b != nullptr ? BoundsOf(*a, *b) : std::nullopt;
+    if (!result) return std::nullopt;
+    int64_t* out = room_.values.get();
+    if (!on_reals_) {
+      simd::Apply(operation_, a->values, b->values, batch.size, out);
+    } else if (IsReal(type())) {
+      simd::ApplyToReals(operation_, a->values, b->values, batch.size, out);
+    } else {
+      simd::OrderReals(a->values, true, batch.size, out);
+      simd::OrderReals(b->values, true, batch.size, scratch_.get());
+      simd::Apply(operation_, out, scratch_.get(), batch.size, out);
+    }
+    result->values = out;
+    result->nulls = Either(a->nulls, b->nulls, batch.size, room_.nulls);
+    return result;
+  }
+
+  const Operation operation_;
+  Term& left_;
+  Term& right_;
+  const bool on_reals_;
+  Buffer scratch_;
+};
+
+// AND and OR. A row is NULL if an operand is and no other decides it.
+class Logic : public Term {
+ public:
+  Logic(Terms& terms, const Expression& expression, bool is_and, const std::vector<const Expression*>& operands)
+      : Term(terms, expression), is_and_(is_and) {
+    for (const Expression* operand : operands) operands_.push_back(&terms.Get(*operand));
+  }
+
+ private:
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    const size_t count = batch.size;
+    int64_t* out = room_.values.get();
+    const int64_t* values = nullptr;
+    const int64_t* nulls = nullptr;
+    for (Term* term : operands_) {
+      const Integers& operand = *term->AsIntegers(batch);
+      const int64_t* deciding = operand.values;
+      if (operand.nulls != nullptr) {
+        int64_t* room = values == nullptr ? out : scratch_.get();
+        simd::Apply(is_and_ ? Operation::kOr : Operation::kAndNot, operand.values, operand.nulls, count, room);
+        deciding = room;
+      }
+      if (values != nullptr) simd::Apply(is_and_ ? Operation::kAnd : Operation::kOr, values, deciding, count, out);
+      values = values == nullptr ? deciding : out;
+      nulls = Either(nulls, operand.nulls, count, room_.nulls);
+    }
+    if (nulls == nullptr) return Integers{values, nullptr, 0, 1};
+    simd::Apply(is_and_ ? Operation::kAnd : Operation::kAndNot, nulls, values, count, room_.nulls.get());
+    return Integers{values, room_.nulls.get(), 0, 1};
+  }
+
+  const bool is_and_;
+  std::vector<Term*> operands_;
+  Buffer scratch_;
+};
+
+// NOT, IS NULL and IS NOT NULL.
+class Test : public Term {
+ public:
+  Test(Terms& terms, const duckdb::BoundOperatorExpression& test)
+      : Term(terms, test), operand_(terms.Get(*test.children[0])) {}
+
+ private:
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    Integers result{.max = 1};
+    if (expression_.GetExpressionType() == ExpressionType::OPERATOR_NOT) {
+      const Integers& operand = *operand_.AsIntegers(batch);
+      result.values = operand.values;
+      result.nulls = operand.nulls;
+    } else {
+      result.values = operand_.Nulls(batch);
+      if (result.values == nullptr) result.values = Repeated<0>();
+      if (expression_.GetExpressionType() == ExpressionType::OPERATOR_IS_NULL) return result;
+    }
+    simd::Apply(Operation::kAndNot, Repeated<1>(), result.values, batch.size, room_.values.get());
+    result.values = room_.values.get();
+    return result;
+  }
+
+  Term& operand_;
+};
+
+// CASE, and COALESCE, whose branches have no condition.
+class Choice : public Term {
+ public:
+  struct Branch {
+    Term* condition = nullptr;
+    Term* result = nullptr;
+  };
+
+  Choice(Terms& terms, const Expression& expression, std::vector<Branch> branches, const Expression& otherwise)
+      : Term(terms, expression), branches_(std::move(branches)), otherwise_(terms.Get(otherwise)) {}
+
+ private:
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    const Integers* last = otherwise_.AsIntegers(batch);
+    if (last == nullptr) return std::nullopt;
+    const auto or_none = [](const int64_t* nulls) { return nulls != nullptr ? nulls : Repeated<0>(); };
+    Integers rest = *last;
+    for (const Branch& branch : branches_ | std::views::reverse) {
+      const Integers* result = branch.result->AsIntegers(batch);
+      if (result == nullptr) return std::nullopt;
+      const int64_t* chosen = scratch_.get();
+      const int64_t* nulls = nullptr;
+      if (branch.condition != nullptr) {
+        chosen = branch.condition->Truth(batch);
+        nulls = result->nulls;
+      } else {
+        simd::Apply(Operation::kAndNot, Repeated<1>(), or_none(result->nulls), batch.size, scratch_.get());
+      }
+      simd::Choose(chosen, result->values, rest.values, batch.size, room_.values.get());
+      const bool has_nulls = nulls != nullptr || rest.nulls != nullptr;
+      if (has_nulls) simd::Choose(chosen, or_none(nulls), or_none(rest.nulls), batch.size, room_.nulls.get());
+      rest = {room_.values.get(), has_nulls ? room_.nulls.get() : nullptr, std::min(rest.min, result->min),
+              std::max(rest.max, result->max)};
+    }
+    return rest;
+  }
+
+  const std::vector<Branch> branches_;
+  Term& otherwise_;
+  Buffer scratch_;
+};
+
+std::unique_ptr<Term> NewCast(Terms& terms, const duckdb::BoundCastExpression& cast) {
+  const LogicalType& from = cast.child->return_type;
+  const bool is_flag = from.id() == duckdb::LogicalTypeId::BOOLEAN;
+  if (IsExact(from) && IsReal(cast.return_type) && ScaleOf(from) <= duckdb::Decimal::MAX_WIDTH_INT64) {
+    return std::make_unique<ToReal>(terms, cast, ScaleOf(from));
+  }
+  if (!(IsExact(from) || is_flag) || !IsExact(cast.return_type)) return nullptr;
+  const int digits = ScaleOf(cast.return_type) - (is_flag ? 0 : ScaleOf(from));
+  if (digits < 0 || digits > duckdb::Decimal::MAX_WIDTH_INT64) return nullptr;
+  return std::make_unique<Rescale>(terms, cast, digits);
+}
+
+std::unique_ptr<Term> NewArithmetic(Terms& terms, const duckdb::BoundFunctionExpression& call) {
+  static const std::map<std::string, Operation> operations = {
+      {"+", Operation::kAdd}, {"-", Operation::kSubtract}, {"*", Operation::kMultiply}, {"/", Operation::kDivide}};
+  const auto named = operations.find(call.function.name);
+  if (named == operations.end() || call.children.size() != 2) return nullptr;
+  const Operation operation = named->second;
+  const Expression& left = *call.children[0];
+  const Expression& right = *call.children[1];
+  const std::array types = {&call.return_type, &left.return_type, &right.return_type};
+  if (!std::ranges::all_of(types, [](const LogicalType* type) { return IsReal(*type); })) {
+    if (!std::ranges::all_of(types, [](const LogicalType* type) { return IsExact(*type); })) return nullptr;
+    const int scale = ScaleOf(call.return_type);
+    const bool keeps_scales = operation == Operation::kMultiply
+                                  ? scale == ScaleOf(left.return_type) + ScaleOf(right.return_type)
+                                  : scale == ScaleOf(left.return_type) && scale == ScaleOf(right.return_type);
+    if (operation == Operation::kDivide || !keeps_scales) return nullptr;
+  }
+  return std::make_unique<Binary>(terms, call, operation, left, right);
+}
+
+bool AreComparable(const Expression& a, const Expression& b) {
+  return a.return_type == b.return_type && (ComparesAsInteger(a.return_type) || a.return_type.IsFloating());
+}
+
+std::unique_ptr<Term> NewComparison(Terms& terms, const duckdb::BoundComparisonExpression& comparison) {
+  if (!AreComparable(*comparison.left, *comparison.right)) return nullptr;
+  const auto widened = [&](const Expression& operand) {
+    if (operand.return_type.id() != duckdb::LogicalTypeId::FLOAT) return &operand;
+    return &terms.Keep(duckdb::BoundCastExpression::AddDefaultCastToType(operand.Copy(), LogicalType::DOUBLE));
+  };
+  const Expression& left = *widened(*comparison.left);
+  const Expression& right = *widened(*comparison.right);
+  switch (comparison.GetExpressionType()) {
+    case ExpressionType::COMPARE_EQUAL:
+      return std::make_unique<Binary>(terms, comparison, Operation::kEqual, left, right);
+    case ExpressionType::COMPARE_NOTEQUAL:
+      return std::make_unique<Binary>(terms, comparison, Operation::kUnequal, left, right);
+    case ExpressionType::COMPARE_LESSTHAN:
+      return std::make_unique<Binary>(terms, comparison, Operation::kLess, left, right);
+    case ExpressionType::COMPARE_LESSTHANOREQUALTO:
+      return std::make_unique<Binary>(terms, comparison, Operation::kAtMost, left, right);
+    case ExpressionType::COMPARE_GREATERTHAN:
+      return std::make_unique<Binary>(terms, comparison, Operation::kLess, right, left);
+    case ExpressionType::COMPARE_GREATERTHANOREQUALTO:
+      return std::make_unique<Binary>(terms, comparison, Operation::kAtMost, right, left);
+    default:
+      return nullptr;
+  }
+}
+
+std::unique_ptr<Term> NewBetween(Terms& terms, const duckdb::BoundBetweenExpression& between) {
+  if (!AreComparable(*between.input, *between.lower) || !AreComparable(*between.input, *between.upper)) return nullptr;
+  const auto compare = [&](bool inclusive, const Expression& left, const Expression& right) {
+    const auto type = inclusive ? ExpressionType::COMPARE_LESSTHANOREQUALTO : ExpressionType::COMPARE_LESSTHAN;
+    return &terms.Keep(duckdb::make_uniq<duckdb::BoundComparisonExpression>(type, left.Copy(), right.Copy()));
+  };
+  return std::make_unique<Logic>(terms, between, true,
+                                 std::vector{compare(between.lower_inclusive, *between.lower, *between.input),
+                                             compare(between.upper_inclusive, *between.input, *between.upper)});
+}
+
+std::unique_ptr<Term> NewOperator(Terms& terms, const duckdb::BoundOperatorExpression& op) {
+  switch (op.GetExpressionType()) {
+    case ExpressionType::OPERATOR_NOT:
+    case ExpressionType::OPERATOR_IS_NULL:
+    case ExpressionType::OPERATOR_IS_NOT_NULL:
+      return std::make_unique<Test>(terms, op);
+    case ExpressionType::OPERATOR_COALESCE: {
+      std::vector<Choice::Branch> branches;
+      for (size_t i = 0; i + 1 < op.children.size(); ++i) branches.push_back({.result = &terms.Get(*op.children[i])});
+      return std::make_unique<Choice>(terms, op, std::move(branches), *op.children.back());
+    }
+    default:
+      return nullptr;
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<Term> NewOperatorTerm(Terms& terms, const Expression& expression) {
+  if (!MayFitIntegers(expression.return_type)) return nullptr;
+  switch (expression.GetExpressionClass()) {
+    case ExpressionClass::BOUND_CONSTANT:
+      return std::make_unique<Constant>(terms, expression.Cast<duckdb::BoundConstantExpression>());
+    case ExpressionClass::BOUND_CAST:
+      return NewCast(terms, expression.Cast<duckdb::BoundCastExpression>());
+    case ExpressionClass::BOUND_FUNCTION:
+      return NewArithmetic(terms, expression.Cast<duckdb::BoundFunctionExpression>());
+    case ExpressionClass::BOUND_COMPARISON:
+      return NewComparison(terms, expression.Cast<duckdb::BoundComparisonExpression>());
+    case ExpressionClass::BOUND_BETWEEN:
+      return NewBetween(terms, expression.Cast<duckdb::BoundBetweenExpression>());
+    case ExpressionClass::BOUND_OPERATOR:
+      return NewOperator(terms, expression.Cast<duckdb::BoundOperatorExpression>());
+    case ExpressionClass::BOUND_CONJUNCTION: {
+      std::vector<const Expression*> operands;
+      for (const auto& child : expression.Cast<duckdb::BoundConjunctionExpression>().children) {
+        operands.push_back(child.get());
+      }
+      const bool is_and = expression.GetExpressionType() == ExpressionType::CONJUNCTION_AND;
+      return std::make_unique<Logic>(terms, expression, is_and, operands);
+    }
+    case ExpressionClass::BOUND_CASE: {
+      const auto& choice = expression.Cast<duckdb::BoundCaseExpression>();
+      std::vector<Choice::Branch> branches;
+      for (const duckdb::BoundCaseCheck& check : choice.case_checks) {
+        branches.push_back({&terms.Get(*check.when_expr), &terms.Get(*check.then_expr)});
+      }
+      return std::make_unique<Choice>(terms, expression, std::move(branches), *choice.else_expr);
+    }
+    default:
+      return nullptr;
+  }
+}
+
+}  // namespace varve::exec::kernels

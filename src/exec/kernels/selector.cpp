@@ -1,0 +1,93 @@
+#include "exec/kernels/selector.h"
+
+#include "exec/kernels/sieve.h"
+
+namespace varve::exec::kernels {
+
+using sql::kernels::Step;
+
+Selector::Selector(Terms& terms, const Cancellation& cancel) : terms_(terms), cancel_(cancel) {
+  const Scan& scan = terms.scan();
+  for (const Step& step : scan.pipeline.relations[scan.relation].steps) {
+    if (step.kind == Step::Kind::kExpand && scan.sides[step.relation]->is_unique()) continue;
+    steps_.push_back(&step);
+    repeats_rows_ |= step.kind == Step::Kind::kExpand;
+    if (std::unique_ptr<Sieve> sieve = Sieve::For(scan, step)) sieves_.push_back(std::move(sieve));
+  }
+  rounds_.resize(steps_.size());
+  batch_.rows[0].relation = scan.relation;
+}
+
+Selector::~Selector() = default;
+
+void Selector::Start() {
+  size_t rows = terms_.scan().rows;
+  mask_.Reset(rows, true);
+  left_ = steps_;
+  std::ranges::sort(sieves_, {}, &Sieve::rank);
+  for (const std::unique_ptr<Sieve>& sieve : sieves_) {
+    if (rows == 0) break;
+    if (sieve->Apply(mask_, rows)) std::erase(left_, &sieve->step());
+  }
+  next_word_ = rows != 0 ? 0 : mask_.words().size();
+}
+
+RowMask Selector::Passing() {
+  Start();
+  if (left_.empty()) return mask_;
+  RowMask passing;
+  passing.Reset(terms_.scan().rows, false);
+  Finish([&](const Batch& batch) {
+    for (size_t i = 0; i < batch.size; ++i) passing.Add(batch.rows[0].numbers.get()[i]);
+  });
+  return passing;
+}
+
+bool Selector::Advance(const Consume& consume) {
+  const std::vector<uint64_t>& words = mask_.words();
+  if (next_word_ == words.size()) return false;
+  cancel_.ThrowIfCanceled();
+  batch_.Changed(simd::ListBits(words.data(), next_word_, words.size(), batch_.rows[0].numbers.get(), kBatchRows));
+  if (batch_.size != 0) RunSteps(0, batch_, consume);
+  return true;
+}
+
+void Selector::Finish(const Consume& consume) {
+  while (Advance(consume)) continue;
+}
+
+void Selector::RunSteps(size_t first, Batch& batch, const Consume& consume) {
+  for (size_t step = first; step < left_.size(); ++step) {
+    if (left_[step]->kind == Step::Kind::kExpand) return Expand(step, batch, consume);
+    const size_t count = ListPassing(terms_, *left_[step], batch, positions_.get());
+    if (count == 0) return;
+    if (count < batch.size) batch.Take(batch, positions_.get(), count);
+  }
+  consume(batch);
+}
+
+// Each round runs the later steps on the rows that have one more partner.
+void Selector::Expand(size_t step, const Batch& batch, const Consume& consume) {
+  const uint32_t relation = left_[step]->relation;
+  const JoinSide& side = *terms_.scan().sides[relation];
+  auto& [round, copy] = rounds_[step];
+  const Integers& first = terms_.RowsOf(relation, batch);
+  round.Take(batch, nullptr, batch.size);
+  int64_t* partners = round.rows.emplace_back(relation).numbers.get();
+  simd::Choose(first.nulls != nullptr ? first.nulls : Repeated<0>(), Repeated<-1>(), first.values, batch.size,
+               partners);
+  while (round.size != 0) {
+    cancel_.ThrowIfCanceled();
+    copy.Take(round, nullptr, round.size);
+    RunSteps(step + 1, copy, consume);
+    size_t count = 0;
+    for (size_t i = 0; i < round.size; ++i) {
+      if (partners[i] >= 0) partners[i] = side.NextPartner(partners[i]);
+      positions_.get()[count] = static_cast<int64_t>(i);
+      count += partners[i] >= 0 ? 1 : 0;
+    }
+    round.Take(round, positions_.get(), count);
+  }
+}
+
+}  // namespace varve::exec::kernels

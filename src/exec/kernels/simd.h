@@ -1,0 +1,110 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+// The vector loops, compiled for several instruction sets, of which the processor's best is chosen at the first call.
+// They work in whole vectors, so every array of int64_t has kPadding items after its last, which they read and write.
+namespace varve::exec::kernels::simd {
+
+inline constexpr size_t kPadding = 64;
+
+// Unsigned integers of 1, 2, 4 or 8 bytes, followed by 64 readable bytes.
+struct Codes {
+  const void* data = nullptr;
+  uint8_t width = 0;
+};
+
+// Passes the codes from `low` to `high`. With `bits`, only those whose bit (code - low + first_bit) is set.
+struct CodeTest {
+  uint64_t low = 0;
+  uint64_t high = 0;
+  const uint32_t* bits = nullptr;
+  uint32_t first_bit = 0;
+};
+
+enum class Operation : uint8_t {
+  kAdd,
+  kSubtract,
+  kMultiply,
+  kDivide,
+  kAnd,
+  kOr,
+  kAndNot,
+  kEqual,
+  kUnequal,
+  kLess,
+  kAtMost
+};
+
+struct Bounds {
+  int64_t min = 0;
+  int64_t max = 0;
+};
+
+// Clears, in words [begin, end) of `mask`, the bits of the rows whose codes fail.
+void KeepPassing(Codes codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end);
+size_t CountBits(const uint64_t* mask, size_t words);
+// Lists the set bits from `word` on, and advances it, while a whole word still fits into `capacity`.
+size_t ListBits(const uint64_t* mask, size_t& word, size_t words, int64_t* out, size_t capacity);
+// Lists the positions whose flag, 0 or 1, equals `wanted`.
+size_t ListFlags(const int64_t* flags, int64_t wanted, size_t count, int64_t* out);
+
+// Reads no further than `count`.
+void Widen(Codes codes, bool is_signed, size_t count, int64_t* out);
+// out = base + step * codes[rows]
+void Gather(Codes codes, int64_t base, uint64_t step, const int64_t* rows, size_t count, int64_t* out);
+// The same for a code a run. The rows ascend, and `run` is not past the run of the first.
+void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base, uint64_t step, const int64_t* rows,
+                size_t count, int64_t* out);
+// out = whether bit `rows` is clear. A further word of `bits` is readable.
+void GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, int64_t* out);
+// out = table[keys - first], where the keys lie in the table, which is padded too. Says whether any result is negative.
+bool LookUp(const int32_t* table, size_t size, int64_t first, const int64_t* keys, size_t count, int64_t* out);
+void LookUp(const int64_t* table, size_t size, const int64_t* keys, size_t count, int64_t* out);
+
+// Not for kDivide. Arithmetic wraps around, and comparisons give 0 or 1. kAndNot keeps `left` where the flag `right` is
+// 0, else gives 0.
+void Apply(Operation operation, const int64_t* left, const int64_t* right, size_t count, int64_t* out);
+// out = values * factor + offset
+void Scale(const int64_t* values, int64_t factor, int64_t offset, size_t count, int64_t* out);
+// out = first + floor((values - origin) / divisor), where those differences lie in [0, 2^52).
+void Divide(const int64_t* values, int64_t origin, int64_t divisor, int64_t first, size_t count, int64_t* out);
+// out = values - first if that lies in [0, size), or else `otherwise`. Says whether it was ever that.
+bool Offsets(const int64_t* values, int64_t first, uint64_t size, int64_t otherwise, size_t count, int64_t* out);
+// out = flags ? yes : no
+void Choose(const int64_t* flags, const int64_t* yes, const int64_t* no, size_t count, int64_t* out);
+// `count` is not 0.
+Bounds FindBounds(const int64_t* values, size_t count);
+
+// The next three hold doubles as their bits. This one is for kAdd, kSubtract, kMultiply and kDivide.
+void ApplyToReals(Operation operation, const int64_t* left, const int64_t* right, size_t count, int64_t* out);
+// out = values / divisor
+void ToReals(const int64_t* values, double divisor, size_t count, int64_t* out);
+// Integers in SQL's order of the doubles, where NaN is the greatest. Unless `joins_zeros`, -0 comes before 0.
+void OrderReals(const int64_t* values, bool joins_zeros, size_t count, int64_t* out);
+inline int64_t RealOfOrder(int64_t order) { return order < 0 ? order ^ INT64_MAX : order; }
+
+// Sets a flag for each of `count` strings that contains `needle`, which is not empty. String i is the bytes from
+// offsets[i] up to offsets[i + 1], and 64 more are readable after the last.
+void FindInStrings(const char* bytes, const uint32_t* offsets, size_t count, std::string_view needle, int64_t* out);
+
+// Each row's group. If those lie close together, they are reduced in registers.
+struct Groups {
+  const int64_t* ids = nullptr;
+  Bounds bounds;
+};
+
+inline constexpr size_t kMaxSummed = 4;
+// For each row, adds each of `columns` to the cells from cells[group * stride] on. The first may be null for all ones.
+void AddToGroups(const Groups& groups, const int64_t* const* columns, size_t column_count, size_t count, int64_t* cells,
+                 size_t stride);
+
+enum class Reduction : uint8_t { kRealSum, kMin, kMax };
+constexpr int64_t IdentityOf(Reduction reduction) {
+  return reduction == Reduction::kMin ? INT64_MAX : reduction == Reduction::kMax ? INT64_MIN : 0;
+}
+void ReduceToGroups(Reduction reduction, const Groups& groups, const int64_t* values, size_t count, int64_t* cells);
+
+}  // namespace varve::exec::kernels::simd

@@ -1,0 +1,71 @@
+#include "exec/kernels/sums.h"
+
+#include "columns/integers.h"
+
+namespace varve::exec::kernels {
+
+using columns::Int128;
+
+size_t Sums::Declare(Term* value, Term* filter, bool needs_sum) {
+  const auto is_same = [&](const Total& total) {
+    return total.value == value && total.filter == filter && (total.cell != 0) == needs_sum;
+  };
+  const size_t number = std::ranges::find_if(totals_, is_same) - totals_.begin();
+  if (number == totals_.size())
+    totals_.push_back({.value = value, .filter = filter, .cell = needs_sum ? stride_++ : 0});
+  return number;
+}
+
+void Sums::Grow(size_t groups) {
+  if (cells_.size() < groups * stride_) cells_.resize(groups * stride_);
+}
+
+const int64_t* Sums::Prepare(Total& total, const Batch& batch, const simd::Groups& groups) {
+  const int64_t* values = nullptr;
+  const int64_t* skipped = nullptr;
+  if (total.cell != 0) {
+    const Integers* integers = total.value->AsIntegers(batch);
+    const Int128 largest = integers != nullptr ? std::max(-Int128{integers->min}, Int128{integers->max}) : INT64_MAX;
+    const Int128 magnitude = total.magnitude + largest * batch.size;
+    total.took_batch = magnitude < INT64_MAX;
+    if (total.took_batch) total.magnitude = magnitude;
+    values = total.took_batch ? integers->values : Repeated<0>();
+    skipped = total.took_batch ? integers->nulls : Repeated<1>();
+  } else if (total.value != nullptr) {
+    skipped = total.value->Nulls(batch);
+  }
+  if (total.filter != nullptr) {
+    simd::Apply(simd::Operation::kAndNot, Repeated<1>(), total.filter->Truth(batch), batch.size, total.flags.get());
+    skipped = Either(skipped, total.flags.get(), batch.size, total.flags);
+  }
+  total.skipped_rows = skipped;
+  if (skipped == nullptr) return values;
+  total.skipped.resize(cells_.size() / stride_);
+  simd::AddToGroups(groups, &skipped, 1, batch.size, total.skipped.data(), 1);
+  if (values == nullptr) return nullptr;
+  simd::Apply(simd::Operation::kAndNot, values, skipped, batch.size, total.values.get());
+  return total.values.get();
+}
+
+void Sums::Add(const Batch& batch, const simd::Groups& groups) {
+  if (totals_.empty()) return;
+  Grow(groups.bounds.max + 1);
+  columns_.assign(stride_, nullptr);
+  for (Total& total : totals_) columns_[total.cell] = Prepare(total, batch, groups);
+  for (size_t first = 0; first < stride_; first += simd::kMaxSummed) {
+    simd::AddToGroups(groups, &columns_[first], std::min(simd::kMaxSummed, stride_ - first), batch.size, &cells_[first],
+                      stride_);
+  }
+}
+
+int64_t Sums::CountOf(size_t total, size_t group) const {
+  const std::vector<int64_t>& skipped = totals_[total].skipped;
+  return cells_[group * stride_] - (group < skipped.size() ? skipped[group] : 0);
+}
+
+bool Sums::is_nearly_full() const {
+  return std::ranges::any_of(totals_,
+                             [](const Total& total) { return total.took_batch && total.magnitude > INT64_MAX / 2; });
+}
+
+}  // namespace varve::exec::kernels

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <vector>
+
+#include "exec/kernels/term.h"
+
+namespace varve::exec::kernels {
+
+// Counts and sums by group, in 64 bits. A sum takes a batch only if the values' bounds prove that it cannot overflow.
+class Sums {
+ public:
+  // Gives the number of a total over the rows where `filter` is true and `value` is not NULL. Either may be null.
+  size_t Declare(Term* value, Term* filter, bool needs_sum);
+
+  void Grow(size_t groups);
+  void Add(const Batch& batch, const simd::Groups& groups);
+  // If not, the last batch is in neither the count nor the sum.
+  bool TookBatch(size_t total) const { return totals_[total].took_batch; }
+  // Flags for the rows of the last batch that it left out. Null if there were none.
+  const int64_t* SkippedRows(size_t total) const { return totals_[total].skipped_rows; }
+
+  int64_t CountOf(size_t total, size_t group) const;
+  int64_t SumOf(size_t total, size_t group) const { return cells_[group * stride_ + totals_[total].cell]; }
+  // A fresh run would be faster than going on.
+  bool is_nearly_full() const;
+
+ private:
+  struct Total {
+    Term* value = nullptr;
+    Term* filter = nullptr;
+    size_t cell = 0;               // 0 if it needs no sum.
+    std::vector<int64_t> skipped;  // Rows by group; shorter if the later groups have none.
+    uint64_t magnitude = 0;        // No group's sum is further from 0.
+    bool took_batch = true;
+    const int64_t* skipped_rows = nullptr;
+    Buffer flags, values;
+  };
+
+  // Gives what to add to the total's cell.
+  const int64_t* Prepare(Total& total, const Batch& batch, const simd::Groups& groups);
+
+  std::vector<Total> totals_;
+  // For each group, its rows and then each sum.
+  std::vector<int64_t> cells_;
+  size_t stride_ = 1;
+  std::vector<const int64_t*> columns_;
+};
+
+}  // namespace varve::exec::kernels

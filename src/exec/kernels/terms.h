@@ -1,0 +1,92 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "exec/kernels/join_side.h"
+#include "exec/kernels/memo.h"
+#include "exec/kernels/term.h"
+#include "sql/kernels/pipeline.h"
+
+namespace varve::exec::kernels {
+
+// By relation. The driving table has none.
+using JoinSides = std::vector<std::shared_ptr<const JoinSide>>;
+
+// Where terms get their columns: the current unit of one relation, and the sides that it is joined to.
+struct Scan {
+  const columns::Column& ColumnAt(sql::kernels::Slot slot) const {
+    return slot.relation == relation ? column(slot.column) : *sides[slot.relation]->table().columns[slot.column];
+  }
+
+  duckdb::ClientContext& context;
+  const sql::kernels::Pipeline& pipeline;
+  const JoinSides& sides;
+  uint32_t relation = 0;
+  std::function<const columns::Column&(uint32_t)> column;
+  uint32_t rows = 0;
+  uint64_t unit = 1;  // Counts up.
+};
+
+class Partners;
+
+// The terms of one scan on one thread, with one for all equal expressions.
+class Terms {
+ public:
+  // Without `memoizes`, no term remembers results from earlier batches.
+  explicit Terms(const Scan& scan, bool memoizes = true);
+  ~Terms();
+
+  // `expression` must outlive this object.
+  Term& Get(const duckdb::Expression& expression);
+  const duckdb::Expression& Keep(sql::ExpressionPtr expression) { return *kept_.emplace_back(std::move(expression)); }
+  // Row numbers in the relation, NULL where there is no partner.
+  const Integers& RowsOf(uint32_t relation, const Batch& batch);
+
+  const Scan& scan() const { return scan_; }
+  bool memoizes() const { return memoizes_; }
+
+ private:
+  const Scan& scan_;
+  const bool memoizes_;
+  std::vector<sql::ExpressionPtr> kept_;
+  std::vector<std::pair<const duckdb::Expression*, std::unique_ptr<Term>>> terms_;
+  absl::flat_hash_map<const duckdb::Expression*, Term*> by_address_;
+  std::vector<std::unique_ptr<Partners>> partners_;
+};
+
+// Computes something once for each value of the one column that an expression reads, or for each branch of a CASE
+// that chooses among constants.
+class ColumnMemo {
+ public:
+  // Gives the results for the rows of a batch, using terms that it is given.
+  using Compute = absl::FunctionRef<void(Terms&, const Batch&, int64_t* results)>;
+
+  ColumnMemo(Terms& terms, const duckdb::Expression& expression, uint64_t entries_per_row);
+
+  // Null if the expression reads several columns, or this one has too many values.
+  const int64_t* Get(const Batch& batch, Compute compute);
+  // During Compute: whether each value has one code, and the same in every unit, so that it is seldom computed twice.
+  bool has_lasting_codes() const { return has_lasting_codes_; }
+
+  // What it remembers by; empty where Get gives null.
+  std::optional<Codes> CodesOf(const Batch& batch);
+
+ private:
+  Terms& terms_;
+  Term* branch_ = nullptr;
+  std::optional<sql::kernels::Slot> slot_;
+  int64_t granule_ = 1;  // Values in one such step from 0 give the same result.
+  int64_t granule_from_ = 0;
+  bool has_lasting_codes_ = false;
+  Memo memo_;
+  IntegerRoom room_;
+  // Its own terms, since a miss must not overwrite results for the whole batch.
+  Terms misses_;
+  Batch missed_;
+};
+
+}  // namespace varve::exec::kernels

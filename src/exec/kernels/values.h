@@ -1,0 +1,60 @@
+#pragma once
+
+#include <duckdb/common/types/data_chunk.hpp>
+
+#include "columns/column.h"
+#include "exec/kernels/batch.h"
+
+// Moves values between scan-ready columns, the kernels' integers and DuckDB's vectors.
+namespace varve::exec::kernels {
+
+// Room for one batch of Integers.
+struct IntegerRoom {
+  Buffer values;
+  Buffer nulls;
+};
+
+// Room for one batch in a vector.
+class VectorRoom {
+ public:
+  // A flat vector without NULLs, in place of the last one.
+  duckdb::Vector& Fresh(const duckdb::LogicalType& type) {
+    if (chunk_.data.empty()) chunk_.Initialize(duckdb::Allocator::DefaultAllocator(), {type});
+    chunk_.Reset();
+    return chunk_.data[0];
+  }
+
+ private:
+  duckdb::DataChunk chunk_;
+};
+
+// In these, a row that is NULL reads as NULL, and the rows ascend if the column has runs.
+const int64_t* ReadNulls(const columns::Column& column, const Integers& rows, size_t count, Buffer& room);
+// For a column that has codes.
+Integers ReadCodes(const columns::Column& column, const Integers& rows, size_t count, IntegerRoom& room);
+// For a column of offsets or of doubles.
+Integers ReadIntegers(const columns::Column& column, const Integers& rows, size_t count, IntegerRoom& room);
+// Strings point into the column.
+void ReadVector(const columns::Column& column, const Integers& rows, size_t count, IntegerRoom& scratch,
+                duckdb::Vector& out);
+
+// `out` is fresh, and its type holds the values.
+void ToVector(const Integers& integers, size_t count, duckdb::Vector& out);
+// Empty if a value does not fit.
+std::optional<Integers> ToIntegers(duckdb::Vector& vector, size_t count, IntegerRoom& room);
+const int64_t* NullsOf(duckdb::Vector& vector, size_t count, Buffer& room);
+
+inline bool IsReal(const duckdb::LogicalType& type) { return type.id() == duckdb::LogicalTypeId::DOUBLE; }
+// Whether Integers can hold some values of the type, and whether all.
+bool MayFitIntegers(const duckdb::LogicalType& type);
+bool FitsIntegers(const duckdb::LogicalType& type);
+// Integers and decimals.
+bool IsExact(const duckdb::LogicalType& type);
+// Whether SQL compares it as the integer that holds it.
+bool ComparesAsInteger(const duckdb::LogicalType& type);
+// Up to 18 digits.
+int64_t PowerOfTen(int digits);
+// The part of int64_t that a type of integers or decimals holds.
+simd::Bounds LimitsOf(const duckdb::LogicalType& type);
+
+}  // namespace varve::exec::kernels

@@ -1,0 +1,221 @@
+#include "load/loader.h"
+
+#include <algorithm>
+#include <future>
+#include <optional>
+
+#include "base/scratch_pool.h"
+#include "base/thread_priority.h"
+#include "embedded/instance.h"
+#include "load/column_match.h"
+#include "load/exact_cast.h"
+#include "load/head_start.h"
+#include "load/row_order.h"
+#include "load/splicer.h"
+#include "load/table_writer.h"
+#include "load/turns.h"
+
+namespace varve::load {
+namespace {
+
+// A thread that sorts or reads CSV needs about this much that it cannot spill.
+constexpr uint64_t kMemoryPerThread = 192 << 20;
+// Rows are read in order, so threads work in parallel only if each may run some row groups ahead.
+constexpr uint64_t kReadAheadPerThread = 32 << 20;
+// Longer runs would sort more slowly, for want of the processor's cache.
+constexpr uint64_t kMostRunBytes = 40 << 20;
+constexpr uint64_t kRunsPerMemory = 6;
+// Files of up to this share of the memory need only a few percent of it when decoded.
+constexpr uint64_t kSmallLoadsPerMemory = 256;
+constexpr uint64_t kDefaultMemoryBytes = 2ULL << 30;
+
+LoaderOptions WithinMemory(LoaderOptions options) {
+  if (options.memory_bytes == 0) options.memory_bytes = kDefaultMemoryBytes;
+  options.threads = std::max<size_t>(1, std::min(options.threads, options.memory_bytes / kMemoryPerThread));
+  return options;
+}
+
+// Whether the rows or the files may be to blame, and not the store, the memory or a cancel.
+bool MayBeBadInput(const Error& error) { return !error.code().starts_with("53") && !error.code().starts_with("57"); }
+
+}  // namespace
+
+struct Loader::State {
+  State(const LoaderOptions& options, std::shared_ptr<store::ObjectStore> store)
+      : scratch(options.scratch_dir),
+        database(nullptr, embedded::InstanceConfig({.scratch_dir = scratch.path() / "spill",
+                                                    .memory_bytes = options.memory_bytes / 8 * 5,
+                                                    .threads = options.threads})
+                              .get()),
+        resources{.store = std::move(store),
+                  .encoder_threads = options.threads,
+                  .encoder_bytes = options.memory_bytes / 10,
+                  .on_file = options.on_file},
+        read_ahead_bytes(std::min(options.memory_bytes / 6, options.threads * kReadAheadPerThread)),
+        piece_bytes(options.memory_bytes / 4),
+        sort_limits{options.threads, std::min(kMostRunBytes, options.memory_bytes / options.threads / kRunsPerMemory)},
+        small_load_bytes(options.memory_bytes / kSmallLoadsPerMemory) {
+    RegisterExactCast(*database.instance);
+  }
+
+  // Runs work(session, scratch_dir) for one load.
+  template <typename Work>
+  auto Run(const Cancellation& cancel, const Work& work) {
+    try {
+      const ScratchPool::Loan dir(folders);
+      LoadSession session(database, read_ahead_bytes, cancel);
+      return work(session, dir.path());
+    } catch (...) {
+      cancel.ThrowIfCanceled();
+      const Error error = embedded::CurrentDuckDbError();
+      if (error.code() != "53100") throw Error(error);
+      throw Error(error.code(), "a node's disk is too full for this write; give it room, or load less at once");
+    }
+  }
+
+  // One large load keeps every thread busy, and several at once would run out of memory that they cannot spill.
+  std::optional<Turns::Turn> TurnIfLarge(const std::vector<SourceFile>& sources, const Cancellation& cancel) {
+    uint64_t bytes = 0;
+    for (const SourceFile& source : sources) bytes += std::max<uint64_t>(file_size(source.path), source.values);
+    if (bytes <= small_load_bytes) return std::nullopt;
+    return std::optional<Turns::Turn>(std::in_place, large_loads, cancel);
+  }
+
+  std::vector<SourceFile> Open(LoadSession& session, const std::vector<InputFile>& files, const InputOptions& options,
+                               const std::vector<catalog::pb::Column>& columns,
+                               const std::filesystem::path& dir) const {
+    uint64_t bytes = 0;
+    for (const InputFile& file : files) bytes += file_size(file.path);
+    return OpenSources(session, files, options, columns, dir, bytes > small_load_bytes ? sort_limits.threads : 1);
+  }
+
+  Sorter NewSorter(const catalog::TableDefinition& table, const std::filesystem::path& dir,
+                   const Cancellation& cancel) {
+    return SorterFor(table, sort_limits, resources.encoders, dir, cancel);
+  }
+
+  std::vector<catalog::pb::NewFile> WritePieces(LoadSession& session, const std::vector<Piece>& pieces,
+                                                const WriteTarget& target, const std::filesystem::path& dir) {
+    TableWriter writer(session, resources, target, dir);
+    Sorter sorter = NewSorter(target.table, dir, session.cancel());
+    for (const Piece& piece : pieces) {
+      if (piece.in_order) {
+        session.Stream(piece.query, [&](auto rows) { writer.Append(SizedChunk(std::move(rows))); });
+      } else {
+        session.Visit(piece.query, std::bind_front(&Sorter::Add, &sorter));
+        sorter.Drain(std::bind_front(&TableWriter::Append, &writer));
+      }
+    }
+    return writer.Finish();
+  }
+
+  ScratchDir scratch;
+  ScratchPool folders{scratch.path()};
+  duckdb::DuckDB database;
+  WriteResources resources;
+  const uint64_t read_ahead_bytes;
+  const uint64_t piece_bytes;
+  const SortLimits sort_limits;
+  const uint64_t small_load_bytes;
+  Turns large_loads;
+};
+
+// DuckDB's threads get the priority of the one that opens the database.
+Loader::Loader(LoaderOptions options, std::shared_ptr<store::ObjectStore> store)
+    : state_(std::async(std::launch::async, [&] {
+               RunBehindQueries();
+               return embedded::IntoDuckDb(
+                   [&] { return std::make_unique<State>(WithinMemory(options), std::move(store)); });
+             }).get()) {}
+
+Loader::~Loader() = default;
+
+bool Loader::IsLarge(uint64_t bytes) const { return bytes > state_->small_load_bytes; }
+
+std::shared_ptr<HeadStart> Loader::StartEarly(const catalog::TableDefinition& table, const InputOptions& options) {
+  if (table.options.cluster_by().empty()) return nullptr;
+  const SortingHeadStart::Tools tools{state_->database, state_->folders, state_->large_loads,
+                                      state_->resources.encoders, state_->sort_limits};
+  return std::make_shared<SortingHeadStart>(tools, table, options);
+}
+
+std::vector<catalog::pb::Column> Loader::InferColumns(const std::vector<InputFile>& files, const Cancellation& cancel,
+                                                      const InputOptions& options) {
+  return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
+    const std::vector<SourceFile> sources = state_->Open(session, files, options, {}, dir);
+    const auto turn = state_->TurnIfLarge(sources, cancel);
+    return UniteColumns(session, sources, turn ? std::max<size_t>(1, state_->sort_limits.threads / 2) : 1);
+  });
+}
+
+std::vector<catalog::pb::NewFile> Loader::WriteFiles(const std::vector<InputFile>& files, const WriteTarget& target,
+                                                     const Cancellation& cancel, const InputOptions& options) {
+  if (files.empty()) return {};
+  return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
+    auto* const head_start = static_cast<SortingHeadStart*>(options.head_start.get());
+    if (const auto work = head_start != nullptr ? head_start->Finish(files, target.table, cancel) : nullptr) {
+      try {
+        TableWriter writer(session, state_->resources, target, dir);
+        const std::stop_callback on_cancel(cancel.token(), [&] { work->Abandon(); });
+        work->sorter.Drain(std::bind_front(&TableWriter::Append, &writer));
+        return writer.Finish();
+      } catch (const Error& error) {
+        if (error.code() != sqlstate::kNotNullViolation) throw;
+        ThrowFirstBadRow(session, state_->Open(session, files, options, target.table.columns, dir),
+                         target.table.columns);
+        throw;
+      }
+    }
+    const std::vector<SourceFile> sources = state_->Open(session, files, options, target.table.columns, dir);
+    const std::string query = SelectSql(sources, target.table.columns);
+    const auto turn = state_->TurnIfLarge(sources, cancel);
+    try {
+      const bool sorts = !target.table.options.cluster_by().empty();
+      return embedded::IntoDuckDb([&] {
+        std::vector<Piece> pieces{{query, !sorts}};
+        if (sorts && turn) {
+          pieces = CutIntoPieces(session, sources, target.table, state_->piece_bytes, state_->sort_limits.threads);
+        }
+        return state_->WritePieces(session, pieces, target, dir);
+      });
+    } catch (const Error& error) {
+      if (MayBeBadInput(error)) ThrowFirstBadRow(session, sources, target.table.columns);
+      throw;
+    }
+  });
+}
+
+std::vector<catalog::pb::NewFile> Loader::WriteRows(const RowSource& rows, const WriteTarget& target,
+                                                    const Cancellation& cancel) {
+  return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
+    TableWriter writer(session, state_->resources, target, dir);
+    Sorter sorter = state_->NewSorter(target.table, dir, cancel);
+    while (duckdb::DataChunk* chunk = rows()) {
+      cancel.ThrowIfCanceled();
+      if (target.table.options.cluster_by().empty()) {
+        writer.AppendCopy(*chunk);
+      } else {
+        sorter.Add(*chunk);
+      }
+    }
+    // Only now, so that whatever makes the rows is not kept waiting.
+    std::optional<Turns::Turn> turn;
+    if (!sorter.fits_one_run()) turn.emplace(state_->large_loads, cancel);
+    sorter.Drain(std::bind_front(&TableWriter::Append, &writer));
+    return writer.Finish();
+  });
+}
+
+std::vector<catalog::pb::NewFile> Loader::Splice(const RowGroupSource& groups, const WriteTarget& target,
+                                                 const Cancellation& cancel) {
+  return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
+    Splicer splicer(session, state_->resources, target, dir);
+    while (std::optional<SplicedRowGroup> group = groups()) {
+      cancel.ThrowIfCanceled();
+      splicer.Append(*std::move(group));
+    }
+    return splicer.Finish();
+  });
+}
+
+}  // namespace varve::load

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <duckdb.hpp>
+#include <parquet_writer.hpp>
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "catalog/write.pb.h"
+
+// How table files are laid out. journal/file-format.md has the measurements behind these choices.
+namespace varve::load {
+
+inline constexpr uint64_t kRowGroupRows = 122880;
+// Decoded. It bounds the memory of writers and readers when rows are wide.
+inline constexpr uint64_t kRowGroupBytes = 32 << 20;
+
+// The type in which Parquet holds every value of `type` exactly; casting back gives the value again.
+duckdb::LogicalType StoredType(const duckdb::LogicalType& type);
+
+// DuckDB tries a dictionary of up to a fifth of the rows. For integers, one of more than this saves nothing over
+// deltas, and is the slowest part of writing them.
+inline constexpr uint64_t kSmallDictionaryEntries = 4096;
+
+enum class Dictionaries { kWhereTheyPay, kOnlySmall, kNever };
+
+std::unique_ptr<duckdb::ParquetWriter> NewParquetWriter(duckdb::ClientContext& context,
+                                                        const std::vector<catalog::pb::Column>& columns,
+                                                        const std::filesystem::path& path,
+                                                        Dictionaries dictionaries = Dictionaries::kWhereTheyPay);
+
+}  // namespace varve::load

@@ -1,0 +1,121 @@
+#include "load/respell.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/error.h"
+#include "embedded/date_format.h"
+#include "load/vector_leaves.h"
+#include "pgtypes/array_text.h"
+#include "pgtypes/datetime.h"
+#include "pgtypes/oids.h"
+#include "pgtypes/types.h"
+
+namespace varve::load {
+namespace {
+
+using duckdb::LogicalType;
+using duckdb::LogicalTypeId;
+using duckdb::Value;
+
+constexpr size_t kYearDigits = 4;
+
+[[noreturn]] void FailSpelling() { throw Error(sqlstate::kInvalidText, "malformed value"); }
+
+// DuckDB would read \x00ff as a zero and two letters. Its own \x00\xFF is refused, so that no file is read half each
+// way.
+std::string RespellBytes(std::string_view text) {
+  std::string bytes;
+  if (!text.starts_with("\\x") || !absl::HexStringToBytes(text.substr(2), &bytes)) FailSpelling();
+  return Value::BLOB_RAW(bytes).ToString();
+}
+
+// DuckDB's own spelling of a struct looks like JSON, but has other escapes.
+std::optional<std::string> RespellJson(duckdb::ClientContext& context, std::string_view text, const LogicalType& type) {
+  Value json;
+  Value pieces;
+  std::string error;
+  if (!Value(std::string(text)).TryCastAs(context, LogicalType::JSON(), json, &error)) return std::nullopt;
+  if (!json.TryCastAs(context, WithTextLeaves(type), pieces, &error)) FailSpelling();
+  return pieces.IsNull() ? "NULL" : pieces.ToString();
+}
+
+// With the month's name and a full year, the order of the parts leaves no doubt.
+std::optional<std::string> RespellNamedMonth(std::string_view text) {
+  static const auto kFormats = [] {
+    std::vector<embedded::DateFormat> formats;
+    for (const std::string date : {"%d %b %Y", "%d %B %Y", "%d-%b-%Y", "%b %d, %Y", "%B %d, %Y"}) {
+      for (const char* time : {"", " %H:%M:%S", " %H:%M"}) formats.emplace_back(date + time);
+    }
+    return formats;
+  }();
+  for (const embedded::DateFormat& format : kFormats) {
+    if (auto iso = format.ToIso(text)) return iso;
+  }
+  return std::nullopt;
+}
+
+// Empty if the text can stay as it is.
+std::optional<std::string> RespellOne(duckdb::ClientContext& context, std::string_view text, const LogicalType& type);
+
+std::string RespellArray(duckdb::ClientContext& context, std::string_view text, const LogicalType& type) {
+  const LogicalType& element_type =
+      type.id() == LogicalTypeId::LIST ? duckdb::ListType::GetChildType(type) : duckdb::ArrayType::GetChildType(type);
+  duckdb::vector<Value> elements;
+  for (const auto& element : pgtypes::SplitArray(text)) {
+    elements.push_back(element ? Value(RespellOne(context, *element, element_type).value_or(*element))
+                               : Value(LogicalType::VARCHAR));
+  }
+  return Value::LIST(LogicalType::VARCHAR, std::move(elements)).ToString();
+}
+
+std::optional<std::string> RespellOne(duckdb::ClientContext& context, std::string_view text, const LogicalType& type) {
+  if (type.IsNested()) {
+    if (pgtypes::OidOf(type) == pgtypes::oid::kJson) return RespellJson(context, text, type);
+    if (text.starts_with('{')) return RespellArray(context, text, type);
+    if (text.contains('"')) return RespellJson(context, text, type);
+  } else if (type.id() == LogicalTypeId::BLOB) {
+    if (text.contains('\\')) return RespellBytes(text);
+  } else if (type.id() == LogicalTypeId::INTERVAL) {
+    if (text.contains(" +")) return absl::StrReplaceAll(text, {{" +", " "}});
+  } else if (type.id() == LogicalTypeId::BOOLEAN) {
+    if (text.contains(' ')) return std::string(absl::StripAsciiWhitespace(text));
+  } else if (type.IsTemporal()) {
+    if (text.ends_with(" BC")) return pgtypes::WithInnerEra(text);
+    if (!std::ranges::all_of(text.substr(0, kYearDigits), absl::ascii_isdigit)) return RespellNamedMonth(text);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool Respell(duckdb::ClientContext& context, duckdb::Vector& texts, duckdb::idx_t count, const LogicalType& type,
+             const std::string& date_format, duckdb::Vector& result) {
+  if (type.IsNumeric()) {
+    result.Reinterpret(texts);
+    return true;
+  }
+  const auto dates = date_format.empty() ? std::nullopt : std::optional<embedded::DateFormat>(date_format);
+  texts.Flatten(count);
+  duckdb::FlatVector::SetValidity(result, duckdb::FlatVector::Validity(texts));
+  duckdb::StringVector::AddHeapReference(result, texts);
+  auto* out = duckdb::FlatVector::GetData<duckdb::string_t>(result);
+  const auto* first = duckdb::FlatVector::GetData<duckdb::string_t>(texts);
+  try {
+    ForEachValue<duckdb::string_t>(texts, count, [&](const duckdb::string_t& value) {
+      const std::string_view text(value.GetData(), value.GetSize());
+      const auto respelled = dates ? dates->ToIso(text) : RespellOne(context, text, type);
+      if (dates && !respelled) FailSpelling();
+      out[&value - first] = respelled ? duckdb::StringVector::AddString(result, *respelled) : value;
+    });
+  } catch (const Error&) {
+    return false;
+  }
+  return true;
+}
+
+}  // namespace varve::load

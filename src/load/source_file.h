@@ -1,0 +1,57 @@
+#pragma once
+
+#include <duckdb.hpp>
+
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "load/csv_file.h"
+#include "load/loader.h"
+#include "load/session.h"
+
+namespace varve::load {
+
+// Files with equal layouts can be read by one scan.
+struct SourceLayout {
+  pgtypes::CopyFormat::Kind kind = pgtypes::CopyFormat::Kind::kParquet;  // As it arrived; the others are CSV by now.
+  CsvDialect csv;
+  std::vector<std::string> names;
+  std::vector<duckdb::LogicalType> types;  // All VARCHAR for CSV.
+  std::string date_format;
+  std::string timestamp_format;
+
+  bool is_parquet() const { return kind == pgtypes::CopyFormat::Kind::kParquet; }
+  bool operator==(const SourceLayout&) const = default;
+};
+
+// A user's file, ready to be read.
+struct SourceFile {
+  std::string name;
+  std::filesystem::path path;  // Of a copy, if it had to be unpacked or rewritten.
+  SourceLayout layout;
+  uint64_t dropped_lines = 0;  // Those at its start that the copy lacks.
+  uint64_t values = 0;         // Of a Parquet file, whose size may be tiny beside them.
+};
+
+// Reads the files' headers and footers. `columns` is empty for a new table. The results need what this puts in
+// `scratch_dir`.
+std::vector<SourceFile> OpenSources(LoadSession& session, const std::vector<InputFile>& files,
+                                    const InputOptions& options, const std::vector<catalog::pb::Column>& columns,
+                                    const std::filesystem::path& scratch_dir, size_t threads);
+
+// For a FROM clause: the rows of files that share `layout`, in order, as the columns c0, c1 and so on.
+std::string ScanSql(const SourceLayout& layout, std::span<const std::string> paths);
+
+// Where the user finds a row, which is counted from 1: "line 7" or "row 6".
+std::string PlaceOfRow(const SourceFile& file, uint64_t row);
+
+// The types that the file's values suggest, which is NULL for a column without any. For CSV that takes a pass over it.
+std::vector<duckdb::LogicalType> InferTypes(LoadSession& session, const SourceFile& file);
+
+// Runs `read`, and makes any error that it throws speak of the file as the user knows it.
+void ReadingFile(const SourceFile& file, const std::function<void()>& read);
+
+}  // namespace varve::load

@@ -1,0 +1,154 @@
+#include "load/text_loss.h"
+
+#include <duckdb/common/operator/cast_operators.hpp>
+#include <duckdb/common/types/date.hpp>
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <limits>
+
+namespace varve::load {
+namespace {
+
+using duckdb::LogicalType;
+using duckdb::LogicalTypeId;
+
+constexpr std::string_view kSpaces = " \t\r\n\v\f";
+
+bool IsDigit(char c) { return c >= '0' && c <= '9'; }
+bool IsNonZeroDigit(char c) { return c >= '1' && c <= '9'; }
+bool IsExponentMark(char c) { return c == 'e' || c == 'E'; }
+
+std::string_view WithoutSign(std::string_view text) {
+  text = text.substr(0, text.find_last_not_of(kSpaces) + 1);
+  return text.substr(std::min(text.size(), text.find_first_not_of(" \t\r\n\v\f+-")));
+}
+
+std::string_view LeadingDigits(std::string_view text) {
+  return {text.begin(), std::ranges::find_if_not(text, IsDigit)};
+}
+
+// The decimal places that the number needs; 0 or less for a whole one.
+int64_t PlacesNeeded(std::string_view text) {
+  int64_t places = 0;
+  int64_t trailing_zeros = 0;
+  bool in_fraction = false;
+  bool is_zero = true;
+  size_t at = 0;
+  for (; at < text.size() && !IsExponentMark(text[at]); ++at) {
+    const char c = text[at];
+    if (c == 'x' || c == 'X') return 0;
+    in_fraction |= c == '.';
+    if (!IsDigit(c)) continue;
+    places += in_fraction ? 1 : 0;
+    trailing_zeros = c == '0' ? trailing_zeros + 1 : 0;
+    is_zero &= c == '0';
+  }
+  if (is_zero) return 0;
+  int32_t exponent = 0;
+  if (at < text.size()) {
+    const std::string_view digits = WithoutSign(text.substr(at + 1));
+    if (std::from_chars(digits.begin(), digits.end(), exponent).ptr != digits.end()) return INT32_MAX;
+    if (text.substr(at + 1).starts_with('-')) exponent = -exponent;
+  }
+  return places - trailing_zeros - exponent;
+}
+
+std::string_view FixedPointLoss(std::string_view text, const LogicalType& type) {
+  const int scale = type.id() == LogicalTypeId::DECIMAL ? duckdb::DecimalType::GetScale(type) : 0;
+  return PlacesNeeded(text) > scale ? "it would be rounded" : "";
+}
+
+// Fractions are rounded by the nature of the type. Whole numbers, which may be IDs, must not be.
+template <typename Float>
+std::string_view FloatLoss(std::string_view text, const LogicalType&) {
+  const auto exponent = std::ranges::find_if(text, IsExponentMark);
+  if (text.size() <= std::numeric_limits<Float>::digits10 && exponent == text.end()) return "";
+  if (std::none_of(text.begin(), exponent, IsNonZeroDigit)) return "";
+  const auto number = duckdb::Cast::Operation<duckdb::string_t, Float>(duckdb::string_t(text.data(), text.size()));
+  if (std::isinf(number) || number == 0) return "it is out of range";
+  const std::string_view digits = WithoutSign(text);
+  const bool is_whole = LeadingDigits(digits) == digits;
+  return is_whole && !digits.ends_with(fmt::format("{:.0f}", std::abs(number))) ? "it would be rounded" : "";
+}
+
+// The words, such as "infinity" and "epoch", are not ambiguous.
+bool LacksFullYear(std::string_view text) {
+  const size_t digits = LeadingDigits(WithoutSign(text)).size();
+  return digits > 0 && digits < 4;
+}
+
+bool HasFinerFraction(std::string_view text, const LogicalType& type) {
+  const size_t point = text.find('.');
+  if (point == std::string_view::npos) return false;
+  const LogicalTypeId id = type.id();
+  const size_t places = id == LogicalTypeId::TIMESTAMP_NS || id == LogicalTypeId::TIME_NS ? 9
+                        : id == LogicalTypeId::TIMESTAMP_MS                               ? 3
+                        : id == LogicalTypeId::TIMESTAMP_SEC                              ? 0
+                                                                                          : 6;
+  const std::string_view fraction = LeadingDigits(text.substr(point + 1));
+  return fraction.size() > places && std::ranges::any_of(fraction.substr(places), IsNonZeroDigit);
+}
+
+bool HasOffsetFromUtc(std::string_view text) {
+  const size_t sign = text.find_first_of("+-", text.find(':'));
+  return sign != std::string_view::npos && std::ranges::any_of(text.substr(sign), IsNonZeroDigit);
+}
+
+constexpr std::string_view kFinerFraction = "part of its fraction of a second would be dropped";
+constexpr std::string_view kDroppedOffset = "its offset from UTC would be dropped; use a type with a time zone";
+
+std::string_view DateLoss(std::string_view text, const LogicalType&) {
+  if (LacksFullYear(text)) return kDateAdvice;
+  duckdb::idx_t end = 0;
+  duckdb::date_t date;
+  bool is_special = false;
+  duckdb::Date::TryConvertDate(text.data(), text.size(), end, date, is_special);
+  const bool only_midnight_follows = text.find_first_not_of(" TZ0:.+", end) == std::string_view::npos;
+  return only_midnight_follows ? "" : "what follows the date would be dropped";
+}
+
+std::string_view TimestampLoss(std::string_view text, const LogicalType& type) {
+  if (LacksFullYear(text)) return kDateAdvice;
+  if (HasFinerFraction(text, type)) return kFinerFraction;
+  return type.id() != LogicalTypeId::TIMESTAMP_TZ && HasOffsetFromUtc(text) ? kDroppedOffset : "";
+}
+
+std::string_view TimeLoss(std::string_view text, const LogicalType& type) {
+  const std::string_view time = WithoutSign(text);
+  if (!time.substr(LeadingDigits(time).size()).starts_with(':')) return "its date would be dropped";
+  if (HasFinerFraction(text, type)) return kFinerFraction;
+  return type.id() != LogicalTypeId::TIME_TZ && HasOffsetFromUtc(text) ? kDroppedOffset : "";
+}
+
+}  // namespace
+
+TextLoss TextLossFor(const LogicalType& type) {
+  switch (type.id()) {
+    case LogicalTypeId::DECIMAL:
+      return FixedPointLoss;
+    case LogicalTypeId::FLOAT:
+      return FloatLoss<float>;
+    case LogicalTypeId::DOUBLE:
+      return FloatLoss<double>;
+    case LogicalTypeId::DATE:
+      return DateLoss;
+    case LogicalTypeId::TIMESTAMP:
+    case LogicalTypeId::TIMESTAMP_SEC:
+    case LogicalTypeId::TIMESTAMP_MS:
+    case LogicalTypeId::TIMESTAMP_NS:
+    case LogicalTypeId::TIMESTAMP_TZ:
+      return TimestampLoss;
+    case LogicalTypeId::TIME:
+    case LogicalTypeId::TIME_NS:
+    case LogicalTypeId::TIME_TZ:
+      return TimeLoss;
+    default:
+      return type.IsIntegral() || type.id() == LogicalTypeId::BIGNUM ? FixedPointLoss : nullptr;
+  }
+}
+
+}  // namespace varve::load

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/files.h"
+#include "catalog/ids.h"
+#include "catalog/write.pb.h"
+#include "store/object_store.h"
+
+namespace varve::load {
+
+// A table file that is complete on the local disk, and may or may not come to be committed.
+struct WrittenFile {
+  catalog::pb::DataFile entry;
+  File content;
+  std::vector<store::ByteRange> chunks;  // As scans ask the cache for them.
+};
+
+// Must not block or throw.
+using WrittenFileWatcher = std::function<void(WrittenFile)>;
+
+}  // namespace varve::load

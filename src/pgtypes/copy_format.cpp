@@ -1,0 +1,114 @@
+#include "pgtypes/copy_format.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/error.h"
+#include "base/text.h"
+#include "base/units.h"
+#include "embedded/date_format.h"
+
+namespace varve::pgtypes {
+namespace {
+
+using Kind = CopyFormat::Kind;
+using EmptyRows = CopyFormat::EmptyRows;
+
+template <typename Choice>
+Choice Choose(std::string_view option, const std::string& text, const std::map<std::string, Choice>& choices) {
+  if (const auto found = choices.find(Lowercase(text)); found != choices.end()) return found->second;
+  throw Error(sqlstate::kInvalidParameter, "the COPY option {} cannot be \"{}\"", option, text);
+}
+
+Kind ParseKind(const std::string& name, CopyEnd end) {
+  if (name == "text") return Kind::kText;
+  if (name == "csv") return Kind::kCsv;
+  if (name == "binary") return Kind::kBinary;
+  if (name == "parquet" && end != CopyEnd::kToClient) return Kind::kParquet;
+  if (name == "bundle" && end == CopyEnd::kFromClient) return Kind::kBundle;
+  throw Error(sqlstate::kNotSupported, "this kind of COPY has no format \"{}\"", name);
+}
+
+CopyFormat Defaults(Kind kind) {
+  switch (kind) {
+    case Kind::kText:
+      return {.kind = kind, .header = false, .delimiter = '\t', .null = "\\N", .empty_rows = EmptyRows::kNull};
+    case Kind::kCsv:
+    case Kind::kBinary:
+      return {.kind = kind, .header = false, .empty_rows = EmptyRows::kNull};
+    default:
+      return {.kind = kind};
+  }
+}
+
+char ParseMark(std::string_view option, const std::string& text) {
+  if (text.size() == 1 && absl::ascii_isascii(text[0]) && text != "\n" && text != "\r") return text[0];
+  throw Error(sqlstate::kInvalidParameter, "the COPY option {} must be one ASCII character, such as ';' or E'\\t'",
+              option);
+}
+
+// False if the format has no such option.
+bool Apply(const std::string& name, const std::string& value, CopyEnd end, CopyFormat& format) {
+  const bool has_lines = format.kind != Kind::kBinary && format.kind != Kind::kParquet;
+  const bool has_quotes = has_lines && format.kind != Kind::kText;
+  const bool reads = end != CopyEnd::kToClient;
+  if (name == "header" && has_lines) {
+    format.header = (reads && Lowercase(value) == "match") || ParseSwitch(name, value);
+  } else if (name == "delimiter" && has_lines) {
+    format.delimiter = ParseMark(name, value);
+  } else if (name == "null" && has_lines) {
+    format.null = value;
+  } else if (name == "quote" && has_quotes) {
+    format.quote = ParseMark(name, value);
+  } else if (name == "escape" && has_quotes) {
+    format.escape = ParseMark(name, value);
+  } else if (name == "empty_rows" && has_quotes && reads) {
+    format.empty_rows = Choose<EmptyRows>(
+        name, value, {{"refuse", EmptyRows::kRefuse}, {"skip", EmptyRows::kSkip}, {"null", EmptyRows::kNull}});
+  } else if ((name == "dateformat" || name == "timestampformat") && format.kind != Kind::kBinary && reads) {
+    const embedded::DateFormat checked(value);
+    (name == "dateformat" ? format.date_format : format.timestamp_format) = value;
+  } else if (name == "encoding") {
+    return Lowercase(value) == "utf8" || Lowercase(value) == "utf-8";
+  } else {
+    return name == "format";
+  }
+  return true;
+}
+
+// Each of these would let one text mean two things.
+void CheckMarks(const CopyFormat& format) {
+  const char delimiter = format.delimiter.value_or(',');
+  const bool is_text = format.kind == Kind::kText;
+  const bool is_escape = delimiter == '\\' || delimiter == '.' || absl::ascii_isalnum(delimiter);
+  if (is_text ? is_escape : delimiter == format.quote || delimiter == format.escape) {
+    throw Error(sqlstate::kInvalidParameter, "the COPY delimiter cannot be \"{}\" in this format", delimiter);
+  }
+  if (format.null.find_first_of({delimiter, '\r', '\n', is_text ? delimiter : format.quote}) != std::string::npos) {
+    throw Error(sqlstate::kInvalidParameter, "the COPY option null cannot hold a delimiter, quote or line ending");
+  }
+}
+
+}  // namespace
+
+CopyFormat ParseCopyFormat(const std::vector<std::pair<std::string, std::optional<std::string>>>& options,
+                           CopyEnd end) {
+  const std::map by_name(options.begin(), options.end());
+  const auto named = by_name.find("format");
+  const Kind unnamed = end == CopyEnd::kFromStore ? Kind::kByName : Kind::kText;
+  CopyFormat format = Defaults(named == by_name.end() ? unnamed : ParseKind(Lowercase(*named->second), end));
+  for (const auto& [name, value] : options) {
+    if (!Apply(name, value.value_or(""), end, format)) {
+      throw Error(sqlstate::kNotSupported, "the COPY option {} '{}' is not supported with this format and direction",
+                  name, value.value_or(""));
+    }
+  }
+  if (!by_name.contains("escape")) format.escape = format.quote;
+  if (!format.delimiter && (!format.header || end == CopyEnd::kToClient)) format.delimiter = ',';
+  CheckMarks(format);
+  return format;
+}
+
+}  // namespace varve::pgtypes

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+namespace varve::pgtypes {
+
+inline constexpr std::string_view kBinaryCopySignature{"PGCOPY\n\377\r\n\0", 11};
+// Alone on a line, it ends text or CSV data.
+inline constexpr std::string_view kCopyEndMarker = "\\.";
+// In the text format, a backslash and the nth letter stand for the nth control character.
+inline constexpr std::string_view kCopyEscapeLetters = "bfnrtv";
+inline constexpr std::string_view kCopyEscapedControls = "\b\f\n\r\t\v";
+
+// The options of a COPY statement. The defaults are those of a file that `varve load` sends.
+struct CopyFormat {
+  enum class Kind { kByName, kText, kCsv, kBinary, kParquet, kBundle };
+  // What a CSV row of nothing but delimiters means: spreadsheets write an empty row like that, and databases NULLs.
+  enum class EmptyRows { kRefuse, kSkip, kNull };
+
+  Kind kind = Kind::kByName;
+  bool header = true;
+  std::optional<char> delimiter;  // Without it, the header shows it.
+  std::string null;
+  char quote = '"';
+  char escape = '"';
+  EmptyRows empty_rows = EmptyRows::kRefuse;
+  // As for strptime. Empty for ISO 8601.
+  std::string date_format;
+  std::string timestamp_format;
+
+  bool operator==(const CopyFormat&) const = default;
+};
+
+enum class CopyEnd { kFromClient, kFromStore, kToClient };
+
+// Throws 0A000 for an option or format that this kind of COPY lacks, and 22023 for a bad value.
+CopyFormat ParseCopyFormat(const std::vector<std::pair<std::string, std::optional<std::string>>>& options, CopyEnd end);
+
+}  // namespace varve::pgtypes

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "pgtypes/bytes.h"
+
+// PostgreSQL's binary numeric, whose digits are in base 10,000, from and to plain decimal text such as -12.50.
+namespace varve::pgtypes {
+
+void AppendBinaryNumeric(std::string& out, std::string_view decimal);
+
+// A DECIMAL of up to 18 digits, which is written without being made text first.
+struct SmallDecimal {
+  int64_t unscaled = 0;
+  int scale = 0;
+};
+void AppendDecimal(std::string& out, SmallDecimal decimal);
+void AppendBinaryDecimal(std::string& out, SmallDecimal decimal);
+
+// May also return NaN, Infinity or -Infinity.
+std::string ReadBinaryNumeric(FieldReader& reader);
+
+}  // namespace varve::pgtypes

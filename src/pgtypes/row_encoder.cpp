@@ -1,0 +1,315 @@
+#include "pgtypes/row_encoder.h"
+
+#include <duckdb/common/types/decimal.hpp>
+#include <duckdb/common/types/uuid.hpp>
+#include <duckdb/main/client_context.hpp>
+
+#include <array>
+#include <charconv>
+#include <cmath>
+
+#include "pgtypes/array_text.h"
+#include "pgtypes/bytes.h"
+#include "pgtypes/datetime.h"
+#include "pgtypes/numeric.h"
+#include "pgtypes/oids.h"
+#include "pgtypes/types.h"
+
+namespace varve::pgtypes {
+namespace {
+
+using duckdb::idx_t;
+using duckdb::LogicalType;
+using duckdb::string_t;
+using duckdb::Vector;
+
+// Rows are cast in batches of this size, so that little is cast in vain when a few wide rows fill the output.
+constexpr idx_t kBatchRows = 512;
+
+std::string_view View(const string_t& text) { return {text.GetData(), text.GetSize()}; }
+
+void AppendChars(std::string& out, auto... number_and_format) {
+  std::array<char, 32> text;
+  out.append(text.data(), std::to_chars(text.data(), text.data() + text.size(), number_and_format...).ptr);
+}
+
+void AppendString(std::string& out, string_t text) { out += View(text); }
+void AppendBool(std::string& out, bool value) { out += value ? 't' : 'f'; }
+void AppendInteger(std::string& out, int64_t value) { AppendChars(out, value); }
+
+template <typename T>
+void AppendFloat(std::string& out, T value) {
+  constexpr T kSmallestFixed = 1e-4;
+  constexpr T kFixedBelow = std::is_same_v<T, float> ? 1e6 : 1e15;
+  if (std::isnan(value)) {
+    out += "NaN";
+  } else if (std::isinf(value)) {
+    out += value > 0 ? "Infinity" : "-Infinity";
+  } else {
+    const bool fixed = value == 0 || (std::abs(value) >= kSmallestFixed && std::abs(value) < kFixedBelow);
+    AppendChars(out, value, fixed ? std::chars_format::fixed : std::chars_format::scientific);
+  }
+}
+
+// DuckDB leaves out the zero before the point when the type has no digit there.
+void AppendNumeric(std::string& out, string_t decimal) {
+  const size_t first_digit = out.size() + (View(decimal).starts_with('-') ? 1 : 0);
+  out += View(decimal);
+  if (out[first_digit] == '.') out.insert(first_digit, 1, '0');
+}
+
+void AppendNumericDigits(std::string& out, string_t decimal) { AppendBinaryNumeric(out, View(decimal)); }
+
+void AppendBytea(std::string& out, string_t bytes) {
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  out += "\\x";
+  for (const unsigned char byte : View(bytes)) (out += kDigits[byte >> 4]) += kDigits[byte & 15];
+}
+
+void AppendUuid(std::string& out, duckdb::hugeint_t uuid) { out += duckdb::UUID::ToString(uuid); }
+
+void AppendBinaryUuid(std::string& out, duckdb::hugeint_t uuid) {
+  const duckdb::uhugeint_t bits = duckdb::UUID::ToUHugeint(uuid);
+  AppendInt(out, bits.upper);
+  AppendInt(out, bits.lower);
+}
+
+// How the cells of one type are written in one format, once their column is cast to `type`.
+struct Codec {
+  LogicalType type;
+  void (*append)(std::string& out, const void* cells, idx_t row) = nullptr;
+};
+
+template <typename T, auto kAppend>
+Codec MakeCodec(const LogicalType& type) {
+  return {type, [](std::string& out, const void* cells, idx_t row) {
+            // Copied as bytes, since binary formats read a float as its bits.
+            kAppend(out, duckdb::Load<T>(static_cast<duckdb::const_data_ptr_t>(cells) + row * sizeof(T)));
+          }};
+}
+
+bool InUtc(duckdb::ClientContext& context) {
+  duckdb::Value zone;
+  context.TryGetCurrentSetting("TimeZone", zone);
+  const std::string name = zone.ToString();
+  return name == "UTC" || name == "Etc/UTC";
+}
+
+// DuckDB's own text drops the seconds of an offset, which zones had until the 1970s, and so names another instant.
+std::vector<ZonedTimestamp> WithLocalTimes(duckdb::ClientContext& context, Vector& utc, idx_t count) {
+  Vector local(LogicalType::TIMESTAMP, count);
+  if (InUtc(context)) {
+    local.Reinterpret(utc);
+  } else {
+    duckdb::VectorOperations::Cast(context, utc, local, count);
+    local.Flatten(count);
+  }
+  std::vector<ZonedTimestamp> zoned(count);
+  for (idx_t row = 0; row < count; ++row) {
+    zoned[row] = {duckdb::FlatVector::GetValue<duckdb::timestamp_t>(utc, row),
+                  duckdb::FlatVector::GetValue<duckdb::timestamp_t>(local, row)};
+  }
+  return zoned;
+}
+
+Codec TextCodec(TypeOid type) {
+  switch (type) {
+    case oid::kBool:
+      return MakeCodec<bool, AppendBool>(LogicalType::BOOLEAN);
+    case oid::kInt2:
+      return MakeCodec<int16_t, AppendInteger>(LogicalType::SMALLINT);
+    case oid::kInt4:
+      return MakeCodec<int32_t, AppendInteger>(LogicalType::INTEGER);
+    case oid::kInt8:
+      return MakeCodec<int64_t, AppendInteger>(LogicalType::BIGINT);
+    case oid::kFloat4:
+      return MakeCodec<float, AppendFloat<float>>(LogicalType::FLOAT);
+    case oid::kFloat8:
+      return MakeCodec<double, AppendFloat<double>>(LogicalType::DOUBLE);
+    case oid::kNumeric:
+      return MakeCodec<string_t, AppendNumeric>(LogicalType::VARCHAR);
+    case oid::kBytea:
+      return MakeCodec<string_t, AppendBytea>(LogicalType::BLOB);
+    case oid::kUuid:
+      return MakeCodec<duckdb::hugeint_t, AppendUuid>(LogicalType::UUID);
+    case oid::kDate:
+      return MakeCodec<duckdb::date_t, AppendDate>(LogicalType::DATE);
+    case oid::kTime:
+      return MakeCodec<duckdb::dtime_t, AppendTime>(LogicalType::TIME);
+    case oid::kTimeTz:
+      return MakeCodec<duckdb::dtime_tz_t, AppendTimeTz>(LogicalType::TIME_TZ);
+    case oid::kTimestamp:
+      return MakeCodec<duckdb::timestamp_t, AppendTimestamp>(LogicalType::TIMESTAMP);
+    case oid::kTimestampTz:
+      return MakeCodec<ZonedTimestamp, AppendZonedTimestamp>(LogicalType::TIMESTAMP_TZ);
+    case oid::kInterval:
+      return MakeCodec<duckdb::interval_t, AppendInterval>(LogicalType::INTERVAL);
+    case oid::kJson:
+      return MakeCodec<string_t, AppendString>(LogicalType::JSON());
+    default:
+      return MakeCodec<string_t, AppendString>(LogicalType::VARCHAR);
+  }
+}
+
+Codec BinaryCodec(TypeOid type) {
+  const LogicalType stored = type == oid::kNumeric ? LogicalType::VARCHAR : *TypeOfOid(type);
+  switch (type) {
+    case oid::kBool:
+      return MakeCodec<uint8_t, AppendInt<uint8_t>>(stored);
+    case oid::kInt2:
+      return MakeCodec<int16_t, AppendInt<int16_t>>(stored);
+    case oid::kInt4:
+    case oid::kOid:
+    case oid::kFloat4:
+      return MakeCodec<int32_t, AppendInt<int32_t>>(stored);
+    case oid::kInt8:
+    case oid::kFloat8:
+    case oid::kTime:
+      return MakeCodec<int64_t, AppendInt<int64_t>>(stored);
+    case oid::kNumeric:
+      return MakeCodec<string_t, AppendNumericDigits>(stored);
+    case oid::kUuid:
+      return MakeCodec<duckdb::hugeint_t, AppendBinaryUuid>(stored);
+    case oid::kDate:
+      return MakeCodec<duckdb::date_t, AppendBinaryDate>(stored);
+    case oid::kTimeTz:
+      return MakeCodec<duckdb::dtime_tz_t, AppendBinaryTimeTz>(stored);
+    case oid::kTimestamp:
+    case oid::kTimestampTz:
+      return MakeCodec<duckdb::timestamp_t, AppendBinaryTimestamp>(stored);
+    case oid::kInterval:
+      return MakeCodec<duckdb::interval_t, AppendBinaryInterval>(stored);
+    default:
+      return MakeCodec<string_t, AppendString>(stored);
+  }
+}
+
+bool IsSmallDecimal(const LogicalType& type) {
+  return type.id() == duckdb::LogicalTypeId::DECIMAL && type.InternalType() != duckdb::PhysicalType::INT128;
+}
+
+// A range of one column, cast and flattened once so that writing a cell needs no decision about its type.
+class ColumnEncoder {
+ public:
+  ColumnEncoder(duckdb::ClientContext& context, const Vector& column, idx_t begin, idx_t count, Format format)
+      : cells_(column, begin, begin + count), format_(format) {
+    if (IsSmallDecimal(column.GetType())) {
+      TakeDecimals(context, count);
+      return;
+    }
+    const TypeOid type = OidOf(column.GetType());
+    element_type_ = ElementOid(type);
+    const TypeOid scalar = element_type_.value_or(type);
+    codec_ = format == Format::kText ? TextCodec(scalar) : BinaryCodec(scalar);
+    CastTo(context, element_type_ ? LogicalType::LIST(codec_.type) : codec_.type, count);
+    Vector& scalars = element_type_ ? duckdb::ListVector::GetEntry(cells_) : cells_;
+    const idx_t scalar_count = element_type_ ? duckdb::ListVector::GetListSize(cells_) : count;
+    scalars.Flatten(scalar_count);
+    scalars_ = duckdb::FlatVector::GetData(scalars);
+    scalar_validity_ = duckdb::FlatVector::Validity(scalars);
+    if (scalar == oid::kTimestampTz && format == Format::kText) {
+      zoned_ = WithLocalTimes(context, scalars, scalar_count);
+      scalars_ = zoned_.data();
+    }
+  }
+
+  void AppendCell(std::string& out, idx_t row) const {
+    if (!element_type_) return AppendScalar(out, row);
+    if (duckdb::FlatVector::IsNull(cells_, row)) return AppendInt(out, kNullLength);
+    const auto list = duckdb::FlatVector::GetData<duckdb::list_entry_t>(cells_)[row];
+    AppendSized(out, [&] { format_ == Format::kText ? AppendTextArray(out, list) : AppendBinaryArray(out, list); });
+  }
+
+ private:
+  void CastTo(duckdb::ClientContext& context, const LogicalType& type, idx_t count) {
+    if (cells_.GetType() != type) {
+      Vector cast(type, count);
+      duckdb::VectorOperations::Cast(context, cells_, cast, count);
+      cells_.ReferenceAndSetType(cast);
+    }
+    cells_.Flatten(count);
+  }
+
+  void TakeDecimals(duckdb::ClientContext& context, idx_t count) {
+    const uint8_t scale = duckdb::DecimalType::GetScale(cells_.GetType());
+    const LogicalType type = LogicalType::DECIMAL(duckdb::Decimal::MAX_WIDTH_INT64, scale);
+    codec_ = format_ == Format::kText ? MakeCodec<SmallDecimal, AppendDecimal>(type)
+                                      : MakeCodec<SmallDecimal, AppendBinaryDecimal>(type);
+    if (cells_.GetType().InternalType() != type.InternalType()) CastTo(context, type, count);
+    cells_.Flatten(count);
+    const auto* unscaled = duckdb::FlatVector::GetData<int64_t>(cells_);
+    decimals_.resize(count);
+    for (idx_t row = 0; row < count; ++row) decimals_[row] = {unscaled[row], scale};
+    scalars_ = decimals_.data();
+    scalar_validity_ = duckdb::FlatVector::Validity(cells_);
+  }
+
+  void AppendScalar(std::string& out, idx_t row) const {
+    if (!scalar_validity_.RowIsValid(row)) return AppendInt(out, kNullLength);
+    AppendSized(out, [&] { codec_.append(out, scalars_, row); });
+  }
+
+  void AppendTextArray(std::string& out, duckdb::list_entry_t list) const {
+    out += '{';
+    for (idx_t row = list.offset; row < list.offset + list.length; ++row) {
+      if (row > list.offset) out += ',';
+      if (!scalar_validity_.RowIsValid(row)) {
+        out += "NULL";
+        continue;
+      }
+      const size_t start = out.size();
+      codec_.append(out, scalars_, row);
+      QuoteArrayElement(out, start);
+    }
+    out += '}';
+  }
+
+  void AppendBinaryArray(std::string& out, duckdb::list_entry_t list) const {
+    const idx_t end = list.offset + list.length;
+    const bool has_null = !scalar_validity_.CheckAllValid(end, list.offset);
+    AppendInt<int32_t>(out, list.length == 0 ? 0 : 1);  // Dimensions.
+    AppendInt<int32_t>(out, has_null ? 1 : 0);
+    AppendInt(out, *element_type_);
+    if (list.length == 0) return;
+    AppendInt<int32_t>(out, list.length);
+    AppendInt<int32_t>(out, 1);  // The first element's index.
+    for (idx_t row = list.offset; row < end; ++row) AppendScalar(out, row);
+  }
+
+  Vector cells_;
+  Format format_;
+  std::optional<TypeOid> element_type_;  // Set for arrays.
+  Codec codec_;
+  // The cells themselves, or the elements of all arrays.
+  const void* scalars_ = nullptr;
+  duckdb::ValidityMask scalar_validity_;
+  std::vector<ZonedTimestamp> zoned_;
+  std::vector<SmallDecimal> decimals_;
+};
+
+}  // namespace
+
+size_t EncodeRows(duckdb::ClientContext& context, duckdb::DataChunk& chunk, size_t offset, size_t limit,
+                  std::span<const Format> formats, std::string& out) {
+  VARVE_CHECK(formats.size() == chunk.ColumnCount() && offset <= chunk.size());
+  const size_t wanted = std::min<size_t>(limit, chunk.size() - offset);
+  const size_t full = out.size() + kEncodeBytes;
+  size_t done = 0;
+  while (done < wanted && out.size() < full) {
+    const idx_t count = std::min<idx_t>(kBatchRows, wanted - done);
+    std::vector<ColumnEncoder> columns;
+    columns.reserve(formats.size());
+    for (size_t i = 0; i < formats.size(); ++i) {
+      columns.emplace_back(context, chunk.data[i], offset + done, count, formats[i]);
+    }
+    for (idx_t row = 0; row < count && out.size() < full; ++row, ++done) {
+      AppendMessage(out, 'D', [&] {
+        AppendInt<int16_t>(out, columns.size());
+        for (const ColumnEncoder& column : columns) column.AppendCell(out, row);
+      });
+    }
+  }
+  return done;
+}
+
+}  // namespace varve::pgtypes

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+// Values as PostgreSQL clients send and receive them.
+namespace varve::pgtypes {
+
+using TypeOid = uint32_t;  // 0 leaves a parameter's type open.
+inline constexpr TypeOid kTextOid = 25;
+
+enum class Format { kText, kBinary };
+
+struct Parameter {
+  TypeOid type = 0;
+  Format format = Format::kText;
+  std::optional<std::string> bytes;  // Empty for NULL.
+};
+
+struct ResultColumn {
+  std::string name;
+  TypeOid type = kTextOid;
+  int16_t length = -1;
+  int32_t modifier = -1;
+};
+
+struct Description {
+  std::vector<TypeOid> parameters;
+  std::optional<std::vector<ResultColumn>> columns;  // Empty for a statement that returns no rows.
+};
+
+inline constexpr size_t kEncodeBytes = size_t{1} << 20;
+
+// A result on its way to the client. For one thread at a time.
+class Rows {
+ public:
+  virtual ~Rows() = default;
+
+  virtual const std::vector<ResultColumn>& columns() const = 0;
+  // Appends at most `limit` rows, and at most about kEncodeBytes, to `out` as whole DataRow messages. `formats` has one
+  // entry per column. Returns the number of rows, which is 0 only at the end. Throws if the result is cut short.
+  virtual size_t Encode(size_t limit, std::span<const Format> formats, std::string& out) = 0;
+};
+
+}  // namespace varve::pgtypes

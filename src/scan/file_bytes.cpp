@@ -1,0 +1,39 @@
+#include "scan/file_bytes.h"
+
+#include <array>
+
+namespace varve::scan {
+
+cache::Found FileBytes::Read(const cache::ChunkId& id) {
+  if (!is_one_chunk()) return reader_.Read(id, reads_);
+  if (std::optional<cache::Chunk> form = reader_.cache().Get(id.form)) {
+    reader_.cache().Touch(id.form);
+    if (!std::exchange(whole_file_counted_, true)) {
+      reader_.Touch(WholeFile(), *reads_);
+      reads_->bytes_from_cache += file_.bytes();
+    }
+    return {std::move(*form), true, true};
+  }
+  if (!whole_file_) whole_file_ = reader_.Read(WholeFile(), reads_);
+  whole_file_counted_ = true;
+  return {
+      {whole_file_->bytes.substr(id.range.offset, id.range.length), whole_file_->owner}, false, whole_file_->reused};
+}
+
+void FileBytes::Prefetch(std::span<const cache::ChunkId> ids) {
+  if (!is_one_chunk()) return reader_.Prefetch(ids, reads_);
+  if (!ids.empty() && !whole_file_) reader_.Prefetch(std::array{WholeFile()}, reads_);
+}
+
+void FileBytes::Reach(store::ByteRange row_group, std::span<const cache::ChunkId> wanted) {
+  // A single chunk is fetched when it is read.
+  if (wanted.size() > 1 && !is_one_chunk()) reader_.FetchNow(wanted, reads_);
+  reader_.Pass(file_.id(), is_one_chunk() ? WholeFile().range : row_group, reads_);
+}
+
+void FileBytes::Keep(const cache::ChunkId& id, const cache::Chunk& form) {
+  if (!is_one_chunk()) return reader_.Replace(id, form);
+  reader_.cache().KeepInMemory(id.form, form, {.uses = 1});
+}
+
+}  // namespace varve::scan

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "cache/chunk_reader.h"
+#include "catalog/write.pb.h"
+
+namespace varve::scan {
+
+inline bool IsOneChunk(const catalog::pb::DataFile& file) {
+  constexpr uint64_t kOneChunkBytes = 128 << 10;
+  return file.bytes() <= kOneChunkBytes;
+}
+
+inline store::ByteRange FooterRange(const catalog::pb::DataFile& file) {
+  return {file.bytes() - file.footer_bytes(), file.footer_bytes()};
+}
+
+// One scan's access to one table file. A small file is fetched and cached as a single chunk, which saves a round trip
+// to the store and a request for each column; any other by its footer and its column chunks. For one thread.
+class FileBytes {
+ public:
+  FileBytes(cache::ChunkReader& reader, const catalog::pb::DataFile& file, std::shared_ptr<cache::ReadContext> reads)
+      : reader_(reader), file_(file), reads_(std::move(reads)) {}
+
+  const catalog::pb::DataFile& file() const { return file_; }
+  bool is_one_chunk() const { return IsOneChunk(file_); }
+  cache::ChunkId footer() const { return {file_.id(), FooterRange(file_)}; }
+
+  // `id` is the footer or a column chunk.
+  cache::Found Read(const cache::ChunkId& id);
+  // These two never block. The first is for a later row group, and the second for the one that the scan has come to.
+  void Prefetch(std::span<const cache::ChunkId> ids);
+  void Reach(store::ByteRange row_group, std::span<const cache::ChunkId> wanted);
+  // The forms of a small file's columns are kept in memory only: each would take a block of the disk, and is quickly
+  // made again.
+  void Keep(const cache::ChunkId& id, const cache::Chunk& form);
+  // Counts a use without reading, so that the entry stays cached, and is handed over, with those that were read.
+  void Touch(const cache::ChunkId& id) {
+    if (!is_one_chunk()) reader_.Touch(id, *reads_);
+  }
+
+ private:
+  cache::ChunkId WholeFile() const { return {file_.id(), {0, file_.bytes()}}; }
+
+  cache::ChunkReader& reader_;
+  catalog::pb::DataFile file_;
+  std::shared_ptr<cache::ReadContext> reads_;
+  std::optional<cache::Found> whole_file_;
+  bool whole_file_counted_ = false;
+};
+
+}  // namespace varve::scan

@@ -1,0 +1,153 @@
+#include "scan/file_scanner.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <mutex>
+
+#include "base/thread_pool.h"
+#include "embedded/instance.h"
+#include "scan/footer_cache.h"
+#include "scan/row_group_reader.h"
+#include "scan/unit_plan.h"
+
+namespace varve::scan {
+namespace {
+
+constexpr size_t kFooterThreads = 32;
+constexpr size_t kMaxPrefetchesAwaitingFooters = 1024;
+constexpr size_t kMaxFilesToPrepare = 64;
+
+struct LaterPrefetch {
+  ScanRequest request;
+  duckdb::unique_ptr<duckdb::TableFilterSet> filters;
+  columns::Unit unit;
+};
+
+void PrefetchChunks(const std::vector<ScanColumn>& columns, FileBytes& bytes, const Footer& footer,
+                    const columns::Unit& unit) {
+  if (const auto plan = PlanUnit(columns, footer, unit)) bytes.Prefetch(plan->chunks);
+}
+
+}  // namespace
+
+struct FileScanner::State {
+  State(duckdb::DatabaseInstance& database, cache::ChunkReader& reader)
+      : chunks(reader), footers(database), preparing_connection(database) {}
+
+  void PrefetchAfterFooter(const ScanRequest& request, const columns::Unit& unit);
+  void ServeAwaiting(const catalog::pb::DataFile& file, const std::shared_ptr<cache::ReadContext>& reads);
+
+  void ConvertHotColumns(const catalog::pb::DataFile& file);
+
+  cache::ChunkReader& chunks;
+  FooterCache footers;
+  std::mutex mutex;
+  std::map<catalog::FileId, std::vector<LaterPrefetch>> awaiting_footers;
+  size_t awaiting_count = 0;
+  duckdb::Connection preparing_connection;
+  std::atomic<size_t> files_to_prepare = 0;
+  ThreadPool footer_threads{kFooterThreads};
+  ThreadPool preparing_thread{1};
+};
+
+void FileScanner::State::PrefetchAfterFooter(const ScanRequest& request, const columns::Unit& unit) {
+  LaterPrefetch later{request, request.filters != nullptr ? request.filters->Copy() : nullptr, unit};
+  later.request.filters = later.filters.get();
+  const std::lock_guard lock(mutex);
+  if (awaiting_count >= kMaxPrefetchesAwaitingFooters) return;
+  ++awaiting_count;
+  std::vector<LaterPrefetch>& awaiting = awaiting_footers[unit.file.id()];
+  awaiting.push_back(std::move(later));
+  if (awaiting.size() > 1) return;
+  footer_threads.Submit([this, file = unit.file, reads = request.reads] { ServeAwaiting(file, reads); });
+}
+
+void FileScanner::State::ServeAwaiting(const catalog::pb::DataFile& file,
+                                       const std::shared_ptr<cache::ReadContext>& reads) {
+  // The scan itself meets the same error, and reports it.
+  const auto attempt = [&](const auto& step) {
+    try {
+      step();
+    } catch (...) {
+      spdlog::debug("prefetch of file {} failed: {}", file.id(), embedded::CurrentDuckDbError().what());
+    }
+  };
+  std::shared_ptr<const Footer> footer;
+  attempt([&] {
+    FileBytes bytes(chunks, file, reads);
+    footer = footers.Get(bytes);
+  });
+  std::unique_lock lock(mutex);
+  const std::vector<LaterPrefetch> awaiting = std::move(awaiting_footers.extract(file.id()).mapped());
+  awaiting_count -= awaiting.size();
+  lock.unlock();
+  if (!footer) return;
+  attempt([&] {
+    for (const LaterPrefetch& later : awaiting) {
+      FileBytes bytes(chunks, file, later.request.reads);
+      PrefetchChunks(ScanColumnsOf(later.request), bytes, *footer, later.unit);
+    }
+  });
+}
+
+void FileScanner::State::ConvertHotColumns(const catalog::pb::DataFile& file) try {
+  ScanRequest request{.reads = std::make_shared<cache::ReadContext>()};
+  FileBytes bytes(chunks, file, request.reads);
+  request.columns = footers.Get(bytes)->schema->hot_columns().List(Now());
+  if (request.columns.empty()) return;
+  UnitColumns source(*preparing_connection.context, chunks, footers, request, UnitColumns::Convert::kIfKept);
+  for (uint32_t row_group = 0; row_group < file.row_groups(); ++row_group) {
+    source.Start({file, row_group});
+    for (size_t position = 0; position < request.columns.size(); ++position) source.Find(position);
+  }
+} catch (...) {
+  spdlog::debug("cannot prepare file {}: {}", file.id(), embedded::CurrentDuckDbError().what());
+}
+
+FileScanner::FileScanner(duckdb::DatabaseInstance& database, cache::ChunkReader& reader)
+    : state_(std::make_unique<State>(database, reader)) {}
+
+FileScanner::~FileScanner() = default;
+
+std::unique_ptr<UnitReader> FileScanner::NewReader(duckdb::ClientContext& context, ScanRequest request) {
+  return std::make_unique<RowGroupReader>(context, state_->chunks, state_->footers, request);
+}
+
+std::unique_ptr<columns::ColumnSource> FileScanner::NewColumnSource(duckdb::ClientContext& context,
+                                                                    const ScanRequest& request) {
+  return std::make_unique<UnitColumns>(context, state_->chunks, state_->footers, request,
+                                       UnitColumns::Convert::kAlways);
+}
+
+void FileScanner::Prepare(const catalog::pb::DataFile& file) {
+  if (IsOneChunk(file) || state_->files_to_prepare >= kMaxFilesToPrepare) return;
+  ++state_->files_to_prepare;
+  state_->preparing_thread.Submit([&state = *state_, file] {
+    state.ConvertHotColumns(file);
+    --state.files_to_prepare;
+  });
+}
+
+FileBytes FileScanner::BytesOf(const catalog::pb::DataFile& file, std::shared_ptr<cache::ReadContext> reads) {
+  return {state_->chunks, file, std::move(reads)};
+}
+
+std::shared_ptr<const Footer> FileScanner::FooterOf(FileBytes& bytes) { return state_->footers.Get(bytes); }
+
+void FileScanner::Prefetch(const ScanRequest& request, const columns::Unit& unit) {
+  const std::vector<ScanColumn> columns = ScanColumnsOf(request);
+  if (NeedsNoRead(columns, unit)) return;
+  FileBytes bytes(state_->chunks, unit.file, request.reads);
+  if (const auto footer = state_->footers.Find(unit.file.id())) {
+    PrefetchChunks(columns, bytes, *footer, unit);
+    return;
+  }
+  if (bytes.is_one_chunk()) return bytes.Prefetch(std::array{bytes.footer()});
+  state_->chunks.FetchNow(std::array{bytes.footer()}, request.reads);
+  state_->PrefetchAfterFooter(request, unit);
+}
+
+}  // namespace varve::scan

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <duckdb.hpp>
+#include <duckdb/planner/table_filter.hpp>
+
+#include <memory>
+#include <vector>
+
+#include "cache/chunk_reader.h"
+#include "columns/column_source.h"
+#include "columns/unit.h"
+
+namespace varve::scan {
+
+class FileBytes;
+struct Footer;
+
+struct ScanRequest {
+  // In output order, matched to a file's columns by ID. ID 0 asks only for the rows' number: its values are
+  // unspecified.
+  std::vector<catalog::pb::Column> columns;
+  // Keyed by position in `columns`, and applied exactly unless a filter says that it is optional. May be null.
+  const duckdb::TableFilterSet* filters = nullptr;
+  std::shared_ptr<cache::ReadContext> reads;
+  // Positions in `columns` that only the filters need. Their values in the output are unspecified.
+  std::vector<size_t> filter_only;
+  // The files are about to be replaced, so a scan-ready form of them would never be used.
+  bool is_last_read = false;
+};
+
+// Reads units for one request, one after another. For one thread. Throws both varve::Error and DuckDB's exceptions.
+class UnitReader {
+ public:
+  virtual ~UnitReader() = default;
+  // Costs no read beyond the footer if the row group's statistics exclude it.
+  virtual void Start(const columns::Unit& unit) = 0;
+  // Resets `out` and fills it with matching rows; false, with no rows, at the end of the unit.
+  virtual bool Next(duckdb::DataChunk& out) = 0;
+};
+
+// Turns table files into vectors, through the cache, keeping a bounded set of parsed footers. Thread-safe.
+class FileScanner {
+ public:
+  // No query may be running on `database`.
+  FileScanner(duckdb::DatabaseInstance& database, cache::ChunkReader& reader);
+  ~FileScanner();
+
+  // `context` and the request's filters must outlive the reader.
+  std::unique_ptr<UnitReader> NewReader(duckdb::ClientContext& context, ScanRequest request);
+  // The same, for a request whose columns all have a scan-ready form.
+  std::unique_ptr<columns::ColumnSource> NewColumnSource(duckdb::ClientContext& context, const ScanRequest& request);
+  // Never blocks, and keeps no reference to `request`.
+  void Prefetch(const ScanRequest& request, const columns::Unit& unit);
+  // Converts, in the background, those columns of a new file that are hot in the files with its schema.
+  void Prepare(const catalog::pb::DataFile& file);
+
+  // For copying parts of a file without decoding them.
+  FileBytes BytesOf(const catalog::pb::DataFile& file, std::shared_ptr<cache::ReadContext> reads);
+  std::shared_ptr<const Footer> FooterOf(FileBytes& bytes);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace varve::scan

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+
+#include "base/bounded_map.h"
+#include "scan/file_bytes.h"
+#include "scan/footer.h"
+
+namespace varve::scan {
+
+// Parsed footers of the files scanned most recently. Files never change, so none goes stale. Thread-safe.
+class FooterCache {
+ public:
+  explicit FooterCache(duckdb::DatabaseInstance& database) : schemas_(database) {}
+
+  // Null if it would have to be read.
+  std::shared_ptr<const Footer> Find(catalog::FileId file) { return footers_.Find(file); }
+
+  std::shared_ptr<const Footer> Get(FileBytes& bytes) {
+    const catalog::pb::DataFile& file = bytes.file();
+    if (auto footer = Find(file.id())) {
+      if (footer->resident->CountFooterUse(Now())) bytes.Touch(bytes.footer());
+      return footer;
+    }
+    auto footer = std::make_shared<const Footer>(ParseFooter(file, bytes.Read(bytes.footer()).bytes, schemas_));
+    footers_.Insert(file.id(), footer, footer->memory_bytes);
+    return footer;
+  }
+
+ private:
+  static constexpr size_t kCapacityBytes = 96 << 20;  // About 33,000 row groups of 14 columns.
+
+  FileSchemas schemas_;
+  BoundedMap<catalog::FileId, Footer> footers_{kCapacityBytes};
+};
+
+}  // namespace varve::scan

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "cache/chunk.h"
+
+namespace varve::scan {
+
+// Says which uses of an entry the cache must be told of: the first few, which make it hot, and then one a second.
+class UseSampler {
+ public:
+  bool IsDue(Instant now) const { return counted_ < kAlwaysCounted || now - counted_at_ >= kPeriod; }
+  void Count(Instant now) {
+    counted_ = std::min(counted_ + 1, kAlwaysCounted);
+    counted_at_ = now;
+  }
+
+ private:
+  static constexpr int kAlwaysCounted = 4;
+  static constexpr Duration kPeriod = 1s;
+
+  int counted_ = 0;
+  Instant counted_at_;
+};
+
+// A short cut from a file's footer to the forms that the cache holds in memory, since looking them up by name costs
+// more than scanning a few zones. It keeps none of them alive. Thread-safe.
+class ResidentForms {
+ public:
+  struct Key {
+    uint32_t row_group = 0;
+    size_t leaf = 0;
+    uint64_t type_hash = 0;
+    bool operator==(const Key&) const = default;
+  };
+
+  static constexpr size_t kBytesPerChunk = 80;
+
+  explicit ResidentForms(size_t row_groups) : by_row_group_(row_groups) {}
+
+  // Empty if the form must be asked of the cache, if only so that its use counts.
+  std::optional<cache::Chunk> Find(const Key& key, Instant now) {
+    const std::lock_guard lock(mutex_);
+    const std::vector<Form>& forms = by_row_group_[key.row_group];
+    const auto form = std::ranges::find(forms, key, &Form::key);
+    if (form == forms.end() || form->uses.IsDue(now)) return std::nullopt;
+    std::shared_ptr<const void> owner = form->owner.lock();
+    return owner ? std::optional(cache::Chunk{form->bytes, std::move(owner)}) : std::nullopt;
+  }
+
+  // After the cache has counted a use of it.
+  void Remember(const Key& key, const cache::Chunk& chunk, Instant now) {
+    const std::lock_guard lock(mutex_);
+    std::vector<Form>& forms = by_row_group_[key.row_group];
+    auto form = std::ranges::find(forms, key.leaf, [](const Form& known) { return known.key.leaf; });
+    if (form == forms.end()) form = forms.emplace(form);
+    if (form->owner.lock() != chunk.owner) *form = {key, chunk.bytes, chunk.owner};
+    form->uses.Count(now);
+  }
+
+  bool CountFooterUse(Instant now) {
+    const std::lock_guard lock(mutex_);
+    if (!footer_uses_.IsDue(now)) return false;
+    footer_uses_.Count(now);
+    return true;
+  }
+
+ private:
+  struct Form {
+    Key key;
+    std::string_view bytes;
+    std::weak_ptr<const void> owner;
+    UseSampler uses;
+  };
+
+  std::mutex mutex_;
+  std::vector<std::vector<Form>> by_row_group_;
+  UseSampler footer_uses_;
+};
+
+}  // namespace varve::scan

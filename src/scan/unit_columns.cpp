@@ -1,0 +1,217 @@
+#include "scan/unit_columns.h"
+
+#include <algorithm>
+
+#include "columns/encoder.h"
+
+namespace varve::scan {
+namespace {
+
+// No form is larger than its uncompressed pages and this much for each row.
+constexpr uint64_t kMostBytesPerRow = 16;
+
+columns::RowBits FirstBits(uint32_t count) {
+  columns::RowBits bits{};
+  std::fill_n(bits.begin(), count / 64, ~uint64_t{0});
+  if (count % 64 != 0) bits[count / 64] = (uint64_t{1} << (count % 64)) - 1;
+  return bits;
+}
+
+}  // namespace
+
+UnitColumns::UnitColumns(duckdb::ClientContext& context, cache::ChunkReader& chunks, FooterCache& footers,
+                         const ScanRequest& request, Convert convert)
+    : context_(context),
+      chunks_(chunks),
+      footers_(footers),
+      reads_(request.reads),
+      request_(ScanColumnsOf(request)),
+      convert_(convert),
+      is_last_read_(request.is_last_read),
+      slots_(request_.size()) {}
+
+void UnitColumns::CountUnread() {
+  for (size_t position = 0; position < plan_.columns.size(); ++position) {
+    const ColumnPlan& step = plan_.columns[position];
+    if (step.source == nullptr || step.form || slots_[position].looked_up) continue;
+    for (size_t leaf = 0; leaf < step.source->leaf_count; ++leaf) bytes_->Touch(plan_.chunks[step.first_chunk + leaf]);
+  }
+}
+
+uint32_t UnitColumns::Start(const columns::Unit& unit) {
+  CountUnread();
+  plan_ = {};
+  for (Slot& slot : slots_) {
+    slot.looked_up = slot.filter_started = false;
+    slot.column.reset();
+    slot.pages.reset();
+  }
+  filtered_.clear();
+  row_group_ = unit.row_group;
+  row_count_ = next_row_ = 0;
+  if (NeedsNoRead(request_, unit)) {
+    plan_.columns.resize(request_.size());
+    return row_count_ = unit.file.row_count();
+  }
+  footer_ = footers_.Get(bytes_.emplace(chunks_, unit.file, reads_));
+  std::optional<UnitPlan> plan = PlanUnit(request_, *footer_, unit);
+  if (plan) plan_ = std::move(*plan);
+  bytes_->Reach(footer_->row_groups[row_group_].range(), plan_.chunks);
+  if (!plan) return 0;
+
+  for (size_t position = 0; position < request_.size(); ++position) {
+    const ColumnPlan& step = plan_.columns[position];
+    const bool has_optional = step.source != nullptr && request_[position].filter != nullptr;
+    if (step.needs_filter || has_optional) filtered_.push_back(position);
+  }
+  std::ranges::sort(filtered_, {},
+                    [&](size_t at) { return std::pair(slots_[at].rows_passed / slots_[at].rows_tested, at); });
+  return row_count_ = footer_->row_groups[row_group_].rows;
+}
+
+const columns::Column& UnitColumns::Get(size_t position) {
+  const columns::Column* column = Find(position);
+  VARVE_CHECK(column != nullptr);
+  return *column;
+}
+
+const columns::Column* UnitColumns::Find(size_t position) {
+  Slot& slot = slots_[position];
+  const duckdb::LogicalType& type = request_[position].type;
+  if (!slot.looked_up && request_[position].id != 0 && columns::HasScanReadyForm(type)) {
+    const ColumnPlan& step = plan_.columns[position];
+    if (step.source != nullptr) {
+      ReadStored(position);
+    } else if (step.counts_up) {
+      slot.column = columns::CountingColumn(step.constant.GetValue<int64_t>(), row_count_);
+    } else {
+      slot.column = columns::ConstantColumn(step.constant.IsNull() ? duckdb::Value(type) : step.constant, row_count_);
+    }
+  }
+  slot.looked_up = true;
+  return slot.column ? &*slot.column : nullptr;
+}
+
+void UnitColumns::ReadStored(size_t position) {
+  Slot& slot = slots_[position];
+  const ColumnPlan& step = plan_.columns[position];
+  const ChunkInfo& chunk = footer_->row_groups[row_group_].chunks[step.source->first_leaf];
+  if (step.form) {
+    slot.column = columns::View(*step.form);
+    reads_->bytes_from_cache += chunk.range.length;
+    return;
+  }
+  const cache::ChunkId& id = plan_.chunks[step.first_chunk];
+  cache::Found found = bytes_->Read(id);
+  if (found.is_form) {
+    slot.column = columns::View(found);
+    if (slot.column && slot.column->rows == row_count_) {
+      const ScanColumn& asked = request_[position];
+      const Instant now = Now();
+      footer_->resident->Remember({row_group_, step.source->first_leaf, asked.type_hash}, found, now);
+      if (found.reused) footer_->schema->hot_columns().NoteReuse(asked.id, asked.type_text, now);
+      return;
+    }
+    slot.column.reset();
+    chunks_.cache().Erase(id.form);
+    found = bytes_->Read({id.file, id.range});
+  }
+  const bool keep = !is_last_read_ && chunks_.Deserves(found, chunk.uncompressed_bytes + kMostBytesPerRow * row_count_);
+  slot.pages = std::move(found);
+  if (!keep && convert_ == Convert::kIfKept) return;
+  const cache::Chunk form = Encode(position);
+  if (keep) bytes_->Keep(id, form);
+  slot.column = columns::View(form);
+}
+
+cache::Chunk UnitColumns::Encode(size_t position) {
+  const std::unique_ptr<ColumnDecoder> decoder = NewDecoder(position);
+  columns::Encoder encoder(request_[position].type, row_count_);
+  duckdb::DataChunk values;
+  values.Initialize(context_, {request_[position].type});
+  for (uint32_t first = 0; first < row_count_; first += STANDARD_VECTOR_SIZE) {
+    const uint32_t count = std::min<uint32_t>(STANDARD_VECTOR_SIZE, row_count_ - first);
+    values.Reset();
+    decoder->Read({.total = count, .count = count}, values.data[0]);
+    encoder.Append(values.data[0], count);
+  }
+  return encoder.Finish();
+}
+
+std::unique_ptr<ColumnDecoder> UnitColumns::NewDecoder(size_t position) {
+  const ColumnPlan& step = plan_.columns[position];
+  std::vector<cache::Chunk> pages;
+  if (auto read = std::exchange(slots_[position].pages, std::nullopt)) pages.push_back(std::move(*read));
+  while (pages.size() < step.source->leaf_count) {
+    pages.push_back(bytes_->Read(plan_.chunks[step.first_chunk + pages.size()]));
+  }
+  return std::make_unique<ColumnDecoder>(context_, bytes_->file().id(), *footer_, row_group_, *step.source,
+                                         std::move(pages));
+}
+
+ColumnFilter* UnitColumns::FilterOf(size_t position) {
+  Slot& slot = slots_[position];
+  if (slot.filter_started) return slot.filter.get();
+  const columns::Column* column = Find(position);
+  if (column == nullptr) return nullptr;
+  const ScanColumn& asked = request_[position];
+  if (!slot.filter) slot.filter = std::make_unique<ColumnFilter>(context_, *asked.filter, asked.type);
+  slot.filter->Start(*column);
+  slot.filter_started = true;
+  return slot.filter.get();
+}
+
+void UnitColumns::CountTested(size_t position, uint32_t tested, uint32_t passed) {
+  slots_[position].rows_tested += tested;
+  slots_[position].rows_passed += passed;
+}
+
+bool UnitColumns::SkipZones() {
+  for (const size_t position : filtered_) {
+    const ColumnFilter* filter = FilterOf(position);
+    const uint32_t row = filter == nullptr ? next_row_ : std::min(filter->SkipZones(next_row_), row_count_);
+    CountTested(position, row - next_row_, 0);
+    next_row_ = row;
+    if (row == row_count_) return false;
+  }
+  return true;
+}
+
+columns::Rows UnitColumns::NextRows() {
+  while (next_row_ < row_count_) {
+    reads_->cancel.ThrowIfCanceled();
+    if (!SkipZones()) break;
+    const uint32_t count = std::min<uint32_t>(STANDARD_VECTOR_SIZE, row_count_ - next_row_);
+    const columns::Rows rows = Select(std::exchange(next_row_, next_row_ + count), count);
+    if (rows.count != 0) return rows;
+  }
+  return {};
+}
+
+columns::Rows UnitColumns::Select(uint32_t first, uint32_t count) {
+  columns::Rows rows{first, count};
+  columns::RowBits bits = FirstBits(count);
+  for (const size_t position : filtered_) {
+    ColumnFilter* filter = FilterOf(position);
+    if (filter == nullptr) continue;
+    filter->Narrow(first, count, bits);
+    const uint32_t tested = std::exchange(rows.count, columns::CountSetBits(bits.data(), bits.size()));
+    CountTested(position, tested, rows.count);
+    if (rows.count == 0) return rows;
+  }
+  if (rows.count < count) {
+    columns::ListSetBits(bits.data(), bits.size(), offsets_.data());
+    rows.offsets = offsets_.data();
+  }
+  for (const size_t position : filtered_) {
+    ColumnFilter* filter = FilterOf(position);
+    if (filter == nullptr || !filter->needs_refining()) continue;
+    const uint32_t tested = std::exchange(rows.count, filter->Refine(rows, offsets_.data()));
+    slots_[position].rows_passed -= tested - rows.count;
+    if (rows.count == 0) return rows;
+    if (rows.count < count) rows.offsets = offsets_.data();
+  }
+  return rows;
+}
+
+}  // namespace varve::scan

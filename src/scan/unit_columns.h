@@ -1,0 +1,87 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "columns/column_source.h"
+#include "columns/loops.h"
+#include "scan/column_decoder.h"
+#include "scan/column_filter.h"
+#include "scan/footer_cache.h"
+#include "scan/unit_plan.h"
+
+namespace varve::scan {
+
+// Finds or makes the scan-ready form of each column when it is first wanted, and filters on those forms, the most
+// selective column first.
+class UnitColumns : public columns::ColumnSource {
+ public:
+  enum class Convert {
+    kAlways,
+    // A column that stays in Parquet is left to the caller, and so is its filter.
+    kIfKept,
+  };
+
+  UnitColumns(duckdb::ClientContext& context, cache::ChunkReader& chunks, FooterCache& footers,
+              const ScanRequest& request, Convert convert);
+  ~UnitColumns() override { CountUnread(); }
+
+  uint32_t Start(const columns::Unit& unit) override;
+  const columns::Column& Get(size_t position) override;
+  columns::Rows NextRows() override;
+
+  const std::vector<ScanColumn>& request() const { return request_; }
+  const ColumnPlan& plan(size_t position) const { return plan_.columns[position]; }
+  // Null if the column has no form.
+  const columns::Column* Find(size_t position);
+  // For a stored column that has no form, once in a unit.
+  std::unique_ptr<ColumnDecoder> NewDecoder(size_t position);
+  // The positions that have a filter to apply, the most selective first.
+  const std::vector<size_t>& filtered() const { return filtered_; }
+  void CountTested(size_t position, uint32_t tested, uint32_t passed);
+
+ private:
+  struct Slot {
+    // For the current unit.
+    bool looked_up = false;
+    std::optional<columns::Column> column;
+    std::optional<cache::Chunk> pages;  // Read in search of the form, and not yet decoded.
+    bool filter_started = false;
+    // Across units.
+    std::unique_ptr<ColumnFilter> filter;
+    double rows_tested = 1;
+    double rows_passed = 1;
+  };
+
+  // Otherwise a column that is prefetched but seldom needed would stay cold, and be fetched again and again.
+  void CountUnread();
+  void ReadStored(size_t position);
+  cache::Chunk Encode(size_t position);
+  // Null if the column has no form.
+  ColumnFilter* FilterOf(size_t position);
+  // False at the end of the unit.
+  bool SkipZones();
+  columns::Rows Select(uint32_t first, uint32_t count);
+
+  duckdb::ClientContext& context_;
+  cache::ChunkReader& chunks_;
+  FooterCache& footers_;
+  const std::shared_ptr<cache::ReadContext> reads_;
+  const std::vector<ScanColumn> request_;
+  const Convert convert_;
+  const bool is_last_read_;
+
+  std::optional<FileBytes> bytes_;
+  std::shared_ptr<const Footer> footer_;
+  UnitPlan plan_;
+  uint32_t row_group_ = 0;
+  uint32_t row_count_ = 0;
+  uint32_t next_row_ = 0;
+  std::vector<Slot> slots_;
+  std::vector<size_t> filtered_;
+  std::array<uint32_t, STANDARD_VECTOR_SIZE + columns::kListSlack> offsets_{};
+};
+
+}  // namespace varve::scan

@@ -1,0 +1,116 @@
+#include "scan/unit_plan.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "cache/entry_name.h"
+#include "columns/layout.h"
+#include "embedded/column_type.h"
+#include "scan/filter_bounds.h"
+#include "sql/hidden_columns.h"
+
+namespace varve::scan {
+namespace {
+
+ColumnBounds BoundsOf(const ScanColumn& column, const FileColumn* source, const RowGroupInfo& group) {
+  if (source == nullptr) return {.may_have_value = false};
+  const duckdb::ParquetColumnSchema& schema = *source->schema;
+  if (!schema.children.empty()) return {};
+
+  const ChunkInfo& chunk = group.chunks[source->first_leaf];
+  ColumnBounds bounds{.may_have_null = chunk.null_count != 0, .may_have_value = chunk.null_count != group.rows};
+  // Bounds of another type may be in another order, as for numbers stored as text.
+  if (!chunk.bounds || schema.type != column.type) return bounds;
+  // Without a filter, bounds matter only if they show the column to be constant.
+  if (column.filter == nullptr && chunk.bounds->first != chunk.bounds->second) return bounds;
+  bounds.range = ValueRange(chunk, schema);
+  return bounds;
+}
+
+ColumnBounds Between(int64_t min, int64_t max) {
+  return {.may_have_null = false, .range = std::pair(duckdb::Value::BIGINT(min), duckdb::Value::BIGINT(max))};
+}
+
+// For a hidden column that the row group holds no value of.
+ColumnBounds ImpliedBounds(catalog::ColumnId id, const columns::Unit& unit, const RowGroupInfo& group) {
+  if (id == sql::kFileColumn) return Between(unit.file.id(), unit.file.id());
+  if (id == sql::kChangeColumn) return Between(unit.file.change(), unit.file.change());
+  if (id == sql::kRowColumn) return Between(group.first_row, group.first_row + group.rows - 1);
+  const catalog::Version birth = unit.file.birth_version();
+  if (id == catalog::kLoadedVersionColumn && birth != 0) return Between(birth, birth);
+  return {.may_have_value = false};
+}
+
+std::optional<duckdb::Value> OnlyValue(const ColumnBounds& bounds, const duckdb::LogicalType& type) {
+  if (!bounds.may_have_value) return duckdb::Value(type);
+  // Equal floating-point bounds may hide both 0 and -0.
+  if (bounds.may_have_null || !bounds.range || type.IsFloating()) return std::nullopt;
+  return bounds.range->first == bounds.range->second ? std::optional(bounds.range->first) : std::nullopt;
+}
+
+std::string FormName(const ScanColumn& column, const columns::Unit& unit) {
+  const std::array<uint64_t, 3> part = {(uint64_t{unit.row_group} << 32) | column.id, column.type_hash,
+                                        columns::kLayoutVersion};
+  return cache::EntryName(cache::EntryKind::kColumn, unit.file.id(),
+                          {reinterpret_cast<const char*>(&part), sizeof part});
+}
+
+}  // namespace
+
+std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request) {
+  std::vector<ScanColumn> columns;
+  columns.reserve(request.columns.size());
+  for (const catalog::pb::Column& column : request.columns) {
+    columns.push_back({.id = column.id(),
+                       .type = column.id() == 0 ? duckdb::LogicalType::SQLNULL : embedded::ParseType(column.type()),
+                       .type_text = column.type(),
+                       .type_hash = HashBytes(column.type()),
+                       .is_output = column.id() != 0 && !std::ranges::contains(request.filter_only, columns.size())});
+  }
+  if (request.filters != nullptr) {
+    for (const auto& [position, filter] : request.filters->filters) columns.at(position).filter = filter.get();
+  }
+  return columns;
+}
+
+bool NeedsNoRead(const std::vector<ScanColumn>& columns, const columns::Unit& unit) {
+  return unit.file.row_groups() == 1 && std::ranges::all_of(columns, [](const auto& column) { return column.id == 0; });
+}
+
+std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const Footer& footer,
+                                 const columns::Unit& unit) {
+  const RowGroupInfo& group = footer.row_groups.at(unit.row_group);
+  const Instant now = Now();
+  UnitPlan plan{.columns = std::vector<ColumnPlan>(columns.size())};
+  for (size_t i = 0; i < columns.size(); ++i) {
+    const ScanColumn& column = columns[i];
+    if (column.id == 0) continue;
+    ColumnPlan& step = plan.columns[i];
+    const FileColumn* source = footer.schema->Find(column.id);
+    ColumnBounds bounds = BoundsOf(column, source, group);
+    if (!bounds.may_have_value) bounds = ImpliedBounds(column.id, unit, group);
+    if (column.filter != nullptr) {
+      if (Excludes(*column.filter, bounds)) return std::nullopt;
+      step.needs_filter = HasResidual(*column.filter, bounds);
+    }
+    if (!column.is_output && !step.needs_filter) continue;
+    if (auto value = OnlyValue(bounds, column.type)) {
+      step.constant = std::move(*value);
+      continue;
+    }
+    if (column.id == sql::kRowColumn) {
+      step.constant = bounds.range->first;
+      step.counts_up = true;
+      continue;
+    }
+    step.source = source;
+    step.form = footer.resident->Find({unit.row_group, source->first_leaf, column.type_hash}, now);
+    if (step.form) continue;
+    step.first_chunk = plan.chunks.size();
+    for (const ChunkInfo& chunk : group.ChunksOf(*source)) plan.chunks.push_back({unit.file.id(), chunk.range});
+    if (columns::HasScanReadyForm(column.type)) plan.chunks.back().form = FormName(column, unit);
+  }
+  return plan;
+}
+
+}  // namespace varve::scan

@@ -1,0 +1,129 @@
+#include "schedule/admission_queue.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace varve::schedule {
+
+void AdmissionQueue::Arrive(Id id, ScanSize size, Instant now) {
+  const double length = static_cast<double>(size.rows) / static_cast<double>(MostShortRows());
+  const bool is_long = IsLong(size);
+  if (entries_.size() >= capacity_.statements || (is_long && In(Stage::kLongWaiting).size() >= kMostLongWaiting)) {
+    verdicts_.push_back({id, false});
+    return;
+  }
+  if (In(Stage::kShortWaiting).empty()) last_empty_ = now;
+  entries_[id] = {.stage = is_long ? Stage::kLongWaiting : Stage::kShortWaiting,
+                  .width = WidthOf(size),
+                  .since = now,
+                  .setback = std::chrono::duration_cast<Duration>(kLongestSetback * std::min(length, 1.0))};
+  Decide(now);
+}
+
+void AdmissionQueue::Continue(Id id, ScanSize size, Instant now) {
+  Entry& entry = entries_.try_emplace(id, Entry{.stage = Stage::kOverdue, .since = now}).first->second;
+  entry.width = std::max(entry.width, WidthOf(size));
+}
+
+void AdmissionQueue::Leave(Id id, Instant now) {
+  if (entries_.erase(id) > 0) Decide(now);
+}
+
+double AdmissionQueue::demand() const {
+  return std::ranges::fold_left(entries_ | std::views::values | std::views::transform(&Entry::width), 0.0, std::plus());
+}
+
+void AdmissionQueue::Decide(Instant now) {
+  MoveOverdueAside(now);
+  StartShort(now);
+  StartLong(now);
+  Shed(now);
+}
+
+void AdmissionQueue::MoveOverdueAside(Instant now) {
+  double width = Width(Stage::kOverdue);
+  for (auto& [id, entry] : entries_) {
+    if (width >= kOverdueWidth * capacity_.share) return;
+    if (entry.stage != Stage::kShortRunning || now - entry.since < kOverdueAfter) continue;
+    entry.stage = Stage::kOverdue;
+    width += entry.width;
+  }
+}
+
+void AdmissionQueue::StartShort(Instant now) {
+  auto waiting = In(Stage::kShortWaiting);
+  const auto due = [](Entries::iterator entry) { return entry->second.since + entry->second.setback; };
+  double width = Width(Stage::kShortRunning);
+  while (!waiting.empty() && width < kShortWidth * capacity_.share) {
+    const auto next = std::ranges::min_element(waiting, {}, due);
+    width += (*next)->second.width;
+    Start(*next, Stage::kShortRunning, now);
+    recent_starts_.push_back(now);
+    waiting.erase(next);
+  }
+}
+
+void AdmissionQueue::StartLong(Instant now) {
+  for (const auto next : In(Stage::kLongWaiting)) {
+    const bool stuck = now - last_long_start_ >= kLongPatience;
+    if (Width(Stage::kLongRunning) >= (stuck ? kWidestLong : kLongWidth) * capacity_.share) return;
+    Start(next, Stage::kLongRunning, now);
+    last_long_start_ = now;
+  }
+}
+
+// The newest go, whatever their size: they hear of it at once, and large tiles of a dashboard are not starved.
+void AdmissionQueue::Shed(Instant now) {
+  while (!recent_starts_.empty() && now - recent_starts_.front() > kLongestBurst) recent_starts_.pop_front();
+  const auto waiting = In(Stage::kShortWaiting);
+  const size_t room = Room(now);
+  for (const auto [place, entry] : std::views::enumerate(waiting)) {
+    if (std::cmp_greater_equal(place, room) || now - entry->second.since >= kLongestWait) Refuse(entry);
+  }
+}
+
+void AdmissionQueue::Start(Entries::iterator entry, Stage stage, Instant now) {
+  entry->second.stage = stage;
+  entry->second.since = now;
+  verdicts_.push_back({entry->first, true});
+}
+
+void AdmissionQueue::Refuse(Entries::iterator entry) {
+  verdicts_.push_back({entry->first, false});
+  entries_.erase(entry);
+}
+
+std::vector<AdmissionQueue::Entries::iterator> AdmissionQueue::In(Stage stage) {
+  std::vector<Entries::iterator> found;
+  for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
+    if (entry->second.stage == stage) found.push_back(entry);
+  }
+  return found;
+}
+
+size_t AdmissionQueue::Room(Instant now) const {
+  if (now - last_empty_ < kLongestBurst) return SIZE_MAX;
+  return std::max<size_t>(kAlwaysQueued, recent_starts_.size() * kStandingWait / kLongestBurst);
+}
+
+double AdmissionQueue::Width(Stage stage) const {
+  double width = 0;
+  for (const auto& [id, entry] : entries_) width += entry.stage == stage ? entry.width : 0;
+  return width;
+}
+
+double AdmissionQueue::WidthOf(ScanSize size) const {
+  return static_cast<double>(std::min(size.units, capacity_.threads)) / static_cast<double>(capacity_.threads);
+}
+
+double FairShare(std::vector<double> demands) {
+  std::ranges::sort(demands);
+  double left = 1;
+  size_t claimants = demands.size() + 1;
+  for (const double demand : demands) {
+    left -= std::min(demand / AdmissionQueue::kShortWidth, left / static_cast<double>(claimants--));
+  }
+  return left;
+}
+
+}  // namespace varve::schedule

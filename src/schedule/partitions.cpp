@@ -1,0 +1,58 @@
+#include "schedule/partitions.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+namespace varve::schedule {
+namespace {
+
+constexpr size_t kFewestBuckets = 1024;
+constexpr size_t kMostBuckets = 16'384;
+// So that threads finish together, and a thief finds something to take.
+constexpr size_t kPartitionsPerThread = 3;
+// Less is not worth a run, or a request to each holder. So a small shuffle has few readers, however many workers exist.
+constexpr uint64_t kLeastBytes = 1 << 20;
+constexpr uint64_t kLeastBytesPerHolder = 64 << 10;
+// A bucket is skewed at this many times the mean.
+constexpr uint64_t kSkew = 4;
+
+}  // namespace
+
+uint32_t BucketCount(size_t threads) { return std::clamp(std::bit_ceil(4 * threads), kFewestBuckets, kMostBuckets); }
+
+std::vector<exec::pb::Partition> PlanPartitions(std::span<const PartitionedInput> inputs,
+                                                const PartitionSupply& supply) {
+  std::vector<uint64_t> bytes(inputs.front().bucket_bytes.size());
+  for (const PartitionedInput& input : inputs) {
+    std::ranges::transform(bytes, input.bucket_bytes, bytes.begin(), std::plus());
+  }
+  const uint64_t total = std::reduce(bytes.begin(), bytes.end());
+  const uint64_t least = std::max(kLeastBytes, supply.holders * kLeastBytesPerHolder);
+  const uint64_t target =
+      std::min(std::max(total / (kPartitionsPerThread * supply.threads), least), supply.most_bytes) / supply.fineness +
+      1;
+
+  std::vector<exec::pb::Partition> partitions;
+  for (uint32_t first = 0, end = 0; first < bytes.size(); first = end) {
+    uint64_t sum = 0;
+    while (end < bytes.size() && (sum == 0 || bytes[end] == 0 || sum + bytes[end] / 2 < target)) sum += bytes[end++];
+    exec::pb::Partition partition;
+    partition.set_first_bucket(first);
+    partition.set_end_bucket(end);
+
+    // Each piece reads all of the other inputs, so only the largest is worth cutting.
+    for (const PartitionedInput& input : inputs) {
+      const uint64_t share = std::reduce(input.bucket_bytes.begin() + first, input.bucket_bytes.begin() + end);
+      if (share < std::max({2 * target, kSkew * total / bytes.size(), sum / 2}) || input.most_pieces < 2) continue;
+      partition.set_pieces(std::min<uint64_t>(share / target, input.most_pieces));
+      partition.set_divided_input(input.position);
+    }
+    for (uint32_t piece = 0; piece < std::max(partition.pieces(), 1U); ++piece) {
+      partitions.emplace_back(partition).set_piece(piece);
+    }
+  }
+  return partitions;
+}
+
+}  // namespace varve::schedule

@@ -1,0 +1,330 @@
+#include "schedule/scan.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/sabotage.h"
+#include "schedule/thresholds.h"
+
+namespace varve::schedule {
+namespace {
+
+using pb::FromWorker;
+using pb::ToWorker;
+
+// A scan's buffer is cut into at least this many windows, in case workers join.
+constexpr size_t kFewestWindows = 8;
+
+constexpr Duration kStealPause = 5ms;
+constexpr Duration kPauseAfterRefusal = 15ms;
+constexpr size_t kMostUnitsInOneSteal = 4096;
+constexpr Duration kShortestHedgeDelay = 2 * kLongestSlice;
+
+constexpr Duration kWaitForWorkers = 60s;
+// Without any progress in between. The first is a query that crashes workers, the second a store that is down.
+constexpr int kMostLossesOfOneWorker = 5;
+constexpr int kMostOutages = 2;
+
+}  // namespace
+
+Scan::Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Workers& workers, ScanEffects& effects,
+           Instant now)
+    : id_(id),
+      plan_(std::move(request.fragment.plan)),
+      file_groups_(std::move(request.fragment.file_groups)),
+      warehouse_(std::move(request.warehouse)),
+      stealing_(request.stealing),
+      is_long_(request.is_long || request.fragment.batch_time > 0s),
+      stage_(std::move(stage)),
+      workers_(workers),
+      effects_(effects),
+      ledger_(std::move(request.fragment.files)),
+      last_had_workers_(now),
+      longest_batch_(request.fragment.batch_time) {
+  counters_.files_pruned = request.fragment.files_pruned;
+  counters_.files_total = counters_.files_pruned + ledger_.file_count();
+  if (stage_) {
+    ledger_.Accept(stage_->done);
+    avoided_ = stage_->avoided;
+    longest_batch_ = std::max(longest_batch_, stage_->batch_time);
+  }
+  const Owners owners = OwnersWithout(kNobody);
+  window_bytes_ = request.buffer_bytes / std::max(owners.size(), kFewestWindows);
+  if (ledger_.complete()) End(std::nullopt);
+  Issue(AllHeld(kNobody), owners, now);
+}
+
+void Scan::Receive(WorkerId from, FromWorker& message, Instant now) {
+  if (!attempts_.contains(from)) return;
+  if (message.has_batch()) OnBatch(from, *message.mutable_batch(), now);
+  if (message.has_yielded()) OnYield(from, message.yielded(), now);
+  if (message.has_failure())
+    OnFailure(from, Error(message.failure().sqlstate(), "{}", message.failure().message()), now);
+}
+
+void Scan::OnBatch(WorkerId from, FromWorker::Batch& batch, Instant now) {
+  Attempt& attempt = attempts_.at(from);
+  attempt.last_progress = now;
+  attempt.open_units -= std::min<uint32_t>(attempt.open_units, batch.units_size());
+  attempt.uncredited_bytes += batch.output().size();
+  counters_.worker_us += batch.elapsed_us();
+  counters_.bytes_from_cache += batch.bytes_from_cache();
+  counters_.bytes_from_peers += batch.bytes_from_peers();
+  counters_.bytes_from_store += batch.bytes_from_store();
+
+  const std::span<const UnitId> units(batch.units());
+  if (!ledger_.Accept(units)) {
+    counters_.units_wasted += units.size();
+    Consumed(from, batch.output().size(), now);
+    if (!Sabotaged("reissue-rejected")) Reissue(StillHeld(from, units), kNobody, now);
+    return;
+  }
+  hedges_ = outages_ = 0;
+  losses_.clear();
+  longest_batch_ = std::max(longest_batch_, Duration(batch.elapsed_us()));
+  counters_.output_bytes += batch.output().size();
+  effects_.Deliver(id_, from, batch, Counters());
+  if (ledger_.complete()) return End(std::nullopt);
+
+  // A late original won. Left in the new holder's queue, these units would spoil its batch.
+  std::map<WorkerId, std::vector<UnitId>> overtaken;
+  for (const UnitId unit : units) {
+    if (ledger_.holder(unit) != from) overtaken[ledger_.holder(unit)].push_back(unit);
+  }
+  for (const auto& [holder, needless] : overtaken) Revoke(holder, needless);
+}
+
+void Scan::OnYield(WorkerId from, const pb::Units& yielded, Instant now) {
+  Attempt& attempt = attempts_.at(from);
+  const WorkerId thief = std::exchange(attempt.thief, kNobody);
+  const std::vector<UnitId> units = StillHeld(from, yielded.units());
+  attempt.nothing_to_yield = units.empty();
+  attempt.steal_after = units.empty() ? now + kPauseAfterRefusal : now;
+  const bool stolen = workers_.contains(thief) && workers_.at(thief).usable();
+  if (stolen) {
+    for (const UnitId unit : units) files_stolen_.insert(ledger_.FileIndex(unit));
+  }
+  Issue(units, OwnersWithout(kNobody), now, stolen ? thief : kNobody);
+}
+
+void Scan::OnFailure(WorkerId from, const Error& error, Instant now) {
+  // A worker with a full disk is asked again only when no other is left, and then the scan fails.
+  if (error.code() == "53100" && avoided_.insert(from).second) return Abandon(from, now);
+  // Only this worker may be cut off from the store, or have its memory full of other queries. Any other error would be
+  // the same everywhere.
+  const bool others_may_succeed = error.code() == sqlstate::kUnavailable || error.code() == sqlstate::kOutOfMemory;
+  if (!others_may_succeed || (!ledger_.HeldBy(from).empty() && ++outages_ > kMostOutages)) return End(error);
+  Abandon(from, now);
+}
+
+void Scan::NoteProgress(WorkerId worker, uint32_t open_units) {
+  if (attempts_.contains(worker)) attempts_.at(worker).open_units = open_units;
+}
+
+void Scan::Consumed(WorkerId worker, size_t bytes, Instant now) {
+  if (!attempts_.contains(worker)) return;
+  Attempt& attempt = attempts_.at(worker);
+  attempt.consumed_bytes = std::min(attempt.consumed_bytes + bytes, attempt.uncredited_bytes);
+  if (attempt.consumed_bytes < window_bytes_ / 2) return;
+  if (Throttled(attempt)) attempt.last_progress = now;
+  ToWorker message = NewMessage();
+  message.set_credit_bytes(attempt.consumed_bytes);
+  attempt.uncredited_bytes -= std::exchange(attempt.consumed_bytes, 0);
+  effects_.Send(worker, message);
+}
+
+void Scan::OnWorkerLost(WorkerId worker, const Worker& lost, Instant now) {
+  if (!attempts_.contains(worker)) return;
+  const std::string& name = lost.name;
+  // However often a resize takes a worker away, that says nothing about the query.
+  const bool expected = lost.draining && !Sabotaged("forgive-resizes");
+  if (!expected && !ledger_.HeldBy(worker).empty() && ++losses_[name] > kMostLossesOfOneWorker) {
+    attempts_.erase(worker);
+    return End(Error(sqlstate::kUnavailable, "{} was lost {} times while it ran this query", name, losses_[name]));
+  }
+  Abandon(worker, now);
+}
+
+void Scan::Abandon(WorkerId worker, Instant now) {
+  counters_.units_wasted += attempts_.at(worker).open_units;
+  attempts_.erase(worker);
+  if (!Sabotaged("reissue-lost")) Reissue(AllHeld(worker), worker, now);
+}
+
+void Scan::Tick(Instant now) {
+  std::vector<WorkerId> stalled;
+  if (!ledger_.HeldBy(kNobody).empty()) stalled.push_back(kNobody);
+  for (const auto& [worker, since] : Awaited()) {
+    if (workers_.at(worker).silent && !Sabotaged("reissue-silent")) stalled.push_back(worker);
+  }
+  if (!stalled.empty()) {
+    const Owners owners = OwnersWithout(kNobody);
+    if (owners.size() == 0) {
+      if (now - last_had_workers_ < kWaitForWorkers) return;
+      return End(Error(sqlstate::kUnavailable, "no worker of warehouse \"{}\" has answered for {} s", warehouse_,
+                       kWaitForWorkers / 1s));
+    }
+    for (const WorkerId worker : stalled) {
+      const std::vector<UnitId> units = AllHeld(worker);
+      if (worker == kNobody) {
+        Issue(units, owners, now);
+        continue;
+      }
+      counters_.units_wasted += std::exchange(attempts_.at(worker).open_units, 0);
+      Revoke(worker, units);
+      Reissue(units, worker, now);
+    }
+  }
+  last_had_workers_ = now;
+}
+
+void Scan::Relocate(const exec::pb::InputLocations& locations) {
+  ToWorker message = NewMessage();
+  *message.mutable_relocate() = *stage_->task.mutable_locations() = locations;
+  for (const auto& [worker, attempt] : attempts_) effects_.Send(worker, message);
+}
+
+void Scan::Stop() {
+  ToWorker message = NewMessage();
+  message.mutable_stop();
+  for (const auto& [worker, attempt] : attempts_) effects_.Send(worker, message);
+  attempts_.clear();
+  ended_ = true;
+}
+
+std::vector<std::pair<WorkerId, Instant>> Scan::Awaited() const {
+  std::vector<std::pair<WorkerId, Instant>> awaited;
+  for (const auto& [worker, attempt] : attempts_) {
+    if (!ledger_.HeldBy(worker).empty()) awaited.emplace_back(worker, attempt.opened);
+  }
+  return awaited;
+}
+
+std::vector<Scan::Backlog> Scan::Backlogs(Instant now) const {
+  std::vector<Backlog> backlogs;
+  if (!stealing_) return backlogs;
+  for (const auto& [worker, attempt] : attempts_) {
+    const size_t units = ledger_.HeldBy(worker).size();
+    if (units == 0 || Throttled(attempt) || attempt.thief != kNobody || now < attempt.steal_after) continue;
+    backlogs.push_back({worker, units});
+  }
+  return backlogs;
+}
+
+std::vector<WorkerId> Scan::WhoCanTake(std::span<const WorkerId> thieves) const {
+  std::set<WorkerId> occupied;
+  for (const auto& [worker, attempt] : attempts_) {
+    if (attempt.thief != kNobody) occupied.insert(attempt.thief);
+    if (Throttled(attempt)) occupied.insert(worker);
+  }
+  const auto can_take = [&](WorkerId thief) {
+    if (occupied.contains(thief) || avoided_.contains(thief) || !ledger_.HeldBy(thief).empty()) return false;
+    const Worker& worker = workers_.at(thief);
+    return worker.warehouse == warehouse_ && !(is_long_ && worker.has_long_work);
+  };
+  return thieves | std::views::filter(can_take) | std::ranges::to<std::vector>();
+}
+
+void Scan::Help(WorkerId victim, WorkerId thief, Instant now) {
+  Attempt& attempt = attempts_.at(victim);
+  std::vector<UnitId> units = AllHeld(victim);
+  if (attempt.nothing_to_yield && Overdue(attempt, now)) {
+    ++hedges_;
+    Revoke(victim, units);
+    return Reissue(units, victim, now, thief);
+  }
+  // The files that rank the thief highest come first, so it steals the same ones each time and finds them cached.
+  // Within a file it takes the last row groups, which the victim would reach last.
+  const placement::WorkerSeed seed = placement::SeedOf(workers_.at(thief).name);
+  std::ranges::sort(units, std::greater(), [&](UnitId unit) {
+    return std::pair(placement::Score(ledger_.file(ledger_.FileIndex(unit)).id(), seed), unit);
+  });
+  ToWorker message = NewMessage();
+  for (const UnitId unit : units | std::views::take(kMostUnitsInOneSteal)) message.mutable_steal()->add_units(unit);
+  attempt.thief = thief;
+  effects_.Send(victim, message);
+}
+
+bool Scan::Overdue(const Attempt& attempt, Instant now) const {
+  // The delay doubles, so that a unit that is slow everywhere does not occupy every worker.
+  const Duration delay = std::max(kShortestHedgeDelay, 2 * longest_batch_) * (1 << std::min(hedges_, 20));
+  return now - attempt.last_progress > delay;
+}
+
+void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant now, WorkerId chosen) {
+  std::map<WorkerId, ToWorker> messages;
+  const bool partitions = stage_ && !stage_->task.partitions().empty();
+  const auto same_file = [&](UnitId a, UnitId b) {
+    return !partitions && ledger_.FileIndex(a) == ledger_.FileIndex(b);
+  };
+  for (const auto units_of_file : units | std::views::chunk_by(same_file)) {
+    const size_t file = ledger_.FileIndex(units_of_file.front());
+    const WorkerId owner =
+        partitions ? owners.InTurn(stage_->task.query() + units_of_file.front()) : owners.Of(ledger_.file(file).id());
+    const WorkerId holder = chosen == kNobody ? owner : chosen;
+    for (const UnitId unit : units_of_file) ledger_.Issue(unit, holder);
+    if (holder == kNobody) continue;
+    pb::FileWork& work = *messages[holder].mutable_assign()->add_work();
+    *work.mutable_file() = ledger_.file(file);
+    work.set_first_unit(ledger_.first_unit(file));
+    if (!file_groups_.empty()) work.set_group(file_groups_[file]);
+    for (const UnitId unit : units_of_file) work.add_row_groups(unit - work.first_unit());
+    if (owner != holder && owner != kNobody) work.set_owner(workers_.at(owner).address);
+  }
+  for (auto& [holder, message] : messages) {
+    const auto [entry, is_new] = attempts_.try_emplace(holder, Attempt{.opened = now});
+    entry->second.last_progress = now;
+    entry->second.steal_after = now + kStealPause;
+    entry->second.nothing_to_yield = false;
+    message.set_scan(id_);
+    if (is_new) {
+      message.mutable_assign()->set_plan(plan_);
+      message.mutable_assign()->set_window_bytes(window_bytes_);
+      message.mutable_assign()->set_is_long(is_long_);
+      if (stage_) *message.mutable_assign()->mutable_shuffle() = stage_->task;
+    }
+    workers_.at(holder).idle = false;
+    effects_.Send(holder, message);
+  }
+}
+
+void Scan::Reissue(const std::vector<UnitId>& units, WorkerId avoid, Instant now, WorkerId chosen) {
+  for (const UnitId unit : units) files_reissued_.insert(ledger_.FileIndex(unit));
+  Issue(units, OwnersWithout(avoid), now, chosen);
+}
+
+void Scan::Revoke(WorkerId worker, const std::vector<UnitId>& units) {
+  if (!attempts_.contains(worker)) return;
+  ToWorker message = NewMessage();
+  message.mutable_revoke()->mutable_units()->Assign(units.begin(), units.end());
+  effects_.Send(worker, message);
+}
+
+std::vector<UnitId> Scan::StillHeld(WorkerId worker, std::span<const UnitId> units) const {
+  const auto held = units | std::views::filter([&](UnitId unit) { return ledger_.Holds(worker, unit); });
+  return std::ranges::to<std::vector>(std::ranges::to<std::set>(auto(held)));
+}
+
+std::vector<UnitId> Scan::AllHeld(WorkerId worker) const {
+  return std::ranges::to<std::vector>(ledger_.HeldBy(worker));
+}
+
+void Scan::End(std::optional<Error> error) {
+  Stop();
+  effects_.End(id_, std::move(error), Counters());
+}
+
+const sql::ScanCounters& Scan::Counters() {
+  counters_.files_counted = ledger_.files_counted();
+  counters_.files_stolen = files_stolen_.size();
+  counters_.files_reissued = files_reissued_.size();
+  return counters_;
+}
+
+ToWorker Scan::NewMessage() const {
+  ToWorker message;
+  message.set_scan(id_);
+  return message;
+}
+
+}  // namespace varve::schedule

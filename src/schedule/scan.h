@@ -1,0 +1,163 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "schedule/ledger.h"
+#include "schedule/messages.pb.h"
+#include "schedule/workers.h"
+#include "sql/exchange.h"
+
+namespace varve::schedule {
+
+using ScanId = uint64_t;
+
+// sql::ShuffleInput, by number.
+struct StageInput {
+  ScanId stage = 0;
+  bool whole = false;
+  bool divisible = false;
+};
+
+struct ScanRequest {
+  sql::Fragment fragment;
+  std::string warehouse;
+  bool stealing = true;
+  // Output that may wait for a slow reader, shared among the workers. Each may always send one batch.
+  size_t buffer_bytes = size_t{256} << 20;
+  bool is_long = false;
+
+  // The rest is for a stage: a fragment that reads or makes a shuffle. All stages of a query have the same random
+  // number.
+  uint64_t query = 0;
+  uint32_t attempt = 0;  // How often the statement has started again.
+  std::vector<StageInput> inputs;
+  bool shuffled = false;
+  // Otherwise its batches are held back until it ends or they pass this, so that a loss can still take them back.
+  uint64_t hold_bytes = 0;
+};
+
+// What one of a stage's scans has beyond the request.
+struct StageRun {
+  exec::pb::ShuffleTask task;
+  std::vector<UnitId> done;  // By earlier scans.
+  Duration batch_time{};
+  std::set<WorkerId> avoided;
+};
+
+class ScanEffects {
+ public:
+  virtual ~ScanEffects() = default;
+  virtual void Send(WorkerId worker, const pb::ToWorker& message) = 0;
+  // An accepted batch. Its bytes count against the worker's window until they are reported as consumed.
+  virtual void Deliver(ScanId scan, WorkerId worker, pb::FromWorker::Batch& batch,
+                       const sql::ScanCounters& counters) = 0;
+  virtual void End(ScanId scan, std::optional<Error> error, const sql::ScanCounters& counters) = 0;
+};
+
+class StageEffects : public ScanEffects {
+ public:
+  // Of a stage whose batches are held back: they may be read now, as after End; or they no longer count.
+  virtual void LetGo(ScanId stage) = 0;
+  virtual void Retract(ScanId stage) = 0;
+  // Of a shuffle, before its End.
+  virtual void NoteSize(ScanId stage, sql::ShuffleSize size) = 0;
+};
+
+// One fragment on its way through the workers: who is given which units, and what happens when they fail to deliver.
+class Scan {
+ public:
+  Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Workers& workers, ScanEffects& effects,
+       Instant now);
+
+  void Receive(WorkerId from, pb::FromWorker& message, Instant now);
+  void NoteProgress(WorkerId worker, uint32_t open_units);
+  void Consumed(WorkerId worker, size_t bytes, Instant now);
+  // Its link has closed, and it has left `workers`.
+  void OnWorkerLost(WorkerId worker, const Worker& lost, Instant now);
+  // Issues units that nobody holds, or that a silent worker does.
+  void Tick(Instant now);
+  void Relocate(const exec::pb::InputLocations& locations);
+  // Tells the workers to forget the scan.
+  void Stop();
+
+  // Since when we have expected to hear from each worker that holds units.
+  std::vector<std::pair<WorkerId, Instant>> Awaited() const;
+
+  struct Backlog {
+    WorkerId worker = kNobody;
+    size_t units = 0;
+  };
+  // The workers that an idle one might help.
+  std::vector<Backlog> Backlogs(Instant now) const;
+  std::vector<WorkerId> WhoCanTake(std::span<const WorkerId> thieves) const;
+  // Asks `victim` for unstarted units, or repeats its started ones if it is overdue.
+  void Help(WorkerId victim, WorkerId thief, Instant now);
+
+  bool ended() const { return ended_; }
+  const Ledger& ledger() const { return ledger_; }
+
+ private:
+  // What one worker knows of the scan.
+  struct Attempt {
+    Instant opened;
+    Instant last_progress;
+    Instant steal_after;
+    WorkerId thief = kNobody;  // While a steal is unanswered.
+    bool nothing_to_yield = false;
+    uint32_t open_units = 0;
+    size_t uncredited_bytes = 0;
+    size_t consumed_bytes = 0;
+  };
+
+  void OnBatch(WorkerId from, pb::FromWorker::Batch& batch, Instant now);
+  void OnYield(WorkerId from, const pb::Units& units, Instant now);
+  void OnFailure(WorkerId from, const Error& error, Instant now);
+
+  Owners OwnersWithout(WorkerId except) const { return {workers_, warehouse_, except, avoided_}; }
+  // Gives units to their files' owners, partitions to the workers in turn, or either to `chosen`.
+  void Issue(const std::vector<UnitId>& units, const Owners& owners, Instant now, WorkerId chosen = kNobody);
+  void Reissue(const std::vector<UnitId>& units, WorkerId avoid, Instant now, WorkerId chosen = kNobody);
+  void Abandon(WorkerId worker, Instant now);
+  void Revoke(WorkerId worker, const std::vector<UnitId>& units);
+  std::vector<UnitId> StillHeld(WorkerId worker, std::span<const UnitId> units) const;
+  std::vector<UnitId> AllHeld(WorkerId worker) const;
+  bool Overdue(const Attempt& attempt, Instant now) const;
+  bool Throttled(const Attempt& attempt) const { return attempt.uncredited_bytes >= window_bytes_; }
+  void End(std::optional<Error> error);
+  const sql::ScanCounters& Counters();
+  pb::ToWorker NewMessage() const;
+
+  const ScanId id_;
+  const std::string plan_;
+  const std::vector<uint32_t> file_groups_;
+  const std::string warehouse_;
+  const bool stealing_;
+  const bool is_long_;
+  std::optional<StageRun> stage_;
+  Workers& workers_;
+  ScanEffects& effects_;
+
+  Ledger ledger_;
+  size_t window_bytes_ = 0;
+  std::map<WorkerId, Attempt> attempts_;
+  std::set<WorkerId> avoided_;
+  bool ended_ = false;
+
+  Instant last_had_workers_;
+  Duration longest_batch_{};
+  // These three count since the last accepted batch.
+  int hedges_ = 0;
+  int outages_ = 0;
+  std::map<std::string, int> losses_;
+
+  sql::ScanCounters counters_;
+  std::set<size_t> files_stolen_;
+  std::set<size_t> files_reissued_;
+};
+
+}  // namespace varve::schedule

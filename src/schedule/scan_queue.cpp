@@ -1,0 +1,341 @@
+#include "schedule/scan_queue.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "schedule/thresholds.h"
+
+namespace varve::schedule {
+namespace {
+
+// Each batch costs a set-up and a merge, so a turn lasts this long before it makes way for another scan.
+constexpr Duration kShortestSlice = 25ms;
+constexpr int kSliceOverSetup = 4;
+// Newer scans overtake an old one by at most this much, so it still finishes.
+constexpr Duration kLongestSetback = 1s;
+// A scan that seemed short is long once it has run for this long, on however many threads.
+constexpr Duration kLongService = 1s;
+// A thief must first open the plan and build its joins; less waiting than this is not worth sharing.
+constexpr Duration kWorthStealing = 20ms;
+// Work that is over within this time is a burst. Sending its columns to thieves would cost as much as scanning them.
+constexpr Duration kLongestBurst = 200ms;
+// The first units of a scan also wait for its joins and for the store.
+constexpr size_t kUnitsToJudgePace = 4;
+constexpr size_t kPrefetchUnits = 128;
+// A scan that waits for a slow client, or for other workers, gives up its hash tables after this long.
+constexpr Duration kIdleAfter = 2s;
+// Coordinators admit far fewer, but each open cursor may leave one here.
+constexpr size_t kMostScans = 65'536;
+
+}  // namespace
+
+struct ScanQueue::Scan {
+  struct Waiting {
+    std::shared_ptr<const catalog::pb::DataFile> file;
+    uint32_t row_group = 0;
+    uint32_t file_group = 0;
+    bool prefetched = false;
+  };
+
+  Key key;
+  std::shared_ptr<Attachment> attachment;
+  absl::btree_map<uint32_t, Waiting> unstarted;
+  int64_t credit_bytes = 0;
+  Lane lane = Lane::kShort;
+  bool is_stage = false;
+  bool dropped = false;
+  size_t turns = 0;
+  uint32_t open_units = 0;
+  int64_t idle_heartbeats = 0;
+
+  Instant last_served;
+  Duration service{};
+  Duration running_time{};
+  // Since the queue last ran dry.
+  Instant busy_since;
+  Instant first_unit_at;
+  size_t units_started = 0;
+
+  // The time that the unstarted units will take, as far as it is known.
+  Duration Remaining(Instant now) const {
+    return units_started < kUnitsToJudgePace
+               ? 0s
+               : (now - first_unit_at) * std::ssize(unstarted) / static_cast<int64_t>(units_started);
+  }
+  bool runnable() const { return !unstarted.empty() && credit_bytes > 0; }
+  // The scan with the earliest goes next.
+  Instant due() const { return last_served + std::min(service, kLongestSetback) + turns * kLongestSlice; }
+
+  pb::FromWorker NewMessage() const {
+    pb::FromWorker message;
+    message.set_scan(key.second);
+    return message;
+  }
+};
+
+void ScanQueue::OpenLink(LinkId link) {
+  links_[link] = {};
+  SendStatus(link);
+}
+
+void ScanQueue::CloseLink(LinkId link) {
+  for (const OutputId output : links_[link].outputs) effects_.Discard(output);
+  links_.erase(link);
+  for (auto next = scans_.lower_bound({link, 0}); next != scans_.end() && next->first.first == link;) {
+    Drop((next++)->first);
+  }
+  AnnounceIdleness();
+}
+
+void ScanQueue::Receive(LinkId link, pb::ToWorker message, Instant now) {
+  const Key key{link, message.scan()};
+  const auto found = scans_.find(key);
+  if (message.has_ping()) {
+    SendStatus(link);
+  } else if (message.has_assign()) {
+    Assign(key, *message.mutable_assign(), now);
+    // The coordinator takes an assignment to mean that we are busy.
+    if (idle(Lane::kShort) && announced_idle_.first) SendStatus(link);
+  } else if (message.has_release()) {
+    for (const OutputId output : message.release().ids()) {
+      if (links_.at(link).outputs.erase(output) > 0) effects_.Discard(output);
+    }
+  } else if (message.has_adopt()) {
+    ++links_.at(link).adoptions;
+    effects_.Adopt(link, message.scan(), std::move(*message.mutable_adopt()));
+  } else if (found == scans_.end()) {
+    return;  // It failed here, which the coordinator is about to learn.
+  } else if (message.has_steal()) {
+    YieldToThief(*found->second, message.steal(), now);
+  } else if (message.has_revoke()) {
+    for (const uint32_t unit : message.revoke().units()) found->second->unstarted.erase(unit);
+  } else if (message.has_credit_bytes()) {
+    found->second->credit_bytes += message.credit_bytes();
+  } else if (message.has_relocate()) {
+    found->second->attachment->OnRelocated(std::move(*message.mutable_relocate()));
+  } else if (message.has_stop()) {
+    Drop(key);
+  }
+  AnnounceIdleness();
+}
+
+void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
+  if (assign.has_plan()) {
+    Drop(key);
+    if (scans_.size() >= kMostScans) {
+      return SendFailure(key, Error(sqlstate::kOverloaded, "a worker has {} scans open", kMostScans));
+    }
+    scans_[key] = std::make_shared<Scan>(Scan{.key = key,
+                                              .attachment = effects_.Attach(assign),
+                                              .credit_bytes = static_cast<int64_t>(assign.window_bytes()),
+                                              .lane = assign.is_long() ? Lane::kLong : Lane::kShort,
+                                              .is_stage = assign.has_shuffle(),
+                                              .last_served = now});
+  }
+  if (!scans_.contains(key)) return;
+  Scan& scan = *scans_.at(key);
+  if (Backlog& backlog = backlogs_[scan.lane]; idle(scan.lane) && now - backlog.last_yield >= kWorthStealing) {
+    backlog.since = now;
+  }
+  if (scan.unstarted.empty()) {
+    scan.busy_since = now;
+    scan.units_started = 0;
+  }
+  for (const pb::FileWork& work : assign.work()) {
+    scan.attachment->OnWork(work);
+    const auto file = std::make_shared<const catalog::pb::DataFile>(work.file());
+    for (const uint32_t row_group : work.row_groups()) {
+      scan.unstarted[work.first_unit() + row_group] = {file, row_group, work.group()};
+    }
+  }
+  if (draining_) YieldAll(scan);
+}
+
+void ScanQueue::YieldToThief(Scan& scan, const pb::Units& wanted, Instant now) {
+  pb::FromWorker reply = scan.NewMessage();
+  pb::Units& yielded = *reply.mutable_yielded();
+  // The pace so far includes waiting for other scans, for the store and for a slow machine.
+  const Duration wait = (now - scan.busy_since) * scan.unstarted.size() / std::max<size_t>(scan.units_started, 1);
+  const bool queued_for_long = scan.units_started == 0 && wait >= kWorthStealing && scan.turns == 0;
+  // Half of a scan that is under way; all of one that has not begun, so that its joins are still built only once.
+  size_t share = queued_for_long ? scan.unstarted.size() : (scan.unstarted.size() + 1) / 2;
+  Backlog& backlog = backlogs_[scan.lane];
+  // A stage's rows cross the network whoever makes them, so there is little to lose.
+  const bool is_burst = !scan.is_stage && now - backlog.since + scan.Remaining(now) < kLongestBurst;
+  if (wait < kWorthStealing || is_burst) share = 0;
+  for (const uint32_t unit : wanted.units()) {
+    if (std::cmp_less(yielded.units_size(), share) && scan.unstarted.erase(unit) > 0) yielded.add_units(unit);
+  }
+  if (yielded.units_size() > 0) backlog.last_yield = now;
+  effects_.Send(scan.key.first, std::move(reply));
+}
+
+void ScanQueue::YieldAll(Scan& scan) {
+  if (scan.unstarted.empty()) return;
+  pb::FromWorker message = scan.NewMessage();
+  for (const auto& [unit, waiting] : scan.unstarted) message.mutable_yielded()->add_units(unit);
+  scan.unstarted.clear();
+  effects_.Send(scan.key.first, std::move(message));
+}
+
+void ScanQueue::Heartbeat() {
+  for (const auto& [key, scan] : scans_) {
+    if (scan->turns > 0 || scan->runnable()) continue;
+    if (++scan->idle_heartbeats == kIdleAfter / kHeartbeatPeriod) scan->attachment->OnIdle();
+  }
+  for (const auto& [id, link] : links_) {
+    const auto scan = scans_.lower_bound({id, 0});
+    if (link.has_outputs() || (scan != scans_.end() && scan->first.first == id)) SendStatus(id);
+  }
+}
+
+void ScanQueue::Drain() {
+  draining_ = true;
+  for (const LinkId link : links_ | std::views::keys) SendStatus(link);
+  for (const auto& [key, scan] : scans_) YieldAll(*scan);
+}
+
+bool ScanQueue::has_outputs() const { return std::ranges::any_of(links_ | std::views::values, &Link::has_outputs); }
+
+bool ScanQueue::has_runnable(Lane lane) const {
+  return std::ranges::any_of(scans_ | std::views::values,
+                             [&](const auto& scan) { return scan->lane == lane && scan->runnable(); });
+}
+
+std::optional<ScanQueue::Turn> ScanQueue::BeginTurn(Lane lane, Instant now) {
+  std::shared_ptr<Scan> next;
+  for (const auto& [key, scan] : scans_) {
+    if (scan->lane == lane && scan->runnable() && (!next || scan->due() < next->due())) next = scan;
+  }
+  if (!next) return std::nullopt;
+  next->idle_heartbeats = 0;
+  ++next->turns;
+  ++turns_[lane];
+  return Turn{.scan = next, .attachment = next->attachment, .lane = lane, .began = now};
+}
+
+std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {
+  Scan& scan = *turn.scan;
+  if (scan.unstarted.empty() || (!turn.units.empty() && ShouldMakeWay(turn, now))) return std::nullopt;
+  const auto first = scan.unstarted.begin();
+  if (!turn.units.empty() && first->second.file_group != turn.group) return std::nullopt;
+  if (turn.units.empty()) turn.setup = now - turn.began;
+  turn.group = first->second.file_group;
+  Step step{.unit = {*first->second.file, first->second.row_group}};
+  turn.units.push_back(first->first);
+  scan.unstarted.erase(first);
+  ++scan.open_units;
+  if (scan.units_started++ == 0) scan.first_unit_at = now;
+  step.prefetch = TakePrefetches(turn);
+  return step;
+}
+
+std::vector<columns::Unit> ScanQueue::TakePrefetches(Turn& turn) {
+  std::vector<columns::Unit> units;
+  for (auto& [unit, waiting] : turn.scan->unstarted | std::views::take(kPrefetchUnits)) {
+    if (!std::exchange(waiting.prefetched, true)) units.push_back({*waiting.file, waiting.row_group});
+  }
+  return units;
+}
+
+bool ScanQueue::ShouldMakeWay(const Turn& turn, Instant now) const {
+  const Duration elapsed = now - turn.began;
+  if (elapsed < kShortestSlice) return false;
+  // Joins that spill are built again in every turn.
+  if (turn.lane == Lane::kLong && elapsed < kSliceOverSetup * turn.setup) return false;
+  if (elapsed >= kLongestSlice) return true;
+  return std::ranges::any_of(scans_ | std::views::values, [&](const auto& other) {
+    return other->lane == turn.lane && other->runnable() && other->turns == 0 &&
+           other->service < turn.scan->service + elapsed - kShortestSlice / 2;
+  });
+}
+
+void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now) {
+  Scan& scan = *turn.scan;
+  --turns_[turn.lane];
+  --scan.turns;
+  scan.open_units -= turn.units.size();
+  scan.service += now - turn.began;
+  scan.running_time += (now - turn.began) / (scan.turns + 1);
+  if (scan.running_time >= kLongService) scan.lane = Lane::kLong;
+  scan.last_served = now;
+  const OutputId kept = batch.kept().id();
+  if (scan.dropped || turn.units.empty()) {
+    if (kept != 0) effects_.Discard(kept);
+  } else {
+    if (kept != 0) links_.at(scan.key.first).outputs.insert(kept);
+    scan.credit_bytes -= std::ssize(batch.output());
+    batch.mutable_units()->Assign(turn.units.begin(), turn.units.end());
+    batch.set_group(turn.group);
+    batch.set_elapsed_us((now - turn.began).count());
+    pb::FromWorker message = scan.NewMessage();
+    *message.mutable_batch() = std::move(batch);
+    effects_.Send(scan.key.first, std::move(message));
+  }
+  AnnounceIdleness();
+}
+
+void ScanQueue::Fail(const Turn& turn, const Error& error, std::optional<uint64_t> unreadable) {
+  --turns_[turn.lane];
+  if (!turn.scan->dropped) {
+    SendFailure(turn.scan->key, error, unreadable);
+    Drop(turn.scan->key);
+  }
+  AnnounceIdleness();
+}
+
+void ScanQueue::Adopted(LinkId link, uint64_t move, pb::Outputs copies) {
+  if (!links_.contains(link)) {
+    for (const OutputId copy : copies.ids()) effects_.Discard(copy);
+    return;
+  }
+  --links_.at(link).adoptions;
+  links_.at(link).outputs.insert(copies.ids().begin(), copies.ids().end());
+  pb::FromWorker message;
+  message.set_scan(move);
+  *message.mutable_adopted() = std::move(copies);
+  effects_.Send(link, std::move(message));
+}
+
+void ScanQueue::Drop(Key key) {
+  const auto entry = scans_.extract(key);
+  if (entry.empty()) return;
+  entry.mapped()->dropped = true;
+  entry.mapped()->unstarted.clear();
+  entry.mapped()->attachment->OnDropped();
+}
+
+void ScanQueue::SendFailure(Key key, const Error& error, std::optional<uint64_t> unreadable) {
+  pb::FromWorker message;
+  message.set_scan(key.second);
+  message.mutable_failure()->set_sqlstate(error.code());
+  message.mutable_failure()->set_message(error.what());
+  if (unreadable) message.mutable_failure()->set_unreadable(*unreadable);
+  effects_.Send(key.first, std::move(message));
+}
+
+void ScanQueue::SendStatus(LinkId link) {
+  pb::FromWorker message;
+  pb::FromWorker::Status& status = *message.mutable_status();
+  status.set_idle(idle(Lane::kShort));
+  status.set_has_long_work(!idle(Lane::kLong));
+  status.set_draining(draining_);
+  status.set_partition_bytes(partition_bytes_);
+  for (auto next = scans_.lower_bound({link, 0}); next != scans_.end() && next->first.first == link; ++next) {
+    if (next->second->open_units == 0) continue;
+    auto& progress = *status.add_progress();
+    progress.set_scan(next->first.second);
+    progress.set_open_units(next->second->open_units);
+  }
+  effects_.Send(link, std::move(message));
+}
+
+void ScanQueue::AnnounceIdleness() {
+  const std::pair now_idle(idle(Lane::kShort), idle(Lane::kLong));
+  if (std::exchange(announced_idle_, now_idle) == now_idle) return;
+  for (const LinkId link : links_ | std::views::keys) SendStatus(link);
+}
+
+}  // namespace varve::schedule

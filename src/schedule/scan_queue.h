@@ -1,0 +1,131 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/time.h"
+#include "columns/unit.h"
+#include "schedule/messages.pb.h"
+
+namespace varve::schedule {
+
+using LinkId = uint64_t;
+using OutputId = uint64_t;
+
+// Each has threads of its own. Those for long scans run at a lower priority, so a short scan never waits for one of
+// them to end a unit or a read from the store, and the operating system still gives them a share.
+enum class Lane { kShort, kLong };
+
+// Decides which unit a worker's threads scan next, when a batch ends and what is given to thieves. No I/O and no lock.
+class ScanQueue {
+ public:
+  // What the driver keeps for a scan.
+  class Attachment {
+   public:
+    virtual ~Attachment() = default;
+    virtual void OnWork(const pb::FileWork& work) = 0;
+    // The scan is forgotten; batches still running for it should end soon.
+    virtual void OnDropped() = 0;
+    // No batch runs, and none has for a while. What can be built again should be freed.
+    virtual void OnIdle() {}
+    virtual void OnRelocated(exec::pb::InputLocations) {}
+  };
+
+  class Effects {
+   public:
+    virtual ~Effects() = default;
+    virtual void Send(LinkId link, pb::FromWorker message) = 0;
+    virtual std::shared_ptr<Attachment> Attach(pb::ToWorker::Assign& first) = 0;
+    virtual void Discard(OutputId) {}
+    // Ends with a call of Adopted.
+    virtual void Adopt(LinkId, uint64_t /*move*/, pb::ToWorker::Adopt) {}
+  };
+
+  struct Scan;
+
+  // One thread's work towards one batch.
+  struct Turn {
+    std::shared_ptr<Scan> scan;
+    std::shared_ptr<Attachment> attachment;
+    Lane lane = Lane::kShort;
+    Instant began;
+    Duration setup{};  // Until it took its first unit.
+    std::vector<uint32_t> units;
+    uint32_t group = 0;  // Of their files.
+  };
+
+  struct Step {
+    columns::Unit unit;
+    std::vector<columns::Unit> prefetch;
+  };
+
+  explicit ScanQueue(Effects& effects, uint64_t partition_bytes = 0)
+      : effects_(effects), partition_bytes_(partition_bytes) {}
+
+  void OpenLink(LinkId link);
+  void CloseLink(LinkId link);
+  void Receive(LinkId link, pb::ToWorker message, Instant now);
+  // Call every kHeartbeatPeriod while has_scans().
+  void Heartbeat();
+  // Gives back all unstarted units, now and whenever more arrive.
+  void Drain();
+
+  // Each turn ends with Finish or Fail.
+  std::optional<Turn> BeginTurn(Lane lane, Instant now);
+  // Empty when the batch should end.
+  std::optional<Step> NextUnit(Turn& turn, Instant now);
+  // The units that come soon, each named once.
+  std::vector<columns::Unit> TakePrefetches(Turn& turn);
+  void Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now);
+  // `unreadable` as in pb::FromWorker::Failure.
+  void Fail(const Turn& turn, const Error& error, std::optional<uint64_t> unreadable = std::nullopt);
+  void Adopted(LinkId link, uint64_t move, pb::Outputs copies);
+
+  bool has_scans() const { return !scans_.empty() || has_outputs(); }
+  // Kept, or on their way here.
+  bool has_outputs() const;
+  bool has_runnable(Lane lane) const;
+  bool idle(Lane lane) const { return turns_.at(lane) == 0 && !has_runnable(lane); }
+
+ private:
+  using Key = std::pair<LinkId, uint64_t>;
+
+  struct Link {
+    std::set<OutputId> outputs;
+    size_t adoptions = 0;
+
+    bool has_outputs() const { return !outputs.empty() || adoptions > 0; }
+  };
+
+  // A lane's time without a pause. One that thieves made does not count, or a hot file would keep falling back on us.
+  struct Backlog {
+    Instant since;
+    Instant last_yield;
+  };
+
+  void Assign(Key key, pb::ToWorker::Assign& assign, Instant now);
+  void YieldToThief(Scan& scan, const pb::Units& wanted, Instant now);
+  void YieldAll(Scan& scan);
+  bool ShouldMakeWay(const Turn& turn, Instant now) const;
+  void Drop(Key key);
+  void SendFailure(Key key, const Error& error, std::optional<uint64_t> unreadable = std::nullopt);
+  void SendStatus(LinkId link);
+  void AnnounceIdleness();
+
+  Effects& effects_;
+  const uint64_t partition_bytes_;
+  std::map<LinkId, Link> links_;
+  std::map<Key, std::shared_ptr<Scan>> scans_;
+  std::map<Lane, size_t> turns_ = {{Lane::kShort, 0}, {Lane::kLong, 0}};
+  std::map<Lane, Backlog> backlogs_;
+  bool draining_ = false;
+  std::pair<bool, bool> announced_idle_ = {true, true};  // Of each lane.
+};
+
+}  // namespace varve::schedule

@@ -1,0 +1,207 @@
+#include "schedule/scheduler.h"
+
+#include <algorithm>
+
+#include "base/sabotage.h"
+#include "schedule/thresholds.h"
+
+namespace varve::schedule {
+namespace {
+
+// A mistake costs only repeated work, so this is far shorter than any timeout that declares a node dead.
+constexpr Duration kSilenceLimit = 8 * kHeartbeatPeriod;
+// Matching passes over every worker, so with many of them it waits for more to fall idle, or for the next tick.
+constexpr Duration kMatchPausePerWorker = 10us;
+
+// The idle workers that may take from one scan.
+class Thieves {
+ public:
+  Thieves(std::vector<WorkerId> ids, const Workers& workers) : ids_(std::move(ids)) {
+    for (const WorkerId id : ids_) seeds_.push_back(placement::SeedOf(workers.at(id).name));
+  }
+
+  // The one that the file ranks highest, or kNobody. It is added to `taken`.
+  WorkerId Take(catalog::FileId file, std::set<WorkerId>& taken) {
+    while (!ids_.empty()) {
+      const size_t best = placement::Owner(file, seeds_);
+      const WorkerId id = std::exchange(ids_[best], ids_.back());
+      seeds_[best] = seeds_.back();
+      ids_.pop_back();
+      seeds_.pop_back();
+      if (taken.insert(id).second) return id;
+    }
+    return kNobody;
+  }
+
+ private:
+  std::vector<WorkerId> ids_;
+  std::vector<placement::WorkerSeed> seeds_;
+};
+
+}  // namespace
+
+void Scheduler::AddWorker(WorkerId id, Worker worker, Instant now) {
+  worker.last_heard = now;
+  workers_.emplace(id, std::move(worker));
+}
+
+void Scheduler::RemoveWorker(WorkerId id, Instant now) {
+  const auto lost = workers_.extract(id);
+  for (auto& [scan_id, scan] : scans_) scan.OnWorkerLost(id, lost.mapped(), now);
+  ForgetEndedScans();
+  for (auto& [query, graph] : graphs_) graph.OnWorkerLost(id, lost.mapped());
+  AdvanceGraphs(now);
+}
+
+void Scheduler::Receive(WorkerId from, pb::FromWorker message, Instant now) {
+  Worker& worker = workers_.at(from);
+  worker.last_heard = now;
+  worker.silent = false;
+  if (message.has_status()) return OnStatus(from, message.status(), now);
+  if (message.has_adopted()) {
+    for (auto& [query, graph] : graphs_) graph.OnAdopted(message.scan(), *message.mutable_adopted());
+  } else if (message.failure().has_unreadable()) {
+    for (auto& [query, graph] : graphs_) graph.OnUnreadable(message.scan(), from, message.failure().unreadable());
+  } else if (const auto found = scans_.find(message.scan()); found != scans_.end()) {
+    found->second.Receive(from, message, now);
+    if (found->second.ended()) scans_.erase(found);
+    if (message.yielded().units_size() > 0 && now >= next_match_) MatchThieves(now);
+  }
+  if (message.scan() < kFirstOwnId) return;
+  ReleaseUnclaimed(from, message);
+  AdvanceGraphs(now);
+}
+
+void Scheduler::OnStatus(WorkerId from, const pb::FromWorker::Status& status, Instant now) {
+  Worker& worker = workers_.at(from);
+  const bool became_idle = !worker.idle && status.idle();
+  worker.idle = status.idle();
+  worker.has_long_work = status.has_long_work();
+  worker.draining = status.draining();
+  worker.partition_bytes = status.partition_bytes();
+  for (const auto& progress : status.progress()) {
+    if (Scan* scan = Find(progress.scan())) scan->NoteProgress(from, progress.open_units());
+  }
+  if (became_idle && now >= next_match_) MatchThieves(now);
+}
+
+// The outputs of a batch that was not accepted, and copies that came too late.
+void Scheduler::ReleaseUnclaimed(WorkerId from, const pb::FromWorker& message) {
+  pb::ToWorker reply;
+  if (message.batch().kept().id() != 0) reply.mutable_release()->add_ids(message.batch().kept().id());
+  for (const uint64_t copy : message.adopted().ids()) {
+    if (copy != 0) reply.mutable_release()->add_ids(copy);
+  }
+  if (reply.has_release() && !Sabotaged("release-unclaimed")) effects_.Send(from, reply);
+}
+
+void Scheduler::Start(ScanId id, ScanRequest request, Instant now) {
+  if (request.query == 0) {
+    const auto entry = scans_.try_emplace(id, id, std::move(request), std::nullopt, workers_, effects_, now).first;
+    if (entry->second.ended()) scans_.erase(entry);
+    return;
+  }
+  query_of_stage_[id] = request.query;
+  StageGraph& graph =
+      graphs_.try_emplace(request.query, static_cast<ScanRunner&>(*this), workers_, effects_).first->second;
+  graph.Add(id, std::move(request));
+  graph.Advance(now);
+}
+
+void Scheduler::Stop(ScanId id, Instant now) {
+  const auto stage = query_of_stage_.extract(id);
+  if (stage.empty()) return Halt(id);
+  StageGraph& graph = graphs_.at(stage.mapped());
+  graph.Remove(id);
+  graph.Advance(now);
+  if (graph.empty()) graphs_.erase(stage.mapped());
+}
+
+void Scheduler::Consumed(ScanId id, WorkerId worker, size_t bytes, Instant now) {
+  if (Scan* scan = Find(id)) scan->Consumed(worker, bytes, now);
+  if (query_of_stage_.contains(id)) graphs_.at(query_of_stage_.at(id)).Consumed(id, worker, bytes, now);
+}
+
+void Scheduler::Cancel(uint64_t query) {
+  if (graphs_.contains(query)) graphs_.at(query).Cancel();
+}
+
+void Scheduler::Launch(ScanId id, ScanRequest request, StageRun run, ScanEffects& effects, Instant now) {
+  const auto entry = scans_.try_emplace(id, id, std::move(request), std::move(run), workers_, effects, now).first;
+  if (entry->second.ended()) scans_.erase(entry);
+}
+
+Scan* Scheduler::Find(ScanId id) {
+  const auto found = scans_.find(id);
+  return found == scans_.end() ? nullptr : &found->second;
+}
+
+void Scheduler::Halt(ScanId id) {
+  if (const auto entry = scans_.extract(id)) entry.mapped().Stop();
+}
+
+void Scheduler::Tick(Instant now) {
+  // After a gap it is we who were not listening, and the workers' messages may be waiting unread.
+  if (now - std::exchange(last_tick_, now) > kSilenceLimit / 2) awake_since_ = now;
+  FindSilentWorkers(now);
+  for (auto& [id, scan] : scans_) scan.Tick(now);
+  ForgetEndedScans();
+  for (auto& [query, graph] : graphs_) graph.Tick(now);
+  AdvanceGraphs(now);
+  MatchThieves(now);
+}
+
+void Scheduler::AdvanceGraphs(Instant now) {
+  for (auto& [query, graph] : graphs_) graph.Advance(now);
+}
+
+void Scheduler::FindSilentWorkers(Instant now) {
+  for (const auto& [scan_id, scan] : scans_) {
+    for (const auto& [id, since] : scan.Awaited()) NoteIfSilent(id, since, now);
+  }
+  for (const auto& [query, graph] : graphs_) {
+    for (const auto& [id, since] : graph.Awaited()) NoteIfSilent(id, since, now);
+  }
+}
+
+void Scheduler::NoteIfSilent(WorkerId id, Instant awaited_since, Instant now) {
+  Worker& worker = workers_.at(id);
+  if (worker.silent || now - std::max({worker.last_heard, awaited_since, awake_since_}) <= kSilenceLimit) return;
+  worker.silent = true;
+  pb::ToWorker ping;
+  ping.mutable_ping();
+  effects_.Send(id, ping);
+}
+
+void Scheduler::MatchThieves(Instant now) {
+  next_match_ = now + kMatchPausePerWorker * std::ssize(workers_);
+  std::vector<WorkerId> thieves;
+  for (const auto& [id, worker] : workers_) {
+    if (worker.idle && worker.ready()) thieves.push_back(id);
+  }
+  if (thieves.empty()) return;
+
+  std::vector<std::pair<Scan::Backlog, Scan*>> backlogs;
+  for (auto& [id, scan] : scans_) {
+    for (const Scan::Backlog& backlog : scan.Backlogs(now)) backlogs.emplace_back(backlog, &scan);
+  }
+  std::ranges::stable_sort(backlogs, std::greater(), [](const auto& entry) { return entry.first.units; });
+
+  std::map<Scan*, Thieves> able;
+  std::set<WorkerId> taken;
+  for (const auto& [backlog, scan] : backlogs) {
+    if (taken.size() == thieves.size()) return;
+    if (!able.contains(scan)) able.try_emplace(scan, scan->WhoCanTake(thieves), workers_);
+    // The runner-up for the victim's last file: for a query on one hot file, always the same few workers.
+    const Ledger& ledger = scan->ledger();
+    const catalog::FileId file = ledger.file(ledger.FileIndex(*ledger.HeldBy(backlog.worker).rbegin())).id();
+    if (const WorkerId thief = able.at(scan).Take(file, taken); thief != kNobody)
+      scan->Help(backlog.worker, thief, now);
+  }
+}
+
+void Scheduler::ForgetEndedScans() {
+  std::erase_if(scans_, [](const auto& entry) { return entry.second.ended(); });
+}
+
+}  // namespace varve::schedule

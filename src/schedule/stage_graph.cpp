@@ -1,0 +1,453 @@
+#include "schedule/stage_graph.h"
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+#include "base/sabotage.h"
+#include "schedule/partitions.h"
+
+namespace varve::schedule {
+namespace {
+
+using pb::FromWorker;
+using pb::ToWorker;
+
+// A stage that reads more is long work.
+constexpr uint64_t kLongInputBytes = 32 << 20;
+constexpr uint64_t kLongInputRows = 4 << 20;
+// A slow thread's pace through a partition. One that is slower still is repeated elsewhere.
+constexpr uint64_t kSlowBytesPerSecond = 32 << 20;
+// Making outputs again costs far more than repeating a batch, so their holder gets longer. It doubles each time.
+constexpr Duration kPatienceWithHolder = 1s;
+constexpr int kMostSetbacksOfOneWorker = 5;
+// After this many failed reads from it or by it, a worker gets no more of the query's work.
+constexpr int kMostFailedReads = 2;
+// A stage that runs out of memory, as when its output is far larger than its input, starts again on smaller partitions.
+constexpr uint64_t kFinerBy = 8;
+constexpr uint64_t kMostFineness = 64;
+constexpr Duration kPauseBetweenMoves = 50ms;
+// Every reader of a broadcast asks every holder, so small outputs on more workers than this are first collected.
+constexpr size_t kMostHoldersOfSmallBroadcast = 16;
+constexpr uint64_t kCollectedBytesPerHolder = 1 << 20;
+
+Error RestartError() {
+  return {sql::kRestartStatement, "a worker was lost with rows that this statement had already used; run it again"};
+}
+
+}  // namespace
+
+void StageGraph::Add(ScanId id, ScanRequest request) {
+  if (buckets_ == 0) buckets_ = BucketCount(Owners(workers_, request.warehouse).threads());
+  Stage& stage = stages_[id];
+  stage.request = std::move(request);
+  if (stage.request.shuffled) stage.bucket_bytes.resize(buckets_);
+  changed_ = true;
+  if (stage.request.attempt < attempt_ && !Sabotaged("fail-old-attempts")) Fail(id, RestartError());
+}
+
+void StageGraph::Remove(ScanId id) {
+  Discard(stages_.at(id));
+  stages_.erase(id);
+}
+
+void StageGraph::Cancel() {
+  for (const auto& [id, stage] : stages_) Fail(id, Error(sqlstate::kCanceled, "the statement was canceled"));
+}
+
+void StageGraph::Consumed(ScanId id, WorkerId worker, size_t bytes, Instant now) {
+  if (Scan* scan = runner_.Find(stages_.at(id).scan)) scan->Consumed(worker, bytes, now);
+}
+
+void StageGraph::Deliver(ScanId scan, WorkerId worker, FromWorker::Batch& batch, const sql::ScanCounters& counters) {
+  const ScanId id = stage_of_scan_.at(scan);
+  Stage& stage = stages_.at(id);
+  stage.done.insert(batch.units().begin(), batch.units().end());
+  units_done_ += batch.units_size();
+  if (units_done_ > most_units_done_) {
+    most_units_done_ = units_done_;
+    setbacks_.clear();
+  }
+  if (const exec::pb::KeptOutput& kept = batch.kept(); kept.id() != 0) {
+    stage.outputs.push_back(
+        {kept.id(), worker, {batch.units().begin(), batch.units().end()}, kept.rows(), kept.stored_bytes()});
+    std::ranges::transform(stage.bucket_bytes, kept.bucket_bytes(), stage.bucket_bytes.begin(), std::plus());
+    stage.earlier.shuffled_bytes += kept.stored_bytes();
+    stage.earlier.spilled_bytes += kept.spilled_bytes();
+    awaited_.try_emplace(worker, now_);
+    batch.clear_kept();
+  }
+  Count(stage, counters);
+  stage.held_bytes += batch.output().size();
+  effects_.Deliver(id, worker, batch, stage.counters);
+  if (stage.request.shuffled || stage.escaped || stage.held_bytes <= stage.request.hold_bytes) return;
+  Escape(stage);
+  effects_.LetGo(id);
+}
+
+void StageGraph::End(ScanId scan, std::optional<Error> error, const sql::ScanCounters& counters) {
+  const ScanId id = stage_of_scan_.extract(scan).mapped();
+  Stage& stage = stages_.at(id);
+  stage.scan = 0;
+  Count(stage, counters);
+  stage.earlier = stage.counters;
+  changed_ = true;
+  if (error && error->code() == sqlstate::kOutOfMemory && !stage.partitions.empty() && !stage.escaped &&
+      stage.fineness < kMostFineness) {
+    stage.fineness *= kFinerBy;
+    return TakeBack(id, stage);
+  }
+  if (error) return Fail(id, *error);
+
+  size_t units = stage.partitions.size();
+  for (const catalog::pb::DataFile& file : stage.request.fragment.files) units += file.row_groups();
+  stage.complete = stage.done.size() == units || Sabotaged("redo-lost-output");
+  if (!stage.complete || std::exchange(stage.ended, true)) return;
+  if (!stage.request.shuffled) Escape(stage);
+  sql::ShuffleSize size{.bytes = std::reduce(stage.bucket_bytes.begin(), stage.bucket_bytes.end())};
+  for (const Output& output : stage.outputs) size.rows += output.rows;
+  if (stage.request.shuffled) effects_.NoteSize(id, size);
+  effects_.End(id, std::nullopt, stage.counters);
+}
+
+void StageGraph::Count(Stage& stage, const sql::ScanCounters& scan) {
+  using Counters = sql::ScanCounters;
+  const bool has_files = stage.partitions.empty();
+  stage.counters = stage.earlier;
+  for (const auto field : {&Counters::files_total, &Counters::files_pruned, &Counters::files_counted}) {
+    stage.counters.*field = has_files ? scan.*field : 0;
+  }
+  for (const auto field : {&Counters::files_stolen, &Counters::files_reissued}) {
+    stage.counters.*field += has_files ? scan.*field : 0;
+  }
+  for (const auto field : {&Counters::bytes_from_cache, &Counters::bytes_from_peers, &Counters::bytes_from_store,
+                           &Counters::units_wasted, &Counters::output_bytes, &Counters::worker_us}) {
+    stage.counters.*field += scan.*field;
+  }
+}
+
+void StageGraph::Escape(Stage& stage) {
+  if (std::exchange(stage.escaped, true)) return;
+  for (const StageInput& input : stage.request.inputs) Escape(stages_.at(input.stage));
+}
+
+void StageGraph::Advance(Instant now) {
+  now_ = now;
+  while (std::exchange(changed_, false)) changed_ |= !RunWhatIsNeeded(now);
+}
+
+bool StageGraph::RunWhatIsNeeded(Instant now) {
+  std::set<ScanId> needed;
+  for (auto& [id, stage] : stages_ | std::views::reverse) {
+    if (!stage.ended) needed.insert(id);
+    if (stage.complete || stage.error || stage.scan != 0) needed.erase(id);
+    if (!needed.contains(id)) continue;
+    if (stage.lost_output) {
+      stage.escaped && !Sabotaged("restart-statement") ? RestartStatement() : DiscardDownstream(id);
+      return false;
+    }
+    for (const StageInput& input : stage.request.inputs) {
+      needed.insert(input.stage);
+      if (const std::optional<Error>& error = stages_.at(input.stage).error) {
+        Fail(id, *error);
+        return false;
+      }
+    }
+  }
+  for (const ScanId id : needed) {
+    Stage& stage = stages_.at(id);
+    const auto complete = [&](const StageInput& input) { return stages_.at(input.stage).complete; };
+    if (std::ranges::all_of(stage.request.inputs, complete)) Launch(id, stage, now);
+  }
+  return true;
+}
+
+void StageGraph::Launch(ScanId id, Stage& stage, Instant now) {
+  uint64_t input_bytes = 0;
+  for (const StageInput& input : stage.request.inputs) {
+    Stage& source = stages_.at(input.stage);
+    if (input.whole) CollectSmallOutputs(source, now);
+    if (source.collected && !moves_.empty() && stage.done.empty()) return;
+    input_bytes += std::reduce(source.bucket_bytes.begin(), source.bucket_bytes.end());
+    stage.request.is_long |= source.request.is_long;
+  }
+  uint64_t input_rows = 0;
+  for (const catalog::pb::DataFile& file : stage.request.fragment.files) input_rows += file.row_count();
+  stage.request.is_long |= input_bytes > kLongInputBytes || input_rows > kLongInputRows;
+  if (stage.partitions.empty()) ChoosePartitions(stage);
+
+  StageRun run{.done = {stage.done.begin(), stage.done.end()}};
+  run.task.set_query(stage.request.query);
+  run.task.set_buckets(buckets_);
+  run.task.set_keeps_output(stage.request.shuffled);
+  *run.task.mutable_locations() = Locations(stage);
+  run.task.mutable_partitions()->Assign(stage.partitions.begin(), stage.partitions.end());
+  run.batch_time = Duration(1s) * input_bytes / std::max<size_t>(stage.partitions.size(), 1) / kSlowBytesPerSecond;
+  if (!Sabotaged("avoid-unreadable")) run.avoided = avoided_;
+  ScanRequest request = stage.request;
+  if (!stage.partitions.empty()) request.fragment.files.emplace_back().set_row_groups(stage.partitions.size());
+  stage.scan = runner_.NewId();
+  stage_of_scan_[stage.scan] = id;
+  runner_.Launch(stage.scan, std::move(request), std::move(run), *this, now);
+}
+
+void StageGraph::ChoosePartitions(Stage& stage) const {
+  std::vector<PartitionedInput> inputs;
+  std::set<WorkerId> holders;
+  for (const auto& [position, input] : std::views::enumerate(stage.request.inputs)) {
+    if (input.whole) continue;
+    const Stage& source = stages_.at(input.stage);
+    const bool divisible = input.divisible && !stage.request.fragment.ordered;
+    inputs.push_back({static_cast<uint32_t>(position), source.bucket_bytes, divisible ? source.outputs.size() : 1});
+    for (const Output& output : source.outputs) holders.insert(output.holder);
+  }
+  if (stage.request.fragment.single_run) stage.partitions.emplace_back();
+  if (inputs.empty()) return;
+  PartitionSupply supply{.threads = std::max<size_t>(Owners(workers_, stage.request.warehouse).threads(), 1),
+                         .holders = holders.size(),
+                         .most_bytes = UINT32_MAX,
+                         .fineness = stage.fineness};
+  for (const WorkerId holder : holders) {
+    supply.most_bytes = std::min(supply.most_bytes, workers_.at(holder).partition_bytes);
+  }
+  stage.partitions = PlanPartitions(inputs, supply);
+}
+
+exec::pb::InputLocations StageGraph::Locations(const Stage& stage) const {
+  exec::pb::InputLocations locations;
+  std::map<WorkerId, uint32_t> positions;
+  for (const StageInput& input : stage.request.inputs) {
+    exec::pb::InputLocations::Outputs& listed = *locations.add_inputs();
+    for (const Output& output : stages_.at(input.stage).outputs) {
+      const auto [position, is_new] = positions.try_emplace(output.holder, positions.size());
+      listed.add_ids(output.id);
+      listed.add_holders(position->second);
+      if (!is_new) continue;
+      exec::pb::InputLocations::Holder& holder = *locations.add_holders();
+      holder.set_worker(output.holder);
+      holder.set_address(workers_.at(output.holder).address);
+    }
+  }
+  return locations;
+}
+
+void StageGraph::Halt(Stage& stage) {
+  changed_ = true;
+  if (stage.scan == 0) return;
+  stage_of_scan_.erase(stage.scan);
+  runner_.Halt(std::exchange(stage.scan, 0));
+  const sql::ScanCounters earlier = std::exchange(stage.earlier, stage.counters);
+  stage.earlier.units_redone = earlier.units_redone;
+}
+
+void StageGraph::Fail(ScanId id, const Error& error) {
+  Stage& stage = stages_.at(id);
+  stage.error = error;
+  Discard(stage);
+  if (!std::exchange(stage.ended, true)) effects_.End(id, error, stage.counters);
+}
+
+void StageGraph::FailAll(const Error& error) {
+  for (auto& [id, stage] : stages_) {
+    if (!stage.ended) Fail(id, error);
+  }
+}
+
+void StageGraph::RestartStatement() {
+  ++attempt_;
+  FailAll(RestartError());
+  for (auto& [id, stage] : stages_) {
+    stage.escaped = false;
+    // Left until they are needed, they could escape again first, and so on for ever.
+    if (stage.lost_output && !Sabotaged("discard-at-restart")) DiscardDownstream(id);
+  }
+}
+
+void StageGraph::DiscardDownstream(ScanId id) {
+  std::set<ScanId> changing = {id};
+  stages_.at(id).lost_output = false;
+  if (Sabotaged("redo-downstream")) return;
+  for (auto& [next, stage] : stages_) {
+    const auto changes = [&](const StageInput& input) { return changing.contains(input.stage); };
+    if (std::ranges::none_of(stage.request.inputs, changes)) continue;
+    if (!Sabotaged("redo-transitively")) changing.insert(next);
+    TakeBack(next, stage);
+  }
+}
+
+void StageGraph::TakeBack(ScanId id, Stage& stage) {
+  stage.earlier.units_redone += stage.done.size();
+  Discard(stage);
+  if (!stage.request.shuffled && !stage.ended) effects_.Retract(id);
+}
+
+void StageGraph::Discard(Stage& stage) {
+  Halt(stage);
+  Free(std::exchange(stage.outputs, {}));
+  units_done_ -= std::exchange(stage.done, {}).size();
+  std::ranges::fill(stage.bucket_bytes, 0);
+  stage.partitions.clear();
+  stage.held_bytes = 0;
+  stage.complete = stage.collected = false;
+}
+
+void StageGraph::Free(const std::vector<Output>& outputs) {
+  std::map<WorkerId, ToWorker> messages;
+  for (const Output& output : outputs) messages[output.holder].mutable_release()->add_ids(output.id);
+  for (const auto& [holder, message] : messages) {
+    if (workers_.contains(holder)) effects_.Send(holder, message);
+  }
+}
+
+void StageGraph::LoseOutputsOf(WorkerId holder) {
+  awaited_.erase(holder);
+  changed_ |= std::erase_if(moves_, [&](const auto& entry) {
+                return entry.second.from == holder || entry.second.to == holder;
+              }) > 0;
+  for (auto& [id, stage] : stages_) {
+    const auto held =
+        std::ranges::stable_partition(stage.outputs, [&](auto& output) { return output.holder != holder; });
+    // A scan that has delivered has read its broadcasts, and may well finish without them.
+    const auto stops = [&](const StageInput& input) {
+      return !stages_.at(input.stage).complete && (!input.whole || stage.done.empty() || !held.empty());
+    };
+    if (std::ranges::any_of(stage.request.inputs, stops)) Halt(stage);
+    if (held.empty()) continue;
+    const std::vector<Output> lost(std::from_range, held);
+    stage.outputs.erase(held.begin(), held.end());
+    Free(lost);
+    for (const Output& output : lost) {
+      for (const UnitId unit : output.units) stage.done.erase(unit);
+      units_done_ -= output.units.size();
+      stage.earlier.units_redone += output.units.size();
+    }
+    stage.complete = false;
+    stage.lost_output = changed_ = true;
+  }
+}
+
+void StageGraph::OnWorkerLost(WorkerId id, const Worker& lost) {
+  const size_t before = units_done_;
+  LoseOutputsOf(id);
+  if (units_done_ < before && !lost.draining) NoteSetback(lost.name);
+}
+
+void StageGraph::OnUnreadable(ScanId scan, WorkerId reader, WorkerId holder) {
+  if (!stage_of_scan_.contains(scan)) return;
+  Halt(stages_.at(stage_of_scan_.at(scan)));
+  // If its outputs are known to be lost, that explains it. Otherwise either end may be at fault.
+  if (!awaited_.contains(holder)) return;
+  LoseOutputsOf(holder);
+  // Only one of them at a time, so that some worker remains: alone, it needs no other.
+  if (!avoided_.contains(holder) && !avoided_.contains(reader)) {
+    if (++failed_reads_[holder] >= kMostFailedReads) {
+      avoided_.insert(holder);
+    } else if (reader != holder && ++failed_reads_[reader] >= kMostFailedReads) {
+      avoided_.insert(reader);
+    }
+  }
+  if (!workers_.at(holder).draining) NoteSetback(workers_.at(holder).name);
+}
+
+void StageGraph::NoteSetback(const std::string& worker) {
+  if (++setbacks_[worker] <= kMostSetbacksOfOneWorker) return;
+  FailAll(Error(sqlstate::kUnavailable, "{} lost its part of this query {} times", worker, setbacks_[worker]));
+}
+
+void StageGraph::Tick(Instant now) {
+  const Duration patience = kPatienceWithHolder * (1 << std::min(silences_, 5));
+  for (const auto& [id, since] : auto(awaited_)) {
+    const Worker& worker = workers_.at(id);
+    if (!worker.silent || now - std::max(worker.last_heard, since) < patience) continue;
+    ++silences_;
+    LoseOutputsOf(id);
+  }
+  if (now >= next_move_ && !Sabotaged("move-outputs")) MoveOffLeavingWorkers(now);
+}
+
+void StageGraph::MoveOffLeavingWorkers(Instant now) {
+  next_move_ = now + kPauseBetweenMoves;
+  std::map<WorkerId, std::vector<OutputId>> leaving;
+  std::set<WorkerId> busy;
+  for (const auto& [id, stage] : stages_) {
+    for (const Output& output : stage.outputs) {
+      busy.insert(output.holder);
+      if (workers_.at(output.holder).draining) leaving[output.holder].push_back(output.id);
+    }
+  }
+  for (const auto& [id, move] : moves_) {
+    leaving.erase(move.from);
+    busy.insert({move.from, move.to});
+  }
+  // The others have no reason to send heartbeats.
+  std::erase_if(awaited_, [&](const auto& entry) { return !busy.contains(entry.first); });
+
+  for (const auto& [from, outputs] : leaving) {
+    const Owners heirs(workers_, workers_.at(from).warehouse);
+    std::map<WorkerId, std::vector<OutputId>> shares;
+    for (const OutputId output : outputs) shares[heirs.InTurn(output)].push_back(output);
+    shares.erase(kNobody);
+    for (auto& [to, share] : shares) StartMove({from, to, std::move(share)}, now);
+  }
+}
+
+void StageGraph::CollectSmallOutputs(Stage& stage, Instant now) {
+  std::map<WorkerId, std::vector<OutputId>> held;
+  uint64_t bytes = 0;
+  for (const Output& output : stage.outputs) {
+    held[output.holder].push_back(output.id);
+    bytes += output.stored_bytes;
+  }
+  const size_t enough = 1 + bytes / kCollectedBytesPerHolder;
+  if (stage.collected || held.size() <= std::max(kMostHoldersOfSmallBroadcast, 2 * enough)) return;
+  stage.collected = true;
+  const Owners collectors(workers_, stage.request.warehouse);
+  size_t turn = 0;
+  for (auto& [from, outputs] : held) {
+    const WorkerId to = collectors.InTurn(stage.request.query + turn++ % enough);
+    if (to != from && to != kNobody) StartMove({from, to, std::move(outputs)}, now);
+  }
+}
+
+void StageGraph::StartMove(Move move, Instant now) {
+  ToWorker message;
+  message.set_scan(runner_.NewId());
+  message.mutable_adopt()->set_query(stages_.begin()->second.request.query);
+  message.mutable_adopt()->set_address(workers_.at(move.from).address);
+  message.mutable_adopt()->mutable_ids()->Assign(move.outputs.begin(), move.outputs.end());
+  effects_.Send(move.to, message);
+  awaited_.try_emplace(move.to, now);
+  moves_[message.scan()] = std::move(move);
+}
+
+void StageGraph::OnAdopted(ScanId id, pb::Outputs& copies) {
+  const auto entry = moves_.extract(id);
+  if (entry.empty()) return;
+  const Move& move = entry.mapped();
+  changed_ = true;
+  std::map<OutputId, OutputId*> copy_of;
+  for (auto [original, copy] : std::views::zip(move.outputs, *copies.mutable_ids())) copy_of[original] = &copy;
+
+  std::vector<Output> originals;
+  std::set<ScanId> moved;
+  for (auto& [each, stage] : stages_) {
+    for (Output& output : stage.outputs) {
+      if (output.holder != move.from || !copy_of.contains(output.id)) continue;
+      originals.push_back({output.id, output.holder});
+      output.id = std::exchange(*copy_of.at(output.id), 0);
+      output.holder = move.to;
+      moved.insert(each);
+    }
+    Scan* scan = runner_.Find(stage.scan);
+    const auto has_moved = [&](const StageInput& input) { return moved.contains(input.stage); };
+    if (!scan || std::ranges::none_of(stage.request.inputs, has_moved)) continue;
+    // Without its lost outputs, a broadcast's list would pass for the whole.
+    const auto complete = [&](const StageInput& input) { return stages_.at(input.stage).complete; };
+    if (std::ranges::all_of(stage.request.inputs, complete) || Sabotaged("relocate-whole-lists")) {
+      scan->Relocate(Locations(stage));
+    }
+  }
+  Free(originals);
+}
+
+}  // namespace varve::schedule

@@ -1,0 +1,35 @@
+#include "sql/kernels/choice.h"
+
+#include "sql/plan/statement_state.h"
+
+namespace varve::sql::kernels {
+
+bool IsAllowed(duckdb::ClientContext& context) {
+  const StatementState* statement = StatementState::Find(context);
+  if (statement == nullptr) return true;
+  const auto setting = statement->context.settings.find(kSetting);
+  return setting == statement->context.settings.end() || setting->second == "on";
+}
+
+Choice ChoosePath(duckdb::LogicalOperator& root) {
+  auto whole = MakePipeline(root);
+  if (whole) return {.pipeline = std::move(*whole)};
+  size_t depth = 1;
+  for (duckdb::LogicalOperator* op = &root; !op->children.empty(); op = op->children[0].get(), ++depth) {
+    auto lower = MakePipeline(*op->children[0]);
+    if (!lower || lower->aggregates_rows || lower->outputs.empty()) continue;
+    // Handing rows over is repaid by not building a table's index for each query.
+    if (std::ranges::none_of(lower->relations | std::views::drop(1), &Relation::scan)) break;
+    return {std::move(*lower), depth, std::move(whole.error())};
+  }
+  return {.reason = std::move(whole.error())};
+}
+
+std::string DescribePath(bool allowed, duckdb::LogicalOperator& root) {
+  if (!allowed) return fmt::format("  Path: general, since {} is off", kSetting);
+  const Choice choice = ChoosePath(root);
+  if (!choice.pipeline) return "  Path: general, since " + choice.reason;
+  return choice.depth == 0 ? "  Path: fused" : "  Path: fused look-ups, then general, since " + choice.reason;
+}
+
+}  // namespace varve::sql::kernels

@@ -1,0 +1,393 @@
+#include "sql/kernels/pipeline.h"
+
+#include <duckdb/planner/column_binding_map.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/filter/conjunction_filter.hpp>
+
+#include <algorithm>
+
+#include "sql/hidden_columns.h"
+
+namespace varve::sql::kernels {
+namespace {
+
+using duckdb::Expression;
+using duckdb::ExpressionClass;
+using duckdb::ExpressionType;
+using duckdb::JoinType;
+using duckdb::LogicalOperator;
+using duckdb::LogicalOperatorType;
+using duckdb::LogicalType;
+
+// Inlining projections can make expressions exponentially larger.
+constexpr size_t kMaxExpressionNodes = 20'000;
+// A larger table is not indexed whole: DuckDB filters it first.
+constexpr uint64_t kMaxWholeTableRows = 4 << 20;
+
+// Indexing more rows for one query gains nothing over DuckDB's join, which can also spill.
+constexpr uint64_t kMaxComputedRows = 1 << 20;
+
+struct Unsupported {
+  std::string reason;
+};
+
+// What a subplan gives, in terms of slots.
+struct Rows {
+  uint32_t relation = 0;  // Of its leftmost leaf.
+  duckdb::column_binding_map_t<ExpressionPtr> columns;
+  std::vector<Step> steps;
+};
+
+ExpressionPtr Reference(Slot slot, const LogicalType& type) {
+  return duckdb::make_uniq<duckdb::BoundReferenceExpression>(type, slot.index());
+}
+
+void StripWidening(ExpressionPtr& key) {
+  while (key->GetExpressionClass() == ExpressionClass::BOUND_CAST) {
+    ExpressionPtr& child = key->Cast<duckdb::BoundCastExpression>().child;
+    const LogicalType& from = child->return_type;
+    const LogicalType& to = key->return_type;
+    const bool widens = from.IsIntegral() && to.IsIntegral() && IsNarrowInteger(from) && IsNarrowInteger(to) &&
+                        to.IsSigned() && GetTypeIdSize(to.InternalType()) > GetTypeIdSize(from.InternalType());
+    if (!widens) return;
+    key = ExpressionPtr(std::move(child));
+  }
+}
+
+bool IsColumnOf(const Expression& expression, uint32_t relation) {
+  return IsSlot(expression) && Slot::Of(expression).relation == relation;
+}
+
+void AddFilter(ExpressionPtr filter, std::vector<Step>& steps) {
+  if (filter->GetExpressionType() == ExpressionType::CONJUNCTION_AND) {
+    for (ExpressionPtr& part : filter->Cast<duckdb::BoundConjunctionExpression>().children) {
+      AddFilter(std::move(part), steps);
+    }
+  } else if (IsSlot(*filter) && Slot::Of(*filter).column == Slot::kMark) {
+    steps.push_back({.kind = Step::Kind::kMatch, .relation = Slot::Of(*filter).relation});
+  } else {
+    steps.push_back({.filter = std::move(filter)});
+  }
+}
+
+void AddTableFilter(const duckdb::TableFilter& filter, const Expression& column, std::vector<Step>& steps) {
+  if (filter.filter_type == duckdb::TableFilterType::CONJUNCTION_AND) {
+    for (const auto& part : filter.Cast<duckdb::ConjunctionAndFilter>().child_filters) {
+      AddTableFilter(*part, column, steps);
+    }
+  } else if (filter.filter_type != duckdb::TableFilterType::OPTIONAL_FILTER) {
+    steps.push_back({.filter = filter.ToExpression(column), .pushed = &filter});
+  }
+}
+
+bool GroupsRows(const LogicalOperator& op) {
+  return op.type == LogicalOperatorType::LOGICAL_DISTINCT ||
+         op.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY;
+}
+
+class Analysis {
+ public:
+  Pipeline Run(LogicalOperator& top) && {
+    const bool finishes = top.type == LogicalOperatorType::LOGICAL_PROJECTION && GroupsRows(*top.children[0]);
+    LogicalOperator& root = finishes ? *top.children[0] : top;
+    pipeline_.aggregates_rows = GroupsRows(root);
+    Rows rows = Walk(pipeline_.aggregates_rows ? *root.children[0] : root);
+    if (root.type == LogicalOperatorType::LOGICAL_DISTINCT) {
+      // The step is repeated later, so it is enough to drop the rows that are alike in all columns.
+      const auto& distinct = root.Cast<duckdb::LogicalDistinct>();
+      if (distinct.distinct_type != duckdb::DistinctType::DISTINCT) throw Unsupported{"it has a step DISTINCT ON"};
+      for (const auto& binding : root.GetColumnBindings()) AddGroup(rows.columns.at(binding)->Copy());
+    } else if (pipeline_.aggregates_rows) {
+      AddAggregate(root.Cast<duckdb::LogicalAggregate>(), rows);
+    } else {
+      if (relations().size() == 1) throw Unsupported{"it neither joins nor aggregates"};
+      for (const auto& binding : root.GetColumnBindings())
+        pipeline_.outputs.push_back(rows.columns.at(binding)->Copy());
+    }
+    if (finishes) AddFinishing(top);
+    relations()[0].steps = std::move(rows.steps);
+    return std::move(pipeline_);
+  }
+
+ private:
+  std::vector<Relation>& relations() { return pipeline_.relations; }
+
+  void AddFinishing(LogicalOperator& projection) {
+    Rows groups;
+    const auto types = pipeline_.types();
+    for (const auto [position, binding] : std::views::enumerate(projection.children[0]->GetColumnBindings())) {
+      groups.columns[binding] = duckdb::make_uniq<duckdb::BoundReferenceExpression>(types[position], position);
+    }
+    for (const ExpressionPtr& column : projection.expressions) pipeline_.finishing.push_back(Inline(*column, groups));
+  }
+
+  void AddGroup(ExpressionPtr group) {
+    if (group->return_type.IsNested()) throw Unsupported{"it groups by a nested value"};
+    pipeline_.outputs.push_back(std::move(group));
+  }
+
+  void AddAggregate(duckdb::LogicalAggregate& op, const Rows& rows) {
+    if (op.grouping_sets.size() > 1 || !op.grouping_functions.empty()) throw Unsupported{"it has grouping sets"};
+    for (const ExpressionPtr& group : op.groups) AddGroup(Inline(*group, rows));
+    for (const ExpressionPtr& expression : op.expressions) {
+      const auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
+      if (call.IsDistinct() || call.order_bys) throw Unsupported{"an aggregate needs all its rows"};
+      pipeline_.aggregates.push_back(Inline(call, rows));
+    }
+  }
+
+  Rows Walk(LogicalOperator& op) {
+    if (AsTableScan(op)) return WalkScan(op.Cast<duckdb::LogicalGet>());
+    switch (op.type) {
+      case LogicalOperatorType::LOGICAL_PROJECTION: {
+        Rows rows = Walk(*op.children[0]);
+        duckdb::column_binding_map_t<ExpressionPtr> columns;
+        const auto bindings = op.GetColumnBindings();
+        for (size_t i = 0; i < bindings.size(); ++i) columns[bindings[i]] = Inline(*op.expressions[i], rows);
+        rows.columns = std::move(columns);
+        return rows;
+      }
+      case LogicalOperatorType::LOGICAL_FILTER: {
+        Rows rows = Walk(*op.children[0]);
+        for (const ExpressionPtr& filter : op.expressions) AddFilter(Inline(*filter, rows), rows.steps);
+        return rows;
+      }
+      case LogicalOperatorType::LOGICAL_CROSS_PRODUCT:
+        return WalkJoin(op, JoinType::INNER, {});
+      case LogicalOperatorType::LOGICAL_COMPARISON_JOIN: {
+        auto& join = op.Cast<duckdb::LogicalComparisonJoin>();
+        if (join.predicate) throw Unsupported{"a join has a condition on both its sides"};
+        return WalkJoin(op, join.join_type, join.conditions);
+      }
+      default:
+        throw Unsupported{fmt::format("it has a step {}", op.GetName())};
+    }
+  }
+
+  Rows WalkScan(duckdb::LogicalGet& get) {
+    Rows rows{.relation = static_cast<uint32_t>(relations().size())};
+    Relation& relation = relations().emplace_back();
+    relation.scan = &get;
+    for (const duckdb::ColumnIndex& index : get.GetColumnIds()) {
+      const LogicalType& type = get.GetColumnType(index);
+      if (type.IsNested()) throw Unsupported{"it reads a nested column"};
+      const auto column = ColumnAt(AsTableScan(get)->scan, index.GetPrimaryIndex());
+      const duckdb::ColumnBinding binding(get.table_index, relation.columns.size());
+      if (column) {
+        rows.columns[binding] = Reference({rows.relation, static_cast<uint32_t>(binding.column_index)}, type);
+      } else {
+        rows.columns[binding] = duckdb::make_uniq<duckdb::BoundConstantExpression>(duckdb::Value(type));
+      }
+      relation.columns.push_back(column.value_or(catalog::pb::Column()));
+      relation.types.push_back(type);
+      const auto filter = get.table_filters.filters.find(index.GetPrimaryIndex());
+      if (filter != get.table_filters.filters.end())
+        AddTableFilter(*filter->second, *rows.columns[binding], rows.steps);
+    }
+    return rows;
+  }
+
+  Rows WalkJoin(LogicalOperator& op, JoinType type, std::span<const duckdb::JoinCondition> conditions) {
+    if (!std::ranges::contains(
+            std::array{JoinType::INNER, JoinType::LEFT, JoinType::SEMI, JoinType::ANTI, JoinType::MARK}, type) ||
+        (type == JoinType::MARK && conditions.size() != 1)) {
+      throw Unsupported{fmt::format("it has a {} join", duckdb::EnumUtil::ToString(type))};
+    }
+    std::vector<const duckdb::JoinCondition*> keys;
+    std::vector<const duckdb::JoinCondition*> others;
+    for (const duckdb::JoinCondition& condition : conditions) {
+      const bool is_equality =
+          condition.comparison == ExpressionType::COMPARE_EQUAL ||
+          (condition.comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM && type != JoinType::MARK);
+      const bool is_key = is_equality && EqualsByBytes(condition.left->return_type) &&
+                          condition.left->return_type == condition.right->return_type;
+      (is_key ? keys : others).push_back(&condition);
+    }
+    if (keys.empty() && op.children[1]->estimated_cardinality > 1) throw Unsupported{"a join has no exact key"};
+    if (!others.empty() && type != JoinType::INNER) throw Unsupported{"an outer or semi join has more than keys"};
+
+    Rows rows = Walk(*op.children[0]);
+    std::optional<Rows> table = TryTableSide(*op.children[1], type, keys);
+    if (!table && op.children[1]->estimated_cardinality > kMaxComputedRows) throw Unsupported{"a join's side is large"};
+    Rows side = table ? std::move(*table) : ComputedSide(op.children[1], keys);
+    Relation& relation = relations()[side.relation];
+    relation.join = type;
+    for (const duckdb::JoinCondition* key : keys) {
+      relation.matches_nulls |= key->comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM;
+      StripWidening(relation.probe_keys.emplace_back(Inline(*key->left, rows)));
+    }
+
+    if (type == JoinType::MARK) {
+      rows.columns[{op.Cast<duckdb::LogicalJoin>().mark_index, 0}] =
+          Reference({side.relation, Slot::kMark}, LogicalType::BOOLEAN);
+      return rows;
+    }
+    if (type != JoinType::LEFT) AddMatch(side.relation, rows);
+    if (type == JoinType::SEMI || type == JoinType::ANTI) return rows;
+    rows.steps.push_back({.kind = Step::Kind::kExpand, .relation = side.relation});
+    std::ranges::move(side.steps, std::back_inserter(rows.steps));
+    for (const duckdb::JoinCondition* other : others) {
+      AddFilter(duckdb::make_uniq<duckdb::BoundComparisonExpression>(other->comparison, Inline(*other->left, rows),
+                                                                     Inline(*other->right, side)),
+                rows.steps);
+    }
+    rows.columns.merge(side.columns);
+    return rows;
+  }
+
+  // If the keys are columns of a relation that was joined earlier, the match chooses among that one's rows, and so
+  // narrows its keys. A row without a partner there has NULL keys, which makes a left join an inner one.
+  void AddMatch(uint32_t number, Rows& rows) {
+    const Relation& side = relations()[number];
+    const uint32_t owner = side.probe_keys.empty() || !IsSlot(*side.probe_keys[0])
+                               ? rows.relation
+                               : Slot::Of(*side.probe_keys[0]).relation;
+    const bool is_chained = owner != rows.relation && side.join != JoinType::ANTI && !side.matches_nulls &&
+                            std::ranges::all_of(side.probe_keys, [&](const ExpressionPtr& key) {
+                              return IsColumnOf(*key, owner) && Slot::Of(*key).column != Slot::kMark;
+                            });
+    (is_chained ? relations()[owner].steps : rows.steps).push_back({.kind = Step::Kind::kMatch, .relation = number});
+    if (is_chained && std::exchange(relations()[owner].join, JoinType::INNER) == JoinType::LEFT) AddMatch(owner, rows);
+  }
+
+  // A side that is a table with filters and look-ups of its own, and whose keys are its columns.
+  std::optional<Rows> TryTableSide(LogicalOperator& op, JoinType type,
+                                   const std::vector<const duckdb::JoinCondition*>& keys) {
+    const size_t known = relations().size();
+    try {
+      Rows side = Walk(op);
+      bool fits = RowsInFiles(*AsTableScan(*relations()[side.relation].scan)) <= kMaxWholeTableRows;
+      for (const duckdb::JoinCondition* key : keys) {
+        ExpressionPtr column = Inline(*key->right, side);
+        StripWidening(column);
+        fits = fits && IsColumnOf(*column, side.relation) && Slot::Of(*column).column != Slot::kMark;
+        if (fits) relations()[side.relation].key_columns.push_back(Slot::Of(*column).column);
+      }
+      TakeOwnSteps(side);
+      if (type == JoinType::LEFT) {
+        // Anything but a column might not be NULL where there is no partner.
+        fits = fits && side.steps.empty() && std::ranges::all_of(side.columns, [&](const auto& column) {
+                 return IsColumnOf(*column.second, side.relation);
+               });
+      } else if (type != JoinType::INNER) {
+        fits =
+            fits && std::ranges::all_of(side.steps, [](const Step& step) { return step.kind == Step::Kind::kExpand; });
+      }
+      if (fits) return side;
+    } catch (const Unsupported&) {  // NOLINT(bugprone-empty-catch): DuckDB computes the side instead.
+    }
+    relations().resize(known);
+    return std::nullopt;
+  }
+
+  // Moves the steps that depend on nothing but a row of the side's table to that table.
+  void TakeOwnSteps(Rows& side) {
+    const auto is_own = [&](const ExpressionPtr& expression) {
+      return std::ranges::all_of(SlotsOf(*expression), [&](Slot slot) { return slot.relation == side.relation; });
+    };
+    std::vector<Step> rest;
+    for (Step& step : side.steps) {
+      const bool own =
+          step.kind == Step::Kind::kFilter
+              ? is_own(step.filter)
+              : step.kind == Step::Kind::kMatch && std::ranges::all_of(relations()[step.relation].probe_keys, is_own);
+      (own ? relations()[side.relation].steps : rest).push_back(std::move(step));
+    }
+    side.steps = std::move(rest);
+  }
+
+  Rows ComputedSide(OperatorPtr& op, const std::vector<const duckdb::JoinCondition*>& keys) {
+    Rows side{.relation = static_cast<uint32_t>(relations().size())};
+    Relation& relation = relations().emplace_back();
+    relation.subplan = &op;
+    const auto add = [&](ExpressionPtr expression) {
+      if (expression->return_type.IsNested()) throw Unsupported{"a join's side has a nested column"};
+      relation.types.push_back(expression->return_type);
+      relation.computed.push_back(std::move(expression));
+      return static_cast<uint32_t>(relation.types.size() - 1);
+    };
+    op->ResolveOperatorTypes();
+    const auto bindings = op->GetColumnBindings();
+    for (size_t i = 0; i < bindings.size(); ++i) {
+      const uint32_t column = add(duckdb::make_uniq<duckdb::BoundColumnRefExpression>(op->types[i], bindings[i]));
+      side.columns[bindings[i]] = Reference({side.relation, column}, op->types[i]);
+    }
+    for (const duckdb::JoinCondition* key : keys) {
+      const ExpressionPtr column = Inline(*key->right, side);
+      relation.key_columns.push_back(IsSlot(*column) ? Slot::Of(*column).column : add(key->right->Copy()));
+    }
+    return side;
+  }
+
+  ExpressionPtr Inline(const Expression& expression, const Rows& rows) {
+    ExpressionPtr copy = expression.Copy();
+    Substitute(copy, rows);
+    return copy;
+  }
+
+  void Substitute(ExpressionPtr& expression, const Rows& rows) {
+    if (expression->GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF) {
+      const auto found = rows.columns.find(expression->Cast<duckdb::BoundColumnRefExpression>().binding);
+      if (found == rows.columns.end()) throw Unsupported{"it names a column from outside"};
+      expression = found->second->Copy();
+      CountNodes(*expression);
+      return;
+    }
+    if (expression->GetExpressionClass() == ExpressionClass::BOUND_FUNCTION) {
+      const duckdb::ScalarFunction& function = expression->Cast<duckdb::BoundFunctionExpression>().function;
+      if (function.stability == duckdb::FunctionStability::VOLATILE || function.bind_lambda) {
+        throw Unsupported{fmt::format("it calls {}", function.name)};
+      }
+    }
+    duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](ExpressionPtr& child) { Substitute(child, rows); });
+  }
+
+  void CountNodes(const Expression& expression) {
+    if (++nodes_ > kMaxExpressionNodes) throw Unsupported{"its expressions are too large"};
+    duckdb::ExpressionIterator::EnumerateChildren(expression, [&](const Expression& child) { CountNodes(child); });
+  }
+
+  Pipeline pipeline_;
+  size_t nodes_ = 0;
+};
+
+void CollectSlots(const Expression& expression, std::vector<Slot>& slots) {
+  if (IsSlot(expression) && !std::ranges::contains(slots, Slot::Of(expression))) slots.push_back(Slot::Of(expression));
+  duckdb::ExpressionIterator::EnumerateChildren(expression,
+                                                [&](const Expression& child) { CollectSlots(child, slots); });
+}
+
+}  // namespace
+
+duckdb::vector<LogicalType> Pipeline::types() const {
+  duckdb::vector<LogicalType> all;
+  for (const ExpressionPtr& output : outputs) all.push_back(output->return_type);
+  for (const ExpressionPtr& call : aggregates) all.push_back(call->return_type);
+  return all;
+}
+
+std::vector<Slot> SlotsOf(const Expression& expression) {
+  std::vector<Slot> slots;
+  CollectSlots(expression, slots);
+  return slots;
+}
+
+std::expected<Pipeline, std::string> MakePipeline(LogicalOperator& root) {
+  try {
+    return Analysis().Run(root);
+  } catch (const Unsupported& unsupported) {
+    return std::unexpected(unsupported.reason);
+  }
+}
+
+bool EqualsByBytes(const LogicalType& type) {
+  return !type.IsNested() && !type.IsFloating() && type.id() != duckdb::LogicalTypeId::INTERVAL &&
+         type.id() != duckdb::LogicalTypeId::TIME_TZ;
+}
+
+bool IsNarrowInteger(const LogicalType& type) {
+  using enum duckdb::PhysicalType;
+  return std::ranges::contains(std::array{BOOL, INT8, INT16, INT32, INT64, UINT8, UINT16, UINT32}, type.InternalType());
+}
+
+}  // namespace varve::sql::kernels

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <duckdb/planner/expression/bound_reference_expression.hpp>
+#include <duckdb/planner/operator/logical_get.hpp>
+
+#include <cstdint>
+#include <expected>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sql/split/plan_tree.h"
+
+// A fragment as the fused kernels run it: one scan, look-ups in other tables, filters, and perhaps an aggregate.
+namespace varve::sql::kernels {
+
+// A column of a relation. The expressions of a pipeline name it by a BoundReferenceExpression with its index.
+struct Slot {
+  // In place of a column: the result of `IN (subquery)`.
+  static constexpr uint32_t kMark = UINT32_MAX;
+
+  static Slot Of(const duckdb::Expression& reference) {
+    const duckdb::idx_t index = reference.Cast<duckdb::BoundReferenceExpression>().index;
+    return {static_cast<uint32_t>(index >> 32), static_cast<uint32_t>(index)};
+  }
+  duckdb::idx_t index() const { return duckdb::idx_t{relation} << 32 | column; }
+  bool operator==(const Slot&) const = default;
+
+  uint32_t relation = 0;
+  uint32_t column = 0;
+};
+
+inline bool IsSlot(const duckdb::Expression& expression) {
+  return expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_REF;
+}
+// Each one once.
+std::vector<Slot> SlotsOf(const duckdb::Expression& expression);
+
+struct Step {
+  enum class Kind : uint8_t {
+    kFilter,
+    kMatch,   // Keeps the rows that have a partner in `relation` or, for an anti join, those that have none.
+    kExpand,  // Repeats a row for each further partner. Nothing to do if the keys turn out to be unique.
+  };
+
+  Kind kind = Kind::kFilter;
+  uint32_t relation = 0;
+  ExpressionPtr filter;
+  const duckdb::TableFilter* pushed = nullptr;  // The same filter as the scan has it, if it does.
+};
+
+// The driving table, or the other side of a join.
+struct Relation {
+  // A table. `columns` are those of the scan, and its filters are among the steps.
+  duckdb::LogicalGet* scan = nullptr;
+  std::vector<catalog::pb::Column> columns;
+  // Otherwise DuckDB computes this subplan, and these expressions over it.
+  OperatorPtr* subplan = nullptr;
+  duckdb::vector<ExpressionPtr> computed;
+
+  duckdb::vector<duckdb::LogicalType> types;
+  duckdb::JoinType join = duckdb::JoinType::INNER;
+  // Each probe key must equal that column. Integers may differ in width.
+  std::vector<ExpressionPtr> probe_keys;
+  std::vector<uint32_t> key_columns;
+  // A NULL equals a NULL in some key. The kernels can run that only if no key of the side turns out to be NULL.
+  bool matches_nulls = false;
+  // In the plan's order. Those of a joined relation choose among its rows, and only name later relations.
+  std::vector<Step> steps;
+};
+
+// It points into the plan that it was made from.
+struct Pipeline {
+  // Of the outputs, and then of the aggregates.
+  duckdb::vector<duckdb::LogicalType> types() const;
+
+  std::vector<Relation> relations;  // The driving table is the first.
+  bool aggregates_rows = false;
+  std::vector<ExpressionPtr> outputs;  // The groups, if it aggregates.
+  std::vector<ExpressionPtr> aggregates;
+  // If not empty, a projection of the groups and aggregates, which it names by position.
+  duckdb::vector<ExpressionPtr> finishing;
+};
+
+// Gives the reason if the kernels cannot run all of `root`, whose leftmost leaf is the driving scan.
+std::expected<Pipeline, std::string> MakePipeline(duckdb::LogicalOperator& root);
+
+// Whether two values are equal exactly if their bytes are.
+bool EqualsByBytes(const duckdb::LogicalType& type);
+// Held as an integer that always fits an int64_t.
+bool IsNarrowInteger(const duckdb::LogicalType& type);
+
+}  // namespace varve::sql::kernels

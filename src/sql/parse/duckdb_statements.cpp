@@ -1,0 +1,149 @@
+// Turns what DuckDB's parser makes into our statements, refusing each clause that we would not honour.
+
+#include <duckdb/parser/constraints/not_null_constraint.hpp>
+#include <duckdb/parser/parsed_data/create_table_info.hpp>
+#include <duckdb/parser/parsed_data/create_type_info.hpp>
+#include <duckdb/parser/parser.hpp>
+#include <duckdb/parser/statement/create_statement.hpp>
+#include <duckdb/parser/statement/delete_statement.hpp>
+#include <duckdb/parser/statement/insert_statement.hpp>
+#include <duckdb/parser/statement/merge_into_statement.hpp>
+#include <duckdb/parser/statement/multi_statement.hpp>
+#include <duckdb/parser/statement/update_statement.hpp>
+#include <duckdb/parser/tableref/basetableref.hpp>
+
+#include "base/error.h"
+#include "embedded/column_type.h"
+#include "sql/parse/grammar.h"
+#include "sql/parse/parsed_query.h"
+#include "sql/pg_catalog/pg_catalog.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::StatementType;
+
+constexpr size_t kMaxParameters = 65535;  // The protocol counts them in 16 bits.
+
+size_t CountParameters(const duckdb::SQLStatement& statement) {
+  size_t count = 0;
+  for (const auto& [name, number] : statement.named_param_map) {
+    if (name != std::to_string(number)) Unsupported("a named parameter");
+    if (number > kMaxParameters) {
+      throw Error(sqlstate::kLimitExceeded, "a statement can have at most {} parameters", kMaxParameters);
+    }
+    count = std::max<size_t>(count, number);
+  }
+  return count;
+}
+
+// The parser puts a CREATE TYPE for each PIVOT without an IN list before the statement itself.
+ParsedQuery SeparatePivots(duckdb::unique_ptr<duckdb::SQLStatement> statement) {
+  ParsedQuery query;
+  if (statement->type != StatementType::MULTI_STATEMENT) {
+    query.statement = std::move(statement);
+    return query;
+  }
+  auto& parts = statement->Cast<duckdb::MultiStatement>().statements;
+  query.statement = std::move(parts.back());
+  parts.pop_back();
+  for (const auto& part : parts) {
+    auto& type = part->Cast<duckdb::CreateStatement>().info->Cast<duckdb::CreateTypeInfo>();
+    query.pivots.push_back({type.name, std::move(type.query)});
+  }
+  return query;
+}
+
+Query Share(ParsedQuery query, bool is_select = false) {
+  query.asks_catalogs = AdoptPgSpellings(*query.statement, query.text) && is_select;
+  for (const auto& pivot : query.pivots) AdoptPgSpellings(*pivot.values, query.text);
+  return {std::make_shared<const ParsedQuery>(std::move(query))};
+}
+
+Insert ToInsert(ParsedQuery query) {
+  const auto& insert = query.statement->Cast<duckdb::InsertStatement>();
+  if (insert.on_conflict_info) Unsupported("ON CONFLICT");
+  if (!insert.returning_list.empty()) Unsupported("RETURNING");
+  catalog::TableName table = TargetName(insert.catalog, insert.schema, insert.table);
+  return {std::move(table), Share(std::move(query))};
+}
+
+template <typename Parsed>
+Change ToChange(const char* verb, duckdb::unique_ptr<duckdb::TableRef> Parsed::* target, ParsedQuery query) {
+  const auto& change = query.statement->Cast<Parsed>();
+  if (!change.returning_list.empty()) Unsupported("RETURNING");
+  const auto& named = (change.*target)->template Cast<duckdb::BaseTableRef>();
+  catalog::TableName table = TargetName(named.catalog_name, named.schema_name, named.table_name);
+  return {verb, std::move(table), Share(std::move(query))};
+}
+
+std::vector<catalog::pb::Column> ToColumns(const duckdb::CreateTableInfo& info) {
+  for (const duckdb::ColumnDefinition& column : info.columns.Logical()) {
+    if (column.Generated()) Unsupported("a generated column");
+    if (column.HasDefaultValue() && column.DefaultValue().ToString() != "NULL") Unsupported("DEFAULT");
+    if (column.CompressionType() != duckdb::CompressionType::COMPRESSION_AUTO) Unsupported("USING COMPRESSION");
+  }
+  std::vector<catalog::pb::Column> columns =
+      embedded::MakeColumns(info.columns.GetColumnNames(), info.columns.GetColumnTypes());
+  for (const auto& constraint : info.constraints) {
+    if (constraint->type != duckdb::ConstraintType::NOT_NULL) {
+      Unsupported("a PRIMARY KEY, UNIQUE, FOREIGN KEY or CHECK constraint");
+    }
+    columns.at(constraint->Cast<duckdb::NotNullConstraint>().index.index).set_not_null(true);
+  }
+  return columns;
+}
+
+CreateTable ToCreateTable(ParsedQuery query) {
+  const auto statement = std::move(query.statement);
+  auto& info = statement->Cast<duckdb::CreateStatement>().info->Cast<duckdb::CreateTableInfo>();
+  CreateTable create{.table = TargetName(info.catalog, info.schema, info.table),
+                     .if_not_exists = info.on_conflict == duckdb::OnCreateConflict::IGNORE_ON_CONFLICT,
+                     .or_replace = info.on_conflict == duckdb::OnCreateConflict::REPLACE_ON_CONFLICT};
+  if (info.query) {
+    query.statement = std::move(info.query);
+    query.column_names = info.columns.GetColumnNames();
+    create.as = Share(std::move(query));
+  } else {
+    create.columns = ToColumns(info);
+  }
+  return create;
+}
+
+}  // namespace
+
+StatementBody ParseByDuckDb(std::string_view text) {
+  duckdb::Parser parser;
+  parser.ParseQuery(RespellForParser(text));
+  if (parser.statements.size() != 1) throw Error(sqlstate::kSyntaxError, "syntax error at end of input");
+  ParsedQuery query = SeparatePivots(std::move(parser.statements.front()));
+  query.text = text;
+  query.parameter_count = CountParameters(*query.statement);
+  switch (query.statement->type) {
+    case StatementType::SELECT_STATEMENT:
+      return Share(std::move(query), true);
+    case StatementType::INSERT_STATEMENT:
+      return ToInsert(std::move(query));
+    case StatementType::DELETE_STATEMENT:
+      return ToChange("DELETE", &duckdb::DeleteStatement::table, std::move(query));
+    case StatementType::UPDATE_STATEMENT:
+      return ToChange("UPDATE", &duckdb::UpdateStatement::table, std::move(query));
+    case StatementType::MERGE_INTO_STATEMENT:
+      return ToChange("MERGE", &duckdb::MergeIntoStatement::target, std::move(query));
+    case StatementType::CREATE_STATEMENT:
+      if (query.statement->Cast<duckdb::CreateStatement>().info->type != duckdb::CatalogType::TABLE_ENTRY) break;
+      return ToCreateTable(std::move(query));
+    default:
+      break;
+  }
+  Unsupported(duckdb::StatementTypeToString(query.statement->type));
+}
+
+Query ParseQuery(TokenReader& reader) {
+  StatementBody body = ParseByDuckDb(reader.Rest());
+  if (!std::holds_alternative<Query>(body)) Unsupported("a statement other than a query in this place");
+  reader = TokenReader({}, {});
+  return std::get<Query>(std::move(body));
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,110 @@
+#include "sql/write/changed_table.h"
+
+#include <duckdb/main/client_context.hpp>
+#include <duckdb/planner/logical_operator_visitor.hpp>
+#include <duckdb/planner/operator/list.hpp>
+
+#include "sql/split/plan_tree.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::LogicalOperator;
+using duckdb::LogicalOperatorType;
+
+class WatchedTable final : public catalog::Table {
+ public:
+  explicit WatchedTable(std::shared_ptr<ChangeScan> scan) : scan_(std::move(scan)), table_(*scan_->table) {}
+
+  const catalog::TableDefinition& definition() const override { return table_.definition(); }
+  std::optional<catalog::Version> last_change() const override { return std::nullopt; }
+  uint64_t row_count() const override { return table_.row_count(); }
+  uint64_t file_count() const override { return table_.file_count(); }
+  const catalog::TableFiles& files() const override { return table_.files(); }
+
+  // Without bounds, so that the optimiser keeps the conditions that only rows yet to come could meet.
+  catalog::pb::ColumnStats Summarize(catalog::ColumnId column) const override {
+    catalog::pb::ColumnStats stats;
+    stats.set_distinct_count(table_.Summarize(column).distinct_count());
+    return stats;
+  }
+
+  std::vector<catalog::LiveFile> Prune(const catalog::Predicate& predicate) const override {
+    scan_->reads.children.push_back(predicate);
+    std::vector<catalog::LiveFile> files;
+    for (catalog::LiveFile& live : table_.Prune(predicate)) {
+      if (scan_->only_files && !scan_->only_files->contains(live.file.id())) continue;
+      if (deletes_every_match && live.match == catalog::Match::kAll) {
+        scan_->deleted_unread.push_back(std::move(live));
+      } else {
+        scan_->scanned.emplace(live.file.id(), live);
+        files.push_back(std::move(live));
+      }
+    }
+    return files;
+  }
+
+  bool deletes_every_match = false;
+
+ private:
+  const std::shared_ptr<ChangeScan> scan_;
+  const catalog::Table& table_;
+};
+
+// Whether pruning sees every condition that the plan puts on its rows.
+bool IsFilteredScan(LogicalOperator& op) {
+  if (op.type == LogicalOperatorType::LOGICAL_ORDER_BY || op.type == LogicalOperatorType::LOGICAL_PROJECTION) {
+    return IsFilteredScan(*op.children[0]);
+  }
+  return AsTableScan(op.type == LogicalOperatorType::LOGICAL_FILTER ? *op.children[0] : op) != nullptr;
+}
+
+// Whether another run could join the table to other rows than this one does.
+bool MayJoinOtherRows(LogicalOperator& plan) {
+  bool joins = false;
+  bool varies = false;
+  ForEachOperator(plan, [&](LogicalOperator& op) {
+    using enum LogicalOperatorType;
+    joins |= op.children.size() > 1;
+    varies |= op.type == LOGICAL_LIMIT || op.type == LOGICAL_SAMPLE || op.type == LOGICAL_WINDOW ||
+              op.type == LOGICAL_DISTINCT || op.type == LOGICAL_POSITIONAL_JOIN;
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(
+        op, [&](ExpressionPtr* expression) { varies |= (*expression)->IsVolatile(); });
+  });
+  return joins && varies;
+}
+
+// Null for a query.
+const duckdb::TableCatalogEntry* TargetOf(LogicalOperator& op) {
+  if (op.type == LogicalOperatorType::LOGICAL_INSERT) return &op.Cast<duckdb::LogicalInsert>().table;
+  if (op.type == LogicalOperatorType::LOGICAL_DELETE) return &op.Cast<duckdb::LogicalDelete>().table;
+  if (op.type == LogicalOperatorType::LOGICAL_UPDATE) return &op.Cast<duckdb::LogicalUpdate>().table;
+  if (op.type == LogicalOperatorType::LOGICAL_MERGE_INTO) return &op.Cast<duckdb::LogicalMergeInto>().table;
+  return op.children.empty() ? nullptr : TargetOf(*op.children.back());
+}
+
+}  // namespace
+
+void WatchChangedTable(BoundQuery& query, const std::shared_ptr<ChangeScan>& scan) {
+  const auto watched = std::make_shared<WatchedTable>(scan);
+  auto& bound = query.binder->context.registered_state->GetOrCreate<BoundTables>(BoundTables::kKey)->tables;
+  const duckdb::TableCatalogEntry* target = TargetOf(*query.plan);
+  const auto is_watched = [&](const TableScanData& data) {
+    if (target == nullptr) return data.table && data.table->definition().id == scan->table->definition().id;
+    // A scan that the binder has copied has lost its entry, and shares its slot with the original.
+    return data.entry.get() == target || bound.at(data.slot) == watched;
+  };
+  size_t scans = 0;
+  ForEachOperator(*query.plan, [&](LogicalOperator& op) {
+    TableScanData* data = AsTableScan(op);
+    if (data == nullptr || !is_watched(*data)) return;
+    data->table = bound.at(data->slot) = watched;
+    ++scans;
+  });
+  if (scans > 1 || MayJoinOtherRows(*query.plan)) scan->reach = ChangeScan::Reach::kWholeResult;
+  if (query.plan->type == LogicalOperatorType::LOGICAL_DELETE && scans == 1) {
+    query.before_pruning = [watched](LogicalOperator& plan) { watched->deletes_every_match = IsFilteredScan(plan); };
+  }
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,188 @@
+// The fused kernels beside the general path. VARVE_FUSED_SEED and VARVE_FUSED_QUERIES choose other and longer runs.
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <cstdlib>
+#include <expected>
+
+#include "sql/kernels/choice.h"
+#include "support/local_warehouse.h"
+#include "unit/exec/kernel_queries.h"
+
+namespace varve::testing {
+namespace {
+
+constexpr double kTolerance = 1e-9;  // Floating-point sums depend on their order.
+
+// Its finite floating-point numbers, and the text of the rest.
+using Row = std::pair<std::string, std::vector<double>>;
+// Sorted rows, or an error's code and message.
+using Outcome = std::expected<std::vector<Row>, std::string>;
+
+Row RowOf(const duckdb::DataChunk& chunk, size_t row) {
+  Row result;
+  for (size_t column = 0; column < chunk.ColumnCount(); ++column) {
+    const duckdb::Value value = chunk.GetValue(column, row);
+    const double real = !value.IsNull() && value.type().IsFloating() ? value.GetValue<double>() : INFINITY;
+    if (std::isfinite(real)) result.second.push_back(real);
+    result.first += (std::isfinite(real) ? "" : std::isnan(real) ? "NaN" : value.ToString()) + "|";
+  }
+  return result;
+}
+
+bool IsAlike(const Row& a, const Row& b) {
+  return a.first == b.first && std::ranges::equal(a.second, b.second, [](double x, double y) {
+           return std::abs(x - y) <= kTolerance * std::max(1.0, std::abs(x));
+         });
+}
+
+uint64_t FromEnvironment(const char* name, uint64_t otherwise) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? std::stoull(value) : otherwise;
+}
+
+class FusedTest : public ::testing::Test {
+ protected:
+  FusedTest() {
+    warehouse_.Plain(kFusedTables);
+    warehouse_.Load("f", 5000);
+    for (const char* table : {"items", "shuffled", "twins", "sparse", "nobody"}) warehouse_.Load(table, 130);
+  }
+  ~FusedTest() override { hwy::SetSupportedTargetsForTest(0); }
+
+  sql::StatementContext NewContext(bool fused) {
+    const Schedule schedule{.workers = 1 + schedule_seed_ % 2, .threads_per_worker = 2, .seed = schedule_seed_};
+    sql::StatementContext context = warehouse_.NewContext(std::make_shared<LocalExchange>(*executor_, schedule));
+    context.settings = {{sql::kernels::kSetting, fused ? "on" : "off"}, {sql::kTimeZoneSetting, time_zone_}};
+    return context;
+  }
+
+  Outcome Run(const std::string& text, bool fused) {
+    try {
+      const auto cursor = engine_->Execute(ParseQuery(text), {}, NewContext(fused));
+      std::vector<Row> rows;
+      while (const duckdb::DataChunk* chunk = cursor->NextChunk()) {
+        for (size_t row = 0; row < chunk->size(); ++row) rows.push_back(RowOf(*chunk, row));
+      }
+      std::ranges::sort(rows);
+      return rows;
+    } catch (...) {
+      const Error error = embedded::CurrentDuckDbError();
+      return std::unexpected(error.code() + " " + error.what());
+    }
+  }
+
+  std::string Explain(const std::string& text, bool fused = true) {
+    const auto explain = std::get<sql::Explain>(sql::Parse("EXPLAIN " + text).at(0).body);
+    return fmt::to_string(fmt::join(engine_->Explain(explain, {}, NewContext(fused)), "\n"));
+  }
+
+  static ::testing::AssertionResult Agree(const Outcome& fused, const std::vector<Row>& general) {
+    if (!fused) return ::testing::AssertionFailure() << fused.error();
+    const auto [got, wanted] = std::ranges::mismatch(*fused, general, IsAlike);
+    if (got == fused->end() && wanted == general.end()) return ::testing::AssertionSuccess();
+    return ::testing::AssertionFailure() << (got == fused->end() ? "no row" : fmt::to_string(*got)) << "\ninstead of\n"
+                                         << (wanted == general.end() ? "no row" : fmt::to_string(*wanted));
+  }
+
+  LocalWarehouse warehouse_;
+  std::unique_ptr<sql::Engine> engine_ = warehouse_.NewEngine();
+  std::unique_ptr<exec::Executor> executor_ = warehouse_.NewExecutor();
+  uint64_t schedule_seed_ = 0;
+  std::string time_zone_ = "UTC";
+};
+
+TEST_F(FusedTest, RandomQueriesAgreeWithTheGeneralPathOnEveryInstructionSet) {
+  const uint64_t first = FromEnvironment("VARVE_FUSED_SEED", 0);
+  const uint64_t count = FromEnvironment("VARVE_FUSED_QUERIES", 300);
+  const int64_t supported = hwy::SupportedTargets();
+  const std::array<int64_t, 3> targets = {supported, supported & ~(HWY_AVX2 - 1), supported & ~(2 * HWY_AVX2 - 1)};
+  uint64_t answered = 0;
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    const std::string text = FusedQueries(seed).Next();
+    SCOPED_TRACE(fmt::format("seed {}: {}", seed, text));
+    hwy::SetSupportedTargetsForTest(targets[seed % targets.size()]);
+    schedule_seed_ = seed;
+    time_zone_ = seed % 5 < 2 ? "UTC" : seed % 5 < 4 ? "Europe/Berlin" : "Asia/Kathmandu";
+    const Outcome general = Run(text, false);
+    const Outcome fused = Run(text, true);
+    // Which rows reach a failing expression depends on the order of the steps.
+    if (!general || (!fused && fused.error().starts_with("22") && text.contains("WHERE true AND"))) {
+      EXPECT_TRUE(fused || !fused.error().starts_with("XX") || !general) << fused.error();
+      continue;
+    }
+    ++answered;
+    EXPECT_TRUE(Agree(fused, *general));
+  }
+  EXPECT_GT(answered, count * 2 / 3);
+}
+
+TEST_F(FusedTest, OverflowIsAnErrorOnlyForSelectedRows) {
+  for (const char* value :
+       {"extreme + 1", "extreme - 1", "large * wide", "(tiny * 50::TINYINT)", "huge + huge", "wide::SMALLINT",
+        "price::DECIMAL(6, 3)", "stepped::UINTEGER", "big_price * large * large"}) {
+    const Outcome outcome = Run(fmt::format("SELECT run, sum({}) FROM f GROUP BY run", value), true);
+    ASSERT_FALSE(outcome) << value;
+    EXPECT_EQ(outcome.error().substr(0, 5), sqlstate::kOutOfRange) << value;
+  }
+  for (const char* text : {
+           "SELECT sum(extreme + 1) FROM f WHERE extreme BETWEEN -1 AND 1",
+           "SELECT sum(CASE WHEN wide < 999 THEN wide::SMALLINT END) FROM f",
+           "SELECT channel::INTEGER, count(*) FROM f WHERE length(channel) = 1 GROUP BY 1",
+           "SELECT run, sum(extreme), avg(extreme), sum(large * 9000), sum(huge), sum(big_price) FROM f GROUP BY 1",
+       }) {
+    EXPECT_TRUE(Agree(Run(text, true), Run(text, false).value())) << text;
+  }
+}
+
+TEST_F(FusedTest, ASideThatDoesNotFitInMemoryGoesToTheGeneralPath) {
+  warehouse_.Plain(
+      "CREATE TABLE long AS SELECT i AS id, i % 100 AS part, repeat(md5(i::TEXT), 64) AS text FROM range(24000) t(i)");
+  warehouse_.Load("long", 1000);
+  engine_ = warehouse_.NewEngine({.repeated_bytes = uint64_t{1} << 40});
+  const std::string text = "SELECT max(text || channel) FROM f LEFT JOIN (FROM long WHERE part = 7) l ON l.id = wide";
+  ASSERT_TRUE(Explain(text).contains("Path: fused"));
+  const std::vector<Row> expected = Run(text, false).value();
+  executor_ = warehouse_.NewExecutor(40 << 20);
+  EXPECT_TRUE(Agree(Run(text, true), expected));
+}
+
+// Both paths share the sets, so here DuckDB is the oracle.
+TEST_F(FusedTest, DistinctCountsAreExactInEveryKindOfSet) {
+  for (const char* value :
+       {"run", "wide", "sparse", "id", "extreme", "large", "huge", "big_price", "price", "note", "channel",
+        "(CASE WHEN flag THEN id % 5 + same END)::TEXT", "late::TEXT", "old", "tiny - 1::SMALLINT",
+        "CASE WHEN flag THEN wide END", "CASE WHEN flag THEN wide ELSE -1 END"}) {
+    for (const char* groups : {"", "GROUP BY run", "GROUP BY ROLLUP (flag, late)"}) {
+      const std::string text =
+          fmt::format("SELECT count(DISTINCT {0}), count(DISTINCT {0}) FILTER (tiny > 2) FROM f {1}", value, groups);
+      std::vector<Row> expected;
+      const auto result = warehouse_.Plain(text);
+      for (const duckdb::DataChunk& chunk : result->Collection().Chunks()) {
+        for (size_t row = 0; row < chunk.size(); ++row) expected.push_back(RowOf(chunk, row));
+      }
+      std::ranges::sort(expected);
+      EXPECT_TRUE(Agree(Run(text, ++schedule_seed_ % 4 != 0), expected)) << text;
+    }
+  }
+}
+
+TEST_F(FusedTest, ATruncatedNullIsNull) {
+  const std::vector<Row> expected = Run("SELECT count(*) FROM f WHERE old IS NULL", false).value();
+  for (const bool fused : {true, false}) {
+    EXPECT_TRUE(Agree(Run("SELECT count(*) - count(date_trunc('week', old)) FROM f", fused), expected));
+  }
+}
+
+TEST_F(FusedTest, ExplainNamesThePath) {
+  const std::string text = "SELECT text, sum(price) FROM f JOIN items ON item = items.id GROUP BY 1";
+  EXPECT_TRUE(Explain(text).contains("Path: fused"));
+  EXPECT_TRUE(Explain(text, false).contains("Path: general, since fused_kernels is off"));
+  EXPECT_TRUE(Explain("SELECT sum(random() * price) FROM f").contains("Path: general, since it calls random"));
+  EXPECT_TRUE(Explain("SELECT name FROM f JOIN items ON item = items.id ORDER BY price LIMIT 5")
+                  .contains("Path: fused look-ups, then general, since it has a step TOP_N"));
+}
+
+}  // namespace
+}  // namespace varve::testing

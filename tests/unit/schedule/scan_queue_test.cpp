@@ -1,0 +1,189 @@
+#include "schedule/scan_queue.h"
+
+#include <gtest/gtest.h>
+
+#include "schedule/thresholds.h"
+
+namespace varve::schedule {
+namespace {
+
+constexpr LinkId kLink = 1;
+
+class ScanQueueTest : public ::testing::Test, public ScanQueue::Effects {
+ protected:
+  struct NoAttachment : ScanQueue::Attachment {
+    void OnWork(const pb::FileWork&) override {}
+    void OnDropped() override {}
+    void OnIdle() override { ++times_idle; }
+    int times_idle = 0;
+  };
+
+  ScanQueueTest() { queue.OpenLink(kLink); }
+
+  void Send(LinkId, pb::FromWorker message) override {
+    if (!message.has_status()) sent.push_back(std::move(message));
+  }
+  std::shared_ptr<ScanQueue::Attachment> Attach(pb::ToWorker::Assign&) override {
+    return std::make_shared<NoAttachment>();
+  }
+
+  // The scan's file has the scan's number as its ID.
+  void Assign(uint64_t scan, uint32_t units, bool is_long = false) {
+    pb::ToWorker message;
+    message.set_scan(scan);
+    message.mutable_assign()->set_plan("");
+    message.mutable_assign()->set_is_long(is_long);
+    message.mutable_assign()->set_window_bytes(100);
+    pb::FileWork& work = *message.mutable_assign()->add_work();
+    work.mutable_file()->set_id(scan);
+    for (uint32_t i = 0; i < units; ++i) work.add_row_groups(i);
+    queue.Receive(kLink, message, now);
+  }
+
+  // Runs one turn at 10 ms a unit, and returns which scan had it.
+  uint64_t RunTurn(size_t output_bytes = 0) {
+    auto turn = queue.BeginTurn(Lane::kShort, now).value();
+    while (queue.NextUnit(turn, now)) now += 10ms;
+    pb::FromWorker::Batch batch;
+    batch.set_output(std::string(output_bytes, 'x'));
+    queue.Finish(turn, batch, now);
+    return sent.back().scan();
+  }
+
+  std::vector<uint32_t> Steal(uint64_t scan, std::vector<uint32_t> wanted) {
+    pb::ToWorker message;
+    message.set_scan(scan);
+    message.mutable_steal()->mutable_units()->Assign(wanted.begin(), wanted.end());
+    queue.Receive(kLink, message, now);
+    return std::ranges::to<std::vector>(sent.back().yielded().units());
+  }
+
+  ScanQueue queue{*this};
+  Instant now{1h};
+  std::vector<pb::FromWorker> sent;
+};
+
+TEST_F(ScanQueueTest, ABatchEndsAfterOneSlice) {
+  Assign(1, 1000);
+  RunTurn();
+  EXPECT_EQ(sent.back().batch().units_size(), kLongestSlice / 10ms);
+}
+
+TEST_F(ScanQueueTest, ABatchNeverMixesFileGroups) {
+  pb::ToWorker message;
+  message.mutable_assign()->set_plan("");
+  message.mutable_assign()->set_window_bytes(100);
+  for (const uint32_t group : {4, 4, 7}) {
+    pb::FileWork& work = *message.mutable_assign()->add_work();
+    work.set_first_unit(message.assign().work_size());
+    work.add_row_groups(0);
+    work.set_group(group);
+  }
+  queue.Receive(kLink, message, now);
+  for (const auto& [group, units] : {std::pair(4U, 2), std::pair(7U, 1)}) {
+    RunTurn();
+    EXPECT_EQ(sent.back().batch().group(), group);
+    EXPECT_EQ(sent.back().batch().units_size(), units);
+  }
+}
+
+TEST_F(ScanQueueTest, ShortScansOvertakeALongOneThatStillFinishes) {
+  Assign(1, 80);
+  RunTurn();
+  Assign(2, 1);
+  EXPECT_EQ(RunTurn(), 2U);
+
+  int long_units = kLongestSlice / 10ms;
+  for (uint64_t scan = 3; scan < 10'000 && long_units < 80; ++scan) {
+    Assign(scan, 1);
+    if (RunTurn() == 1) long_units += sent.back().batch().units_size();
+  }
+  EXPECT_EQ(long_units, 80);
+}
+
+TEST_F(ScanQueueTest, LongScansKeepOffTheThreadsForShortOnes) {
+  Assign(1, 1000, true);
+  EXPECT_FALSE(queue.BeginTurn(Lane::kShort, now));
+  EXPECT_TRUE(queue.has_runnable(Lane::kLong));
+
+  Assign(2, 1000);
+  const Instant began = now;
+  while (queue.has_runnable(Lane::kShort)) RunTurn();
+  EXPECT_EQ(now - began, 1s);
+}
+
+TEST_F(ScanQueueTest, AScanThatStaysPausedIsToldToFreeItsTables) {
+  Assign(1, 1000);
+  auto turn = queue.BeginTurn(Lane::kShort, now).value();
+  const int& times_idle = static_cast<NoAttachment&>(*turn.attachment).times_idle;
+  queue.NextUnit(turn, now);
+  for (int i = 0; i < 100; ++i) queue.Heartbeat();
+  EXPECT_EQ(times_idle, 0);
+  pb::FromWorker::Batch batch;
+  batch.set_output(std::string(100, 'x'));
+  queue.Finish(turn, batch, now);
+  for (int i = 0; i < 100; ++i) queue.Heartbeat();
+  EXPECT_EQ(times_idle, 1);
+}
+
+TEST_F(ScanQueueTest, AThiefGetsOnlyUnstartedUnitsAndOnlyWhenItPays) {
+  Assign(1, 5);
+  auto turn = queue.BeginTurn(Lane::kShort, now).value();
+  queue.NextUnit(turn, now);
+  now += 1ms;
+  EXPECT_TRUE(Steal(1, {4, 3}).empty());
+  now += 50ms;
+  EXPECT_TRUE(Steal(1, {4, 3}).empty());
+  now += 150ms;
+  EXPECT_EQ(Steal(1, {0, 4, 3, 2, 1}), (std::vector<uint32_t>{4, 3}));
+}
+
+TEST_F(ScanQueueTest, ALargeScanIsSharedAsSoonAsItsPaceIsKnown) {
+  Assign(1, 1000);
+  auto turn = queue.BeginTurn(Lane::kShort, now).value();
+  for (int i = 0; i < 4; ++i) {
+    EXPECT_TRUE(Steal(1, {999}).empty());
+    queue.NextUnit(turn, now);
+    now += 1ms;
+  }
+  EXPECT_EQ(Steal(1, {999}).size(), 1U);
+}
+
+TEST_F(ScanQueueTest, AWorkerThatOnlyThievesRelieveGoesOnSharingUntilARealPause) {
+  const auto shares = [&](uint64_t scan, Duration waited) {
+    Assign(scan, 2);
+    now += waited;
+    return Steal(scan, {0, 1}).size() == 2;
+  };
+  EXPECT_TRUE(shares(1, 200ms));
+  EXPECT_TRUE(shares(2, 10ms));
+  now += 20ms;
+  EXPECT_FALSE(shares(3, 10ms));
+}
+
+TEST_F(ScanQueueTest, AScanWithoutCreditWaitsAndBlocksNoOther) {
+  Assign(1, 1000);
+  RunTurn(100);
+  EXPECT_TRUE(queue.idle(Lane::kShort));
+  Assign(2, 1);
+  EXPECT_EQ(RunTurn(), 2U);
+  pb::ToWorker credit;
+  credit.set_scan(1);
+  credit.set_credit_bytes(50);
+  queue.Receive(kLink, credit, now);
+  EXPECT_EQ(RunTurn(), 1U);
+}
+
+TEST_F(ScanQueueTest, DrainingGivesBackAllButTheBatchInHand) {
+  Assign(1, 3);
+  auto turn = queue.BeginTurn(Lane::kShort, now).value();
+  queue.NextUnit(turn, now);
+  queue.Drain();
+  EXPECT_EQ(sent.back().yielded().units_size(), 2);
+  EXPECT_FALSE(queue.NextUnit(turn, now));
+  queue.Finish(turn, {}, now);
+  EXPECT_EQ(sent.back().batch().units_size(), 1);
+}
+
+}  // namespace
+}  // namespace varve::schedule
