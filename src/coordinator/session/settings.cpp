@@ -51,6 +51,7 @@ const std::map<std::string, Definition>& Definitions() {
       {"as_of", {"", AnyText}},
       {"result_reuse", {"on", Switch}},
       {"fused_kernels", {"on", Switch}},
+      {"optimizer", {"on", Switch}},
       {sql::kPruningSetting, {"on", Switch}},
       {sql::kForceExchangeSetting, {"off", ExchangeKind}},
       {"work_stealing", {"on", Switch}},

@@ -17,6 +17,11 @@ namespace {
 
 constexpr int kMaxRestarts = 8;
 
+bool IsOptimizerOn(const std::map<std::string, std::string>& settings) {
+  const auto setting = settings.find("optimizer");
+  return setting == settings.end() || setting->second == "on";
+}
+
 // A plan that runs on the calling thread. A connection runs one at a time.
 class LocalRun {
  public:
@@ -91,7 +96,9 @@ Execution::~Execution() = default;
 void Execution::Optimize() {
   query_ = bind_();
   RepairForOptimizer(workspace_.connection(), *query_.plan);
-  query_.plan = duckdb::Optimizer(*query_.binder, workspace_.connection()).Optimize(std::move(query_.plan));
+  if (IsOptimizerOn(workspace_.state().context.settings)) {
+    query_.plan = duckdb::Optimizer(*query_.binder, workspace_.connection()).Optimize(std::move(query_.plan));
+  }
   RepairJoins(*query_.plan);
   if (query_.before_pruning) query_.before_pruning(*query_.plan);
   const ChangeScan* change = workspace_.state().context.change.get();
