@@ -3,7 +3,7 @@
 import itertools
 import random
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from tests.differential.column_types import BIGINT, BOOLEAN, HUGEINT, INTEGER, TIMESTAMPTZ, VARCHAR
 from tests.differential.expressions import (
@@ -31,6 +31,9 @@ class Query:
     time_zone: str
     ordered: bool
     rounded_columns: int  # The last so many are floating-point sums.
+    postgres_sql: str = ""
+    can_fail: bool = False  # Then it must, in both or in neither, whatever the plan.
+    partition: tuple["Query", ...] = ()  # For the rows that its WHERE leaves out, and for all rows.
 
     @property
     def duckdb_sql(self):
@@ -46,6 +49,12 @@ class Relation:
 
 def names(columns):
     return ", ".join(column.name for column in columns)
+
+
+def partitioned(select, condition):
+    """The rows that meet the condition, those that do not, and all of them."""
+    rest = f"{select} WHERE NOT ({condition}) UNION ALL {select} WHERE ({condition}) IS NULL"
+    return f"{select} WHERE {condition}", rest, select
 
 
 class Generator:
@@ -252,6 +261,16 @@ class Generator:
         rows = f"{table.name} WHERE id < {rng.choice([10, 3000])}"
         sql = f"SELECT ({key})::VARCHAR, {call.sql}::VARCHAR FROM {rows} {group}"
         return Query(sql, (), rng.choice(TIME_ZONES), False, int(call.is_rounded))
+
+    def filtered_query(self):
+        source = self.relation(self.rng.choice([0, 0, 1, 1, 2]))
+        if source.rows > MAX_FETCHED_ROWS:
+            return self.filtered_query()
+        shown = self.rng.sample(source.columns, min(len(source.columns), 3))
+        select = f"SELECT {', '.join(f'{column.name}::VARCHAR' for column in shown)} FROM {source.sql}"
+        zone, texts = self.rng.choice(TIME_ZONES), partitioned(select, self.over(source).condition())
+        kept, *others = (Query(*number_parameters(sql), zone, False, 0) for sql in texts)
+        return replace(kept, partition=tuple(others))
 
     def query(self):
         rng, depth = self.rng, self.rng.choice([0, 1, 1, 1, 2, 2, 3])

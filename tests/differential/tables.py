@@ -89,21 +89,35 @@ def random_table(rng, name, rows, files):
     return Table(name, columns, statements, ", ".join(options))
 
 
-def random_tables(seed, large_rows):
+def random_tables(seed, large_rows=0, sizes=None):
+    """A size is a number of rows and one of files."""
     rng = random.Random(f"tables {seed}")
-    sizes = [(0, 1), (rng.randint(1, 3), 1), (20, 4), (300, 1), (900, 40), (7000, 1), (20000, 6), (large_rows, 1)]
-    return [random_table(rng, f"s{seed}_t{i}", rows, files) for i, (rows, files) in enumerate(sizes)]
+    usual = [(0, 1), (rng.randint(1, 3), 1), (20, 4), (300, 1), (900, 40), (7000, 1), (20000, 6), (large_rows, 1)]
+    return [random_table(rng, f"s{seed}_t{i}", rows, files) for i, (rows, files) in enumerate(sizes or usual)]
 
 
-def sample_values(table, duck):
-    """Takes each column's bounds and some of its values from DuckDB's copy of the table."""
+def computed_in_place(tables, sql):
+    """The query, with the expressions that filled each table standing in for it."""
+    definitions = []
+    for table in tables:
+        if table.name in sql:
+            names = ", ".join(column.name for column in table.columns)
+            casts = ", ".join(f"{column.name}::{column.type.name}" for column in table.columns)
+            selects = (statement.removeprefix(f"INSERT INTO {table.name} ") for statement, _ in table.statements[1:])
+            rows = " UNION ALL ".join(f"SELECT {casts} FROM ({select}) q({names})" for select in selects)
+            definitions.append(f"{table.name}({names}) AS MATERIALIZED ({rows})")
+    return f"WITH {', '.join(definitions)} {sql}"
+
+
+def sample_values(table, database):
+    """Takes each column's bounds and some of its values from the database's copy of the table."""
     rng = random.Random(table.name)
     ids = [rng.randrange(table.rows + 1) for _ in range(SAMPLED_ROWS)] + [rows - 1 for _, rows in table.statements]
-    found = duck.execute(
+    found = database.execute(
         f"SELECT COLUMNS(*)::VARCHAR FROM {table.name} WHERE id IN {tuple(ids)} ORDER BY ALL"
     ).fetchall()
     for bound in ("min", "max"):
-        found += duck.execute(f"SELECT {bound}(COLUMNS(*))::VARCHAR FROM {table.name}").fetchall()
+        found += database.execute(f"SELECT {bound}(COLUMNS(*))::VARCHAR FROM {table.name}").fetchall()
     table.columns = [
         Column(column.name, column.type, tuple(value for value in values if value is not None))
         for column, values in zip(table.columns, zip(*found, strict=True), strict=True)

@@ -4,7 +4,8 @@ from collections import Counter
 
 import pytest
 
-from tests.differential.compare import Comparison, Verdict
+from tests.differential.compare import Comparison
+from tests.differential.verdicts import Verdict
 
 CLUSTER_OPTIONS = {"workers": 3}
 QUERIES = 200

@@ -1,0 +1,70 @@
+"""A PostgreSQL server of our own, in a temporary folder that also holds its only socket."""
+
+import contextlib
+import os
+import pwd
+import re
+import shutil
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+import psycopg
+
+from tests.support.cluster import wait_until
+
+# Text is ordered by code point, as in Varve.
+INITDB = ("--username=oracle", "--auth=trust", "--no-sync", "--encoding=UTF8", "--locale=C")
+LOCALE = ("--locale-provider=builtin", "--builtin-locale=C.UTF-8")
+SETTINGS = ("listen_addresses=", "fsync=off", "jit=off", "max_parallel_workers=0", "log_min_messages=fatal")
+PARTS = (
+    *("bin/postgres", "bin/initdb", "lib/plpgsql.so", "lib/dict_snowball.so", "share/postgres.bki"),
+    *("share/*.sql", "share/*.sample", "share/sql_features.txt", "share/extension/plpgsql*", "share/timezonesets/*"),
+    "share/tsearch_data/*",
+)
+
+
+def copy_installation(source, target):
+    """Another user may be unable to reach the original, as in a clone under /root."""
+    listing = subprocess.check_output(["ldd", source / "bin/postgres", source / "bin/initdb"], text=True)
+    libraries = {f"lib/{name}" for name in re.findall(r"(\S+) =>", listing)}
+    for pattern in (*PARTS, *libraries):
+        for file in source.glob(pattern):
+            copy = target / file.relative_to(source)
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(file, copy)
+
+
+def give_away(folder):
+    """PostgreSQL refuses to run as root. Gives the arguments that start a process as the folder's new owner."""
+    nobody = pwd.getpwnam("nobody")
+    for path in (folder, *folder.rglob("*")):
+        os.chown(path, nobody.pw_uid, nobody.pw_gid)
+    return {"user": nobody.pw_uid, "group": nobody.pw_gid, "extra_groups": []}
+
+
+def accepts(dsn):
+    with contextlib.suppress(psycopg.OperationalError), psycopg.connect(dsn):
+        return True
+
+
+@contextlib.contextmanager
+def postgres_server():
+    """Gives the connection string."""
+    with tempfile.TemporaryDirectory(prefix="oracle-", dir="/tmp") as name:  # A socket's path must be short.
+        folder, installation = Path(name), Path(shutil.which("postgres")).resolve().parents[1]
+        options = {"cwd": folder, "env": {"TZ": "GMT", "PATH": os.defpath}}
+        if os.geteuid() == 0:
+            copy_installation(installation, folder)
+            installation, options = folder, options | give_away(folder)
+        initdb = [installation / "bin/initdb", "-D", "data", *INITDB, *LOCALE]
+        subprocess.run(initdb, check=True, stdout=subprocess.DEVNULL, **options)
+        command = [installation / "bin/postgres", "-D", "data", "-k", folder, *(f"--{each}" for each in SETTINGS)]
+        with subprocess.Popen(command, **options) as server:
+            try:
+                dsn = f"host={folder} port=5432 user=oracle dbname=postgres"
+                wait_until(lambda: accepts(dsn), "PostgreSQL to start")
+                yield dsn
+            finally:
+                server.send_signal(signal.SIGQUIT)
