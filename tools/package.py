@@ -16,7 +16,8 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parents[1]
 ENVIRONMENT = Path(sys.prefix).resolve()
-COMPILED_IN_PACKAGES = {"cli11", "libboost-headers", "libhwy", "nlohmann_json"}
+# libduckdb stands for the same release, which we build ourselves.
+COMPILED_IN_PACKAGES = {"cli11", "libboost-headers", "libduckdb", "libhwy", "nlohmann_json"}
 
 
 def run(*command: str | Path) -> str:

@@ -7,8 +7,11 @@ pb::Grant OnSchemaOrDefault(const std::string& schema) { return OnSchema(schema.
 
 }  // namespace
 
-AccessDraft::AccessDraft(std::shared_ptr<const Users> users, const pb::Write& write)
-    : before_(std::move(users)), writer_(write.user_name()), rights_(before_, {writer_, write.user_id()}) {}
+AccessDraft::AccessDraft(std::shared_ptr<const Users> users, const pb::Write& write, Version version)
+    : before_(std::move(users)),
+      writer_(write.user_name()),
+      rights_(before_, {writer_, write.user_id()}),
+      version_(version) {}
 
 void AccessDraft::Authorize(const pb::Operation& operation) const {
   if (rights_.is_admin()) return;
@@ -36,7 +39,9 @@ void AccessDraft::Authorize(const pb::Operation& operation, const TableDefinitio
 }
 
 void AccessDraft::Grant(const pb::GrantChange& change, const pb::Grant& object) {
-  users().SetLevel(change.user(), object, LevelAfter(LevelOf(current().Require(change.user()), object), change));
+  pb::Grant grant = object;
+  grant.set_since(version_);
+  users().SetLevel(change.user(), grant, LevelAfter(LevelOf(current().Require(change.user()), object), change));
 }
 
 void AccessDraft::Grant(const pb::GrantChange& change, TableChange& table) {
@@ -45,10 +50,11 @@ void AccessDraft::Grant(const pb::GrantChange& change, TableChange& table) {
   level = LevelAfter(level, change);
 }
 
-void AccessDraft::OnCreated(TableChange& table) {
-  if (table.undrops != 0) {
+void AccessDraft::OnCreated(TableChange& table, const TableChange* replaced) {
+  if (replaced) table.grants = replaced->grants;
+  if (const TableId earlier = replaced ? replaced->definition.id : table.undrops) {
     for (const pb::User* user : current().All()) {
-      if (const pb::Level level = LevelOf(*user, OnTable(table.undrops))) table.grants[user->name()] = level;
+      if (const pb::Level level = LevelOf(*user, OnTable(earlier))) table.grants[user->name()] = level;
     }
   }
   if (!rights_.is_admin()) table.grants[writer_] = pb::ADMIN;

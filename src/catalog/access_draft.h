@@ -11,7 +11,7 @@ namespace varve::catalog {
 // The part of a draft that is about users: whether the writer may do an operation, and the users as it leaves them.
 class AccessDraft {
  public:
-  AccessDraft(std::shared_ptr<const Users> users, const pb::Write& write);
+  AccessDraft(std::shared_ptr<const Users> users, const pb::Write& write, Version version);
 
   // As they were before the write.
   const Rights& rights() const { return rights_; }
@@ -23,8 +23,8 @@ class AccessDraft {
   void ChangeUser(const pb::UserChange& change) { users().Apply(change); }
   void Grant(const pb::GrantChange& change, const pb::Grant& object);
   void Grant(const pb::GrantChange& change, TableChange& table);
-  // The creator administers it, and a table that is brought back has its old grants.
-  void OnCreated(TableChange& table);
+  // The creator administers it. A table that is brought back has its old grants, and another those of `replaced`.
+  void OnCreated(TableChange& table, const TableChange* replaced);
   void OnDropped(const pb::Grant& object);
 
   // Empty if they are unchanged.
@@ -37,6 +37,7 @@ class AccessDraft {
   const std::shared_ptr<const Users> before_;
   const std::string writer_;
   const Rights rights_;
+  const Version version_;
   std::optional<Users> changed_;
 };
 

@@ -33,7 +33,7 @@ class Drafter {
         writer_saw_(write.base_version()),
         version_(base.version() + 1),
         draft_{.warehouses = base.Warehouses()},
-        access_(base.users(), write) {}
+        access_(base.users(), write, version_) {}
 
   void Add(const pb::Operation& operation) {
     access_.Authorize(operation);
@@ -65,7 +65,7 @@ class Drafter {
     if (operation.has_create_table() || operation.has_clone()) {
       TableChange& created = operation.has_clone() ? Clone(name, operation.clone())
                                                    : Create(NewDefinition(name, operation.create_table()));
-      access_.OnCreated(created);
+      access_.OnCreated(created, operation.keeps_grants() ? last_dropped_ : nullptr);
       return created;
     }
     TableChange& change = Existing(operation.table());
@@ -206,6 +206,7 @@ class Drafter {
     change.Truncate();
     change.dropped = true;
     change.undrops = 0;
+    last_dropped_ = &change;
   }
 
   void RequireEmpty(const std::string& schema) {
@@ -234,6 +235,7 @@ class Drafter {
   AccessDraft access_;
   std::deque<TableChange> changes_;
   std::map<NameKey, TableChange*> named_;  // Null for a name that is known to be free.
+  const TableChange* last_dropped_ = nullptr;
 };
 
 GrowingDraft::GrowingDraft(const pb::Write& write, const DraftBase& base)

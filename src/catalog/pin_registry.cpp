@@ -105,7 +105,14 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
 
   std::optional<TableName> LastName(TableId id) override {
     const std::lock_guard lock(shared_->mutex);
-    return state().tables.LastName(id, state().timeline.version());
+    return state().tables.LastName(id, view_.version);
+  }
+
+  std::optional<TableDefinition> DefinitionAt(TableId id, Version at) override {
+    const std::lock_guard lock(shared_->mutex);
+    const TableHistory* history = state().tables.Find(id);
+    const auto table = history ? history->At(at) : nullptr;
+    return table ? std::optional(table->definition()) : std::nullopt;
   }
 
   std::shared_ptr<const Table> FindTable(const TableName& name, Version at) override {

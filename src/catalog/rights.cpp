@@ -1,10 +1,12 @@
 #include "catalog/rights.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/error.h"
 #include "base/text.h"
 #include "catalog/definition.h"
+#include "catalog/table_files.h"
 
 namespace varve::catalog {
 namespace {
@@ -19,20 +21,24 @@ class RestrictedSnapshot final : public Snapshot {
   std::optional<KnownRequest> FindRequest(const std::string& id) override { return base_->FindRequest(id); }
   std::shared_ptr<const Users> users() override { return base_->users(); }
   std::optional<TableName> LastName(TableId id) override { return base_->LastName(id); }
+  std::optional<TableDefinition> DefinitionAt(TableId id, Version at) override { return base_->DefinitionAt(id, at); }
 
   std::shared_ptr<const Table> FindTable(const TableName& name, Version at) override {
-    return Checked(base_->FindTable(name, at));
+    return Visible(Checked(base_->FindTable(name, at)), at);
   }
+  // Clones and restores come this way, and would take hidden columns along.
   std::shared_ptr<const Table> FindTableById(TableId id, Version at) override {
-    return Checked(base_->FindTableById(id, at));
+    auto table = Checked(base_->FindTableById(id, at));
+    if (Visible(table, at) != table) RefusePast(*table, at);
+    return table;
   }
   std::shared_ptr<const Table> FindDropped(const TableName& name) override { return Checked(base_->FindDropped(name)); }
 
   std::vector<VersionChange> Changes(const TableName& name, Version after, Version through) override {
     std::vector<VersionChange> changes = base_->Changes(name, after, through);
-    for (const VersionChange& change : changes) {
-      Checked(change.before);
-      Checked(change.after);
+    for (VersionChange& change : changes) {
+      change.before = Visible(Checked(change.before), change.version - 1);
+      change.after = Visible(Checked(change.after), change.version);
     }
     return changes;
   }
@@ -40,6 +46,7 @@ class RestrictedSnapshot final : public Snapshot {
   std::vector<TableDefinition> ListObjects(Version at) override {
     std::vector<TableDefinition> objects = base_->ListObjects(at);
     std::erase_if(objects, [&](const auto& object) { return object.kind != pb::SCHEMA && !MayRead(object.id); });
+    std::erase_if(objects, [&](auto& object) { return HideColumns(object, at) && object.columns.empty(); });
     return objects;
   }
 
@@ -77,6 +84,38 @@ class RestrictedSnapshot final : public Snapshot {
     return table;
   }
 
+  // Whether any column had to go.
+  bool HideColumns(TableDefinition& table, Version at) {
+    if (at >= version() || table.kind != pb::TABLE) return false;
+    const std::string schema = SchemaOf(table.id);
+    if (rights_.OnTableIn(schema, table.id) == pb::ADMIN) return false;
+    std::set<ColumnId> granted;
+    for (const pb::Grant* grant : rights_.GrantsOn(schema, table.id)) {
+      for (const Version when : {std::clamp<Version>(grant->since(), at, version()), version()}) {
+        const auto then = when == at ? table : base_->DefinitionAt(table.id, when);
+        if (!then || (grant->scope() == pb::Grant::SCHEMA && Lowercase(then->name.schema) != grant->name())) continue;
+        granted.insert_range(then->columns | std::views::transform(&pb::Column::id));
+      }
+    }
+    return std::erase_if(table.columns, [&](const pb::Column& column) { return !granted.contains(column.id()); }) > 0;
+  }
+
+  std::shared_ptr<const Table> Visible(std::shared_ptr<const Table> table, Version at) {
+    if (!table || at >= version()) return table;
+    const auto definition = std::make_shared<TableDefinition>(table->definition());
+    if (!HideColumns(*definition, at)) return table;
+    if (definition->columns.empty()) RefusePast(*table, at);
+    definition->options.clear_cluster_by();
+    return MakeTable(definition, table->files());
+  }
+
+  [[noreturn]] void RefusePast(const Table& table, Version at) const {
+    throw Error(
+        sqlstate::kNotAllowed,
+        "permission denied: version {} of table \"{}\" has columns that were dropped before user \"{}\" could read it",
+        at, DisplayName(table.definition().name), user_);
+  }
+
   const std::shared_ptr<Snapshot> base_;
   const Rights rights_;
   const std::string user_;
@@ -98,6 +137,16 @@ pb::Level Rights::On(const pb::Grant& object) const {
 
 pb::Level Rights::OnTableIn(const std::string& schema, TableId table) const {
   return is_admin() || table == 0 ? pb::ADMIN : std::max(On(OnTable(table)), On(OnSchema(schema)));
+}
+
+std::vector<const pb::Grant*> Rights::GrantsOn(const std::string& schema, TableId table) const {
+  std::vector<const pb::Grant*> grants;
+  for (const pb::User* user : {user_, &users_->Require(kEveryone)}) {
+    for (const pb::Grant& object : {OnTable(table), OnSchema(schema)}) {
+      if (const pb::Grant* grant = user ? FindGrant(*user, object) : nullptr) grants.push_back(grant);
+    }
+  }
+  return grants;
 }
 
 void Rights::Require(pb::Level level, const pb::Grant& object) const {

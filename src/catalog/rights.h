@@ -18,6 +18,8 @@ class Rights {
   pb::Level On(const pb::Grant& object) const;
   // A table with ID 0 is being created by this user.
   pb::Level OnTableIn(const std::string& schema, TableId table) const;
+  // The user's own grants and everyone's, on the table or on `schema`.
+  std::vector<const pb::Grant*> GrantsOn(const std::string& schema, TableId table) const;
 
   // For a schema or a warehouse.
   void Require(pb::Level level, const pb::Grant& object) const;
@@ -35,7 +37,8 @@ class Rights {
 };
 
 // What the user can see of `snapshot`: finding any version of a table that they may not read throws 42501, and lists
-// leave out such tables and the warehouses that they may not use. Throws 28000 if the user has been dropped.
+// leave out such tables and the warehouses that they may not use. Of the past, they see only the columns that a
+// table has had while they could read it, unless they administer it. Throws 28000 if the user has been dropped.
 std::shared_ptr<Snapshot> SeenBy(const Principal& principal, std::shared_ptr<Snapshot> snapshot);
 
 }  // namespace varve::catalog

@@ -128,8 +128,10 @@ class Snapshot {
   virtual Version VersionAt(Timestamp time) = 0;
   virtual std::vector<pb::Warehouse> Warehouses() = 0;
   virtual std::shared_ptr<const Users> users() = 0;
-  // The newest name of a table, also of a dropped one, as long as it is kept.
+  // The name that a table has at version(), or had when it was dropped.
   virtual std::optional<TableName> LastName(TableId id) = 0;
+  // Pins nothing. Empty if the table did not exist at that version, or the version has been collected.
+  virtual std::optional<TableDefinition> DefinitionAt(TableId id, Version at) = 0;
   virtual std::vector<HistoryEntry> History() = 0;
   // The write that was committed with this request_id, at or before version().
   virtual std::optional<KnownRequest> FindRequest(const std::string& /*request_id*/) { return std::nullopt; }

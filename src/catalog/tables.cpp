@@ -101,8 +101,20 @@ const Tables::Binding* Tables::BindingAt(const NameKey& name, Version at) const 
 
 std::optional<TableName> Tables::LastName(TableId id, Version newest) const {
   const TableHistory* history = Find(id);
-  const auto table = history ? history->At(std::min(newest, history->dropped() - 1)) : nullptr;
-  return table ? std::optional(table->definition().name) : std::nullopt;
+  if (!history) return std::nullopt;
+  const auto table = history->At(std::min(newest, history->dropped() - 1));
+  if (table) return table->definition().name;
+  // That version is collected, while a reader may still hold an earlier one.
+  std::optional<TableName> last;
+  Version named = 0;
+  for (const auto& [name, bindings] : bindings_) {
+    for (const Binding& binding : bindings) {
+      if (binding.table != id || binding.from > newest || binding.from < named) continue;
+      last = {name.first, name.second};
+      named = binding.from;
+    }
+  }
+  return last;
 }
 
 const TableHistory* Tables::Resolve(const TableName& name, Version at) const {

@@ -45,10 +45,15 @@ pb::Grant OnTable(TableId table) {
 pb::Grant OnSchema(const std::string& schema) { return OnName(pb::Grant::SCHEMA, schema); }
 pb::Grant OnWarehouse(const std::string& warehouse) { return OnName(pb::Grant::WAREHOUSE, warehouse); }
 
-pb::Level LevelOf(const pb::User& user, const pb::Grant& object) {
+const pb::Grant* FindGrant(const pb::User& user, const pb::Grant& object) {
   const int place = PlaceOf(user, object);
   const bool found = place < user.grants_size() && ObjectOf(user.grants(place)) == ObjectOf(object);
-  return found ? user.grants(place).level() : pb::NONE;
+  return found ? &user.grants(place) : nullptr;
+}
+
+pb::Level LevelOf(const pb::User& user, const pb::Grant& object) {
+  const pb::Grant* grant = FindGrant(user, object);
+  return grant ? grant->level() : pb::NONE;
 }
 
 pb::Level LevelAfter(pb::Level before, const pb::GrantChange& change) {
@@ -118,7 +123,10 @@ void Users::SetLevel(const std::string& name, pb::Grant object, pb::Level level)
   const auto user = std::make_shared<pb::User>(Require(name));
   auto& grants = *user->mutable_grants();
   const int place = PlaceOf(*user, object);
-  if (LevelOf(*user, object) != pb::NONE) grants.DeleteSubrange(place, 1);
+  if (LevelOf(*user, object) != pb::NONE) {
+    object.set_since(grants[place].since());
+    grants.DeleteSubrange(place, 1);
+  }
   if (level != pb::NONE) {
     object.set_level(level);
     grants.Add(std::move(object));

@@ -29,6 +29,7 @@ pb::Grant OnTable(TableId table);
 pb::Grant OnSchema(const std::string& schema);
 pb::Grant OnWarehouse(const std::string& warehouse);
 
+const pb::Grant* FindGrant(const pb::User& user, const pb::Grant& object);
 pb::Level LevelOf(const pb::User& user, const pb::Grant& object);
 pb::Level LevelAfter(pb::Level before, const pb::GrantChange& change);
 

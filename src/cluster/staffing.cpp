@@ -24,10 +24,11 @@ struct Host {
     ++per_warehouse[warehouse];
   }
 
-  // The lowest takes the next worker of `warehouse`.
-  auto Rank(const std::string& warehouse) {
+  // The lowest takes the next worker of `warehouse`, which has `size` of them.
+  auto Rank(const std::string& warehouse, uint32_t size) {
     const double slots = member->worker_slots();
-    return std::tuple(!has_room(), (per_warehouse[warehouse] + 1) / slots, (workers.size() + 1) / slots);
+    return std::tuple(!has_room(), size > 1 && per_warehouse[warehouse] + 1 == size,
+                      (per_warehouse[warehouse] + 1) / slots, (workers.size() + 1) / slots);
   }
 
   const Member* member;
@@ -57,6 +58,17 @@ std::vector<std::pair<std::string, std::string>> InDealingOrder(const std::vecto
   return workers;
 }
 
+// Or one full disk or lost host would stop the warehouse. The worker is dealt out again once it drains.
+void GiveUpLastWorker(const catalog::pb::Warehouse& warehouse, std::vector<Host>& hosts, Workers& open) {
+  if (warehouse.size() < 2) return;
+  for (Host& host : hosts) {
+    if (host.per_warehouse[warehouse.name()] < warehouse.size()) continue;
+    if (std::ranges::none_of(hosts, [&](const Host& other) { return &other != &host && other.has_room(); })) return;
+    open.insert(host.workers.extract(WorkerName(warehouse.name(), warehouse.size() - 1)));
+    --host.per_warehouse[warehouse.name()];
+  }
+}
+
 }  // namespace
 
 std::string WorkerName(const std::string& warehouse, uint32_t index) {
@@ -79,12 +91,14 @@ Workers AssignWorkers(const placement::Roster& roster, const Member& host) {
       if (open.contains(worker) && claimant.has_room()) claimant.Take(worker, open.extract(worker).mapped());
     }
   }
+  for (const auto& warehouse : roster.warehouses) GiveUpLastWorker(warehouse, hosts, open);
   for (const Member& member : roster.members) {
     if (member.role() == Member::WORKER && member.state() != Member::DRAINING) open.erase(member.name());
   }
   for (const auto& [worker, warehouse] : wanted) {
     if (!open.contains(worker)) continue;
-    Host& next = *std::ranges::min_element(hosts, {}, [&](Host& candidate) { return candidate.Rank(warehouse); });
+    const uint32_t size = std::ranges::find(roster.warehouses, warehouse, &catalog::pb::Warehouse::name)->size();
+    Host& next = *std::ranges::min_element(hosts, {}, [&](Host& other) { return other.Rank(warehouse, size); });
     if (next.has_room()) next.Take(worker, warehouse);
   }
   return std::ranges::find(hosts, &host, &Host::member)->workers;

@@ -20,7 +20,8 @@ Workers WantedWorkers(const std::vector<catalog::pb::Warehouse>& warehouses);
 //
 // A worker stays with the host that claims it, where its cache is; of two such hosts, with the older. One that runs
 // without a host is left alone. The rest are dealt out, each to the host with the smallest share of its warehouse for
-// that host's slots. Hosts that see the same roster reach the same result.
+// that host's slots. No host has all of a warehouse's several workers while another has room. Hosts that see the same
+// roster reach the same result.
 Workers AssignWorkers(const placement::Roster& roster, const placement::pb::Member& host);
 
 }  // namespace varve::cluster

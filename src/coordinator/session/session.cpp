@@ -157,6 +157,7 @@ void Session::Fail(const Error&) {
 
 std::map<std::string, std::string> Session::TakeChangedSettings() {
   auto changed = settings_.TakeChanged();
+  if (std::exchange(reported_request_id_, request_id_) != request_id_) changed["request_id"] = request_id_;
   if (std::exchange(version_changed_, false)) changed[kVersionParameter] = std::to_string(*version_);
   return changed;
 }
@@ -343,7 +344,7 @@ void Session::RefuseIfFailed(const sql::Statement& statement) const {
 std::optional<std::string> Session::Resolve(const std::string& setting, const std::optional<std::string>& value,
                                             QueryRun& run) {
   if (value && setting == "warehouse") RequireWarehouse(*Snapshot(run), Lowercase(*value));
-  if (!value || setting != "as_of") return value;
+  if (!value || value->empty() || setting != "as_of") return value;
   const auto snapshot = Snapshot(run);
   const std::optional<catalog::Version> version = AsCount(*value);
   // A recent time can mean a commit that was still under way when the snapshot was taken.

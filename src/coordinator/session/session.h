@@ -85,6 +85,7 @@ class Session : public pgwire::Session {
   SessionSettings settings_;
   // Outlives failures and rollbacks, so that a statement repeated after an unknown outcome is still covered.
   std::string request_id_;
+  std::optional<std::string> reported_request_id_;
   CurrentRun current_run_;
 
   pgwire::TransactionStatus status_ = pgwire::TransactionStatus::kIdle;

@@ -113,9 +113,12 @@ std::string Settings::Show(const std::string& name) const {
 
 std::map<std::string, std::string> Settings::Reported() const {
   std::map<std::string, std::string> reported;
-  for (const char* name : {"application_name", "client_encoding", "DateStyle", "default_transaction_read_only",
-                           "in_hot_standby", "integer_datetimes", "IntervalStyle", "server_encoding", "server_version",
-                           "session_authorization", "standard_conforming_strings", "TimeZone"}) {
+  for (const char* name :
+       {"application_name", "client_encoding", "DateStyle", "default_transaction_read_only", "in_hot_standby",
+        "integer_datetimes", "IntervalStyle", "server_encoding", "server_version", "session_authorization",
+        "standard_conforming_strings", "TimeZone",
+        // A pooler must carry these from one connection to the next, since they change answers or commits.
+        "as_of", "search_path", "warehouse"}) {
     reported[name] = Show(Lowercase(name));
   }
   return reported;

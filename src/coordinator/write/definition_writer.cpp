@@ -62,6 +62,7 @@ void DefinitionWriter::Stage(const sql::CloneTable& statement) {
   std::vector<Operation> operations;
   if (existing && statement.or_replace) operations.push_back(Drop(transaction_.Require(name)));
   *operations.emplace_back(NewOperation({.name = name}, "CLONE")).mutable_clone() = CloneSource(statement);
+  operations.back().set_keeps_grants(existing != nullptr);
   transaction_.Stage(std::move(operations));
 }
 
@@ -112,10 +113,12 @@ void DefinitionWriter::Stage(const sql::CreateView& statement) {
   // Before the query is bound, so that a view cannot come to read itself.
   if (existing && statement.or_replace) transaction_.Stage({Drop(transaction_.Require(name, catalog::pb::VIEW))});
   sql::ViewText view = engine_.DefineView(statement, context_());
-  transaction_.Stage({Create({.name = name,
-                              .columns = std::move(view.columns),
-                              .kind = catalog::pb::VIEW,
-                              .view_query = std::move(view.query)})});
+  Operation create = Create({.name = name,
+                             .columns = std::move(view.columns),
+                             .kind = catalog::pb::VIEW,
+                             .view_query = std::move(view.query)});
+  create.set_keeps_grants(existing != nullptr);
+  transaction_.Stage({create});
 }
 
 void DefinitionWriter::Stage(const sql::DropView& statement) {

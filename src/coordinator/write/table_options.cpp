@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <fmt/ranges.h>
 
 #include "base/error.h"
 #include "base/text.h"
@@ -27,6 +28,22 @@ void ParseClusterBy(const std::string& list, const std::vector<catalog::pb::Colu
 
 }  // namespace
 
+sql::OptionList OptionsToKeep(const catalog::TableDefinition& replaced,
+                              const std::vector<catalog::pb::Column>& columns) {
+  const catalog::pb::TableOptions& options = replaced.options;
+  const auto name_of = [](const catalog::pb::Column& column) { return Lowercase(column.name()); };
+  std::vector<std::string> keys;
+  for (const catalog::ColumnId id : options.cluster_by()) {
+    const std::string name = name_of(*std::ranges::find(replaced.columns, id, &catalog::pb::Column::id));
+    if (std::ranges::contains(columns, name, name_of)) keys.push_back(name);
+  }
+  sql::OptionList kept = {{"cluster_by", fmt::to_string(fmt::join(keys, ","))}};
+  if (options.has_retention_us()) kept.emplace_back("retention", FormatDuration(Duration(options.retention_us())));
+  if (options.file_rows() != 0) kept.emplace_back("file_rows", std::to_string(options.file_rows()));
+  if (options.manual_compaction()) kept.emplace_back("auto_compact", "false");
+  return kept;
+}
+
 catalog::pb::Operation::SetOptions ParseTableOptions(const sql::OptionList& options,
                                                      const std::vector<catalog::pb::Column>& columns) {
   catalog::pb::Operation::SetOptions change;
@@ -38,6 +55,7 @@ catalog::pb::Operation::SetOptions ParseTableOptions(const sql::OptionList& opti
       ParseClusterBy(value.value_or(""), columns, parsed);
     } else if (name == "retention") {
       change.set_retention(true);
+      parsed.clear_retention_us();
       if (value) parsed.set_retention_us(ParseDuration(*value).count());
     } else if (name == "file_rows") {
       change.set_file_rows(true);

@@ -54,7 +54,8 @@ StatementWriter::StatementWriter(Transaction& transaction, const WriteTools& too
 uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   std::vector<Operation> operations;
   const catalog::TableName name = transaction_.NewName(statement.table);
-  if (const auto existing = Find(name)) {
+  const auto existing = Find(name);
+  if (existing) {
     if (statement.if_not_exists) return 0;
     if (!statement.or_replace)
       throw Error(sqlstate::kDuplicateTable, "table \"{}\" already exists", existing->name.name);
@@ -64,8 +65,10 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   std::optional<Insertion> rows;
   if (statement.as) rows.emplace(tools_, transaction_, *statement.as, nullptr);
   TableDefinition table{.name = name, .columns = rows ? rows->columns() : statement.columns};
-  table.options = ParseTableOptions(statement.options, table.columns).options();
-  operations.push_back(Create(table));
+  sql::OptionList options = existing ? OptionsToKeep(*existing, table.columns) : sql::OptionList();
+  options.append_range(statement.options);
+  table.options = ParseTableOptions(options, table.columns).options();
+  operations.emplace_back(Create(table)).set_keeps_grants(existing.has_value());
   const auto files = rows ? rows->Write(table) : std::vector<NewFile>();
   if (!files.empty()) operations.push_back(Append(table, "INSERT", files));
   transaction_.Stage(std::move(operations));

@@ -77,6 +77,9 @@ class RecordingSnapshot : public catalog::Snapshot {
   }
   std::shared_ptr<const catalog::Users> users() override { return Unrecorded().users(); }
   std::optional<catalog::TableName> LastName(catalog::TableId id) override { return Unrecorded().LastName(id); }
+  std::optional<catalog::TableDefinition> DefinitionAt(catalog::TableId id, catalog::Version at) override {
+    return Unrecorded().DefinitionAt(id, at);
+  }
   std::vector<catalog::HistoryEntry> History() override { return Unrecorded().History(); }
   std::optional<catalog::KnownRequest> FindRequest(const std::string& id) override {
     return Unrecorded().FindRequest(id);

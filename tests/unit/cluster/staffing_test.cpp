@@ -84,6 +84,21 @@ TEST(Staffing, MovesNoWorkerOnAResizeOrForANewHost) {
   EXPECT_EQ(fleet.HostsByWorker(), before);
 }
 
+TEST(Staffing, AShrinkLeavesNoWarehouseOnOneHost) {
+  Fleet fleet({100});
+  fleet.Resize({{"main", 3}});
+  fleet.AllAct();
+  fleet.Resize({{"main", 4}});
+  fleet.AddHost(2);
+  fleet.AllAct();
+  EXPECT_THAT(fleet.Counts(), ElementsAre(3, 1));
+  fleet.Resize({{"main", 2}});
+  for (int round = 0; round < 3; ++round) {
+    fleet.AllAct();
+    EXPECT_THAT(fleet.Counts(), ElementsAre(1, 1));
+  }
+}
+
 TEST(Staffing, SharesTooFewSlotsBetweenWarehouses) {
   Fleet fleet({3});
   fleet.Resize({{"etl", 100}, {"main", 100}});
