@@ -80,8 +80,9 @@ struct Caller::State {
     try {
       const auto channel = std::make_shared<Channel>(co_await Connect(to.first));
       co_await Introduce(channel, terms, to.second);
-      co_await RunLink(channel, {.on_open = std::bind_front(&Line::OnOpen, line),
-                                 .on_message = std::bind_front(&Line::OnReply, line)});
+      co_await RunLink(
+          channel, to.second,
+          {.on_open = std::bind_front(&Line::OnOpen, line), .on_message = std::bind_front(&Line::OnReply, line)});
     } catch (const std::exception& error) {
       reason = error.what();
     }

@@ -9,10 +9,12 @@
 #include <boost/asio/post.hpp>
 #include <boost/endian/buffers.hpp>
 #include <cstring>
+#include <map>
 #include <mutex>
 #include <vector>
 
 #include "base/error.h"
+#include "base/metrics.h"
 
 namespace varve::net {
 namespace {
@@ -23,10 +25,29 @@ using Length = boost::endian::little_uint32_buf_t;
 constexpr size_t kSmallMessageBytes = 16 << 10;
 constexpr size_t kMaxBatchBytes = 256 << 10;
 
+struct Traffic {
+  explicit Traffic(const std::string& service)
+      : sent(fmt::format(R"(link_sent_bytes_total{{service="{}"}})", service), "Messages sent to other nodes."),
+        received(fmt::format(R"(link_received_bytes_total{{service="{}"}})", service), "Messages received from them.") {
+  }
+
+  metrics::Counter sent;
+  metrics::Counter received;
+};
+
+// Never destroyed, since links may outlast static objects.
+Traffic& TrafficOf(const std::string& service) {
+  static std::mutex mutex;
+  static auto* const services = new std::map<std::string, Traffic>;
+  const std::lock_guard lock(mutex);
+  return services->try_emplace(service, service).first->second;
+}
+
 // The sending half. Others may keep it after its channel and its loop are gone.
 class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
  public:
-  explicit Outbox(const ChannelPtr& channel) : channel_(channel), executor_(channel->executor()) {}
+  Outbox(const ChannelPtr& channel, metrics::Counter& sent_bytes)
+      : channel_(channel), executor_(channel->executor()), sent_bytes_(sent_bytes) {}
 
   void Send(std::string message) override {
     const std::lock_guard lock(mutex_);
@@ -94,6 +115,7 @@ class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
           const std::string bytes = std::move(chunk);
           co_await channel->Write(bytes);
           written_bytes += bytes.size();
+          self->sent_bytes_.Add(bytes.size());
         }
         chunks = self->TakeChunks(written_bytes);
       }
@@ -104,6 +126,7 @@ class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
 
   const std::weak_ptr<Channel> channel_;
   const Socket::executor_type executor_;
+  metrics::Counter& sent_bytes_;
   std::mutex mutex_;
   std::atomic<bool> closed_ = false;
   std::vector<std::string> chunks_;
@@ -114,7 +137,8 @@ class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
 
 // The receiving half, which ends by an exception.
 // One read takes in many small messages; the rest of a large one goes straight to its string.
-asio::awaitable<void> Receive(Channel& channel, std::shared_ptr<Outbox> outbox, const LinkHandlers& handlers) {
+asio::awaitable<void> Receive(Channel& channel, std::shared_ptr<Outbox> outbox, const LinkHandlers& handlers,
+                              metrics::Counter& received_bytes) {
   const LinkPtr link = outbox;
   const auto buffer = std::make_unique_for_overwrite<char[]>(kSmallMessageBytes);
   std::string_view unread(buffer.get(), 0);
@@ -135,18 +159,20 @@ asio::awaitable<void> Receive(Channel& channel, std::shared_ptr<Outbox> outbox, 
     const size_t buffered = unread.copy(message.data(), length);
     unread.remove_prefix(buffered);
     if (buffered < length) co_await channel.Read(std::span(message).subspan(buffered));
+    received_bytes.Add(sizeof(Length) + length);
     if (handlers.on_message && !outbox->closed()) handlers.on_message(link, std::move(message));
   }
 }
 
 }  // namespace
 
-asio::awaitable<void> RunLink(ChannelPtr channel, LinkHandlers handlers) {
-  const auto outbox = std::make_shared<Outbox>(channel);
+asio::awaitable<void> RunLink(ChannelPtr channel, std::string service, LinkHandlers handlers) {
+  Traffic& traffic = TrafficOf(service);
+  const auto outbox = std::make_shared<Outbox>(channel, traffic.sent);
   try {
     const absl::Cleanup detach = [&] { outbox->Detach(); };  // Also when the loop is destroyed under us.
     if (handlers.on_open) handlers.on_open(outbox);
-    co_await Receive(*channel, outbox, handlers);
+    co_await Receive(*channel, outbox, handlers, traffic.received);
   } catch (const boost::system::system_error& error) {
     spdlog::debug("a link ended: {}", error.code().message());
   } catch (const std::exception& error) {

@@ -9,6 +9,7 @@ namespace varve::net {
 inline constexpr size_t kMaxQueuedBytes = kMaxMessageBytes;
 
 // Carries messages, each after its length, over a channel whose handshake is done. Ends after on_close.
-asio::awaitable<void> RunLink(ChannelPtr channel, LinkHandlers handlers);
+// Their bytes are counted under `service` in the metrics.
+asio::awaitable<void> RunLink(ChannelPtr channel, std::string service, LinkHandlers handlers);
 
 }  // namespace varve::net

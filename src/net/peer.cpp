@@ -30,7 +30,7 @@ struct Peer::State {
         co_await Introduce(channel, self->terms, self->service);
         last_failure.clear();
         const Instant opened = Now();
-        co_await RunLink(channel, self->GuardedHandlers());
+        co_await RunLink(channel, self->service, self->GuardedHandlers());
         if (Now() - opened > kMaxRetryDelay) delay = kFirstRetryDelay;
       } catch (const std::exception& error) {
         if (!self->destroyed && std::exchange(last_failure, error.what()) != error.what()) {

@@ -66,7 +66,7 @@ struct Server::State {
     self->channels.emplace(number, channel);
     const absl::Cleanup forget = [&] { self->channels.erase(number); };
     const std::string service = co_await self->Authenticate(channel, number);
-    if (!service.empty()) co_await RunLink(channel, *self->Find(service));
+    if (!service.empty()) co_await RunLink(channel, service, *self->Find(service));
   }
 
   // Empty if the link is refused.

@@ -64,7 +64,7 @@ Seeds Hellos() {
 void ReceiveMessages(std::string_view input) {
   const net::LinkHandlers handlers{
       .on_message = [](const net::LinkPtr&, std::string message) { net::CallTag::TakeFrom(message); }};
-  RunEnd(input, [&](const net::ChannelPtr& channel) { return net::RunLink(channel, handlers); });
+  RunEnd(input, [&](const net::ChannelPtr& channel) { return net::RunLink(channel, "fuzz", handlers); });
 }
 
 Seeds Frames() { return {"\x0f\0\0\0"s + std::string(15, 'a') + "\x0d\0\0\0"s + std::string(13, '\0')}; }
