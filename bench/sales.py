@@ -112,7 +112,7 @@ class Sales:
         query = sales_query(self.seed, self.rows + number * LOAD_ROWS, LOAD_ROWS, day)
         return write_parquet(query, self.folder / "loads" / f"{number}.parquet")
 
-    def generate(self) -> None:
+    def dimension_files(self) -> dict[str, Path]:
         files = self.table_files()
         write_parquet(
             f"""SELECT id::INTEGER AS store_id, 'Store ' || id AS store_name,
@@ -127,6 +127,11 @@ class Sales:
                 FROM range(1, {PRODUCTS + 1}) AS ids(id)""",
             files["products"][0],
         )
+        return {table: files[table][0] for table in ("stores", "products")}
+
+    def generate(self) -> None:
+        self.dimension_files()
+        files = self.table_files()
         starts = [self.rows * day // DAYS for day in range(DAYS + 1)]
         queries = [
             sales_query(self.seed, starts[i], starts[i + 1] - starts[i], f"'{path.stem}'")

@@ -5,6 +5,7 @@ import math
 import select
 import time
 from collections import deque
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import psycopg
@@ -32,7 +33,7 @@ class Sender:
         # Most answers repeat, and are decoded and sent back only once.
         self._decoded: dict[tuple[object, ...], list[tuple[Any, ...]]] = {}
 
-    def run(self, schedule: list[tuple[float, str]]) -> list[Outcome]:
+    def run(self, schedule: Iterable[tuple[float, str]]) -> list[Outcome]:
         """A query that is due while every connection is busy waits for one. Throws if a connection breaks."""
         gc.disable()
         for number, (due, sql) in enumerate(schedule):
@@ -45,7 +46,7 @@ class Sender:
             self._receive(0)
         while self._busy:
             self._receive(math.inf)
-        return [self._outcomes[number] for number in range(len(schedule))]
+        return [self._outcomes[number] for number in range(len(self._outcomes))]
 
     def _receive(self, wait: float) -> None:
         if wait > 0:  # The poller's own timeout is in whole milliseconds.

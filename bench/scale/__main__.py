@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 from bench.sales import Sales
-from bench.scale import catalog, connections, hosts, soak, workers
+from bench.scale import catalog, connections, soak, workers
 from bench.varve_cluster import new_cluster
 
 
@@ -15,7 +15,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--dir", type=Path, help="keeps the cluster, so that the next run need not fill it")
     parser.add_argument("--cores", type=int, default=20, help="for Varve")
     parser.add_argument("--data", type=Path, default=Path(".deps/bench-data"), help="keeps the generated source files")
-    parser.add_argument("--rows", type=int, default=50_000_000, help="of the dashboards' table, for soak and hosts")
+    parser.add_argument("--rows", type=int, default=50_000_000, help="of the dashboards' table, for soak")
     runs = parser.add_subparsers(dest="run", required=True)
     run = runs.add_parser("catalog", help=catalog.__doc__)
     run.add_argument("--files", nargs="*", type=int, default=[80_000, 800_000, 8_000_000])
@@ -31,11 +31,6 @@ def parse_arguments() -> argparse.Namespace:
     run = runs.add_parser("soak", help=soak.__doc__)
     run.add_argument("--minutes", type=int, default=60)
     run.add_argument("--rate", type=float, default=100)
-    run = runs.add_parser("hosts", help=hosts.__doc__)
-    run.add_argument("dsns", nargs="+")
-    run.add_argument("--workers", nargs="*", type=int, default=[4, 8, 16, 32])
-    run.add_argument("--seconds", type=float, default=20)
-    run.add_argument("--top-rate", type=float, default=8000, help="of small queries; takes a process for each 500")
     return parser.parse_args()
 
 
@@ -48,12 +43,6 @@ def sales_data(options: argparse.Namespace) -> Sales:
 def main() -> None:
     options = parse_arguments()
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
-    if options.run == "hosts":
-        remote = hosts.RemoteCluster(options.dsns)
-        if options.workers:
-            hosts.by_workers(remote, sales_data(options), options.workers, options.seconds)
-        hosts.by_coordinators(remote, options.seconds, options.top_rate)
-        return
     cores = sorted(os.sched_getaffinity(0))[-options.cores :]
     sizes = {"workers": 8, "coordinators": 2, "worker_threads": 2, "worker_memory": "512MB", "cache_size": "1GB"}
     # A coordinator that a run kills holds collection up until its lease times out.

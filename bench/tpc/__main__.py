@@ -12,7 +12,6 @@ from collections.abc import Callable
 from pathlib import Path
 
 import duckdb
-
 from tests.support import tpc
 from tests.support.s3 import signed_request
 from tests.support.tpc import Rows

@@ -4,7 +4,7 @@ import fcntl
 import os
 import struct
 
-from tests.faults.hosts import run
+from tools.namespaces import run
 
 SIZE = "4G"
 LOOP_DEVICE_MAJOR = 7

@@ -15,13 +15,14 @@ import threading
 import time
 from pathlib import Path
 
-from tests.faults import hosts, sanitizers
+from tests.faults import sanitizers
 from tests.faults.checker import Checker
 from tests.faults.deployment import COORDINATORS, NODES, STORE, Deployment
 from tests.faults.faults import CLOCK_JUMP_S, FAULTS, save_disks
 from tests.faults.history import STALL, STALL_S
 from tests.faults.record import Recorder, Timing, now, read_record
 from tests.support.cluster import default_binary, to_flags, wait_until
+from tools import namespaces
 
 MIXES = {"harmless": [True], "disruptive": [False], "all": [True, False]}
 # Most faults are short. Some outlast a lease, and the 6 s after which a silent link is closed.
@@ -39,7 +40,7 @@ class Run:
         self._recorder = Recorder(self._fault_record)
         self._record.touch()
         os.environ.update(sanitizers.environment(options.dir))
-        machines = hosts.IsolatedHosts(NODES) if options.isolated else hosts.LoopbackHosts(NODES)
+        machines = namespaces.IsolatedHosts(NODES) if options.isolated else namespaces.LoopbackHosts(NODES)
         self._cluster = Deployment(
             options.dir, options.binary, machines, self._timing, options.power_loss, options.faketime, options.minio
         )
@@ -143,8 +144,8 @@ def main():
     if options.power_loss and os.geteuid() and not options.isolated:
         parser.error("--power-loss needs root")
     if not options.isolated:
-        if (reason := hosts.why_no_isolation()) is None:
-            command = [*hosts.ISOLATION, sys.executable, "-m", "tests.faults.run", *sys.argv[1:], "--isolated"]
+        if (reason := namespaces.why_no_isolation()) is None:
+            command = [*namespaces.ISOLATION, sys.executable, "-m", "tests.faults.run", *sys.argv[1:], "--isolated"]
             os.execvp(command[0], command)
         if options.power_loss:
             parser.error(f"--power-loss cannot work, because {reason}")

@@ -8,7 +8,7 @@ import warnings
 import pytest
 
 from tests.faults.history import STALL
-from tests.faults.hosts import why_no_isolation
+from tools.namespaces import why_no_isolation
 
 
 @pytest.mark.parametrize(("mix", "seed"), [("harmless", 1), ("disruptive", 2)])

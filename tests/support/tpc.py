@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Any
 
 import duckdb
-
 from tools.local_cluster import Cluster
 
 type Rows = Sequence[Sequence[Any]]

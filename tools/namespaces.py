@@ -4,6 +4,8 @@ import os
 import random
 import shutil
 import subprocess
+from collections.abc import Iterable, Sequence
+from pathlib import Path
 
 # Makes its command root of a private network, mount table and process table, all of which end with it.
 ISOLATION = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
@@ -14,11 +16,11 @@ ROUTER = f"{NETWORK}.254"
 SMALL_DISK = "320m"
 
 
-def run(*command):
+def run(*command: object) -> None:
     subprocess.run(list(map(str, command)), check=True)
 
 
-def why_no_isolation():
+def why_no_isolation() -> str | None:
     if not (shutil.which("ip") and shutil.which("unshare")):
         return "iproute2 or unshare is not installed"
     trial = "mount -t tmpfs none /run && ip netns add a && ip link add name trial type veth && ip rule add blackhole"
@@ -27,21 +29,21 @@ def why_no_isolation():
 
 
 class LoopbackHosts:
-    def __init__(self, names):
+    def __init__(self, names: Sequence[str]) -> None:
         network = f"127.{random.randrange(100, 250)}.{random.randrange(256)}"
         self.address = {name: f"{network}.{number}" for number, name in enumerate(names, 1)}
 
-    def prefix(self, _):
+    def prefix(self, _: str) -> list[str]:
         return []
 
-    def make_disk(self, folder):
+    def make_disk(self, folder: Path) -> None:
         folder.mkdir(parents=True)
 
 
 class IsolatedHosts:
     """Use it only under ISOLATION. The clients run on the router, so no cut keeps them from a coordinator."""
 
-    def __init__(self, names):
+    def __init__(self, names: Sequence[str]) -> None:
         self.address = {name: f"{NETWORK}.{number}" for number, name in enumerate(names, 1)}
         run("mount", "-t", "tmpfs", "none", "/run")
         run("sh", "-c", "ip link set lo up && echo 1 > /proc/sys/net/ipv4/ip_forward")
@@ -54,14 +56,14 @@ class IsolatedHosts:
                 run("ip", "-n", name, *step.split())
             run("ip", "-n", name, "route", "add", "default", "via", ROUTER)
 
-    def prefix(self, name):
+    def prefix(self, name: str) -> list[str]:
         return ["nsenter", f"--net=/run/netns/{name}"]
 
-    def make_disk(self, folder):
+    def make_disk(self, folder: Path) -> None:
         folder.mkdir(parents=True)
         run("mount", "-t", "tmpfs", "-o", f"size={SMALL_DISK}", "none", folder)
 
-    def set_cut(self, links, is_cut):
+    def set_cut(self, links: Iterable[tuple[str, str]], is_cut: bool) -> None:
         """Silently drops the packets of each (sender, receiver)."""
         verb = "add" if is_cut else "del"
         rules = "".join(f"rule {verb} from {self.address[a]} to {self.address[b]} blackhole\n" for a, b in links)

@@ -1,0 +1,108 @@
+"""Runs traffic against a cluster that is given by addresses, with a load every 2 s, and checks every answer."""
+
+import os
+import subprocess
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import cached_property
+
+from bench.hosts.data import Data
+from bench.hosts.meters import Meters
+from bench.hosts.oracle import Oracle
+from bench.hosts.report import COUNTERS, Result
+from bench.hosts.users import Plan, Users
+from bench.traffic import sleep_until
+from bench.varve_cluster import Varve
+from tools.local_cluster import WAIT_TIMEOUT_S, Cluster, StrPath, wait_until
+
+LOAD_PERIOD_S = 2
+MAX_PROCESSES = 6
+QUERIES_A_PROCESS = 500
+
+
+class RemoteCluster(Cluster):
+    """Only what can be done over SQL connections."""
+
+    def __init__(self, dsns: Sequence[str]) -> None:
+        super().__init__(".")
+        self.dsns = list(dsns)
+
+    def load(self, table: str, *files: StrPath, request_id: str | None = None) -> int:
+        command = [self.binary, "load", "--dsn", self.dsn, table, *files]
+        return int(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout.split()[-1])
+
+    def wait_for_workers(self, count: int, warehouse: str = "main", timeout_s: float = WAIT_TIMEOUT_S) -> None:
+        query = "SELECT state FROM sys.workers WHERE warehouse = %s"
+        wait_until(lambda: self.sql(query, [warehouse]) == [("ready",)] * count, f"{count} ready workers", timeout_s)
+
+
+@dataclass
+class Rig:
+    cluster: RemoteCluster
+    data: Data
+    meters: Meters
+    connections: int
+    warehouse: str = "main"
+
+    @cached_property
+    def oracle(self) -> Oracle:
+        return Oracle(self.data)
+
+    def threads(self) -> int:
+        return int(
+            self.cluster.sql("SELECT sum(threads) FROM sys.workers WHERE warehouse = %s", [self.warehouse])[0][0]
+        )
+
+    def engine(self, *settings: str) -> Varve:
+        return Varve(tuple(self.cluster.dsns), ("result_reuse = off", f"warehouse = '{self.warehouse}'", *settings))
+
+    def run(self, plan: Plan, settings: Sequence[str] = (), resizes: Sequence[tuple[float, float]] = ()) -> Result:
+        """Each resize is a time in the run and a size."""
+        earlier_loads = self.data.loads_in(self.cluster)
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+            numbers = range(earlier_loads + int(plan.seconds / LOAD_PERIOD_S))
+            files = list(pool.map(self.data.source.load_file, numbers))[earlier_loads:]
+        wanted = plan.clients // 16 if plan.clients else len(plan.schedule) / plan.seconds / QUERIES_A_PROCESS
+        processes = min(MAX_PROCESSES, 1 + int(max(wanted, 0 if plan.clients else self.connections / 500)))
+        users = Users(self.engine(*settings), plan, self.connections, processes)
+        versions: list[int] = []
+        load_seconds: list[float] = []
+        events: list[str] = []
+
+        def keep_loading() -> None:
+            for number, file in enumerate(files):
+                sleep_until(start + number * LOAD_PERIOD_S)
+                if (began := time.monotonic()) < start + plan.seconds:
+                    versions.append(self.cluster.load("sales", file))
+                    load_seconds.append(time.monotonic() - began)
+
+        def keep_resizing() -> None:
+            for moment, size in resizes:
+                sleep_until(start + moment)
+                began = time.monotonic()
+                self.cluster.resize(int(size), self.warehouse)
+                events.append(f"at {began - start:.0f} s, to {size:g} workers in {time.monotonic() - began:.0f} s")
+
+        with ThreadPoolExecutor() as pool, self.meters.watch() as usages:
+            start, since = time.monotonic() + 0.1, time.time()
+            chores = [pool.submit(keep_loading), pool.submit(keep_resizing)]
+            replies = users.run(start)
+        for chore in chores:
+            chore.result()
+        statements = self.cluster.sql(
+            f"SELECT sql, {', '.join(COUNTERS)} FROM sys.queries "
+            "WHERE state = 'finished' AND warehouse = %s AND started_at >= to_timestamp(%s)",
+            [self.warehouse, since],
+        )
+        self.oracle.check(replies, earlier_loads, versions)
+        return Result(start, plan.seconds, replies, usages, statements, load_seconds, events, users.busiest_process)
+
+    def warm_up(self, plan: Plan) -> None:
+        """Each shape's widest reach is read once by the files' owners, and then the traffic runs."""
+        with self.engine("work_stealing = off").open(0) as connection:
+            for query in {(query.shape, query.last_day): query for _, query in plan.schedule}.values():
+                if query.last_day.day % 6 in (1, 2):
+                    connection.execute(query.sql.encode())
+        self.run(plan)
