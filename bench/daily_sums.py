@@ -3,6 +3,7 @@
 from datetime import timedelta
 
 import duckdb
+
 from bench import sales
 from bench.dashboards import SHAPES, WINDOW_ENDS, Query
 from bench.traffic import Rows

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
 import duckdb
+
 from bench.daily_sums import DailySums
 from bench.dashboards import Query
 from bench.peers import quoted

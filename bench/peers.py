@@ -6,6 +6,7 @@ from functools import cache
 from pathlib import Path
 
 import duckdb
+
 from bench.dashboards import Query
 from bench.sales import Sales
 from bench.traffic import Client, Rows

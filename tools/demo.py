@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 import duckdb
+
 from tools.local_cluster import Cluster, default_binary
 
 CLUSTER_DIR = Path("build/demo")

@@ -7,9 +7,9 @@ from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+import duckdb
 import psutil
 
-import duckdb
 from bench.oracle import WrongAnswer
 from bench.sales import Sales
 from bench.varve_cluster import private_bytes

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from itertools import count
 
 import duckdb
+
 from tools.local_cluster import Cluster, wait_until
 
 FILE_ROWS = 100

@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import duckdb
+
 from bench.contest import cores_besides, pinned
 from bench.features import changes, exports, lifecycle
 from bench.features.rig import Rig

@@ -8,6 +8,7 @@ from functools import cached_property
 from pathlib import Path
 
 import duckdb
+
 from bench.contest import pinned
 from bench.oracle import WrongAnswer
 from bench.peers import quoted

@@ -8,10 +8,10 @@ from datetime import timedelta
 from decimal import Decimal
 from typing import Any
 
+import duckdb
 import numpy as np
 from numpy.typing import NDArray
 
-import duckdb
 from bench import sales
 from bench.dashboards import SHAPES, WINDOW_ENDS, Query
 from bench.hosts.data import DAYS, FIRST_DAY, Data

@@ -11,9 +11,9 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+import duckdb
 import psutil
 
-import duckdb
 from bench.sales import PARQUET, SORT_ORDER
 from bench.varve_cluster import new_cluster, private_bytes
 from tools.local_cluster import Cluster

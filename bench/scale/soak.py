@@ -3,9 +3,9 @@
 import time
 from pathlib import Path
 
+import duckdb
 import psycopg
 
-import duckdb
 from bench import sales
 from bench.oracle import Oracle, WrongAnswer
 from bench.scale.connections import repeating

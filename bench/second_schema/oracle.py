@@ -7,6 +7,7 @@ from decimal import Decimal
 from pathlib import Path
 
 import duckdb
+
 from bench.oracle import WrongAnswer
 from bench.traffic import Reply, Rows
 

@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 
 import duckdb
+
 from bench.sales import uniform, write_native_copy, write_parquet, zipf
 
 DAYS = 180

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import duckdb
+
 from tests.support import tpc
 from tests.support.s3 import signed_request
 from tests.support.tpc import Rows

@@ -4,6 +4,7 @@ import functools
 from dataclasses import dataclass
 
 import duckdb
+
 from tests.differential.column_types import COMMON, RARE, quote
 
 # Their results depend on the host, the session, chance or the order of rows, or they take too much memory or

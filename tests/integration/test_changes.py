@@ -3,9 +3,9 @@
 import itertools
 import random
 
+import duckdb
 import pytest
 
-import duckdb
 from tests.support.sessions import sqlstate
 
 CLUSTER_OPTIONS = {"workers": 3}

@@ -7,10 +7,10 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import duckdb
 import psycopg
 import pytest
 
-import duckdb
 from tests.support.sessions import version
 from tools.local_cluster import wait_until
 

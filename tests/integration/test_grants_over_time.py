@@ -7,7 +7,6 @@ import pytest
 from tests.integration.test_users import DENIED, Shop
 from tests.support.sessions import commit, sqlstate
 
-
 CLUSTER_OPTIONS = {"coordinators": 2}
 
 

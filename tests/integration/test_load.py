@@ -4,12 +4,11 @@ import gzip
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
+import duckdb
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-
-import duckdb
 
 CLUSTER_OPTIONS = {"coordinators": 2}
 

@@ -3,9 +3,9 @@
 import shutil
 import subprocess
 
+import duckdb
 import pytest
 
-import duckdb
 from tests.support.cluster import Cluster
 
 CLUSTER_OPTIONS = {"coordinator_memory": "512MB"}

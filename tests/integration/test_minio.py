@@ -5,9 +5,9 @@ import secrets
 import socket
 import subprocess
 
+import duckdb
 import pytest
 
-import duckdb
 from tests.faults.store_listing import table_files
 from tests.support import minio
 

@@ -7,9 +7,9 @@ import sys
 import tarfile
 from pathlib import Path
 
+import duckdb
 import pytest
 
-import duckdb
 from tests.support.cluster import default_binary
 
 ROOT = Path(__file__).resolve().parents[2]

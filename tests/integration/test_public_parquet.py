@@ -4,10 +4,9 @@ import re
 from collections import Counter
 from pathlib import Path
 
+import duckdb
 import psycopg
 import pytest
-
-import duckdb
 
 FOLDER = Path(__file__).resolve().parents[2].parent / "shared" / "parquet-files"
 AS_TEXT = "SELECT COLUMNS(*)::VARCHAR FROM {}"

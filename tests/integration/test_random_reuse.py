@@ -3,9 +3,9 @@
 import os
 import random
 
+import duckdb
 import pytest
 
-import duckdb
 from tests.support.sessions import commit
 
 CLUSTER_OPTIONS = {"workers": 3}

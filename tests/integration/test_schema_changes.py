@@ -4,9 +4,9 @@ import itertools
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
+import duckdb
 import pytest
 
-import duckdb
 from tests.support.sessions import commit, rows, sqlstate, version
 
 CLUSTER_OPTIONS = {"coordinators": 2}

@@ -3,10 +3,9 @@
 import io
 import itertools
 
+import duckdb
 import pyarrow.parquet
 import pytest
-
-import duckdb
 
 CLUSTER_OPTIONS = {"workers": 2}
 numbers = itertools.count()

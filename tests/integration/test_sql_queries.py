@@ -5,10 +5,9 @@ import random
 import re
 from decimal import Decimal
 
+import duckdb
 import psycopg
 import pytest
-
-import duckdb
 
 STEM = "a" * 63 + "é" + "a" * 235
 TABLES = {

@@ -10,9 +10,9 @@ import signal
 import threading
 import time
 
+import duckdb
 import pytest
 
-import duckdb
 from tests.support import tpc
 from tests.support.cluster import wait_until
 

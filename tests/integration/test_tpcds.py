@@ -1,8 +1,8 @@
 """All 99 TPC-DS queries give plain DuckDB's answers at scale 0.1."""
 
+import duckdb
 import pytest
 
-import duckdb
 from tests.support import tpc
 
 CLUSTER_OPTIONS = {"workers": 3}

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import duckdb
+
 from tools.local_cluster import Cluster
 
 type Rows = Sequence[Sequence[Any]]
