@@ -20,7 +20,8 @@ find_library(ZSTD_LIBRARY zstd REQUIRED)
 cmake_path(SET DUCKDB_BUILD NORMALIZE ${CMAKE_CURRENT_LIST_DIR}/../build-duckdb)
 set(DUCKDB_SOURCE ${DUCKDB_BUILD}/source)
 add_library(duckdb INTERFACE)
-target_link_libraries(duckdb INTERFACE ${DUCKDB_BUILD}/libduckdb.a ICU::i18n ICU::uc ICU::data ${CMAKE_DL_LIBS})
+target_link_libraries(duckdb INTERFACE ${DUCKDB_BUILD}/libduckdb.a ICU::i18n ICU::uc ICU::data ZLIB::ZLIB
+  ${CMAKE_DL_LIBS})
 target_include_directories(duckdb SYSTEM INTERFACE
   ${DUCKDB_SOURCE}/src/include
   ${DUCKDB_SOURCE}/extension/parquet/include
