@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
 #include "pgtypes/values.h"
@@ -23,6 +24,7 @@ struct Outcome {
   // With rows, the protocol adds their number to a tag of "SELECT".
   std::string tag;
   std::unique_ptr<pgtypes::Rows> rows;  // Destroyed before its session, and at the latest when its transaction ends.
+  std::vector<std::string> notices;     // What the user should know of a statement that succeeded.
 };
 
 // What a connection's statements mean. Calls come one at a time, may block, and throw varve::Error.
@@ -38,6 +40,8 @@ class Session {
   // Outside BEGIN, statements join an implicit transaction that lasts until Sync. `last` says that Sync comes next.
   virtual Outcome Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                           const CopySource& copy, bool last) = 0;
+  // How many columns the client is told to send.
+  virtual size_t CountColumns(const sql::CopyIn& copy) { return copy.columns.size(); }
   // Commits the implicit transaction, if there is one.
   virtual void Sync() = 0;
   // Called for every error that the client is sent, wherever it arose.

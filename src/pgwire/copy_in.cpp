@@ -5,8 +5,8 @@
 
 namespace varve::pgwire {
 
-CopyIn::CopyIn(const sql::CopyIn& statement, Channel& channel, Interrupt& interrupt)
-    : channel_(channel), interrupt_(interrupt) {
+CopyIn::CopyIn(const sql::CopyIn& statement, Session& session, Channel& channel, Interrupt& interrupt)
+    : statement_(statement), session_(session), channel_(channel), interrupt_(interrupt) {
   // psql looks for lines, and for an end marker among them, unless it is told that the data is binary.
   using enum pgtypes::CopyFormat::Kind;
   if (statement.format.kind != kText && statement.format.kind != kCsv) format_ = pgtypes::Format::kBinary;
@@ -17,7 +17,7 @@ CopyIn::CopyIn(const sql::CopyIn& statement, Channel& channel, Interrupt& interr
 
 std::optional<std::string> CopyIn::Next() {
   if (stage_ == Stage::kUnasked) {
-    channel_.out.CopyInResponse(format_);
+    channel_.out.CopyInResponse(format_, session_.CountColumns(statement_));
     stage_ = Stage::kReceiving;
   }
   while (stage_ == Stage::kReceiving) {

@@ -26,7 +26,7 @@ struct Channel {
 class CopyIn {
  public:
   // Throws 53000 if no slot is free.
-  CopyIn(const sql::CopyIn& statement, Channel& channel, Interrupt& interrupt);
+  CopyIn(const sql::CopyIn& statement, Session& session, Channel& channel, Interrupt& interrupt);
   CopyIn(const CopyIn&) = delete;
   ~CopyIn() { channel_.copy_slots.release(); }
 
@@ -38,6 +38,8 @@ class CopyIn {
  private:
   enum class Stage { kUnasked, kReceiving, kDone };
 
+  const sql::CopyIn& statement_;
+  Session& session_;
   Channel& channel_;
   Interrupt& interrupt_;
   pgtypes::Format format_ = pgtypes::Format::kText;

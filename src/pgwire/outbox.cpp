@@ -85,10 +85,11 @@ size_t Outbox::DataRows(pgtypes::Rows& rows, size_t limit, std::span<const pgtyp
   }
 }
 
-void Outbox::CopyInResponse(pgtypes::Format format) {
+void Outbox::CopyInResponse(pgtypes::Format format, size_t columns) {
   AppendMessage(bytes_, 'G', [&] {
     AppendInt<int8_t>(bytes_, CodeOf(format));
-    AppendInt<int16_t>(bytes_, 0);  // Columns with a format of their own.
+    AppendInt<int16_t>(bytes_, columns);
+    for (size_t i = 0; i < columns; ++i) AppendInt(bytes_, CodeOf(format));
   });
 }
 
@@ -110,16 +111,16 @@ void Outbox::FreeIfLarge() {
 // A zero byte inside the text would end it early, and the client would read the rest as further fields.
 void Outbox::Text(std::string_view text) { bytes_.append(text.substr(0, text.find('\0'))) += '\0'; }
 
-void Outbox::Report(std::string_view severity, const Error& error) {
+void Outbox::Report(char type, std::string_view severity, std::string_view code, std::string_view message) {
   const auto field = [this](char kind, std::string_view text) {
     bytes_ += kind;
     Text(text);
   };
-  AppendMessage(bytes_, 'E', [&] {
+  AppendMessage(bytes_, type, [&] {
     field('S', severity);
     field('V', severity);
-    field('C', error.code());
-    field('M', error.what());
+    field('C', code);
+    field('M', message);
     bytes_ += '\0';
   });
 }

@@ -45,11 +45,12 @@ class Outbox {
   void RowDescription(std::span<const pgtypes::ResultColumn> columns, std::span<const pgtypes::Format> formats);
   // Returns their number, which is 0 at the end. Adds nothing if `rows` throws.
   size_t DataRows(pgtypes::Rows& rows, size_t limit, std::span<const pgtypes::Format> formats);
-  void CopyInResponse(pgtypes::Format format);
+  void CopyInResponse(pgtypes::Format format, size_t columns);
   void CommandComplete(std::string_view tag);
-  void ErrorResponse(const Error& error) { Report("ERROR", error); }
+  void ErrorResponse(const Error& error) { Report('E', "ERROR", error.code(), error.what()); }
+  void NoticeResponse(std::string_view message) { Report('N', "NOTICE", "00000", message); }
   // The connection closes after this one.
-  void Fatal(const Error& error) { Report("FATAL", error); }
+  void Fatal(const Error& error) { Report('E', "FATAL", error.code(), error.what()); }
 
   std::string_view unsent() const { return std::string_view(bytes_).substr(sent_); }
   void MarkSent(size_t count);
@@ -57,7 +58,7 @@ class Outbox {
 
  private:
   void Text(std::string_view text);
-  void Report(std::string_view severity, const Error& error);
+  void Report(char type, std::string_view severity, std::string_view code, std::string_view message);
 
   std::string bytes_;
   size_t sent_ = 0;

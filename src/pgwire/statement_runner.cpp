@@ -134,11 +134,12 @@ void StatementRunner::RunInSession(Portal& portal, bool last) {
   if (commits_implicitly || prepared.As<sql::Commit>() || prepared.As<sql::Rollback>()) portals_.Clear(&portal);
 
   std::optional<CopyIn> copy;
-  if (const auto* statement = prepared.As<sql::CopyIn>()) copy.emplace(*statement, channel_, interrupt_);
+  if (const auto* statement = prepared.As<sql::CopyIn>()) copy.emplace(*statement, session_, channel_, interrupt_);
   unsynced_ = true;
   Outcome outcome =
       session_.Execute(*prepared.statement, portal.parameters, [&copy] { return copy.value().Next(); }, last);
   if (copy) copy->SkipRest();
+  for (const std::string& notice : outcome.notices) channel_.out.NoticeResponse(notice);
   if (const auto* to = prepared.As<sql::Savepoint>(); to && to->verb == sql::Savepoint::Verb::kRollBackTo) {
     // Those opened since may be reading rows that have just been taken back.
     portals_.RemoveIf([&](const Portal& other) { return other.rows && other.savepoint >= session_.savepoint(); });

@@ -105,6 +105,7 @@ int RunLoad(const std::string& dsn, const std::string& table, const std::vector<
     for (const auto& path : files) SendFile(client, path, *progress);
     const std::string tag = Commit(client, request_id.has_value());
     progress.reset();
+    client.PrintNotices();
     const auto version = client.Setting("varve.version");
     if (!version) throw Error(sqlstate::kProtocolViolation, "the load committed, but the server named no version");
     fmt::print("{}\n{}\n", tag, *version);

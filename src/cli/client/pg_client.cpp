@@ -21,6 +21,15 @@ PGconn* Connect(const std::string& dsn) {
 
 PgClient::PgClient(const std::string& dsn) : connection_(Connect(dsn), PQfinish) {
   if (!connected()) Fail(sqlstate::kCannotConnect);
+  const auto receive = [](void* client, const PGresult* notice) {
+    static_cast<PgClient*>(client)->notices_.emplace_back(PQresultErrorField(notice, PG_DIAG_MESSAGE_PRIMARY));
+  };
+  PQsetNoticeReceiver(connection_.get(), receive, this);
+}
+
+void PgClient::PrintNotices() {
+  if (!notices_.empty()) std::fflush(stdout);
+  for (const std::string& notice : std::exchange(notices_, {})) fmt::print(stderr, "NOTICE: {}\n", notice);
 }
 
 void PgClient::Send(const std::string& sql) {

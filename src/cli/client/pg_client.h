@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/error.h"
 
@@ -19,12 +20,15 @@ using PgResult = std::unique_ptr<PGresult, void (*)(PGresult*)>;
 class PgClient {
  public:
   explicit PgClient(const std::string& dsn);
+  PgClient(const PgClient&) = delete;
 
   void Send(const std::string& sql);
   // The next result or batch of rows; null after the last.
   PgResult Next();
   // Discards the results that are left.
   void Finish();
+  // Those that have arrived since the last call, on standard error.
+  void PrintNotices();
 
   void SendCopyData(std::string_view bytes);
   // With a `refusal`, the statement fails with that message.
@@ -40,6 +44,7 @@ class PgClient {
   [[noreturn]] void Fail(std::string_view code) const;
   std::string Own(char* escaped) const;
 
+  std::vector<std::string> notices_;
   std::unique_ptr<PGconn, void (*)(PGconn*)> connection_;
 };
 

@@ -30,6 +30,7 @@ void RunAndPrint(PgClient& client, const std::string& sql, StandardInput input) 
   int64_t rows = 0;
   client.Send(sql);
   while (const PgResult result = client.Next()) {
+    client.PrintNotices();
     const ExecStatusType status = PQresultStatus(result.get());
     if (status == PGRES_COPY_IN) AnswerCopy(client, input);
     if (status == PGRES_COPY_OUT) throw Error(sqlstate::kNotSupported, "varve sql cannot receive a COPY; use psql");

@@ -125,16 +125,31 @@ Outcome Session::Execute(const sql::Statement& statement, std::span<const pgtype
     }
   };
   Outcome outcome;
+  notices_.clear();
   WorkFor(call.run, current_run_, budget, [&] {
     StageHeldRowsBefore(statement, *call.run);
     outcome = std::visit(run, statement.body);
   });
+  outcome.notices = std::exchange(notices_, {});
   if (outcome.rows) {
     outcome.rows = TrackRows(std::move(outcome.rows), call.run, current_run_, budget);
   } else {
     call.run->End();
   }
   return outcome;
+}
+
+size_t Session::CountColumns(const sql::CopyIn& copy) {
+  if (!copy.columns.empty() || copy.format.kind == pgtypes::CopyFormat::Kind::kBundle) return copy.columns.size();
+  // The statement takes its snapshot only once the data has arrived.
+  std::optional<Transaction> own;
+  const auto run = services_.queries.BeginUnlisted(settings().warehouse());
+  Transaction& lookup =
+      transaction_ ? *transaction_ : own.emplace(services_.meta, Pin(*run, meta::PinScope::kTablesRead), user_);
+  lookup.set_search_path(sql::ParseSearchPath(settings().Show(sql::kSearchPathSetting)));
+  const auto table = lookup.Find(copy.table);
+  run->End();
+  return table ? table->definition().columns.size() : 0;
 }
 
 void Session::Sync() {
@@ -303,10 +318,12 @@ Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementW
   Transaction& transaction = OpenTransaction(*call.run, scope);
   transaction.set_search_path(sql::ParseSearchPath(settings().Show(sql::kSearchPathSetting)));
   transaction.NoteRequest(RequestContent(call.statement, call.parameters, spool));
-  const WriteTools tools{services_, call.parameters, [&] { return Context(call.run); }, settings().warehouse()};
+  const WriteTools tools{services_, call.parameters, [&] { return Context(call.run); }, settings().warehouse(),
+                         notices_};
   RowChange change(tools);
   for (int restarts = 0;; ++restarts) {
     uint64_t rows = 0;
+    notices_.clear();
     // A request that is known to have committed is only compared: its tables may have changed in any way since.
     if (request_id_.empty() || !transaction.snapshot()->FindRequest(request_id_)) {
       StatementWriter writer(transaction, tools, change, spool ? &*spool : nullptr, *call.run->cancel());

@@ -21,6 +21,7 @@ class Session : public pgwire::Session {
                                 std::span<const pgtypes::TypeOid> parameter_types) override;
   pgwire::Outcome Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                           const pgwire::CopySource& copy, bool last) override;
+  size_t CountColumns(const sql::CopyIn& copy) override;
   void Sync() override;
   void Fail(const Error& error) override;
   pgwire::TransactionStatus status() const override { return status_; }
@@ -84,6 +85,7 @@ class Session : public pgwire::Session {
   const int32_t process_id_;
   SessionSettings settings_;
   // Outlives failures and rollbacks, so that a statement repeated after an unknown outcome is still covered.
+  std::vector<std::string> notices_;  // Of the running statement.
   std::string request_id_;
   std::optional<std::string> reported_request_id_;
   CurrentRun current_run_;

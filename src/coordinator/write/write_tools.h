@@ -14,6 +14,7 @@ struct WriteTools {
   std::span<const pgtypes::Parameter> parameters;
   std::function<sql::StatementContext()> new_context;  // At the transaction's snapshot of the moment.
   std::string warehouse;
+  std::vector<std::string>& notices;  // The client gets them if the statement succeeds.
 };
 
 // One for each thread of the warehouse, and a few to cover the time that the store takes.
