@@ -6,7 +6,6 @@
 #include <duckdb/parser/statement/select_statement.hpp>
 
 #include "sql/plan/expression_repairs.h"
-#include "sql/plan/join_repairs.h"
 #include "sql/plan/pruning.h"
 #include "sql/plan/shortcuts.h"
 #include "sql/split/splitter.h"
@@ -95,11 +94,10 @@ Execution::~Execution() = default;
 
 void Execution::Optimize() {
   query_ = bind_();
-  RepairForOptimizer(workspace_.connection(), *query_.plan);
+  RepairForOptimizer(*query_.plan);
   if (IsOptimizerOn(workspace_.state().context.settings)) {
     query_.plan = duckdb::Optimizer(*query_.binder, workspace_.connection()).Optimize(std::move(query_.plan));
   }
-  RepairJoins(*query_.plan);
   if (query_.before_pruning) query_.before_pruning(*query_.plan);
   const ChangeScan* change = workspace_.state().context.change.get();
   PruneScans(*query_.plan, options_.pruning, change ? std::optional(change->table->definition().id) : std::nullopt);

@@ -1,11 +1,9 @@
 #include "sql/plan/expression_repairs.h"
 
 #include <duckdb/common/vector_operations/vector_operations.hpp>
-#include <duckdb/function/cast/cast_function_set.hpp>
 #include <duckdb/function/lambda_functions.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
-#include <duckdb/planner/expression/bound_operator_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/logical_operator_visitor.hpp>
 
@@ -35,12 +33,6 @@ constexpr auto kListSelections =
 void Interpose(ExpressionPtr& operand, duckdb::cast_function_t step) {
   const duckdb::LogicalType type = operand->return_type;
   operand = duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(operand), type, step);
-}
-
-// When the operand of a TRY fails, the NULLs go into a validity mask that the failed attempt left shared with its
-// input, so the input column loses values too. A cast evaluates its operand in a vector of its own.
-void RepairTry(duckdb::BoundOperatorExpression& attempt) {
-  Interpose(attempt.children[0], duckdb::DefaultCasts::NopCast);
 }
 
 // A function is applied to a column's whole dictionary, with the values that a WHERE or CASE has set aside, unless it
@@ -92,30 +84,6 @@ void RepairBignumZero(duckdb::BoundFunctionExpression& call) {
   };
 }
 
-// Two things take the time zone for UTC: the cast that IN (subquery) adds, which is bound again here, and statistics
-// that pass through a cast from DATE. They stop at a cast from TIMESTAMP.
-void RepairCastIntoZone(duckdb::ClientContext& context, duckdb::BoundCastExpression& cast) {
-  using duckdb::LogicalType;
-  if (cast.return_type != LogicalType::TIMESTAMP_TZ) return;
-  if (cast.child->return_type == LogicalType::DATE) {
-    cast.child = duckdb::BoundCastExpression::AddCastToType(context, std::move(cast.child), LogicalType::TIMESTAMP,
-                                                            cast.try_cast);
-  }
-  duckdb::GetCastFunctionInput input(context);
-  cast.bound_cast =
-      duckdb::CastFunctionSet::Get(context).GetCastFunction(cast.child->return_type, cast.return_type, input);
-}
-
-// Comparing a cast with a constant becomes comparing its operand, which forgets the NULLs of a TRY_CAST. Those rules do
-// not look inside a COALESCE.
-void RepairTryCast(ExpressionPtr& cast) {
-  if (!cast->Cast<duckdb::BoundCastExpression>().try_cast || cast->return_type.IsNested()) return;
-  auto cover =
-      duckdb::make_uniq<duckdb::BoundOperatorExpression>(duckdb::ExpressionType::OPERATOR_COALESCE, cast->return_type);
-  cover->children.push_back(std::move(cast));
-  cast = std::move(cover);
-}
-
 // The statistics of date_trunc say that it is never NULL, since they take that from its first argument.
 void RepairTruncation(duckdb::ScalarFunction& function) {
   if (function.name == "date_trunc" || function.name == "datetrunc") function.statistics = nullptr;
@@ -142,25 +110,18 @@ void ForEachExpression(duckdb::LogicalOperator& plan, const auto& visit) {
 
 }  // namespace
 
-void RepairForOptimizer(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
+void RepairForOptimizer(duckdb::LogicalOperator& plan) {
   ForEachExpression(plan, [&](ExpressionPtr& expression) {
     if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
       RepairTruncation(expression->Cast<duckdb::BoundFunctionExpression>().function);
-    }
-    if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
       RepairBignumZero(expression->Cast<duckdb::BoundFunctionExpression>());  // For those that it folds.
     }
-    if (expression->GetExpressionClass() != duckdb::ExpressionClass::BOUND_CAST) return;
-    RepairCastIntoZone(context, expression->Cast<duckdb::BoundCastExpression>());
-    RepairTryCast(expression);
   });
 }
 
 void RepairForEvaluation(duckdb::LogicalOperator& plan) {
   ForEachExpression(plan, [](ExpressionPtr& expression) {
-    if (expression->GetExpressionType() == duckdb::ExpressionType::OPERATOR_TRY) {
-      RepairTry(expression->Cast<duckdb::BoundOperatorExpression>());
-    } else if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST) {
+    if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST) {
       RepairCast(expression->Cast<duckdb::BoundCastExpression>());
     } else if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
       RepairCall(expression->Cast<duckdb::BoundFunctionExpression>().function);

@@ -5,7 +5,7 @@
 namespace varve::sql {
 
 // Steers a bound plan's expressions around faults in DuckDB 1.4.3's optimiser.
-void RepairForOptimizer(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
+void RepairForOptimizer(duckdb::LogicalOperator& plan);
 
 // Steers them around faults in how it evaluates them. The repairs do not survive optimising
 // or serialising, so call it last, wherever the plan runs.
