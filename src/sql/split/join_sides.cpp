@@ -40,12 +40,6 @@ bool TypeDistributesOver(JoinType type, size_t side) {
   }
 }
 
-// `x IN (correlated subquery)`: DuckDB counts the rows and NULLs for each value of all conditions but the last.
-bool IsCorrelatedMark(const duckdb::LogicalComparisonJoin& join) {
-  return join.join_type == JoinType::MARK && !join.mark_types.empty() &&
-         join.mark_types.size() + 1 == join.conditions.size();
-}
-
 }  // namespace
 
 bool DistributesOver(LogicalOperator& op, size_t side) {
@@ -102,8 +96,9 @@ std::array<Keys, 2> FindJoinKeys(LogicalOperator& op) {
     return keys;
   }
   const auto& join = op.Cast<duckdb::LogicalComparisonJoin>();
-  for (size_t i = 0; i + IsCorrelatedMark(join) < join.conditions.size(); ++i) {
-    const duckdb::JoinCondition& condition = join.conditions[i];
+  for (const duckdb::JoinCondition& condition : join.conditions) {
+    // A NULL in such a field of `row IN (subquery)` can meet any value, and no single row is witness to that.
+    if (join.join_type == JoinType::MARK && join.conditions.size() > 1 && !ComparesNulls(condition)) continue;
     if (!IsEquality(condition) || condition.left->return_type != condition.right->return_type) continue;
     keys[0].push_back(condition.left.get());
     keys[1].push_back(condition.right.get());
@@ -112,12 +107,11 @@ std::array<Keys, 2> FindJoinKeys(LogicalOperator& op) {
 }
 
 bool NeedsNullWitness(const duckdb::LogicalComparisonJoin& join) {
-  return join.join_type == JoinType::MARK && !IsCorrelatedMark(join) &&
-         !std::ranges::all_of(join.conditions, ComparesNulls);
+  return join.join_type == JoinType::MARK && join.conditions.size() == 1 && !ComparesNulls(join.conditions[0]);
 }
 
 bool CanSwapSides(const duckdb::LogicalComparisonJoin& join) {
-  // DuckDB gets these wrong the other way round; see RepairJoins.
+  // The other way round, the search cannot stop at the first match.
   const bool only_tests = join.join_type == JoinType::SEMI || join.join_type == JoinType::ANTI;
   if (only_tests && !std::ranges::all_of(join.conditions, IsEquality)) return false;
   return join.type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN && duckdb::HasInverseJoinType(join.join_type);

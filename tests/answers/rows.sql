@@ -1,0 +1,66 @@
+CREATE TABLE l (a INT, b INT);
+INSERT INTO l VALUES (1, 0), (2, 0), (5, 6), (7, 1), (7, NULL), (NULL, 1);
+CREATE TABLE u (x INT, y INT);
+INSERT INTO u VALUES (7, NULL), (1, 1), (2, 0);
+
+-- case: two rows compare field by field
+SELECT a, b, (a, b) = (7, 1), (a, b) <> (7, 1), (a, b) < (7, 1), (a, b) <= (7, 1), (a, b) > (5, 6), (a, b) >= (5, 6)
+FROM l;
+--> 1 | 0 | f | t | t | t | f | f
+--> 2 | 0 | f | t | t | t | f | f
+--> 5 | 6 | f | t | t | t | f | t
+--> 7 | 1 | t | f | f | t | t | t
+--> 7 | NULL | NULL | NULL | NULL | NULL | t | t
+--> NULL | 1 | NULL | NULL | NULL | NULL | NULL | NULL
+SELECT a, b, (a, b) IN ((7, 1), (1, NULL)), (a, b) NOT IN ((2, 0)), (a, b) BETWEEN (2, 0) AND (7, 1) FROM l;
+--> 1 | 0 | NULL | t | f
+--> 2 | 0 | f | f | t
+--> 5 | 6 | f | t | t
+--> 7 | 1 | t | t | t
+--> 7 | NULL | NULL | t | NULL
+--> NULL | 1 | NULL | t | NULL
+
+-- case: a row is looked for in a long list
+SELECT a, b, (a, b) IN ((7, 1), (8, 0), (9, 0), (10, 0), (11, 0), (12, 0), (13, 0), (14, 0), (15, 0), (16, 0), (17, 0),
+  (18, 0), (19, 0), (20, 0), (21, 0), (22, 0), (23, 0)) FROM l;
+--> 1 | 0 | f
+--> 2 | 0 | f
+--> 5 | 6 | f
+--> 7 | 1 | t
+--> 7 | NULL | NULL
+--> NULL | 1 | NULL
+
+-- case: a row is compared with each row of a subquery
+SELECT (5, 6) NOT IN (SELECT x, y FROM u);
+--> t
+SELECT a, b, (a, b) IN (SELECT * FROM u), (a, b) <> ANY (SELECT * FROM u WHERE x = 7), (a, b) < ANY (SELECT * FROM u),
+  (a, b) <= ALL (SELECT * FROM u), (a, b) > ALL (SELECT * FROM u), (a, b) >= ANY (SELECT * FROM u),
+  (a, b) IN (SELECT * FROM u WHERE x = 3) FROM l;
+--> 1 | 0 | f | t | t | t | f | f | f
+--> 2 | 0 | t | t | t | f | f | t | f
+--> 5 | 6 | f | t | t | f | f | t | f
+--> 7 | 1 | NULL | NULL | NULL | f | NULL | t | f
+--> 7 | NULL | NULL | NULL | NULL | f | NULL | t | f
+--> NULL | 1 | NULL | NULL | NULL | NULL | NULL | NULL | f
+SELECT count(*) FROM l WHERE (a, 0) > ANY (SELECT 1, 1);
+--> 4
+SELECT a, b FROM l WHERE (a, b) NOT IN (SELECT x, y FROM u);
+--> 1 | 0
+--> 5 | 6
+
+-- case: a row is compared with a correlated subquery
+SELECT a, b, (a, b) IN (SELECT x, y FROM u WHERE x >= a), (a, b) > ANY (SELECT x, y FROM u WHERE x <= a) FROM l;
+--> 1 | 0 | f | f
+--> 2 | 0 | t | t
+--> 5 | 6 | f | t
+--> 7 | 1 | NULL | t
+--> 7 | NULL | NULL | t
+--> NULL | 1 | f | f
+
+-- case: many rows are compared with many
+CREATE TABLE big AS SELECT i AS a, nullif(i % 1000, 0) AS b, 'a text that is not inlined ' || i AS c
+FROM generate_series(1, 100000) g(i);
+SELECT count(*) FROM big WHERE (c, b) NOT IN (SELECT c, b + a % 2 FROM big);
+--> 50000
+SELECT count(*) FROM big WHERE (a, c) NOT IN (SELECT a + a % 2, c FROM big);
+--> 50000

@@ -1,0 +1,44 @@
+CREATE TABLE n (a INT);
+INSERT INTO n VALUES (1), (2);
+CREATE TABLE w (id INT, k INT, v INT);
+INSERT INTO w VALUES (1, 5, NULL), (2, 5, 40), (3, 6, 70);
+
+-- case: a nested subquery sees its own outer row's CTE
+SELECT a, (WITH c AS (SELECT a * 10 AS x) SELECT (SELECT max(x) FROM (SELECT * FROM c) d WHERE x > a)) FROM n;
+--> 1 | 10
+--> 2 | 20
+SELECT id, (WITH c AS (SELECT id AS x) SELECT (SELECT x FROM c WHERE k = 6)) FROM w;
+--> 1 | NULL
+--> 2 | NULL
+--> 3 | 3
+SELECT id, (WITH c AS MATERIALIZED (SELECT id AS x) SELECT count(*) FROM n WHERE a + k - 5 IN (SELECT x FROM c)) FROM w;
+--> 1 | 1
+--> 2 | 1
+--> 3 | 1
+SELECT a, (WITH RECURSIVE c AS (SELECT 1 AS m WHERE a = 1),
+  r(i) AS (SELECT 1 UNION SELECT i + 1 FROM r, LATERAL (SELECT 1 FROM c WHERE m = i) z)
+  SELECT max(i) FROM r) FROM n;
+--> 1 | 2
+--> 2 | 1
+
+-- case: both sides of a join are correlated
+SELECT count(*) FROM n, w, LATERAL (SELECT k, id) d CROSS JOIN LATERAL (SELECT a) e;
+--> 6
+
+-- case: a correlated ASOF join finds the nearest row for each outer row
+SELECT a, (SELECT p.id FROM (SELECT 9 AS t) s ASOF JOIN (SELECT * FROM w WHERE id <= a) p ON s.t >= p.id) FROM n;
+--> 1 | 1
+--> 2 | 2
+
+-- case: a UNION without recursion still drops repeats
+WITH RECURSIVE r AS (SELECT a FROM n UNION SELECT 1) SELECT count(*) FROM r;
+--> 2
+WITH RECURSIVE r AS (SELECT a FROM n UNION ALL SELECT 1) SELECT count(*) FROM r;
+--> 3
+
+-- case: a subquery's values are cast in the session's zone
+SET TimeZone = 'Asia/Tokyo';
+SELECT a, TIMESTAMPTZ '2025-03-01 15:00:00+00' IN (SELECT DATE '2025-03-02'),
+  TIMESTAMPTZ '2025-03-01 15:00:00+00' IN (SELECT DATE '2025-03-01' + a) FROM n;
+--> 1 | t | t
+--> 2 | t | f
