@@ -1,8 +1,10 @@
 #include "sql/write/changed_rows.h"
 
 #include <duckdb/catalog/catalog_entry/table_catalog_entry.hpp>
+#include <duckdb/common/type_visitor.hpp>
 #include <duckdb/function/function_binder.hpp>
 #include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/list.hpp>
 
 #include <algorithm>
@@ -58,6 +60,12 @@ ExpressionPtr Both(ExpressionPtr left, ExpressionPtr right) {
                                                        std::move(right));
 }
 
+// Unlike an AND, this evaluates `value` for no other rows.
+ExpressionPtr OnlyIf(ExpressionPtr condition, ExpressionPtr value) {
+  ExpressionPtr null = Constant(Value(value->return_type));
+  return make_uniq<duckdb::BoundCaseExpression>(std::move(condition), std::move(value), std::move(null));
+}
+
 // No column has a default other than NULL.
 void AssignColumns(Action& action, const duckdb::vector<duckdb::PhysicalIndex>& columns, Expressions& values) {
   for (size_t i = 0; i < columns.size(); ++i) {
@@ -102,8 +110,8 @@ Change ReadMerge(duckdb::LogicalMergeInto& op) {
   Change change{op.table.GetTypes(), RowIdOf(*op.children[0])};
   for (auto& [match, actions] : op.actions) {
     for (const auto& bound : actions) {
-      Action& action =
-          change.actions.emplace_back(Both(MatchCondition(op, match), std::move(bound->condition)), bound->action_type);
+      Action& action = change.actions.emplace_back(MatchCondition(op, match), bound->action_type);
+      if (bound->condition) action.condition = OnlyIf(std::move(action.condition), std::move(bound->condition));
       if (action.type == MergeActionType::MERGE_UPDATE) AssignColumns(action, bound->columns, bound->expressions);
       if (action.type == MergeActionType::MERGE_ERROR && !bound->expressions.empty()) {
         action.message = std::move(bound->expressions[0]);
@@ -185,12 +193,54 @@ void Project(duckdb::Binder& binder, OperatorPtr& plan, Expressions columns) {
   PutAbove(plan, make_uniq<duckdb::LogicalProjection>(binder.GenerateTableIndex(), std::move(columns)));
 }
 
+void ReplaceColumns(Change& change, const Bindings& columns, const Expressions& replacements) {
+  const auto replace_in = [&](ExpressionPtr& root) {
+    if (!root) return;
+    duckdb::ExpressionIterator::VisitExpressionMutable<duckdb::BoundColumnRefExpression>(
+        root, [&](duckdb::BoundColumnRefExpression& column, ExpressionPtr& place) {
+          place = replacements[std::ranges::find(columns, column.binding) - columns.begin()]->Copy();
+        });
+  };
+  std::ranges::for_each(change.row_id, replace_in);
+  for (Action& action : change.actions) {
+    replace_in(action.condition);
+    replace_in(action.message);
+    std::ranges::for_each(action.values | std::views::values, replace_in);
+  }
+}
+
+// DuckDB computes every clause for every row, though one may fail on rows that are meant for another. This chooses the
+// action first, and leaves each value to the rows of its own action. Returns the action's number.
+ExpressionPtr ChooseMergeAction(duckdb::Binder& binder, OperatorPtr& plan, Change& change) {
+  const OperatorPtr clauses = std::move(plan);
+  ReplaceColumns(change, clauses->GetColumnBindings(), clauses->expressions);
+  plan = std::move(clauses->children[0]);
+
+  const Bindings joined = plan->GetColumnBindings();
+  Expressions columns = ColumnsOf(*plan);
+  columns.push_back(ChooseAction(binder, change.actions));
+  Project(binder, plan, std::move(columns));
+  columns = ColumnsOf(*plan);
+  ReplaceColumns(change, joined, columns);
+  for (size_t i = 0; i < change.actions.size(); ++i) {
+    for (ExpressionPtr& value : change.actions[i].values | std::views::values) {
+      if (duckdb::TypeVisitor::Contains(value->return_type, duckdb::LogicalTypeId::ARRAY)) continue;  // See Pick.
+      auto is_chosen = make_uniq<duckdb::BoundComparisonExpression>(
+          ExpressionType::COMPARE_EQUAL, columns.back()->Copy(), Constant(Value::INTEGER(static_cast<int32_t>(i))));
+      value = OnlyIf(std::move(is_chosen), std::move(value));
+    }
+  }
+  return std::move(columns.back());
+}
+
 // Two steps, so that a condition is evaluated once: the action's number beside every action's values, then the values
 // of the action that was chosen.
 void ProjectChanges(duckdb::Binder& binder, OperatorPtr& plan, Change change, const pb::ChangeShape& shape) {
   constexpr size_t kActionColumn = 2;
+  const bool is_merge = shape.refuses_repeats();
+  ExpressionPtr number = is_merge ? ChooseMergeAction(binder, plan, change) : ChooseAction(binder, change.actions);
   Expressions all = std::move(change.row_id);
-  all.push_back(ChooseAction(binder, change.actions));
+  all.push_back(std::move(number));
   std::map<size_t, std::vector<std::pair<size_t, size_t>>> choices;  // For each column: actions, and places in `all`.
   for (size_t i = 0; i < change.actions.size(); ++i) {
     for (auto& [column, value] : change.actions[i].values) {
@@ -204,7 +254,7 @@ void ProjectChanges(duckdb::Binder& binder, OperatorPtr& plan, Change change, co
   const auto at = [types = plan->types, bindings = plan->GetColumnBindings()](size_t index) -> ExpressionPtr {
     return make_uniq<duckdb::BoundColumnRefExpression>(types[index], bindings[index]);
   };
-  if (shape.refuses_repeats()) {
+  if (is_merge) {
     PutAbove(plan, make_uniq<duckdb::LogicalFilter>(Test(ExpressionType::OPERATOR_IS_NOT_NULL, at(kActionColumn))));
   }
 
