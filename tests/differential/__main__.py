@@ -5,13 +5,13 @@ import contextlib
 import functools
 import multiprocessing
 import sys
-from collections import Counter
+from collections import Counter, deque
 from concurrent.futures import ProcessPoolExecutor
 
 from tests.differential.compare import Comparison
 from tests.differential.oracles import FAMILIES, ORACLES, Oracles
 from tests.differential.postgres import postgres_server
-from tests.differential.verdicts import Verdict
+from tests.differential.verdicts import Outcome, Verdict
 from tests.support.cluster import Cluster
 
 NOTABLE = (Verdict.WRONG, Verdict.FAILED, Verdict.DUCKDB_DIFFERS, Verdict.PATCHED)
@@ -26,9 +26,8 @@ def parse_arguments():
     parser.add_argument("--queries", type=int, default=500, help="for each seed")
     parser.add_argument("--query", type=int, help="run only the query with this number, and show it")
     parser.add_argument("--large-rows", type=int, default=300_000, help="against DuckDB: rows in the largest table")
-    parser.add_argument("--workers", type=int, nargs="+", default=[3], help="a cluster for each; seeds take turns")
+    parser.add_argument("--workers", type=int, nargs="+", default=[3], help="sizes that seeds take in turn")
     parser.add_argument("--jobs", type=int, default=4, help="seeds that run at once")
-    parser.add_argument("--dsn", help="use this cluster instead of starting one")
     parser.add_argument("--verbose", action="store_true", help="show every query")
     return parser.parse_args()
 
@@ -40,37 +39,43 @@ def query_numbers(arguments):
     return [number for number in range(arguments.queries) if FAMILIES[number % len(FAMILIES)] in families]
 
 
-def run_seed(arguments, postgres_dsn, dsn, seed):
+def open_checker(arguments, postgres_dsn, dsn, seed):
     if postgres_dsn:
-        checker = Oracles(dsn, postgres_dsn, seed, arguments.oracles or ORACLES)
-    else:
-        checker = Comparison(dsn, seed, arguments.large_rows)
+        return Oracles(dsn, postgres_dsn, seed, arguments.oracles or ORACLES)
+    return Comparison(dsn, seed, arguments.large_rows)
+
+
+def outcomes(arguments, postgres_dsn, seed):
+    """Each seed has a cluster to itself, so that a crash is laid to the right query. A new cluster then goes on."""
+    numbers = deque(query_numbers(arguments))
+    while numbers:
+        with Cluster(workers=arguments.workers[seed % len(arguments.workers)]) as cluster:
+            nodes = cluster.nodes()
+            with open_checker(arguments, postgres_dsn, cluster.dsn, seed) as checker:
+                while numbers and checker.is_connected:
+                    yield checker.check(numbers.popleft())
+            if cluster.nodes() != nodes:
+                yield Outcome(Verdict.FAILED, f"A NODE CRASHED: --seed {seed}\n{cluster.log_tails()}")
+
+
+def run_seed(arguments, postgres_dsn, seed):
     tally = Counter()
-    with checker:
-        for number in query_numbers(arguments):
-            outcome = checker.check(number)
-            tally.update({outcome.verdict.value: 1, "findings": int(outcome.is_finding)})
-            if outcome.verdict in NOTABLE or arguments.verbose or arguments.query is not None:
-                print(outcome.report, end="\n\n", flush=True)
+    for outcome in outcomes(arguments, postgres_dsn, seed):
+        tally.update({outcome.verdict.value: 1, "findings": int(outcome.is_finding)})
+        if outcome.verdict in NOTABLE or arguments.verbose or arguments.query is not None:
+            print(outcome.report, end="\n\n", flush=True)
     print(f"seed {seed}: {dict(tally)}", flush=True)
     return tally
 
 
 def main():
     arguments = parse_arguments()
-    with contextlib.ExitStack() as stack:
-        postgres_dsn = None if arguments.oracles is None else stack.enter_context(postgres_server())
-        clusters = [] if arguments.dsn else [stack.enter_context(Cluster(workers=count)) for count in arguments.workers]
-        nodes = [cluster.nodes() for cluster in clusters]
-        dsns = [cluster.dsn for cluster in clusters] or [arguments.dsn]
-        pool = stack.enter_context(ProcessPoolExecutor(arguments.jobs, multiprocessing.get_context("fork")))
+    with (
+        contextlib.nullcontext() if arguments.oracles is None else postgres_server() as postgres_dsn,
+        ProcessPoolExecutor(arguments.jobs, multiprocessing.get_context("fork")) as pool,
+    ):
         seeds = range(arguments.seed, arguments.seed + arguments.seeds)
-        run = functools.partial(run_seed, arguments, postgres_dsn)
-        tally = sum(pool.map(run, [dsns[seed % len(dsns)] for seed in seeds], seeds), Counter())
-        for cluster, before in zip(clusters, nodes, strict=True):
-            if cluster.nodes() != before:
-                print(f"A NODE CRASHED\n{cluster.log_tails()}")
-                tally["findings"] += 1
+        tally = sum(pool.map(functools.partial(run_seed, arguments, postgres_dsn), seeds), Counter())
     print(f"in all: {dict(tally)}")
     return tally["findings"] > 0
 

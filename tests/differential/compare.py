@@ -29,6 +29,7 @@ class Comparison(contextlib.AbstractContextManager):
     def __init__(self, dsn, seed, large_rows):
         self.seed = seed
         self.varve, self.arbiter = VarveSession.open(dsn), VarveSession.open(dsn)
+        self.arbiter.set(NO_SHORT_CUTS)
         self.duck = duckdb.connect(config=DUCKDB_OPTIONS)
         self.duck.execute("SET TimeZone = 'UTC'")
         self.tables = random_tables(seed, large_rows)
@@ -41,6 +42,10 @@ class Comparison(contextlib.AbstractContextManager):
     def __exit__(self, *_):
         with self.varve, self.arbiter, self.duck:
             self.varve.drop(self.tables)
+
+    @property
+    def is_connected(self):
+        return not (self.varve.closed or self.arbiter.closed)
 
     def ask_duckdb(self, query, optimizer):
         self.duck.execute(f"SET TimeZone = '{query.time_zone}'; PRAGMA {optimizer}_optimizer")
@@ -55,7 +60,6 @@ class Comparison(contextlib.AbstractContextManager):
 
     def ask_patched_duckdb(self, query):
         """The coordinator's own DuckDB, with no optimiser, file or worker involved."""
-        self.arbiter.set(NO_SHORT_CUTS)
         return self.arbiter.ask(dataclasses.replace(query, sql=computed_in_place(self.tables, query.duckdb_sql)))
 
     def check(self, number):

@@ -14,10 +14,20 @@ from tests.differential.portable.tables import random_world
 from tests.differential.queries import Generator
 from tests.differential.sessions import NO_SHORT_CUTS, Session, VarveSession, as_statements, random_settings
 from tests.differential.tables import random_tables, sample_values
-from tests.differential.verdicts import Outcome, Verdict, agreement, difference, is_about_values, is_error, same_rows
+from tests.differential.verdicts import (
+    Outcome,
+    Verdict,
+    agreement,
+    difference,
+    is_about_values,
+    is_error,
+    same_rows,
+    summary,
+)
 
 ORACLES = ("postgres", "unoptimized", "partition")
 POSTGRES_TIMEOUT_S = 2
+ASKED_AGAIN = 0.2  # The share of queries that also check reuse, at twice the cost.
 # Over all of DuckDB's types and functions, which PostgreSQL cannot judge.
 NATIVE_FAMILIES = {"types": Generator.filtered_query, "functions": Generator.function_query}
 FAMILIES = (*PORTABLE_FAMILIES, *NATIVE_FAMILIES)
@@ -55,6 +65,10 @@ class Oracles(contextlib.AbstractContextManager):
         with self.varve, self.unoptimized, self.postgres:
             self.varve.drop(self.world.tables + self.native_tables)
 
+    @property
+    def is_connected(self):
+        return not (self.varve.closed or self.unoptimized.closed)
+
     def check(self, number):
         family, rng = FAMILIES[number % len(FAMILIES)], random.Random(f"oracles {self.seed} {number}")
         if family in NATIVE_FAMILIES:
@@ -63,16 +77,16 @@ class Oracles(contextlib.AbstractContextManager):
             query = PORTABLE_FAMILIES[family](rng, self.world)
         settings = random_settings(self.seed, number)
         self.varve.set(settings)
-        verdict, detail = self.judge(query)
+        verdict, detail = self.judge(query, again=rng.random() < ASKED_AGAIN)
         title = f"{verdict.value} in {family}: --oracles --seed {self.seed} --query {number}"
         context = f"{as_statements(settings)}\n{query.time_zone} {query.parameters}"
         return Outcome(verdict, f"{title}\n{detail}\n{context}\n{query.sql}")
 
-    def judge(self, query):
+    def judge(self, query, again):
         expected = self.postgres.answer(query.postgres_sql) if query.postgres_sql else None
         if is_error(expected) and not (query.can_fail and isinstance(expected, psycopg.DataError)):
             return Verdict.SKIPPED, f"PostgreSQL: {expected}"
-        actual, *repeated = self.varve.ask_with_reuse(query)
+        actual, *repeated = self.varve.ask_with_reuse(query) if again else [self.varve.ask(query)]
         if isinstance(actual, psycopg.NotSupportedError):
             return Verdict.UNSUPPORTED, str(actual)
         opinions = []
@@ -84,6 +98,8 @@ class Oracles(contextlib.AbstractContextManager):
         for oracle, opinion in opinions:
             if verdict := self.weigh(query, opinion, actual):
                 return verdict, difference(oracle, opinion, actual)
+        if is_error(actual) and not is_refusal(actual):
+            return Verdict.FAILED, summary(actual)
         if is_error(actual):
             return Verdict.AGREED_ON_ERROR if query.can_fail else Verdict.SKIPPED, str(actual)
         if "partition" in self.oracles and query.partition:
@@ -108,4 +124,4 @@ class Oracles(contextlib.AbstractContextManager):
         parts = rest if is_error(rest) else kept + rest
         if verdict := self.weigh(query, whole, parts):
             return verdict, difference("With no condition, it", whole, parts) + f"\n{query.partition[0].sql}"
-        return agreement(kept)
+        return agreement(whole)

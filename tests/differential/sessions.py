@@ -1,5 +1,6 @@
 """Connections whose answers are rows of text, or else the error."""
 
+import contextlib
 import random
 
 import psycopg
@@ -41,13 +42,11 @@ class Session(psycopg.Connection):
             self.execute(as_statements(changes))
             self.settings |= changes
 
-    def answer(self, sql, parameters=()):
+    def answer(self, sql, parameters=(), settings=None):
         try:
+            self.set(settings or {})
             return self.execute(sql, parameters or None).fetchall()
         except psycopg.Error as error:
-            if self.broken:
-                error.add_note(sql)
-                raise
             return error
 
 
@@ -61,12 +60,12 @@ class VarveSession(Session):
                 self.execute(f"ALTER TABLE {table.name} SET ({table.options})")
 
     def drop(self, tables):
-        for table in tables:
-            self.execute(f"DROP TABLE {table.name}")
+        with contextlib.suppress(psycopg.OperationalError):  # The coordinator may have crashed.
+            for table in tables:
+                self.execute(f"DROP TABLE {table.name}")
 
     def ask(self, query, comment=""):
-        self.set({"TimeZone": query.time_zone})
-        return self.answer(query.sql + comment, query.parameters)
+        return self.answer(query.sql + comment, query.parameters, {"TimeZone": query.time_zone})
 
     def ask_with_reuse(self, query):
         """The second is answered by the kept result, and the third, whose text is new, by partial results."""

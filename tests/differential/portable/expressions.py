@@ -126,7 +126,17 @@ class Expressions:
         rng = self.rng
         if nesting > 0 and rng.random() < 0.3:
             return self.combined([self.condition(nesting - 1, depth) for _ in range(rng.randint(2, 3))])
-        return self.test_of(self.value(depth=depth), depth)
+        return self.row_test() if rng.random() < 0.05 else self.test_of(self.value(depth=depth), depth)
+
+    def row_test(self):
+        rng, types = self.rng, [self.any_type() for _ in range(self.rng.randint(2, 3))]
+
+        def row():
+            return f"({', '.join(self.literal(type) if rng.random() < 0.3 else self.sql(type, 0) for type in types)})"
+
+        if rng.random() < 0.3:
+            return f"({row()} {rng.choice(['IN', 'NOT IN'])} ({row()}, {row()}))"
+        return f"({row()} {rng.choice(COMPARISONS)} {row()})"
 
     def combined(self, conditions):
         return f"({self.rng.choice(['', '', 'NOT '])}({self.rng.choice([' OR ', ' AND ']).join(conditions)}))"

@@ -74,7 +74,7 @@ class Relations:
         if scope.outer and self.rng.random() < 0.12:
             over = self.over(scope=scope)
             return self.select(self.some(over.value, 2), self.rng.choice(["", f"WHERE {over.condition(0)}"]))
-        return self.table(self.rng.choices(self.world.small, [1, 2, 3, 5, 6, 6, 5])[0])
+        return self.table(self.rng.choices(self.world.small, [1, 1, 2, 5, 8, 8, 8])[0])
 
     def relation(self, scope):
         if scope.depth <= 0 or self.rng.random() < 0.2:
@@ -87,7 +87,8 @@ class Relations:
     def link(self, left, right, comparisons=("=", "=", "=", *COMPARISONS)):
         """A comparison with one side from each."""
         type = self.rng.choice([a.type for a in left.columns for b in right.columns if a.type == b.type] or [INTEGER])
-        return f"({left.sql(type)} {self.rng.choice(comparisons)} {right.sql(type)})"
+        depth = self.rng.choice([0, 0, 1])
+        return f"({left.sql(type, depth)} {self.rng.choice(comparisons)} {right.sql(type, depth)})"
 
     def where(self, source, scope):
         rng, conditions = self.rng, []
@@ -190,7 +191,9 @@ class Relations:
         rng, (source, rest) = self.rng, self.rows(scope)
         values = self.some(self.over(source, scope=scope).value, 3)
         order = order_by(rng, range(1, len(values) + 1))
-        return self.select(values, f"{rest} {order} LIMIT {rng.choice([0, 1, 2, 3, 5])} OFFSET {rng.choice([0, 0, 1])}")
+        return self.select(
+            values, f"{rest} {order} LIMIT {rng.choice([0, 1, 1, 2, 2, 3, 3, 5, 5])} OFFSET {rng.choice([0, 0, 1])}"
+        )
 
     def set_operation(self, scope):
         (left, first), (right, second) = self.rows(scope), self.rows(scope.inside())
