@@ -60,6 +60,18 @@ def sales_query(seed: int, first_id: int, rows: int, day: str) -> str:
         FROM drawn ORDER BY {SORT_ORDER}, sold_at"""
 
 
+def dimension_queries(seed: int) -> dict[str, str]:
+    return {
+        "stores": f"""SELECT id::INTEGER AS store_id, 'Store ' || id AS store_name,
+                       'Region ' || floor({REGIONS} * {uniform(seed, "region")})::INTEGER AS region
+                FROM range(1, {STORES + 1}) AS ids(id)""",
+        "products": f"""SELECT id::INTEGER AS product_id, 'Product ' || id AS product_name,
+                       'Category ' || floor({CATEGORIES} * {uniform(seed, "category")})::INTEGER AS category,
+                       'Brand ' || floor({BRANDS} * {uniform(seed, "brand")})::INTEGER AS brand
+                FROM range(1, {PRODUCTS + 1}) AS ids(id)""",
+    }
+
+
 def write_parquet(query: str, path: Path) -> Path:
     if not path.exists():
         path.parent.mkdir(parents=True, exist_ok=True)
@@ -114,20 +126,7 @@ class Sales:
 
     def dimension_files(self) -> dict[str, Path]:
         files = self.table_files()
-        write_parquet(
-            f"""SELECT id::INTEGER AS store_id, 'Store ' || id AS store_name,
-                       'Region ' || floor({REGIONS} * {uniform(self.seed, "region")})::INTEGER AS region
-                FROM range(1, {STORES + 1}) AS ids(id)""",
-            files["stores"][0],
-        )
-        write_parquet(
-            f"""SELECT id::INTEGER AS product_id, 'Product ' || id AS product_name,
-                       'Category ' || floor({CATEGORIES} * {uniform(self.seed, "category")})::INTEGER AS category,
-                       'Brand ' || floor({BRANDS} * {uniform(self.seed, "brand")})::INTEGER AS brand
-                FROM range(1, {PRODUCTS + 1}) AS ids(id)""",
-            files["products"][0],
-        )
-        return {table: files[table][0] for table in ("stores", "products")}
+        return {table: write_parquet(query, files[table][0]) for table, query in dimension_queries(self.seed).items()}
 
     def generate(self) -> None:
         self.dimension_files()

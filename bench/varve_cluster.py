@@ -53,6 +53,13 @@ def new_cluster(folder: Path | None, cores: list[int], **options: Any) -> Cluste
     )
 
 
+def load_missing_tables(cluster: Cluster, table_files: dict[str, list[Path]]) -> None:
+    present = {name for (name,) in cluster.sql("SELECT table_name FROM sys.tables")}
+    for table, files in table_files.items():
+        if table not in present:
+            cluster.load(table, *files)
+
+
 def load_tables(cluster: Cluster, data: sales.Sales) -> None:
     """Takes the tables back to the source data if the cluster has them from an earlier run."""
     loaded = "SELECT max(version) FROM sys.history WHERE table_name = 'sales' AND readable AND rows_added = %s"

@@ -6,15 +6,14 @@ import sys
 from datetime import timedelta
 from pathlib import Path
 
+from bench.alone import print_alone
 from bench.contest import Contest
 from bench.dashboards import WINDOW_ENDS
 from bench.peers import DuckDBNative
+from bench.plain_oracle import Oracle
 from bench.second_schema import queries
-from bench.second_schema.alone import print_alone
-from bench.second_schema.oracle import Oracle
 from bench.second_schema.trips import LAST_DAY, Trips
-from bench.varve_cluster import Varve, new_cluster
-from tools.local_cluster import Cluster
+from bench.varve_cluster import Varve, load_missing_tables, new_cluster
 
 RUNS = ["capacity", "alone"]
 
@@ -35,13 +34,6 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def load_tables(cluster: Cluster, data: Trips) -> None:
-    present = {name for (name,) in cluster.sql("SELECT table_name FROM sys.tables")}
-    for table, files in data.table_files().items():
-        if table not in present:
-            cluster.load(table, *files)
-
-
 def main() -> None:
     options = parse_arguments()
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
@@ -51,7 +43,7 @@ def main() -> None:
     data = Trips(folder, options.rows, options.data_seed)
     data.generate()
     with new_cluster(options.dir, cores, workers=options.workers, coordinators=options.coordinators) as cluster:
-        load_tables(cluster, data)
+        load_missing_tables(cluster, data.table_files())
         files, size = cluster.sql("SELECT count(*), sum(bytes) FROM sys.files WHERE table_name = 'trips'")[0]
         print(f"{data.rows:,} trips in {files} files, {size / 10**9:.2f} GB")
         if not options.runs:
@@ -65,7 +57,7 @@ def main() -> None:
         if "capacity" in options.runs:
             contest.capacity([peer, varve], options.rounds, options.seconds, options.seed)
         if "alone" in options.runs:
-            print_alone(contest, peer, varve, options.seed)
+            print_alone(contest, peer, varve, queries.draw_dashboard, options.seed)
 
 
 if __name__ == "__main__":

@@ -47,6 +47,14 @@ def test_the_second_schema_gets_the_answers_of_duckdb(tmp_path, pytestconfig):
     assert (output.count("| `"), output.count("| inf |")) == (30, 0), output
 
 
+def test_the_wide_benchmark_checks_answers_through_loads_and_a_changed_dimension(tmp_path, pytestconfig):
+    flags = "--rows 120000 --customers 5000 --coordinators 1 --cores 2 --worker-memory 1GB --seconds 1 --rounds 1"
+    command = [sys.executable, "-m", "bench.wide", "--data", tmp_path, *flags.split()]
+    command += ["--rates", "150", "--open-seconds", "6"]
+    output = subprocess.run(command, cwd=pytestconfig.rootpath, check=True, stdout=subprocess.PIPE, text=True).stdout
+    assert (output.count("| `"), output.count("| inf |"), output.count("from empty")) == (14, 0, 1), output
+
+
 def test_the_oracle_notices_a_missing_row_and_a_missed_load(data):
     oracle = Oracle(data)
     query = next(q for q in fresh_queries("1") if q.shape == "region_by_channel" and q.last_day.day > 25)

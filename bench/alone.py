@@ -3,6 +3,7 @@
 import random
 import statistics
 import time
+from collections.abc import Callable
 
 import psutil
 
@@ -10,7 +11,6 @@ from bench import traffic
 from bench.contest import Contest, cores_besides, pinned
 from bench.dashboards import Query
 from bench.report import latencies_of
-from bench.second_schema import queries
 from bench.traffic import Engine, Reply
 
 TIMES_ALONE = 5
@@ -41,17 +41,25 @@ def alone(contest: Contest, engine: Engine, tiles: list[Query]) -> dict[str, tup
             measured = ask_in_turn(engine, tiles, [process.pid for process in owner.processes()])
     contest.check([reply for reply, _ in measured])
     figures = {}
-    for shape in queries.SHAPES:
+    for shape in {tile.shape for tile in tiles}:
         replies, cpu = zip(*(pair for pair in measured if pair[0].query.shape == shape), strict=True)
         figures[shape] = statistics.median(latencies_of(list(replies))), statistics.mean(cpu)
     return figures
 
 
-def print_alone(contest: Contest, peer: Engine, varve: Engine, seed: int) -> None:
+def print_alone(
+    contest: Contest, peer: Engine, varve: Engine, draw_dashboard: Callable[[random.Random], list[Query]], seed: int
+) -> None:
     rng = random.Random(f"alone {seed}")
-    tiles = [query for _ in range(TIMES_ALONE) for query in queries.draw_dashboard(rng)]
+    tiles = [query for _ in range(TIMES_ALONE) for query in draw_dashboard(rng)]
     theirs, ours = alone(contest, peer, tiles), alone(contest, varve, tiles)
     print("| Query | Varve, ms | Its CPU, ms | DuckDB, ms | Its CPU, ms |\n|---|--:|--:|--:|--:|")
     rows = {f"`{shape}`": (*ours[shape], *theirs[shape]) for shape in sorted(ours, key=lambda s: -ours[s][1])}
     for name, figures in (*rows.items(), ("All", map(sum, zip(*rows.values(), strict=True)))):
-        print(f"| {name} | " + " | ".join(f"{1000 * seconds:.0f}" for seconds in figures) + " |")
+        print(f"| {name} | " + " | ".join(f"{1000 * seconds:.1f}" for seconds in figures) + " |")
+    ratios = {shape: theirs[shape][1] / ours[shape][1] for shape in ours}
+    worst = min(ratios, key=ratios.__getitem__)
+    print(
+        f"DuckDB's CPU over Varve's: geometric mean {statistics.geometric_mean(ratios.values()):.2f}, "
+        f"worst {ratios[worst]:.2f} ({worst})"
+    )
