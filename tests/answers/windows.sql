@@ -1,0 +1,86 @@
+CREATE TABLE w (id INT, k INT, v INT);
+INSERT INTO w VALUES (1, 5, NULL), (2, 5, 40), (3, 6, 70);
+
+-- case: a repeated partition key
+SELECT count(*) OVER (PARTITION BY k, k), count(*) OVER (PARTITION BY k, id) FROM w WHERE k = 5;
+--> 2 | 1
+--> 2 | 1
+
+-- case: streaming
+SELECT first_value(id) OVER (ROWS BETWEEN CURRENT ROW AND CURRENT ROW) FROM w ORDER BY id;
+--> 1
+--> 2
+--> 3
+SELECT count(back) FROM (SELECT lag(i, 500) OVER () AS back FROM generate_series(0, 9999) r(i) WHERE i % 10 = 0) q;
+--> 500
+SELECT count(*) FROM (SELECT i, lead((i + 1) * 2, 2000) OVER () AS x FROM range(20000) r(i) WHERE i % 16 > 0)
+WHERE x - 2 * i BETWEEN 4268 AND 4270;
+--> 16750
+SELECT sum(x) OVER (ROWS UNBOUNDED PRECEDING) FROM (SELECT 4 AS x UNION ALL SELECT 4) u;
+--> 4
+--> 8
+SELECT count(*) OVER (ROWS UNBOUNDED PRECEDING) FROM range(2) a(x) FULL JOIN range(1, 3) b(y) ON x = y;
+--> 1
+--> 2
+--> 3
+SELECT lead(id, -9223372036854775807 - 1) OVER (), lead(id, 9223372036854775807, 0) OVER () FROM w WHERE id > 1;
+--> NULL | 0
+--> NULL | 0
+
+-- case: frames
+SELECT count(*) OVER (ORDER BY k RANGE BETWEEN 1 PRECEDING AND 0 PRECEDING),
+  count(*) OVER (ORDER BY k RANGE BETWEEN 0 FOLLOWING AND 1 FOLLOWING),
+  count(*) OVER (ORDER BY id ROWS BETWEEN 9223372036854775807 FOLLOWING AND UNBOUNDED FOLLOWING) FROM w ORDER BY id;
+--> 2 | 3 | 0
+--> 2 | 3 | 0
+--> 3 | 1 | 0
+
+-- case: ranks with an order of their own
+SELECT rank(ORDER BY k) OVER (ORDER BY k, id),
+  cume_dist(ORDER BY id) OVER (ORDER BY id ROWS BETWEEN 2 FOLLOWING AND 3 FOLLOWING)::INT,
+  ntile(2 ORDER BY id) OVER (ORDER BY id ROWS BETWEEN 2 FOLLOWING AND 3 FOLLOWING) FROM w ORDER BY id;
+--> 1 | 0 | 1
+--> 1 | 0 | NULL
+--> 3 | 0 | NULL
+
+-- case: values with an order of their own
+SELECT last_value(v ORDER BY k IGNORE NULLS) OVER (PARTITION BY v, id), nth_value(id, 2 ORDER BY id) OVER (PARTITION BY k),
+  last_value(nullif(v, v) ORDER BY k IGNORE NULLS) OVER (),
+  lead(v ORDER BY id) OVER (ORDER BY k ROWS BETWEEN 1 PRECEDING AND 3 PRECEDING),
+  lead(v ORDER BY id IGNORE NULLS) OVER () FROM w ORDER BY id;
+--> NULL | 2 | NULL | NULL | 40
+--> 40 | 2 | NULL | NULL | 70
+--> 70 | NULL | NULL | NULL | NULL
+
+-- case: fill
+SELECT fill(v ORDER BY id) OVER (PARTITION BY id ORDER BY id), fill(v ORDER BY id) OVER (ORDER BY id),
+  fill(100 - v) OVER (ORDER BY id) FROM w ORDER BY id;
+--> NULL | 10 | 90
+--> 40 | 40 | 60
+--> 70 | 70 | 30
+SELECT fill(y::BIGINT ORDER BY x) OVER () FROM (VALUES (1, 9e18), (2, NULL), (3, -9e18)) v(x, y) ORDER BY x;
+--> 9000000000000000000
+--> 0
+--> -9000000000000000000
+SELECT fill(y::UINTEGER) OVER (ORDER BY x + 9000000000000000000), fill(y + 1000000000000000000000000000000) OVER (ORDER BY x),
+  fill(y) OVER (ORDER BY (x - 2) * 1.5e308) FROM (VALUES (1, 30), (2, NULL), (3, 10)) v(x, y) QUALIFY y IS NULL;
+--> 20 | 1000000000000000000000000000020 | 20
+SELECT fill(y::DECIMAL(2, 0)) OVER (ORDER BY x) FROM (VALUES (1, 10), (2, 90), (3, NULL)) v(x, y) QUALIFY y IS NULL;
+--> NULL
+
+-- case: aggregates with an order of their own, or DISTINCT
+SELECT DISTINCT array_to_string(list(DISTINCT i % 2 ORDER BY i % 2) OVER (ORDER BY i % 2
+  ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING), ' ') FROM range(80) r(i);
+--> 0 1
+SELECT mode(i // 2 % 2 ORDER BY i) OVER (ORDER BY i) FROM range(1, 5) r(i) ORDER BY i;
+--> 0
+--> 0
+--> 1
+--> 0
+SELECT median(DISTINCT x) OVER (ORDER BY i ROWS UNBOUNDED PRECEDING EXCLUDE CURRENT ROW)::INT
+FROM (VALUES (1, 2), (2, 2), (3, 8), (4, 0)) v(i, x) QUALIFY i = 4;
+--> 5
+
+-- case: a volatile filter leaves the partitions whole
+SELECT DISTINCT c FROM (SELECT count(*) OVER (PARTITION BY i % 2) AS c FROM range(1000) r(i)) WHERE random() < 0.5;
+--> 500
