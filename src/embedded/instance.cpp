@@ -3,6 +3,7 @@
 #include <duckdb/common/error_data.hpp>
 
 #include <array>
+#include <regex>
 #include <string_view>
 
 namespace varve::embedded {
@@ -76,6 +77,15 @@ constexpr auto kCutFrom =
     std::to_array<std::string_view>({"\n\nPossible solutions:", "\n\nStack Trace:", "\n\nPlease try installing",
                                      "\n\nUse \"SET ", " Use \"SET ", "\nDatabase is launched in in-memory mode"});
 
+// DuckDB has one message for text that is no number and for a number that does not fit.
+bool IsAboutOverflow(std::string_view message) {
+  constexpr size_t kLongest = 300;  // Matching takes stack for each character.
+  static const std::regex kPattern(
+      R"(^Could not convert string ['"] *[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)? *['"] to (U?INT|DECIMAL))");
+  const std::string start(message.substr(0, kLongest));
+  return std::regex_search(start, kPattern);
+}
+
 }  // namespace
 
 std::unique_ptr<duckdb::DBConfig> InstanceConfig(const InstanceOptions& options) {
@@ -107,6 +117,8 @@ Error ToError(const duckdb::ErrorData& error) {
     return {ours->second, "{}", message};
   }
   for (const std::string_view tail : kCutFrom) message = message.substr(0, message.find(tail));
+  if (error.Type() == ExceptionType::CONVERSION && IsAboutOverflow(message))
+    return {sqlstate::kOutOfRange, "{}", message};
   for (const Mapping& mapping : kMappings) {
     if (mapping.type == error.Type() && message.contains(mapping.phrase)) return {mapping.code, "{}", message};
   }

@@ -13,3 +13,92 @@ SELECT '100000e-3'::DECIMAL(5,2), '7e-9'::INT, '0.7e-1'::INT, '12345e-2'::TINYIN
 --> 100.00 | 0 | 0 | 123 | 0 | 0
 SELECT TRY_CAST('9.9995e2' AS DECIMAL(4,1)), TRY_CAST('1e99999' AS HUGEINT), TRY_CAST('1e' AS INT), '0x1e1'::INT;
 --> NULL | NULL | NULL | 481
+
+-- case: a number that does not fit is an overflow, whatever it is cast from
+SELECT '300'::TINYINT;
+--> ERROR 22003
+SELECT '1e5'::DECIMAL(4,1);
+--> ERROR 22003
+SELECT 127.5::TINYINT;
+--> ERROR 22003
+SELECT '3 00'::TINYINT;
+--> ERROR 22P02
+
+-- case: casts to a decimal
+SELECT 99.94::DECIMAL(3,1), (-0.7)::DECIMAL(38,10)::DECIMAL(4,4), TRY_CAST(99.95 AS DECIMAL(3,1));
+--> 99.9 | -0.7000 | NULL
+SELECT 1e22::DECIMAL(38,10), 123456.7::REAL::DECIMAL(18,3), '0.5000000000000000000000000000000000000000000001'::HUGEINT;
+--> 10000000000000000000000.0000000000 | 123456.700 | 1
+
+-- case: partial sums that overflow together
+CREATE TABLE t (x DECIMAL(38,18)) WITH (file_rows = 1, auto_compact = false);
+INSERT INTO t VALUES (88000000000000000000), (88000000000000000000);
+SELECT sum(x) FROM t;
+--> ERROR 22003
+SELECT avg(x) FROM t;
+--> ERROR 22003
+SELECT sum(x) OVER () FROM t;
+--> ERROR 22003
+
+-- case: a sum at the edge of its type
+CREATE TABLE t (k INT, x DECIMAL(38,0), h HUGEINT) WITH (file_rows = 1, auto_compact = false);
+INSERT INTO t VALUES (1, repeat('9', 38), '170141183460469231731687303715884105727'), (1, 1, 1), (2, -1, -1);
+SELECT sum(x) FROM t WHERE k = 1 GROUP BY k;
+--> ERROR 22003
+SELECT sum(h) FROM t WHERE k = 1;
+--> ERROR 22003
+SELECT sum(x) FROM t;
+--> 99999999999999999999999999999999999999
+
+-- case: compensated sums, and averages of times
+SELECT fsum(x), favg(x) FROM (VALUES (1::DOUBLE), ('inf'), (2)) v(x);
+--> Infinity | Infinity
+SELECT avg(to_microseconds(x)) FROM (VALUES (10), (10), (12)) v(x);
+--> 00:00:00.00001
+SELECT epoch_us(avg(make_timestamp(x))) FROM (VALUES (-1), (-2), (-2)) v(x);
+--> -2
+
+-- case: rounding to tens and beyond
+SELECT round(700::DECIMAL(3,0), -3), round(-9999::DECIMAL(4,0), -1), round(499.9, -3), trunc(999.9, -3);
+--> 1000 | -10000 | 0 | 0
+SELECT round(x, -9), trunc(x, -9) FROM (VALUES (1.5), (NULL)) v(x);
+--> 0 | 0
+--> NULL | NULL
+SELECT round(127::TINYINT, -1);
+--> ERROR 22003
+SELECT round(9223372036854775807, -19);
+--> ERROR 22003
+SELECT round(repeat('9', 38)::DECIMAL(38,0), -1);
+--> ERROR 22003
+SELECT round(9223372036854775804, -1), trunc(18446744073709551615::UBIGINT, -19);
+--> 9223372036854775800 | 10000000000000000000
+SELECT round('inf'::DOUBLE, -1), round('nan'::DOUBLE, -1), trunc(5::DOUBLE, -400);
+--> Infinity | NaN | 0
+SELECT round(1.7e308, -308);
+--> ERROR 22003
+
+-- case: functions at the ends of their range
+SELECT atanh(-1), atanh(1), bit_count(-1::HUGEINT);
+--> -Infinity | Infinity | 128
+
+-- case: printf with a thousands separator
+SELECT printf('%,.0f', -1200), printf('%,d', -1200), printf('%,.0f', 18446744073709551615::UBIGINT);
+--> -1,200 | -1,200 | 18,446,744,073,709,551,615
+SELECT printf('%,.2f', -1200);
+--> ERROR 22000
+
+-- case: casts to and from BIGNUM
+SELECT '8.7'::BIGNUM, '-99.5'::BIGNUM, '-0.3'::BIGNUM, '.5'::BIGNUM, 8.7::DOUBLE::BIGNUM, (-0.3)::DOUBLE::BIGNUM;
+--> 9 | -100 | 0 | 1 | 9 | 0
+SELECT 72057594037927936::BIGNUM, '-18446744073709551616'::BIGNUM::HUGEINT;
+--> 72057594037927936 | -18446744073709551616
+SELECT TRY_CAST('x' AS BIGNUM), TRY_CAST('-1'::BIGNUM AS UTINYINT), TRY_CAST('340282366920938463463374607431768211457'::BIGNUM AS INT);
+--> NULL | NULL | NULL
+SELECT '128'::BIGNUM::TINYINT;
+--> ERROR 22003
+
+-- case: arithmetic on BIGNUM
+SELECT x - x, x + -x = '0'::BIGNUM, -x = ('-' || x::TEXT)::BIGNUM FROM (SELECT repeat('7', 30)::BIGNUM AS x);
+--> 0 | t | t
+SELECT count(DISTINCT s), max(s) FROM (SELECT sum(200::BIGNUM) OVER (ORDER BY i ROWS 99 PRECEDING) s FROM range(500) r(i));
+--> 100 | 20000

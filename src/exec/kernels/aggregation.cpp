@@ -36,21 +36,26 @@ using AddTotals = void (*)(data_ptr_t state, int64_t count, int64_t sum);
 void AddToCount(data_ptr_t state, int64_t count, int64_t) { *reinterpret_cast<int64_t*>(state) += count; }
 
 template <typename T>
-T SumAs(int64_t sum) {
-  if constexpr (std::is_same_v<T, double>) return std::bit_cast<double>(sum);
-  return T(sum);
+void AddInto(T& total, int64_t sum) {
+  if constexpr (std::is_same_v<T, double>) {
+    total += std::bit_cast<double>(sum);
+  } else if constexpr (std::is_same_v<T, hugeint_t>) {
+    total = duckdb::Hugeint::Add(total, sum);  // Wider values may have brought it to its limit.
+  } else {
+    total += sum;
+  }
 }
 
 template <typename T>
 void AddToSum(data_ptr_t state, int64_t count, int64_t sum) {
   reinterpret_cast<SumState<T>*>(state)->is_set |= count != 0;
-  reinterpret_cast<SumState<T>*>(state)->sum += SumAs<T>(sum);
+  AddInto(reinterpret_cast<SumState<T>*>(state)->sum, sum);
 }
 
 template <typename T>
 void AddToAverage(data_ptr_t state, int64_t count, int64_t sum) {
   reinterpret_cast<AverageState<T>*>(state)->count += count;
-  reinterpret_cast<AverageState<T>*>(state)->sum += SumAs<T>(sum);
+  AddInto(reinterpret_cast<AverageState<T>*>(state)->sum, sum);
 }
 
 // How the kernels compute an aggregate: from a count of its rows, and either an exact sum or another reduction.

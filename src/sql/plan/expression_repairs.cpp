@@ -65,25 +65,6 @@ void RepairListSelection(duckdb::BoundFunctionExpression& call) {
             });
 }
 
-// A BIGNUM sum that comes to zero keeps the length of its operands, with bytes that were never written.
-void RepairBignumZero(duckdb::BoundFunctionExpression& call) {
-  if (call.return_type.id() != duckdb::LogicalTypeId::BIGNUM || call.children.size() != 2) return;
-  call.function.function = [compute = call.function.function](duckdb::DataChunk& operands,
-                                                              duckdb::ExpressionState& state, duckdb::Vector& result) {
-    constexpr std::string_view kZero("\x80\x00\x01\x00", 4);  // Its header says: positive, one byte.
-    compute(operands, state, result);
-    result.Flatten(operands.size());
-    auto* numbers = duckdb::FlatVector::GetData<duckdb::string_t>(result);
-    for (duckdb::idx_t row = 0; row < operands.size(); ++row) {
-      if (duckdb::FlatVector::IsNull(result, row)) continue;
-      if (std::string_view(numbers[row].GetData(), numbers[row].GetSize()).starts_with(kZero)) {
-        numbers[row] = duckdb::string_t(kZero.data(), kZero.size());
-      }
-    }
-    if (operands.AllConstant()) result.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
-  };
-}
-
 // The statistics of date_trunc say that it is never NULL, since they take that from its first argument.
 void RepairTruncation(duckdb::ScalarFunction& function) {
   if (function.name == "date_trunc" || function.name == "datetrunc") function.statistics = nullptr;
@@ -114,7 +95,6 @@ void RepairForOptimizer(duckdb::LogicalOperator& plan) {
   ForEachExpression(plan, [&](ExpressionPtr& expression) {
     if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
       RepairTruncation(expression->Cast<duckdb::BoundFunctionExpression>().function);
-      RepairBignumZero(expression->Cast<duckdb::BoundFunctionExpression>());  // For those that it folds.
     }
   });
 }
@@ -126,7 +106,6 @@ void RepairForEvaluation(duckdb::LogicalOperator& plan) {
     } else if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
       RepairCall(expression->Cast<duckdb::BoundFunctionExpression>().function);
       RepairListSelection(expression->Cast<duckdb::BoundFunctionExpression>());
-      RepairBignumZero(expression->Cast<duckdb::BoundFunctionExpression>());
     }
   });
 }

@@ -107,7 +107,8 @@ bool Reuse::IsAllowed(const StatementContext& context) {
 
 Reuse::Watchers Reuse::Watch(Workspace& workspace) {
   StatementContext& context = workspace.state().context;
-  Watchers watchers{std::make_shared<RecordingSnapshot>(context.snapshot, context.as_of.has_value()),
+  Watchers watchers{std::make_shared<RecordingSnapshot>(context.snapshot, context.as_of.has_value(),
+                                                        workspace.state().stability.shows_bounds),
                     std::make_shared<ReusingExchange>(partials_, workspace)};
   context.snapshot = watchers.snapshot;
   context.exchange = watchers.exchange;

@@ -46,7 +46,12 @@ bool CastsToZonedTime(const duckdb::Expression& expression) {
 }  // namespace
 
 void Stability::NoteLookup(duckdb::CatalogEntry& entry) {
-  if (entry.type == CatalogType::SCALAR_FUNCTION_ENTRY && (entry.name == "current_date" || entry.name == "today")) {
+  if ((entry.type == CatalogType::AGGREGATE_FUNCTION_ENTRY && entry.name == "bitstring_agg") ||
+      (entry.type == CatalogType::SCALAR_FUNCTION_ENTRY && entry.name == "stats")) {
+    shows_bounds = true;
+    stable = false;
+  } else if (entry.type == CatalogType::SCALAR_FUNCTION_ENTRY &&
+             (entry.name == "current_date" || entry.name == "today")) {
     reads_today = true;
   } else if (entry.type == CatalogType::SCALAR_FUNCTION_ENTRY) {
     stable &= IsStable(entry.Cast<duckdb::ScalarFunctionCatalogEntry>());

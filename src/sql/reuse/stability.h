@@ -20,6 +20,7 @@ struct Stability {
   // Those of its functions that read the clock, although DuckDB calls them consistent and so lets workers run them.
   std::set<std::string> clock_functions;
   bool casts_by_clock = false;  // A time without an offset gets today's.
+  bool shows_bounds = false;    // Its answer depends on the very statistics, so they must not be rounded.
 };
 
 }  // namespace varve::sql

@@ -97,8 +97,9 @@ size_t TableReads::bytes() const {
 
 class RecordingSnapshot::RecordingTable : public Table {
  public:
-  RecordingTable(std::shared_ptr<const Table> table, std::shared_ptr<std::optional<TableReads>> reads, size_t lookup)
-      : table_(std::move(table)), reads_(std::move(reads)), lookup_(lookup) {}
+  RecordingTable(std::shared_ptr<const Table> table, std::shared_ptr<std::optional<TableReads>> reads, size_t lookup,
+                 const bool& exact_bounds)
+      : table_(std::move(table)), reads_(std::move(reads)), lookup_(lookup), exact_bounds_(exact_bounds) {}
 
   const TableDefinition& definition() const override { return table_->definition(); }
   std::optional<catalog::Version> last_change() const override { return table_->last_change(); }
@@ -107,6 +108,7 @@ class RecordingSnapshot::RecordingTable : public Table {
   uint64_t file_count() const override { return table_->file_count(); }
 
   catalog::pb::ColumnStats Summarize(catalog::ColumnId column) const override {
+    if (exact_bounds_) return table_->Summarize(column);
     if (!*reads_) return CoarseSummary(*table_, column);
     auto& summaries = (*reads_)->lookups_[lookup_].summaries;
     if (!summaries.contains(column)) summaries.emplace(column, CoarseSummary(*table_, column));
@@ -128,11 +130,13 @@ class RecordingSnapshot::RecordingTable : public Table {
   const std::shared_ptr<const Table> table_;
   const std::shared_ptr<std::optional<TableReads>> reads_;
   const size_t lookup_;
+  const bool& exact_bounds_;
 };
 
-RecordingSnapshot::RecordingSnapshot(std::shared_ptr<catalog::Snapshot> snapshot, bool as_of)
+RecordingSnapshot::RecordingSnapshot(std::shared_ptr<catalog::Snapshot> snapshot, bool as_of, const bool& exact_bounds)
     : snapshot_(std::move(snapshot)),
       as_of_(as_of),
+      exact_bounds_(exact_bounds),
       reads_(std::make_shared<std::optional<TableReads>>(TableReads())) {}
 
 std::shared_ptr<const Table> RecordingSnapshot::FindTable(const catalog::TableName& name, catalog::Version at) {
@@ -149,7 +153,8 @@ std::shared_ptr<const Table> RecordingSnapshot::FindTable(const catalog::TableNa
     }
     *reads_ = std::move(reads);
   }
-  if (table) table = std::make_shared<RecordingTable>(table, reads_, *reads_ ? (*reads_)->lookups_.size() - 1 : 0);
+  const size_t lookup = *reads_ ? (*reads_)->lookups_.size() - 1 : 0;
+  if (table) table = std::make_shared<RecordingTable>(table, reads_, lookup, exact_bounds_);
   return found_[key] = table;
 }
 

@@ -50,8 +50,9 @@ class TableReads {
 // Passes everything on to another snapshot, with coarse summaries, and notes the answers. For one thread at a time.
 class RecordingSnapshot : public catalog::Snapshot {
  public:
-  // With `as_of`, no version is meant as "the current one".
-  RecordingSnapshot(std::shared_ptr<catalog::Snapshot> snapshot, bool as_of);
+  // With `as_of`, no version is meant as "the current one". Columns' bounds are rounded unless `exact_bounds`, which
+  // binding may still set, and which must outlive the planning.
+  RecordingSnapshot(std::shared_ptr<catalog::Snapshot> snapshot, bool as_of, const bool& exact_bounds);
 
   // So far. Empty if the statement saw uncommitted changes, or asked what cannot be asked again cheaply.
   const std::optional<TableReads>& reads() const { return *reads_; }
@@ -95,6 +96,7 @@ class RecordingSnapshot : public catalog::Snapshot {
 
   const std::shared_ptr<catalog::Snapshot> snapshot_;
   const bool as_of_;
+  const bool& exact_bounds_;
   const std::shared_ptr<std::optional<TableReads>> reads_;  // Shared with its tables.
   std::map<std::tuple<std::string, std::string, catalog::Version>, std::shared_ptr<const catalog::Table>> found_;
 };

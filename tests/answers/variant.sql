@@ -1,0 +1,29 @@
+-- case: no expression has the type VARIANT
+SELECT count(*) FROM range(3) n(a) WHERE a::TEXT::VARIANT::INT = 2;
+--> ERROR 0A000
+SELECT {'p': 1, 'q': 2}::VARIANT = {'q': 2, 'p': 1}::VARIANT;
+--> ERROR 0A000
+SELECT (range(1000)::VARIANT)[700]::INT;
+--> ERROR 0A000
+SELECT to_json(7::VARIANT);
+--> ERROR 0A000
+SELECT 0.25::DECIMAL(2,2)::VARIANT::JSON;
+--> ERROR 0A000
+SELECT repeat('9', 25)::JSON::VARIANT::JSON;
+--> ERROR 0A000
+SELECT [1::VARIANT];
+--> ERROR 0A000
+SELECT len(list_zip([]::VARIANT[], ['some text']::VARIANT[]));
+--> ERROR 0A000
+SELECT TRY_CAST(NULL AS STRUCT(a VARIANT));
+--> ERROR 0A000
+SELECT TRY(1::VARIANT);
+--> ERROR 0A000
+SELECT [variant_extract(NULL, 'a')];
+--> ERROR 0A000
+SELECT json_transform('{"a": 1}', '{"a": "VARIANT"}');
+--> ERROR 0A000
+SELECT * FROM unnest([1]::VARIANT[]);
+--> ERROR 0A000
+CREATE TABLE t (v VARIANT);
+--> ERROR 0A000
