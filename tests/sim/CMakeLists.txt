@@ -5,7 +5,7 @@ file(GLOB simulated CONFIGURE_DEPENDS ${src}/catalog/*.cpp ${src}/meta/*.cpp ${s
 list(FILTER simulated EXCLUDE REGEX "/meta/(backup|client|driver|service).cpp$")
 
 file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
-file(GLOB scenarios CONFIGURE_DEPENDS *.cpp)
+file(GLOB scenarios CONFIGURE_DEPENDS *.cpp load/*.cpp)
 list(FILTER scenarios EXCLUDE REGEX "(_test|/main).cpp$")
 
 add_library(simulator OBJECT ${simulated} ${scenarios})
@@ -16,6 +16,9 @@ use_precompiled_header(simulator base)
 
 add_executable(simulate main.cpp)
 target_link_libraries(simulate PRIVATE simulator CLI11::CLI11)
+
+add_executable(simulate_load load/main.cpp)
+target_link_libraries(simulate_load PRIVATE simulator CLI11::CLI11)
 
 add_executable(sim_test ${tests})
 use_precompiled_header(sim_test base)

@@ -1,0 +1,211 @@
+#include "sim/load/worker.h"
+
+#include <cmath>
+
+#include "schedule/thresholds.h"
+
+namespace varve::sim::load {
+namespace {
+
+using schedule::Lane;
+
+constexpr Duration kStoreLatency = 27ms;
+constexpr size_t kStoreCores = 1024;
+constexpr double kCpuPerExcludedUnit = 10e-6;
+constexpr double kCpuPerBatch = 150e-6;
+constexpr double kCpuPerByteFromDisk = 0.25e-9;
+constexpr size_t kMostPrefetches = 128;
+constexpr Duration kPeerPatience = 400ms;
+constexpr Duration kShunFor = 2s;
+
+double BytesPerSecond(double mbit) { return mbit * 1e6 / 8; }
+uint64_t Megabytes(double count) { return static_cast<uint64_t>(count * 1e6); }
+
+}  // namespace
+
+Site::Site(const Setting& setting)
+    : setting(setting),
+      row_groups(static_cast<uint32_t>(
+          std::ceil(setting.million_rows * 1e6 / static_cast<double>(setting.files) / kRowsPerUnit))),
+      rows_per_unit(setting.million_rows * 1e6 / static_cast<double>(setting.files * row_groups)),
+      world(setting.seed),
+      store(world, "store", kStoreCores, BytesPerSecond(4 * setting.link_mbit)) {
+  for (size_t i = 0; i < setting.workers; ++i) {
+    workers.push_back(std::make_unique<Worker>(*this, i));
+    seeds.push_back(placement::SeedOf(workers.back()->host.process.name()));
+  }
+  for (catalog::FileId file = 1; file <= setting.files; ++file) workers[placement::Owner(file, seeds)]->Preload(file);
+}
+
+Connection& Site::Between(Host& from, Host& to, bool for_data) {
+  return connections.try_emplace({&from, &to, for_data}, world, from, to, Seconds(setting.round_trip_ms / 2e3))
+      .first->second;
+}
+
+struct Worker::OpenScan : schedule::ScanQueue::Attachment {
+  explicit OpenScan(const Shape& shape) : shape(shape) {}
+
+  void OnWork(const schedule::pb::FileWork& work) override { owners[work.file().id()] = work.owner(); }
+  void OnDropped() override { dropped = true; }
+
+  const Shape& shape;
+  std::map<catalog::FileId, std::string> owners;
+  std::optional<Instant> set_up_at;
+  bool dropped = false;
+};
+
+struct Worker::Thread {
+  schedule::ScanQueue::Turn turn;
+  std::shared_ptr<OpenScan> scan = std::static_pointer_cast<OpenScan>(turn.attachment);
+};
+
+Worker::Worker(Site& site, size_t index)
+    : host(site.world, fmt::format("worker-{}-{}", site.setting.seed, index), site.setting.cores,
+           BytesPerSecond(site.setting.link_mbit)),
+      site_(site),
+      world_(site.world),
+      index_(index),
+      memory_(Megabytes(site.setting.memory_mb)),
+      disk_(Megabytes(site.setting.disk_mb)) {
+  host.slowness = InSeconds(world_.random.Between(1s, Seconds(site.setting.slowest)));
+  host.process.Every(schedule::kHeartbeatPeriod, [this] { queue_.Heartbeat(); });
+}
+
+void Worker::Preload(catalog::FileId file) {
+  for (uint32_t row_group = 0; row_group < site_.row_groups; ++row_group) {
+    for (const Column column : {kProduct, kRevenue, kCost, kCustomer, kChannel, kQuantity, kSoldAt})
+      disk_.Put(Chunk{file, row_group, column}.key(), site_.ChunkBytes(column), true);
+  }
+}
+
+void Worker::Accept(schedule::LinkId link, Host& coordinator, Receiver receive) {
+  links_[link] = {&site_.Between(host, coordinator, false), std::move(receive)};
+  queue_.OpenLink(link);
+}
+
+void Worker::Receive(schedule::LinkId link, schedule::pb::ToWorker message) {
+  queue_.Receive(link, std::move(message), world_.now());
+  Wake();
+}
+
+// A batch's output is only the decimal number of its bytes.
+void Worker::Send(schedule::LinkId link, schedule::pb::FromWorker message) {
+  auto& [connection, receive] = links_.at(link);
+  const uint64_t bytes = message.ByteSizeLong() + (message.has_batch() ? std::stoull(message.batch().output()) : 0);
+  ++site_.counts.messages;
+  connection->Send(bytes, [&receive, message = std::move(message)] mutable { receive(std::move(message)); });
+}
+
+std::shared_ptr<schedule::ScanQueue::Attachment> Worker::Attach(schedule::pb::ToWorker::Assign& first) {
+  ++site_.counts.workers_asked;
+  return std::make_shared<OpenScan>(kShapes.at(std::stoull(first.plan())));
+}
+
+void Worker::Wake() {
+  for (const Lane lane : {Lane::kShort, Lane::kLong}) {
+    while (threads_at_work_[lane] < site_.setting.cores) {
+      auto turn = queue_.BeginTurn(lane, world_.now());
+      if (!turn) break;
+      ++threads_at_work_[lane];
+      const auto thread = std::make_shared<Thread>(*std::move(turn));
+      OpenScan& scan = *thread->scan;
+      Prefetch(thread->scan, queue_.TakePrefetches(thread->turn));
+      if (!scan.set_up_at) scan.set_up_at = world_.now() + host.Compute(scan.shape.setup_cpu, world_.now());
+      host.process.After(std::max(*scan.set_up_at - world_.now(), 1us), [this, thread] { Step(thread); });
+    }
+  }
+}
+
+void Worker::Step(const std::shared_ptr<Thread>& thread) {
+  if (const auto step = queue_.NextUnit(thread->turn, world_.now())) {
+    Prefetch(thread->scan, step->prefetch);
+    return ScanUnit(thread, {step->unit.file.id(), step->unit.row_group}, 0);
+  }
+  host.process.After(host.Compute(kCpuPerBatch, world_.now()), [this, thread] {
+    schedule::pb::FromWorker::Batch batch;
+    batch.set_output(std::to_string(thread->scan->shape.batch_bytes));
+    queue_.Finish(thread->turn, std::move(batch), world_.now());
+    --threads_at_work_[thread->turn.lane];
+    Wake();
+  });
+}
+
+void Worker::ScanUnit(const std::shared_ptr<Thread>& thread, Chunk unit, size_t columns_read) {
+  const Shape& shape = thread->scan->shape;
+  const bool reads = site_.Reads(shape, unit.row_group) && !thread->scan->dropped;
+  while (reads && columns_read < shape.columns.size()) {
+    unit.column = shape.columns[columns_read++];
+    if (memory_.Use(unit.key())) continue;
+    return Read(unit, thread->scan, [=, this] { ScanUnit(thread, unit, columns_read); });
+  }
+  const double cpu = reads ? shape.cpu_per_row * site_.rows_per_unit : kCpuPerExcludedUnit;
+  host.process.After(host.Compute(cpu, world_.now()), [this, thread] { Step(thread); });
+}
+
+void Worker::Prefetch(const std::shared_ptr<OpenScan>& scan, const std::vector<columns::Unit>& units) {
+  for (const columns::Unit& unit : units) {
+    if (!site_.Reads(scan->shape, unit.row_group)) continue;
+    for (const Column column : scan->shape.columns) {
+      const Chunk chunk{unit.file.id(), unit.row_group, column};
+      if (fetches_.size() < kMostPrefetches && !Has(chunk)) Fetch(chunk, scan, [] {});
+    }
+  }
+}
+
+void Worker::Read(Chunk chunk, const std::shared_ptr<OpenScan>& scan, Done done) {
+  if (memory_.Use(chunk.key())) return done();
+  if (!disk_.Use(chunk.key())) return Fetch(chunk, scan, std::move(done));
+  const uint64_t size = site_.ChunkBytes(chunk.column);
+  const auto bytes = static_cast<double>(size);
+  memory_.Put(chunk.key(), size);
+  memory_.Use(chunk.key());
+  const Duration seek = disk_arm_.Book(Seconds(bytes / 1e6 / site_.setting.disk_mb_per_second), world_.now());
+  host.process.After(std::max(seek, host.Compute(bytes * kCpuPerByteFromDisk, world_.now())), std::move(done));
+}
+
+void Worker::Fetch(Chunk chunk, const std::shared_ptr<OpenScan>& scan, Done done) {
+  std::vector<Done>& waiting = fetches_[chunk.key()];
+  waiting.push_back(std::move(done));
+  if (waiting.size() > 1) return;
+  const bool keeps = placement::RanksWithin(2, chunk.file, site_.seeds[index_], site_.seeds);
+  const Done got = [=, this] {
+    memory_.Put(chunk.key(), site_.ChunkBytes(chunk.column));
+    if (keeps) disk_.Put(chunk.key(), site_.ChunkBytes(chunk.column));
+    for (const auto fetch = fetches_.extract(chunk.key()); const Done& each : fetch.mapped()) each();
+  };
+  const std::string named = scan ? scan->owners.at(chunk.file) : "";
+  const size_t owner = named.empty() ? placement::Owner(chunk.file, site_.seeds) : std::stoull(named);
+  if (owner == index_ || world_.now() < shunned_until_[owner]) return AskStore(chunk, got);
+  AskPeer(*site_.workers[owner], chunk, got, [=, this] {
+    shunned_until_[owner] = world_.now() + kShunFor;
+    AskStore(chunk, got);
+  });
+}
+
+void Worker::AskPeer(Worker& peer, Chunk chunk, Done got, Done failed) {
+  if (!peer.host.process.up()) return failed();
+  const auto answered = std::make_shared<bool>(false);
+  site_.Between(host, peer.host, false).Send(64, [=, this, &peer] {
+    peer.Read(chunk, nullptr, [=, this, &peer] {
+      site_.counts.peer_bytes += site_.ChunkBytes(chunk.column);
+      site_.Between(peer.host, host, true).Send(site_.ChunkBytes(chunk.column), [=] {
+        if (!std::exchange(*answered, true)) got();
+      });
+    });
+  });
+  host.process.After(kPeerPatience, [=] {
+    if (!std::exchange(*answered, true)) failed();
+  });
+}
+
+void Worker::AskStore(Chunk chunk, Done got) {
+  const auto bytes = static_cast<uint64_t>(kParquetShare * static_cast<double>(site_.ChunkBytes(chunk.column)));
+  site_.counts.store_bytes += bytes;
+  host.process.After(kStoreLatency, [=, this] {
+    site_.Between(site_.store, host, true).Send(bytes, [=, this] {
+      host.process.After(host.Compute(kConversionPerValue * site_.rows_per_unit, world_.now()), got);
+    });
+  });
+}
+
+}  // namespace varve::sim::load
