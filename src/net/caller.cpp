@@ -1,7 +1,5 @@
 #include "net/caller.h"
 
-#include <boost/asio/co_spawn.hpp>
-#include <boost/asio/detached.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <map>
 
@@ -9,6 +7,7 @@
 #include "net/event_loop.h"
 #include "net/framed_link.h"
 #include "net/handshake.h"
+#include "net/spawn.h"
 
 namespace varve::net {
 namespace {
@@ -71,7 +70,7 @@ struct Caller::State {
     });
     const auto [line, is_new] = lines.try_emplace(to);
     line->second.Add(id, std::move(call));
-    if (is_new) asio::co_spawn(loop.context(), Operate(to), asio::detached);
+    if (is_new) Spawn(loop.context(), Operate(to));
   }
 
   asio::awaitable<void> Operate(Destination to) {
@@ -83,7 +82,7 @@ struct Caller::State {
       co_await RunLink(
           channel, to.second,
           {.on_open = std::bind_front(&Line::OnOpen, line), .on_message = std::bind_front(&Line::OnReply, line)});
-    } catch (const std::exception& error) {
+    } catch (const Error& error) {
       reason = error.what();
     }
     line->FailAll(Unanswered(to, reason));

@@ -74,7 +74,8 @@ void Channel::Close() {
 }
 
 Address Channel::RemoteAddress() const {
-  const auto endpoint = socket_.remote_endpoint();
+  boost::system::error_code already_closed;
+  const auto endpoint = socket_.remote_endpoint(already_closed);
   return {.host = endpoint.address().to_string(), .port = endpoint.port()};
 }
 

@@ -18,12 +18,12 @@ namespace asio = boost::asio;
 struct EventLoop::State {
   void Run() {
     const auto keep_running = asio::make_work_guard(context);
-    while (!context.stopped()) {
-      try {
-        context.run();
-      } catch (...) {
-        spdlog::error("a task on an event loop failed: {}", CurrentError().what());
-      }
+    try {
+      context.run();
+    } catch (...) {
+      spdlog::critical("a task on an event loop failed, so this node stops: {}", CurrentError().what());
+      spdlog::default_logger()->flush();
+      FailCheck("no task on an event loop throws");
     }
   }
 
@@ -49,7 +49,6 @@ void EventLoop::Every(Duration period, Task task) {
   After(period, [this, period, shared = std::make_shared<Task>(std::move(task))] { Repeat(period, shared); });
 }
 
-// The next run is set before this one, so that a task that throws still repeats.
 void EventLoop::Repeat(Duration period, const std::shared_ptr<Task>& task) {
   After(period, [this, period, task] { Repeat(period, task); });
   (*task)();

@@ -12,6 +12,7 @@ class io_context;
 namespace varve::net {
 
 // One thread that runs short, non-blocking tasks in order. Every method is thread-safe.
+// A task that throws stops the process: it may have left a state machine halfway through a step.
 // An owner calls Stop() before it destroys anything that the tasks use.
 class EventLoop {
  public:

@@ -4,8 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
-#include <boost/asio/co_spawn.hpp>
-#include <boost/asio/detached.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/endian/buffers.hpp>
 #include <cstring>
@@ -15,6 +13,7 @@
 
 #include "base/error.h"
 #include "base/metrics.h"
+#include "net/spawn.h"
 
 namespace varve::net {
 namespace {
@@ -60,8 +59,7 @@ class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
     Enqueue(std::move(message));
     if (std::exchange(flushing_, true)) return;
     asio::post(executor_, [self = shared_from_this()] {
-      if (ChannelPtr channel = self->channel_.lock())
-        asio::co_spawn(self->executor_, Flush(self, channel), asio::detached);
+      if (ChannelPtr channel = self->channel_.lock()) Spawn(self->executor_, Flush(self, channel));
     });
   }
 
@@ -119,7 +117,7 @@ class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
         }
         chunks = self->TakeChunks(written_bytes);
       }
-    } catch (const std::exception&) {
+    } catch (const boost::system::system_error&) {
       channel->Close();
     }
   }
@@ -175,15 +173,11 @@ asio::awaitable<void> RunLink(ChannelPtr channel, std::string service, LinkHandl
     co_await Receive(*channel, outbox, handlers, traffic.received);
   } catch (const boost::system::system_error& error) {
     spdlog::debug("a link ended: {}", error.code().message());
-  } catch (const std::exception& error) {
+  } catch (const Error& error) {
     spdlog::warn("closing a link: {}", error.what());
   }
   channel->Close();
-  try {
-    if (handlers.on_close) handlers.on_close(outbox);
-  } catch (const std::exception& error) {
-    spdlog::error("a link's close handler failed: {}", error.what());
-  }
+  if (handlers.on_close) handlers.on_close(outbox);
 }
 
 }  // namespace varve::net

@@ -21,7 +21,8 @@ class Link {
 
 using LinkPtr = std::shared_ptr<Link>;
 
-// Called on the event loop; any may be empty. A handler that throws closes its link.
+// Called on the event loop; any may be empty. A handler that throws an Error closes its link, which is for
+// messages that it cannot accept. Any other exception stops the process.
 struct LinkHandlers {
   std::function<void(const LinkPtr&)> on_open;
   std::function<void(const LinkPtr&, std::string message)> on_message;

@@ -3,12 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <boost/asio/co_spawn.hpp>
-#include <boost/asio/detached.hpp>
 #include <mutex>
 
+#include "base/error.h"
 #include "net/framed_link.h"
 #include "net/handshake.h"
+#include "net/spawn.h"
 
 namespace varve::net {
 namespace {
@@ -32,7 +32,7 @@ struct Peer::State {
         const Instant opened = Now();
         co_await RunLink(channel, self->service, self->GuardedHandlers());
         if (Now() - opened > kMaxRetryDelay) delay = kFirstRetryDelay;
-      } catch (const std::exception& error) {
+      } catch (const Error& error) {
         if (!self->destroyed && std::exchange(last_failure, error.what()) != error.what()) {
           spdlog::info("cannot reach {} at {}: {}", self->service, self->address.ToString(), last_failure);
         }
@@ -79,7 +79,7 @@ struct Peer::State {
 Peer::Peer(EventLoop& loop, Address address, std::string secret, std::string service, LinkHandlers handlers)
     : state_(std::make_shared<State>(std::move(address), Terms{.secret = std::move(secret)}, std::move(service),
                                      std::move(handlers))) {
-  asio::co_spawn(loop.context(), State::KeepConnected(state_), asio::detached);
+  Spawn(loop.context(), State::KeepConnected(state_));
 }
 
 Peer::~Peer() {

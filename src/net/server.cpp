@@ -4,8 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
-#include <boost/asio/co_spawn.hpp>
-#include <boost/asio/detached.hpp>
 #include <map>
 #include <mutex>
 #include <set>
@@ -15,6 +13,7 @@
 #include "net/call_tag.h"
 #include "net/framed_link.h"
 #include "net/handshake.h"
+#include "net/spawn.h"
 
 namespace varve::net {
 namespace {
@@ -58,7 +57,7 @@ struct Server::State {
   static asio::awaitable<void> AcceptAll(std::shared_ptr<State> self, std::shared_ptr<Acceptor> acceptor) {
     for (uint64_t number = 0;; ++number) {
       const auto channel = std::make_shared<Channel>(co_await Accept(*acceptor));
-      asio::co_spawn(acceptor->get_executor(), Attend(self, channel, number), asio::detached);
+      Spawn(acceptor->get_executor(), Attend(self, channel, number));
     }
   }
 
@@ -109,7 +108,7 @@ Server::Server(EventLoop& loop, const Address& address, std::string secret) : st
   state_->address = {.host = address.host, .port = acceptor->local_endpoint().port()};
   state_->terms.secret = std::move(secret);
   state_->acceptor = acceptor;
-  asio::co_spawn(loop.context(), State::AcceptAll(state_, acceptor), asio::detached);
+  Spawn(loop.context(), State::AcceptAll(state_, acceptor));
 }
 
 Server::~Server() {

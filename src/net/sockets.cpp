@@ -119,6 +119,8 @@ asio::awaitable<Socket> Connect(Address address) {
     }
   } catch (const boost::system::system_error& error) {
     failure = error.code();
+  } catch (const asio::multiple_exceptions&) {
+    failure = asio::error::no_descriptors;  // Nothing else makes both attempts throw.
   }
   throw Error(sqlstate::kConnectionFailure, "{}", failure.message());
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/crypto.h"
+#include "base/error.h"
 #include "net/framed_link.h"
 #include "net/peer.h"
 #include "net/server.h"
@@ -26,7 +27,7 @@ struct EchoNode {
     server.Serve("echo", {.on_open = [this](const LinkPtr&) { ++opens; },
                           .on_message =
                               [](const LinkPtr& link, std::string message) {
-                                if (message == "throw") throw std::runtime_error("asked to");
+                                if (message == "throw") throw Error(sqlstate::kProtocolViolation, "asked to");
                                 link->Send(std::move(message));
                               },
                           .on_close = [this](const LinkPtr&) { ++closes; }});
