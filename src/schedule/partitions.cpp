@@ -4,20 +4,9 @@
 #include <bit>
 #include <numeric>
 
+#include "schedule/thresholds.h"
+
 namespace varve::schedule {
-namespace {
-
-constexpr size_t kFewestBuckets = 1024;
-constexpr size_t kMostBuckets = 16'384;
-// So that threads finish together, and a thief finds something to take.
-constexpr size_t kPartitionsPerThread = 3;
-// Less is not worth a run, or a request to each holder. So a small shuffle has few readers, however many workers exist.
-constexpr uint64_t kLeastBytes = 1 << 20;
-constexpr uint64_t kLeastBytesPerHolder = 64 << 10;
-// A bucket is skewed at this many times the mean.
-constexpr uint64_t kSkew = 4;
-
-}  // namespace
 
 uint32_t BucketCount(size_t threads) { return std::clamp(std::bit_ceil(4 * threads), kFewestBuckets, kMostBuckets); }
 
@@ -28,7 +17,7 @@ std::vector<exec::pb::Partition> PlanPartitions(std::span<const PartitionedInput
     std::ranges::transform(bytes, input.bucket_bytes, bytes.begin(), std::plus());
   }
   const uint64_t total = std::reduce(bytes.begin(), bytes.end());
-  const uint64_t least = std::max(kLeastBytes, supply.holders * kLeastBytesPerHolder);
+  const uint64_t least = std::max(kLeastPartitionBytes, supply.holders * kLeastBytesPerHolder);
   const uint64_t target =
       std::min(std::max(total / (kPartitionsPerThread * supply.threads), least), supply.most_bytes) / supply.fineness +
       1;

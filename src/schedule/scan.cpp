@@ -12,18 +12,12 @@ namespace {
 using pb::FromWorker;
 using pb::ToWorker;
 
-// A scan's buffer is cut into at least this many windows, in case workers join.
-constexpr size_t kFewestWindows = 8;
-
-constexpr Duration kStealPause = 5ms;
-constexpr Duration kPauseAfterRefusal = 15ms;
-constexpr size_t kMostUnitsInOneSteal = 4096;
-constexpr Duration kShortestHedgeDelay = 2 * kLongestSlice;
-
-constexpr Duration kWaitForWorkers = 60s;
-// Without any progress in between. The first is a query that crashes workers, the second a store that is down.
-constexpr int kMostLossesOfOneWorker = 5;
-constexpr int kMostOutages = 2;
+// Whether the cause may lie with the worker: its memory, its disk, or its way to the store. Errors in the data or the
+// statement would be the same everywhere.
+bool MayBeTheWorkers(const Error& error) {
+  const std::string_view kind = std::string_view(error.code()).substr(0, 2);
+  return error.code() == sqlstate::kUnavailable || kind == "08" || kind == "53" || kind == "58" || kind == "XX";
+}
 
 }  // namespace
 
@@ -45,7 +39,6 @@ Scan::Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Worker
   counters_.files_total = counters_.files_pruned + ledger_.file_count();
   if (stage_) {
     ledger_.Accept(stage_->done);
-    avoided_ = stage_->avoided;
     longest_batch_ = std::max(longest_batch_, stage_->batch_time);
   }
   const Owners owners = OwnersWithout(kNobody);
@@ -79,8 +72,7 @@ void Scan::OnBatch(WorkerId from, FromWorker::Batch& batch, Instant now) {
     if (!Sabotaged("reissue-rejected")) Reissue(StillHeld(from, units), kNobody, now);
     return;
   }
-  hedges_ = outages_ = 0;
-  losses_.clear();
+  NoteSuccess(from, now);
   longest_batch_ = std::max(longest_batch_, Duration(batch.elapsed_us()));
   counters_.output_bytes += batch.output().size();
   effects_.Deliver(id_, from, batch, Counters());
@@ -108,13 +100,29 @@ void Scan::OnYield(WorkerId from, const pb::Units& yielded, Instant now) {
 }
 
 void Scan::OnFailure(WorkerId from, const Error& error, Instant now) {
-  // A worker with a full disk is asked again only when no other is left, and then the scan fails.
-  if (error.code() == "53100" && avoided_.insert(from).second) return Abandon(from, now);
-  // Only this worker may be cut off from the store, or have its memory full of other queries. Any other error would be
-  // the same everywhere.
-  const bool others_may_succeed = error.code() == sqlstate::kUnavailable || error.code() == sqlstate::kOutOfMemory;
-  if (!others_may_succeed || (!ledger_.HeldBy(from).empty() && ++outages_ > kMostOutages)) return End(error);
+  if (!MayBeTheWorkers(error)) return End(error);
+  if (failed_.empty()) workers_to_try_ = Awaited().size() + kSpareWorkersTried;
+  failed_.insert(from);
+  if (!ledger_.HeldBy(from).empty() && ++failures_ >= kFewestFailures) {
+    if (failed_.size() >= workers_to_try_ || OwnersWithout(kNobody).exhausted()) return End(error);
+    if (Sabotaged("try-other-workers")) return End(error);
+  }
   Abandon(from, now);
+}
+
+void Scan::NoteSuccess(WorkerId worker, Instant now) {
+  for (const WorkerId failed : std::exchange(failed_, {})) {
+    if (workers_.contains(failed)) workers_.at(failed).health.NoteFailure(now);
+  }
+  workers_.at(worker).health.NoteSuccess();
+  hedges_ = failures_ = 0;
+  losses_.clear();
+}
+
+Owners Scan::OwnersWithout(WorkerId except) const {
+  std::set<WorkerId> avoided = failed_;
+  if (stage_) avoided.insert_range(stage_->avoided);
+  return {workers_, warehouse_, except, avoided};
 }
 
 void Scan::NoteProgress(WorkerId worker, uint32_t open_units) {
@@ -184,6 +192,13 @@ void Scan::Relocate(const exec::pb::InputLocations& locations) {
   for (const auto& [worker, attempt] : attempts_) effects_.Send(worker, message);
 }
 
+void Scan::GiveUpOn(WorkerId holder) {
+  stage_->task.add_lost_holders(holder);
+  ToWorker message = NewMessage();
+  message.set_lost_holder(holder);
+  for (const auto& [worker, attempt] : attempts_) effects_.Send(worker, message);
+}
+
 void Scan::Stop() {
   ToWorker message = NewMessage();
   message.mutable_stop();
@@ -212,13 +227,14 @@ std::vector<Scan::Backlog> Scan::Backlogs(Instant now) const {
 }
 
 std::vector<WorkerId> Scan::WhoCanTake(std::span<const WorkerId> thieves) const {
-  std::set<WorkerId> occupied;
+  std::set<WorkerId> occupied = failed_;
+  if (stage_) occupied.insert_range(stage_->avoided);
   for (const auto& [worker, attempt] : attempts_) {
     if (attempt.thief != kNobody) occupied.insert(attempt.thief);
     if (Throttled(attempt)) occupied.insert(worker);
   }
   const auto can_take = [&](WorkerId thief) {
-    if (occupied.contains(thief) || avoided_.contains(thief) || !ledger_.HeldBy(thief).empty()) return false;
+    if (occupied.contains(thief) || !ledger_.HeldBy(thief).empty()) return false;
     const Worker& worker = workers_.at(thief);
     return worker.warehouse == warehouse_ && !(is_long_ && worker.has_long_work);
   };
@@ -235,7 +251,7 @@ void Scan::Help(WorkerId victim, WorkerId thief, Instant now) {
   }
   // The files that rank the thief highest come first, so it steals the same ones each time and finds them cached.
   // Within a file it takes the last row groups, which the victim would reach last.
-  const placement::WorkerSeed seed = placement::SeedOf(workers_.at(thief).name);
+  const placement::WorkerSeed seed = workers_.at(thief).seed;
   std::ranges::sort(units, std::greater(), [&](UnitId unit) {
     return std::pair(placement::Score(ledger_.file(ledger_.FileIndex(unit)).id(), seed), unit);
   });

@@ -82,6 +82,8 @@ class Scan {
   // Issues units that nobody holds, or that a silent worker does.
   void Tick(Instant now);
   void Relocate(const exec::pb::InputLocations& locations);
+  // The stage's inputs at `holder` are lost. A worker that still needs them fails at once.
+  void GiveUpOn(WorkerId holder);
   // Tells the workers to forget the scan.
   void Stop();
 
@@ -117,8 +119,9 @@ class Scan {
   void OnBatch(WorkerId from, pb::FromWorker::Batch& batch, Instant now);
   void OnYield(WorkerId from, const pb::Units& units, Instant now);
   void OnFailure(WorkerId from, const Error& error, Instant now);
+  void NoteSuccess(WorkerId worker, Instant now);
 
-  Owners OwnersWithout(WorkerId except) const { return {workers_, warehouse_, except, avoided_}; }
+  Owners OwnersWithout(WorkerId except) const;
   // Gives units to their files' owners, partitions to the workers in turn, or either to `chosen`.
   void Issue(const std::vector<UnitId>& units, const Owners& owners, Instant now, WorkerId chosen = kNobody);
   void Reissue(const std::vector<UnitId>& units, WorkerId avoid, Instant now, WorkerId chosen = kNobody);
@@ -145,14 +148,15 @@ class Scan {
   Ledger ledger_;
   size_t window_bytes_ = 0;
   std::map<WorkerId, Attempt> attempts_;
-  std::set<WorkerId> avoided_;
   bool ended_ = false;
 
   Instant last_had_workers_;
   Duration longest_batch_{};
-  // These three count since the last accepted batch.
+  // These count since the last accepted batch.
   int hedges_ = 0;
-  int outages_ = 0;
+  int failures_ = 0;
+  std::set<WorkerId> failed_;
+  size_t workers_to_try_ = 0;
   std::map<std::string, int> losses_;
 
   sql::ScanCounters counters_;

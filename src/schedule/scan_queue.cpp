@@ -8,28 +8,6 @@
 #include "schedule/thresholds.h"
 
 namespace varve::schedule {
-namespace {
-
-// Each batch costs a set-up and a merge, so a turn lasts this long before it makes way for another scan.
-constexpr Duration kShortestSlice = 25ms;
-constexpr int kSliceOverSetup = 4;
-// Newer scans overtake an old one by at most this much, so it still finishes.
-constexpr Duration kLongestSetback = 1s;
-// A scan that seemed short is long once it has run for this long, on however many threads.
-constexpr Duration kLongService = 1s;
-// A thief must first open the plan and build its joins; less waiting than this is not worth sharing.
-constexpr Duration kWorthStealing = 20ms;
-// Work that is over within this time is a burst. Sending its columns to thieves would cost as much as scanning them.
-constexpr Duration kLongestBurst = 200ms;
-// The first units of a scan also wait for its joins and for the store.
-constexpr size_t kUnitsToJudgePace = 4;
-constexpr size_t kPrefetchUnits = 128;
-// A scan that waits for a slow client, or for other workers, gives up its hash tables after this long.
-constexpr Duration kIdleAfter = 2s;
-// Coordinators admit far fewer, but each open cursor may leave one here.
-constexpr size_t kMostScans = 65'536;
-
-}  // namespace
 
 struct ScanQueue::Scan {
   struct Waiting {
@@ -115,6 +93,8 @@ void ScanQueue::Receive(LinkId link, pb::ToWorker message, Instant now) {
     found->second->credit_bytes += message.credit_bytes();
   } else if (message.has_relocate()) {
     found->second->attachment->OnRelocated(std::move(*message.mutable_relocate()));
+  } else if (message.has_lost_holder()) {
+    found->second->attachment->OnHolderLost(message.lost_holder());
   } else if (message.has_stop()) {
     Drop(key);
   }

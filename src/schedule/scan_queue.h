@@ -35,6 +35,7 @@ class ScanQueue {
     // No batch runs, and none has for a while. What can be built again should be freed.
     virtual void OnIdle() {}
     virtual void OnRelocated(exec::pb::InputLocations) {}
+    virtual void OnHolderLost(uint64_t /*holder*/) {}
   };
 
   class Effects {

@@ -8,16 +8,11 @@
 namespace varve::schedule {
 namespace {
 
-// A mistake costs only repeated work, so this is far shorter than any timeout that declares a node dead.
-constexpr Duration kSilenceLimit = 8 * kHeartbeatPeriod;
-// Matching passes over every worker, so with many of them it waits for more to fall idle, or for the next tick.
-constexpr Duration kMatchPausePerWorker = 10us;
-
 // The idle workers that may take from one scan.
 class Thieves {
  public:
   Thieves(std::vector<WorkerId> ids, const Workers& workers) : ids_(std::move(ids)) {
-    for (const WorkerId id : ids_) seeds_.push_back(placement::SeedOf(workers.at(id).name));
+    for (const WorkerId id : ids_) seeds_.push_back(workers.at(id).seed);
   }
 
   // The one that the file ranks highest, or kNobody. It is added to `taken`.
@@ -96,6 +91,7 @@ void Scheduler::ReleaseUnclaimed(WorkerId from, const pb::FromWorker& message) {
 }
 
 void Scheduler::Start(ScanId id, ScanRequest request, Instant now) {
+  ReviewHealth(now);
   if (request.query == 0) {
     const auto entry = scans_.try_emplace(id, id, std::move(request), std::nullopt, workers_, effects_, now).first;
     if (entry->second.ended()) scans_.erase(entry);
@@ -144,6 +140,7 @@ void Scheduler::Tick(Instant now) {
   // After a gap it is we who were not listening, and the workers' messages may be waiting unread.
   if (now - std::exchange(last_tick_, now) > kSilenceLimit / 2) awake_since_ = now;
   FindSilentWorkers(now);
+  ReviewHealth(now);
   for (auto& [id, scan] : scans_) scan.Tick(now);
   ForgetEndedScans();
   for (auto& [query, graph] : graphs_) graph.Tick(now);
@@ -164,6 +161,10 @@ void Scheduler::FindSilentWorkers(Instant now) {
   }
 }
 
+void Scheduler::ReviewHealth(Instant now) {
+  for (auto& [id, worker] : workers_) worker.health.Review(now);
+}
+
 void Scheduler::NoteIfSilent(WorkerId id, Instant awaited_since, Instant now) {
   Worker& worker = workers_.at(id);
   if (worker.silent || now - std::max({worker.last_heard, awaited_since, awake_since_}) <= kSilenceLimit) return;
@@ -177,7 +178,7 @@ void Scheduler::MatchThieves(Instant now) {
   next_match_ = now + kMatchPausePerWorker * std::ssize(workers_);
   std::vector<WorkerId> thieves;
   for (const auto& [id, worker] : workers_) {
-    if (worker.idle && worker.ready()) thieves.push_back(id);
+    if (worker.idle && worker.ready() && !worker.health.set_aside()) thieves.push_back(id);
   }
   if (thieves.empty()) return;
 

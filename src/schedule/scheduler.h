@@ -10,8 +10,6 @@ namespace varve::schedule {
 // No I/O and no lock.
 class Scheduler : ScanRunner {
  public:
-  static constexpr Duration kTickPeriod = 5ms;
-
   explicit Scheduler(StageEffects& effects) : effects_(effects) {}
 
   void AddWorker(WorkerId id, Worker worker, Instant now);
@@ -43,6 +41,7 @@ class Scheduler : ScanRunner {
   void AdvanceGraphs(Instant now);
   void NoteIfSilent(WorkerId id, Instant awaited_since, Instant now);
   void FindSilentWorkers(Instant now);
+  void ReviewHealth(Instant now);
   void MatchThieves(Instant now);
   void ForgetEndedScans();
 

@@ -6,30 +6,13 @@
 
 #include "base/sabotage.h"
 #include "schedule/partitions.h"
+#include "schedule/thresholds.h"
 
 namespace varve::schedule {
 namespace {
 
 using pb::FromWorker;
 using pb::ToWorker;
-
-// A stage that reads more is long work.
-constexpr uint64_t kLongInputBytes = 32 << 20;
-constexpr uint64_t kLongInputRows = 4 << 20;
-// A slow thread's pace through a partition. One that is slower still is repeated elsewhere.
-constexpr uint64_t kSlowBytesPerSecond = 32 << 20;
-// Making outputs again costs far more than repeating a batch, so their holder gets longer. It doubles each time.
-constexpr Duration kPatienceWithHolder = 1s;
-constexpr int kMostSetbacksOfOneWorker = 5;
-// After this many failed reads from it or by it, a worker gets no more of the query's work.
-constexpr int kMostFailedReads = 2;
-// A stage that runs out of memory, as when its output is far larger than its input, starts again on smaller partitions.
-constexpr uint64_t kFinerBy = 8;
-constexpr uint64_t kMostFineness = 64;
-constexpr Duration kPauseBetweenMoves = 50ms;
-// Every reader of a broadcast asks every holder, so small outputs on more workers than this are first collected.
-constexpr size_t kMostHoldersOfSmallBroadcast = 16;
-constexpr uint64_t kCollectedBytesPerHolder = 1 << 20;
 
 Error RestartError() {
   return {sql::kRestartStatement, "a worker was lost with rows that this statement had already used; run it again"};
@@ -307,11 +290,12 @@ void StageGraph::LoseOutputsOf(WorkerId holder) {
   for (auto& [id, stage] : stages_) {
     const auto held =
         std::ranges::stable_partition(stage.outputs, [&](auto& output) { return output.holder != holder; });
-    // A scan that has delivered has read its broadcasts, and may well finish without them.
+    // A scan that has delivered has read its broadcasts, and may finish without them unless they are large.
     const auto stops = [&](const StageInput& input) {
       return !stages_.at(input.stage).complete && (!input.whole || stage.done.empty() || !held.empty());
     };
     if (std::ranges::any_of(stage.request.inputs, stops)) Halt(stage);
+    if (Scan* scan = runner_.Find(stage.scan); scan && !stage.request.inputs.empty()) scan->GiveUpOn(holder);
     if (held.empty()) continue;
     const std::vector<Output> lost(std::from_range, held);
     stage.outputs.erase(held.begin(), held.end());
@@ -350,7 +334,7 @@ void StageGraph::OnUnreadable(ScanId scan, WorkerId reader, WorkerId holder) {
 }
 
 void StageGraph::NoteSetback(const std::string& worker) {
-  if (++setbacks_[worker] <= kMostSetbacksOfOneWorker) return;
+  if (++setbacks_[worker] <= kMostLossesOfOneWorker) return;
   FailAll(Error(sqlstate::kUnavailable, "{} lost its part of this query {} times", worker, setbacks_[worker]));
 }
 

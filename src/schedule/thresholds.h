@@ -1,12 +1,108 @@
 #pragma once
 
+#include <cstddef>
+#include <cstdint>
+
 #include "base/time.h"
 
-// The timeouts and thresholds of scheduling.
+// The timeouts and thresholds of scheduling, each with its reason. None bears on whether an answer is right.
 namespace varve::schedule {
 
+// Workers' health.
+
+// Well below every delay that a tick has to notice.
+inline constexpr Duration kTickPeriod = 5ms;
+// Eight fit into the limit below, so a late one or two prove nothing.
 inline constexpr Duration kHeartbeatPeriod = 50ms;
+// A mistake costs only repeated work, so this is far shorter than any timeout that declares a node dead.
+inline constexpr Duration kSilenceLimit = 8 * kHeartbeatPeriod;
+// Long enough for a warehouse's only worker to be replaced.
+inline constexpr Duration kWaitForWorkers = 60s;
+// Without progress in between. A query that loses one worker more often is what crashes it.
+inline constexpr int kMostLossesOfOneWorker = 5;
+// Memory or the store may be back a moment later, so even the only worker gets this many tries.
+inline constexpr int kFewestFailures = 3;
+// Once a scan's workers and this many more have all failed, the fault is the query's. A small query that can run
+// nowhere must not visit every worker.
+inline constexpr size_t kSpareWorkersTried = 4;
+// A healthy worker fails now and then, when other queries fill its memory, but not twice in a row.
+inline constexpr int kStrikesToSetAside = 2;
+// It doubles with each further failure, so a worker that stays sick costs one query a minute one quick retry.
+inline constexpr Duration kShortestTimeAside = 1s;
+inline constexpr Duration kLongestTimeAside = 64s;
+
+// A worker's queue.
+
 // A batch ends at the first unit boundary after this long, which bounds the work that is lost with a worker.
 inline constexpr Duration kLongestSlice = 200ms;
+// Each batch costs a set-up and a merge, so a turn lasts this long before it makes way for another scan.
+inline constexpr Duration kShortestSlice = 25ms;
+// Joins that spill are built again in every turn, which may then spend at most a quarter of its time on that.
+inline constexpr int kSliceOverSetup = 4;
+// Newer scans overtake an old one by at most this much, so it still finishes.
+inline constexpr Duration kLongestSetback = 1s;
+// A scan that seemed short is long once it has run for this long, on however many threads: no dashboard does.
+inline constexpr Duration kLongService = 1s;
+// Enough reads under way to hide the store's latency.
+inline constexpr size_t kPrefetchUnits = 128;
+// A scan that waits for a slow client, or for other workers, gives up its hash tables after this long.
+inline constexpr Duration kIdleAfter = 2s;
+// Coordinators admit far fewer, but each open cursor may leave one at a worker.
+inline constexpr size_t kMostScans = 65'536;
+// A scan's buffer is cut into at least this many windows, in case workers join.
+inline constexpr size_t kFewestWindows = 8;
+
+// Stealing and hedging.
+
+// For the victim to begin.
+inline constexpr Duration kStealPause = 5ms;
+// Its answer will not change sooner.
+inline constexpr Duration kPauseAfterRefusal = 15ms;
+// A thief must first open the plan and build its joins; less waiting than this is not worth sharing.
+inline constexpr Duration kWorthStealing = 20ms;
+// Work that is over within this time is a burst. Sending its columns to thieves would cost as much as scanning them.
+inline constexpr Duration kLongestBurst = 200ms;
+// The first units of a scan also wait for its joins and for the store.
+inline constexpr size_t kUnitsToJudgePace = 4;
+// Keeps the message small. A thief that finishes them comes back.
+inline constexpr size_t kMostUnitsInOneSteal = 4096;
+// A healthy worker may take one slice before its first batch, and wait for one.
+inline constexpr Duration kShortestHedgeDelay = 2 * kLongestSlice;
+// Matching passes over every worker, so with many of them it waits for more to fall idle, or for the next tick.
+inline constexpr Duration kMatchPausePerWorker = 10us;
+
+// Stages.
+
+// A stage that reads more than either is long work: it would hold dashboards up.
+inline constexpr uint64_t kLongInputBytes = 32 << 20;
+inline constexpr uint64_t kLongInputRows = 4 << 20;
+// A slow thread's pace through a partition. One that is slower still is repeated elsewhere.
+inline constexpr uint64_t kSlowBytesPerSecond = 32 << 20;
+// Making outputs again costs far more than repeating a batch, so their holder gets longer. It doubles each time.
+inline constexpr Duration kPatienceWithHolder = 1s;
+// After this many failed reads from it or by it, a worker gets no more of the query's work. One may be chance.
+inline constexpr int kMostFailedReads = 2;
+// A stage that runs out of memory, as when its output is far larger than its input, starts again on smaller
+// partitions. Two such steps bring a partition down to about one bucket.
+inline constexpr uint64_t kFinerBy = 8;
+inline constexpr uint64_t kMostFineness = 64;
+// So that one move takes several outputs, and one message tells of several moves.
+inline constexpr Duration kPauseBetweenMoves = 50ms;
+// Every reader of a broadcast asks every holder, so small outputs on more workers than this are first collected.
+inline constexpr size_t kMostHoldersOfSmallBroadcast = 16;
+inline constexpr uint64_t kCollectedBytesPerHolder = 1 << 20;
+
+// Partitions.
+
+// Fewer could not isolate a skewed key; more would make each output's index larger than a small output.
+inline constexpr size_t kFewestBuckets = 1024;
+inline constexpr size_t kMostBuckets = 16'384;
+// So that threads finish together, and a thief finds something to take.
+inline constexpr size_t kPartitionsPerThread = 3;
+// Less is not worth a run, or a request to each holder. So a small shuffle has few readers, however many workers exist.
+inline constexpr uint64_t kLeastPartitionBytes = 1 << 20;
+inline constexpr uint64_t kLeastBytesPerHolder = 64 << 10;
+// A bucket is skewed at this many times the mean, which hashing does not reach by chance.
+inline constexpr uint64_t kSkew = 4;
 
 }  // namespace varve::schedule

@@ -1,24 +1,41 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <set>
 #include <string>
 #include <vector>
 
-#include "base/sabotage.h"
 #include "base/time.h"
 #include "placement/rendezvous.h"
 #include "schedule/ledger.h"
 
 namespace varve::schedule {
 
+// Whether a worker keeps failing at what others can do.
+class Health {
+ public:
+  // It failed a scan with which another worker then got on.
+  void NoteFailure(Instant now);
+  void NoteSuccess() { *this = {}; }
+  // Tries it again once its time is up.
+  void Review(Instant now) { set_aside_ = set_aside_ && now < aside_until_; }
+
+  bool set_aside() const { return set_aside_; }
+
+ private:
+  int strikes_ = 0;
+  bool set_aside_ = false;
+  Instant aside_until_;
+};
+
+// What a coordinator knows of one worker.
 struct Worker {
   std::string name;
   std::string warehouse;
   std::string address;
   size_t threads = 1;
   uint64_t partition_bytes = 0;
+  placement::WorkerSeed seed = placement::SeedOf(name);
 
   Instant last_heard;
   bool idle = false;           // For every coordinator's queries, as far as we know.
@@ -26,51 +43,37 @@ struct Worker {
   bool warming = false;
   bool draining = false;
   bool silent = false;  // It had work and stopped speaking: paused, cut off or dead.
+  Health health;
 
   bool usable() const { return !draining && !silent; }
-  bool ready() const { return usable() && (!warming || Sabotaged("spare-warming")); }
+  bool ready() const;
 };
 
 // The workers that a coordinator has a link to.
 using Workers = std::map<WorkerId, Worker>;
 
-// Places files on the usable workers of one warehouse, so a missing worker's files go to their runners-up.
-// Warming and `avoided` workers count only when there is no other.
+// Places files on the usable workers of one warehouse, so a missing worker's files go to their runners-up. Those that
+// are set aside, `avoided` or warming count only when there is no other, and in that order.
 class Owners {
  public:
   Owners(const Workers& workers, const std::string& warehouse, WorkerId except = kNobody,
-         const std::set<WorkerId>& avoided = {}) {
-    const auto gather = [&](auto counts) {
-      const Workers::value_type* last_resort = nullptr;
-      for (const auto& entry : workers) {
-        const auto& [id, worker] = entry;
-        if (id == except || !std::invoke(counts, worker) || worker.warehouse != warehouse) continue;
-        if (!avoided.contains(id)) Add(entry);
-        if (!last_resort) last_resort = &entry;
-      }
-      // Only one, since they may be avoided because they cannot reach each other.
-      if (ids_.empty() && last_resort) Add(*last_resort);
-    };
-    gather(&Worker::ready);
-    if (ids_.empty() && !Sabotaged("use-warming")) gather(&Worker::usable);
-  }
+         const std::set<WorkerId>& avoided = {});
 
   size_t size() const { return ids_.size(); }
   size_t threads() const { return threads_; }
+  // There is no worker that is not avoided.
+  bool exhausted() const { return exhausted_; }
   // These two give kNobody if there is no worker.
   WorkerId InTurn(uint64_t turn) const { return ids_.empty() ? kNobody : ids_[turn % ids_.size()]; }
   WorkerId Of(catalog::FileId file) const { return ids_.empty() ? kNobody : ids_[placement::Owner(file, seeds_)]; }
 
  private:
-  void Add(const Workers::value_type& worker) {
-    ids_.push_back(worker.first);
-    seeds_.push_back(placement::SeedOf(worker.second.name));
-    threads_ += worker.second.threads;
-  }
+  void Add(const Workers::value_type& worker);
 
   std::vector<WorkerId> ids_;
   std::vector<placement::WorkerSeed> seeds_;
   size_t threads_ = 0;
+  bool exhausted_ = true;
 };
 
 }  // namespace varve::schedule

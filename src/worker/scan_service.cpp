@@ -65,6 +65,7 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
   }
 
   void OnRelocated(exec::pb::InputLocations locations) override { shuffles_->Relocate(std::move(locations)); }
+  void OnHolderLost(uint64_t holder) override { shuffles_->GiveUpOn(holder); }
   std::optional<uint64_t> unreadable() const { return shuffles_ ? shuffles_->unreadable() : std::nullopt; }
 
   void SetOutput(std::string output, schedule::pb::FromWorker::Batch& batch) const {

@@ -17,7 +17,7 @@ class ScanCoordinator : schedule::StageEffects {
  public:
   ScanCoordinator(World& world, std::string name) : process(world, std::move(name)), world_(world) {
     process.Start();
-    process.Every(schedule::Scheduler::kTickPeriod, [this] {
+    process.Every(schedule::kTickPeriod, [this] {
       if (scheduler_.has_scans()) scheduler_.Tick(world_.now());
     });
   }

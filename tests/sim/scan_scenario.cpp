@@ -73,6 +73,22 @@ class ScanCluster {
     AwaitEnd();
   }
 
+  // Up to four workers fail every scan, each for a cause of its own. At least one is well.
+  void RunSickness() {
+    for (ScanWorker& worker : workers_) worker.warming_until = world_.now();
+    for (int i = 0; i < 4; ++i) {
+      ScanWorker& worker = random_.Among(workers_);
+      worker.reaches_store = &worker == &workers_.front();
+      worker.store_error = random_.OneOf({sqlstate::kIoError, sqlstate::kOutOfMemory, sqlstate::kUnavailable});
+    }
+    world_.RunFor(1s);
+    store_faults_ = false;
+    StartScans();
+    StartStatements({});
+    world_.RunFor(kStorm);
+    AwaitEnd();
+  }
+
   void RunFaults() {
     StartScans();
     for (uint64_t i = random_.Below(25); i > 0; --i) world_.After(random_.Between(0s, kStorm), [this] { Fault(); });
@@ -233,7 +249,7 @@ class ScanCluster {
   World& world_;
   Random& random_;
   const Duration max_delay_;
-  const bool store_faults_;
+  bool store_faults_;
   ShuffleBoard board_;
   std::deque<ScanCoordinator> coordinators_;
   std::deque<ScanWorker> workers_;
@@ -242,6 +258,7 @@ class ScanCluster {
 
 const NamedScenario scan("scan", [](World& world) { ScanCluster(world).RunFaults(); });
 const NamedScenario resizes("scan-resizes", [](World& world) { ScanCluster(world).RunResizes(); });
+const NamedScenario sick("scan-sickness", [](World& world) { ScanCluster(world, 12).RunSickness(); });
 const NamedScenario shuffle("shuffle", [](World& world) { ScanCluster(world).RunShuffleFaults(); });
 // With enough workers that small broadcasts are collected.
 const NamedScenario wide("shuffle-wide", [](World& world) { ScanCluster(world, 40).RunShuffleFaults(); });

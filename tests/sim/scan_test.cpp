@@ -20,6 +20,13 @@ TEST(ScanSimulation, FinishesHoweverOftenTheWarehouseResizes) {
   EXPECT_TRUE(RunSeeds(Scenarios().at("scan-resizes"), {.seeds = 1'000, .threads = 2, .sabotage = "forgive-resizes"}));
 }
 
+TEST(ScanSimulation, SickWorkersFailNoQueryThatOthersCanAnswer) {
+  const Scenario sickness = Scenarios().at("scan-sickness");
+  const auto failure = RunSeeds(sickness, {.seeds = 1'000, .threads = 2});
+  EXPECT_FALSE(failure) << "seed " << failure->seed << ": " << failure->reason;
+  EXPECT_TRUE(RunSeeds(sickness, {.seeds = 1'000, .threads = 2, .sabotage = "try-other-workers"}));
+}
+
 class ScanSabotage : public ::testing::TestWithParam<const char*> {};
 
 TEST_P(ScanSabotage, IsCaught) {

@@ -57,6 +57,7 @@ class ScanWorker : schedule::ScanQueue::Effects {
   Duration unit_time = 5ms;
   size_t padding_bytes = 0;
   bool reaches_store = true;
+  std::string_view store_error = sqlstate::kUnavailable;
   bool reaches_peers = true;
   std::map<schedule::OutputId, std::shared_ptr<const ShuffleRows>> outputs;
   Instant warming_until;
@@ -131,7 +132,7 @@ class ScanWorker : schedule::ScanQueue::Effects {
       return;
     }
     if (reaches_store) return Finish(*thread);
-    queue_->Fail(thread->turn, Error(sqlstate::kUnavailable, "no store"));
+    queue_->Fail(thread->turn, Error(store_error, "no store"));
     FreeThread();
   }
 

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "coordinator/dispatch/result_spool.h"
+#include "schedule/thresholds.h"
 #include "worker/services.h"
 
 namespace varve::coordinator {
@@ -265,7 +266,7 @@ bool Dispatcher::HasFinished(const sql::Shuffle& shuffle) {
 
 void Dispatcher::KeepTicking() {
   if (!scheduler_.has_scans() || std::exchange(tick_scheduled_, true)) return;
-  loop_.After(schedule::Scheduler::kTickPeriod, [this] {
+  loop_.After(schedule::kTickPeriod, [this] {
     tick_scheduled_ = false;
     scheduler_.Tick(Now());
     KeepTicking();

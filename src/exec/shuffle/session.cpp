@@ -21,6 +21,19 @@ ShuffleSession::ShuffleSession(ShuffleStore& store, Fetch fetch, pb::ShuffleTask
     : store_(store), fetch_(std::move(fetch)), task_(std::move(task)) {
   Relocate(std::move(*task_.mutable_locations()));
   task_.clear_locations();
+  lost_holders_.insert_range(task_.lost_holders());
+}
+
+void ShuffleSession::GiveUpOn(uint64_t holder) {
+  const std::lock_guard lock(mutex_);
+  lost_holders_.insert(holder);
+}
+
+void ShuffleSession::ThrowIfLost(uint64_t holder) {
+  const std::lock_guard lock(mutex_);
+  if (!lost_holders_.contains(holder)) return;
+  unreadable_ = holder;
+  throw Error(sqlstate::kUnavailable, "cannot read shuffled rows: the worker that has them is lost");
 }
 
 void ShuffleSession::Relocate(pb::InputLocations locations) {
@@ -73,7 +86,10 @@ std::optional<std::string> SliceFetcher::Next() {
   while (!under_way_.empty()) {
     Errand errand = std::move(under_way_.front());
     under_way_.pop_front();
-    while (errand.reply.wait_for(kCancelCheckPeriod) == std::future_status::timeout) cancel_.ThrowIfCanceled();
+    while (errand.reply.wait_for(kCancelCheckPeriod) == std::future_status::timeout) {
+      cancel_.ThrowIfCanceled();
+      session_.ThrowIfLost(errand.holder);
+    }
     std::string reply;
     try {
       reply = errand.reply.get();

@@ -6,6 +6,7 @@
 #include <future>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,8 @@ class ShuffleSession {
 
   // Some outputs have moved.
   void Relocate(pb::InputLocations locations);
+  // Reads from `holder` fail from now on, also those under way.
+  void GiveUpOn(uint64_t holder);
   // The worker whose outputs could not be read, if that has failed a run.
   std::optional<uint64_t> unreadable() const;
 
@@ -36,6 +39,7 @@ class ShuffleSession {
   using Locations = std::shared_ptr<const pb::InputLocations>;
 
   Locations locations() const;
+  void ThrowIfLost(uint64_t holder);
   // Null if they stay as `known` for a while; `holder` is then noted as unreadable.
   Locations AwaitMove(const Locations& known, uint64_t holder, const Cancellation& cancel);
 
@@ -47,6 +51,7 @@ class ShuffleSession {
   std::condition_variable_any moved_;
   Locations locations_;
   std::optional<uint64_t> unreadable_;
+  std::set<uint64_t> lost_holders_;
 };
 
 // Gets some columns of one partition of an input from all its holders, a bounded number of replies ahead.

@@ -1,0 +1,50 @@
+#include "schedule/workers.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "base/sabotage.h"
+#include "schedule/thresholds.h"
+
+namespace varve::schedule {
+
+void Health::NoteFailure(Instant now) {
+  // Scans that were under way fail together, and count once.
+  if (set_aside_ || ++strikes_ < kStrikesToSetAside) return;
+  set_aside_ = true;
+  const int doublings = std::min(strikes_ - kStrikesToSetAside, 20);
+  aside_until_ = now + std::min(kShortestTimeAside * (1 << doublings), kLongestTimeAside);
+}
+
+bool Worker::ready() const { return usable() && (!warming || Sabotaged("spare-warming")); }
+
+Owners::Owners(const Workers& workers, const std::string& warehouse, WorkerId except,
+               const std::set<WorkerId>& avoided) {
+  const auto gather = [&](auto counts) {
+    const Workers::value_type* last_resort = nullptr;
+    std::vector<const Workers::value_type*> set_aside;
+    for (const auto& entry : workers) {
+      const auto& [id, worker] = entry;
+      if (id == except || !std::invoke(counts, worker) || worker.warehouse != warehouse) continue;
+      if (!last_resort) last_resort = &entry;
+      if (avoided.contains(id)) continue;
+      worker.health.set_aside() ? set_aside.push_back(&entry) : Add(entry);
+    }
+    if (ids_.empty()) {
+      for (const auto* entry : set_aside) Add(*entry);
+    }
+    exhausted_ = ids_.empty();
+    // Only one, since they may be avoided because they cannot reach each other.
+    if (ids_.empty() && last_resort) Add(*last_resort);
+  };
+  gather(&Worker::ready);
+  if (ids_.empty() && !Sabotaged("use-warming")) gather(&Worker::usable);
+}
+
+void Owners::Add(const Workers::value_type& worker) {
+  ids_.push_back(worker.first);
+  seeds_.push_back(worker.second.seed);
+  threads_ += worker.second.threads;
+}
+
+}  // namespace varve::schedule
