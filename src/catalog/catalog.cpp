@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/sabotage.h"
 #include "catalog/commit.h"
 #include "catalog/limits.h"
 #include "catalog/state.h"
@@ -169,8 +168,6 @@ bool Catalog::IsOpen(LeaseId lease) const { return state_->leases.Find(lease) !=
 bool Catalog::has_more_garbage() const { return state_->has_more_garbage; }
 std::vector<FileId> Catalog::Condemned(size_t limit) const { return state_->files.Condemned(limit); }
 
-bool Catalog::MaySweep(FileId file) const {
-  return state_->files.IsSettled(file) && (!state_->files.IsReferenced(file) || Sabotaged("sweep-named"));
-}
+bool Catalog::MaySweep(FileId file) const { return state_->files.IsSettled(file) && !state_->files.IsReferenced(file); }
 
 }  // namespace varve::catalog

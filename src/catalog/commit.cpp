@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/sabotage.h"
 #include "catalog/draft.h"
 #include "catalog/limits.h"
 
@@ -22,7 +21,6 @@ void CheckFiles(const State& state, const std::vector<FileId>& files) {
   if (std::ranges::adjacent_find(files) != files.end()) {
     throw Error(sqlstate::kInternal, "the write names one file twice");
   }
-  if (Sabotaged("given-up")) return;
   for (const FileId file : files) {
     if (state.leases.Find(LeaseOf(file)) && !state.files.IsSettled(file)) continue;
     throw Error(sqlstate::kWriteConflict,
@@ -142,7 +140,7 @@ pb::Outcome ApplyWrite(State& state, const pb::Write& write, Timestamp time) {
   const std::vector<FileId> files = NewFileIds(write);
   Draft draft;
   try {
-    if (const auto first = state.requests.Check(write); first && !Sabotaged("request-id")) return Success(*first, true);
+    if (const auto first = state.requests.Check(write); first) return Success(*first, true);
     CheckReads(state, write);
     CheckUndrops(state, write);
     CheckFiles(state, files);
@@ -178,17 +176,14 @@ pb::Outcome Refusal(const Error& error) {
 pb::Outcome ApplyCommit(State& state, LeaseId lease_id, const pb::Command::Commit& commit, Timestamp time) {
   Lease* lease = state.leases.Find(lease_id);
   if (!lease) {
-    if (Sabotaged("closed-lease")) return ApplyWrite(state, commit.write(), time);
     pb::Outcome outcome = RefuseForgotten(state, commit.write());
     outcome.set_lease_closed(true);
     return outcome;
   }
   lease->silent_rounds = 0;
   lease->StopAwaiting(std::min(commit.oldest_awaited(), commit.sequence()));
-  if (!Sabotaged("dedupe")) {
-    if (commit.sequence() < lease->oldest_awaited) return RefuseForgotten(state, commit.write());
-    if (lease->outcomes.contains(commit.sequence())) return lease->outcomes.at(commit.sequence());
-  }
+  if (commit.sequence() < lease->oldest_awaited) return RefuseForgotten(state, commit.write());
+  if (lease->outcomes.contains(commit.sequence())) return lease->outcomes.at(commit.sequence());
   pb::Outcome outcome = ApplyWrite(state, commit.write(), time);
   lease->Remember(commit.sequence(), outcome);
   return outcome;

@@ -5,7 +5,6 @@
 #include <map>
 
 #include "base/error.h"
-#include "base/sabotage.h"
 #include "catalog/access_draft.h"
 #include "catalog/definition.h"
 #include "catalog/names.h"
@@ -121,7 +120,7 @@ class Drafter {
   }
 
   void RequireSameColumns(const TableChange& change) const {
-    if (!change.base || change.base->definition().columns_changed <= writer_saw_ || Sabotaged("same-columns")) return;
+    if (!change.base || change.base->definition().columns_changed <= writer_saw_) return;
     throw Error(sqlstate::kWriteConflict, "the columns of table \"{}\" were changed meanwhile; nothing was committed",
                 change.definition.name.name);
   }

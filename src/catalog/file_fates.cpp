@@ -1,7 +1,5 @@
 #include "catalog/file_fates.h"
 
-#include "base/sabotage.h"
-
 namespace varve::catalog {
 
 FileFates::FileFates(const pb::SavedFileFates& saved) {
@@ -53,9 +51,7 @@ std::vector<FileFates::Run> FileFates::RunsOf(IdList files) {
 
 void FileFates::Refer(IdList files) {
   for (const Run& run : RunsOf(std::move(files))) {
-    if (!Sabotaged("shared-files")) {
-      for (const Run& again : referenced_& run) shared_.add({again, 1});
-    }
+    for (const Run& again : referenced_& run) shared_.add({again, 1});
     settled_.add(run);
     referenced_.add(run);
   }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/sabotage.h"
 #include "catalog/limits.h"
 
 namespace varve::catalog {
@@ -76,8 +75,7 @@ const Lease* Leases::Find(LeaseId lease) const { return open_.contains(lease) ? 
 Holds Leases::CombineHolds(Slot now) const {
   Holds holds{.seen_slot = now};
   for (const auto& [id, lease] : open_) {
-    if (!Sabotaged("hold-horizons")) holds.seen_slot = std::min(holds.seen_slot, lease.hold.seen_slot());
-    if (Sabotaged("hold-pins")) continue;
+    holds.seen_slot = std::min(holds.seen_slot, lease.hold.seen_slot());
     for (const auto& pin : lease.hold.pins()) holds.pins[pin.table_id()].insert(pin.version());
   }
   return holds;

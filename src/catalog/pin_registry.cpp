@@ -7,7 +7,6 @@
 #include <optional>
 #include <set>
 
-#include "base/sabotage.h"
 #include "catalog/limits.h"
 #include "catalog/state.h"
 
@@ -203,7 +202,7 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
 
   std::shared_ptr<const Table> Readable(const TableHistory& history, Version at) const {
     auto table = history.At(at);
-    const bool readable = table && (at >= history.horizon() || IsPinned(history, *table, at) || Sabotaged("horizon"));
+    const bool readable = table && (at >= history.horizon() || IsPinned(history, *table, at));
     return readable ? table : nullptr;
   }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/sabotage.h"
 #include "catalog/limits.h"
 
 namespace varve::catalog {
@@ -95,7 +94,7 @@ uint64_t TableChange::Remove(const FileSelection& selection, const FindCompactio
     files.row_count -= removed.rows;
     files.file_count -= removed.ids.size();
     left.ids = left.ids.Without(IdSet(std::move(removed.ids)));
-    if (left.ids.empty() || Sabotaged("removed-is-live")) break;
+    if (left.ids.empty()) break;
     if (!find || std::exchange(before, left.ids.size()) == left.ids.size()) RefuseReplacedFile();
     UndoCompactionOf(left.ids.front(), selection.or_after, find, depth);
   }

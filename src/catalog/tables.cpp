@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/sabotage.h"
 #include "catalog/limits.h"
 
 namespace varve::catalog {
@@ -53,7 +52,6 @@ void Tables::ExpirePast(Version current, Slot slot) {
 void Tables::AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot) {
   for (auto& [id, table] : tables_) {
     Version aged = timeline.AgedBy(table.Retention(default_retention));
-    if (Sabotaged("age-from-replacement") && aged >= table.horizon()) aged = timeline.version();
     table.AdvanceHorizon(aged, slot);
   }
 }

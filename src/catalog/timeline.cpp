@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/sabotage.h"
 
 namespace varve::catalog {
 
@@ -27,7 +26,7 @@ void Timeline::Save(pb::SavedTimeline& saved) const {
 }
 
 Version Timeline::Commit(Timestamp proposed) {
-  time_ = Sabotaged("increasing-timestamps") ? proposed : std::max(proposed, time_ + 1us);
+  time_ = std::max(proposed, time_ + 1us);
   commit_times_.Push(time_);
   return ++version_;
 }

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "base/sabotage.h"
-
 namespace varve::meta {
 namespace {
 
@@ -55,7 +53,6 @@ Task Collector::SweepPage() {
   });
   if (!keys.empty()) co_await calls_.Delete(std::move(keys));
   next_sweep_ = now_ + (last_page ? options_.sweep_interval : std::min(options_.sweep_interval, kSweepPagePause));
-  if (last_page && Sabotaged("sweep-again")) next_sweep_ = Instant::max();
 }
 
 }  // namespace varve::meta

@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "base/hash.h"
-#include "base/sabotage.h"
 
 namespace varve::meta {
 namespace {
@@ -39,8 +38,7 @@ Follower::Follower(FollowerConfig config, catalog::PinRegistry& registry, Effect
 void Follower::Read(Clocks clocks, Callback<Slot> done) {
   clocks_ = clocks;
   // A round that is already under way may have been answered before the last acknowledgement.
-  const bool join = Sabotaged("fresh-round") && rounds_.last_begun() > complete_round_;
-  reads_.push_back({rounds_.last_begun() + (join ? 0 : 1), clocks.now + kRequestTimeout, std::move(done)});
+  reads_.push_back({rounds_.last_begun() + 1, clocks.now + kRequestTimeout, std::move(done)});
   Advance();
 }
 
@@ -75,7 +73,7 @@ void Follower::Commit(Clocks clocks, PackedWrite write, Callback<Committed> done
 
 void Follower::AwaitTime(Clocks clocks, Timestamp time, Callback<Slot> done) {
   clocks_ = clocks;
-  if (registry_.time() >= time || Sabotaged("await-time")) return done(applied_);
+  if (registry_.time() >= time) return done(applied_);
   LogNoOp(clocks.now, clocks.now + kRequestTimeout, time, std::move(done));
   Advance();
 }
@@ -169,7 +167,7 @@ void Follower::ApplyConfirmedSlots() {
     hold_due_ = true;
     NoticeClosedLease();
   }
-  while (const auto slot = tail_.TakeSlot(Sabotaged("confirm") ? tail_.head() : confirmed())) {
+  while (const auto slot = tail_.TakeSlot(confirmed())) {
     const std::vector<Outcome> outcomes = registry_.Apply(slot->number(), slot->batch());
     applied_ = slot->number();
     for (int i = 0; i < slot->command_ids_size(); ++i) submissions_.Logged(slot->command_ids(i), outcomes.at(i));

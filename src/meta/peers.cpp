@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/sabotage.h"
 #include "meta/majority.h"
 
 namespace varve::meta {
@@ -46,7 +45,7 @@ Timestamp Peers::MedianClock(Clocks own) const {
     if (&peer == &peers_[self_]) return own.wall;
     return peer.IsLive(own.now) ? peer.clock + (own.now - *peer.heard) : Timestamp();
   });
-  return std::chrono::abs(own.wall - median) <= kClockAgreement || Sabotaged("median-clock") ? own.wall : median;
+  return std::chrono::abs(own.wall - median) <= kClockAgreement ? own.wall : median;
 }
 
 }  // namespace varve::meta

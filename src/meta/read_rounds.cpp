@@ -1,6 +1,5 @@
 #include "meta/read_rounds.h"
 
-#include "base/sabotage.h"
 #include "meta/majority.h"
 
 namespace varve::meta {
@@ -17,7 +16,6 @@ uint64_t ReadRounds::Complete(Slot applied) {
       ahead.erase(ahead.begin());
     }
   }
-  if (Sabotaged("read-majority")) return std::ranges::max(replicas_, {}, &Answers::reached).reached;
   return ReachedByMajority(replicas_, &Answers::reached);
 }
 

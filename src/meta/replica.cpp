@@ -4,7 +4,6 @@
 
 #include "base/error.h"
 #include "base/hash.h"
-#include "base/sabotage.h"
 
 namespace varve::meta {
 namespace {
@@ -124,11 +123,7 @@ void Replica::Join() {
     phase_ = Phase::kReading;
     reader_.Start(stored_log_.ReadToEnd());
   }
-  if (Sabotaged("read-before-serving")) {
-    recorded_replicas_ = config_.replicas;
-  } else if (reader_.running() || proposer_.running()) {
-    return;
-  }
+  if (reader_.running() || proposer_.running()) return;
   if (recorded_replicas_.empty() || (config_.take_over && recorded_replicas_ != config_.replicas)) {
     pb::Slot slot;
     slot.mutable_replicas()->Assign(config_.replicas.begin(), config_.replicas.end());
@@ -141,7 +136,7 @@ void Replica::Join() {
 }
 
 void Replica::RefuseOtherReplicaSet() const {
-  if (recorded_replicas_ == config_.replicas || Sabotaged("replica-set")) return;
+  if (recorded_replicas_ == config_.replicas) return;
   throw Error(sqlstate::kNotAllowed,
               "this store belongs to the metadata replicas {}, not to {}; to replace them, stop them all and start the "
               "new ones with --take-over",

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 
-#include "base/sabotage.h"
 #include "catalog/command.pb.h"
 #include "meta/effects.h"
 
@@ -18,7 +17,7 @@ class RoundTimer {
 
   catalog::pb::Command::Round Make(Clocks clocks) {
     made_ = clocks;
-    const Duration elapsed = Sabotaged("monotonic-rounds") ? clocks.wall - start_.wall : clocks.now - start_.now;
+    const Duration elapsed = clocks.now - start_.now;
     catalog::pb::Command::Round round;
     round.set_previous(rounds_);
     round.set_elapsed_us(elapsed.count());
@@ -29,8 +28,7 @@ class RoundTimer {
   // measured from its making, or the clock would lose the time of one PUT in every round.
   void Restart(Clocks clocks, uint64_t rounds, bool own) {
     rounds_ = rounds;
-    if (!own && start_.now != Instant() && Sabotaged("since-last-round")) return;
-    start_ = own && !Sabotaged("lossless-rounds") ? made_ : clocks;
+    start_ = own ? made_ : clocks;
   }
 
  private:

@@ -1,7 +1,5 @@
 #include "meta/store_calls.h"
 
-#include "base/sabotage.h"
-
 namespace varve::meta {
 namespace {
 
@@ -42,7 +40,7 @@ void StoreCalls::Add(std::shared_ptr<Progress> progress, StoreCall call) {
 }
 
 void StoreCalls::Ended(uint64_t id, bool succeeded) {
-  if (!succeeded && !Sabotaged("error-is-not-absence")) {
+  if (!succeeded) {
     paused_.push_back(id);
     return;
   }

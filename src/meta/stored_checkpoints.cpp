@@ -7,7 +7,6 @@
 
 #include "base/error.h"
 #include "base/hash.h"
-#include "base/sabotage.h"
 
 namespace varve::meta {
 namespace {
@@ -86,7 +85,6 @@ Task StoredCheckpoints::Save(Checkpoint checkpoint, uint64_t writer) {
   manifest.set_slot_hash(checkpoint.slot_hash);
   manifest.mutable_replicas()->Assign(checkpoint.replicas.begin(), checkpoint.replicas.end());
   manifest.set_writer(writer);
-  if (Sabotaged("checkpoint-before-deleting")) co_await DeleteBefore(slot);
 
   const Blobs blobs = co_await TakeApart(calls_, std::move(checkpoint.catalog));
   std::deque<StoreCalls::Pending<uint64_t>> puts;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "base/sabotage.h"
-
 namespace varve::meta {
 namespace {
 
@@ -44,7 +42,7 @@ Task StoredLog::ReadToEnd() {
     for (auto& read : reads) found.push_back(co_await read);
 
     const bool truncated = co_await IsTruncated(first);
-    if (truncated && !Sabotaged(found.front() ? "marker-after-get" : "marker-after-404")) {
+    if (truncated) {
       co_await SkipTruncatedSlots();
       continue;
     }
@@ -60,10 +58,10 @@ Task StoredLog::Propose(Slot number, std::string bytes) {
     if (attempt >= kAttemptsWithoutPause) co_await calls_.Pause();
     const bool created = co_await CreateSlot(calls_, number, bytes);
     std::optional<std::string> found = bytes;
-    if (!created && !Sabotaged("read-back")) found = co_await calls_.Get(NumberedKey(kSlotPrefix, number));
+    if (!created) found = co_await calls_.Get(NumberedKey(kSlotPrefix, number));
 
     const bool truncated = co_await IsTruncated(number);
-    if (truncated && !Sabotaged("marker-after-put")) {
+    if (truncated) {
       co_await SkipTruncatedSlots();
     } else if (found) {
       tail_.Append(number, std::move(*found));
@@ -81,7 +79,6 @@ Task StoredLog::SkipTruncatedSlots() {
 
 Task StoredLog::Truncate(Checkpoint checkpoint, uint64_t writer) {
   const Slot slot = checkpoint.catalog.slot();
-  if (Sabotaged("checkpoint-before-marker")) co_await DeleteSegmentsBefore(SegmentOf(slot + 1));
   co_await checkpoints_.Save(std::move(checkpoint), writer);
   co_await DeleteSegmentsBefore(SegmentOf(slot + 1));
   co_await checkpoints_.DeleteBefore(slot);
@@ -100,7 +97,6 @@ Task StoredLog::DeleteSegmentsBefore(uint64_t segment) {
 
     std::set<uint64_t> segments;
     for (const std::string& key : keys) segments.insert(SegmentOf(KeyNumber(kSlotPrefix, key)));
-    if (Sabotaged("marker-before-delete")) co_await calls_.Delete(keys);
     for (const uint64_t doomed : segments) co_await PutMarker(calls_, doomed);
     co_await calls_.Delete(std::move(keys));
   }

@@ -1,7 +1,6 @@
 #include "meta/submissions.h"
 
 #include "base/hash.h"
-#include "base/sabotage.h"
 #include "meta/bounds.h"
 
 namespace varve::meta {
@@ -13,7 +12,7 @@ constexpr int kMaxResendDoublings = 2;
 }  // namespace
 
 Error OutcomeUnknown(std::string_view cause) {
-  return Error(Sabotaged("unknown-outcome") ? sqlstate::kUnavailable : sqlstate::kOutcomeUnknown,
+  return Error(sqlstate::kOutcomeUnknown,
                "the commit's outcome is unknown, because {}; repeat it with the same request_id", cause);
 }
 
@@ -79,7 +78,7 @@ void Submissions::LeaseClosed() {
   std::vector<uint64_t> unknown;
   for (auto& [id, entry] : waiting_) {
     if (!entry.command.has_commit()) continue;
-    if (entry.maybe_skipped && !Sabotaged("skipped-commit")) unknown.push_back(id);
+    if (entry.maybe_skipped) unknown.push_back(id);
     // The others were in no slot before the lease closed, so they can go under the next one.
     entry.command.clear_lease();
     entry.sends = 0;

@@ -1,7 +1,15 @@
-# The simulator compiles the product's state machines once more, with the hook that lets it remove a safety rule
-# (base/sabotage.h). It must not link the libraries that hold their ordinary build.
+# The simulator compiles a copy of the product's state machines, with hooks that let it remove a safety rule
+# (removable_rules.txt). It must not link the libraries that hold their ordinary build.
 set(src ${PROJECT_SOURCE_DIR}/src)
-file(GLOB simulated CONFIGURE_DEPENDS ${src}/catalog/*.cpp ${src}/meta/*.cpp ${src}/schedule/*.cpp)
+set(copy ${CMAKE_CURRENT_BINARY_DIR}/hooked)
+set(folders catalog meta schedule)
+foreach(folder ${folders})
+  file(GLOB in_folder CONFIGURE_DEPENDS ${src}/${folder}/*.h ${src}/${folder}/*.cpp)
+  list(APPEND shipped ${in_folder})
+endforeach()
+string(REPLACE ${src} ${copy} simulated "${shipped}")
+add_custom_command(OUTPUT ${simulated} DEPENDS ${shipped} insert_hooks.py removable_rules.txt
+  COMMAND python ${CMAKE_CURRENT_SOURCE_DIR}/insert_hooks.py ${src} ${copy} ${folders})
 list(FILTER simulated EXCLUDE REGEX "/meta/(backup|client|driver|service).cpp$")
 
 file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
@@ -10,7 +18,7 @@ list(FILTER scenarios EXCLUDE REGEX "(_test|/main).cpp$")
 
 add_library(simulator OBJECT ${simulated} ${scenarios})
 target_compile_definitions(simulator PUBLIC VARVE_SIMULATOR)
-target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_include_directories(simulator PUBLIC ${copy} ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulator PUBLIC varve_base)
 use_precompiled_header(simulator base)
 

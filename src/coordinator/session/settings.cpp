@@ -53,6 +53,9 @@ const std::map<std::string, Definition>& Definitions() {
       {"fused_kernels", {"on", Switch}},
       {"optimizer", {"on", Switch}},
       {sql::kPruningSetting, {"on", Switch}},
+      // Overrides the estimates that choose between a shuffle and a broadcast. Off, since either is slower
+      // where it does not fit; turn it on to test an exchange or get past a wrong estimate
+      // (journal/planning-shuffles.md).
       {sql::kForceExchangeSetting, {"off", ExchangeKind}},
       {"work_stealing", {"on", Switch}},
       {"statement_timeout", {"0", Timeout}},
