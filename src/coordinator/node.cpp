@@ -130,7 +130,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
     state.queries.Sweep();
     state.admission.Tick();
   });
-  state.loop.Every(schedule::ScalingPolicy::kSamplePeriod, [&state] {
+  state.loop.Every(schedule::kSamplePeriod, [&state] {
     state.monitor.Tick();
     state.AnnounceIfChanged();
   });

@@ -9,12 +9,7 @@ namespace {
 
 using Sample = ScalingPolicy::Sample;
 
-// A longer gap means that this process was paused, and knows nothing of the time between.
-constexpr Duration kLongestGap = 2s;
-constexpr double kQueueingShareToGrow = 0.9;
-constexpr double kQueueingShareToStay = 0.3;
-
-bool Queueing(const Sample& sample) { return sample.demand > ScalingPolicy::kQueueing; }
+bool Queueing(const Sample& sample) { return sample.demand > kQueueing; }
 
 double Mean(const auto& samples, const auto& value) {
   double sum = 0;
@@ -23,7 +18,7 @@ double Mean(const auto& samples, const auto& value) {
 }
 
 auto Latest(const std::deque<Sample>& samples, Duration span) {
-  return samples | std::views::reverse | std::views::take(span / ScalingPolicy::kSamplePeriod);
+  return samples | std::views::reverse | std::views::take(span / kSamplePeriod);
 }
 
 }  // namespace

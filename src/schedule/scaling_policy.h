@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "catalog/write.pb.h"
+#include "schedule/thresholds.h"
 
 namespace varve::schedule {
 
@@ -13,23 +14,6 @@ namespace varve::schedule {
 // It grows on a standing queue and shrinks on idle threads, with a wide band between in which it does nothing.
 class ScalingPolicy {
  public:
-  static constexpr Duration kSamplePeriod = 250ms;
-
-  // Above this many widths, statements wait for each other. One query that fills the warehouse is no queue.
-  static constexpr double kQueueing = 2;
-  static constexpr Duration kAddHalfAfter = 20s;
-  // With this many, statements wait to be admitted, and the warehouse doubles sooner.
-  static constexpr double kDeepQueue = 24;
-  static constexpr Duration kDoubleAfter = 5s;
-  static constexpr double kCalmUtilization = 0.3;
-  static constexpr double kUtilizationAfterShrinking = 0.5;
-  static constexpr Duration kShortestCalm = 30s;
-  // Having to grow this soon after shrinking is a regret. Each doubles the calm that shrinking needs, and N divide the
-  // two utilisations by N + 1. They are forgotten one at a time.
-  static constexpr Duration kRegretWithin = 30min;
-  static constexpr int kMostRegrets = 5;
-  static constexpr Duration kForgetRegretAfter = 1h;
-
   // Of the whole warehouse, over all coordinators.
   struct Sample {
     uint32_t ready_workers = 0;

@@ -105,4 +105,29 @@ inline constexpr uint64_t kLeastBytesPerHolder = 64 << 10;
 // A bucket is skewed at this many times the mean, which hashing does not reach by chance.
 inline constexpr uint64_t kSkew = 4;
 
+// Autoscaling.
+
+// Twenty samples fit into the shortest span that is judged.
+inline constexpr Duration kSamplePeriod = 250ms;
+// A longer gap between samples means that this process was paused, and knows nothing of the time between.
+inline constexpr Duration kLongestGap = 2s;
+// Above this many widths, statements wait for each other. One query that fills the warehouse is no queue.
+inline constexpr double kQueueing = 2;
+// A queue that stands for this long, in this share of the samples, is no burst.
+inline constexpr Duration kAddHalfAfter = 20s;
+inline constexpr double kQueueingShareToGrow = 0.9;
+// With this many widths, statements wait to be admitted, and the warehouse doubles sooner.
+inline constexpr double kDeepQueue = 24;
+inline constexpr Duration kDoubleAfter = 5s;
+// Shrinking aims far from where growing begins, so that the size does not swing.
+inline constexpr double kCalmUtilization = 0.3;
+inline constexpr double kUtilizationAfterShrinking = 0.5;
+inline constexpr double kQueueingShareToStay = 0.3;
+inline constexpr Duration kShortestCalm = 30s;
+// Having to grow this soon after shrinking is a regret. Each doubles the calm that shrinking needs, and N divide the
+// two utilisations by N + 1. They are forgotten one at a time.
+inline constexpr Duration kRegretWithin = 30min;
+inline constexpr int kMostRegrets = 5;
+inline constexpr Duration kForgetRegretAfter = 1h;
+
 }  // namespace varve::schedule

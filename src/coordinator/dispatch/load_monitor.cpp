@@ -81,7 +81,7 @@ void LoadMonitor::Tick() {
 }
 
 pb::LoadReport LoadMonitor::OwnReport(Instant now) {
-  const Duration elapsed = std::max(now - std::exchange(last_tick_, now), schedule::ScalingPolicy::kSamplePeriod);
+  const Duration elapsed = std::max(now - std::exchange(last_tick_, now), schedule::kSamplePeriod);
   pb::LoadReport report;
   report.set_coordinator(cluster_.name());
   for (const auto& [warehouse, use] : admission_.TakeUse()) {

@@ -22,7 +22,7 @@ class LoadMonitor {
   ~LoadMonitor();
 
   void Serve(net::Server& server);
-  // Call every ScalingPolicy::kSamplePeriod, on one thread.
+  // Call every schedule::kSamplePeriod, on one thread.
   void Tick();
 
  private:

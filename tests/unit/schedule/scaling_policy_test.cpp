@@ -10,7 +10,7 @@ namespace {
 using Sample = ScalingPolicy::Sample;
 using Sizes = std::vector<uint32_t>;
 
-constexpr Duration kPeriod = ScalingPolicy::kSamplePeriod;
+constexpr Duration kPeriod = kSamplePeriod;
 
 class ScalingPolicyTest : public ::testing::Test {
  protected:
