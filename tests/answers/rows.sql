@@ -64,3 +64,21 @@ SELECT count(*) FROM big WHERE (c, b) NOT IN (SELECT c, b + a % 2 FROM big);
 --> 50000
 SELECT count(*) FROM big WHERE (a, c) NOT IN (SELECT a + a % 2, c FROM big);
 --> 50000
+
+-- case: a row's field is a subquery
+SELECT a, b, ((SELECT max(x) FROM u), 1) > (a, b), ((SELECT max(x) FROM u), b) IN ((7, 1), (1, 1)) FROM l;
+--> 1 | 0 | t | f
+--> 2 | 0 | t | f
+--> 5 | 6 | t | f
+--> 7 | 1 | f | t
+--> 7 | NULL | NULL | NULL
+--> NULL | 1 | NULL | t
+
+-- case: a row is NULL if all its fields are
+SELECT a, b, (a, b) IS NULL, (b, b) IS NULL, (a, b) IS NOT NULL FROM l;
+--> 1 | 0 | f | f | t
+--> 2 | 0 | f | f | t
+--> 5 | 6 | f | f | t
+--> 7 | 1 | f | f | t
+--> 7 | NULL | f | t | f
+--> NULL | 1 | f | f | f

@@ -42,3 +42,27 @@ SELECT a, TIMESTAMPTZ '2025-03-01 15:00:00+00' IN (SELECT DATE '2025-03-02'),
   TIMESTAMPTZ '2025-03-01 15:00:00+00' IN (SELECT DATE '2025-03-01' + a) FROM n;
 --> 1 | t | t
 --> 2 | t | f
+
+-- case: a UNION without recursion has the types of both sides
+WITH RECURSIVE r AS (SELECT a FROM n UNION SELECT 1.5) SELECT count(*) FROM r;
+--> 3
+
+-- case: a correlated aggregate over no rows still has its row
+SELECT a, (SELECT 1 FROM (SELECT max(v) AS m FROM w WHERE id > a + 5) x WHERE m IS NULL),
+  (SELECT a FROM (SELECT max(v) AS m FROM w WHERE id > a + 5) x),
+  (SELECT row_number() OVER () FROM (SELECT max(v) FROM w WHERE id > a + 5) x),
+  (SELECT coalesce(m, 7) FROM (SELECT DISTINCT max(v) AS m FROM w WHERE id > a + 5) x),
+  (SELECT a IN (max(v), 1) FROM w WHERE id > a + 5), (SELECT regr_count(k, id) FROM w WHERE id > a + 1) FROM n;
+--> 1 | 1 | 1 | 1 | 7 | t | 1
+--> 2 | 1 | 2 | 1 | 7 | NULL | 0
+
+-- case: a semi or anti join is correlated
+SELECT a, (SELECT count(*) FROM w SEMI JOIN (SELECT * FROM w WHERE id > a) x ON w.k = x.k),
+  (SELECT count(*) FROM w ANTI JOIN (SELECT * FROM w WHERE id > a) x ON w.k = x.k) FROM n;
+--> 1 | 3 | 0
+--> 2 | 1 | 2
+
+-- case: an interval is compared with all of a subquery's
+SELECT a, a * INTERVAL '1 day' > ALL (SELECT id * INTERVAL '8 hours' FROM w) FROM n;
+--> 1 | f
+--> 2 | t
