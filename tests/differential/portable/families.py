@@ -1,5 +1,6 @@
 """The families of queries that PostgreSQL can judge. Each is a function of a random generator and a World."""
 
+from tests.differential.expressions import COMPARISONS
 from tests.differential.portable.asof import asof_join
 from tests.differential.portable.casts import cast_query
 from tests.differential.portable.dialects import filtered, portable
@@ -31,6 +32,9 @@ def rewrite_query(rng, world, make_condition):
 def date_query(rng, world):
     def make_condition(over):
         value = over.date_value()
+        if rng.random() < 0.5:  # The shape that the optimiser turns into a range.
+            sides = rng.sample([value.name, over.literal(over.peer_type(value.type))], 2)
+            return value, f"({f' {rng.choice(COMPARISONS)} '.join(sides)})"
         tests = [over.test_of(value) for _ in range(rng.choice([1, 1, 1, 2]))]
         return value, over.combined(tests)
 

@@ -12,6 +12,8 @@ DAYS = (
     *("2024-02-29", "2024-03-01", "2024-03-10", "2024-03-11", "2024-03-31", "2024-04-01", "2024-04-07", "2024-11-03"),
     *("2024-12-30", "2024-12-31", "2025-01-01", "2025-03-01", "2025-03-15", "2025-03-31", "2025-04-01", "2030-01-01"),
 )
+# Starts of periods that follow each other.
+BOUNDARIES = (("2024-03-01", "2024-04-01", "2024-03-31", "2024-03-25"), ("2024-01-01", "2025-01-01", "2025-02-01"))
 OLD_DAYS = ("1969-12-31", "1970-01-01", "1900-02-28", "1582-10-10", "0100-01-01")  # Only UTC has no history.
 TIMES = ("00:00:00", "00:00:00", "00:00:00.000001", "01:30:00", "02:30:00", "05:00:00", "06:00:00", "23:59:59.999999")
 
@@ -73,8 +75,8 @@ def table_of(rng, name, types, cells):
 def random_world(seed):
     rng = random.Random(f"portable tables {seed}")
     zone = rng.choice(["UTC", *ZONE_RULES])
-    days = (*rng.sample(DAYS, 8), *(rng.sample(OLD_DAYS, 2) if zone == "UTC" else ()))
-    times = [f"{rng.choice(days)} {rng.choice(TIMES)}" for _ in range(14)]
+    days = (*rng.choice(BOUNDARIES), *rng.sample(DAYS, 5), *(rng.sample(OLD_DAYS, 2) if zone == "UTC" else ()))
+    times = [f"{day} 00:00:00" for day in days[:3]] + [f"{rng.choice(days)} {rng.choice(TIMES)}" for _ in range(10)]
     values = {type: type.edges for type in COLUMNS.values()}
     values |= {DATE: (*days, *INFINITE), TIMESTAMP: (*times, *INFINITE)}
     values[INSTANT] = (*(time + rng.choice(["+00", "-05", "+05:45", "+11"]) for time in times), *INFINITE)
