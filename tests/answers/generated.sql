@@ -19,3 +19,14 @@ CREATE TABLE zeros AS SELECT i, (CASE WHEN i % 100 < 70 THEN '0.0' ELSE '-0.0' E
 SELECT signbit(x), count(*), min(i % 100), max(i % 100) FROM zeros GROUP BY 1 ORDER BY 1;
 --> f | 91000 | 0 | 69
 --> t | 39000 | 70 | 99
+
+-- case: a value beyond one bound is not between them, even if the other is NULL
+CREATE TABLE t (id INT, v INT, top INT);
+INSERT INTO t VALUES (1, 1, NULL), (2, NULL, 9), (3, 1, 9);
+SELECT id, (SELECT max(v) FROM t) BETWEEN 2 AND top, (SELECT v) BETWEEN top AND 0 FROM t ORDER BY id;
+--> 1 | f | f
+--> 2 | f | NULL
+--> 3 | f | f
+SELECT id FROM t WHERE (SELECT v FROM t i WHERE i.id = t.id) NOT BETWEEN 2 AND top ORDER BY id;
+--> 1
+--> 3

@@ -10,8 +10,6 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-import psycopg
-
 from tests.support.cluster import wait_until
 
 # Text is ordered by code point, as in Varve.
@@ -44,9 +42,9 @@ def give_away(folder):
     return {"user": nobody.pw_uid, "group": nobody.pw_gid, "extra_groups": []}
 
 
-def accepts(dsn):
-    with contextlib.suppress(psycopg.OperationalError), psycopg.connect(dsn):
-        return True
+def is_ready(data):
+    lock = data / "postmaster.pid"
+    return lock.exists() and "ready" in lock.read_text().split()
 
 
 @contextlib.contextmanager
@@ -63,8 +61,7 @@ def postgres_server():
         command = [installation / "bin/postgres", "-D", "data", "-k", folder, *(f"--{each}" for each in SETTINGS)]
         with subprocess.Popen(command, **options) as server:
             try:
-                dsn = f"host={folder} port=5432 user=oracle dbname=postgres"
-                wait_until(lambda: accepts(dsn), "PostgreSQL to start")
-                yield dsn
+                wait_until(lambda: is_ready(folder / "data"), "PostgreSQL to start")
+                yield f"host={folder} port=5432 user=oracle dbname=postgres"
             finally:
                 server.send_signal(signal.SIGQUIT)

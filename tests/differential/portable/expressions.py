@@ -46,15 +46,18 @@ FORMS = {
         (["integer"], "{0} " + either("//", "/") + " {k}"),
         *((["text"], "length({0})"), (["boolean"], "{0}::INTEGER"), (["decimal"], "{0}::INTEGER % 100")),
     ],
-    WIDE: [(["integer"], "{0}::BIGINT"), (["wide"], "{0} % 7")],
-    DECIMAL: [(["decimal"], form) for form in ("-{0}", "{0} + {k}", "round({0})", "floor({0})", "round({0}, 1)")],
+    WIDE: [(["integer"], "{0}::BIGINT"), (["wide"], "{0} % 7"), (["wide"], "{0} " + either("//", "/") + " 3")],
+    DECIMAL: [
+        *((["decimal"], form) for form in ("-{0}", "{0} + {k}", "round({0})", "floor({0})", "round({0}, 1)")),
+        *((["decimal"], "{0}::DECIMAL(12,1)"), (["integer"], "{0}::DECIMAL(12,2)"), (["integer"], "{0} * 0.5")),
+    ],
     DOUBLE: [
         *((["float"], form) for form in ("-{0}", "{0} + {k}", "{0} * {k}", "abs({0})", "ceil({0})")),
         (["integer"], "{0}::DOUBLE PRECISION"),
     ],
     TEXT: [
         *((["text"], form) for form in ("lower({0})", "upper({0})", "left({0}, {k})", "{0} || 'c'", "trim({0})")),
-        (["integer"], "{0}::TEXT"),
+        *((["integer"], "{0}::TEXT"), (["date"], "{0}::TEXT"), (["text", "text"], "concat({0}, {1})")),
     ],
     DATE: [(["date"], "{0} + {k}"), (["timestamp"], "{0}::DATE"), (["instant"], "{0}::DATE")],
     TIMESTAMP: [
@@ -156,7 +159,8 @@ class Expressions:
             *[lambda: f"{x} {rng.choice(COMPARISONS)} {y}"] * 3,
             lambda: f"{x} IS {negated}NULL",
             lambda: f"{x} {negated}IN ({', '.join(constant() for _ in range(rng.choice([1, 2, 7])))})",
-            lambda: f"{x} {negated}BETWEEN {constant()} AND {rng.choice([constant(), y])}",
+            lambda: f"{x} {negated}IN ({y}, {constant()})",
+            lambda: f"{x} {negated}BETWEEN {' AND '.join(rng.sample([constant(), constant(), y], 2))}",
             lambda: f"{negated}({x} = {y} OR ({x} IS NULL AND {y} IS NULL))",
             lambda: f"({compared()}) {rng.choice(['AND', 'OR'])} ({compared()})",
             lambda: f"({compared()}) IS {negated}{rng.choice(['TRUE', 'FALSE'])}",
@@ -164,6 +168,8 @@ class Expressions:
         if value.type == TEXT:
             pattern = quote(rng.choice(["a%", "%c", "a_", "%", "", "_%", "%b%", "é%", "a"]))
             forms += [lambda: f"{x} {negated}{rng.choice(['LIKE', 'ILIKE'])} {pattern}"] * 4
+            regex = quote(rng.choice(["", "^a", "c$", "^ab$", "a.c", "b", "^(a|é)", "^a.*", "^$"]))
+            forms += [lambda: negated + either(f"regexp_matches({x}, {regex})", f"({x} ~ {regex})")] * 2
         return f"({rng.choice(forms)()})"
 
     def date_value(self):
@@ -172,16 +178,19 @@ class Expressions:
         type = self.rng.choice([DATE, TIMESTAMP, TIMESTAMP, INSTANT])
         return Column(self.filled(self.rng.choice(FORMS[type]), self.rng.choice([1, 1, 2])), type)
 
-    def aggregate(self, value=None, distinct=True):
+    def aggregate(self, distinct=True):
         """Any order of the rows gives the same."""
-        rng, value = self.rng, value or self.rng.choice(self.columns)
+        rng, value = self.rng, self.rng.choice(self.columns)
         x, type = value.name, value.type
         once = rng.choice(["", "", "DISTINCT "]) if distinct else ""
         calls = [("count(*)", INTEGER), (f"count({once}{x})", INTEGER)]
         calls += [(f"{name}({x})", type) for name in (("bool_and", "bool_or") if type == BOOLEAN else ("min", "max"))]
         if type in (INTEGER, DECIMAL, DOUBLE):
             calls += [(f"sum({once}{x})", type)] * 2
-        return Column(*rng.choice(calls))
+        if type == INTEGER:
+            calls.append((f"sum({x} + {rng.choice(WORDS['k'])})", type))
+        call, type = rng.choice(calls)
+        return Column(call + (f" FILTER (WHERE {self.test_of(value, 0)})" if rng.random() < 0.15 else ""), type)
 
 
 def narrowed(call):

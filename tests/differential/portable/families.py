@@ -100,7 +100,7 @@ def asof_query(rng, world):
 FAMILIES = {
     "dates": date_query,
     "conditions": condition_query,
-    "joins": nested_query([Relations.join]),
+    "joins": nested_query([Relations.join, Relations.join_tree]),
     "subqueries": nested_query(SUBQUERIES),
     "ctes": nested_query([Relations.with_ctes, correlated_cte]),
     "windows": window_query,

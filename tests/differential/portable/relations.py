@@ -11,6 +11,8 @@ from tests.differential.portable.windows import Windows
 from tests.differential.queries import names
 from tests.differential.tables import Column
 
+JOINS = ("INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL")
+
 
 @dataclass(frozen=True)
 class Relation:
@@ -147,20 +149,47 @@ class Relations:
         )
         return self.select([*source.columns[:3], value], f"FROM {source.sql}")
 
+    def join_condition(self, kind, left, right, scope):
+        ours, theirs = self.over(left), self.over(right)
+        first = self.link(ours, theirs, ["="]) if kind == "FULL" else self.link(ours, theirs)  # PostgreSQL needs that.
+        more = [self.link(ours, theirs), self.over(left, right, scope=scope).condition()]
+        return " AND ".join([first, *self.rng.sample(more, self.rng.choice([0, 0, 0, 1, 1, 2]))])
+
     def join(self, scope):
-        rng, kind = self.rng, self.rng.choice(["INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI"])
+        rng, kind = self.rng, self.rng.choice([*JOINS, "SEMI", "ANTI"])
         # DuckDB refuses most outer columns in and under other joins.
         sides = scope.inside() if kind == "INNER" else scope.uncorrelated()
         left, right = self.relation(sides), self.relation(sides.inside())
-        # PostgreSQL has no FULL JOIN without an equality.
-        first = self.link(self.over(left), self.over(right), *[["="]] * (kind == "FULL"))
-        more = [self.link(self.over(left), self.over(right)), self.over(left, right, scope=sides).condition()]
-        on = " AND ".join([first, *rng.sample(more, rng.choice([0, 0, 1, 1, 2]))])
+        if kind == "LEFT" and rng.random() < 0.5:
+            left = self.below(scope)
+        on = self.join_condition(kind, left, right, sides)
         joined = f"{left.sql} {kind} JOIN {right.sql} ON {on}"
         if kind in ("SEMI", "ANTI"):
             exists = f"{left.sql} WHERE {'NOT' * (kind == 'ANTI')} EXISTS (SELECT 1 FROM {right.sql} WHERE {on})"
             return self.select(left.columns, f"FROM {either(joined, exists)}")
         return self.select(left.columns[:4] + right.columns[:4], f"FROM {joined}")
+
+    def join_tree(self, scope):
+        """With no SELECT between its joins, the optimiser may order them anew."""
+        rng, sides = self.rng, scope.uncorrelated().inside()
+        parts = [self.relation(sides) for _ in range(rng.choice([3, 3, 4]))]
+        while len(parts) > 1:
+            rng.shuffle(parts)
+            left, right, kind = parts.pop(), parts.pop(), rng.choice(JOINS)
+            on = self.join_condition(kind, left, right, sides)
+            parts.append(Relation(f"({left.sql} {kind} JOIN {right.sql} ON {on})", left.columns + right.columns))
+        (tree,) = parts
+        where = f"WHERE {self.test(tree, scope.inside())}" if rng.random() < 0.4 else ""
+        return self.select(rng.choices(tree.columns, k=4), f"FROM {tree.sql} {where}")
+
+    def unnest(self, scope):
+        source, name = self.below(scope), self.new_name()
+        over = self.over(source, scope=scope)
+        rows = self.rng.choice(["unnest(ARRAY[{}, {}])", "generate_series({} % 3, {} % 4)"])
+        rows = rows.format(*(f"{over.sql(INTEGER)}::INTEGER" for _ in range(2)))
+        joined = self.rng.choice([", LATERAL {}", " LEFT JOIN LATERAL {} ON true"])
+        joined = joined.format(f"{rows} AS {self.new_name('r')}({name})")
+        return self.select([*source.columns[:3], Column(name, INTEGER)], f"FROM {source.sql}{joined}")
 
     def lateral(self, scope):
         sources = [self.below(scope)]
@@ -248,5 +277,6 @@ USES_OF_CTES = [*SUBQUERIES, Relations.project, Relations.group, Relations.set_o
 STEPS = [
     *SUBQUERIES,
     *[Relations.join, Relations.project, Relations.group] * 2,
+    *(Relations.join_tree, Relations.unnest),
     *(Relations.distinct, Relations.top, Relations.set_operation, Relations.window, Relations.with_ctes),
 ]

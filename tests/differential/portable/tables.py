@@ -57,7 +57,9 @@ class World:
 
 
 def random_cells(rng, values, rows):
-    chosen = rng.sample(values, rng.choice([1, 2, 3, 5, len(values), len(values)]) if len(values) > 4 else 2)
+    """Some columns hold a narrow range of values, so that statistics decide conditions."""
+    few = rng.random() < (0.6 if rows < MEDIUM_ROWS else 0.25)
+    chosen = rng.choices(values, k=rng.choice([1, 2, 3, 5])) if few else values
     gaps = rng.choices([0, 0.15, 0.5, 1], [8, 8, 3, 1])[0]
     return ["NULL" if rng.random() < gaps else quote(rng.choice(chosen)) for _ in range(rows)]
 

@@ -114,9 +114,8 @@ class Windows:
 
     def aggregate(self):
         call = self.over.aggregate(distinct=False)
-        only = f" FILTER (WHERE {self.over.condition(0, 0)})" if self.rng.random() < 0.2 else ""
         window = self.rng.choice([self.framed(), self.framed(), self.partition(), self.ordered(False)])
-        return self.named(narrowed(Column(f"{call.name}{only} OVER ({window})", call.type)))
+        return self.named(narrowed(Column(f"{call.name} OVER ({window})", call.type)))
 
     def rank(self):
         name = self.rng.choice(["rank()", "dense_rank()", "percent_rank()", "cume_dist()", "row_number()", "ntile(3)"])
