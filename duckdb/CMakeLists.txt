@@ -17,7 +17,13 @@ file(GLOB_RECURSE bundled ${root}/third_party/*.cpp ${root}/third_party/*.cc)
 # extension_util.cpp is left over from an earlier release.
 list(FILTER sources EXCLUDE REGEX "third_party_icu|/extension_util.cpp")
 list(FILTER bundled EXCLUDE REGEX "utf8proc_data.cpp")  # Another file includes it.
-add_library(duckdb STATIC ${sources} ${bundled})
+add_library(duckdb STATIC ${sources} ${bundled} zone_rules.cpp zone_rules.inc)
+
+cmake_path(SET environment NORMALIZE ${CMAKE_CXX_COMPILER}/../..)
+set(make_zone_rules ${CMAKE_SOURCE_DIR}/../tools/zone_rules.py)
+add_custom_command(OUTPUT zone_rules.inc COMMAND ${environment}/bin/python ${make_zone_rules} ${environment} zone_rules.inc
+  DEPENDS ${make_zone_rules} ${environment}/share/zoneinfo/tzdata.zi)
+set_source_files_properties(zone_rules.cpp PROPERTIES INCLUDE_DIRECTORIES ${CMAKE_BINARY_DIR})
 
 set(includes concurrentqueue fast_float fastpforlib fmt/include fsst httplib hyperloglog jaro_winkler
   jaro_winkler/details libpg_query libpg_query/include lz4 brotli/include brotli/common brotli/dec brotli/enc mbedtls

@@ -2,7 +2,6 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_replace.h>
 #include <duckdb/common/types/decimal.hpp>
 #include <duckdb/common/types/uuid.hpp>
 
@@ -69,12 +68,6 @@ Value ParseText(const std::string& text, const LogicalType& type, ClientContext&
   switch (type.id()) {
     case Id::BLOB:
       return ParseBytea(text);
-    case Id::DATE:
-    case Id::TIMESTAMP:
-    case Id::TIMESTAMP_TZ:
-      return Convert(Value(WithInnerEra(text)), type, context);
-    case Id::INTERVAL:  // DuckDB reads no plus sign.
-      return Convert(Value(absl::StrReplaceAll(text, {{" +", " "}})), type, context);
     case Id::LIST: {
       if (text.starts_with('[')) return Convert(Value(text), type, context);  // DuckDB's own spelling.
       const LogicalType& element_type = duckdb::ListType::GetChildType(type);
