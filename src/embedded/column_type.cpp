@@ -1,6 +1,7 @@
 #include "embedded/column_type.h"
 
 #include <duckdb/common/type_visitor.hpp>
+#include <duckdb/parser/postgres_spellings.hpp>
 
 #include <mutex>
 #include <set>
@@ -98,6 +99,10 @@ std::string ColumnTypeText(const LogicalType& type, const std::string& column) {
   const LogicalType resolved = ResolveJson(type);
   duckdb::TypeVisitor::Contains(resolved, [&](const LogicalType& part) {
     if (IsStorable(part)) return false;
+    if (duckdb::PostgresSpellings::IsOpenNumeric(part)) {
+      throw Error(sqlstate::kNotSupported, "column \"{}\": NUMERIC needs a precision and a scale, as in NUMERIC(18, 4)",
+                  column);
+    }
     throw Error(sqlstate::kNotSupported, "column \"{}\": a table cannot hold the type {}; cast it to another", column,
                 Spelling(part));
   });

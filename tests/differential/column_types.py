@@ -104,7 +104,7 @@ RARE = (
     *(integer(name, bits, True) for name, bits in (("TINYINT", 8), ("SMALLINT", 16))),
     *(integer(f"U{name}INT", bits, False) for name, bits in (("TINY", 8), ("SMALL", 16), ("BIG", 64), ("HUGE", 128))),
     *(integer("UINTEGER", 32, False), HUGEINT, decimal(4, 1), decimal(18, 3), decimal(38, 10)),
-    floating("FLOAT", "3.4028235e38", "1e-45"),
+    floating("REAL", "3.4028235e38", "1e-45"),
     timestamp("TIMESTAMP_S"),
     timestamp("TIMESTAMP_MS", "1969-12-31 23:59:59.999"),
     timestamp("TIMESTAMP_NS", *INFINITE, "1969-12-31 23:59:59.999999999", "2024-03-10 07:00:00.000000001"),

@@ -75,6 +75,7 @@ def overloads():
 
 def fits(type, parameter):
     name = type.name.replace("TIMESTAMPTZ", "TIMESTAMP WITH TIME ZONE").replace("TIMETZ", "TIME WITH TIME ZONE")
+    name = name.replace("REAL", "FLOAT")
     if parameter in ("ANY[]", "T[]", "K[]", "V[]", "T[][]"):
         return name.endswith("[]")
     return parameter in ("ANY", "T", "K", "V") or parameter.split("(")[0] == name.split("(")[0]

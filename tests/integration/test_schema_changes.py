@@ -60,7 +60,7 @@ def test_a_name_that_is_used_again_is_another_column_and_the_past_keeps_its_own(
         ("UBIGINT", "UHUGEINT", "18446744073709551615", "28446744073709551615"),
         ("INTEGER", "DECIMAL(12,0)", "-2147483647", "999999999999"),
         ("DECIMAL(4,2)", "DECIMAL(30,2)", "-99.99", "12345678901234567890.12"),
-        ("FLOAT", "DOUBLE", "0.1", "1e300"),
+        ("REAL", "DOUBLE", "0.1", "1e300"),
     ],
 )
 def test_a_widened_column_filters_and_sums_as_if_it_had_been_rewritten(db, narrow, wide, old, new):

@@ -4,6 +4,7 @@
 #include <duckdb/parser/parsed_data/create_table_info.hpp>
 #include <duckdb/parser/parsed_data/create_type_info.hpp>
 #include <duckdb/parser/parser.hpp>
+#include <duckdb/parser/postgres_spellings.hpp>
 #include <duckdb/parser/statement/create_statement.hpp>
 #include <duckdb/parser/statement/delete_statement.hpp>
 #include <duckdb/parser/statement/insert_statement.hpp>
@@ -113,6 +114,7 @@ CreateTable ToCreateTable(ParsedQuery query) {
 }  // namespace
 
 StatementBody ParseByDuckDb(std::string_view text) {
+  const duckdb::PostgresSpellings spellings;
   duckdb::Parser parser;
   parser.ParseQuery(RespellForParser(text));
   if (parser.statements.size() != 1) throw Error(sqlstate::kSyntaxError, "syntax error at end of input");

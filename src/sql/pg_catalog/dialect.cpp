@@ -1,5 +1,6 @@
 // Queries of the catalogs are written for PostgreSQL, mostly inside drivers where no user can change them.
 
+#include <duckdb/common/enums/date_part_specifier.hpp>
 #include <duckdb/parser/expression/list.hpp>
 #include <duckdb/parser/query_node/list.hpp>
 #include <duckdb/parser/statement/insert_statement.hpp>
@@ -169,7 +170,8 @@ class Rewriter {
     return offset.IsValid() ? text_.substr(std::min<size_t>(offset.GetIndex(), text_.size())) : "";
   }
 
-  // The parser makes the same call of ~, which searches in PostgreSQL, and of SIMILAR TO, which does not.
+  // In a view of 0.1.0, the parser makes the same call of ~, which searches in PostgreSQL, and of SIMILAR TO, which
+  // does not.
   void RewriteMatch(duckdb::ParsedExpression& expression) const {
     auto* negation = dynamic_cast<duckdb::OperatorExpression*>(&expression);
     const bool negated = negation && negation->type == duckdb::ExpressionType::OPERATOR_NOT;
@@ -227,7 +229,38 @@ void SortNullsAsLargest(QueryNode& node) {
   }
 }
 
+bool TruncatesToDays(const duckdb::ParsedExpression& expression) {
+  using enum duckdb::DatePartSpecifier;
+  const auto* call = dynamic_cast<const FunctionExpression*>(&expression);
+  if (!call || (call->function_name != "date_trunc" && call->function_name != "datetrunc")) return false;
+  const std::string* name = call->children.size() == 2 ? TextOf(*call->children[0]) : nullptr;
+  duckdb::DatePartSpecifier part{};
+  return name && duckdb::TryGetDatePartSpecifier(*name, part) &&
+         !std::ranges::contains(std::array{HOUR, MINUTE, SECOND, EPOCH, MILLISECONDS, MICROSECONDS}, part);
+}
+
 }  // namespace
+
+void TruncateToDates(duckdb::SQLStatement& view) {
+  // A column without a name is called by its expression, which is about to change.
+  VisitNodes(view.Cast<duckdb::SelectStatement>(), [](QueryNode& node) {
+    if (node.type != duckdb::QueryNodeType::SELECT_NODE) return;
+    for (Expression& column : node.Cast<duckdb::SelectNode>().select_list) {
+      bool changes = false;
+      SyntaxVisitor{.before_children = [&](Expression& part) { changes |= TruncatesToDays(*part); }}.Visit(column);
+      if (changes) column->SetAlias(column->GetName());
+    }
+  });
+  SyntaxVisitor{.after_children = [](Expression& expression) {
+    if (!TruncatesToDays(*expression)) return;
+    const std::string alias = expression->GetAlias();
+    expression->ClearAlias();
+    duckdb::vector<Expression> truncated;
+    truncated.push_back(std::move(expression));
+    expression = make_uniq<FunctionExpression>("varve_timestamp_as_date", std::move(truncated));
+    expression->SetAlias(alias);
+  }}.Visit(view);
+}
 
 std::string RespellForParser(std::string_view text) {
   std::string respelled(text);

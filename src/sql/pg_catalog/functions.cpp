@@ -15,6 +15,7 @@
 #include "embedded/instance.h"
 #include "sql/pg_catalog/objects.h"
 #include "sql/pg_catalog/pg_catalog.h"
+#include "sql/plan/views.h"
 
 namespace varve::sql::pg {
 namespace {
@@ -232,7 +233,7 @@ Value IsVisible(const Call& call) {
 
 Value ViewQuery(const Call& call) {
   const Relation* view = call.relation(0);
-  return view && view->definition->kind == catalog::pb::VIEW ? Value(view->definition->view_query) : Value();
+  return view && view->definition->kind == catalog::pb::VIEW ? Value(QueryOfView(*view->definition)) : Value();
 }
 
 Value UserName(const Call& call) {

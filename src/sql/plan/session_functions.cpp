@@ -8,6 +8,7 @@
 #include <duckdb/function/scalar_macro_function.hpp>
 #include <duckdb/parser/parsed_data/create_scalar_function_info.hpp>
 #include <duckdb/parser/parser.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 
 #include "base/text.h"
@@ -44,6 +45,13 @@ Bound Setting(Input& input) {
 
 Bound ProcessId(Input& input) {
   return duckdb::make_uniq<duckdb::BoundConstantExpression>(StatementState::Find(input.context)->context.process_id);
+}
+
+// Leaves other types as they are.
+Bound TimestampAsDate(Input& input) {
+  Bound& value = input.children.at(0);
+  if (value->return_type != LogicalType::TIMESTAMP) return std::move(value);
+  return duckdb::BoundCastExpression::AddCastToType(input.context, std::move(value), LogicalType::DATE);
 }
 
 template <bool kTerminate>
@@ -95,6 +103,10 @@ void ReplaceSessionFunctions(ClientContext& connection) {
     AddFunction(connection, ReplaceFunction(connection, name, bind));
   }
   AddBackendFunctions(connection);
+  duckdb::ScalarFunction as_date("varve_timestamp_as_date", {LogicalType::ANY}, LogicalType::DATE, nullptr);
+  as_date.bind_expression = TimestampAsDate;
+  as_date.null_handling = duckdb::FunctionNullHandling::SPECIAL_HANDLING;
+  AddFunction(connection, as_date);
   for (const char* name : {"current_role", "current_user", "session_user"}) {
     auto& macro = *BuiltIn(connection, name).Cast<duckdb::ScalarMacroCatalogEntry>().macros.at(0);
     macro.Cast<duckdb::ScalarMacroFunction>().expression =

@@ -3,12 +3,14 @@
 #include <duckdb/catalog/catalog_entry/view_catalog_entry.hpp>
 #include <duckdb/parser/keyword_helper.hpp>
 #include <duckdb/parser/parsed_data/create_view_info.hpp>
+#include <duckdb/parser/postgres_spellings.hpp>
 #include <duckdb/parser/query_node/select_node.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
 #include <duckdb/parser/tableref/basetableref.hpp>
 #include <duckdb/planner/expression_binder.hpp>
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 #include <fmt/ranges.h>
 
 #include "embedded/column_type.h"
@@ -21,6 +23,9 @@
 
 namespace varve::sql {
 namespace {
+
+// Starts a stored query. One without it was written by 0.1.0, and is read in that release's dialect.
+constexpr std::string_view kDialectMark = "-- dialect 2\n";
 
 std::string Quoted(const std::string& name) { return duckdb::KeywordHelper::WriteOptionallyQuoted(name); }
 
@@ -78,15 +83,24 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
     std::ranges::transform(bound.names, bound.names.begin(), Quoted);
     text.query = fmt::format("SELECT {} FROM (\n{}\n)", fmt::join(bound.names, ", "), text.query);
   }
+  text.query.insert(0, kDialectMark);
   return text;
+}
+
+std::string QueryOfView(const catalog::TableDefinition& view) {
+  return std::string(absl::StripPrefix(view.view_query, kDialectMark));
 }
 
 std::unique_ptr<duckdb::CatalogEntry> MakeViewEntry(duckdb::SchemaCatalogEntry& schema,
                                                     const catalog::TableDefinition& view) {
   duckdb::CreateViewInfo info(schema, view.name.name);
-  info.sql = view.view_query;
-  info.query = duckdb::CreateViewInfo::ParseSelect(RespellForParser(view.view_query));
-  AdoptPgSpellings(*info.query, view.view_query);
+  info.sql = QueryOfView(view);
+  std::optional<duckdb::PostgresSpellings> spellings;
+  if (view.view_query.starts_with(kDialectMark)) spellings.emplace();
+  info.query = duckdb::CreateViewInfo::ParseSelect(RespellForParser(info.sql));
+  AdoptPgSpellings(*info.query, info.sql);
+  if (!spellings) TruncateToDates(*info.query);
+  spellings.reset();  // The columns' types are as DuckDB spells them.
   // These positions are not in the statement's text.
   SyntaxVisitor{.table = [](duckdb::TableRef& table) { table.query_location.SetInvalid(); }}.Visit(*info.query);
   for (const catalog::pb::Column& column : view.columns) {

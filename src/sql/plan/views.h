@@ -11,6 +11,9 @@ namespace varve::sql {
 // Binds the query, and so throws whatever reading the view would.
 ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view);
 
+// As it is shown to users.
+std::string QueryOfView(const catalog::TableDefinition& view);
+
 std::unique_ptr<duckdb::CatalogEntry> MakeViewEntry(duckdb::SchemaCatalogEntry& schema,
                                                     const catalog::TableDefinition& view);
 

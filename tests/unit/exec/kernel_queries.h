@@ -23,7 +23,7 @@ inline constexpr const char* kFusedTables = R"(
     CASE WHEN i < 9000 THEN pick(i, 11, 9) ELSE 18446744073709551615 - pick(i, 11, 9) END::UBIGINT AS huge,
     maybe(i, 12, (pick(i, 13, 200000) / 100 - 300)::DECIMAL(12, 2)) AS price, (pick(i, 14, 11) / 100)::DECIMAL(4, 2) AS rate,
     (CASE WHEN i % 9001 = 9000 THEN 1e25 ELSE pick(i, 15, 999) / 8 END)::DECIMAL(38, 3) AS big_price,
-    maybe(i, 16, pick(i, 17, 400) / 4) AS weight, (pick(i, 41, 90) / 4 - 5)::FLOAT AS light,
+    maybe(i, 16, pick(i, 17, 400) / 4) AS weight, (pick(i, 41, 90) / 4 - 5)::REAL AS light,
     maybe(i, 42, ['nan', '-nan', 'inf', '-inf', '0', '2', '-0.5'][pick(i, 43, 7) + 1]::DOUBLE) AS odd,
     maybe(i, 18, pick(i, 19, 2) = 0) AS flag,
     DATE '2024-12-20' + (i // 300)::INTEGER AS day,

@@ -1,0 +1,92 @@
+CREATE TABLE n (a INT);
+INSERT INTO n VALUES (1), (2);
+
+-- case: REPLACE of a USING column
+SELECT * REPLACE (7 AS a) FROM n JOIN n m USING (a);
+--> 7
+--> 7
+SELECT * REPLACE (a + 1 AS a) FROM n NATURAL FULL JOIN n m JOIN n o USING (a);
+--> 2
+--> 3
+
+-- case: positions in a comprehension
+SELECT [i FOR x, i IN ['a', 'b', 'c'] IF x <> 'a'], [x::INT * i FOR x, i IN ['a', '5'] IF x <> 'a'];
+--> {2,3} | {10}
+SELECT [[x, i] FOR x, i IN [5, NULL, 7] IF i > a]::TEXT, [i FOR x, i IN (NULL::INT[]) IF x > 0] FROM n;
+--> [[NULL, 2], [7, 3]] | NULL
+--> [[7, 3]] | NULL
+
+-- case: a name of an argument is honoured or refused
+SELECT make_date(day => 5, month => 6, year => 7);
+--> ERROR 42883
+SELECT lag(a, "default" := 1) OVER () FROM n;
+--> ERROR 42883
+SELECT arg_max(val := a, arg := -a) FROM n;
+--> ERROR 42883
+SELECT struct_insert({p: 1}, q := 2).q, list_append(e := 2, l := [1]), unnest([[3]], recursive := true);
+--> 2 | {1,2} | 3
+
+-- case: bit strings
+SELECT X'4F'::TEXT, B'101'::TEXT, x'4f'::INT, B'101' & B'110';
+--> 01001111 | 101 | 79 | 100
+SELECT B'102';
+--> ERROR 22000
+
+-- case: keys of JSON
+SELECT to_json(json_transform('{"p\u0000q": 3}', '{"p\u0000q": "INT"}'));
+--> {"p\u0000q":3}
+CREATE TABLE t AS SELECT '{"x.y": 1, "": 2, "*": 3, "\"q\\": 4, "a[0]": {"b c": 5, "d\\.e": [6]}}'::JSON AS j;
+SELECT count(*), bool_and(json_extract(j, fullkey) IS NOT DISTINCT FROM value) FROM t, json_tree(j);
+--> 9 | t
+SELECT fullkey FROM json_each('{"x.y": 3, "z": 4}');
+--> $."x.y"
+--> $.z
+SELECT j ->> '*', j ->> '"q\', j -> 'a[0]' -> 'd\.e' ->> 0 FROM t;
+--> 3 | 4 | 6
+
+-- case: the text of a PIVOT
+SELECT json_deserialize_sql(json_serialize_sql('FROM w PIVOT (sum(v) FOR k IN (5) GROUP BY "a b")')) LIKE '%BY "a b")';
+--> t
+
+-- case: cast keys of a map
+SELECT MAP {1.2: 'a', 1.4: 'b'}::MAP(INT, TEXT);
+--> ERROR 22000
+SELECT TRY_CAST(MAP {'z': 1} AS MAP(INT, INT)), TRY_CAST('{1=1, 01=2}' AS MAP(INT, INT)),
+  TRY_CAST({'1': 1, '01': 2} AS MAP(INT, INT)), TRY_CAST('{"1": 1, "01": 2}'::JSON AS MAP(INT, INT)),
+  TRY_CAST('{"z": 1}'::JSON AS MAP(INT, INT));
+--> NULL | NULL | NULL | NULL | NULL
+SELECT '{"1": 1, "01": 2}'::JSON::MAP(INT, INT);
+--> ERROR 22P02
+CREATE TABLE t (m MAP(TEXT, INT));
+INSERT INTO t VALUES (MAP {'1': 1, '01': 2}), (MAP {'2': 2}), (NULL), (MAP {'z': 3});
+SELECT TRY_CAST(m AS MAP(INT, INT))::TEXT, cardinality(m) FROM t;
+--> NULL | 2
+--> {2=2} | 1
+--> NULL | NULL
+--> NULL | 1
+
+-- case: NUMERIC keeps every digit
+SELECT 0.00064::numeric, '-1234567890123456789.0123456'::numeric, '1.5e-7'::decimal, 9223372036854775807::numeric;
+--> 0.00064 | -1234567890123456789.0123456 | 0.00000015 | 9223372036854775807
+SELECT round(avg(a / 3)::numeric, 4), [0.00064]::numeric[], 1e-20::numeric > 0, NULL::numeric FROM n;
+--> 0.5 | {0.00064} | t | NULL
+SELECT a::TEXT::numeric FROM n;
+--> ERROR 0A000
+CREATE TABLE t (x numeric);
+--> ERROR 0A000
+ALTER TABLE n ADD COLUMN x decimal[];
+--> ERROR 0A000
+
+-- case: FLOAT has eight bytes
+CREATE TABLE t (x float, y real, z float(24));
+INSERT INTO t VALUES (16777217, 16777217, 16777217);
+CREATE VIEW v AS SELECT 16777217::float AS x;
+SELECT 16777217::float::INT, t.x::INT, y::INT, z::INT, v.x::INT FROM t, v;
+--> 16777217 | 16777217 | 16777216 | 16777216 | 16777217
+
+-- case: a tilde searches
+SELECT 'abc' ~ 'b', 'abc' !~ 'b', 'abc' ~ '^b', E'a\nc' ~ 'a.c', 'abc' SIMILAR TO 'b';
+--> t | f | f | t | f
+CREATE VIEW v AS SELECT a FROM n WHERE (a * 10)::TEXT ~ '2';
+SELECT a, pg_get_viewdef('v') LIKE 'SELECT a FROM%' FROM v;
+--> 2 | t

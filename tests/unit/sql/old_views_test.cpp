@@ -1,0 +1,45 @@
+#include "unit/sql/engine_fixture.h"
+
+namespace varve::sql {
+namespace {
+
+class OldViewsTest : public EngineFixture {
+ protected:
+  // As 0.1.0 stored it: the bare text.
+  std::string ReadOldView(const std::string& query, const std::string& type) {
+    const std::string name = fmt::format("v{}", ++views_);
+    catalog::pb::Operation operation;
+    auto& view = *operation.mutable_create_table();
+    view.set_kind(catalog::pb::VIEW);
+    view.set_view_query(query);
+    catalog::pb::Column& column = *view.add_columns();
+    column.set_id(1);
+    column.set_name("x");
+    column.set_type(type);
+    Commit(name, operation);
+    return Rows("select x, typeof(x) from " + name);
+  }
+
+  int views_ = 0;
+};
+
+TEST_F(OldViewsTest, KeepTheirSpellings) {
+  EXPECT_EQ(ReadOldView("select 0.5::float", "FLOAT"), "0.5|FLOAT");
+  EXPECT_EQ(ReadOldView("select 0.00064::numeric", "DECIMAL(18,3)"), "0.001|DECIMAL(18,3)");
+  EXPECT_EQ(ReadOldView("select 'abc' ~ 'b'", "BOOLEAN"), "false|BOOLEAN");
+  EXPECT_EQ(ReadOldView("select make_date(year => 2025, month => 3, day => 1)", "DATE"), "2025-03-01|DATE");
+}
+
+TEST_F(OldViewsTest, TruncateToDates) {
+  const std::string from = " from (values (timestamp '2025-03-31 18:00')) v(t) ";
+  EXPECT_EQ(ReadOldView("select date_trunc('month', t) + 1" + from + "group by date_trunc('month', t)", "DATE"),
+            "2025-03-02|DATE");
+  EXPECT_EQ(ReadOldView("select \"date_trunc('year', t)\" from (select *, date_trunc('year', t)" + from + ")", "DATE"),
+            "2025-01-01|DATE");
+  EXPECT_EQ(ReadOldView("select date_trunc('hour', t)" + from, "TIMESTAMP"), "2025-03-31 18:00:00|TIMESTAMP");
+  EXPECT_EQ(ReadOldView("select date_trunc('day', t::timestamptz)" + from, "TIMESTAMPTZ"),
+            "2025-03-31 00:00:00+00|TIMESTAMP WITH TIME ZONE");
+}
+
+}  // namespace
+}  // namespace varve::sql
