@@ -1,8 +1,6 @@
 #include "sql/plan/expression_repairs.h"
 
-#include <duckdb/common/vector_operations/vector_operations.hpp>
 #include <duckdb/function/lambda_functions.hpp>
-#include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/logical_operator_visitor.hpp>
@@ -26,43 +24,11 @@ constexpr auto kTrustedFunctions = std::to_array<std::string_view>({
     "dayname",
 });
 
-constexpr auto kListSelections =
-    std::to_array<std::string_view>({"list_select", "list_where", "array_select", "array_where"});
-
-// A cast to the same type, so that `step` runs between an operand and its user.
-void Interpose(ExpressionPtr& operand, duckdb::cast_function_t step) {
-  const duckdb::LogicalType type = operand->return_type;
-  operand = duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(operand), type, step);
-}
-
 // A function is applied to a column's whole dictionary, with the values that a WHERE or CASE has set aside, unless it
 // says that it can fail. Many that can, such as json_extract, do not say so.
 void RepairCall(duckdb::ScalarFunction& function) {
   if (std::ranges::contains(kTrustedFunctions, function.name)) return;
   function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
-}
-
-// Parsing a constant vector of text into a struct leaves a NULL field with a mask for one row, and flattening the
-// struct then writes past it. The scanner gives such vectors for row groups that hold one value.
-void RepairCast(duckdb::BoundCastExpression& cast) {
-  if (cast.child->return_type.id() != duckdb::LogicalTypeId::VARCHAR || !cast.return_type.IsNested()) return;
-  Interpose(cast.child, [](duckdb::Vector& text, duckdb::Vector& flat, duckdb::idx_t count, duckdb::CastParameters&) {
-    duckdb::VectorOperations::Copy(text, flat, count, 0, 0);
-    return true;
-  });
-}
-
-// Selecting past the end of a list reads the vector's first element in its place, which is garbage if all lists are
-// empty. This puts one there that no list owns.
-void RepairListSelection(duckdb::BoundFunctionExpression& call) {
-  if (!std::ranges::contains(kListSelections, call.function.name)) return;
-  if (call.children[0]->return_type.id() != duckdb::LogicalTypeId::LIST) return;
-  Interpose(call.children[0],
-            [](duckdb::Vector& lists, duckdb::Vector& padded, duckdb::idx_t count, duckdb::CastParameters&) {
-              duckdb::VectorOperations::Copy(lists, padded, count, 0, 0);
-              duckdb::ListVector::PushBack(padded, duckdb::Value(duckdb::ListType::GetChildType(lists.GetType())));
-              return true;
-            });
 }
 
 // The statistics of date_trunc say that it is never NULL, since they take that from its first argument.
@@ -101,11 +67,8 @@ void RepairForOptimizer(duckdb::LogicalOperator& plan) {
 
 void RepairForEvaluation(duckdb::LogicalOperator& plan) {
   ForEachExpression(plan, [](ExpressionPtr& expression) {
-    if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST) {
-      RepairCast(expression->Cast<duckdb::BoundCastExpression>());
-    } else if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
+    if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
       RepairCall(expression->Cast<duckdb::BoundFunctionExpression>().function);
-      RepairListSelection(expression->Cast<duckdb::BoundFunctionExpression>());
     }
   });
 }
