@@ -66,3 +66,17 @@ SELECT a, (SELECT count(*) FROM w SEMI JOIN (SELECT * FROM w WHERE id > a) x ON 
 SELECT a, a * INTERVAL '1 day' > ALL (SELECT id * INTERVAL '8 hours' FROM w) FROM n;
 --> 1 | f
 --> 2 | t
+
+-- case: a list is compared with a subquery's after a NULL
+CREATE TABLE t (id INT, l INT[]);
+INSERT INTO t VALUES (1, ARRAY[1]), (2, NULL), (3, ARRAY[2]);
+SELECT id, l > ANY (SELECT l FROM t) FROM t;
+--> 1 | NULL
+--> 2 | NULL
+--> 3 | t
+
+-- case: only the recursive part of a CTE is correlated
+SELECT a, (WITH RECURSIVE r AS (SELECT DISTINCT id, k FROM w UNION SELECT k, 1 FROM r WHERE a > 1) SELECT sum(id) FROM r)
+FROM n;
+--> 1 | 6
+--> 2 | 18
