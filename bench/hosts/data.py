@@ -15,6 +15,8 @@ FIRST_DAY = sales.LAST_DAY - timedelta(DAYS - 1)
 SEED = 1
 # A day of fewer rows would make a file under 100 MB, which compaction would merge with others.
 FULL_FILE_ROWS = 5_000_000
+# At a billion rows, these make five full files.
+DAYS_A_LARGE_INSERT = 3
 
 
 @dataclass(frozen=True)
@@ -29,8 +31,10 @@ class Data:
         return sales.Sales(self.folder, self.rows, SEED)
 
     def day_query(self, day: int) -> str:
+        """Its rows come in any order."""
         first, end = (self.rows * number // DAYS for number in (day, day + 1))
-        return sales.sales_query(SEED, first, end - first, f"'{FIRST_DAY + timedelta(day)}'")
+        query = sales.sales_query(SEED, first, end - first, f"'{FIRST_DAY + timedelta(day)}'")
+        return query.rpartition("ORDER BY")[0]
 
     def loads_in(self, cluster: Cluster) -> int:
         """How many of the small loads earlier runs have added."""
@@ -41,27 +45,30 @@ class Data:
         return loads
 
     def fill(self, cluster: Cluster) -> None:
-        """Each coordinator writes one day at a time, so more of them are quicker. It goes on where it was stopped."""
+        """Each coordinator writes a few days at a time, so more of them are quicker. It goes on where it was stopped."""
         if not cluster.sql("SELECT 1 FROM sys.tables WHERE table_name = 'sales'"):
             for table, file in self.source.dimension_files().items():
                 cluster.sql(f"DROP TABLE IF EXISTS {table}")
                 cluster.load(table, file)
             cluster.sql(f"CREATE TABLE sales AS FROM ({self.day_query(0)}) LIMIT 0")
         cluster.sql(f"ALTER TABLE sales SET (cluster_by = '{sales.SORT_ORDER}', auto_compact = false)")
-        if (day_rows := -(-self.rows // DAYS)) < FULL_FILE_ROWS:
+        day_rows = -(-self.rows // DAYS)
+        step = 1 if day_rows < FULL_FILE_ROWS else DAYS_A_LARGE_INSERT
+        if step == 1:
             cluster.sql(f"ALTER TABLE sales SET (file_rows = {day_rows})")
         present = {(day - FIRST_DAY).days for (day,) in cluster.sql("SELECT DISTINCT sale_date FROM sales")}
         free: queue.Queue[int] = queue.Queue()
         for coordinator in range(len(cluster.dsns)):
             free.put(coordinator)
 
-        def insert(day: int) -> None:
+        def insert(first: int) -> None:
+            days = " UNION ALL ".join(f"({self.day_query(day)})" for day in range(first, first + step))
             coordinator = free.get()
             try:
-                cluster.sql(f"INSERT INTO sales {self.day_query(day)}", coordinator=coordinator)
+                cluster.sql(f"INSERT INTO sales FROM ({days})", coordinator=coordinator)
             finally:
                 free.put(coordinator)
 
         with ThreadPoolExecutor(len(cluster.dsns)) as pool:
-            list(pool.map(insert, sorted(set(range(DAYS)) - present)))
+            list(pool.map(insert, sorted(set(range(0, DAYS, step)) - present)))
         cluster.sql("ALTER TABLE sales SET (auto_compact = true)")

@@ -177,7 +177,7 @@ class Oracle:
         masks, lock = np.zeros(GROUPS * sales.CUSTOMERS, np.uint64), threading.Lock()
 
         def add(day: int) -> None:
-            rows = self._columns(self._data.day_query(day).rpartition("ORDER BY")[0])
+            rows = self._columns(self._data.day_query(day))
             self._add_to_cubes(sums, rows)
             if day >= FIRST_VISIT_DAY:
                 with lock:
