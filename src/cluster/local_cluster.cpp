@@ -191,6 +191,7 @@ void LocalCluster::AwaitServing(const std::string& name, std::optional<pid_t> ch
   WaitUntil(kStartLimit, [&] {
     const auto holder = site_.FindRunning(name);
     serving = holder && (holder->address || IsPaused(holder->pid));
+    RoleOf(name);  // Throws once the supervisor has learned that a resize removed this worker.
     return serving || (child && waitpid(*child, nullptr, WNOHANG) != 0);
   });
   if (!serving) throw Error(sqlstate::kUnavailable, "{} did not start: {}", name, site_.LastWords(name));

@@ -145,6 +145,16 @@ def test_queries_go_on_without_the_supervisor_and_the_next_one_adopts_its_worker
     cluster.resize(1)
 
 
+def test_starting_a_worker_that_a_resize_removed_behind_the_supervisors_back_fails_at_once(cluster):
+    cluster.kill("host")
+    cluster.stop_node("worker-main-1")
+    cluster.sql("ALTER WAREHOUSE main SET SIZE = 1")
+    # The new supervisor may start it before it hears of the resize.
+    started = cluster.varve("node", "start", "worker-main-1", check=False)
+    assert started.returncode == 0 or "has no node" in started.stderr
+    cluster.wait_for_workers(1)
+
+
 def test_a_supervisor_starts_although_its_list_of_workers_is_damaged(cluster):
     before = workers(cluster)
     cluster.kill("host")
