@@ -15,7 +15,7 @@ FIRST_DAY = sales.LAST_DAY - timedelta(DAYS - 1)
 SEED = 1
 # A day of fewer rows would make a file under 100 MB, which compaction would merge with others.
 FULL_FILE_ROWS = 5_000_000
-# At a billion rows, these make five full files.
+# At a billion rows, five of these days' six files are full; of one day's two, only one.
 DAYS_A_LARGE_INSERT = 3
 
 

@@ -54,8 +54,10 @@ struct Node::State : pgwire::Backend {
   }
 
   std::optional<std::string> FindVerifier(const std::string& user) override {
-    if (user == catalog::kAdminUser) return verifier;
+    // Refused at this step, a client goes on to its next host.
+    if (user == catalog::kAdminUser && !meta.IsCutOff()) return verifier;
     const auto users = meta.Pin("login", meta::PinScope::kTablesRead, Cancellation())->users();
+    if (user == catalog::kAdminUser) return verifier;
     const catalog::pb::User* found = users->Find(user);
     return found && !found->verifier().empty() ? std::optional(found->verifier()) : std::nullopt;
   }

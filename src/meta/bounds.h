@@ -12,6 +12,9 @@ inline constexpr Duration kFollowerTick = 100ms;
 
 // How long a read or a commit waits for a majority or the store before it fails.
 inline constexpr Duration kRequestTimeout = 10s;
+// After this much silence of a majority, reads wait only briefly, so that their clients can try another coordinator.
+inline constexpr Duration kCutOffAfter = 1500ms;
+inline constexpr Duration kCutOffReadTimeout = 200ms;
 
 inline constexpr size_t kMaxCommandBytes = size_t{128} << 20;
 // Of the commands that wait to be logged, at a follower and at a replica.

@@ -1,5 +1,6 @@
 #include "meta/client.h"
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 
@@ -75,13 +76,17 @@ struct Client::State final : OwnLoop, Driver {
   }
 
   net::LinkHandlers HandlersFor(NodeId replica) {
-    return {.on_open = [this, replica](
-                           const net::LinkPtr&) { Feed([&](Clocks clocks) { follower.Connected(clocks, replica); }); },
-            .on_message = [this, replica](const net::LinkPtr&, std::string bytes) { Deliver(replica, Parse(bytes)); }};
+    return {
+        .on_open =
+            [this, replica](const net::LinkPtr&) { Feed([&](Clocks clocks) { follower.Connected(clocks, replica); }); },
+        .on_message = [this, replica](const net::LinkPtr&, std::string bytes) { Deliver(replica, Parse(bytes)); },
+        .on_close = [this, replica](
+                        const net::LinkPtr&) { Feed([&](Clocks clocks) { follower.Disconnected(clocks, replica); }); }};
   }
 
   void Send(NodeId to, const pb::Message& message) override { peers[to]->Send(message.SerializeAsString()); }
   Node& node() override { return follower; }
+  void AfterInput() override { cut_off = follower.IsCutOff(); }
   void OnFailure(const Error& error) override { failure.Cancel(error); }
 
   template <typename Input>
@@ -93,7 +98,11 @@ struct Client::State final : OwnLoop, Driver {
   template <typename Value, typename Request>
   Reply<Value> Ask(Request request) {
     Reply<Value> reply;
-    Post([request = std::move(request), done = reply.callback()](Clocks clocks) mutable {
+    auto done = [this, deliver = reply.callback()](std::expected<Value, Error> result) mutable {
+      if (!result) cut_off = follower.IsCutOff();  // Whoever gets the error may ask at once.
+      deliver(std::move(result));
+    };
+    Post([request = std::move(request), done = std::move(done)](Clocks clocks) mutable {
       request(clocks, std::move(done));
     });
     return reply;
@@ -116,6 +125,7 @@ struct Client::State final : OwnLoop, Driver {
   catalog::PinRegistry registry;
   Follower follower;
   std::vector<std::unique_ptr<net::Peer>> peers;
+  std::atomic<bool> cut_off = false;
   Cancellation failure;  // Why the follower stopped, for other threads.
 };
 
@@ -181,6 +191,8 @@ Committed Client::Commit(const catalog::pb::Write& write, const Cancellation& ca
 }
 
 std::unique_ptr<Upload> Client::BeginUpload() { return std::make_unique<LeasedUpload>(*state_); }
+
+bool Client::IsCutOff() const { return state_->cut_off; }
 
 catalog::Catalog Client::CopyCatalog() const { return state_->registry.Copy(); }
 

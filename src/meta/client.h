@@ -48,6 +48,9 @@ class Client {
 
   std::unique_ptr<Upload> BeginUpload();
 
+  // Whether a majority of the replicas has fallen silent, in which case another coordinator may do better.
+  bool IsCutOff() const;
+
   // As far as this process has applied the log, which a majority has.
   catalog::Catalog CopyCatalog() const;
 

@@ -33,12 +33,13 @@ Follower::Follower(FollowerConfig config, catalog::PinRegistry& registry, Effect
       config_(std::move(config)),
       registry_(registry),
       rounds_(replica_count()),
+      silence_(replica_count()),
       submissions_(config_.seed) {}
 
 void Follower::Read(Clocks clocks, Callback<Slot> done) {
   clocks_ = clocks;
   // A round that is already under way may have been answered before the last acknowledgement.
-  reads_.push_back({rounds_.last_begun() + 1, clocks.now + kRequestTimeout, std::move(done)});
+  reads_.push_back({rounds_.last_begun() + 1, clocks.now, std::move(done)});
   Advance();
 }
 
@@ -126,13 +127,16 @@ void Follower::OnMessage(NodeId from, const pb::Message& message) {
     throw Error(sqlstate::kInvalidParameter, "this coordinator was given {} metadata replicas, but there are {}",
                 replica_count(), message.replica_count());
   }
+  silence_.Heard(from);
   if (message.round() != 0) rounds_.Answered(from, message.round(), message.head());
 }
 
 void Follower::OnTick() {
   poll_due_ = !reads_.empty() || !submissions_.empty() || clocks_.now >= next_idle_poll_;
   submissions_.Expire(clocks_.now);
-  while (!reads_.empty() && clocks_.now >= reads_.front().deadline) {
+  silence_.Tick();
+  const Duration timeout = IsCutOff() ? kCutOffReadTimeout : kRequestTimeout;
+  while (!reads_.empty() && clocks_.now >= reads_.front().began + timeout) {
     reads_.front().done(std::unexpected(WhyReadTimedOut(reads_.front())));
     reads_.pop_front();
   }
@@ -147,7 +151,8 @@ Error Follower::WhyReadTimedOut(const WaitingRead& read) const {
   return Error(sqlstate::kUnavailable, "this coordinator could not open its lease: the store did not answer in time");
 }
 
-void Follower::OnConnected(NodeId /*peer*/) {
+void Follower::OnConnected(NodeId peer) {
+  silence_.Connected(peer);
   poll_due_ = true;
   submissions_.SendAgainSoon();
 }
@@ -248,6 +253,7 @@ void Follower::SendWhatIsDue() {
   if (submissions_.AnyDue(clocks_.now)) submissions_.CopyDue(clocks_.now, lease_, message);
   if (round_due) {
     message.set_round(rounds_.Begin());
+    silence_.Asked();
     poll_due_ = false;
     next_idle_poll_ = clocks_.now + kIdlePollPeriod;
   }

@@ -9,6 +9,7 @@
 #include "meta/committed.h"
 #include "meta/node.h"
 #include "meta/read_rounds.h"
+#include "meta/silence.h"
 #include "meta/submissions.h"
 
 namespace varve::meta {
@@ -48,10 +49,12 @@ class Follower final : public Node {
   // Closes the lease, so that collection need not wait for it to time out. No request may follow.
   void Close(Clocks clocks, Callback<catalog::pb::Outcome> done);
 
+  bool IsCutOff() const { return silence_.IsCutOff(); }
+
  private:
   struct WaitingRead {
     uint64_t round = 0;
-    Instant deadline;
+    Instant began;
     Callback<Slot> done;
   };
 
@@ -61,6 +64,7 @@ class Follower final : public Node {
   void OnMessage(NodeId from, const pb::Message& message) override;
   void OnTick() override;
   void OnConnected(NodeId peer) override;
+  void OnDisconnected(NodeId peer) override { silence_.Disconnected(peer); }
   void Advance() override;
 
   void ApplyConfirmedSlots();
@@ -79,6 +83,7 @@ class Follower final : public Node {
   Slot announced_ = 0;
 
   ReadRounds rounds_;
+  Silence silence_;
   uint64_t complete_round_ = 0;
   std::deque<WaitingRead> reads_;
   bool poll_due_ = false;

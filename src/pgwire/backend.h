@@ -44,7 +44,7 @@ class Session {
   virtual size_t CountColumns(const sql::CopyIn& copy) { return copy.columns.size(); }
   // Commits the implicit transaction, if there is one.
   virtual void Sync() = 0;
-  // Called for every error that the client is sent, wherever it arose.
+  // Called for every error that the client is sent, wherever it arose. To throw ends the connection instead.
   virtual void Fail(const Error& error) = 0;
 
   virtual TransactionStatus status() const = 0;

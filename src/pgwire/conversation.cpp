@@ -291,8 +291,8 @@ void Conversation::ContinueDelivery() {
 void Conversation::Fail(const Error& error) {
   interrupt_.EndWork();
   delivery_.reset();
-  channel_.out.ErrorResponse(error);
   runner_.Fail(error);
+  channel_.out.ErrorResponse(error);
   skipping_to_sync_ = true;
   flush_ = true;
   if (script_) Sync();

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from tests.support.cluster import has_ended, wait_until
 
@@ -68,6 +69,27 @@ def test_without_a_majority_a_coordinator_is_unhealthy_and_its_log_names_the_que
     [(query_id,)] = cluster.sql("SELECT query_id FROM sys.queries WHERE sqlstate = '57P03'")
     entries = [json.loads(line) for line in (coordinator.dir / "node.log").read_text().splitlines()]
     assert "warning" in [entry["level"] for entry in entries if entry.get("query_id") == query_id]
+
+
+def test_a_coordinator_that_is_cut_off_sends_its_clients_to_the_next_host(cluster, make_cluster):
+    other = conninfo_to_dict(make_cluster(workers=1).dsn)
+    ours = conninfo_to_dict(cluster.dsn)
+    both = make_conninfo(**other | {key: f"{ours[key]},{other[key]}" for key in ("host", "port")})
+    with cluster.connect() as connection:
+        for name in ("meta-0", "meta-1"):
+            cluster.pause(name)
+        try:
+            with pytest.raises(psycopg.errors.CannotConnectNow):
+                connection.execute("SELECT 1")
+            assert connection.broken
+            # Unlike psycopg, libpq itself tries the next host only after 57P03.
+            moved = psycopg.pq.PGconn.connect(both.encode())
+            assert (moved.status, moved.port.decode()) == (psycopg.pq.ConnStatus.OK, other["port"])
+            moved.finish()
+        finally:
+            for name in ("meta-0", "meta-1"):
+                cluster.resume(name)
+    assert cluster.sql("SELECT 1") == [(1,)]
 
 
 def test_a_coordinator_drains_on_sigterm(cluster):

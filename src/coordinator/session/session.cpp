@@ -164,7 +164,9 @@ void Session::Sync() {
   current_run_.Set(nullptr);
 }
 
-void Session::Fail(const Error&) {
+void Session::Fail(const Error& error) {
+  // A client that kept its connection would not try another coordinator.
+  if (error.code() == sqlstate::kUnavailable && services_.meta.IsCutOff()) throw Error(error);
   const bool in_block = status_ != TransactionStatus::kIdle;
   if (!in_block || savepoints_.empty()) Rollback();
   if (in_block) status_ = TransactionStatus::kFailed;
