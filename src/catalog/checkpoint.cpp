@@ -18,6 +18,7 @@ pb::CheckpointHead Describe(const State& state, BlobNumbers& blobs) {
   head.set_has_more_garbage(state.has_more_garbage);
   state.history.Save(*head.mutable_history(), blobs);
   state.requests.Save(*head.mutable_requests(), blobs);
+  state.loaded_files.Save(*head.mutable_loaded_files(), blobs);
   return head;
 }
 
@@ -48,6 +49,7 @@ Catalog Catalog::Load(const Blobs& blobs) {
   state.has_more_garbage = head.has_more_garbage();
   state.history = {head.history(), blobs};
   state.requests = Requests(head.requests(), blobs);
+  state.loaded_files = LoadedFiles(head.loaded_files(), blobs);
   return catalog;
 }
 

@@ -118,6 +118,7 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
       GrantOnNewTable(draft.users ? *draft.users : draft.users.emplace(*state.users), state.tables, row.table_id(),
                       change);
     }
+    for (const uint64_t file : change.fingerprints) state.loaded_files.Remember(row.table_id(), file, version);
     row.set_table_name(DisplayName(change.definition.name));
     row.set_rows_added(change.rows_added);
     row.set_rows_removed(change.rows_removed);

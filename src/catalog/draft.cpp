@@ -104,6 +104,7 @@ class Drafter {
     const Version born = base_.is_commit() ? version_ : 0;
     if (operation.has_append() || operation.has_rewrite() || operation.has_set_columns()) RequireSameColumns(change);
     if (operation.has_append()) change.Append(operation.append().files(), born);
+    change.fingerprints.append_range(operation.append().fingerprints());
     if (operation.has_truncate()) change.Truncate();
     if (operation.has_set_options()) SetOptions(change, operation.set_options());
     if (operation.has_set_columns()) SetColumns(change, operation.set_columns());

@@ -185,6 +185,11 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
     return KnownRequest{request->version(), request->digest()};
   }
 
+  std::optional<Version> FindLoad(TableId table, uint64_t fingerprint) override {
+    const std::lock_guard lock(shared_->mutex);
+    return state().loaded_files.Find(table, fingerprint);
+  }
+
  private:
   const State& state() const { return shared_->catalog.state(); }
 

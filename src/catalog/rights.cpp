@@ -19,6 +19,7 @@ class RestrictedSnapshot final : public Snapshot {
   Version version() const override { return base_->version(); }
   Version VersionAt(Timestamp time) override { return base_->VersionAt(time); }
   std::optional<KnownRequest> FindRequest(const std::string& id) override { return base_->FindRequest(id); }
+  std::optional<Version> FindLoad(TableId table, uint64_t file) override { return base_->FindLoad(table, file); }
   std::shared_ptr<const Users> users() override { return base_->users(); }
   std::optional<TableName> LastName(TableId id) override { return base_->LastName(id); }
   std::optional<TableDefinition> DefinitionAt(TableId id, Version at) override { return base_->DefinitionAt(id, at); }

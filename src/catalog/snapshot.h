@@ -135,6 +135,8 @@ class Snapshot {
   virtual std::vector<HistoryEntry> History() = 0;
   // The write that was committed with this request_id, at or before version().
   virtual std::optional<KnownRequest> FindRequest(const std::string& /*request_id*/) { return std::nullopt; }
+  // The newest commit, even after version(), that loaded a file with this fingerprint into the table.
+  virtual std::optional<Version> FindLoad(TableId /*table*/, uint64_t /*fingerprint*/) { return std::nullopt; }
 };
 
 // What a transaction sees: `base` with the operations of `write` applied at base's version. Reads of earlier versions

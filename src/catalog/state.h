@@ -6,6 +6,7 @@
 
 #include "catalog/file_fates.h"
 #include "catalog/leases.h"
+#include "catalog/loaded_files.h"
 #include "catalog/requests.h"
 #include "catalog/tables.h"
 #include "catalog/timeline.h"
@@ -27,6 +28,7 @@ struct State {
   bool has_more_garbage = false;  // The last step of collection stopped at its bound.
   PackedQueue<pb::HistoryRecord> history;
   Requests requests;
+  LoadedFiles loaded_files;
 
   void SetWarehouses(std::vector<pb::Warehouse> changed) {
     warehouses = std::make_shared<std::vector<pb::Warehouse>>(std::move(changed));

@@ -37,6 +37,7 @@ struct TableChange {
   TableFiles files;
   IdList references;  // One for each entry that the index has gained.
   std::vector<std::string> labels;
+  std::vector<uint64_t> fingerprints;  // Of the files that were loaded.
   bool redefined = false;
   bool dropped = false;
   bool changes_rows = false;

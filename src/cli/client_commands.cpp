@@ -58,8 +58,17 @@ void AddLoad(CLI::App& program) {
   add_copy_option("--null", "null", "The CSV field that stands for NULL [default: an empty one]");
   add_copy_option("--empty-rows", "empty_rows", "What a CSV row of nothing but delimiters is [default: an error]")
       ->type_name("skip|null");
+  add_copy_option("--encoding", "encoding", "Of CSV, such as windows-1252 [default: utf-8]")->type_name("NAME");
+  const auto add_switch = [&](const std::string& flag, const std::string& option, bool on, const std::string& help) {
+    const auto keep = [arguments, option, on] { arguments->copy_options[option] = fmt::to_string(on); };
+    return command.add_flag_callback(flag, keep, help);
+  };
+  add_switch("--ignore-extra-columns", "ignore_extra_columns", true, "Leave out the columns that the table lacks");
+  CLI::Option* comma = add_switch("--decimal-comma", "decimal_comma", true, "Numbers in CSV are written as 1.234,5");
+  add_switch("--decimal-point", "decimal_comma", false, "2.000 in CSV is two, even where that is in doubt")
+      ->excludes(comma);
   command.add_option("TABLE", arguments->table, "Created if it is missing")->required();
-  command.add_option("FILE", arguments->files, "Parquet, or CSV with a header")->required();
+  command.add_option("FILE", arguments->files, "Parquet, CSV with a header, or a folder of them")->required();
   command.callback([arguments] {
     ExitIfFailed(RunLoad(arguments->destination.Dsn(), arguments->table, arguments->files, arguments->request_id,
                          arguments->copy_options));

@@ -1,7 +1,5 @@
 #include "load/column_match.h"
 
-#include <duckdb/common/type_visitor.hpp>
-
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -11,9 +9,10 @@
 
 #include "base/text.h"
 #include "embedded/column_type.h"
+#include "load/csv_header.h"
 #include "load/exact_cast.h"
-#include "pgtypes/oids.h"
-#include "pgtypes/types.h"
+#include "load/parquet_values.h"
+#include "load/vector_leaves.h"
 
 namespace varve::load {
 namespace {
@@ -21,49 +20,89 @@ namespace {
 using catalog::pb::Column;
 using duckdb::LogicalType;
 
-constexpr size_t kMaxShownCharacters = 100;
+constexpr size_t kMostNamedColumns = 20;
+constexpr size_t kMostNoticedLayouts = 10;
 
 // One of the table's columns as a file gives it, before any cast.
 struct Input {
   std::string sql = "NULL";
   LogicalType type = LogicalType::SQLNULL;
-  std::string date_format;
+  ValueForm form;
+
+  bool is_given() const { return sql != Input().sql; }
 };
 
-std::string DateFormatFor(const LogicalType& type, const SourceLayout& layout) {
-  if (type == LogicalType::DATE) return layout.date_format;
-  const pgtypes::TypeOid kind = pgtypes::OidOf(type);
-  return kind == pgtypes::oid::kTimestamp || kind == pgtypes::oid::kTimestampTz ? layout.timestamp_format : "";
+struct Match {
+  std::vector<Input> inputs;
+  std::vector<std::string> left_out;
+};
+
+// Some programs quote every field, so "" is an empty string only where a column can hold one.
+std::string TextSql(const std::string& text, const LogicalType& type) {
+  return type == LogicalType::VARCHAR || type == LogicalType::BLOB ? text : EmptyAsNullSql(text);
 }
 
-std::vector<Input> MatchColumns(const SourceLayout& layout, const std::vector<Column>& columns) {
+Input FieldInput(const SourceLayout& layout, size_t field, const LogicalType& type) {
+  Input input{fmt::format("c{}", field), layout.types[field], layout.is_parquet() ? layout.forms[field] : ValueForm()};
+  if (layout.kind == pgtypes::CopyFormat::Kind::kCsv) input.sql = TextSql(input.sql, type);
+  input.form.date_format = layout.DateFormatFor(type);
+  input.form.decimal_comma = layout.decimal_comma && type.IsNumeric();
+  return input;
+}
+
+// For a scan of `files`, which share a layout.
+Match MatchColumns(std::span<const SourceFile> files, const std::vector<Column>& columns) {
+  const SourceLayout& layout = files.front().layout;
   std::map<std::string, size_t> by_name;
   for (const Column& column : columns) by_name.emplace(Lowercase(column.name()), by_name.size());
 
+  Match match{std::vector<Input>(columns.size())};
   const bool is_csv = layout.kind == pgtypes::CopyFormat::Kind::kCsv;
-  std::vector<Input> inputs(columns.size());
+  const std::string_view header_advice = is_csv ? " (its first line must name the columns)" : "";
   for (size_t i = 0; i < layout.names.size(); ++i) {
     const auto found = by_name.find(Lowercase(layout.names[i]));
+    if (found == by_name.end() && !layout.ignores_extra_columns) {
+      throw Error(sqlstate::kUndefinedColumn, "the table has no column \"{}\"{}; {}", layout.names[i], header_advice,
+                  kExtraColumnsAdvice);
+    }
     if (found == by_name.end()) {
-      throw Error(sqlstate::kUndefinedColumn, "the table has no column \"{}\"{}", layout.names[i],
-                  is_csv ? " (its first line must name the columns)" : "");
-    }
-    if (inputs[found->second].sql != Input().sql) {
+      match.left_out.push_back(layout.names[i]);
+    } else if (match.inputs[found->second].is_given()) {
       throw Error(sqlstate::kDuplicateColumn, "column \"{}\" is given more than once", layout.names[i]);
+    } else {
+      match.inputs[found->second] = FieldInput(layout, i, embedded::ParseType(columns[found->second].type()));
     }
-    // Some programs quote every field, so "" is an empty string only where a column can hold one.
-    const LogicalType type = embedded::ParseType(columns[found->second].type());
-    const bool empty_is_null = is_csv && type != LogicalType::VARCHAR && type != LogicalType::BLOB;
-    const std::string field = fmt::format("c{}", i);
-    inputs[found->second] = {empty_is_null ? EmptyAsNullSql(field) : field, layout.types[i],
-                             DateFormatFor(type, layout)};
   }
-  return inputs;
+  // A folder above the table's own may look like a partition too, so one that the table lacks is no error.
+  for (size_t i = 0; i < layout.folder_names.size(); ++i) {
+    const auto found = by_name.find(Lowercase(layout.folder_names[i]));
+    if (found == by_name.end()) {
+      match.left_out.push_back(layout.folder_names[i]);
+      continue;
+    }
+    std::vector<duckdb::Value> values;
+    for (const SourceFile& file : files) values.push_back(file.folder_values[i]);
+    const LogicalType type = embedded::ParseType(columns[found->second].type());
+    match.inputs[found->second] = {TextSql(OfFileSql(values), type), LogicalType::VARCHAR};
+  }
+  if (std::ranges::none_of(match.inputs, &Input::is_given)) {
+    throw Error(sqlstate::kUndefinedColumn, "the table has none of its columns{}", header_advice);
+  }
+  return match;
 }
 
-std::string Shown(const duckdb::Value& value) {
-  const std::string text = value.ToString();
-  return fmt::format("\"{:.{}}{}\"", text, kMaxShownCharacters, text.size() > kMaxShownCharacters ? "..." : "");
+std::string Listed(const std::vector<std::string>& columns) {
+  const std::string more =
+      columns.size() > kMostNamedColumns ? fmt::format(" and {} more", columns.size() - kMostNamedColumns) : "";
+  return fmt::format("column{} \"{}\"{}", columns.size() > 1 ? "s" : "",
+                     fmt::join(columns | std::views::take(kMostNamedColumns), "\", \""), more);
+}
+
+std::string TextOf(duckdb::ClientContext& context, const duckdb::Value& value, const ValueForm& form) {
+  if (form.leaves.empty()) return value.ToString();
+  duckdb::Vector stored(value);
+  const auto read = ReadLeaves(context, stored, 1, form, WithTextLeaves(value.type()));
+  return (read ? read->GetValue(0) : value).ToString();
 }
 
 struct BadValue {
@@ -73,11 +112,11 @@ struct BadValue {
 };
 
 std::optional<BadValue> FindBadValue(duckdb::ClientContext& context, duckdb::Vector& values, duckdb::idx_t count,
-                                     const Column& column, const std::string& date_format) {
+                                     const Column& column, const ValueForm& form) {
   const LogicalType type = embedded::ParseType(column.type());
   duckdb::Vector all(type);
   const bool has_bad_null = column.not_null() && duckdb::VectorOperations::HasNull(values, count);
-  if (!has_bad_null && !TryCastExactly(context, values, all, count, date_format)) return std::nullopt;
+  if (!has_bad_null && !TryCastExactly(context, values, all, count, form)) return std::nullopt;
   for (duckdb::idx_t row = 0; row < count; ++row) {
     const duckdb::Value value = values.GetValue(row);
     if (value.IsNull()) {
@@ -87,9 +126,10 @@ std::optional<BadValue> FindBadValue(duckdb::ClientContext& context, duckdb::Vec
     }
     duckdb::Vector from(value);
     duckdb::Vector to(type);
-    if (const auto problem = TryCastExactly(context, from, to, 1, date_format)) {
-      return BadValue{row, sqlstate::kInvalidText,
-                      fmt::format("column \"{}\": {} {}", column.name(), Shown(value), *problem)};
+    if (const auto problem = TryCastExactly(context, from, to, 1, form)) {
+      return BadValue{
+          row, sqlstate::kInvalidText,
+          fmt::format("column \"{}\": {} {}", column.name(), Shown(TextOf(context, value, form)), *problem)};
     }
   }
   return std::nullopt;
@@ -97,7 +137,7 @@ std::optional<BadValue> FindBadValue(duckdb::ClientContext& context, duckdb::Vec
 
 void CheckRows(LoadSession& session, const SourceFile& file, const std::vector<Column>& columns) {
   std::vector<std::string> list;
-  const std::vector<Input> inputs = MatchColumns(file.layout, columns);
+  const std::vector<Input> inputs = MatchColumns({&file, 1}, columns).inputs;
   list.reserve(inputs.size());
   for (const Input& input : inputs) list.push_back(input.sql);
   uint64_t rows_before = 0;
@@ -105,7 +145,7 @@ void CheckRows(LoadSession& session, const SourceFile& file, const std::vector<C
     std::optional<BadValue> first;
     for (size_t i = 0; i < columns.size(); ++i) {
       auto bad = FindBadValue(session.context(), chunk->data[i], first ? first->row : chunk->size(), columns[i],
-                              inputs[i].date_format);
+                              inputs[i].form);
       if (bad) first = std::move(bad);
     }
     if (first) throw Error(first->code, "{}, {}", PlaceOfRow(file, rows_before + first->row + 1), first->message);
@@ -116,61 +156,42 @@ void CheckRows(LoadSession& session, const SourceFile& file, const std::vector<C
 
 }  // namespace
 
-std::vector<Column> UniteColumns(LoadSession& session, const std::vector<SourceFile>& files, size_t threads) {
-  std::vector<std::vector<LogicalType>> inferred(files.size());
-  session.InParallel(files.size(), threads,
-                     [&](size_t file, size_t, LoadSession& own) { inferred[file] = InferTypes(own, files[file]); });
-  std::vector<std::string> names;
-  std::vector<LogicalType> types;
-  std::map<std::string, size_t> by_name;
-  for (const auto& [file, file_types] : std::views::zip(files, inferred)) {
-    for (size_t i = 0; i < file_types.size(); ++i) {
-      const size_t position = by_name.emplace(Lowercase(file.layout.names[i]), names.size()).first->second;
-      if (position == names.size()) {
-        names.push_back(file.layout.names[i]);
-        types.push_back(file_types[i]);
-      }
-      LogicalType& type = types[position];
-      if (!file.layout.is_parquet() && (type == LogicalType::VARCHAR || file_types[i] == LogicalType::VARCHAR)) {
-        type = LogicalType::VARCHAR;
-      } else if (const LogicalType before = type;
-                 !LogicalType::TryGetMaxLogicalType(session.context(), before, file_types[i], type)) {
-        throw Error(sqlstate::kTypeMismatch, "{}: column \"{}\" is {} here but {} in an earlier file", file.name,
-                    names[position], file_types[i].ToString(), before.ToString());
-      }
-    }
-  }
-  for (LogicalType& type : types) {
-    type = duckdb::TypeVisitor::VisitReplace(
-        type, [](const LogicalType& part) { return part == LogicalType::SQLNULL ? LogicalType::VARCHAR : part; });
-  }
-  return embedded::MakeColumns(names, types);
-}
-
-std::vector<std::string> ValuesSql(const SourceFile& file, const std::vector<Column>& columns) {
+std::vector<std::string> ValuesSql(std::span<const SourceFile> files, const std::vector<Column>& columns) {
   std::vector<Input> inputs;
-  ReadingFile(file, [&] { inputs = MatchColumns(file.layout, columns); });
+  ReadingFile(files.front(), [&] { inputs = MatchColumns(files, columns).inputs; });
   std::vector<std::string> list;
-  for (size_t i = 0; i < columns.size(); ++i) {
-    const bool same_type = inputs[i].type == embedded::ParseType(columns[i].type());
-    list.push_back(same_type ? inputs[i].sql : ExactCastSql(inputs[i].sql, columns[i].type(), inputs[i].date_format));
+  for (const auto& [input, column] : std::views::zip(inputs, columns)) {
+    const bool is_ready = input.type == embedded::ParseType(column.type()) && input.form.leaves.empty();
+    list.push_back(is_ready ? input.sql : ExactCastSql(input.sql, column.type(), input.form));
   }
   return list;
 }
 
 std::string SelectSql(const std::vector<SourceFile>& files, const std::vector<Column>& columns) {
-  std::vector<std::pair<const SourceFile*, std::vector<std::string>>> paths_by_layout;
-  for (const SourceFile& file : files) {
-    auto same = std::ranges::find_if(paths_by_layout, [&](auto& group) { return group.first->layout == file.layout; });
-    if (same == paths_by_layout.end()) same = paths_by_layout.insert(same, {&file, {}});
-    same->second.push_back(file.path);
-  }
   std::vector<std::string> selects;
-  for (const auto& [file, paths] : paths_by_layout) {
-    const std::vector<std::string> list = ValuesSql(*file, columns);
-    selects.push_back(fmt::format("SELECT {} FROM {}", fmt::join(list, ", "), ScanSql(file->layout, paths)));
+  for (const std::vector<SourceFile>& group : ByLayout(files)) {
+    selects.push_back(fmt::format("SELECT {} FROM {}", fmt::join(ValuesSql(group, columns), ", "),
+                                  ScanSql(group.front().layout, PathsOf(group))));
   }
   return fmt::to_string(fmt::join(selects, " UNION ALL "));
+}
+
+void NoticeUnmatched(const std::vector<SourceFile>& files, const std::vector<Column>& columns, const Notify& notify) {
+  size_t noticed = 0;
+  for (const std::vector<SourceFile>& group : ByLayout(files)) {
+    const Match match = MatchColumns(std::span(group).first(1), columns);
+    std::vector<std::string> missing;
+    for (const auto& [input, column] : std::views::zip(match.inputs, columns)) {
+      if (!input.is_given()) missing.push_back(column.name());
+    }
+    if (missing.empty() && match.left_out.empty()) continue;
+    if (++noticed > kMostNoticedLayouts) return notify("further files do not have just the table's columns either");
+    const std::string name =
+        group.front().name + (group.size() > 1 ? fmt::format(" (and {} more)", group.size() - 1) : "");
+    if (!missing.empty()) notify(fmt::format("{} lacks {}, so its rows have NULL there", name, Listed(missing)));
+    if (!match.left_out.empty())
+      notify(fmt::format("{}: left out {}, which the table lacks", name, Listed(match.left_out)));
+  }
 }
 
 void ThrowFirstBadRow(LoadSession& session, const std::vector<SourceFile>& files, const std::vector<Column>& columns) {

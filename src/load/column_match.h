@@ -8,16 +8,16 @@
 
 namespace varve::load {
 
-// The columns of a table that can hold all the files: every name that occurs, in a type wide enough for each file.
-std::vector<catalog::pb::Column> UniteColumns(LoadSession& session, const std::vector<SourceFile>& files,
-                                              size_t threads);
-
-// For each of the table's columns, its value in a row of the file's ScanSql. A column that the file lacks is NULL.
-// Throws 42703 for a column that the table lacks.
-std::vector<std::string> ValuesSql(const SourceFile& file, const std::vector<catalog::pb::Column>& columns);
+// For each of the table's columns, its value in a row of the ScanSql of files that share a layout. One that they lack
+// is NULL. Throws 42703 for a column that the table lacks.
+std::vector<std::string> ValuesSql(std::span<const SourceFile> files, const std::vector<catalog::pb::Column>& columns);
 
 // A query for those values of all the files' rows.
 std::string SelectSql(const std::vector<SourceFile>& files, const std::vector<catalog::pb::Column>& columns);
+
+// Names the columns that files lack, and those that are left out.
+void NoticeUnmatched(const std::vector<SourceFile>& files, const std::vector<catalog::pb::Column>& columns,
+                     const Notify& notify);
 
 // After that query has failed: reads the files again, one by one, and throws an error that points at the first row that
 // cannot be loaded. Returns if there is none.

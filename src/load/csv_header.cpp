@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "embedded/column_type.h"
+#include "load/transcode.h"
 
 namespace varve::load {
 namespace {
@@ -21,6 +21,20 @@ std::string_view WithoutLastDelimiter(std::string_view header, std::string_view 
   return header;
 }
 
+CsvColumns Sniff(LoadSession& session, const std::filesystem::path& path, const pgtypes::CopyFormat& format) {
+  CsvColumns sniffed{.dialect = DialectOf(format)};
+  session.Stream(fmt::format("SELECT Delimiter, Columns FROM sniff_csv({}, {}, all_varchar = true)", Literal(path),
+                             CsvOptionsSql(sniffed.dialect, format.delimiter.has_value())),
+                 [&](auto row) {
+                   sniffed.dialect.delimiter = row->GetValue(0, 0).ToString().front();
+                   const duckdb::Value columns = row->GetValue(1, 0);
+                   for (const duckdb::Value& column : duckdb::ListValue::GetChildren(columns)) {
+                     sniffed.names.push_back(duckdb::StructValue::GetChildren(column)[0].ToString());
+                   }
+                 });
+  return sniffed;
+}
+
 }  // namespace
 
 std::string CsvOptionsSql(const CsvDialect& dialect, bool with_delimiter) {
@@ -30,22 +44,6 @@ std::string CsvOptionsSql(const CsvDialect& dialect, bool with_delimiter) {
       "compression = 'none', hive_partitioning = false{}",
       dialect.header, Literal({dialect.quote}), Literal({dialect.escape}), Literal(dialect.null),
       with_delimiter ? ", delim = " + Literal({dialect.delimiter}) : "");
-}
-
-CsvColumns Sniff(LoadSession& session, const std::filesystem::path& path, CsvDialect dialect,
-                 const std::string& options) {
-  CsvColumns sniffed{.dialect = std::move(dialect)};
-  session.Stream(fmt::format("SELECT Delimiter, Columns FROM sniff_csv({}, {})", Literal(path), options),
-                 [&](auto row) {
-                   sniffed.dialect.delimiter = row->GetValue(0, 0).ToString().front();
-                   const duckdb::Value columns = row->GetValue(1, 0);
-                   for (const duckdb::Value& column : duckdb::ListValue::GetChildren(columns)) {
-                     const auto& name_and_type = duckdb::StructValue::GetChildren(column);
-                     sniffed.names.push_back(name_and_type[0].ToString());
-                     sniffed.types.push_back(embedded::ParseType(name_and_type[1].ToString()));
-                   }
-                 });
-  return sniffed;
 }
 
 CsvColumns HeaderReader::Read(const std::filesystem::path& file, const pgtypes::CopyFormat& format,
@@ -58,11 +56,17 @@ CsvColumns HeaderReader::Read(const std::filesystem::path& file, const pgtypes::
   const CsvDialect dialect = DialectOf(format);
   const std::string_view delimiters = format.delimiter ? std::string_view(&dialect.delimiter, 1) : kUsualDelimiters;
   const auto parse = [&](const Line& line) {
-    CsvColumns header = Parse(WithoutLastDelimiter(line.text, delimiters, dialect), line.number, format);
+    const std::string_view text =
+        format.ignore_extra_columns ? line.text : WithoutLastDelimiter(line.text, delimiters, dialect);
+    CsvColumns header = Parse(text, line.number, format);
     header.titles = line.records - 1;
     // In such a file, an empty line is a row.
     if (header.titles > 0 && header.names.size() == 1) FailEmptyFirstLine();
     return header;
+  };
+  const auto names_columns = [&](const CsvColumns& header) {
+    return format.ignore_extra_columns ? std::ranges::any_of(header.names, is_column)
+                                       : std::ranges::all_of(header.names, is_column);
   };
   RecordReader records(file, dialect);
   std::optional<Line> first;
@@ -76,11 +80,12 @@ CsvColumns HeaderReader::Read(const std::filesystem::path& file, const pgtypes::
     if (fields == 1) continue;
     if (first->records == count) break;
     try {
-      if (CsvColumns header = parse(line); std::ranges::all_of(header.names, is_column)) return header;
+      if (CsvColumns header = parse(line); names_columns(header)) return header;
     } catch (const Error& error) {
       if (error.code() != sqlstate::kBadFile) throw;  // Else it is a row.
     }
-    if (std::ranges::all_of(parse(*first).names, is_column)) break;
+    const CsvColumns header = parse(*first);
+    if (names_columns(header) || (format.ignore_extra_columns && header.names.front().empty())) break;
     throw Error(
         sqlstate::kBadFile,
         "line {} has one field, and line {} has several that are not all columns of an existing table; a "
@@ -96,24 +101,25 @@ CsvColumns HeaderReader::Parse(std::string_view header, uint64_t line, const pgt
   const std::string text = fmt::format("{}\n", header);
   if (const auto known = by_text_.find(text); known != by_text_.end()) return known->second;
   if (text.contains('\0') || !duckdb::Value::StringIsValid(text)) {
-    throw Error(sqlstate::kBadFile, "it is not UTF-8 text; save it as UTF-8");
+    throw Error(sqlstate::kBadFile, "its header is not text; {}", kEncodingAdvice);
   }
   File(scratch_file_, O_WRONLY | O_CREAT | O_TRUNC).Write(text);
-  const CsvDialect dialect = DialectOf(format);
   CsvColumns columns;
   try {
-    columns = Sniff(session_, scratch_file_, dialect,
-                    CsvOptionsSql(dialect, format.delimiter.has_value()) + ", all_varchar = true");
+    columns = Sniff(session_, scratch_file_, format);
   } catch (const Error& error) {
     if (error.code() != sqlstate::kDataException) throw;
     throw Error(sqlstate::kBadFile, "line {} must name the columns, but is not valid CSV; check its quotes", line);
   }
   // DuckDB makes up a name where one is missing or repeated, and so would take a title for the header.
   for (size_t i = 0; i < columns.names.size(); ++i) {
-    if (!text.contains(duckdb::StringUtil::Replace(columns.names[i], {format.quote}, {format.escape, format.quote}))) {
-      throw Error(sqlstate::kBadFile, "line {} must name the columns, but its field {} is empty or a repeat", line,
-                  i + 1);
+    std::string& name = columns.names[i];
+    if (text.contains(duckdb::StringUtil::Replace(name, {format.quote}, {format.escape, format.quote}))) continue;
+    if (!format.ignore_extra_columns) {
+      throw Error(sqlstate::kBadFile, "line {} must name the columns, but its field {} is empty or a repeat; {}", line,
+                  i + 1, kExtraColumnsAdvice);
     }
+    name.resize(name.contains('_') ? name.rfind('_') : 0);  // It makes n_1 of a second n, and column0 of nothing.
   }
   return by_text_[text] = columns;
 }

@@ -11,19 +11,17 @@
 
 namespace varve::load {
 
+inline constexpr std::string_view kExtraColumnsAdvice =
+    "--ignore-extra-columns (IGNORE_EXTRA_COLUMNS in COPY) leaves out what the table lacks";
+
 struct CsvColumns {
   CsvDialect dialect;
   std::vector<std::string> names;
-  std::vector<duckdb::LogicalType> types;
   uint64_t titles = 0;  // The records above the header.
 };
 
-// The options of DuckDB's CSV functions that leave it nothing to guess but, for the sniffer, the delimiter and types.
+// The options of DuckDB's CSV functions that leave it nothing to guess but, for the sniffer, the delimiter.
 std::string CsvOptionsSql(const CsvDialect& dialect, bool with_delimiter = true);
-
-// `options` start with those of CsvOptionsSql.
-CsvColumns Sniff(LoadSession& session, const std::filesystem::path& path, CsvDialect dialect,
-                 const std::string& options);
 
 // Finds the headers of one load's files, and reads equal ones once.
 class HeaderReader {
@@ -34,7 +32,7 @@ class HeaderReader {
       : session_(session), scratch_file_(std::move(scratch_file)) {}
 
   // The header is the first line that is not empty. But lines with a single field are a title if the next line has
-  // several, and `is_column` knows them all.
+  // several, and `is_column` knows them all, or one if extra columns are ignored. A field may then have no name.
   CsvColumns Read(const std::filesystem::path& file, const pgtypes::CopyFormat& format, const IsColumn& is_column);
 
  private:

@@ -5,10 +5,15 @@
 #include <duckdb/main/extension/extension_loader.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 
+#include <fmt/ranges.h>
+#include <nlohmann/json.hpp>
+
+#include <ranges>
 #include <vector>
 
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
+#include "load/parquet_values.h"
 #include "load/plain_text.h"
 #include "load/respell.h"
 #include "load/session.h"
@@ -16,6 +21,10 @@
 #include "load/vector_leaves.h"
 
 namespace varve::load {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LeafForm, kind, zone, is_julian, scale)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ValueForm, date_format, decimal_comma, leaves, writer_zone)
+
 namespace {
 
 using duckdb::LogicalType;
@@ -24,6 +33,8 @@ using duckdb::Vector;
 
 constexpr const char* kFunctionName = "varve_cast_exactly";
 constexpr const char* kEmptyAsNullName = "varve_empty_as_null";
+constexpr const char* kOfFileName = "varve_of_file";
+constexpr size_t kMaxShownCharacters = 100;
 
 bool TryCast(duckdb::ClientContext& context, Vector& from, Vector& to, duckdb::idx_t count) {
   std::string error;
@@ -37,12 +48,14 @@ bool TryCast(duckdb::ClientContext& context, Vector& from, Vector& to, duckdb::i
   }
 }
 
-std::string NotValid(const LogicalType& type, const std::string& date_format) {
+std::string NotValid(const LogicalType& type, const ValueForm& form) {
   std::string hint;
-  if (!date_format.empty()) {
-    hint = " in the format " + date_format;
+  if (!form.date_format.empty()) {
+    hint = " in the format " + form.date_format;
+  } else if (type.IsNumeric() && form.decimal_comma) {
+    hint = " (mind its range, and write numbers as 1.234,5 or 1234,5)";
   } else if (type.IsNumeric()) {
-    hint = " (mind its range, and write numbers as 1234.5)";
+    hint = " (mind its range, and write numbers as 1234.5, or as 1.234,5 with --decimal-comma, DECIMAL_COMMA in COPY)";
   } else if (type.id() == LogicalTypeId::BLOB) {
     hint = " (write \\x and then only hex digits)";
   } else if (type.IsTemporal()) {
@@ -72,7 +85,7 @@ std::string_view FindNestedTextLoss(duckdb::ClientContext& context, Vector& text
     if (!part.IsNested()) leaf_types.push_back(part);
     return false;
   });
-  Vector pieces(WithTextLeaves(type));
+  Vector pieces(WithTextLeaves(type), count);
   duckdb::VectorOperations::Cast(context, texts, pieces, count);
   std::string_view loss;
   size_t next_leaf = 0;
@@ -83,7 +96,7 @@ std::string_view FindNestedTextLoss(duckdb::ClientContext& context, Vector& text
 }
 
 bool CastsBack(duckdb::ClientContext& context, Vector& from, Vector& to, duckdb::idx_t count) {
-  Vector back(from.GetType());
+  Vector back(from.GetType(), count);
   if (!TryCast(context, to, back, count)) return false;
   duckdb::SelectionVector same(count);
   return duckdb::VectorOperations::NotDistinctFrom(from, back, nullptr, count, &same, nullptr) == count;
@@ -114,77 +127,136 @@ std::optional<std::string> JudgeTexts(duckdb::ClientContext& context, Vector& te
 }
 
 std::optional<std::string> CastText(duckdb::ClientContext& context, Vector& from, Vector& to, duckdb::idx_t count,
-                                    const std::string& date_format) {
-  if (count == 0) return std::nullopt;  // A vector without room has no buffer.
+                                    const ValueForm& form) {
   from.Flatten(count);
-  if (date_format.empty() && CastPlainTexts(from, to, count)) return std::nullopt;
+  if (form.date_format.empty() && !form.decimal_comma && CastPlainTexts(from, to, count)) return std::nullopt;
   const LogicalType type = to.GetType();
   Vector texts(LogicalType::VARCHAR, count);
-  if (!Respell(context, from, count, type, date_format, texts) || !TryCast(context, texts, to, count)) {
-    return NotValid(type, date_format);
+  if (!Respell(context, from, count, type, form, texts) || !TryCast(context, texts, to, count)) {
+    return NotValid(type, form);
   }
   return JudgeTexts(context, texts, count, type);
 }
 
-// As nullif(text, ''), which would copy every text.
-void EmptyAsNull(duckdb::DataChunk& arguments, duckdb::ExpressionState&, Vector& result) {
-  const duckdb::idx_t count = arguments.size();
-  result.Reference(arguments.data[0]);
-  result.Flatten(count);
-  const auto* texts = duckdb::FlatVector::GetData<duckdb::string_t>(result);
-  duckdb::ValidityMask validity;
-  validity.Copy(duckdb::FlatVector::Validity(result), count);
-  for (duckdb::idx_t row = 0; row < count; ++row) {
-    if (texts[row].Empty()) validity.SetInvalid(row);
+using Arguments = duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>;
+
+// What a function has made of its last argument, which would otherwise be evaluated for every chunk.
+template <typename T>
+struct Bound : duckdb::FunctionData {
+  explicit Bound(T made) : value(std::move(made)) {}
+  duckdb::unique_ptr<FunctionData> Copy() const override { return duckdb::make_uniq<Bound>(value); }
+  bool Equals(const FunctionData& other) const override { return value == other.Cast<Bound>().value; }
+
+  static const T& Of(duckdb::ExpressionState& state) {
+    return state.expr.Cast<duckdb::BoundFunctionExpression>().bind_info->Cast<Bound>().value;
   }
-  duckdb::FlatVector::SetValidity(result, validity);
+
+  const T value;
+};
+
+duckdb::Value TakeLast(duckdb::ClientContext& context, duckdb::ScalarFunction& function, Arguments& arguments) {
+  duckdb::Value value = duckdb::ExpressionExecutor::EvaluateScalar(context, *arguments.back());
+  duckdb::Function::EraseArgument(function, arguments, arguments.size() - 1);
+  return value;
 }
 
-}  // namespace
-
-std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, Vector& from, Vector& to, duckdb::idx_t count,
-                                          const std::string& date_format) {
-  const LogicalType type = to.GetType();
-  if (from.GetType() == type) {
-    to.Reference(from);
-    return std::nullopt;
-  }
-  if (from.GetType() == LogicalType::BLOB && IsText(type)) return CastBytesAsText(context, from, to, count);
-  if (from.GetType() == LogicalType::VARCHAR) return CastText(context, from, to, count, date_format);
-  if (!TryCast(context, from, to, count)) return NotValid(type, "");
-  if (from.GetType().IsJSONType()) return JudgeTexts(context, from, count, type);
-  const bool same = from.GetType() == LogicalType::SQLNULL || CastsBack(context, from, to, count);
-  return Unfit(type, same ? "" : "it would change");
-}
-
-void RegisterExactCast(duckdb::DatabaseInstance& database) {
-  duckdb::ExtensionLoader loader(database, "varve");
-  loader.RegisterFunction(
-      duckdb::ScalarFunction(kEmptyAsNullName, {LogicalType::VARCHAR}, LogicalType::VARCHAR, EmptyAsNull));
+duckdb::ScalarFunction CastFunction() {
   const auto run = [](duckdb::DataChunk& arguments, duckdb::ExpressionState& state, Vector& result) {
-    const std::string date_format = arguments.GetValue(2, 0).ToString();
-    if (const auto problem =
-            TryCastExactly(state.GetContext(), arguments.data[0], result, arguments.size(), date_format)) {
-      embedded::ThrowThroughDuckDb(Error(sqlstate::kInvalidText, "a value {}", *problem));
-    }
+    const ValueForm& form = Bound<ValueForm>::Of(state);
+    embedded::FromDuckDb([&] {
+      if (const auto problem = TryCastExactly(state.GetContext(), arguments.data[0], result, arguments.size(), form)) {
+        throw Error(sqlstate::kInvalidText, "a value {}", *problem);
+      }
+    });
   };
   const auto bind = [](duckdb::ClientContext& context, duckdb::ScalarFunction& function,
-                       duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& arguments) {
-    function.return_type =
-        embedded::ParseType(duckdb::ExpressionExecutor::EvaluateScalar(context, *arguments[1]).ToString());
-    return duckdb::unique_ptr<duckdb::FunctionData>();
+                       Arguments& arguments) -> duckdb::unique_ptr<duckdb::FunctionData> {
+    auto form = nlohmann::json::parse(TakeLast(context, function, arguments).ToString()).get<ValueForm>();
+    function.return_type = embedded::ParseType(TakeLast(context, function, arguments).ToString());
+    return duckdb::make_uniq<Bound<ValueForm>>(std::move(form));
   };
   duckdb::ScalarFunction function(kFunctionName, {LogicalType::ANY, LogicalType::VARCHAR, LogicalType::VARCHAR},
                                   LogicalType::ANY, run, bind);
   function.null_handling = duckdb::FunctionNullHandling::SPECIAL_HANDLING;
   function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
-  loader.RegisterFunction(function);
+  return function;
+}
+
+duckdb::ScalarFunction OfFileFunction() {
+  // A chunk's rows come from one file.
+  const auto run = [](duckdb::DataChunk& arguments, duckdb::ExpressionState& state, Vector& result) {
+    if (arguments.size() == 0) return;
+    const auto file = arguments.GetValue(0, 0).GetValue<uint64_t>();
+    result.Reference(
+        duckdb::ListValue::GetChildren(Bound<duckdb::Value>::Of(state)).at(file).DefaultCastAs(LogicalType::VARCHAR));
+  };
+  const auto bind = [](duckdb::ClientContext& context, duckdb::ScalarFunction& function,
+                       Arguments& arguments) -> duckdb::unique_ptr<duckdb::FunctionData> {
+    return duckdb::make_uniq<Bound<duckdb::Value>>(TakeLast(context, function, arguments));
+  };
+  return {
+      kOfFileName, {LogicalType::UBIGINT, LogicalType::LIST(LogicalType::VARCHAR)}, LogicalType::VARCHAR, run, bind};
+}
+
+}  // namespace
+
+std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, Vector& from, Vector& to, duckdb::idx_t count,
+                                          const ValueForm& form) {
+  if (count == 0) return std::nullopt;  // A vector without room has no buffer.
+  const LogicalType type = to.GetType();
+  if (!form.leaves.empty()) {
+    auto read = ReadLeaves(context, from, count, form, type);
+    return read ? TryCastExactly(context, *read, to, count) : std::optional(read.error());
+  }
+  if (from.GetType() == type) {
+    to.Reference(from);
+    return std::nullopt;
+  }
+  if (from.GetType() == LogicalType::BLOB && IsText(type)) return CastBytesAsText(context, from, to, count);
+  if (from.GetType() == LogicalType::VARCHAR) return CastText(context, from, to, count, form);
+  if (!TryCast(context, from, to, count)) return NotValid(type, {});
+  if (from.GetType().IsJSONType()) return JudgeTexts(context, from, count, type);
+  const bool same = from.GetType() == LogicalType::SQLNULL || CastsBack(context, from, to, count);
+  return Unfit(type, same ? "" : "it would change");
+}
+
+void EmptyAsNull(Vector& texts, duckdb::idx_t count, Vector& result) {
+  result.Reference(texts);
+  result.Flatten(count);
+  const auto* values = duckdb::FlatVector::GetData<duckdb::string_t>(result);
+  duckdb::ValidityMask validity;
+  validity.Copy(duckdb::FlatVector::Validity(result), count);
+  for (duckdb::idx_t row = 0; row < count; ++row) {
+    if (values[row].Empty()) validity.SetInvalid(row);
+  }
+  duckdb::FlatVector::SetValidity(result, validity);
+}
+
+std::string Shown(const std::string& text) {
+  return fmt::format("\"{:.{}}{}\"", text, kMaxShownCharacters, text.size() > kMaxShownCharacters ? "..." : "");
+}
+
+void RegisterExactCast(duckdb::DatabaseInstance& database) {
+  duckdb::ExtensionLoader loader(database, "varve");
+  const auto empty_as_null = [](duckdb::DataChunk& arguments, duckdb::ExpressionState&, Vector& result) {
+    EmptyAsNull(arguments.data[0], arguments.size(), result);
+  };
+  loader.RegisterFunction(
+      duckdb::ScalarFunction(kEmptyAsNullName, {LogicalType::VARCHAR}, LogicalType::VARCHAR, empty_as_null));
+  loader.RegisterFunction(CastFunction());
+  loader.RegisterFunction(OfFileFunction());
 }
 
 std::string EmptyAsNullSql(const std::string& text) { return fmt::format("{}({})", kEmptyAsNullName, text); }
 
-std::string ExactCastSql(const std::string& expression, const std::string& type, const std::string& date_format) {
-  return fmt::format("{}({}, {}, {})", kFunctionName, expression, Literal(type), Literal(date_format));
+std::string ExactCastSql(const std::string& expression, const std::string& type, const ValueForm& form) {
+  const std::string json = nlohmann::json(form).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  return fmt::format("{}({}, {}, {})", kFunctionName, expression, Literal(type), Literal(json));
+}
+
+std::string OfFileSql(std::span<const duckdb::Value> values) {
+  const auto spell = [](const duckdb::Value& value) { return value.IsNull() ? "NULL" : Literal(value.ToString()); };
+  return fmt::format("{}(file_index, [{}])", kOfFileName, fmt::join(values | std::views::transform(spell), ", "));
 }
 
 }  // namespace varve::load

@@ -96,6 +96,7 @@ void SortingHeadStart::Run() {
       if (std::ranges::any_of(sources, &SourceLayout::is_parquet, &SourceFile::layout)) throw Abandoned();
       if (!work_->turn) work_->turn.emplace(tools_.turns, work_->cancel);
       session.Visit(SelectSql(sources, table_.columns), std::bind_front(&Sorter::Add, &work_->sorter));
+      work_->sources.append_range(sources);
     }
   } catch (...) {
     failed_ = true;

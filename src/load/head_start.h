@@ -11,6 +11,7 @@
 #include "base/scratch_pool.h"
 #include "load/loader.h"
 #include "load/sort/sorter.h"
+#include "load/source_file.h"
 #include "load/turns.h"
 
 namespace varve::load {
@@ -35,6 +36,7 @@ class SortingHeadStart : public HeadStart {
     std::optional<Turns::Turn> turn;
     Cancellation cancel;
     Sorter sorter;
+    std::vector<SourceFile> sources;  // Their copies are gone.
   };
 
   SortingHeadStart(const Tools& tools, catalog::TableDefinition table, InputOptions options);

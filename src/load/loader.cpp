@@ -10,10 +10,12 @@
 #include "load/column_match.h"
 #include "load/exact_cast.h"
 #include "load/head_start.h"
+#include "load/new_columns.h"
 #include "load/row_order.h"
 #include "load/splicer.h"
 #include "load/table_writer.h"
 #include "load/turns.h"
+#include "load/vector_allowance.h"
 
 namespace varve::load {
 namespace {
@@ -27,12 +29,20 @@ constexpr uint64_t kMostRunBytes = 40 << 20;
 constexpr uint64_t kRunsPerMemory = 6;
 // Files of up to this share of the memory need only a few percent of it when decoded.
 constexpr uint64_t kSmallLoadsPerMemory = 256;
+// Nor may one chunk of a small load's columns take more than this share.
+constexpr uint64_t kSmallChunksPerMemory = 32;
 constexpr uint64_t kDefaultMemoryBytes = 2ULL << 30;
 
 LoaderOptions WithinMemory(LoaderOptions options) {
   if (options.memory_bytes == 0) options.memory_bytes = kDefaultMemoryBytes;
   options.threads = std::max<size_t>(1, std::min(options.threads, options.memory_bytes / kMemoryPerThread));
   return options;
+}
+
+size_t MostColumns(const std::vector<SourceFile>& sources) {
+  size_t columns = 0;
+  for (const SourceFile& source : sources) columns = std::max(columns, source.layout.names.size());
+  return columns;
 }
 
 // Whether the rows or the files may be to blame, and not the store, the memory or a cancel.
@@ -54,7 +64,8 @@ struct Loader::State {
         read_ahead_bytes(std::min(options.memory_bytes / 6, options.threads * kReadAheadPerThread)),
         piece_bytes(options.memory_bytes / 4),
         sort_limits{options.threads, std::min(kMostRunBytes, options.memory_bytes / options.threads / kRunsPerMemory)},
-        small_load_bytes(options.memory_bytes / kSmallLoadsPerMemory) {
+        small_load_bytes(options.memory_bytes / kSmallLoadsPerMemory),
+        small_chunk_bytes(options.memory_bytes / kSmallChunksPerMemory) {
     RegisterExactCast(*database.instance);
   }
 
@@ -77,13 +88,13 @@ struct Loader::State {
   std::optional<Turns::Turn> TurnIfLarge(const std::vector<SourceFile>& sources, const Cancellation& cancel) {
     uint64_t bytes = 0;
     for (const SourceFile& source : sources) bytes += std::max<uint64_t>(file_size(source.path), source.values);
-    if (bytes <= small_load_bytes) return std::nullopt;
+    if (bytes <= small_load_bytes && ChunkBytes(MostColumns(sources)) <= small_chunk_bytes) return std::nullopt;
     return std::optional<Turns::Turn>(std::in_place, large_loads, cancel);
   }
 
   std::vector<SourceFile> Open(LoadSession& session, const std::vector<InputFile>& files, const InputOptions& options,
-                               const std::vector<catalog::pb::Column>& columns,
-                               const std::filesystem::path& dir) const {
+                               const std::vector<catalog::pb::Column>& columns, const std::filesystem::path& dir) {
+    const VectorAllowance::Grant room(vectors, columns.size());
     uint64_t bytes = 0;
     for (const InputFile& file : files) bytes += file_size(file.path);
     return OpenSources(session, files, options, columns, dir, bytes > small_load_bytes ? sort_limits.threads : 1);
@@ -117,7 +128,9 @@ struct Loader::State {
   const uint64_t piece_bytes;
   const SortLimits sort_limits;
   const uint64_t small_load_bytes;
+  const uint64_t small_chunk_bytes;
   Turns large_loads;
+  VectorAllowance vectors{*database.instance, sort_limits.threads};
 };
 
 // DuckDB's threads get the priority of the one that opens the database.
@@ -140,20 +153,26 @@ std::shared_ptr<HeadStart> Loader::StartEarly(const catalog::TableDefinition& ta
 }
 
 std::vector<catalog::pb::Column> Loader::InferColumns(const std::vector<InputFile>& files, const Cancellation& cancel,
-                                                      const InputOptions& options) {
+                                                      const InputOptions& options, const Notify& notify) {
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
     const std::vector<SourceFile> sources = state_->Open(session, files, options, {}, dir);
     const auto turn = state_->TurnIfLarge(sources, cancel);
-    return UniteColumns(session, sources, turn ? std::max<size_t>(1, state_->sort_limits.threads / 2) : 1);
+    const VectorAllowance::Grant room(state_->vectors, MostColumns(sources));
+    return UniteColumns(session, sources, turn ? std::max<size_t>(1, state_->sort_limits.threads / 2) : 1, notify);
   });
 }
 
 std::vector<catalog::pb::NewFile> Loader::WriteFiles(const std::vector<InputFile>& files, const WriteTarget& target,
-                                                     const Cancellation& cancel, const InputOptions& options) {
+                                                     const Cancellation& cancel, const InputOptions& options,
+                                                     const Notify& notify) {
   if (files.empty()) return {};
+  const auto notice_unmatched = [&](const std::vector<SourceFile>& sources) {
+    if (notify && options.columns.empty()) NoticeUnmatched(sources, target.table.columns, notify);
+  };
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
     auto* const head_start = static_cast<SortingHeadStart*>(options.head_start.get());
     if (const auto work = head_start != nullptr ? head_start->Finish(files, target.table, cancel) : nullptr) {
+      notice_unmatched(work->sources);
       try {
         TableWriter writer(session, state_->resources, target, dir);
         const std::stop_callback on_cancel(cancel.token(), [&] { work->Abandon(); });
@@ -168,7 +187,9 @@ std::vector<catalog::pb::NewFile> Loader::WriteFiles(const std::vector<InputFile
     }
     const std::vector<SourceFile> sources = state_->Open(session, files, options, target.table.columns, dir);
     const std::string query = SelectSql(sources, target.table.columns);
+    notice_unmatched(sources);
     const auto turn = state_->TurnIfLarge(sources, cancel);
+    const VectorAllowance::Grant room(state_->vectors, std::max(MostColumns(sources), target.table.columns.size()));
     try {
       const bool sorts = !target.table.options.cluster_by().empty();
       return embedded::IntoDuckDb([&] {

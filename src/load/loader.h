@@ -24,7 +24,7 @@ inline constexpr uint64_t kFileBytes = 100 << 20;
 // A user's file, already on the local disk.
 struct InputFile {
   std::filesystem::path path;
-  std::string name;  // As the user knows it: for messages, and its ending tells the format and compression.
+  std::string name;  // As the user knows it. Its ending tells the format, and its folders may give columns.
 };
 
 // Work on the first files of a load, begun while the rest arrive.
@@ -42,6 +42,9 @@ struct InputOptions {
   std::string time_zone;             // Of times that name none; UTC if empty.
   std::shared_ptr<HeadStart> head_start;  // From Loader::StartEarly, for these files.
 };
+
+// Takes what the user should know of a load that succeeds.
+using Notify = std::function<void(std::string notice)>;
 
 struct WriteTarget {
   catalog::TableDefinition table;
@@ -76,9 +79,10 @@ class Loader {
 
   // The columns of a new table for these files, with IDs from 1.
   std::vector<catalog::pb::Column> InferColumns(const std::vector<InputFile>& files, const Cancellation& cancel,
-                                                const InputOptions& options = {});
+                                                const InputOptions& options = {}, const Notify& notify = {});
   std::vector<catalog::pb::NewFile> WriteFiles(const std::vector<InputFile>& files, const WriteTarget& target,
-                                               const Cancellation& cancel, const InputOptions& options = {});
+                                               const Cancellation& cancel, const InputOptions& options = {},
+                                               const Notify& notify = {});
   // `rows` has the table's columns, in its order.
   std::vector<catalog::pb::NewFile> WriteRows(const RowSource& rows, const WriteTarget& target,
                                               const Cancellation& cancel);

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "embedded/date_format.h"
+#include "load/number_marks.h"
 #include "load/vector_leaves.h"
 #include "pgtypes/array_text.h"
 #include "pgtypes/datetime.h"
@@ -94,12 +95,12 @@ std::optional<std::string> RespellOne(duckdb::ClientContext& context, std::strin
 }  // namespace
 
 bool Respell(duckdb::ClientContext& context, duckdb::Vector& texts, duckdb::idx_t count, const LogicalType& type,
-             const std::string& date_format, duckdb::Vector& result) {
-  if (type.IsNumeric()) {
+             const ValueForm& form, duckdb::Vector& result) {
+  if (type.IsNumeric() && !form.decimal_comma) {
     result.Reinterpret(texts);
     return true;
   }
-  const auto dates = date_format.empty() ? std::nullopt : std::optional<embedded::DateFormat>(date_format);
+  const auto dates = form.date_format.empty() ? std::nullopt : std::optional<embedded::DateFormat>(form.date_format);
   texts.Flatten(count);
   duckdb::FlatVector::SetValidity(result, duckdb::FlatVector::Validity(texts));
   duckdb::StringVector::AddHeapReference(result, texts);
@@ -108,8 +109,10 @@ bool Respell(duckdb::ClientContext& context, duckdb::Vector& texts, duckdb::idx_
   try {
     ForEachValue<duckdb::string_t>(texts, count, [&](const duckdb::string_t& value) {
       const std::string_view text(value.GetData(), value.GetSize());
-      const auto respelled = dates ? dates->ToIso(text) : RespellOne(context, text, type);
-      if (dates && !respelled) FailSpelling();
+      const auto respelled = dates                ? dates->ToIso(text)
+                             : form.decimal_comma ? WithDecimalPoint(text)
+                                                  : RespellOne(context, text, type);
+      if ((dates || form.decimal_comma) && !respelled) FailSpelling();
       out[&value - first] = respelled ? duckdb::StringVector::AddString(result, *respelled) : value;
     });
   } catch (const Error&) {

@@ -30,7 +30,8 @@ struct FileGroup {
   bool in_order = true;
 
   void Add(FileGroup next) {
-    in_order = in_order && next.in_order && highest <= next.lowest;
+    // One scan keeps the order of its files only if they share a layout.
+    in_order = in_order && next.in_order && highest <= next.lowest && files.back().layout == next.files.front().layout;
     files.append_range(next.files);
     highest = std::max(highest, next.highest);
     rows += next.rows;
@@ -39,11 +40,12 @@ struct FileGroup {
 
 // The statistics in a user's file may be wrong, and say nothing of its order.
 FileGroup Survey(LoadSession& session, const SourceFile& file, const catalog::TableDefinition& table, bool is_alone) {
-  const std::vector<std::string> values = ValuesSql(file, table.columns);
+  const std::vector<std::string> values = ValuesSql({&file, 1}, table.columns);
   std::vector<std::string> keys;
   for (const size_t position : KeyPositions(table)) keys.push_back(values[position] + ", 'ASC NULLS LAST'");
-  const std::string query =
-      fmt::format("SELECT create_sort_key({}) FROM {}", fmt::join(keys, ", "), ScanSql(file.layout, {{file.path}}));
+  // Without a part of varying length, a short key would come as a number.
+  const std::string query = fmt::format("SELECT create_sort_key({}, '', 'ASC NULLS LAST') FROM {}",
+                                        fmt::join(keys, ", "), ScanSql(file.layout, {{file.path}}));
   FileGroup group{.files = {file}};
   struct SeenEnough {};
   try {
@@ -102,7 +104,7 @@ std::vector<Piece> CutIntoPieces(LoadSession& session, const std::vector<SourceF
   std::ranges::stable_sort(groups, {}, [](const FileGroup& group) { return std::tie(group.lowest, group.highest); });
   groups =
       Joined(std::move(groups), [](const FileGroup& one, const FileGroup& next) { return next.lowest < one.highest; });
-  // Few large queries keep the threads busier. One scan keeps the order of its files only if they share a layout.
+  // Few large queries keep the threads busier.
   groups = Joined(std::move(groups), [&](const FileGroup& one, const FileGroup& next) {
     if (one.in_order && next.in_order) return one.files.back().layout == next.files.front().layout;
     return (one.rows + next.rows) * row_bytes <= piece_bytes;

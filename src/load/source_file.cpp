@@ -11,9 +11,16 @@
 
 #include "base/files.h"
 #include "base/text.h"
+#include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "load/csv_header.h"
+#include "load/folders.h"
+#include "load/number_marks.h"
+#include "load/parquet_footer.h"
 #include "load/pg_file.h"
+#include "load/transcode.h"
+#include "pgtypes/oids.h"
+#include "pgtypes/types.h"
 
 namespace varve::load {
 namespace {
@@ -21,24 +28,16 @@ namespace {
 using catalog::pb::Column;
 using Kind = pgtypes::CopyFormat::Kind;
 
-constexpr auto kParquetEndings = std::to_array<std::string_view>({".parquet", ".parq", ".pq"});
-constexpr auto kCsvEndings = std::to_array<std::string_view>({".csv", ".tsv", ".txt"});
-constexpr std::string_view kGzipEnding = ".gz";
-
 // What DuckDB appends to its messages on CSV: advice on options that our users cannot set.
 constexpr auto kAdviceFrom =
     std::to_array<std::string_view>({"\nPossible fixes", "\nPossible Solution", "\n  file = ", "\n\nLINE 1:"});
 
 constexpr size_t kMaxCharactersPerLine = 400;
 
-bool EndsWithAny(std::string_view name, std::span<const std::string_view> endings) {
-  return std::ranges::any_of(endings, [&](std::string_view ending) { return name.ends_with(ending); });
-}
-
 Kind KindOf(std::string_view name, Kind stated) {
   if (stated != Kind::kByName && stated != Kind::kBundle) return stated;
-  if (EndsWithAny(name, kParquetEndings)) return Kind::kParquet;
-  if (EndsWithAny(name, kCsvEndings)) return Kind::kCsv;
+  if (HasParquetEnding(name)) return Kind::kParquet;
+  if (HasCsvEnding(name)) return Kind::kCsv;
   throw Error(sqlstate::kNotSupported, "its name must end in .parquet, .csv or .tsv, with .gz if it is gzipped");
 }
 
@@ -64,8 +63,20 @@ class SourceOpener {
     }
     source.layout = {.kind = KindOf(name, format().kind),
                      .date_format = format().date_format,
-                     .timestamp_format = format().timestamp_format};
-    if (source.layout.is_parquet()) return OpenParquet(source);
+                     .timestamp_format = format().timestamp_format,
+                     .ignores_extra_columns = format().ignore_extra_columns};
+    source.layout.is_parquet() ? OpenParquet(source) : OpenFields(source);
+    ReadFolders(source);
+  }
+
+ private:
+  using Names = std::vector<std::string>;
+
+  void OpenFields(SourceFile& source) {
+    source.layout.decimal_comma = format().decimal_comma.value_or(false);
+    if (!format().encoding.empty()) {
+      Rewrite(source, [&](const auto& to) { Transcode(source.path, format().encoding, to, session_.cancel()); });
+    }
     if (source.layout.kind == Kind::kCsv) {
       OpenCsv(source);
     } else if (source.layout.kind == Kind::kText) {
@@ -80,8 +91,32 @@ class SourceOpener {
     source.layout.types.assign(source.layout.names.size(), duckdb::LogicalType::VARCHAR);
   }
 
- private:
-  using Names = std::vector<std::string>;
+  // A column that the file has itself keeps the file's values.
+  static void ReadFolders(SourceFile& source) {
+    for (const auto& [column, value] : PartitionValues(source.name)) {
+      if (std::ranges::contains(source.layout.names, Lowercase(column), Lowercase)) continue;
+      if (const std::string text = column + value.value_or("");
+          text.contains('\0') || !duckdb::Value::StringIsValid(text)) {
+        throw Error(sqlstate::kBadFile, "the name of a folder is not UTF-8 text");
+      }
+      source.layout.folder_names.push_back(column);
+      source.folder_values.push_back(value ? duckdb::Value(*value) : duckdb::Value(duckdb::LogicalType::VARCHAR));
+    }
+  }
+
+  // As PostgreSQL's COPY does, one that states its format takes a point before a fraction for what it is.
+  void CheckPoints(const SourceFile& source) const {
+    std::vector<NumberField> fields;
+    for (size_t i = 0; i < source.layout.names.size(); ++i) {
+      const auto column = by_name_.find(Lowercase(source.layout.names[i]));
+      if (column == by_name_.end()) continue;
+      const duckdb::LogicalType type = embedded::ParseType(column->second->type());
+      const bool is_whole = type.IsIntegral() ||
+                            (type.id() == duckdb::LogicalTypeId::DECIMAL && duckdb::DecimalType::GetScale(type) == 0);
+      if (is_whole || (type.IsNumeric() && format().kind != Kind::kCsv)) fields.push_back({i, is_whole});
+    }
+    RefuseDoubtfulPoints(session_, source, fields);
+  }
 
   const pgtypes::CopyFormat& format() const { return options_.format; }
   bool IsColumn(const std::string& name) const { return by_name_.contains(Lowercase(name)); }
@@ -99,6 +134,7 @@ class SourceOpener {
     }
     const duckdb::ParquetReader reader(session_.context(), duckdb::OpenFileInfo(source.path), duckdb::ParquetOptions());
     source.values = reader.NumRows() * reader.columns.size();
+    source.layout.forms = FormsOfColumns(reader, options_.time_zone);
     for (const auto& column : reader.columns) {
       source.layout.names.push_back(column.name);
       source.layout.types.push_back(column.type);
@@ -111,9 +147,13 @@ class SourceOpener {
         format().header ? headers_.Read(source.path, format(), is_column) : CsvColumns{DialectOf(format())};
     source.layout.csv = header.dialect;
     source.layout.names = NamesOfFields(header.names);
+    // The header of one column shows no delimiter.
+    if (source.layout.decimal_comma && header.names.size() == 1 && !format().delimiter)
+      source.layout.csv.delimiter = ';';
     const std::filesystem::path tidied = NewPath();
-    const CsvShape shape{header.dialect, source.layout.names.size(), header.titles};
+    const CsvShape shape{source.layout.csv, source.layout.names.size(), header.titles};
     if (Tidy(source.path, shape, format(), tidied, session_.cancel())) source.path = tidied;
+    if (!format().decimal_comma) CheckPoints(source);
   }
 
   // A list of columns overrides the header, as in PostgreSQL, unless that would swap two of them.
@@ -155,6 +195,7 @@ std::string ForUser(std::string message, const SourceFile& file) {
   if (message.contains("invalid state") || message.contains("unterminated quote")) {
     lines.emplace_back("check that quotes are paired");
   }
+  if (message.contains("Invalid unicode")) lines.emplace_back(kEncodingAdvice);
   return fmt::to_string(fmt::join(lines, "; "));
 }
 
@@ -163,6 +204,7 @@ std::string ForUser(std::string message, const SourceFile& file) {
 std::vector<SourceFile> OpenSources(LoadSession& session, const std::vector<InputFile>& files,
                                     const InputOptions& options, const std::vector<Column>& columns,
                                     const std::filesystem::path& scratch_dir, size_t threads) {
+  if (!options.format.encoding.empty()) CheckEncoding(options.format.encoding);
   session.SetTimeZone(options.time_zone);
   std::vector<SourceFile> sources(files.size());
   std::vector<std::optional<SourceOpener>> openers(threads);
@@ -173,6 +215,26 @@ std::vector<SourceFile> OpenSources(LoadSession& session, const std::vector<Inpu
     ReadingFile(sources[file], [&] { opener->Open(sources[file]); });
   });
   return sources;
+}
+
+std::string SourceLayout::DateFormatFor(const duckdb::LogicalType& type) const {
+  if (type == duckdb::LogicalType::DATE) return date_format;
+  const pgtypes::TypeOid oid = pgtypes::OidOf(type);
+  return oid == pgtypes::oid::kTimestamp || oid == pgtypes::oid::kTimestampTz ? timestamp_format : "";
+}
+
+std::vector<std::vector<SourceFile>> ByLayout(const std::vector<SourceFile>& files) {
+  std::vector<std::vector<SourceFile>> groups;
+  for (const SourceFile& file : files) {
+    auto same = std::ranges::find_if(groups, [&](const auto& group) { return group.front().layout == file.layout; });
+    (same == groups.end() ? groups.emplace_back() : *same).push_back(file);
+  }
+  return groups;
+}
+
+std::vector<std::string> PathsOf(std::span<const SourceFile> files) {
+  return files | std::views::transform([](const SourceFile& file) { return file.path.string(); }) |
+         std::ranges::to<std::vector>();
 }
 
 std::string ScanSql(const SourceLayout& layout, std::span<const std::string> paths) {
@@ -195,27 +257,6 @@ std::string PlaceOfRow(const SourceFile& file, uint64_t row) {
   if (layout.kind == Kind::kText) return fmt::format("line {}", file.dropped_lines + row);
   if (layout.kind != Kind::kCsv) return fmt::format("row {}", row);
   return fmt::format("line {}", LineOfCsvRow(file.path, layout.csv, row, layout.names.size() == 1));
-}
-
-std::vector<duckdb::LogicalType> InferTypes(LoadSession& session, const SourceFile& file) {
-  if (file.layout.is_parquet()) return file.layout.types;
-  std::vector<duckdb::LogicalType> types;
-  ReadingFile(file, [&] {
-    // The strict reader goes first, because it says where a file is broken and the sniffer does not.
-    duckdb::unique_ptr<duckdb::DataChunk> counts;
-    session.Stream("SELECT count(nullif(COLUMNS(*), '')) FROM " + ScanSql(file.layout, {{file.path}}),
-                   [&](auto row) { counts = std::move(row); });
-    std::string options = CsvOptionsSql(file.layout.csv) + ", sample_size = -1";
-    if (!file.layout.date_format.empty()) options += ", dateformat = " + Literal(file.layout.date_format);
-    if (!file.layout.timestamp_format.empty())
-      options += ", timestampformat = " + Literal(file.layout.timestamp_format);
-    types = Sniff(session, file.path, file.layout.csv, options).types;
-    if (types.size() != file.layout.types.size()) throw Error(sqlstate::kBadFile, "its rows do not match its header");
-    for (size_t i = 0; i < types.size(); ++i) {
-      if (counts->GetValue(i, 0) == 0) types[i] = duckdb::LogicalType::SQLNULL;
-    }
-  });
-  return types;
 }
 
 void ReadingFile(const SourceFile& file, const std::function<void()>& read) {

@@ -11,6 +11,7 @@
 #include "load/csv_file.h"
 #include "load/loader.h"
 #include "load/session.h"
+#include "load/value_form.h"
 
 namespace varve::load {
 
@@ -18,11 +19,16 @@ namespace varve::load {
 struct SourceLayout {
   pgtypes::CopyFormat::Kind kind = pgtypes::CopyFormat::Kind::kParquet;  // As it arrived; the others are CSV by now.
   CsvDialect csv;
-  std::vector<std::string> names;
+  std::vector<std::string> names;          // Empty for a field without one.
   std::vector<duckdb::LogicalType> types;  // All VARCHAR for CSV.
+  std::vector<ValueForm> forms;            // Of Parquet's columns.
+  std::vector<std::string> folder_names;   // The columns that only its partition folders give.
   std::string date_format;
   std::string timestamp_format;
+  bool decimal_comma = false;
+  bool ignores_extra_columns = false;
 
+  std::string DateFormatFor(const duckdb::LogicalType& type) const;
   bool is_parquet() const { return kind == pgtypes::CopyFormat::Kind::kParquet; }
   bool operator==(const SourceLayout&) const = default;
 };
@@ -34,6 +40,7 @@ struct SourceFile {
   SourceLayout layout;
   uint64_t dropped_lines = 0;  // Those at its start that the copy lacks.
   uint64_t values = 0;         // Of a Parquet file, whose size may be tiny beside them.
+  std::vector<duckdb::Value> folder_values;
 };
 
 // Reads the files' headers and footers. `columns` is empty for a new table. The results need what this puts in
@@ -42,14 +49,15 @@ std::vector<SourceFile> OpenSources(LoadSession& session, const std::vector<Inpu
                                     const InputOptions& options, const std::vector<catalog::pb::Column>& columns,
                                     const std::filesystem::path& scratch_dir, size_t threads);
 
+// The files in groups of one layout, in the order of each group's first.
+std::vector<std::vector<SourceFile>> ByLayout(const std::vector<SourceFile>& files);
+std::vector<std::string> PathsOf(std::span<const SourceFile> files);
+
 // For a FROM clause: the rows of files that share `layout`, in order, as the columns c0, c1 and so on.
 std::string ScanSql(const SourceLayout& layout, std::span<const std::string> paths);
 
 // Where the user finds a row, which is counted from 1: "line 7" or "row 6".
 std::string PlaceOfRow(const SourceFile& file, uint64_t row);
-
-// The types that the file's values suggest, which is NULL for a column without any. For CSV that takes a pass over it.
-std::vector<duckdb::LogicalType> InferTypes(LoadSession& session, const SourceFile& file);
 
 // Runs `read`, and makes any error that it throws speak of the file as the user knows it.
 void ReadingFile(const SourceFile& file, const std::function<void()>& read);

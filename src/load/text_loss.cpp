@@ -124,6 +124,15 @@ std::string_view TimeLoss(std::string_view text, const LogicalType& type) {
   return type.id() != LogicalTypeId::TIME_TZ && HasOffsetFromUtc(text) ? kDroppedOffset : "";
 }
 
+// A fraction of any other unit may well be a whole number of microseconds.
+std::string_view IntervalLoss(std::string_view text, const LogicalType& type) {
+  const size_t point = text.rfind('.');
+  if (point == std::string_view::npos) return "";
+  const std::string_view unit = WithoutSign(text.substr(point + 1 + LeadingDigits(text.substr(point + 1)).size()));
+  const bool of_seconds = unit.empty() || unit.starts_with('s') || unit.starts_with('S');
+  return of_seconds && HasFinerFraction(text.substr(point), type) ? kFinerFraction : "";
+}
+
 }  // namespace
 
 TextLoss TextLossFor(const LogicalType& type) {
@@ -146,6 +155,8 @@ TextLoss TextLossFor(const LogicalType& type) {
     case LogicalTypeId::TIME_NS:
     case LogicalTypeId::TIME_TZ:
       return TimeLoss;
+    case LogicalTypeId::INTERVAL:
+      return IntervalLoss;
     default:
       return type.IsIntegral() || type.id() == LogicalTypeId::BIGNUM ? FixedPointLoss : nullptr;
   }

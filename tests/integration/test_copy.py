@@ -170,7 +170,7 @@ def test_dates_follow_the_stated_format_and_times_the_sessions_zone(db):
         ("FROM STDIN BINARY", b"PGCOPY\n\xff\r\n" + bytes(9) + b"\0\2\0\0\0\4\0", ["22P04", "cut short"]),
         ("FROM STDIN (QUOTE '#')", "", ["0A000", "quote"]),
         ("FROM STDIN (DELIMITER '||')", "", ["22023"]),
-        ("FROM STDIN (ENCODING 'latin1')", "", ["0A000"]),
+        ("FROM STDIN (ENCODING 'morse')", "", ["22023"]),
         ("FROM 's3://varve/in/*.csv'", "", ["42501", "--copy-from"]),
     ],
 )

@@ -32,6 +32,25 @@ def copied(cluster, rest):
     return cluster.sql("SELECT count(*), sum(n) FROM t")[0]
 
 
+def test_a_wildcard_loads_a_spark_folder_whole_and_a_repeat_is_noticed(cluster, put):
+    for name in ["_SUCCESS", "k=1/.a.parquet.crc", "k=1_$folder$", "k=2/_committed_7"]:
+        put("lake/in/spark/" + name, b"x")
+    for name in ["k=1/a.parquet", "k=2/a.parquet", "_temporary/0/k=3/a.parquet"]:
+        put("lake/in/spark/" + name, parquet([5]))
+    cluster.sql("CREATE TABLE spark (k INT, n BIGINT)")
+    with cluster.connect() as db:
+        notices = []
+        db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        db.execute("COPY spark FROM 's3://lake/in/spark/**'")
+        assert (cluster.sql("FROM spark ORDER BY k"), notices) == ([(1, 5), (2, 5)], [])
+        db.execute("COPY spark FROM 's3://lake/in/spark/k=2/*'")
+        [notice] = notices
+        assert "k=2/a.parquet" in notice and "loaded before" in notice
+    put("lake/in/spark/_delta_log/0.json", b"{}")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="deleted rows"):
+        cluster.sql("COPY spark FROM 's3://lake/in/spark/**'")
+
+
 def test_patterns_choose_the_objects_and_one_commit_loads_them(cluster, put):
     put("lake/in/a/large.parquet", parquet(range(10, 1_500_000)))
     put("lake/in/a/[x] y.parquet", parquet([1]))

@@ -10,6 +10,8 @@ import pytest
 
 FOLDER = Path(__file__).resolve().parents[2].parent / "shared" / "parquet-files"
 AS_TEXT = "SELECT COLUMNS(*)::VARCHAR FROM {}"
+# As the collection's notes give them.
+SPARKS_MICROSECONDS = [1704141296123456, 1704070800000000, 253402225200000000, 1735599600000000, 9089380393200000000]
 
 pytestmark = pytest.mark.skipif(not FOLDER.is_dir(), reason="the public Parquet files are not beside the checkout")
 
@@ -38,6 +40,9 @@ def test_loads_and_reads_back_equal_or_is_refused(cluster, path):
         return
 
     names, rows = expected
+    if path.stem == "int96_from_spark":  # DuckDB drops their zone, and misreads the last.
+        instants = f"(SELECT make_timestamptz(unnest({SPARKS_MICROSECONDS})) UNION ALL SELECT NULL)"
+        rows = Counter(cluster.sql(AS_TEXT.format(instants)))
     cluster.load(table, path)
     with cluster.connect() as connection:
         assert [column.name for column in connection.execute(f"FROM {table} LIMIT 0").description] == names

@@ -4,6 +4,7 @@ import tarfile
 from decimal import Decimal
 from pathlib import Path
 
+import duckdb
 import pytest
 
 from tests.support.bucket import Bucket
@@ -39,6 +40,17 @@ def test_a_stored_database_opens_whole(cluster, make_cluster, archive):
         db.execute("OPTIMIZE sales")
     with opened.connect(user="ada", password="p") as ada:
         assert rows(ada, "(SELECT count(*) FROM sales)") == [(101,)]
+
+
+def test_deltas_of_33_bits_are_read_rightly(cluster, make_cluster):
+    """Version 0.1.0 stored it: CREATE TABLE wide AS {made}."""
+    made = """SELECT i, (i * 2654435761 % 4294967296 - 2147483648)::INTEGER AS signed,
+              (4294967295 - i * 2654435761 % 4294967296)::UINTEGER AS unsigned FROM range(3000) r(i)"""
+    bucket = Bucket(cluster, "stored")
+    upload(bucket, "wide", Path(__file__).parent / "samples" / "wide-deltas.tar.xz")
+    opened = make_cluster(workers=1, take_over=True, **bucket.cluster_options("wide"))
+    for rest in ["ORDER BY i", "WHERE i % 700 = 699 AND signed <> 0 ORDER BY i"]:
+        assert opened.sql(f"FROM wide {rest}") == duckdb.sql(f"FROM ({made}) {rest}").fetchall()
 
 
 @pytest.mark.parametrize("folder", ["log", "checkpoints", "parts"])

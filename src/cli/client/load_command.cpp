@@ -2,10 +2,13 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/files.h"
 #include "cli/client/commands.h"
 #include "cli/client/pg_client.h"
 #include "coordinator/write/bundle.h"
+#include "load/folders.h"
 
 namespace varve::cli {
 namespace {
@@ -39,6 +42,28 @@ class ProgressBar {
   std::optional<uint64_t> drawn_percent_;
 };
 
+// A folder stands for the files in and below it. Markers are passed over, also those that a shell's * has found.
+std::vector<std::filesystem::path> FindFiles(const std::vector<std::filesystem::path>& named) {
+  std::vector<std::filesystem::path> files;
+  for (const auto& path : named) {
+    if (!std::filesystem::is_directory(path)) {
+      const std::string name = path.filename();
+      if (!name.starts_with('_') || !load::IsBookkeeping(name) || !exists(path)) files.push_back(path);
+      continue;
+    }
+    if (path.filename().string().starts_with('_') && load::IsBookkeeping(path.filename().string() + "/")) continue;
+    const size_t before = files.size();
+    constexpr auto kOptions = std::filesystem::directory_options::follow_directory_symlink;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(path, kOptions)) {
+      if (!entry.is_directory() && !load::IsBookkeeping(entry.path().lexically_relative(path).string()))
+        files.push_back(entry);
+    }
+    std::sort(files.begin() + before, files.end());
+  }
+  if (files.empty()) throw Error(sqlstate::kMissingFile, "there is no file to load in {}", named.front().string());
+  return files;
+}
+
 // Finds a mistyped name before anything is sent.
 uint64_t TotalBytes(const std::vector<std::filesystem::path>& paths) {
   uint64_t total = 0;
@@ -60,7 +85,8 @@ std::string QuoteTable(PgClient& client, std::string_view table) {
 void SendFile(PgClient& client, const std::filesystem::path& path, ProgressBar& progress) {
   const File file(path, O_RDONLY);
   const uint64_t size = file.Size();
-  client.SendCopyData(coordinator::BundleHeader(path.filename().string(), size));
+  const std::string name = load::FromFirstPartition(absolute(path).lexically_normal().string());
+  client.SendCopyData(coordinator::BundleHeader(name, size));
   std::string piece;
   for (uint64_t offset = 0; offset < size; offset += piece.size()) {
     piece.resize(std::min<uint64_t>(kPieceBytes, size - offset));
@@ -87,9 +113,10 @@ std::string Commit(PgClient& client, bool has_request_id) {
 
 }  // namespace
 
-int RunLoad(const std::string& dsn, const std::string& table, const std::vector<std::filesystem::path>& files,
+int RunLoad(const std::string& dsn, const std::string& table, const std::vector<std::filesystem::path>& paths,
             const std::optional<std::string>& request_id, const std::map<std::string, std::string>& copy_options) {
   return ReportFailure([&] {
+    const std::vector<std::filesystem::path> files = FindFiles(paths);
     std::optional<ProgressBar> progress(TotalBytes(files));
     PgClient client(dsn);
     if (request_id) {

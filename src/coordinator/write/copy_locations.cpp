@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/text.h"
 #include "catalog/ids.h"
+#include "load/folders.h"
 #include "load/ordered_tasks.h"
 
 namespace varve::coordinator {
@@ -42,6 +43,7 @@ bool IsTableFile(std::string_view key) {
 std::vector<ObjectInfo> ListMatches(store::ObjectStore& bucket, const Location& pattern, const Location& database,
                                     const Cancellation& cancel) {
   const std::string prefix = pattern.key.substr(0, pattern.key.find_first_of("*?"));
+  const size_t searched_from = prefix.rfind('/') + 1;
   std::vector<ObjectInfo> matches;
   std::string after;
   for (size_t listed = 0; listed < kMostListedKeys; listed += kKeysPerPage) {
@@ -49,7 +51,8 @@ std::vector<ObjectInfo> ListMatches(store::ObjectStore& bucket, const Location& 
     const std::vector<ObjectInfo> page = bucket.List(prefix, after, kKeysPerPage);
     for (const ObjectInfo& object : page) {
       const bool is_file = !object.key.ends_with('/') && !database.Holds({pattern.bucket, object.key});
-      if (is_file && !IsTableFile(object.key) && Matches(pattern.key, object.key)) matches.push_back(object);
+      if (!is_file || IsTableFile(object.key) || !Matches(pattern.key, object.key)) continue;
+      if (prefix == pattern.key || !load::IsBookkeeping(object.key.substr(searched_from))) matches.push_back(object);
     }
     if (page.size() < kKeysPerPage) return matches;
     after = page.back().key;

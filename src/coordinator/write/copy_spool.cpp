@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "base/in_parallel.h"
 #include "coordinator/session/option_values.h"
+#include "load/folders.h"
 
 namespace varve::coordinator {
 namespace {
@@ -13,14 +14,17 @@ constexpr size_t kFileThreads = 8;
 constexpr size_t kDigestBlockBytes = size_t{1} << 20;
 
 // Block by block, so that it does not depend on how the client cut its messages.
-std::string Fingerprint(const std::filesystem::path& path) {
-  const File file(path, O_RDONLY);
+std::string Fingerprint(const load::InputFile& input) {
+  const File file(input.path, O_RDONLY);
   std::string fingerprint = fmt::format("{}:", file.Size());
   std::string block;
   for (uint64_t offset = 0, size = file.Size(); offset < size; offset += block.size()) {
     block.resize(std::min<uint64_t>(kDigestBlockBytes, size - offset));
     file.ReadAt(offset, block);
     fingerprint += fmt::format("{:x} ", HashBytes(block));
+  }
+  for (const auto& [column, value] : load::PartitionValues(input.name)) {
+    fingerprint += fmt::format("{:?}={} ", column, value ? fmt::format("{:?}", *value) : "");
   }
   return fingerprint;
 }
@@ -53,9 +57,11 @@ void CopySpool::Fill(const pgwire::CopySource& source, const CopyLocations& loca
     while (const auto data = source()) file.Write(*data);
   }
   std::vector<std::string> fingerprints(files_.size());
-  InParallel(files_.size(), kFileThreads,
-             [&](size_t file, size_t) { fingerprints[file] = Fingerprint(files_[file].path); });
-  for (const std::string& fingerprint : fingerprints) digest_ = Sha256(digest_ + fingerprint);
+  InParallel(files_.size(), kFileThreads, [&](size_t file, size_t) { fingerprints[file] = Fingerprint(files_[file]); });
+  for (const std::string& fingerprint : fingerprints) {
+    digest_ = Sha256(digest_ + fingerprint);
+    fingerprints_.push_back(HashBytes(fingerprint));
+  }
 }
 
 void CopySpool::ReadBundle(const pgwire::CopySource& source, const EarlyStart& start_early) {

@@ -33,8 +33,10 @@ class CopySpool {
   const std::vector<load::InputFile>& files() const { return files_; }
   const load::InputOptions& options() const { return options_; }
   bool may_create_table() const { return options_.format.kind == pgtypes::CopyFormat::Kind::kBundle; }
-  // Of the files' content, whatever their names.
+  // Of the files' content and partition folders, whatever their other names.
   const std::string& digest() const { return digest_; }
+  // One for each file, of its content and its partition folders.
+  const std::vector<uint64_t>& fingerprints() const { return fingerprints_; }
 
  private:
   void ReadBundle(const pgwire::CopySource& source, const EarlyStart& start_early);
@@ -45,6 +47,7 @@ class CopySpool {
   load::InputOptions options_;
   std::vector<load::InputFile> files_;
   std::string digest_;
+  std::vector<uint64_t> fingerprints_;
 };
 
 }  // namespace varve::coordinator

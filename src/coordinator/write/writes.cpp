@@ -4,6 +4,7 @@
 #include "base/text.h"
 #include "coordinator/session/option_values.h"
 #include "coordinator/write/insertion.h"
+#include "coordinator/write/load_notices.h"
 #include "coordinator/write/operations.h"
 #include "coordinator/write/table_options.h"
 
@@ -112,13 +113,21 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
   std::vector<Operation> operations;
   std::optional<TableDefinition> table =
       spool_->may_create_table() && !Find(statement.table) ? std::nullopt : std::optional(Require(statement.table));
+  const load::Notify notify = [&](std::string notice) { tools_.notices.push_back(std::move(notice)); };
   if (!table) {
     table = {.name = transaction_.NewName(statement.table),
-             .columns = loader_.InferColumns(spool_->files(), cancel_, spool_->options())};
+             .columns = loader_.InferColumns(spool_->files(), cancel_, spool_->options(), notify)};
+    notify(CreationNotice(*table));
     operations.push_back(Create(*table));
   }
-  const auto files = loader_.WriteFiles(spool_->files(), Target(transaction_, *table), cancel_, spool_->options());
+  const auto files =
+      loader_.WriteFiles(spool_->files(), Target(transaction_, *table), cancel_, spool_->options(), notify);
   operations.push_back(Append(*table, "LOAD", files));
+  if (!files.empty()) {
+    operations.back().mutable_append()->mutable_fingerprints()->Assign(spool_->fingerprints().begin(),
+                                                                       spool_->fingerprints().end());
+    NoticeRepeats(*spool_, table->id, transaction_.committed(), notify);
+  }
   transaction_.Stage(std::move(operations));
   return CountRows(files);
 }

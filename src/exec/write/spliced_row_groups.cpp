@@ -40,6 +40,19 @@ std::vector<Touch> TouchesOf(const pb::WritePlan& plan, const scan::Footer& foot
   return touches;
 }
 
+// Version 0.1.0 wrote the deltas of 32-bit values that lie far apart in 33 bits, which only DuckDB can read.
+bool MayHaveWideDeltas(const duckdb_parquet::ColumnMetaData& pages, const duckdb::LogicalType& type) {
+  const duckdb_parquet::Statistics& bounds = pages.statistics;
+  if (pages.type != duckdb_parquet::Type::INT32 || bounds.max_value.size() != sizeof(int32_t) ||
+      bounds.min_value.size() != sizeof(int32_t) ||
+      !std::ranges::contains(pages.encodings, duckdb_parquet::Encoding::DELTA_BINARY_PACKED)) {
+    return false;
+  }
+  const int64_t min = duckdb::Load<int32_t>(duckdb::const_data_ptr_cast(bounds.min_value.data()));
+  const int64_t max = duckdb::Load<int32_t>(duckdb::const_data_ptr_cast(bounds.max_value.data()));
+  return type.IsUnsigned() ? max < 0 : max - min > INT32_MAX;
+}
+
 // Only a chunk that is stored as the column would be now, and whose statistics can stand in for reading it.
 std::optional<load::KeptChunk> Keep(const catalog::pb::Column& column, const duckdb::LogicalType& type,
                                     const scan::FileSchema& schema, const scan::RowGroupInfo& group,
@@ -47,7 +60,7 @@ std::optional<load::KeptChunk> Keep(const catalog::pb::Column& column, const duc
   const scan::FileColumn* source = schema.Find(column.id());
   if (source == nullptr || type.IsNested() || source->schema->type != type) return std::nullopt;
   const scan::ChunkInfo& chunk = group.chunks[source->first_leaf];
-  if (!chunk.null_count) return std::nullopt;
+  if (!chunk.null_count || MayHaveWideDeltas(metadata.columns[source->first_leaf].meta_data, type)) return std::nullopt;
   // A NULL in _loaded_version stands for the old file's own version.
   const bool takes_nulls = !column.not_null() && column.id() != catalog::kLoadedVersionColumn;
   const auto bounds = scan::ValueRange(chunk, *source->schema);

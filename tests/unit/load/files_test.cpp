@@ -210,7 +210,7 @@ TEST_F(LoadFilesTest, PointsAtTheFirstBadValue) {
   EXPECT_EQ(Refusal({Export("SELECT if(i = 250000, 0.5, i) n, 'x' s FROM range(300000) r(i)")}),
             "22P02 in.parquet: row 250001, column \"n\": \"0.5\" does not fit INTEGER: it would change");
   EXPECT_EQ(Refusal({Export("SELECT 1 n")}), "23502 in.parquet: row 1, column \"s\" is NOT NULL, but has no value");
-  EXPECT_EQ(Refusal({Export("SELECT 1 m")}), "42703 in.parquet: the table has no column \"m\"");
+  EXPECT_TRUE(Refusal({Export("SELECT 1 m")}).starts_with("42703 in.parquet: the table has no column \"m\"; "));
 }
 
 TEST_F(LoadFilesTest, ARefusedLoadLeavesNoThreadAtWork) {

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+// The folders in which Hive, Spark and their like lay out a table.
+namespace varve::load {
+
+// Of a folder named KEY=VALUE.
+struct PartitionValue {
+  std::string column;
+  std::optional<std::string> value;
+};
+
+// From the outermost folder in. If a column is named twice, the inner folder counts.
+std::vector<PartitionValue> PartitionValues(std::string_view path);
+
+// The file's name, and its folders from the first partition on.
+std::string FromFirstPartition(std::string_view path);
+
+// Whether a search passes over a file, given its path from where the search began: markers such as _SUCCESS,
+// checksums, and whatever lies in a hidden folder such as _temporary. Throws 0A000 for the log of a Delta or Hudi
+// table, whose folder also holds rows that were deleted.
+bool IsBookkeeping(std::string_view path);
+
+inline constexpr std::string_view kGzipEnding = ".gz";
+// Of a name in lower case, without that ending.
+bool HasParquetEnding(std::string_view name);
+bool HasCsvEnding(std::string_view name);
+
+}  // namespace varve::load

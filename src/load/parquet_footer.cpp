@@ -1,0 +1,96 @@
+#include "load/parquet_footer.h"
+
+#include <algorithm>
+#include <cstdio>
+#include <map>
+#include <utility>
+
+#include "load/arrow_schema.h"
+
+namespace varve::load {
+namespace {
+
+using duckdb::LogicalTypeId;
+using duckdb::ParquetExtraTypeInfo;
+using Kind = LeafForm::Kind;
+using Zone = LeafForm::Zone;
+
+// What the program that wrote the file says of itself.
+struct Writer {
+  bool is_spark = false;
+  bool int96_is_instant = false;
+  bool julian = false;
+  bool julian_int96 = false;
+  std::string zone;
+  std::vector<bool> zoned_leaves;
+};
+
+Writer WriterOf(const duckdb_parquet::FileMetaData& footer, const std::string& session_zone) {
+  std::map<std::string, std::string> keys;
+  for (const auto& entry : footer.key_value_metadata) keys[entry.key] = entry.value;
+  const auto spark = [&](const std::string& key) { return keys.contains("org.apache.spark." + key); };
+  // Spark began to state its version shortly before 3.0, and its schema long before.
+  Writer writer{.is_spark = spark("version") || spark("sql.parquet.row.metadata")};
+  writer.int96_is_instant = writer.is_spark || keys.contains("writer.time.zone");  // Hive's.
+  writer.zone = spark("timeZone") ? keys["org.apache.spark.timeZone"] : session_zone;
+  writer.zoned_leaves = ZonedLeaves(keys["ARROW:schema"]);
+  if (!writer.is_spark) return writer;
+  std::pair version(0, 0);
+  // NOLINTNEXTLINE(cert-err34-c,bugprone-unchecked-string-to-number-conversion): a missing number stays 0.
+  std::sscanf(keys["org.apache.spark.version"].c_str(), "%4d.%4d", &version.first, &version.second);
+  writer.julian = version < std::pair(3, 0) || spark("legacyDateTime");
+  writer.julian_int96 = version < std::pair(3, 1) || spark("legacyINT96");
+  return writer;
+}
+
+LeafForm FormOfLeaf(const duckdb::ParquetColumnSchema& leaf, const duckdb_parquet::SchemaElement& element,
+                    const Writer& writer) {
+  const bool has_logical_type = element.logicalType.__isset.TIMESTAMP;
+  const Zone stated = has_logical_type && element.logicalType.TIMESTAMP.isAdjustedToUTC ? Zone::kStated : Zone::kNone;
+  switch (leaf.type.id()) {
+    case LogicalTypeId::BLOB: {
+      if (leaf.type_info == ParquetExtraTypeInfo::DECIMAL_BYTE_ARRAY) {
+        return {.kind = Kind::kWideDecimal, .scale = leaf.type_scale};
+      }
+      if (leaf.type_info != ParquetExtraTypeInfo::IMPALA_TIMESTAMP) return {};
+      const bool zoned = leaf.column_index < writer.zoned_leaves.size() && writer.zoned_leaves[leaf.column_index];
+      return {Kind::kInt96, writer.int96_is_instant || zoned ? Zone::kImplied : Zone::kNone, writer.julian_int96};
+    }
+    case LogicalTypeId::DATE:
+      return writer.julian ? LeafForm{.kind = Kind::kDate, .is_julian = true} : LeafForm();
+    case LogicalTypeId::TIMESTAMP:
+      if (has_logical_type) return {};
+      return {Kind::kMicros, writer.is_spark ? Zone::kImplied : Zone::kLikely, writer.julian};
+    case LogicalTypeId::TIMESTAMP_TZ:
+      return writer.julian ? LeafForm{Kind::kMicros, Zone::kStated, true} : LeafForm();
+    case LogicalTypeId::TIMESTAMP_NS:
+      return {Kind::kNanos, stated};
+    case LogicalTypeId::TIME_NS:
+      return {Kind::kTimeNanos};
+    default:
+      return {};
+  }
+}
+
+void AddLeaves(const duckdb::ParquetColumnSchema& node, const duckdb_parquet::FileMetaData& footer,
+               const Writer& writer, std::vector<LeafForm>& leaves) {
+  if (!node.type.IsNested()) return leaves.push_back(FormOfLeaf(node, footer.schema.at(node.schema_index), writer));
+  for (const duckdb::ParquetColumnSchema& child : node.children) AddLeaves(child, footer, writer, leaves);
+}
+
+}  // namespace
+
+std::vector<ValueForm> FormsOfColumns(const duckdb::ParquetReader& reader, const std::string& session_zone) {
+  const duckdb_parquet::FileMetaData& footer = *reader.GetFileMetadata();
+  const Writer writer = WriterOf(footer, session_zone);
+  std::vector<ValueForm> forms;
+  for (const duckdb::ParquetColumnSchema& column : reader.root_schema->children) {
+    ValueForm& form = forms.emplace_back();
+    AddLeaves(column, footer, writer, form.leaves);
+    if (std::ranges::all_of(form.leaves, [](const LeafForm& leaf) { return leaf == LeafForm(); })) form.leaves.clear();
+    if (std::ranges::any_of(form.leaves, &LeafForm::is_julian)) form.writer_zone = writer.zone;
+  }
+  return forms;
+}
+
+}  // namespace varve::load

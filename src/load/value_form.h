@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace varve::load {
+
+// What the values in one leaf of a Parquet column mean, beyond the type in which DuckDB's reader gives them.
+struct LeafForm {
+  enum class Kind { kPlain, kDate, kMicros, kNanos, kInt96, kTimeNanos, kWideDecimal };
+  // A timestamp is an instant if its type says so, or if that is implied by who wrote it. Parquet's older annotation
+  // should mean one too, but some programs used it for local times, so it counts only for a column with a zone.
+  enum class Zone { kNone, kStated, kImplied, kLikely };
+
+  Kind kind = Kind::kPlain;
+  Zone zone = Zone::kNone;
+  bool is_julian = false;  // Before 15 October 1582.
+  uint32_t scale = 0;
+
+  bool operator==(const LeafForm&) const = default;
+};
+
+// How one column of a file writes its values.
+struct ValueForm {
+  std::string date_format;  // Empty for ISO 8601.
+  bool decimal_comma = false;
+  std::vector<LeafForm> leaves;  // In the order of ForEachLeaf, or empty if all are plain.
+  std::string writer_zone;       // In which Julian timestamps have their dates.
+
+  bool operator==(const ValueForm&) const = default;
+};
+
+}  // namespace varve::load
