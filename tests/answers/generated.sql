@@ -30,3 +30,26 @@ SELECT id, (SELECT max(v) FROM t) BETWEEN 2 AND top, (SELECT v) BETWEEN top AND 
 SELECT id FROM t WHERE (SELECT v FROM t i WHERE i.id = t.id) NOT BETWEEN 2 AND top ORDER BY id;
 --> 1
 --> 3
+
+-- case: a condition on a column of only NULLs is tried on no made-up value
+CREATE TABLE t (k INT, bits BIT, big BIGNUM);
+INSERT INTO t VALUES (1, NULL, NULL), (2, NULL, NULL);
+INSERT INTO t VALUES (3, '01', 5), (4, '00', 7);
+SELECT k, count(*) FROM t WHERE bits <> '00'::BIT GROUP BY k;
+--> 3 | 1
+SELECT k, count(*) FROM t WHERE big::TEXT = '7' GROUP BY k;
+--> 4 | 1
+
+-- case: what rounds to the least value of a type fits it
+SELECT (-pow(2, 127))::HUGEINT::TEXT, TRY_CAST(pow(2, 127) AS HUGEINT);
+--> -170141183460469231731687303715884105728 | NULL
+SELECT x, TRY_CAST(x AS UTINYINT), TRY_CAST(x AS UBIGINT), TRY_CAST(x AS UHUGEINT)
+FROM unnest(['-0.49', '-.4', '-4e-1', '-0.5', '-0.4e1', '-0_1', '-1', '-']) v(x);
+--> -0.49 | 0 | 0 | 0
+--> -.4 | 0 | 0 | 0
+--> -4e-1 | 0 | 0 | 0
+--> -0.5 | NULL | NULL | NULL
+--> -0.4e1 | NULL | NULL | NULL
+--> -0_1 | NULL | NULL | NULL
+--> -1 | NULL | NULL | NULL
+--> - | NULL | NULL | NULL

@@ -113,7 +113,9 @@ std::optional<CodeChoice> Sieve::Tabulate(const Column& column, size_t rows) {
   const bool repeats_look_ups = step_.kind == Step::Kind::kMatch && column.max_code > kBatchRows &&
                                 scan_.pipeline.relations[step_.relation].join == duckdb::JoinType::INNER &&
                                 scan_.sides[step_.relation]->passing_share() > 0.5;
-  if (fails_ || repeats_look_ups ||
+  // With only NULLs, the dictionary's one entry is an empty string, which is no valid BIT or BIGNUM.
+  const bool has_no_value = column.encoding == Encoding::kDictionary && column.nulls == column.rows;
+  if (fails_ || repeats_look_ups || has_no_value ||
       (!is_known && column.max_code > std::max(kAlwaysTriedCodes, rows / kRowsPerTriedCode))) {
     return std::nullopt;
   }
