@@ -61,6 +61,7 @@ constexpr auto kMappings = std::to_array<Mapping>({
     {ExceptionType::DECIMAL, "", sqlstate::kOutOfRange},
     {ExceptionType::DIVIDE_BY_ZERO, "", "22012"},
     {ExceptionType::INVALID_INPUT, "More than one row returned by a subquery", "21000"},
+    {ExceptionType::INVALID_INPUT, "out of range for the destination type", sqlstate::kOutOfRange},
     {ExceptionType::INVALID_INPUT, "", sqlstate::kDataException},
     {ExceptionType::CONSTRAINT, "", sqlstate::kNotNullViolation},
     {ExceptionType::OBJECT_SIZE, "", sqlstate::kLimitExceeded},
@@ -81,7 +82,7 @@ constexpr auto kCutFrom =
 bool IsAboutOverflow(std::string_view message) {
   constexpr size_t kLongest = 300;  // Matching takes stack for each character.
   static const std::regex kPattern(
-      R"(^Could not convert string ['"] *[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)? *['"] to (U?INT|DECIMAL))");
+      R"(^Could not convert string ['"] *[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)? *['"] to (U?INT|DECIMAL|FLOAT|DOUBLE))");
   const std::string start(message.substr(0, kLongest));
   return std::regex_search(start, kPattern);
 }

@@ -102,3 +102,33 @@ SELECT x - x, x + -x = '0'::BIGNUM, -x = ('-' || x::TEXT)::BIGNUM FROM (SELECT r
 --> 0 | t | t
 SELECT count(DISTINCT s), max(s) FROM (SELECT sum(200::BIGNUM) OVER (ORDER BY i ROWS 99 PRECEDING) s FROM range(500) r(i));
 --> 100 | 20000
+SELECT 1.5::BIGNUM, 5::BIGNUM::DECIMAL(3,1), 5::BIGNUM::REAL, TRY_CAST(100::BIGNUM AS DECIMAL(3,1)), TRY_CAST('.' AS BIGNUM);
+--> 2 | 5.0 | 5 | NULL | NULL
+
+-- case: unsigned integers do not wrap below zero
+CREATE TABLE t (u UTINYINT, h UHUGEINT, b BIGNUM);
+INSERT INTO t VALUES (0, 0, 5), (1, '340282366920938463463374607431768211455', 7);
+SELECT sum(-u) FROM t;
+--> ERROR 22003
+SELECT -u, -b FROM t WHERE u = 0;
+--> 0 | -5
+SELECT 256::UHUGEINT - h FROM t;
+--> ERROR 22003
+
+-- case: long shifts and wide formats
+SELECT (-5) >> 40, (-5)::HUGEINT >> 200, 5 >> 40, printf('%ld', -18446744073709551617);
+--> -1 | -1 | 0 | -18446744073709551617
+
+-- case: a number beyond the range of a float
+SELECT '1e400'::DOUBLE;
+--> ERROR 22003
+SELECT TRY_CAST('-1e39' AS REAL), TRY_CAST(340282366920938463463374607431768211455::UHUGEINT AS REAL), '-inf'::REAL;
+--> NULL | NULL | -Infinity
+SELECT INTERVAL '1 day' * 9999999999;
+--> ERROR 22003
+
+-- case: moments of values far from zero
+CREATE TABLE t (x DOUBLE) WITH (file_rows = 2, auto_compact = false);
+INSERT INTO t VALUES (1e9), (1e9), (1e9), (1e9 + 4);
+SELECT round(skewness(x), 6), round(kurtosis(x), 6) FROM t;
+--> 2 | 4

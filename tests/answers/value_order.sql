@@ -110,3 +110,24 @@ FROM (SELECT id, w COLLATE NOCASE AS w FROM words) GROUP BY [w];
 SELECT list_contains(list(w), 'elm'), greatest(max(w), 'ash')
 FROM (SELECT id, w COLLATE NOCASE AS w FROM words);
 --> t | Elm
+
+-- case: bins and frequent values follow collations
+SELECT histogram(x, ['B']), histogram_exact(x, ['b']), lower(approx_top_k(x, 1)[1]), len(max(DISTINCT x, 5))
+FROM (SELECT x COLLATE NOCASE AS x FROM (VALUES ('a'), ('B'), ('b'), ('C')) v(x));
+--> {"B":3,"":1} | {"b":2,"":2} | b | 3
+SELECT map_values(histogram(x::BIT, ['1'::BIT, '110'::BIT])) FROM (VALUES ('011'), ('10'), ('11')) v(x);
+--> {1,2}
+
+-- case: set operations follow collations
+CREATE TABLE t (w TEXT);
+INSERT INTO t VALUES ('ash'), ('Ash'), ('Elm'), (NULL);
+SELECT lower(w) FROM (SELECT w COLLATE NOCASE AS w FROM t UNION SELECT 'ELM');
+--> ash
+--> elm
+--> NULL
+SELECT lower(w) FROM (SELECT w COLLATE NOCASE AS w FROM t INTERSECT VALUES ('ASH'), (NULL));
+--> ash
+--> NULL
+SELECT w FROM t EXCEPT SELECT 'ASH' COLLATE NOCASE ORDER BY 1;
+--> Elm
+--> NULL

@@ -245,16 +245,6 @@ simd::Bounds ZoneBounds(const Column& column, const Integers& rows, size_t count
   return {column.ValueOf(min), column.ValueOf(std::max(min, max))};
 }
 
-// Expression::Equals takes it for 0.
-bool HasNegativeZero(const Expression& expression) {
-  bool found = false;
-  duckdb::ExpressionIterator::VisitExpression<duckdb::BoundConstantExpression>(expression, [&](const auto& constant) {
-    if (!constant.return_type.IsFloating() || constant.value.IsNull()) return;
-    found |= std::bit_cast<int64_t>(constant.value.template GetValue<double>()) == INT64_MIN;
-  });
-  return found;
-}
-
 std::unique_ptr<Term> NewTerm(Terms& terms, const Expression& expression) {
   if (sql::kernels::IsSlot(expression)) {
     if (Slot::Of(expression).column == Slot::kMark) return std::make_unique<MarkTerm>(terms, expression);
@@ -276,8 +266,7 @@ Terms::~Terms() = default;
 Term& Terms::Get(const Expression& expression) {
   if (const auto known = by_address_.find(&expression); known != by_address_.end()) return *known->second;
   for (const auto& [known, term] : terms_) {
-    if (known->Equals(expression) && !HasNegativeZero(*known) && !HasNegativeZero(expression))
-      return *(by_address_[&expression] = term.get());
+    if (known->Equals(expression)) return *(by_address_[&expression] = term.get());
   }
   std::unique_ptr<Term> term = NewTerm(*this, expression);
   return *terms_.emplace_back(&expression, std::move(term)).second;
