@@ -2,6 +2,7 @@
 
 shaped:  starts a cluster on this machine, with each node in a network namespace.
 prepare: fills a running cluster. Then remote measures it.
+wide:    scans tables of many tiny files on a running cluster.
 """
 
 import argparse
@@ -13,6 +14,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from bench.hosts import wide
 from bench.hosts.data import Data
 from bench.hosts.meters import Meters
 from bench.hosts.oracle import Oracle
@@ -34,17 +36,23 @@ def pair(text: str) -> tuple[float, float]:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(dest="command", required=True)
-    shaped, prepare, remote = (
+    shaped, prepare, remote, scans = (
         commands.add_parser(name, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-        for name in ("shaped", "prepare", "remote")
+        for name in ("shaped", "prepare", "remote", "wide")
     )
     for command, rows in ((shaped, 100_000_000), (prepare, 1_000_000_000), (remote, 1_000_000_000)):
         command.add_argument("--rows", type=int, default=rows)
         command.add_argument("--data", type=Path, default=Path(".deps/bench-data"), help="keeps what is prepared")
-    for command in (prepare, remote):
+    for command in (prepare, remote, scans):
         command.add_argument("dsns", nargs="+", metavar="DSN", help="one for each coordinator")
-    remote.add_argument("--metrics", nargs="+", default=[], metavar="HOST:PORT", help="the nodes' --metrics-listen")
-    remote.add_argument("--metrics-token-file", type=Path)
+    for command in (remote, scans):
+        command.add_argument(
+            "--metrics", nargs="+", default=[], metavar="HOST:PORT", help="the nodes' --metrics-listen"
+        )
+        command.add_argument("--metrics-token-file", type=Path)
+    scans.add_argument("--workers", type=int, default=512)
+    scans.add_argument("--files", type=int, nargs="+", default=[10_000, 100_000])
+    scans.add_argument("--seconds", type=float, default=60, help="for each table")
     remote.add_argument("--warehouse", default="main")
     remote.add_argument("--workers", type=int, nargs="+", default=[], help="measure at each of these sizes")
     shaped.add_argument("--links", type=float, nargs="+", default=[300, 1000, 10000], help="a worker's Mbit/s")
@@ -110,9 +118,12 @@ def prepare(cluster: RemoteCluster, data: Data) -> None:
     print(f"{data.rows:,} rows are in {files} files of {size / 10**9:.1f} GB in all")
 
 
+def meters_of(options: argparse.Namespace) -> Meters:
+    return Meters(options.metrics, options.metrics_token_file.read_text().strip() if options.metrics else "")
+
+
 def run_remote(options: argparse.Namespace, data: Data) -> list[str]:
-    token = options.metrics_token_file.read_text().strip() if options.metrics else ""
-    meters = Meters(options.metrics, token)
+    meters = meters_of(options)
     rig, lines = Rig(RemoteCluster(options.dsns), data, meters, options.connections, options.warehouse), []
     for size in options.workers or [None]:
         if size:
@@ -158,6 +169,9 @@ def link_objects(source: Path, target: Path) -> None:
 def main() -> None:
     options = parse_arguments()
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
+    if options.command == "wide":
+        wide.run(RemoteCluster(options.dsns), meters_of(options), options.workers, options.files, options.seconds)
+        return
     data = Data((options.data / f"hosts-{options.rows}").resolve(), options.rows)
     if options.command == "prepare":
         prepare(RemoteCluster(options.dsns), data)

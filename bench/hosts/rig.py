@@ -100,9 +100,9 @@ class Rig:
         return Result(start, plan.seconds, replies, usages, statements, load_seconds, events, users.busiest_process)
 
     def warm_up(self, plan: Plan) -> None:
-        """Each shape's widest reach is read once by the files' owners, and then the traffic runs."""
+        """All that each shape can reach is read once by the files' owners, and then the traffic runs."""
         with self.engine("work_stealing = off").open(0) as connection:
             for query in {(query.shape, query.last_day): query for _, query in plan.schedule}.values():
-                if query.last_day.day % 6 in (1, 2):
+                if query.first_day == query.last_day or query.last_day.day % 6 in (1, 2):
                     connection.execute(query.sql.encode())
         self.run(plan)

@@ -23,10 +23,14 @@ SLOW_SCAN_REPEATS = 400_000_000
 CONTACT_S = 0.0001
 
 
+def slowed(sql: str, table: Table) -> str:
+    return f"{sql} AND md5(repeat(name_19, {SLOW_SCAN_REPEATS // table.files})) <> ''"
+
+
 def full_scan(cluster: Cluster, table: Table, victims: Sequence[int] = ()) -> None:
     """With victims, each row costs enough that they still have work when a tenth of the files is counted."""
     question = table.question(0, table.files)
-    sql = question.sql + (f" AND md5(repeat(name_19, {SLOW_SCAN_REPEATS // table.files})) <> ''" if victims else "")
+    sql = slowed(question.sql, table) if victims else question.sql
     start, killed = time.monotonic(), ""
     with ThreadPoolExecutor(1) as pool, cluster.connect() as connection, cluster.connect() as watcher:
 
