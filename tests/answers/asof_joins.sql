@@ -58,3 +58,20 @@ SELECT a, (SELECT price FROM s ASOF JOIN (FROM p WHERE t <= a + 2) q ON s.t >= q
 SELECT a, (SELECT max(price) FILTER (s.t = 5) FROM s ASOF RIGHT JOIN (FROM p WHERE t <= a + 2) q ON s.t >= q.t) FROM n;
 --> 1 | 30
 --> 2 | 40
+
+-- case: a lateral right side
+SELECT l.t, r.t FROM (VALUES (1), (5), (5)) l(t) ASOF JOIN LATERAL (SELECT l.t - a FROM n) r(t) ON l.t >= r.t;
+--> 1 | 0
+--> 5 | 4
+--> 5 | 4
+SELECT id, price FROM w ASOF LEFT JOIN LATERAL (FROM p WHERE price > id * 15) q ON q.t > w.id;
+--> 1 | 30
+--> 2 | 40
+--> 3 | NULL
+
+-- case: a day of 25 hours is within a tolerance that 24.5 hours exceed
+SET TimeZone = 'Europe/Berlin';
+SELECT x FROM (SELECT TIMESTAMPTZ '2025-10-26 12:00') l(t)
+ASOF JOIN (VALUES (TIMESTAMPTZ '2025-10-25 12:00', 1), (TIMESTAMPTZ '2025-10-25 12:30', 2)) r(t, x)
+ON l.t >= r.t AND l.t - r.t <= INTERVAL 1 DAY;
+--> 1

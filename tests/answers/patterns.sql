@@ -29,3 +29,10 @@ SELECT '%x' ILIKE 'X%x' ESCAPE 'X', 'xa' ILIKE 'X_' ESCAPE 'x', '\_' ILIKE '\x_'
 SELECT s ILIKE chr(8490) FROM (VALUES ('k'), ('K')) v(s);
 --> t
 --> t
+
+-- case: a timeout stops a long match
+SET statement_timeout = '100ms';
+SELECT repeat('o', 3000000) LIKE '%' || repeat('o_', 200000) || 'k';
+--> ERROR 57014
+SELECT repeat('o', 3000000 + range) GLOB '*' || repeat('o?', 200000) || 'k' FROM range(1);
+--> ERROR 57014

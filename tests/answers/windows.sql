@@ -84,3 +84,14 @@ FROM (VALUES (1, 2), (2, 2), (3, 8), (4, 0)) v(i, x) QUALIFY i = 4;
 -- case: a volatile filter leaves the partitions whole
 SELECT DISTINCT c FROM (SELECT count(*) OVER (PARTITION BY i % 2) AS c FROM range(1000) r(i)) WHERE random() < 0.5;
 --> 500
+
+-- case: a frame reaches past the end of its key's type
+SELECT count(*) OVER (ORDER BY x::UBIGINT RANGE 1 PRECEDING), count(*) OVER (ORDER BY x::TINYINT DESC RANGE 1 PRECEDING)
+FROM (VALUES (0), (1), (127)) v(x) ORDER BY x;
+--> 1 | 2
+--> 2 | 1
+--> 1 | 1
+
+-- case: peers share the work of an ordered DISTINCT
+SELECT sum(len(l)) FROM (SELECT list(DISTINCT i % 5 ORDER BY i % 5) OVER (ORDER BY i % 5) AS l FROM range(20000) r(i));
+--> 60000
