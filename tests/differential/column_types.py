@@ -38,9 +38,19 @@ def floating(name, top, least):
 
 
 def timestamp(name, *edges):
-    common = ("1970-01-01", "1969-12-31 23:59:59", "2024-03-10 07:00:00", "2024-11-03 05:30:00", "2024-02-29 23:59:59")
+    common = (
+        "1970-01-01 00:00:00",
+        "1969-12-31 23:59:59",
+        "2024-03-10 07:00:00",
+        "2024-11-03 05:30:00",
+        "2024-02-29 23:59:59",
+    )
     rising = "TIMESTAMP '2024-03-08' + to_minutes({n} * 7)"
-    return Type(name, "instant", common + edges, rising, "make_timestamp(({h} >> 12)::BIGINT - 2000000000000000)")
+    wild = "make_timestamp(({h} >> 12)::BIGINT - 2000000000000000)"
+    if name == "TIMESTAMPTZ":  # The arbiter computes these values again, in each query's zone.
+        common = tuple(f"{text}+00" for text in common)
+        rising, wild = f"timezone('UTC', {rising})", f"timezone('UTC', {wild})"
+    return Type(name, "instant", common + edges, rising, wild)
 
 
 INFINITE = ("infinity", "-infinity")

@@ -206,3 +206,10 @@ def test_errors_have_a_sqlstate_and_change_nothing(session, query, code):
 def test_deep_nesting_fits_the_stacks_of_coordinator_and_workers(session):
     assert session.execute("SELECT sum(" + "+".join(["id"] * 450) + ") FROM days").fetchall() == [(450 * 4950,)]
     assert session.execute("SELECT count(*) FROM " + "(FROM " * 200 + "days" + ")" * 200).fetchall() == [(100,)]
+
+
+def test_a_parameter_cast_to_numeric_keeps_its_digits(cluster):
+    with cluster.connect() as db:
+        for value in ("0.00064", Decimal("0.00064")):
+            assert db.execute("SELECT %s::numeric", [value]).fetchall() == [(Decimal("0.00064"),)]
+        assert db.execute("SELECT %s::numeric[]", [[Decimal("0.00064")]]).fetchall() == [([Decimal("0.00064")],)]
