@@ -53,3 +53,12 @@ FROM unnest(['-0.49', '-.4', '-4e-1', '-0.5', '-0.4e1', '-0_1', '-1', '-']) v(x)
 --> -0_1 | NULL | NULL | NULL
 --> -1 | NULL | NULL | NULL
 --> - | NULL | NULL | NULL
+
+-- case: a distinct count over a union has the values of every branch
+CREATE TABLE low AS FROM range(5) r(v);
+CREATE TABLE high AS FROM range(100, 103) r(v);
+SELECT count(DISTINCT v) FROM (FROM low UNION ALL FROM high);
+--> 8
+SELECT v % 2, count(DISTINCT v) FROM (FROM high UNION ALL SELECT v + 1 FROM low UNION ALL FROM low) GROUP BY 1 ORDER BY 1;
+--> 0 | 5
+--> 1 | 4

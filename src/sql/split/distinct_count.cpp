@@ -247,18 +247,21 @@ duckdb::unique_ptr<duckdb::BaseStatistics> TableStatistics(duckdb::ClientContext
   }
   if (expression.GetExpressionClass() != duckdb::ExpressionClass::BOUND_COLUMN_REF) return nullptr;
   const duckdb::ColumnBinding column = expression.Cast<duckdb::BoundColumnRefExpression>().binding;
-  duckdb::unique_ptr<duckdb::BaseStatistics> statistics;
-  ForEachOperator(input, [&](duckdb::LogicalOperator& op) {
-    if (op.type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION) {
-      if (op.Cast<duckdb::LogicalProjection>().table_index != column.table_index) return;
-      statistics = TableStatistics(context, *op.expressions[column.column_index], *op.children[0]);
-    } else if (const TableScanData* data = AsTableScan(op)) {
-      const auto& get = op.Cast<duckdb::LogicalGet>();
-      if (get.table_index != column.table_index) return;
-      statistics = get.function.statistics(context, data, get.GetColumnIds()[column.column_index].GetPrimaryIndex());
-    }
-  });
-  return statistics;
+  // Each branch of a distributed union ends in a projection with the union's own bindings.
+  if (input.type == duckdb::LogicalOperatorType::LOGICAL_UNION) return nullptr;
+  if (input.type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION) {
+    if (input.Cast<duckdb::LogicalProjection>().table_index != column.table_index) return nullptr;
+    return TableStatistics(context, *input.expressions[column.column_index], *input.children[0]);
+  }
+  if (const TableScanData* data = AsTableScan(input)) {
+    const auto& get = input.Cast<duckdb::LogicalGet>();
+    if (get.table_index != column.table_index) return nullptr;
+    return get.function.statistics(context, data, get.GetColumnIds()[column.column_index].GetPrimaryIndex());
+  }
+  for (const auto& child : input.children) {
+    if (auto statistics = TableStatistics(context, expression, *child)) return statistics;
+  }
+  return nullptr;
 }
 
 }  // namespace
