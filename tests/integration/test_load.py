@@ -108,7 +108,7 @@ def test_copy_and_insert_check_what_load_checks(cluster):
         "['1999-01-01 00:00:00.000000001', '1999-01-01 00:00:00.000000002', 'infinity']::TIMESTAMP_NS[]",
         "['1999-01-01 00:00:01', '2000-01-01', '2001-01-01']::TIMESTAMP_S[]",
         "['high', 'low', 'mid']::ENUM('low', 'mid', 'high')[]",
-        "['0', '0101', '1']::BIT[]",
+        "['000000000', '010100001', '100000000']::BIT[]",  # The oracle misorders those of different lengths.
         "[[1, 2], [3, NULL], [0, 0]]::INT[2][]",
         "[{a: 1, b: [INTERVAL 1 DAY]}, {a: 2, b: []}, {a: NULL, b: NULL}]",
         "['nan', '-0.0', '-inf']::DOUBLE[]",

@@ -154,7 +154,8 @@ TEST_P(EveryTypeTest, AgreesWithParquetAndDuckDb) {
 
   const auto table = oracle_.Query("FROM t");
   // DuckDB compares these by expressions only.
-  if (all[1].type() == "INTERVAL" || table->types[1].id() == duckdb::LogicalTypeId::TIME_TZ) return;
+  using enum duckdb::LogicalTypeId;
+  if (std::ranges::contains(std::array{INTERVAL, TIME_TZ, BIT}, table->types[1].id())) return;
   std::mt19937 random(HashBytes(GetParam()));
   for (size_t round = 0; round < 2 * patterns.size(); ++round) {
     const size_t position = 1 + round % patterns.size();
