@@ -80,3 +80,18 @@ SELECT a, (WITH RECURSIVE r AS (SELECT DISTINCT id, k FROM w UNION SELECT k, 1 F
 FROM n;
 --> 1 | 6
 --> 2 | 18
+
+-- case: equal intervals are different outer values
+CREATE TABLE t (id INT, i INTERVAL);
+INSERT INTO t VALUES (1, '1 month'), (2, '30 days'), (3, NULL);
+SELECT id, (SELECT DATE '2025-01-01' + i FROM n LIMIT 1), EXISTS (SELECT 1 FROM n WHERE day(DATE '2025-01-01' + i) = a),
+  1 IN (SELECT day(DATE '2025-01-01' + i) FROM n) FROM t;
+--> 1 | 2025-02-01 00:00:00 | t | t
+--> 2 | 2025-01-31 00:00:00 | f | f
+--> 3 | NULL | f | NULL
+
+-- case: a correlated ROLLUP of no rows has its total
+SELECT a, g.* FROM n, LATERAL (SELECT k, grouping(k), count(*) FROM w WHERE id > a + 1 GROUP BY ROLLUP (k)) g;
+--> 1 | 6 | 0 | 1
+--> 1 | NULL | 1 | 1
+--> 2 | NULL | 1 | 0
