@@ -5,7 +5,7 @@
 #include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
 
-#include "sql/plan/expression_repairs.h"
+#include "sql/plan/fallible_calls.h"
 #include "sql/plan/pruning.h"
 #include "sql/plan/shortcuts.h"
 #include "sql/split/splitter.h"
@@ -27,7 +27,7 @@ class LocalRun {
   LocalRun(Workspace& workspace, duckdb::Binder& binder, OperatorPtr plan, duckdb::vector<std::string> names = {})
       : connection_(workspace.connection()) {
     PushJoinFiltersDown(binder, *plan);
-    RepairForEvaluation(*plan);
+    MarkFallibleCalls(*plan);
     const auto prepared =
         duckdb::make_shared_ptr<duckdb::PreparedStatementData>(duckdb::StatementType::SELECT_STATEMENT);
     prepared->properties.allow_stream_result = true;
@@ -94,7 +94,6 @@ Execution::~Execution() = default;
 
 void Execution::Optimize() {
   query_ = bind_();
-  RepairForOptimizer(*query_.plan);
   if (IsOptimizerOn(workspace_.state().context.settings)) {
     query_.plan = duckdb::Optimizer(*query_.binder, workspace_.connection()).Optimize(std::move(query_.plan));
   }

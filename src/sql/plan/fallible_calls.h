@@ -4,11 +4,9 @@
 
 namespace varve::sql {
 
-// Steers a bound plan's expressions around faults in DuckDB 1.4.3's optimiser.
-void RepairForOptimizer(duckdb::LogicalOperator& plan);
-
-// Steers them around faults in how it evaluates them. The repairs do not survive optimising
-// or serialising, so call it last, wherever the plan runs.
-void RepairForEvaluation(duckdb::LogicalOperator& plan);
+// DuckDB applies a function to a column's whole dictionary, with the values that a WHERE or CASE has set aside, unless
+// it says that it can fail. Many that can, such as json_extract, do not say so. The marks do not survive optimising or
+// serialising, so call this last, wherever the plan runs.
+void MarkFallibleCalls(duckdb::LogicalOperator& plan);
 
 }  // namespace varve::sql

@@ -15,7 +15,7 @@
 
 #include "base/error.h"
 #include "sql/kernels/choice.h"
-#include "sql/plan/expression_repairs.h"
+#include "sql/plan/fallible_calls.h"
 #include "sql/plan/statement_state.h"
 #include "sql/split/aggregate_export.h"
 #include "sql/split/batch.h"
@@ -207,7 +207,7 @@ OperatorPtr DecodePlan(ClientContext& context, const pb::FragmentPlan& plan,
   for (int i = 0; i < plan.exports_size(); ++i) {
     ExportAggregate(partial.expressions[i]->Cast<duckdb::BoundAggregateExpression>(), plan.exports(i));
   }
-  RepairForEvaluation(*root);
+  MarkFallibleCalls(*root);
   PushJoinFiltersDown(*duckdb::Binder::CreateBinder(context), *root);
   for (OperatorPtr* join : notes.key_filters) ImplementKeyFilter(*join);
   return root;
