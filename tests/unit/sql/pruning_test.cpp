@@ -56,6 +56,21 @@ class PruningTest : public EngineFixture {
   std::vector<catalog::FileId> ids_;
 };
 
+TEST_F(PruningTest, TruncatedDates) {
+  Load("date", {"date '2025-02-01', date '2025-02-28'", "date '2025-03-01', date '2025-03-31'", "date '2025-04-01'"});
+  EXPECT_EQ(Scanned("date_trunc('month', x) = date '2025-03-01'"), "1");
+  EXPECT_EQ(Scanned("date_trunc('month', x) <= '2025-03-01'"), "01");
+  EXPECT_EQ(Scanned("timestamp '2025-03-15 12:00' < date_trunc('month', x)"), "2");
+}
+
+TEST_F(PruningTest, TruncatedInstants) {
+  Load("timestamptz",
+       {"timestamptz '2025-02-28 23:59:59.999999'", "timestamptz '2025-03-01'", "timestamptz '2025-03-02'"});
+  EXPECT_EQ(Scanned("date_trunc('day', x) = '2025-03-01'"), "1");
+  EXPECT_EQ(Scanned("date_trunc('quarter', x) > '2025-01-01'"), "");
+  EXPECT_EQ(Scanned("date_trunc('hour', x) >= date '2025-03-01'"), "12");
+}
+
 TEST_F(PruningTest, Integers) {
   Load("int", {"-300, -1", "0, 9", "10, 19, null", "7, 7", "null"});
   EXPECT_EQ(Scanned("x = 9"), "1");
