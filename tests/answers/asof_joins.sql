@@ -75,3 +75,8 @@ SELECT x FROM (SELECT TIMESTAMPTZ '2025-10-26 12:00') l(t)
 ASOF JOIN (VALUES (TIMESTAMPTZ '2025-10-25 12:00', 1), (TIMESTAMPTZ '2025-10-25 12:30', 2)) r(t, x)
 ON l.t >= r.t AND l.t - r.t <= INTERVAL 1 DAY;
 --> 1
+
+-- case: unmatched right rows do not inherit the NULLs of matched ones
+SELECT count(*), count(v) FROM range(2048) l(t)
+ASOF RIGHT JOIN (SELECT range AS t, CASE WHEN range >= 2048 THEN 1 END AS v FROM range(3000)) r ON l.t >= r.t;
+--> 3000 | 952

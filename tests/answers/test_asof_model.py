@@ -83,7 +83,7 @@ def model(kind, left, right, sign, tests):
         return [(x,) for x, y in pairs if (y is None) == (kind == "ANTI")]
     if kind in ("RIGHT", "FULL"):
         pairs += [(None, y) for y in {y.id for y in right} - {y for _, y in pairs}]
-    return [(x, y) for x, y in pairs if y is not None or kind in ("LEFT", "FULL")]
+    return [(x, y, None if y is None else right[y].v) for x, y in pairs if y is not None or kind in ("LEFT", "FULL")]
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -102,7 +102,7 @@ def test_asof_joins(cluster, seed):
             terms = [f"{key.format('l.t')} {sign} {key.format('r.t')}", *tests]
             rng.shuffle(terms)
             carried = rng.choice(["r.id", "r.id", "r.text::INT", "r.small::INT"])
-            query = f"""SELECT l.id{f", {carried}" * (kind not in ("SEMI", "ANTI"))}
+            query = f"""SELECT l.id{f", {carried}, r.v" * (kind not in ("SEMI", "ANTI"))}
                 FROM {rng.choice(INPUTS).format(f"l{seed}")} l ASOF {kind} JOIN
                 (SELECT *, lpad(id::TEXT, 30, '0') AS text, id::SMALLINT AS small
                  FROM {rng.choice(INPUTS).format(f"r{seed}")}) r ON {" AND ".join(terms)}"""
