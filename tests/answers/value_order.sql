@@ -83,6 +83,8 @@ SELECT b FROM t WHERE b IN (SELECT b FROM t WHERE b > '10') OR b IN ('1', '0');
 -- case: times with a zone compare as instants
 SELECT min(x), max(x), list_min(list(x)) FROM (VALUES (TIMETZ '09:00:00+09'), ('01:00:00+00')) v(x);
 --> 09:00:00+09 | 01:00:00+00 | 09:00:00+09
+SELECT median(x), quantile_cont(x, 0.25) FROM (VALUES (TIMETZ '09:00:00+09'), ('01:00:00+00')) v(x);
+--> 09:30:00+09 | 09:15:00+09
 
 -- case: list functions follow collations
 SELECT list_contains(['oak'], 'OAK' COLLATE NOCASE), list_position(['elm', 'oak' COLLATE NOCASE], 'OAK'),
