@@ -11,4 +11,5 @@ ruff format --quiet --check .
 ruff check --quiet .
 sources '*.py' ':!tests' | xargs -r mypy --no-error-summary
 python tools/check_layers.py
-sources "${@:-.}" | { grep '\.cpp$' || true; } | xargs -r python tools/tidy.py "$build" "${JOBS:-1}"
+# What is in duckdb/ belongs to DuckDB's build, whose flags this one lacks.
+sources "${@:-.}" ':!duckdb' | { grep '\.cpp$' || true; } | xargs -r python tools/tidy.py "$build" "${JOBS:-1}"
