@@ -79,7 +79,8 @@ class Comparison(contextlib.AbstractContextManager):
         others = [answer for answer in answers if is_error(answer) or not same_rows(query, expected, answer)]
         if not others:
             return agreement(expected)
-        return self.settle(query, answers), difference("DuckDB", expected, others[0])
+        verdict, second_opinion = self.settle(query, answers)
+        return verdict, difference("DuckDB", expected, others[0]) + second_opinion
 
     def settle(self, query, answers):
         """A difference is excused only if a second opinion sides with every answer of Varve's."""
@@ -91,8 +92,9 @@ class Comparison(contextlib.AbstractContextManager):
 
         unoptimized = self.ask_duckdb(query, "disable")
         if supports(unoptimized):
-            return Verdict.DUCKDB_DIFFERS
+            return Verdict.DUCKDB_DIFFERS, ""
         patched = self.ask_patched_duckdb(query)
         if supports(patched) and (not is_error(patched) or is_about_values(patched)):
-            return Verdict.PATCHED
-        return Verdict.FAILED if any(map(is_error, answers)) else Verdict.WRONG
+            return Verdict.PATCHED, ""
+        verdict = Verdict.FAILED if any(map(is_error, answers)) else Verdict.WRONG
+        return verdict, "\n" + difference("Patched DuckDB", patched, answers[0])
