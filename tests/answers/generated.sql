@@ -62,3 +62,33 @@ SELECT count(DISTINCT v) FROM (FROM low UNION ALL FROM high);
 SELECT v % 2, count(DISTINCT v) FROM (FROM high UNION ALL SELECT v + 1 FROM low UNION ALL FROM low) GROUP BY 1 ORDER BY 1;
 --> 0 | 5
 --> 1 | 4
+
+-- case: a comparison that statistics decide leaves its operands alone
+CREATE TABLE few (id INT, x INT);
+INSERT INTO few VALUES (1, NULL), (2, 8), (5, 9);
+CREATE TABLE many AS SELECT i AS id, nullif(i % 3, 2) AS y FROM range(100) r(i);
+SELECT id, x >= y, x FROM many JOIN few USING (id) ORDER BY id;
+--> 1 | NULL | NULL
+--> 2 | NULL | 8
+--> 5 | NULL | 9
+
+-- case: a rollup leaves out one of two keys that a join makes equal
+CREATE TABLE a AS SELECT 1 AS x;
+CREATE TABLE b AS SELECT 1 AS y;
+SELECT x, y, count(*) FROM a JOIN b ON x = y GROUP BY ROLLUP (x, y);
+--> 1 | 1 | 1
+--> 1 | NULL | 1
+--> NULL | NULL | 1
+SELECT y, n FROM a, LATERAL (SELECT y, count(*) AS n FROM b WHERE y = x GROUP BY ROLLUP (y));
+--> 1 | 1
+--> NULL | 1
+
+-- case: beside a decimal of 38 digits, another keeps its fraction
+CREATE TABLE t AS SELECT 2.5::DECIMAL(9,2) AS price;
+SELECT round(sum(price)) FROM t UNION ALL SELECT 2.75;
+--> 3.00
+--> 2.75
+SELECT coalesce(sum(price) FILTER (price < 0), 0.125), least(sum(price), 0.125) FROM t;
+--> 0.125 | 0.125
+SELECT repeat('9', 38)::DECIMAL(38,0) UNION ALL SELECT 0.5;
+--> ERROR 22003
