@@ -29,6 +29,8 @@ foreach(layer ${DUCKDB_LAYERS})
 endforeach()
 target_link_libraries(varve_columns PRIVATE hwy::hwy)
 target_link_libraries(varve_load PRIVATE ZLIB::ZLIB)
+set_source_files_properties(load/json_leaves.cpp PROPERTIES COMPILE_OPTIONS
+  -isystem${DUCKDB_SOURCE}/third_party/yyjson/include)
 target_link_libraries(varve_exec PRIVATE hwy::hwy)
 target_link_libraries(varve_cli PUBLIC CLI11::CLI11 ${PQ_LIBRARY})
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include <array>
 #include <cstdint>
 #include <cstring>
 #include <stdexcept>
@@ -17,7 +18,11 @@ constexpr size_t kFieldTypeTag = 2;
 constexpr size_t kFieldType = 3;
 constexpr size_t kFieldChildren = 5;
 constexpr size_t kTimestampZone = 1;
+constexpr size_t kDurationUnit = 0;
 constexpr uint8_t kTimestampTag = 10;
+constexpr uint8_t kDurationTag = 18;
+constexpr auto kPlacesOfUnits = std::to_array<uint32_t>({0, 3, 6, 9});
+constexpr size_t kDefaultUnit = 1;
 
 constexpr uint32_t kContinuationMark = 0xFFFFFFFF;
 constexpr size_t kMostDepth = 100;
@@ -30,7 +35,7 @@ class SchemaWalk {
     AddFields(Slot(Follow(Slot(root, kMessageHeader)), kSchemaFields), 0);
   }
 
-  std::vector<bool> zoned;
+  std::vector<ArrowLeaf> leaves;
 
  private:
   template <typename T>
@@ -62,9 +67,13 @@ class SchemaWalk {
         AddFields(children, depth + 1);
         continue;
       }
-      const size_t tag = Slot(field, kFieldTypeTag);
-      zoned.push_back(tag != 0 && At<uint8_t>(tag) == kTimestampTag &&
-                      Length(Slot(Follow(Slot(field, kFieldType)), kTimestampZone)) > 0);
+      const size_t tag_slot = Slot(field, kFieldTypeTag);
+      const uint8_t tag = tag_slot == 0 ? 0 : At<uint8_t>(tag_slot);
+      const size_t type = Follow(Slot(field, kFieldType));
+      ArrowLeaf& leaf = leaves.emplace_back(tag == kTimestampTag && Length(Slot(type, kTimestampZone)) > 0);
+      if (tag != kDurationTag) continue;
+      const size_t unit = Slot(type, kDurationUnit);
+      leaf.duration_places = kPlacesOfUnits.at(unit == 0 ? kDefaultUnit : At<uint16_t>(unit));
     }
   }
 
@@ -74,11 +83,11 @@ class SchemaWalk {
 
 }  // namespace
 
-std::vector<bool> ZonedLeaves(std::string_view base64) {
+std::vector<ArrowLeaf> ArrowLeaves(std::string_view base64) {
   std::string message;
   if (base64.empty() || !absl::Base64Unescape(base64, &message)) return {};
   try {
-    return SchemaWalk(message).zoned;
+    return SchemaWalk(message).leaves;
   } catch (const std::out_of_range&) {
     return {};
   }

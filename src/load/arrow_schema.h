@@ -1,12 +1,19 @@
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <string_view>
 #include <vector>
 
 namespace varve::load {
 
-// For each leaf of the schema that Arrow keeps in a Parquet footer, whether it is a timestamp with a zone. INT96 itself
-// cannot say so. Empty if `base64` is no such schema.
-std::vector<bool> ZonedLeaves(std::string_view base64);
+// What only the schema that Arrow keeps in a Parquet footer says of a leaf.
+struct ArrowLeaf {
+  bool has_zone = false;                    // Of a timestamp. INT96 itself cannot say so.
+  std::optional<uint32_t> duration_places;  // Of a second. Parquet has a plain integer.
+};
+
+// Empty if `base64` is no such schema.
+std::vector<ArrowLeaf> ArrowLeaves(std::string_view base64);
 
 }  // namespace varve::load

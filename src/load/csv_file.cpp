@@ -56,7 +56,7 @@ std::optional<std::string> Replacement(std::string_view row, uint64_t line, cons
 // A quick look that passes most files as programs write them: it finds no CR, and each line starts with a value.
 bool IsPlainlyTidy(const std::filesystem::path& path, const CsvShape& shape, const Cancellation& cancel) {
   const CsvDialect& dialect = shape.dialect;
-  if (shape.titles > 0 || dialect.escape != dialect.quote) return false;
+  if (shape.titles > 0 || shape.is_spaced || dialect.escape != dialect.quote) return false;
   const auto starts_with_value = [&](std::string_view line) {
     if (line.starts_with(dialect.quote)) line.remove_prefix(1);
     const std::array doubtful{dialect.delimiter, dialect.quote, ' ', '\t', '\n', '\\', kByteOrderMark[0]};
@@ -92,9 +92,11 @@ bool TidyRecords(const std::filesystem::path& file, const CsvShape& shape, const
   for (uint64_t i = 0; i < shape.titles; ++i) records.Next();
   if (shape.dialect.header) write(records.Next().value_or(""));
   for (uint64_t line = 1; line < records.line(); ++line) write("");
-  bool changed = shape.titles > 0 || records.ending().contains('\r');
-  while (const auto row = records.Next()) {
+  bool changed = shape.titles > 0 || shape.is_spaced || records.ending().contains('\r');
+  std::string unspaced;
+  while (auto row = records.Next()) {
     cancel.ThrowIfCanceled();
+    if (shape.is_spaced) row = unspaced = WithoutSpacing(*row, shape.dialect);
     if (format.kind == pgtypes::CopyFormat::Kind::kCsv && *row == pgtypes::kCopyEndMarker) {
       if (!records.Next()) return true;
       throw Error(sqlstate::kBadFile, "line {}: data follows the end marker \\.", records.line());
@@ -207,6 +209,25 @@ int FilledFields(std::string_view record, std::string_view delimiters, const Csv
     }
   }
   return filled;
+}
+
+std::string WithoutSpacing(std::string_view record, const CsvDialect& dialect) {
+  std::string unspaced;
+  bool quoted = false;
+  bool may_open = true;
+  for (size_t i = 0; i < record.size(); ++i) {
+    const char c = record[i];
+    unspaced += c;
+    if (c == dialect.quote && (quoted || may_open)) {
+      quoted = !quoted;
+    } else if (!quoted) {
+      may_open = c == dialect.delimiter || (may_open && c == ' ');
+      i += c == dialect.delimiter && record.substr(i + 1).starts_with(' ') ? 1 : 0;
+    } else if (c == dialect.escape && i + 1 < record.size()) {
+      unspaced += record[++i];
+    }
+  }
+  return unspaced;
 }
 
 bool Tidy(const std::filesystem::path& file, const CsvShape& shape, const pgtypes::CopyFormat& format,

@@ -74,14 +74,18 @@ void Gunzip(const std::filesystem::path& from, const std::filesystem::path& to, 
 // How many of the record's fields hold more than quotes and spaces, counting to 2 at most.
 int FilledFields(std::string_view record, std::string_view delimiters, const CsvDialect& dialect);
 
+// Without one space after each delimiter that is not inside quotes.
+std::string WithoutSpacing(std::string_view record, const CsvDialect& dialect);
+
 struct CsvShape {
   CsvDialect dialect;
   size_t columns = 0;
-  uint64_t titles = 0;  // The records above the header.
+  uint64_t titles = 0;     // The records above the header.
+  bool is_spaced = false;  // A space follows each delimiter, and is no part of the field.
 };
 
-// DuckDB's strict reader knows no titles, empty rows or end marker, and mistakes CRLF beside quoted line breaks. If the
-// file has any of these, writes it to `tidied` without them, each row on its old line, and returns true.
+// DuckDB's strict reader knows no titles, spacing, empty rows or end marker, and mistakes CRLF beside quoted line
+// breaks. If the file has any of these, writes it to `tidied` without them, each row on its old line, and returns true.
 bool Tidy(const std::filesystem::path& file, const CsvShape& shape, const pgtypes::CopyFormat& format,
           const std::filesystem::path& tidied, const Cancellation& cancel);
 

@@ -121,6 +121,8 @@ CsvColumns HeaderReader::Parse(std::string_view header, uint64_t line, const pgt
     }
     name.resize(name.contains('_') ? name.rfind('_') : 0);  // It makes n_1 of a second n, and column0 of nothing.
   }
+  const size_t spaces = header.size() - WithoutSpacing(header, columns.dialect).size();
+  columns.is_spaced = spaces > 0 && spaces + 1 == columns.names.size() && columns.dialect.delimiter != ' ';
   return by_text_[text] = columns;
 }
 

@@ -17,7 +17,8 @@ inline constexpr std::string_view kExtraColumnsAdvice =
 struct CsvColumns {
   CsvDialect dialect;
   std::vector<std::string> names;
-  uint64_t titles = 0;  // The records above the header.
+  uint64_t titles = 0;     // The records above the header.
+  bool is_spaced = false;  // A space follows each of its delimiters.
 };
 
 // The options of DuckDB's CSV functions that leave it nothing to guess but, for the sniffer, the delimiter.

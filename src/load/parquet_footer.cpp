@@ -22,7 +22,7 @@ struct Writer {
   bool julian = false;
   bool julian_int96 = false;
   std::string zone;
-  std::vector<bool> zoned_leaves;
+  std::vector<ArrowLeaf> arrow_leaves;
 };
 
 Writer WriterOf(const duckdb_parquet::FileMetaData& footer, const std::string& session_zone) {
@@ -33,7 +33,7 @@ Writer WriterOf(const duckdb_parquet::FileMetaData& footer, const std::string& s
   Writer writer{.is_spark = spark("version") || spark("sql.parquet.row.metadata")};
   writer.int96_is_instant = writer.is_spark || keys.contains("writer.time.zone");  // Hive's.
   writer.zone = spark("timeZone") ? keys["org.apache.spark.timeZone"] : session_zone;
-  writer.zoned_leaves = ZonedLeaves(keys["ARROW:schema"]);
+  writer.arrow_leaves = ArrowLeaves(keys["ARROW:schema"]);
   if (!writer.is_spark) return writer;
   std::pair version(0, 0);
   // NOLINTNEXTLINE(cert-err34-c,bugprone-unchecked-string-to-number-conversion): a missing number stays 0.
@@ -47,14 +47,18 @@ LeafForm FormOfLeaf(const duckdb::ParquetColumnSchema& leaf, const duckdb_parque
                     const Writer& writer) {
   const bool has_logical_type = element.logicalType.__isset.TIMESTAMP;
   const Zone stated = has_logical_type && element.logicalType.TIMESTAMP.isAdjustedToUTC ? Zone::kStated : Zone::kNone;
+  const ArrowLeaf arrow =
+      leaf.column_index < writer.arrow_leaves.size() ? writer.arrow_leaves[leaf.column_index] : ArrowLeaf();
   switch (leaf.type.id()) {
+    case LogicalTypeId::BIGINT:
+      return arrow.duration_places ? LeafForm{.kind = Kind::kDuration, .scale = *arrow.duration_places} : LeafForm();
     case LogicalTypeId::BLOB: {
       if (leaf.type_info == ParquetExtraTypeInfo::DECIMAL_BYTE_ARRAY) {
         return {.kind = Kind::kWideDecimal, .scale = leaf.type_scale};
       }
-      if (leaf.type_info != ParquetExtraTypeInfo::IMPALA_TIMESTAMP) return {};
-      const bool zoned = leaf.column_index < writer.zoned_leaves.size() && writer.zoned_leaves[leaf.column_index];
-      return {Kind::kInt96, writer.int96_is_instant || zoned ? Zone::kImplied : Zone::kNone, writer.julian_int96};
+      if (leaf.type_info != ParquetExtraTypeInfo::IMPALA_TIMESTAMP) return {Kind::kBytes};
+      return {Kind::kInt96, writer.int96_is_instant || arrow.has_zone ? Zone::kImplied : Zone::kNone,
+              writer.julian_int96};
     }
     case LogicalTypeId::DATE:
       return writer.julian ? LeafForm{.kind = Kind::kDate, .is_julian = true} : LeafForm();
@@ -62,7 +66,7 @@ LeafForm FormOfLeaf(const duckdb::ParquetColumnSchema& leaf, const duckdb_parque
       if (has_logical_type) return {};
       return {Kind::kMicros, writer.is_spark ? Zone::kImplied : Zone::kLikely, writer.julian};
     case LogicalTypeId::TIMESTAMP_TZ:
-      return writer.julian ? LeafForm{Kind::kMicros, Zone::kStated, true} : LeafForm();
+      return {Kind::kMicros, Zone::kStated, writer.julian};
     case LogicalTypeId::TIMESTAMP_NS:
       return {Kind::kNanos, stated};
     case LogicalTypeId::TIME_NS:

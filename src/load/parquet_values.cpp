@@ -119,6 +119,17 @@ std::string WithNanoseconds(std::string time, int nanos) {
   return time.insert(end, fmt::format("{}{:03}", std::string(point + 1 + kPlaces - end, '0'), nanos));
 }
 
+// Empty if an interval cannot hold it.
+std::optional<int64_t> DurationMicros(int64_t units, uint32_t places) {
+  constexpr uint32_t kMicrosecondPlaces = 6;
+  if (places > kMicrosecondPlaces)
+    return units % kNanosPerMicro == 0 ? std::optional(units / kNanosPerMicro) : std::nullopt;
+  for (; places < kMicrosecondPlaces; ++places) {
+    if (__builtin_mul_overflow(units, 10, &units)) return std::nullopt;
+  }
+  return units;
+}
+
 class LeafReader {
  public:
   LeafReader(duckdb::ClientContext& context, const ValueForm& form) : context_(context), form_(form) {}
@@ -133,6 +144,10 @@ class LeafReader {
     const bool has_place = wanted.id() != LogicalTypeId::INVALID && !wanted.IsNested();
     const LogicalType type = has_place ? wanted : UsualType(leaf, stored.GetType());
     if (count == 0) return Vector(type);
+    if (leaf.kind == Kind::kBytes) return Cast(stored, count, type);  // A nested cast would make escapes of text.
+    if (leaf.kind == Kind::kDuration) {
+      return type == LogicalType::INTERVAL ? Intervals(stored, count, leaf) : Cast(stored, count, type);
+    }
     if (leaf.kind == Kind::kWideDecimal) return Decimals(stored, count, leaf, type);
     return leaf.kind == Kind::kDate ? JulianDates(stored, count, type) : Times(stored, count, leaf, type);
   }
@@ -189,6 +204,18 @@ class LeafReader {
     return Cast(texts, count, type);
   }
 
+  static Read Intervals(Vector& stored, idx_t count, const LeafForm& leaf) {
+    Vector intervals(LogicalType::INTERVAL, count);
+    bool fits = true;
+    ForEachRow(stored, count, intervals, [&](idx_t row) {
+      const auto micros = DurationMicros(FlatVector::GetData<int64_t>(stored)[row], leaf.scale);
+      fits &= micros.has_value();
+      FlatVector::GetData<duckdb::interval_t>(intervals)[row] = {.months = 0, .days = 0, .micros = micros.value_or(0)};
+    });
+    if (!fits) return std::unexpected("does not fit INTERVAL: it is too long, or has nanoseconds");
+    return intervals;
+  }
+
   Read JulianDates(Vector& stored, idx_t count, const LogicalType& type) {
     Vector dates(LogicalType::DATE, count);
     ForEachRow(stored, count, dates, [&](idx_t row) {
@@ -200,7 +227,8 @@ class LeafReader {
   }
 
   Read Times(Vector& stored, idx_t count, const LeafForm& leaf, const LogicalType& type) {
-    if (leaf.zone == Zone::kNone && !leaf.is_julian && type == stored.GetType() && leaf.kind != Kind::kInt96) {
+    const bool needs_zone = leaf.kind == Kind::kNanos && leaf.zone != Zone::kNone;
+    if (!needs_zone && !leaf.is_julian && type == stored.GetType() && leaf.kind != Kind::kInt96) {
       return Vector(stored);
     }
     // A column without a zone gets an implied instant as it is written, in UTC.
@@ -211,7 +239,10 @@ class LeafReader {
     if (type.id() == (leaf.kind == Kind::kTimeNanos ? LogicalTypeId::TIME_NS : LogicalTypeId::TIMESTAMP_NS)) {
       return Cast(times.micros, count, zoneless).and_then([&](Vector local) { return InNanos(local, times, type); });
     }
-    Read result = Cast(times.micros, count, type);
+    const bool is_coarse = type.id() == LogicalTypeId::TIMESTAMP_MS || type.id() == LogicalTypeId::TIMESTAMP_SEC;
+    Read result = Cast(times.micros, count, is_coarse ? zoneless : type).and_then([&](Vector cast) {
+      return Cast(cast, count, type);
+    });
     if (!result || !times.has_nanos) return result;
     if (type != LogicalType::VARCHAR) {
       return std::unexpected(fmt::format("does not fit {}: its nanoseconds would be dropped; {}_NS holds them",
@@ -244,7 +275,7 @@ class LeafReader {
 };
 
 bool DependsOnValues(const LeafForm& leaf) {
-  return leaf.kind == Kind::kWideDecimal || leaf.kind == Kind::kTimeNanos ||
+  return leaf.kind == Kind::kWideDecimal || leaf.kind == Kind::kTimeNanos || leaf.kind == Kind::kDuration ||
          (leaf.kind == Kind::kInt96 && leaf.zone == Zone::kNone);
 }
 
@@ -263,6 +294,11 @@ void LeafSurvey::Add(Vector& stored, idx_t count) {
     const LeafForm& leaf = form_.leaves.at(next);
     Needs& needs = needs_[next++];
     if (!DependsOnValues(leaf) || leaf_count == 0) return;
+    if (leaf.kind == Kind::kDuration) {
+      ForEachValue<int64_t>(values, leaf_count,
+                            [&](int64_t units) { needs.raw_units |= !DurationMicros(units, leaf.scale); });
+      return;
+    }
     if (leaf.kind != Kind::kWideDecimal) {
       needs.nanoseconds |= SplitTimes(values, leaf_count, leaf, LogicalType::BIGINT, form_.writer_zone).has_nanos;
       return;
@@ -292,6 +328,7 @@ LogicalType LeafSurvey::TypeFor(const LogicalType& stored, size_t& next_leaf) co
   if (stored.IsNested()) return ListLike(stored, TypeFor(duckdb::ListType::GetChildType(stored), next_leaf));
   const LeafForm& leaf = form_.leaves.at(next_leaf);
   const Needs& needs = needs_[next_leaf++];
+  if (leaf.kind == Kind::kDuration) return needs.raw_units ? stored : LogicalType::INTERVAL;
   if (needs.nanoseconds) return leaf.kind == Kind::kTimeNanos ? LogicalTypeId::TIME_NS : LogicalTypeId::TIMESTAMP_NS;
   if (leaf.kind != Kind::kWideDecimal || needs.whole_digits + needs.places > kMostDecimalDigits) {
     return UsualType(leaf, stored);

@@ -9,7 +9,7 @@
 #include "load/value_form.h"
 
 // DuckDB's reader gives INT96, nanoseconds and decimals of over 38 digits as they are stored, and knows nothing of old
-// calendars. These give such leaves their values.
+// calendars or durations. These give such leaves their values.
 namespace varve::load {
 
 // `stored` with each leaf that is not plain in the type that `wanted` has in its place. Otherwise why one would change,
@@ -30,6 +30,7 @@ class LeafSurvey {
  private:
   struct Needs {
     bool nanoseconds = false;
+    bool raw_units = false;  // Of durations that no interval holds.
     size_t whole_digits = 0;
     size_t places = 0;
   };

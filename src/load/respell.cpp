@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "embedded/date_format.h"
+#include "load/json_leaves.h"
 #include "load/number_marks.h"
 #include "load/vector_leaves.h"
 #include "pgtypes/array_text.h"
@@ -40,7 +41,8 @@ std::optional<std::string> RespellJson(duckdb::ClientContext& context, std::stri
   Value json;
   Value pieces;
   std::string error;
-  if (!Value(std::string(text)).TryCastAs(context, LogicalType::JSON(), json, &error)) return std::nullopt;
+  const std::optional<std::string> quoted = WithQuotedLeaves(text, type);
+  if (!quoted || !Value(*quoted).TryCastAs(context, LogicalType::JSON(), json, &error)) return std::nullopt;
   if (!json.TryCastAs(context, WithTextLeaves(type), pieces, &error)) FailSpelling();
   return pieces.IsNull() ? "NULL" : pieces.ToString();
 }

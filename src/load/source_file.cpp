@@ -151,7 +151,8 @@ class SourceOpener {
     if (source.layout.decimal_comma && header.names.size() == 1 && !format().delimiter)
       source.layout.csv.delimiter = ';';
     const std::filesystem::path tidied = NewPath();
-    const CsvShape shape{source.layout.csv, source.layout.names.size(), header.titles};
+    const CsvShape shape{source.layout.csv, source.layout.names.size(), header.titles,
+                         header.is_spaced && format().kind != Kind::kCsv};
     if (Tidy(source.path, shape, format(), tidied, session_.cancel())) source.path = tidied;
     if (!format().decimal_comma) CheckPoints(source);
   }

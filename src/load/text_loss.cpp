@@ -3,6 +3,8 @@
 #include <duckdb/common/operator/cast_operators.hpp>
 #include <duckdb/common/types/date.hpp>
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -94,8 +96,9 @@ bool HasFinerFraction(std::string_view text, const LogicalType& type) {
 }
 
 bool HasOffsetFromUtc(std::string_view text) {
-  const size_t sign = text.find_first_of("+-", text.find(':'));
-  return sign != std::string_view::npos && std::ranges::any_of(text.substr(sign), IsNonZeroDigit);
+  const std::string_view zone = ZoneOf(text);
+  const auto is_utc = [&](std::string_view name) { return absl::EqualsIgnoreCase(zone, name); };
+  return zone.find_first_not_of("+-0:") != std::string_view::npos && !is_utc("Z") && !is_utc("UTC") && !is_utc("GMT");
 }
 
 constexpr std::string_view kFinerFraction = "part of its fraction of a second would be dropped";
@@ -134,6 +137,16 @@ std::string_view IntervalLoss(std::string_view text, const LogicalType& type) {
 }
 
 }  // namespace
+
+std::string_view ZoneOf(std::string_view text) {
+  text.remove_prefix(std::min(text.size(), text.find_first_not_of("0123456789:. ", text.find(':'))));
+  if (absl::StartsWithIgnoreCase(text, "AM") || absl::StartsWithIgnoreCase(text, "PM")) {
+    if (text.size() == 2 || !absl::ascii_isalpha(text[2])) text.remove_prefix(2);
+  }
+  text = absl::StripAsciiWhitespace(text);
+  if (text == "BC" || text.ends_with(" BC")) text.remove_suffix(2);
+  return absl::StripAsciiWhitespace(text);
+}
 
 TextLoss TextLossFor(const LogicalType& type) {
   switch (type.id()) {

@@ -12,6 +12,7 @@
 
 #include "load/exact_cast.h"
 #include "load/number_marks.h"
+#include "load/text_loss.h"
 #include "load/vector_leaves.h"
 
 namespace varve::load {
@@ -73,11 +74,6 @@ bool LooksLikeMoment(std::string_view text) {
   if (first.size() > 2) return false;
   if (Take(text, ":")) return TakeDigits(text).size() == 2;
   return Take(text, " -") && text.size() >= std::string_view("Jan 2026").size() && absl::ascii_isalpha(text[0]);
-}
-
-bool HasZone(std::string_view text) {
-  if (text.ends_with(" BC")) text.remove_suffix(3);
-  return text.find_first_not_of("0123456789:. ", text.find(':')) != std::string_view::npos;
 }
 
 // After any sign, bracket or currency symbol.
@@ -173,7 +169,7 @@ void TextSurvey::Add(duckdb::ClientContext& context, duckdb::Vector& texts, duck
     } else if (LooksLikeMoment(text)) {
       ++moments_;
       has_time |= text.contains(':');
-      has_zone |= HasZone(text);
+      has_zone |= !ZoneOf(text).empty();
       may_be_ratios_ &= text.size() == std::string_view("1:50").size();
     } else {
       if (first_odd_.empty()) first_odd_ = shown();

@@ -8,7 +8,7 @@ namespace varve::load {
 
 // What the values in one leaf of a Parquet column mean, beyond the type in which DuckDB's reader gives them.
 struct LeafForm {
-  enum class Kind { kPlain, kDate, kMicros, kNanos, kInt96, kTimeNanos, kWideDecimal };
+  enum class Kind { kPlain, kBytes, kDate, kMicros, kNanos, kInt96, kTimeNanos, kDuration, kWideDecimal };
   // A timestamp is an instant if its type says so, or if that is implied by who wrote it. Parquet's older annotation
   // should mean one too, but some programs used it for local times, so it counts only for a column with a zone.
   enum class Zone { kNone, kStated, kImplied, kLikely };
@@ -16,7 +16,7 @@ struct LeafForm {
   Kind kind = Kind::kPlain;
   Zone zone = Zone::kNone;
   bool is_julian = false;  // Before 15 October 1582.
-  uint32_t scale = 0;
+  uint32_t scale = 0;      // The places of a decimal, or of a duration in seconds.
 
   bool operator==(const LeafForm&) const = default;
 };

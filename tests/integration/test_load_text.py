@@ -50,6 +50,7 @@ def test_a_new_column_keeps_text_that_another_type_would_change(loads, values):
         ("2025-01-01 / 2025-01-01T00:00:00", "TIMESTAMP", "2025-01-01 00:00:00 / 2025-01-01 00:00:00"),
         ("2025-01-01 10:00:00.000000001", "TIMESTAMP_NS", None),
         ("2025-01-01T10:00:00Z", "TIMESTAMP WITH TIME ZONE", "2025-01-01 10:00:00+00"),
+        ("2025-01-01 09:00:00 PM", "TIMESTAMP", "2025-01-01 21:00:00"),
         ("9:30 / 10:30", "TIME", "09:30:00 / 10:30:00"),
     ],
 )
@@ -103,6 +104,42 @@ def test_a_point_that_plainly_marks_a_fraction_needs_none(loads, lines):
     loads.create("(n INT, x DOUBLE)")
     loads.load(loads.csv(lines))
     assert loads.texts()[0].startswith("2|")
+
+
+def test_zone_abbreviations_and_fine_intervals(loads):
+    loads.create("(ts TIMESTAMPTZ, span INTERVAL)")
+    loads.load(loads.csv("ts,span / 2025-06-10 09:00:00 BST,0.5 days / 2025-06-10 09:00:00 PST,00:00:01.5"))
+    assert loads.texts() == ["2025-06-10 08:00:00+00|12:00:00", "2025-06-10 17:00:00+00|00:00:01.5"]
+    assert "22P02" in loads.refusal(loads.csv("ts / 2025-06-10 09:00:00 IST"))
+    assert "22P02" in loads.refusal(loads.csv("span / 00:00:01.0000001"))
+
+
+def test_a_zone_is_never_dropped(loads):
+    loads.create("(t TIME)")
+    assert "22P02" in loads.refusal(loads.csv("t / 09:00:00 BST"))
+
+
+def test_numbers_in_json_keep_their_digits(loads):
+    loads.create("(s STRUCT(d DECIMAL(38,20), h HUGEINT[], code TEXT, j JSON, b BOOLEAN))")
+    json = (
+        '{"d": 0.12345678901234567891, "h": [98765432109876543210123, null], "code": 2.10, "j": {"k": 1.50}, "b": true}'
+    )
+    loads.load(loads.csv('s / "' + json.replace('"', '""') + '"'))
+    assert loads.cluster.sql(f"SELECT s.d::TEXT, s.h::TEXT, s.code, s.j::TEXT, s.b FROM {loads.table}") == [
+        ("0.12345678901234567891", "[98765432109876543210123, NULL]", "2.10", '{"k":1.50}', True)
+    ]
+
+
+def test_long_strings_in_json_arrive_whole(loads):
+    loads.create("(s STRUCT(a TEXT, b TEXT[]))")
+    texts = [f"{n:04}" * (4 + n % 50) for n in range(3000)]
+    loads.load(loads.csv(" / ".join(["s", *(f'"{{""a"": ""{text}"", ""b"": [""{text}""]}}"' for text in texts)])))
+    assert loads.cluster.sql(f"SELECT s.a, s.b FROM {loads.table}") == [(text, [text]) for text in texts]
+
+
+def test_a_space_that_follows_every_delimiter_of_the_header_belongs_to_the_delimiter(loads):
+    loads.load(loads.csv('n, a, b / 1, x,  y / 2, "p, q", " r" / 3, ,z'), loads.csv("n, a,b / 4, x, y", "other.csv"))
+    assert loads.texts() == ["1|x| y", "2|p, q| r", "3|NULL|z", "4| x| y"]
 
 
 def test_decimal_comma(loads):

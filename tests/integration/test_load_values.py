@@ -129,10 +129,18 @@ def test_an_old_instant_keeps_its_local_time_and_a_time_without_zone_is_never_ju
         (pa.array([-1], pa.timestamp("ns")), INT96, "TIMESTAMP_NS", "1969-12-31 23:59:59.999999999"),
         (nanos(1, "UTC"), {}, "TIMESTAMP_NS", "2025-03-01 21:00:00.000000001"),
         (nanos(1000, "UTC"), {}, None, "2025-03-01 12:00:00.000001+00"),
+        (pa.array([1500], pa.timestamp("ms", "UTC")), {}, "TIMESTAMP_MS", "1970-01-01 09:00:01.5"),
+        (pa.array([1500], pa.timestamp("us", "UTC")), {}, "TIMESTAMP_NS", "1970-01-01 09:00:00.0015"),
+        (pa.array(["é".encode()]), {}, "TEXT", "é"),
         (nanos(0), {}, "TIMESTAMPTZ", "2025-03-01 03:00:00+00"),
         (nanos(1), {}, None, "2025-03-01 12:00:00.000000001"),
         (pa.array([1], pa.time64("ns")), {}, None, "00:00:00.000000001"),
         (pa.array([1000], pa.time64("ns")), {}, "TIME", "00:00:00.000001"),
+        (pa.array([-90], pa.duration("s")), {}, "INTERVAL", "-00:01:30"),
+        (pa.array([1500], pa.duration("ms")), {}, None, "00:00:01.5"),
+        (pa.array([1000], pa.duration("ns")), {}, None, "00:00:00.000001"),
+        (pa.array([1001], pa.duration("ns")), {}, None, "1001"),
+        (pa.array([90], pa.duration("us")), {}, "INTEGER", "90"),
     ],
 )
 @pytest.mark.parametrize("nested", [False, True])
@@ -157,6 +165,8 @@ def test_every_digit_is_kept(loads, values, options, column, expected, nested):
         (nanos(1, "UTC"), {}, "TIMESTAMPTZ", "00.000000001+00"),
         (nanos(1), {}, "TIMESTAMPTZ", "00.000000001"),
         (pa.array([1], pa.time64("ns")), {}, "TIME", "00.000000001"),
+        (pa.array([1001], pa.duration("ns")), {}, "INTERVAL", "1001"),
+        (pa.array([2**62], pa.duration("s")), {}, "INTERVAL", str(2**62)),
     ],
 )
 @pytest.mark.parametrize("nested", [False, True])
