@@ -133,3 +133,28 @@ SELECT lower(w) FROM (SELECT w COLLATE NOCASE AS w FROM t INTERSECT VALUES ('ASH
 SELECT w FROM t EXCEPT SELECT 'ASH' COLLATE NOCASE ORDER BY 1;
 --> Elm
 --> NULL
+
+-- case: collations hold in set operations with ALL, and in a recursive union
+CREATE TABLE names (c TEXT) WITH (file_rows = 2, auto_compact = false);
+INSERT INTO names VALUES ('oak'), ('OAK'), ('Oak'), ('elm'), (NULL), (NULL);
+SELECT lower(c) FROM (SELECT c COLLATE NOCASE AS c FROM names EXCEPT ALL FROM (VALUES ('oAK'), (NULL)));
+--> oak
+--> oak
+--> elm
+--> NULL
+SELECT lower(c) FROM (SELECT c COLLATE NOCASE AS c FROM names INTERSECT ALL FROM (VALUES ('oAK'), ('oaK'), ('ash')));
+--> oak
+--> oak
+WITH RECURSIVE r(c) AS (SELECT 'oak' COLLATE NOCASE UNION SELECT upper(c) FROM r) SELECT count(*) FROM r;
+--> 1
+WITH RECURSIVE r(c) AS (SELECT 'oak' COLLATE NOCASE UNION SELECT 'OAK') SELECT count(*) FROM r;
+--> 1
+
+-- case: a scan filters bit strings of different lengths in their order
+CREATE TABLE t AS SELECT bin(range)::BIT AS b FROM range(1, 4096);
+SELECT count(*) FROM t WHERE b < '11'::BIT;
+--> 2048
+SELECT count(*) FROM t WHERE b >= '11'::BIT AND b <> '111'::BIT;
+--> 2046
+SELECT count(*) FROM t WHERE b IN ('1'::BIT, '110'::BIT);
+--> 2
