@@ -45,6 +45,8 @@ def main() -> None:
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
     cores = sorted(os.sched_getaffinity(0))[-options.cores :]
     sizes = {"workers": 8, "coordinators": 2, "worker_threads": 2, "worker_memory": "512MB", "cache_size": "1GB"}
+    if options.run == "soak":  # So that every cache reaches its bound early, and further growth is a leak.
+        sizes |= {"cache_size": "256MB", "coordinator_memory": "1GB"}
     # A coordinator that a run kills holds collection up until its lease times out.
     with new_cluster(options.dir, cores, gc_interval="10s", lease_timeout="30s", **sizes) as cluster:
         if options.run == "catalog":

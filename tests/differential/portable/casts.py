@@ -94,7 +94,10 @@ def failing_query(rng, world):
     x, y = operand(rng, source), operand(rng, source)
     forms = [cast(rng, x, source, True)[0]]
     if source in SHARED_INTEGERS:
-        forms += [f"{x} {rng.choice('+-*')} {y}", rng.choice([f"-{x}", f"abs({x})", f"{x} {either('//', '/')} (-1)::{source.name}"])]
+        forms += [
+            f"{x} {rng.choice('+-*')} {y}",
+            rng.choice([f"-{x}", f"abs({x})", f"{x} {either('//', '/')} (-1)::{source.name}"]),
+        ]
     if source in DECIMALS and source.high < 10**18:
         forms.append(
             f"{rng.choice(['round', 'trunc'])}({x}, {rng.randint(-1, 4)})" if source.high < 1 else f"ceil({x})"
