@@ -45,7 +45,7 @@ class Data:
         return loads
 
     def fill(self, cluster: Cluster) -> None:
-        """Each coordinator writes a few days at a time, so more of them are quicker. It goes on where it was stopped."""
+        """Each coordinator writes a few days at a time, so more of them are quicker. A second call resumes."""
         if not cluster.sql("SELECT 1 FROM sys.tables WHERE table_name = 'sales'"):
             for table, file in self.source.dimension_files().items():
                 cluster.sql(f"DROP TABLE IF EXISTS {table}")
