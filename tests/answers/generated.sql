@@ -92,3 +92,42 @@ SELECT coalesce(sum(price) FILTER (price < 0), 0.125), least(sum(price), 0.125) 
 --> 0.125 | 0.125
 SELECT repeat('9', 38)::DECIMAL(38,0) UNION ALL SELECT 0.5;
 --> ERROR 22003
+
+-- case: a quantile counts from the top only if its own values descend
+CREATE TABLE t AS SELECT i AS id, 10 * i AS v FROM range(5) r(i);
+SELECT quantile_disc(v, 0.25 ORDER BY id DESC), quantile_cont(v, 0.25 ORDER BY id DESC)::INT,
+  quantile_disc(v, 0.25 ORDER BY v DESC), percentile_disc(0.25) WITHIN GROUP (ORDER BY v DESC) FROM t GROUP BY id < 9;
+--> 10 | 10 | 30 | 30
+
+-- case: each empty grouping set of a correlated subquery gives a row
+CREATE TABLE o AS FROM range(1, 3) r(k);
+CREATE TABLE i AS SELECT 1 AS k, 7 AS v;
+SELECT o.k, n, top FROM o, LATERAL
+  (SELECT count(*) AS n, max(v) AS top FROM i WHERE i.k = o.k GROUP BY GROUPING SETS ((), ()));
+--> 1 | 1 | 7
+--> 1 | 1 | 7
+--> 2 | 0 | NULL
+--> 2 | 0 | NULL
+SELECT k, (SELECT count(*) FROM (SELECT max(v) FROM i WHERE i.k = o.k GROUP BY GROUPING SETS ((), (v), (), ()))) FROM o;
+--> 1 | 4
+--> 2 | 3
+
+-- case: a correlated subquery tells 0.0 from -0.0
+CREATE TABLE t (id INT, x DOUBLE);
+INSERT INTO t VALUES (1, '0.0'), (2, '-0.0'), (3, '0.0');
+SELECT id, (SELECT signbit(x)), (SELECT count(*) FROM t i WHERE i.x::TEXT = o.x::TEXT),
+  (SELECT count(*) FROM t i WHERE i.x = 2 * o.x), (SELECT (SELECT signbit(x))) FROM t o;
+--> 1 | f | 2 | 3 | f
+--> 2 | t | 1 | 3 | t
+--> 3 | f | 2 | 3 | f
+SELECT id, signbit(y) FROM t, LATERAL (SELECT x AS y);
+--> 1 | f
+--> 2 | t
+--> 3 | f
+
+-- case: a long list of rows is searched in each field's collation
+CREATE TABLE t AS SELECT 'K1' AS name, 1 AS n;
+SELECT count(*) FROM t WHERE (name COLLATE NOCASE, n) IN (
+('k0', 0), ('k1', 1), ('k2', 2), ('k3', 3), ('k4', 4), ('k5', 5), ('k6', 6), ('k7', 7), ('k8', 8), ('k9', 9),
+('k10', 10), ('k11', 11), ('k12', 12), ('k13', 13), ('k14', 14), ('k15', 15), ('k16', 16));
+--> 1

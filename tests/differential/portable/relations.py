@@ -11,6 +11,7 @@ from tests.differential.portable.windows import Windows
 from tests.differential.queries import names
 from tests.differential.tables import Column
 
+GROUPINGS = (*["{}"] * 8, "ROLLUP ({})", "CUBE ({})", "GROUPING SETS (({}), (), ())")
 JOINS = ("INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL")
 
 
@@ -207,7 +208,7 @@ class Relations:
         keys = rng.sample(source.columns, min(len(source.columns), rng.choice([0, 1, 1, 2])))
         values = keys + self.some(lambda: narrowed(self.over(source).aggregate()), 2)
         if keys:
-            rest += f" GROUP BY {rng.choice(['{}'] * 6 + ['ROLLUP ({})', 'CUBE ({})']).format(names(keys))}"
+            rest += f" GROUP BY {rng.choice(GROUPINGS).format(names(keys))}"
         if rng.random() < 0.2:
             rest += f" HAVING {Expressions(rng, self.world, values + list(scope.outer[:2])).condition(0, 0)}"
         return self.select(values, rest)
