@@ -78,5 +78,5 @@ of that gap was not found; the guess is that the cast runs for each pair instead
   turned round.
 - Four, all on one table of seed 2052 (`--query 545` is the smallest), differ in which rows have `-0.0` and which `0.0`.
   A fresh DuckDB holding only that table agrees with Varve on every row's sign, and on that query's grouping, so the
-  harness's copy is the suspect. The cause is not known.
+  harness's copy is the suspect. The cause is in [oracles.md](oracles.md), as is that of the timeout.
 - Two were the known errors of `date_diff` with a bad part.

@@ -64,13 +64,12 @@ SELECT v % 2, count(DISTINCT v) FROM (FROM high UNION ALL SELECT v + 1 FROM low 
 --> 1 | 4
 
 -- case: a comparison that statistics decide leaves its operands alone
-CREATE TABLE few (id INT, x INT);
-INSERT INTO few VALUES (1, NULL), (2, 8), (5, 9);
-CREATE TABLE many AS SELECT i AS id, nullif(i % 3, 2) AS y FROM range(100) r(i);
-SELECT id, x >= y, x FROM many JOIN few USING (id) ORDER BY id;
---> 1 | NULL | NULL
---> 2 | NULL | 8
---> 5 | NULL | 9
+CREATE TABLE few (id TEXT, x INT);
+INSERT INTO few VALUES ('0', NULL), ('1', 8), ('2', 9);
+CREATE TABLE many AS SELECT (i % 4)::TEXT AS id, nullif(i % 4, 1) AS y FROM range(400) r(i);
+SELECT id, count(*), count(x) FROM many JOIN few USING (id) WHERE (x >= y) IS NULL GROUP BY id;
+--> 0 | 100 | 0
+--> 1 | 100 | 100
 
 -- case: a rollup leaves out one of two keys that a join makes equal
 CREATE TABLE a AS SELECT 1 AS x;

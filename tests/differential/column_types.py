@@ -119,7 +119,12 @@ RARE = (
     timestamp("TIMESTAMP_MS", "1969-12-31 23:59:59.999"),
     timestamp("TIMESTAMP_NS", *INFINITE, "1969-12-31 23:59:59.999999999", "2024-03-10 07:00:00.000000001"),
     Type("TIME", "time", ("00:00:00", "24:00:00", "23:59:59.999999", "12:00:00"), "TIME '00:00' + to_seconds({n})"),
-    Type("TIMETZ", "timetz", ("00:00:00+15:59", "24:00:00-15:59", "12:00:01+05:30"), "TIME '00:00' + to_seconds({n})"),
+    Type(
+        "TIMETZ",
+        "timetz",
+        ("00:00:00+15:59", "24:00:00-15:59", "12:00:01+05:30"),
+        "TIMETZ '00:00:00+00' + to_seconds({n})",
+    ),
     Type("TIME_NS", "time_ns", ("00:00:00", "23:59:59.999999999"), "(TIME '00:00' + to_seconds({n}))::VARCHAR"),
     Type("INTERVAL", "interval", ("0 days", "-1 month", "1 year 1 us", "-3 days 2 hours"), "to_seconds({n})"),
     Type("BLOB", "blob", ("", r"\x00", r"\xFF", r"\xFF" * 300, r"a\x00b", r"\x80", "a" * 300), f"encode({WORD})"),

@@ -32,6 +32,11 @@ def copy_installation(source, target):
             copy = target / file.relative_to(source)
             copy.parent.mkdir(parents=True, exist_ok=True)
             shutil.copy(file, copy)
+    # The programs hold their folders' paths, which conda wrote over longer ones and padded with zeros.
+    path = re.compile(re.escape(bytes(source)) + rb"([^\0]*)\0{32}")
+    for program in target.glob("bin/*"):
+        moved = path.sub(lambda old: (bytes(target) + old[1]).ljust(len(old[0]), b"\0"), program.read_bytes())
+        program.write_bytes(moved)
 
 
 def give_away(folder):

@@ -1,0 +1,72 @@
+# Oracles that do not share DuckDB's faults
+
+220,000 queries had agreed with plain DuckDB while `date_trunc('month', d) <= DATE '2025-03-01'` counted 1 April: both
+engines made the mistake. [docs/differential-testing.md](../docs/differential-testing.md) says how the new checks run.
+
+## What each oracle sees
+
+Each was run alone on 0.1.0. That has no `optimizer` setting, so the second row is from a build with the setting and
+without the patches to the planner.
+
+| Oracle | Queries | Wrong answers | Errors |
+|---|---|---|---|
+| PostgreSQL | 2,000, of all families | 66, in all eight that it judges | 26, and in another seed an `ASOF RIGHT JOIN` killed the coordinator |
+| Optimiser off | 2,000: dates, conditions, joins, subqueries, ASOF | 12 | 27 |
+| Partition rule | 2,000 of all families, and 5,600 of dates and conditions | 0 | 6 |
+
+I expected the partition rule to find the date rewrites, and it found none. A wrong constant is wrong for `p`, `NOT p` and
+`p IS NULL` alike, and the one rewrite that breaks the rule needs a row exactly on the next period's start. The rule did
+find a fault that the others missed (the third below), because only it asks `p IS NULL`. The optimiser-off oracle is the
+only judge of nested and rare types. PostgreSQL finds by far the most, since most faults are in operators.
+
+## Choices
+
+- **A second generator for PostgreSQL**, rather than translating the first. That one is built on DuckDB's types, `TRY_CAST`
+  and hashes, and keeps clear of correlation. The new one writes one text with two spellings where needed.
+- **Small tables with few values**, some of them in narrow ranges, so that statistics decide conditions. Planner faults need
+  ties and NULLs, not size. A query costs about 40 ms of CPU for all three oracles: the coordinator half, the workers a
+  third, Python 3 ms and PostgreSQL 1 ms. The profile is flat. Only a fifth of the queries also check reuse, which
+  doubles their cost.
+- **A cluster for each seed.** With a shared one, a crash ended every seed and blamed the wrong query.
+- **Differences from plain DuckDB** go to the patched DuckDB in the coordinator, on rows computed in place. Varve with the
+  optimiser off would not do: it shares the scanner and the shuffles, which that comparison exists to test. The tables'
+  expressions must therefore not depend on the time zone; two did at first. It settled 25 of 3,600 queries.
+- **PostgreSQL under root** runs from a copy, since `nobody` cannot enter `/root`. I assumed that it finds its files relative
+  to its program. Conda's build does not, and silently used the originals, so the copy's paths are rewritten. Zones are
+  given to it as POSIX rules, which needs no zone files.
+
+## What they found beyond the known cases
+
+| Query | Cause | Seen by |
+|---|---|---|
+| `count(DISTINCT v)` over `UNION ALL` gave `XX000` | Ours: the bitmap took its range from the last branch's table | PostgreSQL |
+| A condition on an all-NULL `BIT` column ran out of memory | Ours: the kernels tried it on the dictionary's empty placeholder | Optimiser off |
+| `WHERE (x >= y) IS NULL` turned some `x` into NULL | `constant_or_null` wrote into a shared mask. It needs 64 joined rows, since fewer are copied | Partition rule |
+| `ROLLUP (x, y)` after `x = y` never left `y` out | Equal keys were merged across grouping sets | PostgreSQL |
+| `round(sum(p)) UNION ALL SELECT 2.75` gave 3 | The common decimal gave up its scale. It now gives up range, which is an error and not silent | PostgreSQL |
+| `1 BETWEEN 2 AND NULL` was NULL for a subquery's 1 | Statistics | PostgreSQL |
+| `ASOF RIGHT JOIN` lost values of unmatched rows | A chunk was not reset; the model tests of ASOF found it too | PostgreSQL |
+| `'-0.4'::UINTEGER` and -2^127 as `HUGEINT` were refused | Range checks | PostgreSQL |
+
+Four of these came from one run of 72,000 queries, directly after 21,000 had found nothing.
+
+A correlated subquery ran once for 0.0 and -0.0 together. Running it for each outer row, as for lists, would cost every
+subquery on a float its plan. So that happens only if the float is used outside a comparison.
+
+## The -0.0 of seed 2052
+
+It was the oracle's. Once the earlier tables had passed 16 MiB, plain DuckDB checkpointed and compressed its tables in
+memory, and its run-length encoding compares doubles with `==`: 1,329 of 16,970 zeros took a neighbour's sign. A DuckDB
+with only that table never checkpointed, which is why it agreed with Varve. The oracle's tables are now uncompressed.
+
+## The timeout of seed 1130
+
+`EXISTS (SELECT 1 FROM (SELECT ...) WHERE TRY_CAST(outer AS INT) = inner)` was a cross product of 2.4 billion pairs in both
+engines. A condition that can fail is not pushed through a projection, and decorrelation puts the product under one. Why
+Varve's product was 30 times slower than DuckDB's no longer matters: a condition on both sides of a product now becomes its
+join. It goes no deeper, so it meets no row that an inner filter hides. The replay takes 9 s with its loading, and took over 120.
+
+## Not covered
+
+Writes, dates before year 100, zones' history, collations, nested types against PostgreSQL, and outer columns under
+`RIGHT` and `FULL` joins. About a fifth of the agreements are on empty results.
