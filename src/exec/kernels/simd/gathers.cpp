@@ -1,0 +1,176 @@
+// Reading columns and tables at given places.
+
+#include <bit>
+#include <cstring>
+
+#include "exec/kernels/simd/targets.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "exec/kernels/simd/gathers.cpp"
+#include <hwy/foreach_target.h>
+
+#include "exec/kernels/simd/lanes.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace varve::exec::kernels::simd::HWY_NAMESPACE {  // NOLINT(modernize-concat-nested-namespaces)
+namespace {
+
+void Widen(Codes codes, bool is_signed, size_t count, int64_t* out) {
+  const auto widen = [&](const auto* from) HWY_ATTR {
+    size_t i = 0;
+    for (; i + kLanes <= count; i += kLanes) hn::StoreU(LoadWidened(kWide, from + i), kWide, out + i);
+    for (; i < count; ++i) out[i] = static_cast<int64_t>(from[i]);  // NOLINT(bugprone-signed-char-misuse): a number.
+  };
+  WithCodes(codes, [&]<typename T>(const T* data) HWY_ATTR {
+    is_signed ? widen(reinterpret_cast<const std::make_signed_t<T>*>(data)) : widen(data);
+  });
+}
+
+// out = base + table[keys]. Neighbouring keys are often consecutive or equal, and then take one load. Otherwise scalar
+// loads are as fast as the gather instructions.
+template <typename T>
+HWY_INLINE void GatherFrom(const T* table, int64_t base, const int64_t* HWY_RESTRICT keys, size_t count,
+                           int64_t* HWY_RESTRICT out) {
+  const auto read = [&](size_t i) { return static_cast<int64_t>(static_cast<uint64_t>(base) + table[keys[i]]); };
+  size_t i = 0;
+  for (; i + kLanes <= count; i += kLanes) {
+    const auto distances = hn::Sub(hn::LoadU(kWide, keys + i), hn::Set(kWide, keys[i]));
+    if (hn::AllTrue(kWide, hn::Eq(distances, hn::Iota(kWide, 0)))) {
+      hn::StoreU(hn::Add(LoadWidened(kWide, table + keys[i]), hn::Set(kWide, base)), kWide, out + i);
+    } else if (hn::AllTrue(kWide, hn::Eq(distances, hn::Zero(kWide)))) {
+      hn::StoreU(hn::Set(kWide, read(i)), kWide, out + i);
+    } else {
+      HWY_UNROLL(8)
+      for (size_t lane = 0; lane < kLanes; ++lane) out[i + lane] = read(i + lane);
+    }
+  }
+  for (; i < count; ++i) out[i] = read(i);
+}
+
+// Asking for scattered rows all at once lets their cache misses overlap.
+template <typename T>
+HWY_INLINE void PrefetchRows(const T* codes, const int64_t* rows, size_t count) {
+  constexpr size_t kStride = 8;
+  if (const int64_t span = rows[count - 1] - rows[0]; span < static_cast<int64_t>(4 * count)) {
+    for (int64_t row = 0; row <= span; row += kLineBytes / sizeof(T)) PrefetchAhead(codes + rows[0] + row);
+    return;
+  }
+  for (size_t i = 0; i + kStride <= count; i += kStride) {
+    __builtin_prefetch(codes + rows[i], 0, 2);
+    if (rows[i + kStride - 1] - rows[i] < static_cast<int64_t>(2 * kStride)) continue;
+    HWY_UNROLL(8)
+    for (size_t next = 1; next < kStride; ++next) __builtin_prefetch(codes + rows[i + next], 0, 2);
+  }
+}
+
+void Gather(Codes codes, int64_t base, uint64_t step, const int64_t* rows, size_t count, int64_t* out) {
+  WithCodes(codes, [&](const auto* data) HWY_ATTR {
+    PrefetchRows(data, rows, count);
+    GatherFrom(data, step == 1 ? base : 0, rows, count, out);
+  });
+  if (step != 1) simd::Scale(out, static_cast<int64_t>(step), base, count, out);
+}
+
+void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base, uint64_t step, const int64_t* rows,
+                size_t count, int64_t* out) {
+  WithCodes(codes, [&](const auto* data) HWY_ATTR {
+    for (size_t i = 0; i < count;) {
+      while (run_ends[run] <= rows[i]) ++run;
+      const auto value = hn::Set(kWide, static_cast<int64_t>(static_cast<uint64_t>(base) + data[run] * step));
+      const int64_t end = run_ends[run];
+      for (; i + kLanes < count && rows[i + kLanes] < end; i += kLanes) hn::StoreU(value, kWide, out + i);
+      hn::StoreU(value, kWide, out + i);
+      const auto inside = hn::Lt(hn::LoadU(kWide, rows + i), hn::Set(kWide, end));
+      i += hn::CountTrue(kWide, hn::And(inside, hn::FirstN(kWide, count - i)));
+    }
+  });
+}
+
+void GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, int64_t* out) {
+  const hn::RebindToUnsigned<Wide> naturals;
+  const auto read = [&](uint64_t row) { return static_cast<int64_t>(~bits[row / kWordBits] >> (row % kWordBits) & 1); };
+  size_t i = 0;
+  for (; i + kLanes <= count; i += kLanes) {
+    // Neighbouring rows often share the 64 bits from the first one's byte on.
+    const uint64_t byte = static_cast<uint64_t>(rows[i]) / 8;
+    const auto shifts = hn::Sub(hn::BitCast(naturals, hn::LoadU(kWide, rows + i)), hn::Set(naturals, byte * 8));
+    if (hn::AllTrue(naturals, hn::Lt(shifts, hn::Set(naturals, kWordBits)))) {
+      uint64_t word = 0;
+      std::memcpy(&word, reinterpret_cast<const char*>(bits) + byte, sizeof(word));
+      const auto flags = hn::AndNot(hn::Shr(hn::Set(naturals, word), shifts), hn::Set(naturals, 1));
+      hn::StoreU(hn::BitCast(kWide, flags), kWide, out + i);
+    } else {
+      HWY_UNROLL(8)
+      for (size_t lane = 0; lane < kLanes; ++lane) out[i + lane] = read(rows[i + lane]);
+    }
+  }
+  for (; i < count; ++i) out[i] = read(rows[i]);
+}
+
+// For a table of up to two vectors.
+template <typename T>
+HWY_INLINE void Permute(const T* table, int64_t first, const int64_t* keys, size_t count, int64_t* out) {
+  const auto low = LoadWidened(kWide, table);
+  const auto high = LoadWidened(kWide, table + kLanes);
+  for (size_t i = 0; i < count; i += kLanes) {
+    const auto at = hn::And(hn::Sub(hn::LoadU(kWide, keys + i), hn::Set(kWide, first)), hn::Set(kWide, 2 * kLanes - 1));
+    hn::StoreU(hn::TwoTablesLookupLanes(kWide, low, high, hn::IndicesFromVec(kWide, at)), kWide, out + i);
+  }
+}
+
+bool LookUpNarrow(const int32_t* table, size_t size, int64_t first, const int64_t* keys, size_t count, int64_t* out) {
+  if (size <= 2 * kLanes) {
+    Permute(table, first, keys, count, out);
+  } else {
+    // Wraps around to where key 0 would be.
+    const uintptr_t origin = std::bit_cast<uintptr_t>(table) - static_cast<uintptr_t>(first) * sizeof(int32_t);
+    GatherFrom(std::bit_cast<const int32_t*>(origin), 0, keys, count, out);
+  }
+  auto signs = hn::Zero(kWide);
+  size_t i = 0;
+  for (; i + kLanes <= count; i += kLanes) signs = hn::Or(signs, hn::LoadU(kWide, out + i));
+  signs = hn::Or(signs, hn::LoadN(kWide, out + i, count - i));
+  return !hn::AllFalse(kWide, hn::IsNegative(signs));
+}
+
+void LookUpWide(const int64_t* table, size_t size, const int64_t* keys, size_t count, int64_t* out) {
+  if (size <= 2 * kLanes) return Permute(table, 0, keys, count, out);
+  GatherFrom(table, 0, keys, count, out);
+}
+
+}  // namespace
+}  // namespace varve::exec::kernels::simd::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace varve::exec::kernels::simd {
+
+HWY_EXPORT(Widen);
+HWY_EXPORT(Gather);
+HWY_EXPORT(GatherRuns);
+HWY_EXPORT(GatherClearBits);
+HWY_EXPORT(LookUpNarrow);
+HWY_EXPORT(LookUpWide);
+
+void Widen(Codes codes, bool is_signed, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(Widen)(codes, is_signed, count, out);
+}
+void Gather(Codes codes, int64_t base, uint64_t step, const int64_t* rows, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(Gather)(codes, base, step, rows, count, out);
+}
+void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base, uint64_t step, const int64_t* rows,
+                size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(GatherRuns)(codes, run_ends, run, base, step, rows, count, out);
+}
+void GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(GatherClearBits)(bits, rows, count, out);
+}
+bool LookUp(const int32_t* table, size_t size, int64_t first, const int64_t* keys, size_t count, int64_t* out) {
+  return HWY_DYNAMIC_DISPATCH(LookUpNarrow)(table, size, first, keys, count, out);
+}
+void LookUp(const int64_t* table, size_t size, const int64_t* keys, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(LookUpWide)(table, size, keys, count, out);
+}
+
+}  // namespace varve::exec::kernels::simd
+#endif

@@ -1,0 +1,151 @@
+// Sums and extremes by group.
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "exec/kernels/simd/targets.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "exec/kernels/simd/reductions.cpp"
+#include <hwy/foreach_target.h>
+
+#include "exec/kernels/simd/lanes.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace varve::exec::kernels::simd::HWY_NAMESPACE {  // NOLINT(modernize-concat-nested-namespaces)
+namespace {
+
+struct IntegerSum {
+  static constexpr int64_t kIdentity = 0;
+  static HWY_INLINE auto Combine(auto a, auto b) { return hn::Add(a, b); }
+  static HWY_INLINE int64_t Total(auto lanes) { return hn::ReduceSum(kWide, lanes); }
+  static HWY_INLINE int64_t CombineOne(int64_t a, int64_t b) { return a + b; }
+};
+
+struct RealSum {
+  static constexpr int64_t kIdentity = IdentityOf(Reduction::kRealSum);
+  static HWY_INLINE auto Combine(auto a, auto b) {
+    return hn::BitCast(kWide, hn::Add(hn::BitCast(kReals, a), hn::BitCast(kReals, b)));
+  }
+  static HWY_INLINE int64_t Total(auto lanes) {
+    return std::bit_cast<int64_t>(hn::ReduceSum(kReals, hn::BitCast(kReals, lanes)));
+  }
+  static HWY_INLINE int64_t CombineOne(int64_t a, int64_t b) {
+    return std::bit_cast<int64_t>(std::bit_cast<double>(a) + std::bit_cast<double>(b));
+  }
+};
+
+struct Least {
+  static constexpr int64_t kIdentity = IdentityOf(Reduction::kMin);
+  static HWY_INLINE auto Combine(auto a, auto b) { return hn::Min(a, b); }
+  static HWY_INLINE int64_t Total(auto lanes) { return hn::ReduceMin(kWide, lanes); }
+  static HWY_INLINE int64_t CombineOne(int64_t a, int64_t b) { return a < b ? a : b; }
+};
+
+struct Greatest {
+  static constexpr int64_t kIdentity = IdentityOf(Reduction::kMax);
+  static HWY_INLINE auto Combine(auto a, auto b) { return hn::Max(a, b); }
+  static HWY_INLINE int64_t Total(auto lanes) { return hn::ReduceMax(kWide, lanes); }
+  static HWY_INLINE int64_t CombineOne(int64_t a, int64_t b) { return a < b ? b : a; }
+};
+
+// With so few groups, updating memory would wait for the last row's update. Each group gets a register instead.
+template <typename How, size_t kGroups>
+void ReduceInRegisters(const Groups& groups, const int64_t* column, size_t count, int64_t* cells, size_t stride) {
+  const auto identity = hn::Set(kWide, How::kIdentity);
+  const int64_t first = groups.bounds.min;
+  const int64_t* ids = groups.ids;
+  hn::Vec<Wide> results[kGroups];
+  HWY_UNROLL(8)
+  for (auto& result : results) result = identity;
+  for (size_t i = 0; i < count; i += kLanes) {
+    auto values = column != nullptr ? hn::LoadU(kWide, column + i) : hn::Set(kWide, 1);
+    if (i + kLanes > count) values = hn::IfThenElse(hn::FirstN(kWide, count - i), values, identity);
+    if constexpr (kGroups == 1) {
+      results[0] = How::Combine(results[0], values);
+    } else {
+      const auto of = hn::Sub(hn::LoadU(kWide, ids + i), hn::Set(kWide, first));
+      HWY_UNROLL(8)
+      for (size_t group = 0; group < kGroups; ++group) {
+        results[group] =
+            hn::IfThenElse(hn::Eq(of, hn::Set(kWide, group)), How::Combine(results[group], values), results[group]);
+      }
+    }
+  }
+  HWY_UNROLL(8)
+  for (size_t group = 0; group < kGroups; ++group) {
+    const int64_t id = first + static_cast<int64_t>(group);
+    if (id <= groups.bounds.max) cells[id * stride] = How::CombineOne(cells[id * stride], How::Total(results[group]));
+  }
+}
+
+// Says whether the groups were few enough.
+template <typename How>
+bool ReduceFew(const Groups& groups, const int64_t* column, size_t count, int64_t* cells, size_t stride) {
+  const size_t span = groups.bounds.max - groups.bounds.min + 1;
+  if (span > kLanes) return false;
+  const auto reduce = span == 1   ? ReduceInRegisters<How, 1>
+                      : span <= 4 ? ReduceInRegisters<How, 4>
+                                  : ReduceInRegisters<How, 8>;
+  reduce(groups, column, count, cells, stride);
+  return true;
+}
+
+template <typename How>
+void Reduce(const Groups& groups, const int64_t* values, size_t count, int64_t* HWY_RESTRICT cells) {
+  if (ReduceFew<How>(groups, values, count, cells, 1)) return;
+  const int64_t* ids = groups.ids;
+  for (size_t i = 0; i < count; ++i) cells[ids[i]] = How::CombineOne(cells[ids[i]], values[i]);
+}
+
+void ReduceToGroups(Reduction reduction, const Groups& groups, const int64_t* values, size_t count, int64_t* cells) {
+  if (reduction == Reduction::kRealSum) return Reduce<RealSum>(groups, values, count, cells);
+  (reduction == Reduction::kMin ? Reduce<Least> : Reduce<Greatest>)(groups, values, count, cells);
+}
+
+template <size_t kColumns, bool kFirstIsOnes>
+void AddInMemory(const int64_t* groups, const int64_t* const* columns, size_t count, int64_t* HWY_RESTRICT cells,
+                 size_t stride) {
+  std::array<const int64_t*, kColumns> from;
+  std::copy_n(columns, kColumns, from.begin());
+  for (size_t i = 0; i < count; ++i) {
+    int64_t* to = cells + groups[i] * stride;
+    HWY_UNROLL(4)
+    for (size_t column = 0; column < kColumns; ++column)
+      to[column] += kFirstIsOnes && column == 0 ? 1 : from[column][i];
+  }
+}
+
+void AddToGroups(const Groups& groups, const int64_t* const* columns, size_t column_count, size_t count, int64_t* cells,
+                 size_t stride) {
+  size_t done = 0;
+  while (done < column_count && ReduceFew<IntegerSum>(groups, columns[done], count, cells + done, stride)) ++done;
+  if (done != 0) return;
+  static constexpr std::array kWithOnes = {AddInMemory<1, true>, AddInMemory<2, true>, AddInMemory<3, true>,
+                                           AddInMemory<kMaxSummed, true>};
+  static constexpr std::array kWithout = {AddInMemory<1, false>, AddInMemory<2, false>, AddInMemory<3, false>,
+                                          AddInMemory<kMaxSummed, false>};
+  (columns[0] == nullptr ? kWithOnes : kWithout)[column_count - 1](groups.ids, columns, count, cells, stride);
+}
+
+}  // namespace
+}  // namespace varve::exec::kernels::simd::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace varve::exec::kernels::simd {
+
+HWY_EXPORT(AddToGroups);
+HWY_EXPORT(ReduceToGroups);
+
+void AddToGroups(const Groups& groups, const int64_t* const* columns, size_t column_count, size_t count, int64_t* cells,
+                 size_t stride) {
+  HWY_DYNAMIC_DISPATCH(AddToGroups)(groups, columns, column_count, count, cells, stride);
+}
+void ReduceToGroups(Reduction reduction, const Groups& groups, const int64_t* values, size_t count, int64_t* cells) {
+  HWY_DYNAMIC_DISPATCH(ReduceToGroups)(reduction, groups, values, count, cells);
+}
+
+}  // namespace varve::exec::kernels::simd
+#endif
