@@ -107,7 +107,7 @@ class Bench:
         seconds = self.seconds * (2 if disturbed else 1)
         schedule = dashboards.arrivals(f"{self.seed}/{self.oracle.loads}", rate, seconds)
         files = [self.data.load_file(self.oracle.loads + n) for n in range(int(seconds / LOAD_PERIOD_S))]
-        workers = len(self.cluster.nodes("worker"))
+        [(workers,)] = self.cluster.sql("SELECT size FROM sys.warehouses WHERE name = 'main'")
         start = time.monotonic() + traffic.LEAD_SECONDS * (1 + rate / 2000)
 
         def keep_loading() -> list[int]:

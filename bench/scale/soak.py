@@ -1,6 +1,7 @@
 """The dashboards' storm again and again, with repairs and collection, while one read of the past stays open."""
 
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import duckdb
@@ -22,7 +23,11 @@ ROWS_A_STORM = 1_000
 
 
 def folder_mb(folder: Path) -> int:
-    return sum(path.stat().st_size for path in folder.rglob("*") if path.is_file()) // 10**6
+    sizes = 0
+    for path in folder.rglob("*"):
+        with suppress(FileNotFoundError):  # Collection goes on.
+            sizes += path.stat().st_size
+    return sizes // 10**6
 
 
 def print_usage(cluster: Cluster) -> None:
@@ -35,7 +40,10 @@ def print_usage(cluster: Cluster) -> None:
         )
     [(cached,)] = cluster.sql("SELECT sum(cache_bytes) // 1000000 FROM sys.workers")
     objects = cluster.status()["store"]["data_objects"]
-    print(f" caches: {cached} MB; store: {objects} table files, {folder_mb(cluster.node('store').dir)} MB with the log")
+    [(live,)] = cluster.sql("SELECT count(*) FROM sys.files")
+    store = cluster.node("store").dir
+    log_objects = sum(path.is_file() for path in store.glob("data/*/*/meta/**/*"))
+    print(f" caches: {cached} MB; store: {folder_mb(store)} MB, {objects} table files ({live} live), {log_objects} log")
 
 
 def repair(cluster: Cluster, turn: int) -> None:
