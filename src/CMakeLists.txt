@@ -21,7 +21,7 @@ endforeach()
 target_include_directories(varve_base PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(varve_base PUBLIC
   fmt::fmt spdlog::spdlog nlohmann_json::nlohmann_json OpenSSL::Crypto Threads::Threads
-  ${XXHASH_LIBRARY} ${ZSTD_LIBRARY})
+  ${MIMALLOC_LIBRARY} ${XXHASH_LIBRARY} ${ZSTD_LIBRARY})
 target_link_libraries(varve_net PUBLIC OpenSSL::SSL)
 target_link_libraries(varve_store PUBLIC CURL::libcurl pugixml::pugixml)
 foreach(layer ${DUCKDB_LAYERS})
@@ -48,5 +48,6 @@ target_link_libraries(varve PRIVATE varve_cli)
 # A sanitizer brings its own allocator.
 if(NOT VARVE_SANITIZE)
   target_sources(varve PRIVATE cli/allocator.cpp)
-  target_link_libraries(varve PRIVATE ${MIMALLOC_LIBRARY})
+  # Or the compiler might turn its calloc into a call to calloc.
+  set_source_files_properties(cli/allocator.cpp PROPERTIES COMPILE_OPTIONS -fno-builtin-malloc)
 endif()

@@ -7,6 +7,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/memory/budget.h"
+
 namespace varve {
 
 // Calls work(item, thread) for each item below `items`, on up to `threads` threads of which number 0 is the caller's.
@@ -15,7 +17,9 @@ template <typename Work>
 void InParallel(size_t items, size_t threads, const Work& work) {
   std::vector<std::exception_ptr> errors(items);
   std::atomic<size_t> next = 0;
+  const memory::Owner owner = memory::CurrentOwner();
   const auto take_items = [&](size_t thread) {
+    const memory::WorkingFor scope(owner);
     for (size_t item = next++; item < items; item = next++) {
       try {
         work(item, thread);

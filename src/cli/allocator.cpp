@@ -1,22 +1,136 @@
-// Planning a query makes thousands of small objects, in DuckDB's library too, which uses the program's operator new.
-// Those come from mimalloc. Buffers do not: it keeps freed ones for each thread, at several times a worker's budget.
+// The program's malloc and operator new, which its libraries use too. Small objects come from mimalloc. Buffers do not:
+// it keeps freed ones for each thread, at several times a worker's budget. See journal/allocator.md.
+#include <malloc.h>
 #include <mimalloc.h>
 
+#include <algorithm>
+#include <bit>
+#include <cerrno>
 #include <cstdlib>
+#include <cstring>
 #include <new>
+
+#include "base/memory/buffer_pool.h"
+#include "base/memory/tally.h"
 
 namespace {
 
+using varve::memory::BufferPool;
+using varve::memory::tally;
+using varve::memory::totals;
+
 constexpr size_t kLargestSmallObject = 8 << 10;
+constexpr size_t kPlainAlignment = alignof(std::max_align_t);
 
-}  // namespace
+// Only operator new is ever refused: C code often does not look at what malloc returns.
+struct Request {
+  size_t size = 0;
+  size_t alignment = kPlainAlignment;
+  bool may_refuse = false;
+  bool zeroed = false;
+};
 
-// The library's array, sized and non-throwing forms call these two.
-void* operator new(size_t size) {
-  void* block = size <= kLargestSmallObject ? mi_malloc(size) : std::malloc(size);
+[[gnu::noinline]] void* AllocateBuffer(Request request) {
+  const size_t bytes = BufferPool::Rounded(request.size);
+  if (!tally.Charge(bytes, request.may_refuse)) return nullptr;
+  BufferPool& pool = BufferPool::Get();
+  const BufferPool::Buffer buffer = pool.Allocate(bytes, tally.owner());
+  if (!buffer.start) {
+    tally.Credit(bytes);
+  } else if (buffer.is_fresh) {
+    if (totals.used() + static_cast<int64_t>(pool.idle_bytes()) > totals.limit) pool.Release(2 * bytes);
+  } else if (request.zeroed) {
+    std::memset(buffer.start, 0, request.size);
+  }
+  return buffer.start;
+}
+
+[[gnu::always_inline]] inline void* Allocate(Request request) {
+  if (request.size > kLargestSmallObject && request.alignment <= BufferPool::kPage) return AllocateBuffer(request);
+  size_t bytes = 0;
+  void* block = request.alignment <= kPlainAlignment ? mi_umalloc(request.size, &bytes)
+                                                     : mi_umalloc_aligned(request.size, request.alignment, &bytes);
+  if (!block) return nullptr;
+  if (!tally.Charge(bytes, request.may_refuse)) [[unlikely]] {
+    mi_free(block);
+    return nullptr;
+  }
+  return request.zeroed ? std::memset(block, 0, request.size) : block;
+}
+
+[[gnu::noinline]] void FreeBuffer(void* block) {
+  BufferPool& pool = BufferPool::Get();
+  const BufferPool::Label label = pool.LabelOf(block);
+  pool.Free(block);
+  tally.Credit(label.pages * BufferPool::kPage, label.owner);
+}
+
+[[gnu::always_inline]] inline void Free(void* block) {
+  if (!block) return;
+  if (BufferPool::Holds(block)) return FreeBuffer(block);
+  size_t bytes = 0;
+  mi_ufree(block, &bytes);
+  tally.Credit(bytes);
+}
+
+void* OrErrno(void* block) {
+  if (!block) errno = ENOMEM;
+  return block;
+}
+
+void* OrThrow(void* block) {
   if (!block) throw std::bad_alloc();
   return block;
 }
 
-void operator delete(void* block) noexcept { mi_is_in_heap_region(block) ? mi_free(block) : std::free(block); }
-void operator delete(void* block, size_t /*size*/) noexcept { operator delete(block); }
+}  // namespace
+
+// The library's array and non-throwing forms call these.
+void* operator new(size_t size) { return OrThrow(Allocate({.size = size, .may_refuse = true})); }
+void* operator new(size_t size, std::align_val_t alignment) {
+  return OrThrow(Allocate({.size = size, .alignment = static_cast<size_t>(alignment), .may_refuse = true}));
+}
+void operator delete(void* block) noexcept { Free(block); }
+void operator delete(void* block, size_t /*size*/) noexcept { Free(block); }
+
+// NOLINTBEGIN(readability-identifier-naming, readability-inconsistent-declaration-parameter-name)
+extern "C" {
+
+void* malloc(size_t size) noexcept { return OrErrno(Allocate({.size = size})); }
+void free(void* block) noexcept { Free(block); }
+
+void* calloc(size_t count, size_t each) noexcept {
+  size_t size = 0;
+  return OrErrno(__builtin_mul_overflow(count, each, &size) ? nullptr : Allocate({.size = size, .zeroed = true}));
+}
+
+size_t malloc_usable_size(void* block) noexcept {
+  return BufferPool::Holds(block) ? BufferPool::Get().LabelOf(block).pages * BufferPool::kPage : mi_usable_size(block);
+}
+
+void* realloc(void* block, size_t size) noexcept {
+  if (!block) return malloc(size);
+  const size_t room = malloc_usable_size(block);
+  if (size <= room && size >= room / 2) return block;
+  void* moved = malloc(size);
+  if (!moved) return nullptr;
+  std::memcpy(moved, block, std::min(size, room));
+  Free(block);
+  return moved;
+}
+
+void* memalign(size_t alignment, size_t size) noexcept {
+  return OrErrno(Allocate({.size = std::max(size, alignment), .alignment = std::bit_ceil(alignment)}));
+}
+
+void* aligned_alloc(size_t alignment, size_t size) noexcept { return memalign(alignment, size); }
+void* valloc(size_t size) noexcept { return memalign(BufferPool::kPage, size); }
+void* pvalloc(size_t size) noexcept { return valloc(BufferPool::Rounded(size)); }
+
+int posix_memalign(void** block, size_t alignment, size_t size) noexcept {
+  if (!std::has_single_bit(alignment) || alignment < sizeof(void*)) return EINVAL;
+  *block = memalign(alignment, size);
+  return *block ? 0 : ENOMEM;
+}
+}
+// NOLINTEND(readability-identifier-naming, readability-inconsistent-declaration-parameter-name)

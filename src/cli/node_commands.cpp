@@ -101,8 +101,8 @@ void AddHost(CLI::App& program) {
       AddRole<cluster::HostRole>(program, "host", "Run the supervisor, which starts and stops this host's workers");
   cluster::SupervisorOptions& options = role.supervisor;
   command.add_option("--worker-slots", options.worker_slots, "The most workers that this host runs")
-      ->required()
-      ->check(kPerHostCount);
+      ->check(kPerHostCount)
+      ->capture_default_str();
   command.add_option("--name", options.name, "Unique in the cluster [default: from the host name and DIR]");
   command.add_option("--workers-dir", options.workers_dir, "Holds the workers' folders [default: DIR]")
       ->type_name("DIR");

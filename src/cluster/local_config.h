@@ -52,7 +52,7 @@ struct LocalConfig {
   uint16_t first_internal_port = 0;
   uint16_t first_sql_port = 0;
   uint32_t coordinators = 1;
-  uint32_t initial_workers = 2;
+  uint32_t initial_workers = 1;
   std::string store_location;
   std::string store_endpoint;
   std::string store_region = store::S3Options().region;

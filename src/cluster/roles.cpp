@@ -9,11 +9,11 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "base/memory/keeper.h"
 #include "cluster/node_lock.h"
 #include "cluster/process.h"
 #include "cluster/secrets.h"
 #include "placement/directory_server.h"
-#include "worker/memory.h"
 
 namespace varve::cluster {
 namespace {
@@ -67,6 +67,7 @@ class NodeProcess {
   const fs::path dir_;
   NodeLock lock_;
   const MonitorOptions monitor_;
+  memory::Keeper keeper_;
 };
 
 // For the options of a coordinator or a worker.
@@ -147,6 +148,7 @@ void Run(CoordinatorRole role) {
   options.dir = process.DataDir();
   const HostResources host = MeasureHost(options.dir);
   SetIfZero(options.memory_bytes, DefaultCoordinatorMemory(host, role.coordinators_on_host));
+  memory::Keeper::SetLimit(options.memory_bytes, "--coordinator-memory");
   options.load_threads = host.cpus;
   options.copy_locations.database =
       coordinator::Location::Parse(std::regex_replace(role.cluster.store.location, std::regex("([^:/])/+"), "$1/"));
@@ -162,7 +164,6 @@ void Run(CoordinatorRole role) {
 }
 
 void Run(WorkerRole role) {
-  worker::UseOneHeap();
   worker::NodeOptions& options = role.node;
   Join(role.cluster, options);
   NodeProcess process(role.process);
@@ -171,6 +172,7 @@ void Run(WorkerRole role) {
   SetIfZero(options.threads, size.threads);
   SetIfZero(options.memory_bytes, size.memory_bytes);
   SetIfZero(options.cache_bytes, size.cache_bytes);
+  memory::Keeper::SetLimit(options.memory_bytes, "--worker-memory");
   spdlog::info("{} threads, {} MB of memory, {} MB of cache", options.threads, options.memory_bytes >> 20,
                options.cache_bytes >> 20);
   worker::Node node(options, OpenStore(role.cluster));

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <malloc.h>
-
 #include <algorithm>
 #include <cstdint>
 
@@ -24,14 +22,5 @@ struct MemoryShares {
   uint64_t shuffles;   // Their outputs, which spill too.
   uint64_t partition;
 };
-
-// Makes all threads take buffers from one heap, which keeps what they free. So the process is as large as the most that
-// it ever needed at once, and a block that is used again costs no page faults. Call it before threads start.
-inline void UseOneHeap() {
-  constexpr int kLargestBlockInHeap = 32 << 20;
-  mallopt(M_ARENA_MAX, 1);
-  mallopt(M_MMAP_THRESHOLD, kLargestBlockInHeap);
-  mallopt(M_TRIM_THRESHOLD, 4 * kLargestBlockInHeap);
-}
 
 }  // namespace varve::worker

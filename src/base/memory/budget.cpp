@@ -1,0 +1,147 @@
+#include "base/memory/budget.h"
+
+#include <algorithm>
+#include <list>
+#include <mutex>
+#include <vector>
+
+#include "base/memory/registry.h"
+#include "base/memory/tally.h"
+#include "base/metrics.h"
+
+namespace varve::memory {
+namespace {
+
+// Small objects free no page until most of them are gone, so a statement counts in full for this long.
+constexpr Duration kTimeToLetGo = 3s;
+
+struct Statement {
+  Owner owner = kNobody;  // Stays when it ends, so that the next one here gets another.
+  std::shared_ptr<Cancellation> cancel;
+  int64_t bytes_when_stopped = 0;
+  Instant stopped_at;
+};
+
+struct Registry {
+  std::mutex statements_mutex;
+  std::vector<Statement> statements{1};  // As Totals::holdings. The first is kNobody's.
+  std::vector<size_t> vacant;
+
+  std::mutex yielders_mutex;  // Held while they yield.
+  std::list<const std::function<uint64_t(uint64_t)>*> yielders;
+
+  metrics::Counter stops{"memory_stops_total", "Statements that were stopped for lack of memory."};
+};
+
+Registry& TheRegistry() {
+  static Registry& registry = *new Registry;
+  return registry;
+}
+
+Owner Enter(std::shared_ptr<Cancellation> cancel) {
+  const WorkingFor nobody(kNobody);
+  Registry& registry = TheRegistry();
+  const std::lock_guard lock(registry.statements_mutex);
+  if (registry.vacant.empty()) {
+    if (registry.statements.size() == Totals::kHoldings) throw Error(sqlstate::kOverloaded, "too many open statements");
+    registry.vacant.push_back(registry.statements.size());
+    registry.statements.push_back({.owner = static_cast<Owner>(registry.statements.size())});
+  }
+  const size_t place = registry.vacant.back();
+  registry.vacant.pop_back();
+  Statement& statement = registry.statements[place];
+  statement = {.owner = static_cast<Owner>(statement.owner + Totals::kHoldings), .cancel = std::move(cancel)};
+  Holding& holding = Totals::holdings[place];
+  holding.bytes = 0;
+  holding.stopped = false;
+  return holding.owner = statement.owner;
+}
+
+}  // namespace
+
+Account::Account(std::shared_ptr<Cancellation> cancel) : owner_(Enter(cancel)) {
+  on_cancel_.emplace(cancel->token(), [this] { totals.Find(owner_)->stopped = true; });
+}
+
+Account::~Account() {
+  on_cancel_.reset();
+  const WorkingFor nobody(kNobody);
+  Registry& registry = TheRegistry();
+  std::shared_ptr<Cancellation> cancel;  // Outlives the lock.
+  const std::lock_guard lock(registry.statements_mutex);
+  totals.Find(owner_)->owner = kNobody;
+  cancel = std::move(registry.statements[owner_ % Totals::kHoldings].cancel);
+  registry.vacant.push_back(owner_ % Totals::kHoldings);
+}
+
+int64_t Account::bytes() const { return totals.Find(owner_)->bytes; }
+
+WorkingFor::WorkingFor(Owner owner) : previous_(tally.SwitchTo(owner)) {}
+WorkingFor::~WorkingFor() { tally.SwitchTo(previous_); }
+
+Owner CurrentOwner() { return tally.owner(); }
+
+bool ShouldStop() {
+  const Holding* holding = totals.Find(tally.owner());
+  return holding && holding->stopped.load(std::memory_order_relaxed);
+}
+
+Yielder::Yielder(std::function<uint64_t(uint64_t)> yield) : yield_(std::move(yield)) {
+  const std::lock_guard lock(TheRegistry().yielders_mutex);
+  TheRegistry().yielders.push_back(&yield_);
+}
+
+Yielder::~Yielder() {
+  const std::lock_guard lock(TheRegistry().yielders_mutex);
+  TheRegistry().yielders.remove(&yield_);
+}
+
+uint64_t SpareBytes() { return std::max<int64_t>(totals.comfortable() - totals.used(), 0); }
+
+int64_t AskCachesToYield(int64_t bytes) {
+  Registry& registry = TheRegistry();
+  const std::lock_guard lock(registry.yielders_mutex);
+  int64_t freed = 0;
+  // They take turns at being first.
+  for (size_t left = registry.yielders.size(); left > 0 && freed < bytes; --left) {
+    freed += static_cast<int64_t>((*registry.yielders.front())(bytes - freed));
+    registry.yielders.splice(registry.yielders.end(), registry.yielders, registry.yielders.begin());
+  }
+  return freed;
+}
+
+void StopLargestStatements(int64_t excess, int64_t least, const std::string& reason) {
+  Registry& registry = TheRegistry();
+  std::vector<std::shared_ptr<Cancellation>> stopped;
+  std::vector<std::pair<int64_t, Statement*>> running;
+  const Instant now = Now();
+  const auto note_stop = [&](Statement& statement, int64_t bytes) {
+    statement.bytes_when_stopped = bytes;
+    statement.stopped_at = now;
+    if (!statement.cancel->canceled()) stopped.push_back(statement.cancel);
+  };
+  {
+    const std::lock_guard lock(registry.statements_mutex);
+    for (Statement& statement : registry.statements) {
+      const Holding* holding = totals.Find(statement.owner);
+      if (!holding) continue;
+      const int64_t bytes = holding->bytes;
+      if (holding->stopped) {
+        if (statement.stopped_at == Instant()) note_stop(statement, std::min<int64_t>(bytes, totals.limit));
+        if (now - statement.stopped_at < kTimeToLetGo) excess -= std::max(bytes, statement.bytes_when_stopped);
+      } else if (bytes >= least) {
+        running.emplace_back(bytes, &statement);
+      }
+    }
+    if (excess > 0) std::ranges::sort(running, std::greater());
+    for (const auto& [bytes, statement] : running) {
+      if (excess <= 0) break;
+      note_stop(*statement, bytes);
+      excess -= bytes;
+    }
+  }
+  registry.stops.Add(stopped.size());
+  for (const auto& cancel : stopped) cancel->Cancel(Error(sqlstate::kOutOfMemory, "{}", reason));
+}
+
+}  // namespace varve::memory

@@ -1,0 +1,114 @@
+#include "base/memory/keeper.h"
+
+#include <fcntl.h>
+#include <mimalloc.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+#include <semaphore>
+#include <sstream>
+
+#include "base/memory/buffer_pool.h"
+#include "base/memory/registry.h"
+#include "base/memory/tally.h"
+
+namespace varve::memory {
+namespace {
+
+constexpr Duration kIdlePeriod = 200ms;
+constexpr Duration kShortestPeriod = 2ms;
+constexpr Duration kDecayPeriod = 1s;
+// Huge pages make each thread's partly used ones resident in full, which only a large node can afford.
+constexpr uint64_t kLeastForHugePages = uint64_t{2} << 30;
+// The program needs about a third of this before its first statement.
+constexpr uint64_t kLeastLimit = 192 << 20;
+
+constinit std::atomic<bool> woken = false;
+std::counting_semaphore<> wake_calls(0);
+std::mutex reason_mutex;
+std::string reason;
+
+// Without the files that it maps, which the system can drop.
+int64_t ResidentBytes() {
+  static const int kFile = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
+  std::array<char, 256> text{};
+  if (pread(kFile, text.data(), text.size() - 1, 0) <= 0) return 0;
+  int64_t size = 0;
+  int64_t resident = 0;
+  int64_t of_files = 0;
+  std::istringstream(text.data()) >> size >> resident >> of_files;
+  return (resident - of_files) * sysconf(_SC_PAGESIZE);
+}
+
+void MeasureOverhead(const BufferPool& pool) {
+  const auto known = [&] { return totals.allocated + static_cast<int64_t>(pool.idle_bytes()); };
+  const int64_t before = known();
+  const int64_t resident = ResidentBytes();
+  totals.overhead = std::max<int64_t>(resident - std::max(before, known()), 0);
+}
+
+void KeepWithinLimit(BufferPool& pool) {
+  MeasureOverhead(pool);
+  if (totals.used() > totals.comfortable()) {
+    pool.ClearShelves();
+    mi_collect(true);
+    MeasureOverhead(pool);
+  }
+  const int64_t limit = totals.limit;
+  const int64_t wanted = totals.used() - totals.comfortable();
+  const bool caches_yielded = wanted > 0 && AskCachesToYield(wanted + limit / 64) > 0;
+  {
+    const std::lock_guard lock(reason_mutex);
+    // Where the overhead is at fault, stopping small statements would not help.
+    const int64_t least = totals.allocated > limit ? 0 : limit / 32;
+    StopLargestStatements(caches_yielded ? 0 : totals.used() - limit, least, reason);
+  }
+  pool.Release(std::max<int64_t>(totals.used() + static_cast<int64_t>(pool.idle_bytes()) - limit, 0));
+}
+
+void Keep(const std::stop_token& stop) {
+  BufferPool& pool = BufferPool::Get();
+  for (Instant decayed = Now(); !stop.stop_requested();) {
+    if (wake_calls.try_acquire_for(kIdlePeriod)) woken = false;
+    if (totals.limit != kNoLimit) KeepWithinLimit(pool);
+    if (Now() - decayed > kDecayPeriod) {
+      decayed = Now();
+      pool.ClearShelves();
+      pool.Release(pool.TakeUnneededBytes() / 2);
+      mi_collect(false);
+    }
+    if (woken) std::this_thread::sleep_for(kShortestPeriod);
+  }
+}
+
+}  // namespace
+
+Keeper::Keeper()
+    : allocated_("memory_allocated_bytes", "What the process has allocated.", [] { return totals.allocated.load(); }),
+      limit_("memory_limit_bytes", "Its limit; 0 for none.",
+             [] { return totals.limit == kNoLimit ? 0 : totals.limit.load(); }),
+      thread_(Keep) {}
+
+Keeper::~Keeper() {
+  thread_.request_stop();
+  wake_calls.release();
+  totals.limit = kNoLimit;
+}
+
+void Keeper::SetLimit(uint64_t bytes, const std::string& flag) {
+  bytes = std::clamp<uint64_t>(bytes, kLeastLimit, kNoLimit);
+  if (bytes < kLeastForHugePages) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  BufferPool::Get().SetShelfBytes(std::min<uint64_t>(bytes / 512, 16 << 20));
+  const std::lock_guard lock(reason_mutex);
+  reason = fmt::format("out of memory: the statement needs more than {} ({} MB) has room for", flag, bytes >> 20);
+  totals.limit = static_cast<int64_t>(bytes);
+}
+
+void WakeKeeper() {
+  if (!woken.load(std::memory_order_relaxed) && !woken.exchange(true)) wake_calls.release();
+}
+
+}  // namespace varve::memory

@@ -1,0 +1,99 @@
+#include "base/memory/tally.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <exception>
+#include <thread>
+#include <utility>
+
+#include "base/memory/keeper.h"
+
+namespace varve::memory {
+namespace {
+
+constexpr int64_t kBatch = 128 << 10;
+
+// Most code sees a cancel by itself, and some, such as destructors, cannot take an exception. So a thread is refused
+// only when it has clearly not looked: it has grown by this much since, or is still allocating long afterwards.
+constexpr int64_t kGrowthAfterStop = 2 << 20;
+constexpr Duration kTimeToStop = 250ms;
+constexpr int64_t kChurnWhenOverdue = 1 << 20;
+// Code expects a large allocation to fail sooner than a small one.
+constexpr int64_t kLargeRequest = 64 << 10;
+constexpr int64_t kPatienceWithSmallRequests = 4;
+
+constexpr Duration kLongestWait = 400ms;
+constexpr Duration kWaitStep = 1ms;
+
+// Until caches have yielded, or a statement has been stopped and has let go.
+void AwaitRoom(Holding& holding) {
+  const int64_t limit = totals.limit;
+  const int64_t ceiling = limit + limit / 10;
+  // Small statements pass, in the slack that a node must have beyond its flag.
+  const int64_t allowed = holding.bytes < limit / 64 ? ceiling : limit;
+  const Instant began = Now();
+  while (totals.used() > allowed && !holding.stopped) {
+    const bool is_late = Now() - began > kLongestWait;
+    if (holding.bytes > limit || (is_late && totals.allocated > ceiling)) holding.stopped = true;
+    WakeKeeper();
+    if (is_late || holding.stopped) return;
+    std::this_thread::sleep_for(kWaitStep);
+  }
+}
+
+}  // namespace
+
+void Tally::Settle() {
+  const int64_t growth = std::exchange(charged_, 0) - std::exchange(credited_, 0);
+  const int64_t own_growth = growth + std::exchange(credited_to_others_, 0);
+  totals.allocated.fetch_add(growth, std::memory_order_relaxed);
+  if (Holding* holding = totals.Find(owner_)) holding->bytes.fetch_add(own_growth, std::memory_order_relaxed);
+  if (owner_ == stopped_owner_) growth_since_stop_ = std::max<int64_t>(growth_since_stop_ + own_growth, 0);
+}
+
+Owner Tally::SwitchTo(Owner owner) {
+  if (owner != owner_) Settle();
+  return std::exchange(owner_, owner);
+}
+
+bool Tally::Review(int64_t request, bool may_refuse) {
+  if (!std::exchange(began_, true)) {
+    batch_ = kBatch;
+    static const pthread_key_t kAtThreadEnd = [] {
+      pthread_key_t key = 0;
+      pthread_key_create(&key, [](void*) {
+        tally.batch_ = 0;
+        tally.Settle();
+      });
+      return key;
+    }();
+    pthread_setspecific(kAtThreadEnd, this);
+  }
+  Settle();
+  Holding* holding = totals.Find(owner_);
+  if (totals.used() > totals.comfortable()) {
+    if (holding && may_refuse) AwaitRoom(*holding);
+    WakeKeeper();
+  }
+  if (!holding || !holding->stopped || !HasIgnoredStop(request) || !may_refuse || std::uncaught_exceptions() > 0) {
+    return true;
+  }
+  credited_ += request;
+  Settle();
+  stopped_owner_ = kNobody;  // Whoever handles the exception gets the same patience.
+  return false;
+}
+
+bool Tally::HasIgnoredStop(int64_t request) {
+  if (std::exchange(stopped_owner_, owner_) != owner_) {
+    growth_since_stop_ = request;
+    churn_when_overdue_ = 0;
+    stop_seen_ = Now();
+  }
+  if (Now() - stop_seen_ > kTimeToStop) churn_when_overdue_ += std::max(request, kBatch);
+  const int64_t patience = request >= kLargeRequest ? 1 : kPatienceWithSmallRequests;
+  return growth_since_stop_ > patience * kGrowthAfterStop || churn_when_overdue_ > patience * kChurnWhenOverdue;
+}
+
+}  // namespace varve::memory
