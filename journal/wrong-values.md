@@ -54,4 +54,4 @@ statement that calls it sees exact bounds instead, and its result is not kept. A
 - A 128-bit sum whose running total overflows gets 22003, even if later rows would bring it back.
 - `first`, `min` and the like of a list or struct go through a sort key, so a `-0` inside always comes back as `0`. A group's key is
   ranked in structs and in lists of floats, but not in lists of lists or of structs.
-- Collations do not reach a map's keys, `EXCEPT ALL`, `INTERSECT ALL` or a recursive `UNION`.
+- Collations do not reach a map's keys.

@@ -17,6 +17,11 @@ void Lease::Remember(uint64_t sequence, const pb::Outcome& outcome) {
   if (outcomes.size() > kMaxOutcomesPerLease) StopAwaiting(outcomes.begin()->first + 1);
 }
 
+Version Holds::OldestRewriterOf(TableId table) const {
+  const auto oldest = [this](TableId id) { return rewriters.contains(id) ? *rewriters.at(id).begin() : kNever; };
+  return std::min(oldest(0), oldest(table));
+}
+
 std::set<Version> Holds::PinsOf(TableId table) const {
   std::set<Version> versions;
   for (const TableId scope : {TableId{0}, table}) {
@@ -76,7 +81,10 @@ Holds Leases::CombineHolds(Slot now) const {
   Holds holds{.seen_slot = now};
   for (const auto& [id, lease] : open_) {
     holds.seen_slot = std::min(holds.seen_slot, lease.hold.seen_slot());
-    for (const auto& pin : lease.hold.pins()) holds.pins[pin.table_id()].insert(pin.version());
+    for (const auto& pin : lease.hold.pins()) {
+      holds.pins[pin.table_id()].insert(pin.version());
+      if (!pin.only_reads()) holds.rewriters[pin.table_id()].insert(pin.version());
+    }
   }
   return holds;
 }

@@ -24,9 +24,12 @@ struct Lease {
 // What all open leases together keep from collection.
 struct Holds {
   Slot seen_slot = 0;
-  std::map<TableId, std::set<Version>> pins;  // Under 0, those of every table.
+  std::map<TableId, std::set<Version>> pins;       // Under 0, those of every table.
+  std::map<TableId, std::set<Version>> rewriters;  // Those of the pins under which files may be rewritten.
 
   std::set<Version> PinsOf(TableId table) const;
+  // kNever if there is none.
+  Version OldestRewriterOf(TableId table) const;
 };
 
 class Leases {

@@ -31,6 +31,7 @@ struct Reader {
   // On the log's clock. A statement's is set by the first round after it began, as that round may count a long outage.
   std::optional<Duration> every_table_until;
   std::set<std::pair<TableId, Version>> pins;
+  bool rewrites = false;
 };
 
 // The versions in which each table can be read. Rows about no table, with ID 0, follow the default retention.
@@ -101,6 +102,11 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
   Version version() const override { return view_.version; }
   std::vector<pb::Warehouse> Warehouses() override { return *view_.warehouses; }
   std::shared_ptr<const Users> users() override { return view_.users; }
+
+  void ExpectRewrites() override {
+    const std::lock_guard lock(shared_->mutex);
+    reader_->rewrites = true;
+  }
 
   std::optional<TableName> LastName(TableId id) override {
     const std::lock_guard lock(shared_->mutex);
@@ -304,18 +310,19 @@ std::shared_ptr<Snapshot> PinRegistry::Pin(Slot slot, std::string holder, PinSco
 pb::Hold PinRegistry::MakeHold(Slot confirmed) {
   const std::lock_guard lock(shared_->mutex);
   shared_->held_slot = std::max(shared_->held_slot, std::min(confirmed, shared_->catalog.slot()));
-  std::set<std::pair<TableId, Version>> pins;
+  std::map<std::pair<TableId, Version>, bool> pins;  // Whether any of its readers rewrites.
   for (const Reader& reader : shared_->readers) {
-    pins.insert(reader.pins.begin(), reader.pins.end());
-    if (shared_->PinsEveryTable(reader)) pins.emplace(kEveryTable, reader.version);
+    for (const auto& pin : reader.pins) pins[pin] |= reader.rewrites;
+    if (shared_->PinsEveryTable(reader)) pins[{kEveryTable, reader.version}] |= reader.rewrites;
   }
   pb::Hold hold;
   hold.set_number(++shared_->holds_made);
   hold.set_seen_slot(shared_->held_slot);
-  for (const auto& [table, version] : pins) {
+  for (const auto& [pinned, rewrites] : pins) {
     auto& pin = *hold.add_pins();
-    pin.set_table_id(table);
-    pin.set_version(version);
+    pin.set_table_id(pinned.first);
+    pin.set_version(pinned.second);
+    pin.set_only_reads(!rewrites);
   }
   return hold;
 }

@@ -22,6 +22,7 @@ class RestrictedSnapshot final : public Snapshot {
   std::optional<Version> FindLoad(TableId table, uint64_t file) override { return base_->FindLoad(table, file); }
   std::shared_ptr<const Users> users() override { return base_->users(); }
   std::optional<TableName> LastName(TableId id) override { return base_->LastName(id); }
+  void ExpectRewrites() override { base_->ExpectRewrites(); }
   std::optional<TableDefinition> DefinitionAt(TableId id, Version at) override { return base_->DefinitionAt(id, at); }
 
   std::shared_ptr<const Table> FindTable(const TableName& name, Version at) override {

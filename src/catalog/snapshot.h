@@ -132,6 +132,8 @@ class Snapshot {
   virtual std::optional<TableName> LastName(TableId id) = 0;
   // Pins nothing. Empty if the table did not exist at that version, or the version has been collected.
   virtual std::optional<TableDefinition> DefinitionAt(TableId id, Version at) = 0;
+  // From now on it also keeps what a rewrite of its files needs to undo later compactions.
+  virtual void ExpectRewrites() {}
   virtual std::vector<HistoryEntry> History() = 0;
   // The write that was committed with this request_id, at or before version().
   virtual std::optional<KnownRequest> FindRequest(const std::string& /*request_id*/) { return std::nullopt; }

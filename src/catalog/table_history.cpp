@@ -65,9 +65,9 @@ void TableHistory::AdvanceHorizon(Version aged, Slot slot) {
   if (next > horizon()) steps_.push_back({slot, next});
 }
 
-void TableHistory::Collect(Slot seen_slot, std::set<Version> pinned, Garbage& garbage) {
+void TableHistory::Collect(Slot seen_slot, std::set<Version> pinned, Version oldest_rewriter, Garbage& garbage) {
   for (; !steps_.empty() && steps_.front().slot <= seen_slot; steps_.pop_front()) floor_ = steps_.front().horizon;
-  PinCompactionInputs(pinned);
+  PinCompactionInputs(oldest_rewriter, pinned);
   const KeptVersions kept{floor_, std::move(pinned)};
   CollectStates(kept);
 
@@ -79,9 +79,9 @@ void TableHistory::Collect(Slot seen_slot, std::set<Version> pinned, Garbage& ga
   generations_.erase(std::remove_if(generations_.begin(), generation, unused), generation);
 }
 
-// Whoever pinned a version may be about to rewrite one of its files, and would have to undo the compactions since.
-void TableHistory::PinCompactionInputs(std::set<Version>& pinned) {
-  const Version oldest = pinned.empty() ? floor_ : std::min(floor_, *pinned.begin());
+// Whoever rewrites the files of a pinned version has to undo the compactions since.
+void TableHistory::PinCompactionInputs(Version oldest_rewriter, std::set<Version>& pinned) {
+  const Version oldest = std::min(floor_, oldest_rewriter);
   compactions_.Pop(compactions_.CountLeading([&](const Compaction& old) { return old.version <= oldest; }));
   for (size_t i = 0; i < compactions_.size() && compactions_[i].version <= floor_; ++i) {
     pinned.insert(compactions_[i].version - 1);

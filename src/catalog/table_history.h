@@ -21,7 +21,7 @@ class TableHistory {
   // Lets every version go that a commit up to `aged` has replaced.
   void AdvanceHorizon(Version aged, Slot slot);
   // Takes out files that nobody can read any more, until `garbage` is full.
-  void Collect(Slot seen_slot, std::set<Version> pinned, Garbage& garbage);
+  void Collect(Slot seen_slot, std::set<Version> pinned, Version oldest_rewriter, Garbage& garbage);
 
   // Null if that version was collected, which a version from the horizon on never is.
   std::shared_ptr<const Table> At(Version version) const;
@@ -68,7 +68,7 @@ class TableHistory {
   };
 
   const State* StateAt(Version version) const;
-  void PinCompactionInputs(std::set<Version>& pinned);
+  void PinCompactionInputs(Version oldest_rewriter, std::set<Version>& pinned);
   void CollectStates(const KeptVersions& kept);
 
   TableId id_;

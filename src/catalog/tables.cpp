@@ -58,7 +58,8 @@ void Tables::AdvanceHorizons(const Timeline& timeline, Duration default_retentio
 
 Garbage Tables::Collect(const Holds& holds) {
   Garbage garbage{.max_files = kMaxCondemnedPerStep, .max_repacks = kMaxRepacksPerStep};
-  for (auto& [id, table] : tables_) table.Collect(holds.seen_slot, holds.PinsOf(id), garbage);
+  for (auto& [id, table] : tables_)
+    table.Collect(holds.seen_slot, holds.PinsOf(id), holds.OldestRewriterOf(id), garbage);
   std::erase_if(tables_, [](const auto& entry) { return entry.second.collected(); });
   ForgetOldestNames();
   return garbage;

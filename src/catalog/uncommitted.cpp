@@ -53,6 +53,7 @@ class UncommittedSnapshot final : public Snapshot {
   std::vector<pb::Warehouse> Warehouses() override { return warehouses_; }
   std::shared_ptr<const Users> users() override { return users_; }
   std::optional<TableName> LastName(TableId id) override { return base_->LastName(id); }
+  void ExpectRewrites() override { base_->ExpectRewrites(); }
   std::optional<TableDefinition> DefinitionAt(TableId id, Version at) override { return base_->DefinitionAt(id, at); }
   std::optional<KnownRequest> FindRequest(const std::string& id) override { return base_->FindRequest(id); }
   std::vector<HistoryEntry> History() override { return base_->History(); }

@@ -42,8 +42,17 @@ struct Node::State : pgwire::Backend {
         queries(admission,
                 {kStatementThreads - kReserveThreads, std::max(options.memory_bytes / 4, kLeastUnreadBytes)}),
         cluster(options.name, options.secret, queries, meta),
-        services{meta,    engine,  loader,     dispatcher,    queries,
-                 cluster, signals, file_names, spool_folders, options.copy_locations} {}
+        services{meta,
+                 engine,
+                 loader,
+                 dispatcher,
+                 queries,
+                 cluster,
+                 signals,
+                 file_names,
+                 file_lines,
+                 spool_folders,
+                 options.copy_locations} {}
 
   // Sessions end first, since their scans need the loop.
   ~State() override {
@@ -98,6 +107,7 @@ struct Node::State : pgwire::Backend {
   Signals signals{cluster};
   LoadMonitor monitor{admission, cluster, meta};
   FileNames file_names;
+  FileLines file_lines;
   const Services services;
 
   placement::pb::Member self;

@@ -6,6 +6,7 @@
 #include "coordinator/system/cluster_view.h"
 #include "coordinator/system/query_log.h"
 #include "coordinator/write/copy_locations.h"
+#include "coordinator/write/file_lines.h"
 #include "coordinator/write/file_names.h"
 #include "load/loader.h"
 #include "meta/client.h"
@@ -23,6 +24,7 @@ struct Services {
   ClusterView& cluster;
   Signals& signals;
   FileNames& file_names;
+  FileLines& file_lines;
   ScratchPool& spool_folders;
   CopyLocations copy_locations;
 };

@@ -5,18 +5,38 @@
 
 namespace varve::schedule {
 
-void AdmissionQueue::Arrive(Id id, ScanSize size, Instant now) {
+bool AdmissionQueue::Approach(Id id, User user, Instant now) {
+  NoteIfEmpty(now);
+  std::map<User, size_t> by_user;
+  size_t backlog = 0;
+  for (const Entry& entry : entries_ | std::views::values) {
+    if (entry.stage != Stage::kPlanning && entry.stage != Stage::kShortWaiting) continue;
+    ++by_user[entry.user];
+    ++backlog;
+  }
+  if (backlog >= Room(now) || entries_.size() >= capacity_.statements) {
+    const size_t own = by_user[user];
+    const bool has_fewer = own + 1 < std::ranges::max(by_user | std::views::values);
+    if (!has_fewer || entries_.size() >= capacity_.statements + kSpareForFairness) return false;
+  }
+  entries_[id] = {.stage = Stage::kPlanning, .user = user, .since = now};
+  return true;
+}
+
+void AdmissionQueue::Arrive(Id id, ScanSize size, Instant now, User user) {
   const double length = static_cast<double>(size.rows) / static_cast<double>(MostShortRows());
   const bool is_long = IsLong(size);
-  if (entries_.size() >= capacity_.statements || (is_long && In(Stage::kLongWaiting).size() >= kMostLongWaiting)) {
+  NoteIfEmpty(now);
+  const bool has_place = entries_.erase(id) > 0 || entries_.size() < capacity_.statements;
+  if (!has_place || (is_long && In(Stage::kLongWaiting).size() >= kMostLongWaiting)) {
     verdicts_.push_back({id, false});
     return;
   }
-  if (In(Stage::kShortWaiting).empty()) last_empty_ = now;
   entries_[id] = {.stage = is_long ? Stage::kLongWaiting : Stage::kShortWaiting,
+                  .user = user,
                   .width = WidthOf(size),
                   .since = now,
-                  .setback = std::chrono::duration_cast<Duration>(kLongestSetback * std::min(length, 1.0))};
+                  .setback = std::chrono::duration_cast<Duration>(kLongestOvertaking * std::min(length, 1.0))};
   Decide(now);
 }
 
@@ -26,7 +46,10 @@ void AdmissionQueue::Continue(Id id, ScanSize size, Instant now) {
 }
 
 void AdmissionQueue::Leave(Id id, Instant now) {
-  if (entries_.erase(id) > 0) Decide(now);
+  const auto left = entries_.extract(id);
+  if (left.empty()) return;
+  if (left.mapped().stage == Stage::kPlanning) recent_starts_.push_back(now);  // It needed no scan.
+  Decide(now);
 }
 
 double AdmissionQueue::demand() const {
@@ -40,7 +63,14 @@ void AdmissionQueue::Decide(Instant now) {
   Shed(now);
 }
 
+void AdmissionQueue::NoteIfEmpty(Instant now) {
+  if (In(Stage::kShortWaiting).empty() && In(Stage::kPlanning).size() < kAlwaysQueued) last_empty_ = now;
+}
+
 void AdmissionQueue::MoveOverdueAside(Instant now) {
+  for (const auto entry : In(Stage::kPlanning)) {
+    if (now - entry->second.since >= kOverdueAfter) entries_.erase(entry);
+  }
   double width = Width(Stage::kOverdue);
   for (auto& [id, entry] : entries_) {
     if (width >= kOverdueWidth * capacity_.share) return;
@@ -52,11 +82,17 @@ void AdmissionQueue::MoveOverdueAside(Instant now) {
 
 void AdmissionQueue::StartShort(Instant now) {
   auto waiting = In(Stage::kShortWaiting);
-  const auto due = [](Entries::iterator entry) { return entry->second.since + entry->second.setback; };
+  if (waiting.empty()) return;
+  std::map<User, size_t> running;
+  for (const auto entry : In(Stage::kShortRunning)) ++running[entry->second.user];
+  const auto due = [&](Entries::iterator entry) {
+    return std::pair(running[entry->second.user], entry->second.since + entry->second.setback);
+  };
   double width = Width(Stage::kShortRunning);
   while (!waiting.empty() && width < kShortWidth * capacity_.share) {
     const auto next = std::ranges::min_element(waiting, {}, due);
     width += (*next)->second.width;
+    ++running[(*next)->second.user];
     Start(*next, Stage::kShortRunning, now);
     recent_starts_.push_back(now);
     waiting.erase(next);
@@ -72,13 +108,27 @@ void AdmissionQueue::StartLong(Instant now) {
   }
 }
 
-// The newest go, whatever their size: they hear of it at once, and large tiles of a dashboard are not starved.
+// The newest of the user with the most go, whatever their size: they hear of it at once, and large tiles of a dashboard
+// are not starved.
 void AdmissionQueue::Shed(Instant now) {
-  while (!recent_starts_.empty() && now - recent_starts_.front() > kLongestBurst) recent_starts_.pop_front();
-  const auto waiting = In(Stage::kShortWaiting);
-  const size_t room = Room(now);
-  for (const auto [place, entry] : std::views::enumerate(waiting)) {
-    if (std::cmp_greater_equal(place, room) || now - entry->second.since >= kLongestWait) Refuse(entry);
+  while (!recent_starts_.empty() && now - recent_starts_.front() > kLongestRush) recent_starts_.pop_front();
+  std::map<User, std::vector<Entries::iterator>> by_user;
+  size_t waiting = 0;
+  for (const auto entry : In(Stage::kShortWaiting)) {
+    if (now - entry->second.since >= kLongestWait) {
+      Refuse(entry);
+    } else {
+      by_user[entry->second.user].push_back(entry);
+      ++waiting;
+    }
+  }
+  const auto greed = [](const auto& user) {
+    return std::pair(user.second.size(), user.second.empty() ? 0 : user.second.back()->first);
+  };
+  for (; waiting > Room(now) || (waiting > 0 && entries_.size() > capacity_.statements); --waiting) {
+    auto& own = std::ranges::max_element(by_user, {}, greed)->second;
+    Refuse(own.back());
+    own.pop_back();
   }
 }
 
@@ -102,8 +152,8 @@ std::vector<AdmissionQueue::Entries::iterator> AdmissionQueue::In(Stage stage) {
 }
 
 size_t AdmissionQueue::Room(Instant now) const {
-  if (now - last_empty_ < kLongestBurst) return SIZE_MAX;
-  return std::max<size_t>(kAlwaysQueued, recent_starts_.size() * kStandingWait / kLongestBurst);
+  if (now - last_empty_ < kLongestRush) return SIZE_MAX;
+  return std::max<size_t>(kAlwaysQueued, recent_starts_.size() * kStandingWait / kLongestRush);
 }
 
 double AdmissionQueue::Width(Stage stage) const {
@@ -121,7 +171,7 @@ double FairShare(std::vector<double> demands) {
   double left = 1;
   size_t claimants = demands.size() + 1;
   for (const double demand : demands) {
-    left -= std::min(demand / AdmissionQueue::kShortWidth, left / static_cast<double>(claimants--));
+    left -= std::min(demand / kShortWidth, left / static_cast<double>(claimants--));
   }
   return left;
 }

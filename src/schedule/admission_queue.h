@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/time.h"
+#include "schedule/thresholds.h"
 
 namespace varve::schedule {
 
@@ -24,31 +24,7 @@ struct ScanSize {
 class AdmissionQueue {
  public:
   using Id = uint64_t;
-
-  // Short statements that run at once, over all coordinators.
-  static constexpr double kShortWidth = 16;
-  // A statement is long if it has more rows than this for each thread.
-  static constexpr uint64_t kLongRowsPerThread = 8'000'000;
-  // One core scans this many in well under kOverdueAfter, so the smallest warehouse need not set dashboards aside.
-  static constexpr uint64_t kAlwaysShortRows = 64'000'000;
-  static constexpr double kLongWidth = 4;
-  // One more long statement starts whenever none has for this long, so that those of an hour block no others.
-  static constexpr Duration kLongPatience = 5s;
-  static constexpr double kWidestLong = 16;
-  static constexpr size_t kMostLongWaiting = 64;
-  // A statement that seemed short gives up its place after this long, and runs on beside the others.
-  static constexpr Duration kOverdueAfter = 1s;
-  static constexpr double kOverdueWidth = 32;
-
-  // Smaller statements overtake a waiting one by at most this much.
-  static constexpr Duration kLongestSetback = 1s;
-  // A queue that has not emptied for this long is not a burst. It is cut to what starts within kStandingWait.
-  static constexpr Duration kLongestBurst = 3s;
-  static constexpr Duration kStandingWait = 500ms;
-  static constexpr size_t kAlwaysQueued = 16;
-  static constexpr Duration kLongestWait = 60s;
-  // Running or waiting. Each holds a thread of the coordinator.
-  static constexpr size_t kMostStatements = 512;
+  using User = uint64_t;
 
   struct Capacity {
     uint64_t threads = 1;  // Of the warehouse.
@@ -62,8 +38,11 @@ class AdmissionQueue {
   };
 
   void SetCapacity(Capacity capacity) { capacity_ = capacity; }
-  // IDs rise with time. Each arrival gets one verdict, unless it leaves first.
-  void Arrive(Id id, ScanSize size, Instant now);
+  // IDs rise with time. A statement that is about to be planned counts as waiting, since planning is work too and most
+  // of what a later refusal would cost. False if there is no room for it.
+  bool Approach(Id id, User user, Instant now);
+  // With or without Approach. Each arrival gets one verdict, unless it leaves first.
+  void Arrive(Id id, ScanSize size, Instant now, User user = 0);
   // For a statement that was admitted before, and starts another scan or is back from waiting for its client.
   void Continue(Id id, ScanSize size, Instant now);
   void Leave(Id id, Instant now);
@@ -72,16 +51,15 @@ class AdmissionQueue {
 
   // The width of all that runs or waits.
   double demand() const;
-  // Whether a short statement would be refused now.
-  bool Full(Instant now) { return In(Stage::kShortWaiting).size() >= Room(now); }
   bool IsLong(ScanSize size) const { return size.rows > MostShortRows(); }
   bool empty() const { return entries_.empty(); }
 
  private:
-  enum class Stage { kShortWaiting, kShortRunning, kOverdue, kLongWaiting, kLongRunning };
+  enum class Stage { kPlanning, kShortWaiting, kShortRunning, kOverdue, kLongWaiting, kLongRunning };
 
   struct Entry {
     Stage stage = Stage::kShortWaiting;
+    User user = 0;
     double width = 0;
     Instant since;  // In this stage.
     Duration setback{};
@@ -89,6 +67,7 @@ class AdmissionQueue {
   using Entries = std::map<Id, Entry>;
 
   void Decide(Instant now);
+  void NoteIfEmpty(Instant now);
   void MoveOverdueAside(Instant now);
   void StartShort(Instant now);
   void StartLong(Instant now);
@@ -108,7 +87,7 @@ class AdmissionQueue {
   std::vector<Verdict> verdicts_;
   Instant last_empty_;
   Instant last_long_start_;
-  std::deque<Instant> recent_starts_;  // Within kLongestBurst.
+  std::deque<Instant> recent_starts_;  // Within kLongestRush.
 };
 
 // The part of a warehouse that one coordinator may use while the others want `demands`, in widths. Each gets what it

@@ -25,6 +25,9 @@ struct ScanQueue::Scan {
   bool is_stage = false;
   bool dropped = false;
   size_t turns = 0;
+  size_t stuck_turns = 0;
+  size_t most_stuck_turns = 0;
+  uint64_t output_bytes = 0;
   uint32_t open_units = 0;
   int64_t idle_heartbeats = 0;
 
@@ -42,7 +45,7 @@ struct ScanQueue::Scan {
                ? 0s
                : (now - first_unit_at) * std::ssize(unstarted) / static_cast<int64_t>(units_started);
   }
-  bool runnable() const { return !unstarted.empty() && credit_bytes > 0; }
+  bool runnable() const { return !unstarted.empty() && credit_bytes > 0 && stuck_turns < most_stuck_turns; }
   // The scan with the earliest goes next.
   Instant due() const { return last_served + std::min(service, kLongestSetback) + turns * kLongestSlice; }
 
@@ -112,6 +115,7 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
                                               .credit_bytes = static_cast<int64_t>(assign.window_bytes()),
                                               .lane = assign.is_long() ? Lane::kLong : Lane::kShort,
                                               .is_stage = assign.has_shuffle(),
+                                              .most_stuck_turns = threads_,
                                               .last_served = now});
   }
   if (!scans_.contains(key)) return;
@@ -222,6 +226,7 @@ std::vector<columns::Unit> ScanQueue::TakePrefetches(Turn& turn) {
 
 bool ScanQueue::ShouldMakeWay(const Turn& turn, Instant now) const {
   const Duration elapsed = now - turn.began;
+  if (turn.stuck) return true;
   if (elapsed < kShortestSlice) return false;
   // Joins that spill are built again in every turn.
   if (turn.lane == Lane::kLong && elapsed < kSliceOverSetup * turn.setup) return false;
@@ -232,6 +237,14 @@ bool ScanQueue::ShouldMakeWay(const Turn& turn, Instant now) const {
   });
 }
 
+void ScanQueue::OnStuck(Turn& turn) {
+  if (std::exchange(turn.stuck, true)) return;
+  ++turn.scan->stuck_turns;
+  --turns_[turn.lane];
+  ++turns_[turn.lane = turn.scan->lane = Lane::kLong];
+  AnnounceIdleness();
+}
+
 void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now) {
   Scan& scan = *turn.scan;
   --turns_[turn.lane];
@@ -239,7 +252,9 @@ void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant no
   scan.open_units -= turn.units.size();
   scan.service += now - turn.began;
   scan.running_time += (now - turn.began) / (scan.turns + 1);
-  if (scan.running_time >= kLongService) scan.lane = Lane::kLong;
+  scan.stuck_turns -= turn.stuck ? 1 : 0;
+  scan.output_bytes += batch.output().size();
+  if (scan.running_time >= kLongService || scan.output_bytes >= kLongOutputBytes) scan.lane = Lane::kLong;
   scan.last_served = now;
   const OutputId kept = batch.kept().id();
   if (scan.dropped || turn.units.empty()) {

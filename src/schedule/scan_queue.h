@@ -59,6 +59,7 @@ class ScanQueue {
     Duration setup{};  // Until it took its first unit.
     std::vector<uint32_t> units;
     uint32_t group = 0;  // Of their files.
+    bool stuck = false;
   };
 
   struct Step {
@@ -66,8 +67,8 @@ class ScanQueue {
     std::vector<columns::Unit> prefetch;
   };
 
-  explicit ScanQueue(Effects& effects, uint64_t partition_bytes = 0)
-      : effects_(effects), partition_bytes_(partition_bytes) {}
+  explicit ScanQueue(Effects& effects, uint64_t partition_bytes = 0, size_t threads = 1)
+      : effects_(effects), partition_bytes_(partition_bytes), threads_(threads) {}
 
   void OpenLink(LinkId link);
   void CloseLink(LinkId link);
@@ -83,6 +84,9 @@ class ScanQueue {
   std::optional<Step> NextUnit(Turn& turn, Instant now);
   // The units that come soon, each named once.
   std::vector<columns::Unit> TakePrefetches(Turn& turn);
+  // It has computed for long in one unit. It ends after that, and its scan is long. A scan has at most one such turn
+  // for each thread.
+  void OnStuck(Turn& turn);
   void Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now);
   // `unreadable` as in pb::FromWorker::Failure.
   void Fail(const Turn& turn, const Error& error, std::optional<uint64_t> unreadable = std::nullopt);
@@ -121,6 +125,7 @@ class ScanQueue {
 
   Effects& effects_;
   const uint64_t partition_bytes_;
+  const size_t threads_;
   std::map<LinkId, Link> links_;
   std::map<Key, std::shared_ptr<Scan>> scans_;
   std::map<Lane, size_t> turns_ = {{Lane::kShort, 0}, {Lane::kLong, 0}};

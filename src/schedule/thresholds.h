@@ -43,6 +43,14 @@ inline constexpr int kSliceOverSetup = 4;
 inline constexpr Duration kLongestSetback = 1s;
 // A scan that seemed short is long once it has run for this long, on however many threads: no dashboard does.
 inline constexpr Duration kLongService = 1s;
+// So is one that has sent this much from one worker, which no dashboard's tile shows.
+inline constexpr uint64_t kLongOutputBytes = 4 << 20;
+// And one that computes for this long in a single unit, several times what reading and converting a unit takes.
+inline constexpr Duration kLongUnit = 75ms;
+// A unit that takes this long also makes way for other long scans.
+inline constexpr Duration kRunawayUnit = 2s;
+// So many such turns may go on beside each thread's own. Each holds some memory, and a little of a core.
+inline constexpr size_t kStuckTurnsPerThread = 8;
 // Enough reads under way to hide the store's latency.
 inline constexpr size_t kPrefetchUnits = 128;
 // A scan that waits for a slow client, or for other workers, gives up its hash tables after this long.
@@ -104,6 +112,36 @@ inline constexpr uint64_t kLeastPartitionBytes = 1 << 20;
 inline constexpr uint64_t kLeastBytesPerHolder = 64 << 10;
 // A bucket is skewed at this many times the mean, which hashing does not reach by chance.
 inline constexpr uint64_t kSkew = 4;
+
+// Admission, in widths: the part of a warehouse's threads that a statement could keep busy.
+
+// Short statements that run at once, over all coordinators.
+inline constexpr double kShortWidth = 16;
+// A statement is long if it has more rows than this for each thread.
+inline constexpr uint64_t kLongRowsPerThread = 8'000'000;
+// One core scans this many in well under kOverdueAfter, so the smallest warehouse need not set dashboards aside.
+inline constexpr uint64_t kAlwaysShortRows = 64'000'000;
+inline constexpr double kLongWidth = 4;
+// One more long statement starts whenever none has for this long, so that those of an hour block no others.
+inline constexpr Duration kLongPatience = 5s;
+inline constexpr double kWidestLong = 16;
+inline constexpr size_t kMostLongWaiting = 64;
+// A statement that seemed short gives up its place after this long, and runs on beside the others.
+inline constexpr Duration kOverdueAfter = 1s;
+inline constexpr double kOverdueWidth = 32;
+
+// Smaller statements overtake a waiting one by at most this much.
+inline constexpr Duration kLongestOvertaking = 1s;
+// A queue that has not emptied for this long is not a burst. It is cut to what starts within kStandingWait.
+inline constexpr Duration kLongestRush = 3s;
+inline constexpr Duration kStandingWait = 500ms;
+inline constexpr size_t kAlwaysQueued = 16;
+inline constexpr Duration kLongestWait = 60s;
+// Running or waiting. Each holds a thread of the coordinator.
+inline constexpr size_t kMostStatements = 512;
+
+// Past that, only a user with fewer statements than another is let in, in place of one of theirs.
+inline constexpr size_t kSpareForFairness = 64;
 
 // Autoscaling.
 

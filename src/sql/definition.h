@@ -16,6 +16,7 @@ struct ParsedQuery;
 // Anything that DuckDB evaluates to rows.
 struct Query {
   std::shared_ptr<const ParsedQuery> parsed;
+  bool may_scan = false;  // By its text alone: it names tables, and none of the system's.
 };
 
 struct ColumnChange {

@@ -123,11 +123,13 @@ class ScanService::TurnUnits : public columns::UnitSource {
 
 ScanService::ScanService(net::EventLoop& loop, net::Server& server, exec::Executor& executor, PeerReads& peers,
                          ShuffleService& shuffles, size_t threads)
-    : loop_(loop), executor_(executor), peers_(peers), shuffles_(shuffles), adopters_(kAdoptionsAtOnce) {
-  for (size_t i = 0; i < threads; ++i) {
-    for (const schedule::Lane lane : {schedule::Lane::kShort, schedule::Lane::kLong})
-      threads_.emplace_back([this, lane](const std::stop_token& stop) { Work(lane, stop); });
-  }
+    : loop_(loop),
+      executor_(executor),
+      peers_(peers),
+      shuffles_(shuffles),
+      queue_(*this, shuffles.partition_bytes(), threads),
+      adopters_(kAdoptionsAtOnce),
+      threads_(threads, std::bind_front(&ScanService::Work, this)) {
   net::LinkHandlers handlers;
   handlers.on_open = [this](const net::LinkPtr& link) {
     const std::lock_guard lock(mutex_);
@@ -203,6 +205,8 @@ void ScanService::KeepHeartbeat() {
     const std::lock_guard lock(mutex_);
     heartbeat_scheduled_ = false;
     queue_.Heartbeat();
+    threads_.ReplaceStuck(queue_);
+    WakeThreads();
     KeepHeartbeat();
   });
 }
@@ -212,17 +216,22 @@ void ScanService::WakeThreads() {
   if (queue_.has_runnable(schedule::Lane::kLong)) long_work_arrived_.notify_all();
 }
 
-void ScanService::Work(schedule::Lane lane, const std::stop_token& stop) {
-  if (lane == schedule::Lane::kLong) RunBehindQueries();
+void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop) {
+  const schedule::Lane lane = thread.lane;
+  const pid_t id = ThisThread();
   auto& arrived = lane == schedule::Lane::kLong ? long_work_arrived_ : work_arrived_;
   while (true) {
     std::optional<schedule::ScanQueue::Turn>
         turn;  // Outlives the lock: it may be the last to hold the scan's hash tables.
     std::unique_lock lock(mutex_);
+    thread.id = id;
+    thread.ended = thread.replaced;
+    if (thread.ended) return;
     if (!arrived.wait(lock, stop, [&] { return (turn = queue_.BeginTurn(lane, Now())) || !dropped_[lane].empty(); }))
       return;
     auto dropped = std::exchange(dropped_[lane], {});
     const std::vector<columns::Unit> ahead = turn ? queue_.TakePrefetches(*turn) : std::vector<columns::Unit>();
+    thread.turn = turn ? &*turn : nullptr;
     lock.unlock();
     dropped.clear();
     if (!turn) continue;
@@ -236,11 +245,13 @@ void ScanService::Work(schedule::Lane lane, const std::stop_token& stop) {
       scan.SetOutput(fragment.Run(units), batch);
     } catch (...) {
       lock.lock();
+      thread.turn = nullptr;
       queue_.Fail(*turn, CurrentError(), scan.unreadable());
       continue;
     }
     if (!turn->units.empty()) scan.TakeCounters(batch);
     lock.lock();
+    thread.turn = nullptr;
     queue_.Finish(*turn, std::move(batch), Now());
     WakeThreads();
   }

@@ -12,6 +12,7 @@
 #include "net/server.h"
 #include "schedule/scan_queue.h"
 #include "worker/peer_reads.h"
+#include "worker/scan_threads.h"
 #include "worker/shuffle_service.h"
 
 namespace varve::worker {
@@ -40,7 +41,7 @@ class ScanService : schedule::ScanQueue::Effects {
   void FreeUnlocked(schedule::Lane lane, std::shared_ptr<void> garbage);
   void KeepHeartbeat();
   void WakeThreads();
-  void Work(schedule::Lane lane, const std::stop_token& stop);
+  void Work(ScanThreads::Thread& thread, const std::stop_token& stop);
 
   net::EventLoop& loop_;
   exec::Executor& executor_;
@@ -51,13 +52,13 @@ class ScanService : schedule::ScanQueue::Effects {
   std::condition_variable_any work_arrived_;
   std::condition_variable_any long_work_arrived_;
   std::map<schedule::LinkId, net::LinkPtr> links_;
-  schedule::ScanQueue queue_{*this, shuffles_.partition_bytes()};
+  schedule::ScanQueue queue_;
   // Closing a fragment takes DuckDB's locks, which a turn holds when it takes ours, so the threads do it unlocked.
   std::map<schedule::Lane, std::vector<std::shared_ptr<void>>> dropped_;
   bool heartbeat_scheduled_ = false;
   std::stop_source stopping_;
   ThreadPool adopters_;
-  std::vector<std::jthread> threads_;
+  ScanThreads threads_;
 };
 
 }  // namespace varve::worker

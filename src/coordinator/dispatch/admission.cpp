@@ -5,8 +5,6 @@
 namespace varve::coordinator {
 namespace {
 
-constexpr size_t kMostRefusalsKept = 16'384;
-
 Error Refusal(const std::string& warehouse) {
   return Error(sqlstate::kOverloaded, "warehouse \"{}\" is overloaded and its queue is full; try again, or enlarge it",
                warehouse);
@@ -14,12 +12,15 @@ Error Refusal(const std::string& warehouse) {
 
 }  // namespace
 
-void Admission::Ticket::RefuseEarly(uint64_t statement_hash) {
-  const std::lock_guard lock(admission_.mutex_);
-  statement_hash_ = statement_hash;
-  const auto refused = admission_.refused_.find(warehouse_);
-  if (refused == admission_.refused_.end() || !refused->second.contains(statement_hash)) return;
-  if (admission_.queues_[warehouse_].Full(Now())) throw Refusal(warehouse_);
+void Admission::Ticket::Approach() {
+  if (planning_id_ != 0 || admitted_) return;
+  {
+    const std::lock_guard lock(admission_.mutex_);
+    admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant now) {
+      if (queue.Approach(++admission_.last_id_, user_, now)) planning_id_ = admission_.last_id_;
+    });
+  }
+  if (planning_id_ == 0) throw Refusal(warehouse_);
 }
 
 void Admission::Ticket::Enter(schedule::ScanSize size, const Cancellation& cancel) {
@@ -32,27 +33,30 @@ void Admission::Ticket::Enter(schedule::ScanSize size, const Cancellation& cance
     return admission_.Change(warehouse_,
                              [&](schedule::AdmissionQueue& queue, Instant now) { queue.Continue(id_, size_, now); });
   }
-  id_ = ++admission_.last_id_;
+  id_ = planning_id_.exchange(0);
+  if (id_ == 0) id_ = ++admission_.last_id_;
   waited_.reset();
   admission_.waiting_[id_] = this;
-  admission_.Change(warehouse_,
-                    [&](schedule::AdmissionQueue& queue, Instant now) { queue.Arrive(id_, size_, arrived_ = now); });
+  admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant now) {
+    queue.Arrive(id_, size_, arrived_ = now, user_);
+  });
   if (!decided_.wait(lock, cancel.token(), [this] { return waited_.has_value(); })) {
     waited_ = Now() - arrived_;
     admission_.waiting_.erase(id_);
     admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant now) { queue.Leave(id_, now); });
   }
   cancel.ThrowIfCanceled();
-  if (admitted_) return;
-  std::set<uint64_t>& refused = admission_.refused_[warehouse_];
-  if (refused.size() >= kMostRefusalsKept) refused.clear();
-  if (statement_hash_ && !is_long_) refused.insert(*statement_hash_);
-  throw Refusal(warehouse_);
+  lock.unlock();
+  if (!admitted_) throw Refusal(warehouse_);
 }
 
 // The loop that reads scans' results calls this for every statement, and the next for every batch. Under overload, a
 // thousand threads may be waiting for the queues' lock.
 void Admission::Ticket::SetAway(bool away) {
+  if (const auto planned = away ? planning_id_.exchange(0) : 0) {
+    const std::lock_guard lock(admission_.mutex_);
+    admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant now) { queue.Leave(planned, now); });
+  }
   if (!admitted_ || away_ == away) return;
   const std::lock_guard lock(admission_.mutex_);
   if (!admitted_ || away_.exchange(away) == away) return;
@@ -97,7 +101,6 @@ std::map<std::string, Admission::Use> Admission::TakeUse() {
 void Admission::Tick() {
   const std::lock_guard lock(mutex_);
   std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
-  std::erase_if(refused_, [this](const auto& entry) { return !queues_.contains(entry.first); });
   for (const auto& [warehouse, queue] : queues_) Change(warehouse, &schedule::AdmissionQueue::Tick);
 }
 
@@ -105,10 +108,9 @@ void Admission::Change(const std::string& warehouse,
                        const std::function<void(schedule::AdmissionQueue&, Instant)>& change) {
   schedule::AdmissionQueue& queue = queues_[warehouse];
   const Supply supply = supply_.contains(warehouse) ? supply_.at(warehouse) : Supply();
-  queue.SetCapacity(
-      {.threads = std::max<uint64_t>(supply.threads, 1),
-       .share = supply.share,
-       .statements = std::min(schedule::AdmissionQueue::kMostStatements, kMostStatements / queues_.size())});
+  queue.SetCapacity({.threads = std::max<uint64_t>(supply.threads, 1),
+                     .share = supply.share,
+                     .statements = std::min(schedule::kMostStatements, kMostAtAllWarehouses / queues_.size())});
   const Instant now = Now();
   change(queue, now);
   for (const auto [id, admitted] : queue.TakeVerdicts()) {

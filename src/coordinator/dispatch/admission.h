@@ -6,7 +6,6 @@
 #include <map>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "base/cancel.h"
@@ -18,7 +17,7 @@ namespace varve::coordinator {
 class Admission {
  public:
   // For all warehouses together. Those in use share it equally, so one cannot take another's threads.
-  static constexpr size_t kMostStatements = 1024;
+  static constexpr size_t kMostAtAllWarehouses = 1024;
 
   // A warehouse, as far as this coordinator knows.
   struct Supply {
@@ -35,12 +34,12 @@ class Admission {
   // One statement's place at its warehouse. It is given up on destruction.
   class Ticket {
    public:
-    Ticket(Admission& admission, std::string warehouse) : admission_(admission), warehouse_(std::move(warehouse)) {}
+    Ticket(Admission& admission, std::string warehouse, schedule::AdmissionQueue::User user)
+        : admission_(admission), warehouse_(std::move(warehouse)), user_(user) {}
     ~Ticket() { SetAway(true); }
 
-    // Call before planning, which is most of what a refusal costs. Throws 53000 if the same statement was refused in
-    // this overload, and so is known to scan, and the queue is full.
-    void RefuseEarly(uint64_t statement_hash);
+    // Call before planning a statement that may scan. Throws 53000 if the queue is full.
+    void Approach();
     // Call before each scan. The first call waits for its turn, or throws 53000.
     void Enter(schedule::ScanSize size, const Cancellation& cancel);
     // A statement that waits for its client, or has ended, has no place. It comes back without queueing.
@@ -59,10 +58,11 @@ class Admission {
 
     Admission& admission_;
     const std::string warehouse_;
+    const schedule::AdmissionQueue::User user_;
     bool is_long_ = false;
-    std::optional<uint64_t> statement_hash_;
     // These change only under the admission's lock.
     schedule::AdmissionQueue::Id id_ = 0;
+    std::atomic<schedule::AdmissionQueue::Id> planning_id_ = 0;
     schedule::ScanSize size_;
     Instant arrived_;
     std::optional<Duration> waited_;
@@ -83,7 +83,6 @@ class Admission {
   mutable std::mutex mutex_;
   std::map<std::string, Supply> supply_;
   std::map<std::string, schedule::AdmissionQueue> queues_;  // Of the warehouses in use.
-  std::map<std::string, std::set<uint64_t>> refused_;       // Short statements, while their warehouse is in use.
   std::mutex work_mutex_;
   std::map<std::string, Duration> work_;
   std::map<schedule::AdmissionQueue::Id, Ticket*> waiting_;

@@ -1,7 +1,5 @@
 #include "coordinator/session/session.h"
 
-#include <absl/hash/hash.h>
-
 #include <ranges>
 
 #include "base/overloaded.h"
@@ -322,7 +320,8 @@ Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementW
   transaction.NoteRequest(RequestContent(call.statement, call.parameters, spool));
   const WriteTools tools{services_, call.parameters, [&] { return Context(call.run); }, settings().warehouse(),
                          notices_};
-  RowChange change(tools);
+  const std::function<void()> rebase = [&] { transaction.Rebase(Pin(*call.run, scope)); };
+  RowChange change(tools, alone ? rebase : nullptr);
   for (int restarts = 0;; ++restarts) {
     uint64_t rows = 0;
     notices_.clear();
@@ -338,7 +337,7 @@ Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementW
       const bool lost_a_race = error.code() == sqlstate::kWriteConflict || error.code() == sqlstate::kDuplicateTable ||
                                error.code() == sqlstate::kUndefinedTable || error.code() == sqlstate::kDuplicateSchema;
       if (!alone || !lost_a_race || restarts == most_restarts) throw;
-      transaction.Rebase(Pin(*call.run, scope));
+      rebase();
     }
   }
 }
@@ -420,14 +419,13 @@ sql::StatementContext Session::Context(const std::shared_ptr<QueryRun>& run) {
 }
 
 std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const Call& call) {
-  sql::StatementContext context = Context(call.run);
   const bool is_plain = std::holds_alternative<sql::Query>(call.statement.body);
+  // With reuse, a kept result is worth the snapshot that finding it takes.
+  if (is_plain && query.may_scan && settings().Show("result_reuse") == "off") call.run->ticket().Approach();
+  sql::StatementContext context = Context(call.run);
   const auto start = [&](sql::StatementContext own) {
     if (!is_plain) return services_.engine.Execute(query, call.parameters, std::move(own));
-    own.before_planning = [&call] {
-      const auto bytes = call.parameters | std::views::transform(&pgtypes::Parameter::bytes);
-      call.run->ticket().RefuseEarly(absl::HashOf(call.statement.text, std::ranges::to<std::vector>(bytes)));
-    };
+    if (query.may_scan) own.before_planning = [&call] { call.run->ticket().Approach(); };
     return services_.engine.Answer(query, call.parameters, std::move(own));
   };
   if (!transaction_) return start(std::move(context));

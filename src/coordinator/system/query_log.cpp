@@ -16,7 +16,10 @@ std::string_view CutAtCharacter(std::string_view utf8, size_t most_bytes) {
 }  // namespace
 
 QueryRun::QueryRun(QueryLog& log, pb::QueryRecord record)
-    : log_(log), id_(record.query_id()), ticket_(log.admission_, record.warehouse()), record_(std::move(record)) {
+    : log_(log),
+      id_(record.query_id()),
+      ticket_(log.admission_, record.warehouse(), record.user_id()),
+      record_(std::move(record)) {
   record_.set_state("running");
   record_.set_started_at_us(WallNow().time_since_epoch().count());
 }

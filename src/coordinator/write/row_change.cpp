@@ -32,6 +32,8 @@ bool MovesRows(const catalog::TableDefinition& table, const sql::pb::ChangeShape
   });
 }
 
+struct OthersAreAhead {};
+
 }  // namespace
 
 // One run of the statement's query, and the rewrites that follow from it.
@@ -48,6 +50,19 @@ struct RowChange::Pass {
 };
 
 uint64_t RowChange::Stage(const sql::Change& statement, Transaction& transaction) {
+  try {
+    return StageOnce(statement, transaction);
+  } catch (const OthersAreAhead&) {
+    table_ = nullptr;
+  }
+  place_.AwaitTurn(*context_.cancel);
+  rebase_();
+  transaction.Require(statement.table);
+  return StageOnce(statement, transaction);
+}
+
+uint64_t RowChange::StageOnce(const sql::Change& statement, Transaction& transaction) {
+  transaction.snapshot()->ExpectRewrites();
   Pass pass{.statement = statement,
             .transaction = transaction,
             .table = transaction.Find(statement.table),
@@ -138,6 +153,7 @@ void RowChange::Apply(Pass& pass) {
 
 void RowChange::Add(Pass& pass, exec::FileChanges changes) {
   const LiveFile& live = pass.scan->scanned.at(changes.input.file().id());
+  if (rebase_ && !place_.Claim(live.file.id())) throw OthersAreAhead();
   if (changes.deleted == changes.rows()) {
     pieces_.push_back({.inputs = {live}, .affected_rows = changes.deleted});
     return;
@@ -163,6 +179,9 @@ void RowChange::Flush(Pass& pass) {
     *pass.plan.mutable_namer() = pass.ticket.namer();
     pass.rewrites->Start(pass.plan, [this, &piece, digest](NewFiles files) {
       piece.outputs = files;
+      for (const catalog::pb::NewFile& file : files) {
+        if (rebase_) place_.Claim(file.file().id());
+      }
       written_[digest] = std::move(files);
     });
   }

@@ -16,7 +16,9 @@ namespace varve::coordinator {
 // One DELETE, UPDATE or MERGE: finds the affected rows with a query, and has workers rewrite their files.
 class RowChange {
  public:
-  explicit RowChange(const WriteTools& tools) : tools_(tools) {}
+  // A statement that is its own transaction may take turns with other writers of its files. It then calls `rebase`, to
+  // put its transaction on the newest snapshot.
+  RowChange(const WriteTools& tools, std::function<void()> rebase) : tools_(tools), rebase_(std::move(rebase)) {}
 
   // Returns the number of rows affected. Called again after a conflict, with the same transaction on a newer snapshot,
   // it keeps what still holds and catches up on the rest.
@@ -32,6 +34,7 @@ class RowChange {
   };
   struct Pass;
 
+  uint64_t StageOnce(const sql::Change& statement, Transaction& transaction);
   void ForgetIfLeaseClosed(meta::Upload& upload);
   void StartOver(Pass& pass);
   bool CatchUp(Pass& pass);
@@ -43,6 +46,8 @@ class RowChange {
   uint64_t StagePieces(const Pass& pass) const;
 
   const WriteTools& tools_;
+  const std::function<void()> rebase_;
+  FileLines::Place place_{tools_.services.file_lines};
   sql::StatementContext context_;  // Other tables are read at its snapshot.
   std::shared_ptr<catalog::Snapshot> pin_;
   std::shared_ptr<const catalog::Table> table_;  // As of `pin_`; the pieces are the statement's effect on it.

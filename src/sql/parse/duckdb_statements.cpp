@@ -18,6 +18,8 @@
 #include "sql/parse/grammar.h"
 #include "sql/parse/parsed_query.h"
 #include "sql/pg_catalog/pg_catalog.h"
+#include "sql/plan/syntax_tree.h"
+#include "sql/search_path.h"
 
 namespace varve::sql {
 namespace {
@@ -55,10 +57,22 @@ ParsedQuery SeparatePivots(duckdb::unique_ptr<duckdb::SQLStatement> statement) {
   return query;
 }
 
+bool MayScan(const ParsedQuery& query) {
+  bool names_table = false;
+  bool names_system = query.asks_catalogs;
+  SyntaxVisitor{.table = [&](duckdb::TableRef& table) {
+    if (table.type != duckdb::TableReferenceType::BASE_TABLE) return;
+    names_table = true;
+    names_system |= IsReservedSchema(table.Cast<duckdb::BaseTableRef>().schema_name);
+  }}.Visit(*query.statement);
+  return names_table && !names_system;
+}
+
 Query Share(ParsedQuery query, bool is_select = false) {
   query.asks_catalogs = AdoptPgSpellings(*query.statement, query.text) && is_select;
   for (const auto& pivot : query.pivots) AdoptPgSpellings(*pivot.values, query.text);
-  return {std::make_shared<const ParsedQuery>(std::move(query))};
+  const bool may_scan = is_select && MayScan(query);
+  return {std::make_shared<const ParsedQuery>(std::move(query)), may_scan};
 }
 
 Insert ToInsert(ParsedQuery query) {

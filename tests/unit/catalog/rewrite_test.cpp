@@ -63,6 +63,7 @@ TEST_F(RewriteTest, UndoesTheCompactionsInAUsersWayEvenPastRetention) {
   const FileId doomed = Load();
   const FileId other = Load();
   auto transaction = db.Pin(PinScope::kAllTables);
+  transaction->ExpectRewrites();
   const auto seen = Now();
   const FileId later = Load();
   const FileId merged = CompactAll();
@@ -81,6 +82,19 @@ TEST_F(RewriteTest, UndoesTheCompactionsInAUsersWayEvenPastRetention) {
   transaction.reset();
   db.Age(2h);
   EXPECT_EQ(Condemned(), (FileIds{doomed, other, merged, merged_again}));
+}
+
+TEST_F(RewriteTest, ATransactionThatOnlyReadsKeepsNoLaterCompactionsInput) {
+  const FileId pinned = Load();
+  const auto transaction = db.Pin(PinScope::kAllTables);
+  const auto seen = Now();
+  const FileId later = Load();
+  const FileId merged = CompactAll();
+  const FileId last = Load();
+  CompactAll();
+  db.Age(2h);
+  EXPECT_EQ(Condemned(), (FileIds{later, merged, last}));
+  EXPECT_EQ(CodeOf([&] { Commit({Rewrite(*seen, {pinned}, {})}, 2); }), "40001");
 }
 
 TEST_F(RewriteTest, DoesNotUndoACompactionWhoseOutputAUserHasChanged) {

@@ -71,7 +71,7 @@ TEST_F(AdmissionQueueTest, SmallStatementsOvertakeForALimitedTime) {
   }
   EXPECT_EQ(running.back(), large);
   EXPECT_GT(now - arrived, 500ms);
-  EXPECT_LE(now - arrived, schedule::AdmissionQueue::kLongestSetback);
+  EXPECT_LE(now - arrived, schedule::kLongestOvertaking);
 }
 
 TEST_F(AdmissionQueueTest, TakesABurstButCutsAStandingQueue) {
@@ -91,9 +91,38 @@ TEST_F(AdmissionQueueTest, TakesABurstButCutsAStandingQueue) {
   EXPECT_NEAR(last_id - decided.size(), 50, 2);
   const Id late = Arrive(kTile, 5);
   EXPECT_EQ(refused.back(), late);
-  EXPECT_TRUE(queue.Full(now));
+  EXPECT_FALSE(queue.Approach(++last_id, 0, now));
   FinishOldest();
-  EXPECT_FALSE(queue.Full(now));
+  EXPECT_TRUE(queue.Approach(++last_id, 0, now));
+  EXPECT_FALSE(queue.Approach(++last_id, 0, now));
+}
+
+TEST_F(AdmissionQueueTest, AUserWhoFloodsItIsRefusedInPlaceOfOthers) {
+  for (int i = 0; i < 500; ++i) {
+    Pass(10ms);
+    Arrive(kTile, 5);
+    FinishOldest();
+  }
+  Arrive(kTile, 5);
+  ASSERT_FALSE(queue.Approach(++last_id, 0, now));
+  const Id modest = ++last_id;
+  ASSERT_TRUE(queue.Approach(modest, 7, now));
+  queue.Arrive(modest, kTile, now, 7);
+  FinishOldest();
+  EXPECT_EQ(running.back(), modest);
+}
+
+TEST_F(AdmissionQueueTest, ACoordinatorThatCannotPlanFastEnoughRefusesThoughWorkersAreIdle) {
+  std::deque<Id> planning;
+  for (int i = 0; i < 1000; ++i) {
+    Pass(10ms);
+    for (int n = 0; n < 2; ++n) {
+      if (queue.Approach(++last_id, 0, now)) planning.push_back(last_id);
+    }
+    queue.Leave(planning.front(), now);
+    planning.pop_front();
+  }
+  EXPECT_LT(planning.size(), 60U);
 }
 
 TEST_F(AdmissionQueueTest, ATileIsShortEvenOnOneThread) {
@@ -105,12 +134,12 @@ TEST_F(AdmissionQueueTest, ATileIsShortEvenOnOneThread) {
 TEST_F(AdmissionQueueTest, LongStatementsHaveTheirOwnLaneAndBlockNobodyForGood) {
   Arrive(kHuge, 100);
   EXPECT_EQ(running.size(), 4U);
-  EXPECT_EQ(refused.size(), 100 - 4 - schedule::AdmissionQueue::kMostLongWaiting);
+  EXPECT_EQ(refused.size(), 100 - 4 - schedule::kMostLongWaiting);
   Arrive(kTile, 16);
   EXPECT_EQ(running.size(), 20U);
-  Pass(schedule::AdmissionQueue::kLongPatience);
+  Pass(schedule::kLongPatience);
   EXPECT_EQ(running.back(), 5U);
-  for (int i = 0; i < 100; ++i) Pass(schedule::AdmissionQueue::kLongPatience);
+  for (int i = 0; i < 100; ++i) Pass(schedule::kLongPatience);
   EXPECT_EQ(running.size(), 16U + 16U);
 }
 
@@ -119,7 +148,7 @@ TEST_F(AdmissionQueueTest, StatementsThatOnlySeemedShortMakeRoomUpToALimit) {
   for (int i = 0; i < 10; ++i) Pass(1s);
   EXPECT_EQ(running.size(), 48U);
   EXPECT_TRUE(refused.empty());
-  Pass(schedule::AdmissionQueue::kLongestWait);
+  Pass(schedule::kLongestWait);
   EXPECT_EQ(refused.size(), 12U);
 }
 

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <list>
+#include <thread>
+
+#include "schedule/scan_queue.h"
+
+namespace varve::worker {
+
+// The threads of a worker's two lanes. A turn can only end between units, so one that computes for long inside a unit
+// would keep its thread from everyone else. That thread leaves its lane instead: it finishes the turn at a lower
+// priority, and a new one takes its place. Every call and every Thread needs the queue's lock.
+class ScanThreads {
+ public:
+  struct Thread {
+    schedule::Lane lane = schedule::Lane::kShort;
+    schedule::ScanQueue::Turn* turn = nullptr;  // While it has one.
+    pid_t id = 0;
+    bool replaced = false;  // It should end after its turn.
+    bool ended = false;
+
+    // The turn and unit that it was last seen in, and its CPU time when it was first seen there.
+    std::pair<Instant, size_t> place;
+    Duration cpu_on_arrival{};
+    std::jthread handle;
+  };
+  using Work = std::function<void(Thread&, const std::stop_token&)>;
+
+  ScanThreads(size_t in_each_lane, Work work);
+
+  // Call every heartbeat.
+  void ReplaceStuck(schedule::ScanQueue& queue);
+
+ private:
+  void Start(schedule::Lane lane);
+
+  const size_t most_;
+  const Work work_;
+  std::list<Thread> threads_;
+};
+
+}  // namespace varve::worker
