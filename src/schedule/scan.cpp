@@ -58,7 +58,8 @@ void Scan::Receive(WorkerId from, FromWorker& message, Instant now) {
 void Scan::OnBatch(WorkerId from, FromWorker::Batch& batch, Instant now) {
   Attempt& attempt = attempts_.at(from);
   attempt.last_progress = now;
-  attempt.open_units -= std::min<uint32_t>(attempt.open_units, batch.units_size());
+  attempt.is_hedge = false;
+  workers_.at(from).last_batch = now;
   attempt.uncredited_bytes += batch.output().size();
   counters_.worker_us += batch.elapsed_us();
   counters_.bytes_from_cache += batch.bytes_from_cache();
@@ -73,6 +74,7 @@ void Scan::OnBatch(WorkerId from, FromWorker::Batch& batch, Instant now) {
     return;
   }
   NoteSuccess(from, now);
+  pace_.Add(batch, StoredBytes(units));
   longest_batch_ = std::max(longest_batch_, Duration(batch.elapsed_us()));
   counters_.output_bytes += batch.output().size();
   effects_.Deliver(id_, from, batch, Counters());
@@ -90,13 +92,11 @@ void Scan::OnYield(WorkerId from, const pb::Units& yielded, Instant now) {
   Attempt& attempt = attempts_.at(from);
   const WorkerId thief = std::exchange(attempt.thief, kNobody);
   const std::vector<UnitId> units = StillHeld(from, yielded.units());
-  attempt.nothing_to_yield = units.empty();
-  attempt.steal_after = units.empty() ? now + kPauseAfterRefusal : now;
   const bool stolen = workers_.contains(thief) && workers_.at(thief).usable();
   if (stolen) {
     for (const UnitId unit : units) files_stolen_.insert(ledger_.FileIndex(unit));
   }
-  Issue(units, OwnersWithout(kNobody), now, stolen ? thief : kNobody);
+  Issue(units, OwnersWithout(kNobody), now, stolen ? thief : kNobody, stolen && attempt.thief_reads_cold);
 }
 
 void Scan::OnFailure(WorkerId from, const Error& error, Instant now) {
@@ -125,8 +125,8 @@ Owners Scan::OwnersWithout(WorkerId except) const {
   return {workers_, warehouse_, except, avoided};
 }
 
-void Scan::NoteProgress(WorkerId worker, uint32_t open_units) {
-  if (attempts_.contains(worker)) attempts_.at(worker).open_units = open_units;
+void Scan::NoteProgress(WorkerId worker, const Progress& progress) {
+  if (attempts_.contains(worker)) attempts_.at(worker).progress = progress;
 }
 
 void Scan::Consumed(WorkerId worker, size_t bytes, Instant now) {
@@ -154,7 +154,7 @@ void Scan::OnWorkerLost(WorkerId worker, const Worker& lost, Instant now) {
 }
 
 void Scan::Abandon(WorkerId worker, Instant now) {
-  counters_.units_wasted += attempts_.at(worker).open_units;
+  counters_.units_wasted += attempts_.at(worker).progress.open_units();
   attempts_.erase(worker);
   if (!Sabotaged("reissue-lost")) Reissue(AllHeld(worker), worker, now);
 }
@@ -178,7 +178,7 @@ void Scan::Tick(Instant now) {
         Issue(units, owners, now);
         continue;
       }
-      counters_.units_wasted += std::exchange(attempts_.at(worker).open_units, 0);
+      counters_.units_wasted += std::exchange(attempts_.at(worker).progress, {}).open_units();
       Revoke(worker, units);
       Reissue(units, worker, now);
     }
@@ -215,61 +215,9 @@ std::vector<std::pair<WorkerId, Instant>> Scan::Awaited() const {
   return awaited;
 }
 
-std::vector<Scan::Backlog> Scan::Backlogs(Instant now) const {
-  std::vector<Backlog> backlogs;
-  if (!stealing_) return backlogs;
-  for (const auto& [worker, attempt] : attempts_) {
-    const size_t units = ledger_.HeldBy(worker).size();
-    if (units == 0 || Throttled(attempt) || attempt.thief != kNobody || now < attempt.steal_after) continue;
-    backlogs.push_back({worker, units});
-  }
-  return backlogs;
-}
-
-std::vector<WorkerId> Scan::WhoCanTake(std::span<const WorkerId> thieves) const {
-  std::set<WorkerId> occupied = failed_;
-  if (stage_) occupied.insert_range(stage_->avoided);
-  for (const auto& [worker, attempt] : attempts_) {
-    if (attempt.thief != kNobody) occupied.insert(attempt.thief);
-    if (Throttled(attempt)) occupied.insert(worker);
-  }
-  const auto can_take = [&](WorkerId thief) {
-    if (occupied.contains(thief) || !ledger_.HeldBy(thief).empty()) return false;
-    const Worker& worker = workers_.at(thief);
-    return worker.warehouse == warehouse_ && !(is_long_ && worker.has_long_work);
-  };
-  return thieves | std::views::filter(can_take) | std::ranges::to<std::vector>();
-}
-
-void Scan::Help(WorkerId victim, WorkerId thief, Instant now) {
-  Attempt& attempt = attempts_.at(victim);
-  std::vector<UnitId> units = AllHeld(victim);
-  if (attempt.nothing_to_yield && Overdue(attempt, now)) {
-    ++hedges_;
-    Revoke(victim, units);
-    return Reissue(units, victim, now, thief);
-  }
-  // The files that rank the thief highest come first, so it steals the same ones each time and finds them cached.
-  // Within a file it takes the last row groups, which the victim would reach last.
-  const placement::WorkerSeed seed = workers_.at(thief).seed;
-  std::ranges::sort(units, std::greater(), [&](UnitId unit) {
-    return std::pair(placement::Score(ledger_.file(ledger_.FileIndex(unit)).id(), seed), unit);
-  });
-  ToWorker message = NewMessage();
-  for (const UnitId unit : units | std::views::take(kMostUnitsInOneSteal)) message.mutable_steal()->add_units(unit);
-  attempt.thief = thief;
-  effects_.Send(victim, message);
-}
-
-bool Scan::Overdue(const Attempt& attempt, Instant now) const {
-  // The delay doubles, so that a unit that is slow everywhere does not occupy every worker.
-  const Duration delay = std::max(kShortestHedgeDelay, 2 * longest_batch_) * (1 << std::min(hedges_, 20));
-  return now - attempt.last_progress > delay;
-}
-
-void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant now, WorkerId chosen) {
+void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant now, WorkerId chosen, bool cold) {
   std::map<WorkerId, ToWorker> messages;
-  const bool partitions = stage_ && !stage_->task.partitions().empty();
+  const bool partitions = by_partition();
   const auto same_file = [&](UnitId a, UnitId b) {
     return !partitions && ledger_.FileIndex(a) == ledger_.FileIndex(b);
   };
@@ -286,12 +234,16 @@ void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant
     if (!file_groups_.empty()) work.set_group(file_groups_[file]);
     for (const UnitId unit : units_of_file) work.add_row_groups(unit - work.first_unit());
     if (owner != holder && owner != kNobody) work.set_owner(workers_.at(owner).address);
+    work.set_cold(cold);
+  }
+  std::vector<std::string> silent;
+  for (const auto& [id, worker] : workers_) {
+    if (worker.silent && !messages.empty()) silent.push_back(worker.address);
   }
   for (auto& [holder, message] : messages) {
     const auto [entry, is_new] = attempts_.try_emplace(holder, Attempt{.opened = now});
     entry->second.last_progress = now;
-    entry->second.steal_after = now + kStealPause;
-    entry->second.nothing_to_yield = false;
+    message.mutable_assign()->mutable_silent()->Assign(silent.begin(), silent.end());
     message.set_scan(id_);
     if (is_new) {
       message.mutable_assign()->set_plan(plan_);
@@ -306,7 +258,8 @@ void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant
 
 void Scan::Reissue(const std::vector<UnitId>& units, WorkerId avoid, Instant now, WorkerId chosen) {
   for (const UnitId unit : units) files_reissued_.insert(ledger_.FileIndex(unit));
-  Issue(units, OwnersWithout(avoid), now, chosen);
+  // A hedge still reads through the owner, whose network thread may be well.
+  Issue(units, OwnersWithout(chosen == kNobody ? avoid : kNobody), now, chosen);
 }
 
 void Scan::Revoke(WorkerId worker, const std::vector<UnitId>& units) {
@@ -323,6 +276,15 @@ std::vector<UnitId> Scan::StillHeld(WorkerId worker, std::span<const UnitId> uni
 
 std::vector<UnitId> Scan::AllHeld(WorkerId worker) const {
   return std::ranges::to<std::vector>(ledger_.HeldBy(worker));
+}
+
+uint64_t Scan::StoredBytes(std::span<const UnitId> units) const {
+  uint64_t bytes = 0;
+  for (const UnitId unit : units) {
+    const catalog::pb::DataFile& file = ledger_.file(ledger_.FileIndex(unit));
+    bytes += file.bytes() / file.row_groups();
+  }
+  return bytes;
 }
 
 void Scan::End(std::optional<Error> error) {

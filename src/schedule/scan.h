@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "schedule/ledger.h"
 #include "schedule/messages.pb.h"
+#include "schedule/stealing.h"
 #include "schedule/workers.h"
 #include "sql/exchange.h"
 
@@ -75,7 +76,7 @@ class Scan {
        Instant now);
 
   void Receive(WorkerId from, pb::FromWorker& message, Instant now);
-  void NoteProgress(WorkerId worker, uint32_t open_units);
+  void NoteProgress(WorkerId worker, const Progress& progress);
   void Consumed(WorkerId worker, size_t bytes, Instant now);
   // Its link has closed, and it has left `workers`.
   void OnWorkerLost(WorkerId worker, const Worker& lost, Instant now);
@@ -92,13 +93,14 @@ class Scan {
 
   struct Backlog {
     WorkerId worker = kNobody;
-    size_t units = 0;
+    Duration wait{};
   };
   // The workers that an idle one might help.
   std::vector<Backlog> Backlogs(Instant now) const;
   std::vector<WorkerId> WhoCanTake(std::span<const WorkerId> thieves) const;
-  // Asks `victim` for unstarted units, or repeats its started ones if it is overdue.
-  void Help(WorkerId victim, WorkerId thief, Instant now);
+  // Has one of `thieves` take unstarted units of `victim`, or repeat all if it is stuck, provided that pays. Gives that
+  // one, or kNobody.
+  WorkerId Help(WorkerId victim, std::span<const WorkerId> thieves, Instant now);
 
   bool ended() const { return ended_; }
   const Ledger& ledger() const { return ledger_; }
@@ -108,10 +110,10 @@ class Scan {
   struct Attempt {
     Instant opened;
     Instant last_progress;
-    Instant steal_after;
+    Progress progress;         // As it last reported.
     WorkerId thief = kNobody;  // While a steal is unanswered.
-    bool nothing_to_yield = false;
-    uint32_t open_units = 0;
+    bool thief_reads_cold = false;
+    bool is_hedge = false;  // Until it delivers.
     size_t uncredited_bytes = 0;
     size_t consumed_bytes = 0;
   };
@@ -123,13 +125,23 @@ class Scan {
 
   Owners OwnersWithout(WorkerId except) const;
   // Gives units to their files' owners, partitions to the workers in turn, or either to `chosen`.
-  void Issue(const std::vector<UnitId>& units, const Owners& owners, Instant now, WorkerId chosen = kNobody);
+  void Issue(const std::vector<UnitId>& units, const Owners& owners, Instant now, WorkerId chosen = kNobody,
+             bool cold = false);
   void Reissue(const std::vector<UnitId>& units, WorkerId avoid, Instant now, WorkerId chosen = kNobody);
   void Abandon(WorkerId worker, Instant now);
   void Revoke(WorkerId worker, const std::vector<UnitId>& units);
   std::vector<UnitId> StillHeld(WorkerId worker, std::span<const UnitId> units) const;
   std::vector<UnitId> AllHeld(WorkerId worker) const;
-  bool Overdue(const Attempt& attempt, Instant now) const;
+  uint64_t StoredBytes(std::span<const UnitId> units) const;
+
+  // In scan_stealing.cpp.
+  Route RouteOf(WorkerId victim, WorkerId thief, Instant now) const;
+  bool MayYield(const Attempt& attempt) const;
+  bool Stuck(WorkerId worker, const Attempt& attempt, Instant now) const;
+  bool Hedge(WorkerId victim, WorkerId thief, Instant now);
+  void Steal(WorkerId victim, WorkerId thief, std::vector<UnitId> units, size_t most, Duration unit_link_time = {});
+
+  bool by_partition() const { return stage_ && !stage_->task.partitions().empty(); }
   bool Throttled(const Attempt& attempt) const { return attempt.uncredited_bytes >= window_bytes_; }
   void End(std::optional<Error> error);
   const sql::ScanCounters& Counters();
@@ -152,6 +164,7 @@ class Scan {
 
   Instant last_had_workers_;
   Duration longest_batch_{};
+  Pace pace_;
   // These count since the last accepted batch.
   int hedges_ = 0;
   int failures_ = 0;

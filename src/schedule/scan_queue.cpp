@@ -22,7 +22,6 @@ struct ScanQueue::Scan {
   absl::btree_map<uint32_t, Waiting> unstarted;
   int64_t credit_bytes = 0;
   Lane lane = Lane::kShort;
-  bool is_stage = false;
   bool dropped = false;
   size_t turns = 0;
   size_t stuck_turns = 0;
@@ -39,11 +38,15 @@ struct ScanQueue::Scan {
   Instant first_unit_at;
   size_t units_started = 0;
 
-  // The time that the unstarted units will take, as far as it is known.
-  Duration Remaining(Instant now) const {
-    return units_started < kUnitsToJudgePace
-               ? 0s
-               : (now - first_unit_at) * std::ssize(unstarted) / static_cast<int64_t>(units_started);
+  void Report(pb::FromWorker::Status& status, Instant now) const {
+    Duration wait = turns == 0 ? now - busy_since : 0s;
+    if (units_started > 0) wait = (now - first_unit_at) * unstarted.size() / units_started;
+    auto& progress = *status.add_progress();
+    progress.set_scan(key.second);
+    progress.set_open_units(open_units);
+    progress.set_unstarted_units(unstarted.size());
+    progress.set_wait_us(unstarted.empty() ? 0 : wait.count());
+    progress.set_has_begun(units_started > 0 || turns > 0);
   }
   bool runnable() const { return !unstarted.empty() && credit_bytes > 0 && stuck_turns < most_stuck_turns; }
   // The scan with the earliest goes next.
@@ -56,9 +59,9 @@ struct ScanQueue::Scan {
   }
 };
 
-void ScanQueue::OpenLink(LinkId link) {
+void ScanQueue::OpenLink(LinkId link, Instant now) {
   links_[link] = {};
-  SendStatus(link);
+  SendStatus(link, now);
 }
 
 void ScanQueue::CloseLink(LinkId link) {
@@ -67,18 +70,15 @@ void ScanQueue::CloseLink(LinkId link) {
   for (auto next = scans_.lower_bound({link, 0}); next != scans_.end() && next->first.first == link;) {
     Drop((next++)->first);
   }
-  AnnounceIdleness();
 }
 
 void ScanQueue::Receive(LinkId link, pb::ToWorker message, Instant now) {
   const Key key{link, message.scan()};
   const auto found = scans_.find(key);
   if (message.has_ping()) {
-    SendStatus(link);
+    SendStatus(link, now);
   } else if (message.has_assign()) {
     Assign(key, *message.mutable_assign(), now);
-    // The coordinator takes an assignment to mean that we are busy.
-    if (idle(Lane::kShort) && announced_idle_.first) SendStatus(link);
   } else if (message.has_release()) {
     for (const OutputId output : message.release().ids()) {
       if (links_.at(link).outputs.erase(output) > 0) effects_.Discard(output);
@@ -101,7 +101,6 @@ void ScanQueue::Receive(LinkId link, pb::ToWorker message, Instant now) {
   } else if (message.has_stop()) {
     Drop(key);
   }
-  AnnounceIdleness();
 }
 
 void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
@@ -114,15 +113,13 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
                                               .attachment = effects_.Attach(assign),
                                               .credit_bytes = static_cast<int64_t>(assign.window_bytes()),
                                               .lane = assign.is_long() ? Lane::kLong : Lane::kShort,
-                                              .is_stage = assign.has_shuffle(),
                                               .most_stuck_turns = threads_,
                                               .last_served = now});
   }
   if (!scans_.contains(key)) return;
   Scan& scan = *scans_.at(key);
-  if (Backlog& backlog = backlogs_[scan.lane]; idle(scan.lane) && now - backlog.last_yield >= kWorthStealing) {
-    backlog.since = now;
-  }
+  links_.at(key.first).told.reset();
+  for (const std::string& address : assign.silent()) effects_.Shun(address);
   if (scan.unstarted.empty()) {
     scan.busy_since = now;
     scan.units_started = 0;
@@ -137,23 +134,17 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
   if (draining_) YieldAll(scan);
 }
 
-void ScanQueue::YieldToThief(Scan& scan, const pb::Units& wanted, Instant now) {
+void ScanQueue::YieldToThief(Scan& scan, const pb::ToWorker::Steal& steal, Instant now) {
   pb::FromWorker reply = scan.NewMessage();
   pb::Units& yielded = *reply.mutable_yielded();
-  // The pace so far includes waiting for other scans, for the store and for a slow machine.
-  const Duration wait = (now - scan.busy_since) * scan.unstarted.size() / std::max<size_t>(scan.units_started, 1);
-  const bool queued_for_long = scan.units_started == 0 && wait >= kWorthStealing && scan.turns == 0;
-  // Half of a scan that is under way; all of one that has not begun, so that its joins are still built only once.
-  size_t share = queued_for_long ? scan.unstarted.size() : (scan.unstarted.size() + 1) / 2;
-  Backlog& backlog = backlogs_[scan.lane];
-  // A stage's rows cross the network whoever makes them, so there is little to lose.
-  const bool is_burst = !scan.is_stage && now - backlog.since + scan.Remaining(now) < kLongestBurst;
-  if (wait < kWorthStealing || is_burst) share = 0;
-  for (const uint32_t unit : wanted.units()) {
+  // Fewer may be left than the coordinator knew.
+  const bool has_begun = scan.units_started > 0;
+  const size_t share = std::min<size_t>(steal.most(), has_begun ? (scan.unstarted.size() + 1) / 2 : SIZE_MAX);
+  for (const uint32_t unit : steal.units()) {
     if (std::cmp_less(yielded.units_size(), share) && scan.unstarted.erase(unit) > 0) yielded.add_units(unit);
   }
-  if (yielded.units_size() > 0) backlog.last_yield = now;
-  effects_.Send(scan.key.first, std::move(reply));
+  link_free_at_ = std::max(link_free_at_, now) + Duration(steal.unit_link_us()) * yielded.units_size();
+  SendWithStatus(scan, std::move(reply), now);
 }
 
 void ScanQueue::YieldAll(Scan& scan) {
@@ -164,21 +155,26 @@ void ScanQueue::YieldAll(Scan& scan) {
   effects_.Send(scan.key.first, std::move(message));
 }
 
-void ScanQueue::Heartbeat() {
+void ScanQueue::Heartbeat(Instant now) {
   for (const auto& [key, scan] : scans_) {
     if (scan->turns > 0 || scan->runnable()) continue;
     if (++scan->idle_heartbeats == kIdleAfter / kHeartbeatPeriod) scan->attachment->OnIdle();
   }
   for (const auto& [id, link] : links_) {
     const auto scan = scans_.lower_bound({id, 0});
-    if (link.has_outputs() || (scan != scans_.end() && scan->first.first == id)) SendStatus(id);
+    const bool has_scans = scan != scans_.end() && scan->first.first == id;
+    if (has_scans || link.has_outputs() || link.told != idleness()) SendStatus(id, now);
   }
 }
 
-void ScanQueue::Drain() {
+void ScanQueue::Drain(Instant now) {
   draining_ = true;
-  for (const LinkId link : links_ | std::views::keys) SendStatus(link);
+  for (const LinkId link : links_ | std::views::keys) SendStatus(link, now);
   for (const auto& [key, scan] : scans_) YieldAll(*scan);
+}
+
+bool ScanQueue::needs_heartbeat() const {
+  return has_scans() || std::ranges::any_of(links_, [&](const auto& link) { return link.second.told != idleness(); });
 }
 
 bool ScanQueue::has_outputs() const { return std::ranges::any_of(links_ | std::views::values, &Link::has_outputs); }
@@ -242,7 +238,6 @@ void ScanQueue::OnStuck(Turn& turn) {
   ++turn.scan->stuck_turns;
   --turns_[turn.lane];
   ++turns_[turn.lane = turn.scan->lane = Lane::kLong];
-  AnnounceIdleness();
 }
 
 void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now) {
@@ -264,12 +259,12 @@ void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant no
     scan.credit_bytes -= std::ssize(batch.output());
     batch.mutable_units()->Assign(turn.units.begin(), turn.units.end());
     batch.set_group(turn.group);
+    batch.set_setup_us(turn.setup.count());
     batch.set_elapsed_us((now - turn.began).count());
     pb::FromWorker message = scan.NewMessage();
     *message.mutable_batch() = std::move(batch);
-    effects_.Send(scan.key.first, std::move(message));
+    SendWithStatus(scan, std::move(message), now);
   }
-  AnnounceIdleness();
 }
 
 void ScanQueue::Fail(const Turn& turn, const Error& error, std::optional<uint64_t> unreadable) {
@@ -278,7 +273,6 @@ void ScanQueue::Fail(const Turn& turn, const Error& error, std::optional<uint64_
     SendFailure(turn.scan->key, error, unreadable);
     Drop(turn.scan->key);
   }
-  AnnounceIdleness();
 }
 
 void ScanQueue::Adopted(LinkId link, uint64_t move, pb::Outputs copies) {
@@ -311,26 +305,35 @@ void ScanQueue::SendFailure(Key key, const Error& error, std::optional<uint64_t>
   effects_.Send(key.first, std::move(message));
 }
 
-void ScanQueue::SendStatus(LinkId link) {
-  pb::FromWorker message;
-  pb::FromWorker::Status& status = *message.mutable_status();
-  status.set_idle(idle(Lane::kShort));
-  status.set_has_long_work(!idle(Lane::kLong));
+pb::FromWorker::Status ScanQueue::TakeStatus(LinkId link, Instant now) {
+  const Idleness idle = links_.at(link).told.emplace(idleness());
+  pb::FromWorker::Status status;
+  status.set_idle(idle.first);
+  status.set_has_long_work(!idle.second);
   status.set_draining(draining_);
   status.set_partition_bytes(partition_bytes_);
+  status.set_fetch_bytes_per_second(effects_.FetchBytesPerSecond());
+  status.set_link_booked_us(std::max(link_free_at_ - now, 0us).count());
+  return status;
+}
+
+void ScanQueue::SendStatus(LinkId link, Instant now) {
+  pb::FromWorker message;
+  *message.mutable_status() = TakeStatus(link, now);
   for (auto next = scans_.lower_bound({link, 0}); next != scans_.end() && next->first.first == link; ++next) {
-    if (next->second->open_units == 0) continue;
-    auto& progress = *status.add_progress();
-    progress.set_scan(next->first.second);
-    progress.set_open_units(next->second->open_units);
+    const Scan& scan = *next->second;
+    if (scan.open_units > 0 || scan.runnable()) scan.Report(*message.mutable_status(), now);
   }
   effects_.Send(link, std::move(message));
 }
 
-void ScanQueue::AnnounceIdleness() {
-  const std::pair now_idle(idle(Lane::kShort), idle(Lane::kLong));
-  if (std::exchange(announced_idle_, now_idle) == now_idle) return;
-  for (const LinkId link : links_ | std::views::keys) SendStatus(link);
+void ScanQueue::SendWithStatus(const Scan& scan, pb::FromWorker message, Instant now) {
+  const LinkId link = scan.key.first;
+  // A large batch may be overtaken, and would bring old news.
+  if (message.batch().output().size() > kLargeBatchBytes) effects_.Send(link, std::exchange(message, {}));
+  *message.mutable_status() = TakeStatus(link, now);
+  scan.Report(*message.mutable_status(), now);
+  effects_.Send(link, std::move(message));
 }
 
 }  // namespace varve::schedule

@@ -12,6 +12,7 @@
 #include "base/time.h"
 #include "columns/unit.h"
 #include "schedule/messages.pb.h"
+#include "schedule/thresholds.h"
 
 namespace varve::schedule {
 
@@ -22,7 +23,8 @@ using OutputId = uint64_t;
 // them to end a unit or a read from the store, and the operating system still gives them a share.
 enum class Lane { kShort, kLong };
 
-// Decides which unit a worker's threads scan next, when a batch ends and what is given to thieves. No I/O and no lock.
+// Decides which unit a worker's threads scan next, when a batch ends, and what coordinators are told. No I/O and no
+// lock.
 class ScanQueue {
  public:
   // What the driver keeps for a scan.
@@ -46,6 +48,8 @@ class ScanQueue {
     virtual void Discard(OutputId) {}
     // Ends with a call of Adopted.
     virtual void Adopt(LinkId, uint64_t /*move*/, pb::ToWorker::Adopt) {}
+    virtual void Shun(const std::string& /*address*/) {}
+    virtual uint64_t FetchBytesPerSecond() { return kAssumedBytesPerSecond; }
   };
 
   struct Scan;
@@ -70,13 +74,13 @@ class ScanQueue {
   explicit ScanQueue(Effects& effects, uint64_t partition_bytes = 0, size_t threads = 1)
       : effects_(effects), partition_bytes_(partition_bytes), threads_(threads) {}
 
-  void OpenLink(LinkId link);
+  void OpenLink(LinkId link, Instant now);
   void CloseLink(LinkId link);
   void Receive(LinkId link, pb::ToWorker message, Instant now);
-  // Call every kHeartbeatPeriod while has_scans().
-  void Heartbeat();
+  // Call every kHeartbeatPeriod while needs_heartbeat().
+  void Heartbeat(Instant now);
   // Gives back all unstarted units, now and whenever more arrive.
-  void Drain();
+  void Drain(Instant now);
 
   // Each turn ends with Finish or Fail.
   std::optional<Turn> BeginTurn(Lane lane, Instant now);
@@ -93,6 +97,7 @@ class ScanQueue {
   void Adopted(LinkId link, uint64_t move, pb::Outputs copies);
 
   bool has_scans() const { return !scans_.empty() || has_outputs(); }
+  bool needs_heartbeat() const;
   // Kept, or on their way here.
   bool has_outputs() const;
   bool has_runnable(Lane lane) const;
@@ -100,28 +105,28 @@ class ScanQueue {
 
  private:
   using Key = std::pair<LinkId, uint64_t>;
+  using Idleness = std::pair<bool, bool>;  // Of each lane.
 
   struct Link {
     std::set<OutputId> outputs;
     size_t adoptions = 0;
+    // What its coordinator believes. An assignment makes it forget.
+    std::optional<Idleness> told;
 
     bool has_outputs() const { return !outputs.empty() || adoptions > 0; }
   };
 
-  // A lane's time without a pause. One that thieves made does not count, or a hot file would keep falling back on us.
-  struct Backlog {
-    Instant since;
-    Instant last_yield;
-  };
-
   void Assign(Key key, pb::ToWorker::Assign& assign, Instant now);
-  void YieldToThief(Scan& scan, const pb::Units& wanted, Instant now);
+  void YieldToThief(Scan& scan, const pb::ToWorker::Steal& steal, Instant now);
   void YieldAll(Scan& scan);
   bool ShouldMakeWay(const Turn& turn, Instant now) const;
   void Drop(Key key);
   void SendFailure(Key key, const Error& error, std::optional<uint64_t> unreadable = std::nullopt);
-  void SendStatus(LinkId link);
-  void AnnounceIdleness();
+  Idleness idleness() const { return {idle(Lane::kShort), idle(Lane::kLong)}; }
+  // Without any scan's progress.
+  pb::FromWorker::Status TakeStatus(LinkId link, Instant now);
+  void SendStatus(LinkId link, Instant now);
+  void SendWithStatus(const Scan& scan, pb::FromWorker message, Instant now);
 
   Effects& effects_;
   const uint64_t partition_bytes_;
@@ -129,9 +134,8 @@ class ScanQueue {
   std::map<LinkId, Link> links_;
   std::map<Key, std::shared_ptr<Scan>> scans_;
   std::map<Lane, size_t> turns_ = {{Lane::kShort, 0}, {Lane::kLong, 0}};
-  std::map<Lane, Backlog> backlogs_;
+  Instant link_free_at_;
   bool draining_ = false;
-  std::pair<bool, bool> announced_idle_ = {true, true};  // Of each lane.
 };
 
 }  // namespace varve::schedule

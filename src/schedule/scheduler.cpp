@@ -6,34 +6,6 @@
 #include "schedule/thresholds.h"
 
 namespace varve::schedule {
-namespace {
-
-// The idle workers that may take from one scan.
-class Thieves {
- public:
-  Thieves(std::vector<WorkerId> ids, const Workers& workers) : ids_(std::move(ids)) {
-    for (const WorkerId id : ids_) seeds_.push_back(workers.at(id).seed);
-  }
-
-  // The one that the file ranks highest, or kNobody. It is added to `taken`.
-  WorkerId Take(catalog::FileId file, std::set<WorkerId>& taken) {
-    while (!ids_.empty()) {
-      const size_t best = placement::Owner(file, seeds_);
-      const WorkerId id = std::exchange(ids_[best], ids_.back());
-      seeds_[best] = seeds_.back();
-      ids_.pop_back();
-      seeds_.pop_back();
-      if (taken.insert(id).second) return id;
-    }
-    return kNobody;
-  }
-
- private:
-  std::vector<WorkerId> ids_;
-  std::vector<placement::WorkerSeed> seeds_;
-};
-
-}  // namespace
 
 void Scheduler::AddWorker(WorkerId id, Worker worker, Instant now) {
   worker.last_heard = now;
@@ -52,7 +24,8 @@ void Scheduler::Receive(WorkerId from, pb::FromWorker message, Instant now) {
   Worker& worker = workers_.at(from);
   worker.last_heard = now;
   worker.silent = false;
-  if (message.has_status()) return OnStatus(from, message.status(), now);
+  // Before the message can lead to an assignment, which makes the worker busy.
+  if (message.has_status()) worker.idle = message.status().idle();
   if (message.has_adopted()) {
     for (auto& [query, graph] : graphs_) graph.OnAdopted(message.scan(), *message.mutable_adopted());
   } else if (message.failure().has_unreadable()) {
@@ -60,24 +33,27 @@ void Scheduler::Receive(WorkerId from, pb::FromWorker message, Instant now) {
   } else if (const auto found = scans_.find(message.scan()); found != scans_.end()) {
     found->second.Receive(from, message, now);
     if (found->second.ended()) scans_.erase(found);
-    if (message.yielded().units_size() > 0 && now >= next_match_) MatchThieves(now);
   }
-  if (message.scan() < kFirstOwnId) return;
-  ReleaseUnclaimed(from, message);
-  AdvanceGraphs(now);
+  if (message.scan() >= kFirstOwnId) {
+    ReleaseUnclaimed(from, message);
+    AdvanceGraphs(now);
+  }
+  if (message.has_status()) OnStatus(from, message.status(), now);
 }
 
 void Scheduler::OnStatus(WorkerId from, const pb::FromWorker::Status& status, Instant now) {
   Worker& worker = workers_.at(from);
-  const bool became_idle = !worker.idle && status.idle();
-  worker.idle = status.idle();
   worker.has_long_work = status.has_long_work();
   worker.draining = status.draining();
   worker.partition_bytes = status.partition_bytes();
+  worker.fetch_bytes_per_second = std::max<uint64_t>(status.fetch_bytes_per_second(), 1);
+  worker.link_free_at = now + Duration(status.link_booked_us());
   for (const auto& progress : status.progress()) {
-    if (Scan* scan = Find(progress.scan())) scan->NoteProgress(from, progress.open_units());
+    if (Scan* scan = Find(progress.scan())) scan->NoteProgress(from, progress);
   }
-  if (became_idle && now >= next_match_) MatchThieves(now);
+  const auto waits = [](const Progress& progress) { return Duration(progress.wait_us()) >= kWorthStealing; };
+  const bool may_match = std::ranges::any_of(status.progress(), waits) || (status.idle() && had_backlogs_);
+  if (may_match && now >= next_match_) MatchThieves(now);
 }
 
 // The outputs of a batch that was not accepted, and copies that came too late.
@@ -176,28 +152,27 @@ void Scheduler::NoteIfSilent(WorkerId id, Instant awaited_since, Instant now) {
 
 void Scheduler::MatchThieves(Instant now) {
   next_match_ = now + kMatchPausePerWorker * std::ssize(workers_);
-  std::vector<WorkerId> thieves;
-  for (const auto& [id, worker] : workers_) {
-    if (worker.idle && worker.ready() && !worker.health.set_aside()) thieves.push_back(id);
-  }
-  if (thieves.empty()) return;
-
   std::vector<std::pair<Scan::Backlog, Scan*>> backlogs;
   for (auto& [id, scan] : scans_) {
     for (const Scan::Backlog& backlog : scan.Backlogs(now)) backlogs.emplace_back(backlog, &scan);
   }
-  std::ranges::stable_sort(backlogs, std::greater(), [](const auto& entry) { return entry.first.units; });
+  had_backlogs_ = !backlogs.empty();
+  if (backlogs.empty()) return;
+  std::ranges::stable_sort(backlogs, std::greater(), [](const auto& entry) { return entry.first.wait; });
 
-  std::map<Scan*, Thieves> able;
-  std::set<WorkerId> taken;
+  std::vector<WorkerId> idle;
+  for (const auto& [id, worker] : workers_) {
+    if (worker.idle && worker.ready() && !worker.health.set_aside()) idle.push_back(id);
+  }
+  std::map<Scan*, std::vector<WorkerId>> able;
   for (const auto& [backlog, scan] : backlogs) {
-    if (taken.size() == thieves.size()) return;
-    if (!able.contains(scan)) able.try_emplace(scan, scan->WhoCanTake(thieves), workers_);
-    // The runner-up for the victim's last file: for a query on one hot file, always the same few workers.
-    const Ledger& ledger = scan->ledger();
-    const catalog::FileId file = ledger.file(ledger.FileIndex(*ledger.HeldBy(backlog.worker).rbegin())).id();
-    if (const WorkerId thief = able.at(scan).Take(file, taken); thief != kNobody)
-      scan->Help(backlog.worker, thief, now);
+    if (idle.empty()) return;
+    if (!able.contains(scan)) able[scan] = scan->WhoCanTake(idle);
+    if (able[scan].empty()) continue;
+    const WorkerId thief = scan->Help(backlog.worker, able[scan], now);
+    if (thief == kNobody) continue;
+    std::erase(idle, thief);
+    for (auto& [each, thieves] : able) std::erase(thieves, thief);
   }
 }
 

@@ -53,6 +53,7 @@ class Scheduler : ScanRunner {
   ScanId next_own_id_ = kFirstOwnId;
   Instant last_tick_;
   Instant next_match_;
+  bool had_backlogs_ = false;  // At the last match.
   Instant awake_since_;
 };
 

@@ -51,6 +51,8 @@ inline constexpr Duration kLongUnit = 75ms;
 inline constexpr Duration kRunawayUnit = 2s;
 // So many such turns may go on beside each thread's own. Each holds some memory, and a little of a core.
 inline constexpr size_t kStuckTurnsPerThread = 8;
+// A larger batch takes milliseconds on a slow link, so other messages may overtake it.
+inline constexpr size_t kLargeBatchBytes = 256 << 10;
 // Enough reads under way to hide the store's latency.
 inline constexpr size_t kPrefetchUnits = 128;
 // A scan that waits for a slow client, or for other workers, gives up its hash tables after this long.
@@ -62,20 +64,34 @@ inline constexpr size_t kFewestWindows = 8;
 
 // Stealing and hedging.
 
-// For the victim to begin.
-inline constexpr Duration kStealPause = 5ms;
-// Its answer will not change sooner.
-inline constexpr Duration kPauseAfterRefusal = 15ms;
 // A thief must first open the plan and build its joins; less waiting than this is not worth sharing.
 inline constexpr Duration kWorthStealing = 20ms;
-// Work that is over within this time is a burst. Sending its columns to thieves would cost as much as scanning them.
-inline constexpr Duration kLongestBurst = 200ms;
-// The first units of a scan also wait for its joins and for the store.
-inline constexpr size_t kUnitsToJudgePace = 4;
+// What a thief reads from the store, the owner does not cache, so a dashboard's first scan is left alone.
+inline constexpr Duration kWorthStealingCold = 1s;
+// Sending a megabyte of Parquet's worth of columns costs each end about 1.5 ms of CPU. Scanning it must cost well more.
+// Dashboards take about 0.5 ms.
+inline constexpr Duration kLeastCpuPerMovedMb = 4ms;
+// A cold scan also converts, which a thief would do in vain.
+inline constexpr int kColdCpuFactor = 4;
+// A request costs about as much as this many bytes.
+inline constexpr uint64_t kBytesPerFetch = 64 << 10;
+// A link that is slower still would be full all the while, to gain less than a fifth.
+inline constexpr int kSlowestLinkOverScan = 4;
+// Until it is measured, and once the measurement is old: 1 Gbit/s.
+inline constexpr uint64_t kAssumedBytesPerSecond = 125'000'000;
+inline constexpr uint64_t kBytesToJudgeRate = 4 << 20;
+inline constexpr Duration kRateLifetime = 5min;
 // Keeps the message small. A thief that finishes them comes back.
 inline constexpr size_t kMostUnitsInOneSteal = 4096;
 // A healthy worker may take one slice before its first batch, and wait for one.
 inline constexpr Duration kShortestHedgeDelay = 2 * kLongestSlice;
+// One coordinator's hedges take at most one part in so many of a victim's link.
+inline constexpr int kHedgeLinkDivisor = 10;
+// A peer is left alone, and the store asked instead, once it has answered nothing for as long as a slow store read
+// takes. One that is only busy keeps answering, and asking twice would add to the load.
+inline constexpr Duration kPeerSilenceLimit = 400ms;
+inline constexpr Duration kLongestPeerRead = 10s;
+inline constexpr Duration kShunFor = 2s;
 // Matching passes over every worker, so with many of them it waits for more to fall idle, or for the next tick.
 inline constexpr Duration kMatchPausePerWorker = 10us;
 

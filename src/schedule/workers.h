@@ -8,6 +8,7 @@
 #include "base/time.h"
 #include "placement/rendezvous.h"
 #include "schedule/ledger.h"
+#include "schedule/thresholds.h"
 
 namespace varve::schedule {
 
@@ -37,7 +38,12 @@ struct Worker {
   uint64_t partition_bytes = 0;
   placement::WorkerSeed seed = placement::SeedOf(name);
 
+  uint64_t fetch_bytes_per_second = kAssumedBytesPerSecond;
+  Instant link_free_at;  // Of what thieves will fetch.
+  Instant hedge_after;   // Keeps hedges of its work within their budget.
+
   Instant last_heard;
+  Instant last_batch;
   bool idle = false;           // For every coordinator's queries, as far as we know.
   bool has_long_work = false;  // Which does not count against being idle.
   bool warming = false;

@@ -1,15 +1,15 @@
 #include "worker/peer_reads.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/error.h"
-#include "worker/handover/calls.h"
+#include "schedule/thresholds.h"
+#include "worker/handover.pb.h"
 #include "worker/services.h"
 
 namespace varve::worker {
 namespace {
 
-// Long enough for the owner to make a slow store read.
-constexpr Duration kPatience = 400ms;
-constexpr Duration kShunFor = 2s;
 constexpr size_t kCopiesOnDisk = 2;
 
 }  // namespace
@@ -30,23 +30,16 @@ void ServeChunks(net::Server& server, cache::ChunkReader& reader, PeerReads& pee
 }
 
 std::optional<cache::Found> PeerReads::ReadThrough(const std::string& owner, const cache::ChunkId& chunk) {
-  if (Shunned(owner)) return std::nullopt;
   pb::ChunkRead request;
   request.set_file(chunk.file);
   request.set_offset(chunk.range.offset);
   request.set_length(chunk.range.length);
   request.set_form(chunk.form);
-  try {
-    std::string reply =
-        caller_.Call(net::Address::Parse(owner), kChunkService, request.SerializeAsString(), kPatience).get();
-    if (reply.empty()) return std::nullopt;
-    const bool is_form = reply.back() != 0;
-    reply.pop_back();
-    return cache::Found{cache::Chunk::Of(std::move(reply)), is_form};
-  } catch (const Error&) {
-    Shun(owner);
-    return std::nullopt;
-  }
+  std::optional<std::string> reply = Ask(owner, kChunkService, request.SerializeAsString(), chunk.range.length);
+  if (!reply || reply->empty()) return std::nullopt;
+  const bool is_form = reply->back() != 0;
+  reply->pop_back();
+  return cache::Found{cache::Chunk::Of(std::move(*reply)), is_form};
 }
 
 std::optional<cache::Found> PeerReads::ReadOwn(const cache::ChunkId& chunk) {
@@ -54,11 +47,10 @@ std::optional<cache::Found> PeerReads::ReadOwn(const cache::ChunkId& chunk) {
   if (!chunk.form.empty()) request.mutable_read()->add_entries()->set_name(chunk.form);
   request.mutable_read()->add_entries()->set_name(cache::EntryName(chunk));
   for (const std::string& holder : neighbours_.OtherHolders(chunk.file)) {
-    if (Shunned(holder)) continue;
-    std::optional<pb::Entries> reply = HandoverCall(caller_, holder, request, kPatience).Await();
-    if (!reply) Shun(holder);
-    if (!reply || reply->entries().empty()) continue;
-    pb::Entry& entry = *reply->mutable_entries(0);
+    const auto reply = Ask(holder, kHandoverService, request.SerializeAsString(), chunk.range.length);
+    pb::Entries found;
+    if (!reply || !found.ParseFromString(*reply) || found.entries().empty()) continue;
+    pb::Entry& entry = *found.mutable_entries(0);
     return cache::Found{cache::Chunk::Of(std::move(*entry.mutable_content())), entry.name() == chunk.form};
   }
   return std::nullopt;
@@ -76,15 +68,51 @@ bool PeerReads::KeepsCopyOf(catalog::FileId file) const {
   return placement::RanksWithin(kCopiesOnDisk, file, placement::SeedOf(neighbours_.self()), view->staying.seeds());
 }
 
-bool PeerReads::Shunned(const std::string& peer) {
+void PeerReads::Shun(const std::string& peer) {
+  const Instant now = Now();
   const std::lock_guard lock(mutex_);
-  std::erase_if(shunned_until_, [now = Now()](const auto& entry) { return entry.second <= now; });
-  return shunned_until_.contains(peer);
+  std::erase_if(peers_, [&](const auto& entry) {
+    return std::max(entry.second.shunned_until, entry.second.last_answer + schedule::kPeerSilenceLimit) < now;
+  });
+  peers_[peer].shunned_until = now + schedule::kShunFor;
 }
 
-void PeerReads::Shun(const std::string& peer) {
+uint64_t PeerReads::BytesPerSecond() {
   const std::lock_guard lock(mutex_);
-  shunned_until_[peer] = Now() + kShunFor;
+  return rate_.BytesPerSecond(Now());
+}
+
+std::optional<std::string> PeerReads::Ask(const std::string& peer, const char* service, std::string request,
+                                          uint64_t bytes) {
+  const net::Address address = net::Address::Parse(peer);
+  std::unique_lock lock(mutex_);
+  if (Now() < peers_[peer].shunned_until) return std::nullopt;
+  rate_.Begin(Now());
+  lock.unlock();
+  std::future<std::string> call = caller_.Call(address, service, std::move(request), schedule::kLongestPeerRead);
+  std::optional<std::string> reply;
+  try {
+    if (AwaitWhileItAnswers(peer, call)) reply = call.get();
+  } catch (const Error& error) {
+    spdlog::debug("{} gave no chunk: {}", peer, error.what());
+  }
+  if (!reply) Shun(peer);
+  lock.lock();
+  rate_.End(reply && !reply->empty() ? bytes : 0, Now());
+  if (reply) peers_[peer].last_answer = Now();
+  return reply;
+}
+
+bool PeerReads::AwaitWhileItAnswers(const std::string& peer, const std::future<std::string>& reply) {
+  const Instant asked = Now();
+  while (reply.wait_for(schedule::kHeartbeatPeriod) == std::future_status::timeout) {
+    const std::lock_guard lock(mutex_);
+    const Peer& known = peers_[peer];
+    const Instant now = Now();
+    if (now < known.shunned_until || now - std::max(asked, known.last_answer) > schedule::kPeerSilenceLimit)
+      return false;
+  }
+  return true;
 }
 
 }  // namespace varve::worker

@@ -9,11 +9,12 @@
 #include "cache/chunk_reader.h"
 #include "net/caller.h"
 #include "net/server.h"
+#include "schedule/stealing.h"
 #include "worker/handover/neighbours.h"
 
 namespace varve::worker {
 
-// Where a cache miss looks before the store. Each read is empty if the peer lacks the chunk, fails or is slow; after
+// Where a cache miss looks before the store. Each read is empty if the peer lacks the chunk, fails or is silent; after
 // the last two, that peer is left alone for a while. Thread-safe.
 class PeerReads {
  public:
@@ -29,14 +30,24 @@ class PeerReads {
   // warehouse would end up with the same chunks in all of its caches.
   bool KeepsCopyOf(catalog::FileId file) const;
 
- private:
-  bool Shunned(const std::string& peer);
   void Shun(const std::string& peer);
+  uint64_t BytesPerSecond();
+
+ private:
+  struct Peer {
+    Instant last_answer;
+    Instant shunned_until;
+  };
+
+  // Empty if the peer is shunned, fails or falls silent. The reply is expected to stand for `bytes` of a file.
+  std::optional<std::string> Ask(const std::string& peer, const char* service, std::string request, uint64_t bytes);
+  bool AwaitWhileItAnswers(const std::string& peer, const std::future<std::string>& reply);
 
   net::Caller& caller_;
   const Neighbours& neighbours_;
   std::mutex mutex_;
-  std::map<std::string, Instant> shunned_until_;
+  std::map<std::string, Peer> peers_;  // Those that were asked lately.
+  schedule::FetchRate rate_;
 };
 
 // The owner's side of ReadThrough.

@@ -14,23 +14,34 @@ constexpr size_t kAdoptionsAtOnce = 8;
 // Unique while the link is open, which is as long as the queue knows it.
 schedule::LinkId IdOf(const net::LinkPtr& link) { return std::bit_cast<uintptr_t>(link.get()); }
 
+Duration ThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_nsec / 1000);
+}
+
 // The files that a scan has assigned to this worker, each with its owner's address unless that is this worker. Whatever
 // else the scan reads is of a joined table. Fetches may outlive their scan.
 class Owners {
  public:
-  void Set(catalog::FileId file, const std::string& owner) {
+  struct Owner {
+    std::string address;
+    bool cold = false;
+  };
+
+  void Set(const schedule::pb::FileWork& work) {
     const std::lock_guard lock(mutex_);
-    owners_[file] = owner;
+    owners_[work.file().id()] = {work.owner(), work.cold()};
   }
 
-  std::optional<std::string> Find(catalog::FileId file) {
+  std::optional<Owner> Find(catalog::FileId file) {
     const std::lock_guard lock(mutex_);
     return owners_.contains(file) ? std::optional(owners_.at(file)) : std::nullopt;
   }
 
  private:
   std::mutex mutex_;
-  std::map<catalog::FileId, std::string> owners_;
+  std::map<catalog::FileId, Owner> owners_;
 };
 
 }  // namespace
@@ -43,17 +54,18 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
         plan_(std::move(*first.mutable_plan())),
         shuffles_(first.has_shuffle() ? service.shuffles_.Open(std::move(*first.mutable_shuffle())) : nullptr) {
     reads_->ask_peer = [owners = owners_, &peers = service.peers_](const cache::ChunkId& chunk) {
-      const std::optional<std::string> owner = owners->Find(chunk.file);
+      const std::optional<Owners::Owner> owner = owners->Find(chunk.file);
       if (!owner) return peers.ReadJoined(chunk);
-      return owner->empty() ? peers.ReadOwn(chunk) : peers.ReadThrough(*owner, chunk);
+      if (owner->address.empty()) return peers.ReadOwn(chunk);
+      return owner->cold ? std::nullopt : peers.ReadThrough(owner->address, chunk);
     };
     reads_->is_borrowed = [owners = owners_, &peers = service.peers_](catalog::FileId file) {
-      return !owners->Find(file).value_or("").empty() && !peers.KeepsCopyOf(file);
+      return !owners->Find(file).value_or(Owners::Owner()).address.empty() && !peers.KeepsCopyOf(file);
     };
     reads_->is_joined = [owners = owners_](catalog::FileId file) { return !owners->Find(file); };
   }
 
-  void OnWork(const schedule::pb::FileWork& work) override { owners_->Set(work.file().id(), work.owner()); }
+  void OnWork(const schedule::pb::FileWork& work) override { owners_->Set(work); }
   void OnDropped() override {
     reads_->cancel.Cancel(Error(sqlstate::kCanceled, "the scan has ended"));
     service_.FreeUnlocked(lane_, shared_from_this());
@@ -106,7 +118,10 @@ class ScanService::TurnUnits : public columns::UnitSource {
   TurnUnits(ScanService& service, schedule::ScanQueue::Turn& turn, exec::OpenFragment& fragment)
       : service_(service), turn_(turn), fragment_(fragment) {}
 
+  Duration CpuSinceFirstUnit() const { return cpu_at_first_unit_ ? ThreadCpuTime() - *cpu_at_first_unit_ : 0s; }
+
   std::optional<columns::Unit> Next() override {
+    if (!cpu_at_first_unit_) cpu_at_first_unit_ = ThreadCpuTime();
     std::unique_lock lock(service_.mutex_);
     auto step = service_.queue_.NextUnit(turn_, Now());
     lock.unlock();
@@ -119,6 +134,7 @@ class ScanService::TurnUnits : public columns::UnitSource {
   ScanService& service_;
   schedule::ScanQueue::Turn& turn_;
   exec::OpenFragment& fragment_;
+  std::optional<Duration> cpu_at_first_unit_;
 };
 
 ScanService::ScanService(net::EventLoop& loop, net::Server& server, exec::Executor& executor, PeerReads& peers,
@@ -134,7 +150,7 @@ ScanService::ScanService(net::EventLoop& loop, net::Server& server, exec::Execut
   handlers.on_open = [this](const net::LinkPtr& link) {
     const std::lock_guard lock(mutex_);
     links_[IdOf(link)] = link;
-    queue_.OpenLink(IdOf(link));
+    queue_.OpenLink(IdOf(link), Now());
   };
   handlers.on_message = [this](const net::LinkPtr& link, std::string bytes) { Receive(link, bytes); };
   handlers.on_close = [this](const net::LinkPtr& link) {
@@ -154,7 +170,7 @@ ScanService::~ScanService() {
 void ScanService::Drain(Duration patience, Duration patience_with_outputs) {
   const Instant began = Now();
   std::unique_lock lock(mutex_);
-  queue_.Drain();
+  queue_.Drain(began);
   while (queue_.has_scans()) {
     const bool has_outputs = queue_.has_outputs() || !queue_.idle(schedule::Lane::kLong);
     if (Now() - began > (has_outputs ? patience_with_outputs : patience)) return;
@@ -200,11 +216,11 @@ void ScanService::Receive(const net::LinkPtr& link, const std::string& bytes) {
 }
 
 void ScanService::KeepHeartbeat() {
-  if (!queue_.has_scans() || std::exchange(heartbeat_scheduled_, true)) return;
+  if (!queue_.needs_heartbeat() || std::exchange(heartbeat_scheduled_, true)) return;
   loop_.After(schedule::kHeartbeatPeriod, [this] {
     const std::lock_guard lock(mutex_);
     heartbeat_scheduled_ = false;
-    queue_.Heartbeat();
+    queue_.Heartbeat(Now());
     threads_.ReplaceStuck(queue_);
     WakeThreads();
     KeepHeartbeat();
@@ -243,6 +259,7 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
       for (const columns::Unit& unit : ahead) fragment.Prefetch(unit);
       TurnUnits units(*this, *turn, fragment);
       scan.SetOutput(fragment.Run(units), batch);
+      batch.set_cpu_us(units.CpuSinceFirstUnit().count());
     } catch (...) {
       lock.lock();
       thread.turn = nullptr;

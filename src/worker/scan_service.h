@@ -36,6 +36,8 @@ class ScanService : schedule::ScanQueue::Effects {
   std::shared_ptr<schedule::ScanQueue::Attachment> Attach(schedule::pb::ToWorker::Assign& first) override;
   void Discard(schedule::OutputId output) override;
   void Adopt(schedule::LinkId link, uint64_t move, schedule::pb::ToWorker::Adopt request) override;
+  void Shun(const std::string& address) override { peers_.Shun(address); }
+  uint64_t FetchBytesPerSecond() override { return peers_.BytesPerSecond(); }
 
   void Receive(const net::LinkPtr& link, const std::string& bytes);
   void FreeUnlocked(schedule::Lane lane, std::shared_ptr<void> garbage);

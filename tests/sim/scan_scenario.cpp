@@ -137,7 +137,7 @@ class ScanCluster {
   }
 
   void Retire(ScanWorker& worker) {
-    worker.queue().Drain();
+    worker.queue().Drain(world_.now());
     world_.After(std::max(worker.busy_until - world_.now(), Duration()) + kLongestFault,
                  [&worker] { worker.Crash(1ms); });
   }
@@ -226,7 +226,7 @@ class ScanCluster {
 
   // It drains for half of `duration`, and is away for the rest.
   void Leave(ScanWorker& worker, Duration duration) {
-    worker.process.Run([&worker] { worker.queue().Drain(); });
+    worker.process.Run([this, &worker] { worker.queue().Drain(world_.now()); });
     world_.After(duration / 2, [=, this, &worker] { Restart(worker, duration / 2); });
   }
 

@@ -29,7 +29,7 @@ class ScanWorker : schedule::ScanQueue::Effects {
     queue_.emplace(static_cast<Effects&>(*this), kPartitionBytes);
     free_threads_ = threads_;
     busy_until = world_.now();
-    process.Every(schedule::kHeartbeatPeriod, [this] { queue_->Heartbeat(); });
+    process.Every(schedule::kHeartbeatPeriod, [this] { queue_->Heartbeat(world_.now()); });
   }
 
   void Crash(Duration noticed_within) {
@@ -43,7 +43,7 @@ class ScanWorker : schedule::ScanQueue::Effects {
       queue_->CloseLink(id);
       links_.erase(id);
     });
-    queue_->OpenLink(id);
+    queue_->OpenLink(id, world_.now());
   }
 
   void Receive(schedule::LinkId id, const schedule::pb::ToWorker& message) {
@@ -139,6 +139,7 @@ class ScanWorker : schedule::ScanQueue::Effects {
   void Finish(Thread& thread) {
     schedule::pb::FromWorker::Batch batch;
     batch.set_output(thread.output + std::string(padding_bytes, ' '));
+    batch.set_cpu_us((world_.now() - thread.turn.began).count());
     if (thread.scan().plan) SetStageOutput(thread, batch);
     queue_->Finish(thread.turn, std::move(batch), world_.now());
     FreeThread();

@@ -1,6 +1,7 @@
 #include "sim/load/worker.h"
 
 #include <cmath>
+#include <unordered_set>
 
 #include "schedule/thresholds.h"
 
@@ -15,8 +16,6 @@ constexpr double kCpuPerExcludedUnit = 10e-6;
 constexpr double kCpuPerBatch = 150e-6;
 constexpr double kCpuPerByteFromDisk = 0.25e-9;
 constexpr size_t kMostPrefetches = 128;
-constexpr Duration kPeerPatience = 400ms;
-constexpr Duration kShunFor = 2s;
 
 double BytesPerSecond(double mbit) { return mbit * 1e6 / 8; }
 uint64_t Megabytes(double count) { return static_cast<uint64_t>(count * 1e6); }
@@ -45,18 +44,21 @@ Connection& Site::Between(Host& from, Host& to, bool for_data) {
 struct Worker::OpenScan : schedule::ScanQueue::Attachment {
   explicit OpenScan(const Shape& shape) : shape(shape) {}
 
-  void OnWork(const schedule::pb::FileWork& work) override { owners[work.file().id()] = work.owner(); }
+  void OnWork(const schedule::pb::FileWork& work) override { files[work.file().id()] = work; }
   void OnDropped() override { dropped = true; }
 
   const Shape& shape;
-  std::map<catalog::FileId, std::string> owners;
+  std::map<catalog::FileId, schedule::pb::FileWork> files;
+  schedule::pb::FromWorker::Batch counters;
   std::optional<Instant> set_up_at;
+  std::unordered_set<uint64_t> fetched;
   bool dropped = false;
 };
 
 struct Worker::Thread {
   schedule::ScanQueue::Turn turn;
   std::shared_ptr<OpenScan> scan = std::static_pointer_cast<OpenScan>(turn.attachment);
+  double cpu = 0;
 };
 
 Worker::Worker(Site& site, size_t index)
@@ -68,7 +70,7 @@ Worker::Worker(Site& site, size_t index)
       memory_(Megabytes(site.setting.memory_mb)),
       disk_(Megabytes(site.setting.disk_mb)) {
   host.slowness = InSeconds(world_.random.Between(1s, Seconds(site.setting.slowest)));
-  host.process.Every(schedule::kHeartbeatPeriod, [this] { queue_.Heartbeat(); });
+  host.process.Every(schedule::kHeartbeatPeriod, [this] { queue_.Heartbeat(world_.now()); });
 }
 
 void Worker::Preload(catalog::FileId file) {
@@ -80,7 +82,7 @@ void Worker::Preload(catalog::FileId file) {
 
 void Worker::Accept(schedule::LinkId link, Host& coordinator, Receiver receive) {
   links_[link] = {&site_.Between(host, coordinator, false), std::move(receive)};
-  queue_.OpenLink(link);
+  queue_.OpenLink(link, world_.now());
 }
 
 void Worker::Receive(schedule::LinkId link, schedule::pb::ToWorker message) {
@@ -122,7 +124,9 @@ void Worker::Step(const std::shared_ptr<Thread>& thread) {
     return ScanUnit(thread, {step->unit.file.id(), step->unit.row_group}, 0);
   }
   host.process.After(host.Compute(kCpuPerBatch, world_.now()), [this, thread] {
-    schedule::pb::FromWorker::Batch batch;
+    auto batch =
+        thread->turn.units.empty() ? schedule::pb::FromWorker::Batch() : std::exchange(thread->scan->counters, {});
+    batch.set_cpu_us(Seconds(thread->cpu).count());
     batch.set_output(std::to_string(thread->scan->shape.batch_bytes));
     queue_.Finish(thread->turn, std::move(batch), world_.now());
     --threads_at_work_[thread->turn.lane];
@@ -135,10 +139,14 @@ void Worker::ScanUnit(const std::shared_ptr<Thread>& thread, Chunk unit, size_t 
   const bool reads = site_.Reads(shape, unit.row_group) && !thread->scan->dropped;
   while (reads && columns_read < shape.columns.size()) {
     unit.column = shape.columns[columns_read++];
+    auto& counters = thread->scan->counters;
+    if (Has(unit) && !thread->scan->fetched.contains(unit.key()))
+      counters.set_bytes_from_cache(counters.bytes_from_cache() + site_.StoredBytes(unit.column));
     if (memory_.Use(unit.key())) continue;
     return Read(unit, thread->scan, [=, this] { ScanUnit(thread, unit, columns_read); });
   }
   const double cpu = reads ? shape.cpu_per_row * site_.rows_per_unit : kCpuPerExcludedUnit;
+  thread->cpu += cpu;
   host.process.After(host.Compute(cpu, world_.now()), [this, thread] { Step(thread); });
 }
 
@@ -167,39 +175,60 @@ void Worker::Fetch(Chunk chunk, const std::shared_ptr<OpenScan>& scan, Done done
   std::vector<Done>& waiting = fetches_[chunk.key()];
   waiting.push_back(std::move(done));
   if (waiting.size() > 1) return;
+  if (scan) scan->fetched.insert(chunk.key());
   const bool keeps = placement::RanksWithin(2, chunk.file, site_.seeds[index_], site_.seeds);
   const Done got = [=, this] {
     memory_.Put(chunk.key(), site_.ChunkBytes(chunk.column));
     if (keeps) disk_.Put(chunk.key(), site_.ChunkBytes(chunk.column));
     for (const auto fetch = fetches_.extract(chunk.key()); const Done& each : fetch.mapped()) each();
   };
-  const std::string named = scan ? scan->owners.at(chunk.file) : "";
-  const size_t owner = named.empty() ? placement::Owner(chunk.file, site_.seeds) : std::stoull(named);
-  if (owner == index_ || world_.now() < shunned_until_[owner]) return AskStore(chunk, got);
-  AskPeer(*site_.workers[owner], chunk, got, [=, this] {
-    shunned_until_[owner] = world_.now() + kShunFor;
+  const schedule::pb::FileWork work = scan ? scan->files.at(chunk.file) : schedule::pb::FileWork();
+  const size_t owner = work.owner().empty() ? placement::Owner(chunk.file, site_.seeds) : std::stoull(work.owner());
+  const Done from_store = [=, this] {
+    if (scan) scan->counters.set_bytes_from_store(scan->counters.bytes_from_store() + site_.StoredBytes(chunk.column));
     AskStore(chunk, got);
-  });
+  };
+  if (owner == index_ || work.cold() || world_.now() < peers_[owner].shunned_until) return from_store();
+  if (scan) scan->counters.set_bytes_from_peers(scan->counters.bytes_from_peers() + site_.StoredBytes(chunk.column));
+  AskPeer(owner, chunk, got, from_store);
 }
 
-void Worker::AskPeer(Worker& peer, Chunk chunk, Done got, Done failed) {
+void Worker::Shun(const std::string& address) {
+  peers_[std::stoull(address)].shunned_until = world_.now() + schedule::kShunFor;
+}
+
+void Worker::AskPeer(size_t index, Chunk chunk, Done got, Done failed) {
+  Worker& peer = *site_.workers[index];
   if (!peer.host.process.up()) return failed();
-  const auto answered = std::make_shared<bool>(false);
+  const auto ended = std::make_shared<bool>(false);
+  rate_.Begin(world_.now());
   site_.Between(host, peer.host, false).Send(64, [=, this, &peer] {
     peer.Read(chunk, nullptr, [=, this, &peer] {
       site_.counts.peer_bytes += site_.ChunkBytes(chunk.column);
-      site_.Between(peer.host, host, true).Send(site_.ChunkBytes(chunk.column), [=] {
-        if (!std::exchange(*answered, true)) got();
+      site_.Between(peer.host, host, true).Send(site_.ChunkBytes(chunk.column), [=, this] {
+        peers_[index].last_answer = world_.now();
+        if (std::exchange(*ended, true)) return;
+        rate_.End(site_.StoredBytes(chunk.column), world_.now());
+        got();
       });
     });
   });
-  host.process.After(kPeerPatience, [=] {
-    if (!std::exchange(*answered, true)) failed();
+  AwaitPeer(index, ended, std::move(failed));
+}
+
+void Worker::AwaitPeer(size_t index, const std::shared_ptr<bool>& ended, Done failed) {
+  host.process.After(schedule::kPeerSilenceLimit, [=, this] {
+    if (*ended) return;
+    if (world_.now() - peers_[index].last_answer < schedule::kPeerSilenceLimit) return AwaitPeer(index, ended, failed);
+    *ended = true;
+    rate_.End(0, world_.now());
+    Shun(std::to_string(index));
+    failed();
   });
 }
 
 void Worker::AskStore(Chunk chunk, Done got) {
-  const auto bytes = static_cast<uint64_t>(kParquetShare * static_cast<double>(site_.ChunkBytes(chunk.column)));
+  const auto bytes = site_.StoredBytes(chunk.column);
   site_.counts.store_bytes += bytes;
   host.process.After(kStoreLatency, [=, this] {
     site_.Between(site_.store, host, true).Send(bytes, [=, this] {

@@ -5,6 +5,7 @@
 
 #include "placement/rendezvous.h"
 #include "schedule/scan_queue.h"
+#include "schedule/stealing.h"
 #include "sim/load/hardware.h"
 #include "sim/load/setting.h"
 
@@ -18,6 +19,9 @@ struct Site {
 
   Connection& Between(Host& from, Host& to, bool for_data);
   uint64_t ChunkBytes(Column column) const { return static_cast<uint64_t>(rows_per_unit * kColumnBytes[column]); }
+  uint64_t StoredBytes(Column column) const {
+    return static_cast<uint64_t>(rows_per_unit * kColumnBytes[column] * kParquetShare);
+  }
   bool Reads(const Shape& shape, uint32_t row_group) const { return !shape.one_store || row_group == 0; }
 
   const Setting setting;
@@ -61,10 +65,16 @@ class Worker : schedule::ScanQueue::Effects {
     uint32_t row_group;
     Column column;
   };
+  struct Peer {
+    Instant last_answer;
+    Instant shunned_until;
+  };
   using Done = std::function<void()>;
 
   void Send(schedule::LinkId link, schedule::pb::FromWorker message) override;
   std::shared_ptr<schedule::ScanQueue::Attachment> Attach(schedule::pb::ToWorker::Assign& first) override;
+  void Shun(const std::string& address) override;
+  uint64_t FetchBytesPerSecond() override { return rate_.BytesPerSecond(world_.now()); }
 
   void Wake();
   void Step(const std::shared_ptr<Thread>& thread);
@@ -75,7 +85,8 @@ class Worker : schedule::ScanQueue::Effects {
   // Brings it into memory. `scan` is null if a peer asks.
   void Read(Chunk chunk, const std::shared_ptr<OpenScan>& scan, Done done);
   void Fetch(Chunk chunk, const std::shared_ptr<OpenScan>& scan, Done done);
-  void AskPeer(Worker& peer, Chunk chunk, Done got, Done failed);
+  void AskPeer(size_t index, Chunk chunk, Done got, Done failed);
+  void AwaitPeer(size_t index, const std::shared_ptr<bool>& ended, Done failed);
   void AskStore(Chunk chunk, Done got);
 
   Site& site_;
@@ -88,7 +99,8 @@ class Worker : schedule::ScanQueue::Effects {
   std::map<schedule::LinkId, std::pair<Connection*, Receiver>> links_;
   std::map<schedule::Lane, size_t> threads_at_work_;
   std::unordered_map<uint64_t, std::vector<Done>> fetches_;
-  std::map<size_t, Instant> shunned_until_;
+  std::map<size_t, Peer> peers_;
+  schedule::FetchRate rate_;
 };
 
 }  // namespace varve::sim::load

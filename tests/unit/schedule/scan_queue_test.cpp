@@ -18,10 +18,12 @@ class ScanQueueTest : public ::testing::Test, public ScanQueue::Effects {
     int times_idle = 0;
   };
 
-  ScanQueueTest() { queue.OpenLink(kLink); }
+  ScanQueueTest() { queue.OpenLink(kLink, now); }
 
   void Send(LinkId, pb::FromWorker message) override {
-    if (!message.has_status()) sent.push_back(std::move(message));
+    ++messages;
+    if (message.has_status()) status = message.status();
+    if (message.kind_case() != pb::FromWorker::KIND_NOT_SET) sent.push_back(std::move(message));
   }
   std::shared_ptr<ScanQueue::Attachment> Attach(pb::ToWorker::Assign&) override {
     return std::make_shared<NoAttachment>();
@@ -54,6 +56,7 @@ class ScanQueueTest : public ::testing::Test, public ScanQueue::Effects {
     pb::ToWorker message;
     message.set_scan(scan);
     message.mutable_steal()->mutable_units()->Assign(wanted.begin(), wanted.end());
+    message.mutable_steal()->set_most(wanted.size());
     queue.Receive(kLink, message, now);
     return std::ranges::to<std::vector>(sent.back().yielded().units());
   }
@@ -61,6 +64,8 @@ class ScanQueueTest : public ::testing::Test, public ScanQueue::Effects {
   ScanQueue queue{*this};
   Instant now{1h};
   std::vector<pb::FromWorker> sent;
+  pb::FromWorker::Status status;
+  int messages = 0;
 };
 
 TEST_F(ScanQueueTest, ABatchEndsAfterOneSlice) {
@@ -117,48 +122,38 @@ TEST_F(ScanQueueTest, AScanThatStaysPausedIsToldToFreeItsTables) {
   auto turn = queue.BeginTurn(Lane::kShort, now).value();
   const int& times_idle = static_cast<NoAttachment&>(*turn.attachment).times_idle;
   queue.NextUnit(turn, now);
-  for (int i = 0; i < 100; ++i) queue.Heartbeat();
+  for (int i = 0; i < 100; ++i) queue.Heartbeat(now);
   EXPECT_EQ(times_idle, 0);
   pb::FromWorker::Batch batch;
   batch.set_output(std::string(100, 'x'));
   queue.Finish(turn, batch, now);
-  for (int i = 0; i < 100; ++i) queue.Heartbeat();
+  for (int i = 0; i < 100; ++i) queue.Heartbeat(now);
   EXPECT_EQ(times_idle, 1);
 }
 
-TEST_F(ScanQueueTest, AThiefGetsOnlyUnstartedUnitsAndOnlyWhenItPays) {
+TEST_F(ScanQueueTest, AThiefGetsOnlyUnstartedUnitsAndAtMostHalf) {
   Assign(1, 5);
   auto turn = queue.BeginTurn(Lane::kShort, now).value();
   queue.NextUnit(turn, now);
-  now += 1ms;
-  EXPECT_TRUE(Steal(1, {4, 3}).empty());
-  now += 50ms;
-  EXPECT_TRUE(Steal(1, {4, 3}).empty());
-  now += 150ms;
   EXPECT_EQ(Steal(1, {0, 4, 3, 2, 1}), (std::vector<uint32_t>{4, 3}));
 }
 
-TEST_F(ScanQueueTest, ALargeScanIsSharedAsSoonAsItsPaceIsKnown) {
-  Assign(1, 1000);
+TEST_F(ScanQueueTest, BuildingJoinsIsNoBacklog) {
+  Assign(1, 5);
   auto turn = queue.BeginTurn(Lane::kShort, now).value();
-  for (int i = 0; i < 4; ++i) {
-    EXPECT_TRUE(Steal(1, {999}).empty());
-    queue.NextUnit(turn, now);
-    now += 1ms;
-  }
-  EXPECT_EQ(Steal(1, {999}).size(), 1U);
+  queue.Heartbeat(now += 1s);
+  EXPECT_EQ(status.progress(0).wait_us(), 0);
+  queue.NextUnit(turn, now);
+  queue.Heartbeat(now += 1ms);
+  EXPECT_EQ(status.progress(0).wait_us(), 4'000);
 }
 
-TEST_F(ScanQueueTest, AWorkerThatOnlyThievesRelieveGoesOnSharingUntilARealPause) {
-  const auto shares = [&](uint64_t scan, Duration waited) {
-    Assign(scan, 2);
-    now += waited;
-    return Steal(scan, {0, 1}).size() == 2;
-  };
-  EXPECT_TRUE(shares(1, 200ms));
-  EXPECT_TRUE(shares(2, 10ms));
-  now += 20ms;
-  EXPECT_FALSE(shares(3, 10ms));
+TEST_F(ScanQueueTest, AShortScanCostsOneMessage) {
+  messages = 0;
+  Assign(1, 2);
+  RunTurn();
+  EXPECT_EQ(messages, 1);
+  EXPECT_TRUE(status.idle());
 }
 
 TEST_F(ScanQueueTest, AScanWithoutCreditWaitsAndBlocksNoOther) {
@@ -178,7 +173,7 @@ TEST_F(ScanQueueTest, DrainingGivesBackAllButTheBatchInHand) {
   Assign(1, 3);
   auto turn = queue.BeginTurn(Lane::kShort, now).value();
   queue.NextUnit(turn, now);
-  queue.Drain();
+  queue.Drain(now);
   EXPECT_EQ(sent.back().yielded().units_size(), 2);
   EXPECT_FALSE(queue.NextUnit(turn, now));
   queue.Finish(turn, {}, now);

@@ -1,0 +1,120 @@
+// How a scan uses idle workers: by stealing unstarted units, and by hedging those of a worker that is stuck.
+
+#include <algorithm>
+#include <ranges>
+
+#include "schedule/scan.h"
+#include "schedule/thresholds.h"
+
+namespace varve::schedule {
+
+std::vector<Scan::Backlog> Scan::Backlogs(Instant now) const {
+  std::vector<Backlog> backlogs;
+  if (!stealing_) return backlogs;
+  for (const auto& [worker, attempt] : attempts_) {
+    if (Throttled(attempt) || attempt.thief != kNobody) continue;
+    if ((MayYield(attempt) || Stuck(worker, attempt, now)) && !ledger_.HeldBy(worker).empty())
+      backlogs.push_back({worker, Duration(attempt.progress.wait_us())});
+  }
+  return backlogs;
+}
+
+// To the best thief that there could be.
+bool Scan::MayYield(const Attempt& attempt) const {
+  const Progress& progress = attempt.progress;
+  if (Duration(progress.wait_us()) < kWorthStealing) return false;
+  if (by_partition()) return UnitsWorthTaking(progress, pace_) > 0;
+  constexpr Route kFreeLink{.bytes_per_second = INT64_MAX, .thief_threads = 1024};
+  return UnitsWorthReadingCold(progress, pace_) > 0 || UnitsWorthFetching(progress, pace_, kFreeLink) > 0;
+}
+
+bool Scan::Stuck(WorkerId id, const Attempt& attempt, Instant now) const {
+  // A unit that is slow everywhere must not occupy every worker.
+  if (attempt.is_hedge || (hedges_ > 0 && !pace_.known())) return false;
+  const Duration delay = std::max(kShortestHedgeDelay, 2 * longest_batch_);
+  if (now - attempt.last_progress <= delay) return false;
+  const Worker& worker = workers_.at(id);
+  if (now < worker.hedge_after) return false;
+  // A worker that delivers for other scans is only busy, and so will a hedge make others.
+  if (attempt.progress.unstarted_units() > 0) return now - worker.last_batch > delay;
+  return attempt.progress.open_units() > 0;
+}
+
+std::vector<WorkerId> Scan::WhoCanTake(std::span<const WorkerId> thieves) const {
+  std::set<WorkerId> occupied = failed_;
+  if (stage_) occupied.insert_range(stage_->avoided);
+  for (const auto& [worker, attempt] : attempts_) {
+    if (attempt.thief != kNobody) occupied.insert(attempt.thief);
+    if (Throttled(attempt)) occupied.insert(worker);
+  }
+  const auto can_take = [&](WorkerId thief) {
+    if (occupied.contains(thief) || !ledger_.HeldBy(thief).empty()) return false;
+    const Worker& worker = workers_.at(thief);
+    return worker.warehouse == warehouse_ && !(is_long_ && worker.has_long_work);
+  };
+  return thieves | std::views::filter(can_take) | std::ranges::to<std::vector>();
+}
+
+WorkerId Scan::Help(WorkerId victim, std::span<const WorkerId> thieves, Instant now) {
+  Attempt& attempt = attempts_.at(victim);
+  const Progress& progress = attempt.progress;
+  std::vector<UnitId> units = AllHeld(victim);
+  // The runner-up for the victim's last file is the likeliest to have it.
+  const catalog::FileId last_file = ledger_.file(ledger_.FileIndex(units.back())).id();
+  const WorkerId thief =
+      std::ranges::max(thieves, {}, [&](WorkerId id) { return placement::Score(last_file, workers_.at(id).seed); });
+
+  const Route route = RouteOf(victim, thief, now);
+  if (const size_t most = by_partition() ? UnitsWorthTaking(progress, pace_) : 0) {
+    Steal(victim, thief, std::move(units), most);
+  } else if (const size_t most = UnitsWorthReadingCold(progress, pace_)) {
+    units.erase(units.begin(), units.end() - std::min<ptrdiff_t>(most, std::ssize(units)));
+    Steal(victim, thief, std::move(units), most);
+    attempt.thief_reads_cold = true;
+  } else if (const size_t most = UnitsWorthFetching(progress, pace_, route)) {
+    Steal(victim, thief, std::move(units), most, route.TimeFor(pace_.unit_bytes()));
+  } else if (!Stuck(victim, attempt, now) || !Hedge(victim, thief, now)) {
+    return kNobody;
+  }
+  return thief;
+}
+
+Route Scan::RouteOf(WorkerId victim, WorkerId thief, Instant now) const {
+  const Worker& from = workers_.at(victim);
+  const Worker& to = workers_.at(thief);
+  return {to.fetch_bytes_per_second, std::max(from.link_free_at - now, 0us), from.threads, to.threads};
+}
+
+void Scan::Steal(WorkerId victim, WorkerId thief, std::vector<UnitId> units, size_t most, Duration unit_link_time) {
+  // The files that rank the thief highest come first, so it steals the same ones each time and finds them cached.
+  // Within a file it takes the last row groups, which the victim would reach last.
+  const placement::WorkerSeed seed = workers_.at(thief).seed;
+  std::ranges::sort(units, std::greater(), [&](UnitId unit) {
+    return std::pair(placement::Score(ledger_.file(ledger_.FileIndex(unit)).id(), seed), unit);
+  });
+  pb::ToWorker message = NewMessage();
+  pb::ToWorker::Steal& steal = *message.mutable_steal();
+  for (const UnitId unit : units | std::views::take(kMostUnitsInOneSteal)) steal.add_units(unit);
+  steal.set_most(most);
+  steal.set_unit_link_us(unit_link_time.count());
+  Attempt& attempt = attempts_.at(victim);
+  attempt.thief = thief;
+  attempt.thief_reads_cold = false;
+  effects_.Send(victim, message);
+}
+
+// Only once the wait so far has cost as much as the fetch will, so that a wrong guess at most doubles the time.
+bool Scan::Hedge(WorkerId victim, WorkerId thief, Instant now) {
+  const std::vector<UnitId> units = AllHeld(victim);
+  const uint64_t bytes = pace_.known() ? pace_.unit_bytes() * units.size() : StoredBytes(units);
+  const Duration fetch = RouteOf(victim, thief, now).TimeFor(bytes);
+  if (now - attempts_.at(victim).last_progress < fetch) return false;
+  workers_.at(victim).hedge_after = now + kHedgeLinkDivisor * fetch;
+  ++hedges_;
+  Revoke(victim, units);
+  Reissue(units, victim, now, thief);
+  attempts_.at(thief).is_hedge = true;
+  return true;
+}
+
+}  // namespace varve::schedule
