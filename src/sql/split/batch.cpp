@@ -1,114 +1,253 @@
 #include "sql/split/batch.h"
 
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
 #include "sql/split/plan_tree.h"
 
+// A chunk is its number of rows and then its vectors. A vector is its NULLs, and streams of words: one for each word of
+// a fixed-size value or of an array of integers, such as an aggregate's state. A stream is its least word, a number of
+// bits, and each word's distance from the least in that many. So a sum of 24 bytes usually travels in 3 or 4.
 namespace varve::sql {
 namespace {
 
-constexpr duckdb::field_id_t kRowsField = 100;
-constexpr duckdb::field_id_t kColumnsField = 101;
+using duckdb::FlatVector;
+using duckdb::idx_t;
+using duckdb::PhysicalType;
+using duckdb::string_t;
+using duckdb::ValidityMask;
+using duckdb::Vector;
+
+// Up to this, one load of 8 bytes covers a word wherever it starts.
+constexpr int kMaxPackedBits = 56;
+constexpr size_t kMaxSharedPrefix = 32;
 
 void Require(bool sound) {
   if (!sound) throw duckdb::SerializationException("a batch is damaged");
 }
 
-// Reads what Vector::Serialize writes for a flat vector. Vector::Deserialize would trust its counts and offsets.
-class VectorReader {
- public:
-  VectorReader(duckdb::MemoryStream& stream, duckdb::Deserializer& fields) : stream_(stream), fields_(fields) {}
+// Calls `visit` with each stream's first word, its number of words, and the distance between them.
+void ForEachStream(Vector& vector, idx_t rows, size_t interleaved, auto&& visit) {
+  const size_t bytes = duckdb::GetTypeIdSize(vector.GetType().InternalType());
+  const size_t word_bytes = std::min(bytes, sizeof(uint64_t));
+  const size_t streams = interleaved * bytes / word_bytes;
+  const auto visit_as = [&]<typename Word>(Word) {
+    if (sizeof(Word) != word_bytes) return;
+    auto* words = reinterpret_cast<Word*>(vector.GetData());
+    for (size_t stream = 0; stream < streams; ++stream) visit(words + stream, rows / interleaved, streams);
+  };
+  visit_as(int8_t{});
+  visit_as(int16_t{});
+  visit_as(int32_t{});
+  visit_as(int64_t{});
+}
 
-  void ReadAll(duckdb::field_id_t field, auto&& vectors, duckdb::idx_t rows) {
-    ReadList(field, vectors.size(), [&](auto& list, duckdb::idx_t i) {
-      list.ReadObject([&](duckdb::Deserializer&) { Read(vectors[i], rows); });
-    });
+// Whether the array's places are better off with a stream each.
+bool IsState(const duckdb::LogicalType& array) {
+  constexpr size_t kMaxWords = 16;
+  return duckdb::ArrayType::GetChildType(array) == duckdb::LogicalType::UBIGINT &&
+         duckdb::ArrayType::GetSize(array) <= kMaxWords;
+}
+
+class VectorWriter {
+ public:
+  explicit VectorWriter(duckdb::MemoryStream& stream) : stream_(stream) {}
+
+  void WriteNumber(uint64_t number) {
+    for (; number >= 0x80; number >>= 7) stream_.Write(static_cast<uint8_t>(number | 0x80));
+    stream_.Write(static_cast<uint8_t>(number));
+  }
+
+  // Within a list every word takes a bit, so that a reader can tell from the bytes how many there may be.
+  void Write(Vector& vector, idx_t rows, bool in_list, size_t interleaved = 1) {
+    vector.Flatten(rows);
+    const ValidityMask& valid = FlatVector::Validity(vector);
+    const bool has_nulls = !valid.CheckAllValid(rows);
+    WriteNumber(has_nulls ? 1 : 0);
+    if (has_nulls) stream_.WriteData(duckdb::const_data_ptr_cast(valid.GetData()), (rows + 7) / 8);
+    auto write_stream = [&, place = size_t{0}](const auto* words, size_t count, size_t stride) mutable {
+      const size_t first = interleaved == 1 ? 0 : place++;
+      if (!has_nulls)
+        return WriteWords(count, in_list, [=](size_t i, int64_t) -> int64_t { return words[i * stride]; });
+      WriteWords(count, in_list, [&](size_t i, int64_t otherwise) -> int64_t {
+        return valid.RowIsValidUnsafe(i * interleaved + first) ? words[i * stride] : otherwise;
+      });
+    };
+    switch (vector.GetType().InternalType()) {
+      case PhysicalType::VARCHAR:
+        return WriteStrings(FlatVector::GetData<string_t>(vector), valid, rows, in_list);
+      case PhysicalType::STRUCT:
+        for (const auto& field : duckdb::StructVector::GetEntries(vector)) Write(*field, rows, in_list);
+        return;
+      case PhysicalType::ARRAY: {
+        const size_t size = duckdb::ArrayType::GetSize(vector.GetType());
+        return Write(duckdb::ArrayVector::GetEntry(vector), rows * size, in_list, IsState(vector.GetType()) ? size : 1);
+      }
+      default:
+        ForEachStream(vector, rows, interleaved, write_stream);
+    }
+    if (vector.GetType().InternalType() != PhysicalType::LIST) return;
+    WriteNumber(duckdb::ListVector::GetListSize(vector));
+    Write(duckdb::ListVector::GetEntry(vector), duckdb::ListVector::GetListSize(vector), true);
   }
 
  private:
-  enum Field : duckdb::field_id_t {
-    kHasNulls = 100,
-    kValidity = 101,
-    kData = 102,
-    kChildren = 103,
-    kArraySize = 103,
-    kArrayChild = 104,
-    kListSize = 104,
-    kListEntries = 105,
-    kListChild = 106,
-    kEntryOffset = 100,
-    kEntryLength = 101,
-  };
-
-  size_t unread() const { return stream_.GetCapacity() - stream_.GetPosition(); }
-
-  void ReadList(duckdb::field_id_t field, duckdb::idx_t count, auto read) {
-    duckdb::idx_t seen = 0;
-    fields_.ReadList(field, "", [&](duckdb::Deserializer::List& list, duckdb::idx_t i) {
-      Require(++seen <= count);
-      read(list, i);
-    });
-    Require(seen == count);
+  // `word(i, otherwise)` gives `otherwise` for a NULL.
+  void WriteWords(size_t count, bool in_list, const auto& word) {
+    int64_t least = INT64_MAX;
+    int64_t greatest = INT64_MIN;
+    for (size_t i = 0; i < count; ++i) {
+      least = std::min(least, word(i, INT64_MAX));
+      greatest = std::max(greatest, word(i, INT64_MIN));
+    }
+    if (least > greatest) least = greatest = 0;
+    const auto base = static_cast<uint64_t>(least);
+    int bits = std::max(std::bit_width(static_cast<uint64_t>(greatest) - base), in_list ? 1 : 0);
+    if (bits > kMaxPackedBits) bits = 64;
+    WriteNumber(base << 1 ^ static_cast<uint64_t>(least >> 63));
+    WriteNumber(bits);
+    if (bits == 0) return;
+    const size_t bytes = (count * bits + 7) / 8;
+    room_.resize(std::max(room_.size(), bytes + sizeof(uint64_t)));
+    uint8_t* out = room_.data();
+    uint64_t pending = 0;
+    for (size_t i = 0, pending_bits = 0; i < count; ++i) {
+      pending |= (static_cast<uint64_t>(word(i, least)) - base) << pending_bits;
+      pending_bits += bits;
+      duckdb::Store(pending, out);
+      out += pending_bits / 8;
+      pending = bits == 64 ? 0 : pending >> (pending_bits & ~size_t{7});
+      pending_bits %= 8;
+    }
+    stream_.WriteData(room_.data(), bytes);
   }
 
-  void Read(const duckdb::unique_ptr<duckdb::Vector>& out, duckdb::idx_t rows) { Read(*out, rows); }
-
-  void Read(duckdb::Vector& out, duckdb::idx_t rows) {
-    duckdb::ValidityMask& valid = duckdb::FlatVector::Validity(out);
-    const duckdb::idx_t room = std::max<duckdb::idx_t>(rows, STANDARD_VECTOR_SIZE);
-    valid.Reset(room);
-    if (fields_.ReadProperty<bool>(kHasNulls, "")) {
-      valid.Initialize(room);
-      fields_.ReadProperty(kValidity, "", duckdb::data_ptr_cast(valid.GetData()),
-                           duckdb::ValidityMask::ValidityMaskSize(rows));
+  // The start that all share, as keys and addresses often do, then the sizes and the bytes of the rest.
+  void WriteStrings(const string_t* strings, const ValidityMask& valid, idx_t rows, bool in_list) {
+    const auto view = [&](size_t row) { return std::string_view(strings[row].GetData(), strings[row].GetSize()); };
+    std::optional<std::string_view> shared;
+    for (size_t row = 0; row < rows && shared != ""; ++row) {
+      if (!valid.RowIsValid(row)) continue;
+      if (!shared) shared = view(row).substr(0, kMaxSharedPrefix);
+      if (!view(row).starts_with(*shared)) shared = {shared->begin(), std::ranges::mismatch(*shared, view(row)).in1};
     }
-    switch (const duckdb::PhysicalType type = out.GetType().InternalType()) {
-      case duckdb::PhysicalType::VARCHAR:
-        return ReadStrings(out, rows);
-      case duckdb::PhysicalType::STRUCT:
-        return ReadAll(kChildren, duckdb::StructVector::GetEntries(out), rows);
-      case duckdb::PhysicalType::LIST:
-        return ReadLists(out, rows);
-      case duckdb::PhysicalType::ARRAY: {
-        const duckdb::idx_t size = duckdb::ArrayType::GetSize(out.GetType());
-        Require(fields_.ReadProperty<uint64_t>(kArraySize, "") == size);
-        return ReadChild(kArrayChild, duckdb::ArrayVector::GetEntry(out), rows * size);
-      }
-      default:
-        fields_.ReadProperty(kData, "", out.GetData(), rows * duckdb::GetTypeIdSize(type));
+    const std::string_view prefix = shared.value_or("");
+    WriteNumber(prefix.size());
+    WriteBytes(prefix);
+    WriteWords(rows, in_list, [&](size_t row, int64_t otherwise) {
+      return valid.RowIsValid(row) ? static_cast<int64_t>(strings[row].GetSize() - prefix.size()) : otherwise;
+    });
+    for (size_t row = 0; row < rows; ++row) {
+      if (valid.RowIsValid(row)) WriteBytes(view(row).substr(prefix.size()));
     }
   }
 
-  void ReadChild(duckdb::field_id_t field, duckdb::Vector& child, duckdb::idx_t rows) {
-    fields_.ReadObject(field, "", [&](duckdb::Deserializer&) { Read(child, rows); });
-  }
-
-  void ReadStrings(duckdb::Vector& out, duckdb::idx_t rows) {
-    ReadList(kData, rows, [&](duckdb::Deserializer::List& list, duckdb::idx_t row) {
-      const auto length = list.ReadElement<uint32_t>();
-      Require(length <= unread());
-      const duckdb::string_t text(duckdb::const_char_ptr_cast(stream_.GetData() + stream_.GetPosition()), length);
-      duckdb::FlatVector::GetData<duckdb::string_t>(out)[row] = duckdb::StringVector::AddStringOrBlob(out, text);
-      stream_.SetPosition(stream_.GetPosition() + length);
-    });
-  }
-
-  void ReadLists(duckdb::Vector& out, duckdb::idx_t rows) {
-    const auto size = fields_.ReadProperty<uint64_t>(kListSize, "");
-    Require(size <= unread());
-    duckdb::ListVector::Reserve(out, size);
-    duckdb::ListVector::SetListSize(out, size);
-    ReadList(kListEntries, rows, [&](duckdb::Deserializer::List& list, duckdb::idx_t row) {
-      list.ReadObject([&](duckdb::Deserializer& entry) {
-        const auto offset = entry.ReadProperty<uint64_t>(kEntryOffset, "");
-        const auto length = entry.ReadProperty<uint64_t>(kEntryLength, "");
-        Require(offset <= size && length <= size - offset);
-        duckdb::ListVector::GetData(out)[row] = {offset, length};
-      });
-    });
-    ReadChild(kListChild, duckdb::ListVector::GetEntry(out), size);
+  void WriteBytes(std::string_view bytes) {
+    stream_.WriteData(duckdb::const_data_ptr_cast(bytes.data()), bytes.size());
   }
 
   duckdb::MemoryStream& stream_;
-  duckdb::Deserializer& fields_;
+  std::vector<uint8_t> room_;
+};
+
+// It trusts no count or offset.
+class VectorReader {
+ public:
+  explicit VectorReader(std::string_view& rest) : rest_(rest) {}
+
+  uint64_t ReadNumber() {
+    uint64_t number = 0;
+    for (int shift = 0;; shift += 7) {
+      Require(shift < 64);
+      const auto byte = static_cast<uint8_t>(Take(1)[0]);
+      number |= uint64_t{byte & 0x7fU} << shift;
+      if (byte < 0x80) return number;
+    }
+  }
+
+  void Read(Vector& out, idx_t rows, size_t interleaved = 1) {
+    ValidityMask& valid = FlatVector::Validity(out);
+    const idx_t room = std::max<idx_t>(rows, STANDARD_VECTOR_SIZE);
+    valid.Reset(room);
+    if (ReadNumber() != 0) {
+      valid.Initialize(room);
+      std::ranges::copy(Take((rows + 7) / 8), reinterpret_cast<char*>(valid.GetData()));
+    }
+    switch (out.GetType().InternalType()) {
+      case PhysicalType::VARCHAR:
+        return ReadStrings(out, rows);
+      case PhysicalType::STRUCT:
+        for (const auto& field : duckdb::StructVector::GetEntries(out)) Read(*field, rows);
+        return;
+      case PhysicalType::ARRAY: {
+        const size_t size = duckdb::ArrayType::GetSize(out.GetType());
+        return Read(duckdb::ArrayVector::GetEntry(out), rows * size, IsState(out.GetType()) ? size : 1);
+      }
+      default:
+        ForEachStream(out, rows, interleaved,
+                      [&](auto* words, size_t count, size_t stride) { ReadWords(words, count, stride); });
+    }
+    if (out.GetType().InternalType() == PhysicalType::LIST) ReadElements(out, rows);
+  }
+
+ private:
+  std::string_view Take(size_t bytes) {
+    Require(bytes <= rest_.size());
+    return std::exchange(rest_, rest_.substr(bytes)).substr(0, bytes);
+  }
+
+  template <typename Word>
+  void ReadWords(Word* out, size_t count, size_t stride) {
+    const uint64_t folded = ReadNumber();
+    const uint64_t base = folded >> 1 ^ (0 - (folded & 1));
+    const uint64_t bits = ReadNumber();
+    Require(bits <= kMaxPackedBits || bits == 64);
+    const char* packed = Take((count * bits + 7) / 8).data();
+    const size_t readable = rest_.data() + rest_.size() - packed;
+    const uint64_t mask = bits == 64 ? UINT64_MAX : (uint64_t{1} << bits) - 1;
+    for (size_t i = 0, bit = 0; i < count; ++i, bit += bits) {
+      uint64_t word = 0;
+      if (bit / 8 + sizeof(word) <= readable) [[likely]] {
+        std::memcpy(&word, packed + bit / 8, sizeof(word));
+      } else {
+        std::memcpy(&word, packed + bit / 8, readable - bit / 8);
+      }
+      out[i * stride] = static_cast<Word>(base + (word >> bit % 8 & mask));
+    }
+  }
+
+  void ReadStrings(Vector& out, idx_t rows) {
+    const std::string_view prefix = Take(ReadNumber());
+    Require(prefix.size() <= kMaxSharedPrefix);
+    sizes_.resize(rows);
+    ReadWords(sizes_.data(), rows, 1);
+    const ValidityMask& valid = FlatVector::Validity(out);
+    auto* strings = FlatVector::GetData<string_t>(out);
+    for (size_t row = 0; row < rows; ++row) {
+      const std::string_view own = Take(valid.RowIsValid(row) ? sizes_[row] : 0);
+      const size_t size = prefix.size() + own.size();
+      string_t& text = strings[row];
+      text = size <= string_t::INLINE_LENGTH ? string_t(static_cast<uint32_t>(size))
+                                             : duckdb::StringVector::EmptyString(out, size);
+      std::ranges::copy(own, std::ranges::copy(prefix, text.GetDataWriteable()).out);
+      text.Finalize();
+    }
+  }
+
+  void ReadElements(Vector& lists, idx_t rows) {
+    const uint64_t size = ReadNumber();
+    Require(size / 8 <= rest_.size());
+    for (const duckdb::list_entry_t& entry : std::span(duckdb::ListVector::GetData(lists), rows)) {
+      Require(entry.offset <= size && entry.length <= size - entry.offset);
+    }
+    duckdb::ListVector::Reserve(lists, size);
+    duckdb::ListVector::SetListSize(lists, size);
+    Read(duckdb::ListVector::GetEntry(lists), size);
+  }
+
+  std::string_view& rest_;
+  std::vector<uint32_t> sizes_;
 };
 
 }  // namespace
@@ -131,27 +270,19 @@ std::string BatchWriter::Finish() {
 
 void BatchWriter::Flush() {
   if (pending_.size() == 0) return;
-  duckdb::BinarySerializer serializer(stream_, LatestSerialization());
-  serializer.Begin();
-  serializer.WriteProperty(kRowsField, "rows", pending_.size());
-  serializer.WriteList(kColumnsField, "columns", pending_.ColumnCount(), [&](auto& list, duckdb::idx_t column) {
-    list.WriteObject([&](duckdb::Serializer& object) { pending_.data[column].Serialize(object, pending_.size()); });
-  });
-  serializer.End();
+  VectorWriter writer(stream_);
+  writer.WriteNumber(pending_.size());
+  for (Vector& column : pending_.data) writer.Write(column, pending_.size(), false);
   pending_.Reset();
 }
 
 bool BatchReader::Next(duckdb::DataChunk& out) {
   if (rest_.empty()) return false;
-  duckdb::MemoryStream stream = StreamOver(rest_);
-  duckdb::BinaryDeserializer deserializer(stream);
-  deserializer.Begin();
-  const auto rows = deserializer.ReadProperty<duckdb::idx_t>(kRowsField, "rows");
+  VectorReader reader(rest_);
+  const uint64_t rows = reader.ReadNumber();
   if (rows > out.GetCapacity()) throw duckdb::SerializationException("a batch holds an oversized chunk");
-  VectorReader(stream, deserializer).ReadAll(kColumnsField, out.data, rows);
-  deserializer.End();
+  for (Vector& column : out.data) reader.Read(column, rows);
   out.SetCardinality(rows);
-  rest_.remove_prefix(stream.GetPosition());
   return true;
 }
 
