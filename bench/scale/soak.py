@@ -42,7 +42,7 @@ def print_usage(cluster: Cluster) -> None:
     objects = cluster.status()["store"]["data_objects"]
     [(live,)] = cluster.sql("SELECT count(*) FROM sys.files")
     store = cluster.node("store").dir
-    log_objects = sum(path.is_file() for path in store.glob("data/*/*/meta/**/*"))
+    log_objects = len(list((store / "data/objects").iterdir())) - objects
     print(f" caches: {cached} MB; store: {folder_mb(store)} MB, {objects} table files ({live} live), {log_objects} log")
 
 
