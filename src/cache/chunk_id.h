@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "cache/entry_folder.h"
 #include "cache/entry_name.h"
 #include "catalog/ids.h"
 #include "store/object_store.h"
@@ -14,6 +15,7 @@ struct ChunkId {
   store::ByteRange range;
   // If set, names an entry that is made from the chunk and serves the reader better: its scan-ready form.
   std::string form;
+  Portion needed;  // Of the form, for reading ahead.
 };
 
 inline std::string EntryName(const ChunkId& id) {

@@ -9,7 +9,6 @@
 #include <unordered_map>
 
 #include "base/thread_pool.h"
-#include "cache/lookahead.h"
 
 namespace varve::cache {
 namespace {
@@ -23,6 +22,10 @@ constexpr uint64_t kLeastBytesForPrefetch = 8 << 20;
 constexpr uint64_t kMaxBytesForPrefetch = 128 << 20;
 // Of the cache, for what one scan has fetched and not yet read. A few such scans fit on probation.
 constexpr uint64_t kLookaheadDivisor = 32;
+// What one scan has asked of the disk and not yet read. It waits in the system's page cache.
+constexpr uint64_t kLeastDiskLookahead = 4 << 20;
+constexpr uint64_t kMostDiskLookahead = 32 << 20;
+constexpr uint64_t kDiskLookaheadDivisor = 64;
 // Until the disk is this full, a form pushes nothing out.
 constexpr uint64_t kRoomyDivisor = 2;
 
@@ -55,7 +58,9 @@ struct ChunkReader::State {
   State(const ChunkReaderOptions& options, std::shared_ptr<store::ObjectStore> store)
       : cache(options),
         store(std::move(store)),
-        max_bytes_for_prefetch(std::clamp(options.memory_bytes / 4, kLeastBytesForPrefetch, kMaxBytesForPrefetch)) {}
+        max_bytes_for_prefetch(std::clamp(options.memory_bytes / 4, kLeastBytesForPrefetch, kMaxBytesForPrefetch)),
+        disk_lookahead_bytes(
+            std::clamp(options.memory_bytes / kDiskLookaheadDivisor, kLeastDiskLookahead, kMostDiskLookahead)) {}
 
   std::optional<Found> Get(const ChunkId& id) {
     const auto form = [&]() -> std::optional<Found> {
@@ -97,7 +102,23 @@ struct ChunkReader::State {
     });
   }
 
-  bool Lacks(const ChunkId& id) const { return !cache.Contains(id.form) && !cache.Contains(EntryName(id)); }
+  DiskCache::Tier TierOf(const ChunkId& id) const {
+    const DiskCache::Tier of_form = cache.TierOf(id.form);
+    return of_form != DiskCache::Tier::kNone ? of_form : cache.TierOf(EntryName(id));
+  }
+
+  // Makes `change` to what the scan will read from the disk, and asks the disk for as much of it as is now due.
+  void ReadDiskAhead(ReadContext& context, std::invocable<Lookahead&> auto change) {
+    std::vector<ChunkId> due;
+    std::unique_lock lock(context.on_disk_mutex);
+    if (!context.reads_disk_ahead.exchange(true)) context.on_disk.emplace(disk_lookahead_bytes);
+    change(*context.on_disk);
+    while (std::optional<ChunkId> id = context.on_disk->Next()) due.push_back(std::move(*id));
+    lock.unlock();
+    for (const ChunkId& id : due) {
+      cache.Contains(id.form) ? cache.ReadAhead(id.form, id.needed) : cache.ReadAhead(EntryName(id), {});
+    }
+  }
 
   // Call these three with the mutex held.
   void StartUnlessBusy(const ChunkId& id, const std::shared_ptr<ReadContext>& context) {
@@ -152,6 +173,7 @@ struct ChunkReader::State {
   DiskCache cache;
   const std::shared_ptr<store::ObjectStore> store;
   const uint64_t max_bytes_for_prefetch;
+  const uint64_t disk_lookahead_bytes;
   std::mutex mutex;
   std::condition_variable_any fetch_ended;
   std::unordered_map<std::string, std::shared_ptr<Fetch>> fetches;
@@ -182,7 +204,12 @@ void ChunkReader::Replace(const ChunkId& id, const Chunk& form) { state_->cache.
 
 void ChunkReader::Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context) {
   for (const ChunkId& id : ids) {
-    if (!state_->Lacks(id) || context->cancel.canceled()) continue;
+    const DiskCache::Tier tier = state_->TierOf(id);
+    if (tier == DiskCache::Tier::kMemory || context->cancel.canceled()) continue;
+    if (tier == DiskCache::Tier::kDisk) {
+      state_->ReadDiskAhead(*context, [&](Lookahead& chunks) { chunks.Add(id); });
+      continue;
+    }
     // The rest of the scan waits for its joined tables.
     const bool is_urgent = IsJoined(id, *context);
     const std::lock_guard lock(state_->mutex);
@@ -197,13 +224,14 @@ void ChunkReader::Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<R
 
 void ChunkReader::FetchNow(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context) {
   for (const ChunkId& id : ids) {
-    if (!state_->Lacks(id) || context->cancel.canceled()) continue;
+    if (state_->TierOf(id) != DiskCache::Tier::kNone || context->cancel.canceled()) continue;
     const std::lock_guard lock(state_->mutex);
     state_->StartUnlessBusy(id, context);
   }
 }
 
 void ChunkReader::Pass(catalog::FileId file, store::ByteRange range, const std::shared_ptr<ReadContext>& context) {
+  if (context->reads_disk_ahead) state_->ReadDiskAhead(*context, [&](Lookahead& chunks) { chunks.Pass(file, range); });
   if (!context->has_lookahead) return;
   const std::lock_guard lock(state_->mutex);
   state_->LookaheadOf(context).Pass(file, range);

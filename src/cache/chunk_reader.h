@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -12,6 +13,7 @@
 #include "cache/chunk.h"
 #include "cache/chunk_id.h"
 #include "cache/disk_cache.h"
+#include "cache/lookahead.h"
 #include "catalog/ids.h"
 #include "store/object_store.h"
 
@@ -35,7 +37,12 @@ struct ReadContext {
   // If set, says whether a file's chunks are kept in memory only, since other workers' disks have them.
   std::function<bool(catalog::FileId)> is_borrowed;
   Cancellation cancel;
-  std::atomic<bool> has_lookahead = false;  // The reader's own note, which spares a warm scan its lock.
+
+  // The reader's own notes. The flags spare a warm scan the locks.
+  std::atomic<bool> has_lookahead = false;
+  std::atomic<bool> reads_disk_ahead = false;
+  std::mutex on_disk_mutex;
+  std::optional<Lookahead> on_disk;
 };
 
 using ChunkReaderOptions = DiskCacheOptions;
@@ -51,7 +58,7 @@ class ChunkReader {
   // The form if this cache or a peer has it, and otherwise the chunk.
   Found Read(const ChunkId& id, const std::shared_ptr<ReadContext>& context);
   // These two fetch the missing chunks in parallel. They never block, and past a bound they do nothing. Prefetch goes
-  // in order, and only as far ahead of the scan as the cache has room for.
+  // in order, and only as far ahead of the scan as the cache has room for. It reads ahead from the disk too.
   void FetchNow(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context);
   void Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context);
   // The scan has come to this part of the file, so what was prefetched of it no longer holds back the rest.

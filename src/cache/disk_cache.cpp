@@ -5,19 +5,33 @@
 #include <algorithm>
 #include <bit>
 #include <mutex>
+#include <random>
 #include <vector>
 
 #include "base/crypto.h"
 #include "base/error.h"
 #include "cache/entry_name.h"
-#include "cache/packing.h"
 
 namespace varve::cache {
 namespace {
 
 constexpr uint64_t kMemoryOverheadPerEntry = 256;
+// Once memory is full, only one in so many reads from the disk enters it. Otherwise scans of more than fits would evict
+// each entry just before its next use, and take the lock exclusively for each read. Hot entries still get in soonest.
+constexpr uint32_t kReadsPerPromotion = 8;
+constexpr uint32_t kPartialReadsPerPromotion = 128;
+// Up to this size a read costs mostly the request, and a second copy costs little.
+constexpr uint64_t kSmallEntryBytes = 32 << 10;
+// By then the system has written a new file, before which it cannot drop its pages.
+constexpr Duration kSecondCopyKeptFor = 40s;
+constexpr size_t kMostSecondCopiesListed = 1 << 16;
 
-uint64_t MemoryLimit(const DiskCacheOptions& options) { return std::min(options.memory_bytes, options.capacity_bytes); }
+bool OneIn(uint32_t count) {
+  thread_local std::minstd_rand random(RandomId());
+  return random() % count == 0;
+}
+
+void ReadAll(BlockReader& reader) { reader.Read(0, reader.content().bytes.size()); }
 
 uint64_t SubtractOrZero(uint64_t a, uint64_t b) { return a - std::min(a, b); }
 
@@ -26,28 +40,56 @@ uint64_t SubtractOrZero(uint64_t a, uint64_t b) { return a - std::min(a, b); }
 DiskCache::DiskCache(const DiskCacheOptions& options)
     : options_(options),
       folder_(options.dir, options.scope),
-      in_memory_(MemoryLimit(options)),
+      in_memory_(MemoryLimit()),
       on_disk_(options.capacity_bytes) {
   Restore();
 }
 
+DiskCache::Place DiskCache::Locate(std::string_view name) const {
+  const std::shared_lock lock(mutex_);
+  if (const Chunk* chunk = in_memory_.Find(name)) return {.in_memory = *chunk};
+  const EntryFile* file = on_disk_.Find(name);
+  if (file == nullptr) return {};
+  const uint64_t bytes = file->content_bytes + kMemoryOverheadPerEntry;
+  return {.on_disk = *file, .fits_in_memory = in_memory_.Admits(bytes) && in_memory_.bytes() + bytes <= MemoryLimit()};
+}
+
+std::optional<Chunk> DiskCache::ReadDisk(std::string_view name, EntryFile file, ReadParts read) try {
+  BlockReader reader = folder_.Open(name, file);
+  read(reader);
+  return reader.content();
+} catch (const Error& fault) {
+  if (Forget(name, file)) NoteDiskFault(fault);
+  return std::nullopt;
+}
+
 std::optional<Chunk> DiskCache::Get(std::string_view name) {
-  EntryFile file;
-  {
-    const std::shared_lock lock(mutex_);
-    if (const Chunk* chunk = in_memory_.Find(name)) return *chunk;
-    const EntryFile* found = on_disk_.Find(name);
-    if (found == nullptr) return std::nullopt;
-    file = *found;
-  }
-  try {
-    Chunk chunk = folder_.Read(name, file);
-    KeepInMemory(name, chunk);
-    return chunk;
-  } catch (const Error& fault) {
-    if (Forget(name, file)) NoteDiskFault(fault);
-    return std::nullopt;
-  }
+  const auto [in_memory, file, fits] = Locate(name);
+  if (!file) return in_memory;
+  std::optional<Chunk> chunk = ReadDisk(name, *file, ReadAll);
+  if (chunk && (fits || file->content_bytes <= kSmallEntryBytes || OneIn(kReadsPerPromotion))) KeepInMemory(name, *chunk);
+  return chunk;
+}
+
+std::optional<Chunk> DiskCache::Peek(std::string_view name) {
+  const Place place = Locate(name);
+  return place.on_disk ? ReadDisk(name, *place.on_disk, ReadAll) : place.in_memory;
+}
+
+std::optional<DiskCache::Part> DiskCache::GetPart(std::string_view name, ReadParts read) {
+  auto [chunk, file, fits] = Locate(name);
+  const bool is_whole = !file || fits || file->content_bytes <= kSmallEntryBytes || OneIn(kPartialReadsPerPromotion);
+  if (file) chunk = is_whole ? ReadDisk(name, *file, ReadAll) : ReadDisk(name, *file, read);
+  if (!chunk) return std::nullopt;
+  if (file && is_whole) KeepInMemory(name, *chunk);
+  return Part{std::move(*chunk), is_whole};
+}
+
+void DiskCache::ReadAhead(std::string_view name, Portion portion) try {
+  const Place place = Locate(name);
+  if (place.on_disk) folder_.ReadAhead(name, *place.on_disk, place.fits_in_memory ? Portion() : portion);
+} catch (const Error& fault) {
+  spdlog::debug("cannot read ahead: {}", fault.what());  // The read meets the same fault.
 }
 
 bool DiskCache::Touch(std::string_view name, bool joined) {
@@ -56,9 +98,10 @@ bool DiskCache::Touch(std::string_view name, bool joined) {
   return on_disk_.Touch(name, joined) || reused_in_memory;
 }
 
-bool DiskCache::Contains(std::string_view name) const {
+DiskCache::Tier DiskCache::TierOf(std::string_view name) const {
   const std::shared_lock lock(mutex_);
-  return in_memory_.Find(name) != nullptr || on_disk_.Find(name) != nullptr;
+  if (in_memory_.Find(name) != nullptr) return Tier::kMemory;
+  return on_disk_.Find(name) != nullptr ? Tier::kDisk : Tier::kNone;
 }
 
 bool DiskCache::ContainsOnDisk(std::string_view name) const {
@@ -71,14 +114,37 @@ void DiskCache::Put(std::string_view name, const Chunk& chunk) {
   KeepInMemory(name, chunk);
 }
 
-void DiskCache::Replace(std::string_view old_name, std::string_view name, const Chunk& chunk) {
+bool DiskCache::KeepLike(std::string_view old_name, std::string_view name, const Chunk& chunk) {
   std::shared_lock lock(mutex_);
   const bool on_disk = on_disk_.Find(old_name) != nullptr;
   const Heat heat = on_disk ? on_disk_.HeatOf(old_name) : in_memory_.HeatOf(old_name);
   lock.unlock();
   KeepInMemory(name, chunk, heat);
   if (on_disk) Adopt(name, chunk.bytes, heat);
-  if (on_disk ? ContainsOnDisk(name) : Contains(name)) Erase(old_name);
+  return on_disk ? ContainsOnDisk(name) : Contains(name);
+}
+
+void DiskCache::Replace(std::string_view old_name, std::string_view name, const Chunk& chunk) {
+  if (KeepLike(old_name, name, chunk)) Erase(old_name);
+}
+
+void DiskCache::Supersede(std::string_view old_name, std::string_view name, const Chunk& chunk) {
+  if (!Contains(old_name) || !KeepLike(old_name, name, chunk)) return;
+  const std::lock_guard lock(mutex_);
+  in_memory_.Erase(old_name);
+  on_disk_.Demote(old_name);
+}
+
+void DiskCache::EraseIf(absl::FunctionRef<bool(std::string_view)> condemned) {
+  std::vector<std::string> names;
+  const auto visit = [&](std::string_view name, const auto&, Heat) {
+    if (condemned(name)) names.emplace_back(name);
+  };
+  std::shared_lock lock(mutex_);
+  in_memory_.ForEach(visit);
+  on_disk_.ForEach(visit);
+  lock.unlock();
+  for (const std::string& name : names) Erase(name);
 }
 
 void DiskCache::Erase(std::string_view name) {
@@ -109,6 +175,37 @@ void DiskCache::Cool() {
   on_disk_.Cool();
 }
 
+void DiskCache::DropSecondCopies(Instant now) {
+  std::vector<std::pair<std::string, EntryFile>> settled;
+  std::unique_lock lock(mutex_);
+  for (; !new_in_memory_.empty() && now - new_in_memory_.front().first >= kSecondCopyKeptFor;
+       new_in_memory_.pop_front()) {
+    std::string& name = new_in_memory_.front().second;
+    const EntryFile* file = on_disk_.Find(name);
+    if (file != nullptr && in_memory_.Find(name) != nullptr) settled.emplace_back(std::move(name), *file);
+  }
+  lock.unlock();
+  for (const auto& [name, file] : settled) {
+    try {
+      folder_.DropFromPageCache(name, file);
+    } catch (const Error& fault) {
+      if (Forget(name, file)) NoteDiskFault(fault);
+    }
+  }
+}
+
+void DiskCache::Borrow(uint64_t memory_bytes) {
+  if (borrowed_bytes_.exchange(memory_bytes) <= memory_bytes) return;
+  std::vector<Chunk> freed_after_unlocking;
+  const std::lock_guard lock(mutex_);
+  freed_after_unlocking = ShrinkMemory(MemoryLimit());
+}
+
+uint64_t DiskCache::memory_bytes() const {
+  const std::shared_lock lock(mutex_);
+  return in_memory_.bytes();
+}
+
 uint64_t DiskCache::disk_bytes() const {
   const std::shared_lock lock(mutex_);
   return on_disk_.bytes();
@@ -133,15 +230,21 @@ void DiskCache::KeepInMemory(std::string_view name, const Chunk& chunk, Heat hea
   std::vector<Chunk> freed_after_unlocking;
   const std::lock_guard lock(mutex_);
   if (in_memory_.Find(name) != nullptr) return;
-  while (auto evicted = in_memory_.EvictAbove(MemoryLimit(options_) - bytes)) {
-    freed_after_unlocking.push_back(std::move(evicted->value));
-  }
+  freed_after_unlocking = ShrinkMemory(MemoryLimit() - bytes);
   in_memory_.Insert(std::string(name), bytes, chunk, heat);
+  if (bytes > kSmallEntryBytes && new_in_memory_.size() < kMostSecondCopiesListed) {
+    new_in_memory_.emplace_back(Now(), name);
+  }
+}
+
+std::vector<Chunk> DiskCache::ShrinkMemory(uint64_t limit) {
+  std::vector<Chunk> freed;
+  while (auto evicted = in_memory_.EvictAbove(limit)) freed.push_back(std::move(evicted->value));
+  return freed;
 }
 
 void DiskCache::KeepOnDisk(std::string_view name, std::string_view content, Heat heat) {
-  const std::optional<std::string> packed = IsColumnEntry(name) ? Pack(content) : std::nullopt;
-  const std::string_view stored = packed ? *packed : content;
+  const std::string stored = folder_.Encode(name, content, IsColumnEntry(name));
   const EntryFile file{.id = RandomId(), .content_bytes = content.size(), .stored_bytes = stored.size()};
   if (!on_disk_.Admits(file.DiskBytes()) || !Reserve(file.DiskBytes())) return;
   bool keep = true;

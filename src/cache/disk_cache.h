@@ -1,14 +1,19 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <filesystem>
 #include <functional>
 #include <optional>
 #include <shared_mutex>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "base/time.h"
 #include "cache/chunk.h"
 #include "cache/entry_folder.h"
 #include "cache/eviction_map.h"
@@ -33,12 +38,23 @@ class DiskCache {
  public:
   explicit DiskCache(const DiskCacheOptions& options);
 
-  // Does not count as a use.
+  // These three do not count as a use. Get may keep what it reads from the disk in memory, and Peek never does.
   std::optional<Chunk> Get(std::string_view name);
+  std::optional<Chunk> Peek(std::string_view name);
+  // Of an entry that is on the disk only, just the parts that `read` asks for may be valid.
+  struct Part : Chunk {
+    bool is_whole = true;
+  };
+  using ReadParts = absl::FunctionRef<void(BlockReader&)>;
+  std::optional<Part> GetPart(std::string_view name, ReadParts read);
+  // Starts the disk's work for a read that is to come, without waiting for it.
+  void ReadAhead(std::string_view name, Portion portion);
   // Counts a use, and says whether it was a reuse: the first use after Put is not. Only reuse keeps an entry.
   bool Touch(std::string_view name, bool joined = false);
   // Without a look at the disk, so Get may still miss.
-  bool Contains(std::string_view name) const;
+  enum class Tier { kNone, kDisk, kMemory };
+  Tier TierOf(std::string_view name) const;
+  bool Contains(std::string_view name) const { return TierOf(name) != Tier::kNone; }
   bool ContainsOnDisk(std::string_view name) const;
   // Keeps `chunk` if it can.
   void Put(std::string_view name, const Chunk& chunk);
@@ -47,7 +63,11 @@ class DiskCache {
   // Keeps `chunk` with the heat of `old_name`, and then drops that entry from each tier that took the new one. The disk
   // is left alone unless it has the old entry.
   void Replace(std::string_view old_name, std::string_view name, const Chunk& chunk);
+  // The same, but the old entry stays on the disk, as the next to be evicted. Does nothing if there is none.
+  void Supersede(std::string_view old_name, std::string_view name, const Chunk& chunk);
   void Erase(std::string_view name);
+  // `condemned` must be quick, and must not call the cache.
+  void EraseIf(absl::FunctionRef<bool(std::string_view name)> condemned);
   // For an entry that was used elsewhere. It goes to the disk only, until it is read.
   void Adopt(std::string_view name, std::string_view content, Heat heat);
 
@@ -55,14 +75,33 @@ class DiskCache {
   void ForEach(const std::function<void(std::string_view name, uint64_t bytes, Heat)>& visit) const;
   // Makes the uses so far count half, so that yesterday's favourites do not stay the hottest.
   void Cool();
+  // Drops the system's copy of each entry that has stayed in memory for a while. Call it every few seconds.
+  void DropSecondCopies(Instant now);
+  // The memory tier may use this much beyond its own. It shrinks before the call returns.
+  void Borrow(uint64_t memory_bytes);
 
   // Whether an entry of this size is small enough for the disk.
   bool Admits(uint64_t bytes) const { return on_disk_.Admits(bytes); }
   uint64_t disk_bytes() const;
+  uint64_t memory_bytes() const;
   uint64_t capacity_bytes() const { return options_.capacity_bytes; }
 
  private:
+  // Where an entry is: one or neither of the first two is set.
+  struct Place {
+    std::optional<Chunk> in_memory;
+    std::optional<EntryFile> on_disk;
+    bool fits_in_memory = false;  // Without evicting.
+  };
+
   void Restore();
+  Place Locate(std::string_view name) const;
+  std::optional<Chunk> ReadDisk(std::string_view name, EntryFile file, ReadParts read);
+  // Gives whether the new entry is in each tier that the old one was in.
+  bool KeepLike(std::string_view old_name, std::string_view name, const Chunk& chunk);
+  uint64_t MemoryLimit() const { return std::min(options_.memory_bytes + borrowed_bytes_, options_.capacity_bytes); }
+  // Call it with the lock held, and free the result without.
+  std::vector<Chunk> ShrinkMemory(uint64_t limit);
   void KeepOnDisk(std::string_view name, std::string_view content, Heat heat);
   // Evicts until `bytes` more fit, and counts them as being written.
   bool Reserve(uint64_t bytes);
@@ -74,11 +113,13 @@ class DiskCache {
   const DiskCacheOptions options_;
   const EntryFolder folder_;
   std::atomic<uint64_t> disk_faults_ = 0;
+  std::atomic<uint64_t> borrowed_bytes_ = 0;
 
   mutable std::shared_mutex mutex_;  // Hits share it. Never held during I/O.
   EvictionMap<Chunk> in_memory_;
   EvictionMap<EntryFile> on_disk_;
   uint64_t bytes_being_written_ = 0;
+  std::deque<std::pair<Instant, std::string>> new_in_memory_;
 };
 
 }  // namespace varve::cache

@@ -1,30 +1,26 @@
 #include "cache/entry_folder.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <boost/algorithm/hex.hpp>
 #include <cinttypes>
 #include <cstdio>
-#include <cstring>
 
 #include "base/error.h"
 #include "base/files.h"
 #include "base/hash.h"
-#include "cache/packing.h"
 
 namespace varve::cache {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kFormat = 1;
-constexpr uint64_t kBlockBytes = 4096;
-
-// Little-endian. Its size keeps the content as aligned as the buffer.
-struct Header {
-  uint64_t format;
-  uint64_t checksum;
-};
+// Ends the name of each file in this format.
+constexpr std::string_view kFormatSuffix = ".2";
+constexpr uint64_t kDiskBlockBytes = 4096;
+// The system may cut a larger request for read-ahead short.
+constexpr uint64_t kMostAskedAtOnce = 128 << 10;
 
 // ID-CONTENT_BYTES-STORED_BYTES-NAME, all in hex.
 std::string FileName(std::string_view name, EntryFile file) {
@@ -49,7 +45,7 @@ std::optional<std::pair<std::string, EntryFile>> ParseFileName(const std::string
 }  // namespace
 
 uint64_t EntryFile::DiskBytes() const {
-  return (sizeof(Header) + stored_bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+  return (stored_bytes + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
 }
 
 EntryFolder::EntryFolder(fs::path dir, std::string_view scope) : dir_(std::move(dir)), scope_hash_(HashBytes(scope)) {}
@@ -58,37 +54,48 @@ std::vector<std::pair<std::string, EntryFile>> EntryFolder::List() const {
   fs::create_directories(dir_);
   std::vector<std::pair<std::string, EntryFile>> entries;
   for (const fs::directory_entry& found : fs::directory_iterator(dir_)) {
-    if (auto entry = ParseFileName(found.path().filename())) entries.push_back(std::move(*entry));
+    auto entry = ParseFileName(found.path().stem());
+    if (entry && found.path().extension() == kFormatSuffix) {
+      entries.push_back(std::move(*entry));
+    } else if (entry) {
+      unlink(found.path().c_str());
+    }
   }
   return entries;
 }
 
-// The checksum is taken of a private copy. Mapped bytes could change, or vanish, after they were checked.
-Chunk EntryFolder::Read(std::string_view name, EntryFile file) const {
+BlockReader EntryFolder::Open(std::string_view name, EntryFile file) const {
+  File opened(PathOf(name, file), O_RDONLY);
+  posix_fadvise(opened.descriptor(), 0, 0, POSIX_FADV_RANDOM);  // Or the system would read on past a part.
+  return {std::move(opened), SeedOf(name, file.content_bytes), file.content_bytes, file.stored_bytes};
+}
+
+void EntryFolder::ReadAhead(std::string_view name, EntryFile file, Portion portion) const {
   const File opened(PathOf(name, file), O_RDONLY);
-  const size_t size = opened.Size();
-  // Before allocating: the file's name may be damaged too.
-  if (size < sizeof(Header) || size - sizeof(Header) != file.stored_bytes) {
-    throw Error(sqlstate::kCorrupt, "{} has another size than its name says", PathOf(name, file));
-  }
-  const std::shared_ptr<char[]> buffer = std::make_unique_for_overwrite<char[]>(size);
-  opened.ReadAt(0, {buffer.get(), size});
-  Header header{};
-  std::memcpy(&header, buffer.get(), sizeof header);
-  const std::string_view stored(buffer.get() + sizeof header, file.stored_bytes);
-  if (header.format == kFormat && header.checksum == Checksum(name, file, stored)) {
-    if (file.stored_bytes == file.content_bytes) return {stored, buffer};
-    const std::shared_ptr<char[]> content = std::make_unique_for_overwrite<char[]>(file.content_bytes);
-    if (Unpack(stored, {content.get(), file.content_bytes})) return {{content.get(), file.content_bytes}, content};
-  }
-  throw Error(sqlstate::kCorrupt, "{} is damaged, or of another format or database", PathOf(name, file));
+  const auto ask = [&](uint64_t begin, uint64_t end) {
+    for (end = std::min(end, file.stored_bytes); begin < end; begin += kMostAskedAtOnce) {
+      posix_fadvise(opened.descriptor(), static_cast<off_t>(begin),
+                    static_cast<off_t>(std::min(kMostAskedAtOnce, end - begin)), POSIX_FADV_WILLNEED);
+    }
+  };
+  const auto offset_of = [&](double share) {
+    return static_cast<uint64_t>(share * static_cast<double>(file.stored_bytes));
+  };
+  const uint64_t begin = std::max(offset_of(portion.from), kEntryBlockBytes) - kEntryBlockBytes;
+  if (begin != 0) ask(0, BlockTableBytes(file.content_bytes) + kEntryBlockBytes);
+  ask(begin, offset_of(portion.to) + kEntryBlockBytes);
+}
+
+void EntryFolder::DropFromPageCache(std::string_view name, EntryFile file) const {
+  posix_fadvise(File(PathOf(name, file), O_RDONLY).descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
+std::string EntryFolder::Encode(std::string_view name, std::string_view content, bool packs) const {
+  return EncodeBlocks(SeedOf(name, content.size()), content, packs);
 }
 
 void EntryFolder::Write(std::string_view name, EntryFile file, std::string_view stored) const {
-  const Header header{kFormat, Checksum(name, file, stored)};
-  File created(PathOf(name, file), O_WRONLY | O_CREAT | O_EXCL);
-  created.Write({reinterpret_cast<const char*>(&header), sizeof header});
-  created.Write(stored);
+  File(PathOf(name, file), O_WRONLY | O_CREAT | O_EXCL).Write(stored);
 }
 
 void EntryFolder::Remove(std::string_view name, EntryFile file) const noexcept { unlink(PathOf(name, file).c_str()); }
@@ -99,11 +106,11 @@ uint64_t EntryFolder::FreeBytes() const {
 }
 
 std::string EntryFolder::PathOf(std::string_view name, EntryFile file) const {
-  return dir_.native() + "/" + FileName(name, file);
+  return dir_.native() + "/" + FileName(name, file).append(kFormatSuffix);
 }
 
-uint64_t EntryFolder::Checksum(std::string_view name, EntryFile file, std::string_view stored) const {
-  return MixBits(MixBits(MixBits(scope_hash_ ^ HashBytes(name)) ^ file.content_bytes) ^ HashBytes(stored));
+uint64_t EntryFolder::SeedOf(std::string_view name, uint64_t content_bytes) const {
+  return MixBits(MixBits(scope_hash_ ^ HashBytes(name)) ^ content_bytes);
 }
 
 }  // namespace varve::cache

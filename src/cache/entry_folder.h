@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "cache/chunk.h"
+#include "cache/entry_blocks.h"
 
 namespace varve::cache {
 
@@ -17,21 +17,34 @@ inline constexpr size_t kMaxNameBytes = 100;
 struct EntryFile {
   uint64_t id = 0;
   uint64_t content_bytes = 0;
-  uint64_t stored_bytes = 0;  // Fewer if it is packed.
+  uint64_t stored_bytes = 0;
 
   uint64_t DiskBytes() const;
 };
 
+// Roughly which part of an entry, in shares of its size.
+struct Portion {
+  bool is_whole() const { return from == 0 && to == 1; }
+
+  float from = 0;
+  float to = 1;
+};
+
 // The cache's files, one for each entry. Nothing is synced or staged: whatever a crash or the disk does to a file,
-// its checksum tells. Thread-safe. Failures throw.
+// its checksums tell. Thread-safe. Failures throw.
 class EntryFolder {
  public:
   // Files that were written under another `scope` fail their checksums.
   EntryFolder(std::filesystem::path dir, std::string_view scope);
 
-  // Reads file names only. Files that are not the cache's are left out, and left alone.
+  // Reads file names only. It removes the entries of another format, and leaves files that are not the cache's alone.
   std::vector<std::pair<std::string, EntryFile>> List() const;
-  Chunk Read(std::string_view name, EntryFile file) const;
+  BlockReader Open(std::string_view name, EntryFile file) const;
+  // Has the system read the start of the file and about that portion into its page cache, without waiting for them.
+  void ReadAhead(std::string_view name, EntryFile file, Portion portion) const;
+  void DropFromPageCache(std::string_view name, EntryFile file) const;
+  // Gives what Write stores.
+  std::string Encode(std::string_view name, std::string_view content, bool packs) const;
   void Write(std::string_view name, EntryFile file, std::string_view stored) const;
   void Remove(std::string_view name, EntryFile file) const noexcept;
   // Creates the folder if it is missing.
@@ -39,7 +52,7 @@ class EntryFolder {
 
  private:
   std::string PathOf(std::string_view name, EntryFile file) const;
-  uint64_t Checksum(std::string_view name, EntryFile file, std::string_view stored) const;
+  uint64_t SeedOf(std::string_view name, uint64_t content_bytes) const;
 
   const std::filesystem::path dir_;
   const uint64_t scope_hash_;

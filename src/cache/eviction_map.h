@@ -31,8 +31,9 @@ class EvictionMap {
   };
 
   explicit EvictionMap(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+  EvictionMap(const EvictionMap&) = delete;
 
-  uint64_t bytes() const { return probation_.bytes + main_.bytes; }
+  uint64_t bytes() const { return probation_.bytes + main_.bytes + demoted_.bytes; }
   // A larger entry would flush too much.
   bool Admits(uint64_t bytes) const { return bytes <= capacity_bytes_ / kMinEntriesThatFit; }
 
@@ -64,7 +65,7 @@ class EvictionMap {
   }
 
   void ForEach(std::invocable<std::string_view, const Value&, Heat> auto visit) const {
-    for (const Queue* queue : {&main_, &probation_}) {
+    for (const Queue* queue : {&main_, &probation_, &demoted_}) {
       for (const Entry& entry : queue->entries) visit(entry.name, entry.value, Heat{entry.uses, entry.joined});
     }
   }
@@ -72,9 +73,8 @@ class EvictionMap {
   // `name` must be absent. An entry that is hot already, from another worker or before a restart, skips probation.
   void Insert(std::string name, uint64_t bytes, Value value, Heat heat = {}) {
     const int credit = heat.hot() ? std::min<uint32_t>(heat.uses - Heat::kHotUses, kMaxCredit) : 0;
-    const bool in_main = heat.hot() || ghosts_.contains(HashBytes(name));
-    Queue& queue = in_main ? main_ : probation_;
-    queue.entries.emplace_back(std::move(name), std::move(value), bytes, in_main, heat.joined, heat.uses, credit);
+    Queue& queue = heat.hot() || ghosts_.contains(HashBytes(name)) ? main_ : probation_;
+    queue.entries.emplace_back(std::move(name), std::move(value), bytes, &queue, heat.joined, heat.uses, credit);
     queue.bytes += bytes;
     index_.emplace(queue.entries.back().name, std::prev(queue.entries.end()));
   }
@@ -83,17 +83,26 @@ class EvictionMap {
     if (const auto found = index_.find(name); found != index_.end()) Remove(found->second);
   }
 
+  // It goes before all that are not demoted, unless it is used again.
+  void Demote(std::string_view name) {
+    const auto found = index_.find(name);
+    if (found == index_.end()) return;
+    Move(found->second, demoted_, demoted_.entries.end());
+    found->second->uses = 1;
+    found->second->credit = 0;
+  }
+
   // Evicts one entry if more than `limit` bytes are held.
   std::optional<Evicted> EvictAbove(uint64_t limit) {
     while (bytes() > limit) {
-      const bool on_probation = probation_.bytes > limit / kProbationDivisor;
-      const Position oldest = (on_probation ? probation_ : main_).entries.begin();
+      const bool on_probation = demoted_.entries.empty() && probation_.bytes > limit / kProbationDivisor;
+      const Position oldest = (on_probation ? probation_ : demoted_.entries.empty() ? main_ : demoted_).entries.begin();
       if (oldest->credit == 0) {
         if (on_probation) AddGhost(*oldest);
         return Remove(oldest);
       }
       --oldest->credit;
-      MoveToBackOfMain(oldest);
+      Move(oldest, main_, main_.entries.end());
     }
     return std::nullopt;
   }
@@ -104,11 +113,12 @@ class EvictionMap {
   static constexpr int kMaxCredit = 3;
   static constexpr uint32_t kMaxUses = 1 << 30;
 
+  struct Queue;
   struct Entry {
     std::string name;
     Value value;
     uint64_t bytes;
-    bool in_main;
+    Queue* queue;
     std::atomic<bool> joined;
     std::atomic<uint32_t> uses;
     std::atomic<int> credit = 0;  // The trips through the main queue that its reuses have earned.
@@ -123,20 +133,18 @@ class EvictionMap {
   };
   using Position = std::list<Entry>::iterator;
 
-  Queue& QueueOf(Position entry) { return entry->in_main ? main_ : probation_; }
-
-  void MoveToBackOfMain(Position entry) {
-    QueueOf(entry).bytes -= entry->bytes;
-    main_.entries.splice(main_.entries.end(), QueueOf(entry).entries, entry);
-    main_.bytes += entry->bytes;
-    entry->in_main = true;
+  void Move(Position entry, Queue& to, Position before) {
+    entry->queue->bytes -= entry->bytes;
+    to.entries.splice(before, entry->queue->entries, entry);
+    to.bytes += entry->bytes;
+    entry->queue = &to;
   }
 
   Evicted Remove(Position entry) {
     index_.erase(entry->name);
     Evicted evicted{std::move(entry->name), std::move(entry->value)};
-    QueueOf(entry).bytes -= entry->bytes;
-    QueueOf(entry).entries.erase(entry);
+    entry->queue->bytes -= entry->bytes;
+    entry->queue->entries.erase(entry);
     return evicted;
   }
 
@@ -155,6 +163,7 @@ class EvictionMap {
   const uint64_t capacity_bytes_;
   Queue probation_;
   Queue main_;
+  Queue demoted_;
   absl::flat_hash_map<std::string_view, Position> index_;  // Keys point into the entries.
   std::deque<Ghost> ghost_order_;
   std::unordered_set<uint64_t> ghosts_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -10,8 +12,8 @@
 
 namespace varve::cache {
 
-// The missing chunks that one scan will read, in order. They are fetched only so far ahead of the scan that the cache
-// does not evict them unread. No I/O and no lock.
+// The chunks that one scan will read, in order. They are fetched only so far ahead of the scan that they are not evicted
+// unread. No I/O and no lock.
 class Lookahead {
  public:
   explicit Lookahead(uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
@@ -28,8 +30,9 @@ class Lookahead {
       waiting_.pop_front();
       const auto entry = unread_.find(KeyOf(id));
       if (entry == unread_.end() || entry->second != 0) continue;
-      entry->second = id.range.length;
-      fetched_bytes_ += id.range.length;
+      const double share = std::max(id.needed.to - id.needed.from, kLeastShare);
+      entry->second = static_cast<uint64_t>(std::ceil(share * static_cast<double>(id.range.length)));
+      fetched_bytes_ += entry->second;
       return id;
     }
     return std::nullopt;
@@ -48,6 +51,7 @@ class Lookahead {
  private:
   using Key = std::pair<catalog::FileId, uint64_t>;
   static constexpr size_t kMostWaiting = 4096;
+  static constexpr float kLeastShare = 0.125;
 
   static Key KeyOf(const ChunkId& id) { return {id.file, id.range.offset}; }
 

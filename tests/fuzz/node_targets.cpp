@@ -170,15 +170,21 @@ void ReadEntry(std::string_view input) {
   static const ScratchDir dir;
   const cache::EntryFolder folder(dir.path(), "scope");
   const std::string_view name = input.substr(0, input.find('\n'));
-  if (name.empty() || name.size() > NAME_MAX || name.find_first_of("/.\0"s) != std::string::npos) return;
+  if (name.empty() || name.size() > NAME_MAX || name.find_first_of("/\0"s) != std::string::npos || name[0] == '.') return;
   std::ofstream(dir.path() / name) << input.substr(std::min(input.size(), name.size() + 1));
   const absl::Cleanup remove = [&] { std::filesystem::remove(dir.path() / name); };
-  for (const auto& [entry, file] : folder.List()) VARVE_CHECK(folder.Read(entry, file).bytes == "content");
+  for (const auto& [entry, file] : folder.List()) {
+    cache::BlockReader reader = folder.Open(entry, file);
+    reader.Read(0, file.content_bytes);
+    VARVE_CHECK(reader.content().bytes == "content");
+  }
 }
 
 Seeds Entries() {
   const ScratchDir dir;
-  cache::EntryFolder(dir.path(), "scope").Write("name", {1, 7, 7}, "content");
+  const cache::EntryFolder folder(dir.path(), "scope");
+  const std::string stored = folder.Encode("name", "content", false);
+  folder.Write("name", {1, 7, stored.size()}, stored);
   const std::filesystem::path file = *std::filesystem::directory_iterator(dir.path());
   return {file.filename().string() + "\n" + ReadFile(file)};
 }

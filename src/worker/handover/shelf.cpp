@@ -99,7 +99,7 @@ void Shelf::Fill(pb::Entries& entries, int most) {
   pb::Entries filled;
   for (pb::Entry& entry : *entries.mutable_entries()) {
     if (filled.entries_size() == most) break;
-    const std::optional<cache::Chunk> cached = cache_.Get(entry.name());
+    const std::optional<cache::Chunk> cached = cache_.Peek(entry.name());
     if (!cached) continue;
     entry.set_content(cached->bytes);
     *filled.add_entries() = std::move(entry);

@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "base/files.h"
+#include "cache/entry_name.h"
 
 namespace varve::cache {
 namespace {
@@ -33,7 +34,7 @@ std::string ContentOf(int entry) {
 using Damage = std::function<void(const fs::path&)>;
 
 const std::vector<Damage> kDamages = {
-    [](const fs::path& file) { std::fstream(file).seekp(0).put('\2'); },  // A newer format.
+    [](const fs::path& file) { std::fstream(file).seekp(0).put('\2'); },  // In the table of blocks.
     [](const fs::path& file) { std::fstream(file).seekp(5000).put('x'); },
     [](const fs::path& file) { std::ignore = truncate(file.c_str(), 4096); },
     [](const fs::path& file) { std::ignore = truncate(file.c_str(), 0); },
@@ -195,6 +196,81 @@ TEST_F(DiskCacheTest, MemoryServesOnlyWhatFitsAndHeldBytesOutliveEverything) {
   EXPECT_EQ(served, 19);
   cache_.reset();
   EXPECT_EQ(held.bytes, ContentOf(0));
+}
+
+TEST_F(DiskCacheTest, DiscardsTheEntriesOfAnotherFormat) {
+  Open();
+  Hits(0, 10);
+  for (const fs::path& file : Files()) fs::rename(file, fs::path(file).replace_extension());
+  Open();
+  EXPECT_TRUE(Files().empty());
+  EXPECT_EQ(cache_->disk_bytes(), 0U);
+}
+
+TEST_F(DiskCacheTest, ReadsAndChecksOnlyThePartsThatAreAskedFor) {
+  std::string content(10 * kEntryBlockBytes + 5, '\0');
+  // Some blocks are packed and some are not.
+  for (std::mt19937 random(1); auto [i, byte] : std::views::enumerate(content)) {
+    byte = static_cast<char>(i / kEntryBlockBytes % 2 == 0 ? random() : random() % 8);
+  }
+  Open();
+  const std::string name = EntryName(EntryKind::kColumn, 1, "");
+  // One read in many is of the whole entry, and it then misses if any block is damaged.
+  const auto part = [&](size_t begin, size_t end) -> std::optional<std::string> {
+    const auto found = cache_->GetPart(name, [&](BlockReader& reader) { reader.Read(begin, end); });
+    return found ? std::optional(std::string(found->bytes.substr(begin, end - begin))) : std::nullopt;
+  };
+  cache_->Adopt(name, content, {});
+  for (size_t begin = 0; begin < content.size(); begin += 7001) {
+    EXPECT_EQ(part(begin, begin + 20000), content.substr(begin, 20000));
+  }
+  int served = 0;
+  for (int round = 0; round < 20; ++round) {
+    cache_->Erase(name);
+    cache_->Adopt(name, content, {});
+    std::fstream(Files().at(0)).seekp(-100, std::ios::end) << "damage";
+    served += part(30000, 50000) == content.substr(30000, 20000);
+    EXPECT_FALSE(part(content.size() - 1000, content.size()));
+  }
+  EXPECT_GE(served, 10);
+}
+
+TEST_F(DiskCacheTest, ALoopOverMoreThanFitsInMemoryStillHitsThere) {
+  constexpr int kEntries = 200;
+  const std::string content(64 << 10, 'x');
+  options_.capacity_bytes = 2 * kEntries * content.size();
+  options_.memory_bytes = kEntries / 4 * content.size();
+  Open();
+  for (int entry = 0; entry < kEntries; ++entry) cache_->Adopt(NameOf(entry), content, {});
+  int hits = 0;
+  for (int use = 0; use < 20 * kEntries; ++use) {
+    const std::string name = NameOf(use % kEntries);
+    hits += cache_->TierOf(name) == DiskCache::Tier::kMemory;
+    ASSERT_TRUE(cache_->Get(name));
+    cache_->Touch(name);
+  }
+  EXPECT_GT(hits, 20 * kEntries / 8) << "half of the most that is possible";
+}
+
+TEST_F(DiskCacheTest, BorrowedMemoryIsGivenBackAtOnce) {
+  options_.memory_bytes = 10 * kEntryDiskBytes;
+  Open();
+  cache_->Borrow(50 * kEntryDiskBytes);
+  Hits(0, 80);
+  EXPECT_GT(cache_->memory_bytes(), 58 * kEntryDiskBytes);
+  cache_->Borrow(0);
+  EXPECT_LE(cache_->memory_bytes(), options_.memory_bytes);
+  EXPECT_EQ(Hits(0, 80), 80);
+}
+
+TEST_F(DiskCacheTest, ASupersededEntryIsTheFirstToGo) {
+  Open();
+  for (int round = 0; round < 3; ++round) Hits(0, kEntriesThatFit - 1);
+  cache_->Supersede(NameOf(50), NameOf(1000), Chunk::Of(ContentOf(1000)));
+  EXPECT_TRUE(cache_->Contains(NameOf(50)));
+  Use(1001);
+  EXPECT_FALSE(cache_->Contains(NameOf(50)));
+  EXPECT_TRUE(Use(1000));
 }
 
 TEST_F(DiskCacheTest, NeverGivesWrongBytesWhileTheDiskIsRavaged) {
