@@ -67,7 +67,8 @@ std::optional<Chunk> DiskCache::Get(std::string_view name) {
   const auto [in_memory, file, fits] = Locate(name);
   if (!file) return in_memory;
   std::optional<Chunk> chunk = ReadDisk(name, *file, ReadAll);
-  if (chunk && (fits || file->content_bytes <= kSmallEntryBytes || OneIn(kReadsPerPromotion))) KeepInMemory(name, *chunk);
+  if (chunk && (fits || file->content_bytes <= kSmallEntryBytes || OneIn(kReadsPerPromotion)))
+    KeepInMemory(name, *chunk);
   return chunk;
 }
 

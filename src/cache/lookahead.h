@@ -12,8 +12,8 @@
 
 namespace varve::cache {
 
-// The chunks that one scan will read, in order. They are fetched only so far ahead of the scan that they are not evicted
-// unread. No I/O and no lock.
+// The chunks that one scan will read, in order. They are fetched only so far ahead of the scan that they are not
+// evicted unread. No I/O and no lock.
 class Lookahead {
  public:
   explicit Lookahead(uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}

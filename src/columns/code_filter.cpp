@@ -32,8 +32,7 @@ CodeFilter::CodeFilter(const Column& column, CodeSet codes) : column_(column), c
 uint32_t CodeFilter::SkipZones(uint32_t row) const {
   for (; row < column_.rows; row += kZoneRows) {
     const Zone zone = column_.zones.empty() ? Zone{.nulls = column_.nulls} : column_.zones[row / kZoneRows];
-    const CodeSet::Range* range = codes_.From(zone.min_code);
-    if ((range != nullptr && range->low <= zone.max_code) || (codes_.has_null && zone.nulls != 0)) break;
+    if (MayHave(zone, codes_)) break;
   }
   return row;
 }

@@ -51,7 +51,7 @@ struct Column {
     return static_cast<const T*>(data);
   }
 
-  // These three are for kOffsets. The bounds are exact, and 0 if all rows are NULL.
+  // These three are for kOffsets. The bounds enclose the values, and are exact for a whole row group.
   int64_t ValueOf(uint64_t code) const { return static_cast<int64_t>(static_cast<uint64_t>(base) + code * step); }
   int64_t min() const { return base; }
   int64_t max() const { return ValueOf(max_code); }

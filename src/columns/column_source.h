@@ -18,8 +18,8 @@ class ColumnSource {
  public:
   virtual ~ColumnSource() = default;
 
-  // Gives the unit's number of rows, or 0 if its statistics show that none passes the request's filters. Starts
-  // fetching the columns that are missing.
+  // Gives the unit's number of rows. It may leave out those before the first and after the last that can pass the
+  // request's filters, or all. Starts fetching the columns that are missing.
   virtual uint32_t Start(const Unit& unit) = 0;
   // The whole column at `position` of the request, in the request's type, whether it is stored, widened, added or
   // hidden. Not for ID 0 or a filter-only column. It is read at the first call, and valid until the next Start unless
@@ -28,6 +28,9 @@ class ColumnSource {
   // The next rows that pass all the request's filters, out of at most STANDARD_VECTOR_SIZE; none at the unit's end.
   // Valid until the next call. A caller that filters for itself need not call it.
   virtual Rows NextRows() = 0;
+  // A caller that filters for itself tells what share of the unit's rows passed a filter on this column alone. If the
+  // request allows any order, the columns that remove the most become the keys of that order.
+  virtual void NoteFilter(size_t position, double passing_share) = 0;
 };
 
 }  // namespace varve::columns

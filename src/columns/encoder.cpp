@@ -5,13 +5,11 @@
 #include <cstring>
 #include <numeric>
 
-#include "columns/integers.h"
+#include "columns/code_writer.h"
 
 namespace varve::columns {
 namespace {
 
-// Shorter runs take longer to walk than their codes take to scan.
-constexpr uint32_t kLeastMeanRun = 16;
 constexpr uint32_t kUnknown = UINT32_MAX;
 
 bool IsString(const duckdb::LogicalType& type) { return type.InternalType() == duckdb::PhysicalType::VARCHAR; }
@@ -24,8 +22,6 @@ bool FitsDictionary(uint64_t distinct, uint64_t rows_seen, uint64_t rows) {
   if (distinct >= kEnoughToJudge && distinct * 10 > rows_seen * 9) return false;
   return distinct <= kAlwaysFit || distinct * 4 <= rows * 3;
 }
-
-bool IsSet(const std::vector<uint64_t>& bits, size_t i) { return ((bits[i / 64] >> (i % 64)) & 1) != 0; }
 
 // Divides multiples of `divisor` with one multiplication, by its inverse modulo 2^64.
 class ExactDivisor {
@@ -61,58 +57,6 @@ uint64_t CommonStep(std::span<const T> values, int64_t base, uint64_t range) {
   return step;
 }
 
-// A NULL that repeats its neighbour widens no range and ends no run.
-template <typename T>
-void FillNulls(std::span<T> values, const std::vector<uint64_t>& validity) {
-  size_t first = 0;
-  while (first < values.size() && !IsSet(validity, first)) ++first;
-  T last = first < values.size() ? values[first] : T{};
-  for (size_t i = 0; i < values.size(); ++i) last = values[i] = IsSet(validity, i) ? values[i] : last;
-}
-
-template <typename T>
-std::pair<T, T> MinAndMax(std::span<const T> values) {
-  // Several of each, so that no comparison waits for the one before it.
-  constexpr size_t kWays = 4;
-  std::array<T, kWays> min;
-  min.fill(values.back());
-  std::array<T, kWays> max = min;
-  for (; values.size() >= kWays; values = values.subspan(kWays)) {
-#pragma GCC unroll kWays
-    for (size_t i = 0; i < kWays; ++i) {
-      min[i] = std::min(min[i], values[i]);
-      max[i] = std::max(max[i], values[i]);
-    }
-  }
-  for (size_t i = 0; i < values.size(); ++i) {
-    min[i] = std::min(min[i], values[i]);
-    max[i] = std::max(max[i], values[i]);
-  }
-  return {std::ranges::min(min), std::ranges::max(max)};
-}
-
-// 0 if they are too short to be worth keeping.
-template <typename T>
-uint32_t CountRuns(std::span<const T> values) {
-  const size_t most = values.size() / kLeastMeanRun;
-  uint32_t runs = 1;
-  for (size_t i = 1; i < values.size() && runs <= most; ++i) runs += values[i] != values[i - 1];
-  return runs <= most ? runs : 0;
-}
-
-uint8_t WidthOf(uint64_t max_code) {
-  return max_code == 0 ? 0 : std::bit_ceil(static_cast<unsigned>(std::bit_width(max_code) + 7) / 8);
-}
-
-void PutStrings(Entry& entry, std::ranges::input_range auto&& strings) {
-  auto* offset = entry.At<uint32_t>(entry.layout.string_offsets);
-  for (const std::string_view text : strings) {
-    std::ranges::copy(text, entry.At<char>(entry.layout.string_bytes) + offset[0]);
-    offset[1] = offset[0] + text.size();
-    ++offset;
-  }
-}
-
 uint32_t TotalBytes(std::ranges::input_range auto&& strings) {
   uint64_t total = 0;
   for (const std::string_view text : strings) total += text.size();
@@ -126,7 +70,7 @@ Encoder::Encoder(const duckdb::LogicalType& type, uint32_t rows)
     : type_(type),
       value_bytes_(IsString(type) ? sizeof(uint32_t) : duckdb::GetTypeIdSize(type.InternalType())),
       header_{.rows = rows},
-      validity_((rows + 63) / 64, ~uint64_t{0}),
+      validity_(AllValid(rows)),
       values_(std::make_unique_for_overwrite<char[]>(rows * value_bytes_)) {
   VARVE_CHECK(rows > 0 && !type.IsNested());
 }
@@ -193,55 +137,6 @@ cache::Chunk Encoder::Finish() {
   return WithIntegerType(type_, [this]<typename T>(T) { return FinishIntegers<T>(); });
 }
 
-Entry Encoder::NewEntry(const Header& header) const {
-  Entry entry(header);
-  if (header.nulls != 0) std::ranges::copy(validity_, entry.At<uint64_t>(entry.layout.validity));
-  return entry;
-}
-
-template <typename T>
-Entry Encoder::EncodeCodes(Header header, T* values) {
-  const uint32_t rows = header.rows;
-  header.width = WidthOf(header.max_code);
-  if (header.width == 0) return NewEntry(header);
-  header.runs = CountRuns<T>({values, rows});
-  Entry entry = NewEntry(header);
-  const auto code_of = [base = header.base, step = ExactDivisor(header.step)](T value) {
-    return step.Divide(Distance(base, value));
-  };
-
-  Zone* zones = entry.At<Zone>(entry.layout.zones);
-  for (uint32_t first = 0; first < rows; first += kZoneRows) {
-    const uint32_t end = std::min(first + kZoneRows, rows);
-    Zone& zone = zones[first / kZoneRows];
-    for (uint32_t row = first; row < end; row += 64) zone.nulls += std::popcount(~validity_[row / 64]);
-    zone.min_code = UINT64_MAX;
-    if (zone.nulls == end - first) continue;
-    // The NULLs before the zone's first value repeat one from outside it.
-    uint32_t start = first;
-    while (!IsSet(validity_, start)) ++start;
-    const auto [min, max] = MinAndMax<T>({values + start, values + end});
-    zone.min_code = code_of(min);
-    zone.max_code = code_of(max);
-  }
-
-  uint32_t stored = rows;
-  if (header.runs != 0) {
-    auto* run_ends = entry.At<uint32_t>(entry.layout.run_ends);
-    uint32_t run = 0;
-    for (uint32_t row = 0; row < rows; ++row) {
-      if (values[row] != values[run]) values[++run] = values[row];
-      if (row % kZoneRows == 0) zones[row / kZoneRows].first_run = run;
-      run_ends[run] = row + 1;
-    }
-    stored = header.runs;
-  }
-  WithUnsigned(header.width, [&]<typename Code>(Code) {
-    std::transform(values, values + stored, entry.At<Code>(entry.layout.data), code_of);
-  });
-  return entry;
-}
-
 template <typename T>
 cache::Chunk Encoder::FinishIntegers() {
   const std::span<T> values(reinterpret_cast<T*>(values_.get()), header_.rows);
@@ -252,13 +147,16 @@ cache::Chunk Encoder::FinishIntegers() {
   const uint64_t range = Distance(header_.base, max);
   if (range != 0) header_.step = CommonStep<T>(values, header_.base, range);
   header_.max_code = range / header_.step;
-  return EncodeCodes(header_, values.data()).Finish();
+  const auto code_of = [base = header_.base, step = ExactDivisor(header_.step)](T value) {
+    return step.Divide(Distance(base, value));
+  };
+  return WriteCodes(header_, values.data(), validity_, code_of).Finish();
 }
 
 cache::Chunk Encoder::FinishPlainValues() {
   header_.encoding = Encoding::kPlain;
   header_.width = value_bytes_;
-  Entry entry = NewEntry(header_);
+  Entry entry = NewEntry(header_, validity_);
   char* data = entry.At<char>(entry.layout.data);
   std::memcpy(data, values_.get(), header_.rows * value_bytes_);
   for (uint32_t row = 0; row < header_.rows && header_.nulls != 0; ++row) {
@@ -283,7 +181,7 @@ cache::Chunk Encoder::FinishDictionary() {
   header_.strings = strings_.size();
   header_.string_bytes = TotalBytes(strings_);
   header_.max_code = strings_.size() - 1;
-  Entry entry = EncodeCodes(header_, codes.data());
+  Entry entry = WriteCodes(header_, codes.data(), validity_, std::identity());
   PutStrings(entry, order | std::views::transform(text_of));
   return std::move(entry).Finish();
 }
@@ -296,7 +194,7 @@ cache::Chunk Encoder::FinishPlainStrings() {
   header_.encoding = Encoding::kPlain;
   header_.strings = header_.rows;
   header_.string_bytes = TotalBytes(texts);
-  Entry entry = NewEntry(header_);
+  Entry entry = NewEntry(header_, validity_);
   PutStrings(entry, texts);
   return std::move(entry).Finish();
 }

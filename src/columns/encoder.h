@@ -33,10 +33,6 @@ class Encoder {
   cache::Chunk FinishDictionary();
   cache::Chunk FinishPlainStrings();
   cache::Chunk FinishPlainValues();
-  Entry NewEntry(const Header& header) const;
-  // Sets the width and the runs, and fills in the codes and the zones.
-  template <typename T>
-  Entry EncodeCodes(Header header, T* values);
   template <typename T>
   cache::Chunk FinishIntegers();
 

@@ -45,6 +45,11 @@ struct RangeSet {
 using IntegerSet = RangeSet<int64_t>;
 using CodeSet = RangeSet<uint64_t>;
 
+inline bool MayHave(const Zone& zone, const CodeSet& codes) {
+  const CodeSet::Range* range = codes.From(zone.min_code);
+  return (range != nullptr && range->low <= zone.max_code) || (codes.has_null && zone.nulls != 0);
+}
+
 inline IntegerSet AllIntegers() { return {.ranges = {{INT64_MIN, INT64_MAX}}, .has_null = true}; }
 
 // The integers that pass `filter` on a column of `type`, as it stands now and whether or not it is optional. Empty if

@@ -22,7 +22,7 @@ Layout::Layout(const Header& header) : total(0) {
   validity = place(header.nulls == 0 ? 0 : (rows + 63) / 64 * sizeof(uint64_t));
   run_ends = place(header.runs * sizeof(uint32_t));
   string_offsets = place(header.strings == 0 ? 0 : (header.strings + size_t{1}) * sizeof(uint32_t));
-  data = place((header.runs == 0 ? rows : header.runs) * header.width);
+  data = place((header.is_sparse != 0 ? rows - header.nulls : header.runs == 0 ? rows : header.runs) * header.width);
   string_bytes = place(header.string_bytes);
   place(kSlackBytes);
 }
@@ -31,13 +31,19 @@ Entry::Entry(const Header& header) : layout(header), bytes_(layout.total, '\0') 
   std::memcpy(bytes_.data(), &header, sizeof header);
 }
 
-std::optional<Column> View(cache::Chunk entry) {
+std::optional<Header> HeaderOf(std::string_view entry) {
   Header header;
-  if (entry.bytes.size() < sizeof header) return std::nullopt;
+  if (entry.size() < sizeof header) return std::nullopt;
+  std::memcpy(&header, entry.data(), sizeof header);
+  return Layout(header).total == entry.size() ? std::optional(header) : std::nullopt;
+}
+
+std::optional<Column> View(cache::Chunk entry) {
+  const std::optional<Header> found = HeaderOf(entry.bytes);
+  if (!found) return std::nullopt;
+  const Header& header = *found;
   const char* start = entry.bytes.data();
-  std::memcpy(&header, start, sizeof header);
   const Layout layout(header);
-  if (layout.total != entry.bytes.size()) return std::nullopt;
   return Column{
       .encoding = header.encoding,
       .width = header.width,

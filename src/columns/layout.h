@@ -11,7 +11,7 @@
 namespace varve::columns {
 
 // Part of every entry's name, so that no worker is ever given a layout that it does not know.
-inline constexpr uint8_t kLayoutVersion = 1;
+inline constexpr uint8_t kLayoutVersion = 2;
 
 struct Header {
   int64_t base = 0;
@@ -24,7 +24,8 @@ struct Header {
   uint32_t string_bytes = 0;
   Encoding encoding = Encoding::kOffsets;
   uint8_t width = 0;
-  uint16_t unused = 0;
+  uint8_t is_sparse = 0;  // Plain values are stored only for the rows that are not NULL.
+  uint8_t unused = 0;
 };
 
 // Where each array starts. An array that the column lacks takes no room.
@@ -52,7 +53,9 @@ class Entry {
   std::string bytes_;
 };
 
-// Takes constant time: the cache's checksum vouches for the arrays. Empty if the size is not what the header implies.
+// These take constant time: the cache's checksum vouches for the arrays. Empty if the size is not what the header
+// implies.
+std::optional<Header> HeaderOf(std::string_view entry);
 std::optional<Column> View(cache::Chunk entry);
 
 }  // namespace varve::columns

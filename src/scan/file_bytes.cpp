@@ -20,6 +20,19 @@ cache::Found FileBytes::Read(const cache::ChunkId& id) {
       {whole_file_->bytes.substr(id.range.offset, id.range.length), whole_file_->owner}, false, whole_file_->reused};
 }
 
+std::optional<FileBytes::FormPart> FileBytes::ReadOwnForm(const cache::ChunkId& id, columns::RowRange rows) {
+  std::optional<cache::DiskCache::Part> part;
+  if (!id.needed.is_whole()) {
+    part = cache().GetPart(id.form, [&](cache::BlockReader& entry) { columns::ReadPart(entry, rows); });
+  } else if (std::optional<cache::Chunk> whole = cache().Get(id.form)) {
+    part = {std::move(*whole)};
+  }
+  if (!part) return std::nullopt;
+  const bool reused = reader_.Touch(id, *reads_);
+  if (reused) reads_->bytes_from_cache += id.range.length;
+  return FormPart{{*part, true, reused}, part->is_whole};
+}
+
 void FileBytes::Prefetch(std::span<const cache::ChunkId> ids) {
   if (!is_one_chunk()) return reader_.Prefetch(ids, reads_);
   if (!ids.empty() && !whole_file_) reader_.Prefetch(std::array{WholeFile()}, reads_);

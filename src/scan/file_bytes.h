@@ -6,6 +6,7 @@
 
 #include "cache/chunk_reader.h"
 #include "catalog/write.pb.h"
+#include "columns/part.h"
 
 namespace varve::scan {
 
@@ -26,11 +27,17 @@ class FileBytes {
       : reader_(reader), file_(file), reads_(std::move(reads)) {}
 
   const catalog::pb::DataFile& file() const { return file_; }
+  cache::DiskCache& cache() const { return reader_.cache(); }
   bool is_one_chunk() const { return IsOneChunk(file_); }
   cache::ChunkId footer() const { return {file_.id(), FooterRange(file_)}; }
 
   // `id` is the footer or a column chunk.
   cache::Found Read(const cache::ChunkId& id);
+  // The form of `id` if this worker has it, and of one on its disk perhaps only these rows.
+  struct FormPart : cache::Found {
+    bool is_whole = true;
+  };
+  std::optional<FormPart> ReadOwnForm(const cache::ChunkId& id, columns::RowRange rows);
   // These two never block. The first is for a later row group, and the second for the one that the scan has come to.
   void Prefetch(std::span<const cache::ChunkId> ids);
   void Reach(store::ByteRange row_group, std::span<const cache::ChunkId> wanted);

@@ -10,6 +10,7 @@
 #include "base/thread_pool.h"
 #include "embedded/instance.h"
 #include "scan/footer_cache.h"
+#include "scan/reorderer.h"
 #include "scan/row_group_reader.h"
 #include "scan/unit_plan.h"
 
@@ -27,15 +28,17 @@ struct LaterPrefetch {
 };
 
 void PrefetchChunks(const std::vector<ScanColumn>& columns, FileBytes& bytes, const Footer& footer,
-                    const columns::Unit& unit) {
-  if (const auto plan = PlanUnit(columns, footer, unit)) bytes.Prefetch(plan->chunks);
+                    const columns::Unit& unit, const ScanRequest& request) {
+  // A request that allows any order is for a column source, which takes fewer rows too.
+  const Liberties liberties{.fewer_rows = request.allows_any_order, .any_order = request.allows_any_order};
+  if (const auto plan = PlanUnit(columns, footer, unit, bytes, liberties)) bytes.Prefetch(plan->chunks);
 }
 
 }  // namespace
 
 struct FileScanner::State {
   State(duckdb::DatabaseInstance& database, cache::ChunkReader& reader)
-      : chunks(reader), footers(database), preparing_connection(database) {}
+      : chunks(reader), footers(database), reorderer(database, chunks, footers), preparing_connection(database) {}
 
   void PrefetchAfterFooter(const ScanRequest& request, const columns::Unit& unit);
   void ServeAwaiting(const catalog::pb::DataFile& file, const std::shared_ptr<cache::ReadContext>& reads);
@@ -44,6 +47,7 @@ struct FileScanner::State {
 
   cache::ChunkReader& chunks;
   FooterCache footers;
+  Reorderer reorderer;
   std::mutex mutex;
   std::map<catalog::FileId, std::vector<LaterPrefetch>> awaiting_footers;
   size_t awaiting_count = 0;
@@ -88,7 +92,7 @@ void FileScanner::State::ServeAwaiting(const catalog::pb::DataFile& file,
   attempt([&] {
     for (const LaterPrefetch& later : awaiting) {
       FileBytes bytes(chunks, file, later.request.reads);
-      PrefetchChunks(ScanColumnsOf(later.request), bytes, *footer, later.unit);
+      PrefetchChunks(ScanColumnsOf(later.request), bytes, *footer, later.unit, later.request);
     }
   });
 }
@@ -96,12 +100,14 @@ void FileScanner::State::ServeAwaiting(const catalog::pb::DataFile& file,
 void FileScanner::State::ConvertHotColumns(const catalog::pb::DataFile& file) try {
   ScanRequest request{.reads = std::make_shared<cache::ReadContext>()};
   FileBytes bytes(chunks, file, request.reads);
-  request.columns = footers.Get(bytes)->schema->hot_columns().List(Now());
+  const std::shared_ptr<const Footer> footer = footers.Get(bytes);
+  request.columns = footer->schema->hot_columns().List(Now());
   if (request.columns.empty()) return;
   UnitColumns source(*preparing_connection.context, chunks, footers, request, UnitColumns::Convert::kIfKept);
   for (uint32_t row_group = 0; row_group < file.row_groups(); ++row_group) {
     source.Start({file, row_group});
     for (size_t position = 0; position < request.columns.size(); ++position) source.Find(position);
+    reorderer.Consider(*footer, {file, row_group}, nullptr, Now());
   }
 } catch (...) {
   spdlog::debug("cannot prepare file {}: {}", file.id(), embedded::CurrentDuckDbError().what());
@@ -118,8 +124,8 @@ std::unique_ptr<UnitReader> FileScanner::NewReader(duckdb::ClientContext& contex
 
 std::unique_ptr<columns::ColumnSource> FileScanner::NewColumnSource(duckdb::ClientContext& context,
                                                                     const ScanRequest& request) {
-  return std::make_unique<UnitColumns>(context, state_->chunks, state_->footers, request,
-                                       UnitColumns::Convert::kAlways);
+  return std::make_unique<UnitColumns>(context, state_->chunks, state_->footers, request, UnitColumns::Convert::kAlways,
+                                       &state_->reorderer);
 }
 
 void FileScanner::Prepare(const catalog::pb::DataFile& file) {
@@ -142,7 +148,7 @@ void FileScanner::Prefetch(const ScanRequest& request, const columns::Unit& unit
   if (NeedsNoRead(columns, unit)) return;
   FileBytes bytes(state_->chunks, unit.file, request.reads);
   if (const auto footer = state_->footers.Find(unit.file.id())) {
-    PrefetchChunks(columns, bytes, *footer, unit);
+    PrefetchChunks(columns, bytes, *footer, unit, request);
     return;
   }
   if (bytes.is_one_chunk()) return bytes.Prefetch(std::array{bytes.footer()});

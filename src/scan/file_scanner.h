@@ -26,6 +26,8 @@ struct ScanRequest {
   std::vector<size_t> filter_only;
   // The files are about to be replaced, so a scan-ready form of them would never be used.
   bool is_last_read = false;
+  // A column source may then give each unit's rows in an order that suits the usual filters.
+  bool allows_any_order = false;
 };
 
 // Reads units for one request, one after another. For one thread. Throws both varve::Error and DuckDB's exceptions.

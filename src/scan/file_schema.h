@@ -12,6 +12,7 @@
 #include "base/bounded_map.h"
 #include "catalog/ids.h"
 #include "scan/hot_columns.h"
+#include "scan/order_advisor.h"
 
 namespace varve::scan {
 
@@ -33,12 +34,14 @@ class FileSchema {
   // DuckDB's column readers take their allocator and options from this. It has no data to read.
   duckdb::ParquetReader& host() const { return *host_; }
   HotColumns& hot_columns() const { return hot_columns_; }
+  OrderAdvisor& order_advisor() const { return order_advisor_; }
 
  private:
   std::unique_ptr<duckdb::ParquetReader> host_;
   std::unordered_map<catalog::ColumnId, FileColumn> columns_;
   size_t leaf_count_ = 0;
   mutable HotColumns hot_columns_;
+  mutable OrderAdvisor order_advisor_;
 };
 
 // Interprets each distinct schema once: that costs more than scanning a small file. Thread-safe.

@@ -73,6 +73,7 @@ Footer ParseFooter(const catalog::pb::DataFile& file, std::string_view bytes, Fi
   duckdb_parquet::FileMetaData metadata = DecodeFooter(file, bytes);
   Footer footer{.schema = schemas.Get(metadata.schema),
                 .resident = std::make_unique<ResidentForms>(metadata.row_groups.size()),
+                .order = std::make_unique<FileOrder>(file.id(), metadata.row_groups.size()),
                 .memory_bytes = sizeof(Footer)};
   uint64_t rows = 0;
   for (duckdb_parquet::RowGroup& source : metadata.row_groups) {

@@ -50,6 +50,7 @@ struct Footer {
   std::shared_ptr<const FileSchema> schema;
   std::vector<RowGroupInfo> row_groups;
   std::unique_ptr<ResidentForms> resident;
+  std::unique_ptr<FileOrder> order;
   size_t memory_bytes = 0;
 };
 

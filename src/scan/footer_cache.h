@@ -19,7 +19,10 @@ class FooterCache {
   std::shared_ptr<const Footer> Get(FileBytes& bytes) {
     const catalog::pb::DataFile& file = bytes.file();
     if (auto footer = Find(file.id())) {
-      if (footer->resident->CountFooterUse(Now())) bytes.Touch(bytes.footer());
+      if (footer->resident->CountFooterUse(Now())) {
+        bytes.Touch(bytes.footer());
+        footer->order->KeepNote(bytes.cache());
+      }
       return footer;
     }
     auto footer = std::make_shared<const Footer>(ParseFooter(file, bytes.Read(bytes.footer()).bytes, schemas_));

@@ -38,28 +38,34 @@ class ResidentForms {
     uint32_t row_group = 0;
     size_t leaf = 0;
     uint64_t type_hash = 0;
+    uint64_t order = 0;
     bool operator==(const Key&) const = default;
   };
 
-  static constexpr size_t kBytesPerChunk = 80;
+  struct Found : cache::Chunk {
+    bool use_is_due = false;  // It must be asked of the cache anyway, so that its use counts.
+  };
+
+  static constexpr size_t kBytesPerChunk = 96;
 
   explicit ResidentForms(size_t row_groups) : by_row_group_(row_groups) {}
 
-  // Empty if the form must be asked of the cache, if only so that its use counts.
-  std::optional<cache::Chunk> Find(const Key& key, Instant now) {
+  std::optional<Found> Find(const Key& key, Instant now) {
     const std::lock_guard lock(mutex_);
     const std::vector<Form>& forms = by_row_group_[key.row_group];
     const auto form = std::ranges::find(forms, key, &Form::key);
-    if (form == forms.end() || form->uses.IsDue(now)) return std::nullopt;
+    if (form == forms.end()) return std::nullopt;
     std::shared_ptr<const void> owner = form->owner.lock();
-    return owner ? std::optional(cache::Chunk{form->bytes, std::move(owner)}) : std::nullopt;
+    return owner ? std::optional(Found{{form->bytes, std::move(owner)}, form->uses.IsDue(now)}) : std::nullopt;
   }
 
   // After the cache has counted a use of it.
   void Remember(const Key& key, const cache::Chunk& chunk, Instant now) {
     const std::lock_guard lock(mutex_);
     std::vector<Form>& forms = by_row_group_[key.row_group];
-    auto form = std::ranges::find(forms, key.leaf, [](const Form& known) { return known.key.leaf; });
+    auto form = std::ranges::find_if(forms, [&](const Form& known) {
+      return known.key.leaf == key.leaf && (known.key.order == 0) == (key.order == 0);
+    });
     if (form == forms.end()) form = forms.emplace(form);
     if (form->owner.lock() != chunk.owner) *form = {key, chunk.bytes, chunk.owner};
     form->uses.Count(now);

@@ -20,7 +20,7 @@ columns::RowBits FirstBits(uint32_t count) {
 }  // namespace
 
 UnitColumns::UnitColumns(duckdb::ClientContext& context, cache::ChunkReader& chunks, FooterCache& footers,
-                         const ScanRequest& request, Convert convert)
+                         const ScanRequest& request, Convert convert, Reorderer* reorderer)
     : context_(context),
       chunks_(chunks),
       footers_(footers),
@@ -28,19 +28,21 @@ UnitColumns::UnitColumns(duckdb::ClientContext& context, cache::ChunkReader& chu
       request_(ScanColumnsOf(request)),
       convert_(convert),
       is_last_read_(request.is_last_read),
+      reorderer_(request.allows_any_order ? reorderer : nullptr),
       slots_(request_.size()) {}
 
 void UnitColumns::CountUnread() {
   for (size_t position = 0; position < plan_.columns.size(); ++position) {
     const ColumnPlan& step = plan_.columns[position];
-    if (step.source == nullptr || step.form || slots_[position].looked_up) continue;
-    for (size_t leaf = 0; leaf < step.source->leaf_count; ++leaf) bytes_->Touch(plan_.chunks[step.first_chunk + leaf]);
+    if (!step.first_chunk || slots_[position].looked_up) continue;
+    for (size_t leaf = 0; leaf < step.source->leaf_count; ++leaf) bytes_->Touch(plan_.chunks[*step.first_chunk + leaf]);
   }
 }
 
 uint32_t UnitColumns::Start(const columns::Unit& unit) {
   CountUnread();
   plan_ = {};
+  ordered_.reset();
   for (Slot& slot : slots_) {
     slot.looked_up = slot.filter_started = false;
     slot.column.reset();
@@ -54,10 +56,17 @@ uint32_t UnitColumns::Start(const columns::Unit& unit) {
     return row_count_ = unit.file.row_count();
   }
   footer_ = footers_.Get(bytes_.emplace(chunks_, unit.file, reads_));
-  std::optional<UnitPlan> plan = PlanUnit(request_, *footer_, unit);
+  std::optional<UnitPlan> plan =
+      PlanUnit(request_, *footer_, unit, *bytes_,
+               {.fewer_rows = convert_ == Convert::kAlways, .any_order = reorderer_ != nullptr});
   if (plan) plan_ = std::move(*plan);
   bytes_->Reach(footer_->row_groups[row_group_].range(), plan_.chunks);
   if (!plan) return 0;
+  if (TakesNotes()) {
+    notes_.StartUnit(*footer_, plan_, request_.size());
+    const Instant now = Now();
+    if (footer_->order->CountScan(row_group_, now)) reorderer_->Consider(*footer_, unit, plan_.order, now);
+  }
 
   for (size_t position = 0; position < request_.size(); ++position) {
     const ColumnPlan& step = plan_.columns[position];
@@ -66,7 +75,12 @@ uint32_t UnitColumns::Start(const columns::Unit& unit) {
   }
   std::ranges::sort(filtered_, {},
                     [&](size_t at) { return std::pair(slots_[at].rows_passed / slots_[at].rows_tested, at); });
-  return row_count_ = footer_->row_groups[row_group_].rows;
+  return row_count_ = plan_.rows.count();
+}
+
+void UnitColumns::NoteFilter(size_t position, double passing_share) {
+  const std::optional<columns::Column>& column = slots_[position].column;
+  if (TakesNotes() && column) notes_.Note(plan_, position, request_[position], *column, passing_share);
 }
 
 const columns::Column& UnitColumns::Get(size_t position) {
@@ -81,9 +95,9 @@ const columns::Column* UnitColumns::Find(size_t position) {
   if (!slot.looked_up && request_[position].id != 0 && columns::HasScanReadyForm(type)) {
     const ColumnPlan& step = plan_.columns[position];
     if (step.source != nullptr) {
-      ReadStored(position);
+      if (auto form = ReadForm(position)) slot.column = columns::ViewPart(std::move(*form), plan_.rows);
     } else if (step.counts_up) {
-      slot.column = columns::CountingColumn(step.constant.GetValue<int64_t>(), row_count_);
+      slot.column = columns::CountingColumn(step.constant.GetValue<int64_t>() + plan_.rows.first, row_count_);
     } else {
       slot.column = columns::ConstantColumn(step.constant.IsNull() ? duckdb::Value(type) : step.constant, row_count_);
     }
@@ -92,50 +106,69 @@ const columns::Column* UnitColumns::Find(size_t position) {
   return slot.column ? &*slot.column : nullptr;
 }
 
-void UnitColumns::ReadStored(size_t position) {
-  Slot& slot = slots_[position];
+std::optional<cache::Chunk> UnitColumns::ReadForm(size_t position) {
   const ColumnPlan& step = plan_.columns[position];
-  const ChunkInfo& chunk = footer_->row_groups[row_group_].chunks[step.source->first_leaf];
-  if (step.form) {
-    slot.column = columns::View(*step.form);
-    reads_->bytes_from_cache += chunk.range.length;
-    return;
+  if (!step.first_chunk) {
+    reads_->bytes_from_cache += footer_->row_groups[row_group_].chunks[step.source->first_leaf].range.length;
+    return step.form;
   }
-  const cache::ChunkId& id = plan_.chunks[step.first_chunk];
+  const cache::ChunkId& id = plan_.chunks[*step.first_chunk];
+  if (step.is_reordered || !id.needed.is_whole()) {
+    const std::optional<FileBytes::FormPart> own = bytes_->ReadOwnForm(id, plan_.rows);
+    if (own && Accept(position, id, *own, plan_.order)) return own;
+  }
+  if (!plan_.order) return ReadInFileOrder(position, id);
+
+  // The other columns are in this order, and may have been read already.
+  const columns::Unit unit{bytes_->file(), row_group_};
+  if (!ordered_) ordered_.emplace(context_, chunks_, footers_, reads_, unit, plan_.order);
+  cache::Chunk whole = *ReadInFileOrder(position, {id.file, id.range, FormName(request_[position], unit, nullptr)});
+  return ordered_->Make(request_[position], columns::ViewPart(std::move(whole), {0, plan_.group_rows}));
+}
+
+bool UnitColumns::Accept(size_t position, const cache::ChunkId& id, const FileBytes::FormPart& form,
+                         const OrderPtr& order) {
+  const std::optional<columns::Header> header = columns::HeaderOf(form.bytes);
+  if (!header || header->rows != plan_.group_rows) {
+    chunks_.cache().Erase(id.form);
+    return false;
+  }
+  const ScanColumn& asked = request_[position];
+  const Instant now = Now();
+  const ResidentForms::Key key{row_group_, plan_.columns[position].source->first_leaf, asked.type_hash, IdOf(order)};
+  if (form.is_whole) footer_->resident->Remember(key, form, now);
+  if (form.reused) footer_->schema->hot_columns().NoteReuse(asked.id, asked.type_text, now);
+  return true;
+}
+
+std::optional<cache::Chunk> UnitColumns::ReadInFileOrder(size_t position, const cache::ChunkId& id) {
   cache::Found found = bytes_->Read(id);
   if (found.is_form) {
-    slot.column = columns::View(found);
-    if (slot.column && slot.column->rows == row_count_) {
-      const ScanColumn& asked = request_[position];
-      const Instant now = Now();
-      footer_->resident->Remember({row_group_, step.source->first_leaf, asked.type_hash}, found, now);
-      if (found.reused) footer_->schema->hot_columns().NoteReuse(asked.id, asked.type_text, now);
-      return;
-    }
-    slot.column.reset();
-    chunks_.cache().Erase(id.form);
+    if (Accept(position, id, {found}, nullptr)) return found;
     found = bytes_->Read({id.file, id.range});
   }
-  const bool keep = !is_last_read_ && chunks_.Deserves(found, chunk.uncompressed_bytes + kMostBytesPerRow * row_count_);
-  slot.pages = std::move(found);
-  if (!keep && convert_ == Convert::kIfKept) return;
-  const cache::Chunk form = Encode(position);
+  const ChunkInfo& chunk = footer_->row_groups[row_group_].chunks[plan_.columns[position].source->first_leaf];
+  const uint64_t most_bytes = chunk.uncompressed_bytes + kMostBytesPerRow * plan_.group_rows;
+  const bool keep = !is_last_read_ && chunks_.Deserves(found, most_bytes);
+  slots_[position].pages = std::move(found);
+  if (!keep && convert_ == Convert::kIfKept) return std::nullopt;
+  cache::Chunk form = Encode(position);
   if (keep) bytes_->Keep(id, form);
-  slot.column = columns::View(form);
+  return form;
 }
 
 cache::Chunk UnitColumns::Encode(size_t position) {
   const std::unique_ptr<ColumnDecoder> decoder = NewDecoder(position);
-  columns::Encoder encoder(request_[position].type, row_count_);
+  columns::Encoder encoder(request_[position].type, plan_.group_rows);
   duckdb::DataChunk values;
   values.Initialize(context_, {request_[position].type});
-  for (uint32_t first = 0; first < row_count_; first += STANDARD_VECTOR_SIZE) {
-    const uint32_t count = std::min<uint32_t>(STANDARD_VECTOR_SIZE, row_count_ - first);
+  for (uint32_t first = 0; first < plan_.group_rows; first += STANDARD_VECTOR_SIZE) {
+    const uint32_t count = std::min<uint32_t>(STANDARD_VECTOR_SIZE, plan_.group_rows - first);
     values.Reset();
     decoder->Read({.total = count, .count = count}, values.data[0]);
     encoder.Append(values.data[0], count);
   }
-  return encoder.Finish();
+  return columns::WithoutNulls(encoder.Finish());
 }
 
 std::unique_ptr<ColumnDecoder> UnitColumns::NewDecoder(size_t position) {
@@ -143,7 +176,7 @@ std::unique_ptr<ColumnDecoder> UnitColumns::NewDecoder(size_t position) {
   std::vector<cache::Chunk> pages;
   if (auto read = std::exchange(slots_[position].pages, std::nullopt)) pages.push_back(std::move(*read));
   while (pages.size() < step.source->leaf_count) {
-    pages.push_back(bytes_->Read(plan_.chunks[step.first_chunk + pages.size()]));
+    pages.push_back(bytes_->Read(plan_.chunks[*step.first_chunk + pages.size()]));
   }
   return std::make_unique<ColumnDecoder>(context_, bytes_->file().id(), *footer_, row_group_, *step.source,
                                          std::move(pages));

@@ -9,7 +9,9 @@
 #include "columns/loops.h"
 #include "scan/column_decoder.h"
 #include "scan/column_filter.h"
+#include "scan/filter_notes.h"
 #include "scan/footer_cache.h"
+#include "scan/reorderer.h"
 #include "scan/unit_plan.h"
 
 namespace varve::scan {
@@ -25,12 +27,13 @@ class UnitColumns : public columns::ColumnSource {
   };
 
   UnitColumns(duckdb::ClientContext& context, cache::ChunkReader& chunks, FooterCache& footers,
-              const ScanRequest& request, Convert convert);
+              const ScanRequest& request, Convert convert, Reorderer* reorderer = nullptr);
   ~UnitColumns() override { CountUnread(); }
 
   uint32_t Start(const columns::Unit& unit) override;
   const columns::Column& Get(size_t position) override;
   columns::Rows NextRows() override;
+  void NoteFilter(size_t position, double passing_share) override;
 
   const std::vector<ScanColumn>& request() const { return request_; }
   const ColumnPlan& plan(size_t position) const { return plan_.columns[position]; }
@@ -57,8 +60,13 @@ class UnitColumns : public columns::ColumnSource {
 
   // Otherwise a column that is prefetched but seldom needed would stay cold, and be fetched again and again.
   void CountUnread();
-  void ReadStored(size_t position);
+  // Empty if the column stays in Parquet.
+  std::optional<cache::Chunk> ReadForm(size_t position);
+  std::optional<cache::Chunk> ReadInFileOrder(size_t position, const cache::ChunkId& id);
+  // False, and the entry is dropped, if it is not a form of this row group.
+  bool Accept(size_t position, const cache::ChunkId& id, const FileBytes::FormPart& form, const OrderPtr& order);
   cache::Chunk Encode(size_t position);
+  bool TakesNotes() const { return reorderer_ != nullptr && plan_.group_rows >= kLeastRowsToReorder; }
   // Null if the column has no form.
   ColumnFilter* FilterOf(size_t position);
   // False at the end of the unit.
@@ -72,10 +80,13 @@ class UnitColumns : public columns::ColumnSource {
   const std::vector<ScanColumn> request_;
   const Convert convert_;
   const bool is_last_read_;
+  Reorderer* const reorderer_;  // Null unless any order will do.
+  FilterNotes notes_;
 
   std::optional<FileBytes> bytes_;
   std::shared_ptr<const Footer> footer_;
   UnitPlan plan_;
+  std::optional<OrderedUnit> ordered_;
   uint32_t row_group_ = 0;
   uint32_t row_count_ = 0;
   uint32_t next_row_ = 0;

@@ -48,14 +48,76 @@ std::optional<duckdb::Value> OnlyValue(const ColumnBounds& bounds, const duckdb:
   return bounds.range->first == bounds.range->second ? std::optional(bounds.range->first) : std::nullopt;
 }
 
-std::string FormName(const ScanColumn& column, const columns::Unit& unit) {
-  const std::array<uint64_t, 3> part = {(uint64_t{unit.row_group} << 32) | column.id, column.type_hash,
-                                        columns::kLayoutVersion};
-  return cache::EntryName(cache::EntryKind::kColumn, unit.file.id(),
-                          {reinterpret_cast<const char*>(&part), sizeof part});
+// Says where each stored column is to be found. False if the cache has none of them in the plan's order.
+bool FindForms(const std::vector<ScanColumn>& columns, const Footer& footer, const columns::Unit& unit,
+               const cache::DiskCache& cache, UnitPlan& plan) {
+  const Instant now = Now();
+  bool found_any = false;
+  plan.chunks.clear();
+  for (auto [column, step] : std::views::zip(columns, plan.columns)) {
+    if (step.source == nullptr) continue;
+    const auto resident =
+        footer.resident->Find({unit.row_group, step.source->first_leaf, column.type_hash, IdOf(plan.order)}, now);
+    step.form = resident;
+    step.first_chunk.reset();
+    found_any |= resident.has_value();
+    if (resident && !resident->use_is_due) continue;
+    step.first_chunk = plan.chunks.size();
+    for (const ChunkInfo& chunk : footer.row_groups[unit.row_group].ChunksOf(*step.source)) {
+      plan.chunks.push_back({unit.file.id(), chunk.range});
+    }
+    if (!columns::HasScanReadyForm(column.type)) continue;
+    std::string& form = plan.chunks.back().form = FormName(column, unit, plan.order);
+    step.is_reordered = plan.order && cache.Contains(form);
+    if (plan.order && !step.is_reordered) form = FormName(column, unit, nullptr);
+    found_any |= step.is_reordered;
+  }
+  return found_any;
+}
+
+void ChooseOrder(const std::vector<ScanColumn>& columns, const Footer& footer, const columns::Unit& unit,
+                 cache::DiskCache& cache, bool any_order, UnitPlan& plan) {
+  const auto take = [&](OrderPtr order) {
+    plan.order = std::move(order);
+    if (FindForms(columns, footer, unit, cache, plan) || !plan.order) return;
+    plan.order = nullptr;
+    FindForms(columns, footer, unit, cache, plan);
+  };
+  const OrderPtr known = any_order ? footer.order->current() : nullptr;
+  take(known);
+  if (!any_order || known || plan.chunks.empty()) return;
+  if (OrderPtr noted = footer.order->ReadNote(cache)) take(std::move(noted));
+}
+
+// By the zones of the filtered columns that are at hand. False if no row is left.
+bool NarrowRows(const std::vector<ScanColumn>& columns, UnitPlan& plan) {
+  for (auto [column, step] : std::views::zip(columns, plan.columns)) {
+    if (!step.form || !column.passing) continue;
+    const columns::Column form = *columns::View(*step.form);
+    if (form.encoding != columns::Encoding::kOffsets || form.zones.empty()) continue;
+    const columns::RowRange rows = columns::RowsThatMayHave(form, columns::CodesOf(*column.passing, form));
+    step.narrows_rows = rows.count() != plan.group_rows;
+    plan.rows = {std::max(plan.rows.first, rows.first), std::min(plan.rows.end, rows.end)};
+    if (plan.rows.first >= plan.rows.end) return false;
+  }
+  const auto share = [&](uint32_t row) { return static_cast<float>(row) / static_cast<float>(plan.group_rows); };
+  for (const ColumnPlan& step : plan.columns) {
+    // A form that has yet to be reordered is needed whole.
+    if (step.first_chunk && (!plan.order || step.is_reordered)) {
+      plan.chunks[*step.first_chunk].needed = {share(plan.rows.first), share(plan.rows.end)};
+    }
+  }
+  return true;
 }
 
 }  // namespace
+
+std::string FormName(const ScanColumn& column, const columns::Unit& unit, const OrderPtr& order) {
+  const std::array<uint64_t, 4> part = {(uint64_t{unit.row_group} << 32) | column.id, column.type_hash,
+                                        columns::kLayoutVersion, IdOf(order)};
+  return cache::EntryName(cache::EntryKind::kColumn, unit.file.id(),
+                          {reinterpret_cast<const char*>(&part), sizeof part});
+}
 
 std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request) {
   std::vector<ScanColumn> columns;
@@ -68,7 +130,10 @@ std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request) {
                        .is_output = column.id() != 0 && !std::ranges::contains(request.filter_only, columns.size())});
   }
   if (request.filters != nullptr) {
-    for (const auto& [position, filter] : request.filters->filters) columns.at(position).filter = filter.get();
+    for (const auto& [position, filter] : request.filters->filters) {
+      columns.at(position).filter = filter.get();
+      columns[position].passing = columns::IntegersPassing(*filter, columns[position].type);
+    }
   }
   return columns;
 }
@@ -78,10 +143,10 @@ bool NeedsNoRead(const std::vector<ScanColumn>& columns, const columns::Unit& un
 }
 
 std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const Footer& footer,
-                                 const columns::Unit& unit) {
+                                 const columns::Unit& unit, const FileBytes& bytes, Liberties liberties) {
   const RowGroupInfo& group = footer.row_groups.at(unit.row_group);
-  const Instant now = Now();
-  UnitPlan plan{.columns = std::vector<ColumnPlan>(columns.size())};
+  const auto rows = static_cast<uint32_t>(group.rows);
+  UnitPlan plan{.columns = std::vector<ColumnPlan>(columns.size()), .group_rows = rows, .rows = {0, rows}};
   for (size_t i = 0; i < columns.size(); ++i) {
     const ScanColumn& column = columns[i];
     if (column.id == 0) continue;
@@ -101,15 +166,13 @@ std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const F
     if (column.id == sql::kRowColumn) {
       step.constant = bounds.range->first;
       step.counts_up = true;
+      liberties.any_order = false;
       continue;
     }
     step.source = source;
-    step.form = footer.resident->Find({unit.row_group, source->first_leaf, column.type_hash}, now);
-    if (step.form) continue;
-    step.first_chunk = plan.chunks.size();
-    for (const ChunkInfo& chunk : group.ChunksOf(*source)) plan.chunks.push_back({unit.file.id(), chunk.range});
-    if (columns::HasScanReadyForm(column.type)) plan.chunks.back().form = FormName(column, unit);
   }
+  ChooseOrder(columns, footer, unit, bytes.cache(), liberties.any_order && rows >= kLeastRowsToReorder, plan);
+  if (liberties.fewer_rows && !bytes.is_one_chunk() && !NarrowRows(columns, plan)) return std::nullopt;
   return plan;
 }
 

@@ -6,6 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "columns/part.h"
+#include "scan/file_bytes.h"
 #include "scan/file_scanner.h"
 #include "scan/footer.h"
 
@@ -19,6 +21,7 @@ struct ScanColumn {
   uint64_t type_hash = 0;
   const duckdb::TableFilter* filter = nullptr;
   bool is_output = true;
+  std::optional<columns::IntegerSet> passing;  // If the filter can be put so.
 };
 
 // The result points into the request's filters.
@@ -30,8 +33,10 @@ bool NeedsNoRead(const std::vector<ScanColumn>& columns, const columns::Unit& un
 // How one column gets its values in one row group.
 struct ColumnPlan {
   const FileColumn* source = nullptr;  // Null if nothing need be read: every row then has `constant`.
-  std::optional<cache::Chunk> form;    // If it is at hand; the column then has no chunk in the unit's plan.
-  size_t first_chunk = 0;              // In the unit's plan.
+  std::optional<cache::Chunk> form;    // If it is at hand, in the unit's order.
+  std::optional<size_t> first_chunk;   // In the unit's plan, unless `form` is all that is needed.
+  bool is_reordered = false;           // That chunk's form is in the unit's order, and not in the file's.
+  bool narrows_rows = false;           // Its zones have left some rows out.
   duckdb::Value constant;
   bool counts_up = false;     // From `constant`, which only the first row has.
   bool needs_filter = false;  // Statistics do not prove the filter's required part.
@@ -40,10 +45,21 @@ struct ColumnPlan {
 struct UnitPlan {
   std::vector<ColumnPlan> columns;
   std::vector<cache::ChunkId> chunks;  // All that it may read.
+  OrderPtr order;                      // Null for the file's.
+  uint32_t group_rows = 0;
+  columns::RowRange rows;
+};
+
+// What a reader can take besides all rows in the file's order.
+struct Liberties {
+  bool fewer_rows = false;
+  bool any_order = false;
 };
 
 // Empty if statistics show that no row passes the filters.
 std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const Footer& footer,
-                                 const columns::Unit& unit);
+                                 const columns::Unit& unit, const FileBytes& bytes, Liberties liberties);
+
+std::string FormName(const ScanColumn& column, const columns::Unit& unit, const OrderPtr& order);
 
 }  // namespace varve::scan

@@ -170,7 +170,8 @@ void ReadEntry(std::string_view input) {
   static const ScratchDir dir;
   const cache::EntryFolder folder(dir.path(), "scope");
   const std::string_view name = input.substr(0, input.find('\n'));
-  if (name.empty() || name.size() > NAME_MAX || name.find_first_of("/\0"s) != std::string::npos || name[0] == '.') return;
+  if (name.empty() || name.size() > NAME_MAX || name.find_first_of("/\0"s) != std::string::npos || name[0] == '.')
+    return;
   std::ofstream(dir.path() / name) << input.substr(std::min(input.size(), name.size() + 1));
   const absl::Cleanup remove = [&] { std::filesystem::remove(dir.path() / name); };
   for (const auto& [entry, file] : folder.List()) {

@@ -23,6 +23,7 @@ class Cursor {
     ++scan_.unit;
     scan_.rows = unit && source_ ? source_->Start(*unit) : 0;
     selector_.Start();
+    if (scan_.rows != 0) selector_.ReportSieves(*source_);
     return unit.has_value();
   }
 

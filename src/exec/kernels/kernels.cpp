@@ -105,7 +105,10 @@ class Fragment : public OpenFragment {
   }
 
   scan::ScanRequest Request(const duckdb::TableFilterSet& filters) const {
-    return {.columns = pipeline_.relations[0].columns, .filters = &filters, .reads = setup_.reads};
+    return {.columns = pipeline_.relations[0].columns,
+            .filters = &filters,
+            .reads = setup_.reads,
+            .allows_any_order = pipeline_.aggregates_rows || setup_.plan.routed()};
   }
 
   // They only spare reading the row groups that statistics rule out.

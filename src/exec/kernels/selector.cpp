@@ -32,6 +32,12 @@ void Selector::Start() {
   next_word_ = rows != 0 ? 0 : mask_.words().size();
 }
 
+void Selector::ReportSieves(columns::ColumnSource& source) const {
+  for (const std::unique_ptr<Sieve>& sieve : sieves_) {
+    if (!std::ranges::contains(left_, &sieve->step())) source.NoteFilter(sieve->column(), sieve->passing_share());
+  }
+}
+
 RowMask Selector::Passing() {
   Start();
   if (left_.empty()) return mask_;

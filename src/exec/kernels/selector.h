@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/cancel.h"
+#include "columns/column_source.h"
 #include "exec/kernels/terms.h"
 
 namespace varve::exec::kernels {
@@ -22,6 +23,7 @@ class Selector {
 
   // Call it once the scan is at a new unit.
   void Start();
+  void ReportSieves(columns::ColumnSource& source) const;
   // Runs the steps on the next rows, which gives at most one batch unless they repeat rows. False at the unit's end.
   bool Advance(const Consume& consume);
   void Finish(const Consume& consume);

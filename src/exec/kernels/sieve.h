@@ -24,6 +24,8 @@ class Sieve {
   bool Apply(RowMask& mask, size_t& rows);
 
   const sql::kernels::Step& step() const { return step_; }
+  uint32_t column() const { return column_; }
+  double passing_share() const { return passing_share_; }
   // What removing a row has cost so far. The lowest goes first.
   double rank() const { return cost_ / (1.001 - passing_share_); }
 

@@ -1,0 +1,133 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <ranges>
+#include <span>
+#include <vector>
+
+#include "columns/integers.h"
+#include "columns/layout.h"
+
+// Fills the arrays of an entry.
+namespace varve::columns {
+
+// Shorter runs take longer to walk than their codes take to scan.
+inline constexpr uint32_t kLeastMeanRun = 16;
+
+using Validity = std::vector<uint64_t>;
+
+inline Validity AllValid(uint32_t rows) { return Validity((rows + 63) / 64, ~uint64_t{0}); }
+inline bool IsSet(const Validity& bits, size_t i) { return ((bits[i / 64] >> (i % 64)) & 1) != 0; }
+
+// Calls `visit` with a zero that has the size of a plain value.
+template <typename Visitor>
+void WithPlainValue(size_t width, Visitor visit) {
+  if (width == 4) return visit(uint32_t{});
+  if (width == 8) return visit(uint64_t{});
+  VARVE_CHECK(width == 16);
+  visit(std::array<uint64_t, 2>{});
+}
+
+inline Entry NewEntry(const Header& header, std::span<const uint64_t> validity) {
+  Entry entry(header);
+  if (header.nulls != 0) std::ranges::copy(validity, entry.At<uint64_t>(entry.layout.validity));
+  return entry;
+}
+
+// A NULL that repeats its neighbour widens no range and ends no run.
+template <typename T>
+void FillNulls(std::span<T> values, const Validity& validity) {
+  size_t first = 0;
+  while (first < values.size() && !IsSet(validity, first)) ++first;
+  T last = first < values.size() ? values[first] : T{};
+  for (size_t i = 0; i < values.size(); ++i) last = values[i] = IsSet(validity, i) ? values[i] : last;
+}
+
+template <typename T>
+std::pair<T, T> MinAndMax(std::span<const T> values) {
+  // Several of each, so that no comparison waits for the one before it.
+  constexpr size_t kWays = 4;
+  std::array<T, kWays> min;
+  min.fill(values.back());
+  std::array<T, kWays> max = min;
+  for (; values.size() >= kWays; values = values.subspan(kWays)) {
+#pragma GCC unroll kWays
+    for (size_t i = 0; i < kWays; ++i) {
+      min[i] = std::min(min[i], values[i]);
+      max[i] = std::max(max[i], values[i]);
+    }
+  }
+  for (size_t i = 0; i < values.size(); ++i) {
+    min[i] = std::min(min[i], values[i]);
+    max[i] = std::max(max[i], values[i]);
+  }
+  return {std::ranges::min(min), std::ranges::max(max)};
+}
+
+// 0 if they are too short to be worth keeping.
+template <typename T>
+uint32_t CountRuns(std::span<const T> values) {
+  const size_t most = values.size() / kLeastMeanRun;
+  uint32_t runs = 1;
+  for (size_t i = 1; i < values.size() && runs <= most; ++i) runs += values[i] != values[i - 1];
+  return runs <= most ? runs : 0;
+}
+
+inline uint8_t WidthOf(uint64_t max_code) {
+  return max_code == 0 ? 0 : std::bit_ceil(static_cast<unsigned>(std::bit_width(max_code) + 7) / 8);
+}
+
+void PutStrings(Entry& entry, std::ranges::input_range auto&& strings) {
+  auto* offset = entry.At<uint32_t>(entry.layout.string_offsets);
+  for (const std::string_view text : strings) {
+    std::ranges::copy(text, entry.At<char>(entry.layout.string_bytes) + offset[0]);
+    offset[1] = offset[0] + text.size();
+    ++offset;
+  }
+}
+
+// Sets the width and the runs, and fills in the codes and the zones. It overwrites `values`, whose NULLs are filled.
+template <typename T>
+Entry WriteCodes(Header header, T* values, const Validity& validity, std::invocable<T> auto code_of) {
+  const uint32_t rows = header.rows;
+  header.width = WidthOf(header.max_code);
+  if (header.width == 0) return NewEntry(header, validity);
+  header.runs = CountRuns<T>({values, rows});
+  Entry entry = NewEntry(header, validity);
+
+  Zone* zones = entry.At<Zone>(entry.layout.zones);
+  for (uint32_t first = 0; first < rows; first += kZoneRows) {
+    const uint32_t end = std::min(first + kZoneRows, rows);
+    Zone& zone = zones[first / kZoneRows];
+    for (uint32_t row = first; row < end; row += 64) zone.nulls += std::popcount(~validity[row / 64]);
+    zone.min_code = UINT64_MAX;
+    if (zone.nulls == end - first) continue;
+    // The NULLs before the zone's first value repeat one from outside it.
+    uint32_t start = first;
+    while (!IsSet(validity, start)) ++start;
+    const auto [min, max] = MinAndMax<T>({values + start, values + end});
+    zone.min_code = code_of(min);
+    zone.max_code = code_of(max);
+  }
+
+  uint32_t stored = rows;
+  if (header.runs != 0) {
+    auto* run_ends = entry.At<uint32_t>(entry.layout.run_ends);
+    uint32_t run = 0;
+    for (uint32_t row = 0; row < rows; ++row) {
+      if (values[row] != values[run]) values[++run] = values[row];
+      if (row % kZoneRows == 0) zones[row / kZoneRows].first_run = run;
+      run_ends[run] = row + 1;
+    }
+    stored = header.runs;
+  }
+  WithUnsigned(header.width, [&]<typename Code>(Code) {
+    std::transform(values, values + stored, entry.At<Code>(entry.layout.data), code_of);
+  });
+  return entry;
+}
+
+}  // namespace varve::columns

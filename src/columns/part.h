@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "cache/entry_blocks.h"
+#include "columns/column.h"
+#include "columns/integer_set.h"
+
+// Some consecutive rows of a row group, so that a selective scan reads no others from the disk.
+namespace varve::columns {
+
+struct RowRange {
+  uint32_t count() const { return end - first; }
+
+  uint32_t first = 0;  // A multiple of kZoneRows.
+  uint32_t end = 0;    // The same, unless it is the row group's end.
+};
+
+// From the first to the last zone in which a row may have one of `codes`. The column has zones.
+RowRange RowsThatMayHave(const Column& column, const CodeSet& codes);
+
+// Reads what ViewPart needs of an entry.
+void ReadPart(cache::BlockReader& entry, RowRange rows);
+// Those rows as a column of their own. Its bounds and its dictionary are the row group's. `entry` has passed HeaderOf.
+Column ViewPart(cache::Chunk entry, RowRange rows);
+
+// Leaves the NULLs out of an entry of plain values that has mostly those. Only ViewPart reads the result.
+cache::Chunk WithoutNulls(cache::Chunk entry);
+
+}  // namespace varve::columns

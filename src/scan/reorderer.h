@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "base/thread_pool.h"
+#include "scan/footer_cache.h"
+#include "scan/unit_plan.h"
+
+namespace varve::scan {
+
+// Makes forms of one row group in one order.
+class OrderedUnit {
+ public:
+  // Reads the keys.
+  OrderedUnit(duckdb::ClientContext& context, cache::ChunkReader& chunks, FooterCache& footers,
+              std::shared_ptr<cache::ReadContext> reads, columns::Unit unit, OrderPtr order);
+
+  bool is_worthwhile() const;
+  // `whole` is in the file's order. If the cache has that form, the new one supersedes it.
+  cache::Chunk Make(const ScanColumn& column, const columns::Column& whole) const;
+
+ private:
+  cache::DiskCache& cache_;
+  const columns::Unit unit_;
+  const OrderPtr order_;
+  std::vector<uint32_t> rows_;
+};
+
+// Puts the hot columns of hot row groups into the order that their schema's advisor chooses. It works behind queries,
+// on what the cache holds already. Thread-safe.
+class Reorderer {
+ public:
+  Reorderer(duckdb::DatabaseInstance& database, cache::ChunkReader& chunks, FooterCache& footers);
+
+  // Never blocks. `in_use` is the order that the row group's forms have now.
+  void Consider(const Footer& footer, const columns::Unit& unit, const OrderPtr& in_use, Instant now);
+
+ private:
+  void Reorder(const columns::Unit& unit);
+
+  duckdb::DatabaseInstance& database_;
+  cache::ChunkReader& chunks_;
+  FooterCache& footers_;
+  std::atomic<size_t> waiting_ = 0;
+  ThreadPool threads_;  // Last, since its tasks use the rest.
+};
+
+}  // namespace varve::scan

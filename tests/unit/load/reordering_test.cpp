@@ -1,0 +1,152 @@
+#include <duckdb/planner/filter/constant_filter.hpp>
+
+#include <fstream>
+
+#include "columns/decode.h"
+#include "scan/order_advisor.h"
+#include "sql/hidden_columns.h"
+#include "support/eventually.h"
+#include "unit/load/load_fixture.h"
+
+namespace varve::load {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kKey = 1;
+// A column in each encoding, with and without NULLs. The key has some too.
+constexpr const char* kTable = R"(AS SELECT i, if(hash(i) % 50 = 0, NULL, hash(i) % 100 * 1000)::INT k,
+    i // 500 runs, if(i % 3 = 0, NULL, hash(i + 1) % 70000)::BIGINT wide, if(i % 2 = 0, NULL, 7) one,
+    if(i % 5 = 0, NULL, 'v' || hash(i + 2) % 300) dictionary, if(i % 7 = 0, NULL, md5(i::TEXT)) plain_text,
+    (i / 3)::FLOAT single, if(hash(i + 3) % 20 = 0, i / 7, NULL) sparse, if(i % 999 = 0, to_days(i::INT), NULL) rare,
+    hash(i) >> 1 eight, 'same' constant FROM range(30000) r(i))";
+
+class ReorderingTest : public LoadFixture {
+ protected:
+  struct Scanned {
+    Lines lines;
+    bool key_has_runs = false;
+  };
+
+  void SetUp() override {
+    CreateAs(kTable);
+    Restart(64 << 20);
+  }
+
+  void Restart(uint64_t memory_bytes) {
+    own_scanner_.reset();
+    own_chunks_.emplace(cache::ChunkReaderOptions{folder_, 64 << 20, memory_bytes}, store_);
+    own_scanner_.emplace(*database_.instance, *own_chunks_);
+  }
+
+  // As the kernels do: it gives all rows that the source does, and reports a filter on the key.
+  Scanned ScanAnyOrder(std::vector<catalog::pb::Column> columns, const duckdb::TableFilterSet* filters = nullptr) {
+    const scan::ScanRequest request{std::move(columns), filters, std::make_shared<cache::ReadContext>(), {}, false, true};
+    const auto source = own_scanner_->NewColumnSource(*oracle_.context, request);
+    const uint32_t rows = source->Start(Units().at(0));
+    duckdb::DataChunk chunk;
+    chunk.Initialize(*oracle_.context, TypesOf(request));
+    Scanned scanned;
+    for (uint32_t first = 0; first < rows; first += columns::kZoneRows) {
+      chunk.Reset();
+      chunk.SetCardinality(std::min(columns::kZoneRows, rows - first));
+      for (size_t i = 0; i < request.columns.size(); ++i) {
+        Decode(source->Get(i), {first, static_cast<uint32_t>(chunk.size())}, chunk.data[i]);
+      }
+      AppendLines(chunk, scanned.lines);
+    }
+    scanned.key_has_runs = rows != 0 && !source->Get(kKey).run_ends.empty();
+    source->NoteFilter(kKey, 0.1);
+    return scanned;
+  }
+
+  void AwaitOrder() {
+    ASSERT_TRUE(test::Eventually([&] { return ScanAnyOrder({all()[0], all()[kKey]}).key_has_runs; }));
+  }
+
+  const std::vector<catalog::pb::Column>& all() const { return target_.table.columns; }
+  Lines ByKey() { return Expected("FROM t ORDER BY k NULLS LAST, i"); }
+
+  const fs::path folder_ = dir_.path() / "own";
+  std::optional<cache::ChunkReader> own_chunks_;
+  std::optional<scan::FileScanner> own_scanner_;
+};
+
+TEST_F(ReorderingTest, EveryEncodingFollowsTheKeyAndOtherReadersKeepTheFilesOrder) {
+  const Lines in_file_order = Expected("FROM t");
+  EXPECT_TRUE(ScanAnyOrder(all()).lines == in_file_order);
+  const int reads = store_->range_reads;
+  AwaitOrder();
+  for (int round = 0; round < 2; ++round) EXPECT_TRUE(ScanAnyOrder(all()).lines == ByKey());
+  EXPECT_TRUE(ScanWith(*own_scanner_, {all()}) == in_file_order);
+  EXPECT_TRUE(ScanAnyOrder({all()[0], all()[kKey], sql::HiddenColumn(sql::kRowColumn)}).lines ==
+              Expected("SELECT i, k, i FROM t"));
+  EXPECT_EQ(store_->range_reads, reads);
+}
+
+TEST_F(ReorderingTest, TheOrderOutlivesARestartAndTheLossOfAnyEntry) {
+  AwaitOrder();
+  const Lines expected = ByKey();
+  EXPECT_TRUE(ScanAnyOrder(all()).lines == expected);
+  Restart(0);
+  EXPECT_TRUE(ScanAnyOrder(all()).lines == expected);
+  // The plan finds each entry listed, and only the read finds it damaged.
+  for (const fs::path& entry : std::vector<fs::path>(fs::directory_iterator(folder_), {})) {
+    std::fstream(entry).seekp(-6, std::ios::end) << "damage";
+    ASSERT_TRUE(ScanAnyOrder(all()).lines == expected) << entry;
+  }
+}
+
+TEST_F(ReorderingTest, AFilterOnTheKeyLeavesAFewZonesAlsoFromTheDisk) {
+  AwaitOrder();
+  const Lines expected = ByKey();
+  ScanAnyOrder(all());
+  for (const uint64_t memory_bytes : {64 << 20, 64 << 10}) {
+    Restart(memory_bytes);
+    size_t narrowed = 0;
+    for (int key = 0; key < 100'000; key += 11'000) {
+      duckdb::TableFilterSet filters;
+      filters.filters[kKey] =
+          duckdb::make_uniq<duckdb::ConstantFilter>(duckdb::ExpressionType::COMPARE_EQUAL, duckdb::Value(key));
+      ScanAnyOrder({all()[0], all()[kKey]});  // The key's zones must be in memory.
+      const Lines part = ScanAnyOrder(all(), &filters).lines;
+      EXPECT_TRUE(std::ranges::contains_subrange(expected, part)) << key;
+      EXPECT_TRUE(std::ranges::contains_subrange(part, Expected(fmt::format("FROM t WHERE k = {} ORDER BY i", key))));
+      narrowed += part.size() <= 2 * columns::kZoneRows ? 1 : 0;
+    }
+    EXPECT_EQ(narrowed, 10);
+  }
+}
+
+scan::FilterTally Tally(catalog::ColumnId id, double distinct, double rows, double passing_share) {
+  scan::FilterTally tally{.id = id, .type = "INTEGER", .rows_per_value = 120'000 / distinct, .distinct = distinct};
+  tally.Count(rows, rows * passing_share);
+  return tally;
+}
+
+std::vector<catalog::ColumnId> KeysOf(const scan::OrderPtr& order) {
+  std::vector<catalog::ColumnId> ids;
+  for (size_t i = 0; order && i < order->keys.size(); ++i) ids.push_back(order->keys[i].id());
+  return ids;
+}
+
+TEST(OrderAdvisor, ChoosesKeysThatRepeatAndChangesItsMindSlowly) {
+  using Keys = std::vector<catalog::ColumnId>;
+  scan::OrderAdvisor advisor;
+  Instant now;
+  const auto advise = [&](const scan::FilterTally& tally, double rows, const scan::OrderPtr& current) {
+    advisor.Add(std::array{tally}, rows, now);
+    return advisor.Advise(current);
+  };
+  EXPECT_EQ(KeysOf(advise(Tally(1, 50'000, 1000, 0.05), 1000, nullptr)), Keys()) << "its rows would not lie together";
+  EXPECT_EQ(KeysOf(advise(Tally(2, 500, 50, 0.1), 50, nullptr)), Keys()) << "too few scans gain";
+  const scan::OrderPtr first = advise(Tally(2, 500, 1000, 0.1), 1000, nullptr);
+  EXPECT_EQ(KeysOf(first), Keys({2}));
+  EXPECT_EQ(advise(Tally(3, 4, 800, 0.25), 800, first), first);
+  EXPECT_EQ(KeysOf(advisor.Advise(nullptr)), Keys({2, 3}));
+  now += 1h;
+  EXPECT_EQ(KeysOf(advise(Tally(1, 50'000, 100, 0.0001), 100, first)), Keys({1})) << "zones find so few rows";
+}
+
+}  // namespace
+}  // namespace varve::load
