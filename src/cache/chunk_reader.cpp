@@ -73,6 +73,7 @@ struct ChunkReader::State {
   }
 
   Found AwaitFetch(const ChunkId& id, const std::shared_ptr<ReadContext>& context) {
+  const memory::WorkingFor shared(memory::kNobody);
     const std::string name = FetchName(id);
     const std::stop_token stop = context->cancel.token();
     std::unique_lock lock(mutex);
@@ -203,6 +204,7 @@ bool ChunkReader::Deserves(const Found& found, uint64_t form_bytes) {
 void ChunkReader::Replace(const ChunkId& id, const Chunk& form) { state_->cache.Replace(EntryName(id), id.form, form); }
 
 void ChunkReader::Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context) {
+  const memory::WorkingFor shared(memory::kNobody);
   for (const ChunkId& id : ids) {
     const DiskCache::Tier tier = state_->TierOf(id);
     if (tier == DiskCache::Tier::kMemory || context->cancel.canceled()) continue;
@@ -223,6 +225,7 @@ void ChunkReader::Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<R
 }
 
 void ChunkReader::FetchNow(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context) {
+  const memory::WorkingFor shared(memory::kNobody);
   for (const ChunkId& id : ids) {
     if (state_->TierOf(id) != DiskCache::Tier::kNone || context->cancel.canceled()) continue;
     const std::lock_guard lock(state_->mutex);
@@ -231,6 +234,7 @@ void ChunkReader::FetchNow(std::span<const ChunkId> ids, const std::shared_ptr<R
 }
 
 void ChunkReader::Pass(catalog::FileId file, store::ByteRange range, const std::shared_ptr<ReadContext>& context) {
+  const memory::WorkingFor shared(memory::kNobody);
   if (context->reads_disk_ahead) state_->ReadDiskAhead(*context, [&](Lookahead& chunks) { chunks.Pass(file, range); });
   if (!context->has_lookahead) return;
   const std::lock_guard lock(state_->mutex);

@@ -40,7 +40,7 @@ uint64_t SubtractOrZero(uint64_t a, uint64_t b) { return a - std::min(a, b); }
 DiskCache::DiskCache(const DiskCacheOptions& options)
     : options_(options),
       folder_(options.dir, options.scope),
-      in_memory_(MemoryLimit()),
+      in_memory_(OwnMemory()),
       on_disk_(options.capacity_bytes) {
   Restore();
 }
@@ -55,6 +55,7 @@ DiskCache::Place DiskCache::Locate(std::string_view name) const {
 }
 
 std::optional<Chunk> DiskCache::ReadDisk(std::string_view name, EntryFile file, ReadParts read) try {
+  const memory::WorkingFor shared(memory::kNobody);
   BlockReader reader = folder_.Open(name, file);
   read(reader);
   return reader.content();
@@ -149,6 +150,7 @@ void DiskCache::EraseIf(absl::FunctionRef<bool(std::string_view)> condemned) {
 }
 
 void DiskCache::Erase(std::string_view name) {
+  const memory::WorkingFor shared(memory::kNobody);
   std::unique_lock lock(mutex_);
   in_memory_.Erase(name);
   const EntryFile* found = on_disk_.Find(name);
@@ -160,6 +162,7 @@ void DiskCache::Erase(std::string_view name) {
 }
 
 void DiskCache::Adopt(std::string_view name, std::string_view content, Heat heat) try {
+  const memory::WorkingFor shared(memory::kNobody);
   VARVE_CHECK(name.size() <= kMaxNameBytes);
   KeepOnDisk(name, content, heat);
 } catch (const std::filesystem::filesystem_error& fault) {
@@ -195,11 +198,19 @@ void DiskCache::DropSecondCopies(Instant now) {
   }
 }
 
-void DiskCache::Borrow(uint64_t memory_bytes) {
-  if (borrowed_bytes_.exchange(memory_bytes) <= memory_bytes) return;
+uint64_t DiskCache::Yield(uint64_t bytes) {
   std::vector<Chunk> freed_after_unlocking;
   const std::lock_guard lock(mutex_);
-  freed_after_unlocking = ShrinkMemory(MemoryLimit());
+  const uint64_t before = in_memory_.bytes();
+  freed_after_unlocking = ShrinkMemory(std::max(SubtractOrZero(before, bytes), OwnMemory()));
+  return before - in_memory_.bytes();
+}
+
+uint64_t DiskCache::MemoryLimit() const {
+  if (!options_.spare_memory) return OwnMemory();
+  // Queries get the last of it, so that ordinary ones never wait for the tier to yield.
+  const uint64_t possible = SubtractOrZero(in_memory_.bytes() + options_.spare_memory(), options_.memory_bytes / 2);
+  return std::clamp(possible, OwnMemory(), options_.capacity_bytes);
 }
 
 uint64_t DiskCache::memory_bytes() const {
@@ -226,6 +237,7 @@ void DiskCache::Restore() try {
 }
 
 void DiskCache::KeepInMemory(std::string_view name, const Chunk& chunk, Heat heat) {
+  const memory::WorkingFor shared(memory::kNobody);
   const uint64_t bytes = chunk.bytes.size() + kMemoryOverheadPerEntry;
   if (!in_memory_.Admits(bytes)) return;
   std::vector<Chunk> freed_after_unlocking;
@@ -285,6 +297,7 @@ void DiskCache::ShrinkDisk(uint64_t limit) {
 }
 
 bool DiskCache::Forget(std::string_view name, EntryFile file) {
+  const memory::WorkingFor shared(memory::kNobody);
   folder_.Remove(name, file);
   const std::lock_guard lock(mutex_);
   const EntryFile* current = on_disk_.Find(name);

@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/memory/budget.h"
 #include "base/time.h"
 #include "cache/chunk.h"
 #include "cache/entry_folder.h"
@@ -25,6 +26,8 @@ struct DiskCacheOptions {
   uint64_t capacity_bytes = 0;
   // The hottest entries are also kept in memory, already verified. Never more than `capacity_bytes`.
   uint64_t memory_bytes = 256 << 20;
+  // If set, gives the memory that the process has to spare. The tier grows into that, and yields it on demand.
+  std::function<uint64_t()> spare_memory;
   // The cache shrinks to leave this much of the disk free.
   uint64_t spare_disk_bytes = 256 << 20;
   // store::DatabaseId. Entries that were written for another database are never served.
@@ -77,8 +80,8 @@ class DiskCache {
   void Cool();
   // Drops the system's copy of each entry that has stayed in memory for a while. Call it every few seconds.
   void DropSecondCopies(Instant now);
-  // The memory tier may use this much beyond its own. It shrinks before the call returns.
-  void Borrow(uint64_t memory_bytes);
+  // Frees about so much of the memory that it holds beyond its own, and says how much.
+  uint64_t Yield(uint64_t bytes);
 
   // Whether an entry of this size is small enough for the disk.
   bool Admits(uint64_t bytes) const { return on_disk_.Admits(bytes); }
@@ -99,7 +102,9 @@ class DiskCache {
   std::optional<Chunk> ReadDisk(std::string_view name, EntryFile file, ReadParts read);
   // Gives whether the new entry is in each tier that the old one was in.
   bool KeepLike(std::string_view old_name, std::string_view name, const Chunk& chunk);
-  uint64_t MemoryLimit() const { return std::min(options_.memory_bytes + borrowed_bytes_, options_.capacity_bytes); }
+  uint64_t OwnMemory() const { return std::min(options_.memory_bytes, options_.capacity_bytes); }
+  // Call it with the lock held.
+  uint64_t MemoryLimit() const;
   // Call it with the lock held, and free the result without.
   std::vector<Chunk> ShrinkMemory(uint64_t limit);
   void KeepOnDisk(std::string_view name, std::string_view content, Heat heat);
@@ -113,13 +118,13 @@ class DiskCache {
   const DiskCacheOptions options_;
   const EntryFolder folder_;
   std::atomic<uint64_t> disk_faults_ = 0;
-  std::atomic<uint64_t> borrowed_bytes_ = 0;
 
   mutable std::shared_mutex mutex_;  // Hits share it. Never held during I/O.
   EvictionMap<Chunk> in_memory_;
   EvictionMap<EntryFile> on_disk_;
   uint64_t bytes_being_written_ = 0;
   std::deque<std::pair<Instant, std::string>> new_in_memory_;
+  memory::Yielder yielder_{std::bind_front(&DiskCache::Yield, this)};
 };
 
 }  // namespace varve::cache

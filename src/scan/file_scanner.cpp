@@ -58,6 +58,7 @@ struct FileScanner::State {
 };
 
 void FileScanner::State::PrefetchAfterFooter(const ScanRequest& request, const columns::Unit& unit) {
+  const memory::WorkingFor shared(memory::kNobody);
   LaterPrefetch later{request, request.filters != nullptr ? request.filters->Copy() : nullptr, unit};
   later.request.filters = later.filters.get();
   const std::lock_guard lock(mutex);

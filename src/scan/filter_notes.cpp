@@ -40,6 +40,7 @@ void FilterNotes::Note(const UnitPlan& plan, size_t position, const ScanColumn& 
 }
 
 void FilterNotes::Flush() {
+  const memory::WorkingFor shared(memory::kNobody);
   if (units_ != 0) schema_->order_advisor().Add(tallies_, scanned_rows_, Now());
   tallies_.clear();
   scanned_rows_ = units_ = 0;

@@ -32,6 +32,7 @@ OrderedUnit::OrderedUnit(duckdb::ClientContext& context, cache::ChunkReader& chu
 bool OrderedUnit::is_worthwhile() const { return !columns::IsNearlyUnchanged(rows_); }
 
 cache::Chunk OrderedUnit::Make(const ScanColumn& column, const columns::Column& whole) const {
+  const memory::WorkingFor shared(memory::kNobody);
   cache::Chunk form = columns::WithoutNulls(columns::Reorder(whole, rows_));
   cache_.Supersede(FormName(column, unit_, nullptr), FormName(column, unit_, order_), form);
   return form;
@@ -45,6 +46,7 @@ void Reorderer::Consider(const Footer& footer, const columns::Unit& unit, const 
   const OrderPtr order = footer.schema->order_advisor().Advise(footer.order->current());
   if (!order || order->id == IdOf(in_use) || waiting_ >= kMostWaiting) return;
   if (!footer.order->Try(unit.row_group, *order, now)) return;
+  const memory::WorkingFor shared(memory::kNobody);
   ++waiting_;
   threads_.Submit([this, unit] {
     RunBehindQueries();

@@ -152,6 +152,7 @@ std::optional<cache::Chunk> UnitColumns::ReadInFileOrder(size_t position, const 
   const bool keep = !is_last_read_ && chunks_.Deserves(found, most_bytes);
   slots_[position].pages = std::move(found);
   if (!keep && convert_ == Convert::kIfKept) return std::nullopt;
+  const memory::WorkingFor owner(keep ? memory::kNobody : memory::CurrentOwner());
   cache::Chunk form = Encode(position);
   if (keep) bytes_->Keep(id, form);
   return form;

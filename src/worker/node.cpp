@@ -59,6 +59,7 @@ struct Work {
         reader({.dir = options.dir / "cache",
                 .capacity_bytes = options.cache_bytes,
                 .memory_bytes = memory.chunks,
+                .spare_memory = varve::memory::SpareBytes,
                 .scope = std::move(database)},
                store),
         shelf(reader.cache(), neighbours, options.threads * kHandoverBytesPerThreadSecond,

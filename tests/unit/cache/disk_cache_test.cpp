@@ -252,14 +252,20 @@ TEST_F(DiskCacheTest, ALoopOverMoreThanFitsInMemoryStillHitsThere) {
   EXPECT_GT(hits, 20 * kEntries / 8) << "half of the most that is possible";
 }
 
-TEST_F(DiskCacheTest, BorrowedMemoryIsGivenBackAtOnce) {
+TEST_F(DiskCacheTest, GrowsIntoSpareMemoryAndYieldsIt) {
   options_.memory_bytes = 10 * kEntryDiskBytes;
+  uint64_t spare = 65 * kEntryDiskBytes;
+  options_.spare_memory = [&] { return spare; };
   Open();
-  cache_->Borrow(50 * kEntryDiskBytes);
-  Hits(0, 80);
-  EXPECT_GT(cache_->memory_bytes(), 58 * kEntryDiskBytes);
-  cache_->Borrow(0);
-  EXPECT_LE(cache_->memory_bytes(), options_.memory_bytes);
+  for (int entry = 0; entry < 80; ++entry) {
+    Use(entry);
+    spare = 65 * kEntryDiskBytes - cache_->memory_bytes();
+  }
+  const uint64_t grown = cache_->memory_bytes();
+  EXPECT_EQ(grown / kEntryDiskBytes, 59U) << "it leaves half of its own share spare";
+  const uint64_t freed = cache_->Yield(UINT64_MAX);
+  EXPECT_EQ(freed, grown - cache_->memory_bytes());
+  EXPECT_EQ(cache_->memory_bytes() / kEntryDiskBytes, 9U);
   EXPECT_EQ(Hits(0, 80), 80);
 }
 

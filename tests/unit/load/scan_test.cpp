@@ -60,7 +60,7 @@ class ScanTest : public LoadFixture {
 
   std::vector<std::string> FormNames(const scan::ScanRequest& request, const columns::Unit& unit) {
     scan::FileBytes bytes(chunks_, unit.file, request.reads);
-    const auto plan = scan::PlanUnit(scan::ScanColumnsOf(request), *footers_.Get(bytes), unit);
+    const auto plan = scan::PlanUnit(scan::ScanColumnsOf(request), *footers_.Get(bytes), unit, bytes, {});
     return plan->chunks | std::views::transform(&cache::ChunkId::form) | std::ranges::to<std::vector>();
   }
 
