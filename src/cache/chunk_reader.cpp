@@ -73,7 +73,7 @@ struct ChunkReader::State {
   }
 
   Found AwaitFetch(const ChunkId& id, const std::shared_ptr<ReadContext>& context) {
-  const memory::WorkingFor shared(memory::kNobody);
+    const memory::WorkingFor shared(memory::kNobody);
     const std::string name = FetchName(id);
     const std::stop_token stop = context->cancel.token();
     std::unique_lock lock(mutex);

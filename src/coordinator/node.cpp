@@ -1,5 +1,6 @@
 #include "coordinator/node.h"
 
+#include "coordinator/dispatch/deletion_news.h"
 #include "coordinator/dispatch/load_monitor.h"
 #include "coordinator/session/session.h"
 #include "coordinator/write/compactor.h"
@@ -31,7 +32,8 @@ struct Node::State : pgwire::Backend {
   State(const NodeOptions& options, const std::shared_ptr<store::ObjectStore>& store)
       : scratch(EmptiedDir(options.dir / "scratch")),
         verifier(pgwire::MakeScramVerifier(options.admin_password)),
-        meta({options.name, options.replicas, options.secret}, store),
+        deletions(options.name, options.secret),
+        meta({options.name, options.replicas, options.secret, std::bind_front(&DeletionNews::Add, &deletions)}, store),
         engine(
             {scratch / "query", options.memory_bytes / 8 * 3, {}, std::min(options.memory_bytes / 8, kMostReuseBytes)}),
         warmer(options.secret),
@@ -97,6 +99,7 @@ struct Node::State : pgwire::Backend {
   const std::string verifier;
   Admission admission;
   net::EventLoop loop;
+  DeletionNews deletions;
   meta::Client meta;
   sql::Engine engine;
   worker::OwnerWarmer warmer;
@@ -146,6 +149,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
     state.monitor.Tick();
     state.AnnounceIfChanged();
   });
+  state.loop.Every(DeletionNews::kPeriod, [&state] { state.deletions.Send(*state.cluster.roster()); });
   state.clients.emplace(pgwire::ServerOptions{.listen = options.sql_listen,
                                               .tls = TlsFor(options),
                                               .max_running_statements = kStatementThreads,

@@ -64,8 +64,11 @@ struct Client::State final : OwnLoop, Driver {
 
   State(const ClientOptions& options, std::shared_ptr<store::ObjectStore> store)
       : Driver(loop, std::move(store)),
-        follower({.name = options.name, .replica_count = options.replicas.size(), .seed = RandomId()}, registry,
-                 *this) {
+        follower({.name = options.name,
+                  .replica_count = options.replicas.size(),
+                  .seed = RandomId(),
+                  .on_deleted = options.on_deleted},
+                 registry, *this) {
     loop.Post([this, options] {
       for (const net::Address& address : options.replicas) {
         peers.push_back(

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -18,6 +20,8 @@ struct ClientOptions {
   std::string name;
   std::vector<net::Address> replicas;
   std::string secret;
+  // If set, hears of most files that collection deletes. It must be quick.
+  std::function<void(std::span<const catalog::FileId>)> on_deleted;
 };
 
 using catalog::PinInfo;

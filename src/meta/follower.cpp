@@ -177,6 +177,9 @@ void Follower::ApplyConfirmedSlots() {
     applied_ = slot->number();
     for (int i = 0; i < slot->command_ids_size(); ++i) submissions_.Logged(slot->command_ids(i), outcomes.at(i));
     hold_due_ |= std::ranges::any_of(slot->batch().commands(), &Command::has_round);
+    for (const Command& command : slot->batch().commands()) {
+      if (command.has_forget() && config_.on_deleted) config_.on_deleted(command.forget().ids());
+    }
     NoticeClosedLease();
   }
 }

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -19,6 +21,8 @@ struct FollowerConfig {
   size_t replica_count = 0;
   uint64_t seed = 0;  // Random, and new for each process.
   LogSizes sizes;
+  // If set, hears of the files that collection has deleted, except in slots that are skipped for a checkpoint.
+  std::function<void(std::span<const catalog::FileId>)> on_deleted;
 };
 
 // A write as the follower needs it. Whoever commits makes this, so that a large one does not hold up the follower's

@@ -25,7 +25,7 @@ class FooterCache {
       }
       return footer;
     }
-  const memory::WorkingFor shared(memory::kNobody);
+    const memory::WorkingFor shared(memory::kNobody);
     auto footer = std::make_shared<const Footer>(ParseFooter(file, bytes.Read(bytes.footer()).bytes, schemas_));
     footers_.Insert(file.id(), footer, footer->memory_bytes);
     return footer;

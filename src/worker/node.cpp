@@ -8,6 +8,7 @@
 #include "placement/directory_client.h"
 #include "placement/new_member.h"
 #include "store/database_id.h"
+#include "worker/cache_keeper.h"
 #include "worker/handover/handover.h"
 #include "worker/handover/owner_warmer.h"
 #include "worker/memory.h"
@@ -23,7 +24,6 @@ constexpr Duration kShuffleDrainPatience = 30s;
 constexpr Duration kStorePause = 250ms;
 // In and out together. Copying costs about a core for each GB/s, so this takes up to an eighth of a worker.
 constexpr uint64_t kHandoverBytesPerThreadSecond = 128 << 20;
-constexpr Duration kCoolingPeriod = 10min;
 // Of the worker's memory, on top of its shares, and only while it writes files. A sort needs the second figure, however
 // much it spills.
 constexpr uint64_t kWriteMemoryDivisor = 3;
@@ -72,7 +72,7 @@ struct Work {
         scans(loop, server, executor, peers, shuffles, options.threads) {
     ServeChunks(server, reader, peers);
     server.ServeCalls(kHandoverService, std::bind_front(&Shelf::Answer, &shelf));
-    loop.Every(kCoolingPeriod, [this] { reader.cache().Cool(); });
+    server.ServeCalls(kDeletedFilesService, std::bind_front(&CacheKeeper::OnDeletedFiles, &keeper));
     server.ServeCalls(kUsageService, [this](const std::string&) {
       schedule::pb::Usage usage;
       usage.set_cache_bytes(reader.cache().disk_bytes());
@@ -84,6 +84,7 @@ struct Work {
   net::Caller caller;
   PeerReads peers;
   cache::ChunkReader reader;
+  CacheKeeper keeper{reader.cache()};
   Shelf shelf;
   Handover handover;
   exec::Executor executor;

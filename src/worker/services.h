@@ -10,6 +10,7 @@ inline constexpr const char* kHandoverService = "handover";
 inline constexpr const char* kSliceService = "slice";
 inline constexpr const char* kSegmentService = "segment";
 inline constexpr const char* kUsageService = "usage";
+inline constexpr const char* kDeletedFilesService = "deleted-files";
 // The other way round: a worker sends a write's ticket to its coordinator and gets a new file's ID, both in decimal.
 inline constexpr const char* kFileNameService = "file-name";
 

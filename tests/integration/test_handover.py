@@ -152,3 +152,12 @@ def test_an_owner_converts_the_hot_columns_of_a_new_file_unasked(loaded):
     assert forms() == FILES
     cluster.sql(f"INSERT INTO t {FILL} LIMIT {ROWS // FILES}")
     wait_until(lambda: forms() == FILES + 1, "the form of h")
+
+
+def test_caches_drop_the_files_that_are_collected(loaded):
+    cluster = loaded(workers=2, coordinators=2, retention="1s", gc_interval="1s")
+    heat(cluster)
+    cached = "SELECT sum(cache_bytes) FROM sys.workers"
+    [(full,)] = cluster.sql(cached)
+    cluster.sql("DROP TABLE t")
+    wait_until(lambda: 0 < cluster.sql(cached)[0][0] < full / 100, "only the small table to stay cached")

@@ -41,7 +41,8 @@ class ReorderingTest : public LoadFixture {
 
   // As the kernels do: it gives all rows that the source does, and reports a filter on the key.
   Scanned ScanAnyOrder(std::vector<catalog::pb::Column> columns, const duckdb::TableFilterSet* filters = nullptr) {
-    const scan::ScanRequest request{std::move(columns), filters, std::make_shared<cache::ReadContext>(), {}, false, true};
+    const scan::ScanRequest request{
+        std::move(columns), filters, std::make_shared<cache::ReadContext>(), {}, false, true};
     const auto source = own_scanner_->NewColumnSource(*oracle_.context, request);
     const uint32_t rows = source->Start(Units().at(0));
     duckdb::DataChunk chunk;

@@ -1,0 +1,48 @@
+#include "worker/cache_keeper.h"
+
+#include <condition_variable>
+
+#include "base/error.h"
+#include "cache/entry_name.h"
+#include "worker/handover.pb.h"
+
+namespace varve::worker {
+namespace {
+
+constexpr Duration kChoresPeriod = 1s;
+constexpr Duration kCoolingPeriod = 10min;
+// Past this, as while the disk hangs, deleted files are left to eviction.
+constexpr size_t kMostDeletedFiles = 1 << 20;
+
+}  // namespace
+
+CacheKeeper::CacheKeeper(cache::DiskCache& cache)
+    : cache_(cache), thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+
+std::string CacheKeeper::OnDeletedFiles(const std::string& request) {
+  pb::DeletedFiles files;
+  if (!files.ParseFromString(request)) throw Error(sqlstate::kProtocolViolation, "malformed list of deleted files");
+  const std::lock_guard lock(mutex_);
+  if (deleted_.size() >= kMostDeletedFiles) return {};
+  for (catalog::FileId file = 0; const uint64_t step : files.steps()) deleted_.insert(file += step);
+  return {};
+}
+
+void CacheKeeper::Run(const std::stop_token& stop) {
+  std::condition_variable_any never;
+  for (Instant cooled_at = Now(); !stop.stop_requested();) {
+    std::unique_lock lock(mutex_);
+    never.wait_for(lock, stop, kChoresPeriod, [] { return false; });
+    const absl::flat_hash_set<catalog::FileId> deleted = std::exchange(deleted_, {});
+    lock.unlock();
+    if (!deleted.empty()) {
+      cache_.EraseIf([&](std::string_view name) { return deleted.contains(cache::FileOfEntry(name).value_or(0)); });
+    }
+    cache_.DropSecondCopies(Now());
+    if (Now() - cooled_at < kCoolingPeriod) continue;
+    cache_.Cool();
+    cooled_at = Now();
+  }
+}
+
+}  // namespace varve::worker
