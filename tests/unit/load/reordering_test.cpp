@@ -15,11 +15,11 @@ namespace fs = std::filesystem;
 
 constexpr size_t kKey = 1;
 // A column in each encoding, with and without NULLs. The key has some too.
-constexpr const char* kTable = R"(AS SELECT i, if(hash(i) % 50 = 0, NULL, hash(i) % 100 * 1000)::INT k,
-    i // 500 runs, if(i % 3 = 0, NULL, hash(i + 1) % 70000)::BIGINT wide, if(i % 2 = 0, NULL, 7) one,
-    if(i % 5 = 0, NULL, 'v' || hash(i + 2) % 300) dictionary, if(i % 7 = 0, NULL, md5(i::TEXT)) plain_text,
-    (i / 3)::FLOAT single, if(hash(i + 3) % 20 = 0, i / 7, NULL) sparse, if(i % 999 = 0, to_days(i::INT), NULL) rare,
-    hash(i) >> 1 eight, 'same' constant FROM range(30000) r(i))";
+constexpr const char* kTable = R"(SELECT i, if(hash(i) % 50 = 0, NULL, hash(i) % 100 * 1000)::INT k,
+    i // 500 AS runs, if(i % 3 = 0, NULL, hash(i + 1) % 70000)::BIGINT AS wide, if(i % 2 = 0, NULL, 7) AS one,
+    if(i % 5 = 0, NULL, 'v' || hash(i + 2) % 300) AS dictionary, if(i % 7 = 0, NULL, md5(i::TEXT)) AS plain_text,
+    (i / 3)::FLOAT AS single, if(hash(i + 3) % 20 = 0, i / 7, NULL) AS sparse, if(i % 999 = 0, to_days(i::INT), NULL) AS rare,
+    hash(i) >> 1 AS eight, 'same' AS constant FROM range(30000) r(i))";
 
 class ReorderingTest : public LoadFixture {
  protected:
