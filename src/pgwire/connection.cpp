@@ -10,6 +10,8 @@
 namespace varve::pgwire {
 namespace {
 
+// Enough for thousands a second that each wait for workers, and few enough that refusing a flood takes few threads.
+constexpr size_t kYoungStatementsPerCpu = 8;
 constexpr size_t kLoginThreads = 16;
 constexpr size_t kReadBytes = size_t{64} << 10;
 constexpr size_t kUncountedInputBytes = 4 * kReadBytes;
@@ -28,7 +30,7 @@ Commons::Commons(ServerOptions server_options, Backend& server_backend)
       session_slots(options.max_connections),
       copy_slots((options.max_running_statements + 3) / 4),
       login_threads(kLoginThreads),
-      statement_threads(options.max_running_statements) {}
+      statement_threads(options.max_running_statements, 10s, kYoungStatementsPerCpu * UsableCpus()) {}
 
 Connection::Connection(Commons& commons, Socket socket, int32_t process_id)
     : commons_(commons),

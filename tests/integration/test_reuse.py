@@ -277,7 +277,9 @@ def test_the_least_recently_used_results_make_room(make_cluster):
     with make_cluster(workers=1, coordinator_memory="256MB").connect() as session:
         session.execute("CREATE TABLE wide AS FROM range(30000) r(n)")
         whole = "SELECT hash(n + {}), md5(n::TEXT)[:20] FROM wide"
-        partial = "SELECT max(s) FROM (SELECT min((hash(n + {}), hash(-n), hash(n, n))) AS s FROM wide GROUP BY hash(n))"
+        partial = (
+            "SELECT max(s) FROM (SELECT min((hash(n + {}), hash(-n), hash(n, n))) AS s FROM wide GROUP BY hash(n))"
+        )
         for query, ending in ((whole, ""), (partial, " -- not the same text")):
             for number in [*range(1, 60), 59]:
                 session.execute(query.format(number))

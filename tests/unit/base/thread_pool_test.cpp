@@ -24,6 +24,16 @@ TEST(ThreadPool, EndsIdleThreadsAndStartsThemAgain) {
   }
 }
 
+TEST(ThreadPool, PacedTasksThatWaitForEachOtherAllBegin) {
+  constexpr int kTasks = 12;
+  std::latch all_running(kTasks + 1);
+  const Instant began = Now();
+  ThreadPool pool(100, 10s, 2);
+  for (int i = 0; i < kTasks; ++i) pool.Submit([&all_running] { all_running.arrive_and_wait(); });
+  all_running.arrive_and_wait();
+  EXPECT_GE(Now() - began, (kTasks / 2 - 1) * ThreadPool::kYouth);
+}
+
 TEST(ThreadPool, LosesNoTaskWhileThreadsEnd) {
   constexpr int kTasks = 2000;
   std::latch done(kTasks);
