@@ -1,8 +1,8 @@
 #include "base/thread_pool.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <sched.h>
 
+#include <system_error>
 #include <utility>
 
 #include "base/error.h"
@@ -42,10 +42,13 @@ void ThreadPool::CallThread() {
     thread.wake.notify_one();
   } else if (threads_.size() < max_threads_) {
     const auto thread = threads_.emplace(threads_.end());
-    absl::Cleanup forget = [this] { threads_.pop_back(); };
-    thread->handle = std::thread([this, thread] { Work(thread); });
-    std::move(forget).Cancel();
-    ++coming_;
+    try {
+      thread->handle = std::thread([this, thread] { Work(thread); });
+      ++coming_;
+    } catch (const std::system_error&) {
+      threads_.pop_back();
+      if (threads_.empty()) throw;  // Otherwise those that there are come back for the tasks.
+    }
   }
 }
 
@@ -80,10 +83,7 @@ void ThreadPool::Work(std::list<Thread>::iterator self) {
     self->began = Now();
     if (most_young_ < max_threads_) {
       young_.push_back(&*self);
-      try {
-        CallThread();
-      } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): this thread comes back for the rest.
-      }
+      CallThread();
     }
     lock.unlock();
     task();
