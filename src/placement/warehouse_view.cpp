@@ -14,6 +14,14 @@ void WorkerSet::Add(const pb::Member& worker) {
   seeds_.push_back(SeedOf(worker.name()));
 }
 
+WorkerSet WorkerSet::Without(const std::string& name) const {
+  WorkerSet others;
+  for (const pb::Member& member : members_) {
+    if (member.name() != name) others.Add(member);
+  }
+  return others;
+}
+
 const pb::Member* WorkerSet::OwnerOf(catalog::FileId file) const {
   return members_.empty() ? nullptr : &members_[Owner(file, seeds_)];
 }

@@ -8,11 +8,12 @@
 namespace varve::schedule {
 
 Ledger::Ledger(std::vector<catalog::pb::DataFile> files) {
-  absl::btree_set<UnitId>& unissued = held_[kNobody];
+  Holding& unissued = held_[kNobody];
   for (catalog::pb::DataFile& file : files) {
     const uint32_t row_groups = file.row_groups();
     const auto first = static_cast<UnitId>(units_.size());
-    for (UnitId unit = first; unit < first + row_groups; ++unit) unissued.insert(unissued.end(), unit);
+    unissued.units += row_groups;
+    unissued.files.push_back(files_.size());
     units_.resize(first + row_groups, {.file = static_cast<uint32_t>(files_.size())});
     files_.push_back({std::move(file), first, row_groups});
     if (row_groups == 0) ++files_counted_;
@@ -31,22 +32,37 @@ bool Ledger::Accept(std::span<const UnitId> units) {
   for (const UnitId id : sorted) {
     Unit& unit = units_[id];
     if (std::exchange(unit.accepted, true)) continue;
-    held_[unit.holder].erase(id);
+    --held_[unit.holder].units;
     if (--files_[unit.file].unaccepted == 0) ++files_counted_;
   }
   return true;
 }
 
-void Ledger::Issue(UnitId unit, WorkerId holder) {
-  VARVE_CHECK(!units_[unit].accepted);
-  held_[std::exchange(units_[unit].holder, holder)].erase(unit);
-  held_[holder].insert(unit);
+void Ledger::Issue(std::span<const UnitId> units, WorkerId holder) {
+  Holding& holding = held_[holder];
+  if (holding.units == 0) holding.files.clear();
+  for (const UnitId id : units) {
+    Unit& unit = units_[id];
+    VARVE_CHECK(!unit.accepted);
+    --held_.at(std::exchange(unit.holder, holder)).units;
+    ++holding.units;
+    if (holding.files.empty() || holding.files.back() != unit.file) holding.files.push_back(unit.file);
+  }
 }
 
-const absl::btree_set<UnitId>& Ledger::HeldBy(WorkerId worker) const {
-  static const absl::btree_set<UnitId> none;
-  const auto found = held_.find(worker);
-  return found == held_.end() ? none : found->second;
+std::vector<UnitId> Ledger::HeldBy(WorkerId worker) const {
+  if (!HoldsAny(worker)) return {};
+  std::vector<uint32_t> files = held_.at(worker).files;
+  std::ranges::sort(files);
+  files.erase(std::ranges::unique(files).begin(), files.end());
+  std::vector<UnitId> units;
+  for (const uint32_t index : files) {
+    const File& file = files_[index];
+    for (UnitId unit = file.first_unit; unit < file.first_unit + file.data.row_groups(); ++unit) {
+      if (Holds(worker, unit)) units.push_back(unit);
+    }
+  }
+  return units;
 }
 
 }  // namespace varve::schedule

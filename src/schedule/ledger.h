@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
-#include <map>
 #include <span>
 #include <vector>
 
@@ -24,12 +23,16 @@ class Ledger {
 
   // Accepts all of the units, or none if one is unknown, accepted already or named twice.
   bool Accept(std::span<const UnitId> units);
-  // `unit` must not be accepted.
-  void Issue(UnitId unit, WorkerId holder);
+  // None may be accepted.
+  void Issue(std::span<const UnitId> units, WorkerId holder);
 
   bool complete() const { return files_counted_ == files_.size(); }
-  bool Holds(WorkerId worker, UnitId unit) const { return HeldBy(worker).contains(unit); }
-  const absl::btree_set<UnitId>& HeldBy(WorkerId worker) const;
+  bool Holds(WorkerId worker, UnitId unit) const {
+    return unit < units_.size() && !units_[unit].accepted && units_[unit].holder == worker;
+  }
+  bool HoldsAny(WorkerId worker) const { return held_.contains(worker) && held_.at(worker).units > 0; }
+  // In order.
+  std::vector<UnitId> HeldBy(WorkerId worker) const;
   // Of a unit that exists; it stays the last holder once the unit is accepted.
   WorkerId holder(UnitId unit) const { return units_[unit].holder; }
 
@@ -51,10 +54,14 @@ class Ledger {
     bool accepted = false;
     WorkerId holder = kNobody;
   };
+  struct Holding {
+    size_t units = 0;
+    std::vector<uint32_t> files;  // Of which it has held any unit, since it last held none.
+  };
 
   std::vector<File> files_;
   std::vector<Unit> units_;
-  std::map<WorkerId, absl::btree_set<UnitId>> held_;
+  absl::flat_hash_map<WorkerId, Holding> held_;
   size_t files_counted_ = 0;
 };
 

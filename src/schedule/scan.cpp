@@ -21,8 +21,8 @@ bool MayBeTheWorkers(const Error& error) {
 
 }  // namespace
 
-Scan::Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Workers& workers, ScanEffects& effects,
-           Instant now)
+Scan::Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Workers& workers, Balancer& balancer,
+           ScanEffects& effects, Instant now)
     : id_(id),
       plan_(std::move(request.fragment.plan)),
       file_groups_(std::move(request.fragment.file_groups)),
@@ -31,6 +31,7 @@ Scan::Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Worker
       is_long_(request.is_long || request.fragment.batch_time > 0s),
       stage_(std::move(stage)),
       workers_(workers),
+      balancer_(balancer),
       effects_(effects),
       ledger_(std::move(request.fragment.files)),
       last_had_workers_(now),
@@ -44,7 +45,7 @@ Scan::Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Worker
   const Owners owners = OwnersWithout(kNobody);
   window_bytes_ = request.buffer_bytes / std::max(owners.size(), kFewestWindows);
   if (ledger_.complete()) End(std::nullopt);
-  Issue(AllHeld(kNobody), owners, now);
+  Issue(ledger_.HeldBy(kNobody), owners, now);
 }
 
 void Scan::Receive(WorkerId from, FromWorker& message, Instant now) {
@@ -58,8 +59,7 @@ void Scan::Receive(WorkerId from, FromWorker& message, Instant now) {
 void Scan::OnBatch(WorkerId from, FromWorker::Batch& batch, Instant now) {
   Attempt& attempt = attempts_.at(from);
   attempt.last_progress = now;
-  attempt.is_hedge = false;
-  workers_.at(from).last_batch = now;
+  attempt.hedges_before = 0;
   attempt.uncredited_bytes += batch.output().size();
   counters_.worker_us += batch.elapsed_us();
   counters_.bytes_from_cache += batch.bytes_from_cache();
@@ -75,6 +75,7 @@ void Scan::OnBatch(WorkerId from, FromWorker::Batch& batch, Instant now) {
   }
   NoteSuccess(from, now);
   pace_.Add(batch, StoredBytes(units));
+  if (uses_copies()) NoteHeat(from, batch);
   longest_batch_ = std::max(longest_batch_, Duration(batch.elapsed_us()));
   counters_.output_bytes += batch.output().size();
   effects_.Deliver(id_, from, batch, Counters());
@@ -103,7 +104,7 @@ void Scan::OnFailure(WorkerId from, const Error& error, Instant now) {
   if (!MayBeTheWorkers(error)) return End(error);
   if (failed_.empty()) workers_to_try_ = Awaited().size() + kSpareWorkersTried;
   failed_.insert(from);
-  if (!ledger_.HeldBy(from).empty() && ++failures_ >= kFewestFailures) {
+  if (ledger_.HoldsAny(from) && ++failures_ >= kFewestFailures) {
     if (failed_.size() >= workers_to_try_ || OwnersWithout(kNobody).exhausted()) return End(error);
     if (Sabotaged("try-other-workers")) return End(error);
   }
@@ -146,7 +147,7 @@ void Scan::OnWorkerLost(WorkerId worker, const Worker& lost, Instant now) {
   const std::string& name = lost.name;
   // However often a resize takes a worker away, that says nothing about the query.
   const bool expected = lost.draining && !Sabotaged("forgive-resizes");
-  if (!expected && !ledger_.HeldBy(worker).empty() && ++losses_[name] > kMostLossesOfOneWorker) {
+  if (!expected && ledger_.HoldsAny(worker) && ++losses_[name] > kMostLossesOfOneWorker) {
     attempts_.erase(worker);
     return End(Error(sqlstate::kUnavailable, "{} was lost {} times while it ran this query", name, losses_[name]));
   }
@@ -156,12 +157,12 @@ void Scan::OnWorkerLost(WorkerId worker, const Worker& lost, Instant now) {
 void Scan::Abandon(WorkerId worker, Instant now) {
   counters_.units_wasted += attempts_.at(worker).progress.open_units();
   attempts_.erase(worker);
-  if (!Sabotaged("reissue-lost")) Reissue(AllHeld(worker), worker, now);
+  if (!Sabotaged("reissue-lost")) Reissue(ledger_.HeldBy(worker), worker, now);
 }
 
 void Scan::Tick(Instant now) {
   std::vector<WorkerId> stalled;
-  if (!ledger_.HeldBy(kNobody).empty()) stalled.push_back(kNobody);
+  if (ledger_.HoldsAny(kNobody)) stalled.push_back(kNobody);
   for (const auto& [worker, since] : Awaited()) {
     if (workers_.at(worker).silent && !Sabotaged("reissue-silent")) stalled.push_back(worker);
   }
@@ -173,7 +174,7 @@ void Scan::Tick(Instant now) {
                        kWaitForWorkers / 1s));
     }
     for (const WorkerId worker : stalled) {
-      const std::vector<UnitId> units = AllHeld(worker);
+      const std::vector<UnitId> units = ledger_.HeldBy(worker);
       if (worker == kNobody) {
         Issue(units, owners, now);
         continue;
@@ -210,37 +211,74 @@ void Scan::Stop() {
 std::vector<std::pair<WorkerId, Instant>> Scan::Awaited() const {
   std::vector<std::pair<WorkerId, Instant>> awaited;
   for (const auto& [worker, attempt] : attempts_) {
-    if (!ledger_.HeldBy(worker).empty()) awaited.emplace_back(worker, attempt.opened);
+    if (ledger_.HoldsAny(worker)) awaited.emplace_back(worker, attempt.opened);
   }
   return awaited;
 }
 
 void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant now, WorkerId chosen, bool cold) {
-  std::map<WorkerId, ToWorker> messages;
   const bool partitions = by_partition();
   const auto same_file = [&](UnitId a, UnitId b) {
     return !partitions && ledger_.FileIndex(a) == ledger_.FileIndex(b);
   };
-  for (const auto units_of_file : units | std::views::chunk_by(same_file)) {
+  auto by_file = units | std::views::chunk_by(same_file) | std::ranges::to<std::vector>();
+  const auto lacks_copies = [&](const auto& units_of_file) {
+    return !uses_copies() || balancer_.HoldersOf(ledger_.file(ledger_.FileIndex(units_of_file.front())).id()).empty();
+  };
+  // Files with a choice come last, to even out what the others have made uneven.
+  std::ranges::stable_partition(by_file, lacks_copies);
+
+  Assignments assignments;
+  for (const std::span<const UnitId> units_of_file : by_file) {
     const size_t file = ledger_.FileIndex(units_of_file.front());
-    const WorkerId owner =
-        partitions ? owners.InTurn(stage_->task.query() + units_of_file.front()) : owners.Of(ledger_.file(file).id());
-    const WorkerId holder = chosen == kNobody ? owner : chosen;
-    for (const UnitId unit : units_of_file) ledger_.Issue(unit, holder);
+    const catalog::FileId id = ledger_.file(file).id();
+    const WorkerId owner = partitions ? owners.InTurn(stage_->task.query() + units_of_file.front()) : owners.Of(id);
+    WorkerId holder = chosen == kNobody ? owner : chosen;
+    if (chosen == kNobody && owner != kNobody && !lacks_copies(units_of_file))
+      holder = LeastLoaded(file, units_of_file.size(), owner, owners, assignments);
+    ledger_.Issue(units_of_file, holder);
     if (holder == kNobody) continue;
-    pb::FileWork& work = *messages[holder].mutable_assign()->add_work();
+    if (!is_long_) workers_.at(holder).waiting_units += units_of_file.size();
+    pb::FileWork& work = *assignments[holder].mutable_assign()->add_work();
     *work.mutable_file() = ledger_.file(file);
     work.set_first_unit(ledger_.first_unit(file));
     if (!file_groups_.empty()) work.set_group(file_groups_[file]);
     for (const UnitId unit : units_of_file) work.add_row_groups(unit - work.first_unit());
-    if (owner != holder && owner != kNobody) work.set_owner(workers_.at(owner).address);
+    if (owner == holder || owner == kNobody) continue;
+    work.set_owner(workers_.at(owner).address);
     work.set_cold(cold);
+    work.set_is_copy(std::ranges::contains(balancer_.HoldersOf(id), holder));
   }
+  if (!assignments.empty()) SendAssignments(assignments, now);
+}
+
+WorkerId Scan::LeastLoaded(size_t file, size_t units, WorkerId owner, const Owners& owners,
+                           const Assignments& planned) {
+  std::vector<WorkerId>& choices = choices_[file] = {owner};
+  for (const WorkerId holder : balancer_.HoldersOf(ledger_.file(file).id())) {
+    if (holder != owner && owners.Admits(holder) && workers_.at(holder).warehouse == warehouse_)
+      choices.push_back(holder);
+  }
+  return std::ranges::min(choices, {}, [&](WorkerId id) {
+    const bool is_asked = planned.contains(id) || attempts_.contains(id);
+    return workers_.at(id).TimeToFinish(units) + (is_asked ? 0s : kCostOfAnotherWorker);
+  });
+}
+
+void Scan::NoteHeat(WorkerId worker, const FromWorker::Batch& batch) {
+  const auto same_file = [&](UnitId a, UnitId b) { return ledger_.FileIndex(a) == ledger_.FileIndex(b); };
+  for (const auto units : batch.units() | std::views::chunk_by(same_file)) {
+    const Duration share = Duration(batch.elapsed_us()) * std::ssize(units) / batch.units_size();
+    balancer_.NoteWork(worker, ledger_.file(ledger_.FileIndex(units.front())).id(), share);
+  }
+}
+
+void Scan::SendAssignments(Assignments& assignments, Instant now) {
   std::vector<std::string> silent;
   for (const auto& [id, worker] : workers_) {
-    if (worker.silent && !messages.empty()) silent.push_back(worker.address);
+    if (worker.silent) silent.push_back(worker.address);
   }
-  for (auto& [holder, message] : messages) {
+  for (auto& [holder, message] : assignments) {
     const auto [entry, is_new] = attempts_.try_emplace(holder, Attempt{.opened = now});
     entry->second.last_progress = now;
     message.mutable_assign()->mutable_silent()->Assign(silent.begin(), silent.end());
@@ -272,10 +310,6 @@ void Scan::Revoke(WorkerId worker, const std::vector<UnitId>& units) {
 std::vector<UnitId> Scan::StillHeld(WorkerId worker, std::span<const UnitId> units) const {
   const auto held = units | std::views::filter([&](UnitId unit) { return ledger_.Holds(worker, unit); });
   return std::ranges::to<std::vector>(std::ranges::to<std::set>(auto(held)));
-}
-
-std::vector<UnitId> Scan::AllHeld(WorkerId worker) const {
-  return std::ranges::to<std::vector>(ledger_.HeldBy(worker));
 }
 
 uint64_t Scan::StoredBytes(std::span<const UnitId> units) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "schedule/balancer.h"
 #include "schedule/ledger.h"
 #include "schedule/messages.pb.h"
 #include "schedule/stealing.h"
@@ -72,8 +73,8 @@ class StageEffects : public ScanEffects {
 // One fragment on its way through the workers: who is given which units, and what happens when they fail to deliver.
 class Scan {
  public:
-  Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Workers& workers, ScanEffects& effects,
-       Instant now);
+  Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Workers& workers, Balancer& balancer,
+       ScanEffects& effects, Instant now);
 
   void Receive(WorkerId from, pb::FromWorker& message, Instant now);
   void NoteProgress(WorkerId worker, const Progress& progress);
@@ -113,10 +114,12 @@ class Scan {
     Progress progress;         // As it last reported.
     WorkerId thief = kNobody;  // While a steal is unanswered.
     bool thief_reads_cold = false;
-    bool is_hedge = false;  // Until it delivers.
+    int hedges_before = 0;  // Of its units, until it delivers.
     size_t uncredited_bytes = 0;
     size_t consumed_bytes = 0;
   };
+
+  using Assignments = std::map<WorkerId, pb::ToWorker>;
 
   void OnBatch(WorkerId from, pb::FromWorker::Batch& batch, Instant now);
   void OnYield(WorkerId from, const pb::Units& units, Instant now);
@@ -124,23 +127,29 @@ class Scan {
   void NoteSuccess(WorkerId worker, Instant now);
 
   Owners OwnersWithout(WorkerId except) const;
-  // Gives units to their files' owners, partitions to the workers in turn, or either to `chosen`.
+  // Gives units to their files' owners or the least loaded holders of copies, partitions to the workers in turn, or
+  // either to `chosen`.
   void Issue(const std::vector<UnitId>& units, const Owners& owners, Instant now, WorkerId chosen = kNobody,
              bool cold = false);
+  WorkerId LeastLoaded(size_t file, size_t units, WorkerId owner, const Owners& owners, const Assignments& planned);
+  void SendAssignments(Assignments& assignments, Instant now);
+  void NoteHeat(WorkerId worker, const pb::FromWorker::Batch& batch);
   void Reissue(const std::vector<UnitId>& units, WorkerId avoid, Instant now, WorkerId chosen = kNobody);
   void Abandon(WorkerId worker, Instant now);
   void Revoke(WorkerId worker, const std::vector<UnitId>& units);
   std::vector<UnitId> StillHeld(WorkerId worker, std::span<const UnitId> units) const;
-  std::vector<UnitId> AllHeld(WorkerId worker) const;
   uint64_t StoredBytes(std::span<const UnitId> units) const;
 
   // In scan_stealing.cpp.
   Route RouteOf(WorkerId victim, WorkerId thief, Instant now) const;
   bool MayYield(const Attempt& attempt) const;
   bool Stuck(WorkerId worker, const Attempt& attempt, Instant now) const;
+  WorkerId StealCopied(WorkerId victim, const std::vector<UnitId>& units, std::span<const WorkerId> thieves);
   bool Hedge(WorkerId victim, WorkerId thief, Instant now);
   void Steal(WorkerId victim, WorkerId thief, std::vector<UnitId> units, size_t most, Duration unit_link_time = {});
 
+  // A long scan reads columns that copies lack.
+  bool uses_copies() const { return stealing_ && !is_long_ && !by_partition(); }
   bool by_partition() const { return stage_ && !stage_->task.partitions().empty(); }
   bool Throttled(const Attempt& attempt) const { return attempt.uncredited_bytes >= window_bytes_; }
   void End(std::optional<Error> error);
@@ -155,6 +164,7 @@ class Scan {
   const bool is_long_;
   std::optional<StageRun> stage_;
   Workers& workers_;
+  Balancer& balancer_;
   ScanEffects& effects_;
 
   Ledger ledger_;
@@ -165,6 +175,7 @@ class Scan {
   Instant last_had_workers_;
   Duration longest_batch_{};
   Pace pace_;
+  std::map<size_t, std::vector<WorkerId>> choices_;  // For each file that several workers have, those.
   // These count since the last accepted batch.
   int hedges_ = 0;
   int failures_ = 0;

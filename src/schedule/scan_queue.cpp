@@ -20,6 +20,7 @@ struct ScanQueue::Scan {
   Key key;
   std::shared_ptr<Attachment> attachment;
   absl::btree_map<uint32_t, Waiting> unstarted;
+  uint32_t prefetched_until = 0;
   int64_t credit_bytes = 0;
   Lane lane = Lane::kShort;
   bool dropped = false;
@@ -86,6 +87,8 @@ void ScanQueue::Receive(LinkId link, pb::ToWorker message, Instant now) {
   } else if (message.has_adopt()) {
     ++links_.at(link).adoptions;
     effects_.Adopt(link, message.scan(), std::move(*message.mutable_adopt()));
+  } else if (message.has_copy()) {
+    if (copies_.Begin(message.copy().file(), now)) effects_.Copy(std::move(*message.mutable_copy()), copies_.room());
   } else if (found == scans_.end()) {
     return;  // It failed here, which the coordinator is about to learn.
   } else if (message.has_steal()) {
@@ -124,8 +127,10 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
     scan.busy_since = now;
     scan.units_started = 0;
   }
+  scan.prefetched_until = 0;
   for (const pb::FileWork& work : assign.work()) {
     scan.attachment->OnWork(work);
+    if (work.is_copy()) copies_.NoteUse(work.file().id(), now);
     const auto file = std::make_shared<const catalog::pb::DataFile>(work.file());
     for (const uint32_t row_group : work.row_groups()) {
       scan.unstarted[work.first_unit() + row_group] = {file, row_group, work.group()};
@@ -156,6 +161,7 @@ void ScanQueue::YieldAll(Scan& scan) {
 }
 
 void ScanQueue::Heartbeat(Instant now) {
+  copies_.Expire(now);
   for (const auto& [key, scan] : scans_) {
     if (scan->turns > 0 || scan->runnable()) continue;
     if (++scan->idle_heartbeats == kIdleAfter / kHeartbeatPeriod) scan->attachment->OnIdle();
@@ -163,7 +169,7 @@ void ScanQueue::Heartbeat(Instant now) {
   for (const auto& [id, link] : links_) {
     const auto scan = scans_.lower_bound({id, 0});
     const bool has_scans = scan != scans_.end() && scan->first.first == id;
-    if (has_scans || link.has_outputs() || link.told != idleness()) SendStatus(id, now);
+    if (has_scans || link.has_outputs() || HasNewsFor(link)) SendStatus(id, now);
   }
 }
 
@@ -174,7 +180,7 @@ void ScanQueue::Drain(Instant now) {
 }
 
 bool ScanQueue::needs_heartbeat() const {
-  return has_scans() || std::ranges::any_of(links_, [&](const auto& link) { return link.second.told != idleness(); });
+  return has_scans() || std::ranges::any_of(links_, [&](const auto& link) { return HasNewsFor(link.second); });
 }
 
 bool ScanQueue::has_outputs() const { return std::ranges::any_of(links_ | std::views::values, &Link::has_outputs); }
@@ -214,8 +220,12 @@ std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {
 
 std::vector<columns::Unit> ScanQueue::TakePrefetches(Turn& turn) {
   std::vector<columns::Unit> units;
-  for (auto& [unit, waiting] : turn.scan->unstarted | std::views::take(kPrefetchUnits)) {
+  Scan& scan = *turn.scan;
+  for (auto next = scan.unstarted.lower_bound(scan.prefetched_until);
+       next != scan.unstarted.end() && next - scan.unstarted.begin() < static_cast<ptrdiff_t>(kPrefetchUnits); ++next) {
+    Scan::Waiting& waiting = next->second;
     if (!std::exchange(waiting.prefetched, true)) units.push_back({*waiting.file, waiting.row_group});
+    scan.prefetched_until = next->first + 1;
   }
   return units;
 }
@@ -250,7 +260,10 @@ void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant no
   scan.stuck_turns -= turn.stuck ? 1 : 0;
   scan.output_bytes += batch.output().size();
   if (scan.running_time >= kLongService || scan.output_bytes >= kLongOutputBytes) scan.lane = Lane::kLong;
-  scan.last_served = now;
+  scan.last_served = last_batch_ = now;
+  // Copies do not help a worker that waits for the network.
+  const bool fetched = batch.bytes_from_peers() + batch.bytes_from_store() > batch.bytes_from_cache();
+  if (turn.lane == Lane::kShort && !fetched) load_.Add(now - turn.began, turn.units.size(), now);
   const OutputId kept = batch.kept().id();
   if (scan.dropped || turn.units.empty()) {
     if (kept != 0) effects_.Discard(kept);
@@ -314,6 +327,15 @@ pb::FromWorker::Status ScanQueue::TakeStatus(LinkId link, Instant now) {
   status.set_partition_bytes(partition_bytes_);
   status.set_fetch_bytes_per_second(effects_.FetchBytesPerSecond());
   status.set_link_booked_us(std::max(link_free_at_ - now, 0us).count());
+  status.set_quiet_us((now - last_batch_).count());
+  status.set_busy_threads(static_cast<float>(load_.BusyThreads(now)));
+  status.set_unit_us(static_cast<float>(load_.unit_us()));
+  for (const auto& [key, scan] : scans_) {
+    if (scan->lane != Lane::kShort || scan->credit_bytes <= 0) continue;
+    status.set_waiting_units(status.waiting_units() + scan->unstarted.size() + scan->open_units);
+  }
+  if (std::exchange(links_.at(link).told_copies, copies_.edition()) != copies_.edition())
+    *status.mutable_copies() = copies_.Describe();
   return status;
 }
 

@@ -13,6 +13,7 @@
 #include "columns/unit.h"
 #include "schedule/messages.pb.h"
 #include "schedule/thresholds.h"
+#include "schedule/worker_load.h"
 
 namespace varve::schedule {
 
@@ -48,6 +49,8 @@ class ScanQueue {
     virtual void Discard(OutputId) {}
     // Ends with a call of Adopted.
     virtual void Adopt(LinkId, uint64_t /*move*/, pb::ToWorker::Adopt) {}
+    // Ends with a call of Copied.
+    virtual void Copy(pb::ToWorker::Copy, uint64_t /*room_bytes*/) {}
     virtual void Shun(const std::string& /*address*/) {}
     virtual uint64_t FetchBytesPerSecond() { return kAssumedBytesPerSecond; }
   };
@@ -71,8 +74,8 @@ class ScanQueue {
     std::vector<columns::Unit> prefetch;
   };
 
-  explicit ScanQueue(Effects& effects, uint64_t partition_bytes = 0, size_t threads = 1)
-      : effects_(effects), partition_bytes_(partition_bytes), threads_(threads) {}
+  explicit ScanQueue(Effects& effects, uint64_t partition_bytes = 0, size_t threads = 1, uint64_t copy_bytes = 0)
+      : effects_(effects), partition_bytes_(partition_bytes), threads_(threads), copies_(copy_bytes) {}
 
   void OpenLink(LinkId link, Instant now);
   void CloseLink(LinkId link);
@@ -95,6 +98,9 @@ class ScanQueue {
   // `unreadable` as in pb::FromWorker::Failure.
   void Fail(const Turn& turn, const Error& error, std::optional<uint64_t> unreadable = std::nullopt);
   void Adopted(LinkId link, uint64_t move, pb::Outputs copies);
+  // As HeldCopies::End and AddWarmed. The next heartbeat tells of it.
+  void Copied(uint64_t bytes, Instant now) { copies_.End(bytes, now); }
+  void Warmed(catalog::FileId file, Instant now) { copies_.AddWarmed(file, now); }
 
   bool has_scans() const { return !scans_.empty() || has_outputs(); }
   bool needs_heartbeat() const;
@@ -112,6 +118,7 @@ class ScanQueue {
     size_t adoptions = 0;
     // What its coordinator believes. An assignment makes it forget.
     std::optional<Idleness> told;
+    uint64_t told_copies = 0;
 
     bool has_outputs() const { return !outputs.empty() || adoptions > 0; }
   };
@@ -123,6 +130,7 @@ class ScanQueue {
   void Drop(Key key);
   void SendFailure(Key key, const Error& error, std::optional<uint64_t> unreadable = std::nullopt);
   Idleness idleness() const { return {idle(Lane::kShort), idle(Lane::kLong)}; }
+  bool HasNewsFor(const Link& link) const { return link.told != idleness() || link.told_copies != copies_.edition(); }
   // Without any scan's progress.
   pb::FromWorker::Status TakeStatus(LinkId link, Instant now);
   void SendStatus(LinkId link, Instant now);
@@ -135,6 +143,9 @@ class ScanQueue {
   std::map<Key, std::shared_ptr<Scan>> scans_;
   std::map<Lane, size_t> turns_ = {{Lane::kShort, 0}, {Lane::kLong, 0}};
   Instant link_free_at_;
+  Instant last_batch_;
+  LoadMeter load_;
+  HeldCopies copies_;
   bool draining_ = false;
 };
 

@@ -13,7 +13,7 @@ std::vector<Scan::Backlog> Scan::Backlogs(Instant now) const {
   if (!stealing_) return backlogs;
   for (const auto& [worker, attempt] : attempts_) {
     if (Throttled(attempt) || attempt.thief != kNobody) continue;
-    if ((MayYield(attempt) || Stuck(worker, attempt, now)) && !ledger_.HeldBy(worker).empty())
+    if ((MayYield(attempt) || Stuck(worker, attempt, now)) && ledger_.HoldsAny(worker))
       backlogs.push_back({worker, Duration(attempt.progress.wait_us())});
   }
   return backlogs;
@@ -23,14 +23,14 @@ std::vector<Scan::Backlog> Scan::Backlogs(Instant now) const {
 bool Scan::MayYield(const Attempt& attempt) const {
   const Progress& progress = attempt.progress;
   if (Duration(progress.wait_us()) < kWorthStealing) return false;
-  if (by_partition()) return UnitsWorthTaking(progress, pace_) > 0;
+  if ((by_partition() || !choices_.empty()) && UnitsWorthTaking(progress, pace_) > 0) return true;
   constexpr Route kFreeLink{.bytes_per_second = INT64_MAX, .thief_threads = 1024};
   return UnitsWorthReadingCold(progress, pace_) > 0 || UnitsWorthFetching(progress, pace_, kFreeLink) > 0;
 }
 
 bool Scan::Stuck(WorkerId id, const Attempt& attempt, Instant now) const {
   // A unit that is slow everywhere must not occupy every worker.
-  if (attempt.is_hedge || (hedges_ > 0 && !pace_.known())) return false;
+  if (attempt.hedges_before >= kMostHedgesInARow || (hedges_ > 0 && !pace_.known())) return false;
   const Duration delay = std::max(kShortestHedgeDelay, 2 * longest_batch_);
   if (now - attempt.last_progress <= delay) return false;
   const Worker& worker = workers_.at(id);
@@ -48,7 +48,7 @@ std::vector<WorkerId> Scan::WhoCanTake(std::span<const WorkerId> thieves) const 
     if (Throttled(attempt)) occupied.insert(worker);
   }
   const auto can_take = [&](WorkerId thief) {
-    if (occupied.contains(thief) || !ledger_.HeldBy(thief).empty()) return false;
+    if (occupied.contains(thief) || ledger_.HoldsAny(thief)) return false;
     const Worker& worker = workers_.at(thief);
     return worker.warehouse == warehouse_ && !(is_long_ && worker.has_long_work);
   };
@@ -58,7 +58,8 @@ std::vector<WorkerId> Scan::WhoCanTake(std::span<const WorkerId> thieves) const 
 WorkerId Scan::Help(WorkerId victim, std::span<const WorkerId> thieves, Instant now) {
   Attempt& attempt = attempts_.at(victim);
   const Progress& progress = attempt.progress;
-  std::vector<UnitId> units = AllHeld(victim);
+  std::vector<UnitId> units = ledger_.HeldBy(victim);
+  if (const WorkerId holder = StealCopied(victim, units, thieves)) return holder;
   // The runner-up for the victim's last file is the likeliest to have it.
   const catalog::FileId last_file = ledger_.file(ledger_.FileIndex(units.back())).id();
   const WorkerId thief =
@@ -76,6 +77,23 @@ WorkerId Scan::Help(WorkerId victim, std::span<const WorkerId> thieves, Instant 
   } else if (!Stuck(victim, attempt, now) || !Hedge(victim, thief, now)) {
     return kNobody;
   }
+  return thief;
+}
+
+WorkerId Scan::StealCopied(WorkerId victim, const std::vector<UnitId>& units, std::span<const WorkerId> thieves) {
+  const Progress& progress = attempts_.at(victim).progress;
+  const size_t most = choices_.empty() ? 0 : UnitsWorthTaking(progress, pace_);
+  if (most == 0) return kNobody;
+  WorkerId thief = kNobody;
+  std::vector<UnitId> copied;
+  for (const UnitId unit : units | std::views::reverse | std::views::take(progress.unstarted_units())) {
+    const auto holders = choices_.find(ledger_.FileIndex(unit));
+    if (holders == choices_.end()) continue;
+    const auto idle = std::ranges::find_first_of(holders->second, thieves);
+    if (thief == kNobody && idle != holders->second.end()) thief = *idle;
+    if (std::ranges::contains(holders->second, thief)) copied.push_back(unit);
+  }
+  if (thief != kNobody) Steal(victim, thief, std::move(copied), most);
   return thief;
 }
 
@@ -105,7 +123,7 @@ void Scan::Steal(WorkerId victim, WorkerId thief, std::vector<UnitId> units, siz
 
 // Only once the wait so far has cost as much as the fetch will, so that a wrong guess at most doubles the time.
 bool Scan::Hedge(WorkerId victim, WorkerId thief, Instant now) {
-  const std::vector<UnitId> units = AllHeld(victim);
+  const std::vector<UnitId> units = ledger_.HeldBy(victim);
   const uint64_t bytes = pace_.known() ? pace_.unit_bytes() * units.size() : StoredBytes(units);
   const Duration fetch = RouteOf(victim, thief, now).TimeFor(bytes);
   if (now - attempts_.at(victim).last_progress < fetch) return false;
@@ -113,7 +131,7 @@ bool Scan::Hedge(WorkerId victim, WorkerId thief, Instant now) {
   ++hedges_;
   Revoke(victim, units);
   Reissue(units, victim, now, thief);
-  attempts_.at(thief).is_hedge = true;
+  attempts_.at(thief).hedges_before = attempts_.at(victim).hedges_before + 1;
   return true;
 }
 

@@ -14,6 +14,7 @@ void Scheduler::AddWorker(WorkerId id, Worker worker, Instant now) {
 
 void Scheduler::RemoveWorker(WorkerId id, Instant now) {
   const auto lost = workers_.extract(id);
+  balancer_.Forget(id);
   for (auto& [scan_id, scan] : scans_) scan.OnWorkerLost(id, lost.mapped(), now);
   ForgetEndedScans();
   for (auto& [query, graph] : graphs_) graph.OnWorkerLost(id, lost.mapped());
@@ -48,6 +49,12 @@ void Scheduler::OnStatus(WorkerId from, const pb::FromWorker::Status& status, In
   worker.partition_bytes = status.partition_bytes();
   worker.fetch_bytes_per_second = std::max<uint64_t>(status.fetch_bytes_per_second(), 1);
   worker.link_free_at = now + Duration(status.link_booked_us());
+  worker.last_status = now;
+  worker.last_batch = now - Duration(status.quiet_us());
+  worker.busy_threads = status.busy_threads();
+  worker.unit_us = status.unit_us();
+  worker.waiting_units = status.waiting_units();
+  if (status.has_copies()) balancer_.NoteCopies(from, status.copies(), now);
   for (const auto& progress : status.progress()) {
     if (Scan* scan = Find(progress.scan())) scan->NoteProgress(from, progress);
   }
@@ -69,7 +76,8 @@ void Scheduler::ReleaseUnclaimed(WorkerId from, const pb::FromWorker& message) {
 void Scheduler::Start(ScanId id, ScanRequest request, Instant now) {
   ReviewHealth(now);
   if (request.query == 0) {
-    const auto entry = scans_.try_emplace(id, id, std::move(request), std::nullopt, workers_, effects_, now).first;
+    const auto entry =
+        scans_.try_emplace(id, id, std::move(request), std::nullopt, workers_, balancer_, effects_, now).first;
     if (entry->second.ended()) scans_.erase(entry);
     return;
   }
@@ -99,7 +107,8 @@ void Scheduler::Cancel(uint64_t query) {
 }
 
 void Scheduler::Launch(ScanId id, ScanRequest request, StageRun run, ScanEffects& effects, Instant now) {
-  const auto entry = scans_.try_emplace(id, id, std::move(request), std::move(run), workers_, effects, now).first;
+  const auto entry =
+      scans_.try_emplace(id, id, std::move(request), std::move(run), workers_, balancer_, effects, now).first;
   if (entry->second.ended()) scans_.erase(entry);
 }
 
@@ -122,6 +131,12 @@ void Scheduler::Tick(Instant now) {
   for (auto& [query, graph] : graphs_) graph.Tick(now);
   AdvanceGraphs(now);
   MatchThieves(now);
+  for (const Balancer::Order& order : balancer_.Plan(workers_, now)) {
+    pb::ToWorker message;
+    message.mutable_copy()->set_file(order.file);
+    message.mutable_copy()->set_address(workers_.at(order.from).address);
+    effects_.Send(order.to, message);
+  }
 }
 
 void Scheduler::AdvanceGraphs(Instant now) {

@@ -47,6 +47,7 @@ class Scheduler : ScanRunner {
 
   StageEffects& effects_;
   Workers workers_;
+  Balancer balancer_;
   std::map<ScanId, Scan> scans_;
   std::map<uint64_t, StageGraph> graphs_;  // By query.
   std::map<ScanId, uint64_t> query_of_stage_;

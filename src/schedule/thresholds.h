@@ -85,6 +85,8 @@ inline constexpr Duration kRateLifetime = 5min;
 inline constexpr size_t kMostUnitsInOneSteal = 4096;
 // A healthy worker may take one slice before its first batch, and wait for one.
 inline constexpr Duration kShortestHedgeDelay = 2 * kLongestSlice;
+// A hedge may be stuck too, on another slow worker. After that, the unit is to blame.
+inline constexpr int kMostHedgesInARow = 2;
 // One coordinator's hedges take at most one part in so many of a victim's link.
 inline constexpr int kHedgeLinkDivisor = 10;
 // A peer is left alone, and the store asked instead, once it has answered nothing for as long as a slow store read
@@ -94,6 +96,60 @@ inline constexpr Duration kLongestPeerRead = 10s;
 inline constexpr Duration kShunFor = 2s;
 // Matching passes over every worker, so with many of them it waits for more to fall idle, or for the next tick.
 inline constexpr Duration kMatchPausePerWorker = 10us;
+
+// Copies of hot files.
+
+// Long enough to average over dashboards' bursts, and short enough to show what a copy has changed.
+inline constexpr Duration kLoadMemory = 1500ms;
+inline constexpr Duration kTimeToSettle = kLoadMemory;
+inline constexpr Duration kBalancingPeriod = 250ms;
+// A worker sheds load at this many times its warehouse's mean, which leaves slack below the aim of 1.25.
+inline constexpr double kUnevenness = 1.08;
+// Below this, queries hardly wait for it, and a copy would only take memory.
+inline constexpr double kLeastUtilizationToCopy = 0.35;
+// A file's heat loses one part in so many each period, and is forgotten below the second figure.
+inline constexpr int kCoolingDivisor = 8;
+inline constexpr Duration kLeastHeat = 100us;
+// A file with less than one part in so many of its worker's load is not worth copying: hashing evens those out.
+inline constexpr int kLeastShareDivisor = 64;
+inline constexpr size_t kMostFilesWatched = 1024;
+// At one worker. They take at most one part in so many of its memory for chunks, so its own files keep their place.
+inline constexpr size_t kMostCopies = 128;
+inline constexpr uint64_t kCopyMemoryDivisor = 2;
+// Without a use. Its entries stay cached, so asking for it again is cheap.
+inline constexpr Duration kCopyLifetime = 1min;
+// A worker without room will not have any sooner.
+inline constexpr Duration kPauseAfterDeclining = 10s;
+// What a query pays for asking one more worker, which a copy has to save.
+inline constexpr Duration kCostOfAnotherWorker = 2ms;
+
+// Handover and standbys.
+
+// So much is kept on its way that a batch takes this long to come back, which is the most that a transfer adds to the
+// wait of a query's messages on the same link.
+inline constexpr Duration kTransferDelay = 40ms;
+inline constexpr uint64_t kTransferBatchBytes = 512 << 10;
+// Enough for 10 Gbit/s over a round trip of 10 ms.
+inline constexpr uint64_t kLargestTransferWindow = 16 << 20;
+// A joining worker goes on warming while entries keep coming, but a warehouse must reach its size some time.
+inline constexpr Duration kLongestJoin = 10min;
+inline constexpr Duration kWaitToBeListed = 30s;
+// With the time for scans and shuffles to drain, this stays within what a supervisor allows.
+inline constexpr Duration kLongestLeave = 20s;
+// For the others of the same resize to be listed. Without them, entries would go to a worker that does not keep them.
+inline constexpr Duration kWaitForOthers = 500ms;
+inline constexpr Duration kWaitForOtherLeavers = 1s;
+// Every worker has the joined tables, so a few are asked.
+inline constexpr size_t kSourcesOfJoined = 8;
+// An entry gets a standby after this many uses, which one analyst's few tries do not reach.
+inline constexpr uint32_t kUsesForStandby = 8;
+// Standbys are in no hurry: they rest this many times as long as they worked, and at least the second figure.
+inline constexpr int kStandbyRestFactor = 3;
+inline constexpr Duration kStandbyPeriod = 5s;
+// Offering a file again mends what its runner-up has evicted meanwhile.
+inline constexpr Duration kOfferAgainAfter = 10min;
+// Copies and standbys evict only cold entries: they are declined once this many tenths of the disk cache are hot.
+inline constexpr uint64_t kMostHotTenths = 8;
 
 // Stages.
 

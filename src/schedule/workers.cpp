@@ -5,6 +5,7 @@
 
 #include "base/sabotage.h"
 #include "schedule/thresholds.h"
+#include "schedule/worker_load.h"
 
 namespace varve::schedule {
 
@@ -17,6 +18,15 @@ void Health::NoteFailure(Instant now) {
 }
 
 bool Worker::ready() const { return usable() && (!warming || Sabotaged("spare-warming")); }
+
+double Worker::Utilization(Instant now) const {
+  return busy_threads * Fading(now - last_status) / static_cast<double>(std::max<size_t>(threads, 1));
+}
+
+Duration Worker::TimeToFinish(size_t more_units) const {
+  const auto units = static_cast<double>(waiting_units + more_units);
+  return Duration(std::llround(units * unit_us / static_cast<double>(std::max<size_t>(threads, 1))));
+}
 
 Owners::Owners(const Workers& workers, const std::string& warehouse, WorkerId except,
                const std::set<WorkerId>& avoided) {
@@ -37,8 +47,15 @@ Owners::Owners(const Workers& workers, const std::string& warehouse, WorkerId ex
     // Only one, since they may be avoided because they cannot reach each other.
     if (ids_.empty() && last_resort) Add(*last_resort);
   };
+  for (const auto& [id, worker] : workers) {
+    if (worker.warming && worker.usable() && id != except && !avoided.contains(id)) warming_.push_back(id);
+  }
   gather(&Worker::ready);
   if (ids_.empty() && !Sabotaged("use-warming")) gather(&Worker::usable);
+}
+
+bool Owners::Admits(WorkerId id) const {
+  return std::ranges::binary_search(ids_, id) || std::ranges::binary_search(warming_, id);
 }
 
 void Owners::Add(const Workers::value_type& worker) {

@@ -42,6 +42,12 @@ struct Worker {
   Instant link_free_at;  // Of what thieves will fetch.
   Instant hedge_after;   // Keeps hedges of its work within their budget.
 
+  // As of `last_status`, and the last with what we have assigned since.
+  double busy_threads = 0;
+  double unit_us = 0;
+  size_t waiting_units = 0;
+
+  Instant last_status;
   Instant last_heard;
   Instant last_batch;
   bool idle = false;           // For every coordinator's queries, as far as we know.
@@ -53,6 +59,9 @@ struct Worker {
 
   bool usable() const { return !draining && !silent; }
   bool ready() const;
+  double Utilization(Instant now) const;
+  // How long it would take to finish its short scans, with `more_units`.
+  Duration TimeToFinish(size_t more_units) const;
 };
 
 // The workers that a coordinator has a link to.
@@ -69,6 +78,8 @@ class Owners {
   size_t threads() const { return threads_; }
   // There is no worker that is not avoided.
   bool exhausted() const { return exhausted_; }
+  // Whether it may be given a file that it has a copy of. That holds for a warming worker too.
+  bool Admits(WorkerId id) const;
   // These two give kNobody if there is no worker.
   WorkerId InTurn(uint64_t turn) const { return ids_.empty() ? kNobody : ids_[turn % ids_.size()]; }
   WorkerId Of(catalog::FileId file) const { return ids_.empty() ? kNobody : ids_[placement::Owner(file, seeds_)]; }
@@ -78,6 +89,7 @@ class Owners {
 
   std::vector<WorkerId> ids_;
   std::vector<placement::WorkerSeed> seeds_;
+  std::vector<WorkerId> warming_;
   size_t threads_ = 0;
   bool exhausted_ = true;
 };

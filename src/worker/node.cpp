@@ -5,12 +5,14 @@
 #include "base/files.h"
 #include "base/metrics.h"
 #include "base/text.h"
+#include "base/thread_priority.h"
 #include "placement/directory_client.h"
 #include "placement/new_member.h"
 #include "store/database_id.h"
 #include "worker/cache_keeper.h"
 #include "worker/handover/handover.h"
 #include "worker/handover/owner_warmer.h"
+#include "worker/handover/standbys.h"
 #include "worker/memory.h"
 #include "worker/scan_service.h"
 #include "worker/services.h"
@@ -69,7 +71,8 @@ struct Work {
                   Writes(options, std::move(store), caller, warmer)},
                  reader),
         shuffles(server, options.secret, ShuffleRoom(options, memory.shuffles), memory.partition),
-        scans(loop, server, executor, peers, shuffles, options.threads) {
+        scans(loop, server, executor, peers, shuffles, handover, options.threads,
+              memory.chunks / schedule::kCopyMemoryDivisor) {
     ServeChunks(server, reader, peers);
     server.ServeCalls(kHandoverService, std::bind_front(&Shelf::Answer, &shelf));
     server.ServeCalls(kDeletedFilesService, std::bind_front(&CacheKeeper::OnDeletedFiles, &keeper));
@@ -155,8 +158,11 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store) : sta
     state.work.emplace(options, *database, store, state.loop, *state.server, state.neighbours, state.warmer);
     state.working = true;
     state.Announce(placement::pb::Member::WARMING);
-    state.work->handover.Join(stop);
-    if (!stop.stop_requested()) state.Announce(placement::pb::Member::READY);
+    state.work->handover.Join(std::bind_front(&ScanService::NoteWarmed, &state.work->scans), stop);
+    if (stop.stop_requested()) return;
+    state.Announce(placement::pb::Member::READY);
+    RunBehindQueries();
+    Standbys(state.work->shelf, state.neighbours, state.work->handover).KeepUntil(stop);
   });
 }
 

@@ -27,11 +27,12 @@ class Owners {
   struct Owner {
     std::string address;
     bool cold = false;
+    bool is_copy = false;
   };
 
   void Set(const schedule::pb::FileWork& work) {
     const std::lock_guard lock(mutex_);
-    owners_[work.file().id()] = {work.owner(), work.cold()};
+    owners_[work.file().id()] = {work.owner(), work.cold(), work.is_copy()};
   }
 
   std::optional<Owner> Find(catalog::FileId file) {
@@ -60,7 +61,8 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
       return owner->cold ? std::nullopt : peers.ReadThrough(owner->address, chunk);
     };
     reads_->is_borrowed = [owners = owners_, &peers = service.peers_](catalog::FileId file) {
-      return !owners->Find(file).value_or(Owners::Owner()).address.empty() && !peers.KeepsCopyOf(file);
+      const Owners::Owner owner = owners->Find(file).value_or(Owners::Owner());
+      return !owner.address.empty() && !owner.is_copy && !peers.KeepsCopyOf(file);
     };
     reads_->is_joined = [owners = owners_](catalog::FileId file) { return !owners->Find(file); };
   }
@@ -138,12 +140,13 @@ class ScanService::TurnUnits : public columns::UnitSource {
 };
 
 ScanService::ScanService(net::EventLoop& loop, net::Server& server, exec::Executor& executor, PeerReads& peers,
-                         ShuffleService& shuffles, size_t threads)
+                         ShuffleService& shuffles, Handover& handover, size_t threads, uint64_t copy_bytes)
     : loop_(loop),
       executor_(executor),
       peers_(peers),
       shuffles_(shuffles),
-      queue_(*this, shuffles.partition_bytes(), threads),
+      handover_(handover),
+      queue_(*this, shuffles.partition_bytes(), threads, copy_bytes),
       adopters_(kAdoptionsAtOnce),
       threads_(threads, std::bind_front(&ScanService::Work, this)) {
   net::LinkHandlers handlers;
@@ -199,6 +202,21 @@ void ScanService::Adopt(schedule::LinkId link, uint64_t move, schedule::pb::ToWo
     const std::lock_guard lock(mutex_);
     queue_.Adopted(IdOf(held), move, std::move(copies));
   });
+}
+
+void ScanService::Copy(schedule::pb::ToWorker::Copy copy, uint64_t room_bytes) {
+  copier_.Submit([this, copy = std::move(copy), room_bytes] {
+    const uint64_t bytes = handover_.Copy(copy.file(), copy.address(), room_bytes, stopping_.get_token());
+    const std::lock_guard lock(mutex_);
+    queue_.Copied(bytes, Now());
+    KeepHeartbeat();
+  });
+}
+
+void ScanService::NoteWarmed(catalog::FileId file) {
+  const std::lock_guard lock(mutex_);
+  queue_.Warmed(file, Now());
+  KeepHeartbeat();
 }
 
 void ScanService::FreeUnlocked(schedule::Lane lane, std::shared_ptr<void> garbage) {

@@ -11,6 +11,7 @@
 #include "net/event_loop.h"
 #include "net/server.h"
 #include "schedule/scan_queue.h"
+#include "worker/handover/handover.h"
 #include "worker/peer_reads.h"
 #include "worker/scan_threads.h"
 #include "worker/shuffle_service.h"
@@ -21,12 +22,14 @@ namespace varve::worker {
 class ScanService : schedule::ScanQueue::Effects {
  public:
   ScanService(net::EventLoop& loop, net::Server& server, exec::Executor& executor, PeerReads& peers,
-              ShuffleService& shuffles, size_t threads);
+              ShuffleService& shuffles, Handover& handover, size_t threads, uint64_t copy_bytes);
   ~ScanService() override;
 
   // Returns when the batches in hand are sent and coordinators have ended their scans, or after `patience`. While it
   // has shuffled rows that no other worker has taken over, or is making some, it waits up to `patience_with_outputs`.
   void Drain(Duration patience, Duration patience_with_outputs);
+  // While it warms: queries may use this file here.
+  void NoteWarmed(catalog::FileId file);
 
  private:
   class OpenScan;
@@ -36,6 +39,7 @@ class ScanService : schedule::ScanQueue::Effects {
   std::shared_ptr<schedule::ScanQueue::Attachment> Attach(schedule::pb::ToWorker::Assign& first) override;
   void Discard(schedule::OutputId output) override;
   void Adopt(schedule::LinkId link, uint64_t move, schedule::pb::ToWorker::Adopt request) override;
+  void Copy(schedule::pb::ToWorker::Copy copy, uint64_t room_bytes) override;
   void Shun(const std::string& address) override { peers_.Shun(address); }
   uint64_t FetchBytesPerSecond() override { return peers_.BytesPerSecond(); }
 
@@ -49,6 +53,7 @@ class ScanService : schedule::ScanQueue::Effects {
   exec::Executor& executor_;
   PeerReads& peers_;
   ShuffleService& shuffles_;
+  Handover& handover_;
 
   std::mutex mutex_;
   std::condition_variable_any work_arrived_;
@@ -60,6 +65,7 @@ class ScanService : schedule::ScanQueue::Effects {
   bool heartbeat_scheduled_ = false;
   std::stop_source stopping_;
   ThreadPool adopters_;
+  ThreadPool copier_{1};
   ScanThreads threads_;
 };
 

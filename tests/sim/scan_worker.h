@@ -86,6 +86,9 @@ class ScanWorker : schedule::ScanQueue::Effects {
     ShuffleRows rows;
   };
 
+  void Copy(schedule::pb::ToWorker::Copy, uint64_t) override {
+    process.After(world_.random.Between(0s, 100ms), [this] { queue_->Copied(world_.random.Below(4), world_.now()); });
+  }
   void Discard(schedule::OutputId output) override { outputs.erase(output); }
   void Adopt(schedule::LinkId link, uint64_t move, schedule::pb::ToWorker::Adopt request) override;
   // Null if it cannot be had now.

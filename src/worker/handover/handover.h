@@ -8,22 +8,38 @@
 
 namespace varve::worker {
 
-// Moves the cache when this worker joins or leaves. Each takes a bounded time, and a failure costs only warmth.
+// Moves cache entries to where they will be needed, at the link's spare rate. Each call blocks for a bounded time, and
+// a failure costs only warmth. Thread-safe.
 class Handover {
  public:
+  using OnWarm = std::function<void(catalog::FileId)>;
+
   Handover(Shelf& shelf, Neighbours& neighbours, net::Caller& caller)
       : shelf_(shelf), neighbours_(neighbours), caller_(caller) {}
 
-  // Once listed as warming: pulls the hot entries that it will own, and those of joined tables.
-  void Join(const std::stop_token& stop);
+  // Once listed as warming: pulls the entries of joined tables, and then the hot ones of each file that it will own.
+  void Join(const OnWarm& on_warm, const std::stop_token& stop);
   // Once listed as draining: gives its entries to their next owners.
   void Leave();
+  // Pulls a file's hot entries from `peer`, and gives their bytes: 0 if they do not all come, or exceed `room_bytes`.
+  uint64_t Copy(catalog::FileId file, const std::string& peer, uint64_t room_bytes, const std::stop_token& stop);
+  // Gives each entry to its file's owner among `heirs`, if that wants it.
+  uint64_t Offer(std::vector<pb::Entry> entries, const placement::WorkerSet& heirs, bool is_standby, Instant deadline,
+                 const std::stop_token& stop = {});
 
  private:
+  enum class Direction { kPull, kGive };
+  struct Transfer {
+    Direction direction;
+    Instant deadline;
+    std::stop_token stop;
+    bool rests = false;
+    std::function<void(const pb::Entries&)> on_pulled;
+  };
+
   std::vector<Move> AskWhatToPull(const placement::WarehouseView& view);
-  std::vector<Move> AskWhatToGive(const placement::WorkerSet& heirs);
-  uint64_t Pull(MoveQueue moves, Instant deadline, const std::stop_token& stop);
-  uint64_t Give(MoveQueue moves, Instant deadline);
+  // Gives the bytes moved.
+  uint64_t Run(const Transfer& transfer, MoveQueue moves);
 
   Shelf& shelf_;
   Neighbours& neighbours_;

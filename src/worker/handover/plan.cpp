@@ -1,7 +1,9 @@
 #include "worker/handover/plan.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "cache/entry_name.h"
 #include "cache/heat.h"
 
 namespace varve::worker {
@@ -41,21 +43,28 @@ std::vector<Move> ChooseMoves(std::vector<Move> candidates, Room room) {
   return chosen;
 }
 
+void GroupByFile(std::vector<Move>& moves) {
+  const auto file_of = [](const Move& move) { return cache::FileOfEntry(move.entry.name()).value_or(0); };
+  absl::flat_hash_map<catalog::FileId, size_t> places;
+  for (const Move& move : moves) places.try_emplace(file_of(move), places.size());
+  std::ranges::stable_sort(moves, {},
+                           [&](const Move& move) { return move.entry.joined() ? 0 : 1 + places.at(file_of(move)); });
+}
+
 MoveQueue::MoveQueue(std::vector<Move> moves) {
-  for (Move& move : moves) by_peer_[move.peer].push_back(std::move(move.entry));
+  for (size_t place = 0; Move& move : moves) by_peer_[move.peer].emplace_back(place++, std::move(move.entry));
 }
 
 std::optional<MoveQueue::Batch> MoveQueue::Next() {
-  const auto hottest =
-      std::ranges::min_element(by_peer_, Hotter, [](const auto& peer) -> auto& { return peer.second.front(); });
-  if (hottest == by_peer_.end()) return std::nullopt;
-  Batch batch{hottest->first};
-  std::deque<pb::Entry>& waiting = hottest->second;
-  for (uint64_t bytes = 0; bytes < kBatchBytes && !waiting.empty(); waiting.pop_front()) {
-    bytes += waiting.front().size();
-    *batch.entries.add_entries() = std::move(waiting.front());
+  const auto first = std::ranges::min_element(by_peer_, {}, [](const auto& peer) { return peer.second.front().first; });
+  if (first == by_peer_.end()) return std::nullopt;
+  Batch batch{first->first};
+  auto& waiting = first->second;
+  for (; batch.bytes < kBatchBytes && !waiting.empty(); waiting.pop_front()) {
+    batch.bytes += waiting.front().second.size();
+    *batch.entries.add_entries() = std::move(waiting.front().second);
   }
-  if (waiting.empty()) by_peer_.erase(hottest);
+  if (waiting.empty()) by_peer_.erase(first);
   return batch;
 }
 

@@ -27,7 +27,7 @@ std::string Shelf::Answer(const std::string& request_bytes) {
       Fill(*request.mutable_read(), 1);
       return request.read().SerializeAsString();
     case pb::HandoverRequest::kOffer:
-      return Accept(request.offer()).SerializeAsString();
+      return Accept(request.offer(), request.is_standby()).SerializeAsString();
     case pb::HandoverRequest::kGive:
       PutIn(request.give());
       if (request.has_new_file() && on_new_file_) on_new_file_(request.new_file());
@@ -55,6 +55,7 @@ std::vector<pb::Entry> Shelf::List(const std::function<bool(catalog::FileId, cac
 
 pb::Entries Shelf::ListFor(const pb::HandoverRequest::List& request) const {
   const auto wanted = [&](catalog::FileId file, cache::Heat heat) {
+    if (request.file() != 0) return file == request.file() && heat.hot();
     // A worker keeps what it built from a joined table, so that looks cold however often it is joined.
     return (heat.joined && request.joined()) ||
            (heat.hot() && placement::RanksWithin(1, file, request.heir(), request.workers()));
@@ -69,13 +70,27 @@ std::vector<Move> Shelf::Choose(std::vector<Move> offered, size_t givers) const 
   return ChooseMoves(std::move(offered), Room::Of(cache_.capacity_bytes(), cache_.disk_bytes(), givers));
 }
 
-pb::Entries Shelf::Accept(const pb::Entries& offer) const {
+std::vector<Move> Shelf::ChooseSpare(std::vector<Move> offered) {
+  std::erase_if(offered, [&](const Move& move) { return Has(move.entry); });
+  const std::lock_guard lock(hot_mutex_);
+  if (Now() - hot_counted_at_ > schedule::kStandbyPeriod) {
+    hot_counted_at_ = Now();
+    hot_bytes_ = 0;
+    cache_.ForEach([&](std::string_view, uint64_t bytes, cache::Heat heat) { hot_bytes_ += heat.hot() ? bytes : 0; });
+  }
+  const uint64_t most = cache_.capacity_bytes() / 10 * schedule::kMostHotTenths;
+  std::vector<Move> chosen = ChooseMoves(std::move(offered), {.for_hot = most - std::min(most, hot_bytes_)});
+  for (const Move& move : chosen) hot_bytes_ += move.entry.size();
+  return chosen;
+}
+
+pb::Entries Shelf::Accept(const pb::Entries& offer, bool is_standby) {
   std::vector<Move> offered;
   for (const pb::Entry& entry : offer.entries()) offered.push_back({.entry = entry});
   pb::Entries reply;
-  for (Move& move : Choose(std::move(offered), neighbours_.view()->draining())) {
-    *reply.add_entries() = std::move(move.entry);
-  }
+  auto chosen =
+      is_standby ? ChooseSpare(std::move(offered)) : Choose(std::move(offered), neighbours_.view()->draining());
+  for (Move& move : chosen) *reply.add_entries() = std::move(move.entry);
   return reply;
 }
 

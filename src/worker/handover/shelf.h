@@ -29,13 +29,16 @@ class Shelf {
   std::vector<pb::Entry> List(const std::function<bool(catalog::FileId, cache::Heat)>& wanted) const;
   // Those worth making here, of the moves that `givers` workers offer.
   std::vector<Move> Choose(std::vector<Move> offered, size_t givers) const;
+  // The same for moves that nothing depends on, which must not push hot entries out.
+  std::vector<Move> ChooseSpare(std::vector<Move> offered);
+  bool Has(const pb::Entry& entry) const { return cache_.ContainsOnDisk(entry.name()); }
   // These two wait for their turn, and return the bytes moved.
   uint64_t TakeOut(pb::Entries& entries);
   uint64_t PutIn(const pb::Entries& entries);
 
  private:
   pb::Entries ListFor(const pb::HandoverRequest::List& request) const;
-  pb::Entries Accept(const pb::Entries& offer) const;
+  pb::Entries Accept(const pb::Entries& offer, bool is_standby);
   // Adds their content, and drops those that are not cached or come after the `most` that are.
   void Fill(pb::Entries& entries, int most);
   uint64_t Pace(const pb::Entries& entries);
@@ -46,6 +49,9 @@ class Shelf {
   std::atomic<bool> closed_ = false;
   std::mutex pacer_mutex_;
   Pacer pacer_;
+  std::mutex hot_mutex_;
+  uint64_t hot_bytes_ = 0;  // With those that were chosen since they were counted.
+  Instant hot_counted_at_;
 };
 
 }  // namespace varve::worker

@@ -27,6 +27,7 @@ int main(int argc, char** argv) {
   app.add_option("--shape", setting.shape, "In place of the dashboards' mix")
       ->check(CLI::IsMember(kShapes | std::views::transform(&Shape::name) | std::ranges::to<std::vector>()));
   app.add_option("--stealing", setting.stealing);
+  app.add_option("--standbys", setting.standbys, "Files start on their runners-up's disks too");
   app.add_option("--clients", setting.clients, "Of a closed loop");
   app.add_option("--rate", setting.rate, "Queries a second, in an open loop");
   app.add_option("--warm-up-seconds", setting.warm_up_seconds);
@@ -37,9 +38,10 @@ int main(int argc, char** argv) {
   const Outcome got = Run(setting);
   fmt::println(
       "{:.1f} queries/s (roofline {:.0f}), median {:.3f} s, p99 {:.3f} s, {} refused; CPU mean {:.2f}, busiest {:.2f}; "
-      "busiest link {:.2f}; memory {:.0f} MB; a query: {:.1f} workers, {:.0f} messages, {:.2f} files stolen, {:.2f} MB "
+      "busiest link {:.2f}; memory {:.0f} MB, {:.0f} copied; a query: {:.1f} workers, {:.0f} messages, {:.2f} files "
+      "stolen, {:.2f} MB "
       "from peers, {:.2f} from the store",
       got.queries_per_second, got.roofline, got.median_seconds, got.p99_seconds, got.refused, got.mean_cpu,
-      got.busiest_cpu, got.busiest_link, got.memory_mb, got.workers_asked, got.messages, got.files_stolen, got.peer_mb,
-      got.store_mb);
+      got.busiest_cpu, got.busiest_link, got.memory_mb, got.copied_mb, got.workers_asked, got.messages,
+      got.files_stolen, got.peer_mb, got.store_mb);
 }

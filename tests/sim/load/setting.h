@@ -27,7 +27,8 @@ struct Setting {
   size_t days = 120;
   std::string shape;  // Empty for the dashboards' mix.
   bool stealing = true;
-  size_t clients = 64;  // In a closed loop, unless there is a rate.
+  bool standbys = false;  // Files start on their runners-up's disks too.
+  size_t clients = 64;    // In a closed loop, unless there is a rate.
   double rate = 0;
 
   double warm_up_seconds = 10;
@@ -45,6 +46,7 @@ struct Outcome {
   double busiest_cpu = 0;
   double busiest_link = 0;
   double memory_mb = 0;  // Of all workers' caches.
+  double copied_mb = 0;
   // For each query.
   double peer_mb = 0;
   double store_mb = 0;
@@ -59,6 +61,7 @@ Outcome Run(const Setting& setting);
 
 // The bytes of a row in each column that dashboards read, scan-ready.
 enum Column { kSoldAt, kProduct, kCustomer, kChannel, kQuantity, kRevenue, kCost };
+inline constexpr std::array kColumns = {kSoldAt, kProduct, kCustomer, kChannel, kQuantity, kRevenue, kCost};
 inline constexpr std::array<double, 7> kColumnBytes = {4, 4, 4, 1, 1, 4, 4};
 inline constexpr double kParquetShare = 0.6;
 inline constexpr double kConversionPerValue = 7e-9;

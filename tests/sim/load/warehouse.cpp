@@ -189,6 +189,7 @@ class Warehouse {
       outcome.memory_mb += static_cast<double>(worker->memory_bytes()) / 1e6;
       cores += static_cast<double>(setting_.cores) / host.slowness;
     }
+    outcome.copied_mb = static_cast<double>(site_.counts.copied_bytes) / 1e6;
     outcome.peer_mb = static_cast<double>(site_.counts.peer_bytes) / 1e6 / queries;
     outcome.store_mb = static_cast<double>(site_.counts.store_bytes) / 1e6 / queries;
     outcome.files_stolen = static_cast<double>(tally_.files_stolen) / queries;

@@ -33,7 +33,11 @@ Site::Site(const Setting& setting)
     workers.push_back(std::make_unique<Worker>(*this, i));
     seeds.push_back(placement::SeedOf(workers.back()->host.process.name()));
   }
-  for (catalog::FileId file = 1; file <= setting.files; ++file) workers[placement::Owner(file, seeds)]->Preload(file);
+  for (catalog::FileId file = 1; file <= setting.files; ++file) {
+    for (size_t i = 0; i < workers.size(); ++i) {
+      if (placement::RanksWithin(setting.standbys ? 2 : 1, file, seeds[i], seeds)) workers[i]->Preload(file);
+    }
+  }
 }
 
 Connection& Site::Between(Host& from, Host& to, bool for_data) {
@@ -68,14 +72,15 @@ Worker::Worker(Site& site, size_t index)
       world_(site.world),
       index_(index),
       memory_(Megabytes(site.setting.memory_mb)),
-      disk_(Megabytes(site.setting.disk_mb)) {
+      disk_(Megabytes(site.setting.disk_mb)),
+      queue_(*this, 0, site.setting.cores, memory_.capacity_bytes() / schedule::kCopyMemoryDivisor) {
   host.slowness = InSeconds(world_.random.Between(1s, Seconds(site.setting.slowest)));
   host.process.Every(schedule::kHeartbeatPeriod, [this] { queue_.Heartbeat(world_.now()); });
 }
 
 void Worker::Preload(catalog::FileId file) {
   for (uint32_t row_group = 0; row_group < site_.row_groups; ++row_group) {
-    for (const Column column : {kProduct, kRevenue, kCost, kCustomer, kChannel, kQuantity, kSoldAt})
+    for (const Column column : kColumns)
       disk_.Put(Chunk{file, row_group, column}.key(), site_.ChunkBytes(column), true);
   }
 }
@@ -176,13 +181,13 @@ void Worker::Fetch(Chunk chunk, const std::shared_ptr<OpenScan>& scan, Done done
   waiting.push_back(std::move(done));
   if (waiting.size() > 1) return;
   if (scan) scan->fetched.insert(chunk.key());
-  const bool keeps = placement::RanksWithin(2, chunk.file, site_.seeds[index_], site_.seeds);
+  const schedule::pb::FileWork work = scan ? scan->files.at(chunk.file) : schedule::pb::FileWork();
+  const bool keeps = work.is_copy() || placement::RanksWithin(2, chunk.file, site_.seeds[index_], site_.seeds);
   const Done got = [=, this] {
     memory_.Put(chunk.key(), site_.ChunkBytes(chunk.column));
     if (keeps) disk_.Put(chunk.key(), site_.ChunkBytes(chunk.column));
     for (const auto fetch = fetches_.extract(chunk.key()); const Done& each : fetch.mapped()) each();
   };
-  const schedule::pb::FileWork work = scan ? scan->files.at(chunk.file) : schedule::pb::FileWork();
   const size_t owner = work.owner().empty() ? placement::Owner(chunk.file, site_.seeds) : std::stoull(work.owner());
   const Done from_store = [=, this] {
     if (scan) scan->counters.set_bytes_from_store(scan->counters.bytes_from_store() + site_.StoredBytes(chunk.column));
@@ -191,6 +196,34 @@ void Worker::Fetch(Chunk chunk, const std::shared_ptr<OpenScan>& scan, Done done
   if (owner == index_ || work.cold() || world_.now() < peers_[owner].shunned_until) return from_store();
   if (scan) scan->counters.set_bytes_from_peers(scan->counters.bytes_from_peers() + site_.StoredBytes(chunk.column));
   AskPeer(owner, chunk, got, from_store);
+}
+
+// What the peer has in memory stands for its hot entries.
+void Worker::Copy(schedule::pb::ToWorker::Copy copy, uint64_t room_bytes) {
+  Worker& peer = *site_.workers[std::stoull(copy.address())];
+  std::vector<Chunk> missing;
+  uint64_t bytes = 0;
+  for (uint32_t row_group = 0; row_group < site_.row_groups; ++row_group) {
+    for (const Column column : kColumns) {
+      const Chunk chunk{copy.file(), row_group, column};
+      if (!peer.memory_.Has(chunk.key())) continue;
+      bytes += site_.ChunkBytes(column);
+      if (!Has(chunk)) missing.push_back(chunk);
+    }
+  }
+  if (bytes > room_bytes) return queue_.Copied(0, world_.now());
+  Pull(peer, std::move(missing), [=, this] { queue_.Copied(bytes, world_.now()); });
+}
+
+void Worker::Pull(Worker& peer, std::vector<Chunk> chunks, Done done) {
+  if (chunks.empty() || !peer.host.process.up()) return done();
+  const Chunk chunk = chunks.back();
+  chunks.pop_back();
+  site_.counts.copied_bytes += site_.ChunkBytes(chunk.column);
+  site_.Between(peer.host, host, true).Send(site_.ChunkBytes(chunk.column), [=, this, &peer] {
+    disk_.Put(chunk.key(), site_.ChunkBytes(chunk.column), true);
+    Pull(peer, chunks, done);
+  });
 }
 
 void Worker::Shun(const std::string& address) {

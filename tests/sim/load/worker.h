@@ -36,6 +36,7 @@ struct Site {
   struct Counts {
     uint64_t peer_bytes = 0;
     uint64_t store_bytes = 0;
+    uint64_t copied_bytes = 0;
     uint64_t messages = 0;
     uint64_t workers_asked = 0;
   } counts;
@@ -73,6 +74,7 @@ class Worker : schedule::ScanQueue::Effects {
 
   void Send(schedule::LinkId link, schedule::pb::FromWorker message) override;
   std::shared_ptr<schedule::ScanQueue::Attachment> Attach(schedule::pb::ToWorker::Assign& first) override;
+  void Copy(schedule::pb::ToWorker::Copy copy, uint64_t room_bytes) override;
   void Shun(const std::string& address) override;
   uint64_t FetchBytesPerSecond() override { return rate_.BytesPerSecond(world_.now()); }
 
@@ -87,6 +89,7 @@ class Worker : schedule::ScanQueue::Effects {
   void Fetch(Chunk chunk, const std::shared_ptr<OpenScan>& scan, Done done);
   void AskPeer(size_t index, Chunk chunk, Done got, Done failed);
   void AwaitPeer(size_t index, const std::shared_ptr<bool>& ended, Done failed);
+  void Pull(Worker& peer, std::vector<Chunk> chunks, Done done);
   void AskStore(Chunk chunk, Done got);
 
   Site& site_;
@@ -95,7 +98,7 @@ class Worker : schedule::ScanQueue::Effects {
   Tier memory_;
   Tier disk_;
   Resource disk_arm_;
-  schedule::ScanQueue queue_{*this};
+  schedule::ScanQueue queue_;
   std::map<schedule::LinkId, std::pair<Connection*, Receiver>> links_;
   std::map<schedule::Lane, size_t> threads_at_work_;
   std::unordered_map<uint64_t, std::vector<Done>> fetches_;

@@ -28,13 +28,13 @@ TEST(Ledger, ARejectedBatchChangesNothing) {
   Ledger ledger = TwoFiles();
   ASSERT_TRUE(ledger.Accept(Units{0}));
   for (const Units& batch : {Units{1, 0}, Units{1, 1}, Units{1, 4}, Units{}}) EXPECT_FALSE(ledger.Accept(batch));
-  EXPECT_EQ(ledger.HeldBy(kNobody), (absl::btree_set<UnitId>{1, 2, 3}));
+  EXPECT_EQ(ledger.HeldBy(kNobody), (std::vector<UnitId>{1, 2, 3}));
 }
 
 TEST(Ledger, ALateBatchFromAnEarlierHolderCounts) {
   Ledger ledger = TwoFiles();
-  ledger.Issue(3, 1);
-  ledger.Issue(3, 2);
+  ledger.Issue(std::vector{3U}, 1);
+  ledger.Issue(std::vector{3U}, 2);
   EXPECT_FALSE(ledger.Holds(1, 3));
   EXPECT_TRUE(ledger.Accept(Units{3}));
   EXPECT_FALSE(ledger.Holds(2, 3));

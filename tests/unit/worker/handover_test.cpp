@@ -52,6 +52,30 @@ TEST(HandoverPlan, BatchesFollowTheHeatAcrossPeers) {
   EXPECT_EQ(batches, (Names{"1", "26", "3", "4"}));
 }
 
+TEST(HandoverPlan, WholeFilesComeOneAfterAnother) {
+  const auto name = [](catalog::FileId file, const char* part) {
+    return cache::EntryName(cache::EntryKind::kColumn, file, part);
+  };
+  std::vector moves = {MoveOf("1", name(7, "a"), 1, 9), MoveOf("3", name(8, "a"), 1, 8),
+                       MoveOf("2", name(7, "b"), 1, 7), MoveOf("0", name(9, "a"), 1, 1, true)};
+  GroupByFile(moves);
+  EXPECT_TRUE(std::ranges::is_sorted(moves, {}, &Move::peer));
+}
+
+TEST(HandoverPlan, TheWindowFillsALinkWithoutQueueingOnIt) {
+  for (const uint64_t bytes_per_ms : {40'000, 400'000}) {
+    TransferWindow window;
+    uint64_t under_way = 0;
+    for (int batch = 0; batch < 1000; ++batch) {
+      for (; window.HasRoom(); under_way += kBatchBytes) window.Sent(kBatchBytes);
+      window.Answered(kBatchBytes, 10ms + 1ms * (under_way / bytes_per_ms));
+      under_way -= kBatchBytes;
+    }
+    EXPECT_GT(under_way, 10 * bytes_per_ms);
+    EXPECT_LT(under_way, 45 * bytes_per_ms);
+  }
+}
+
 TEST(HandoverPlan, PacesToTheRateWithoutSavingUp) {
   Pacer pacer(1000);
   const Instant start(1h);

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "schedule/messages.pb.h"
+#include "schedule/workers.h"
+
+namespace varve::schedule {
+
+// Evens out the load that hashing leaves uneven: it has the hottest files of a worker that stays busier than the others
+// copied to quieter ones, a file at a time, and knows who has which copy. Coordinators do not agree on this. They see
+// the same loads and rank workers alike, so they mostly ask for the same copies, and each learns of the others' from
+// the workers. No I/O and no lock.
+class Balancer {
+ public:
+  struct Order {
+    catalog::FileId file = 0;
+    WorkerId from = kNobody;
+    WorkerId to = kNobody;
+  };
+
+  void NoteWork(WorkerId worker, catalog::FileId file, Duration time);
+  void NoteCopies(WorkerId worker, const pb::Copies& copies, Instant now);
+  void Forget(WorkerId worker);
+  // Empty but once a period.
+  std::vector<Order> Plan(const Workers& workers, Instant now);
+
+  // Besides its owner.
+  std::span<const WorkerId> HoldersOf(catalog::FileId file) const;
+
+ private:
+  struct Account {
+    absl::flat_hash_map<catalog::FileId, Duration> heat;  // Older work counts for less.
+    pb::Copies copies;
+    Instant ask_after;
+  };
+  struct Load {
+    double utilization = 0;
+    WorkerId id = kNobody;
+    const Worker* worker = nullptr;
+  };
+
+  void PlanWarehouse(std::vector<Load> loads, Instant now, std::vector<Order>& orders);
+  // Zero while an earlier copy has yet to show its effect, or if no file matters.
+  catalog::FileId FileToCopy(const Account& account) const;
+  void Unlist(WorkerId worker);
+  void Cool(Instant now);
+
+  std::map<WorkerId, Account> accounts_;
+  absl::flat_hash_map<catalog::FileId, std::vector<WorkerId>> holders_;
+  std::map<catalog::FileId, Instant> settling_until_;
+  Instant next_plan_;
+};
+
+}  // namespace varve::schedule

@@ -1,0 +1,50 @@
+#include "schedule/worker_load.h"
+
+namespace varve::schedule {
+
+bool HeldCopies::Begin(catalog::FileId file, Instant now) {
+  Expire(now);
+  if (arriving_ != 0 || copies_.contains(file)) return false;
+  ++edition_;
+  if (copies_.size() >= kMostCopies) {
+    ++declined_;
+    return false;
+  }
+  arriving_ = file;
+  return true;
+}
+
+void HeldCopies::End(uint64_t bytes, Instant now) {
+  const catalog::FileId file = std::exchange(arriving_, 0);
+  if (bytes == 0) ++declined_;
+  if (bytes > 0) copies_[file] = {bytes, now};
+  ++edition_;
+}
+
+void HeldCopies::AddWarmed(catalog::FileId file, Instant now) {
+  if (copies_.size() < kMostCopies && copies_.try_emplace(file, 0, now).second) ++edition_;
+}
+
+void HeldCopies::NoteUse(catalog::FileId file, Instant now) {
+  if (const auto copy = copies_.find(file); copy != copies_.end()) copy->second.used = now;
+}
+
+void HeldCopies::Expire(Instant now) {
+  edition_ += std::erase_if(copies_, [&](const auto& copy) { return now - copy.second.used > kCopyLifetime; });
+}
+
+uint64_t HeldCopies::room() const {
+  uint64_t room = budget_bytes_;
+  for (const auto& [file, copy] : copies_) room -= std::min(room, copy.bytes);
+  return room;
+}
+
+pb::Copies HeldCopies::Describe() const {
+  pb::Copies described;
+  for (const auto& [file, copy] : copies_) described.add_files(file);
+  described.set_arriving(arriving_);
+  described.set_declined(declined_);
+  return described;
+}
+
+}  // namespace varve::schedule
