@@ -3,6 +3,8 @@
 #include <duckdb/function/cast/cast_function_set.hpp>
 #include <duckdb/planner/expression_binder.hpp>
 
+#include <fmt/ranges.h>
+
 #include <set>
 
 #include "base/text.h"
@@ -19,6 +21,7 @@
 #include "sql/plan/snapshot_schema.h"
 #include "sql/plan/views.h"
 #include "sql/plan/workspace.h"
+#include "sql/reuse/plan_cache.h"
 #include "sql/reuse/reuse.h"
 
 namespace varve::sql {
@@ -27,6 +30,7 @@ namespace {
 using duckdb::LogicalType;
 
 constexpr size_t kMaxResultColumns = 32767;  // The protocol counts them in 16 bits.
+constexpr uint64_t kMemoryPerPlanByte = 16;
 
 void CheckColumnCount(size_t count) {
   if (count > kMaxResultColumns) throw Error("54011", "a result can have at most {} columns", kMaxResultColumns);
@@ -103,9 +107,10 @@ LogicalType PromisedType(const LogicalType& actual, const LogicalType* described
   return duckdb::ExpressionBinder::ExchangeNullType(actual);
 }
 
-BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery& query, ParameterValues values,
+BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery& query,
+                           const duckdb::SQLStatement& statement, ParameterValues values,
                            const std::optional<Signature>& signature) {
-  BoundQuery bound = BindQuery(connection, *query.statement, std::move(values));
+  BoundQuery bound = BindQuery(connection, statement, std::move(values));
   NameColumns(query, bound.names);
 
   const bool described = signature && query.statement->type == duckdb::StatementType::SELECT_STATEMENT &&
@@ -120,8 +125,16 @@ BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery&
   return bound;
 }
 
-std::unique_ptr<Execution> Plan(Workspace& workspace, const Query& statement,
-                                std::span<const pgtypes::Parameter> parameters) {
+// All that BindAsDescribed goes by, beside the statement and its values.
+std::string WishesOf(const ParsedQuery& query, const std::optional<Signature>& signature) {
+  std::string wishes = fmt::format("{} {}", query.asks_catalogs, query.column_names);
+  if (!signature) return wishes;
+  for (const LogicalType& type : signature->types) wishes += SerializeNode(type);
+  return wishes;
+}
+
+std::unique_ptr<Execution> Plan(PlanCache& plans, Workspace& workspace, const Query& statement,
+                                std::span<const pgtypes::Parameter> parameters, bool explained = false) {
   const ParsedQuery& query = *statement.parsed;
   if (parameters.size() < query.parameter_count)
     throw Error("42P02", "there is no parameter ${}", query.parameter_count);
@@ -137,9 +150,14 @@ std::unique_ptr<Execution> Plan(Workspace& workspace, const Query& statement,
     values.emplace(std::to_string(i + 1),
                    ValueOf(parameters[i], signature ? signature->parameters[i] : std::nullopt, connection));
   }
-  return std::make_unique<Execution>(workspace, [&connection, parsed = statement.parsed, values, signature] {
-    return BindAsDescribed(connection, *parsed, values, signature);
-  });
+  const auto bind = [&connection, &query, signature](const duckdb::SQLStatement& syntax, ParameterValues given) {
+    return BindAsDescribed(connection, query, syntax, std::move(given), signature);
+  };
+  return plans.Plan(workspace, {.statement = {statement.parsed, query.statement.get()},
+                                .parameters = std::move(values),
+                                .wishes = WishesOf(query, signature),
+                                .bind = bind,
+                                .explained = explained});
 }
 
 double Milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
@@ -148,7 +166,9 @@ double Milliseconds(Duration duration) { return std::chrono::duration<double, st
 
 struct Engine::State {
   explicit State(const EngineOptions& options)
-      : database(std::make_shared<PlanningDatabase>(options)), reuse(options.reuse_bytes) {}
+      : database(std::make_shared<PlanningDatabase>(options)),
+        plans(options.memory_bytes / kMemoryPerPlanByte),
+        reuse(options.reuse_bytes) {}
 
   std::unique_ptr<Workspace> Open(StatementContext context, std::string text = {}) const {
     return embedded::IntoDuckDb(
@@ -162,6 +182,7 @@ struct Engine::State {
   }
 
   std::shared_ptr<PlanningDatabase> database;  // Shared with cursors.
+  PlanCache plans;
   Reuse reuse;
 };
 
@@ -202,7 +223,7 @@ pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtype
 std::unique_ptr<Cursor> Engine::Execute(const Query& query, std::span<const pgtypes::Parameter> parameters,
                                         StatementContext context) {
   auto workspace = state_->OpenToRun(std::move(context), query.parsed->text);
-  auto execution = workspace->Run([&] { return Plan(*workspace, query, parameters); });
+  auto execution = workspace->Run([&] { return Plan(state_->plans, *workspace, query, parameters); });
   workspace->Run([&] { execution->Start(); });
   const Execution& described = *execution;
   return MakeCursor(std::move(workspace), described.names(), described.types(),
@@ -215,7 +236,7 @@ std::unique_ptr<Cursor> Engine::Answer(const Query& query, std::span<const pgtyp
   const ParsedQuery& parsed = *query.parsed;
   const std::string key = ResultKey(parsed.text, parameters, context.settings);
   return state_->reuse.Answer(key, state_->Open(std::move(context), parsed.text),
-                              [&](Workspace& workspace) { return Plan(workspace, query, parameters); });
+                              [&](Workspace& workspace) { return Plan(state_->plans, workspace, query, parameters); });
 }
 
 std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<const pgtypes::Parameter> parameters,
@@ -223,7 +244,7 @@ std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<
   const Instant began = Now();
   const auto workspace = state_->OpenToRun(std::move(context), explain.query.parsed->text);
   return workspace->Run([&] {
-    const auto execution = Plan(*workspace, explain.query, parameters);
+    const auto execution = Plan(state_->plans, *workspace, explain.query, parameters, true);
     const Duration planning = Now() - began;
     std::vector<std::string> lines = execution->Explain(explain.analyze);
     if (!explain.analyze) return lines;
@@ -243,7 +264,7 @@ catalog::Version Engine::Evaluate(const PastVersion& version, std::span<const pg
                                   StatementContext context) {
   const auto workspace = state_->Open(std::move(context), version.value.parsed->text);
   return workspace->Run([&] {
-    const auto execution = Plan(*workspace, version.value, parameters);
+    const auto execution = Plan(state_->plans, *workspace, version.value, parameters);
     execution->Start();
     const duckdb::Value value = execution->Next()->GetValue(0, 0);
     return VersionOf(version.by_time, value, workspace->connection(), *workspace->state().context.snapshot);

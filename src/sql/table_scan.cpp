@@ -66,7 +66,7 @@ unique_ptr<BaseStatistics> Statistics(ClientContext&, const FunctionData* bind_d
 unique_ptr<duckdb::NodeStatistics> Cardinality(ClientContext&, const FunctionData* bind_data) {
   const auto& data = bind_data->Cast<TableScanData>();
   if (!data.table) return duckdb::make_uniq<duckdb::NodeStatistics>(data.scan.estimated_rows());
-  return duckdb::make_uniq<duckdb::NodeStatistics>(data.scan.estimated_rows(), data.table->row_count());
+  return duckdb::make_uniq<duckdb::NodeStatistics>(data.scan.estimated_rows(), MostRows(data.table->row_count()));
 }
 
 // DuckDB would push `x IS DISTINCT FROM 7 OR ...` into the scan as a filter that judges statistics without regard to

@@ -3,6 +3,7 @@
 #include <duckdb/function/table_function.hpp>
 #include <duckdb/main/client_context_state.hpp>
 
+#include <bit>
 #include <memory>
 #include <vector>
 
@@ -32,6 +33,9 @@ struct TableScanData : duckdb::TableFunctionData {
   duckdb::unique_ptr<duckdb::FunctionData> Copy() const override;
   bool Equals(const duckdb::FunctionData& other) const override;
 };
+
+// The bound that the optimiser is given, and by which it drops overflow checks. It is rounded up, so that plans last.
+inline uint64_t MostRows(uint64_t table_rows) { return std::bit_ceil(table_rows); }
 
 // Everything about the scan that planning and serialising need, with projection and filter pushdown. It cannot run:
 // a worker adds the callbacks that read files before it registers the function. A scan that needs no column, as for

@@ -1,6 +1,5 @@
 """What an operator relies on: metrics, health, logs, draining, rolling restarts and changing keys."""
 
-import http.client
 import json
 import os
 import signal
@@ -12,23 +11,9 @@ import pytest
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from tests.support.cluster import has_ended, wait_until
+from tests.support.metrics import get, metrics
 
 CLUSTER_OPTIONS = {"coordinators": 2}
-
-
-def get(address, path):
-    connection = http.client.HTTPConnection(address, timeout=10)
-    connection.request("GET", path)
-    response = connection.getresponse()
-    return response.status, response.read().decode()
-
-
-def metrics(node):
-    status, text = get(node.metrics, "/metrics")
-    assert status == 200
-    samples = [line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#")]
-    assert len(dict(samples)) == len(samples)
-    return {name: float(value) for name, value in samples}
 
 
 def test_every_node_reports_its_health_and_metrics(cluster):

@@ -1,11 +1,14 @@
-"""Reuse on, reuse off and plain DuckDB must agree on a few dashboards, whatever happens to the tables in between."""
+"""Reuse on, reuse off and plain DuckDB must agree on a few dashboards, whatever happens to the tables in between. So
+must kept plans and new ones."""
 
 import os
 import random
 
 import duckdb
+import psycopg
 import pytest
 
+from tests.support.metrics import plans_reused
 from tests.support.sessions import commit
 
 CLUSTER_OPTIONS = {"workers": 3}
@@ -42,6 +45,24 @@ FILTERS = [
     "buyer IS NOT NULL",
     "shop IN (2, 9, 30)",
 ]
+# Most constants are usual. The others lie outside the statistics, change the comparison's type, or fail.
+CONDITIONS = [
+    "day BETWEEN {date} AND {date}",
+    "{date} <= day AND shop = {number}",
+    "day > {date} AND day <= {date} AND region = {region}",
+    "seen < {date} AND buyer >= {number}",
+    "shop IN ({number}, {number}) AND note IN ({note}, {note}, {note})",
+    "amount < {number} AND note >= {note} AND buyer % 2 = 0",
+    "region IN ({region}) AND buyer BETWEEN {number} AND {number} AND buyer < 700",
+    "day < current_date - {number} AND shop <= {number}",
+]
+ODD_CONSTANTS = {
+    "date": ["NULL", "'infinity'", "'2026-03-05'", "TIMESTAMP '2026-03-04 06:00'", "'no date'", "DATE '1900-01-01'"],
+    "number": ["NULL", "-1", "2.5", "3.005", "3e0", "'4'", "5000000000", "4999", "2147483647 + 1", "1 + 2"],
+    "region": ["NULL", "''", "'R1' COLLATE nocase", "'r' || 1"],
+    "note": ["NULL", "''", "'n' || 3", "'zz'"],
+}
+ENDINGS = ["ORDER BY ALL", "ORDER BY ALL DESC NULLS FIRST LIMIT 3 OFFSET 1", "HAVING count(*) > 2 ORDER BY ALL"]
 
 
 class Scenario:
@@ -159,3 +180,53 @@ def test_reuse_never_changes_an_answer(cluster, seed):
                    count_if(files_reused = files_counted)
             FROM sys.queries WHERE pid = pg_backend_pid() AND files_counted > 0 AND sql LIKE 'SELECT%'""").fetchone()
     assert min(kinds) >= 10, "too few queries reused none, some or all of their files"
+
+
+class Constants:
+    def __init__(self, rng):
+        self.rng = rng
+
+    def __getitem__(self, kind):
+        rng = self.rng
+        usual = {
+            "date": f"DATE '2026-03-01' + {rng.randrange(20)}",
+            "number": rng.choice([rng.randrange(12), rng.randrange(1000)]),
+            "region": f"'r{rng.randrange(4)}'",
+            "note": f"'n{rng.randrange(8)}'",
+        }
+        return rng.choice(ODD_CONSTANTS[kind]) if rng.random() < 0.05 else usual[kind]
+
+
+def outcome(session, query):
+    try:
+        cursor = session.execute(query)
+    except psycopg.Error as error:
+        return error.sqlstate
+    return [(column.name, column.type_display) for column in cursor.description], cursor.fetchall()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_kept_plan_gives_what_a_new_one_does(cluster, seed):
+    scenario = Scenario(cluster, 1000 + seed)
+    rng, reused_before, queries = scenario.rng, plans_reused(cluster), STEPS * QUERIES_PER_STEP
+    shapes = [
+        [
+            condition,
+            rng.choice(["JOIN", "LEFT JOIN"]),
+            *(rng.choice(parts) for parts in (KEYS, AGGREGATES[:-1], ENDINGS)),
+        ]
+        for condition in CONDITIONS
+    ]
+    with scenario.on, scenario.off:
+        for number in range(queries):
+            if number % (2 * QUERIES_PER_STEP) == 0:
+                scenario.step()
+            condition, join, keys, aggregates, ending = rng.choice(shapes)
+            source = f"sales {join} shops USING (shop)" if "region" in keys + condition else "sales"
+            where = condition.format_map(Constants(rng))
+            query = f"SELECT {keys}, {aggregates} FROM {source} WHERE {where} GROUP BY ALL {ending}"
+            # A query with WITH is planned with its constants, and its plan is not kept.
+            expected = outcome(scenario.off, f"WITH unused AS (SELECT 1) {query}")
+            assert outcome(scenario.off, query) == expected, query
+            assert outcome(scenario.on, query) == expected, query
+    assert plans_reused(cluster) - reused_before >= queries / 2, "too few of the two sessions' queries had a kept plan"

@@ -16,8 +16,10 @@ struct BoundQuery {
   duckdb::shared_ptr<duckdb::Binder> binder;
   duckdb::unique_ptr<duckdb::LogicalOperator> plan;
   duckdb::vector<std::string> names;
-  duckdb::vector<duckdb::LogicalType> types;                               // A bare NULL still has the type "NULL".
-  std::function<void(duckdb::LogicalOperator& optimised)> before_pruning;  // May be empty.
+  duckdb::vector<duckdb::LogicalType> types;  // A bare NULL still has the type "NULL".
+  // Both may be empty.
+  std::function<void(duckdb::unique_ptr<duckdb::LogicalOperator>& optimised)> before_pruning;
+  std::function<void(duckdb::LogicalOperator& pruned)> instead_of_shortcuts;
 };
 
 // Binds a copy of a SELECT, or of a statement that writes as the query for its rows or changes. Parameters become

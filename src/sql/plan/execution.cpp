@@ -15,11 +15,8 @@ namespace varve::sql {
 namespace {
 
 constexpr int kMaxRestarts = 8;
-
-bool IsOptimizerOn(const std::map<std::string, std::string>& settings) {
-  const auto setting = settings.find("optimizer");
-  return setting == settings.end() || setting->second == "on";
-}
+// More goes to DuckDB's operators, which can spill.
+constexpr size_t kMostShortRunBytes = 8 << 20;
 
 // A plan that runs on the calling thread. A connection runs one at a time.
 class LocalRun {
@@ -61,6 +58,11 @@ class LocalRun {
 
 }  // namespace
 
+bool IsOptimizerOn(const std::map<std::string, std::string>& settings) {
+  const auto setting = settings.find("optimizer");
+  return setting == settings.end() || setting->second == "on";
+}
+
 struct Execution::Attempt {
   Attempt(Workspace& workspace, duckdb::Binder& binder, Exchange* exchange, bool described)
       : connection(workspace.connection()),
@@ -80,15 +82,26 @@ struct Execution::Attempt {
   duckdb::ClientContext& connection;
   Steps steps;
   std::vector<std::string> last_step = {"On the coordinator"};
+  std::shared_ptr<Stage> short_input;  // If the last step may be a short run.
+  ChunkSource short_run;
   std::optional<LocalRun> run;
+  bool ended = false;
 };
 
-Execution::Execution(Workspace& workspace, std::function<BoundQuery()> bind)
+Execution::Execution(Workspace& workspace, std::function<BoundQuery()> bind, Keep keep)
     : workspace_(workspace),
       bind_(std::move(bind)),
+      keep_(std::move(keep)),
       options_(WithSettings(workspace.split(), workspace.state().context.settings)) {
   Optimize();
 }
+
+Execution::Execution(Workspace& workspace, SplitPlan plan, Keep keep)
+    : workspace_(workspace),
+      keep_(std::move(keep)),
+      query_{duckdb::Binder::CreateBinder(workspace.connection()), std::move(plan.last_step), std::move(plan.names),
+             std::move(plan.types)},
+      kept_stage_(std::move(plan.stage)) {}
 
 Execution::~Execution() = default;
 
@@ -97,10 +110,14 @@ void Execution::Optimize() {
   if (IsOptimizerOn(workspace_.state().context.settings)) {
     query_.plan = duckdb::Optimizer(*query_.binder, workspace_.connection()).Optimize(std::move(query_.plan));
   }
-  if (query_.before_pruning) query_.before_pruning(*query_.plan);
+  if (query_.before_pruning) query_.before_pruning(query_.plan);
   const ChangeScan* change = workspace_.state().context.change.get();
   PruneScans(*query_.plan, options_.pruning, change ? std::optional(change->table->definition().id) : std::nullopt);
-  if (options_.pruning) TakeShortcuts(*query_.binder, query_.plan);
+  if (query_.instead_of_shortcuts) {
+    query_.instead_of_shortcuts(*query_.plan);
+  } else if (options_.pruning) {
+    TakeShortcuts(*query_.binder, query_.plan);
+  }
 }
 
 void Execution::Split(Exchange* exchange) {
@@ -112,8 +129,36 @@ void Execution::Split(Exchange* exchange) {
 void Execution::StartAttempt() {
   Exchange* exchange = workspace_.state().context.exchange.get();
   if (!exchange) throw Error(sqlstate::kNotSupported, "this PIVOT needs an IN list to be described before it runs");
+  if (kept_stage_) {
+    attempt_ = std::make_unique<Attempt>(workspace_, *query_.binder, exchange, false);
+    attempt_->short_input = kept_stage_;
+    return attempt_->steps.Repeat(std::move(kept_stage_));
+  }
   Split(exchange);
-  attempt_->run.emplace(workspace_, *query_.binder, std::move(query_.plan), query_.names);
+  attempt_->short_input = PrepareShortRun(*query_.plan);
+  if (!attempt_->short_input) attempt_->run.emplace(workspace_, *query_.binder, std::move(query_.plan), query_.names);
+}
+
+duckdb::unique_ptr<duckdb::DataChunk> Execution::NextOfAttempt() {
+  Attempt& attempt = *attempt_;
+  if (attempt.ended) return nullptr;
+  if (!attempt.run && !attempt.short_run) {
+    if (attempt.short_input->ReadAhead(kMostShortRunBytes)) {
+      attempt.short_run = StartShortRun(workspace_.connection(), *query_.plan, *attempt.short_input);
+      attempt.short_input->Close();
+    } else {
+      attempt.run.emplace(workspace_, *query_.binder, std::move(query_.plan), query_.names);
+    }
+  }
+  if (attempt.run) return attempt.run->Next();
+  auto chunk = attempt.short_run();
+  if (chunk) return chunk;
+  attempt.ended = true;
+  attempt.short_run = nullptr;
+  if (keep_ && attempt.steps.ReleaseOnlyStage()) {
+    keep_({query_.names, query_.types, std::move(attempt.short_input), std::move(query_.plan)});
+  }
+  return nullptr;
 }
 
 template <typename Function>
@@ -124,13 +169,15 @@ decltype(auto) Execution::WithRestarts(const Function& function) {
         workspace_.state().context.exchange->Restart();
         attempt_.reset();
         // Scans are numbered as before, so that the exchange knows the fragments that it has already run.
-        workspace_.connection().registered_state->Remove(BoundTables::kKey);
+        workspace_.ForgetBinding();
         Optimize();
       }
       if (!attempt_) StartAttempt();
       return function();
     } catch (...) {
-      if (gave_rows_ || embedded::CurrentDuckDbError().code() != kRestartStatement || ++restarts_ > kMaxRestarts) throw;
+      if (gave_rows_ || !bind_ || embedded::CurrentDuckDbError().code() != kRestartStatement ||
+          ++restarts_ > kMaxRestarts)
+        throw;
     }
   }
 }
@@ -140,7 +187,7 @@ void Execution::Start() {
 }
 
 duckdb::unique_ptr<duckdb::DataChunk> Execution::Next() {
-  auto chunk = WithRestarts([&] { return attempt_->run->Next(); });
+  auto chunk = WithRestarts([&] { return NextOfAttempt(); });
   gave_rows_ = true;
   return chunk;
 }

@@ -8,16 +8,31 @@
 #include <vector>
 
 #include "sql/plan/bound_query.h"
+#include "sql/plan/short_run.h"
 #include "sql/plan/workspace.h"
 
 namespace varve::sql {
 
+bool IsOptimizerOn(const std::map<std::string, std::string>& settings);
+
+// A plan of one stage and a short last step. It can run again once its scans have files.
+struct SplitPlan {
+  duckdb::vector<std::string> names;
+  duckdb::vector<duckdb::LogicalType> types;
+  std::shared_ptr<Stage> stage;
+  OperatorPtr last_step;
+};
+
 // One query from its bound plan to its last row. A workspace runs one at a time, and must outlive it.
 class Execution {
  public:
+  // Is given the plan after its last row, if that can run again.
+  using Keep = std::function<void(SplitPlan)>;
+
   // Binds, optimises and prunes. It binds again if workers lose rows that the plan was built on before any row has
   // left.
-  Execution(Workspace& workspace, std::function<BoundQuery()> bind);
+  Execution(Workspace& workspace, std::function<BoundQuery()> bind, Keep keep = {});
+  Execution(Workspace& workspace, SplitPlan plan, Keep keep);
   ~Execution();
   Execution(const Execution&) = delete;
   Execution& operator=(const Execution&) = delete;
@@ -39,12 +54,15 @@ class Execution {
   void Optimize();
   void Split(Exchange* exchange);
   void StartAttempt();
+  duckdb::unique_ptr<duckdb::DataChunk> NextOfAttempt();
   template <typename Function>
   decltype(auto) WithRestarts(const Function& function);
 
   Workspace& workspace_;
   std::function<BoundQuery()> bind_;
+  Keep keep_;
   BoundQuery query_;
+  std::shared_ptr<Stage> kept_stage_;
   SplitOptions options_;
   std::unique_ptr<Attempt> attempt_;
   int restarts_ = 0;

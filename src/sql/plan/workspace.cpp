@@ -129,6 +129,16 @@ Workspace::~Workspace() {
   }
 }
 
+void Workspace::ForgetBinding() const {
+  connection().registered_state->Remove(BoundTables::kKey);
+  state_->view_bytes = 0;
+}
+
+int32_t Workspace::Today() const {
+  const duckdb::timestamp_tz_t now(state_->context.now.time_since_epoch().count());
+  return duckdb::DateValue::Get(duckdb::Value::TIMESTAMPTZ(now).CastAs(connection(), duckdb::LogicalType::DATE)).days;
+}
+
 void Workspace::ThrowIfCanceled() const {
   if (state_->context.cancel) state_->context.cancel->ThrowIfCanceled();
 }

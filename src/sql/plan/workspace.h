@@ -48,6 +48,10 @@ class Workspace {
   StatementState& state() const { return *state_; }
 
   void ThrowIfCanceled() const;
+  // Before the statement is bound again.
+  void ForgetBinding() const;
+  // In the session's time zone.
+  int32_t Today() const;
 
   // Like IntoDuckDb. Once the statement is canceled, any failure is reported as that cancellation.
   template <typename Function>

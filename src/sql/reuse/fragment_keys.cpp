@@ -1,6 +1,5 @@
 #include "sql/reuse/fragment_keys.h"
 
-#include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/logical_operator_visitor.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 
@@ -16,26 +15,32 @@ namespace {
 
 using duckdb::LogicalOperator;
 
-void ForgetWording(duckdb::Expression& expression) {
-  expression.ClearAlias();
-  expression.SetQueryLocation({});
-  duckdb::ExpressionIterator::EnumerateChildren(expression, ForgetWording);
+using FormPtr = std::shared_ptr<const FragmentForm>;
+
+// In the same order for a plan and its copy.
+template <typename Visit>
+void ForEachScan(LogicalOperator& root, const Visit& visit) {
+  ForEachOperator(root, [&](LogicalOperator& parent) {
+    for (const OperatorPtr& child : parent.children) {
+      if (TableScanData* data = AsTableScan(*child)) visit(child->Cast<duckdb::LogicalGet>(), *data, parent);
+    }
+  });
 }
 
-// Leaves out what differs between queries and tables that do the same to a file. False if a table has uncommitted
-// changes.
-bool Normalize(LogicalOperator& root) {
-  bool committed = true;
+// Leaves out the scans' conditions and files, and what differs between queries and tables that do the same to a file.
+void Normalize(LogicalOperator& root) {
+  ForEachScan(root, [](duckdb::LogicalGet& get, TableScanData& data, LogicalOperator& parent) {
+    get.table_filters.filters.clear();
+    if (parent.type == duckdb::LogicalOperatorType::LOGICAL_FILTER) parent.expressions.clear();
+    data.table = nullptr;
+    data.scan.clear_files();
+    data.scan.clear_estimated_rows();
+    data.scan.clear_table_id();
+    data.scan.clear_table_name();
+  });
   ForEachOperator(root, [&](LogicalOperator& op) {
     duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [](ExpressionPtr* part) { ForgetWording(**part); });
-    TableScanData* data = AsTableScan(op);
-    if (data == nullptr) return;
-    committed &= data->table && data->table->last_change();
-    data->scan.clear_estimated_rows();
-    data->scan.clear_table_id();
-    data->scan.clear_table_name();
   });
-  return committed;
 }
 
 bool ReadsClock(const Stability& stability, const pb::FragmentPlan& plan) {
@@ -53,19 +58,15 @@ bool IsPlainPartial(const LogicalOperator& root, const pb::FragmentPlan& plan) {
          std::cmp_equal(aggregate.expressions.size(), plan.exports_size());
 }
 
-LogicalOperator& Leftmost(LogicalOperator& op) { return op.children.empty() ? op : Leftmost(*op.children[0]); }
+std::string NameOf(const catalog::pb::DataFile& file) { return fmt::format("{}/{}/", file.id(), file.birth_version()); }
 
-}  // namespace
-
-std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Fragment& fragment) {
-  if (fragment.files.empty() || !fragment.inputs.empty() || fragment.gives_result) return std::nullopt;
+// Null if nothing of it may be kept.
+FormPtr FormOf(duckdb::ClientContext& connection, const Fragment& fragment) {
   pb::FragmentPlan plan = ParsePlan(fragment.plan);
-  const Stability& stability = StatementState::Find(connection)->stability;
-  if (!plan.reusable() || ReadsClock(stability, plan)) return std::nullopt;
-
+  if (!plan.reusable() || ReadsClock(StatementState::Find(connection)->stability, plan)) return nullptr;
   OperatorPtr root = DeserializeNode<LogicalOperator>(connection, plan.operators());
-  if (!IsPlainPartial(*root, plan) || !Normalize(*root)) return std::nullopt;
-  const std::vector<ScanCondition> conditions = TakeScanConditions(*root);
+  if (!IsPlainPartial(*root, plan)) return nullptr;
+  Normalize(*root);
 
   // Whatever else the plan holds is part of the key.
   plan.set_operators(SerializeNode(*root));
@@ -74,15 +75,42 @@ std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Frag
     note.clear_estimated_rows();
     note.clear_statistics();
   }
-  const std::string digest = Sha256(plan.SerializeAsString());
+  return std::make_shared<FragmentForm>(Sha256(plan.SerializeAsString()), std::move(root),
+                                        std::vector<pb::AggregateExport>(std::from_range, plan.exports()));
+}
 
-  FragmentKeys keys{.whole = digest, .exports = {plan.exports().begin(), plan.exports().end()}};
+}  // namespace
+
+std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Fragment& fragment, LogicalOperator& root,
+                                   std::any& notes) {
+  if (fragment.files.empty() || !fragment.inputs.empty() || fragment.gives_result) return std::nullopt;
+  if (!notes.has_value()) notes = FormOf(connection, fragment);
+  FragmentKeys keys{.form = std::any_cast<FormPtr>(notes)};
+  if (!keys.form) return std::nullopt;
+
+  std::string joined = keys.form->digest;
+  bool committed = true;
+  const catalog::Table* table = nullptr;
+  std::vector<ScanCondition> conditions;
+  ForEachScan(root, [&](duckdb::LogicalGet& get, const TableScanData& data, const LogicalOperator& parent) {
+    committed &= data.table && data.table->last_change();
+    if (data.scan.driving()) {
+      table = data.table.get();
+      conditions = ListScanConditions(get, parent);
+      return;
+    }
+    const std::vector<ScanCondition> own = ListScanConditions(get, parent);
+    joined += fmt::format("{}/{}:", own.size(), data.scan.files_size());
+    for (const ScanCondition& condition : own) joined += condition.digest;
+    for (const catalog::pb::DataFile& file : data.scan.files()) joined += NameOf(file);
+  });
+  if (!committed || table == nullptr) return std::nullopt;
+
+  const std::string digest = Sha256(joined);
+  keys.whole = digest;
   for (const ScanCondition& condition : conditions) keys.whole += condition.digest;
-  for (const catalog::pb::DataFile& file : fragment.files) {
-    keys.files.push_back(fmt::format("{}{}/{}/", digest, file.id(), file.birth_version()));
-  }
-  AddUnprovenConditions(conditions, *AsTableScan(Leftmost(*root))->table, fragment.files, keys.files);
-  keys.aggregate = std::move(root);
+  for (const catalog::pb::DataFile& file : fragment.files) keys.files.push_back(digest + NameOf(file));
+  AddUnprovenConditions(conditions, *table, fragment.files, keys.files);
   return keys;
 }
 

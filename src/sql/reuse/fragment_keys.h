@@ -1,5 +1,7 @@
 #pragma once
 
+#include <any>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,18 +12,24 @@
 
 namespace varve::sql {
 
-// What a fragment's partial aggregates are kept under. Equal keys mean equal rows, whichever query asked.
-struct FragmentKeys {
-  std::string whole;  // Of the fragment with all its conditions, whatever its files.
-  // Of each file's share, without the conditions that hold for all its rows.
-  std::vector<std::string> files;
-
-  OperatorPtr aggregate;  // For merging; without the driving scan's conditions.
+// A partial aggregate without its scans' conditions and files.
+struct FragmentForm {
+  std::string digest;
+  OperatorPtr aggregate;  // For merging.
   std::vector<pb::AggregateExport> exports;
 };
 
+// What a fragment's partial aggregates are kept under. Equal keys mean equal rows, whichever query asked.
+struct FragmentKeys {
+  std::shared_ptr<const FragmentForm> form;
+  std::string whole;  // Of the fragment with all its conditions, whatever its files.
+  // Of each file's share, without the conditions that hold for all its rows.
+  std::vector<std::string> files;
+};
+
 // Empty unless the fragment is an aggregate of committed rows that would always give the same. Call it on the
-// connection, and in the statement, that planned the fragment.
-std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Fragment& fragment);
+// connection, and in the statement, that runs the fragment. The last two are those of an InspectingExchange.
+std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Fragment& fragment,
+                                   duckdb::LogicalOperator& root, std::any& notes);
 
 }  // namespace varve::sql

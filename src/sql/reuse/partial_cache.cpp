@@ -19,6 +19,7 @@ constexpr size_t kMostSmallFilesApart = 64;
 constexpr size_t kBatchesWorthRollingUp = 8;
 // One scan's output is kept only if it takes at most this share of the cache.
 constexpr size_t kScansThatFit = 16;
+constexpr size_t kLargePartialBytes = 64 << 10;
 constexpr size_t kBytesPerEntry = 256;
 
 using PartialPtr = std::shared_ptr<const Partial>;
@@ -33,10 +34,10 @@ struct Tier {
 
 size_t TierOf(const catalog::pb::DataFile& file) { return file.row_count() >= kLargeFileRows ? 0 : 1; }
 
-void Keep(PartialCache& cache, const std::string& key, PartialPtr partial) {
-  size_t bytes = kBytesPerEntry + 2 * key.size() + std::span(partial->files).size_bytes();
-  for (const std::string& batch : partial->batches) bytes += sizeof(std::string) + batch.capacity();
-  if (bytes <= cache.capacity_bytes() / kScansThatFit) cache.Insert(key, std::move(partial), bytes);
+size_t BytesOf(const Partial& partial) {
+  size_t bytes = std::span(partial.files).size_bytes();
+  for (const std::string& batch : partial.batches) bytes += sizeof(std::string) + batch.capacity();
+  return bytes;
 }
 
 class PartialStream : public BatchStream {
@@ -61,7 +62,7 @@ class PartialStream : public BatchStream {
     if (batch) {
       groups_.at(scan_->last_group()).partial->batches.push_back(*batch);
       scanned_bytes_ += batch->size();
-      keeping_ = scanned_bytes_ <= cache_.capacity_bytes() / kScansThatFit;
+      keeping_ = scanned_bytes_ <= cache_.most_bytes();
       if (!keeping_) groups_.clear();
     } else {
       keeping_ = false;
@@ -136,7 +137,7 @@ class PartialStream : public BatchStream {
   void KeepScanned() {
     const bool has_mixed_group = !groups_.empty() && groups_.back().key.empty();
     for (const Group& group : groups_) {
-      if (!group.key.empty()) Keep(cache_, group.key, group.partial);
+      if (!group.key.empty()) cache_.Keep(group.key, group.partial);
       tiers_[group.tier].partials.push_back(group.partial);
     }
     RollUpIfDue(tiers_[0], false);
@@ -150,11 +151,11 @@ class PartialStream : public BatchStream {
     for (const std::string_view batch : batches) bytes += batch.size();
     if (!has_mixed_group && batches.size() < kBatchesWorthRollingUp) return;
     // Most queries never come again, so the first run only leaves a mark.
-    if (!has_mixed_group && !tier.ran_before) return Keep(cache_, tier.key, std::make_shared<Partial>());
-    if (bytes > cache_.capacity_bytes() / 2) return;
+    if (!has_mixed_group && !tier.ran_before) return cache_.Keep(tier.key, std::make_shared<Partial>());
+    if (bytes > kScansThatFit / 2 * cache_.most_bytes()) return;
     try {
-      std::string rolled = embedded::IntoDuckDb([&] { return RollUp(connection_, keys_, batches); });
-      Keep(cache_, tier.key, std::make_shared<Partial>(std::vector{std::move(rolled)}, std::move(tier.files)));
+      std::string rolled = embedded::IntoDuckDb([&] { return RollUp(connection_, *keys_.form, batches); });
+      cache_.Keep(tier.key, std::make_shared<Partial>(std::vector{std::move(rolled)}, std::move(tier.files)));
     } catch (const Error& error) {
       if (error.code() != sqlstate::kOutOfMemory) throw;  // The query itself does not need it.
     }
@@ -176,11 +177,34 @@ class PartialStream : public BatchStream {
 
 }  // namespace
 
+PartialCache::PartialCache(size_t capacity_bytes)
+    : small_(capacity_bytes / 3), large_(capacity_bytes - capacity_bytes / 3) {}
+
+PartialPtr PartialCache::Find(const std::string& key) {
+  PartialPtr partial = large_.Find(key);
+  return partial ? partial : small_.Find(key);
+}
+
+// What a key had in the other share is still right for its own files, and serves until it is pushed out.
+void PartialCache::Keep(const std::string& key, PartialPtr partial) {
+  const size_t bytes = kBytesPerEntry + 2 * key.size() + BytesOf(*partial);
+  if (bytes > most_bytes()) return;
+  (bytes > kLargePartialBytes || large_.Find(key) ? large_ : small_).Insert(key, std::move(partial), bytes);
+}
+
+bool PartialCache::SeenBefore(const std::string& key) {
+  const std::string mark = "seen " + key;
+  if (small_.Find(mark)) return true;
+  Keep(mark, std::make_shared<Partial>());
+  return false;
+}
+
+size_t PartialCache::most_bytes() const { return (small_.capacity_bytes() + large_.capacity_bytes()) / kScansThatFit; }
+
 std::unique_ptr<BatchStream> StartWithPartials(PartialCache& cache, duckdb::ClientContext& connection,
-                                               Exchange& exchange, Fragment fragment, uint64_t& files_reused) {
-  std::optional<FragmentKeys> keys = embedded::IntoDuckDb([&] { return KeysOf(connection, fragment); });
-  if (!keys) return exchange.Start(std::move(fragment));
-  auto stream = std::make_unique<PartialStream>(cache, connection, std::move(*keys), exchange, std::move(fragment));
+                                               Exchange& exchange, Fragment fragment, FragmentKeys keys,
+                                               uint64_t& files_reused) {
+  auto stream = std::make_unique<PartialStream>(cache, connection, std::move(keys), exchange, std::move(fragment));
   files_reused += stream->counters().files_reused;
   return stream;
 }

@@ -9,6 +9,7 @@
 #include "base/bounded_map.h"
 #include "catalog/ids.h"
 #include "sql/exchange.h"
+#include "sql/reuse/fragment_keys.h"
 
 namespace varve::sql {
 
@@ -18,13 +19,31 @@ struct Partial {
   std::vector<std::pair<catalog::FileId, uint64_t>> files;  // Of a roll-up only, with their birth versions.
 };
 
+// Large partials have their own share of the memory, or a few queries of many groups would push out all others.
 // Thread-safe.
-using PartialCache = BoundedMap<std::string, Partial>;
+class PartialCache {
+ public:
+  explicit PartialCache(size_t capacity_bytes);
+
+  std::shared_ptr<const Partial> Find(const std::string& key);
+  // Unless it is too large.
+  void Keep(const std::string& key, std::shared_ptr<const Partial> partial);
+  // Whether this was called with the key before, and not long ago.
+  bool SeenBefore(const std::string& key);
+
+  // Of one scan's output.
+  size_t most_bytes() const;
+
+ private:
+  BoundedMap<std::string, Partial> small_;
+  BoundedMap<std::string, Partial> large_;
+};
 
 // Gives the fragment's batches from `cache` as far as it has them, has `exchange` scan the other files, and keeps what
-// they gave once that scan is complete. `connection` planned the fragment, and must outlive the stream's reading.
+// they gave once that scan is complete. `connection` runs the statement, and must outlive the stream's reading.
 // Returns the number of files that it will not scan in `files_reused`.
 std::unique_ptr<BatchStream> StartWithPartials(PartialCache& cache, duckdb::ClientContext& connection,
-                                               Exchange& exchange, Fragment fragment, uint64_t& files_reused);
+                                               Exchange& exchange, Fragment fragment, FragmentKeys keys,
+                                               uint64_t& files_reused);
 
 }  // namespace varve::sql

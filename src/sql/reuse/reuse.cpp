@@ -32,13 +32,6 @@ std::optional<std::string> ReadIfSmall(Execution& execution, std::deque<Chunk>& 
   return writer.Finish();
 }
 
-// In the session's time zone.
-int32_t Today(Workspace& workspace) {
-  const duckdb::timestamp_tz_t now(workspace.state().context.now.time_since_epoch().count());
-  const duckdb::Value date = duckdb::Value::TIMESTAMPTZ(now).CastAs(workspace.connection(), duckdb::LogicalType::DATE);
-  return duckdb::DateValue::Get(date).days;
-}
-
 std::unique_ptr<Cursor> Replay(std::unique_ptr<Workspace> workspace, std::shared_ptr<const KeptResult> result) {
   StatementState& state = workspace->state();
   state.tables_read.insert_range(result->reads.TablesAt(state.context.snapshot->version()));
@@ -53,7 +46,7 @@ std::unique_ptr<Cursor> Replay(std::unique_ptr<Workspace> workspace, std::shared
 
 }  // namespace
 
-class Reuse::ReusingExchange : public Exchange {
+class Reuse::ReusingExchange : public InspectingExchange {
  public:
   ReusingExchange(PartialCache& partials, Workspace& workspace)
       : partials_(partials),
@@ -63,8 +56,16 @@ class Reuse::ReusingExchange : public Exchange {
 
   std::unique_ptr<BatchStream> Start(Fragment fragment) override {
     Count(fragment);
+    return workers_->Start(std::move(fragment));
+  }
+
+  std::unique_ptr<BatchStream> StartInspected(Fragment fragment, duckdb::LogicalOperator& root,
+                                              std::any& notes) override {
+    std::optional<FragmentKeys> keys = embedded::IntoDuckDb([&] { return KeysOf(connection_, fragment, root, notes); });
+    if (!keys) return Start(std::move(fragment));
+    Count(fragment);
     uint64_t files = 0;
-    auto stream = StartWithPartials(partials_, connection_, *workers_, std::move(fragment), files);
+    auto stream = StartWithPartials(partials_, connection_, *workers_, std::move(fragment), std::move(*keys), files);
     if (files > 0 && count_reused_)
       count_reused_({.files_total = files, .files_counted = files, .files_reused = files});
     return stream;
@@ -118,7 +119,7 @@ Reuse::Watchers Reuse::Watch(Workspace& workspace) {
 std::unique_ptr<Cursor> Reuse::Answer(const std::string& key, std::unique_ptr<Workspace> workspace,
                                       const Planner& plan) {
   const StatementState& state = workspace->state();
-  const auto today = [&] { return workspace->Run([&] { return Today(*workspace); }); };
+  const auto today = [&] { return workspace->Run([&] { return workspace->Today(); }); };
   auto [kept, lead] = results_.Find(key, *state.context.snapshot, today, *state.context.cancel);
   if (kept) return Replay(std::move(workspace), std::move(kept));
 

@@ -9,7 +9,7 @@
 namespace varve::sql {
 
 // Merges batches of a partial aggregate into one that holds each group once.
-std::string RollUp(duckdb::ClientContext& connection, const FragmentKeys& fragment,
+std::string RollUp(duckdb::ClientContext& connection, const FragmentForm& fragment,
                    std::span<const std::string_view> batches);
 
 }  // namespace varve::sql

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/filter/conjunction_filter.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 
@@ -80,17 +81,21 @@ void ListExpression(LogicalGet& scan, const Expression& expression, Conditions& 
 
 }  // namespace
 
-Conditions TakeScanConditions(duckdb::LogicalOperator& root) {
-  duckdb::LogicalOperator* parent = &root;
-  while (!parent->children[0]->children.empty()) parent = parent->children[0].get();
-  auto& scan = parent->children[0]->Cast<LogicalGet>();
+void ForgetWording(Expression& expression) {
+  expression.ClearAlias();
+  expression.SetQueryLocation({});
+  duckdb::ExpressionIterator::EnumerateChildren(expression, ForgetWording);
+}
 
+Conditions ListScanConditions(LogicalGet& scan, const duckdb::LogicalOperator& parent) {
   Conditions conditions;
   for (const auto& [index, filter] : scan.table_filters.filters) ListFilter(scan, index, *filter, conditions);
-  scan.table_filters.filters.clear();
-  if (parent->type == duckdb::LogicalOperatorType::LOGICAL_FILTER) {
-    for (const ExpressionPtr& expression : parent->expressions) ListExpression(scan, *expression, conditions);
-    parent->expressions.clear();
+  if (parent.type == duckdb::LogicalOperatorType::LOGICAL_FILTER) {
+    for (const ExpressionPtr& expression : parent.expressions) {
+      const ExpressionPtr plain = expression->Copy();
+      ForgetWording(*plain);
+      ListExpression(scan, *plain, conditions);
+    }
   }
   std::ranges::sort(conditions, {}, &ScanCondition::digest);
   return conditions;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <duckdb/planner/operator/logical_get.hpp>
+
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,8 +22,11 @@ struct ScanCondition {
   std::optional<Judgement> judgement;
 };
 
-// Takes them out of the leftmost scan under `root` and the filter above it. Their order does not depend on the query's.
-std::vector<ScanCondition> TakeScanConditions(duckdb::LogicalOperator& root);
+// Those of `scan` and, if it is a filter, of its `parent`. Their order does not depend on the query's.
+std::vector<ScanCondition> ListScanConditions(duckdb::LogicalGet& scan, const duckdb::LogicalOperator& parent);
+
+// Of what differs between queries that do the same.
+void ForgetWording(duckdb::Expression& expression);
 
 // Appends each condition's digest to the keys of those `files` that may have a row which fails it.
 void AddUnprovenConditions(const std::vector<ScanCondition>& conditions, const catalog::Table& table,

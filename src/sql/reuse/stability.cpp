@@ -66,9 +66,14 @@ void Stability::NoteLookup(duckdb::CatalogEntry& entry) {
 void Stability::NotePlan(duckdb::LogicalOperator& plan) {
   ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
     duckdb::LogicalOperatorVisitor::EnumerateExpressions(
-        op, [&](ExpressionPtr* expression) { casts_by_clock |= CastsToZonedTime(**expression); });
-    stable &= op.type != duckdb::LogicalOperatorType::LOGICAL_SAMPLE && !casts_by_clock;
+        op, [&](ExpressionPtr* expression) { NoteExpression(**expression); });
+    stable &= op.type != duckdb::LogicalOperatorType::LOGICAL_SAMPLE;
   });
+}
+
+void Stability::NoteExpression(const duckdb::Expression& expression) {
+  casts_by_clock |= CastsToZonedTime(expression);
+  stable &= !casts_by_clock;
 }
 
 }  // namespace varve::sql

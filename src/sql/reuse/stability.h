@@ -14,6 +14,7 @@ struct Stability {
   void NoteLookup(duckdb::CatalogEntry& entry);
   // For the plan as it was bound.
   void NotePlan(duckdb::LogicalOperator& plan);
+  void NoteExpression(const duckdb::Expression& expression);
 
   bool stable = true;
   bool reads_today = false;  // Then it is stable for a day.

@@ -95,6 +95,16 @@ size_t TableReads::bytes() const {
   return bytes;
 }
 
+TableReads TableReads::WithoutFiles() const {
+  TableReads reads = *this;
+  for (Lookup& lookup : reads.lookups_) {
+    lookup.prunings.clear();
+    if (lookup.definition)
+      lookup.checked_change = std::make_shared<std::atomic<catalog::Version>>(+*lookup.checked_change);
+  }
+  return reads;
+}
+
 class RecordingSnapshot::RecordingTable : public Table {
  public:
   RecordingTable(std::shared_ptr<const Table> table, std::shared_ptr<std::optional<TableReads>> reads, size_t lookup,
@@ -124,6 +134,12 @@ class RecordingSnapshot::RecordingTable : public Table {
   const catalog::TableFiles& files() const override {
     reads_->reset();
     return table_->files();
+  }
+
+  bool Confirm(const TableReads::Lookup& lookup) const {
+    if (!lookup.Holds(table_.get())) return false;
+    if (*reads_) (*reads_)->lookups_[lookup_].summaries.insert_range(lookup.summaries);
+    return true;
   }
 
  private:
@@ -156,6 +172,21 @@ std::shared_ptr<const Table> RecordingSnapshot::FindTable(const catalog::TableNa
   const size_t lookup = *reads_ ? (*reads_)->lookups_.size() - 1 : 0;
   if (table) table = std::make_shared<RecordingTable>(table, reads_, lookup, exact_bounds_);
   return found_[key] = table;
+}
+
+std::optional<RecordingSnapshot::Tables> RecordingSnapshot::Confirm(const TableReads& reads) {
+  for (const auto& [time, meant] : reads.times_) {
+    if (VersionAt(time) != meant) return std::nullopt;
+  }
+  Tables tables;
+  for (const TableReads::Lookup& lookup : reads.lookups_) {
+    const std::shared_ptr<const Table> table = FindTable(lookup.name, lookup.at.value_or(version()));
+    const bool holds = table ? dynamic_cast<const RecordingTable&>(*table).Confirm(lookup) : lookup.Holds(nullptr);
+    if (!holds) return std::nullopt;
+    // A scan names its table by the ID alone, so two versions of one would be confused.
+    if (table && !tables.emplace(table->definition().id, table).second) return std::nullopt;
+  }
+  return tables;
 }
 
 catalog::Version RecordingSnapshot::VersionAt(Timestamp time) {

@@ -22,6 +22,8 @@ class TableReads {
   // Those that are read at `version`, if that is the version of the snapshot at which they hold.
   std::vector<catalog::TableId> TablesAt(catalog::Version version) const;
   size_t bytes() const;
+  // What a plan rests on that can run over any files.
+  TableReads WithoutFiles() const;
 
  private:
   friend class RecordingSnapshot;
@@ -56,6 +58,10 @@ class RecordingSnapshot : public catalog::Snapshot {
 
   // So far. Empty if the statement saw uncommitted changes, or asked what cannot be asked again cheaply.
   const std::optional<TableReads>& reads() const { return *reads_; }
+
+  // If `reads`, which are WithoutFiles, hold here: notes them as its own, and gives their tables.
+  using Tables = std::map<catalog::TableId, std::shared_ptr<const catalog::Table>>;
+  std::optional<Tables> Confirm(const TableReads& reads);
 
   catalog::Version version() const override { return snapshot_->version(); }
   std::shared_ptr<const catalog::Table> FindTable(const catalog::TableName& name, catalog::Version at) override;

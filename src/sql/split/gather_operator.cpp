@@ -102,6 +102,8 @@ class LogicalGather : public LogicalStandIn {
     return planner.Make<PhysicalGather>(*this, stage_, rescanned_);
   }
 
+  std::shared_ptr<Stage> StageReadOnce() const { return rescanned_ ? nullptr : stage_; }
+
  private:
   std::shared_ptr<Stage> stage_;
   bool rescanned_;
@@ -111,6 +113,11 @@ class LogicalGather : public LogicalStandIn {
 
 OperatorPtr MakeGatherOperator(std::shared_ptr<Stage> stage, bool rescanned) {
   return duckdb::make_uniq<LogicalGather>(std::move(stage), rescanned);
+}
+
+std::shared_ptr<Stage> GatheredStage(duckdb::LogicalOperator& op) {
+  const auto* gather = dynamic_cast<LogicalGather*>(&op);
+  return gather ? gather->StageReadOnce() : nullptr;
 }
 
 }  // namespace varve::sql

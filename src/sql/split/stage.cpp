@@ -126,12 +126,39 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
   fragment.plan = encoded.SerializeAsString();
   if (routed) {
     branch.shuffle = exchange->StartShuffle(std::move(fragment));
+  } else if (auto* inspecting = dynamic_cast<InspectingExchange*>(exchange)) {
+    branch_notes_.resize(std::max(branch_notes_.size(), branches_.size()));
+    branch.stream = inspecting->StartInspected(std::move(fragment), *plan_, branch_notes_[branches_.size() - 1]);
   } else {
     branch.stream = exchange->Start(std::move(fragment));
   }
 }
 
+void Stage::Restart(duckdb::ClientContext& context, Exchange& exchange) {
+  branches_.clear();
+  read_branches_ = 0;
+  started_ = Now();
+  elapsed_.reset();
+  StartBranches(plan_, context, &exchange);
+}
+
+bool Stage::ReadAhead(size_t bytes) {
+  for (size_t read = 0; read <= bytes; read += read_ahead_.back().size()) {
+    std::optional<std::string> batch = NextOfStreams();
+    if (!batch) return true;
+    read_ahead_.push_back(std::move(*batch));
+  }
+  return false;
+}
+
 std::optional<std::string> Stage::NextBatch() {
+  if (read_ahead_.empty()) return NextOfStreams();
+  std::string batch = std::move(read_ahead_.front());
+  read_ahead_.pop_front();
+  return batch;
+}
+
+std::optional<std::string> Stage::NextOfStreams() {
   for (; read_branches_ < branches_.size(); ++read_branches_) {
     const std::unique_ptr<BatchStream>& stream = branches_[read_branches_].stream;
     // Never an empty result: that would be a wrong answer.

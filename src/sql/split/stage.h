@@ -1,5 +1,7 @@
 #pragma once
 
+#include <any>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,6 +11,15 @@
 #include "sql/split/plan_tree.h"
 
 namespace varve::sql {
+
+// An exchange that looks into the plans that it runs.
+class InspectingExchange : public Exchange {
+ public:
+  // `root` is the fragment's plan. `notes` last as long as that does, which may run again with other conditions on its
+  // scans and other files.
+  virtual std::unique_ptr<BatchStream> StartInspected(Fragment fragment, duckdb::LogicalOperator& root,
+                                                      std::any& notes) = 0;
+};
 
 // A subplan that workers run in parts, as the coordinator sees it. It is one fragment, or one for each branch of a
 // UNION ALL on its leftmost path. For one thread at a time.
@@ -28,8 +39,13 @@ class Stage {
   // The workers' operators, with the types that they send.
   duckdb::LogicalOperator& plan() const { return *plan_; }
 
+  // Runs it again, over the files that its scans have now.
+  void Restart(duckdb::ClientContext& context, Exchange& exchange);
+
   // Of gathered output.
   std::optional<std::string> NextBatch();
+  // Waits for the whole output, unless it takes more than `bytes`. NextBatch gives all of it either way.
+  bool ReadAhead(size_t bytes);
   // Of shuffled output; an estimate if it does not run.
   ShuffleSize WaitForSize();
   // Stops what still runs.
@@ -48,6 +64,7 @@ class Stage {
     std::optional<ScanCounters> final_counters;
   };
 
+  std::optional<std::string> NextOfStreams();
   void StartBranches(OperatorPtr& from, duckdb::ClientContext& context, Exchange* exchange);
   void StartFragment(duckdb::ClientContext& context, Exchange* exchange);
 
@@ -56,7 +73,9 @@ class Stage {
   Output output_;
   bool may_fuse_;
   std::vector<Branch> branches_;
+  std::vector<std::any> branch_notes_;
   size_t read_branches_ = 0;
+  std::deque<std::string> read_ahead_;
   std::optional<ShuffleSize> size_;
   Instant started_ = Now();
   std::optional<Duration> elapsed_;
@@ -65,5 +84,7 @@ class Stage {
 // The operator that reads the stage's batches in the coordinator's plan. With `rescanned` it keeps the rows, so that it
 // can be read again.
 OperatorPtr MakeGatherOperator(std::shared_ptr<Stage> stage, bool rescanned);
+// Null unless `op` is such an operator that is read once.
+std::shared_ptr<Stage> GatheredStage(duckdb::LogicalOperator& op);
 
 }  // namespace varve::sql

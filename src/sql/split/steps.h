@@ -36,6 +36,10 @@ class Steps {
   void ShuffleByHash(OperatorPtr& op, const std::vector<const duckdb::Expression*>& keys);
   void Compute(OperatorPtr& op);
 
+  // For plans that are kept: starts a stage again, and gives it up if there has been no other step.
+  void Repeat(std::shared_ptr<Stage> stage);
+  bool ReleaseOnlyStage();
+
   // For EXPLAIN, if `described`. It also shows what each stage has done so far.
   std::vector<std::string> Describe() const;
 

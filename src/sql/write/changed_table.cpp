@@ -103,7 +103,7 @@ void WatchChangedTable(BoundQuery& query, const std::shared_ptr<ChangeScan>& sca
   });
   if (scans > 1 || MayJoinOtherRows(*query.plan)) scan->reach = ChangeScan::Reach::kWholeResult;
   if (query.plan->type == LogicalOperatorType::LOGICAL_DELETE && scans == 1) {
-    query.before_pruning = [watched](LogicalOperator& plan) { watched->deletes_every_match = IsFilteredScan(plan); };
+    query.before_pruning = [watched](auto& plan) { watched->deletes_every_match = IsFilteredScan(*plan); };
   }
 }
 

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <duckdb/planner/operator/logical_get.hpp>
+
+#include <map>
+#include <vector>
+
+#include "sql/plan/query_shape.h"
+#include "sql/split/plan_tree.h"
+
+namespace varve::sql {
+
+// A shape's open conditions in its plan. The optimiser sees each as a function of the column of which it knows only
+// that NULL does not pass. So the plan is right for any constants, and they are put in afterwards.
+class OpenConditions {
+ public:
+  // These give the conditions that cannot stay open. If there are any, the plan is useless.
+  using Misfits = QueryShape::ConditionSet;
+
+  // Replaces the marks in the bound plan.
+  Misfits Hide(const QueryShape& shape, duckdb::LogicalOperator& plan);
+  // Takes them out of the optimised plan, where each must have reached a scan. It goes on pointing into that.
+  Misfits Locate(OperatorPtr& plan);
+  // Replaces the scans' conditions by those of `shape`, which DuckDB's binder gives their types and values as it would
+  // in the query. One does not fit if it needs its column cast, or has a constant that is NULL or fails.
+  Misfits Fill(duckdb::ClientContext& connection, const QueryShape& shape, ParameterValues parameters);
+  // After the first Fill: corrects the optimiser's guesses at how many rows pass.
+  void ReviseEstimates(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan) const;
+  bool HasListsIn(duckdb::LogicalOperator& plan) const;
+
+ private:
+  struct Place {
+    duckdb::LogicalType type;
+    bool is_list = false;
+    duckdb::LogicalGet* scan = nullptr;
+    duckdb::ColumnBinding column;
+    ExpressionPtr* list = nullptr;  // In the filter above the scan.
+  };
+  struct Scan {
+    duckdb::TableFilterSet own_filters;
+    duckdb::idx_t guessed_rows = 0;
+  };
+
+  void LocateUnder(OperatorPtr& op, const Bindings& join_keys);
+  static bool Put(duckdb::ClientContext& connection, const Place& place, ExpressionPtr condition);
+  double Revise(duckdb::ClientContext& connection, duckdb::LogicalOperator& op) const;
+
+  std::map<size_t, Place> places_;  // By number.
+  std::map<duckdb::LogicalGet*, Scan> scans_;
+};
+
+}  // namespace varve::sql

@@ -1,0 +1,94 @@
+"""Plans that are kept by their queries' shapes. test_random_reuse.py holds them against new ones at random."""
+
+import itertools
+
+import pytest
+
+from tests.support.metrics import plans_reused
+from tests.support.sessions import commit, sqlstate
+
+schema_numbers = itertools.count()
+TOTAL = "SELECT sum(v) FROM t WHERE k >= {}"
+
+
+@pytest.fixture(params=["on", "off"])
+def session(cluster, request):
+    schema = f"s{next(schema_numbers)}"
+    with cluster.connect(options=f"-c search_path={schema} -c result_reuse={request.param}") as connection:
+        connection.execute(f"CREATE SCHEMA {schema}; CREATE TABLE t AS SELECT i::INT k, i v FROM range(1, 101) r(i)")
+        yield connection
+
+
+def value(session, query, params=None):
+    return session.execute(query, params).fetchone()[0]
+
+
+def test_other_constants_and_new_files_share_a_plan(cluster, session):
+    assert value(session, TOTAL.format(1)) == 5050
+    before = plans_reused(cluster)
+    assert value(session, TOTAL.format(100)) == 100
+    assert value(session, TOTAL.format(101)) is None
+    session.execute("INSERT INTO t VALUES (100, 7)")
+    assert value(session, TOTAL.format("50 + 49")) == 206
+    assert plans_reused(cluster) == before + 3
+
+
+def test_parameters_share_a_plan_unless_they_are_outside_the_conditions(cluster, session):
+    query = "SELECT sum(v * %s) FROM t WHERE k >= %s"
+    assert value(session, query, [2, 1]) == 10100
+    before = plans_reused(cluster)
+    assert value(session, query, [2, 100]) == 200
+    assert value(session, query, [3, 100]) == 300
+    assert plans_reused(cluster) == before + 1
+
+
+def test_an_odd_constant_is_planned_by_itself(cluster, session):
+    value(session, TOTAL.format(1))
+    assert value(session, TOTAL.format(99.4)) == 100
+    assert value(session, TOTAL.format("NULL")) is None
+    assert sqlstate(session, TOTAL.format("'many'")) == "22P02"
+    value(session, TOTAL.format(2))
+    before = plans_reused(cluster)
+    assert value(session, TOTAL.format(99)) == 199
+    assert plans_reused(cluster) == before + 1
+
+
+def test_rows_beyond_the_statistics_of_a_kept_plan_are_seen(session):
+    query = "SELECT count(DISTINCT k) + count(*) FILTER (v IS NULL OR v > 5000) FROM t WHERE k >= {}"
+    assert value(session, query.format(1)) == 100
+    session.execute("INSERT INTO t VALUES (9000, 6000)")
+    assert value(session, query.format(2)) == 101
+    session.execute("INSERT INTO t VALUES (50, NULL)")
+    assert value(session, query.format(3)) == 101
+
+
+def test_a_sum_that_once_could_not_overflow_does_not(session):
+    large = 2**59
+    session.execute(f"CREATE TABLE wide AS SELECT 1 AS k, {large} AS v")
+    assert value(session, "SELECT sum(v) FROM wide WHERE k > 0") == large
+    session.execute(f"INSERT INTO wide SELECT 1, {large} FROM range(99)")
+    assert value(session, "SELECT sum(v) FROM wide WHERE k > -1") == 100 * large
+
+
+def test_a_plan_follows_views_and_stays_at_a_named_version(session):
+    made = commit(session, "CREATE VIEW w AS SELECT k, v FROM t")
+    query, past = "SELECT sum(v) FROM w WHERE k >= {}", f"SELECT sum(v) FROM t AT (VERSION => {made}) WHERE k >= {{}}"
+    assert value(session, query.format(100)) == value(session, past.format(100)) == 100
+    session.execute("CREATE OR REPLACE VIEW w AS SELECT 101 - k AS k, v FROM t; INSERT INTO t VALUES (100, 7)")
+    assert value(session, query.format(99)) == 3
+    assert value(session, past.format(99)) == 199
+
+
+def test_a_column_may_be_called_current_date(session):
+    session.execute("""CREATE TABLE odd AS SELECT DATE '2000-01-02' AS day, DATE '2000-01-01' AS "current_date", 5 v""")
+    for days in (0, 1):
+        assert value(session, f"SELECT sum(v) FROM odd WHERE day >= current_date + {days}") == 5
+
+
+def test_a_kept_plan_needs_the_grant_each_time(cluster, session):
+    schema = value(session, "SELECT current_schema()")
+    session.execute(f"CREATE USER u{schema} PASSWORD 'secret'; GRANT READ ON t TO u{schema}")
+    with cluster.connect(user=f"u{schema}", password="secret", options=f"-c search_path={schema}") as user:
+        assert [value(user, TOTAL.format(first)) for first in (100, 99)] == [100, 199]
+        session.execute(f"REVOKE READ ON t FROM u{schema}")
+        assert sqlstate(user, TOTAL.format(98)) == "42501"

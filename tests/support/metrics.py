@@ -1,0 +1,22 @@
+"""A node's HTTP port."""
+
+import http.client
+
+
+def get(address, path):
+    connection = http.client.HTTPConnection(address, timeout=10)
+    connection.request("GET", path)
+    response = connection.getresponse()
+    return response.status, response.read().decode()
+
+
+def metrics(node):
+    status, text = get(node.metrics, "/metrics")
+    assert status == 200
+    samples = [line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#")]
+    assert len(dict(samples)) == len(samples)
+    return {name: float(value) for name, value in samples}
+
+
+def plans_reused(cluster):
+    return sum(metrics(node).get("varve_plans_reused_total", 0) for node in cluster.nodes("coordinator"))
