@@ -19,6 +19,7 @@ from tools.local_cluster import WAIT_TIMEOUT_S, Cluster, StrPath, wait_until
 
 LOAD_PERIOD_S = 2
 MAX_PROCESSES = 6
+WARMING_CLIENTS = 4
 QUERIES_A_PROCESS = 500
 
 
@@ -101,8 +102,14 @@ class Rig:
 
     def warm_up(self, plan: Plan) -> None:
         """All that each shape can reach is read once by the files' owners, and then the traffic runs."""
-        with self.engine("work_stealing = off").open(0) as connection:
-            for query in {(query.shape, query.last_day): query for _, query in plan.schedule}.values():
-                if query.first_day == query.last_day or query.last_day.day % 6 in (1, 2):
-                    connection.execute(query.sql.encode())
+        queries = {(query.shape, query.last_day): query for _, query in plan.schedule}.values()
+        widest = [query for query in queries if query.first_day == query.last_day or query.last_day.day % 6 in (1, 2)]
+
+        def read(number: int) -> None:
+            client = self.engine("work_stealing = off").connect(number)
+            for query in widest[number::WARMING_CLIENTS]:
+                client(query)
+
+        with ThreadPoolExecutor(WARMING_CLIENTS) as pool:
+            list(pool.map(read, range(WARMING_CLIENTS)))
         self.run(plan)
