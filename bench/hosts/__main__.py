@@ -25,7 +25,7 @@ from bench.hosts.users import Mix, Plan
 from tools.namespaces import ISOLATION, why_no_isolation
 
 DEFAULTS = "defaults"
-CLIENTS_A_THREAD = 2
+CLIENTS_A_THREAD = 1.5
 
 
 def pair(text: str) -> tuple[float, float]:
@@ -80,7 +80,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def closed_loop(rig: Rig, options: argparse.Namespace, seed: str, seconds: float) -> Plan:
-    return Plan.closed(mix_of(options), seed, options.clients or CLIENTS_A_THREAD * rig.threads(), seconds)
+    return Plan.closed(mix_of(options), seed, options.clients or round(CLIENTS_A_THREAD * rig.threads()), seconds)
 
 
 def mix_of(options: argparse.Namespace) -> Mix:

@@ -31,10 +31,9 @@ class Result:
         in_time = (reply.error is None and reply.done <= self.start + self.seconds for reply in self.replies)
         return sum(in_time) / self.seconds
 
-    def bytes_a_query(self, purpose: str) -> float:
-        """What workers and coordinators received."""
-        nodes = [usage for usage in self.usages.values() if usage.role in ("worker", "coordinator")]
-        return sum(usage.bytes_by_purpose("received").get(purpose, 0) for usage in nodes) / len(self.replies)
+    @property
+    def answered(self) -> list[Reply]:
+        return [reply for reply in self.replies if reply.error is None]
 
 
 def print_result(title: str, result: Result, each_node: bool) -> None:
@@ -87,7 +86,7 @@ def print_nodes(result: Result, each_node: bool) -> None:
             continue
         usages, cores = list(nodes.values()), [usage.cores for usage in nodes.values()]
         mean = statistics.mean(cores)
-        cpu_ms = 1000 * sum(usage.growth["cpu_seconds_total"] for usage in usages) / len(result.replies)
+        cpu_ms = 1000 * sum(usage.growth["cpu_seconds_total"] for usage in usages) / len(result.answered)
         print(
             f"  {len(nodes)} {role}: {cpu_ms:.1f} ms of CPU a query; cores {min(cores):.2f} to {max(cores):.2f}, mean "
             f"{mean:.2f}, busiest/mean {max(cores) / max(mean, 1e-9):.2f}; largest "
@@ -100,13 +99,13 @@ def print_nodes(result: Result, each_node: bool) -> None:
 
 
 def print_shapes(result: Result) -> None:
-    shape_of = {reply.query.sql: reply.query.shape for reply in result.replies}
+    shape_of = {reply.query.sql: reply.query.shape for reply in result.answered}
     counters = defaultdict(list)
     for sql, *values in result.statements:
         counters[shape_of.get(sql)].append(values)
     print(f"  {'':19}median ms  p99 ms  worker ms  output MB  peers MB  store MB  stolen  reissued")
     for shape in sorted(set(shape_of.values()) & counters.keys()):
-        latencies = latencies_of([reply for reply in result.replies if reply.query.shape == shape])
+        latencies = latencies_of([reply for reply in result.answered if reply.query.shape == shape])
         work, output, peers, store, stolen, reissued = map(statistics.fmean, zip(*counters[shape], strict=True))
         print(
             f"  {shape:19}{percentile_ms(latencies, 0.5):9.0f}{percentile_ms(latencies, 0.99):8.0f}{work / 1e3:11.1f}"
