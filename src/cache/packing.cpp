@@ -8,14 +8,14 @@
 #include <cstdint>
 #include <cstring>
 
+#include "base/packed_bits.h"
+
 namespace varve::cache {
 namespace {
 
 // Each block is its mask and then its words' bits. After the last come the content's odd bytes and a word of padding.
 constexpr size_t kWord = sizeof(uint64_t);
 constexpr size_t kBlockWords = 512;
-// A word's bits are moved with one access, which may start at any bit of a byte.
-constexpr size_t kMostPackedBits = 56;
 constexpr uint64_t kAllBits = ~uint64_t{0};
 constexpr size_t kLeastSavingDivisor = 6;
 
@@ -32,27 +32,16 @@ uint64_t Load(const char* at) {
 
 void Store(uint64_t word, char* at) { std::memcpy(at, &word, kWord); }
 
-size_t PackedBytes(uint64_t mask, size_t words) { return (std::popcount(mask) * words + 7) / 8; }
-
 // Writes up to a word past the packed bytes.
-[[gnu::target("bmi2")]] void PackBlock(const char* in, size_t words, uint64_t mask, char* out) {
-  const size_t bits = std::popcount(mask);
-  uint64_t pending = 0;
-  for (size_t i = 0, used = 0; i < words; ++i) {
-    pending |= _pext_u64(Load(in + i * kWord), mask) << used;
-    Store(pending, out);
-    used += bits;
-    out += used / 8;
-    pending >>= used / 8 * 8;
-    used %= 8;
-  }
+[[gnu::target("bmi2"), gnu::flatten]] void PackBlock(const char* in, size_t words, uint64_t mask, char* out) {
+  PackBits(words, std::popcount(mask), out,
+           [=](size_t i) __attribute__((target("bmi2"))) { return _pext_u64(Load(in + i * kWord), mask); });
 }
 
-[[gnu::target("bmi2")]] void UnpackBlock(const char* in, size_t words, uint64_t mask, char* out) {
-  const size_t bits = std::popcount(mask);
-  for (size_t i = 0, at = 0; i < words; ++i, at += bits) {
-    Store(_pdep_u64(Load(in + at / 8) >> (at % 8), mask), out + i * kWord);
-  }
+[[gnu::target("bmi2"), gnu::flatten]] void UnpackBlock(std::string_view in, size_t words, uint64_t mask, char* out) {
+  UnpackBits(in, words, std::popcount(mask), [=](size_t i, uint64_t code) __attribute__((target("bmi2"))) {
+    Store(_pdep_u64(code, mask), out + i * kWord);
+  });
 }
 
 }  // namespace
@@ -66,14 +55,14 @@ std::optional<std::string> Pack(std::string_view content) {
     const size_t words = std::min(kBlockWords, content.size() / kWord);
     uint64_t mask = 0;
     for (size_t i = 0; i < words; ++i) mask |= Load(content.data() + i * kWord);
-    if (static_cast<size_t>(std::popcount(mask)) > kMostPackedBits) mask = kAllBits;
+    if (PackableBits(std::popcount(mask)) == 64) mask = kAllBits;
     Store(mask, &packed[size]);
     if (mask == kAllBits) {
       content.copy(&packed[size + kWord], words * kWord);
     } else {
       PackBlock(&content.front(), words, mask, &packed[size + kWord]);
     }
-    size += kWord + PackedBytes(mask, words);
+    size += kWord + PackedBytes(words, std::popcount(mask));
     content.remove_prefix(words * kWord);
   }
   if (size + content.size() + kWord >= limit) return std::nullopt;
@@ -89,13 +78,13 @@ bool Unpack(std::string_view packed, std::span<char> content) {
     const size_t words = std::min(kBlockWords, content.size() / kWord);
     const uint64_t mask = Load(&packed.front());
     packed.remove_prefix(kWord);
-    if (packed.size() < PackedBytes(mask, words) + kWord) return false;
+    if (packed.size() < PackedBytes(words, std::popcount(mask)) + kWord) return false;
     if (mask == kAllBits) {
       packed.copy(content.data(), words * kWord);
     } else {
-      UnpackBlock(&packed.front(), words, mask, content.data());
+      UnpackBlock(packed, words, mask, content.data());
     }
-    packed.remove_prefix(PackedBytes(mask, words));
+    packed.remove_prefix(PackedBytes(words, std::popcount(mask)));
     content = content.subspan(words * kWord);
   }
   packed.copy(content.data(), content.size());

@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "base/error.h"
+#include "base/packed_bits.h"
 
 // The types that DuckDB holds as integers.
 namespace varve::columns {
@@ -46,14 +47,7 @@ auto WithIntegerType(const duckdb::LogicalType& type, Visitor visit) {
   }
 }
 
-// The same for a code of 1, 2, 4 or 8 bytes.
-template <typename Visitor>
-auto WithUnsigned(size_t width, Visitor visit) {
-  if (width == 1) return visit(uint8_t{});
-  if (width == 2) return visit(uint16_t{});
-  if (width == 4) return visit(uint32_t{});
-  return visit(uint64_t{});
-}
+using varve::WithUnsigned;
 
 // Any value outside int64_t becomes the nearest one that is just outside.
 template <typename T>

@@ -10,6 +10,7 @@
 #include <ranges>
 #include <span>
 
+#include "base/packed_bits.h"
 #include "exec/shuffle/slice.h"
 
 // Each vector is a stream of NULL flags, followed by its values' streams:
@@ -81,15 +82,6 @@ size_t VariableBytes(Vector& vector, size_t first, size_t end) {
   }
 }
 
-// Calls `function` with a zero of the unsigned type of that many bytes.
-template <typename Function>
-void WithWidth(size_t bytes, Function function) {
-  if (bytes == 1) return function(uint8_t{});
-  if (bytes == 2) return function(uint16_t{});
-  if (bytes == 4) return function(uint32_t{});
-  function(uint64_t{});
-}
-
 // Lays the streams out first, so that the segment's bytes are allocated once.
 class SegmentEncoder {
  public:
@@ -143,7 +135,7 @@ class SegmentEncoder {
       default:
         const size_t bytes = duckdb::GetTypeIdSize(type.InternalType());
         if (bytes > sizeof(int64_t)) return AddWords(vector, rows, bytes / sizeof(int64_t));
-        WithWidth(bytes, [&]<typename Value>(Value) {
+        WithUnsigned(bytes, [&]<typename Value>(Value) {
           AddNumbers(reinterpret_cast<const std::make_signed_t<Value>*>(vector.GetData()), 1, rows);
         });
     }
@@ -163,15 +155,12 @@ class SegmentEncoder {
       std::ranges::for_each(rows.order, widen);
     }
     const auto base = static_cast<uint64_t>(min + int64_t{0});
-    const size_t range_bytes = (std::bit_width(static_cast<uint64_t>(max) - base) + 7) / 8;
-    const size_t width = range_bytes == 0 ? 0 : std::bit_ceil(range_bytes);
+    const size_t width = WordBytesFor(static_cast<uint64_t>(max) - base);
     const size_t offset = AddStream(rows, width, base, rows.order.size());
     if (width == 0) return;
     writes_.emplace_back([=, order = rows.order](char* data) {
-      WithWidth(width, [&]<typename Narrow>(Narrow) {
-        auto* out = reinterpret_cast<Narrow*>(data + offset);
-        for (const uint32_t row : order) *out++ = static_cast<Narrow>(static_cast<uint64_t>(values[row * step]) - base);
-      });
+      PackBits(order.size(), static_cast<int>(8 * width), data + offset,
+               [=](size_t i) { return static_cast<uint64_t>(values[order[i] * step]) - base; });
     });
   }
 
@@ -347,18 +336,8 @@ const char* SliceDecoder::Stream::Take(size_t count) { return std::to_address(Ta
 
 template <typename Value>
 void SliceDecoder::Stream::Read(Value* out, size_t count, size_t stride) {
-  const char* in = Take(count);
-  const auto offset = static_cast<Value>(base);
-  if (width == 0) {
-    for (size_t i = 0; i < count; ++i) out[i * stride] = offset;
-    return;
-  }
-  WithWidth(width, [&]<typename Narrow>(Narrow narrow) {
-    for (size_t i = 0; i < count; ++i) {
-      std::memcpy(&narrow, in + i * sizeof narrow, sizeof narrow);
-      out[i * stride] = static_cast<Value>(offset + narrow);
-    }
-  });
+  UnpackBits({Take(count), count * width}, count, static_cast<int>(8 * width),
+             [=, least = base](size_t i, uint64_t code) { out[i * stride] = static_cast<Value>(least + code); });
 }
 
 void SliceDecoder::Start(std::string reply) {
@@ -419,8 +398,9 @@ void SliceDecoder::Decode(Vector& out, size_t at, size_t count) {
     default:
       const size_t bytes = duckdb::GetTypeIdSize(type.InternalType());
       if (bytes > sizeof(uint64_t)) return DecodeWords(out, at, count, bytes / sizeof(uint64_t));
-      WithWidth(bytes,
-                [&]<typename Value>(Value) { NextStream().Read(reinterpret_cast<Value*>(out.GetData()) + at, count); });
+      WithUnsigned(bytes, [&]<typename Value>(Value) {
+        NextStream().Read(reinterpret_cast<Value*>(out.GetData()) + at, count);
+      });
   }
 }
 

@@ -1,18 +1,16 @@
 #pragma once
 
 #include <algorithm>
-#include <bit>
 #include <cstdint>
 #include <cstring>
 #include <span>
 #include <string>
 #include <type_traits>
 
-// Integers as their distance from the least, in as few whole bytes as the greatest needs. For scratch files.
-namespace varve::load {
+#include "base/packed_bits.h"
 
-// Values are read a whole word at a time, so this much must be readable past the last one.
-inline constexpr size_t kPackingSlack = 16;
+// Integers as their distance from the least, in as few bits as the greatest needs. For scratch files.
+namespace varve::load {
 
 template <typename T>
 void Put(const T& value, std::string& out) {
@@ -37,34 +35,24 @@ void PackIntegers(std::span<const T> values, std::string& out) {
     greatest = std::max(greatest, value);
   }
   const auto distance = [least](T value) { return static_cast<uint64_t>(value) - static_cast<uint64_t>(least); };
-  const auto width = static_cast<uint8_t>((std::bit_width(distance(greatest)) + 7) / 8);
+  const auto bits = static_cast<uint8_t>(BitsFor(distance(greatest)));
   Put(least, out);
-  Put(width, out);
+  Put(bits, out);
   const size_t start = out.size();
-  out.resize_and_overwrite(start + values.size() * width + sizeof(uint64_t), [&](char* bytes, size_t) {
-    char* at = bytes + start;
-    for (const T value : values) {
-      const uint64_t word = distance(value);
-      std::memcpy(at, &word, sizeof word);
-      at += width;
-    }
-    return at - bytes;
+  const size_t end = start + PackedBytes(values.size(), bits);
+  out.resize_and_overwrite(end + kPackingSlack, [&](char* bytes, size_t) {
+    PackBits(values.size(), bits, bytes + start, [&](size_t i) { return distance(values[i]); });
+    return end;
   });
 }
 
 template <typename T>
 void UnpackIntegers(const char*& in, std::span<T> values) {
   const uint64_t least = Take<std::make_unsigned_t<T>>(in);
-  const auto width = Take<uint8_t>(in);
-  const uint64_t mask = width == sizeof(uint64_t) ? UINT64_MAX : (uint64_t{1} << (8 * width)) - 1;
-  const char* at = in;
-  for (T& value : values) {
-    uint64_t word = 0;
-    std::memcpy(&word, at, sizeof word);
-    value = static_cast<T>(least + (word & mask));
-    at += width;
-  }
-  in = at;
+  const auto bits = Take<uint8_t>(in);
+  const std::string_view packed(in, PackedBytes(values.size(), bits));
+  UnpackBits(packed, values.size(), bits, [=](size_t i, uint64_t code) { values[i] = static_cast<T>(least + code); });
+  in += packed.size();
 }
 
 }  // namespace varve::load

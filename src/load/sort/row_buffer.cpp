@@ -65,7 +65,8 @@ void RowBuffer::Pack(size_t begin, size_t count, std::string& out) {
 }
 
 void RowBuffer::Unpack(const File& file, uint64_t offset, size_t bytes, size_t count) {
-  char* const packed = reinterpret_cast<char*>(heap_.Allocate(bytes + kPackingSlack));
+  // Short strings are read whole words at a time.
+  char* const packed = reinterpret_cast<char*>(heap_.Allocate(bytes + sizeof(duckdb::string_t)));
   file.ReadAt(offset, {packed, bytes});
   const char* in = packed;
   for (const auto& column : columns_) column->Unpack(in, count, size_);

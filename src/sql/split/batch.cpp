@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstring>
 
+#include "base/packed_bits.h"
 #include "sql/split/plan_tree.h"
 
 // A chunk is its number of rows and then its vectors. A vector is its NULLs, and streams of words: one for each word of
@@ -19,8 +20,6 @@ using duckdb::string_t;
 using duckdb::ValidityMask;
 using duckdb::Vector;
 
-// Up to this, one load of 8 bytes covers a word wherever it starts.
-constexpr int kMaxPackedBits = 56;
 constexpr size_t kMaxSharedPrefix = 32;
 
 void Require(bool sound) {
@@ -103,23 +102,14 @@ class VectorWriter {
     }
     if (least > greatest) least = greatest = 0;
     const auto base = static_cast<uint64_t>(least);
-    int bits = std::max(std::bit_width(static_cast<uint64_t>(greatest) - base), in_list ? 1 : 0);
-    if (bits > kMaxPackedBits) bits = 64;
+    const int bits = std::max(BitsFor(static_cast<uint64_t>(greatest) - base), in_list ? 1 : 0);
     WriteNumber(base << 1 ^ static_cast<uint64_t>(least >> 63));
     WriteNumber(bits);
     if (bits == 0) return;
-    const size_t bytes = (count * bits + 7) / 8;
-    room_.resize(std::max(room_.size(), bytes + sizeof(uint64_t)));
-    uint8_t* out = room_.data();
-    uint64_t pending = 0;
-    for (size_t i = 0, pending_bits = 0; i < count; ++i) {
-      pending |= (static_cast<uint64_t>(word(i, least)) - base) << pending_bits;
-      pending_bits += bits;
-      duckdb::Store(pending, out);
-      out += pending_bits / 8;
-      pending = bits == 64 ? 0 : pending >> (pending_bits & ~size_t{7});
-      pending_bits %= 8;
-    }
+    const size_t bytes = PackedBytes(count, bits);
+    room_.resize(std::max(room_.size(), bytes + kPackingSlack));
+    PackBits(count, bits, reinterpret_cast<char*>(room_.data()),
+             [&](size_t i) { return static_cast<uint64_t>(word(i, least)) - base; });
     stream_.WriteData(room_.data(), bytes);
   }
 
@@ -201,20 +191,10 @@ class VectorReader {
   void ReadWords(Word* out, size_t count, size_t stride) {
     const uint64_t folded = ReadNumber();
     const uint64_t base = folded >> 1 ^ (0 - (folded & 1));
-    const uint64_t bits = ReadNumber();
-    Require(bits <= kMaxPackedBits || bits == 64);
-    const char* packed = Take((count * bits + 7) / 8).data();
-    const size_t readable = rest_.data() + rest_.size() - packed;
-    const uint64_t mask = bits == 64 ? UINT64_MAX : (uint64_t{1} << bits) - 1;
-    for (size_t i = 0, bit = 0; i < count; ++i, bit += bits) {
-      uint64_t word = 0;
-      if (bit / 8 + sizeof(word) <= readable) [[likely]] {
-        std::memcpy(&word, packed + bit / 8, sizeof(word));
-      } else {
-        std::memcpy(&word, packed + bit / 8, readable - bit / 8);
-      }
-      out[i * stride] = static_cast<Word>(base + (word >> bit % 8 & mask));
-    }
+    const auto bits = static_cast<int>(std::min<uint64_t>(ReadNumber(), 65));
+    Require(PackableBits(bits) == bits);
+    UnpackBits(Take(PackedBytes(count, bits)), count, bits,
+               [=](size_t i, uint64_t code) { out[i * stride] = static_cast<Word>(base + code); });
   }
 
   void ReadStrings(Vector& out, idx_t rows) {
