@@ -10,6 +10,7 @@
 
 #include "columns/integers.h"
 #include "columns/layout.h"
+#include "columns/loops.h"
 
 // Fills the arrays of an entry.
 namespace varve::columns {
@@ -48,23 +49,13 @@ void FillNulls(std::span<T> values, const Validity& validity) {
 
 template <typename T>
 std::pair<T, T> MinAndMax(std::span<const T> values) {
-  // Several of each, so that no comparison waits for the one before it.
-  constexpr size_t kWays = 4;
-  std::array<T, kWays> min;
-  min.fill(values.back());
-  std::array<T, kWays> max = min;
-  for (; values.size() >= kWays; values = values.subspan(kWays)) {
-#pragma GCC unroll kWays
-    for (size_t i = 0; i < kWays; ++i) {
-      min[i] = std::min(min[i], values[i]);
-      max[i] = std::max(max[i], values[i]);
-    }
+  if constexpr (sizeof(T) > sizeof(uint64_t)) {
+    const auto [min, max] = std::ranges::minmax(values);
+    return {min, max};
+  } else {
+    const auto [min, max] = FindExtremes(values.data(), sizeof(T), std::is_signed_v<T>, values.size());
+    return {static_cast<T>(min), static_cast<T>(max)};
   }
-  for (size_t i = 0; i < values.size(); ++i) {
-    min[i] = std::min(min[i], values[i]);
-    max[i] = std::max(max[i], values[i]);
-  }
-  return {std::ranges::min(min), std::ranges::max(max)};
 }
 
 // 0 if they are too short to be worth keeping.
@@ -74,10 +65,6 @@ uint32_t CountRuns(std::span<const T> values) {
   uint32_t runs = 1;
   for (size_t i = 1; i < values.size() && runs <= most; ++i) runs += values[i] != values[i - 1];
   return runs <= most ? runs : 0;
-}
-
-inline uint8_t WidthOf(uint64_t max_code) {
-  return max_code == 0 ? 0 : std::bit_ceil(static_cast<unsigned>(std::bit_width(max_code) + 7) / 8);
 }
 
 void PutStrings(Entry& entry, std::ranges::input_range auto&& strings) {
@@ -93,7 +80,7 @@ void PutStrings(Entry& entry, std::ranges::input_range auto&& strings) {
 template <typename T>
 Entry WriteCodes(Header header, T* values, const Validity& validity, std::invocable<T> auto code_of) {
   const uint32_t rows = header.rows;
-  header.width = WidthOf(header.max_code);
+  header.width = WordBytesFor(header.max_code);
   if (header.width == 0) return NewEntry(header, validity);
   header.runs = CountRuns<T>({values, rows});
   Entry entry = NewEntry(header, validity);
@@ -123,6 +110,12 @@ Entry WriteCodes(Header header, T* values, const Validity& validity, std::invoca
       run_ends[run] = row + 1;
     }
     stored = header.runs;
+  }
+  // Unless they are divided, codes are the values less a constant.
+  if (sizeof(T) <= sizeof(uint64_t) && header.step == 1) {
+    const uint64_t base = static_cast<uint64_t>(values[0]) - code_of(values[0]);
+    Narrow(values, sizeof(T), stored, base, entry.At<char>(entry.layout.data), header.width);
+    return entry;
   }
   WithUnsigned(header.width, [&]<typename Code>(Code) {
     std::transform(values, values + stored, entry.At<Code>(entry.layout.data), code_of);

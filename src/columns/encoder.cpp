@@ -77,15 +77,21 @@ Encoder::Encoder(const duckdb::LogicalType& type, uint32_t rows)
 
 void Encoder::Append(duckdb::Vector& values, uint32_t count) {
   VARVE_CHECK(count <= header_.rows - appended_);
-  if (!IsString(type_)) values.Flatten(count);
   duckdb::UnifiedVectorFormat format;
   values.ToUnifiedFormat(count, format);
   if (IsString(type_)) {
     AppendStrings(values, format, count);
+  } else if (char* out = values_.get() + appended_ * value_bytes_; !format.sel->IsSet()) {
+    std::memcpy(out, format.data, count * value_bytes_);
   } else {
-    std::memcpy(values_.get() + appended_ * value_bytes_, format.data, count * value_bytes_);
+    const auto gather = [&]<typename Value>(Value) {
+      const auto* from = reinterpret_cast<const Value*>(format.data);
+      std::transform(format.sel->data(), format.sel->data() + count, reinterpret_cast<Value*>(out),
+                     [from](duckdb::sel_t at) { return from[at]; });
+    };
+    value_bytes_ <= sizeof(uint64_t) ? WithUnsigned(value_bytes_, gather) : WithPlainValue(value_bytes_, gather);
   }
-  for (uint32_t i = 0; i < count && !format.validity.AllValid(); ++i) {
+  for (uint32_t i = 0; i < count && may_have_nulls_ && !format.validity.AllValid(); ++i) {
     const uint64_t is_null = !format.validity.RowIsValidUnsafe(format.sel->get_index(i));
     validity_[(appended_ + i) / 64] ^= is_null << ((appended_ + i) % 64);
     header_.nulls += is_null;

@@ -22,6 +22,8 @@ class Encoder {
 
   // Before any row: keeps strings as they come, for a column that is too short-lived to repay a dictionary.
   void ForgoDictionary() { distinct_ = false; }
+  // Before any row: spares looking for them.
+  void ExpectNoNulls() { may_have_nulls_ = false; }
   // Up to the capacity of `values`, which it may flatten.
   void Append(duckdb::Vector& values, uint32_t count);
   // Once all rows are in. View() reads the result. Throws 54000 for more than 4 GB of text.
@@ -40,6 +42,7 @@ class Encoder {
   const size_t value_bytes_;  // For a string, of its number in `strings_`.
   Header header_;
   uint32_t appended_ = 0;
+  bool may_have_nulls_ = true;
   std::vector<uint64_t> validity_;
   std::unique_ptr<char[]> values_;
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/packed_bits.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "columns/loops.cpp"
 #include <hwy/foreach_target.h>
@@ -97,6 +99,54 @@ void ExpandHere(const void* codes, size_t width, uint32_t count, uint64_t base, 
   ExpandTo<uint64_t>(codes, width, count, base, step, out);
 }
 
+template <typename Value, typename Code>
+void NarrowOf(const Value* values, uint32_t count, uint64_t base, Code* out) {
+  if constexpr (sizeof(Code) <= sizeof(Value)) {
+    const Tag<Value> tag;
+    const hn::Rebind<Code, Tag<Value>> narrow;
+    uint32_t i = 0;
+    for (; i + hn::Lanes(tag) <= count; i += hn::Lanes(tag)) {
+      const auto codes = hn::Sub(hn::LoadU(tag, values + i), hn::Set(tag, static_cast<Value>(base)));
+      if constexpr (sizeof(Code) == sizeof(Value)) {
+        hn::StoreU(codes, narrow, out + i);
+      } else {
+        hn::StoreU(hn::TruncateTo(narrow, codes), narrow, out + i);
+      }
+    }
+    for (; i < count; ++i) out[i] = values[i] - base;
+  }
+}
+
+void NarrowHere(const void* values, size_t width, uint32_t count, uint64_t base, void* out, size_t out_width) {
+  WithUnsigned(width, [&]<typename Value>(Value) {
+    WithUnsigned(out_width, [&]<typename Code>(Code) {
+      NarrowOf(static_cast<const Value*>(values), count, base, static_cast<Code*>(out));
+    });
+  });
+}
+
+template <typename T>
+std::pair<uint64_t, uint64_t> ExtremesOf(const void* data, size_t count) {
+  const Tag<T> tag;
+  const auto* values = static_cast<const T*>(data);
+  const auto first = hn::Set(tag, values[0]);
+  auto min = first;
+  auto max = first;
+  for (size_t i = 0; i < count; i += hn::Lanes(tag)) {
+    const auto some =
+        i + hn::Lanes(tag) <= count ? hn::LoadU(tag, values + i) : hn::LoadNOr(first, tag, values + i, count - i);
+    min = hn::Min(min, some);
+    max = hn::Max(max, some);
+  }
+  return {hn::ReduceMin(tag, min), hn::ReduceMax(tag, max)};
+}
+
+std::pair<uint64_t, uint64_t> FindExtremesHere(const void* values, size_t width, bool is_signed, size_t count) {
+  return WithUnsigned(width, [&]<typename T>(T) {
+    return is_signed ? ExtremesOf<std::make_signed_t<T>>(values, count) : ExtremesOf<T>(values, count);
+  });
+}
+
 }  // namespace
 }  // namespace varve::columns::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -108,6 +158,16 @@ HWY_EXPORT(MarkBetweenHere);
 HWY_EXPORT(CountSetBitsHere);
 HWY_EXPORT(ListSetBitsHere);
 HWY_EXPORT(ExpandHere);
+HWY_EXPORT(NarrowHere);
+HWY_EXPORT(FindExtremesHere);
+
+void Narrow(const void* values, size_t width, uint32_t count, uint64_t base, void* out, size_t out_width) {
+  HWY_DYNAMIC_DISPATCH(NarrowHere)(values, width, count, base, out, out_width);
+}
+
+std::pair<uint64_t, uint64_t> FindExtremes(const void* values, size_t width, bool is_signed, size_t count) {
+  return HWY_DYNAMIC_DISPATCH(FindExtremesHere)(values, width, is_signed, count);
+}
 
 void MarkBetween(const void* codes, size_t width, uint32_t count, uint64_t low, uint64_t high, uint64_t* bits) {
   HWY_DYNAMIC_DISPATCH(MarkBetweenHere)(codes, width, count, low, high, bits);

@@ -161,6 +161,8 @@ std::optional<cache::Chunk> UnitColumns::ReadInFileOrder(size_t position, const 
 cache::Chunk UnitColumns::Encode(size_t position) {
   const std::unique_ptr<ColumnDecoder> decoder = NewDecoder(position);
   columns::Encoder encoder(request_[position].type, plan_.group_rows);
+  const size_t leaf = plan_.columns[position].source->first_leaf;
+  if (footer_->row_groups[row_group_].chunks[leaf].null_count == 0) encoder.ExpectNoNulls();
   duckdb::DataChunk values;
   values.Initialize(context_, {request_[position].type});
   for (uint32_t first = 0; first < plan_.group_rows; first += STANDARD_VECTOR_SIZE) {
