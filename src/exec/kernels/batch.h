@@ -54,6 +54,7 @@ struct Integers {
   // They enclose all `values`, those of NULLs too.
   int64_t min = 0;
   int64_t max = 0;
+  bool ascends = false;  // Strictly. Only said of row numbers.
 };
 
 // Values to hash: integers for a type that always fits them, or else a vector.
@@ -68,6 +69,9 @@ inline const int64_t* Either(const int64_t* a, const int64_t* b, size_t count, B
   simd::Apply(simd::Operation::kOr, a, b, count, room.get());
   return room.get();
 }
+
+// For Batch::matched, which says nothing of later relations.
+inline uint64_t BitOf(uint32_t relation) { return relation < 64 ? uint64_t{1} << relation : 0; }
 
 // Rows on their way through a pipeline.
 class Batch {
@@ -87,6 +91,8 @@ class Batch {
       int64_t* taken = rows[i].numbers.get();
       for (size_t row = 0; row < count; ++row) taken[row] = all[positions != nullptr ? positions[row] : row];
     }
+    ascends = from.ascends;
+    matched = from.matched;
     Changed(count);
   }
   void Changed(size_t count) {
@@ -98,7 +104,9 @@ class Batch {
   // The scanned relation, then those that repeat its rows. A unique key's partner is looked up when needed.
   std::vector<Rows> rows = std::vector<Rows>(1);
   size_t size = 0;
-  uint64_t stamp = 0;  // Tells results for other rows apart.
+  uint64_t stamp = 0;    // Tells results for other rows apart.
+  bool ascends = false;  // The first relation's rows are known to ascend strictly.
+  uint64_t matched = 0;  // A bit for each relation in which every row is known to have a partner.
 };
 
 }  // namespace varve::exec::kernels

@@ -22,6 +22,8 @@ class Cursor {
     cancel_.ThrowIfCanceled();
     ++scan_.unit;
     scan_.rows = unit && source_ ? source_->Start(*unit) : 0;
+    if (unit) origin_ = {unit->file.id(), unit->row_group};
+    scan_.origin = &origin_;
     selector_.Start();
     if (scan_.rows != 0) selector_.ReportSieves(*source_);
     return unit.has_value();
@@ -41,6 +43,7 @@ class Cursor {
  private:
   const std::unique_ptr<columns::ColumnSource> source_;
   const Cancellation& cancel_;
+  ColumnOrigin origin_;
   Scan scan_;
   Terms terms_{scan_};
   Selector selector_{terms_, cancel_};

@@ -1,10 +1,12 @@
 #include "exec/kernels/dimensions.h"
 
-#include <duckdb/storage/buffer_manager.hpp>
-
-#include <deque>
+#include <numeric>
 
 #include "columns/encoder.h"
+#include "embedded/instance.h"
+#include "exec/kernels/in_blocks.h"
+#include "exec/kernels/values.h"
+#include "exec/kernels/whole_column.h"
 
 namespace varve::exec::kernels {
 namespace {
@@ -12,76 +14,10 @@ namespace {
 using columns::Column;
 using sql::kernels::Relation;
 
-constexpr size_t kPrefetchedUnits = 16;
-
-[[noreturn]] void ThrowTooLarge() { throw Error(sqlstate::kOutOfMemory, "a join's side is too large to index"); }
-
-// Takes any number of rows. For none it makes one NULL, so that a row without a partner has something to read.
-class Encoders {
- public:
-  Encoders(const duckdb::vector<duckdb::LogicalType>& types, uint64_t rows, size_t max_bytes) : max_bytes_(max_bytes) {
-    if (rows > INT32_MAX) ThrowTooLarge();
-    for (const duckdb::LogicalType& type : types) Count(rows * duckdb::GetTypeIdSize(type.InternalType()));
-    for (const duckdb::LogicalType& type : types) {
-      encoders_.emplace_back(type, std::max<uint32_t>(rows, 1));
-      if (rows != 0) continue;
-      duckdb::Vector null{duckdb::Value(type)};
-      encoders_.back().Append(null, 1);
-    }
-  }
-
-  void ForgoDictionaries() { std::ranges::for_each(encoders_, &columns::Encoder::ForgoDictionary); }
-
-  void Append(duckdb::DataChunk& chunk) {
-    for (size_t i = 0; i < encoders_.size(); ++i) {
-      if (chunk.data[i].GetType().InternalType() == duckdb::PhysicalType::VARCHAR)
-        CountText(chunk.data[i], chunk.size());
-      encoders_[i].Append(chunk.data[i], chunk.size());
-    }
-  }
-
-  std::vector<cache::Chunk> Finish() {
-    std::vector<cache::Chunk> entries;
-    for (; !encoders_.empty(); encoders_.pop_front()) entries.push_back(encoders_.front().Finish());
-    return entries;
-  }
-
- private:
-  // An encoder's memory is not counted against the worker's, so this bounds it.
-  void Count(size_t bytes) {
-    bytes_ += bytes;
-    if (bytes_ > max_bytes_) ThrowTooLarge();
-  }
-
-  void CountText(duckdb::Vector& texts, size_t count) {
-    duckdb::UnifiedVectorFormat format;
-    texts.ToUnifiedFormat(count, format);
-    for (size_t row = 0; row < count; ++row) {
-      const size_t at = format.sel->get_index(row);
-      if (format.validity.RowIsValid(at)) Count(format.GetData<duckdb::string_t>()[at].GetSize());
-    }
-  }
-
-  const size_t max_bytes_;
-  size_t bytes_ = 0;
-  std::deque<columns::Encoder> encoders_;
-};
-
-// A look-up reads rows in any order, for which runs would have to be searched.
-size_t RemoveRuns(Column& column) {
-  if (column.run_ends.empty()) return 0;
-  const size_t bytes = size_t{column.rows} * column.width + columns::kSlackBytes;
-  auto owner = std::make_shared<std::pair<std::shared_ptr<const void>, std::vector<char>>>(column.owner, bytes);
-  for (uint32_t row = 0, run = 0; row < column.rows; ++row) {
-    run += column.run_ends[run] == row ? 1 : 0;
-    std::copy_n(column.data_as<char>() + size_t{run} * column.width, column.width,
-                owner->second.data() + size_t{row} * column.width);
-  }
-  column.data = owner->second.data();
-  column.run_ends = {};
-  column.owner = std::move(owner);
-  return bytes;
-}
+constexpr size_t kPrefetchedUnits = 32;
+constexpr size_t kDerivedShare = 3;
+// Looking a whole dictionary up is repaid over several queries.
+constexpr size_t kEntriesPerRow = 64;
 
 const sql::TableScanData& ScanOf(const Relation& relation) { return *sql::AsTableScan(*relation.scan); }
 
@@ -93,85 +29,145 @@ std::vector<columns::Unit> UnitsOf(const Relation& relation) {
   return units;
 }
 
+uint32_t Indexable(uint64_t rows) {
+  if (rows > INT32_MAX) throw Error(sqlstate::kOutOfMemory, "a join's side has too many rows to index");
+  return rows;
+}
+
+RowMask AllOf(uint32_t rows) {
+  RowMask all;
+  all.Reset(rows, true);
+  return all;
+}
+
+size_t BytesOf(const Column& piece) {
+  const size_t text = piece.strings.count != 0 ? piece.strings.offsets[piece.strings.count] : 0;
+  return text + (piece.run_ends.empty() ? piece.rows : piece.run_ends.size()) * piece.width;
+}
+
+// For no rows it makes one NULL, so that a row without a partner has something to read.
+WholeColumn Join(std::vector<Column> pieces, const duckdb::LogicalType& type, bool wants_dictionary) {
+  std::erase_if(pieces, [](const Column& piece) { return piece.rows == 0; });
+  if (pieces.empty()) pieces.push_back(columns::ConstantColumn(duckdb::Value(type), 1));
+  return WholeColumn::Of(pieces, type, wants_dictionary);
+}
+
+// Null if there is no room for it.
+auto IfRoom(const auto& get) -> decltype(get()) {
+  try {
+    return get();
+  } catch (...) {
+    if (embedded::CurrentDuckDbError().code() != sqlstate::kOutOfMemory) throw;
+    return nullptr;
+  }
+}
+
 // Names the columns and indexes of one set of files.
 class Names {
  public:
   explicit Names(const Relation& relation) : relation_(relation) {
-    sql::pb::TableScan files;
-    *files.mutable_files() = ScanOf(relation).scan.files();
-    files_ = files.SerializeAsString();
+    for (const catalog::pb::DataFile& file : ScanOf(relation).scan.files()) files_ += fmt::format("{},", file.id());
+    for (const uint32_t column : relation.key_columns) index_ += Describe(column);
+    index_ = fmt::format("index {}{}", index_, files_);
   }
 
-  std::string OfColumn(size_t column) const { return Of('c', std::array{static_cast<uint32_t>(column)}); }
-  std::string OfIndex() const { return Of('i', relation_.key_columns); }
+  const std::string& OfIndex() const { return index_; }
+  std::string OfColumn(size_t column, bool reordered) const { return Describe(column) + (reordered ? index_ : files_); }
 
  private:
-  std::string Of(char kind, std::span<const uint32_t> columns) const {
-    sql::pb::TableScan scan;
-    for (const uint32_t column : columns) *scan.add_columns() = relation_.columns[column];
-    return kind + scan.SerializeAsString() + files_;
+  std::string Describe(size_t position) const {
+    const catalog::pb::Column& column = relation_.columns[position];
+    return fmt::format("{}:{}:{} ", column.id(), column.type().size(), column.type());
   }
 
   const Relation& relation_;
   std::string files_;
+  std::string index_;
 };
+
+bool IsCountingKey(const KeyIndex& index, const Relation& relation, size_t column) {
+  return index.counts_up() && column == relation.key_columns[0];
+}
 
 }  // namespace
 
+// Reads what one query finds missing of one table.
+class Dimensions::Loading {
+ public:
+  Loading(Dimensions& owner, duckdb::ClientContext& context, const Relation& relation,
+          std::shared_ptr<cache::ReadContext> reads)
+      : owner_(owner), context_(context), relation_(relation), reads_(std::move(reads)), names_(relation) {}
+
+  const Names& names() const { return names_; }
+
+  std::shared_ptr<const KeyIndex> Index() {
+    return owner_.tables_.Get(names_.OfIndex(), reads_->cancel, [&] {
+      std::vector<KeyColumn> key;
+      for (const uint32_t column : relation_.key_columns) {
+        // An index of one integer may turn out to stand in for its column.
+        const bool may_go = relation_.key_columns.size() == 1 && sql::kernels::IsNarrowInteger(relation_.types[column]);
+        key.push_back({may_go ? IntegerKey() : ColumnAt(column, false), relation_.types[column]});
+      }
+      return KeyIndex(std::move(key), rows_, AllOf(rows_), true);
+    });
+  }
+
+  std::shared_ptr<const Column> ColumnAt(size_t column, bool reordered) {
+    return owner_.tables_.Get(names_.OfColumn(column, reordered), reads_->cancel, [&] {
+      if (!reordered) return integer_key_ && column == relation_.key_columns[0] ? *integer_key_ : Read(column);
+      if (sources_.empty()) sources_ = KeyIndex::RowsByKey(*IntegerKey(), AllOf(rows_));
+      return Read(column).Reordered(sources_);
+    });
+  }
+
+ private:
+  const std::shared_ptr<const WholeColumn>& IntegerKey() {
+    if (!integer_key_) integer_key_ = owner_.tables_.Counted(Read(relation_.key_columns[0]));
+    return integer_key_;
+  }
+
+  WholeColumn Read(size_t column) {
+    const scan::ScanRequest request{.columns = {relation_.columns[column]}, .reads = reads_};
+    const std::vector<columns::Unit> units = UnitsOf(relation_);
+    std::vector<Column> pieces(units.size());
+    std::vector<std::unique_ptr<columns::ColumnSource>> sources(ThreadsFor(rows_));
+    std::atomic<size_t> bytes = 0;
+    InParallel(units.size(), sources.size(), [&](size_t i, size_t thread) {
+      reads_->cancel.ThrowIfCanceled();
+      if (i + kPrefetchedUnits < units.size()) owner_.scanner_.Prefetch(request, units[i + kPrefetchedUnits]);
+      if (!sources[thread]) sources[thread] = owner_.scanner_.NewColumnSource(context_, request);
+      if (sources[thread]->Start(units[i]) != 0) pieces[i] = sources[thread]->Get(0);
+      owner_.tables_.RequireRoom(bytes += BytesOf(pieces[i]));
+    });
+    WholeColumn whole = Join(std::move(pieces), relation_.types[column], true);
+    owner_.tables_.RequireRoom(whole.bytes());
+    VARVE_CHECK(whole.rows == std::max(rows_, 1U));
+    return whole;
+  }
+
+  Dimensions& owner_;
+  duckdb::ClientContext& context_;
+  const Relation& relation_;
+  const std::shared_ptr<cache::ReadContext> reads_;
+  const Names names_;
+  const uint32_t rows_ = Indexable(sql::RowsInFiles(ScanOf(relation_)));
+  std::shared_ptr<const WholeColumn> integer_key_;
+  std::vector<int32_t> sources_;
+};
+
 Dimensions::Dimensions(duckdb::DatabaseInstance& database, scan::FileScanner& scanner, size_t capacity_bytes)
-    : memory_(duckdb::BufferManager::GetBufferManager(database)),
-      scanner_(scanner),
-      capacity_bytes_(capacity_bytes),
-      kept_(capacity_bytes) {}
-
-template <typename T>
-std::shared_ptr<const T> Dimensions::Counted(std::shared_ptr<const T> object, size_t bytes) {
-  memory_.ReserveMemory(bytes);
-  const T* address = object.get();
-  return {address,
-          [&memory = memory_, bytes, object = std::move(object)](const T*) { memory.FreeReservedMemory(bytes); }};
-}
-
-std::shared_ptr<const Column> Dimensions::Finish(cache::Chunk entry, size_t& bytes) {
-  bytes = entry.bytes.size();
-  Column column = *columns::View(std::move(entry));
-  bytes += RemoveRuns(column);
-  return Counted(std::make_shared<const Column>(std::move(column)), bytes);
-}
-
-std::shared_ptr<const KeyIndex> Dimensions::NewIndex(const Relation& relation, const IndexedTable& table) {
-  RowMask all;
-  all.Reset(table.rows, true);
-  const std::shared_ptr<const KeyIndex> index = table.NewIndex(relation, all);
-  return Counted(index, index->bytes());
-}
-
-std::vector<cache::Chunk> Dimensions::ReadColumns(duckdb::ClientContext& context, const Relation& relation,
-                                                  const std::vector<size_t>& wanted,
-                                                  const std::shared_ptr<cache::ReadContext>& reads) {
-  scan::ScanRequest request{.reads = reads};
-  duckdb::vector<duckdb::LogicalType> types;
-  for (const size_t column : wanted) {
-    request.columns.push_back(relation.columns[column]);
-    types.push_back(relation.types[column]);
-  }
-  Encoders encoders(types, sql::RowsInFiles(ScanOf(relation)), capacity_bytes_);
-  const std::unique_ptr<scan::UnitReader> reader = scanner_.NewReader(context, request);
-  duckdb::DataChunk chunk;
-  chunk.Initialize(context, types);
-  const std::vector<columns::Unit> units = UnitsOf(relation);
-  for (size_t i = 0; i < units.size(); ++i) {
-    if (i + kPrefetchedUnits < units.size()) scanner_.Prefetch(request, units[i + kPrefetchedUnits]);
-    for (reader->Start(units[i]); reader->Next(chunk);) encoders.Append(chunk);
-  }
-  return encoders.Finish();
-}
+    : scanner_(scanner),
+      tables_(duckdb::BufferManager::GetBufferManager(database), capacity_bytes),
+      derived_(duckdb::BufferManager::GetBufferManager(database), capacity_bytes / kDerivedShare) {}
 
 void Dimensions::Prefetch(const Relation& relation, const std::shared_ptr<cache::ReadContext>& reads) {
   const Names names(relation);
+  const auto index = tables_.Find<KeyIndex>(names.OfIndex());
   scan::ScanRequest request{.reads = reads};
   for (size_t i = 0; i < relation.columns.size(); ++i) {
-    if (relation.columns[i].id() != 0 && !kept_.Find(names.OfColumn(i))) request.columns.push_back(relation.columns[i]);
+    if (relation.columns[i].id() == 0 || (index && IsCountingKey(*index, relation, i))) continue;
+    if (!tables_.Find<void>(names.OfColumn(i, index && index->reorders())))
+      request.columns.push_back(relation.columns[i]);
   }
   if (request.columns.empty()) return;
   for (const columns::Unit& unit : UnitsOf(relation) | std::views::take(kPrefetchedUnits))
@@ -180,40 +176,74 @@ void Dimensions::Prefetch(const Relation& relation, const std::shared_ptr<cache:
 
 IndexedTable Dimensions::Load(duckdb::ClientContext& context, const Relation& relation,
                               const std::shared_ptr<cache::ReadContext>& reads) {
-  const Names names(relation);
-  IndexedTable table{.rows = static_cast<uint32_t>(sql::RowsInFiles(ScanOf(relation)))};
-  std::vector<size_t> missing;
+  Loading loading(*this, context, relation, reads);
+  const std::shared_ptr<const KeyIndex> index = loading.Index();
+  IndexedTable table{.rows = index->rows(), .index = index, .name = loading.names().OfIndex()};
   for (size_t i = 0; i < relation.columns.size(); ++i) {
-    table.columns.push_back(std::static_pointer_cast<const Column>(kept_.Find(names.OfColumn(i))));
-    if (!table.columns[i] && relation.columns[i].id() != 0) missing.push_back(i);
+    const bool is_read = relation.columns[i].id() != 0 && !IsCountingKey(*index, relation, i);
+    table.columns.push_back(is_read ? loading.ColumnAt(i, index->reorders()) : nullptr);
   }
-  if (!missing.empty()) {
-    for (auto [column, entry] : std::views::zip(missing, ReadColumns(context, relation, missing, reads))) {
-      size_t bytes = 0;
-      table.columns[column] = Finish(std::move(entry), bytes);
-      const std::string name = names.OfColumn(column);
-      kept_.Insert(name, table.columns[column], bytes + name.size());
-    }
-  }
-  const std::string name = names.OfIndex();
-  table.index = std::static_pointer_cast<const KeyIndex>(kept_.Find(name));
-  if (!table.index) {
-    table.index = NewIndex(relation, table);
-    kept_.Insert(name, table.index, table.index->bytes() + name.size());
-  }
+  using Once = std::pair<std::once_flag, std::shared_ptr<const Column>>;
+  table.counting_key = [this, index, reads, once = std::make_shared<Once>()]() -> const Column& {
+    std::call_once(once->first, [&] {
+      once->second = tables_.Get(fmt::format("{} keys from {}", index->rows(), index->first_key()), reads->cancel,
+                                 [&] { return WholeColumn::Counting(index->first_key(), index->rows()); });
+    });
+    return *once->second;
+  };
+  table.value_index = [this, index, reads, names = loading.names(), columns = table.columns](uint32_t column) {
+    return IfRoom([&] {
+      derived_.RequireRoom(size_t{index->rows()} * std::min<uint64_t>(columns[column]->max_code + 1, 32) / 8);
+      return derived_.Get("values " + names.OfColumn(column, index->reorders()), reads->cancel,
+                          [&] { return ValueIndex(*columns[column]); });
+    });
+  };
+  table.entry_rows = [this, index, &relation](const Column& dictionary, const ColumnOrigin& origin, size_t rows) {
+    return RowsOfEntries(*index, relation.types[relation.key_columns[0]], dictionary, origin, rows);
+  };
   return table;
 }
 
-IndexedTable Dimensions::Index(const Relation& relation, duckdb::ColumnDataCollection& rows) {
-  Encoders encoders(relation.types, rows.Count(), capacity_bytes_);
-  if (rows.Count() != 0) encoders.ForgoDictionaries();
-  for (duckdb::DataChunk& chunk : rows.Chunks()) encoders.Append(chunk);
-  IndexedTable table{.rows = static_cast<uint32_t>(rows.Count())};
-  for (cache::Chunk& entry : encoders.Finish()) {
-    size_t bytes = 0;
-    table.columns.push_back(Finish(std::move(entry), bytes));
+std::shared_ptr<const EntryRows> Dimensions::RowsOfEntries(const KeyIndex& index, const duckdb::LogicalType& type,
+                                                           const Column& dictionary, const ColumnOrigin& origin,
+                                                           size_t rows) {
+  const size_t entries = dictionary.strings.count;
+  const std::string name = fmt::format("{} {} {} {}", index.serial(), origin.file, origin.row_group, origin.column);
+  if (auto known = derived_.Find<EntryRows>(name)) return known;
+  if (entries > rows * kEntriesPerRow) return nullptr;
+  EntryRows found{.rows = std::vector<int32_t>(entries + simd::kPadding, -1)};
+  const Column texts{
+      .encoding = columns::Encoding::kPlain, .rows = dictionary.strings.count, .strings = dictionary.strings};
+  Buffer numbers, scratch;
+  IntegerRoom room;
+  VectorRoom vector;
+  for (size_t first = 0; first < entries; first += kBatchRows) {
+    const size_t count = std::min(kBatchRows, entries - first);
+    std::iota(numbers.get(), numbers.get() + count, static_cast<int64_t>(first));
+    const Keys key{.vector = &vector.Fresh(type)};
+    ReadVector(texts, {.values = numbers.get()}, count, room, *key.vector);
+    index.Find({&key, 1}, count, scratch, numbers.get());
+    std::copy_n(numbers.get(), count, &found.rows[first]);
   }
-  table.index = NewIndex(relation, table);
+  found.has_all = !std::ranges::contains(std::span(found.rows).first(entries), -1);
+  return IfRoom([&] { return derived_.Insert(name, std::move(found)); });
+}
+
+IndexedTable Dimensions::Index(const Relation& relation, duckdb::ColumnDataCollection& rows) {
+  tables_.RequireRoom(rows.SizeInBytes());
+  IndexedTable table{.rows = Indexable(rows.Count())};
+  for (const auto [position, type] : std::views::enumerate(relation.types)) {
+    std::vector<Column> pieces;
+    if (table.rows != 0) {
+      columns::Encoder encoder(type, table.rows);
+      encoder.ForgoDictionary();
+      for (duckdb::DataChunk& chunk : rows.Chunks({static_cast<duckdb::column_t>(position)}))
+        encoder.Append(chunk.data[0], chunk.size());
+      pieces.push_back(*columns::View(encoder.Finish()));
+    }
+    table.columns.push_back(tables_.Counted(Join(std::move(pieces), type, false)));
+  }
+  table.index = tables_.Counted(KeyIndex(table.KeyOf(relation), table.rows, AllOf(table.rows), false));
   return table;
 }
 

@@ -8,9 +8,9 @@
 #include "embedded/instance.h"
 #include "exec/fragment/table_reader.h"
 #include "exec/kernels/aggregation.h"
-#include "exec/kernels/computed_side.h"
 #include "exec/kernels/lower_part.h"
 #include "exec/kernels/output.h"
+#include "exec/kernels/sides.h"
 #include "sql/kernels/choice.h"
 #include "sql/split/fragment_plan.h"
 
@@ -19,9 +19,6 @@ namespace {
 
 using sql::kernels::Relation;
 using sql::kernels::Step;
-
-// Kept columns and indexes of joined tables take at most this part of the worker's memory.
-constexpr size_t kDimensionShare = 4;
 
 class Fragment : public OpenFragment {
  public:
@@ -141,30 +138,9 @@ class Fragment : public OpenFragment {
 
   // False if the sides turn out to need the general path.
   bool TryJoining() {
-    sides_.resize(pipeline_.relations.size());
-    for (size_t relation = sides_.size() - 1; relation > 0; --relation) {
-      try {
-        sides_[relation] = NewSide(relation);
-      } catch (...) {
-        if (embedded::CurrentDuckDbError().code() == sqlstate::kOutOfMemory) return false;  // That path can spill.
-        throw;
-      }
-      if (pipeline_.relations[relation].matches_nulls && sides_[relation]->has_null_key()) return false;
-    }
+    if (!JoinSidesOf(pipeline_, setup_, connection_, dimensions_, sides_)) return false;
     FilterByKeys();
     return true;
-  }
-
-  std::shared_ptr<const JoinSide> NewSide(uint32_t number) {
-    Relation& relation = pipeline_.relations[number];
-    IndexedTable table = relation.scan != nullptr
-                             ? dimensions_.Load(context(), relation, setup_.reads)
-                             : dimensions_.Index(relation, *ComputeSide(connection_, relation, setup_.reads->cancel));
-    const Scan scan{context(), pipeline_, sides_, number, [&](uint32_t i) -> const auto& { return *table.columns[i]; },
-                    table.rows};
-    Terms terms(scan);
-    RowMask passing = Selector(terms, setup_.reads->cancel).Passing();
-    return std::make_shared<JoinSide>(std::move(table), relation, std::move(passing));
   }
 
   // Row groups outside the range of a join's keys need not be fetched.
@@ -218,7 +194,7 @@ class Fragment : public OpenFragment {
 
 Kernels::Kernels(duckdb::DatabaseInstance& database, scan::FileScanner& scanner)
     : dimensions_(database, scanner,
-                  duckdb::BufferManager::GetBufferManager(database).GetMaxMemory() / kDimensionShare) {}
+                  sql::kernels::RoomForLookUps(duckdb::BufferManager::GetBufferManager(database).GetMaxMemory())) {}
 
 std::shared_ptr<OpenFragment> Kernels::Open(RunnerSetup setup, const OpenGeneral& open_general) {
   if (setup.plan.fused() && !setup.plan.driven_by_partitions()) {

@@ -1,25 +1,22 @@
 #pragma once
 
-#include <deque>
+#include <optional>
 #include <span>
 #include <vector>
 
-#include "columns/column.h"
-#include "exec/kernels/row_mask.h"
-#include "exec/kernels/value_ids.h"
+#include "exec/kernels/hash_index.h"
 
 namespace varve::exec::kernels {
 
 // Finds the rows of a table by their keys. Immutable, so threads and queries share it.
 class KeyIndex {
  public:
-  struct KeyColumn {
-    const columns::Column* column = nullptr;
-    duckdb::LogicalType type;
-  };
+  // Of the `chosen` rows, out of `rows`. With no columns, all rows have the same key. If it `may_reorder`, and the keys
+  // are distinct integers with few gaps, it is the index of the table with each row at the place of its key.
+  KeyIndex(std::vector<KeyColumn> key, uint32_t rows, RowMask chosen, bool may_reorder);
 
-  // Of the `chosen` rows, out of `rows`. With no columns, all rows have the same key.
-  KeyIndex(std::span<const KeyColumn> key, uint32_t rows, const RowMask& chosen);
+  // For each integer from the least of `key` to the greatest, the first chosen row that has it, or -1.
+  static std::vector<int32_t> RowsByKey(const columns::Column& key, const RowMask& chosen);
 
   // Gives the first row that has each key, or -1. Says whether it may have given -1.
   bool Find(std::span<const Keys> key, size_t count, Buffer& scratch, int64_t* rows) const;
@@ -29,24 +26,32 @@ class KeyIndex {
   // Unless it is unique: for each row, the first with the same key, or -1 if it does not count.
   const std::vector<int32_t>& first_rows() const { return first_rows_; }
   // Its key is one integer from a range not much larger than the table.
-  bool is_dense() const { return dense_; }
-  // Each row's key is that of the first, plus its number.
-  bool counts_up() const { return dense_ && rows_are_ids_; }
+  bool is_dense() const { return !hashed_; }
+  // Each row's key is first_key() plus its number.
+  bool counts_up() const { return is_dense() && rows_by_key_.empty(); }
+  int64_t first_key() const { return min_; }
+  // The table's columns must be put in the order of RowsByKey.
+  bool reorders() const { return reorders_; }
+  // With the gaps, if it reorders.
+  uint32_t rows() const { return rows_; }
+  // If there are gaps, the other rows. Find gives gaps too.
+  const std::optional<RowMask>& present() const { return present_; }
+  // No other index of this process has it.
+  uint64_t serial() const { return serial_; }
   size_t bytes() const;
 
  private:
-  // Numbers the keys, with `number(ids, keys, out)` for each part and then for each pair of a prefix and a part.
-  static void NumberKeys(auto& levels, std::span<const Keys> key, size_t count, Buffer& scratch, int64_t* out,
-                         const auto& number);
+  void IndexDensely(const columns::Column& key, const RowMask& chosen, bool may_reorder);
 
-  bool dense_ = false;
-  bool rows_are_ids_ = false;
+  const uint64_t serial_;
+  uint32_t rows_;
+  std::optional<HashIndex> hashed_;
   int64_t min_ = 0;
   uint64_t span_ = 0;
-  std::deque<ValueIds> levels_;
-  // By key - min_ or by the key's ID. It ends in -1, and padding. Empty if those are the rows.
-  std::vector<int32_t> rows_by_key_;
+  std::vector<int32_t> rows_by_key_;  // By key - min_. It ends in -1, and padding.
   std::vector<int32_t> first_rows_;
+  bool reorders_ = false;
+  std::optional<RowMask> present_;
 };
 
 }  // namespace varve::exec::kernels

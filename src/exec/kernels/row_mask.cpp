@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "columns/integers.h"
+#include "exec/kernels/value_index.h"
 
 namespace varve::exec::kernels {
 namespace {
@@ -21,23 +22,16 @@ simd::CodeTest TestFrom(const IntegerBits& set, int64_t low, uint64_t low_code, 
           static_cast<uint32_t>(bit % 32)};
 }
 
-bool Passes(const simd::CodeTest& test, uint64_t code) {
-  const uint64_t offset = code - test.low;
-  if (offset > test.high - test.low) return false;
-  const uint64_t bit = offset + test.first_bit;
-  return test.bits == nullptr || (test.bits[bit / 32] >> (bit % 32) & 1) != 0;
-}
-
 }  // namespace
 
-IntegerBits IntegerBits::Of(std::vector<uint64_t> bits, int64_t first) {
-  while (!bits.empty() && bits.back() == 0) bits.pop_back();
+IntegerBits IntegerBits::Of(std::span<const uint64_t> bits, int64_t first) {
+  while (!bits.empty() && bits.back() == 0) bits = bits.first(bits.size() - 1);
   if (bits.empty()) return {};
   const size_t first_word = std::ranges::find_if(bits, std::identity()) - bits.begin();
   const uint64_t low = first_word * 64 + std::countr_zero(bits[first_word]);
   const uint64_t high = bits.size() * 64 - 1 - std::countl_zero(bits.back());
-  if (simd::CountBits(bits.data(), bits.size()) == high - low + 1) bits.clear();
-  return {first + static_cast<int64_t>(low), first + static_cast<int64_t>(high), std::move(bits), low};
+  if (simd::CountBits(bits.data(), bits.size()) == high - low + 1) bits = {};
+  return {first + static_cast<int64_t>(low), first + static_cast<int64_t>(high), bits, low};
 }
 
 CodeChoice ChooseCodes(const IntegerBits& codes) {
@@ -79,19 +73,30 @@ void RowMask::Remove(const RowMask& other) {
   for (size_t word = 0; word < words_.size(); ++word) words_[word] &= ~other.words_[word];
 }
 
-void RowMask::Keep(const Column& column, const CodeChoice& choice) {
-  if (column.validity == nullptr) return KeepCodes(column, choice.test);
-  const std::vector<uint64_t> before = choice.has_null ? words_ : std::vector<uint64_t>();
-  for (size_t word = 0; word < words_.size(); ++word) words_[word] &= column.validity[word];
-  KeepCodes(column, choice.test);
+void RowMask::KeepValid(const Column& column) {
+  for (size_t word = 0; column.validity != nullptr && word < words_.size(); ++word)
+    words_[word] &= column.validity[word];
+}
+
+void RowMask::KeepBetween(uint64_t begin, uint64_t end) {
+  FillBits(words_.data(), 0, begin, false);
+  FillBits(words_.data(), end, words_.size() * 64, false);
+}
+
+void RowMask::Keep(const Column& column, const CodeChoice& choice, const ValueIndex* index) {
+  const std::vector<uint64_t> before = choice.has_null && column.validity != nullptr ? words_ : std::vector<uint64_t>();
+  KeepValid(column);
+  KeepCodes(column, choice.test, index);
   for (size_t word = 0; word < before.size(); ++word) words_[word] |= before[word] & ~column.validity[word];
 }
 
-void RowMask::KeepCodes(const Column& column, const std::optional<simd::CodeTest>& test) {
-  if (!test || (column.width == 0 && !Passes(*test, 0))) {
+void RowMask::KeepCodes(const Column& column, const std::optional<simd::CodeTest>& test, const ValueIndex* index) {
+  if (!test || (column.width == 0 && !test->Passes(0))) {
     std::ranges::fill(words_, 0);
-  } else if (column.width == 0 || (test->bits == nullptr && test->low == 0 && test->high >= column.max_code)) {
+  } else if (column.width == 0 || (test->is_range() && test->low == 0 && test->high >= column.max_code)) {
     return;
+  } else if (index != nullptr) {
+    index->Keep(*test, words_);
   } else if (column.run_ends.empty()) {
     KeepZones(column, *test);
   } else {
@@ -103,7 +108,7 @@ void RowMask::KeepRuns(const Column& column, const simd::CodeTest& test) {
   uint32_t kept_until = 0;
   columns::WithUnsigned(column.width, [&]<typename Code>(Code) {
     for (size_t run = 0; run < column.run_ends.size(); ++run) {
-      if (!Passes(test, column.data_as<Code>()[run])) continue;
+      if (!test.Passes(column.data_as<Code>()[run])) continue;
       FillBits(words_.data(), kept_until, run == 0 ? 0 : column.run_ends[run - 1], false);
       kept_until = column.run_ends[run];
     }
@@ -117,7 +122,7 @@ void RowMask::KeepZones(const Column& column, const simd::CodeTest& test) {
   for (size_t zone = 0; zone < column.zones.size(); ++zone) {
     const columns::Zone& bounds = column.zones[zone];
     const bool none = bounds.min_code > test.high || bounds.max_code < test.low;
-    const bool all = test.bits == nullptr && bounds.min_code >= test.low && bounds.max_code <= test.high;
+    const bool all = test.is_range() && bounds.min_code >= test.low && bounds.max_code <= test.high;
     if (!none && !all) continue;
     const size_t begin = zone * kZoneWords;
     if (tested_from < begin) simd::KeepPassing(codes, test, words_.data(), tested_from, begin);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "columns/column.h"
@@ -11,13 +12,13 @@ namespace varve::exec::kernels {
 
 // Some integers, which are values or codes.
 struct IntegerBits {
-  // Those whose bit is set, counting from `first`.
-  static IntegerBits Of(std::vector<uint64_t> bits, int64_t first);
+  // Those whose bit is set, counting from `first`. It points into `bits`.
+  static IntegerBits Of(std::span<const uint64_t> bits, int64_t first);
 
   int64_t low = 0;
   int64_t high = -1;
   // If not empty, only those of the range that have a bit here, where `low` has the bit `first_bit`.
-  std::vector<uint64_t> bits;
+  std::span<const uint64_t> bits;
   uint64_t first_bit = 0;
 };
 
@@ -35,12 +36,18 @@ std::optional<CodeChoice> ChooseValues(const IntegerBits& values, const columns:
 // Sets or clears the bits from `begin` up to `end`.
 void FillBits(uint64_t* bits, uint64_t begin, uint64_t end, bool value);
 
+class ValueIndex;
+
 // A bit for each row of a row group or a table.
 class RowMask {
  public:
   void Reset(uint32_t rows, bool selected);
-  // Keeps the rows that have a chosen code. It looks at the column's bounds, then zones or runs, then rows.
-  void Keep(const columns::Column& column, const CodeChoice& choice);
+  // Keeps the rows that have a chosen code. It looks at the column's bounds, then `index` if there is one, or else
+  // zones or runs, then rows.
+  void Keep(const columns::Column& column, const CodeChoice& choice, const ValueIndex* index = nullptr);
+  void KeepValid(const columns::Column& column);
+  // Keeps the rows from `begin` up to `end`.
+  void KeepBetween(uint64_t begin, uint64_t end);
   void Remove(const RowMask& other);
   void Add(uint32_t row) { words_[row / 64] |= uint64_t{1} << (row % 64); }
 
@@ -56,7 +63,7 @@ class RowMask {
   }
 
  private:
-  void KeepCodes(const columns::Column& column, const std::optional<simd::CodeTest>& test);
+  void KeepCodes(const columns::Column& column, const std::optional<simd::CodeTest>& test, const ValueIndex* index);
   void KeepRuns(const columns::Column& column, const simd::CodeTest& test);
   void KeepZones(const columns::Column& column, const simd::CodeTest& test);
 

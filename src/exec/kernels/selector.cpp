@@ -6,6 +6,18 @@ namespace varve::exec::kernels {
 
 using sql::kernels::Step;
 
+namespace {
+
+// The relations in which a row that has passed `step` has a partner.
+uint64_t MatchedBy(const sql::kernels::Pipeline& pipeline, const Step& step) {
+  if (step.kind != Step::Kind::kMatch || pipeline.relations[step.relation].join != duckdb::JoinType::INNER) return 0;
+  uint64_t matched = BitOf(step.relation);
+  for (const Step& own : pipeline.relations[step.relation].steps) matched |= MatchedBy(pipeline, own);
+  return matched;
+}
+
+}  // namespace
+
 Selector::Selector(Terms& terms, const Cancellation& cancel) : terms_(terms), cancel_(cancel) {
   const Scan& scan = terms.scan();
   for (const Step& step : scan.pipeline.relations[scan.relation].steps) {
@@ -16,18 +28,26 @@ Selector::Selector(Terms& terms, const Cancellation& cancel) : terms_(terms), ca
   }
   rounds_.resize(steps_.size());
   batch_.rows[0].relation = scan.relation;
+  batch_.ascends = true;
 }
 
 Selector::~Selector() = default;
 
 void Selector::Start() {
   size_t rows = terms_.scan().rows;
-  mask_.Reset(rows, true);
+  if (const IndexedTable* table = terms_.scan().table; table != nullptr && table->index->present()) {
+    mask_ = *table->index->present();
+  } else {
+    mask_.Reset(rows, true);
+  }
+  matched_ = 0;
   left_ = steps_;
   std::ranges::sort(sieves_, {}, &Sieve::rank);
   for (const std::unique_ptr<Sieve>& sieve : sieves_) {
     if (rows == 0) break;
-    if (sieve->Apply(mask_, rows)) std::erase(left_, &sieve->step());
+    if (!sieve->Apply(mask_, rows)) continue;
+    std::erase(left_, &sieve->step());
+    matched_ |= MatchedBy(terms_.scan().pipeline, sieve->step());
   }
   next_word_ = rows != 0 ? 0 : mask_.words().size();
 }
@@ -40,7 +60,7 @@ void Selector::ReportSieves(columns::ColumnSource& source) const {
 
 RowMask Selector::Passing() {
   Start();
-  if (left_.empty()) return mask_;
+  if (left_.empty()) return std::move(mask_);
   RowMask passing;
   passing.Reset(terms_.scan().rows, false);
   Finish([&](const Batch& batch) {
@@ -54,6 +74,7 @@ bool Selector::Advance(const Consume& consume) {
   if (next_word_ == words.size()) return false;
   cancel_.ThrowIfCanceled();
   batch_.Changed(simd::ListBits(words.data(), next_word_, words.size(), batch_.rows[0].numbers.get(), kBatchRows));
+  batch_.matched = matched_;
   if (batch_.size != 0) RunSteps(0, batch_, consume);
   return true;
 }
@@ -67,6 +88,7 @@ void Selector::RunSteps(size_t first, Batch& batch, const Consume& consume) {
     if (left_[step]->kind == Step::Kind::kExpand) return Expand(step, batch, consume);
     const size_t count = ListPassing(terms_, *left_[step], batch, positions_.get());
     if (count == 0) return;
+    batch.matched |= MatchedBy(terms_.scan().pipeline, *left_[step]);
     if (count < batch.size) batch.Take(batch, positions_.get(), count);
   }
   consume(batch);

@@ -42,6 +42,7 @@ class Selector {
   std::vector<const sql::kernels::Step*> left_;  // Those that the current unit still needs.
   bool repeats_rows_ = false;
   RowMask mask_;
+  uint64_t matched_ = 0;  // By the sieves, as in Batch.
   size_t next_word_ = 0;
   Batch batch_;
   Buffer positions_;

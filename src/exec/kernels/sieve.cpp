@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "columns/integer_set.h"
+#include "columns/integers.h"
 
 namespace varve::exec::kernels {
 namespace {
@@ -15,14 +16,21 @@ using sql::kernels::Step;
 constexpr uint64_t kMaxValueBits = 1 << 24;
 constexpr size_t kAlwaysTriedCodes = 64;
 constexpr size_t kRowsPerTriedCode = 2;
+// More would not stay in the cache.
+constexpr uint64_t kMaxFlags = 1 << 18;
+constexpr uint64_t kFlagsPerRow = 16;
+constexpr size_t kFlagSlack = 64;  // For whole words of bits, at both ends.
+constexpr uint64_t kFlaggedEntriesPerRow = 2;
+constexpr uint64_t kMaxEntriesAsBits = 1 << 13;
 
 // These are roughly cycles for 64 rows or codes.
 constexpr double kCostOfTrying = 2000;
 
 double CostOf(const Column& column, const CodeChoice& choice) {
   if (!choice.test || column.width == 0 || !column.run_ends.empty()) return 1;
-  if (choice.test->bits == nullptr) return 4.0 * column.width;
-  return choice.test->high - choice.test->low < 256 ? 16 : 80;
+  if (choice.test->is_range() || column.width == 1) return 4.0 * column.width;
+  if (choice.test->flags != nullptr) return 50;
+  return simd::PrefersFlags(column.width, *choice.test) ? 120 : 6.0 * column.width;
 }
 
 }  // namespace
@@ -51,6 +59,8 @@ std::unique_ptr<Sieve> Sieve::For(const Scan& scan, const Step& step) {
 Sieve::Sieve(const Scan& scan, const Step& step, uint32_t column)
     : scan_(scan), step_(step), column_(column), domain_scan_(scan) {
   domain_scan_.column = [this](uint32_t) -> const Column& { return domain_; };
+  domain_scan_.origin = nullptr;
+  domain_batch_.ascends = true;
   domain_batch_.rows[0].relation = scan.relation;
   FindValues();
 }
@@ -66,6 +76,7 @@ void Sieve::FindValues() {
     return;
   }
   const duckdb::LogicalType& type = scan_.pipeline.relations[scan_.relation].types[column_];
+  search_ = TextSearch::For(*step_.filter);
   if (step_.pushed == nullptr || !ComparesAsInteger(type)) return;
   const std::optional<columns::IntegerSet> set = columns::IntegersPassing(*step_.pushed, type);
   if (!set) return;
@@ -75,28 +86,89 @@ void Sieve::FindValues() {
       return static_cast<uint64_t>(value) - static_cast<uint64_t>(own_values_.low);
     };
     if (offset(own_values_.high) >= kMaxValueBits) return;
-    own_values_.bits.resize(offset(own_values_.high) / 64 + 1);
-    for (const auto [low, high] : set->ranges) FillBits(own_values_.bits.data(), offset(low), offset(high) + 1, true);
+    own_bits_.resize(offset(own_values_.high) / 64 + 1);
+    for (const auto [low, high] : set->ranges) FillBits(own_bits_.data(), offset(low), offset(high) + 1, true);
+    own_values_.bits = own_bits_;
   }
   null_passes_ = set->has_null;
   values_ = &own_values_;
 }
 
+bool Sieve::KeepCountingKeys(RowMask& mask) const {
+  const IndexedTable* table = scan_.table;
+  if (table == nullptr || table->columns[column_] || values_ == nullptr || !values_->bits.empty() || inverts_)
+    return false;
+  const auto row_of = [&](columns::Int128 key) {
+    return static_cast<uint64_t>(std::clamp<columns::Int128>(key - table->index->first_key(), 0, table->rows));
+  };
+  mask.KeepBetween(row_of(values_->low), row_of(columns::Int128{values_->high} + 1));
+  return true;
+}
+
+// The flags cover all the values of the units so far, so that no code needs a check of its range.
+void Sieve::AddFlags(const Column& column, size_t rows, simd::CodeTest& test) {
+  if (test.is_range() || !column.run_ends.empty() || !simd::PrefersFlags(column.width, test)) return;
+  const int64_t first = std::min(column.min(), flags_.empty() ? values_->low : first_flag_);
+  const int64_t last = std::max(column.max(), flags_.empty() ? values_->high : last_flag_);
+  const uint64_t span = static_cast<uint64_t>(last) - static_cast<uint64_t>(first);
+  if (flags_.empty() || first < first_flag_ || last > last_flag_) {
+    if (span >= kMaxFlags || span > kFlagsPerRow * rows) return;
+    const std::span<const uint64_t> words = values_->bits.subspan(values_->first_bit / 64);
+    flags_.assign(span + 1 + 2 * kFlagSlack, 0);
+    simd::SpreadBits(words.data(), words.size(),
+                     &flags_[kFlagSlack + (values_->low - first) - values_->first_bit % 64]);
+    first_flag_ = first;
+    last_flag_ = last;
+  }
+  test.flags = &flags_[kFlagSlack + (column.min() - first_flag_)];
+}
+
+std::optional<CodeChoice> Sieve::ChooseEntries(const Column& column, size_t rows) {
+  const auto entries = step_.kind == Step::Kind::kMatch ? scan_.EntryRowsOf(step_.relation, rows) : nullptr;
+  if (!entries) return std::nullopt;
+  const JoinSide& side = *scan_.sides[step_.relation];
+  if (entries->has_all && side.is_whole()) return CodeChoice{simd::CodeTest{0, column.max_code}};
+  if (column.max_code > kFlaggedEntriesPerRow * rows) return std::nullopt;
+  entry_flags_.resize(column.max_code + 1);
+  side.FlagPartnered(*entries, entry_flags_.size(), entry_flags_.data());
+  simd::CodeTest test{.high = column.max_code, .flags = entry_flags_.data()};
+  if (column.max_code >= kMaxEntriesAsBits) return CodeChoice{test};
+  code_bits_.assign(column.max_code / 64 + 1, 0);
+  for (size_t code = 0; code <= column.max_code; ++code)
+    code_bits_[code / 64] |= uint64_t{test.flags[code]} << code % 64;
+  CodeChoice choice = ChooseCodes(IntegerBits::Of(code_bits_, 0));
+  if (choice.test && !choice.test->is_range() && simd::PrefersFlags(column.width, *choice.test)) choice.test = test;
+  return choice;
+}
+
 bool Sieve::Apply(RowMask& mask, size_t& rows) {
+  if (KeepCountingKeys(mask)) {
+    rows = mask.Count();
+    return true;
+  }
   const Column& column = scan_.column(column_);
   if (!column.has_codes()) return false;
   std::optional<CodeChoice> choice;
   if (values_ != nullptr && column.encoding == Encoding::kOffsets) choice = ChooseValues(*values_, column);
+  if (choice && choice->test) AddFlags(column, rows, *choice->test);
+  if (search_ && column.encoding == Encoding::kDictionary) {
+    search_->Mark(column.strings, code_bits_);
+    choice = ChooseCodes(IntegerBits::Of(code_bits_, 0));
+  }
+  if (!choice) choice = ChooseEntries(column, rows);
   if (choice) choice->has_null = null_passes_;
   const bool tabulates = !choice;
   if (choice && inverts_) {
-    RowMask matching = mask;
-    matching.Keep(column, *choice);
-    mask.Remove(matching);
+    matching_ = mask;
+    matching_.Keep(column, *choice);
+    mask.Remove(matching_);
   } else {
     if (tabulates) choice = Tabulate(column, rows);
     if (!choice) return false;
-    mask.Keep(column, *choice);
+    const IndexedTable* table = scan_.table;
+    const bool has_index =
+        table != nullptr && table->value_index && choice->test && ValueIndex::Suits(column, *choice->test);
+    mask.Keep(column, *choice, has_index ? table->value_index(column_).get() : nullptr);
   }
   const size_t before = std::exchange(rows, mask.Count());
   passing_share_ += (static_cast<double>(rows) / static_cast<double>(before) - passing_share_) / 4;
@@ -149,7 +221,8 @@ void Sieve::TryEachCode(const Column& column) {
              .strings = column.strings};
   domain_scan_.rows = rows;
 
-  std::vector<uint64_t> bits(codes / 64 + 1);
+  std::vector<uint64_t>& bits = tried_bits_;
+  bits.assign(codes / 64 + 1, 0);
   null_code_passes_ = false;
   for (size_t first = 0; first < rows; first += kBatchRows) {
     domain_batch_.Changed(std::min(kBatchRows, rows - first));
@@ -162,7 +235,7 @@ void Sieve::TryEachCode(const Column& column) {
       if (code < codes) bits[code / 64] |= uint64_t{1} << (code % 64);
     }
   }
-  codes_ = IntegerBits::Of(std::move(bits), 0);
+  codes_ = IntegerBits::Of(bits, 0);
 }
 
 }  // namespace varve::exec::kernels

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "exec/kernels/terms.h"
+#include "exec/kernels/text_search.h"
 
 namespace varve::exec::kernels {
 
@@ -31,6 +32,12 @@ class Sieve {
 
  private:
   void FindValues();
+  // For a range of a joined table's keys that count up. Says whether the step was one.
+  bool KeepCountingKeys(RowMask& mask) const;
+  // Speeds up a test that was made from `values_`.
+  void AddFlags(const columns::Column& column, size_t rows, simd::CodeTest& test);
+  // The entries of a dictionary that have a partner, if their rows in the joined table are known.
+  std::optional<CodeChoice> ChooseEntries(const columns::Column& column, size_t rows);
   std::optional<CodeChoice> Tabulate(const columns::Column& column, size_t rows);
   void TryEachCode(const columns::Column& column);
 
@@ -43,8 +50,16 @@ class Sieve {
   // What passes, if that is known in advance. For an anti join, what does not.
   const IntegerBits* values_ = nullptr;
   IntegerBits own_values_;
+  std::vector<uint64_t> own_bits_;
+  std::optional<TextSearch> search_;
   bool null_passes_ = false;
   bool inverts_ = false;
+  RowMask matching_;
+  std::vector<uint8_t> flags_;  // For the values from `first_flag_` to `last_flag_`.
+  int64_t first_flag_ = 0;
+  int64_t last_flag_ = 0;
+  std::vector<uint8_t> entry_flags_;
+  std::vector<uint64_t> code_bits_;
 
   // A made-up unit that has each code of the column once, and then a NULL if the column has one.
   columns::Column domain_;
@@ -54,6 +69,7 @@ class Sieve {
   Terms domain_terms_{domain_scan_, false};
   Batch domain_batch_;
   Buffer positions_;
+  std::vector<uint64_t> tried_bits_;
   IntegerBits codes_;
   bool null_code_passes_ = false;
   bool fails_ = false;  // Some value raised an error, which perhaps no selected row has.

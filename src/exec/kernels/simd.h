@@ -18,10 +18,18 @@ struct Codes {
 
 // Passes the codes from `low` to `high`. With `bits`, only those whose bit (code - low + first_bit) is set.
 struct CodeTest {
+  bool Passes(uint64_t code) const {
+    if (flags != nullptr) return flags[code] != 0;
+    const uint64_t bit = code - low + first_bit;
+    return code - low <= high - low && (bits == nullptr || (bits[bit / 32] >> (bit % 32) & 1) != 0);
+  }
+  bool is_range() const { return bits == nullptr && flags == nullptr; }
+
   uint64_t low = 0;
   uint64_t high = 0;
   const uint32_t* bits = nullptr;
   uint32_t first_bit = 0;
+  const uint8_t* flags = nullptr;  // If set, it decides: 0 or 1 for every code of the column.
 };
 
 enum class Operation : uint8_t {
@@ -45,6 +53,10 @@ struct Bounds {
 
 // Clears, in words [begin, end) of `mask`, the bits of the rows whose codes fail.
 void KeepPassing(Codes codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end);
+// Whether such codes are tested faster by flags than by bits, while the flags stay in the cache.
+bool PrefersFlags(uint8_t width, const CodeTest& test);
+// Makes a flag of each bit.
+void SpreadBits(const uint64_t* bits, size_t words, uint8_t* flags);
 size_t CountBits(const uint64_t* mask, size_t words);
 // Lists the set bits from `word` on, and advances it, while a whole word still fits into `capacity`.
 size_t ListBits(const uint64_t* mask, size_t& word, size_t words, int64_t* out, size_t capacity);
@@ -53,8 +65,11 @@ size_t ListFlags(const int64_t* flags, int64_t wanted, size_t count, int64_t* ou
 
 // Reads no further than `count`.
 void Widen(Codes codes, bool is_signed, size_t count, int64_t* out);
-// out = base + step * codes[rows]
+// out = base + step * codes[rows], for rows that ascend strictly.
 void Gather(Codes codes, int64_t base, uint64_t step, const int64_t* rows, size_t count, int64_t* out);
+// The same for rows in any order, out of `size`.
+void GatherAnywhere(Codes codes, size_t size, int64_t base, uint64_t step, const int64_t* rows, size_t count,
+                    int64_t* out);
 // The same for a code a run. The rows ascend, and `run` is not past the run of the first.
 void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base, uint64_t step, const int64_t* rows,
                 size_t count, int64_t* out);

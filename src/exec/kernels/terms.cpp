@@ -4,6 +4,7 @@
 
 #include "exec/kernels/granule.h"
 #include "exec/kernels/operators.h"
+#include "exec/kernels/partners.h"
 
 namespace varve::exec::kernels {
 
@@ -13,72 +14,18 @@ using duckdb::Expression;
 using duckdb::Vector;
 using sql::kernels::Slot;
 
-// Finds the row of one relation for each row of a batch.
-class Partners {
- public:
-  Partners(Terms& terms, uint32_t relation) : terms_(terms), relation_(relation) {
-    if (relation == terms.scan().relation || probe_keys().size() != 1 || side().table().index->is_dense()) return;
-    memo_.emplace(terms, *probe_keys()[0], kEntriesPerRow);
-  }
-
-  const Integers& Get(const Batch& batch) {
-    if (stamp_ == batch.stamp) return rows_;
-    const auto carried = std::ranges::find(batch.rows, relation_, &Batch::Rows::relation);
-    if (carried == batch.rows.begin()) {
-      rows_ = {carried->numbers.get(), nullptr, 0, terms_.scan().rows - 1};
-    } else if (carried != batch.rows.end()) {
-      SetRows(carried->numbers.get(), true, batch.size);
-    } else if (const int64_t* found = Remembered(batch)) {
-      SetRows(found, true, batch.size);
-    } else {
-      SetRows(found_.get(), Find(terms_, batch, found_.get()), batch.size);
-    }
-    stamp_ = batch.stamp;
-    return rows_;
-  }
-
- private:
-  static constexpr uint64_t kEntriesPerRow = 4;
-
-  const JoinSide& side() const { return *terms_.scan().sides[relation_]; }
-  const std::vector<sql::ExpressionPtr>& probe_keys() const {
-    return terms_.scan().pipeline.relations[relation_].probe_keys;
-  }
-
-  bool Find(Terms& terms, const Batch& batch, int64_t* rows) {
-    key_.clear();
-    for (const sql::ExpressionPtr& part : probe_keys()) key_.push_back(terms.Get(*part).AsKeys(batch));
-    return side().Find(key_, batch.size, scratch_, rows);
-  }
-
-  const int64_t* Remembered(const Batch& batch) {
-    if (!memo_) return nullptr;
-    const int64_t* numbers = memo_->Get(batch, [&](Terms& terms, const Batch& missed, int64_t* results) {
-      Find(terms, missed, results);
-      simd::Scale(results, 1, 1, missed.size, results);
-    });
-    if (numbers == nullptr) return nullptr;
-    simd::Scale(numbers, 1, -1, batch.size, found_.get());
-    return found_.get();
-  }
-
-  void SetRows(const int64_t* found, bool may_miss, size_t count) {
-    rows_ = {found, nullptr, 0, std::max(side().table().rows, 1U) - 1};
-    if (!may_miss || !simd::Offsets(found, 0, side().table().rows, 0, count, room_.values.get())) return;
-    simd::Apply(simd::Operation::kLess, found, Repeated<0>(), count, room_.nulls.get());
-    rows_.values = room_.values.get();
-    rows_.nulls = room_.nulls.get();
-  }
-
-  Terms& terms_;
-  const uint32_t relation_;
-  std::optional<ColumnMemo> memo_;
-  std::vector<Keys> key_;
-  Buffer found_, scratch_;
-  IntegerRoom room_;
-  Integers rows_;
-  uint64_t stamp_ = 0;
-};
+std::shared_ptr<const EntryRows> Scan::EntryRowsOf(uint32_t joined, size_t wanted) const {
+  const std::vector<sql::ExpressionPtr>& key = pipeline.relations[joined].probe_keys;
+  const IndexedTable& side = sides[joined]->table();
+  if (origin == nullptr || !side.entry_rows || key.size() != 1 || !sql::kernels::IsSlot(*key[0])) return nullptr;
+  const Slot slot = Slot::Of(*key[0]);
+  if (slot.relation != relation || key[0]->return_type.InternalType() != duckdb::PhysicalType::VARCHAR) return nullptr;
+  const Column& dictionary = column(slot.column);
+  // A constant may be one that the file does not store.
+  if (dictionary.encoding != Encoding::kDictionary || dictionary.max_code == 0) return nullptr;
+  return side.entry_rows(
+      dictionary, {origin->file, origin->row_group, pipeline.relations[relation].columns[slot.column].id()}, wanted);
+}
 
 namespace {
 
@@ -235,10 +182,11 @@ sql::ExpressionPtr BranchNumber(const Expression& expression) {
 
 // Encloses the values of ascending rows without reading them.
 simd::Bounds ZoneBounds(const Column& column, const Integers& rows, size_t count) {
+  if (column.zones.empty()) return {column.min(), column.max()};
   uint64_t min = column.max_code;
   uint64_t max = 0;
   const size_t last = rows.values[count - 1] / columns::kZoneRows;
-  for (size_t zone = rows.values[0] / columns::kZoneRows; zone <= last && !column.zones.empty(); ++zone) {
+  for (size_t zone = rows.values[0] / columns::kZoneRows; zone <= last; ++zone) {
     min = std::min(min, column.zones[zone].min_code);
     max = std::max(max, column.zones[zone].max_code);
   }

@@ -9,6 +9,7 @@
 #include "exec/kernels/join_side.h"
 #include "exec/kernels/memo.h"
 #include "exec/kernels/term.h"
+#include "exec/kernels/value_ids.h"
 #include "sql/kernels/pipeline.h"
 
 namespace varve::exec::kernels {
@@ -19,8 +20,10 @@ using JoinSides = std::vector<std::shared_ptr<const JoinSide>>;
 // Where terms get their columns: the current unit of one relation, and the sides that it is joined to.
 struct Scan {
   const columns::Column& ColumnAt(sql::kernels::Slot slot) const {
-    return slot.relation == relation ? column(slot.column) : *sides[slot.relation]->table().columns[slot.column];
+    return slot.relation == relation ? column(slot.column) : sides[slot.relation]->table().column(slot.column);
   }
+  // If a relation's key is a column of this unit with a dictionary, and `wanted` rows repay it. Else null.
+  std::shared_ptr<const EntryRows> EntryRowsOf(uint32_t joined, size_t wanted) const;
 
   duckdb::ClientContext& context;
   const sql::kernels::Pipeline& pipeline;
@@ -28,7 +31,9 @@ struct Scan {
   uint32_t relation = 0;
   std::function<const columns::Column&(uint32_t)> column;
   uint32_t rows = 0;
-  uint64_t unit = 1;  // Counts up.
+  uint64_t unit = 1;                     // Counts up.
+  const IndexedTable* table = nullptr;   // If the unit is a whole joined table.
+  const ColumnOrigin* origin = nullptr;  // If it is a row group. It names no column.
 };
 
 class Partners;

@@ -15,15 +15,17 @@ using columns::Column;
 using duckdb::FlatVector;
 using duckdb::Vector;
 
-void ReadScaled(const Column& column, int64_t base, uint64_t step, const int64_t* rows, size_t count, Buffer& room) {
+void ReadScaled(const Column& column, int64_t base, uint64_t step, const Integers& rows, size_t count, Buffer& room) {
   const simd::Codes codes{column.data, column.width};
   if (column.width == 0) {
     room.Fill(base, count);
-  } else if (column.run_ends.empty()) {
-    simd::Gather(codes, base, step, rows, count, room.get());
+  } else if (!column.run_ends.empty()) {
+    const size_t run = column.zones[rows.values[0] / columns::kZoneRows].first_run;
+    simd::GatherRuns(codes, column.run_ends.data(), run, base, step, rows.values, count, room.get());
+  } else if (rows.ascends) {
+    simd::Gather(codes, base, step, rows.values, count, room.get());
   } else {
-    const size_t run = column.zones[rows[0] / columns::kZoneRows].first_run;
-    simd::GatherRuns(codes, column.run_ends.data(), run, base, step, rows, count, room.get());
+    simd::GatherAnywhere(codes, column.rows, base, step, rows.values, count, room.get());
   }
 }
 
@@ -74,17 +76,23 @@ const int64_t* ReadNulls(const Column& column, const Integers& rows, size_t coun
 }
 
 Integers ReadCodes(const Column& column, const Integers& rows, size_t count, IntegerRoom& room) {
-  ReadScaled(column, 0, 1, rows.values, count, room.values);
+  ReadScaled(column, 0, 1, rows, count, room.values);
   return {room.values.get(), ReadNulls(column, rows, count, room.nulls), 0, static_cast<int64_t>(column.max_code)};
 }
 
 Integers ReadIntegers(const Column& column, const Integers& rows, size_t count, IntegerRoom& room) {
   if (column.encoding == columns::Encoding::kPlain) {
-    ReadScaled(column, 0, 1, rows.values, count, room.values);
+    ReadScaled(column, 0, 1, rows, count, room.values);
     return {room.values.get(), ReadNulls(column, rows, count, room.nulls), INT64_MIN, INT64_MAX};
   }
-  ReadScaled(column, column.base, column.step, rows.values, count, room.values);
+  ReadScaled(column, column.base, column.step, rows, count, room.values);
   return {room.values.get(), ReadNulls(column, rows, count, room.nulls), column.min(), column.max()};
+}
+
+const int64_t* ReadDistances(const Column& column, int64_t from, const Integers& rows, size_t count, Buffer& room) {
+  const uint64_t base = static_cast<uint64_t>(column.base) - static_cast<uint64_t>(from);
+  ReadScaled(column, static_cast<int64_t>(base), column.step, rows, count, room);
+  return room.get();
 }
 
 void ReadVector(const Column& column, const Integers& rows, size_t count, IntegerRoom& scratch, Vector& out) {
@@ -92,7 +100,7 @@ void ReadVector(const Column& column, const Integers& rows, size_t count, Intege
     return ToVector(ReadIntegers(column, rows, count, scratch), count, out);
   }
   if (column.encoding == columns::Encoding::kDictionary) {
-    ReadScaled(column, 0, 1, rows.values, count, scratch.values);
+    ReadScaled(column, 0, 1, rows, count, scratch.values);
     ReadStrings(column.strings, scratch.values.get(), count, out);
   } else if (out.GetType().InternalType() == duckdb::PhysicalType::VARCHAR) {
     ReadStrings(column.strings, rows.values, count, out);

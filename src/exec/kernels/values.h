@@ -34,6 +34,9 @@ const int64_t* ReadNulls(const columns::Column& column, const Integers& rows, si
 Integers ReadCodes(const columns::Column& column, const Integers& rows, size_t count, IntegerRoom& room);
 // For a column of offsets or of doubles.
 Integers ReadIntegers(const columns::Column& column, const Integers& rows, size_t count, IntegerRoom& room);
+// For a column of offsets: each value less `from`, with no regard to NULLs.
+const int64_t* ReadDistances(const columns::Column& column, int64_t from, const Integers& rows, size_t count,
+                             Buffer& room);
 // Strings point into the column.
 void ReadVector(const columns::Column& column, const Integers& rows, size_t count, IntegerRoom& scratch,
                 duckdb::Vector& out);

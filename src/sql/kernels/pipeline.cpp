@@ -21,9 +21,6 @@ using duckdb::LogicalType;
 
 // Inlining projections can make expressions exponentially larger.
 constexpr size_t kMaxExpressionNodes = 20'000;
-// A larger table is not indexed whole: DuckDB filters it first.
-constexpr uint64_t kMaxWholeTableRows = 4 << 20;
-
 // Indexing more rows for one query gains nothing over DuckDB's join, which can also spill.
 constexpr uint64_t kMaxComputedRows = 1 << 20;
 
@@ -256,7 +253,7 @@ class Analysis {
     const size_t known = relations().size();
     try {
       Rows side = Walk(op);
-      bool fits = RowsInFiles(*AsTableScan(*relations()[side.relation].scan)) <= kMaxWholeTableRows;
+      bool fits = RowsInFiles(*AsTableScan(*relations()[side.relation].scan)) <= INT32_MAX;
       for (const duckdb::JoinCondition* key : keys) {
         ExpressionPtr column = Inline(*key->right, side);
         StripWidening(column);

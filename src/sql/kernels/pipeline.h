@@ -85,6 +85,9 @@ struct Pipeline {
 // Gives the reason if the kernels cannot run all of `root`, whose leftmost leaf is the driving scan.
 std::expected<Pipeline, std::string> MakePipeline(duckdb::LogicalOperator& root);
 
+// What a worker keeps of joined tables, out of its memory for operators.
+inline uint64_t RoomForLookUps(uint64_t operator_bytes) { return operator_bytes / 3; }
+
 // Whether two values are equal exactly if their bytes are.
 bool EqualsByBytes(const duckdb::LogicalType& type);
 // Held as an integer that always fits an int64_t.

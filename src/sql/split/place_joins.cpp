@@ -3,12 +3,12 @@
 
 #include <algorithm>
 
-#include "sql/kernels/choice.h"
 #include "sql/kernels/pipeline.h"
 #include "sql/plan/statement_state.h"
 #include "sql/split/cardinality.h"
 #include "sql/split/estimates.h"
 #include "sql/split/join_sides.h"
+#include "sql/split/look_ups.h"
 #include "sql/split/mobility.h"
 #include "sql/split/placer.h"
 
@@ -21,7 +21,6 @@ using duckdb::LogicalOperatorType;
 
 // A side within this share of the limit is always worth repeating; a larger one only as a look-up.
 constexpr uint64_t kSmallShare = 16;
-constexpr uint64_t kMinDrivingRatio = 16;
 // Building this many rows, on all workers together, costs about as much as one more stage.
 constexpr uint64_t kRowsPerStage = 500'000;
 // Shuffling a row costs about as much as building this many.
@@ -37,14 +36,8 @@ size_t ChooseFirstSide(LogicalOperator& join) {
   return join.children[0]->estimated_cardinality / ratio < join.children[1]->estimated_cardinality ? 0 : 1;
 }
 
-// Whether the fused kernels can look `side` up in indexes of whole tables, which workers keep from query to query.
-bool IsLookUp(duckdb::ClientContext& context, LogicalOperator& join, size_t side) {
-  if (!kernels::IsAllowed(context) || join.type != LogicalOperatorType::LOGICAL_COMPARISON_JOIN) return false;
-  if (side == 0) SwapSides(join);
-  const auto pipeline = kernels::MakePipeline(join);
-  if (side == 0) SwapSides(join);
-  return pipeline && std::ranges::all_of(pipeline->relations, &kernels::Relation::scan);
-}
+// What the warehouse's smallest worker keeps of joined tables.
+uint64_t RoomOnWorkers(duckdb::ClientContext&) { return kernels::RoomForLookUps(uint64_t{4} << 30); }
 
 // Rows that an outer join fills with NULLs are not where their keys would be.
 Partitioning AfterJoin(JoinType type, Partitioning left, Partitioning right) {
@@ -62,37 +55,50 @@ Distribution Placer::PlaceJoin(LogicalOperator& join) {
   if (const std::optional<size_t> side = FindRepeatedSide(join)) {
     PruneByRepeatedSide(join, *side);
     if (const Distribution driving = PlaceChild(join, 1 - *side)) {
+      // The other side may have turned out to need a shuffle, after which nothing is looked up.
+      const bool is_large = EstimateWork(*join.children[*side]) >= options_.repeated_bytes;
+      if (is_large && IsSelfContained(join) && !IsLookUp(context_, join, *side))
+        return PlaceJoinInSteps(join, 1 - *side, driving);
       if (*side == 0) SwapSides(join);
       return driving;
     }
     return Gather(join.children[*side], PlaceChild(join, *side));
   }
   if (!IsSelfContained(join)) return PlaceOnCoordinator(join);
-  return PlaceJoinInSteps(join, ChooseFirstSide(join));
+  const size_t first = ChooseFirstSide(join);
+  return PlaceJoinInSteps(join, first, PlaceChild(join, first));
 }
 
 std::optional<size_t> Placer::FindRepeatedSide(LogicalOperator& join) {
   join.ResolveOperatorTypes();
   const std::array work = {EstimateWork(*join.children[0]), EstimateWork(*join.children[1])};
-  const size_t smaller = work[0] < work[1] ? 0 : 1;
-  for (const size_t side : {smaller, 1 - smaller}) {
+  const auto may_repeat = [&](size_t side) {
     LogicalOperator& other = *join.children[1 - side];
-    if (!DistributesOver(join, 1 - side) || !InvolvesWorkers(other) || work[side] >= options_.repeated_bytes) continue;
+    if (!DistributesOver(join, 1 - side) || !InvolvesWorkers(other) || options_.repeated_bytes == 0) return false;
     // A side that boils much input down to a few rows ends on the coordinator, however much it reads.
-    if (IsSurelySmall(other) && *BoundRows(other) * EstimateRowBytes(other.types) < work[1 - side] / kSmallShare)
-      continue;
-    // Workers keep a table's index, but each of them applies its filters anew.
-    const auto is_cheap_look_up = [&] {
-      return side == smaller && IsLookUp(context_, join, side) &&
-             (!DropsRows(*join.children[side]) || work[side] * CountWorkers() * kMinDrivingRatio <= work[1 - side]);
-    };
-    const bool cheap = work[side] <= options_.repeated_bytes / kSmallShare || is_cheap_look_up();
-    if (cheap && IsRepeatable(context_, *join.children[side])) return side;
+    const bool other_ends =
+        IsSurelySmall(other) && *BoundRows(other) * EstimateRowBytes(other.types) < work[1 - side] / kSmallShare;
+    return !other_ends && IsRepeatable(context_, *join.children[side]);
+  };
+  const auto is_small = [&](size_t side) { return work[side] <= options_.repeated_bytes / kSmallShare; };
+  const auto is_cheap_look_up = [&](size_t side) {
+    return IsCheapLookUp(context_, join, side, CountWorkers(), RoomOnWorkers(context_));
+  };
+
+  const size_t smaller = work[0] < work[1] ? 0 : 1;
+  const std::array rows = {RowsOfLargestTable(*join.children[0]), RowsOfLargestTable(*join.children[1])};
+  const size_t dimension = rows[0] < rows[1] ? 0 : 1;
+  if (rows[0] != rows[1] && rows[dimension] != 0 && may_repeat(dimension)) {
+    if ((dimension == smaller && is_small(dimension)) || is_cheap_look_up(dimension)) return dimension;
+  }
+  for (const size_t side : {smaller, 1 - smaller}) {
+    if (work[side] >= options_.repeated_bytes || !may_repeat(side)) continue;
+    if (is_small(side) || (side == smaller && rows[0] == rows[1] && is_cheap_look_up(side))) return side;
   }
   return std::nullopt;
 }
 
-Distribution Placer::PlaceJoinInSteps(LogicalOperator& join, size_t first) {
+Distribution Placer::PlaceJoinInSteps(LogicalOperator& join, size_t first, const Distribution& placed) {
   const size_t second = 1 - first;
   std::array<Keys, 2> keys = FindJoinKeys(join);
   if (MobilityOf(context_, join) != Mobility::kRepeatable) keys = {};
@@ -109,7 +115,7 @@ Distribution Placer::PlaceJoinInSteps(LogicalOperator& join, size_t first) {
     inputs[side] = Materialize(child, inputs[side], keys[side]);
   };
 
-  inputs[first] = PlaceChild(join, first);
+  inputs[first] = placed;
   const bool could_spread = DistributesOver(join, second) || !keys[first].empty();
   const bool small =
       !DistributesOver(join, second) && IsSurelySmall(*join.children[0]) && IsSurelySmall(*join.children[1]);

@@ -63,7 +63,8 @@ class Placer {
 
   // place_joins.cpp
   Distribution PlaceJoin(duckdb::LogicalOperator& join);
-  Distribution PlaceJoinInSteps(duckdb::LogicalOperator& join, size_t first);
+  // Side `first` has been `placed`.
+  Distribution PlaceJoinInSteps(duckdb::LogicalOperator& join, size_t first, const Distribution& placed);
   std::optional<size_t> FindRepeatedSide(duckdb::LogicalOperator& join);
   bool FitsEveryWorker(duckdb::LogicalOperator& op) const;
   bool IsBroadcastCheaper(duckdb::LogicalOperator& side, duckdb::LogicalOperator& other);

@@ -42,6 +42,10 @@ inline constexpr const char* kFusedTables = R"(
     'c' || pick(i, 38, 30) AS name, pick(i, 39, 7) - 3 AS number FROM range(90) t(i);
   CREATE TABLE sparse AS SELECT i * 1000003 AS id, maybe(i, 40, 'kind ' || i % 4) AS text, 'c' || i AS name,
     i % 9 AS number FROM range(40) t(i);
+  CREATE TABLE gaps AS SELECT (i * 37 % 257 - 9)::INTEGER AS id, maybe(i, 45, 'kind ' || i // 40) AS text,
+    maybe(i, 46, 'note ' || i) AS name, maybe(i, 47, i // 130 * 6 + i % 2 * 3) AS number FROM range(180) t(i);
+  CREATE TABLE crowd AS SELECT (i * 7919 % 20011)::INTEGER AS id, maybe(i, 48, 'kind ' || pick(i, 49, 5)) AS text,
+    'c' || i AS name, maybe(i, 50, pick(i, 51, 600)) AS number FROM range(16500) t(i);
   CREATE TABLE nobody AS FROM items LIMIT 0;
 )";
 
@@ -74,7 +78,9 @@ class FusedQueries {
   std::string OneOf(const std::vector<std::string>& choices) { return choices[Below(choices.size())]; }
   std::string Integer() { return OneOf(integers_); }
   std::string Text() { return OneOf(texts_); }
-  std::string Table() { return Below(25) == 0 ? "nobody" : OneOf({"items", "items", "shuffled", "twins", "sparse"}); }
+  std::string Table() {
+    return Below(25) == 0 ? "nobody" : OneOf({"items", "items", "shuffled", "twins", "sparse", "gaps", "crowd"});
+  }
 
   std::string Side() {
     switch (Below(9)) {
@@ -100,7 +106,7 @@ class FusedQueries {
         OneOf({Integer() + " = $.id", integers_.back() + " = $.id", integers_.back() + " = $.id", "f.item = $.id",
                "f.run = $.id", "f.sparse = $.id", "f.code = $.name", Integer() + " IS NOT DISTINCT FROM $.id",
                "f.run = $.id AND f.tiny = $.number", "f.wide % 100 = $.id", "f.code = $.name AND f.null_run = $.id",
-               "f.item = $.id AND f.tiny < $.number"});
+               "f.item = $.id AND f.tiny < $.number", "f.wide = $.id", "f.wide // 9 = $.id", "f.note = $.name"});
     const std::string side = Side();
     if (kind.empty() || kind == "LEFT") {
       integers_.insert(integers_.end(), 4, alias + ".number");
@@ -153,9 +159,9 @@ class FusedQueries {
             "{} {} IN ({})", Integer(), OneOf({"", "NOT"}),
             OneOf({"1, 5", "0, 2, 3, 5, 10, 45, 299", "1, 2, 3, 4, 5, NULL", "SELECT id FROM " + Side()}));
       case 4:
-        return Text() +
-               OneOf({" = 'web'", " <> 'kind 1'", " LIKE '%1%'", " LIKE '%1n%'", " NOT LIKE '%e 12%'", " < 'kind 3'",
-                      " IS NULL", " IN ('', 'c1', 'c2', 'store', 'kind 2', 'note 5')", " IS DISTINCT FROM 'c7'"});
+        return Text() + OneOf({" = 'web'", " <> 'kind 1'", " LIKE '%1%'", " LIKE '%1n%'", " NOT LIKE '%e 12%'",
+                               " < 'kind 3'", " >= 'note 5'", " <= 'c2'", " > ''", " LIKE 'note 1%'", " IS NULL",
+                               " IN ('', 'c1', 'c2', 'store', 'kind 2', 'note 5')", " IS DISTINCT FROM 'c7'"});
       case 5:
         return Number(0) + OneOf({" IS NULL", " IS NOT NULL", " % 3 = 1"});
       case 6:

@@ -47,7 +47,8 @@ class FusedTest : public ::testing::Test {
   FusedTest() {
     warehouse_.Plain(kFusedTables);
     warehouse_.Load("f", 5000);
-    for (const char* table : {"items", "shuffled", "twins", "sparse", "nobody"}) warehouse_.Load(table, 130);
+    for (const char* table : {"items", "shuffled", "twins", "sparse", "gaps", "nobody"}) warehouse_.Load(table, 130);
+    warehouse_.Load("crowd", 7000);
   }
   ~FusedTest() override { hwy::SetSupportedTargetsForTest(0); }
 
@@ -55,6 +56,7 @@ class FusedTest : public ::testing::Test {
     const Schedule schedule{.workers = 1 + schedule_seed_ % 2, .threads_per_worker = 2, .seed = schedule_seed_};
     sql::StatementContext context = warehouse_.NewContext(std::make_shared<LocalExchange>(*executor_, schedule));
     context.settings = {{sql::kernels::kSetting, fused ? "on" : "off"}, {sql::kTimeZoneSetting, time_zone_}};
+    if (reuses_) context.settings["result_reuse"] = "on";
     return context;
   }
 
@@ -90,6 +92,7 @@ class FusedTest : public ::testing::Test {
   std::unique_ptr<sql::Engine> engine_ = warehouse_.NewEngine();
   std::unique_ptr<exec::Executor> executor_ = warehouse_.NewExecutor();
   uint64_t schedule_seed_ = 0;
+  bool reuses_ = false;
   std::string time_zone_ = "UTC";
 };
 
@@ -104,6 +107,7 @@ TEST_F(FusedTest, RandomQueriesAgreeWithTheGeneralPathOnEveryInstructionSet) {
     SCOPED_TRACE(fmt::format("seed {}: {}", seed, text));
     hwy::SetSupportedTargetsForTest(targets[seed % targets.size()]);
     schedule_seed_ = seed;
+    reuses_ = seed % 4 < 2;
     time_zone_ = seed % 5 < 2 ? "UTC" : seed % 5 < 4 ? "Europe/Berlin" : "Asia/Kathmandu";
     const Outcome general = Run(text, false);
     const Outcome fused = Run(text, true);
@@ -146,6 +150,34 @@ TEST_F(FusedTest, ASideThatDoesNotFitInMemoryGoesToTheGeneralPath) {
   const std::vector<Row> expected = Run(text, false).value();
   executor_ = warehouse_.NewExecutor(40 << 20);
   EXPECT_TRUE(Agree(Run(text, true), expected));
+}
+
+// Large enough to be read, reordered and hashed on several threads.
+TEST_F(FusedTest, LargeSidesAgreeForEveryKindOfKey) {
+  warehouse_.Plain(R"(
+    CREATE TABLE big AS SELECT i AS counting, i * 7919 % 400009 AS permuted, i * 1000003 AS scattered, i // 2 AS twice,
+      'note ' || i AS text, (i::HUGEINT << 70)::DECIMAL(38) AS long, maybe(i, 1, 'kind ' || pick(i, 2, 8)) AS kind,
+      pick(i, 3, 3000) AS town, maybe(i, 4, i / 8) AS score FROM range(300000) t(i);
+    CREATE TABLE facts AS SELECT maybe(i, 5, pick(i, 6, 9000) * 37) AS key, key * 1000003 AS far, 'note ' || key AS word,
+      (key::HUGEINT << 70)::DECIMAL(38) AS far_long, pick(i, 7, 3000) AS place FROM range(310000) t(i))");
+  warehouse_.Load("big", 70001);
+  warehouse_.Load("facts", 100000);
+  engine_ = warehouse_.NewEngine({.repeated_bytes = 1});
+  for (const char* key : {"key = counting", "key = permuted", "far = scattered", "key = twice", "word = text",
+                          "far_long = long", "key = twice AND place = town"}) {
+    for (const char* filter : {"true", "kind = 'kind 3'", "town IN (5, 900, 2000) AND counting > 777"}) {
+      const std::string text = fmt::format(
+          "SELECT kind, count(*), max(text), sum(score), sum(counting + permuted) FROM facts JOIN big ON {} AND {} "
+          "GROUP BY 1",
+          key, filter);
+      ASSERT_FALSE(Explain(text).contains("Fragment 2")) << Explain(text);
+      const std::vector<Row> expected = Run(text, false).value();
+      for (const bool reuses : {false, true, true}) {
+        reuses_ = reuses;
+        EXPECT_TRUE(Agree(Run(text, true), expected)) << text;
+      }
+    }
+  }
 }
 
 // Both paths share the sets, so here DuckDB is the oracle.

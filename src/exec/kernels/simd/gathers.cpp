@@ -1,5 +1,6 @@
 // Reading columns and tables at given places.
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 
@@ -26,46 +27,95 @@ void Widen(Codes codes, bool is_signed, size_t count, int64_t* out) {
   });
 }
 
-// out = base + table[keys]. Neighbouring keys are often consecutive or equal, and then take one load. Otherwise scalar
-// loads are as fast as the gather instructions.
+template <typename T>
+HWY_INLINE int64_t Plus(int64_t base, T code) {
+  return static_cast<int64_t>(static_cast<uint64_t>(base) + code);
+}
+
+// out = base + table[keys]. Scalar loads are as fast as the gather instructions.
+template <typename T>
+HWY_INLINE void GatherEach(const T* table, int64_t base, const int64_t* HWY_RESTRICT keys, size_t count,
+                           int64_t* HWY_RESTRICT out) {
+  HWY_UNROLL(8)
+  for (size_t i = 0; i < count; ++i) out[i] = Plus(base, table[keys[i]]);
+}
+
+// Whether the keys at two places come in runs, or count up.
+HWY_INLINE bool LieTogether(const int64_t* keys, size_t count) {
+  const auto lie_together = [&](size_t i) HWY_ATTR {
+    const auto distances = hn::Sub(hn::LoadU(kWide, keys + i), hn::Set(kWide, keys[i]));
+    return hn::AllTrue(kWide, hn::Eq(distances, hn::Zero(kWide))) ||
+           hn::AllTrue(kWide, hn::Eq(distances, hn::Iota(kWide, 0)));
+  };
+  return count >= 4 * kLanes && lie_together(count / 4) && lie_together(count / 2);
+}
+
+// The same, where neighbouring keys that are consecutive or equal take one load.
 template <typename T>
 HWY_INLINE void GatherFrom(const T* table, int64_t base, const int64_t* HWY_RESTRICT keys, size_t count,
                            int64_t* HWY_RESTRICT out) {
-  const auto read = [&](size_t i) { return static_cast<int64_t>(static_cast<uint64_t>(base) + table[keys[i]]); };
   size_t i = 0;
-  for (; i + kLanes <= count; i += kLanes) {
+  for (const size_t end = LieTogether(keys, count) ? count : 0; i + kLanes <= end; i += kLanes) {
     const auto distances = hn::Sub(hn::LoadU(kWide, keys + i), hn::Set(kWide, keys[i]));
     if (hn::AllTrue(kWide, hn::Eq(distances, hn::Iota(kWide, 0)))) {
       hn::StoreU(hn::Add(LoadWidened(kWide, table + keys[i]), hn::Set(kWide, base)), kWide, out + i);
     } else if (hn::AllTrue(kWide, hn::Eq(distances, hn::Zero(kWide)))) {
-      hn::StoreU(hn::Set(kWide, read(i)), kWide, out + i);
+      hn::StoreU(hn::Set(kWide, Plus(base, table[keys[i]])), kWide, out + i);
     } else {
-      HWY_UNROLL(8)
-      for (size_t lane = 0; lane < kLanes; ++lane) out[i + lane] = read(i + lane);
+      GatherEach(table, base, keys + i, kLanes, out + i);
     }
   }
-  for (; i < count; ++i) out[i] = read(i);
+  GatherEach(table, base, keys + i, count - i, out + i);
 }
 
-// Asking for scattered rows all at once lets their cache misses overlap.
+// The same for rows that are seldom in the cache. Asking early lets more misses overlap than the processor would.
 template <typename T>
-HWY_INLINE void PrefetchRows(const T* codes, const int64_t* rows, size_t count) {
-  constexpr size_t kStride = 8;
-  if (const int64_t span = rows[count - 1] - rows[0]; span < static_cast<int64_t>(4 * count)) {
-    for (int64_t row = 0; row <= span; row += kLineBytes / sizeof(T)) PrefetchAhead(codes + rows[0] + row);
-    return;
+HWY_INLINE void GatherFar(const T* table, int64_t base, const int64_t* HWY_RESTRICT rows, size_t count,
+                          int64_t* HWY_RESTRICT out) {
+  constexpr size_t kAhead = 128;
+  const size_t ahead = std::min(kAhead, count);
+  for (size_t i = 0; i < ahead; ++i) __builtin_prefetch(table + rows[i], 0, 2);
+  HWY_UNROLL(4)
+  for (size_t i = 0; i + ahead < count; ++i) {
+    __builtin_prefetch(table + rows[i + ahead], 0, 2);
+    out[i] = Plus(base, table[rows[i]]);
   }
-  for (size_t i = 0; i + kStride <= count; i += kStride) {
-    __builtin_prefetch(codes + rows[i], 0, 2);
-    if (rows[i + kStride - 1] - rows[i] < static_cast<int64_t>(2 * kStride)) continue;
-    HWY_UNROLL(8)
-    for (size_t next = 1; next < kStride; ++next) __builtin_prefetch(codes + rows[i + next], 0, 2);
+  GatherEach(table, base, rows + count - ahead, ahead, out + count - ahead);
+}
+
+template <typename T>
+HWY_INLINE void GatherAscending(const T* codes, int64_t base, const int64_t* rows, size_t count, int64_t* out) {
+  constexpr size_t kLineRows = kLineBytes / sizeof(T);
+  const size_t span = rows[count - 1] - rows[0] + 1;
+  const T* first = codes + rows[0];
+  if (span == count) {
+    size_t i = 0;
+    for (; i + kLineRows <= count; i += kLineRows) {
+      PrefetchAhead(first + i);
+      HWY_UNROLL(8)
+      for (size_t at = i; at < i + kLineRows; at += kLanes) {
+        hn::StoreU(hn::Add(LoadWidened(kWide, first + at), hn::Set(kWide, base)), kWide, out + at);
+      }
+    }
+    for (; i < count; ++i) out[i] = Plus(base, first[i]);
+  } else if (span < 4 * count) {
+    for (size_t row = 0; row < span; row += kLineRows) PrefetchAhead(first + row);
+    GatherFrom(codes, base, rows, count, out);
+  } else {
+    LieTogether(rows, count) ? GatherFrom(codes, base, rows, count, out) : GatherFar(codes, base, rows, count, out);
   }
 }
 
 void Gather(Codes codes, int64_t base, uint64_t step, const int64_t* rows, size_t count, int64_t* out) {
+  WithCodes(codes, [&](const auto* data) HWY_ATTR { GatherAscending(data, step == 1 ? base : 0, rows, count, out); });
+  if (step != 1) simd::Scale(out, static_cast<int64_t>(step), base, count, out);
+}
+
+void GatherAnywhere(Codes codes, size_t size, int64_t base, uint64_t step, const int64_t* rows, size_t count,
+                    int64_t* out) {
+  constexpr size_t kCachedBytes = 512 << 10;
   WithCodes(codes, [&](const auto* data) HWY_ATTR {
-    PrefetchRows(data, rows, count);
+    if (size * codes.width > kCachedBytes) return GatherFar(data, step == 1 ? base : 0, rows, count, out);
     GatherFrom(data, step == 1 ? base : 0, rows, count, out);
   });
   if (step != 1) simd::Scale(out, static_cast<int64_t>(step), base, count, out);
@@ -147,6 +197,7 @@ namespace varve::exec::kernels::simd {
 
 HWY_EXPORT(Widen);
 HWY_EXPORT(Gather);
+HWY_EXPORT(GatherAnywhere);
 HWY_EXPORT(GatherRuns);
 HWY_EXPORT(GatherClearBits);
 HWY_EXPORT(LookUpNarrow);
@@ -157,6 +208,10 @@ void Widen(Codes codes, bool is_signed, size_t count, int64_t* out) {
 }
 void Gather(Codes codes, int64_t base, uint64_t step, const int64_t* rows, size_t count, int64_t* out) {
   HWY_DYNAMIC_DISPATCH(Gather)(codes, base, step, rows, count, out);
+}
+void GatherAnywhere(Codes codes, size_t size, int64_t base, uint64_t step, const int64_t* rows, size_t count,
+                    int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(GatherAnywhere)(codes, size, base, step, rows, count, out);
 }
 void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base, uint64_t step, const int64_t* rows,
                 size_t count, int64_t* out) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bit>
+#include <cstring>
 
 #include "exec/kernels/simd/targets.h"
 
@@ -15,20 +16,27 @@ HWY_BEFORE_NAMESPACE();
 namespace varve::exec::kernels::simd::HWY_NAMESPACE {  // NOLINT(modernize-concat-nested-namespaces)
 namespace {
 
-// `test_vector` judges the `lanes` codes at a pointer. A word with few rows left is tested row by row.
-template <typename T, typename TestVector>
-HWY_INLINE void KeepWords(const T* codes, const CodeTest test, uint64_t* mask, size_t begin, size_t end, size_t lanes,
-                          int few, const TestVector& test_vector) {
+constexpr bool kPermutesWords = HWY_TARGET <= HWY_AVX3 && HWY_ARCH_X86;
+// A pair of vectors holds this many bits.
+constexpr size_t kPairBits = 2 * kLanes * kWordBits;
+constexpr size_t kMostPairs = 8;
+
+// `test_vector` judges the `kRows` codes at a pointer. A word with `few` rows left is tested row by row.
+template <size_t kRows, typename T, typename TestVector>
+HWY_INLINE void KeepWords(const T* codes, const CodeTest test, uint64_t* mask, size_t begin, size_t end, int few,
+                          const TestVector& test_vector) {
   for (size_t word = begin; word < end; ++word) {
     const T* first = codes + word * kWordBits;
     uint64_t passed = 0;
-    // A last word may reach past the readable codes.
-    if (std::popcount(mask[word]) <= few || (sizeof(T) > 1 && word + 1 == end && mask[word] >> (kWordBits - 1) == 0)) {
+    // A last word may reach past the codes.
+    if (std::popcount(mask[word]) <= few || (word + 1 == end && mask[word] >> (kWordBits - 1) == 0)) {
       for (uint64_t rest = mask[word]; rest != 0; rest &= rest - 1) {
         const int row = std::countr_zero(rest);
         const uint64_t offset = first[row] - test.low;
         uint64_t passes = offset <= test.high - test.low;
-        if (test.bits != nullptr) {
+        if (test.flags != nullptr) {
+          passes = test.flags[first[row]];
+        } else if (test.bits != nullptr) {
           const uint64_t bit = passes != 0 ? offset + test.first_bit : 0;
           passes &= test.bits[bit / 32] >> (bit % 32);
         }
@@ -36,9 +44,10 @@ HWY_INLINE void KeepWords(const T* codes, const CodeTest test, uint64_t* mask, s
       }
     } else {
       constexpr size_t kLineRows = kLineBytes / sizeof(T);
+      HWY_UNROLL(8)
       for (size_t row = 0; row < kWordBits; row += kLineRows) PrefetchAhead(first + row);
-      HWY_UNROLL(4)
-      for (size_t row = 0; row < kWordBits; row += lanes) passed |= test_vector(first + row) << row;
+      HWY_UNROLL(8)
+      for (size_t row = 0; row < kWordBits; row += kRows) passed |= test_vector(first + row) << row;
     }
     mask[word] &= passed;
   }
@@ -46,48 +55,130 @@ HWY_INLINE void KeepWords(const T* codes, const CodeTest test, uint64_t* mask, s
 
 template <typename T>
 void KeepInRange(const T* codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end) {
-  const hn::ScalableTag<T> tag;
-  const auto low = hn::Set(tag, static_cast<T>(test.low));
-  const auto span = hn::Set(tag, static_cast<T>(test.high - test.low));
-  KeepWords(codes, test, mask, begin, end, hn::Lanes(tag), 0,
-            [&](const T* at) { return hn::BitsFromMask(tag, hn::Le(hn::Sub(hn::LoadU(tag, at), low), span)); });
+  constexpr hn::ScalableTag<T> kTag;
+  const auto low = hn::Set(kTag, static_cast<T>(test.low));
+  const auto span = hn::Set(kTag, static_cast<T>(test.high - test.low));
+  KeepWords<hn::MaxLanes(kTag)>(codes, test, mask, begin, end, 0, [&](const T* at) HWY_ATTR {
+    return hn::BitsFromMask(kTag, hn::Le(hn::Sub(hn::LoadU(kTag, at), low), span));
+  });
 }
+
+// Two plain loads a row beat the gather instructions.
+template <typename T>
+void KeepFlagged(const T* codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end) {
+  constexpr size_t kRows = 8;
+  const uint8_t* flags = test.flags;
+  KeepWords<kRows>(codes, test, mask, begin, end, kWordBits / 4, [flags](const T* at) HWY_ATTR {
+    uint64_t passed = 0;
+    HWY_UNROLL(8)
+    for (size_t row = kRows; row-- > 0;) passed = 2 * passed + flags[at[row]];
+    return passed;
+  });
+}
+
+void KeepBytesInBitmap(const uint8_t* codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end) {
+  constexpr hn::ScalableTag<uint8_t> kTag;
+  std::array<uint8_t, 32> table{};
+  for (uint64_t code = test.low; code <= test.high; ++code) table[code / 8] |= test.Passes(code) ? 1 << code % 8 : 0;
+  const auto lower = hn::LoadDup128(kTag, table.data());
+  const auto upper = hn::LoadDup128(kTag, table.data() + 16);
+  const auto bits = hn::BitCast(kTag, hn::Set(hn::ScalableTag<uint64_t>(), 0x8040201008040201));
+  KeepWords<hn::MaxLanes(kTag)>(codes, test, mask, begin, end, 0, [&](const uint8_t* at) HWY_ATTR {
+    const auto code = hn::LoadU(kTag, at);
+    const auto place = hn::And(hn::ShiftRight<3>(code), hn::Set(kTag, 15));
+    const auto byte = hn::IfThenElse(hn::TestBit(code, hn::Set(kTag, 128)), hn::TableLookupBytes(upper, place),
+                                     hn::TableLookupBytes(lower, place));
+    return hn::BitsFromMask(kTag, hn::TestBit(byte, hn::TableLookupBytes(bits, hn::And(code, hn::Set(kTag, 7)))));
+  });
+}
+
+// For a bitmap that fits into `kPairs` pairs of vectors.
+template <size_t kPairs>
+void KeepInRegisters(const uint16_t* codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end) {
+  constexpr hn::ScalableTag<uint16_t> kTag;
+  constexpr size_t kWords = hn::MaxLanes(kTag);
+  std::array<uint16_t, kPairs * 2 * kWords> table{};
+  std::memcpy(table.data(), test.bits, (test.high - test.low + test.first_bit) / 8 + 1);
+  const auto low = hn::Set(kTag, static_cast<uint16_t>(test.low));
+  const auto span = hn::Set(kTag, static_cast<uint16_t>(test.high - test.low));
+  const auto first_bit = hn::Set(kTag, static_cast<uint16_t>(test.first_bit));
+  KeepWords<kWords>(codes, test, mask, begin, end, 0, [&](const uint16_t* at) HWY_ATTR {
+    const auto offset = hn::Sub(hn::LoadU(kTag, at), low);
+    const auto bit = hn::Add(offset, first_bit);
+    const auto place = hn::IndicesFromVec(kTag, hn::And(hn::ShiftRight<4>(bit), hn::Set(kTag, 2 * kWords - 1)));
+    const auto read = [&](size_t pair) HWY_ATTR {
+      const uint16_t* from = &table[pair * 2 * kWords];
+      return hn::TwoTablesLookupLanes(kTag, hn::LoadU(kTag, from), hn::LoadU(kTag, from + kWords), place);
+    };
+    auto word = read(0);
+    HWY_UNROLL(8)
+    for (size_t pair = 1; pair < kPairs; ++pair) {
+      word = hn::IfThenElse(hn::Ge(bit, hn::Set(kTag, pair * kPairBits)), read(pair), word);
+    }
+    const auto is_set = hn::TestBit(hn::Shr(word, hn::And(bit, hn::Set(kTag, 15))), hn::Set(kTag, 1));
+    return hn::BitsFromMask(kTag, hn::And(hn::Le(offset, span), is_set));
+  });
+}
+
+size_t BitmapWords(const CodeTest& test) { return (test.high - test.low + test.first_bit) / 32 + 1; }
+size_t BitmapPairs(const CodeTest& test) { return (test.high - test.low + test.first_bit) / kPairBits + 1; }
 
 template <typename T>
 void KeepInBitmap(const T* codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end) {
-  const hn::ScalableTag<uint32_t> tag;
-  const hn::RebindToSigned<decltype(tag)> indexes;
-  const auto low = hn::Set(tag, static_cast<uint32_t>(test.low));
-  const auto span = hn::Set(tag, static_cast<uint32_t>(test.high - test.low));
-  const auto first_bit = hn::Set(tag, test.first_bit);
+  constexpr hn::ScalableTag<uint32_t> kTag;
+  const hn::RebindToSigned<decltype(kTag)> indexes;
+  const auto low = hn::Set(kTag, static_cast<uint32_t>(test.low));
+  const auto span = hn::Set(kTag, static_cast<uint32_t>(test.high - test.low));
+  const auto first_bit = hn::Set(kTag, test.first_bit);
   const auto keep = [&](int few, const auto& read_words) HWY_ATTR {
-    KeepWords(codes, test, mask, begin, end, hn::Lanes(tag), few, [&](const T* at) HWY_ATTR {
-      const auto offset = hn::Sub(LoadWidened(tag, at), low);
+    KeepWords<hn::MaxLanes(kTag)>(codes, test, mask, begin, end, few, [&](const T* at) HWY_ATTR {
+      const auto offset = hn::Sub(LoadWidened(kTag, at), low);
       const auto bit = hn::Add(hn::Min(offset, span), first_bit);
-      const auto shifted = hn::Shr(read_words(hn::ShiftRight<5>(bit)), hn::And(bit, hn::Set(tag, 31)));
-      return hn::BitsFromMask(tag, hn::And(hn::Le(offset, span), hn::TestBit(shifted, hn::Set(tag, 1))));
+      const auto shifted = hn::Shr(read_words(hn::ShiftRight<5>(bit)), hn::And(bit, hn::Set(kTag, 31)));
+      return hn::BitsFromMask(kTag, hn::And(hn::Le(offset, span), hn::TestBit(shifted, hn::Set(kTag, 1))));
     });
   };
-  const size_t words = (test.high - test.low + test.first_bit) / 32 + 1;
-  if (words <= hn::Lanes(tag)) {
-    const auto table = hn::LoadN(tag, test.bits, words);
-    keep(0, [&](auto word) HWY_ATTR { return hn::TableLookupLanes(table, hn::IndicesFromVec(tag, word)); });
+  if (BitmapWords(test) <= hn::Lanes(kTag)) {
+    const auto table = hn::LoadN(kTag, test.bits, BitmapWords(test));
+    keep(0, [&](auto word) HWY_ATTR { return hn::TableLookupLanes(table, hn::IndicesFromVec(kTag, word)); });
   } else {
     keep(kWordBits / 4,
-         [&](auto word) HWY_ATTR { return hn::GatherIndex(tag, test.bits, hn::BitCast(indexes, word)); });
+         [&](auto word) HWY_ATTR { return hn::GatherIndex(kTag, test.bits, hn::BitCast(indexes, word)); });
   }
+}
+
+bool PrefersFlags(uint8_t width, const CodeTest& test) {
+  if (width == 1 || BitmapWords(test) <= 2 * kLanes) return false;
+  return !kPermutesWords || width != 2 || BitmapPairs(test) > kMostPairs;
 }
 
 void KeepPassing(Codes codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end) {
   WithCodes(codes, [&]<typename T>(const T* data) HWY_ATTR {
-    if (test.bits == nullptr) {
-      KeepInRange(data, test, mask, begin, end);
+    if (test.is_range()) return KeepInRange(data, test, mask, begin, end);
+    if constexpr (sizeof(T) == 1) {
+      KeepBytesInBitmap(data, test, mask, begin, end);
+    } else if (test.flags != nullptr) {
+      KeepFlagged(data, test, mask, begin, end);
     } else if constexpr (sizeof(T) == sizeof(uint64_t)) {
-      KeepWords(data, test, mask, begin, end, kWordBits, kWordBits, [](const T*) { return uint64_t{0}; });
+      KeepWords<kWordBits>(data, test, mask, begin, end, kWordBits, [](const T*) { return uint64_t{0}; });
     } else {
+      if constexpr (kPermutesWords && sizeof(T) == 2) {
+        static constexpr std::array kByPairs = {KeepInRegisters<1>, KeepInRegisters<2>, KeepInRegisters<4>,
+                                                KeepInRegisters<kMostPairs>};
+        const size_t pairs = BitmapPairs(test);
+        if (pairs <= kMostPairs) return kByPairs[std::bit_width(pairs - 1)](data, test, mask, begin, end);
+      }
       KeepInBitmap(data, test, mask, begin, end);
     }
   });
+}
+
+void SpreadBits(const uint64_t* bits, size_t words, uint8_t* flags) {
+  constexpr hn::ScalableTag<uint8_t> kTag;
+  for (size_t i = 0; i < words * kWordBits; i += hn::Lanes(kTag)) {
+    const auto set = hn::LoadMaskBits(kTag, reinterpret_cast<const uint8_t*>(bits) + i / 8);
+    hn::StoreU(hn::IfThenElseZero(set, hn::Set(kTag, 1)), kTag, flags + i);
+  }
 }
 
 size_t CountBits(const uint64_t* mask, size_t words) {
@@ -96,9 +187,38 @@ size_t CountBits(const uint64_t* mask, size_t words) {
   return count;
 }
 
-size_t ListBits(const uint64_t* mask, size_t& next_word, size_t words, int64_t* out, size_t capacity) {
-  // Writing this many without looking spares a mispredicted branch for most words of a sparse mask.
-  constexpr int kBlind = 4;
+// Writing `kBlind` without looking spares a mispredicted branch for most words.
+template <int kBlind>
+HWY_INLINE void ListWord(uint64_t bits, int64_t first, int set, int64_t* to) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL
+  constexpr hn::ScalableTag<uint8_t> kBytes;
+  alignas(64) std::array<uint8_t, kWordBits + kBlind> places;
+  const auto chosen = hn::LoadMaskBits(kBytes, reinterpret_cast<const uint8_t*>(&bits));
+  hn::Store(hn::Compress(hn::Iota(kBytes, 0), chosen), kBytes, places.data());
+  int done = 0;
+  do {
+    HWY_UNROLL(4)
+    for (int i = 0; i < kBlind; i += kLanes, done += kLanes) {
+      hn::StoreU(hn::Add(LoadWidened(kWide, &places[done]), hn::Set(kWide, first)), kWide, to + done);
+    }
+  } while (done < set);
+#else
+  if (kLanes == 8 && set > 16) {
+    for (size_t i = 0; i < kWordBits; i += kLanes, bits >>= kLanes) {
+      const std::array<uint8_t, 8> byte = {static_cast<uint8_t>(bits)};
+      to += hn::CompressBitsStore(hn::Iota(kWide, first + i), byte.data(), kWide, to);
+    }
+    return;
+  }
+  do {
+    HWY_UNROLL(16)
+    for (int i = 0; i < kBlind; ++i, bits &= bits - 1) *to++ = first + std::countr_zero(bits);
+  } while (bits != 0);
+#endif
+}
+
+template <int kBlind>
+size_t ListWords(const uint64_t* mask, size_t& next_word, size_t words, int64_t* out, size_t capacity) {
   size_t count = 0;
   size_t word = next_word;
   for (; word < words && count + kWordBits <= capacity; ++word) {
@@ -107,29 +227,26 @@ size_t ListBits(const uint64_t* mask, size_t& next_word, size_t words, int64_t* 
       word += kLanes - 1;
       continue;
     }
-    uint64_t bits = mask[word];
+    const uint64_t bits = mask[word];
     const auto first = static_cast<int64_t>(word * kWordBits);
     const int set = std::popcount(bits);
-    int64_t* to = out + count;
-    count += set;
-    if (set <= 4 * kBlind) {
-      do {
-        HWY_UNROLL(4)
-        for (int i = 0; i < kBlind; ++i, bits &= bits - 1) *to++ = first + std::countr_zero(bits);
-      } while (bits != 0);
-    } else if (bits == ~uint64_t{0}) {
-      for (size_t i = 0; i < kWordBits; i += kLanes) hn::StoreU(hn::Iota(kWide, first + i), kWide, to + i);
-    } else if constexpr (kLanes == 8) {
-      for (size_t i = 0; i < kWordBits; i += kLanes, bits >>= kLanes) {
-        const std::array<uint8_t, 8> byte = {static_cast<uint8_t>(bits)};
-        to += hn::CompressBitsStore(hn::Iota(kWide, first + i), byte.data(), kWide, to);
-      }
+    if (bits == ~uint64_t{0}) {
+      HWY_UNROLL(8)
+      for (size_t i = 0; i < kWordBits; i += kLanes) hn::StoreU(hn::Iota(kWide, first + i), kWide, out + count + i);
     } else {
-      for (; bits != 0; bits &= bits - 1) *to++ = first + std::countr_zero(bits);
+      ListWord<kBlind>(bits, first, set, out + count);
     }
+    count += set;
   }
   next_word = word;
   return count;
+}
+
+size_t ListBits(const uint64_t* mask, size_t& word, size_t words, int64_t* out, size_t capacity) {
+  constexpr size_t kSampled = 16;
+  const size_t per_word = CountBits(mask + word, std::min(kSampled, words - word)) / kSampled;
+  const auto list = per_word < 2 ? ListWords<4> : per_word < 5 ? ListWords<8> : ListWords<16>;
+  return list(mask, word, words, out, capacity);
 }
 
 size_t ListFlags(const int64_t* flags, int64_t wanted, size_t count, int64_t* out) {
@@ -149,12 +266,18 @@ HWY_AFTER_NAMESPACE();
 namespace varve::exec::kernels::simd {
 
 HWY_EXPORT(KeepPassing);
+HWY_EXPORT(PrefersFlags);
+HWY_EXPORT(SpreadBits);
 HWY_EXPORT(CountBits);
 HWY_EXPORT(ListBits);
 HWY_EXPORT(ListFlags);
 
 void KeepPassing(Codes codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end) {
   HWY_DYNAMIC_DISPATCH(KeepPassing)(codes, test, mask, begin, end);
+}
+bool PrefersFlags(uint8_t width, const CodeTest& test) { return HWY_DYNAMIC_DISPATCH(PrefersFlags)(width, test); }
+void SpreadBits(const uint64_t* bits, size_t words, uint8_t* flags) {
+  HWY_DYNAMIC_DISPATCH(SpreadBits)(bits, words, flags);
 }
 size_t CountBits(const uint64_t* mask, size_t words) { return HWY_DYNAMIC_DISPATCH(CountBits)(mask, words); }
 size_t ListBits(const uint64_t* mask, size_t& word, size_t words, int64_t* out, size_t capacity) {

@@ -1,0 +1,96 @@
+#include "exec/kernels/sides.h"
+
+#include "embedded/instance.h"
+#include "exec/kernels/computed_side.h"
+#include "exec/kernels/selector.h"
+
+namespace varve::exec::kernels {
+namespace {
+
+using sql::kernels::Relation;
+using sql::kernels::Step;
+
+// Filtering fewer rows again costs less than naming the filters.
+constexpr uint32_t kLeastReusedRows = 1 << 14;
+
+class Joining {
+ public:
+  Joining(sql::kernels::Pipeline& pipeline, const RunnerSetup& setup, duckdb::Connection& connection,
+          Dimensions& dimensions, JoinSides& sides)
+      : pipeline_(pipeline), setup_(setup), connection_(connection), dimensions_(dimensions), sides_(sides) {}
+
+  std::shared_ptr<const JoinSide> NewSide(uint32_t number) {
+    Relation& relation = pipeline_.relations[number];
+    IndexedTable table = relation.scan != nullptr
+                             ? dimensions_.Load(*connection_.context, relation, setup_.reads)
+                             : dimensions_.Index(relation, *ComputeSide(connection_, relation, setup_.reads->cancel));
+    const auto filter = [&] { return Filter(number, table); };
+    // Without filters it is one more index over the whole table.
+    const bool may_keep = relation.steps.empty() || (setup_.plan.result_reuse() && table.rows >= kLeastReusedRows);
+    std::string name = fmt::format("passing {} {} ", setup_.plan.time_zone(), setup_.plan.calendar());
+    Kept& kept = dimensions_.derived();
+    auto passing = may_keep && Describe(number, table, name) ? kept.Get(name, setup_.reads->cancel, filter)
+                                                             : std::make_shared<const PassingRows>(filter());
+    return std::make_shared<JoinSide>(std::move(table), relation, std::move(passing));
+  }
+
+ private:
+  PassingRows Filter(uint32_t number, const IndexedTable& table) const {
+    const Scan scan{.context = *connection_.context,
+                    .pipeline = pipeline_,
+                    .sides = sides_,
+                    .relation = number,
+                    .column = [&](uint32_t i) -> const auto& { return table.column(i); },
+                    .rows = table.rows,
+                    .table = &table};
+    Terms terms(scan);
+    return {table, pipeline_.relations[number], Selector(terms, setup_.reads->cancel).Passing()};
+  }
+
+  // Adds to `name` all that decides which rows pass. False if that may differ from query to query.
+  bool Describe(uint32_t number, const IndexedTable& table, std::string& name) const {
+    const Relation& relation = pipeline_.relations[number];
+    const auto add = [&](std::string_view part) { name += fmt::format("{}:{}", part.size(), part); };
+    const auto add_expression = [&](const sql::ExpressionPtr& expression) {
+      add(sql::SerializeNode(*expression));
+      return expression->IsConsistent();
+    };
+    add(table.name);
+    add(fmt::format("{} {}", std::to_underlying(relation.join), relation.steps.size()));
+    if (relation.steps.empty()) return relation.scan != nullptr;
+    for (const catalog::pb::Column& column : relation.columns) add(column.SerializeAsString());
+    return relation.scan != nullptr && std::ranges::all_of(relation.steps, [&](const Step& step) {
+             add(step.filter ? "filter" : "match");
+             if (step.filter) return add_expression(step.filter);
+             return std::ranges::all_of(pipeline_.relations[step.relation].probe_keys, add_expression) &&
+                    Describe(step.relation, sides_[step.relation]->table(), name);
+           });
+  }
+
+  sql::kernels::Pipeline& pipeline_;
+  const RunnerSetup& setup_;
+  duckdb::Connection& connection_;
+  Dimensions& dimensions_;
+  JoinSides& sides_;
+};
+
+}  // namespace
+
+bool JoinSidesOf(sql::kernels::Pipeline& pipeline, const RunnerSetup& setup, duckdb::Connection& connection,
+                 Dimensions& dimensions, JoinSides& sides) {
+  Joining joining(pipeline, setup, connection, dimensions, sides);
+  sides.resize(pipeline.relations.size());
+  for (size_t relation = sides.size() - 1; relation > 0; --relation) {
+    try {
+      sides[relation] = joining.NewSide(relation);
+    } catch (...) {
+      setup.reads->cancel.ThrowIfCanceled();
+      if (embedded::CurrentDuckDbError().code() == sqlstate::kOutOfMemory) return false;  // That path can spill.
+      throw;
+    }
+    if (pipeline.relations[relation].matches_nulls && sides[relation]->has_null_key()) return false;
+  }
+  return true;
+}
+
+}  // namespace varve::exec::kernels

@@ -1,0 +1,148 @@
+#include "sql/split/look_ups.h"
+
+#include "sql/kernels/choice.h"
+#include "sql/split/estimates.h"
+#include "sql/split/join_sides.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::LogicalOperator;
+using kernels::Relation;
+using kernels::Step;
+
+// Bytes, as exec/kernels holds them.
+constexpr double kTextBytes = 24;
+constexpr double kHashedKeyBytes = 21;
+constexpr double kRowNumberBytes = 4;
+
+// Roughly nanoseconds a row.
+constexpr double kCostOfCodes = 0.1;
+constexpr double kCostOfKeys = 1;
+constexpr double kCostOfExpression = 10;
+constexpr double kCostOfIndexing = 20;
+constexpr double kCostOfMoving = 30;
+constexpr double kCostOfStage = 5e6;
+
+uint64_t RowsInTable(const TableScanData& data) { return data.table ? data.table->row_count() : RowsInFiles(data); }
+
+bool Contains(LogicalOperator& plan, const LogicalOperator* wanted) {
+  bool found = false;
+  ForEachOperator(plan, [&](LogicalOperator& op) { found |= &op == wanted; });
+  return found;
+}
+
+class TableEstimate {
+ public:
+  TableEstimate(duckdb::ClientContext& context, const Relation& relation)
+      : relation_(relation), data_(*AsTableScan(*relation.scan)), rows_(static_cast<double>(RowsInFiles(data_))) {
+    for (const duckdb::ColumnIndex& column : relation.scan->GetColumnIds()) {
+      const auto statistics = relation.scan->function.statistics(context, &data_, column.GetPrimaryIndex());
+      const uint64_t distinct = statistics ? statistics->GetDistinctCount() : 0;
+      values_.push_back(
+          static_cast<double>(CountPossibleValues(statistics.get()).value_or(IsText(values_.size()) ? distinct : 0)));
+    }
+  }
+
+  double Bytes() const {
+    double per_row = KeySpan() > 8 ? kHashedKeyBytes : CountsUp() ? -kRowNumberBytes : KeySpan() * kRowNumberBytes;
+    for (size_t column = 0; column < values_.size(); ++column) {
+      const double values = values_[column];
+      const auto width = static_cast<double>(GetTypeIdSize(relation_.types[column].InternalType()));
+      const double code = values <= 1 << 8 ? 1 : values <= 1 << 16 ? 2 : values <= 1LL << 32 ? 4 : 8;
+      if (!IsText(column)) {
+        per_row += values > 0 ? code : width;
+      } else {
+        per_row += HasCodes(column) ? code + kTextBytes * values / rows_ : kTextBytes;
+      }
+    }
+    return std::max(per_row, 0.0) * rows_;
+  }
+
+  // For each query and worker.
+  double Cost() const {
+    // Another query may want other files, which are indexed anew.
+    double per_row = data_.files_pruned > 0 ? kCostOfIndexing : relation_.steps.empty() || CountsUp() ? 0 : kCostOfKeys;
+    for (const Step& step : relation_.steps) {
+      const auto slots = step.filter ? kernels::SlotsOf(*step.filter) : std::vector<kernels::Slot>();
+      const bool sieves = slots.size() == 1 && slots[0].column < values_.size() &&
+                          (HasCodes(slots[0].column) || (step.pushed != nullptr && !IsText(slots[0].column)));
+      per_row += !step.filter ? kCostOfKeys : sieves ? kCostOfCodes : kCostOfExpression;
+    }
+    return per_row * rows_;
+  }
+
+ private:
+  bool IsText(size_t column) const { return relation_.types[column].InternalType() == duckdb::PhysicalType::VARCHAR; }
+  bool HasCodes(size_t column) const { return values_[column] > 0 && 2 * values_[column] < rows_; }
+  // Possible keys for each row; infinite unless the key is one integer.
+  double KeySpan() const {
+    const std::vector<uint32_t>& key = relation_.key_columns;
+    return key.size() == 1 && !IsText(key[0]) && values_[key[0]] > 0 ? values_[key[0]] / std::max(rows_, 1.0)
+                                                                     : INFINITY;
+  }
+  bool CountsUp() const { return KeySpan() >= 1 && KeySpan() <= 2; }
+
+  const Relation& relation_;
+  const TableScanData& data_;
+  const double rows_;
+  std::vector<double> values_;  // By column; 0 where unknown.
+};
+
+std::optional<kernels::Pipeline> PipelineOf(duckdb::ClientContext& context, LogicalOperator& join, size_t side) {
+  if (!kernels::IsAllowed(context) || join.type != duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN) return {};
+  if (side == 0) SwapSides(join);
+  auto pipeline = kernels::MakePipeline(join);
+  const bool computes_side =
+      pipeline && std::ranges::any_of(pipeline->relations, [&](const Relation& relation) {
+        return relation.subplan != nullptr && Contains(*join.children[1], relation.subplan->get());
+      });
+  if (side == 0) SwapSides(join);
+  return pipeline && !computes_side ? std::optional(std::move(*pipeline)) : std::nullopt;
+}
+
+}  // namespace
+
+bool IsLookUp(duckdb::ClientContext& context, LogicalOperator& join, size_t side) {
+  return PipelineOf(context, join, side).has_value();
+}
+
+bool IsCheapLookUp(duckdb::ClientContext& context, LogicalOperator& join, size_t side, uint64_t workers,
+                   uint64_t room) {
+  const std::optional<kernels::Pipeline> pipeline = PipelineOf(context, join, side);
+  if (!pipeline) return false;
+  LogicalOperator& own = *join.children[side];
+  LogicalOperator& other = *join.children[1 - side];
+  // The other side is not placed yet. Its largest table will drive, and the rest are looked up too.
+  uint64_t driving_rows = RowsOfLargestTable(other);
+  double bytes = 0;
+  double cost = 0;
+  double scanned = 0;
+  for (const Relation& relation : pipeline->relations) {
+    if (relation.scan == nullptr) continue;
+    const TableScanData& data = *AsTableScan(*relation.scan);
+    const bool is_own = Contains(own, relation.scan);
+    if (!is_own && RowsInTable(data) == driving_rows) {
+      driving_rows = UINT64_MAX;
+      scanned = static_cast<double>(RowsInFiles(data));
+      continue;
+    }
+    const TableEstimate table(context, relation);
+    bytes += table.Bytes();
+    cost += is_own ? table.Cost() : 0;
+  }
+  const auto copies = static_cast<double>(workers);
+  const double moved = std::min(static_cast<double>(own.estimated_cardinality) * copies,
+                                static_cast<double>(other.estimated_cardinality));
+  return bytes <= static_cast<double>(room) && cost * copies <= kCostOfStage + kCostOfMoving * moved + scanned;
+}
+
+uint64_t RowsOfLargestTable(LogicalOperator& plan) {
+  uint64_t rows = 0;
+  ForEachOperator(plan, [&](LogicalOperator& op) {
+    if (const TableScanData* data = AsTableScan(op)) rows = std::max(rows, RowsInTable(*data));
+  });
+  return rows;
+}
+
+}  // namespace varve::sql

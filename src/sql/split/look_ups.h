@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+
+#include "sql/split/plan_tree.h"
+
+// Joins that the fused kernels run by looking one side up in indexes of whole tables, which workers keep.
+namespace varve::sql {
+
+// Whether they can.
+bool IsLookUp(duckdb::ClientContext& context, duckdb::LogicalOperator& join, size_t side);
+
+// Whether they can, the tables are likely to fit into `room` bytes, and filtering them on each of `workers` costs less
+// than moving rows.
+bool IsCheapLookUp(duckdb::ClientContext& context, duckdb::LogicalOperator& join, size_t side, uint64_t workers,
+                   uint64_t room);
+
+// Of the largest table that `plan` reads, before any pruning. Facts have more than their dimensions, however few of
+// them a query reads.
+uint64_t RowsOfLargestTable(duckdb::LogicalOperator& plan);
+
+}  // namespace varve::sql
