@@ -24,6 +24,16 @@ using Length = boost::endian::little_uint32_buf_t;
 constexpr size_t kSmallMessageBytes = 16 << 10;
 constexpr size_t kMaxBatchBytes = 256 << 10;
 
+// A length with this bit is that of a piece of a message, which ends in a PieceTag.
+constexpr uint32_t kIsPiece = 1U << 31;
+// 3 ms of a link of 300 Mbit/s.
+constexpr size_t kPieceBytes = 128 << 10;
+
+struct PieceTag {
+  Length message;
+  Length message_bytes;
+};
+
 struct Traffic {
   explicit Traffic(const std::string& service)
       : sent(fmt::format(R"(link_sent_bytes_total{{service="{}"}})", service), "Messages sent to other nodes."),
@@ -50,17 +60,17 @@ class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
 
   void Send(std::string message) override {
     const std::lock_guard lock(mutex_);
-    if (closed_) return;
-    if (message.size() > kMaxMessageBytes || queued_bytes_ > kMaxQueuedBytes) {
-      spdlog::warn("closing a link: {} bytes wait unsent, and the next message has {}", queued_bytes_, message.size());
-      CloseLocked();
-      return;
-    }
+    if (!Admit(message.size())) return;
     Enqueue(std::move(message));
-    if (std::exchange(flushing_, true)) return;
-    asio::post(executor_, [self = shared_from_this()] {
-      if (ChannelPtr channel = self->channel_.lock()) Spawn(self->executor_, Flush(self, channel));
-    });
+    StartFlush();
+  }
+
+  void SendBehind(std::string message) override {
+    const std::lock_guard lock(mutex_);
+    if (!Admit(message.size())) return;
+    const size_t bytes = message.size();
+    behind_.emplace(bytes, Behind{++last_behind_, std::move(message)});
+    StartFlush();
   }
 
   void Close() override {
@@ -73,19 +83,60 @@ class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
     const std::lock_guard lock(mutex_);
     closed_ = true;
     chunks_.clear();
+    behind_.clear();
   }
 
   bool closed() const { return closed_; }
 
  private:
+  struct Behind {
+    uint32_t number = 0;
+    std::string message;
+  };
+
   void CloseLocked() {
     closed_ = true;
     asio::post(executor_, [channel = channel_] { CloseIfAlive(channel); });
   }
 
+  bool Admit(size_t bytes) {
+    if (closed_) return false;
+    if (bytes > kMaxMessageBytes || queued_bytes_ > kMaxQueuedBytes) {
+      spdlog::warn("closing a link: {} bytes wait unsent, and the next message has {}", queued_bytes_, bytes);
+      CloseLocked();
+      return false;
+    }
+    queued_bytes_ += sizeof(Length) + bytes;
+    return true;
+  }
+
+  void StartFlush() {
+    if (std::exchange(flushing_, true)) return;
+    asio::post(executor_, [self = shared_from_this()] {
+      if (ChannelPtr channel = self->channel_.lock()) Spawn(self->executor_, Flush(self, channel));
+    });
+  }
+
+  // Of the message with the least left.
+  std::string NextPiece() {
+    auto entry = behind_.extract(behind_.begin());
+    const std::string& message = entry.mapped().message;
+    const std::string_view bytes = std::string_view(message).substr(message.size() - entry.key(), kPieceBytes);
+    const PieceTag tag{Length(entry.mapped().number), Length(message.size())};
+    const Length length(kIsPiece | (bytes.size() + sizeof tag));
+    std::string piece;
+    piece.reserve(sizeof length + bytes.size() + sizeof tag);
+    piece.append(reinterpret_cast<const char*>(&length), sizeof length).append(bytes);
+    piece.append(reinterpret_cast<const char*>(&tag), sizeof tag);
+    entry.key() -= bytes.size();
+    // Admit counted one length, which stands for the last piece's.
+    queued_bytes_ += sizeof tag + (entry.key() > 0 ? sizeof length : 0);
+    if (entry.key() > 0) behind_.insert(std::move(entry));
+    return piece;
+  }
+
   void Enqueue(std::string message) {
     const Length length(message.size());
-    queued_bytes_ += sizeof length + message.size();
     if (!last_chunk_is_batch_ || chunks_.back().size() >= kMaxBatchBytes) chunks_.emplace_back();
     chunks_.back().append(reinterpret_cast<const char*>(length.data()), sizeof length);
     last_chunk_is_batch_ = message.size() <= kSmallMessageBytes;
@@ -100,6 +151,8 @@ class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
   std::vector<std::string> TakeChunks(size_t written_bytes) {
     const std::lock_guard lock(mutex_);
     queued_bytes_ -= written_bytes;
+    // One piece each time, so that a stream of small messages cannot hold a large one back for ever.
+    if (!behind_.empty()) chunks_.push_back(NextPiece());
     flushing_ = !chunks_.empty();
     last_chunk_is_batch_ = false;
     return std::exchange(chunks_, {});
@@ -128,9 +181,34 @@ class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
   std::mutex mutex_;
   std::atomic<bool> closed_ = false;
   std::vector<std::string> chunks_;
+  std::multimap<size_t, Behind> behind_;  // By the bytes that are left to send.
+  uint32_t last_behind_ = 0;
   bool last_chunk_is_batch_ = false;
   size_t queued_bytes_ = 0;
   bool flushing_ = false;
+};
+
+// The messages that are arriving in pieces.
+class Assembler {
+ public:
+  // The whole message, if this was its last piece.
+  std::optional<std::string> Add(std::string_view piece) {
+    PieceTag tag{};
+    if (piece.size() < sizeof tag) throw Error(sqlstate::kProtocolViolation, "a piece of a message is cut short");
+    std::memcpy(&tag, piece.data() + piece.size() - sizeof tag, sizeof tag);
+    piece.remove_suffix(sizeof tag);
+    std::string& message = messages_[tag.message.value()];
+    const size_t whole = tag.message_bytes.value();
+    if (whole > kMaxMessageBytes || message.size() + piece.size() > whole) {
+      throw Error(sqlstate::kProtocolViolation, "a piece does not fit its message");
+    }
+    message.reserve(whole);
+    if (message.append(piece).size() < whole) return std::nullopt;
+    return std::move(messages_.extract(tag.message.value()).mapped());
+  }
+
+ private:
+  std::map<uint32_t, std::string> messages_;
 };
 
 // The receiving half, which ends by an exception.
@@ -140,6 +218,7 @@ asio::awaitable<void> Receive(Channel& channel, std::shared_ptr<Outbox> outbox, 
   const LinkPtr link = outbox;
   const auto buffer = std::make_unique_for_overwrite<char[]>(kSmallMessageBytes);
   std::string_view unread(buffer.get(), 0);
+  Assembler pieces;
   while (true) {
     if (unread.size() < sizeof(Length)) {
       std::memmove(buffer.get(), unread.data(), unread.size());
@@ -148,7 +227,8 @@ asio::awaitable<void> Receive(Channel& channel, std::shared_ptr<Outbox> outbox, 
       unread = {buffer.get(), unread.size() + received};
       continue;
     }
-    const size_t length = reinterpret_cast<const Length*>(unread.data())->value();
+    const uint32_t header = reinterpret_cast<const Length*>(unread.data())->value();
+    const size_t length = header & ~kIsPiece;
     unread.remove_prefix(sizeof(Length));
     if (length > kMaxMessageBytes) throw Error(sqlstate::kProtocolViolation, "a message of {} bytes", length);
 
@@ -158,7 +238,8 @@ asio::awaitable<void> Receive(Channel& channel, std::shared_ptr<Outbox> outbox, 
     unread.remove_prefix(buffered);
     if (buffered < length) co_await channel.Read(std::span(message).subspan(buffered));
     received_bytes.Add(sizeof(Length) + length);
-    if (handlers.on_message && !outbox->closed()) handlers.on_message(link, std::move(message));
+    std::optional<std::string> whole = (header & kIsPiece) != 0 ? pieces.Add(message) : std::move(message);
+    if (whole && handlers.on_message && !outbox->closed()) handlers.on_message(link, std::move(*whole));
   }
 }
 

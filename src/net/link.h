@@ -16,6 +16,9 @@ class Link {
   // Never blocks, and never calls a handler itself. A closed link drops the message; one whose other end has stopped
   // reading is closed once its queue passes a bound.
   virtual void Send(std::string message) = 0;
+  // The same for a large message that need not keep its place. It goes in pieces, behind all that Send is given and
+  // behind shorter ones like it.
+  virtual void SendBehind(std::string message) = 0;
   virtual void Close() = 0;
 };
 

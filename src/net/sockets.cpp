@@ -26,6 +26,9 @@ constexpr std::chrono::seconds kKeepAliveIdle = 3s;
 constexpr std::chrono::seconds kKeepAlivePeriod = 1s;
 constexpr std::chrono::milliseconds kSilentHostLimit = 6s;
 
+// What waits in a socket can no longer be overtaken, and it would take megabytes.
+constexpr int kMostUnsentBytes = 256 << 10;
+
 int NewDescriptor(const tcp& protocol) {
   const int descriptor = socket(protocol.family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
   if (descriptor < 0) throw boost::system::system_error(errno, boost::system::system_category());
@@ -37,6 +40,7 @@ void Tune(Socket& socket) {
     setsockopt(socket.native_handle(), level, option, &value, sizeof value);
   };
   set(IPPROTO_TCP, TCP_NODELAY, 1);
+  set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsentBytes);
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
   set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdle.count());
   set(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAlivePeriod.count());

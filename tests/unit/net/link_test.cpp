@@ -114,6 +114,28 @@ TEST(Link, ClosesWhenAHandlerThrows) {
   EXPECT_EQ(node.closes, 1);
 }
 
+TEST(Link, SmallMessagesOvertakeThoseSentBehind) {
+  EchoNode node;
+  const std::string large = RandomBytes(5'000'001);
+  const std::string medium = RandomBytes(300'000);
+  node.server.Serve("behind", {.on_open = [&](const LinkPtr& link) {
+                      link->SendBehind(large);
+                      link->SendBehind(medium);
+                      link->Send("small");
+                    }});
+  std::vector<std::string> received;
+  std::promise<void> done;
+  EventLoop loop;
+  const Peer peer(loop, node.server.address(), kSecret, "behind",
+                  {.on_message = [&](const LinkPtr&, std::string bytes) {
+                    received.push_back(std::move(bytes));
+                    if (received.size() == 3) done.set_value();
+                  }});
+  done.get_future().wait();
+  loop.Stop();
+  EXPECT_TRUE(received == (std::vector<std::string>{"small", medium, large}));
+}
+
 TEST(Link, ClosesWhenTheOtherEndStopsReading) {
   EchoNode node;
   Client client(node.server.address());
