@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/sabotage.h"
+#include "schedule/relocation.h"
 #include "schedule/thresholds.h"
 
 namespace varve::schedule {
@@ -189,7 +190,9 @@ void Scan::Tick(Instant now) {
 
 void Scan::Relocate(const exec::pb::InputLocations& locations) {
   ToWorker message = NewMessage();
-  *message.mutable_relocate() = *stage_->task.mutable_locations() = locations;
+  *message.mutable_relocate() = Difference(stage_->task.locations(), locations);
+  *stage_->task.mutable_locations() = locations;
+  if (message.relocate().moves().empty()) return;
   for (const auto& [worker, attempt] : attempts_) effects_.Send(worker, message);
 }
 

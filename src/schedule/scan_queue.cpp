@@ -98,7 +98,7 @@ void ScanQueue::Receive(LinkId link, pb::ToWorker message, Instant now) {
   } else if (message.has_credit_bytes()) {
     found->second->credit_bytes += message.credit_bytes();
   } else if (message.has_relocate()) {
-    found->second->attachment->OnRelocated(std::move(*message.mutable_relocate()));
+    found->second->attachment->OnRelocated(message.relocate());
   } else if (message.has_lost_holder()) {
     found->second->attachment->OnHolderLost(message.lost_holder());
   } else if (message.has_stop()) {
@@ -351,8 +351,8 @@ void ScanQueue::SendStatus(LinkId link, Instant now) {
 
 void ScanQueue::SendWithStatus(const Scan& scan, pb::FromWorker message, Instant now) {
   const LinkId link = scan.key.first;
-  // A large batch may be overtaken, and would bring old news.
-  if (message.batch().output().size() > kLargeBatchBytes) effects_.Send(link, std::exchange(message, {}));
+  // It would bring old news.
+  if (MayBeOvertaken(message)) effects_.Send(link, std::exchange(message, {}));
   *message.mutable_status() = TakeStatus(link, now);
   scan.Report(*message.mutable_status(), now);
   effects_.Send(link, std::move(message));

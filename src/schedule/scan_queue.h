@@ -24,6 +24,9 @@ using OutputId = uint64_t;
 // them to end a unit or a read from the store, and the operating system still gives them a share.
 enum class Lane { kShort, kLong };
 
+// A large batch need not keep its place among a worker's messages, so heartbeats and small answers never wait for it.
+inline bool MayBeOvertaken(const pb::FromWorker& message) { return message.batch().output().size() > kLargeBatchBytes; }
+
 // Decides which unit a worker's threads scan next, when a batch ends, and what coordinators are told. No I/O and no
 // lock.
 class ScanQueue {
@@ -37,7 +40,7 @@ class ScanQueue {
     virtual void OnDropped() = 0;
     // No batch runs, and none has for a while. What can be built again should be freed.
     virtual void OnIdle() {}
-    virtual void OnRelocated(exec::pb::InputLocations) {}
+    virtual void OnRelocated(const pb::Relocation&) {}
     virtual void OnHolderLost(uint64_t /*holder*/) {}
   };
 

@@ -32,6 +32,7 @@ void StageGraph::Add(ScanId id, ScanRequest request) {
 void StageGraph::Remove(ScanId id) {
   Discard(stages_.at(id));
   stages_.erase(id);
+  if (stages_.empty()) AnnounceMoves();
 }
 
 void StageGraph::Cancel() {
@@ -351,6 +352,7 @@ void StageGraph::Tick(Instant now) {
 
 void StageGraph::MoveOffLeavingWorkers(Instant now) {
   next_move_ = now + kPauseBetweenMoves;
+  AnnounceMoves();
   std::map<WorkerId, std::vector<OutputId>> leaving;
   std::set<WorkerId> busy;
   for (const auto& [id, stage] : stages_) {
@@ -412,26 +414,27 @@ void StageGraph::OnAdopted(ScanId id, pb::Outputs& copies) {
   std::map<OutputId, OutputId*> copy_of;
   for (auto [original, copy] : std::views::zip(move.outputs, *copies.mutable_ids())) copy_of[original] = &copy;
 
-  std::vector<Output> originals;
-  std::set<ScanId> moved;
   for (auto& [each, stage] : stages_) {
     for (Output& output : stage.outputs) {
       if (output.holder != move.from || !copy_of.contains(output.id)) continue;
-      originals.push_back({output.id, output.holder});
+      moved_originals_.push_back({output.id, output.holder});
       output.id = std::exchange(*copy_of.at(output.id), 0);
       output.holder = move.to;
-      moved.insert(each);
     }
+  }
+}
+
+void StageGraph::AnnounceMoves() {
+  if (moved_originals_.empty()) return;
+  for (const auto& [id, stage] : stages_) {
     Scan* scan = runner_.Find(stage.scan);
-    const auto has_moved = [&](const StageInput& input) { return moved.contains(input.stage); };
-    if (!scan || std::ranges::none_of(stage.request.inputs, has_moved)) continue;
     // Without its lost outputs, a broadcast's list would pass for the whole.
     const auto complete = [&](const StageInput& input) { return stages_.at(input.stage).complete; };
-    if (std::ranges::all_of(stage.request.inputs, complete) || Sabotaged("relocate-whole-lists")) {
+    if (scan && (std::ranges::all_of(stage.request.inputs, complete) || Sabotaged("relocate-whole-lists"))) {
       scan->Relocate(Locations(stage));
     }
   }
-  Free(originals);
+  Free(std::exchange(moved_originals_, {}));
 }
 
 }  // namespace varve::schedule

@@ -120,6 +120,8 @@ class StageGraph : ScanEffects {
   void MoveOffLeavingWorkers(Instant now);
   void CollectSmallOutputs(Stage& stage, Instant now);
   void StartMove(Move move, Instant now);
+  // To the running scans, and only then frees the originals.
+  void AnnounceMoves();
 
   ScanRunner& runner_;
   Workers& workers_;
@@ -135,6 +137,7 @@ class StageGraph : ScanEffects {
   std::map<WorkerId, Instant> awaited_;
   std::map<ScanId, Move> moves_;
   Instant next_move_;
+  std::vector<Output> moved_originals_;
 
   size_t units_done_ = 0;
   size_t most_units_done_ = 0;

@@ -51,6 +51,8 @@ inline constexpr Duration kLongUnit = 75ms;
 inline constexpr Duration kRunawayUnit = 2s;
 // So many such turns may go on beside each thread's own. Each holds some memory, and a little of a core.
 inline constexpr size_t kStuckTurnsPerThread = 8;
+// The end of a scan waits this long for another message to go with, while the worker keeps the scan's tables.
+inline constexpr Duration kLongestHeldStop = 20ms;
 // A larger batch takes milliseconds on a slow link, so other messages may overtake it.
 inline constexpr size_t kLargeBatchBytes = 256 << 10;
 // Enough reads under way to hide the store's latency.

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/thread_priority.h"
+#include "schedule/relocation.h"
 #include "schedule/thresholds.h"
 #include "worker/services.h"
 
@@ -53,6 +54,7 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
       : service_(service),
         lane_(first.is_long() ? schedule::Lane::kLong : schedule::Lane::kShort),
         plan_(std::move(*first.mutable_plan())),
+        locations_(first.shuffle().locations()),
         shuffles_(first.has_shuffle() ? service.shuffles_.Open(std::move(*first.mutable_shuffle())) : nullptr) {
     reads_->ask_peer = [owners = owners_, &peers = service.peers_](const cache::ChunkId& chunk) {
       const std::optional<Owners::Owner> owner = owners->Find(chunk.file);
@@ -78,7 +80,11 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
     service_.FreeUnlocked(lane_, std::move(fragment_));
   }
 
-  void OnRelocated(exec::pb::InputLocations locations) override { shuffles_->Relocate(std::move(locations)); }
+  void OnRelocated(const schedule::pb::Relocation& relocation) override {
+    schedule::Apply(relocation, locations_);
+    shuffles_->Relocate(locations_);
+  }
+
   void OnHolderLost(uint64_t holder) override { shuffles_->GiveUpOn(holder); }
   std::optional<uint64_t> unreadable() const { return shuffles_ ? shuffles_->unreadable() : std::nullopt; }
 
@@ -108,6 +114,7 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
   ScanService& service_;
   const schedule::Lane lane_;  // Where it began.
   const std::string plan_;
+  exec::pb::InputLocations locations_;
   const std::shared_ptr<exec::ShuffleSession> shuffles_;
   const std::shared_ptr<Owners> owners_ = std::make_shared<Owners>();
   const std::shared_ptr<cache::ReadContext> reads_ = std::make_shared<cache::ReadContext>();
@@ -184,7 +191,8 @@ void ScanService::Drain(Duration patience, Duration patience_with_outputs) {
 }
 
 void ScanService::Send(schedule::LinkId link, schedule::pb::FromWorker message) {
-  links_.at(link)->Send(message.SerializeAsString());
+  net::Link& to = *links_.at(link);
+  schedule::MayBeOvertaken(message) ? to.SendBehind(message.SerializeAsString()) : to.Send(message.SerializeAsString());
 }
 
 std::shared_ptr<schedule::ScanQueue::Attachment> ScanService::Attach(schedule::pb::ToWorker::Assign& first) {

@@ -27,6 +27,13 @@ class ScanLink : public std::enable_shared_from_this<ScanLink> {
     RunAt(to, arrival - world_.now(), std::move(deliver));
   }
 
+  // Later messages may arrive before it.
+  void SendBehind(End to, std::function<void()> deliver) {
+    if (broken_) return;
+    const Duration queued = std::max(ends_[to].last_arrival - world_.now(), Duration());
+    RunAt(to, queued + world_.random.Between(20us, 2 * max_delay_), std::move(deliver));
+  }
+
   // What is sent to `end` from now on is held up.
   void Stall(End end, Duration duration) {
     ends_[end].last_arrival = std::max(ends_[end].last_arrival, world_.now() + duration);

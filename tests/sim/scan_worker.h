@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "schedule/relocation.h"
 #include "schedule/scan_queue.h"
 #include "schedule/thresholds.h"
 #include "sim/scan_link.h"
@@ -70,7 +71,9 @@ class ScanWorker : schedule::ScanQueue::Effects {
   struct OpenScan : schedule::ScanQueue::Attachment {
     void OnWork(const schedule::pb::FileWork&) override {}
     void OnDropped() override { dropped = true; }
-    void OnRelocated(exec::pb::InputLocations moved) override { *task.mutable_locations() = std::move(moved); }
+    void OnRelocated(const schedule::pb::Relocation& moves) override {
+      schedule::Apply(moves, *task.mutable_locations());
+    }
 
     std::optional<ShufflePlan> plan;  // Of a stage.
     exec::pb::ShuffleTask task;
@@ -102,6 +105,14 @@ class ScanWorker : schedule::ScanQueue::Effects {
 
   void Send(schedule::LinkId id, schedule::pb::FromWorker message) override {
     const auto& [link, receive] = links_.at(id);
+    // A padded batch stands for a large one, whose status goes by itself.
+    if (padding_bytes > 0 && !message.batch().output().empty()) {
+      schedule::pb::FromWorker status;
+      status.mutable_status()->Swap(message.mutable_status());
+      message.clear_status();
+      link->SendBehind(ScanLink::kCoordinator, [receive, message] { receive(message); });
+      message = std::move(status);
+    }
     link->Send(ScanLink::kCoordinator, [receive, message = std::move(message)] { receive(message); });
   }
 

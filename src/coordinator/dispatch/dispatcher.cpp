@@ -274,7 +274,22 @@ void Dispatcher::KeepTicking() {
 }
 
 void Dispatcher::Send(schedule::WorkerId worker, const schedule::pb::ToWorker& message) {
-  links_.at(worker)->Send(message.SerializeAsString());
+  if (!message.has_stop()) {
+    SendHeldStops(worker);
+    return links_.at(worker)->Send(message.SerializeAsString());
+  }
+  held_stops_[worker].push_back(message.SerializeAsString());
+  if (std::exchange(stops_scheduled_, true)) return;
+  loop_.After(schedule::kLongestHeldStop, [this] {
+    stops_scheduled_ = false;
+    while (!held_stops_.empty()) SendHeldStops(held_stops_.begin()->first);
+  });
+}
+
+void Dispatcher::SendHeldStops(schedule::WorkerId worker) {
+  const auto stops = held_stops_.extract(worker);
+  if (stops.empty() || !links_.contains(worker)) return;
+  for (std::string& stop : stops.mapped()) links_.at(worker)->Send(std::move(stop));
 }
 
 void Dispatcher::Deliver(schedule::ScanId scan, schedule::WorkerId worker, schedule::pb::FromWorker::Batch& batch,

@@ -64,6 +64,7 @@ class Dispatcher : schedule::StageEffects {
   void Connect(Connection& connection);
   void Disconnected(Connection& connection);
   void KeepTicking();
+  void SendHeldStops(schedule::WorkerId worker);
 
   net::EventLoop& loop_;
   const std::string secret_;
@@ -73,6 +74,9 @@ class Dispatcher : schedule::StageEffects {
   schedule::Scheduler scheduler_{*this};
   std::map<std::string, Connection> connections_;  // By the worker's name.
   std::map<schedule::WorkerId, net::LinkPtr> links_;
+  // They go with the next message to their worker, which spares both ends a system call and a wake-up.
+  std::map<schedule::WorkerId, std::vector<std::string>> held_stops_;
+  bool stops_scheduled_ = false;
   schedule::WorkerId last_worker_ = schedule::kNobody;
   std::map<schedule::ScanId, std::shared_ptr<Inbox>> inboxes_;
   bool tick_scheduled_ = false;

@@ -92,6 +92,8 @@ inline const std::vector<Shape> kShapes = {
     // An analyst's, which computes far longer than its columns take to move.
     {"heavy", 90, {kProduct, kRevenue}, 400e-9, 20e-3, 2'000},
     {"heavy_day", 1, {kProduct, kRevenue}, 400e-9, 20e-3, 2'000},
+    // As in bench/faults/scans.py, its data costs nothing to move.
+    {"hashing", 90, {kChannel}, 40e-6, 1e-3, 200},
     {"runaway", 1, {kRevenue}, 1, 20e-3, 2'000},
 };
 

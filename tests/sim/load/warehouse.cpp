@@ -12,7 +12,7 @@ namespace varve::sim::load {
 namespace {
 
 constexpr size_t kCoordinatorCores = 4;
-constexpr size_t kMostQueries = 512;  // At one coordinator.
+constexpr size_t kMostQueries = 64;  // At one coordinator, in place of admission.
 constexpr size_t kWindowEnds = 30;
 constexpr double kLongCpu = 5;
 

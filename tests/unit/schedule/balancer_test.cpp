@@ -1,0 +1,73 @@
+#include "schedule/balancer.h"
+
+#include <gtest/gtest.h>
+
+#include "schedule/worker_load.h"
+
+namespace varve::schedule {
+namespace {
+
+constexpr catalog::FileId kHot = 7;
+
+class BalancerTest : public ::testing::Test {
+ protected:
+  // Worker 1 has the first load, and spends most of it on kHot.
+  std::vector<Balancer::Order> Plan(const std::vector<double>& loads) {
+    now += kBalancingPeriod;
+    for (WorkerId id = 1; const double load : loads) {
+      workers[id] = {.name = std::to_string(id), .busy_threads = load, .last_status = now};
+      ++id;
+    }
+    balancer.NoteWork(1, kHot, 100ms);
+    balancer.NoteWork(1, kHot + 1, 10ms);
+    return balancer.Plan(workers, now);
+  }
+
+  Workers workers;
+  Balancer balancer;
+  Instant now{1h};
+};
+
+TEST_F(BalancerTest, CopiesNothingWhileTheLoadIsEvenOrLight) {
+  EXPECT_TRUE(Plan({1, 0.95, 1}).empty());
+  EXPECT_TRUE(Plan({0.3, 0, 0}).empty());
+}
+
+TEST_F(BalancerTest, CopiesTheHottestFileToAQuietWorkerAndWaitsForTheEffect) {
+  const std::vector<Balancer::Order> orders = Plan({1, 0.7, 0.1});
+  ASSERT_EQ(orders.size(), 1);
+  EXPECT_EQ(orders[0].file, kHot);
+  EXPECT_EQ(orders[0].to, 3);
+
+  HeldCopies held(100);
+  ASSERT_TRUE(held.Begin(kHot, now));
+  balancer.NoteCopies(3, held.Describe(), now);
+  for (int i = 0; i < 100; ++i) EXPECT_TRUE(Plan({1, 0.1, 0.1}).empty());
+  EXPECT_TRUE(balancer.HoldersOf(kHot).empty());
+
+  held.End(60, now);
+  balancer.NoteCopies(3, held.Describe(), now);
+  EXPECT_TRUE(std::ranges::equal(balancer.HoldersOf(kHot), std::vector<WorkerId>{3}));
+  EXPECT_TRUE(Plan({1, 0.1, 0.1}).empty());
+  now += kTimeToSettle;
+  EXPECT_EQ(Plan({1, 0.1, 0.1}).at(0).to, 2);
+  balancer.Forget(3);
+  EXPECT_TRUE(balancer.HoldersOf(kHot).empty());
+}
+
+TEST(HeldCopies, ComeOneAtATimeWithinABudgetAndLapseUnused) {
+  HeldCopies held(100);
+  const Instant now(1h);
+  EXPECT_TRUE(held.Begin(1, now));
+  EXPECT_FALSE(held.Begin(2, now));
+  held.End(60, now);
+  EXPECT_EQ(held.room(), 40);
+  held.NoteUse(1, now + kCopyLifetime);
+  held.Expire(now + 2 * kCopyLifetime);
+  EXPECT_EQ(held.Describe().files_size(), 1);
+  held.Expire(now + 3 * kCopyLifetime);
+  EXPECT_EQ(held.room(), 100);
+}
+
+}  // namespace
+}  // namespace varve::schedule
