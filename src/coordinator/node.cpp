@@ -16,8 +16,6 @@ namespace {
 constexpr size_t kStatementThreads = 2048;
 constexpr Duration kHealthPatience = 900ms;
 constexpr size_t kReserveThreads = 256;
-// Even the smallest coordinator has room for a few cursors, to each of which every worker may send a batch.
-constexpr uint64_t kLeastUnreadBytes = 512 << 20;
 constexpr uint64_t kMostReuseBytes = uint64_t{2} << 30;
 
 std::shared_ptr<const pgwire::TlsIdentity> TlsFor(const NodeOptions& options) {
@@ -41,8 +39,7 @@ struct Node::State : pgwire::Backend {
                 std::bind_front(&worker::OwnerWarmer::Warm, &warmer)},
                store),
         dispatcher(loop, options.secret),
-        queries(admission,
-                {kStatementThreads - kReserveThreads, std::max(options.memory_bytes / 4, kLeastUnreadBytes)}),
+        queries(admission, {kStatementThreads - kReserveThreads, options.memory_bytes / 4}),
         cluster(options.name, options.secret, queries, meta),
         services{meta,
                  engine,

@@ -1,10 +1,13 @@
 #include "embedded/instance.h"
 
 #include <duckdb/common/error_data.hpp>
+#include <duckdb/common/stop_point.hpp>
 
 #include <array>
 #include <regex>
 #include <string_view>
+
+#include "base/memory/budget.h"
 
 namespace varve::embedded {
 namespace {
@@ -90,6 +93,7 @@ bool IsAboutOverflow(std::string_view message) {
 }  // namespace
 
 std::unique_ptr<duckdb::DBConfig> InstanceConfig(const InstanceOptions& options) {
+  [[maybe_unused]] static const auto kHook = duckdb::should_stop_hook = memory::ShouldStop;
   auto config = std::make_unique<duckdb::DBConfig>();
   duckdb::DBConfigOptions& chosen = config->options;
   chosen.maximum_threads = options.threads;

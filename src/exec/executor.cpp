@@ -104,21 +104,8 @@ class Fragment : public OpenFragment {
   duckdb::unique_ptr<duckdb::TableFilterSet> join_filters_;  // With the scan's own; set once.
 };
 
-// DuckDB's own keeps freed blocks apart for each thread, where caches and shuffles could not use them.
-duckdb::unique_ptr<duckdb::Allocator> ProcessHeap() {
-  using duckdb::data_ptr_t;
-  using duckdb::idx_t;
-  using State = duckdb::PrivateAllocatorData*;
-  return duckdb::make_uniq<duckdb::Allocator>(
-      [](State, idx_t size) { return static_cast<data_ptr_t>(std::malloc(size)); },
-      [](State, data_ptr_t block, idx_t) { std::free(block); },
-      [](State, data_ptr_t block, idx_t, idx_t size) { return static_cast<data_ptr_t>(std::realloc(block, size)); },
-      nullptr);
-}
-
 std::unique_ptr<duckdb::DBConfig> WorkerConfig(const ExecutorOptions& options) {
   auto config = embedded::InstanceConfig({.scratch_dir = options.scratch_dir, .memory_bytes = options.memory_bytes});
-  config->allocator = ProcessHeap();
   // Rules out the one kind of join that has no probing half, the IEJoin.
   config->options.set_variables[duckdb::MergeJoinThresholdSetting::Name] =
       duckdb::Value::UBIGINT(std::numeric_limits<uint64_t>::max());

@@ -42,7 +42,7 @@ struct StatementContext {
   std::optional<catalog::Version> as_of;  // For tables without their own AT clause.
   std::vector<SystemTable> system_tables;
   std::shared_ptr<Exchange> exchange;  // Describe needs it only for a PIVOT without an IN list.
-  std::shared_ptr<const Cancellation> cancel;
+  std::shared_ptr<Cancellation> cancel;
   std::string user_name;
   Timestamp now;
   // For current_setting(). The time zone among them takes effect, and must have passed Engine::CheckSetting.

@@ -12,6 +12,8 @@ struct MemoryShares {
     shuffles = (bytes - left_over) / 7;
     chunks = 2 * shuffles;
     operators = 4 * shuffles;
+    // Files with wide rows need the least figure, however much their sort spills.
+    writes = std::max(chunks, std::min<uint64_t>(384 << 20, bytes / 4 * 3));
     // A partition's hash tables take several times the size of its values, and each thread has a twin for long scans.
     // Beyond 32 MB a partition gains nothing, and a slow one costs more.
     partition = std::min<uint64_t>(operators / threads / 8, 32 << 20);
@@ -20,6 +22,7 @@ struct MemoryShares {
   uint64_t chunks;     // That were verified.
   uint64_t operators;  // Hash tables and sorts, which spill.
   uint64_t shuffles;   // Their outputs, which spill too.
+  uint64_t writes;     // Only while it writes files, in place of the chunks, which yield.
   uint64_t partition;
 };
 

@@ -26,16 +26,12 @@ constexpr Duration kShuffleDrainPatience = 30s;
 constexpr Duration kStorePause = 250ms;
 // In and out together. Copying costs about a core for each GB/s, so this takes up to an eighth of a worker.
 constexpr uint64_t kHandoverBytesPerThreadSecond = 128 << 20;
-// Of the worker's memory, on top of its shares, and only while it writes files. A sort needs the second figure, however
-// much it spills.
-constexpr uint64_t kWriteMemoryDivisor = 3;
-constexpr uint64_t kLeastWriteMemory = 384 << 20;
 constexpr Duration kFileNameTimeout = 20s;
 
 exec::WorkerWrites Writes(const NodeOptions& options, std::shared_ptr<store::ObjectStore> store, net::Caller& caller,
                           OwnerWarmer& warmer) {
   return {.loader = {.scratch_dir = options.dir / "scratch" / "write",
-                     .memory_bytes = std::max(options.memory_bytes / kWriteMemoryDivisor, kLeastWriteMemory),
+                     .memory_bytes = MemoryShares(options.memory_bytes, options.threads).writes,
                      .threads = options.threads,
                      .on_file = std::bind_front(&OwnerWarmer::Warm, &warmer)},
           .store = std::move(store),

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/memory/budget.h"
 #include "base/thread_priority.h"
 #include "schedule/relocation.h"
 #include "schedule/thresholds.h"
@@ -104,6 +105,18 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
     return *fragment_;
   }
 
+  // Whatever `work` allocates is this scan's.
+  void Charging(const auto& work) const {
+    try {
+      const memory::WorkingFor scope(account_.owner());
+      work();
+    } catch (...) {
+      account_.ThrowIfStopped();
+      throw;
+    }
+    account_.ThrowIfStopped();
+  }
+
   void TakeCounters(schedule::pb::FromWorker::Batch& batch) {
     batch.set_bytes_from_cache(reads_->bytes_from_cache.exchange(0));
     batch.set_bytes_from_peers(reads_->bytes_from_peers.exchange(0));
@@ -118,6 +131,7 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
   const std::shared_ptr<exec::ShuffleSession> shuffles_;
   const std::shared_ptr<Owners> owners_ = std::make_shared<Owners>();
   const std::shared_ptr<cache::ReadContext> reads_ = std::make_shared<cache::ReadContext>();
+  const memory::Account account_{{reads_, &reads_->cancel}};
   std::mutex opening_;
   std::shared_ptr<exec::OpenFragment> fragment_;
 };
@@ -131,6 +145,7 @@ class ScanService::TurnUnits : public columns::UnitSource {
 
   std::optional<columns::Unit> Next() override {
     if (!cpu_at_first_unit_) cpu_at_first_unit_ = ThreadCpuTime();
+    const memory::WorkingFor shared(memory::kNobody);
     std::unique_lock lock(service_.mutex_);
     auto step = service_.queue_.NextUnit(turn_, Now());
     lock.unlock();
@@ -280,12 +295,14 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
     auto& scan = static_cast<OpenScan&>(*turn->attachment);
     schedule::pb::FromWorker::Batch batch;
     try {
-      exec::OpenFragment& fragment = scan.Fragment(executor_);
-      // Before the joins are built, so that the two wait for the store together.
-      for (const columns::Unit& unit : ahead) fragment.Prefetch(unit);
-      TurnUnits units(*this, *turn, fragment);
-      scan.SetOutput(fragment.Run(units), batch);
-      batch.set_cpu_us(units.CpuSinceFirstUnit().count());
+      scan.Charging([&] {
+        exec::OpenFragment& fragment = scan.Fragment(executor_);
+        // Before the joins are built, so that the two wait for the store together.
+        for (const columns::Unit& unit : ahead) fragment.Prefetch(unit);
+        TurnUnits units(*this, *turn, fragment);
+        scan.SetOutput(fragment.Run(units), batch);
+        batch.set_cpu_us(units.CpuSinceFirstUnit().count());
+      });
     } catch (...) {
       lock.lock();
       thread.turn = nullptr;

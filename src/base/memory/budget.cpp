@@ -5,6 +5,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/memory/buffer_pool.h"
 #include "base/memory/registry.h"
 #include "base/memory/tally.h"
 #include "base/metrics.h"
@@ -57,29 +58,48 @@ Owner Enter(std::shared_ptr<Cancellation> cancel) {
   return holding.owner = statement.owner;
 }
 
+void Stop(Cancellation& cancel) {
+  const WorkingFor nobody(kNobody);
+  TheRegistry().stops.Add();
+  cancel.Cancel(Error(sqlstate::kOutOfMemory, "out of memory: the statement needs more than {} ({} MB) has room for",
+                      totals.limit_flag.load(), totals.limit >> 20));
+}
+
 }  // namespace
 
-Account::Account(std::shared_ptr<Cancellation> cancel) : owner_(Enter(cancel)) {
-  on_cancel_.emplace(cancel->token(), [this] { totals.Find(owner_)->stopped = true; });
+Account::Account(std::shared_ptr<Cancellation> cancel) : cancel_(std::move(cancel)), owner_(Enter(cancel_)) {
+  on_cancel_.emplace(cancel_->token(), [this] { totals.Find(owner_)->stopped = true; });
 }
 
 Account::~Account() {
   on_cancel_.reset();
   const WorkingFor nobody(kNobody);
   Registry& registry = TheRegistry();
-  std::shared_ptr<Cancellation> cancel;  // Outlives the lock.
   const std::lock_guard lock(registry.statements_mutex);
   totals.Find(owner_)->owner = kNobody;
-  cancel = std::move(registry.statements[owner_ % Totals::kHoldings].cancel);
+  registry.statements[owner_ % Totals::kHoldings].cancel.reset();
   registry.vacant.push_back(owner_ % Totals::kHoldings);
 }
 
 int64_t Account::bytes() const { return totals.Find(owner_)->bytes; }
 
+void Account::ThrowIfStopped() const {
+  if (totals.Find(owner_)->stopped && !cancel_->canceled()) Stop(*cancel_);
+  cancel_->ThrowIfCanceled();
+}
+
 WorkingFor::WorkingFor(Owner owner) : previous_(tally.SwitchTo(owner)) {}
 WorkingFor::~WorkingFor() { tally.SwitchTo(previous_); }
 
 Owner CurrentOwner() { return tally.owner(); }
+
+void Assign(const std::string& text, Owner owner) {
+  Holding* holding = totals.Find(owner);
+  if (!holding || !BufferPool::Holds(text.data()) || text.capacity() < BufferPool::kPage) return;
+  BufferPool::Label& label = BufferPool::Get().LabelOf(text.data());
+  label.owner = owner;
+  holding->bytes += static_cast<int64_t>(label.pages * BufferPool::kPage);
+}
 
 bool ShouldStop() {
   const Holding* holding = totals.Find(tally.owner());
@@ -110,7 +130,7 @@ int64_t AskCachesToYield(int64_t bytes) {
   return freed;
 }
 
-void StopLargestStatements(int64_t excess, int64_t least, const std::string& reason) {
+void StopLargestStatements(int64_t excess, int64_t least) {
   Registry& registry = TheRegistry();
   std::vector<std::shared_ptr<Cancellation>> stopped;
   std::vector<std::pair<int64_t, Statement*>> running;
@@ -140,8 +160,7 @@ void StopLargestStatements(int64_t excess, int64_t least, const std::string& rea
       excess -= bytes;
     }
   }
-  registry.stops.Add(stopped.size());
-  for (const auto& cancel : stopped) cancel->Cancel(Error(sqlstate::kOutOfMemory, "{}", reason));
+  for (const auto& cancel : stopped) Stop(*cancel);
 }
 
 }  // namespace varve::memory

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <stop_token>
+#include <string>
 
 #include "base/cancel.h"
 
@@ -26,8 +27,11 @@ class Account {
 
   Owner owner() const { return owner_; }
   int64_t bytes() const;
+  // Throws the reason. Call it after the work, whether that failed or not: it may have swallowed a refusal.
+  void ThrowIfStopped() const;
 
  private:
+  const std::shared_ptr<Cancellation> cancel_;
   const Owner owner_;
   std::optional<std::stop_callback<std::function<void()>>> on_cancel_;
 };
@@ -46,6 +50,8 @@ class WorkingFor {
 
 // To hand to another thread's WorkingFor.
 Owner CurrentOwner();
+// Counts a string that this thread allocated for nobody, such as a message, against `owner` until it is freed.
+void Assign(const std::string& text, Owner owner);
 // Whether this thread's statement was canceled, for whatever reason. Takes a nanosecond.
 bool ShouldStop();
 

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <array>
-#include <mutex>
 #include <semaphore>
 #include <sstream>
 
@@ -28,8 +27,6 @@ constexpr uint64_t kLeastLimit = 192 << 20;
 
 constinit std::atomic<bool> woken = false;
 std::counting_semaphore<> wake_calls(0);
-std::mutex reason_mutex;
-std::string reason;
 
 // Without the files that it maps, which the system can drop.
 int64_t ResidentBytes() {
@@ -60,12 +57,9 @@ void KeepWithinLimit(BufferPool& pool) {
   const int64_t limit = totals.limit;
   const int64_t wanted = totals.used() - totals.comfortable();
   const bool caches_yielded = wanted > 0 && AskCachesToYield(wanted + limit / 64) > 0;
-  {
-    const std::lock_guard lock(reason_mutex);
-    // Where the overhead is at fault, stopping small statements would not help.
-    const int64_t least = totals.allocated > limit ? 0 : limit / 32;
-    StopLargestStatements(caches_yielded ? 0 : totals.used() - limit, least, reason);
-  }
+  // Where the overhead is at fault, stopping small statements would not help.
+  const int64_t least = totals.allocated > limit ? 0 : limit / 32;
+  StopLargestStatements(caches_yielded ? 0 : totals.used() - limit, least);
   pool.Release(std::max<int64_t>(totals.used() + static_cast<int64_t>(pool.idle_bytes()) - limit, 0));
 }
 
@@ -98,12 +92,11 @@ Keeper::~Keeper() {
   totals.limit = kNoLimit;
 }
 
-void Keeper::SetLimit(uint64_t bytes, const std::string& flag) {
+void Keeper::SetLimit(uint64_t bytes, const char* flag) {
   bytes = std::clamp<uint64_t>(bytes, kLeastLimit, kNoLimit);
   if (bytes < kLeastForHugePages) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   BufferPool::Get().SetShelfBytes(std::min<uint64_t>(bytes / 512, 16 << 20));
-  const std::lock_guard lock(reason_mutex);
-  reason = fmt::format("out of memory: the statement needs more than {} ({} MB) has room for", flag, bytes >> 20);
+  totals.limit_flag = flag;
   totals.limit = static_cast<int64_t>(bytes);
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
 #include <thread>
 
 #include "base/metrics.h"
@@ -15,7 +14,7 @@ class Keeper {
   ~Keeper();
 
   // `flag` is what sets it, for messages.
-  static void SetLimit(uint64_t bytes, const std::string& flag);
+  static void SetLimit(uint64_t bytes, const char* flag);
 
  private:
   metrics::Gauge allocated_;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
 
 // What the keeper does to the process's accounts and caches.
 namespace varve::memory {
@@ -9,6 +8,6 @@ namespace varve::memory {
 // Returns how many bytes they freed.
 int64_t AskCachesToYield(int64_t bytes);
 // Cancels the statements that hold most, until those on their way out cover `excess`. It spares those below `least`.
-void StopLargestStatements(int64_t excess, int64_t least, const std::string& reason);
+void StopLargestStatements(int64_t excess, int64_t least);
 
 }  // namespace varve::memory

@@ -20,7 +20,7 @@ constexpr int64_t kGrowthAfterStop = 2 << 20;
 constexpr Duration kTimeToStop = 250ms;
 constexpr int64_t kChurnWhenOverdue = 1 << 20;
 // Code expects a large allocation to fail sooner than a small one.
-constexpr int64_t kLargeRequest = 64 << 10;
+constexpr int64_t kLargeRequest = 256 << 10;
 constexpr int64_t kPatienceWithSmallRequests = 4;
 
 constexpr Duration kLongestWait = 400ms;

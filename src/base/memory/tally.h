@@ -35,6 +35,7 @@ struct Totals {
   alignas(64) std::atomic<int64_t> allocated = 0;
   alignas(64) std::atomic<int64_t> overhead = 0;  // Resident besides: stacks, and gaps between small objects.
   std::atomic<int64_t> limit = kNoLimit;
+  std::atomic<const char*> limit_flag = "";
   static inline constinit std::array<Holding, kHoldings> holdings;
 };
 

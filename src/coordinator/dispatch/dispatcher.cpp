@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <deque>
 
+#include "base/memory/budget.h"
 #include "coordinator/dispatch/result_spool.h"
 #include "schedule/thresholds.h"
 #include "worker/services.h"
@@ -38,6 +39,7 @@ struct Dispatcher::Inbox {
     if (watcher.on_counters) watcher.on_counters(scan, totals);
   }
 
+  const memory::Owner owner = memory::CurrentOwner();
   Watcher watcher;
   bool is_stage = false;
   bool shuffled = false;
@@ -300,6 +302,7 @@ void Dispatcher::Deliver(schedule::ScanId scan, schedule::WorkerId worker, sched
     const std::lock_guard lock(inbox.mutex);
     inbox.counters = counters;
     if (inbox.shuffled) return;
+    memory::Assign(batch.output(), inbox.owner);
     inbox.batches.emplace_back(worker, batch.group(), batch.units(0), std::move(*batch.mutable_output()));
   }
   inbox.changed.notify_one();

@@ -98,7 +98,8 @@ void PlanningDatabase::Return(std::unique_ptr<duckdb::Connection> connection) {
 }
 
 Workspace::Workspace(std::shared_ptr<PlanningDatabase> database, StatementContext context, std::string text)
-    : database_(std::move(database)),
+    : account_(context.cancel ? context.cancel : std::make_shared<Cancellation>()),
+      database_(std::move(database)),
       connection_(database_->Take()),
       state_(duckdb::make_shared_ptr<StatementState>()) {
   state_->context = std::move(context);
@@ -139,8 +140,6 @@ int32_t Workspace::Today() const {
   return duckdb::DateValue::Get(duckdb::Value::TIMESTAMPTZ(now).CastAs(connection(), duckdb::LogicalType::DATE)).days;
 }
 
-void Workspace::ThrowIfCanceled() const {
-  if (state_->context.cancel) state_->context.cancel->ThrowIfCanceled();
-}
+void Workspace::ThrowIfCanceled() const { account_.ThrowIfStopped(); }
 
 }  // namespace varve::sql

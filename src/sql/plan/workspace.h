@@ -8,9 +8,11 @@
 #include <optional>
 #include <stop_token>
 #include <string>
+#include <type_traits>
 #include <vector>
 
 #include "base/files.h"
+#include "base/memory/budget.h"
 #include "embedded/instance.h"
 #include "sql/engine.h"
 #include "sql/plan/statement_state.h"
@@ -34,8 +36,8 @@ class PlanningDatabase {
   std::vector<std::unique_ptr<duckdb::Connection>> idle_;
 };
 
-// A connection on loan to one statement: in a transaction, with its snapshot, clock, time zone and cancellation.
-// For one thread at a time.
+// A connection on loan to one statement: in a transaction, with its snapshot, clock, time zone, cancellation and
+// account of memory. For one thread at a time.
 class Workspace {
  public:
   Workspace(std::shared_ptr<PlanningDatabase> database, StatementContext context, std::string text = {});
@@ -55,10 +57,18 @@ class Workspace {
 
   // Like IntoDuckDb. Once the statement is canceled, any failure is reported as that cancellation.
   template <typename Function>
-  decltype(auto) Run(Function&& function) const {
+  auto Run(Function&& function) const {
     try {
       ThrowIfCanceled();
-      return std::forward<Function>(function)();
+      const memory::WorkingFor scope(account_.owner());
+      if constexpr (std::is_void_v<std::invoke_result_t<Function>>) {
+        std::forward<Function>(function)();
+        ThrowIfCanceled();
+      } else {
+        auto result = std::forward<Function>(function)();
+        ThrowIfCanceled();
+        return result;
+      }
     } catch (...) {
       ThrowIfCanceled();
       throw embedded::CurrentDuckDbError();
@@ -66,6 +76,7 @@ class Workspace {
   }
 
  private:
+  const memory::Account account_;
   std::shared_ptr<PlanningDatabase> database_;
   std::unique_ptr<duckdb::Connection> connection_;
   duckdb::shared_ptr<StatementState> state_;
