@@ -138,7 +138,7 @@ CLI::App* AddMetaTuning(CLI::App& command, meta::ServiceOptions& options) {
 CLI::App* AddCoordinatorTuning(CLI::App& command, coordinator::NodeOptions& options) {
   CLI::App* group = command.add_option_group("Coordinators");
   AddBytes(*group, "--coordinator-memory", options.memory_bytes,
-           "Each one's memory for queries [default: they share a quarter of the host's]");
+           "Each one's memory [default: they share a quarter of the host's]");
   AddDuration(*group, "--idle-pin-limit", options.idle_pin_limit,
               "A client that leaves a transaction or result open for this long is disconnected");
   AddParsed(*group, "--copy-from", "The folders in the object store that COPY may read [default: none]",
@@ -152,7 +152,7 @@ CLI::App* AddWorkerTuning(CLI::App& command, worker::NodeOptions& options) {
   group->add_option("--worker-threads", options.threads, "Each one's threads [default: they share the usable CPUs]")
       ->check(CLI::Range(size_t{1}, kMaxThreads));
   AddBytes(*group, "--worker-memory", options.memory_bytes,
-           "Each one's memory for queries [default: they share half of the host's]");
+           "Each one's memory [default: they share half of the host's]");
   AddBytes(*group, "--cache-size", options.cache_bytes,
            "Each one's disk cache [default: they share half of the free disk, up to 10GB a thread]");
   return group;

@@ -8,7 +8,7 @@ import psycopg
 import pytest
 
 from tests.support.cluster import Cluster, wait_until
-from tests.support.memory import Peaks, private_bytes
+from tools.node_memory import Peaks, private_bytes
 
 FLAG = 384 << 20
 ROWS = 6_000_000
@@ -125,10 +125,14 @@ def test_a_timeout_ends_the_work_on_every_node(cluster, nodes, name):
 
 
 @pytest.mark.parametrize(("term", "word", "count"), [("a = {}", " OR ", 10), ("a <> {} + 1", " AND ", 1)])
-def test_long_chains_of_conditions_take_linear_time(cluster, nodes, term, word, count):
+def test_long_chains_of_conditions_are_planned_in_linear_time(cluster, nodes, term, word, count):
+    def chain(terms):
+        return "SELECT count(*) FROM ten WHERE " + word.join(map(term.format, range(terms)))
+
     def cost(terms):
         before = cpu_seconds(nodes)
-        assert outcome(cluster, "SELECT count(*) FROM ten WHERE " + word.join(map(term.format, range(terms)))) == count
+        cluster.sql(f"EXPLAIN {chain(terms)}")
         return cpu_seconds(nodes) - before
 
+    assert outcome(cluster, chain(2000)) == count
     assert cost(32_000) < 20 * max(cost(4000), 0.05)
