@@ -235,7 +235,8 @@ def test_sizes_and_ranges(cluster):
 
 
 def test_a_warehouse_grows_under_a_queue_and_shrinks_after_a_coordinator_has_died(make_cluster):
-    cluster = make_cluster(workers=1, coordinators=3, worker_threads=1)
+    # Three endless queries at once hold more than 1 GB of lists.
+    cluster = make_cluster(workers=1, coordinators=3, worker_threads=1, worker_memory="3GB")
     make_numbers(cluster)
     cluster.sql("ALTER WAREHOUSE main SET MIN_SIZE = 1, MAX_SIZE = 2")
     # No coordinator alone sees a queue.

@@ -19,6 +19,7 @@ constexpr Duration kTimeToLetGo = 3s;
 struct Statement {
   Owner owner = kNobody;  // Stays when it ends, so that the next one here gets another.
   std::shared_ptr<Cancellation> cancel;
+  uint64_t arrival = 0;
   int64_t bytes_when_stopped = 0;
   Instant stopped_at;
 };
@@ -27,6 +28,7 @@ struct Registry {
   std::mutex statements_mutex;
   std::vector<Statement> statements{1};  // As Totals::holdings. The first is kNobody's.
   std::vector<size_t> vacant;
+  uint64_t arrivals = 0;
 
   std::mutex yielders_mutex;  // Held while they yield.
   std::list<const std::function<uint64_t(uint64_t)>*> yielders;
@@ -51,11 +53,23 @@ Owner Enter(std::shared_ptr<Cancellation> cancel) {
   const size_t place = registry.vacant.back();
   registry.vacant.pop_back();
   Statement& statement = registry.statements[place];
-  statement = {.owner = static_cast<Owner>(statement.owner + Totals::kHoldings), .cancel = std::move(cancel)};
+  statement = {.owner = static_cast<Owner>(statement.owner + Totals::kHoldings),
+               .cancel = std::move(cancel),
+               .arrival = ++registry.arrivals};
   Holding& holding = Totals::holdings[place];
   holding.bytes = 0;
   holding.stopped = false;
   return holding.owner = statement.owner;
+}
+
+using Holder = std::pair<int64_t, Statement*>;
+
+// Of those near the largest, the newest is first: otherwise rivals that are tried again would stop each other in turn.
+void SortByBlame(std::vector<Holder>& holders) {
+  std::ranges::sort(holders, std::greater());
+  const auto smaller =
+      std::ranges::find_if(holders, [&](const Holder& one) { return one.first < holders[0].first / 3 * 2; });
+  std::ranges::sort(holders.begin(), smaller, std::greater(), [](const Holder& one) { return one.second->arrival; });
 }
 
 void Stop(Cancellation& cancel) {
@@ -133,7 +147,7 @@ int64_t AskCachesToYield(int64_t bytes) {
 void StopLargestStatements(int64_t excess, int64_t least) {
   Registry& registry = TheRegistry();
   std::vector<std::shared_ptr<Cancellation>> stopped;
-  std::vector<std::pair<int64_t, Statement*>> running;
+  std::vector<Holder> running;
   const Instant now = Now();
   const auto note_stop = [&](Statement& statement, int64_t bytes) {
     statement.bytes_when_stopped = bytes;
@@ -153,7 +167,7 @@ void StopLargestStatements(int64_t excess, int64_t least) {
         running.emplace_back(bytes, &statement);
       }
     }
-    if (excess > 0) std::ranges::sort(running, std::greater());
+    if (excess > 0) SortByBlame(running);
     for (const auto& [bytes, statement] : running) {
       if (excess <= 0) break;
       note_stop(*statement, bytes);

@@ -49,7 +49,10 @@ void Tally::Settle() {
   const int64_t own_growth = growth + std::exchange(credited_to_others_, 0);
   totals.allocated.fetch_add(growth, std::memory_order_relaxed);
   if (Holding* holding = totals.Find(owner_)) holding->bytes.fetch_add(own_growth, std::memory_order_relaxed);
-  if (owner_ == stopped_owner_) growth_since_stop_ = std::max<int64_t>(growth_since_stop_ + own_growth, 0);
+  if (owner_ != stopped_owner_) return;
+  growth_since_stop_ = std::max<int64_t>(growth_since_stop_ + own_growth, 0);
+  // A destructor may read spilled blocks, one after the other, to free what they point to.
+  if (own_growth <= -kBatch) churn_when_overdue_ = 0;
 }
 
 Owner Tally::SwitchTo(Owner owner) {

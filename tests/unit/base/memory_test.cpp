@@ -71,6 +71,15 @@ TEST(BudgetTest, OnlyTheLargestStatementIsStoppedWhileItLetsGo) {
   EXPECT_TRUE(small.cancel->canceled());
 }
 
+TEST(BudgetTest, OfTwoAboutAsLargeTheNewerIsStopped) {
+  const Statement older(50 * kMegabyte);
+  const Statement newer(45 * kMegabyte);
+  const Statement newest(5 * kMegabyte);
+  StopLargestStatements(kMegabyte, 0);
+  EXPECT_TRUE(newer.cancel->canceled());
+  EXPECT_FALSE(older.cancel->canceled() || newest.cancel->canceled());
+}
+
 TEST(BudgetTest, ACanceledStatementIsRefusedOnlyIfItKeepsGrowingWhereItCanThrow) {
   const Statement statement(0);
   const WorkingFor scope(statement.account.owner());
