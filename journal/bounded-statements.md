@@ -40,6 +40,9 @@ list's room up to a power of two. Large lists now take what they ask for, but th
 not fit. A filter of 32,000 conditions likewise holds
 32,000 vectors that it barely touches, and no longer runs on 384 MB.
 
+Counting showed a leak that had been there all along. After `reservoir_quantile` was stopped, a worker still had 381 MB
+allocated and refused its next statements: DuckDB destroys a group's state when it reads the group, so unread ones stayed.
+
 A stopped cursor whose client is away keeps its memory until the session notices. Parsing, and loads on a coordinator,
 count for the node but for no statement; they have limits of their own.
 
@@ -59,4 +62,5 @@ A long `OR` was quadratic twice: the parser copied the terms at each step, and s
 521 runaways and stalled readers, 5,400 dashboards, writes and 33 faults. Workers peaked at 1.06 to 1.09 times their flag and
 the coordinator at 0.45, and none was killed for its memory. 135 dashboards were refused as overload. One worker ended
 without a fault, and its log was not kept. The suspect is a refusal in a hash table's destructor, which reads spilled blocks;
-a thread that frees is now never overdue.
+a thread that frees is now never overdue. With that and the leak mended, 60 s of the same ended no node and failed no
+dashboard, but one worker touched 1.24 times its flag. Thirty minutes have not been run.

@@ -104,7 +104,7 @@ def test_a_greedy_statement_stays_within_the_flags_and_spares_its_neighbours(clu
 
 
 def test_freed_memory_goes_back(cluster, nodes):
-    for name in ("mode", "window"):
+    for name in ("mode", "window", "reservoir_quantile"):
         assert outcome(cluster, GREEDY[name][0]) == "53200"
     wait_until(lambda: all(private_bytes(node.pid) < FLAG / 2 for node in nodes), "memory to go back", 20)
 
