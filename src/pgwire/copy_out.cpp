@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "pgtypes/bytes.h"
+#include "pgtypes/rewritable_rows.h"
 #include "pgwire/portal.h"
 
 namespace varve::pgwire {
@@ -32,34 +33,51 @@ T TakeInt(const char*& from) {
 class CopyData : public pgtypes::Rows {
  public:
   CopyData(std::unique_ptr<pgtypes::Rows> rows, const pgtypes::CopyFormat& format)
-      : rows_(std::move(rows)),
-        format_(format),
-        formats_(
-            ExpandFormats({binary() ? pgtypes::Format::kBinary : pgtypes::Format::kText}, rows_->columns().size())) {
+      : format_(format),
+        formats_(ExpandFormats({binary() ? pgtypes::Format::kBinary : pgtypes::Format::kText}, rows->columns().size())),
+        rows_(std::move(rows)) {
     const std::string controls = format.kind == Kind::kCsv ? std::string{format.quote, '\r', '\n'}
                                                            : "\\" + std::string(pgtypes::kCopyEscapedControls);
     for (const unsigned char c : controls + *format.delimiter) special_[c] = true;
+    rewritten_ = pgtypes::Rewritable::TryRewriteWith(*rows_, std::bind_front(&CopyData::Rewrite, this));
   }
 
   const std::vector<pgtypes::ResultColumn>& columns() const override { return rows_->columns(); }
 
   size_t Encode(size_t limit, std::span<const pgtypes::Format>, std::string& out) override {
     if (ended_) return 0;
-    data_rows_.clear();
-    const size_t count = rows_->Encode(limit, formats_, data_rows_);
-    if (!std::exchange(begun_, true)) Begin(out);
-    pgtypes::FieldReader messages(data_rows_);
-    for (size_t row = 0; row < count; ++row) {
-      messages.Int<char>();
-      const std::string_view body = messages.Bytes(messages.Int<uint32_t>() - sizeof(uint32_t));
-      AppendData(out, [&] { binary() ? void(out += body) : AppendLine(out, body); });
-    }
+    const bool first = !std::exchange(begun_, true);
+    if (first) Begin(out);
+    const size_t start = out.size();
+    std::string data_rows;
+    const size_t count = rows_->Encode(limit, formats_, rewritten_ ? out : data_rows);
+    Rewrite(data_rows, out);
     if (count == 0) End(out);
+    if (first && binary()) InsertBinaryHeader(out, start);
     return count;
   }
 
  private:
   bool binary() const { return format_.kind == Kind::kBinary; }
+
+  void Rewrite(std::string_view data_rows, std::string& out) const {
+    for (const char* from = data_rows.data(); from < data_rows.data() + data_rows.size();) {
+      TakeInt<char>(from);
+      const size_t length = TakeInt<uint32_t>(from) - sizeof(uint32_t);
+      const std::string_view body(std::exchange(from, from + length), length);
+      AppendMessage(out, kCopyData, [&] { binary() ? void(out += body) : AppendLine(out, body); });
+    }
+  }
+
+  // Into the message at `start`.
+  static void InsertBinaryHeader(std::string& out, size_t start) {
+    std::string header(pgtypes::kBinaryCopySignature);
+    AppendInt<int64_t>(header, 0);  // No flags, and no extension.
+    const char* length_field = out.data() + start + 1;
+    std::string lead;
+    AppendInt<uint32_t>(lead, TakeInt<uint32_t>(length_field) + header.size());
+    out.replace(start + 1, sizeof(uint32_t), lead + header);
+  }
 
   void Begin(std::string& out) {
     AppendMessage(out, kCopyOutResponse, [&] {
@@ -67,12 +85,8 @@ class CopyData : public pgtypes::Rows {
       AppendInt<int16_t>(out, formats_.size());
       for (size_t i = 0; i < formats_.size(); ++i) AppendInt<int16_t>(out, binary() ? 1 : 0);
     });
-    if (binary()) {
-      lead_ = pgtypes::kBinaryCopySignature;
-      AppendInt<int64_t>(lead_, 0);  // No flags, and no extension.
-    }
     if (!format_.header) return;
-    AppendData(out, [&] {
+    AppendMessage(out, kCopyData, [&] {
       for (const pgtypes::ResultColumn& column : columns()) {
         AppendField(out, column.name);
         out += *format_.delimiter;
@@ -82,17 +96,9 @@ class CopyData : public pgtypes::Rows {
   }
 
   void End(std::string& out) {
-    if (binary()) AppendData(out, [&] { AppendInt<int16_t>(out, -1); });
+    if (binary()) AppendMessage(out, kCopyData, [&] { AppendInt<int16_t>(out, -1); });
     AppendMessage(out, kCopyDone, [] {});
     ended_ = true;
-  }
-
-  void AppendData(std::string& out, const std::invocable auto& fill) {
-    AppendMessage(out, kCopyData, [&] {
-      out += lead_;
-      lead_.clear();
-      fill();
-    });
   }
 
   // In one pass and without a call for each field. False, with nothing appended, if a field needs quotes or escapes.
@@ -163,12 +169,11 @@ class CopyData : public pgtypes::Rows {
     }
   }
 
-  const std::unique_ptr<pgtypes::Rows> rows_;
   const pgtypes::CopyFormat format_;
   const std::vector<pgtypes::Format> formats_;
-  std::array<bool, 256> special_{};  // The bytes that a field cannot hold as they are.
-  std::string data_rows_;
-  std::string lead_;  // Goes before the next message's own data.
+  std::array<bool, 256> special_{};            // The bytes that a field cannot hold as they are.
+  const std::unique_ptr<pgtypes::Rows> rows_;  // After all that Rewrite reads, which it may call until its end.
+  bool rewritten_ = false;
   bool begun_ = false;
   bool ended_ = false;
 };

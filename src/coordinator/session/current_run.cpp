@@ -5,11 +5,12 @@
 
 #include "base/log.h"
 #include "coordinator/system/statement_metrics.h"
+#include "pgtypes/rewritable_rows.h"
 
 namespace varve::coordinator {
 namespace {
 
-class TrackedRows : public pgtypes::Rows {
+class TrackedRows : public pgtypes::Rows, public pgtypes::Rewritable {
  public:
   TrackedRows(std::unique_ptr<pgtypes::Rows> rows, std::shared_ptr<QueryRun> run, CurrentRun& current,
               TimeBudget budget)
@@ -24,6 +25,7 @@ class TrackedRows : public pgtypes::Rows {
     if (count == 0) run_->End();
     return count;
   }
+  bool RewriteWith(const pgtypes::Rewriter& rewriter) override { return TryRewriteWith(*rows_, rewriter); }
 
  private:
   const std::unique_ptr<pgtypes::Rows> rows_;

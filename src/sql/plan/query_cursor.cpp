@@ -1,13 +1,13 @@
 #include "sql/plan/query_cursor.h"
 
 #include "embedded/column_type.h"
-#include "pgtypes/row_encoder.h"
+#include "pgtypes/result_encoder.h"
 #include "pgtypes/types.h"
 
 namespace varve::sql {
 namespace {
 
-class QueryCursor : public Cursor {
+class QueryCursor : public Cursor, public pgtypes::Rewritable {
  public:
   QueryCursor(std::unique_ptr<Workspace> workspace, duckdb::vector<std::string> names,
               duckdb::vector<duckdb::LogicalType> types, ChunkSource source)
@@ -27,25 +27,20 @@ class QueryCursor : public Cursor {
   }
 
   duckdb::DataChunk* NextChunk() override {
-    return Step([&] { return Advance(); });
-  }
-
-  size_t Encode(size_t limit, std::span<const pgtypes::Format> formats, std::string& out) override {
-    return Step([&]() -> size_t {
-      if ((!chunk_ || encoded_ == chunk_->size()) && Advance() == nullptr) return 0;
-      const size_t rows = pgtypes::EncodeRows(workspace_->connection(), *chunk_, encoded_, limit, formats, out);
-      encoded_ += rows;
-      return rows;
-    });
-  }
-
- private:
-  duckdb::DataChunk* Advance() {
-    chunk_ = source_();
-    encoded_ = 0;
+    chunk_ = Step([&] { return source_(); });
     return chunk_.get();
   }
 
+  size_t Encode(size_t limit, std::span<const pgtypes::Format> formats, std::string& out) override {
+    return Step([&] { return encoder_.Encode(limit, formats, out); });
+  }
+
+  bool RewriteWith(const pgtypes::Rewriter& rewriter) override {
+    encoder_.RewriteWith(rewriter);
+    return true;
+  }
+
+ private:
   // A result that was cut short keeps failing, so that it never seems to end well.
   template <typename Function>
   std::invoke_result_t<Function> Step(Function function) {
@@ -64,7 +59,7 @@ class QueryCursor : public Cursor {
   duckdb::vector<duckdb::LogicalType> types_;
   std::vector<pgtypes::ResultColumn> columns_;
   duckdb::unique_ptr<duckdb::DataChunk> chunk_;
-  size_t encoded_ = 0;  // Rows of chunk_.
+  pgtypes::ResultEncoder encoder_{workspace_->connection(), source_};
   std::optional<Error> failure_;
 };
 
