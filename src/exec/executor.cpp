@@ -16,6 +16,7 @@
 #include "exec/write/fragment_writer.h"
 #include "scan/file_scanner.h"
 #include "sql/split/fragment_plan.h"
+#include "sql/split/range_route.h"
 
 namespace varve::exec {
 namespace {
@@ -119,7 +120,9 @@ struct Executor::State {
       : database(nullptr, WorkerConfig(options).get()),
         scanner(*database.instance, reader),
         writer(options.writes, *database.instance, scanner) {
-    duckdb::ExtensionLoader(*database.instance, "varve").RegisterFunction(TableReaderFunction());
+    duckdb::ExtensionLoader loader(*database.instance, "varve");
+    loader.RegisterFunction(TableReaderFunction());
+    loader.RegisterFunction(sql::RangeRouteFunction());
   }
 
   duckdb::DuckDB database;

@@ -1,11 +1,11 @@
 // Sorting by ranges: a sample of the keys gives their bounds, each partition is one range, and they are read in order.
 
 #include <algorithm>
-#include <limits>
 #include <span>
 
 #include "sql/split/mobility.h"
 #include "sql/split/placer.h"
+#include "sql/split/range_route.h"
 
 namespace varve::sql {
 namespace {
@@ -28,32 +28,25 @@ ExpressionPtr SortKey(duckdb::Binder& binder, const duckdb::LogicalOrder& sort) 
     arguments.push_back(order.expression->Copy());
     arguments.push_back(make_uniq<BoundConstantExpression>(Value(order.GetOrderModifier())));
   }
+  // With a text among its parts, even a short key is a blob.
+  for (const char* part : {"", "ASC NULLS LAST"}) arguments.push_back(make_uniq<BoundConstantExpression>(Value(part)));
   return Call(binder, "create_sort_key", std::move(arguments));
 }
 
-// A binary search for `key`, which lies in one of the ranges from `first` on that `bounds` divide.
-ExpressionPtr RouteOf(const duckdb::Expression& key, std::span<const Value> bounds, uint64_t first, uint64_t step) {
-  if (bounds.empty()) return make_uniq<BoundConstantExpression>(Value::UBIGINT(first * step));
-  const size_t middle = bounds.size() / 2;
-  auto is_below = make_uniq<BoundComparisonExpression>(ExpressionType::COMPARE_LESSTHAN, key.Copy(),
-                                                       make_uniq<BoundConstantExpression>(bounds[middle]));
-  return make_uniq<duckdb::BoundCaseExpression>(std::move(is_below), RouteOf(key, bounds.first(middle), first, step),
-                                                RouteOf(key, bounds.subspan(middle + 1), first + middle + 1, step));
-}
-
-std::vector<Value> ChooseBounds(const duckdb::ColumnDataCollection& sample) {
-  std::vector<Value> keys;
-  for (const duckdb::DataChunk& chunk : sample.Chunks()) {
-    for (size_t row = 0; row < chunk.size(); ++row) keys.push_back(chunk.GetValue(0, row));
-  }
-  std::ranges::sort(keys, std::less());
-  std::vector<Value> bounds;
-  for (size_t range = 1; range < kRanges && !keys.empty(); ++range) {
-    Value bound = keys[range * keys.size() / kRanges];
-    if (bound.type().id() == duckdb::LogicalTypeId::BLOB) {
-      bound = Value::BLOB_RAW(duckdb::StringValue::Get(bound).substr(0, kMaxBoundBytes));
+std::vector<std::string> ChooseBounds(const duckdb::ColumnDataCollection& sample) {
+  std::vector<std::string> keys;
+  for (duckdb::DataChunk& chunk : sample.Chunks()) {
+    chunk.Flatten();
+    for (const duckdb::string_t& key :
+         std::span(duckdb::FlatVector::GetData<duckdb::string_t>(chunk.data[0]), chunk.size())) {
+      keys.emplace_back(key.GetData(), std::min<size_t>(key.GetSize(), kMaxBoundBytes));
     }
-    if (bounds.empty() || bounds.back() != bound) bounds.push_back(std::move(bound));
+  }
+  std::ranges::sort(keys);
+  std::vector<std::string> bounds;
+  for (size_t range = 1; range < kRanges && !keys.empty(); ++range) {
+    const std::string& bound = keys[range * keys.size() / kRanges];
+    if (bounds.empty() || bounds.back() != bound) bounds.push_back(bound);
   }
   return bounds;
 }
@@ -78,13 +71,9 @@ Distribution Placer::PlaceSort(OperatorPtr& op) {
   PutProjectionAbove(sample, binder_.GenerateTableIndex(), ListOf(SortKey(binder_, sort)));
   steps_.Gather(sample);
   steps_.Compute(sample);
-  const std::vector<Value> bounds = ChooseBounds(sample->Cast<LogicalComputed>().rows());
+  const std::vector<std::string> bounds = ChooseBounds(sample->Cast<LogicalComputed>().rows());
 
-  Expressions columns = ColumnsOf(*child);
-  columns.push_back(SortKey(binder_, sort));
-  PutProjectionAbove(child, binder_.GenerateTableIndex(), std::move(columns));
-  const uint64_t step = std::numeric_limits<uint64_t>::max() / (bounds.size() + 1);
-  ExpressionPtr route = RouteOf(*ColumnsOf(*child).back(), bounds, 0, step);
+  ExpressionPtr route = RouteByRange(SortKey(binder_, sort), bounds);
   route->SetAlias("range of the sort key");
   steps_.ShuffleByRoute(child, std::move(route), bindings.size());
   child = child->Cast<LogicalShuffled>().Alias(bindings);
