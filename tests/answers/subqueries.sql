@@ -95,3 +95,20 @@ SELECT a, g.* FROM n, LATERAL (SELECT k, grouping(k), count(*) FROM w WHERE id >
 --> 1 | 6 | 0 | 1
 --> 1 | NULL | 1 | 1
 --> 2 | NULL | 1 | 0
+
+-- case: EXISTS as one join
+CREATE TABLE lines (id INT, basket INT, seller INT);
+INSERT INTO lines VALUES (1, 1, 1), (2, 1, 2), (3, 2, 1), (4, 2, 1), (5, 3, NULL), (6, 3, 1), (7, NULL, 1), (8, NULL, 2);
+SELECT id FROM lines a WHERE id < 8 AND EXISTS (FROM lines b WHERE b.basket = a.basket AND b.seller <> a.seller);
+--> 1
+--> 2
+SELECT id FROM lines a WHERE id > 2 AND NOT EXISTS (FROM lines b WHERE b.basket = a.basket AND b.seller > a.seller - 1);
+--> 5
+--> 7
+--> 8
+SELECT id FROM lines a
+WHERE id > 4 AND EXISTS (FROM lines b WHERE b.basket IS NOT DISTINCT FROM a.basket AND b.seller IS DISTINCT FROM a.seller);
+--> 5
+--> 6
+--> 7
+--> 8

@@ -2,6 +2,7 @@
 // subquery.
 
 #include "sql/split/cardinality.h"
+#include "sql/split/exists_join.h"
 #include "sql/split/join_sides.h"
 #include "sql/split/placer.h"
 
@@ -29,6 +30,12 @@ void ReplaceOuterKeys(OperatorPtr& op, const Replace& replace) {
   }
 }
 
+void MakePlain(duckdb::LogicalComparisonJoin& join) {
+  join.type = LogicalOperatorType::LOGICAL_COMPARISON_JOIN;
+  join.duplicate_eliminated_columns.clear();
+  join.delim_flipped = false;
+}
+
 }  // namespace
 
 Distribution Placer::PlaceCommonTable(OperatorPtr& op) {
@@ -48,6 +55,10 @@ Distribution Placer::PlaceCorrelatedJoin(duckdb::LogicalComparisonJoin& join) {
   const size_t outer = join.delim_flipped;
   OperatorPtr& rows = join.children[outer];
   if (!IsSelfContained(join)) return PlaceOnCoordinator(join);
+  if (JoinExistsDirectly(context_, join)) {
+    MakePlain(join);
+    return PlaceJoin(join);
+  }
   const Distribution distribution = PlaceChild(join, outer);
   Materialize(rows, distribution, WithoutVolatile(FindJoinKeys(join)[outer]));
 
@@ -62,9 +73,7 @@ Distribution Placer::PlaceCorrelatedJoin(duckdb::LogicalComparisonJoin& join) {
     keys->ResolveOperatorTypes();
     return keys;
   });
-  join.type = LogicalOperatorType::LOGICAL_COMPARISON_JOIN;
-  join.duplicate_eliminated_columns.clear();
-  join.delim_flipped = false;
+  MakePlain(join);
   self_filtered_.push_back(&join);
   Distribution result = PlaceJoin(join);
   self_filtered_.pop_back();
