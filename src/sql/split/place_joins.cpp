@@ -23,6 +23,9 @@ using duckdb::LogicalOperatorType;
 constexpr uint64_t kSmallShare = 16;
 // Building this many rows, on all workers together, costs about as much as one more stage.
 constexpr uint64_t kRowsPerStage = 500'000;
+// One thread builds a broadcast while its worker's others wait, so few large workers lose as much as this many small
+// ones.
+constexpr uint64_t kLeastWaitingThreads = 8;
 // Shuffling a row costs about as much as building this many.
 constexpr uint64_t kBuildsPerShuffledRow = 1;
 // A side whose keys can filter the other goes first even if it is this many times as large.
@@ -171,7 +174,7 @@ bool Placer::FitsEveryWorker(LogicalOperator& op) const {
 }
 
 bool Placer::IsBroadcastCheaper(LogicalOperator& side, LogicalOperator& other) {
-  const uint64_t repeated_builds = side.estimated_cardinality * (CountWorkers() - 1);
+  const uint64_t repeated_builds = side.estimated_cardinality * (std::max(CountWorkers(), kLeastWaitingThreads) - 1);
   return options_.gathered_rows > 0 &&
          repeated_builds <= kRowsPerStage + other.estimated_cardinality * kBuildsPerShuffledRow;
 }
