@@ -31,7 +31,10 @@ target_link_libraries(varve_columns PRIVATE hwy::hwy)
 target_link_libraries(varve_load PRIVATE ZLIB::ZLIB)
 set_source_files_properties(load/json_leaves.cpp PROPERTIES COMPILE_OPTIONS
   -isystem${DUCKDB_SOURCE}/third_party/yyjson/include)
-target_link_libraries(varve_exec PRIVATE hwy::hwy)
+target_link_libraries(varve_exec PRIVATE hwy::hwy hwy::hwy_contrib)
+# Their plain loops are for the compiler to vectorise, with the instructions that our DuckDB needs anyway.
+set_source_files_properties(exec/shuffle/codec.cpp exec/flat/row_order.cpp PROPERTIES
+  COMPILE_OPTIONS "-O3;-mavx2" SKIP_PRECOMPILE_HEADERS ON)
 target_link_libraries(varve_cli PUBLIC CLI11::CLI11 ${PQ_LIBRARY})
 
 # In brackets, so that the generated header holds no absolute path and checkouts share their ccache entries.

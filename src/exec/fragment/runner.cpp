@@ -9,6 +9,7 @@
 #include <stop_token>
 
 #include "embedded/instance.h"
+#include "exec/flat/operators.h"
 #include "sql/split/fragment_plan.h"
 
 namespace varve::exec {
@@ -89,8 +90,9 @@ bool HasSpilled(duckdb::ClientContext& context, const PhysicalOperator& join) {
 
 }  // namespace
 
-Runner::Runner(const RunnerSetup& setup)
-    : connection_(setup.database),
+Runner::Runner(bool may_hold_partitions, const RunnerSetup& setup)
+    : setup_(setup),
+      connection_(setup.database),
       environment_(duckdb::make_shared_ptr<ScanEnvironment>(setup.scanner, setup.reads)),
       shuffle_reading_{.session = setup.shuffles, .cancel = &setup.reads->cancel},
       statement_(duckdb::make_shared_ptr<duckdb::PreparedStatementData>(duckdb::StatementType::SELECT_STATEMENT)),
@@ -102,6 +104,8 @@ Runner::Runner(const RunnerSetup& setup)
   sql::OperatorPtr plan =
       sql::DecodePlan(context, setup.plan, std::bind_front(MakeShuffleLeaf, std::cref(shuffle_reading_)));
   if (setup.rewrite) setup.rewrite(plan);
+  holds_partitions_ =
+      may_hold_partitions && setup.plan.fused() && setup.plan.driven_by_partitions() && flat::UseOperators(plan);
   statement_->physical_plan = duckdb::PhysicalPlanGenerator(context).Plan(std::move(plan));
   duckdb::PhysicalPlan& physical = *statement_->physical_plan;
   output_ = routed_ ? &physical.Make<ShuffleSink>(physical.Root(), *setup.shuffles)
@@ -119,7 +123,8 @@ Runner::Runner(const RunnerSetup& setup)
   statement_->unbound_statement = duckdb::make_uniq<duckdb::SelectStatement>();  // Required, and never used.
 }
 
-Runner::Runner(const RunnerSetup& setup, std::shared_ptr<Runner> builder) : Runner(setup) {
+Runner::Runner(const RunnerSetup& setup, std::shared_ptr<Runner> builder, bool may_hold_partitions)
+    : Runner(may_hold_partitions, setup) {
   builder_ = std::move(builder);
   joins_may_spill_ = false;
   if (!driving_scan_) {
@@ -181,9 +186,10 @@ Runner::Result Runner::Run(columns::UnitSource& units, const Limits& limits) {
   Result result;
   if (!driving_scan_) {
     const std::optional<columns::Unit> unit = units.Next();
-    if (!unit) return result;
-    shuffle_reading_.partition = shuffle_reading_.session->task().partitions().at(static_cast<int>(unit->row_group));
-  } else if (JoinsMatchNothing()) {
+    if (unit) result.batch = RunPartition(setup_.shuffles->task().partitions().at(static_cast<int>(unit->row_group)));
+    return result;
+  }
+  if (JoinsMatchNothing()) {
     while (units.Next()) environment_->reads->cancel.ThrowIfCanceled();
     return result;
   }
@@ -196,11 +202,31 @@ Runner::Result Runner::Run(columns::UnitSource& units, const Limits& limits) {
     const bool has_room = rows < limits.rows && (routed_ || output_->Cast<sql::BatchSink>().bytes() < limits.bytes);
     return has_room ? units.Next() : std::nullopt;
   };
+  result.batch = RunPlan();
+  return result;
+}
+
+std::string Runner::RunPartition(const pb::Partition& partition) {
+  if (spilling_) return spilling_->RunPartition(partition);
+  shuffle_reading_.partition = partition;
+  try {
+    return RunPlan();
+  } catch (const Error& error) {
+    if (!holds_partitions_ || error.code() != sqlstate::kOutOfMemory) throw;
+  }
+  DropSinkStates(*output_);
+  if (routed_) output_->Cast<ShuffleSink>().Discard();
+  const std::shared_ptr<Runner> not_owned(std::shared_ptr<Runner>(), this);
+  spilling_ = std::make_unique<Runner>(setup_, not_owned, false);
+  return spilling_->RunPartition(partition);
+}
+
+std::string Runner::RunPlan() {
   Execute(*root_);
-  result.batch =
+  std::string batch =
       routed_ ? output_->Cast<ShuffleSink>().Finish().SerializeAsString() : output_->Cast<sql::BatchSink>().TakeBatch();
   DropSinkStates(*output_);
-  return result;
+  return batch;
 }
 
 void Runner::Execute(PhysicalOperator& root) {

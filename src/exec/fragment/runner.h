@@ -39,9 +39,9 @@ class Runner {
   };
 
   // Each run builds all its tables itself, and so may spill them.
-  explicit Runner(const RunnerSetup& setup);
+  explicit Runner(const RunnerSetup& setup) : Runner(false, setup) {}
   // `builder` is null for the first runner. Otherwise it is that one, and has built its joins.
-  Runner(const RunnerSetup& setup, std::shared_ptr<Runner> builder);
+  Runner(const RunnerSetup& setup, std::shared_ptr<Runner> builder, bool may_hold_partitions = true);
 
   // For the first runner: starts fetching the tables that its joins read.
   void PrefetchJoins() const;
@@ -54,12 +54,17 @@ class Runner {
   const duckdb::PhysicalTableScan* driving_scan() const { return driving_scan_; }
 
  private:
+  Runner(bool may_hold_partitions, const RunnerSetup& setup);
+
+  std::string RunPartition(const pb::Partition& partition);
+  std::string RunPlan();
   void Execute(duckdb::PhysicalOperator& root);
   void ShareJoins(duckdb::PhysicalOperator& parent);
   void SharePartitionJoins(duckdb::PhysicalOperator& parent);
   void Share(std::reference_wrapper<duckdb::PhysicalOperator>& join);
   bool JoinsMatchNothing() const;
 
+  const RunnerSetup& setup_;
   // In the order of their lifetimes: a hash table refers to its connection, and operators to the builder's joins.
   std::shared_ptr<Runner> builder_;
   duckdb::Connection connection_;
@@ -70,9 +75,11 @@ class Runner {
   duckdb::PhysicalOperator* output_ = nullptr;  // A ShuffleSink if `routed_`, else a BatchSink.
   const bool routed_;
   bool joins_may_spill_ = true;
+  bool holds_partitions_ = false;  // Some of its operators cannot spill.
   duckdb::PhysicalOperator* root_ = nullptr;
   duckdb::PhysicalTableScan* driving_scan_ = nullptr;
   std::vector<duckdb::PhysicalOperator*> joins_;  // The builder's, from the top down.
+  std::unique_ptr<Runner> spilling_;              // Runs in its place, once a partition could not be held whole.
 };
 
 }  // namespace varve::exec

@@ -92,7 +92,8 @@ class SegmentEncoder {
     std::partial_sum(starts.begin(), starts.end(), starts.begin());
     layout_.add_indexes()->mutable_starts()->Assign(starts.begin(), starts.end());
     std::vector<uint32_t>& order = lists_.emplace_back(row_buckets.size());
-    for (uint32_t row = 0; row < row_buckets.size(); ++row) order[starts[row_buckets[row]]++] = row;
+    places_.resize(row_buckets.size());
+    for (uint32_t row = 0; row < row_buckets.size(); ++row) order[places_[row] = starts[row_buckets[row]]++] = row;
   }
 
   void AddColumn(uint32_t column, Vector& vector) {
@@ -158,9 +159,18 @@ class SegmentEncoder {
     const size_t width = WordBytesFor(static_cast<uint64_t>(max) - base);
     const size_t offset = AddStream(rows, width, base, rows.order.size());
     if (width == 0) return;
+    const std::span<const uint32_t> places =
+        rows.order.data() == lists_.front().data() ? places_ : std::span<uint32_t>();
     writes_.emplace_back([=, order = rows.order](char* data) {
-      PackBits(order.size(), static_cast<int>(8 * width), data + offset,
-               [=](size_t i) { return static_cast<uint64_t>(values[order[i] * step]) - base; });
+      WithWidth(width, [=]<typename Narrow>(Narrow) {
+        auto* out = reinterpret_cast<Narrow*>(data + offset);
+        const auto narrow = [=](size_t row) {
+          return static_cast<Narrow>(static_cast<uint64_t>(values[row * step]) - base);
+        };
+        if (places.empty()) std::ranges::transform(order, out, narrow);
+        // Reading in turn is faster: only a line for each bucket must stay in the cache, and not the column.
+        for (size_t row = 0; row < places.size(); ++row) out[places[row]] = narrow(row);
+      });
     });
   }
 
@@ -269,6 +279,7 @@ class SegmentEncoder {
   std::vector<uint64_t>& bucket_bytes_;
   pb::SegmentLayout layout_;
   size_t size_ = 0;
+  std::vector<uint32_t> places_;             // Of each row in the order of the buckets.
   std::deque<std::vector<uint32_t>> lists_;  // Orders and lengths, which the writes refer to.
   std::vector<std::function<void(char*)>> writes_;
 };

@@ -22,6 +22,8 @@ class ShuffleWriter {
   void Append(duckdb::DataChunk& chunk);
   // Publishes the rows so far, and starts the next output.
   pb::KeptOutput Finish();
+  // Frees the segments of a run that has failed. Nothing may follow.
+  void Discard() { segments_.clear(); }
 
  private:
   void Flush();

@@ -73,6 +73,8 @@ class LogicalShuffleLeaf : public sql::LogicalStandIn {
   LogicalShuffleLeaf(const ShuffleReading& reading, LogicalOperator& placeholder, sql::pb::ShuffleRead read)
       : LogicalStandIn(placeholder), reading_(reading), read_(std::move(read)) {}
 
+  const sql::pb::ShuffleRead& read() const { return read_; }
+
   PhysicalOperator& CreatePlan(duckdb::ClientContext&, duckdb::PhysicalPlanGenerator& planner) override {
     return planner.Make<PhysicalShuffleLeaf>(*this, reading_, read_);
   }
@@ -92,6 +94,11 @@ sql::OperatorPtr MakeShuffleLeaf(const ShuffleReading& reading, duckdb::LogicalO
 
 const sql::pb::ShuffleRead* AsShuffleLeaf(const PhysicalOperator& op) {
   const auto* leaf = dynamic_cast<const PhysicalShuffleLeaf*>(&op);
+  return leaf ? &leaf->read() : nullptr;
+}
+
+const sql::pb::ShuffleRead* AsShuffleLeaf(const duckdb::LogicalOperator& op) {
+  const auto* leaf = dynamic_cast<const LogicalShuffleLeaf*>(&op);
   return leaf ? &leaf->read() : nullptr;
 }
 

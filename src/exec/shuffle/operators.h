@@ -23,6 +23,7 @@ sql::OperatorPtr MakeShuffleLeaf(const ShuffleReading& reading, duckdb::LogicalO
                                  const sql::pb::ShuffleRead& read);
 // Null unless `op` is such a leaf.
 const sql::pb::ShuffleRead* AsShuffleLeaf(const duckdb::PhysicalOperator& op);
+const sql::pb::ShuffleRead* AsShuffleLeaf(const duckdb::LogicalOperator& op);
 
 // Keeps the rows of its child in the worker's store.
 class ShuffleSink : public duckdb::PhysicalOperator {
@@ -30,6 +31,7 @@ class ShuffleSink : public duckdb::PhysicalOperator {
   ShuffleSink(duckdb::PhysicalPlan& plan, duckdb::PhysicalOperator& child, const ShuffleSession& session);
 
   pb::KeptOutput Finish() { return writer_.Finish(); }
+  void Discard() { writer_.Discard(); }
 
   std::string GetName() const override { return "SHUFFLE"; }
   bool IsSink() const override { return true; }
