@@ -23,6 +23,10 @@ SELECT count(*) OVER (ROWS UNBOUNDED PRECEDING) FROM range(2) a(x) FULL JOIN ran
 --> 1
 --> 2
 --> 3
+SELECT count(back), count(ahead), count(next) FROM (
+  SELECT lag(coalesce(x, y), 2) OVER () AS back, lag(coalesce(x, y), -3) OVER () AS ahead, lead(1) OVER () AS next
+  FROM range(5000) a(x) FULL JOIN range(4000, 9000) b(y) ON x = y);
+--> 8998 | 8997 | 8999
 SELECT lead(id, -9223372036854775807 - 1) OVER (), lead(id, 9223372036854775807, 0) OVER () FROM w WHERE id > 1;
 --> NULL | 0
 --> NULL | 0

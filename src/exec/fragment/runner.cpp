@@ -61,6 +61,7 @@ void PrefetchScans(const PhysicalOperator& op, const ScanEnvironment& environmen
 // DuckDB would keep a partial aggregate's table until the next run.
 void DropSinkStates(PhysicalOperator& op) {
   op.sink_state.reset();
+  op.op_state.reset();
   for (PhysicalOperator& child : op.children) DropSinkStates(child);
 }
 
