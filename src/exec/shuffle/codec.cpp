@@ -162,7 +162,7 @@ class SegmentEncoder {
     const std::span<const uint32_t> places =
         rows.order.data() == lists_.front().data() ? places_ : std::span<uint32_t>();
     writes_.emplace_back([=, order = rows.order](char* data) {
-      WithWidth(width, [=]<typename Narrow>(Narrow) {
+      WithUnsigned(width, [=]<typename Narrow>(Narrow) {
         auto* out = reinterpret_cast<Narrow*>(data + offset);
         const auto narrow = [=](size_t row) {
           return static_cast<Narrow>(static_cast<uint64_t>(values[row * step]) - base);
@@ -218,10 +218,18 @@ class SegmentEncoder {
     const auto* strings = FlatVector::GetData<string_t>(vector);
     const auto [bytes, sum] = AddLengths(vector, rows, 1, [&](uint32_t row) { return strings[row].GetSize(); });
     const size_t offset = AddStream(bytes, 1, 0, sum);
+    size_ += string_t::INLINE_LENGTH;  // Short strings are copied with their padding, which takes no branch.
     writes_.emplace_back([=, &valid = FlatVector::Validity(vector), order = rows.order](char* data) {
       char* out = data + offset;
       for (const uint32_t row : order) {
-        if (valid.RowIsValid(row)) out = std::copy_n(strings[row].GetData(), strings[row].GetSize(), out);
+        if (!valid.RowIsValid(row)) continue;
+        const string_t text = strings[row];
+        if (text.IsInlined()) {
+          std::memcpy(out, text.GetPrefix(), string_t::INLINE_LENGTH);
+        } else {
+          std::memcpy(out, text.GetData(), text.GetSize());
+        }
+        out += text.GetSize();
       }
     });
   }
@@ -283,6 +291,14 @@ class SegmentEncoder {
   std::deque<std::vector<uint32_t>> lists_;  // Orders and lengths, which the writes refer to.
   std::vector<std::function<void(char*)>> writes_;
 };
+
+// As string_t's constructor, but without its calls and branches. It reads 16 bytes.
+string_t ShortString(const char* bytes, uint32_t length) {
+  unsigned __int128 all = 0;
+  std::memcpy(&all, bytes, sizeof all);
+  all &= (static_cast<unsigned __int128>(1) << 8 * length) - 1;
+  return std::bit_cast<string_t>(all << 32 | length);
+}
 
 Error Damaged() { return {sqlstate::kCorrupt, "shuffled rows are damaged"}; }
 
@@ -441,7 +457,12 @@ void SliceDecoder::DecodeStrings(Vector& out, size_t at, size_t count) {
   if (text.width != 1) throw Damaged();
   const char* bytes = text.Take(std::accumulate(numbers_.begin(), numbers_.end(), size_t{0}));
   string_t* strings = FlatVector::GetData<string_t>(out) + at;
-  for (const uint32_t length : numbers_) *strings++ = string_t(std::exchange(bytes, bytes + length), length);
+  const char* const end = text.rest.data() + text.rest.size();
+  for (const uint32_t length : numbers_) {
+    const bool is_short = length <= string_t::INLINE_LENGTH && end - bytes >= std::ptrdiff_t{sizeof(string_t)};
+    *strings++ = is_short ? ShortString(bytes, length) : string_t(bytes, length);
+    bytes += length;
+  }
   duckdb::StringVector::AddBuffer(out, reply_);
 }
 
