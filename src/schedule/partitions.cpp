@@ -7,6 +7,14 @@
 #include "schedule/thresholds.h"
 
 namespace varve::schedule {
+namespace {
+
+// The tables that are built over so little stay in a core's own cache.
+constexpr uint64_t kCachedPartitionBytes = 1 << 20;
+// With more, each would cut too little out of a segment.
+constexpr uint64_t kMostCachedPartitions = 256;
+
+}  // namespace
 
 uint32_t BucketCount(size_t threads) { return std::clamp(std::bit_ceil(4 * threads), kFewestBuckets, kMostBuckets); }
 
@@ -18,9 +26,9 @@ std::vector<exec::pb::Partition> PlanPartitions(std::span<const PartitionedInput
   }
   const uint64_t total = std::reduce(bytes.begin(), bytes.end());
   const uint64_t least = std::max(kLeastPartitionBytes, supply.holders * kLeastBytesPerHolder);
-  const uint64_t target =
-      std::min(std::max(total / (kPartitionsPerThread * supply.threads), least), supply.most_bytes) / supply.fineness +
-      1;
+  const uint64_t count =
+      std::max(kPartitionsPerThread * supply.threads, std::min(total / kCachedPartitionBytes, kMostCachedPartitions));
+  const uint64_t target = std::min(std::max(total / count, least), supply.most_bytes) / supply.fineness + 1;
 
   std::vector<exec::pb::Partition> partitions;
   for (uint32_t first = 0, end = 0; first < bytes.size(); first = end) {
