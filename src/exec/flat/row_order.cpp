@@ -3,8 +3,8 @@
 
 #include "exec/flat/row_order.h"
 
-#include <duckdb/common/types/hash.hpp>
 #include <hwy/contrib/sort/vqsort.h>
+#include <duckdb/common/types/hash.hpp>
 
 #include <algorithm>
 #include <bit>
