@@ -22,9 +22,9 @@ constexpr uint64_t kLeastBytesForPrefetch = 8 << 20;
 constexpr uint64_t kMaxBytesForPrefetch = 128 << 20;
 // Of the cache, for what one scan has fetched and not yet read. A few such scans fit on probation.
 constexpr uint64_t kLookaheadDivisor = 32;
-// What one scan has asked of the disk and not yet read. It waits in the system's page cache.
+// What one scan has asked of the disk and not yet read.
 constexpr uint64_t kLeastDiskLookahead = 4 << 20;
-constexpr uint64_t kMostDiskLookahead = 32 << 20;
+constexpr uint64_t kMostDiskLookahead = 16 << 20;
 constexpr uint64_t kDiskLookaheadDivisor = 64;
 // Until the disk is this full, a form pushes nothing out.
 constexpr uint64_t kRoomyDivisor = 2;
@@ -117,7 +117,10 @@ struct ChunkReader::State {
     while (std::optional<ChunkId> id = context.on_disk->Next()) due.push_back(std::move(*id));
     lock.unlock();
     for (const ChunkId& id : due) {
-      cache.Contains(id.form) ? cache.ReadAhead(id.form, id.needed) : cache.ReadAhead(EntryName(id), {});
+      auto ticket = cache.Contains(id.form) ? cache.ReadAhead(id.form, id.needed) : cache.ReadAhead(EntryName(id), {});
+      if (!ticket) continue;
+      const std::lock_guard again(context.on_disk_mutex);
+      context.on_disk->Hold(id, std::move(ticket));
     }
   }
 
@@ -233,13 +236,17 @@ void ChunkReader::FetchNow(std::span<const ChunkId> ids, const std::shared_ptr<R
   }
 }
 
-void ChunkReader::Pass(catalog::FileId file, store::ByteRange range, const std::shared_ptr<ReadContext>& context) {
+Lookahead::Held ChunkReader::Pass(catalog::FileId file, store::ByteRange range,
+                                  const std::shared_ptr<ReadContext>& context) {
   const memory::WorkingFor shared(memory::kNobody);
-  if (context->reads_disk_ahead) state_->ReadDiskAhead(*context, [&](Lookahead& chunks) { chunks.Pass(file, range); });
-  if (!context->has_lookahead) return;
+  Lookahead::Held held;
+  if (context->reads_disk_ahead)
+    state_->ReadDiskAhead(*context, [&](Lookahead& chunks) { held = chunks.Pass(file, range); });
+  if (!context->has_lookahead) return held;
   const std::lock_guard lock(state_->mutex);
   state_->LookaheadOf(context).Pass(file, range);
   state_->FetchAhead();
+  return held;
 }
 
 bool ChunkReader::Touch(const ChunkId& id, const ReadContext& context) {

@@ -62,7 +62,8 @@ class ChunkReader {
   void FetchNow(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context);
   void Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context);
   // The scan has come to this part of the file, so what was prefetched of it no longer holds back the rest.
-  void Pass(catalog::FileId file, store::ByteRange range, const std::shared_ptr<ReadContext>& context);
+  // Hold the result while reading that part.
+  Lookahead::Held Pass(catalog::FileId file, store::ByteRange range, const std::shared_ptr<ReadContext>& context);
   // Whether a form made of `found` should take its place. Not while the disk is scarce and this may be a one-off scan.
   bool Deserves(const Found& found, uint64_t form_bytes);
   void Replace(const ChunkId& id, const Chunk& form);

@@ -56,7 +56,7 @@ DiskCache::Place DiskCache::Locate(std::string_view name) const {
 
 std::optional<Chunk> DiskCache::ReadDisk(std::string_view name, EntryFile file, ReadParts read) try {
   const memory::WorkingFor shared(memory::kNobody);
-  BlockReader reader = folder_.Open(name, file);
+  BlockReader reader = folder_.Open(name, file, direct_reads_.Await(file.id));
   read(reader);
   return reader.content();
 } catch (const Error& fault) {
@@ -87,11 +87,32 @@ std::optional<DiskCache::Part> DiskCache::GetPart(std::string_view name, ReadPar
   return Part{std::move(*chunk), is_whole};
 }
 
-void DiskCache::ReadAhead(std::string_view name, Portion portion) try {
+DirectReads::Ticket DiskCache::ReadAhead(std::string_view name, Portion portion) try {
   const Place place = Locate(name);
-  if (place.on_disk) folder_.ReadAhead(name, *place.on_disk, place.fits_in_memory ? Portion() : portion);
+  if (!place.on_disk) return nullptr;
+  const EntryFile file = *place.on_disk;
+  if (place.fits_in_memory) portion = {};
+  // IDs are random, so the same entries keep to the page cache.
+  const bool has_place = static_cast<uint32_t>(file.id) < share_in_page_cache_ * 0x1p32;
+  if (!has_place && portion.is_whole() && file.content_bytes > kSmallEntryBytes) {
+    const auto read = [this, name = std::string(name), file] { return folder_.ReadPastPageCache(name, file); };
+    if (DirectReads::Ticket ticket = direct_reads_.Start(file.id, file.stored_bytes, read)) return ticket;
+  }
+  folder_.ReadAhead(name, file, portion);
+  return nullptr;
 } catch (const Error& fault) {
   spdlog::debug("cannot read ahead: {}", fault.what());  // The read meets the same fault.
+  return nullptr;
+}
+
+void DiskCache::FitPageCache(uint64_t room_bytes) {
+  uint64_t hot_bytes = 0;
+  const std::shared_lock lock(mutex_);
+  on_disk_.ForEach(
+      [&](std::string_view, EntryFile file, Heat heat) { hot_bytes += heat.hot() ? file.stored_bytes : 0; });
+  // Those in memory need no place there. Packed, they take about half as much.
+  const uint64_t wanted = SubtractOrZero(hot_bytes, in_memory_.bytes() / 2);
+  share_in_page_cache_ = static_cast<double>(room_bytes) / static_cast<double>(wanted + 1);
 }
 
 bool DiskCache::Touch(std::string_view name, bool joined) {

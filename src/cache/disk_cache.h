@@ -16,6 +16,7 @@
 #include "base/memory/budget.h"
 #include "base/time.h"
 #include "cache/chunk.h"
+#include "cache/direct_reads.h"
 #include "cache/entry_folder.h"
 #include "cache/eviction_map.h"
 
@@ -50,8 +51,8 @@ class DiskCache {
   };
   using ReadParts = absl::FunctionRef<void(BlockReader&)>;
   std::optional<Part> GetPart(std::string_view name, ReadParts read);
-  // Starts the disk's work for a read that is to come, without waiting for it.
-  void ReadAhead(std::string_view name, Portion portion);
+  // Starts the disk's work for a read that is to come, without waiting for it. Hold the result until that read.
+  DirectReads::Ticket ReadAhead(std::string_view name, Portion portion);
   // Counts a use, and says whether it was a reuse: the first use after Put is not. Only reuse keeps an entry.
   bool Touch(std::string_view name, bool joined = false);
   // Without a look at the disk, so Get may still miss.
@@ -80,6 +81,9 @@ class DiskCache {
   void Cool();
   // Drops the system's copy of each entry that has stayed in memory for a while. Call it every few seconds.
   void DropSecondCopies(Instant now);
+  // From now on, about so much of the hot entries is read through the system's page cache. The others are read ahead
+  // past it, which takes far less CPU than a miss there, and evicts nothing.
+  void FitPageCache(uint64_t room_bytes);
   // Frees about so much of the memory that it holds beyond its own, and says how much.
   uint64_t Yield(uint64_t bytes);
 
@@ -118,6 +122,8 @@ class DiskCache {
   const DiskCacheOptions options_;
   const EntryFolder folder_;
   std::atomic<uint64_t> disk_faults_ = 0;
+  std::atomic<double> share_in_page_cache_ = 1;
+  DirectReads direct_reads_{options_.memory_bytes / 4};
 
   mutable std::shared_mutex mutex_;  // Hits share it. Never held during I/O.
   EvictionMap<Chunk> in_memory_;

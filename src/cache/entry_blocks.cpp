@@ -41,10 +41,12 @@ std::string EncodeBlocks(uint64_t seed, std::string_view content, bool packs) {
   return file;
 }
 
-BlockReader::BlockReader(File file, uint64_t seed, uint64_t content_bytes, uint64_t stored_bytes)
-    : file_(std::move(file)), seed_(seed), stored_bytes_(stored_bytes) {
+BlockReader::BlockReader(Source source, uint64_t seed, uint64_t content_bytes, uint64_t stored_bytes)
+    : source_(std::move(source)), seed_(seed), stored_bytes_(stored_bytes) {
   // Before allocating: the sizes come from the file's name, which may be damaged too.
-  if (file_.Size() != stored_bytes || BlockTableBytes(content_bytes) > stored_bytes) ThrowDamaged();
+  const Chunk* all = std::get_if<Chunk>(&source_);
+  const uint64_t size = all != nullptr ? all->bytes.size() : std::get<File>(source_).Size();
+  if (size != stored_bytes || BlockTableBytes(content_bytes) > stored_bytes) ThrowDamaged();
   done_.resize(BlockCount(content_bytes));
   buffer_ = std::make_unique_for_overwrite<char[]>(content_bytes);
   content_ = {{buffer_.get(), content_bytes}, buffer_};
@@ -75,8 +77,9 @@ void BlockReader::Read(uint64_t begin, uint64_t end) {
 
 std::string_view BlockReader::ReadStored(uint64_t begin, uint64_t end) {
   if (begin > end || end > stored_bytes_) ThrowDamaged();
+  if (const Chunk* all = std::get_if<Chunk>(&source_)) return all->bytes.substr(begin, end - begin);
   stored_ = std::make_unique_for_overwrite<char[]>(end - begin);
-  file_.ReadAt(begin, {stored_.get(), end - begin});
+  std::get<File>(source_).ReadAt(begin, {stored_.get(), end - begin});
   return {stored_.get(), end - begin};
 }
 

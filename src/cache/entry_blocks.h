@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <variant>
 #include <vector>
 
 #include "base/files.h"
@@ -22,7 +23,9 @@ uint64_t BlockTableBytes(uint64_t content_bytes);
 // Checks a private copy of what it reads: mapped bytes could change, or vanish, after the check. Damage throws.
 class BlockReader {
  public:
-  BlockReader(File file, uint64_t seed, uint64_t content_bytes, uint64_t stored_bytes);
+  // From the file, or from all its bytes.
+  using Source = std::variant<File, Chunk>;
+  BlockReader(Source source, uint64_t seed, uint64_t content_bytes, uint64_t stored_bytes);
 
   // Of the entry's full size. The parts that were not read are unspecified.
   const Chunk& content() const { return content_; }
@@ -35,7 +38,7 @@ class BlockReader {
   void Decode(size_t block, std::string_view stored);
   uint64_t StartOf(size_t block) const;
 
-  const File file_;
+  const Source source_;
   const uint64_t seed_;
   const uint64_t stored_bytes_;
   std::vector<uint64_t> table_;  // Each block's end in the file, and its checksum.

@@ -64,7 +64,20 @@ std::vector<std::pair<std::string, EntryFile>> EntryFolder::List() const {
   return entries;
 }
 
-BlockReader EntryFolder::Open(std::string_view name, EntryFile file) const {
+Chunk EntryFolder::ReadPastPageCache(std::string_view name, EntryFile file) const {
+  const File opened(PathOf(name, file), O_RDONLY | O_DIRECT);
+  // The address and the length must be multiples of the disk's block.
+  size_t room = file.DiskBytes() + kDiskBlockBytes;
+  const std::shared_ptr<char[]> buffer = std::make_unique_for_overwrite<char[]>(room);
+  void* start = buffer.get();
+  std::align(kDiskBlockBytes, file.DiskBytes(), start, room);
+  const ssize_t count = TEMP_FAILURE_RETRY(pread(opened.descriptor(), start, file.DiskBytes(), 0));
+  if (std::cmp_not_equal(count, file.stored_bytes)) throw Error(sqlstate::kIoError, "a direct read gave {}", count);
+  return {{static_cast<const char*>(start), file.stored_bytes}, buffer};
+}
+
+BlockReader EntryFolder::Open(std::string_view name, EntryFile file, std::optional<Chunk> stored) const {
+  if (stored) return {std::move(*stored), SeedOf(name, file.content_bytes), file.content_bytes, file.stored_bytes};
   File opened(PathOf(name, file), O_RDONLY);
   posix_fadvise(opened.descriptor(), 0, 0, POSIX_FADV_RANDOM);  // Or the system would read on past a part.
   return {std::move(opened), SeedOf(name, file.content_bytes), file.content_bytes, file.stored_bytes};

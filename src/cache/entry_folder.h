@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -39,7 +40,10 @@ class EntryFolder {
 
   // Reads file names only. It removes the entries of another format, and leaves files that are not the cache's alone.
   std::vector<std::pair<std::string, EntryFile>> List() const;
-  BlockReader Open(std::string_view name, EntryFile file) const;
+  // `stored` is what ReadPastPageCache gave, if it was called.
+  BlockReader Open(std::string_view name, EntryFile file, std::optional<Chunk> stored = {}) const;
+  // Unchecked. Not every file system allows it.
+  Chunk ReadPastPageCache(std::string_view name, EntryFile file) const;
   // Has the system read the start of the file and about that portion into its page cache, without waiting for them.
   void ReadAhead(std::string_view name, EntryFile file, Portion portion) const;
   void DropFromPageCache(std::string_view name, EntryFile file) const;

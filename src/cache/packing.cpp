@@ -4,6 +4,7 @@
 #include <immintrin.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -38,6 +39,39 @@ void Store(uint64_t word, char* at) { std::memcpy(at, &word, kWord); }
            [=](size_t i) __attribute__((target("bmi2"))) { return _pext_u64(Load(in + i * kWord), mask); });
 }
 
+// Sets the bits below the highest of each byte.
+uint64_t FillBytes(uint64_t mask) {
+  mask |= mask >> 1 & 0x7F7F7F7F7F7F7F7F;
+  mask |= mask >> 2 & 0x3F3F3F3F3F3F3F3F;
+  return mask | (mask >> 4 & 0x0F0F0F0F0F0F0F0F);
+}
+
+// Eight words at a time, which take as many bytes as one takes bits. `mask` has filled bytes. Gives how many it did.
+[[gnu::target("avx512bw,avx512vbmi")]] size_t UnpackEights(const char* in, size_t words, uint64_t mask, char* out) {
+  constexpr uint64_t kEachByte = 0x0101010101010101;
+  const size_t bits = std::popcount(mask);
+  uint64_t bits_below = 0;
+  for (size_t byte = 1; byte < kWord; ++byte) {
+    bits_below |= static_cast<uint64_t>(std::popcount(mask << (64 - 8 * byte))) << 8 * byte;
+  }
+  std::array<uint64_t, 8> source_bytes{};
+  std::array<uint64_t, 8> source_bits{};
+  for (size_t word = 0; word < 8; ++word) {
+    source_bytes[word] = word * bits / 8 * kEachByte + 0x0706050403020100;
+    source_bits[word] = word * bits % 8 * kEachByte + bits_below;
+  }
+  const __m512i spread = _mm512_loadu_si512(source_bytes.data());
+  const __m512i shifts = _mm512_loadu_si512(source_bits.data());
+  const __m512i kept = _mm512_set1_epi64(static_cast<int64_t>(mask));
+  for (size_t done = 0; done + 8 <= words; done += 8, in += bits) {
+    const __m512i packed = _mm512_maskz_loadu_epi8((uint64_t{1} << bits) - 1, in);
+    const __m512i lanes = _mm512_maskz_permutexvar_epi8(kAllBits, spread, packed);
+    const __m512i bytes = _mm512_maskz_multishift_epi64_epi8(kAllBits, shifts, lanes);
+    _mm512_storeu_si512(out + done * kWord, _mm512_and_si512(bytes, kept));
+  }
+  return words / 8 * 8;
+}
+
 [[gnu::target("bmi2"), gnu::flatten]] void UnpackBlock(std::string_view in, size_t words, uint64_t mask, char* out) {
   UnpackBits(in, words, std::popcount(mask), [=](size_t i, uint64_t code) __attribute__((target("bmi2"))) {
     Store(_pdep_u64(code, mask), out + i * kWord);
@@ -55,6 +89,7 @@ std::optional<std::string> Pack(std::string_view content) {
     const size_t words = std::min(kBlockWords, content.size() / kWord);
     uint64_t mask = 0;
     for (size_t i = 0; i < words; ++i) mask |= Load(content.data() + i * kWord);
+    mask = FillBytes(mask);
     if (PackableBits(std::popcount(mask)) == 64) mask = kAllBits;
     Store(mask, &packed[size]);
     if (mask == kAllBits) {
@@ -78,11 +113,15 @@ bool Unpack(std::string_view packed, std::span<char> content) {
     const size_t words = std::min(kBlockWords, content.size() / kWord);
     const uint64_t mask = Load(&packed.front());
     packed.remove_prefix(kWord);
+    if (PackableBits(std::popcount(mask)) != std::popcount(mask)) return false;
     if (packed.size() < PackedBytes(words, std::popcount(mask)) + kWord) return false;
     if (mask == kAllBits) {
       packed.copy(content.data(), words * kWord);
     } else {
-      UnpackBlock(packed, words, mask, content.data());
+      const bool in_eights = __builtin_cpu_supports("avx512vbmi") && mask == FillBytes(mask);
+      const size_t done = in_eights ? UnpackEights(packed.data(), words, mask, content.data()) : 0;
+      UnpackBlock(packed.substr(PackedBytes(done, std::popcount(mask))), words - done, mask,
+                  content.data() + done * kWord);
     }
     packed.remove_prefix(PackedBytes(words, std::popcount(mask)));
     content = content.subspan(words * kWord);

@@ -63,10 +63,15 @@ uint32_t CutRuns(Column& column, RowRange rows, OwnArrays& own) {
 }  // namespace
 
 RowRange RowsThatMayHave(const Column& column, const CodeSet& codes) {
+  const uint64_t low = codes.ranges.empty() ? UINT64_MAX : codes.ranges.front().low;
+  const uint64_t high = codes.ranges.empty() ? 0 : codes.ranges.back().high;
+  const auto may_have = [&](const Zone& zone) {
+    return (codes.has_null || (zone.min_code <= high && zone.max_code >= low)) && MayHave(zone, codes);
+  };
   size_t first = 0;
   size_t end = column.zones.size();
-  while (first < end && !MayHave(column.zones[first], codes)) ++first;
-  while (first < end && !MayHave(column.zones[end - 1], codes)) --end;
+  while (first < end && !may_have(column.zones[first])) ++first;
+  while (first < end && !may_have(column.zones[end - 1])) --end;
   if (first == end) return {};
   return {static_cast<uint32_t>(first * kZoneRows), std::min<uint32_t>(end * kZoneRows, column.rows)};
 }

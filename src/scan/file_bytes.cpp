@@ -41,7 +41,7 @@ void FileBytes::Prefetch(std::span<const cache::ChunkId> ids) {
 void FileBytes::Reach(store::ByteRange row_group, std::span<const cache::ChunkId> wanted) {
   // A single chunk is fetched when it is read.
   if (wanted.size() > 1 && !is_one_chunk()) reader_.FetchNow(wanted, reads_);
-  reader_.Pass(file_.id(), is_one_chunk() ? WholeFile().range : row_group, reads_);
+  read_ahead_ = reader_.Pass(file_.id(), is_one_chunk() ? WholeFile().range : row_group, reads_);
 }
 
 void FileBytes::Keep(const cache::ChunkId& id, const cache::Chunk& form) {

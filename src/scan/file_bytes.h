@@ -57,6 +57,7 @@ class FileBytes {
   std::shared_ptr<cache::ReadContext> reads_;
   std::optional<cache::Found> whole_file_;
   bool whole_file_counted_ = false;
+  cache::Lookahead::Held read_ahead_;
 };
 
 }  // namespace varve::scan

@@ -27,6 +27,19 @@ struct LaterPrefetch {
   columns::Unit unit;
 };
 
+// A quick look that spares planning a warm unit twice. If it errs, a read is not made ahead.
+bool SeemsResident(const ScanRequest& request, const Footer& footer, uint32_t row_group) {
+  const auto is_read = [&](const FileColumn* column) {
+    if (column == nullptr) return false;
+    const ChunkInfo& chunk = footer.row_groups.at(row_group).chunks[column->first_leaf];
+    return !chunk.bounds || chunk.null_count != 0 || chunk.bounds->first != chunk.bounds->second;
+  };
+  auto leaves = request.columns |
+                std::views::transform([&](const auto& column) { return footer.schema->Find(column.id()); }) |
+                std::views::filter(is_read) | std::views::transform(&FileColumn::first_leaf);
+  return footer.resident->HasAll(row_group, request.allows_any_order ? IdOf(footer.order->current()) : 0, leaves);
+}
+
 void PrefetchChunks(const std::vector<ScanColumn>& columns, FileBytes& bytes, const Footer& footer,
                     const columns::Unit& unit, const ScanRequest& request) {
   // A request that allows any order is for a column source, which takes fewer rows too.
@@ -145,10 +158,12 @@ FileBytes FileScanner::BytesOf(const catalog::pb::DataFile& file, std::shared_pt
 std::shared_ptr<const Footer> FileScanner::FooterOf(FileBytes& bytes) { return state_->footers.Get(bytes); }
 
 void FileScanner::Prefetch(const ScanRequest& request, const columns::Unit& unit) {
+  const std::shared_ptr<const Footer> footer = state_->footers.Find(unit.file.id());
+  if (footer && SeemsResident(request, *footer, unit.row_group)) return;
   const std::vector<ScanColumn> columns = ScanColumnsOf(request);
   if (NeedsNoRead(columns, unit)) return;
   FileBytes bytes(state_->chunks, unit.file, request.reads);
-  if (const auto footer = state_->footers.Find(unit.file.id())) {
+  if (footer) {
     PrefetchChunks(columns, bytes, *footer, unit, request);
     return;
   }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <ranges>
 #include <string_view>
 #include <vector>
 
@@ -57,6 +58,16 @@ class ResidentForms {
     if (form == forms.end()) return std::nullopt;
     std::shared_ptr<const void> owner = form->owner.lock();
     return owner ? std::optional(Found{{form->bytes, std::move(owner)}, form->uses.IsDue(now)}) : std::nullopt;
+  }
+
+  // Whether each of those leaves had a form in that order, of whatever type, when it was last read, and still has.
+  bool HasAll(uint32_t row_group, uint64_t order, std::ranges::input_range auto&& leaves) {
+    const std::lock_guard lock(mutex_);
+    return std::ranges::all_of(leaves, [&](size_t leaf) {
+      return std::ranges::any_of(by_row_group_[row_group], [&](const Form& form) {
+        return form.key.leaf == leaf && form.key.order == order && !form.owner.expired();
+      });
+    });
   }
 
   // After the cache has counted a use of it.

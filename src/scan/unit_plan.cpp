@@ -75,6 +75,18 @@ bool FindForms(const std::vector<ScanColumn>& columns, const Footer& footer, con
   return found_any;
 }
 
+// Reordering a column takes the keys in the file's order.
+void AddKeysIfNeeded(const Footer& footer, const columns::Unit& unit, UnitPlan& plan) {
+  const auto lacks_order = [](const ColumnPlan& step) { return step.first_chunk && !step.is_reordered; };
+  if (!plan.order || std::ranges::none_of(plan.columns, lacks_order)) return;
+  for (const ScanColumn& key : ScanColumnsOf({.columns = plan.order->keys})) {
+    const FileColumn* source = footer.schema->Find(key.id);
+    if (source == nullptr) continue;
+    const store::ByteRange range = footer.row_groups[unit.row_group].chunks[source->first_leaf].range;
+    plan.chunks.push_back({unit.file.id(), range, FormName(key, unit, nullptr)});
+  }
+}
+
 void ChooseOrder(const std::vector<ScanColumn>& columns, const Footer& footer, const columns::Unit& unit,
                  cache::DiskCache& cache, bool any_order, UnitPlan& plan) {
   const auto take = [&](OrderPtr order) {
@@ -172,6 +184,7 @@ std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const F
     step.source = source;
   }
   ChooseOrder(columns, footer, unit, bytes.cache(), liberties.any_order && rows >= kLeastRowsToReorder, plan);
+  AddKeysIfNeeded(footer, unit, plan);
   if (liberties.fewer_rows && !bytes.is_one_chunk() && !NarrowRows(columns, plan)) return std::nullopt;
   return plan;
 }

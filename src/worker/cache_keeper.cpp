@@ -3,6 +3,7 @@
 #include <condition_variable>
 
 #include "base/error.h"
+#include "base/memory/host.h"
 #include "cache/entry_name.h"
 #include "worker/handover.pb.h"
 
@@ -10,14 +11,17 @@ namespace varve::worker {
 namespace {
 
 constexpr Duration kChoresPeriod = 1s;
-constexpr Duration kCoolingPeriod = 10min;
+constexpr int kChoresPerFitting = 5;
+constexpr int kChoresPerCooling = 10min / kChoresPeriod;
 // Past this, as while the disk hangs, deleted files are left to eviction.
 constexpr size_t kMostDeletedFiles = 1 << 20;
 
 }  // namespace
 
-CacheKeeper::CacheKeeper(cache::DiskCache& cache)
-    : cache_(cache), thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+CacheKeeper::CacheKeeper(cache::DiskCache& cache, uint64_t worker_memory_bytes)
+    : cache_(cache),
+      worker_memory_bytes_(worker_memory_bytes),
+      thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
 std::string CacheKeeper::OnDeletedFiles(const std::string& request) {
   pb::DeletedFiles files;
@@ -30,7 +34,7 @@ std::string CacheKeeper::OnDeletedFiles(const std::string& request) {
 
 void CacheKeeper::Run(const std::stop_token& stop) {
   std::condition_variable_any never;
-  for (Instant cooled_at = Now(); !stop.stop_requested();) {
+  for (uint64_t round = 1; !stop.stop_requested(); ++round) {
     std::unique_lock lock(mutex_);
     never.wait_for(lock, stop, kChoresPeriod, [] { return false; });
     const absl::flat_hash_set<catalog::FileId> deleted = std::exchange(deleted_, {});
@@ -39,9 +43,8 @@ void CacheKeeper::Run(const std::stop_token& stop) {
       cache_.EraseIf([&](std::string_view name) { return deleted.contains(cache::FileOfEntry(name).value_or(0)); });
     }
     cache_.DropSecondCopies(Now());
-    if (Now() - cooled_at < kCoolingPeriod) continue;
-    cache_.Cool();
-    cooled_at = Now();
+    if (round % kChoresPerFitting == 1) cache_.FitPageCache(memory::PageCacheRoom(worker_memory_bytes_));
+    if (round % kChoresPerCooling == 0) cache_.Cool();
   }
 }
 

@@ -11,11 +11,11 @@
 
 namespace varve::worker {
 
-// Does the cache's chores on a thread of its own: it drops deleted files and second copies, and lets entries cool.
-// Thread-safe.
+// Does the cache's chores on a thread of its own: it drops deleted files and second copies, says how much of the page
+// cache to count on, and lets entries cool. Thread-safe.
 class CacheKeeper {
  public:
-  explicit CacheKeeper(cache::DiskCache& cache);
+  CacheKeeper(cache::DiskCache& cache, uint64_t worker_memory_bytes);
 
   // Serves kDeletedFilesService.
   std::string OnDeletedFiles(const std::string& request);
@@ -24,6 +24,7 @@ class CacheKeeper {
   void Run(const std::stop_token& stop);
 
   cache::DiskCache& cache_;
+  const uint64_t worker_memory_bytes_;
   std::mutex mutex_;
   absl::flat_hash_set<catalog::FileId> deleted_;
   std::jthread thread_;  // Last, since it uses the rest.

@@ -60,6 +60,7 @@ struct Work {
                 .spare_memory = varve::memory::SpareBytes,
                 .scope = std::move(database)},
                store),
+        keeper(reader.cache(), options.memory_bytes),
         shelf(reader.cache(), neighbours, options.threads * kHandoverBytesPerThreadSecond,
               [this](const auto& file) { executor.Prepare(file); }),
         handover(shelf, neighbours, caller),
@@ -83,7 +84,7 @@ struct Work {
   net::Caller caller;
   PeerReads peers;
   cache::ChunkReader reader;
-  CacheKeeper keeper{reader.cache()};
+  CacheKeeper keeper;
   Shelf shelf;
   Handover handover;
   exec::Executor executor;

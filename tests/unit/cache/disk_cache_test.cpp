@@ -252,6 +252,34 @@ TEST_F(DiskCacheTest, ALoopOverMoreThanFitsInMemoryStillHitsThere) {
   EXPECT_GT(hits, 20 * kEntries / 8) << "half of the most that is possible";
 }
 
+TEST_F(DiskCacheTest, ReadsPastThePageCacheAreCheckedToo) {
+  options_.memory_bytes = 1 << 20;
+  options_.capacity_bytes = 64 << 20;
+  Open();
+  cache_->FitPageCache(0);
+  const std::string content = std::string(100'000, 'y') + ContentOf(1);
+  cache_->Adopt("large", content, {});
+  {
+    const auto ticket = cache_->ReadAhead("large", {});
+    ASSERT_TRUE(ticket);
+    EXPECT_EQ(cache_->ReadAhead("large", {}), ticket) << "scans share a read";
+    EXPECT_EQ(cache_->Peek("large").value().bytes, content);
+  }
+  for (const Damage& damage : kDamages) {
+    cache_->Adopt("large", content, {});
+    damage(Files().at(0));
+    const auto ticket = cache_->ReadAhead("large", {});
+    EXPECT_FALSE(cache_->Peek("large"));
+  }
+  std::vector<DirectReads::Ticket> tickets;
+  for (int entry = 0; entry < 10; ++entry) {
+    cache_->Adopt(NameOf(entry), content, {});
+    if (auto ticket = cache_->ReadAhead(NameOf(entry), {})) tickets.push_back(std::move(ticket));
+  }
+  EXPECT_EQ(tickets.size(), 2U) << "a quarter of the memory may wait unread";
+  cache_.reset();
+}
+
 TEST_F(DiskCacheTest, GrowsIntoSpareMemoryAndYieldsIt) {
   options_.memory_bytes = 10 * kEntryDiskBytes;
   uint64_t spare = 65 * kEntryDiskBytes;
