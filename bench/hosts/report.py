@@ -12,7 +12,15 @@ from bench.traffic import Reply
 
 WINDOW_S = 10
 # Of sys.queries.
-COUNTERS = ("worker_us", "output_bytes", "bytes_from_peers", "bytes_from_store", "files_stolen", "files_reissued")
+COUNTERS = (
+    "queued_ms",
+    "worker_us",
+    "output_bytes",
+    "bytes_from_peers",
+    "bytes_from_store",
+    "files_stolen",
+    "files_reissued",
+)
 
 
 @dataclass
@@ -103,11 +111,12 @@ def print_shapes(result: Result) -> None:
     counters = defaultdict(list)
     for sql, *values in result.statements:
         counters[shape_of.get(sql)].append(values)
-    print(f"  {'':19}median ms  p99 ms  worker ms  output MB  peers MB  store MB  stolen  reissued")
+    print(f"  {'':19}median ms  p99 ms  queued ms  worker ms  output MB  peers MB  store MB  stolen  reissued")
     for shape in sorted(set(shape_of.values()) & counters.keys()):
         latencies = latencies_of([reply for reply in result.answered if reply.query.shape == shape])
-        work, output, peers, store, stolen, reissued = map(statistics.fmean, zip(*counters[shape], strict=True))
+        queued, work, output, peers, store, stolen, reissued = map(statistics.fmean, zip(*counters[shape], strict=True))
         print(
-            f"  {shape:19}{percentile_ms(latencies, 0.5):9.0f}{percentile_ms(latencies, 0.99):8.0f}{work / 1e3:11.1f}"
-            f"{output / 1e6:11.3f}{peers / 1e6:10.2f}{store / 1e6:10.2f}{stolen:8.1f}{reissued:10.1f}"
+            f"  {shape:19}{percentile_ms(latencies, 0.5):9.0f}{percentile_ms(latencies, 0.99):8.0f}"
+            f"{queued:11.1f}{work / 1e3:11.1f}{output / 1e6:11.3f}{peers / 1e6:10.2f}"
+            f"{store / 1e6:10.2f}{stolen:8.1f}{reissued:10.1f}"
         )

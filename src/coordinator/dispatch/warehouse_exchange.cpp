@@ -92,7 +92,7 @@ class DispatchingExchange : public sql::Exchange {
  private:
   schedule::ScanRequest Admit(sql::Fragment fragment, bool is_stage) {
     RequireWarehouse(*snapshot_, warehouse_);
-    if (!fragment.files.empty()) run_->ticket().Enter(SizeOf(fragment), *run_->cancel());
+    if (!fragment.files.empty()) run_->Admit(SizeOf(fragment));
     schedule::ScanRequest request{std::move(fragment), warehouse_, stealing_};
     request.is_long = run_->ticket().is_long();
     request.buffer_bytes = services_.queries.ScanBufferBytes();

@@ -24,6 +24,15 @@ QueryRun::QueryRun(QueryLog& log, pb::QueryRecord record)
   record_.set_started_at_us(WallNow().time_since_epoch().count());
 }
 
+void QueryRun::Admit(schedule::ScanSize size) {
+  {
+    const std::scoped_lock lock(mutex_, log_.costs_mutex_);
+    rows_admitted_ += size.rows;
+    size.rows = log_.costs_.Weigh(record_.sql(), size.rows);
+  }
+  ticket_.Enter(size, *cancel_);
+}
+
 void QueryRun::SetVersion(catalog::Version version) {
   const std::lock_guard lock(mutex_);
   record_.set_version(version);
@@ -90,6 +99,11 @@ void QueryRun::End(std::string_view code) {
   record_.set_elapsed_us((Now() - started_).count());
   record_.set_sqlstate(code);
   record_.set_state(code.empty() ? "finished" : code == sqlstate::kCanceled ? "canceled" : "failed");
+  if (!code.empty()) return;
+  Duration work{};
+  for (const auto& [scan, counters] : scans_) work += Duration(counters.worker_us);
+  const std::lock_guard costs_lock(log_.costs_mutex_);
+  log_.costs_.Note(record_.sql(), rows_admitted_, work);
 }
 
 bool QueryRun::ended() const {

@@ -15,6 +15,7 @@
 #include "coordinator/dispatch/admission.h"
 #include "coordinator/system/activity.pb.h"
 #include "coordinator/system/statement_metrics.h"
+#include "schedule/row_costs.h"
 #include "sql/exchange.h"
 
 namespace varve::coordinator {
@@ -54,6 +55,8 @@ class QueryRun {
   const std::shared_ptr<Cancellation>& cancel() const { return cancel_; }
   Admission::Ticket& ticket() { return ticket_; }
 
+  // Waits for its turn to scan so much, or throws 53000.
+  void Admit(schedule::ScanSize size);
   void SetVersion(catalog::Version version);
   void SetCounters(uint64_t scan, const sql::ScanCounters& counters);
   void CountReused(const sql::ScanCounters& counters);
@@ -83,6 +86,7 @@ class QueryRun {
   mutable std::mutex mutex_;
   pb::QueryRecord record_;
   std::map<uint64_t, sql::ScanCounters> scans_;
+  uint64_t rows_admitted_ = 0;
   uint64_t output_bytes_read_ = 0;
   std::optional<Instant> deadline_;
   std::optional<Instant> reserve_deadline_;
@@ -135,6 +139,8 @@ class QueryLog {
   const uint32_t process_tag_ = RandomId();
   std::atomic<uint64_t> last_number_ = 0;
   StatementMetrics metrics_;
+  std::mutex costs_mutex_;
+  schedule::RowCosts costs_;
   mutable std::mutex mutex_;
   std::vector<std::shared_ptr<QueryRun>> running_;
   std::deque<std::shared_ptr<QueryRun>> ended_;
