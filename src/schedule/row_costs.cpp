@@ -22,7 +22,7 @@ size_t ShapeOf(std::string_view sql) {
   bool quoted = false;
   for (const char letter : sql) {
     quoted ^= letter == '\'';
-    if (!quoted && !std::isdigit(static_cast<unsigned char>(letter))) shape += letter;
+    if (!quoted && letter != '\'' && !std::isdigit(static_cast<unsigned char>(letter))) shape += letter;
   }
   return std::hash<std::string>()(shape);
 }
