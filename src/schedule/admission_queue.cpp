@@ -4,6 +4,16 @@
 #include <ranges>
 
 namespace varve::schedule {
+namespace {
+
+// A statement waits for its slowest worker while the others idle, so many workers need more statements to stay busy.
+double DepthFor(uint64_t threads) {
+  constexpr double kThreadsForOneDepth = 16;
+  constexpr double kMostDepth = 3;
+  return std::clamp(static_cast<double>(threads) / kThreadsForOneDepth, 1.0, kMostDepth);
+}
+
+}  // namespace
 
 bool AdmissionQueue::Approach(Id id, User user, Instant now) {
   NoteIfEmpty(now);
@@ -89,7 +99,7 @@ void AdmissionQueue::StartShort(Instant now) {
     return std::pair(running[entry->second.user], entry->second.since + entry->second.setback);
   };
   double width = Width(Stage::kShortRunning);
-  while (!waiting.empty() && width < kShortWidth * capacity_.share) {
+  while (!waiting.empty() && width < kShortWidth * DepthFor(capacity_.threads) * capacity_.share) {
     const auto next = std::ranges::min_element(waiting, {}, due);
     width += (*next)->second.width;
     ++running[(*next)->second.user];
