@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/sabotage.h"
 
 namespace varve::schedule {
 
@@ -26,8 +25,8 @@ bool Ledger::Accept(std::span<const UnitId> units) {
   if (sorted.empty() || sorted.back() >= units_.size()) return false;
   const bool repeats = std::ranges::adjacent_find(sorted) != sorted.end();
   const bool overlaps = std::ranges::any_of(sorted, [&](UnitId unit) { return units_[unit].accepted; });
-  if (repeats && !Sabotaged("reject-repeated-unit")) return false;
-  if (overlaps && !Sabotaged("reject-overlap")) return false;
+  if (repeats) return false;
+  if (overlaps) return false;
 
   for (const UnitId id : sorted) {
     Unit& unit = units_[id];

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/sabotage.h"
 #include "schedule/relocation.h"
 #include "schedule/thresholds.h"
 
@@ -71,7 +70,7 @@ void Scan::OnBatch(WorkerId from, FromWorker::Batch& batch, Instant now) {
   if (!ledger_.Accept(units)) {
     counters_.units_wasted += units.size();
     Consumed(from, batch.output().size(), now);
-    if (!Sabotaged("reissue-rejected")) Reissue(StillHeld(from, units), kNobody, now);
+    Reissue(StillHeld(from, units), kNobody, now);
     return;
   }
   NoteSuccess(from, now);
@@ -107,7 +106,6 @@ void Scan::OnFailure(WorkerId from, const Error& error, Instant now) {
   failed_.insert(from);
   if (ledger_.HoldsAny(from) && ++failures_ >= kFewestFailures) {
     if (failed_.size() >= workers_to_try_ || OwnersWithout(kNobody).exhausted()) return End(error);
-    if (Sabotaged("try-other-workers")) return End(error);
   }
   Abandon(from, now);
 }
@@ -147,7 +145,7 @@ void Scan::OnWorkerLost(WorkerId worker, const Worker& lost, Instant now) {
   if (!attempts_.contains(worker)) return;
   const std::string& name = lost.name;
   // However often a resize takes a worker away, that says nothing about the query.
-  const bool expected = lost.draining && !Sabotaged("forgive-resizes");
+  const bool expected = lost.draining;
   if (!expected && ledger_.HoldsAny(worker) && ++losses_[name] > kMostLossesOfOneWorker) {
     attempts_.erase(worker);
     return End(Error(sqlstate::kUnavailable, "{} was lost {} times while it ran this query", name, losses_[name]));
@@ -158,14 +156,14 @@ void Scan::OnWorkerLost(WorkerId worker, const Worker& lost, Instant now) {
 void Scan::Abandon(WorkerId worker, Instant now) {
   counters_.units_wasted += attempts_.at(worker).progress.open_units();
   attempts_.erase(worker);
-  if (!Sabotaged("reissue-lost")) Reissue(ledger_.HeldBy(worker), worker, now);
+  Reissue(ledger_.HeldBy(worker), worker, now);
 }
 
 void Scan::Tick(Instant now) {
   std::vector<WorkerId> stalled;
   if (ledger_.HoldsAny(kNobody)) stalled.push_back(kNobody);
   for (const auto& [worker, since] : Awaited()) {
-    if (workers_.at(worker).silent && !Sabotaged("reissue-silent")) stalled.push_back(worker);
+    if (workers_.at(worker).silent) stalled.push_back(worker);
   }
   if (!stalled.empty()) {
     const Owners owners = OwnersWithout(kNobody);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/sabotage.h"
 #include "schedule/thresholds.h"
 
 namespace varve::schedule {
@@ -70,7 +69,7 @@ void Scheduler::ReleaseUnclaimed(WorkerId from, const pb::FromWorker& message) {
   for (const uint64_t copy : message.adopted().ids()) {
     if (copy != 0) reply.mutable_release()->add_ids(copy);
   }
-  if (reply.has_release() && !Sabotaged("release-unclaimed")) effects_.Send(from, reply);
+  if (reply.has_release()) effects_.Send(from, reply);
 }
 
 void Scheduler::Start(ScanId id, ScanRequest request, Instant now) {

@@ -4,7 +4,6 @@
 #include <numeric>
 #include <ranges>
 
-#include "base/sabotage.h"
 #include "schedule/partitions.h"
 #include "schedule/thresholds.h"
 
@@ -26,7 +25,7 @@ void StageGraph::Add(ScanId id, ScanRequest request) {
   stage.request = std::move(request);
   if (stage.request.shuffled) stage.bucket_bytes.resize(buckets_);
   changed_ = true;
-  if (stage.request.attempt < attempt_ && !Sabotaged("fail-old-attempts")) Fail(id, RestartError());
+  if (stage.request.attempt < attempt_) Fail(id, RestartError());
 }
 
 void StageGraph::Remove(ScanId id) {
@@ -85,7 +84,7 @@ void StageGraph::End(ScanId scan, std::optional<Error> error, const sql::ScanCou
 
   size_t units = stage.partitions.size();
   for (const catalog::pb::DataFile& file : stage.request.fragment.files) units += file.row_groups();
-  stage.complete = stage.done.size() == units || Sabotaged("redo-lost-output");
+  stage.complete = stage.done.size() == units;
   if (!stage.complete || std::exchange(stage.ended, true)) return;
   if (!stage.request.shuffled) Escape(stage);
   sql::ShuffleSize size{.bytes = std::reduce(stage.bucket_bytes.begin(), stage.bucket_bytes.end())};
@@ -127,7 +126,7 @@ bool StageGraph::RunWhatIsNeeded(Instant now) {
     if (stage.complete || stage.error || stage.scan != 0) needed.erase(id);
     if (!needed.contains(id)) continue;
     if (stage.lost_output) {
-      stage.escaped && !Sabotaged("restart-statement") ? RestartStatement() : DiscardDownstream(id);
+      stage.escaped ? RestartStatement() : DiscardDownstream(id);
       return false;
     }
     for (const StageInput& input : stage.request.inputs) {
@@ -167,7 +166,7 @@ void StageGraph::Launch(ScanId id, Stage& stage, Instant now) {
   *run.task.mutable_locations() = Locations(stage);
   run.task.mutable_partitions()->Assign(stage.partitions.begin(), stage.partitions.end());
   run.batch_time = Duration(1s) * input_bytes / std::max<size_t>(stage.partitions.size(), 1) / kSlowBytesPerSecond;
-  if (!Sabotaged("avoid-unreadable")) run.avoided = avoided_;
+  run.avoided = avoided_;
   ScanRequest request = stage.request;
   if (!stage.partitions.empty()) request.fragment.files.emplace_back().set_row_groups(stage.partitions.size());
   stage.scan = runner_.NewId();
@@ -243,18 +242,17 @@ void StageGraph::RestartStatement() {
   for (auto& [id, stage] : stages_) {
     stage.escaped = false;
     // Left until they are needed, they could escape again first, and so on for ever.
-    if (stage.lost_output && !Sabotaged("discard-at-restart")) DiscardDownstream(id);
+    if (stage.lost_output) DiscardDownstream(id);
   }
 }
 
 void StageGraph::DiscardDownstream(ScanId id) {
   std::set<ScanId> changing = {id};
   stages_.at(id).lost_output = false;
-  if (Sabotaged("redo-downstream")) return;
   for (auto& [next, stage] : stages_) {
     const auto changes = [&](const StageInput& input) { return changing.contains(input.stage); };
     if (std::ranges::none_of(stage.request.inputs, changes)) continue;
-    if (!Sabotaged("redo-transitively")) changing.insert(next);
+    changing.insert(next);
     TakeBack(next, stage);
   }
 }
@@ -347,7 +345,7 @@ void StageGraph::Tick(Instant now) {
     ++silences_;
     LoseOutputsOf(id);
   }
-  if (now >= next_move_ && !Sabotaged("move-outputs")) MoveOffLeavingWorkers(now);
+  if (now >= next_move_) MoveOffLeavingWorkers(now);
 }
 
 void StageGraph::MoveOffLeavingWorkers(Instant now) {
@@ -430,7 +428,7 @@ void StageGraph::AnnounceMoves() {
     Scan* scan = runner_.Find(stage.scan);
     // Without its lost outputs, a broadcast's list would pass for the whole.
     const auto complete = [&](const StageInput& input) { return stages_.at(input.stage).complete; };
-    if (scan && (std::ranges::all_of(stage.request.inputs, complete) || Sabotaged("relocate-whole-lists"))) {
+    if (scan && std::ranges::all_of(stage.request.inputs, complete)) {
       scan->Relocate(Locations(stage));
     }
   }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "base/sabotage.h"
 #include "schedule/thresholds.h"
 #include "schedule/worker_load.h"
 
@@ -17,7 +16,7 @@ void Health::NoteFailure(Instant now) {
   aside_until_ = now + std::min(kShortestTimeAside * (1 << doublings), kLongestTimeAside);
 }
 
-bool Worker::ready() const { return usable() && (!warming || Sabotaged("spare-warming")); }
+bool Worker::ready() const { return usable() && !warming; }
 
 double Worker::Utilization(Instant now) const {
   return busy_threads * Fading(now - last_status) / static_cast<double>(std::max<size_t>(threads, 1));
@@ -51,7 +50,7 @@ Owners::Owners(const Workers& workers, const std::string& warehouse, WorkerId ex
     if (worker.warming && worker.usable() && id != except && !avoided.contains(id)) warming_.push_back(id);
   }
   gather(&Worker::ready);
-  if (ids_.empty() && !Sabotaged("use-warming")) gather(&Worker::usable);
+  if (ids_.empty()) gather(&Worker::usable);
 }
 
 bool Owners::Admits(WorkerId id) const {

@@ -17,7 +17,6 @@ file(GLOB scenarios CONFIGURE_DEPENDS *.cpp load/*.cpp)
 list(FILTER scenarios EXCLUDE REGEX "(_test|/main).cpp$")
 
 add_library(simulator OBJECT ${simulated} ${scenarios})
-target_compile_definitions(simulator PUBLIC VARVE_SIMULATOR)
 target_include_directories(simulator PUBLIC ${copy} ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulator PUBLIC varve_base)
 use_precompiled_header(simulator base)

@@ -25,7 +25,7 @@ def main(source, copy, folders):
     for name, text in texts.items():
         path = copy / name
         if "Sabotaged(" in text:
-            text = '#include "base/sabotage.h"\n' + text
+            text = '#include "sim/sabotage.h"\n' + text
         if not path.exists() or path.read_text() != text:
             path.parent.mkdir(parents=True, exist_ok=True)
             path.write_text(text)

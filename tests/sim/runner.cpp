@@ -4,7 +4,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/sabotage.h"
+#include "sim/sabotage.h"
 
 namespace varve::sim {
 
