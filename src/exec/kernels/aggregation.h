@@ -1,37 +1,44 @@
 #pragma once
 
-#include <memory>
-#include <string>
+#include <deque>
+#include <optional>
 #include <vector>
 
+#include "exec/kernels/aggregate_states.h"
 #include "exec/kernels/grouping.h"
-#include "exec/kernels/sums.h"
 
 namespace varve::exec::kernels {
 
-// A pipeline's partial aggregate, for one run. Sums, counts, averages and extremes have kernels. Any other aggregate
-// updates DuckDB's own states, which are also what all of them send.
+// A pipeline's aggregate over the rows of one run. Each group comes out once, if its keys are equal by their bytes.
 class Aggregation {
  public:
-  explicit Aggregation(Terms& terms);
-  ~Aggregation();
+  // `input` as for AggregateStates.
+  explicit Aggregation(Terms& terms, const duckdb::DataChunk* input = nullptr);
 
   void Add(const Batch& batch);
-  // Hands over the groups, a chunk at a time. Only once.
-  void Finish(absl::FunctionRef<void(duckdb::DataChunk&)> consume);
+  // After the last batch: fills `out`, which is fresh, with the next groups. False if there are none. It leaves out
+  // most of those that the pipeline's shortlist rules out.
+  bool Next(duckdb::DataChunk& out);
 
-  // Whether the run should end, to keep its output small or its sums narrow.
+  // Apart from what DuckDB has counted.
+  size_t bytes() const;
+  // Whether a partial run should end, to keep its output small or its sums narrow.
   bool is_full() const;
 
  private:
-  class States;
+  void Close();
 
-  const sql::kernels::Pipeline& pipeline_;
+  const Scan& scan_;
   const size_t full_bytes_;
   duckdb::ArenaAllocator arena_;
   Grouping grouping_;
   Sums sums_;
-  std::vector<std::unique_ptr<States>> states_;
+  std::deque<AggregateStates> states_;
+
+  bool closed_ = false;
+  std::optional<std::vector<int64_t>> chosen_;  // Otherwise all.
+  size_t given_ = 0;
+  Buffer groups_;
 };
 
 }  // namespace varve::exec::kernels

@@ -1,130 +1,106 @@
 #include "exec/kernels/grouping.h"
 
-#include <numeric>
+#include <duckdb/common/vector_operations/vector_operations.hpp>
+
+#include <ranges>
 
 namespace varve::exec::kernels {
-namespace {
 
-// Clearing this many entries of an array costs less than hashing a row.
-constexpr uint64_t kEntriesPerRow = 16;
-constexpr int kPairBits = 32;
+using sql::kernels::Slot;
 
-}  // namespace
-
-class Grouping::Key {
- public:
-  Key(Terms& terms, const duckdb::Expression& expression)
-      : expression_(expression), term_(terms.Get(expression)), by_column_(terms, expression, kEntriesPerRow) {}
-
-  const int64_t* Assign(const Batch& batch) {
-    const int64_t* known = by_column_.Get(batch, [&](Terms& terms, const Batch& missed, int64_t* results) {
-      const Keys keys = terms.Get(expression_).AsKeys(missed);
-      const bool are_new = sql::kernels::IsSlot(expression_) && by_column_.has_lasting_codes();
-      are_new ? ids.Append(keys, missed.size, results) : ids.Assign(keys, missed.size, results);
-    });
-    if (known != nullptr) return known;
-    const Keys keys = term_.AsKeys(batch);
-    if (keys.integers == nullptr || !by_value_.Accepts(keys.integers->min, keys.integers->max, batch.size)) {
-      ids.Assign(keys, batch.size, assigned_.get());
-      return assigned_.get();
-    }
-    return by_value_.Get({*keys.integers}, batch.size, [&](const int64_t* positions, size_t count, int64_t* results) {
-      Integers missed{.values = room_.values.get()};
-      simd::LookUp(keys.integers->values, kBatchRows, positions, count, room_.values.get());
-      if (keys.integers->nulls != nullptr) {
-        simd::LookUp(keys.integers->nulls, kBatchRows, positions, count, room_.nulls.get());
-        missed.nulls = room_.nulls.get();
-      }
-      ids.Assign({.integers = &missed}, count, results);
-    });
+Grouping::Grouping(Terms& terms, const std::vector<sql::ExpressionPtr>& keys)
+    : expressions_(keys), late_terms_(terms.scan(), false), rooms_(std::max<size_t>(keys.size(), 1)) {
+  FindDependentKeys();
+  for (size_t position = 0; position < keys.size(); ++position) {
+    if (std::ranges::contains(dependent_, position)) continue;
+    positions_.push_back(position);
+    keys_.emplace_back(terms, *keys[position]);
   }
-
-  ValueIds ids;
-
- private:
-  const duckdb::Expression& expression_;
-  Term& term_;
-  ColumnMemo by_column_;
-  Memo by_value_{kEntriesPerRow};
-  Buffer assigned_;
-  IntegerRoom room_;
-};
-
-class Grouping::Pairs {
- public:
-  const int64_t* Assign(const int64_t* left, size_t left_ids, const int64_t* right, size_t right_ids, size_t count) {
-    const int bits = std::bit_width(right_ids - 1);
-    const auto last = static_cast<int64_t>((left_ids << bits) - 1);
-    const bool is_dense = memo_.Accepts(0, last, count);
-    int64_t* packed = packed_.get();
-    simd::Scale(left, int64_t{1} << (is_dense ? bits : kPairBits), 0, count, packed);
-    simd::Apply(simd::Operation::kOr, packed, right, count, packed);
-    if (!is_dense) {
-      const Integers pairs{.values = packed};
-      ids.Assign({.integers = &pairs}, count, scratch_.get());
-      return scratch_.get();
-    }
-    const Codes codes{{packed, nullptr, 0, last}, static_cast<uint64_t>(bits)};
-    return memo_.Get(codes, count, [&](const int64_t* positions, size_t misses, int64_t* results) {
-      int64_t* missed = scratch_.get();
-      for (size_t i = 0; i < misses; ++i) missed[i] = left[positions[i]] << kPairBits | right[positions[i]];
-      const Integers pairs{.values = missed};
-      ids.Assign({.integers = &pairs}, misses, results);
-    });
-  }
-
-  ValueIds ids;
-
- private:
-  Memo memo_{kEntriesPerRow};
-  Buffer packed_, scratch_;
-};
-
-Grouping::Grouping(Terms& terms, const std::vector<sql::ExpressionPtr>& keys) {
-  for (const sql::ExpressionPtr& key : keys) {
-    if (!keys_.empty()) pairs_.push_back(std::make_unique<Pairs>());
-    keys_.push_back(std::make_unique<Key>(terms, *key));
-  }
+  integers_.resize(keys_.size());
+  if (keys_.size() > 1 || (keys_.size() == 1 && !keys_[0].is_numbered())) table_.emplace(keys_.size());
 }
 
-Grouping::~Grouping() = default;
+std::optional<Grouping::LookUp> Grouping::FindLookUp(uint32_t relation) const {
+  const sql::kernels::Relation& side = late_terms_.scan().pipeline.relations[relation];
+  LookUp look_up{.relation = relation};
+  for (const auto [probe, column] : std::views::zip(side.probe_keys, side.key_columns)) {
+    const auto is_probe = [&](const sql::ExpressionPtr& key) { return key->Equals(*probe); };
+    const auto is_column = [&](const sql::ExpressionPtr& key) {
+      return sql::kernels::IsSlot(*key) && Slot::Of(*key) == Slot{relation, column};
+    };
+    auto found = std::ranges::find_if(expressions_, is_probe);
+    if (found == expressions_.end()) found = std::ranges::find_if(expressions_, is_column);
+    if (found == expressions_.end()) return std::nullopt;
+    look_up.keys.push_back(found - expressions_.begin());
+  }
+  return look_up.keys.empty() ? std::nullopt : std::optional(look_up);
+}
+
+void Grouping::FindDependentKeys() {
+  const Scan& scan = late_terms_.scan();
+  std::vector<uint32_t> known;  // The relations in which each group has one row.
+  const auto is_known = [&](const sql::ExpressionPtr& expression) {
+    const std::vector<Slot> slots = sql::kernels::SlotsOf(*expression);
+    return !slots.empty() && std::ranges::all_of(slots, [&](Slot slot) {
+      return slot.column != Slot::kMark && std::ranges::contains(known, slot.relation);
+    });
+  };
+  for (uint32_t relation = 1; relation < scan.sides.size(); ++relation) {
+    if (!scan.sides[relation]->is_unique()) continue;
+    if (std::ranges::all_of(scan.pipeline.relations[relation].probe_keys, is_known) && !known.empty()) {
+      known.push_back(relation);
+    } else if (std::optional<LookUp> look_up = FindLookUp(relation)) {
+      known.push_back(relation);
+      look_ups_.push_back(std::move(*look_up));
+      late_batch_.rows.emplace_back(relation);
+    }
+  }
+  for (size_t position = 0; position < expressions_.size(); ++position) {
+    const auto needs_it = [&](const LookUp& look_up) { return std::ranges::contains(look_up.keys, position); };
+    if (is_known(expressions_[position]) && std::ranges::none_of(look_ups_, needs_it)) dependent_.push_back(position);
+  }
+}
 
 const int64_t* Grouping::Assign(const Batch& batch) {
   if (keys_.empty()) return Repeated<0>();
-  const int64_t* groups = keys_[0]->Assign(batch);
-  for (size_t i = 1; i < keys_.size(); ++i) {
-    const size_t known = (i == 1 ? keys_[0]->ids : pairs_[i - 2]->ids).size();
-    const int64_t* next = keys_[i]->Assign(batch);
-    groups = pairs_[i - 1]->Assign(groups, known, next, keys_[i]->ids.size(), batch.size);
-  }
-  return groups;
+  for (size_t i = 0; i < keys_.size(); ++i) integers_[i] = keys_[i].Get(batch);
+  return table_ ? table_->Assign(integers_, batch.size) : integers_[0].values;
 }
 
-void Grouping::Decode(size_t first, size_t count, duckdb::DataChunk& out) const {
-  if (keys_.empty()) return;
-  Buffer left, right;
-  IntegerRoom room;
-  std::iota(left.get(), left.get() + count, static_cast<int64_t>(first));
-  for (size_t key = keys_.size() - 1; key > 0; --key) {
-    const int64_t* pairs = pairs_[key - 1]->ids.IntegersOf(left.get(), count, room.values, room.nulls).values;
-    for (size_t i = 0; i < count; ++i) {
-      left.get()[i] = pairs[i] >> kPairBits;
-      right.get()[i] = static_cast<uint32_t>(pairs[i]);
-    }
-    keys_[key]->ids.Decode(right.get(), count, out.data[key]);
+void Grouping::Decode(const int64_t* groups, size_t count, duckdb::DataChunk& out) {
+  for (size_t i = 0; i < keys_.size(); ++i) {
+    const Integers keys = table_ ? table_->KeyOf(i, groups, count, rooms_[0]) : Integers{groups};
+    keys_[i].Decode(keys, count, out.data[positions_[i]]);
   }
-  keys_[0]->ids.Decode(left.get(), count, out.data[0]);
+  if (!dependent_.empty()) DecodeDependentKeys(count, out);
+}
+
+void Grouping::DecodeDependentKeys(size_t count, duckdb::DataChunk& out) {
+  std::vector<std::optional<Integers>> integers(expressions_.size());
+  for (size_t i = 0; i < look_ups_.size(); ++i) {
+    std::vector<Keys> key;
+    for (const size_t position : look_ups_[i].keys) {
+      duckdb::Vector& values = out.data[position];
+      if (FitsIntegers(values.GetType())) integers[position] = ToIntegers(values, count, rooms_[position]);
+      key.push_back(integers[position] ? Keys{.integers = &*integers[position]} : Keys{.vector = &values});
+    }
+    late_terms_.scan().sides[look_ups_[i].relation]->Find(key, count, false, scratch_, late_batch_.rows[i + 1].numbers.get());
+  }
+  late_batch_.Changed(count);
+  for (const size_t position : dependent_) {
+    duckdb::VectorOperations::Copy(late_terms_.Get(*expressions_[position]).AsVector(late_batch_), out.data[position],
+                                   count, 0, 0);
+  }
 }
 
 size_t Grouping::size() const {
   if (keys_.empty()) return 1;
-  return pairs_.empty() ? keys_[0]->ids.size() : pairs_.back()->ids.size();
+  return table_ ? table_->size() : keys_[0].numbers();
 }
 
 size_t Grouping::bytes() const {
-  size_t total = 0;
-  for (const auto& key : keys_) total += key->ids.bytes();
-  for (const auto& pairs : pairs_) total += pairs->ids.bytes();
+  size_t total = table_ ? table_->bytes() : 0;
+  for (const GroupKey& key : keys_) total += key.bytes();
   return total;
 }
 

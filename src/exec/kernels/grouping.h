@@ -1,36 +1,51 @@
 #pragma once
 
 #include <deque>
-#include <memory>
+#include <optional>
 #include <vector>
 
-#include "exec/kernels/terms.h"
+#include "exec/kernels/group_key.h"
 
 namespace varve::exec::kernels {
 
-// Numbers the groups from 0. Each key's values are numbered, then pairs of those numbers, each through an array while
-// the numbers are few and otherwise through a hash table. Keys are decoded only at the end. Equal keys may
-// come out as several groups, which the merge unites like those of different runs.
+// Numbers the groups from 0. Keys are decoded only at the end, and only for the groups that are asked for. A key that
+// follows from the others, as a product's name does from its unique ID, is not even read until then.
 class Grouping {
  public:
   Grouping(Terms& terms, const std::vector<sql::ExpressionPtr>& keys);
-  ~Grouping();
 
   // Each row's group.
   const int64_t* Assign(const Batch& batch);
-  // Writes the keys of `count` groups to the first columns of `out`, which are fresh.
-  void Decode(size_t first, size_t count, duckdb::DataChunk& out) const;
+  // Writes the keys of `groups` to the first columns of `out`, which are fresh. They are valid until the next call.
+  void Decode(const int64_t* groups, size_t count, duckdb::DataChunk& out);
 
   // Without keys there is always one.
   size_t size() const;
   size_t bytes() const;
 
  private:
-  class Key;
-  class Pairs;
+  // A joined table whose row is that which has the values of some keys.
+  struct LookUp {
+    uint32_t relation = 0;
+    std::vector<size_t> keys;
+  };
 
-  std::vector<std::unique_ptr<Key>> keys_;
-  std::vector<std::unique_ptr<Pairs>> pairs_;  // Of the keys before, and the next.
+  std::optional<LookUp> FindLookUp(uint32_t relation) const;
+  void FindDependentKeys();
+  void DecodeDependentKeys(size_t count, duckdb::DataChunk& out);
+
+  const std::vector<sql::ExpressionPtr>& expressions_;
+  std::vector<size_t> positions_;  // Of `keys_` among those.
+  std::deque<GroupKey> keys_;
+  std::optional<KeyTable> table_;  // Unless one key's own numbers will do.
+  std::vector<Integers> integers_;
+
+  std::vector<LookUp> look_ups_;
+  std::vector<size_t> dependent_;
+  Terms late_terms_;
+  Batch late_batch_;
+  std::deque<IntegerRoom> rooms_;
+  Buffer scratch_;
 };
 
 }  // namespace varve::exec::kernels

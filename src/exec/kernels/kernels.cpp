@@ -8,6 +8,7 @@
 #include "embedded/instance.h"
 #include "exec/fragment/table_reader.h"
 #include "exec/kernels/aggregation.h"
+#include "exec/kernels/group_operator.h"
 #include "exec/kernels/lower_part.h"
 #include "exec/kernels/output.h"
 #include "exec/kernels/sides.h"
@@ -19,6 +20,15 @@ namespace {
 
 using sql::kernels::Relation;
 using sql::kernels::Step;
+
+class OneUnit : public columns::UnitSource {
+ public:
+  explicit OneUnit(std::optional<columns::Unit> unit) : unit_(std::move(unit)) {}
+  std::optional<columns::Unit> Next() override { return std::exchange(unit_, std::nullopt); }
+
+ private:
+  std::optional<columns::Unit> unit_;
+};
 
 class Fragment : public OpenFragment {
  public:
@@ -33,11 +43,12 @@ class Fragment : public OpenFragment {
     // A key filter stays the semi join as which it came, and is then exact.
     for (sql::pb::OperatorNote& note : *encoded_.mutable_notes()) note.clear_key_filter();
     plan_ = sql::DecodePlan(context(), encoded_, std::bind_front(MakeShuffleLeaf, std::cref(shuffle_reading_)));
-    sql::kernels::Choice choice = sql::kernels::ChoosePath(*plan_);
+    sql::kernels::Choice choice =
+        reads_partitions() ? sql::kernels::ChooseGrouping(*plan_) : sql::kernels::ChoosePath(*plan_);
     if (!choice.pipeline) return false;
     pipeline_ = std::move(*choice.pipeline);
     depth_ = choice.depth;
-    filters_ = ScanFilters();
+    if (!reads_partitions()) filters_ = ScanFilters();
     for (const Relation& relation : pipeline_.relations | std::views::drop(1)) {
       if (relation.scan != nullptr) dimensions_.Prefetch(relation, setup_.reads);
     }
@@ -47,6 +58,7 @@ class Fragment : public OpenFragment {
   std::string Run(columns::UnitSource& units) override {
     return embedded::IntoDuckDb([&] {
       JoinOnce();
+      if (reads_partitions()) return RunPartition(units.Next());
       if (general_) return general_->Run(units);
       Output output(context(), pipeline_, setup_.plan.routed() ? setup_.shuffles.get() : nullptr);
       const std::unique_ptr<Cursor> cursor = NewCursor();
@@ -56,7 +68,9 @@ class Fragment : public OpenFragment {
           cursor->selector().Finish([&](const Batch& batch) { aggregation.Add(batch); });
           if (aggregation.is_full()) break;
         }
-        aggregation.Finish([&](duckdb::DataChunk& chunk) { output.Append(chunk); });
+        duckdb::DataChunk groups;
+        groups.Initialize(duckdb::Allocator::DefaultAllocator(), pipeline_.types(), kBatchRows);
+        for (; aggregation.Next(groups); groups.Reset()) output.Append(groups);
         return output.Finish();
       }
       duckdb::DataChunk chunk;
@@ -73,12 +87,26 @@ class Fragment : public OpenFragment {
 
   void Prefetch(const columns::Unit& unit) override {
     embedded::IntoDuckDb([&] {
-      if (!matches_nothing_) setup_.scanner.Prefetch(Request(*Filters()), unit);
+      if (!matches_nothing_ && !reads_partitions()) setup_.scanner.Prefetch(Request(*Filters()), unit);
     });
   }
 
  private:
   duckdb::ClientContext& context() const { return *connection_.context; }
+
+  bool reads_partitions() const { return setup_.plan.driven_by_partitions(); }
+
+  // The kernels' groups cannot spill, so a partition with too many is left to the general path.
+  std::string RunPartition(const std::optional<columns::Unit>& partition) {
+    OneUnit first(partition);
+    try {
+      return general_->Run(first);
+    } catch (const Error& error) {
+      if (error.code() != sqlstate::kOutOfMemory || join_falls_back_) throw;
+    }
+    OneUnit again(partition);
+    return open_general_(setup_)->Run(again);
+  }
 
   std::shared_ptr<const duckdb::TableFilterSet> Filters() {
     const std::lock_guard lock(filters_mutex_);
@@ -96,6 +124,7 @@ class Fragment : public OpenFragment {
     upper.rewrite = [this](sql::OperatorPtr& root) {
       sql::OperatorPtr* lower = &root;
       for (size_t i = 0; i < depth_; ++i) lower = &(*lower)->children[0];
+      if (reads_partitions()) return GroupWithKernels(*lower, pipeline_, sides_, setup_.reads->cancel);
       ScanWithKernels(*lower, [this] { return NewCursor(); });
     };
     return open_general_(std::move(upper));
@@ -127,7 +156,8 @@ class Fragment : public OpenFragment {
       if (!TryJoining()) {
         std::ranges::fill(sides_, nullptr);
         general_ = open_general_(setup_);
-      } else if (depth_ != 0) {
+        join_falls_back_ = true;
+      } else if (depth_ != 0 || reads_partitions()) {
         general_ = OpenUpperPart();
       }
     } catch (...) {
@@ -139,7 +169,7 @@ class Fragment : public OpenFragment {
   // False if the sides turn out to need the general path.
   bool TryJoining() {
     if (!JoinSidesOf(pipeline_, setup_, connection_, dimensions_, sides_)) return false;
-    FilterByKeys();
+    if (!reads_partitions()) FilterByKeys();
     return true;
   }
 
@@ -184,6 +214,7 @@ class Fragment : public OpenFragment {
   JoinSides sides_;
   std::optional<Error> join_error_;
   std::shared_ptr<OpenFragment> general_;  // Null if the kernels do everything.
+  bool join_falls_back_ = false;
   std::atomic<bool> matches_nothing_ = false;
 
   std::mutex filters_mutex_;
@@ -197,7 +228,7 @@ Kernels::Kernels(duckdb::DatabaseInstance& database, scan::FileScanner& scanner)
                   sql::kernels::RoomForLookUps(duckdb::BufferManager::GetBufferManager(database).GetMaxMemory())) {}
 
 std::shared_ptr<OpenFragment> Kernels::Open(RunnerSetup setup, const OpenGeneral& open_general) {
-  if (setup.plan.fused() && !setup.plan.driven_by_partitions()) {
+  if (setup.plan.fused() && (!setup.plan.driven_by_partitions() || setup.plan.groups_partitions())) {
     auto fragment = std::make_shared<Fragment>(setup, dimensions_, open_general);
     if (fragment->Prepare()) return fragment;
   }

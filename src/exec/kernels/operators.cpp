@@ -250,7 +250,36 @@ std::unique_ptr<Term> NewCast(Terms& terms, const duckdb::BoundCastExpression& c
   return std::make_unique<Rescale>(terms, cast, digits);
 }
 
+// `integer >> constant`
+class ShiftDown : public Term {
+ public:
+  static std::optional<int> BitsOf(const duckdb::BoundFunctionExpression& call) {
+    if (call.function.name != ">>" || !call.return_type.IsIntegral()) return std::nullopt;
+    if (call.children[1]->GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) return std::nullopt;
+    const duckdb::Value& bits = call.children[1]->Cast<duckdb::BoundConstantExpression>().value;
+    const Int128 limit = std::min<Int128>(8 * GetTypeIdSize(call.return_type.InternalType()), 32);
+    if (bits.IsNull() || columns::ClampedInteger(bits) < 0 || columns::ClampedInteger(bits) >= limit)
+      return std::nullopt;
+    return bits.GetValue<int>();
+  }
+
+  ShiftDown(Terms& terms, const duckdb::BoundFunctionExpression& call, int bits)
+      : Term(terms, call), operand_(terms.Get(*call.children[0])), bits_(bits) {}
+
+ private:
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    const Integers* from = operand_.AsIntegers(batch);
+    if (from == nullptr) return std::nullopt;
+    simd::ShiftDown(from->values, bits_, batch.size, room_.values.get());
+    return Integers{room_.values.get(), from->nulls, from->min >> bits_, from->max >> bits_};
+  }
+
+  Term& operand_;
+  const int bits_;
+};
+
 std::unique_ptr<Term> NewArithmetic(Terms& terms, const duckdb::BoundFunctionExpression& call) {
+  if (const std::optional<int> bits = ShiftDown::BitsOf(call)) return std::make_unique<ShiftDown>(terms, call, *bits);
   static const std::map<std::string, Operation> operations = {
       {"+", Operation::kAdd}, {"-", Operation::kSubtract}, {"*", Operation::kMultiply}, {"/", Operation::kDivide}};
   const auto named = operations.find(call.function.name);

@@ -84,6 +84,8 @@ void LookUp(const int64_t* table, size_t size, const int64_t* keys, size_t count
 void Apply(Operation operation, const int64_t* left, const int64_t* right, size_t count, int64_t* out);
 // out = values * factor + offset
 void Scale(const int64_t* values, int64_t factor, int64_t offset, size_t count, int64_t* out);
+// out = values >> bits
+void ShiftDown(const int64_t* values, int bits, size_t count, int64_t* out);
 // out = first + floor((values - origin) / divisor), where those differences lie in [0, 2^52).
 void Divide(const int64_t* values, int64_t origin, int64_t divisor, int64_t first, size_t count, int64_t* out);
 // out = values - first if that lies in [0, size), or else `otherwise`. Says whether it was ever that.

@@ -58,9 +58,23 @@ void Sums::Add(const Batch& batch, const simd::Groups& groups) {
   }
 }
 
-int64_t Sums::CountOf(size_t total, size_t group) const {
-  const std::vector<int64_t>& skipped = totals_[total].skipped;
-  return cells_[group * stride_] - (group < skipped.size() ? skipped[group] : 0);
+void Sums::CountsOf(size_t total, const int64_t* groups, size_t count, int64_t* out) const {
+  const std::span<const int64_t> skipped = totals_[total].skipped;
+  const int64_t* cells = cells_.data();
+  for (size_t i = 0, stride = stride_; i < count; ++i) {
+    out[i] = cells[groups[i] * stride] - (groups[i] < std::ssize(skipped) ? skipped[groups[i]] : 0);
+  }
+}
+
+void Sums::SumsOf(size_t total, const int64_t* groups, size_t count, int64_t* out) const {
+  const int64_t* cells = cells_.data() + totals_[total].cell;
+  for (size_t i = 0, stride = stride_; i < count; ++i) out[i] = cells[groups[i] * stride];
+}
+
+size_t Sums::bytes() const {
+  size_t cells = cells_.capacity();
+  for (const Total& total : totals_) cells += total.skipped.capacity();
+  return cells * sizeof(int64_t);
 }
 
 bool Sums::is_nearly_full() const {

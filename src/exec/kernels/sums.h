@@ -19,8 +19,9 @@ class Sums {
   // Flags for the rows of the last batch that it left out. Null if there were none.
   const int64_t* SkippedRows(size_t total) const { return totals_[total].skipped_rows; }
 
-  int64_t CountOf(size_t total, size_t group) const;
-  int64_t SumOf(size_t total, size_t group) const { return cells_[group * stride_ + totals_[total].cell]; }
+  void CountsOf(size_t total, const int64_t* groups, size_t count, int64_t* out) const;
+  void SumsOf(size_t total, const int64_t* groups, size_t count, int64_t* out) const;
+  size_t bytes() const;
   // A fresh run would be faster than going on.
   bool is_nearly_full() const;
 

@@ -284,7 +284,6 @@ std::optional<Codes> ColumnMemo::CodesOf(const Batch& batch) {
 const int64_t* ColumnMemo::Get(const Batch& batch, Compute compute) {
   const std::optional<Codes> codes = CodesOf(batch);
   if (!codes) return nullptr;
-  has_lasting_codes_ = codes->epoch < kOfRows;
   return memo_.Get(*codes, batch.size, [&](const int64_t* positions, size_t count, int64_t* results) {
     missed_.Take(batch, positions, count);
     compute(misses_, missed_, results);

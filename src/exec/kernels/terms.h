@@ -74,8 +74,6 @@ class ColumnMemo {
 
   // Null if the expression reads several columns, or this one has too many values.
   const int64_t* Get(const Batch& batch, Compute compute);
-  // During Compute: whether each value has one code, and the same in every unit, so that it is seldom computed twice.
-  bool has_lasting_codes() const { return has_lasting_codes_; }
 
   // What it remembers by; empty where Get gives null.
   std::optional<Codes> CodesOf(const Batch& batch);
@@ -86,7 +84,6 @@ class ColumnMemo {
   std::optional<sql::kernels::Slot> slot_;
   int64_t granule_ = 1;  // Values in one such step from 0 give the same result.
   int64_t granule_from_ = 0;
-  bool has_lasting_codes_ = false;
   Memo memo_;
   IntegerRoom room_;
   // Its own terms, since a miss must not overwrite results for the whole batch.

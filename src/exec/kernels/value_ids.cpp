@@ -67,7 +67,7 @@ template <typename IsSame>
 
 // A slot's home is its hash's top bits, so moving the slots in order writes the larger table almost in order.
 void ValueIds::Reserve(size_t more) {
-  const size_t needed = 2 * (size_ - appended_ + more);
+  const size_t needed = 2 * (size_ + more);
   if (needed <= slots_.size()) return;
   slot_bits_ = std::bit_width(needed);
   std::vector<Slot> old = std::exchange(slots_, std::vector<Slot>(size_t{1} << slot_bits_));
@@ -149,28 +149,6 @@ int64_t ValueIds::AddBytes(std::string_view value) {
   std::ranges::copy(value, copy);
   bytes_.emplace_back(copy, value.size());
   return static_cast<int64_t>(size_++);
-}
-
-void ValueIds::Append(const Keys& keys, size_t count, int64_t* ids) {
-  if (keys.integers == nullptr) {
-    const Bytes values(*keys.vector, count);
-    for (size_t i = 0; i < count; ++i) {
-      if (values.IsNull(i) && null_id_ < 0) null_id_ = AddBytes({});
-      ids[i] = values.IsNull(i) ? null_id_ : AddBytes(values[i]);
-      appended_ += values.IsNull(i) ? 0 : 1;
-    }
-    return;
-  }
-  ReserveIntegers(count);
-  const size_t known = size_;
-  for (size_t i = 0; i < count; ++i) {
-    const bool is_null = keys.integers->nulls != nullptr && keys.integers->nulls[i] != 0;
-    integers_[size_] = keys.integers->values[i];
-    if (is_null && null_id_ < 0) null_id_ = static_cast<int64_t>(size_++);
-    ids[i] = is_null ? null_id_ : static_cast<int64_t>(size_++);
-  }
-  appended_ += size_ - known;
-  WidenBounds(known);
 }
 
 void ValueIds::AssignBytes(duckdb::Vector& keys, size_t count, int64_t* ids) {

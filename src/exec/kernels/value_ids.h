@@ -16,8 +16,6 @@ class ValueIds {
   void Reserve(size_t more);
   // NULL gets an ID too.
   void Assign(const Keys& keys, size_t count, int64_t* ids);
-  // The same for values that are expected to be new, without hashing them. Each gets an ID that Assign does not find.
-  void Append(const Keys& keys, size_t count, int64_t* ids);
   // Gives -1 for NULL and for an unknown value. Several threads may call it at once.
   void Find(const Keys& keys, size_t count, int64_t* ids) const;
 
@@ -51,7 +49,6 @@ class ValueIds {
   int64_t AddBytes(std::string_view value);
 
   size_t size_ = 0;
-  size_t appended_ = 0;
   int64_t null_id_ = -1;
 
   std::vector<Slot> slots_ = std::vector<Slot>(size_t{1} << kFirstSlotBits);  // Linear probing.

@@ -105,10 +105,8 @@ void ReadVector(const Column& column, const Integers& rows, size_t count, Intege
   } else if (out.GetType().InternalType() == duckdb::PhysicalType::VARCHAR) {
     ReadStrings(column.strings, rows.values, count, out);
   } else {
-    VARVE_CHECK(column.width == 4 || column.width == 8 || column.width == 16);
-    (column.width == 4   ? ReadPlain<4>
-     : column.width == 8 ? ReadPlain<8>
-                         : ReadPlain<16>)(column, rows.values, count, out);
+    static constexpr std::array kByWidth = {ReadPlain<1>, ReadPlain<2>, ReadPlain<4>, ReadPlain<8>, ReadPlain<16>};
+    kByWidth.at(std::countr_zero(column.width))(column, rows.values, count, out);
   }
   SetNulls(ReadNulls(column, rows, count, scratch.nulls), count, out);
 }

@@ -1,5 +1,8 @@
 #include "sql/kernels/choice.h"
 
+#include <duckdb/planner/operator/logical_cte.hpp>
+
+#include "sql/kernels/shortlist.h"
 #include "sql/plan/statement_state.h"
 
 namespace varve::sql::kernels {
@@ -23,6 +26,21 @@ Choice ChoosePath(duckdb::LogicalOperator& root) {
     return {std::move(*lower), depth, std::move(whole.error())};
   }
   return {.reason = std::move(whole.error())};
+}
+
+Choice ChooseGrouping(duckdb::LogicalOperator& root) {
+  std::vector<duckdb::LogicalOperator*> path;
+  for (auto* op = &root; !op->children.empty(); op = op->children[0].get()) {
+    // Operators below these may read what they provide.
+    if (op->type == duckdb::LogicalOperatorType::LOGICAL_DELIM_JOIN || dynamic_cast<duckdb::LogicalCTE*>(op)) break;
+    path.push_back(op);
+  }
+  while (!path.empty() && !GroupsRows(*path.back())) path.pop_back();
+  if (path.empty()) return {};
+  auto pipeline = MakeGrouping(*path.back());
+  if (!pipeline) return {.reason = std::move(pipeline.error())};
+  pipeline->shortlist = FindShortlist(path);
+  return {std::move(*pipeline), path.size() - 1};
 }
 
 std::string DescribePath(bool allowed, duckdb::LogicalOperator& root) {

@@ -24,6 +24,8 @@ struct Choice {
 
 // The leftmost leaf of `root` is the driving scan.
 Choice ChoosePath(duckdb::LogicalOperator& root);
+// For a fragment that reads partitions: the lowest aggregate or DISTINCT on its leftmost path.
+Choice ChooseGrouping(duckdb::LogicalOperator& root);
 
 // For EXPLAIN: the path that workers will choose for `root`, and why not the fused one.
 std::string DescribePath(bool allowed, duckdb::LogicalOperator& root);

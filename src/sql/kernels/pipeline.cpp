@@ -77,13 +77,30 @@ void AddTableFilter(const duckdb::TableFilter& filter, const Expression& column,
   }
 }
 
-bool GroupsRows(const LogicalOperator& op) {
-  return op.type == LogicalOperatorType::LOGICAL_DISTINCT ||
-         op.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY;
+bool AreEqualByBytes(const auto& expressions) {
+  return std::ranges::all_of(expressions, [](const auto& part) { return EqualsByBytes(part->return_type); });
+}
+
+// Whether the kernels, which tell values apart by their bytes, give each group once and do so cheaply.
+void RequireExactGroups(LogicalOperator& root, const Pipeline& pipeline) {
+  if (!AreEqualByBytes(pipeline.outputs)) throw Unsupported{"it groups by an inexact value"};
+  for (const ExpressionPtr& expression : pipeline.aggregates) {
+    const auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
+    const bool holds_rows = call.function.destructor && call.function.name != "min" && call.function.name != "max";
+    if (holds_rows || (call.IsDistinct() && !AreEqualByBytes(DistinctParts(call)))) {
+      throw Unsupported{"an aggregate needs all its rows"};
+    }
+  }
+  if (root.type != LogicalOperatorType::LOGICAL_DISTINCT) return;
+  const auto& targets = root.Cast<duckdb::LogicalDistinct>().distinct_targets;
+  const auto is_column = [](const ExpressionPtr& a, const ExpressionPtr& b) { return a->Equals(*b); };
+  if (!std::ranges::is_permutation(targets, ColumnsOf(root), is_column)) throw Unsupported{"it has a step DISTINCT ON"};
 }
 
 class Analysis {
  public:
+  explicit Analysis(bool takes_any_input = false) : takes_any_input_(takes_any_input) {}
+
   Pipeline Run(LogicalOperator& top) && {
     const bool finishes = top.type == LogicalOperatorType::LOGICAL_PROJECTION && GroupsRows(*top.children[0]);
     LogicalOperator& root = finishes ? *top.children[0] : top;
@@ -93,7 +110,7 @@ class Analysis {
       // The step is repeated later, so it is enough to drop the rows that are alike in all columns.
       const auto& distinct = root.Cast<duckdb::LogicalDistinct>();
       if (distinct.distinct_type != duckdb::DistinctType::DISTINCT) throw Unsupported{"it has a step DISTINCT ON"};
-      for (const auto& binding : root.GetColumnBindings()) AddGroup(rows.columns.at(binding)->Copy());
+      for (const ExpressionPtr& column : ColumnsOf(root)) AddGroup(Inline(*column, rows));
     } else if (pipeline_.aggregates_rows) {
       AddAggregate(root.Cast<duckdb::LogicalAggregate>(), rows);
     } else {
@@ -103,6 +120,10 @@ class Analysis {
     }
     if (finishes) AddFinishing(top);
     relations()[0].steps = std::move(rows.steps);
+    if (takes_any_input_) RequireExactGroups(root, pipeline_);
+    for (LogicalOperator* op = &root; input_ != nullptr && op != input_; op = op->children[0].get()) {
+      ++pipeline_.input_depth;
+    }
     return std::move(pipeline_);
   }
 
@@ -128,12 +149,45 @@ class Analysis {
     for (const ExpressionPtr& group : op.groups) AddGroup(Inline(*group, rows));
     for (const ExpressionPtr& expression : op.expressions) {
       const auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
-      if (call.IsDistinct() || call.order_bys) throw Unsupported{"an aggregate needs all its rows"};
-      pipeline_.aggregates.push_back(Inline(call, rows));
+      if ((call.IsDistinct() && !takes_any_input_) || call.order_bys) {
+        throw Unsupported{"an aggregate needs all its rows"};
+      }
+      ExpressionPtr& copy = pipeline_.aggregates.emplace_back(call.Copy());
+      Expressions& arguments = copy->Cast<duckdb::BoundAggregateExpression>().children;
+      if (arguments.size() == 1 && arguments[0]->GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF) {
+        const auto nested = nested_.find(arguments[0]->Cast<duckdb::BoundColumnRefExpression>().binding);
+        if (nested != nested_.end()) arguments[0] = nested->second->Copy();
+      }
+      Substitute(copy, rows);
     }
   }
 
+  // With any input, that is the highest operator on the leftmost path that is more than a look-up in tables.
   Rows Walk(LogicalOperator& op) {
+    if (!takes_any_input_ || !relations().empty()) return WalkOperator(op);
+    try {
+      Rows rows = WalkOperator(op);
+      if (std::ranges::all_of(relations() | std::views::drop(1), &Relation::scan)) return rows;
+    } catch (const Unsupported&) {  // NOLINT(bugprone-empty-catch): DuckDB runs it instead.
+    }
+    return TakeAsInput(op);
+  }
+
+  Rows TakeAsInput(LogicalOperator& op) {
+    input_ = &op;
+    nested_.clear();
+    relations().clear();
+    op.ResolveOperatorTypes();
+    relations().emplace_back().types = op.types;
+    Rows rows;
+    for (const auto [column, binding] : std::views::enumerate(op.GetColumnBindings())) {
+      const LogicalType& type = op.types[column];
+      (type.IsNested() ? nested_ : rows.columns)[binding] = Reference({0, static_cast<uint32_t>(column)}, type);
+    }
+    return rows;
+  }
+
+  Rows WalkOperator(LogicalOperator& op) {
     if (AsTableScan(op)) return WalkScan(op.Cast<duckdb::LogicalGet>());
     switch (op.type) {
       case LogicalOperatorType::LOGICAL_PROJECTION: {
@@ -344,6 +398,9 @@ class Analysis {
     duckdb::ExpressionIterator::EnumerateChildren(expression, [&](const Expression& child) { CountNodes(child); });
   }
 
+  const bool takes_any_input_;
+  LogicalOperator* input_ = nullptr;
+  duckdb::column_binding_map_t<ExpressionPtr> nested_;  // The input's columns that only an aggregate can read.
   Pipeline pipeline_;
   size_t nodes_ = 0;
 };
@@ -375,6 +432,39 @@ std::expected<Pipeline, std::string> MakePipeline(LogicalOperator& root) {
   } catch (const Unsupported& unsupported) {
     return std::unexpected(unsupported.reason);
   }
+}
+
+std::expected<Pipeline, std::string> MakeGrouping(LogicalOperator& root) {
+  try {
+    return Analysis(true).Run(root);
+  } catch (const Unsupported& unsupported) {
+    return std::unexpected(unsupported.reason);
+  }
+}
+
+bool GroupsRows(const LogicalOperator& op) {
+  return op.type == LogicalOperatorType::LOGICAL_DISTINCT ||
+         op.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY;
+}
+
+bool MakesRow(const Expression& expression) {
+  if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return false;
+  const std::string& name = expression.Cast<duckdb::BoundFunctionExpression>().function.name;
+  return name == "row" || name == "struct_pack";
+}
+
+std::vector<const Expression*> DistinctParts(const duckdb::BoundAggregateExpression& call) {
+  std::vector<const Expression*> parts;
+  for (const ExpressionPtr& argument : call.children) {
+    if (!MakesRow(*argument)) {
+      parts.push_back(argument.get());
+      continue;
+    }
+    for (const ExpressionPtr& field : argument->Cast<duckdb::BoundFunctionExpression>().children) {
+      parts.push_back(field.get());
+    }
+  }
+  return parts;
 }
 
 bool EqualsByBytes(const LogicalType& type) {

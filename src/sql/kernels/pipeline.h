@@ -1,5 +1,6 @@
 #pragma once
 
+#include <duckdb/planner/expression/bound_aggregate_expression.hpp>
 #include <duckdb/planner/expression/bound_reference_expression.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 
@@ -69,6 +70,17 @@ struct Relation {
   std::vector<Step> steps;
 };
 
+// What the steps above an aggregate keep of its groups, as far as that follows from their aggregates, which these
+// expressions name by position. Those steps still run, so this only spares them work.
+struct Shortlist {
+  ExpressionPtr having;
+  // If set, the first key of a top-N that looks at `leaders` rows.
+  ExpressionPtr rank;
+  bool descends = false;
+  bool nulls_first = false;
+  uint64_t leaders = 0;
+};
+
 // It points into the plan that it was made from.
 struct Pipeline {
   // Of the outputs, and then of the aggregates.
@@ -80,14 +92,25 @@ struct Pipeline {
   std::vector<ExpressionPtr> aggregates;
   // If not empty, a projection of the groups and aggregates, which it names by position.
   duckdb::vector<ExpressionPtr> finishing;
+  // If not 0, the first relation is no table, but the rows of the operator that lies this far below the aggregate.
+  size_t input_depth = 0;
+  Shortlist shortlist;
 };
 
 // Gives the reason if the kernels cannot run all of `root`, whose leftmost leaf is the driving scan.
 std::expected<Pipeline, std::string> MakePipeline(duckdb::LogicalOperator& root);
 
+// The same for an aggregate or DISTINCT whose groups must be exact, over the rows of any subplan.
+std::expected<Pipeline, std::string> MakeGrouping(duckdb::LogicalOperator& root);
+
 // What a worker keeps of joined tables, out of its memory for operators.
 inline uint64_t RoomForLookUps(uint64_t operator_bytes) { return operator_bytes / 3; }
 
+bool GroupsRows(const duckdb::LogicalOperator& op);
+// Whether it is `(a, b)` or the like.
+bool MakesRow(const duckdb::Expression& expression);
+// What tells the arguments of a DISTINCT aggregate apart.
+std::vector<const duckdb::Expression*> DistinctParts(const duckdb::BoundAggregateExpression& call);
 // Whether two values are equal exactly if their bytes are.
 bool EqualsByBytes(const duckdb::LogicalType& type);
 // Held as an integer that always fits an int64_t.

@@ -97,6 +97,19 @@ void MergeStates(BoundAggregateExpression& merge) {
   function.finalize = FinalizeStates;
 }
 
+// Updates the state of a count.
+struct SumOfCounts {
+  static bool IgnoreNull() { return true; }
+  template <typename, typename, typename>
+  static void Operation(int64_t& total, int64_t count, duckdb::AggregateUnaryInput&) {
+    total += count;
+  }
+  template <typename, typename, typename>
+  static void ConstantOperation(int64_t& total, int64_t count, duckdb::AggregateUnaryInput&, idx_t times) {
+    total += count * static_cast<int64_t>(times);
+  }
+};
+
 }  // namespace
 
 void ExportAggregate(BoundAggregateExpression& partial, const pb::AggregateExport& how) {
@@ -123,6 +136,11 @@ ExpressionPtr MergeExports(const BoundAggregateExpression& partial, const pb::Ag
   } else if (how.has_distinct_values()) {
     CountDistinctValues(merge, how.distinct_values());
     exported = merge.function.arguments[0];
+  } else if (how.has_count()) {
+    merge.function.name = "sum_of_counts";
+    merge.function.arguments.assign(1, exported);
+    merge.function.update = AggregateFunction::UnaryScatterUpdate<int64_t, int64_t, SumOfCounts>;
+    merge.function.simple_update = AggregateFunction::UnaryUpdate<int64_t, int64_t, SumOfCounts>;
   }
   merge.aggr_type = duckdb::AggregateType::NON_DISTINCT;
   merge.filter = nullptr;
@@ -132,11 +150,14 @@ ExpressionPtr MergeExports(const BoundAggregateExpression& partial, const pb::Ag
 }
 
 AggregateHalf::AggregateHalf(const BoundAggregateExpression& plain, const pb::AggregateExport& how,
-                             std::optional<duckdb::ColumnBinding> merged_column)
+                             std::optional<duckdb::ColumnBinding> merged_column, bool passes_on)
     : AggregateHalf(
           (merged_column ? MergeExports(plain, how, *merged_column) : plain.Copy())->Cast<BoundAggregateExpression>(),
           plain.Copy(), how, merged_column) {
-  if (!merged_column) ExportAggregate(*this, how);
+  if (merged_column && !passes_on) return;
+  sent = how;
+  if (passes_on && how.has_distinct_values()) sent->set_count(true);
+  ExportAggregate(*this, *sent);
 }
 
 AggregateHalf::AggregateHalf(BoundAggregateExpression& half, ExpressionPtr plain, const pb::AggregateExport& how,

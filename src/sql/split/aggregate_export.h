@@ -20,15 +20,16 @@ ExpressionPtr MergeExports(const duckdb::BoundAggregateExpression& partial, cons
 // Either half, in a plan on the coordinator. It travels as the plain aggregate, from which a worker makes it again.
 class AggregateHalf : public duckdb::BoundAggregateExpression {
  public:
-  // The merging half if there is a `merged_column`.
+  // The merging half if there is a `merged_column`. With `passes_on`, a later merge reads its results in turn.
   AggregateHalf(const duckdb::BoundAggregateExpression& plain, const pb::AggregateExport& how,
-                std::optional<duckdb::ColumnBinding> merged_column);
+                std::optional<duckdb::ColumnBinding> merged_column, bool passes_on = false);
 
   void Serialize(duckdb::Serializer& serializer) const override { plain->Serialize(serializer); }
 
   const ExpressionPtr plain;
   const pb::AggregateExport how;
   const std::optional<duckdb::ColumnBinding> merged_column;
+  std::optional<pb::AggregateExport> sent;  // In place of its result, unless it is the last merge.
 
  private:
   AggregateHalf(duckdb::BoundAggregateExpression& half, ExpressionPtr plain, const pb::AggregateExport& how,

@@ -32,13 +32,23 @@ constexpr uint64_t kMaxHashedRows = 32 << 20;
 constexpr uint64_t kMemoryPerHashedInteger = 96;
 constexpr uint64_t kMemoryPerHashedString = 320;
 
+// Where a value lies in its set.
+struct Origin {
+  uint64_t OffsetOf(auto value) const { return (static_cast<uint64_t>(value) - min) & mask; }
+
+  uint64_t min;
+  uint64_t mask;
+};
+
 struct Domain : duckdb::FunctionData {
-  explicit Domain(const pb::IntegerDomain& domain) : min(domain.min()), size(domain.size()) {}
+  explicit Domain(const pb::IntegerDomain& domain)
+      : origin{static_cast<uint64_t>(domain.min()), domain.in_blocks() ? domain.size() - 1 : UINT64_MAX},
+        size(domain.size()) {}
 
   duckdb::unique_ptr<FunctionData> Copy() const override { return duckdb::make_uniq<Domain>(*this); }
   bool Equals(const FunctionData& other) const override { return this == &other; }
 
-  int64_t min;
+  Origin origin;
   uint32_t size;
 };
 
@@ -49,13 +59,13 @@ IntegerSet::Space SpaceOf(AggregateInputData& input) { return {input.bind_data->
 }
 
 template <typename T>
-[[gnu::always_inline]] inline void Add(IntegerSet& set, T value, int64_t min, const IntegerSet::Space& space) {
-  const uint64_t offset = static_cast<uint64_t>(value) - static_cast<uint64_t>(min);
+[[gnu::always_inline]] inline void Add(IntegerSet& set, T value, Origin origin, const IntegerSet::Space& space) {
+  const uint64_t offset = origin.OffsetOf(value);
   if (offset >= space.limit) ThrowOutsideDomain();
   set.Insert(static_cast<uint32_t>(offset), space);
 }
 
-void Add(IntegerSet& set, const string_t& encoded, int64_t, const IntegerSet::Space& space) {
+void Add(IntegerSet& set, const string_t& encoded, Origin, const IntegerSet::Space& space) {
   set.InsertEncoded({encoded.GetData(), encoded.GetSize()}, space);
 }
 
@@ -67,15 +77,15 @@ void Update(Vector* columns, AggregateInputData& input, idx_t, Vector& states, i
   UnifiedVectorFormat targets;
   states.ToUnifiedFormat(count, targets);
   IntegerSet* const* sets = UnifiedVectorFormat::GetData<IntegerSet*>(targets);
-  const int64_t min = input.bind_data->Cast<Domain>().min;
+  const Origin origin = input.bind_data->Cast<Domain>().origin;
   const IntegerSet::Space space = SpaceOf(input);
   if (!column.sel->IsSet() && !targets.sel->IsSet() && column.validity.AllValid()) {
-    for (idx_t row = 0; row < count; ++row) Add(*sets[row], values[row], min, space);
+    for (idx_t row = 0; row < count; ++row) Add(*sets[row], values[row], origin, space);
     return;
   }
   for (idx_t row = 0; row < count; ++row) {
     const idx_t index = column.sel->get_index(row);
-    if (column.validity.RowIsValid(index)) Add(*sets[targets.sel->get_index(row)], values[index], min, space);
+    if (column.validity.RowIsValid(index)) Add(*sets[targets.sel->get_index(row)], values[index], origin, space);
   }
 }
 

@@ -122,10 +122,8 @@ void NoteHalves(LogicalOperator& aggregate, pb::OperatorNote& note, pb::Fragment
   for (size_t position = 0; position < aggregate.expressions.size(); ++position) {
     const auto* half = dynamic_cast<const AggregateHalf*>(aggregate.expressions[position].get());
     if (!half) continue;
-    if (!half->merged_column) {
-      *plan.add_exports() = half->how;
-      continue;
-    }
+    if (half->sent) *plan.add_exports() = *half->sent;
+    if (!half->merged_column) continue;
     pb::AggregateMerge& merge = *note.add_merges();
     merge.set_position(position);
     *merge.mutable_how() = half->how;

@@ -25,6 +25,9 @@ constexpr uint32_t kAlwaysSearched = 1024;
 constexpr uint64_t kMaxSearchGap = 1 << 18;
 // Clearing this much of a bitmap costs less than hashing a value.
 constexpr uint64_t kScratchWordsPerValue = 8;
+// A bitmap that stays in the processor's cache is worth making just to send the gaps between sorted values.
+constexpr uint64_t kMaxSortingWords = 1 << 15;
+constexpr uint64_t kSortingWordsPerValue = 4;
 constexpr uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
 
 size_t WordsOf(const IntegerSet::Space& space) { return space.limit / 64 + 1; }
@@ -150,6 +153,9 @@ std::pair<size_t, char> IntegerSet::SmallestEncoding(const Space& space) const {
 }
 
 size_t IntegerSet::PrepareEncoding(const Space& space) {
+  if (bitmap_ == nullptr && WordsOf(space) <= std::min(kMaxSortingWords, kSortingWordsPerValue * size_)) {
+    MakeBitmap(space);
+  }
   if (bitmap_ != nullptr || size_ <= kAlwaysSearched) Count(space);
   return 1 + SmallestEncoding(space).first;
 }

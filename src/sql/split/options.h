@@ -18,6 +18,9 @@ struct SplitOptions {
   uint64_t broadcast_bytes = 64 << 20;
   // The coordinator itself merges, sorts or joins rows only if it expects at most this many.
   uint64_t gathered_rows = 150'000;
+  // Nor does it merge partial aggregates that it expects to take more than this in their batches.
+  uint64_t gathered_bytes = 1 << 20;
+  bool keeps_partials = false;  // For later queries, which makes somewhat larger ones worth gathering.
   // A scan of fewer rows is not worth filtering by a join's keys.
   uint64_t filtered_rows = 200'000;
   bool always_broadcast = false;  // Wherever it is possible, even if a shuffle would be cheaper.

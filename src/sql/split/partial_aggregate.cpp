@@ -57,13 +57,17 @@ void MoveToGroups(ExpressionPtr& expression, LogicalAggregate& partial) {
 }
 
 // Whatever the grouping sets are, the parts group by all their columns.
-void MoveGroups(LogicalAggregate& aggregate, LogicalAggregate& partial) {
+duckdb::unique_ptr<LogicalAggregate> TakeGroups(duckdb::Binder& binder, LogicalAggregate& aggregate) {
+  const duckdb::idx_t group_index = binder.GenerateTableIndex();
+  auto partial = duckdb::make_uniq<LogicalAggregate>(group_index, binder.GenerateTableIndex(), Expressions());
+  partial->SetEstimatedCardinality(aggregate.estimated_cardinality);
   for (size_t i = 0; i < aggregate.groups.size(); ++i) {
-    MoveToGroups(aggregate.groups[i], partial);
-    if (partial.group_stats.size() == partial.groups.size()) continue;
+    MoveToGroups(aggregate.groups[i], *partial);
+    if (partial->group_stats.size() == partial->groups.size()) continue;
     const bool known = i < aggregate.group_stats.size() && aggregate.group_stats[i];
-    partial.group_stats.push_back(known ? aggregate.group_stats[i]->ToUnique() : nullptr);
+    partial->group_stats.push_back(known ? aggregate.group_stats[i]->ToUnique() : nullptr);
   }
+  return partial;
 }
 
 }  // namespace
@@ -86,16 +90,18 @@ bool ToleratesEmptyParts(const LogicalAggregate& aggregate) {
   });
 }
 
-void AddPartialAggregate(duckdb::Binder& binder, LogicalAggregate& aggregate, Distincts distincts) {
+void AddPartialAggregate(duckdb::Binder& binder, LogicalAggregate& aggregate, Distincts distincts, int block_bits) {
   duckdb::ClientContext& context = binder.context;
   std::vector<std::optional<pb::AggregateExport>> choices;
   for (const ExpressionPtr& expression : aggregate.expressions) {
     choices.push_back(ChooseExport(context, aggregate, expression->Cast<BoundAggregateExpression>(), distincts));
+    if (block_bits == 0 || !choices.back() || !choices.back()->has_distinct_values()) continue;
+    pb::IntegerDomain& domain = *choices.back()->mutable_distinct_values();
+    domain.set_min(0);
+    domain.set_size(uint32_t{1} << block_bits);
+    domain.set_in_blocks(true);
   }
-  const duckdb::idx_t group_index = binder.GenerateTableIndex();
-  auto partial =
-      duckdb::make_uniq<LogicalAggregate>(group_index, binder.GenerateTableIndex(), duckdb::vector<ExpressionPtr>());
-  MoveGroups(aggregate, *partial);
+  duckdb::unique_ptr<LogicalAggregate> partial = TakeGroups(binder, aggregate);
   for (size_t i = 0; i < choices.size(); ++i) {
     ExpressionPtr& expression = aggregate.expressions[i];
     if (!choices[i]) {
@@ -113,8 +119,20 @@ void AddPartialAggregate(duckdb::Binder& binder, LogicalAggregate& aggregate, Di
     partial->expressions.push_back(duckdb::make_uniq<AggregateHalf>(call, *choices[i], std::nullopt));
   }
   partial->group_stats.resize(partial->groups.size());
-  partial->SetEstimatedCardinality(aggregate.estimated_cardinality);
   PutAbove(aggregate.children[0], std::move(partial));
+}
+
+void AddEarlierMerge(duckdb::Binder& binder, LogicalAggregate& merge) {
+  duckdb::unique_ptr<LogicalAggregate> earlier = TakeGroups(binder, merge);
+  for (ExpressionPtr& expression : merge.expressions) {
+    const auto& half = dynamic_cast<const AggregateHalf&>(*expression);
+    const auto& plain = half.plain->Cast<BoundAggregateExpression>();
+    auto passing = duckdb::make_uniq<AggregateHalf>(plain, half.how, half.merged_column, true);
+    const ColumnBinding column(earlier->aggregate_index, earlier->expressions.size());
+    expression = duckdb::make_uniq<AggregateHalf>(plain, *passing->sent, column);
+    earlier->expressions.push_back(std::move(passing));
+  }
+  PutAbove(merge.children[0], std::move(earlier));
 }
 
 }  // namespace varve::sql

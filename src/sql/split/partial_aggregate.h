@@ -25,6 +25,12 @@ std::optional<Keys> FindExtraGroups(duckdb::ClientContext& context, duckdb::Logi
 bool ToleratesEmptyParts(const duckdb::LogicalAggregate& aggregate);
 
 // Puts the first half under `aggregate`, and makes that the second. FindExtraGroups must have allowed it.
-void AddPartialAggregate(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate, Distincts distincts);
+// With `block_bits`, the values in each of its sets agree in all higher bits.
+void AddPartialAggregate(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate, Distincts distincts,
+                         int block_bits = 0);
+
+// Puts a merge under the second half `merge`, which then only adds up counts where it had united sets. So equal values
+// must meet in the new one.
+void AddEarlierMerge(duckdb::Binder& binder, duckdb::LogicalAggregate& merge);
 
 }  // namespace varve::sql

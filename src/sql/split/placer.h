@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/split/options.h"
+#include "sql/split/partial_aggregate.h"
 #include "sql/split/partitioning.h"
 #include "sql/split/steps.h"
 
@@ -48,10 +49,19 @@ class Placer {
   bool IsFew(double rows) const { return rows < static_cast<double>(options_.gathered_rows); }
   bool IsSurelySmall(duckdb::LogicalOperator& op) const;
 
-  // place_groups.cpp
+  // place_aggregates.cpp
   Distribution PlaceAggregate(OperatorPtr& op);
+  double CountSenders(duckdb::LogicalOperator& rows);
+  // Whether the coordinator should merge partial results of this size.
+  bool SendsLittle(duckdb::LogicalOperator& rows, double bytes) const;
+  Distribution MergeOnWorkers(duckdb::LogicalAggregate& aggregate, const Partitioning& input,
+                              std::optional<Distincts> distincts, double sent_rows);
+  bool HasLargeSets(duckdb::LogicalAggregate& aggregate, double groups);
+  bool SpreadSets(duckdb::LogicalAggregate& aggregate, double groups);
   Distribution SpreadGroupingSets(OperatorPtr& op);
   bool SpreadDistinctArguments(duckdb::LogicalAggregate& aggregate, const Partitioning& input);
+
+  // place_groups.cpp
   Distribution PlaceDistinct(duckdb::LogicalDistinct& distinct);
   Distribution PlaceWindow(OperatorPtr& op);
   std::array<Distribution, 2> PlaceSetInputs(duckdb::LogicalOperator& op);

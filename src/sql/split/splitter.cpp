@@ -1,5 +1,6 @@
 #include "sql/split/splitter.h"
 
+#include "sql/engine.h"
 #include "sql/split/cardinality.h"
 #include "sql/split/placer.h"
 
@@ -11,6 +12,7 @@ SplitOptions WithSettings(SplitOptions options, const std::map<std::string, std:
     return setting != settings.end() && setting->second == value;
   };
   if (is(kPruningSetting, "off")) options.pruning = false;
+  if (is(kReuseSetting, "on")) options.keeps_partials = true;
   if (is(kForceExchangeSetting, "broadcast")) options.always_broadcast = true;
   if (is(kForceExchangeSetting, "broadcast") || is(kForceExchangeSetting, "shuffle")) {
     options.repeated_bytes = options.gathered_rows = options.filtered_rows = 0;

@@ -122,6 +122,7 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
   fragment.ordered = output_ == Output::kOrdered;
   encoded.set_routed(routed);
   encoded.set_driven_by_partitions(!driving);
+  encoded.set_groups_partitions(!driving && GroupsWithKernels());
   encoded.set_reusable(!routed && fragment.inputs.empty() && !filters_by_keys && AttemptsAgree(*plan_));
   fragment.plan = encoded.SerializeAsString();
   if (routed) {
@@ -150,6 +151,8 @@ bool Stage::ReadAhead(size_t bytes) {
   }
   return false;
 }
+
+bool Stage::GroupsWithKernels() const { return may_fuse_ && kernels::ChooseGrouping(*plan_).pipeline; }
 
 std::optional<std::string> Stage::NextBatch() {
   if (read_ahead_.empty()) return NextOfStreams();
@@ -205,7 +208,11 @@ void Stage::Describe(std::vector<std::string>& lines) const {
                                            : branch.final_counters;
     if (counters) lines.push_back(DescribeCounters(*counters));
   }
-  if (AsTableScan(LeftmostLeaf(*plan_))) lines.push_back(kernels::DescribePath(may_fuse_, *plan_));
+  if (AsTableScan(LeftmostLeaf(*plan_))) {
+    lines.push_back(kernels::DescribePath(may_fuse_, *plan_));
+  } else if (GroupsWithKernels()) {
+    lines.emplace_back("  Path: general, with fused groups");
+  }
   DescribeTree(*plan_, lines);
 }
 

@@ -67,6 +67,7 @@ class Stage {
   std::optional<std::string> NextOfStreams();
   void StartBranches(OperatorPtr& from, duckdb::ClientContext& context, Exchange* exchange);
   void StartFragment(duckdb::ClientContext& context, Exchange* exchange);
+  bool GroupsWithKernels() const;
 
   size_t number_;
   OperatorPtr plan_;

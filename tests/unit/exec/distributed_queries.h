@@ -40,6 +40,44 @@ inline constexpr const char* kCreateTables = R"(
   CREATE TABLE nothing AS FROM shops LIMIT 0;
 )";
 
+// Late joins, shortlists and sets in blocks.
+inline constexpr auto kManyGroups = std::to_array<const char*>({
+    "SELECT item, kind, sum(price), count(*) FROM facts JOIN items USING (item) GROUP BY ALL ORDER BY 3 DESC, 1 LIMIT "
+    "7",
+    "SELECT i.item, kind, avg(price) FROM facts f LEFT JOIN items i ON f.item = i.item GROUP BY ALL",
+    "SELECT f.item, coalesce(kind, '?'), min(note) FROM facts f LEFT JOIN items i ON f.item = i.item GROUP BY ALL",
+    "SELECT cost, kind, sum(units), stddev(price) FROM facts JOIN items USING (item) WHERE maker < 30 GROUP BY ALL",
+    "SELECT shop, twin // 3, sum(price), count(DISTINCT buyer), max(note) FROM facts JOIN twins USING (shop) GROUP BY "
+    "ALL",
+    "SELECT twin // 2, channel, count(*), median(id) FROM facts LEFT JOIN twins USING (shop) GROUP BY ALL",
+    "SELECT item, kind, shop, region, count(*) FROM facts JOIN items USING (item) JOIN shops USING (shop) GROUP BY ALL",
+    "SELECT item, region, sum(price) FROM facts JOIN items USING (item) LEFT JOIN shops ON maker = shops.shop GROUP BY "
+    "ALL",
+    "SELECT item, kind, sum(price * cost) FROM facts JOIN items USING (item) GROUP BY ALL",
+    "SELECT item, kind, sum(1000 // (3000 - item)), sum((2999 - item)::UINTEGER) FROM facts JOIN items USING (item) "
+    "GROUP BY ALL",
+    "SELECT item, kind || channel, count(*) FROM facts JOIN items USING (item) WHERE price > cost GROUP BY ALL",
+    "SELECT item, kind FROM facts JOIN items USING (item) GROUP BY ALL HAVING sum(price) > 500 AND count(*) > 5",
+    "SELECT item, sum(price) FROM facts GROUP BY 1 ORDER BY 2 NULLS FIRST, 1 LIMIT 20 OFFSET 70",
+    "SELECT item, sum(price) FROM facts GROUP BY 1 ORDER BY 2 DESC NULLS FIRST, 1 LIMIT 90",
+    "SELECT item, count(*) FROM facts GROUP BY 1 ORDER BY 2, 1 DESC LIMIT 5",
+    "SELECT item, max(odd) + 0 FROM facts GROUP BY 1 ORDER BY max(odd) DESC, 1 LIMIT 5",
+    "SELECT item, sum(huge) FROM facts GROUP BY 1 ORDER BY 2, 1 LIMIT 5",
+    "SELECT buyer, sum(wide) FROM facts GROUP BY 1 HAVING count(*) = 1 ORDER BY 2 DESC, 1 LIMIT 5",
+    "SELECT buyer FROM facts GROUP BY 1 HAVING buyer % 2 = 0 OR count(*) = 1 ORDER BY count(*) DESC, 1 LIMIT 5",
+    "SELECT note FROM facts GROUP BY 1 HAVING count(units) > 0 ORDER BY sum(price) / count(units), 1 LIMIT 5",
+    "SELECT note, wide, buyer, huge, flag, day, count(*) FROM facts GROUP BY ALL",
+    "SELECT odd + 0, channel COLLATE nocase = 'web', count(DISTINCT odd), count(tags) FROM facts GROUP BY ALL",
+    "SELECT channel, count(DISTINCT buyer), count(DISTINCT buyer) FILTER (flag), avg(price), min(note) FROM facts "
+    "GROUP BY 1",
+    "SELECT count(DISTINCT buyer), count(*), max(note) FROM facts WHERE id % 13 > 20",
+    "SELECT region, count(DISTINCT (buyer, flag)) FILTER (units > 2) FROM facts LEFT JOIN shops USING (shop) GROUP BY "
+    "1",
+    "SELECT item, sum(DISTINCT units), count(DISTINCT channel) FILTER (flag), count(DISTINCT point) FROM facts GROUP "
+    "BY 1",
+    "SELECT item, avg(DISTINCT units) FILTER (flag), count(DISTINCT channel), min(DISTINCT note) FROM facts GROUP BY 1",
+});
+
 inline constexpr auto kScans = std::to_array<const char*>({
     "FROM facts",
     "FROM nothing",

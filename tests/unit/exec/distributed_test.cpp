@@ -117,14 +117,21 @@ class DistributedTest : public ::testing::Test {
   // As planned, and with each kind of exchange forced.
   void ExpectPlainAnswers(std::span<const char* const> queries) {
     const auto in_steps = warehouse_.NewEngine({.repeated_bytes = 0, .filtered_rows = 0});
-    const std::array<std::pair<sql::Engine*, const char*>, 4> ways = {
-        {{engine_.get(), "off"}, {in_steps.get(), "off"}, {engine_.get(), "shuffle"}, {engine_.get(), "broadcast"}}};
+    const auto on_workers = warehouse_.NewEngine({.gathered_bytes = 0});
+    const std::array<std::pair<sql::Engine*, const char*>, 5> ways = {{{engine_.get(), "off"},
+                                                                       {in_steps.get(), "off"},
+                                                                       {on_workers.get(), "off"},
+                                                                       {engine_.get(), "shuffle"},
+                                                                       {engine_.get(), "broadcast"}}};
     Schedule schedule = kRough;
     for (const char* text : queries) {
       SCOPED_TRACE(text);
       const Table expected = Expected(text);
       for (const auto& [engine, forced] : ways) {
-        SCOPED_TRACE(fmt::format("forced: {}{}", forced, engine == engine_.get() ? "" : ", in steps"));
+        SCOPED_TRACE(fmt::format("forced: {}{}", forced,
+                                 engine == engine_.get()    ? ""
+                                 : engine == in_steps.get() ? ", in steps"
+                                                            : ", merged on workers"));
         settings_[sql::kForceExchangeSetting] = forced;
         ++schedule.seed;
         try {
@@ -159,6 +166,7 @@ class DistributedTest : public ::testing::Test {
 
 TEST_F(DistributedTest, Scans) { ExpectPlainAnswers(kScans); }
 TEST_F(DistributedTest, Aggregates) { ExpectPlainAnswers(kAggregates); }
+TEST_F(DistributedTest, ManyGroups) { ExpectPlainAnswers(kManyGroups); }
 TEST_F(DistributedTest, DistinctLimitsAndSamples) { ExpectPlainAnswers(kReducers); }
 TEST_F(DistributedTest, Joins) { ExpectPlainAnswers(kJoins); }
 TEST_F(DistributedTest, SubqueriesWindowsAndSetOperations) { ExpectPlainAnswers(kSubqueries); }
@@ -227,6 +235,36 @@ TEST_F(DistributedTest, AStarJoinWithFewGroupsIsOneFusedFragment) {
     const std::string plan = Explain(text, true);
     EXPECT_TRUE(plan.contains("Path: fused") && !plan.contains("Fragment 2")) << plan;
   }
+}
+
+TEST_F(DistributedTest, WorkersMergeLargePartialResultsAndSendNoText) {
+  engine_ = warehouse_.NewEngine({.gathered_bytes = 2000});
+  constexpr size_t kSmallAnswerBytes = 2000;
+  for (const char* text : {
+           "SELECT item, kind, sum(price) FROM facts JOIN items USING (item) GROUP BY 1, 2 ORDER BY 3, 1 LIMIT 3",
+           "SELECT cost::TEXT, kind, avg(price) FROM facts JOIN items USING (item) GROUP BY 1, 2 ORDER BY 3, 1, 2 "
+           "LIMIT 3",
+           "SELECT flag, count(DISTINCT buyer), sum(price) FROM facts GROUP BY 1",
+           "SELECT region, count(DISTINCT (buyer, day)) FROM facts JOIN shops USING (shop) GROUP BY 1",
+       }) {
+    EXPECT_TRUE(SameRows(Run(text, *engine_, {.workers = 2}), Expected(text))) << text;
+    EXPECT_LT(exchange_->batch_bytes, kSmallAnswerBytes) << text;
+    const std::string plan = Explain(text, true);
+    const size_t merge = plan.find("Fragment 2,");
+    ASSERT_TRUE(merge != std::string::npos && plan.contains("with fused groups")) << plan;
+    const std::string before = plan.substr(plan.find("Fragment 1,"), merge - plan.find("Fragment 1,"));
+    EXPECT_FALSE(before.contains("kind") || before.contains("region")) << plan;
+  }
+}
+
+TEST_F(DistributedTest, APartitionWithTooManyGroupsForMemorySpills) {
+  warehouse_.Plain("CREATE TABLE pairs AS SELECT i AS a, 0 AS k FROM range(1700) t(i)");
+  warehouse_.Load("pairs", 2000);
+  executor_ = warehouse_.NewExecutor(96 << 20);
+  settings_[sql::kForceExchangeSetting] = "shuffle";
+  const std::string text =
+      "SELECT sum(n), count(*) FROM (SELECT count(*) AS n FROM pairs x JOIN pairs y USING (k) GROUP BY k, x.a, y.a)";
+  EXPECT_TRUE(SameRows(Run(text, *engine_, {.workers = 1}), Expected(text)));
 }
 
 TEST_F(DistributedTest, TheSizeThatASideTurnsOutToHaveDecidesHowItTravels) {

@@ -101,6 +101,7 @@ TEST_F(FusedTest, RandomQueriesAgreeWithTheGeneralPathOnEveryInstructionSet) {
   const uint64_t count = FromEnvironment("VARVE_FUSED_QUERIES", 300);
   const int64_t supported = hwy::SupportedTargets();
   const std::array<int64_t, 3> targets = {supported, supported & ~(HWY_AVX2 - 1), supported & ~(2 * HWY_AVX2 - 1)};
+  std::unique_ptr<sql::Engine> merging_on_workers = warehouse_.NewEngine({.gathered_bytes = 0});
   uint64_t answered = 0;
   for (uint64_t seed = first; seed < first + count; ++seed) {
     const std::string text = FusedQueries(seed).Next();
@@ -110,7 +111,9 @@ TEST_F(FusedTest, RandomQueriesAgreeWithTheGeneralPathOnEveryInstructionSet) {
     reuses_ = seed % 4 < 2;
     time_zone_ = seed % 5 < 2 ? "UTC" : seed % 5 < 4 ? "Europe/Berlin" : "Asia/Kathmandu";
     const Outcome general = Run(text, false);
+    if (seed % 4 >= 2) std::swap(engine_, merging_on_workers);
     const Outcome fused = Run(text, true);
+    if (seed % 4 >= 2) std::swap(engine_, merging_on_workers);
     // Which rows reach a failing expression depends on the order of the steps.
     if (!general || (!fused && fused.error().starts_with("22") && text.contains("WHERE true AND"))) {
       EXPECT_TRUE(fused || !fused.error().starts_with("XX") || !general) << fused.error();

@@ -23,6 +23,11 @@ void Scale(const int64_t* values, int64_t factor, int64_t offset, size_t count, 
   }
 }
 
+void ShiftDown(const int64_t* values, int bits, size_t count, int64_t* out) {
+  for (size_t i = 0; i < count; i += kLanes)
+    hn::StoreU(hn::ShiftRightSame(hn::LoadU(kWide, values + i), bits), kWide, out + i);
+}
+
 void Apply(Operation operation, const int64_t* left, const int64_t* right, size_t count, int64_t* out) {
   const auto loop = [&](const auto& combine) HWY_ATTR {
     for (size_t i = 0; i < count; i += kLanes) {
@@ -137,6 +142,7 @@ namespace varve::exec::kernels::simd {
 
 HWY_EXPORT(Apply);
 HWY_EXPORT(Scale);
+HWY_EXPORT(ShiftDown);
 HWY_EXPORT(Divide);
 HWY_EXPORT(Offsets);
 HWY_EXPORT(Choose);
@@ -150,6 +156,9 @@ void Apply(Operation operation, const int64_t* left, const int64_t* right, size_
 }
 void Scale(const int64_t* values, int64_t factor, int64_t offset, size_t count, int64_t* out) {
   HWY_DYNAMIC_DISPATCH(Scale)(values, factor, offset, count, out);
+}
+void ShiftDown(const int64_t* values, int bits, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(ShiftDown)(values, bits, count, out);
 }
 void Divide(const int64_t* values, int64_t origin, int64_t divisor, int64_t first, size_t count, int64_t* out) {
   HWY_DYNAMIC_DISPATCH(Divide)(values, origin, divisor, first, count, out);

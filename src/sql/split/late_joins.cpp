@@ -1,0 +1,224 @@
+#include "sql/split/late_joins.h"
+
+#include <duckdb/planner/logical_operator_visitor.hpp>
+#include <duckdb/planner/operator/list.hpp>
+
+#include <algorithm>
+#include <ranges>
+
+#include "sql/kernels/pipeline.h"
+#include "sql/split/cardinality.h"
+#include "sql/split/column_replacement.h"
+#include "sql/split/mobility.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::ColumnBinding;
+using duckdb::JoinType;
+using duckdb::LogicalComparisonJoin;
+using duckdb::LogicalOperator;
+using duckdb::LogicalOperatorType;
+
+void ForEachExpression(LogicalOperator& op, const auto& visit) {
+  duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* expression) { visit(*expression); });
+}
+
+bool Reads(const duckdb::Expression& expression, const Bindings& columns) {
+  const Bindings used = ColumnsUsedBy(expression);
+  return std::ranges::find_first_of(columns, used) != columns.end();
+}
+
+// Whether a join on its first input could as well be made above it.
+bool LetsJoinsPass(duckdb::ClientContext& context, LogicalOperator& op) {
+  constexpr std::array kTypes = {JoinType::INNER, JoinType::LEFT, JoinType::SEMI, JoinType::ANTI, JoinType::MARK};
+  const bool is_join = op.type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN &&
+                       std::ranges::contains(kTypes, op.Cast<LogicalComparisonJoin>().join_type);
+  return (is_join || op.type == LogicalOperatorType::LOGICAL_FILTER) &&
+         MobilityOf(context, op) == Mobility::kRepeatable;
+}
+
+// Such a side is one that each worker computes for itself, and so can again.
+bool ReadsOnlyTables(LogicalOperator& op) {
+  if (op.children.empty()) return AsTableScan(op) != nullptr;
+  return std::ranges::all_of(op.children, [](OperatorPtr& child) { return ReadsOnlyTables(*child); });
+}
+
+bool IsPlainLookUp(LogicalComparisonJoin& join) {
+  return (join.join_type == JoinType::INNER || join.join_type == JoinType::LEFT) && !join.predicate &&
+         ReadsOnlyTables(*join.children[1]) && std::ranges::all_of(join.conditions, [](const auto& condition) {
+           return condition.comparison == duckdb::ExpressionType::COMPARE_EQUAL &&
+                  kernels::EqualsByBytes(condition.left->return_type);
+         });
+}
+
+// A projection would hide the joins' keys from the aggregate.
+void InlineProjections(duckdb::LogicalAggregate& aggregate) {
+  constexpr int kMostProjections = 3;
+  OperatorPtr& child = aggregate.children[0];
+  for (int i = 0; i < kMostProjections && child->type == LogicalOperatorType::LOGICAL_PROJECTION; ++i) {
+    if (std::ranges::any_of(child->expressions, &duckdb::Expression::IsVolatile)) return;
+    ForEachExpression(aggregate, [&](ExpressionPtr& expression) {
+      ReplaceColumns(expression, [&](ColumnBinding column) { return child->expressions[column.column_index]->Copy(); });
+    });
+    child = OperatorPtr(std::move(child->children[0]));
+  }
+}
+
+void ShowAllColumns(LogicalOperator& op) {
+  if (op.type == LogicalOperatorType::LOGICAL_FILTER) return op.Cast<duckdb::LogicalFilter>().projection_map.clear();
+  op.Cast<LogicalComparisonJoin>().left_projection_map.clear();
+}
+
+OperatorPtr SemiJoinLike(duckdb::ClientContext& context, LogicalComparisonJoin& join, OperatorPtr rows) {
+  auto semi = duckdb::make_uniq<LogicalComparisonJoin>(JoinType::SEMI);
+  for (const duckdb::JoinCondition& condition : join.conditions) {
+    duckdb::JoinCondition& copy = semi->conditions.emplace_back();
+    copy.left = condition.left->Copy();
+    copy.right = condition.right->Copy();
+    copy.comparison = condition.comparison;
+  }
+  semi->children.push_back(std::move(rows));
+  semi->children.push_back(join.children[1]->Copy(context));
+  PrepareEstimates(context, *semi->children[1]);
+  semi->children[1]->SetEstimatedCardinality(join.children[1]->estimated_cardinality);
+  semi->SetEstimatedCardinality(join.estimated_cardinality);
+  return semi;
+}
+
+}  // namespace
+
+LateJoins::LateJoins(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate, double most_growth)
+    : binder_(binder), aggregate_(aggregate) {
+  if (aggregate.grouping_sets.size() > 1 || !aggregate.grouping_functions.empty() ||
+      MobilityOf(binder.context, aggregate) != Mobility::kRepeatable) {
+    return;
+  }
+  LogicalOperator* below = aggregate.children[0].get();
+  while (below->type == LogicalOperatorType::LOGICAL_PROJECTION) below = below->children[0].get();
+  if (!LetsJoinsPass(binder.context, *below)) return;
+  InlineProjections(aggregate);
+
+  Bindings needed;
+  for (const ExpressionPtr& call : aggregate.expressions) needed.append_range(ColumnsUsedBy(*call));
+  for (OperatorPtr* op = aggregate.children.data(); LetsJoinsPass(binder.context, **op); op = (*op)->children.data()) {
+    if ((*op)->type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN) Consider(*op, needed, most_growth);
+    ForEachExpression(**op, [&](const ExpressionPtr& expression) { needed.append_range(ColumnsUsedBy(*expression)); });
+  }
+}
+
+void LateJoins::Consider(OperatorPtr& op, const Bindings& needed, double most_growth) {
+  auto& join = op->Cast<LogicalComparisonJoin>();
+  LogicalOperator& side = *join.children[1];
+  const Bindings columns = side.GetColumnBindings();
+  if (!IsPlainLookUp(join) || std::ranges::find_first_of(needed, columns) != needed.end()) return;
+  Keys supplied;
+  for (const ExpressionPtr& group : aggregate_.groups) {
+    if (!Reads(*group, columns)) continue;
+    const auto is_own = [&](ColumnBinding column) { return std::ranges::contains(columns, column); };
+    if (!std::ranges::all_of(ColumnsUsedBy(*group), is_own)) return;
+    supplied.push_back(group.get());
+  }
+  if (supplied.empty()) return;
+
+  Keys keys;
+  Keys routing;
+  for (const duckdb::JoinCondition& condition : join.conditions) {
+    keys.push_back(condition.right.get());
+    if (IsRoutingKey(join, condition)) routing.push_back(condition.right.get());
+  }
+  supplied.append_range(routing);
+  duckdb::ClientContext& context = binder_.context;
+  const double growth = std::max(EstimateGroups(context, side, keys) / EstimateGroups(context, side, supplied), 1.0);
+  if (growth_ * growth > most_growth) return;
+  growth_ *= growth;
+  joins_.push_back({.place = &op, .columns = columns, .routes = EstimateGroups(context, side, routing)});
+}
+
+bool LateJoins::IsSupplied(const duckdb::Expression& group) const {
+  return std::ranges::any_of(joins_, [&](const Join& join) { return Reads(group, join.columns); });
+}
+
+// The side's own key would unite all the rows that a left join finds no partner for.
+bool LateJoins::IsRoutingKey(const LogicalComparisonJoin& join, const duckdb::JoinCondition& condition) const {
+  return std::ranges::any_of(own_groups_.empty() ? aggregate_.groups : own_groups_, [&](const ExpressionPtr& group) {
+    return group->Equals(*condition.left) || (join.join_type == JoinType::INNER && group->Equals(*condition.right));
+  });
+}
+
+double LateJoins::EstimateRoutes() const {
+  Keys kept = KeysOf(aggregate_.groups);
+  std::erase_if(kept, [&](const duckdb::Expression* group) { return IsSupplied(*group); });
+  double routes = EstimateGroups(binder_.context, *aggregate_.children[0], kept);
+  for (const Join& join : joins_) routes = std::max(routes, join.routes);
+  return routes;
+}
+
+// The new groups are those that no join supplies, and then the keys of each join.
+void LateJoins::Postpone() {
+  own_groups_ = std::exchange(aggregate_.groups, {});
+  own_statistics_ = std::exchange(aggregate_.group_stats, {});
+  own_sets_ = std::exchange(aggregate_.grouping_sets, {});
+  for (const ExpressionPtr& group : own_groups_) {
+    if (IsSupplied(*group)) continue;
+    routing_.push_back(aggregate_.groups.size());
+    aggregate_.groups.push_back(group->Copy());
+  }
+  for (OperatorPtr* op = aggregate_.children.data(); op != joins_.back().place; op = (*op)->children.data()) {
+    ShowAllColumns(**op);
+  }
+  for (Join& late : joins_ | std::views::reverse) {
+    late.taken = std::move(*late.place);
+    auto& join = late.taken->Cast<LogicalComparisonJoin>();
+    for (const duckdb::JoinCondition& condition : join.conditions) {
+      if (IsRoutingKey(join, condition)) routing_.push_back(aggregate_.groups.size());
+      aggregate_.groups.push_back(condition.left->Copy());
+    }
+    OperatorPtr rows = std::move(join.children[0]);
+    if (join.join_type == JoinType::INNER) rows = SemiJoinLike(binder_.context, join, std::move(rows));
+    *late.place = std::move(rows);
+  }
+}
+
+Keys LateJoins::RoutingKeys() const { return Pick(KeysOf(aggregate_.groups), routing_); }
+
+void LateJoins::Restore() {
+  auto earlier = std::make_move_iterator(aggregate_.groups.begin());
+  for (ExpressionPtr& group : own_groups_) {
+    if (!IsSupplied(*group)) group = *earlier++;
+  }
+  OperatorPtr& child = aggregate_.children[0];
+  for (Join& late : joins_ | std::views::reverse) {
+    auto& join = late.taken->Cast<LogicalComparisonJoin>();
+    for (duckdb::JoinCondition& condition : join.conditions) condition.left = *earlier++;
+    join.left_projection_map.clear();
+    join.right_projection_map.clear();
+    join.SetEstimatedCardinality(child->estimated_cardinality);
+    join.children[0] = std::move(child);
+    child = std::move(late.taken);
+  }
+  aggregate_.groups = std::move(own_groups_);
+  aggregate_.group_stats = std::move(own_statistics_);
+  aggregate_.grouping_sets = std::move(own_sets_);
+}
+
+void DropUnreadColumns(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate) {
+  OperatorPtr& child = aggregate.children[0];
+  const Bindings all = child->GetColumnBindings();
+  const Expressions columns = ColumnsOf(*child);
+  const duckdb::idx_t table_index = binder.GenerateTableIndex();
+  Expressions read;
+  ForEachExpression(aggregate, [&](ExpressionPtr& expression) {
+    ReplaceColumns(expression, [&](ColumnBinding binding) {
+      const duckdb::Expression& column = *columns.at(std::ranges::find(all, binding) - all.begin());
+      const size_t position =
+          std::ranges::find_if(read, [&](const ExpressionPtr& known) { return known->Equals(column); }) - read.begin();
+      if (position == read.size()) read.push_back(column.Copy());
+      return duckdb::make_uniq<duckdb::BoundColumnRefExpression>(column.return_type,
+                                                                 ColumnBinding(table_index, position));
+    });
+  });
+  if (!read.empty()) PutProjectionAbove(child, table_index, std::move(read));
+}
+
+}  // namespace varve::sql

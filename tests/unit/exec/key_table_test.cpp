@@ -1,0 +1,57 @@
+#include "exec/kernels/key_table.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+namespace varve::exec::kernels {
+namespace {
+
+using Tuple = std::vector<std::optional<int64_t>>;
+
+// The keys' ranges drift and grow, so a table goes through all its layouts.
+TEST(KeyTableTest, NumbersTuplesAsAMapWould) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    std::mt19937_64 random(seed);
+    const size_t width = 1 + seed % 3;
+    KeyTable table(width);
+    std::map<Tuple, int64_t> model;
+    std::vector<IntegerRoom> rooms(width);
+    const uint64_t origin = std::array<uint64_t, 4>{0, UINT64_MAX - 50, INT64_MAX - 300, uint64_t{1} << 63}[seed % 4];
+    for (int round = 0; round < 12; ++round) {
+      const size_t count = 1 + random() % kBatchRows;
+      std::vector<Tuple> tuples(count);
+      std::vector<Integers> keys;
+      for (IntegerRoom& room : rooms) {
+        const bool has_nulls = round > 2 && random() % 3 == 0;
+        const int shift = static_cast<int>(random() % (1 + round * (seed % 5)));
+        for (size_t row = 0; row < count; ++row) {
+          const int64_t value = room.values.get()[row] = static_cast<int64_t>(origin + (random() % 40 << shift));
+          room.nulls.get()[row] = has_nulls && random() % 9 == 0 ? 1 : 0;
+          tuples[row].push_back(room.nulls.get()[row] != 0 ? std::nullopt : std::optional(value));
+        }
+        const simd::Bounds bounds = simd::FindBounds(room.values.get(), count);
+        keys.push_back({room.values.get(), has_nulls ? room.nulls.get() : nullptr, bounds.min, bounds.max});
+      }
+      const int64_t* ids = table.Assign(keys, count);
+      std::vector<int64_t> new_rows;
+      for (size_t row = 0; row < count; ++row) {
+        const auto [known, is_new] = model.try_emplace(tuples[row], model.size());
+        if (is_new) new_rows.push_back(static_cast<int64_t>(row));
+        ASSERT_EQ(ids[row], known->second) << "seed " << seed;
+      }
+      ASSERT_TRUE(std::ranges::equal(table.new_rows(), new_rows)) << "seed " << seed;
+      for (size_t key = 0; key < width; ++key) {
+        const Integers values = table.KeyOf(key, ids, count, rooms[key]);
+        for (size_t row = 0; row < count; ++row) {
+          const bool is_null = values.nulls != nullptr && values.nulls[row] != 0;
+          ASSERT_EQ(is_null ? std::nullopt : std::optional(values.values[row]), tuples[row][key]) << "seed " << seed;
+        }
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace varve::exec::kernels
