@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "embedded/instance.h"
+#include "exec/batch_merger.h"
 #include "exec/fragment/runner.h"
 #include "exec/kernels/kernels.h"
 #include "exec/write/fragment_writer.h"
@@ -147,9 +148,9 @@ std::shared_ptr<OpenFragment> Executor::Open(const std::string& plan, std::share
     if (!write.ParseFromString(parsed.write())) throw Error(sqlstate::kCorrupt, "a fragment's plan is damaged");
     std::shared_ptr<OpenFragment> rows;
     if (write.inputs().empty()) {
-      rows = state_->kernels.Open(
-          {*state_->database.instance, state_->scanner, std::move(parsed), reads, std::move(shuffles)},
-          [](RunnerSetup setup) { return std::make_shared<Fragment>(std::move(setup)); });
+      rows = state_->kernels.Open({*state_->database.instance, state_->scanner, parsed, reads, std::move(shuffles)},
+                                  [](RunnerSetup setup) { return std::make_shared<Fragment>(std::move(setup)); });
+      rows = WithMerging(std::move(rows), *state_->database.instance, std::move(parsed));
     }
     return writes ? state_->writer.Open(std::move(write), std::move(rows), std::move(reads)) : rows;
   });

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "cache/chunk_reader.h"
@@ -26,6 +27,13 @@ class OpenFragment {
   virtual std::string Run(columns::UnitSource& units) = 0;
   // Starts fetching what Run will read for `unit`, without blocking.
   virtual void Prefetch(const columns::Unit& unit) = 0;
+  // Whether it is worth making one batch out of those of several runs, which Merge does.
+  virtual bool merges() const { return false; }
+  virtual std::string Merge(std::span<const std::string> batches) {
+    std::string all;
+    for (const std::string& batch : batches) all += batch;
+    return all;
+  }
 };
 
 // The plan of a fragment that writes files: the rows of the fragment with `plan`, or without one, `write`'s inputs.

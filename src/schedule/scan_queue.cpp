@@ -28,6 +28,7 @@ struct ScanQueue::Scan {
   size_t stuck_turns = 0;
   size_t most_stuck_turns = 0;
   uint64_t output_bytes = 0;
+  uint64_t kept_bytes = 0;
   uint32_t open_units = 0;
   int64_t idle_heartbeats = 0;
 
@@ -259,7 +260,11 @@ void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant no
   scan.running_time += (now - turn.began) / (scan.turns + 1);
   scan.stuck_turns -= turn.stuck ? 1 : 0;
   scan.output_bytes += batch.output().size();
-  if (scan.running_time >= kLongService || scan.output_bytes >= kLongOutputBytes) scan.lane = Lane::kLong;
+  scan.kept_bytes += batch.kept().stored_bytes();
+  if (scan.running_time >= kLongService || scan.output_bytes >= kLongOutputBytes ||
+      scan.kept_bytes >= kLongInputBytes) {
+    scan.lane = Lane::kLong;
+  }
   scan.last_served = last_batch_ = now;
   // Copies do not help a worker that waits for the network.
   const bool fetched = batch.bytes_from_peers() + batch.bytes_from_store() > batch.bytes_from_cache();
@@ -273,7 +278,7 @@ void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant no
     batch.mutable_units()->Assign(turn.units.begin(), turn.units.end());
     batch.set_group(turn.group);
     batch.set_setup_us(turn.setup.count());
-    batch.set_elapsed_us((now - turn.began).count());
+    batch.set_elapsed_us(batch.elapsed_us() + (now - turn.began).count());
     pb::FromWorker message = scan.NewMessage();
     *message.mutable_batch() = std::move(batch);
     SendWithStatus(scan, std::move(message), now);

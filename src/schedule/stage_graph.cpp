@@ -154,9 +154,7 @@ void StageGraph::Launch(ScanId id, Stage& stage, Instant now) {
     input_bytes += std::reduce(source.bucket_bytes.begin(), source.bucket_bytes.end());
     stage.request.is_long |= source.request.is_long;
   }
-  uint64_t input_rows = 0;
-  for (const catalog::pb::DataFile& file : stage.request.fragment.files) input_rows += file.row_count();
-  stage.request.is_long |= input_bytes > kLongInputBytes || input_rows > kLongInputRows;
+  stage.request.is_long |= input_bytes > kLongInputBytes;
   if (stage.partitions.empty()) ChoosePartitions(stage);
 
   StageRun run{.done = {stage.done.begin(), stage.done.end()}};

@@ -155,9 +155,8 @@ inline constexpr uint64_t kMostHotTenths = 8;
 
 // Stages.
 
-// A stage that reads more than either is long work: it would hold dashboards up.
+// A stage that reads more of shuffles, or has left more on one worker, is long work: it would hold dashboards up.
 inline constexpr uint64_t kLongInputBytes = 32 << 20;
-inline constexpr uint64_t kLongInputRows = 4 << 20;
 // A slow thread's pace through a partition. One that is slower still is repeated elsewhere.
 inline constexpr uint64_t kSlowBytesPerSecond = 32 << 20;
 // Making outputs again costs far more than repeating a batch, so their holder gets longer. It doubles each time.

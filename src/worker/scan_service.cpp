@@ -7,6 +7,7 @@
 #include "schedule/relocation.h"
 #include "schedule/thresholds.h"
 #include "worker/services.h"
+#include "worker/turn_pool.h"
 
 namespace varve::worker {
 namespace {
@@ -117,6 +118,9 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
     account_.ThrowIfStopped();
   }
 
+  // Under the service's lock.
+  TurnPool& pool() { return pool_; }
+
   void TakeCounters(schedule::pb::FromWorker::Batch& batch) {
     batch.set_bytes_from_cache(reads_->bytes_from_cache.exchange(0));
     batch.set_bytes_from_peers(reads_->bytes_from_peers.exchange(0));
@@ -132,6 +136,7 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
   const std::shared_ptr<Owners> owners_ = std::make_shared<Owners>();
   const std::shared_ptr<cache::ReadContext> reads_ = std::make_shared<cache::ReadContext>();
   const memory::Account account_{{reads_, &reads_->cancel}};
+  TurnPool pool_;
   std::mutex opening_;
   std::shared_ptr<exec::OpenFragment> fragment_;
 };
@@ -289,6 +294,7 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
     auto dropped = std::exchange(dropped_[lane], {});
     const std::vector<columns::Unit> ahead = turn ? queue_.TakePrefetches(*turn) : std::vector<columns::Unit>();
     thread.turn = turn ? &*turn : nullptr;
+    if (turn) static_cast<OpenScan&>(*turn->attachment).pool().Begin(*turn);
     lock.unlock();
     dropped.clear();
     if (!turn) continue;
@@ -302,16 +308,26 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
         TurnUnits units(*this, *turn, fragment);
         scan.SetOutput(fragment.Run(units), batch);
         batch.set_cpu_us(units.CpuSinceFirstUnit().count());
+        if (fragment.merges()) {
+          const std::vector<std::string> outputs = [&] {
+            const memory::WorkingFor shared(memory::kNobody);
+            const std::lock_guard pooling(mutex_);
+            return scan.pool().End(*turn, batch, Now());
+          }();
+          if (!outputs.empty()) batch.set_output(fragment.Merge(outputs));
+        }
       });
     } catch (...) {
       lock.lock();
       thread.turn = nullptr;
+      scan.pool().Drop(*turn);
       queue_.Fail(*turn, CurrentError(), scan.unreadable());
       continue;
     }
     if (!turn->units.empty()) scan.TakeCounters(batch);
     lock.lock();
     thread.turn = nullptr;
+    scan.pool().Drop(*turn);
     queue_.Finish(*turn, std::move(batch), Now());
     WakeThreads();
   }

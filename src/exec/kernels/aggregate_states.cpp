@@ -14,6 +14,8 @@ using duckdb::Vector;
 using simd::Reduction;
 
 constexpr size_t kStatesPerBlock = 64;
+// More are likely not in the processor's cache.
+constexpr size_t kCachedStates = 1 << 14;
 
 // DuckDB's states, whose definitions it does not export.
 template <typename T>
@@ -290,6 +292,7 @@ void AggregateStates::Update(const Batch& batch, const simd::Groups& of_rows) {
 Vector& AggregateStates::StatesOf(const int64_t* groups, size_t count) {
   auto* pointers = duckdb::FlatVector::GetData<data_ptr_t>(pointers_);
   for (size_t i = 0; i < count; ++i) pointers[i] = At(groups[i]);
+  for (size_t i = 0; size_ > kCachedStates && i < count; ++i) __builtin_prefetch(pointers[i], 1, 2);
   return pointers_;
 }
 

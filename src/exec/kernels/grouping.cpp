@@ -84,7 +84,8 @@ void Grouping::DecodeDependentKeys(size_t count, duckdb::DataChunk& out) {
       if (FitsIntegers(values.GetType())) integers[position] = ToIntegers(values, count, rooms_[position]);
       key.push_back(integers[position] ? Keys{.integers = &*integers[position]} : Keys{.vector = &values});
     }
-    late_terms_.scan().sides[look_ups_[i].relation]->Find(key, count, false, scratch_, late_batch_.rows[i + 1].numbers.get());
+    late_terms_.scan().sides[look_ups_[i].relation]->Find(key, count, false, scratch_,
+                                                          late_batch_.rows[i + 1].numbers.get());
   }
   late_batch_.Changed(count);
   for (const size_t position : dependent_) {

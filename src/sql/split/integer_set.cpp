@@ -3,9 +3,11 @@
 #include <duckdb/common/exception.hpp>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 #include <limits>
+#include <span>
 #include <vector>
 
 // The encoding is a tag and then a list's values, in as many bytes as the limit needs, and padding. A bitmap is sent as
@@ -41,14 +43,35 @@ size_t GapBytes(uint32_t values, const IntegerSet::Space& space) {
   return (size_t{values} + space.limit / std::numeric_limits<Gap>::max()) * sizeof(Gap);
 }
 
+// Most words have too few bits for a branch on their number to be predicted, so it always writes the first few.
+#ifdef __x86_64__
+[[gnu::target("popcnt")]]
+#endif
+size_t ListBits(std::span<const uint64_t> words, uint32_t first, uint32_t* out) {
+  constexpr int kAlwaysListed = 3;
+  size_t count = 0;
+  for (uint64_t bits : words) {
+    uint32_t* next = out + count;
+    count += __builtin_popcountll(bits);
+#pragma GCC unroll 3
+    for (int i = 0; i < kAlwaysListed; ++i, bits &= bits - 1)
+      *next++ = first + __builtin_ctzll(bits | uint64_t{1} << 63);
+    for (; bits != 0; bits &= bits - 1) *next++ = first + __builtin_ctzll(bits);
+    first += 64;
+  }
+  return count;
+}
+
 template <typename Gap>
 void WriteGaps(const uint64_t* words, uint32_t values, const IntegerSet::Space& space, char* out) {
   constexpr Gap kSkip = std::numeric_limits<Gap>::max();
+  constexpr size_t kWordsAtOnce = 64;
   std::memset(out, 0xff, GapBytes<Gap>(values, space));
+  std::array<uint32_t, 64 * kWordsAtOnce> listed;  // NOLINT(*-member-init): written before it is read.
   uint32_t previous = 0;
-  for (size_t word = 0, end = WordsOf(space); word < end; ++word) {
-    for (uint64_t bits = words[word]; bits != 0; bits &= bits - 1) {
-      const uint32_t value = word * 64 + std::countr_zero(bits);
+  for (size_t word = 0, end = WordsOf(space); word < end; word += kWordsAtOnce) {
+    const size_t count = ListBits({words + word, std::min(kWordsAtOnce, end - word)}, word * 64, listed.data());
+    for (const uint32_t value : std::span(listed).first(count)) {
       const uint32_t gap = value - std::exchange(previous, value);
       out += gap / kSkip * sizeof(Gap);
       duckdb::Store(static_cast<Gap>(gap % kSkip), reinterpret_cast<duckdb::data_ptr_t>(out));
@@ -63,9 +86,12 @@ void ReadGaps(std::string_view bytes, uint32_t limit, uint64_t* words) {
   for (size_t at = 0; at + sizeof(Gap) <= bytes.size(); at += sizeof(Gap)) {
     const auto gap = duckdb::Load<Gap>(reinterpret_cast<duckdb::const_data_ptr_t>(bytes.data() + at));
     value += gap;
-    if (gap == std::numeric_limits<Gap>::max()) continue;
-    if (value >= limit) ThrowDamaged();
-    words[value / 64] |= uint64_t{1} << (value % 64);
+    const bool is_member = gap != std::numeric_limits<Gap>::max();
+    if (value < limit) {
+      words[value / 64] |= uint64_t{is_member} << (value % 64);
+    } else if (is_member) {
+      ThrowDamaged();
+    }
   }
 }
 

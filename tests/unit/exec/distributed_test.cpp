@@ -258,12 +258,13 @@ TEST_F(DistributedTest, WorkersMergeLargePartialResultsAndSendNoText) {
 }
 
 TEST_F(DistributedTest, APartitionWithTooManyGroupsForMemorySpills) {
-  warehouse_.Plain("CREATE TABLE pairs AS SELECT i AS a, 0 AS k FROM range(1700) t(i)");
+  warehouse_.Plain("CREATE TABLE pairs AS SELECT i AS a, 0 AS k FROM range(450) t(i)");
   warehouse_.Load("pairs", 2000);
-  executor_ = warehouse_.NewExecutor(96 << 20);
+  executor_ = warehouse_.NewExecutor(64 << 20);
   settings_[sql::kForceExchangeSetting] = "shuffle";
   const std::string text =
-      "SELECT sum(n), count(*) FROM (SELECT count(*) AS n FROM pairs x JOIN pairs y USING (k) GROUP BY k, x.a, y.a)";
+      "SELECT sum(n), count(*) FROM (SELECT count(*) AS n FROM pairs x JOIN pairs y USING (k) "
+      "GROUP BY k, repeat(md5((x.a * 1000 + y.a)::TEXT), 12))";
   EXPECT_TRUE(SameRows(Run(text, *engine_, {.workers = 1}), Expected(text)));
 }
 

@@ -105,11 +105,17 @@ void ReduceToGroups(Reduction reduction, const Groups& groups, const int64_t* va
 }
 
 template <size_t kColumns, bool kFirstIsOnes>
-void AddInMemory(const int64_t* groups, const int64_t* const* columns, size_t count, int64_t* HWY_RESTRICT cells,
+void AddInMemory(const Groups& of_rows, const int64_t* const* columns, size_t count, int64_t* HWY_RESTRICT cells,
                  size_t stride) {
+  constexpr size_t kCachedCells = 1 << 15;
+  constexpr size_t kPrefetchedRows = 48;
+  const int64_t* groups = of_rows.ids;
   std::array<const int64_t*, kColumns> from;
   std::copy_n(columns, kColumns, from.begin());
+  const bool is_cached = (of_rows.bounds.max - of_rows.bounds.min) * stride < kCachedCells;
+  const size_t prefetching = is_cached ? 0 : count - std::min(count, kPrefetchedRows);
   for (size_t i = 0; i < count; ++i) {
+    if (i < prefetching) __builtin_prefetch(cells + groups[i + kPrefetchedRows] * stride);
     int64_t* to = cells + groups[i] * stride;
     HWY_UNROLL(4)
     for (size_t column = 0; column < kColumns; ++column)
@@ -126,7 +132,7 @@ void AddToGroups(const Groups& groups, const int64_t* const* columns, size_t col
                                            AddInMemory<kMaxSummed, true>};
   static constexpr std::array kWithout = {AddInMemory<1, false>, AddInMemory<2, false>, AddInMemory<3, false>,
                                           AddInMemory<kMaxSummed, false>};
-  (columns[0] == nullptr ? kWithOnes : kWithout)[column_count - 1](groups.ids, columns, count, cells, stride);
+  (columns[0] == nullptr ? kWithOnes : kWithout)[column_count - 1](groups, columns, count, cells, stride);
 }
 
 }  // namespace
