@@ -257,14 +257,17 @@ TEST_F(DistributedTest, WorkersMergeLargePartialResultsAndSendNoText) {
   }
 }
 
-TEST_F(DistributedTest, APartitionWithTooManyGroupsForMemorySpills) {
-  warehouse_.Plain("CREATE TABLE pairs AS SELECT i AS a, 0 AS k FROM range(450) t(i)");
+// The kernels hold each of these keys in 8 bytes, which makes 100 MB, and DuckDB in one.
+TEST_F(DistributedTest, APartitionWhoseGroupsDoNotFitTheKernelsGoesToTheGeneralPath) {
+  warehouse_.Plain("CREATE TABLE pairs AS SELECT i AS a, 0 AS k FROM range(700) t(i)");
   warehouse_.Load("pairs", 2000);
-  executor_ = warehouse_.NewExecutor(64 << 20);
+  executor_ = warehouse_.NewExecutor(72 << 20);
   settings_[sql::kForceExchangeSetting] = "shuffle";
-  const std::string text =
-      "SELECT sum(n), count(*) FROM (SELECT count(*) AS n FROM pairs x JOIN pairs y USING (k) "
-      "GROUP BY k, repeat(md5((x.a * 1000 + y.a)::TEXT), 12))";
+  std::string text =
+      "SELECT sum(n), count(*) FROM (SELECT count(*) AS n FROM pairs x JOIN pairs y USING (k) GROUP BY k";
+  for (int i = 101; i < 113; ++i) text += fmt::format(", (x.a % {0})::TINYINT, (y.a % {0})::TINYINT", i);
+  text += ")";
+  ASSERT_TRUE(Explain(text, false).contains("with fused groups"));
   EXPECT_TRUE(SameRows(Run(text, *engine_, {.workers = 1}), Expected(text)));
 }
 
