@@ -154,3 +154,82 @@ balanced; that was not measured.
 The changed timing exposed two weak simulator tests. One sabotaged run restarted for ever and took 20 GB instead of
 failing. Another sabotage had been caught by one seed in over 50,000, and has its own scenario now, which needs about
 3,500. That scenario first crashed a worker so often that a query gave up, as it may after six losses; it now stops at four.
+
+## The figures of 0.1.0, on one machine
+
+```sh
+make build && .deps/env/bin/python -m bench.elasticity --dir /tmp/elasticity
+```
+
+All of Varve ran on 12 cores of a 32-core AMD EPYC virtual machine that was busy with other work (load average 40 to 115),
+over a store with 27 ms of latency and 0.5% errors.
+The table has 200 million rows in 4.3 GB. Reuse was off, and every answer was checked against
+DuckDB. No query failed.
+
+### Owners
+
+Of 12,000 files, by `sys.files.owner`. Going back to 64 restored every owner.
+
+| Resize | Files that moved | To an old worker |
+|---|---|---|
+| 64 to 96 | 32.9% | 0 |
+| 64 to 65 | 1.65% | 0 |
+
+### A resize under load
+
+`--runs resize --seconds 12 --rate 87.4`. That is 70% of the 125 queries a second that 96 workers do on these cores; 64
+do 142. The dashboards read a third of the table's 813 files. Four phases of 12 s get the same arrivals, 1,048 each. A
+resize starts 2 s into its phase, and took 8.2 to 8.9 s. No run read anything from the store, with about 650 MB cached.
+
+| `--seed` | p99, steady at 64 | Growing | Steady at 96 | Shrinking | Growing, shrinking: of steady at 64 | Of steady at 96 |
+|---|---|---|---|---|---|---|
+| 1 | 301 ms | 346 ms | 606 ms | 587 ms | 1.15, 1.95 | 0.57, 0.97 |
+| 2 | 322 ms | 455 ms | 437 ms | 395 ms | 1.41, 1.23 | 1.04, 0.90 |
+| 3 | 339 ms | 402 ms | 438 ms | 316 ms | 1.19, 0.93 | 0.92, 0.72 |
+
+A resize is about as fast as staying at 96, but p99 is not reliably within 1.25 times that at 64: on the same cores
+more workers are slower, since each that a query touches has a fixed cost. Two earlier runs on a busier machine were
+worse, and are in [the journal](handover.md).
+
+### One hot file
+
+Eight workers, one file a day, and 24 clients that ask the dashboards' shapes over one day, without a pause. Runs of 3 s
+(`--seconds 6`). The coordinators use more CPU than the workers here.
+
+| Run | Queries a second, over 64 files evenly | With 90% on one file | Ratio |
+|---|---|---|---|
+| 1 | 1,267 | 1,335 | 105% |
+| 2 | 1,235 | 1,127 | 91% |
+| 3 | 1,532 | 1,217 | 79% |
+| 4 | 1,178 | 1,423 | 121% |
+| Two with `--set 'work_stealing = off'` | 1,706, 1,396 | 1,204, 1,305 | 71%, 93% |
+
+One worker can nearly serve this load alone, so the run shows little of what stealing adds.
+
+### Beside full scans
+
+Eight workers have 426 MB of cache in all, a tenth of the table. Dashboards over the last 37 days arrive at 29 queries a
+second for 14 s (`--seconds 7`) while two analysts scan every column of the table. A stolen unit reads its owner's cache.
+
+| `--seed` | The dashboards fill | Their bytes from the worker's own cache | From a peer's | From the store | p99 |
+|---|---|---|---|---|---|
+| 1 | 293 MB | 98.5% | 0.9% | 0.6% | 256 ms |
+| 2 | 297 MB | 99.0% | 0.7% | 0.4% | 222 ms |
+
+
+## The spare rate, and standbys
+
+On separate hosts a resize had a p99 of 2 to 9 s. Handover sent one megabyte at a time, which leaves a long link idle, and
+gave up after 30 s, when the new worker took all of its files whether it had them or not.
+
+A fixed rate cannot be right for both 300 Mbit/s and 10 Gbit/s. Now a transfer keeps as much on its way as comes back within
+40 ms, so several transfers on one link share that queue. A joining worker pulls whole files, hottest first, and announces
+each as a [copy](copies-by-load.md), which needed no new mechanism; it is ready only when it has all.
+
+A copy in use cures the loss of a host only for the few files that have one. The others need a standby. Three were considered:
+
+| Option | Why |
+|---|---|
+| Two copies in use of every hot file | Doubles the memory for the hot set |
+| Each worker asks all others what it is the runner-up for | A pass over every cache's index for each pair of workers |
+| **Each owner offers its hot entries to their runners-up, for the disk only** | Chosen: it is leaving, without the leaving. One pass for each worker, no memory, and no coordinator needs to know, since a lost worker's files go to their runners-up anyway. A shrink finds most entries in place |

@@ -1,5 +1,7 @@
 # Placement: rendezvous hashing of whole files, evened out by stealing
 
+Stealing no longer evens out dashboards: see [copies-by-load.md](copies-by-load.md).
+
 ## The problem
 
 A worker's cache is useful only if the same file keeps going to the same worker, through resizes that come every few

@@ -43,6 +43,7 @@ A lone query that is heavy on the CPU spreads later and less. Simulated, over tw
 took 0.82 s on 15 workers, and takes 0.89 s on 6; without stealing, 1.09 s. A scan of under 4 ms a megabyte, such as
 TPC-H's first query, is no longer evened out at all unless it is short and repeated, and so earns copies.
 
-With one of 16 hosts ten times slower, a simulated scan that must move 0.8 MB a unit takes 2.0 times as long. The slow
+With one of 16 real workers ten times slower, the scan of `bench.faults` takes 1.05 to 1.11 times as long, against 1.22
+before. But a simulated scan that must move 0.8 MB a unit takes 2.0 times as long. The slow
 host's own link and cores bound that: thieves fall idle only when their own work is done, and then fetch 85 units from it.
 Reading those from the store, or from standbys, was not tried.

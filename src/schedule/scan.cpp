@@ -52,6 +52,10 @@ void Scan::Receive(WorkerId from, FromWorker& message, Instant now) {
   if (!attempts_.contains(from)) return;
   if (message.has_batch()) OnBatch(from, *message.mutable_batch(), now);
   if (message.has_yielded()) OnYield(from, message.yielded(), now);
+  // After a theft that got nothing, the next waits for a heartbeat, or the two would repeat it at every round trip.
+  if (message.has_yielded() && message.yielded().units().empty()) {
+    for (Progress& progress : *message.mutable_status()->mutable_progress()) progress.clear_wait_us();
+  }
   if (message.has_failure())
     OnFailure(from, Error(message.failure().sqlstate(), "{}", message.failure().message()), now);
 }
