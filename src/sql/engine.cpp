@@ -23,6 +23,7 @@
 #include "sql/plan/workspace.h"
 #include "sql/reuse/plan_cache.h"
 #include "sql/reuse/reuse.h"
+#include "sql/reuse/signature_cache.h"
 
 namespace varve::sql {
 namespace {
@@ -30,7 +31,14 @@ namespace {
 using duckdb::LogicalType;
 
 constexpr size_t kMaxResultColumns = 32767;  // The protocol counts them in 16 bits.
-constexpr uint64_t kMemoryPerPlanByte = 16;
+
+// What planning keeps for later statements.
+struct Planning {
+  explicit Planning(uint64_t memory_bytes) : plans(memory_bytes / 16), signatures(memory_bytes / 128) {}
+
+  PlanCache plans;
+  SignatureCache signatures;
+};
 
 void CheckColumnCount(size_t count) {
   if (count > kMaxResultColumns) throw Error("54011", "a result can have at most {} columns", kMaxResultColumns);
@@ -75,13 +83,13 @@ void NameColumns(const ParsedQuery& query, std::vector<std::string>& names) {
 }
 
 // If there is none, no client was promised one, and binding with the values will tell whether the query is wrong.
-std::optional<Signature> SignatureIfAny(duckdb::ClientContext& connection, const ParsedQuery& query,
+std::optional<Signature> SignatureIfAny(SignatureCache& signatures, Workspace& workspace, const ParsedQuery& query,
                                         std::span<const pgtypes::Parameter> parameters) {
   if (query.parameter_count == 0) return std::nullopt;
   std::vector<pgtypes::TypeOid> declared(parameters.size());
   std::ranges::transform(parameters, declared.begin(), &pgtypes::Parameter::type);
   try {
-    return InferSignature(connection, query, declared);
+    return signatures.Infer(workspace, query, declared);
   } catch (const Error&) {
     return std::nullopt;
   }
@@ -133,7 +141,7 @@ std::string WishesOf(const ParsedQuery& query, const std::optional<Signature>& s
   return wishes;
 }
 
-std::unique_ptr<Execution> Plan(PlanCache& plans, Workspace& workspace, const Query& statement,
+std::unique_ptr<Execution> Plan(Planning& kept, Workspace& workspace, const Query& statement,
                                 std::span<const pgtypes::Parameter> parameters, bool explained = false) {
   const ParsedQuery& query = *statement.parsed;
   if (parameters.size() < query.parameter_count)
@@ -143,7 +151,7 @@ std::unique_ptr<Execution> Plan(PlanCache& plans, Workspace& workspace, const Qu
   DefinePivotTypes(workspace, query);
 
   const auto read_by_pivots = workspace.state().tables_read;
-  const std::optional<Signature> signature = SignatureIfAny(connection, query, parameters);
+  const std::optional<Signature> signature = SignatureIfAny(kept.signatures, workspace, query, parameters);
   workspace.state().tables_read = read_by_pivots;  // Inference may look at other versions than the query will.
   ParameterValues values;
   for (size_t i = 0; i < query.parameter_count; ++i) {
@@ -153,11 +161,11 @@ std::unique_ptr<Execution> Plan(PlanCache& plans, Workspace& workspace, const Qu
   const auto bind = [&connection, &query, signature](const duckdb::SQLStatement& syntax, ParameterValues given) {
     return BindAsDescribed(connection, query, syntax, std::move(given), signature);
   };
-  return plans.Plan(workspace, {.statement = {statement.parsed, query.statement.get()},
-                                .parameters = std::move(values),
-                                .wishes = WishesOf(query, signature),
-                                .bind = bind,
-                                .explained = explained});
+  return kept.plans.Plan(workspace, {.statement = {statement.parsed, query.statement.get()},
+                                     .parameters = std::move(values),
+                                     .wishes = WishesOf(query, signature),
+                                     .bind = bind,
+                                     .explained = explained});
 }
 
 double Milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
@@ -167,7 +175,7 @@ double Milliseconds(Duration duration) { return std::chrono::duration<double, st
 struct Engine::State {
   explicit State(const EngineOptions& options)
       : database(std::make_shared<PlanningDatabase>(options)),
-        plans(options.memory_bytes / kMemoryPerPlanByte),
+        planning(options.memory_bytes),
         reuse(options.reuse_bytes) {}
 
   std::unique_ptr<Workspace> Open(StatementContext context, std::string text = {}) const {
@@ -182,7 +190,7 @@ struct Engine::State {
   }
 
   std::shared_ptr<PlanningDatabase> database;  // Shared with cursors.
-  PlanCache plans;
+  Planning planning;
   Reuse reuse;
 };
 
@@ -223,7 +231,7 @@ pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtype
 std::unique_ptr<Cursor> Engine::Execute(const Query& query, std::span<const pgtypes::Parameter> parameters,
                                         StatementContext context) {
   auto workspace = state_->OpenToRun(std::move(context), query.parsed->text);
-  auto execution = workspace->Run([&] { return Plan(state_->plans, *workspace, query, parameters); });
+  auto execution = workspace->Run([&] { return Plan(state_->planning, *workspace, query, parameters); });
   workspace->Run([&] { execution->Start(); });
   const Execution& described = *execution;
   return MakeCursor(std::move(workspace), described.names(), described.types(),
@@ -235,8 +243,9 @@ std::unique_ptr<Cursor> Engine::Answer(const Query& query, std::span<const pgtyp
   if (!Reuse::IsAllowed(context)) return Execute(query, parameters, std::move(context));
   const ParsedQuery& parsed = *query.parsed;
   const std::string key = ResultKey(parsed.text, parameters, context.settings);
-  return state_->reuse.Answer(key, state_->Open(std::move(context), parsed.text),
-                              [&](Workspace& workspace) { return Plan(state_->plans, workspace, query, parameters); });
+  return state_->reuse.Answer(key, state_->Open(std::move(context), parsed.text), [&](Workspace& workspace) {
+    return Plan(state_->planning, workspace, query, parameters);
+  });
 }
 
 std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<const pgtypes::Parameter> parameters,
@@ -244,7 +253,7 @@ std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<
   const Instant began = Now();
   const auto workspace = state_->OpenToRun(std::move(context), explain.query.parsed->text);
   return workspace->Run([&] {
-    const auto execution = Plan(state_->plans, *workspace, explain.query, parameters, true);
+    const auto execution = Plan(state_->planning, *workspace, explain.query, parameters, true);
     const Duration planning = Now() - began;
     std::vector<std::string> lines = execution->Explain(explain.analyze);
     if (!explain.analyze) return lines;
@@ -264,7 +273,7 @@ catalog::Version Engine::Evaluate(const PastVersion& version, std::span<const pg
                                   StatementContext context) {
   const auto workspace = state_->Open(std::move(context), version.value.parsed->text);
   return workspace->Run([&] {
-    const auto execution = Plan(state_->plans, *workspace, version.value, parameters);
+    const auto execution = Plan(state_->planning, *workspace, version.value, parameters);
     execution->Start();
     const duckdb::Value value = execution->Next()->GetValue(0, 0);
     return VersionOf(version.by_time, value, workspace->connection(), *workspace->state().context.snapshot);

@@ -5,14 +5,18 @@ import itertools
 import subprocess
 import sys
 
+import duckdb
 import pytest
 
 from bench import oracle as oracle_module
 from bench.dashboards import fresh_queries
 from bench.oracle import Oracle, WrongAnswer
 from bench.peers import DuckDBOnParquet
-from bench.sales import Sales
+from bench.sales import LAST_DAY, Sales
 from bench.traffic import Reply, ask
+from bench.wide import oracle as wide_oracle
+from bench.wide import tiles
+from bench.wide.shop import Shop, dimension_change
 
 ROWS = 400_000
 
@@ -79,3 +83,30 @@ def test_the_sums_by_day_give_the_plain_answers(data, monkeypatch):
     summing.check(replies)
     with pytest.raises(WrongAnswer):
         summing.check([dataclasses.replace(reply, version=1) for reply in replies])
+
+
+def test_the_wide_sums_by_day_follow_loads_and_a_changed_dimension(tmp_path, monkeypatch):
+    shop = Shop(tmp_path, 120_000, 5000, 1)
+    shop.generate()
+    load, change = shop.load_file(0, LAST_DAY), dimension_change(1).replace("% 1000", "% 2")
+    plain = duckdb.connect()
+    plain.execute(f"ATTACH '{shop.native_copy}' AS source (READ_ONLY); COPY FROM DATABASE source TO memory")
+    queries = [query for _, query in tiles.arrivals("1", 100, 1)]
+    assert {query.shape for query in queries} == set(tiles.SHAPES)
+    replies = []
+    for version, write in enumerate(["SELECT 1", f"INSERT INTO sales FROM '{load}'", change], start=1):
+        plain.execute(write)
+        replies += [Reply(query, 0, 0, 0, plain.execute(query.sql).fetchall(), version) for query in queries]
+    plain.close()
+    monkeypatch.setattr(wide_oracle, "PLAIN_ANSWERS", 0)
+
+    def check(load_version, change_version):
+        oracle = wide_oracle.ChangingOracle(shop)
+        oracle.note_load(load_version, load)
+        oracle.note_change(change_version, change)
+        oracle.check(replies)
+
+    check(2, 3)
+    for late in [(3, 3), (2, 4)]:
+        with pytest.raises(WrongAnswer):
+            check(*late)

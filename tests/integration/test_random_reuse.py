@@ -8,7 +8,7 @@ import duckdb
 import psycopg
 import pytest
 
-from tests.support.metrics import plans_reused
+from tests.support.metrics import count
 from tests.support.sessions import commit
 
 CLUSTER_OPTIONS = {"workers": 3}
@@ -56,6 +56,12 @@ CONDITIONS = [
     "region IN ({region}) AND buyer BETWEEN {number} AND {number} AND buyer < 700",
     "day < current_date - {number} AND shop <= {number}",
 ]
+CONDITIONS_OF_FEW_VALUES = [
+    "day BETWEEN {date} AND {date}",
+    "day <= {date} AND region IN ({region}, {region})",
+    "note IN ({note}, {note}) AND {number} > shop AND buyer % 2 = 0",
+    "day > {date} AND note >= {note} AND note < 'n6' AND region = {region}",
+]
 ODD_CONSTANTS = {
     "date": ["NULL", "'infinity'", "'2026-03-05'", "TIMESTAMP '2026-03-04 06:00'", "'no date'", "DATE '1900-01-01'"],
     "number": ["NULL", "-1", "2.5", "3.005", "3e0", "'4'", "5000000000", "4999", "2147483647 + 1", "1 + 2"],
@@ -66,8 +72,9 @@ ENDINGS = ["ORDER BY ALL", "ORDER BY ALL DESC NULLS FIRST LIMIT 3 OFFSET 1", "HA
 
 
 class Scenario:
-    def __init__(self, cluster, seed):
+    def __init__(self, cluster, seed, file_rows=(1, 30, 300)):
         self.rng = rng = random.Random(seed)
+        self.file_rows = file_rows
         self.on, self.off = cluster.connect(), cluster.connect()
         self.plain = duckdb.connect(config={"threads": 1})
         self.plain.execute("PRAGMA disable_optimizer; SET TimeZone = 'UTC'")
@@ -103,7 +110,7 @@ class Scenario:
             SELECT if(h % {gap} = 1, NULL, DATE '2026-03-01' + ({day} - h % {rng.choice([1, 1, 3])})::INT),
                    TIMESTAMPTZ '2026-03-01 00:00:00+00' + to_hours({day} * 24 + h % 24), h % {rng.choice([10, 10, 40])},
                    if(h % {gap} = 2, NULL, h % {rng.choice([900] * 9 + [5000])}), h % 10000 / 100, 'n' || h % 7
-            FROM (SELECT {draw} AS h FROM range({rng.choice([1, 30, 300])}) r(i))""")
+            FROM (SELECT {draw} AS h FROM range({rng.choice(self.file_rows)}) r(i))""")
 
     def delete(self):
         self.change(f"DELETE FROM sales WHERE shop = {self.rng.randrange(10)} AND day(day) = {self.rng.randrange(12)}")
@@ -205,28 +212,35 @@ def outcome(session, query):
     return [(column.name, column.type_display) for column in cursor.description], cursor.fetchall()
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_a_kept_plan_gives_what_a_new_one_does(cluster, seed):
-    scenario = Scenario(cluster, 1000 + seed)
-    rng, reused_before, queries = scenario.rng, plans_reused(cluster), STEPS * QUERIES_PER_STEP
-    shapes = [
-        [
-            condition,
-            rng.choice(["JOIN", "LEFT JOIN"]),
-            *(rng.choice(parts) for parts in (KEYS, AGGREGATES[:-1], ENDINGS)),
-        ]
-        for condition in CONDITIONS
-    ]
+def compare_with_new_plans(scenario, conditions, keys, aggregates, steps):
+    rng = scenario.rng
+    parts = (["JOIN", "LEFT JOIN"], keys, aggregates, ENDINGS)
+    shapes = [[condition, *map(rng.choice, parts)] for condition in conditions]
     with scenario.on, scenario.off:
-        for number in range(queries):
-            if number % (2 * QUERIES_PER_STEP) == 0:
+        for number in range(STEPS * QUERIES_PER_STEP):
+            if number % (STEPS * QUERIES_PER_STEP // steps) == 0:
                 scenario.step()
-            condition, join, keys, aggregates, ending = rng.choice(shapes)
-            source = f"sales {join} shops USING (shop)" if "region" in keys + condition else "sales"
+            condition, join, groups, measures, ending = rng.choice(shapes)
+            source = f"sales {join} shops USING (shop)" if "region" in groups + condition else "sales"
             where = condition.format_map(Constants(rng))
-            query = f"SELECT {keys}, {aggregates} FROM {source} WHERE {where} GROUP BY ALL {ending}"
+            query = f"SELECT {groups}, {measures} FROM {source} WHERE {where} GROUP BY ALL {ending}"
             # A query with WITH is planned with its constants, and its plan is not kept.
             expected = outcome(scenario.off, f"WITH unused AS (SELECT 1) {query}")
             assert outcome(scenario.off, query) == expected, query
             assert outcome(scenario.on, query) == expected, query
-    assert plans_reused(cluster) - reused_before >= queries / 2, "too few of the two sessions' queries had a kept plan"
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_kept_plan_gives_what_a_new_one_does(cluster, seed):
+    before = count(cluster, "plans_reused")
+    compare_with_new_plans(Scenario(cluster, 1000 + seed), CONDITIONS, KEYS, AGGREGATES[:-1], steps=30)
+    assert count(cluster, "plans_reused") - before >= 240, "too few of the 960 queries had a kept plan"
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_cube_gives_what_a_new_plan_does(cluster, seed):
+    before = count(cluster, "cube_queries")
+    scenario = Scenario(cluster, 2000 + seed, file_rows=(30, 20_000, 120_000))
+    keys = ["NULL::INT", "region", "note", "region, day < DATE '2026-03-09'"]
+    compare_with_new_plans(scenario, CONDITIONS_OF_FEW_VALUES, keys, [AGGREGATES[i] for i in (1, 5, 6)], steps=10)
+    assert count(cluster, "cube_queries") - before >= 50, "too few of the 480 queries read a cube"

@@ -18,5 +18,5 @@ def metrics(node):
     return {name: float(value) for name, value in samples}
 
 
-def plans_reused(cluster):
-    return sum(metrics(node).get("varve_plans_reused_total", 0) for node in cluster.nodes("coordinator"))
+def count(cluster, name):
+    return sum(metrics(node).get(f"varve_{name}_total", 0) for node in cluster.nodes("coordinator"))

@@ -81,7 +81,7 @@ class DispatchingExchange : public sql::Exchange {
   }
 
   void Restart() override {
-    spdlog::info("query {} starts again: it had used shuffled rows that were then lost", run_->id());
+    if (query_ != 0) spdlog::info("query {} starts again: it had used shuffled rows that were then lost", run_->id());
     ++attempt_;
     for (const auto& [identity, weak] : std::exchange(shuffles_, {})) {
       const std::shared_ptr<sql::Shuffle> shuffle = weak.lock();

@@ -96,12 +96,15 @@ Execution::Execution(Workspace& workspace, std::function<BoundQuery()> bind, Kee
   Optimize();
 }
 
-Execution::Execution(Workspace& workspace, SplitPlan plan, Keep keep)
+Execution::Execution(Workspace& workspace, SplitPlan plan, Keep keep, std::function<BoundQuery()> second_choice)
     : workspace_(workspace),
+      bind_(std::move(second_choice)),
       keep_(std::move(keep)),
       query_{duckdb::Binder::CreateBinder(workspace.connection()), std::move(plan.last_step), std::move(plan.names),
              std::move(plan.types)},
-      kept_stage_(std::move(plan.stage)) {}
+      kept_stage_(std::move(plan.stage)),
+      options_(WithSettings(workspace.split(), workspace.state().context.settings)),
+      has_second_choice_(bind_ != nullptr) {}
 
 Execution::~Execution() = default;
 
@@ -146,6 +149,8 @@ duckdb::unique_ptr<duckdb::DataChunk> Execution::NextOfAttempt() {
     if (attempt.short_input->ReadAhead(kMostShortRunBytes)) {
       attempt.short_run = StartShortRun(workspace_.connection(), *query_.plan, *attempt.short_input);
       attempt.short_input->Close();
+    } else if (has_second_choice_) {
+      throw Error(sqlstate::kLimitExceeded, "the stage gives too much");
     } else {
       attempt.run.emplace(workspace_, *query_.binder, std::move(query_.plan), query_.names);
     }
@@ -175,9 +180,14 @@ decltype(auto) Execution::WithRestarts(const Function& function) {
       if (!attempt_) StartAttempt();
       return function();
     } catch (...) {
-      if (gave_rows_ || !bind_ || embedded::CurrentDuckDbError().code() != kRestartStatement ||
-          ++restarts_ > kMaxRestarts)
+      workspace_.ThrowIfCanceled();
+      const Error error = embedded::CurrentDuckDbError();
+      if (gave_rows_ || !bind_ || error.code() == sqlstate::kOverloaded) throw;
+      if (std::exchange(has_second_choice_, false)) {
+        keep_ = nullptr;
+      } else if (error.code() != kRestartStatement || ++restarts_ > kMaxRestarts) {
         throw;
+      }
     }
   }
 }

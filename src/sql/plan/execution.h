@@ -32,7 +32,8 @@ class Execution {
   // Binds, optimises and prunes. It binds again if workers lose rows that the plan was built on before any row has
   // left.
   Execution(Workspace& workspace, std::function<BoundQuery()> bind, Keep keep = {});
-  Execution(Workspace& workspace, SplitPlan plan, Keep keep);
+  // If there is a `second_choice`, that is planned in case `plan` fails or its stage gives too much.
+  Execution(Workspace& workspace, SplitPlan plan, Keep keep, std::function<BoundQuery()> second_choice = {});
   ~Execution();
   Execution(const Execution&) = delete;
   Execution& operator=(const Execution&) = delete;
@@ -66,6 +67,7 @@ class Execution {
   SplitOptions options_;
   std::unique_ptr<Attempt> attempt_;
   int restarts_ = 0;
+  bool has_second_choice_ = false;
   bool gave_rows_ = false;
   bool explained_ = false;
 };

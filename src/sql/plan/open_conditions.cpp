@@ -1,5 +1,7 @@
 #include "sql/plan/open_conditions.h"
 
+#include <absl/hash/hash.h>
+
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/optimizer/join_order/relation_statistics_helper.hpp>
 #include <duckdb/parser/expression/bound_expression.hpp>
@@ -85,6 +87,11 @@ void DropEmptyFilter(OperatorPtr& op) {
   scan.projection_ids.clear();
   for (const duckdb::ColumnBinding& binding : bindings) scan.projection_ids.push_back(binding.column_index);
   op = OperatorPtr(std::move(op->children[0]));
+}
+
+void DropNullTerms(OperatorPtr& op) {
+  for (OperatorPtr& child : op->children) DropNullTerms(child);
+  if (std::erase(op->expressions, nullptr) > 0 && op->expressions.empty()) DropEmptyFilter(op);
 }
 
 // The optimiser would carry a constant over from such a key to a larger table, and so prune its files.
@@ -188,10 +195,9 @@ void OpenConditions::LocateUnder(OperatorPtr& op, const Bindings& join_keys) {
 
 OpenConditions::Misfits OpenConditions::Fill(duckdb::ClientContext& connection, const QueryShape& shape,
                                              ParameterValues parameters) {
-  for (const auto& [scan, known] : scans_) {
-    scan->table_filters.filters.clear();
-    for (const auto& [index, filter] : known.own_filters.filters) scan->table_filters.filters[index] = filter->Copy();
-  }
+  Withdraw();
+  fingerprint_ = 0;
+  if (lifted_to_) lifted_to_->expressions.clear();
   duckdb::BoundParameterMap values(parameters);
   const auto binder = duckdb::Binder::CreateBinder(connection);
   binder->parameters = &values;
@@ -215,12 +221,34 @@ OpenConditions::Misfits OpenConditions::Fill(duckdb::ClientContext& connection, 
   return misfits;
 }
 
+void OpenConditions::Withdraw() {
+  for (const auto& [scan, known] : scans_) {
+    scan->table_filters.filters.clear();
+    for (const auto& [index, filter] : known.own_filters.filters) scan->table_filters.filters[index] = filter->Copy();
+  }
+}
+
+void OpenConditions::Apply(const Place& place, duckdb::unique_ptr<duckdb::TableFilter> filter) {
+  if (lifted_to_) {
+    lifted_to_->expressions.push_back(
+        filter->ToExpression(duckdb::BoundReferenceExpression(place.type, place.lifted_position)));
+    if (!AsTableScan(*place.scan)->scan.driving()) return;
+  }
+  const duckdb::ColumnIndex index(place.scan->GetColumnIds()[place.column.column_index].GetPrimaryIndex());
+  place.scan->table_filters.PushFilter(index, std::move(filter));
+}
+
 // Gives a condition the form that the optimiser would.
 bool OpenConditions::Put(duckdb::ClientContext& connection, const Place& place, ExpressionPtr condition) {
   const duckdb::ColumnIndex index(place.scan->GetColumnIds()[place.column.column_index].GetPrimaryIndex());
-  const auto compare = [&](const Expression& column, ExpressionType type, const Expression& constant) {
+  const auto value_of = [&](const Expression& column, const Expression& constant) {
     std::optional<Value> value = IsColumn(column) ? Evaluate(connection, constant, place.type) : std::nullopt;
-    if (value) place.scan->table_filters.PushFilter(index, make_uniq<duckdb::ConstantFilter>(type, std::move(*value)));
+    if (value) fingerprint_ = absl::HashOf(fingerprint_, value->Hash());
+    return value;
+  };
+  const auto compare = [&](const Expression& column, ExpressionType type, const Expression& constant) {
+    std::optional<Value> value = value_of(column, constant);
+    if (value) Apply(place, make_uniq<duckdb::ConstantFilter>(type, std::move(*value)));
     return value.has_value();
   };
   if (condition->GetExpressionType() == ExpressionType::CONJUNCTION_AND) {
@@ -240,16 +268,15 @@ bool OpenConditions::Put(duckdb::ClientContext& connection, const Place& place, 
   duckdb::vector<Value> values;
   auto choices = make_uniq<duckdb::BoundConjunctionExpression>(ExpressionType::CONJUNCTION_OR);
   for (const ExpressionPtr& part : parts | std::views::drop(1)) {
-    std::optional<Value> value = IsColumn(*parts[0]) ? Evaluate(connection, *part, place.type) : std::nullopt;
+    std::optional<Value> value = value_of(*parts[0], *part);
     if (!value) return false;
     values.push_back(*value);
     auto column = make_uniq<BoundColumnRefExpression>(place.scan->GetColumnName(index), place.type, place.column);
     choices->children.push_back(make_uniq<duckdb::BoundComparisonExpression>(
         ExpressionType::COMPARE_EQUAL, std::move(column), make_uniq<BoundConstantExpression>(std::move(*value))));
   }
-  *place.list = std::move(choices);
-  place.scan->table_filters.PushFilter(
-      index, make_uniq<duckdb::OptionalFilter>(make_uniq<duckdb::InFilter>(std::move(values))));
+  if (place.list != nullptr) *place.list = std::move(choices);
+  Apply(place, make_uniq<duckdb::OptionalFilter>(make_uniq<duckdb::InFilter>(std::move(values))));
   return true;
 }
 
@@ -260,6 +287,21 @@ bool OpenConditions::HasListsIn(LogicalOperator& plan) const {
   });
   return std::ranges::all_of(places_,
                              [&](const auto& place) { return std::ranges::contains(terms, place.second.list); });
+}
+
+std::vector<OpenConditions::Column> OpenConditions::Columns() const {
+  std::vector<Column> columns;
+  for (const auto& [number, place] : places_) columns.push_back({place.scan, place.column, place.type});
+  return columns;
+}
+
+void OpenConditions::Lift(OperatorPtr& input, LogicalOperator& filter, const std::vector<size_t>& positions) {
+  lifted_to_ = &filter;
+  for (const auto& [place, position] : std::views::zip(std::views::values(places_), positions)) {
+    place.lifted_position = position;
+    if (place.list != nullptr) std::exchange(place.list, nullptr)->reset();
+  }
+  DropNullTerms(input);
 }
 
 void OpenConditions::ReviseEstimates(duckdb::ClientContext& connection, LogicalOperator& plan) const {

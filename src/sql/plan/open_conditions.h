@@ -27,6 +27,21 @@ class OpenConditions {
   // After the first Fill: corrects the optimiser's guesses at how many rows pass.
   void ReviseEstimates(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan) const;
   bool HasListsIn(duckdb::LogicalOperator& plan) const;
+  // Of the constants that it was last filled with.
+  size_t fingerprint() const { return fingerprint_; }
+
+  struct Column {
+    duckdb::LogicalGet* scan = nullptr;
+    duckdb::ColumnBinding binding;
+    duckdb::LogicalType type;
+  };
+  // One for each condition.
+  std::vector<Column> Columns() const;
+  // From now on Fill puts the conditions in `filter`, which has those columns at `positions`. The driving scan under
+  // `input` gets them too, for pruning, until Withdraw.
+  void Lift(OperatorPtr& input, duckdb::LogicalOperator& filter, const std::vector<size_t>& positions);
+  void Withdraw();
+  bool lifted() const { return lifted_to_ != nullptr; }
 
  private:
   struct Place {
@@ -35,6 +50,7 @@ class OpenConditions {
     duckdb::LogicalGet* scan = nullptr;
     duckdb::ColumnBinding column;
     ExpressionPtr* list = nullptr;  // In the filter above the scan.
+    size_t lifted_position = 0;
   };
   struct Scan {
     duckdb::TableFilterSet own_filters;
@@ -42,11 +58,14 @@ class OpenConditions {
   };
 
   void LocateUnder(OperatorPtr& op, const Bindings& join_keys);
-  static bool Put(duckdb::ClientContext& connection, const Place& place, ExpressionPtr condition);
+  void Apply(const Place& place, duckdb::unique_ptr<duckdb::TableFilter> filter);
+  bool Put(duckdb::ClientContext& connection, const Place& place, ExpressionPtr condition);
   double Revise(duckdb::ClientContext& connection, duckdb::LogicalOperator& op) const;
 
   std::map<size_t, Place> places_;  // By number.
   std::map<duckdb::LogicalGet*, Scan> scans_;
+  duckdb::LogicalOperator* lifted_to_ = nullptr;
+  size_t fingerprint_ = 0;
 };
 
 }  // namespace varve::sql

@@ -167,6 +167,7 @@ class Aggregated : public Rows {
     Evaluator columns(connection, std::move(read));
     while (DataChunk* chunk = input->Next()) table_.Add(columns.Run(*chunk));
     if (op.groups.empty()) table_.AddOnlyGroup();
+    op.SetEstimatedCardinality(table_.size());
   }
 
   DataChunk* Next() override { return table_.Next(); }

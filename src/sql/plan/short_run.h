@@ -8,7 +8,8 @@
 #include "sql/split/stage.h"
 
 // The coordinator's last step for a dashboard merges, filters and sorts a few rows. DuckDB's executor would take many
-// times as long to prepare for that as to do it. This runs such a step from its logical plan, and leaves that as it is.
+// times as long to prepare for that as to do it. This runs such a step from its logical plan, which can run again.
+// An aggregate's estimate becomes the number of groups that it had.
 namespace varve::sql {
 
 // Gives a result's next rows, or null from its end on.

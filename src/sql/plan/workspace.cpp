@@ -31,6 +31,8 @@ std::filesystem::path Created(const std::filesystem::path& folder) {
 std::unique_ptr<duckdb::DBConfig> PlanningConfig(const std::filesystem::path& spill_dir, uint64_t memory_bytes) {
   auto config = embedded::InstanceConfig({.scratch_dir = spill_dir, .memory_bytes = memory_bytes});
   config->options.disabled_optimizers.insert(kPassesToDisable.begin(), kPassesToDisable.end());
+  // The binder asks for this with every comparison, and would parse the default each time.
+  config->options.set_variables["old_implicit_casting"] = duckdb::Value::BOOLEAN(false);
   config->storage_extensions[kDatabaseName] = SnapshotStorage();
   return config;
 }

@@ -17,6 +17,11 @@ using duckdb::LogicalOperator;
 
 using FormPtr = std::shared_ptr<const FragmentForm>;
 
+struct NotedForm {
+  FormPtr form;
+  size_t columns = 0;
+};
+
 // In the same order for a plan and its copy.
 template <typename Visit>
 void ForEachScan(LogicalOperator& root, const Visit& visit) {
@@ -84,8 +89,12 @@ FormPtr FormOf(duckdb::ClientContext& connection, const Fragment& fragment) {
 std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Fragment& fragment, LogicalOperator& root,
                                    std::any& notes) {
   if (fragment.files.empty() || !fragment.inputs.empty() || fragment.gives_result) return std::nullopt;
-  if (!notes.has_value()) notes = FormOf(connection, fragment);
-  FragmentKeys keys{.form = std::any_cast<FormPtr>(notes)};
+  // A plan that becomes a cube gets more columns.
+  const auto* noted = std::any_cast<NotedForm>(&notes);
+  if (noted == nullptr || noted->columns != root.types.size()) {
+    noted = &notes.emplace<NotedForm>(FormOf(connection, fragment), root.types.size());
+  }
+  FragmentKeys keys{.form = noted->form};
   if (!keys.form) return std::nullopt;
 
   std::string joined = keys.form->digest;
@@ -108,6 +117,7 @@ std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Frag
 
   const std::string digest = Sha256(joined);
   keys.whole = digest;
+  keys.has_conditions = !conditions.empty();
   for (const ScanCondition& condition : conditions) keys.whole += condition.digest;
   for (const catalog::pb::DataFile& file : fragment.files) keys.files.push_back(digest + NameOf(file));
   AddUnprovenConditions(conditions, *table, fragment.files, keys.files);

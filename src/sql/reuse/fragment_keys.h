@@ -25,6 +25,7 @@ struct FragmentKeys {
   std::string whole;  // Of the fragment with all its conditions, whatever its files.
   // Of each file's share, without the conditions that hold for all its rows.
   std::vector<std::string> files;
+  bool has_conditions = false;  // On the driving scan.
 };
 
 // Empty unless the fragment is an aggregate of committed rows that would always give the same. Call it on the

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "embedded/instance.h"
+#include "sql/plan/statement_state.h"
 #include "sql/reuse/roll_up.h"
 
 namespace varve::sql {
@@ -20,6 +21,12 @@ constexpr size_t kBatchesWorthRollingUp = 8;
 // One scan's output is kept only if it takes at most this share of the cache.
 constexpr size_t kScansThatFit = 16;
 constexpr size_t kLargePartialBytes = 64 << 10;
+constexpr size_t kBulkyBytes = 256 << 10;
+constexpr Duration kLongestTurn = 300ms;
+constexpr int kMostWaits = 3;
+constexpr std::string_view kBulky = "bulky ";    // Of a form whose partials are large.
+constexpr std::string_view kAsked = "asked ";    // Of a file's key.
+constexpr std::string_view kFutile = "futile ";  // Of a roll-up that hardly shrank.
 constexpr size_t kBytesPerEntry = 256;
 
 using PartialPtr = std::shared_ptr<const Partial>;
@@ -28,6 +35,7 @@ using PartialPtr = std::shared_ptr<const Partial>;
 struct Tier {
   std::string key;
   bool ran_before = false;
+  bool has_mixed_group = false;
   std::vector<PartialPtr> partials;
   std::vector<std::pair<catalog::FileId, uint64_t>> files;
 };
@@ -46,7 +54,15 @@ class PartialStream : public BatchStream {
                 Fragment fragment)
       : cache_(cache), connection_(connection), keys_(std::move(keys)) {
     const std::vector<catalog::pb::DataFile> files = std::exchange(fragment.files, {});
-    const std::vector<size_t> missing = TakeKept(files);
+    std::vector<size_t> missing = TakeKept(files);
+    // Queries with many different constants ask for a cube's files at once.
+    const auto is_large = [&](size_t i) { return TierOf(files[i]) == 0; };
+    for (int waits = 0; !keys_.has_conditions && waits < kMostWaits && std::ranges::any_of(missing, is_large);
+         ++waits) {
+      turn_ = cache_.TakeTurn(keys_.whole, *StatementState::Find(connection_)->context.cancel);
+      if (turn_) break;
+      missing = TakeKept(files);
+    }
     files_reused_ = files.size() - missing.size();
     for (const Tier& tier : tiers_) {
       for (const PartialPtr& partial : tier.partials) kept_batches_.append_range(partial->batches);
@@ -63,10 +79,14 @@ class PartialStream : public BatchStream {
       groups_.at(scan_->last_group()).partial->batches.push_back(*batch);
       scanned_bytes_ += batch->size();
       keeping_ = scanned_bytes_ <= cache_.most_bytes();
-      if (!keeping_) groups_.clear();
+      if (!keeping_) {
+        groups_.clear();
+        cache_.Mark(kBulky, keys_.form->digest);
+      }
     } else {
       keeping_ = false;
       KeepScanned();
+      turn_.reset();
     }
     return batch;
   }
@@ -82,13 +102,14 @@ class PartialStream : public BatchStream {
  private:
   // Files whose batches are not mixed with others'.
   struct Group {
-    std::string key;  // Empty for the one that holds many small files.
+    std::string key;  // Empty for one that holds several.
     size_t tier = 0;
     std::shared_ptr<Partial> partial = std::make_shared<Partial>();
   };
 
   // Returns the positions of the files that are left to scan.
   std::vector<size_t> TakeKept(const std::vector<catalog::pb::DataFile>& files) {
+    tiers_ = {};
     absl::flat_hash_map<std::pair<catalog::FileId, uint64_t>, size_t> uncovered;
     for (size_t i = 0; i < files.size(); ++i) {
       auto& listed = tiers_[TierOf(files[i])].files;
@@ -108,7 +129,7 @@ class PartialStream : public BatchStream {
     std::vector<size_t> missing;
     for (const auto& [file, i] : uncovered) {
       if (PartialPtr partial = cache_.Find(keys_.files[i])) {
-        tiers_[TierOf(files[i])].partials.push_back(std::move(partial));
+        tiers_[TierOf(files[i])].partials.push_back(Condensed(keys_.files[i], std::move(partial)));
       } else {
         missing.push_back(i);
       }
@@ -117,47 +138,74 @@ class PartialStream : public BatchStream {
     return missing;
   }
 
+  // Each thread that scanned a file gave a batch.
+  PartialPtr Condensed(const std::string& key, PartialPtr partial) {
+    if (partial->batches.size() < 2) return partial;
+    std::optional<std::string> rolled = TryRollUp({std::from_range, partial->batches});
+    if (!rolled) return partial;
+    partial = std::make_shared<Partial>(std::vector{std::move(*rolled)});
+    cache_.Keep(key, partial);
+    return partial;
+  }
+
+  // Most constants never come again, so a large partial is only made of a file that has been asked for before.
   void FormGroups(const std::vector<catalog::pb::DataFile>& files, const std::vector<size_t>& missing,
                   Fragment& fragment) {
     const size_t small = std::ranges::count_if(missing, [&](size_t i) { return TierOf(files[i]) == 1; });
-    const auto is_apart = [&](size_t i) { return TierOf(files[i]) == 0 || small <= kMostSmallFilesApart; };
-    for (const size_t i : missing | std::views::filter(is_apart)) {
+    const bool bulky = keys_.has_conditions && cache_.IsMarked(kBulky, keys_.form->digest);
+    std::array<std::vector<size_t>, 2> mixed;
+    for (const size_t i : missing) {
+      const size_t tier = TierOf(files[i]);
+      if (tier == 0 ? bulky && !cache_.Mark(kAsked, keys_.files[i]) : small > kMostSmallFilesApart) {
+        mixed[tier].push_back(i);
+        continue;
+      }
       fragment.files.push_back(files[i]);
       fragment.file_groups.push_back(groups_.size());
-      groups_.push_back({std::move(keys_.files[i]), TierOf(files[i])});
+      groups_.push_back({std::move(keys_.files[i]), tier});
     }
-    if (small <= kMostSmallFilesApart) return;
-    for (const size_t i : missing | std::views::filter(std::not_fn(is_apart))) {
-      fragment.files.push_back(files[i]);
-      fragment.file_groups.push_back(groups_.size());
+    for (size_t tier = 0; tier < mixed.size(); ++tier) {
+      if (mixed[tier].empty()) continue;
+      for (const size_t i : mixed[tier]) {
+        fragment.files.push_back(files[i]);
+        fragment.file_groups.push_back(groups_.size());
+      }
+      groups_.push_back({.tier = tier});
+      tiers_[tier].has_mixed_group = true;
     }
-    groups_.push_back({.tier = 1});
   }
 
   void KeepScanned() {
-    const bool has_mixed_group = !groups_.empty() && groups_.back().key.empty();
     for (const Group& group : groups_) {
+      if (BytesOf(*group.partial) > kBulkyBytes && !group.key.empty()) cache_.Mark(kBulky, keys_.form->digest);
       if (!group.key.empty()) cache_.Keep(group.key, group.partial);
       tiers_[group.tier].partials.push_back(group.partial);
     }
-    RollUpIfDue(tiers_[0], false);
-    RollUpIfDue(tiers_[1], has_mixed_group);
+    if (!tiers_[0].has_mixed_group && !cache_.IsMarked(kFutile, tiers_[0].key)) RollUpIfDue(tiers_[0]);
+    RollUpIfDue(tiers_[1]);
   }
 
-  void RollUpIfDue(Tier& tier, bool has_mixed_group) {
+  void RollUpIfDue(Tier& tier) {
     std::vector<std::string_view> batches;
     size_t bytes = 0;
     for (const PartialPtr& partial : tier.partials) batches.append_range(partial->batches);
     for (const std::string_view batch : batches) bytes += batch.size();
-    if (!has_mixed_group && batches.size() < kBatchesWorthRollingUp) return;
+    if (!tier.has_mixed_group && batches.size() < kBatchesWorthRollingUp) return;
     // Most queries never come again, so the first run only leaves a mark.
-    if (!has_mixed_group && !tier.ran_before) return cache_.Keep(tier.key, std::make_shared<Partial>());
+    if (!tier.has_mixed_group && !tier.ran_before) return cache_.Keep(tier.key, std::make_shared<Partial>());
     if (bytes > kScansThatFit / 2 * cache_.most_bytes()) return;
+    std::optional<std::string> rolled = TryRollUp(batches);
+    if (!rolled) return;
+    if (bytes > kLargePartialBytes && 2 * rolled->size() > bytes) cache_.Mark(kFutile, tier.key);
+    cache_.Keep(tier.key, std::make_shared<Partial>(std::vector{std::move(*rolled)}, std::move(tier.files)));
+  }
+
+  std::optional<std::string> TryRollUp(const std::vector<std::string_view>& batches) {
     try {
-      std::string rolled = embedded::IntoDuckDb([&] { return RollUp(connection_, *keys_.form, batches); });
-      cache_.Keep(tier.key, std::make_shared<Partial>(std::vector{std::move(rolled)}, std::move(tier.files)));
+      return embedded::IntoDuckDb([&] { return RollUp(connection_, *keys_.form, batches); });
     } catch (const Error& error) {
-      if (error.code() != sqlstate::kOutOfMemory) throw;  // The query itself does not need it.
+      if (error.code() != sqlstate::kOutOfMemory) throw;
+      return std::nullopt;  // The query itself does not need it.
     }
   }
 
@@ -169,6 +217,7 @@ class PartialStream : public BatchStream {
   std::vector<std::string_view> kept_batches_;  // Of the tiers' partials.
   size_t next_kept_ = 0;
 
+  std::shared_ptr<void> turn_;
   std::unique_ptr<BatchStream> scan_;
   std::vector<Group> groups_;
   size_t scanned_bytes_ = 0;
@@ -192,11 +241,32 @@ void PartialCache::Keep(const std::string& key, PartialPtr partial) {
   (bytes > kLargePartialBytes || large_.Find(key) ? large_ : small_).Insert(key, std::move(partial), bytes);
 }
 
-bool PartialCache::SeenBefore(const std::string& key) {
-  const std::string mark = "seen " + key;
-  if (small_.Find(mark)) return true;
-  Keep(mark, std::make_shared<Partial>());
+bool PartialCache::IsMarked(std::string_view kind, const std::string& key) {
+  return small_.Find(std::string(kind) + key) != nullptr;
+}
+
+bool PartialCache::Mark(std::string_view kind, const std::string& key) {
+  if (IsMarked(kind, key)) return true;
+  Keep(std::string(kind) + key, std::make_shared<Partial>());
   return false;
+}
+
+std::shared_ptr<void> PartialCache::TakeTurn(const std::string& key, const Cancellation& cancel) {
+  std::unique_lock lock(mutex_);
+  if (const auto other = turns_.find(key); other != turns_.end() && other->second > Now()) {
+    const Instant end = other->second;
+    turn_ended_.wait_until(lock, cancel.token(), end, [&] { return !turns_.contains(key) || turns_.at(key) != end; });
+    cancel.ThrowIfCanceled();
+    return nullptr;
+  }
+  const memory::WorkingFor shared(memory::kNobody);
+  const Instant end = turns_[key] = Now() + kLongestTurn;
+  lock.unlock();
+  return {this, [this, key, end](void*) {
+            const std::lock_guard ending(mutex_);
+            if (const auto own = turns_.find(key); own != turns_.end() && own->second == end) turns_.erase(own);
+            turn_ended_.notify_all();
+          }};
 }
 
 size_t PartialCache::most_bytes() const { return (small_.capacity_bytes() + large_.capacity_bytes()) / kScansThatFit; }

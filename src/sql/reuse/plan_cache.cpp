@@ -8,11 +8,14 @@
 #include <algorithm>
 #include <bit>
 #include <mutex>
+#include <set>
 
 #include "base/metrics.h"
 #include "sql/plan/open_conditions.h"
 #include "sql/plan/pruning.h"
+#include "sql/reuse/cube.h"
 #include "sql/reuse/result_cache.h"
+#include "sql/reuse/reuse.h"
 #include "sql/reuse/table_reads.h"
 #include "sql/split/splitter.h"
 
@@ -25,6 +28,8 @@ using ConditionSet = QueryShape::ConditionSet;
 
 // A plan serves one query at a time.
 constexpr size_t kMostPlansOfAShape = 128;
+// A cube costs more than a query, so it is made for a shape that has come with this many sets of constants.
+constexpr size_t kConstantsWorthACube = 6;
 constexpr size_t kBytesPerShelf = 512;
 constexpr size_t kPlanBytesPerShapeByte = 16;
 // Tables and views change, and with them what can be left open.
@@ -157,6 +162,12 @@ struct PlanCache::Shelf {
     return plan;
   }
 
+  // The most groups that the shape has had, if it may be worth a cube.
+  std::optional<uint64_t> GroupsIfVaried() const {
+    const std::lock_guard lock(mutex);
+    return constants.size() == kConstantsWorthACube && !cube_failed ? std::optional(most_groups) : std::nullopt;
+  }
+
   // What an earlier attempt found.
   bool refused = false;
   ConditionSet closed;
@@ -165,6 +176,9 @@ struct PlanCache::Shelf {
   mutable std::mutex mutex;
   mutable std::vector<std::shared_ptr<KeptPlan>> idle;
   mutable size_t most_idle = 0;
+  mutable std::set<size_t> constants;
+  mutable uint64_t most_groups = 0;
+  mutable std::atomic<bool> cube_failed = false;
 };
 
 // For one statement.
@@ -218,9 +232,19 @@ class PlanCache::Planner {
     had_plan_ = shelf != nullptr;
     if (!shelf) shelf = std::make_shared<Shelf>();
     // The others on the shelf are no better, and are replaced in their turn.
-    if (const auto kept = request_.explained ? nullptr : shelf->Take(); kept && Renew(*kept)) {
+    if (const auto kept = request_.explained ? nullptr : shelf->Take(); kept && Renew(*kept, *shelf)) {
       reused.Add();
-      return std::make_unique<Execution>(workspace_, std::move(kept->plan), Keeper(shelf, kept));
+      if (!kept->conditions.lifted()) {
+        return std::make_unique<Execution>(workspace_, std::move(kept->plan), Keeper(shelf, kept));
+      }
+      static metrics::Counter cubes("cube_queries_total", "Those of them that read a cube");
+      cubes.Add();
+      // A cube also computes the rows that the query excludes, and may fail on those.
+      return std::make_unique<Execution>(workspace_, std::move(kept->plan), Keeper(shelf, kept),
+                                         [shelf, request = request_] {
+                                           shelf->cube_failed = true;
+                                           return request.bind(*request.statement, request.parameters);
+                                         });
     }
     const auto kept = std::make_shared<KeptPlan>();
     const auto keep = [keeper = Keeper(shelf, kept), kept, snapshot = snapshot_,
@@ -263,7 +287,8 @@ class PlanCache::Planner {
   }
 
   // Gives the plan this statement's tables, constants and files. False if it does not hold for them.
-  bool Renew(KeptPlan& kept) {
+  bool Renew(KeptPlan& kept, const Shelf& shelf) {
+    if (kept.conditions.lifted() && shelf.cube_failed) return false;
     if (kept.today && *kept.today != workspace_.Today()) return false;
     const auto tables = snapshot_->Confirm(kept.reads);
     if (!tables) return false;
@@ -276,27 +301,44 @@ class PlanCache::Planner {
       bound[data.slot] = data.table;
       scan.get->estimated_cardinality = scan.estimated_rows;
     }
-    ThrowIfAny(kept.conditions.Fill(workspace_.connection(), *shape_, request_.parameters));
-    PruneScans(kept.plan.stage->plan(), WithSettings({}, state_.context.settings).pruning, std::nullopt);
+    FillAndPrune(kept);
     const auto suits = [](const KeptPlan::Scan& scan) {
       return Suits(scan.planned_rows, RowsInFiles(*AsTableScan(*scan.get)));
     };
     if (!std::ranges::all_of(kept.scans, suits)) return false;
+    const auto groups = kept.conditions.lifted() ? std::nullopt : shelf.GroupsIfVaried();
+    if (groups && Reuse::IsAllowed(state_.context) &&
+        CubePays(workspace_.connection(), kept.plan, kept.conditions, *groups)) {
+      MakeCube(kept.plan, kept.conditions);
+      FillAndPrune(kept);
+    }
     state_.stability.reads_today |= kept.today.has_value();
     state_.tables_read.insert_range(kept.reads.TablesAt(snapshot_->version()));
     return true;
   }
 
+  void FillAndPrune(KeptPlan& kept) {
+    ThrowIfAny(kept.conditions.Fill(workspace_.connection(), *shape_, request_.parameters));
+    for (const KeptPlan::Scan& scan : kept.scans) AsTableScan(*scan.get)->scan.clear_files();
+    PruneScans(kept.plan.stage->plan(), WithSettings({}, state_.context.settings).pruning, std::nullopt);
+    if (kept.conditions.lifted()) kept.conditions.Withdraw();
+  }
+
   Execution::Keep Keeper(std::shared_ptr<const Shelf> shelf, std::shared_ptr<KeptPlan> kept) {
     return [&shelves = shelves_, key = key_, bytes = shape_bytes_, shelf, kept](SplitPlan plan) {
+      const memory::WorkingFor shared(memory::kNobody);
       kept->plan = std::move(plan);
       kept->DropTables();
-      const size_t plan_bytes = kPlanBytesPerShapeByte * bytes + 2 * kept->reads.bytes();
       std::unique_lock lock(shelf->mutex);
+      if (!kept->conditions.lifted()) {
+        if (shelf->constants.size() < kConstantsWorthACube) shelf->constants.insert(kept->conditions.fingerprint());
+        shelf->most_groups = std::max<uint64_t>(shelf->most_groups, MergeOf(kept->plan).estimated_cardinality);
+      }
       if (shelf->idle.size() == kMostPlansOfAShape) return;
       shelf->idle.push_back(kept);
       if (shelf->idle.size() <= shelf->most_idle) return;
       const size_t count = shelf->most_idle = shelf->idle.size();
+      const size_t plan_bytes = kPlanBytesPerShapeByte * bytes + 2 * kept->reads.bytes();
       lock.unlock();
       shelves.Insert(key, shelf, kBytesPerShelf + count * plan_bytes);
     };

@@ -3,6 +3,8 @@
 #include <duckdb/planner/expression/bound_aggregate_expression.hpp>
 #include <duckdb/storage/buffer_manager.hpp>
 
+#include <numeric>
+
 namespace varve::sql {
 namespace {
 
@@ -51,14 +53,23 @@ void GroupTable::AddOnlyGroup() {
 }
 
 DataChunk* GroupTable::Next() {
+  // The table's own Scan would look each group up again.
+  auto& groups = *const_cast<duckdb::PartitionedTupleData&>(table_->GetPartitionedData()).GetPartitions()[0];
   if (!position_) {
-    table_->InitializeScan(position_.emplace());
+    duckdb::vector<duckdb::column_t> columns(keys_.ColumnCount());
+    std::ranges::iota(columns, 0);
+    groups.InitializeScan(position_.emplace(), std::move(columns),
+                          duckdb::TupleDataPinProperties::KEEP_EVERYTHING_PINNED);
     found_keys_.Initialize(allocator_, keys_.GetTypes());
     results_.Initialize(allocator_, result_types_);
   }
-  do {
-    if (!table_->Scan(*position_, found_keys_, results_)) return nullptr;
-  } while (found_keys_.size() == 0);
+  found_keys_.Reset();
+  results_.Reset();
+  if (!groups.Scan(*position_, found_keys_)) return nullptr;
+  results_.SetCardinality(found_keys_);
+  duckdb::RowOperationsState finishing(*table_->GetAggregateAllocator());
+  duckdb::RowOperations::FinalizeStates(finishing, *table_->GetLayoutPtr(), position_->chunk_state.row_locations,
+                                        results_, 0);
   Show(results_, 0, out_, group_count_, result_types_.size());
   Show(found_keys_, 0, out_, 0, group_count_);
   return &out_;

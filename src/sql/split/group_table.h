@@ -18,6 +18,7 @@ class GroupTable {
   void Add(duckdb::DataChunk& rows);
   // Without groups: makes sure of a result, also if there are no rows.
   void AddOnlyGroup();
+  size_t size() const { return table_->Count(); }
   // The groups, and then the calls' results. Valid until the next call; null from the end on.
   duckdb::DataChunk* Next();
 
@@ -29,7 +30,7 @@ class GroupTable {
   Types result_types_;
   std::optional<duckdb::GroupedAggregateHashTable> table_;
 
-  std::optional<duckdb::AggregateHTScanState> position_;
+  std::optional<duckdb::TupleDataScanState> position_;
   duckdb::DataChunk found_keys_;
   duckdb::DataChunk results_;
   duckdb::DataChunk out_;
