@@ -8,7 +8,7 @@
 
 #include "columns/column.h"
 #include "columns/decode.h"
-#include "columns/integer_set.h"
+#include "columns/range_set.h"
 
 namespace varve::columns {
 

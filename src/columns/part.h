@@ -5,7 +5,7 @@
 
 #include "cache/entry_blocks.h"
 #include "columns/column.h"
-#include "columns/integer_set.h"
+#include "columns/range_set.h"
 
 // Some consecutive rows of a row group, so that a selective scan reads no others from the disk.
 namespace varve::columns {

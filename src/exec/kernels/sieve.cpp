@@ -2,8 +2,8 @@
 
 #include <numeric>
 
-#include "columns/integer_set.h"
 #include "columns/integers.h"
+#include "columns/range_set.h"
 
 namespace varve::exec::kernels {
 namespace {

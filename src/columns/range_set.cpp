@@ -1,4 +1,4 @@
-#include "columns/integer_set.h"
+#include "columns/range_set.h"
 
 #include <duckdb/planner/filter/conjunction_filter.hpp>
 #include <duckdb/planner/filter/constant_filter.hpp>
