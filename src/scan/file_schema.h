@@ -34,6 +34,8 @@ class FileSchema {
   // DuckDB's column readers take their allocator and options from this. It has no data to read.
   duckdb::ParquetReader& host() const { return *host_; }
   HotColumns& hot_columns() const { return hot_columns_; }
+  // Those that are hot for readers that take any order.
+  HotColumns& columns_to_reorder() const { return columns_to_reorder_; }
   OrderAdvisor& order_advisor() const { return order_advisor_; }
 
  private:
@@ -41,6 +43,7 @@ class FileSchema {
   std::unordered_map<catalog::ColumnId, FileColumn> columns_;
   size_t leaf_count_ = 0;
   mutable HotColumns hot_columns_;
+  mutable HotColumns columns_to_reorder_;
   mutable OrderAdvisor order_advisor_;
 };
 

@@ -60,7 +60,7 @@ void Reorderer::Reorder(const columns::Unit& unit) try {
   const OrderPtr order = footer ? footer->schema->order_advisor().Advise(footer->order->current()) : nullptr;
   if (!order) return;
   cache::DiskCache& cache = chunks_.cache();
-  ScanRequest request{.columns = footer->schema->hot_columns().List(Now()),
+  ScanRequest request{.columns = footer->schema->columns_to_reorder().List(Now()),
                       .reads = std::make_shared<cache::ReadContext>()};
   const auto is_cached = [&](const catalog::pb::Column& column) {
     return cache.ContainsOnDisk(FormName(ScanColumnsOf({.columns = {column}}).front(), unit, nullptr));

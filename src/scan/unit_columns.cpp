@@ -138,6 +138,8 @@ bool UnitColumns::Accept(size_t position, const cache::ChunkId& id, const FileBy
   const ResidentForms::Key key{row_group_, plan_.columns[position].source->first_leaf, asked.type_hash, IdOf(order)};
   if (form.is_whole) footer_->resident->Remember(key, form, now);
   if (form.reused) footer_->schema->hot_columns().NoteReuse(asked.id, asked.type_text, now);
+  if (form.reused && reorderer_ != nullptr)
+    footer_->schema->columns_to_reorder().NoteReuse(asked.id, asked.type_text, now);
   return true;
 }
 
