@@ -24,6 +24,7 @@ constexpr uint32_t kPartialReadsPerPromotion = 128;
 constexpr uint64_t kSmallEntryBytes = 32 << 10;
 // By then the system has written a new file, before which it cannot drop its pages.
 constexpr Duration kSecondCopyKeptFor = 40s;
+constexpr Duration kTooSmallFor = 1min;
 constexpr size_t kMostSecondCopiesListed = 1 << 16;
 
 bool OneIn(uint32_t count) {
@@ -314,7 +315,10 @@ void DiskCache::ShrinkDisk(uint64_t limit) {
     const std::lock_guard lock(mutex_);
     while (auto evicted = on_disk_.EvictAbove(limit)) victims.push_back(std::move(*evicted));
   }
-  for (const auto& [name, file] : victims) folder_.Remove(name, file);
+  for (const auto& [name, file, heat] : victims) {
+    folder_.Remove(name, file);
+    if (heat.hot()) too_small_until_ = Now() + kTooSmallFor;
+  }
 }
 
 bool DiskCache::Forget(std::string_view name, EntryFile file) {

@@ -89,6 +89,8 @@ class DiskCache {
 
   // Whether an entry of this size is small enough for the disk.
   bool Admits(uint64_t bytes) const { return on_disk_.Admits(bytes); }
+  // Whether the disk has lately had to evict an entry that was still hot.
+  bool IsTooSmall(Instant now) const { return now < too_small_until_.load(); }
   uint64_t disk_bytes() const;
   uint64_t memory_bytes() const;
   uint64_t capacity_bytes() const { return options_.capacity_bytes; }
@@ -122,6 +124,7 @@ class DiskCache {
   const DiskCacheOptions options_;
   const EntryFolder folder_;
   std::atomic<uint64_t> disk_faults_ = 0;
+  std::atomic<Instant> too_small_until_ = Instant();
   std::atomic<double> share_in_page_cache_ = 1;
   DirectReads direct_reads_{options_.memory_bytes / 4};
 

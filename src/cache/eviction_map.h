@@ -28,6 +28,7 @@ class EvictionMap {
   struct Evicted {
     std::string name;
     Value value;
+    Heat heat;
   };
 
   explicit EvictionMap(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
@@ -142,7 +143,7 @@ class EvictionMap {
 
   Evicted Remove(Position entry) {
     index_.erase(entry->name);
-    Evicted evicted{std::move(entry->name), std::move(entry->value)};
+    Evicted evicted{std::move(entry->name), std::move(entry->value), {entry->uses, entry->joined}};
     entry->queue->bytes -= entry->bytes;
     entry->queue->entries.erase(entry);
     return evicted;

@@ -43,6 +43,7 @@ Reorderer::Reorderer(duckdb::DatabaseInstance& database, cache::ChunkReader& chu
 
 void Reorderer::Consider(const Footer& footer, const columns::Unit& unit, const OrderPtr& in_use, Instant now) {
   if (footer.row_groups[unit.row_group].rows < kLeastRowsToReorder || IsOneChunk(unit.file)) return;
+  if (chunks_.cache().IsTooSmall(now)) return;
   const OrderPtr order = footer.schema->order_advisor().Advise(footer.order->current());
   if (!order || order->id == IdOf(in_use) || waiting_ >= kMostWaiting) return;
   if (!footer.order->Try(unit.row_group, *order, now)) return;
@@ -58,8 +59,8 @@ void Reorderer::Consider(const Footer& footer, const columns::Unit& unit, const 
 void Reorderer::Reorder(const columns::Unit& unit) try {
   const std::shared_ptr<const Footer> footer = footers_.Find(unit.file.id());
   const OrderPtr order = footer ? footer->schema->order_advisor().Advise(footer->order->current()) : nullptr;
-  if (!order) return;
   cache::DiskCache& cache = chunks_.cache();
+  if (!order || cache.IsTooSmall(Now())) return;
   ScanRequest request{.columns = footer->schema->columns_to_reorder().List(Now()),
                       .reads = std::make_shared<cache::ReadContext>()};
   const auto is_cached = [&](const catalog::pb::Column& column) {

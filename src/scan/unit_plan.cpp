@@ -75,10 +75,11 @@ bool FindForms(const std::vector<ScanColumn>& columns, const Footer& footer, con
   return found_any;
 }
 
+bool LacksOrder(const ColumnPlan& step) { return step.first_chunk && !step.is_reordered; }
+
 // Reordering a column takes the keys in the file's order.
 void AddKeysIfNeeded(const Footer& footer, const columns::Unit& unit, UnitPlan& plan) {
-  const auto lacks_order = [](const ColumnPlan& step) { return step.first_chunk && !step.is_reordered; };
-  if (!plan.order || std::ranges::none_of(plan.columns, lacks_order)) return;
+  if (!plan.order || std::ranges::none_of(plan.columns, LacksOrder)) return;
   for (const ScanColumn& key : ScanColumnsOf({.columns = plan.order->keys})) {
     const FileColumn* source = footer.schema->Find(key.id);
     if (source == nullptr) continue;
@@ -91,7 +92,10 @@ void ChooseOrder(const std::vector<ScanColumn>& columns, const Footer& footer, c
                  cache::DiskCache& cache, bool any_order, UnitPlan& plan) {
   const auto take = [&](OrderPtr order) {
     plan.order = std::move(order);
-    if (FindForms(columns, footer, unit, cache, plan) || !plan.order) return;
+    const bool found_any = FindForms(columns, footer, unit, cache, plan);
+    if (!plan.order) return;
+    // A form that would soon be evicted again does not repay its reordering.
+    if (found_any && !(std::ranges::any_of(plan.columns, LacksOrder) && cache.IsTooSmall(Now()))) return;
     plan.order = nullptr;
     FindForms(columns, footer, unit, cache, plan);
   };

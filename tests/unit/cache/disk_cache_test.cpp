@@ -305,6 +305,10 @@ TEST_F(DiskCacheTest, ASupersededEntryIsTheFirstToGo) {
   Use(1001);
   EXPECT_FALSE(cache_->Contains(NameOf(50)));
   EXPECT_TRUE(Use(1000));
+  EXPECT_FALSE(cache_->IsTooSmall(Now()));
+  for (int entry = 2000; entry < 2000 + kEntriesThatFit; ++entry) cache_->Adopt(NameOf(entry), ContentOf(entry), {9});
+  EXPECT_TRUE(cache_->IsTooSmall(Now()));
+  EXPECT_FALSE(cache_->IsTooSmall(Now() + 2min));
 }
 
 TEST_F(DiskCacheTest, NeverGivesWrongBytesWhileTheDiskIsRavaged) {
