@@ -10,6 +10,10 @@ namespace varve::exec {
 namespace {
 
 constexpr size_t kRepliesAhead = 4;
+// Small slices cost round trips and not memory, so each lets this many more be asked for, up to the last figure.
+constexpr size_t kSmallReplyBytes = 64 << 10;
+constexpr size_t kMoreForSmallReply = 8;
+constexpr size_t kMostRepliesAhead = 32;
 constexpr size_t kMostOutputsInRequest = 256;
 constexpr Duration kCancelCheckPeriod = 10ms;
 // A leaving worker may be gone a moment before the news of where its outputs went.
@@ -107,6 +111,9 @@ std::optional<std::string> SliceFetcher::Next() {
     errand.first_segment = next.next_segment;
     if (!errand.outputs.empty()) waiting_.push_back(std::move(errand));
     SendMore();
+    const size_t ahead = reply.size() > kSmallReplyBytes ? 0 : under_way_.size() + kMoreForSmallReply;
+    for (; !waiting_.empty() && under_way_.size() < std::min(ahead, kMostRepliesAhead); waiting_.pop_front())
+      Send(std::move(waiting_.front()));
     return reply;
   }
   return std::nullopt;
