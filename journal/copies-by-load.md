@@ -29,6 +29,8 @@ Their price is memory: 1.5 times the hot set here, and 1.13 times on 12 workers,
 second. Only a busy worker's excess is copied, and a worker's copies have a budget. On one machine whose cores are all taken
 they gain nothing: eight workers beside heavy builds served 80, 88 and 74 queries a second, in turns with 89, 88 and 83 with
 `work_stealing = off`, and an earlier pair gave 82 and 107. Standbys and copies were still being made in those runs.
+With cores to spare (six workers, the three shapes of up to a week, 300 Mbit/s) the defaults served 235, 260 and 284 as
+the copies came, in turns with 242, 226 and 214.
 
 ## Details that mattered
 
