@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "catalog/limits.h"
 #include "catalog/pin_registry.h"
+#include "catalog/removed_files.h"
 
 namespace varve::catalog {
 namespace {
@@ -152,6 +153,17 @@ class Bench {
     Commit(operation);
   }
 
+  void RemoveMany(const std::string& what, const auto& is_removed) {
+    PinRegistry registry;
+    registry.Reset(catalog_);
+    const auto snapshot = registry.Pin(registry.slot(), "bench", PinScope::kTablesRead, nullptr);
+    std::vector<LiveFile> files = snapshot->FindTable({.name = "sales"}, snapshot->version())->Prune({});
+    std::erase_if(files, [&](const LiveFile& live) { return !is_removed(&live - files.data()); });
+    pb::Operation operation;
+    NameRemovedFiles(*operation.mutable_rewrite(), files);
+    ReportOnce(what, [&] { Commit(operation); });
+  }
+
   void Repair() {
     const Catalog before = catalog_;
     const Version whole = catalog_.version();
@@ -163,6 +175,8 @@ class Bench {
       removed.set_added_version(2 + next++);
       Commit(operation);
     });
+    RemoveMany("delete an eighth of the files", [&](size_t place) { return place < files_ / 8; });
+    RemoveMany("delete 10 files of each 2,300", [](size_t place) { return place % 2300 < 10; });
     ReportOnce("restore those", [&] { Restore(whole); });
     ReportOnce("restore to 1,000 versions ago", [&] { Restore(whole - 1000); });
     ReportOnce("restore to half the files", [&] { Restore(whole / 2); });

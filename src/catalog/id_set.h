@@ -39,6 +39,7 @@ class IdSet {
 
   bool empty() const { return files_.empty(); }
   uint64_t size() const { return files_.size(); }
+  const std::vector<IdRun>& runs() const { return files_.runs(); }
   FileId front() const { return files_.runs().front().begin; }
   bool Has(FileId file) const { return Covers(IdRun{file, file + 1}) == Match::kAll; }
   // Whether it has all of them, some or none.

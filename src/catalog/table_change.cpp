@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "catalog/limits.h"
+#include "catalog/removed_files.h"
 
 namespace varve::catalog {
 
@@ -27,10 +28,7 @@ void TableChange::Append(const google::protobuf::RepeatedPtrField<pb::NewFile>& 
 
 void TableChange::Rewrite(const pb::Operation::Rewrite& rewrite, Version base_version, Version born,
                           const FindCompaction& find) {
-  std::vector<IndexedFile> named;
-  named.reserve(rewrite.removed_size());
-  for (const auto& file : rewrite.removed()) named.push_back({.id = file.id(), .added = file.added_version()});
-  FileSelection selection = FileSelection::Of(named);
+  FileSelection selection = RemovedFilesOf(rewrite);
   selection.or_after = base_version;
   const uint64_t removed = Remove(selection, rewrite.same_rows() ? nullptr : find);
   const uint64_t added = Add(rewrite.files(), born);
@@ -40,7 +38,7 @@ void TableChange::Rewrite(const pb::Operation::Rewrite& rewrite, Version base_ve
   }
   rows_added += added - carried;
   rows_removed += removed - carried;
-  changes_rows |= !rewrite.same_rows() && !(rewrite.removed().empty() && rewrite.files().empty());
+  changes_rows |= !rewrite.same_rows() && !(selection.ids.empty() && rewrite.files().empty());
 }
 
 void TableChange::Truncate() {

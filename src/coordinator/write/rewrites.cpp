@@ -1,6 +1,7 @@
 #include "coordinator/write/rewrites.h"
 
 #include "base/error.h"
+#include "catalog/removed_files.h"
 #include "coordinator/write/operations.h"
 #include "exec/executor.h"
 
@@ -41,11 +42,7 @@ catalog::pb::Operation RewriteOperation(const catalog::TableDefinition& table, c
                                         const std::vector<catalog::LiveFile>& removed, const NewFiles& added) {
   catalog::pb::Operation operation = NewOperation(table, label);
   operation.mutable_rewrite()->mutable_files()->Assign(added.begin(), added.end());
-  for (const catalog::LiveFile& live : removed) {
-    auto& entry = *operation.mutable_rewrite()->add_removed();
-    entry.set_id(live.file.id());
-    entry.set_added_version(live.added_version);
-  }
+  catalog::NameRemovedFiles(*operation.mutable_rewrite(), removed);
   return operation;
 }
 

@@ -139,7 +139,8 @@ class RacingWriters {
       EXPECT_TRUE(rewrite.same_rows() || last_real_change_ > writer.write.base_version()) << "failed by a compaction";
       return;
     }
-    if (!rewrite.removed().empty() && !std::ranges::contains(before, rewrite.removed(0).id())) ++compactions_undone_;
+    const IdSet removed = RemovedFilesOf(rewrite).ids;
+    if (!removed.empty() && !std::ranges::contains(before, removed.front())) ++compactions_undone_;
     Database next = versions_.back();
     writer.effect(next);
     versions_.push_back(std::move(next));

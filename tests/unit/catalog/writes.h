@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/removed_files.h"
 #include "catalog/snapshot.h"
 #include "support/local_catalog.h"
 
@@ -77,12 +78,9 @@ inline pb::Operation Append(const std::string& table, TableId id, const pb::NewF
 inline pb::Operation Rewrite(const Table& table, const FileIds& removed, const FileIds& added) {
   pb::Operation operation = On(table.definition().name.name, table.definition().id, "UPDATE");
   auto& rewrite = *operation.mutable_rewrite();
-  for (const LiveFile& live : table.Prune({})) {
-    if (!std::ranges::contains(removed, live.file.id())) continue;
-    auto& file = *rewrite.add_removed();
-    file.set_id(live.file.id());
-    file.set_added_version(live.added_version);
-  }
+  std::vector<LiveFile> files = table.Prune({});
+  std::erase_if(files, [&](const LiveFile& live) { return !std::ranges::contains(removed, live.file.id()); });
+  NameRemovedFiles(rewrite, files);
   for (const FileId id : added) *rewrite.add_files() = File(id);
   return operation;
 }
