@@ -54,6 +54,8 @@ struct StatementContext {
   // Both may be empty, and may throw to refuse the statement.
   std::function<void()> before_planning;                  // Not called if a kept result is the answer.
   std::function<void(const ScanCounters&)> count_reused;  // For files that the exchange never hears of.
+  // The least that a worker of the session's warehouse has for joins, groups and sorts. Empty, or 0, if unknown.
+  std::function<uint64_t()> operator_bytes;
 };
 
 // A running query. It keeps its context, and so its pin, until it is destroyed, which may be on any thread.

@@ -122,6 +122,7 @@ struct Node::State {
                                   options.advertised_host)) {
     self.set_warehouse(options.warehouse);
     self.set_threads(options.threads);
+    self.set_operator_bytes(MemoryShares(options.memory_bytes, options.threads).operators);
   }
 
   // The server's calls use the work.

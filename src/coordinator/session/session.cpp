@@ -18,6 +18,15 @@
 namespace varve::coordinator {
 namespace {
 
+uint64_t LeastOperatorBytes(const placement::Roster& roster, const std::string& warehouse) {
+  uint64_t least = 0;
+  for (const placement::pb::Member& member : roster.members) {
+    if (member.warehouse() != warehouse || member.operator_bytes() == 0) continue;
+    least = least == 0 ? member.operator_bytes() : std::min(least, member.operator_bytes());
+  }
+  return least;
+}
+
 using pgwire::Outcome;
 using pgwire::TransactionStatus;
 
@@ -415,7 +424,10 @@ sql::StatementContext Session::Context(const std::shared_ptr<QueryRun>& run) {
               [run, snapshot, warehouse = settings().warehouse()](const sql::ScanCounters& counters) {
                 RequireWarehouse(*snapshot, warehouse);
                 run->CountReused(counters);
-              }};
+              },
+          .operator_bytes = [&cluster = services_.cluster,
+                             warehouse =
+                                 settings().warehouse()] { return LeastOperatorBytes(*cluster.roster(), warehouse); }};
 }
 
 std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const Call& call) {

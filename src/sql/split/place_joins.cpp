@@ -40,7 +40,12 @@ size_t ChooseFirstSide(LogicalOperator& join) {
 }
 
 // What the warehouse's smallest worker keeps of joined tables.
-uint64_t RoomOnWorkers(duckdb::ClientContext&) { return kernels::RoomForLookUps(uint64_t{4} << 30); }
+uint64_t RoomOnWorkers(duckdb::ClientContext& context) {
+  constexpr uint64_t kAssumedBytes = 1 << 30;
+  const auto& ask = StatementState::Find(context)->context.operator_bytes;
+  const uint64_t bytes = ask ? ask() : 0;
+  return kernels::RoomForLookUps(bytes != 0 ? bytes : kAssumedBytes);
+}
 
 // Rows that an outer join fills with NULLs are not where their keys would be.
 Partitioning AfterJoin(JoinType type, Partitioning left, Partitioning right) {

@@ -56,6 +56,7 @@ class FusedTest : public ::testing::Test {
     const Schedule schedule{.workers = 1 + schedule_seed_ % 2, .threads_per_worker = 2, .seed = schedule_seed_};
     sql::StatementContext context = warehouse_.NewContext(std::make_shared<LocalExchange>(*executor_, schedule));
     context.settings = {{sql::kernels::kSetting, fused ? "on" : "off"}, {sql::kTimeZoneSetting, time_zone_}};
+    context.operator_bytes = [this] { return operator_bytes_; };
     if (reuses_) context.settings["result_reuse"] = "on";
     return context;
   }
@@ -93,6 +94,7 @@ class FusedTest : public ::testing::Test {
   std::unique_ptr<exec::Executor> executor_ = warehouse_.NewExecutor();
   uint64_t schedule_seed_ = 0;
   bool reuses_ = false;
+  uint64_t operator_bytes_ = 0;
   std::string time_zone_ = "UTC";
 };
 
@@ -141,6 +143,14 @@ TEST_F(FusedTest, OverflowIsAnErrorOnlyForSelectedRows) {
        }) {
     EXPECT_TRUE(Agree(Run(text, true), Run(text, false).value())) << text;
   }
+}
+
+TEST_F(FusedTest, ASideIsLookedUpOnlyIfItFitsTheWorkers) {
+  engine_ = warehouse_.NewEngine({.repeated_bytes = 1});
+  const std::string text = "SELECT max(name), count(*) FROM f JOIN crowd ON crowd.id = wide";
+  EXPECT_FALSE(Explain(text).contains("Fragment 2"));
+  operator_bytes_ = 100'000;
+  EXPECT_TRUE(Explain(text).contains("Fragment 2"));
 }
 
 TEST_F(FusedTest, ASideThatDoesNotFitInMemoryGoesToTheGeneralPath) {
