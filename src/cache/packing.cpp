@@ -119,7 +119,7 @@ bool Unpack(std::string_view packed, std::span<char> content) {
       packed.copy(content.data(), words * kWord);
     } else {
       const bool in_eights = __builtin_cpu_supports("avx512vbmi") && mask == FillBytes(mask);
-      const size_t done = in_eights ? UnpackEights(packed.data(), words, mask, content.data()) : 0;
+      const size_t done = in_eights ? UnpackEights(&packed.front(), words, mask, content.data()) : 0;
       UnpackBlock(packed.substr(PackedBytes(done, std::popcount(mask))), words - done, mask,
                   content.data() + done * kWord);
     }
