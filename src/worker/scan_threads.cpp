@@ -12,6 +12,9 @@ namespace {
 
 using schedule::Lane;
 
+// Sooner than for a long turn: a stream of runaways would otherwise add up to a large share of a core.
+constexpr Duration kRunawayShortUnit = 3 * schedule::kLongUnit;
+
 Duration CpuTime(std::jthread& thread) {
   clockid_t clock = 0;
   timespec time{};
@@ -45,7 +48,7 @@ void ScanThreads::ReplaceStuck(schedule::ScanQueue& queue) {
     const std::pair place(thread.turn->began, thread.turn->units.size());
     if (std::exchange(thread.place, place) != place) thread.cpu_on_arrival = cpu;
     const Duration stuck = cpu - thread.cpu_on_arrival;
-    const bool runaway = stuck >= schedule::kRunawayUnit;
+    const bool runaway = stuck >= (thread.lane == Lane::kLong ? schedule::kRunawayUnit : kRunawayShortUnit);
     if (stuck < schedule::kLongUnit || (thread.lane == Lane::kLong && !runaway)) continue;
     if (!thread.replaced && threads_.size() < most_) {
       thread.replaced = true;
