@@ -1,64 +1,8 @@
-"""Thirty dashboard queries on ride-hailing trips, without cluster_by or reuse: Varve beside DuckDB's own storage."""
+"""Thirty dashboard queries on ride-hailing trips."""
 
-import argparse
-import os
-import sys
-from datetime import timedelta
-from pathlib import Path
-
-from bench.alone import print_alone
-from bench.contest import Contest
-from bench.dashboards import WINDOW_ENDS
-from bench.peers import DuckDBNative
-from bench.plain_oracle import Oracle
-from bench.second_schema import queries
-from bench.second_schema.trips import LAST_DAY, Trips
-from bench.varve_cluster import Varve, load_missing_tables, new_cluster
-
-RUNS = ["capacity", "alone"]
-
-
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--runs", nargs="*", choices=RUNS, default=RUNS)
-    parser.add_argument("--data", type=Path, default=Path(".deps/bench-data"), help="keeps the generated source files")
-    parser.add_argument("--dir", type=Path, help="keeps the cluster, so that the next run need not load it")
-    parser.add_argument("--rows", type=int, default=50_000_000)
-    parser.add_argument("--data-seed", type=int, default=1)
-    parser.add_argument("--seed", type=int, default=1, help="of the queries")
-    parser.add_argument("--cores", type=int, default=12, help="for Varve or the peer; clients use the others")
-    parser.add_argument("--workers", type=int, default=8)
-    parser.add_argument("--coordinators", type=int, default=2)
-    parser.add_argument("--seconds", type=float, default=25, help="of each closed loop")
-    parser.add_argument("--rounds", type=int, default=3, help="of the closed loop")
-    return parser.parse_args()
-
-
-def main() -> None:
-    options = parse_arguments()
-    sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
-    os.environ["TZ"] = "UTC"  # For the peer's process, as in a session of Varve's.
-    cores = sorted(os.sched_getaffinity(0))[-options.cores :]
-    folder = (options.data / f"trips-{options.rows}-{options.data_seed}").resolve()
-    data = Trips(folder, options.rows, options.data_seed)
-    data.generate()
-    with new_cluster(options.dir, cores, workers=options.workers, coordinators=options.coordinators) as cluster:
-        load_missing_tables(cluster, data.table_files())
-        files, size = cluster.sql("SELECT count(*), sum(bytes) FROM sys.files WHERE table_name = 'trips'")[0]
-        print(f"{data.rows:,} trips in {files} files, {size / 10**9:.2f} GB")
-        if not options.runs:
-            return
-        contest = Contest(cluster, cores, queries.fresh_queries, Oracle(data.native_copy).check)
-        peer, varve = DuckDBNative(data.native_copy), Varve(tuple(cluster.dsns), ("result_reuse = off",))
-        first = LAST_DAY - timedelta(WINDOW_ENDS + max(days for days, _ in queries.SHAPES.values()))
-        cluster.sql(f"SELECT min(hash(COLUMNS(*))) FROM trips WHERE date_key >= {first:%Y%m%d}")
-        for engine in (peer, varve):
-            contest.check(contest.closed_loop(engine, options.seconds / 2, f"warm-up {options.seed}"))
-        if "capacity" in options.runs:
-            contest.capacity([peer, varve], options.rounds, options.seconds, options.seed)
-        if "alone" in options.runs:
-            print_alone(contest, peer, varve, queries.draw_dashboard, options.seed)
-
+from bench import schema_contest
+from bench.second_schema.queries import draw_dashboard
+from bench.second_schema.trips import Trips
 
 if __name__ == "__main__":
-    main()
+    schema_contest.main("trips", Trips, draw_dashboard)

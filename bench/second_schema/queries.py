@@ -1,7 +1,6 @@
 """Thirty dashboard queries over the trips, in the styles of BI tools and of analysts."""
 
 import random
-from collections.abc import Iterator
 from datetime import timedelta
 
 from bench.dashboards import WINDOW_ENDS, Query
@@ -265,10 +264,3 @@ def draw_dashboard(rng: random.Random) -> list[Query]:
         tiles.append(Query(shape, " ".join(sql.split()), first, last))
     rng.shuffle(tiles)
     return tiles
-
-
-def fresh_queries(seed: str) -> Iterator[Query]:
-    """The shapes in equal shares, for a closed loop."""
-    rng = random.Random(seed)
-    while True:
-        yield from draw_dashboard(rng)
