@@ -266,11 +266,14 @@ TEST_F(DiskCacheTest, ReadsPastThePageCacheAreCheckedToo) {
     EXPECT_EQ(cache_->Peek("large").value().bytes, content);
   }
   for (const Damage& damage : kDamages) {
+    cache_->Erase("large");  // Or it might share the read from before the damage.
     cache_->Adopt("large", content, {});
     damage(Files().at(0));
     const auto ticket = cache_->ReadAhead("large", {});
     EXPECT_FALSE(cache_->Peek("large"));
   }
+  Open();  // So that no thread still holds an earlier read.
+  cache_->FitPageCache(0);
   std::vector<DirectReads::Ticket> tickets;
   for (int entry = 0; entry < 10; ++entry) {
     cache_->Adopt(NameOf(entry), content, {});
