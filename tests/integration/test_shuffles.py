@@ -120,6 +120,16 @@ def test_a_write_counts_only_the_last_attempt(loaded, db):
     assert loaded.sql("SELECT count(*) = count(DISTINCT k) FROM groups") == [(True,)]
 
 
+def test_a_write_over_a_union_outlives_a_kill_after_its_first_branch(loaded, db):
+    """The first branch is quick, and the second slow. Each attempt has other groups, so both must come from one."""
+    statement = f"""CREATE TABLE twice AS WITH g AS MATERIALIZED ({GROUPS})
+                    FROM g UNION ALL FROM g WHERE sha256(repeat(n || ' ' || k, 200)) <> ''"""
+    run_disturbed(loaded, db, statement, lambda: loaded.kill("worker-main-1"), when="output_bytes > 1e6")
+    assert last_query(loaded, db, "units_redone > 0") == (True,)
+    assert loaded.sql("SELECT sum(n) // 2, sum(ids) // 2 FROM twice") == TOTALS
+    assert loaded.sql("SELECT count(*) FROM (SELECT k FROM twice GROUP BY k, n, ids HAVING count(*) <> 2)") == [(0,)]
+
+
 def test_changes_read_shuffles(loaded, db):
     db.execute("CREATE TABLE counts AS SELECT hot, count(*) AS n FROM facts WHERE id < 1000 GROUP BY 1")
     db.execute("INSERT INTO counts SELECT -id - 1, count(*) FROM facts WHERE id < 5000 GROUP BY id ORDER BY id")

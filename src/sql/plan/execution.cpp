@@ -197,7 +197,11 @@ void Execution::Start() {
 }
 
 duckdb::unique_ptr<duckdb::DataChunk> Execution::Next() {
-  auto chunk = WithRestarts([&] { return NextOfAttempt(); });
+  auto chunk = WithRestarts([&] {
+    auto next = NextOfAttempt();
+    if (next && !gave_rows_) attempt_->steps.AwaitHeldOutputs();
+    return next;
+  });
   gave_rows_ = true;
   return chunk;
 }

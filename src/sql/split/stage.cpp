@@ -119,6 +119,7 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
     }
   });
   fragment.gives_result = output_ == Output::kResult && driving;
+  branch.is_held = !routed && !fragment.inputs.empty();
   fragment.ordered = output_ == Output::kOrdered;
   encoded.set_routed(routed);
   encoded.set_driven_by_partitions(!driving);
@@ -163,13 +164,29 @@ std::optional<std::string> Stage::NextBatch() {
 
 std::optional<std::string> Stage::NextOfStreams() {
   for (; read_branches_ < branches_.size(); ++read_branches_) {
-    const std::unique_ptr<BatchStream>& stream = branches_[read_branches_].stream;
+    Branch& branch = branches_[read_branches_];
     // Never an empty result: that would be a wrong answer.
-    if (!stream) throw Error(sqlstate::kInternal, "fragment {} was read while it was not running", number_);
-    if (std::optional<std::string> batch = stream->Next()) return batch;
+    if (!branch.stream) throw Error(sqlstate::kInternal, "fragment {} was read while it was not running", number_);
+    branch.is_held = false;
+    std::optional<std::string> batch = branch.first.valid() ? branch.first.get() : branch.stream->Next();
+    if (batch) return batch;
   }
   if (!elapsed_) elapsed_ = Now() - started_;
   return std::nullopt;
+}
+
+void Stage::AwaitHeldOutput() {
+  for (Branch& branch : branches_) {
+    if (!branch.stream || !std::exchange(branch.is_held, false)) continue;
+    std::promise<std::optional<std::string>> first;
+    try {
+      first.set_value(branch.stream->Next());
+    } catch (const Error& error) {
+      if (error.code() == kRestartStatement) throw;
+      first.set_exception(std::current_exception());  // A LIMIT may never come to it.
+    }
+    branch.first = first.get_future();
+  }
 }
 
 ShuffleSize Stage::WaitForSize() {

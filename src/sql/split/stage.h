@@ -2,6 +2,7 @@
 
 #include <any>
 #include <deque>
+#include <future>
 #include <memory>
 #include <optional>
 #include <string>
@@ -46,6 +47,8 @@ class Stage {
   std::optional<std::string> NextBatch();
   // Waits for the whole output, unless it takes more than `bytes`. NextBatch gives all of it either way.
   bool ReadAhead(size_t bytes);
+  // Waits until each branch that reads a shuffle lets its output go. Throws only kRestartStatement.
+  void AwaitHeldOutput();
   // Of shuffled output; an estimate if it does not run.
   ShuffleSize WaitForSize();
   // Stops what still runs.
@@ -62,6 +65,8 @@ class Stage {
     std::unique_ptr<BatchStream> stream;
     std::shared_ptr<Shuffle> shuffle;
     std::optional<ScanCounters> final_counters;
+    bool is_held = false;                           // It reads a shuffle, and nobody has asked for its output yet.
+    std::future<std::optional<std::string>> first;  // What the stream gave or threw for AwaitHeldOutput.
   };
 
   std::optional<std::string> NextOfStreams();

@@ -32,6 +32,12 @@ std::shared_ptr<Stage> Steps::StartStage(OperatorPtr plan, Stage::Output output)
   return stage;
 }
 
+void Steps::AwaitHeldOutputs() {
+  for (const auto& step : steps_) {
+    if (const auto* stage = std::get_if<std::shared_ptr<Stage>>(&step)) (*stage)->AwaitHeldOutput();
+  }
+}
+
 void Steps::Repeat(std::shared_ptr<Stage> stage) {
   steps_.emplace_back(stage);
   stage->Restart(binder_.context, *exchange_);

@@ -36,6 +36,10 @@ class Steps {
   void ShuffleByHash(OperatorPtr& op, const std::vector<const duckdb::Expression*>& keys);
   void Compute(OperatorPtr& op);
 
+  // Call it before the first row leaves: from then on the statement cannot start again, so all that a lost worker
+  // could take back must be complete.
+  void AwaitHeldOutputs();
+
   // For plans that are kept: starts a stage again, and gives it up if there has been no other step.
   void Repeat(std::shared_ptr<Stage> stage);
   bool ReleaseOnlyStage();
