@@ -41,7 +41,8 @@ size_t ResultEncoder::Encode(size_t limit, std::span<const Format> formats, std:
       std::future<Piece> next = std::move(ahead_.front());
       ahead_.pop_front();
       current_ = next.get();
-      out += std::exchange(current_.bytes, {});
+      std::string bytes = std::move(current_.bytes);
+      out.empty() ? out.swap(bytes) : void(out += bytes);
       rows = current_.rows_done;
     }
   }

@@ -117,11 +117,16 @@ class Search : public duckdb::CachingOperatorState {
     const auto* hash_of = duckdb::FlatVector::GetData<uint64_t>(hashes);
     const uint32_t* starts = table.starts.data();
     const uint64_t mask = table.mask;
+    // In two passes, so that no look-up waits for the one before it.
+    for (size_t i = 0; i < listed; ++i) {
+      const uint64_t hash = hash_of[left[i]];
+      seekers_[i] = {left[i], static_cast<uint32_t>(hash >> 32), starts[hash & mask], starts[(hash & mask) + 1]};
+    }
     size_t count = 0;
-    for (const uint32_t row : std::span(left).first(listed)) {
-      const uint32_t* bucket = starts + (hash_of[row] & mask);
-      seekers_[count] = {row, static_cast<uint32_t>(hash_of[row] >> 32), bucket[0], bucket[1]};
-      count += bucket[0] < bucket[1];
+    for (const Seeker seeker : std::span(seekers_).first(listed)) {
+      __builtin_prefetch(table.entries.data() + seeker.next);
+      seekers_[count] = seeker;
+      count += seeker.next < seeker.end;
     }
     seeking_ = count;
     matched.fill(false);

@@ -33,6 +33,7 @@ using duckdb::Vector;
 // Of decoded values. Larger segments make longer slices, but their columns no longer fit a core's cache.
 constexpr size_t kSegmentBytes = 4 << 20;
 constexpr size_t kMostWordsApart = 16;
+constexpr size_t kRowsAhead = 24;
 
 // Aggregates' states are such arrays, and each of their positions has a range of its own.
 bool IsWordArray(const LogicalType& type) {
@@ -195,16 +196,19 @@ class SegmentEncoder {
   std::pair<Rows, size_t> AddLengths(Vector& vector, const Rows& rows, size_t bytes_each, Length length) {
     const duckdb::ValidityMask& valid = FlatVector::Validity(vector);
     std::vector<uint32_t>& lengths = lists_.emplace_back(rows.order.empty() ? 0 : std::ranges::max(rows.order) + 1);
+    const auto measure = [&](uint32_t row) { lengths[row] = valid.RowIsValid(row) ? length(row) : 0; };
+    if (rows.dense) {
+      std::ranges::for_each(std::views::iota(size_t{0}, lengths.size()), measure);
+    } else {
+      std::ranges::for_each(rows.order, measure);
+    }
     auto& starts = *layout_.add_indexes()->mutable_starts();
     const auto& parents = layout_.indexes(static_cast<int>(rows.index)).starts();
     starts.Reserve(parents.size());
     size_t position = 0;
     size_t sum = 0;
     for (const size_t end : parents) {
-      for (; position < end * rows.stride; ++position) {
-        const uint32_t row = rows.order[position];
-        sum += lengths[row] = valid.RowIsValid(row) ? length(row) : 0;
-      }
+      for (; position < end * rows.stride; ++position) sum += lengths[rows.order[position]];
       starts.Add(sum);
     }
     if (sum > INT32_MAX) throw Error(sqlstate::kLimitExceeded, "rows are too large to be shuffled");
@@ -221,7 +225,9 @@ class SegmentEncoder {
     size_ += string_t::INLINE_LENGTH;  // Short strings are copied with their padding, which takes no branch.
     writes_.emplace_back([=, &valid = FlatVector::Validity(vector), order = rows.order](char* data) {
       char* out = data + offset;
-      for (const uint32_t row : order) {
+      for (size_t i = 0; i < order.size(); ++i) {
+        __builtin_prefetch(strings + order[std::min(i + kRowsAhead, order.size() - 1)]);
+        const uint32_t row = order[i];
         if (!valid.RowIsValid(row)) continue;
         const string_t text = strings[row];
         if (text.IsInlined()) {
