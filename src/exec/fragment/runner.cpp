@@ -89,6 +89,13 @@ bool HasSpilled(duckdb::ClientContext& context, const PhysicalOperator& join) {
   return join.GetProgress(context, *join.GetGlobalSourceState(context)).total != 1;
 }
 
+// DuckDB's window cuts its input into as many parts as its estimate calls for, and each part has a high fixed cost.
+void EstimateWindowsByPartition(duckdb::LogicalOperator& plan, int partitions) {
+  sql::ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
+    if (op.type == duckdb::LogicalOperatorType::LOGICAL_WINDOW) op.estimated_cardinality /= std::max(partitions, 1);
+  });
+}
+
 }  // namespace
 
 Runner::Runner(bool may_hold_partitions, const RunnerSetup& setup)
@@ -104,6 +111,7 @@ Runner::Runner(bool may_hold_partitions, const RunnerSetup& setup)
 
   sql::OperatorPtr plan =
       sql::DecodePlan(context, setup.plan, std::bind_front(MakeShuffleLeaf, std::cref(shuffle_reading_)));
+  if (setup.shuffles) EstimateWindowsByPartition(*plan, setup.shuffles->task().partitions_size());
   if (setup.rewrite) setup.rewrite(plan);
   holds_partitions_ =
       may_hold_partitions && setup.plan.fused() && setup.plan.driven_by_partitions() && flat::UseOperators(plan);
