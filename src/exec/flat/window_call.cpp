@@ -93,8 +93,9 @@ class States {
     const size_t count = std::exchange(queued_, 0);
     if (count == 0) return;
     std::vector<Vector> values;
-    for (const Vector* argument : arguments_)
-      values.emplace_back(*argument, duckdb::SelectionVector(rows_.data()), count);
+    values.reserve(arguments_.size());
+    const duckdb::SelectionVector rows(rows_.data());
+    for (const Vector* argument : arguments_) values.emplace_back(*argument, rows, count);
     Vector targets = Pointers(targets_);
     function_.update(values.data(), input_, values.size(), targets, count);
   }
@@ -283,6 +284,7 @@ WindowCall::Result WindowCall::Aggregate(HeldRows& held, const RowOrder& order) 
   const uint32_t empty = state_at.back() + 1;
 
   std::vector<Vector*> arguments;
+  arguments.reserve(arguments_.size());
   for (const size_t column : arguments_) arguments.push_back(&held.column(column));
   const auto states = std::make_unique<States>(call(), empty + 1, std::move(arguments));
   std::vector<uint32_t> sources(count);
