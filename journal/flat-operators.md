@@ -60,8 +60,21 @@ are known only when the client fetches. It was not built. One thread still decod
 
 ## Our build of DuckDB
 
-The 22 queries took 13,765 with the released binary and 11,361 with `-O2` and our patches, one run after the other, so
-its flags were left alone.
+Taking turns on six cores of their own, the 22 queries took 11,989 and 10,219 with the released binary, and 9,747 and
+11,979 with `-O2` and our patches. That shows no difference, so the flags were left alone.
+
+## Where it stood
+
+Elapsed milliseconds on six cores of their own, while the others were overloaded: each query once, after a first run.
+The build also had that day's changes to the cache, the allocator and look-ups, but not those to grouping.
+
+| Sum of | DuckDB 1.5.1, own storage | One worker | Eight workers |
+|---|--:|--:|--:|
+| TPC-H, scale 3 | 3,167 | 1,461 | 2,592 |
+| The eight shapes of `bench.analysts` | 2,485 | 2,170 | 3,442 |
+| Four windows, quantiles and `lag() OVER ()` | 2,750 | 1,290 | 1,840 |
+| `COPY` of 3 million rows as CSV: to `psql`, and DuckDB's to no file | 709 | 762 | 753 |
+| The same, five columns, sorted | 334 | 661 | 872 |
 
 ## Not done
 
