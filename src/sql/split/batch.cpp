@@ -134,7 +134,7 @@ class VectorWriter {
   }
 
   void WriteBytes(std::string_view bytes) {
-    stream_.WriteData(duckdb::const_data_ptr_cast(bytes.data()), bytes.size());
+    stream_.WriteData(duckdb::const_data_ptr_cast(std::to_address(bytes.begin())), bytes.size());
   }
 
   duckdb::MemoryStream& stream_;

@@ -133,7 +133,8 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   }
 
   const Keys keys = WithoutVolatile(GroupsOfEverySet(aggregate));
-  if (!is_little && !keys.empty()) {
+  // A volatile group can route the rows once a first half has computed it.
+  if (!is_little && !(extra_groups ? GroupsOfEverySet(aggregate) : keys).empty()) {
     const bool hardly_shrinks =
         partial_rows >= kTooManyToShrink ||
         (partial_rows >= kMostGroupsForSets && partial_rows * kFewestRowsPerGroup > RowsOf(*child));

@@ -207,6 +207,7 @@ TEST_F(DistributedTest, ShuffledStepsSendTheCoordinatorNoRows) {
            "SELECT id FROM facts WHERE (wide NOT IN (SELECT buyer FROM facts)) IS NULL",
            "SELECT min(id) AS id FROM facts GROUP BY note",
            "SELECT min(id) AS id FROM facts GROUP BY ROLLUP (note, shop)",
+           "SELECT sum(id) AS id FROM facts GROUP BY (random() * 1e6)::INTEGER",
            "SELECT median(id) AS id FROM facts GROUP BY note",
            "SELECT count(DISTINCT note) AS id FROM facts",
            "SELECT DISTINCT id, note FROM facts",
