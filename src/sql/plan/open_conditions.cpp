@@ -291,6 +291,7 @@ bool OpenConditions::HasListsIn(LogicalOperator& plan) const {
 
 std::vector<OpenConditions::Column> OpenConditions::Columns() const {
   std::vector<Column> columns;
+  columns.reserve(places_.size());
   for (const auto& [number, place] : places_) columns.push_back({place.scan, place.column, place.type});
   return columns;
 }
