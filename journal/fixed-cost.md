@@ -42,6 +42,6 @@ result costs 0.17 and 0.09 ms. The coordinator's profile is flat:
 | Splitting and starting | 12% |
 | Parsing | 6% |
 
-A cache of plans could save the 40% of binding, optimising and splitting. It was not built. DuckDB's plans hold their
+A cache of plans could save the 40% of binding, optimising and splitting. It was built [later](kept-plans.md). DuckDB's plans hold their
 constants, so only exact repeats would hit, and with reuse on most of those are answered before planning. Skipping the
 majority read under a lease would save the replicas' share, but would make a stale answer depend on a clock.
