@@ -273,9 +273,10 @@ void ScanService::KeepHeartbeat() {
   });
 }
 
+// Each thread that begins a turn wakes the next, so a short scan ends before it has woken them all.
 void ScanService::WakeThreads() {
-  if (queue_.has_runnable(schedule::Lane::kShort)) work_arrived_.notify_all();
-  if (queue_.has_runnable(schedule::Lane::kLong)) long_work_arrived_.notify_all();
+  if (queue_.has_runnable(schedule::Lane::kShort)) work_arrived_.notify_one();
+  if (queue_.has_runnable(schedule::Lane::kLong)) long_work_arrived_.notify_one();
 }
 
 void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop) {
@@ -291,6 +292,7 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
     if (thread.ended) return;
     if (!arrived.wait(lock, stop, [&] { return (turn = queue_.BeginTurn(lane, Now())) || !dropped_[lane].empty(); }))
       return;
+    WakeThreads();
     auto dropped = std::exchange(dropped_[lane], {});
     const std::vector<columns::Unit> ahead = turn ? queue_.TakePrefetches(*turn) : std::vector<columns::Unit>();
     thread.turn = turn ? &*turn : nullptr;
