@@ -46,10 +46,12 @@ size_t BytesOf(const Column& piece) {
 }
 
 // For no rows it makes one NULL, so that a row without a partner has something to read.
-WholeColumn Join(std::vector<Column> pieces, const duckdb::LogicalType& type, bool wants_dictionary) {
+WholeColumn Join(std::vector<Column> pieces, const duckdb::LogicalType& type, bool wants_dictionary, const Kept& room) {
   std::erase_if(pieces, [](const Column& piece) { return piece.rows == 0; });
   if (pieces.empty()) pieces.push_back(columns::ConstantColumn(duckdb::Value(type), 1));
-  return WholeColumn::Of(pieces, type, wants_dictionary);
+  WholeColumn whole = WholeColumn::Of(pieces, type, wants_dictionary, room.capacity_bytes());
+  room.RequireRoom(whole.bytes());
+  return whole;
 }
 
 // Null if there is no room for it.
@@ -108,6 +110,7 @@ class Dimensions::Loading {
         const bool may_go = relation_.key_columns.size() == 1 && sql::kernels::IsNarrowInteger(relation_.types[column]);
         key.push_back({may_go ? IntegerKey() : ColumnAt(column, false), relation_.types[column]});
       }
+      owner_.tables_.RequireRoom(KeyIndex::BytesToMake(key, rows_));
       return KeyIndex(std::move(key), rows_, AllOf(rows_), true);
     });
   }
@@ -139,8 +142,7 @@ class Dimensions::Loading {
       if (sources[thread]->Start(units[i]) != 0) pieces[i] = sources[thread]->Get(0);
       owner_.tables_.RequireRoom(bytes += BytesOf(pieces[i]));
     });
-    WholeColumn whole = Join(std::move(pieces), relation_.types[column], true);
-    owner_.tables_.RequireRoom(whole.bytes());
+    WholeColumn whole = Join(std::move(pieces), relation_.types[column], true, owner_.tables_);
     VARVE_CHECK(whole.rows == std::max(rows_, 1U));
     return whole;
   }
@@ -241,7 +243,7 @@ IndexedTable Dimensions::Index(const Relation& relation, duckdb::ColumnDataColle
         encoder.Append(chunk.data[0], chunk.size());
       pieces.push_back(*columns::View(encoder.Finish()));
     }
-    table.columns.push_back(tables_.Counted(Join(std::move(pieces), type, false)));
+    table.columns.push_back(tables_.Counted(Join(std::move(pieces), type, false, tables_)));
   }
   table.index = tables_.Counted(KeyIndex(table.KeyOf(relation), table.rows, AllOf(table.rows), false));
   return table;

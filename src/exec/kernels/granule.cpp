@@ -67,19 +67,33 @@ int64_t GranuleOfCall(const duckdb::BoundFunctionExpression& call) {
   return width ? std::gcd(duckdb::IntervalValue::Get(*width).micros % kDay, kDay) : 1;
 }
 
+// If it is the local time of a column of instants, that column. A zone's name with many digits may give seconds.
+const Expression* InstantsOf(const Expression& expression) {
+  if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return nullptr;
+  const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
+  if (call.function.name != "timezone" || call.children.size() != 2) return nullptr;
+  const Expression& column = *call.children[1];
+  const auto zone = ConstantOf(*call.children[0], LogicalTypeId::VARCHAR);
+  const bool fits = zone && sql::kernels::IsSlot(column) && column.return_type.id() == LogicalTypeId::TIMESTAMP_TZ &&
+                    std::ranges::count_if(duckdb::StringValue::Get(*zone), duckdb::StringUtil::CharacterIsDigit) <= 2;
+  return fits ? &column : nullptr;
+}
+
 // 0 if it does not read the column.
 int64_t MicrosOf(const Expression& expression, LogicalTypeId& column_type) {
   int64_t granule = 0;
   duckdb::ExpressionIterator::EnumerateChildren(expression, [&](const Expression& child) {
     int64_t micros = 1;
-    if (!sql::kernels::IsSlot(child)) {
+    const Expression* instants = InstantsOf(child);
+    if (!sql::kernels::IsSlot(child) && instants == nullptr) {
       micros = MicrosOf(child, column_type);
-    } else if (column_type = child.return_type.id(); expression.GetExpressionClass() == ExpressionClass::BOUND_CAST) {
+    } else if (column_type = (instants != nullptr ? *instants : child).return_type.id();
+               expression.GetExpressionClass() == ExpressionClass::BOUND_CAST) {
       micros = expression.return_type.id() == LogicalTypeId::DATE ? kDay : 1;
     } else if (expression.GetExpressionClass() == ExpressionClass::BOUND_FUNCTION) {
       micros = GranuleOfCall(expression.Cast<duckdb::BoundFunctionExpression>());
     }
-    granule = std::gcd(granule, micros);
+    granule = std::gcd(granule, instants != nullptr ? std::gcd(micros, Interval::MICROS_PER_MINUTE) : micros);
   });
   return granule;
 }

@@ -57,8 +57,9 @@ class Kept {
             }};
   }
 
+  size_t capacity_bytes() const { return things_.capacity_bytes(); }
   void RequireRoom(size_t bytes) const {
-    if (bytes > things_.capacity_bytes()) throw Error(sqlstate::kOutOfMemory, "a join's side is too large to index");
+    if (bytes > capacity_bytes()) throw Error(sqlstate::kOutOfMemory, "a join's side is too large to index");
   }
 
  private:

@@ -29,6 +29,12 @@ bool CountsUp(const Column& key) {
 
 }  // namespace
 
+size_t KeyIndex::BytesToMake(std::span<const KeyColumn> key, uint32_t rows) {
+  constexpr size_t kBytesPerHashedRow = 21;
+  return IsDense(key, rows) ? key[0].column->max_code * key[0].column->step * sizeof(int32_t)
+                            : rows * kBytesPerHashedRow;
+}
+
 std::vector<int32_t> KeyIndex::RowsByKey(const Column& key, const RowMask& chosen) {
   std::vector<int32_t> rows;
   rows.reserve(key.max_code * key.step + 2 + simd::kPadding);
@@ -79,7 +85,23 @@ void KeyIndex::IndexDensely(const Column& key, const RowMask& chosen, bool may_r
   rows_by_key_.resize(span_ + 1 + simd::kPadding, -1);
 }
 
+// An optional reference is mostly NULL, so only the other keys are hashed.
+void KeyIndex::FindValid(const Integers& keys, size_t count, Buffer& scratch, int64_t* rows) const {
+  std::array<int64_t, kBatchRows + simd::kPadding> found;
+  int64_t* positions = scratch.get();
+  const size_t valid = simd::ListFlags(keys.nulls, 0, count, positions);
+  simd::LookUp(keys.values, kBatchRows, positions, valid, rows);
+  const Integers values{.values = rows};
+  hashed_->Find(std::array{Keys{.integers = &values}}, valid, found.data());
+  std::fill_n(rows, count, -1);
+  for (size_t i = 0; i < valid; ++i) rows[positions[i]] = found[i];
+}
+
 bool KeyIndex::Find(std::span<const Keys> key, size_t count, Buffer& scratch, int64_t* rows) const {
+  if (hashed_ && key.size() == 1 && key[0].integers != nullptr && key[0].integers->nulls != nullptr) {
+    FindValid(*key[0].integers, count, scratch, rows);
+    return true;
+  }
   bool missing = true;
   if (hashed_) {
     hashed_->Find(key, count, rows);

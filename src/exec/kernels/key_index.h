@@ -15,6 +15,8 @@ class KeyIndex {
   // are distinct integers with few gaps, it is the index of the table with each row at the place of its key.
   KeyIndex(std::vector<KeyColumn> key, uint32_t rows, RowMask chosen, bool may_reorder);
 
+  // Roughly.
+  static size_t BytesToMake(std::span<const KeyColumn> key, uint32_t rows);
   // For each integer from the least of `key` to the greatest, the first chosen row that has it, or -1.
   static std::vector<int32_t> RowsByKey(const columns::Column& key, const RowMask& chosen);
 
@@ -41,6 +43,7 @@ class KeyIndex {
   size_t bytes() const;
 
  private:
+  void FindValid(const Integers& keys, size_t count, Buffer& scratch, int64_t* rows) const;
   void IndexDensely(const columns::Column& key, const RowMask& chosen, bool may_reorder);
 
   const uint64_t serial_;

@@ -6,15 +6,38 @@ namespace {
 using sql::kernels::Slot;
 
 constexpr uint64_t kEntriesPerRow = 4;
+constexpr int64_t kMaxAncestorRows = 1 << 16;  // Each run starts afresh.
+
+std::optional<Slot> KeySlotOf(const Scan& scan, uint32_t relation) {
+  const std::vector<sql::ExpressionPtr>& key = scan.pipeline.relations[relation].probe_keys;
+  if (key.size() != 1 || !sql::kernels::IsSlot(*key[0]) || Slot::Of(*key[0]).column == Slot::kMark) return std::nullopt;
+  return Slot::Of(*key[0]);
+}
 
 }  // namespace
 
+// The first table of a chain of joins. Its row decides the partner, so the chain is followed once for each.
+struct Partners::Ancestor {
+  Ancestor(const Scan& scan, uint32_t first) : relation(first), misses(scan, false) {}
+
+  const uint32_t relation;
+  Memo partners{1};
+  Terms misses;
+  Batch missed;
+};
+
 Partners::Partners(Terms& terms, uint32_t relation) : terms_(terms), relation_(relation) {
-  if (relation == terms.scan().relation || probe_keys().size() != 1) return;
-  const duckdb::Expression& key = *probe_keys()[0];
-  if (sql::kernels::IsSlot(key) && Slot::Of(key).column != Slot::kMark) key_slot_ = Slot::Of(key);
-  if (!side().table().index->is_dense()) memo_.emplace(terms, key, kEntriesPerRow);
+  const Scan& scan = terms.scan();
+  if (relation == scan.relation || probe_keys().size() != 1) return;
+  key_slot_ = KeySlotOf(scan, relation);
+  if (!side().table().index->is_dense()) memo_.emplace(terms, *probe_keys()[0], kEntriesPerRow);
+  uint32_t first = relation;
+  for (auto slot = key_slot_; slot && slot->relation != scan.relation; slot = KeySlotOf(scan, first))
+    first = slot->relation;
+  if (first != relation && terms.memoizes()) ancestor_ = std::make_unique<Ancestor>(scan, first);
 }
+
+Partners::~Partners() = default;
 
 const Integers& Partners::Get(const Batch& batch) {
   if (stamp_ == batch.stamp) return rows_;
@@ -23,7 +46,7 @@ const Integers& Partners::Get(const Batch& batch) {
     rows_ = {carried->numbers.get(), nullptr, 0, terms_.scan().rows - 1, batch.ascends};
   } else if (carried != batch.rows.end()) {
     SetRows(carried->numbers.get(), true, batch);
-  } else if (!ByDistance(batch) && !ByEntries(batch) && !ByMemo(batch)) {
+  } else if (!ByDistance(batch) && !ByAncestor(batch) && !ByEntries(batch) && !ByMemo(batch)) {
     SetRows(found_.get(), Find(terms_, batch, found_.get()), batch);
   }
   stamp_ = batch.stamp;
@@ -37,6 +60,24 @@ bool Partners::ByDistance(const Batch& batch) {
   if (key.encoding != columns::Encoding::kOffsets) return false;
   SetRows(ReadDistances(key, index.first_key(), terms_.RowsOf(key_slot_->relation, batch), batch.size, found_), false,
           batch);
+  return true;
+}
+
+bool Partners::ByAncestor(const Batch& batch) {
+  // A row that has been repeated may have another partner on the way.
+  if (!ancestor_ || batch.rows.size() != 1 || batch.rows[0].relation != terms_.scan().relation) return false;
+  const Integers& from = terms_.RowsOf(ancestor_->relation, batch);
+  if (from.max >= kMaxAncestorRows || !ancestor_->partners.Accepts(from.min, from.max, batch.size)) return false;
+  // It remembers no negative number. A join that matches NULLs asks both before and after its rows are chosen.
+  const int64_t shift = IsMatched(batch) && !terms_.scan().pipeline.relations[relation_].matches_nulls ? 0 : 1;
+  const int64_t* found = ancestor_->partners.Get({from, static_cast<uint64_t>(shift)}, batch.size,
+                                                 [&](const int64_t* positions, size_t count, int64_t* results) {
+                                                   ancestor_->missed.Take(batch, positions, count);
+                                                   Find(ancestor_->misses, ancestor_->missed, results);
+                                                   simd::Scale(results, 1, shift, count, results);
+                                                 });
+  if (shift != 0) simd::Scale(found, 1, -shift, batch.size, found_.get());
+  SetRows(shift != 0 ? found_.get() : found, true, batch);
   return true;
 }
 

@@ -11,11 +11,14 @@ namespace varve::exec::kernels {
 class Partners {
  public:
   Partners(Terms& terms, uint32_t relation);
+  ~Partners();
 
   // As Terms::RowsOf.
   const Integers& Get(const Batch& batch);
 
  private:
+  struct Ancestor;
+
   const JoinSide& side() const { return *terms_.scan().sides[relation_]; }
   const std::vector<sql::ExpressionPtr>& probe_keys() const {
     return terms_.scan().pipeline.relations[relation_].probe_keys;
@@ -24,6 +27,7 @@ class Partners {
 
   // The ways to do it, fastest first. Each says whether it could.
   bool ByDistance(const Batch& batch);
+  bool ByAncestor(const Batch& batch);
   bool ByEntries(const Batch& batch);
   bool ByMemo(const Batch& batch);
   // As JoinSide::Find.
@@ -35,6 +39,7 @@ class Partners {
   std::optional<sql::kernels::Slot> key_slot_;  // If the key is one column.
   std::shared_ptr<const EntryRows> entries_;
   uint64_t entries_unit_ = 0;
+  std::unique_ptr<Ancestor> ancestor_;
   std::optional<ColumnMemo> memo_;
   std::vector<Keys> key_;
   Buffer found_, scratch_;

@@ -141,13 +141,22 @@ std::optional<CodeChoice> Sieve::ChooseEntries(const Column& column, size_t rows
   return choice;
 }
 
+bool Sieve::KeepKeyed(const Column& column, RowMask& mask, size_t& rows) const {
+  if (step_.kind == Step::Kind::kMatch && !inverts_ && column.nulls != 0 &&
+      sql::kernels::IsSlot(*scan_.pipeline.relations[step_.relation].probe_keys[0])) {
+    mask.KeepValid(column);
+    rows = mask.Count();
+  }
+  return false;
+}
+
 bool Sieve::Apply(RowMask& mask, size_t& rows) {
   if (KeepCountingKeys(mask)) {
     rows = mask.Count();
     return true;
   }
   const Column& column = scan_.column(column_);
-  if (!column.has_codes()) return false;
+  if (!column.has_codes()) return KeepKeyed(column, mask, rows);
   std::optional<CodeChoice> choice;
   if (values_ != nullptr && column.encoding == Encoding::kOffsets) choice = ChooseValues(*values_, column);
   if (choice && choice->test) AddFlags(column, rows, *choice->test);
@@ -164,7 +173,7 @@ bool Sieve::Apply(RowMask& mask, size_t& rows) {
     mask.Remove(matching_);
   } else {
     if (tabulates) choice = Tabulate(column, rows);
-    if (!choice) return false;
+    if (!choice) return KeepKeyed(column, mask, rows);
     const IndexedTable* table = scan_.table;
     const bool has_index =
         table != nullptr && table->value_index && choice->test && ValueIndex::Suits(column, *choice->test);

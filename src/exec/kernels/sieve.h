@@ -21,7 +21,7 @@ class Sieve {
 
   Sieve(const Scan& scan, const sql::kernels::Step& step, uint32_t column);
 
-  // `rows` counts the mask's bits, before and after. False, with no change, if the step must run on rows instead.
+  // `rows` counts the mask's bits, before and after. False if the step must still run on rows.
   bool Apply(RowMask& mask, size_t& rows);
 
   const sql::kernels::Step& step() const { return step_; }
@@ -34,6 +34,8 @@ class Sieve {
   void FindValues();
   // For a range of a joined table's keys that count up. Says whether the step was one.
   bool KeepCountingKeys(RowMask& mask) const;
+  // For a match that must run on rows: removes those without a key. Always false.
+  bool KeepKeyed(const columns::Column& column, RowMask& mask, size_t& rows) const;
   // Speeds up a test that was made from `values_`.
   void AddFlags(const columns::Column& column, size_t rows, simd::CodeTest& test);
   // The entries of a dictionary that have a partner, if their rows in the joined table are known.

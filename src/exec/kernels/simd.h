@@ -73,8 +73,8 @@ void GatherAnywhere(Codes codes, size_t size, int64_t base, uint64_t step, const
 // The same for a code a run. The rows ascend, and `run` is not past the run of the first.
 void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base, uint64_t step, const int64_t* rows,
                 size_t count, int64_t* out);
-// out = whether bit `rows` is clear. A further word of `bits` is readable.
-void GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, int64_t* out);
+// out = whether bit `rows` is clear. A further word of `bits` is readable. Says whether any is.
+bool GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, int64_t* out);
 // out = table[keys - first], where the keys lie in the table, which is padded too. Says whether any result is negative.
 bool LookUp(const int32_t* table, size_t size, int64_t first, const int64_t* keys, size_t count, int64_t* out);
 void LookUp(const int64_t* table, size_t size, const int64_t* keys, size_t count, int64_t* out);

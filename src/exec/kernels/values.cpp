@@ -70,8 +70,8 @@ void ReadPlain(const Column& column, const int64_t* rows, size_t count, Vector& 
 }  // namespace
 
 const int64_t* ReadNulls(const Column& column, const Integers& rows, size_t count, Buffer& room) {
-  if (column.validity == nullptr) return rows.nulls;
-  simd::GatherClearBits(column.validity, rows.values, count, room.get());
+  if (column.validity == nullptr || !simd::GatherClearBits(column.validity, rows.values, count, room.get()))
+    return rows.nulls;
   return Either(room.get(), rows.nulls, count, room);
 }
 

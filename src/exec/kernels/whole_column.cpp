@@ -68,7 +68,7 @@ void WholeColumn::NewStrings(uint32_t count, const auto& text_of) {
     starts[begin / kBlockRows + 1] = bytes;
   });
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
-  if (starts.back() > UINT32_MAX) throw Error(sqlstate::kOutOfMemory, "a joined column has over 4 GB of text");
+  if (starts.back() > max_text_bytes_) throw Error(sqlstate::kOutOfMemory, "a join's side has too much text");
   offsets_ = NewLargeArray<uint32_t>(size_t{count} + 1);
   text_ = NewLargeArray<char>(starts.back());
   offsets_[0] = 0;
@@ -180,8 +180,10 @@ void WholeColumn::JoinValues(std::span<const Column> pieces, const duckdb::Logic
   });
 }
 
-WholeColumn WholeColumn::Of(std::span<const Column> pieces, const duckdb::LogicalType& type, bool wants_dictionary) {
+WholeColumn WholeColumn::Of(std::span<const Column> pieces, const duckdb::LogicalType& type, bool wants_dictionary,
+                            size_t max_text_bytes) {
   WholeColumn whole;
+  whole.max_text_bytes_ = std::min<size_t>(max_text_bytes, UINT32_MAX);
   for (const Column& piece : pieces) {
     whole.rows += piece.rows;
     whole.nulls += piece.nulls;
@@ -224,7 +226,9 @@ WholeColumn WholeColumn::Reordered(std::span<const int32_t> sources) const {
     whole.nulls = whole.rows - simd::CountBits(words, whole.rows / 64 + 1);
     whole.validity = whole.nulls != 0 ? words : nullptr;
   }
-  if (!has_codes() && text_) whole.NewStrings(whole.rows, [&](size_t row) { return strings[source_of(row)]; });
+  if (!has_codes() && text_)
+    whole.NewStrings(whole.rows,
+                     [&](size_t row) { return sources[row] >= 0 ? strings[sources[row]] : std::string_view(); });
   if (width == 0) return whole;
   whole.NewData(width);
   const auto gather = [&]<typename Item>(Item) {

@@ -12,11 +12,12 @@ namespace varve::exec::kernels {
 // A column of a whole table, for reading rows in any order: it has no runs and no zones. Made on several threads.
 class WholeColumn : public columns::Column {
  public:
-  // The pieces, which are not empty, one after another.
-  static WholeColumn Of(std::span<const Column> pieces, const duckdb::LogicalType& type, bool wants_dictionary);
+  // The pieces, which are not empty, one after another. Throws 53200 for more than `max_text_bytes` of text.
+  static WholeColumn Of(std::span<const Column> pieces, const duckdb::LogicalType& type, bool wants_dictionary,
+                        size_t max_text_bytes);
   // The integers from `first` on.
   static WholeColumn Counting(int64_t first, uint32_t rows);
-  // Its rows at `sources`. Where that is -1, any row.
+  // Its rows at `sources`. Where that is -1, a value that must not be used.
   WholeColumn Reordered(std::span<const int32_t> sources) const;
 
   size_t bytes() const;
@@ -34,6 +35,7 @@ class WholeColumn : public columns::Column {
   // `recode(piece)` gives the function from its codes, or its rows if it has none, to the new codes.
   void JoinCodes(std::span<const Column> pieces, const auto& recode);
 
+  size_t max_text_bytes_ = 0;
   std::shared_ptr<char[]> data_;
   std::shared_ptr<uint64_t[]> validity_;
   std::shared_ptr<uint32_t[]> offsets_;

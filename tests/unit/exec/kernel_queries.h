@@ -185,10 +185,11 @@ class FusedQueries {
       case 3:
         return Text();
       case 4:
-        return duckdb::StringUtil::Replace(OneOf({"date_trunc('hour', $)", "date_trunc('week', $)", "$::DATE",
-                                                  "minute($)", "dayofweek($)", "second($)", "strftime($, '%m-%-d %H')",
-                                                  "time_bucket(INTERVAL 7 MINUTE, $)", "hour($) * 100 + day($)"}),
-                                           "$", OneOf({"f.old", "f.stamp", "f.zoned"}));
+        return duckdb::StringUtil::Replace(
+            OneOf({"date_trunc('hour', $)", "date_trunc('week', $)", "$::DATE", "minute($)", "dayofweek($)",
+                   "second($)", "strftime($, '%m-%-d %H')", "time_bucket(INTERVAL 7 MINUTE, $)",
+                   "hour($) * 100 + day($)"}),
+            "$", OneOf({"f.old", "f.stamp", "f.zoned", "(f.zoned AT TIME ZONE 'Europe/Lisbon')"}));
       case 5:
         return OneOf({"f.day", "f.flag", "upper(" + Text() + ")", Text() + " || " + Text(),
                       "CASE WHEN " + Condition(1) + " THEN 'yes' WHEN " + Condition(0) + " THEN 'no' END"});

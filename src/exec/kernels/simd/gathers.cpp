@@ -136,7 +136,14 @@ void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base,
   });
 }
 
-void GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, int64_t* out) {
+HWY_INLINE hn::Vec<Wide> BitsOfAny(const int64_t* values, size_t count) {
+  auto bits = hn::Zero(kWide);
+  size_t i = 0;
+  for (; i + kLanes <= count; i += kLanes) bits = hn::Or(bits, hn::LoadU(kWide, values + i));
+  return hn::Or(bits, hn::LoadN(kWide, values + i, count - i));
+}
+
+bool GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, int64_t* out) {
   const hn::RebindToUnsigned<Wide> naturals;
   const auto read = [&](uint64_t row) { return static_cast<int64_t>(~bits[row / kWordBits] >> (row % kWordBits) & 1); };
   size_t i = 0;
@@ -155,6 +162,7 @@ void GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, in
     }
   }
   for (; i < count; ++i) out[i] = read(rows[i]);
+  return !hn::AllTrue(kWide, hn::Eq(BitsOfAny(out, count), hn::Zero(kWide)));
 }
 
 // For a table of up to two vectors.
@@ -176,11 +184,7 @@ bool LookUpNarrow(const int32_t* table, size_t size, int64_t first, const int64_
     const uintptr_t origin = std::bit_cast<uintptr_t>(table) - static_cast<uintptr_t>(first) * sizeof(int32_t);
     GatherFrom(std::bit_cast<const int32_t*>(origin), 0, keys, count, out);
   }
-  auto signs = hn::Zero(kWide);
-  size_t i = 0;
-  for (; i + kLanes <= count; i += kLanes) signs = hn::Or(signs, hn::LoadU(kWide, out + i));
-  signs = hn::Or(signs, hn::LoadN(kWide, out + i, count - i));
-  return !hn::AllFalse(kWide, hn::IsNegative(signs));
+  return !hn::AllFalse(kWide, hn::IsNegative(BitsOfAny(out, count)));
 }
 
 void LookUpWide(const int64_t* table, size_t size, const int64_t* keys, size_t count, int64_t* out) {
@@ -217,8 +221,8 @@ void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base,
                 size_t count, int64_t* out) {
   HWY_DYNAMIC_DISPATCH(GatherRuns)(codes, run_ends, run, base, step, rows, count, out);
 }
-void GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, int64_t* out) {
-  HWY_DYNAMIC_DISPATCH(GatherClearBits)(bits, rows, count, out);
+bool GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, int64_t* out) {
+  return HWY_DYNAMIC_DISPATCH(GatherClearBits)(bits, rows, count, out);
 }
 bool LookUp(const int32_t* table, size_t size, int64_t first, const int64_t* keys, size_t count, int64_t* out) {
   return HWY_DYNAMIC_DISPATCH(LookUpNarrow)(table, size, first, keys, count, out);
