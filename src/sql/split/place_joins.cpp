@@ -62,7 +62,7 @@ Distribution Placer::PlaceJoin(LogicalOperator& join) {
     return PlaceOnCoordinator(join);
   if (const std::optional<size_t> side = FindRepeatedSide(join)) {
     PruneByRepeatedSide(join, *side);
-    if (const Distribution driving = PlaceChild(join, 1 - *side)) {
+    if (Distribution driving = PlaceChild(join, 1 - *side)) {
       // The other side may have turned out to need a shuffle, after which nothing is looked up.
       const bool is_large = EstimateWork(*join.children[*side]) >= options_.repeated_bytes;
       if (is_large && IsSelfContained(join) && !IsLookUp(context_, join, *side))
