@@ -26,7 +26,7 @@ struct ScanQueue::Scan {
   bool dropped = false;
   size_t turns = 0;
   size_t stuck_turns = 0;
-  size_t most_stuck_turns = 0;
+  size_t threads = 0;
   uint64_t output_bytes = 0;
   uint64_t kept_bytes = 0;
   uint32_t open_units = 0;
@@ -50,7 +50,11 @@ struct ScanQueue::Scan {
     progress.set_wait_us(unstarted.empty() ? 0 : wait.count());
     progress.set_has_begun(units_started > 0 || turns > 0);
   }
-  bool runnable() const { return !unstarted.empty() && credit_bytes > 0 && stuck_turns < most_stuck_turns; }
+  bool runnable() const {
+    // One that has changed lanes still has turns in the other, and must not hold the threads and output of both.
+    const bool changed_lanes = stuck_turns > 0 || output_bytes >= kLongOutputBytes;
+    return !unstarted.empty() && credit_bytes > 0 && (!changed_lanes || turns < threads);
+  }
   // The scan with the earliest goes next.
   Instant due() const { return last_served + std::min(service, kLongestSetback) + turns * kLongestSlice; }
 
@@ -117,7 +121,7 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
                                               .attachment = effects_.Attach(assign),
                                               .credit_bytes = static_cast<int64_t>(assign.window_bytes()),
                                               .lane = assign.is_long() ? Lane::kLong : Lane::kShort,
-                                              .most_stuck_turns = threads_,
+                                              .threads = threads_,
                                               .last_served = now});
   }
   if (!scans_.contains(key)) return;

@@ -154,7 +154,7 @@ def test_a_paused_join_goes_on_where_it_stopped(cluster):
 
 
 def test_too_many_unread_results_end_some_of_them_and_nothing_else(make_cluster):
-    cluster = make_cluster(workers=1, worker_threads=2, coordinator_memory="1GB")
+    cluster = make_cluster(workers=1, worker_threads=2, coordinator_memory="2GB")  # A quarter is for results.
     make_numbers(cluster)
     with contextlib.ExitStack() as stack:
         readers = [stack.enter_context(cluster.connect()) for _ in range(30)]

@@ -10,7 +10,7 @@ from tools.local_cluster import wait_until
 
 CLUSTER_OPTIONS = {"workers": 3, "coordinators": 2}
 ROWS = 2_000_000
-ENDLESS = "SELECT count(*) FROM numbers WHERE list_sum(range(n % 7 + 200000)) < 0"
+ENDLESS = "SELECT count(*) FROM numbers WHERE list_sum(list_transform(range(n % 7 + 2000), x -> hash(x) % 7)) < 0"
 
 
 @pytest.fixture(scope="module", autouse=True)
