@@ -49,8 +49,8 @@ rates nearly meaningless. Old and new alternated; the new build also had other w
 
 | Coordinator's CPU for a query, ms | Before | After |
 |---|--:|--:|
-| One coordinator | 4.04, 3.69 | 1.25, 1.74, 1.19 |
-| Four | 3.43, 3.84 | 1.93, 1.94, 1.55 |
+| One coordinator | 4.04, 3.69, 2.73 | 1.25, 1.74, 1.19 |
+| Four | 3.43, 3.84, 3.36 | 1.93, 1.94, 1.55 |
 | One, with 4 clients, only this change | 4.31, 5.73 | 2.72, 2.75 |
 
 **The target of 1 ms was not met**, and four coordinators served only 1.6 to 2.0 times as much as one, with clients and the
