@@ -24,7 +24,6 @@ CUSTOMERS = 10_000
 # Those with few groups, so that the cost is the fixed one.
 SHAPES = ["hourly_revenue", "region_by_channel", "store_trend", "margin_by_category", "top_brands", "campaign_media"]
 CLIENTS_PER_PROCESS = 16
-MEMORY = {"worker_memory": "1GB", "coordinator_memory": "1GB"}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -93,7 +92,9 @@ def main() -> None:
     data = shop.Shop((options.data / "shop-fixed-cost").resolve(), ROWS_A_FILE * shop.DAYS, CUSTOMERS, seed=1)
     data.generate()
     most, cores = max(options.coordinators), sorted(os.sched_getaffinity(0), reverse=True)
-    with Cluster(options.dir, port=0, workers=options.workers, coordinators=most, **MEMORY) as cluster:
+    with Cluster(
+        options.dir, port=0, workers=options.workers, coordinators=most, worker_memory="1GB", coordinator_memory="1GB"
+    ) as cluster:
         load(cluster, data)
         for process in [*cluster.processes(), psutil.Process()]:
             pin(process, cores[most:])
