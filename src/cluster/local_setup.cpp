@@ -51,8 +51,9 @@ void LocalSetup::ChooseStore(const UpRequest& request) {
   if (config_.store_endpoint.empty()) throw Error(sqlstate::kInvalidParameter, "--store needs --store-endpoint");
   store::S3Options options = config_.StoreOptions();
   const fs::path saved_keys = saved_ ? SecretFiles(site_).store_keys : fs::path();
-  options.credentials = ReadStoreKeys(StoreKeysFromEnvironment() ? fs::path() : saved_keys);
-  if (!saved_ || !SameKeys(options.credentials, ReadStoreKeys(saved_keys))) new_keys_ = options.credentials;
+  const std::optional<store::Credentials> given = StoreKeysFromEnvironment();
+  options.credentials = given ? *given : ReadStoreKeys(saved_keys);
+  if (given && (!saved_ || !SameKeys(*given, ReadStoreKeys(saved_keys)))) new_keys_ = given;
   // Nodes would wait for an unusable store for ever.
   options.give_up_after = kStoreCheckLimit;
   store::OpenS3(options)->List("", "", 1);
@@ -83,7 +84,8 @@ void LocalSetup::Save() const {
   for (const fs::path& file : {secrets.cluster_secret, secrets.admin_password}) {
     if (!fs::exists(file)) ReplaceFile(file, NewSecret() + "\n");
   }
-  if (new_keys_) WriteStoreKeys(secrets.store_keys, *new_keys_);
+  const bool has_role = !config_.uses_standin() && WriteStoreRole(secrets.store_keys);
+  if (new_keys_ && !has_role) WriteStoreKeys(secrets.store_keys, *new_keys_);
   config_.Save(site_);
 }
 

@@ -12,6 +12,7 @@
 #include "base/crypto.h"
 #include "base/error.h"
 #include "base/files.h"
+#include "store/role_keys.h"
 
 namespace varve::cluster {
 namespace {
@@ -24,16 +25,76 @@ constexpr Duration kKeysReadPeriod = 1s;
 constexpr const char* kAccessKey = "AWS_ACCESS_KEY_ID";
 constexpr const char* kSecretKey = "AWS_SECRET_ACCESS_KEY";
 constexpr const char* kSessionToken = "AWS_SESSION_TOKEN";
+constexpr const char* kRole = "VARVE_STORE_ROLE";
+constexpr const char* kRoleService = "VARVE_STORE_ROLE_URL";
+constexpr const char* kRoleName = "AWS_ROLE_ARN";
+constexpr const char* kTokenFile = "AWS_WEB_IDENTITY_TOKEN_FILE";
+
+using Variables = std::function<std::string(const char*)>;
+
+std::string FromEnvironment(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
 
 std::string ReadPrivateFile(const fs::path& file) {
   std::string content = ReadFile(file);
-  if ((fs::status(file).permissions() & fs::perms::others_all) != fs::perms::none) {
+  const bool may_be_read = FromEnvironment("VARVE_ALLOW_READABLE_SECRETS") == "1";
+  const fs::perms forbidden = may_be_read ? fs::perms::others_write : fs::perms::others_all;
+  if ((fs::status(file).permissions() & forbidden) != fs::perms::none) {
     throw Error(sqlstate::kNotAllowed, "{0} is open to every user; run: chmod 600 {0}", file.string());
   }
   return content;
 }
 
-std::optional<store::Credentials> KeysFrom(const std::function<std::string(const char*)>& variable) {
+std::string RoleLines(const Variables& variable) {
+  std::string lines;
+  for (const char* name : {kRole, kRoleService, kRoleName, kTokenFile}) {
+    lines += fmt::format("{}={}\n", name, variable(name));
+  }
+  return lines;
+}
+
+store::RoleKeys FetchRoleKeys(const Variables& variable) {
+  const auto required = [&](const char* name) {
+    if (variable(name).empty()) throw Error(sqlstate::kInvalidParameter, "{} needs {} too", kRole, name);
+    return variable(name);
+  };
+  if (variable(kRole) == "instance") return store::FetchInstanceKeys(required(kRoleService));
+  if (variable(kRole) != "web-identity") {
+    throw Error(sqlstate::kInvalidParameter, "{} must be instance or web-identity", kRole);
+  }
+  const std::string token(absl::StripAsciiWhitespace(ReadFile(required(kTokenFile))));
+  return store::FetchWebIdentityKeys(required(kRoleService), required(kRoleName), token);
+}
+
+// Kept until half of their life is over, and beyond that while the service fails.
+store::Credentials KeysOfRole(const Variables& variable) {
+  struct Kept {
+    store::RoleKeys role;
+    Timestamp renew_at;
+  };
+  static std::mutex mutex;
+  static std::map<std::string, Kept> by_source;
+  std::unique_lock lock(mutex);
+  Kept& kept = by_source[RoleLines(variable)];
+  if (WallNow() < kept.renew_at) return kept.role.keys;
+  lock.unlock();
+  try {
+    store::RoleKeys fetched = FetchRoleKeys(variable);
+    lock.lock();
+    kept.renew_at = WallNow() + (fetched.expires_at - WallNow()) / 2;
+    kept.role = std::move(fetched);
+  } catch (const Error& error) {
+    lock.lock();
+    if (WallNow() >= kept.role.expires_at) throw;
+    spdlog::warn("keeping the role's earlier keys: {}", error.what());
+  }
+  return kept.role.keys;
+}
+
+std::optional<store::Credentials> KeysFrom(const Variables& variable) {
+  if (!variable(kRole).empty()) return KeysOfRole(variable);
   store::Credentials keys{variable(kAccessKey), variable(kSecretKey), variable(kSessionToken)};
   return keys.access_key.empty() || keys.secret_key.empty() ? std::nullopt : std::optional(keys);
 }
@@ -58,15 +119,10 @@ std::string ReadClusterSecret(const fs::path& file) {
 
 std::string NewSecret() { return Hex(RandomBytes(kNewSecretBytes)); }
 
-std::optional<store::Credentials> StoreKeysFromEnvironment() {
-  return KeysFrom([](const char* name) {
-    const char* value = std::getenv(name);
-    return value == nullptr ? "" : value;
-  });
-}
+std::optional<store::Credentials> StoreKeysFromEnvironment() { return KeysFrom(FromEnvironment); }
 
 store::Credentials ReadStoreKeys(const fs::path& file) {
-  std::optional<store::Credentials> keys = StoreKeysFromEnvironment();
+  std::optional<store::Credentials> keys = file.empty() ? StoreKeysFromEnvironment() : std::nullopt;
   if (!file.empty()) {
     std::map<std::string, std::string> variables;
     const std::string content = ReadPrivateFile(file);
@@ -86,17 +142,25 @@ std::function<store::Credentials()> FollowStoreKeys(const fs::path& file) {
   struct Followed {
     store::Credentials keys;
     Instant read_at = Now();
+    bool reading = false;
     std::mutex mutex;
   };
   return [file, followed = std::make_shared<Followed>(ReadStoreKeys(file))] {
-    const std::lock_guard lock(followed->mutex);
-    if (file.empty() || Now() - followed->read_at < kKeysReadPeriod) return followed->keys;
-    followed->read_at = Now();
+    std::unique_lock lock(followed->mutex);
+    if (followed->reading || Now() - followed->read_at < kKeysReadPeriod) return followed->keys;
+    // A role's service may be slow, which should hold up only this request.
+    followed->reading = true;
+    store::Credentials keys = followed->keys;
+    lock.unlock();
     try {
-      followed->keys = ReadStoreKeys(file);
+      keys = ReadStoreKeys(file);
     } catch (const std::exception& error) {
       spdlog::warn("keeping the store's earlier keys: {}", error.what());
     }
+    lock.lock();
+    followed->keys = std::move(keys);
+    followed->read_at = Now();
+    followed->reading = false;
     return followed->keys;
   };
 }
@@ -104,6 +168,12 @@ std::function<store::Credentials()> FollowStoreKeys(const fs::path& file) {
 void WriteStoreKeys(const fs::path& file, const store::Credentials& keys) {
   ReplaceFile(file, fmt::format("{}={}\n{}={}\n{}={}\n", kAccessKey, keys.access_key, kSecretKey, keys.secret_key,
                                 kSessionToken, keys.session_token));
+}
+
+bool WriteStoreRole(const fs::path& file) {
+  if (FromEnvironment(kRole).empty()) return false;
+  ReplaceFile(file, RoleLines(FromEnvironment));
+  return true;
 }
 
 }  // namespace varve::cluster

@@ -19,10 +19,13 @@ std::string NewSecret();
 
 // AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN, if the first two are set.
 std::optional<store::Credentials> StoreKeysFromEnvironment();
-// From lines of NAME=VALUE for the same variables; with an empty path, from the environment.
+// From lines of NAME=VALUE for the same variables; with an empty path, from the environment. In both, VARVE_STORE_ROLE
+// asks for a role's keys instead.
 store::Credentials ReadStoreKeys(const std::filesystem::path& file);
 // Gives the file's keys as they are replaced, within a second. While it is unusable, the last good ones stay.
 std::function<store::Credentials()> FollowStoreKeys(const std::filesystem::path& file);
 void WriteStoreKeys(const std::filesystem::path& file, const store::Credentials& keys);
+// If the environment asks for a role, puts that wish in the file and returns true.
+bool WriteStoreRole(const std::filesystem::path& file);
 
 }  // namespace varve::cluster

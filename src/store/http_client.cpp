@@ -13,6 +13,7 @@
 namespace varve::store {
 namespace {
 
+constexpr std::string_view kBucketInHost = "{bucket}";
 constexpr size_t kMaxIdleChannels = 64;
 constexpr long kReceiveBufferBytes = 256 << 10;
 constexpr curl_off_t kMaxReservedBytes = 256 << 20;
@@ -40,8 +41,8 @@ Handle* Allocated(Handle* handle) {
 class HttpClient::Transfer {
  public:
   Transfer(const HttpClient& client, CURLM* channel, const HttpRequest& request) : channel_(channel) {
-    Connect(client.endpoint_ + request.target);
-    Sign(client, request.body);
+    Connect(client.UrlOf(request));
+    if (request.is_signed) Sign(client, request.body);
     Describe(request);
     Set(CURLOPT_HTTPHEADER, headers_.get());
     Set(CURLOPT_WRITEFUNCTION, &Transfer::Receive);
@@ -62,12 +63,18 @@ class HttpClient::Transfer {
       return {.failure = curl_easy_strerror(result),
               .untrusted = result == CURLE_PEER_FAILED_VERIFICATION || result == CURLE_SSL_CACERT_BADFILE};
     }
-    curl_header* etag = nullptr;
-    const bool tagged = curl_easy_header(handle(), "ETag", 0, CURLH_HEADER, -1, &etag) == CURLHE_OK;
-    return {.status = Info<long>(CURLINFO_RESPONSE_CODE), .body = std::move(body_), .etag = tagged ? etag->value : ""};
+    return {.status = Info<long>(CURLINFO_RESPONSE_CODE),
+            .body = std::move(body_),
+            .etag = Header("ETag"),
+            .location = Header("Location")};
   }
 
  private:
+  std::string Header(const char* name) const {
+    curl_header* header = nullptr;
+    return curl_easy_header(handle(), name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK ? header->value : "";
+  }
+
   void Connect(const std::string& url) {
     static const char* const certificates = TrustedCertificates();
     Set(CURLOPT_URL, url.c_str());
@@ -95,7 +102,7 @@ class HttpClient::Transfer {
     if (request.method != "PUT" && request.method != "POST") return;
     Set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
     Set(CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
-    AddHeader("Content-Type: application/octet-stream");
+    AddHeader(fmt::format("Content-Type: {}", request.content_type));
     AddHeader("Expect:");  // Saves a round trip.
   }
 
@@ -141,10 +148,21 @@ HttpClient::HttpClient(const S3Options& options)
                                                : [fixed = options.credentials] { return fixed; }) {
   static const CURLcode initialized = curl_global_init(CURL_GLOBAL_DEFAULT);
   VARVE_CHECK(initialized == CURLE_OK);
-  if (!std::regex_match(endpoint_, std::regex(R"(https?://([\w.-]+|\[[0-9a-fA-F:.]+\])(:\d{1,5})?/?)"))) {
+  if (!std::regex_match(endpoint_,
+                        std::regex(R"(https?://((\{bucket\}\.)?[\w.-]+|\[[0-9a-fA-F:.]+\])(:\d{1,5})?/?)"))) {
     throw Error(sqlstate::kInvalidParameter, "\"{}\" is not a store endpoint; write http(s)://HOST[:PORT]", endpoint_);
   }
   if (endpoint_.ends_with('/')) endpoint_.pop_back();
+}
+
+std::string HttpClient::UrlOf(const HttpRequest& request) const {
+  if (!request.redirected_to.empty()) return request.redirected_to;
+  const size_t place = endpoint_.find(kBucketInHost);
+  if (place == std::string::npos) return endpoint_ + request.target;
+  const size_t end = std::min(request.target.find_first_of("/?", 1), request.target.size());
+  const std::string rest = request.target.substr(end);
+  return std::string(endpoint_).replace(place, kBucketInHost.size(), request.target.substr(1, end - 1)) +
+         (rest.starts_with('/') ? rest : "/" + rest);
 }
 
 HttpResponse HttpClient::Send(const HttpRequest& request, Patience patience) {

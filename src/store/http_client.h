@@ -19,12 +19,16 @@ struct HttpRequest {
   std::string target;  // Path and query, already escaped.
   std::vector<std::string> headers;
   std::string_view body;
+  const char* content_type = "application/octet-stream";
+  bool is_signed = true;
+  std::string redirected_to;  // A whole URL, which replaces the endpoint and the target.
 };
 
 struct HttpResponse {
   long status = 0;  // 0 if no complete reply arrived; `failure` says why.
   std::string body;
   std::string etag;
+  std::string location;
   std::string failure;
   bool untrusted = false;  // The server's certificate was not accepted.
   bool hedged = false;
@@ -39,7 +43,8 @@ struct Patience {
 // Sends signed requests to one endpoint over kept-alive connections, on the caller's thread. Thread-safe.
 class HttpClient {
  public:
-  // Throws 22023 unless the endpoint is http(s)://host[:port].
+  // Throws 22023 unless the endpoint is http(s)://host[:port]. If the host starts with "{bucket}.", the first part of
+  // each target goes there.
   explicit HttpClient(const S3Options& options);
 
   // One attempt.
@@ -53,6 +58,7 @@ class HttpClient {
   using Channel = std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)>;
 
   HttpResponse Race(CURLM* channel, const HttpRequest& request, Patience patience) const;
+  std::string UrlOf(const HttpRequest& request) const;
   Channel TakeChannel();
   void KeepChannel(Channel channel);
 

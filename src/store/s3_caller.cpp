@@ -1,7 +1,12 @@
 #include "store/s3_caller.h"
 
+#include <openssl/evp.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <thread>
+
+#include "base/crypto.h"
 #include "base/error.h"
 #include "base/metrics.h"
 #include "store/s3_text.h"
@@ -12,6 +17,11 @@ namespace {
 constexpr Duration kFirstReadTimeout = 2s;
 constexpr Duration kFirstWriteTimeout = 5s;
 constexpr uint64_t kSlowestStoredBytesPerSecond = 16 << 20;
+// Replaced keys are noticed within a second. After this, another node may as well do the work.
+constexpr Duration kNewKeysLimit = 3s;
+constexpr int kThrottledWithoutPause = 3;
+constexpr Duration kFirstThrottledPause = 50ms;
+constexpr int kMostThrottledDoublings = 5;
 
 void Count(const HttpRequest& request, const HttpResponse& response, Duration elapsed) {
   static metrics::Histogram reads("store_read_seconds", "GET requests to the object store.");
@@ -23,10 +33,14 @@ void Count(const HttpRequest& request, const HttpResponse& response, Duration el
   bytes.Add(response.body.size());
 }
 
+bool IsThrottling(long status, std::string_view code) {
+  return status == 429 || code == "SlowDown" || code.starts_with("Throttl") || code == "RequestLimitExceeded";
+}
+
 bool IsPassing(long status, std::string_view code) {
   if (status / 100 == 2) return true;  // With an error or nonsense inside.
   if (status / 100 == 5) return status != 501;
-  if (status == 408 || status == 409 || status == 429) return true;
+  if (status == 408 || status == 409 || IsThrottling(status, code)) return true;
   // The request was damaged on its way, or held up by a pause of either side.
   return code == "RequestTimeout" || code == "RequestTimeTooSkewed" || code == "IncompleteBody" ||
          code == "BadDigest" || code == "XAmzContentSHA256Mismatch";
@@ -34,10 +48,18 @@ bool IsPassing(long status, std::string_view code) {
 
 }  // namespace
 
+std::string DigestHeader(std::string_view body) {
+  unsigned char digest[EVP_MAX_MD_SIZE];
+  unsigned length = 0;
+  VARVE_CHECK(EVP_Digest(body.data(), body.size(), digest, &length, EVP_md5(), nullptr) == 1);
+  return "Content-MD5: " + Base64(std::string(digest, digest + length));
+}
+
 S3Reply S3Caller::Call(const S3Call& call) {
+  const Instant start = Now();
   Retries retries = NewRetries(call);
   while (true) {
-    auto reply = Attempt(call, retries.timeout());
+    auto reply = Attempt(call, retries.timeout(), Now() - start < kNewKeysLimit);
     if (reply) return std::move(*reply);
     spdlog::debug("retrying {}", reply.error());
     retries.PauseOrGiveUp(reply.error());
@@ -45,7 +67,12 @@ S3Reply S3Caller::Call(const S3Call& call) {
 }
 
 bool S3Caller::TryOnce(const S3Call& call) {
-  const auto reply = Attempt(call, NewRetries(call).timeout());
+  const auto reply = Attempt(call, NewRetries(call).timeout(), true);
+  // The caller tries again by itself, and cannot tell throttling from other faults.
+  if (const int excess = throttled_in_a_row_ - kThrottledWithoutPause; !reply && excess >= 0) {
+    spdlog::warn("the object store is throttling writes: {}", reply.error());
+    std::this_thread::sleep_for(kFirstThrottledPause * (1 << std::min(excess, kMostThrottledDoublings)));
+  }
   return reply && reply->succeeded;
 }
 
@@ -55,11 +82,29 @@ Retries S3Caller::NewRetries(const S3Call& call) const {
   return {give_up_after_ + to_store, kFirstWriteTimeout + to_store};
 }
 
-std::expected<S3Reply, std::string> S3Caller::Attempt(const S3Call& call, Duration timeout) {
+HttpResponse S3Caller::Send(HttpRequest request, Patience patience) {
+  const bool with_digest = request.method == "PUT" && demands_digests_;
+  if (with_digest) request.headers.push_back(DigestHeader(request.body));
+  HttpResponse response = http_.Send(request, patience);
+  const bool is_safe = response.location.starts_with("https://") ||
+                       (response.location.starts_with("http://") && http_.endpoint().starts_with("http://"));
+  if (response.status == 307 && is_safe) {
+    request.redirected_to = response.location;
+    response = http_.Send(request, patience);
+  }
+  if (request.method != "PUT" || with_digest || response.status != 400 || !response.body.contains("Content-MD5")) {
+    return response;
+  }
+  demands_digests_ = true;
+  request.headers.push_back(DigestHeader(request.body));
+  return http_.Send(request, patience);
+}
+
+std::expected<S3Reply, std::string> S3Caller::Attempt(const S3Call& call, Duration timeout, bool awaits_keys) {
   Patience patience{.abandon_after = timeout};
   if (call.hedge) patience.hedge_after = hedge_delay_.Get();
   const Instant start = Now();
-  S3Reply reply{.http = http_.Send(call.request, patience)};
+  S3Reply reply{.http = Send(call.request, patience)};
   const HttpResponse& http = reply.http;
   Count(call.request, http, Now() - start);
   const auto describe = [&](std::string_view cause) {
@@ -72,13 +117,14 @@ std::expected<S3Reply, std::string> S3Caller::Attempt(const S3Call& call, Durati
   if (accepted && call.hedge) hedge_delay_.Record(http.hedged);
   if (!accepted || call.root != nullptr) reply.xml = ParseXml(http.body);
   reply.succeeded = accepted && (call.root == nullptr || reply.xml.child(call.root));
-  if (reply.succeeded) return reply;
-
   const pugi::xml_node error = reply.xml.child("Error");
   const std::string_view code = error.child_value("Code");
+  if (call.request.method == "PUT") throttled_in_a_row_ = IsThrottling(http.status, code) ? throttled_in_a_row_ + 1 : 0;
+  if (reply.succeeded) return reply;
+
   if (!code.empty() && code == call.tolerated) return reply;
   const std::string failure = describe(fmt::format("HTTP {} {} {}", http.status, code, error.child_value("Message")));
-  if (IsPassing(http.status, code)) return std::unexpected(failure);
+  if (IsPassing(http.status, code) || (awaits_keys && code == "ExpiredToken")) return std::unexpected(failure);
   const char* what = http.status == 403 ? "our credentials" : "a request";
   throw Error(sqlstate::kIoError, "the object store refused {}: {}", what, failure);
 }

@@ -26,6 +26,8 @@ struct S3Reply {
   pugi::xml_document xml;
 };
 
+std::string DigestHeader(std::string_view body);
+
 // Tells successes, passing faults and refusals apart. A refusal, such as a 403 or a missing bucket, throws 58030 at
 // once. Thread-safe.
 class S3Caller {
@@ -41,11 +43,16 @@ class S3Caller {
   Retries NewRetries(const S3Call& call = {}) const;
 
  private:
-  std::expected<S3Reply, std::string> Attempt(const S3Call& call, Duration timeout);
+  std::expected<S3Reply, std::string> Attempt(const S3Call& call, Duration timeout, bool awaits_keys);
+  // Repeats the request as the store demands: with a digest, or at another address.
+  HttpResponse Send(HttpRequest request, Patience patience);
 
   HttpClient http_;
   const Duration give_up_after_;
   HedgeDelay hedge_delay_;
+  // A bucket with Object Lock does. Others are spared a second pass over each body.
+  std::atomic<bool> demands_digests_ = false;
+  std::atomic<int> throttled_in_a_row_ = 0;
 };
 
 }  // namespace varve::store

@@ -1,12 +1,9 @@
 #include "store/s3_client.h"
 
-#include <openssl/evp.h>
-
 #include <algorithm>
 #include <ranges>
 #include <regex>
 
-#include "base/crypto.h"
 #include "base/error.h"
 #include "base/files.h"
 #include "store/multipart_upload.h"
@@ -18,13 +15,6 @@ namespace {
 
 constexpr size_t kMaxKeysPerRequest = 1000;
 constexpr size_t kMaxEmptyPages = 10'000;
-
-std::string Md5(std::string_view bytes) {
-  unsigned char digest[EVP_MAX_MD_SIZE];
-  unsigned length = 0;
-  VARVE_CHECK(EVP_Digest(bytes.data(), bytes.size(), digest, &length, EVP_md5(), nullptr) == 1);
-  return {digest, digest + length};
-}
 
 class S3Client : public ObjectStore {
  public:
@@ -133,10 +123,8 @@ class S3Client : public ObjectStore {
     AddElement(root, "Quiet", true);
     for (const std::string& key : keys) AddElement(root.append_child("Object"), "Key", key);
     const std::string body = FormatXml(document);
-    const HttpRequest request{.method = "POST",
-                              .target = bucket_path_ + "?delete=",
-                              .headers = {"Content-MD5: " + Base64(Md5(body))},
-                              .body = body};
+    const HttpRequest request{
+        .method = "POST", .target = bucket_path_ + "?delete=", .headers = {DigestHeader(body)}, .body = body};
     const S3Reply reply = caller_.Call({.request = request, .root = "DeleteResult"});
 
     std::vector<std::string> failed;

@@ -1,0 +1,57 @@
+"""A cluster on a mock of S3 as it is commonly run: a role's keys, Object Lock, the bucket in the host name."""
+
+import threading
+
+import pytest
+
+from tests.support.cluster import CommandError
+from tests.support.strict_s3 import BUCKET, WEB_TOKEN, StrictS3
+
+
+@pytest.fixture
+def s3():
+    with StrictS3() as server:
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.mark.parametrize("role", ["instance", "web-identity"])
+def test_writes_and_cold_reads_go_on_through_new_keys_throttling_and_a_move(
+    s3, make_cluster, monkeypatch, tmp_path, role
+):
+    (tmp_path / "token").write_text(WEB_TOKEN + "\n")
+    monkeypatch.setenv("VARVE_STORE_ROLE", role)
+    monkeypatch.setenv("VARVE_STORE_ROLE_URL", s3.url)
+    monkeypatch.setenv("AWS_ROLE_ARN", "arn:aws:iam::1:role/analyst")
+    monkeypatch.setenv("AWS_WEB_IDENTITY_TOKEN_FILE", str(tmp_path / "token"))
+    cluster = make_cluster(store=f"s3://{BUCKET}/db", store_endpoint=s3.endpoint, workers=1)
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
+    s3.generation += 1
+    cluster.sql("INSERT INTO t VALUES (2)")
+    s3.throttled_puts = 5
+    cluster.sql("CREATE TABLE u (n INT)")
+    assert any("is throttling writes" in node.log() for node in cluster.nodes("meta"))
+    s3.moved = True
+    cluster.sql("INSERT INTO t VALUES (4)")
+    monkeypatch.delenv("VARVE_STORE_ROLE")
+    cluster.empty_caches()
+    s3.generation += 1
+    assert cluster.sql("SELECT sum(n) FROM t") == [(7,)]
+    cluster.down()
+
+
+def test_a_role_has_no_default_address(s3, make_cluster, monkeypatch):
+    monkeypatch.setenv("VARVE_STORE_ROLE", "instance")
+    with pytest.raises(CommandError, match="needs VARVE_STORE_ROLE_URL"):
+        make_cluster(store=f"s3://{BUCKET}/db", store_endpoint=s3.endpoint)
+
+
+def test_a_readable_secret_is_taken_only_on_request(make_cluster, monkeypatch):
+    cluster = make_cluster(workers=1)
+    cluster.down()
+    (cluster.dir / "secrets/cluster-secret").chmod(0o644)
+    with pytest.raises(CommandError):
+        cluster.up()
+    monkeypatch.setenv("VARVE_ALLOW_READABLE_SECRETS", "1")
+    assert cluster.up().sql("SELECT 1") == [(1,)]
