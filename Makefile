@@ -60,6 +60,7 @@ integration: build tpc-data
 
 clients: build
 	@tools/conda-env.sh $(DEPS)/clients tools/clients-environment.txt
+	@tools/conda-env.sh $(DEPS)/analysis tools/analysis-environment.txt
 	@tools/deb-unpack.sh $(DEPS)/jdbc libpostgresql-jdbc-java
 	@test -d $(DEPS)/node-pg/node_modules/pg-cursor || PATH=$(DEPS)/clients/bin:$$PATH npm install --silent \
 		--ignore-scripts --no-package-lock --no-save --prefix $(DEPS)/node-pg pg@8.23.1 pg-cursor@2.22.1

@@ -144,6 +144,9 @@ CLI::App* AddCoordinatorTuning(CLI::App& command, coordinator::NodeOptions& opti
   AddParsed(*group, "--copy-from", "The folders in the object store that COPY may read [default: none]",
             [&options](const std::string& text) { options.copy_locations.allowed = ParseFolders(text); })
       ->type_name("s3://BUCKET/FOLDER,...|none");
+  AddParsed(*group, "--copy-to", "The folders in the object store that COPY may write [default: none]",
+            [&options](const std::string& text) { options.copy_locations.for_exports = ParseFolders(text); })
+      ->type_name("s3://BUCKET/FOLDER,...|none");
   return group;
 }
 

@@ -26,7 +26,7 @@ Kind ParseKind(const std::string& name, CopyEnd end) {
   if (name == "text") return Kind::kText;
   if (name == "csv") return Kind::kCsv;
   if (name == "binary") return Kind::kBinary;
-  if (name == "parquet" && end != CopyEnd::kToClient) return Kind::kParquet;
+  if (name == "parquet") return Kind::kParquet;
   if (name == "bundle" && end == CopyEnd::kFromClient) return Kind::kBundle;
   throw Error(sqlstate::kNotSupported, "this kind of COPY has no format \"{}\"", name);
 }

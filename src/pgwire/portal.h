@@ -41,6 +41,8 @@ struct Portal {
   std::optional<pgtypes::Description> promised;
 
   bool started = false;
+  bool with_hold = false;
+  bool committed = false;  // Its transaction has, so it lasts until it is closed.
   uint64_t savepoint = 0;  // The session's, when it started.
   std::string tag;
   std::shared_ptr<pgtypes::Rows> rows;  // A FETCH shares its cursor's.
@@ -110,6 +112,10 @@ class Registry {
       bytes_ -= named.second.bytes;
       return true;
     });
+  }
+
+  void ForEach(const auto& visit) {
+    for (const auto& [name, entry] : entries_) visit(*entry.item);
   }
 
   // All but `kept`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "pgwire/copy_out.h"
+#include "sql/parse/clauses.h"
 
 namespace varve::pgwire {
 namespace {
@@ -65,13 +66,19 @@ void StatementRunner::Start(Portal& portal, bool last) {
 }
 
 void StatementRunner::Sync() {
-  if (session_.status() == TransactionStatus::kIdle) portals_.Clear();
+  const bool commits = session_.status() == TransactionStatus::kIdle;
+  if (commits) portals_.RemoveIf([](const Portal& portal) { return !portal.with_hold; });
   unsynced_ = false;
   session_.Sync();
+  if (commits) NoteCommit();
+}
+
+void StatementRunner::NoteCommit() {
+  portals_.ForEach([](Portal& portal) { portal.committed = portal.with_hold; });
 }
 
 void StatementRunner::Fail(const Error& error) {
-  portals_.Clear();
+  portals_.RemoveIf([](const Portal& portal) { return !portal.committed; });
   session_.Fail(error);
 }
 
@@ -105,7 +112,8 @@ void StatementRunner::Fetch(Portal& portal, const sql::Fetch& fetch) {
 }
 
 void StatementRunner::Declare(Portal& portal, const sql::DeclareCursor& declare, bool last) {
-  if (last && session_.status() == TransactionStatus::kIdle) {
+  const bool with_hold = sql::IsWithHold(*portal.prepared->statement);
+  if (last && session_.status() == TransactionStatus::kIdle && !with_hold) {
     throw Error(sqlstate::kNoTransaction, "DECLARE CURSOR can only be used in transaction blocks");
   }
   const auto cursor = std::make_shared<Portal>(Portal{
@@ -113,6 +121,7 @@ void StatementRunner::Declare(Portal& portal, const sql::DeclareCursor& declare,
       .parameters = portal.parameters,
       .formats = {declare.binary ? pgtypes::Format::kBinary : pgtypes::Format::kText},
       .started = true,
+      .with_hold = with_hold,
       .savepoint = portal.savepoint,
       .tag = "SELECT",
   });
@@ -131,7 +140,11 @@ void StatementRunner::Discard(Portal& portal, bool last) {
 void StatementRunner::RunInSession(Portal& portal, bool last) {
   const Prepared& prepared = *portal.prepared;
   const bool commits_implicitly = last && session_.status() == TransactionStatus::kIdle && !prepared.As<sql::Begin>();
-  if (commits_implicitly || prepared.As<sql::Commit>() || prepared.As<sql::Rollback>()) portals_.Clear(&portal);
+  const bool rolls_back = prepared.As<sql::Rollback>();
+  if (commits_implicitly || prepared.As<sql::Commit>() || rolls_back) {
+    portals_.RemoveIf(
+        [&](const Portal& other) { return &other != &portal && !(rolls_back ? other.committed : other.with_hold); });
+  }
 
   std::optional<CopyIn> copy;
   if (const auto* statement = prepared.As<sql::CopyIn>()) copy.emplace(*statement, session_, channel_, interrupt_);
@@ -139,12 +152,17 @@ void StatementRunner::RunInSession(Portal& portal, bool last) {
   Outcome outcome =
       session_.Execute(*prepared.statement, portal.parameters, [&copy] { return copy.value().Next(); }, last);
   if (copy) copy->SkipRest();
+  if (prepared.As<sql::Commit>()) NoteCommit();
   for (const std::string& notice : outcome.notices) channel_.out.NoticeResponse(notice);
   if (const auto* to = prepared.As<sql::Savepoint>(); to && to->verb == sql::Savepoint::Verb::kRollBackTo) {
     // Those opened since may be reading rows that have just been taken back.
     portals_.RemoveIf([&](const Portal& other) { return other.rows && other.savepoint >= session_.savepoint(); });
   }
-  if (const auto* out = prepared.As<sql::CopyOut>()) outcome.rows = AsCopyData(std::move(outcome.rows), out->format);
+  // Parquet comes as such messages already.
+  if (const auto* out = prepared.As<sql::CopyOut>();
+      out && outcome.rows && out->format.kind != pgtypes::CopyFormat::Kind::kParquet) {
+    outcome.rows = AsCopyData(std::move(outcome.rows), out->format);
+  }
   portal.tag = std::move(outcome.tag);
   portal.rows = std::move(outcome.rows);
 }

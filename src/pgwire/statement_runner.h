@@ -13,7 +13,7 @@
 namespace varve::pgwire {
 
 // Keeps a connection's statements and portals, and starts them: cursor statements here, the others in the session.
-// It sees to it that no portal outlives its transaction.
+// It sees to it that no portal outlives its transaction, but for cursors WITH HOLD.
 class StatementRunner {
  public:
   StatementRunner(Session& session, Channel& channel, Interrupt& interrupt)
@@ -29,13 +29,17 @@ class StatementRunner {
   void Sync();
   void Fail(const Error& error);
   void RefuseInFailedTransaction() const;
-  bool in_transaction() const { return unsynced_ || session_.status() != TransactionStatus::kIdle; }
+  // Or holding a cursor, which pins a version just as well.
+  bool in_transaction() const {
+    return unsynced_ || session_.status() != TransactionStatus::kIdle || !portals_.empty();
+  }
 
  private:
   void Fetch(Portal& portal, const sql::Fetch& fetch);
   void Declare(Portal& portal, const sql::DeclareCursor& declare, bool last);
   void Discard(Portal& portal, bool last);
   void RunInSession(Portal& portal, bool last);
+  void NoteCommit();
 
   Session& session_;
   Channel& channel_;

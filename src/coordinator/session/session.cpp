@@ -11,8 +11,10 @@
 #include "coordinator/write/compaction.h"
 #include "coordinator/write/definition_writer.h"
 #include "coordinator/write/early_load.h"
+#include "coordinator/write/export.h"
 #include "coordinator/write/rows_read.h"
 #include "pgtypes/text_rows.h"
+#include "sql/parse/clauses.h"
 #include "sql/search_path.h"
 
 namespace varve::coordinator {
@@ -188,10 +190,14 @@ std::map<std::string, std::string> Session::TakeChangedSettings() {
 
 Outcome Session::Run(const sql::Query& query, const Call& call) { return {"SELECT", StartQuery(query, call)}; }
 
-Outcome Session::Run(const sql::CopyOut& copy, const Call& call) { return {"COPY", StartQuery(copy.query, call)}; }
+Outcome Session::Run(const sql::CopyOut& copy, const Call& call) {
+  return Export(services_, call.statement, [&] { return StartQuery(copy.query, call); }, notices_);
+}
 
 Outcome Session::Run(const sql::DeclareCursor& declare, const Call& call) {
-  if (status_ != TransactionStatus::kOpen) throw Error(sqlstate::kNoTransaction, "DECLARE CURSOR needs BEGIN first");
+  if (status_ != TransactionStatus::kOpen && !sql::IsWithHold(call.statement)) {
+    throw Error(sqlstate::kNoTransaction, "DECLARE CURSOR needs BEGIN first");
+  }
   return {"DECLARE CURSOR", StartQuery(declare.query, call)};
 }
 

@@ -1,5 +1,7 @@
 #include "coordinator/session/settings.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include "base/text.h"
@@ -33,6 +35,20 @@ std::string Schemas(const std::string&, const std::string& value) {
 }
 std::string Timeout(const std::string&, const std::string& value) { return FormatDuration(ParseDuration(value, 1ms)); }
 
+// Dates are read only if they start with their year, so the order changes nothing.
+std::string DateStyle(const std::string& name, const std::string& value) {
+  std::string order = "MDY";
+  for (const std::string_view word : absl::StrSplit(value, absl::ByAnyChar(", \"'"), absl::SkipEmpty())) {
+    const std::string upper = absl::AsciiStrToUpper(word);
+    if (upper == "MDY" || upper == "DMY" || upper == "YMD") {
+      order = upper;
+    } else if (upper != "ISO") {
+      throw Error(sqlstate::kNotSupported, "{} can only be ISO, with MDY, DMY or YMD, not \"{}\"", name, value);
+    }
+  }
+  return "ISO, " + order;
+}
+
 // For a setting that drivers send, but of which we have only one behaviour.
 Definition SpelledAs(std::string value, std::vector<std::string> spellings) {
   return {value, [=](const std::string& name, const std::string& given) {
@@ -59,13 +75,17 @@ const std::map<std::string, Definition>& Definitions() {
       {sql::kForceExchangeSetting, {"off", ExchangeKind}},
       {"work_stealing", {"on", Switch}},
       {"statement_timeout", {"0", Timeout}},
+      {"lock_timeout", {"0", Timeout}},  // There are no locks to wait for.
+      {"idle_in_transaction_session_timeout", SpelledAs("0", {"0"})},
+      {"idle_session_timeout", SpelledAs("0", {"0"})},
+      {"transaction_timeout", SpelledAs("0", {"0"})},
       {"default_transaction_read_only", {"off", Switch}},
       {"transaction_read_only", {"off", Switch}},
       {"application_name", {"", AnyText}},
       {"client_min_messages", {"notice", Name}},
       {"extra_float_digits", {"1", AnyText}},
       {"client_encoding", SpelledAs("UTF8", {"utf8", "unicode", "sql_ascii"})},
-      {"datestyle", SpelledAs("ISO, MDY", {"iso", "iso,mdy"})},
+      {"datestyle", {"ISO, MDY", DateStyle}},
       {"intervalstyle", SpelledAs("postgres", {"postgres"})},
       {"password_encryption", SpelledAs("scram-sha-256", {"scramsha256"})},
       {"search_path", {catalog::kDefaultSchema, Schemas}},

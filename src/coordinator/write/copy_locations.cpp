@@ -107,6 +107,18 @@ bool Location::Holds(const Location& other) const {
   return Lowercase(bucket) == Lowercase(other.bucket) && other.key.starts_with(folder);
 }
 
+std::shared_ptr<store::ObjectStore> CopyLocations::OpenForExport(const Location& target) const {
+  if (database.Holds(target) || IsTableFile(target.key)) {
+    throw Error(sqlstate::kNotAllowed, "COPY cannot write among a database's own files");
+  }
+  const auto holds = [&](const Location& folder) { return folder.bucket == target.bucket && folder.Holds(target); };
+  if (std::ranges::none_of(for_exports, holds)) {
+    throw Error(sqlstate::kNotAllowed, "COPY may not write {}; an operator can allow its folder with --copy-to",
+                target.ToString());
+  }
+  return open_bucket(target.bucket);
+}
+
 void CopyLocations::Fetch(std::string_view pattern, const AddFile& add_file, const Cancellation& cancel) const {
   const Location wanted = Location::Parse(pattern);
   const Location fixed_part{wanted.bucket, wanted.key.substr(0, wanted.key.find_first_of("*?"))};

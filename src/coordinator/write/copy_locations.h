@@ -25,7 +25,8 @@ struct Location {
   std::string key;
 };
 
-// The objects that users may load with COPY ... FROM 's3://...'. They are read with the cluster's own credentials.
+// The objects that users may load with COPY ... FROM 's3://...', or make with COPY ... TO. Both use the cluster's own
+// credentials.
 struct CopyLocations {
   // Gives the local file for an object's bytes.
   using AddFile = std::function<File(std::string name)>;
@@ -34,8 +35,11 @@ struct CopyLocations {
   // for any. Calls `add_file` in the order of their keys. Throws 42501 for a pattern outside the allowed folders, 58P01
   // if nothing matches, and 58030 if an object changes meanwhile.
   void Fetch(std::string_view pattern, const AddFile& add_file, const Cancellation& cancel) const;
+  // Throws 42501 unless `target` lies in a folder for exports.
+  std::shared_ptr<store::ObjectStore> OpenForExport(const Location& target) const;
 
   std::vector<Location> allowed;
+  std::vector<Location> for_exports;
   Location database;  // Never readable, even inside an allowed folder: its files hold dropped and expired rows.
   std::function<std::shared_ptr<store::ObjectStore>(const std::string& bucket)> open_bucket;
 };

@@ -32,8 +32,11 @@ void DefinitionWriter::Stage(const sql::AlterColumns& statement) {
 }
 
 void DefinitionWriter::Stage(const sql::Rename& statement) {
-  if (statement.if_exists && !transaction_.Find(statement.from)) return;
-  const TableDefinition object = transaction_.Require(statement.from, statement.kind);
+  const auto found = transaction_.Find(statement.from);
+  if (statement.if_exists && !found) return;
+  // As in PostgreSQL, ALTER TABLE also renames a view.
+  const bool is_view = found && found->definition().kind == catalog::pb::VIEW;
+  const TableDefinition object = transaction_.Require(statement.from, is_view ? catalog::pb::VIEW : statement.kind);
   Operation operation = NewOperation(object, "RENAME");
   const bool moves = !statement.to.schema.empty();
   operation.mutable_rename()->set_schema(moves ? statement.to.schema : object.name.schema);

@@ -90,11 +90,38 @@ OptionList ReadOldCopyOptions(TokenReader& reader) {
   return options;
 }
 
-pgtypes::CopyFormat ReadCopyFormat(TokenReader& reader, pgtypes::CopyEnd end) {
+OptionList ReadCopyOptions(TokenReader& reader) {
   reader.Accept({"with"});
-  const OptionList options = reader.At({"("}) ? ReadEnclosedOptions(reader) : ReadOldCopyOptions(reader);
+  OptionList options = reader.At({"("}) ? ReadEnclosedOptions(reader) : ReadOldCopyOptions(reader);
   if (reader.At({"where"})) Unsupported("COPY ... WHERE");
-  return pgtypes::ParseCopyFormat(options, end);
+  return options;
+}
+
+pgtypes::CopyFormat ReadCopyFormat(TokenReader& reader, pgtypes::CopyEnd end) {
+  return pgtypes::ParseCopyFormat(ReadCopyOptions(reader), end);
+}
+
+// Without FORMAT, the defaults are those that COPY FROM reads by a file's name.
+pgtypes::CopyFormat ReadExportFormat(TokenReader& reader) {
+  using enum pgtypes::CopyFormat::Kind;
+  const std::string location = reader.Value();
+  if (!location.starts_with("s3://")) Unsupported("COPY TO other than STDOUT and 's3://...'");
+  const bool csv_name = location.ends_with(".csv");
+  OptionList options = ReadCopyOptions(reader);
+  const auto lacks = [&](const char* name) {
+    return !std::ranges::contains(options, name, &OptionList::value_type::first);
+  };
+  if (lacks("format")) {
+    options.emplace_back("format", csv_name ? "csv" : "parquet");
+    if (csv_name && lacks("header")) options.emplace_back("header", "true");
+  }
+  pgtypes::CopyFormat format = pgtypes::ParseCopyFormat(options, pgtypes::CopyEnd::kToClient);
+  if (format.kind != kCsv && format.kind != kParquet) Unsupported("an export other than Parquet and CSV");
+  const char* ending = format.kind == kCsv ? ".csv" : ".parquet";
+  if (!location.ends_with('/') && !location.ends_with(ending)) {
+    throw Error(sqlstate::kInvalidParameter, "end the location with {} for one file, or with / for a folder", ending);
+  }
+  return format;
 }
 
 CopyIn ParseCopyIn(TokenReader& reader) {
@@ -128,8 +155,10 @@ StatementBody ParseCopy(TokenReader& reader) {
     query = fmt::format("SELECT {} FROM {}", fmt::join(columns, ", "), table);
   }
   reader.Expect({"to"});
-  if (!reader.Accept({"stdout"})) Unsupported("COPY TO other than STDOUT");
-  return CopyOut{std::get<Query>(ParseByDuckDb(query)), ReadCopyFormat(reader, pgtypes::CopyEnd::kToClient)};
+  if (reader.At({"program"})) Unsupported("COPY TO PROGRAM");
+  pgtypes::CopyFormat format =
+      reader.Accept({"stdout"}) ? ReadCopyFormat(reader, pgtypes::CopyEnd::kToClient) : ReadExportFormat(reader);
+  return CopyOut{std::get<Query>(ParseByDuckDb(query)), std::move(format)};
 }
 
 WarehouseChange ParseWarehouse(TokenReader& reader, WarehouseChange::Verb verb) {

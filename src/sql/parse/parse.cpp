@@ -51,7 +51,7 @@ Explain ParseExplain(TokenReader& reader) {
 
 // Statements of PostgreSQL and of other warehouses that DuckDB's parser would call bad syntax.
 void RefuseKnownStatements(TokenReader reader) {
-  if (reader.AtAnyOf({"cluster", "do", "listen", "lock", "notify", "refresh", "reindex", "undrop"})) {
+  if (reader.AtAnyOf({"cluster", "comment", "do", "listen", "lock", "notify", "refresh", "reindex", "undrop"})) {
     Unsupported(duckdb::StringUtil::Upper(reader.Name()));
   }
   if (reader.AtAnyOf({"alter", "create", "discard", "drop"})) {

@@ -122,8 +122,7 @@ DeclareCursor ParseDeclare(TokenReader& reader) {
       reader.Expect({"no", "scroll"});
     }
   }
-  if (reader.At({"with", "hold"})) Unsupported("a cursor WITH HOLD");
-  reader.Accept({"without", "hold"});
+  if (reader.AcceptAnyOf({"with", "without"})) reader.Expect({"hold"});
   reader.Expect({"for"});
   declare.query = ParseQuery(reader);
   return declare;

@@ -14,6 +14,7 @@
 
 #include "sql/pg_catalog/objects.h"
 #include "sql/pg_catalog/pg_catalog.h"
+#include "sql/pg_catalog/time_templates.h"
 
 namespace varve::sql::pg {
 namespace {
@@ -131,6 +132,15 @@ CREATE VIEW pg_tables AS SELECT nspname AS schemaname, relname AS tablename, 'va
 CREATE VIEW pg_views AS SELECT nspname AS schemaname, relname AS viewname, 'varve' AS viewowner,
   pg_get_viewdef(c.oid) AS definition
   FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v';
+CREATE VIEW pg_stat_activity AS SELECT 5::oid AS datid, 'varve' AS datname, pid, NULL::int4 AS leader_pid,
+  r.oid AS usesysid, user_name AS usename, NULL::text AS application_name, NULL::text AS client_addr,
+  NULL::text AS client_hostname, NULL::int4 AS client_port, NULL::timestamptz AS backend_start,
+  NULL::timestamptz AS xact_start, started_at AS query_start, started_at AS state_change,
+  if(state = 'queued', 'IPC', NULL) AS wait_event_type, if(state = 'queued', 'WarehouseQueue', NULL) AS wait_event,
+  'active' AS state, NULL::int8 AS backend_xid, NULL::int8 AS backend_xmin, NULL::int8 AS query_id, sql AS query,
+  'client backend' AS backend_type
+  FROM varve_catalog('statements') s LEFT JOIN varve_catalog('roles') r ON r.name = user_name
+  WHERE s.state IN ('running', 'queued');
 
 CREATE VIEW information_schema.schemata AS SELECT 'varve' AS catalog_name, nspname AS schema_name,
   'varve' AS schema_owner, NULL::text AS default_character_set_catalog, NULL::text AS default_character_set_schema,
@@ -160,6 +170,16 @@ CREATE VIEW information_schema.columns AS SELECT 'varve' AS table_catalog, nspna
   NULL::text AS generation_expression, if(relkind = 'r', 'YES', 'NO') AS is_updatable
   FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class c ON c.oid = attrelid
   JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace JOIN pg_catalog.pg_type t ON t.oid = atttypid;
+-- The built-in administrator owns everything. Other administrators need no grants.
+CREATE VIEW information_schema.table_privileges AS SELECT 'varve' AS grantor, rolname AS grantee,
+  'varve' AS table_catalog, nspname AS table_schema, relname AS table_name, privilege_type,
+  if(has_table_privilege(r.oid, c.oid, privilege_type || ' WITH GRANT OPTION'), 'YES', 'NO') AS is_grantable,
+  if(privilege_type = 'SELECT', 'YES', 'NO') AS with_hierarchy
+  FROM pg_catalog.pg_roles r, pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace,
+    (VALUES ('SELECT'), ('INSERT'), ('UPDATE'), ('DELETE'), ('TRUNCATE')) p(privilege_type)
+  WHERE (NOT rolsuper OR r.oid = 10) AND nspname NOT IN ('pg_catalog', 'information_schema', 'sys')
+    AND has_table_privilege(r.oid, c.oid, privilege_type);
+CREATE VIEW information_schema.role_table_grants AS FROM information_schema.table_privileges;
 )sql";
 
 // Of the kinds of objects that Varve does not have. Each group is some columns and then their type.
@@ -255,6 +275,7 @@ void InstallPgCatalog(duckdb::ClientContext& connection) {
   }
   pg::InstallListings(connection);
   pg::InstallFunctions(connection);
+  pg::InstallTimeTemplates(connection);
   const auto transaction = duckdb::CatalogTransaction::GetSystemTransaction(*connection.db);
   for (const auto& definition : pg::Definitions()) {
     const auto info = definition->Copy();

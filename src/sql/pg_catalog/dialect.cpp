@@ -138,12 +138,40 @@ void GivePgMeaning(FunctionExpression& call) {
   if (name == "unnest" && call.children.size() == 1) ReadAsArray(call.children[0]);
 }
 
+// DuckDB runs x = ANY(array) as a subquery, which the condition of an outer join cannot hold.
+void SearchArrayInPlace(Expression& expression) {
+  auto* any = dynamic_cast<duckdb::SubqueryExpression*>(expression.get());
+  if (any && any->comparison_type == duckdb::ExpressionType::COMPARE_EQUAL) {
+    Expression* array = ArrayOfAny(*any);
+    if (!array) return;
+    ReadAsArray(*array);
+    duckdb::vector<Expression> arguments;
+    arguments.push_back(std::move(*array));
+    arguments.push_back(std::move(any->child));
+    expression = make_uniq<FunctionExpression>("list_contains", std::move(arguments));
+  }
+  // Under AND and OR alone, false does what NULL would.
+  if (auto* conjunction = dynamic_cast<duckdb::ConjunctionExpression*>(expression.get())) {
+    std::ranges::for_each(conjunction->children, SearchArrayInPlace);
+  }
+}
+
+// A regproc is a name here, and PostgreSQL's name for the function 0 is "-".
+void NameMissingFunction(duckdb::ComparisonExpression& comparison) {
+  static const duckdb::case_insensitive_set_t functions = {"typinput", "typoutput", "typreceive", "typsend"};
+  const auto* column = dynamic_cast<duckdb::ColumnRefExpression*>(comparison.left.get());
+  if (!column || !functions.contains(column->GetColumnName()) || comparison.right->ToString() != "0") return;
+  comparison.right = make_uniq<duckdb::ConstantExpression>(duckdb::Value("-"));
+}
+
 class Rewriter {
  public:
   Rewriter(std::string_view text, bool of_catalogs) : text_(text), of_catalogs_(of_catalogs) {}
 
   void Rewrite(Expression& expression) const {
     if (of_catalogs_) RewriteMatch(*expression);
+    auto* comparison = dynamic_cast<duckdb::ComparisonExpression*>(expression.get());
+    if (comparison && of_catalogs_) NameMissingFunction(*comparison);
     if (auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get())) return RewriteCast(*cast);
     if (auto* collate = dynamic_cast<duckdb::CollateExpression*>(expression.get())) {
       if (collate->collation.starts_with(kCatalogPrefix)) collate->collation.erase(0, kCatalogPrefix.size());
@@ -156,8 +184,14 @@ class Rewriter {
     if (of_catalogs_) GivePgMeaning(*call);
   }
 
-  // In FROM generate_series(1, 2) s, the name is also the column's.
   void Rewrite(duckdb::TableRef& table) const {
+    auto* named = dynamic_cast<duckdb::BaseTableRef*>(&table);
+    if (named && IsCatalogSchema(named->schema_name) && Lowercase(named->catalog_name) == kDatabaseName) {
+      named->catalog_name.clear();
+    }
+    auto* join = dynamic_cast<duckdb::JoinRef*>(&table);
+    if (of_catalogs_ && join && join->type != duckdb::JoinType::INNER) SearchArrayInPlace(join->condition);
+    // In FROM generate_series(1, 2) s, the name is also the column's.
     if (!of_catalogs_ || table.type != TableReferenceType::TABLE_FUNCTION) return;
     const auto* call = dynamic_cast<FunctionExpression*>(table.Cast<duckdb::TableFunctionRef>().function.get());
     if (!call || call->function_name.starts_with("pg_") || table.alias.empty()) return;
@@ -229,6 +263,21 @@ void SortNullsAsLargest(QueryNode& node) {
   }
 }
 
+// As a result column, generate_series gives rows in PostgreSQL, and a list in DuckDB.
+void SeriesAsRows(QueryNode& node) {
+  if (node.type != duckdb::QueryNodeType::SELECT_NODE) return;
+  for (Expression& column : node.Cast<duckdb::SelectNode>().select_list) {
+    const auto* call = dynamic_cast<FunctionExpression*>(column.get());
+    if (!call || call->function_name != "generate_series") continue;
+    const std::string name = column->HasAlias() ? column->GetAlias() : call->function_name;
+    column->ClearAlias();
+    duckdb::vector<Expression> series;
+    series.push_back(std::move(column));
+    column = make_uniq<FunctionExpression>("unnest", std::move(series));
+    column->SetAlias(name);
+  }
+}
+
 bool TruncatesToDays(const duckdb::ParsedExpression& expression) {
   using enum duckdb::DatePartSpecifier;
   const auto* call = dynamic_cast<const FunctionExpression*>(&expression);
@@ -291,6 +340,7 @@ bool AdoptPgSpellings(duckdb::SQLStatement& statement, std::string_view text) {
                 .table = [&](duckdb::TableRef& table) { rewriter.Rewrite(table); }}
       .Visit(statement);
   if (of_catalogs) VisitNodes(*query, SortNullsAsLargest);
+  if (of_catalogs) VisitNodes(*query, SeriesAsRows);
   return of_catalogs;
 }
 

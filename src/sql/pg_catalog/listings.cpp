@@ -67,6 +67,22 @@ Rows Settings(ClientContext* connection) {
   for (const auto& [name, value] : StatementState::Find(*connection)->context.settings) co_yield Row{name, value};
 }
 
+// Those of sys.queries, which holds only what the user may see.
+Rows Statements(ClientContext* connection) {
+  for (const SystemTable& table : StatementState::Find(*connection)->context.system_tables) {
+    if (table.name != "queries") continue;
+    for (const TextRow& cells : table.rows()) {
+      Row row;
+      for (const char* name : {"pid", "user_name", "state", "started_at", "sql"}) {
+        const auto place = std::ranges::find(table.columns, name, &decltype(table.columns)::value_type::first);
+        const auto& cell = cells.at(place - table.columns.begin());
+        row.push_back(cell ? Value(*cell) : Value());
+      }
+      co_yield std::move(row);
+    }
+  }
+}
+
 struct Listing {
   std::string name;
   Rows (*rows)(ClientContext*);
@@ -80,6 +96,7 @@ const std::vector<Listing>& Listings() {
       {"columns", Columns, "STRUCT(relation oid, name text, number int2, typid oid, modifier int4, not_null bool)"},
       {"types", Types, "STRUCT(oid oid, name text, length int2, category text, element oid, array_type oid)"},
       {"roles", Roles, "STRUCT(oid oid, name text, is_admin bool)"},
+      {"statements", Statements, "STRUCT(pid int4, user_name text, state text, started_at timestamptz, sql text)"},
       {"settings", Settings, "STRUCT(name text, setting text)"},
   };
   return listings;

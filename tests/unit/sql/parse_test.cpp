@@ -147,7 +147,6 @@ TEST(Parse, RefusesWhatWouldNotBeHonoured) {
                            "delete from t returning a",
                            "begin isolation level serializable",
                            "listen news",
-                           "declare c cursor with hold for select 1",
                            "fetch backward 1 from c",
                            "select $name",
                            "copy t from 'data.csv'",

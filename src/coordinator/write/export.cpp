@@ -1,0 +1,135 @@
+#include "coordinator/write/export.h"
+
+#include "coordinator/write/export_target.h"
+#include "load/parquet_export.h"
+#include "pgtypes/bytes.h"
+#include "pgwire/copy_out.h"
+#include "pgwire/portal.h"
+#include "sql/parse/clauses.h"
+
+namespace varve::coordinator {
+namespace {
+
+using Kind = pgtypes::CopyFormat::Kind;
+
+constexpr char kCopyOutResponse = 'H';
+constexpr char kCopyData = 'd';
+constexpr char kCopyDone = 'c';
+
+// The messages of COPY ... TO STDOUT for one file, which it takes for its own.
+class FileAsCopyData : public pgtypes::Rows {
+ public:
+  explicit FileAsCopyData(const std::filesystem::path& path) : file_(path, O_RDONLY) {}
+
+  const std::vector<pgtypes::ResultColumn>& columns() const override { return columns_; }
+
+  // Counts messages.
+  size_t Encode(size_t, std::span<const pgtypes::Format>, std::string& out) override {
+    if (sent_ == 0) {
+      pgtypes::AppendMessage(out, kCopyOutResponse, [&] {
+        pgtypes::AppendInt<int8_t>(out, 1);  // Binary, and not in columns.
+        pgtypes::AppendInt<int16_t>(out, 0);
+      });
+    }
+    std::string piece(std::min<uint64_t>(pgtypes::kEncodeBytes, file_.Size() - sent_), '\0');
+    if (piece.empty()) return 0;
+    file_.ReadAt(sent_, piece);
+    sent_ += piece.size();
+    pgtypes::AppendMessage(out, kCopyData, [&] { out += piece; });
+    if (sent_ == file_.Size()) pgtypes::AppendMessage(out, kCopyDone, [] {});
+    return 1;
+  }
+
+ private:
+  const File file_;
+  const std::vector<pgtypes::ResultColumn> columns_;
+  uint64_t sent_ = 0;
+};
+
+// The lines that a client would get. Each file starts with the header.
+uint64_t ExportCsv(std::unique_ptr<pgtypes::Rows> rows, const pgtypes::CopyFormat& format,
+                   const load::ExportFiles& files) {
+  const auto lines = pgwire::AsCopyData(std::move(rows), format);
+  std::optional<std::string> header = format.header ? std::nullopt : std::optional<std::string>("");
+  std::optional<File> file;
+  std::filesystem::path path;
+  uint64_t total = 0;
+  size_t files_begun = 0;
+  for (size_t count = 1; count > 0; total += count) {
+    std::string messages;
+    std::string text;
+    count = lines->Encode(pgwire::kAllRows, {}, messages);
+    for (std::string_view rest = messages; !rest.empty();) {
+      pgtypes::FieldReader fields(rest);
+      const auto type = fields.Int<char>();
+      const std::string_view body = fields.Bytes(fields.Int<uint32_t>() - sizeof(uint32_t));
+      if (type == kCopyData) (header ? text : header.emplace()) += body;
+      rest = fields.Rest();
+    }
+    if (!file && (count > 0 || files_begun == 0)) {
+      path = files.dir / std::to_string(files_begun++);
+      file.emplace(path, O_WRONLY | O_CREAT | O_EXCL).Write(header.value_or(""));
+    }
+    if (!file) continue;
+    file->Write(text);
+    if (count > 0 && file->Size() < files.bytes_each) continue;
+    file.reset();
+    files.take(path);
+  }
+  return total;
+}
+
+// Sums of integers are HUGEINTs, and should arrive as numbers. Parquet's largest ones have a digit less.
+bool NarrowHugeIntegers(std::vector<catalog::pb::Column>& columns) {
+  bool any = false;
+  for (catalog::pb::Column& column : columns) {
+    if (column.type() != "HUGEINT") continue;
+    column.set_type("DECIMAL(38,0)");
+    any = true;
+  }
+  return any;
+}
+
+}  // namespace
+
+pgwire::Outcome Export(const Services& services, const sql::Statement& copy,
+                       const std::function<std::unique_ptr<sql::Cursor>()>& start, std::vector<std::string>& notices) {
+  const pgtypes::CopyFormat& format = std::get<sql::CopyOut>(copy.body).format;
+  const std::optional<std::string> destination = sql::CopyDestination(copy);
+  const bool is_parquet = format.kind == Kind::kParquet;
+  if (!destination && !is_parquet) return {"COPY", start()};
+
+  bool narrowed = false;
+  const auto attempt = [&](bool narrow) {
+    pgwire::Outcome outcome;
+    const ScratchPool::Loan dir(services.spool_folders);
+    std::optional<ExportTarget> target;
+    load::ExportFiles files{.dir = dir.path(),
+                            .take = [&](const auto& path) { outcome.rows = std::make_unique<FileAsCopyData>(path); }};
+    if (destination) {
+      target.emplace(services.copy_locations, *destination, is_parquet ? ".parquet" : ".csv");
+      files.take = std::bind_front(&ExportTarget::Add, &*target);
+      if (target->is_folder()) files.bytes_each = load::kFileBytes;
+    }
+    uint64_t count = 0;
+    if (std::unique_ptr<sql::Cursor> rows = start(); is_parquet) {
+      std::vector<catalog::pb::Column> columns = rows->TableColumns();
+      narrowed = narrow && NarrowHugeIntegers(columns);
+      count = load::ExportParquet([&] { return rows->NextChunk(); }, columns, files);
+    } else {
+      count = ExportCsv(std::move(rows), format, files);
+    }
+    if (target) target->Finish();
+    outcome.tag = fmt::format("COPY {}", count);
+    return outcome;
+  };
+  try {
+    return attempt(true);
+  } catch (const Error& error) {
+    if (!narrowed || error.code() != sqlstate::kOutOfRange) throw;
+  }
+  notices.emplace_back("a HUGEINT has more than 38 digits, so the columns of that type were written as text");
+  return attempt(false);
+}
+
+}  // namespace varve::coordinator

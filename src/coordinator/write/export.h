@@ -1,0 +1,17 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "coordinator/services.h"
+#include "pgwire/backend.h"
+
+namespace varve::coordinator {
+
+// Runs a COPY ... TO. `start` begins its query, and may be called a second time.
+pgwire::Outcome Export(const Services& services, const sql::Statement& copy,
+                       const std::function<std::unique_ptr<sql::Cursor>()>& start, std::vector<std::string>& notices);
+
+}  // namespace varve::coordinator

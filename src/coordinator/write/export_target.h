@@ -1,0 +1,40 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "coordinator/write/copy_locations.h"
+#include "load/ordered_tasks.h"
+
+namespace varve::coordinator {
+
+// Where one export goes: a new object, or an empty folder, whose key ends in a slash. For one thread.
+class ExportTarget {
+ public:
+  // Throws 42501 outside the allowed folders, and 58P02 if something is there already. `ending` is that of the parts.
+  ExportTarget(const CopyLocations& locations, std::string_view location, std::string ending);
+  // Deletes what an unfinished export has stored, if the store allows.
+  ~ExportTarget();
+
+  bool is_folder() const { return location_.key.empty() || location_.key.ends_with('/'); }
+  // Uploads the next part while the caller goes on, and then removes it.
+  void Add(const std::filesystem::path& file);
+  void Finish();
+
+ private:
+  void Claim();
+
+  static constexpr size_t kUploadsAtOnce = 4;
+
+  const Location location_;
+  const std::string ending_;
+  const std::shared_ptr<store::ObjectStore> bucket_;
+  std::vector<std::string> unfinished_;
+  size_t parts_ = 0;
+  ThreadPool threads_{kUploadsAtOnce};
+  std::optional<load::OrderedTasks<void>> uploads_{std::in_place, threads_, kUploadsAtOnce, UINT64_MAX};
+};
+
+}  // namespace varve::coordinator

@@ -1,0 +1,54 @@
+"""Run by the Python of tools/analysis-environment.txt, with the name of a tool and a connection URI."""
+
+import sys
+from urllib.parse import parse_qs, urlsplit
+
+COLUMNS = ["id", "amount", "note", "sold_at", "tags"]
+
+
+def superset(uri):
+    import sqlalchemy
+
+    inspector = sqlalchemy.inspect(sqlalchemy.create_engine(uri))
+    assert (inspector.get_table_names(), inspector.get_view_names()) == (["sales"], ["big_sales"])
+    assert [column["name"] for column in inspector.get_columns("sales")] == COLUMNS
+    assert inspector.get_indexes("sales") == inspector.get_foreign_keys("sales") == []
+    assert sqlalchemy.Table("sales", sqlalchemy.MetaData(), autoload_with=inspector.bind).c.keys() == COLUMNS
+
+
+def adbc(uri):
+    from adbc_driver_postgresql import dbapi
+
+    with dbapi.connect(uri) as db, db.cursor() as cursor:
+        cursor.execute("SELECT id, note, tags FROM sales ORDER BY id")
+        rows = cursor.fetch_arrow_table()
+        assert (len(rows), rows.to_pylist()[7]) == (5000, {"id": 7, "note": "n7", "tags": [7]})
+        assert db.adbc_get_table_schema("sales").names == COLUMNS
+
+
+def odbc(uri):
+    import pyodbc
+
+    to = urlsplit(uri)
+    db = pyodbc.connect(
+        driver=f"{sys.prefix}/lib/psqlodbcw.so",
+        server=to.hostname,
+        port=to.port,
+        database="varve",
+        uid=to.username,
+        pwd=to.password,
+        sslmode="verify-full",
+        pqopt=f"{{sslrootcert={parse_qs(to.query)['sslrootcert'][0]}}}",
+        UseDeclareFetch=1,
+    )
+    rows = db.execute("SELECT id FROM sales ORDER BY id")
+    assert [id for (id,) in rows.fetchmany(150)] == list(range(150))
+    db.commit()
+    assert [id for (id,) in rows.fetchall()] == list(range(150, 5000))
+    assert [column.column_name for column in db.cursor().columns("sales")] == COLUMNS
+    assert db.cursor().primaryKeys("sales").fetchall() == []
+    assert db.cursor().foreignKeys("sales").fetchall() == db.cursor().foreignKeys(foreignTable="sales").fetchall() == []
+
+
+if __name__ == "__main__":
+    {"superset": superset, "adbc": adbc, "odbc": odbc}[sys.argv[1]](sys.argv[2])

@@ -1,0 +1,53 @@
+"""What SQLAlchemy 1.4, dbt, ADBC and ODBC send, with PostgreSQL's answers."""
+
+import psycopg
+import pytest
+
+
+def test_queries_of_the_catalogs(cluster):
+    assert cluster.sql("SELECT 1 FROM pg_index ix LEFT JOIN pg_attribute a ON a.attnum = ANY(ix.indkey)") == []
+    joined = "FROM pg_database d LEFT JOIN pg_type t ON t.oid = ANY([d.oid + 11, NULL]) AND typlen > 0"
+    assert cluster.sql(f"SELECT typname {joined}") == [("bool",)]
+    assert cluster.sql("SELECT count(*) FROM pg_type WHERE typreceive != 0") == cluster.sql(
+        "SELECT count(*) FROM pg_type"
+    )
+    cluster.sql("CREATE TABLE t (a INT); CREATE VIEW v AS FROM t; ALTER TABLE v RENAME TO w")
+    assert cluster.sql("SELECT column_name FROM varve.information_schema.columns WHERE table_name = 'w'") == [("a",)]
+
+
+def test_grants_and_activity_show_what_the_user_may_see(cluster):
+    cluster.sql("CREATE TABLE open (a INT); CREATE TABLE closed (a INT); CREATE USER ada PASSWORD 'l0velace'")
+    cluster.sql("GRANT READ ON open TO ada")
+    grants = (
+        "SELECT grantee, table_name, privilege_type FROM information_schema.role_table_grants WHERE grantee <> grantor"
+    )
+    activity = "SELECT pid, usename, state, query FROM pg_stat_activity"
+    with cluster.connect() as admin, cluster.connect(user="ada", password="l0velace") as ada:
+        assert admin.execute(grants).fetchall() == ada.execute(grants).fetchall() == [("ada", "open", "SELECT")]
+        admin.execute("DECLARE c CURSOR WITH HOLD FOR FROM range(10)")
+        assert ada.execute(activity).fetchall() == [(ada.info.backend_pid, "ada", "active", activity)]
+
+
+def test_common_settings(cluster):
+    with cluster.connect() as db:
+        db.execute("SET DateStyle = 'ISO, DMY'; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0")
+        assert db.info.parameter_status("DateStyle") == "ISO, DMY"
+        with pytest.raises(psycopg.DataError):
+            db.execute("SELECT '01/02/26'::date")
+
+
+def test_a_cursor_with_hold_outlives_a_commit_but_not_its_own_rollback(cluster):
+    cluster.sql("CREATE TABLE held AS SELECT i FROM range(5) r(i)")
+    declare = "DECLARE {} CURSOR WITH HOLD FOR FROM held ORDER BY i"
+    with cluster.connect() as db:
+        db.execute(f"BEGIN; INSERT INTO held VALUES (5); {declare.format('kept')}; MOVE 1 IN kept; COMMIT")
+        db.execute(declare.format("alone"))
+        db.execute(f"BEGIN; {declare.format('undone')}; ROLLBACK")
+        db.execute("DELETE FROM held")
+        with pytest.raises(psycopg.errors.InvalidCursorName):
+            db.execute("FETCH undone")
+        assert db.execute("FETCH ALL kept").fetchall() == [(i,) for i in range(1, 6)]
+        assert db.execute("FETCH 2 alone").fetchall() == [(0,), (1,)]
+        db.execute("DISCARD ALL")
+        with pytest.raises(psycopg.errors.InvalidCursorName):
+            db.execute("FETCH alone")
