@@ -34,7 +34,8 @@ def test_writes_and_cold_reads_go_on_through_new_keys_throttling_and_a_move(
     assert any("is throttling writes" in node.log() for node in cluster.nodes("meta"))
     s3.moved = True
     cluster.sql("INSERT INTO t VALUES (4)")
-    monkeypatch.delenv("VARVE_STORE_ROLE")
+    monkeypatch.delenv("VARVE_STORE_ROLE")  # The cluster's folder remembers it.
+    cluster = make_cluster(start=False, dir=cluster.dir, workers=1)
     cluster.empty_caches()
     s3.generation += 1
     assert cluster.sql("SELECT sum(n) FROM t") == [(7,)]
@@ -47,11 +48,11 @@ def test_a_role_has_no_default_address(s3, make_cluster, monkeypatch):
         make_cluster(store=f"s3://{BUCKET}/db", store_endpoint=s3.endpoint)
 
 
-def test_a_readable_secret_is_taken_only_on_request(make_cluster, monkeypatch):
+def test_a_readable_secret_is_taken_only_on_request(make_cluster):
     cluster = make_cluster(workers=1)
     cluster.down()
     (cluster.dir / "secrets/cluster-secret").chmod(0o644)
-    with pytest.raises(CommandError):
+    with pytest.raises(CommandError, match="open to every user"):
         cluster.up()
-    monkeypatch.setenv("VARVE_ALLOW_READABLE_SECRETS", "1")
-    assert cluster.up().sql("SELECT 1") == [(1,)]
+    allowed = make_cluster(dir=cluster.dir, workers=1, env={"VARVE_ALLOW_READABLE_SECRETS": "1"})
+    assert allowed.sql("SELECT 1") == [(1,)]
