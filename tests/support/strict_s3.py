@@ -48,7 +48,7 @@ class Handler(BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(content)
 
-    do_GET = do_PUT = do_POST = serve  # noqa: N815
+    do_GET = do_PUT = do_POST = serve
 
     def log_message(self, *_):
         pass
