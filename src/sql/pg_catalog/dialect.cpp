@@ -138,6 +138,15 @@ void GivePgMeaning(FunctionExpression& call) {
   if (name == "unnest" && call.children.size() == 1) ReadAsArray(call.children[0]);
 }
 
+// Of x = ANY(array), which the parser reads as a subquery of nothing but unnest(array). Null for a true subquery.
+Expression* ArrayOfAny(duckdb::SubqueryExpression& any) {
+  auto* select = dynamic_cast<duckdb::SelectNode*>(any.subquery->node.get());
+  if (!select || select->select_list.size() != 1) return nullptr;
+  auto* call = dynamic_cast<FunctionExpression*>(select->select_list[0].get());
+  const bool is_bare = call && select->ToString() == "SELECT " + call->ToString();
+  return is_bare && call->function_name == "unnest" && call->children.size() == 1 ? call->children.data() : nullptr;
+}
+
 // DuckDB runs x = ANY(array) as a subquery, which the condition of an outer join cannot hold.
 void SearchArrayInPlace(Expression& expression) {
   auto* any = dynamic_cast<duckdb::SubqueryExpression*>(expression.get());

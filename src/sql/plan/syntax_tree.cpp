@@ -82,7 +82,7 @@ void SyntaxVisitor::Visit(Expression& expression) const {
   after_children(expression);
 }
 
-SyntaxVisitor::Expression* ArrayOfAny(duckdb::ParsedExpression& expression) {
+SyntaxVisitor::Expression* ParameterOfAny(duckdb::ParsedExpression& expression) {
   if (expression.GetExpressionClass() != ExpressionClass::SUBQUERY) return nullptr;
   auto& any = expression.Cast<duckdb::SubqueryExpression>();
   if (any.subquery_type != duckdb::SubqueryType::ANY) return nullptr;
@@ -94,12 +94,7 @@ SyntaxVisitor::Expression* ArrayOfAny(duckdb::ParsedExpression& expression) {
   if (!bare || select.select_list[0]->GetExpressionClass() != ExpressionClass::FUNCTION) return nullptr;
   auto& call = select.select_list[0]->Cast<duckdb::FunctionExpression>();
   if (!duckdb::StringUtil::CIEquals(call.function_name, "unnest") || call.children.size() != 1) return nullptr;
-  return call.children.data();
-}
-
-SyntaxVisitor::Expression* ParameterOfAny(duckdb::ParsedExpression& expression) {
-  SyntaxVisitor::Expression* array = ArrayOfAny(expression);
-  return array && (*array)->GetExpressionClass() == ExpressionClass::PARAMETER ? array : nullptr;
+  return call.children[0]->GetExpressionClass() == ExpressionClass::PARAMETER ? call.children.data() : nullptr;
 }
 
 void ReplaceKeepingName(SyntaxVisitor::Expression& expression,

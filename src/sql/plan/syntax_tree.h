@@ -21,9 +21,7 @@ struct SyntaxVisitor {
   std::function<void(duckdb::TableRef&)> table = [](duckdb::TableRef&) {};
 };
 
-// The parser reads x = ANY(array), with any comparison, as a subquery over unnest(array). Gives that array, or null.
-SyntaxVisitor::Expression* ArrayOfAny(duckdb::ParsedExpression& expression);
-// Null unless that array is a parameter.
+// The parser reads x = ANY($n), with any comparison, as a subquery over unnest($n). Gives that parameter, or null.
 SyntaxVisitor::Expression* ParameterOfAny(duckdb::ParsedExpression& expression);
 
 // Keeps the name that it would give a result column.
