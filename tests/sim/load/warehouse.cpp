@@ -86,8 +86,8 @@ class Coordinator : schedule::StageEffects {
   void Send(schedule::WorkerId id, const schedule::pb::ToWorker& message) override {
     Worker& worker = *site_.workers[id - 1];
     ++site_.counts.messages;
-    site_.Between(host_, worker.host, false).Send(message.ByteSizeLong(), [this, &worker, message] mutable {
-      worker.Receive(link_, std::move(message));
+    site_.Between(host_, worker.host, false).Send(message.ByteSizeLong(), [this, &worker, message] {
+      worker.Receive(link_, message);
     });
   }
 
