@@ -57,6 +57,14 @@ def has_ended(pid: int) -> bool:
         return True
 
 
+def is_stopped(pid: int) -> bool:
+    states = []
+    for thread in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with contextlib.suppress(OSError):
+            states.append(thread.read_text().rpartition(") ")[2][0])
+    return all(state in "TZX" for state in states)
+
+
 class CommandError(Exception):
     def __init__(self, result: subprocess.CompletedProcess[str]) -> None:
         super().__init__(f"{' '.join(result.args)} exited with {result.returncode}: {result.stderr}")
@@ -211,7 +219,10 @@ class Cluster:
             wait_until(lambda: all(has_ended(process.pid) for process in processes), "every process to end")
 
     def pause(self, name: str) -> int:
-        return self.send_signal(name, signal.SIGSTOP)
+        """Returns once every thread has stopped, which on a busy host is well after the signal was sent."""
+        pid = self.send_signal(name, signal.SIGSTOP)
+        wait_until(lambda: is_stopped(pid), f"{name} to stop")
+        return pid
 
     def resume(self, name: str) -> int:
         return self.send_signal(name, signal.SIGCONT)

@@ -78,8 +78,11 @@ void AdmissionQueue::NoteIfEmpty(Instant now) {
 }
 
 void AdmissionQueue::MoveOverdueAside(Instant now) {
-  for (const auto entry : In(Stage::kPlanning)) {
-    if (now - entry->second.since >= kOverdueAfter) entries_.erase(entry);
+  // One that is slow while few are planned is slow by itself. Among many, the coordinator is what is slow.
+  const auto planning = In(Stage::kPlanning);
+  const Duration patience = planning.size() < kAlwaysQueued ? kOverdueAfter : kLongPatience;
+  for (const auto entry : planning) {
+    if (now - entry->second.since >= patience) entries_.erase(entry);
   }
   double width = Width(Stage::kOverdue);
   for (auto& [id, entry] : entries_) {

@@ -89,6 +89,7 @@ class RacingWriters {
 
   void Prepare() {
     Writer writer{.snapshot = db_.Pin(PinScope::kAllTables), .table = Below(2) == 0 ? "a" : "b"};
+    writer.snapshot->ExpectRewrites();
     const Version now = writer.snapshot->version();
     const std::string name = writer.table;
     const std::string other = name == "a" ? "b" : "a";

@@ -148,9 +148,10 @@ TEST_F(FusedTest, OverflowIsAnErrorOnlyForSelectedRows) {
 TEST_F(FusedTest, ASideIsLookedUpOnlyIfItFitsTheWorkers) {
   engine_ = warehouse_.NewEngine({.repeated_bytes = 1});
   const std::string text = "SELECT max(name), count(*) FROM f JOIN crowd ON crowd.id = wide";
-  EXPECT_FALSE(Explain(text).contains("Fragment 2"));
+  EXPECT_FALSE(Explain(text).contains("files of crowd\n  Path"));
   operator_bytes_ = 100'000;
-  EXPECT_TRUE(Explain(text).contains("Fragment 2"));
+  engine_ = warehouse_.NewEngine({.repeated_bytes = 1});  // Or it would use the plan that it has kept.
+  EXPECT_TRUE(Explain(text).contains("files of crowd\n  Path")) << Explain(text);
 }
 
 TEST_F(FusedTest, ASideThatDoesNotFitInMemoryGoesToTheGeneralPath) {
