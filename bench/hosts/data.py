@@ -36,12 +36,12 @@ class Data:
         query = sales.sales_query(SEED, first, end - first, f"'{FIRST_DAY + timedelta(day)}'")
         return query.rpartition("ORDER BY")[0]
 
-    def loads_in(self, cluster: Cluster) -> int:
+    def loads_in(self, cluster: Cluster, table: str) -> int:
         """How many of the small loads earlier runs have added."""
-        [(rows,)] = cluster.sql("SELECT row_count FROM sys.tables WHERE table_name = 'sales'")
+        [(rows,)] = cluster.sql("SELECT row_count FROM sys.tables WHERE table_name = %s", [table])
         loads, rest = divmod(int(rows) - self.rows, sales.LOAD_ROWS)
         if loads < 0 or rest:
-            raise SystemExit(f"The table sales has {rows:,} rows, so it was not prepared with --rows {self.rows}.")
+            raise SystemExit(f"The table {table} has {rows:,} rows, so it was not prepared with --rows {self.rows}.")
         return loads
 
     def fill(self, cluster: Cluster) -> None:

@@ -51,17 +51,27 @@ class Rig:
     def oracle(self) -> Oracle:
         return Oracle(self.data)
 
+    @cached_property
+    def table(self) -> str:
+        """Any warehouse but main loads a clone in a schema of its name, so that several runs can go on at once."""
+        if self.warehouse == "main":
+            return "sales"
+        self.cluster.sql(f"CREATE SCHEMA IF NOT EXISTS {self.warehouse}")
+        self.cluster.sql(f"CREATE TABLE IF NOT EXISTS {self.warehouse}.sales CLONE sales")
+        return f"{self.warehouse}.sales"
+
     def threads(self) -> int:
         return int(
             self.cluster.sql("SELECT sum(threads) FROM sys.workers WHERE warehouse = %s", [self.warehouse])[0][0]
         )
 
     def engine(self, *settings: str) -> Varve:
-        return Varve(tuple(self.cluster.dsns), ("result_reuse = off", f"warehouse = '{self.warehouse}'", *settings))
+        place = (f"warehouse = '{self.warehouse}'", f"search_path = {self.warehouse}, public")
+        return Varve(tuple(self.cluster.dsns), ("result_reuse = off", *place, *settings))
 
     def run(self, plan: Plan, settings: Sequence[str] = (), resizes: Sequence[tuple[float, float]] = ()) -> Result:
         """Each resize is a time in the run and a size."""
-        earlier_loads = self.data.loads_in(self.cluster)
+        earlier_loads = self.data.loads_in(self.cluster, self.table)
         with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
             numbers = range(earlier_loads + int(plan.seconds / LOAD_PERIOD_S))
             files = list(pool.map(self.data.source.load_file, numbers))[earlier_loads:]
@@ -76,7 +86,7 @@ class Rig:
             for number, file in enumerate(files):
                 sleep_until(start + number * LOAD_PERIOD_S)
                 if (began := time.monotonic()) < start + plan.seconds:
-                    versions.append(self.cluster.load("sales", file))
+                    versions.append(self.cluster.load(self.table, file))
                     load_seconds.append(time.monotonic() - began)
 
         def keep_resizing() -> None:
