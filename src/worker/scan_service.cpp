@@ -4,6 +4,7 @@
 
 #include "base/memory/budget.h"
 #include "base/thread_priority.h"
+#include "exec/shuffle/waiting.h"
 #include "schedule/relocation.h"
 #include "schedule/thresholds.h"
 #include "worker/services.h"
@@ -283,6 +284,15 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
   const schedule::Lane lane = thread.lane;
   const pid_t id = ThisThread();
   auto& arrived = lane == schedule::Lane::kLong ? long_work_arrived_ : work_arrived_;
+  if (lane == schedule::Lane::kShort) {
+    exec::Waiting::Observe([this, &thread](bool waits) {
+      const memory::WorkingFor shared(memory::kNobody);
+      const std::lock_guard lock(mutex_);
+      if (stopping_.stop_requested()) return;
+      threads_.SetWaiting(thread, waits);
+      if (waits && queue_.has_runnable(schedule::Lane::kShort)) work_arrived_.notify_one();
+    });
+  }
   while (true) {
     std::optional<schedule::ScanQueue::Turn>
         turn;  // Outlives the lock: it may be the last to hold the scan's hash tables.
@@ -290,8 +300,12 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
     thread.id = id;
     thread.ended = thread.replaced;
     if (thread.ended) return;
-    if (!arrived.wait(lock, stop, [&] { return (turn = queue_.BeginTurn(lane, Now())) || !dropped_[lane].empty(); }))
-      return;
+    const auto has_work = [&] {
+      if (stopping_.stop_requested()) return false;
+      if (threads_.MayBeginTurn(lane)) turn = queue_.BeginTurn(lane, Now());
+      return turn || !dropped_[lane].empty();
+    };
+    if (!arrived.wait(lock, stop, has_work)) return;
     WakeThreads();
     auto dropped = std::exchange(dropped_[lane], {});
     const std::vector<columns::Unit> ahead = turn ? queue_.TakePrefetches(*turn) : std::vector<columns::Unit>();

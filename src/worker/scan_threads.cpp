@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <ctime>
 
 #include "base/thread_priority.h"
@@ -14,6 +15,8 @@ using schedule::Lane;
 
 // Sooner than for a long turn: a stream of runaways would otherwise add up to a large share of a core.
 constexpr Duration kRunawayShortUnit = 3 * schedule::kLongUnit;
+// Between hosts, a small partition waits for its slices about three times as long as it computes.
+constexpr size_t kSparesPerThread = 3;
 
 Duration CpuTime(std::jthread& thread) {
   clockid_t clock = 0;
@@ -25,7 +28,7 @@ Duration CpuTime(std::jthread& thread) {
 }  // namespace
 
 ScanThreads::ScanThreads(size_t in_each_lane, Work work)
-    : most_((2 + schedule::kStuckTurnsPerThread) * in_each_lane), work_(std::move(work)) {
+    : in_each_lane_(in_each_lane), most_((2 + schedule::kStuckTurnsPerThread) * in_each_lane), work_(std::move(work)) {
   for (size_t i = 0; i < in_each_lane; ++i) {
     Start(Lane::kShort);
     Start(Lane::kLong);
@@ -40,6 +43,26 @@ void ScanThreads::Start(Lane lane) {
   });
 }
 
+void ScanThreads::SetWaiting(Thread& thread, bool waits) {
+  thread.waits = waits;
+  const auto is_waiting = [](const Thread& other) { return other.waits && !other.replaced; };
+  if (std::cmp_less_equal(std::ranges::count_if(threads_, is_waiting), spares_)) return;
+  if (!waits || spares_ == kSparesPerThread * in_each_lane_) return;
+  try {
+    Start(Lane::kShort);
+    ++spares_;
+  } catch (const std::system_error&) {
+    threads_.pop_back();  // The system has no more threads, so this core idles.
+  }
+}
+
+bool ScanThreads::MayBeginTurn(Lane lane) const {
+  const auto computes = [](const Thread& thread) {
+    return thread.lane == Lane::kShort && thread.turn && !thread.waits && !thread.replaced;
+  };
+  return lane == Lane::kLong || std::cmp_less(std::ranges::count_if(threads_, computes), in_each_lane_);
+}
+
 void ScanThreads::ReplaceStuck(schedule::ScanQueue& queue) {
   std::erase_if(threads_, [](const Thread& thread) { return thread.ended; });
   for (Thread& thread : threads_) {
@@ -50,7 +73,7 @@ void ScanThreads::ReplaceStuck(schedule::ScanQueue& queue) {
     const Duration stuck = cpu - thread.cpu_on_arrival;
     const bool runaway = stuck >= (thread.lane == Lane::kLong ? schedule::kRunawayUnit : kRunawayShortUnit);
     if (stuck < schedule::kLongUnit || (thread.lane == Lane::kLong && !runaway)) continue;
-    if (!thread.replaced && threads_.size() < most_) {
+    if (!thread.replaced && threads_.size() < most_ + spares_) {
       thread.replaced = true;
       Start(thread.lane);
     }

@@ -21,6 +21,7 @@ class ScanThreads {
     pid_t id = 0;
     bool replaced = false;  // It should end after its turn.
     bool ended = false;
+    bool waits = false;  // For other workers.
 
     // The turn and unit that it was last seen in, and its CPU time when it was first seen there.
     std::pair<Instant, size_t> place;
@@ -33,11 +34,16 @@ class ScanThreads {
 
   // Call every heartbeat.
   void ReplaceStuck(schedule::ScanQueue& queue);
+  // A short thread that waits for other workers lends its core to a spare, which is started when first needed.
+  void SetWaiting(Thread& thread, bool waits);
+  bool MayBeginTurn(schedule::Lane lane) const;
 
  private:
   void Start(schedule::Lane lane);
 
+  const size_t in_each_lane_;
   const size_t most_;
+  size_t spares_ = 0;
   const Work work_;
   std::list<Thread> threads_;
 };

@@ -6,6 +6,8 @@
 #include "base/time.h"
 #include "exec/shuffle/slice.h"
 
+#include "exec/shuffle/waiting.h"
+
 namespace varve::exec {
 namespace {
 
@@ -90,9 +92,12 @@ std::optional<std::string> SliceFetcher::Next() {
   while (!under_way_.empty()) {
     Errand errand = std::move(under_way_.front());
     under_way_.pop_front();
-    while (errand.reply.wait_for(kCancelCheckPeriod) == std::future_status::timeout) {
-      cancel_.ThrowIfCanceled();
-      session_.ThrowIfLost(errand.holder);
+    if (errand.reply.wait_for(0s) == std::future_status::timeout) {
+      const Waiting waiting;
+      while (errand.reply.wait_for(kCancelCheckPeriod) == std::future_status::timeout) {
+        cancel_.ThrowIfCanceled();
+        session_.ThrowIfLost(errand.holder);
+      }
     }
     std::string reply;
     try {
