@@ -12,10 +12,12 @@ REPORT_LENGTH = 8_000
 ACCESS = re.compile(
     r"^  (?:previous )?(?:atomic )?(?:read|write) of size.*\n((?:    #.*\n)*)", re.MULTILINE | re.IGNORECASE
 )
-MODULE = re.compile(r"\(([^() ]+)\+0x[0-9a-f]+\)")
+FRAME = re.compile(r"#\d+ (.*) \(([^() ]+)\+0x[0-9a-f]+\)")
 CLOSING_COUNT = re.compile(r"^ThreadSanitizer: reported \d+ warnings$", re.MULTILINE)
 RUNTIMES = ("libtsan.", "libstdc++.", "libc.")
-PREBUILT = ("libduckdb.", "libcrypto.", "libssl.")
+PREBUILT = ("libcrypto.", "libssl.")
+# DuckDB is linked in, but built once for all builds: without instrumentation, and so without line numbers.
+DUCKDB_OWN = re.compile(r"duckdb.* <null>$")
 
 
 def environment(folder):
@@ -29,8 +31,8 @@ def environment(folder):
 
 
 def is_prebuilt(stack):
-    module = next((name for name in MODULE.findall(stack) if not name.startswith(RUNTIMES)), "")
-    return module.startswith(PREBUILT)
+    place, module = next((frame for frame in FRAME.findall(stack) if not frame[1].startswith(RUNTIMES)), ("", ""))
+    return module.startswith(PREBUILT) or bool(DUCKDB_OWN.search(place))
 
 
 def lies_in_prebuilt_code(report):

@@ -406,10 +406,12 @@ def test_a_worker_that_ends_unasked_has_crashed():
 
 
 @pytest.mark.parametrize(
-    ("first", "second", "count"), [("libduckdb.so", "libcrypto.so.3", 0), ("libduckdb.so", "varve", 1)]
+    ("second", "count"),
+    [("f() <null> (libcrypto.so.3", 0), ("f() <null> (varve", 1), ("duckdb::F() f.hpp:7 (varve", 1)],
 )
-def test_only_races_between_prebuilt_libraries_are_left_out(tmp_path, first, second, count):
-    stacks = [f"    #0 memcpy x.cpp:1 (libtsan.so.2+0x1)\n    #1 f() <null> ({name}+0x2)\n" for name in (first, second)]
+def test_only_races_between_prebuilt_libraries_are_left_out(tmp_path, second, count):
+    first = "duckdb::F() <null> (varve"
+    stacks = [f"    #0 memcpy x.cpp:1 (libtsan.so.2+0x1)\n    #1 {name}+0x2)\n" for name in (first, second)]
     report = (
         f"WARNING: ThreadSanitizer: data race\n  Read of size 8:\n{stacks[0]}\n  Previous write of size 8:\n{stacks[1]}"
     )
