@@ -128,6 +128,19 @@ def test_create_table_as_keeps_types_that_parquet_lacks(cluster, values):
         assert cluster.sql(query) == oracle.execute(query).fetchall(), query
 
 
+def test_stored_bit_strings_of_different_lengths_keep_their_order(cluster):
+    bits = ["0", "0101", "1", "100000000", "11"]
+    cluster.sql(f"CREATE TABLE bits AS SELECT unnest({bits[::-1]}::BIT[]) AS x UNION ALL SELECT NULL")
+    for query, expected in [
+        ("SELECT x::VARCHAR FROM bits ORDER BY bits.x", [*bits, None]),
+        ("SELECT unnest([min(x), max(x)])::VARCHAR FROM bits", ["0", "11"]),
+        ("SELECT x::VARCHAR FROM bits WHERE x > '0101'::BIT ORDER BY bits.x", bits[2:]),
+        ("SELECT x::VARCHAR FROM bits WHERE x = '0'::BIT", ["0"]),
+        ("SELECT a.x::VARCHAR FROM bits a JOIN bits b USING (x) ORDER BY a.x", bits),
+    ]:
+        assert [value for (value,) in cluster.sql(query)] == expected, query
+
+
 def test_concurrent_loads_through_both_coordinators_all_land(cluster):
     cluster.sql("CREATE TABLE busy (loader INT, i BIGINT)")
     cluster.sql("ALTER TABLE busy SET (cluster_by = 'i', file_rows = 500)")

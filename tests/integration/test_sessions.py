@@ -2,7 +2,9 @@
 
 import subprocess
 import threading
+import time
 
+import psutil
 import psycopg
 import pytest
 
@@ -10,7 +12,9 @@ from tools.local_cluster import wait_until
 
 CLUSTER_OPTIONS = {"workers": 3, "coordinators": 2}
 ROWS = 2_000_000
-ENDLESS = "SELECT count(*) FROM numbers WHERE list_sum(list_transform(range(n % 7 + 2000), x -> hash(x) % 7)) < 0"
+# Hours of work, in little memory.
+ENDLESS = """SELECT count(*) FROM numbers, range(1000) r(i)
+    WHERE list_sum(list_transform(range((n + i) % 7 + 2000), x -> hash(x) % 7)) < 0"""
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -21,6 +25,14 @@ def numbers(cluster):
 def pins(cluster):
     """Apart from that of the query that asks."""
     return cluster.sql("SELECT count(*) - 1 FROM sys.pins", coordinator=1)[0][0]
+
+
+def cores_used_by_workers(cluster):
+    workers = [psutil.Process(node.pid) for node in cluster.nodes("worker") if node.pid]
+    for worker in workers:
+        worker.cpu_percent()
+    time.sleep(0.5)
+    return sum(worker.cpu_percent() for worker in workers) / 100
 
 
 def test_psql_queries_and_copies(cluster, tmp_path):
@@ -84,6 +96,7 @@ def test_an_ended_query_frees_its_workers_and_its_pin(cluster, how):
             ).start()
         with pytest.raises(psycopg.errors.QueryCanceled):
             db.execute(ENDLESS)
+        wait_until(lambda: cores_used_by_workers(cluster) < 0.2, "idle workers")
         db.execute("RESET statement_timeout")
         assert db.execute("SELECT max(n + 1) FROM numbers").fetchone() == (ROWS,)
     assert pins(cluster) == 0
