@@ -157,7 +157,7 @@ def test_too_many_unread_results_end_some_of_them_and_nothing_else(make_cluster)
     cluster = make_cluster(workers=1, worker_threads=2, coordinator_memory="2GB")  # A quarter is for results.
     make_numbers(cluster)
     with contextlib.ExitStack() as stack:
-        readers = [stack.enter_context(cluster.connect()) for _ in range(30)]
+        readers = [stack.enter_context(cluster.connect()) for _ in range(45)]
         for db in readers:
             db.execute("BEGIN; DECLARE c CURSOR FOR SELECT n, repeat('x', 200) || n FROM numbers")
         sent = "SELECT sum(output_bytes) > 600e6 FROM sys.queries"

@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "base/files.h"
 #include "cache/entry_name.h"
+#include "support/eventually.h"
 
 namespace varve::cache {
 namespace {
@@ -280,6 +281,8 @@ TEST_F(DiskCacheTest, ReadsPastThePageCacheAreCheckedToo) {
     if (auto ticket = cache_->ReadAhead(NameOf(entry), {})) tickets.push_back(std::move(ticket));
   }
   EXPECT_EQ(tickets.size(), 2U) << "a quarter of the memory may wait unread";
+  tickets.clear();
+  EXPECT_TRUE(test::Eventually([&] { return cache_->ReadAhead(NameOf(9), {}) != nullptr; })) << "reads give it back";
   cache_.reset();
 }
 
