@@ -3,7 +3,6 @@ import contextlib
 import pytest
 
 from tests.support.cluster import Cluster
-from tests.support.loads import Loads
 
 open_clusters = []
 
@@ -32,11 +31,6 @@ def without_reuse():
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PGOPTIONS", "-c result_reuse=off")
         yield
-
-
-@pytest.fixture
-def loads(cluster, tmp_path):
-    return Loads(cluster, tmp_path)
 
 
 @pytest.fixture
