@@ -5,7 +5,7 @@
 Up to 512 statements ran at once on each coordinator, and the workers shared their time among all of them. At five times
 capacity nothing finished for a long while: median 24 s, 20 GB of memory, and replies still coming 24 s after the surge.
 
-All figures here are from `python -m bench.overload` ([docs/overload.md](../docs/overload.md) has the method), one run
+All figures here are from `python -m bench.overload` ([the figures of 0.1.0](figures-of-0.1.0.md#overload-and-autoscaling) have the method), one run
 each, every answer checked. The machine had a load average of 25 to 160 from other work, some of it on the same cores,
 and the closed loop varied from 46 to 90 queries a second. Differences under a fifth mean nothing.
 

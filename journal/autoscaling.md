@@ -53,7 +53,7 @@ load, and a periodic load was given 10 cycles to settle instead of 5.
 
 ## On a cluster
 
-The run is in [docs/overload.md](../docs/overload.md). Two things in it were not expected.
+The run is in [the figures of 0.1.0](figures-of-0.1.0.md#overload-and-autoscaling). Two things in it were not expected.
 
 - Most of the delay is not the policy's: it asked for workers 8 s after the step, and they needed 15 s more to warm.
 - The second doubling was decided on the backlog left from that wait. Four workers might have been enough.

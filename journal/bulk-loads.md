@@ -1,6 +1,6 @@
 # Bulk loads and many small ones
 
-Figures are from `python -m bench.loading`; [the manual](../docs/loading.md#speed) has the table and the method.
+Figures are from `python -m bench.loading`; [the figures of 0.1.0](figures-of-0.1.0.md#loads) have the table and the method.
 
 ## Sorting in pieces
 

@@ -2,7 +2,7 @@
 
 Varve claims DuckDB's answers, and one wrong answer had already passed the unit tests: the scanner wrote a NULL into a
 validity mask shared with a Parquet dictionary. `tests/differential/` looks for more, through the PostgreSQL port.
-[docs/differential-testing.md](../docs/differential-testing.md) says how to run it.
+[The manual](../docs/inside/testing.md#checking-answers) says how to run it.
 
 ## What it found
 

@@ -188,7 +188,7 @@ Seed 31, before any query was shuffled:
 The counts of successful statements include repeats. No query of that run was shuffled: only the short runs cover that.
 Its harness read the logs as commit `be25cf9` does, and did not repeat a single statement after an excused `40001`.
 
-Seed 47 at `41595eb` added shuffles, runs of `INSERT ... VALUES` and savepoints; [guarantees.md](../docs/guarantees.md#a-30-minute-run)
+Seed 47 at `41595eb` added shuffles, runs of `INSERT ... VALUES` and savepoints; [the record of 0.1.0](figures-of-0.1.0.md#a-30-minute-run)
 has its figures. Its six breaches came within 0.25 s. A running worker is never moved, so workers 0 to 2 had gathered on one
 host, whose disk then filled just as the warehouse shrank from six to three. A shrink that keeps the spread over hosts would
 have avoided it, and so would small rewrites that need no disk. Neither is built, and the rule stays as it is.
@@ -215,3 +215,24 @@ second one for `free`. `net::Caller` does that, but no run has shown it.
 The long run was meant for separate machines, but none could be had in five tries. What stood in for them: namespaces,
 an ext4 image that is shut down without a flush (a file written without fsync is gone afterwards), and libfaketime. That
 leaves out real networks, separate kernels, and power loss on any disk but the store's.
+
+## The run on nine machines, in figures
+
+Machines could be had later. The run took 30 minutes, on nine virtual machines, with the clients on a tenth: the store, three replicas, two coordinators and three hosts of workers.
+A power loss dropped whatever a node had not synced. The workload ran with `--seed 48 --clock-error 0.1`, at the commit
+*Send a cut-off coordinator's clients elsewhere after 1.5 s*.
+
+| | |
+|---|--:|
+| Power losses: of one node; of all replicas; of every node | 38; 3; 10 |
+| Partitions, one-way and full; pauses | 37; 15 |
+| Operations; those that no fault excused | 155,029; 68,913 |
+| Versions; those whose writer never learned of them | 39,868; 547 |
+| Writes with an unknown outcome; repeats of a committed request | 2,359; 3,184 |
+| Queries with stolen files; with reissued files; with a shuffle | 7,312; 290; 9,983 |
+| Past reads that had to succeed; that had to be refused | 11,062; 5,007 |
+| Cursors and transactions that outlived their version's retention | 410 |
+| **Breaches** | **0** |
+
+Five of the replicas that lost power came back with an empty disk. Full disks, damaged caches and clock jumps were not among
+these faults; `tests.faults.run` has them.

@@ -4,8 +4,8 @@
 read from the store again, caches never settle. The aims, for 64 to 96 workers and back at 70% of capacity: no failed
 query, store reads under 2% of the cached bytes, and p99 within 1.25 times the steady p99.
 
-Every number here was measured with `bench/elasticity`; [docs/elasticity.md](../docs/elasticity.md) has the method and the
-current figures. The machine's other 20 cores were overloaded throughout, and the same two seconds of steady traffic took
+Every number here was measured with `bench/elasticity`; [the figures of 0.1.0](figures-of-0.1.0.md#resizes) have the method and the
+last runs. The machine's other 20 cores were overloaded throughout, and the same two seconds of steady traffic took
 from 1.3 to 2.2 s at worst in different runs. So trust the bytes, and take p99 as good to about a third.
 
 ## Three placements through the same run

@@ -9,7 +9,7 @@ must be that for the data anyway. The trial checked the protocol in small Spin m
 3.4 million for majority reads) and estimated the price at 40-200 ms a commit.
 
 Everything below was measured with `meta_bench` (60 ms a PUT, 27 ms a GET) on a shared 32-core AMD EPYC host whose load
-average was 30 to 60, or was found by the simulator. Current figures are in [docs/metadata.md](../docs/metadata.md).
+average was 30 to 60, or was found by the simulator. Later ones are among [the figures of 0.1.0](figures-of-0.1.0.md#the-metadata-service).
 
 A commit alone takes 89 ms: a PUT and then a GET of the truncation marker. 256 writers in a closed loop reached 1,340
 commits a second with one slot in flight, against a target of 500. So slots are not pipelined, and the marker check is

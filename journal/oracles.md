@@ -1,7 +1,7 @@
 # Oracles that do not share DuckDB's faults
 
 220,000 queries had agreed with plain DuckDB while `date_trunc('month', d) <= DATE '2025-03-01'` counted 1 April: both
-engines made the mistake. [docs/differential-testing.md](../docs/differential-testing.md) says how the new checks run.
+engines made the mistake. [The manual](../docs/inside/testing.md#checking-answers) says how the new checks run.
 
 ## What each oracle sees
 

@@ -32,7 +32,7 @@ workers at once.
 an attempt number, and a restarted worker cannot be confused with its predecessor.
 
 None of these alternatives was built; the figures of the chosen design are in
-[docs/guarantees.md](../docs/guarantees.md).
+[the figures of 0.1.0](figures-of-0.1.0.md#single-faults).
 
 ## What the simulator showed
 

@@ -1,7 +1,7 @@
 # The scan-ready form of columns
 
 **Problem.** Every warm query decoded Parquet again: 2 to 5 times the CPU of DuckDB on its own storage for a selective
-scan, and far too slow a source for fused kernels. [docs/cache.md](../docs/cache.md) has the form.
+scan, and far too slow a source for fused kernels. [The manual](../docs/inside/cache.md#the-scan-ready-form) has the form.
 All numbers here are from a shared 32-core EPYC virtual machine at a load average of 45 to 180, so gaps under a fifth
 mean little.
 

@@ -109,6 +109,6 @@ Alone the dashboards had a p99 of 252 ms. Beside the analysts a tenth of them we
 - Caches of 950 MB were too small for a year of columns, so dashboards waited for the store.
 
 With all three changed, and other work on the scan kernels that came in between, both targets were met
-([docs/shuffles.md](../docs/shuffles.md#measurements)). How much each gave was not measured. Threads for short scans still
+([the figures of 0.1.0](figures-of-0.1.0.md#shuffles)). How much each gave was not measured. Threads for short scans still
 waited for a core 2.5 times as long as they ran, since Linux ranks threads only within a worker. At 300 a second the
 first build refused half of the dashboards; that rate was not tried again.

@@ -12,7 +12,7 @@ from bench.varve_cluster import STORE_LATENCY_MS
 ROUNDS = 3
 # The stand-in's latency is log-normal, with this ratio of the 99th percentile to the median.
 P99_TO_MEDIAN = 4.2
-STORE_BYTES_A_SECOND = 6e9  # Measured: docs/object-store.md.
+STORE_BYTES_A_SECOND = 6e9  # Measured: journal/stand-in-store.md.
 
 
 def slowest_of(requests: int) -> float:

@@ -1,4 +1,4 @@
--- The smallest forms of what random queries have found (docs/differential-testing.md).
+-- The smallest forms of what random queries have found (docs/inside/testing.md).
 
 -- case: a correlated subquery over a view joins on a cast, and does not try 40 billion pairs
 CREATE TABLE codes AS SELECT (2 * i)::TEXT AS code FROM range(200000) r(i);
