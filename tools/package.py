@@ -1,7 +1,7 @@
 """Usage: package.py BINARY OUTPUT_DIR
 
-Packs the program, the libraries that it takes from the build environment and their licences into an archive that runs
-from any folder. Run it with that environment's Python. Prints the archive's path.
+Packs the program, the libraries that it takes from the build environment, their licences and the manual into an
+archive that runs from any folder. Run it with that environment's Python. Prints the archive's path.
 """
 
 import json
@@ -18,6 +18,15 @@ ROOT = Path(__file__).resolve().parents[1]
 ENVIRONMENT = Path(sys.prefix).resolve()
 # libduckdb stands for the same release, which we build ourselves.
 COMPILED_IN_PACKAGES = {"cli11", "libboost-headers", "libduckdb", "libhwy", "nlohmann_json"}
+INSTALL_SECTION = """## Install
+
+This folder runs in place, on x86-64 Linux with glibc 2.28 or newer. It does not include `psql`.
+
+```sh
+export PATH=$PWD/bin:$PATH
+```
+
+"""
 
 
 def run(*command: str | Path) -> str:
@@ -66,6 +75,16 @@ def copy_licences(packages: list[dict[str, Any]], target: Path) -> None:
     (target / "INDEX").write_text("Varve includes these conda-forge packages.\n\n" + index)
 
 
+def copy_manual(target: Path) -> None:
+    """With all that it links to. The archive has no source, so its README says how to install and not how to build."""
+    for folder in ("docs", "journal"):
+        shutil.copytree(ROOT / folder, target / folder)
+    shutil.copy(ROOT / "CHANGELOG.md", target)
+    readme = (ROOT / "README.md").read_text(encoding="utf-8")
+    readme = re.sub(r"^## Build\n.*?(?=^## )", INSTALL_SECTION, readme, flags=re.DOTALL | re.MULTILINE)
+    (target / "README.md").write_text(readme, encoding="utf-8")
+
+
 def without_owner(entry: tarfile.TarInfo) -> tarfile.TarInfo:
     return entry.replace(uid=0, gid=0, uname="", gname="", deep=False)
 
@@ -80,7 +99,7 @@ def main(binary: Path, output: Path) -> None:
         for library, source in libraries.items():
             install(source, stage / "lib" / library, "$ORIGIN")
         copy_licences(packages_holding(list(libraries.values())), stage / "licences")
-        shutil.copytree(ROOT / "docs", stage / "docs")
+        copy_manual(stage)
         with tarfile.open(output / f"{name}.tar.gz", "w:gz", compresslevel=4) as archive:
             archive.add(stage, name, filter=without_owner)
     print(output / f"{name}.tar.gz")

@@ -11,6 +11,7 @@ import duckdb
 import pytest
 
 from tests.support.cluster import default_binary
+from tools.check_links import dead_links, pages_of
 
 ROOT = Path(__file__).resolve().parents[2]
 HOST_LIBRARIES = ("libc.", "libc-", "libm.", "libm-", "libdl", "librt", "libpthread", "libresolv", "libnss_", "ld-")
@@ -34,6 +35,19 @@ def test_nothing_names_the_build_environment(unpacked):
 def test_the_licences_come_along(unpacked):
     for package in ("libduckdb", "openssl", "icu", "libboost-headers", "libstdcxx"):
         assert any((unpacked / "licences" / package).iterdir())
+
+
+def test_the_readme_says_how_to_run_the_archive(unpacked):
+    readme = (unpacked / "README.md").read_text()
+    assert "export PATH=$PWD/bin:$PATH" in readme
+    assert "varve up" in readme
+    assert "make demo" not in readme
+
+
+def test_the_manual_has_no_dead_links(unpacked):
+    pages = pages_of(unpacked)
+    assert {unpacked / "README.md", unpacked / "docs/inside/queries.md"} <= set(pages)
+    assert list(dead_links(pages)) == []
 
 
 def test_it_runs_the_main_job(unpacked, make_cluster, tmp_path):
