@@ -115,3 +115,10 @@ def test_a_cube_raises_no_error_for_rows_that_the_query_excludes(cluster):
         assert [value(session, query.format(k)) for k in range(12)] == [8000] * 12
         assert count(cluster, "cube_queries") == before + 1
         assert sqlstate(session, query.format(49)) == "22P02"
+
+
+def test_a_list_guards_a_later_cast(session):
+    session.execute("CREATE TABLE mixed AS SELECT i k, if(i % 5 = 1, 'none', (i % 9)::TEXT) s FROM range(300000) r(i)")
+    query = "SELECT sum(k) FROM mixed WHERE k IN ({}, 13) AND s::INT > 5"
+    assert value(session, "WITH unused AS (SELECT 1) " + query.format(7)) == 7
+    assert [value(session, query.format(k)) for k in (7, 8)] == [7, 8]

@@ -186,10 +186,11 @@ void OpenConditions::LocateUnder(OperatorPtr& op, const Bindings& join_keys) {
   });
   if (taken == 0) return;
   scans_[&scan] = {std::move(scan.table_filters), op->has_estimated_cardinality ? op->estimated_cardinality : 0};
-  op->expressions.reserve(op->expressions.size() + lists.size());
-  for (Place* place : lists) {
-    place->list = &op->expressions.emplace_back(make_uniq<BoundConstantExpression>(Value::BOOLEAN(true)));
+  // First, since a list cannot fail and may guard a term that can.
+  for (size_t i = 0; i < lists.size(); ++i) {
+    op->expressions.insert(op->expressions.begin(), make_uniq<BoundConstantExpression>(Value::BOOLEAN(true)));
   }
+  for (size_t i = 0; i < lists.size(); ++i) lists[i]->list = &op->expressions[i];
   if (op->expressions.empty()) DropEmptyFilter(op);
 }
 
