@@ -143,6 +143,12 @@ class Checker:
                 if late and not self.disrupted(latest, event["sent"]):
                     yield "expiry", f"replaced by {replaced} before {latest}: {brief(event)}"
 
+    def stores_replaced_under(self, write):
+        rivals = (e for e in self.of["write"] if e["sent"] < write["received"] and write["sent"] < e["received"])
+        return any(step[0].endswith("_stores") for step in write.get("steps", ())) and any(
+            step[0] == "replace_stores" for rival in rivals if rival is not write for step in rival["steps"]
+        )
+
     def errors(self):
         killed = [f for f in self.of["fault"] if f["role"] in ("coordinator", "all") and f["action"] != "pause"]
         for event in self.exchanges:
@@ -150,7 +156,7 @@ class Checker:
                 yield "bounded time", brief(event)
             error, as_of = event.get("error"), event.get("as_of")
             in_block = len(event.get("steps", ())) > 1 or event["kind"] == "rollback"
-            replaced = error == "40001" and any(step[0].endswith("_stores") for step in event.get("steps", ()))
+            replaced = error == "40001" and self.stores_replaced_under(event)
             future = as_of and as_of > self.history[-1][0]
             if not error or replaced or (error, in_block) == ("40001", True):
                 continue
