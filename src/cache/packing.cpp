@@ -4,7 +4,6 @@
 #include <immintrin.h>
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -54,14 +53,10 @@ uint64_t FillBytes(uint64_t mask) {
   for (size_t byte = 1; byte < kWord; ++byte) {
     bits_below |= static_cast<uint64_t>(std::popcount(mask << (64 - 8 * byte))) << 8 * byte;
   }
-  std::array<uint64_t, 8> source_bytes{};
-  std::array<uint64_t, 8> source_bits{};
-  for (size_t word = 0; word < 8; ++word) {
-    source_bytes[word] = word * bits / 8 * kEachByte + 0x0706050403020100;
-    source_bits[word] = word * bits % 8 * kEachByte + bits_below;
-  }
-  const __m512i spread = _mm512_loadu_si512(source_bytes.data());
-  const __m512i shifts = _mm512_loadu_si512(source_bits.data());
+  // In registers: AddressSanitizer's frames are not aligned for arrays that the compiler stores 64 bytes at a time.
+  const __v8du first_bits = __v8du{0, 1, 2, 3, 4, 5, 6, 7} * bits;
+  const auto spread = reinterpret_cast<__m512i>(first_bits / 8 * kEachByte + 0x0706050403020100);
+  const auto shifts = reinterpret_cast<__m512i>(first_bits % 8 * kEachByte + bits_below);
   const __m512i kept = _mm512_set1_epi64(static_cast<int64_t>(mask));
   for (size_t done = 0; done + 8 <= words; done += 8, in += bits) {
     const __m512i packed = _mm512_maskz_loadu_epi8((uint64_t{1} << bits) - 1, in);
