@@ -70,3 +70,9 @@ join. It goes no deeper, so it meets no row that an inner filter hides. The repl
 
 Writes, dates before year 100, zones' history, collations, nested types against PostgreSQL, and outer columns under
 `RIGHT` and `FULL` joins. About a fifth of the agreements are on empty results.
+
+## The long runs
+
+212,000 queries from seed 1000, before the speed work, gave no finding. New seeds after it found one within 64,000, which was
+DuckDB's and old: a constant array counted as greater than its equal, so `a = x AND a >= x` was folded to false. A clean run of
+that size does not show that nothing is left.

@@ -130,3 +130,14 @@ SELECT count(*) FROM t WHERE (name COLLATE NOCASE, n) IN (
 ('k0', 0), ('k1', 1), ('k2', 2), ('k3', 3), ('k4', 4), ('k5', 5), ('k6', 6), ('k7', 7), ('k8', 8), ('k9', 9),
 ('k10', 10), ('k11', 11), ('k12', 12), ('k13', 13), ('k14', 14), ('k15', 15), ('k16', 16));
 --> 1
+
+-- case: an array is not greater than its equal when the optimiser combines conditions
+CREATE TABLE t (a INT[2]); INSERT INTO t VALUES ([1, 2]), ([1, 3]);
+SELECT count(*) FROM t WHERE a = [1, 2]::INT[2] AND a >= [1, 2]::INT[2];
+--> 1
+SELECT count(*) FROM t WHERE a = [1, 2]::INT[2] AND a <= [1, 2]::INT[2];
+--> 1
+SELECT count(*) FROM t WHERE a = [1, 2]::INT[2] AND a > [1, 2]::INT[2];
+--> 0
+SELECT count(*) FROM t WHERE a = [1, 2]::INT[2] AND a < [1, 2]::INT[2];
+--> 0
