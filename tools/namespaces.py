@@ -12,6 +12,8 @@ ISOLATION = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "
 ISOLATION += ["--map-root-user"] if os.geteuid() else []
 NETWORK = "198.18.0"  # Reserved for tests, and seen only inside the namespaces.
 ROUTER = f"{NETWORK}.254"
+# A namespace inherits these from its machine, and stricter ones leave the router's address unanswered.
+PLAIN_ARP = "cd /proc/sys/net/ipv4/conf/all && echo 0 > arp_ignore && echo 0 > arp_announce"
 # The cache keeps 256 MB of its disk free.
 SMALL_DISK = "320m"
 
@@ -47,8 +49,10 @@ class IsolatedHosts:
         self.address = {name: f"{NETWORK}.{number}" for number, name in enumerate(names, 1)}
         run("mount", "-t", "tmpfs", "none", "/run")
         run("sh", "-c", "ip link set lo up && echo 1 > /proc/sys/net/ipv4/ip_forward")
+        run("sh", "-c", PLAIN_ARP)
         for name, address in self.address.items():
             run("ip", "netns", "add", name)
+            run(*self.prefix(name), "sh", "-c", PLAIN_ARP)
             run("ip", "link", "add", "name", name, "type", "veth", "peer", "name", "eth0", "netns", name)
             run("ip", "address", "add", ROUTER, "peer", address, "dev", name)
             run("ip", "link", "set", name, "up")
