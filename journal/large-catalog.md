@@ -68,7 +68,6 @@ only to be applied, into an arena (7d9d74e). The same fill then ran at 780 commi
 
 ## Still open
 
-- A `DELETE` of a million whole files names each in its command, and stops queries for up to 180 ms. It could name runs of
-  IDs. One of 35,000 scattered files takes nearly as long, probably for the 3,500 segments that it unpacks.
+- A `DELETE` of 35,000 scattered files stops queries for 100 ms ([separate-hosts.md](separate-hosts.md#deleting-a-million-files)).
 - `FileFates` and clones cost little because a lease's IDs form runs. If each of millions of files came from a compaction,
   each would be a run of its own. By arithmetic that is 500 MB more, and clones would be slow again. Not measured.
