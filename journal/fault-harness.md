@@ -236,3 +236,11 @@ A power loss dropped whatever a node had not synced. The workload ran with `--se
 
 Five of the replicas that lost power came back with an empty disk. Full disks, damaged caches and clock jumps were not among
 these faults; `tests.faults.run` has them.
+
+## ThreadSanitizer with DuckDB linked in
+
+Once DuckDB was linked statically, its uninstrumented code called Varve's instrumented copies of the standard library's inline
+functions, and 20 reports appeared in which DuckDB raced with itself through atomics that the sanitizer cannot see. The filter
+had gone by the module's name. It now goes by the first caller outside the standard library, which has no line numbers only if
+it is DuckDB's. Five more reports were libstdc++ freeing an exception after its catcher had read it, under a count of owners that
+is as invisible. A read after such a free is still reported. An instrumented DuckDB would need no filter, at 40 CPU-minutes more.

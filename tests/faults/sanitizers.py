@@ -16,8 +16,12 @@ FRAME = re.compile(r"#\d+ (.*) \(([^() ]+)\+0x[0-9a-f]+\)")
 CLOSING_COUNT = re.compile(r"^ThreadSanitizer: reported \d+ warnings$", re.MULTILINE)
 RUNTIMES = ("libtsan.", "libstdc++.", "libc.")
 PREBUILT = ("libcrypto.", "libssl.")
-# DuckDB is linked in, but built once for all builds: without instrumentation, and so without line numbers.
-DUCKDB_OWN = re.compile(r"duckdb.* <null>$")
+# DuckDB is linked in, but built once for all builds, without instrumentation or line numbers. It shares the standard
+# library's inline code with Varve, so an access there is judged by its caller.
+NO_LINE = " <null>"
+STANDARD_HEADERS = "/include/c++/"
+# libstdc++ counts an exception's owners, unseen, and the last of them frees it.
+FREES_EXCEPTION = re.compile(r"\A(?:    #.*\(lib(?:tsan|stdc\+\+)\..*\n)*    #\d+ \S*exception_ptr::_M_release\(")
 
 
 def environment(folder):
@@ -31,13 +35,17 @@ def environment(folder):
 
 
 def is_prebuilt(stack):
-    place, module = next((frame for frame in FRAME.findall(stack) if not frame[1].startswith(RUNTIMES)), ("", ""))
-    return module.startswith(PREBUILT) or bool(DUCKDB_OWN.search(place))
+    for place, module in FRAME.findall(stack):
+        if not module.startswith(RUNTIMES) and STANDARD_HEADERS not in place:
+            return module.startswith(PREBUILT) or place.endswith(NO_LINE)
+    return False
 
 
 def lies_in_prebuilt_code(report):
     stacks = ACCESS.findall(report)
-    return "ThreadSanitizer: data race" in report and bool(stacks) and all(map(is_prebuilt, stacks))
+    if "ThreadSanitizer: data race" not in report or not stacks:
+        return False
+    return all(map(is_prebuilt, stacks)) or bool(FREES_EXCEPTION.match(stacks[0]))
 
 
 def reports(folder):

@@ -405,9 +405,18 @@ def test_a_worker_that_ends_unasked_has_crashed():
     assert crashed_workers(log, killed={7}) == crashes
 
 
+INLINED = "std::g() /env/include/c++/g.h:1 (varve+0x1)\n    #2 "
+
+
 @pytest.mark.parametrize(
     ("second", "count"),
-    [("f() <null> (libcrypto.so.3", 0), ("f() <null> (varve", 1), ("duckdb::F() f.hpp:7 (varve", 1)],
+    [
+        ("f() <null> (libcrypto.so.3", 0),
+        (INLINED + "duckdb::F() <null> (varve", 0),
+        ("varve::F() f.cpp:7 (varve", 1),
+        (INLINED + "varve::F() f.cpp:7 (varve", 1),
+        ("duckdb::F() f.hpp:7 (varve", 1),
+    ],
 )
 def test_only_races_between_prebuilt_libraries_are_left_out(tmp_path, second, count):
     first = "duckdb::F() <null> (varve"
@@ -420,3 +429,15 @@ def test_only_races_between_prebuilt_libraries_are_left_out(tmp_path, second, co
     assert len(sanitizers.reports(tmp_path)) == count
     (tmp_path / "sanitizer.2").write_text("==2==ERROR: AddressSanitizer: heap-use-after-free\n" + stacks[0])
     assert len(sanitizers.reports(tmp_path)) == count + 1
+
+
+@pytest.mark.parametrize(("freed_first", "count"), [(False, 0), (True, 1)])
+def test_an_exception_may_be_freed_after_a_read_but_not_before(tmp_path, freed_first, count):
+    read = "    #0 varve::F() f.cpp:7 (varve+0x1)\n"
+    free = (
+        "    #0 free x.cpp:1 (libtsan.so.2+0x1)\n    #1 std::exception_ptr::_M_release() e.cc:1 (libstdc++.so.6+0x2)\n"
+    )
+    later, earlier = (read, free) if freed_first else (free, read)
+    report = f"WARNING: ThreadSanitizer: data race\n  Write of size 8:\n{later}\n  Previous read of size 8:\n{earlier}"
+    (tmp_path / "sanitizer.1").write_text(report)
+    assert len(sanitizers.reports(tmp_path)) == count
