@@ -42,8 +42,9 @@ the commits in the order of `sys.history`, which is itself held against what wri
 
 ## Runs
 
-On one shared machine, at load averages from 16 to 128. The builds are main at four times within about 20 minutes.
-A made no cubes. None of the ten runs was repeated or left out.
+On one shared machine, at load averages from 16 to 128. Builds A to D are main at four times within about 20 minutes.
+E is main after the last fix, *Keep a constant array from being greater than its equal*; its two runs went side by side.
+A made no cubes. None of the twelve runs was repeated or left out.
 
 | Seed | Build | Seconds | Rows | Faults strike | Faults and resizes | Answers checked | Writes acknowledged | Breaches |
 |--:|---|--:|--:|---|--:|--:|--:|--:|
@@ -57,6 +58,8 @@ A made no cubes. None of the ten runs was repeated or left out.
 | 8 | C | 120 | 1,500,000 | Workers | 46 | 12,187 | 709 | 0 |
 | 9 | D | 120 | 400,000 | All | 32 | 23,719 | 636 | 0 |
 | 10 | D | 60 | 1,500,000 | Workers, replicas, supervisor | 20 | 12,192 | 360 | 0 |
+| 9 | E | 120 | 400,000 | All | 28 | 9,844 | 556 | 0 |
+| 10 | E | 60 | 1,500,000 | Workers, replicas, supervisor | 18 | 4,156 | 313 | 0 |
 
 Writes include repeats. In run 8, 4,449 queries ran a kept plan, 110 read a cube, 1,291 shuffled, 174 had stolen files,
 64 reissued ones, and 19 redid lost shuffles. Runs that restart coordinators count these only since the last restart.
