@@ -34,10 +34,15 @@ def environment(folder):
     return {"ASAN_OPTIONS": address, "TSAN_OPTIONS": f"{log} exitcode=0"}
 
 
+def is_duckdbs(place):
+    # Its own copies of the standard library's functions may not name it.
+    return place.endswith(NO_LINE) and "varve::" not in place and ("duckdb" in place or "std::" in place)
+
+
 def is_prebuilt(stack):
     for place, module in FRAME.findall(stack):
         if not module.startswith(RUNTIMES) and STANDARD_HEADERS not in place:
-            return module.startswith(PREBUILT) or place.endswith(NO_LINE)
+            return module.startswith(PREBUILT) or is_duckdbs(place)
     return False
 
 
@@ -45,7 +50,8 @@ def lies_in_prebuilt_code(report):
     stacks = ACCESS.findall(report)
     if "ThreadSanitizer: data race" not in report or not stacks:
         return False
-    return all(map(is_prebuilt, stacks)) or bool(FREES_EXCEPTION.match(stacks[0]))
+    frees_error_of_call = FREES_EXCEPTION.match(stacks[0]) and "~PendingCall" in stacks[0] and "Previous read" in report
+    return all(map(is_prebuilt, stacks)) or bool(frees_error_of_call)
 
 
 def reports(folder):

@@ -414,6 +414,8 @@ INLINED = "std::g() /env/include/c++/g.h:1 (varve+0x1)\n    #2 "
         ("f() <null> (libcrypto.so.3", 0),
         (INLINED + "duckdb::F() <null> (varve", 0),
         ("varve::F() f.cpp:7 (varve", 1),
+        ("varve::F(duckdb::Value) <null> (varve", 1),
+        ("<null> <null> (varve", 1),
         (INLINED + "varve::F() f.cpp:7 (varve", 1),
         ("duckdb::F() f.hpp:7 (varve", 1),
     ],
@@ -431,13 +433,19 @@ def test_only_races_between_prebuilt_libraries_are_left_out(tmp_path, second, co
     assert len(sanitizers.reports(tmp_path)) == count + 1
 
 
-@pytest.mark.parametrize(("freed_first", "count"), [(False, 0), (True, 1)])
-def test_an_exception_may_be_freed_after_a_read_but_not_before(tmp_path, freed_first, count):
-    read = "    #0 varve::F() f.cpp:7 (varve+0x1)\n"
-    free = (
-        "    #0 free x.cpp:1 (libtsan.so.2+0x1)\n    #1 std::exception_ptr::_M_release() e.cc:1 (libstdc++.so.6+0x2)\n"
-    )
-    later, earlier = (read, free) if freed_first else (free, read)
-    report = f"WARNING: ThreadSanitizer: data race\n  Write of size 8:\n{later}\n  Previous read of size 8:\n{earlier}"
-    (tmp_path / "sanitizer.1").write_text(report)
+@pytest.mark.parametrize(
+    ("owner", "other", "freed_first", "count"),
+    [
+        ("~PendingCall", "read", False, 0),
+        ("~PendingCall", "read", True, 1),
+        ("~PendingCall", "write", False, 1),
+        ("varve::G()", "read", False, 1),
+    ],
+)
+def test_only_a_calls_error_may_be_freed_after_a_read(tmp_path, owner, other, freed_first, count):
+    use = "    #0 varve::F() f.cpp:7 (varve+0x1)\n"
+    free = f"    #0 std::exception_ptr::_M_release() e.cc:1 (libstdc++.so.6+0x2)\n    #1 {owner} g.cpp:1 (varve+0x3)\n"
+    later, earlier = (use, free) if freed_first else (free, use)
+    accesses = f"  Write of size 8:\n{later}\n  Previous {other} of size 8:\n{earlier}"
+    (tmp_path / "sanitizer.1").write_text(f"WARNING: ThreadSanitizer: data race\n{accesses}")
     assert len(sanitizers.reports(tmp_path)) == count
