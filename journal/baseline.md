@@ -8,7 +8,7 @@ touches the benchmark's queries.
 ## Its figures
 
 200 million rows, 8 workers, 2 coordinators, 12 pinned cores of an idle 32-core AMD EPYC virtual machine, a store with
-27 ms latency and 0.5% errors. The method is in [docs/performance.md](../docs/performance.md), except that runs took 20 s
+27 ms latency and 0.5% errors. The method is in [the dashboards of 0.1.0](dashboards-of-0.1.0.md), except that runs took 20 s
 and the storm 40 s, without a pause. DuckDB on Parquet was handed only the days' files. Every answer was right.
 
 | Query seed | 144140 | 741921 | 849852 | 706397 |
