@@ -176,7 +176,7 @@ ScanService::ScanService(net::EventLoop& loop, net::Server& server, exec::Execut
       handover_(handover),
       queue_(*this, shuffles.partition_bytes(), threads, copy_bytes),
       adopters_(kAdoptionsAtOnce),
-      threads_(threads, std::bind_front(&ScanService::Work, this)) {
+      threads_(mutex_, threads, std::bind_front(&ScanService::Work, this)) {
   net::LinkHandlers handlers;
   handlers.on_open = [this](const net::LinkPtr& link) {
     const std::lock_guard lock(mutex_);

@@ -27,11 +27,25 @@ Duration CpuTime(std::jthread& thread) {
 
 }  // namespace
 
-ScanThreads::ScanThreads(size_t in_each_lane, Work work)
-    : in_each_lane_(in_each_lane), most_((2 + schedule::kStuckTurnsPerThread) * in_each_lane), work_(std::move(work)) {
+ScanThreads::ScanThreads(std::mutex& queue_lock, size_t in_each_lane, Work work)
+    : queue_lock_(queue_lock),
+      in_each_lane_(in_each_lane),
+      most_((2 + schedule::kStuckTurnsPerThread) * in_each_lane),
+      work_(std::move(work)) {
+  const std::lock_guard lock(queue_lock_);
   for (size_t i = 0; i < in_each_lane; ++i) {
     Start(Lane::kShort);
     Start(Lane::kLong);
+  }
+}
+
+// Threads read the list, so none of it is freed before all have ended.
+ScanThreads::~ScanThreads() {
+  std::unique_lock lock(queue_lock_);
+  for (Thread& thread : threads_) {
+    lock.unlock();
+    thread.handle = {};
+    lock.lock();
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <list>
+#include <mutex>
 #include <thread>
 
 #include "schedule/scan_queue.h"
@@ -30,7 +31,9 @@ class ScanThreads {
   };
   using Work = std::function<void(Thread&, const std::stop_token&)>;
 
-  ScanThreads(size_t in_each_lane, Work work);
+  // These two take the lock themselves.
+  ScanThreads(std::mutex& queue_lock, size_t in_each_lane, Work work);
+  ~ScanThreads();
 
   // Call every heartbeat.
   void ReplaceStuck(schedule::ScanQueue& queue);
@@ -41,6 +44,7 @@ class ScanThreads {
  private:
   void Start(schedule::Lane lane);
 
+  std::mutex& queue_lock_;
   const size_t in_each_lane_;
   const size_t most_;
   size_t spares_ = 0;
