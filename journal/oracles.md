@@ -76,3 +76,5 @@ Writes, dates before year 100, zones' history, collations, nested types against 
 212,000 queries from seed 1000, before the speed work, gave no finding. New seeds after it found one within 64,000, which was
 DuckDB's and old: a constant array counted as greater than its equal, so `a = x AND a >= x` was folded to false. A clean run of
 that size does not show that nothing is left.
+
+After that fix, 212,000 more from seed 4000 gave no finding.
