@@ -83,3 +83,5 @@ Writes include repeats. In run 8, 4,449 queries ran a kept plan, 110 read a cube
 - Checking took several times as long as recording. The model now groups by dense arrays, in four processes.
 - Its queries are a fixed set, none of which can fail on a value. So it missed that a kept plan moved an `IN` list behind
   a cast that the list guarded, which a review of the code found.
+
+After the last fix, a race in a worker's list of threads, both runs (seeds 9 and 10) were made once more: no breach.

@@ -85,3 +85,9 @@ and the kernel stalled everything until it had killed it.
 
 Since a worker yields only work that would keep it busy for 200 ms, a scan with one of 16 workers ten times slower takes
 1.22-1.23 times as long, against 1.06-1.14 before. The later runs shared their machine, so the rule may not be the cause.
+
+## Losing a worker, with stealing by measured rates
+
+Six scans of 10,000 files, two for each fault, were exact. Against one calm scan of 3.26 s, kills took 3.11-3.23 s and pauses 3.38
+and 3.71 s; at most 59 files were scanned in vain. Each scan needs about 10 s with its preparation, so all 200 of
+`python -m bench.faults --runs lost` take over half an hour, and were not run.
