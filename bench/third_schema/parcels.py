@@ -1,17 +1,8 @@
 """A parcel carrier's deliveries, made from a seed, in order of arrival."""
 
-import os
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
-from datetime import date, timedelta
-from pathlib import Path
+from bench.daily_tables import DailyTables
+from bench.sales import zipf
 
-import duckdb
-
-from bench.sales import uniform, write_native_copy, write_parquet, zipf
-
-DAYS = 120
-LAST_DAY = date(2026, 6, 30)
 DEPOTS = 600
 SHIPPERS = 300_000
 COURIERS = 40_000
@@ -26,40 +17,8 @@ def postcode(number: str) -> str:
     return f"upper(md5({number}::VARCHAR)[:2]) || '-' || lpad({number}::VARCHAR, 6, '0')"
 
 
-@dataclass(frozen=True)
-class Parcels:
-    """The source files, which are kept in `folder` and made when first needed."""
-
-    folder: Path
-    rows: int
-    seed: int
-
-    @property
-    def native_copy(self) -> Path:
-        return self.folder / f"native-{duckdb.__version__}.duckdb"
-
-    def table_files(self) -> dict[str, list[Path]]:
-        days = [self.folder / "parcels" / f"{LAST_DAY - timedelta(back)}.parquet" for back in reversed(range(DAYS))]
-        return {table: [self.folder / f"{table}.parquet"] for table in self._dimensions()} | {"parcels": days}
-
-    def generate(self) -> None:
-        files = self.table_files()
-        starts = [self.rows * day // DAYS for day in range(DAYS + 1)]
-        queries = {files[table][0]: query for table, query in self._dimensions().items()} | {
-            path: self._day(starts[i], starts[i + 1], path.stem) for i, path in enumerate(files["parcels"])
-        }
-        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-            list(pool.map(write_parquet, queries.values(), queries.keys()))
-        write_native_copy(self.native_copy, files)
-
-    def _chance(self, stream: str) -> str:
-        return uniform(self.seed, stream)
-
-    def _below(self, count: int, stream: str) -> str:
-        return f"floor({count} * {self._chance(stream)})::INTEGER"
-
-    def _one_of(self, values: list[str], stream: str) -> str:
-        return f"({values})[1 + {self._below(len(values), stream)}]"
+class Parcels(DailyTables):
+    facts = "parcels"
 
     def _day(self, first: int, end: int, day: str) -> str:
         return f"""

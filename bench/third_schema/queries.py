@@ -3,6 +3,7 @@
 import random
 from datetime import timedelta
 
+from bench.daily_tables import LAST_DAY
 from bench.dashboards import WINDOW_ENDS, Query
 from bench.third_schema import parcels
 
@@ -213,7 +214,7 @@ def draw_dashboard(rng: random.Random) -> list[Query]:
     """One tile of each shape, each with parameters of its own."""
     tiles = []
     for shape, (days, template) in SHAPES.items():
-        last = parcels.LAST_DAY - timedelta(rng.randrange(WINDOW_ENDS))
+        last = LAST_DAY - timedelta(rng.randrange(WINDOW_ENDS))
         first = last - timedelta(days - 1)
         sql = template.format(
             first=first,
