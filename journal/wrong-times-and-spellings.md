@@ -59,8 +59,7 @@ refused: PostgreSQL says Israel, ICU said India. `GMT+0200` stays east, as JavaS
 
 ## Left as DuckDB has it
 
-- A seventh digit of a second in a timestamp is cut, where PostgreSQL rounds.
 - Adding a day that lands in a repeated hour keeps the earlier offset; PostgreSQL takes the later.
 - `TIMESTAMPTZ - TIMESTAMPTZ` counts calendar days, so a day of 23 hours is `1 day`.
-- Centuries start at year 00 in `date_trunc` and `date_diff`, and year 0 exists.
+- Year 0 exists.
 - Refused, though PostgreSQL reads them: `20260102`, `P1D`, a bare offset as a zone, a named zone in a `TIMESTAMP`.

@@ -50,7 +50,6 @@ statement that calls it sees exact bounds instead, and its result is not kept. A
 ## Left as they are
 
 - Arithmetic on floats overflows to infinity, as IEEE 754 has it.
-- `sum` and `round` of UHUGEINT, `ceil` and `floor` of integers, and `printf` of decimals compute in doubles.
 - A 128-bit sum whose running total overflows gets 22003, even if later rows would bring it back.
 - `first`, `min` and the like of a list or struct go through a sort key, so a `-0` inside always comes back as `0`. A group's key is
   ranked in structs and in lists of floats, but not in lists of lists or of structs.

@@ -122,3 +122,20 @@ SELECT ns::TIME_NS::TEXT, ns::DATE, ns::TIME, ns::TIMESTAMP, day(ns) FROM t;
 --> 23:59:59.9999999 | 1960-05-05 | 23:59:59.999999 | 1960-05-05 23:59:59.999999 | 5
 SELECT epoch_ns('infinity'::TIMESTAMP_NS), epoch_ns('-infinity'::TIMESTAMP_NS), 'infinity'::TIMESTAMP_MS::DATE;
 --> NULL | NULL | infinity
+
+-- case: digits past a microsecond are rounded
+SELECT TIME '10:00:00.1234567', TIME '23:59:59.9999999', TIMETZ '10:00:00.0000006+02', TIMESTAMP '2025-12-31 23:59:59.9999996';
+--> 10:00:00.123457 | 24:00:00 | 10:00:00.000001+02 | 2026-01-01 00:00:00
+SELECT TIMESTAMPTZ '1960-01-01 00:00:00.1234564999+00', TIMESTAMP_NS '2025-01-01 00:00:00.9999999996'::TEXT, DATE '2025-12-31 23:59:59.9999996';
+--> 1960-01-01 00:00:00.123456+00 | 2025-01-01 00:00:01 | 2025-12-31
+
+-- case: a century starts with the year 01
+CREATE TABLE c AS SELECT d::DATE AS d FROM (VALUES ('2000-12-31'), ('2001-01-01'), ('0001-06-01 BC'), ('0005-06-01 BC')) v(d);
+SELECT date_trunc('century', d), date_trunc('millennium', d::TIMESTAMPTZ), date_diff('century', DATE '2000-01-01', d),
+  date_diff('millennium', TIMESTAMPTZ '2000-01-01', d::TIMESTAMPTZ), decade(d), decade(d::TIMESTAMPTZ) FROM c;
+--> 1901-01-01 00:00:00 | 1001-01-01 00:00:00+00 | 0 | 0 | 200 | 200
+--> 2001-01-01 00:00:00 | 2001-01-01 00:00:00+00 | 1 | 1 | 200 | 200
+--> 0100-01-01 00:00:00 BC | 1000-01-01 00:00:00+00 BC | -20 | -2 | 0 | 0
+--> 0100-01-01 00:00:00 BC | 1000-01-01 00:00:00+00 BC | -20 | -2 | -1 | -1
+SELECT d FROM c WHERE date_trunc('century', d) = DATE '1901-01-01' AND date_trunc('millennium', d) < DATE '2000-01-01';
+--> 2000-12-31

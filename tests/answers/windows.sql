@@ -70,7 +70,11 @@ SELECT fill(y::UINTEGER) OVER (ORDER BY x + 9000000000000000000), fill(y + 10000
   fill(y) OVER (ORDER BY (x - 2) * 1.5e308) FROM (VALUES (1, 30), (2, NULL), (3, 10)) v(x, y) QUALIFY y IS NULL;
 --> 20 | 1000000000000000000000000000020 | 20
 SELECT fill(y::DECIMAL(2, 0)) OVER (ORDER BY x) FROM (VALUES (1, 10), (2, 90), (3, NULL)) v(x, y) QUALIFY y IS NULL;
---> NULL
+--> ERROR 22003
+SELECT fill(y::UTINYINT) OVER (ORDER BY x) FROM (VALUES (1, NULL), (2, 10), (3, 90)) v(x, y);
+--> ERROR 22003
+SELECT fill(y::HUGEINT) OVER (ORDER BY x) FROM (VALUES (1, 0), (2, 1e38), (3, NULL)) v(x, y);
+--> ERROR 22003
 
 -- case: aggregates with an order of their own, or DISTINCT
 SELECT DISTINCT array_to_string(list(DISTINCT i % 2 ORDER BY i % 2) OVER (ORDER BY i % 2

@@ -137,6 +137,7 @@ std::optional<AggregateStates::Kernel> AggregateStates::KernelOf(const BoundAggr
   const bool is_narrow = bytes == sizeof(SumState<int64_t>);
   if (IsReal(type) && is_narrow) return Kernel{sums ? AddToSums<double> : AddToAverages<double>, Reduction::kRealSum};
   if (!IsExact(type) && type.id() != duckdb::LogicalTypeId::BOOLEAN) return std::nullopt;
+  if (type.id() == duckdb::LogicalTypeId::UHUGEINT) return std::nullopt;
   if (is_narrow) return Kernel{sums ? AddToSums<int64_t> : AddToAverages<int64_t>};
   VARVE_CHECK(bytes == sizeof(SumState<hugeint_t>));
   return Kernel{sums ? AddToSums<hugeint_t> : AddToAverages<hugeint_t>};
