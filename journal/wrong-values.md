@@ -42,15 +42,18 @@ over a collected list, and the keys are swapped back. That holds all of a group'
 A wrapper round the aggregate's state would stream, but plans are shipped by function name, and it would silently be lost on the way to a
 worker. A wrong guess: that `list_aggregate` takes every aggregate. It refused those that keep a second argument, such as `approx_top_k`.
 
+Sort keys, in which DuckDB stores nested values for `first`, `min` and the like, drop a zero's sign. Putting the sign into the
+float's bytes would order `[-0, 2]` before `[0, 1]`. So the signs follow the whole key, where they only break ties. Functions that count
+equal keys cannot use that, and go by forms instead. A map's keys go by forms in one function for look-ups, merges and the check for repeats.
+
 ## bitstring_agg
 
 Its range is the column's statistics. Taking it from the aggregated values would give groups strings of different lengths, so a
-statement that calls it sees exact bounds instead, and its result is not kept. After a `DELETE` the bounds can be wider than the rows.
+statement that calls it sees exact bounds instead, and its result is not kept. After a `DELETE` the bounds can be wider than the rows,
+so such a statement first runs `min` and `max` over each scan, cut out of its own bound plan: that needs no second look at names,
+rights or versions. A window over the aggregate's input was rejected: bit strings of one column under two filters would no longer line up.
 
 ## Left as they are
 
 - Arithmetic on floats overflows to infinity, as IEEE 754 has it.
 - A 128-bit sum whose running total overflows gets 22003, even if later rows would bring it back.
-- `first`, `min` and the like of a list or struct go through a sort key, so a `-0` inside always comes back as `0`. A group's key is
-  ranked in structs and in lists of floats, but not in lists of lists or of structs.
-- Collations do not reach a map's keys.

@@ -16,6 +16,7 @@
 #include "sql/pg_catalog/pg_catalog.h"
 #include "sql/plan/bound_query.h"
 #include "sql/plan/execution.h"
+#include "sql/plan/live_bounds.h"
 #include "sql/plan/query_cursor.h"
 #include "sql/plan/signature.h"
 #include "sql/plan/snapshot_schema.h"
@@ -161,11 +162,14 @@ std::unique_ptr<Execution> Plan(Planning& kept, Workspace& workspace, const Quer
   const auto bind = [&connection, &query, signature](const duckdb::SQLStatement& syntax, ParameterValues given) {
     return BindAsDescribed(connection, query, syntax, std::move(given), signature);
   };
-  return kept.plans.Plan(workspace, {.statement = {statement.parsed, query.statement.get()},
-                                     .parameters = std::move(values),
-                                     .wishes = WishesOf(query, signature),
-                                     .bind = bind,
-                                     .explained = explained});
+  const PlanCache::Request request{.statement = {statement.parsed, query.statement.get()},
+                                   .parameters = std::move(values),
+                                   .wishes = WishesOf(query, signature),
+                                   .bind = bind,
+                                   .explained = explained};
+  if (auto execution = kept.plans.Plan(workspace, request); !workspace.state().stability.shows_bounds) return execution;
+  return std::make_unique<Execution>(
+      workspace, WithLiveBounds(workspace, [request] { return request.bind(*request.statement, request.parameters); }));
 }
 
 double Milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }

@@ -158,3 +158,25 @@ SELECT count(*) FROM t WHERE b >= '11'::BIT AND b <> '111'::BIT;
 --> 2046
 SELECT count(*) FROM t WHERE b IN ('1'::BIT, '110'::BIT);
 --> 2
+
+-- case: a map's keys follow collations
+CREATE TABLE t (id INT, k TEXT, m MAP(TEXT, INT)) WITH (file_rows = 1, auto_compact = false);
+INSERT INTO t VALUES (1, 'OAK', MAP {'elm': 1, 'oak': 2}), (2, 'ash', MAP {'Elm': 3}), (3, NULL, MAP {'x': 4}), (4, 'x', NULL);
+SELECT m[k COLLATE NOCASE], map_contains(m, k COLLATE NOCASE), element_at(m, 'ELM' COLLATE NOCASE), m[k] FROM t ORDER BY id;
+--> 2 | t | {1} | NULL
+--> NULL | f | {3} | NULL
+--> NULL | NULL | {} | NULL
+--> NULL | NULL | NULL | NULL
+SELECT MAP {k COLLATE NOCASE: 7}['oak'], map_from_entries([(k COLLATE NOCASE, 8)])['oak'],
+  map_contains_entry(m, k COLLATE NOCASE, 2) FROM t WHERE id = 1;
+--> 7 | 8 | t
+SELECT map_concat(m, MAP {k COLLATE NOCASE: 5}, NULL, MAP {'oak': 6, 'ELM': 7})::TEXT FROM t WHERE id = 1;
+--> {elm=7, oak=6}
+SELECT histogram(k COLLATE NOCASE)['oak'] FROM t;
+--> 1
+SELECT MAP {k COLLATE NOCASE: 1, 'oak': 2} FROM t WHERE id = 1;
+--> ERROR 22000
+SELECT map_from_entries([(k COLLATE NOCASE, 1), ('oak', 2)]) FROM t WHERE id = 1;
+--> ERROR 22000
+SELECT MAP {[id * INTERVAL '1 day']: 9}[[INTERVAL '24 hours']] FROM t WHERE id = 1;
+--> 9

@@ -53,3 +53,30 @@ SELECT x, count(*) FROM spans GROUP BY x;
 --> 1 day | 3
 SELECT DISTINCT x FROM spans;
 --> 1 day
+
+-- case: a group's zero at any depth
+SELECT k, [[x], NULL, [], [1, x]]::TEXT, [{'s': 'some text of length', 'x': x, 'l': [x]}]::TEXT, MAP {'a': [x]}::TEXT
+FROM t GROUP BY k, [[x], NULL, [], [1, x]], [{'s': 'some text of length', 'x': x, 'l': [x]}], MAP {'a': [x]};
+--> 1 | [[0.0], NULL, [], [1.0, 0.0]] | [{'s': some text of length, 'x': 0.0, 'l': [0.0]}] | {a=[0.0]}
+--> 2 | [[0.0], NULL, [], [1.0, 0.0]] | [{'s': some text of length, 'x': 0.0, 'l': [0.0]}] | {a=[0.0]}
+--> 3 | [[-0.0], NULL, [], [1.0, -0.0]] | [{'s': some text of length, 'x': -0.0, 'l': [-0.0]}] | {a=[-0.0]}
+SELECT k, v[2][1] FROM (SELECT DISTINCT k, array_value(array_value(1, 2)::DOUBLE[2], array_value(x, x)) v FROM t);
+--> 1 | 0
+--> 2 | 0
+--> 3 | -0
+SELECT count(*), count(DISTINCT a.l) FROM (SELECT [[x]] l FROM t) a JOIN (SELECT [[x]] l FROM t) b USING (l);
+--> 49 | 1
+
+-- case: aggregates keep the zeros of nested values
+SELECT k, min([x]), max([x]), min({'a': [x]}, 1)[1].a, max([x], 1)[1], quantile_disc([x], 0), mode([x]),
+  map_keys(histogram([x]))[1], list_distinct(list([x]))[1] FROM t GROUP BY k;
+--> 1 | {-0} | {0} | {-0} | {0} | {-0} | {0} | {0} | {0}
+--> 2 | {-0} | {0} | {-0} | {0} | {-0} | {0} | {0} | {0}
+--> 3 | {-0} | {-0} | {-0} | {-0} | {-0} | {-0} | {-0} | {-0}
+SELECT first([0, x]), last([x::REAL]), any_value({'a': x}).a, arg_min([x], k), arg_max(x, [k]), arg_max([x], k, 1)[1],
+  min(least([x], [1])) FROM t WHERE k = 3;
+--> {0,-0} | {-0} | -0 | {-0} | -0 | {-0} | {-0}
+SELECT DISTINCT ON (k) [x] FROM t WHERE k = 3;
+--> {-0}
+SELECT min([x, k]), max([x, k]) FROM t WHERE k <> 1 OR NOT signbit(x);
+--> {0,1} | {-0,3}
