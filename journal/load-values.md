@@ -33,7 +33,9 @@ chosen type fits by construction.
 
 - `2.10`: "text if zeros pad only some values" also catches prices such as `19.90, 5.5`. So a column is text only when
   two different texts are one number. That takes a grouping query, run only if padding and mixed lengths were seen.
-  `1.10, 1.2` alone still become numbers.
+  That left `1.10, 1.2` as numbers, and nothing tells those from `19.90, 5.5`. They are now text too, unless the column has
+  a value that no version has: a sign, an exponent, a fraction such as `.05`. One price in ten has the last, so only a
+  short, hand-typed price list pays, with a notice. `DECIMAL` was rejected: it turns `1.2` into `1.20`.
 - `2.000`: refusing every such number would refuse weights. It is refused only if nothing in the file proves a decimal
   point and something suggests thousands. A look at the bytes spares nearly all files the second parse.
 

@@ -15,7 +15,7 @@ std::vector<std::string> ValuesSql(std::span<const SourceFile> files, const std:
 // A query for those values of all the files' rows.
 std::string SelectSql(const std::vector<SourceFile>& files, const std::vector<catalog::pb::Column>& columns);
 
-// Names the columns that files lack, and those that are left out.
+// Names the columns and struct fields that files lack, and those that are left out.
 void NoticeUnmatched(const std::vector<SourceFile>& files, const std::vector<catalog::pb::Column>& columns,
                      const Notify& notify);
 

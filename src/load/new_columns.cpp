@@ -134,7 +134,7 @@ std::vector<catalog::pb::Column> UniteColumns(LoadSession& session, const std::v
     if (obstacle && notify) {
       notify(
           fmt::format("column \"{}\" is text because of {}; for numbers or dates, create the table first, or see "
-                      "--null, --decimal-comma and --date-format",
+                      "--null, --decimal-comma, --decimal-point and --date-format",
                       column.name, *obstacle));
     }
     const LogicalType of_texts = obstacle ? LogicalType::VARCHAR : column.texts.Type();

@@ -26,6 +26,7 @@ struct SourceLayout {
   std::string date_format;
   std::string timestamp_format;
   bool decimal_comma = false;
+  bool has_decimal_point = false;  // As the user has stated.
   bool ignores_extra_columns = false;
 
   std::string DateFormatFor(const duckdb::LogicalType& type) const;

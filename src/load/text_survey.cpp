@@ -108,6 +108,7 @@ bool TextSurvey::AddNumber(std::string_view text) {
     if (!is("nan") && !is("inf") && !is("infinity")) return false;
     has_fraction_ = true;
     fits_decimal_ = false;
+    may_be_versions_ = false;
     return true;
   }
   const bool has_exponent = Take(text, "eE");
@@ -119,7 +120,10 @@ bool TextSurvey::AddNumber(std::string_view text) {
   has_fraction_ |= has_point || has_exponent;
   has_point_ |= has_point;
   has_bare_exponent_ |= has_exponent && !has_point && !has_exponent_sign;
-  has_padding_ |= fraction.ends_with('0');
+  if (fraction.ends_with('0')) most_padded_places_ = std::max(most_padded_places_, fraction.size());
+  if (!fraction.empty()) least_places_after_point_ = std::min(least_places_after_point_, fraction.size());
+  may_be_versions_ &=
+      !has_exponent && signed_text == number && !whole.empty() && (fraction.size() < 2 || fraction[0] != '0');
   fits_decimal_ &= !has_exponent;
   whole_digits_ = std::max(whole_digits_, whole == "0" ? 0 : whole.size());
   least_written_places_ = std::min(least_written_places_, fraction.size());
@@ -165,6 +169,8 @@ void TextSurvey::Add(duckdb::ClientContext& context, duckdb::Vector& texts, duck
     led_by_digit_ += IsLedByDigit(text) ? 1 : 0;
     if (layout.decimal_comma ? AddNumber(WithDecimalPoint(text).value_or("")) : AddNumber(text)) {
       ++numbers_;
+      may_be_versions_ &= !layout.decimal_comma && !layout.has_decimal_point;
+      if (most_padded_places_ > 1 && first_padded_.empty()) first_padded_ = shown();
       infinities_ += IsInfinity(text) ? 1 : 0;
     } else if (LooksLikeMoment(text)) {
       ++moments_;
@@ -198,7 +204,10 @@ void TextSurvey::Merge(const TextSurvey& later) {
   has_fraction_ |= later.has_fraction_;
   has_point_ |= later.has_point_;
   has_bare_exponent_ |= later.has_bare_exponent_;
-  has_padding_ |= later.has_padding_;
+  may_be_versions_ &= later.may_be_versions_;
+  most_padded_places_ = std::max(most_padded_places_, later.most_padded_places_);
+  least_places_after_point_ = std::min(least_places_after_point_, later.least_places_after_point_);
+  if (first_padded_.empty()) first_padded_ = later.first_padded_;
   fits_bigint_ &= later.fits_bigint_;
   fits_double_ &= later.fits_double_;
   fits_decimal_ &= later.fits_decimal_;
@@ -213,7 +222,7 @@ void TextSurvey::Merge(const TextSurvey& later) {
 
 LogicalType TextSurvey::NumberType() const {
   constexpr size_t kWidth = duckdb::Decimal::MAX_WIDTH_DECIMAL;
-  if (!has_digits_ || (has_bare_exponent_ && !has_point_)) return VARCHAR;
+  if (!has_digits_ || (has_bare_exponent_ && !has_point_) || are_versions()) return VARCHAR;
   if (!has_fraction_ && fits_bigint_) return BIGINT;
   if (has_fraction_ && fits_double_) return DOUBLE;
   if (!fits_decimal_ || whole_digits_ + most_written_places_ > kWidth) return VARCHAR;
@@ -231,7 +240,8 @@ LogicalType TextSurvey::Type() const {
 std::optional<std::string> TextSurvey::Obstacle() const {
   const bool looks_typed = 10 * (numbers_ + moments_) >= values_ || 2 * led_by_digit_ >= values_;
   if (Type() != LogicalType::VARCHAR || !looks_typed) return std::nullopt;
-  return first_odd_.empty() ? first_ : first_odd_;
+  if (!first_odd_.empty()) return first_odd_;
+  return are_versions() ? first_padded_ : first_;
 }
 
 }  // namespace varve::load

@@ -12,6 +12,9 @@ CLUSTER_OPTIONS = {"workers": 1, "coordinators": 2}
     [
         *(
             "2.10 / 2.1",
+            "1.10 / 1.2",
+            "3.20 / 4.0 / 5",
+            "2.10 / 2.1 / 2.05",
             "1.0 / 1",
             "12E3",
             "7 / 1e5",
@@ -41,7 +44,10 @@ def test_a_new_column_keeps_text_that_another_type_would_change(loads, values):
         ("0.12345678901234567890123", "DECIMAL(38,23)", None),
         ("0.30000000000000004 / 1e-07 / nan / -inf", "DOUBLE", None),
         ("0.10000000000000001 / 1.2E3", "DOUBLE", "0.1 / 1200.0"),
-        ("19.90 / 5.5 / 7 / 19.90", "DOUBLE", "19.9 / 5.5 / 7.0 / 19.9"),
+        ("19.90 / 5.5 / 7.05 / 19.90", "DOUBLE", "19.9 / 5.5 / 7.05 / 19.9"),
+        ("19.90 / -5.5", "DOUBLE", "19.9 / -5.5"),
+        ("19.90 / 5.25 / 7", "DOUBLE", "19.9 / 5.25 / 7.0"),
+        ("2.0 / 5.25", "DOUBLE", None),
         ("TRUE", "BOOLEAN", "true"),
         ("t / f", "BOOLEAN", "true / false"),
         ("Yes / no", "BOOLEAN", "true / false"),
@@ -63,6 +69,16 @@ def test_a_new_column_gets_a_type_that_every_value_fits(loads, values, type, exp
 def test_a_new_column_is_judged_over_all_the_files(loads):
     loads.load(loads.csv("a,b,c / 2.10,2,1", "a.csv"), loads.csv("a,b,c / 2.1,2.0,98765432109876543210", "b.csv"))
     assert loads.texts() == ["2.10|2.0|1", "2.1|2.0|98765432109876543210"]
+
+
+def test_versions_are_named_in_a_notice(loads):
+    notices = loads.load(loads.csv("x / 1.2", "a.csv"), loads.csv("x / 1.10", "b.csv"))
+    assert 'column "x" is text because of "1.10" in' in notices and loads.texts() == ["1.10", "1.2"]
+
+
+def test_a_stated_decimal_point_makes_them_numbers(loads):
+    loads.load("--decimal-point", loads.csv("x / 1.10 / 1.2"))
+    assert loads.texts() == ["1.1", "1.2"]
 
 
 def test_a_new_table_follows_the_stated_formats(loads):
@@ -201,6 +217,12 @@ def test_copy_has_the_options_and_tells_the_client_its_columns(loads):
             assert cursor.pgresult.nfields == 1
             copy.write("1.250\n")
     assert loads.texts() == ["Crème|1002.75", "NULL|1.25"]
+
+
+def test_a_notice_names_a_struct_field_that_a_file_lacks(loads):
+    loads.create("(s STRUCT(a INT, b INT), l STRUCT(c STRUCT(d INT, e INT))[])")
+    notices = loads.load(loads.parquet({"s": [{"A": 1}], "l": [[{"c": {"e": 2}}]]}))
+    assert 'lacks columns "s.b", "l.c.d", so its rows have NULL there' in notices
 
 
 def test_a_notice_names_a_column_that_a_file_lacks(loads):
