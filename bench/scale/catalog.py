@@ -15,7 +15,7 @@ import psycopg
 from bench.scale.processes import memory_mb
 from bench.scale.tables import Questions, Table
 from bench.scale.users import Users, spread
-from tests.support.s3 import signed_request
+from tests.support.s3 import stand_in_request
 from tools.local_cluster import Cluster, wait_until
 
 SALES = Table("sales", 2_000)
@@ -61,11 +61,10 @@ def version(cluster: Cluster) -> int:
 
 def newest_slot(cluster: Cluster, folder: str, after: int) -> int:
     """In the name of a key under meta/`folder`, or `after` if none is newer."""
-    keys = dict(line.split("=", 1) for line in (cluster.dir / "secrets/store-keys").read_text().splitlines())
     prefix = f"db/meta/{folder}/"
     query = {"list-type": "2", "prefix": prefix, "start-after": f"{prefix}{after + 1:020}"[:-1]}
     try:
-        page = signed_request("GET", f"http://{cluster.node('store').address}", "/varve", keys, parameters=query)
+        page = stand_in_request(cluster, "GET", "/varve", parameters=query)
     except OSError:
         return newest_slot(cluster, folder, after)
     names = (key.text or "" for key in ElementTree.fromstring(page).iterfind("{*}Contents/{*}Key"))

@@ -84,6 +84,11 @@ void SetIfZero(auto& size, uint64_t otherwise) {
   if (size == 0) size = otherwise;
 }
 
+std::shared_ptr<store::ObjectStore> OpenBucket(ClusterOptions cluster, const std::string& bucket) {
+  cluster.store.location = "s3://" + bucket;
+  return OpenStore(cluster);
+}
+
 }  // namespace
 
 std::shared_ptr<store::ObjectStore> OpenStore(const ClusterOptions& cluster) {
@@ -152,11 +157,7 @@ void Run(CoordinatorRole role) {
   options.load_threads = host.cpus;
   options.copy_locations.database =
       coordinator::Location::Parse(std::regex_replace(role.cluster.store.location, std::regex("([^:/])/+"), "$1/"));
-  options.copy_locations.open_bucket = [cluster = role.cluster](const std::string& bucket) {
-    ClusterOptions elsewhere = cluster;
-    elsewhere.store.location = "s3://" + bucket;
-    return OpenStore(elsewhere);
-  };
+  options.copy_locations.open_bucket = std::bind_front(OpenBucket, role.cluster);
   coordinator::Node node(options, OpenStore(role.cluster));
   const Monitor monitor = process.Watch([&] { return node.Trouble(); });
   process.ServeUntilStopped(options.sql_listen);
@@ -175,6 +176,7 @@ void Run(WorkerRole role) {
   memory::Keeper::SetLimit(options.memory_bytes, "--worker-memory");
   spdlog::info("{} threads, {} MB of memory, {} MB of cache", options.threads, options.memory_bytes >> 20,
                options.cache_bytes >> 20);
+  options.open_bucket = std::bind_front(OpenBucket, role.cluster);
   worker::Node node(options, OpenStore(role.cluster));
   const Monitor monitor = process.Watch([&] { return node.Trouble(); });
   process.ServeUntilStopped(node.address());

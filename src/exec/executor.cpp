@@ -147,7 +147,7 @@ std::shared_ptr<OpenFragment> Executor::Open(const std::string& plan, std::share
     pb::WritePlan write;
     if (!write.ParseFromString(parsed.write())) throw Error(sqlstate::kCorrupt, "a fragment's plan is damaged");
     std::shared_ptr<OpenFragment> rows;
-    if (write.inputs().empty()) {
+    if (write.inputs().empty() && !write.has_store_input()) {
       rows = state_->kernels.Open({*state_->database.instance, state_->scanner, parsed, reads, std::move(shuffles)},
                                   [](RunnerSetup setup) { return std::make_shared<Fragment>(std::move(setup)); });
       rows = WithMerging(std::move(rows), *state_->database.instance, std::move(parsed));

@@ -44,6 +44,7 @@ struct WorkerWrites {
   load::LoaderOptions loader;
   std::shared_ptr<store::ObjectStore> store;
   std::function<catalog::FileId(const pb::FileNamer&)> new_file_id;  // Thread-safe.
+  std::function<std::shared_ptr<store::ObjectStore>(const std::string& bucket)> open_bucket;
 };
 
 struct ExecutorOptions {

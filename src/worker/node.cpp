@@ -35,11 +35,13 @@ exec::WorkerWrites Writes(const NodeOptions& options, std::shared_ptr<store::Obj
                      .threads = options.threads,
                      .on_file = std::bind_front(&OwnerWarmer::Warm, &warmer)},
           .store = std::move(store),
-          .new_file_id = [&caller](const exec::pb::FileNamer& namer) {
-            const net::Address coordinator = net::Address::Parse(namer.address());
-            return std::stoull(
-                caller.Call(coordinator, kFileNameService, std::to_string(namer.ticket()), kFileNameTimeout).get());
-          }};
+          .new_file_id =
+              [&caller](const exec::pb::FileNamer& namer) {
+                const net::Address coordinator = net::Address::Parse(namer.address());
+                return std::stoull(
+                    caller.Call(coordinator, kFileNameService, std::to_string(namer.ticket()), kFileNameTimeout).get());
+              },
+          .open_bucket = options.open_bucket};
 }
 
 exec::ShuffleStoreOptions ShuffleRoom(const NodeOptions& options, uint64_t memory_bytes) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -22,6 +23,8 @@ struct NodeOptions {
   size_t threads = 1;
   uint64_t memory_bytes = 0;
   uint64_t cache_bytes = 0;
+  // For the files that a coordinator asks it to load.
+  std::function<std::shared_ptr<store::ObjectStore>(const std::string& bucket)> open_bucket;
 };
 
 // A worker process's content. Once it has reached the store it joins its warehouse, warming at first.

@@ -2,22 +2,21 @@
 
 import gzip
 import io
+from functools import partial
 
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from tests.support.s3 import signed_request
+from tests.support.s3 import put_object
 
 CLUSTER_OPTIONS = {"copy_from": "s3://lake/in,s3://varve", "store_latency_ms": 5}
 
 
 @pytest.fixture(scope="module")
 def put(cluster):
-    keys = dict(line.split("=", 1) for line in (cluster.dir / "secrets/store-keys").read_text().splitlines())
-    endpoint = f"http://{cluster.node('store').address}"
-    return lambda path, content: signed_request("PUT", endpoint, "/" + path, keys, body=content)
+    return partial(put_object, cluster)
 
 
 def parquet(numbers):

@@ -7,6 +7,8 @@ import urllib.parse
 import urllib.request
 from collections.abc import Mapping
 
+from tools.local_cluster import Cluster
+
 REGION = "us-east-1"
 TIMEOUT_S = 10
 
@@ -37,3 +39,17 @@ def signed_request(
     signed = urllib.request.Request(f"{endpoint}{path}?{query}", body, headers, method=method)
     with direct.open(signed, timeout=TIMEOUT_S) as reply:
         return bytes(reply.read())
+
+
+def stand_in_request(
+    cluster: Cluster, method: str, path: str, *, parameters: Mapping[str, str] | None = None, body: bytes | None = None
+) -> bytes:
+    keys = dict(line.split("=", 1) for line in (cluster.dir / "secrets/store-keys").read_text().splitlines())
+    return signed_request(
+        method, f"http://{cluster.node('store').address}", path, keys, parameters=parameters, body=body
+    )
+
+
+def put_object(cluster: Cluster, path: str, content: bytes) -> None:
+    """`path` begins with the bucket."""
+    stand_in_request(cluster, "PUT", "/" + path, body=content)

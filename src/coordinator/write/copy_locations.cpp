@@ -9,7 +9,6 @@
 #include "base/text.h"
 #include "catalog/ids.h"
 #include "load/folders.h"
-#include "load/ordered_tasks.h"
 
 namespace varve::coordinator {
 namespace {
@@ -20,8 +19,6 @@ constexpr std::string_view kScheme = "s3://";
 constexpr size_t kLongestKey = 1024;
 constexpr size_t kKeysPerPage = 10'000;
 constexpr size_t kMostListedKeys = 1'000'000;
-constexpr uint64_t kRangeBytes = 4 << 20;
-constexpr size_t kRangesInFlight = 32;
 
 bool Matches(const std::string& pattern, const std::string& key) {
   std::string literal_brackets;
@@ -61,30 +58,6 @@ std::vector<ObjectInfo> ListMatches(store::ObjectStore& bucket, const Location& 
               pattern.ToString());
 }
 
-void Download(store::ObjectStore& bucket, const std::vector<ObjectInfo>& objects,
-              const std::function<File(const ObjectInfo&)>& add_file, const Cancellation& cancel) {
-  struct Range {
-    std::shared_ptr<File> file;
-    std::string bytes;
-  };
-  ThreadPool threads(kRangesInFlight);
-  load::OrderedTasks<Range> ranges(threads, kRangesInFlight, kRangesInFlight * kRangeBytes);
-  const auto write_oldest = [&] {
-    cancel.ThrowIfCanceled();
-    const Range range = ranges.TakeOldest();
-    range.file->Write(range.bytes);
-  };
-  for (const ObjectInfo& object : objects) {
-    const auto file = std::make_shared<File>(add_file(object));
-    for (uint64_t offset = 0; offset < object.bytes; offset += kRangeBytes) {
-      const store::ByteRange range{offset, std::min(kRangeBytes, object.bytes - offset)};
-      while (ranges.full()) write_oldest();
-      ranges.Submit(range.length, [&, file, range] { return Range{file, bucket.GetRange(object.key, range)}; });
-    }
-  }
-  while (!ranges.empty()) write_oldest();
-}
-
 }  // namespace
 
 Location Location::Parse(std::string_view text) {
@@ -119,7 +92,7 @@ std::shared_ptr<store::ObjectStore> CopyLocations::OpenForExport(const Location&
   return open_bucket(target.bucket);
 }
 
-void CopyLocations::Fetch(std::string_view pattern, const AddFile& add_file, const Cancellation& cancel) const {
+Listing CopyLocations::List(std::string_view pattern, const Cancellation& cancel) const {
   const Location wanted = Location::Parse(pattern);
   const Location fixed_part{wanted.bucket, wanted.key.substr(0, wanted.key.find_first_of("*?"))};
   const auto holds = [&](const Location& folder) { return folder.bucket == wanted.bucket && folder.Holds(fixed_part); };
@@ -128,18 +101,24 @@ void CopyLocations::Fetch(std::string_view pattern, const AddFile& add_file, con
     throw Error(sqlstate::kNotAllowed, "COPY may not read {}; an operator can allow its folder with --copy-from",
                 pattern);
   }
-  const auto bucket = open_bucket(wanted.bucket);
-  const std::vector<ObjectInfo> objects = ListMatches(*bucket, wanted, database, cancel);
-  if (objects.empty()) throw Error(sqlstate::kMissingFile, "no object matches {}", pattern);
-  const auto name_of = [&](const ObjectInfo& object) { return Location(wanted.bucket, object.key).ToString(); };
-  Download(*bucket, objects, [&](const ObjectInfo& object) { return add_file(name_of(object)); }, cancel);
+  Listing listing{wanted, database, open_bucket(wanted.bucket)};
+  listing.objects = ListMatches(*listing.bucket, wanted, database, cancel);
+  if (listing.objects.empty()) throw Error(sqlstate::kMissingFile, "no object matches {}", pattern);
+  return listing;
+}
 
-  // An object that was replaced between two of its ranges would be part old and part new.
-  const std::vector<ObjectInfo> now = ListMatches(*bucket, wanted, database, cancel);
+uint64_t Listing::bytes() const {
+  uint64_t sum = 0;
+  for (const ObjectInfo& object : objects) sum += object.bytes;
+  return sum;
+}
+
+void Listing::RequireUnchanged(const Cancellation& cancel) const {
+  const std::vector<ObjectInfo> now = ListMatches(*bucket, pattern, database, cancel);
   for (const ObjectInfo& object : objects) {
     const auto same_key = std::ranges::lower_bound(now, object.key, {}, &ObjectInfo::key);
     if (same_key == now.end() || *same_key != object) {
-      throw Error(sqlstate::kIoError, "{} changed while it was being read; nothing was loaded", name_of(object));
+      throw Error(sqlstate::kIoError, "{} changed while it was being read; nothing was loaded", NameOf(object));
     }
   }
 }

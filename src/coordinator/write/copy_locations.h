@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/cancel.h"
-#include "base/files.h"
 #include "store/object_store.h"
 
 namespace varve::coordinator {
@@ -25,16 +24,25 @@ struct Location {
   std::string key;
 };
 
+// The objects of one load.
+struct Listing {
+  std::string NameOf(const store::ObjectInfo& object) const { return Location(pattern.bucket, object.key).ToString(); }
+  uint64_t bytes() const;
+  // Call it once they are read: one that was replaced between two ranges would be part old and part new. Throws 58030.
+  void RequireUnchanged(const Cancellation& cancel) const;
+
+  Location pattern;
+  Location database;
+  std::shared_ptr<store::ObjectStore> bucket;
+  std::vector<store::ObjectInfo> objects;  // In the order of their keys.
+};
+
 // The objects that users may load with COPY ... FROM 's3://...', or make with COPY ... TO. Both use the cluster's own
 // credentials.
 struct CopyLocations {
-  // Gives the local file for an object's bytes.
-  using AddFile = std::function<File(std::string name)>;
-
-  // Downloads, in parallel, the objects that `pattern` matches: * and ? stand for any characters but a slash, and **
-  // for any. Calls `add_file` in the order of their keys. Throws 42501 for a pattern outside the allowed folders, 58P01
-  // if nothing matches, and 58030 if an object changes meanwhile.
-  void Fetch(std::string_view pattern, const AddFile& add_file, const Cancellation& cancel) const;
+  // The objects that `pattern` matches: * and ? stand for any characters but a slash, and ** for any. Throws 42501 for
+  // a pattern outside the allowed folders, and 58P01 if nothing matches.
+  Listing List(std::string_view pattern, const Cancellation& cancel) const;
   // Throws 42501 unless `target` lies in a folder for exports.
   std::shared_ptr<store::ObjectStore> OpenForExport(const Location& target) const;
 

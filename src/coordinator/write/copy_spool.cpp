@@ -4,29 +4,20 @@
 #include "base/hash.h"
 #include "base/in_parallel.h"
 #include "coordinator/session/option_values.h"
-#include "load/folders.h"
+#include "load/fetch.h"
 
 namespace varve::coordinator {
 namespace {
 
 constexpr size_t kLongestHeader = 8192;
 constexpr size_t kFileThreads = 8;
-constexpr size_t kDigestBlockBytes = size_t{1} << 20;
+constexpr uint64_t kBytesInFlight = 128 << 20;
+// Less takes a coordinator a fraction of a second.
+constexpr uint64_t kLeastBulkBytes = 32 << 20;
 
-// Block by block, so that it does not depend on how the client cut its messages.
-std::string Fingerprint(const load::InputFile& input) {
-  const File file(input.path, O_RDONLY);
-  std::string fingerprint = fmt::format("{}:", file.Size());
-  std::string block;
-  for (uint64_t offset = 0, size = file.Size(); offset < size; offset += block.size()) {
-    block.resize(std::min<uint64_t>(kDigestBlockBytes, size - offset));
-    file.ReadAt(offset, block);
-    fingerprint += fmt::format("{:x} ", HashBytes(block));
-  }
-  for (const auto& [column, value] : load::PartitionValues(input.name)) {
-    fingerprint += fmt::format("{:?}={} ", column, value ? fmt::format("{:?}", *value) : "");
-  }
-  return fingerprint;
+void CheckFileCount(size_t files) {
+  if (files <= CopySpool::kMostFiles) return;
+  throw Error(sqlstate::kLimitExceeded, "a load takes at most {} files", CopySpool::kMostFiles);
 }
 
 }  // namespace
@@ -49,19 +40,47 @@ CopySpool::~CopySpool() {
 void CopySpool::Fill(const pgwire::CopySource& source, const CopyLocations& locations, const Cancellation& cancel,
                      const EarlyStart& start_early) {
   if (location_) {
-    locations.Fetch(*location_, std::bind_front(&CopySpool::AddFile, this), cancel);
+    Listing listing = locations.List(*location_, cancel);
+    CheckFileCount(listing.objects.size());
+    if (listing.bytes() >= kLeastBulkBytes) {
+      for (const store::ObjectInfo& object : listing.objects) {
+        digest_ = Sha256(fmt::format("{}{:?} {} {}", digest_, object.key, object.bytes, object.etag));
+      }
+      bulk_ = std::move(listing);
+      return;
+    }
+    Download(listing, cancel);
   } else if (options_.format.kind == pgtypes::CopyFormat::Kind::kBundle) {
     ReadBundle(source, start_early);
   } else {
     File file = AddFile("stdin");
     while (const auto data = source()) file.Write(*data);
   }
+  digest_ = TakeFingerprints();
+}
+
+void CopySpool::FetchBulk(const Cancellation& cancel) {
+  Download(*bulk_, cancel);
+  bulk_.reset();
+  TakeFingerprints();
+}
+
+void CopySpool::Download(const Listing& listing, const Cancellation& cancel) {
+  const auto add_file = [&](const store::ObjectInfo& object) { return AddFile(listing.NameOf(object)); };
+  load::Download(*listing.bucket, listing.objects, add_file, kBytesInFlight, cancel);
+  listing.RequireUnchanged(cancel);
+}
+
+std::string CopySpool::TakeFingerprints() {
+  std::string digest;
   std::vector<std::string> fingerprints(files_.size());
-  InParallel(files_.size(), kFileThreads, [&](size_t file, size_t) { fingerprints[file] = Fingerprint(files_[file]); });
+  InParallel(files_.size(), kFileThreads,
+             [&](size_t file, size_t) { fingerprints[file] = load::Fingerprint(files_[file]); });
   for (const std::string& fingerprint : fingerprints) {
-    digest_ = Sha256(digest_ + fingerprint);
+    digest = Sha256(digest + fingerprint);
     fingerprints_.push_back(HashBytes(fingerprint));
   }
+  return digest;
 }
 
 void CopySpool::ReadBundle(const pgwire::CopySource& source, const EarlyStart& start_early) {
@@ -101,7 +120,7 @@ void CopySpool::ReadBundle(const pgwire::CopySource& source, const EarlyStart& s
 }
 
 File CopySpool::AddFile(std::string name) {
-  if (files_.size() == kMostFiles) throw Error(sqlstate::kLimitExceeded, "a load takes at most {} files", kMostFiles);
+  CheckFileCount(files_.size() + 1);
   files_.push_back({dir_.path() / std::to_string(files_.size()), std::move(name)});
   return {files_.back().path, O_WRONLY | O_CREAT | O_EXCL};
 }

@@ -26,26 +26,36 @@ class CopySpool {
   CopySpool(const sql::CopyIn& statement, const std::map<std::string, std::string>& settings, ScratchPool& folders);
   ~CopySpool();
 
-  // Reads the client's data to its end or, if the statement names a location, what is there.
+  // Reads the client's data to its end or, if the statement names a location, what is there, unless that is
+  // much.
   void Fill(const pgwire::CopySource& source, const CopyLocations& locations, const Cancellation& cancel,
             const EarlyStart& start_early = {});
+
+  // What Fill has left in the store, for the workers.
+  const std::optional<Listing>& bulk() const { return bulk_; }
+  // Reads that here after all.
+  void FetchBulk(const Cancellation& cancel);
 
   const std::vector<load::InputFile>& files() const { return files_; }
   const load::InputOptions& options() const { return options_; }
   bool may_create_table() const { return options_.format.kind == pgtypes::CopyFormat::Kind::kBundle; }
-  // Of the files' content and partition folders, whatever their other names.
+  // Of the files' content and partition folders, whatever their other names. Of a bulk load's listing.
   const std::string& digest() const { return digest_; }
   // One for each file, of its content and its partition folders.
   const std::vector<uint64_t>& fingerprints() const { return fingerprints_; }
 
  private:
   void ReadBundle(const pgwire::CopySource& source, const EarlyStart& start_early);
+  void Download(const Listing& listing, const Cancellation& cancel);
+  // Returns their digest.
+  std::string TakeFingerprints();
   File AddFile(std::string name);
 
   ScratchPool::Loan dir_;
   const std::optional<std::string> location_;
   load::InputOptions options_;
   std::vector<load::InputFile> files_;
+  std::optional<Listing> bulk_;
   std::string digest_;
   std::vector<uint64_t> fingerprints_;
 };

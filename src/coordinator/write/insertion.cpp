@@ -84,12 +84,7 @@ Insertion::Insertion(const WriteTools& tools, Transaction& transaction, const sq
 Insertion::~Insertion() = default;
 
 NewFiles Insertion::Write(const catalog::TableDefinition& table) {
-  if (table.options.cluster_by().empty()) {
-    exec::pb::WritePlan& plan = exchange_->plan.emplace();
-    *plan.mutable_namer() = ticket_.namer();
-    plan.mutable_columns()->Assign(table.columns.begin(), table.columns.end());
-    *plan.mutable_options() = table.options;
-  }
+  if (table.options.cluster_by().empty()) exchange_->plan = PlanOf(table, ticket_);
   NewFiles files = tools_.services.loader.WriteRows(*rows_, {table, [&] { return upload_.NewFileId(); }}, *cancel_);
   files.append_range(exchange_->files);
   return files;

@@ -13,19 +13,18 @@ std::string CreationNotice(const catalog::TableDefinition& table) {
                      fmt::join(table.columns | std::views::transform(spell), ", "));
 }
 
-void NoticeRepeats(const CopySpool& spool, catalog::TableId table, catalog::Snapshot& snapshot,
-                   const load::Notify& notify) {
+void NoticeRepeats(std::span<const std::string> names, std::span<const uint64_t> fingerprints, catalog::TableId table,
+                   catalog::Snapshot& snapshot, const load::Notify& notify) {
   constexpr size_t kMostNamed = 10;
   size_t repeats = 0;
   std::map<uint64_t, std::string_view> first_names;
-  for (const auto& [file, fingerprint] : std::views::zip(spool.files(), spool.fingerprints())) {
-    const auto [first, is_first] = first_names.emplace(fingerprint, file.name);
+  for (const auto& [name, fingerprint] : std::views::zip(names, fingerprints)) {
+    const auto [first, is_first] = first_names.emplace(fingerprint, name);
     const auto version = table == 0 ? std::nullopt : snapshot.FindLoad(table, fingerprint);
     if ((is_first && !version) || ++repeats > kMostNamed) continue;
-    notify(version
-               ? fmt::format("{}: the same content was loaded before, in version {}; its rows are added again",
-                             file.name, *version)
-               : fmt::format("{} has the same content as {}; the rows of both are added", file.name, first->second));
+    notify(version ? fmt::format("{}: the same content was loaded before, in version {}; its rows are added again",
+                                 name, *version)
+                   : fmt::format("{} has the same content as {}; the rows of both are added", name, first->second));
   }
   if (repeats > kMostNamed)
     notify(fmt::format("{} more files have content that was loaded before", repeats - kMostNamed));

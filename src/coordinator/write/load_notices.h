@@ -1,9 +1,10 @@
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "catalog/snapshot.h"
-#include "coordinator/write/copy_spool.h"
+#include "load/loader.h"
 
 namespace varve::coordinator {
 
@@ -11,7 +12,7 @@ namespace varve::coordinator {
 std::string CreationNotice(const catalog::TableDefinition& table);
 
 // Names the files whose content the table has been given before, or that the load has twice.
-void NoticeRepeats(const CopySpool& spool, catalog::TableId table, catalog::Snapshot& snapshot,
-                   const load::Notify& notify);
+void NoticeRepeats(std::span<const std::string> names, std::span<const uint64_t> fingerprints, catalog::TableId table,
+                   catalog::Snapshot& snapshot, const load::Notify& notify);
 
 }  // namespace varve::coordinator

@@ -26,6 +26,14 @@ sql::Fragment FragmentOf(const exec::pb::WritePlan& plan) {
 
 }  // namespace
 
+exec::pb::WritePlan PlanOf(const catalog::TableDefinition& table, const FileNames::Ticket& ticket) {
+  exec::pb::WritePlan plan;
+  *plan.mutable_namer() = ticket.namer();
+  plan.mutable_columns()->Assign(table.columns.begin(), table.columns.end());
+  *plan.mutable_options() = table.options;
+  return plan;
+}
+
 exec::pb::WritePlan RewritePlan(const catalog::TableDefinition& table, bool sorted) {
   exec::pb::WritePlan plan;
   plan.mutable_columns()->Assign(table.columns.begin(), table.columns.end());

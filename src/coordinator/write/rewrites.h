@@ -6,12 +6,16 @@
 #include <vector>
 
 #include "catalog/snapshot.h"
+#include "coordinator/write/file_names.h"
 #include "exec/write/write_plan.pb.h"
 #include "sql/exchange.h"
 
 namespace varve::coordinator {
 
 using NewFiles = std::vector<catalog::pb::NewFile>;
+
+// A plan that writes new rows, still without their source.
+exec::pb::WritePlan PlanOf(const catalog::TableDefinition& table, const FileNames::Ticket& ticket);
 
 // A plan, still without inputs, that keeps each row's _loaded_version.
 exec::pb::WritePlan RewritePlan(const catalog::TableDefinition& table, bool sorted);

@@ -1,8 +1,11 @@
 #include "coordinator/write/writes.h"
 
+#include <ranges>
+
 #include "base/overloaded.h"
 #include "base/text.h"
 #include "coordinator/session/option_values.h"
+#include "coordinator/write/bulk_load.h"
 #include "coordinator/write/insertion.h"
 #include "coordinator/write/load_notices.h"
 #include "coordinator/write/operations.h"
@@ -43,8 +46,8 @@ const char* Label(Verb verb) {
 
 }  // namespace
 
-StatementWriter::StatementWriter(Transaction& transaction, const WriteTools& tools, RowChange& change,
-                                 const CopySpool* spool, const Cancellation& cancel)
+StatementWriter::StatementWriter(Transaction& transaction, const WriteTools& tools, RowChange& change, CopySpool* spool,
+                                 const Cancellation& cancel)
     : transaction_(transaction),
       loader_(tools.services.loader),
       tools_(tools),
@@ -120,16 +123,27 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
     notify(CreationNotice(*table));
     operations.push_back(Create(*table));
   }
-  const auto files =
-      loader_.WriteFiles(spool_->files(), Target(transaction_, *table), cancel_, spool_->options(), notify);
-  operations.push_back(Append(*table, "LOAD", files));
-  if (!files.empty()) {
-    operations.back().mutable_append()->mutable_fingerprints()->Assign(spool_->fingerprints().begin(),
-                                                                       spool_->fingerprints().end());
-    NoticeRepeats(*spool_, table->id, transaction_.committed(), notify);
+  const std::vector<std::string> workers = ReadyWorkers(tools_.services, tools_.warehouse);
+  if (spool_->bulk() && workers.empty()) spool_->FetchBulk(cancel_);
+  Loaded loaded;
+  if (spool_->bulk()) {
+    const FileNames::Ticket ticket(tools_.services.file_names, transaction_.upload());
+    loaded = LoadOnWorkers(*tools_.new_context().exchange, workers, *spool_->bulk(), PlanOf(*table, ticket),
+                           spool_->options(), cancel_, notify);
+  } else {
+    loaded.files =
+        loader_.WriteFiles(spool_->files(), Target(transaction_, *table), cancel_, spool_->options(), notify);
+    loaded.input_names.append_range(spool_->files() | std::views::transform(&load::InputFile::name));
+    loaded.fingerprints = spool_->fingerprints();
+  }
+  operations.push_back(Append(*table, "LOAD", loaded.files));
+  if (!loaded.files.empty()) {
+    operations.back().mutable_append()->mutable_fingerprints()->Assign(loaded.fingerprints.begin(),
+                                                                       loaded.fingerprints.end());
+    NoticeRepeats(loaded.input_names, loaded.fingerprints, table->id, transaction_.committed(), notify);
   }
   transaction_.Stage(std::move(operations));
-  return CountRows(files);
+  return CountRows(loaded.files);
 }
 
 uint64_t StatementWriter::Stage(const sql::WarehouseChange& statement) {

@@ -17,7 +17,7 @@ namespace varve::coordinator {
 class StatementWriter {
  public:
   // `spool` is for COPY only.
-  StatementWriter(Transaction& transaction, const WriteTools& tools, RowChange& change, const CopySpool* spool,
+  StatementWriter(Transaction& transaction, const WriteTools& tools, RowChange& change, CopySpool* spool,
                   const Cancellation& cancel);
 
   uint64_t Stage(const sql::CreateTable& statement);
@@ -38,7 +38,7 @@ class StatementWriter {
   load::Loader& loader_;
   const WriteTools& tools_;
   RowChange& change_;
-  const CopySpool* const spool_;
+  CopySpool* const spool_;
   const Cancellation& cancel_;
 };
 

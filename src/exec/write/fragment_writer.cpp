@@ -4,6 +4,7 @@
 #include "embedded/instance.h"
 #include "exec/write/rewritten_rows.h"
 #include "exec/write/spliced_row_groups.h"
+#include "exec/write/store_input.h"
 
 namespace varve::exec {
 namespace {
@@ -39,20 +40,28 @@ class RemainingUnits : public columns::UnitSource {
 
 }  // namespace
 
-class FragmentWriter::Rewrite : public OpenFragment {
+class FragmentWriter::OneTask : public OpenFragment {
  public:
-  Rewrite(FragmentWriter& writer, pb::WritePlan plan, std::shared_ptr<cache::ReadContext> reads)
+  OneTask(FragmentWriter& writer, pb::WritePlan plan, std::shared_ptr<cache::ReadContext> reads)
       : writer_(writer), plan_(std::move(plan)), reads_(std::move(reads)) {}
 
   std::string Run(columns::UnitSource& units) override {
     if (!units.Next()) return {};
-    return ListFiles(embedded::IntoDuckDb([&] { return Write(); }));
+    return embedded::IntoDuckDb([&] { return plan_.has_store_input() ? Load() : ListFiles(Rewrite()); });
   }
 
   void Prefetch(const columns::Unit&) override {}
 
  private:
-  NewFiles Write() {
+  std::string Load() {
+    load::Loader& loader = writer_.loader();
+    const auto bucket = writer_.options_.open_bucket(plan_.store_input().bucket());
+    return LoadFromStore(plan_.store_input(), *bucket, writer_.options_.loader.scratch_dir, loader,
+                         writer_.TargetOf(plan_), reads_->cancel)
+        .SerializeAsString();
+  }
+
+  NewFiles Rewrite() {
     const load::WriteTarget target = writer_.TargetOf(plan_);
     if (const auto groups = SplicedRowGroups::For(writer_.database_, writer_.scanner_, plan_, reads_)) {
       return writer_.loader().Splice([&] { return groups->Next(); }, target, reads_->cancel);
@@ -107,7 +116,7 @@ class FragmentWriter::Insertion : public OpenFragment {
 std::shared_ptr<OpenFragment> FragmentWriter::Open(pb::WritePlan plan, std::shared_ptr<OpenFragment> rows,
                                                    std::shared_ptr<cache::ReadContext> reads) {
   if (rows) return std::make_shared<Insertion>(*this, std::move(plan), std::move(rows), std::move(reads));
-  return std::make_shared<Rewrite>(*this, std::move(plan), std::move(reads));
+  return std::make_shared<OneTask>(*this, std::move(plan), std::move(reads));
 }
 
 load::Loader& FragmentWriter::loader() {

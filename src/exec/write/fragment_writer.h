@@ -17,12 +17,12 @@ class FragmentWriter {
   FragmentWriter(WorkerWrites options, duckdb::DatabaseInstance& database, scan::FileScanner& scanner)
       : options_(std::move(options)), database_(database), scanner_(scanner) {}
 
-  // `rows` gives the rows to write; it is null for a plan with inputs.
+  // `rows` gives the rows to write; it is null for a plan that names its input.
   std::shared_ptr<OpenFragment> Open(pb::WritePlan plan, std::shared_ptr<OpenFragment> rows,
                                      std::shared_ptr<cache::ReadContext> reads);
 
  private:
-  class Rewrite;
+  class OneTask;
   class Insertion;
 
   load::Loader& loader();

@@ -1,0 +1,78 @@
+#include "exec/write/store_input.h"
+
+#include <utility>
+
+#include "base/hash.h"
+#include "load/fetch.h"
+
+namespace varve::exec {
+namespace {
+
+using pgtypes::CopyFormat;
+
+constexpr uint64_t kBytesInFlight = 32 << 20;
+
+load::InputOptions OptionsOf(const pb::StoreInput& input) {
+  return {.format = {.kind = static_cast<CopyFormat::Kind>(input.kind()),
+                     .header = input.header(),
+                     .delimiter = input.has_delimiter() ? std::optional<char>(input.delimiter()) : std::nullopt,
+                     .null = input.null(),
+                     .quote = static_cast<char>(input.quote()),
+                     .escape = static_cast<char>(input.escape()),
+                     .empty_rows = static_cast<CopyFormat::EmptyRows>(input.empty_rows()),
+                     .date_format = input.date_format(),
+                     .timestamp_format = input.timestamp_format(),
+                     .encoding = input.encoding(),
+                     .decimal_comma = input.has_decimal_comma() ? std::optional(input.decimal_comma()) : std::nullopt,
+                     .ignore_extra_columns = input.ignore_extra_columns()},
+          .columns = {input.columns().begin(), input.columns().end()},
+          .time_zone = input.time_zone()};
+}
+
+}  // namespace
+
+pb::StoreInput StoreInputOf(const load::InputOptions& options) {
+  const CopyFormat& format = options.format;
+  pb::StoreInput input;
+  input.mutable_columns()->Assign(options.columns.begin(), options.columns.end());
+  input.set_time_zone(options.time_zone);
+  input.set_kind(std::to_underlying(format.kind));
+  input.set_header(format.header);
+  if (format.delimiter) input.set_delimiter(*format.delimiter);
+  input.set_null(format.null);
+  input.set_quote(format.quote);
+  input.set_escape(format.escape);
+  input.set_empty_rows(std::to_underlying(format.empty_rows));
+  input.set_date_format(format.date_format);
+  input.set_timestamp_format(format.timestamp_format);
+  input.set_encoding(format.encoding);
+  if (format.decimal_comma) input.set_decimal_comma(*format.decimal_comma);
+  input.set_ignore_extra_columns(format.ignore_extra_columns);
+  VARVE_CHECK(OptionsOf(input).format == format);  // Or a new option would be ignored in large loads only.
+  return input;
+}
+
+pb::Written LoadFromStore(const pb::StoreInput& input, store::ObjectStore& bucket,
+                          const std::filesystem::path& scratch_dir, load::Loader& loader,
+                          const load::WriteTarget& target, const Cancellation& cancel) {
+  const ScratchDir dir(scratch_dir);
+  std::vector<store::ObjectInfo> objects;
+  std::vector<load::InputFile> files;
+  for (const pb::StoreInput::Object& object : input.objects()) {
+    objects.push_back({object.key(), object.bytes()});
+    files.push_back({dir.path() / std::to_string(files.size()), object.name()});
+  }
+  const auto add_file = [next = files.begin()](const store::ObjectInfo&) mutable {
+    return File((next++)->path, O_WRONLY | O_CREAT | O_EXCL);
+  };
+  load::Download(bucket, objects, add_file, kBytesInFlight, cancel);
+
+  pb::Written written;
+  for (const load::InputFile& file : files) written.add_fingerprints(HashBytes(load::Fingerprint(file)));
+  const auto notify = [&](std::string notice) { written.add_notices(std::move(notice)); };
+  const auto table_files = loader.WriteFiles(files, target, cancel, OptionsOf(input), notify);
+  written.mutable_files()->Assign(table_files.begin(), table_files.end());
+  return written;
+}
+
+}  // namespace varve::exec

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <filesystem>
+
+#include "exec/write/write_plan.pb.h"
+#include "load/loader.h"
+
+// A worker's share of a bulk load.
+namespace varve::exec {
+
+// Still without objects.
+pb::StoreInput StoreInputOf(const load::InputOptions& options);
+
+// Fetches the objects into a folder of its own under `scratch_dir`, and writes their rows as table files.
+pb::Written LoadFromStore(const pb::StoreInput& input, store::ObjectStore& bucket,
+                          const std::filesystem::path& scratch_dir, load::Loader& loader,
+                          const load::WriteTarget& target, const Cancellation& cancel);
+
+}  // namespace varve::exec

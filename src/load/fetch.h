@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <string>
+
+#include "base/cancel.h"
+#include "base/files.h"
+#include "load/loader.h"
+#include "store/object_store.h"
+
+// Bringing a load's input to the local disk, and recognising it again.
+namespace varve::load {
+
+// Calls `add_file` in the objects' order, and fills what it gives with up to `bytes_in_flight` on their way.
+void Download(store::ObjectStore& bucket, std::span<const store::ObjectInfo> objects,
+              const std::function<File(const store::ObjectInfo&)>& add_file, uint64_t bytes_in_flight,
+              const Cancellation& cancel);
+
+// Of the file's content and its partition folders, whatever its other names.
+std::string Fingerprint(const InputFile& input);
+
+}  // namespace varve::load
