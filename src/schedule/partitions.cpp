@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kCachedPartitionBytes = 1 << 20;
 // With more, each would cut too little out of a segment.
 constexpr uint64_t kMostCachedPartitions = 256;
+// Less would leave files that compaction soon writes again.
+constexpr uint64_t kLeastWrittenBytes = 8 << 20;
 
 }  // namespace
 
@@ -28,7 +30,9 @@ std::vector<exec::pb::Partition> PlanPartitions(std::span<const PartitionedInput
   const uint64_t least = std::max(kLeastPartitionBytes, supply.holders * kLeastBytesPerHolder);
   const uint64_t count =
       std::max(kPartitionsPerThread * supply.threads, std::min(total / kCachedPartitionBytes, kMostCachedPartitions));
-  const uint64_t target = std::min(std::max(total / count, least), supply.most_bytes) / supply.fineness + 1;
+  const uint64_t wanted =
+      supply.writes ? std::max(total / supply.threads, kLeastWrittenBytes) : std::max(total / count, least);
+  const uint64_t target = std::min(wanted, supply.most_bytes) / supply.fineness + 1;
 
   std::vector<exec::pb::Partition> partitions;
   for (uint32_t first = 0, end = 0; first < bytes.size(); first = end) {

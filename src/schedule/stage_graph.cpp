@@ -187,7 +187,8 @@ void StageGraph::ChoosePartitions(Stage& stage) const {
   PartitionSupply supply{.threads = std::max<size_t>(Owners(workers_, stage.request.warehouse).threads(), 1),
                          .holders = holders.size(),
                          .most_bytes = UINT32_MAX,
-                         .fineness = stage.fineness};
+                         .fineness = stage.fineness,
+                         .writes = stage.request.fragment.batch_time > 0s};
   for (const WorkerId holder : holders) {
     supply.most_bytes = std::min(supply.most_bytes, workers_.at(holder).partition_bytes);
   }

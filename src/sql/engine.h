@@ -50,7 +50,8 @@ struct StatementContext {
   int32_t process_id = 0;
   // For pg_cancel_backend() and pg_terminate_backend(). Returns whether there is such a connection.
   std::function<bool(int32_t process_id, bool terminate)> signal;
-  std::shared_ptr<ChangeScan> change;  // A DELETE, UPDATE or MERGE needs it to run.
+  std::shared_ptr<ChangeScan> change;   // A DELETE, UPDATE or MERGE needs it to run.
+  std::vector<std::string> cluster_by;  // In lower case, of the table that the result is written to.
   // Both may be empty, and may throw to refuse the statement.
   std::function<void()> before_planning;                  // Not called if a kept result is the answer.
   std::function<void(const ScanCounters&)> count_reused;  // For files that the exchange never hears of.

@@ -130,6 +130,18 @@ def test_a_write_over_a_union_outlives_a_kill_after_its_first_branch(loaded, db)
     assert loaded.sql("SELECT count(*) FROM (SELECT k FROM twice GROUP BY k, n, ids HAVING count(*) <> 2)") == [(0,)]
 
 
+@pytest.mark.parametrize("kill", [False, True])
+def test_workers_write_a_clustered_table_in_ranges(loaded, db, kill):
+    db.execute("CREATE OR REPLACE TABLE ranged (id BIGINT, h TEXT) WITH (cluster_by = 'h', auto_compact = false)")
+    statement = "INSERT INTO ranged SELECT id, sha256(id::TEXT || random()) FROM facts"
+    run_disturbed(loaded, db, statement, lambda: kill and loaded.kill("worker-main-0"))
+    assert loaded.sql("SELECT count(*), sum(id) FROM ranged") == TOTALS
+    assert last_query(loaded, db, "output_bytes < 8e6") == (True,)
+    db.execute("SELECT count(*) FROM ranged WHERE h LIKE '800%'")
+    counted, total = last_query(loaded, db, "files_counted, files_total")
+    assert counted <= 2 and total >= 6
+
+
 def test_changes_read_shuffles(loaded, db):
     db.execute("CREATE TABLE counts AS SELECT hot, count(*) AS n FROM facts WHERE id < 1000 GROUP BY 1")
     db.execute("INSERT INTO counts SELECT -id - 1, count(*) FROM facts WHERE id < 5000 GROUP BY id ORDER BY id")

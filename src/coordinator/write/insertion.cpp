@@ -1,11 +1,14 @@
 #include "coordinator/write/insertion.h"
 
+#include "coordinator/write/bulk_load.h"
 #include "exec/executor.h"
 
 namespace varve::coordinator {
 namespace {
 
 constexpr Duration kWritingBatchTime = 2s;
+// Shuffling doubles the CPU time, so fewer workers are slower than the coordinator alone.
+constexpr size_t kFewestToSort = 3;
 
 }  // namespace
 
@@ -40,7 +43,7 @@ class Insertion::WritingExchange : public sql::Exchange {
     std::optional<std::string> Next() override {
       if (!batches_) Start();
       std::optional<std::string> batch = batches_->Next();
-      if (!batch || !exchange_.plan) return batch;
+      if (!batch || !writes_) return batch;
       exec::pb::Written written = ParseWritten(*batch);
       exchange_.files.append_range(written.files());
       return std::move(*written.mutable_rows());
@@ -50,10 +53,11 @@ class Insertion::WritingExchange : public sql::Exchange {
 
    private:
     void Start() {
-      if (exchange_.plan) {
+      writes_ = exchange_.plan && (fragment_.ordered || exchange_.plan->options().cluster_by().empty());
+      if (writes_) {
+        exchange_.plan->set_by_ranges(fragment_.ordered);
         fragment_.plan = exec::WithWriting(std::move(fragment_.plan), *exchange_.plan);
         fragment_.batch_time = kWritingBatchTime;
-        fragment_.ordered = false;
       }
       batches_ = exchange_.workers_->Start(std::move(fragment_));
     }
@@ -61,16 +65,18 @@ class Insertion::WritingExchange : public sql::Exchange {
     WritingExchange& exchange_;
     sql::Fragment fragment_;
     std::unique_ptr<sql::BatchStream> batches_;
+    bool writes_ = false;
   };
 
   const std::shared_ptr<sql::Exchange> workers_;
 };
 
 Insertion::Insertion(const WriteTools& tools, Transaction& transaction, const sql::Query& query,
-                     std::shared_ptr<const catalog::Table> target)
+                     std::shared_ptr<const catalog::Table> target, std::vector<std::string> cluster_by)
     : tools_(tools), upload_(transaction.upload()), ticket_(tools.services.file_names, upload_) {
   sql::StatementContext context = tools.new_context();
   cancel_ = context.cancel;
+  if (ReadyWorkers(tools.services, tools.warehouse).size() >= kFewestToSort) context.cluster_by = std::move(cluster_by);
   context.exchange = exchange_ = std::make_shared<WritingExchange>(context.exchange);
   const auto scan = context.change = target ? std::make_shared<sql::ChangeScan>(std::move(target)) : nullptr;
   rows_ = tools.services.engine.Execute(query, tools.parameters, std::move(context));
@@ -84,7 +90,7 @@ Insertion::Insertion(const WriteTools& tools, Transaction& transaction, const sq
 Insertion::~Insertion() = default;
 
 NewFiles Insertion::Write(const catalog::TableDefinition& table) {
-  if (table.options.cluster_by().empty()) exchange_->plan = PlanOf(table, ticket_);
+  exchange_->plan = PlanOf(table, ticket_);
   NewFiles files = tools_.services.loader.WriteRows(*rows_, {table, [&] { return upload_.NewFileId(); }}, *cancel_);
   files.append_range(exchange_->files);
   return files;

@@ -9,12 +9,12 @@
 namespace varve::coordinator {
 
 // The query of an INSERT or a CREATE TABLE AS on its way into files. Workers write them if they compute the whole
-// result and it need not be sorted; the coordinator writes whatever rows reach it.
+// result; the coordinator writes whatever rows reach it.
 class Insertion {
  public:
   // `target` is null for a new table.
   Insertion(const WriteTools& tools, Transaction& transaction, const sql::Query& query,
-            std::shared_ptr<const catalog::Table> target);
+            std::shared_ptr<const catalog::Table> target, std::vector<std::string> cluster_by);
   ~Insertion();
 
   std::vector<catalog::pb::Column> columns() const { return rows_->TableColumns(); }

@@ -5,6 +5,8 @@
 #include <absl/strings/strip.h>
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "base/error.h"
 #include "base/text.h"
 #include "base/units.h"
@@ -13,11 +15,17 @@
 namespace varve::coordinator {
 namespace {
 
+std::vector<std::string> SplitNames(const std::string& list) {
+  std::vector<std::string> names;
+  for (const std::string_view item : absl::StrSplit(list, ',', absl::SkipWhitespace())) {
+    names.push_back(Lowercase(absl::StripSuffix(absl::StripPrefix(absl::StripAsciiWhitespace(item), "\""), "\"")));
+  }
+  return names;
+}
+
 void ParseClusterBy(const std::string& list, const std::vector<catalog::pb::Column>& columns,
                     catalog::pb::TableOptions& options) {
-  for (const std::string_view item : absl::StrSplit(list, ',', absl::SkipWhitespace())) {
-    const std::string name =
-        Lowercase(absl::StripSuffix(absl::StripPrefix(absl::StripAsciiWhitespace(item), "\""), "\""));
+  for (const std::string& name : SplitNames(list)) {
     const auto column = std::ranges::find(columns, name, [](const auto& known) { return Lowercase(known.name()); });
     if (column == columns.end()) {
       throw Error(sqlstate::kUndefinedColumn, "cluster_by names \"{}\", which is not a column of the table", name);
@@ -28,15 +36,28 @@ void ParseClusterBy(const std::string& list, const std::vector<catalog::pb::Colu
 
 }  // namespace
 
+std::vector<std::string> ClusterKeys(const catalog::TableDefinition& table) {
+  std::vector<std::string> names;
+  for (const catalog::ColumnId id : table.options.cluster_by()) {
+    names.push_back(Lowercase(std::ranges::find(table.columns, id, &catalog::pb::Column::id)->name()));
+  }
+  return names;
+}
+
+std::vector<std::string> ClusterKeys(const sql::OptionList& options,
+                                     const std::optional<catalog::TableDefinition>& replaced) {
+  for (const auto& [name, value] : options | std::views::reverse) {
+    if (name == "cluster_by") return SplitNames(value.value_or(""));
+  }
+  return replaced ? ClusterKeys(*replaced) : std::vector<std::string>();
+}
+
 sql::OptionList OptionsToKeep(const catalog::TableDefinition& replaced,
                               const std::vector<catalog::pb::Column>& columns) {
   const catalog::pb::TableOptions& options = replaced.options;
   const auto name_of = [](const catalog::pb::Column& column) { return Lowercase(column.name()); };
-  std::vector<std::string> keys;
-  for (const catalog::ColumnId id : options.cluster_by()) {
-    const std::string name = name_of(*std::ranges::find(replaced.columns, id, &catalog::pb::Column::id));
-    if (std::ranges::contains(columns, name, name_of)) keys.push_back(name);
-  }
+  std::vector<std::string> keys = ClusterKeys(replaced);
+  std::erase_if(keys, [&](const std::string& name) { return !std::ranges::contains(columns, name, name_of); });
   sql::OptionList kept = {{"cluster_by", fmt::to_string(fmt::join(keys, ","))}};
   if (options.has_retention_us()) kept.emplace_back("retention", FormatDuration(Duration(options.retention_us())));
   if (options.file_rows() != 0) kept.emplace_back("file_rows", std::to_string(options.file_rows()));

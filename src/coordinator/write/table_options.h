@@ -16,4 +16,9 @@ catalog::pb::Operation::SetOptions ParseTableOptions(const sql::OptionList& opti
 sql::OptionList OptionsToKeep(const catalog::TableDefinition& replaced,
                               const std::vector<catalog::pb::Column>& columns);
 
+// The names in cluster_by, in lower case: a table's, and those that a new one will have if it has such columns.
+std::vector<std::string> ClusterKeys(const catalog::TableDefinition& table);
+std::vector<std::string> ClusterKeys(const sql::OptionList& options,
+                                     const std::optional<catalog::TableDefinition>& replaced);
+
 }  // namespace varve::coordinator

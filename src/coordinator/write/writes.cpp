@@ -67,7 +67,8 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   }
   transaction_.rights().Require(catalog::pb::WRITE, catalog::OnSchema(name.schema));
   std::optional<Insertion> rows;
-  if (statement.as) rows.emplace(tools_, transaction_, *statement.as, nullptr);
+  if (statement.as)
+    rows.emplace(tools_, transaction_, *statement.as, nullptr, ClusterKeys(statement.options, existing));
   TableDefinition table{.name = name, .columns = rows ? rows->columns() : statement.columns};
   sql::OptionList options = existing ? OptionsToKeep(*existing, table.columns) : sql::OptionList();
   options.append_range(statement.options);
@@ -94,7 +95,8 @@ uint64_t StatementWriter::Stage(const sql::Truncate& statement) {
 uint64_t StatementWriter::Stage(const sql::Insert& statement) {
   const TableDefinition table = Require(statement.table);
   if (sql::InsertsOnlyValues(statement)) return Hold(table, statement.rows);
-  const auto files = Insertion(tools_, transaction_, statement.rows, transaction_.Find(table.name)).Write(table);
+  const auto files =
+      Insertion(tools_, transaction_, statement.rows, transaction_.Find(table.name), ClusterKeys(table)).Write(table);
   transaction_.Stage({Append(table, "INSERT", files)});
   return CountRows(files);
 }

@@ -83,9 +83,10 @@ class FragmentWriter::Insertion : public OpenFragment {
 
   std::string Run(columns::UnitSource& source) override {
     RemainingUnits units(source);
-    std::string batch;
-    while (!units.ended() && batch.size() < kMostGatheredBytes) batch += rows_->Run(units);
-    if (batch.size() >= kFewestBytesForFile) return ListFiles(embedded::IntoDuckDb([&] { return Write(batch); }));
+    std::string batch = rows_->Run(units);
+    while (!plan_.by_ranges() && !units.ended() && batch.size() < kMostGatheredBytes) batch += rows_->Run(units);
+    if (plan_.by_ranges() || batch.size() >= kFewestBytesForFile)
+      return ListFiles(embedded::IntoDuckDb([&] { return Write(batch); }));
     pb::Written written;
     written.set_rows(std::move(batch));
     return written.SerializeAsString();

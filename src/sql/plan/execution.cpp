@@ -5,6 +5,7 @@
 #include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
 
+#include "base/text.h"
 #include "sql/plan/fallible_calls.h"
 #include "sql/plan/pruning.h"
 #include "sql/plan/shortcuts.h"
@@ -125,7 +126,12 @@ void Execution::Optimize() {
 
 void Execution::Split(Exchange* exchange) {
   attempt_ = std::make_unique<Attempt>(workspace_, *query_.binder, exchange, explained_);
-  sql::Split(*query_.binder, query_.plan, attempt_->steps, options_);
+  std::vector<size_t> cluster_keys;
+  for (const std::string& name : workspace_.state().context.cluster_by) {
+    const auto column = std::ranges::find(query_.names, name, Lowercase);
+    if (column != query_.names.end()) cluster_keys.push_back(column - query_.names.begin());
+  }
+  sql::Split(*query_.binder, query_.plan, attempt_->steps, options_, cluster_keys);
   if (explained_) DescribeTree(*query_.plan, attempt_->last_step);
 }
 

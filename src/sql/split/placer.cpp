@@ -81,8 +81,10 @@ bool InvolvesWorkers(LogicalOperator& plan) {
 
 bool IsSelfContained(LogicalOperator& plan) { return ReadsOnlyWithin(plan, {}, false); }
 
-void Placer::PlaceQuery(OperatorPtr& plan) {
-  if (PlaceKeepingOrder(plan)) steps_.Gather(plan, Stage::Output::kResult);
+void Placer::PlaceQuery(OperatorPtr& plan, std::span<const size_t> cluster_keys) {
+  const Distribution rows = PlaceKeepingOrder(plan);
+  if (!cluster_keys.empty()) return PlaceClustered(plan, rows, cluster_keys);
+  if (rows) steps_.Gather(plan, Stage::Output::kResult);
 }
 
 Distribution Placer::Place(OperatorPtr& op) {

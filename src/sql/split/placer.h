@@ -20,7 +20,7 @@ class Placer {
       : binder_(binder), context_(binder.context), steps_(steps), options_(options) {}
 
   // Leaves in `plan` what the coordinator runs last.
-  void PlaceQuery(OperatorPtr& plan);
+  void PlaceQuery(OperatorPtr& plan, std::span<const size_t> cluster_keys);
 
  private:
   // placer.cpp. Each Place rewrites a subplan, keeps its bindings, and tells where it runs.
@@ -70,6 +70,9 @@ class Placer {
 
   // place_sort.cpp
   Distribution PlaceSort(OperatorPtr& op);
+  void PlaceClustered(OperatorPtr& plan, Distribution rows, std::span<const size_t> keys);
+  // Makes each partition one range of the keys, unless the rows are few.
+  bool ShuffleByRanges(OperatorPtr& child, Distribution& input, std::span<const duckdb::BoundOrderByNode> orders);
 
   // place_joins.cpp
   Distribution PlaceJoin(duckdb::LogicalOperator& join);

@@ -20,9 +20,10 @@ SplitOptions WithSettings(SplitOptions options, const std::map<std::string, std:
   return options;
 }
 
-void Split(duckdb::Binder& binder, OperatorPtr& plan, Steps& steps, const SplitOptions& options) {
+void Split(duckdb::Binder& binder, OperatorPtr& plan, Steps& steps, const SplitOptions& options,
+           std::span<const size_t> cluster_keys) {
   PrepareEstimates(binder.context, *plan);
-  Placer(binder, steps, options).PlaceQuery(plan);
+  Placer(binder, steps, options).PlaceQuery(plan, cluster_keys);
 }
 
 }  // namespace varve::sql

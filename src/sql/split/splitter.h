@@ -5,6 +5,7 @@
 
 #include <array>
 #include <map>
+#include <span>
 #include <string>
 
 #include "sql/split/options.h"
@@ -27,6 +28,8 @@ SplitOptions WithSettings(SplitOptions options, const std::map<std::string, std:
 // Moves every Varve scan of the optimised `plan` into one of `steps`, and leaves in `plan` what the coordinator runs
 // last, with the same result columns. It waits for the steps whose size or rows decide about later ones. Call it inside
 // the transaction and with the binder that made the plan, after the session's settings were applied to its context.
-void Split(duckdb::Binder& binder, OperatorPtr& plan, Steps& steps, const SplitOptions& options);
+// A large result is cut into ranges of the columns at the positions `cluster_keys`, if there are any.
+void Split(duckdb::Binder& binder, OperatorPtr& plan, Steps& steps, const SplitOptions& options,
+           std::span<const size_t> cluster_keys = {});
 
 }  // namespace varve::sql

@@ -118,9 +118,10 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
       }
     }
   });
-  fragment.gives_result = output_ == Output::kResult && driving;
+  fragment.gives_result =
+      (output_ == Output::kResult || output_ == Output::kRanges) && (driving || fragment.driven_by_partitions());
   branch.is_held = !routed && !fragment.inputs.empty();
-  fragment.ordered = output_ == Output::kOrdered;
+  fragment.ordered = output_ == Output::kOrdered || output_ == Output::kRanges;
   encoded.set_routed(routed);
   encoded.set_driven_by_partitions(!driving);
   encoded.set_groups_partitions(!driving && GroupsWithKernels());

@@ -30,6 +30,7 @@ class Stage {
     kGathered,
     kResult,    // Gathered, and no step is left for the coordinator.
     kOrdered,   // Gathered partition by partition.
+    kRanges,    // The result, in batches that each hold one range of some keys.
     kShuffled,  // By the plan's last column.
   };
 
