@@ -112,3 +112,14 @@ WHERE id > 4 AND EXISTS (FROM lines b WHERE b.basket IS NOT DISTINCT FROM a.bask
 --> 6
 --> 7
 --> 8
+
+-- case: EXISTS over far more rows than the outer query has
+CREATE TABLE baskets AS SELECT * FROM (VALUES (1, 1), (2, 2), (3, 40), (4, NULL), (5, 900)) AS t(id, basket);
+CREATE TABLE lines AS SELECT (i // 2)::INT AS basket, CASE WHEN i < 4 THEN 1 ELSE i END::INT AS seller FROM range(1000) t(i);
+SELECT id FROM baskets b WHERE EXISTS (FROM lines l WHERE l.basket = b.basket AND l.seller % 2 = 0);
+--> 2
+--> 3
+SELECT id FROM baskets b WHERE NOT EXISTS (FROM lines l WHERE l.basket = b.basket AND l.seller <> b.id);
+--> 1
+--> 4
+--> 5

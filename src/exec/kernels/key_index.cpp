@@ -60,6 +60,9 @@ KeyIndex::KeyIndex(std::vector<KeyColumn> key, uint32_t rows, RowMask chosen, bo
   if (unique) first_rows_ = std::vector<int32_t>();
 }
 
+KeyIndex::KeyIndex(int64_t first_key, uint32_t rows)
+    : serial_(++last_serial), rows_(rows), min_(first_key), span_(rows) {}
+
 void KeyIndex::IndexDensely(const Column& key, const RowMask& chosen, bool may_reorder) {
   min_ = key.min();
   span_ = key.max_code * key.step + 1;

@@ -15,6 +15,9 @@ class KeyIndex {
   // are distinct integers with few gaps, it is the index of the table with each row at the place of its key.
   KeyIndex(std::vector<KeyColumn> key, uint32_t rows, RowMask chosen, bool may_reorder);
 
+  // Of a table whose keys count up.
+  KeyIndex(int64_t first_key, uint32_t rows);
+
   // Roughly.
   static size_t BytesToMake(std::span<const KeyColumn> key, uint32_t rows);
   // For each integer from the least of `key` to the greatest, the first chosen row that has it, or -1.

@@ -2,6 +2,7 @@
 
 #include "embedded/instance.h"
 #include "exec/kernels/computed_side.h"
+#include "exec/kernels/key_bits_side.h"
 #include "exec/kernels/selector.h"
 
 namespace varve::exec::kernels {
@@ -21,9 +22,10 @@ class Joining {
 
   std::shared_ptr<const JoinSide> NewSide(uint32_t number) {
     Relation& relation = pipeline_.relations[number];
-    IndexedTable table = relation.scan != nullptr
-                             ? dimensions_.Load(*connection_.context, relation, setup_.reads)
-                             : dimensions_.Index(relation, *ComputeSide(connection_, relation, setup_.reads->cancel));
+    const auto rows = relation.scan == nullptr ? ComputeSide(connection_, relation, setup_.reads->cancel) : nullptr;
+    if (auto bits = rows ? SideOfKeyBits(pipeline_, relation, *rows) : nullptr) return bits;
+    IndexedTable table =
+        rows ? dimensions_.Index(relation, *rows) : dimensions_.Load(*connection_.context, relation, setup_.reads);
     const auto filter = [&] { return Filter(number, table); };
     // Without filters it is one more index over the whole table.
     const bool may_keep = relation.steps.empty() || (setup_.plan.result_reuse() && table.rows >= kLeastReusedRows);

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "sql/hidden_columns.h"
+#include "sql/split/estimates.h"
 
 namespace varve::sql::kernels {
 namespace {
@@ -21,8 +22,8 @@ using duckdb::LogicalType;
 
 // Inlining projections can make expressions exponentially larger.
 constexpr size_t kMaxExpressionNodes = 20'000;
-// Indexing more rows for one query gains nothing over DuckDB's join, which can also spill.
-constexpr uint64_t kMaxComputedRows = 1 << 20;
+// Of a side that may need only a bit for each key.
+constexpr uint64_t kMaxTestedRows = 1 << 24;
 
 struct Unsupported {
   std::string reason;
@@ -259,7 +260,10 @@ class Analysis {
 
     Rows rows = Walk(*op.children[0]);
     std::optional<Rows> table = TryTableSide(*op.children[1], type, keys);
-    if (!table && op.children[1]->estimated_cardinality > kMaxComputedRows) throw Unsupported{"a join's side is large"};
+    const bool tests_integer = keys.size() == 1 && OnlyTestsInteger(type, keys[0]->right->return_type);
+    if (!table && op.children[1]->estimated_cardinality > (tests_integer ? kMaxTestedRows : kMaxComputedRows)) {
+      throw Unsupported{"a join's side is large"};
+    }
     Rows side = table ? std::move(*table) : ComputedSide(op.children[1], keys);
     Relation& relation = relations()[side.relation];
     relation.join = type;
@@ -440,6 +444,10 @@ std::expected<Pipeline, std::string> MakeGrouping(LogicalOperator& root) {
   } catch (const Unsupported& unsupported) {
     return std::unexpected(unsupported.reason);
   }
+}
+
+bool OnlyTestsInteger(JoinType join, const LogicalType& key) {
+  return (join == JoinType::SEMI || join == JoinType::ANTI) && WithIntegerType(key, [](auto) {});
 }
 
 bool GroupsRows(const LogicalOperator& op) {

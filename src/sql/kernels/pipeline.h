@@ -106,6 +106,11 @@ std::expected<Pipeline, std::string> MakeGrouping(duckdb::LogicalOperator& root)
 // What a worker keeps of joined tables, out of its memory for operators.
 inline uint64_t RoomForLookUps(uint64_t operator_bytes) { return operator_bytes / 3; }
 
+// Indexing more rows for one query gains nothing over DuckDB's join, which can also spill.
+inline constexpr uint64_t kMaxComputedRows = 1 << 20;
+
+// Whether a join on this one key needs no more of its side than a bit for each integer.
+bool OnlyTestsInteger(duckdb::JoinType join, const duckdb::LogicalType& key);
 bool GroupsRows(const duckdb::LogicalOperator& op);
 // Whether it is `(a, b)` or the like.
 bool MakesRow(const duckdb::Expression& expression);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include <functional>
 #include "sql/split/cardinality.h"
 #include "sql/split/join_sides.h"
 #include "sql/split/placer.h"
@@ -39,17 +40,30 @@ std::optional<duckdb::ColumnBinding> ColumnUnder(const LogicalOperator& op, cons
   return ColumnUnder(*op.children[0], *op.expressions[column.column_index]);
 }
 
+// The optimiser names either side of an equality for both, so `column` may stand for one of the values at `side`.
+std::optional<duckdb::idx_t> OuterValueOf(LogicalComparisonJoin& inner, size_t side, duckdb::ColumnBinding column) {
+  if (column.table_index == inner.children[side]->GetTableIndex()[0]) return column.column_index;
+  for (JoinCondition& condition : inner.conditions) {
+    const auto value = ColumnUnder(inner, *SideOf(condition, side));
+    if (value && condition.comparison == ExpressionType::COMPARE_EQUAL &&
+        ColumnUnder(inner, *SideOf(condition, 1 - side)) == column) {
+      return value->column_index;
+    }
+  }
+  return std::nullopt;
+}
+
 // Whether each outer row meets just what the subquery gave for its own values.
-bool MatchesEachOuterValue(LogicalComparisonJoin& join, size_t outer, duckdb::idx_t values_table) {
+bool MatchesEachOuterValue(LogicalComparisonJoin& join, size_t outer, LogicalComparisonJoin& inner, size_t values) {
   std::set<duckdb::idx_t> matched;
   for (JoinCondition& condition : join.conditions) {
-    const auto value = ColumnUnder(*join.children[1 - outer], *SideOf(condition, 1 - outer));
+    const auto value = ColumnUnder(*join.children[1 - outer], *SideOf(condition, 1 - outer))
+                           .and_then(std::bind_front(OuterValueOf, std::ref(inner), values));
     if (condition.comparison != ExpressionType::COMPARE_NOT_DISTINCT_FROM || !value ||
-        value->table_index != values_table ||
-        !SideOf(condition, outer)->Equals(*join.duplicate_eliminated_columns[value->column_index])) {
+        !SideOf(condition, outer)->Equals(*join.duplicate_eliminated_columns[*value])) {
       return false;
     }
-    matched.insert(value->column_index);
+    matched.insert(*value);
   }
   return matched.size() == join.duplicate_eliminated_columns.size();
 }
@@ -87,8 +101,7 @@ bool JoinExistsDirectly(duckdb::ClientContext& context, LogicalComparisonJoin& c
   };
   if (inner.join_type != JoinType::INNER || inner.predicate || std::ranges::any_of(inner.conditions, is_volatile) ||
       inner.children[values]->type != LogicalOperatorType::LOGICAL_DELIM_GET ||
-      !IsSelfContained(*inner.children[1 - values]) ||
-      !MatchesEachOuterValue(correlated, outer, inner.children[values]->GetTableIndex()[0]) ||
+      !IsSelfContained(*inner.children[1 - values]) || !MatchesEachOuterValue(correlated, outer, inner, values) ||
       !HasFewPartners(context, inner, 1 - values)) {
     return false;
   }

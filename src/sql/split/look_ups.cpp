@@ -21,7 +21,7 @@ constexpr double kCostOfCodes = 0.1;
 constexpr double kCostOfKeys = 1;
 constexpr double kCostOfExpression = 10;
 constexpr double kCostOfIndexing = 20;
-constexpr double kCostOfMoving = 30;
+constexpr double kCostOfMoving = 100;  // Written, sent, read and joined.
 constexpr double kCostOfStage = 5e6;
 
 uint64_t RowsInTable(const TableScanData& data) { return data.table ? data.table->row_count() : RowsInFiles(data); }
@@ -95,7 +95,9 @@ std::optional<kernels::Pipeline> PipelineOf(duckdb::ClientContext& context, Logi
   auto pipeline = kernels::MakePipeline(join);
   const bool computes_side =
       pipeline && std::ranges::any_of(pipeline->relations, [&](const Relation& relation) {
-        return relation.subplan != nullptr && Contains(*join.children[1], relation.subplan->get());
+        const bool is_listed =
+            relation.subplan != nullptr && (*relation.subplan)->type == duckdb::LogicalOperatorType::LOGICAL_CHUNK_GET;
+        return relation.subplan != nullptr && !is_listed && Contains(*join.children[1], relation.subplan->get());
       });
   if (side == 0) SwapSides(join);
   return pipeline && !computes_side ? std::optional(std::move(*pipeline)) : std::nullopt;
