@@ -133,9 +133,9 @@ bool DiskCache::ContainsOnDisk(std::string_view name) const {
   return on_disk_.Find(name) != nullptr;
 }
 
-void DiskCache::Put(std::string_view name, const Chunk& chunk) {
-  Adopt(name, chunk.bytes, {});
-  KeepInMemory(name, chunk);
+void DiskCache::Put(std::string_view name, const Chunk& chunk, Heat heat) {
+  Adopt(name, chunk.bytes, heat);
+  KeepInMemory(name, chunk, heat);
 }
 
 bool DiskCache::KeepLike(std::string_view old_name, std::string_view name, const Chunk& chunk) {

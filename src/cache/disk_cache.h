@@ -61,7 +61,7 @@ class DiskCache {
   bool Contains(std::string_view name) const { return TierOf(name) != Tier::kNone; }
   bool ContainsOnDisk(std::string_view name) const;
   // Keeps `chunk` if it can.
-  void Put(std::string_view name, const Chunk& chunk);
+  void Put(std::string_view name, const Chunk& chunk, Heat heat = {});
   // The same, but not on the disk.
   void KeepInMemory(std::string_view name, const Chunk& chunk, Heat heat = {});
   // Keeps `chunk` with the heat of `old_name`, and then drops that entry from each tier that took the new one. The disk

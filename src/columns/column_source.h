@@ -6,6 +6,7 @@
 
 #include "columns/column.h"
 #include "columns/decode.h"
+#include "columns/part.h"
 #include "columns/unit.h"
 
 namespace varve::columns {
@@ -25,6 +26,10 @@ class ColumnSource {
   // hidden. Not for ID 0 or a filter-only column. It is read at the first call, and valid until the next Start unless
   // it is copied.
   virtual const Column& Get(size_t position) = 0;
+  // If not empty, no other rows of the unit can pass the request's filters and key filters. In order.
+  virtual std::span<const RowRange> Candidates() const = 0;
+  // Whether all of those pass the key filter with that number.
+  virtual bool Settles(uint32_t join) const = 0;
   // The next rows that pass all the request's filters, out of at most STANDARD_VECTOR_SIZE; none at the unit's end.
   // Valid until the next call. A caller that filters for itself need not call it.
   virtual Rows NextRows() = 0;

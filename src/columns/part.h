@@ -13,13 +13,14 @@ namespace varve::columns {
 struct RowRange {
   uint32_t count() const { return end - first; }
 
-  uint32_t first = 0;  // A multiple of kZoneRows.
-  uint32_t end = 0;    // The same, unless it is the row group's end.
+  uint32_t first = 0;
+  uint32_t end = 0;
 };
 
 // From the first to the last zone in which a row may have one of `codes`. The column has zones.
 RowRange RowsThatMayHave(const Column& column, const CodeSet& codes);
 
+// These two take whole zones.
 // Reads what ViewPart needs of an entry.
 void ReadPart(cache::BlockReader& entry, RowRange rows);
 // Those rows as a column of their own. Its bounds and its dictionary are the row group's. `entry` has passed HeaderOf.

@@ -29,15 +29,21 @@ struct LaterPrefetch {
 
 // A quick look that spares planning a warm unit twice. If it errs, a read is not made ahead.
 bool SeemsResident(const ScanRequest& request, const Footer& footer, uint32_t row_group) {
+  const OrderPtr order = request.allows_any_order ? footer.order->current() : nullptr;
   const auto is_read = [&](const FileColumn* column) {
     if (column == nullptr) return false;
     const ChunkInfo& chunk = footer.row_groups.at(row_group).chunks[column->first_leaf];
     return !chunk.bounds || chunk.null_count != 0 || chunk.bounds->first != chunk.bounds->second;
   };
-  auto leaves = request.columns |
+  const auto is_wanted = [&](const catalog::pb::Column& column) {
+    return std::ranges::none_of(request.key_filters, [&](const columns::KeyFilter* filter) {
+      return &request.columns[filter->position] == &column && !filter->key_is_read && order && order->Maps(column.id());
+    });
+  };
+  auto leaves = request.columns | std::views::filter(is_wanted) |
                 std::views::transform([&](const auto& column) { return footer.schema->Find(column.id()); }) |
                 std::views::filter(is_read) | std::views::transform(&FileColumn::first_leaf);
-  return footer.resident->HasAll(row_group, request.allows_any_order ? IdOf(footer.order->current()) : 0, leaves);
+  return footer.resident->HasAll(row_group, IdOf(order), leaves);
 }
 
 void PrefetchChunks(const std::vector<ScanColumn>& columns, FileBytes& bytes, const Footer& footer,
@@ -74,6 +80,7 @@ void FileScanner::State::PrefetchAfterFooter(const ScanRequest& request, const c
   const memory::WorkingFor shared(memory::kNobody);
   LaterPrefetch later{request, request.filters != nullptr ? request.filters->Copy() : nullptr, unit};
   later.request.filters = later.filters.get();
+  later.request.key_filters.clear();
   const std::lock_guard lock(mutex);
   if (awaiting_count >= kMaxPrefetchesAwaitingFooters) return;
   ++awaiting_count;

@@ -8,6 +8,7 @@
 
 #include "cache/chunk_reader.h"
 #include "columns/column_source.h"
+#include "columns/key_filter.h"
 #include "columns/unit.h"
 
 namespace varve::scan {
@@ -28,6 +29,9 @@ struct ScanRequest {
   bool is_last_read = false;
   // A column source may then give each unit's rows in an order that suits the usual filters.
   bool allows_any_order = false;
+  // Joins that such an order may serve, at most one for each column. The caller still applies them, unless they are
+  // settled. They must outlive the source.
+  std::vector<const columns::KeyFilter*> key_filters;
 };
 
 // Reads units for one request, one after another. For one thread. Throws both varve::Error and DuckDB's exceptions.

@@ -12,12 +12,14 @@ class FilterNotes {
  public:
   ~FilterNotes() { Flush(); }
 
-  void StartUnit(const Footer& footer, const UnitPlan& plan, size_t columns);
+  void StartUnit(const Footer& footer, const UnitPlan& plan, std::span<const ScanColumn> request);
   // `column` is the unit's, at `position` of the request.
   void Note(const UnitPlan& plan, size_t position, const ScanColumn& asked, const columns::Column& column,
             double passing_share);
 
  private:
+  void NoteJoin(const UnitPlan& plan, size_t position, const ScanColumn& asked);
+  FilterTally& TallyOf(const UnitPlan& plan, size_t position, const ScanColumn& asked, uint64_t attribute);
   void Flush();
 
   std::shared_ptr<const FileSchema> schema_;

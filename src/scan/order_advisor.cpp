@@ -8,97 +8,106 @@
 namespace varve::scan {
 namespace {
 
-constexpr double kPinpointShare = 1.0 / 128;
 constexpr Duration kHalfLife = 5min;
-// Rows of one value that fill a cache line or so, and are stored as a run.
-constexpr double kLeastRun = 16;
-// A further key splits those runs, so it must leave more, and gain a fair part of what the first does.
-constexpr double kLeastRunOfSeveralKeys = 32;
-constexpr double kLeastShareOfFirstGain = 1.0 / 8;
-constexpr size_t kMostKeys = 3;
-constexpr double kLeastShareOfScannedRows = 1.0 / 10;
-constexpr double kGainToChange = 2;
-
-double Gain(const FilterTally& tally) {
-  const bool hardly_repeats = tally.distinct != 0 && tally.rows_per_value < kLeastRun;
-  return hardly_repeats ? tally.pinpointed_rows : tally.removed_rows;
-}
+constexpr int kShapesAveraged = 8;
+// Of all rows that count, before it chooses again.
+constexpr double kShareOfNewRows = 1.0 / 64;
+constexpr double kCostShareToChange = 0.7;
+constexpr double kMostWastedShare = 1.0 / 8;
 
 }  // namespace
 
-void FilterTally::Count(double rows, double passing) {
-  removed_rows += rows - passing;
-  if (passing < rows * kPinpointShare) pinpointed_rows += rows - passing;
-}
-
-void OrderAdvisor::Add(std::span<const FilterTally> tallies, double scanned_rows, Instant now) {
+void OrderAdvisor::Add(std::span<const FilterTally> tallies, double scanned_rows, double row_groups, Instant now) {
   const std::lock_guard lock(mutex_);
-  if (const int64_t halvings = (now - halved_at_) / kHalfLife; halvings > 0) {
-    const double kept = std::exp2(-static_cast<double>(halvings));
-    for (FilterTally& tally : tallies_ | std::views::values) {
-      tally.removed_rows *= kept;
-      tally.pinpointed_rows *= kept;
+  Age(now);
+  costs_.scanned_rows += scanned_rows;
+  costs_.group_rows += (scanned_rows / row_groups - costs_.group_rows) * scanned_rows / costs_.scanned_rows;
+  for (const FilterTally& tally : tallies) {
+    if (tally.key.column == 0) continue;
+    Column& column = columns_[tally.key.column];
+    column.type = tally.type;
+    costs_.filters[tally.key].Add(tally.rows);
+    if (tally.key.attribute != 0) costs_.buckets[tally.key] = tally.buckets;
+    if (tally.map != 0) {
+      map_uses_[tally.map].rows += tally.mapped_rows;
+      map_uses_[tally.map].wasted_rows += tally.wasted_rows;
     }
-    scanned_rows_ *= kept;
-    halved_at_ = now;
+    if (!tally.shape) continue;
+    ColumnShape& shape = costs_.columns[tally.key.column];
+    ++column.shapes_seen;
+    shape.distinct += (tally.shape->distinct - shape.distinct) / column.shapes_seen;
+    shape.clustered += (tally.shape->clustered - shape.clustered) / column.shapes_seen;
   }
-  scanned_rows_ += scanned_rows;
-  for (const FilterTally& more : tallies) {
-    if (more.id == 0) continue;
-    FilterTally& tally = tallies_[more.id];
-    tally.id = more.id;
-    tally.type = more.type;
-    tally.removed_rows += more.removed_rows;
-    tally.pinpointed_rows += more.pinpointed_rows;
-    if (more.distinct == 0) continue;
-    tally.distinct = more.distinct;
-    tally.rows_per_value = more.rows_per_value;
-  }
+  rows_since_choice_ += scanned_rows;
+  if (rows_since_choice_ >= costs_.scanned_rows * kShareOfNewRows) Choose();
 }
 
-bool OrderAdvisor::HasCounted(catalog::ColumnId id) const {
+void OrderAdvisor::Age(Instant now) {
+  const int64_t halvings = (now - halved_at_) / kHalfLife;
+  if (halvings <= 0) return;
+  halved_at_ = now;
+  const double kept = std::exp2(-static_cast<double>(halvings));
+  costs_.scanned_rows *= kept;
+  for (FilteredRows& rows : costs_.filters | std::views::values) rows.Add(FilteredRows(rows), kept - 1);
+  std::erase_if(costs_.filters, [](const auto& filter) { return filter.second.tested + filter.second.pinpointed < 1; });
+  std::erase_if(costs_.buckets, [&](const auto& key) { return !costs_.filters.contains(key.first); });
+  for (MapUse& use : map_uses_ | std::views::values) use = {use.rows * kept, use.wasted_rows * kept};
+  std::erase_if(map_uses_, [](const auto& use) { return use.second.rows < 1; });
+  for (Column& column : columns_ | std::views::values) column.shapes_seen /= 2;
+}
+
+void OrderAdvisor::Choose() {
+  rows_since_choice_ = 0;
+  best_keys_ = costs_.Cheapest();
+  std::erase_if(
+      maps_, [&](const auto& map) { return !std::ranges::contains(best_keys_, map.first) || IsOutdated(*map.second); });
+  best_ = nullptr;
+  std::vector<OrderKey> keys;
+  for (const KeyName name : best_keys_) {
+    if (name.attribute != 0 && !maps_.contains(name)) return;
+    OrderKey& key = keys.emplace_back();
+    key.column.set_id(name.column);
+    key.column.set_type(columns_[name.column].type);
+    if (name.attribute != 0) key.map = maps_[name];
+  }
+  if (!keys.empty()) best_ = std::make_shared<RowOrder>(std::move(keys));
+}
+
+bool OrderAdvisor::WantsShape(catalog::ColumnId id) const {
   const std::lock_guard lock(mutex_);
-  const auto tally = tallies_.find(id);
-  return tally != tallies_.end() && tally->second.distinct != 0;
+  const auto column = columns_.find(id);
+  return column == columns_.end() || column->second.shapes_seen < kShapesAveraged;
+}
+
+bool OrderAdvisor::WantsMap(KeyName key) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::contains(best_keys_, key) && !maps_.contains(key);
+}
+
+void OrderAdvisor::SetMap(KeyName key, columns::KeyMapPtr map) {
+  const std::lock_guard lock(mutex_);
+  map_uses_.erase(map->id());  // If it is the same again, it was only past versions that it did not suit.
+  maps_[key] = std::move(map);
+  Choose();
 }
 
 OrderPtr OrderAdvisor::Advise(OrderPtr current) const {
   const std::lock_guard lock(mutex_);
-  OrderPtr best = Best();
-  const double bar = std::max(GainOf(current) * kGainToChange, scanned_rows_ * kLeastShareOfScannedRows);
-  return GainOf(best) > bar ? best : current;
+  return best_ && costs_.Of(best_keys_) < CostOf(current) * kCostShareToChange ? best_ : current;
 }
 
-double OrderAdvisor::GainOf(const OrderPtr& order) const {
-  double gain = 0;
-  for (const catalog::pb::Column& key : order ? order->keys : std::vector<catalog::pb::Column>()) {
-    if (const auto tally = tallies_.find(key.id()); tally != tallies_.end()) gain += Gain(tally->second);
-  }
-  return gain;
+bool OrderAdvisor::IsOutdated(const columns::KeyMap& map) const {
+  const auto use = map_uses_.find(map.id());
+  return use != map_uses_.end() && use->second.wasted_rows > use->second.rows * kMostWastedShare;
 }
 
-OrderPtr OrderAdvisor::Best() const {
-  std::vector<const FilterTally*> candidates;
-  for (const FilterTally& tally : tallies_ | std::views::values) {
-    if (tally.distinct > 1 && Gain(tally) > 0) candidates.push_back(&tally);
+double OrderAdvisor::CostOf(const OrderPtr& order) const {
+  std::vector<KeyName> names;
+  for (const OrderKey& key : order ? std::span(order->keys) : std::span<const OrderKey>()) {
+    constexpr uint64_t kServesNoFilter = 2;  // Real attributes are odd.
+    names.push_back({key.column.id(), !key.map ? 0 : IsOutdated(*key.map) ? kServesNoFilter : key.map->attribute()});
   }
-  if (candidates.empty()) return nullptr;
-  std::ranges::stable_sort(candidates, std::greater(), [](const FilterTally* tally) { return Gain(*tally); });
-
-  std::vector<const FilterTally*> chosen = {candidates.front()};
-  double run = chosen.front()->rows_per_value;
-  for (const FilterTally* tally : candidates | std::views::drop(1)) {
-    if (chosen.size() == kMostKeys || Gain(*tally) < Gain(*chosen.front()) * kLeastShareOfFirstGain) break;
-    if (run / tally->distinct < kLeastRunOfSeveralKeys) continue;
-    run /= tally->distinct;
-    chosen.push_back(tally);
-  }
-  std::vector<catalog::pb::Column> keys;
-  for (const FilterTally* tally : chosen) {
-    keys.emplace_back().set_id(tally->id);
-    keys.back().set_type(tally->type);
-  }
-  return std::make_shared<RowOrder>(std::move(keys));
+  return costs_.Of(names);
 }
 
 }  // namespace varve::scan

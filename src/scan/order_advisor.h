@@ -3,45 +3,65 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 
 #include "base/time.h"
+#include "scan/order_costs.h"
 #include "scan/row_order.h"
 
 namespace varve::scan {
 
-// What the filters on one column have done.
+// What one scan's filter on one column has done in some row groups.
 struct FilterTally {
-  void Count(double rows, double passing);
-
-  catalog::ColumnId id = 0;
+  KeyName key;
   std::string type;
-  double removed_rows = 0;
-  // Those removed by filters that leave so few that zones would find them, even among keys that hardly repeat.
-  double pinpointed_rows = 0;
-  // In a typical row group; 0 if they have not been counted.
-  double rows_per_value = 0;
-  double distinct = 0;
+  FilteredRows rows;
+  double buckets = 0;                // If the key has an attribute.
+  std::optional<ColumnShape> shape;  // Of one of the row groups.
+  // If they were sorted by a map of that attribute: the rows that a new map would have spared.
+  uint64_t map = 0;
+  double mapped_rows = 0;
+  double wasted_rows = 0;
 };
 
-// Chooses, for the files of one schema, the order that would have spared recent scans the most rows. No I/O.
-// Thread-safe.
+// Chooses, for the files of one schema, the order that would have cost recent scans least. No I/O. Thread-safe.
 class OrderAdvisor {
  public:
-  void Add(std::span<const FilterTally> tallies, double scanned_rows, Instant now);
-  bool HasCounted(catalog::ColumnId id) const;
+  void Add(std::span<const FilterTally> tallies, double scanned_rows, double row_groups, Instant now);
+  bool WantsShape(catalog::ColumnId id) const;
+  // It advises no order before it has the maps for it.
+  bool WantsMap(KeyName key) const;
+  void SetMap(KeyName key, columns::KeyMapPtr map);
   // Keeps to `current`, which may be null, unless another order is much better.
   OrderPtr Advise(OrderPtr current) const;
 
  private:
-  double GainOf(const OrderPtr& order) const;
-  OrderPtr Best() const;
+  struct Column {
+    std::string type;
+    int shapes_seen = 0;
+  };
+  struct MapUse {
+    double rows = 0;
+    double wasted_rows = 0;
+  };
+
+  void Age(Instant now);
+  void Choose();
+  bool IsOutdated(const columns::KeyMap& map) const;
+  double CostOf(const OrderPtr& order) const;
 
   mutable std::mutex mutex_;
-  std::map<catalog::ColumnId, FilterTally> tallies_;  // At most the schema's columns.
-  double scanned_rows_ = 0;
+  OrderCosts costs_;
+  std::map<catalog::ColumnId, Column> columns_;
+  std::map<uint64_t, MapUse> map_uses_;
   Instant halved_at_;
+
+  std::vector<KeyName> best_keys_;
+  std::map<KeyName, columns::KeyMapPtr> maps_;  // For those keys.
+  OrderPtr best_;
+  double rows_since_choice_ = 0;
 };
 
 }  // namespace varve::scan

@@ -14,18 +14,26 @@ namespace {
 constexpr size_t kMostWaiting = 2048;
 // Each takes a few MB. Beside busy queries they get about a tenth of a core each.
 constexpr size_t kMostThreads = 8;
+// A file's note has a copy of the maps.
+constexpr uint64_t kFileBytesPerMapByte = 4;
 
 }  // namespace
 
 OrderedUnit::OrderedUnit(duckdb::ClientContext& context, cache::ChunkReader& chunks, FooterCache& footers,
                          std::shared_ptr<cache::ReadContext> reads, columns::Unit unit, OrderPtr order)
     : cache_(chunks.cache()), unit_(std::move(unit)), order_(std::move(order)) {
-  UnitColumns source(context, chunks, footers, {.columns = order_->keys, .reads = std::move(reads)},
+  UnitColumns source(context, chunks, footers, {.columns = order_->columns(), .reads = std::move(reads)},
                      UnitColumns::Convert::kAlways);
   source.Start(unit_);
   std::vector<columns::Column> keys;
   keys.reserve(order_->keys.size());
-  for (size_t position = 0; position < order_->keys.size(); ++position) keys.push_back(source.Get(position));
+  std::vector<std::vector<uint8_t>> buckets;
+  for (const auto [position, key] : std::views::enumerate(order_->keys)) {
+    columns::Column& column = keys.emplace_back(source.Get(position));
+    if (!key.map) continue;
+    const uint8_t* codes = buckets.emplace_back(key.map->BucketsOf(column)).data();
+    column = {.width = 1, .rows = column.rows, .data = codes, .max_code = columns::KeyMap::kNull};
+  }
   rows_ = columns::RowsByKeys(keys);
 }
 
@@ -46,6 +54,7 @@ void Reorderer::Consider(const Footer& footer, const columns::Unit& unit, const 
   if (chunks_.cache().IsTooSmall(now)) return;
   const OrderPtr order = footer.schema->order_advisor().Advise(footer.order->current());
   if (!order || order->id == IdOf(in_use) || waiting_ >= kMostWaiting) return;
+  if (order->map_bytes() * kFileBytesPerMapByte > unit.file.bytes()) return;
   if (!footer.order->Try(unit.row_group, *order, now)) return;
   const memory::WorkingFor shared(memory::kNobody);
   ++waiting_;
@@ -68,7 +77,7 @@ void Reorderer::Reorder(const columns::Unit& unit) try {
   };
   std::erase_if(request.columns, std::not_fn(is_cached));
   // A file that this worker only borrows, or that is being evicted, is not worth it.
-  if (request.columns.empty() || std::ranges::none_of(order->keys, is_cached)) return;
+  if (request.columns.empty() || std::ranges::none_of(order->columns(), is_cached)) return;
 
   const duckdb::Connection connection(database_);
   const OrderedUnit ordered(*connection.context, chunks_, footers_, request.reads, unit, order);
@@ -78,6 +87,9 @@ void Reorderer::Reorder(const columns::Unit& unit) try {
   for (const auto [position, column] : std::views::enumerate(source.request()))
     ordered.Make(column, source.Get(position));
   footer->order->Set(order, cache);
+  if (const OrderPtr previous = footer->order->previous()) {
+    for (const ScanColumn& column : source.request()) cache.Erase(FormName(column, unit, previous));
+  }
 } catch (...) {
   spdlog::debug("cannot reorder a row group of file {}: {}", unit.file.id(), embedded::CurrentDuckDbError().what());
 }

@@ -9,14 +9,25 @@
 #include "cache/disk_cache.h"
 #include "catalog/ids.h"
 #include "catalog/write.pb.h"
+#include "columns/key_map.h"
 
 namespace varve::scan {
 
+// A column's values or, with a map, their buckets.
+struct OrderKey {
+  catalog::pb::Column column;
+  columns::KeyMapPtr map;
+};
+
 // An order of a row group's rows other than its file's. Forms in it have its ID in their names.
 struct RowOrder {
-  explicit RowOrder(std::vector<catalog::pb::Column> keys);
+  explicit RowOrder(std::vector<OrderKey> keys);
 
-  std::vector<catalog::pb::Column> keys;
+  std::vector<catalog::pb::Column> columns() const;  // One for each key.
+  bool Maps(catalog::ColumnId column) const;
+  uint64_t map_bytes() const;
+
+  std::vector<OrderKey> keys;
   uint64_t id = 0;  // Never 0, which stands for the file's order.
 };
 using OrderPtr = std::shared_ptr<const RowOrder>;
@@ -34,6 +45,7 @@ class FileOrder {
 
   // Null for the file's own.
   OrderPtr current() const;
+  OrderPtr previous() const;
   OrderPtr ReadNote(cache::DiskCache& cache);
   void Set(OrderPtr order, cache::DiskCache& cache);
   // Counts a use of the note, and writes it again if it is gone.
@@ -55,6 +67,7 @@ class FileOrder {
   const catalog::FileId file_;
   mutable std::mutex mutex_;
   OrderPtr current_;
+  OrderPtr previous_;
   std::vector<RowGroup> row_groups_;
 };
 

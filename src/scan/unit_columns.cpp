@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "columns/encoder.h"
+#include "scan/candidates.h"
 
 namespace varve::scan {
 namespace {
@@ -63,7 +64,7 @@ uint32_t UnitColumns::Start(const columns::Unit& unit) {
   bytes_->Reach(footer_->row_groups[row_group_].range(), plan_.chunks);
   if (!plan) return 0;
   if (TakesNotes()) {
-    notes_.StartUnit(*footer_, plan_, request_.size());
+    notes_.StartUnit(*footer_, plan_, request_);
     const Instant now = Now();
     if (footer_->order->CountScan(row_group_, now)) reorderer_->Consider(*footer_, unit, plan_.order, now);
   }
@@ -75,7 +76,18 @@ uint32_t UnitColumns::Start(const columns::Unit& unit) {
   }
   std::ranges::sort(filtered_, {},
                     [&](size_t at) { return std::pair(slots_[at].rows_passed / slots_[at].rows_tested, at); });
-  return row_count_ = plan_.rows.count();
+  row_count_ = plan_.rows.count();
+  for (const auto [key, position] : plan_.lacking_runs) {
+    KeepBucketRuns(Get(position), *plan_.order, key, unit, chunks_.cache());
+  }
+  return row_count_;
+}
+
+bool UnitColumns::Settles(uint32_t join) const {
+  for (const auto [asked, step] : std::views::zip(request_, plan_.columns)) {
+    if (step.is_settled && asked.key_filter->join == join) return true;
+  }
+  return false;
 }
 
 void UnitColumns::NoteFilter(size_t position, double passing_share) {
@@ -108,6 +120,10 @@ const columns::Column* UnitColumns::Find(size_t position) {
 
 std::optional<cache::Chunk> UnitColumns::ReadForm(size_t position) {
   const ColumnPlan& step = plan_.columns[position];
+  if (step.is_put_off) {
+    request_[position].key_filter->key_is_read = true;
+    FindForm(request_[position], position, *footer_, {bytes_->file(), row_group_}, chunks_.cache(), Now(), plan_);
+  }
   if (!step.first_chunk) {
     reads_->bytes_from_cache += footer_->row_groups[row_group_].chunks[step.source->first_leaf].range.length;
     return step.form;

@@ -32,6 +32,8 @@ class UnitColumns : public columns::ColumnSource {
 
   uint32_t Start(const columns::Unit& unit) override;
   const columns::Column& Get(size_t position) override;
+  std::span<const columns::RowRange> Candidates() const override { return plan_.candidates; }
+  bool Settles(uint32_t join) const override;
   columns::Rows NextRows() override;
   void NoteFilter(size_t position, double passing_share) override;
 

@@ -6,6 +6,7 @@
 #include "cache/entry_name.h"
 #include "columns/layout.h"
 #include "embedded/column_type.h"
+#include "scan/candidates.h"
 #include "scan/filter_bounds.h"
 #include "sql/hidden_columns.h"
 
@@ -48,29 +49,20 @@ std::optional<duckdb::Value> OnlyValue(const ColumnBounds& bounds, const duckdb:
   return bounds.range->first == bounds.range->second ? std::optional(bounds.range->first) : std::nullopt;
 }
 
-// Says where each stored column is to be found. False if the cache has none of them in the plan's order.
+// Says where each stored column is to be found. False if the cache has nothing of the row group in the plan's order.
 bool FindForms(const std::vector<ScanColumn>& columns, const Footer& footer, const columns::Unit& unit,
-               const cache::DiskCache& cache, UnitPlan& plan) {
+               cache::DiskCache& cache, UnitPlan& plan) {
   const Instant now = Now();
-  bool found_any = false;
   plan.chunks.clear();
-  for (auto [column, step] : std::views::zip(columns, plan.columns)) {
-    if (step.source == nullptr) continue;
-    const auto resident =
-        footer.resident->Find({unit.row_group, step.source->first_leaf, column.type_hash, IdOf(plan.order)}, now);
-    step.form = resident;
+  bool found_any = FindCandidates(columns, footer, unit, cache, now, plan);
+  if (plan.rows.count() == 0) return true;
+  for (size_t position = 0; position < columns.size(); ++position) {
+    ColumnPlan& step = plan.columns[position];
+    step.form.reset();
     step.first_chunk.reset();
-    found_any |= resident.has_value();
-    if (resident && !resident->use_is_due) continue;
-    step.first_chunk = plan.chunks.size();
-    for (const ChunkInfo& chunk : footer.row_groups[unit.row_group].ChunksOf(*step.source)) {
-      plan.chunks.push_back({unit.file.id(), chunk.range});
-    }
-    if (!columns::HasScanReadyForm(column.type)) continue;
-    std::string& form = plan.chunks.back().form = FormName(column, unit, plan.order);
-    step.is_reordered = plan.order && cache.Contains(form);
-    if (plan.order && !step.is_reordered) form = FormName(column, unit, nullptr);
-    found_any |= step.is_reordered;
+    step.is_put_off = step.is_settled && !columns[position].key_filter->key_is_read;
+    if (step.source != nullptr && !step.is_put_off)
+      found_any |= FindForm(columns[position], position, footer, unit, cache, now, plan);
   }
   return found_any;
 }
@@ -80,7 +72,7 @@ bool LacksOrder(const ColumnPlan& step) { return step.first_chunk && !step.is_re
 // Reordering a column takes the keys in the file's order.
 void AddKeysIfNeeded(const Footer& footer, const columns::Unit& unit, UnitPlan& plan) {
   if (!plan.order || std::ranges::none_of(plan.columns, LacksOrder)) return;
-  for (const ScanColumn& key : ScanColumnsOf({.columns = plan.order->keys})) {
+  for (const ScanColumn& key : ScanColumnsOf({.columns = plan.order->columns()})) {
     const FileColumn* source = footer.schema->Find(key.id);
     if (source == nullptr) continue;
     const store::ByteRange range = footer.row_groups[unit.row_group].chunks[source->first_leaf].range;
@@ -108,14 +100,15 @@ void ChooseOrder(const std::vector<ScanColumn>& columns, const Footer& footer, c
 // By the zones of the filtered columns that are at hand. False if no row is left.
 bool NarrowRows(const std::vector<ScanColumn>& columns, UnitPlan& plan) {
   for (auto [column, step] : std::views::zip(columns, plan.columns)) {
-    if (!step.form || !column.passing) continue;
+    if (!step.form || !column.passing || !plan.lacking_runs.empty()) continue;
     const columns::Column form = *columns::View(*step.form);
     if (form.encoding != columns::Encoding::kOffsets || form.zones.empty()) continue;
     const columns::RowRange rows = columns::RowsThatMayHave(form, columns::CodesOf(*column.passing, form));
-    step.narrows_rows = rows.count() != plan.group_rows;
+    step.narrows_rows |= rows.count() != plan.group_rows;
     plan.rows = {std::max(plan.rows.first, rows.first), std::min(plan.rows.end, rows.end)};
     if (plan.rows.first >= plan.rows.end) return false;
   }
+  if (!FitCandidates(plan)) return false;
   const auto share = [&](uint32_t row) { return static_cast<float>(row) / static_cast<float>(plan.group_rows); };
   for (const ColumnPlan& step : plan.columns) {
     // A form that has yet to be reordered is needed whole.
@@ -127,6 +120,26 @@ bool NarrowRows(const std::vector<ScanColumn>& columns, UnitPlan& plan) {
 }
 
 }  // namespace
+
+bool FindForm(const ScanColumn& column, size_t position, const Footer& footer, const columns::Unit& unit,
+              const cache::DiskCache& cache, Instant now, UnitPlan& plan) {
+  ColumnPlan& step = plan.columns[position];
+  auto resident =
+      footer.resident->Find({unit.row_group, step.source->first_leaf, column.type_hash, IdOf(plan.order)}, now);
+  const bool is_due = !resident || resident->use_is_due;
+  step.form = std::move(resident);
+  step.is_reordered = false;
+  if (!is_due) return true;
+  step.first_chunk = plan.chunks.size();
+  for (const ChunkInfo& chunk : footer.row_groups[unit.row_group].ChunksOf(*step.source)) {
+    plan.chunks.push_back({unit.file.id(), chunk.range});
+  }
+  if (!columns::HasScanReadyForm(column.type)) return false;
+  std::string& form = plan.chunks.back().form = FormName(column, unit, plan.order);
+  step.is_reordered = plan.order && cache.Contains(form);
+  if (plan.order && !step.is_reordered) form = FormName(column, unit, nullptr);
+  return step.form || step.is_reordered;
+}
 
 std::string FormName(const ScanColumn& column, const columns::Unit& unit, const OrderPtr& order) {
   const std::array<uint64_t, 4> part = {(uint64_t{unit.row_group} << 32) | column.id, column.type_hash,
@@ -151,6 +164,7 @@ std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request) {
       columns[position].passing = columns::IntegersPassing(*filter, columns[position].type);
     }
   }
+  for (const columns::KeyFilter* filter : request.key_filters) columns.at(filter->position).key_filter = filter;
   return columns;
 }
 
@@ -187,7 +201,9 @@ std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const F
     }
     step.source = source;
   }
-  ChooseOrder(columns, footer, unit, bytes.cache(), liberties.any_order && rows >= kLeastRowsToReorder, plan);
+  ChooseOrder(columns, footer, unit, bytes.cache(),
+              liberties.any_order && rows >= kLeastRowsToReorder && !bytes.is_one_chunk(), plan);
+  if (plan.rows.count() == 0) return std::nullopt;
   AddKeysIfNeeded(footer, unit, plan);
   if (liberties.fewer_rows && !bytes.is_one_chunk() && !NarrowRows(columns, plan)) return std::nullopt;
   return plan;

@@ -22,6 +22,7 @@ struct ScanColumn {
   const duckdb::TableFilter* filter = nullptr;
   bool is_output = true;
   std::optional<columns::IntegerSet> passing;  // If the filter can be put so.
+  const columns::KeyFilter* key_filter = nullptr;
 };
 
 // The result points into the request's filters.
@@ -36,8 +37,11 @@ struct ColumnPlan {
   std::optional<cache::Chunk> form;    // If it is at hand, in the unit's order.
   std::optional<size_t> first_chunk;   // In the unit's plan, unless `form` is all that is needed.
   bool is_reordered = false;           // That chunk's form is in the unit's order, and not in the file's.
+  bool is_put_off = false;             // It is probably not needed, so the three above are not set.
+  bool is_settled = false;             // All candidates pass its key filter.
   bool narrows_rows = false;           // Its zones have left some rows out.
   duckdb::Value constant;
+  uint32_t unknown_keys = 0;  // Candidates whose key the order's map lacks.
   bool counts_up = false;     // From `constant`, which only the first row has.
   bool needs_filter = false;  // Statistics do not prove the filter's required part.
 };
@@ -47,7 +51,10 @@ struct UnitPlan {
   std::vector<cache::ChunkId> chunks;  // All that it may read.
   OrderPtr order;                      // Null for the file's.
   uint32_t group_rows = 0;
-  columns::RowRange rows;
+  columns::RowRange rows;                     // Whole zones.
+  std::vector<columns::RowRange> candidates;  // If not empty, those of `rows` that may pass, counted from their first.
+  // Keys of the order whose bucket runs the cache lacks, each with its column's position.
+  std::vector<std::pair<size_t, size_t>> lacking_runs;
 };
 
 // What a reader can take besides all rows in the file's order.
@@ -59,6 +66,10 @@ struct Liberties {
 // Empty if statistics show that no row passes the filters.
 std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const Footer& footer,
                                  const columns::Unit& unit, const FileBytes& bytes, Liberties liberties);
+
+// Sets where the column at `position` is to be found. Says whether the cache has it in the plan's order.
+bool FindForm(const ScanColumn& column, size_t position, const Footer& footer, const columns::Unit& unit,
+              const cache::DiskCache& cache, Instant now, UnitPlan& plan);
 
 std::string FormName(const ScanColumn& column, const columns::Unit& unit, const OrderPtr& order);
 

@@ -1,5 +1,7 @@
 """Workers reorder hot row groups by the keys that queries filter on. No answer and no write may notice."""
 
+import re
+
 import duckdb
 import pytest
 
@@ -54,3 +56,68 @@ def test_answers_and_writes_are_the_same_after_reordering(make_cluster):
         changes = f"table_changes('t', {before}, {before + 1})"
         changed = cluster.sql(f"SELECT count(*), sum(id) FROM {changes} WHERE _change = 'delete'")
         assert changed == oracle.sql("SELECT count(*), sum(id) FROM (FROM old EXCEPT FROM t)").fetchall()
+
+
+JOINED_QUERIES = [
+    "SELECT count(*), sum(id) FROM t JOIN items USING (item) WHERE kind = 'k3'",
+    "SELECT shop, sum(id), max(weight) FROM t JOIN items USING (item) WHERE kind IN ('k0', 'k9') GROUP BY 1",
+    "SELECT count(*), sum(id) FROM t JOIN items USING (item) WHERE kind IS NULL",
+    "SELECT count(*), sum(id), min(item) FROM t JOIN items USING (item) WHERE kind = 'k5' AND weight < 30 AND shop = 4",
+    "SELECT count(*), sum(id) FROM t WHERE item IN (SELECT item FROM items WHERE kind = 'k7')",
+    "SELECT count(*), sum(id) FROM t WHERE item IN (SELECT max(item) FROM items GROUP BY weight)",
+    "SELECT count(*), sum(id) FROM t WHERE item = KEY(77) OR item IS NULL",
+    "SELECT count(*), sum(id) FROM t WHERE item IN (KEY(5), KEY(4990))",
+    "SELECT count(*), sum(id) FROM t ANTI JOIN (FROM items WHERE kind = 'k3') USING (item)",
+]
+CHANGES = [
+    "UPDATE items SET kind = 'k3' WHERE weight = 1",
+    "DELETE FROM items WHERE weight = 2",
+    "INSERT INTO items SELECT KEY(range), 'k3', 3 FROM range(4900, 4950) UNION ALL SELECT NULL, 'k3', 3",
+    # As many rows as before pass, but some keys twice.
+    "UPDATE items SET item = (SELECT min(item) FROM items WHERE kind = 'k7') WHERE kind = 'k7' AND weight = 4",
+    "UPDATE items SET kind = 'k' || weight % 20",
+]
+
+
+@pytest.mark.parametrize("key", [r"(\1)::INT", r"((\1)::BIGINT * 104729)", r"('item ' || \1)"])
+def test_an_order_by_a_joined_table_survives_its_changes_and_a_handover(make_cluster, key):
+    cluster = make_cluster(workers=1)
+    oracle = duckdb.connect()
+
+    def keyed(text):
+        return re.sub(r"KEY\((\w+)\)", key, text)
+
+    def change(statement):
+        cluster.sql(keyed(statement))
+        oracle.sql(keyed(statement))
+
+    def check(items="items", expected_items="items"):
+        for query in JOINED_QUERIES:
+            ordered = keyed(f"{query} ORDER BY ALL")
+            expected = oracle.sql(ordered.replace("items", expected_items)).fetchall()
+            assert cluster.sql(ordered.replace("items", items)) == expected, query
+
+    def bucket_runs(worker):
+        """Entries whose name starts with "b", which scans keep of row groups in such an order."""
+        return {path.name.split("-")[3] for path in cluster.nodes("worker")[worker].dir.rglob("*-*-*-62*")}
+
+    change("""CREATE TABLE items AS SELECT KEY(range) AS item, nullif('k' || range * 31 % 20, 'k11') AS kind,
+              range * range % 97 AS weight FROM range(4900) WHERE range % 50 != 9""")
+    facts = """AS SELECT ('0x' || md5(range::TEXT)[:12])::BIGINT AS id, KEY(n) AS item, range % 7 AS shop
+               FROM (SELECT range, nullif(range * 7919 % 5003, 13) AS n FROM range(480000))"""
+    cluster.sql(keyed(f"CREATE TABLE t WITH (file_rows = 40000, auto_compact = false) {facts}"))
+    oracle.sql(keyed(f"CREATE TABLE t {facts}"))
+    wait_until(lambda: check() or len(bucket_runs(0)) >= 12, "every file to be reordered")
+    [(version,)] = cluster.sql("SELECT max(version) FROM sys.history")
+    oracle.sql("CREATE TABLE old AS FROM items")
+
+    cluster.resize(2)
+    wait_until(lambda: bucket_runs(1) & bucket_runs(0), "the handover")
+    check()
+    first_order = bucket_runs(0) | bucket_runs(1)
+    for statement in CHANGES:
+        change(statement)
+        check()
+        check(f"items AT (VERSION => {version})", "old")
+    wait_until(lambda: check() or (bucket_runs(0) | bucket_runs(1)) - first_order, "an order by the new kinds")
+    check()

@@ -24,7 +24,7 @@ class Cursor {
     scan_.rows = unit && source_ ? source_->Start(*unit) : 0;
     if (unit) origin_ = {unit->file.id(), unit->row_group};
     scan_.origin = &origin_;
-    selector_.Start();
+    selector_.Start(scan_.rows != 0 ? source_.get() : nullptr);
     if (scan_.rows != 0) selector_.ReportSieves(*source_);
     return unit.has_value();
   }

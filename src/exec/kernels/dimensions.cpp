@@ -54,16 +54,6 @@ WholeColumn Join(std::vector<Column> pieces, const duckdb::LogicalType& type, bo
   return whole;
 }
 
-// Null if there is no room for it.
-auto IfRoom(const auto& get) -> decltype(get()) {
-  try {
-    return get();
-  } catch (...) {
-    if (embedded::CurrentDuckDbError().code() != sqlstate::kOutOfMemory) throw;
-    return nullptr;
-  }
-}
-
 // Names the columns and indexes of one set of files.
 class Names {
  public:

@@ -48,6 +48,7 @@ class JoinSide {
   int64_t NextPartner(int64_t row) const { return passing_->next_rows[row]; }
 
   const IndexedTable& table() const { return table_; }
+  const PassingRows& passing() const { return *passing_; }
   bool is_unique() const { return passing_->unique; }
   bool is_empty() const { return passing_->count == 0; }
   bool is_whole() const { return passing_->count == table_.rows; }

@@ -10,6 +10,7 @@
 #include "base/cancel.h"
 #include "base/error.h"
 #include "base/memory/budget.h"
+#include "embedded/instance.h"
 
 namespace varve::exec::kernels {
 
@@ -92,5 +93,15 @@ class Kept {
   std::condition_variable_any made_;
   std::set<std::string> making_;
 };
+
+// Null if there is no room for it.
+auto IfRoom(const auto& get) -> decltype(get()) {
+  try {
+    return get();
+  } catch (...) {
+    if (embedded::CurrentDuckDbError().code() != sqlstate::kOutOfMemory) throw;
+    return nullptr;
+  }
+}
 
 }  // namespace varve::exec::kernels

@@ -3,12 +3,14 @@
 #include <duckdb/planner/filter/constant_filter.hpp>
 #include <duckdb/storage/buffer_manager.hpp>
 
+#include <list>
 #include <mutex>
 
 #include "embedded/instance.h"
 #include "exec/fragment/table_reader.h"
 #include "exec/kernels/aggregation.h"
 #include "exec/kernels/group_operator.h"
+#include "exec/kernels/key_filters.h"
 #include "exec/kernels/lower_part.h"
 #include "exec/kernels/output.h"
 #include "exec/kernels/sides.h"
@@ -48,7 +50,7 @@ class Fragment : public OpenFragment {
     if (!choice.pipeline) return false;
     pipeline_ = std::move(*choice.pipeline);
     depth_ = choice.depth;
-    if (!reads_partitions()) filters_ = ScanFilters();
+    if (!reads_partitions()) SetRequest(ScanFilters());
     for (const Relation& relation : pipeline_.relations | std::views::drop(1)) {
       if (relation.scan != nullptr) dimensions_.Prefetch(relation, setup_.reads);
     }
@@ -87,7 +89,7 @@ class Fragment : public OpenFragment {
 
   void Prefetch(const columns::Unit& unit) override {
     embedded::IntoDuckDb([&] {
-      if (!matches_nothing_ && !reads_partitions()) setup_.scanner.Prefetch(Request(*Filters()), unit);
+      if (!matches_nothing_ && !reads_partitions()) setup_.scanner.Prefetch(*request_, unit);
     });
   }
 
@@ -108,13 +110,8 @@ class Fragment : public OpenFragment {
     return open_general_(setup_)->Run(again);
   }
 
-  std::shared_ptr<const duckdb::TableFilterSet> Filters() {
-    const std::lock_guard lock(filters_mutex_);
-    return filters_;
-  }
-
   std::unique_ptr<Cursor> NewCursor() {
-    auto source = matches_nothing_ ? nullptr : setup_.scanner.NewColumnSource(context(), Request(*Filters()));
+    auto source = matches_nothing_ ? nullptr : setup_.scanner.NewColumnSource(context(), *request_);
     return std::make_unique<Cursor>(context(), pipeline_, sides_, std::move(source), setup_.reads->cancel);
   }
 
@@ -130,11 +127,13 @@ class Fragment : public OpenFragment {
     return open_general_(std::move(upper));
   }
 
-  scan::ScanRequest Request(const duckdb::TableFilterSet& filters) const {
-    return {.columns = pipeline_.relations[0].columns,
-            .filters = &filters,
-            .reads = setup_.reads,
-            .allows_any_order = pipeline_.aggregates_rows || setup_.plan.routed()};
+  void SetRequest(std::shared_ptr<const duckdb::TableFilterSet> filters) {
+    scan::ScanRequest request{.columns = pipeline_.relations[0].columns,
+                              .filters = filters.get(),
+                              .reads = setup_.reads,
+                              .allows_any_order = pipeline_.aggregates_rows || setup_.plan.routed()};
+    for (const auto& filter : key_filters_) request.key_filters.push_back(filter.get());
+    request_ = &requests_.emplace_back(std::move(request), std::move(filters)).first;
   }
 
   // They only spare reading the row groups that statistics rule out.
@@ -196,8 +195,8 @@ class Fragment : public OpenFragment {
                             duckdb::make_uniq<duckdb::ConstantFilter>(comparison, duckdb::Value::Numeric(type, bound)));
       }
     }
-    const std::lock_guard lock(filters_mutex_);
-    filters_ = std::move(filters);
+    key_filters_ = KeyFiltersOf(pipeline_, sides_, dimensions_.derived(), setup_.reads->cancel);
+    SetRequest(std::move(filters));
   }
 
   const RunnerSetup setup_;
@@ -217,8 +216,10 @@ class Fragment : public OpenFragment {
   bool join_falls_back_ = false;
   std::atomic<bool> matches_nothing_ = false;
 
-  std::mutex filters_mutex_;
-  std::shared_ptr<const duckdb::TableFilterSet> filters_;  // Replaced once, before any run reads it.
+  KeyFilters key_filters_;
+  // One from before the sides were joined, which a prefetch may still be using, and one from after.
+  std::list<std::pair<scan::ScanRequest, std::shared_ptr<const duckdb::TableFilterSet>>> requests_;
+  std::atomic<const scan::ScanRequest*> request_ = nullptr;
 };
 
 }  // namespace

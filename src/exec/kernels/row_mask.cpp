@@ -69,6 +69,16 @@ void RowMask::Reset(uint32_t rows, bool selected) {
   FillBits(words_.data(), rows, words_.size() * 64, false);
 }
 
+size_t RowMask::Reset(uint32_t rows, std::span<const columns::RowRange> selected) {
+  Reset(rows, false);
+  size_t count = 0;
+  for (const columns::RowRange range : selected) {
+    FillBits(words_.data(), range.first, range.end, true);
+    count += range.count();
+  }
+  return count;
+}
+
 void RowMask::Remove(const RowMask& other) {
   for (size_t word = 0; word < words_.size(); ++word) words_[word] &= ~other.words_[word];
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "columns/column.h"
+#include "columns/part.h"
 #include "exec/kernels/simd.h"
 
 namespace varve::exec::kernels {
@@ -42,6 +43,8 @@ class ValueIndex;
 class RowMask {
  public:
   void Reset(uint32_t rows, bool selected);
+  // Counts the rows that it selects.
+  size_t Reset(uint32_t rows, std::span<const columns::RowRange> selected);
   // Keeps the rows that have a chosen code. It looks at the column's bounds, then `index` if there is one, or else
   // zones or runs, then rows.
   void Keep(const columns::Column& column, const CodeChoice& choice, const ValueIndex* index = nullptr);

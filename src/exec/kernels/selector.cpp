@@ -33,10 +33,12 @@ Selector::Selector(Terms& terms, const Cancellation& cancel) : terms_(terms), ca
 
 Selector::~Selector() = default;
 
-void Selector::Start() {
+void Selector::Start(const columns::ColumnSource* source) {
   size_t rows = terms_.scan().rows;
   if (const IndexedTable* table = terms_.scan().table; table != nullptr && table->index->present()) {
     mask_ = *table->index->present();
+  } else if (source != nullptr && !source->Candidates().empty()) {
+    rows = mask_.Reset(rows, source->Candidates());
   } else {
     mask_.Reset(rows, true);
   }
@@ -45,7 +47,9 @@ void Selector::Start() {
   std::ranges::sort(sieves_, {}, &Sieve::rank);
   for (const std::unique_ptr<Sieve>& sieve : sieves_) {
     if (rows == 0) break;
-    if (!sieve->Apply(mask_, rows)) continue;
+    const Step& step = sieve->step();
+    const bool is_settled = source != nullptr && step.kind == Step::Kind::kMatch && source->Settles(step.relation);
+    if (!is_settled && !sieve->Apply(mask_, rows)) continue;
     std::erase(left_, &sieve->step());
     matched_ |= MatchedBy(terms_.scan().pipeline, sieve->step());
   }

@@ -21,8 +21,8 @@ class Selector {
   Selector(Terms& terms, const Cancellation& cancel);
   ~Selector();
 
-  // Call it once the scan is at a new unit.
-  void Start();
+  // Call it once the scan is at a new unit, with its source if it is a row group.
+  void Start(const columns::ColumnSource* source = nullptr);
   void ReportSieves(columns::ColumnSource& source) const;
   // Runs the steps on the next rows, which gives at most one batch unless they repeat rows. False at the unit's end.
   bool Advance(const Consume& consume);

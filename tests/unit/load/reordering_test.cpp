@@ -119,34 +119,69 @@ TEST_F(ReorderingTest, AFilterOnTheKeyLeavesAFewZonesAlsoFromTheDisk) {
   }
 }
 
-scan::FilterTally Tally(catalog::ColumnId id, double distinct, double rows, double passing_share) {
-  scan::FilterTally tally{.id = id, .type = "INTEGER", .rows_per_value = 120'000 / distinct, .distinct = distinct};
-  tally.Count(rows, rows * passing_share);
-  return tally;
+class OrderAdvisorTest : public ::testing::Test {
+ protected:
+  using Keys = std::vector<scan::KeyName>;
+  static constexpr double kGroupRows = 120'000;
+
+  static scan::FilterTally Tally(scan::KeyName key, double distinct, double row_groups, double passing_share) {
+    scan::FilterTally tally{.key = key, .type = "INTEGER", .buckets = 1 / passing_share, .shape = {{distinct}}};
+    tally.rows.Count(row_groups * kGroupRows, row_groups * kGroupRows * passing_share, key.attribute == 0);
+    return tally;
+  }
+
+  static columns::KeyMapPtr Map(uint64_t attribute, uint8_t bucket) {
+    return columns::KeyMap::Of(attribute, {.rows = 1}, std::array{bucket});
+  }
+
+  static Keys KeysOf(const scan::OrderPtr& order) {
+    Keys keys;
+    for (size_t i = 0; order && i < order->keys.size(); ++i) {
+      keys.push_back({order->keys[i].column.id(), order->keys[i].map ? order->keys[i].map->attribute() : 0});
+    }
+    return keys;
+  }
+
+  scan::OrderPtr Advise(const scan::FilterTally& tally, const scan::OrderPtr& current) {
+    const double rows = tally.rows.tested + tally.rows.pinpointed;
+    advisor_.Add(std::array{tally}, rows, rows / kGroupRows, now_);
+    return advisor_.Advise(current);
+  }
+
+  scan::OrderAdvisor advisor_;
+  Instant now_;
+};
+
+TEST_F(OrderAdvisorTest, ChoosesKeysThatRepeatAndChangesItsMindSlowly) {
+  EXPECT_EQ(KeysOf(Advise(Tally({1}, 50'000, 200, 0.05), nullptr)), Keys()) << "its rows would not lie together";
+  EXPECT_EQ(KeysOf(Advise(Tally({2}, 500, 10, 0.1), nullptr)), Keys()) << "too few scans gain";
+  const scan::OrderPtr first = Advise(Tally({2}, 500, 1000, 0.1), nullptr);
+  EXPECT_EQ(KeysOf(first), Keys({{2}}));
+  EXPECT_EQ(Advise(Tally({3}, 4, 300, 0.25), first), first);
+  EXPECT_EQ(KeysOf(advisor_.Advise(nullptr)).size(), 2);
+  now_ += 1h;
+  EXPECT_EQ(KeysOf(Advise(Tally({1}, 50'000, 100, 0.0001), first)), Keys({{1}})) << "zones find so few rows";
 }
 
-std::vector<catalog::ColumnId> KeysOf(const scan::OrderPtr& order) {
-  std::vector<catalog::ColumnId> ids;
-  for (size_t i = 0; order && i < order->keys.size(); ++i) ids.push_back(order->keys[i].id());
-  return ids;
-}
+TEST_F(OrderAdvisorTest, AsksForAMapAndForAnotherOnceThatIsOutdated) {
+  const scan::KeyName by_kind{1, 7};
+  scan::FilterTally tally = Tally(by_kind, 50'000, 100, 0.025);
+  EXPECT_EQ(Advise(tally, nullptr), nullptr);
+  ASSERT_TRUE(advisor_.WantsMap(by_kind));
+  advisor_.SetMap(by_kind, Map(7, 0));
+  const scan::OrderPtr first = advisor_.Advise(nullptr);
+  ASSERT_EQ(KeysOf(first), Keys({by_kind}));
 
-TEST(OrderAdvisor, ChoosesKeysThatRepeatAndChangesItsMindSlowly) {
-  using Keys = std::vector<catalog::ColumnId>;
-  scan::OrderAdvisor advisor;
-  Instant now;
-  const auto advise = [&](const scan::FilterTally& tally, double rows, const scan::OrderPtr& current) {
-    advisor.Add(std::array{tally}, rows, now);
-    return advisor.Advise(current);
-  };
-  EXPECT_EQ(KeysOf(advise(Tally(1, 50'000, 1000, 0.05), 1000, nullptr)), Keys()) << "its rows would not lie together";
-  EXPECT_EQ(KeysOf(advise(Tally(2, 500, 50, 0.1), 50, nullptr)), Keys()) << "too few scans gain";
-  const scan::OrderPtr first = advise(Tally(2, 500, 1000, 0.1), 1000, nullptr);
-  EXPECT_EQ(KeysOf(first), Keys({2}));
-  EXPECT_EQ(advise(Tally(3, 4, 800, 0.25), 800, first), first);
-  EXPECT_EQ(KeysOf(advisor.Advise(nullptr)), Keys({2, 3}));
-  now += 1h;
-  EXPECT_EQ(KeysOf(advise(Tally(1, 50'000, 100, 0.0001), 100, first)), Keys({1})) << "zones find so few rows";
+  tally.map = first->keys[0].map->id();
+  tally.mapped_rows = 1000;
+  tally.wasted_rows = 50;
+  EXPECT_EQ(Advise(tally, first), first);
+  EXPECT_FALSE(advisor_.WantsMap(by_kind)) << "a few keys have moved";
+  tally.wasted_rows = 900;
+  EXPECT_EQ(Advise(tally, first), first);
+  ASSERT_TRUE(advisor_.WantsMap(by_kind));
+  advisor_.SetMap(by_kind, Map(7, 1));
+  EXPECT_NE(advisor_.Advise(first)->id, first->id);
 }
 
 }  // namespace
