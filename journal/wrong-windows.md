@@ -54,6 +54,6 @@ neighbours with equal frames share a state. With ROWS frames it is quadratic.
 
 - A row outside its frame is placed where it would sort: `lead` gives the next row of the frame, `ntile` the nearest tile.
 - A NULL offset of ROWS means the current row, as it did for RANGE and GROUPS.
-- `fill` leaves NULL where extrapolation leaves the type, as it did for integers.
-- RANGE bounds are widened for small and unsigned keys only. Widening `INTEGER` and `BIGINT` would cost every such window
-  a wider sort, to spare an honest `22003` at the very ends of the type.
+- `fill` gives `22003` where extrapolation leaves the type. At first it left NULL, which hid the overflow.
+- RANGE bounds are widened for all keys of up to 64 bits. At first `INTEGER` and `BIGINT` were spared the wider sort (not
+  timed), but a valid query got `22003` at the type's ends. Saturating is wrong for a frame that ends before the least value.

@@ -55,6 +55,8 @@ constexpr auto kMappings = std::to_array<Mapping>({
     {ExceptionType::MISSING_EXTENSION, "", sqlstate::kNotSupported},
     {ExceptionType::AUTOLOAD, "", sqlstate::kNotSupported},
     {ExceptionType::CONVERSION, "field value out of range", "22008"},
+    {ExceptionType::CONVERSION, "timestamp range", "22008"},
+    {ExceptionType::CONVERSION, "Could not convert Timestamp(", "22008"},
     {ExceptionType::CONVERSION, "field format", "22007"},
     {ExceptionType::CONVERSION, "out of range", sqlstate::kOutOfRange},
     {ExceptionType::CONVERSION, "Could not cast value", sqlstate::kOutOfRange},

@@ -99,10 +99,12 @@ std::optional<Signature> SignatureIfAny(SignatureCache& signatures, Workspace& w
 duckdb::Value ValueOf(pgtypes::Parameter parameter, const std::optional<LogicalType>& inferred,
                       duckdb::ClientContext& connection) {
   if (!inferred || pgtypes::TypeOfOid(parameter.type)) return pgtypes::ParameterValue(parameter, connection);
-  if (inferred->id() != duckdb::LogicalTypeId::DECIMAL)
-    return pgtypes::ParameterValue(parameter, *inferred, connection);
-  parameter.type =
-      pgtypes::OidOf(*inferred);  // A number keeps its own digits: 1.005 is not rounded to a column's cents.
+  const bool is_array =
+      inferred->id() == duckdb::LogicalTypeId::LIST && parameter.bytes && !parameter.bytes->starts_with('[');
+  const LogicalType& element = is_array ? duckdb::ListType::GetChildType(*inferred) : *inferred;
+  if (element.id() != duckdb::LogicalTypeId::DECIMAL) return pgtypes::ParameterValue(parameter, *inferred, connection);
+  // A number keeps its own digits: 1.005 is not rounded to a column's cents.
+  parameter.type = pgtypes::OidOf(*inferred);
   return pgtypes::ParameterValue(parameter, connection);
 }
 

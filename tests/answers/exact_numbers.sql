@@ -76,3 +76,53 @@ SELECT json_transform(j, '{"a": "DECIMAL(30,10)"}').a, (j::MAP(TEXT, DECIMAL(38,
 --> 12345678901234567890.1234567890 | 12345678901234567890.12 | DOUBLE
 SELECT '0.1'::JSON::DECIMAL(38,30), '2.5'::JSON::INT, json('[0.12345678901234567891,1.5]'), TRY_CAST('1e30'::JSON AS DECIMAL(9,0));
 --> 0.100000000000000000000000000000 | 3 | [0.12345678901234567891,1.5] | NULL
+
+-- case: UHUGEINT beside a signed integer
+CREATE TABLE t AS SELECT 9007199254740993::UHUGEINT AS u, '340282366920938463463374607431768211455'::UHUGEINT AS top,
+  2 AS i, 9007199254740992::HUGEINT AS h;
+SELECT u % i, u + i, h - u, u * -i, coalesce(u, i::TINYINT), greatest(u, h), top - 1 FROM t;
+--> 1 | 9007199254740995 | -1 | -18014398509481986 | 9007199254740993 | 9007199254740993 | 340282366920938463463374607431768211454
+SELECT u = h, u > h, top > -1, top > i, h IN (u, top), u BETWEEN -1 AND h, top IN (SELECT i FROM t) FROM t;
+--> f | t | t | t | f | f | f
+SELECT count(*) FROM t a JOIN t b ON a.u = b.h;
+--> 0
+SELECT top + i FROM t;
+--> ERROR 22003
+
+-- case: a decimal becomes the nearest float
+CREATE TABLE t AS SELECT 0.1::DECIMAL(38,30) AS a, 9007199254740993.0000001 AS b, 16777217.1 AS c, 0.00000000000000000000007 AS d;
+SELECT a::DOUBLE, a = 0.1::DOUBLE, b::DOUBLE, c::REAL, d::DOUBLE, (-b)::DOUBLE FROM t;
+--> 0.1 | t | 9.007199254740994e+15 | 1.6777218e+07 | 7e-23 | -9.007199254740994e+15
+SELECT (-9007199254740993)::HUGEINT::DOUBLE, 18446744073709553665::DOUBLE, TRY_CAST('+-1' AS DOUBLE);
+--> -9.007199254740992e+15 | 1.8446744073709556e+19 | NULL
+
+-- case: a float that shows a half is rounded as one
+CREATE TABLE t AS SELECT unnest([0.285, -1.005, 0.28499999, 9.995])::DOUBLE AS x;
+SELECT TRY_CAST(x AS DECIMAL(3,2)), x::REAL::DECIMAL(9,2) FROM t WHERE x <> 0.28499999;
+--> 0.29 | 0.29
+--> -1.01 | -1.01
+--> NULL | 10.00
+SELECT x::DECIMAL(3,2) FROM t WHERE x = 0.28499999;
+--> 0.28
+SELECT x::DECIMAL(3,2) FROM t;
+--> ERROR 22003
+
+-- case: a quantile of decimals is the nearest
+SELECT quantile_cont(x, 0.9), quantile_cont(x, 0.29), quantile_cont(x * 100 - 100, 0.29) FROM (VALUES (1.00), (1.01)) v(x);
+--> 1.01 | 1.00 | 0.29
+
+-- case: a number in quotes is not rounded to what it is compared with
+CREATE TABLE t AS SELECT 1.5::DECIMAL(4,1) AS d, 1 AS i, TIMESTAMP_S '2025-01-01' AS s;
+SELECT d = '1.54', d < '1.54', '1.46' < d, d = '1.500', d IN ('1.54', '7'), d BETWEEN '1.51' AND '2', d = '154e-2' FROM t;
+--> f | t | t | t | f | f | f
+SELECT i = '1.4', i < '1.4', i = '1.0', i NOT IN ('0.6', '1.4'), '1.4' IN (i, 7), s < '2025-01-01 00:00:00.4', coalesce(nullif(d, d), '1.54') FROM t;
+--> f | t | t | t | f | t | 1.54
+SELECT count(*) FROM t WHERE d >= '1.500000000000000000001';
+--> 0
+DELETE FROM t WHERE d <= '1.49';
+SELECT count(*) FROM t;
+--> 1
+
+-- case: a histogram's boundaries keep their fractions
+SELECT map_values(histogram(i, [0.5, 1.5])), map_values(histogram_exact(i, [0.6])) FROM range(3) r(i);
+--> {1,1,1} | {0,3}

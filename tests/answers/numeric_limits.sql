@@ -132,3 +132,9 @@ CREATE TABLE t (x DOUBLE) WITH (file_rows = 2, auto_compact = false);
 INSERT INTO t VALUES (1e9), (1e9), (1e9), (1e9 + 4);
 SELECT round(skewness(x), 6), round(kurtosis(x), 6) FROM t;
 --> 2 | 4
+
+-- case: what has no value is not given one
+SELECT list_cosine_similarity([1, 0], [0, 0]), list_cosine_similarity([1e100, 0], [1e100, 0]);
+--> NaN | 1
+SELECT factorial(-1);
+--> ERROR 22003

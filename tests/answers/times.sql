@@ -139,3 +139,28 @@ SELECT date_trunc('century', d), date_trunc('millennium', d::TIMESTAMPTZ), date_
 --> 0100-01-01 00:00:00 BC | 1000-01-01 00:00:00+00 BC | -20 | -2 | -1 | -1
 SELECT d FROM c WHERE date_trunc('century', d) = DATE '1901-01-01' AND date_trunc('millennium', d) < DATE '2000-01-01';
 --> 2000-12-31
+
+-- case: infinity is no number, and a year has no day too many
+CREATE TABLE e WITH (file_rows = 1, auto_compact = false) AS SELECT unnest(['2025-01-01', 'infinity', '-infinity'])::TIMESTAMP AS t;
+SELECT avg(t) FILTER (t > '2000-01-01'), avg(t::TIMESTAMPTZ) FILTER (t < '3000-01-01'), avg(t) FILTER (isfinite(t)) FROM e;
+--> infinity | -infinity | 2025-01-01 00:00:00
+SELECT avg(t) FROM e;
+--> ERROR 22003
+SELECT t::DATE - DATE '2025-01-01' FROM e;
+--> ERROR 22000
+SELECT count(*) FROM e WHERE t::TIMETZ IS NULL;
+--> 2
+SELECT try_strptime('2025 366', '%Y %j'), try_strptime('2024 366', '%Y %j'), try_strptime('2021 53 7', '%G %V %u'),
+  TRY(make_timestamptz(2025, 2, 30, 0, 0, 0)), TRY(make_timestamptz(2025, 1, 1, 25, 0, 0)), epoch_ms(TIMESTAMP '1969-12-31 23:59:59.9995');
+--> NULL | 2024-12-31 00:00:00 | NULL | NULL | NULL | -1
+
+-- case: a later timestamp can have an earlier time of day
+CREATE TABLE days AS SELECT unnest(['2025-01-01 10:00', '2025-01-02 23:00', '2025-01-03 11:00'])::TIMESTAMP_NS AS t;
+SELECT count(*) FROM days WHERE t::TIME_NS > '12:00'::TIME_NS;
+--> 1
+
+-- case: a result past the last timestamp
+SELECT TIMESTAMP '294247-01-10' + INTERVAL 1 DAY;
+--> ERROR 22008
+SELECT epoch_ms(9223372036854775806);
+--> ERROR 22008

@@ -103,3 +103,20 @@ FROM (VALUES (0), (1), (127)) v(x) ORDER BY x;
 -- case: peers share the work of an ordered DISTINCT
 SELECT sum(len(l)) FROM (SELECT list(DISTINCT i % 5 ORDER BY i % 5) OVER (ORDER BY i % 5) AS l FROM range(20000) r(i));
 --> 60000
+
+-- case: a RANGE frame may reach past the key's type
+CREATE TABLE ends AS SELECT i::INT AS i, b::BIGINT AS b, r::REAL AS r
+FROM (VALUES (-2147483648, -9223372036854775808, 16777216), (2147483647, 9223372036854775807, 16777218)) v(i, b, r);
+SELECT count(*) OVER (ORDER BY i RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING),
+  count(*) OVER (ORDER BY b RANGE BETWEEN 2 PRECEDING AND 1 PRECEDING),
+  count(*) OVER (ORDER BY i RANGE BETWEEN CURRENT ROW AND 9223372036854775807 FOLLOWING),
+  count(*) OVER (ORDER BY r RANGE 1 PRECEDING) FROM ends ORDER BY i;
+--> 1 | 0 | 2 | 1
+--> 1 | 0 | 1 | 1
+
+-- case: the default of lead and lag keeps its value
+SELECT lag(id, 1, 0.5) OVER (ORDER BY id), lead(id, 1, 5000000000) OVER (ORDER BY id), lag(id, 1, '7') OVER (ORDER BY id),
+  lag(DATE '2025-01-01', 3, TIMESTAMP '2025-01-01 10:00') OVER () FROM w ORDER BY id;
+--> 0.5 | 2 | 7 | 2025-01-01 10:00:00
+--> 1.0 | 3 | 1 | 2025-01-01 10:00:00
+--> 2.0 | 5000000000 | 2 | 2025-01-01 10:00:00

@@ -11,7 +11,7 @@ from concurrent.futures import ProcessPoolExecutor
 from tests.differential.compare import Comparison
 from tests.differential.oracles import FAMILIES, ORACLES, Oracles
 from tests.differential.postgres import postgres_server
-from tests.differential.verdicts import Outcome, Verdict
+from tests.differential.verdicts import Outcome, Verdict, most_patched
 from tests.support.cluster import Cluster
 
 NOTABLE = (Verdict.WRONG, Verdict.FAILED, Verdict.DUCKDB_DIFFERS, Verdict.PATCHED)
@@ -77,7 +77,10 @@ def main():
         seeds = range(arguments.seed, arguments.seed + arguments.seeds)
         tally = sum(pool.map(functools.partial(run_seed, arguments, postgres_dsn), seeds), Counter())
     print(f"in all: {dict(tally)}")
-    return tally["findings"] > 0
+    patched, allowed = tally[Verdict.PATCHED.value], most_patched(sum(tally[verdict.value] for verdict in Verdict))
+    if patched:
+        print(f"our patches excuse {patched} differences, shown above; at most {allowed} pass")
+    return tally["findings"] > 0 or patched > allowed
 
 
 if __name__ == "__main__":

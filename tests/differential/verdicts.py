@@ -8,6 +8,9 @@ from dataclasses import dataclass
 import psycopg
 
 SHOWN_ROWS = 4
+# The patched DuckDB cannot vouch for its own patches, so one that breaks something common must show in their number.
+MOST_PATCHED_SHARE = 0.01
+MOST_PATCHED_BY_CHANCE = 2
 
 
 class Verdict(enum.Enum):
@@ -30,6 +33,11 @@ class Outcome:
     @property
     def is_finding(self):
         return self.verdict in (Verdict.WRONG, Verdict.FAILED)
+
+
+def most_patched(queries):
+    """How many differences from plain DuckDB our patches may excuse among that many queries."""
+    return MOST_PATCHED_BY_CHANCE + int(queries * MOST_PATCHED_SHARE)
 
 
 def agreement(rows):

@@ -76,6 +76,7 @@ TEST_F(ParametersTest, ResultsHaveTheDescribedTypes) {
 
 TEST_F(ParametersTest, ValuesAreNeitherRoundedNorParsedAsSql) {
   EXPECT_EQ(Run("select 1.01::decimal(12,2) > $1", {Open("1.005")}), "true");
+  EXPECT_EQ(Run("select 1.01::decimal(12,2) = any($1)", {Open("{1.005,7}")}), "false");
   EXPECT_EQ(Run("select $1", {Open("'; drop table t; --")}), "'; drop table t; --");
   EXPECT_EQ(Failure("from t where id = $1", {Open("1.5")}), sqlstate::kInvalidText);
   EXPECT_EQ(Failure("from t where id = $1", {Open("1 or true")}), sqlstate::kInvalidText);

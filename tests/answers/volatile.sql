@@ -1,0 +1,29 @@
+-- Each range is over ten standard deviations wide on either side.
+CREATE TABLE t WITH (file_rows = 5000, auto_compact = false) AS SELECT range AS id, range % 1000 AS k FROM range(20000);
+
+-- case: a random condition runs once for each row that reaches it
+SELECT count(*) FROM (SELECT id FROM t EXCEPT SELECT id FROM t) WHERE random() < 0.5;
+--> 0
+SELECT count(*) BETWEEN 340 AND 660 FROM (SELECT DISTINCT k FROM t) WHERE random() + k * 0 < 0.5;
+--> t
+SELECT count(*) BETWEEN 340 AND 660 FROM (SELECT k FROM t UNION SELECT 1) WHERE random() < 0.5;
+--> t
+SELECT count(*) BETWEEN 340 AND 660 FROM (SELECT unnest(range(1000))) WHERE random() < 0.5;
+--> t
+SELECT count(DISTINCT a.id), count(*) BETWEEN 9250 AND 10750 FROM t a, t b
+WHERE a.id < 200 AND b.id < 100 AND random() + a.id * 0 < 0.5;
+--> 200 | t
+SELECT count(DISTINCT a.k) FROM t a JOIN t b ON a.id = b.k WHERE a.id < 200 AND random() + a.k * 0 < 0.9;
+--> 200
+SELECT DISTINCT count(*) FROM (SELECT id FROM t WHERE id < 200 AND random() < 0.5) a JOIN t b ON a.id = b.k GROUP BY a.id;
+--> 20
+
+-- case: each call of random is its own
+SELECT count(*) BETWEEN 4350 AND 5650 FROM t WHERE random() < 0.5 AND random() < 0.5;
+--> t
+SELECT count(*) BETWEEN 4350 AND 5650 FROM t WHERE random() < 0.5 AND random() > 0.5;
+--> t
+SELECT count(*) BETWEEN 14350 AND 15650 FROM t WHERE random() < 0.5 OR random() < 0.5;
+--> t
+SELECT count(*) FROM t WHERE floor(random() * 2) IN (0, 1);
+--> 20000
