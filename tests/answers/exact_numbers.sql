@@ -119,6 +119,9 @@ SELECT i = '1.4', i < '1.4', i = '1.0', i NOT IN ('0.6', '1.4'), '1.4' IN (i, 7)
 --> f | t | t | t | f | t | 1.54
 SELECT count(*) FROM t WHERE d >= '1.500000000000000000001';
 --> 0
+SELECT CASE WHEN i = 2 THEN d ELSE '1.55' END, greatest(d, '1.55'), d + '0.04', '1.54' IN (SELECT d FROM t), [d, '1.55'][2],
+  lag(d, 1, '1.55') OVER (), (SELECT max(x) FROM (VALUES (1.5), ('1.55')) v(x)) FROM t;
+--> 1.55 | 1.55 | 1.54 | f | 1.55 | 1.55 | 1.55
 DELETE FROM t WHERE d <= '1.49';
 SELECT count(*) FROM t;
 --> 1
@@ -126,3 +129,8 @@ SELECT count(*) FROM t;
 -- case: a histogram's boundaries keep their fractions
 SELECT map_values(histogram(i, [0.5, 1.5])), map_values(histogram_exact(i, [0.6])) FROM range(3) r(i);
 --> {1,1,1} | {0,3}
+
+-- case: an integer is not rounded to be compared with a REAL
+CREATE TABLE t AS SELECT 16777217 AS i, 16777216::REAL AS r;
+SELECT i = r, i > r, r = 16777217, r = 16777216, i IN (r, 0), i IN (SELECT r FROM t), i BETWEEN 0 AND r FROM t;
+--> f | t | f | t | f | f | f
