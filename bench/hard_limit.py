@@ -9,6 +9,7 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 
@@ -68,6 +69,7 @@ def disturb(cluster: Cluster, peaks: Peaks, seed: int, until: float) -> tuple[Co
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--dir", type=Path, help="a new folder, which keeps the nodes' logs")
     parser.add_argument("--seconds", type=float, default=1800)
     parser.add_argument("--worker-mb", type=int, default=256)
     parser.add_argument("--coordinator-mb", type=int, default=768)
@@ -81,13 +83,15 @@ def main() -> None:
 
     def enforce(node: Node, held: int) -> None:
         if node.pid and held > SLACK * flags[node.role]:
+            print(f"{time.strftime('%X')} killing {node.name} at {held >> 20} MB", flush=True)
             killed.add(f"{node.name} ({node.pid})")
             with contextlib.suppress(ProcessLookupError):
                 os.kill(node.pid, signal.SIGKILL)
 
     sizes = {f"{role}_memory": f"{flag >> 20}MB" for role, flag in flags.items()}
+    disk = {"cache_size": "1GB", "retention": "1m", "gc_interval": "10s"}
     cores = sorted(os.sched_getaffinity(0))[-options.cores :]
-    with new_cluster(None, cores, workers=WORKERS, worker_threads=2, cache_size="1GB", **sizes) as cluster:
+    with new_cluster(options.dir, cores, workers=WORKERS, worker_threads=2, **disk, **sizes) as cluster:
         runaways.make_tables(cluster, options.rows)
         varve = Varve(tuple(cluster.dsns), ("result_reuse = off",))
         start = time.monotonic() + traffic.LEAD_SECONDS

@@ -97,6 +97,8 @@ Account::~Account() {
 
 int64_t Account::bytes() const { return totals.Find(owner_)->bytes; }
 
+bool Account::is_waiting() const { return totals.Find(owner_)->waiting > 0; }
+
 void Account::ThrowIfStopped() const {
   if (totals.Find(owner_)->stopped && !cancel_->canceled()) Stop(*cancel_);
   cancel_->ThrowIfCanceled();
@@ -131,6 +133,16 @@ Yielder::~Yielder() {
 }
 
 uint64_t SpareBytes() { return std::max<int64_t>(totals.comfortable() - totals.used(), 0); }
+
+bool StatementsHoldMuch() {
+  Registry& registry = TheRegistry();
+  const std::lock_guard lock(registry.statements_mutex);
+  int64_t held = 0;
+  for (const Statement& statement : registry.statements) {
+    if (const Holding* holding = totals.Find(statement.owner)) held += holding->bytes;
+  }
+  return held > totals.limit / 8;
+}
 
 int64_t AskCachesToYield(int64_t bytes) {
   Registry& registry = TheRegistry();

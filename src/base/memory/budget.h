@@ -27,6 +27,7 @@ class Account {
 
   Owner owner() const { return owner_; }
   int64_t bytes() const;
+  bool is_waiting() const;  // For room.
   // Throws the reason. Call it after the work, whether that failed or not: it may have swallowed a refusal.
   void ThrowIfStopped() const;
 
@@ -69,5 +70,7 @@ class Yielder {
 
 // What the process can still allocate before caches must yield. Huge if it has no limit.
 uint64_t SpareBytes();
+// Whether a statement that has not fitted might do so once others have ended.
+bool StatementsHoldMuch();
 
 }  // namespace varve::memory

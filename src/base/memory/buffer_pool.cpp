@@ -131,6 +131,21 @@ void BufferPool::Release(size_t bytes) {
   }
 }
 
+size_t BufferPool::CountUntouchedBytes() {
+  const auto taken_pages = [this] {
+    const std::lock_guard lock(mutex_);
+    return std::pair(usable_pages_ - fresh_.pages(), usable_pages_);
+  };
+  const auto [taken, usable] = taken_pages();
+  size_t resident = 0;
+  std::array<unsigned char, kGrowthPages> flags{};
+  for (size_t first = 0; first < usable; first += flags.size()) {
+    if (mincore(StartOf({first, 0}), flags.size() * kPage, flags.data()) != 0) return 0;
+    resident += std::ranges::count_if(flags, [](unsigned char flag) { return (flag & 1) != 0; });
+  }
+  return (std::max(std::min(taken, taken_pages().first), resident) - resident) * kPage;
+}
+
 size_t BufferPool::TakeUnneededBytes() {
   const std::lock_guard lock(mutex_);
   return std::exchange(least_idle_pages_, idle_.pages()) * kPage;

@@ -51,6 +51,8 @@ class BufferPool {
   void SetShelfBytes(size_t bytes) { shelf_pages_ = bytes / kPage; }
   void ClearShelves();
   void Release(size_t bytes);
+  // Handed out or idle, and never written, so not resident. It asks the system about every page.
+  size_t CountUntouchedBytes();
   // The least that was idle at any time since the last call.
   size_t TakeUnneededBytes();
 

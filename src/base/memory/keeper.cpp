@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <mimalloc.h>
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -10,6 +11,7 @@
 #include <semaphore>
 #include <sstream>
 
+#include "base/cpu_pacer.h"
 #include "base/memory/buffer_pool.h"
 #include "base/memory/registry.h"
 #include "base/memory/tally.h"
@@ -20,6 +22,9 @@ namespace {
 constexpr Duration kIdlePeriod = 200ms;
 constexpr Duration kShortestPeriod = 2ms;
 constexpr Duration kDecayPeriod = 1s;
+constexpr Duration kWarningPeriod = 1s;
+constexpr int kPauseOverCount = 200;
+constexpr int kPauseOverCountWhenShort = 10;
 // Huge pages make each thread's partly used ones resident in full, which only a large node can afford.
 constexpr uint64_t kLeastForHugePages = uint64_t{2} << 30;
 // The program needs about a third of this before its first statement.
@@ -40,15 +45,40 @@ int64_t ResidentBytes() {
   return (resident - of_files) * sysconf(_SC_PAGESIZE);
 }
 
-void MeasureOverhead(const BufferPool& pool) {
-  const auto known = [&] { return totals.allocated + static_cast<int64_t>(pool.idle_bytes()); };
+// What is resident beyond what we know of. Buffers that are not written yet would hide it, so those are counted too, as
+// often as we can afford.
+void MeasureOverhead(BufferPool& pool) {
+  static Instant count_after;
+  static int64_t last_exact = 0;
+  const auto known = [&] { return totals.allocated - totals.awaited + static_cast<int64_t>(pool.idle_bytes()); };
   const int64_t before = known();
+  int64_t taken = ResidentBytes();
+  const bool is_exact = Now() >= count_after;
+  if (is_exact) {
+    const Duration began = ThreadCpuTime();
+    taken += static_cast<int64_t>(pool.CountUntouchedBytes());
+    const bool is_short = totals.used() > totals.comfortable();
+    count_after = Now() + (ThreadCpuTime() - began) * (is_short ? kPauseOverCountWhenShort : kPauseOverCount);
+  }
+  const int64_t overhead = std::max<int64_t>(taken - std::max(before, known()), 0);
+  if (is_exact) last_exact = overhead;
+  totals.overhead = std::max(overhead, last_exact);
+}
+
+// The last words of a node that its container is about to kill.
+void WarnIfFarOver(const BufferPool& pool) {
+  static Instant warned;
   const int64_t resident = ResidentBytes();
-  totals.overhead = std::max<int64_t>(resident - std::max(before, known()), 0);
+  if (resident < totals.limit + totals.limit / 8 || Now() - warned < kWarningPeriod) return;
+  warned = Now();
+  spdlog::warn("{} MB are resident, over {}: {} allocated, {} freed and {} of overhead", resident >> 20,
+               totals.limit_flag.load(), (totals.allocated - totals.awaited) >> 20, pool.idle_bytes() >> 20,
+               totals.overhead >> 20);
 }
 
 void KeepWithinLimit(BufferPool& pool) {
   MeasureOverhead(pool);
+  WarnIfFarOver(pool);
   if (totals.used() > totals.comfortable()) {
     pool.ClearShelves();
     mi_collect(true);

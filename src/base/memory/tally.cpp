@@ -7,6 +7,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/memory/buffer_pool.h"
 #include "base/memory/keeper.h"
 
 namespace varve::memory {
@@ -27,19 +28,28 @@ constexpr Duration kLongestWait = 400ms;
 constexpr Duration kWaitStep = 1ms;
 
 // Until caches have yielded, or a statement has been stopped and has let go.
-void AwaitRoom(Holding& holding) {
+void AwaitRoom(Holding& holding, int64_t request) {
   const int64_t limit = totals.limit;
   const int64_t ceiling = limit + limit / 10;
   // Small statements pass, in the slack that a node must have beyond its flag.
-  const int64_t allowed = holding.bytes < limit / 64 ? ceiling : limit;
+  const bool is_small = holding.bytes < limit / 64;
+  const int64_t allowed = is_small ? ceiling : limit;
+  if (totals.used() <= allowed) return;
   const Instant began = Now();
-  while (totals.used() > allowed && !holding.stopped) {
+  totals.awaited += request;
+  ++holding.waiting;
+  // Nor do they wait behind what others only ask for.
+  while (totals.used() - (is_small ? totals.awaited.load() : 0) > allowed && !holding.stopped) {
     const bool is_late = Now() - began > kLongestWait;
-    if (holding.bytes > limit || (is_late && totals.allocated > ceiling)) holding.stopped = true;
+    // Where the overhead is at fault, stopping small statements would not help.
+    const int64_t counted = is_small ? totals.allocated - totals.awaited : totals.used() - totals.awaited + request;
+    if (holding.bytes > limit || (is_late && counted > ceiling)) holding.stopped = true;
     WakeKeeper();
-    if (is_late || holding.stopped) return;
+    if (is_late || holding.stopped) break;
     std::this_thread::sleep_for(kWaitStep);
   }
+  --holding.waiting;
+  totals.awaited -= request;
 }
 
 }  // namespace
@@ -76,7 +86,9 @@ bool Tally::Review(int64_t request, bool may_refuse) {
   Settle();
   Holding* holding = totals.Find(owner_);
   if (totals.used() > totals.comfortable()) {
-    if (holding && may_refuse) AwaitRoom(*holding);
+    if (holding && may_refuse) AwaitRoom(*holding, request);
+    WakeKeeper();
+  } else if (totals.used() + static_cast<int64_t>(BufferPool::Get().idle_bytes()) > totals.limit) {
     WakeKeeper();
   }
   if (!holding || !holding->stopped || !HasIgnoredStop(request) || !may_refuse || std::uncaught_exceptions() > 0) {

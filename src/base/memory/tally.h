@@ -18,6 +18,7 @@ struct alignas(64) Holding {
   std::atomic<Owner> owner = kNobody;
   std::atomic<bool> stopped = false;
   std::atomic<int64_t> bytes = 0;
+  std::atomic<int> waiting = 0;  // Threads.
 };
 
 struct Totals {
@@ -34,6 +35,7 @@ struct Totals {
 
   alignas(64) std::atomic<int64_t> allocated = 0;
   alignas(64) std::atomic<int64_t> overhead = 0;  // Resident besides: stacks, and gaps between small objects.
+  std::atomic<int64_t> awaited = 0;               // The part of `allocated` that threads are waiting for.
   std::atomic<int64_t> limit = kNoLimit;
   std::atomic<const char*> limit_flag = "";
   static inline constinit std::array<Holding, kHoldings> holdings;
