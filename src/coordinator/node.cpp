@@ -1,5 +1,6 @@
 #include "coordinator/node.h"
 
+#include "base/thread_pool.h"
 #include "coordinator/dispatch/deletion_news.h"
 #include "coordinator/dispatch/load_monitor.h"
 #include "coordinator/session/session.h"
@@ -39,7 +40,7 @@ struct Node::State : pgwire::Backend {
                 std::bind_front(&worker::OwnerWarmer::Warm, &warmer)},
                store),
         dispatcher(loop, options.secret),
-        queries(admission, {kStatementThreads - kReserveThreads, options.memory_bytes / 4}),
+        queries(admission, {kStatementThreads - kReserveThreads, options.memory_bytes / 4, UsableCpus()}),
         cluster(options.name, options.secret, queries, meta),
         services{meta,
                  engine,

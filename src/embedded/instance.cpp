@@ -7,6 +7,7 @@
 #include <regex>
 #include <string_view>
 
+#include "base/cpu_pacer.h"
 #include "base/memory/budget.h"
 
 namespace varve::embedded {
@@ -95,7 +96,10 @@ bool IsAboutOverflow(std::string_view message) {
 }  // namespace
 
 std::unique_ptr<duckdb::DBConfig> InstanceConfig(const InstanceOptions& options) {
-  [[maybe_unused]] static const auto kHook = duckdb::should_stop_hook = memory::ShouldStop;
+  [[maybe_unused]] static const auto kHook = duckdb::should_stop_hook = [] {
+    CpuPacer::GiveWay();
+    return memory::ShouldStop();
+  };
   auto config = std::make_unique<duckdb::DBConfig>();
   duckdb::DBConfigOptions& chosen = config->options;
   chosen.maximum_threads = options.threads;

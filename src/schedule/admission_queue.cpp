@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 namespace varve::schedule {
 namespace {
@@ -15,12 +16,13 @@ double DepthFor(uint64_t threads) {
 
 }  // namespace
 
-bool AdmissionQueue::Approach(Id id, User user, Instant now) {
+bool AdmissionQueue::Approach(Id id, User user, Instant now, bool is_light) {
   NoteIfEmpty(now);
   std::map<User, size_t> by_user;
   size_t backlog = 0;
   for (const Entry& entry : entries_ | std::views::values) {
     if (entry.stage != Stage::kPlanning && entry.stage != Stage::kShortWaiting) continue;
+    if (is_light && !entry.is_light) continue;  // Those may be waiting for runaways to end.
     ++by_user[entry.user];
     ++backlog;
   }
@@ -29,7 +31,7 @@ bool AdmissionQueue::Approach(Id id, User user, Instant now) {
     const bool has_fewer = own + 1 < std::ranges::max(by_user | std::views::values);
     if (!has_fewer || entries_.size() >= capacity_.statements + kSpareForFairness) return false;
   }
-  entries_[id] = {.stage = Stage::kPlanning, .user = user, .since = now};
+  entries_[id] = {.stage = Stage::kPlanning, .user = user, .is_light = is_light, .since = now};
   return true;
 }
 
@@ -44,6 +46,7 @@ void AdmissionQueue::Arrive(Id id, ScanSize size, Instant now, User user) {
   }
   entries_[id] = {.stage = is_long ? Stage::kLongWaiting : Stage::kShortWaiting,
                   .user = user,
+                  .is_light = size.is_light,
                   .width = WidthOf(size),
                   .since = now,
                   .setback = std::chrono::duration_cast<Duration>(kLongestOvertaking * std::min(length, 1.0))};
@@ -97,12 +100,28 @@ void AdmissionQueue::StartShort(Instant now) {
   auto waiting = In(Stage::kShortWaiting);
   if (waiting.empty()) return;
   std::map<User, size_t> running;
-  for (const auto entry : In(Stage::kShortRunning)) ++running[entry->second.user];
+  std::set<User> with_runaways;
+  double width = 0;
+  double of_runaways = 0;  // Overdue, and with no room to move aside.
+  for (const auto& [id, entry] : entries_) {
+    const bool is_running = entry.stage == Stage::kShortRunning;
+    const bool is_overdue = entry.stage == Stage::kOverdue || (is_running && now - entry.since >= kOverdueAfter);
+    if (is_overdue && !entry.is_light) with_runaways.insert(entry.user);
+    if (!is_running) continue;
+    ++running[entry.user];
+    width += entry.width;
+    if (is_overdue && !entry.is_light) of_runaways += entry.width;
+  }
+  // Runaways take no place from light shapes, and few from users who have none.
+  const double limit = kShortWidth * DepthFor(capacity_.threads) * capacity_.share;
+  const auto must_wait = [&](Entries::iterator entry) {
+    if (entry->second.is_light) return width - of_runaways >= limit;
+    return width - (with_runaways.contains(entry->second.user) ? 0 : std::min(of_runaways, limit)) >= limit;
+  };
   const auto due = [&](Entries::iterator entry) {
     return std::pair(running[entry->second.user], entry->second.since + entry->second.setback);
   };
-  double width = Width(Stage::kShortRunning);
-  while (!waiting.empty() && width < kShortWidth * DepthFor(capacity_.threads) * capacity_.share) {
+  for (std::erase_if(waiting, must_wait); !waiting.empty(); std::erase_if(waiting, must_wait)) {
     const auto next = std::ranges::min_element(waiting, {}, due);
     width += (*next)->second.width;
     ++running[(*next)->second.user];

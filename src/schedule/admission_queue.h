@@ -15,6 +15,7 @@ namespace varve::schedule {
 struct ScanSize {
   uint64_t rows = 0;
   uint64_t units = 0;
+  bool is_light = false;  // By its statement's shape.
 };
 
 // Decides when one coordinator's statements may use one warehouse, and which are refused. No I/O and no lock.
@@ -40,7 +41,7 @@ class AdmissionQueue {
   void SetCapacity(Capacity capacity) { capacity_ = capacity; }
   // IDs rise with time. A statement that is about to be planned counts as waiting, since planning is work too and most
   // of what a later refusal would cost. False if there is no room for it.
-  bool Approach(Id id, User user, Instant now);
+  bool Approach(Id id, User user, Instant now, bool is_light = false);
   // With or without Approach. Each arrival gets one verdict, unless it leaves first.
   void Arrive(Id id, ScanSize size, Instant now, User user = 0);
   // For a statement that was admitted before, and starts another scan or is back from waiting for its client.
@@ -52,6 +53,7 @@ class AdmissionQueue {
   // The width of all that runs or waits.
   double demand() const;
   bool IsLong(ScanSize size) const { return size.rows > MostShortRows(); }
+  uint64_t threads() const { return capacity_.threads; }
   bool empty() const { return entries_.empty(); }
 
  private:
@@ -60,6 +62,7 @@ class AdmissionQueue {
   struct Entry {
     Stage stage = Stage::kShortWaiting;
     User user = 0;
+    bool is_light = false;
     double width = 0;
     Instant since;  // In this stage.
     Duration setback{};

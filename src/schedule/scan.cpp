@@ -29,6 +29,7 @@ Scan::Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Worker
       warehouse_(std::move(request.warehouse)),
       stealing_(request.stealing),
       is_long_(request.is_long || request.fragment.batch_time > 0s),
+      is_light_(request.is_light),
       stage_(std::move(stage)),
       workers_(workers),
       balancer_(balancer),
@@ -108,6 +109,7 @@ void Scan::OnFailure(WorkerId from, const Error& error, Instant now) {
   if (!MayBeTheWorkers(error)) return End(error);
   if (failed_.empty()) workers_to_try_ = Awaited().size() + kSpareWorkersTried;
   failed_.insert(from);
+  needs_room_ = !is_light_ && error.code() == sqlstate::kOutOfMemory;
   if (ledger_.HoldsAny(from) && ++failures_ >= kFewestFailures) {
     if (failed_.size() >= workers_to_try_ || OwnersWithout(kNobody).exhausted()) return End(error);
   }
@@ -120,6 +122,7 @@ void Scan::NoteSuccess(WorkerId worker, Instant now) {
   }
   workers_.at(worker).health.NoteSuccess();
   hedges_ = failures_ = 0;
+  needs_room_ = false;
   losses_.clear();
 }
 
@@ -292,6 +295,8 @@ void Scan::SendAssignments(Assignments& assignments, Instant now) {
       message.mutable_assign()->set_plan(plan_);
       message.mutable_assign()->set_window_bytes(window_bytes_);
       message.mutable_assign()->set_is_long(is_long_);
+      message.mutable_assign()->set_is_light(is_light_);
+      message.mutable_assign()->set_needs_room(needs_room_);
       if (stage_) *message.mutable_assign()->mutable_shuffle() = stage_->task;
     }
     workers_.at(holder).idle = false;

@@ -32,6 +32,7 @@ struct ScanRequest {
   // Output that may wait for a slow reader, shared among the workers. Each may always send one batch.
   size_t buffer_bytes = size_t{256} << 20;
   bool is_long = false;
+  bool is_light = false;  // By its shape.
 
   // The rest is for a stage: a fragment that reads or makes a shuffle. All stages of a query have the same random
   // number.
@@ -162,6 +163,7 @@ class Scan {
   const std::string warehouse_;
   const bool stealing_;
   const bool is_long_;
+  const bool is_light_;
   std::optional<StageRun> stage_;
   Workers& workers_;
   Balancer& balancer_;
@@ -170,6 +172,7 @@ class Scan {
   Ledger ledger_;
   size_t window_bytes_ = 0;
   std::map<WorkerId, Attempt> attempts_;
+  bool needs_room_ = false;
   bool ended_ = false;
 
   Instant last_had_workers_;

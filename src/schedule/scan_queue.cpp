@@ -23,6 +23,8 @@ struct ScanQueue::Scan {
   uint32_t prefetched_until = 0;
   int64_t credit_bytes = 0;
   Lane lane = Lane::kShort;
+  bool is_light = false;
+  bool needs_room = false;
   bool dropped = false;
   size_t turns = 0;
   size_t stuck_turns = 0;
@@ -35,6 +37,7 @@ struct ScanQueue::Scan {
   Instant last_served;
   Duration service{};
   Duration running_time{};
+  Duration computing_time{};
   // Since the queue last ran dry.
   Instant busy_since;
   Instant first_unit_at;
@@ -53,7 +56,7 @@ struct ScanQueue::Scan {
   bool runnable() const {
     // One that has changed lanes still has turns in the other, and must not hold the threads and output of both.
     const bool changed_lanes = stuck_turns > 0 || output_bytes >= kLongOutputBytes;
-    return !unstarted.empty() && credit_bytes > 0 && (!changed_lanes || turns < threads);
+    return !unstarted.empty() && credit_bytes > 0 && !needs_room && (!changed_lanes || turns < threads);
   }
   // The scan with the earliest goes next.
   Instant due() const { return last_served + std::min(service, kLongestSetback) + turns * kLongestSlice; }
@@ -64,6 +67,9 @@ struct ScanQueue::Scan {
     return message;
   }
 };
+
+bool ScanQueue::Turn::is_short() const { return scan->lane == Lane::kShort; }
+bool ScanQueue::Turn::is_light() const { return scan->is_light; }
 
 void ScanQueue::OpenLink(LinkId link, Instant now) {
   links_[link] = {};
@@ -117,12 +123,15 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
     if (scans_.size() >= kMostScans) {
       return SendFailure(key, Error(sqlstate::kOverloaded, "a worker has {} scans open", kMostScans));
     }
-    scans_[key] = std::make_shared<Scan>(Scan{.key = key,
-                                              .attachment = effects_.Attach(assign),
-                                              .credit_bytes = static_cast<int64_t>(assign.window_bytes()),
-                                              .lane = assign.is_long() ? Lane::kLong : Lane::kShort,
-                                              .threads = threads_,
-                                              .last_served = now});
+    scans_[key] =
+        std::make_shared<Scan>(Scan{.key = key,
+                                    .attachment = effects_.Attach(assign),
+                                    .credit_bytes = static_cast<int64_t>(assign.window_bytes()),
+                                    .lane = assign.is_long() || assign.needs_room() ? Lane::kLong : Lane::kShort,
+                                    .is_light = assign.is_light(),
+                                    .needs_room = assign.needs_room(),
+                                    .threads = threads_,
+                                    .last_served = now});
   }
   if (!scans_.contains(key)) return;
   Scan& scan = *scans_.at(key);
@@ -165,7 +174,17 @@ void ScanQueue::YieldAll(Scan& scan) {
   effects_.Send(scan.key.first, std::move(message));
 }
 
+void ScanQueue::StartOneThatNeedsRoom(Instant now) {
+  Scan* oldest = nullptr;
+  for (const auto& [key, scan] : scans_) {
+    if (scan->needs_room && (!oldest || scan->last_served < oldest->last_served)) oldest = scan.get();
+  }
+  if (oldest && (now - oldest->last_served >= kPatienceForRoom || !effects_.ScansHoldMuchMemory()))
+    oldest->needs_room = false;
+}
+
 void ScanQueue::Heartbeat(Instant now) {
+  StartOneThatNeedsRoom(now);
   copies_.Expire(now);
   for (const auto& [key, scan] : scans_) {
     if (scan->turns > 0 || scan->runnable()) continue;
@@ -237,7 +256,7 @@ std::vector<columns::Unit> ScanQueue::TakePrefetches(Turn& turn) {
 
 bool ScanQueue::ShouldMakeWay(const Turn& turn, Instant now) const {
   const Duration elapsed = now - turn.began;
-  if (turn.stuck) return true;
+  if (turn.stuck || turn.lane != turn.scan->lane) return true;
   if (elapsed < kShortestSlice) return false;
   // Joins that spill are built again in every turn.
   if (turn.lane == Lane::kLong && elapsed < kSliceOverSetup * turn.setup) return false;
@@ -248,11 +267,18 @@ bool ScanQueue::ShouldMakeWay(const Turn& turn, Instant now) const {
   });
 }
 
-void ScanQueue::OnStuck(Turn& turn) {
-  if (std::exchange(turn.stuck, true)) return;
-  ++turn.scan->stuck_turns;
+bool ScanQueue::IsStuck(Turn& turn, Duration time, Duration cpu) {
+  Scan& scan = *turn.scan;
+  if (cpu >= kLongService) scan.is_light = false;
+  if (!scan.is_light && (cpu >= kLongUnit || turn.attachment->WaitsForMemory())) scan.lane = Lane::kLong;
+  // A heavy scan's other turns may be waiting for this one, and use no CPU at all.
+  const bool is_stuck = turn.lane == Lane::kLong ? time >= kRunawayUnit
+                                                 : cpu >= kLongLightUnit || (turn.is_heavy() && time >= kWatchPeriod);
+  if (!is_stuck) return turn.stuck;
+  if (!std::exchange(turn.stuck, true)) ++scan.stuck_turns;
   --turns_[turn.lane];
-  ++turns_[turn.lane = turn.scan->lane = Lane::kLong];
+  ++turns_[turn.lane = scan.lane];
+  return true;
 }
 
 void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now) {
@@ -262,10 +288,12 @@ void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant no
   scan.open_units -= turn.units.size();
   scan.service += now - turn.began;
   scan.running_time += (now - turn.began) / (scan.turns + 1);
+  scan.computing_time += Duration(batch.cpu_us()) / std::max(scan.turns + 1, threads_);
   scan.stuck_turns -= turn.stuck ? 1 : 0;
   scan.output_bytes += batch.output().size();
   scan.kept_bytes += batch.kept().stored_bytes();
-  if (scan.running_time >= kLongService || scan.output_bytes >= kLongOutputBytes ||
+  if (scan.computing_time >= kLongService) scan.is_light = false;
+  if (scan.running_time >= (scan.is_light ? kLongHold : kLongService) || scan.output_bytes >= kLongOutputBytes ||
       scan.kept_bytes >= kLongInputBytes) {
     scan.lane = Lane::kLong;
   }

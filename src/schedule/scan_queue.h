@@ -42,6 +42,7 @@ class ScanQueue {
     virtual void OnIdle() {}
     virtual void OnRelocated(const pb::Relocation&) {}
     virtual void OnHolderLost(uint64_t /*holder*/) {}
+    virtual bool WaitsForMemory() const { return false; }
   };
 
   class Effects {
@@ -56,6 +57,7 @@ class ScanQueue {
     virtual void Copy(pb::ToWorker::Copy, uint64_t /*room_bytes*/) {}
     virtual void Shun(const std::string& /*address*/) {}
     virtual uint64_t FetchBytesPerSecond() { return kAssumedBytesPerSecond; }
+    virtual bool ScansHoldMuchMemory() { return false; }
   };
 
   struct Scan;
@@ -70,6 +72,10 @@ class ScanQueue {
     std::vector<uint32_t> units;
     uint32_t group = 0;  // Of their files.
     bool stuck = false;
+
+    bool is_short() const;  // Its scan, by now.
+    bool is_light() const;  // Its scan's shape, until the scan proves otherwise.
+    bool is_heavy() const { return !is_short() && !is_light(); }
   };
 
   struct Step {
@@ -94,9 +100,10 @@ class ScanQueue {
   std::optional<Step> NextUnit(Turn& turn, Instant now);
   // The units that come soon, each named once.
   std::vector<columns::Unit> TakePrefetches(Turn& turn);
-  // It has computed for long in one unit. It ends after that, and its scan is long. A scan has at most one such turn
-  // for each thread.
-  void OnStuck(Turn& turn);
+  // It has been in one unit for `time`, and has used `cpu` there. True if its thread should leave its lane: it ends
+  // after that unit, and `turn.lane` says whether it keeps its priority. A scan has one such turn for each thread at
+  // most.
+  bool IsStuck(Turn& turn, Duration time, Duration cpu);
   void Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now);
   // `unreadable` as in pb::FromWorker::Failure.
   void Fail(const Turn& turn, const Error& error, std::optional<uint64_t> unreadable = std::nullopt);
@@ -130,6 +137,7 @@ class ScanQueue {
   void YieldToThief(Scan& scan, const pb::ToWorker::Steal& steal, Instant now);
   void YieldAll(Scan& scan);
   bool ShouldMakeWay(const Turn& turn, Instant now) const;
+  void StartOneThatNeedsRoom(Instant now);
   void Drop(Key key);
   void SendFailure(Key key, const Error& error, std::optional<uint64_t> unreadable = std::nullopt);
   Idleness idleness() const { return {idle(Lane::kShort), idle(Lane::kLong)}; }

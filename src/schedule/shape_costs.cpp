@@ -1,7 +1,6 @@
-#include "schedule/row_costs.h"
+#include "schedule/shape_costs.h"
 
 #include <algorithm>
-#include <cctype>
 #include <string>
 
 namespace varve::schedule {
@@ -22,14 +21,15 @@ size_t ShapeOf(std::string_view sql) {
   bool quoted = false;
   for (const char letter : sql) {
     quoted ^= letter == '\'';
-    if (!quoted && letter != '\'' && !std::isdigit(static_cast<unsigned char>(letter))) shape += letter;
+    // Without commas and spaces, lists of any length are alike.
+    if (!quoted && !std::string_view("0123456789', ").contains(letter)) shape += letter;
   }
   return std::hash<std::string>()(shape);
 }
 
 }  // namespace
 
-void RowCosts::Note(std::string_view sql, uint64_t rows, Duration work) {
+void ShapeCosts::Note(std::string_view sql, uint64_t rows, Duration work) {
   if (rows < kFewestRows || sql.empty()) return;
   if (weights_.size() >= kMostShapes) weights_.clear();
   const double measured = work / (static_cast<double>(rows) * kOrdinaryRowCost);
@@ -37,9 +37,17 @@ void RowCosts::Note(std::string_view sql, uint64_t rows, Duration work) {
   weight = std::clamp(std::min(measured, weight * kMostRise), kLeastWeight, 1.0);
 }
 
-uint64_t RowCosts::Weigh(std::string_view sql, uint64_t rows) const {
+uint64_t ShapeCosts::Weigh(std::string_view sql, uint64_t rows) const {
   const auto known = rows < kFewestRows ? weights_.end() : weights_.find(ShapeOf(sql));
   return known == weights_.end() ? rows : static_cast<uint64_t>(static_cast<double>(rows) * known->second);
 }
+
+void ShapeCosts::NoteIfLight(std::string_view sql, bool is_light) {
+  if (sql.empty()) return;
+  if (light_.size() >= kMostShapes) light_.erase(light_.begin());
+  is_light ? void(light_.insert(ShapeOf(sql))) : void(light_.erase(ShapeOf(sql)));
+}
+
+bool ShapeCosts::IsLight(std::string_view sql) const { return light_.contains(ShapeOf(sql)); }
 
 }  // namespace varve::schedule

@@ -43,14 +43,31 @@ inline constexpr int kSliceOverSetup = 4;
 inline constexpr Duration kLongestSetback = 1s;
 // A scan that seemed short is long once it has run for this long, on however many threads: no dashboard does.
 inline constexpr Duration kLongService = 1s;
+// One of a light shape must have computed for as long, or else have run for this: it may be waiting for cold data.
+inline constexpr Duration kLongHold = 5s;
 // So is one that has sent this much from one worker, which no dashboard's tile shows.
 inline constexpr uint64_t kLongOutputBytes = 4 << 20;
-// And one that computes for this long in a single unit, several times what reading and converting a unit takes.
-inline constexpr Duration kLongUnit = 75ms;
-// A unit that takes this long also makes way for other long scans.
+// And one of an unknown shape that computes for this long in a single unit: it holds others up no longer than a turn.
+inline constexpr Duration kLongUnit = kShortestSlice;
+// A light shape has a reason to be slow, such as converting a cold file or building a joined table, and others may be
+// waiting for that. After the first figure another thread takes its place, but it keeps its priority until
+// kLongService.
+inline constexpr Duration kLongLightUnit = 75ms;
+// A shape is light if its last run took no more CPU than this for each thread that it could use.
+inline constexpr Duration kLightCpu = 500ms;
+// How often the turns of unknown shapes are looked at.
+inline constexpr Duration kWatchPeriod = 5ms;
+// A turn that began as short gets the least priority after this long in one unit. At the priority of other long scans,
+// a stream of runaways would add up to several cores' weight.
+inline constexpr Duration kRunawayShortUnit = 225ms;
+// A long scan's unit that takes this long makes way for other long scans.
 inline constexpr Duration kRunawayUnit = 2s;
 // So many such turns may go on beside each thread's own. Each holds some memory, and a little of a core.
 inline constexpr size_t kStuckTurnsPerThread = 8;
+// Those that began as short may be more than admission lets in, so that short scans always have threads.
+inline constexpr size_t kStuckShortTurnsPerThread = 64;
+// A scan that has run out of memory waits up to this long for others to free theirs, and then tries anyway.
+inline constexpr Duration kPatienceForRoom = 30s;
 // The end of a scan waits this long for another message to go with, while the worker keeps the scan's tables.
 inline constexpr Duration kLongestHeldStop = 20ms;
 // A larger batch takes milliseconds on a slow link, so other messages may overtake it.

@@ -14,15 +14,11 @@ namespace varve::worker {
 namespace {
 
 constexpr size_t kAdoptionsAtOnce = 8;
+// Freeing more takes milliseconds, which short scans should not wait for.
+constexpr int64_t kMostBytesFreedAsShort = 16 << 20;
 
 // Unique while the link is open, which is as long as the queue knows it.
 schedule::LinkId IdOf(const net::LinkPtr& link) { return std::bit_cast<uintptr_t>(link.get()); }
-
-Duration ThreadCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_nsec / 1000);
-}
 
 // The files that a scan has assigned to this worker, each with its owner's address unless that is this worker. Whatever
 // else the scan reads is of a joined table. Fetches may outlive their scan.
@@ -75,12 +71,12 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
   void OnWork(const schedule::pb::FileWork& work) override { owners_->Set(work); }
   void OnDropped() override {
     reads_->cancel.Cancel(Error(sqlstate::kCanceled, "the scan has ended"));
-    service_.FreeUnlocked(lane_, shared_from_this());
+    service_.FreeUnlocked(LaneToFreeIn(), shared_from_this());
   }
 
   void OnIdle() override {
     const std::lock_guard lock(opening_);
-    service_.FreeUnlocked(lane_, std::move(fragment_));
+    service_.FreeUnlocked(LaneToFreeIn(), std::move(fragment_));
   }
 
   void OnRelocated(const schedule::pb::Relocation& relocation) override {
@@ -89,6 +85,8 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
   }
 
   void OnHolderLost(uint64_t holder) override { shuffles_->GiveUpOn(holder); }
+  bool WaitsForMemory() const override { return account_.is_waiting(); }
+  bool is_stage() const { return shuffles_ != nullptr; }
   std::optional<uint64_t> unreadable() const { return shuffles_ ? shuffles_->unreadable() : std::nullopt; }
 
   void SetOutput(std::string output, schedule::pb::FromWorker::Batch& batch) const {
@@ -129,6 +127,10 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
   }
 
  private:
+  schedule::Lane LaneToFreeIn() const {
+    return account_.bytes() > kMostBytesFreedAsShort ? schedule::Lane::kLong : lane_;
+  }
+
   ScanService& service_;
   const schedule::Lane lane_;  // Where it began.
   const std::string plan_;
@@ -151,6 +153,7 @@ class ScanService::TurnUnits : public columns::UnitSource {
 
   std::optional<columns::Unit> Next() override {
     if (!cpu_at_first_unit_) cpu_at_first_unit_ = ThreadCpuTime();
+    CpuPacer::GiveWay();
     const memory::WorkingFor shared(memory::kNobody);
     std::unique_lock lock(service_.mutex_);
     auto step = service_.queue_.NextUnit(turn_, Now());
@@ -175,6 +178,8 @@ ScanService::ScanService(net::EventLoop& loop, net::Server& server, exec::Execut
       shuffles_(shuffles),
       handover_(handover),
       queue_(*this, shuffles.partition_bytes(), threads, copy_bytes),
+      turn_width_(1 / static_cast<double>(threads)),
+      pacer_(static_cast<double>(threads)),
       adopters_(kAdoptionsAtOnce),
       threads_(mutex_, threads, std::bind_front(&ScanService::Work, this)) {
   net::LinkHandlers handlers;
@@ -242,6 +247,8 @@ void ScanService::Copy(schedule::pb::ToWorker::Copy copy, uint64_t room_bytes) {
   });
 }
 
+bool ScanService::ScansHoldMuchMemory() { return memory::StatementsHoldMuch(); }
+
 void ScanService::NoteWarmed(catalog::FileId file) {
   const std::lock_guard lock(mutex_);
   queue_.Warmed(file, Now());
@@ -268,9 +275,21 @@ void ScanService::KeepHeartbeat() {
     const std::lock_guard lock(mutex_);
     heartbeat_scheduled_ = false;
     queue_.Heartbeat(Now());
-    threads_.ReplaceStuck(queue_);
+    threads_.ReplaceStuck(queue_, Now());
     WakeThreads();
     KeepHeartbeat();
+  });
+}
+
+void ScanService::KeepWatch() {
+  if (watch_scheduled_ || !threads_.needs_watching()) return;
+  watch_scheduled_ = true;
+  loop_.After(schedule::kWatchPeriod, [this] {
+    const std::lock_guard lock(mutex_);
+    watch_scheduled_ = false;
+    threads_.ReplaceStuck(queue_, Now());
+    WakeThreads();
+    KeepWatch();
   });
 }
 
@@ -311,12 +330,16 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
     const std::vector<columns::Unit> ahead = turn ? queue_.TakePrefetches(*turn) : std::vector<columns::Unit>();
     thread.turn = turn ? &*turn : nullptr;
     if (turn) static_cast<OpenScan&>(*turn->attachment).pool().Begin(*turn);
+    thread.is_heavy = turn && turn->is_heavy();
+    const bool is_light = turn && turn->is_short() && turn->is_light();
+    if (!is_light) KeepWatch();
     lock.unlock();
     dropped.clear();
     if (!turn) continue;
     auto& scan = static_cast<OpenScan&>(*turn->attachment);
     schedule::pb::FromWorker::Batch batch;
     try {
+      CpuPacer::Work work(pacer_, [&](Duration) { return thread.is_heavy.load(); });
       scan.Charging([&] {
         exec::OpenFragment& fragment = scan.Fragment(executor_);
         // Before the joins are built, so that the two wait for the store together.
@@ -333,6 +356,8 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
           if (!outputs.empty()) batch.set_output(fragment.Merge(outputs));
         }
       });
+      // A stage would hold back the heavy stages of its own query.
+      if (is_light && !scan.is_stage()) work.NoteLight(turn_width_);
     } catch (...) {
       lock.lock();
       thread.turn = nullptr;

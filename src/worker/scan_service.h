@@ -6,6 +6,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/cpu_pacer.h"
 #include "base/thread_pool.h"
 #include "exec/executor.h"
 #include "net/event_loop.h"
@@ -42,10 +43,12 @@ class ScanService : schedule::ScanQueue::Effects {
   void Copy(schedule::pb::ToWorker::Copy copy, uint64_t room_bytes) override;
   void Shun(const std::string& address) override { peers_.Shun(address); }
   uint64_t FetchBytesPerSecond() override { return peers_.BytesPerSecond(); }
+  bool ScansHoldMuchMemory() override;
 
   void Receive(const net::LinkPtr& link, const std::string& bytes);
   void FreeUnlocked(schedule::Lane lane, std::shared_ptr<void> garbage);
   void KeepHeartbeat();
+  void KeepWatch();
   void WakeThreads();
   void Work(ScanThreads::Thread& thread, const std::stop_token& stop);
 
@@ -63,6 +66,9 @@ class ScanService : schedule::ScanQueue::Effects {
   // Closing a fragment takes DuckDB's locks, which a turn holds when it takes ours, so the threads do it unlocked.
   std::map<schedule::Lane, std::vector<std::shared_ptr<void>>> dropped_;
   bool heartbeat_scheduled_ = false;
+  bool watch_scheduled_ = false;
+  const double turn_width_;
+  CpuPacer pacer_;
   std::stop_source stopping_;
   ThreadPool adopters_;
   ThreadPool copier_{1};

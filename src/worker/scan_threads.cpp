@@ -13,8 +13,6 @@ namespace {
 
 using schedule::Lane;
 
-// Sooner than for a long turn: a stream of runaways would otherwise add up to a large share of a core.
-constexpr Duration kRunawayShortUnit = 3 * schedule::kLongUnit;
 // Between hosts, a small partition waits for its slices about three times as long as it computes.
 constexpr size_t kSparesPerThread = 3;
 
@@ -28,10 +26,7 @@ Duration CpuTime(std::jthread& thread) {
 }  // namespace
 
 ScanThreads::ScanThreads(std::mutex& queue_lock, size_t in_each_lane, Work work)
-    : queue_lock_(queue_lock),
-      in_each_lane_(in_each_lane),
-      most_((2 + schedule::kStuckTurnsPerThread) * in_each_lane),
-      work_(std::move(work)) {
+    : queue_lock_(queue_lock), in_each_lane_(in_each_lane), work_(std::move(work)) {
   const std::lock_guard lock(queue_lock_);
   for (size_t i = 0; i < in_each_lane; ++i) {
     Start(Lane::kShort);
@@ -57,17 +52,22 @@ void ScanThreads::Start(Lane lane) {
   });
 }
 
+bool ScanThreads::TryToStart(Lane lane) {
+  try {
+    Start(lane);
+    return true;
+  } catch (const std::system_error&) {
+    threads_.pop_back();  // The system has no more threads.
+    return false;
+  }
+}
+
 void ScanThreads::SetWaiting(Thread& thread, bool waits) {
   thread.waits = waits;
   const auto is_waiting = [](const Thread& other) { return other.waits && !other.replaced; };
   if (std::cmp_less_equal(std::ranges::count_if(threads_, is_waiting), spares_)) return;
   if (!waits || spares_ == kSparesPerThread * in_each_lane_) return;
-  try {
-    Start(Lane::kShort);
-    ++spares_;
-  } catch (const std::system_error&) {
-    threads_.pop_back();  // The system has no more threads, so this core idles.
-  }
+  if (TryToStart(Lane::kShort)) ++spares_;
 }
 
 bool ScanThreads::MayBeginTurn(Lane lane) const {
@@ -77,22 +77,30 @@ bool ScanThreads::MayBeginTurn(Lane lane) const {
   return lane == Lane::kLong || std::cmp_less(std::ranges::count_if(threads_, computes), in_each_lane_);
 }
 
-void ScanThreads::ReplaceStuck(schedule::ScanQueue& queue) {
+bool ScanThreads::needs_watching() const {
+  return std::ranges::any_of(threads_, [](const Thread& thread) {
+    return thread.lane == Lane::kShort && thread.turn && !thread.replaced && !thread.turn->is_light();
+  });
+}
+
+void ScanThreads::ReplaceStuck(schedule::ScanQueue& queue, Instant now) {
   std::erase_if(threads_, [](const Thread& thread) { return thread.ended; });
   for (Thread& thread : threads_) {
     if (!thread.turn) continue;
     const Duration cpu = CpuTime(thread.handle);
     const std::pair place(thread.turn->began, thread.turn->units.size());
-    if (std::exchange(thread.place, place) != place) thread.cpu_on_arrival = cpu;
-    const Duration stuck = cpu - thread.cpu_on_arrival;
-    const bool runaway = stuck >= (thread.lane == Lane::kLong ? schedule::kRunawayUnit : kRunawayShortUnit);
-    if (stuck < schedule::kLongUnit || (thread.lane == Lane::kLong && !runaway)) continue;
-    if (!thread.replaced && threads_.size() < most_ + spares_) {
-      thread.replaced = true;
-      Start(thread.lane);
-    }
-    queue.OnStuck(*thread.turn);
-    if (thread.replaced) RunBehindQueries(thread.id, runaway ? kLeastPriority : kBehindQueries);
+    if (std::exchange(thread.place, place) != place)
+      std::tie(thread.arrival, thread.cpu_on_arrival) = std::pair(now, cpu);
+    const bool is_stuck = queue.IsStuck(*thread.turn, now - thread.arrival, cpu - thread.cpu_on_arrival);
+    thread.is_heavy = thread.turn->is_heavy();
+    if (!is_stuck) continue;
+    const bool is_long = thread.lane == Lane::kLong;
+    const size_t most_stuck = is_long ? schedule::kStuckTurnsPerThread : schedule::kStuckShortTurnsPerThread;
+    if (!thread.replaced && threads_.size() < (2 + most_stuck) * in_each_lane_ + spares_)
+      thread.replaced = TryToStart(thread.lane);
+    if (!thread.replaced || thread.turn->is_short()) continue;
+    const bool is_runaway = is_long || (thread.is_heavy && now - thread.arrival >= schedule::kRunawayShortUnit);
+    RunBehindQueries(thread.id, is_runaway ? kLeastPriority : kBehindQueries);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <functional>
 #include <list>
 #include <mutex>
@@ -12,8 +13,8 @@
 namespace varve::worker {
 
 // The threads of a worker's two lanes. A turn can only end between units, so one that computes for long inside a unit
-// would keep its thread from everyone else. That thread leaves its lane instead: it finishes the turn at a lower
-// priority, and a new one takes its place. Every call and every Thread needs the queue's lock.
+// would keep its thread from everyone else. That thread leaves its lane instead: it finishes the turn, mostly at a
+// lower priority, and a new one takes its place. Every call and every Thread needs the queue's lock.
 class ScanThreads {
  public:
   struct Thread {
@@ -24,8 +25,11 @@ class ScanThreads {
     bool ended = false;
     bool waits = false;  // For other workers.
 
-    // The turn and unit that it was last seen in, and its CPU time when it was first seen there.
+    std::atomic<bool> is_heavy = false;  // Its turn. It reads this without the lock.
+
+    // The turn and unit that it was last seen in, when it was first seen there, and its CPU time then.
     std::pair<Instant, size_t> place;
+    Instant arrival;
     Duration cpu_on_arrival{};
     std::jthread handle;
   };
@@ -35,18 +39,19 @@ class ScanThreads {
   ScanThreads(std::mutex& queue_lock, size_t in_each_lane, Work work);
   ~ScanThreads();
 
-  // Call every heartbeat.
-  void ReplaceStuck(schedule::ScanQueue& queue);
+  // Call every heartbeat, and every kWatchPeriod while needs_watching().
+  void ReplaceStuck(schedule::ScanQueue& queue, Instant now);
+  bool needs_watching() const;
   // A short thread that waits for other workers lends its core to a spare, which is started when first needed.
   void SetWaiting(Thread& thread, bool waits);
   bool MayBeginTurn(schedule::Lane lane) const;
 
  private:
   void Start(schedule::Lane lane);
+  bool TryToStart(schedule::Lane lane);
 
   std::mutex& queue_lock_;
   const size_t in_each_lane_;
-  const size_t most_;
   size_t spares_ = 0;
   const Work work_;
   std::list<Thread> threads_;

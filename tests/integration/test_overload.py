@@ -108,7 +108,8 @@ def test_an_overloaded_warehouse_refuses_and_leaves_the_others_and_the_operator_
 
         with cluster.connect() as impatient:
             impatient.execute("SET statement_timeout = '200ms'")
-            assert outcome(impatient, SUM) in ("57014", "53000")
+            assert outcome(impatient, "SELECT sum(n) AS unknown_shape FROM numbers") in ("57014", "53000")
+        assert cluster.sql(SUM) == TOTAL  # It has proved light.
         canceled = cluster.sql(f"SELECT pg_cancel_backend(pid) {ACTIVE}", [ENDLESS], coordinator=1)
         assert set(canceled) == {(True,)}
         assert [future.result() for future in futures].count("57014") == len(canceled)

@@ -12,12 +12,12 @@ Error Refusal(const std::string& warehouse) {
 
 }  // namespace
 
-void Admission::Ticket::Approach() {
+void Admission::Ticket::Approach(bool is_light) {
   if (planning_id_ != 0 || admitted_) return;
   {
     const std::lock_guard lock(admission_.mutex_);
     admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant now) {
-      if (queue.Approach(++admission_.last_id_, user_, now)) planning_id_ = admission_.last_id_;
+      if (queue.Approach(++admission_.last_id_, user_, now, is_light)) planning_id_ = admission_.last_id_;
     });
   }
   if (planning_id_ == 0) throw Refusal(warehouse_);
@@ -27,8 +27,12 @@ void Admission::Ticket::Enter(schedule::ScanSize size, const Cancellation& cance
   std::unique_lock lock(admission_.mutex_);
   size_.rows += size.rows;
   size_.units += size.units;
+  size_.is_light = size.is_light;
   away_ = false;
-  admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant) { is_long_ = queue.IsLong(size_); });
+  admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant) {
+    is_long_ = queue.IsLong(size_);
+    threads_ = std::clamp<uint64_t>(size_.units, 1, queue.threads());
+  });
   if (admitted_) {
     return admission_.Change(warehouse_,
                              [&](schedule::AdmissionQueue& queue, Instant now) { queue.Continue(id_, size_, now); });

@@ -39,7 +39,7 @@ class Admission {
     ~Ticket() { SetAway(true); }
 
     // Call before planning a statement that may scan. Throws 53000 if the queue is full.
-    void Approach();
+    void Approach(bool is_light);
     // Call before each scan. The first call waits for its turn, or throws 53000.
     void Enter(schedule::ScanSize size, const Cancellation& cancel);
     // A statement that waits for its client, or has ended, has no place. It comes back without queueing.
@@ -48,6 +48,8 @@ class Admission {
 
     // Judged by its scans so far.
     bool is_long() const { return is_long_; }
+    // How many of the warehouse's threads it could keep busy; at least 1.
+    uint64_t threads() const { return threads_; }
     // Whether it has entered that warehouse's queue.
     bool IsAt(const std::string& warehouse) const;
     bool waiting() const;
@@ -60,6 +62,7 @@ class Admission {
     const std::string warehouse_;
     const schedule::AdmissionQueue::User user_;
     bool is_long_ = false;
+    std::atomic<uint64_t> threads_ = 1;
     // These change only under the admission's lock.
     schedule::AdmissionQueue::Id id_ = 0;
     std::atomic<schedule::AdmissionQueue::Id> planning_id_ = 0;

@@ -298,6 +298,7 @@ void Dispatcher::Deliver(schedule::ScanId scan, schedule::WorkerId worker, sched
                          const sql::ScanCounters& counters) {
   Inbox& inbox = *inboxes_.at(scan);
   inbox.Count(scan, counters);
+  if (inbox.watcher.on_batch) inbox.watcher.on_batch(Duration(batch.cpu_us()));
   {
     const std::lock_guard lock(inbox.mutex);
     inbox.counters = counters;

@@ -18,10 +18,11 @@ namespace varve::coordinator {
 // Runs a Scheduler on real links, and hands its batches to the queries' threads. Destroy it after `loop` has stopped.
 class Dispatcher : schedule::StageEffects {
  public:
-  // Called from any thread; either may be empty.
+  // Called from any thread; each may be empty.
   struct Watcher {
     std::function<void(schedule::ScanId, const sql::ScanCounters&)> on_counters;  // A scan's totals so far.
     std::function<void(uint64_t bytes)> on_output_taken;  // It no longer waits in memory for its reader.
+    std::function<void(Duration cpu)> on_batch;
   };
 
   Dispatcher(net::EventLoop& loop, std::string secret);

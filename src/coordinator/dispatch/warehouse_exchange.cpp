@@ -95,6 +95,7 @@ class DispatchingExchange : public sql::Exchange {
     if (!fragment.files.empty()) run_->Admit(SizeOf(fragment));
     schedule::ScanRequest request{std::move(fragment), warehouse_, stealing_};
     request.is_long = run_->ticket().is_long();
+    request.is_light = run_->IsLight();
     request.buffer_bytes = services_.queries.ScanBufferBytes();
     if (!is_stage) return request;
     if (query_ == 0) {
@@ -108,7 +109,8 @@ class DispatchingExchange : public sql::Exchange {
   }
 
   Dispatcher::Watcher Watcher() const {
-    return {std::bind_front(&QueryRun::SetCounters, run_), std::bind_front(&QueryRun::NoteOutputRead, run_)};
+    return {std::bind_front(&QueryRun::SetCounters, run_), std::bind_front(&QueryRun::NoteOutputRead, run_),
+            std::bind_front(&QueryRun::NoteWorkersCpu, run_)};
   }
 
   const Services& services_;

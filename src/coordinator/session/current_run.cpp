@@ -56,7 +56,7 @@ void WorkFor(const std::shared_ptr<QueryRun>& run, CurrentRun& current, TimeBudg
   const absl::Cleanup end_work = [&] { run->EndWork(); };
   try {
     run->cancel()->ThrowIfCanceled();
-    work();
+    run->Paced(work);
   } catch (...) {
     const Error error = CurrentError();
     run->End(error.code());

@@ -439,11 +439,11 @@ sql::StatementContext Session::Context(const std::shared_ptr<QueryRun>& run) {
 std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const Call& call) {
   const bool is_plain = std::holds_alternative<sql::Query>(call.statement.body);
   // With reuse, a kept result is worth the snapshot that finding it takes.
-  if (is_plain && query.may_scan && settings().Show("result_reuse") == "off") call.run->ticket().Approach();
+  if (is_plain && query.may_scan && settings().Show("result_reuse") == "off") call.run->Approach();
   sql::StatementContext context = Context(call.run);
   const auto start = [&](sql::StatementContext own) {
     if (!is_plain) return services_.engine.Execute(query, call.parameters, std::move(own));
-    if (query.may_scan) own.before_planning = [&call] { call.run->ticket().Approach(); };
+    if (query.may_scan) own.before_planning = [&call] { call.run->Approach(); };
     return services_.engine.Answer(query, call.parameters, std::move(own));
   };
   if (!transaction_) return start(std::move(context));

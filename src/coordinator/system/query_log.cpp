@@ -1,5 +1,7 @@
 #include "coordinator/system/query_log.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace varve::coordinator {
 namespace {
 
@@ -25,12 +27,33 @@ QueryRun::QueryRun(QueryLog& log, pb::QueryRecord record)
 }
 
 void QueryRun::Admit(schedule::ScanSize size) {
+  size.is_light = IsLight();
   {
     const std::scoped_lock lock(mutex_, log_.costs_mutex_);
     rows_admitted_ += size.rows;
     size.rows = log_.costs_.Weigh(record_.sql(), size.rows);
   }
   ticket_.Enter(size, *cancel_);
+}
+
+bool QueryRun::IsLight() {
+  const std::lock_guard lock(mutex_);
+  if (!is_light_) {
+    const std::lock_guard costs_lock(log_.costs_mutex_);
+    is_light_ = log_.costs_.IsLight(record_.sql());
+  }
+  return *is_light_;
+}
+
+void QueryRun::Paced(const std::function<void()>& work) {
+  const Duration before(own_cpu_us_);
+  CpuPacer::Work paced(log_.pacer_, [&](Duration cpu) {
+    return before + cpu >= schedule::kLongUnit && (before + cpu >= schedule::kLongService || !IsLight());
+  });
+  const absl::Cleanup count = [&] { own_cpu_us_ += paced.cpu().count(); };
+  work();
+  // Workers may share this host, so a statement counts as if it had all of it.
+  if (Now() - started_ < schedule::kOverdueAfter && workers_cpu_us_ > 0 && IsLight()) paced.NoteLight(1);
 }
 
 void QueryRun::SetVersion(catalog::Version version) {
@@ -99,11 +122,15 @@ void QueryRun::End(std::string_view code) {
   record_.set_elapsed_us((Now() - started_).count());
   record_.set_sqlstate(code);
   record_.set_state(code.empty() ? "finished" : code == sqlstate::kCanceled ? "canceled" : "failed");
-  if (!code.empty()) return;
+  const bool ran_away = code == sqlstate::kCanceled || code == sqlstate::kOutOfMemory;
+  const Duration own_cpu(own_cpu_us_);
+  if (!ran_away && (!code.empty() || (rows_admitted_ == 0 && own_cpu < schedule::kLongUnit))) return;
+  const Duration cpu = std::max(own_cpu, Duration(workers_cpu_us_ / static_cast<int64_t>(ticket_.threads())));
   Duration work{};
   for (const auto& [scan, counters] : scans_) work += Duration(counters.worker_us);
   const std::lock_guard costs_lock(log_.costs_mutex_);
-  log_.costs_.Note(record_.sql(), rows_admitted_, work);
+  log_.costs_.NoteIfLight(record_.sql(), !ran_away && cpu <= schedule::kLightCpu);
+  if (!ran_away) log_.costs_.Note(record_.sql(), rows_admitted_, work);
 }
 
 bool QueryRun::ended() const {

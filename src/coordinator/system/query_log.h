@@ -9,13 +9,14 @@
 #include <string>
 
 #include "base/cancel.h"
+#include "base/cpu_pacer.h"
 #include "base/crypto.h"
 #include "base/time.h"
 #include "catalog/ids.h"
 #include "coordinator/dispatch/admission.h"
 #include "coordinator/system/activity.pb.h"
 #include "coordinator/system/statement_metrics.h"
-#include "schedule/row_costs.h"
+#include "schedule/shape_costs.h"
 #include "sql/exchange.h"
 
 namespace varve::coordinator {
@@ -55,12 +56,18 @@ class QueryRun {
   const std::shared_ptr<Cancellation>& cancel() const { return cancel_; }
   Admission::Ticket& ticket() { return ticket_; }
 
+  void Approach() { ticket_.Approach(IsLight()); }
   // Waits for its turn to scan so much, or throws 53000.
   void Admit(schedule::ScanSize size);
   void SetVersion(catalog::Version version);
   void SetCounters(uint64_t scan, const sql::ScanCounters& counters);
   void CountReused(const sql::ScanCounters& counters);
   void NoteOutputRead(uint64_t bytes);
+  void NoteWorkersCpu(Duration cpu) { workers_cpu_us_ += cpu.count(); }
+  // Whether its shape was light when this was first asked.
+  bool IsLight();
+  // Runs `work` on this thread, which gives way to light statements once this one has proved heavy.
+  void Paced(const std::function<void()>& work);
   // Between these two a thread works for it. Otherwise it waits for its client.
   void BeginWork(std::optional<Instant> deadline);
   void EndWork();
@@ -82,11 +89,14 @@ class QueryRun {
   const Instant started_ = Now();
   const std::shared_ptr<Cancellation> cancel_ = std::make_shared<Cancellation>();
   Admission::Ticket ticket_;
+  std::atomic<int64_t> workers_cpu_us_ = 0;
+  std::atomic<int64_t> own_cpu_us_ = 0;
 
   mutable std::mutex mutex_;
   pb::QueryRecord record_;
   std::map<uint64_t, sql::ScanCounters> scans_;
   uint64_t rows_admitted_ = 0;
+  std::optional<bool> is_light_;
   uint64_t output_bytes_read_ = 0;
   std::optional<Instant> deadline_;
   std::optional<Instant> reserve_deadline_;
@@ -110,9 +120,11 @@ class QueryLog {
   struct Limits {
     size_t threads_before_reserve = 0;
     uint64_t unread_bytes = 0;  // For all statements that wait for their clients.
+    size_t cores = 1;
   };
 
-  QueryLog(Admission& admission, Limits limits) : admission_(admission), limits_(limits) {}
+  QueryLog(Admission& admission, Limits limits)
+      : admission_(admission), limits_(limits), pacer_(static_cast<double>(limits.cores)) {}
 
   std::shared_ptr<QueryRun> Begin(const std::string& user, int32_t pid, const std::string& warehouse,
                                   std::string_view sql, uint64_t user_id = 0);
@@ -134,13 +146,14 @@ class QueryLog {
 
   Admission& admission_;
   const Limits limits_;
+  CpuPacer pacer_;
   std::atomic<size_t> working_ = 0;
   std::atomic<uint64_t> unread_bytes_ = 0;
   const uint32_t process_tag_ = RandomId();
   std::atomic<uint64_t> last_number_ = 0;
   StatementMetrics metrics_;
   std::mutex costs_mutex_;
-  schedule::RowCosts costs_;
+  schedule::ShapeCosts costs_;
   mutable std::mutex mutex_;
   std::vector<std::shared_ptr<QueryRun>> running_;
   std::deque<std::shared_ptr<QueryRun>> ended_;

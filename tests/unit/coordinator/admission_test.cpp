@@ -152,6 +152,25 @@ TEST_F(AdmissionQueueTest, StatementsThatOnlySeemedShortMakeRoomUpToALimit) {
   EXPECT_EQ(refused.size(), 12U);
 }
 
+TEST_F(AdmissionQueueTest, RunawaysTakeNoPlaceFromLightShapesAndFewFromOtherUsers) {
+  const auto starts = [&](schedule::AdmissionQueue::User user, bool is_light) {
+    if (!queue.Approach(++last_id, user, now, is_light)) return false;
+    queue.Arrive(last_id, {kTile.rows, kTile.units, is_light}, now, user);
+    Pass(0s);
+    return running.back() == last_id;
+  };
+  Arrive(kTile, 100);
+  for (int second = 0; second < 5; ++second) Pass(1s);
+  ASSERT_EQ(running.size(), 48U);
+  EXPECT_FALSE(starts(0, false));
+  for (int user = 1; user <= 16; ++user) EXPECT_TRUE(starts(user, false));
+  Pass(1s);
+  EXPECT_FALSE(starts(17, false));
+  for (int tile = 0; tile < 16; ++tile) EXPECT_TRUE(starts(0, true));
+  Pass(1s);
+  EXPECT_FALSE(starts(0, true));  // Light statements that are slow mean overload.
+}
+
 TEST_F(AdmissionQueueTest, AStatementBackFromItsClientTakesNobodysPlace) {
   Arrive(kTile, 17);
   FinishOldest();
@@ -200,6 +219,23 @@ TEST_F(QueryLogTest, EndsTheLargestUnreadResultAndNoneThatIsBeingRead) {
   log.Sweep();
   EXPECT_EQ(CancelCode(*large), sqlstate::kOutOfMemory);
   for (const auto& run : {small, being_read, another}) EXPECT_FALSE(run->cancel()->canceled());
+}
+
+TEST_F(QueryLogTest, AShapeIsLightWhileItsLastRunWas) {
+  const auto was_light = [&](std::string_view sql, Duration cpu, std::string_view code = {}) {
+    const auto run = log.Begin("ada", 1, "main", sql);
+    run->Admit(kTiny);
+    run->NoteWorkersCpu(cpu);
+    run->End(code);
+    return run->IsLight();
+  };
+  EXPECT_FALSE(was_light("FROM t WHERE a IN (1)", 5ms));
+  EXPECT_TRUE(was_light("FROM t WHERE a IN (2, 3)", 5ms, sqlstate::kOverloaded));
+  EXPECT_FALSE(was_light("FROM t WHERE b IN (1)", 5ms));
+  EXPECT_TRUE(was_light("FROM t WHERE a IN (4)", 5s));
+  EXPECT_FALSE(was_light("FROM t WHERE a IN (5)", 5ms));
+  EXPECT_TRUE(was_light("FROM t WHERE a IN (6)", 0ms, sqlstate::kCanceled));
+  EXPECT_FALSE(was_light("FROM t WHERE a IN (7)", 5ms));
 }
 
 TEST_F(QueryLogTest, TheReserveOfThreadsIsForShortWork) {

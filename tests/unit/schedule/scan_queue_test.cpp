@@ -29,12 +29,16 @@ class ScanQueueTest : public ::testing::Test, public ScanQueue::Effects {
     return std::make_shared<NoAttachment>();
   }
 
+  bool ScansHoldMuchMemory() override { return memory_is_held; }
+
   // The scan's file has the scan's number as its ID.
-  void Assign(uint64_t scan, uint32_t units, bool is_long = false) {
+  void Assign(uint64_t scan, uint32_t units, bool is_long = false, bool is_light = false, bool needs_room = false) {
     pb::ToWorker message;
     message.set_scan(scan);
     message.mutable_assign()->set_plan("");
     message.mutable_assign()->set_is_long(is_long);
+    message.mutable_assign()->set_is_light(is_light);
+    message.mutable_assign()->set_needs_room(needs_room);
     message.mutable_assign()->set_window_bytes(100);
     pb::FileWork& work = *message.mutable_assign()->add_work();
     work.mutable_file()->set_id(scan);
@@ -66,6 +70,7 @@ class ScanQueueTest : public ::testing::Test, public ScanQueue::Effects {
   std::vector<pb::FromWorker> sent;
   pb::FromWorker::Status status;
   int messages = 0;
+  bool memory_is_held = false;
 };
 
 TEST_F(ScanQueueTest, ABatchEndsAfterOneSlice) {
@@ -115,6 +120,43 @@ TEST_F(ScanQueueTest, LongScansKeepOffTheThreadsForShortOnes) {
   const Instant began = now;
   while (queue.has_runnable(Lane::kShort)) RunTurn();
   EXPECT_EQ(now - began, 1s);
+}
+
+TEST_F(ScanQueueTest, AnUnknownShapeThatComputesForLongLeavesWithTheTurnsThatWaitForIt) {
+  Assign(1, 10);
+  auto building = queue.BeginTurn(Lane::kShort, now).value();
+  auto waiting = queue.BeginTurn(Lane::kShort, now).value();
+  EXPECT_FALSE(queue.IsStuck(waiting, 3s, 1ms));
+  EXPECT_TRUE(queue.IsStuck(building, 3s, kLongUnit));
+  EXPECT_TRUE(queue.IsStuck(waiting, 3s, 1ms));
+  EXPECT_TRUE(building.is_heavy());
+  EXPECT_TRUE(queue.idle(Lane::kShort));
+}
+
+TEST_F(ScanQueueTest, ALightShapeKeepsItsPriorityOnAColdWorkerButNotForEver) {
+  Assign(1, 1000, false, true);
+  for (const Instant end = now + 3s; now < end;) RunTurn();  // It waits for the store.
+  auto building = queue.BeginTurn(Lane::kShort, now).value();
+  EXPECT_FALSE(queue.IsStuck(building, 3s, kLongUnit));
+  EXPECT_TRUE(queue.IsStuck(building, 3s, kLongService / 2));
+  EXPECT_EQ(building.lane, Lane::kShort);
+  EXPECT_TRUE(queue.IsStuck(building, 3s, kLongService));
+  EXPECT_EQ(building.lane, Lane::kLong);
+  EXPECT_TRUE(building.is_heavy());
+}
+
+TEST_F(ScanQueueTest, ScansThatRanOutOfMemoryStartOneAtATimeWhenThereIsRoomOrTheyHaveWaitedLong) {
+  const auto starts_after = [&](Duration time) {
+    queue.Heartbeat(now += time);
+    auto turn = queue.BeginTurn(Lane::kLong, now);
+    return turn && queue.NextUnit(*turn, now);
+  };
+  for (const uint64_t scan : {1, 2}) Assign(scan, 1, false, false, true);
+  EXPECT_TRUE(starts_after(kHeartbeatPeriod));
+  EXPECT_FALSE(queue.has_runnable(Lane::kLong) || queue.has_runnable(Lane::kShort));
+  memory_is_held = true;
+  EXPECT_FALSE(starts_after(kPatienceForRoom / 2));
+  EXPECT_TRUE(starts_after(kPatienceForRoom / 2));
 }
 
 TEST_F(ScanQueueTest, AScanThatStaysPausedIsToldToFreeItsTables) {

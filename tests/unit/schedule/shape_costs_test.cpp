@@ -1,4 +1,4 @@
-#include "schedule/row_costs.h"
+#include "schedule/shape_costs.h"
 
 #include <gtest/gtest.h>
 
@@ -8,16 +8,16 @@ namespace {
 constexpr uint64_t kRows = 800'000'000;
 constexpr const char* kTile = "SELECT sum(x) FROM t WHERE store = 12 AND kind = 'it''s'";
 
-TEST(RowCostsTest, ACheapShapeCountsLessWhateverItsConstants) {
-  RowCosts costs;
+TEST(ShapeCostsTest, ACheapShapeCountsLessWhateverItsConstants) {
+  ShapeCosts costs;
   EXPECT_EQ(costs.Weigh(kTile, kRows), kRows);
   costs.Note(kTile, kRows, 2500ms);
   EXPECT_EQ(costs.Weigh("SELECT sum(x) FROM t WHERE store = 345 AND kind = 'other'", kRows), kRows / 8);
   EXPECT_EQ(costs.Weigh("SELECT median(x) FROM t WHERE store = 12 AND kind = 'other'", kRows), kRows);
 }
 
-TEST(RowCostsTest, OneSlowRunChangesLittleAndManyUndoTheDiscount) {
-  RowCosts costs;
+TEST(ShapeCostsTest, OneSlowRunChangesLittleAndManyUndoTheDiscount) {
+  ShapeCosts costs;
   costs.Note(kTile, kRows, 1ms);
   EXPECT_EQ(costs.Weigh(kTile, kRows), kRows / 16);
   costs.Note(kTile, kRows, 1h);

@@ -1,0 +1,59 @@
+#include "base/heavy_share.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace varve {
+namespace {
+
+// Waking takes some time on an idle host too, and threads at a lower priority get their tenth.
+constexpr Duration kHarmlessWait = 1ms;
+constexpr int kRunOverHarmlessWait = 4;
+// The share falls within a few dashboards, and is back a third of a second after the last one waited.
+constexpr double kFall = 4;
+constexpr Duration kDoubling = 64ms;
+// Light work that uses less than this leaves heavy work a part of the rest, so that no mix of the two idles the cores.
+constexpr double kFullLightLoad = 0.5;
+constexpr Duration kLoadMemory = 500ms;
+constexpr Duration kHeavyWorkMemory = 100ms;
+
+double Ratio(Duration part, Duration whole) { return std::chrono::duration<double>(part) / whole; }
+
+}  // namespace
+
+void HeavyShare::Advance(Instant now) {
+  const Duration passed = std::max(now - advanced_, 0us);
+  advanced_ += passed;
+  light_load_ *= std::exp(-Ratio(passed, kLoadMemory));
+  const double least = std::max(kLeastShare, 1 - light_load_ / kFullLightLoad);
+  share_ = std::clamp(share_ * std::exp2(Ratio(passed, kDoubling)), least, 1.0);
+  const auto earned = share_ < 1 ? std::chrono::duration_cast<Duration>(passed * share_ * cores_) : used_;
+  allowed_ = std::min(allowed_ + earned, used_);
+}
+
+void HeavyShare::NoteLightWork(Duration time, Instant now) {
+  Advance(now);
+  light_load_ += Ratio(time, kLoadMemory);
+}
+
+void HeavyShare::NoteWait(Duration ran, Duration waited, Instant now) {
+  Advance(now);
+  if (has_heavy_work(now) && waited > kHarmlessWait + ran / kRunOverHarmlessWait)
+    share_ = std::max(share_ / kFall, kLeastShare);
+}
+
+Duration HeavyShare::NoteHeavyWork(Duration cpu, Instant now) {
+  Advance(now);
+  last_heavy_work_ = now;
+  return used_ += cpu;
+}
+
+bool HeavyShare::MayGoOn(Duration ticket, Instant now) {
+  Advance(now);
+  last_heavy_work_ = now;
+  return ticket <= allowed_;
+}
+
+bool HeavyShare::has_heavy_work(Instant now) const { return now - last_heavy_work_ < kHeavyWorkMemory; }
+
+}  // namespace varve
