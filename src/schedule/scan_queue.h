@@ -89,7 +89,7 @@ class ScanQueue {
   void OpenLink(LinkId link, Instant now);
   void CloseLink(LinkId link);
   void Receive(LinkId link, pb::ToWorker message, Instant now);
-  // Call every kHeartbeatPeriod while needs_heartbeat().
+  // Call every kHeartbeatPeriod while needs_heartbeat(). A scan may become runnable.
   void Heartbeat(Instant now);
   // Gives back all unstarted units, now and whenever more arrive.
   void Drain(Instant now);

@@ -30,7 +30,10 @@ class ScanWorker : schedule::ScanQueue::Effects {
     queue_.emplace(static_cast<Effects&>(*this), kPartitionBytes);
     free_threads_ = threads_;
     busy_until = world_.now();
-    process.Every(schedule::kHeartbeatPeriod, [this] { queue_->Heartbeat(world_.now()); });
+    process.Every(schedule::kHeartbeatPeriod, [this] {
+      queue_->Heartbeat(world_.now());
+      Wake();
+    });
   }
 
   void Crash(Duration noticed_within) {

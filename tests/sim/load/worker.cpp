@@ -75,7 +75,10 @@ Worker::Worker(Site& site, size_t index)
       disk_(Megabytes(site.setting.disk_mb)),
       queue_(*this, 0, site.setting.cores, memory_.capacity_bytes() / schedule::kCopyMemoryDivisor) {
   host.slowness = InSeconds(world_.random.Between(1s, Seconds(site.setting.slowest)));
-  host.process.Every(schedule::kHeartbeatPeriod, [this] { queue_.Heartbeat(world_.now()); });
+  host.process.Every(schedule::kHeartbeatPeriod, [this] {
+    queue_.Heartbeat(world_.now());
+    Wake();
+  });
 }
 
 void Worker::Preload(catalog::FileId file) {
