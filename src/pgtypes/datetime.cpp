@@ -2,6 +2,7 @@
 
 #include <array>
 #include <limits>
+#include "pgtypes/digits.h"
 
 namespace varve::pgtypes {
 namespace {
@@ -15,16 +16,15 @@ constexpr int64_t kEpochMicros = kEpochDays * Interval::MICROS_PER_DAY;
 constexpr std::string_view kTrailingEra = " BC";
 constexpr std::string_view kInnerEra = " (BC)";
 
-void AppendPadded(std::string& out, uint64_t number, size_t width) {
-  const fmt::format_int digits(number);
-  if (digits.size() < width) out.append(width - digits.size(), '0');
-  out.append(digits.data(), digits.size());
+char* WriteAtLeast(char* to, uint64_t number, int width, uint64_t limit) {
+  return number < limit ? WritePadded(to, number, width) : WriteUnsigned(to, number);
 }
 
-void AppendPart(std::string& out, char separator, uint64_t two_digits) {
-  const std::array text = {separator, static_cast<char>('0' + two_digits / 10),
-                           static_cast<char>('0' + two_digits % 10)};
-  out.append(text.data(), text.size());
+char* WritePart(char* to, char separator, uint64_t two_digits) {
+  *to++ = separator;
+  *to++ = static_cast<char>('0' + two_digits / 10);
+  *to++ = static_cast<char>('0' + two_digits % 10);
+  return to;
 }
 
 // Returns the era, which follows the time of day.
@@ -33,21 +33,23 @@ std::string_view AppendDay(std::string& out, duckdb::date_t date) {
   int32_t month = 0;
   int32_t day = 0;
   duckdb::Date::Convert(date, year, month, day);
-  AppendPadded(out, year > 0 ? year : 1 - year, 4);
-  AppendPart(out, '-', month);
-  AppendPart(out, '-', day);
+  std::array<char, kRoomForNumber> text;
+  char* end = WriteAtLeast(text.data(), year > 0 ? year : 1 - year, 4, 10'000);
+  end = WritePart(WritePart(end, '-', month), '-', day);
+  out.append(text.data(), end - text.data());
   return year > 0 ? "" : kTrailingEra;
 }
 
 void AppendClock(std::string& out, uint64_t micros) {
   const uint64_t seconds = micros / Interval::MICROS_PER_SEC;
-  AppendPadded(out, seconds / 3600, 2);
-  AppendPart(out, ':', seconds / 60 % 60);
-  AppendPart(out, ':', seconds % 60);
+  std::array<char, 2 * kRoomForNumber> text;
+  char* end = WriteAtLeast(text.data(), seconds / 3600, 2, 100);
+  end = WritePart(WritePart(end, ':', seconds / 60 % 60), ':', seconds % 60);
   if (const uint64_t fraction = micros % Interval::MICROS_PER_SEC) {
-    AppendPadded(out += '.', fraction, 6);
-    while (out.back() == '0') out.pop_back();
+    *end = '.';
+    for (end = WritePadded(end + 1, fraction, 6); end[-1] == '0';) --end;
   }
+  out.append(text.data(), end - text.data());
 }
 
 void AppendOffset(std::string& out, int64_t micros_east) {

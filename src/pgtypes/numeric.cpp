@@ -53,19 +53,6 @@ void AppendBinaryNumeric(std::string& out, std::string_view decimal) {
   AppendDigits(out, negative, scale, point / kGroup, digit);
 }
 
-void AppendDecimal(std::string& out, SmallDecimal decimal) {
-  std::array<char, 24> text;
-  char* const end = text.data() + text.size();
-  char* first = end;
-  uint64_t rest = std::abs(decimal.unscaled);
-  for (int place = 0; rest > 0 || place <= decimal.scale; ++place, rest /= 10) {
-    if (place == decimal.scale && place > 0) *--first = '.';
-    *--first = static_cast<char>('0' + rest % 10);
-  }
-  if (decimal.unscaled < 0) *--first = '-';
-  out.append(first, end - first);
-}
-
 void AppendBinaryDecimal(std::string& out, SmallDecimal decimal) {
   constexpr std::array<uint16_t, kGroup> kPowers = {1, 10, 100, 1000};
   std::array<uint16_t, 6> digits;  // From the lowest weight up.

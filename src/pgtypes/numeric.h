@@ -15,7 +15,6 @@ struct SmallDecimal {
   int64_t unscaled = 0;
   int scale = 0;
 };
-void AppendDecimal(std::string& out, SmallDecimal decimal);
 void AppendBinaryDecimal(std::string& out, SmallDecimal decimal);
 
 // May also return NaN, Infinity or -Infinity.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <absl/cleanup/cleanup.h>
 #include "base/thread_pool.h"
 #include "pgtypes/row_encoder.h"
 
@@ -11,9 +12,12 @@ namespace {
 // A shorter result is not worth waking threads for.
 constexpr size_t kLongResultBytes = 256 << 10;
 constexpr size_t kBytesAhead = 8 << 20;
-constexpr size_t kMostChunksAhead = 32;
+constexpr size_t kMostChunksAhead = 64;
+// Waking a thread costs as much as encoding some tens of kilobytes.
+constexpr size_t kTaskBytes = 256 << 10;
+constexpr size_t kMostChunksInTask = 4;
 // Reading more between two pieces would hold back rows that are ready.
-constexpr size_t kChunksAtOnce = 3;
+constexpr size_t kTasksAtOnce = 2;
 // No result reaches such a limit.
 constexpr size_t kNoLimit = size_t{1} << 62;
 
@@ -53,29 +57,37 @@ size_t ResultEncoder::Encode(size_t limit, std::span<const Format> formats, std:
 }
 
 size_t ResultEncoder::EncodeSome(Piece& piece, size_t limit, std::span<const Format> formats, std::string& out) const {
-  std::string data_rows;
-  const size_t rows = EncodeRows(context_, *piece.chunk, piece.rows_done, limit, formats, rewriter_ ? data_rows : out);
-  if (rewriter_) rewriter_(data_rows, out);
+  const size_t rows = EncodeRows(context_, *piece.chunk, piece.rows_done, limit, formats, rewriter_, out);
   piece.rows_done += rows;
   return rows;
 }
 
 void ResultEncoder::ReadAhead(std::span<const Format> formats) {
-  const size_t wanted = std::min(kMostChunksAhead, kBytesAhead / std::max<size_t>(chunk_bytes_, 1));
-  for (size_t read = 0; read < kChunksAtOnce && ahead_.size() < wanted; ++read) {
-    Piece piece{source_()};
-    if (!piece.chunk) return;
-    std::packaged_task<Piece()> task([this, piece = std::move(piece), expected = chunk_bytes_,
-                                      formats = std::vector(formats.begin(), formats.end())] mutable {
-      piece.bytes.reserve(expected + expected / 4);
-      while (piece.rows_done < piece.chunk->size() && piece.bytes.size() < expected + kEncodeBytes) {
-        EncodeSome(piece, kNoLimit, formats, piece.bytes);
-      }
-      return std::move(piece);
-    });
-    std::future<Piece> encoded = task.get_future();
-    Encoders().Submit(std::move(task));
-    ahead_.push_back(std::move(encoded));
+  const size_t chunk_bytes = std::max<size_t>(chunk_bytes_, 1);
+  const size_t wanted = std::min(kMostChunksAhead, kBytesAhead / chunk_bytes);
+  const size_t in_task = std::clamp<size_t>(kTaskBytes / chunk_bytes, 1, kMostChunksInTask);
+  for (size_t tasks = 0; tasks < kTasksAtOnce && ahead_.size() + in_task <= wanted; ++tasks) {
+    std::vector<std::packaged_task<Piece()>> parts;
+    // The last rows go too, and so do those before an error, since their futures are awaited.
+    const absl::Cleanup submit = [&] {
+      if (parts.empty()) return;
+      Encoders().Submit([parts = std::move(parts)] mutable {
+        for (auto& part : parts) part();
+      });
+    };
+    while (parts.size() < in_task) {
+      Piece piece{source_()};
+      if (!piece.chunk) return;
+      parts.emplace_back([this, piece = std::move(piece), expected = chunk_bytes_,
+                          formats = std::vector(formats.begin(), formats.end())] mutable {
+        piece.bytes.reserve(expected + expected / 4);
+        while (piece.rows_done < piece.chunk->size() && piece.bytes.size() < expected + kEncodeBytes) {
+          EncodeSome(piece, kNoLimit, formats, piece.bytes);
+        }
+        return std::move(piece);
+      });
+      ahead_.push_back(parts.back().get_future());
+    }
   }
 }
 

@@ -10,7 +10,9 @@
 
 #include "pgtypes/array_text.h"
 #include "pgtypes/bytes.h"
+#include "pgtypes/cells.h"
 #include "pgtypes/datetime.h"
+#include "pgtypes/digits.h"
 #include "pgtypes/numeric.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
@@ -35,6 +37,7 @@ void AppendChars(std::string& out, auto... number_and_format) {
 
 void AppendString(std::string& out, string_t text) { out += View(text); }
 void AppendBool(std::string& out, bool value) { out += value ? 't' : 'f'; }
+
 void AppendInteger(std::string& out, int64_t value) { AppendChars(out, value); }
 
 template <typename T>
@@ -78,6 +81,7 @@ void AppendBinaryUuid(std::string& out, duckdb::hugeint_t uuid) {
 struct Codec {
   LogicalType type;
   void (*append)(std::string& out, const void* cells, idx_t row) = nullptr;
+  bool is_verbatim = false;  // A cell is its string.
 };
 
 template <typename T, auto kAppend>
@@ -87,6 +91,8 @@ Codec MakeCodec(const LogicalType& type) {
             kAppend(out, duckdb::Load<T>(static_cast<duckdb::const_data_ptr_t>(cells) + row * sizeof(T)));
           }};
 }
+
+Codec VerbatimCodec(const LogicalType& type) { return {type, MakeCodec<string_t, AppendString>(type).append, true}; }
 
 bool InUtc(duckdb::ClientContext& context) {
   duckdb::Value zone;
@@ -145,9 +151,9 @@ Codec TextCodec(TypeOid type) {
     case oid::kInterval:
       return MakeCodec<duckdb::interval_t, AppendInterval>(LogicalType::INTERVAL);
     case oid::kJson:
-      return MakeCodec<string_t, AppendString>(LogicalType::JSON());
+      return VerbatimCodec(LogicalType::JSON());
     default:
-      return MakeCodec<string_t, AppendString>(LogicalType::VARCHAR);
+      return VerbatimCodec(LogicalType::VARCHAR);
   }
 }
 
@@ -180,7 +186,7 @@ Codec BinaryCodec(TypeOid type) {
     case oid::kInterval:
       return MakeCodec<duckdb::interval_t, AppendBinaryInterval>(stored);
     default:
-      return MakeCodec<string_t, AppendString>(stored);
+      return VerbatimCodec(stored);
   }
 }
 
@@ -194,14 +200,20 @@ class ColumnEncoder {
   ColumnEncoder(duckdb::ClientContext& context, const Vector& column, idx_t begin, idx_t count, Format format)
       : cells_(column, begin, begin + count), format_(format) {
     if (IsSmallDecimal(column.GetType())) {
-      TakeDecimals(context, count);
+      TakeDecimals(count);
       return;
     }
     const TypeOid type = OidOf(column.GetType());
+    if (format == Format::kText && (type == oid::kInt2 || type == oid::kInt4 || type == oid::kInt8)) {
+      CastTo(context, TextCodec(type).type, count);
+      scale_ = 0;
+      return;
+    }
     element_type_ = ElementOid(type);
     const TypeOid scalar = element_type_.value_or(type);
     codec_ = format == Format::kText ? TextCodec(scalar) : BinaryCodec(scalar);
     CastTo(context, element_type_ ? LogicalType::LIST(codec_.type) : codec_.type, count);
+
     Vector& scalars = element_type_ ? duckdb::ListVector::GetEntry(cells_) : cells_;
     const idx_t scalar_count = element_type_ ? duckdb::ListVector::GetListSize(cells_) : count;
     scalars.Flatten(scalar_count);
@@ -213,11 +225,21 @@ class ColumnEncoder {
     }
   }
 
-  void AppendCell(std::string& out, idx_t row) const {
-    if (!element_type_) return AppendScalar(out, row);
-    if (duckdb::FlatVector::IsNull(cells_, row)) return AppendInt(out, kNullLength);
-    const auto list = duckdb::FlatVector::GetData<duckdb::list_entry_t>(cells_)[row];
-    AppendSized(out, [&] { format_ == Format::kText ? AppendTextArray(out, list) : AppendBinaryArray(out, list); });
+  // Its first `count` rows, or as many as take about kEncodeBytes.
+  void Write(idx_t count, Cells& out) {
+    out.Reset(count);
+    if (scale_) {
+      WithNumbers([&](const auto* unscaled) { WriteNumbers(unscaled, count, out); });
+    } else if (!element_type_ && codec_.is_verbatim) {
+      WriteTexts(count, out);
+    } else {
+      const duckdb::ValidityMask& valid = duckdb::FlatVector::Validity(cells_);
+      while (out.rows < count && out.bytes.size() < kEncodeBytes) {
+        if (valid.RowIsValid(out.rows)) AppendCell(out.bytes, out.rows);
+        out.EndCell(!valid.RowIsValid(out.rows));
+      }
+    }
+    out.AddSlack();
   }
 
  private:
@@ -230,18 +252,72 @@ class ColumnEncoder {
     cells_.Flatten(count);
   }
 
-  void TakeDecimals(duckdb::ClientContext& context, idx_t count) {
+  void WithNumbers(const auto& use) {
+    const duckdb::PhysicalType type = cells_.GetType().InternalType();
+    if (type == duckdb::PhysicalType::INT16) return use(duckdb::FlatVector::GetData<int16_t>(cells_));
+    if (type == duckdb::PhysicalType::INT32) return use(duckdb::FlatVector::GetData<int32_t>(cells_));
+    use(duckdb::FlatVector::GetData<int64_t>(cells_));
+  }
+
+  void TakeDecimals(idx_t count) {
     const uint8_t scale = duckdb::DecimalType::GetScale(cells_.GetType());
-    const LogicalType type = LogicalType::DECIMAL(duckdb::Decimal::MAX_WIDTH_INT64, scale);
-    codec_ = format_ == Format::kText ? MakeCodec<SmallDecimal, AppendDecimal>(type)
-                                      : MakeCodec<SmallDecimal, AppendBinaryDecimal>(type);
-    if (cells_.GetType().InternalType() != type.InternalType()) CastTo(context, type, count);
     cells_.Flatten(count);
-    const auto* unscaled = duckdb::FlatVector::GetData<int64_t>(cells_);
+    if (format_ == Format::kText) {
+      scale_ = scale;
+      return;
+    }
+    codec_ = MakeCodec<SmallDecimal, AppendBinaryDecimal>(cells_.GetType());
     decimals_.resize(count);
-    for (idx_t row = 0; row < count; ++row) decimals_[row] = {unscaled[row], scale};
+    WithNumbers([&](const auto* unscaled) {
+      for (idx_t row = 0; row < count; ++row) decimals_[row] = {unscaled[row], scale};
+    });
     scalars_ = decimals_.data();
-    scalar_validity_ = duckdb::FlatVector::Validity(cells_);
+  }
+
+  // For cells that take at most `most_bytes` in all. `write(row, to)` gives the end of one.
+  void WriteInPlace(idx_t count, size_t most_bytes, Cells& out, const auto& write) {
+    const duckdb::ValidityMask valid = duckdb::FlatVector::Validity(cells_);
+    out.bytes.resize_and_overwrite(most_bytes + Cells::kSlack,
+                                   [&, starts = out.starts.data(), nulls = out.nulls.data()](char* all, size_t) {
+                                     char* to = all;
+                                     for (idx_t row = 0; row < count; ++row) {
+                                       const bool is_null = !valid.RowIsValid(row);
+                                       if (!is_null) to = write(row, to);
+                                       nulls[row] = is_null ? 1 : 0;
+                                       starts[row + 1] = to - all;
+                                     }
+                                     return to - all;
+                                   });
+    out.rows = count;
+  }
+
+  void WriteNumbers(const auto* unscaled, idx_t count, Cells& out) {
+    const int scale = scale_.value_or(0);
+    uint64_t unit = 1;
+    for (int place = 0; place < scale; ++place) unit *= 10;
+    WriteInPlace(count, count * kRoomForNumber, out,
+                 [=](idx_t row, char* to) { return WriteDecimal(to, unscaled[row], scale, unit); });
+  }
+
+  void WriteTexts(idx_t count, Cells& out) {
+    const auto* texts = static_cast<const string_t*>(scalars_);
+    size_t bytes = 0;
+    idx_t rows = 0;
+    for (; rows < count && bytes < kEncodeBytes; ++rows)
+      bytes += scalar_validity_.RowIsValid(rows) ? texts[rows].GetSize() : 0;
+    if (bytes > INT32_MAX) throw Error(sqlstate::kLimitExceeded, "a row of more than 2 GB cannot be sent");
+    WriteInPlace(rows, bytes, out, [texts](idx_t row, char* to) {
+      const string_t& text = texts[row];
+      text.IsInlined() ? std::memcpy(to, text.GetPrefix(), string_t::INLINE_LENGTH)
+                       : std::memcpy(to, text.GetData(), text.GetSize());
+      return to + text.GetSize();
+    });
+  }
+
+  void AppendCell(std::string& out, idx_t row) const {
+    if (!element_type_) return codec_.append(out, scalars_, row);
+    const auto list = duckdb::FlatVector::GetData<duckdb::list_entry_t>(cells_)[row];
+    format_ == Format::kText ? AppendTextArray(out, list) : AppendBinaryArray(out, list);
   }
 
   void AppendScalar(std::string& out, idx_t row) const {
@@ -279,6 +355,7 @@ class ColumnEncoder {
   Vector cells_;
   Format format_;
   std::optional<TypeOid> element_type_;  // Set for arrays.
+  std::optional<int> scale_;             // Set for integers and small decimals as text, which need no codec.
   Codec codec_;
   // The cells themselves, or the elements of all arrays.
   const void* scalars_ = nullptr;
@@ -290,24 +367,20 @@ class ColumnEncoder {
 }  // namespace
 
 size_t EncodeRows(duckdb::ClientContext& context, duckdb::DataChunk& chunk, size_t offset, size_t limit,
-                  std::span<const Format> formats, std::string& out) {
+                  std::span<const Format> formats, const Rewriter& rewriter, std::string& out) {
   VARVE_CHECK(formats.size() == chunk.ColumnCount() && offset <= chunk.size());
   const size_t wanted = std::min<size_t>(limit, chunk.size() - offset);
   const size_t full = out.size() + kEncodeBytes;
+  std::vector<Cells> columns(formats.size());
   size_t done = 0;
   while (done < wanted && out.size() < full) {
-    const idx_t count = std::min<idx_t>(kBatchRows, wanted - done);
-    std::vector<ColumnEncoder> columns;
-    columns.reserve(formats.size());
+    idx_t count = std::min<idx_t>(kBatchRows, wanted - done);
     for (size_t i = 0; i < formats.size(); ++i) {
-      columns.emplace_back(context, chunk.data[i], offset + done, count, formats[i]);
+      ColumnEncoder(context, chunk.data[i], offset + done, count, formats[i]).Write(count, columns[i]);
+      count = columns[i].rows;
     }
-    for (idx_t row = 0; row < count && out.size() < full; ++row, ++done) {
-      AppendMessage(out, 'D', [&] {
-        AppendInt<int16_t>(out, columns.size());
-        for (const ColumnEncoder& column : columns) column.AppendCell(out, row);
-      });
-    }
+    rewriter ? rewriter(columns, count, out) : AppendSizedRows(out, 'D', columns, count);
+    done += count;
   }
   return done;
 }

@@ -6,14 +6,14 @@
 #include <span>
 #include <string>
 
-#include "pgtypes/values.h"
+#include "pgtypes/rewritable_rows.h"
 
 namespace varve::pgtypes {
 
 // Appends rows of `chunk`, from row `offset` on, to `out` as DataRow messages in the types that OidOf names: at most
 // `limit` rows and about a megabyte, but at least one row if any is left. Returns their number. `formats` has one entry
-// per column, and `context` gives the time zone.
+// per column, and `context` gives the time zone. If there is a `rewriter`, it makes the messages.
 size_t EncodeRows(duckdb::ClientContext& context, duckdb::DataChunk& chunk, size_t offset, size_t limit,
-                  std::span<const Format> formats, std::string& out);
+                  std::span<const Format> formats, const Rewriter& rewriter, std::string& out);
 
 }  // namespace varve::pgtypes

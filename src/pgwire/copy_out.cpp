@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "pgtypes/bytes.h"
+#include "pgtypes/cells.h"
 #include "pgtypes/rewritable_rows.h"
 #include "pgwire/portal.h"
 
@@ -15,19 +16,11 @@ namespace {
 using Kind = pgtypes::CopyFormat::Kind;
 using pgtypes::AppendInt;
 using pgtypes::AppendMessage;
+using pgtypes::Cells;
 
 constexpr char kCopyOutResponse = 'H';
 constexpr char kCopyData = 'd';
 constexpr char kCopyDone = 'c';
-
-// From a message that this process made, so without FieldReader's checks.
-template <std::integral T>
-T TakeInt(const char*& from) {
-  T value = 0;
-  std::memcpy(&value, from, sizeof value);
-  from += sizeof value;
-  return std::byteswap(value);
-}
 
 // Clients take each message for one row, and a binary header to come with the first.
 class CopyData : public pgtypes::Rows {
@@ -39,6 +32,7 @@ class CopyData : public pgtypes::Rows {
     const std::string controls = format.kind == Kind::kCsv ? std::string{format.quote, '\r', '\n'}
                                                            : "\\" + std::string(pgtypes::kCopyEscapedControls);
     for (const unsigned char c : controls + *format.delimiter) special_[c] = true;
+    telling_ = controls + *format.delimiter + '\\';
     rewritten_ = pgtypes::Rewritable::TryRewriteWith(*rows_, std::bind_front(&CopyData::Rewrite, this));
   }
 
@@ -51,7 +45,7 @@ class CopyData : public pgtypes::Rows {
     const size_t start = out.size();
     std::string data_rows;
     const size_t count = rows_->Encode(limit, formats_, rewritten_ ? out : data_rows);
-    Rewrite(data_rows, out);
+    if (!rewritten_) Rewrite(CellsOf(data_rows, count), count, out);
     if (count == 0) End(out);
     if (first && binary()) InsertBinaryHeader(out, start);
     return count;
@@ -60,22 +54,45 @@ class CopyData : public pgtypes::Rows {
  private:
   bool binary() const { return format_.kind == Kind::kBinary; }
 
-  void Rewrite(std::string_view data_rows, std::string& out) const {
-    for (const char* from = data_rows.data(); from < data_rows.data() + data_rows.size();) {
-      TakeInt<char>(from);
-      const size_t length = TakeInt<uint32_t>(from) - sizeof(uint32_t);
-      const std::string_view body(std::exchange(from, from + length), length);
-      AppendMessage(out, kCopyData, [&] { binary() ? void(out += body) : AppendLine(out, body); });
+  std::span<Cells> CellsOf(std::string_view data_rows, size_t rows) {
+    cells_.resize(formats_.size());
+    for (Cells& column : cells_) column.Reset(rows);
+    pgtypes::FieldReader fields(data_rows);
+    for (size_t row = 0; row < rows; ++row) {
+      fields.Bytes(1 + sizeof(int32_t) + sizeof(int16_t));  // Its type, its length and its number of fields.
+      for (Cells& column : cells_) {
+        const auto length = fields.Int<int32_t>();
+        if (length != pgtypes::kNullLength) column.bytes += fields.Bytes(length);
+        column.EndCell(length == pgtypes::kNullLength);
+      }
     }
+    for (Cells& column : cells_) column.AddSlack();
+    return cells_;
+  }
+
+  void Rewrite(std::span<Cells> columns, size_t rows, std::string& out) const {
+    if (binary()) return pgtypes::AppendSizedRows(out, kCopyData, columns, rows);
+    for (Cells& column : columns) {
+      if (!IsPlain(column, rows)) column = AsFields(column, rows);
+    }
+    pgtypes::AppendRowMessages(out, kCopyData, columns, rows, columns.size(),
+                               [columns, delimiter = *format_.delimiter](size_t row, char* to) {
+                                 for (const Cells& column : columns) {
+                                   to = pgtypes::CopyCell(column[row], to);
+                                   *to++ = delimiter;
+                                 }
+                                 if (!columns.empty()) to[-1] = '\n';
+                                 return to;
+                               });
   }
 
   // Into the message at `start`.
   static void InsertBinaryHeader(std::string& out, size_t start) {
     std::string header(pgtypes::kBinaryCopySignature);
     AppendInt<int64_t>(header, 0);  // No flags, and no extension.
-    const char* length_field = out.data() + start + 1;
+    pgtypes::FieldReader length(std::string_view(out).substr(start + 1));
     std::string lead;
-    AppendInt<uint32_t>(lead, TakeInt<uint32_t>(length_field) + header.size());
+    AppendInt<uint32_t>(lead, length.Int<uint32_t>() + header.size());
     out.replace(start + 1, sizeof(uint32_t), lead + header);
   }
 
@@ -101,44 +118,30 @@ class CopyData : public pgtypes::Rows {
     ended_ = true;
   }
 
-  // In one pass and without a call for each field. False, with nothing appended, if a field needs quotes or escapes.
-  bool AppendPlainLine(std::string& out, std::string_view data_row) const {
-    const char* from = data_row.data();
-    const auto fields = TakeInt<uint16_t>(from);
-    const size_t start = out.size();
-    const char delimiter = *format_.delimiter;
-    bool plain = fields > 0;
-    out.resize_and_overwrite(start + data_row.size() + fields * format_.null.size(), [&](char* text, size_t) {
-      char* to = text + start;
-      for (int field = 0; plain && field < fields; ++field) {
-        if (const auto length = TakeInt<int32_t>(from); length == pgtypes::kNullLength) {
-          to = std::ranges::copy(format_.null, to).out;
-        } else {
-          bool special = IsReserved({from, static_cast<size_t>(length)});
-          for (const char* end = from + length; from < end; ++from) {
-            special |= special_[static_cast<unsigned char>(*to++ = *from)];
-          }
-          plain = !special;
-        }
-        *to++ = field == fields - 1 ? '\n' : delimiter;
-      }
-      return plain ? to - text : start;
-    });
-    return plain;
+  // Whether each cell is its own field. Only those with a backslash can be the end marker.
+  bool IsPlain(const Cells& column, size_t rows) const {
+    const std::string_view bytes(column.bytes.data(), column.starts[rows]);
+    if (std::ranges::any_of(telling_, [&](char c) { return bytes.contains(c); })) return false;
+    const bool is_csv = format_.kind == Kind::kCsv;
+    for (size_t row = 0; row < rows; ++row) {
+      if (column.nulls[row] != 0 ? !format_.null.empty() : is_csv && column[row] == format_.null) return false;
+    }
+    return true;
+  }
+
+  Cells AsFields(const Cells& column, size_t rows) const {
+    Cells fields;
+    fields.Reset(rows);
+    for (size_t row = 0; row < rows; ++row) {
+      column.nulls[row] != 0 ? void(fields.bytes += format_.null) : AppendField(fields.bytes, column[row]);
+      fields.EndCell(false);
+    }
+    fields.AddSlack();
+    return fields;
   }
 
   bool IsReserved(std::string_view text) const {
     return format_.kind == Kind::kCsv && (text == format_.null || text == pgtypes::kCopyEndMarker);
-  }
-
-  void AppendLine(std::string& out, std::string_view data_row) const {
-    if (AppendPlainLine(out, data_row)) return;
-    pgtypes::FieldReader fields(data_row);
-    for (auto left = fields.Int<uint16_t>(); left > 0; --left) {
-      const auto length = fields.Int<int32_t>();
-      length == pgtypes::kNullLength ? void(out += format_.null) : AppendField(out, fields.Bytes(length));
-      out += left == 1 ? '\n' : *format_.delimiter;
-    }
   }
 
   void AppendField(std::string& out, std::string_view text) const {
@@ -171,7 +174,9 @@ class CopyData : public pgtypes::Rows {
 
   const pgtypes::CopyFormat format_;
   const std::vector<pgtypes::Format> formats_;
-  std::array<bool, 256> special_{};            // The bytes that a field cannot hold as they are.
+  std::array<bool, 256> special_{};  // The bytes that a field cannot hold as they are.
+  std::string telling_;              // Those, and a backslash.
+  std::vector<Cells> cells_;
   const std::unique_ptr<pgtypes::Rows> rows_;  // After all that Rewrite reads, which it may call until its end.
   bool rewritten_ = false;
   bool begun_ = false;

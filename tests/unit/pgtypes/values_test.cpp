@@ -146,7 +146,7 @@ class PgValuesTest : public testing::Test {
 
   Cells Encode(duckdb::DataChunk& chunk, Format format, size_t offset = 0, size_t limit = SIZE_MAX) {
     std::string out;
-    EncodeRows(context(), chunk, offset, limit, std::vector(chunk.ColumnCount(), format), out);
+    EncodeRows(context(), chunk, offset, limit, std::vector(chunk.ColumnCount(), format), {}, out);
     return ReadCells(out);
   }
 
