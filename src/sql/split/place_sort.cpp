@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include <ranges>
 #include "sql/split/mobility.h"
 #include "sql/split/placer.h"
 #include "sql/split/range_route.h"
@@ -17,7 +18,11 @@ using duckdb::make_uniq;
 using duckdb::Value;
 
 constexpr size_t kRanges = 256;
-constexpr double kSampledRows = 8192;
+constexpr uint64_t kSampledRows = 8192;
+// With fewer, the rows were far fewer than expected, and keeping them costs little.
+constexpr uint64_t kFewestSampledRows = kSampledRows / 4;
+// Scanning this many rows again costs less than shuffling one.
+constexpr uint64_t kScannedPerShuffledRow = 8;
 // A bound need not be a whole key: any bytes divide the keys in their order.
 constexpr size_t kMaxBoundBytes = 256;
 // A coordinator sorts this many times more rows for a table than for a client: its files come out larger, for less CPU.
@@ -35,12 +40,29 @@ ExpressionPtr SortKey(duckdb::Binder& binder, std::span<const duckdb::BoundOrder
   return Call(binder, "create_sort_key", std::move(arguments));
 }
 
+// Whether it only reads tables, and keeps a good part of their rows.
+bool IsCheapToRepeat(duckdb::ClientContext& context, duckdb::LogicalOperator& rows) {
+  uint64_t scanned = 0;
+  bool reads_tables = true;
+  ForEachOperator(rows, [&](duckdb::LogicalOperator& op) {
+    if (const TableScanData* data = AsTableScan(op)) scanned += RowsInFiles(*data);
+    reads_tables &= !op.children.empty() || AsTableScan(op) != nullptr;
+  });
+  return reads_tables && scanned / kScannedPerShuffledRow <= rows.estimated_cardinality && IsRepeatable(context, rows);
+}
+
+void CopyEstimates(const duckdb::LogicalOperator& from, duckdb::LogicalOperator& to) {
+  to.SetEstimatedCardinality(from.estimated_cardinality);
+  for (size_t i = 0; i < from.children.size(); ++i) CopyEstimates(*from.children[i], *to.children[i]);
+}
+
 std::vector<std::string> ChooseBounds(const duckdb::ColumnDataCollection& sample) {
   std::vector<std::string> keys;
   for (duckdb::DataChunk& chunk : sample.Chunks()) {
     chunk.Flatten();
     for (const duckdb::string_t& key :
-         std::span(duckdb::FlatVector::GetData<duckdb::string_t>(chunk.data[0]), chunk.size())) {
+         std::span(duckdb::FlatVector::GetData<duckdb::string_t>(chunk.data[0]), chunk.size()) |
+             std::views::stride(1 + sample.Count() / (2 * kSampledRows))) {
       keys.emplace_back(key.GetData(), std::min<size_t>(key.GetSize(), kMaxBoundBytes));
     }
   }
@@ -55,24 +77,38 @@ std::vector<std::string> ChooseBounds(const duckdb::ColumnDataCollection& sample
 
 }  // namespace
 
+OperatorPtr Placer::SampleKeys(OperatorPtr rows, std::span<const duckdb::BoundOrderByNode> orders) {
+  const double share = kSampledRows / static_cast<double>(std::max<uint64_t>(rows->estimated_cardinality, 1));
+  PutAbove(rows, make_uniq<duckdb::LogicalFilter>(
+                     make_uniq<BoundComparisonExpression>(ExpressionType::COMPARE_LESSTHAN, Call(binder_, "random", {}),
+                                                          make_uniq<BoundConstantExpression>(Value::DOUBLE(share)))));
+  rows->SetEstimatedCardinality(kSampledRows);
+  PutProjectionAbove(rows, binder_.GenerateTableIndex(), ListOf(SortKey(binder_, orders)));
+  steps_.Gather(rows);
+  steps_.Compute(rows);
+  return rows;
+}
+
 bool Placer::ShuffleByRanges(OperatorPtr& child, Distribution& input,
                              std::span<const duckdb::BoundOrderByNode> orders) {
   const auto is_few = [&] { return IsFew(static_cast<double>(child->estimated_cardinality)); };
   if (!input || is_few()) return false;
-  input = Materialize(child, input, {});
-  if (is_few()) return false;
+
+  OperatorPtr sample;
+  if (IsCheapToRepeat(context_, *child)) {
+    OperatorPtr copy = child->Copy(context_);
+    CopyEstimates(*child, *copy);
+    sample = SampleKeys(std::move(copy), orders);
+    if (sample->estimated_cardinality < kFewestSampledRows) sample = nullptr;
+  }
+  if (!sample) {
+    input = Materialize(child, input, {});
+    if (is_few()) return false;
+    sample = SampleKeys(child->Cast<LogicalShuffled>().Alias(child->GetColumnBindings()), orders);
+  }
 
   const Bindings bindings = child->GetColumnBindings();
-  OperatorPtr sample = child->Cast<LogicalShuffled>().Alias(bindings);
-  const double share = kSampledRows / static_cast<double>(std::max<uint64_t>(child->estimated_cardinality, 1));
-  PutAbove(sample, make_uniq<duckdb::LogicalFilter>(make_uniq<BoundComparisonExpression>(
-                       ExpressionType::COMPARE_LESSTHAN, Call(binder_, "random", {}),
-                       make_uniq<BoundConstantExpression>(Value::DOUBLE(share)))));
-  PutProjectionAbove(sample, binder_.GenerateTableIndex(), ListOf(SortKey(binder_, orders)));
-  steps_.Gather(sample);
-  steps_.Compute(sample);
   const std::vector<std::string> bounds = ChooseBounds(sample->Cast<LogicalComputed>().rows());
-
   ExpressionPtr route = RouteByRange(SortKey(binder_, orders), bounds);
   route->SetAlias("range of the sort key");
   steps_.ShuffleByRoute(child, std::move(route), bindings.size());

@@ -71,6 +71,8 @@ class Placer {
   // place_sort.cpp
   Distribution PlaceSort(OperatorPtr& op);
   void PlaceClustered(OperatorPtr& plan, Distribution rows, std::span<const size_t> keys);
+  // Gives the leaf that has the sort keys of some thousand of `rows`, if their estimate is right.
+  OperatorPtr SampleKeys(OperatorPtr rows, std::span<const duckdb::BoundOrderByNode> orders);
   // Makes each partition one range of the keys, unless the rows are few.
   bool ShuffleByRanges(OperatorPtr& child, Distribution& input, std::span<const duckdb::BoundOrderByNode> orders);
 
