@@ -5,6 +5,7 @@
 #include <duckdb/storage/buffer_manager.hpp>
 
 #include <algorithm>
+#include "embedded/append_rows.h"
 
 namespace varve::exec::flat {
 namespace {
@@ -77,7 +78,7 @@ void HeldRows::Append(DataChunk& input) {
   DataChunk& values = executor_.Execute(input);
   for (size_t i = 0; i < columns_.size(); ++i) {
     if (capacity > capacity_) columns_[i].Resize(size_, capacity);
-    duckdb::VectorOperations::Copy(values.data[i], columns_[i], input.size(), 0, size_);
+    embedded::AppendRows(values.data[i], input.size(), columns_[i], size_);
     text_bytes_ += TextBytes(columns_[i], size_, end);
   }
   capacity_ = capacity;

@@ -11,6 +11,7 @@
 #include <span>
 
 #include "base/packed_bits.h"
+#include "embedded/append_rows.h"
 #include "exec/shuffle/slice.h"
 
 // Each vector is a stream of NULL flags, followed by its values' streams:
@@ -333,12 +334,16 @@ void ShuffleWriter::Append(duckdb::DataChunk& chunk) {
   chunk.data.back().ToUnifiedFormat(chunk.size(), routes);
   const auto* values = duckdb::UnifiedVectorFormat::GetData<uint64_t>(routes);
   pending_buckets_.resize(end);
-  for (size_t i = 0; i < chunk.size(); ++i) {
-    pending_buckets_[first + i] = ((values[routes.sel->get_index(i)] >> 32) * buckets_) >> 32;
+  const std::span buckets = std::span(pending_buckets_).subspan(first);
+  const int shift = 32 - std::countr_zero(buckets_);
+  if (const duckdb::sel_t* rows = routes.sel->data()) {
+    for (size_t i = 0; i < buckets.size(); ++i) buckets[i] = values[rows[i]] >> 32 >> shift;
+  } else {
+    for (size_t i = 0; i < buckets.size(); ++i) buckets[i] = values[i] >> 32 >> shift;
   }
   pending_bytes_ += chunk.size() * row_bytes_;
   for (size_t column = 0; column < pending_.ColumnCount(); ++column) {
-    duckdb::VectorOperations::Copy(chunk.data[column], pending_.data[column], chunk.size(), 0, first);
+    embedded::AppendRows(chunk.data[column], chunk.size(), pending_.data[column], first);
     pending_bytes_ += VariableBytes(pending_.data[column], first, end);
   }
   if (pending_bytes_ >= kSegmentBytes) Flush();

@@ -27,8 +27,15 @@ struct Cut {
   uint64_t count;
 };
 
+struct Slice {
+  uint32_t rows = 0;
+  size_t bytes = 0;
+  std::vector<Cut> cuts;
+};
+
 std::vector<Cut> CutsOf(const pb::SegmentLayout& layout, const pb::SliceRequest& request) {
   std::vector<Cut> cuts;
+  cuts.reserve(layout.streams_size());
   for (const uint32_t column : request.columns()) {
     for (const pb::SegmentLayout::Stream& stream : layout.streams()) {
       if (stream.column() != column) continue;
@@ -70,21 +77,26 @@ class ShuffleStore::Segment {
     File(path_, O_WRONLY | O_CREAT | O_TRUNC).Write(data);
   }
 
-  void AppendSlice(const pb::SliceRequest& request, std::string& reply) const {
+  Slice SliceFor(const pb::SliceRequest& request) const {
     const auto& rows = layout_.indexes(0).starts();
     if (request.first_bucket() > request.end_bucket() || std::cmp_greater_equal(request.end_bucket(), rows.size())) {
       throw Error(sqlstate::kProtocolViolation, "a shuffle has no such buckets");
     }
-    const uint32_t count =
-        rows[static_cast<int>(request.end_bucket())] - rows[static_cast<int>(request.first_bucket())];
-    if (count == 0) return;
-    const std::vector<Cut> cuts = CutsOf(layout_, request);
-    size_t bytes = reply.size() + sizeof(SliceHeader) + kReplySlack;
-    for (const Cut& cut : cuts) bytes += sizeof(StreamHeader) + cut.count * cut.stream->width();
-    reply.reserve(bytes);
-    AppendHeader(reply, SliceHeader{count, static_cast<uint32_t>(cuts.size())});
+    Slice slice{rows[static_cast<int>(request.end_bucket())] - rows[static_cast<int>(request.first_bucket())]};
+    if (slice.rows == 0) return slice;
+    slice.cuts = CutsOf(layout_, request);
+    slice.bytes = sizeof(SliceHeader);
+    for (const Cut& cut : slice.cuts) {
+      slice.bytes += sizeof(StreamHeader) + cut.count * cut.stream->width();
+      if (in_memory_) __builtin_prefetch(data_.data() + cut.stream->offset() + cut.first * cut.stream->width());
+    }
+    return slice;
+  }
+
+  void AppendSlice(const Slice& slice, std::string& reply) const {
+    AppendHeader(reply, SliceHeader{slice.rows, static_cast<uint32_t>(slice.cuts.size())});
     std::optional<File> file;
-    for (const auto& [stream, first, values] : cuts) {
+    for (const auto& [stream, first, values] : slice.cuts) {
       AppendHeader(reply, StreamHeader{stream->base(), stream->width(), static_cast<uint32_t>(values)});
       Append(stream->offset() + first * stream->width(), values * stream->width(), file, reply);
     }
@@ -198,15 +210,21 @@ bool ShuffleStore::Has(OutputId id) const {
 
 std::string ShuffleStore::Read(const pb::SliceRequest& request) const {
   ReplyHeader next{.next_segment = request.first_segment()};
-  std::string reply(sizeof next, '\0');
-  while (std::cmp_less(next.outputs_done, request.outputs_size()) && reply.size() < kReplyBytes) {
-    const Output output = Find(request.outputs(static_cast<int>(next.outputs_done)));
-    while (next.next_segment < output.size() && reply.size() < kReplyBytes) {
-      output[next.next_segment++]->AppendSlice(request, reply);
+  std::vector<std::pair<std::shared_ptr<const Segment>, Slice>> slices;
+  size_t bytes = sizeof next;
+  while (std::cmp_less(next.outputs_done, request.outputs_size()) && bytes < kReplyBytes) {
+    Output output = Find(request.outputs(static_cast<int>(next.outputs_done)));
+    for (; next.next_segment < output.size() && bytes < kReplyBytes; ++next.next_segment) {
+      Slice slice = output[next.next_segment]->SliceFor(request);
+      bytes += slice.bytes;
+      if (slice.rows != 0) slices.emplace_back(std::move(output[next.next_segment]), std::move(slice));
     }
     if (next.next_segment >= output.size()) next = {.outputs_done = next.outputs_done + 1};
   }
-  std::memcpy(reply.data(), &next, sizeof next);
+  std::string reply;
+  reply.reserve(bytes + kReplySlack);
+  AppendHeader(reply, next);
+  for (const auto& [segment, slice] : slices) segment->AppendSlice(slice, reply);
   return reply;
 }
 

@@ -85,6 +85,7 @@ struct Execution::Attempt {
   std::vector<std::string> last_step = {"On the coordinator"};
   std::shared_ptr<Stage> short_input;  // If the last step may be a short run.
   ChunkSource short_run;
+  ChunkSource result;  // If the workers give it as it is.
   std::optional<LocalRun> run;
   bool ended = false;
 };
@@ -144,6 +145,10 @@ void Execution::StartAttempt() {
     return attempt_->steps.Repeat(std::move(kept_stage_));
   }
   Split(exchange);
+  if (std::shared_ptr<Stage> stage = GatheredStage(*query_.plan)) {
+    attempt_->result = ReadChunks(workspace_.connection(), std::move(stage));
+    return;
+  }
   attempt_->short_input = PrepareShortRun(*query_.plan);
   if (!attempt_->short_input) attempt_->run.emplace(workspace_, *query_.binder, std::move(query_.plan), query_.names);
 }
@@ -151,6 +156,7 @@ void Execution::StartAttempt() {
 duckdb::unique_ptr<duckdb::DataChunk> Execution::NextOfAttempt() {
   Attempt& attempt = *attempt_;
   if (attempt.ended) return nullptr;
+  if (attempt.result) return attempt.result();
   if (!attempt.run && !attempt.short_run) {
     if (attempt.short_input->ReadAhead(kMostShortRunBytes)) {
       attempt.short_run = StartShortRun(workspace_.connection(), *query_.plan, *attempt.short_input);

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/packed_bits.h"
+#include "embedded/append_rows.h"
 #include "sql/split/plan_tree.h"
 
 // A chunk is its number of rows and then its vectors. A vector is its NULLs, and streams of words: one for each word of
@@ -240,7 +241,10 @@ BatchWriter::BatchWriter(duckdb::Allocator& allocator, const duckdb::vector<duck
 // The copy fills chunks up after selective filters, and drops the parts of nested values that no row uses.
 void BatchWriter::Append(duckdb::DataChunk& chunk) {
   if (pending_.size() + chunk.size() > STANDARD_VECTOR_SIZE) Flush();
-  pending_.Append(chunk);
+  for (size_t i = 0; i < pending_.ColumnCount(); ++i) {
+    embedded::AppendRows(chunk.data[i], chunk.size(), pending_.data[i], pending_.size());
+  }
+  pending_.SetCardinality(pending_.size() + chunk.size());
 }
 
 std::string BatchWriter::Finish() {
