@@ -53,7 +53,18 @@ statement that calls it sees exact bounds instead, and its result is not kept. A
 so such a statement first runs `min` and `max` over each scan, cut out of its own bound plan: that needs no second look at names,
 rights or versions. A window over the aggregate's input was rejected: bit strings of one column under two filters would no longer line up.
 
+## A second search of lists, text and filters
+
+Two oracles found what PostgreSQL could not. One ran each list, map, text and JSON function on a table's rows, in four vector
+shapes, against the same call on constants: some 900 calls a run, which showed `list_select`, `list_zip`, `list_grade_up` and
+`array_length`. The other was other users' reports against later DuckDB versions, replayed and varied; most of the rest came from
+there. 100 queries against PostgreSQL gave only `ANY` of a NULL list and `regexp_replace`; their other differences are the dialect's.
+
+A filter that computes with a float or an interval now stays above grouping, `DISTINCT` and set operations. Plain comparisons
+still go down, so pruning keeps them. `LIKE` had its own way to see a cancel, which now uses the general stop points.
+
 ## Left as they are
 
 - Arithmetic on floats overflows to infinity, as IEEE 754 has it.
 - A 128-bit sum whose running total overflows gets 22003, even if later rows would bring it back.
+- `levenshtein`, `hamming`, `jaccard` and the like count bytes. `struct_contains` ignores collations.

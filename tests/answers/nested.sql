@@ -1,0 +1,101 @@
+CREATE TABLE c (id INT, y TEXT, span INTERVAL, z DOUBLE, s STRUCT(a INT, b INT), l INT[]) WITH (file_rows = 2, auto_compact = false);
+INSERT INTO c VALUES (1, 'a', '1 month', 0, {a: 0, b: 0}, [1]), (2, 'A', '30 days', '-0', {a: 0, b: 1}, [1, 2]),
+  (3, 'b', '1 day', 1, {a: 0, b: 1}, NULL);
+
+-- case: a filter that tells equal values apart comes after their merging
+SELECT span, count(*) FROM c GROUP BY span HAVING month(span) = 1;
+--> 1 mon | 2
+SELECT z, count(*) FROM c GROUP BY z HAVING z::TEXT = '0.0';
+--> 0 | 2
+FROM (SELECT DISTINCT span FROM c) WHERE day(span) = 30;
+--> NO ROWS
+FROM (SELECT z FROM c WHERE id = 1 EXCEPT SELECT z FROM c WHERE id = 2) WHERE NOT signbit(z);
+--> NO ROWS
+SELECT count(*) FROM (SELECT span FROM c WHERE id = 1 INTERSECT SELECT span FROM c WHERE day(span) = 30);
+--> 1
+FROM (SELECT id, z, count(*) OVER (PARTITION BY z) FROM c) WHERE signbit(z);
+--> 2 | -0 | 2
+
+-- case: a random filter is applied once, where it stands
+SELECT count(*) FILTER (g <= 0.5) FROM (SELECT random() AS g, count(*) FROM range(1000) GROUP BY 1 HAVING g > 0.5);
+--> 0
+SELECT min(n) FROM (SELECT range % 100 AS g, count(*) AS n FROM range(1000) GROUP BY 1 HAVING random() + g > g + 0.5);
+--> 10
+SELECT count(*) < 900 FROM (SELECT DISTINCT range % 1000 FROM range(50000)) WHERE random() < 0.5;
+--> t
+SELECT count(*) FROM (FROM range(100) EXCEPT FROM range(100)) WHERE random() < 0.5;
+--> 0
+SELECT count(*) = max(n) FROM (SELECT count(*) OVER (PARTITION BY g) AS n FROM (SELECT 1 AS g FROM range(999) WHERE random() < 0.5));
+--> t
+SELECT count(DISTINCT (SELECT uuid()::TEXT || s.a)) FROM c;
+--> 3
+
+-- case: a filter does not choose the rows of DISTINCT ON or LIMIT
+SELECT count(*) FROM (SELECT DISTINCT ON (a) b FROM (VALUES (1, 1), (1, 2)) v(a, b)) WHERE b = 2;
+--> 0
+SELECT count(*) FROM (SELECT id FROM c ORDER BY id LIMIT 2) JOIN (SELECT max(id) AS id FROM c) USING (id);
+--> 0
+
+-- case: ANY and ALL of a NULL list are unknown
+SELECT 1 = ANY(l), 5 <> ALL(l), 1 IN (SELECT unnest(l)), 1 = ANY(l[9:]) FROM c ORDER BY id;
+--> t | t | t | f
+--> t | t | t | f
+--> NULL | NULL | f | NULL
+SELECT 1 = ANY(NULL::INT[]), 1 < ALL(NULL), 'a' = ANY(array_value('a', 'b'));
+--> NULL | NULL | t
+DELETE FROM c WHERE 1 <> ALL(l);
+SELECT count(*) FROM c;
+--> 3
+
+-- case: DISTINCT compares every field of an unnested struct
+SELECT DISTINCT unnest(s) FROM c;
+--> 0 | 0
+--> 0 | 1
+
+-- case: collations hold in GROUP BY ALL, at the ends of text and for IN of a map
+SELECT lower(x), n FROM (SELECT y COLLATE NOCASE AS x, count(*) AS n FROM c GROUP BY ALL);
+--> a | 2
+--> b | 1
+SELECT ends_with(y COLLATE NOCASE, 'a'), prefix(y COLLATE NOCASE, 'a'), 'a' IN MAP {y COLLATE NOCASE: 1} FROM c WHERE id = 2;
+--> t | t | t
+
+-- case: selections from lists of nothing but NULL
+SELECT list_select([NULL]::INT[], [1, 2]), list_where([]::TEXT[], [true]), list_zip([NULL]::INT[], [1, 2])::TEXT;
+--> {NULL,NULL} | {NULL} | [(NULL, 1), (NULL, 2)]
+
+-- case: a struct that pads a list has no fields
+SELECT list_zip([s], [1, 2])[2][1].b, list_select([s], [2])[1].b, list_where([s], [false, true])[1].b FROM c WHERE id = 2;
+--> NULL | NULL | NULL
+
+-- case: list_reduce reads its own row
+SELECT list_reduce(l, lambda total, x: total + x + id * 10, 0) FROM c ORDER BY id;
+--> 11
+--> 43
+--> NULL
+
+-- case: equal elements keep their order in list_grade_up
+SELECT DISTINCT list_grade_up([range, range, 0 - range, range]) FROM range(1, 3000);
+--> {3,1,2,4}
+
+-- case: a NULL array has no length
+SELECT array_length(a, 1) FROM (VALUES ([1, 2]::INT[2]), (NULL)) v(a);
+--> 2
+--> NULL
+
+-- case: a substring is the same for text that is known to be ASCII
+SELECT substring(x, -7, 4), substring(x, 7, -3), substring_grapheme(x, -7, 4), substring_grapheme(x || 'é', -3, 1)
+FROM (SELECT if(id > 0, 'hello', 'x') AS x FROM c WHERE y = 'a');
+--> he | lo | he | l
+SELECT length_grapheme(E'a\r\nb'), substring_grapheme(E'a\r\nb', 3, 1), length(left_grapheme(E'a\r\n', -1));
+--> 3 | b | 1
+
+-- case: backslashes in the replacement of regexp_replace
+SELECT regexp_replace('a/b/c', '/', '\', 'g'), regexp_replace('ab', 'a', '[\&]'), regexp_replace('ab', '(a)', '\2\1\\1\n');
+--> a\b\c | [a]b | a\1\nb
+
+-- case: CASE and COALESCE give arrays
+SELECT coalesce(CASE WHEN id <> 2 THEN array_value(y, 'a text of many bytes') END, array_value('x', NULL)),
+  nullif(array_value(id), array_value(3)) FROM c ORDER BY id;
+--> {a,"a text of many bytes"} | {1}
+--> {x,NULL} | {2}
+--> {b,"a text of many bytes"} | NULL
