@@ -28,9 +28,8 @@ Nothing here was chosen by speed; no export was timed.
 - `to_char` and its kin become `strftime` and `strptime` when bound, so workers need no new function. `YY` is not read:
   `strptime` takes 69 for 1969, and PostgreSQL for 2069.
 - PostgreSQL materialises a cursor `WITH HOLD` at commit. Ours owns its snapshot and pin, so it simply goes on.
-- Not built: temporary tables and comments (both need the catalog), so dbt's incremental models fail; encodings other than
-  UTF-8; idle connections in `pg_stat_activity`.
-- Not run: dbt (conda-forge has no `dbt-postgres`) and pgbouncer (Debian 12 has 1.18, from before
+- Not built: encodings other than UTF-8; idle connections in `pg_stat_activity`.
+- Not run: dbt (no registry within reach has `dbt-postgres`) and pgbouncer (Debian 12 has 1.18, from before
   `track_extra_parameters`).
 - Running psqlODBC for real found what reading had not: `SQLForeignKeys` takes `generate_series` in a select list for rows.
 

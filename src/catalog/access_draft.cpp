@@ -1,5 +1,8 @@
 #include "catalog/access_draft.h"
 
+#include "base/error.h"
+#include "catalog/names.h"
+
 namespace varve::catalog {
 namespace {
 
@@ -19,6 +22,8 @@ void AccessDraft::Authorize(const pb::Operation& operation) const {
     const bool own_password = change.verb() == pb::UserChange::ALTER && change.name() == writer_ && !change.has_admin();
     if (!own_password) rights_.RequireAdmin("create, change or drop users");
   }
+  if (operation.has_change_role()) rights_.RequireAdmin("grant or revoke roles");
+  if (IsTemporary(operation.table().schema())) return;
   if (operation.has_create_warehouse()) rights_.RequireAdmin("create warehouses");
   if (operation.has_alter_warehouse()) rights_.Require(pb::WRITE, OnWarehouse(operation.alter_warehouse().name()));
   if (operation.has_drop_warehouse()) rights_.Require(pb::ADMIN, OnWarehouse(operation.drop_warehouse().name()));
@@ -45,7 +50,19 @@ void AccessDraft::Grant(const pb::GrantChange& change, const pb::Grant& object) 
 }
 
 void AccessDraft::Grant(const pb::GrantChange& change, TableChange& table) {
-  if (table.base) return Grant(change, OnTable(table.definition.id));
+  const TableId id = table.definition.id;
+  if (change.grant().scope() == pb::Grant::COLUMN) {
+    if (!table.base) throw Error(sqlstate::kNotSupported, "commit a new table before granting its columns");
+    pb::Grant column = change.grant();
+    column.set_table_id(id);
+    return Grant(change, column);
+  }
+  if (table.base && LevelAfter(pb::READ, change) == pb::NONE) {
+    for (const ColumnId column : ColumnsGranted(current().Require(change.user()), id)) {
+      users().SetLevel(change.user(), OnColumn(id, column), pb::NONE);
+    }
+  }
+  if (table.base) return Grant(change, OnTable(id));
   pb::Level& level = table.grants[current().Require(change.user()).name()];
   level = LevelAfter(level, change);
 }
@@ -58,6 +75,11 @@ void AccessDraft::OnCreated(TableChange& table, const TableChange* replaced) {
     }
   }
   if (!rights_.is_admin()) table.grants[writer_] = pb::ADMIN;
+}
+
+void AccessDraft::OnColumnsReplaced(TableId table) {
+  users().RevokeIf(
+      [&](const pb::Grant& grant) { return grant.scope() == pb::Grant::COLUMN && grant.table_id() == table; });
 }
 
 void AccessDraft::OnDropped(const pb::Grant& object) {

@@ -21,10 +21,13 @@ class AccessDraft {
   void Authorize(const pb::Operation& operation, const TableDefinition& table) const;
 
   void ChangeUser(const pb::UserChange& change) { users().Apply(change); }
+  void ChangeRole(const pb::RoleChange& change) { users().Apply(change, version_); }
   void Grant(const pb::GrantChange& change, const pb::Grant& object);
   void Grant(const pb::GrantChange& change, TableChange& table);
   // The creator administers it. A table that is brought back has its old grants, and another those of `replaced`.
   void OnCreated(TableChange& table, const TableChange* replaced);
+  // Its columns' IDs now mean others.
+  void OnColumnsReplaced(TableId table);
   void OnDropped(const pb::Grant& object);
 
   // Empty if they are unchanged.

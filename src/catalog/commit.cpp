@@ -103,7 +103,7 @@ void AddHistory(State& state, const pb::Write& write, const std::vector<std::str
 
 void GrantOnNewTable(Users& users, const Tables& tables, TableId id, const TableChange& change) {
   // A dropped table's grants cover its past, so they last until it is forgotten.
-  users.RevokeIf([&](const pb::Grant& old) { return old.scope() == pb::Grant::TABLE && !tables.Find(old.table_id()); });
+  users.RevokeIf([&](const pb::Grant& old) { return old.table_id() != 0 && !tables.Find(old.table_id()); });
   for (const auto& [user, level] : change.grants) {
     if (users.Find(user)) users.SetLevel(user, OnTable(id), level);
   }

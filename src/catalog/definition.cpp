@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/text.h"
 #include "base/units.h"
+#include "catalog/implied_stats.h"
 #include "catalog/limits.h"
 
 namespace varve::catalog {
@@ -35,6 +36,9 @@ void CheckColumns(const TableDefinition& table) {
     if (!names.insert(Lowercase(column.name())).second) {
       throw Error(sqlstate::kDuplicateColumn, "column \"{}\" is given more than once", column.name());
     }
+    if (column.default_value().size() > kMaxDefaultBytes) {
+      throw Error(sqlstate::kLimitExceeded, "a default may have at most {} bytes", kMaxDefaultBytes);
+    }
     if (!ids.insert(column.id()).second || column.id() >= kLoadedVersionColumn) {
       throw Error(kInvalidDefinition, "column \"{}\" has no ID of its own", column.name());
     }
@@ -56,10 +60,6 @@ ColumnId HighestId(const std::vector<pb::Column>& columns) {
   return columns.empty() ? 0 : std::ranges::max(columns, {}, &pb::Column::id).id();
 }
 
-bool SameColumn(const pb::Column& a, const pb::Column& b) {
-  return a.id() == b.id() && a.name() == b.name() && a.type() == b.type() && a.not_null() == b.not_null();
-}
-
 void ReplaceColumns(TableChange& change, std::vector<pb::Column> columns) {
   TableDefinition& table = change.definition;
   if (std::ranges::equal(columns, table.columns, SameColumn)) return;
@@ -72,15 +72,25 @@ void ReplaceColumns(TableChange& change, std::vector<pb::Column> columns) {
   change.redefined = true;
 }
 
-// Every file counts the NULLs of the columns that it has, and has only NULLs in the others.
+// Every file counts the NULLs of the columns that it has, and has their absent values in the others.
 void RequireNoNulls(const TableChange& change, const pb::Column& column) {
-  const Predicate is_null{.kind = Predicate::Kind::kIsNull, .column = column.id()};
+  Predicate is_null{.kind = Predicate::Kind::kIsNull, .column = column.id()};
+  if (column.has_absent_value()) is_null = {Predicate::Kind::kAnd, {is_null, HasColumn(column.id())}};
   if (change.files.index.Prune(is_null, change.files.at).empty()) return;
   throw Error(sqlstate::kNotNullViolation, "column \"{}\" of table \"{}\" contains null values", column.name(),
               change.definition.name.name);
 }
 
 }  // namespace
+
+bool SameColumn(const pb::Column& a, const pb::Column& b) {
+  const auto traits = [](const pb::Column& column) {
+    return std::tuple(column.id(), std::string_view(column.name()), std::string_view(column.type()), column.not_null(),
+                      column.has_default_value(), std::string_view(column.default_value()), column.has_absent_value(),
+                      std::string_view(column.absent_value()));
+  };
+  return traits(a) == traits(b);
+}
 
 const char* KindName(pb::ObjectKind kind) {
   if (kind == pb::TABLE) return "table";
@@ -137,9 +147,27 @@ void SetColumns(TableChange& change, const pb::Operation::SetColumns& set) {
   CheckColumns(table);
 }
 
+void SetComment(TableChange& change, const pb::Comment& comment) {
+  if (comment.text().size() > kMaxCommentBytes) {
+    throw Error(sqlstate::kLimitExceeded, "a comment may have at most {} bytes", kMaxCommentBytes);
+  }
+  auto& comments = *change.definition.options.mutable_comments();
+  const auto is_outdated = [&](const pb::Comment& old) {
+    return old.column_id() == comment.column_id() ||
+           (old.column_id() != 0 &&
+            !std::ranges::contains(change.definition.columns, old.column_id(), &pb::Column::id));
+  };
+  comments.erase(std::remove_if(comments.begin(), comments.end(), is_outdated), comments.end());
+  if (!comment.text().empty()) *comments.Add() = comment;
+  change.redefined = true;
+}
+
 void RestoreColumns(TableChange& change, const TableDefinition& source) {
   // In another table, the same IDs may mean other columns.
-  if (source.id != change.definition.id) *change.definition.options.mutable_cluster_by() = source.options.cluster_by();
+  if (source.id != change.definition.id) {
+    *change.definition.options.mutable_cluster_by() = source.options.cluster_by();
+    *change.definition.options.mutable_comments() = source.options.comments();
+  }
   change.definition.last_column_id = std::max(change.definition.last_column_id, source.last_column_id);
   change.redefined = true;
   ReplaceColumns(change, source.columns);

@@ -16,6 +16,9 @@ TableDefinition NewDefinition(TableName name, const pb::Operation::CreateTable& 
 
 void SetOptions(TableChange& change, const pb::Operation::SetOptions& set);
 void SetColumns(TableChange& change, const pb::Operation::SetColumns& set);
+void SetComment(TableChange& change, const pb::Comment& comment);
 void RestoreColumns(TableChange& change, const TableDefinition& source);
+
+bool SameColumn(const pb::Column& a, const pb::Column& b);
 
 }  // namespace varve::catalog

@@ -38,6 +38,8 @@ class Drafter {
     access_.Authorize(operation);
     if (operation.has_change_user()) {
       access_.ChangeUser(operation.change_user());
+    } else if (operation.has_change_role()) {
+      access_.ChangeRole(operation.change_role());
     } else if (operation.has_change_grant()) {
       Grant(operation.change_grant(), operation.table());
     } else if (ChangeWarehouses(draft_.warehouses, operation)) {
@@ -71,6 +73,8 @@ class Drafter {
     access_.Authorize(operation, change.definition);
     if (operation.has_drop_table()) {
       Drop(change);
+    } else if (operation.has_set_comment()) {
+      SetComment(change, operation.set_comment());
     } else if (operation.has_rename()) {
       Rename(change, NameOf(operation.rename().schema(), operation.rename().name()));
     } else {
@@ -82,7 +86,7 @@ class Drafter {
 
   void Grant(const pb::GrantChange& change, const pb::TableRef& table) {
     const pb::Grant& object = change.grant();
-    if (object.scope() == pb::Grant::TABLE) {
+    if (object.scope() == pb::Grant::TABLE || object.scope() == pb::Grant::COLUMN) {
       TableChange& granted = Existing(table);
       access_.rights().Require(pb::ADMIN, granted.definition);
       return access_.Grant(change, granted);
@@ -115,6 +119,7 @@ class Drafter {
     if (operation.has_restore()) {
       const auto source = Past(operation.restore().source_id(), operation.restore().version());
       RequireOnSource(pb::READ, source->definition());
+      if (source->definition().id != change.definition.id) access_.OnColumnsReplaced(change.definition.id);
       change.Restore(source->files());
       RestoreColumns(change, source->definition());
     }

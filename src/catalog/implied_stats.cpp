@@ -21,7 +21,17 @@ bool MayBeAbsent(ColumnId column, const Bounds& last_columns) {
   return column < kLoadedVersionColumn && last_columns.min.view() < Bounds::OfNumber(column).min.view();
 }
 
+Predicate LacksColumn(ColumnId column) {
+  const std::string id(Bounds::OfNumber(column).min.view());
+  return {.kind = Predicate::Kind::kRange, .column = kLastColumn, .upper = {{id, false}}};
+}
+
 }  // namespace
+
+Predicate HasColumn(ColumnId column) {
+  const std::string id(Bounds::OfNumber(column).min.view());
+  return {.kind = Predicate::Kind::kRange, .column = kLastColumn, .lower = {{id, true}}};
+}
 
 StatsRow StatsWithImplied(const pb::NewFile& file, Version born, ColumnId last_column) {
   StatsRow row(file);
@@ -39,10 +49,18 @@ Predicate WithAbsentColumns(const Predicate& predicate, const Bounds& last_colum
     return group;
   }
   if (predicate.kind == kOpaque || !MayBeAbsent(predicate.column, last_columns)) return predicate;
-  const std::string id(Bounds::OfNumber(predicate.column).min.view());
-  const Predicate absent{.kind = kRange, .column = kLastColumn, .upper = {{id, false}}};
-  const Predicate present{.kind = kRange, .column = kLastColumn, .lower = {{id, true}}};
-  return predicate.kind == kIsNull ? Predicate{kOr, {predicate, absent}} : Predicate{kAnd, {predicate, present}};
+  return predicate.kind == kIsNull ? Predicate{kOr, {predicate, LacksColumn(predicate.column)}}
+                                   : Predicate{kAnd, {predicate, HasColumn(predicate.column)}};
+}
+
+Predicate WithAbsentValues(Predicate predicate, const std::vector<pb::Column>& columns) {
+  using enum Predicate::Kind;
+  for (Predicate& child : predicate.children) child = WithAbsentValues(std::move(child), columns);
+  if (predicate.kind == kAnd || predicate.kind == kOr || predicate.kind == kOpaque) return predicate;
+  const ColumnId id = predicate.column;
+  const auto column = std::ranges::find(columns, id, &pb::Column::id);
+  if (column == columns.end() || !column->has_absent_value()) return predicate;
+  return {kOr, {{kAnd, {std::move(predicate), HasColumn(id)}}, {kAnd, {LacksColumn(id), Predicate()}}}};
 }
 
 }  // namespace varve::catalog

@@ -15,4 +15,10 @@ StatsRow StatsWithImplied(const pb::NewFile& file, Version born, ColumnId last_c
 // `last_columns` encloses kLastColumn over all the files.
 Predicate WithAbsentColumns(const Predicate& predicate, const Bounds& last_columns);
 
+// Comes before that. Files without a column that was added with a default may match any condition on it.
+Predicate WithAbsentValues(Predicate predicate, const std::vector<pb::Column>& columns);
+
+// Holds for the files that were written after the column was added.
+Predicate HasColumn(ColumnId column);
+
 }  // namespace varve::catalog

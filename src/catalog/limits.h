@@ -26,6 +26,8 @@ inline constexpr uint64_t kMinHistoryVersions = 10'000;
 inline constexpr size_t kMaxHistoryRows = 1'000'000;
 
 inline constexpr size_t kMaxViewBytes = 1 << 20;
+inline constexpr size_t kMaxCommentBytes = 4096;
+inline constexpr size_t kMaxDefaultBytes = 4096;
 inline constexpr size_t kMaxVersionsInChanges = 100'000;
 // A rewrite that would have to undo a longer chain of compactions, each of the last one's output, conflicts.
 inline constexpr int kMaxCompactionsUndone = 1000;

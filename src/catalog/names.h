@@ -15,4 +15,9 @@ inline NameKey KeyOf(const TableName& name) {
   return {name.schema.empty() ? kDefaultSchema : Lowercase(name.schema), Lowercase(name.name)};
 }
 
+// What SQL calls the session's own. The real names begin like that.
+inline constexpr const char* kTemporarySchema = "pg_temp";
+
+inline bool IsTemporary(std::string_view schema) { return schema.starts_with(kTemporarySchema); }
+
 }  // namespace varve::catalog

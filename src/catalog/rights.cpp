@@ -34,7 +34,11 @@ class RestrictedSnapshot final : public Snapshot {
     if (Visible(table, at) != table) RefusePast(*table, at);
     return table;
   }
-  std::shared_ptr<const Table> FindDropped(const TableName& name) override { return Checked(base_->FindDropped(name)); }
+  std::shared_ptr<const Table> FindDropped(const TableName& name) override {
+    auto table = base_->FindDropped(name);
+    if (table) rights_.Require(pb::READ, table->definition(), SchemaOf(table->definition().id));
+    return table;
+  }
 
   std::vector<VersionChange> Changes(const TableName& name, Version after, Version through) override {
     std::vector<VersionChange> changes = base_->Changes(name, after, through);
@@ -47,7 +51,9 @@ class RestrictedSnapshot final : public Snapshot {
 
   std::vector<TableDefinition> ListObjects(Version at) override {
     std::vector<TableDefinition> objects = base_->ListObjects(at);
-    std::erase_if(objects, [&](const auto& object) { return object.kind != pb::SCHEMA && !MayRead(object.id); });
+    std::erase_if(objects, [&](const auto& object) {
+      return object.kind != pb::SCHEMA && !MayRead(object.id) && rights_.ColumnsOf(object.id).empty();
+    });
     std::erase_if(objects, [&](auto& object) { return HideColumns(object, at) && object.columns.empty(); });
     return objects;
   }
@@ -80,7 +86,7 @@ class RestrictedSnapshot final : public Snapshot {
   bool MayRead(TableId id) { return rights_.OnTableIn(SchemaOf(id), id) != pb::NONE; }
 
   std::shared_ptr<const Table> Checked(std::shared_ptr<const Table> table) {
-    if (table && table->definition().kind != pb::SCHEMA) {
+    if (table && table->definition().kind != pb::SCHEMA && rights_.ColumnsOf(table->definition().id).empty()) {
       rights_.Require(pb::READ, table->definition(), SchemaOf(table->definition().id));
     }
     return table;
@@ -88,14 +94,22 @@ class RestrictedSnapshot final : public Snapshot {
 
   // Whether any column had to go.
   bool HideColumns(TableDefinition& table, Version at) {
-    if (at >= version() || table.kind != pb::TABLE) return false;
+    if (table.kind != pb::TABLE) return false;
+    std::set<ColumnId> granted = rights_.ColumnsOf(table.id);
+    if (at >= version() && granted.empty()) return false;
     const std::string schema = SchemaOf(table.id);
-    if (rights_.OnTableIn(schema, table.id) == pb::ADMIN) return false;
-    std::set<ColumnId> granted;
-    for (const pb::Grant* grant : rights_.GrantsOn(schema, table.id)) {
-      for (const Version when : {std::clamp<Version>(grant->since(), at, version()), version()}) {
+    if (rights_.OnTableIn(schema, table.id) >= (at >= version() ? pb::READ : pb::ADMIN)) return false;
+    // Before a restore from another table, an ID may have meant another column.
+    if (const auto now = at < version() && !granted.empty() ? base_->DefinitionAt(table.id, version()) : std::nullopt) {
+      for (const pb::Column& column : table.columns) {
+        const auto same = std::ranges::find(now->columns, column.id(), &pb::Column::id);
+        if (same == now->columns.end() || same->name() != column.name()) granted.erase(column.id());
+      }
+    }
+    for (const pb::Grant& grant : rights_.GrantsOn(schema, table.id)) {
+      for (const Version when : {std::clamp<Version>(grant.since(), at, version()), version()}) {
         const auto then = when == at ? table : base_->DefinitionAt(table.id, when);
-        if (!then || (grant->scope() == pb::Grant::SCHEMA && Lowercase(then->name.schema) != grant->name())) continue;
+        if (!then || (grant.scope() == pb::Grant::SCHEMA && Lowercase(then->name.schema) != grant.name())) continue;
         granted.insert_range(then->columns | std::views::transform(&pb::Column::id));
       }
     }
@@ -103,7 +117,7 @@ class RestrictedSnapshot final : public Snapshot {
   }
 
   std::shared_ptr<const Table> Visible(std::shared_ptr<const Table> table, Version at) {
-    if (!table || at >= version()) return table;
+    if (!table || (at >= version() && rights_.ColumnsOf(table->definition().id).empty())) return table;
     const auto definition = std::make_shared<TableDefinition>(table->definition());
     if (!HideColumns(*definition, at)) return table;
     if (definition->columns.empty()) RefusePast(*table, at);
@@ -111,7 +125,8 @@ class RestrictedSnapshot final : public Snapshot {
     return MakeTable(definition, table->files());
   }
 
-  [[noreturn]] void RefusePast(const Table& table, Version at) const {
+  [[noreturn]] void RefusePast(const Table& table, Version at) {
+    rights_.Require(pb::READ, table.definition(), SchemaOf(table.definition().id));
     throw Error(
         sqlstate::kNotAllowed,
         "permission denied: version {} of table \"{}\" has columns that were dropped before user \"{}\" could read it",
@@ -131,24 +146,39 @@ Rights::Rights(std::shared_ptr<const Users> users, const Principal& principal) :
   if (!user_ || user_->id() != principal.id) {
     throw Error(sqlstate::kInvalidAuthorization, "user \"{}\" has been dropped", principal.name);
   }
+  roles_ = users_->WithRoles(*user_);
 }
 
 pb::Level Rights::On(const pb::Grant& object) const {
-  return is_admin() ? pb::ADMIN : std::max(LevelOf(*user_, object), LevelOf(users_->Require(kEveryone), object));
+  if (is_admin()) return pb::ADMIN;
+  pb::Level level = pb::NONE;
+  for (const auto& [role, since] : roles_) level = std::max(level, LevelOf(*role, object));
+  return level;
 }
 
 pb::Level Rights::OnTableIn(const std::string& schema, TableId table) const {
   return is_admin() || table == 0 ? pb::ADMIN : std::max(On(OnTable(table)), On(OnSchema(schema)));
 }
 
-std::vector<const pb::Grant*> Rights::GrantsOn(const std::string& schema, TableId table) const {
-  std::vector<const pb::Grant*> grants;
-  for (const pb::User* user : {user_, &users_->Require(kEveryone)}) {
+std::vector<pb::Grant> Rights::GrantsOn(const std::string& schema, TableId table) const {
+  std::vector<pb::Grant> grants;
+  for (const auto& [role, since] : roles_) {
     for (const pb::Grant& object : {OnTable(table), OnSchema(schema)}) {
-      if (const pb::Grant* grant = user ? FindGrant(*user, object) : nullptr) grants.push_back(grant);
+      const pb::Grant* grant = FindGrant(*role, object);
+      if (grant) grants.emplace_back(*grant).set_since(std::max(since, grant->since()));
     }
   }
   return grants;
+}
+
+std::set<ColumnId> Rights::ColumnsOf(TableId table) const {
+  std::set<ColumnId> columns;
+  for (const auto& [role, since] : roles_) columns.insert_range(ColumnsGranted(*role, table));
+  return columns;
+}
+
+bool Rights::HasRole(const std::string& name) const {
+  return is_admin() || std::ranges::contains(roles_ | std::views::keys, name, &pb::User::name);
 }
 
 void Rights::Require(pb::Level level, const pb::Grant& object) const {

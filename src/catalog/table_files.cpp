@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "catalog/implied_stats.h"
+
 namespace varve::catalog {
 namespace {
 
@@ -21,11 +23,17 @@ class IndexedTable final : public Table {
   }
 
   std::vector<LiveFile> Prune(const Predicate& predicate) const override {
-    return files_.index.Prune(predicate, files_.at);
+    const std::vector<pb::Column>& columns = definition_->columns;
+    if (std::ranges::none_of(columns, &pb::Column::has_absent_value)) return files_.index.Prune(predicate, files_.at);
+    return files_.index.Prune(WithAbsentValues(predicate, columns), files_.at);
   }
 
   pb::ColumnStats Summarize(ColumnId column) const override {
-    pb::ColumnStats stats = files_.index.Enclose(column).ToStats(column);
+    const auto has_absent_value = [&](const pb::Column& known) {
+      return known.id() == column && known.has_absent_value();
+    };
+    const bool is_known = std::ranges::none_of(definition_->columns, has_absent_value);
+    pb::ColumnStats stats = (is_known ? files_.index.Enclose(column) : Bounds()).ToStats(column);
     stats.set_distinct_count(std::min(files_.index.EstimateDistinct(column), files_.row_count));
     return stats;
   }

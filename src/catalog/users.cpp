@@ -1,6 +1,7 @@
 #include "catalog/users.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -42,6 +43,12 @@ pb::Grant OnTable(TableId table) {
   return object;
 }
 
+pb::Grant OnColumn(TableId table, ColumnId column) {
+  pb::Grant object = OnName(pb::Grant::COLUMN, std::to_string(column));
+  object.set_table_id(table);
+  return object;
+}
+
 pb::Grant OnSchema(const std::string& schema) { return OnName(pb::Grant::SCHEMA, schema); }
 pb::Grant OnWarehouse(const std::string& warehouse) { return OnName(pb::Grant::WAREHOUSE, warehouse); }
 
@@ -54,6 +61,15 @@ const pb::Grant* FindGrant(const pb::User& user, const pb::Grant& object) {
 pb::Level LevelOf(const pb::User& user, const pb::Grant& object) {
   const pb::Grant* grant = FindGrant(user, object);
   return grant ? grant->level() : pb::NONE;
+}
+
+std::vector<ColumnId> ColumnsGranted(const pb::User& user, TableId table) {
+  std::vector<ColumnId> columns;
+  for (const pb::Grant& grant : user.grants() | std::views::drop(PlaceOf(user, OnColumn(table, 0)))) {
+    if (grant.table_id() != table) break;
+    columns.push_back(std::stoul(grant.name()));
+  }
+  return columns;
 }
 
 pb::Level LevelAfter(pb::Level before, const pb::GrantChange& change) {
@@ -100,6 +116,37 @@ const pb::User& Users::Require(const std::string& name) const {
   throw Error(sqlstate::kUndefinedObject, "user \"{}\" does not exist", name);
 }
 
+std::vector<std::pair<const pb::User*, Version>> Users::WithRoles(const pb::User& user) const {
+  std::vector<std::pair<const pb::User*, Version>> all = {{&user, 0}, {&Require(kEveryone), 0}};
+  for (size_t next = 0; next < all.size(); ++next) {
+    const auto [member, since] = all[next];
+    for (const pb::Membership& membership : member->roles()) {
+      const pb::User* role = &Require(membership.role());
+      if (!std::ranges::contains(all | std::views::keys, role))
+        all.emplace_back(role, std::max(since, membership.since()));
+    }
+  }
+  return all;
+}
+
+void Users::Apply(const pb::RoleChange& change, Version version) {
+  CheckName(change.role());
+  const pb::User& role = Require(change.role());
+  const auto user = std::make_shared<pb::User>(Require(change.user()));
+  const auto known = std::ranges::find(*user->mutable_roles(), role.name(), &pb::Membership::role);
+  if (change.revoke() == (known == user->mutable_roles()->end())) return;
+  if (change.revoke()) {
+    user->mutable_roles()->erase(known);
+  } else if (user->id() != 0 && std::ranges::contains(WithRoles(role) | std::views::keys, user->id(), &pb::User::id)) {
+    throw Error("0LP01", "\"{}\" already has the role \"{}\"", role.name(), user->name());
+  } else {
+    pb::Membership& membership = *user->add_roles();
+    membership.set_role(role.name());
+    membership.set_since(version);
+  }
+  Put(user->name(), user);
+}
+
 void Users::Apply(const pb::UserChange& change) {
   const std::string& name = change.name();
   CheckName(name);
@@ -113,6 +160,14 @@ void Users::Apply(const pb::UserChange& change) {
   } else {
     user.set_name(name);
     user.set_id(++last_id_);
+  }
+  for (const pb::User* member : change.verb() == pb::UserChange::DROP ? All() : std::vector<const pb::User*>()) {
+    if (!std::ranges::contains(member->roles(), name, &pb::Membership::role)) continue;
+    pb::RoleChange leave;
+    leave.set_user(member->name());
+    leave.set_role(name);
+    leave.set_revoke(true);
+    Apply(leave, 0);
   }
   if (change.has_verifier()) user.set_verifier(change.verifier());
   if (change.has_admin()) user.set_admin(change.admin());

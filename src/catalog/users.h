@@ -26,11 +26,13 @@ struct Principal {
 
 // Without a level.
 pb::Grant OnTable(TableId table);
+pb::Grant OnColumn(TableId table, ColumnId column);
 pb::Grant OnSchema(const std::string& schema);
 pb::Grant OnWarehouse(const std::string& warehouse);
 
 const pb::Grant* FindGrant(const pb::User& user, const pb::Grant& object);
 pb::Level LevelOf(const pb::User& user, const pb::Grant& object);
+std::vector<ColumnId> ColumnsGranted(const pb::User& user, TableId table);
 pb::Level LevelAfter(pb::Level before, const pb::GrantChange& change);
 
 // All users with their grants. A copy shares the records.
@@ -47,7 +49,11 @@ class Users {
   // Throws 42704.
   const pb::User& Require(const std::string& name) const;
 
+  // The user, everyone, and their roles at any depth, each with the version since which it has counted.
+  std::vector<std::pair<const pb::User*, Version>> WithRoles(const pb::User& user) const;
+
   void Apply(const pb::UserChange& change);
+  void Apply(const pb::RoleChange& change, Version version);
   void SetLevel(const std::string& user, pb::Grant object, pb::Level level);
   void RevokeIf(const std::function<bool(const pb::Grant&)>& gone);
 

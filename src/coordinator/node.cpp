@@ -40,19 +40,11 @@ struct Node::State : pgwire::Backend {
                 std::bind_front(&worker::OwnerWarmer::Warm, &warmer)},
                store),
         dispatcher(loop, options.secret),
-        queries(admission, {kStatementThreads - kReserveThreads, options.memory_bytes / 4, UsableCpus()}),
+        history(options.dir),
+        queries(admission, {kStatementThreads - kReserveThreads, options.memory_bytes / 4, UsableCpus()}, &history),
         cluster(options.name, options.secret, queries, meta),
-        services{meta,
-                 engine,
-                 loader,
-                 dispatcher,
-                 queries,
-                 cluster,
-                 signals,
-                 file_names,
-                 file_lines,
-                 spool_folders,
-                 options.copy_locations} {}
+        services{meta,    engine,     loader,     dispatcher,        queries,       cluster,
+                 signals, file_names, file_lines, temporary_schemas, spool_folders, options.copy_locations} {}
 
   // Sessions end first, since their scans need the loop.
   ~State() override {
@@ -60,6 +52,7 @@ struct Node::State : pgwire::Backend {
     clients.reset();
     compactor.reset();
     loop.Stop();
+    queries.Sweep();
   }
 
   std::optional<std::string> FindVerifier(const std::string& user) override {
@@ -103,12 +96,14 @@ struct Node::State : pgwire::Backend {
   worker::OwnerWarmer warmer;
   load::Loader loader;
   Dispatcher dispatcher;
+  QueryHistory history;
   QueryLog queries;
   ClusterView cluster;
   Signals signals{cluster};
   LoadMonitor monitor{admission, cluster, meta};
   FileNames file_names;
   FileLines file_lines;
+  TemporarySchemas temporary_schemas;
   const Services services;
 
   placement::pb::Member self;
@@ -136,6 +131,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
                           });
   state.self = placement::NewMember(placement::pb::Member::COORDINATOR, options.name, state.server->address(),
                                     options.advertised_host);
+  state.temporary_schemas.set_incarnation(state.self.incarnation());
   state.file_names.Serve(*state.server, state.self.address());
   state.compactor.emplace(state.services, options.name);
   state.AnnounceIfChanged();

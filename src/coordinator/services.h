@@ -3,6 +3,7 @@
 #include "base/scratch_pool.h"
 #include "coordinator/dispatch/dispatcher.h"
 #include "coordinator/session/signals.h"
+#include "coordinator/session/temporary_schemas.h"
 #include "coordinator/system/cluster_view.h"
 #include "coordinator/system/query_log.h"
 #include "coordinator/write/copy_locations.h"
@@ -25,6 +26,7 @@ struct Services {
   Signals& signals;
   FileNames& file_names;
   FileLines& file_lines;
+  TemporarySchemas& temporary_schemas;
   ScratchPool& spool_folders;
   CopyLocations copy_locations;
 };

@@ -88,6 +88,7 @@ LogicalType ParseType(const std::string& text) {
     const std::shared_lock lock(mutex);
     if (const auto known = remembered.find(text); known != remembered.end()) return known->second;
   }
+  const duckdb::PostgresSpellings never(false);  // Also while a statement is being parsed.
   LogicalType type = IntoDuckDb([&] { return ResolveJson(duckdb::TransformStringToLogicalType(text)); });
   const std::lock_guard lock(mutex);
   if (remembered.size() == kMaxRememberedTypes) remembered.clear();

@@ -7,6 +7,7 @@
 #include <optional>
 #include <ranges>
 
+#include <duckdb/parser/keyword_helper.hpp>
 #include "base/text.h"
 #include "embedded/column_type.h"
 #include "load/csv_header.h"
@@ -87,6 +88,11 @@ Match MatchColumns(std::span<const SourceFile> files, const std::vector<Column>&
   }
   if (std::ranges::none_of(match.inputs, &Input::is_given)) {
     throw Error(sqlstate::kUndefinedColumn, "the table has none of its columns{}", header_advice);
+  }
+  for (const auto& [input, column] : std::views::zip(match.inputs, columns)) {
+    if (input.is_given() || !column.has_default_value()) continue;
+    const std::string text = duckdb::KeywordHelper::WriteQuoted(column.default_value());
+    input = {fmt::format("CAST({} AS {})", text, column.type()), embedded::ParseType(column.type())};
   }
   return match;
 }

@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "cache/entry_name.h"
 #include "columns/layout.h"
+#include "embedded/column_default.h"
 #include "embedded/column_type.h"
 #include "scan/candidates.h"
 #include "scan/filter_bounds.h"
@@ -152,11 +153,13 @@ std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request) {
   std::vector<ScanColumn> columns;
   columns.reserve(request.columns.size());
   for (const catalog::pb::Column& column : request.columns) {
-    columns.push_back({.id = column.id(),
-                       .type = column.id() == 0 ? duckdb::LogicalType::SQLNULL : embedded::ParseType(column.type()),
-                       .type_text = column.type(),
-                       .type_hash = HashBytes(column.type()),
-                       .is_output = column.id() != 0 && !std::ranges::contains(request.filter_only, columns.size())});
+    columns.push_back(
+        {.id = column.id(),
+         .type = column.id() == 0 ? duckdb::LogicalType::SQLNULL : embedded::ParseType(column.type()),
+         .type_text = column.type(),
+         .type_hash = HashBytes(column.type()),
+         .absent_value = column.has_absent_value() ? std::optional(embedded::AbsentValue(column)) : std::nullopt,
+         .is_output = column.id() != 0 && !std::ranges::contains(request.filter_only, columns.size())});
   }
   if (request.filters != nullptr) {
     for (const auto& [position, filter] : request.filters->filters) {
@@ -182,6 +185,11 @@ std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const F
     if (column.id == 0) continue;
     ColumnPlan& step = plan.columns[i];
     const FileColumn* source = footer.schema->Find(column.id);
+    if (source == nullptr && column.absent_value) {
+      step.constant = *column.absent_value;
+      step.needs_filter = column.filter != nullptr;
+      continue;
+    }
     ColumnBounds bounds = BoundsOf(column, source, group);
     if (!bounds.may_have_value) bounds = ImpliedBounds(column.id, unit, group);
     if (column.filter != nullptr) {

@@ -19,6 +19,7 @@ struct ScanColumn {
   duckdb::LogicalType type;
   std::string type_text;
   uint64_t type_hash = 0;
+  std::optional<duckdb::Value> absent_value;  // Of the rows of a file that lacks it, unless that is NULL.
   const duckdb::TableFilter* filter = nullptr;
   bool is_output = true;
   std::optional<columns::IntegerSet> passing;  // If the filter can be put so.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "embedded/column_default.h"
 #include "embedded/column_type.h"
 
 namespace varve::sql {
@@ -25,6 +26,12 @@ bool IsWidening(const std::string& from, const std::string& to) {
   if (!scale(narrow) || scale(narrow) != scale(wide) || narrow.id() == LogicalTypeId::UHUGEINT) return false;
   return std::ranges::all_of(std::array{Value::MinimumValue(narrow), Value::MaximumValue(narrow)},
                              [&](Value limit) { return limit.DefaultTryCastAs(wide); });
+}
+
+void SetColumnType(catalog::pb::Column& column, const std::string& type) { embedded::SetType(column, type); }
+
+void SetColumnDefault(catalog::pb::Column& column, const catalog::pb::Column& source) {
+  embedded::SetDefault(column, source.has_default_value() ? embedded::DefaultValue(source) : duckdb::Value());
 }
 
 }  // namespace varve::sql

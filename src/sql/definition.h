@@ -20,7 +20,7 @@ struct Query {
 };
 
 struct ColumnChange {
-  enum class Verb { kAdd, kDrop, kRename, kSetType, kSetNotNull };
+  enum class Verb { kAdd, kDrop, kRename, kSetType, kSetNotNull, kSetDefault };
   Verb verb = Verb::kAdd;
   bool optional = false;  // IF EXISTS, or IF NOT EXISTS.
   std::string name;
@@ -98,12 +98,26 @@ struct ChangeGrants {
   catalog::pb::Grant::Scope scope = catalog::pb::Grant::TABLE;
   std::vector<catalog::TableName> objects;  // Of a schema or warehouse, only `name` is set.
   std::vector<std::string> users;
+  std::vector<std::string> columns;  // Of each table, if only those are meant.
+};
+
+struct ChangeRoles {
+  bool revoke = false;
+  std::vector<std::string> roles;
+  std::vector<std::string> users;
+};
+
+struct SetComment {
+  catalog::TableName object;
+  std::optional<catalog::pb::ObjectKind> kind;  // Empty for a column.
+  std::string column;
+  std::string text;
 };
 
 struct Definition {
   std::string tag;
   std::variant<AlterColumns, Rename, RestoreTable, CloneTable, UndropTable, CreateView, DropView, CreateSchema,
-               DropSchema, ChangeUser, ChangeGrants>
+               DropSchema, ChangeUser, ChangeGrants, ChangeRoles, SetComment>
       action;
 
   // The query whose parameters are the statement's, if there is one.
@@ -122,5 +136,10 @@ struct ViewText {
 
 // Whether files and statistics of a column of type `from` can stand for one of type `to` as they are.
 bool IsWidening(const std::string& from, const std::string& to);
+
+// Keeps the values of its defaults.
+void SetColumnType(catalog::pb::Column& column, const std::string& type);
+// To that of `source`, cast. Throws 22P02.
+void SetColumnDefault(catalog::pb::Column& column, const catalog::pb::Column& source);
 
 }  // namespace varve::sql

@@ -8,6 +8,7 @@
 #include <array>
 
 #include "base/text.h"
+#include "catalog/names.h"
 #include "sql/statement.h"
 
 namespace varve::sql {
@@ -26,6 +27,20 @@ std::vector<std::string> ParseSearchPath(std::string_view setting) {
     if (!name.empty() && name != "$user" && !std::ranges::contains(schemas, name)) schemas.push_back(std::move(name));
   }
   return schemas;
+}
+
+std::string TemporarySchemaOf(const std::map<std::string, std::string>& settings) {
+  const auto setting = settings.find(kTemporarySchemaSetting);
+  return setting == settings.end() ? "" : setting->second;
+}
+
+std::vector<std::string> SearchPathOf(const std::map<std::string, std::string>& settings) {
+  const auto setting = settings.find(kSearchPathSetting);
+  std::vector<std::string> path =
+      ParseSearchPath(setting == settings.end() ? catalog::kDefaultSchema : setting->second);
+  std::erase_if(path, catalog::IsTemporary);
+  if (std::string own = TemporarySchemaOf(settings); !own.empty()) path.insert(path.begin(), std::move(own));
+  return path;
 }
 
 }  // namespace varve::sql

@@ -156,3 +156,15 @@ def test_nodes_follow_the_stores_keys_as_they_are_replaced(make_cluster):
     wait_until(inserts, "the new keys to be used")
     assert cluster.sql("SELECT sum(x) FROM t") == [(3,)]
     assert before.items() <= {node.name: node.pid for node in cluster.nodes()}.items()
+
+
+def test_the_history_of_queries_outlasts_restarts_and_a_torn_record(make_cluster):
+    cluster = make_cluster()
+    for number in range(2):
+        cluster.sql(f"SELECT {number} AS remembered")
+        cluster.stop_node("coordinator-0")
+        [file] = cluster.node("coordinator-0").dir.glob("**/queries")
+        file.write_bytes(file.read_bytes() + b"\x7f\x0a")
+        cluster.start_node("coordinator-0")
+    ask = "SELECT user_name, sql FROM sys.queries WHERE suffix(sql, 'remembered') ORDER BY started_at"
+    assert cluster.sql(ask) == [("varve", f"SELECT {number} AS remembered") for number in range(2)]

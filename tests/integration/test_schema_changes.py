@@ -7,7 +7,7 @@ from decimal import Decimal
 import duckdb
 import pytest
 
-from tests.support.sessions import commit, rows, sqlstate, version
+from tests.support.sessions import answer, commit, rows, sqlstate, version
 
 CLUSTER_OPTIONS = {"coordinators": 2}
 numbers = itertools.count()
@@ -219,3 +219,16 @@ def test_a_refused_change_changes_nothing(db, statement, code):
     assert rows(db, "t") == [(1,), (2,)]
     # Other tests' tables may be compacted meanwhile, which also makes versions.
     assert rows(db, f"(FROM sys.history WHERE version > {before} AND operation <> 'COMPACT')") == []
+
+
+def test_comments_follow_their_objects(db, schema):
+    db.execute(f"""CREATE VIEW v AS FROM t; ALTER TABLE t ADD m INT; COMMENT ON COLUMN {schema}.t.m IS 'second';
+                   COMMENT ON TABLE t IS $$it's ours$$; COMMENT ON COLUMN t.n IS 'first'; COMMENT ON VIEW v IS 'view';
+                   COMMENT ON SCHEMA {schema} IS 'schema'; ALTER TABLE t DROP n; ALTER TABLE t RENAME TO u""")
+    ask = f"""SELECT obj_description('u'::regclass), col_description('u'::regclass, 1), obj_description('v'::regclass),
+                     obj_description('{schema}'::regnamespace, 'pg_namespace')"""
+    assert answer(db, ask) == [("it's ours", "second", "view", "schema")]
+    db.execute("COMMENT ON TABLE u IS NULL")
+    assert answer(db, "SELECT description FROM pg_description WHERE objoid = 'u'::regclass") == [("second",)]
+    assert sqlstate(db, "COMMENT ON COLUMN u.n IS 'gone'") == "42703"
+    assert sqlstate(db, f"COMMENT ON TABLE u IS '{'x' * 5000}'") == "54000"

@@ -51,3 +51,20 @@ def test_a_cursor_with_hold_outlives_a_commit_but_not_its_own_rollback(cluster):
         db.execute("DISCARD ALL")
         with pytest.raises(psycopg.errors.InvalidCursorName):
             db.execute("FETCH alone")
+
+
+def test_the_steps_of_an_incremental_model(cluster):
+    with cluster.connect() as db:
+        db.execute("""BEGIN; CREATE TABLE "varve"."public"."m__dbt_tmp" AS (SELECT 1 AS id, 'old' AS v);
+                      ALTER TABLE "varve"."public"."m__dbt_tmp" RENAME TO "m";
+                      COMMENT ON TABLE "varve"."public"."m" IS $dbt_comment$A model$dbt_comment$;
+                      COMMIT; DROP TABLE IF EXISTS "varve"."public"."m__dbt_backup" CASCADE""")
+        db.execute("""CREATE TEMPORARY TABLE "m__dbt_tmp1" AS (SELECT i AS id, 'new' AS v FROM range(1, 3) r(i))""")
+        columns = "SELECT column_name FROM INFORMATION_SCHEMA.columns WHERE table_name = 'm__dbt_tmp1' ORDER BY 1"
+        assert db.execute(columns).fetchall() == [("id",), ("v",)]
+        db.execute("""BEGIN; DELETE FROM "varve"."public"."m" WHERE (id) IN (SELECT (id) FROM "m__dbt_tmp1");
+                      INSERT INTO "varve"."public"."m" ("id", "v") (SELECT "id", "v" FROM "m__dbt_tmp1"); COMMIT""")
+    assert cluster.sql("SELECT *, obj_description('m'::regclass) FROM m ORDER BY id") == [
+        (1, "new", "A model"),
+        (2, "new", "A model"),
+    ]

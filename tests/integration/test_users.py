@@ -6,7 +6,7 @@ import time
 import psycopg
 import pytest
 
-from tests.support.sessions import commit, rows, sqlstate
+from tests.support.sessions import answer, commit, rows, sqlstate
 
 CLUSTER_OPTIONS = {"coordinators": 2}
 DENIED = "42501"
@@ -299,3 +299,47 @@ def test_users_and_grants_survive_the_loss_of_every_process(make_cluster):
     cluster.up()
     with shop.login() as user:
         check(user, ["FROM t"], WRITES)
+
+
+def test_a_role_gives_its_grants_and_those_of_its_roles_until_it_is_taken_away(shop):
+    inner, outer = f"{shop.name}_readers", f"{shop.name}_analysts"
+    shop.admin.execute(f"CREATE ROLE {inner}; CREATE ROLE {outer} NOLOGIN; GRANT READ ON t TO {inner}")
+    shop.admin.execute(f"GRANT {inner} TO {outer}")
+    assert sqlstate(shop.user, f"GRANT {outer} TO {shop.name}") == DENIED
+    assert sqlstate(shop.admin, f"GRANT {outer} TO {inner}") == "0LP01"
+    with pytest.raises(psycopg.OperationalError, match="password"):
+        shop.cluster.connect(user=inner, password="any")
+    for take_away in (f"REVOKE {outer} FROM {shop.name}", f"DROP ROLE {outer}; CREATE ROLE {outer} ADMIN"):
+        shop.grant(outer)
+        assert answer(shop.user, f"SELECT sum(x), pg_has_role('{inner}', 'USAGE') FROM t") == [(1, True)]
+        assert sqlstate(shop.user, "DELETE FROM t") == DENIED
+        shop.admin.execute(take_away)
+        assert sqlstate(shop.user, "SELECT sum(x) FROM t") == DENIED
+
+
+def test_a_role_does_not_open_columns_that_were_dropped_before_it_was_given(shop):
+    role = f"{shop.name}_role"
+    shop.admin.execute(f"ALTER TABLE t ADD secret INT DEFAULT 7; CREATE ROLE {role}; GRANT READ ON t TO {role}")
+    dropped = commit(shop.admin, "ALTER TABLE t DROP secret")
+    shop.grant(role)
+    assert answer(shop.user, f"FROM t AT (VERSION => {dropped - 1})") == [(1,)]
+
+
+def test_a_grant_on_columns_hides_the_others_on_every_path(shop):
+    past = commit(shop.admin, "ALTER TABLE t ADD secret INT DEFAULT 7; INSERT INTO t VALUES (2, 8)")
+    shop.admin.execute("CREATE VIEW v AS FROM t")
+    shop.grant("SELECT (x) ON t")
+    shop.grant("READ ON v")
+    assert answer(shop.user, "FROM t ORDER BY x") == [(1,), (2,)]
+    assert answer(shop.user, "SELECT column_name FROM information_schema.columns WHERE table_name = 't'") == [("x",)]
+    assert ("column", f"{shop.schema}.t.x") in answer(shop.user, "SELECT scope, object_name FROM sys.grants")
+    with shop.cluster.connect(1, options=f"-c search_path={shop.schema}") as admin:
+        for source in ("t", f"t AT (VERSION => {past})", "v", f"table_changes('t', {past - 1}, {past})"):
+            assert answer(admin, f"SELECT max(secret) FROM {source}") == [(8,)]
+            assert sqlstate(shop.user, f"SELECT max(secret) FROM {source}") == "42703"
+    for clone in ("t", f"t AT (VERSION => {past})"):
+        shop.user.execute("CREATE OR REPLACE TEMP TABLE own (n INT)")
+        assert sqlstate(shop.user, f"CREATE TABLE pg_temp.copy CLONE {clone}") == DENIED
+    assert sqlstate(shop.user, "UPDATE t SET x = 0") == DENIED
+    shop.revoke("ALL ON t")
+    assert sqlstate(shop.user, "SELECT x FROM t") == DENIED

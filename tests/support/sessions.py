@@ -22,3 +22,7 @@ def commit(connection, statement):
     """Gives the version that the statement made."""
     connection.execute(statement)
     return version(connection)
+
+
+def answer(connection, query):
+    return connection.execute(query).fetchall()

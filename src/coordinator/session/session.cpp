@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "base/text.h"
 #include "catalog/limits.h"
+#include "catalog/names.h"
 #include "coordinator/dispatch/warehouse_exchange.h"
 #include "coordinator/session/option_values.h"
 #include "coordinator/system/system_tables.h"
@@ -155,7 +156,7 @@ size_t Session::CountColumns(const sql::CopyIn& copy) {
   const auto run = services_.queries.BeginUnlisted(settings().warehouse());
   Transaction& lookup =
       transaction_ ? *transaction_ : own.emplace(services_.meta, Pin(*run, meta::PinScope::kTablesRead), user_);
-  lookup.set_search_path(sql::ParseSearchPath(settings().Show(sql::kSearchPathSetting)));
+  lookup.set_search_path(sql::SearchPathOf(StatementSettings()));
   const auto table = lookup.Find(copy.table);
   run->End();
   return table ? table->definition().columns.size() : 0;
@@ -295,6 +296,7 @@ Outcome Session::Run(const sql::DiscardAll&, const Call& call) {
   if (status_ != TransactionStatus::kIdle)
     throw Error(sqlstate::kActiveTransaction, "DISCARD ALL cannot run after BEGIN");
   Run(sql::Set{.name = "all"}, call);
+  temporary_schema_ = nullptr;
   return {"DISCARD ALL"};
 }
 
@@ -304,7 +306,7 @@ Outcome Session::Run(const sql::Optimize& optimize, const Call& call) {
     throw Error(sqlstate::kActiveTransaction, "OPTIMIZE cannot run inside a transaction");
   }
   Transaction& lookup = OpenTransaction(*call.run, meta::PinScope::kTablesRead);
-  lookup.set_search_path(sql::ParseSearchPath(settings().Show(sql::kSearchPathSetting)));
+  lookup.set_search_path(sql::SearchPathOf(StatementSettings()));
   const catalog::TableDefinition table = lookup.Require(optimize.table);
   lookup.rights().Require(catalog::pb::WRITE, table);
   const auto exchange = Context(call.run).exchange;
@@ -318,12 +320,15 @@ Outcome Session::Run(const sql::Optimize& optimize, const Call& call) {
 
 Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementWriter&)>& stage) {
   RefuseIfReadOnly();
+  const auto* create = std::get_if<sql::CreateTable>(&call.statement.body);
+  if (create && catalog::IsTemporary(create->table.schema) && !temporary_schema_) {
+    temporary_schema_ = services_.temporary_schemas.NewName();
+  }
   std::optional<CopySpool> spool;
   if (const auto* copy = std::get_if<sql::CopyIn>(&call.statement.body)) {
     spool.emplace(*copy, settings().all(), services_.spool_folders);
     spool->Fill(*call.copy, services_.copy_locations, *call.run->cancel(),
-                EarlyLoad(services_, copy->table, sql::ParseSearchPath(settings().Show(sql::kSearchPathSetting)),
-                          *call.run->cancel()));
+                EarlyLoad(services_, copy->table, sql::SearchPathOf(StatementSettings()), *call.run->cancel()));
   }
 
   const bool commits = call.last && status_ == TransactionStatus::kIdle;
@@ -331,7 +336,7 @@ Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementW
   const meta::PinScope scope = alone ? meta::PinScope::kTablesRead : meta::PinScope::kAllTables;
   const int most_restarts = std::holds_alternative<sql::Change>(call.statement.body) ? kMostCatchUps : kMostRestarts;
   Transaction& transaction = OpenTransaction(*call.run, scope);
-  transaction.set_search_path(sql::ParseSearchPath(settings().Show(sql::kSearchPathSetting)));
+  transaction.set_search_path(sql::SearchPathOf(StatementSettings()));
   transaction.NoteRequest(RequestContent(call.statement, call.parameters, spool));
   const WriteTools tools{services_, call.parameters, [&] { return Context(call.run); }, settings().warehouse(),
                          notices_};
@@ -407,6 +412,12 @@ Transaction& Session::OpenTransaction(QueryRun& run, meta::PinScope scope) {
   return *transaction_;
 }
 
+std::map<std::string, std::string> Session::StatementSettings() const {
+  std::map<std::string, std::string> all = settings().all();
+  if (temporary_schema_) all[sql::kTemporarySchemaSetting] = *temporary_schema_;
+  return all;
+}
+
 sql::StatementContext Session::Context(const std::shared_ptr<QueryRun>& run) {
   const auto snapshot = Snapshot(*run);
   const auto as_of = settings().as_of();
@@ -420,7 +431,7 @@ sql::StatementContext Session::Context(const std::shared_ptr<QueryRun>& run) {
           .cancel = run->cancel(),
           .user_name = user_.name,
           .now = transaction_start_.value_or(WallNow()),
-          .settings = settings().all(),
+          .settings = StatementSettings(),
           .process_id = process_id_,
           .signal =
               [&signals = services_.signals, only_user](int32_t pid, bool terminate) {

@@ -72,6 +72,7 @@ class Session : public pgwire::Session {
   // The transaction's snapshot, or a new one for this statement alone.
   std::shared_ptr<catalog::Snapshot> Snapshot(QueryRun& run);
   Transaction& OpenTransaction(QueryRun& run, meta::PinScope scope);
+  std::map<std::string, std::string> StatementSettings() const;
   sql::StatementContext Context(const std::shared_ptr<QueryRun>& run);
   std::unique_ptr<sql::Cursor> StartQuery(const sql::Query& query, const Call& call);
   void NoteVersion(catalog::Version version, QueryRun& run);
@@ -84,8 +85,9 @@ class Session : public pgwire::Session {
   const catalog::Principal user_;
   const int32_t process_id_;
   SessionSettings settings_;
+  TemporarySchemas::Name temporary_schema_;  // Null until it is needed.
+  std::vector<std::string> notices_;         // Of the running statement.
   // Outlives failures and rollbacks, so that a statement repeated after an unknown outcome is still covered.
-  std::vector<std::string> notices_;  // Of the running statement.
   std::string request_id_;
   std::optional<std::string> reported_request_id_;
   CurrentRun current_run_;

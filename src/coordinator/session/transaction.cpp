@@ -4,6 +4,7 @@
 #include "base/text.h"
 #include "catalog/definition.h"
 #include "catalog/limits.h"
+#include "catalog/names.h"
 #include "meta/bounds.h"
 
 namespace varve::coordinator {
@@ -18,6 +19,9 @@ Transaction::Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> 
     : meta_(meta), user_(std::move(user)), base_(std::move(base)), view_(base_) {}
 
 std::vector<catalog::TableName> Transaction::Candidates(const catalog::TableName& name) const {
+  if (name.schema == catalog::kTemporarySchema && !search_path_.empty() && catalog::IsTemporary(search_path_.front())) {
+    return {{search_path_.front(), name.name}};
+  }
   if (!name.schema.empty()) return {name};
   std::vector<catalog::TableName> names;
   names.reserve(search_path_.size());
@@ -45,6 +49,7 @@ catalog::TableDefinition Transaction::Require(const catalog::TableName& name, ca
 
 catalog::TableName Transaction::NewName(const catalog::TableName& name) const {
   for (catalog::TableName& candidate : Candidates(name)) {
+    if (name.schema.empty() && catalog::IsTemporary(candidate.schema)) continue;
     if (HasSchema(candidate.schema)) return std::move(candidate);
   }
   if (name.schema.empty()) throw Error(sqlstate::kUndefinedSchema, "search_path names no schema to create in");

@@ -190,10 +190,13 @@ void QueryLog::Sweep() {
     run->EnforceDeadlines(now);
     const bool ended = run->ended();
     run->ticket().SetAway(ended || !run->working());
-    if (ended && !run->id().empty()) metrics_.Add(ended_.emplace_back(run)->Record());
-    return ended;
+    if (!ended || run->id().empty()) return ended;
+    pb::QueryRecord record = ended_.emplace_back(run)->Record();
+    metrics_.Add(record);
+    if (history_ != nullptr) history_->Add(std::move(record));
+    return true;
   });
-  while (ended_.size() > kKeptQueries) ended_.pop_front();
+  while (ended_.size() > QueryHistory::kKeptQueries) ended_.pop_front();
   BoundUnreadOutput();
 }
 
@@ -226,6 +229,7 @@ void QueryLog::OnWarehouseDropped(const std::string& warehouse) {
 }
 
 void QueryLog::Report(pb::Activity& activity) const {
+  if (history_ != nullptr) history_->ReportEarlier(activity);
   std::vector<std::shared_ptr<QueryRun>> runs;
   {
     const std::lock_guard lock(mutex_);

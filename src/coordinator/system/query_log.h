@@ -15,6 +15,7 @@
 #include "catalog/ids.h"
 #include "coordinator/dispatch/admission.h"
 #include "coordinator/system/activity.pb.h"
+#include "coordinator/system/query_history.h"
 #include "coordinator/system/statement_metrics.h"
 #include "schedule/shape_costs.h"
 #include "sql/exchange.h"
@@ -108,7 +109,6 @@ class QueryRun {
 // together. Thread-safe.
 class QueryLog {
  public:
-  static constexpr size_t kKeptQueries = 10'000;
   static constexpr size_t kKeptSqlBytes = 4096;
   static constexpr Duration kSweepPeriod = 25ms;
 
@@ -123,8 +123,8 @@ class QueryLog {
     size_t cores = 1;
   };
 
-  QueryLog(Admission& admission, Limits limits)
-      : admission_(admission), limits_(limits), pacer_(static_cast<double>(limits.cores)) {}
+  QueryLog(Admission& admission, Limits limits, QueryHistory* history = nullptr)
+      : admission_(admission), limits_(limits), pacer_(static_cast<double>(limits.cores)), history_(history) {}
 
   std::shared_ptr<QueryRun> Begin(const std::string& user, int32_t pid, const std::string& warehouse,
                                   std::string_view sql, uint64_t user_id = 0);
@@ -147,6 +147,7 @@ class QueryLog {
   Admission& admission_;
   const Limits limits_;
   CpuPacer pacer_;
+  QueryHistory* const history_;
   std::atomic<size_t> working_ = 0;
   std::atomic<uint64_t> unread_bytes_ = 0;
   const uint32_t process_tag_ = RandomId();

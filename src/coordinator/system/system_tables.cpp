@@ -146,18 +146,26 @@ Rows Users(const SystemScope& scope) {
 
 Rows Grants(const SystemScope& scope) {
   using catalog::pb::Grant;
-  std::map<catalog::TableId, std::string> tables;
+  std::map<catalog::TableId, catalog::TableDefinition> tables;
   for (const catalog::TableDefinition& table : scope.snapshot->ListObjects(scope.snapshot->version())) {
-    tables[table.id] = catalog::DisplayName(table.name);
+    tables[table.id] = table;
   }
   Rows rows;
   for (const auto users = scope.snapshot->users(); const catalog::pb::User* user : users->All()) {
     if (user->id() != 0 && !MaySee(scope, user->name())) continue;
+    for (const catalog::pb::Membership& role : user->roles())
+      rows.push_back(Row(user->name(), "role", role.role(), "member"));
     for (const Grant& grant : user->grants()) {
-      const bool on_table = grant.scope() == Grant::TABLE;
-      if (on_table && !tables.contains(grant.table_id())) continue;
-      rows.push_back(Row(user->name(), Lowercase(Grant::Scope_Name(grant.scope())),
-                         on_table ? tables.at(grant.table_id()) : grant.name(),
+      const auto table = tables.find(grant.table_id());
+      if (grant.table_id() != 0 && table == tables.end()) continue;
+      std::string name = table == tables.end() ? grant.name() : catalog::DisplayName(table->second.name);
+      if (grant.scope() == Grant::COLUMN) {
+        const auto& columns = table->second.columns;
+        const auto column = std::ranges::find(columns, std::stoul(grant.name()), &catalog::pb::Column::id);
+        if (column == columns.end()) continue;
+        name += "." + column->name();
+      }
+      rows.push_back(Row(user->name(), Lowercase(Grant::Scope_Name(grant.scope())), name,
                          Lowercase(catalog::pb::Level_Name(grant.level()))));
     }
   }

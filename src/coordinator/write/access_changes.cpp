@@ -1,5 +1,7 @@
 #include "coordinator/write/access_changes.h"
 
+#include <ranges>
+#include "coordinator/write/column_changes.h"
 #include "coordinator/write/operations.h"
 #include "pgwire/scram.h"
 
@@ -48,10 +50,31 @@ void StageAccessChange(Transaction& transaction, const sql::ChangeGrants& statem
     } else {
       change.mutable_grant()->set_name(object.name);
     }
-    for (const std::string& user : statement.users) {
-      change.set_user(user);
-      operations.push_back(operation);
+    const auto add_for_users = [&] {
+      for (const std::string& user : statement.users) {
+        change.set_user(user);
+        operations.push_back(operation);
+      }
+    };
+    if (statement.columns.empty()) add_for_users();
+    for (const std::string& name : statement.columns) {
+      const catalog::TableDefinition table = transaction.Require(object);
+      *change.mutable_grant() = catalog::OnColumn(table.id, IdOfColumn(table, name));
+      change.mutable_grant()->set_level(statement.level);
+      add_for_users();
     }
+  }
+  transaction.Stage(std::move(operations));
+}
+
+void StageAccessChange(Transaction& transaction, const sql::ChangeRoles& statement) {
+  std::vector<Operation> operations;
+  for (const auto& [role, user] : std::views::cartesian_product(statement.roles, statement.users)) {
+    Operation& operation = operations.emplace_back();
+    operation.set_label(statement.revoke ? "REVOKE" : "GRANT");
+    operation.mutable_change_role()->set_role(role);
+    operation.mutable_change_role()->set_user(user);
+    operation.mutable_change_role()->set_revoke(statement.revoke);
   }
   transaction.Stage(std::move(operations));
 }

@@ -18,7 +18,7 @@ void Widen(Column& column, const std::string& type) {
                 "widened in place; use CREATE OR REPLACE TABLE ... AS SELECT with a cast",
                 column.name(), column.type(), type);
   }
-  column.set_type(type);
+  sql::SetColumnType(column, type);
 }
 
 void Apply(const sql::ColumnChange& change, catalog::TableDefinition& table) {
@@ -32,7 +32,11 @@ void Apply(const sql::ColumnChange& change, catalog::TableDefinition& table) {
   }
   switch (change.verb) {
     case Verb::kAdd:
-      return table.columns.emplace_back(change.to).set_id(++table.last_column_id);
+      table.columns.emplace_back(change.to).set_id(++table.last_column_id);
+      if (change.to.has_default_value()) table.columns.back().set_absent_value(change.to.default_value());
+      return;
+    case Verb::kSetDefault:
+      return sql::SetColumnDefault(*column, change.to);
     case Verb::kRename:
       return column->set_name(change.to.name());
     case Verb::kSetType:
@@ -45,6 +49,13 @@ void Apply(const sql::ColumnChange& change, catalog::TableDefinition& table) {
 }
 
 }  // namespace
+
+catalog::ColumnId IdOfColumn(const catalog::TableDefinition& table, const std::string& name) {
+  for (const Column& column : table.columns) {
+    if (Lowercase(column.name()) == Lowercase(name)) return column.id();
+  }
+  throw Error(sqlstate::kUndefinedColumn, "column \"{}\" of table \"{}\" does not exist", name, table.name.name);
+}
 
 std::vector<Column> ChangedColumns(const catalog::TableDefinition& table,
                                    const std::vector<sql::ColumnChange>& changes) {

@@ -10,4 +10,7 @@ namespace varve::coordinator {
 std::vector<catalog::pb::Column> ChangedColumns(const catalog::TableDefinition& table,
                                                 const std::vector<sql::ColumnChange>& changes);
 
+// Throws 42703.
+catalog::ColumnId IdOfColumn(const catalog::TableDefinition& table, const std::string& name);
+
 }  // namespace varve::coordinator

@@ -43,6 +43,7 @@ void Compactor::Work(const std::stop_token& stop) {
     std::condition_variable_any().wait_for(lock, stop, busy ? kPause : kPeriod, [] { return false; });
     if (stop.stop_requested()) return;
     try {
+      services_.temporary_schemas.DropAbandoned(services_.meta, *services_.cluster.roster(), *cancel_);
       busy = VisitTables();
     } catch (...) {
       spdlog::debug("no compaction for now: {}", CurrentError().what());

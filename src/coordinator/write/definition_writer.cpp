@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "catalog/names.h"
 #include "coordinator/write/access_changes.h"
 #include "coordinator/write/column_changes.h"
 #include "coordinator/write/operations.h"
@@ -39,6 +40,9 @@ void DefinitionWriter::Stage(const sql::Rename& statement) {
   const TableDefinition object = transaction_.Require(statement.from, is_view ? catalog::pb::VIEW : statement.kind);
   Operation operation = NewOperation(object, "RENAME");
   const bool moves = !statement.to.schema.empty();
+  if (moves && catalog::IsTemporary(object.name.schema)) {
+    throw Error(sqlstate::kNotSupported, "a temporary table cannot move to another schema");
+  }
   operation.mutable_rename()->set_schema(moves ? statement.to.schema : object.name.schema);
   operation.mutable_rename()->set_name(moves ? object.name.name : statement.to.name);
   transaction_.Stage({operation});
@@ -151,6 +155,21 @@ void DefinitionWriter::Stage(const sql::DropSchema& statement) {
 
 void DefinitionWriter::Stage(const sql::ChangeUser& statement) { StageAccessChange(transaction_, statement); }
 void DefinitionWriter::Stage(const sql::ChangeGrants& statement) { StageAccessChange(transaction_, statement); }
+void DefinitionWriter::Stage(const sql::ChangeRoles& statement) { StageAccessChange(transaction_, statement); }
+
+void DefinitionWriter::Stage(const sql::SetComment& statement) {
+  if (statement.kind == catalog::pb::SCHEMA && !transaction_.Find(statement.object)) {
+    transaction_.NewName(statement.object);
+    throw Error(sqlstate::kNotSupported, "the schema public cannot have a comment");
+  }
+  const auto found = transaction_.Find(statement.object);
+  const TableDefinition object = transaction_.Require(
+      statement.object, statement.kind.value_or(found ? found->definition().kind : catalog::pb::TABLE));
+  Operation operation = NewOperation(object, "COMMENT");
+  operation.mutable_set_comment()->set_text(statement.text);
+  if (!statement.kind) operation.mutable_set_comment()->set_column_id(IdOfColumn(object, statement.column));
+  transaction_.Stage({operation});
+}
 
 catalog::Version DefinitionWriter::Evaluate(const sql::PastVersion& version) {
   return engine_.Evaluate(version, parameters_, context_());

@@ -30,6 +30,8 @@ class DefinitionWriter {
   void Stage(const sql::DropSchema& statement);
   void Stage(const sql::ChangeUser& statement);
   void Stage(const sql::ChangeGrants& statement);
+  void Stage(const sql::ChangeRoles& statement);
+  void Stage(const sql::SetComment& statement);
 
   catalog::Version Evaluate(const sql::PastVersion& version);
   catalog::pb::Operation::Clone CloneSource(const sql::CloneTable& statement);

@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "base/text.h"
+#include "catalog/names.h"
 #include "coordinator/session/option_values.h"
 #include "coordinator/write/bulk_load.h"
 #include "coordinator/write/insertion.h"
@@ -57,6 +58,11 @@ StatementWriter::StatementWriter(Transaction& transaction, const WriteTools& too
 
 uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   std::vector<Operation> operations;
+  const bool is_temporary = catalog::IsTemporary(statement.table.schema);
+  const std::string own_schema = is_temporary ? transaction_.Candidates(statement.table).front().schema : "";
+  if (is_temporary && !transaction_.HasSchema(own_schema)) {
+    transaction_.Stage({Create({.name = catalog::NameOfSchema(own_schema), .kind = catalog::pb::SCHEMA})});
+  }
   const catalog::TableName name = transaction_.NewName(statement.table);
   const auto existing = Find(name);
   if (existing) {
@@ -65,7 +71,7 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
       throw Error(sqlstate::kDuplicateTable, "table \"{}\" already exists", existing->name.name);
     operations.push_back(Drop(Require(name)));
   }
-  transaction_.rights().Require(catalog::pb::WRITE, catalog::OnSchema(name.schema));
+  if (!is_temporary) transaction_.rights().Require(catalog::pb::WRITE, catalog::OnSchema(name.schema));
   std::optional<Insertion> rows;
   if (statement.as)
     rows.emplace(tools_, transaction_, *statement.as, nullptr, ClusterKeys(statement.options, existing));
@@ -73,6 +79,7 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   sql::OptionList options = existing ? OptionsToKeep(*existing, table.columns) : sql::OptionList();
   options.append_range(statement.options);
   table.options = ParseTableOptions(options, table.columns).options();
+  if (is_temporary) table.options.set_retention_us(0);
   operations.emplace_back(Create(table)).set_keeps_grants(existing.has_value());
   const auto files = rows ? rows->Write(table) : std::vector<NewFile>();
   if (!files.empty()) operations.push_back(Append(table, "INSERT", files));

@@ -69,7 +69,8 @@ class Names {
  private:
   std::string Describe(size_t position) const {
     const catalog::pb::Column& column = relation_.columns[position];
-    return fmt::format("{}:{}:{} ", column.id(), column.type().size(), column.type());
+    return fmt::format("{}:{:?}:{}:{:?} ", column.id(), column.type(), column.has_absent_value(),
+                       column.absent_value());
   }
 
   const Relation& relation_;

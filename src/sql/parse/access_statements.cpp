@@ -12,13 +12,13 @@ namespace {
 using catalog::pb::Grant;
 using catalog::pb::UserChange;
 
-ChangeUser ParseUser(TokenReader& reader, UserChange::Verb verb) {
+ChangeUser ParseUser(TokenReader& reader, UserChange::Verb verb, bool is_role = false) {
   ChangeUser statement;
   statement.optional =
       verb == UserChange::CREATE ? reader.Accept({"if", "not", "exists"}) : reader.Accept({"if", "exists"});
   statement.change.set_verb(verb);
   statement.change.set_name(reader.FoldedName());
-  if (verb == UserChange::DROP) return statement;
+  if (verb == UserChange::DROP || (is_role && verb == UserChange::CREATE && reader.AtEnd())) return statement;
   reader.Accept({"with"});
   do {
     if (reader.Accept({"password"}) || reader.Accept({"encrypted", "password"})) {
@@ -28,18 +28,41 @@ ChangeUser ParseUser(TokenReader& reader, UserChange::Verb verb) {
       statement.change.set_admin(true);
     } else if (reader.AcceptAnyOf({"noadmin", "nosuperuser"})) {
       statement.change.set_admin(false);
-    } else if (!reader.Accept({"login"})) {
-      throw Error(sqlstate::kSyntaxError, "a user takes PASSWORD '...', ADMIN or NOADMIN");
+    } else if (reader.Accept({"nologin"})) {
+      statement.change.set_verifier("");
+    } else if (!reader.AcceptAnyOf({"login", "inherit"})) {
+      throw Error(sqlstate::kSyntaxError, "a user takes PASSWORD '...', NOLOGIN, ADMIN or NOADMIN");
     }
   } while (!reader.AtEnd());
-  if (verb == UserChange::CREATE && !statement.password) throw Error(sqlstate::kSyntaxError, "a user needs a PASSWORD");
+  if (statement.change.has_verifier() && statement.password)
+    throw Error(sqlstate::kSyntaxError, "NOLOGIN takes no PASSWORD");
+  if (verb == UserChange::CREATE && !is_role && !statement.password)
+    throw Error(sqlstate::kSyntaxError, "a user needs a PASSWORD");
   return statement;
+}
+
+std::vector<std::string> ReadUsers(TokenReader& reader) {
+  std::vector<std::string> names;
+  do names.push_back(reader.FoldedName());
+  while (reader.Accept({","}));
+  return names;
+}
+
+// Reads nothing unless the statement names roles instead of a level.
+std::optional<ChangeRoles> ParseRoles(TokenReader& statement, bool revoke) {
+  TokenReader reader = statement;
+  ChangeRoles change{revoke, ReadUsers(reader)};
+  if (!reader.Accept({revoke ? "from" : "to"})) return std::nullopt;
+  change.users = ReadUsers(reader);
+  statement = reader;
+  return change;
 }
 
 ChangeGrants ParseGrants(TokenReader& reader, bool revoke) {
   ChangeGrants statement{.revoke = revoke};
   if (reader.AcceptAnyOf({"read", "select"})) {
     statement.level = catalog::pb::READ;
+    if (reader.At({"("})) statement.columns = ReadEnclosedNames(reader);
   } else if (reader.Accept({"write"})) {
     statement.level = catalog::pb::WRITE;
   } else if (reader.Accept({"admin"})) {
@@ -64,9 +87,9 @@ ChangeGrants ParseGrants(TokenReader& reader, bool revoke) {
                                                                 : catalog::TableName{"", Lowercase(reader.Name())});
   } while (reader.Accept({","}));
   reader.Expect({revoke ? "from" : "to"});
-  do {
-    statement.users.push_back(reader.FoldedName());
-  } while (reader.Accept({","}));
+  statement.users = ReadUsers(reader);
+  if (statement.scope != Grant::TABLE && !statement.columns.empty())
+    Unsupported("a grant on columns of a schema or warehouse");
   return statement;
 }
 
@@ -76,8 +99,13 @@ std::optional<Definition> ParseAccessStatement(TokenReader& reader) {
   if (reader.Accept({"create", "user"})) return {{"CREATE USER", ParseUser(reader, UserChange::CREATE)}};
   if (reader.Accept({"alter", "user"})) return {{"ALTER USER", ParseUser(reader, UserChange::ALTER)}};
   if (reader.Accept({"drop", "user"})) return {{"DROP USER", ParseUser(reader, UserChange::DROP)}};
-  if (reader.Accept({"grant"})) return {{"GRANT", ParseGrants(reader, false)}};
-  if (reader.Accept({"revoke"})) return {{"REVOKE", ParseGrants(reader, true)}};
+  if (reader.Accept({"create", "role"})) return {{"CREATE ROLE", ParseUser(reader, UserChange::CREATE, true)}};
+  if (reader.Accept({"alter", "role"})) return {{"ALTER ROLE", ParseUser(reader, UserChange::ALTER, true)}};
+  if (reader.Accept({"drop", "role"})) return {{"DROP ROLE", ParseUser(reader, UserChange::DROP, true)}};
+  if (const bool revoke = reader.Accept({"revoke"}); revoke || reader.Accept({"grant"})) {
+    if (auto roles = ParseRoles(reader, revoke)) return {{revoke ? "REVOKE ROLE" : "GRANT ROLE", *std::move(roles)}};
+    return {{revoke ? "REVOKE" : "GRANT", ParseGrants(reader, revoke)}};
+  }
   return std::nullopt;
 }
 

@@ -32,9 +32,14 @@ ColumnChange ParseAlterColumn(TokenReader& reader) {
     change.to.set_not_null(!drops);
     return change;
   }
+  if (const bool sets = reader.Accept({"set", "default"}); sets || reader.Accept({"drop", "default"})) {
+    change.verb = ColumnChange::Verb::kSetDefault;
+    if (sets) change.to = ParseColumn(fmt::format("c VARCHAR DEFAULT {}", ReadClause(reader)));
+    return change;
+  }
   if (reader.AtEnd()) reader.Fail();
   if (!reader.Accept({"type"}) && !reader.Accept({"set", "data", "type"}) && !reader.Accept({"set", "type"})) {
-    Unsupported("ALTER COLUMN other than TYPE, SET NOT NULL and DROP NOT NULL");
+    Unsupported("ALTER COLUMN other than TYPE, DEFAULT and NOT NULL");
   }
   change.verb = ColumnChange::Verb::kSetType;
   change.to = ParseColumn(fmt::format("c {}", ReadClause(reader, {"using", "not", "null"})));
@@ -153,6 +158,29 @@ DropSchema ParseDropSchema(TokenReader& reader) {
   return drop;
 }
 
+SetComment ParseComment(TokenReader& reader) {
+  SetComment comment;
+  if (reader.Accept({"schema"})) {
+    comment = {catalog::NameOfSchema(ReadSchemaName(reader)), catalog::pb::SCHEMA};
+  } else if (reader.Accept({"column"})) {
+    std::vector<std::string> parts(2);
+    do parts.push_back(reader.Name());
+    while (parts.size() < 6 && reader.Accept({"."}));
+    if (parts.size() < 4) throw Error(sqlstate::kSyntaxError, "write the column's table before it");
+    const auto last = parts.rbegin();
+    comment = {.object = TargetName(last[3], last[2], last[1]), .column = last[0]};
+  } else {
+    comment.kind = reader.At({"view"}) ? catalog::pb::VIEW : catalog::pb::TABLE;
+    if (!reader.AcceptAnyOf({"table", "view"})) Unsupported("COMMENT ON " + reader.Name());
+    comment.object = ReadTableName(reader);
+  }
+  reader.Expect({"is"});
+  if (reader.Accept({"null"})) return comment;
+  if (!reader.At(Token::Kind::kString)) reader.Fail();
+  comment.text = reader.Value();
+  return comment;
+}
+
 // SET (...) and RESET (...) are statements of another kind.
 bool AtOptions(TokenReader reader) {
   reader.Expect({"alter", "table"});
@@ -167,6 +195,7 @@ std::optional<Definition> ParseDefinition(TokenReader& reader) {
   if (reader.At({"alter", "table"}) && AtOptions(reader)) return std::nullopt;
   if (reader.Accept({"alter", "table"})) return ParseAlter(reader, catalog::pb::TABLE);
   if (reader.Accept({"alter", "view"})) return ParseAlter(reader, catalog::pb::VIEW);
+  if (reader.Accept({"comment", "on"})) return {{"COMMENT", ParseComment(reader)}};
   if (reader.Accept({"restore"})) return {{"RESTORE", ParseRestore(reader)}};
   if (reader.Accept({"undrop", "table"})) return {{"UNDROP TABLE", UndropTable{ReadTableName(reader)}}};
   if (auto clone = ParseClone(reader)) return {{"CREATE TABLE", *std::move(clone)}};

@@ -13,7 +13,12 @@
 #include <duckdb/parser/statement/update_statement.hpp>
 #include <duckdb/parser/tableref/basetableref.hpp>
 
+#include <duckdb/parser/expression/cast_expression.hpp>
+#include <duckdb/parser/expression/constant_expression.hpp>
 #include "base/error.h"
+#include "base/text.h"
+#include "catalog/names.h"
+#include "embedded/column_default.h"
 #include "embedded/column_type.h"
 #include "sql/parse/grammar.h"
 #include "sql/parse/parsed_query.h"
@@ -63,7 +68,8 @@ bool MayScan(const ParsedQuery& query) {
   SyntaxVisitor{.table = [&](duckdb::TableRef& table) {
     if (table.type != duckdb::TableReferenceType::BASE_TABLE) return;
     names_table = true;
-    names_system |= IsReservedSchema(table.Cast<duckdb::BaseTableRef>().schema_name);
+    const std::string& schema = table.Cast<duckdb::BaseTableRef>().schema_name;
+    names_system |= IsReservedSchema(schema) && !catalog::IsTemporary(schema);
   }}.Visit(*query.statement);
   return names_table && !names_system;
 }
@@ -92,14 +98,26 @@ Change ToChange(const char* verb, duckdb::unique_ptr<duckdb::TableRef> Parsed::*
   return {verb, std::move(table), Share(std::move(query))};
 }
 
+duckdb::Value ConstantOf(const duckdb::ParsedExpression& expression) {
+  if (expression.GetExpressionClass() == duckdb::ExpressionClass::CONSTANT)
+    return expression.Cast<duckdb::ConstantExpression>().value;
+  if (expression.GetExpressionClass() != duckdb::ExpressionClass::CAST) Unsupported("a DEFAULT other than a constant");
+  const auto& cast = expression.Cast<duckdb::CastExpression>();
+  if (duckdb::PostgresSpellings::IsOpenNumeric(cast.cast_type)) return ConstantOf(*cast.child);
+  return ConstantOf(*cast.child).DefaultCastAs(embedded::ParseType(cast.cast_type.ToString()));
+}
+
 std::vector<catalog::pb::Column> ToColumns(const duckdb::CreateTableInfo& info) {
   for (const duckdb::ColumnDefinition& column : info.columns.Logical()) {
     if (column.Generated()) Unsupported("a generated column");
-    if (column.HasDefaultValue() && column.DefaultValue().ToString() != "NULL") Unsupported("DEFAULT");
     if (column.CompressionType() != duckdb::CompressionType::COMPRESSION_AUTO) Unsupported("USING COMPRESSION");
   }
   std::vector<catalog::pb::Column> columns =
       embedded::MakeColumns(info.columns.GetColumnNames(), info.columns.GetColumnTypes());
+  for (const duckdb::ColumnDefinition& column : info.columns.Logical()) {
+    if (column.HasDefaultValue())
+      embedded::SetDefault(columns.at(column.Logical().index), ConstantOf(column.DefaultValue()));
+  }
   for (const auto& constraint : info.constraints) {
     if (constraint->type != duckdb::ConstraintType::NOT_NULL) {
       Unsupported("a PRIMARY KEY, UNIQUE, FOREIGN KEY or CHECK constraint");
@@ -112,7 +130,11 @@ std::vector<catalog::pb::Column> ToColumns(const duckdb::CreateTableInfo& info) 
 CreateTable ToCreateTable(ParsedQuery query) {
   const auto statement = std::move(query.statement);
   auto& info = statement->Cast<duckdb::CreateStatement>().info->Cast<duckdb::CreateTableInfo>();
-  CreateTable create{.table = TargetName(info.catalog, info.schema, info.table),
+  if (info.temporary && !info.schema.empty() && Lowercase(info.schema) != catalog::kTemporarySchema) {
+    throw Error("42P16", "a temporary table cannot be in the schema {}", info.schema);
+  }
+  CreateTable create{.table = TargetName(info.temporary ? "" : info.catalog,
+                                         info.temporary ? catalog::kTemporarySchema : info.schema, info.table),
                      .if_not_exists = info.on_conflict == duckdb::OnCreateConflict::IGNORE_ON_CONFLICT,
                      .or_replace = info.on_conflict == duckdb::OnCreateConflict::REPLACE_ON_CONFLICT};
   if (info.query) {

@@ -207,8 +207,11 @@ std::vector<std::string> ReadEnclosedNames(TokenReader& reader) {
 std::optional<StatementBody> ParseObjectStatement(TokenReader& reader) {
   using enum WarehouseChange::Verb;
   const std::string_view text = reader.Rest();
-  if (reader.Accept({"create", "table"}) || reader.Accept({"create", "or", "replace", "table"})) {
-    return ParseCreateTable(reader, text);
+  if (TokenReader create = reader; create.Accept({"create"})) {
+    create.Accept({"or", "replace"});
+    create.Accept({"local"});
+    create.AcceptAnyOf({"temp", "temporary"});
+    if (create.Accept({"table"})) return ParseCreateTable(reader = create, text);
   }
   if (reader.Accept({"alter", "table"})) return ParseAlterTable(reader);
   if (reader.Accept({"drop", "table"})) {

@@ -5,6 +5,7 @@
 
 #include "base/bounded_map.h"
 #include "base/text.h"
+#include "catalog/names.h"
 #include "embedded/instance.h"
 #include "sql/parse/grammar.h"
 #include "sql/search_path.h"
@@ -138,6 +139,8 @@ catalog::TableName TargetName(const std::string& database, const std::string& sc
   if (!database.empty() && Lowercase(database) != kDatabaseName) {
     throw Error("3D000", "database \"{}\" does not exist", database);
   }
+  if (Lowercase(schema) == catalog::kTemporarySchema && !name.empty())
+    return {catalog::kTemporarySchema, std::move(name)};
   if (IsReservedSchema(schema)) throw Error(sqlstate::kNotAllowed, "the schema {} is reserved and read-only", schema);
   return {schema, std::move(name)};
 }

@@ -40,7 +40,7 @@ CREATE MACRO has_schema_privilege(s, p) AS varve_schema_privilege(current_user, 
 CREATE MACRO has_database_privilege(d, p) AS has_schema_privilege('pg_catalog', p),
   (u, d, p) AS has_schema_privilege(u, 'pg_catalog', p);
 CREATE MACRO varve_has_role(u, r) AS
-  has_database_privilege(u, 'varve', 'CREATE') OR u::regrole IS NOT DISTINCT FROM try_cast(r AS regrole);
+  has_database_privilege(u, 'varve', 'CREATE') OR coalesce(varve_is_member(u::regrole, try_cast(r AS regrole)), false);
 CREATE MACRO pg_has_role(r, p) AS varve_has_role(current_user, r),
   (u, r, p) AS varve_has_role(u, r);
 CREATE MACRO pg_type_is_visible(type) AS CASE WHEN format_type(type, NULL) <> '???' THEN true END;
@@ -50,6 +50,12 @@ CREATE MACRO getdatabaseencoding() AS 'UTF8';
 CREATE MACRO pg_get_keywords() AS TABLE SELECT keyword_name AS word FROM duckdb_keywords();
 CREATE MACRO pg_available_extensions() AS TABLE
   SELECT NULL::text AS name, NULL::text AS default_version, NULL::text AS comment WHERE false;
+CREATE MACRO col_description(relation, number) AS
+  (SELECT description FROM varve_catalog('comments') WHERE objoid = relation::regclass::oid AND objsubid = number);
+CREATE MACRO obj_description(object) AS col_description(object, 0), (object, kind) AS col_description(object, 0);
+CREATE MACRO pg_get_expr(a, b) AS a::text, (a, b, c) AS a::text;
+CREATE MACRO pg_my_temp_schema() AS
+  coalesce((SELECT oid FROM varve_catalog('schemas') WHERE starts_with(name, 'pg_temp')), 0::oid);
 CREATE MACRO quote_literal(x) AS '''' || replace(x::text, '''', '''''') || '''';
 CREATE MACRO array_upper(a, dimension) AS nullif(array_length(a, dimension), 0);
 CREATE MACRO array_lower(a, dimension) AS CASE WHEN array_length(a, dimension) > 0 THEN 1 END;
@@ -62,10 +68,7 @@ CREATE MACRO pg_array_to_string(a, separator) AS
   CASE WHEN a IS NOT NULL THEN coalesce(array_to_string(a, separator), '') END;
 
 -- Varve has no such objects or features, so these are the answers for every argument.
-CREATE MACRO obj_description(a) AS NULL::text, (a, b) AS NULL::text;
-CREATE MACRO col_description(a, b) AS NULL::text;
 CREATE MACRO shobj_description(a, b) AS NULL::text;
-CREATE MACRO pg_get_expr(a, b) AS NULL::text, (a, b, c) AS NULL::text;
 CREATE MACRO pg_get_constraintdef(a) AS NULL::text, (a, b) AS NULL::text;
 CREATE MACRO pg_get_indexdef(a) AS NULL::text, (a, b, c) AS NULL::text;
 CREATE MACRO pg_get_ruledef(a) AS NULL::text, (a, b) AS NULL::text;
@@ -80,7 +83,6 @@ CREATE MACRO pg_partition_ancestors(a) AS unnest([]::oid[]);
 CREATE MACRO pg_relation_is_publishable(a) AS false;
 CREATE MACRO pg_is_in_recovery() AS false;
 CREATE MACRO pg_is_other_temp_schema(a) AS false;
-CREATE MACRO pg_my_temp_schema() AS 0::oid;
 CREATE MACRO pg_advisory_unlock_all() AS NULL::text;
 )sql";
 
@@ -90,7 +92,8 @@ CREATE VIEW pg_namespace AS SELECT oid, name AS nspname, 10::oid AS nspowner, NU
 CREATE VIEW pg_class AS SELECT oid, name AS relname, namespace AS relnamespace, 0::oid AS reltype, 0::oid AS reloftype,
   10::oid AS relowner, 0::oid AS relam, 0::oid AS relfilenode, 0::oid AS reltablespace, 0 AS relpages,
   varve_row_count(oid)::float4 AS reltuples, 0 AS relallvisible, 0::oid AS reltoastrelid, false AS relhasindex,
-  false AS relisshared, 'p' AS relpersistence, kind AS relkind, width AS relnatts, 0::int2 AS relchecks,
+  false AS relisshared, if(namespace = pg_my_temp_schema(), 't', 'p') AS relpersistence,
+  kind AS relkind, width AS relnatts, 0::int2 AS relchecks,
   false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
   false AS relforcerowsecurity, true AS relispopulated, if(kind = 'r', 'd', 'n') AS relreplident,
   false AS relispartition, 0::oid AS relrewrite, NULL::text[] AS relacl, NULL::text[] AS reloptions,
@@ -107,18 +110,25 @@ CREATE VIEW pg_type AS SELECT oid, name AS typname, 11::oid AS typnamespace, 10:
     AS stem FROM varve_catalog('types'));
 CREATE VIEW pg_attribute AS SELECT relation AS attrelid, c.name AS attname, typid AS atttypid, length AS attlen,
   number AS attnum, modifier AS atttypmod, (element > 0)::int2 AS attndims, length BETWEEN 1 AND 8 AS attbyval,
-  if(length > 0, 'p', 'x') AS attstorage, '' AS attcompression, not_null AS attnotnull, false AS atthasdef,
+  if(length > 0, 'p', 'x') AS attstorage, '' AS attcompression, not_null AS attnotnull,
+  default_sql IS NOT NULL AS atthasdef,
   false AS atthasmissing, '' AS attidentity, '' AS attgenerated, false AS attisdropped, true AS attislocal,
   0::int2 AS attinhcount, -1::int2 AS attstattarget, 0::oid AS attcollation, NULL::text[] AS attacl,
   NULL::text[] AS attoptions, NULL::text[] AS attfdwoptions
   FROM varve_catalog('columns') c JOIN varve_catalog('types') t ON t.oid = typid;
 CREATE VIEW pg_roles AS SELECT name AS rolname, is_admin AS rolsuper, true AS rolinherit, is_admin AS rolcreaterole,
-  false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit, '********' AS rolpassword,
+  false AS rolcreatedb, can_log_in AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit,
+  '********' AS rolpassword,
   NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls, NULL::text[] AS rolconfig, oid
   FROM varve_catalog('roles');
 CREATE VIEW pg_user AS SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
   rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil,
-  rolconfig AS useconfig FROM pg_catalog.pg_roles;
+  rolconfig AS useconfig FROM pg_catalog.pg_roles WHERE rolcanlogin;
+CREATE VIEW pg_auth_members AS SELECT 0::oid AS oid, roleid, member, 10::oid AS grantor, false AS admin_option,
+  true AS inherit_option, false AS set_option FROM varve_catalog('memberships');
+CREATE VIEW pg_attrdef AS SELECT 0::oid AS oid, relation AS adrelid, number AS adnum, default_sql AS adbin
+  FROM varve_catalog('columns') WHERE default_sql IS NOT NULL;
+CREATE VIEW pg_description AS FROM varve_catalog('comments');
 CREATE VIEW pg_database AS SELECT 5::oid AS oid, 'varve' AS datname, 10::oid AS datdba, 6 AS encoding,
   'c' AS datlocprovider, false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 1663::oid AS dattablespace,
   'C' AS datcollate, 'C' AS datctype, NULL::text AS daticulocale, NULL::text AS daticurules, NULL::text[] AS datacl;
@@ -155,7 +165,7 @@ CREATE VIEW information_schema.views AS SELECT 'varve' AS table_catalog, scheman
   viewname AS table_name, definition AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable,
   'NO' AS is_insertable_into FROM pg_catalog.pg_views;
 CREATE VIEW information_schema.columns AS SELECT 'varve' AS table_catalog, nspname AS table_schema,
-  relname AS table_name, attname AS column_name, attnum::int4 AS ordinal_position, NULL::text AS column_default,
+  relname AS table_name, attname AS column_name, attnum::int4 AS ordinal_position, adbin AS column_default,
   if(attnotnull, 'NO', 'YES') AS is_nullable, if(typelem > 0, 'ARRAY', format_type(atttypid, NULL)) AS data_type,
   NULL::int4 AS character_maximum_length, NULL::int4 AS character_octet_length,
   CASE WHEN typname LIKE 'int_' THEN 8 * typlen WHEN typname = 'float4' THEN 24 WHEN typname = 'float8' THEN 53
@@ -169,7 +179,8 @@ CREATE VIEW information_schema.columns AS SELECT 'varve' AS table_catalog, nspna
   typname AS udt_name, 'NO' AS is_identity, NULL::text AS identity_generation, 'NEVER' AS is_generated,
   NULL::text AS generation_expression, if(relkind = 'r', 'YES', 'NO') AS is_updatable
   FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class c ON c.oid = attrelid
-  JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace JOIN pg_catalog.pg_type t ON t.oid = atttypid;
+  JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace JOIN pg_catalog.pg_type t ON t.oid = atttypid
+  LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum;
 -- The built-in administrator owns everything. Other administrators need no grants.
 CREATE VIEW information_schema.table_privileges AS SELECT 'varve' AS grantor, rolname AS grantee,
   'varve' AS table_catalog, nspname AS table_schema, relname AS table_name, privilege_type,
@@ -185,15 +196,12 @@ CREATE VIEW information_schema.role_table_grants AS FROM information_schema.tabl
 // Of the kinds of objects that Varve does not have. Each group is some columns and then their type.
 constexpr auto kEmptyTables = std::to_array<std::pair<const char*, const char*>>({
     {"pg_am", "oid oid, amname amhandler amtype text"},
-    {"pg_attrdef", "oid adrelid oid, adnum int2, adbin text"},
-    {"pg_auth_members", "oid roleid member grantor oid, admin_option inherit_option set_option bool"},
     {"pg_collation", "oid oid, collname text, collnamespace collowner oid, collprovider text, collencoding int4"},
     {"pg_constraint",
      "oid oid, conname text, connamespace oid, contype text, condeferrable condeferred convalidated bool, "
      "conrelid contypid conindid conparentid confrelid oid, confupdtype confdeltype confmatchtype text, "
      "conislocal bool, coninhcount int2, connoinherit bool, conkey confkey int2[], conbin text"},
     {"pg_depend", "classid objid oid, objsubid int4, refclassid refobjid oid, refobjsubid int4, deptype text"},
-    {"pg_description", "objoid classoid oid, objsubid int4, description text"},
     {"pg_enum", "oid enumtypid oid, enumsortorder float4, enumlabel text"},
     {"pg_extension", "oid oid, extname text, extowner extnamespace oid, extrelocatable bool, extversion text"},
     {"pg_foreign_table", "ftrelid ftserver oid, ftoptions text[]"},

@@ -12,6 +12,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/text.h"
+#include "catalog/names.h"
 #include "embedded/instance.h"
 #include "sql/pg_catalog/objects.h"
 #include "sql/pg_catalog/pg_catalog.h"
@@ -207,6 +208,11 @@ Value TablePrivilege(const Call& call) {
   return Allows(call.objects().RightsOf(call.oid(0)).OnTableIn(table.name.schema, table.id), call.text(2));
 }
 
+Value HasRole(const Call& call) {
+  const catalog::Principal* role = Lookup(call.objects().roles, call.oid(1));
+  return Value::BOOLEAN(role && call.objects().RightsOf(call.oid(0)).HasRole(role->name));
+}
+
 Value SchemaPrivilege(const Call& call) {
   const std::string* schema = Lookup(call.objects().schemas, call.oid(1));
   if (!schema) return Value();
@@ -244,7 +250,9 @@ Value UserName(const Call& call) {
 Value CurrentSchemas(const Call& call) {
   duckdb::vector<Value> names;
   if (duckdb::BooleanValue::Get(call.arguments.at(0))) names.emplace_back(kCatalogSchema);
-  for (const std::string& name : call.objects().search_path) names.emplace_back(name);
+  for (const std::string& name : call.objects().search_path) {
+    if (!catalog::IsTemporary(name)) names.emplace_back(name);
+  }
   return Value::LIST(LogicalType::VARCHAR, std::move(names));
 }
 
@@ -282,6 +290,7 @@ void InstallFunctions(ClientContext& connection) {
   // Macros give these their optional arguments.
   add("varve_format_type", Types{number, number}, text,
       [](const Call& call) { return Value(FormatType(call.oid(0), call.oid(1)).value_or("???")); });
+  add("varve_is_member", Types{kRole.type(), kRole.type()}, flag, HasRole);
   add("varve_row_count", Types{number}, number, RowCount);
   add("varve_schema_privilege", Types{kRole.type(), kSchema.type(), text}, flag, SchemaPrivilege);
   add("varve_table_privilege", Types{kRole.type(), kClass.type(), text}, flag, TablePrivilege);

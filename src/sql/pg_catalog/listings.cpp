@@ -4,10 +4,12 @@
 
 #include <generator>
 
+#include "embedded/column_default.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "pgtypes/types.h"
 #include "sql/pg_catalog/objects.h"
+#include "sql/plan/snapshot_schema.h"
 
 namespace varve::sql::pg {
 namespace {
@@ -43,7 +45,8 @@ Rows Columns(ClientContext* connection) {
                    Number(++number),
                    Number(described.type),
                    Number(described.modifier),
-                   Value::BOOLEAN(column.not_null())};
+                   Value::BOOLEAN(column.not_null()),
+                   column.has_default_value() ? Value(embedded::DefaultValue(column).ToSQLString()) : Value()};
     }
   }
 }
@@ -58,8 +61,42 @@ Rows Types(ClientContext*) {
 
 Rows Roles(ClientContext* connection) {
   const Objects& objects = Objects::Of(*connection);
+  const auto users = objects.state.context.snapshot->users();
   for (const auto& [oid, role] : objects.roles) {
-    co_yield Row{Number(oid), role.name, Value::BOOLEAN(objects.RightsOf(oid).is_admin())};
+    co_yield Row{Number(oid), role.name, Value::BOOLEAN(objects.RightsOf(oid).is_admin()),
+                 Value::BOOLEAN(role.id == 0 || !users->Require(role.name).verifier().empty())};
+  }
+}
+
+Rows Memberships(ClientContext* connection) {
+  const Objects& objects = Objects::Of(*connection);
+  const auto users = objects.state.context.snapshot->users();
+  for (const auto& [oid, member] : objects.roles) {
+    if (member.id == 0) continue;
+    for (const catalog::pb::Membership& membership : users->Require(member.name).roles()) {
+      co_yield Row{Number(kFirstRoleOid + users->Require(membership.role()).id()), Number(oid)};
+    }
+  }
+}
+
+Rows Comments(ClientContext* connection) {
+  constexpr Oid kClassCatalog = 1259;
+  constexpr Oid kSchemaCatalog = 2615;
+  const Objects& objects = Objects::Of(*connection);
+  for (const auto& [oid, relation] : objects.relations) {
+    const std::vector<catalog::pb::Column>& columns = relation.definition->columns;
+    for (const catalog::pb::Comment& comment : relation.definition->options.comments()) {
+      const auto column = std::ranges::find(columns, comment.column_id(), &catalog::pb::Column::id);
+      if (comment.column_id() != 0 && column == columns.end()) continue;
+      co_yield Row{Number(oid), Number(kClassCatalog),
+                   Number(column == columns.end() ? 0 : column - columns.begin() + 1), comment.text()};
+    }
+  }
+  for (const catalog::TableDefinition& schema : ListObjects(objects.state)) {
+    if (schema.kind != catalog::pb::SCHEMA || schema.options.comments().empty()) continue;
+    const auto named =
+        std::ranges::find(objects.schemas, schema.name.schema, [](const auto& entry) { return entry.second; });
+    co_yield Row{Number(named->first), Number(kSchemaCatalog), Number(0), schema.options.comments(0).text()};
   }
 }
 
@@ -93,9 +130,13 @@ const std::vector<Listing>& Listings() {
   static const std::vector<Listing> listings = {
       {"schemas", Schemas, "STRUCT(oid oid, name text)"},
       {"relations", Relations, "STRUCT(oid oid, name text, namespace oid, kind text, width int2)"},
-      {"columns", Columns, "STRUCT(relation oid, name text, number int2, typid oid, modifier int4, not_null bool)"},
+      {"columns", Columns,
+       "STRUCT(relation oid, name text, number int2, typid oid, modifier int4, not_null bool, "
+       "default_sql text)"},
       {"types", Types, "STRUCT(oid oid, name text, length int2, category text, element oid, array_type oid)"},
-      {"roles", Roles, "STRUCT(oid oid, name text, is_admin bool)"},
+      {"roles", Roles, "STRUCT(oid oid, name text, is_admin bool, can_log_in bool)"},
+      {"memberships", Memberships, "STRUCT(roleid oid, member oid)"},
+      {"comments", Comments, "STRUCT(objoid oid, classoid oid, objsubid int4, description text)"},
       {"statements", Statements, "STRUCT(pid int4, user_name text, state text, started_at timestamptz, sql text)"},
       {"settings", Settings, "STRUCT(name text, setting text)"},
   };

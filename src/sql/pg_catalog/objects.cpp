@@ -8,18 +8,19 @@
 #include <duckdb/parser/qualified_name.hpp>
 
 #include "base/text.h"
+#include "catalog/names.h"
 #include "embedded/column_type.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
 #include "sql/plan/snapshot_schema.h"
 #include "sql/plan/table_entries.h"
+#include "sql/search_path.h"
 
 namespace varve::sql::pg {
 namespace {
 
 constexpr Oid kAdminOid = 10;
 constexpr Oid kFirstBuiltInOid = 12'000;
-constexpr Oid kFirstRoleOid = 100'000;
 constexpr Oid kFirstUncommittedOid = 400'000'000;
 
 // What the open transaction created has no ID yet, so its name stands in.
@@ -102,14 +103,18 @@ void Objects::AddRelation(Oid oid, const catalog::TableDefinition& definition, b
       AddAtFreeOid(relations, oid, relation);
 }
 
-// As in sys.users, only administrators see other users. The built-in one is no secret, and owns everything.
+// As in sys.users, only administrators see other users than one's roles. The built-in one is no secret, and owns
+// everything.
 void Objects::AddRoles() {
   roles[kAdminOid] = {catalog::kAdminUser};
   const auto users = state.context.snapshot->users();
   const catalog::pb::User* asking = users->Find(state.context.user_name);
   const bool sees_all = asking ? asking->admin() : state.context.user_name == catalog::kAdminUser;
-  for (const catalog::pb::User* user : users->All()) {
-    if (user->id() != 0 && (sees_all || user == asking)) roles[kFirstRoleOid + user->id()] = {user->name(), user->id()};
+  std::vector<const catalog::pb::User*> seen;
+  if (sees_all) seen = users->All();
+  if (!sees_all && asking) seen.append_range(users->WithRoles(*asking) | std::views::keys);
+  for (const catalog::pb::User* user : seen) {
+    if (user->id() != 0) roles[kFirstRoleOid + user->id()] = {user->name(), user->id()};
   }
 }
 
@@ -125,6 +130,9 @@ std::optional<Oid> Objects::FindRelation(const std::string& name) const {
 }
 
 std::optional<Oid> Objects::FindRelation(const std::string& schema, const std::string& name) const {
+  if (Lowercase(schema) == catalog::kTemporarySchema) {
+    return Lookup(relation_oids_, {TemporarySchemaOf(state.context.settings), Lowercase(name)});
+  }
   if (!schema.empty()) return Lookup(relation_oids_, {Lowercase(schema), Lowercase(name)});
   for (const std::string& candidate : search_path) {
     if (const auto found = FindRelation(candidate, name)) return found;

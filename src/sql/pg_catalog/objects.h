@@ -17,6 +17,7 @@ namespace varve::sql::pg {
 
 using Oid = int64_t;
 
+inline constexpr Oid kFirstRoleOid = 100'000;
 inline constexpr const char* kCatalogSchema = "pg_catalog";
 inline constexpr const char* kInformationSchema = "information_schema";
 

@@ -42,7 +42,7 @@ void KeepInsertedRows(BoundQuery& query) {
     const duckdb::idx_t source =
         insert.column_index_map.empty() ? column.Physical().index : insert.column_index_map[column.Physical()];
     if (source == duckdb::DConstants::INVALID_INDEX) {
-      columns.push_back(make_uniq<duckdb::BoundConstantExpression>(duckdb::Value(column.Type())));
+      columns.push_back(std::move(insert.bound_defaults[column.Physical().index]));
     } else {
       columns.push_back(make_uniq<duckdb::BoundColumnRefExpression>(column.Type(), given[source]));
     }

@@ -14,6 +14,8 @@
 #include "base/text.h"
 #include "embedded/instance.h"
 #include "sql/plan/statement_state.h"
+#include "sql/search_path.h"
+#include "sql/statement.h"
 
 namespace varve::sql {
 namespace {
@@ -29,6 +31,13 @@ Bound Constant(const std::string& text) { return duckdb::make_uniq<duckdb::Bound
 Bound Version(Input&) { return Constant("PostgreSQL 16.0 (Varve " VARVE_VERSION ")"); }
 
 Bound QueryText(Input& input) { return Constant(StatementState::Find(input.context)->text); }
+
+Bound CurrentSchema(Input& input) {
+  const std::vector<std::string> path = SearchPathOf(StatementState::Find(input.context)->context.settings);
+  const auto first = std::ranges::find_if(
+      path, [](const std::string& name) { return !IsReservedSchema(name) || name == kSystemSchema; });
+  return Constant(first == path.end() ? catalog::kDefaultSchema : *first);
+}
 
 Bound Setting(Input& input) {
   const duckdb::Expression& argument = *input.children.at(0);
@@ -99,6 +108,7 @@ duckdb::ScalarFunction& ReplaceFunction(ClientContext& connection, const std::st
 
 void ReplaceSessionFunctions(ClientContext& connection) {
   ReplaceFunction(connection, "current_query", QueryText);
+  ReplaceFunction(connection, "current_schema", CurrentSchema);
   for (const auto& [name, bind] : {std::pair("version", Version), std::pair("current_setting", Setting)}) {
     AddFunction(connection, ReplaceFunction(connection, name, bind));
   }

@@ -9,7 +9,9 @@
 #include <duckdb/transaction/transaction.hpp>
 #include <duckdb/transaction/transaction_manager.hpp>
 
+#include "base/text.h"
 #include "catalog/ids.h"
+#include "catalog/names.h"
 #include "embedded/instance.h"
 #include "sql/plan/snapshot_schema.h"
 #include "sql/plan/table_entries.h"
@@ -27,7 +29,11 @@ using Generator = duckdb::PhysicalPlanGenerator;
 
 // For the past, a table's own name decides whether it exists, and it may be kept for longer than its schema is.
 std::optional<catalog::TableDefinition> FindSchema(StatementState& state, const duckdb::EntryLookupInfo& lookup) {
-  catalog::TableDefinition presumed{.name = catalog::NameOfSchema(lookup.GetEntryName())};
+  const std::string temporary = TemporarySchemaOf(state.context.settings);
+  const std::string& name =
+      Lowercase(lookup.GetEntryName()) == catalog::kTemporarySchema ? temporary : lookup.GetEntryName();
+  if (name.empty() || (IsReservedSchema(name) && name != temporary)) return std::nullopt;
+  catalog::TableDefinition presumed{.name = catalog::NameOfSchema(name)};
   if (lookup.GetAtClause()) return presumed;
   try {
     const auto schema = state.context.snapshot->FindTable(presumed.name, state.default_version());
@@ -66,7 +72,7 @@ class SnapshotCatalog : public duckdb::Catalog {
       if (duckdb::StringUtil::CIEquals(schema->name, lookup.GetEntryName())) return schema.get();
     }
     StatementState* state = transaction.context ? StatementState::Find(*transaction.context) : nullptr;
-    if (state && state->context.snapshot && !IsReservedSchema(lookup.GetEntryName())) {
+    if (state && state->context.snapshot) {
       const auto schema = embedded::FromDuckDb([&] { return FindSchema(*state, lookup); });
       if (schema) return &EntryOf(*state, *schema);
     }

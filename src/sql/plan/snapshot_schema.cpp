@@ -10,10 +10,12 @@
 #include <duckdb/planner/tableref/bound_at_clause.hpp>
 
 #include "base/text.h"
+#include "catalog/names.h"
 #include "embedded/instance.h"
 #include "sql/plan/statement_state.h"
 #include "sql/plan/table_entries.h"
 #include "sql/plan/views.h"
+#include "sql/search_path.h"
 
 namespace varve::sql {
 namespace {
@@ -174,7 +176,11 @@ std::unique_ptr<duckdb::SchemaCatalogEntry> MakeSchema(duckdb::Catalog& catalog,
 }
 
 const std::vector<catalog::TableDefinition>& ListObjects(StatementState& state) {
-  if (!state.objects) state.objects = state.context.snapshot->ListObjects(state.default_version());
+  if (state.objects) return *state.objects;
+  state.objects = state.context.snapshot->ListObjects(state.default_version());
+  std::erase_if(*state.objects, [own = TemporarySchemaOf(state.context.settings)](const auto& object) {
+    return catalog::IsTemporary(object.name.schema) && object.name.schema != own;
+  });
   return *state.objects;
 }
 

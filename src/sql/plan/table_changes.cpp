@@ -85,11 +85,10 @@ Range FindRange(duckdb::ClientContext& connection, const duckdb::vector<duckdb::
   if (after > through) throw Error(sqlstate::kInvalidParameter, "version {} comes after {}", after, through);
 
   const StatementContext& context = StatementState::Find(connection)->context;
-  const auto path = context.settings.find(kSearchPathSetting);
   const auto name = duckdb::QualifiedName::Parse(arguments[0].ToString());
   std::vector<std::string> schemas = {TargetName(name.catalog, name.schema, name.name).schema};
   if (name.schema.empty()) {
-    schemas = ParseSearchPath(path == context.settings.end() ? catalog::kDefaultSchema : path->second);
+    schemas = SearchPathOf(context.settings);
   }
   for (const std::string& schema : schemas) {
     if (auto range = RangeOf(*context.snapshot, {schema, name.name}, after, through)) return *std::move(range);

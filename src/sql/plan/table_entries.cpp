@@ -8,6 +8,8 @@
 #include <duckdb/parser/parsed_data/create_table_info.hpp>
 #include <duckdb/storage/table_storage_info.hpp>
 
+#include <duckdb/parser/expression/constant_expression.hpp>
+#include "embedded/column_default.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "sql/hidden_columns.h"
@@ -140,7 +142,11 @@ std::unique_ptr<duckdb::CatalogEntry> MakeTableEntry(duckdb::SchemaCatalogEntry&
   for (const catalog::pb::Column& column : definition.columns) {
     const duckdb::LogicalIndex index(info.columns.LogicalColumnCount());
     if (column.not_null()) info.constraints.push_back(duckdb::make_uniq<duckdb::NotNullConstraint>(index));
-    info.columns.AddColumn({column.name(), embedded::ParseType(column.type())});
+    duckdb::ColumnDefinition described(column.name(), embedded::ParseType(column.type()));
+    if (column.has_default_value()) {
+      described.SetDefaultValue(duckdb::make_uniq<duckdb::ConstantExpression>(embedded::DefaultValue(column)));
+    }
+    info.columns.AddColumn(std::move(described));
   }
   return std::make_unique<TableEntry>(schema, info, definition.id, version);
 }

@@ -8,6 +8,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/names.h"
 #include "sql/pg_catalog/pg_catalog.h"
 #include "sql/plan/guard.h"
 #include "sql/plan/session_functions.h"
@@ -43,11 +44,11 @@ void Command(duckdb::Connection& connection, const std::string& text) {
 }
 
 void SetSearchPath(duckdb::ClientContext& connection, const std::map<std::string, std::string>& settings) {
-  const auto setting = settings.find(kSearchPathSetting);
   duckdb::vector<duckdb::CatalogSearchEntry> path;
-  for (std::string& schema : ParseSearchPath(setting == settings.end() ? catalog::kDefaultSchema : setting->second)) {
+  for (std::string& schema : SearchPathOf(settings)) {
     // DuckDB searches pg_catalog by itself, and would look for it in our catalog only.
-    if (!IsReservedSchema(schema) || schema == kSystemSchema) path.emplace_back(kDatabaseName, std::move(schema));
+    if (!IsReservedSchema(schema) || schema == kSystemSchema || catalog::IsTemporary(schema))
+      path.emplace_back(kDatabaseName, std::move(schema));
   }
   duckdb::ClientData::Get(connection)
       .catalog_search_path->Set(std::move(path), duckdb::CatalogSetPathType::SET_DIRECTLY);

@@ -4,6 +4,7 @@
 
 #include "base/crypto.h"
 #include "base/error.h"
+#include "catalog/definition.h"
 #include "sql/reuse/coarse_bounds.h"
 
 namespace varve::sql {
@@ -21,10 +22,7 @@ std::string DigestOf(const std::vector<catalog::LiveFile>& files) {
 }
 
 bool AreAlike(const TableDefinition& a, const TableDefinition& b) {
-  const auto traits = [](const catalog::pb::Column& column) {
-    return std::tuple(column.id(), std::string_view(column.name()), std::string_view(column.type()), column.not_null());
-  };
-  return a.id == b.id && a.view_query == b.view_query && std::ranges::equal(a.columns, b.columns, {}, traits, traits);
+  return a.id == b.id && a.view_query == b.view_query && std::ranges::equal(a.columns, b.columns, catalog::SameColumn);
 }
 
 // The number of distinct values is only ever an estimate.

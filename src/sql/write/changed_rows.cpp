@@ -66,11 +66,11 @@ ExpressionPtr OnlyIf(ExpressionPtr condition, ExpressionPtr value) {
   return make_uniq<duckdb::BoundCaseExpression>(std::move(condition), std::move(value), std::move(null));
 }
 
-// No column has a default other than NULL.
-void AssignColumns(Action& action, const duckdb::vector<duckdb::PhysicalIndex>& columns, Expressions& values) {
+void AssignColumns(Action& action, const duckdb::vector<duckdb::PhysicalIndex>& columns, Expressions& values,
+                   const Expressions& defaults) {
   for (size_t i = 0; i < columns.size(); ++i) {
     const bool is_default = values[i]->GetExpressionType() == ExpressionType::VALUE_DEFAULT;
-    action.values[columns[i].index] = is_default ? Constant(Value(values[i]->return_type)) : std::move(values[i]);
+    action.values[columns[i].index] = is_default ? defaults[columns[i].index]->Copy() : std::move(values[i]);
   }
 }
 
@@ -90,7 +90,8 @@ Change ReadDelete(duckdb::LogicalDelete& op) {
 
 Change ReadUpdate(duckdb::LogicalUpdate& op) {
   Change change{op.table.GetTypes(), RowIdOf(*op.children[0])};
-  AssignColumns(change.actions.emplace_back(nullptr, MergeActionType::MERGE_UPDATE), op.columns, op.expressions);
+  AssignColumns(change.actions.emplace_back(nullptr, MergeActionType::MERGE_UPDATE), op.columns, op.expressions,
+                op.bound_defaults);
   return change;
 }
 
@@ -112,7 +113,8 @@ Change ReadMerge(duckdb::LogicalMergeInto& op) {
     for (const auto& bound : actions) {
       Action& action = change.actions.emplace_back(MatchCondition(op, match), bound->action_type);
       if (bound->condition) action.condition = OnlyIf(std::move(action.condition), std::move(bound->condition));
-      if (action.type == MergeActionType::MERGE_UPDATE) AssignColumns(action, bound->columns, bound->expressions);
+      if (action.type == MergeActionType::MERGE_UPDATE)
+        AssignColumns(action, bound->columns, bound->expressions, op.bound_defaults);
       if (action.type == MergeActionType::MERGE_ERROR && !bound->expressions.empty()) {
         action.message = std::move(bound->expressions[0]);
       }
@@ -124,8 +126,7 @@ Change ReadMerge(duckdb::LogicalMergeInto& op) {
         const auto& sources = bound->column_index_map;
         const duckdb::idx_t source = sources.empty() ? column : sources[duckdb::PhysicalIndex(column)];
         const bool given = source < bound->expressions.size();
-        action.values[column] =
-            given ? std::move(bound->expressions[source]) : Constant(Value(change.column_types[column]));
+        action.values[column] = given ? std::move(bound->expressions[source]) : op.bound_defaults[column]->Copy();
       }
     }
   }

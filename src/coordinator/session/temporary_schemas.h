@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "base/cancel.h"
+#include "meta/client.h"
+#include "placement/directory_client.h"
+
+namespace varve::coordinator {
+
+// A session's temporary tables are ordinary ones in a schema of its own, whose name tells the coordinator's process.
+// This gives out the names, and drops the schemas that no session has any more.
+class TemporarySchemas {
+ public:
+  // In use while a copy lives.
+  using Name = std::shared_ptr<const std::string>;
+
+  // Call it before the others.
+  void set_incarnation(uint64_t incarnation) { incarnation_ = incarnation; }
+
+  // Thread-safe.
+  Name NewName();
+  // For one thread.
+  void DropAbandoned(meta::Client& meta, const placement::Roster& roster, const Cancellation& cancel);
+
+ private:
+  bool IsAbandoned(const std::string& schema, const placement::Roster& roster, std::map<std::string, Instant>& missing);
+
+  uint64_t incarnation_ = 0;
+  std::mutex mutex_;
+  uint64_t last_number_ = 0;
+  std::map<std::string, std::weak_ptr<const std::string>> own_;
+  std::map<std::string, Instant> missing_since_;  // Of schemas whose coordinator is not listed.
+};
+
+}  // namespace varve::coordinator

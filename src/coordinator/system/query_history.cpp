@@ -1,0 +1,78 @@
+#include "coordinator/system/query_history.h"
+
+#include <fcntl.h>
+#include <google/protobuf/io/zero_copy_stream_impl.h>
+#include <google/protobuf/util/delimited_message_util.h>
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <fstream>
+#include <sstream>
+
+#include "base/error.h"
+#include "base/files.h"
+#include "base/time.h"
+
+namespace varve::coordinator {
+namespace {
+
+constexpr Duration kWritePeriod = 1s;
+
+}  // namespace
+
+QueryHistory::QueryHistory(const std::filesystem::path& dir) : older_(dir / "queries.old"), newer_(dir / "queries") {
+  for (const std::filesystem::path& path : {older_, newer_}) {
+    std::ifstream file(path, std::ios::binary);
+    google::protobuf::io::IstreamInputStream bytes(&file);
+    for (pb::QueryRecord record; google::protobuf::util::ParseDelimitedFromZeroCopyStream(&record, &bytes, nullptr);) {
+      earlier_.push_back(std::exchange(record, {}));
+      if (earlier_.size() > kKeptQueries) earlier_.pop_front();
+    }
+  }
+  // The last record may be torn, so all are written anew.
+  unwritten_ = earlier_;
+  remove(older_);
+  remove(newer_);
+  Save();
+  writer_ = std::jthread(std::bind_front(&QueryHistory::KeepWriting, this));
+}
+
+void QueryHistory::Add(pb::QueryRecord record) {
+  const std::lock_guard lock(mutex_);
+  unwritten_.push_back(std::move(record));
+  if (unwritten_.size() > kKeptQueries) unwritten_.pop_front();
+  if (!earlier_.empty() && earlier_.size() + ++added_ > kKeptQueries) earlier_.pop_front();
+}
+
+void QueryHistory::ReportEarlier(pb::Activity& activity) const {
+  const std::lock_guard lock(mutex_);
+  activity.mutable_queries()->Add(earlier_.begin(), earlier_.end());
+}
+
+void QueryHistory::KeepWriting(const std::stop_token& stop) {
+  std::mutex idle;
+  for (std::unique_lock lock(idle); !stop.stop_requested(); Save()) {
+    std::condition_variable_any().wait_for(lock, stop, kWritePeriod, [] { return false; });
+  }
+  Save();
+}
+
+void QueryHistory::Save() {
+  std::unique_lock lock(mutex_);
+  const std::deque<pb::QueryRecord> batch = std::exchange(unwritten_, {});
+  lock.unlock();
+  if (batch.empty()) return;
+  std::ostringstream bytes;
+  for (const pb::QueryRecord& record : batch) google::protobuf::util::SerializeDelimitedToOstream(record, &bytes);
+  try {
+    if (records_in_newer_ >= kKeptQueries && exists(newer_)) rename(newer_, older_);
+    if (records_in_newer_ >= kKeptQueries) records_in_newer_ = 0;
+    File(newer_, O_WRONLY | O_CREAT | O_APPEND).Write(bytes.view());
+    records_in_newer_ += batch.size();
+  } catch (const std::exception& error) {
+    records_in_newer_ = kKeptQueries;  // Nothing may follow a torn record.
+    if (!std::exchange(has_failed_, true)) spdlog::warn("the history of queries is not saved: {}", error.what());
+  }
+}
+
+}  // namespace varve::coordinator

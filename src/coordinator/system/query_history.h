@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <mutex>
+#include <thread>
+
+#include "coordinator/system/activity.pb.h"
+
+namespace varve::coordinator {
+
+// Keeps a coordinator's most recent ended statements in its folder, for its next process. A crash loses the last second
+// of them. A disk that fails loses them all, but fails no statement. Thread-safe.
+class QueryHistory {
+ public:
+  static constexpr size_t kKeptQueries = 10'000;
+
+  explicit QueryHistory(const std::filesystem::path& dir);
+
+  // Does no I/O.
+  void Add(pb::QueryRecord record);
+  // Those of earlier processes that are still among the most recent.
+  void ReportEarlier(pb::Activity& activity) const;
+
+ private:
+  void KeepWriting(const std::stop_token& stop);
+  void Save();
+
+  const std::filesystem::path older_;
+  const std::filesystem::path newer_;
+  size_t records_in_newer_ = 0;
+  bool has_failed_ = false;
+  mutable std::mutex mutex_;
+  std::deque<pb::QueryRecord> earlier_;
+  size_t added_ = 0;
+  std::deque<pb::QueryRecord> unwritten_;
+  std::jthread writer_;
+};
+
+}  // namespace varve::coordinator

@@ -1,0 +1,50 @@
+#include "embedded/column_default.h"
+
+#include "base/error.h"
+#include "embedded/column_type.h"
+#include "embedded/instance.h"
+
+namespace varve::embedded {
+namespace {
+
+using catalog::pb::Column;
+using duckdb::Value;
+
+Value Read(bool is_set, const std::string& text, const Column& column) {
+  const duckdb::LogicalType type = ParseType(column.type());
+  return is_set ? Value(text).DefaultCastAs(type) : Value(type);
+}
+
+bool HasZone(const duckdb::LogicalType& type) {
+  return type.id() == duckdb::LogicalTypeId::TIMESTAMP_TZ || type.id() == duckdb::LogicalTypeId::TIME_TZ;
+}
+
+}  // namespace
+
+Value DefaultValue(const Column& column) { return Read(column.has_default_value(), column.default_value(), column); }
+Value AbsentValue(const Column& column) { return Read(column.has_absent_value(), column.absent_value(), column); }
+
+void SetDefault(Column& column, const Value& value) {
+  column.clear_default_value();
+  if (value.IsNull()) return;
+  const duckdb::LogicalType type = ParseType(column.type());
+  if (type.IsNested() || HasZone(type) || HasZone(value.type())) {
+    throw Error(sqlstate::kNotSupported, "column \"{}\": a default cannot be nested or have a time zone",
+                column.name());
+  }
+  Value cast;
+  std::string problem;
+  if (!IntoDuckDb([&] { return value.DefaultTryCastAs(type, cast, &problem); })) {
+    throw Error(sqlstate::kInvalidText, "the default of column \"{}\" does not fit {}", column.name(), column.type());
+  }
+  column.set_default_value(duckdb::StringValue::Get(cast.DefaultCastAs(duckdb::LogicalType::VARCHAR)));
+}
+
+void SetType(Column& column, const std::string& type) {
+  const auto widened = [&](const Value& value) { return value.DefaultCastAs(ParseType(type)).ToString(); };
+  if (column.has_default_value()) column.set_default_value(widened(DefaultValue(column)));
+  if (column.has_absent_value()) column.set_absent_value(widened(AbsentValue(column)));
+  column.set_type(type);
+}
+
+}  // namespace varve::embedded

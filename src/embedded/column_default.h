@@ -1,0 +1,21 @@
+#pragma once
+
+#include <duckdb/common/types/value.hpp>
+
+#include <string>
+
+#include "catalog/write.pb.h"
+
+namespace varve::embedded {
+
+// What a new row gets that leaves the column out, and what the rows of a file without it have. Either may be NULL.
+duckdb::Value DefaultValue(const catalog::pb::Column& column);
+duckdb::Value AbsentValue(const catalog::pb::Column& column);
+
+// Throws 22P02 unless the value fits the column's type, and 0A000 for a nested type or one with a time zone.
+void SetDefault(catalog::pb::Column& column, const duckdb::Value& value);
+
+// To a wider type. Its default and absent values stay the same numbers.
+void SetType(catalog::pb::Column& column, const std::string& type);
+
+}  // namespace varve::embedded

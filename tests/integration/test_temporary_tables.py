@@ -1,0 +1,46 @@
+"""Tables that belong to one session."""
+
+import pytest
+
+from tests.support.sessions import answer, sqlstate
+from tools.local_cluster import wait_until
+
+
+@pytest.fixture(scope="module")
+def connect(cluster):
+    cluster.sql("CREATE USER ada PASSWORD 'pw'; CREATE TABLE t AS SELECT 0 AS n; GRANT READ ON t TO ada")
+    return lambda: cluster.connect(user="ada", password="pw")
+
+
+def temporary_tables(cluster):
+    return cluster.sql("SELECT table_name FROM sys.tables WHERE table_name LIKE 'pg_temp%%'")
+
+
+def test_each_session_sees_its_own_before_any_other(cluster, connect):
+    with connect() as one, connect() as other, connect() as third:
+        one.execute("CREATE TEMP TABLE t AS SELECT n + 1 AS n FROM t")
+        other.execute("CREATE TEMPORARY TABLE t (n INT); INSERT INTO t VALUES (1); UPDATE pg_temp.t SET n = 2")
+        assert [answer(db, "SELECT sum(n) FROM t") for db in (one, other, third)] == [[(1,)], [(2,)], [(0,)]]
+        assert answer(one, "SELECT (FROM public.t), (FROM pg_temp.t), current_schema()") == [(0, 1, "public")]
+        listed = "SELECT relpersistence FROM pg_class WHERE relname = 't' ORDER BY 1"
+        assert (answer(one, listed), answer(third, listed)) == ([("p",), ("t",)], [("p",)])
+        for (name,) in temporary_tables(cluster):
+            assert sqlstate(third, f"FROM {name}") in ("3F000", "42P01")
+            assert sqlstate(third, f"DROP TABLE {name}") == "42501"
+        assert sqlstate(one, "CREATE TABLE lasting (n INT)") == "42501"
+        assert sqlstate(one, "ALTER TABLE t SET SCHEMA public") == "0A000"
+        assert sqlstate(one, "CREATE SCHEMA pg_temp") == "42501"
+        one.execute("DROP TABLE t")
+        other.execute("DISCARD ALL")
+        assert [answer(db, "SELECT sum(n) FROM t") for db in (one, other)] == [[(0,)], [(0,)]]
+
+
+def test_they_follow_transactions_and_end_with_the_session(cluster, connect):
+    with connect() as staying:
+        staying.execute("BEGIN; CREATE TEMP TABLE undone (n INT); ROLLBACK")
+        assert sqlstate(staying, "FROM undone") == "42P01"
+        staying.execute("CREATE TEMP TABLE kept AS SELECT 1")
+        with connect() as leaving:
+            leaving.execute("CREATE TEMP TABLE gone AS SELECT 1")
+        wait_until(lambda: len(temporary_tables(cluster)) == 1, "the cleanup")
+        assert answer(staying, "FROM kept") == [(1,)]
