@@ -68,8 +68,7 @@ TEST_F(ParametersTest, ResultsHaveTheDescribedTypes) {
   EXPECT_EQ(Run("select date '2026-03-04' > $1", {Typed(pgtypes::oid::kText, "2026-01-01")}), "true");
   EXPECT_EQ(Run("from range($1)", {Typed(pgtypes::oid::kInt2, "2")}), "0 1");
   EXPECT_EQ(Run("select 2 = any($1), 'b' <> all($2)", {Open("{1,2}"), Open("{a,b}")}), "true|false");
-  EXPECT_EQ(Run("select 2 = any($1), 2 = any($2), 2 = any($3)", {Open("{}"), Open("{1,NULL}"), {}}),
-            "false|NULL|false");
+  EXPECT_EQ(Run("select 2 = any($1), 2 = any($2), 2 = any($3)", {Open("{}"), Open("{1,NULL}"), {}}), "false|NULL|NULL");
   EXPECT_EQ(Run("select (select $1 + range from range(1)) as x", {Typed(pgtypes::oid::kFloat8, "0.5")}), "0.5");
   EXPECT_EQ(Run("select count(*) from t at (version => $1)", {Open("1")}), "0");
 }
