@@ -1,5 +1,7 @@
 #include "net/channel.h"
 
+#include <netinet/tcp.h>
+
 #include <boost/asio/use_awaitable.hpp>
 
 #include "base/error.h"
@@ -66,6 +68,11 @@ asio::awaitable<void> Channel::Write(std::string_view bytes) {
                         : socket_.async_write_some(source, asio::use_awaitable);
     bytes.remove_prefix(co_await std::move(writing));
   }
+}
+
+void Channel::Cork(bool on) {
+  const int value = on ? 1 : 0;
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_CORK, &value, sizeof value);
 }
 
 void Channel::Close() {

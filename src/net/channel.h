@@ -24,6 +24,8 @@ class Channel {
   asio::awaitable<size_t> ReadSome(std::span<char> buffer);
   asio::awaitable<void> Read(std::span<char> buffer);
   asio::awaitable<void> Write(std::string_view bytes);
+  // While it is on, only full packets leave. Otherwise each TLS record of 16 KB is a packet of its own.
+  void Cork(bool on);
   // Fails whatever waits.
   void Close();
 

@@ -162,12 +162,15 @@ class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
     try {
       for (auto chunks = self->TakeChunks(0); !chunks.empty();) {
         size_t written_bytes = 0;
+        const bool takes_several_writes = chunks.size() > 1 || chunks[0].size() > kSmallMessageBytes;
+        if (takes_several_writes) channel->Cork(true);
         for (std::string& chunk : chunks) {
           const std::string bytes = std::move(chunk);
           co_await channel->Write(bytes);
           written_bytes += bytes.size();
           self->sent_bytes_.Add(bytes.size());
         }
+        if (takes_several_writes) channel->Cork(false);
         chunks = self->TakeChunks(written_bytes);
       }
     } catch (const boost::system::system_error&) {
