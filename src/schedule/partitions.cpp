@@ -27,7 +27,9 @@ std::vector<exec::pb::Partition> PlanPartitions(std::span<const PartitionedInput
     std::ranges::transform(bytes, input.bucket_bytes, bytes.begin(), std::plus());
   }
   const uint64_t total = std::reduce(bytes.begin(), bytes.end());
-  const uint64_t least = std::max(kLeastPartitionBytes, supply.holders * kLeastBytesPerHolder);
+  const double growth = 1 / std::max(1 - supply.utilization, 1 / kMostRequestGrowth);
+  const auto for_requests = static_cast<uint64_t>(static_cast<double>(supply.holders * kLeastBytesPerHolder) * growth);
+  const uint64_t least = std::max(kLeastPartitionBytes, for_requests);
   const uint64_t count =
       std::max(kPartitionsPerThread * supply.threads, std::min(total / kCachedPartitionBytes, kMostCachedPartitions));
   const uint64_t wanted =

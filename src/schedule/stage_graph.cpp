@@ -191,6 +191,7 @@ void StageGraph::ChoosePartitions(Stage& stage) const {
                          .writes = stage.request.fragment.batch_time > 0s};
   for (const WorkerId holder : holders) {
     supply.most_bytes = std::min(supply.most_bytes, workers_.at(holder).partition_bytes);
+    supply.utilization += workers_.at(holder).Utilization(now_) / static_cast<double>(holders.size());
   }
   stage.partitions = PlanPartitions(inputs, supply);
 }
@@ -337,7 +338,8 @@ void StageGraph::NoteSetback(const std::string& worker) {
 }
 
 void StageGraph::Tick(Instant now) {
-  const Duration patience = kPatienceWithHolder * (1 << std::min(silences_, 5));
+  const bool is_long = std::ranges::any_of(stages_, [](const auto& stage) { return stage.second.request.is_long; });
+  const Duration patience = (is_long ? kPatienceWithHolder : kSilenceLimit) * (1 << std::min(silences_, 5));
   for (const auto& [id, since] : auto(awaited_)) {
     const Worker& worker = workers_.at(id);
     if (!worker.silent || now - std::max(worker.last_heard, since) < patience) continue;

@@ -150,6 +150,8 @@ inline constexpr Duration kTransferDelay = 40ms;
 inline constexpr uint64_t kTransferBatchBytes = 512 << 10;
 // Enough for 10 Gbit/s over a round trip of 10 ms.
 inline constexpr uint64_t kLargestTransferWindow = 16 << 20;
+// A batch that can wait for a lull between queries does so for this long, so a saturated worker still gives 10 MB/s.
+inline constexpr Duration kLongestYield = 50ms;
 // A joining worker goes on warming while entries keep coming, but a warehouse must reach its size some time.
 inline constexpr Duration kLongestJoin = 10min;
 inline constexpr Duration kWaitToBeListed = 30s;
@@ -176,7 +178,8 @@ inline constexpr uint64_t kMostHotTenths = 8;
 inline constexpr uint64_t kLongInputBytes = 32 << 20;
 // A slow thread's pace through a partition. One that is slower still is repeated elsewhere.
 inline constexpr uint64_t kSlowBytesPerSecond = 32 << 20;
-// Making outputs again costs far more than repeating a batch, so their holder gets longer. It doubles each time.
+// Making a long query's outputs again costs far more than repeating a batch, so their holder gets longer than
+// kSilenceLimit. Either doubles each time.
 inline constexpr Duration kPatienceWithHolder = 1s;
 // After this many failed reads from it or by it, a worker gets no more of the query's work. One may be chance.
 inline constexpr int kMostFailedReads = 2;
@@ -200,6 +203,8 @@ inline constexpr size_t kPartitionsPerThread = 3;
 // Less is not worth a run, or a request to each holder. So a small shuffle has few readers, however many workers exist.
 inline constexpr uint64_t kLeastPartitionBytes = 1 << 20;
 inline constexpr uint64_t kLeastBytesPerHolder = 64 << 10;
+// A busy warehouse has few cores to spread over, and requests cost it more than latency: they grow up to this much.
+inline constexpr double kMostRequestGrowth = 3;
 // A bucket is skewed at this many times the mean, which hashing does not reach by chance.
 inline constexpr uint64_t kSkew = 4;
 

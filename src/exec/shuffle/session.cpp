@@ -13,7 +13,7 @@ namespace {
 
 constexpr size_t kRepliesAhead = 4;
 // Small slices cost round trips and not memory, so each lets this many more be asked for, up to the last figure.
-constexpr size_t kSmallReplyBytes = 64 << 10;
+constexpr size_t kSmallReplyBytes = 256 << 10;
 constexpr size_t kMoreForSmallReply = 8;
 constexpr size_t kMostRepliesAhead = 32;
 constexpr size_t kMostOutputsInRequest = 256;

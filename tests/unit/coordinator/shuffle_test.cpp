@@ -31,6 +31,14 @@ TEST(Partitions, FollowTheDataAndNotTheWarehouse) {
   EXPECT_EQ(Plan(std::vector<uint64_t>(buckets, 32 * kMegabyte), kLargeWarehouse).size(), buckets);
 }
 
+TEST(Partitions, AreFewerOnABusyWarehouse) {
+  const std::vector<uint64_t> bytes(1024, 24 << 10);
+  schedule::PartitionSupply supply{.threads = 64, .holders = 32, .most_bytes = 32 * kMegabyte};
+  const size_t when_idle = Plan(bytes, supply).size();
+  supply.utilization = 1.2;
+  EXPECT_LT(2 * Plan(bytes, supply).size(), when_idle);
+}
+
 TEST(Partitions, CutOnlyASkewedBucketOfADivisibleInput) {
   std::vector<uint64_t> bytes(1024, 100 * kMegabyte);
   EXPECT_EQ(Plan(bytes, kLargeWarehouse, 50).size(), 1024);
