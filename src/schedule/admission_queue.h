@@ -16,6 +16,7 @@ struct ScanSize {
   uint64_t rows = 0;
   uint64_t units = 0;
   bool is_light = false;  // By its statement's shape.
+  uint64_t files = 0;
 };
 
 // Decides when one coordinator's statements may use one warehouse, and which are refused. No I/O and no lock.
@@ -31,6 +32,7 @@ class AdmissionQueue {
     uint64_t threads = 1;  // Of the warehouse.
     double share = 1;      // Of each limit, for this coordinator.
     size_t statements = kMostStatements;
+    uint64_t workers = 1;
   };
 
   struct Verdict {

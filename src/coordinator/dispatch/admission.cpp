@@ -27,6 +27,7 @@ void Admission::Ticket::Enter(schedule::ScanSize size, const Cancellation& cance
   std::unique_lock lock(admission_.mutex_);
   size_.rows += size.rows;
   size_.units += size.units;
+  size_.files += size.files;
   size_.is_light = size.is_light;
   away_ = false;
   admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant) {
@@ -114,7 +115,8 @@ void Admission::Change(const std::string& warehouse,
   const Supply supply = supply_.contains(warehouse) ? supply_.at(warehouse) : Supply();
   queue.SetCapacity({.threads = std::max<uint64_t>(supply.threads, 1),
                      .share = supply.share,
-                     .statements = std::min(schedule::kMostStatements, kMostAtAllWarehouses / queues_.size())});
+                     .statements = std::min(schedule::kMostStatements, kMostAtAllWarehouses / queues_.size()),
+                     .workers = std::max<uint64_t>(supply.workers, 1)});
   const Instant now = Now();
   change(queue, now);
   for (const auto [id, admitted] : queue.TakeVerdicts()) {

@@ -23,6 +23,7 @@ class Admission {
   struct Supply {
     uint64_t threads = 0;
     double share = 1;
+    uint64_t workers = 0;
   };
 
   // What this coordinator's statements ask of a warehouse.

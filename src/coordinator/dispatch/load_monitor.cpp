@@ -70,7 +70,7 @@ void LoadMonitor::Tick() {
       sample.demand += load.demand();
       busy_threads += load.busy_threads();
     }
-    supply[name] = {staff.threads, schedule::FairShare(std::move(demands))};
+    supply[name] = {staff.threads, schedule::FairShare(std::move(demands)), staff.workers};
     if (!warehouse.has_max_size()) continue;
     sample.utilization = busy_threads / static_cast<double>(std::max<uint64_t>(staff.threads, 1));
     schedule::ScalingPolicy& policy = policies[name] = std::move(policies_[name]);

@@ -44,7 +44,7 @@ std::string Identity(const sql::Fragment& fragment) {
 }
 
 schedule::ScanSize SizeOf(const sql::Fragment& fragment) {
-  schedule::ScanSize size;
+  schedule::ScanSize size{.files = fragment.files.size()};
   for (const catalog::pb::DataFile& file : fragment.files) {
     size.rows += file.row_count();
     size.units += file.row_groups();

@@ -60,6 +60,12 @@ TEST_F(AdmissionQueueTest, RunsFewWideStatementsOrManyNarrowOnes) {
   EXPECT_TRUE(refused.empty());
 }
 
+TEST_F(AdmissionQueueTest, ALightStatementIsNoWiderThanItsFilesOwners) {
+  queue.SetCapacity({.threads = kThreads, .workers = 8});
+  Arrive({.rows = 1'000'000, .units = 32, .is_light = true, .files = 2}, 100);
+  EXPECT_EQ(running.size(), 16U * 8 / 2);
+}
+
 TEST_F(AdmissionQueueTest, SmallStatementsOvertakeForALimitedTime) {
   Arrive(kTile, 16);
   const Id large = Arrive(kLargeTile);
