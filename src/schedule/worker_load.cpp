@@ -21,8 +21,10 @@ void HeldCopies::End(uint64_t bytes, Instant now) {
   ++edition_;
 }
 
-void HeldCopies::AddWarmed(catalog::FileId file, Instant now) {
-  if (copies_.size() < kMostCopies && copies_.try_emplace(file, 0, now).second) ++edition_;
+void HeldCopies::AddWarmed(catalog::FileId file, uint64_t bytes, Instant now) {
+  Expire(now);
+  if (copies_.size() >= kMostCopies || bytes > room()) return;
+  if (copies_.insert_or_assign(file, Copy{bytes, now}).second) ++edition_;
 }
 
 void HeldCopies::NoteUse(catalog::FileId file, Instant now) {

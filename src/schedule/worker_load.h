@@ -42,8 +42,8 @@ class HeldCopies {
   bool Begin(catalog::FileId file, Instant now);
   // Of the file that was arriving: 0 if it could not be had, or did not fit into room().
   void End(uint64_t bytes, Instant now);
-  // A file that will be its own once it has finished warming.
-  void AddWarmed(catalog::FileId file, Instant now);
+  // A file that will be its own once it has finished warming, which takes no room, or one that was its own.
+  void AddWarmed(catalog::FileId file, uint64_t bytes, Instant now);
   void NoteUse(catalog::FileId file, Instant now);
   void Expire(Instant now);
 

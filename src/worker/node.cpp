@@ -64,7 +64,9 @@ struct Work {
                store),
         keeper(reader.cache(), options.memory_bytes),
         shelf(reader.cache(), neighbours, options.threads * kHandoverBytesPerThreadSecond,
-              [this](const auto& file) { executor.Prepare(file); }),
+              {.on_new_file = [this](const auto& file) { executor.Prepare(file); },
+               .on_handed_over = [this](catalog::FileId file, uint64_t bytes) { scans.NoteWarmed(file, bytes); },
+               .queries_wait = [this] { return scans.ShortScansWait(); }}),
         handover(shelf, neighbours, caller),
         executor({EmptiedDir(options.dir / "scratch") / "spill", memory.operators,
                   Writes(options, std::move(store), caller, warmer)},
@@ -158,7 +160,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store) : sta
     state.work.emplace(options, *database, store, state.loop, *state.server, state.neighbours, state.warmer);
     state.working = true;
     state.Announce(placement::pb::Member::WARMING);
-    state.work->handover.Join(std::bind_front(&ScanService::NoteWarmed, &state.work->scans), stop);
+    state.work->handover.Join([&](catalog::FileId file) { state.work->scans.NoteWarmed(file, 0); }, stop);
     if (stop.stop_requested()) return;
     state.Announce(placement::pb::Member::READY);
     RunBehindQueries();

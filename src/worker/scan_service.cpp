@@ -249,10 +249,15 @@ void ScanService::Copy(schedule::pb::ToWorker::Copy copy, uint64_t room_bytes) {
 
 bool ScanService::ScansHoldMuchMemory() { return memory::StatementsHoldMuch(); }
 
-void ScanService::NoteWarmed(catalog::FileId file) {
+void ScanService::NoteWarmed(catalog::FileId file, uint64_t bytes) {
   const std::lock_guard lock(mutex_);
-  queue_.Warmed(file, Now());
+  queue_.Warmed(file, bytes, Now());
   KeepHeartbeat();
+}
+
+bool ScanService::ShortScansWait() {
+  const std::lock_guard lock(mutex_);
+  return queue_.has_runnable(schedule::Lane::kShort);
 }
 
 void ScanService::FreeUnlocked(schedule::Lane lane, std::shared_ptr<void> garbage) {

@@ -29,8 +29,9 @@ class ScanService : schedule::ScanQueue::Effects {
   // Returns when the batches in hand are sent and coordinators have ended their scans, or after `patience`. While it
   // has shuffled rows that no other worker has taken over, or is making some, it waits up to `patience_with_outputs`.
   void Drain(Duration patience, Duration patience_with_outputs);
-  // While it warms: queries may use this file here.
-  void NoteWarmed(catalog::FileId file);
+  // Queries may use this file here, though another worker owns it. `bytes` count against the room for copies.
+  void NoteWarmed(catalog::FileId file, uint64_t bytes);
+  bool ShortScansWait();
 
  private:
   class OpenScan;

@@ -20,6 +20,19 @@ bool Has(const WorkerSet& workers, const std::string& name) {
   return std::ranges::contains(workers.members(), name, &Member::name);
 }
 
+// In the order of their first moves, and without joined tables.
+std::vector<pb::HandoverRequest::File> FilesOf(std::span<const Move> moves) {
+  std::vector<pb::HandoverRequest::File> files;
+  std::map<catalog::FileId, size_t> places;
+  for (const Move& move : moves) {
+    if (move.entry.joined()) continue;
+    const auto [place, is_new] = places.try_emplace(FileOf(move.entry), files.size());
+    if (is_new) files.emplace_back().set_id(place->first);
+    files[place->second].set_hot_bytes(files[place->second].hot_bytes() + move.entry.size());
+  }
+  return files;
+}
+
 }  // namespace
 
 void Handover::Join(const OnWarm& on_warm, const std::stop_token& stop) {
@@ -31,8 +44,12 @@ void Handover::Join(const OnWarm& on_warm, const std::stop_token& stop) {
     return view.serving.members().empty() || view.staying.members().size() >= view.wanted;
   };
   const Neighbours::View view = neighbours_.Await(complete, Now() + schedule::kWaitForOthers, stop);
-  std::vector<Move> moves = shelf_.Choose(AskWhatToPull(*view), 1);
+  std::vector<Move> moves = AskWhatToPull(*view);
+  DropLukewarm(moves);
+  LoadPresent(moves, stop);
+  moves = shelf_.Choose(std::move(moves), 1);
   GroupByFile(moves);
+  const std::vector<pb::HandoverRequest::File> files = FilesOf(moves);
   std::map<catalog::FileId, size_t> missing;
   for (const Move& move : moves) ++missing[FileOf(move.entry)];
   const auto on_pulled = [&](const pb::Entries& pulled) {
@@ -40,9 +57,30 @@ void Handover::Join(const OnWarm& on_warm, const std::stop_token& stop) {
       if (--missing[FileOf(entry)] == 0 && !entry.joined()) on_warm(FileOf(entry));
     }
   };
-  const uint64_t bytes =
-      Run({Direction::kPull, began + schedule::kLongestJoin, stop, false, on_pulled}, MoveQueue(std::move(moves)));
+  const uint64_t bytes = Run({Direction::kPull, began + schedule::kLongestJoin, stop, Urgency::kInLulls, on_pulled},
+                             MoveQueue(std::move(moves)));
+  if (!stop.stop_requested()) TellOldOwners(files);
   spdlog::info("warmed with {} KB in {} ms", bytes >> 10, (Now() - began) / 1ms);
+}
+
+void Handover::LoadPresent(std::span<const Move> moves, const std::stop_token& stop) {
+  for (const Move& move : moves) {
+    if (stop.stop_requested() || !shelf_.Load(move.entry)) return;
+  }
+}
+
+// Hashing alone would give a newcomer up to three times its share, until copies had been made.
+void Handover::TellOldOwners(std::span<const pb::HandoverRequest::File> files) {
+  const Neighbours::View view = neighbours_.view();
+  std::map<std::string, pb::HandoverRequest> requests;
+  for (const pb::HandoverRequest::File& file : files) {
+    if (const Member* owner = view->serving.OwnerOf(file.id()))
+      *requests[owner->address()].mutable_keep()->add_files() = file;
+  }
+  std::vector<HandoverCall> calls;
+  calls.reserve(requests.size());
+  for (const auto& [owner, request] : requests) calls.emplace_back(caller_, owner, request);
+  for (HandoverCall& call : calls) call.Await();
 }
 
 std::vector<Move> Handover::AskWhatToPull(const WarehouseView& view) {
@@ -69,18 +107,21 @@ uint64_t Handover::Copy(catalog::FileId file, const std::string& peer, uint64_t 
   pb::HandoverRequest request;
   request.mutable_list()->set_file(file);
   const pb::Entries listed = HandoverCall(caller_, peer, request).Await().value_or(pb::Entries());
+  std::vector<Move> wanted;
+  for (const pb::Entry& entry : listed.entries()) wanted.push_back({peer, entry});
+  DropLukewarm(wanted);
   uint64_t bytes = 0;
   std::vector<Move> missing;
-  for (const pb::Entry& entry : listed.entries()) {
-    bytes += entry.size();
-    if (!shelf_.Has(entry)) missing.push_back({peer, entry});
+  for (const Move& move : wanted) {
+    bytes += move.entry.size();
+    if (shelf_.Wants(move.entry)) missing.push_back(move);
   }
   if (bytes > room_bytes || shelf_.ChooseSpare(missing).size() < missing.size()) return 0;
+  LoadPresent(wanted, stop);
   Run({Direction::kPull, Now() + schedule::kLongestJoin, stop}, MoveQueue(std::move(missing)));
   // The peer may have converted or evicted a few meanwhile.
-  const auto arrived =
-      std::ranges::count_if(listed.entries(), [&](const pb::Entry& entry) { return shelf_.Has(entry); });
-  return 10 * arrived >= 9 * ptrdiff_t{listed.entries_size()} ? bytes : 0;
+  const auto arrived = std::ranges::count_if(wanted, [&](const Move& move) { return shelf_.Has(move.entry); });
+  return 10 * arrived >= 9 * std::ssize(wanted) ? bytes : 0;
 }
 
 void Handover::Leave() {
@@ -119,7 +160,8 @@ uint64_t Handover::Offer(std::vector<pb::Entry> entries, const WorkerSet& heirs,
     for (pb::Entry& entry : *wanted.mutable_entries()) moves.push_back({heir, std::move(entry)});
   }
   std::ranges::stable_sort(moves, Hotter, &Move::entry);
-  return Run({Direction::kGive, deadline, stop, is_standby}, MoveQueue(std::move(moves)));
+  const Urgency urgency = is_standby ? Urgency::kLeisurely : Urgency::kNowIfInUse;
+  return Run({Direction::kGive, deadline, stop, urgency}, MoveQueue(std::move(moves)));
 }
 
 uint64_t Handover::Run(const Transfer& transfer, MoveQueue moves) {
@@ -130,13 +172,17 @@ uint64_t Handover::Run(const Transfer& transfer, MoveQueue moves) {
     HandoverCall call;
   };
   const bool pulls = transfer.direction == Direction::kPull;
+  const bool rests = transfer.urgency == Urgency::kLeisurely;
   std::deque<UnderWay> under_way;
   TransferWindow window;
   uint64_t moved = 0;
   while (Now() < transfer.deadline && !transfer.stop.stop_requested()) {
-    const bool may_send = transfer.rests ? under_way.empty() : window.HasRoom();
+    const bool may_send = rests ? under_way.empty() : window.HasRoom();
     if (std::optional<MoveQueue::Batch> batch = may_send ? moves.Next() : std::nullopt) {
       pb::HandoverRequest request;
+      request.set_yields(transfer.urgency == Urgency::kNowIfInUse ? !IsInUse(batch->entries.entries(0))
+                                                                  : transfer.urgency != Urgency::kNow);
+      if (rests) shelf_.AwaitLull();
       *(pulls ? request.mutable_pull() : request.mutable_give()) = std::move(batch->entries);
       if (!pulls) shelf_.TakeOut(*request.mutable_give());
       window.Sent(batch->bytes);
@@ -155,8 +201,7 @@ uint64_t Handover::Run(const Transfer& transfer, MoveQueue moves) {
     }
     moved += pulls ? shelf_.PutIn(*reply) : oldest.bytes;
     if (transfer.on_pulled) transfer.on_pulled(*reply);
-    if (transfer.rests)
-      std::this_thread::sleep_for(schedule::kStandbyRestFactor * std::min(took, schedule::kTransferDelay));
+    if (rests) std::this_thread::sleep_for(schedule::kStandbyRestFactor * std::min(took, schedule::kTransferDelay));
   }
   return moved;
 }

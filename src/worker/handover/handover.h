@@ -29,15 +29,24 @@ class Handover {
 
  private:
   enum class Direction { kPull, kGive };
+  enum class Urgency {
+    kNow,
+    kNowIfInUse,
+    kInLulls,
+    kLeisurely,  // It also rests between batches.
+  };
   struct Transfer {
     Direction direction;
     Instant deadline;
     std::stop_token stop;
-    bool rests = false;
+    Urgency urgency = Urgency::kNow;
     std::function<void(const pb::Entries&)> on_pulled;
   };
 
   std::vector<Move> AskWhatToPull(const placement::WarehouseView& view);
+  // Loads those that are on this worker's disk already.
+  void LoadPresent(std::span<const Move> moves, const std::stop_token& stop);
+  void TellOldOwners(std::span<const pb::HandoverRequest::File> files);
   // Gives the bytes moved.
   uint64_t Run(const Transfer& transfer, MoveQueue moves);
 

@@ -13,6 +13,10 @@ namespace {
 constexpr uint64_t kUsableTenths = 9;
 // The most of a full cache that one handover replaces.
 constexpr uint64_t kReplacedDivisor = 2;
+// An entry is lukewarm if the hottest has this many times its uses, unless those would earn it a standby.
+constexpr uint32_t kLukewarmDivisor = 8;
+// Moving one this small costs less than a miss.
+constexpr uint64_t kSmallEntryBytes = 16 << 10;
 
 bool IsHot(const pb::Entry& entry) { return cache::Heat{entry.uses()}.hot(); }
 
@@ -20,6 +24,17 @@ bool IsHot(const pb::Entry& entry) { return cache::Heat{entry.uses()}.hot(); }
 
 bool Hotter(const pb::Entry& a, const pb::Entry& b) {
   return std::pair(a.joined() && IsHot(a), a.uses()) > std::pair(b.joined() && IsHot(b), b.uses());
+}
+
+bool IsInUse(const pb::Entry& entry) { return entry.uses() > cache::Heat::kHotUses; }
+
+void DropLukewarm(std::vector<Move>& moves) {
+  uint32_t most_uses = 0;
+  for (const Move& move : moves) most_uses = std::max(most_uses, move.entry.uses());
+  const uint32_t least_uses = std::min(most_uses / kLukewarmDivisor, schedule::kUsesForStandby);
+  std::erase_if(moves, [&](const Move& move) {
+    return !move.entry.joined() && move.entry.uses() < least_uses && move.entry.size() > kSmallEntryBytes;
+  });
 }
 
 Room Room::Of(uint64_t capacity_bytes, uint64_t used_bytes, size_t givers) {

@@ -27,6 +27,12 @@ struct Move {
 // Joined tables before all else, since every query on them waits for them.
 bool Hotter(const pb::Entry& a, const pb::Entry& b);
 
+// Entries that were merely restored after a restart, or that are standbys, count as hot but are not in use.
+bool IsInUse(const pb::Entry& entry);
+
+// Drops large entries that have hardly been used beside the others. Their holder still serves a miss.
+void DropLukewarm(std::vector<Move>& moves);
+
 struct Room {
   // Of a cache that `givers` workers hand entries to at once.
   static Room Of(uint64_t capacity_bytes, uint64_t used_bytes, size_t givers);

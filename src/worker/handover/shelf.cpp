@@ -1,8 +1,11 @@
 #include "worker/handover/shelf.h"
 
+#include <spdlog/spdlog.h>
+
 #include <thread>
 
 #include "base/error.h"
+#include "cache/entry_blocks.h"
 #include "cache/entry_name.h"
 
 namespace varve::worker {
@@ -10,6 +13,15 @@ namespace {
 
 // More than can move in the time that a handover has.
 constexpr size_t kMostListed = 200'000;
+constexpr Duration kLullCheckPeriod = 4ms;
+
+cache::Chunk ContentOf(const pb::Entry& entry) {
+  const cache::Chunk sent{entry.content()};
+  if (!entry.is_packed()) return sent;
+  cache::BlockReader blocks(sent, 0, entry.size(), sent.bytes.size());
+  blocks.Read(0, entry.size());
+  return blocks.content();
+}
 
 }  // namespace
 
@@ -17,6 +29,7 @@ std::string Shelf::Answer(const std::string& request_bytes) {
   pb::HandoverRequest request;
   if (!request.ParseFromString(request_bytes)) throw Error(sqlstate::kProtocolViolation, "malformed handover request");
   if (closed_ && (request.has_offer() || request.has_give())) throw Error(sqlstate::kUnavailable, "it is leaving");
+  if (request.yields()) AwaitLull();
   switch (request.kind_case()) {
     case pb::HandoverRequest::kList:
       return ListFor(request.list()).SerializeAsString();
@@ -30,7 +43,12 @@ std::string Shelf::Answer(const std::string& request_bytes) {
       return Accept(request.offer(), request.is_standby()).SerializeAsString();
     case pb::HandoverRequest::kGive:
       PutIn(request.give());
-      if (request.has_new_file() && on_new_file_) on_new_file_(request.new_file());
+      if (request.has_new_file() && hooks_.on_new_file) hooks_.on_new_file(request.new_file());
+      return {};
+    case pb::HandoverRequest::kKeep:
+      for (const pb::HandoverRequest::File& file : request.keep().files()) {
+        if (hooks_.on_handed_over) hooks_.on_handed_over(file.id(), file.hot_bytes());
+      }
       return {};
     default:
       throw Error(sqlstate::kProtocolViolation, "unknown handover request");
@@ -65,13 +83,18 @@ pb::Entries Shelf::ListFor(const pb::HandoverRequest::List& request) const {
   return reply;
 }
 
+// A file's note of its order changes, and an old one would hide the forms that come with the new.
+bool Shelf::Wants(const pb::Entry& entry) const {
+  return !Has(entry) || entry.name().starts_with(std::to_underlying(cache::EntryKind::kRowOrder));
+}
+
 std::vector<Move> Shelf::Choose(std::vector<Move> offered, size_t givers) const {
-  std::erase_if(offered, [&](const Move& move) { return cache_.ContainsOnDisk(move.entry.name()); });
+  std::erase_if(offered, [&](const Move& move) { return !Wants(move.entry); });
   return ChooseMoves(std::move(offered), Room::Of(cache_.capacity_bytes(), cache_.disk_bytes(), givers));
 }
 
 std::vector<Move> Shelf::ChooseSpare(std::vector<Move> offered) {
-  std::erase_if(offered, [&](const Move& move) { return Has(move.entry); });
+  std::erase_if(offered, [&](const Move& move) { return !Wants(move.entry); });
   const std::lock_guard lock(hot_mutex_);
   if (Now() - hot_counted_at_ > schedule::kStandbyPeriod) {
     hot_counted_at_ = Now();
@@ -91,32 +114,64 @@ pb::Entries Shelf::Accept(const pb::Entries& offer, bool is_standby) {
   auto chosen =
       is_standby ? ChooseSpare(std::move(offered)) : Choose(std::move(offered), neighbours_.view()->draining());
   for (Move& move : chosen) *reply.add_entries() = std::move(move.entry);
+  for (const pb::Entry& entry : offer.entries()) {
+    if (!IsInUse(entry) || Wants(entry) || cache_.TierOf(entry.name()) != cache::DiskCache::Tier::kDisk) continue;
+    (*reply.add_entries() = entry).set_is_on_disk(true);
+  }
   return reply;
 }
 
 uint64_t Shelf::TakeOut(pb::Entries& entries) {
   const uint64_t bytes = Pace(entries);
   Fill(entries, entries.entries_size());
+  for (pb::Entry& entry : *entries.mutable_entries()) {
+    if (!entry.has_content() || !cache::IsColumnEntry(entry.name())) continue;
+    entry.set_content(cache::EncodeBlocks(0, entry.content(), /*packs=*/true));
+    entry.set_is_packed(true);
+  }
   return bytes;
 }
 
 uint64_t Shelf::PutIn(const pb::Entries& entries) {
   const uint64_t bytes = Pace(entries);
   for (const pb::Entry& entry : entries.entries()) {
-    if (!entry.has_content() || entry.content().size() != entry.size() || cache_.ContainsOnDisk(entry.name())) continue;
-    // It has had its first use, so the next counts as a hit.
-    cache_.Adopt(entry.name(), entry.content(), {std::max(entry.uses(), 1U), entry.joined()});
+    if (entry.has_content() && Wants(entry)) Keep(entry);
+    Load(entry);
   }
   return bytes;
+}
+
+void Shelf::Keep(const pb::Entry& entry) try {
+  const cache::Chunk content = ContentOf(entry);
+  if (content.bytes.size() != entry.size()) return;
+  if (Has(entry)) cache_.Erase(entry.name());
+  // It has had its first use, so the next counts as a hit.
+  cache_.Adopt(entry.name(), content.bytes, {std::max(entry.uses(), 1U), entry.joined()});
+} catch (const Error& error) {
+  spdlog::debug("cannot unpack an entry, as on a CPU without pdep: {}", error.what());
+}
+
+bool Shelf::Load(const pb::Entry& entry) {
+  if (!IsInUse(entry) || !cache_.Get(entry.name())) return true;
+  return cache_.TierOf(entry.name()) == cache::DiskCache::Tier::kMemory;
+}
+
+void Shelf::AwaitLull() const {
+  const Instant deadline = Now() + schedule::kLongestYield;
+  while (hooks_.queries_wait && hooks_.queries_wait() && Now() < deadline) {
+    std::this_thread::sleep_for(kLullCheckPeriod);
+  }
 }
 
 void Shelf::Fill(pb::Entries& entries, int most) {
   pb::Entries filled;
   for (pb::Entry& entry : *entries.mutable_entries()) {
     if (filled.entries_size() == most) break;
-    const std::optional<cache::Chunk> cached = cache_.Peek(entry.name());
-    if (!cached) continue;
-    entry.set_content(cached->bytes);
+    if (!entry.is_on_disk()) {
+      const std::optional<cache::Chunk> cached = cache_.Peek(entry.name());
+      if (!cached) continue;
+      entry.set_content(cached->bytes);
+    }
     *filled.add_entries() = std::move(entry);
   }
   entries = std::move(filled);

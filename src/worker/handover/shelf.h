@@ -14,11 +14,17 @@ namespace varve::worker {
 // A worker's cache as handover sees it: entries to list, take out and put in, all at one bounded rate. Thread-safe.
 class Shelf {
  public:
-  using OnNewFile = std::function<void(const catalog::pb::DataFile&)>;
+  // The rest of the worker. Any may be empty.
+  struct Hooks {
+    // A writer has given all of a file's chunks.
+    std::function<void(const catalog::pb::DataFile&)> on_new_file;
+    // A file that is warm here is getting another owner.
+    std::function<void(catalog::FileId, uint64_t hot_bytes)> on_handed_over;
+    std::function<bool()> queries_wait;
+  };
 
-  // `on_new_file` is called once a writer has given all of a file's chunks.
-  Shelf(cache::DiskCache& cache, const Neighbours& neighbours, uint64_t bytes_per_second, OnNewFile on_new_file = {})
-      : cache_(cache), neighbours_(neighbours), on_new_file_(std::move(on_new_file)), pacer_(bytes_per_second) {}
+  Shelf(cache::DiskCache& cache, const Neighbours& neighbours, uint64_t bytes_per_second, Hooks hooks = {})
+      : cache_(cache), neighbours_(neighbours), hooks_(std::move(hooks)), pacer_(bytes_per_second) {}
 
   // The handover service.
   std::string Answer(const std::string& request_bytes);
@@ -32,20 +38,26 @@ class Shelf {
   // The same for moves that nothing depends on, which must not push hot entries out.
   std::vector<Move> ChooseSpare(std::vector<Move> offered);
   bool Has(const pb::Entry& entry) const { return cache_.ContainsOnDisk(entry.name()); }
+  bool Wants(const pb::Entry& entry) const;
   // These two wait for their turn, and return the bytes moved.
   uint64_t TakeOut(pb::Entries& entries);
   uint64_t PutIn(const pb::Entries& entries);
+  // Brings an entry that is in use from the disk into memory, so that no query has to. False once memory is full.
+  bool Load(const pb::Entry& entry);
+  // Moving bytes takes the cores that queries need, so it is better done between their bursts.
+  void AwaitLull() const;
 
  private:
   pb::Entries ListFor(const pb::HandoverRequest::List& request) const;
   pb::Entries Accept(const pb::Entries& offer, bool is_standby);
   // Adds their content, and drops those that are not cached or come after the `most` that are.
   void Fill(pb::Entries& entries, int most);
+  void Keep(const pb::Entry& entry);
   uint64_t Pace(const pb::Entries& entries);
 
   cache::DiskCache& cache_;
   const Neighbours& neighbours_;
-  const OnNewFile on_new_file_;
+  const Hooks hooks_;
   std::atomic<bool> closed_ = false;
   std::mutex pacer_mutex_;
   Pacer pacer_;

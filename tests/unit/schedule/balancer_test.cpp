@@ -69,5 +69,11 @@ TEST(HeldCopies, ComeOneAtATimeWithinABudgetAndLapseUnused) {
   EXPECT_EQ(held.room(), 100);
 }
 
+TEST(HeldCopies, AnOldOwnerKeepsWhatFitsTheSameBudget) {
+  HeldCopies held(100);
+  for (const catalog::FileId file : {1, 2, 3}) held.AddWarmed(file, 40, Instant(1h));
+  EXPECT_EQ(held.Describe().files_size(), 2);
+}
+
 }  // namespace
 }  // namespace varve::schedule

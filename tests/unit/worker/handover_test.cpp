@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "base/files.h"
 #include "cache/entry_name.h"
+#include "cache/packing.h"
 #include "worker/handover/shelf.h"
 
 namespace varve::worker {
@@ -32,6 +33,16 @@ TEST(HandoverPlan, ChoosesJoinedTablesAndThenTheHottestThatFit) {
   EXPECT_EQ(NamesOf(ChooseMoves(offered, {.for_hot = 50, .for_cold = 40})),
             (Names{"b:joined", "b:hot", "a:warm", "a:cold"}));
   EXPECT_EQ(NamesOf(ChooseMoves(offered, {.for_hot = 50, .for_cold = 0})), (Names{"b:joined", "b:hot", "a:warm"}));
+}
+
+TEST(HandoverPlan, LeavesBehindWhatIsHardlyUsedBesideTheRest) {
+  std::vector moves = {MoveOf("a", "restored", kBatchBytes, 2), MoveOf("a", "footer", 100, 2),
+                       MoveOf("a", "joined", kBatchBytes, 1, true), MoveOf("b", "used", kBatchBytes, 8)};
+  DropLukewarm(moves);
+  EXPECT_EQ(moves.size(), 4);
+  moves.push_back(MoveOf("b", "hot", kBatchBytes, 1000));
+  DropLukewarm(moves);
+  EXPECT_EQ(NamesOf(moves), (Names{"a:footer", "a:joined", "b:used", "b:hot"}));
 }
 
 TEST(HandoverPlan, GiversTogetherReplaceAtMostHalfOfAFullCache) {
@@ -140,6 +151,70 @@ TEST(Shelf, DeclinesWhatItHasOnDiskAndEverythingOnceItLeaves) {
   EXPECT_EQ(wanted.entries(0).name(), NameOf(2));
   side.shelf.Close();
   EXPECT_THROW(side.Ask(request), Error);
+}
+
+// As a worker that leaves does. Gives the bytes of content that were sent.
+uint64_t GiveAll(Side& giver, Side& heir) {
+  pb::HandoverRequest request;
+  for (const pb::Entry& entry : giver.shelf.List([](catalog::FileId, cache::Heat) { return true; }))
+    *request.mutable_offer()->add_entries() = entry;
+  pb::Entries wanted = heir.Ask(request);
+  giver.shelf.TakeOut(wanted);
+  *request.mutable_give() = wanted;
+  heir.Ask(request);
+  uint64_t bytes = 0;
+  for (const pb::Entry& entry : wanted.entries()) bytes += entry.content().size();
+  return bytes;
+}
+
+TEST(Shelf, EntriesInUseReachTheHeirsMemoryAlsoFromItsOwnDisk) {
+  using Tier = cache::DiskCache::Tier;
+  Side leaver;
+  Side heir;
+  for (const auto& [file, uses] : {std::pair(1, 9U), {2, 9U}, {3, 2U}}) leaver.cache.Adopt(NameOf(file), "x", {uses});
+  heir.cache.Adopt(NameOf(2), "x", {2});
+  EXPECT_EQ(GiveAll(leaver, heir), 2);
+  EXPECT_EQ(heir.cache.TierOf(NameOf(1)), Tier::kMemory);
+  EXPECT_EQ(heir.cache.TierOf(NameOf(2)), Tier::kMemory);
+  EXPECT_EQ(heir.cache.TierOf(NameOf(3)), Tier::kDisk);
+}
+
+TEST(Shelf, FormsTravelPacked) {
+  const std::string name = cache::EntryName(cache::EntryKind::kColumn, 1, "part");
+  const std::string codes(64 << 10, '\x03');
+  Side leaver;
+  Side heir;
+  leaver.cache.Adopt(name, codes, {2});
+  const uint64_t sent = GiveAll(leaver, heir);
+  EXPECT_EQ(heir.cache.Get(name).value_or(cache::Chunk()).bytes, codes);
+  EXPECT_EQ(sent < codes.size() / 2, cache::Pack(codes).has_value());
+}
+
+TEST(Shelf, ANewNoteOfAFilesOrderReplacesAnOldOne) {
+  const std::string name = cache::EntryName(cache::EntryKind::kRowOrder, 1, "");
+  Side owner;
+  Side runner_up;
+  owner.cache.Adopt(name, "new", {9});
+  runner_up.cache.Adopt(name, "old", {2});
+  GiveAll(owner, runner_up);
+  EXPECT_EQ(runner_up.cache.Get(name).value_or(cache::Chunk()).bytes, "new");
+}
+
+TEST(Shelf, APullThatYieldsWaitsForALullButNotForEver) {
+  Side side;
+  int looks = 0;
+  int busy_for = 2;
+  Shelf shelf(side.cache, side.neighbours, 1 << 30, {.queries_wait = [&] { return ++looks <= busy_for; }});
+  pb::HandoverRequest request;
+  request.mutable_pull();
+  shelf.Answer(request.SerializeAsString());
+  EXPECT_EQ(looks, 0);
+  request.set_yields(true);
+  for (const int times : {0, INT_MAX}) {
+    busy_for = times;
+    shelf.Answer(request.SerializeAsString());
+  }
+  EXPECT_GT(looks, 1);
 }
 
 TEST(Shelf, CoolingLetsNewFavouritesOvertakeOldOnes) {
