@@ -75,6 +75,7 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--resize", type=pair, nargs="+", default=[], metavar="SECOND:SIZE")
         command.add_argument("--shapes", nargs="+", choices=Mix.shapes, default=Mix.shapes, metavar="SHAPE")
         command.add_argument("--small", action="store_true", help="only one store's trend over a day")
+        command.add_argument("--last-days", type=int, default=0, help="only the newest days, without distinct counts")
         command.add_argument("--each-node", action="store_true", help="print each node's CPU and bytes")
     return parser.parse_args()
 
@@ -84,7 +85,11 @@ def closed_loop(rig: Rig, options: argparse.Namespace, seed: str, seconds: float
 
 
 def mix_of(options: argparse.Namespace) -> Mix:
-    return Mix(["store_trend"], small=True) if options.small else Mix(options.shapes)
+    if options.small:
+        return Mix(["store_trend"], small=True)
+    # The oracle knows distinct counts for whole windows only.
+    shapes = [shape for shape in options.shapes if not options.last_days or shape != "distinct_customers"]
+    return Mix(shapes, last_days=options.last_days)
 
 
 def warm_up(rig: Rig, options: argparse.Namespace) -> None:

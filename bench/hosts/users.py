@@ -9,7 +9,7 @@ from multiprocessing import get_context
 from multiprocessing.connection import Connection
 from typing import Self
 
-from bench import dashboards
+from bench import dashboards, sales
 from bench.dashboards import Query
 from bench.sender import Sender
 from bench.traffic import Reply
@@ -23,21 +23,27 @@ SMALL_QUERY_DAYS = 1
 
 @dataclass(frozen=True)
 class Mix:
-    """A few saved dashboards get most of the traffic. With `small`, each tile is one store's trend over a day."""
+    """A few saved dashboards get most of the traffic. With `small`, each tile is one store's trend over a day.
+    With `last_days`, all look at the newest days only, whose few files cannot be owned evenly."""
 
     shapes: Sequence[str] = tuple(dashboards.SHAPES)
     small: bool = False
+    last_days: int = 0
 
     def arrivals(self, seed: str, rate: float, seconds: float) -> Schedule:
         tiles = dashboards.arrivals(seed, rate * len(dashboards.SHAPES) / len(self.shapes), seconds)
         return [(due, self._resized(query)) for due, query in tiles if query.shape in self.shapes]
 
     def _resized(self, query: Query) -> Query:
-        if not self.small:
+        if not self.small and not self.last_days:
             return query
-        first = query.last_day - timedelta(SMALL_QUERY_DAYS - 1)
-        sql = query.sql.replace(f"BETWEEN DATE '{query.first_day}'", f"BETWEEN DATE '{first}'")
-        return Query(query.shape, sql, first, query.last_day, query.parameters)
+        last = sales.LAST_DAY if self.last_days else query.last_day
+        days = min((query.last_day - query.first_day).days + 1, SMALL_QUERY_DAYS if self.small else self.last_days)
+        first = last - timedelta(days - 1)
+        old, new = (
+            dashboards.WINDOW.format(first=a, last=b) for a, b in ((query.first_day, query.last_day), (first, last))
+        )
+        return Query(query.shape, query.sql.replace(old, new), first, last, query.parameters)
 
 
 @dataclass(frozen=True)
