@@ -75,7 +75,7 @@ class SourceOpener {
   void OpenFields(SourceFile& source) {
     source.layout.decimal_comma = format().decimal_comma.value_or(false);
     source.layout.has_decimal_point = format().decimal_comma == false;
-    if (!format().encoding.empty()) {
+    if (!format().encoding.empty() && format().encoding != "UTF8") {
       Rewrite(source, [&](const auto& to) { Transcode(source.path, format().encoding, to, session_.cancel()); });
     }
     if (source.layout.kind == Kind::kCsv) {

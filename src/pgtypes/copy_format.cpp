@@ -71,9 +71,9 @@ bool Apply(const std::string& name, const std::string& value, CopyEnd end, CopyF
     const embedded::DateFormat checked(value);
     (name == "dateformat" ? format.date_format : format.timestamp_format) = value;
   } else if (name == "encoding") {
-    if (Lowercase(value) == "utf8" || Lowercase(value) == "utf-8") return true;
-    format.encoding = value;
-    return has_lines && reads;
+    const bool is_utf8 = Lowercase(value) == "utf8" || Lowercase(value) == "utf-8";
+    format.encoding = is_utf8 ? "UTF8" : value;
+    return is_utf8 || (has_lines && reads);
   } else if (name == "decimal_comma" && has_lines && reads) {
     format.decimal_comma = ParseSwitch(name, value);
   } else if (name == "ignore_extra_columns" && format.kind != Kind::kBinary && reads) {

@@ -31,7 +31,7 @@ struct CopyFormat {
   // As for strptime. Empty for ISO 8601.
   std::string date_format;
   std::string timestamp_format;
-  std::string encoding;               // Empty for UTF-8.
+  std::string encoding;               // If it was named. UTF-8 is always "UTF8".
   std::optional<bool> decimal_comma;  // Without it a point marks a fraction, unless the file leaves that in doubt.
   bool ignore_extra_columns = false;
 

@@ -36,3 +36,10 @@ inline constexpr TypeOid kJsonb = 3802;
 constexpr bool IsOpen(TypeOid type) { return type == kOpen || type == kUnknown; }
 
 }  // namespace varve::pgtypes::oid
+
+namespace varve::pgtypes {
+
+// Empty unless `type` is an array type.
+std::optional<TypeOid> ElementOid(TypeOid type);
+
+}  // namespace varve::pgtypes

@@ -6,7 +6,7 @@
 #include <span>
 #include <string>
 
-#include "pgtypes/values.h"
+#include "pgtypes/oids.h"
 
 // Which PostgreSQL type stands for which of DuckDB's.
 namespace varve::pgtypes {
@@ -33,7 +33,5 @@ ResultColumn DescribeColumn(std::string name, const duckdb::LogicalType& type);
 // The type of a parameter that the client declared; empty if it left the type open (0 or "unknown"). A numeric has no
 // width before it has a value, so it is DECIMAL(38,10) here. Throws 0A000 for an OID that we do not know.
 std::optional<duckdb::LogicalType> TypeOfOid(TypeOid oid);
-// Empty unless `oid` is an array type.
-std::optional<TypeOid> ElementOid(TypeOid oid);
 
 }  // namespace varve::pgtypes

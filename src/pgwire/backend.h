@@ -50,6 +50,8 @@ class Session {
   virtual TransactionStatus status() const = 0;
   // The innermost one's number, or 0. A later savepoint has a higher number.
   virtual uint64_t savepoint() const { return 0; }
+  // One of ClientEncoding's names.
+  virtual std::string_view client_encoding() const { return "UTF8"; }
   // For ParameterStatus: all reported settings at first, then those that changed since the last call.
   virtual std::map<std::string, std::string> TakeChangedSettings() = 0;
 

@@ -36,10 +36,10 @@ struct Target {
   std::string name;
 };
 
-Target ReadTarget(pgtypes::FieldReader& reader) {
+Target ReadTarget(pgtypes::FieldReader& reader, const ClientEncoding& encoding) {
   const char kind = reader.Bytes(1).front();
   if (kind != 'P' && kind != 'S') throw Error(sqlstate::kProtocolViolation, "expected a portal or a statement");
-  Target target{kind == 'P', reader.Text()};
+  Target target{kind == 'P', encoding.ReadText(reader)};
   reader.ExpectEnd();
   return target;
 }
@@ -83,6 +83,7 @@ Conversation::Next Conversation::Advance() {
       interrupt_.BeginWork();
     }
     try {
+      channel_.out.encoding().Use(session_->client_encoding());
       message ? Dispatch(*message) : delivery_ ? ContinueDelivery() : ContinueScript();
     } catch (...) {
       Fail(CurrentError());
@@ -123,16 +124,16 @@ void Conversation::OnQuery(pgtypes::FieldReader& reader) {
   script_.emplace();
   runner_.statements().Remove("");
   runner_.portals().Remove("");
-  const std::string text = reader.Text();
+  const std::string text = ReadText(reader);
   reader.ExpectEnd();
   script_->statements = sql::Parse(text);
   if (script_->statements.empty()) channel_.out.Send(Signal::kEmptyQuery);
 }
 
 void Conversation::OnParse(pgtypes::FieldReader& reader) {
-  const std::string name = reader.Text();
+  const std::string name = ReadText(reader);
   if (name.empty()) runner_.statements().Remove(name);
-  const std::string text = reader.Text();
+  const std::string text = ReadText(reader);
   auto prepared = std::make_shared<Prepared>();
   prepared->declared_types.resize(reader.Int<uint16_t>());
   for (pgtypes::TypeOid& type : prepared->declared_types) type = reader.Int<pgtypes::TypeOid>();
@@ -148,8 +149,8 @@ void Conversation::OnParse(pgtypes::FieldReader& reader) {
 }
 
 void Conversation::OnBind(pgtypes::FieldReader& reader) {
-  const std::string name = reader.Text();
-  auto portal = std::make_shared<Portal>(Portal{.prepared = runner_.statements().Get(reader.Text())});
+  const std::string name = ReadText(reader);
+  auto portal = std::make_shared<Portal>(Portal{.prepared = runner_.statements().Get(ReadText(reader))});
   const Prepared& prepared = *portal->prepared;
   const std::vector<pgtypes::Format> formats = ReadFormats(reader);
   const size_t count = reader.Int<uint16_t>();
@@ -162,15 +163,16 @@ void Conversation::OnBind(pgtypes::FieldReader& reader) {
     const pgtypes::TypeOid type =
         index < prepared.declared_types.size() ? prepared.declared_types[index] : pgtypes::oid::kOpen;
     portal->parameters.push_back({type, format, reader.Sized()});
-    if (const auto& bytes = portal->parameters.back().bytes; bytes && format == pgtypes::Format::kText) {
-      pgtypes::CheckText(*bytes);
-    }
   }
   portal->formats = ReadFormats(reader);
   reader.ExpectEnd();
   // An explicit request for text, which FETCH must not take for none.
   if (portal->formats.empty()) portal->formats = {pgtypes::Format::kText};
   TypeBinaryParameters(*portal);
+  for (pgtypes::Parameter& parameter : portal->parameters) {
+    channel_.out.encoding().Decode(parameter);
+    if (parameter.bytes && parameter.format == pgtypes::Format::kText) pgtypes::CheckText(*parameter.bytes);
+  }
   runner_.portals().Add(name, std::move(portal));
   channel_.out.Send(Signal::kBindComplete);
 }
@@ -192,7 +194,7 @@ void Conversation::TypeBinaryParameters(Portal& portal) {
 }
 
 void Conversation::OnDescribe(pgtypes::FieldReader& reader) {
-  const Target target = ReadTarget(reader);
+  const Target target = ReadTarget(reader, channel_.out.encoding());
   target.is_portal ? DescribePortal(target.name) : DescribeStatement(*runner_.statements().Get(target.name));
 }
 
@@ -223,7 +225,7 @@ std::optional<uint64_t> Conversation::TakeExecuteOf(const std::string& name) {
   const auto next = channel_.in.Peek(kMaxMessageBytes);
   if (!next || next->type != kExecute) return std::nullopt;
   pgtypes::FieldReader reader(next->body);
-  if (reader.Text() != name) return std::nullopt;
+  if (ReadText(reader) != name) return std::nullopt;
   channel_.in.Take(kMaxMessageBytes);
   return ReadRowLimit(reader);
 }
@@ -235,7 +237,7 @@ void Conversation::SendColumns(const std::optional<std::vector<pgtypes::ResultCo
 }
 
 void Conversation::OnExecute(pgtypes::FieldReader& reader) {
-  const std::string name = reader.Text();
+  const std::string name = ReadText(reader);
   const uint64_t limit = ReadRowLimit(reader);
   if (!runner_.portals().Find(name)) runner_.RefuseInFailedTransaction();
   auto portal = runner_.portals().Get(name);
@@ -248,7 +250,7 @@ void Conversation::OnExecute(pgtypes::FieldReader& reader) {
 }
 
 void Conversation::OnClose(pgtypes::FieldReader& reader) {
-  const Target target = ReadTarget(reader);
+  const Target target = ReadTarget(reader, channel_.out.encoding());
   target.is_portal ? runner_.portals().Remove(target.name) : runner_.statements().Remove(target.name);
   channel_.out.Send(Signal::kCloseComplete);
 }
@@ -310,6 +312,7 @@ void Conversation::Sync() {
 
 void Conversation::SendReady() {
   interrupt_.EndWork();
+  channel_.out.encoding().Use(session_->client_encoding());
   for (const auto& [name, value] : session_->TakeChangedSettings()) channel_.out.ParameterStatus(name, value);
   channel_.out.ReadyForQuery(session_->status());
   skipping_to_sync_ = false;

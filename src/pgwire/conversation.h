@@ -54,6 +54,7 @@ class Conversation {
   void OnExecute(pgtypes::FieldReader& reader);
   void OnClose(pgtypes::FieldReader& reader);
 
+  std::string ReadText(pgtypes::FieldReader& reader) const { return channel_.out.encoding().ReadText(reader); }
   void TypeBinaryParameters(Portal& portal);
   void DescribeStatement(Prepared& prepared);
   void DescribePortal(const std::string& name);

@@ -10,6 +10,9 @@ CopyIn::CopyIn(const sql::CopyIn& statement, Session& session, Channel& channel,
   // psql looks for lines, and for an end marker among them, unless it is told that the data is binary.
   using enum pgtypes::CopyFormat::Kind;
   if (statement.format.kind != kText && statement.format.kind != kCsv) format_ = pgtypes::Format::kBinary;
+  if (statement.format.kind == kBinary && !statement.location && !channel_.out.encoding().is_utf8()) {
+    throw Error(sqlstate::kNotSupported, "COPY FROM STDIN in the binary format needs client_encoding UTF8");
+  }
   if (!channel_.copy_slots.try_acquire()) {
     throw Error(sqlstate::kOverloaded, "too many COPY statements are running on this coordinator");
   }
@@ -33,8 +36,10 @@ std::optional<std::string> CopyIn::Next() {
       case 'c':
         stage_ = Stage::kDone;
         break;
-      case 'f':
-        throw Error(sqlstate::kCanceled, "COPY from stdin failed: {}", pgtypes::FieldReader(message->body).Text());
+      case 'f': {
+        pgtypes::FieldReader reason(message->body);
+        throw Error(sqlstate::kCanceled, "COPY from stdin failed: {}", channel_.out.encoding().ReadText(reason));
+      }
       case 'H':
       case 'S':
         break;  // Sent with the statement, before the client knew that it was a COPY.

@@ -38,7 +38,7 @@ void Outbox::BackendKeyData(CancelKey key) {
 void Outbox::ParameterStatus(std::string_view name, std::string_view value) {
   AppendMessage(bytes_, 'S', [&] {
     Text(name);
-    Text(value);
+    Text(encoding_.EncodeLossily(value));
   });
 }
 
@@ -61,10 +61,12 @@ void Outbox::ParameterDescription(std::span<const pgtypes::TypeOid> types) {
 }
 
 void Outbox::RowDescription(std::span<const pgtypes::ResultColumn> columns, std::span<const pgtypes::Format> formats) {
+  std::vector<std::string> names;  // First, as this may throw.
+  for (const pgtypes::ResultColumn& column : columns) names.push_back(encoding_.Encode(column.name));
   AppendMessage(bytes_, 'T', [&] {
     AppendInt<int16_t>(bytes_, columns.size());
     for (size_t i = 0; i < columns.size(); ++i) {
-      Text(columns[i].name);
+      Text(names[i]);
       AppendInt<int32_t>(bytes_, 0);  // Of no table,
       AppendInt<int16_t>(bytes_, 0);  // and no column of one.
       AppendInt(bytes_, columns[i].type);
@@ -78,7 +80,7 @@ void Outbox::RowDescription(std::span<const pgtypes::ResultColumn> columns, std:
 size_t Outbox::DataRows(pgtypes::Rows& rows, size_t limit, std::span<const pgtypes::Format> formats) {
   const size_t whole = bytes_.size();
   try {
-    return rows.Encode(limit, formats, bytes_);
+    return encoding_.EncodeRows(rows, limit, formats, bytes_);
   } catch (...) {
     bytes_.resize(whole);
     throw;
@@ -120,7 +122,7 @@ void Outbox::Report(char type, std::string_view severity, std::string_view code,
     field('S', severity);
     field('V', severity);
     field('C', code);
-    field('M', message);
+    field('M', encoding_.EncodeLossily(message));
     bytes_ += '\0';
   });
 }

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "pgtypes/values.h"
 #include "pgwire/backend.h"
+#include "pgwire/client_encoding.h"
 
 namespace varve::pgwire {
 
@@ -52,6 +53,7 @@ class Outbox {
   // The connection closes after this one.
   void Fatal(const Error& error) { Report('E', "FATAL", error.code(), error.what()); }
 
+  ClientEncoding& encoding() { return encoding_; }
   std::string_view unsent() const { return std::string_view(bytes_).substr(sent_); }
   void MarkSent(size_t count);
   void FreeIfLarge();
@@ -60,6 +62,7 @@ class Outbox {
   void Text(std::string_view text);
   void Report(char type, std::string_view severity, std::string_view code, std::string_view message);
 
+  ClientEncoding encoding_;
   std::string bytes_;
   size_t sent_ = 0;
 };

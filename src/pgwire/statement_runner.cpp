@@ -161,7 +161,10 @@ void StatementRunner::RunInSession(Portal& portal, bool last) {
   // Parquet comes as such messages already.
   if (const auto* out = prepared.As<sql::CopyOut>();
       out && outcome.rows && out->format.kind != pgtypes::CopyFormat::Kind::kParquet) {
-    outcome.rows = AsCopyData(std::move(outcome.rows), out->format);
+    const ClientEncoding encoding = out->format.encoding.empty() ? channel_.out.encoding() : ClientEncoding();
+    pgtypes::CopyFormat format = out->format;
+    format.null = encoding.Encode(format.null);
+    outcome.rows = AsCopyData(encoding.Encoded(std::move(outcome.rows)), format);
   }
   portal.tag = std::move(outcome.tag);
   portal.rows = std::move(outcome.rows);

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "base/units.h"
 #include "coordinator/session/option_values.h"
+#include "pgwire/client_encoding.h"
 #include "sql/search_path.h"
 
 namespace varve::coordinator {
@@ -33,6 +34,7 @@ std::string ExchangeKind(const std::string& name, const std::string& value) {
 std::string Schemas(const std::string&, const std::string& value) {
   return fmt::to_string(fmt::join(sql::ParseSearchPath(value), ", "));
 }
+std::string Encoding(const std::string&, const std::string& value) { return pgwire::ClientEncoding::NameOf(value); }
 std::string Timeout(const std::string&, const std::string& value) { return FormatDuration(ParseDuration(value, 1ms)); }
 
 // Dates are read only if they start with their year, so the order changes nothing.
@@ -84,7 +86,7 @@ const std::map<std::string, Definition>& Definitions() {
       {"application_name", {"", AnyText}},
       {"client_min_messages", {"notice", Name}},
       {"extra_float_digits", {"1", AnyText}},
-      {"client_encoding", SpelledAs("UTF8", {"utf8", "unicode", "sql_ascii"})},
+      {kClientEncodingSetting, {"UTF8", Encoding}},
       {"datestyle", {"ISO, MDY", DateStyle}},
       {"intervalstyle", SpelledAs("postgres", {"postgres"})},
       {"password_encryption", SpelledAs("scram-sha-256", {"scramsha256"})},

@@ -10,6 +10,8 @@
 
 namespace varve::coordinator {
 
+inline constexpr char kClientEncodingSetting[] = "client_encoding";
+
 // A session's settings, by lowercase name. Copyable, so that a transaction can put them back.
 class Settings {
  public:

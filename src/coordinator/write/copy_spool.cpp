@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "base/in_parallel.h"
 #include "coordinator/session/option_values.h"
+#include "coordinator/session/settings.h"
 #include "load/fetch.h"
 
 namespace varve::coordinator {
@@ -26,6 +27,11 @@ CopySpool::CopySpool(const sql::CopyIn& statement, const std::map<std::string, s
                      ScratchPool& folders)
     : dir_(folders), location_(statement.location), options_{statement.format, statement.columns} {
   if (const auto zone = settings.find(sql::kTimeZoneSetting); zone != settings.end()) options_.time_zone = zone->second;
+  using enum pgtypes::CopyFormat::Kind;
+  pgtypes::CopyFormat& format = options_.format;
+  if (!location_ && (format.kind == kText || format.kind == kCsv) && format.encoding.empty()) {
+    format.encoding = settings.at(kClientEncodingSetting);
+  }
 }
 
 // Freeing gigabytes takes one thread a good part of a second, which the client would wait for.
