@@ -58,6 +58,8 @@ It is a notice and no refusal: two days' files may be equal. The partition is pa
 - A splice would have copied such old chunks into new files, so it encodes them again.
 - Of 74 ways in which people save one CSV file, one was silently misread: a space after each comma. Rows of only
   delimiters, titles above a new table's header, and `1,200` stay refusals or notices that name the cause.
+- A second pass found that DuckDB's own spelling of a struct could lack or repeat a field, where JSON was refused, and that a
+  Parquet map could repeat a key. Both are refused now. The check of maps makes a value of each key; that was not timed.
 
 ## Cost
 

@@ -192,7 +192,8 @@ std::vector<std::string> ValuesSql(std::span<const SourceFile> files, const std:
   ReadingFile(files.front(), [&] { inputs = MatchColumns(files, columns).inputs; });
   std::vector<std::string> list;
   for (const auto& [input, column] : std::views::zip(inputs, columns)) {
-    const bool is_ready = input.type == embedded::ParseType(column.type()) && input.form.leaves.empty();
+    const bool is_ready = input.type == embedded::ParseType(column.type()) && input.form.leaves.empty() &&
+                          !duckdb::TypeVisitor::Contains(input.type, duckdb::LogicalTypeId::MAP);
     list.push_back(is_ready ? input.sql : ExactCastSql(input.sql, column.type(), input.form));
   }
   return list;

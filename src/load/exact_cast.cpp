@@ -86,7 +86,9 @@ std::string_view FindNestedTextLoss(duckdb::ClientContext& context, Vector& text
     return false;
   });
   Vector pieces(WithTextLeaves(type), count);
-  duckdb::VectorOperations::Cast(context, texts, pieces, count);
+  std::string error;
+  duckdb::VectorOperations::TryCast(context, texts, pieces, count, &error, /*strict=*/true);
+  if (!error.empty()) return "it lacks a field; write NULL for one without a value";
   std::string_view loss;
   size_t next_leaf = 0;
   ForEachLeaf(pieces, count, [&](Vector& leaf, duckdb::idx_t leaf_count) {
@@ -100,6 +102,23 @@ bool CastsBack(duckdb::ClientContext& context, Vector& from, Vector& to, duckdb:
   if (!TryCast(context, to, back, count)) return false;
   duckdb::SelectionVector same(count);
   return duckdb::VectorOperations::NotDistinctFrom(from, back, nullptr, count, &same, nullptr) == count;
+}
+
+// A Parquet file's maps may repeat a key, though a MAP must not.
+bool HasRepeatedKey(Vector& values, duckdb::idx_t count) {
+  const LogicalType& type = values.GetType();
+  if (!duckdb::TypeVisitor::Contains(type, LogicalTypeId::MAP)) return false;
+  values.Flatten(count);
+  if (type.InternalType() == duckdb::PhysicalType::STRUCT) {
+    return std::ranges::any_of(duckdb::StructVector::GetEntries(values),
+                               [&](const auto& field) { return HasRepeatedKey(*field, count); });
+  }
+  if (type.id() == LogicalTypeId::ARRAY) {
+    return HasRepeatedKey(duckdb::ArrayVector::GetEntry(values), count * duckdb::ArrayType::GetSize(type));
+  }
+  return (type.id() == LogicalTypeId::MAP &&
+          duckdb::MapVector::CheckMapValidity(values, count) == duckdb::MapInvalidReason::DUPLICATE_KEY) ||
+         HasRepeatedKey(duckdb::ListVector::GetEntry(values), duckdb::ListVector::GetListSize(values));
 }
 
 // Some writers do not mark their strings as such. A cast would turn their bytes into escapes.
@@ -208,6 +227,7 @@ std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, Vector
     auto read = ReadLeaves(context, from, count, form, type);
     return read ? TryCastExactly(context, *read, to, count) : std::optional(read.error());
   }
+  if (HasRepeatedKey(from, count)) return Unfit(type, "a map has a key twice");
   if (from.GetType() == type) {
     to.Reference(from);
     return std::nullopt;

@@ -2,6 +2,7 @@
 
 import gzip
 
+import pyarrow as pa
 import pytest
 
 CLUSTER_OPTIONS = {"workers": 1, "coordinators": 2}
@@ -223,6 +224,20 @@ def test_a_notice_names_a_struct_field_that_a_file_lacks(loads):
     loads.create("(s STRUCT(a INT, b INT), l STRUCT(c STRUCT(d INT, e INT))[])")
     notices = loads.load(loads.parquet({"s": [{"A": 1}], "l": [[{"c": {"e": 2}}]]}))
     assert 'lacks columns "s.b", "l.c.d", so its rows have NULL there' in notices
+
+
+@pytest.mark.parametrize("text", ["[{'a': 1}]", "[(1)]", "[{'a': 1, 'a': 2, 'b': 3}]"])
+def test_text_for_a_struct_gives_each_field_once(loads, text):
+    loads.create("(l STRUCT(a INT, b INT)[])")
+    assert "22P02" in loads.refusal(loads.csv(f'l / "{text}"'))
+    loads.load(loads.csv("l / \"[{'b': NULL, 'a': 1}, NULL, (2, 3)]\""))
+    assert loads.texts() == ["[{'a': 1, 'b': NULL}, NULL, {'a': 2, 'b': 3}]"]
+
+
+def test_a_map_with_a_repeated_key_is_refused(loads):
+    loads.create("(l MAP(TEXT, INT)[])")
+    maps = pa.array([[[("a", 1)]], [[("a", 1), ("a", 2)]]], pa.list_(pa.map_(pa.string(), pa.int32())))
+    assert "in.parquet: Map keys must be unique" in loads.refusal(loads.parquet({"l": maps}))
 
 
 def test_a_notice_names_a_column_that_a_file_lacks(loads):

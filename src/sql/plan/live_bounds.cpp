@@ -125,6 +125,7 @@ std::function<BoundQuery()> WithLiveBounds(Workspace& workspace, std::function<B
   BoundQuery first = rebind();
   for (OperatorPtr* scan : ScansOf(first)) columns.push_back(BoundedColumns(**scan));
   std::vector<Bounds> by_scan;
+  by_scan.reserve(columns.size());
   for (size_t i = 0; i < columns.size(); ++i) {
     by_scan.push_back(FindBounds(workspace, columns[i], [&] { return BoundsQuery(rebind(), i); }));
   }
