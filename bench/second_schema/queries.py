@@ -235,9 +235,13 @@ SHAPES = {
 
 
 def draw_dashboard(rng: random.Random) -> list[Query]:
+    return draw_tiles(SHAPES, rng)
+
+
+def draw_tiles(shapes: dict[str, tuple[int, str]], rng: random.Random) -> list[Query]:
     """One tile of each shape, each with parameters of its own."""
     tiles = []
-    for shape, (days, template) in SHAPES.items():
+    for shape, (days, template) in shapes.items():
         end = trips.LAST_DAY + timedelta(1 - rng.randrange(WINDOW_ENDS))
         first, last = end - timedelta(days), end - timedelta(1)
         city = rng.randint(1, trips.CITIES)

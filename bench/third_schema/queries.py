@@ -211,9 +211,13 @@ SHAPES = {
 
 
 def draw_dashboard(rng: random.Random) -> list[Query]:
+    return draw_tiles(SHAPES, rng)
+
+
+def draw_tiles(shapes: dict[str, tuple[int, str]], rng: random.Random) -> list[Query]:
     """One tile of each shape, each with parameters of its own."""
     tiles = []
-    for shape, (days, template) in SHAPES.items():
+    for shape, (days, template) in shapes.items():
         last = LAST_DAY - timedelta(rng.randrange(WINDOW_ENDS))
         first = last - timedelta(days - 1)
         sql = template.format(
