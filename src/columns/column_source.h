@@ -13,6 +13,13 @@ namespace varve::columns {
 
 inline bool HasScanReadyForm(const duckdb::LogicalType& type) { return !type.IsNested(); }
 
+// Which rows of its row group a unit has.
+struct UnitPart {
+  uint64_t order = 0;  // Names their order. 0 is the file's.
+  uint32_t first_row = 0;
+  uint32_t group_rows = 0;
+};
+
 // The scan-ready columns of a request's units, one unit after another. For one thread. Throws both varve::Error and
 // DuckDB's exceptions.
 class ColumnSource {
@@ -22,6 +29,7 @@ class ColumnSource {
   // Gives the unit's number of rows. It may leave out those before the first and after the last that can pass the
   // request's filters, or all. Starts fetching the columns that are missing.
   virtual uint32_t Start(const Unit& unit) = 0;
+  virtual UnitPart part() const = 0;
   // The whole column at `position` of the request, in the request's type, whether it is stored, widened, added or
   // hidden. Not for ID 0 or a filter-only column. It is read at the first call, and valid until the next Start unless
   // it is copied.

@@ -47,7 +47,7 @@ const int64_t* Repeated() {
   return kItems.data();
 }
 
-// Values that DuckDB holds as integers, of any width, or the bits of doubles.
+// Values that DuckDB holds as integers, of any width, or the bits of doubles, which also stand for floats.
 struct Integers {
   const int64_t* values = nullptr;
   const int64_t* nulls = nullptr;  // Null if there are none.

@@ -22,7 +22,7 @@ class Cursor {
     cancel_.ThrowIfCanceled();
     ++scan_.unit;
     scan_.rows = unit && source_ ? source_->Start(*unit) : 0;
-    if (unit) origin_ = {unit->file.id(), unit->row_group};
+    if (scan_.rows != 0) origin_ = {unit->file.id(), unit->row_group, source_->part()};
     scan_.origin = &origin_;
     selector_.Start(scan_.rows != 0 ? source_.get() : nullptr);
     if (scan_.rows != 0) selector_.ReportSieves(*source_);
@@ -43,7 +43,7 @@ class Cursor {
  private:
   const std::unique_ptr<columns::ColumnSource> source_;
   const Cancellation& cancel_;
-  ColumnOrigin origin_;
+  UnitOrigin origin_;
   Scan scan_;
   Terms terms_{scan_};
   Selector selector_{terms_, cancel_};

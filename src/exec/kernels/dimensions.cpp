@@ -1,11 +1,9 @@
 #include "exec/kernels/dimensions.h"
 
-#include <numeric>
-
 #include "columns/encoder.h"
 #include "embedded/instance.h"
 #include "exec/kernels/in_blocks.h"
-#include "exec/kernels/values.h"
+#include "exec/kernels/kept_partners.h"
 #include "exec/kernels/whole_column.h"
 
 namespace varve::exec::kernels {
@@ -16,8 +14,6 @@ using sql::kernels::Relation;
 
 constexpr size_t kPrefetchedUnits = 32;
 constexpr size_t kDerivedShare = 3;
-// Looking a whole dictionary up is repaid over several queries.
-constexpr size_t kEntriesPerRow = 64;
 
 const sql::TableScanData& ScanOf(const Relation& relation) { return *sql::AsTableScan(*relation.scan); }
 
@@ -191,35 +187,9 @@ IndexedTable Dimensions::Load(duckdb::ClientContext& context, const Relation& re
                           [&] { return ValueIndex(*columns[column]); });
     });
   };
-  table.entry_rows = [this, index, &relation](const Column& dictionary, const ColumnOrigin& origin, size_t rows) {
-    return RowsOfEntries(*index, relation.types[relation.key_columns[0]], dictionary, origin, rows);
-  };
+  table.entry_rows = std::bind_front(RowsOfEntries, std::ref(derived_), index);
+  table.partner_rows = std::bind_front(RowsOfPartners, std::ref(derived_), index);
   return table;
-}
-
-std::shared_ptr<const EntryRows> Dimensions::RowsOfEntries(const KeyIndex& index, const duckdb::LogicalType& type,
-                                                           const Column& dictionary, const ColumnOrigin& origin,
-                                                           size_t rows) {
-  const size_t entries = dictionary.strings.count;
-  const std::string name = fmt::format("{} {} {} {}", index.serial(), origin.file, origin.row_group, origin.column);
-  if (auto known = derived_.Find<EntryRows>(name)) return known;
-  if (entries > rows * kEntriesPerRow) return nullptr;
-  EntryRows found{.rows = std::vector<int32_t>(entries + simd::kPadding, -1)};
-  const Column texts{
-      .encoding = columns::Encoding::kPlain, .rows = dictionary.strings.count, .strings = dictionary.strings};
-  Buffer numbers, scratch;
-  IntegerRoom room;
-  VectorRoom vector;
-  for (size_t first = 0; first < entries; first += kBatchRows) {
-    const size_t count = std::min(kBatchRows, entries - first);
-    std::iota(numbers.get(), numbers.get() + count, static_cast<int64_t>(first));
-    const Keys key{.vector = &vector.Fresh(type)};
-    ReadVector(texts, {.values = numbers.get()}, count, room, *key.vector);
-    index.Find({&key, 1}, count, scratch, numbers.get());
-    std::copy_n(numbers.get(), count, &found.rows[first]);
-  }
-  found.has_all = !std::ranges::contains(std::span(found.rows).first(entries), -1);
-  return IfRoom([&] { return derived_.Insert(name, std::move(found)); });
 }
 
 IndexedTable Dimensions::Index(const Relation& relation, duckdb::ColumnDataCollection& rows) {

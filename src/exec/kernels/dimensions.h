@@ -31,10 +31,6 @@ class Dimensions {
  private:
   class Loading;
 
-  std::shared_ptr<const EntryRows> RowsOfEntries(const KeyIndex& index, const duckdb::LogicalType& type,
-                                                 const columns::Column& dictionary, const ColumnOrigin& origin,
-                                                 size_t rows);
-
   scan::FileScanner& scanner_;
   Kept tables_;
   Kept derived_;

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "exec/kernels/terms.h"
+#include "exec/kernels/column_memo.h"
 
 namespace varve::exec::kernels {
 

@@ -6,8 +6,6 @@
 #include <numeric>
 #include <optional>
 
-#include "sql/kernels/pipeline.h"
-
 namespace varve::exec::kernels {
 namespace {
 
@@ -19,6 +17,7 @@ using duckdb::LogicalTypeId;
 constexpr int64_t kDay = Interval::MICROS_PER_DAY;
 // Since then, every time zone's offsets and transitions have been whole minutes.
 constexpr int64_t kYear1973 = 1096 * kDay;
+constexpr int64_t kLongestShiftDays = 800;
 constexpr int64_t kYear1900 = -25567 * kDay;
 
 int64_t GranuleOfPart(const std::string& name) {
@@ -53,6 +52,10 @@ std::optional<duckdb::Value> ConstantOf(const Expression& expression, LogicalTyp
 int64_t GranuleOfCall(const duckdb::BoundFunctionExpression& call) {
   const std::string& name = call.function.name;
   if (call.children.size() == 1) return GranuleOfPart(name);
+  if (call.children.size() == 3 && (name == "date_diff" || name == "datediff")) {
+    const auto part = ConstantOf(*call.children[0], LogicalTypeId::VARCHAR);
+    return part ? GranuleOfPart(duckdb::StringValue::Get(*part)) : 1;
+  }
   if (call.children.size() != 2) return 1;
   if (name == "date_trunc" || name == "datetrunc" || name == "date_part" || name == "datepart") {
     const auto part = ConstantOf(*call.children[0], LogicalTypeId::VARCHAR);
@@ -67,47 +70,75 @@ int64_t GranuleOfCall(const duckdb::BoundFunctionExpression& call) {
   return width ? std::gcd(duckdb::IntervalValue::Get(*width).micros % kDay, kDay) : 1;
 }
 
-// If it is the local time of a column of instants, that column. A zone's name with many digits may give seconds.
-const Expression* InstantsOf(const Expression& expression) {
+// The column under any shifts by constants and changes of zone, or null. Those leave only `step`'s multiples in place.
+const Expression* ColumnUnder(const Expression& expression, int64_t& step) {
+  if (sql::kernels::IsSlot(expression)) return &expression;
   if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return nullptr;
   const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
-  if (call.function.name != "timezone" || call.children.size() != 2) return nullptr;
+  if (call.children.size() != 2) return nullptr;
+  if (call.function.name == "+" || call.function.name == "-") {
+    const auto shift = ConstantOf(*call.children[1], LogicalTypeId::INTERVAL);
+    // A long way back there may be other zones, whose offsets have seconds.
+    const duckdb::interval_t span = shift ? duckdb::IntervalValue::Get(*shift) : duckdb::interval_t{};
+    if (!shift || std::abs(int64_t{span.months}) * 31 + std::abs(int64_t{span.days}) + std::abs(span.micros / kDay) >
+                      kLongestShiftDays) {
+      return nullptr;
+    }
+    step = std::gcd(step, span.micros % kDay);
+    return sql::kernels::IsSlot(*call.children[0]) ? call.children[0].get() : nullptr;
+  }
+  // A zone's name with many digits may give seconds.
   const Expression& column = *call.children[1];
   const auto zone = ConstantOf(*call.children[0], LogicalTypeId::VARCHAR);
-  const bool fits = zone && sql::kernels::IsSlot(column) && column.return_type.id() == LogicalTypeId::TIMESTAMP_TZ &&
+  const bool fits = call.function.name == "timezone" && zone && sql::kernels::IsSlot(column) &&
+                    column.return_type.id() == LogicalTypeId::TIMESTAMP_TZ &&
                     std::ranges::count_if(duckdb::StringValue::Get(*zone), duckdb::StringUtil::CharacterIsDigit) <= 2;
+  step = std::gcd(step, Interval::MICROS_PER_MINUTE);
   return fits ? &column : nullptr;
 }
 
 // 0 if it does not read the column.
-int64_t MicrosOf(const Expression& expression, LogicalTypeId& column_type) {
+int64_t MicrosOf(const Expression& expression, sql::kernels::Slot slot, LogicalTypeId& column_type) {
   int64_t granule = 0;
   duckdb::ExpressionIterator::EnumerateChildren(expression, [&](const Expression& child) {
+    int64_t step = kDay;
+    const Expression* column = ColumnUnder(child, step);
+    if (column == nullptr) {
+      granule = std::gcd(granule, MicrosOf(child, slot, column_type));
+      return;
+    }
+    if (sql::kernels::Slot::Of(*column) != slot) return;
+    column_type = column->return_type.id();
     int64_t micros = 1;
-    const Expression* instants = InstantsOf(child);
-    if (!sql::kernels::IsSlot(child) && instants == nullptr) {
-      micros = MicrosOf(child, column_type);
-    } else if (column_type = (instants != nullptr ? *instants : child).return_type.id();
-               expression.GetExpressionClass() == ExpressionClass::BOUND_CAST) {
+    if (expression.GetExpressionClass() == ExpressionClass::BOUND_CAST) {
       micros = expression.return_type.id() == LogicalTypeId::DATE ? kDay : 1;
     } else if (expression.GetExpressionClass() == ExpressionClass::BOUND_FUNCTION) {
       micros = GranuleOfCall(expression.Cast<duckdb::BoundFunctionExpression>());
     }
-    granule = std::gcd(granule, instants != nullptr ? std::gcd(micros, Interval::MICROS_PER_MINUTE) : micros);
+    granule = std::gcd(granule, std::gcd(micros, step));
   });
   return granule;
 }
 
+std::string Setting(duckdb::ClientContext& context, const char* name) {
+  duckdb::Value value;
+  return context.TryGetCurrentSetting(name, value) ? value.ToString() : "";
+}
+
 }  // namespace
 
-Granule GranuleOf(duckdb::ClientContext& context, const Expression& expression) {
+bool IsInUtc(duckdb::ClientContext& context) {
+  const std::string zone = Setting(context, "TimeZone");
+  return (zone == "UTC" || zone == "Etc/UTC") && Setting(context, "Calendar") == "gregorian";
+}
+
+Granule GranuleOf(duckdb::ClientContext& context, const Expression& expression, sql::kernels::Slot slot) {
   LogicalTypeId type = LogicalTypeId::INVALID;
-  const int64_t micros = MicrosOf(expression, type);
+  const int64_t micros = MicrosOf(expression, slot, type);
   if (type == LogicalTypeId::TIMESTAMP) return {micros, kYear1900};
   if (type != LogicalTypeId::TIMESTAMP_TZ) return {};
-  duckdb::Value zone;
-  const bool is_utc = context.TryGetCurrentSetting("TimeZone", zone) && zone.ToString() == "UTC";
-  return {is_utc ? micros : std::gcd(micros, Interval::MICROS_PER_MINUTE), kYear1973};
+  return {IsInUtc(context) ? micros : std::gcd(micros, Interval::MICROS_PER_MINUTE),
+          kYear1973 + kLongestShiftDays * kDay};
 }
 
 }  // namespace varve::exec::kernels

@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "exec/kernels/column_memo.h"
 #include "exec/kernels/key_table.h"
-#include "exec/kernels/terms.h"
 #include "exec/kernels/value_ids.h"
 
 namespace varve::exec::kernels {

@@ -50,26 +50,17 @@ bool HasBytes(const Column& column, uint32_t row, std::string_view bytes) {
   return std::memcmp(&value, bytes.data(), bytes.size()) == 0;
 }
 
-// Reads one column of a key, a batch at a time.
-class KeyReader {
- public:
-  Keys Read(const KeyColumn& part, const Integers& rows, size_t count) {
-    if (sql::kernels::IsNarrowInteger(part.type)) {
-      integers_ = ReadIntegers(*part.column, rows, count, room_);
-      return {.integers = &integers_};
-    }
-    duckdb::Vector& vector = vector_.Fresh(part.type);
-    ReadVector(*part.column, rows, count, room_, vector);
-    return {.vector = &vector};
-  }
-
- private:
-  IntegerRoom room_;
-  Integers integers_;
-  VectorRoom vector_;
-};
-
 }  // namespace
+
+Keys KeyReader::Read(const Column& column, const duckdb::LogicalType& type, const Integers& rows, size_t count) {
+  if (sql::kernels::IsNarrowInteger(type)) {
+    integers_ = ReadIntegers(column, rows, count, room_);
+    return {.integers = &integers_};
+  }
+  duckdb::Vector& vector = vector_.Fresh(type);
+  ReadVector(column, rows, count, room_, vector);
+  return {.vector = &vector};
+}
 
 inline size_t HashIndex::Seek(uint64_t hash, size_t at, size_t end) const {
   // One branch for both an empty and a matching slot, between which no predictor could tell.
@@ -106,6 +97,12 @@ void HashIndex::Compare(std::span<const Keys> key, size_t count, int64_t* rows) 
             column.ValueOf(column.StoredCode(std::max<int64_t>(rows[i], 0))) == part.integers->values[i] ? 0 : -1;
       }
     } else {
+      if (column.strings.count > kCachedSlots && !column.has_codes()) {
+        const columns::Strings& strings = column.strings;
+        for (size_t i = 0; i < count; ++i) __builtin_prefetch(strings.offsets + rows[i]);
+        for (size_t i = 0; i < count; ++i)
+          __builtin_prefetch(strings.bytes + strings.offsets[std::max<int64_t>(rows[i], 0)]);
+      }
       ForEachValue(*part.vector, count, [&](size_t i, std::string_view bytes) {
         if (rows[i] >= 0 && !HasBytes(column, rows[i], bytes)) rows[i] = -1;
       });
@@ -133,7 +130,7 @@ void HashIndex::ForEachBatch(const RowMask& chosen, const auto& work) const {
       const size_t count = simd::ListBits(chosen.words().data(), word, end / 64, rows.get(), kBatchRows);
       if (count == 0) break;
       for (size_t i = 0; i < key_.size(); ++i)
-        parts[i] = readers[i].Read(key_[i], {.values = rows.get(), .ascends = true}, count);
+        parts[i] = readers[i].Read(*key_[i].column, key_[i].type, {.values = rows.get(), .ascends = true}, count);
       work(parts, std::span<const int64_t>(rows.get(), count), scratch.get());
     }
   });

@@ -6,12 +6,24 @@
 
 #include "exec/kernels/batch.h"
 #include "exec/kernels/row_mask.h"
+#include "exec/kernels/values.h"
 
 namespace varve::exec::kernels {
 
 struct KeyColumn {
   std::shared_ptr<const columns::Column> column;  // Without runs.
   duckdb::LogicalType type;
+};
+
+// Reads one column of a key, a batch at a time.
+class KeyReader {
+ public:
+  Keys Read(const columns::Column& column, const duckdb::LogicalType& type, const Integers& rows, size_t count);
+
+ private:
+  IntegerRoom room_;
+  Integers integers_;
+  VectorRoom vector_;
 };
 
 // From keys of any kind to the first row that has each. It holds only hashes and rows, and compares a key with the

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "columns/column_source.h"
 #include "exec/kernels/key_index.h"
 #include "exec/kernels/value_index.h"
 #include "sql/kernels/pipeline.h"
@@ -18,11 +19,24 @@ struct EntryRows {
   bool has_all = true;
 };
 
-// Names one column of one row group for good.
-struct ColumnOrigin {
+// Names some rows of one row group for good.
+struct UnitOrigin {
   uint64_t file = 0;
   uint32_t row_group = 0;
-  uint32_t column = 0;
+  columns::UnitPart part;
+};
+
+// The columns by which the rows of a unit look a table up.
+struct UnitKey {
+  struct Part {
+    const catalog::pb::Column* name = nullptr;
+    const columns::Column* values = nullptr;
+    const duckdb::LogicalType* type = nullptr;
+  };
+
+  UnitOrigin origin;
+  uint32_t rows = 0;
+  std::vector<Part> parts;
 };
 
 // A joined table in memory, for one query. Its parts may be shared with others.
@@ -46,11 +60,13 @@ struct IndexedTable {
   // The rest is only for a table that is kept from query to query.
   std::string name;  // Of its files and key.
   std::function<const columns::Column&()> counting_key;
-  // These two give null if there is no room, the second also if it would first have to look up `dictionary` and
-  // that is not repaid by `rows`.
+  // These give nothing if there is no room, the last two also if they would first have to look all keys up and that
+  // is not repaid by `rows`.
   std::function<std::shared_ptr<const ValueIndex>(uint32_t position)> value_index;
-  std::function<std::shared_ptr<const EntryRows>(const columns::Column& dictionary, const ColumnOrigin&, size_t rows)>
+  std::function<std::shared_ptr<const EntryRows>(const columns::Column& dictionary, const UnitOrigin&,
+                                                 uint32_t column_id, size_t rows)>
       entry_rows;
+  std::function<std::optional<columns::Column>(const UnitKey&, size_t rows)> partner_rows;
 };
 
 }  // namespace varve::exec::kernels

@@ -1,8 +1,8 @@
 #include "exec/kernels/operators.h"
 
-#include <duckdb/common/types/decimal.hpp>
-
 #include "columns/integers.h"
+#include "exec/kernels/calculator.h"
+#include "exec/kernels/number_functions.h"
 #include "exec/kernels/terms.h"
 
 namespace varve::exec::kernels {
@@ -14,8 +14,6 @@ using duckdb::ExpressionClass;
 using duckdb::ExpressionType;
 using duckdb::LogicalType;
 using simd::Operation;
-
-int ScaleOf(const LogicalType& type) { return type.IsIntegral() ? 0 : duckdb::DecimalType::GetScale(type); }
 
 // Empty unless `type` holds all of `extremes`.
 std::optional<Integers> Bounded(const LogicalType& type, std::initializer_list<Int128> extremes) {
@@ -30,8 +28,8 @@ class Constant : public Term {
   Constant(Terms& terms, const duckdb::BoundConstantExpression& constant) : Term(terms, constant) {
     Int128 value = 0;
     if (!constant.value.IsNull()) {
-      value = IsReal(type()) ? std::bit_cast<int64_t>(constant.value.GetValue<double>())
-                             : columns::ClampedInteger(constant.value);
+      value = type().IsFloating() ? std::bit_cast<int64_t>(constant.value.GetValue<double>())
+                                  : columns::ClampedInteger(constant.value);
     }
     if (value < INT64_MIN || value > INT64_MAX) return;
     const auto narrow = static_cast<int64_t>(value);
@@ -45,46 +43,6 @@ class Constant : public Term {
   std::optional<Integers> repeated_;
 };
 
-class Rescale : public Term {
- public:
-  Rescale(Terms& terms, const duckdb::BoundCastExpression& cast, int digits)
-      : Term(terms, cast), operand_(terms.Get(*cast.child)), factor_(PowerOfTen(digits)) {}
-
- private:
-  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
-    const Integers* from = operand_.AsIntegers(batch);
-    if (from == nullptr) return std::nullopt;
-    std::optional<Integers> result = Bounded(type(), {Int128{from->min} * factor_, Int128{from->max} * factor_});
-    if (!result) return std::nullopt;
-    if (factor_ != 1) simd::Scale(from->values, factor_, 0, batch.size, room_.values.get());
-    result->values = factor_ != 1 ? room_.values.get() : from->values;
-    result->nulls = from->nulls;
-    return result;
-  }
-
-  Term& operand_;
-  const int64_t factor_;
-};
-
-class ToReal : public Term {
- public:
-  ToReal(Terms& terms, const duckdb::BoundCastExpression& cast, int digits)
-      : Term(terms, cast), operand_(terms.Get(*cast.child)), divisor_(static_cast<double>(PowerOfTen(digits))) {}
-
- private:
-  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
-    // DuckDB converts a larger decimal in two parts.
-    constexpr int64_t kLimit = int64_t{1} << 52;
-    const Integers* from = operand_.AsIntegers(batch);
-    if (from == nullptr || from->min <= -kLimit || from->max >= kLimit) return std::nullopt;
-    simd::ToReals(from->values, divisor_, batch.size, room_.values.get());
-    return Integers{room_.values.get(), from->nulls, INT64_MIN, INT64_MAX};
-  }
-
-  Term& operand_;
-  const double divisor_;
-};
-
 class Binary : public Term {
  public:
   Binary(Terms& terms, const Expression& expression, Operation operation, const Expression& left,
@@ -93,11 +51,11 @@ class Binary : public Term {
         operation_(operation),
         left_(terms.Get(left)),
         right_(terms.Get(right)),
-        on_reals_(IsReal(left.return_type)) {}
+        on_reals_(left.return_type.IsFloating()) {}
 
  private:
   std::optional<Integers> BoundsOf(const Integers& a, const Integers& b) const {
-    if (IsReal(type())) return Integers{.min = INT64_MIN, .max = INT64_MAX};
+    if (type().IsFloating()) return Integers{.min = INT64_MIN, .max = INT64_MAX};
     const Int128 min = a.min;
     const Int128 max = a.max;
     if (operation_ == Operation::kAdd) return Bounded(type(), {min + b.min, max + b.max});
@@ -113,15 +71,14 @@ class Binary : public Term {
     std::optional<Integers> result = a != nullptr && b != nullptr ? BoundsOf(*a, *b) : std::nullopt;
     if (!result) return std::nullopt;
     int64_t* out = room_.values.get();
-    if (!on_reals_) {
-      simd::Apply(operation_, a->values, b->values, batch.size, out);
-    } else if (IsReal(type())) {
+    if (on_reals_) {
       simd::ApplyToReals(operation_, a->values, b->values, batch.size, out);
     } else {
-      simd::OrderReals(a->values, true, batch.size, out);
-      simd::OrderReals(b->values, true, batch.size, scratch_.get());
-      simd::Apply(operation_, out, scratch_.get(), batch.size, out);
+      simd::Apply(operation_, a->values, b->values, batch.size, out);
     }
+    // A double has so many more digits that rounding twice does no harm.
+    if (type().id() == duckdb::LogicalTypeId::FLOAT)
+      simd::ApplyToReals(simd::RealFunction::kToFloat, out, batch.size, out);
     result->values = out;
     result->nulls = Either(a->nulls, b->nulls, batch.size, room_.nulls);
     return result;
@@ -131,7 +88,6 @@ class Binary : public Term {
   Term& left_;
   Term& right_;
   const bool on_reals_;
-  Buffer scratch_;
 };
 
 // AND and OR. A row is NULL if an operand is and no other decides it.
@@ -238,17 +194,48 @@ class Choice : public Term {
   Buffer scratch_;
 };
 
-std::unique_ptr<Term> NewCast(Terms& terms, const duckdb::BoundCastExpression& cast) {
-  const LogicalType& from = cast.child->return_type;
-  const bool is_flag = from.id() == duckdb::LogicalTypeId::BOOLEAN;
-  if (IsExact(from) && IsReal(cast.return_type) && ScaleOf(from) <= duckdb::Decimal::MAX_WIDTH_INT64) {
-    return std::make_unique<ToReal>(terms, cast, ScaleOf(from));
+// LEAST and GREATEST, which pass over NULLs.
+class Extreme : public Term {
+ public:
+  Extreme(Terms& terms, const duckdb::BoundFunctionExpression& call)
+      : Term(terms, call), is_least_(call.function.name == "least") {
+    for (const sql::ExpressionPtr& operand : call.children) operands_.push_back(&terms.Get(*operand));
   }
-  if (!(IsExact(from) || is_flag) || !IsExact(cast.return_type)) return nullptr;
-  const int digits = ScaleOf(cast.return_type) - (is_flag ? 0 : ScaleOf(from));
-  if (digits < 0 || digits > duckdb::Decimal::MAX_WIDTH_INT64) return nullptr;
-  return std::make_unique<Rescale>(terms, cast, digits);
-}
+
+ private:
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    std::optional<Integers> best;
+    for (Term* term : operands_) {
+      const Integers* next = term->AsIntegers(batch);
+      if (next == nullptr) return std::nullopt;
+      best = best ? Better(*best, *next, batch.size) : *next;
+    }
+    return best;
+  }
+
+  Integers Better(const Integers& best, const Integers& next, size_t count) {
+    int64_t* wins = wins_.get();
+    const auto [lower, upper] = is_least_ ? std::pair(next.values, best.values) : std::pair(best.values, next.values);
+    if (type().IsFloating()) {
+      simd::ApplyToReals(Operation::kLess, lower, upper, count, wins);
+    } else {
+      simd::Apply(Operation::kLess, lower, upper, count, wins);
+    }
+    if (best.nulls != nullptr) simd::Apply(Operation::kOr, wins, best.nulls, count, wins);
+    if (next.nulls != nullptr) simd::Apply(Operation::kAndNot, wins, next.nulls, count, wins);
+    simd::Choose(wins, next.values, best.values, count, room_.values.get());
+    const bool has_nulls = best.nulls != nullptr && next.nulls != nullptr;
+    if (has_nulls) simd::Apply(Operation::kAnd, best.nulls, next.nulls, count, room_.nulls.get());
+    return {room_.values.get(), has_nulls ? room_.nulls.get() : nullptr, std::min(best.min, next.min),
+            std::max(best.max, next.max)};
+  }
+
+  const bool is_least_;
+  std::vector<Term*> operands_;
+  Buffer wins_;
+};
+
+bool IsComparable(const LogicalType& type) { return ComparesAsInteger(type) || type.IsFloating(); }
 
 // `integer >> constant`
 class ShiftDown : public Term {
@@ -280,6 +267,12 @@ class ShiftDown : public Term {
 
 std::unique_ptr<Term> NewArithmetic(Terms& terms, const duckdb::BoundFunctionExpression& call) {
   if (const std::optional<int> bits = ShiftDown::BitsOf(call)) return std::make_unique<ShiftDown>(terms, call, *bits);
+  if (std::unique_ptr<Term> term = NewNumberFunction(terms, call)) return term;
+  const auto has_own_type = [&](const sql::ExpressionPtr& operand) { return operand->return_type == call.return_type; };
+  if ((call.function.name == "least" || call.function.name == "greatest") && IsComparable(call.return_type) &&
+      std::ranges::all_of(call.children, has_own_type)) {
+    return std::make_unique<Extreme>(terms, call);
+  }
   static const std::map<std::string, Operation> operations = {
       {"+", Operation::kAdd}, {"-", Operation::kSubtract}, {"*", Operation::kMultiply}, {"/", Operation::kDivide}};
   const auto named = operations.find(call.function.name);
@@ -288,7 +281,7 @@ std::unique_ptr<Term> NewArithmetic(Terms& terms, const duckdb::BoundFunctionExp
   const Expression& left = *call.children[0];
   const Expression& right = *call.children[1];
   const std::array types = {&call.return_type, &left.return_type, &right.return_type};
-  if (!std::ranges::all_of(types, [](const LogicalType* type) { return IsReal(*type); })) {
+  if (!call.return_type.IsFloating() || !std::ranges::all_of(call.children, has_own_type)) {
     if (!std::ranges::all_of(types, [](const LogicalType* type) { return IsExact(*type); })) return nullptr;
     const int scale = ScaleOf(call.return_type);
     const bool keeps_scales = operation == Operation::kMultiply
@@ -300,33 +293,14 @@ std::unique_ptr<Term> NewArithmetic(Terms& terms, const duckdb::BoundFunctionExp
 }
 
 bool AreComparable(const Expression& a, const Expression& b) {
-  return a.return_type == b.return_type && (ComparesAsInteger(a.return_type) || a.return_type.IsFloating());
+  return a.return_type == b.return_type && IsComparable(a.return_type);
 }
 
 std::unique_ptr<Term> NewComparison(Terms& terms, const duckdb::BoundComparisonExpression& comparison) {
-  if (!AreComparable(*comparison.left, *comparison.right)) return nullptr;
-  const auto widened = [&](const Expression& operand) {
-    if (operand.return_type.id() != duckdb::LogicalTypeId::FLOAT) return &operand;
-    return &terms.Keep(duckdb::BoundCastExpression::AddDefaultCastToType(operand.Copy(), LogicalType::DOUBLE));
-  };
-  const Expression& left = *widened(*comparison.left);
-  const Expression& right = *widened(*comparison.right);
-  switch (comparison.GetExpressionType()) {
-    case ExpressionType::COMPARE_EQUAL:
-      return std::make_unique<Binary>(terms, comparison, Operation::kEqual, left, right);
-    case ExpressionType::COMPARE_NOTEQUAL:
-      return std::make_unique<Binary>(terms, comparison, Operation::kUnequal, left, right);
-    case ExpressionType::COMPARE_LESSTHAN:
-      return std::make_unique<Binary>(terms, comparison, Operation::kLess, left, right);
-    case ExpressionType::COMPARE_LESSTHANOREQUALTO:
-      return std::make_unique<Binary>(terms, comparison, Operation::kAtMost, left, right);
-    case ExpressionType::COMPARE_GREATERTHAN:
-      return std::make_unique<Binary>(terms, comparison, Operation::kLess, right, left);
-    case ExpressionType::COMPARE_GREATERTHANOREQUALTO:
-      return std::make_unique<Binary>(terms, comparison, Operation::kAtMost, right, left);
-    default:
-      return nullptr;
-  }
+  const std::optional<Comparison> how = ComparisonOf(comparison.GetExpressionType());
+  if (!how || !AreComparable(*comparison.left, *comparison.right)) return nullptr;
+  return std::make_unique<Binary>(terms, comparison, how->operation, how->swaps ? *comparison.right : *comparison.left,
+                                  how->swaps ? *comparison.left : *comparison.right);
 }
 
 std::unique_ptr<Term> NewBetween(Terms& terms, const duckdb::BoundBetweenExpression& between) {
@@ -364,7 +338,7 @@ std::unique_ptr<Term> NewOperatorTerm(Terms& terms, const Expression& expression
     case ExpressionClass::BOUND_CONSTANT:
       return std::make_unique<Constant>(terms, expression.Cast<duckdb::BoundConstantExpression>());
     case ExpressionClass::BOUND_CAST:
-      return NewCast(terms, expression.Cast<duckdb::BoundCastExpression>());
+      return NewNumberCast(terms, expression.Cast<duckdb::BoundCastExpression>());
     case ExpressionClass::BOUND_FUNCTION:
       return NewArithmetic(terms, expression.Cast<duckdb::BoundFunctionExpression>());
     case ExpressionClass::BOUND_COMPARISON:

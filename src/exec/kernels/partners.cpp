@@ -28,7 +28,9 @@ struct Partners::Ancestor {
 
 Partners::Partners(Terms& terms, uint32_t relation) : terms_(terms), relation_(relation) {
   const Scan& scan = terms.scan();
-  if (relation == scan.relation || probe_keys().size() != 1) return;
+  if (relation == scan.relation) return;
+  hashes_scanned_columns_ = !side().table().index->is_dense() && scan.HasOwnKey(relation);
+  if (probe_keys().size() != 1) return;
   key_slot_ = KeySlotOf(scan, relation);
   if (!side().table().index->is_dense()) memo_.emplace(terms, *probe_keys()[0], kEntriesPerRow);
   uint32_t first = relation;
@@ -46,7 +48,7 @@ const Integers& Partners::Get(const Batch& batch) {
     rows_ = {carried->numbers.get(), nullptr, 0, terms_.scan().rows - 1, batch.ascends};
   } else if (carried != batch.rows.end()) {
     SetRows(carried->numbers.get(), true, batch);
-  } else if (!ByDistance(batch) && !ByAncestor(batch) && !ByEntries(batch) && !ByMemo(batch)) {
+  } else if (!ByDistance(batch) && !ByAncestor(batch) && !ByKeptRows(batch) && !ByEntries(batch) && !ByMemo(batch)) {
     SetRows(found_.get(), Find(terms_, batch, found_.get()), batch);
   }
   stamp_ = batch.stamp;
@@ -81,14 +83,31 @@ bool Partners::ByAncestor(const Batch& batch) {
   return true;
 }
 
-bool Partners::ByEntries(const Batch& batch) {
+void Partners::StartUnit(const Batch& batch) {
   const Scan& scan = terms_.scan();
-  if (!memo_ || !key_slot_ || key_slot_->relation != scan.relation) return false;
-  const Integers& rows = terms_.RowsOf(scan.relation, batch);
-  if (std::exchange(entries_unit_, scan.unit) != scan.unit) {
-    entries_ = scan.EntryRowsOf(relation_, batch.size * scan.rows / (rows.values[batch.size - 1] + 1));
-  }
+  if (scan.origin == nullptr || std::exchange(unit_, scan.unit) == scan.unit) return;
+  const size_t wanted = batch.size * scan.rows / (terms_.RowsOf(scan.relation, batch).values[batch.size - 1] + 1);
+  kept_rows_ = scan.PartnersOf(relation_, wanted);
+  entries_ = kept_rows_ ? nullptr : scan.EntryRowsOf(relation_, wanted);
+}
+
+bool Partners::ByKeptRows(const Batch& batch) {
+  if (!hashes_scanned_columns_) return false;
+  StartUnit(batch);
+  if (!kept_rows_) return false;
+  int64_t* found = found_.get();
+  ReadDistances(*kept_rows_, 0, terms_.RowsOf(terms_.scan().relation, batch), batch.size, found_);
+  const uint32_t rows = side().table().rows;
+  bool may_miss = kept_rows_->max_code == rows && simd::Offsets(found, 0, rows, -1, batch.size, found);
+  may_miss |= side().Filter(batch.size, IsMatched(batch), found);
+  SetRows(found, may_miss, batch);
+  return true;
+}
+
+bool Partners::ByEntries(const Batch& batch) {
   if (!entries_) return false;
+  const Scan& scan = terms_.scan();
+  const Integers& rows = terms_.RowsOf(scan.relation, batch);
   const Integers codes = ReadCodes(scan.ColumnAt(*key_slot_), rows, batch.size, room_);
   int64_t* found = found_.get();
   bool may_miss = simd::LookUp(entries_->rows.data(), codes.max + 1, 0, codes.values, batch.size, found);

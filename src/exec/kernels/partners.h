@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "exec/kernels/terms.h"
+#include "exec/kernels/column_memo.h"
 
 namespace varve::exec::kernels {
 
@@ -25,9 +25,11 @@ class Partners {
   }
   bool IsMatched(const Batch& batch) const { return (batch.matched & BitOf(relation_)) != 0; }
 
+  void StartUnit(const Batch& batch);
   // The ways to do it, fastest first. Each says whether it could.
   bool ByDistance(const Batch& batch);
   bool ByAncestor(const Batch& batch);
+  bool ByKeptRows(const Batch& batch);
   bool ByEntries(const Batch& batch);
   bool ByMemo(const Batch& batch);
   // As JoinSide::Find.
@@ -37,8 +39,10 @@ class Partners {
   Terms& terms_;
   const uint32_t relation_;
   std::optional<sql::kernels::Slot> key_slot_;  // If the key is one column.
+  bool hashes_scanned_columns_ = false;
+  std::optional<columns::Column> kept_rows_;
   std::shared_ptr<const EntryRows> entries_;
-  uint64_t entries_unit_ = 0;
+  uint64_t unit_ = 0;  // Of those two.
   std::unique_ptr<Ancestor> ancestor_;
   std::optional<ColumnMemo> memo_;
   std::vector<Keys> key_;

@@ -88,6 +88,11 @@ void RowMask::KeepValid(const Column& column) {
     words_[word] &= column.validity[word];
 }
 
+void RowMask::KeepReals(const Column& column, const simd::RealRange& range) {
+  KeepValid(column);
+  simd::KeepReals({column.data, column.width}, range, words_.data(), words_.size());
+}
+
 void RowMask::KeepBetween(uint64_t begin, uint64_t end) {
   FillBits(words_.data(), 0, begin, false);
   FillBits(words_.data(), end, words_.size() * 64, false);

@@ -48,6 +48,7 @@ class RowMask {
   // Keeps the rows that have a chosen code. It looks at the column's bounds, then `index` if there is one, or else
   // zones or runs, then rows.
   void Keep(const columns::Column& column, const CodeChoice& choice, const ValueIndex* index = nullptr);
+  void KeepReals(const columns::Column& column, const simd::RealRange& range);
   void KeepValid(const columns::Column& column);
   // Keeps the rows from `begin` up to `end`.
   void KeepBetween(uint64_t begin, uint64_t end);

@@ -58,7 +58,8 @@ void Selector::Start(const columns::ColumnSource* source) {
 
 void Selector::ReportSieves(columns::ColumnSource& source) const {
   for (const std::unique_ptr<Sieve>& sieve : sieves_) {
-    if (!std::ranges::contains(left_, &sieve->step())) source.NoteFilter(sieve->column(), sieve->passing_share());
+    if (!sieve->column() || std::ranges::contains(left_, &sieve->step())) continue;
+    source.NoteFilter(*sieve->column(), sieve->passing_share());
   }
 }
 

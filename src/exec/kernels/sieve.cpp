@@ -1,15 +1,19 @@
 #include "exec/kernels/sieve.h"
 
+#include <duckdb/planner/expression/list.hpp>
+
 #include <numeric>
 
 #include "columns/integers.h"
 #include "columns/range_set.h"
+#include "exec/kernels/filter_range.h"
 
 namespace varve::exec::kernels {
 namespace {
 
 using columns::Column;
 using columns::Encoding;
+using duckdb::ExpressionType;
 using sql::kernels::Slot;
 using sql::kernels::Step;
 
@@ -22,6 +26,7 @@ constexpr uint64_t kFlagsPerRow = 16;
 constexpr size_t kFlagSlack = 64;  // For whole words of bits, at both ends.
 constexpr uint64_t kFlaggedEntriesPerRow = 2;
 constexpr uint64_t kMaxEntriesAsBits = 1 << 13;
+constexpr size_t kMaxAlternatives = 12;
 
 // These are roughly cycles for 64 rows or codes.
 constexpr double kCostOfTrying = 2000;
@@ -31,6 +36,31 @@ double CostOf(const Column& column, const CodeChoice& choice) {
   if (choice.test->is_range() || column.width == 1) return 4.0 * column.width;
   if (choice.test->flags != nullptr) return 50;
   return simd::PrefersFlags(column.width, *choice.test) ? 120 : 6.0 * column.width;
+}
+
+// The operands of an AND or OR, or else itself. An IN list is an OR.
+sql::Expressions PartsOf(const duckdb::Expression& filter, ExpressionType conjunction) {
+  sql::Expressions parts;
+  if (filter.GetExpressionType() == conjunction) {
+    for (const sql::ExpressionPtr& part : filter.Cast<duckdb::BoundConjunctionExpression>().children) {
+      parts.push_back(part->Copy());
+    }
+  } else if (filter.GetExpressionType() == ExpressionType::COMPARE_IN &&
+             conjunction == ExpressionType::CONJUNCTION_OR) {
+    const auto& operands = filter.Cast<duckdb::BoundOperatorExpression>().children;
+    for (const sql::ExpressionPtr& value : operands | std::views::drop(1)) {
+      parts.push_back(duckdb::make_uniq<duckdb::BoundComparisonExpression>(ExpressionType::COMPARE_EQUAL,
+                                                                           operands[0]->Copy(), value->Copy()));
+    }
+  } else {
+    parts.push_back(filter.Copy());
+  }
+  return parts;
+}
+
+bool TestsColumn(const Step& step, ExpressionType test) {
+  return step.filter && step.filter->GetExpressionType() == test &&
+         sql::kernels::IsSlot(*step.filter->Cast<duckdb::BoundOperatorExpression>().children[0]);
 }
 
 }  // namespace
@@ -48,21 +78,39 @@ std::unique_ptr<Sieve> Sieve::For(const Scan& scan, const Step& step) {
   std::vector<Slot> slots;
   if (step.kind == Step::Kind::kFilter) {
     slots = sql::kernels::SlotsOf(*step.filter);
-  } else if (const auto& keys = scan.pipeline.relations[step.relation].probe_keys;
-             step.kind == Step::Kind::kMatch && keys.size() == 1) {
-    slots = sql::kernels::SlotsOf(*keys[0]);
+  } else if (step.kind == Step::Kind::kMatch) {
+    for (const sql::ExpressionPtr& key : scan.pipeline.relations[step.relation].probe_keys) {
+      std::ranges::copy(sql::kernels::SlotsOf(*key), std::back_inserter(slots));
+    }
   }
-  if (slots.size() != 1 || slots[0].relation != scan.relation || slots[0].column == Slot::kMark) return nullptr;
-  return std::make_unique<Sieve>(scan, step, slots[0].column);
+  const auto is_scanned = [&](Slot slot) { return slot.relation == scan.relation && slot.column != Slot::kMark; };
+  if (slots.empty() || !std::ranges::all_of(slots, is_scanned)) return nullptr;
+  const bool has_one_key = step.filter || scan.pipeline.relations[step.relation].probe_keys.size() == 1;
+  auto sieve = std::make_unique<Sieve>(
+      scan, step, slots.size() == 1 && has_one_key ? std::optional(slots[0].column) : std::nullopt);
+  return sieve->column_ || !step.filter || !sieve->alternatives_.empty() ? std::move(sieve) : nullptr;
 }
 
-Sieve::Sieve(const Scan& scan, const Step& step, uint32_t column)
+Sieve::Sieve(const Scan& scan, const Step& step, std::optional<uint32_t> column)
     : scan_(scan), step_(step), column_(column), domain_scan_(scan) {
   domain_scan_.column = [this](uint32_t) -> const Column& { return domain_; };
   domain_scan_.origin = nullptr;
   domain_batch_.ascends = true;
   domain_batch_.rows[0].relation = scan.relation;
   FindValues();
+  if (step.filter && !search_) FindAlternatives();
+}
+
+void Sieve::FindAlternatives() {
+  const sql::Expressions alternatives = PartsOf(*step_.filter, ExpressionType::CONJUNCTION_OR);
+  if (alternatives.size() < 2 || alternatives.size() > kMaxAlternatives) return;
+  for (const sql::ExpressionPtr& alternative : alternatives) {
+    auto& sieves = alternatives_.emplace_back();
+    for (sql::ExpressionPtr& part : PartsOf(*alternative, ExpressionType::CONJUNCTION_AND)) {
+      parts_.push_back({.filter = std::move(part)});
+      if (!sieves.emplace_back(For(scan_, parts_.back()))) return alternatives_.clear();
+    }
+  }
 }
 
 void Sieve::FindValues() {
@@ -72,13 +120,20 @@ void Sieve::FindValues() {
     cost_ = 1;
     inverts_ = relation.join == duckdb::JoinType::ANTI;
     passing_share_ = inverts_ ? 0 : side.passing_share();
-    if (side.keys() && sql::kernels::IsSlot(*relation.probe_keys[0])) values_ = &*side.keys();
+    if (column_ && side.keys() && sql::kernels::IsSlot(*relation.probe_keys[0])) values_ = &*side.keys();
     return;
   }
-  const duckdb::LogicalType& type = scan_.pipeline.relations[scan_.relation].types[column_];
+  if (!column_) return;
+  const duckdb::LogicalType& type = scan_.pipeline.relations[scan_.relation].types[*column_];
   search_ = TextSearch::For(*step_.filter);
-  if (step_.pushed == nullptr || !ComparesAsInteger(type)) return;
-  const std::optional<columns::IntegerSet> set = columns::IntegersPassing(*step_.pushed, type);
+  if (type.IsFloating()) reals_ = RealsPassing(*step_.filter);
+  if (!ComparesAsInteger(type)) return;
+  if (const std::optional<simd::Bounds> range = IntegersPassing(*step_.filter)) {
+    own_values_ = {range->min, range->max};
+    values_ = &own_values_;
+    return;
+  }
+  const auto set = step_.pushed != nullptr ? columns::IntegersPassing(*step_.pushed, type) : std::nullopt;
   if (!set) return;
   if (!set->ranges.empty()) own_values_ = {set->ranges.front().low, set->ranges.back().high};
   if (set->ranges.size() > 1) {
@@ -96,7 +151,7 @@ void Sieve::FindValues() {
 
 bool Sieve::KeepCountingKeys(RowMask& mask) const {
   const IndexedTable* table = scan_.table;
-  if (table == nullptr || table->columns[column_] || values_ == nullptr || !values_->bits.empty() || inverts_)
+  if (table == nullptr || table->columns[*column_] || values_ == nullptr || !values_->bits.empty() || inverts_)
     return false;
   const auto row_of = [&](columns::Int128 key) {
     return static_cast<uint64_t>(std::clamp<columns::Int128>(key - table->index->first_key(), 0, table->rows));
@@ -141,22 +196,74 @@ std::optional<CodeChoice> Sieve::ChooseEntries(const Column& column, size_t rows
   return choice;
 }
 
-bool Sieve::KeepKeyed(const Column& column, RowMask& mask, size_t& rows) const {
-  if (step_.kind == Step::Kind::kMatch && !inverts_ && column.nulls != 0 &&
-      sql::kernels::IsSlot(*scan_.pipeline.relations[step_.relation].probe_keys[0])) {
-    mask.KeepValid(column);
-    rows = mask.Count();
+void Sieve::KeepKeyed(RowMask& mask) const {
+  if (step_.kind != Step::Kind::kMatch || inverts_) return;
+  for (const sql::ExpressionPtr& key : scan_.pipeline.relations[step_.relation].probe_keys) {
+    if (sql::kernels::IsSlot(*key)) mask.KeepValid(scan_.ColumnAt(Slot::Of(*key)));
   }
-  return false;
 }
 
 bool Sieve::Apply(RowMask& mask, size_t& rows) {
-  if (KeepCountingKeys(mask)) {
-    rows = mask.Count();
+  const bool applies = (column_ && KeepByColumn(mask, rows)) || KeepByPartners(mask, rows) || KeepAlternatives(mask);
+  if (!applies) KeepKeyed(mask);
+  const size_t before = std::exchange(rows, mask.Count());
+  if (applies) passing_share_ += (static_cast<double>(rows) / static_cast<double>(before) - passing_share_) / 4;
+  return applies;
+}
+
+void Sieve::Keep(const Column& column, const CodeChoice& choice, RowMask& mask) {
+  cost_ = CostOf(column, choice);
+  if (!inverts_) return mask.Keep(column, choice);
+  matching_ = mask;
+  matching_.Keep(column, choice);
+  mask.Remove(matching_);
+}
+
+bool Sieve::KeepByPartners(RowMask& mask, size_t rows) {
+  if (step_.kind != Step::Kind::kMatch) return false;
+  const JoinSide& side = *scan_.sides[step_.relation];
+  const std::optional<Column> partners = side.table().partner_rows && side.table().index->is_unique()
+                                             ? scan_.PartnersOf(step_.relation, rows)
+                                             : std::nullopt;
+  if (!partners) return false;
+  if (!partners_) partners_ = IntegerBits::Of(side.passing().mask.words(), 0);
+  Keep(*partners, *ChooseValues(*partners_, *partners), mask);
+  return true;
+}
+
+bool Sieve::KeepAlternatives(RowMask& mask) {
+  if (alternatives_.empty()) return false;
+  undecided_ = mask;
+  double cost = 0;
+  for (const std::vector<std::unique_ptr<Sieve>>& sieves : alternatives_) {
+    matching_ = undecided_;
+    size_t rows = matching_.Count();
+    for (const std::unique_ptr<Sieve>& sieve : sieves) {
+      if (rows != 0 && !sieve->Apply(matching_, rows)) return false;
+      cost += sieve->cost_;
+    }
+    undecided_.Remove(matching_);
+  }
+  mask.Remove(undecided_);
+  cost_ = cost;
+  return true;
+}
+
+bool Sieve::KeepByColumn(RowMask& mask, size_t rows) {
+  if (KeepCountingKeys(mask)) return true;
+  const Column& column = scan_.column(*column_);
+  if (const bool wants_null = TestsColumn(step_, ExpressionType::OPERATOR_IS_NULL);
+      wants_null || TestsColumn(step_, ExpressionType::OPERATOR_IS_NOT_NULL)) {
+    cost_ = 1;
+    wants_null ? mask.Keep(column, {.has_null = true}) : mask.KeepValid(column);
     return true;
   }
-  const Column& column = scan_.column(column_);
-  if (!column.has_codes()) return KeepKeyed(column, mask, rows);
+  if (reals_) {
+    cost_ = 4.0 * column.width;
+    mask.KeepReals(column, *reals_);
+    return true;
+  }
+  if (!column.has_codes()) return false;
   std::optional<CodeChoice> choice;
   if (values_ != nullptr && column.encoding == Encoding::kOffsets) choice = ChooseValues(*values_, column);
   if (choice && choice->test) AddFlags(column, rows, *choice->test);
@@ -164,32 +271,29 @@ bool Sieve::Apply(RowMask& mask, size_t& rows) {
     search_->Mark(column.strings, code_bits_);
     choice = ChooseCodes(IntegerBits::Of(code_bits_, 0));
   }
+  if (!choice && KeepByPartners(mask, rows)) return true;
   if (!choice) choice = ChooseEntries(column, rows);
   if (choice) choice->has_null = null_passes_;
-  const bool tabulates = !choice;
   if (choice && inverts_) {
-    matching_ = mask;
-    matching_.Keep(column, *choice);
-    mask.Remove(matching_);
-  } else {
-    if (tabulates) choice = Tabulate(column, rows);
-    if (!choice) return KeepKeyed(column, mask, rows);
-    const IndexedTable* table = scan_.table;
-    const bool has_index =
-        table != nullptr && table->value_index && choice->test && ValueIndex::Suits(column, *choice->test);
-    mask.Keep(column, *choice, has_index ? table->value_index(column_).get() : nullptr);
+    Keep(column, *choice, mask);
+    return true;
   }
-  const size_t before = std::exchange(rows, mask.Count());
-  passing_share_ += (static_cast<double>(rows) / static_cast<double>(before) - passing_share_) / 4;
+  const bool tabulates = !choice;
+  if (tabulates && column.max_code > kBatchRows && KeepAlternatives(mask)) return true;
+  if (tabulates) choice = Tabulate(column, rows);
+  if (!choice) return false;
+  const IndexedTable* table = scan_.table;
+  const bool has_index =
+      table != nullptr && table->value_index && choice->test && ValueIndex::Suits(column, *choice->test);
+  mask.Keep(column, *choice, has_index ? table->value_index(*column_).get() : nullptr);
   const double tried = tabulates ? static_cast<double>(column.max_code) / column.rows : 0;
   cost_ = CostOf(column, *choice) + kCostOfTrying * tried;
   return true;
 }
 
 std::optional<CodeChoice> Sieve::Tabulate(const Column& column, size_t rows) {
-  const bool is_known = domain_.rows != 0 && column.encoding == Encoding::kOffsets && column.base == domain_.base &&
-                        column.step == domain_.step && column.max_code == domain_.max_code &&
-                        (column.nulls == 0 || domain_.nulls != 0);
+  const uint64_t meaning = meanings_.Of(column, scan_.unit);
+  const bool is_known = meaning == domain_meaning_ && (column.nulls == 0 || domain_.nulls != 0);
   // The rows that are left will look their partners up again, and that would be most of them.
   const bool repeats_look_ups = step_.kind == Step::Kind::kMatch && column.max_code > kBatchRows &&
                                 scan_.pipeline.relations[step_.relation].join == duckdb::JoinType::INNER &&
@@ -206,6 +310,7 @@ std::optional<CodeChoice> Sieve::Tabulate(const Column& column, size_t rows) {
     fails_ = true;
     return std::nullopt;
   }
+  domain_meaning_ = meaning;
   CodeChoice choice = ChooseCodes(codes_);
   choice.has_null = null_code_passes_;
   return choice;

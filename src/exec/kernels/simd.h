@@ -37,6 +37,7 @@ enum class Operation : uint8_t {
   kSubtract,
   kMultiply,
   kDivide,
+  kTimesSign,
   kAnd,
   kOr,
   kAndNot,
@@ -46,6 +47,17 @@ enum class Operation : uint8_t {
   kAtMost
 };
 
+enum class Rounding : uint8_t { kDown, kUp, kToZero, kHalfAway, kHalfEven };
+// kToFloat gives the nearest double that is a float.
+enum class RealFunction : uint8_t { kAbs, kNegate, kRoot, kToFloat, kToInteger };
+
+// Doubles from `low` to `high`, and perhaps NaN.
+struct RealRange {
+  double low = 0;
+  double high = 0;
+  bool has_nan = false;
+};
+
 struct Bounds {
   int64_t min = 0;
   int64_t max = 0;
@@ -53,6 +65,8 @@ struct Bounds {
 
 // Clears, in words [begin, end) of `mask`, the bits of the rows whose codes fail.
 void KeepPassing(Codes codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end);
+// The same for floats or doubles, and the whole mask.
+void KeepReals(Codes reals, const RealRange& range, uint64_t* mask, size_t words);
 // Whether such codes are tested faster by flags than by bits, while the flags stay in the cache.
 bool PrefersFlags(uint8_t width, const CodeTest& test);
 // Makes a flag of each bit.
@@ -75,12 +89,14 @@ void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base,
                 size_t count, int64_t* out);
 // out = whether bit `rows` is clear. A further word of `bits` is readable. Says whether any is.
 bool GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, int64_t* out);
+// The same for the rows from `first` on.
+bool SpreadClearBits(const uint64_t* bits, size_t first, size_t count, int64_t* out);
 // out = table[keys - first], where the keys lie in the table, which is padded too. Says whether any result is negative.
 bool LookUp(const int32_t* table, size_t size, int64_t first, const int64_t* keys, size_t count, int64_t* out);
 void LookUp(const int64_t* table, size_t size, const int64_t* keys, size_t count, int64_t* out);
 
 // Not for kDivide. Arithmetic wraps around, and comparisons give 0 or 1. kAndNot keeps `left` where the flag `right` is
-// 0, else gives 0.
+// 0, else gives 0. kTimesSign negates `left` where `right` is negative.
 void Apply(Operation operation, const int64_t* left, const int64_t* right, size_t count, int64_t* out);
 // out = values * factor + offset
 void Scale(const int64_t* values, int64_t factor, int64_t offset, size_t count, int64_t* out);
@@ -95,8 +111,13 @@ void Choose(const int64_t* flags, const int64_t* yes, const int64_t* no, size_t 
 // `count` is not 0.
 Bounds FindBounds(const int64_t* values, size_t count);
 
-// The next three hold doubles as their bits. This one is for kAdd, kSubtract, kMultiply and kDivide.
+// These hold doubles as their bits. This one is for kAdd, kSubtract, kMultiply, kDivide and SQL's comparisons.
 void ApplyToReals(Operation operation, const int64_t* left, const int64_t* right, size_t count, int64_t* out);
+void ApplyToReals(RealFunction function, const int64_t* values, size_t count, int64_t* out);
+void RoundReals(Rounding rounding, const int64_t* values, size_t count, int64_t* out);
+bool RealsLieWithin(const int64_t* values, double min, double max, size_t count);
+// From the bits of floats.
+void WidenFloats(const int64_t* values, size_t count, int64_t* out);
 // out = values / divisor
 void ToReals(const int64_t* values, double divisor, size_t count, int64_t* out);
 // Integers in SQL's order of the doubles, where NaN is the greatest. Unless `joins_zeros`, -0 comes before 0.
@@ -104,8 +125,9 @@ void OrderReals(const int64_t* values, bool joins_zeros, size_t count, int64_t* 
 inline int64_t RealOfOrder(int64_t order) { return order < 0 ? order ^ INT64_MAX : order; }
 
 // Sets a flag for each of `count` strings that contains `needle`, which is not empty. String i is the bytes from
-// offsets[i] up to offsets[i + 1], and 64 more are readable after the last.
-void FindInStrings(const char* bytes, const uint32_t* offsets, size_t count, std::string_view needle, int64_t* out);
+// offsets[i] up to offsets[i + 1], and 64 more are readable after the last. Says whether it set any.
+bool FindInStrings(const char* bytes, const uint32_t* offsets, size_t count, std::string_view needle,
+                   bool ignores_ascii_case, int64_t* out);
 
 // Each row's group. If those lie close together, they are reduced in registers.
 struct Groups {

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "exec/kernels/join_side.h"
-#include "exec/kernels/memo.h"
 #include "exec/kernels/term.h"
 #include "exec/kernels/value_ids.h"
 #include "sql/kernels/pipeline.h"
@@ -22,6 +21,11 @@ struct Scan {
   const columns::Column& ColumnAt(sql::kernels::Slot slot) const {
     return slot.relation == relation ? column(slot.column) : sides[slot.relation]->table().column(slot.column);
   }
+  // Whether a relation's key is made of stored columns of this one.
+  bool HasOwnKey(uint32_t joined) const;
+  // The row of a joined table for each row of this unit, or else its number of rows. Empty unless its key is hashed,
+  // and such look-ups, with `wanted` more, have repaid making that.
+  std::optional<columns::Column> PartnersOf(uint32_t joined, size_t wanted) const;
   // If a relation's key is a column of this unit with a dictionary, and `wanted` rows repay it. Else null.
   std::shared_ptr<const EntryRows> EntryRowsOf(uint32_t joined, size_t wanted) const;
 
@@ -31,9 +35,9 @@ struct Scan {
   uint32_t relation = 0;
   std::function<const columns::Column&(uint32_t)> column;
   uint32_t rows = 0;
-  uint64_t unit = 1;                     // Counts up.
-  const IndexedTable* table = nullptr;   // If the unit is a whole joined table.
-  const ColumnOrigin* origin = nullptr;  // If it is a row group. It names no column.
+  uint64_t unit = 1;                    // Counts up.
+  const IndexedTable* table = nullptr;  // If the unit is a whole joined table.
+  const UnitOrigin* origin = nullptr;   // If it is a row group.
 };
 
 class Partners;
@@ -61,34 +65,6 @@ class Terms {
   std::vector<std::pair<const duckdb::Expression*, std::unique_ptr<Term>>> terms_;
   absl::flat_hash_map<const duckdb::Expression*, Term*> by_address_;
   std::vector<std::unique_ptr<Partners>> partners_;
-};
-
-// Computes something once for each value of the one column that an expression reads, or for each branch of a CASE
-// that chooses among constants.
-class ColumnMemo {
- public:
-  // Gives the results for the rows of a batch, using terms that it is given.
-  using Compute = absl::FunctionRef<void(Terms&, const Batch&, int64_t* results)>;
-
-  ColumnMemo(Terms& terms, const duckdb::Expression& expression, uint64_t entries_per_row);
-
-  // Null if the expression reads several columns, or this one has too many values.
-  const int64_t* Get(const Batch& batch, Compute compute);
-
-  // What it remembers by; empty where Get gives null.
-  std::optional<Codes> CodesOf(const Batch& batch);
-
- private:
-  Terms& terms_;
-  Term* branch_ = nullptr;
-  std::optional<sql::kernels::Slot> slot_;
-  int64_t granule_ = 1;  // Values in one such step from 0 give the same result.
-  int64_t granule_from_ = 0;
-  Memo memo_;
-  IntegerRoom room_;
-  // Its own terms, since a miss must not overwrite results for the whole batch.
-  Terms misses_;
-  Batch missed_;
 };
 
 }  // namespace varve::exec::kernels

@@ -12,10 +12,6 @@ using duckdb::Expression;
 using duckdb::ExpressionClass;
 using duckdb::ExpressionType;
 
-bool IsPlainText(const duckdb::LogicalType& type) {
-  return type.id() == duckdb::LogicalTypeId::VARCHAR && duckdb::StringType::GetCollation(type).empty();
-}
-
 // Null unless they are a column and a constant that compare by their bytes.
 const std::string* TextOf(const Expression& column, const Expression& constant) {
   if (!sql::kernels::IsSlot(column) || constant.GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) return nullptr;
@@ -25,6 +21,10 @@ const std::string* TextOf(const Expression& column, const Expression& constant) 
 }
 
 }  // namespace
+
+bool IsPlainText(const duckdb::LogicalType& type) {
+  return type.id() == duckdb::LogicalTypeId::VARCHAR && duckdb::StringType::GetCollation(type).empty();
+}
 
 std::optional<TextSearch> TextSearch::For(const Expression& filter) {
   TextSearch search;

@@ -10,6 +10,9 @@
 
 namespace varve::exec::kernels {
 
+// Without a collation.
+bool IsPlainText(const duckdb::LogicalType& type);
+
 // A filter that compares one column of text with constants. A dictionary is sorted, so its entries need not be tried.
 class TextSearch {
  public:

@@ -30,7 +30,31 @@ void ReadScaled(const Column& column, int64_t base, uint64_t step, const Integer
 }
 
 duckdb::LogicalType HeldAs(const duckdb::LogicalType& type) {
+  if (type.id() == duckdb::LogicalTypeId::FLOAT) return duckdb::LogicalType::INTEGER;
   return IsReal(type) ? duckdb::LogicalType::BIGINT : type;
+}
+
+void ReadStrings(const columns::Strings& strings, const int64_t* indexes, size_t count, Vector& out) {
+  auto* texts = reinterpret_cast<duckdb::string_t*>(out.GetData());
+  PrefetchStrings(strings, indexes, count);
+  for (size_t i = 0; i < count; ++i) SetString(strings[indexes[i]], texts[i]);
+}
+
+template <size_t kBytes>
+void ReadPlain(const Column& column, const int64_t* rows, size_t count, Vector& out) {
+  duckdb::data_ptr_t to = out.GetData();
+  const char* from = column.data_as<char>();
+  for (size_t i = 0; i < count; ++i) std::memcpy(to + i * kBytes, from + rows[i] * kBytes, kBytes);
+}
+
+}  // namespace
+
+void PrefetchStrings(const columns::Strings& strings, const int64_t* indexes, size_t count) {
+  constexpr uint32_t kCachedStrings = 2048;
+  if (strings.count <= kCachedStrings || count == 0 || std::cmp_equal(indexes[count - 1] - indexes[0] + 1, count))
+    return;
+  for (size_t i = 0; i < count; ++i) __builtin_prefetch(strings.offsets + indexes[i]);
+  for (size_t i = 0; i < count; ++i) __builtin_prefetch(strings.bytes + strings.offsets[indexes[i]]);
 }
 
 void SetNulls(const int64_t* nulls, size_t count, Vector& out) {
@@ -44,35 +68,12 @@ void SetNulls(const int64_t* nulls, size_t count, Vector& out) {
   }
 }
 
-void ReadStrings(const columns::Strings& strings, const int64_t* indexes, size_t count, Vector& out) {
-  static_assert(duckdb::string_t::INLINE_LENGTH == 12 && std::endian::native == std::endian::little);
-  const auto first_bytes = [](uint64_t word, size_t bytes) {
-    return bytes < 8 ? word & ((uint64_t{1} << 8 * bytes) - 1) : word;
-  };
-  auto* words = reinterpret_cast<uint64_t*>(out.GetData());
-  // What string_t's constructor does, without its branches on the size. It reads into the column's slack.
-  for (size_t i = 0; i < count; ++i) {
-    const std::string_view text = strings[indexes[i]];
-    const auto* bytes = reinterpret_cast<duckdb::const_data_ptr_t>(text.data());
-    const uint64_t rest = first_bytes(duckdb::Load<uint64_t>(bytes + 4), std::max<size_t>(text.size(), 4) - 4);
-    words[2 * i] = text.size() | first_bytes(duckdb::Load<uint32_t>(bytes), text.size()) << 32;
-    words[2 * i + 1] = text.size() <= duckdb::string_t::INLINE_LENGTH ? rest : std::bit_cast<uint64_t>(bytes);
-  }
-}
-
-template <size_t kBytes>
-void ReadPlain(const Column& column, const int64_t* rows, size_t count, Vector& out) {
-  duckdb::data_ptr_t to = out.GetData();
-  const char* from = column.data_as<char>();
-  for (size_t i = 0; i < count; ++i) std::memcpy(to + i * kBytes, from + rows[i] * kBytes, kBytes);
-}
-
-}  // namespace
-
 const int64_t* ReadNulls(const Column& column, const Integers& rows, size_t count, Buffer& room) {
-  if (column.validity == nullptr || !simd::GatherClearBits(column.validity, rows.values, count, room.get()))
-    return rows.nulls;
-  return Either(room.get(), rows.nulls, count, room);
+  if (column.validity == nullptr) return rows.nulls;
+  const bool are_consecutive = rows.ascends && std::cmp_equal(rows.values[count - 1] - rows.values[0] + 1, count);
+  const bool any = are_consecutive ? simd::SpreadClearBits(column.validity, rows.values[0], count, room.get())
+                                   : simd::GatherClearBits(column.validity, rows.values, count, room.get());
+  return any ? Either(room.get(), rows.nulls, count, room) : rows.nulls;
 }
 
 Integers ReadCodes(const Column& column, const Integers& rows, size_t count, IntegerRoom& room) {
@@ -83,6 +84,7 @@ Integers ReadCodes(const Column& column, const Integers& rows, size_t count, Int
 Integers ReadIntegers(const Column& column, const Integers& rows, size_t count, IntegerRoom& room) {
   if (column.encoding == columns::Encoding::kPlain) {
     ReadScaled(column, 0, 1, rows, count, room.values);
+    if (column.width == sizeof(float)) simd::WidenFloats(room.values.get(), count, room.values.get());
     return {room.values.get(), ReadNulls(column, rows, count, room.nulls), INT64_MIN, INT64_MAX};
   }
   ReadScaled(column, column.base, column.step, rows, count, room.values);
@@ -112,6 +114,11 @@ void ReadVector(const Column& column, const Integers& rows, size_t count, Intege
 }
 
 void ToVector(const Integers& integers, size_t count, Vector& out) {
+  if (out.GetType().id() == duckdb::LogicalTypeId::FLOAT) {
+    std::transform(integers.values, integers.values + count, FlatVector::GetData<float>(out),
+                   [](int64_t bits) { return static_cast<float>(std::bit_cast<double>(bits)); });
+    return SetNulls(integers.nulls, count, out);
+  }
   columns::WithIntegerType(HeldAs(out.GetType()), [&]<typename T>(T) {
     duckdb::data_ptr_t to = out.GetData();
     const int64_t* from = integers.values;
@@ -143,6 +150,7 @@ std::optional<Integers> ToIntegers(Vector& vector, size_t count, IntegerRoom& ro
     return all_fit;
   });
   if (!fits) return std::nullopt;
+  if (vector.GetType().id() == duckdb::LogicalTypeId::FLOAT) simd::WidenFloats(values, count, values);
   const simd::Bounds bounds = simd::FindBounds(values, count);
   return Integers{values, nulls, bounds.min, bounds.max};
 }
@@ -156,9 +164,9 @@ const int64_t* NullsOf(Vector& vector, size_t count, Buffer& room) {
   return nulls;
 }
 
-bool MayFitIntegers(const duckdb::LogicalType& type) { return IsReal(type) || columns::IsHeldAsInteger(type); }
+bool MayFitIntegers(const duckdb::LogicalType& type) { return type.IsFloating() || columns::IsHeldAsInteger(type); }
 
-bool FitsIntegers(const duckdb::LogicalType& type) { return IsReal(type) || sql::kernels::IsNarrowInteger(type); }
+bool FitsIntegers(const duckdb::LogicalType& type) { return type.IsFloating() || sql::kernels::IsNarrowInteger(type); }
 
 bool IsExact(const duckdb::LogicalType& type) {
   return type.IsIntegral() || type.id() == duckdb::LogicalTypeId::DECIMAL;
@@ -170,6 +178,8 @@ bool ComparesAsInteger(const duckdb::LogicalType& type) {
                                                            TIMESTAMP_MS, TIMESTAMP_NS},
                                                 type.id());
 }
+
+int ScaleOf(const duckdb::LogicalType& type) { return type.IsIntegral() ? 0 : duckdb::DecimalType::GetScale(type); }
 
 int64_t PowerOfTen(int digits) { return static_cast<int64_t>(duckdb::Hugeint::POWERS_OF_TEN[digits].lower); }
 

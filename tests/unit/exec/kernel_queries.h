@@ -138,7 +138,9 @@ class FusedQueries {
                            OneOf({"SMALLINT", "BIGINT", "DECIMAL(9, 3)", "HUGEINT", "DOUBLE", "UINTEGER"}));
       default:
         return OneOf({"length(" + Text() + ")", "(" + Integer() + " // 7)", "(" + Number(0) + " / 4)",
-                      "f.flag::INTEGER", "hour(f.old)",
+                      "f.flag::INTEGER", "hour(f.old)", "date_diff('hour', f.old, f.stamp)",
+                      OneOf({"abs", "floor", "round", "-"}) + "(" + Number(depth - 1) + ")",
+                      OneOf({"least", "greatest"}) + "(" + Number(depth - 1) + ", " + Number(0) + ")",
                       "CASE WHEN f.channel = '7' THEN f.channel::INTEGER * f.tiny ELSE 0 END"});
     }
   }
@@ -155,13 +157,14 @@ class FusedQueries {
       case 2:
         return fmt::format("{} {} BETWEEN {} AND {}", Number(0), OneOf({"", "NOT"}), Below(20) - 5, Below(300));
       case 3:
-        return fmt::format(
-            "{} {} IN ({})", Integer(), OneOf({"", "NOT"}),
-            OneOf({"1, 5", "0, 2, 3, 5, 10, 45, 299", "1, 2, 3, 4, 5, NULL", "SELECT id FROM " + Side()}));
+        return fmt::format("{} {} IN ({})", Integer(), OneOf({"", "NOT"}),
+                           OneOf({"1, 5", "3, 70000, 1000003, 5000000000000", "0, 2, 3, 5, 10, 45, 299",
+                                  "1, 2, 3, 4, 5, NULL", "SELECT id FROM " + Side()}));
       case 4:
-        return Text() + OneOf({" = 'web'", " <> 'kind 1'", " LIKE '%1%'", " LIKE '%1n%'", " NOT LIKE '%e 12%'",
-                               " < 'kind 3'", " >= 'note 5'", " <= 'c2'", " > ''", " LIKE 'note 1%'", " IS NULL",
-                               " IN ('', 'c1', 'c2', 'store', 'kind 2', 'note 5')", " IS DISTINCT FROM 'c7'"});
+        return Text() +
+               OneOf({" = 'web'", " <> 'kind 1'", " LIKE '%1%'", " LIKE '%1n%'", " NOT LIKE '%e 12%'", " < 'kind 3'",
+                      " >= 'note 5'", " <= 'c2'", " > ''", " LIKE 'note 1%'", " ILIKE '%E_1%x'", " IS NULL",
+                      " IN ('', 'c1', 'c2', 'store', 'kind 2', 'note 5')", " IS DISTINCT FROM 'c7'"});
       case 5:
         return Number(0) + OneOf({" IS NULL", " IS NOT NULL", " % 3 = 1"});
       case 6:
@@ -191,7 +194,9 @@ class FusedQueries {
                    "hour($) * 100 + day($)"}),
             "$", OneOf({"f.old", "f.stamp", "f.zoned", "(f.zoned AT TIME ZONE 'Europe/Lisbon')"}));
       case 5:
-        return OneOf({"f.day", "f.flag", "upper(" + Text() + ")", Text() + " || " + Text(),
+        return OneOf({"f.day", "f.flag", "upper(" + Text() + ")", Text() + " || " + Text(), "left(" + Text() + ", 6)",
+                      "coalesce(" + Text() + ", " + Text() + ", f.tiny::TEXT)",
+                      "CASE WHEN " + Condition(1) + " THEN " + Text() + " ELSE f.day::TEXT END",
                       "CASE WHEN " + Condition(1) + " THEN 'yes' WHEN " + Condition(0) + " THEN 'no' END"});
       case 6:
         return "(" + Condition(1) + ")";

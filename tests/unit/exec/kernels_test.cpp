@@ -8,6 +8,7 @@
 
 #include "sql/kernels/choice.h"
 #include "support/local_warehouse.h"
+#include "unit/exec/function_calls.h"
 #include "unit/exec/kernel_queries.h"
 
 namespace varve::testing {
@@ -89,6 +90,8 @@ class FusedTest : public ::testing::Test {
                                          << (wanted == general.end() ? "no row" : fmt::to_string(*wanted));
   }
 
+  const int64_t supported_ = hwy::SupportedTargets();
+  const std::array<int64_t, 3> targets_ = {supported_, supported_ & ~(HWY_AVX2 - 1), supported_ & ~(2 * HWY_AVX2 - 1)};
   LocalWarehouse warehouse_;
   std::unique_ptr<sql::Engine> engine_ = warehouse_.NewEngine();
   std::unique_ptr<exec::Executor> executor_ = warehouse_.NewExecutor();
@@ -101,14 +104,12 @@ class FusedTest : public ::testing::Test {
 TEST_F(FusedTest, RandomQueriesAgreeWithTheGeneralPathOnEveryInstructionSet) {
   const uint64_t first = FromEnvironment("VARVE_FUSED_SEED", 0);
   const uint64_t count = FromEnvironment("VARVE_FUSED_QUERIES", 300);
-  const int64_t supported = hwy::SupportedTargets();
-  const std::array<int64_t, 3> targets = {supported, supported & ~(HWY_AVX2 - 1), supported & ~(2 * HWY_AVX2 - 1)};
   std::unique_ptr<sql::Engine> merging_on_workers = warehouse_.NewEngine({.gathered_bytes = 0});
   uint64_t answered = 0;
   for (uint64_t seed = first; seed < first + count; ++seed) {
     const std::string text = FusedQueries(seed).Next();
     SCOPED_TRACE(fmt::format("seed {}: {}", seed, text));
-    hwy::SetSupportedTargetsForTest(targets[seed % targets.size()]);
+    hwy::SetSupportedTargetsForTest(targets_[seed % targets_.size()]);
     schedule_seed_ = seed;
     reuses_ = seed % 4 < 2;
     time_zone_ = seed % 5 < 2 ? "UTC" : seed % 5 < 4 ? "Europe/Berlin" : "Asia/Kathmandu";
@@ -125,6 +126,27 @@ TEST_F(FusedTest, RandomQueriesAgreeWithTheGeneralPathOnEveryInstructionSet) {
     EXPECT_TRUE(Agree(fused, *general));
   }
   EXPECT_GT(answered, count * 2 / 3);
+}
+
+// Row by row, and to the last bit.
+TEST_F(FusedTest, FunctionsAgreeOnEveryInstructionSet) {
+  warehouse_.Plain(kOperandTable);
+  warehouse_.Load("o", 3000);
+  for (const std::string& value : FunctionCalls()) {
+    SCOPED_TRACE(value);
+    time_zone_ = ++schedule_seed_ % 3 == 0 && value.contains("zoned") ? "Europe/Berlin" : "UTC";
+    const std::string text = fmt::format(
+        "SELECT id // 500, sum(hash(id, ({0})::TEXT) >> 16), count({0}) FROM o WHERE id % 9 < 9 - id // 1000 GROUP BY "
+        "1",
+        value);
+    const Outcome general = Run(text, false);
+    for (const int64_t targets : targets_) {
+      hwy::SetSupportedTargetsForTest(targets);
+      const Outcome fused = Run(text, true);
+      ASSERT_TRUE(general || general.error().starts_with("22")) << general.error();
+      EXPECT_TRUE(general ? Agree(fused, *general) : ::testing::AssertionResult(!fused));
+    }
+  }
 }
 
 TEST_F(FusedTest, OverflowIsAnErrorOnlyForSelectedRows) {
@@ -172,13 +194,13 @@ TEST_F(FusedTest, LargeSidesAgreeForEveryKindOfKey) {
     CREATE TABLE big AS SELECT i AS counting, i * 7919 % 400009 AS permuted, i * 1000003 AS scattered, i // 2 AS twice,
       'note ' || i AS text, (i::HUGEINT << 70)::DECIMAL(38) AS long, maybe(i, 1, 'kind ' || pick(i, 2, 8)) AS kind,
       pick(i, 3, 3000) AS town, maybe(i, 4, i / 8) AS score FROM range(300000) t(i);
-    CREATE TABLE facts AS SELECT maybe(i, 5, pick(i, 6, 9000) * 37) AS key, key * 1000003 AS far, 'note ' || key AS word,
+    CREATE TABLE facts AS SELECT maybe(i, 5, pick(i, 6, 9000) * 37 + pick(i, 8, 1 + i // 100000 * 18)) AS key, key * 1000003 AS far, 'note ' || key AS word,
       (key::HUGEINT << 70)::DECIMAL(38) AS far_long, pick(i, 7, 3000) AS place FROM range(310000) t(i))");
   warehouse_.Load("big", 70001);
   warehouse_.Load("facts", 100000);
   engine_ = warehouse_.NewEngine({.repeated_bytes = 1});
   for (const char* key : {"key = counting", "key = permuted", "far = scattered", "key = twice", "word = text",
-                          "far_long = long", "key = twice AND place = town"}) {
+                          "far_long = long", "key = twice AND place = town", "key = counting AND word = text"}) {
     for (const char* filter : {"true", "kind = 'kind 3'", "town IN (5, 900, 2000) AND counting > 777"}) {
       const std::string text = fmt::format(
           "SELECT kind, count(*), max(text), sum(score), sum(counting + permuted) FROM facts JOIN big ON {} AND {} "
@@ -210,6 +232,27 @@ TEST_F(FusedTest, DistinctCountsAreExactInEveryKindOfSet) {
       }
       std::ranges::sort(expected);
       EXPECT_TRUE(Agree(Run(text, ++schedule_seed_ % 4 != 0), expected)) << text;
+    }
+  }
+}
+
+// The first query keeps each row's partner, and the others read those for a part of a row group.
+TEST_F(FusedTest, KeptPartnersServeEveryKindOfJoin) {
+  warehouse_.Plain(R"(
+    CREATE TABLE people AS SELECT hash(i) >> 2 AS key, key::BIGINT AS id, 'p' || key AS name, i % 7 AS kind FROM range(9000) t(i);
+    CREATE TABLE visits AS SELECT i, maybe(i, 1, hash(pick(i, 2, 11000)) >> 2)::BIGINT AS person, 'p' || person AS who
+      FROM range(60000) t(i))");
+  warehouse_.Load("people", 9000);
+  warehouse_.Load("visits", 20000);
+  for (const char* rows : {"true", "i BETWEEN 25000 AND 27000", "i % 100 = 0"}) {
+    for (const char* join : {"", "LEFT", "SEMI", "ANTI"}) {
+      for (const char* key : {"person = id", "who = name", "person = id AND who = name"}) {
+        const std::string text = fmt::format(
+            "SELECT i % 3, count(*), sum(i) + {} FROM visits {} JOIN (FROM people WHERE kind < 3) ON {} WHERE {} GROUP "
+            "BY 1",
+            std::strlen(join) == 0 || *join == 'L' ? "sum(kind * i)" : "0", join, key, rows);
+        EXPECT_TRUE(Agree(Run(text, true), Run(text, false).value())) << text;
+      }
     }
   }
 }

@@ -44,6 +44,8 @@ void Apply(Operation operation, const int64_t* left, const int64_t* right, size_
       return loop([](auto a, auto b) HWY_ATTR { return hn::Mul(a, b); });
     case Operation::kDivide:
       std::unreachable();
+    case Operation::kTimesSign:
+      return loop([](auto a, auto b) HWY_ATTR { return hn::IfNegativeThenElse(b, hn::Neg(a), a); });
     case Operation::kAnd:
       return loop([](auto a, auto b) HWY_ATTR { return hn::And(a, b); });
     case Operation::kOr:
@@ -112,7 +114,81 @@ void ApplyToReals(Operation operation, const int64_t* left, const int64_t* right
   if (operation == Operation::kAdd) return loop([](auto a, auto b) HWY_ATTR { return hn::Add(a, b); });
   if (operation == Operation::kSubtract) return loop([](auto a, auto b) HWY_ATTR { return hn::Sub(a, b); });
   if (operation == Operation::kMultiply) return loop([](auto a, auto b) HWY_ATTR { return hn::Mul(a, b); });
-  loop([](auto a, auto b) HWY_ATTR { return hn::Div(a, b); });
+  if (operation == Operation::kDivide) return loop([](auto a, auto b) HWY_ATTR { return hn::Div(a, b); });
+  // NaN equals itself, and is the greatest.
+  const auto flag = [](auto mask)
+                        HWY_ATTR { return hn::IfThenElseZero(hn::RebindMask(kWide, mask), hn::Set(kWide, 1)); };
+  const auto equal = [](auto a, auto b) HWY_ATTR { return hn::Or(hn::Eq(a, b), hn::And(hn::IsNaN(a), hn::IsNaN(b))); };
+  const auto at_most = [](auto a, auto b) HWY_ATTR { return hn::Or(hn::Le(a, b), hn::IsNaN(b)); };
+  if (operation == Operation::kEqual) return loop([&](auto a, auto b) HWY_ATTR { return flag(equal(a, b)); });
+  if (operation == Operation::kUnequal)
+    return loop([&](auto a, auto b) HWY_ATTR { return flag(hn::Not(equal(a, b))); });
+  if (operation == Operation::kAtMost) return loop([&](auto a, auto b) HWY_ATTR { return flag(at_most(a, b)); });
+  loop([&](auto a, auto b) HWY_ATTR { return flag(hn::Not(at_most(b, a))); });
+}
+
+template <typename Map>
+HWY_INLINE void MapReals(const int64_t* values, size_t count, int64_t* out, const Map& map) {
+  for (size_t i = 0; i < count; i += kLanes) {
+    hn::StoreU(hn::BitCast(kWide, map(hn::BitCast(kReals, hn::LoadU(kWide, values + i)))), kWide, out + i);
+  }
+}
+
+void ApplyFunction(RealFunction function, const int64_t* values, size_t count, int64_t* out) {
+  switch (function) {
+    case RealFunction::kAbs:
+      return MapReals(values, count, out, [](auto x) HWY_ATTR { return hn::Abs(x); });
+    case RealFunction::kNegate:
+      return MapReals(values, count, out, [](auto x) HWY_ATTR { return hn::Neg(x); });
+    case RealFunction::kRoot:
+      return MapReals(values, count, out, [](auto x) HWY_ATTR { return hn::Sqrt(x); });
+    case RealFunction::kToFloat:
+      return MapReals(values, count, out, [](auto x) HWY_ATTR {
+        return hn::PromoteTo(kReals, hn::DemoteTo(hn::Rebind<float, Wide>(), x));
+      });
+    case RealFunction::kToInteger:
+      return MapReals(values, count, out, [](auto x) HWY_ATTR { return hn::ConvertTo(kWide, x); });
+  }
+}
+
+void RoundReals(Rounding rounding, const int64_t* values, size_t count, int64_t* out) {
+  // Highway's loops for the baseline lose the sign of a zero.
+  const auto round = [&](const auto& to_whole) HWY_ATTR {
+    MapReals(values, count, out, [&](auto x) HWY_ATTR { return hn::CopySign(to_whole(x), x); });
+  };
+  switch (rounding) {
+    case Rounding::kDown:
+      return round([](auto x) HWY_ATTR { return hn::Floor(x); });
+    case Rounding::kUp:
+      return round([](auto x) HWY_ATTR { return hn::Ceil(x); });
+    case Rounding::kToZero:
+      return round([](auto x) HWY_ATTR { return hn::Trunc(x); });
+    case Rounding::kHalfEven:
+      return round([](auto x) HWY_ATTR { return hn::Round(x); });
+    case Rounding::kHalfAway:
+      return round([](auto x) HWY_ATTR {
+        const auto whole = hn::Trunc(hn::Abs(x));
+        const auto carries = hn::Ge(hn::Sub(hn::Abs(x), whole), hn::Set(kReals, 0.5));
+        return hn::Add(whole, hn::IfThenElseZero(carries, hn::Set(kReals, 1)));
+      });
+  }
+}
+
+bool RealsLieWithin(const int64_t* values, double min, double max, size_t count) {
+  auto any_outside = hn::MaskFalse(kReals);
+  for (size_t i = 0; i < count; i += kLanes) {
+    const auto x = hn::BitCast(kReals, hn::LoadU(kWide, values + i));
+    const auto inside = hn::And(hn::Ge(x, hn::Set(kReals, min)), hn::Le(x, hn::Set(kReals, max)));
+    any_outside = hn::Or(any_outside, hn::AndNot(inside, hn::FirstN(kReals, count - i)));
+  }
+  return hn::AllFalse(kReals, any_outside);
+}
+
+void WidenFloats(const int64_t* values, size_t count, int64_t* out) {
+  MapReals(values, count, out, [](auto x) HWY_ATTR {
+    const auto bits = hn::TruncateTo(hn::Rebind<uint32_t, Wide>(), hn::BitCast(hn::RebindToUnsigned<Wide>(), x));
+    return hn::PromoteTo(kReals, hn::BitCast(hn::Rebind<float, Wide>(), bits));
+  });
 }
 
 void ToReals(const int64_t* values, double divisor, size_t count, int64_t* out) {
@@ -148,6 +224,10 @@ HWY_EXPORT(Offsets);
 HWY_EXPORT(Choose);
 HWY_EXPORT(FindBounds);
 HWY_EXPORT(ApplyToReals);
+HWY_EXPORT(ApplyFunction);
+HWY_EXPORT(RoundReals);
+HWY_EXPORT(RealsLieWithin);
+HWY_EXPORT(WidenFloats);
 HWY_EXPORT(ToReals);
 HWY_EXPORT(OrderReals);
 
@@ -172,6 +252,18 @@ void Choose(const int64_t* flags, const int64_t* yes, const int64_t* no, size_t 
 Bounds FindBounds(const int64_t* values, size_t count) { return HWY_DYNAMIC_DISPATCH(FindBounds)(values, count); }
 void ApplyToReals(Operation operation, const int64_t* left, const int64_t* right, size_t count, int64_t* out) {
   HWY_DYNAMIC_DISPATCH(ApplyToReals)(operation, left, right, count, out);
+}
+void ApplyToReals(RealFunction function, const int64_t* values, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(ApplyFunction)(function, values, count, out);
+}
+void RoundReals(Rounding rounding, const int64_t* values, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(RoundReals)(rounding, values, count, out);
+}
+bool RealsLieWithin(const int64_t* values, double min, double max, size_t count) {
+  return HWY_DYNAMIC_DISPATCH(RealsLieWithin)(values, min, max, count);
+}
+void WidenFloats(const int64_t* values, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(WidenFloats)(values, count, out);
 }
 void ToReals(const int64_t* values, double divisor, size_t count, int64_t* out) {
   HWY_DYNAMIC_DISPATCH(ToReals)(values, divisor, count, out);

@@ -1,6 +1,7 @@
 // Reading columns and tables at given places.
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 
@@ -165,6 +166,22 @@ bool GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, in
   return !hn::AllTrue(kWide, hn::Eq(BitsOfAny(out, count), hn::Zero(kWide)));
 }
 
+bool SpreadClearBits(const uint64_t* bits, size_t first, size_t count, int64_t* out) {
+  uint64_t any = 0;
+  for (size_t i = 0; i < count; i += kWordBits) {
+    const uint64_t* at = bits + (first + i) / kWordBits;
+    uint64_t clear = ~(at[0] >> first % kWordBits | at[1] << 1 << (kWordBits - 1 - first % kWordBits));
+    if (count - i < kWordBits) clear &= (uint64_t{1} << (count - i)) - 1;
+    any |= clear;
+    HWY_UNROLL(8)
+    for (size_t row = 0; row < kWordBits; row += kLanes) {
+      const std::array<uint8_t, 8> byte = {static_cast<uint8_t>(clear >> row)};
+      hn::StoreU(hn::IfThenElseZero(hn::LoadMaskBits(kWide, byte.data()), hn::Set(kWide, 1)), kWide, out + i + row);
+    }
+  }
+  return any != 0;
+}
+
 // For a table of up to two vectors.
 template <typename T>
 HWY_INLINE void Permute(const T* table, int64_t first, const int64_t* keys, size_t count, int64_t* out) {
@@ -204,6 +221,7 @@ HWY_EXPORT(Gather);
 HWY_EXPORT(GatherAnywhere);
 HWY_EXPORT(GatherRuns);
 HWY_EXPORT(GatherClearBits);
+HWY_EXPORT(SpreadClearBits);
 HWY_EXPORT(LookUpNarrow);
 HWY_EXPORT(LookUpWide);
 
@@ -223,6 +241,9 @@ void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base,
 }
 bool GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, int64_t* out) {
   return HWY_DYNAMIC_DISPATCH(GatherClearBits)(bits, rows, count, out);
+}
+bool SpreadClearBits(const uint64_t* bits, size_t first, size_t count, int64_t* out) {
+  return HWY_DYNAMIC_DISPATCH(SpreadClearBits)(bits, first, count, out);
 }
 bool LookUp(const int32_t* table, size_t size, int64_t first, const int64_t* keys, size_t count, int64_t* out) {
   return HWY_DYNAMIC_DISPATCH(LookUpNarrow)(table, size, first, keys, count, out);

@@ -173,6 +173,30 @@ void KeepPassing(Codes codes, const CodeTest& test, uint64_t* mask, size_t begin
   });
 }
 
+template <typename T>
+void KeepRealsOf(const T* reals, const RealRange& range, uint64_t* mask, size_t words) {
+  const auto has_nan = hn::FirstN(kReals, range.has_nan ? kLanes : 0);
+  for (size_t word = 0; word < words; ++word) {
+    if (mask[word] == 0) continue;
+    const T* first = reals + word * kWordBits;
+    for (size_t row = 0; row < kWordBits; row += kLineBytes / sizeof(T)) PrefetchAhead(first + row);
+    // A last word may reach past the values.
+    const size_t rows = word + 1 < words ? kWordBits : std::bit_width(mask[word]);
+    uint64_t passed = 0;
+    for (size_t row = 0; row < rows; row += kLanes) {
+      const auto x = LoadWidened(kReals, first + row);
+      const auto inside = hn::And(hn::Ge(x, hn::Set(kReals, range.low)), hn::Le(x, hn::Set(kReals, range.high)));
+      passed |= hn::BitsFromMask(kReals, hn::Or(inside, hn::And(has_nan, hn::IsNaN(x)))) << row;
+    }
+    mask[word] &= passed;
+  }
+}
+
+void KeepReals(Codes reals, const RealRange& range, uint64_t* mask, size_t words) {
+  if (reals.width == sizeof(float)) return KeepRealsOf(static_cast<const float*>(reals.data), range, mask, words);
+  KeepRealsOf(static_cast<const double*>(reals.data), range, mask, words);
+}
+
 void SpreadBits(const uint64_t* bits, size_t words, uint8_t* flags) {
   constexpr hn::ScalableTag<uint8_t> kTag;
   for (size_t i = 0; i < words * kWordBits; i += hn::Lanes(kTag)) {
@@ -266,6 +290,7 @@ HWY_AFTER_NAMESPACE();
 namespace varve::exec::kernels::simd {
 
 HWY_EXPORT(KeepPassing);
+HWY_EXPORT(KeepReals);
 HWY_EXPORT(PrefersFlags);
 HWY_EXPORT(SpreadBits);
 HWY_EXPORT(CountBits);
@@ -274,6 +299,9 @@ HWY_EXPORT(ListFlags);
 
 void KeepPassing(Codes codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end) {
   HWY_DYNAMIC_DISPATCH(KeepPassing)(codes, test, mask, begin, end);
+}
+void KeepReals(Codes reals, const RealRange& range, uint64_t* mask, size_t words) {
+  HWY_DYNAMIC_DISPATCH(KeepReals)(reals, range, mask, words);
 }
 bool PrefersFlags(uint8_t width, const CodeTest& test) { return HWY_DYNAMIC_DISPATCH(PrefersFlags)(width, test); }
 void SpreadBits(const uint64_t* bits, size_t words, uint8_t* flags) {

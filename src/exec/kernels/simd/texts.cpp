@@ -1,5 +1,7 @@
 // Searching strings.
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -16,24 +18,34 @@ namespace varve::exec::kernels::simd::HWY_NAMESPACE {  // NOLINT(modernize-conca
 namespace {
 
 // Searches all the strings' bytes as one text, for places where the needle's first and last bytes fit.
-void FindInStrings(const char* bytes, const uint32_t* offsets, size_t count, std::string_view needle, int64_t* out) {
+bool FindInStrings(const char* bytes, const uint32_t* offsets, size_t count, std::string_view needle,
+                   bool ignores_ascii_case, int64_t* out) {
   const hn::ScalableTag<uint8_t> tag;
-  const auto* text = reinterpret_cast<const uint8_t*>(bytes);
-  const auto first = hn::Set(tag, static_cast<uint8_t>(needle.front()));
-  const auto last = hn::Set(tag, static_cast<uint8_t>(needle.back()));
+  const auto case_bit = hn::Set(tag, ignores_ascii_case ? 'a' - 'A' : 0);
+  const auto load = [&](size_t at) HWY_ATTR {
+    return hn::Or(hn::LoadU(tag, reinterpret_cast<const uint8_t*>(bytes) + at), case_bit);
+  };
+  const auto first = hn::Or(hn::Set(tag, static_cast<uint8_t>(needle.front())), case_bit);
+  const auto last = hn::Or(hn::Set(tag, static_cast<uint8_t>(needle.back())), case_bit);
+  const auto is_same = [&](char a, char b) {
+    return a == b || (ignores_ascii_case && absl::ascii_tolower(a) == absl::ascii_tolower(b));
+  };
   std::fill_n(out, count, 0);
+  bool any = false;
   size_t string = 0;
   for (size_t at = offsets[0]; at + needle.size() <= offsets[count]; at += hn::Lanes(tag)) {
-    const auto fits =
-        hn::And(hn::Eq(hn::LoadU(tag, text + at), first), hn::Eq(hn::LoadU(tag, text + at + needle.size() - 1), last));
+    const auto fits = hn::And(hn::Eq(load(at), first), hn::Eq(load(at + needle.size() - 1), last));
     for (uint64_t places = hn::BitsFromMask(tag, fits); places != 0; places &= places - 1) {
       const size_t place = at + std::countr_zero(places);
-      if (place + needle.size() > offsets[count]) return;
-      if (std::string_view(bytes + place, needle.size()) != needle) continue;
+      if (place + needle.size() > offsets[count]) return any;
+      if (!std::equal(needle.begin(), needle.end(), bytes + place, is_same)) continue;
       while (offsets[string + 1] <= place) ++string;
-      if (place + needle.size() <= offsets[string + 1]) out[string] = 1;
+      if (place + needle.size() > offsets[string + 1]) continue;
+      out[string] = 1;
+      any = true;
     }
   }
+  return any;
 }
 
 }  // namespace
@@ -45,8 +57,9 @@ namespace varve::exec::kernels::simd {
 
 HWY_EXPORT(FindInStrings);
 
-void FindInStrings(const char* bytes, const uint32_t* offsets, size_t count, std::string_view needle, int64_t* out) {
-  HWY_DYNAMIC_DISPATCH(FindInStrings)(bytes, offsets, count, needle, out);
+bool FindInStrings(const char* bytes, const uint32_t* offsets, size_t count, std::string_view needle,
+                   bool ignores_ascii_case, int64_t* out) {
+  return HWY_DYNAMIC_DISPATCH(FindInStrings)(bytes, offsets, count, needle, ignores_ascii_case, out);
 }
 
 }  // namespace varve::exec::kernels::simd
