@@ -18,6 +18,7 @@ struct UnitPart {
   uint64_t order = 0;  // Names their order. 0 is the file's.
   uint32_t first_row = 0;
   uint32_t group_rows = 0;
+  bool is_whole = false;  // Its columns hold every row's own value.
 };
 
 // The scan-ready columns of a request's units, one unit after another. For one thread. Throws both varve::Error and

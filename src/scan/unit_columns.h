@@ -31,7 +31,10 @@ class UnitColumns : public columns::ColumnSource {
   ~UnitColumns() override { CountUnread(); }
 
   uint32_t Start(const columns::Unit& unit) override;
-  columns::UnitPart part() const override { return {IdOf(plan_.order), plan_.rows.first, plan_.group_rows}; }
+  columns::UnitPart part() const override {
+    return {IdOf(plan_.order), plan_.rows.first, plan_.group_rows,
+            row_count_ == plan_.group_rows && plan_.candidates.empty()};
+  }
   const columns::Column& Get(size_t position) override;
   std::span<const columns::RowRange> Candidates() const override { return plan_.candidates; }
   bool Settles(uint32_t join) const override;

@@ -61,7 +61,7 @@ PartnerRows FindPartners(const KeyIndex& index, const UnitKey& key) {
 
 bool IsRepaid(Kept& kept, const std::string& name, size_t wanted, const UnitKey& key) {
   const size_t group_rows = key.origin.part.group_rows;
-  const bool is_whole = key.rows == group_rows;
+  const bool is_whole = key.origin.part.is_whole;
   if (is_whole && wanted * kRowsPerWantedRow >= group_rows) return true;
   auto tally = kept.Find<WantedRows>(name);
   if (!tally) tally = IfRoom([&] { return kept.Insert(name, WantedRows()); });

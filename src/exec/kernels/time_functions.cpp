@@ -93,7 +93,9 @@ class TimeTerms {
   }
 
   std::unique_ptr<Term> OfComparison(const duckdb::BoundComparisonExpression& comparison) {
-    const std::vector<const Expression*> ends = EndsOf(*comparison.left);
+    const BoundFunctionExpression* normalized = AsCall(*comparison.left);
+    if (normalized == nullptr || normalized->function.name != "normalized_interval") return nullptr;
+    const std::vector<const Expression*> ends = EndsOf(*normalized->children[0]);
     const std::optional<int64_t> limit = MicrosOf(*comparison.right);
     const std::optional<Comparison> how = ComparisonOf(comparison.GetExpressionType());
     if (ends.empty() || !limit || !how) return nullptr;
@@ -116,11 +118,10 @@ class TimeTerms {
 
   // The later and the earlier, if it is the difference of two such.
   std::vector<const Expression*> EndsOf(const Expression& expression) const {
-    if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return {};
-    const auto& call = expression.Cast<BoundFunctionExpression>();
-    if (call.function.name != "-" || call.children.size() != 2) return {};
-    if (!HasEvenDays(*call.children[0]) || !HasEvenDays(*call.children[1])) return {};
-    return {call.children[0].get(), call.children[1].get()};
+    const BoundFunctionExpression* call = AsCall(expression);
+    if (call == nullptr || call->function.name != "-" || call->children.size() != 2) return {};
+    if (!HasEvenDays(*call->children[0]) || !HasEvenDays(*call->children[1])) return {};
+    return {call->children[0].get(), call->children[1].get()};
   }
 
   // For a constant interval without months.
@@ -159,7 +160,7 @@ class TimeTerms {
     if (name == "epoch_us") return New({&of}, [](Calculator& c, Operands x) { return Micros(c, x[0]); });
     if (name == "epoch_ms") {
       return New({&of}, [](Calculator& c, Operands x) {
-        return c.Divide(Micros(c, x[0]), Interval::MICROS_PER_MSEC, Rounding::kToZero);
+        return c.Divide(Micros(c, x[0]), Interval::MICROS_PER_MSEC, Rounding::kDown);
       });
     }
     if (name != "epoch") return nullptr;
