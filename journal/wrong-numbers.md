@@ -33,9 +33,6 @@ of 1.5) and `random()` (a sample of an empty `EXCEPT` had 263 rows). An oracle s
 
 ## Left
 
-- `*`, `%` and `abs` of `BIGNUM`, `//` of decimals, `fdiv`, `fmod`, `product` and the variances compute in doubles.
-- A decimal is compared with a `REAL` as a `REAL`, and a `TEXT` column with a number in the type of the number.
-- `CASE x WHEN` and `nullif` compute a volatile `x` more than once, and two `sum(random())` are one.
-- A `RANGE` offset of infinity from an infinite key gives `22003` or a wrong frame, and `TIMETZ` keys are not framed as in
-  PostgreSQL. `epoch` of a `TIMETZ` ignores its offset.
-- `corr` and `regr_slope` of a constant are NaN, where PostgreSQL has NULL.
+Some functions give a `DOUBLE` where PostgreSQL gives `numeric`, and a decimal is compared with a `REAL` as a `REAL`. Their
+types say so, and the manual lists them. Text beside a number is compared at 18 places. A random operand of `CASE` is
+passed to a lambda, which has no subqueries, so such a `CASE` with one is refused.

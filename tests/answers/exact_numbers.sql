@@ -134,3 +134,10 @@ SELECT map_values(histogram(i, [0.5, 1.5])), map_values(histogram_exact(i, [0.6]
 CREATE TABLE t AS SELECT 16777217 AS i, 16777216::REAL AS r;
 SELECT i = r, i > r, r = 16777217, r = 16777216, i IN (r, 0), i IN (SELECT r FROM t), i BETWEEN 0 AND r FROM t;
 --> f | t | f | t | f | f | f
+
+-- case: text is not rounded to equal a number
+CREATE TABLE texts AS FROM (VALUES ('1.5', 2), ('2', 2), ('2.004', 2), ('2.0', 2), ('3000000000', 2)) v(s, n);
+SELECT count(*) FILTER (s = 2), count(*) FILTER (s = n), count(*) FILTER (s IN (2, 7)), count(*) FILTER (s = 2.00) FROM texts;
+--> 2 | 2 | 2 | 2
+SELECT count(*) FROM texts a JOIN (SELECT DISTINCT n FROM texts) b ON a.s = b.n;
+--> 2

@@ -138,3 +138,8 @@ SELECT list_cosine_similarity([1, 0], [0, 0]), list_cosine_similarity([1e100, 0]
 --> NaN | 1
 SELECT factorial(-1);
 --> ERROR 22003
+
+-- case: a constant has no correlation and no slope
+CREATE TABLE points AS SELECT range::DOUBLE AS y, 3.0::DOUBLE AS x FROM range(5);
+SELECT corr(y, x), corr(x, y), regr_slope(y, x), regr_intercept(y, x), regr_r2(y, x), regr_slope(x, y) FROM points;
+--> NULL | NULL | NULL | NULL | NULL | 0

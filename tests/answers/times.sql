@@ -164,3 +164,9 @@ SELECT TIMESTAMP '294247-01-10' + INTERVAL 1 DAY;
 --> ERROR 22008
 SELECT epoch_ms(9223372036854775806);
 --> ERROR 22008
+
+-- case: the epoch of a time with an offset is in UTC
+CREATE TABLE zoned_times AS FROM (VALUES ('01:00:00+02'::TIMETZ), ('23:00:00-03'::TIMETZ)) v(z);
+SELECT epoch(z), epoch_ms(z) FROM zoned_times WHERE epoch(z) < 0 OR epoch(z) > 90000 ORDER BY 1;
+--> -3600 | -3600000
+--> 93600 | 93600000

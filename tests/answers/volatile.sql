@@ -27,3 +27,13 @@ SELECT count(*) BETWEEN 14350 AND 15650 FROM t WHERE random() < 0.5 OR random() 
 --> t
 SELECT count(*) FROM t WHERE floor(random() * 2) IN (0, 1);
 --> 20000
+
+-- case: a random operand is drawn once
+SELECT count(CASE floor(random() * 3) WHEN 0 THEN k WHEN 1 THEN id WHEN 2 THEN 0 END) FROM t;
+--> 20000
+SELECT min(x), count(x) BETWEEN 9000 AND 11000 FROM (SELECT nullif(floor(random() * 2)::INT, 0) AS x FROM t);
+--> 1 | t
+
+-- case: two sums of random numbers differ
+SELECT a = b FROM (SELECT sum(random()) AS a, sum(random()) AS b FROM t);
+--> f

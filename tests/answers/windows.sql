@@ -120,3 +120,7 @@ SELECT lag(id, 1, 0.5) OVER (ORDER BY id), lead(id, 1, 5000000000) OVER (ORDER B
 --> 0.5 | 2 | 7 | 2025-01-01 10:00:00
 --> 1.0 | 3 | 1 | 2025-01-01 10:00:00
 --> 2.0 | 5000000000 | 2 | 2025-01-01 10:00:00
+
+-- case: an infinite offset is refused
+SELECT count(*) OVER (ORDER BY x RANGE 'infinity'::DOUBLE PRECEDING) FROM (VALUES ('infinity'::DOUBLE)) v(x);
+--> ERROR 0A000
