@@ -1,46 +1,38 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
-#include <atomic>
 #include <cstdint>
-#include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 
-#include "base/thread_pool.h"
-#include "cache/chunk.h"
+#include "base/files.h"
+#include "cache/entry_blocks.h"
 
 namespace varve::cache {
 
-// Reads that run ahead of their readers, on threads that mostly wait for the disk. Thread-safe.
+// Reads past the page cache that the system makes ahead of their readers, so that no thread waits for one unless it
+// needs it. Thread-safe.
 class DirectReads {
  public:
   // A read's bytes are kept while one is held. It may outlive this object.
   using Ticket = std::shared_ptr<const void>;
 
-  explicit DirectReads(uint64_t most_bytes) : most_bytes_(most_bytes) {}
+  explicit DirectReads(uint64_t most_bytes);
 
-  // Joins the read of `key` if there is one. Null if too many bytes are waiting. `read` may throw.
-  Ticket Start(uint64_t key, uint64_t bytes, std::function<Chunk()> read);
-  // Waits for the read of `key`, or makes it if no thread has yet. Empty if there is none, or it failed.
-  std::optional<Chunk> Await(uint64_t key);
+  // Joins a read of `key` that covers `span`, if there is one. Null if too much is waiting, or the system cannot make
+  // such reads. `open` gives the file, with O_DIRECT, and may throw.
+  Ticket Start(uint64_t key, StoredSpan span, absl::FunctionRef<File()> open);
+  // Waits for a read of `key` that covers `span`. Empty if there is none, or it failed.
+  std::optional<StoredBytes> Await(uint64_t key, StoredSpan span);
+  // Frees the finished reads that nobody waits for.
+  void Tidy();
 
  private:
   struct Read;
-  struct Waiting {
-    std::mutex mutex;
-    absl::flat_hash_map<uint64_t, std::weak_ptr<Read>> reads;
-    std::atomic<uint64_t> bytes = 0;
-  };
+  class Queue;
 
-  // Enough requests at once to keep a fast disk busy.
-  static constexpr size_t kThreads = 16;
-
-  const uint64_t most_bytes_;
-  const std::shared_ptr<Waiting> waiting_ = std::make_shared<Waiting>();
-  ThreadPool threads_{kThreads};
+  const std::shared_ptr<Queue> queue_;
 };
 
 }  // namespace varve::cache

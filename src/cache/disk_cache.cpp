@@ -20,8 +20,11 @@ constexpr uint64_t kMemoryOverheadPerEntry = 256;
 // each entry just before its next use, and take the lock exclusively for each read. Hot entries still get in soonest.
 constexpr uint32_t kReadsPerPromotion = 8;
 constexpr uint32_t kPartialReadsPerPromotion = 128;
+constexpr float kShareReadWhole = 0.5;
 // Up to this size a read costs mostly the request, and a second copy costs little.
 constexpr uint64_t kSmallEntryBytes = 32 << 10;
+// An entry is at least so many times as large as a head that is kept.
+constexpr uint64_t kBytesPerHeadByte = 8;
 // By then the system has written a new file, before which it cannot drop its pages.
 constexpr Duration kSecondCopyKeptFor = 40s;
 constexpr Duration kTooSmallFor = 1min;
@@ -34,6 +37,8 @@ bool OneIn(uint32_t count) {
 
 void ReadAll(BlockReader& reader) { reader.Read(0, reader.content().bytes.size()); }
 
+std::string HeadName(EntryFile file) { return {reinterpret_cast<const char*>(&file.id), sizeof file.id}; }
+
 uint64_t SubtractOrZero(uint64_t a, uint64_t b) { return a - std::min(a, b); }
 
 }  // namespace
@@ -41,7 +46,7 @@ uint64_t SubtractOrZero(uint64_t a, uint64_t b) { return a - std::min(a, b); }
 DiskCache::DiskCache(const DiskCacheOptions& options)
     : options_(options),
       folder_(options.dir, options.scope),
-      in_memory_(OwnMemory()),
+      in_memory_(OwnMemory(), kSmallEntryBytes),
       on_disk_(options.capacity_bytes) {
   Restore();
 }
@@ -55,9 +60,10 @@ DiskCache::Place DiskCache::Locate(std::string_view name) const {
   return {.on_disk = *file, .fits_in_memory = in_memory_.Admits(bytes) && in_memory_.bytes() + bytes <= MemoryLimit()};
 }
 
-std::optional<Chunk> DiskCache::ReadDisk(std::string_view name, EntryFile file, ReadParts read) try {
+std::optional<Chunk> DiskCache::ReadDisk(std::string_view name, EntryFile file, const BlockReader::AtHand& at_hand,
+                                         ReadParts read) try {
   const memory::WorkingFor shared(memory::kNobody);
-  BlockReader reader = folder_.Open(name, file, direct_reads_.Await(file.id));
+  BlockReader reader = folder_.Open(name, file, at_hand);
   read(reader);
   return reader.content();
 } catch (const Error& fault) {
@@ -65,10 +71,23 @@ std::optional<Chunk> DiskCache::ReadDisk(std::string_view name, EntryFile file, 
   return std::nullopt;
 }
 
+std::optional<Chunk> DiskCache::ReadWhole(std::string_view name, EntryFile file) {
+  const memory::WorkingFor shared(memory::kNobody);
+  return ReadDisk(name, file, {.read_ahead = direct_reads_.Await(file.id, {0, file.stored_bytes})}, ReadAll);
+}
+
+std::optional<Chunk> DiskCache::FindHead(EntryFile file) const {
+  const std::string name = HeadName(file);
+  const std::shared_lock lock(mutex_);
+  const Chunk* head = in_memory_.Find(name);
+  in_memory_.Touch(name);
+  return head != nullptr ? std::optional(*head) : std::nullopt;
+}
+
 std::optional<Chunk> DiskCache::Get(std::string_view name) {
   const auto [in_memory, file, fits] = Locate(name);
   if (!file) return in_memory;
-  std::optional<Chunk> chunk = ReadDisk(name, *file, ReadAll);
+  std::optional<Chunk> chunk = ReadWhole(name, *file);
   if (chunk && (fits || file->content_bytes <= kSmallEntryBytes || OneIn(kReadsPerPromotion)))
     KeepInMemory(name, *chunk);
   return chunk;
@@ -76,28 +95,51 @@ std::optional<Chunk> DiskCache::Get(std::string_view name) {
 
 std::optional<Chunk> DiskCache::Peek(std::string_view name) {
   const Place place = Locate(name);
-  return place.on_disk ? ReadDisk(name, *place.on_disk, ReadAll) : place.in_memory;
+  return place.on_disk ? ReadWhole(name, *place.on_disk) : place.in_memory;
 }
 
-std::optional<DiskCache::Part> DiskCache::GetPart(std::string_view name, ReadParts read) {
+std::optional<DiskCache::Part> DiskCache::GetPart(std::string_view name, Portion portion, ReadParts read) {
   auto [chunk, file, fits] = Locate(name);
-  const bool is_whole = !file || fits || file->content_bytes <= kSmallEntryBytes || OneIn(kPartialReadsPerPromotion);
-  if (file) chunk = is_whole ? ReadDisk(name, *file, ReadAll) : ReadDisk(name, *file, read);
-  if (!chunk) return std::nullopt;
-  if (file && is_whole) KeepInMemory(name, *chunk);
-  return Part{std::move(*chunk), is_whole};
+  if (!file) return chunk ? std::optional(Part{std::move(*chunk)}) : std::nullopt;
+  const memory::WorkingFor shared(memory::kNobody);
+  BlockReader::AtHand at_hand{.head = FindHead(*file)};
+  const StoredSpan all{0, file->stored_bytes};
+  at_hand.read_ahead = direct_reads_.Await(
+      file->id, at_hand.head ? SpanOf(portion, at_hand.head->bytes, file->content_bytes, file->stored_bytes) : all);
+  const bool has_all = at_hand.read_ahead && at_hand.read_ahead->span().Covers(all);
+  // Reading ahead has drawn the same lot.
+  const bool is_drawn = at_hand.read_ahead ? has_all && OneIn(kReadsPerPromotion) : OneIn(kPartialReadsPerPromotion);
+  if (fits || file->content_bytes <= kSmallEntryBytes || is_drawn) {
+    chunk = ReadDisk(name, *file, {.read_ahead = at_hand.read_ahead}, ReadAll);
+    if (chunk) KeepInMemory(name, *chunk);
+    return chunk ? std::optional(Part{std::move(*chunk)}) : std::nullopt;
+  }
+  chunk = ReadDisk(name, *file, at_hand, [&](BlockReader& reader) {
+    read(reader);
+    if (at_hand.head) return;
+    std::string head = reader.Head();
+    if (head.empty() || head.size() * kBytesPerHeadByte > file->content_bytes) return;
+    KeepInMemory(HeadName(*file), Chunk::Of(std::move(head)), {.uses = Heat::kHotUses});
+  });
+  return chunk ? std::optional(Part{std::move(*chunk), false}) : std::nullopt;
 }
 
 DirectReads::Ticket DiskCache::ReadAhead(std::string_view name, Portion portion) try {
   const Place place = Locate(name);
   if (!place.on_disk) return nullptr;
   const EntryFile file = *place.on_disk;
-  if (place.fits_in_memory) portion = {};
+  if (place.fits_in_memory || file.stored_bytes <= 2 * kSmallEntryBytes || portion.to - portion.from > kShareReadWhole)
+    portion = {};
   // IDs are random, so the same entries keep to the page cache.
   const bool has_place = static_cast<uint32_t>(file.id) < share_in_page_cache_ * 0x1p32;
-  if (!has_place && portion.is_whole() && file.content_bytes > kSmallEntryBytes) {
-    const auto read = [this, name = std::string(name), file] { return folder_.ReadPastPageCache(name, file); };
-    if (DirectReads::Ticket ticket = direct_reads_.Start(file.id, file.stored_bytes, read)) return ticket;
+  const std::optional<Chunk> head = has_place || portion.is_whole() ? std::nullopt : FindHead(file);
+  if (!has_place && (head || portion.is_whole())) {
+    const StoredSpan span =
+        head && !(in_memory_.Admits(file.content_bytes) && OneIn(kPartialReadsPerPromotion / kReadsPerPromotion))
+            ? SpanOf(portion, head->bytes, file.content_bytes, file.stored_bytes)
+            : StoredSpan{0, file.stored_bytes};
+    const auto open = [&] { return folder_.OpenPastPageCache(name, file); };
+    if (DirectReads::Ticket ticket = direct_reads_.Start(file.id, span, open)) return ticket;
   }
   folder_.ReadAhead(name, file, portion);
   return nullptr;
@@ -156,6 +198,7 @@ void DiskCache::Supersede(std::string_view old_name, std::string_view name, cons
   if (!Contains(old_name) || !KeepLike(old_name, name, chunk)) return;
   const std::lock_guard lock(mutex_);
   in_memory_.Erase(old_name);
+  ++memory_losses_;
   on_disk_.Demote(old_name);
 }
 
@@ -175,6 +218,7 @@ void DiskCache::Erase(std::string_view name) {
   const memory::WorkingFor shared(memory::kNobody);
   std::unique_lock lock(mutex_);
   in_memory_.Erase(name);
+  ++memory_losses_;
   const EntryFile* found = on_disk_.Find(name);
   if (found == nullptr) return;
   const EntryFile file = *found;
@@ -202,6 +246,7 @@ void DiskCache::Cool() {
 }
 
 void DiskCache::DropSecondCopies(Instant now) {
+  direct_reads_.Tidy();
   std::vector<std::pair<std::string, EntryFile>> settled;
   std::unique_lock lock(mutex_);
   for (; !new_in_memory_.empty() && now - new_in_memory_.front().first >= kSecondCopyKeptFor;
@@ -275,6 +320,7 @@ void DiskCache::KeepInMemory(std::string_view name, const Chunk& chunk, Heat hea
 std::vector<Chunk> DiskCache::ShrinkMemory(uint64_t limit) {
   std::vector<Chunk> freed;
   while (auto evicted = in_memory_.EvictAbove(limit)) freed.push_back(std::move(evicted->value));
+  if (!freed.empty()) ++memory_losses_;
   return freed;
 }
 

@@ -50,7 +50,7 @@ class DiskCache {
     bool is_whole = true;
   };
   using ReadParts = absl::FunctionRef<void(BlockReader&)>;
-  std::optional<Part> GetPart(std::string_view name, ReadParts read);
+  std::optional<Part> GetPart(std::string_view name, Portion portion, ReadParts read);
   // Starts the disk's work for a read that is to come, without waiting for it. Hold the result until that read.
   DirectReads::Ticket ReadAhead(std::string_view name, Portion portion);
   // Counts a use, and says whether it was a reuse: the first use after Put is not. Only reuse keeps an entry.
@@ -93,6 +93,8 @@ class DiskCache {
   bool IsTooSmall(Instant now) const { return now < too_small_until_.load(); }
   uint64_t disk_bytes() const;
   uint64_t memory_bytes() const;
+  // Counts the times that entries have left memory.
+  uint64_t memory_losses() const { return memory_losses_; }
   uint64_t capacity_bytes() const { return options_.capacity_bytes; }
 
  private:
@@ -105,7 +107,11 @@ class DiskCache {
 
   void Restore();
   Place Locate(std::string_view name) const;
-  std::optional<Chunk> ReadDisk(std::string_view name, EntryFile file, ReadParts read);
+  std::optional<Chunk> ReadDisk(std::string_view name, EntryFile file, const BlockReader::AtHand& at_hand,
+                                ReadParts read);
+  std::optional<Chunk> ReadWhole(std::string_view name, EntryFile file);
+  // Of an entry that was lately read in part.
+  std::optional<Chunk> FindHead(EntryFile file) const;
   // Gives whether the new entry is in each tier that the old one was in.
   bool KeepLike(std::string_view old_name, std::string_view name, const Chunk& chunk);
   uint64_t OwnMemory() const { return std::min(options_.memory_bytes, options_.capacity_bytes); }
@@ -124,6 +130,7 @@ class DiskCache {
   const DiskCacheOptions options_;
   const EntryFolder folder_;
   std::atomic<uint64_t> disk_faults_ = 0;
+  std::atomic<uint64_t> memory_losses_ = 0;
   std::atomic<Instant> too_small_until_ = Instant();
   std::atomic<double> share_in_page_cache_ = 1;
   DirectReads direct_reads_{options_.memory_bytes / 4};

@@ -5,18 +5,21 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "cache/block_hash.h"
 #include "cache/packing.h"
 
 namespace varve::cache {
 namespace {
 
 constexpr size_t kWordsPerBlock = 2;
+// For what follows a column's codes: padding, and perhaps a small dictionary.
+constexpr uint64_t kPortionSlack = 512;
 
 // An empty entry has one too, for its checksum.
 size_t BlockCount(uint64_t content_bytes) { return (std::max<uint64_t>(content_bytes, 1) - 1) / kEntryBlockBytes + 1; }
 
 uint64_t Checksum(uint64_t seed, size_t block, std::string_view stored) {
-  return MixBits(MixBits(seed + block) ^ HashBytes(stored));
+  return MixBits(MixBits(seed + block) ^ HashBlock(stored));
 }
 
 [[noreturn]] void ThrowDamaged() { throw Error(sqlstate::kCorrupt, "an entry is damaged, or of another database"); }
@@ -41,18 +44,46 @@ std::string EncodeBlocks(uint64_t seed, std::string_view content, bool packs) {
   return file;
 }
 
-BlockReader::BlockReader(Source source, uint64_t seed, uint64_t content_bytes, uint64_t stored_bytes)
-    : source_(std::move(source)), seed_(seed), stored_bytes_(stored_bytes) {
+StoredSpan SpanOf(Portion portion, std::string_view head, uint64_t content_bytes, uint64_t stored_bytes) {
+  const uint64_t table_bytes = BlockTableBytes(content_bytes);
+  const uint64_t start = head.size() - table_bytes;
+  const auto place = [&](double share) {
+    return start + static_cast<uint64_t>(share * static_cast<double>(content_bytes - start));
+  };
+  const auto end_of = [&](size_t blocks) {
+    uint64_t end = table_bytes;
+    if (blocks != 0) std::memcpy(&end, &head[(blocks - 1) * kWordsPerBlock * sizeof end], sizeof end);
+    return std::min(end, stored_bytes);
+  };
+  const uint64_t begin = end_of((std::max(place(portion.from), kPortionSlack) - kPortionSlack) / kEntryBlockBytes);
+  return {begin, std::max(begin, end_of(BlockCount(std::min(place(portion.to) + kPortionSlack, content_bytes))))};
+}
+
+BlockReader::BlockReader(std::function<File()> open, const AtHand& at_hand, uint64_t seed, uint64_t content_bytes,
+                         uint64_t stored_bytes)
+    : open_(std::move(open)), read_ahead_(at_hand.read_ahead), seed_(seed), stored_bytes_(stored_bytes) {
   // Before allocating: the sizes come from the file's name, which may be damaged too.
-  const Chunk* all = std::get_if<Chunk>(&source_);
-  const uint64_t size = all != nullptr ? all->bytes.size() : std::get<File>(source_).Size();
-  if (size != stored_bytes || BlockTableBytes(content_bytes) > stored_bytes) ThrowDamaged();
+  const uint64_t table_bytes = BlockTableBytes(content_bytes);
+  if (table_bytes > stored_bytes || (!at_hand.head && !read_ahead_ && Opened().Size() != stored_bytes)) ThrowDamaged();
   done_.resize(BlockCount(content_bytes));
   buffer_ = std::make_unique_for_overwrite<char[]>(content_bytes);
   content_ = {{buffer_.get(), content_bytes}, buffer_};
+  if (!at_hand.head) return;
+  table_.resize(done_.size() * kWordsPerBlock);
+  std::memcpy(table_.data(), at_hand.head->bytes.data(), table_bytes);
+  start_bytes_ = at_hand.head->bytes.copy(buffer_.get(), content_bytes, table_bytes);
 }
 
+std::string BlockReader::Head() const {
+  return std::string(reinterpret_cast<const char*>(table_.data()), table_.size() * sizeof(uint64_t))
+      .append(content_.bytes.substr(0, start_bytes_));
+}
+
+const File& BlockReader::Opened() { return file_ ? *file_ : file_.emplace(open_()); }
+
 void BlockReader::Read(uint64_t begin, uint64_t end) {
+  if (end != 0 && end <= start_bytes_) return;
+  if (begin == 0) start_bytes_ = std::min(end, content_.bytes.size());
   size_t first = begin / kEntryBlockBytes;
   const size_t limit = std::min(BlockCount(end), done_.size());
   while (first < limit && done_[first]) ++first;
@@ -77,9 +108,10 @@ void BlockReader::Read(uint64_t begin, uint64_t end) {
 
 std::string_view BlockReader::ReadStored(uint64_t begin, uint64_t end) {
   if (begin > end || end > stored_bytes_) ThrowDamaged();
-  if (const Chunk* all = std::get_if<Chunk>(&source_)) return all->bytes.substr(begin, end - begin);
+  if (read_ahead_ && read_ahead_->span().Covers({begin, end}))
+    return read_ahead_->bytes.substr(begin - read_ahead_->offset, end - begin);
   stored_ = std::make_unique_for_overwrite<char[]>(end - begin);
-  std::get<File>(source_).ReadAt(begin, {stored_.get(), end - begin});
+  Opened().ReadAt(begin, {stored_.get(), end - begin});
   return {stored_.get(), end - begin};
 }
 

@@ -18,7 +18,6 @@ namespace fs = std::filesystem;
 
 // Ends the name of each file in this format.
 constexpr std::string_view kFormatSuffix = ".2";
-constexpr uint64_t kDiskBlockBytes = 4096;
 // The system may cut a larger request for read-ahead short.
 constexpr uint64_t kMostAskedAtOnce = 128 << 10;
 
@@ -44,10 +43,6 @@ std::optional<std::pair<std::string, EntryFile>> ParseFileName(const std::string
 
 }  // namespace
 
-uint64_t EntryFile::DiskBytes() const {
-  return (stored_bytes + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
-}
-
 EntryFolder::EntryFolder(fs::path dir, std::string_view scope) : dir_(std::move(dir)), scope_hash_(HashBytes(scope)) {}
 
 std::vector<std::pair<std::string, EntryFile>> EntryFolder::List() const {
@@ -64,23 +59,17 @@ std::vector<std::pair<std::string, EntryFile>> EntryFolder::List() const {
   return entries;
 }
 
-Chunk EntryFolder::ReadPastPageCache(std::string_view name, EntryFile file) const {
-  const File opened(PathOf(name, file), O_RDONLY | O_DIRECT);
-  // The address and the length must be multiples of the disk's block.
-  size_t room = file.DiskBytes() + kDiskBlockBytes;
-  const std::shared_ptr<char[]> buffer = std::make_unique_for_overwrite<char[]>(room);
-  void* start = buffer.get();
-  std::align(kDiskBlockBytes, file.DiskBytes(), start, room);
-  const ssize_t count = TEMP_FAILURE_RETRY(pread(opened.descriptor(), start, file.DiskBytes(), 0));
-  if (std::cmp_not_equal(count, file.stored_bytes)) throw Error(sqlstate::kIoError, "a direct read gave {}", count);
-  return {{static_cast<const char*>(start), file.stored_bytes}, buffer};
+File EntryFolder::OpenPastPageCache(std::string_view name, EntryFile file) const {
+  return {PathOf(name, file), O_RDONLY | O_DIRECT};
 }
 
-BlockReader EntryFolder::Open(std::string_view name, EntryFile file, std::optional<Chunk> stored) const {
-  if (stored) return {std::move(*stored), SeedOf(name, file.content_bytes), file.content_bytes, file.stored_bytes};
-  File opened(PathOf(name, file), O_RDONLY);
-  posix_fadvise(opened.descriptor(), 0, 0, POSIX_FADV_RANDOM);  // Or the system would read on past a part.
-  return {std::move(opened), SeedOf(name, file.content_bytes), file.content_bytes, file.stored_bytes};
+BlockReader EntryFolder::Open(std::string_view name, EntryFile file, const BlockReader::AtHand& at_hand) const {
+  const auto open = [=, this] {
+    File opened(PathOf(name, file), O_RDONLY);
+    posix_fadvise(opened.descriptor(), 0, 0, POSIX_FADV_RANDOM);  // Or the system would read on past a part.
+    return opened;
+  };
+  return {open, at_hand, SeedOf(name, file.content_bytes), file.content_bytes, file.stored_bytes};
 }
 
 void EntryFolder::ReadAhead(std::string_view name, EntryFile file, Portion portion) const {

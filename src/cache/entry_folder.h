@@ -20,15 +20,7 @@ struct EntryFile {
   uint64_t content_bytes = 0;
   uint64_t stored_bytes = 0;
 
-  uint64_t DiskBytes() const;
-};
-
-// Roughly which part of an entry, in shares of its size.
-struct Portion {
-  bool is_whole() const { return from == 0 && to == 1; }
-
-  float from = 0;
-  float to = 1;
+  uint64_t DiskBytes() const { return WholeDiskBlocks(stored_bytes); }
 };
 
 // The cache's files, one for each entry. Nothing is synced or staged: whatever a crash or the disk does to a file,
@@ -40,10 +32,10 @@ class EntryFolder {
 
   // Reads file names only. It removes the entries of another format, and leaves files that are not the cache's alone.
   std::vector<std::pair<std::string, EntryFile>> List() const;
-  // `stored` is what ReadPastPageCache gave, if it was called.
-  BlockReader Open(std::string_view name, EntryFile file, std::optional<Chunk> stored = {}) const;
-  // Unchecked. Not every file system allows it.
-  Chunk ReadPastPageCache(std::string_view name, EntryFile file) const;
+  // `name` must outlive the result.
+  BlockReader Open(std::string_view name, EntryFile file, const BlockReader::AtHand& at_hand) const;
+  // Not every file system allows it.
+  File OpenPastPageCache(std::string_view name, EntryFile file) const;
   // Has the system read the start of the file and about that portion into its page cache, without waiting for them.
   void ReadAhead(std::string_view name, EntryFile file, Portion portion) const;
   void DropFromPageCache(std::string_view name, EntryFile file) const;

@@ -31,10 +31,13 @@ class EvictionMap {
     Heat heat;
   };
 
-  explicit EvictionMap(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+  // Missing a small entry costs nearly as much as missing a large one. So those of up to `small_bytes` that prove hot
+  // are not evicted for large ones, unless they take over a quarter.
+  explicit EvictionMap(uint64_t capacity_bytes, uint64_t small_bytes = 0)
+      : capacity_bytes_(capacity_bytes), small_bytes_(small_bytes) {}
   EvictionMap(const EvictionMap&) = delete;
 
-  uint64_t bytes() const { return probation_.bytes + main_.bytes + demoted_.bytes; }
+  uint64_t bytes() const { return probation_.bytes + main_.bytes + small_.bytes + demoted_.bytes; }
   // A larger entry would flush too much.
   bool Admits(uint64_t bytes) const { return bytes <= capacity_bytes_ / kMinEntriesThatFit; }
 
@@ -66,7 +69,7 @@ class EvictionMap {
   }
 
   void ForEach(std::invocable<std::string_view, const Value&, Heat> auto visit) const {
-    for (const Queue* queue : {&main_, &probation_, &demoted_}) {
+    for (const Queue* queue : {&main_, &small_, &probation_, &demoted_}) {
       for (const Entry& entry : queue->entries) visit(entry.name, entry.value, Heat{entry.uses, entry.joined});
     }
   }
@@ -74,7 +77,8 @@ class EvictionMap {
   // `name` must be absent. An entry that is hot already, from another worker or before a restart, skips probation.
   void Insert(std::string name, uint64_t bytes, Value value, Heat heat = {}) {
     const int credit = heat.hot() ? std::min<uint32_t>(heat.uses - Heat::kHotUses, kMaxCredit) : 0;
-    Queue& queue = heat.hot() || ghosts_.contains(HashBytes(name)) ? main_ : probation_;
+    const bool is_proven = heat.hot() || ghosts_.contains(HashBytes(name));
+    Queue& queue = !is_proven ? probation_ : bytes <= small_bytes_ ? small_ : main_;
     queue.entries.emplace_back(std::move(name), std::move(value), bytes, &queue, heat.joined, heat.uses, credit);
     queue.bytes += bytes;
     index_.emplace(queue.entries.back().name, std::prev(queue.entries.end()));
@@ -96,20 +100,21 @@ class EvictionMap {
   // Evicts one entry if more than `limit` bytes are held.
   std::optional<Evicted> EvictAbove(uint64_t limit) {
     while (bytes() > limit) {
-      const bool on_probation = demoted_.entries.empty() && probation_.bytes > limit / kProbationDivisor;
-      const Position oldest = (on_probation ? probation_ : demoted_.entries.empty() ? main_ : demoted_).entries.begin();
+      const Position oldest = NextToShrink(limit).entries.begin();
       if (oldest->credit == 0) {
-        if (on_probation) AddGhost(*oldest);
+        if (oldest->queue == &probation_) AddGhost(*oldest);
         return Remove(oldest);
       }
       --oldest->credit;
-      Move(oldest, main_, main_.entries.end());
+      Queue& proven = oldest->bytes <= small_bytes_ ? small_ : main_;
+      Move(oldest, proven, proven.entries.end());
     }
     return std::nullopt;
   }
 
  private:
   static constexpr uint64_t kProbationDivisor = 10;
+  static constexpr uint64_t kSmallDivisor = 4;
   static constexpr uint64_t kMinEntriesThatFit = 4;
   static constexpr int kMaxCredit = 3;
   static constexpr uint32_t kMaxUses = 1 << 30;
@@ -133,6 +138,12 @@ class EvictionMap {
     uint64_t bytes;
   };
   using Position = std::list<Entry>::iterator;
+
+  Queue& NextToShrink(uint64_t limit) {
+    if (!demoted_.entries.empty()) return demoted_;
+    if (probation_.bytes > limit / kProbationDivisor) return probation_;
+    return small_.bytes > limit / kSmallDivisor ? small_ : main_;
+  }
 
   void Move(Position entry, Queue& to, Position before) {
     entry->queue->bytes -= entry->bytes;
@@ -162,8 +173,10 @@ class EvictionMap {
   }
 
   const uint64_t capacity_bytes_;
+  const uint64_t small_bytes_;
   Queue probation_;
   Queue main_;
+  Queue small_;
   Queue demoted_;
   absl::flat_hash_map<std::string_view, Position> index_;  // Keys point into the entries.
   std::deque<Ghost> ghost_order_;

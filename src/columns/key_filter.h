@@ -41,7 +41,7 @@ class KeyFilter {
   const size_t position;  // In the scan's request.
   const uint32_t join;    // The caller's number for it.
   std::optional<Attribute> attribute;
-  // Until the scan has read the column of a unit whose order settled the join, it plans not to.
+  // A guess, which the scan corrects: whether the column is needed even where the order settles the join.
   mutable std::atomic<bool> key_is_read = false;
 };
 

@@ -48,11 +48,11 @@ void SpreadValues(Column& column, OwnArrays& own) {
 // Gives the first run.
 uint32_t CutRuns(Column& column, RowRange rows, OwnArrays& own) {
   const uint32_t first_run = column.zones.front().first_run;
-  for (uint32_t run = first_run; own.run_ends.empty() || own.run_ends.back() < rows.count(); ++run) {
-    own.run_ends.push_back(std::min(column.run_ends[run], rows.end) - rows.first);
-  }
-  const size_t runs = own.run_ends.size();
+  size_t runs = column.zones.back().first_run - first_run + 1;
+  while (column.run_ends[first_run + runs - 1] < rows.end) ++runs;
   own.run_ends.resize(runs + kSlackBytes / sizeof(uint32_t));
+  std::ranges::transform(column.run_ends.subspan(first_run, runs), own.run_ends.begin(),
+                         [rows](uint32_t end) { return std::min(end, rows.end) - rows.first; });
   own.zones.assign(column.zones.begin(), column.zones.end());
   for (Zone& zone : own.zones) zone.first_run -= first_run;
   column.run_ends = std::span(own.run_ends).first(runs);
@@ -93,6 +93,23 @@ void ReadPart(cache::BlockReader& entry, RowRange rows) {
   entry.Read(0, layout.data);
   entry.Read(layout.data + size_t{rows.first} * header->width, layout.data + size_t{rows.end} * header->width);
   if (header->strings != 0) entry.Read(layout.string_bytes, layout.total);
+}
+
+void PrefetchPart(std::string_view entry, RowRange rows) {
+  constexpr size_t kLineBytes = 64;
+  constexpr size_t kMostBytes = 8 * kLineBytes;
+  const auto fetch = [&](size_t begin, size_t bytes) {
+    for (size_t at = begin; at < begin + std::min(bytes, kMostBytes); at += kLineBytes)
+      __builtin_prefetch(entry.data() + at);
+  };
+  const Header header = *HeaderOf(entry);
+  const Layout layout(header);
+  fetch(layout.zones + rows.first / kZoneRows * sizeof(Zone), (rows.count() / kZoneRows + 1) * sizeof(Zone));
+  // Runs are taken to be equally long.
+  const size_t stored = header.runs != 0 ? header.runs : header.rows;
+  const size_t first = stored * rows.first / header.rows;
+  if (header.runs != 0) fetch(layout.run_ends + first * sizeof(uint32_t), kMostBytes / 2);
+  if (header.is_sparse == 0) fetch(layout.data + first * header.width, (stored - first) * header.width);
 }
 
 Column ViewPart(cache::Chunk entry, RowRange rows) {

@@ -23,6 +23,8 @@ RowRange RowsThatMayHave(const Column& column, const CodeSet& codes);
 // These two take whole zones.
 // Reads what ViewPart needs of an entry.
 void ReadPart(cache::BlockReader& entry, RowRange rows);
+// Has the processor fetch what ViewPart will look at, and the first codes.
+void PrefetchPart(std::string_view entry, RowRange rows);
 // Those rows as a column of their own. Its bounds and its dictionary are the row group's. `entry` has passed HeaderOf.
 Column ViewPart(cache::Chunk entry, RowRange rows);
 

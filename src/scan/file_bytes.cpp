@@ -23,7 +23,7 @@ cache::Found FileBytes::Read(const cache::ChunkId& id) {
 std::optional<FileBytes::FormPart> FileBytes::ReadOwnForm(const cache::ChunkId& id, columns::RowRange rows) {
   std::optional<cache::DiskCache::Part> part;
   if (!id.needed.is_whole()) {
-    part = cache().GetPart(id.form, [&](cache::BlockReader& entry) { columns::ReadPart(entry, rows); });
+    part = cache().GetPart(id.form, id.needed, [&](cache::BlockReader& entry) { columns::ReadPart(entry, rows); });
   } else if (std::optional<cache::Chunk> whole = cache().Get(id.form)) {
     part = {std::move(*whole)};
   }

@@ -1,5 +1,6 @@
 #include "scan/file_scanner.h"
 
+#include <absl/container/inlined_vector.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
@@ -28,22 +29,21 @@ struct LaterPrefetch {
 };
 
 // A quick look that spares planning a warm unit twice. If it errs, a read is not made ahead.
-bool SeemsResident(const ScanRequest& request, const Footer& footer, uint32_t row_group) {
+bool SeemsResident(const ScanRequest& request, const Footer& footer, uint32_t row_group,
+                   const cache::DiskCache& cache) {
   const OrderPtr order = request.allows_any_order ? footer.order->current() : nullptr;
-  const auto is_read = [&](const FileColumn* column) {
-    if (column == nullptr) return false;
-    const ChunkInfo& chunk = footer.row_groups.at(row_group).chunks[column->first_leaf];
-    return !chunk.bounds || chunk.null_count != 0 || chunk.bounds->first != chunk.bounds->second;
-  };
-  const auto is_wanted = [&](const catalog::pb::Column& column) {
-    return std::ranges::none_of(request.key_filters, [&](const columns::KeyFilter* filter) {
-      return &request.columns[filter->position] == &column && !filter->key_is_read && order && order->Maps(column.id());
-    });
-  };
-  auto leaves = request.columns | std::views::filter(is_wanted) |
-                std::views::transform([&](const auto& column) { return footer.schema->Find(column.id()); }) |
-                std::views::filter(is_read) | std::views::transform(&FileColumn::first_leaf);
-  return footer.resident->HasAll(row_group, IdOf(order), leaves);
+  absl::InlinedVector<size_t, 16> leaves;
+  for (const auto [position, column] : std::views::enumerate(request.columns)) {
+    const auto spares_it = [&](const columns::KeyFilter* filter) {
+      return std::cmp_equal(filter->position, position) && !filter->key_is_read && order && order->Maps(column.id());
+    };
+    const FileColumn* stored = footer.schema->Find(column.id());
+    if (stored != nullptr && std::ranges::none_of(request.key_filters, spares_it)) leaves.push_back(stored->first_leaf);
+  }
+  return footer.resident->HasAll(row_group, IdOf(order), leaves, cache.memory_losses(), [&](size_t leaf) {
+    const ChunkInfo& chunk = footer.row_groups.at(row_group).chunks[leaf];
+    return chunk.bounds && chunk.null_count == 0 && chunk.bounds->first == chunk.bounds->second;
+  });
 }
 
 void PrefetchChunks(const std::vector<ScanColumn>& columns, FileBytes& bytes, const Footer& footer,
@@ -54,6 +54,8 @@ void PrefetchChunks(const std::vector<ScanColumn>& columns, FileBytes& bytes, co
 }
 
 }  // namespace
+
+void ScanRequest::Seal() { sealed = std::make_shared<const std::vector<ScanColumn>>(ScanColumnsOf(*this)); }
 
 struct FileScanner::State {
   State(duckdb::DatabaseInstance& database, cache::ChunkReader& reader)
@@ -81,6 +83,7 @@ void FileScanner::State::PrefetchAfterFooter(const ScanRequest& request, const c
   LaterPrefetch later{request, request.filters != nullptr ? request.filters->Copy() : nullptr, unit};
   later.request.filters = later.filters.get();
   later.request.key_filters.clear();
+  later.request.sealed = nullptr;
   const std::lock_guard lock(mutex);
   if (awaiting_count >= kMaxPrefetchesAwaitingFooters) return;
   ++awaiting_count;
@@ -166,8 +169,10 @@ std::shared_ptr<const Footer> FileScanner::FooterOf(FileBytes& bytes) { return s
 
 void FileScanner::Prefetch(const ScanRequest& request, const columns::Unit& unit) {
   const std::shared_ptr<const Footer> footer = state_->footers.Find(unit.file.id());
-  if (footer && SeemsResident(request, *footer, unit.row_group)) return;
-  const std::vector<ScanColumn> columns = ScanColumnsOf(request);
+  if (footer && SeemsResident(request, *footer, unit.row_group, state_->chunks.cache())) return;
+  const auto sealed =
+      request.sealed ? request.sealed : std::make_shared<const std::vector<ScanColumn>>(ScanColumnsOf(request));
+  const std::vector<ScanColumn>& columns = *sealed;
   if (NeedsNoRead(columns, unit)) return;
   FileBytes bytes(state_->chunks, unit.file, request.reads);
   if (footer) {

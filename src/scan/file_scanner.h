@@ -15,8 +15,12 @@ namespace varve::scan {
 
 class FileBytes;
 struct Footer;
+struct ScanColumn;
 
 struct ScanRequest {
+  // Once it is complete. Spares each prefetch interpreting it.
+  void Seal();
+
   // In output order, matched to a file's columns by ID. ID 0 asks only for the rows' number: its values are
   // unspecified.
   std::vector<catalog::pb::Column> columns;
@@ -32,6 +36,7 @@ struct ScanRequest {
   // Joins that such an order may serve, at most one for each column. The caller still applies them, unless they are
   // settled. They must outlive the source.
   std::vector<const columns::KeyFilter*> key_filters;
+  std::shared_ptr<const std::vector<ScanColumn>> sealed;
 };
 
 // Reads units for one request, one after another. For one thread. Throws both varve::Error and DuckDB's exceptions.

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 #include <ranges>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -49,25 +50,41 @@ class ResidentForms {
 
   static constexpr size_t kBytesPerChunk = 96;
 
-  explicit ResidentForms(size_t row_groups) : by_row_group_(row_groups) {}
+  explicit ResidentForms(size_t row_groups) : by_row_group_(row_groups), checked_(row_groups) {}
 
   std::optional<Found> Find(const Key& key, Instant now) {
     const std::lock_guard lock(mutex_);
     const std::vector<Form>& forms = by_row_group_[key.row_group];
     const auto form = std::ranges::find(forms, key, &Form::key);
     if (form == forms.end()) return std::nullopt;
+    __builtin_prefetch(form->bytes.data());
     std::shared_ptr<const void> owner = form->owner.lock();
     return owner ? std::optional(Found{{form->bytes, std::move(owner)}, form->uses.IsDue(now)}) : std::nullopt;
   }
 
-  // Whether each of those leaves had a form in that order, of whatever type, when it was last read, and still has.
-  bool HasAll(uint32_t row_group, uint64_t order, std::ranges::input_range auto&& leaves) {
+  // Whether each of those leaves is constant or had a form in that order, of whatever type, when it was last read, and
+  // still has. The answer stands until the cache's count of `losses` changes.
+  bool HasAll(uint32_t row_group, uint64_t order, std::span<const size_t> leaves, uint64_t losses,
+              std::predicate<size_t> auto is_constant) {
     const std::lock_guard lock(mutex_);
+    Checked& checked = checked_[row_group];
+    if (checked.order != order || checked.losses != losses) checked = {order, losses};
     return std::ranges::all_of(leaves, [&](size_t leaf) {
-      return std::ranges::any_of(by_row_group_[row_group], [&](const Form& form) {
+      const uint64_t bit = leaf < 64 ? uint64_t{1} << leaf : 0;
+      const auto is_it = [&](const Form& form) {
         return form.key.leaf == leaf && form.key.order == order && !form.owner.expired();
-      });
+      };
+      if ((checked.leaves & bit) == 0 && !is_constant(leaf) && std::ranges::none_of(by_row_group_[row_group], is_it))
+        return false;
+      checked.leaves |= bit;
+      return true;
     });
+  }
+
+  // Has the processor fetch what Find will look at.
+  void Prefetch(uint32_t row_group) {
+    const std::lock_guard lock(mutex_);
+    for (const Form& form : by_row_group_[row_group]) __builtin_prefetch(&form);
   }
 
   // After the cache has counted a use of it.
@@ -97,8 +114,15 @@ class ResidentForms {
     UseSampler uses;
   };
 
+  struct Checked {
+    uint64_t order = 0;
+    uint64_t losses = 0;
+    uint64_t leaves = 0;  // A bit for each of the first that needs no read.
+  };
+
   std::mutex mutex_;
   std::vector<std::vector<Form>> by_row_group_;
+  std::vector<Checked> checked_;
   UseSampler footer_uses_;
 };
 

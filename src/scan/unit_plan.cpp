@@ -112,6 +112,7 @@ bool NarrowRows(const std::vector<ScanColumn>& columns, UnitPlan& plan) {
   if (!FitCandidates(plan)) return false;
   const auto share = [&](uint32_t row) { return static_cast<float>(row) / static_cast<float>(plan.group_rows); };
   for (const ColumnPlan& step : plan.columns) {
+    if (step.form) columns::PrefetchPart(step.form->bytes, plan.rows);
     // A form that has yet to be reordered is needed whole.
     if (step.first_chunk && (!plan.order || step.is_reordered)) {
       plan.chunks[*step.first_chunk].needed = {share(plan.rows.first), share(plan.rows.end)};
@@ -179,6 +180,14 @@ std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const F
                                  const columns::Unit& unit, const FileBytes& bytes, Liberties liberties) {
   const RowGroupInfo& group = footer.row_groups.at(unit.row_group);
   const auto rows = static_cast<uint32_t>(group.rows);
+  // A selective scan waits mostly for such small things, so they are asked for together.
+  for (const ScanColumn& column : columns) {
+    const FileColumn* source = footer.schema->Find(column.id);
+    if (source == nullptr) continue;
+    __builtin_prefetch(&group.chunks[source->first_leaf]);
+    __builtin_prefetch(&group.chunks[source->first_leaf].bounds);
+  }
+  footer.resident->Prefetch(unit.row_group);
   UnitPlan plan{.columns = std::vector<ColumnPlan>(columns.size()), .group_rows = rows, .rows = {0, rows}};
   for (size_t i = 0; i < columns.size(); ++i) {
     const ScanColumn& column = columns[i];

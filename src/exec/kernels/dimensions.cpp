@@ -149,7 +149,7 @@ Dimensions::Dimensions(duckdb::DatabaseInstance& database, scan::FileScanner& sc
       tables_(duckdb::BufferManager::GetBufferManager(database), capacity_bytes),
       derived_(duckdb::BufferManager::GetBufferManager(database), capacity_bytes / kDerivedShare) {}
 
-void Dimensions::Prefetch(const Relation& relation, const std::shared_ptr<cache::ReadContext>& reads) {
+bool Dimensions::Prefetch(const Relation& relation, const std::shared_ptr<cache::ReadContext>& reads) {
   const Names names(relation);
   const auto index = tables_.Find<KeyIndex>(names.OfIndex());
   scan::ScanRequest request{.reads = reads};
@@ -158,9 +158,10 @@ void Dimensions::Prefetch(const Relation& relation, const std::shared_ptr<cache:
     if (!tables_.Find<void>(names.OfColumn(i, index && index->reorders())))
       request.columns.push_back(relation.columns[i]);
   }
-  if (request.columns.empty()) return;
+  if (request.columns.empty()) return false;
   for (const columns::Unit& unit : UnitsOf(relation) | std::views::take(kPrefetchedUnits))
     scanner_.Prefetch(request, unit);
+  return true;
 }
 
 IndexedTable Dimensions::Load(duckdb::ClientContext& context, const Relation& relation,

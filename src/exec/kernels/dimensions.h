@@ -20,8 +20,8 @@ class Dimensions {
   // For a relation that is a table: all its rows, whatever its filters. `relation` must outlive the result.
   IndexedTable Load(duckdb::ClientContext& context, const sql::kernels::Relation& relation,
                     const std::shared_ptr<cache::ReadContext>& reads);
-  // Starts fetching what Load will need.
-  void Prefetch(const sql::kernels::Relation& relation, const std::shared_ptr<cache::ReadContext>& reads);
+  // Starts fetching what Load will need. False if it has all of that.
+  bool Prefetch(const sql::kernels::Relation& relation, const std::shared_ptr<cache::ReadContext>& reads);
   // For a relation that was computed. Nothing is kept.
   IndexedTable Index(const sql::kernels::Relation& relation, duckdb::ColumnDataCollection& rows);
 

@@ -52,7 +52,7 @@ class Fragment : public OpenFragment {
     depth_ = choice.depth;
     if (!reads_partitions()) SetRequest(ScanFilters());
     for (const Relation& relation : pipeline_.relations | std::views::drop(1)) {
-      if (relation.scan != nullptr) dimensions_.Prefetch(relation, setup_.reads);
+      if (relation.scan == nullptr || dimensions_.Prefetch(relation, setup_.reads)) joins_first_ = false;
     }
     return true;
   }
@@ -89,7 +89,10 @@ class Fragment : public OpenFragment {
 
   void Prefetch(const columns::Unit& unit) override {
     embedded::IntoDuckDb([&] {
-      if (!matches_nothing_ && !reads_partitions()) setup_.scanner.Prefetch(*request_, unit);
+      if (reads_partitions()) return;
+      if (joins_first_) JoinOnce();
+      joins_first_ = false;
+      if (!matches_nothing_) setup_.scanner.Prefetch(*request_, unit);
     });
   }
 
@@ -133,6 +136,7 @@ class Fragment : public OpenFragment {
                               .reads = setup_.reads,
                               .allows_any_order = pipeline_.aggregates_rows || setup_.plan.routed()};
     for (const auto& filter : key_filters_) request.key_filters.push_back(filter.get());
+    request.Seal();
     request_ = &requests_.emplace_back(std::move(request), std::move(filters)).first;
   }
 
@@ -215,6 +219,8 @@ class Fragment : public OpenFragment {
   std::shared_ptr<OpenFragment> general_;  // Null if the kernels do everything.
   bool join_falls_back_ = false;
   std::atomic<bool> matches_nothing_ = false;
+  // The sides are in memory, so prefetching can wait to learn which rows they leave.
+  std::atomic<bool> joins_first_ = true;
 
   KeyFilters key_filters_;
   // One from before the sides were joined, which a prefetch may still be using, and one from after.

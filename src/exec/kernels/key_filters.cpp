@@ -52,6 +52,12 @@ class JoinFilter : public columns::KeyFilter {
   JoinFilter(uint32_t position, uint32_t join, const sql::kernels::Pipeline& pipeline, const JoinSide& side, Kept& kept,
              const Cancellation& cancel)
       : KeyFilter(position, join), relation_(pipeline.relations[join]), side_(side), kept_(kept), cancel_(cancel) {
+    for (const sql::ExpressionPtr& result :
+         std::array{std::span(pipeline.outputs), std::span(pipeline.aggregates)} | std::views::join) {
+      for (const Slot slot : sql::kernels::SlotsOf(*result)) {
+        if (slot.relation == join || slot == Slot{0, position}) key_is_read = true;
+      }
+    }
     if (relation_.scan == nullptr) return;
     const IndexedTable& table = side.table();
     if ((table.index->counts_up() ? table.rows : KeyMap::BytesFor(keys())) > kMostMapBytes) return;

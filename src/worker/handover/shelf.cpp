@@ -18,7 +18,7 @@ constexpr Duration kLullCheckPeriod = 4ms;
 cache::Chunk ContentOf(const pb::Entry& entry) {
   const cache::Chunk sent{entry.content()};
   if (!entry.is_packed()) return sent;
-  cache::BlockReader blocks(sent, 0, entry.size(), sent.bytes.size());
+  cache::BlockReader blocks(sent, 0, entry.size());
   blocks.Read(0, entry.size());
   return blocks.content();
 }

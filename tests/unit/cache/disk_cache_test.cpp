@@ -218,7 +218,7 @@ TEST_F(DiskCacheTest, ReadsAndChecksOnlyThePartsThatAreAskedFor) {
   const std::string name = EntryName(EntryKind::kColumn, 1, "");
   // One read in many is of the whole entry, and it then misses if any block is damaged.
   const auto part = [&](size_t begin, size_t end) -> std::optional<std::string> {
-    const auto found = cache_->GetPart(name, [&](BlockReader& reader) { reader.Read(begin, end); });
+    const auto found = cache_->GetPart(name, {}, [&](BlockReader& reader) { reader.Read(begin, end); });
     return found ? std::optional(std::string(found->bytes.substr(begin, end - begin))) : std::nullopt;
   };
   cache_->Adopt(name, content, {});
@@ -273,7 +273,7 @@ TEST_F(DiskCacheTest, ReadsPastThePageCacheAreCheckedToo) {
     const auto ticket = cache_->ReadAhead("large", {});
     EXPECT_FALSE(cache_->Peek("large"));
   }
-  Open();  // So that no thread still holds an earlier read.
+  Open();
   cache_->FitPageCache(0);
   std::vector<DirectReads::Ticket> tickets;
   for (int entry = 0; entry < 10; ++entry) {
@@ -282,8 +282,47 @@ TEST_F(DiskCacheTest, ReadsPastThePageCacheAreCheckedToo) {
   }
   EXPECT_EQ(tickets.size(), 2U) << "a quarter of the memory may wait unread";
   tickets.clear();
-  EXPECT_TRUE(test::Eventually([&] { return cache_->ReadAhead(NameOf(9), {}) != nullptr; })) << "reads give it back";
+  EXPECT_TRUE(cache_->ReadAhead(NameOf(9), {})) << "reads give it back";
   cache_.reset();
+}
+
+TEST_F(DiskCacheTest, APartThatWasReadAheadNeedsNoFurtherRequestAndIsCheckedToo) {
+  options_.memory_bytes = 2 << 20;  // Too little for the entry.
+  options_.capacity_bytes = 64 << 20;
+  Open();
+  cache_->FitPageCache(0);
+  std::string content(1 << 20, '\0');
+  for (std::mt19937 random(1); char& byte : content) byte = static_cast<char>(random() % 32);
+  const std::string name = EntryName(EntryKind::kColumn, 1, "");
+  constexpr size_t kStart = 3000;
+  const auto reads_right = [&](Portion portion) {
+    const auto place = [&](double share) { return kStart + static_cast<size_t>(share * (content.size() - kStart)); };
+    const size_t begin = place(portion.from);
+    const size_t size = place(portion.to) - begin;
+    const auto part = cache_->GetPart(name, portion, [&](BlockReader& reader) {
+      reader.Read(0, kStart);
+      reader.Read(begin, begin + size);
+    });
+    if (!part) return false;
+    EXPECT_TRUE(part->bytes.starts_with(content.substr(0, kStart)));
+    EXPECT_TRUE(part->bytes.substr(begin, size) == content.substr(begin, size));
+    return true;
+  };
+  for (const bool is_damaged : {false, true}) {
+    for (float from = 0; from < 1; from += 0.125) {
+      cache_->Erase(name);
+      cache_->Adopt(name, content, {});
+      const Portion portion{from, from + 0.125F};
+      // The first read of a part leaves the entry's head in memory, but a few reads are of all.
+      for (int read = 0; read < 6; ++read) ASSERT_TRUE(reads_right({0.5, 0.51}));
+      const fs::path file = Files().at(0);
+      if (is_damaged) std::fstream(file).seekp(static_cast<int64_t>((from + 0.06) * fs::file_size(file))) << "damage";
+      const auto ticket = cache_->ReadAhead(name, portion);
+      ASSERT_TRUE(ticket);
+      fs::remove(file);
+      EXPECT_EQ(reads_right(portion), !is_damaged) << from;
+    }
+  }
 }
 
 TEST_F(DiskCacheTest, GrowsIntoSpareMemoryAndYieldsIt) {

@@ -1,0 +1,29 @@
+#include "cache/block_hash.h"
+
+#include "base/hash.h"
+
+#ifdef __x86_64__
+#include <immintrin.h>
+
+#pragma GCC push_options
+#pragma GCC target("avx2")
+#define XXH_INLINE_ALL
+#define XXH_VECTOR XXH_AVX2
+#include <xxhash.h>
+
+namespace {
+uint64_t HashWithAvx2(const char* bytes, size_t size) { return XXH3_64bits(bytes, size); }
+}  // namespace
+#pragma GCC pop_options
+#endif
+
+namespace varve::cache {
+
+uint64_t HashBlock(std::string_view bytes) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2")) return HashWithAvx2(bytes.data(), bytes.size());
+#endif
+  return HashBytes(bytes);
+}
+
+}  // namespace varve::cache
