@@ -12,10 +12,11 @@ export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 export CCACHE_SLOPPINESS := pch_defines,time_macros,include_file_mtime,include_file_ctime
 
-.PHONY: build bench demo package deps duckdb configure test unit tpc-data integration clients sanitize fuzz lint format clean
+.PHONY: build bench demo package deps duckdb configure test unit tpc-data integration client-tools clients sanitize fuzz lint format clean
 
+# Stages that run side by side take turns in a build folder.
 build: configure
-	@cmake --build $(BUILD) --parallel $(JOBS) --target $(TARGET)
+	@flock $(BUILD) cmake --build $(BUILD) --parallel $(JOBS) --target $(TARGET)
 
 demo: build
 	@VARVE_BINARY=$(abspath $(BUILD))/bin/varve python -m tools.demo
@@ -35,17 +36,17 @@ deps:
 	@tools/duckdb-source.sh $(DEPS)
 
 duckdb: deps
-	@python tools/duckdb_patches.py apply
+	@flock duckdb python tools/duckdb_patches.py apply
 	@test -f build-duckdb/build.ninja || cmake -S duckdb -B build-duckdb -G Ninja --log-level=WARNING \
 		-DCMAKE_CXX_COMPILER=$(ENV)/bin/g++
-	@cmake --build build-duckdb --parallel $(JOBS)
+	@flock build-duckdb cmake --build build-duckdb --parallel $(JOBS)
 
 configure: duckdb
 	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
 		-DCMAKE_CXX_COMPILER=$(ENV)/bin/g++ -DCMAKE_PREFIX_PATH=$(ENV) -DVARVE_SANITIZE=$(SANITIZE)
 
 test:
-	@$(MAKE) --no-print-directory lint unit integration clients sanitize
+	@tools/test.sh $(JOBS)
 
 unit:
 	@$(MAKE) --no-print-directory build TARGET=all
@@ -56,23 +57,26 @@ tpc-data: deps
 	@$(DEPS)/tpc/bin/python tools/tpc_data.py $(DEPS)/tpc-data
 
 integration: build tpc-data
-	@python -m pytest tests --ignore tests/clients --dist loadfile --numprocesses $$(( ($(JOBS) + 3) / 4 ))
+	@python -m pytest tests --ignore tests/clients --dist loadfile --no-loadscope-reorder \
+		--numprocesses $$(( ($(JOBS) + 3) / 4 ))
 
-clients: build
+client-tools: deps
 	@tools/conda-env.sh $(DEPS)/clients tools/clients-environment.txt
 	@tools/conda-env.sh $(DEPS)/analysis tools/analysis-environment.txt
 	@tools/deb-unpack.sh $(DEPS)/jdbc libpostgresql-jdbc-java
+	@tools/deb-unpack.sh $(DEPS)/pgbouncer pgbouncer
 	@test -d $(DEPS)/node-pg/node_modules/pg-cursor || PATH=$(DEPS)/clients/bin:$$PATH npm install --silent \
 		--ignore-scripts --no-package-lock --no-save --prefix $(DEPS)/node-pg pg@8.23.1 pg-cursor@2.22.1
+
+clients: build client-tools
 	@$(DEPS)/clients/bin/python -m pytest tests/clients
 
-# Two more builds would take a small machine over an hour. There, ask for each by name.
-sanitize:
-	@if [ $$(nproc) -ge 8 ]; then $(MAKE) --no-print-directory sanitize-address sanitize-thread; \
-	else echo "Skipped on fewer than 8 cores: make sanitize-address sanitize-thread"; fi
+sanitize: sanitize-address sanitize-thread
 
-sanitize-%:
+build-sanitize-%:
 	@$(MAKE) --no-print-directory build BUILD=build-$* SANITIZE=$*
+
+sanitize-%: build-sanitize-%
 	@VARVE_BINARY=$(abspath build-$*)/bin/varve python -m pytest tests/faults/test_faults.py \
 		--numprocesses $$(( $(JOBS) < 16 ? 1 : 2 ))
 

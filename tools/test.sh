@@ -1,0 +1,48 @@
+#!/usr/bin/env bash
+# Usage: test.sh JOBS
+# Runs every check. Tests mostly wait, so a large machine compiles and lints meanwhile, on the cores that they leave idle.
+set -euo pipefail
+jobs=$1
+log=$(mktemp)
+trap 'cat "$log"; rm "$log"' EXIT
+
+stage() {
+  local start=$SECONDS
+  ${prefix:-} make --no-print-directory "$@"
+  echo "== make $*: $((SECONDS - start)) s"
+}
+
+# The second one's output comes afterwards. Unlike &, a pipeline lets Ctrl-C reach both.
+together() {
+  $2 >"$log" 2>&1 | $1 </dev/null
+  cat "$log"
+  : >"$log"
+}
+
+tests() {
+  stage unit
+  stage integration
+  stage clients
+}
+
+spare_time_work() {
+  local prefix="chrt --idle 0"
+  stage lint JOBS=$((jobs * 3 / 4))
+  stage build-sanitize-address build-sanitize-thread JOBS=$((jobs * 3 / 4))
+}
+
+if [ "$jobs" -lt 8 ]; then
+  stage lint
+  tests
+  # Two more builds would take a small machine over an hour.
+  echo "Skipped with fewer than 8 jobs: make sanitize"
+  exit
+fi
+stage deps
+together "stage build TARGET=all" "stage tpc-data client-tools"
+together tests spare_time_work
+if [ "$jobs" -lt 24 ]; then
+  stage sanitize
+else
+  together "stage sanitize-thread" "stage sanitize-address"
+fi
