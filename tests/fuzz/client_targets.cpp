@@ -2,7 +2,7 @@
 #include <fstream>
 
 #include "base/files.h"
-#include "embedded/instance.h"
+#include "fuzz/loading.h"
 #include "fuzz/targets.h"
 #include "load/pg_file.h"
 #include "pgtypes/oids.h"
@@ -46,6 +46,8 @@ class Session : public pgwire::Session {
     if (std::holds_alternative<sql::Truncate>(body)) throw Error(sqlstate::kUndefinedTable, "no such table");
     if (std::holds_alternative<sql::Begin>(body)) status_ = Status::kOpen;
     if (std::holds_alternative<sql::Rollback>(body)) status_ = Status::kIdle;
+    if (const auto* set = std::get_if<sql::Set>(&body))
+      encoding_ = pgwire::ClientEncoding::NameOf(set->value.value_or(""));
     while (std::holds_alternative<sql::CopyIn>(body) && copy()) {
     }
     if (!HasRows(statement)) return {.tag = "DONE"};
@@ -57,6 +59,7 @@ class Session : public pgwire::Session {
     if (status_ == Status::kOpen) status_ = Status::kFailed;
   }
   pgwire::TransactionStatus status() const override { return status_; }
+  std::string_view client_encoding() const override { return encoding_; }
   std::map<std::string, std::string> TakeChangedSettings() override { return {}; }
   void Cancel(Error) override {}
 
@@ -69,6 +72,7 @@ class Session : public pgwire::Session {
   }
 
   Status status_ = Status::kIdle;
+  std::string encoding_ = "UTF8";
 };
 
 class Backend : public pgwire::Backend {
@@ -135,6 +139,7 @@ void Converse(std::string_view input) {
 }
 
 Seeds Conversations() {
+  constexpr int32_t kTextArray = 1009;
   const auto query = [](const std::string& text) { return Message('Q', text + '\0'); };
   const std::string bind = Message('B', "p\0s\0\0\1\0\1\0\1"s + Int32s({4, 7}) + "\0\1\0\1"s);
   const std::string execute = Message('E', "p\0"s + Int32s({2}));
@@ -142,6 +147,9 @@ Seeds Conversations() {
       "\xff" + query("begin; declare c cursor for from t; fetch 2 from c; close c; truncate t") + query("rollback"),
       "\x10" + Message('P', "s\0select $1\0\0\0"s) + Message('D', "Ss\0"s) + bind + Message('D', "Pp\0"s) + execute +
           Message('H') + execute + Message('C', "Ss\0"s) + Message('S') + query("deallocate all") + Message('X'),
+      "\xff" + query("set names 'latin1'") + Message('P', "s\0select '\xe9', $1\0\0\1"s + Int32s({kTextArray})) +
+          Message('B', "p\0s\0\0\1\0\1\0\1"s + Int32s({25, 1, 0, pgtypes::kTextOid, 1, 1, 1}) + "\xe9\0\0"s) + execute +
+          Message('S'),
       "\3" + query("copy t from stdin") + Message('d', "1\n") + Message('c') + query("copy t from stdin") +
           Message('f', "no\0"s) + query("copy t to stdout (format csv, header)") + query("copy t to stdout binary")};
 }
@@ -165,17 +173,6 @@ Seeds Statements() {
           "declare c binary cursor for values ($x$a$x$); fetch forward 3 from c; move all in c; close all -- end",
           "copy t (a) from 's3://b/k' (format csv, delimiter ';', null ''); copy (from t) to stdout with csv header",
           "merge into t using s on t.a = s.a when matched then delete; /* a /* b */ */ explain analyze pivot t on a"};
-}
-
-duckdb::DuckDB& Database() {
-  static duckdb::DuckDB database(nullptr, embedded::InstanceConfig({.memory_bytes = 1 << 30}).get());
-  return database;
-}
-
-load::LoadSession& Loading() {
-  static const Cancellation never;
-  static load::LoadSession session(Database(), 1 << 20, never);
-  return session;
 }
 
 const std::vector<pgtypes::TypeOid>& KnownTypes() {

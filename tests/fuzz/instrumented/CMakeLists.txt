@@ -9,14 +9,17 @@ cmake_path(SET root NORMALIZE ${CMAKE_CURRENT_SOURCE_DIR}/../../..)
 include(${root}/cmake/dependencies.cmake)
 
 set(parsers
-  cache/packing.cpp
+  base/units.cpp cache/entry_blocks.cpp cache/entry_folder.cpp cache/packing.cpp
   catalog/checkpoint.cpp catalog/file_block.cpp catalog/index_node.cpp catalog/stats_block.cpp catalog/catalog.cpp
-  columns/decode.cpp columns/layout.cpp load/pg_file.cpp exec/shuffle/codec.cpp
+  columns/decode.cpp columns/layout.cpp embedded/date_format.cpp exec/shuffle/codec.cpp
+  load/arrow_schema.cpp load/csv_*.cpp load/exact_cast.cpp load/folders.cpp load/json_leaves.cpp load/number_marks.cpp
+  load/pg_file.cpp load/plain_text.cpp load/respell.cpp load/text_*.cpp load/transcode.cpp
   meta/format.cpp
-  net/framed_link.cpp net/handshake.cpp
+  net/address.cpp net/framed_link.cpp net/handshake.cpp
   pgwire/conversation.cpp pgwire/copy_in.cpp pgwire/handshake.cpp pgwire/inbox.cpp pgwire/scram.cpp
-  pgwire/statement_runner.cpp
-  pgtypes/copy_format.cpp sql/parse/*.cpp sql/split/batch.cpp
+  pgwire/client_encoding.cpp pgwire/statement_runner.cpp
+  store/s3_text.cpp store/standin/message.cpp store/standin/signature.cpp
+  pgtypes/copy_format.cpp sql/parse/*.cpp sql/search_path.cpp sql/split/batch.cpp
   pgtypes/array_text.cpp pgtypes/bytes.cpp pgtypes/datetime.cpp pgtypes/numeric.cpp pgtypes/parameter.cpp)
 list(TRANSFORM parsers PREPEND ${root}src/)
 file(GLOB sources CONFIGURE_DEPENDS ${parsers} ../*_targets.cpp main.cpp)
@@ -27,7 +30,9 @@ add_executable(fuzz ${sources})
 target_compile_definitions(fuzz PRIVATE NDEBUG NDEBUG_SANITIZER)
 target_compile_options(fuzz PRIVATE -O1 -gline-tables-only -w -fsanitize=fuzzer,address)
 target_link_options(fuzz PRIVATE -fsanitize=fuzzer,address -fuse-ld=mold)
-target_include_directories(fuzz PRIVATE ${root}src ${root}tests ${ORDINARY_BUILD}/src)
+target_include_directories(fuzz PRIVATE ${root}src ${root}tests ${ORDINARY_BUILD}/src
+  ${DUCKDB_SOURCE}/third_party/yyjson/include)
 target_precompile_headers(fuzz PRIVATE <embedded/precompiled.h>)
 target_link_libraries(fuzz PRIVATE ${ordinary_libraries} duckdb protobuf::libprotobuf fmt::fmt spdlog::spdlog
-  OpenSSL::SSL CURL::libcurl pugixml::pugixml hwy::hwy ZLIB::ZLIB ${XXHASH_LIBRARY} ${ZSTD_LIBRARY})
+  OpenSSL::SSL CURL::libcurl pugixml::pugixml hwy::hwy ZLIB::ZLIB
+  ${MIMALLOC_LIBRARY} ${XXHASH_LIBRARY} ${ZSTD_LIBRARY})

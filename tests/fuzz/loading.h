@@ -1,0 +1,15 @@
+#pragma once
+
+#include "embedded/instance.h"
+#include "load/session.h"
+
+namespace varve::fuzz {
+
+inline load::LoadSession& Loading() {
+  static duckdb::DuckDB database(nullptr, embedded::InstanceConfig({.memory_bytes = 1 << 30}).get());
+  static const Cancellation never;
+  static load::LoadSession session(database, 1 << 20, never);
+  return session;
+}
+
+}  // namespace varve::fuzz
