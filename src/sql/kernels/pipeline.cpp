@@ -56,6 +56,10 @@ bool IsColumnOf(const Expression& expression, uint32_t relation) {
   return IsSlot(expression) && Slot::Of(expression).relation == relation;
 }
 
+bool IsFilteredLate(const Relation& relation) {
+  return relation.scan != nullptr && AsTableScan(*relation.scan)->scan.is_filtered_late();
+}
+
 void AddFilter(ExpressionPtr filter, std::vector<Step>& steps) {
   if (filter->GetExpressionType() == ExpressionType::CONJUNCTION_AND) {
     for (ExpressionPtr& part : filter->Cast<duckdb::BoundConjunctionExpression>().children) {
@@ -298,6 +302,7 @@ class Analysis {
                                ? rows.relation
                                : Slot::Of(*side.probe_keys[0]).relation;
     const bool is_chained = owner != rows.relation && side.join != JoinType::ANTI && !side.matches_nulls &&
+ !IsFilteredLate(relations()[owner]) &&
                             std::ranges::all_of(side.probe_keys, [&](const ExpressionPtr& key) {
                               return IsColumnOf(*key, owner) && Slot::Of(*key).column != Slot::kMark;
                             });
@@ -318,7 +323,7 @@ class Analysis {
         fits = fits && IsColumnOf(*column, side.relation) && Slot::Of(*column).column != Slot::kMark;
         if (fits) relations()[side.relation].key_columns.push_back(Slot::Of(*column).column);
       }
-      TakeOwnSteps(side);
+      if (type != JoinType::INNER || !IsFilteredLate(relations()[side.relation])) TakeOwnSteps(side);
       if (type == JoinType::LEFT) {
         // Anything but a column might not be NULL where there is no partner.
         fits = fits && side.steps.empty() && std::ranges::all_of(side.columns, [&](const auto& column) {

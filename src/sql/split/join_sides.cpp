@@ -4,6 +4,8 @@
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 
 #include <algorithm>
+#include <duckdb/planner/operator/logical_filter.hpp>
+#include <duckdb/planner/operator/logical_order.hpp>
 
 namespace varve::sql {
 namespace {
@@ -38,6 +40,14 @@ bool TypeDistributesOver(JoinType type, size_t side) {
     default:
       return false;
   }
+}
+
+duckdb::vector<duckdb::idx_t>* ProjectionMap(LogicalOperator& op, size_t child) {
+  if (!op.HasProjectionMap()) return nullptr;
+  if (op.type == LogicalOperatorType::LOGICAL_FILTER) return &op.Cast<duckdb::LogicalFilter>().projection_map;
+  if (op.type == LogicalOperatorType::LOGICAL_ORDER_BY) return &op.Cast<duckdb::LogicalOrder>().projection_map;
+  auto& join = op.Cast<duckdb::LogicalJoin>();
+  return child == 0 ? &join.left_projection_map : &join.right_projection_map;
 }
 
 }  // namespace
@@ -129,6 +139,15 @@ void SwapSides(LogicalOperator& join) {
     std::swap(condition.left, condition.right);
     condition.comparison = duckdb::FlipComparisonExpression(condition.comparison);
   }
+}
+
+void KeepingProjection(LogicalOperator& op, size_t child, const std::function<void()>& change) {
+  duckdb::vector<duckdb::idx_t>* map = ProjectionMap(op, child);
+  if (!map || map->empty()) return change();
+  const Bindings before = op.children[child]->GetColumnBindings();
+  change();
+  const Bindings after = op.children[child]->GetColumnBindings();
+  for (duckdb::idx_t& position : *map) position = std::ranges::find(after, before[position]) - after.begin();
 }
 
 }  // namespace varve::sql

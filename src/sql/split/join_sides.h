@@ -6,6 +6,7 @@
 #include <cstddef>
 
 #include "sql/split/partitioning.h"
+#include <functional>
 
 // How the inputs of a join may be cut into parts, filtered and swapped.
 namespace varve::sql {
@@ -30,5 +31,7 @@ bool NeedsNullWitness(const duckdb::LogicalComparisonJoin& join);
 bool CanSwapSides(const duckdb::LogicalComparisonJoin& join);
 // For those, and for a join that distributes over its right input. It changes the order of the output columns.
 void SwapSides(duckdb::LogicalOperator& join);
+// Calls `change`, which may move the columns of that child by swapping sides, and mends the positions that `op` shows.
+void KeepingProjection(duckdb::LogicalOperator& op, size_t child, const std::function<void()>& change);
 
 }  // namespace varve::sql

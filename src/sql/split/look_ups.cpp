@@ -3,6 +3,9 @@
 #include "sql/kernels/choice.h"
 #include "sql/split/estimates.h"
 #include "sql/split/join_sides.h"
+#include "sql/split/join_turns.h"
+#include "sql/split/key_sources.h"
+#include "sql/plan/pruning.h"
 
 namespace varve::sql {
 namespace {
@@ -23,14 +26,13 @@ constexpr double kCostOfExpression = 10;
 constexpr double kCostOfIndexing = 20;
 constexpr double kCostOfMoving = 100;  // Written, sent, read and joined.
 constexpr double kCostOfStage = 5e6;
+constexpr double kCostOfNearPartner = 4;
+constexpr double kCostOfFarPartner = 20;
+// A table that is filtered first can sieve and order the rows, which estimates do not show.
+constexpr double kLeastCostWorthSparing = 50e6;
+constexpr double kLeastWaitingThreads = 8;
 
 uint64_t RowsInTable(const TableScanData& data) { return data.table ? data.table->row_count() : RowsInFiles(data); }
-
-bool Contains(LogicalOperator& plan, const LogicalOperator* wanted) {
-  bool found = false;
-  ForEachOperator(plan, [&](LogicalOperator& op) { found |= &op == wanted; });
-  return found;
-}
 
 class TableEstimate {
  public:
@@ -103,13 +105,16 @@ std::optional<kernels::Pipeline> PipelineOf(duckdb::ClientContext& context, Logi
   return pipeline && !computes_side ? std::optional(std::move(*pipeline)) : std::nullopt;
 }
 
-}  // namespace
-
-bool IsLookUp(duckdb::ClientContext& context, LogicalOperator& join, size_t side) {
-  return PipelineOf(context, join, side).has_value();
+// For each row that looks its partner up before the side's filters have been applied.
+double CostOfLateFilters(LogicalOperator& join, size_t side) {
+  const auto lies_in_order = [&](const duckdb::Expression* key) {
+    const auto sources = FindKeySources(join.children[1 - side], *key);
+    return sources.size() == 1 && IsClusteredBy(*sources[0].scan, sources[0].column);
+  };
+  return std::ranges::all_of(FindJoinKeys(join)[1 - side], lies_in_order) ? kCostOfNearPartner : kCostOfFarPartner;
 }
 
-bool IsCheapLookUp(duckdb::ClientContext& context, LogicalOperator& join, size_t side, uint64_t workers,
+bool IsCheapAsItStands(duckdb::ClientContext& context, LogicalOperator& join, size_t side, uint64_t workers,
                    uint64_t room) {
   const std::optional<kernels::Pipeline> pipeline = PipelineOf(context, join, side);
   if (!pipeline) return false;
@@ -120,6 +125,8 @@ bool IsCheapLookUp(duckdb::ClientContext& context, LogicalOperator& join, size_t
   double bytes = 0;
   double cost = 0;
   double scanned = 0;
+  TableScanData* first = nullptr;  // The table that has the side's keys.
+  double cost_of_first = 0;
   for (const Relation& relation : pipeline->relations) {
     if (relation.scan == nullptr) continue;
     const TableScanData& data = *AsTableScan(*relation.scan);
@@ -132,11 +139,46 @@ bool IsCheapLookUp(duckdb::ClientContext& context, LogicalOperator& join, size_t
     const TableEstimate table(context, relation);
     bytes += table.Bytes();
     cost += is_own ? table.Cost() : 0;
+    if (!is_own || first != nullptr) continue;
+    first = AsTableScan(*relation.scan);
+    cost_of_first = first->files_pruned > 0 ? 0 : table.Cost();
   }
   const auto copies = static_cast<double>(workers);
-  const double moved = std::min(static_cast<double>(own.estimated_cardinality) * copies,
-                                static_cast<double>(other.estimated_cardinality));
-  return bytes <= static_cast<double>(room) && cost * copies <= kCostOfStage + kCostOfMoving * moved + scanned;
+  const auto probes = static_cast<double>(other.estimated_cardinality);
+  cost *= copies;
+  // One thread filters the table while its worker's others wait, so few large workers lose as much as many small ones.
+  const double early = cost_of_first * std::max(copies, kLeastWaitingThreads);
+  const bool may_be_late = early > kLeastCostWorthSparing && join.Cast<duckdb::LogicalJoin>().join_type == duckdb::JoinType::INNER;
+  const double late = may_be_late ? probes * CostOfLateFilters(join, side) : INFINITY;
+  if (late < early) cost += late - cost_of_first * copies;
+  const double moved = std::min(static_cast<double>(own.estimated_cardinality) * copies, probes);
+  if (bytes > static_cast<double>(room) || cost > kCostOfStage + kCostOfMoving * moved + scanned) return false;
+  if (late < early) first->scan.set_is_filtered_late(true);
+  return true;
+}
+
+}  // namespace
+
+bool IsLookUp(duckdb::ClientContext& context, LogicalOperator& join, size_t side) {
+  return PipelineOf(context, join, side).has_value();
+}
+
+bool IsCheapLookUp(duckdb::ClientContext& context, LogicalOperator& join, size_t side, uint64_t workers,
+                   uint64_t room) {
+  if (IsCheapAsItStands(context, join, side, workers, room)) return true;
+  const JoinTurns turns = FindTurns(join, side);
+  if (turns.empty()) return false;
+  Turn(join, turns);
+  const bool is_cheap = IsCheapAsItStands(context, join, side, workers, room);
+  if (!is_cheap) Turn(join, turns);
+  join.ResolveOperatorTypes();
+  return is_cheap;
+}
+
+bool Contains(LogicalOperator& plan, const LogicalOperator* wanted) {
+  bool found = false;
+  ForEachOperator(plan, [&](LogicalOperator& op) { found |= &op == wanted; });
+  return found;
 }
 
 uint64_t RowsOfLargestTable(LogicalOperator& plan) {

@@ -11,9 +11,11 @@ namespace varve::sql {
 bool IsLookUp(duckdb::ClientContext& context, duckdb::LogicalOperator& join, size_t side);
 
 // Whether they can, the tables are likely to fit into `room` bytes, and filtering them on each of `workers` costs less
-// than moving rows.
+// than moving rows. If so, it may have turned the joins below, and marked the side to be filtered late.
 bool IsCheapLookUp(duckdb::ClientContext& context, duckdb::LogicalOperator& join, size_t side, uint64_t workers,
                    uint64_t room);
+
+bool Contains(duckdb::LogicalOperator& plan, const duckdb::LogicalOperator* wanted);
 
 // Of the largest table that `plan` reads, before any pruning. Facts have more than their dimensions, however few of
 // them a query reads.

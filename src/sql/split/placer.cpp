@@ -7,6 +7,7 @@
 #include "sql/split/estimates.h"
 #include "sql/split/key_filter.h"
 #include "sql/split/mobility.h"
+#include "sql/split/join_sides.h"
 
 namespace varve::sql {
 namespace {
@@ -18,14 +19,6 @@ using duckdb::LogicalOperatorType;
 constexpr double kEnoughValues = 10'000;
 // Rows that only need spreading are routed by this many of their columns.
 constexpr size_t kMaxArbitraryKeys = 3;
-
-duckdb::vector<duckdb::idx_t>* ProjectionMap(LogicalOperator& op, size_t child) {
-  if (!op.HasProjectionMap()) return nullptr;
-  if (op.type == LogicalOperatorType::LOGICAL_FILTER) return &op.Cast<duckdb::LogicalFilter>().projection_map;
-  if (op.type == LogicalOperatorType::LOGICAL_ORDER_BY) return &op.Cast<duckdb::LogicalOrder>().projection_map;
-  auto& join = op.Cast<duckdb::LogicalJoin>();
-  return child == 0 ? &join.left_projection_map : &join.right_projection_map;
-}
 
 // The operator that drops, from any part of the input of `op`, rows that `op` would drop too. Null if there is none.
 OperatorPtr MakeReducer(LogicalOperator& op) {
@@ -135,14 +128,9 @@ Distribution Placer::PlaceOperator(OperatorPtr& op) {
   }
 }
 
-// Projection maps name columns by position, and swapping a join's sides further down moves them.
 Distribution Placer::PlaceChild(LogicalOperator& op, size_t child) {
-  duckdb::vector<duckdb::idx_t>* map = ProjectionMap(op, child);
-  if (!map || map->empty()) return Place(op.children[child]);
-  const Bindings before = op.children[child]->GetColumnBindings();
-  Distribution distribution = Place(op.children[child]);
-  const Bindings after = op.children[child]->GetColumnBindings();
-  for (duckdb::idx_t& position : *map) position = std::ranges::find(after, before[position]) - after.begin();
+  Distribution distribution;
+  KeepingProjection(op, child, [&] { distribution = Place(op.children[child]); });
   return distribution;
 }
 
