@@ -320,6 +320,7 @@ class Analysis {
       for (const duckdb::JoinCondition* key : keys) {
         ExpressionPtr column = Inline(*key->right, side);
         StripWidening(column);
+        column = EarliestEqual(std::move(column), side.relation);
         fits = fits && IsColumnOf(*column, side.relation) && Slot::Of(*column).column != Slot::kMark;
         if (fits) relations()[side.relation].key_columns.push_back(Slot::Of(*column).column);
       }
@@ -338,6 +339,15 @@ class Analysis {
     }
     relations().resize(known);
     return std::nullopt;
+  }
+
+  // A key of a relation that was joined to `first` stands for the value by which that was looked up.
+  ExpressionPtr EarliestEqual(ExpressionPtr value, uint32_t first) {
+    if (!IsSlot(*value) || Slot::Of(*value).relation == first) return value;
+    const Relation& owner = relations()[Slot::Of(*value).relation];
+    const auto key = std::ranges::find(owner.key_columns, Slot::Of(*value).column);
+    if (owner.join != JoinType::INNER || key == owner.key_columns.end()) return value;
+    return EarliestEqual(owner.probe_keys[key - owner.key_columns.begin()]->Copy(), first);
   }
 
   // Moves the steps that depend on nothing but a row of the side's table to that table.

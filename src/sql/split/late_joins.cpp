@@ -10,6 +10,7 @@
 #include "sql/split/cardinality.h"
 #include "sql/split/column_replacement.h"
 #include "sql/split/mobility.h"
+#include "sql/split/join_sides.h"
 
 namespace varve::sql {
 namespace {
@@ -44,9 +45,14 @@ bool ReadsOnlyTables(LogicalOperator& op) {
   return std::ranges::all_of(op.children, [](OperatorPtr& child) { return ReadsOnlyTables(*child); });
 }
 
+bool IsFilteredLate(LogicalOperator& side) {
+  if (!side.children.empty()) return IsFilteredLate(*side.children[0]);
+  return AsTableScan(side) != nullptr && AsTableScan(side)->scan.is_filtered_late();
+}
+
 bool IsPlainLookUp(LogicalComparisonJoin& join) {
   return (join.join_type == JoinType::INNER || join.join_type == JoinType::LEFT) && !join.predicate &&
-         ReadsOnlyTables(*join.children[1]) && std::ranges::all_of(join.conditions, [](const auto& condition) {
+         ReadsOnlyTables(*join.children[1]) && !IsFilteredLate(*join.children[1]) && std::ranges::all_of(join.conditions, [](const auto& condition) {
            return condition.comparison == duckdb::ExpressionType::COMPARE_EQUAL &&
                   kernels::EqualsByBytes(condition.left->return_type);
          });
@@ -68,6 +74,36 @@ void InlineProjections(duckdb::LogicalAggregate& aggregate) {
 void ShowAllColumns(LogicalOperator& op) {
   if (op.type == LogicalOperatorType::LOGICAL_FILTER) return op.Cast<duckdb::LogicalFilter>().projection_map.clear();
   op.Cast<LogicalComparisonJoin>().left_projection_map.clear();
+}
+
+// Whether `op` is `a JOIN (b JOIN c)` on keys of `b`, which the kernels run as they would `(a JOIN b) JOIN c`.
+bool HasJoinInSide(LogicalOperator& op) {
+  const auto is_inner = [](LogicalOperator& join) {
+    return join.type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN &&
+           join.Cast<LogicalComparisonJoin>().join_type == JoinType::INNER &&
+           !join.Cast<LogicalComparisonJoin>().predicate;
+  };
+  if (!is_inner(op) || !is_inner(*op.children[1]) || !IsFilteredLate(*op.children[1])) return false;
+  const Bindings further = op.children[1]->children[1]->GetColumnBindings();
+  return std::ranges::none_of(op.Cast<LogicalComparisonJoin>().conditions,
+                              [&](const auto& condition) { return Reads(*condition.right, further); });
+}
+
+// Makes it the latter, so that `c` can wait by itself.
+void LiftJoinsOutOfSides(duckdb::ClientContext& context, OperatorPtr& op) {
+  if (!LetsJoinsPass(context, *op)) return;
+  if (HasJoinInSide(*op)) {
+    OperatorPtr upper = std::move(op->children[1]);
+    op->children[1] = std::move(upper->children[0]);
+    for (LogicalOperator* join : {op.get(), upper.get()}) {
+      join->Cast<LogicalComparisonJoin>().left_projection_map.clear();
+      join->Cast<LogicalComparisonJoin>().right_projection_map.clear();
+    }
+    upper->SetEstimatedCardinality(op->estimated_cardinality);
+    upper->children[0] = std::move(op);
+    op = std::move(upper);
+  }
+  KeepingProjection(*op, 0, [&] { LiftJoinsOutOfSides(context, op->children[0]); });
 }
 
 OperatorPtr SemiJoinLike(duckdb::ClientContext& context, LogicalComparisonJoin& join, OperatorPtr rows) {
@@ -98,6 +134,7 @@ LateJoins::LateJoins(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate
   while (below->type == LogicalOperatorType::LOGICAL_PROJECTION) below = below->children[0].get();
   if (!LetsJoinsPass(binder.context, *below)) return;
   InlineProjections(aggregate);
+  LiftJoinsOutOfSides(binder.context, aggregate.children[0]);
 
   Bindings needed;
   for (const ExpressionPtr& call : aggregate.expressions) needed.append_range(ColumnsUsedBy(*call));
