@@ -302,7 +302,7 @@ class Analysis {
                                ? rows.relation
                                : Slot::Of(*side.probe_keys[0]).relation;
     const bool is_chained = owner != rows.relation && side.join != JoinType::ANTI && !side.matches_nulls &&
- !IsFilteredLate(relations()[owner]) &&
+                            !IsFilteredLate(relations()[owner]) &&
                             std::ranges::all_of(side.probe_keys, [&](const ExpressionPtr& key) {
                               return IsColumnOf(*key, owner) && Slot::Of(*key).column != Slot::kMark;
                             });

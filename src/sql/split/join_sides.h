@@ -5,8 +5,8 @@
 #include <array>
 #include <cstddef>
 
-#include "sql/split/partitioning.h"
 #include <functional>
+#include "sql/split/partitioning.h"
 
 // How the inputs of a join may be cut into parts, filtered and swapped.
 namespace varve::sql {

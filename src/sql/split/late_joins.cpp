@@ -9,8 +9,8 @@
 #include "sql/kernels/pipeline.h"
 #include "sql/split/cardinality.h"
 #include "sql/split/column_replacement.h"
-#include "sql/split/mobility.h"
 #include "sql/split/join_sides.h"
+#include "sql/split/mobility.h"
 
 namespace varve::sql {
 namespace {
@@ -52,7 +52,8 @@ bool IsFilteredLate(LogicalOperator& side) {
 
 bool IsPlainLookUp(LogicalComparisonJoin& join) {
   return (join.join_type == JoinType::INNER || join.join_type == JoinType::LEFT) && !join.predicate &&
-         ReadsOnlyTables(*join.children[1]) && !IsFilteredLate(*join.children[1]) && std::ranges::all_of(join.conditions, [](const auto& condition) {
+         ReadsOnlyTables(*join.children[1]) && !IsFilteredLate(*join.children[1]) &&
+         std::ranges::all_of(join.conditions, [](const auto& condition) {
            return condition.comparison == duckdb::ExpressionType::COMPARE_EQUAL &&
                   kernels::EqualsByBytes(condition.left->return_type);
          });

@@ -1,11 +1,11 @@
 #include "sql/split/look_ups.h"
 
 #include "sql/kernels/choice.h"
+#include "sql/plan/pruning.h"
 #include "sql/split/estimates.h"
 #include "sql/split/join_sides.h"
 #include "sql/split/join_turns.h"
 #include "sql/split/key_sources.h"
-#include "sql/plan/pruning.h"
 
 namespace varve::sql {
 namespace {
@@ -26,8 +26,8 @@ constexpr double kCostOfExpression = 10;
 constexpr double kCostOfIndexing = 20;
 constexpr double kCostOfMoving = 100;  // Written, sent, read and joined.
 constexpr double kCostOfStage = 5e6;
-constexpr double kCostOfNearPartner = 4;
-constexpr double kCostOfFarPartner = 20;
+constexpr double kCostOfNearPartner = 8;
+constexpr double kCostOfFarPartner = 30;
 // A table that is filtered first can sieve and order the rows, which estimates do not show.
 constexpr double kLeastCostWorthSparing = 50e6;
 constexpr double kLeastWaitingThreads = 8;
@@ -114,8 +114,7 @@ double CostOfLateFilters(LogicalOperator& join, size_t side) {
   return std::ranges::all_of(FindJoinKeys(join)[1 - side], lies_in_order) ? kCostOfNearPartner : kCostOfFarPartner;
 }
 
-bool IsCheapAsItStands(duckdb::ClientContext& context, LogicalOperator& join, size_t side, uint64_t workers,
-                   uint64_t room) {
+bool IsCheapAsItStands(duckdb::ClientContext& context, LogicalOperator& join, size_t side, const LookUpRoom& room) {
   const std::optional<kernels::Pipeline> pipeline = PipelineOf(context, join, side);
   if (!pipeline) return false;
   LogicalOperator& own = *join.children[side];
@@ -143,17 +142,18 @@ bool IsCheapAsItStands(duckdb::ClientContext& context, LogicalOperator& join, si
     first = AsTableScan(*relation.scan);
     cost_of_first = first->files_pruned > 0 ? 0 : table.Cost();
   }
-  const auto copies = static_cast<double>(workers);
+  const auto copies = static_cast<double>(room.workers);
   const auto probes = static_cast<double>(other.estimated_cardinality);
   cost *= copies;
   // One thread filters the table while its worker's others wait, so few large workers lose as much as many small ones.
-  const double early = cost_of_first * std::max(copies, kLeastWaitingThreads);
-  const bool may_be_late = early > kLeastCostWorthSparing && join.Cast<duckdb::LogicalJoin>().join_type == duckdb::JoinType::INNER;
+  const double early = room.always_late ? HUGE_VAL : cost_of_first * std::max(copies, kLeastWaitingThreads);
+  const bool may_be_late =
+      early > kLeastCostWorthSparing && join.Cast<duckdb::LogicalJoin>().join_type == duckdb::JoinType::INNER;
   const double late = may_be_late ? probes * CostOfLateFilters(join, side) : INFINITY;
   if (late < early) cost += late - cost_of_first * copies;
   const double moved = std::min(static_cast<double>(own.estimated_cardinality) * copies, probes);
-  if (bytes > static_cast<double>(room) || cost > kCostOfStage + kCostOfMoving * moved + scanned) return false;
-  if (late < early) first->scan.set_is_filtered_late(true);
+  if (bytes > static_cast<double>(room.bytes) || cost > kCostOfStage + kCostOfMoving * moved + scanned) return false;
+  if (late < early && first != nullptr) first->scan.set_is_filtered_late(true);
   return true;
 }
 
@@ -163,13 +163,12 @@ bool IsLookUp(duckdb::ClientContext& context, LogicalOperator& join, size_t side
   return PipelineOf(context, join, side).has_value();
 }
 
-bool IsCheapLookUp(duckdb::ClientContext& context, LogicalOperator& join, size_t side, uint64_t workers,
-                   uint64_t room) {
-  if (IsCheapAsItStands(context, join, side, workers, room)) return true;
+bool IsCheapLookUp(duckdb::ClientContext& context, LogicalOperator& join, size_t side, const LookUpRoom& room) {
+  if (IsCheapAsItStands(context, join, side, room)) return true;
   const JoinTurns turns = FindTurns(join, side);
   if (turns.empty()) return false;
   Turn(join, turns);
-  const bool is_cheap = IsCheapAsItStands(context, join, side, workers, room);
+  const bool is_cheap = IsCheapAsItStands(context, join, side, room);
   if (!is_cheap) Turn(join, turns);
   join.ResolveOperatorTypes();
   return is_cheap;

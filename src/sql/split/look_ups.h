@@ -10,10 +10,15 @@ namespace varve::sql {
 // Whether they can.
 bool IsLookUp(duckdb::ClientContext& context, duckdb::LogicalOperator& join, size_t side);
 
-// Whether they can, the tables are likely to fit into `room` bytes, and filtering them on each of `workers` costs less
+struct LookUpRoom {
+  uint64_t workers = 1;
+  uint64_t bytes = 0;  // On each.
+  bool always_late = false;
+};
+
+// Whether they can, the tables are likely to fit, and filtering them on each worker costs less
 // than moving rows. If so, it may have turned the joins below, and marked the side to be filtered late.
-bool IsCheapLookUp(duckdb::ClientContext& context, duckdb::LogicalOperator& join, size_t side, uint64_t workers,
-                   uint64_t room);
+bool IsCheapLookUp(duckdb::ClientContext& context, duckdb::LogicalOperator& join, size_t side, const LookUpRoom& room);
 
 bool Contains(duckdb::LogicalOperator& plan, const duckdb::LogicalOperator* wanted);
 

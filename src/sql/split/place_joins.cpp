@@ -90,7 +90,7 @@ std::optional<size_t> Placer::FindRepeatedSide(LogicalOperator& join) {
   };
   const auto is_small = [&](size_t side) { return work[side] <= options_.repeated_bytes / kSmallShare; };
   const auto is_cheap_look_up = [&](size_t side) {
-    return IsCheapLookUp(context_, join, side, CountWorkers(), RoomOnWorkers(context_));
+    return IsCheapLookUp(context_, join, side, {CountWorkers(), RoomOnWorkers(context_), options_.always_filters_late});
   };
 
   const size_t smaller = work[0] < work[1] ? 0 : 1;

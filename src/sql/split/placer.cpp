@@ -5,9 +5,9 @@
 
 #include "sql/split/cardinality.h"
 #include "sql/split/estimates.h"
+#include "sql/split/join_sides.h"
 #include "sql/split/key_filter.h"
 #include "sql/split/mobility.h"
-#include "sql/split/join_sides.h"
 
 namespace varve::sql {
 namespace {

@@ -105,6 +105,8 @@ TEST_F(FusedTest, RandomQueriesAgreeWithTheGeneralPathOnEveryInstructionSet) {
   const uint64_t first = FromEnvironment("VARVE_FUSED_SEED", 0);
   const uint64_t count = FromEnvironment("VARVE_FUSED_QUERIES", 300);
   std::unique_ptr<sql::Engine> merging_on_workers = warehouse_.NewEngine({.gathered_bytes = 0});
+  std::unique_ptr<sql::Engine> filtering_late =
+      warehouse_.NewEngine({.repeated_bytes = 1, .gathered_bytes = 0, .always_filters_late = true});
   uint64_t answered = 0;
   for (uint64_t seed = first; seed < first + count; ++seed) {
     const std::string text = FusedQueries(seed).Next();
@@ -114,9 +116,10 @@ TEST_F(FusedTest, RandomQueriesAgreeWithTheGeneralPathOnEveryInstructionSet) {
     reuses_ = seed % 4 < 2;
     time_zone_ = seed % 5 < 2 ? "UTC" : seed % 5 < 4 ? "Europe/Berlin" : "Asia/Kathmandu";
     const Outcome general = Run(text, false);
-    if (seed % 4 >= 2) std::swap(engine_, merging_on_workers);
+    std::unique_ptr<sql::Engine>& other = seed % 4 == 2 ? merging_on_workers : filtering_late;
+    if (seed % 4 >= 2) std::swap(engine_, other);
     const Outcome fused = Run(text, true);
-    if (seed % 4 >= 2) std::swap(engine_, merging_on_workers);
+    if (seed % 4 >= 2) std::swap(engine_, other);
     // Which rows reach a failing expression depends on the order of the steps.
     if (!general || (!fused && fused.error().starts_with("22") && text.contains("WHERE true AND"))) {
       EXPECT_TRUE(fused || !fused.error().starts_with("XX") || !general) << fused.error();
@@ -162,6 +165,21 @@ TEST_F(FusedTest, OverflowIsAnErrorOnlyForSelectedRows) {
            "SELECT sum(CASE WHEN wide < 999 THEN wide::SMALLINT END) FROM f",
            "SELECT channel::INTEGER, count(*) FROM f WHERE length(channel) = 1 GROUP BY 1",
            "SELECT run, sum(extreme), avg(extreme), sum(large * 9000), sum(huge), sum(big_price) FROM f GROUP BY 1",
+       }) {
+    EXPECT_TRUE(Agree(Run(text, true), Run(text, false).value())) << text;
+  }
+}
+
+TEST_F(FusedTest, JoinsAreTurnedAndFilteredLateWithTheSameRows) {
+  engine_ = warehouse_.NewEngine({.repeated_bytes = 1, .gathered_bytes = 0, .always_filters_late = true});
+  for (const char* text : {
+           // The optimiser builds the few rows of the crowd, though they have the key.
+           "SELECT items.name, count(*), sum(tiny) FROM f JOIN crowd ON crowd.id = wide "
+           "JOIN items ON items.id = crowd.id % 130 WHERE crowd.id % 3 = 1 AND crowd.name < 'x' GROUP BY 1",
+           "SELECT twins.name, crowd.name, count(*) FROM f JOIN crowd ON crowd.id = wide "
+           "JOIN twins ON twins.id = crowd.id WHERE crowd.id < 100 GROUP BY 1, 2",
+           "SELECT count(*), max(b.name) FROM f JOIN (SELECT a.id AS a_id, b.id AS b_id, b.name FROM crowd a "
+           "JOIN items b ON a.id = b.id WHERE a.id % 2 = 0) b ON a_id = tiny AND b_id = run",
        }) {
     EXPECT_TRUE(Agree(Run(text, true), Run(text, false).value())) << text;
   }
