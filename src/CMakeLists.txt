@@ -27,6 +27,12 @@ target_link_libraries(varve_store PUBLIC CURL::libcurl pugixml::pugixml)
 foreach(layer ${DUCKDB_LAYERS})
   target_link_libraries(varve_${layer} PRIVATE duckdb)
 endforeach()
+target_link_libraries(varve_sql PRIVATE hwy::hwy hwy::hwy_contrib)
+set(core_functions -isystem${DUCKDB_SOURCE}/extension/core_functions/include)
+set_source_files_properties(exec/kernels/moments.cpp PROPERTIES COMPILE_OPTIONS "${core_functions};-Wno-cpp")
+# The headers that it needs use DuckDB's own copy of fmt.
+set_source_files_properties(sql/split/quantiles.cpp PROPERTIES
+  COMPILE_OPTIONS "${core_functions};-isystem${DUCKDB_SOURCE}/third_party/fmt/include" SKIP_PRECOMPILE_HEADERS ON)
 target_link_libraries(varve_columns PRIVATE hwy::hwy)
 target_link_libraries(varve_load PRIVATE ZLIB::ZLIB)
 set_source_files_properties(load/json_leaves.cpp PROPERTIES COMPILE_OPTIONS
@@ -35,6 +41,9 @@ target_link_libraries(varve_exec PRIVATE hwy::hwy hwy::hwy_contrib)
 # Their plain loops are for the compiler to vectorise, with the instructions that our DuckDB needs anyway.
 set_source_files_properties(exec/shuffle/codec.cpp exec/flat/row_order.cpp PROPERTIES
   COMPILE_OPTIONS "-O3;-mavx2" SKIP_PRECOMPILE_HEADERS ON)
+set_source_files_properties(sql/split/set_encoding.cpp exec/kernels/pair_set.cpp exec/kernels/key_table.cpp
+  PROPERTIES
+  COMPILE_OPTIONS "-O3;-mavx2;-mbmi;-mpopcnt" SKIP_PRECOMPILE_HEADERS ON)
 target_link_libraries(varve_cli PUBLIC CLI11::CLI11 ${PQ_LIBRARY})
 
 # In brackets, so that the generated header holds no absolute path and checkouts share their ccache entries.

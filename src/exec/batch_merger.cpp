@@ -14,6 +14,49 @@ namespace {
 
 // Sending less costs less than setting a merge up.
 constexpr size_t kFewestMergedBytes = 16 << 10;
+// Larger outputs are better sent at once.
+constexpr size_t kMostHeldBytes = 2 << 20;
+
+// Holds the batches of DuckDB's operators.
+class BatchTally : public Tally {
+ public:
+  BatchTally(OpenFragment& rows, duckdb::DatabaseInstance& database, const sql::pb::FragmentPlan& plan)
+      : rows_(rows), database_(database), plan_(plan) {}
+
+  void Add(columns::UnitSource& units) override {
+    batches_ += rows_.Run(units);
+    ++runs_;
+  }
+
+  void Absorb(std::unique_ptr<Tally> other) override {
+    batches_ += static_cast<BatchTally&>(*other).batches_;
+    ++runs_;
+  }
+
+  Hold hold() const override { return batches_.size() <= kMostHeldBytes ? Hold::kBriefly : Hold::kNever; }
+
+  std::string Finish(bool) override {
+    // The sets of distinct counts hardly overlap, and the values of quantiles never do.
+    const bool collects = std::ranges::any_of(
+        plan_.exports(), [](const auto& how) { return how.has_distinct_values() || how.has_value_list(); });
+    if (runs_ == 1 || batches_.size() < kFewestMergedBytes || collects) return std::move(batches_);
+    return embedded::IntoDuckDb([&] {
+      duckdb::Connection connection(database_);
+      connection.context->transaction.SetAutoCommit(false);
+      sql::FragmentForm partial{.exports = {plan_.exports().begin(), plan_.exports().end()}};
+      partial.aggregate = sql::DeserializeNode<duckdb::LogicalOperator>(*connection.context, plan_.operators());
+      const std::string_view all = batches_;
+      return sql::RollUp(*connection.context, partial, {&all, 1});
+    });
+  }
+
+ private:
+  OpenFragment& rows_;
+  duckdb::DatabaseInstance& database_;
+  const sql::pb::FragmentPlan& plan_;
+  std::string batches_;
+  size_t runs_ = 0;
+};
 
 class MergingFragment : public OpenFragment {
  public:
@@ -22,21 +65,11 @@ class MergingFragment : public OpenFragment {
 
   std::string Run(columns::UnitSource& units) override { return rows_->Run(units); }
   void Prefetch(const columns::Unit& unit) override { rows_->Prefetch(unit); }
-  bool merges() const override { return true; }
+  Duration least_work_of_run() const override { return rows_->least_work_of_run(); }
 
-  std::string Merge(std::span<const std::string> batches) override {
-    std::string in_a_row = OpenFragment::Merge(batches);
-    // The sets of distinct counts hardly overlap.
-    const bool has_sets = std::ranges::any_of(plan_.exports(), &sql::pb::AggregateExport::has_distinct_values);
-    if (in_a_row.size() < kFewestMergedBytes || has_sets) return in_a_row;
-    return embedded::IntoDuckDb([&] {
-      duckdb::Connection connection(database_);
-      connection.context->transaction.SetAutoCommit(false);
-      sql::FragmentForm partial{.exports = {plan_.exports().begin(), plan_.exports().end()}};
-      partial.aggregate = sql::DeserializeNode<duckdb::LogicalOperator>(*connection.context, plan_.operators());
-      const std::string_view all = in_a_row;
-      return sql::RollUp(*connection.context, partial, {&all, 1});
-    });
+  std::unique_ptr<Tally> NewTally() override {
+    std::unique_ptr<Tally> own = rows_->NewTally();
+    return own ? std::move(own) : std::make_unique<BatchTally>(*rows_, database_, plan_);
   }
 
  private:

@@ -9,7 +9,7 @@
 
 namespace varve::exec {
 
-// `rows`, which runs `plan`, able to merge its batches if those are the groups of a partial aggregate.
+// `rows`, which runs `plan`, with tallies if its batches are the groups of a partial aggregate.
 std::shared_ptr<OpenFragment> WithMerging(std::shared_ptr<OpenFragment> rows, duckdb::DatabaseInstance& database,
                                           sql::pb::FragmentPlan plan);
 

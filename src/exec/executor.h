@@ -4,9 +4,9 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
-#include <span>
 #include <string>
 
+#include "base/time.h"
 #include "cache/chunk_reader.h"
 #include "columns/unit.h"
 #include "exec/write/write_plan.pb.h"
@@ -15,6 +15,24 @@
 namespace varve::exec {
 
 class ShuffleSession;
+
+// The partial aggregate of some units, which has not become a batch yet. One thread at a time uses it, and it must not
+// outlive its fragment.
+class Tally {
+ public:
+  // How long it is worth keeping back, for more units or other tallies.
+  enum class Hold : uint8_t { kNever, kBriefly, kForWholeScan };
+
+  virtual ~Tally() = default;
+
+  // Takes units as OpenFragment::Run does.
+  virtual void Add(columns::UnitSource& units) = 0;
+  // `other` is of the same fragment.
+  virtual void Absorb(std::unique_ptr<Tally> other) = 0;
+  virtual Hold hold() const = 0;
+  // Gives the batch for all its units. `covers_scan` says that the scan has no others, on any worker.
+  virtual std::string Finish(bool covers_scan) = 0;
+};
 
 // One fragment of one query on one worker. Thread-safe: the worker's threads all call Run, and share the hash tables of
 // its joins, which the first of them builds.
@@ -27,13 +45,10 @@ class OpenFragment {
   virtual std::string Run(columns::UnitSource& units) = 0;
   // Starts fetching what Run will read for `unit`, without blocking.
   virtual void Prefetch(const columns::Unit& unit) = 0;
-  // Whether it is worth making one batch out of those of several runs, which Merge does.
-  virtual bool merges() const { return false; }
-  virtual std::string Merge(std::span<const std::string> batches) {
-    std::string all;
-    for (const std::string& batch : batches) all += batch;
-    return all;
-  }
+  // In place of Run, if it is worth making one batch out of the units of several runs. Otherwise null.
+  virtual std::unique_ptr<Tally> NewTally() { return nullptr; }
+  // After that: a further thread with less scanning than this would spend too much of its time on its own tally.
+  virtual Duration least_work_of_run() const { return 0s; }
 };
 
 // The plan of a fragment that writes files: the rows of the fragment with `plan`, or without one, `write`'s inputs.

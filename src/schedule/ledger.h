@@ -39,6 +39,7 @@ class Ledger {
   size_t FileIndex(UnitId unit) const { return units_[unit].file; }
   const catalog::pb::DataFile& file(size_t index) const { return files_[index].data; }
   UnitId first_unit(size_t file_index) const { return files_[file_index].first_unit; }
+  size_t unit_count() const { return units_.size(); }
   size_t file_count() const { return files_.size(); }
   // Those whose units are all accepted.
   size_t files_counted() const { return files_counted_; }

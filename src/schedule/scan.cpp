@@ -298,6 +298,7 @@ void Scan::SendAssignments(Assignments& assignments, Instant now) {
       message.mutable_assign()->set_is_light(is_light_);
       message.mutable_assign()->set_needs_room(needs_room_);
       if (stage_) *message.mutable_assign()->mutable_shuffle() = stage_->task;
+      message.mutable_assign()->set_all_units(ledger_.unit_count());
     }
     workers_.at(holder).idle = false;
     effects_.Send(holder, message);

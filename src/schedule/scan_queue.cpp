@@ -42,6 +42,9 @@ struct ScanQueue::Scan {
   Instant busy_since;
   Instant first_unit_at;
   size_t units_started = 0;
+  // A running mean, or how long the latest has taken so far.
+  Duration unit_time{};
+  Instant last_unit_at;
 
   void Report(pb::FromWorker::Status& status, Instant now) const {
     Duration wait = turns == 0 ? now - busy_since : 0s;
@@ -54,6 +57,8 @@ struct ScanQueue::Scan {
     progress.set_has_begun(units_started > 0 || turns > 0);
   }
   bool runnable() const {
+    if (turns == 0 && open_units > 0) return true;
+    if (turns > 0 && unit_time * unstarted.size() < attachment->least_work_of_turn() * (turns + 1)) return false;
     // One that has changed lanes still has turns in the other, and must not hold the threads and output of both.
     const bool changed_lanes = stuck_turns > 0 || output_bytes >= kLongOutputBytes;
     return !unstarted.empty() && credit_bytes > 0 && !needs_room && (!changed_lanes || turns < threads);
@@ -187,6 +192,8 @@ void ScanQueue::Heartbeat(Instant now) {
   StartOneThatNeedsRoom(now);
   copies_.Expire(now);
   for (const auto& [key, scan] : scans_) {
+    if (scan->turns > 0 && scan->units_started > 0)
+      scan->unit_time = std::max(scan->unit_time, now - scan->last_unit_at);
     if (scan->turns > 0 || scan->runnable()) continue;
     if (++scan->idle_heartbeats == kIdleAfter / kHeartbeatPeriod) scan->attachment->OnIdle();
   }
@@ -228,6 +235,9 @@ std::optional<ScanQueue::Turn> ScanQueue::BeginTurn(Lane lane, Instant now) {
 
 std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {
   Scan& scan = *turn.scan;
+  if (const std::optional<Instant> began = std::exchange(turn.unit_began, now)) {
+    scan.unit_time = scan.unit_time == 0s ? now - *began : (3 * scan.unit_time + (now - *began)) / 4;
+  }
   if (scan.unstarted.empty() || (!turn.units.empty() && ShouldMakeWay(turn, now))) return std::nullopt;
   const auto first = scan.unstarted.begin();
   if (!turn.units.empty() && first->second.file_group != turn.group) return std::nullopt;
@@ -237,9 +247,15 @@ std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {
   turn.units.push_back(first->first);
   scan.unstarted.erase(first);
   ++scan.open_units;
+  scan.last_unit_at = now;
   if (scan.units_started++ == 0) scan.first_unit_at = now;
   step.prefetch = TakePrefetches(turn);
   return step;
+}
+
+bool ScanQueue::GoesOn(const Turn& turn) const {
+  const Scan& scan = *turn.scan;
+  return !scan.unstarted.empty() && scan.credit_bytes > 0 && scan.unstarted.begin()->second.file_group == turn.group;
 }
 
 std::vector<columns::Unit> ScanQueue::TakePrefetches(Turn& turn) {

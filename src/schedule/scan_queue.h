@@ -43,6 +43,8 @@ class ScanQueue {
     virtual void OnRelocated(const pb::Relocation&) {}
     virtual void OnHolderLost(uint64_t /*holder*/) {}
     virtual bool WaitsForMemory() const { return false; }
+    // A further turn begins only if each would then have this much scanning left, by the units so far.
+    virtual Duration least_work_of_turn() const { return 0s; }
   };
 
   class Effects {
@@ -69,8 +71,9 @@ class ScanQueue {
     Lane lane = Lane::kShort;
     Instant began;
     Duration setup{};  // Until it took its first unit.
-    std::vector<uint32_t> units;
-    uint32_t group = 0;  // Of their files.
+    std::optional<Instant> unit_began;
+    std::vector<uint32_t> units;  // It may begin with some that an earlier turn has left open.
+    uint32_t group = 0;           // Of their files.
     bool stuck = false;
 
     bool is_short() const;  // Its scan, by now.
@@ -94,10 +97,12 @@ class ScanQueue {
   // Gives back all unstarted units, now and whenever more arrive.
   void Drain(Instant now);
 
-  // Each turn ends with Finish or Fail.
+  // Each turn ends with Finish or Fail. If units are left open when the last has, it begins another for those.
   std::optional<Turn> BeginTurn(Lane lane, Instant now);
   // Empty when the batch should end.
   std::optional<Step> NextUnit(Turn& turn, Instant now);
+  // Whether the scan's next unit could join those of `turn`.
+  bool GoesOn(const Turn& turn) const;
   // The units that come soon, each named once.
   std::vector<columns::Unit> TakePrefetches(Turn& turn);
   // It has been in one unit for `time`, and has used `cpu` there. True if its thread should leave its lane: it ends

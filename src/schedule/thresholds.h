@@ -37,6 +37,8 @@ inline constexpr Duration kLongestTimeAside = 64s;
 inline constexpr Duration kLongestSlice = 200ms;
 // Each batch costs a set-up and a merge, so a turn lasts this long before it makes way for another scan.
 inline constexpr Duration kShortestSlice = 25ms;
+// Waking a thread and setting its run up take about a quarter of this, so no further one joins a light scan for less.
+inline constexpr Duration kLeastWorkOfTurn = 2ms;
 // Joins that spill are built again in every turn, which may then spend at most a quarter of its time on that.
 inline constexpr int kSliceOverSetup = 4;
 // Newer scans overtake an old one by at most this much, so it still finishes.

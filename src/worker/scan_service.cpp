@@ -8,7 +8,6 @@
 #include "schedule/relocation.h"
 #include "schedule/thresholds.h"
 #include "worker/services.h"
-#include "worker/turn_pool.h"
 
 namespace varve::worker {
 namespace {
@@ -53,6 +52,9 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
       : service_(service),
         lane_(first.is_long() ? schedule::Lane::kLong : schedule::Lane::kShort),
         plan_(std::move(*first.mutable_plan())),
+        all_units_(first.all_units()),
+        // Others may have slow units, of which the first should not hold the rest back.
+        least_work_(first.is_light() && first.shuffle().partitions().empty() ? schedule::kLeastWorkOfTurn : 0s),
         locations_(first.shuffle().locations()),
         shuffles_(first.has_shuffle() ? service.shuffles_.Open(std::move(*first.mutable_shuffle())) : nullptr) {
     reads_->ask_peer = [owners = owners_, &peers = service.peers_](const cache::ChunkId& chunk) {
@@ -87,6 +89,9 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
   void OnHolderLost(uint64_t holder) override { shuffles_->GiveUpOn(holder); }
   bool WaitsForMemory() const override { return account_.is_waiting(); }
   bool is_stage() const { return shuffles_ != nullptr; }
+  Duration least_work_of_turn() const override { return least_work_; }
+  void RaiseLeastWork(Duration work) { least_work_ = std::max(least_work_.load(), work); }
+  bool IsCoveredBy(const schedule::ScanQueue::Turn& turn) const { return turn.units.size() == all_units_; }
   std::optional<uint64_t> unreadable() const { return shuffles_ ? shuffles_->unreadable() : std::nullopt; }
 
   void SetOutput(std::string output, schedule::pb::FromWorker::Batch& batch) const {
@@ -134,14 +139,16 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
   ScanService& service_;
   const schedule::Lane lane_;  // Where it began.
   const std::string plan_;
+  const uint32_t all_units_;
+  std::atomic<Duration> least_work_;
   exec::pb::InputLocations locations_;
   const std::shared_ptr<exec::ShuffleSession> shuffles_;
   const std::shared_ptr<Owners> owners_ = std::make_shared<Owners>();
   const std::shared_ptr<cache::ReadContext> reads_ = std::make_shared<cache::ReadContext>();
   const memory::Account account_{{reads_, &reads_->cancel}};
-  TurnPool pool_;
   std::mutex opening_;
   std::shared_ptr<exec::OpenFragment> fragment_;
+  TurnPool pool_;  // Its tallies use the fragment, which is not idle while it has any.
 };
 
 class ScanService::TurnUnits : public columns::UnitSource {
@@ -157,6 +164,7 @@ class ScanService::TurnUnits : public columns::UnitSource {
     const memory::WorkingFor shared(memory::kNobody);
     std::unique_lock lock(service_.mutex_);
     auto step = service_.queue_.NextUnit(turn_, Now());
+    service_.WakeThreads();  // The units so far may show that more threads are repaid.
     lock.unlock();
     if (!step) return std::nullopt;
     for (const columns::Unit& unit : step->prefetch) fragment_.Prefetch(unit);
@@ -304,6 +312,30 @@ void ScanService::WakeThreads() {
   if (queue_.has_runnable(schedule::Lane::kLong)) long_work_arrived_.notify_one();
 }
 
+void ScanService::RunTurn(schedule::ScanQueue::Turn& turn, exec::OpenFragment& fragment, TurnPool::Work work,
+                          schedule::pb::FromWorker::Batch& batch) {
+  auto& scan = static_cast<OpenScan&>(*turn.attachment);
+  TurnUnits units(*this, turn, fragment);
+  if (!work.tally) work.tally = fragment.NewTally();
+  if (!work.tally) {
+    scan.SetOutput(fragment.Run(units), batch);
+    return batch.set_cpu_us(units.CpuSinceFirstUnit().count());
+  }
+  scan.RaiseLeastWork(fragment.least_work_of_run());
+  work.tally->Add(units);
+  work.cpu += units.CpuSinceFirstUnit();
+  const auto next_to_absorb = [&] {
+    const memory::WorkingFor shared(memory::kNobody);
+    const std::lock_guard lock(mutex_);
+    return scan.pool().End(turn, work, queue_.GoesOn(turn), Now());
+  };
+  while (std::unique_ptr<exec::Tally> other = next_to_absorb()) work.tally->Absorb(std::move(other));
+  if (turn.units.empty()) return;
+  scan.SetOutput(work.tally->Finish(scan.IsCoveredBy(turn)), batch);
+  batch.set_cpu_us(work.cpu.count());
+  batch.set_elapsed_us(work.earlier_time.count());
+}
+
 void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop) {
   const schedule::Lane lane = thread.lane;
   const pid_t id = ThisThread();
@@ -334,10 +366,10 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
     auto dropped = std::exchange(dropped_[lane], {});
     const std::vector<columns::Unit> ahead = turn ? queue_.TakePrefetches(*turn) : std::vector<columns::Unit>();
     thread.turn = turn ? &*turn : nullptr;
-    if (turn) static_cast<OpenScan&>(*turn->attachment).pool().Begin(*turn);
     thread.is_heavy = turn && turn->is_heavy();
     const bool is_light = turn && turn->is_short() && turn->is_light();
     if (!is_light) KeepWatch();
+    TurnPool::Work earlier = turn ? static_cast<OpenScan&>(*turn->attachment).pool().Begin(*turn) : TurnPool::Work();
     lock.unlock();
     dropped.clear();
     if (!turn) continue;
@@ -349,17 +381,7 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
         exec::OpenFragment& fragment = scan.Fragment(executor_);
         // Before the joins are built, so that the two wait for the store together.
         for (const columns::Unit& unit : ahead) fragment.Prefetch(unit);
-        TurnUnits units(*this, *turn, fragment);
-        scan.SetOutput(fragment.Run(units), batch);
-        batch.set_cpu_us(units.CpuSinceFirstUnit().count());
-        if (fragment.merges()) {
-          const std::vector<std::string> outputs = [&] {
-            const memory::WorkingFor shared(memory::kNobody);
-            const std::lock_guard pooling(mutex_);
-            return scan.pool().End(*turn, batch, Now());
-          }();
-          if (!outputs.empty()) batch.set_output(fragment.Merge(outputs));
-        }
+        RunTurn(*turn, fragment, std::move(earlier), batch);
       });
       // A stage would hold back the heavy stages of its own query.
       if (is_light && !scan.is_stage()) work.NoteLight(turn_width_);

@@ -16,6 +16,7 @@
 #include "worker/peer_reads.h"
 #include "worker/scan_threads.h"
 #include "worker/shuffle_service.h"
+#include "worker/turn_pool.h"
 
 namespace varve::worker {
 
@@ -51,6 +52,8 @@ class ScanService : schedule::ScanQueue::Effects {
   void KeepHeartbeat();
   void KeepWatch();
   void WakeThreads();
+  void RunTurn(schedule::ScanQueue::Turn& turn, exec::OpenFragment& fragment, TurnPool::Work work,
+               schedule::pb::FromWorker::Batch& batch);
   void Work(ScanThreads::Thread& thread, const std::stop_token& stop);
 
   net::EventLoop& loop_;

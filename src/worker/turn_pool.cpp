@@ -1,54 +1,56 @@
 #include "worker/turn_pool.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "schedule/thresholds.h"
 
 namespace varve::worker {
 namespace {
 
+using Hold = exec::Tally::Hold;
+
 // Together with the heir's own slice, it stays below the delay after which a coordinator asks another worker.
 constexpr Duration kOldestLeft = schedule::kLongestSlice / 2;
-// Larger outputs are better sent at once.
-constexpr size_t kMostBytesLeft = 2 << 20;
+// There is no other worker to ask then. It bounds the work that is lost with this one.
+constexpr Duration kOldestLeftForWholeScan = 1s;
 
 }  // namespace
 
-void TurnPool::Drop(const Turn& turn) {
-  std::erase_if(running_, [&](const Estate& estate) { return estate.turn == &turn; });
+TurnPool::Work TurnPool::Begin(Turn& turn) {
+  running_.push_back(&turn);
+  if (left_.empty()) return {.since = turn.began};
+  Estate estate = std::move(left_.front());
+  left_.pop_front();
+  turn.units = std::move(estate.units);
+  turn.group = estate.group;
+  return std::move(estate.work);
 }
 
-std::vector<std::string> TurnPool::End(Turn& turn, schedule::pb::FromWorker::Batch& batch, Instant now) {
-  Estate own = std::move(*std::ranges::find(running_, &turn, &Estate::turn));
-  Drop(turn);
-  if (turn.units.empty()) return {};
-  own.bytes += batch.output().size();
-  own.cpu += Duration(batch.cpu_us());
-  turn.units.append_range(own.units);
+void TurnPool::Drop(const Turn& turn) { std::erase(running_, &turn); }
 
-  const auto heir = std::ranges::find_if(running_, [&](const Estate& other) {
-    return !other.turn->units.empty() && other.turn->group == turn.group && other.bytes + own.bytes <= kMostBytesLeft &&
-           now - std::min(own.since, other.since) < kOldestLeft;
-  });
-  if (heir == running_.end()) {
-    if (own.outputs.empty()) return {};
-    batch.set_cpu_us(own.cpu.count());
-    batch.set_elapsed_us(own.elapsed.count());
-    own.outputs.push_back(std::move(*batch.mutable_output()));
-    return std::move(own.outputs);
+std::unique_ptr<exec::Tally> TurnPool::End(Turn& turn, Work& work, bool goes_on, Instant now) {
+  const Hold hold = turn.units.empty() ? Hold::kNever : work.tally->hold();
+  const bool may_leave =
+      hold != Hold::kNever && now - work.since < (hold == Hold::kBriefly ? kOldestLeft : kOldestLeftForWholeScan);
+  // Uniting is put off while there are units to add, since the next turns would only start afresh.
+  const auto estate = std::ranges::find(left_, turn.group, &Estate::group);
+  if (hold != Hold::kNever && estate != left_.end() && !(may_leave && goes_on)) {
+    turn.units.append_range(estate->units);
+    work.since = std::min(work.since, estate->work.since);
+    work.cpu += estate->work.cpu;
+    work.earlier_time += estate->work.earlier_time;
+    std::unique_ptr<exec::Tally> tally = std::move(estate->work.tally);
+    left_.erase(estate);
+    return tally;
   }
-  // The heir must get both the units and the outputs, or neither.
-  heir->units.reserve(heir->units.size() + turn.units.size());
-  heir->outputs.reserve(heir->outputs.size() + own.outputs.size() + 1);
-  own.outputs.push_back(std::move(*batch.mutable_output()));
-  heir->since = std::min(heir->since, own.since);
-  heir->units.append_range(std::exchange(turn.units, {}));
-  heir->outputs.append_range(own.outputs | std::views::as_rvalue);
-  heir->bytes += own.bytes;
-  heir->cpu += own.cpu;
-  heir->elapsed += own.elapsed + (now - turn.began);
-  return {};
+  Drop(turn);
+  const auto is_heir = [&](const Turn* other) { return !other->units.empty() && other->group == turn.group; };
+  if (may_leave && (goes_on || std::ranges::any_of(running_, is_heir))) {
+    Estate& left = left_.emplace_back();
+    work.earlier_time += now - turn.began;
+    left = {std::move(work), std::exchange(turn.units, {}), turn.group};
+  }
+  return nullptr;
 }
 
 }  // namespace varve::worker

@@ -1,38 +1,46 @@
 #pragma once
 
 #include <list>
-#include <string>
+#include <memory>
 #include <vector>
 
+#include "exec/executor.h"
 #include "schedule/scan_queue.h"
 
 namespace varve::worker {
 
-// Lets the turns of one scan that overlap in time send one batch between them: a turn that ends leaves its units and
-// its output to one that still runs. Each unit stays in exactly one turn, so the coordinator's ledger sees nothing new.
-// No I/O and no lock.
+// Lets the turns of one scan send one batch between them: a turn that ends may leave its units and its tally to one
+// that still runs, or comes later. Each unit is in exactly one turn or estate, so the coordinator's ledger sees nothing
+// new. No I/O and no lock.
 class TurnPool {
  public:
   using Turn = schedule::ScanQueue::Turn;
 
-  // `turn` must stay where it is until it has ended or been dropped.
-  void Begin(const Turn& turn) { running_.push_back({.turn = &turn, .since = turn.began}); }
+  // What a turn has to show for its units.
+  struct Work {
+    std::unique_ptr<exec::Tally> tally;
+    Instant since;
+    Duration cpu{};
+    Duration earlier_time{};  // Of the turns that it comes from.
+  };
+
+  // Gives what an earlier turn has left, whose units become this one's, or else work without a tally. `turn` must stay
+  // where it is until it has ended or been dropped.
+  Work Begin(Turn& turn);
   void Drop(const Turn& turn);
-  // Afterwards `turn` and `batch` cover nothing, or else all that was left to them. It gives the outputs to be merged
-  // into that of `batch`, and none if that is right as it is.
-  std::vector<std::string> End(Turn& turn, schedule::pb::FromWorker::Batch& batch, Instant now);
+  // Call it until it gives null, and absorb each tally that it gives into that of `work`. If `work` then has none, it
+  // was left to another turn, and so were the units. `goes_on` says whether a later turn could add to it.
+  std::unique_ptr<exec::Tally> End(Turn& turn, Work& work, bool goes_on, Instant now);
 
  private:
   struct Estate {
-    const Turn* turn = nullptr;
-    Instant since;
+    Work work;
     std::vector<uint32_t> units;
-    std::vector<std::string> outputs;
-    size_t bytes = 0;
-    Duration cpu{}, elapsed{};
+    uint32_t group = 0;
   };
 
-  std::list<Estate> running_;
+  std::vector<const Turn*> running_;
+  std::list<Estate> left_;
 };
 
 }  // namespace varve::worker

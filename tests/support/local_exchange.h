@@ -99,7 +99,7 @@ class LocalExchange : public sql::Exchange {
       }
       std::mt19937_64 random(schedule_.seed);
       std::ranges::shuffle(units, random);
-      unaccepted_ = units.size();
+      all_units_ = unaccepted_ = units.size();
       counters_.files_counted = fragment.files.size();
       queues_.resize(std::min(schedule_.workers, units.size()));
       for (size_t i = 0; i < units.size(); ++i) queues_[i % queues_.size()].push_back(units[i]);
@@ -145,6 +145,24 @@ class LocalExchange : public sql::Exchange {
       std::vector<columns::Unit> taken;
     };
 
+    // If it can, it shares the units out among a few tallies, and unites those.
+    std::string Run(exec::OpenFragment& fragment, Source& source, std::mt19937_64& random) const {
+      const std::unique_ptr<exec::Tally> tally = fragment.NewTally();
+      if (!tally) return fragment.Run(source);
+      const size_t limit = source.limit;
+      for (size_t others = random() % 4; others > 0 && source.taken.size() + 1 < limit; --others) {
+        source.limit = std::min(limit - 1, source.taken.size() + 1 + random() % 4);
+        std::unique_ptr<exec::Tally> other = fragment.NewTally();
+        (random() % 4 == 0 ? tally : other)->Add(source);
+        tally->Absorb(std::move(other));
+      }
+      source.limit = limit;
+      std::unique_ptr<exec::Tally> last = fragment.NewTally();
+      last->Add(source);
+      tally->Absorb(std::move(last));
+      return tally->Finish(source.taken.size() == all_units_);
+    }
+
     void Work(exec::OpenFragment& fragment, std::deque<columns::Unit>& queue, uint64_t seed) {
       std::mt19937_64 random(seed);
       std::unique_lock lock(mutex_);
@@ -152,7 +170,7 @@ class LocalExchange : public sql::Exchange {
         Source source(mutex_, queue, 1 + random() % schedule_.max_units_per_run);
         lock.unlock();
         try {
-          std::string batch = fragment.Run(source);
+          std::string batch = Run(fragment, source, random);
           lock.lock();
           if (std::bernoulli_distribution(schedule_.lost_runs)(random)) {
             queue.append_range(source.taken);
@@ -179,6 +197,7 @@ class LocalExchange : public sql::Exchange {
     std::condition_variable changed_;
     std::vector<std::deque<columns::Unit>> queues_;
     std::multimap<uint32_t, std::string> batches_;
+    size_t all_units_ = 0;
     size_t unaccepted_ = 0;
     std::optional<Error> error_;
     std::vector<std::jthread> threads_;

@@ -11,6 +11,7 @@
 #include "embedded/instance.h"
 #include "exec/flat/operators.h"
 #include "sql/split/fragment_plan.h"
+#include "sql/split/set_cutter.h"
 
 namespace varve::exec {
 namespace {
@@ -113,6 +114,7 @@ Runner::Runner(bool may_hold_partitions, const RunnerSetup& setup)
       sql::DecodePlan(context, setup.plan, std::bind_front(MakeShuffleLeaf, std::cref(shuffle_reading_)));
   if (setup.shuffles) EstimateWindowsByPartition(*plan, setup.shuffles->task().partitions_size());
   if (setup.rewrite) setup.rewrite(plan);
+  sql::CutSets(setup.plan, *plan);
   holds_partitions_ =
       may_hold_partitions && setup.plan.fused() && setup.plan.driven_by_partitions() && flat::UseOperators(plan);
   statement_->physical_plan = duckdb::PhysicalPlanGenerator(context).Plan(std::move(plan));

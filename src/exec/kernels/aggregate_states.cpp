@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "sql/split/aggregate_export.h"
 
 namespace varve::exec::kernels {
 namespace {
@@ -67,7 +68,7 @@ void AddToAverages(const data_ptr_t* states, const int64_t* counts, const int64_
 
 // Other types cost too little to hash or compare.
 bool IgnoresRepeatedText(const BoundAggregateExpression& call) {
-  constexpr std::array<std::string_view, 4> kNames = {"value_set", "approx_count_distinct", "min", "max"};
+  constexpr std::array<std::string_view, 3> kNames = {"approx_count_distinct", "min", "max"};
   return !call.filter && !call.IsDistinct() && call.children.size() == 1 &&
          std::ranges::contains(kNames, call.function.name) &&
          call.children[0]->return_type.InternalType() == duckdb::PhysicalType::VARCHAR;
@@ -127,8 +128,11 @@ std::optional<AggregateStates::Kernel> AggregateStates::KernelOf(const BoundAggr
   if (name == "count" || name == "count_star") return Kernel{AddToCounts};
   if (call.children.size() != 1) return std::nullopt;
   const duckdb::LogicalType& type = call.children[0]->return_type;
-  if ((name == "min" || name == "max") && FitsIntegers(type) && (ComparesAsInteger(type) || IsReal(type))) {
+  if ((name == "min" || name == "max") && FitsIntegers(type) && (ComparesAsInteger(type) || type.IsFloating())) {
     return Kernel{.reduction = name == "min" ? Reduction::kMin : Reduction::kMax};
+  }
+  if (name == "bool_and" || name == "bool_or") {
+    return Kernel{.reduction = name == "bool_and" ? Reduction::kMin : Reduction::kMax};
   }
   const bool sums = name == "sum" || name == "sum_no_overflow" || name == "count_if" || name == "countif";
   if (!sums && name != "avg" && name != "mean") return std::nullopt;
@@ -159,6 +163,7 @@ AggregateStates::AggregateStates(Terms& terms, const BoundAggregateExpression& c
     for (const sql::ExpressionPtr& argument : call.children) arguments_.push_back(&terms.Get(*argument));
   }
   if (IgnoresRepeatedText(call)) first_rows_.emplace(terms, *call.children[0]);
+  if (BestRows::Suits(call)) best_rows_.emplace(terms, call);
   if (!kernel_) return;
   const bool needs_sum = kernel_->add_totals != AddToCounts && !kernel_->reduction;
   total_ = sums.Declare(arguments_.empty() ? nullptr : arguments_[0], filter_, needs_sum);
@@ -189,11 +194,36 @@ void AggregateStates::Add(const Batch& batch, const simd::Groups& groups) {
     simd::Choose(skipped, room_.nulls.Fill(IdentityOf(reduction), batch.size), values, batch.size, room_.values.get());
     values = room_.values.get();
   }
-  reduced_.resize(std::max<size_t>(reduced_.size(), groups.bounds.max + 1), IdentityOf(reduction));
-  simd::ReduceToGroups(reduction, groups, values, batch.size, reduced_.data());
+  Reduce(groups, values, batch.size);
 }
 
-void AggregateStates::Close(size_t groups) {
+void AggregateStates::Reduce(const simd::Groups& groups, const int64_t* values, size_t count) {
+  const Reduction reduction = *kernel_->reduction;
+  reduced_.resize(std::max<size_t>(reduced_.size(), groups.bounds.max + 1), IdentityOf(reduction));
+  simd::ReduceToGroups(reduction, groups, values, count, reduced_.data());
+}
+
+void AggregateStates::Absorb(Accumulator& other, std::span<const int64_t> groups) {
+  auto& absorbed = static_cast<AggregateStates&>(other);
+  for (size_t first = 0; first < absorbed.reduced_.size(); first += kBatchRows) {
+    const size_t count = std::min(kBatchRows, absorbed.reduced_.size() - first);
+    std::copy_n(&absorbed.reduced_[first], count, room_.values.get());
+    Reduce({&groups[first], simd::FindBounds(&groups[first], count)}, room_.values.get(), count);
+  }
+  duckdb::AggregateInputData input(call_.bind_info.get(), input_.allocator,
+                                   duckdb::AggregateCombineType::ALLOW_DESTRUCTIVE);
+  for (size_t first = 0; first < absorbed.size_; first += kBatchRows) {
+    const size_t count = std::min(kBatchRows, absorbed.size_ - first);
+    Grow(simd::FindBounds(&groups[first], count).max + 1);
+    simd::Scale(Counting(), 1, static_cast<int64_t>(first), count, positions_.get());
+    call_.function.combine(absorbed.StatesOf(positions_.get(), count), StatesOf(&groups[first], count), input, count);
+  }
+}
+
+void AggregateStates::Close(size_t groups, bool is_whole) {
+  if (const sql::Exported* exported = sql::Exported::Of(call_); exported != nullptr && is_whole) {
+    finalize_ = exported->export_whole;
+  }
   if (kernel_ && kernel_->reduction) reduced_.resize(groups);
   if (kernel_ && size_ == 0) return;
   Grow(groups);
@@ -206,17 +236,27 @@ void AggregateStates::Close(size_t groups) {
 }
 
 void AggregateStates::Finalize(const int64_t* groups, size_t count, Vector& out) {
-  if (size_ != 0) return call_.function.finalize(StatesOf(groups, count), input_, out, count, 0);
-  // The states of all that have a kernel start as zeros, and so does their padding, which is sent too.
+  Give(finalize_, groups, count, out);
+}
+
+void AggregateStates::GiveResults(const int64_t* groups, size_t count, Vector& out) {
+  Give(sql::ResultFinalizerOf(call_), groups, count, out);
+}
+
+void AggregateStates::Give(duckdb::aggregate_finalize_t finalize, const int64_t* groups, size_t count, Vector& out) {
+  if (size_ != 0) return finalize(StatesOf(groups, count), input_, out, count, 0);
+  // A state's padding is sent too. Those of sums and counts start as zeros.
   passing_states_.assign(count * state_bytes_ / sizeof(hugeint_t) + 1, hugeint_t(0, 0));
   auto* pointers = duckdb::FlatVector::GetData<data_ptr_t>(pointers_);
   for (size_t i = 0; i < count; ++i) pointers[i] = duckdb::data_ptr_cast(passing_states_.data()) + i * state_bytes_;
+  for (size_t i = 0; kernel_->add_totals == nullptr && i < count; ++i)
+    call_.function.initialize(call_.function, pointers[i]);
   AddReduced(groups, count);
-  call_.function.finalize(pointers_, input_, out, count, 0);
+  finalize(pointers_, input_, out, count, 0);
 }
 
 std::optional<Integers> AggregateStates::Totals(const int64_t* groups, size_t count) {
-  if (!kernel_ || size_ != 0 || call_.return_type.IsNested()) return std::nullopt;
+  if (!kernel_ || size_ != 0) return std::nullopt;
   const bool counts = kernel_->add_totals == AddToCounts;
   if (!counts && kernel_->add_totals != AddToSums<hugeint_t> && kernel_->add_totals != AddToSums<int64_t>) {
     return std::nullopt;
@@ -233,7 +273,7 @@ size_t AggregateStates::bytes() const {
 }
 
 bool AggregateStates::OrdersReals() const {
-  return kernel_->add_totals == nullptr && IsReal(call_.children[0]->return_type);
+  return kernel_->add_totals == nullptr && call_.children[0]->return_type.IsFloating();
 }
 
 void AggregateStates::AddReduced(const int64_t* groups, size_t count) {
@@ -273,6 +313,13 @@ void AggregateStates::Update(const Batch& batch, const simd::Groups& of_rows) {
     call_.function.update(&shown, input_, 1, StatesOf(ids, count), count);
   };
   if (first_rows_ && first_rows_->Filter(batch, of_rows, update_first)) return;
+  if (best_rows_) {
+    vectors_.clear();
+    const std::span<const int64_t> best = best_rows_->Filter(batch, of_rows, vectors_);
+    if (!best.empty())
+      call_.function.update(vectors_.data(), input_, 2, StatesOf(best.data(), best.size()), best.size());
+    return;
+  }
   ShowArguments(batch);
   size_t count = batch.size;
   if (filter_ != nullptr) {

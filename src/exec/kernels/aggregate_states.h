@@ -5,34 +5,31 @@
 #include <optional>
 #include <vector>
 
+#include "exec/kernels/best_rows.h"
 #include "exec/kernels/first_rows.h"
 #include "exec/kernels/group_key.h"
 #include "exec/kernels/sums.h"
 
 namespace varve::exec::kernels {
 
-// One aggregate, by group. Sums, counts, averages and extremes have kernels. Any other aggregate updates DuckDB's own
+// Sums, counts, averages and extremes have kernels here. Any other aggregate updates DuckDB's own
 // states, which are also what all of them are finalised from.
-class AggregateStates {
+class AggregateStates : public Accumulator {
  public:
   // `input` shows the current unit, if that is rows from DuckDB. It supplies a nested argument.
   AggregateStates(Terms& terms, const duckdb::BoundAggregateExpression& call, Sums& sums, duckdb::ArenaAllocator& arena,
                   const duckdb::DataChunk* input);
-  ~AggregateStates();
+  ~AggregateStates() override;
 
-  // Before and after the sums have seen the batch.
-  void Prepare(const Batch& batch, const Integers& groups);
-  void Add(const Batch& batch, const simd::Groups& groups);
-  // Once, after the last batch.
-  void Close(size_t groups);
-
-  // `out` is fresh.
-  void Finalize(const int64_t* groups, size_t count, duckdb::Vector& out);
-  // The same, if the results are plain counts or exact sums. They have no bounds.
-  std::optional<Integers> Totals(const int64_t* groups, size_t count);
-
-  // Apart from the arena's.
-  size_t bytes() const;
+  void Prepare(const Batch& batch, const Integers& groups) override;
+  void Add(const Batch& batch, const simd::Groups& groups) override;
+  bool CanAbsorb(const Accumulator&) const override { return !distinct_; }
+  void Absorb(Accumulator& other, std::span<const int64_t> groups) override;
+  void Close(size_t groups, bool is_whole) override;
+  void Finalize(const int64_t* groups, size_t count, duckdb::Vector& out) override;
+  void GiveResults(const int64_t* groups, size_t count, duckdb::Vector& out) override;
+  std::optional<Integers> Totals(const int64_t* groups, size_t count) override;
+  size_t bytes() const override;
 
  private:
   class Distinct;
@@ -45,6 +42,8 @@ class AggregateStates {
 
   static std::optional<Kernel> KernelOf(const duckdb::BoundAggregateExpression& call);
   bool OrdersReals() const;
+  void Reduce(const simd::Groups& groups, const int64_t* values, size_t count);
+  void Give(duckdb::aggregate_finalize_t finalize, const int64_t* groups, size_t count, duckdb::Vector& out);
   void Update(const Batch& batch, const simd::Groups& of_rows);
   void ShowArguments(const Batch& batch);
   // Adds what the kernel has for `groups` to the states that `pointers_` shows.
@@ -64,6 +63,8 @@ class AggregateStates {
   std::unique_ptr<Distinct> distinct_;
   Term* filter_ = nullptr;
   std::optional<FirstRows> first_rows_;
+  std::optional<BestRows> best_rows_;
+  duckdb::aggregate_finalize_t finalize_ = call_.function.finalize;
   size_t total_ = 0;
   std::vector<int64_t> reduced_;  // By group.
   IntegerRoom room_;

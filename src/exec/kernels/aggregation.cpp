@@ -4,26 +4,30 @@
 
 #include <bit>
 #include <numeric>
+#include <ranges>
 
+#include "exec/kernels/aggregate_states.h"
+#include "exec/kernels/distinct_sets.h"
+#include "exec/kernels/moments.h"
 #include "exec/kernels/shortlist.h"
+#include "sql/split/aggregate_export.h"
 
 namespace varve::exec::kernels {
-namespace {
 
-constexpr size_t kFullBytes = 64 << 20;
-// Of a small worker's memory. Growing arrays take more than is counted, and other threads do the same.
-constexpr size_t kFullShare = 16;
-
-}  // namespace
-
-Aggregation::Aggregation(Terms& terms, const duckdb::DataChunk* input)
-    : scan_(terms.scan()),
-      full_bytes_(
-          std::min(kFullBytes, duckdb::BufferManager::GetBufferManager(scan_.context).GetMaxMemory() / kFullShare)),
-      arena_(duckdb::BufferAllocator::Get(scan_.context)),
-      grouping_(terms, scan_.pipeline.outputs) {
-  for (const sql::ExpressionPtr& call : scan_.pipeline.aggregates) {
-    states_.emplace_back(terms, call->Cast<duckdb::BoundAggregateExpression>(), sums_, arena_, input);
+Aggregation::Aggregation(Terms& terms, const Numberings* numberings, const duckdb::DataChunk* input)
+    : scan_(terms.scan()), grouping_(terms, scan_.pipeline.outputs, numberings) {
+  auto& arena =
+      *arenas_.emplace_back(std::make_unique<duckdb::ArenaAllocator>(duckdb::BufferAllocator::Get(scan_.context)));
+  for (const sql::ExpressionPtr& expression : scan_.pipeline.aggregates) {
+    const auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
+    const sql::Exported* exported = sql::Exported::Of(call);
+    if (exported != nullptr && exported->how.has_distinct_values()) {
+      accumulators_.push_back(std::make_unique<DistinctSets>(terms, call, exported->how.distinct_values(), numberings));
+    } else if (std::unique_ptr<Accumulator> moments = NewMoments(terms, call, arena)) {
+      accumulators_.push_back(std::move(moments));
+    } else {
+      accumulators_.push_back(std::make_unique<AggregateStates>(terms, call, sums_, arena, input));
+    }
   }
 }
 
@@ -31,19 +35,33 @@ void Aggregation::Add(const Batch& batch) {
   const int64_t* ids = grouping_.Assign(batch);
   const simd::Groups groups{ids, grouping_.size() == 1 ? simd::Bounds() : simd::FindBounds(ids, batch.size)};
   const Integers numbers{ids, nullptr, 0, static_cast<int64_t>(std::bit_ceil(grouping_.size()) - 1)};
-  for (AggregateStates& states : states_) states.Prepare(batch, numbers);
+  for (const auto& accumulator : accumulators_) accumulator->Prepare(batch, numbers);
   sums_.Add(batch, groups);
-  for (AggregateStates& states : states_) states.Add(batch, groups);
+  for (const auto& accumulator : accumulators_) accumulator->Add(batch, groups);
 }
 
-void Aggregation::Close() {
+bool Aggregation::Absorb(Aggregation& other) {
+  const auto pairs = std::views::zip(accumulators_, other.accumulators_);
+  if (!grouping_.CanAbsorb(other.grouping_) || !sums_.CanAbsorb(other.sums_) ||
+      !std::ranges::all_of(pairs, [](const auto& pair) { return std::get<0>(pair)->CanAbsorb(*std::get<1>(pair)); })) {
+    return false;
+  }
+  arenas_.append_range(other.arenas_ | std::views::as_rvalue);
+  const std::vector<int64_t> padded = grouping_.Absorb(other.grouping_);
+  const std::span<const int64_t> groups = std::span(padded).first(other.grouping_.size());
   sums_.Grow(grouping_.size());
-  for (AggregateStates& states : states_) states.Close(grouping_.size());
-  chosen_ = MakeShortlist(scan_.context, scan_.pipeline, states_, grouping_.size());
+  sums_.Absorb(other.sums_, groups);
+  for (const auto [own, absorbed] : pairs) own->Absorb(*absorbed, groups);
+  return true;
+}
+
+void Aggregation::Close(bool is_whole) {
+  sums_.Grow(grouping_.size());
+  for (const auto& accumulator : accumulators_) accumulator->Close(grouping_.size(), is_whole);
+  if (is_whole) chosen_ = MakeShortlist(scan_.context, scan_.pipeline, accumulators_, grouping_.size());
 }
 
 bool Aggregation::Next(duckdb::DataChunk& out) {
-  if (!std::exchange(closed_, true)) Close();
   const size_t count = std::min(kBatchRows, (chosen_ ? chosen_->size() : grouping_.size()) - given_);
   if (count == 0) return false;
   int64_t* groups = groups_.get();
@@ -55,17 +73,21 @@ bool Aggregation::Next(duckdb::DataChunk& out) {
   given_ += count;
   grouping_.Decode(groups, count, out);
   const size_t keys = scan_.pipeline.outputs.size();
-  for (size_t i = 0; i < states_.size(); ++i) states_[i].Finalize(groups, count, out.data[keys + i]);
+  for (size_t i = 0; i < accumulators_.size(); ++i) accumulators_[i]->Finalize(groups, count, out.data[keys + i]);
   out.SetCardinality(count);
   return true;
 }
 
 size_t Aggregation::bytes() const {
   size_t total = grouping_.bytes() + sums_.bytes();
-  for (const AggregateStates& states : states_) total += states.bytes();
+  for (const auto& accumulator : accumulators_) total += accumulator->bytes();
   return total;
 }
 
-bool Aggregation::is_full() const { return bytes() + arena_.SizeInBytes() > full_bytes_ || sums_.is_nearly_full(); }
+size_t Aggregation::all_bytes() const {
+  size_t total = bytes();
+  for (const auto& arena : arenas_) total += arena->AllocationSize();
+  return total;
+}
 
 }  // namespace varve::exec::kernels

@@ -1,41 +1,46 @@
 #pragma once
 
-#include <deque>
+#include <memory>
 #include <optional>
 #include <vector>
 
-#include "exec/kernels/aggregate_states.h"
+#include "exec/kernels/accumulator.h"
 #include "exec/kernels/grouping.h"
+#include "exec/kernels/sums.h"
 
 namespace varve::exec::kernels {
 
-// A pipeline's aggregate over the rows of one run. Each group comes out once, if its keys are equal by their bytes.
+// A pipeline's aggregate over some rows. Each group comes out once, if its keys are equal by their bytes.
 class Aggregation {
  public:
-  // `input` as for AggregateStates.
-  explicit Aggregation(Terms& terms, const duckdb::DataChunk* input = nullptr);
+  // `input` as for AggregateStates. Either may be null.
+  Aggregation(Terms& terms, const Numberings* numberings, const duckdb::DataChunk* input);
 
   void Add(const Batch& batch);
-  // After the last batch: fills `out`, which is fresh, with the next groups. False if there are none. It leaves out
-  // most of those that the pipeline's shortlist rules out.
+  // Takes over the rows of another of the same pipeline and sides, which is of no use afterwards. If it cannot, it
+  // gives false and changes neither.
+  bool Absorb(Aggregation& other);
+
+  // After the last batch. With `is_whole`, its groups have no other rows, so it leaves out most of those that the
+  // pipeline's shortlist rules out.
+  void Close(bool is_whole);
+  // Fills `out`, which is fresh, with the next groups. False if there are none.
   bool Next(duckdb::DataChunk& out);
 
-  // Apart from what DuckDB has counted.
+  size_t groups() const { return grouping_.size(); }
+  // Apart from what DuckDB has counted, and with that.
   size_t bytes() const;
-  // Whether a partial run should end, to keep its output small or its sums narrow.
-  bool is_full() const;
+  size_t all_bytes() const;
+  // A fresh one would be faster than going on.
+  bool is_nearly_full() const { return sums_.is_nearly_full(); }
 
  private:
-  void Close();
-
   const Scan& scan_;
-  const size_t full_bytes_;
-  duckdb::ArenaAllocator arena_;
+  std::vector<std::unique_ptr<duckdb::ArenaAllocator>> arenas_;  // Its own, and those that it has absorbed.
   Grouping grouping_;
   Sums sums_;
-  std::deque<AggregateStates> states_;
+  std::vector<std::unique_ptr<Accumulator>> accumulators_;
 
-  bool closed_ = false;
   std::optional<std::vector<int64_t>> chosen_;  // Otherwise all.
   size_t given_ = 0;
   Buffer groups_;

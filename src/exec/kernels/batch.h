@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <memory>
+#include <numeric>
 #include <vector>
 
 #include "exec/kernels/simd.h"
@@ -42,6 +44,16 @@ const int64_t* Repeated() {
   alignas(64) static constexpr auto kItems = [] {
     std::array<int64_t, kBatchRows + simd::kPadding> items{};
     items.fill(kValue);
+    return items;
+  }();
+  return kItems.data();
+}
+
+// 0, 1, 2 and so on.
+inline const int64_t* Counting() {
+  alignas(64) static constexpr auto kItems = [] {
+    std::array<int64_t, kBatchRows + simd::kPadding> items{};
+    std::iota(items.begin(), items.end(), 0);
     return items;
   }();
   return kItems.data();
@@ -96,7 +108,9 @@ class Batch {
     Changed(count);
   }
   void Changed(size_t count) {
-    thread_local uint64_t last_stamp = 0;
+    // A run may go on in another thread, so no two have the same stamps.
+    static std::atomic<uint64_t> threads = 0;
+    thread_local uint64_t last_stamp = ++threads << 40;
     size = count;
     stamp = ++last_stamp;
   }

@@ -4,36 +4,61 @@
 
 #include "exec/kernels/column_memo.h"
 #include "exec/kernels/key_table.h"
-#include "exec/kernels/value_ids.h"
+#include "exec/kernels/vocabulary.h"
 
 namespace varve::exec::kernels {
 
 // Stands one integer for each value of an expression, the same for a whole run: the value itself, its code in a joined
-// table, or else a number that it gets when it first comes. Values are equal if their bytes are.
+// table, its number in a vocabulary, or else a number that it gets when it first comes. Values are equal if their
+// bytes are.
 class GroupKey {
  public:
-  GroupKey(Terms& terms, const duckdb::Expression& expression);
+  enum class Wanted : uint8_t {
+    kCheapest,
+    kValues,        // Of a narrow integer, unless it has a vocabulary.
+    kSmallNumbers,  // From 0 up.
+  };
+
+  GroupKey(Terms& terms, const duckdb::Expression& expression, const Numberings* numberings = nullptr,
+           Wanted wanted = Wanted::kCheapest);
 
   Integers Get(const Batch& batch);
   // `out` is fresh. Strings point into this object or a joined table.
   void Decode(const Integers& keys, size_t count, duckdb::Vector& out);
 
+  // `other` is for the same expression in another run. If it has its own numbers, this gives each one's number here.
+  bool CanAbsorb(const GroupKey& other) const { return vocabulary_ == other.vocabulary_; }
+  std::vector<int64_t> Absorb(GroupKey& other);
+
+  bool is_value() const { return dictionary_ == nullptr && !vocabulary_ && !by_column_; }
   // Whether the integers count up from 0 as values come, and are never NULL.
   bool is_numbered() const { return by_column_.has_value(); }
   size_t numbers() const { return integers_.size() + texts_.size(); }
-  size_t bytes() const { return integers_.bytes() + texts_.bytes(); }
+  // Then these are their bounds.
+  Integers Numbers(const int64_t* items) const;
+  // Unless NULLs are flagged, or there was none.
+  std::optional<int64_t> number_of_null() const { return number_of_null_; }
+  size_t bytes() const;
 
  private:
   void Number(const Keys& keys, size_t count, int64_t* out);
+  void LookUpInVocabulary(const Batch& batch, int64_t* out);
 
   Terms& terms_;
   const duckdb::Expression& expression_;
   Term& term_;
   const columns::Column* dictionary_ = nullptr;
+
+  std::shared_ptr<Vocabulary> vocabulary_;
+  std::shared_ptr<const ColumnNumbers> column_numbers_;
+  uint64_t unit_ = 0;  // That those are of.
+
   std::optional<ColumnMemo> by_column_;
   KeyTable integers_{1};
   ValueIds texts_;
+  std::optional<int64_t> number_of_null_;
   IntegerRoom room_;
+  Buffer found_;
 };
 
 }  // namespace varve::exec::kernels

@@ -6,6 +6,7 @@
 #include "embedded/instance.h"
 #include "exec/kernels/aggregation.h"
 #include "exec/kernels/selector.h"
+#include "sql/split/aggregate_export.h"
 #include "sql/split/operators.h"
 
 namespace varve::exec::kernels {
@@ -75,6 +76,11 @@ class PlainColumn {
   std::vector<uint64_t> validity_;
 };
 
+// Then other partitions have rows of its groups.
+bool IsExported(const sql::ExpressionPtr& call) {
+  return sql::Exported::Of(call->Cast<duckdb::BoundAggregateExpression>()) != nullptr;
+}
+
 struct Setup {
   const sql::kernels::Pipeline& pipeline;
   const JoinSides& sides;
@@ -108,7 +114,11 @@ class Groups {
     });
   }
 
-  bool Next(DataChunk& out) { return aggregation_.Next(out); }
+  bool Next(DataChunk& out) {
+    if (!std::exchange(is_closed_, true))
+      aggregation_.Close(std::ranges::none_of(scan_.pipeline.aggregates, IsExported));
+    return aggregation_.Next(out);
+  }
 
  private:
   duckdb::BufferManager& memory_;
@@ -118,7 +128,8 @@ class Groups {
   Scan scan_;
   Terms terms_{scan_};
   Selector selector_;
-  Aggregation aggregation_{terms_, &input_};
+  Aggregation aggregation_{terms_, nullptr, &input_};
+  bool is_closed_ = false;
 };
 
 struct GroupsState : duckdb::GlobalSinkState {

@@ -8,13 +8,13 @@ namespace varve::exec::kernels {
 
 using sql::kernels::Slot;
 
-Grouping::Grouping(Terms& terms, const std::vector<sql::ExpressionPtr>& keys)
+Grouping::Grouping(Terms& terms, const std::vector<sql::ExpressionPtr>& keys, const Numberings* numberings)
     : expressions_(keys), late_terms_(terms.scan(), false), rooms_(std::max<size_t>(keys.size(), 1)) {
   FindDependentKeys();
   for (size_t position = 0; position < keys.size(); ++position) {
     if (std::ranges::contains(dependent_, position)) continue;
     positions_.push_back(position);
-    keys_.emplace_back(terms, *keys[position]);
+    keys_.emplace_back(terms, *keys[position], numberings);
   }
   integers_.resize(keys_.size());
   if (keys_.size() > 1 || (keys_.size() == 1 && !keys_[0].is_numbered())) table_.emplace(keys_.size());
@@ -57,7 +57,10 @@ void Grouping::FindDependentKeys() {
   }
   for (size_t position = 0; position < expressions_.size(); ++position) {
     const auto needs_it = [&](const LookUp& look_up) { return std::ranges::contains(look_up.keys, position); };
-    if (is_known(expressions_[position]) && std::ranges::none_of(look_ups_, needs_it)) dependent_.push_back(position);
+    const bool is_constant =
+        position != 0 && expressions_[position]->GetExpressionClass() == duckdb::ExpressionClass::BOUND_CONSTANT;
+    if ((is_constant || is_known(expressions_[position])) && std::ranges::none_of(look_ups_, needs_it))
+      dependent_.push_back(position);
   }
 }
 
@@ -65,6 +68,30 @@ const int64_t* Grouping::Assign(const Batch& batch) {
   if (keys_.empty()) return Repeated<0>();
   for (size_t i = 0; i < keys_.size(); ++i) integers_[i] = keys_[i].Get(batch);
   return table_ ? table_->Assign(integers_, batch.size) : integers_[0].values;
+}
+
+bool Grouping::CanAbsorb(const Grouping& other) const {
+  return std::ranges::equal(keys_, other.keys_, &GroupKey::CanAbsorb);
+}
+
+std::vector<int64_t> Grouping::Absorb(Grouping& other) {
+  std::vector<std::vector<int64_t>> numbers;
+  for (const auto [own, absorbed] : std::views::zip(keys_, other.keys_)) numbers.push_back(own.Absorb(absorbed));
+  std::vector<int64_t> groups = !table_ && !keys_.empty() ? std::move(numbers[0]) : std::vector<int64_t>();
+  groups.resize(other.size() + simd::kPadding);
+  if (table_) table_->Expect(other.table_->rows_seen());
+  for (size_t first = 0; table_ && first < other.size(); first += kBatchRows) {
+    const size_t count = std::min(kBatchRows, other.size() - first);
+    simd::Scale(Counting(), 1, static_cast<int64_t>(first), count, scratch_.get());
+    for (size_t i = 0; i < keys_.size(); ++i) {
+      integers_[i] = other.table_->KeyOf(i, scratch_.get(), count, rooms_[i]);
+      if (!keys_[i].is_numbered()) continue;
+      for (int64_t& number : std::span(rooms_[i].values.get(), count)) number = numbers[i][number];
+      integers_[i] = keys_[i].Numbers(rooms_[i].values.get());
+    }
+    std::copy_n(table_->Assign(integers_, count), count, &groups[first]);
+  }
+  return groups;
 }
 
 void Grouping::Decode(const int64_t* groups, size_t count, duckdb::DataChunk& out) {

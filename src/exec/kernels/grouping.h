@@ -12,10 +12,13 @@ namespace varve::exec::kernels {
 // follows from the others, as a product's name does from its unique ID, is not even read until then.
 class Grouping {
  public:
-  Grouping(Terms& terms, const std::vector<sql::ExpressionPtr>& keys);
+  Grouping(Terms& terms, const std::vector<sql::ExpressionPtr>& keys, const Numberings* numberings);
 
   // Each row's group.
   const int64_t* Assign(const Batch& batch);
+  // Adds the groups of another run, and gives each one's number here, with padding.
+  bool CanAbsorb(const Grouping& other) const;
+  std::vector<int64_t> Absorb(Grouping& other);
   // Writes the keys of `groups` to the first columns of `out`, which are fresh. They are valid until the next call.
   void Decode(const int64_t* groups, size_t count, duckdb::DataChunk& out);
 

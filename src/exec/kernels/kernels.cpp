@@ -8,20 +8,24 @@
 
 #include "embedded/instance.h"
 #include "exec/fragment/table_reader.h"
-#include "exec/kernels/aggregation.h"
 #include "exec/kernels/group_operator.h"
+#include "exec/kernels/group_tally.h"
 #include "exec/kernels/key_filters.h"
 #include "exec/kernels/lower_part.h"
 #include "exec/kernels/output.h"
 #include "exec/kernels/sides.h"
 #include "sql/kernels/choice.h"
 #include "sql/split/fragment_plan.h"
+#include "sql/split/whole_scan.h"
 
 namespace varve::exec::kernels {
 namespace {
 
 using sql::kernels::Relation;
 using sql::kernels::Step;
+
+// Vocabularies and their numbers take at most this part of the memory for operators.
+constexpr size_t kVocabularyShare = 4;
 
 class OneUnit : public columns::UnitSource {
  public:
@@ -34,8 +38,13 @@ class OneUnit : public columns::UnitSource {
 
 class Fragment : public OpenFragment {
  public:
-  Fragment(const RunnerSetup& setup, Dimensions& dimensions, Kernels::OpenGeneral open_general)
-      : setup_(setup), dimensions_(dimensions), open_general_(std::move(open_general)), connection_(setup.database) {}
+  Fragment(const RunnerSetup& setup, Dimensions& dimensions, Vocabularies& vocabularies,
+           Kernels::OpenGeneral open_general)
+      : setup_(setup),
+        dimensions_(dimensions),
+        vocabularies_(vocabularies),
+        open_general_(std::move(open_general)),
+        connection_(setup.database) {}
 
   // False if it needs the general path.
   bool Prepare() {
@@ -51,6 +60,7 @@ class Fragment : public OpenFragment {
     pipeline_ = std::move(*choice.pipeline);
     depth_ = choice.depth;
     if (!reads_partitions()) SetRequest(ScanFilters());
+    if (encoded_.has_whole_scan()) pipeline_.shortlist = sql::ShortlistOf(context(), encoded_.whole_scan());
     for (const Relation& relation : pipeline_.relations | std::views::drop(1)) {
       if (relation.scan == nullptr || dimensions_.Prefetch(relation, setup_.reads)) joins_first_ = false;
     }
@@ -62,19 +72,12 @@ class Fragment : public OpenFragment {
       JoinOnce();
       if (reads_partitions()) return RunPartition(units.Next());
       if (general_) return general_->Run(units);
-      Output output(context(), pipeline_, setup_.plan.routed() ? setup_.shuffles.get() : nullptr);
-      const std::unique_ptr<Cursor> cursor = NewCursor();
-      if (pipeline_.aggregates_rows) {
-        Aggregation aggregation(cursor->terms());
-        while (cursor->Start(units.Next())) {
-          cursor->selector().Finish([&](const Batch& batch) { aggregation.Add(batch); });
-          if (aggregation.is_full()) break;
-        }
-        duckdb::DataChunk groups;
-        groups.Initialize(duckdb::Allocator::DefaultAllocator(), pipeline_.types(), kBatchRows);
-        for (; aggregation.Next(groups); groups.Reset()) output.Append(groups);
-        return output.Finish();
+      if (const std::unique_ptr<Tally> tally = NewTally()) {
+        tally->Add(units);
+        return tally->Finish(false);
       }
+      Output output(context(), pipeline_, setup_.plan, setup_.shuffles.get());
+      const std::unique_ptr<Cursor> cursor = NewCursor();
       duckdb::DataChunk chunk;
       chunk.InitializeEmpty(pipeline_.types());
       while (!output.IsFull() && cursor->Start(units.Next())) {
@@ -86,6 +89,15 @@ class Fragment : public OpenFragment {
       return output.Finish();
     });
   }
+
+  std::unique_ptr<Tally> NewTally() override {
+    return embedded::IntoDuckDb([&] {
+      JoinOnce();
+      return tallies_ ? NewGroupTally(*tallies_, NewCursor()) : nullptr;
+    });
+  }
+
+  Duration least_work_of_run() const override { return tallies_ ? WorkThatRepaysTally(*tallies_) : 0s; }
 
   void Prefetch(const columns::Unit& unit) override {
     embedded::IntoDuckDb([&] {
@@ -162,11 +174,20 @@ class Fragment : public OpenFragment {
         join_falls_back_ = true;
       } else if (depth_ != 0 || reads_partitions()) {
         general_ = OpenUpperPart();
+      } else if (pipeline_.aggregates_rows) {
+        PrepareTallies();
       }
     } catch (...) {
       join_error_ = embedded::CurrentDuckDbError();
       throw Error(*join_error_);
     }
+  }
+
+  void PrepareTallies() {
+    const duckdb::LogicalOperator& groups = sql::kernels::GroupsRows(*plan_) ? *plan_ : *plan_->children[0];
+    tallies_.emplace(context(), pipeline_, setup_.plan, setup_.shuffles.get(),
+                     vocabularies_.For(pipeline_, setup_.plan.repeating_columns(), sides_),
+                     groups.estimated_cardinality);
   }
 
   // False if the sides turn out to need the general path.
@@ -205,6 +226,7 @@ class Fragment : public OpenFragment {
 
   const RunnerSetup setup_;
   Dimensions& dimensions_;
+  Vocabularies& vocabularies_;
   const Kernels::OpenGeneral open_general_;
   const ShuffleReading shuffle_reading_{.session = setup_.shuffles, .cancel = &setup_.reads->cancel};
   duckdb::Connection connection_;
@@ -217,6 +239,7 @@ class Fragment : public OpenFragment {
   JoinSides sides_;
   std::optional<Error> join_error_;
   std::shared_ptr<OpenFragment> general_;  // Null if the kernels do everything.
+  std::optional<TallySetup> tallies_;      // If they do, and aggregate.
   bool join_falls_back_ = false;
   std::atomic<bool> matches_nothing_ = false;
   // The sides are in memory, so prefetching can wait to learn which rows they leave.
@@ -232,11 +255,12 @@ class Fragment : public OpenFragment {
 
 Kernels::Kernels(duckdb::DatabaseInstance& database, scan::FileScanner& scanner)
     : dimensions_(database, scanner,
-                  sql::kernels::RoomForLookUps(duckdb::BufferManager::GetBufferManager(database).GetMaxMemory())) {}
+                  sql::kernels::RoomForLookUps(duckdb::BufferManager::GetBufferManager(database).GetMaxMemory())),
+      vocabularies_(duckdb::BufferManager::GetBufferManager(database).GetMaxMemory() / kVocabularyShare) {}
 
 std::shared_ptr<OpenFragment> Kernels::Open(RunnerSetup setup, const OpenGeneral& open_general) {
   if (setup.plan.fused() && (!setup.plan.driven_by_partitions() || setup.plan.groups_partitions())) {
-    auto fragment = std::make_shared<Fragment>(setup, dimensions_, open_general);
+    auto fragment = std::make_shared<Fragment>(setup, dimensions_, vocabularies_, open_general);
     if (fragment->Prepare()) return fragment;
   }
   return open_general(std::move(setup));

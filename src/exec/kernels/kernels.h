@@ -6,6 +6,7 @@
 #include "exec/executor.h"
 #include "exec/fragment/runner.h"
 #include "exec/kernels/dimensions.h"
+#include "exec/kernels/vocabulary.h"
 
 namespace varve::exec::kernels {
 
@@ -21,6 +22,7 @@ class Kernels {
 
  private:
   Dimensions dimensions_;
+  Vocabularies vocabularies_;
 };
 
 }  // namespace varve::exec::kernels

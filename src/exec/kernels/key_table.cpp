@@ -14,7 +14,8 @@ using columns::Int128;
 constexpr uint64_t kAlwaysArrayWords = 1 << 18;
 // A larger one takes no more room than slots would, or else rows have come often enough to repay clearing it.
 constexpr uint64_t kArrayWordsPerTuple = 8;
-constexpr uint64_t kMaxSparseArrayWords = 1 << 22;
+constexpr uint64_t kArrayWordsPerRow = 16;
+constexpr uint64_t kMaxSparseArrayWords = 1 << 23;
 constexpr size_t kFirstSlots = 4 * kBatchRows;
 // Below this a table grows fourfold, which halves the moving.
 constexpr size_t kSmallSlots = 1 << 18;
@@ -38,6 +39,8 @@ bool KeyTable::Cover(std::span<const Integers> keys) {
   bool changed = is_first;
   for (auto [column, key] : std::views::zip(columns_, keys)) {
     if (is_first) std::tie(column.low, column.high) = std::pair(key.min, key.max);
+    column.seen = {is_first ? key.min : std::min(key.min, column.seen.min),
+                   is_first ? key.max : std::max(key.max, column.seen.max)};
     if (key.nulls != nullptr && !std::exchange(column.has_nulls, true)) {
       column.nulls.resize(column.values.size());
       changed = true;
@@ -63,8 +66,8 @@ bool KeyTable::Cover(std::span<const Integers> keys) {
 
 KeyTable::Layout KeyTable::ChooseLayout() const {
   if (words_ > UINT32_MAX) return Layout::kCompared;
-  const uint64_t most =
-      std::max({kAlwaysArrayWords, kArrayWordsPerTuple * size_, std::min(rows_seen_, kMaxSparseArrayWords)});
+  const uint64_t most = std::max(
+      {kAlwaysArrayWords, kArrayWordsPerTuple * size_, std::min(kArrayWordsPerRow * rows_seen_, kMaxSparseArrayWords)});
   return words_ <= most ? Layout::kArray : Layout::kPacked;
 }
 
@@ -168,7 +171,7 @@ void KeyTable::AssignInArray(const int64_t* words, size_t count) {
   new_count_ = added;
 }
 
-void KeyTable::AssignInSlots(const int64_t* tags, size_t count, const auto& is_same) {
+void KeyTable::AssignInSlots(const int64_t* tags, size_t count, const auto& prefetch, const auto& is_same) {
   ReserveSlots(size_ + count);
   Slot* const slots = slots_.data();
   const size_t last = slots_.size() - 1;
@@ -180,6 +183,7 @@ void KeyTable::AssignInSlots(const int64_t* tags, size_t count, const auto& is_s
   for (size_t row = 0; row < std::min(count, kPrefetchedRows); ++row) __builtin_prefetch(&slots[tags[row] >> shift]);
   for (size_t row = 0; row < count; ++row) {
     if (row + kPrefetchedRows < count) __builtin_prefetch(&slots[tags[row + kPrefetchedRows] >> shift]);
+    if (row + kPrefetchedRows / 2 < count) prefetch(slots[tags[row + kPrefetchedRows / 2] >> shift]);
     const auto tag = static_cast<uint32_t>(tags[row]);
     size_t at = tag >> shift;
     // One branch for both an empty and a matching slot, between which no predictor could tell.
@@ -197,14 +201,35 @@ void KeyTable::AssignInSlots(const int64_t* tags, size_t count, const auto& is_s
 
 void KeyTable::AppendNewRows(std::span<const Integers> keys) {
   const int64_t* rows = new_rows_.get();
+  const size_t added = new_count_;
+  if (added == 0) return;
   for (auto [column, key] : std::views::zip(columns_, keys)) {
-    column.values.resize(size_ + new_count_ + simd::kPadding);
+    column.values.resize(size_ + added + simd::kPadding);
     if (column.has_nulls) column.nulls.resize(column.values.size());
     int64_t* values = &column.values[size_];
-    for (size_t i = 0; i < new_count_; ++i) values[i] = ValueOrZero(key, rows[i]);
-    for (size_t i = 0; key.nulls != nullptr && i < new_count_; ++i) column.nulls[size_ + i] = key.nulls[rows[i]];
+    for (size_t i = 0; i < added; ++i) values[i] = ValueOrZero(key, rows[i]);
+    for (size_t i = 0; key.nulls != nullptr && i < added; ++i) column.nulls[size_ + i] = key.nulls[rows[i]];
   }
-  size_ += new_count_;
+  size_ += added;
+}
+
+void KeyTable::AssignByComparing(std::span<const Integers> keys, size_t count) {
+  const int64_t* new_rows = new_rows_.get();
+  const auto prefetch = [&](Slot home) {
+    for (const Column& column : columns_) __builtin_prefetch(column.values.data() + home.number);
+  };
+  AssignInSlots(Tags(keys, count), count, prefetch, [&](uint32_t number, size_t row) {
+    for (size_t i = 0; number != 0 && i < keys.size(); ++i) {
+      const Column& column = columns_[i];
+      const bool is_stored = number <= size_;
+      const size_t at = is_stored ? number - 1 : new_rows[number - 1 - size_];
+      const Integers known =
+          is_stored ? Integers{column.values.data(), column.has_nulls ? column.nulls.data() : nullptr} : keys[i];
+      if (ValueOrZero(known, at) != ValueOrZero(keys[i], row) || IsNull(known, at) != IsNull(keys[i], row))
+        return false;
+    }
+    return true;
+  });
 }
 
 const int64_t* KeyTable::Assign(std::span<const Integers> keys, size_t count) {
@@ -216,36 +241,22 @@ const int64_t* KeyTable::Assign(std::span<const Integers> keys, size_t count) {
     Cover(keys);
   }
   new_count_ = 0;
-  const int64_t* new_rows = new_rows_.get();
   if (layout_ == Layout::kArray) {
     AssignInArray(Pack(keys, count), count);
   } else if (layout_ == Layout::kPacked) {
-    AssignInSlots(Tags(keys, count), count, [](uint32_t, size_t) { return true; });
+    AssignInSlots(Tags(keys, count), count, [](Slot) {}, [](uint32_t, size_t) { return true; });
   } else {
-    AssignInSlots(Tags(keys, count), count, [&](uint32_t number, size_t row) {
-      for (size_t i = 0; number != 0 && i < keys.size(); ++i) {
-        const Column& column = columns_[i];
-        const bool is_stored = number <= size_;
-        const size_t at = is_stored ? number - 1 : new_rows[number - 1 - size_];
-        const Integers known =
-            is_stored ? Integers{column.values.data(), column.has_nulls ? column.nulls.data() : nullptr} : keys[i];
-        if (ValueOrZero(known, at) != ValueOrZero(keys[i], row) || IsNull(known, at) != IsNull(keys[i], row)) {
-          return false;
-        }
-      }
-      return true;
-    });
+    AssignByComparing(keys, count);
   }
-  if (new_count_ != 0) AppendNewRows(keys);
+  AppendNewRows(keys);
   return ids_.get();
 }
 
 Integers KeyTable::KeyOf(size_t key, const int64_t* ids, size_t count, IntegerRoom& room) const {
   const Column& column = columns_[key];
   simd::LookUp(column.values.data(), size_, ids, count, room.values.get());
-  if (!column.has_nulls) return {room.values.get(), nullptr, column.low, column.high};
-  simd::LookUp(column.nulls.data(), size_, ids, count, room.nulls.get());
-  return {room.values.get(), room.nulls.get(), std::min<int64_t>(column.low, 0), std::max<int64_t>(column.high, 0)};
+  if (column.has_nulls) simd::LookUp(column.nulls.data(), size_, ids, count, room.nulls.get());
+  return {room.values.get(), column.has_nulls ? room.nulls.get() : nullptr, column.seen.min, column.seen.max};
 }
 
 size_t KeyTable::bytes() const {

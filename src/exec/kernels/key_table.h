@@ -18,9 +18,12 @@ class KeyTable {
   const int64_t* Assign(std::span<const Integers> keys, size_t count);
   // The rows of the last batch whose tuples were new.
   std::span<const int64_t> new_rows() const { return {new_rows_.get(), new_count_}; }
-  // One key of the tuples `ids`.
+  // One key of the tuples `ids`. The bounds need not enclose the values of its NULLs.
   Integers KeyOf(size_t key, const int64_t* ids, size_t count, IntegerRoom& room) const;
 
+  // The more rows it has seen or expects, the larger an array they repay.
+  void Expect(uint64_t rows) { rows_seen_ += rows; }
+  uint64_t rows_seen() const { return rows_seen_; }
   size_t size() const { return size_; }
   size_t bytes() const;
 
@@ -31,6 +34,7 @@ class KeyTable {
     std::vector<int64_t> values;  // By ID, and padded. A NULL is 0.
     std::vector<int64_t> nulls;   // Likewise, if `has_nulls`.
     bool has_nulls = false;
+    simd::Bounds seen;  // These lie within the next two, which have slack.
     int64_t low = 0;
     int64_t high = 0;
     int widenings = 0;
@@ -51,7 +55,8 @@ class KeyTable {
   void ReserveSlots(size_t tuples);
   void Place(Slot slot);
   void AssignInArray(const int64_t* words, size_t count);
-  void AssignInSlots(const int64_t* tags, size_t count, const auto& is_same);
+  void AssignInSlots(const int64_t* tags, size_t count, const auto& prefetch, const auto& is_same);
+  void AssignByComparing(std::span<const Integers> keys, size_t count);
   void AppendNewRows(std::span<const Integers> keys);
 
   std::vector<Column> columns_;

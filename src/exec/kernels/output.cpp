@@ -9,8 +9,10 @@ constexpr size_t kTargetBatchBytes = 8 << 20;
 
 }  // namespace
 
-Output::Output(duckdb::ClientContext& context, const sql::kernels::Pipeline& pipeline, const ShuffleSession* shuffle)
-    : finishing_(context, pipeline.finishing) {
+Output::Output(duckdb::ClientContext& context, const sql::kernels::Pipeline& pipeline,
+               const sql::pb::FragmentPlan& plan, const ShuffleSession* shuffle)
+    : cutter_(sql::SetCutter::For(plan, pipeline.types())), finishing_(context, pipeline.finishing) {
+  if (cutter_) cut_.Initialize(context, pipeline.types());
   duckdb::vector<duckdb::LogicalType> types;
   for (const sql::ExpressionPtr& column : pipeline.finishing) types.push_back(column->return_type);
   if (types.empty()) {
@@ -18,7 +20,7 @@ Output::Output(duckdb::ClientContext& context, const sql::kernels::Pipeline& pip
   } else {
     finished_.Initialize(context, types);
   }
-  if (shuffle != nullptr) {
+  if (plan.routed()) {
     shuffled_.emplace(shuffle->store(), shuffle->task(), types);
   } else {
     batch_.emplace(duckdb::BufferAllocator::Get(context), types);
@@ -26,6 +28,11 @@ Output::Output(duckdb::ClientContext& context, const sql::kernels::Pipeline& pip
 }
 
 void Output::Append(duckdb::DataChunk& chunk) {
+  if (!cutter_) return AppendCut(chunk);
+  for (cutter_->Start(chunk); cutter_->Next(cut_); cut_.Reset()) AppendCut(cut_);
+}
+
+void Output::AppendCut(duckdb::DataChunk& chunk) {
   const bool finishes = !finishing_.expressions.empty();
   if (finishes) {
     finished_.Reset();

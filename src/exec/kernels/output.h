@@ -9,14 +9,16 @@
 #include "exec/shuffle/session.h"
 #include "sql/kernels/pipeline.h"
 #include "sql/split/batch.h"
+#include "sql/split/set_cutter.h"
 
 namespace varve::exec::kernels {
 
 // Makes one run's batch from a pipeline's rows or groups.
 class Output {
  public:
-  // With `shuffle`, the rows go there.
-  Output(duckdb::ClientContext& context, const sql::kernels::Pipeline& pipeline, const ShuffleSession* shuffle);
+  // If the plan is routed, the rows go to `shuffle`.
+  Output(duckdb::ClientContext& context, const sql::kernels::Pipeline& pipeline, const sql::pb::FragmentPlan& plan,
+         const ShuffleSession* shuffle);
 
   void Append(duckdb::DataChunk& chunk);
   // Whether the run should take no further unit.
@@ -24,6 +26,10 @@ class Output {
   std::string Finish();
 
  private:
+  void AppendCut(duckdb::DataChunk& chunk);
+
+  std::optional<sql::SetCutter> cutter_;
+  duckdb::DataChunk cut_;
   duckdb::ExpressionExecutor finishing_;
   duckdb::DataChunk finished_;
   std::optional<sql::BatchWriter> batch_;

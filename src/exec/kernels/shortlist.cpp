@@ -5,6 +5,8 @@
 #include <numeric>
 #include <ranges>
 
+#include "sql/split/aggregate_export.h"
+
 namespace varve::exec::kernels {
 namespace {
 
@@ -44,10 +46,11 @@ class Leaders {
 // Evaluates expressions over the aggregates of some groups.
 class Judge {
  public:
-  Judge(duckdb::ClientContext& context, const sql::kernels::Pipeline& pipeline, std::deque<AggregateStates>& states)
+  Judge(duckdb::ClientContext& context, const sql::kernels::Pipeline& pipeline, Accumulators states)
       : shortlist_(pipeline.shortlist), states_(states), having_(context), rank_(context) {
     duckdb::vector<duckdb::LogicalType> types;
-    for (const sql::ExpressionPtr& call : pipeline.aggregates) types.push_back(call->return_type);
+    for (const sql::ExpressionPtr& call : pipeline.aggregates)
+      types.push_back(sql::ResultTypeOf(call->Cast<duckdb::BoundAggregateExpression>()));
     results_.Initialize(duckdb::Allocator::DefaultAllocator(), types, kBatchRows);
     if (shortlist_.having) having_.AddExpression(*shortlist_.having);
     if (shortlist_.rank) rank_.AddExpression(*shortlist_.rank);
@@ -66,7 +69,7 @@ class Judge {
   const int64_t* Ranks(const int64_t* groups, size_t count) {
     const duckdb::Expression& rank = *shortlist_.rank;
     std::optional<Integers> values;
-    if (sql::kernels::IsSlot(rank)) values = states_[sql::kernels::Slot::Of(rank).column].Totals(groups, count);
+    if (sql::kernels::IsSlot(rank)) values = states_[sql::kernels::Slot::Of(rank).column]->Totals(groups, count);
     if (!values) {
       duckdb::Vector& vector = vector_room_.Fresh(rank.return_type);
       rank_.ExecuteExpression(Results(rank, groups, count), vector);
@@ -74,7 +77,7 @@ class Judge {
     }
     if (!values) return nullptr;
     int64_t* ranks = ranks_.get();
-    if (IsReal(rank.return_type)) {
+    if (rank.return_type.IsFloating()) {
       simd::OrderReals(values->values, true, count, ranks);
       values->values = ranks;
     }
@@ -90,14 +93,14 @@ class Judge {
   duckdb::DataChunk& Results(const duckdb::Expression& reader, const int64_t* groups, size_t count) {
     results_.Reset();
     for (const sql::kernels::Slot used : sql::kernels::SlotsOf(reader)) {
-      states_[used.column].Finalize(groups, count, results_.data[used.column]);
+      states_[used.column]->GiveResults(groups, count, results_.data[used.column]);
     }
     results_.SetCardinality(count);
     return results_;
   }
 
   const sql::kernels::Shortlist& shortlist_;
-  std::deque<AggregateStates>& states_;
+  const Accumulators states_;
   duckdb::ExpressionExecutor having_;
   duckdb::ExpressionExecutor rank_;
   duckdb::DataChunk results_;
@@ -110,11 +113,11 @@ class Judge {
 }  // namespace
 
 std::optional<std::vector<int64_t>> MakeShortlist(duckdb::ClientContext& context,
-                                                  const sql::kernels::Pipeline& pipeline,
-                                                  std::deque<AggregateStates>& states, size_t groups) {
+                                                  const sql::kernels::Pipeline& pipeline, Accumulators states,
+                                                  size_t groups) {
   const sql::kernels::Shortlist& shortlist = pipeline.shortlist;
   const bool ranks = shortlist.rank && shortlist.leaders > 0 && shortlist.leaders < groups &&
-                     (ComparesAsInteger(shortlist.rank->return_type) || IsReal(shortlist.rank->return_type));
+                     (ComparesAsInteger(shortlist.rank->return_type) || shortlist.rank->return_type.IsFloating());
   if (!shortlist.having && !ranks) return std::nullopt;
   Judge judge(context, pipeline, states);
   Leaders leaders(shortlist.leaders);

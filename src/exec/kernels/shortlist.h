@@ -1,16 +1,18 @@
 #pragma once
 
-#include <deque>
+#include <memory>
 #include <optional>
 #include <vector>
 
-#include "exec/kernels/aggregate_states.h"
+#include "exec/kernels/accumulator.h"
 
 namespace varve::exec::kernels {
 
+using Accumulators = std::span<const std::unique_ptr<Accumulator>>;
+
 // The groups that may pass the pipeline's shortlist, by their aggregates alone. Nothing if all may.
 std::optional<std::vector<int64_t>> MakeShortlist(duckdb::ClientContext& context,
-                                                  const sql::kernels::Pipeline& pipeline,
-                                                  std::deque<AggregateStates>& states, size_t groups);
+                                                  const sql::kernels::Pipeline& pipeline, Accumulators states,
+                                                  size_t groups);
 
 }  // namespace varve::exec::kernels

@@ -1,5 +1,7 @@
 #include "exec/kernels/sums.h"
 
+#include <ranges>
+
 #include "columns/integers.h"
 
 namespace varve::exec::kernels {
@@ -55,6 +57,28 @@ void Sums::Add(const Batch& batch, const simd::Groups& groups) {
   for (size_t first = 0; first < stride_; first += simd::kMaxSummed) {
     simd::AddToGroups(groups, &columns_[first], std::min(simd::kMaxSummed, stride_ - first), batch.size, &cells_[first],
                       stride_);
+  }
+}
+
+bool Sums::CanAbsorb(const Sums& other) const {
+  return std::ranges::equal(totals_, other.totals_, [](const Total& own, const Total& absorbed) {
+    return own.magnitude + absorbed.magnitude < INT64_MAX;
+  });
+}
+
+void Sums::Absorb(const Sums& other, std::span<const int64_t> groups) {
+  constexpr size_t kPrefetchedGroups = 32;
+  const size_t stride = stride_;
+  int64_t* __restrict cells = cells_.data();
+  const int64_t* __restrict from = other.cells_.data();
+  for (size_t group = 0, end = other.cells_.size() / stride; group < end; ++group) {
+    __builtin_prefetch(cells + groups.data()[group + kPrefetchedGroups] * stride, 1);
+    for (size_t cell = 0; cell < stride; ++cell) cells[groups[group] * stride + cell] += *from++;
+  }
+  for (auto [own, absorbed] : std::views::zip(totals_, other.totals_)) {
+    own.magnitude += absorbed.magnitude;
+    if (!absorbed.skipped.empty()) own.skipped.resize(cells_.size() / stride);
+    for (const auto [group, rows] : std::views::zip(groups, absorbed.skipped)) own.skipped[group] += rows;
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "exec/kernels/term.h"
@@ -14,6 +15,9 @@ class Sums {
 
   void Grow(size_t groups);
   void Add(const Batch& batch, const simd::Groups& groups);
+  // As for an Accumulator. It has grown to hold the groups.
+  bool CanAbsorb(const Sums& other) const;
+  void Absorb(const Sums& other, std::span<const int64_t> groups);
   // If not, the last batch is in neither the count nor the sum.
   bool TookBatch(size_t total) const { return totals_[total].took_batch; }
   // Flags for the rows of the last batch that it left out. Null if there were none.

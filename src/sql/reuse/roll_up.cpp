@@ -15,7 +15,7 @@ using duckdb::BoundAggregateExpression;
 // Merges as the coordinator does, and ends as a worker does.
 ExpressionPtr MergeIntoExport(const duckdb::Expression& partial, const pb::AggregateExport& how) {
   ExpressionPtr result = MergeExports(partial.Cast<BoundAggregateExpression>(), how, {});
-  if (!how.has_state() && !how.has_distinct_values()) return result;
+  if (how.kind_case() == pb::AggregateExport::KIND_NOT_SET) return result;
   const ExpressionPtr exported = partial.Copy();
   ExportAggregate(exported->Cast<BoundAggregateExpression>(), how);
   auto& merge = result->Cast<BoundAggregateExpression>();

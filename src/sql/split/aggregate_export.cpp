@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "sql/split/distinct_count.h"
+#include "sql/split/quantiles.h"
 
 namespace varve::sql {
 namespace {
@@ -73,7 +74,17 @@ void AddExportedStates(Vector* columns, AggregateInputData& input, idx_t, Vector
   Vector sources(LogicalType::POINTER, count);
   auto* pointers = FlatVector::GetData<uint64_t*>(sources);
   for (idx_t row = 0; row < count; ++row) pointers[row] = first + row * words;
-  CombineStates(sources, targets, input, count);
+  const duckdb::ValidityMask& valid = FlatVector::Validity(columns[0]);
+  if (valid.AllValid()) return CombineStates(sources, targets, input, count);
+  // The further parts of a set come without states.
+  Vector chosen_targets(LogicalType::POINTER, count);
+  idx_t chosen = 0;
+  for (idx_t row = 0; row < count; ++row) {
+    pointers[chosen] = pointers[row];
+    FlatVector::GetData<data_ptr_t>(chosen_targets)[chosen] = FlatVector::GetData<data_ptr_t>(targets)[row];
+    chosen += valid.RowIsValidUnsafe(row) ? 1 : 0;
+  }
+  CombineStates(sources, chosen_targets, input, chosen);
 }
 
 void AddExportedStatesToOne(Vector* columns, AggregateInputData& input, idx_t, data_ptr_t state, idx_t count) {
@@ -113,15 +124,24 @@ struct SumOfCounts {
 }  // namespace
 
 void ExportAggregate(BoundAggregateExpression& partial, const pb::AggregateExport& how) {
+  const auto exported = duckdb::make_shared_ptr<Exported>();
+  exported->how = how;
+  exported->result_type = partial.return_type;
   if (how.has_state()) {
     const idx_t bytes = partial.function.state_size(partial.function);
-    partial.function.finalize = kCopiersByPadding.at(duckdb::AlignValue(bytes) - bytes);
+    exported->export_whole = kCopiersByPadding.at(duckdb::AlignValue(bytes) - bytes);
+    exported->give_result = std::exchange(partial.function.finalize, exported->export_whole);
     partial.function.return_type = StateType(partial.function);
   } else if (how.has_distinct_values()) {
     CollectDistinctValues(partial, how.distinct_values());
+  } else if (how.has_value_list()) {
+    const QuantileFinalizers finalizers = CollectValues(partial);
+    exported->give_result = finalizers.result;
+    exported->export_whole = finalizers.deciding_values;
   } else {
     return;
   }
+  partial.function.function_info = exported;
   partial.return_type = partial.function.return_type;
 }
 
@@ -135,6 +155,9 @@ ExpressionPtr MergeExports(const BoundAggregateExpression& partial, const pb::Ag
     exported = merge.function.arguments[0];
   } else if (how.has_distinct_values()) {
     CountDistinctValues(merge, how.distinct_values());
+    exported = merge.function.arguments[0];
+  } else if (how.has_value_list()) {
+    SelectAmongValues(merge);
     exported = merge.function.arguments[0];
   } else if (how.has_count()) {
     merge.function.name = "sum_of_counts";

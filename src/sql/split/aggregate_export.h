@@ -10,6 +10,28 @@
 // The two halves of an aggregate that is computed in parts. Neither can be serialised.
 namespace varve::sql {
 
+// What a call was before it was exported.
+struct Exported : duckdb::AggregateFunctionInfo {
+  // Null if it is not exported.
+  static const Exported* Of(const duckdb::BoundAggregateExpression& call) {
+    return dynamic_cast<const Exported*>(call.function.function_info.get());
+  }
+
+  pb::AggregateExport how;
+  duckdb::LogicalType result_type;
+  // These take its states, but not those of a set. The second is for a group that has all its rows.
+  duckdb::aggregate_finalize_t give_result = nullptr;
+  duckdb::aggregate_finalize_t export_whole = nullptr;
+};
+
+// These two also see through an export.
+inline const duckdb::LogicalType& ResultTypeOf(const duckdb::BoundAggregateExpression& call) {
+  return Exported::Of(call) != nullptr ? Exported::Of(call)->result_type : call.return_type;
+}
+inline duckdb::aggregate_finalize_t ResultFinalizerOf(const duckdb::BoundAggregateExpression& call) {
+  return Exported::Of(call) != nullptr ? Exported::Of(call)->give_result : call.function.finalize;
+}
+
 // Makes `partial` return what `how` says in place of its result.
 void ExportAggregate(duckdb::BoundAggregateExpression& partial, const pb::AggregateExport& how);
 

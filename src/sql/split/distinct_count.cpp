@@ -7,6 +7,7 @@
 
 #include <array>
 #include <limits>
+#include <ranges>
 
 #include "sql/kernels/pipeline.h"
 #include "sql/split/estimates.h"
@@ -32,115 +33,132 @@ constexpr uint64_t kMaxHashedRows = 32 << 20;
 constexpr uint64_t kMemoryPerHashedInteger = 96;
 constexpr uint64_t kMemoryPerHashedString = 320;
 
-// Where a value lies in its set.
-struct Origin {
-  uint64_t OffsetOf(auto value) const { return (static_cast<uint64_t>(value) - min) & mask; }
-
-  uint64_t min;
-  uint64_t mask;
-};
-
 struct Domain : duckdb::FunctionData {
-  explicit Domain(const pb::IntegerDomain& domain)
-      : origin{static_cast<uint64_t>(domain.min()), domain.in_blocks() ? domain.size() - 1 : UINT64_MAX},
-        size(domain.size()) {}
+  // The sets that unite pieces are only as large as those.
+  Domain(const pb::IntegerDomain& values, bool of_pieces)
+      : values(values), limit(of_pieces ? PieceLimit(values) : values.size()) {}
 
   duckdb::unique_ptr<FunctionData> Copy() const override { return duckdb::make_uniq<Domain>(*this); }
   bool Equals(const FunctionData& other) const override { return this == &other; }
 
-  Origin origin;
-  uint32_t size;
+  pb::IntegerDomain values;
+  uint32_t limit;
 };
 
-IntegerSet::Space SpaceOf(AggregateInputData& input) { return {input.bind_data->Cast<Domain>().size, input.allocator}; }
+// What the aggregates over either kind of set share.
+template <typename Set>
+struct Sets {
+  struct State {
+    Set set;
+    uint64_t counted = 0;  // Further values, which are not in it.
+  };
 
-[[noreturn]] void ThrowOutsideDomain() {
-  throw duckdb::InternalException("a value lies outside its table's statistics");
-}
-
-template <typename T>
-[[gnu::always_inline]] inline void Add(IntegerSet& set, T value, Origin origin, const IntegerSet::Space& space) {
-  const uint64_t offset = origin.OffsetOf(value);
-  if (offset >= space.limit) ThrowOutsideDomain();
-  set.Insert(static_cast<uint32_t>(offset), space);
-}
-
-void Add(IntegerSet& set, const string_t& encoded, Origin, const IntegerSet::Space& space) {
-  set.InsertEncoded({encoded.GetData(), encoded.GetSize()}, space);
-}
-
-template <typename T>
-void Update(Vector* columns, AggregateInputData& input, idx_t, Vector& states, idx_t count) {
-  UnifiedVectorFormat column;
-  columns[0].ToUnifiedFormat(count, column);
-  const T* values = UnifiedVectorFormat::GetData<T>(column);
-  UnifiedVectorFormat targets;
-  states.ToUnifiedFormat(count, targets);
-  IntegerSet* const* sets = UnifiedVectorFormat::GetData<IntegerSet*>(targets);
-  const Origin origin = input.bind_data->Cast<Domain>().origin;
-  const IntegerSet::Space space = SpaceOf(input);
-  if (!column.sel->IsSet() && !targets.sel->IsSet() && column.validity.AllValid()) {
-    for (idx_t row = 0; row < count; ++row) Add(*sets[row], values[row], origin, space);
-    return;
+  // What the set's methods need besides.
+  static decltype(auto) SpaceOf(AggregateInputData& input) {
+    if constexpr (std::is_same_v<Set, IntegerSet>) {
+      return IntegerSet::Space{input.bind_data->Cast<Domain>().limit, input.allocator};
+    } else {
+      return (input.allocator);
+    }
   }
-  for (idx_t row = 0; row < count; ++row) {
-    const idx_t index = column.sel->get_index(row);
-    if (column.validity.RowIsValid(index)) Add(*sets[targets.sel->get_index(row)], values[index], origin, space);
-  }
-}
 
-template <auto kUpdate>
-void UpdateOne(Vector* columns, AggregateInputData& input, idx_t, duckdb::data_ptr_t state, idx_t count) {
-  Vector states(duckdb::Value::POINTER(duckdb::CastPointerToValue(state)));
-  kUpdate(columns, input, 1, states, count);
-}
-
-IntegerSet** Sets(Vector& states, idx_t count) {
-  states.Flatten(count);
-  return FlatVector::GetData<IntegerSet*>(states);
-}
-
-void Combine(Vector& sources, Vector& targets, AggregateInputData& input, idx_t count) {
-  IntegerSet** from = Sets(sources, count);
-  IntegerSet** to = Sets(targets, count);
-  const IntegerSet::Space space = SpaceOf(input);
-  for (idx_t row = 0; row < count; ++row) to[row]->InsertAll(*from[row], space);
-}
-
-void Encode(Vector& states, AggregateInputData& input, Vector& result, idx_t count, idx_t offset) {
-  IntegerSet** sets = Sets(states, count);
-  for (idx_t row = 0; row < count; ++row) {
-    string_t& encoded = FlatVector::GetData<string_t>(result)[offset + row];
-    encoded = duckdb::StringVector::EmptyString(result, sets[row]->PrepareEncoding(SpaceOf(input)));
-    sets[row]->Encode(SpaceOf(input), encoded.GetDataWriteable());
-    encoded.Finalize();
-  }
-}
-
-void Count(Vector& states, AggregateInputData& input, Vector& result, idx_t count, idx_t offset) {
-  IntegerSet** sets = Sets(states, count);
-  for (idx_t row = 0; row < count; ++row)
-    FlatVector::GetData<int64_t>(result)[offset + row] = sets[row]->Count(SpaceOf(input));
-}
-
-template <typename T>
-AggregateFunction SetFunction(const char* name, const LogicalType& argument, const LogicalType& result,
-                              duckdb::aggregate_finalize_t finalize) {
-  const auto initialize = [](const AggregateFunction&, duckdb::data_ptr_t state) { new (state) IntegerSet(); };
-  return {
-      name,     {argument},          result, AggregateFunction::StateSize<IntegerSet>, initialize, Update<T>, Combine,
-      finalize, UpdateOne<Update<T>>};
-}
-
-// The aggregates over hash sets.
-template <typename Value>
-struct Hashed {
-  using Set = ValueSet<Value>;
-
-  static Set** Sets(Vector& states, idx_t count) {
+  static std::span<State*> Of(Vector& states, idx_t count) {
     states.Flatten(count);
-    return FlatVector::GetData<Set*>(states);
+    return {FlatVector::GetData<State*>(states), count};
   }
+
+  static void Unite(Vector* columns, AggregateInputData& input, idx_t, Vector& states, idx_t count) {
+    columns[0].Flatten(count);
+    const string_t* next = FlatVector::GetData<string_t>(columns[0]);
+    for (State* state : Of(states, count)) {
+      const std::string_view piece(next->GetData(), next->GetSize());
+      ++next;
+      if (piece.starts_with(std::to_underlying(PieceTag::kCount))) {
+        state->counted += CountIn(piece);
+      } else if (!piece.empty()) {
+        state->set.InsertPiece(piece, SpaceOf(input));
+      }
+    }
+  }
+
+  static void Combine(Vector& sources, Vector& targets, AggregateInputData& input, idx_t count) {
+    for (const auto [from, to] : std::views::zip(Of(sources, count), Of(targets, count))) {
+      to->set.InsertAll(from->set, SpaceOf(input));
+      to->counted += from->counted;
+    }
+  }
+
+  static void Encode(Vector& states, AggregateInputData& input, Vector& result, idx_t count, idx_t offset) {
+    SetWriter writer(input.bind_data->Cast<Domain>().values);
+    for (State* state : Of(states, count)) {
+      std::string_view set;
+      if (state->counted != 0) {
+        set = writer.OfCount(state->counted);
+      } else if constexpr (std::is_same_v<Set, IntegerSet>) {
+        set = state->set.Encode(SpaceOf(input), writer);
+      } else {
+        set = state->set.Encode(writer);
+      }
+      FlatVector::GetData<string_t>(result)[offset++] =
+          duckdb::StringVector::AddStringOrBlob(result, set.data(), set.size());
+    }
+  }
+
+  static void Count(Vector& states, AggregateInputData& input, Vector& result, idx_t count, idx_t offset) {
+    uint64_t* counts = reinterpret_cast<uint64_t*>(result.GetData()) + offset;
+    for (State* state : Of(states, count)) {
+      if constexpr (std::is_same_v<Set, IntegerSet>) {
+        *counts++ = state->counted + state->set.Count(SpaceOf(input));
+      } else {
+        *counts++ = state->counted + state->set.Count();
+      }
+    }
+  }
+
+  template <auto kUpdate>
+  static AggregateFunction Function(const char* name, const LogicalType& argument, const LogicalType& result,
+                                    duckdb::aggregate_finalize_t finalize) {
+    const auto initialize = [](const AggregateFunction&, duckdb::data_ptr_t state) { new (state) State(); };
+    const auto update_one = [](Vector* columns, AggregateInputData& input, idx_t, duckdb::data_ptr_t state,
+                               idx_t count) {
+      Vector states(duckdb::Value::POINTER(duckdb::CastPointerToValue(state)));
+      kUpdate(columns, input, 1, states, count);
+    };
+    return {name,    {argument}, result,     AggregateFunction::StateSize<State>, initialize, kUpdate,
+            Combine, finalize,   +update_one};
+  }
+
+  template <auto kUpdate>
+  static AggregateFunction Collecting(const LogicalType& type) {
+    return Function<kUpdate>("value_set", type, LogicalType::BLOB, Encode);
+  }
+  static AggregateFunction Uniting() {
+    return Function<Unite>("count_union", LogicalType::BLOB, LogicalType::BIGINT, Count);
+  }
+};
+
+struct Bounded : Sets<IntegerSet> {
+  template <typename T>
+  static void Update(Vector* columns, AggregateInputData& input, idx_t, Vector& states, idx_t count) {
+    UnifiedVectorFormat column;
+    columns[0].ToUnifiedFormat(count, column);
+    const T* values = UnifiedVectorFormat::GetData<T>(column);
+    const std::span<State*> sets = Of(states, count);
+    const auto least = static_cast<uint64_t>(input.bind_data->Cast<Domain>().values.min());
+    const IntegerSet::Space space = SpaceOf(input);
+    for (idx_t row = 0; row < count; ++row) {
+      const idx_t index = column.sel->get_index(row);
+      if (!column.validity.RowIsValid(index)) continue;
+      const uint64_t offset = static_cast<uint64_t>(values[index]) - least;
+      if (offset >= space.limit) ThrowOutsideDomain();
+      sets[row]->set.Insert(static_cast<uint32_t>(offset), space);
+    }
+  }
+};
+
+template <typename Value>
+struct Hashed : Sets<ValueSet<Value>> {
+  using Set = ValueSet<Value>;
 
   template <typename T>
   static Value ValueOf(const T& value) {
@@ -159,58 +177,18 @@ struct Hashed {
     UnifiedVectorFormat column;
     columns[0].ToUnifiedFormat(count, column);
     const T* values = UnifiedVectorFormat::GetData<T>(column);
-    Set** sets = Sets(states, count);
+    const auto sets = Hashed::Of(states, count);
     std::array<uint64_t, 64> hashes{};
     for (idx_t first = 0; first < count; first += hashes.size()) {
       const auto for_each = [&](const auto& use) {
         for (idx_t row = first; row < std::min<idx_t>(count, first + hashes.size()); ++row) {
           const idx_t index = column.sel->get_index(row);
-          if (column.validity.RowIsValid(index)) use(*sets[row], ValueOf(values[index]), hashes[row - first]);
+          if (column.validity.RowIsValid(index)) use(sets[row]->set, ValueOf(values[index]), hashes[row - first]);
         }
       };
       for_each([](Set& set, Value value, uint64_t& hash) { set.Prefetch(hash = Set::HashOf(value)); });
       for_each([&](Set& set, Value value, uint64_t hash) { set.Insert(value, hash, input.allocator); });
     }
-  }
-
-  static void Unite(Vector* columns, AggregateInputData& input, idx_t, Vector& states, idx_t count) {
-    columns[0].Flatten(count);
-    Set** sets = Sets(states, count);
-    for (idx_t row = 0; row < count; ++row) {
-      const string_t& encoded = FlatVector::GetData<string_t>(columns[0])[row];
-      sets[row]->InsertEncoded({encoded.GetData(), encoded.GetSize()}, input.allocator);
-    }
-  }
-
-  static void Combine(Vector& sources, Vector& targets, AggregateInputData& input, idx_t count) {
-    Set** from = Sets(sources, count);
-    Set** to = Sets(targets, count);
-    for (idx_t row = 0; row < count; ++row) {
-      to[row]->InsertAll(*from[row], input.allocator);
-    }
-  }
-
-  static void Encode(Vector& states, AggregateInputData&, Vector& result, idx_t count, idx_t offset) {
-    Set** sets = Sets(states, count);
-    for (idx_t row = 0; row < count; ++row) {
-      string_t& encoded = FlatVector::GetData<string_t>(result)[offset + row];
-      encoded = duckdb::StringVector::EmptyString(result, sets[row]->EncodedBytes());
-      sets[row]->Encode(encoded.GetDataWriteable());
-      encoded.Finalize();
-    }
-  }
-
-  static void Count(Vector& states, AggregateInputData&, Vector& result, idx_t count, idx_t offset) {
-    Set** sets = Sets(states, count);
-    for (idx_t row = 0; row < count; ++row) FlatVector::GetData<int64_t>(result)[offset + row] = sets[row]->Count();
-  }
-
-  template <auto kUpdate>
-  static AggregateFunction Function(const char* name, const LogicalType& argument, const LogicalType& result,
-                                    duckdb::aggregate_finalize_t finalize) {
-    const auto initialize = [](const AggregateFunction&, duckdb::data_ptr_t state) { new (state) Set(); };
-    return {name,     {argument},        result, AggregateFunction::StateSize<Set>, initialize, kUpdate, Combine,
-            finalize, UpdateOne<kUpdate>};
   }
 };
 
@@ -224,24 +202,12 @@ bool WithHashedType(const LogicalType& type, const Use& use) {
     use(duckdb::hugeint_t(), Hashed<std::string_view>());
   } else if (type.InternalType() == duckdb::PhysicalType::UINT64) {
     use(uint64_t{}, Hashed<uint64_t>());
+  } else if (duckdb::GetTypeIdSize(type.InternalType()) == 1) {
+    use(uint8_t{}, Hashed<uint64_t>());
   } else {
     return WithIntegerType(type, [&](auto integer) { use(integer, Hashed<uint64_t>()); });
   }
   return true;
-}
-
-bool HashSetsFit(duckdb::ClientContext& context, const LogicalType& type, duckdb::LogicalOperator& input) {
-  uint64_t row_bytes = 0;
-  const bool is_hashed = WithHashedType(type, [&]<typename T>(T, auto) {
-    row_bytes = std::is_integral_v<T> ? kMemoryPerHashedInteger : kMemoryPerHashedString;
-  });
-  uint64_t rows = input.estimated_cardinality;
-  ForEachOperator(input, [&](duckdb::LogicalOperator& op) {
-    const TableScanData* data = AsTableScan(op);
-    rows = std::max<uint64_t>(rows, data != nullptr ? RowsInFiles(*data) : op.estimated_cardinality);
-  });
-  return is_hashed && input.estimated_cardinality <= kMaxHashedRows &&
-         rows <= duckdb::BufferManager::GetBufferManager(context).GetMaxMemory() / row_bytes;
 }
 
 // Follows a column through projections to the statistics of its table.
@@ -287,34 +253,46 @@ std::optional<pb::IntegerDomain> FindDomain(duckdb::ClientContext& context, cons
       domain.set_size(*size);
     });
   }
-  if (domain.size() == 0 && !HashSetsFit(context, argument.return_type, input)) return std::nullopt;
+  if (domain.size() == 0 && !WithHashedType(argument.return_type, [](auto, auto) {})) return std::nullopt;
   return domain;
 }
 
+bool HashSetsFit(duckdb::ClientContext& context, const LogicalType& type, duckdb::LogicalOperator& input) {
+  uint64_t row_bytes = 1;
+  WithHashedType(type, [&]<typename T>(T, auto) {
+    row_bytes = std::is_integral_v<T> ? kMemoryPerHashedInteger : kMemoryPerHashedString;
+  });
+  uint64_t rows = input.estimated_cardinality;
+  ForEachOperator(input, [&](duckdb::LogicalOperator& op) {
+    const TableScanData* data = AsTableScan(op);
+    rows = std::max<uint64_t>(rows, data != nullptr ? RowsInFiles(*data) : op.estimated_cardinality);
+  });
+  return input.estimated_cardinality <= kMaxHashedRows &&
+         rows <= duckdb::BufferManager::GetBufferManager(context).GetMaxMemory() / row_bytes;
+}
+
+void ThrowOutsideDomain() { throw duckdb::InternalException("a value lies outside its table's statistics"); }
+
 void CollectDistinctValues(BoundAggregateExpression& count, const pb::IntegerDomain& domain) {
   const LogicalType& type = count.children[0]->return_type;
+  const auto collect = [&]<typename T, typename Kind>(T, Kind) {
+    count.function = Kind::template Collecting<Kind::template Update<T>>(type);
+  };
   if (domain.size() == 0) {
-    WithHashedType(type, [&]<typename T, typename Sets>(T, Sets) {
-      count.function =
-          Sets::template Function<Sets::template Update<T>>("value_set", type, LogicalType::BLOB, Sets::Encode);
-    });
+    WithHashedType(type, collect);
   } else {
-    WithIntegerType(
-        type, [&]<typename T>(T) { count.function = SetFunction<T>("value_set", type, LogicalType::BLOB, Encode); });
+    WithIntegerType(type, [&](auto integer) { collect(integer, Bounded()); });
   }
-  count.bind_info = duckdb::make_uniq<Domain>(domain);
+  count.bind_info = duckdb::make_uniq<Domain>(domain, false);
 }
 
 void CountDistinctValues(BoundAggregateExpression& count, const pb::IntegerDomain& domain) {
   if (domain.size() == 0) {
-    WithHashedType(count.children[0]->return_type, [&]<typename Sets>(auto, Sets) {
-      count.function =
-          Sets::template Function<Sets::Unite>("count_union", LogicalType::BLOB, LogicalType::BIGINT, Sets::Count);
-    });
+    WithHashedType(count.children[0]->return_type, [&](auto, auto kind) { count.function = kind.Uniting(); });
   } else {
-    count.function = SetFunction<string_t>("count_union", LogicalType::BLOB, LogicalType::BIGINT, Count);
+    count.function = Bounded::Uniting();
   }
-  count.bind_info = duckdb::make_uniq<Domain>(domain);
+  count.bind_info = duckdb::make_uniq<Domain>(domain, true);
 }
 
 }  // namespace varve::sql

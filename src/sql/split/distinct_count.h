@@ -11,9 +11,12 @@
 namespace varve::sql {
 
 // The values that `argument` can take over the rows of `input`, if tables' statistics allow fewer than 2^32 of them.
-// Otherwise a domain of size 0, which stands for any value, if hash sets are sure to fit. Else nothing.
+// Otherwise a domain of size 0, which stands for any value, if its type has hash sets. Else nothing.
 std::optional<pb::IntegerDomain> FindDomain(duckdb::ClientContext& context, const duckdb::Expression& argument,
                                             duckdb::LogicalOperator& input);
+// Whether one thread is sure to hold the hash sets of an argument of that type.
+bool HashSetsFit(duckdb::ClientContext& context, const duckdb::LogicalType& type, duckdb::LogicalOperator& input);
+[[noreturn]] void ThrowOutsideDomain();
 
 // Turns a count into the aggregate that returns the set of its argument's values as a BLOB.
 void CollectDistinctValues(duckdb::BoundAggregateExpression& count, const pb::IntegerDomain& domain);

@@ -21,6 +21,7 @@
 #include "sql/split/batch.h"
 #include "sql/split/key_filter.h"
 #include "sql/split/operators.h"
+#include "sql/split/partial_aggregate.h"
 
 namespace varve::sql {
 namespace {
@@ -30,7 +31,7 @@ using duckdb::ClientContext;
 using duckdb::LogicalOperator;
 using duckdb::LogicalOperatorType;
 
-constexpr int kFormatVersion = 3;
+constexpr int kFormatVersion = 4;
 constexpr duckdb::field_id_t kTypeField = 100;
 constexpr duckdb::field_id_t kStatisticsField = 101;
 constexpr const char* kTimeZone = "TimeZone";
@@ -119,6 +120,10 @@ OperatorPtr ReadShuffles(LogicalOperator& placeholder, const pb::OperatorNote& n
 }
 
 void NoteHalves(LogicalOperator& aggregate, pb::OperatorNote& note, pb::FragmentPlan& plan) {
+  if (const auto* partial = dynamic_cast<const PartialAggregate*>(&aggregate)) {
+    plan.mutable_repeating_columns()->Assign(partial->repeating_columns.begin(), partial->repeating_columns.end());
+    if (partial->whole_scan) *plan.mutable_whole_scan() = *partial->whole_scan;
+  }
   for (size_t position = 0; position < aggregate.expressions.size(); ++position) {
     const auto* half = dynamic_cast<const AggregateHalf*>(aggregate.expressions[position].get());
     if (!half) continue;

@@ -4,7 +4,8 @@
 
 #include <cstdint>
 #include <string_view>
-#include <utility>
+
+#include "sql/split/set_encoding.h"
 
 namespace varve::sql {
 
@@ -28,24 +29,21 @@ class IntegerSet {
     }
   }
   void InsertAll(const IntegerSet& other, const Space& space);
-  void InsertEncoded(std::string_view bytes, const Space& space);
+  void InsertPiece(std::string_view piece, const Space& space);
 
   uint64_t Count(const Space& space);
-  // Encode must follow at once, and fills this many bytes.
-  size_t PrepareEncoding(const Space& space);
-  void Encode(const Space& space, char* out) const;
+  std::string_view Encode(const Space& space, SetWriter& writer);
 
  private:
   void SetBit(uint32_t value) { bitmap_[value / 64] |= uint64_t{1} << (value % 64); }
-  // Its bytes after the tag, and that tag.
-  std::pair<size_t, char> SmallestEncoding(const Space& space) const;
   void MakeRoom(size_t more, const Space& space);
   void MakeBitmap(const Space& space);
-  void RemoveRepeats(const Space& space);
+  // It sorts the list.
+  void RemoveRepeats();
 
   uint64_t* bitmap_ = nullptr;
   uint32_t* list_ = nullptr;
-  uint32_t size_ = 0;  // For a bitmap, only as of the last count.
+  uint32_t size_ = 0;  // Of the list.
   uint32_t capacity_ = 0;
   uint32_t next_search_ = 0;  // The size at which to look for repeats again.
 };

@@ -20,6 +20,8 @@ struct SplitOptions {
   uint64_t gathered_rows = 150'000;
   // Nor does it merge partial aggregates that it expects to take more than this in their batches.
   uint64_t gathered_bytes = 1 << 20;
+  // A lone worker is expected to sum a scan of at most this many rows into one batch.
+  uint64_t whole_scan_rows = 128'000'000;
   bool keeps_partials = false;  // For later queries, which makes somewhat larger ones worth gathering.
   // A scan of fewer rows is not worth filtering by a join's keys.
   uint64_t filtered_rows = 200'000;

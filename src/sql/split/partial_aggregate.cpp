@@ -9,6 +9,8 @@
 #include "sql/split/aggregate_export.h"
 #include "sql/split/distinct_count.h"
 #include "sql/split/mobility.h"
+#include "sql/split/quantiles.h"
+#include "sql/split/repeating_columns.h"
 
 namespace varve::sql {
 namespace {
@@ -34,10 +36,16 @@ std::optional<pb::AggregateExport> ChooseExport(duckdb::ClientContext& context, 
   pb::AggregateExport how;
   if (aggregate.order_bys) return std::nullopt;
   if (aggregate.IsDistinct() && distincts != Distincts::kDisjoint) {
-    if (distincts != Distincts::kAsSets || aggregate.function.name != "count") return std::nullopt;
-    const auto domain = FindDomain(context, *aggregate.children[0], *op.children[0]);
-    if (!domain) return std::nullopt;
+    if (distincts == Distincts::kAsGroups || aggregate.function.name != "count") return std::nullopt;
+    const duckdb::Expression& value = *aggregate.children[0];
+    const auto domain = FindDomain(context, value, *op.children[0]);
+    if (!domain || (domain->size() == 0 && distincts == Distincts::kAsSets &&
+                    !HashSetsFit(context, value.return_type, *op.children[0]))) {
+      return std::nullopt;
+    }
     *how.mutable_distinct_values() = *domain;
+  } else if (distincts == Distincts::kAsSets && IsQuantileOfNumbers(aggregate)) {
+    how.set_value_list(true);
   } else if (HasPlainState(aggregate)) {
     how.set_state(true);
   } else if (!MergesItself(aggregate, !op.groups.empty())) {
@@ -57,9 +65,9 @@ void MoveToGroups(ExpressionPtr& expression, LogicalAggregate& partial) {
 }
 
 // Whatever the grouping sets are, the parts group by all their columns.
-duckdb::unique_ptr<LogicalAggregate> TakeGroups(duckdb::Binder& binder, LogicalAggregate& aggregate) {
+duckdb::unique_ptr<PartialAggregate> TakeGroups(duckdb::Binder& binder, LogicalAggregate& aggregate) {
   const duckdb::idx_t group_index = binder.GenerateTableIndex();
-  auto partial = duckdb::make_uniq<LogicalAggregate>(group_index, binder.GenerateTableIndex(), Expressions());
+  auto partial = duckdb::make_uniq<PartialAggregate>(group_index, binder.GenerateTableIndex(), Expressions());
   partial->SetEstimatedCardinality(aggregate.estimated_cardinality);
   for (size_t i = 0; i < aggregate.groups.size(); ++i) {
     MoveToGroups(aggregate.groups[i], *partial);
@@ -90,18 +98,19 @@ bool ToleratesEmptyParts(const LogicalAggregate& aggregate) {
   });
 }
 
-void AddPartialAggregate(duckdb::Binder& binder, LogicalAggregate& aggregate, Distincts distincts, int block_bits) {
+PartialAggregate& AddPartialAggregate(duckdb::Binder& binder, LogicalAggregate& aggregate, Distincts distincts,
+                                      int part_bits) {
   duckdb::ClientContext& context = binder.context;
   std::vector<std::optional<pb::AggregateExport>> choices;
   for (const ExpressionPtr& expression : aggregate.expressions) {
     choices.push_back(ChooseExport(context, aggregate, expression->Cast<BoundAggregateExpression>(), distincts));
-    if (block_bits == 0 || !choices.back() || !choices.back()->has_distinct_values()) continue;
-    pb::IntegerDomain& domain = *choices.back()->mutable_distinct_values();
-    domain.set_min(0);
-    domain.set_size(uint32_t{1} << block_bits);
-    domain.set_in_blocks(true);
+    if (choices.back() && choices.back()->has_distinct_values()) {
+      choices.back()->mutable_distinct_values()->set_part_bits(part_bits);
+    }
   }
-  duckdb::unique_ptr<LogicalAggregate> partial = TakeGroups(binder, aggregate);
+  std::vector<uint32_t> repeating_columns = FindRepeatingColumns(context, aggregate);
+  duckdb::unique_ptr<PartialAggregate> partial = TakeGroups(binder, aggregate);
+  partial->repeating_columns = std::move(repeating_columns);
   for (size_t i = 0; i < choices.size(); ++i) {
     ExpressionPtr& expression = aggregate.expressions[i];
     if (!choices[i]) {
@@ -120,6 +129,7 @@ void AddPartialAggregate(duckdb::Binder& binder, LogicalAggregate& aggregate, Di
   }
   partial->group_stats.resize(partial->groups.size());
   PutAbove(aggregate.children[0], std::move(partial));
+  return static_cast<PartialAggregate&>(*aggregate.children[0]);
 }
 
 void AddEarlierMerge(duckdb::Binder& binder, LogicalAggregate& merge) {

@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "sql/split/fragment_plan.pb.h"
 #include "sql/split/partitioning.h"
 
 // An aggregate in two halves: one that shrinks any part of its input, and one that merges what the parts give.
@@ -13,8 +14,18 @@ namespace varve::sql {
 // What the parts do for a DISTINCT aggregate.
 enum class Distincts {
   kAsGroups,  // They group by its arguments too.
-  kAsSets,    // Likewise, but for a count of integers they send the set.
+  kAsSets,    // Likewise, but for a count they send the set if one thread can unite those, and a quantile's values.
+  kAsParts,   // For a count they send the set, however large, in parts.
   kDisjoint,  // They compute it, because no two of them share an argument.
+};
+
+// The first half, with what its fragment's plan says of it.
+class PartialAggregate : public duckdb::LogicalAggregate {
+ public:
+  using LogicalAggregate::LogicalAggregate;
+
+  std::optional<pb::WholeScan> whole_scan;
+  std::vector<uint32_t> repeating_columns;
 };
 
 // What the parts would group by beside the aggregate's own groups. Nothing if it needs all its rows in one place.
@@ -25,9 +36,9 @@ std::optional<Keys> FindExtraGroups(duckdb::ClientContext& context, duckdb::Logi
 bool ToleratesEmptyParts(const duckdb::LogicalAggregate& aggregate);
 
 // Puts the first half under `aggregate`, and makes that the second. FindExtraGroups must have allowed it.
-// With `block_bits`, the values in each of its sets agree in all higher bits.
-void AddPartialAggregate(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate, Distincts distincts,
-                         int block_bits = 0);
+// `part_bits` is for kAsParts, and its last group must then be a UINTEGER for the part's number.
+PartialAggregate& AddPartialAggregate(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate, Distincts distincts,
+                                      int part_bits = 0);
 
 // Puts a merge under the second half `merge`, which then only adds up counts where it had united sets. So equal values
 // must meet in the new one.

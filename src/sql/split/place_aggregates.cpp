@@ -13,6 +13,8 @@
 #include "sql/split/mobility.h"
 #include "sql/split/partial_aggregate.h"
 #include "sql/split/placer.h"
+#include "sql/split/quantiles.h"
+#include "sql/split/whole_scan.h"
 
 namespace varve::sql {
 namespace {
@@ -40,10 +42,18 @@ constexpr double kBytesOfText = 12;
 constexpr double kKeptFactor = 8;
 constexpr double kRowsPerKeptByte = 2;
 
-// A large set is cut into this many blocks, or fewer if their counts would otherwise be over kMostBlockCounts.
-constexpr double kMostBlocks = 64;
-constexpr double kMostBlockCounts = 20'000;
-constexpr int kFewestBlockBits = 10;
+// One thread merges and finishes at most this many groups, or collected values, in good time.
+constexpr double kMostGroupsInOneBatch = 4'000'000;
+constexpr double kMostValuesInOneBatch = 16'000'000;
+// Where one small batch is expected, the coordinator takes the risk of this many times its usual limits.
+constexpr double kRiskFactor = 32;
+
+// A large set is cut into this many parts, or fewer if their counts would otherwise be over kMostPartCounts.
+constexpr double kUsualParts = 64;
+constexpr double kMostPartCounts = 20'000;
+// But a part of a hash set must fit one thread, even if all rows have different values.
+constexpr double kMostRowsPerHashedPart = 1'000'000;
+constexpr double kMostParts = 1024;
 
 // Whether the keys come from scans, and none of those is clustered by them.
 bool LieScattered(OperatorPtr& input, const Keys& keys) {
@@ -98,6 +108,18 @@ const Expressions* ArgumentsOfDistincts(const LogicalAggregate& aggregate) {
   return arguments;
 }
 
+bool HasQuantile(const LogicalAggregate& aggregate) {
+  return std::ranges::any_of(aggregate.expressions, [](const ExpressionPtr& call) {
+    return IsQuantileOfNumbers(call->Cast<BoundAggregateExpression>());
+  });
+}
+
+// Gives a first half its WholeScan, if its groups are the aggregate's own.
+void AllowWholeScan(PartialAggregate& partial, const LogicalAggregate& merge,
+                    const std::optional<pb::WholeScan>& whole_scan) {
+  if (partial.expressions.size() == merge.expressions.size()) partial.whole_scan = whole_scan;
+}
+
 const TableScanData* DrivingScanOf(LogicalOperator& op) {
   return op.children.empty() ? AsTableScan(op) : DrivingScanOf(*op.children[0]);
 }
@@ -114,19 +136,39 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   aggregate.SetEstimatedCardinality(static_cast<uint64_t>(groups));
   if (input->FindIn(GroupsOfEverySet(aggregate))) return input->Renamed(aggregate.groups, aggregate.group_index);
 
-  // Sets suit few groups only, since they cannot spill.
-  Distincts distincts = IsFew(groups) && groups <= kMostGroupsForSets ? Distincts::kAsSets : Distincts::kAsGroups;
-  if (distincts == Distincts::kAsSets && HasLargeSets(aggregate, groups)) {
-    if (SpreadSets(aggregate, groups)) return Gather(child, input);
-    distincts = Distincts::kAsGroups;
+  const std::optional<pb::WholeScan> whole_scan = ExpectWholeScan(aggregate, groups);
+  const bool few_groups = IsFew(groups) && groups <= kMostGroupsForSets;
+  // If it comes in one batch, only a little of it is sent.
+  const auto is_worth_the_risk = [&](double rows, double bytes) {
+    return whole_scan && !options_.keeps_partials && (few_groups || whole_scan->leaders() != 0) &&
+           IsFew(rows / kRiskFactor) && bytes < kRiskFactor * static_cast<double>(options_.gathered_bytes);
+  };
+  // Sets and lists cannot spill, so they suit few groups, or few rows.
+  Distincts distincts =
+      few_groups || (whole_scan && !aggregate.groups.empty() && RowsOf(*child) <= kMostValuesInOneBatch)
+          ? Distincts::kAsSets
+          : Distincts::kAsGroups;
+  double collected_bytes = distincts == Distincts::kAsSets ? CollectedBytes(aggregate, groups) : 0;
+  std::optional<Keys> extra_groups = FindExtraGroups(context_, aggregate, distincts);
+  const bool all_are_exported = extra_groups && extra_groups->empty();
+  if (few_groups && collected_bytes > 0 && !SendsLittle(*child, collected_bytes) &&
+      !(all_are_exported && is_worth_the_risk(groups, collected_bytes)) && aggregate.grouping_sets.size() <= 1) {
+    if (SpreadSets(aggregate, groups, whole_scan)) return Gather(child, input);
+    // Those of different arguments could only be gathered as rows, which is worse.
+    if (ArgumentsOfDistincts(aggregate) && !HasQuantile(aggregate)) {
+      extra_groups = FindExtraGroups(context_, aggregate, distincts = Distincts::kAsGroups);
+      collected_bytes = 0;
+    }
   }
-  const std::optional<Keys> extra_groups = FindExtraGroups(context_, aggregate, distincts);
+  const bool may_be_whole = whole_scan && extra_groups && extra_groups->empty();
   double partial_rows = RowsOf(*child);
   if (extra_groups) partial_rows = std::min(partial_rows, groups * EstimateGroups(context_, *child, *extra_groups));
   const double row_bytes = BytesOf(KeysOf(aggregate.groups)) + BytesOf(KeysOf(aggregate.expressions)) +
                            BytesOf(extra_groups.value_or(Keys()));
   const double sent_rows = std::min(partial_rows * CountSenders(*child), RowsOf(*child));
-  const bool is_little = IsFew(partial_rows) && SendsLittle(*child, sent_rows * row_bytes);
+  const double sent_bytes = sent_rows * row_bytes + collected_bytes;
+  const bool is_little = (IsFew(partial_rows) && SendsLittle(*child, sent_bytes)) ||
+                         (may_be_whole && is_worth_the_risk(partial_rows, sent_bytes));
   if (!is_little && (!extra_groups || !extra_groups->empty()) && groups < kTooFewToSpread &&
       SpreadDistinctArguments(aggregate, *input)) {
     return Gather(child, input);
@@ -138,12 +180,13 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
     const bool hardly_shrinks =
         partial_rows >= kTooManyToShrink ||
         (partial_rows >= kMostGroupsForSets && partial_rows * kFewestRowsPerGroup > RowsOf(*child));
-    const bool sends_rows =
-        !extra_groups || (hardly_shrinks && keys.size() == aggregate.groups.size() && LieScattered(child, keys));
-    return MergeOnWorkers(aggregate, *input, sends_rows ? std::nullopt : std::optional(distincts), sent_rows);
+    const bool sends_rows = !extra_groups || (hardly_shrinks && !may_be_whole &&
+                                              keys.size() == aggregate.groups.size() && LieScattered(child, keys));
+    return MergeOnWorkers(aggregate, *input, sends_rows ? std::nullopt : std::optional(distincts), sent_rows,
+                          whole_scan);
   }
   const bool sets_apart = CanKeepSetsApart(aggregate);
-  if (extra_groups) AddPartialAggregate(binder_, aggregate, distincts);
+  if (extra_groups) AllowWholeScan(AddPartialAggregate(binder_, aggregate, distincts), aggregate, whole_scan);
   const bool spreads_sets = !IsFew(partial_rows) && extra_groups && extra_groups->empty() && sets_apart;
   return spreads_sets ? SpreadGroupingSets(op) : Gather(child, input);
 }
@@ -162,16 +205,36 @@ bool Placer::SendsLittle(LogicalOperator& rows, double bytes) const {
                            bytes * kRowsPerKeptByte < static_cast<double>(RowsInFiles(*driving)));
 }
 
+std::optional<pb::WholeScan> Placer::ExpectWholeScan(LogicalAggregate& aggregate, double groups) {
+  const auto collects = [](const ExpressionPtr& call) { return call->Cast<BoundAggregateExpression>().IsDistinct(); };
+  const bool gains =
+      groups >= kTooFewToSpread || std::ranges::any_of(aggregate.expressions, collects) || HasQuantile(aggregate);
+  const TableScanData* driving = DrivingScanOf(aggregate);
+  if (!gains || groups > kMostGroupsInOneBatch || !driving || RowsInFiles(*driving) > options_.whole_scan_rows ||
+      CountWorkers() != 1) {
+    return std::nullopt;
+  }
+  return DescribeWholeScan(context_, path_);
+}
+
 // Without `distincts`, the rows travel as they are.
 Distribution Placer::MergeOnWorkers(LogicalAggregate& aggregate, const Partitioning& input,
-                                    std::optional<Distincts> distincts, double sent_rows) {
+                                    std::optional<Distincts> distincts, double sent_rows,
+                                    const std::optional<pb::WholeScan>& whole_scan) {
   OperatorPtr& child = aggregate.children[0];
-  LateJoins late(binder_, aggregate, distincts ? kMostGrowthByLateJoins : HUGE_VAL);
+  // A whole scan chooses among its own groups, and sends the texts of only a few.
+  const bool chooses = whole_scan && (whole_scan->leaders() != 0 || !whole_scan->having().empty());
+  LateJoins late(binder_, aggregate, !distincts ? HUGE_VAL : chooses ? 0 : kMostGrowthByLateJoins);
   const bool has_routes = !late.empty() && late.EstimateRoutes() >= kTooFewToSpread;
   const double rows = distincts ? sent_rows * late.growth() : RowsOf(*child);
   const bool postpones = has_routes || (!late.empty() && rows <= kMostRowsForOneThread);
   if (postpones) late.Postpone();
-  distincts ? AddPartialAggregate(binder_, aggregate, *distincts) : DropUnreadColumns(binder_, aggregate);
+  if (distincts) {
+    AllowWholeScan(AddPartialAggregate(binder_, aggregate, *distincts), aggregate,
+                   postpones ? std::nullopt : whole_scan);
+  } else {
+    DropUnreadColumns(binder_, aggregate);
+  }
   if (!postpones) {
     const Keys keys = WithoutVolatile(GroupsOfEverySet(aggregate));
     return BringTogether(child, distincts ? Partitioning() : input, keys)
@@ -183,41 +246,46 @@ Distribution Placer::MergeOnWorkers(LogicalAggregate& aggregate, const Partition
   return spread.Renamed(aggregate.groups, aggregate.group_index);
 }
 
-bool Placer::HasLargeSets(LogicalAggregate& aggregate, double groups) {
+double Placer::CollectedBytes(LogicalAggregate& aggregate, double groups) {
   LogicalOperator& rows = *aggregate.children[0];
   double bytes = 0;
   for (const ExpressionPtr& expression : aggregate.expressions) {
     const auto& call = expression->Cast<BoundAggregateExpression>();
-    if (!call.IsDistinct() || call.children.empty()) continue;
     const Keys values = KeysOf(call.children);
+    if (IsQuantileOfNumbers(call)) bytes += RowsOf(rows) * BytesOf(values);
+    if (!call.IsDistinct() || values.empty()) continue;
     const double sets = groups * CountSenders(rows);
     const auto domain = FindDomain(context_, *values[0], rows).value_or(pb::IntegerDomain());
     const double listed = std::min(RowsOf(rows), sets * EstimateGroups(context_, rows, values)) * BytesOf(values);
     bytes += domain.size() == 0 ? listed : std::min(listed, sets * domain.size() / 8);
   }
-  // Those of different arguments could only be gathered as rows, which is worse.
-  return bytes > 0 && !SendsLittle(rows, bytes) && aggregate.grouping_sets.size() <= 1 &&
-         ArgumentsOfDistincts(aggregate);
+  return bytes;
 }
 
-// Cuts each set of integers into blocks of values, and counts each block where its parts meet.
-bool Placer::SpreadSets(LogicalAggregate& aggregate, double groups) {
+// Cuts each set into parts, and counts each part where its pieces meet.
+bool Placer::SpreadSets(LogicalAggregate& aggregate, double groups, const std::optional<pb::WholeScan>& whole_scan) {
   OperatorPtr& child = aggregate.children[0];
-  const duckdb::Expression& value = *ArgumentsOfDistincts(aggregate)->front();
-  const std::optional<Keys> extra_groups = FindExtraGroups(context_, aggregate, Distincts::kAsSets);
-  const uint32_t values = FindDomain(context_, value, *child).value_or(pb::IntegerDomain()).size();
-  if (!extra_groups || !extra_groups->empty() || values == 0 || !value.return_type.IsIntegral() || value.IsVolatile()) {
+  const std::optional<Keys> extra_groups = FindExtraGroups(context_, aggregate, Distincts::kAsParts);
+  const TableScanData* driving = DrivingScanOf(*child);
+  if (!extra_groups || !extra_groups->empty() || !ToleratesEmptyParts(aggregate)) return false;
+  const bool is_hashed = std::ranges::any_of(aggregate.expressions, [&](const ExpressionPtr& expression) {
+    const auto& call = expression->Cast<BoundAggregateExpression>();
+    return call.IsDistinct() && FindDomain(context_, *call.children[0], *child).value().size() == 0;
+  });
+  const double most_rows = std::max(RowsOf(*child), driving ? static_cast<double>(RowsInFiles(*driving)) : 0);
+  const double parts = std::max(std::clamp(kMostPartCounts / groups, 2.0, kUsualParts),
+                                is_hashed ? most_rows / kMostRowsPerHashedPart : 0);
+  // Rows that are in a shuffle already are better left there, if equal values have met.
+  if (parts > kMostParts || (is_hashed && !driving && ArgumentsOfDistincts(aggregate))) return false;
+  const int bits = std::bit_width(static_cast<uint32_t>(parts) - 1);
+  auto part = duckdb::make_uniq<duckdb::BoundConstantExpression>(duckdb::Value::UINTEGER(0));
+  // It must be a column of its own.
+  if (std::ranges::any_of(aggregate.groups, [&](const ExpressionPtr& group) { return group->Equals(*part); }))
     return false;
-  }
-  const auto blocks = static_cast<uint32_t>(std::clamp(kMostBlockCounts / groups, 2.0, kMostBlocks));
-  const int bits = std::max<int>(std::bit_width((values - 1) / blocks), kFewestBlockBits);
-  Expressions operands = ListOf(value.Copy());
-  operands.push_back(
-      duckdb::make_uniq<duckdb::BoundConstantExpression>(duckdb::Value::Numeric(value.return_type, bits)));
-  aggregate.groups.push_back(Call(binder_, ">>", std::move(operands)));
+  aggregate.groups.push_back(std::move(part));
   const uint64_t own_rows = aggregate.estimated_cardinality;
-  aggregate.SetEstimatedCardinality(own_rows * blocks);
-  AddPartialAggregate(binder_, aggregate, Distincts::kAsSets, bits);
+  AllowWholeScan(AddPartialAggregate(binder_, aggregate, Distincts::kAsParts, bits), aggregate, whole_scan);
+  aggregate.SetEstimatedCardinality(own_rows << bits);
   Partition(child, {}, WithoutVolatile(KeysOf(aggregate.groups)));
   AddEarlierMerge(binder_, aggregate);
   aggregate.groups.pop_back();

@@ -84,7 +84,9 @@ Distribution Placer::Place(OperatorPtr& op) {
   if (!InvolvesWorkers(*op)) return std::nullopt;
   const uint64_t input_rows = op->children.size() == 1 ? op->children[0]->estimated_cardinality : 0;
   const LogicalOperator* before = op.get();
+  path_.push_back(op.get());
   Distribution distribution = PlaceOperator(op);
+  path_.pop_back();
   if (op.get() == before) ReviseEstimate(context_, *op, input_rows);
   return distribution;
 }

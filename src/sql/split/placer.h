@@ -54,10 +54,14 @@ class Placer {
   double CountSenders(duckdb::LogicalOperator& rows);
   // Whether the coordinator should merge partial results of this size.
   bool SendsLittle(duckdb::LogicalOperator& rows, double bytes) const;
+  // Nothing unless one batch is expected to cover all rows of `aggregate`, and that gains something.
+  std::optional<pb::WholeScan> ExpectWholeScan(duckdb::LogicalAggregate& aggregate, double groups);
   Distribution MergeOnWorkers(duckdb::LogicalAggregate& aggregate, const Partitioning& input,
-                              std::optional<Distincts> distincts, double sent_rows);
-  bool HasLargeSets(duckdb::LogicalAggregate& aggregate, double groups);
-  bool SpreadSets(duckdb::LogicalAggregate& aggregate, double groups);
+                              std::optional<Distincts> distincts, double sent_rows,
+                              const std::optional<pb::WholeScan>& whole_scan);
+  // Of the sets and the quantiles' values that the parts would send.
+  double CollectedBytes(duckdb::LogicalAggregate& aggregate, double groups);
+  bool SpreadSets(duckdb::LogicalAggregate& aggregate, double groups, const std::optional<pb::WholeScan>& whole_scan);
   Distribution SpreadGroupingSets(OperatorPtr& op);
   bool SpreadDistinctArguments(duckdb::LogicalAggregate& aggregate, const Partitioning& input);
 
@@ -103,6 +107,7 @@ class Placer {
   SplitOptions options_;
   // Joins whose second side is made from the keys of the first, and so needs no filter.
   std::vector<const duckdb::LogicalOperator*> self_filtered_;
+  std::vector<duckdb::LogicalOperator*> path_;  // Those that are being placed, from the top down.
   int recursion_depth_ = 0;
   uint64_t workers_ = 0;  // 0 until it is needed.
 };

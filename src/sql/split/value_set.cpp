@@ -7,8 +7,8 @@
 #include <cstring>
 #include <span>
 
-// The encoding is the number of values, and then each integer's hash or each string's size and bytes. They are in the
-// order of their slots, so a reader that first makes room for all writes its own slots in order too.
+// A piece has its values in the order of their slots, so a reader that first makes room for all writes its own slots
+// in order too.
 namespace varve::sql {
 namespace {
 
@@ -29,7 +29,7 @@ char* Store(T value, char* to) {
 std::string_view BytesAt(const char* sized) { return {sized + sizeof(uint32_t), Load<uint32_t>(sized)}; }
 
 const char* Take(std::string_view& rest, size_t bytes) {
-  if (rest.size() < bytes) throw duckdb::SerializationException("a set of distinct values is damaged");
+  if (rest.size() < bytes) ThrowDamagedSet();
   return std::exchange(rest, rest.substr(bytes)).data();
 }
 
@@ -72,7 +72,6 @@ template <typename Value>
     std::ranges::copy(bytes, Store<uint32_t>(bytes.size(), copy));
     slots_[at] = {hash, copy};
     ++size_;
-    encoded_bytes_ += sizeof(uint32_t) + bytes.size();
   } else {
     bool is_new = false;
     if (hash == 0) {
@@ -111,27 +110,23 @@ void ValueSet<Value>::InsertAll(const ValueSet& other, duckdb::ArenaAllocator& a
 }
 
 template <typename Value>
-size_t ValueSet<Value>::EncodedBytes() const {
-  return sizeof(uint32_t) + (kHoldsBytes ? encoded_bytes_ : size_ * sizeof(uint64_t));
-}
-
-template <typename Value>
-void ValueSet<Value>::Encode(char* out) const {
-  out = Store<uint32_t>(size_, out);
-  if (size_ == 0) return;
-  if (has_zero_) out = Store<uint64_t>(0, out);
-  for (const Slot& slot : std::span(slots_, size_t{1} << bits_)) {
+std::string_view ValueSet<Value>::Encode(SetWriter& writer) const {
+  if (has_zero_) writer.AddHash(0);
+  for (const Slot& slot : std::span(slots_, size_ != 0 ? size_t{1} << bits_ : 0)) {
     if (slot.is_empty()) continue;
     if constexpr (kHoldsBytes) {
-      out = std::copy_n(slot.sized_bytes, sizeof(uint32_t) + Load<uint32_t>(slot.sized_bytes), out);
+      writer.AddBytes(BytesAt(slot.sized_bytes), slot.hash);
     } else {
-      out = Store(slot.hash, out);
+      writer.AddHash(slot.hash);
     }
   }
+  return writer.TakeHashed();
 }
 
 template <typename Value>
-void ValueSet<Value>::InsertEncoded(std::string_view bytes, duckdb::ArenaAllocator& arena) {
+void ValueSet<Value>::InsertPiece(std::string_view piece, duckdb::ArenaAllocator& arena) {
+  if (static_cast<PieceTag>(piece[0]) != PieceTag::kHashed) ThrowDamagedSet();
+  std::string_view bytes = piece.substr(1);
   const auto count = Load<uint32_t>(Take(bytes, sizeof(uint32_t)));
   Reserve(std::min<size_t>(count, bytes.size() / sizeof(uint32_t)), arena);
   for (uint32_t i = 0; i < count; ++i) {

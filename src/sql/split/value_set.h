@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/hash.h"
+#include "sql/split/set_encoding.h"
 
 namespace varve::sql {
 
@@ -26,11 +27,10 @@ class ValueSet {
   void Prefetch(uint64_t hash) const { __builtin_prefetch(slots_ + (hash >> 32 >> (32 - bits_))); }
   void Insert(Value value, uint64_t hash, duckdb::ArenaAllocator& arena);
   void InsertAll(const ValueSet& other, duckdb::ArenaAllocator& arena);
-  void InsertEncoded(std::string_view bytes, duckdb::ArenaAllocator& arena);
+  void InsertPiece(std::string_view piece, duckdb::ArenaAllocator& arena);
 
   uint64_t Count() const { return size_; }
-  size_t EncodedBytes() const;
-  void Encode(char* out) const;
+  std::string_view Encode(SetWriter& writer) const;
 
  private:
   static constexpr bool kHoldsBytes = std::is_same_v<Value, std::string_view>;
@@ -50,7 +50,6 @@ class ValueSet {
 
   Slot* slots_ = nullptr;
   uint64_t size_ = 0;
-  uint64_t encoded_bytes_ = 0;  // Of the strings.
   uint8_t bits_ = 0;
   bool has_zero_ = false;
 };

@@ -239,7 +239,7 @@ TEST_F(DistributedTest, AStarJoinWithFewGroupsIsOneFusedFragment) {
 }
 
 TEST_F(DistributedTest, WorkersMergeLargePartialResultsAndSendNoText) {
-  engine_ = warehouse_.NewEngine({.gathered_bytes = 2000});
+  engine_ = warehouse_.NewEngine({.gathered_bytes = 2000, .whole_scan_rows = 0});
   constexpr size_t kSmallAnswerBytes = 2000;
   for (const char* text : {
            "SELECT item, kind, sum(price) FROM facts JOIN items USING (item) GROUP BY 1, 2 ORDER BY 3, 1 LIMIT 3",
@@ -255,6 +255,29 @@ TEST_F(DistributedTest, WorkersMergeLargePartialResultsAndSendNoText) {
     ASSERT_TRUE(merge != std::string::npos && plan.contains("with fused groups")) << plan;
     const std::string before = plan.substr(plan.find("Fragment 1,"), merge - plan.find("Fragment 1,"));
     EXPECT_FALSE(before.contains("kind") || before.contains("region")) << plan;
+  }
+}
+
+// A batch that covers the scan sends little, and any other division of it gives the same answer.
+TEST_F(DistributedTest, ALoneWorkerFinishesItsGroups) {
+  constexpr size_t kSmallAnswerBytes = 1500;
+  for (const char* text : {
+           "SELECT item, kind, sum(price) FROM facts JOIN items USING (item) GROUP BY 1, 2 ORDER BY 3, 1 LIMIT 3",
+           "SELECT note, avg(price) FROM facts GROUP BY 1 ORDER BY 2 DESC NULLS FIRST, 1 LIMIT 3 OFFSET 2",
+           "SELECT item, count(DISTINCT buyer) FROM facts GROUP BY 1 HAVING sum(price) > 9 ORDER BY 2 DESC, 1 LIMIT 3",
+           "SELECT item, median(price) FROM facts GROUP BY 1 ORDER BY 2, 1 LIMIT 3",
+           "SELECT flag, count(DISTINCT buyer), count(DISTINCT note), count(DISTINCT wide), max(note) FROM facts GROUP "
+           "BY 1",
+           "SELECT quantile_disc(id, [0.9, 0.1, 0.1]), quantile_cont(price, -0.3), median(id / 7) FROM facts",
+       }) {
+    EXPECT_TRUE(SameRows(Run(text, *engine_, {}), Expected(text))) << text;
+    EXPECT_LT(exchange_->batch_bytes, kSmallAnswerBytes) << text;
+    const auto shuffling = warehouse_.NewEngine({.gathered_bytes = 0});
+    for (const Schedule& schedule :
+         {Schedule{}, Schedule{.workers = 2}, Schedule{.max_units_per_run = 3, .lost_runs = 0.3}}) {
+      EXPECT_TRUE(SameRows(Run(text, *engine_, schedule), Expected(text))) << text;
+      EXPECT_TRUE(SameRows(Run(text, *shuffling, schedule), Expected(text))) << text;
+    }
   }
 }
 

@@ -220,7 +220,10 @@ class FusedQueries {
         OneOf({"count(*)", "sum(" + Summand(2) + ")", "sum(" + Summand(1) + ")", "sum(f.price)",
                "avg(" + Summand(1) + ")", "count(" + Number(1) + ")", "count(" + Text() + ")", "min(" + Number(1) + ")",
                "max(" + Number(0) + ")", OneOf({"max(" + Text() + ")", "min(f.old)", "max(f.day)", "bool_or(f.flag)"}),
-               "count(DISTINCT " + (Below(2) == 0 ? Text() : Integer()) + ")", "count_if(" + Condition(1) + ")"});
+               "count(DISTINCT " + (Below(2) == 0 ? Text() : Integer()) + ")", "count_if(" + Condition(1) + ")",
+               OneOf({"median(" + Number(1) + ")", "quantile_disc(" + Number(0) + ", 0.25)",
+                      "bool_and(" + Condition(1) + ")", "var_pop(f.price)", "corr(f.price, " + Integer() + " % 100)",
+                      "arg_max(f.wide, f.id)", "arg_min(f.day, f.id / 3)"})});
     return Below(5) == 0 ? call + " FILTER (" + Condition(1) + ")" : call;
   }
 

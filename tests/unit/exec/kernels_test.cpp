@@ -54,7 +54,8 @@ class FusedTest : public ::testing::Test {
   ~FusedTest() override { hwy::SetSupportedTargetsForTest(0); }
 
   sql::StatementContext NewContext(bool fused) {
-    const Schedule schedule{.workers = 1 + schedule_seed_ % 2, .threads_per_worker = 2, .seed = schedule_seed_};
+    const Schedule schedule{
+        .workers = 1 + schedule_seed_ % 2, .threads_per_worker = 1 + schedule_seed_ / 4 % 2, .seed = schedule_seed_};
     sql::StatementContext context = warehouse_.NewContext(std::make_shared<LocalExchange>(*executor_, schedule));
     context.settings = {{sql::kernels::kSetting, fused ? "on" : "off"}, {sql::kTimeZoneSetting, time_zone_}};
     context.operator_bytes = [this] { return operator_bytes_; };
@@ -75,6 +76,16 @@ class FusedTest : public ::testing::Test {
       const Error error = embedded::CurrentDuckDbError();
       return std::unexpected(error.code() + " " + error.what());
     }
+  }
+
+  std::vector<Row> Plain(const std::string& text) {
+    std::vector<Row> rows;
+    const auto result = warehouse_.Plain(text);
+    for (const duckdb::DataChunk& chunk : result->Collection().Chunks()) {
+      for (size_t row = 0; row < chunk.size(); ++row) rows.push_back(RowOf(chunk, row));
+    }
+    std::ranges::sort(rows);
+    return rows;
   }
 
   std::string Explain(const std::string& text, bool fused = true) {
@@ -236,20 +247,67 @@ TEST_F(FusedTest, LargeSidesAgreeForEveryKindOfKey) {
 
 // Both paths share the sets, so here DuckDB is the oracle.
 TEST_F(FusedTest, DistinctCountsAreExactInEveryKindOfSet) {
+  std::unique_ptr<sql::Engine> in_parts = warehouse_.NewEngine({.gathered_bytes = 0});
   for (const char* value :
        {"run", "wide", "sparse", "id", "extreme", "large", "huge", "big_price", "price", "note", "channel",
         "(CASE WHEN flag THEN id % 5 + same END)::TEXT", "late::TEXT", "old", "tiny - 1::SMALLINT",
         "CASE WHEN flag THEN wide END", "CASE WHEN flag THEN wide ELSE -1 END"}) {
     for (const char* groups : {"", "GROUP BY run", "GROUP BY ROLLUP (flag, late)"}) {
-      const std::string text =
-          fmt::format("SELECT count(DISTINCT {0}), count(DISTINCT {0}) FILTER (tiny > 2) FROM f {1}", value, groups);
-      std::vector<Row> expected;
-      const auto result = warehouse_.Plain(text);
-      for (const duckdb::DataChunk& chunk : result->Collection().Chunks()) {
-        for (size_t row = 0; row < chunk.size(); ++row) expected.push_back(RowOf(chunk, row));
-      }
-      std::ranges::sort(expected);
+      const std::string text = fmt::format(
+          "SELECT count(DISTINCT {0}), count(DISTINCT {0}) FILTER (tiny > 2), count(DISTINCT item), avg(price), "
+          "max(note) FROM f {1}",
+          value, groups);
+      const std::vector<Row> expected = Plain(text);
       EXPECT_TRUE(Agree(Run(text, ++schedule_seed_ % 4 != 0), expected)) << text;
+      std::swap(engine_, in_parts);
+      EXPECT_TRUE(Agree(Run(text, schedule_seed_ % 5 != 0), expected)) << text;
+      std::swap(engine_, in_parts);
+    }
+  }
+}
+
+TEST_F(FusedTest, QuantilesAndMomentsAgreeWithDuckDb) {
+  warehouse_.Plain(
+      R"(CREATE TABLE samples AS SELECT i % 7 * (i // 3000) AS kind, maybe(i, 1, pick(i, 2, 200) - 100)::TINYINT AS tiny,
+      (pick(i, 3, 90000) * 0.01 - 3)::DECIMAL(9, 2) AS price, (pick(i, 4, 3) - 1) * 9223372036854775807 AS extreme,
+      CASE WHEN i % 11 = 0 THEN (['nan', '-nan', 'inf', '-inf', '-0'])[1 + pick(i, 5, 5)]::DOUBLE ELSE i / 7 - 99 END AS odd,
+      odd::FLOAT AS single, DATE '2020-01-01' + pick(i, 6, 999)::INTEGER AS day,
+      CASE WHEN i = 0 THEN 0 ELSE 1e6 + i % 100 / 8 END::DOUBLE AS far FROM range(20000) t(i))");
+  warehouse_.Load("samples", 1500);
+  std::vector<std::string> calls = {"quantile_disc(day, 0.3)",
+                                    "stddev(far), var_pop(tiny), sem(price) FILTER (far > 0)",
+                                    "corr(far, price), covar_samp(tiny, price), regr_slope(price, tiny)",
+                                    "median(tiny) FILTER (kind = 4), count(DISTINCT day)"};
+  for (const char* value : {"tiny", "price", "extreme", "odd", "single"}) {
+    calls.push_back(fmt::format(
+        "median({0}), quantile_cont({0}, 0.99), quantile_cont({0}, [1, 0, 0.3])[3], quantile_disc({0}, [-1, -0.07])[2]",
+        value));
+  }
+  for (const std::string& call : calls) {
+    for (const char* groups : {"", "GROUP BY kind", "GROUP BY ROLLUP (kind, day)", "WHERE kind < 0"}) {
+      const std::string text = fmt::format("SELECT min(kind), min(day), count(*), {} FROM samples {}", call, groups);
+      for (int attempt = 0; attempt < 3; ++attempt) {
+        EXPECT_TRUE(Agree(Run(text, ++schedule_seed_ % 5 != 0), Plain(text))) << text;
+      }
+    }
+  }
+}
+
+// Row groups have a large dictionary, none or only NULLs. The smaller worker's vocabularies outgrow their share.
+TEST_F(FusedTest, RepeatingValuesAreGroupedAcrossRowGroupsAndQueries) {
+  warehouse_.Plain(R"(CREATE TABLE searches AS SELECT i AS id, CASE WHEN i // 5000 % 7 = 3 THEN i % 5000
+      WHEN i // 5000 <> 5 THEN maybe(i, 1, pick(i, 2, 2000) + i // 5000 * 500) END AS number,
+      repeat('term ', 60) || number AS term, number * number * 7919 AS far, md5(number::TEXT)::UUID AS code FROM range(60000) t(i))");
+  warehouse_.Load("searches", 5000);
+  for (const uint64_t memory_bytes : {48 << 20, 512 << 20}) {
+    executor_ = warehouse_.NewExecutor(memory_bytes);
+    for (const char* filter : {"id % 97 = 0", "id < 12000", "id % 97 = 0", "true", "id % 2 = 0 AND id > 9000"}) {
+      for (const char* columns : {"term, id % 2, count(*), count(DISTINCT far)", "far, code, sum(id)",
+                                  "id % 3, count(DISTINCT term), count(DISTINCT code)"}) {
+        const auto text = fmt::format("SELECT {} FROM searches WHERE {} GROUP BY ALL", columns, filter);
+        ++schedule_seed_;
+        EXPECT_TRUE(Agree(Run(text, true), Plain(text))) << text;
+      }
     }
   }
 }

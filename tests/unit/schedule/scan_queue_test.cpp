@@ -15,7 +15,9 @@ class ScanQueueTest : public ::testing::Test, public ScanQueue::Effects {
     void OnWork(const pb::FileWork&) override {}
     void OnDropped() override {}
     void OnIdle() override { ++times_idle; }
+    Duration least_work_of_turn() const override { return least_work; }
     int times_idle = 0;
+    Duration least_work{};
   };
 
   ScanQueueTest() { queue.OpenLink(kLink, now); }
@@ -72,6 +74,36 @@ class ScanQueueTest : public ::testing::Test, public ScanQueue::Effects {
   int messages = 0;
   bool memory_is_held = false;
 };
+
+TEST_F(ScanQueueTest, AFurtherTurnBeginsOnlyIfTheWorkLeftRepaysIt) {
+  Assign(1, 12);
+  auto first = queue.BeginTurn(Lane::kShort, now).value();
+  static_cast<NoAttachment&>(*first.attachment).least_work = 4ms;
+  ASSERT_TRUE(queue.NextUnit(first, now));
+  EXPECT_FALSE(queue.has_runnable(Lane::kShort));
+  ASSERT_TRUE(queue.NextUnit(first, now += 1ms));
+  EXPECT_TRUE(queue.BeginTurn(Lane::kShort, now));
+  EXPECT_FALSE(queue.has_runnable(Lane::kShort));
+  // A slow unit need not end first.
+  queue.Heartbeat(now += kHeartbeatPeriod);
+  EXPECT_TRUE(queue.has_runnable(Lane::kShort));
+}
+
+TEST_F(ScanQueueTest, UnitsThatWereLeftOpenGetATurnEvenIfTheRestAreStolen) {
+  Assign(1, 2);
+  auto first = queue.BeginTurn(Lane::kShort, now).value();
+  ASSERT_TRUE(queue.NextUnit(first, now));
+  EXPECT_TRUE(queue.GoesOn(first));
+  const std::vector<uint32_t> left = std::exchange(first.units, {});
+  queue.Finish(first, {}, now);
+  ASSERT_EQ(Steal(1, {1}).size(), 1);
+  auto last = queue.BeginTurn(Lane::kShort, now).value();
+  last.units = left;
+  EXPECT_FALSE(queue.NextUnit(last, now) || queue.GoesOn(last));
+  queue.Finish(last, {}, now);
+  EXPECT_EQ(sent.back().batch().units_size(), 1);
+  EXPECT_TRUE(queue.idle(Lane::kShort));
+}
 
 TEST_F(ScanQueueTest, ABatchEndsAfterOneSlice) {
   Assign(1, 1000);
