@@ -31,6 +31,7 @@ SHAPES = {
     "two_windows": f"""SELECT closed_on, sum(price) FROM parcels
         WHERE closed_on = DATE '{{first}}' OR closed_on BETWEEN DATE '{{middle}}' AND DATE '{{last}}' {BY_1}""",
     "latest_day": f"SELECT service, count(*) FROM parcels WHERE closed_on = (SELECT max(closed_on) FROM parcels) {BY_1}",
+    "latest_week": f"SELECT service, count(*) FROM parcels WHERE closed_on > (SELECT max(closed_on) - 7 FROM parcels) {BY_1}",
     "price_per_kg": f"SELECT service, avg(price / nullif(weight_kg, 0)) {FROM} {BY_1}",
     "rounded_tax": f"SELECT service, sum(round(price * 0.19, 2)) {FROM} {BY_1}",
     "chargeable_weight": f"SELECT service, sum(greatest(ceil(weight_kg), distance_km / 100, 1)) {FROM} {BY_1}",

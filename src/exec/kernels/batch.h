@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <cstring>
 #include <memory>
 #include <numeric>
 #include <vector>
@@ -101,7 +102,11 @@ class Batch {
       rows[i].relation = from.rows[i].relation;
       const int64_t* all = from.rows[i].numbers.get();
       int64_t* taken = rows[i].numbers.get();
-      for (size_t row = 0; row < count; ++row) taken[row] = all[positions != nullptr ? positions[row] : row];
+      if (positions == nullptr) {
+        std::memmove(taken, all, count * sizeof(int64_t));
+      } else {
+        simd::Take(all, positions, count, taken);
+      }
     }
     ascends = from.ascends;
     matched = from.matched;

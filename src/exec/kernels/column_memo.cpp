@@ -2,6 +2,7 @@
 
 #include <duckdb/planner/expression/list.hpp>
 
+#include "exec/kernels/calculator.h"
 #include "exec/kernels/granule.h"
 #include "exec/kernels/text_part.h"
 
@@ -24,7 +25,7 @@ constexpr uint64_t kMaxStepsInUnit = 4096;
 constexpr int64_t kMaxCombinations = 1 << 15;
 constexpr size_t kMaxCauses = 6;
 constexpr size_t kMaxComparedBytes = 128 << 10;
-constexpr int64_t kMaxDivided = int64_t{1} << 51;
+constexpr int64_t kMaxDigit = int64_t{1} << 51;
 // Finding the entries of one beginning costs about as much as cutting this many.
 constexpr uint32_t kEntriesPerBeginning = 32;
 
@@ -66,6 +67,19 @@ void Append(std::string& bytes, const T* items, size_t count) {
 
 }  // namespace
 
+const Expression* RoundedNumberIn(const Expression& expression) {
+  if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST) {
+    return RoundedNumberIn(*expression.Cast<duckdb::BoundCastExpression>().child);
+  }
+  const duckdb::BoundFunctionExpression* call = AsCall(expression);
+  if (call == nullptr) return nullptr;
+  const bool rounds =
+      std::ranges::contains(std::array{"floor", "ceil", "ceiling", "round", "trunc"}, call->function.name);
+  if (rounds && call->children.size() == 1 && call->return_type.IsFloating()) return call;
+  auto varying = call->children | std::views::filter([](const auto& argument) { return !argument->IsFoldable(); });
+  return std::ranges::distance(varying) == 1 ? RoundedNumberIn(*varying.front()) : nullptr;
+}
+
 uint64_t Meanings::Of(const Column& column, uint64_t unit) {
   if (std::exchange(unit_, unit) == unit) return changes_;
   const columns::Strings& strings = column.strings;
@@ -83,27 +97,25 @@ uint64_t Meanings::Of(const Column& column, uint64_t unit) {
   return changes_;
 }
 
-// A column, or the number of a branch.
+// A column, the number of a branch, or a rounded floating-point number.
 class ColumnMemo::Cause {
  public:
   using Accepts = absl::FunctionRef<bool(int64_t min, int64_t max)>;
 
-  Cause(Terms& terms, Term& branch) : terms_(terms), branch_(&branch) {}
+  Cause(Terms& terms, const Expression& number)
+      : terms_(terms), number_(&terms.Get(number)), is_real_(number.return_type.IsFloating()) {}
   Cause(Terms& terms, Slot slot, Granule granule, std::optional<TextPart> beginning)
       : terms_(terms), slot_(slot), granule_(granule), beginning_(std::move(beginning)) {}
 
   std::optional<Codes> CodesOf(const Batch& batch, Accepts accepts) {
-    if (branch_ != nullptr) return Codes{*branch_->AsIntegers(batch)};
+    if (number_ != nullptr) return Numbers(batch, accepts);
     const Scan& scan = terms_.scan();
     const Column& column = scan.ColumnAt(slot_);
     if (column.encoding == Encoding::kPlain) {
       if (!is_joined() || !accepts(0, column.rows)) return std::nullopt;
       return Codes{Rows(batch), kOfRows};
     }
-    if (column.encoding == Encoding::kOffsets && granule_.micros > 1 && column.min() >= granule_.from &&
-        column.max() < 2 * kMaxDivided && column.max() - column.min() < kMaxDivided) {
-      return Granules(column, batch, accepts);
-    }
+    if (granule_.micros > 1 && granule_.Covers(column)) return Granules(column, batch, accepts);
     if (column.encoding == Encoding::kOffsets && column.step == 1) {
       if (!accepts(column.min(), column.max())) return std::nullopt;
       return Codes{ReadIntegers(column, Rows(batch), batch.size, room_), kOfValues};
@@ -125,17 +137,32 @@ class ColumnMemo::Cause {
   bool is_joined() const { return slot_.relation != terms_.scan().relation; }
   const Integers& Rows(const Batch& batch) { return terms_.RowsOf(slot_.relation, batch); }
 
+  std::optional<Codes> Numbers(const Batch& batch, Accepts accepts) {
+    Integers numbers = *number_->AsIntegers(batch);
+    if (!is_real_) return Codes{numbers};
+    if (numbers.nulls != nullptr) {
+      simd::Apply(simd::Operation::kAndNot, numbers.values, numbers.nulls, batch.size, room_.values.get());
+      numbers.values = room_.values.get();
+    }
+    // The sign is kept apart, for -0.
+    Calculator& c = calculator_;
+    c.Start(batch.size);
+    Integers codes =
+        c.Add(c.Scale(c.ToInteger(numbers), 2), c.Compare(simd::Operation::kLess, numbers, {Repeated<0>()}));
+    codes.nulls = numbers.nulls;
+    return !c.failed() && accepts(codes.min, codes.max) ? std::optional(Codes{codes}) : std::nullopt;
+  }
+
   std::optional<Codes> Granules(const Column& column, const Batch& batch, Accepts accepts) {
     const int64_t micros = granule_.micros;
-    const auto floor = [&](int64_t value) { return value / micros - (value % micros < 0 ? 1 : 0); };
-    const int64_t first = floor(column.min());
-    const int64_t last = floor(column.max());
+    const int64_t first = granule_.Of(column.min());
+    const int64_t last = granule_.Of(column.max());
     if (!accepts(first, last)) return std::nullopt;
     const Integers& at = Rows(batch);
     const simd::Bounds near =
         is_joined() ? simd::Bounds{column.min(), column.max()} : ZoneBounds(column, at, batch.size);
-    if (floor(near.min) == floor(near.max)) {
-      const int64_t* same = room_.values.Fill(floor(near.min), batch.size);
+    if (granule_.Of(near.min) == granule_.Of(near.max)) {
+      const int64_t* same = room_.values.Fill(granule_.Of(near.min), batch.size);
       return Codes{{same, ReadNulls(column, at, batch.size, room_.nulls), first, last}, kOfGranules};
     }
     const Integers values = ReadIntegers(column, at, batch.size, room_);
@@ -163,7 +190,9 @@ class ColumnMemo::Cause {
   }
 
   Terms& terms_;
-  Term* const branch_ = nullptr;
+  Term* const number_ = nullptr;
+  const bool is_real_ = false;
+  Calculator calculator_;
   const Slot slot_;
   const Granule granule_;
   const std::optional<TextPart> beginning_;
@@ -178,6 +207,10 @@ ColumnMemo::ColumnMemo(Terms& terms, const Expression& expression, uint64_t entr
     : memo_(entries_per_row), misses_(terms.scan(), false) {
   if (!terms.memoizes()) return;
   std::vector<Slot> slots = sql::kernels::SlotsOf(expression);
+  if (const Expression* rounded = RoundedNumberIn(expression)) {
+    causes_.push_back(std::make_unique<Cause>(terms, *rounded));
+    return;
+  }
   if (IsCase(expression)) {
     sql::ExpressionPtr number = expression.Copy();
     sql::Expressions results;
@@ -189,7 +222,7 @@ ColumnMemo::ColumnMemo(Terms& terms, const Expression& expression, uint64_t entr
       }
     }
     if (read.size() < slots.size()) {
-      causes_.push_back(std::make_unique<Cause>(terms, terms.Get(terms.Keep(std::move(number)))));
+      causes_.push_back(std::make_unique<Cause>(terms, terms.Keep(std::move(number))));
       slots = std::move(read);
     }
   }
@@ -216,8 +249,8 @@ std::optional<Codes> ColumnMemo::Combine(const Batch& batch) {
   if (crowded_unit_ == unit) return std::nullopt;
   int64_t combinations = 1;
   const auto fits = [&](int64_t min, int64_t max) {
-    return (static_cast<__int128>(max) - min + 2) * combinations <= kMaxCombinations && min > -kMaxDivided &&
-           max < kMaxDivided;
+    return (static_cast<__int128>(max) - min + 2) * combinations <= kMaxCombinations && min > -kMaxDigit &&
+           max < kMaxDigit;
   };
   int64_t* combined = combined_.Fill(0, batch.size);
   int64_t* digits = scratch_.get();

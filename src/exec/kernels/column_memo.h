@@ -8,6 +8,9 @@
 
 namespace varve::exec::kernels {
 
+// The floor of a floating-point number or the like, if `expression` depends on nothing else, as a histogram's bins do.
+const duckdb::Expression* RoundedNumberIn(const duckdb::Expression& expression);
+
 // Counts the changes in what a column's codes mean. Most row groups have the same small dictionary as the last.
 class Meanings {
  public:
@@ -21,7 +24,7 @@ class Meanings {
 };
 
 // Computes something once for each combination of what decides an expression: its columns' values, or as little as
-// their day or their first characters, and the branch that a CASE takes.
+// their day or their first characters, a rounded number, or the branch that a CASE takes.
 class ColumnMemo {
  public:
   // Gives the results for the rows of a batch, using terms that it is given.

@@ -15,6 +15,7 @@ constexpr uint64_t kEntriesPerRow = 16;
 // Otherwise remembering a number for each code of its column saves evaluating it.
 bool IsCheapInteger(Terms& terms, const duckdb::Expression& expression) {
   if (!FitsIntegers(expression.return_type)) return false;
+  if (expression.return_type.IsFloating() && RoundedNumberIn(expression) != nullptr) return false;
   return sql::kernels::IsSlot(expression) || sql::kernels::SlotsOf(expression).size() != 1 ||
          NewOperatorTerm(terms, expression) != nullptr;
 }

@@ -111,6 +111,7 @@ void HashIndex::Compare(std::span<const Keys> key, size_t count, int64_t* rows) 
 }
 
 void HashIndex::Find(std::span<const Keys> key, size_t count, int64_t* rows) const {
+  if (key.empty()) return static_cast<void>(std::fill_n(rows, count, SlotOf(seed_).row));
   Hash(key, count, rows);
   const size_t ahead = capacity_ > kCachedSlots ? std::min(kPrefetchedRows, count) : 0;
   for (size_t i = 0; i < ahead; ++i) __builtin_prefetch(slots_.get() + HomeOf(rows[i]));

@@ -37,7 +37,7 @@ PassingRows::PassingRows(const IndexedTable& table, const sql::kernels::Relation
 
 void PassingRows::ChainRows(const KeyIndex& index) {
   first_passing.assign(index.rows(), -1);
-  next_rows.assign(index.rows(), -1);
+  next_rows.assign(index.rows() + 1 + simd::kPadding, -1);
   mask.ForEach([&](size_t row) {
     const int32_t first = index.first_rows()[row];
     if (first < 0) return;
@@ -85,6 +85,14 @@ bool JoinSide::Filter(size_t count, bool matched, int64_t* rows) const {
     signs |= rows[i];
   }
   return signs < 0;
+}
+
+size_t JoinSide::NextPartners(int64_t* rows, size_t count, Buffer& scratch, int64_t* positions) const {
+  const std::vector<int32_t>& next = passing_->next_rows;
+  simd::Offsets(rows, 0, table_.rows, table_.rows, count, scratch.get());
+  simd::LookUp(next.data(), table_.rows + 1, 0, scratch.get(), count, rows);
+  simd::Apply(simd::Operation::kLess, rows, Repeated<0>(), count, scratch.get());
+  return simd::ListFlags(scratch.get(), 0, count, positions);
 }
 
 void JoinSide::FlagPartnered(const EntryRows& entries, size_t count, uint8_t* __restrict flags) const {

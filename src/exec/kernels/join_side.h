@@ -44,8 +44,8 @@ class JoinSide {
   bool Filter(size_t count, bool matched, int64_t* rows) const;
   // Sets a flag for each of the first `count` entries that has a partner.
   void FlagPartnered(const EntryRows& entries, size_t count, uint8_t* flags) const;
-  // Unless it is unique: the partner after `row`, or -1.
-  int64_t NextPartner(int64_t row) const { return passing_->next_rows[row]; }
+  // Unless it is unique: moves each of `rows` but -1 on to the next partner, and lists those that have one.
+  size_t NextPartners(int64_t* rows, size_t count, Buffer& scratch, int64_t* positions) const;
 
   const IndexedTable& table() const { return table_; }
   const PassingRows& passing() const { return *passing_; }

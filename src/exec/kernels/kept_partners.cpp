@@ -94,8 +94,7 @@ std::optional<Column> RowsOfPartners(Kept& kept, const std::shared_ptr<const Key
   const UnitOrigin& origin = key.origin;
   std::string name =
       fmt::format("partners {} {} {} {}", index->serial(), origin.file, origin.row_group, origin.part.order);
-  for (const UnitKey::Part& part : key.parts)
-    fmt::format_to(std::back_inserter(name), " {} {}", part.name->id(), part.name->type());
+  for (const UnitKey::Part& part : key.parts) name += part.name->SerializeAsString();
   std::shared_ptr<const PartnerRows> partners = kept.Find<PartnerRows>(name);
   if (!partners && IsRepaid(kept, "wanted " + name, rows, key)) {
     const memory::WorkingFor all(memory::kNobody);

@@ -65,6 +65,15 @@ class RowMask {
       for (uint64_t bits = words_[word]; bits != 0; bits &= bits - 1) visit(word * 64 + std::countr_zero(bits));
     }
   }
+  void KeepIf(const auto& passes) {
+    for (size_t word = 0; word < words_.size(); ++word) {
+      uint64_t kept = 0;
+      for (uint64_t bits = words_[word]; bits != 0; bits &= bits - 1) {
+        kept |= uint64_t{passes(word * 64 + std::countr_zero(bits))} << std::countr_zero(bits);
+      }
+      words_[word] = kept;
+    }
+  }
 
  private:
   void KeepCodes(const columns::Column& column, const std::optional<simd::CodeTest>& test, const ValueIndex* index);

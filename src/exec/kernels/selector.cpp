@@ -113,13 +113,8 @@ void Selector::Expand(size_t step, const Batch& batch, const Consume& consume) {
     cancel_.ThrowIfCanceled();
     copy.Take(round, nullptr, round.size);
     RunSteps(step + 1, copy, consume);
-    size_t count = 0;
-    for (size_t i = 0; i < round.size; ++i) {
-      if (partners[i] >= 0) partners[i] = side.NextPartner(partners[i]);
-      positions_.get()[count] = static_cast<int64_t>(i);
-      count += partners[i] >= 0 ? 1 : 0;
-    }
-    round.Take(round, positions_.get(), count);
+    const size_t count = side.NextPartners(partners, round.size, scratch_, positions_.get());
+    round.Take(round, count < round.size ? positions_.get() : nullptr, count);
   }
 }
 

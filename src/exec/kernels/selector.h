@@ -45,7 +45,7 @@ class Selector {
   uint64_t matched_ = 0;  // By the sieves, as in Batch.
   size_t next_word_ = 0;
   Batch batch_;
-  Buffer positions_;
+  Buffer positions_, scratch_;
   std::vector<std::pair<Batch, Batch>> rounds_;  // By step.
 };
 

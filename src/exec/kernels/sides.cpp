@@ -91,6 +91,7 @@ bool JoinSidesOf(sql::kernels::Pipeline& pipeline, const RunnerSetup& setup, duc
       throw;
     }
     if (pipeline.relations[relation].matches_nulls && sides[relation]->has_null_key()) return false;
+    if (pipeline.relations[relation].must_be_unique && !sides[relation]->is_unique()) return false;
   }
   return true;
 }

@@ -20,6 +20,7 @@ using sql::kernels::Step;
 constexpr uint64_t kMaxValueBits = 1 << 24;
 constexpr size_t kAlwaysTriedCodes = 64;
 constexpr size_t kRowsPerTriedCode = 2;
+constexpr size_t kRowsPerTriedGranule = 8;
 // More would not stay in the cache.
 constexpr uint64_t kMaxFlags = 1 << 18;
 constexpr uint64_t kFlagsPerRow = 16;
@@ -30,6 +31,7 @@ constexpr size_t kMaxAlternatives = 12;
 
 // These are roughly cycles for 64 rows or codes.
 constexpr double kCostOfTrying = 2000;
+constexpr double kCostOfComparingText = 400;
 
 double CostOf(const Column& column, const CodeChoice& choice) {
   if (!choice.test || column.width == 0 || !column.run_ends.empty()) return 1;
@@ -126,6 +128,7 @@ void Sieve::FindValues() {
   if (!column_) return;
   const duckdb::LogicalType& type = scan_.pipeline.relations[scan_.relation].types[*column_];
   search_ = TextSearch::For(*step_.filter);
+  granule_ = GranuleOf(scan_.context, *step_.filter, {scan_.relation, *column_});
   if (type.IsFloating()) reals_ = RealsPassing(*step_.filter);
   if (!ComparesAsInteger(type)) return;
   if (const std::optional<simd::Bounds> range = IntegersPassing(*step_.filter)) {
@@ -249,6 +252,26 @@ bool Sieve::KeepAlternatives(RowMask& mask) {
   return true;
 }
 
+// It tries one timestamp of each day or hour. If those that pass are not one range, remembering them does as well.
+bool Sieve::KeepGranules(const Column& column, RowMask& mask, size_t rows) {
+  const int64_t first = granule_.Of(column.min());
+  const Column starts{.rows = column.rows,
+                      .nulls = column.nulls,
+                      .base = first * granule_.micros,
+                      .step = static_cast<uint64_t>(granule_.micros),
+                      .max_code = static_cast<uint64_t>(granule_.Of(column.max()) - first)};
+  const std::optional<CodeChoice> passing = Tabulate(starts, rows / kRowsPerTriedGranule);
+  if (!passing || (passing->test && !passing->test->is_range())) return false;
+  CodeChoice choice;
+  if (const auto& range = passing->test) {
+    choice = *ChooseValues({starts.ValueOf(range->low), starts.ValueOf(range->high + 1) - 1}, column);
+  }
+  choice.has_null = passing->has_null;
+  cost_ = CostOf(column, choice);
+  mask.Keep(column, choice);
+  return true;
+}
+
 bool Sieve::KeepByColumn(RowMask& mask, size_t rows) {
   if (KeepCountingKeys(mask)) return true;
   const Column& column = scan_.column(*column_);
@@ -263,7 +286,12 @@ bool Sieve::KeepByColumn(RowMask& mask, size_t rows) {
     mask.KeepReals(column, *reals_);
     return true;
   }
-  if (!column.has_codes()) return false;
+  if (!column.has_codes()) {
+    if (!search_ || search_->ranges() > kMaxAlternatives) return false;
+    cost_ = kCostOfComparingText;
+    search_->Keep(column, mask);
+    return true;
+  }
   std::optional<CodeChoice> choice;
   if (values_ != nullptr && column.encoding == Encoding::kOffsets) choice = ChooseValues(*values_, column);
   if (choice && choice->test) AddFlags(column, rows, *choice->test);
@@ -271,6 +299,7 @@ bool Sieve::KeepByColumn(RowMask& mask, size_t rows) {
     search_->Mark(column.strings, code_bits_);
     choice = ChooseCodes(IntegerBits::Of(code_bits_, 0));
   }
+  if (!choice && granule_.micros > 1 && granule_.Covers(column)) return KeepGranules(column, mask, rows);
   if (!choice && KeepByPartners(mask, rows)) return true;
   if (!choice) choice = ChooseEntries(column, rows);
   if (choice) choice->has_null = null_passes_;

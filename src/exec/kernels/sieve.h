@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "exec/kernels/column_memo.h"
+#include "exec/kernels/granule.h"
 #include "exec/kernels/text_search.h"
 
 namespace varve::exec::kernels {
@@ -38,6 +39,7 @@ class Sieve {
   void FindAlternatives();
   // Each of these says whether it could.
   bool KeepByColumn(RowMask& mask, size_t rows);
+  bool KeepGranules(const columns::Column& column, RowMask& mask, size_t rows);
   bool KeepByPartners(RowMask& mask, size_t rows);
   bool KeepAlternatives(RowMask& mask);
   void Keep(const columns::Column& column, const CodeChoice& choice, RowMask& mask);
@@ -63,6 +65,7 @@ class Sieve {
   IntegerBits own_values_;
   std::vector<uint64_t> own_bits_;
   std::optional<TextSearch> search_;
+  Granule granule_;
   std::optional<simd::RealRange> reals_;
   std::optional<IntegerBits> partners_;  // The rows of the joined table.
   std::deque<sql::kernels::Step> parts_;

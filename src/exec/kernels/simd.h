@@ -91,6 +91,8 @@ void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base,
 bool GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, int64_t* out);
 // The same for the rows from `first` on.
 bool SpreadClearBits(const uint64_t* bits, size_t first, size_t count, int64_t* out);
+// out = values[positions], for ascending positions. It may work in place.
+void Take(const int64_t* values, const int64_t* positions, size_t count, int64_t* out);
 // out = table[keys - first], where the keys lie in the table, which is padded too. Says whether any result is negative.
 bool LookUp(const int32_t* table, size_t size, int64_t first, const int64_t* keys, size_t count, int64_t* out);
 void LookUp(const int64_t* table, size_t size, const int64_t* keys, size_t count, int64_t* out);

@@ -101,7 +101,9 @@ class MarkTerm : public Term {
     const int64_t* missing = terms_.RowsOf(relation, batch).nulls;
     if (missing == nullptr) return Integers{Repeated<1>(), nullptr, 0, 1};
     simd::Apply(simd::Operation::kAndNot, Repeated<1>(), missing, batch.size, room_.values.get());
-    Term& key = terms_.Get(*terms_.scan().pipeline.relations[relation].probe_keys[0]);
+    const sql::kernels::Relation& joined = terms_.scan().pipeline.relations[relation];
+    if (joined.matches_nulls) return Integers{room_.values.get(), nullptr, 0, 1};
+    Term& key = terms_.Get(*joined.probe_keys[0]);
     return Integers{room_.values.get(), side.has_null_key() ? missing : key.Nulls(batch), 0, 1};
   }
 };

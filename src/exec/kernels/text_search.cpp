@@ -2,7 +2,6 @@
 
 #include <duckdb/planner/expression/list.hpp>
 
-#include "exec/kernels/row_mask.h"
 #include "sql/kernels/pipeline.h"
 
 namespace varve::exec::kernels {
@@ -18,6 +17,12 @@ const std::string* TextOf(const Expression& column, const Expression& constant) 
   const duckdb::Value& value = constant.Cast<duckdb::BoundConstantExpression>().value;
   const bool fits = IsPlainText(column.return_type) && IsPlainText(value.type()) && !value.IsNull();
   return fits ? &duckdb::StringValue::Get(value) : nullptr;
+}
+
+// The first 8 bytes, in the order of the texts. It reads into a column's slack.
+uint64_t HeadOf(std::string_view text) {
+  const uint64_t bytes = std::byteswap(duckdb::Load<uint64_t>(duckdb::const_data_ptr_cast(text.data())));
+  return text.size() < sizeof(bytes) ? bytes & ~(UINT64_MAX >> 8 * text.size()) : bytes;
 }
 
 }  // namespace
@@ -68,6 +73,28 @@ bool TextSearch::AddPrefix(const Expression& column, const Expression& constant)
   const std::string* text = TextOf(column, constant);
   if (text != nullptr) ranges_.push_back({*text, *text + '\xff'});  // UTF-8 has no such byte.
   return text != nullptr;
+}
+
+void TextSearch::Keep(const columns::Column& column, RowMask& mask) const {
+  const auto head_of = [](const std::string& text) { return HeadOf({(text + std::string(8, 0)).data(), text.size()}); };
+  std::vector<std::pair<uint64_t, uint64_t>> heads;
+  for (const Range& range : ranges_)
+    heads.emplace_back(head_of(range.from), range.until ? head_of(*range.until) : UINT64_MAX);
+  mask.KeepValid(column);
+  mask.KeepIf([&, strings = column.strings](size_t row) {
+    const std::string_view text = strings[row];
+    const uint64_t head = HeadOf(text);
+    bool passes = false;
+    for (size_t i = 0; i < heads.size(); ++i) {
+      const auto [low, high] = heads[i];
+      if (head != low && head != high) [[likely]] {
+        passes |= head - low < high - low;
+      } else {
+        passes |= text >= ranges_[i].from && (!ranges_[i].until || text < *ranges_[i].until);
+      }
+    }
+    return passes;
+  });
 }
 
 void TextSearch::Mark(const columns::Strings& dictionary, std::vector<uint64_t>& bits) const {

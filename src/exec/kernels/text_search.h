@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "columns/column.h"
+#include "exec/kernels/row_mask.h"
 
 namespace varve::exec::kernels {
 
@@ -21,6 +22,9 @@ class TextSearch {
 
   // Makes `bits` those of the entries that pass.
   void Mark(const columns::Strings& dictionary, std::vector<uint64_t>& bits) const;
+  size_t ranges() const { return ranges_.size(); }
+  // For a column of plain text.
+  void Keep(const columns::Column& column, RowMask& mask) const;
 
  private:
   // The texts from `from` up to `until`, or without end.

@@ -24,6 +24,8 @@ using duckdb::LogicalType;
 constexpr size_t kMaxExpressionNodes = 20'000;
 // Of a side that may need only a bit for each key.
 constexpr uint64_t kMaxTestedRows = 1 << 24;
+// Each is tried for every row.
+constexpr uint64_t kMaxRowsWithoutKey = 24;
 
 struct Unsupported {
   std::string reason;
@@ -213,7 +215,7 @@ class Analysis {
       case LogicalOperatorType::LOGICAL_COMPARISON_JOIN: {
         auto& join = op.Cast<duckdb::LogicalComparisonJoin>();
         if (join.predicate) throw Unsupported{"a join has a condition on both its sides"};
-        return WalkJoin(op, join.join_type, join.conditions);
+        return WalkJoin(op, join.join_type == JoinType::SINGLE ? JoinType::LEFT : join.join_type, join.conditions);
       }
       default:
         throw Unsupported{fmt::format("it has a step {}", op.GetName())};
@@ -252,14 +254,14 @@ class Analysis {
     std::vector<const duckdb::JoinCondition*> keys;
     std::vector<const duckdb::JoinCondition*> others;
     for (const duckdb::JoinCondition& condition : conditions) {
-      const bool is_equality =
-          condition.comparison == ExpressionType::COMPARE_EQUAL ||
-          (condition.comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM && type != JoinType::MARK);
+      const bool is_equality = condition.comparison == ExpressionType::COMPARE_EQUAL ||
+                               condition.comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM;
       const bool is_key = is_equality && EqualsByBytes(condition.left->return_type) &&
                           condition.left->return_type == condition.right->return_type;
       (is_key ? keys : others).push_back(&condition);
     }
-    if (keys.empty() && op.children[1]->estimated_cardinality > 1) throw Unsupported{"a join has no exact key"};
+    if (keys.empty() && op.children[1]->estimated_cardinality > kMaxRowsWithoutKey)
+      throw Unsupported{"a join has no exact key"};
     if (!others.empty() && type != JoinType::INNER) throw Unsupported{"an outer or semi join has more than keys"};
 
     Rows rows = Walk(*op.children[0]);
@@ -271,6 +273,8 @@ class Analysis {
     Rows side = table ? std::move(*table) : ComputedSide(op.children[1], keys);
     Relation& relation = relations()[side.relation];
     relation.join = type;
+    relation.must_be_unique = op.type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN &&
+                              op.Cast<duckdb::LogicalJoin>().join_type == JoinType::SINGLE;
     for (const duckdb::JoinCondition* key : keys) {
       relation.matches_nulls |= key->comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM;
       StripWidening(relation.probe_keys.emplace_back(Inline(*key->left, rows)));
@@ -302,7 +306,7 @@ class Analysis {
                                ? rows.relation
                                : Slot::Of(*side.probe_keys[0]).relation;
     const bool is_chained = owner != rows.relation && side.join != JoinType::ANTI && !side.matches_nulls &&
-                            !IsFilteredLate(relations()[owner]) &&
+                            !IsFilteredLate(relations()[owner]) && !relations()[owner].must_be_unique &&
                             std::ranges::all_of(side.probe_keys, [&](const ExpressionPtr& key) {
                               return IsColumnOf(*key, owner) && Slot::Of(*key).column != Slot::kMark;
                             });

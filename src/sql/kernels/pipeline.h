@@ -66,6 +66,8 @@ struct Relation {
   std::vector<uint32_t> key_columns;
   // A NULL equals a NULL in some key. The kernels can run that only if no key of the side turns out to be NULL.
   bool matches_nulls = false;
+  // As a scalar subquery's. Otherwise the general path must find out whether that is an error.
+  bool must_be_unique = false;
   // In the plan's order. Those of a joined relation choose among its rows, and only name later relations.
   std::vector<Step> steps;
 };

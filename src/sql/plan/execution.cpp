@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "sql/plan/fallible_calls.h"
 #include "sql/plan/pruning.h"
+#include "sql/plan/rewrites.h"
 #include "sql/plan/shortcuts.h"
 #include "sql/split/splitter.h"
 #include "sql/split/steps.h"
@@ -113,6 +114,8 @@ Execution::~Execution() = default;
 void Execution::Optimize() {
   query_ = bind_();
   if (IsOptimizerOn(workspace_.state().context.settings)) {
+    // A plan that may be kept has conditions that are filled in later, and so must stay where they are.
+    if (!query_.before_pruning) RewriteForScans(*query_.binder, query_.plan);
     query_.plan = duckdb::Optimizer(*query_.binder, workspace_.connection()).Optimize(std::move(query_.plan));
   }
   if (query_.before_pruning) query_.before_pruning(query_.plan);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "embedded/order_key.h"
 #include "sql/plan/pruning.h"
@@ -57,18 +58,18 @@ void StopAtLimit(LogicalOperator& limit, uint64_t rows) {
 }
 
 // Looks for a value that enough rows are known to reach. No row short of it can then be among the first.
-void KeepLeadingFiles(duckdb::ClientContext& context, duckdb::LogicalTopN& top, uint64_t rows) {
-  const duckdb::BoundOrderByNode& order = top.orders[0];
+std::optional<std::vector<LiveFile>> FindLeadingFiles(duckdb::ClientContext& context, LogicalOperator& input,
+                                                      const duckdb::BoundOrderByNode& order, uint64_t rows) {
   const duckdb::Expression* key = order.expression.get();
-  LogicalGet* scan = FindScan(*top.children[0], &key);
-  if (!scan) return;
+  LogicalGet* scan = FindScan(input, &key);
+  if (!scan) return std::nullopt;
   const duckdb::ColumnBinding binding = key->Cast<duckdb::BoundColumnRefExpression>().binding;
-  if (!IsClusteredBy(*scan, binding)) return;
+  if (!IsClusteredBy(*scan, binding)) return std::nullopt;
   const catalog::ColumnId column = *PrunableColumn(*scan, binding);
   const auto statistics = scan->function.statistics(context, scan->bind_data.get(),
                                                     scan->GetColumnIds()[binding.column_index].GetPrimaryIndex());
   const std::optional<uint64_t> values = CountPossibleValues(statistics.get());
-  if (!values || CountSureRows(FindFiles(*scan, {.kind = Predicate::Kind::kAnd})) < rows) return;
+  if (!values || CountSureRows(FindFiles(*scan, {.kind = Predicate::Kind::kAnd})) < rows) return std::nullopt;
 
   const bool descending = order.type == duckdb::OrderType::DESCENDING;
   const auto find_files_within = [&](uint64_t distance) {
@@ -89,7 +90,7 @@ void KeepLeadingFiles(duckdb::ClientContext& context, duckdb::LogicalTopN& top, 
   uint64_t too_near = 0;
   uint64_t far_enough = *values >> kFinestShift;
   while (CountSureRows(find_files_within(far_enough)) < rows) {
-    if (far_enough == *values - 1) return;
+    if (far_enough == *values - 1) return std::nullopt;
     too_near = far_enough;
     far_enough += std::min(far_enough + 1, *values - 1 - far_enough);
   }
@@ -97,7 +98,7 @@ void KeepLeadingFiles(duckdb::ClientContext& context, duckdb::LogicalTopN& top, 
     const uint64_t middle = std::midpoint(too_near, far_enough);
     (CountSureRows(find_files_within(middle)) < rows ? too_near : far_enough) = middle;
   }
-  KeepFiles(*scan, find_files_within(far_enough));
+  return find_files_within(far_enough);
 }
 
 bool CountsRows(const ExpressionPtr& expression) {
@@ -105,36 +106,63 @@ bool CountsRows(const ExpressionPtr& expression) {
   return call.function.name == "count_star" && !call.filter;
 }
 
-void CountFromCatalog(duckdb::Binder& binder, OperatorPtr& op) {
+// The files that may hold a min or max.
+std::optional<std::vector<LiveFile>> FindExtreme(duckdb::ClientContext& context, LogicalOperator& input,
+                                                 const duckdb::Expression& aggregate) {
+  const auto& call = aggregate.Cast<duckdb::BoundAggregateExpression>();
+  if ((call.function.name != "min" && call.function.name != "max") || call.filter || call.children.size() != 1)
+    return std::nullopt;
+  const auto direction = call.function.name == "min" ? duckdb::OrderType::ASCENDING : duckdb::OrderType::DESCENDING;
+  return FindLeadingFiles(context, input, {direction, duckdb::OrderByNullType::NULLS_LAST, call.children[0]->Copy()},
+                          1);
+}
+
+void AggregateFromCatalog(duckdb::Binder& binder, OperatorPtr& op) {
   auto& aggregate = op->Cast<duckdb::LogicalAggregate>();
   if (!aggregate.groups.empty() || aggregate.grouping_sets.size() > 1 || !aggregate.grouping_functions.empty()) return;
   LogicalGet* scan = FindScan(*aggregate.children[0]);
-  if (!scan || !std::ranges::all_of(aggregate.expressions, CountsRows)) return;
+  if (!scan) return;
+  std::set<catalog::FileId> needed;
+  std::vector<size_t> counts;
+  for (const auto [position, call] : std::views::enumerate(aggregate.expressions)) {
+    if (CountsRows(call)) {
+      counts.push_back(position);
+      continue;
+    }
+    const std::optional<std::vector<LiveFile>> leading = FindExtreme(binder.context, *aggregate.children[0], *call);
+    if (!leading) return;
+    for (const LiveFile& live : *leading) needed.insert(live.file.id());
+  }
   std::vector<LiveFile> files = FindFiles(*scan, {.kind = Predicate::Kind::kAnd});
-  const auto known = static_cast<int64_t>(CountSureRows(files));
+  const uint64_t sure = CountSureRows(files);
+  std::erase_if(files, [&](const LiveFile& live) {
+    return !needed.contains(live.file.id()) && (counts.empty() || MatchesWhole(live));
+  });
+  const auto known = static_cast<int64_t>(sure - CountSureRows(files));
   if (known == 0) return;
-  std::erase_if(files, MatchesWhole);
   KeepFiles(*scan, files);
 
   const duckdb::idx_t table_index = std::exchange(aggregate.aggregate_index, binder.GenerateTableIndex());
-  Expressions counts = ColumnsOf(aggregate);
-  for (ExpressionPtr& count : counts) {
-    Expressions terms = ListOf(std::move(count));
+  Expressions results = ColumnsOf(aggregate);
+  for (const size_t position : counts) {
+    Expressions terms = ListOf(std::move(results[position]));
     terms.push_back(duckdb::make_uniq<duckdb::BoundConstantExpression>(duckdb::Value::BIGINT(known)));
-    count = Call(binder, "+", std::move(terms));
+    results[position] = Call(binder, "+", std::move(terms));
   }
-  PutProjectionAbove(op, table_index, std::move(counts));
+  PutProjectionAbove(op, table_index, std::move(results));
 }
 
 }  // namespace
 
 void TakeShortcuts(duckdb::Binder& binder, OperatorPtr& plan) {
   for (OperatorPtr& child : plan->children) TakeShortcuts(binder, child);
-  if (plan->type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) return CountFromCatalog(binder, plan);
+  if (plan->type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) return AggregateFromCatalog(binder, plan);
   const std::optional<uint64_t> rows = RowsUpToLimit(*plan);
   if (!rows) return;
   if (plan->type == LogicalOperatorType::LOGICAL_LIMIT) return StopAtLimit(*plan, *rows);
-  KeepLeadingFiles(binder.context, plan->Cast<duckdb::LogicalTopN>(), *rows);
+  LogicalOperator& input = *plan->children[0];
+  const auto leading = FindLeadingFiles(binder.context, input, plan->Cast<duckdb::LogicalTopN>().orders[0], *rows);
+  if (leading) KeepFiles(*FindScan(input), *leading);
 }
 
 }  // namespace varve::sql

@@ -17,6 +17,7 @@
 #include "sql/reuse/result_cache.h"
 #include "sql/reuse/reuse.h"
 #include "sql/reuse/table_reads.h"
+#include "sql/split/look_ups.h"
 #include "sql/split/splitter.h"
 
 namespace varve::sql {
@@ -44,18 +45,25 @@ bool Suits(uint64_t planned_rows, uint64_t rows) {
   return rows <= planned_rows + planned_rows / 4 + kFewRows;
 }
 
-bool CountsOnly(const duckdb::LogicalAggregate& aggregate) {
+bool HasShortcut(const duckdb::LogicalAggregate& aggregate) {
   return aggregate.groups.empty() && std::ranges::all_of(aggregate.expressions, [](const ExpressionPtr& call) {
-           return call->Cast<duckdb::BoundAggregateExpression>().function.name == "count_star";
+           const std::string& name = call->Cast<duckdb::BoundAggregateExpression>().function.name;
+           return name == "count_star" || name == "min" || name == "max";
          });
 }
 
 bool ListTables(LogicalOperator& op, std::vector<uint64_t>& sizes) {
   switch (op.type) {
     using enum LogicalOperatorType;
+    case LOGICAL_COMPARISON_JOIN:
+      // `dimension LEFT JOIN facts` is rewritten.
+      if (op.Cast<duckdb::LogicalJoin>().join_type == duckdb::JoinType::LEFT &&
+          RowsOfLargestTable(*op.children[0]) * kLeastFactRatio < RowsOfLargestTable(*op.children[1])) {
+        return false;
+      }
+      [[fallthrough]];
     case LOGICAL_PROJECTION:
     case LOGICAL_FILTER:
-    case LOGICAL_COMPARISON_JOIN:
     case LOGICAL_CROSS_PRODUCT:
       return std::ranges::all_of(op.children, [&](OperatorPtr& child) { return ListTables(*child, sizes); });
     default:
@@ -77,7 +85,7 @@ bool IsStarAggregate(LogicalOperator& op) {
     case LOGICAL_AGGREGATE_AND_GROUP_BY: {
       std::vector<uint64_t> sizes;
       if (!ListTables(*op.children[0], sizes)) return false;
-      if (sizes.size() == 1) return !CountsOnly(op.Cast<duckdb::LogicalAggregate>());
+      if (sizes.size() == 1) return !HasShortcut(op.Cast<duckdb::LogicalAggregate>());
       std::ranges::sort(sizes, std::greater());
       return sizes[1] <= std::max(kSmallTableRows, sizes[0] / kLeastFactRatio);
     }

@@ -1,10 +1,16 @@
 // Filtering a join's second side by the keys that the first turned out to have: files on the coordinator, and row
 // groups and rows on the workers.
 
+#include <duckdb/execution/expression_executor.hpp>
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/filter/constant_filter.hpp>
+
 #include <algorithm>
 
+#include "sql/kernels/pipeline.h"
 #include "sql/plan/pruning.h"
 #include "sql/split/cardinality.h"
+#include "sql/split/column_replacement.h"
 #include "sql/split/join_sides.h"
 #include "sql/split/key_filter.h"
 #include "sql/split/key_sources.h"
@@ -24,6 +30,8 @@ constexpr uint64_t kMaxFilterKeys = 8'000'000;
 constexpr double kMaxKeptShare = 0.6;
 // The coordinator reads the keys to prune files.
 constexpr uint64_t kMaxPruningKeys = 20'000;
+constexpr std::array kOrderings = {ExpressionType::COMPARE_LESSTHAN, ExpressionType::COMPARE_LESSTHANOREQUALTO,
+                                   ExpressionType::COMPARE_GREATERTHAN, ExpressionType::COMPARE_GREATERTHANOREQUALTO};
 
 // Calls `use` with each equality's key in `side`, and each target that it has in the other side.
 template <typename Use>
@@ -52,6 +60,39 @@ OperatorPtr ReadKeys(duckdb::Binder& binder, LogicalOperator& rows, const duckdb
   return keys;
 }
 
+// If `side` is one known row, as that of `day > (SELECT max(day) - 7 ...)` is, its values bound the other's scans.
+void FilterByOnlyRow(duckdb::ClientContext& context, LogicalOperator& join, size_t side) {
+  const auto* computed = dynamic_cast<LogicalComputed*>(join.children[side].get());
+  if (computed == nullptr || computed->rows().Count() != 1 || !MayFilter(join, 1 - side)) return;
+  const Bindings columns = join.children[side]->GetColumnBindings();
+  const duckdb::ColumnDataRowCollection row = computed->rows().GetRows();
+  for (const duckdb::JoinCondition& condition : join.Cast<duckdb::LogicalComparisonJoin>().conditions) {
+    const ExpressionType comparison =
+        side == 0 ? duckdb::FlipComparisonExpression(condition.comparison) : condition.comparison;
+    if (!std::ranges::contains(kOrderings, comparison)) continue;
+    ExpressionPtr limit = (side == 0 ? condition.left : condition.right)->Copy();
+    ReplaceColumns(limit, [&](ColumnBinding column) {
+      return duckdb::make_uniq<duckdb::BoundConstantExpression>(
+          row.GetValue(std::ranges::find(columns, column) - columns.begin(), 0));
+    });
+    duckdb::Value value;
+    if (!limit->IsFoldable() || !duckdb::ExpressionExecutor::TryEvaluateScalar(context, *limit, value) ||
+        value.IsNull())
+      continue;
+    for (const KeySource& target :
+         FindKeySources(join.children[1 - side], side == 0 ? *condition.right : *condition.left)) {
+      if (!PrunableColumn(*target.scan, target.column)) continue;
+      const duckdb::ColumnIndex& index = target.scan->GetColumnIds()[target.column.column_index];
+      const duckdb::LogicalType& type = target.scan->GetColumnType(index);
+      if (type != value.type() || !(type.IsNumeric() || type.IsTemporal()) || !kernels::IsNarrowInteger(type)) continue;
+      auto filter = duckdb::make_uniq<duckdb::ConstantFilter>(comparison, value);
+      const ExpressionPtr test = filter->ToExpression(BoundColumnRefExpression(type, target.column));
+      KeepFiles(*target.scan, FindFiles(*target.scan, TranslateCondition(*target.scan, *test)));
+      target.scan->table_filters.PushFilter(index, std::move(filter));
+    }
+  }
+}
+
 }  // namespace
 
 // The side runs once more, ahead of the fragment, which stays as it is.
@@ -76,6 +117,7 @@ void Placer::PruneFiles(OperatorPtr keys, ExpressionType comparison, duckdb::Log
 
 void Placer::FilterByKeys(LogicalOperator& join, size_t side) {
   if (!options_.pruning) return;
+  FilterByOnlyRow(context_, join, side);
   LogicalOperator& rows = *join.children[side];
   const bool on_workers = dynamic_cast<LogicalShuffled*>(&rows) != nullptr;
   ForEachTarget(join, side, [&](const duckdb::Expression& key, ExpressionType comparison, const KeySource& target) {

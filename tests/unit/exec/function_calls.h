@@ -36,7 +36,8 @@ inline std::vector<std::string> FunctionCalls() {
   };
   add({"floor($)", "ceil($)", "trunc($)", "round($)", "round($, 2)", "trunc($, 1)", "abs($)", "-$", "sqrt(abs($))",
        "TRY_CAST($ AS SMALLINT)", "TRY_CAST($ AS BIGINT)", "TRY_CAST($ AS DECIMAL(9, 1))", "TRY_CAST($ AS REAL)",
-       "$::DOUBLE", "$ * float - $ / 3::REAL", "least($, signed)", "greatest($, double, -0::DOUBLE)", "$ <= double"},
+       "$::DOUBLE", "$ * float - $ / 3::REAL", "least($, signed)", "greatest($, double, -0::DOUBLE)", "$ <= double",
+       "(floor($ / 4) * 4)::TEXT"},
       {"signed", "exact", "wide", "double", "float"});
   add({"$ // 7", "$ % 7", "$ // -7", "$ % 0"}, {"signed", "small", "long"});
   add({"$::DATE + small", "epoch($)", "epoch_ms($)", "epoch_us($)", "$ + INTERVAL '2 days -90 minutes'",

@@ -169,7 +169,8 @@ class FusedQueries {
         return Number(0) + OneOf({" IS NULL", " IS NOT NULL", " % 3 = 1"});
       case 6:
         return OneOf({"f.flag", "f.day >= DATE '2025-01-15'", "month(f.day) = 1", "f.old < TIMESTAMP '1970-01-01'",
-                      "f.stamp::DATE = DATE '2025-03-30'", "f.extreme > -9223372036854775808"});
+                      "f.stamp::DATE = DATE '2025-03-30'", "strftime(f.old, '%Y') = '1970'", "hour(f.zoned) > 20",
+                      "coalesce(day(f.old), 1) = 1", "hour(f.old) IN (3, 4)", "f.extreme > -9223372036854775808"});
       case 7:
         return fmt::format("{} {} {}", Number(depth - 1), comparison, Number(depth - 1));
       case 8:
@@ -194,7 +195,8 @@ class FusedQueries {
                    "hour($) * 100 + day($)"}),
             "$", OneOf({"f.old", "f.stamp", "f.zoned", "(f.zoned AT TIME ZONE 'Europe/Lisbon')"}));
       case 5:
-        return OneOf({"f.day", "f.flag", "upper(" + Text() + ")", Text() + " || " + Text(), "left(" + Text() + ", 6)",
+        return OneOf({"f.day", "f.flag", "floor((f.weight - 30) / 7) * 7", "least(round(f.odd), f.tiny)",
+                      "upper(" + Text() + ")", Text() + " || " + Text(), "left(" + Text() + ", 6)",
                       "coalesce(" + Text() + ", " + Text() + ", f.tiny::TEXT)",
                       "CASE WHEN " + Condition(1) + " THEN " + Text() + " ELSE f.day::TEXT END",
                       "CASE WHEN " + Condition(1) + " THEN 'yes' WHEN " + Condition(0) + " THEN 'no' END"});

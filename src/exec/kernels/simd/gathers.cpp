@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include "exec/kernels/simd/targets.h"
 
@@ -124,10 +125,36 @@ void GatherAnywhere(Codes codes, size_t size, int64_t base, uint64_t step, const
 
 void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base, uint64_t step, const int64_t* rows,
                 size_t count, int64_t* out) {
+  constexpr hn::ScalableTag<uint32_t> kEnds;
   WithCodes(codes, [&](const auto* data) HWY_ATTR {
+    const auto value_of = [&](size_t at) HWY_ATTR {
+      return hn::Set(kWide, static_cast<int64_t>(static_cast<uint64_t>(base) + data[at] * step));
+    };
+    const auto seek = [&](int64_t row) HWY_ATTR {
+      while (true) {
+        const auto later = hn::Gt(hn::LoadU(kEnds, run_ends + run), hn::Set(kEnds, static_cast<uint32_t>(row)));
+        if (!hn::AllFalse(kEnds, later)) return static_cast<void>(run += hn::FindKnownFirstTrue(kEnds, later));
+        run += hn::Lanes(kEnds);
+      }
+    };
+    if (std::cmp_equal(rows[count - 1] - rows[0] + 1, count)) {
+      seek(rows[0]);
+      // Each run may write past its end, since most take no more than that.
+      constexpr size_t kBlindRows = 32;
+      for (size_t i = 0; i < count; ++run) {
+        const size_t end = std::min<size_t>(run_ends[run] - rows[0], count);
+        const auto value = value_of(run);
+        do {
+          HWY_UNROLL(4)
+          for (size_t row = 0; row < kBlindRows; row += kLanes) hn::StoreU(value, kWide, out + i + row);
+        } while ((i += kBlindRows) < end);
+        i = end;
+      }
+      return;
+    }
     for (size_t i = 0; i < count;) {
-      while (run_ends[run] <= rows[i]) ++run;
-      const auto value = hn::Set(kWide, static_cast<int64_t>(static_cast<uint64_t>(base) + data[run] * step));
+      seek(rows[i]);
+      const auto value = value_of(run);
       const int64_t end = run_ends[run];
       for (; i + kLanes < count && rows[i + kLanes] < end; i += kLanes) hn::StoreU(value, kWide, out + i);
       hn::StoreU(value, kWide, out + i);
@@ -182,6 +209,25 @@ bool SpreadClearBits(const uint64_t* bits, size_t first, size_t count, int64_t* 
   return any != 0;
 }
 
+void Take(const int64_t* values, const int64_t* positions, size_t count, int64_t* out) {
+  size_t i = 0;
+  // Where most are taken, a vector's worth lies within two.
+  for (const bool most = count != 0 && std::cmp_less(2 * positions[count - 1], 3 * count); most && i + kLanes <= count;
+       i += kLanes) {
+    const int64_t first = positions[i];
+    if (std::cmp_less(positions[i + kLanes - 1] - first, 2 * kLanes)) {
+      const auto at = hn::IndicesFromVec(kWide, hn::Sub(hn::LoadU(kWide, positions + i), hn::Set(kWide, first)));
+      hn::StoreU(hn::TwoTablesLookupLanes(kWide, hn::LoadU(kWide, values + first),
+                                          hn::LoadU(kWide, values + first + kLanes), at),
+                 kWide, out + i);
+    } else {
+      for (size_t lane = i; lane < i + kLanes; ++lane) out[lane] = values[positions[lane]];
+    }
+  }
+  HWY_UNROLL(8)
+  for (; i < count; ++i) out[i] = values[positions[i]];
+}
+
 // For a table of up to two vectors.
 template <typename T>
 HWY_INLINE void Permute(const T* table, int64_t first, const int64_t* keys, size_t count, int64_t* out) {
@@ -222,6 +268,7 @@ HWY_EXPORT(GatherAnywhere);
 HWY_EXPORT(GatherRuns);
 HWY_EXPORT(GatherClearBits);
 HWY_EXPORT(SpreadClearBits);
+HWY_EXPORT(Take);
 HWY_EXPORT(LookUpNarrow);
 HWY_EXPORT(LookUpWide);
 
@@ -244,6 +291,9 @@ bool GatherClearBits(const uint64_t* bits, const int64_t* rows, size_t count, in
 }
 bool SpreadClearBits(const uint64_t* bits, size_t first, size_t count, int64_t* out) {
   return HWY_DYNAMIC_DISPATCH(SpreadClearBits)(bits, first, count, out);
+}
+void Take(const int64_t* values, const int64_t* positions, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(Take)(values, positions, count, out);
 }
 bool LookUp(const int32_t* table, size_t size, int64_t first, const int64_t* keys, size_t count, int64_t* out) {
   return HWY_DYNAMIC_DISPATCH(LookUpNarrow)(table, size, first, keys, count, out);
