@@ -121,7 +121,10 @@ class Analysis {
     } else if (pipeline_.aggregates_rows) {
       AddAggregate(root.Cast<duckdb::LogicalAggregate>(), rows);
     } else {
-      if (relations().size() == 1) throw Unsupported{"it neither joins nor aggregates"};
+      // The scanner applies the filters that were pushed into it as quickly.
+      if (relations().size() == 1 && std::ranges::all_of(rows.steps, &Step::pushed)) {
+        throw Unsupported{"it neither joins nor aggregates"};
+      }
       for (const auto& binding : root.GetColumnBindings())
         pipeline_.outputs.push_back(rows.columns.at(binding)->Copy());
     }
