@@ -2,6 +2,7 @@
 
 #include <duckdb/planner/expression_iterator.hpp>
 
+#include "exec/kernels/calculator.h"
 #include "exec/kernels/column_memo.h"
 #include "exec/kernels/granule.h"
 #include "exec/kernels/operators.h"
@@ -218,10 +219,20 @@ class PartTerm : public MemoTerm {
   const TextPart part_;
 };
 
-// Arithmetic on floating-point numbers costs less than looking its result up.
+// As the routes of shuffles mostly are.
+bool IsHashOfNumbers(const Expression& expression) {
+  const duckdb::BoundFunctionExpression* call = AsCall(expression);
+  return call != nullptr && call->function.name == "hash" &&
+         std::ranges::all_of(call->children, [](const sql::ExpressionPtr& part) {
+           return sql::kernels::IsSlot(*part) ? duckdb::TypeIsConstantSize(part->return_type.InternalType())
+                                              : IsHashOfNumbers(*part);
+         });
+}
+
+// Such a hash, or arithmetic on floating-point numbers, costs less than looking its result up.
 bool IsWorthRemembering(const Expression& expression) {
   return !expression.return_type.IsNested() && !expression.return_type.IsFloating() &&
-         !sql::kernels::SlotsOf(expression).empty();
+         !sql::kernels::SlotsOf(expression).empty() && !IsHashOfNumbers(expression);
 }
 
 // Then most batches need not read the timestamps.

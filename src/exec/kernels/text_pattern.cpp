@@ -79,6 +79,12 @@ bool TextPattern::Matches(std::string_view text) const {
   if (pieces_.size() == 1) return at == text.size();
   for (const std::string& piece : pieces_ | std::views::drop(1)) {
     const bool is_last = &piece == &pieces_.back();
+    if (!is_last && !has_wildcards_ && !ignores_case_) {
+      const size_t found = text.find(piece, at);
+      if (found == std::string_view::npos) return false;
+      at = found + piece.size();
+      continue;
+    }
     size_t start = at;
     if (is_last && !has_wildcards_) start = std::max(at, text.size() - std::min(text.size(), piece.size()));
     for (at = start; !IsAt(text, at, piece) || (is_last && at != text.size()); at = start) {
