@@ -3,6 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import duckdb
 import psycopg
 import pytest
 
@@ -182,3 +183,33 @@ def test_a_dead_coordinator_leaves_nothing(loaded, db):
             running.result()
     wait_until(lambda: not spill_files(loaded), "the spilled rows to be deleted")
     loaded.start_node("coordinator-0")
+
+
+SORTED_LINES = """SELECT CASE WHEN i % 50021 = 7 THEN NULL ELSE i // 7 - 1000 END AS basket,
+                         (hash(i) % 2001)::INT - 1000 AS amount, i % 3 AS kind FROM range({}, {}, {}) t(i)"""
+BY_BASKET = [
+    "SELECT basket, sum(amount) FROM lines GROUP BY 1 HAVING sum(amount) > 4000",
+    # Only the parts of a basket that is cut by a row group's end would pass.
+    "SELECT basket, count(*) FROM lines GROUP BY 1 HAVING count(*) <> 7",
+    "SELECT basket, kind, avg(amount) FROM lines WHERE amount < 990 GROUP BY 1, 2 ORDER BY 3, 1, 2 LIMIT 50",
+    "SELECT basket, count(*) FROM lines GROUP BY 1 ORDER BY 2, 1 LIMIT 30",
+    "SELECT count(*), sum(n * total) FROM (SELECT count(*) AS n, sum(amount) AS total FROM lines GROUP BY basket)",
+]
+
+
+def test_groups_of_a_sorted_key_are_finished_where_they_lie(make_cluster):
+    cluster = make_cluster(workers=2)
+    plain = duckdb.connect(config={"threads": 1})
+    for table in (cluster.sql, plain.execute):
+        table("CREATE TABLE lines (basket BIGINT, amount INT, kind BIGINT)")
+    # The last rows come late, and lie among those of one row group.
+    for ids in [(first, first + 300_000, 1) for first in range(0, 1_500_000, 300_000)] + [(700_000, 705_000, 11)]:
+        for insert in (cluster.sql, plain.execute):
+            insert("INSERT INTO lines " + SORTED_LINES.format(*ids))
+    with cluster.connect(options=OPTIONS) as session:
+        for query in BY_BASKET:
+            rows = session.execute(query.encode()).fetchall()
+            assert sorted(rows, key=str) == sorted(plain.execute(query).fetchall(), key=str), query
+        plan = session.execute(f"EXPLAIN ANALYZE {BY_BASKET[0]}".encode()).fetchall()
+    shuffled_rows = int(next(line for (line,) in plan if line.startswith("  Rows: ")).split()[1])
+    assert shuffled_rows < 1_500_000 / 7 / 4

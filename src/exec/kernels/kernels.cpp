@@ -14,6 +14,7 @@
 #include "exec/kernels/lower_part.h"
 #include "exec/kernels/output.h"
 #include "exec/kernels/sides.h"
+#include "exec/kernels/unit_groups.h"
 #include "sql/kernels/choice.h"
 #include "sql/split/fragment_plan.h"
 #include "sql/split/whole_scan.h"
@@ -72,6 +73,7 @@ class Fragment : public OpenFragment {
       JoinOnce();
       if (reads_partitions()) return RunPartition(units.Next());
       if (general_) return general_->Run(units);
+      if (groups_by_unit()) return GroupUnitByUnit(tallies_.value(), setup_.scanner, setup_.reads, *NewCursor(), units);
       if (const std::unique_ptr<Tally> tally = NewTally()) {
         tally->Add(units);
         return tally->Finish(false);
@@ -93,7 +95,7 @@ class Fragment : public OpenFragment {
   std::unique_ptr<Tally> NewTally() override {
     return embedded::IntoDuckDb([&] {
       JoinOnce();
-      return tallies_ ? NewGroupTally(*tallies_, NewCursor()) : nullptr;
+      return tallies_ && !groups_by_unit() ? NewGroupTally(*tallies_, NewCursor()) : nullptr;
     });
   }
 
@@ -111,6 +113,7 @@ class Fragment : public OpenFragment {
  private:
   duckdb::ClientContext& context() const { return *connection_.context; }
 
+  bool groups_by_unit() const { return setup_.plan.whole_scan().has_own_keys(); }
   bool reads_partitions() const { return setup_.plan.driven_by_partitions(); }
 
   // The kernels' groups cannot spill, so a partition with too many is left to the general path.

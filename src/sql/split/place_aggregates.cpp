@@ -11,6 +11,7 @@
 #include "sql/split/key_sources.h"
 #include "sql/split/late_joins.h"
 #include "sql/split/mobility.h"
+#include "sql/split/own_keys.h"
 #include "sql/split/partial_aggregate.h"
 #include "sql/split/placer.h"
 #include "sql/split/quantiles.h"
@@ -182,8 +183,9 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
         (partial_rows >= kMostGroupsForSets && partial_rows * kFewestRowsPerGroup > RowsOf(*child));
     const bool sends_rows = !extra_groups || (hardly_shrinks && !may_be_whole &&
                                               keys.size() == aggregate.groups.size() && LieScattered(child, keys));
+    const auto by_unit = sends_rows || !extra_groups->empty() ? std::nullopt : ExpectWholeGroups(aggregate);
     return MergeOnWorkers(aggregate, *input, sends_rows ? std::nullopt : std::optional(distincts), sent_rows,
-                          whole_scan);
+                          by_unit ? by_unit : whole_scan);
   }
   const bool sets_apart = CanKeepSetsApart(aggregate);
   if (extra_groups) AllowWholeScan(AddPartialAggregate(binder_, aggregate, distincts), aggregate, whole_scan);
@@ -215,6 +217,13 @@ std::optional<pb::WholeScan> Placer::ExpectWholeScan(LogicalAggregate& aggregate
     return std::nullopt;
   }
   return DescribeWholeScan(context_, path_);
+}
+
+std::optional<pb::WholeScan> Placer::ExpectWholeGroups(LogicalAggregate& aggregate) {
+  std::optional<pb::OwnKeys> keys = FindOwnKeys(context_, aggregate);
+  std::optional<pb::WholeScan> whole = keys ? DescribeWholeScan(context_, path_) : std::nullopt;
+  if (whole) *whole->mutable_own_keys() = std::move(*keys);
+  return whole;
 }
 
 // Without `distincts`, the rows travel as they are.

@@ -56,6 +56,7 @@ class Placer {
   bool SendsLittle(duckdb::LogicalOperator& rows, double bytes) const;
   // Nothing unless one batch is expected to cover all rows of `aggregate`, and that gains something.
   std::optional<pb::WholeScan> ExpectWholeScan(duckdb::LogicalAggregate& aggregate, double groups);
+  std::optional<pb::WholeScan> ExpectWholeGroups(duckdb::LogicalAggregate& aggregate);
   Distribution MergeOnWorkers(duckdb::LogicalAggregate& aggregate, const Partitioning& input,
                               std::optional<Distincts> distincts, double sent_rows,
                               const std::optional<pb::WholeScan>& whole_scan);
