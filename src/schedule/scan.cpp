@@ -84,7 +84,11 @@ void Scan::OnBatch(WorkerId from, FromWorker::Batch& batch, Instant now) {
   longest_batch_ = std::max(longest_batch_, Duration(batch.elapsed_us()));
   counters_.output_bytes += batch.output().size();
   effects_.Deliver(id_, from, batch, Counters());
-  if (ledger_.complete()) return End(std::nullopt);
+  if (compares_workers() && !attempt.has_stolen) laggards_.Add(from, batch, ledger_);
+  if (ledger_.complete()) {
+    laggards_.Judge(workers_, now);
+    return End(std::nullopt);
+  }
 
   // A late original won. Left in the new holder's queue, these units would spoil its batch.
   std::map<WorkerId, std::vector<UnitId>> overtaken;
@@ -289,6 +293,9 @@ void Scan::SendAssignments(Assignments& assignments, Instant now) {
   for (auto& [holder, message] : assignments) {
     const auto [entry, is_new] = attempts_.try_emplace(holder, Attempt{.opened = now});
     entry->second.last_progress = now;
+    entry->second.has_stolen |= std::ranges::any_of(
+        message.assign().work(), [](const pb::FileWork& work) { return !work.owner().empty() && !work.is_copy(); });
+    if (is_new && compares_workers() && !entry->second.has_stolen) workers_.at(holder).health.NoteTry(now);
     message.mutable_assign()->mutable_silent()->Assign(silent.begin(), silent.end());
     message.set_scan(id_);
     if (is_new) {

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "schedule/balancer.h"
+#include "schedule/laggards.h"
 #include "schedule/ledger.h"
 #include "schedule/messages.pb.h"
 #include "schedule/stealing.h"
@@ -115,6 +116,7 @@ class Scan {
     Progress progress;         // As it last reported.
     WorkerId thief = kNobody;  // While a steal is unanswered.
     bool thief_reads_cold = false;
+    bool has_stolen = false;
     int hedges_before = 0;  // Of its units, until it delivers.
     size_t uncredited_bytes = 0;
     size_t consumed_bytes = 0;
@@ -151,6 +153,7 @@ class Scan {
 
   // A long scan reads columns that copies lack.
   bool uses_copies() const { return stealing_ && !is_long_ && !by_partition(); }
+  bool compares_workers() const { return is_light_ && !is_long_ && !stage_ && stealing_; }
   bool by_partition() const { return stage_ && !stage_->task.partitions().empty(); }
   bool Throttled(const Attempt& attempt) const { return attempt.uncredited_bytes >= window_bytes_; }
   void End(std::optional<Error> error);
@@ -178,6 +181,7 @@ class Scan {
   Instant last_had_workers_;
   Duration longest_batch_{};
   Pace pace_;
+  Laggards laggards_;
   std::map<size_t, std::vector<WorkerId>> choices_;  // For each file that several workers have, those.
   // These count since the last accepted batch.
   int hedges_ = 0;

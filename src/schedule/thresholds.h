@@ -30,6 +30,16 @@ inline constexpr int kStrikesToSetAside = 2;
 // It doubles with each further failure, so a worker that stays sick costs one query a minute one quick retry.
 inline constexpr Duration kShortestTimeAside = 1s;
 inline constexpr Duration kLongestTimeAside = 64s;
+// A worker lags in a light scan if its units take this many times the median, which costs enough to be noticed.
+inline constexpr int kLagFactor = 3;
+inline constexpr Duration kLeastLag = 10ms;
+// Chance does not do that so much more often than it keeps up, nor one costly file with so many.
+inline constexpr int kLagsToSetAside = 8;
+inline constexpr int kLagsUndoneByKeepingUp = 2;
+inline constexpr size_t kFewestLaggedFiles = 3;
+// One worker may be set aside as slow, and one more in so many. If more are, none is for a while.
+inline constexpr ptrdiff_t kWorkersPerSlowOne = 32;
+inline constexpr Duration kLagsExcusedFor = 10min;
 
 // A worker's queue.
 

@@ -8,14 +8,6 @@
 
 namespace varve::schedule {
 
-void Health::NoteFailure(Instant now) {
-  // Scans that were under way fail together, and count once.
-  if (set_aside_ || ++strikes_ < kStrikesToSetAside) return;
-  set_aside_ = true;
-  const int doublings = std::min(strikes_ - kStrikesToSetAside, 20);
-  aside_until_ = now + std::min(kShortestTimeAside * (1 << doublings), kLongestTimeAside);
-}
-
 bool Worker::ready() const { return usable() && !warming; }
 
 double Worker::Utilization(Instant now) const {

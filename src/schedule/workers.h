@@ -7,27 +7,11 @@
 
 #include "base/time.h"
 #include "placement/rendezvous.h"
+#include "schedule/health.h"
 #include "schedule/ledger.h"
 #include "schedule/thresholds.h"
 
 namespace varve::schedule {
-
-// Whether a worker keeps failing at what others can do.
-class Health {
- public:
-  // It failed a scan with which another worker then got on.
-  void NoteFailure(Instant now);
-  void NoteSuccess() { *this = {}; }
-  // Tries it again once its time is up.
-  void Review(Instant now) { set_aside_ = set_aside_ && now < aside_until_; }
-
-  bool set_aside() const { return set_aside_; }
-
- private:
-  int strikes_ = 0;
-  bool set_aside_ = false;
-  Instant aside_until_;
-};
 
 // What a coordinator knows of one worker.
 struct Worker {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "schedule/laggards.h"
+
 namespace varve::schedule {
 namespace {
 
@@ -21,6 +23,88 @@ TEST(Health, AWorkerThatKeepsFailingIsTriedEverMoreRarely) {
   health.NoteSuccess();
   health.NoteFailure(now);
   EXPECT_FALSE(health.set_aside());
+}
+
+TEST(Health, OnlyOneScanTriesItAgain) {
+  Health health;
+  health.NoteTry({});
+  for (int i = 0; i < 2; ++i) health.NoteFailure({});
+  health.Review(Instant(1s));
+  EXPECT_FALSE(health.set_aside());
+  health.NoteTry(Instant(1s));
+  EXPECT_TRUE(health.set_aside());
+  health.NoteSuccess();
+  EXPECT_FALSE(health.set_aside());
+}
+
+class LaggardsTest : public ::testing::Test {
+ protected:
+  // In each scan every worker has `files` files, which are new if `cold`, and `slow` takes ten times as long.
+  void Scans(int count, WorkerId slow, uint32_t files = 4, bool cold = false) {
+    for (int scan = 0; scan < count; ++scan) {
+      std::vector<catalog::pb::DataFile> all(workers.size() * files);
+      for (size_t i = 0; i < all.size(); ++i) {
+        all[i].set_id(cold ? ++last_file : i + 1);
+        all[i].set_row_groups(1);
+      }
+      const Ledger ledger(all);
+      Laggards laggards;
+      for (const auto& [id, worker] : workers) {
+        pb::FromWorker::Batch batch;
+        for (uint32_t file = 0; file < files; ++file) batch.add_units((id - 1) * files + file);
+        batch.set_elapsed_us(id == slow ? 50'000 : 5000);
+        batch.set_bytes_from_store(cold ? 1 : 0);
+        laggards.Add(id, batch, ledger);
+      }
+      laggards.Judge(workers, Instant(1h));
+    }
+  }
+  bool IsAside(WorkerId id) const { return workers.at(id).health.set_aside(); }
+
+  Workers workers = {{1, {.name = "a"}}, {2, {.name = "b"}}, {3, {.name = "c"}}};
+  catalog::FileId last_file = 100;
+};
+
+TEST_F(LaggardsTest, AWorkerThatLagsTimeAfterTimeIsSetAsideUntilItKeepsUp) {
+  Scans(kLagsToSetAside - 1, 1);
+  Scans(1, kNobody);
+  Scans(kLagsUndoneByKeepingUp, 1);
+  EXPECT_FALSE(IsAside(1));
+  Scans(1, 1);
+  EXPECT_TRUE(IsAside(1));
+  Scans(1, kNobody);
+  EXPECT_FALSE(IsAside(1));
+  EXPECT_TRUE(workers.at(1).health.is_slow());
+  Scans(3, kNobody);
+  EXPECT_FALSE(workers.at(1).health.is_slow());
+}
+
+TEST_F(LaggardsTest, ColdOrCostlyFilesAreNoSickness) {
+  Scans(100, 1, 4, true);
+  Scans(100, 2, 1);
+  EXPECT_FALSE(IsAside(1) || IsAside(2));
+}
+
+TEST(Laggards, ASecondSlowWorkerExcusesTheFirst) {
+  Workers workers = {{1, {.name = "a"}}, {2, {.name = "b"}}, {3, {.name = "c"}}};
+  workers.at(1).health.SetAsideAsSlow({});
+  std::vector<catalog::pb::DataFile> files(4);
+  for (size_t i = 0; i < files.size(); ++i) {
+    files[i].set_id(i + 1);
+    files[i].set_row_groups(1);
+  }
+  pb::FromWorker::Batch slow;
+  for (const UnitId unit : {0, 1, 2}) slow.add_units(unit);
+  slow.set_elapsed_us(50'000);
+  pb::FromWorker::Batch quick;
+  quick.add_units(3);
+  for (int scan = 0; scan < 100; ++scan) {
+    Laggards laggards;
+    laggards.Add(2, slow, Ledger(files));
+    laggards.Add(3, quick, Ledger(files));
+    laggards.Judge(workers, {});
+  }
+  for (const auto& [id, worker] : workers) EXPECT_FALSE(worker.health.set_aside());
 }
 
 TEST(Owners, AWorkerThatIsSetAsideIsUsedOnlyWhenNoOtherIsLeft) {
