@@ -14,6 +14,7 @@ from pathlib import Path
 import psycopg
 
 from bench import runaways, traffic
+from bench.contest import cores_besides, pinned
 from bench.oracle import WrongAnswer
 from bench.report import latencies_of, percentile_ms
 from bench.varve_cluster import Varve, new_cluster
@@ -45,6 +46,11 @@ def write(cluster: Cluster, until: float) -> Counter[str]:
     return outcomes
 
 
+def resize(cluster: Cluster, workers: int) -> None:
+    cluster.sql(f"ALTER WAREHOUSE main SET SIZE = {workers}")
+    cluster.wait_for_workers(workers + 1)  # With the sick one.
+
+
 def disturb(cluster: Cluster, peaks: Peaks, seed: int, until: float) -> tuple[Counter[str], list[str]]:
     """A fault every few seconds. Gives the faults, and the nodes that ended without one."""
     rng, faults, ended = random.Random(seed), Counter[str](), []
@@ -61,8 +67,8 @@ def disturb(cluster: Cluster, peaks: Peaks, seed: int, until: float) -> tuple[Co
             time.sleep(rng.uniform(0.5, 3))
             cluster.resume(worker)
         else:
-            cluster.resize(WORKERS - 1)
-        cluster.resize(WORKERS)
+            resize(cluster, WORKERS - 1)
+        resize(cluster, WORKERS)
         peaks.nodes = cluster.nodes("coordinator") + cluster.nodes("worker")
     return faults, ended
 
@@ -73,7 +79,6 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=1800)
     parser.add_argument("--worker-mb", type=int, default=256)
     parser.add_argument("--coordinator-mb", type=int, default=768)
-    parser.add_argument("--rate", type=float, default=20, help="dashboards a second")
     parser.add_argument("--rows", type=int, default=4_800_000)
     parser.add_argument("--cores", type=int, default=4)
     parser.add_argument("--seed", type=int, default=1)
@@ -83,7 +88,6 @@ def main() -> None:
 
     def enforce(node: Node, held: int) -> None:
         if node.pid and held > SLACK * flags[node.role]:
-            print(f"{time.strftime('%X')} killing {node.name} at {held >> 20} MB", flush=True)
             killed.add(f"{node.name} ({node.pid})")
             with contextlib.suppress(ProcessLookupError):
                 os.kill(node.pid, signal.SIGKILL)
@@ -91,19 +95,24 @@ def main() -> None:
     sizes = {f"{role}_memory": f"{flag >> 20}MB" for role, flag in flags.items()}
     disk = {"cache_size": "1GB", "retention": "1m", "gc_interval": "10s"}
     cores = sorted(os.sched_getaffinity(0))[-options.cores :]
-    with new_cluster(options.dir, cores, workers=WORKERS, worker_threads=2, **disk, **sizes) as cluster:
+    with (
+        new_cluster(options.dir, cores, workers=WORKERS, worker_threads=2, **disk, **sizes) as cluster,
+        pinned(cores_besides(cores)),
+    ):
         runaways.make_tables(cluster, options.rows)
         varve = Varve(tuple(cluster.dsns), ("result_reuse = off",))
-        start = time.monotonic() + traffic.LEAD_SECONDS
-        until = start + options.seconds
+        rate = runaways.LOAD * runaways.measure_capacity(varve, options)
         with (
+            runaways.sick_worker(cluster, cores),
             Peaks(cluster.nodes("coordinator") + cluster.nodes("worker"), enforce) as peaks,
             ThreadPoolExecutor() as pool,
         ):
+            start = time.monotonic() + traffic.LEAD_SECONDS
+            until = start + options.seconds
             others = pool.submit(runaways.misbehave, cluster, str(options.seed), until)
             writes = pool.submit(write, cluster, until)
             disturbed = pool.submit(disturb, cluster, peaks, options.seed, until)
-            replies = runaways.offer(varve, options.rate, options.seconds, 200, start, str(options.seed))
+            replies = runaways.offer(varve, rate, options.seconds, 200, start, str(options.seed))
         for name, peak in sorted(peaks.by_name.items()):
             print(f"{name}: {peak >> 20} MB, {peak / flags[name.partition('-')[0]]:.2f} times its flag")
         print(f"Killed for their memory: {sorted(killed)}", flush=True)

@@ -1,4 +1,4 @@
-"""Dashboards beside what should not harm them: runaway statements, stalled readers, floods and writers of one file."""
+"""Dashboards beside what should not harm them: runaways, stalled readers, a sick worker, floods and writers."""
 
 import argparse
 import contextlib
@@ -6,6 +6,9 @@ import itertools
 import os
 import random
 import resource
+import shutil
+import string
+import subprocess
 import sys
 import threading
 import time
@@ -26,11 +29,12 @@ from bench.report import latencies_of, percentile_ms
 from bench.sender import Outcome, Sender
 from bench.traffic import Reply
 from bench.varve_cluster import Varve, new_cluster
-from tools.local_cluster import Cluster
+from tools.local_cluster import Cluster, to_flags, wait_until
 
 RUNS = ["runaways", "flood", "writers"]
 STORES, DAYS = 10, 30
 SENDERS = 4
+LOAD = 0.6  # Of capacity, beside runaways.
 RUNAWAYS = [
     "SELECT sum(amount * price) FROM sales, products",
     "SELECT count(*) FROM sales a JOIN sales b ON a.store = b.store WHERE a.id + b.id = -1",
@@ -65,6 +69,15 @@ def check(replies: list[Reply], rows: int) -> None:
                 raise WrongAnswer(f"{reply.query.sql}\ngave {reply.rows}")
 
 
+def measure_capacity(varve: Varve, options: argparse.Namespace) -> float:
+    seconds = min(options.seconds / 4, 8)
+    for loop, length in enumerate((2, seconds)):
+        replies = traffic.closed_loop(varve, 4 * options.cores, length, str(loop), dashboards)
+    check(replies, options.rows)
+    print(f"Capacity: {len(replies) / seconds:.0f} queries/s", flush=True)
+    return len(replies) / seconds
+
+
 def send_share(varve: Varve, connections: int, start: float, schedule: list[tuple[float, str]]) -> list[Outcome]:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     sender = Sender([varve.open(number) for number in range(connections)])
@@ -90,11 +103,11 @@ def offer(varve: Varve, rate: float, seconds: float, connections: int, start: fl
 
 def misbehave(cluster: Cluster, seed: str, until: float, timeout_s: float = 4) -> Counter[str]:
     """A runaway or a reader that stalls, about twice a second. Gives how they ended."""
-    rng = random.Random(seed)
+    rng, names = random.Random(seed), random.Random(seed)
 
     def run(sql: str) -> str:
         with cluster.connect(options=f"-c statement_timeout={int(timeout_s * 1000)} -c result_reuse=off") as db:
-            if sql == UNREAD:
+            if sql.startswith(UNREAD):
                 db.pgconn.send_query(sql.encode())
                 time.sleep(timeout_s)
                 db.close()
@@ -108,9 +121,32 @@ def misbehave(cluster: Cluster, seed: str, until: float, timeout_s: float = 4) -
     with ThreadPoolExecutor(64) as pool:
         runs = []
         while time.monotonic() < until:
-            runs.append(pool.submit(run, rng.choice([*RUNAWAYS, UNREAD, UNREAD])))
+            sql = rng.choice([*RUNAWAYS, UNREAD, UNREAD])
+            # Each has a shape that Varve has not seen.
+            runs.append(pool.submit(run, f"{sql} -- {''.join(names.choices(string.ascii_lowercase, k=12))}"))
             time.sleep(rng.expovariate(2))
         return Counter(run.result() for run in runs)
+
+
+@contextlib.contextmanager
+def sick_worker(cluster: Cluster, cores: list[int]) -> Iterator[None]:
+    """One more worker, with next to no memory or cache, whose keys the store refuses once it has joined."""
+    keys = cluster.dir / "sick-keys"
+    flags = psutil.Process(cluster.nodes("worker")[0].pid).cmdline()
+    shared = dict(flag.split("=", 1) for flag in flags if flag.startswith(("--replicas=", "--secret-file=", "--store")))
+    shutil.copy(shared["--store-keys-file"], keys)
+    own = {"dir": cluster.dir / "sick", "name": "sick", "listen": "127.0.0.1:0", "store_keys_file": keys, "quiet": True}
+    sizes = {"worker_threads": 2, "worker_memory": "1MB", "cache_size": "1MB"}
+    kept = [f"{flag}={value}" for flag, value in shared.items() if flag != "--store-keys-file"]
+    with pinned(cores):
+        process = subprocess.Popen([cluster.binary, "worker", *kept, *to_flags(own | sizes)])
+    try:
+        wait_until(lambda: cluster.sql("FROM sys.workers WHERE name = 'sick' AND state = 'ready'"), "the sick worker")
+        keys.write_text(keys.read_text().replace("AWS_SECRET_ACCESS_KEY=", "AWS_SECRET_ACCESS_KEY=wrong"))
+        yield
+    finally:
+        process.kill()
+        process.wait()
 
 
 @contextlib.contextmanager
@@ -129,19 +165,25 @@ def most_threads(cluster: Cluster) -> Iterator[list[int]]:
             stop.set()
 
 
-def beside_runaways(cluster: Cluster, varve: Varve, rate: float, options: argparse.Namespace) -> None:
-    for title in ("Calm", "Beside runaways"):
+def beside_runaways(cluster: Cluster, varve: Varve, rate: float, cores: list[int], options: argparse.Namespace) -> None:
+    def measure(title: str, seconds_of_runaways: float) -> float:
         start = time.monotonic() + traffic.LEAD_SECONDS
         with ThreadPoolExecutor(1) as pool:
-            until = start + options.seconds if title != "Calm" else 0
+            until = start + seconds_of_runaways if seconds_of_runaways else 0
             others = pool.submit(misbehave, cluster, str(options.seed), until)
-            replies = offer(varve, rate, options.seconds, 400, start, f"{options.seed}/{title}")
+            replies = offer(varve, rate, options.seconds, 400, start, str(options.seed))
         check(replies, options.rows)
         median, p99 = (percentile_ms(latencies_of(replies), share) for share in (0.5, 0.99))
         failed = sum(reply.error is not None for reply in replies)
         print(
             f"{title}, {rate:.0f}/s: median {median:.1f} ms, p99 {p99:.0f} ms, {failed} failed; {dict(others.result())}"
         )
+        return p99
+
+    calm = measure("Calm", 0)
+    with sick_worker(cluster, cores):
+        disturbed = measure("Beside runaways", options.seconds)
+    print(f"The p99 is {disturbed / calm:.2f} times the calm one")
 
 
 def flood(cluster: Cluster, varve: Varve, capacity: float, options: argparse.Namespace) -> None:
@@ -187,6 +229,7 @@ def main() -> None:
     parser.add_argument("--cores", type=int, default=4, help="for Varve; clients use the others")
     parser.add_argument("--connections", type=int, default=4000, help="of a flood")
     parser.add_argument("--seconds", type=float, default=20)
+    parser.add_argument("--reuse", choices=["off", "on"], default="off", help="for the dashboards")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
@@ -200,14 +243,10 @@ def main() -> None:
     }
     with new_cluster(None, cores, **sizes) as cluster, pinned(cores_besides(cores)):
         make_tables(cluster, options.rows)
-        varve = Varve(tuple(cluster.dsns), ("result_reuse = off",))
-        for seconds in (2, 4):
-            replies = traffic.closed_loop(varve, 4 * len(cores), seconds, str(seconds), dashboards)
-        check(replies, options.rows)
-        capacity = len(replies) / seconds
-        print(f"Capacity: {capacity:.0f} queries/s")
+        varve = Varve(tuple(cluster.dsns), (f"result_reuse = {options.reuse}",))
+        capacity = measure_capacity(varve, options)
         if "runaways" in options.runs:
-            beside_runaways(cluster, varve, 0.6 * capacity, options)
+            beside_runaways(cluster, varve, LOAD * capacity, cores, options)
         if "flood" in options.runs:
             flood(cluster, varve, capacity, options)
         if "writers" in options.runs:

@@ -69,6 +69,7 @@ struct Node::State : pgwire::Backend {
   }
 
   void PassOnCancel(const pgwire::Order& order) override { signals.Send(order); }
+  bool IsOverloaded() const override { return queries.IsRefusing(); }
   uint32_t pid_prefix() const override { return current_pid_prefix; }
 
   void NoteDroppedWarehouses(const placement::Roster& next) {

@@ -40,6 +40,8 @@ class Session {
   // Outside BEGIN, statements join an implicit transaction that lasts until Sync. `last` says that Sync comes next.
   virtual Outcome Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                           const CopySource& copy, bool last) = 0;
+  // While the backend is overloaded, for a simple query that has not been parsed or given a thread. Must not block.
+  virtual std::optional<Error> RefuseAtOnce(std::string_view /*text*/) { return std::nullopt; }
   // How many columns the client is told to send.
   virtual size_t CountColumns(const sql::CopyIn& copy) { return copy.columns.size(); }
   // Commits the implicit transaction, if there is one.
@@ -91,6 +93,8 @@ class Backend {
   virtual std::unique_ptr<Session> OpenSession(Login login) = 0;
   // For the connections that come next.
   virtual uint32_t pid_prefix() const { return 1; }
+  // Whether it is likely to refuse statements.
+  virtual bool IsOverloaded() const { return false; }
   // A cancel request that names no connection of this server. May block for a moment.
   virtual void PassOnCancel(const Order& /*order*/) {}
 };

@@ -40,11 +40,18 @@ Connection::Connection(Commons& commons, Socket socket, int32_t process_id)
                                              EncryptionFor(socket_, commons.options.tls.get()))),
       deadline_(Now() + commons.options.login_timeout) {}
 
-void Connection::OnReady(bool hung_up) {
-  const std::lock_guard lock(mutex_);
+bool Connection::OnReady(bool hung_up, bool is_overloaded) {
+  std::unique_lock lock(mutex_);
   hung_up_ |= hung_up;
+  if (is_overloaded && activity_ == Activity::kParked && conversation_ && !hung_up_ && !abort_reason_) {
+    activity_ = Activity::kRunning;
+    waiting_ = false;
+    lock.unlock();
+    return RefuseOrQueue();
+  }
   // Before a session, what was sent must still be read: a cancel request may hang up at once.
   hung_up_&& conversation_ ? AbortLocked(ClientGone()) : Wake();
+  return false;
 }
 
 void Connection::OnTick(Instant now) {
@@ -112,6 +119,24 @@ void Connection::StartIdleClock(bool pinned) {
   waiting_ = true;
   if (!std::exchange(progressed_, false) && pinned && deadline_ != Instant::max()) return;
   deadline_ = pinned ? Now() + commons_.options.idle_pin_limit : Instant::max();
+}
+
+bool Connection::RefuseOrQueue() {
+  try {
+    if (next_ == Conversation::Next::kReceive && out_.unsent().empty() && in_.empty() && !conversation_->holds_pin()) {
+      next_ = Conversation::Next::kAdvance;
+      Receive();
+      if (drained_ && conversation_->RefuseNext() && in_.empty() && Flush()) {
+        next_ = Conversation::Next::kReceive;
+        if (Park(false)) return true;
+      }
+    }
+  } catch (...) {
+    Abort(CurrentError());
+  }
+  const std::lock_guard lock(mutex_);
+  Queue();
+  return false;
 }
 
 void Connection::Run() {

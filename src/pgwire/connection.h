@@ -40,8 +40,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(Commons& commons, Socket socket, int32_t process_id);
 
-  // The socket has become readable or writable.
-  void OnReady(bool hung_up);
+  // The socket has become readable or writable. True if that was a query, and it has been refused.
+  bool OnReady(bool hung_up, bool is_overloaded);
   void OnTick(Instant now);
   // False unless it has a session, and the order is for that.
   bool Obey(const Order& order);
@@ -58,6 +58,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Queue();
   void AbortLocked(const Error& reason);
   void StartIdleClock(bool pinned);
+
+  // On the watcher's thread, which it borrows for a moment.
+  bool RefuseOrQueue();
 
   // These run on the borrowed thread.
   void Run();

@@ -92,6 +92,24 @@ Conversation::Next Conversation::Advance() {
   return Next::kAdvance;
 }
 
+bool Conversation::RefuseNext() {
+  const auto next = channel_.in.Peek(kMaxMessageBytes);
+  if (!next || next->type != kQuery || skipping_to_sync_ || holds_pin()) return false;
+  std::string text;
+  try {
+    pgtypes::FieldReader reader(next->body);
+    text = ReadText(reader);
+  } catch (const Error&) {
+    return false;  // Advance will say what is wrong with it.
+  }
+  const std::optional<Error> refusal = session_->RefuseAtOnce(text);
+  if (!refusal) return false;
+  channel_.in.Take(kMaxMessageBytes);
+  BeginScript();
+  Fail(*refusal);
+  return true;
+}
+
 void Conversation::Dispatch(const Message& message) {
   pgtypes::FieldReader reader(message.body);
   switch (message.type) {
@@ -120,10 +138,14 @@ void Conversation::Dispatch(const Message& message) {
   }
 }
 
-void Conversation::OnQuery(pgtypes::FieldReader& reader) {
+void Conversation::BeginScript() {
   script_.emplace();
   runner_.statements().Remove("");
   runner_.portals().Remove("");
+}
+
+void Conversation::OnQuery(pgtypes::FieldReader& reader) {
+  BeginScript();
   const std::string text = ReadText(reader);
   reader.ExpectEnd();
   script_->statements = sql::Parse(text);

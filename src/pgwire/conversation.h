@@ -26,6 +26,8 @@ class Conversation {
   // Works until there is output to send, or no input left, and says what to do once the output is sent. May block in
   // the session. Whatever it throws ends the connection.
   Next Advance();
+  // After kReceive: answers the next message if it is a query that the session refuses at once. Never blocks.
+  bool RefuseNext();
 
   Interrupt& interrupt() { return interrupt_; }
   // Whether the client keeps old versions from being collected.
@@ -47,6 +49,7 @@ class Conversation {
   };
 
   void Dispatch(const Message& message);
+  void BeginScript();
   void OnQuery(pgtypes::FieldReader& reader);
   void OnParse(pgtypes::FieldReader& reader);
   void OnBind(pgtypes::FieldReader& reader);

@@ -23,6 +23,8 @@ constexpr size_t kStackBytes = size_t{8} << 20;  // DuckDB's planner recurses as
 constexpr size_t kSpareSockets = 1024;
 constexpr std::chrono::milliseconds kTick = 250ms;
 constexpr Duration kDrainPoll = 10ms;
+// Refusals cost far less when they come several at a time.
+constexpr Duration kPauseInOverload = 2ms;
 constexpr size_t kEventsPerWait = 256;
 constexpr int32_t kNoConnection = 0;  // Marks the events of the listener and of the doorbell.
 
@@ -42,7 +44,8 @@ void RaiseProcessLimits() {
 
 }  // namespace
 
-// One thread watches every socket and passes on the news. It never reads, writes or waits for a session.
+// One thread watches every socket and passes on the news. It never waits for a session, and reads and writes only to
+// refuse: a flood then takes one core at most, and wakes no other thread.
 struct Server::State {
   State(ServerOptions options, Backend& backend) : listener(options.listen), commons(std::move(options), backend) {
     VARVE_CHECK(commons.options.max_connections + kSpareSockets <= size_t{1} << kPidLowBits);
@@ -73,11 +76,13 @@ struct Server::State {
     Instant next_tick = Now() + kTick;
     while (!stopping || AbortAll()) {
       const int count = epoll_wait(poller.number(), events.data(), events.size(), kTick.count());
+      const bool is_overloaded = commons.backend.IsOverloaded();
+      bool has_refused = false;
       for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
         if (event.data.u32 == kNoConnection) {
           AcceptAll();
         } else if (const auto connection = Find(event.data.u32)) {
-          connection->OnReady((event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0);
+          has_refused |= connection->OnReady((event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0, is_overloaded);
         }
       }
       if (const Instant now = Now(); now >= next_tick) {
@@ -85,6 +90,7 @@ struct Server::State {
         AcceptAll();  // Those that found no room when they arrived.
         next_tick = now + kTick;
       }
+      if (has_refused && std::cmp_less(count, events.size())) std::this_thread::sleep_for(kPauseInOverload);
     }
   }
 

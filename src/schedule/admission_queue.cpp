@@ -16,21 +16,31 @@ double DepthFor(uint64_t threads) {
 
 }  // namespace
 
-bool AdmissionQueue::Approach(Id id, User user, Instant now, bool is_light) {
+bool AdmissionQueue::HasRoomFor(User user, bool is_light, size_t besides, Instant now) {
   NoteIfEmpty(now);
-  std::map<User, size_t> by_user;
-  size_t backlog = 0;
+  std::vector<User> backlog;
+  backlog.reserve(entries_.size());
   for (const Entry& entry : entries_ | std::views::values) {
     if (entry.stage != Stage::kPlanning && entry.stage != Stage::kShortWaiting) continue;
-    if (is_light && !entry.is_light) continue;  // Those may be waiting for runaways to end.
-    ++by_user[entry.user];
-    ++backlog;
+    if (!is_light || entry.is_light) backlog.push_back(entry.user);  // Others may be waiting for runaways to end.
   }
-  if (backlog >= Room(now) || entries_.size() >= capacity_.statements) {
-    const size_t own = by_user[user];
-    const bool has_fewer = own + 1 < std::ranges::max(by_user | std::views::values);
-    if (!has_fewer || entries_.size() >= capacity_.statements + kSpareForFairness) return false;
-  }
+  if (backlog.size() + besides < Room(now) && entries_.size() + besides < capacity_.statements) return true;
+  if (entries_.size() >= capacity_.statements + kSpareForFairness) return false;
+  const size_t own = std::erase(backlog, user);
+  std::ranges::sort(backlog);
+  const auto has_more = [&](const auto& of_one_user) { return of_one_user.size() > own + 1; };
+  return std::ranges::any_of(backlog | std::views::chunk_by(std::equal_to()), has_more);
+}
+
+bool AdmissionQueue::Expect(User user, bool is_light, Instant now) {
+  if (!HasRoomFor(user, is_light, expected_, now)) return false;
+  ++expected_;
+  return true;
+}
+
+bool AdmissionQueue::Approach(Id id, User user, Instant now, bool is_light) {
+  expected_ -= expected_ > 0 ? 1 : 0;
+  if (!HasRoomFor(user, is_light, 0, now)) return false;
   entries_[id] = {.stage = Stage::kPlanning, .user = user, .is_light = is_light, .since = now};
   return true;
 }
@@ -77,7 +87,11 @@ void AdmissionQueue::Decide(Instant now) {
 }
 
 void AdmissionQueue::NoteIfEmpty(Instant now) {
-  if (In(Stage::kShortWaiting).empty() && In(Stage::kPlanning).size() < kAlwaysQueued) last_empty_ = now;
+  size_t planning = 0;
+  for (const Entry& entry : entries_ | std::views::values) {
+    if (entry.stage == Stage::kShortWaiting || (entry.stage == Stage::kPlanning && ++planning == kAlwaysQueued)) return;
+  }
+  last_empty_ = now;
 }
 
 void AdmissionQueue::MoveOverdueAside(Instant now) {

@@ -44,18 +44,24 @@ class AdmissionQueue {
   // IDs rise with time. A statement that is about to be planned counts as waiting, since planning is work too and most
   // of what a later refusal would cost. False if there is no room for it.
   bool Approach(Id id, User user, Instant now, bool is_light = false);
+  // For one that is about to be parsed. If true, its place is kept until the next Approach or Tick.
+  bool Expect(User user, bool is_light, Instant now);
   // With or without Approach. Each arrival gets one verdict, unless it leaves first.
   void Arrive(Id id, ScanSize size, Instant now, User user = 0);
   // For a statement that was admitted before, and starts another scan or is back from waiting for its client.
   void Continue(Id id, ScanSize size, Instant now);
   void Leave(Id id, Instant now);
-  void Tick(Instant now) { Decide(now); }
+  void Tick(Instant now) {
+    expected_ = 0;
+    Decide(now);
+  }
   std::vector<Verdict> TakeVerdicts() { return std::exchange(verdicts_, {}); }
 
   // The width of all that runs or waits.
   double demand() const;
   bool IsLong(ScanSize size) const { return size.rows > MostShortRows(); }
   uint64_t threads() const { return capacity_.threads; }
+  bool IsFull(Instant now) { return In(Stage::kShortWaiting).size() >= Room(now); }
   bool empty() const { return entries_.empty(); }
 
  private:
@@ -71,6 +77,7 @@ class AdmissionQueue {
   };
   using Entries = std::map<Id, Entry>;
 
+  bool HasRoomFor(User user, bool is_light, size_t besides, Instant now);
   void Decide(Instant now);
   void NoteIfEmpty(Instant now);
   void MoveOverdueAside(Instant now);
@@ -89,6 +96,7 @@ class AdmissionQueue {
 
   Capacity capacity_;
   Entries entries_;
+  size_t expected_ = 0;
   std::vector<Verdict> verdicts_;
   Instant last_empty_;
   Instant last_long_start_;

@@ -1,7 +1,9 @@
 #include "schedule/shape_costs.h"
 
 #include <algorithm>
+#include <array>
 #include <string>
+#include <utility>
 
 namespace varve::schedule {
 namespace {
@@ -14,40 +16,50 @@ constexpr double kLeastWeight = 1.0 / 16;
 constexpr double kMostRise = 1.25;
 // Fewer rows say more about a statement's fixed cost, and are short anyway.
 constexpr uint64_t kFewestRows = 16'000'000;
-constexpr size_t kMostShapes = 65'536;
+constexpr size_t kMostNewerShapes = 32'768;
 
-size_t ShapeOf(std::string_view sql) {
+// Without commas and spaces, lists of any length are alike.
+constexpr auto kIsLeftOut = [] {
+  std::array<bool, 256> left_out{};
+  for (const unsigned char letter : std::string_view("0123456789',; \t\r\n")) left_out[letter] = true;
+  return left_out;
+}();
+
+}  // namespace
+
+Shape ShapeOf(std::string_view sql) {
   std::string shape;
+  shape.reserve(sql.size());
   bool quoted = false;
   for (const char letter : sql) {
     quoted ^= letter == '\'';
-    // Without commas and spaces, lists of any length are alike.
-    if (!quoted && !std::string_view("0123456789', ").contains(letter)) shape += letter;
+    if (!quoted && !kIsLeftOut[static_cast<unsigned char>(letter)]) shape += letter;
   }
   return std::hash<std::string>()(shape);
 }
 
-}  // namespace
-
-void ShapeCosts::Note(std::string_view sql, uint64_t rows, Duration work) {
-  if (rows < kFewestRows || sql.empty()) return;
-  if (weights_.size() >= kMostShapes) weights_.clear();
+void ShapeCosts::Note(Shape shape, uint64_t rows, Duration work) {
+  if (rows < kFewestRows) return;
   const double measured = work / (static_cast<double>(rows) * kOrdinaryRowCost);
-  double& weight = weights_.try_emplace(ShapeOf(sql), 1).first->second;
+  double& weight = Entry(shape).weight;
   weight = std::clamp(std::min(measured, weight * kMostRise), kLeastWeight, 1.0);
 }
 
-uint64_t ShapeCosts::Weigh(std::string_view sql, uint64_t rows) const {
-  const auto known = rows < kFewestRows ? weights_.end() : weights_.find(ShapeOf(sql));
-  return known == weights_.end() ? rows : static_cast<uint64_t>(static_cast<double>(rows) * known->second);
+uint64_t ShapeCosts::Weigh(Shape shape, uint64_t rows) const {
+  return rows < kFewestRows ? rows : static_cast<uint64_t>(static_cast<double>(rows) * Find(shape).weight);
 }
 
-void ShapeCosts::NoteIfLight(std::string_view sql, bool is_light) {
-  if (sql.empty()) return;
-  if (light_.size() >= kMostShapes) light_.erase(light_.begin());
-  is_light ? void(light_.insert(ShapeOf(sql))) : void(light_.erase(ShapeOf(sql)));
+ShapeCosts::Known& ShapeCosts::Entry(Shape shape) {
+  const Known known = Find(shape);
+  if (newer_.size() >= kMostNewerShapes) older_ = std::exchange(newer_, {});
+  return newer_[shape] = known;
 }
 
-bool ShapeCosts::IsLight(std::string_view sql) const { return light_.contains(ShapeOf(sql)); }
+ShapeCosts::Known ShapeCosts::Find(Shape shape) const {
+  for (const auto* shapes : {&newer_, &older_}) {
+    if (const auto found = shapes->find(shape); found != shapes->end()) return found->second;
+  }
+  return {};
+}
 
 }  // namespace varve::schedule

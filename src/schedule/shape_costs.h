@@ -3,28 +3,44 @@
 #include <cstdint>
 #include <string_view>
 #include <unordered_map>
-#include <unordered_set>
 
 #include "base/time.h"
 
 namespace varve::schedule {
 
+// Statements have one shape if they differ only in their numbers and strings.
+using Shape = size_t;
+Shape ShapeOf(std::string_view sql);
+
 // What the statements of each shape have cost, so that a wide but cheap dashboard is not admitted as if it were an
-// analyst's scan, nor taken for a runaway on a cold worker. Statements have one shape if they differ only in their
-// numbers and strings. No I/O and no lock.
+// analyst's scan, nor taken for a runaway on a cold worker. No I/O and no lock.
 class ShapeCosts {
  public:
-  void Note(std::string_view sql, uint64_t rows, Duration work);
+  void Note(Shape shape, uint64_t rows, Duration work);
   // So many rows of the ordinary cost take as long. Never more than `rows`.
-  uint64_t Weigh(std::string_view sql, uint64_t rows) const;
+  uint64_t Weigh(Shape shape, uint64_t rows) const;
 
   // Whether its last run ended with little used.
-  void NoteIfLight(std::string_view sql, bool is_light);
-  bool IsLight(std::string_view sql) const;
+  void NoteIfLight(Shape shape, bool is_light) { Entry(shape).is_light = is_light; }
+  bool IsLight(Shape shape) const { return Find(shape).is_light; }
+
+  // It is a query that needs a place in the queue, so the next one need not be parsed to be refused.
+  void NoteQueued(Shape shape) { Entry(shape).queues = true; }
+  bool Queues(Shape shape) const { return Find(shape).queues; }
 
  private:
-  std::unordered_map<size_t, double> weights_;
-  std::unordered_set<size_t> light_;
+  struct Known {
+    double weight = 1;
+    bool is_light = false;
+    bool queues = false;
+  };
+
+  Known& Entry(Shape shape);
+  Known Find(Shape shape) const;
+
+  // When the newer is full, the older is forgotten. Shapes that are in use move to the newer.
+  std::unordered_map<Shape, Known> newer_;
+  std::unordered_map<Shape, Known> older_;
 };
 
 }  // namespace varve::schedule

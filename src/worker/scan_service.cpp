@@ -165,6 +165,7 @@ class ScanService::TurnUnits : public columns::UnitSource {
     std::unique_lock lock(service_.mutex_);
     auto step = service_.queue_.NextUnit(turn_, Now());
     service_.WakeThreads();  // The units so far may show that more threads are repaid.
+    if (step) (turn_.lane == schedule::Lane::kShort ? service_.short_units_ : service_.long_units_).Add();
     lock.unlock();
     if (!step) return std::nullopt;
     for (const columns::Unit& unit : step->prefetch) fragment_.Prefetch(unit);

@@ -73,6 +73,9 @@ class ScanService : schedule::ScanQueue::Effects {
   bool watch_scheduled_ = false;
   const double turn_width_;
   CpuPacer pacer_;
+  metrics::Counter short_units_{"short_units_total",
+                                "Row groups and partitions that the threads for short scans began."};
+  metrics::Counter long_units_{"long_units_total", "Those that the threads for long scans began."};
   std::stop_source stopping_;
   ThreadPool adopters_;
   ThreadPool copier_{1};

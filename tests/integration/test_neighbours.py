@@ -1,9 +1,14 @@
 """One client's statements leave the others theirs."""
 
+import contextlib
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import pytest
 
+from tests.support.metrics import metrics
 from tools.local_cluster import wait_until
 
 pytestmark = pytest.mark.usefixtures("without_reuse")
@@ -24,6 +29,66 @@ def test_a_forgotten_join_condition_takes_no_thread_from_short_queries(cluster):
             assert not running.done()
         finally:
             careless.cancel()
+
+
+def test_clients_that_stop_reading_fill_their_buffers_on_the_threads_for_long_scans(make_cluster):
+    cluster = make_cluster(workers=1, worker_threads=2, coordinator_memory="8GB")
+    readers, row_groups = 5, 60
+    cluster.sql(
+        f"CREATE TABLE t WITH (file_rows = 50000, auto_compact = false) AS FROM range({row_groups * 50000}) r(id)"
+    )
+    worker = cluster.node("worker-main-0")
+    before = metrics(worker)
+    with contextlib.ExitStack() as stack:
+        for _ in range(readers):
+            stack.enter_context(contextlib.closing(cluster.connect())).pgconn.send_query(
+                b"SELECT *, md5(id::TEXT) FROM t"
+            )
+        filled = "SELECT count(*) FROM sys.queries WHERE output_bytes > 30e6"
+        wait_until(lambda: cluster.sql(filled) == [(readers,)], "full buffers")
+        short = metrics(worker)["varve_short_units_total"] - before["varve_short_units_total"]
+        assert cluster.sql("SELECT sum(id) FROM t") == [(sum(range(row_groups * 50000)),)]
+    # A row group gives 2.5 MB, and each has sent a dozen or more. Until its first batch, it has two threads for 25 ms.
+    assert short <= 8 * readers < metrics(worker)["varve_long_units_total"] - before["varve_long_units_total"]
+
+
+@pytest.mark.parametrize("reuse", ["off", "on"])
+def test_a_flood_of_distinct_queries_is_refused_without_a_thread_a_snapshot_or_a_plan(make_cluster, reuse):
+    cluster = make_cluster(workers=1, worker_threads=2)
+    cluster.sql("CREATE TABLE t WITH (file_rows = 250, auto_compact = false) AS FROM range(1000) r(id)")
+    coordinator = psutil.Process(cluster.node("coordinator-0").pid)
+    first, places, flood = 100, 64, 600
+
+    def count(where):
+        return cluster.sql(f"SELECT count(*) FROM sys.queries WHERE sql LIKE 'SELECT sum%' AND {where}")[0][0]
+
+    def send(numbers):
+        for number in numbers:
+            dbs[number].pgconn.send_query(f"SELECT sum(id + {number}) FROM t".encode())
+        wait_until(lambda: count("sqlstate = '53000'") == numbers.stop - places, "refusals")
+        return count("version > 0"), coordinator.num_threads()
+
+    with contextlib.ExitStack() as stack:
+        options = f"-c result_reuse={reuse}"
+        dbs = [stack.enter_context(contextlib.closing(cluster.connect(options=options))) for _ in range(first + flood)]
+        cluster.pause("worker-main-0")  # So that the warehouse stays full.
+        pinned, threads = send(range(first))
+        pinned_after, threads_after = send(range(first, first + flood))
+        cluster.resume("worker-main-0")
+        results = [db.pgconn.get_result() for db in dbs]
+    # Only those that come before the coordinator has noticed the flood.
+    assert pinned_after - pinned < flood / 4
+    assert threads_after - threads < flood / 4
+    answers = {number: int(result.get_value(0, 0)) for number, result in enumerate(results) if result.ntuples}
+    assert answers == {number: sum(range(1000)) + 1000 * number for number in answers}
+    assert len(answers) == places
+
+
+def test_nodes_stay_near_their_flags_beside_runaways_writes_and_faults(pytestconfig):
+    command = [sys.executable, "-m", "bench.hard_limit", "--seconds=20", "--rows=1200000", "--cores=2", "--seed=2"]
+    result = subprocess.run(command, cwd=pytestconfig.rootpath, stdout=subprocess.PIPE, text=True)
+    assert result.returncode == 0, result.stdout
+    assert "'53200'" in result.stdout  # Memory did run short.
 
 
 def test_writers_of_one_file_take_turns_and_rewrite_it_once_each(cluster):

@@ -90,6 +90,15 @@ Duration Admission::Ticket::waited() const {
   return id_ == 0 ? 0s : waited_.value_or(Now() - arrived_);
 }
 
+std::optional<Error> Admission::RefusalFor(const std::string& warehouse, schedule::AdmissionQueue::User user,
+                                           bool is_light) {
+  std::unique_lock lock(mutex_);
+  const auto queue = queues_.find(warehouse);
+  if (queue == queues_.end() || queue->second.Expect(user, is_light, Now())) return std::nullopt;
+  lock.unlock();
+  return Refusal(warehouse);
+}
+
 void Admission::SetSupply(std::map<std::string, Supply> supply) {
   const std::lock_guard lock(mutex_);
   supply_ = std::move(supply);
@@ -107,6 +116,7 @@ void Admission::Tick() {
   const std::lock_guard lock(mutex_);
   std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
   for (const auto& [warehouse, queue] : queues_) Change(warehouse, &schedule::AdmissionQueue::Tick);
+  has_full_queue_ = std::ranges::any_of(queues_, [](auto& entry) { return entry.second.IsFull(Now()); });
 }
 
 void Admission::Change(const std::string& warehouse,

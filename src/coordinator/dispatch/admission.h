@@ -75,6 +75,10 @@ class Admission {
     std::condition_variable_any decided_;
   };
 
+  // What Ticket::Approach would throw.
+  std::optional<Error> RefusalFor(const std::string& warehouse, schedule::AdmissionQueue::User user, bool is_light);
+  // As of the last Tick.
+  bool has_full_queue() const { return has_full_queue_; }
   void SetSupply(std::map<std::string, Supply> supply);
   std::map<std::string, Use> TakeUse();
   // Call many times a second.
@@ -84,6 +88,7 @@ class Admission {
   // Runs change(queue, now) and wakes those whose turn has come. Needs the lock.
   void Change(const std::string& warehouse, const std::function<void(schedule::AdmissionQueue&, Instant)>& change);
 
+  std::atomic<bool> has_full_queue_ = false;
   mutable std::mutex mutex_;
   std::map<std::string, Supply> supply_;
   std::map<std::string, schedule::AdmissionQueue> queues_;  // Of the warehouses in use.

@@ -149,6 +149,14 @@ Outcome Session::Execute(const sql::Statement& statement, std::span<const pgtype
   return outcome;
 }
 
+std::optional<Error> Session::RefuseAtOnce(std::string_view text) {
+  if (status_ != TransactionStatus::kIdle || transaction_) return std::nullopt;
+  auto refusal =
+      services_.queries.RefusalFor(text, settings().warehouse(), user_.id, settings().Show("result_reuse") != "off");
+  if (refusal) NewRun(text)->End(refusal->code());
+  return refusal;
+}
+
 size_t Session::CountColumns(const sql::CopyIn& copy) {
   if (!copy.columns.empty() || copy.format.kind == pgtypes::CopyFormat::Kind::kBundle) return copy.columns.size();
   // The statement takes its snapshot only once the data has arrived.
@@ -455,7 +463,9 @@ std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const 
   const auto start = [&](sql::StatementContext own) {
     if (!is_plain) return services_.engine.Execute(query, call.parameters, std::move(own));
     if (query.may_scan) own.before_planning = [&call] { call.run->Approach(); };
-    return services_.engine.Answer(query, call.parameters, std::move(own));
+    auto answer = services_.engine.Answer(query, call.parameters, std::move(own));
+    services_.queries.NoteMayBeKept(call.statement.text);
+    return answer;
   };
   if (!transaction_) return start(std::move(context));
   auto cursor = start(context);

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "coordinator/session/settings.h"
 
@@ -23,21 +24,23 @@ class SessionSettings {
   const Settings& current() const { return current_; }
 
   void Set(const std::string& name, const std::optional<std::string>& value, bool local) {
+    is_settled_ = is_reported_ = false;
     current_.Set(name, value ? *value : initial_.Show(name));
     if (!local && name != "transaction_read_only") on_commit_.Set(name, current_.Show(name));
   }
-  void ResetAll() { current_ = on_commit_ = initial_; }
-  void Commit() { current_ = committed_ = on_commit_; }
-  void Rollback() { current_ = on_commit_ = committed_; }
+  void ResetAll() { RollBackTo({initial_, initial_}); }
+  void Commit() { Settle(on_commit_); }
+  void Rollback() { Settle(committed_); }
   Mark mark() const { return {current_, on_commit_}; }
   void RollBackTo(const Mark& mark) {
+    is_settled_ = is_reported_ = false;
     current_ = mark.current;
     on_commit_ = mark.on_commit;
   }
 
   // The reported settings that changed since the last call.
   std::map<std::string, std::string> TakeChanged() {
-    if (reported_ == current_) return {};
+    if (std::exchange(is_reported_, true) || reported_ == current_) return {};
     auto changed = current_.Reported();
     if (reported_)
       std::erase_if(changed,
@@ -47,11 +50,20 @@ class SessionSettings {
   }
 
  private:
+  void Settle(const Settings& settings) {
+    if (std::exchange(is_settled_, true)) return;
+    is_reported_ = false;
+    current_ = committed_ = on_commit_ = Settings(settings);
+  }
+
   Settings initial_;
   Settings committed_;
   Settings on_commit_;
   Settings current_;
   std::optional<Settings> reported_;
+  // Few statements change a setting, and the others need not copy or compare them all.
+  bool is_settled_ = true;
+  bool is_reported_ = false;
 };
 
 }  // namespace varve::coordinator

@@ -20,10 +20,24 @@ std::string_view CutAtCharacter(std::string_view utf8, size_t most_bytes) {
 QueryRun::QueryRun(QueryLog& log, pb::QueryRecord record)
     : log_(log),
       id_(record.query_id()),
+      shape_(schedule::ShapeOf(record.sql())),
       ticket_(log.admission_, record.warehouse(), record.user_id()),
       record_(std::move(record)) {
   record_.set_state("running");
   record_.set_started_at_us(WallNow().time_since_epoch().count());
+}
+
+void QueryRun::Approach() {
+  {
+    const std::lock_guard lock(log_.costs_mutex_);
+    log_.costs_.NoteQueued(shape_);
+  }
+  try {
+    ticket_.Approach(IsLight());
+  } catch (const Error&) {
+    log_.last_refusal_ = Now();
+    throw;
+  }
 }
 
 void QueryRun::Admit(schedule::ScanSize size) {
@@ -31,7 +45,7 @@ void QueryRun::Admit(schedule::ScanSize size) {
   {
     const std::scoped_lock lock(mutex_, log_.costs_mutex_);
     rows_admitted_ += size.rows;
-    size.rows = log_.costs_.Weigh(record_.sql(), size.rows);
+    size.rows = log_.costs_.Weigh(shape_, size.rows);
   }
   ticket_.Enter(size, *cancel_);
 }
@@ -40,7 +54,7 @@ bool QueryRun::IsLight() {
   const std::lock_guard lock(mutex_);
   if (!is_light_) {
     const std::lock_guard costs_lock(log_.costs_mutex_);
-    is_light_ = log_.costs_.IsLight(record_.sql());
+    is_light_ = log_.costs_.IsLight(shape_);
   }
   return *is_light_;
 }
@@ -122,6 +136,7 @@ void QueryRun::End(std::string_view code) {
   record_.set_elapsed_us((Now() - started_).count());
   record_.set_sqlstate(code);
   record_.set_state(code.empty() ? "finished" : code == sqlstate::kCanceled ? "canceled" : "failed");
+  if (record_.sql().empty()) return;
   const bool ran_away = code == sqlstate::kCanceled || code == sqlstate::kOutOfMemory;
   const Duration own_cpu(own_cpu_us_);
   if (!ran_away && (!code.empty() || (rows_admitted_ == 0 && own_cpu < schedule::kLongUnit))) return;
@@ -129,8 +144,8 @@ void QueryRun::End(std::string_view code) {
   Duration work{};
   for (const auto& [scan, counters] : scans_) work += Duration(counters.worker_us);
   const std::lock_guard costs_lock(log_.costs_mutex_);
-  log_.costs_.NoteIfLight(record_.sql(), !ran_away && cpu <= schedule::kLightCpu);
-  if (!ran_away) log_.costs_.Note(record_.sql(), rows_admitted_, work);
+  log_.costs_.NoteIfLight(shape_, !ran_away && cpu <= schedule::kLightCpu);
+  if (!ran_away) log_.costs_.Note(shape_, rows_admitted_, work);
 }
 
 bool QueryRun::ended() const {
@@ -175,6 +190,19 @@ std::shared_ptr<QueryRun> QueryLog::Add(pb::QueryRecord record) {
   const std::lock_guard lock(mutex_);
   running_.push_back(run);
   return run;
+}
+
+std::optional<Error> QueryLog::RefusalFor(std::string_view sql, const std::string& warehouse, uint64_t user_id,
+                                          bool may_be_kept) {
+  if (may_be_kept && seen_.Contains(sql)) return std::nullopt;
+  const schedule::Shape shape = schedule::ShapeOf(CutAtCharacter(sql, kKeptSqlBytes));
+  std::unique_lock lock(costs_mutex_);
+  if (!costs_.Queues(shape)) return std::nullopt;
+  const bool is_light = costs_.IsLight(shape);
+  lock.unlock();
+  std::optional<Error> refusal = admission_.RefusalFor(warehouse, user_id, is_light);
+  if (refusal) last_refusal_ = Now();
+  return refusal;
 }
 
 // Buffers shrink as the limit nears, so that it takes many stalled clients to reach it.

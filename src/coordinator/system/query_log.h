@@ -14,6 +14,7 @@
 #include "base/time.h"
 #include "catalog/ids.h"
 #include "coordinator/dispatch/admission.h"
+#include "coordinator/dispatch/seen_texts.h"
 #include "coordinator/system/activity.pb.h"
 #include "coordinator/system/query_history.h"
 #include "coordinator/system/statement_metrics.h"
@@ -57,7 +58,8 @@ class QueryRun {
   const std::shared_ptr<Cancellation>& cancel() const { return cancel_; }
   Admission::Ticket& ticket() { return ticket_; }
 
-  void Approach() { ticket_.Approach(IsLight()); }
+  // Call before planning a query that may scan. Throws 53000 if the queue is full.
+  void Approach();
   // Waits for its turn to scan so much, or throws 53000.
   void Admit(schedule::ScanSize size);
   void SetVersion(catalog::Version version);
@@ -87,6 +89,7 @@ class QueryRun {
 
   QueryLog& log_;
   const std::string id_;
+  const schedule::Shape shape_;
   const Instant started_ = Now();
   const std::shared_ptr<Cancellation> cancel_ = std::make_shared<Cancellation>();
   Admission::Ticket ticket_;
@@ -112,6 +115,9 @@ class QueryLog {
   static constexpr size_t kKeptSqlBytes = 4096;
   static constexpr Duration kSweepPeriod = 25ms;
 
+  // After a refusal, so long are queries looked at before they get a thread.
+  static constexpr Duration kRefusingFor = 100ms;
+
   // The last threads are a reserve for work that ends this soon, so that an operator can always look and cancel.
   static constexpr Duration kLongestInReserve = 2s;
   // What an open result is taken to hold besides its unread output.
@@ -130,6 +136,12 @@ class QueryLog {
                                   std::string_view sql, uint64_t user_id = 0);
   // For work that sys.queries does not show. Like any run, it must be ended.
   std::shared_ptr<QueryRun> BeginUnlisted(const std::string& warehouse);
+  bool IsRefusing() const { return admission_.has_full_queue() || Now() - last_refusal_.load() < kRefusingFor; }
+  // For a query that has not been parsed: its refusal, if its shape needs a place and there is none. With
+  // `may_be_kept`, only a new text is refused, since another may have a result already.
+  std::optional<Error> RefusalFor(std::string_view sql, const std::string& warehouse, uint64_t user_id,
+                                  bool may_be_kept);
+  void NoteMayBeKept(std::string_view sql) { seen_.Add(sql); }
   // How much output a new scan may have waiting.
   uint64_t ScanBufferBytes() const;
   // Call every kSweepPeriod: enforces timeouts and limits, and retires what has ended.
@@ -155,6 +167,8 @@ class QueryLog {
   StatementMetrics metrics_;
   std::mutex costs_mutex_;
   schedule::ShapeCosts costs_;
+  std::atomic<Instant> last_refusal_;
+  SeenTexts seen_;
   mutable std::mutex mutex_;
   std::vector<std::shared_ptr<QueryRun>> running_;
   std::deque<std::shared_ptr<QueryRun>> ended_;

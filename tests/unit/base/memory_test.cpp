@@ -52,6 +52,17 @@ TEST(BufferPoolTest, KeepsFreedPagesForOtherSizesUntilTheyAreReleased) {
   EXPECT_EQ(*static_cast<char*>(fresh.start), 0);
 }
 
+TEST(BufferPoolTest, CountsThePagesThatWereNeverWritten) {
+  BufferPool& pool = BufferPool::Get();
+  const size_t before = pool.CountUntouchedBytes();
+  void* large = pool.Allocate(64 * kMegabyte, kNobody).start;
+  EXPECT_NEAR(pool.CountUntouchedBytes(), before + 64 * kMegabyte, 4 * kMegabyte);  // Huge pages blur its ends.
+  std::memset(large, 1, 32 * kMegabyte);
+  EXPECT_NEAR(pool.CountUntouchedBytes(), before + 32 * kMegabyte, 4 * kMegabyte);
+  pool.Free(large);
+  pool.Release(64 * kMegabyte);
+}
+
 TEST(BudgetTest, ABufferIsCreditedToItsOwnerWhoeverFreesIt) {
   const Statement maker(8 * kMegabyte);
   const Statement other(kMegabyte);

@@ -244,6 +244,25 @@ TEST_F(QueryLogTest, AShapeIsLightWhileItsLastRunWas) {
   EXPECT_FALSE(was_light("FROM t WHERE a IN (7)", 5ms));
 }
 
+TEST_F(QueryLogTest, AFullQueueRefusesAKnownShapeUnparsedUnlessItsResultMayBeKept) {
+  const auto is_refused = [&](std::string_view sql, bool may_be_kept, uint64_t user = 0) {
+    return log.RefusalFor(sql, "main", user, may_be_kept).has_value();
+  };
+  log.NoteMayBeKept("FROM t WHERE a = 1");
+  std::vector<std::shared_ptr<QueryRun>> runs;
+  while (testing::CodeOf([&] { runs.emplace_back(log.Begin("ada", 1, "main", "FROM t WHERE a = 2"))->Approach(); }) !=
+         sqlstate::kOverloaded) {
+    ASSERT_LE(runs.size(), schedule::kMostStatements);
+  }
+  EXPECT_TRUE(is_refused("FROM t WHERE a = 3;", true));
+  EXPECT_TRUE(is_refused("FROM t WHERE a = 1", false));
+  EXPECT_FALSE(is_refused(" FROM t WHERE a = 1;", true));
+  EXPECT_FALSE(is_refused("FROM t WHERE a = 3", true, 7));
+  EXPECT_FALSE(is_refused("FROM sys.queries", true));
+  for (const auto& run : runs) run->End();
+  EXPECT_FALSE(is_refused("FROM t WHERE a = 3", true));
+}
+
 TEST_F(QueryLogTest, TheReserveOfThreadsIsForShortWork) {
   const auto ordinary = WithUnread(0);
   const auto in_reserve = WithUnread(0);

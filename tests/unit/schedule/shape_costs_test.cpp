@@ -6,14 +6,14 @@ namespace varve::schedule {
 namespace {
 
 constexpr uint64_t kRows = 800'000'000;
-constexpr const char* kTile = "SELECT sum(x) FROM t WHERE store = 12 AND kind = 'it''s'";
+const Shape kTile = ShapeOf("SELECT sum(x) FROM t WHERE store = 12 AND kind = 'it''s'");
 
 TEST(ShapeCostsTest, ACheapShapeCountsLessWhateverItsConstants) {
   ShapeCosts costs;
   EXPECT_EQ(costs.Weigh(kTile, kRows), kRows);
   costs.Note(kTile, kRows, 2500ms);
-  EXPECT_EQ(costs.Weigh("SELECT sum(x) FROM t WHERE store = 345 AND kind = 'other'", kRows), kRows / 8);
-  EXPECT_EQ(costs.Weigh("SELECT median(x) FROM t WHERE store = 12 AND kind = 'other'", kRows), kRows);
+  EXPECT_EQ(costs.Weigh(ShapeOf("SELECT sum(x) FROM t WHERE store = 345 AND kind = 'other'"), kRows), kRows / 8);
+  EXPECT_EQ(costs.Weigh(ShapeOf("SELECT median(x) FROM t WHERE store = 12 AND kind = 'other'"), kRows), kRows);
 }
 
 TEST(ShapeCostsTest, OneSlowRunChangesLittleAndManyUndoTheDiscount) {
