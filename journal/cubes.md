@@ -54,3 +54,18 @@ large partials, and both remain unproven. DuckDB took 566 ms of CPU for a query 
 compares CPU under noise, not rates. **No open loop was run that could show 20 times the peer's rate.** Half of the clients'
 time went to three shapes of 100,000 groups or more, which no cube shrinks. These figures are from before such groups were
 merged among the workers; a shuffled plan keeps no partials, so each of its refreshes scans again.
+
+## When not to keep partials
+
+Once a lone worker could finish a top ten by itself, gathering a megabyte of groups so as to keep them became the dear way:
+the coordinator merges them again for every query, at about the cost of six scanned rows a byte, and most are never used.
+The rule had been one byte for two rows. Now it is one for 24, and a plan that fails it is the one that reuse off would run,
+with only its whole result kept. The same replay, the first 6 s at 600 queries a second, one run each on a loaded machine:
+
+| ms of CPU a query | Workers | Coordinators |
+|---|--:|--:|
+| One byte for two rows | 12.3 | 4.8 |
+| One for 24 | 10.3 | 2.5 |
+| Reuse off | 21.3 | 3.1 |
+
+Keeping partials only for a text that has come before would spare the first query its batch for each file. It was not tried.

@@ -8,6 +8,7 @@
 #include "sql/split/aggregate_export.h"
 #include "sql/split/estimates.h"
 #include "sql/split/mobility.h"
+#include "sql/split/partial_aggregate.h"
 
 namespace varve::sql {
 namespace {
@@ -76,6 +77,8 @@ LogicalOperator& MergeOf(const SplitPlan& plan) {
 bool CubePays(duckdb::ClientContext& connection, const SplitPlan& plan, const OpenConditions& conditions,
               uint64_t groups) {
   LogicalOperator& root = plan.stage->plan();
+  const auto* partial = dynamic_cast<const PartialAggregate*>(&root);
+  if (partial && partial->whole_scan) return false;
   if (!HasSmallStates(root) || MergeOf(plan).type != root.type || !AttemptsAgree(root)) return false;
   LogicalOperator* leaf = &root;
   while (!leaf->children.empty()) leaf = leaf->children[0].get();

@@ -39,9 +39,11 @@ constexpr double kMostRowsForOneThread = 1'000'000;
 // What values usually take in a batch.
 constexpr double kBytesOfNumber = 3;
 constexpr double kBytesOfText = 12;
-// Partial results that the coordinator keeps may be this many times as large, if each byte stands for enough rows.
+// Partial results that the coordinator keeps may be this many times as large.
 constexpr double kKeptFactor = 8;
-constexpr double kRowsPerKeptByte = 2;
+// It merges them for every query that uses them, a byte in about the time that a worker scans a quarter of these rows.
+constexpr double kRowsPerKeptByte = 24;
+constexpr double kAlwaysKeptBytes = 64 << 10;
 
 // One thread merges and finishes at most this many groups, or collected values, in good time.
 constexpr double kMostGroupsInOneBatch = 4'000'000;
@@ -137,12 +139,14 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   aggregate.SetEstimatedCardinality(static_cast<uint64_t>(groups));
   if (input->FindIn(GroupsOfEverySet(aggregate))) return input->Renamed(aggregate.groups, aggregate.group_index);
 
-  const std::optional<pb::WholeScan> whole_scan = ExpectWholeScan(aggregate, groups);
   const bool few_groups = IsFew(groups) && groups <= kMostGroupsForSets;
+  const double group_bytes = BytesOf(KeysOf(aggregate.groups)) + BytesOf(KeysOf(aggregate.expressions));
+  const bool keeps = PaysToKeep(*child, groups * group_bytes + CollectedBytes(aggregate, groups));
+  const std::optional<pb::WholeScan> whole_scan = keeps ? std::nullopt : ExpectWholeScan(aggregate, groups);
   // If it comes in one batch, only a little of it is sent.
   const auto is_worth_the_risk = [&](double rows, double bytes) {
-    return whole_scan && !options_.keeps_partials && (few_groups || whole_scan->leaders() != 0) &&
-           IsFew(rows / kRiskFactor) && bytes < kRiskFactor * static_cast<double>(options_.gathered_bytes);
+    return whole_scan && (few_groups || whole_scan->leaders() != 0) && IsFew(rows / kRiskFactor) &&
+           bytes < kRiskFactor * static_cast<double>(options_.gathered_bytes);
   };
   // Sets and lists cannot spill, so they suit few groups, or few rows.
   Distincts distincts =
@@ -164,8 +168,7 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   const bool may_be_whole = whole_scan && extra_groups && extra_groups->empty();
   double partial_rows = RowsOf(*child);
   if (extra_groups) partial_rows = std::min(partial_rows, groups * EstimateGroups(context_, *child, *extra_groups));
-  const double row_bytes = BytesOf(KeysOf(aggregate.groups)) + BytesOf(KeysOf(aggregate.expressions)) +
-                           BytesOf(extra_groups.value_or(Keys()));
+  const double row_bytes = group_bytes + BytesOf(extra_groups.value_or(Keys()));
   const double sent_rows = std::min(partial_rows * CountSenders(*child), RowsOf(*child));
   const double sent_bytes = sent_rows * row_bytes + collected_bytes;
   const bool is_little = (IsFew(partial_rows) && SendsLittle(*child, sent_bytes)) ||
@@ -202,9 +205,14 @@ double Placer::CountSenders(LogicalOperator& rows) {
 
 bool Placer::SendsLittle(LogicalOperator& rows, double bytes) const {
   const auto limit = static_cast<double>(options_.gathered_bytes);
+  return bytes < limit || PaysToKeep(rows, bytes);
+}
+
+bool Placer::PaysToKeep(LogicalOperator& rows, double bytes) const {
   const TableScanData* driving = DrivingScanOf(rows);
-  return bytes < limit || (options_.keeps_partials && driving && bytes < kKeptFactor * limit &&
-                           bytes * kRowsPerKeptByte < static_cast<double>(RowsInFiles(*driving)));
+  if (!options_.keeps_partials || !driving || bytes >= kKeptFactor * static_cast<double>(options_.gathered_bytes))
+    return false;
+  return bytes < std::max(kAlwaysKeptBytes, static_cast<double>(RowsInFiles(*driving)) / kRowsPerKeptByte);
 }
 
 std::optional<pb::WholeScan> Placer::ExpectWholeScan(LogicalAggregate& aggregate, double groups) {

@@ -53,6 +53,8 @@ class Placer {
   Distribution PlaceAggregate(OperatorPtr& op);
   double CountSenders(duckdb::LogicalOperator& rows);
   // Whether the coordinator should merge partial results of this size.
+  // Whether later queries gain by partial results of that size.
+  bool PaysToKeep(duckdb::LogicalOperator& rows, double bytes) const;
   bool SendsLittle(duckdb::LogicalOperator& rows, double bytes) const;
   // Nothing unless one batch is expected to cover all rows of `aggregate`, and that gains something.
   std::optional<pb::WholeScan> ExpectWholeScan(duckdb::LogicalAggregate& aggregate, double groups);

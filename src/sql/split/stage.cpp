@@ -126,8 +126,8 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
   encoded.set_driven_by_partitions(!driving);
   encoded.set_groups_partitions(!driving && GroupsWithKernels());
   encoded.set_reusable(!routed && fragment.inputs.empty() && !filters_by_keys && AttemptsAgree(*plan_));
-  // Kept batches are merged with those of other files.
-  if (!routed && encoded.result_reuse()) encoded.clear_whole_scan();
+  // Its batch may hold only the groups that this query's files chose.
+  if (encoded.has_whole_scan()) encoded.set_reusable(false);
   fragment.plan = encoded.SerializeAsString();
   if (routed) {
     branch.shuffle = exchange->StartShuffle(std::move(fragment));
