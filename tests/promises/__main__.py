@@ -1,43 +1,75 @@
-"""Records clients under faults, and checks the record against the promises of docs/guarantees.md."""
+"""Records clients under faults, and checks the record against the promises of the manual."""
 
 import argparse
 import json
+import os
 import shutil
+import subprocess
 import sys
 import tempfile
 from collections import Counter
 from pathlib import Path
 
 from tests.promises.checker import Checker
-from tests.promises.clients import FIRST_ROWS
-from tests.promises.run import ALL_ROLES, record
+from tests.promises.faults import ACTIONS
+from tests.promises.run import OutsideCluster, record_here, record_outside
+from tools.namespaces import ISOLATION, why_no_isolation
+
+SHOWN = 5
+
+
+def parse():
+    parser = argparse.ArgumentParser(prog="python -m tests.promises", description=__doc__)
+    add = parser.add_argument
+    add("--seconds", type=float, default=120)
+    add("--seed", type=int, default=1, help="decides the faults and the clients' choices, not the timing")
+    add("--roles", nargs="*", choices=ACTIONS, default=list(ACTIONS), help="whom faults strike")
+    add("--rows", type=int, default=1_500_000, help="sales at the start; a bulk load has seven times as many")
+    add("--think", type=float, default=0.05, help="a client's seconds between jobs")
+    add("--dir", type=Path, help="keeps the record and the logs; otherwise only a breach does")
+    add("--processes", type=int, default=4, help="for checking; 0 only records")
+    add("--check", type=Path, nargs="+", metavar="FILE", help="only checks a record, and any files of faults")
+    add("--dsn", action="append", help="only records, from an empty cluster that has the flags in hosts.py")
+    add("--store-endpoint", help="of that cluster; the keys come from the environment")
+    add("--isolated", action="store_true", help=argparse.SUPPRESS)
+    return parser.parse_args()
+
+
+def check(files, processes):
+    events = [json.loads(line) for file in files for line in file.read_text().splitlines()]
+    print(dict(sorted(Counter(f"{event['kind']} {event.get('error', '')}".strip() for event in events).items())))
+    counts = Counter()
+    for promise, what in Checker(events).breaches(processes):
+        counts[promise] += 1
+        if counts[promise] <= SHOWN:
+            print(f"{promise}: {what}", flush=True)
+    print("Breaches:", dict(counts) or 0)
+    return bool(counts)
 
 
 def main():
-    parser = argparse.ArgumentParser(prog="python -m tests.promises", description=__doc__)
-    parser.add_argument("--seconds", type=float, default=120)
-    parser.add_argument(
-        "--seed", type=int, default=1, help="decides the faults and the clients' choices, not the timing"
-    )
-    parser.add_argument("--roles", nargs="*", choices=ALL_ROLES, default=ALL_ROLES, help="whom faults strike")
-    parser.add_argument("--rows", type=int, default=FIRST_ROWS, help="sales at the start; more are shuffled more")
-    parser.add_argument("--dir", type=Path, help="keeps the record and the logs; otherwise only a breach does")
-    parser.add_argument("--check", type=Path, metavar="RECORD", help="only checks an earlier record")
-    options = parser.parse_args()
+    options = parse()
     if options.check:
-        events = [json.loads(line) for line in options.check.read_text().splitlines()]
+        return check(options.check, options.processes)
+    folder = (options.dir or Path(tempfile.mkdtemp(prefix="varve-promises-"))).resolve()
+    folder.mkdir(parents=True, exist_ok=True)
+    path = folder / "record.jsonl"
+    if options.isolated:
+        return record_here(path, options, is_isolated=True)
+    print("Recording in", folder, flush=True)
+    if options.dsn:
+        keys = {name: os.environ[name] for name in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")}
+        return record_outside(OutsideCluster(options.dsn, options.store_endpoint, keys), path, options)
+    if reason := why_no_isolation():
+        print("No partitions, since", reason)
+        record_here(path, options, is_isolated=False)
     else:
-        folder = options.dir or Path(tempfile.mkdtemp(prefix="varve-promises-"))
-        print("Recording in", folder, flush=True)
-        events = record(folder, options.seconds, options.seed, options.roles, options.rows)
-    print(dict(sorted(Counter(f"{event['kind']} {event.get('error', '')}".strip() for event in events).items())))
-    breaches = list(Checker(events).breaches())
-    for promise, what in breaches[:40]:
-        print(f"{promise}: {what}")
-    print("Breaches:", dict(Counter(promise for promise, _ in breaches)) or 0)
-    if not (breaches or options.check or options.dir):
+        inside = [sys.executable, "-m", __package__, *sys.argv[1:], "--dir", folder, "--isolated"]
+        subprocess.run([*ISOLATION, *inside], check=True)
+    is_broken = options.processes > 0 and check([path], options.processes)
+    if not (is_broken or options.dir):
         shutil.rmtree(folder)
-    return bool(breaches)
+    return is_broken
 
 
 if __name__ == "__main__":

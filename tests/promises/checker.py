@@ -1,29 +1,35 @@
 """Holds a record against each promise. A breach is a pair of the promise's name and what happened."""
 
 import bisect
-import functools
 import itertools
 import math
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 
-from tests.promises import model
-from tests.promises.faults import is_harmless
-from tests.promises.queries import expected, tables_of
+from tests.promises.clients import UNDER_FAULTS, UNKNOWN, is_final
+from tests.promises.queries import columns_read
+from tests.promises.replay import UNKNOWN_NAME, Replay, brief
 
-PROCESSES = 4
 RETENTION_S = 4
 GC_INTERVAL_S = 1
 EXPIRY_SLACK_S = 5
+CLOCK_ERROR_S = 0.5
 RECOVERY_S = 15
 LONGEST_S = 150
-UNKNOWN = ("lost", "40003")
-UNDER_FAULTS = (*UNKNOWN, "40000", "40001", "57P01", "57P03", "58030", "58P01", "72000")
+UNSENT = ("COMPACT", "ALTER WAREHOUSE")
 
 
-def brief(event):
-    return str({key: value for key, value in event.items() if key != "rows"})
+class Running:
+    """The greatest value among the pairs whose key is less than a given one."""
+
+    def __init__(self, pairs, default=0):
+        pairs = sorted(pairs)
+        self._keys = [key for key, _ in pairs]
+        self._greatest = list(itertools.accumulate((value for _, value in pairs), max, initial=default))
+
+    def below(self, key):
+        return self._greatest[bisect.bisect_left(self._keys, key)]
 
 
 class Checker:
@@ -31,86 +37,88 @@ class Checker:
         self.of = defaultdict(list)
         for event in events:
             self.of[event["kind"]].append(event)
-        self.exchanges = self.of["read"] + self.of["write"] + self.of["rollback"] + self.of["control"]
+        rows = {tuple(row) for event in self.of["history"] for row in event.get("rows", ())}
+        self.history = sorted(rows, key=lambda row: row[0])
+        self.committed_at = {row[0]: row[-1] / 10**6 for row in self.history}
+        by_time = Running((row[-1], row[0]) for row in self.history)
+        self.of["read"] = [e | {"as_of": by_time.below(e["at_us"] + 1)} if "at_us" in e else e for e in self.of["read"]]
+        self.exchanges = [event for kind in ("read", "write", "rollback", "control") for event in self.of[kind]]
         self.answered = [event for event in self.of["read"] + self.of["write"] if "error" not in event]
-        self.history = sorted(self.of["history"][-1]["rows"], key=lambda row: row[0])
+        self.newest_seen = Running((event["received"], event["version"]) for event in self.answered)
         self.attempts = defaultdict(list)
         for event in self.of["write"]:
             self.attempts[event["write"]].append(event)
-        self.commits = {}  # From a version to the attempts of its write.
+        self.commits = {}  # From a version to the first attempt of its write.
 
-    def breaches(self):
-        for check in (self.writes, self.order, self.snapshots, self.retention, self.errors, self.end):
+    def breaches(self, processes=1):
+        for check in (self.writes, self.versions, self.order, self.snapshots, self.retention, self.errors, self.end):
             yield from check()
-        with ProcessPoolExecutor(PROCESSES, mp_context=get_context("spawn")) as pool:
-            yield from dict.fromkeys(itertools.chain(*pool.map(self.wrong_answers, range(PROCESSES))))
+        replay = self.replay()
+        if processes == 1:
+            yield from replay.breaches()
+            return
+        with ProcessPoolExecutor(processes, mp_context=get_context("spawn")) as pool:
+            yield from itertools.chain(*pool.map(replay.share_of_breaches, range(processes), [processes] * processes))
 
-    def disrupted(self, start, end):
-        faults = (fault for fault in self.of["fault"] if not is_harmless(fault["role"]))
-        return any(f["sent"] <= end and start <= f["received"] + RECOVERY_S for f in (*faults, *self.of["stall"]))
+    def replay(self):
+        committed = {event["write"] for event in self.commits.values()}
+        firsts = (attempts[0] for write, attempts in self.attempts.items() if write not in committed)
+        newest_sent = Running((event["sent"], version) for version, event in self.commits.items())
+        refusals = []
+        for event in self.of["read"]:
+            if event.get("error") in UNKNOWN_NAME:
+                floor = self.newest_seen.below(event["sent"])
+                refusals.append((event, range(floor, max(floor, newest_sent.below(event["received"])) + 1)))
+        reads = [event for event in self.answered if event["kind"] == "read"]
+        return Replay(self.commits, [event for event in firsts if "error" not in event], reads, refusals)
+
+    def met_fault(self, start, end, *, harmless=False):
+        faults = (fault for fault in self.of["fault"] if harmless or not fault["harmless"])
+        return any(fault["start"] <= end and start <= fault["end"] + RECOVERY_S for fault in faults)
 
     def writes(self):
         """Gives each write its version, by its request_id or else by its count of rows."""
         versions = defaultdict(set)
-        for version, table, operation, request_id, added in self.history:
-            if table and operation != "COMPACT" and version > len(model.SCHEMA):
+        for version, table, operation, request_id, added, _ in self.history:
+            is_temporary = (table or "").startswith("pg_temp")
+            if version > self.of["set up"][0]["version"] and operation not in UNSENT and not is_temporary:
                 versions[request_id or added].add(version)
         for attempts in self.attempts.values():
             first = attempts[0]
             found = versions.pop(first["request_id"] or first["steps"][0][2], set())
             told = {attempt["version"] for attempt in attempts if "error" not in attempt}
-            changed = any("error" not in attempt and any(attempt["counts"]) for attempt in attempts)
+            changed = any("error" not in attempt and max(attempt["counts"]) > 0 for attempt in attempts)
             if len(found) > 1 or (found and told - found) or found & self.commits.keys():
                 yield "exactly once", f"committed as {found}, told {told}: {brief(first)}"
             if changed and not found:
                 yield "durable", f"not in the history: {brief(first)}"
             if found and all(attempt.get("error", "lost") not in UNKNOWN for attempt in attempts):
                 yield "failed means not committed", brief(first)
-            self.commits |= dict.fromkeys(found, attempts)
+            if found and len(attempts) > 1 and "error" in attempts[-1] and is_final(attempts[-1]):
+                yield "exactly once", f"committed as {found}, but its repeat is refused: {brief(attempts[-1])}"
+            self.commits |= dict.fromkeys(found, first)
         if versions:
             yield "exactly once", f"nobody's commits: {dict(versions)}"
 
-    def wrong_answers(self, share):
-        return list(self.answers(share))
-
-    def answers(self, share):
-        """Replays the commits in order, and compares a share of the answers with the model at their versions."""
-        reads, unchanging = defaultdict(list), defaultdict(list)
-        committed = {attempts[0]["write"] for attempts in self.commits.values()}
-        for event in self.answered:
-            if event["kind"] == "read":
-                reads[event["as_of"] or event["version"]].append(event)
-            elif event["write"] not in committed and event is self.attempts[event["write"]][0]:
-                unchanging[event["version"]].append(event)
-        tables = model.empty_tables()
-        for version in sorted({*reads, *unchanging, *self.commits}):
-            if attempts := self.commits.get(version):
-                first = attempts[0]
-                tables, counts = model.applied(tables, first["steps"])
-                if "error" not in first and any(
-                    told not in (n, -1) for told, n in zip(first["counts"], counts, strict=True)
-                ):
-                    yield "serial writes", f"should have changed {counts} rows: {brief(first)}"
-            for event in unchanging[version]:
-                if any(counts := model.applied(tables, event["steps"])[1]):
-                    yield "serial writes", f"should have changed {counts} rows: {brief(event)}"
-            answer = functools.cache(functools.partial(expected, tables))
-            for event in reads[version] if version % PROCESSES == share else ():
-                if event["rows"] != (rows := answer(*event["query"])):
-                    got, due = next(p for p in itertools.zip_longest(event["rows"], rows) if p[0] != p[1])
-                    yield "exact", f"{got} in place of {due}: {brief(event)}"
+    def versions(self):
+        """Each version is listed, always with the same time, and times increase."""
+        times = sorted({(row[0], row[-1]) for row in self.history})
+        for before, after in itertools.pairwise(times):
+            if after[0] != before[0] + 1 or after[1] <= before[1]:
+                yield "history", f"{after} follows {before}"
+        for version, event in self.commits.items():
+            told = min((a["received"] for a in self.attempts[event["write"]] if "error" not in a), default=math.inf)
+            if not event["sent"] - CLOCK_ERROR_S < self.committed_at[version] < told + CLOCK_ERROR_S:
+                yield "history", f"dated {self.committed_at[version]}: {brief(event)}"
 
     def order(self):
-        seen = sorted(self.answered, key=lambda event: event["received"])
-        times = [event["received"] for event in seen]
-        newest = [0, *itertools.accumulate((event["version"] for event in seen), max)]
         begun = set()
-        for event in seen:
-            floor = newest[bisect.bisect_left(times, event["sent"])]
+        for event in sorted(self.answered, key=lambda event: event["received"]):
+            floor = self.newest_seen.below(event["sent"])
             if event["kind"] == "write":
-                if self.commits.get(event["version"], [None])[0] is event and event["version"] <= floor:
+                if self.commits.get(event["version"]) is event and event["version"] <= floor:
                     yield "monotonic", f"committed behind {floor}: {brief(event)}"
-            elif event["version"] < floor and event["snapshot"] not in begun:
+            elif event["version"] < floor and event.get("snapshot") not in begun and not event.get("private"):
                 yield "monotonic", f"read behind {floor}: {brief(event)}"
             if event.get("snapshot"):
                 begun.add(event["snapshot"])
@@ -121,26 +129,37 @@ class Checker:
             if event.get("snapshot") and versions.setdefault(event["snapshot"], event["version"]) != event["version"]:
                 yield "one snapshot", brief(event)
 
+    def is_future(self, event, slack_s=0):
+        if "at_us" in event:
+            return event["at_us"] / 10**6 > (event["sent"] if slack_s < 0 else event["received"]) + slack_s
+        return (event.get("as_of") or 0) > self.history[-1][0]
+
     def retention(self):
         """A version was replaced after the last read that still found it was sent, and before a later one was seen."""
-        current = [event for event in self.answered if event["kind"] == "read" and not event["snapshot"]]
-        for event in self.of["read"]:
-            if not (as_of := event["as_of"]):
+        current = (event for event in self.answered if event["kind"] == "read" and not event.get("snapshot"))
+        last_sent = Running((event["version"], event["sent"]) for event in current)
+        first_seen = Running(((-event["version"], -event["received"]) for event in self.answered), -math.inf)
+        changes = defaultdict(list)
+        for version, table, *_ in self.history:
+            changes[table].append(version)
+        for event in self.of["read"] + self.of["write"]:
+            if not (as_of := event.get("as_of")):
                 continue
-            if as_of > self.history[-1][0]:
+            if self.is_future(event, CLOCK_ERROR_S):
                 if "error" not in event:
                     yield "future is refused", brief(event)
                 continue
-            tables = tables_of(event["query"][0])
-            replaced = next((v for v, table, *_ in self.history if v > as_of and table in tables), math.inf)
+            tables = event.get("tables") or columns_read(event["query"][0])
+            later = (changes[table][(at := bisect.bisect_right(changes[table], as_of)) : at + 1] for table in tables)
+            replaced = min(itertools.chain(*later), default=math.inf)
             if event.get("error") == "72000":
-                earliest = max((e["sent"] for e in current if e["version"] < replaced), default=0)
+                earliest = last_sent.below(replaced)
                 if replaced == math.inf or event["received"] < earliest + RETENTION_S:
                     yield "retention", f"replaced by {replaced} after {earliest}: {brief(event)}"
-            elif "error" not in event:
-                latest = min((e["received"] for e in self.answered if e["version"] >= replaced), default=math.inf)
+            elif "error" not in event and event["kind"] == "read":
+                latest = -first_seen.below(1 - replaced)
                 late = event["sent"] > latest + RETENTION_S + 2 * GC_INTERVAL_S + EXPIRY_SLACK_S
-                if late and not self.disrupted(latest, event["sent"]):
+                if late and not self.met_fault(latest, event["sent"]):
                     yield "expiry", f"replaced by {replaced} before {latest}: {brief(event)}"
 
     def stores_replaced_under(self, write):
@@ -149,23 +168,31 @@ class Checker:
             step[0] == "replace_stores" for rival in rivals if rival is not write for step in rival["steps"]
         )
 
+    def is_by_the_manual(self, event):
+        """Whether this error needs no disruptive fault. Other checks judge the reasons of refusals."""
+        match event["error"]:
+            case "40001":
+                in_block = len(event.get("steps", ())) > 1 or event["kind"] == "rollback"
+                return in_block or self.stores_replaced_under(event)
+            case "40000":  # Shuffled rows were lost after some had reached the client or a write.
+                is_streamed = event["kind"] != "read" or event.get("is_cursor")
+                return is_streamed and self.met_fault(event["sent"], event["received"], harmless=True)
+            case "72000":
+                return event.get("as_of")
+            case "22023":
+                return self.is_future(event, -CLOCK_ERROR_S)
+        return event["kind"] == "read" and event["error"] in UNKNOWN_NAME
+
     def errors(self):
-        killed = [f for f in self.of["fault"] if f["role"] in ("coordinator", "all") and f["action"] != "pause"]
         for event in self.exchanges:
             if event["received"] - event["sent"] > LONGEST_S:
                 yield "bounded time", brief(event)
-            error, as_of = event.get("error"), event.get("as_of")
-            in_block = len(event.get("steps", ())) > 1 or event["kind"] == "rollback"
-            replaced = error == "40001" and self.stores_replaced_under(event)
-            future = as_of and as_of > self.history[-1][0]
-            if not error or replaced or (error, in_block) == ("40001", True):
+            if "error" not in event or self.is_by_the_manual(event):
                 continue
-            if (error == "72000" and as_of) or (error == "22023" and future):
-                continue
-            found_lost_later = error == "lost" and any(fault["sent"] < event["received"] for fault in killed)
-            if error not in UNDER_FAULTS:
+            was_closed = event["error"] in ("lost", "57P03")  # Perhaps while it was idle.
+            if event["error"] not in UNDER_FAULTS:
                 yield "stated errors", brief(event)
-            elif not found_lost_later and not self.disrupted(event["sent"], event["received"]):
+            elif not self.met_fault(event["idle_since" if was_closed else "sent"], event["received"]):
                 yield "available", brief(event)
 
     def end(self):
@@ -175,5 +202,5 @@ class Checker:
             if not event["served"]:
                 yield "recovery", brief(event)
         for event in self.of["collection"]:
-            if event["stored"] != event["live"]:
+            if event["leaked"] or event["missing"] or event["temporary"]:
                 yield "collection", brief(event)

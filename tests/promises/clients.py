@@ -5,18 +5,19 @@ import itertools
 import json
 import threading
 import time
+from datetime import UTC, datetime
 from decimal import Decimal
 
 import psycopg
 
-from tests.promises import model
-from tests.promises.queries import QUERIES
+from tests.promises import model, writes
+from tests.promises.queries import QUERIES, TABLE_AND_ALIAS, shortened
 
-FIRST_ROWS = 400_000
-FIRST_NEW_ID = 100_000_000
-CONTESTED = 120_000  # Rivals meet in the rows with the lowest IDs.
 GIVE_UP_S = 150
-DASHBOARDS = ("count", "totals", "tags", "days", "few_tags", "one_region", "regions", "orphans", "segments")
+UNKNOWN = ("lost", "40003")
+UNDER_FAULTS = (*UNKNOWN, "40000", "40001", "57P01", "57P03", "58030", "58P01", "72000")
+# A host that loses power closes no connection.
+CONNECTION = {"connect_timeout": 30, "keepalives_idle": 5, "keepalives_interval": 3, "keepalives_count": 5}
 
 
 class Recorder:
@@ -35,17 +36,27 @@ class Recorder:
             print(json.dumps(event), file=file)
 
 
+def plain_rows(cursor):
+    return [[int(value) if isinstance(value, Decimal) else value for value in row] for row in cursor.fetchall()]
+
+
+def is_final(event):
+    """Whether repeating this attempt at a write cannot help."""
+    return event["error"] not in UNDER_FAULTS or (event["error"] == "72000" and event["as_of"])
+
+
 class Client:
     serials = itertools.count(1)
 
-    def __init__(self, dsns, recorder, random):
-        self.dsns, self.recorder, self.random = dsns, recorder, random
+    def __init__(self, dsns, recorder, random, **login):
+        self.dsns, self.recorder, self.random, self.login = dsns, recorder, random, login
         self.connections = {}
+        self.last_used = {}
         self.coordinator = 0
 
     def close(self):
-        for connection in self.connections.values():
-            connection.close()
+        while self.connections:
+            self.connections.popitem()[1].close()
 
     @contextlib.contextmanager
     def recorded(self, kind, *, stay=False, **event):
@@ -53,166 +64,107 @@ class Client:
         if not stay:
             self.coordinator = self.random.randrange(len(self.dsns))
         event |= {"kind": kind, "coordinator": self.coordinator, "sent": time.time()}
+        event["idle_since"] = self.last_used[self.coordinator] if self.coordinator in self.connections else time.time()
         try:
             yield event
-            event["version"] = int(self.connections[self.coordinator].info.parameter_status("varve.version") or 0)
+            event.setdefault("version", self.version())
         except psycopg.Error as error:
             event |= {"error": error.sqlstate or "lost", "message": str(error)}
             if connection := self.connections.pop(self.coordinator, None):
                 connection.close()
-            time.sleep(0.2 if event["error"] == "lost" else 0)
+            time.sleep(0.2 if event["error"] in ("lost", "57P03") else 0)
+        self.last_used[self.coordinator] = time.time()
         self.recorder.add(**event, received=time.time())
+
+    def version(self):
+        return int(self.connections[self.coordinator].info.parameter_status("varve.version") or 0)
 
     def cursor(self):
         if self.coordinator not in self.connections:
             dsn = self.dsns[self.coordinator]
-            self.connections[self.coordinator] = psycopg.connect(dsn, autocommit=True, connect_timeout=30)
+            self.connections[self.coordinator] = psycopg.connect(dsn, autocommit=True, **CONNECTION, **self.login)
+            self.last_used[self.coordinator] = time.time()
         return psycopg.RawCursor(self.connections[self.coordinator])
 
     def run(self, sql, parameters=None):
         return self.cursor().execute(sql, parameters)
 
-    def fetch(self, sql, parameters=None):
-        return [[int(v) if isinstance(v, Decimal) else v for v in row] for row in self.run(sql, parameters)]
-
-    def draw_query(self, shapes):
-        """Half are repeats of a few texts, and the others have new constants."""
-        draw = self.random
-        a = draw.randrange(45)
-        constants = [a, a + draw.randrange(60), draw.randrange(260)]
-        if draw.random() < 0.5:
-            constants = draw.choice([[0, 999, 3], [0, 9, 50], [20, 30, 3], [38, 999, 100]])
-        return [draw.choice(shapes), *constants]
-
-    def read(self, query, *, as_of=None, snapshot=None, stay=False, plain=False):
-        draw = self.random
-        settings = {
-            "result_reuse": "off" if draw.random() < 0.3 and not plain else "on",
-            "force_exchange": "off" if plain else draw.choices(["off", "shuffle", "broadcast"], [12, 2, 1])[0],
-        }
-        shape, *constants = query
-        template, bound = QUERIES[shape][0], draw.random() < 0.3 and not plain
-        sql = template.format(**dict(zip("abk", ["$1", "$2", "$3"] if bound else constants, strict=True)))
-        if as_of:
-            for table in model.COLUMNS:
-                for alias in "sdco":
-                    sql = sql.replace(f" {table} {alias} ", f" {table} {alias} AT (VERSION => {as_of}) ")
-        with self.recorded(
-            "read", stay=stay, query=query, sql=sql, as_of=as_of, snapshot=snapshot, **settings
-        ) as event:
-            self.run("; ".join(f"SET {name} = {value}" for name, value in settings.items()))
-            event["rows"] = self.fetch(sql, constants[: 2 + ("$3" in sql)] if bound else None)
+    def control(self, sql, *, stay=False):
+        """A statement that the model does not follow. Says whether it succeeded."""
+        with self.recorded("control", stay=stay, sql=sql) as event:
+            self.run(sql)
         return "error" not in event
 
-    def dashboard(self):
-        self.read(self.draw_query(DASHBOARDS))
+    def draw_settings(self, plain):
+        draw = self.random
+        return {
+            "result_reuse": "off" if draw.random() < 0.3 and not plain else "on",
+            "force_exchange": "off" if plain else draw.choices(["off", "shuffle", "broadcast"], [12, 2, 1])[0],
+            "warehouse": "solo" if draw.random() < 0.3 and not plain else "main",
+        }
 
-    def slider(self):
-        """One shape with ever new constants, which makes it a cube."""
-        shape = self.random.choice(("few_tags", "one_region", "regions", "orphans"))
-        for step in range(25):
-            self.read([shape, self.random.randrange(30), self.random.randrange(30, 400), 1], stay=step > 0, plain=True)
+    def read(self, query, *, stay=False, plain=False, fetch=None, **context):
+        """`context` may have `as_of`, or `at_us` for a time; the `snapshot` of a transaction; and `private` steps,
+        which only this session sees. `fetch` runs the SQL in place of a single statement."""
+        settings = self.draw_settings(plain)
+        template, constants = QUERIES[query[0]][0], dict(zip("abk", query[1:], strict=True))
+        bound = [name for name in constants if f"{{{name}}}" in template]
+        bound = bound if self.random.random() < 0.3 and not (plain or fetch) else []
+        sql = template.format(**constants | {name: f"${number}" for number, name in enumerate(bound, 1)})
+        kind, past = "VERSION", context.get("as_of")
+        if micros := context.get("at_us"):
+            moment = datetime.fromtimestamp(micros // 10**6, UTC).replace(microsecond=micros % 10**6)
+            kind, past = "TIMESTAMP", f"'{moment}'"
+        if past and self.random.random() < 0.5:
+            settings["as_of"] = past
+        elif past:
+            sql = TABLE_AND_ALIAS.sub(rf"\g<0> AT ({kind} => {past})", sql)
+        context |= {"user": self.login.get("user"), "query": query, "sql": sql, "settings": settings}
+        with self.recorded("read", stay=stay, **context) as event:
+            self.run("; ".join(f"SET {name} = {value}" for name, value in settings.items()))
+            rows = fetch(sql, event) if fetch else plain_rows(self.run(sql, [constants[n] for n in bound] or None))
+            event["rows"] = shortened(sorted(rows) if query[0] == "stream" else rows)
+            if "as_of" in settings:
+                self.run("RESET as_of")
+        return "error" not in event
 
-    def analyst(self):
-        self.read(self.draw_query([shape for shape in QUERIES if shape not in DASHBOARDS]))
+    def send_step(self, name, *arguments):
+        sql, cursor = writes.sql_of(name, *arguments), self.cursor()
+        if name == "copy":
+            with cursor.copy(sql) as stream:
+                stream.write(model.new_sales_csv(*arguments))
+        else:
+            cursor.execute(sql)
+        return cursor.rowcount
 
-    def auditor(self):
-        newest = self.recorder.newest
-        as_of = max(newest - int(self.random.expovariate(1 / 20)), len(model.SCHEMA))
-        self.read(self.draw_query(list(QUERIES)), as_of=newest + 10**6 if self.random.random() < 0.03 else as_of)
-
-    def transaction(self):
-        """Reads for longer than the retention."""
-        with self.recorded("control") as event:
-            self.run("BEGIN")
-        snapshot = next(self.serials)
-        if "error" in event:
-            return
-        for _ in range(6):
-            if not self.read(self.draw_query(list(QUERIES)), snapshot=snapshot, stay=True):
-                return
-            self.recorder.stopping.wait(1.5)
-        with self.recorded("control", stay=True):
-            self.run("ROLLBACK")
-
-    def attempt(self, steps, write, request_id, ending="COMMIT"):
-        """Gives the error, if any."""
+    def attempt(self, steps, write, request_id, ending="COMMIT", *, as_of=None, tables=()):
+        """Gives the event. `as_of` is the past version of `tables` that the steps need."""
         in_block = len(steps) > 1 or ending == "ROLLBACK"
         kind = "write" if ending == "COMMIT" else "rollback"
-        with self.recorded(kind, steps=steps, write=write, request_id=request_id, counts=[]) as event:
+        context = {"steps": steps, "write": write, "request_id": request_id, "as_of": as_of, "tables": tables}
+        with self.recorded(kind, **context, counts=[]) as event:
             self.run(f"SET request_id = '{request_id}'" if request_id else "RESET request_id")
             if in_block:
                 self.run("BEGIN")
-            for name, *arguments in steps:
-                sql, cursor = model.WRITES[name](*arguments)[0], self.cursor()
-                if name == "copy":
-                    with cursor.copy(sql) as stream:
-                        stream.write(model.new_sales_csv(*arguments))
-                else:
-                    cursor.execute(sql)
-                event["counts"].append(cursor.rowcount)
+            for step in steps:
+                event["counts"].append(self.send_step(*step))
             if in_block:
                 self.run(ending)
-        return event.get("error")
+        return event
 
-    def write(self, steps):
-        """Repeats the write until it succeeds or is surely refused, and sometimes once more."""
+    def write(self, *steps, **past):
+        """Repeats the write until it succeeds or is surely refused, and sometimes once more. Gives its version."""
         write, deadline, unknown = next(self.serials), time.time() + GIVE_UP_S, False
-        while error := self.attempt(steps, write, f"w{write}"):
-            unknown |= error in ("lost", "40003")
-            if not unknown or time.time() > deadline:
-                return
+        while "error" in (event := self.attempt(steps, write, f"w{write}", **past)):
+            unknown |= event["error"] in UNKNOWN
+            if not unknown or is_final(event) or time.time() > deadline:
+                return None
         if self.random.random() < 0.25:
-            self.attempt(steps, write, f"w{write}")
+            self.attempt(steps, write, f"w{write}", **past)
+        return event["version"]
 
-    def draw_sales(self, count):
-        """Days and spreads grow, so that values keep leaving the bounds that plans were built on."""
-        spread = self.random.randint(1, min(1 + self.recorder.newest // 25, 9))
-        day = self.random.choice([self.random.randrange(40), 40 + self.recorder.newest // 10])
-        return [FIRST_NEW_ID + next(self.serials) * 10_000, count, day, spread]
-
-    def draw_step(self):
-        draw = self.random
-        low = draw.randrange(draw.choice([CONTESTED // 20, CONTESTED, FIRST_ROWS - 5000]))
-        store, cust = draw.randrange(220), draw.randrange(150_000)
-        steps = [
-            [draw.choice(["insert", "copy"]), *self.draw_sales(draw.randint(1, 900))],
-            ["delete", low, low + 3000, draw.randint(1, 9)],
-            ["update", low, low + draw.randrange(5000), draw.randrange(99)],
-            ["merge", low, 800, low // 10000, 1],
-            ["open_stores", draw.choice([store, store * 5]), draw.randint(1, 30), draw.randint(3, 40)],
-            ["close_stores", store, store + 5],
-            ["move_stores", store, store + 40, draw.randrange(30)],
-            ["replace_stores", draw.randint(150, 400), draw.randint(3, 12)],
-            ["move_customers", cust, cust + 9000, draw.randrange(20)],
-        ]
-        return draw.choice(steps)
-
-    def writer(self):
-        steps = [self.draw_step() for _ in range(self.random.choice([1, 1, 1, 2]))]
-        if self.random.random() < 0.08:
-            self.attempt(steps, next(self.serials), None, "ROLLBACK")
-        else:
-            self.write(steps)
-        self.recorder.stopping.wait(self.random.expovariate(2))
-
-    def loader(self):
-        """Has no request_id and never repeats. The history shows such a load by its count of rows."""
-        write = next(self.serials)
-        self.attempt([["copy", *self.draw_sales(1000 + write % 9000)]], write, None)
-        self.recorder.stopping.wait(self.random.expovariate(0.7))
-
-    def set_up(self, rows):
-        for sql in model.SCHEMA:
-            self.run(sql)
-        spread = min(1 + rows // 500_000, 4)
-        for step in (
-            ["insert", 0, rows, 0, spread],
-            ["open_stores", 0, 190, 6],
-            ["add_customers", 0, 160_000 * spread],
-        ):
-            self.write([step])
-
-    def read_history(self):
+    def read_history(self, after):
+        columns = "version, table_name, operation, request_id, rows_added, epoch_us(committed_at)"
         with self.recorded("history") as event:
-            event["rows"] = self.fetch("SELECT version, table_name, operation, request_id, rows_added FROM sys.history")
+            event["rows"] = plain_rows(self.run(f"SELECT {columns} FROM sys.history WHERE version > {after}"))
+        return max((row[0] for row in event.get("rows", ())), default=after)

@@ -1,105 +1,122 @@
-"""Faults, one at a time, on a cluster of this host."""
+"""Faults, one at a time, on the hosts of this machine. A role is what they strike: a `host` is all its workers too."""
 
 import contextlib
+import itertools
 import os
 import shutil
 import signal
 import time
 
-from tools.local_cluster import wait_until
+from tests.promises.hosts import NAMES, named
 
-LEAST_WORKERS = 3
-FAULTS = (
-    *((action, "worker") for action in ("kill", "pause", "old", "empty", "corrupt", "rot", "resize", "resize")),
-    *((action, "meta") for action in ("pause", "old", "empty", "corrupt")),
-    *((action, "coordinator") for action in ("pause", "old", "empty", "corrupt")),
-    *((action, role) for action in ("kill", "pause") for role in ("store", "host")),
-    ("kill", "all"),
-)
-
-
-def is_harmless(role):
-    return role in ("worker", "meta", "host")
+CUTS = ("cut", "mute", "deafen")
+DISKS = ("old", "empty", "corrupt")
+ACTIONS = {
+    "worker": ("kill", "kill", "pause", "pause", *DISKS, "rot"),
+    "supervisor": ("kill", "pause"),
+    "host": ("old", "empty", *CUTS),
+    "meta": ("pause", *DISKS, *CUTS),
+    "coordinator": ("pause", *DISKS, *CUTS),
+    "store": ("kill", "pause", "cut"),
+    "all": ("kill", "split", "split one way"),
+}
+HARMLESS = ("worker", "supervisor", "host", "meta")
+LENGTHS_S = (0.3, 1.5, 3, 7, 12)
 
 
 class Faults:
-    def __init__(self, cluster, recorder, random):
-        self.cluster, self.recorder, self.random = cluster, recorder, random
-        self.old_disks = cluster.dir / "old-disks"
-
-    def lasting_nodes(self):
-        """Those that no resize removes."""
-        nodes = [*self.cluster.nodes(), *self.cluster.nodes("host")]
-        return {n.name: n for n in nodes if n.role != "worker" or int(n.name.rsplit("-")[-1]) < LEAST_WORKERS}
+    def __init__(self, hosts, recorder, random):
+        self.hosts, self.recorder, self.random = hosts, recorder, random
+        self.old_disks = hosts.folder / "old-disks"
 
     def run(self, seconds, roles):
-        end = time.time() + seconds
-        chosen = [fault for fault in FAULTS if fault[1] in roles]
-        before = self.lasting_nodes()
+        draw, end = self.random, time.time() + seconds
+        chosen = [(action, role) for role in roles for action in ACTIONS[role]]
+        if not self.hosts.is_isolated:
+            chosen = [(action, role) for action, role in chosen if not action.startswith(("split", *CUTS))]
+        lengths = [length for length in LENGTHS_S if length < seconds / 6]
         while chosen:
-            for node in before.values():
-                if node.role in ("worker", "meta", "coordinator"):
-                    with contextlib.suppress(OSError):  # Files come and go, so the copy is a torn one.
-                        shutil.copytree(node.dir, self.old_disks / node.name, dirs_exist_ok=True)
-            for action, role in self.random.sample(chosen, len(chosen)):
-                time.sleep(self.random.uniform(0.5, 2.5))
-                if time.time() > end:
+            self.copy_disks()
+            for action, role in draw.sample(chosen, len(chosen)):
+                time.sleep(draw.uniform(0.1, 0.5) * lengths[-1] ** 0.7)
+                if (start := time.time()) > end:
                     return
-                victim = self.random.choice([node for node in before.values() if role in (node.role, "all")])
-                start = time.time()
-                self.inject(action, role, victim)
-                self.recorder.add(
-                    kind="fault", action=action, role=role, node=victim.name, sent=start, received=time.time()
-                )
-                after = self.lasting_nodes()
-                killed = action not in ("pause", "rot", "resize")
-                for name, node in after.items():
-                    excused = killed and (
-                        role == "all" or name == victim.name or (role, node.role) == ("host", "worker")
-                    )
-                    if not excused and name in before and before[name].pid not in (None, node.pid):
-                        self.recorder.add(kind="crash", node=name, sent=start, received=time.time())
-                before = after
+                name = draw.choice(named(role if role in ("meta", "coordinator", "store") else "host"))
+                self.inject(action, role, name, draw.choice(lengths))
+                fault = {"name": f"{action} {role}", "node": name, "harmless": role in HARMLESS}
+                self.recorder.add(kind="fault", **fault, start=start, end=time.time())
         time.sleep(seconds)
 
-    def inject(self, action, role, victim):
-        cluster, length = self.cluster, self.random.choice([0.3, 1.5, 3, 7])
-        if role == "all":
-            nodes = cluster.nodes()
-            cluster.kill_all()
-            for node in nodes:
-                if node.role != "store":
-                    self.spoil(self.random.choice(["old", "empty", "corrupt"]), node)
-            cluster.up()
-        elif action == "resize":
-            cluster.sql(f"ALTER WAREHOUSE main SET SIZE = {self.random.randint(LEAST_WORKERS, 6)}")
-        elif action == "rot":
-            self.spoil("corrupt", victim)
-        elif action == "pause":
-            pid = cluster.pause(victim.name)
-            time.sleep(length)
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGCONT)
-        elif role == "worker":
-            cluster.pause("host")  # Or it would replace the worker before its disk is spoilt.
-            pid = cluster.kill(victim.name)
-            self.spoil(action, victim)
-            cluster.resume("host")
-            wait_until(lambda: cluster.node(victim.name).pid not in (None, pid), "a new worker")
-        else:
-            cluster.kill(victim.name)
-            self.spoil(action, victim)
-            time.sleep(length / 2)
-            cluster.start_node(victim.name)
-        wait_until(lambda: all(n.pid for n in self.lasting_nodes().values() if n.role == "worker"), "the workers")
+    def copy_disks(self):
+        shutil.rmtree(self.old_disks, ignore_errors=True)
+        for name in NAMES[1:]:
+            with contextlib.suppress(OSError):  # Files come and go, so the copy is a torn one.
+                shutil.copytree(self.hosts.folder / name, self.old_disks / name)
 
-    def spoil(self, action, node):
+    def inject(self, action, role, name, length):
+        hosts = self.hosts
+        if action.startswith(("split", *CUTS)):
+            self.partition(action, name, length)
+        elif role == "all":
+            hosts.kill_all()
+            for name in NAMES[1:]:
+                self.spoil(self.random.choice(DISKS), hosts.folder / name)
+            for name in self.random.sample(NAMES, len(NAMES)):
+                hosts.start(name)
+        elif role == "worker":
+            self.strike_worker(action, name, length)
+        elif action == "pause":
+            with self.paused(hosts.processes[name].pid):
+                time.sleep(length)
+        else:
+            hosts.kill_node(name)
+            if role == "host":
+                hosts.kill(*hosts.workers(name))
+            self.spoil(action, hosts.folder / name)
+            time.sleep(length)
+            hosts.start(name)
+
+    def partition(self, action, name, length):
+        side = self.random.sample(NAMES, self.random.randint(2, 4)) if action.startswith("split") else [name]
+        outward = list(itertools.product(side, set(NAMES) - set(side)))
+        inward = [(receiver, sender) for sender, receiver in outward]
+        links = {"mute": outward, "split one way": outward, "deafen": inward}.get(action, outward + inward)
+        self.hosts.network.set_cut(links, True)
+        time.sleep(length)
+        self.hosts.network.set_cut(links, False)
+
+    def strike_worker(self, action, host, length):
+        if not (workers := self.hosts.workers(host)):
+            return
+        pid, folder = self.random.choice(sorted(workers.items()))
+        if action == "rot":
+            self.spoil("corrupt", folder)
+        elif action == "pause":
+            self.hosts.struck.add(pid)  # Its supervisor may lose patience.
+            with self.paused(pid):
+                time.sleep(length)
+        else:
+            with self.paused(
+                self.hosts.processes[host].pid
+            ):  # Or it would replace the worker before its disk is spoilt.
+                self.hosts.kill(pid)
+                self.spoil(action, folder)
+
+    @contextlib.contextmanager
+    def paused(self, pid):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGSTOP)
+        yield
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGCONT)
+
+    def spoil(self, action, folder):
         if action in ("old", "empty"):
-            shutil.rmtree(node.dir, ignore_errors=True)
-        if action == "old" and (self.old_disks / node.name).exists():
-            shutil.copytree(self.old_disks / node.name, node.dir, dirs_exist_ok=True)
+            shutil.rmtree(folder, ignore_errors=True)
+        if action == "old" and (copy := self.old_disks / folder.relative_to(self.hosts.folder)).exists():
+            shutil.copytree(copy, folder, dirs_exist_ok=True)
         if action == "corrupt":
-            for path in node.dir.rglob("*"):
+            for path in folder.rglob("*"):
                 with contextlib.suppress(OSError):
                     if path.is_file() and path.suffix != ".log" and (size := path.stat().st_size):
                         with path.open("r+b") as file:

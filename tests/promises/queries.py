@@ -1,10 +1,17 @@
-"""Each query twice: as SQL, and as its answer over the model. All have the constants a and b, days, and k."""
+"""Each query twice: as SQL, and as its answer over the model. The constants are a and b, which are days, and k."""
+
+import functools
+import hashlib
+import re
 
 import numpy as np
 
-from tests.promises.model import NULL, between
+from tests.promises.arrays import Selection, best, by_text, distinct_counts, grouped, matches, total
+from tests.promises.model import COLUMNS, NULL, SKU_STEP, between
 
 DAYS = "s.day BETWEEN {a} AND {b}"
+TABLE_AND_ALIAS = re.compile(rf"\b({'|'.join([*COLUMNS, 'trial', 'big_sales'])}) [a-z]\b")
+LONGEST_RECORDED = 100
 QUERIES = {}
 
 
@@ -16,64 +23,24 @@ def query(sql):
     return register
 
 
-def tables_of(shape):
-    return [table for table in ("sales", "stores", "customers") if f" {table} " in QUERIES[shape][0]]
+@functools.cache
+def columns_read(shape):
+    """By table. A query that names a column which two of its tables have must use both."""
+    sql = QUERIES[shape][0]
+    tables = set(TABLE_AND_ALIAS.findall(sql)) | ({"sales"} if "big_sales" in sql else set())
+    known = COLUMNS | {"sales": (*COLUMNS["sales"], "bonus")}
+    return {table: set(re.findall(r"\w+", sql)).intersection(known.get(table, ())) for table in tables}
 
 
-class Selection:
-    """Some rows of a table. A column is copied only once it is used."""
-
-    def __init__(self, table, rows):
-        self._table, self._rows = table, np.flatnonzero(rows) if rows.dtype == bool else rows
-
-    def __len__(self):
-        return len(self._rows)
-
-    def __getattr__(self, name):
-        vars(self)[name] = getattr(self._table, name)[self._rows]
-        return vars(self)[name]
-
-    def where(self, rows):
-        return Selection(self._table, self._rows[rows])
+def shortened(rows):
+    return rows if len(rows) <= LONGEST_RECORDED else [[len(rows), hashlib.sha1(repr(rows).encode()).hexdigest()]]
 
 
 def expected(tables, shape, a, b, k):
     """The rows, in the order of the query's ORDER BY."""
-    sales = Selection(tables["sales"], between(tables["sales"].day, a, b))
-    rows = QUERIES[shape][1](sales, tables, k)
-    return [[value.item() if isinstance(value, np.generic) else value for value in row] for row in rows]
-
-
-def grouped(keys, values):
-    """The keys in order, and each one's count and sum."""
-    counts = np.bincount(keys - NULL)
-    sums = np.zeros_like(counts)
-    np.add.at(sums, keys - NULL, values)
-    found = np.flatnonzero(counts)
-    return found + NULL, counts[found], sums[found]
-
-
-def by_text(keys, values):
-    return sorted((f"t{key}", count, total) for key, count, total in zip(*grouped(keys, values), strict=True))
-
-
-def matches(keys, unique_keys):
-    """Which keys have a match, and the positions of those matches."""
-    positions = np.full(keys.max(initial=0) + 2, -1)  # The last one is NULL's.
-    near = np.flatnonzero(unique_keys < len(positions) - 1)
-    positions[unique_keys[near]] = near
-    found = positions[keys]
-    return found >= 0, found[found >= 0]
-
-
-def best(values, ties, count):
-    """The positions of the greatest values, with the least of `ties` first among equal ones."""
-    near = np.flatnonzero(values >= np.sort(values)[-count:][:1]) if len(values) else np.zeros(0, int)
-    return near[np.lexsort((ties[near], -values[near]))[:count]]
-
-
-def total(values):
-    return values.sum() if len(values) else None
+    facts = tables[next((name for name in ("trial", "archive") if name in columns_read(shape)), "sales")]
+    rows = QUERIES[shape][1](Selection(facts, between(facts.day, a, b)), tables, k)
+    return shortened([[value.item() if isinstance(value, np.generic) else value for value in row] for row in rows])
 
 
 @query(f"SELECT count(*) FROM sales s WHERE {DAYS}")
@@ -164,9 +131,7 @@ def many_groups(s, t, k):
 @query(f"SELECT tag, count(DISTINCT cust) FROM sales s WHERE {DAYS} AND store <> {{k}} GROUP BY 1 ORDER BY 1")
 def distincts(s, t, k):
     s = s.where(s.store != k)
-    pairs = np.sort(s.cust * 256 + s.tag)
-    pairs = pairs[np.diff(pairs, prepend=-999) != 0]
-    return [(tag, not_null) for tag, _, not_null in by_text(pairs % 256, (pairs >= 0).astype(int))]
+    return sorted((f"t{tag}", count) for tag, count in zip(*distinct_counts(s.tag, s.cust), strict=True))
 
 
 @query(f"SELECT id, amount FROM sales s WHERE {DAYS} AND store > {{k}} ORDER BY amount DESC, id LIMIT 15")
@@ -198,3 +163,167 @@ def self_join(s, t, k):
 def rows(s, t, k):
     s = s.where(s.store == k)
     return [(s.id[i], s.amount[i], f"t{s.tag[i]}") for i in np.argsort(s.id)]
+
+
+@query(f"SELECT id, amount FROM sales s WHERE {DAYS} AND id % 8 = {{k}} % 8")
+def stream(s, t, k):
+    """Has no order, so that a cursor gets rows as they come. Its client sorts them."""
+    s = s.where(s.id % 8 == k % 8)
+    return sorted(zip(s.id.tolist(), s.amount.tolist(), strict=True))
+
+
+@query(f"SELECT id, store FROM sales s WHERE {DAYS} AND store <> {{k}} ORDER BY id DESC LIMIT 30")
+def newest(s, t, k):
+    s = s.where(s.store != k)
+    return [(s.id[i], s.store[i]) for i in best(s.id, s.id, 30)]
+
+
+@query(f"SELECT count(DISTINCT cust), count(DISTINCT store), count(*) FROM sales s WHERE {DAYS} AND amount > {{k}}")
+def reach(s, t, k):
+    s = s.where(s.amount > k)
+    return [(np.count_nonzero(np.bincount(s.cust - NULL)[1:]), np.count_nonzero(np.bincount(s.store)), len(s))]
+
+
+@query(
+    f"SELECT cust, count(*), max(amount) FROM sales s WHERE {DAYS} AND cust IS NOT NULL GROUP BY 1"
+    " HAVING sum(amount) % 5 = {k} % 5 AND count(*) > 1 ORDER BY 2 DESC, 1 LIMIT 25"
+)
+def regulars(s, t, k):
+    s = s.where(s.cust != NULL)
+    cust, counts, sums = grouped(s.cust, s.amount)
+    greatest = np.full(s.cust.max(initial=0) + 1, -(2**62))
+    np.maximum.at(greatest, s.cust, s.amount)
+    passing = (np.fmod(sums, 5) == k % 5) & (counts > 1)
+    cust, counts = cust[passing], counts[passing]
+    return [(cust[i], counts[i], greatest[cust[i]]) for i in best(counts, cust, 25)]
+
+
+@query(
+    f"SELECT store, count(DISTINCT cust) FROM sales s WHERE {DAYS} AND store < 256 GROUP BY 1"
+    " HAVING count(DISTINCT cust) > {k} ORDER BY 2 DESC, 1 LIMIT 10"
+)
+def busiest(s, t, k):
+    s = s.where(s.store < 256)
+    store, counts = distinct_counts(s.store, s.cust)
+    return [(store[i], counts[i]) for i in best(counts, store, 10) if counts[i] > k]
+
+
+@query(
+    "SELECT tag, (median(amount) * 2)::BIGINT, quantile_disc(amount, 0.75) FROM sales s"
+    f" WHERE {DAYS} AND store >= {{k}} GROUP BY 1 ORDER BY 1"
+)
+def quantiles(s, t, k):
+    s, offset = s.where(s.store >= k), 2**48
+    ordered = np.sort(s.tag * 2 * offset + s.amount + offset) % (2 * offset) - offset
+    tags, n, _ = grouped(s.tag, s.amount)
+    start = np.cumsum(n) - n
+    middles = ordered[start + (n - 1) // 2] + ordered[start + n // 2]
+    return sorted(zip((f"t{tag}" for tag in tags), middles, ordered[start + (3 * n + 3) // 4 - 1], strict=True))
+
+
+@query(f"SELECT coalesce(tag, 'all'), count(*), sum(amount) FROM sales s WHERE {DAYS} GROUP BY ROLLUP (tag) ORDER BY 1")
+def rolled_up(s, t, k):
+    return [("all", len(s), total(s.amount)), *by_text(s.tag, s.amount)]
+
+
+@query(
+    f"WITH sums AS (SELECT store, sum(amount) total FROM sales s WHERE {DAYS} GROUP BY 1)"
+    " SELECT store, total FROM sums WHERE total >= (SELECT max(total) // 2 FROM sums) ORDER BY 1"
+)
+def leaders(s, t, k):
+    store, _, sums = grouped(s.store, s.amount)
+    half = np.sign(sums.max()) * (abs(sums.max()) // 2) if len(sums) else 0
+    return zip(store[sums >= half], sums[sums >= half], strict=True)
+
+
+def with_products(s, products):
+    hit, at = matches(s.sku, products.sku)
+    return s.where(hit), Selection(products, at)
+
+
+@query(
+    "SELECT brand, count(*), sum(amount * weight) FROM sales s JOIN products p USING (sku)"
+    f" WHERE {DAYS} GROUP BY 1 ORDER BY 1"
+)
+def brands(s, t, k):
+    s, p = with_products(s, t["products"])
+    return by_text(p.brand, s.amount * p.weight)
+
+
+@query(
+    "SELECT store, count(*), sum(amount) FROM sales s JOIN products p USING (sku)"
+    f" WHERE {DAYS} AND brand = 't' || {{k}} % 23 GROUP BY 1 ORDER BY 3 DESC, 1 LIMIT 10"
+)
+def one_brand(s, t, k):
+    """Its filter comes through the join, so workers order their cached rows by a product's brand."""
+    s, _ = with_products(s, t["products"].where(t["products"].brand == k % 23))
+    store, counts, sums = grouped(s.store, s.amount)
+    return [(store[i], counts[i], sums[i]) for i in best(sums, store, 10)]
+
+
+@query(
+    "SELECT count(*), count(DISTINCT sku), sum(amount) FROM sales s JOIN customers c USING (cust)"
+    f" WHERE {DAYS} AND segment = 't' || {{k}} % 7"
+)
+def one_segment(s, t, k):
+    s = s.where(matches(s.cust, t["customers"].cust[t["customers"].segment == k % 7])[0])
+    return [(len(s), np.count_nonzero(np.bincount(s.sku)), total(s.amount))]
+
+
+@query(
+    "SELECT coalesce(weight, 9), count(*), sum(amount) FROM sales s LEFT JOIN products p USING (sku)"
+    f" WHERE {DAYS} GROUP BY 1 ORDER BY 1"
+)
+def weights(s, t, k):
+    hit, at = matches(s.sku, t["products"].sku)
+    weight = np.full(len(s), 9)
+    weight[hit] = t["products"].weight[at]
+    return zip(*grouped(weight, s.amount), strict=True)
+
+
+@query(
+    f"SELECT count(*), sum(amount) FROM sales s WHERE {DAYS}"
+    " AND s.sku IN (SELECT p.sku FROM products p WHERE p.weight = {k} % 5)"
+)
+def one_weight(s, t, k):
+    s, _ = with_products(s, t["products"].where(t["products"].weight == k % 5))
+    return [(len(s), total(s.amount))]
+
+
+@query("SELECT * FROM products p ORDER BY ALL LIMIT 30")
+def catalogue(s, t, k):
+    """The same text gives each user the columns that they may read."""
+    shown = {"sku": lambda v: (v * SKU_STEP).tolist(), "brand": lambda v: [f"t{n}" for n in v.tolist()], "weight": list}
+    return sorted(zip(*(shown[name](values) for name, values in vars(t["products"]).items()), strict=True))[:30]
+
+
+@query(f"SELECT bonus, count(*), sum(amount) FROM sales s WHERE {DAYS} AND bonus <> {{k}} % 20 GROUP BY 1 ORDER BY 1")
+def bonuses(s, t, k):
+    s = s.where(s.bonus != k % 20)
+    return zip(*grouped(s.bonus, s.amount), strict=True)
+
+
+@query(
+    f"SELECT brand, count(*), sum(amount) FROM sales s JOIN products p ON p.sku = s.bonus::BIGINT * {SKU_STEP}"
+    f" WHERE {DAYS} GROUP BY 1 ORDER BY 1"
+)
+def bonus_brands(s, t, k):
+    """Most files lack the key's column, whose default differs each time that it is added."""
+    hit, at = matches(s.bonus, t["products"].sku)
+    return by_text(t["products"].brand[at], s.amount[hit])
+
+
+@query(f"SELECT count(*), sum(amount), sum(id) FROM trial s WHERE {DAYS}")
+def cloned(s, t, k):
+    return [(len(s), total(s.amount), total(s.id))]
+
+
+@query(f"SELECT tag, count(*), sum(amount) FROM big_sales s WHERE {DAYS} GROUP BY 1 ORDER BY 1")
+def viewed(s, t, k):
+    s = s.where(s.amount > t["big_sales"].floor[0])
+    return by_text(s.tag, s.amount)
+
+
+@query(f"SELECT day, count(*), sum(amount), sum(id) FROM archive s WHERE {DAYS} GROUP BY 1 ORDER BY 1")
+def archived(s, t, k):
+    return zip(np.unique(s.day), *(grouped(s.day, sums)[2] for sums in (s.count, s.amount, s.id)), strict=True)

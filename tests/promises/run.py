@@ -1,100 +1,125 @@
 """One run: clients and faults together, then a quiet end."""
 
 import contextlib
-import re
+import secrets
 import time
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from random import Random
-from urllib.request import urlopen
+from xml.etree import ElementTree
 
-from tests.promises.checker import GC_INTERVAL_S, RETENTION_S
-from tests.promises.clients import FIRST_ROWS, Client, Recorder
-from tests.promises.faults import FAULTS, Faults
-from tests.promises.queries import QUERIES
-from tools.local_cluster import Cluster, wait_until
+from tests.promises.clients import Recorder, plain_rows
+from tests.promises.faults import Faults
+from tests.promises.grants import GUESTS
+from tests.promises.hosts import BUCKET, PREFIX, Hosts
+from tests.promises.jobs import JOBS, LASTING, User
+from tests.support.s3 import signed_request
+from tools.local_cluster import wait_until
 
-ALL_ROLES = tuple(dict.fromkeys(role for _, role in FAULTS))
-JOBS = (*["dashboard"] * 2, "slider", *["analyst"] * 2, *["writer"] * 3, "auditor", "transaction", "loader")
 STALL_S = 3
-OPTIONS = {
-    "workers": 4,
-    "coordinators": 2,
-    "worker_threads": 2,
-    "worker_memory": "600MB",
-    "coordinator_memory": "1GB",
-    "cache_size": "64MB",
-    "retention": f"{RETENTION_S}s",
-    "gc_interval": f"{GC_INTERVAL_S}s",
-    "lease_timeout": "5s",
-    "store_latency_ms": 5,
-    "store_error_rate": 0.005,
-}
 
 
-def repeat(client, job):
-    with contextlib.closing(client):
-        while not client.recorder.stopping.wait(0.01):
-            getattr(client, job)()
+@dataclass
+class OutsideCluster:
+    dsns: list
+    store_endpoint: str
+    store_keys: dict
+
+
+def repeat(user, job, think_s):
+    with contextlib.closing(user):
+        while not user.recorder.stopping.wait(think_s):
+            getattr(user, job)()
 
 
 def watch_for_stalls(recorder):
     """A starved machine is a fault too, but not one of Varve's."""
     while (start := time.time()) and not recorder.stopping.wait(0.1):
         if time.time() - start > STALL_S:
-            recorder.add(kind="stall", sent=start, received=time.time())
+            recorder.add(kind="fault", name="stall", harmless=False, start=start, end=time.time())
 
 
-def finish(cluster, client):
+def stored_files(cluster):
+    keys, parameters = set(), {"list-type": "2", "prefix": f"{PREFIX}/data/"}
+    while True:
+        reply = signed_request("GET", cluster.store_endpoint, f"/{BUCKET}", cluster.store_keys, parameters=parameters)
+        page = ElementTree.fromstring(reply)
+        keys |= {key.text.removeprefix(f"{PREFIX}/") for key in page.findall(".//{*}Key")}
+        if not (token := page.findtext("{*}NextContinuationToken")):
+            return keys
+        parameters["continuation-token"] = token
+
+
+def finish(cluster, user):
     """Every coordinator must commit and answer again, and the store must come to hold only the live files."""
-    client.close()
-    client.connections.clear()
-    for client.coordinator in range(len(cluster.dsns)):
-        served = all(client.read([shape, 0, 9999, 5], stay=True) for shape in QUERIES)
-        served &= not client.attempt([["insert", *client.draw_sales(10)]], w := next(client.serials), f"w{w}")
-        client.recorder.add(kind="recovery", served=served)
+    user.close()
+    for user.coordinator in range(len(cluster.dsns)):
+        served = all(user.read([shape, 0, 9999, 5], stay=True) for shape in LASTING)
+        served &= user.control("ALTER WAREHOUSE main SET SIZE = 4", stay=True)
+        user.recorder.add(kind="recovery", served=served and bool(user.write(["insert", *user.draw_sales(10)])))
+    found = {"leaked": ["the store gave no listing"], "missing": [], "temporary": []}
 
-    def files():
-        return {"stored": cluster.status()["store"]["data_objects"], "live": len(cluster.sql("FROM sys.files"))}
+    def is_collected():
+        with contextlib.suppress(OSError, ElementTree.ParseError):
+            files = plain_rows(user.run("SELECT table_name, object_key FROM sys.files"))
+            live, stored = {key for _, key in files}, stored_files(cluster)
+            temporary = [table for table, _ in files if table.startswith("pg_temp")]
+            found.update(leaked=sorted(stored - live), missing=sorted(live - stored), temporary=temporary)
+        return not any(found.values())
 
     with contextlib.suppress(TimeoutError):
-        wait_until(lambda: len(set((counts := files()).values())) == 1 and counts, "collection")
-    client.recorder.add(kind="collection", **files())
-    client.read_history()
+        wait_until(is_collected, "collection")
+    user.recorder.add(kind="collection", **found)
+    user.read_history(0)
 
 
-def coverage(cluster):
-    """What the coordinators have done since they last started, to show that a run reached the paths that it aims at."""
+def coverage(user):
+    """What the coordinators still remember, to show that a run reached the paths that it aims at."""
     counters = ("files_reused", "files_stolen", "files_reissued", "shuffled_bytes", "units_redone")
-    sums = ", ".join(f"count(*) FILTER ({counter} > 0)" for counter in counters)
-    found = Counter(dict(zip(counters, cluster.sql(f"SELECT {sums} FROM sys.queries")[0], strict=True)))
-    for node in cluster.nodes("coordinator"):
-        with urlopen(f"http://{(node.dir / 'metrics-address').read_text().strip()}/metrics") as page:
-            for name, count in re.findall(
-                r"^varve_(plans_reused|cube_queries)_total (\d+)", page.read().decode(), re.M
-            ):
-                found[name] += int(count)
-    return dict(found)
+    conditions = {counter: f"{counter} > 0" for counter in counters}
+    conditions["bulk loads on workers"] = "regexp_matches(sql, '^(COPY|INSERT INTO) archive') AND worker_us > 0"
+    conditions["of those, redone"] = f"{conditions['bulk loads on workers']} AND files_reissued + units_redone > 0"
+    sums = ", ".join(f"count(*) FILTER ({condition})" for condition in conditions.values())
+    return dict(zip(conditions, user.run(f"SELECT {sums} FROM sys.queries").fetchone(), strict=True))
 
 
-def record(folder, seconds, seed, roles=ALL_ROLES, rows=FIRST_ROWS):
-    folder.mkdir(parents=True, exist_ok=True)
-    recorder = Recorder(folder / "record.jsonl")
-    with Cluster(folder / "cluster", **OPTIONS) as cluster, ThreadPoolExecutor(len(JOBS) + 1) as pool:
-        first, *clients = (Client(cluster.dsns, recorder, Random(f"{seed} {i}")) for i in range(len(JOBS) + 1))
-        with contextlib.closing(first):
-            first.set_up(rows)
-            tasks = [pool.submit(repeat, *pair) for pair in zip(clients, JOBS, strict=True)]
-            tasks.append(pool.submit(watch_for_stalls, recorder))
+def drive(cluster, recorder, options, inject_faults):
+    def new_user(number, **login):
+        return User(cluster.dsns, recorder, Random(f"{options.seed} {number}"), rows=options.rows, **login)
+
+    password = secrets.token_hex(16)
+    with contextlib.closing(new_user("first")) as first, ThreadPoolExecutor(len(JOBS) + len(GUESTS) + 1) as pool:
+        first.set_up(password)
+        users = [(new_user(number), job) for number, job in enumerate(JOBS)]
+        users += [(new_user(guest, user=guest, password=password), "guest") for guest in GUESTS]
+        tasks = [pool.submit(repeat, user, job, options.think) for user, job in users]
+        tasks.append(pool.submit(watch_for_stalls, recorder))
+        print("The clients have started", flush=True)
+        try:
+            inject_faults()
+        finally:
+            recorder.stopping.set()
+        for task in tasks:
+            task.result()
+        finish(cluster, first)
+        print("Queries with:", coverage(first))
+
+
+def record_outside(cluster, path, options):
+    drive(cluster, Recorder(path), options, lambda: time.sleep(options.seconds))
+
+
+def record_here(path, options, is_isolated):
+    recorder = Recorder(path)
+    with Hosts(path.parent / "cluster", is_isolated).running() as hosts:
+
+        def inject_faults():
             try:
-                Faults(cluster, recorder, Random(seed)).run(seconds, roles)
+                Faults(hosts, recorder, Random(options.seed)).run(options.seconds, options.roles)
             except BaseException:
-                cluster.kill_all()  # Or clients would wait for a paused node for ever.
+                hosts.kill_all()  # Or clients would wait for a paused node for ever.
                 raise
-            finally:
-                recorder.stopping.set()
-            for task in tasks:
-                task.result()
-            finish(cluster, first)
-            print("Queries with:", coverage(cluster))
-    return recorder.events
+
+        drive(hosts, recorder, options, inject_faults)
+    for crash in hosts.crashes():
+        recorder.add(kind="crash", what=crash)

@@ -1,0 +1,112 @@
+"""Replays the commits on the model, and holds each answer and refusal against it."""
+
+import bisect
+import functools
+import itertools
+from collections import Counter, defaultdict
+
+from tests.promises import grants, model, writes
+from tests.promises.queries import columns_read, expected
+
+UNKNOWN_NAME = ("42000", "42501", "42703", "42P01")
+
+
+def brief(event):
+    return str({key: value for key, value in event.items() if key != "rows"})
+
+
+class Timeline:
+    """A value for each version, given in the order of the versions at which it changes."""
+
+    def __init__(self, first):
+        self._versions, self._values = [-1], [first]
+
+    def add(self, version, value):
+        self._versions.append(version)
+        self._values.append(value)
+
+    def at(self, version):
+        return self._values[bisect.bisect_right(self._versions, version) - 1]
+
+
+def can_read(shape, columns):
+    return all(table in columns and read <= set(columns[table]) for table, read in columns_read(shape).items())
+
+
+def pasts_needed(steps):
+    return [arguments[0] for name, *arguments in steps if name in ("restore", "clone")]
+
+
+class Replay:
+    def __init__(self, commits, unchanging, reads, refusals):
+        """`commits` has a write's first attempt by version. A refusal comes with the versions that it may have met."""
+        self.commits, self.refusals = commits, refusals
+        self.unchanging, self.reads = defaultdict(list), defaultdict(list)
+        for event in unchanging:
+            self.unchanging[event["version"]].append(event)
+        for event in reads:
+            self.reads[event.get("as_of") or event["version"]].append(event)
+        self.grants = Timeline(held := set())
+        for version in sorted(commits):
+            self.grants.add(version, held := grants.applied(held, commits[version]["steps"]))
+
+    def states(self):
+        """Each version that matters, its tables, and the counts of rows that its commit changed."""
+        needed = Counter(version for event in self.commits.values() for version in pasts_needed(event["steps"]))
+        past = {}
+        tables = model.empty_tables() | {"past": past}
+        for version in sorted({*self.reads, *self.unchanging, *self.commits, *needed}):
+            steps = self.commits[version]["steps"] if version in self.commits else []
+            tables, counts = writes.applied(tables, steps)
+            for used in pasts_needed(steps):
+                needed[used] -= 1
+                if not needed[used]:
+                    del past[used]
+            if needed[version]:
+                past[version] = tables
+            yield version, tables, counts
+
+    def share_of_breaches(self, share, shares):
+        return list(self.breaches(share, shares))
+
+    def breaches(self, share=0, shares=1):
+        columns = Timeline({})
+        for index, (version, tables, counts) in enumerate(self.states()):
+            columns.add(version, {name: list(vars(t)) for name, t in tables.items() if isinstance(t, model.Table)})
+            if index % shares == share:
+                yield from self.counts(version, tables, counts)
+                yield from self.answers(version, tables, columns.at(version))
+        for event, versions in self.refusals[share::shares]:
+            states = ((columns.at(event.get("as_of") or version), self.grants.at(version)) for version in versions)
+            if all(can_read(event["query"][0], grants.visible(*state, event["user"])) for state in states):
+                yield "refusals", f"no reason in {versions}: {brief(event)}"
+
+    def counts(self, version, tables, counts):
+        event = self.commits.get(version)
+        pairs = zip(event["counts"], counts, strict=True) if event and "error" not in event else ()
+        if any(told != due and writes.UNCOUNTED not in (told, due) for told, due in pairs):
+            yield "serial writes", f"should have changed {counts} rows: {brief(event)}"
+        for event in self.unchanging[version]:
+            after, counts = writes.applied(tables, event["steps"])
+            if max(counts) > 0 or after.keys() - {"dropped"} != tables.keys() - {"dropped"}:
+                yield "serial writes", f"should have changed {counts} rows: {brief(event)}"
+
+    def answers(self, version, tables, columns):
+        shared_answer = functools.cache(functools.partial(expected, tables))
+        for event in self.reads[version]:
+            shape, private = event["query"][0], event.get("private")
+            seen = grants.visible(columns, self.grants.at(event["version"]), event["user"])
+            if not can_read(shape, seen):
+                yield "grants" if can_read(shape, columns) else "exact", f"should have been refused: {brief(event)}"
+                continue
+            if private:
+                rows = expected(writes.applied(tables, private)[0], *event["query"])
+            elif shape == "catalogue":
+                products = model.Table({name: vars(tables["products"])[name] for name in seen["products"]})
+                rows = expected(tables | {"products": products}, *event["query"])
+            else:
+                rows = shared_answer(*event["query"])
+            if event["rows"] != rows:
+                got, due = next(pair for pair in itertools.zip_longest(event["rows"], rows) if pair[0] != pair[1])
+                is_wider = got and due and len(got) > len(due)
+                yield "grants" if is_wider else "exact", f"{got} in place of {due}: {brief(event)}"
