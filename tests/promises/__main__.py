@@ -38,6 +38,8 @@ def parse():
 def check(files, processes):
     events = [json.loads(line) for file in files for line in file.read_text().splitlines()]
     print(dict(sorted(Counter(f"{event['kind']} {event.get('error', '')}".strip() for event in events).items())))
+    paths = (event["paths"] for event in events if "paths" in event)
+    print("At least:", dict(Counter(path for path, _ in {(p, i) for each in paths for p in each for i in each[p]})))
     counts = Counter()
     for promise, what in Checker(events).breaches(processes):
         counts[promise] += 1

@@ -17,6 +17,8 @@ EXPIRY_SLACK_S = 5
 CLOCK_ERROR_S = 0.5
 RECOVERY_S = 15
 LONGEST_S = 150
+SESSION_S = 30  # From the last write of a temporary table until it is dropped, with slack.
+ORPHANS_LAST_S = 660
 UNSENT = ("COMPACT", "ALTER WAREHOUSE")
 
 
@@ -202,5 +204,10 @@ class Checker:
             if not event["served"]:
                 yield "recovery", brief(event)
         for event in self.of["collection"]:
-            if event["leaked"] or event["missing"] or event["temporary"]:
+            if event["leaked"] or event["missing"]:
                 yield "collection", brief(event)
+            for table in event["temporary"]:
+                written = max(self.committed_at[row[0]] for row in self.history if row[1] == table)
+                grace = ORPHANS_LAST_S * self.met_fault(written, written + SESSION_S)
+                if event["received"] > written + SESSION_S + grace:
+                    yield "temporary tables end", f"{table}, last written at {written}: {brief(event)}"

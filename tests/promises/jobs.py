@@ -21,6 +21,16 @@ DASHBOARDS = (
 )
 ANALYSES = tuple(shape for shape in QUERIES if shape not in (*DASHBOARDS, "archived"))
 LASTING = tuple(shape for shape in QUERIES if shape not in ("bonuses", "bonus_brands", "cloned"))
+BULK = "regexp_matches(sql, '^(COPY|INSERT INTO) archive') AND worker_us > 0"
+PATHS = {
+    "reused files": "files_reused > 0",
+    "stolen files": "files_stolen > 0",
+    "reissued files": "files_reissued > 0",
+    "shuffles": "shuffled_bytes > 0",
+    "redone shuffles": "units_redone > 0",
+    "bulk loads on workers": BULK,
+    "redone bulk loads": f"{BULK} AND files_reissued + units_redone > 0",
+}
 JOBS = (
     *("dashboard", "brand_manager", "slider", "analyst", "analyst", "auditor", "transaction", "cursor_reader"),
     *("writer", "writer", "loader", "merchant", "steward", "cloner", "archivist", "tinkerer"),
@@ -271,4 +281,13 @@ class User(Client):
     def historian(self):
         """The history forgets, and must not change."""
         self.history_read = self.read_history(max(self.history_read - HISTORY_OVERLAP, 0))
+        self.note_coverage()
         self.rest(10)
+
+    def note_coverage(self):
+        """Statements that took the paths which a run aims at, as far as the coordinators remember them."""
+        recent = "state = 'finished' AND started_at > now() - INTERVAL 60 SECOND"
+        lists = ", ".join(f"list(query_id) FILTER ({condition})" for condition in PATHS.values())
+        with self.recorded("coverage") as event:
+            found = self.run(f"SELECT {lists} FROM sys.queries WHERE {recent}").fetchone()
+            event["paths"] = {path: ids or [] for path, ids in zip(PATHS, found, strict=True)}

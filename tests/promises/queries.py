@@ -40,6 +40,8 @@ def expected(tables, shape, a, b, k):
     """The rows, in the order of the query's ORDER BY."""
     facts = tables[next((name for name in ("trial", "archive") if name in columns_read(shape)), "sales")]
     rows = QUERIES[shape][1](Selection(facts, between(facts.day, a, b)), tables, k)
+    if isinstance(rows, np.ndarray):
+        return shortened(rows.tolist())
     return shortened([[value.item() if isinstance(value, np.generic) else value for value in row] for row in rows])
 
 
@@ -169,7 +171,7 @@ def rows(s, t, k):
 def stream(s, t, k):
     """Has no order, so that a cursor gets rows as they come. Its client sorts them."""
     s = s.where(s.id % 8 == k % 8)
-    return sorted(zip(s.id.tolist(), s.amount.tolist(), strict=True))
+    return np.column_stack([s.id, s.amount])[np.argsort(s.id, kind="stable")]
 
 
 @query(f"SELECT id, store FROM sales s WHERE {DAYS} AND store <> {{k}} ORDER BY id DESC LIMIT 30")

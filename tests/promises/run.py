@@ -53,10 +53,12 @@ def stored_files(cluster):
 def finish(cluster, user):
     """Every coordinator must commit and answer again, and the store must come to hold only the live files."""
     user.close()
-    for user.coordinator in range(len(cluster.dsns)):
-        served = all(user.read([shape, 0, 9999, 5], stay=True) for shape in LASTING)
+    for coordinator in range(len(cluster.dsns)):
+        served = bool(user.write(["insert", *user.draw_sales(10)]))
+        user.coordinator = coordinator
         served &= user.control("ALTER WAREHOUSE main SET SIZE = 4", stay=True)
-        user.recorder.add(kind="recovery", served=served and bool(user.write(["insert", *user.draw_sales(10)])))
+        served &= all(user.read([shape, 0, 9999, 5], stay=True) for shape in LASTING)
+        user.recorder.add(kind="recovery", served=served)
     found = {"leaked": ["the store gave no listing"], "missing": [], "temporary": []}
 
     def is_collected():
@@ -65,22 +67,13 @@ def finish(cluster, user):
             live, stored = {key for _, key in files}, stored_files(cluster)
             temporary = [table for table, _ in files if table.startswith("pg_temp")]
             found.update(leaked=sorted(stored - live), missing=sorted(live - stored), temporary=temporary)
-        return not any(found.values())
+        return not (found["leaked"] or found["missing"])
 
     with contextlib.suppress(TimeoutError):
         wait_until(is_collected, "collection")
-    user.recorder.add(kind="collection", **found)
+    user.recorder.add(kind="collection", **found, received=time.time())
     user.read_history(0)
-
-
-def coverage(user):
-    """What the coordinators still remember, to show that a run reached the paths that it aims at."""
-    counters = ("files_reused", "files_stolen", "files_reissued", "shuffled_bytes", "units_redone")
-    conditions = {counter: f"{counter} > 0" for counter in counters}
-    conditions["bulk loads on workers"] = "regexp_matches(sql, '^(COPY|INSERT INTO) archive') AND worker_us > 0"
-    conditions["of those, redone"] = f"{conditions['bulk loads on workers']} AND files_reissued + units_redone > 0"
-    sums = ", ".join(f"count(*) FILTER ({condition})" for condition in conditions.values())
-    return dict(zip(conditions, user.run(f"SELECT {sums} FROM sys.queries").fetchone(), strict=True))
+    user.note_coverage()
 
 
 def drive(cluster, recorder, options, inject_faults):
@@ -102,7 +95,6 @@ def drive(cluster, recorder, options, inject_faults):
         for task in tasks:
             task.result()
         finish(cluster, first)
-        print("Queries with:", coverage(first))
 
 
 def record_outside(cluster, path, options):

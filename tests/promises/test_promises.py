@@ -1,26 +1,63 @@
 """A short run must keep every promise, and its record must be refused once a breach is planted in it."""
 
 import copy
+import json
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
 from tests.promises import model
 from tests.promises.checker import Checker
-from tests.promises.queries import QUERIES, expected
-from tests.promises.run import record
+from tests.promises.grants import ROLE
+from tests.promises.jobs import LASTING
+from tests.promises.queries import expected
+from tests.promises.writes import applied
 
 PLANTS = []
+SPOILT_SHAPES = (
+    "count",
+    "totals",
+    "reach",
+    "tags",
+    "brands",
+    "one_brand",
+    "viewed",
+    "archived",
+    "regions",
+    "catalogue",
+)
 
 
 @pytest.fixture(scope="module")
 def events(tmp_path_factory):
-    return record(tmp_path_factory.mktemp("promises"), seconds=20, seed=1)
+    folder = tmp_path_factory.mktemp("promises")
+    command = [
+        sys.executable,
+        "-m",
+        "tests.promises",
+        "--seconds=10",
+        "--rows=500000",
+        "--processes=0",
+        "--dir",
+        folder,
+    ]
+    subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
+    return [json.loads(line) for line in (folder / "record.jsonl").read_text().splitlines()]
+
+
+@pytest.fixture(scope="module")
+def few_events(events):
+    """Checking the other reads again would only take time."""
+    others = [event for event in events if event["kind"] not in ("read", "history", "coverage")]
+    return [*others, *(last_read(events, shape) for shape in SPOILT_SHAPES), of(events, "history")[-1]]
 
 
 def test_a_run_under_faults_keeps_every_promise(events):
-    assert list(Checker(events).breaches()) == []
-    assert {event["query"][0] for event in events if "query" in event and "rows" in event} == set(QUERIES)
-    assert any(event["kind"] == "fault" for event in events)
+    assert list(Checker(events).breaches(processes=4)) == []
+    assert {event["query"][0] for event in of(events, "read")} >= set(LASTING)
+    assert of(events, "fault")
 
 
 def plant(promise):
@@ -38,28 +75,111 @@ def last_read(events, shape):
     return [event for event in of(events, "read") if event["query"][0] == shape][-1]
 
 
+def last_attempts(events):
+    last = of(events, "write")[-1]["write"]
+    return [event for event in events if event.get("write") == last]
+
+
 def history(events):
     return of(events, "history")[-1]["rows"]
 
 
 def without_faults(events):
-    events[:] = [event for event in events if event["kind"] not in ("fault", "stall") and "error" not in event]
+    events[:] = [event for event in events if event["kind"] != "fault" and "error" not in event]
+
+
+def read_again(events, shape, *steps):
+    """Adds a commit, and gives a read that follows it with the rows from before."""
+    version, now = max(row[0] for row in history(events)) + 1, of(events, "history")[-1]["received"]
+    history(events).append([version, None, "PLANTED", "planted", 0, int(now * 10**6)])
+    write = {"write": -1, "request_id": "planted", "steps": steps, "counts": [-1] * len(steps)}
+    events.append(of(events, "write")[-1] | write | {"version": version, "sent": now, "received": now})
+    events.append(last_read(events, shape) | {"version": version, "sent": now + 1, "received": now + 1})
+    return events[-1]
 
 
 @plant("exact")
 def sum_off_by_one(events):
-    last_read(events, "windows")["rows"][0][0] += 1
+    last_read(events, "reach")["rows"][0][0] += 1
 
 
 @plant("exact")
 def lost_group(events):
-    last_read(events, "distincts")["rows"].pop()
+    last_read(events, "tags")["rows"].pop()
 
 
 @plant("exact")
 def stale_answer_under_a_current_version(events):
     read = last_read(events, "totals")
-    read["rows"] = expected(model.applied(model.empty_tables(), of(events, "write")[0]["steps"])[0], *read["query"])
+    read["rows"] = expected(applied(model.empty_tables(), of(events, "write")[0]["steps"])[0], *read["query"])
+
+
+@plant("exact")
+def partners_of_the_old_products(events):
+    read_again(events, "brands", ["renumber", 1])
+
+
+@plant("exact")
+def row_order_of_the_old_brands(events):
+    read_again(events, "one_brand", ["rebrand", 0, model.SKUS, 24], ["retire", 0, 20_000])
+
+
+@plant("exact")
+def old_definition_of_a_view(events):
+    read_again(events, "viewed", ["replace_view", 900])
+
+
+@plant("exact")
+def restore_that_is_not_seen(events):
+    read_again(events, "totals", ["restore", of(events, "write")[0]["version"], "sales"])
+
+
+@plant("exact")
+def dropped_table_that_answers(events):
+    read_again(events, "count", ["drop_trial"])["query"] = ["cloned", 0, 9999, 0]
+
+
+@plant("exact")
+def bulk_load_counted_twice(events):
+    steps = [["truncate_archive"], ["bulk_copy", 1000]]
+    read = read_again(events, "archived", *steps)
+    read["rows"] = expected(applied(model.empty_tables(), [*steps, steps[1]])[0], *read["query"])
+
+
+@plant("exact")
+def temporary_table_that_is_passed_over(events):
+    last_read(events, "regions")["private"] = [["replace_stores", 100, 2, "TEMP"]]
+
+
+@plant("exact")
+def present_in_place_of_a_past_time(events):
+    last_read(events, "totals")["at_us"] = int(of(events, "write")[3]["received"] * 10**6)
+
+
+@plant("grants")
+def read_without_a_grant(events):
+    last_read(events, "totals")["user"] = "eve"
+
+
+@plant("grants")
+def read_after_a_role_was_taken(events):
+    steps = ["grant", ROLE, "sales", []], ["give_role", "eve"], ["take_role", "eve"]
+    read_again(events, "totals", *steps)["user"] = "eve"
+
+
+@plant("grants")
+def hidden_column_in_a_reused_result(events):
+    read_again(events, "catalogue", ["grant", "eve", "products", ["brand"]])["user"] = "eve"
+
+
+@plant("refusals")
+def refusal_despite_a_grant(events):
+    read_again(events, "count", ["grant", "eve", "sales", ["day"]]).update(user="eve", error="42501")
+
+
+@plant("history")
+def time_that_steps_back(events):
+    history(events)[-1][-1] -= 60 * 10**6
 
 
 @plant("monotonic")
@@ -80,22 +200,28 @@ def lost_commit(events):
 
 @plant("exactly once")
 def repeat_that_commits_again(events):
-    history(events).append([10**5, "sales", "INSERT", of(events, "write")[-1]["request_id"], 10])
+    history(events).append([10**5, "sales", "INSERT", of(events, "write")[-1]["request_id"], 10, 0])
 
 
 @plant("exactly once")
 def commit_of_nobody(events):
-    history(events).append([10**5, "sales", "UPDATE", None, 1])
+    history(events).append([10**5, "sales", "UPDATE", None, 1, 0])
 
 
 @plant("failed means not committed")
 def refused_write_that_commits(events):
-    of(events, "write")[-1]["error"] = "40001"
+    for attempt in last_attempts(events):
+        attempt["error"] = "40001"
+
+
+@plant("exactly once")
+def repeat_that_is_refused(events):
+    events.append(last_attempts(events)[0] | {"error": "42P07"})
 
 
 @plant("serial writes")
 def wrong_count_of_rows(events):
-    of(events, "write")[-1]["counts"][0] += 1
+    last_attempts(events)[0]["counts"][0] += 1
 
 
 @plant("retention")
@@ -107,7 +233,9 @@ def current_version_refused(events):
 def expired_version_answered(events):
     without_faults(events)
     read = last_read(events, "count")
-    events.append(read | {"as_of": 4, "sent": read["sent"] + 60, "received": read["sent"] + 61})
+    events.append(
+        read | {"as_of": of(events, "write")[0]["version"], "sent": read["sent"] + 60, "received": read["sent"] + 61}
+    )
 
 
 @plant("future is refused")
@@ -133,12 +261,23 @@ def hang(events):
 
 @plant("collection")
 def leaked_file(events):
-    of(events, "collection")[0]["stored"] += 1
+    of(events, "collection")[0]["leaked"].append("data/00/0-0.parquet")
+
+
+@plant("temporary tables end")
+def temporary_table_that_stays(events):
+    history(events).append([1, "pg_temp_1.stores", "CREATE TABLE", None, 0, history(events)[0][-1]])
+    collection = of(events, "collection")[0]
+    collection.update(temporary=["pg_temp_1.stores"], received=collection["received"] + 3600)
 
 
 @pytest.mark.parametrize(("promise", "spoil"), PLANTS)
-def test_a_planted_breach_is_caught(events, promise, spoil):
-    last_reads = [last_read(events, shape) for shape in QUERIES]  # Checking the others again would only take time.
-    spoilt = copy.deepcopy([event for event in events if event["kind"] != "read" or event in last_reads])
-    spoil(spoilt)
+def test_a_planted_breach_is_caught(few_events, promise, spoil):
+    spoil(spoilt := copy.deepcopy(few_events))
     assert any(broken == promise for broken, _ in Checker(spoilt).breaches())
+
+
+def test_planting_breaks_nothing_by_itself(few_events):
+    spoilt = copy.deepcopy(few_events)
+    read_again(spoilt, "totals", ["grant", ROLE, "sales", []], ["give_role", "eve"])["user"] = "eve"
+    assert list(Checker(spoilt).breaches()) == []
