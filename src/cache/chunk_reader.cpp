@@ -135,7 +135,9 @@ struct ChunkReader::State {
       if (scan.context.lock() == context) return scan.chunks;
     }
     context->has_lookahead = true;
-    return scans.emplace_back(context, Lookahead(cache.capacity_bytes() / kLookaheadDivisor)).chunks;
+    // Most misses of a disk that thrashes wait in memory.
+    const uint64_t bytes = cache.IsThrashing(Now()) ? disk_lookahead_bytes : cache.capacity_bytes() / kLookaheadDivisor;
+    return scans.emplace_back(context, Lookahead(bytes)).chunks;
   }
 
   // The scans take turns, so a large one does not hold up the others.
@@ -167,7 +169,9 @@ struct ChunkReader::State {
     if (context.is_borrowed && context.is_borrowed(id.file)) {
       cache.KeepInMemory(name, found);
     } else {
-      cache.Put(name, found);
+      cache.NoteMiss(id.form);
+      cache.NoteMiss(EntryName(id));
+      cache.Offer(name, found);
     }
     return found;
   } catch (...) {

@@ -28,6 +28,10 @@ constexpr uint64_t kBytesPerHeadByte = 8;
 // By then the system has written a new file, before which it cannot drop its pages.
 constexpr Duration kSecondCopyKeptFor = 40s;
 constexpr Duration kTooSmallFor = 1min;
+constexpr Duration kThrashingFor = 20s;
+constexpr size_t kMostHotVictims = 1 << 14;
+// Writing every miss to a disk that thrashes doubles its cost, and evicts entries before their next use.
+constexpr uint32_t kMissesPerWrite = 16;
 constexpr size_t kMostSecondCopiesListed = 1 << 16;
 
 bool OneIn(uint32_t count) {
@@ -180,6 +184,15 @@ void DiskCache::Put(std::string_view name, const Chunk& chunk, Heat heat) {
   KeepInMemory(name, chunk, heat);
 }
 
+void DiskCache::Offer(std::string_view name, const Chunk& chunk) {
+  IsThrashing(Now()) && !OneIn(kMissesPerWrite) ? KeepInMemory(name, chunk) : Put(name, chunk);
+}
+
+void DiskCache::NoteMiss(std::string_view name) {
+  const std::shared_lock lock(mutex_);
+  if (hot_victims_.contains(HashBytes(name))) thrashing_until_ = Now() + kThrashingFor;
+}
+
 bool DiskCache::KeepLike(std::string_view old_name, std::string_view name, const Chunk& chunk) {
   std::shared_lock lock(mutex_);
   const bool on_disk = on_disk_.Find(old_name) != nullptr;
@@ -248,12 +261,21 @@ void DiskCache::Cool() {
 void DiskCache::DropSecondCopies(Instant now) {
   direct_reads_.Tidy();
   std::vector<std::pair<std::string, EntryFile>> settled;
+  std::vector<Chunk> freed_after_unlocking;
   std::unique_lock lock(mutex_);
   for (; !new_in_memory_.empty() && now - new_in_memory_.front().first >= kSecondCopyKeptFor;
        new_in_memory_.pop_front()) {
     std::string& name = new_in_memory_.front().second;
     const EntryFile* file = on_disk_.Find(name);
-    if (file != nullptr && in_memory_.Find(name) != nullptr) settled.emplace_back(std::move(name), *file);
+    const Chunk* copy = in_memory_.Find(name);
+    if (file == nullptr || copy == nullptr) continue;
+    if (on_disk_.HeatOf(name).hot()) {
+      settled.emplace_back(std::move(name), *file);
+      continue;
+    }
+    freed_after_unlocking.push_back(*copy);
+    in_memory_.Erase(name);
+    ++memory_losses_;
   }
   lock.unlock();
   for (const auto& [name, file] : settled) {
@@ -359,7 +381,11 @@ void DiskCache::ShrinkDisk(uint64_t limit) {
   std::vector<EvictionMap<EntryFile>::Evicted> victims;
   {
     const std::lock_guard lock(mutex_);
-    while (auto evicted = on_disk_.EvictAbove(limit)) victims.push_back(std::move(*evicted));
+    while (auto evicted = on_disk_.EvictAbove(limit)) {
+      if (hot_victims_.size() == kMostHotVictims) hot_victims_.clear();
+      if (evicted->heat.hot()) hot_victims_.insert(HashBytes(evicted->name));
+      victims.push_back(std::move(*evicted));
+    }
   }
   for (const auto& [name, file, heat] : victims) {
     folder_.Remove(name, file);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
@@ -62,7 +63,9 @@ class DiskCache {
   bool ContainsOnDisk(std::string_view name) const;
   // Keeps `chunk` if it can.
   void Put(std::string_view name, const Chunk& chunk, Heat heat = {});
-  // The same, but not on the disk.
+  // The same for a miss, but while the disk thrashes it takes only a few of them.
+  void Offer(std::string_view name, const Chunk& chunk);
+  // Not on the disk.
   void KeepInMemory(std::string_view name, const Chunk& chunk, Heat heat = {});
   // Keeps `chunk` with the heat of `old_name`, and then drops that entry from each tier that took the new one. The disk
   // is left alone unless it has the old entry.
@@ -79,7 +82,8 @@ class DiskCache {
   void ForEach(const std::function<void(std::string_view name, uint64_t bytes, Heat)>& visit) const;
   // Makes the uses so far count half, so that yesterday's favourites do not stay the hottest.
   void Cool();
-  // Drops the system's copy of each entry that has stayed in memory for a while. Call it every few seconds.
+  // Of each entry that has stayed in memory for a while, drops the system's copy or, if it was not used again, its own.
+  // Call it every few seconds.
   void DropSecondCopies(Instant now);
   // From now on, about so much of the hot entries is read through the system's page cache. The others are read ahead
   // past it, which takes far less CPU than a miss there, and evicts nothing.
@@ -91,6 +95,9 @@ class DiskCache {
   bool Admits(uint64_t bytes) const { return on_disk_.Admits(bytes); }
   // Whether the disk has lately had to evict an entry that was still hot.
   bool IsTooSmall(Instant now) const { return now < too_small_until_.load(); }
+  // Whether such an entry has lately been missed, too. Then each new one pushes out another that will be.
+  bool IsThrashing(Instant now) const { return now < thrashing_until_.load(); }
+  void NoteMiss(std::string_view name);
   uint64_t disk_bytes() const;
   uint64_t memory_bytes() const;
   // Counts the times that entries have left memory.
@@ -132,6 +139,7 @@ class DiskCache {
   std::atomic<uint64_t> disk_faults_ = 0;
   std::atomic<uint64_t> memory_losses_ = 0;
   std::atomic<Instant> too_small_until_ = Instant();
+  std::atomic<Instant> thrashing_until_ = Instant();
   std::atomic<double> share_in_page_cache_ = 1;
   DirectReads direct_reads_{options_.memory_bytes / 4};
 
@@ -139,6 +147,7 @@ class DiskCache {
   EvictionMap<Chunk> in_memory_;
   EvictionMap<EntryFile> on_disk_;
   uint64_t bytes_being_written_ = 0;
+  absl::flat_hash_set<uint64_t> hot_victims_;  // The hashes of their names.
   std::deque<std::pair<Instant, std::string>> new_in_memory_;
   memory::Yielder yielder_{std::bind_front(&DiskCache::Yield, this)};
 };

@@ -356,6 +356,41 @@ TEST_F(DiskCacheTest, ASupersededEntryIsTheFirstToGo) {
   EXPECT_FALSE(cache_->IsTooSmall(Now() + 2min));
 }
 
+TEST_F(DiskCacheTest, ADiskThatThrashesKeepsAShareOfALoop) {
+  Open();
+  const auto loop = [&](int first, int count) {
+    int hits = 0;
+    for (int entry = first; entry < first + count; ++entry) {
+      const bool is_hit = cache_->ContainsOnDisk(NameOf(entry));
+      hits += is_hit;
+      if (!is_hit) cache_->NoteMiss(NameOf(entry));
+      if (!is_hit) cache_->Offer(NameOf(entry), Chunk::Of(ContentOf(entry)));
+      for (int use = 0; use < 2; ++use) cache_->Touch(NameOf(entry));
+    }
+    return hits;
+  };
+  loop(1000, kEntriesThatFit);
+  loop(0, kEntriesThatFit * 2);
+  EXPECT_FALSE(cache_->IsThrashing(Now())) << "nothing that was evicted has come back";
+  for (int round = 0; round < 3; ++round) EXPECT_GT(loop(0, kEntriesThatFit * 2), kEntriesThatFit * 2 / 3);
+  EXPECT_FALSE(cache_->IsThrashing(Now() + 1min));
+}
+
+TEST_F(DiskCacheTest, WhatIsReadOnlyOnceLeavesMemory) {
+  options_.capacity_bytes = options_.memory_bytes = 1 << 20;
+  Open();
+  for (const char* name : {"once", "twice"}) {
+    cache_->Put(name, Chunk::Of(std::string(100'000, 'x')));
+    cache_->Touch(name);
+  }
+  cache_->Touch("twice");
+  cache_->DropSecondCopies(Now());
+  EXPECT_EQ(cache_->TierOf("once"), DiskCache::Tier::kMemory);
+  cache_->DropSecondCopies(Now() + 1min);
+  EXPECT_EQ(cache_->TierOf("once"), DiskCache::Tier::kDisk);
+  EXPECT_EQ(cache_->TierOf("twice"), DiskCache::Tier::kMemory);
+}
+
 TEST_F(DiskCacheTest, NeverGivesWrongBytesWhileTheDiskIsRavaged) {
   options_.memory_bytes = 10 * kEntryDiskBytes;
   Open();
