@@ -179,6 +179,11 @@ bool DiskCache::ContainsOnDisk(std::string_view name) const {
   return on_disk_.Find(name) != nullptr;
 }
 
+Heat DiskCache::HeatOnDisk(std::string_view name) const {
+  const std::shared_lock lock(mutex_);
+  return on_disk_.HeatOf(name);
+}
+
 void DiskCache::Put(std::string_view name, const Chunk& chunk, Heat heat) {
   Adopt(name, chunk.bytes, heat);
   KeepInMemory(name, chunk, heat);

@@ -61,6 +61,7 @@ class DiskCache {
   Tier TierOf(std::string_view name) const;
   bool Contains(std::string_view name) const { return TierOf(name) != Tier::kNone; }
   bool ContainsOnDisk(std::string_view name) const;
+  Heat HeatOnDisk(std::string_view name) const;
   // Keeps `chunk` if it can.
   void Put(std::string_view name, const Chunk& chunk, Heat heat = {});
   // The same for a miss, but while the disk thrashes it takes only a few of them.

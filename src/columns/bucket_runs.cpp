@@ -12,11 +12,10 @@ struct Run {
 
 }  // namespace
 
-cache::Chunk ListBucketRuns(const KeyMap& map, const Column& keys) {
-  const std::vector<uint8_t> buckets = map.BucketsOf(keys);
+cache::Chunk ListBucketRuns(std::span<const uint8_t> buckets) {
   std::string entry;
-  for (uint32_t end = 1; end <= keys.rows; ++end) {
-    if (end != keys.rows && buckets[end] == buckets[end - 1]) continue;
+  for (uint32_t end = 1; end <= buckets.size(); ++end) {
+    if (end != buckets.size() && buckets[end] == buckets[end - 1]) continue;
     const Run run{end, buckets[end - 1]};
     entry.append(reinterpret_cast<const char*>(&run), sizeof run);
   }

@@ -11,8 +11,8 @@
 // Where each bucket's rows lie in a row group that is sorted by a KeyMap.
 namespace varve::columns {
 
-// The entry for the row group whose keys those are.
-cache::Chunk ListBucketRuns(const KeyMap& map, const Column& keys);
+// The entry for the row group whose rows have those buckets.
+cache::Chunk ListBucketRuns(std::span<const uint8_t> buckets);
 
 struct Sifted {
   std::vector<RowRange> rows;  // Those that may pass, in order.

@@ -17,6 +17,7 @@ namespace varve::columns {
 namespace {
 
 constexpr uint64_t kBytesPerListedKey = sizeof(uint64_t) + 1;
+constexpr size_t kKeysAhead = 16;
 
 bool HasStrings(const Column& keys) { return keys.encoding != Encoding::kOffsets; }
 
@@ -24,28 +25,23 @@ bool CountsUp(const Column& keys) {
   return !HasStrings(keys) && keys.max_code * keys.step < kBytesPerListedKey * keys.rows;
 }
 
-int64_t HashOf(std::string_view text) { return static_cast<int64_t>(HashBytes(text)); }
+// For each row, or each entry if it has a dictionary. A NULL's is unspecified.
+std::vector<int64_t> KeysOf(const Column& keys) {
+  std::vector<int64_t> all(HasStrings(keys) ? keys.strings.count : keys.rows);
+  for (uint32_t i = 0; i < keys.strings.count; ++i) all[i] = static_cast<int64_t>(HashBytes(keys.strings[i]));
+  if (!HasStrings(keys)) DecodeIntegers(keys, {.count = keys.rows}, all.data());
+  return all;
+}
 
-// Calls `visit` with each row and what `of_key` gives for its key. For a NULL that is unspecified.
-void ForEachKey(const Column& keys, const auto& of_key, const auto& visit) {
-  if (keys.encoding == Encoding::kPlain) {
-    for (uint32_t row = 0; row < keys.rows; ++row) visit(row, of_key(HashOf(keys.strings[row])));
-    return;
-  }
-  std::vector<std::decay_t<decltype(of_key(int64_t{}))>> by_entry(keys.strings.count);
-  for (uint32_t entry = 0; entry < by_entry.size(); ++entry) by_entry[entry] = of_key(HashOf(keys.strings[entry]));
-  std::array<int64_t, kZoneRows> values;
-  std::array<uint32_t, kZoneRows> codes;
-  for (uint32_t first = 0; first < keys.rows; first += kZoneRows) {
-    const Rows rows{first, std::min(kZoneRows, keys.rows - first)};
-    if (HasStrings(keys)) {
-      DecodeCodes(keys, rows, codes.data());
-      for (uint32_t i = 0; i < rows.count; ++i) visit(first + i, by_entry[codes[i]]);
-    } else {
-      DecodeIntegers(keys, rows, values.data());
-      for (uint32_t i = 0; i < rows.count; ++i) visit(first + i, of_key(values[i]));
-    }
-  }
+// Turns something for each of KeysOf into something for each row.
+template <typename T>
+std::vector<T> ByRow(const Column& keys, std::vector<T> by_key) {
+  if (keys.encoding != Encoding::kDictionary) return by_key;
+  std::vector<uint32_t> codes(keys.rows);
+  DecodeCodes(keys, {.count = keys.rows}, codes.data());
+  std::vector<T> by_row(keys.rows);
+  std::ranges::transform(codes, by_row.begin(), [&](uint32_t code) { return by_key[code]; });
+  return by_row;
 }
 
 void Append(std::string& bytes, const auto& value) {
@@ -60,6 +56,7 @@ uint64_t KeyMap::BytesFor(const Column& keys) {
 
 KeyMapPtr KeyMap::Of(uint64_t attribute, const Column& keys, std::span<const uint8_t> buckets) {
   Header header{.attribute = attribute, .counts_up = CountsUp(keys), .hashes_strings = HasStrings(keys)};
+  const std::vector<int64_t> values = ByRow(keys, KeysOf(keys));
   std::string bytes;
   if (header.counts_up) {
     header.first_key = keys.min();
@@ -67,15 +64,16 @@ KeyMapPtr KeyMap::Of(uint64_t attribute, const Column& keys, std::span<const uin
     Append(bytes, header);
     bytes.append(header.keys, static_cast<char>(kUnknown));
     auto* by_key = reinterpret_cast<uint8_t*>(bytes.data() + sizeof header);
-    ForEachKey(keys, std::identity(), [&](uint32_t row, int64_t key) {
-      if (keys.IsValid(row)) by_key[key - keys.min()] = std::min(by_key[key - keys.min()], buckets[row]);
-    });
+    for (uint32_t row = 0; row < keys.rows; ++row) {
+      if (keys.IsValid(row))
+        by_key[values[row] - keys.min()] = std::min(by_key[values[row] - keys.min()], buckets[row]);
+    }
     return Parse(bytes);
   }
   std::vector<std::pair<uint64_t, uint8_t>> listed;
-  ForEachKey(keys, MixBits, [&](uint32_t row, uint64_t mixed) {
-    if (keys.IsValid(row) && buckets[row] != kUnknown) listed.emplace_back(mixed, buckets[row]);
-  });
+  for (uint32_t row = 0; row < keys.rows; ++row) {
+    if (keys.IsValid(row) && buckets[row] != kUnknown) listed.emplace_back(MixBits(values[row]), buckets[row]);
+  }
   std::ranges::sort(listed);
   listed.erase(std::ranges::unique(listed, {}, [](const auto& key) { return key.first; }).begin(), listed.end());
   header.keys = listed.size();
@@ -108,7 +106,7 @@ KeyMap::KeyMap(std::string_view bytes, uint64_t id) : bytes_(bytes), id_(id) {
   sizes_[kUnknown] = sizes_[kNull] = UINT64_MAX;
 
   shift_ = 64 - std::bit_width(mixed_keys_.size() / 2 + 1);
-  starts_.resize((size_t{1} << (64 - shift_)) + 1);
+  starts_.resize(size_t{1} << (64 - shift_));
   for (const uint64_t mixed : mixed_keys_) ++starts_[mixed >> shift_];
   std::exclusive_scan(starts_.begin(), starts_.end(), starts_.begin(), 0U);
 }
@@ -118,18 +116,30 @@ uint8_t KeyMap::BucketOf(int64_t key) const {
     const uint64_t place = static_cast<uint64_t>(key) - static_cast<uint64_t>(header_.first_key);
     return place < buckets_.size() ? buckets_[place] : kUnknown;
   }
+  if (mixed_keys_.empty()) return kUnknown;
   const uint64_t mixed = MixBits(key);
-  for (uint32_t place = starts_[mixed >> shift_]; place < starts_[(mixed >> shift_) + 1]; ++place) {
-    if (mixed_keys_[place] == mixed) return buckets_[place];
-  }
-  return kUnknown;
+  // The first steps have no branch to mispredict.
+  const size_t last = mixed_keys_.size() - 1;
+  size_t place = std::min<size_t>(starts_[mixed >> shift_], last);
+  for (int step = 0; step < 3; ++step) place = std::min<size_t>(place + (mixed_keys_[place] < mixed), last);
+  while (mixed_keys_[place] < mixed && place != last) ++place;
+  return mixed_keys_[place] == mixed ? buckets_[place] : kUnknown;
 }
 
 std::vector<uint8_t> KeyMap::BucketsOf(const Column& keys) const {
-  std::vector<uint8_t> buckets(keys.rows + kSlackBytes);
-  ForEachKey(
-      keys, [this](int64_t key) { return BucketOf(key); },
-      [out = buckets.data()](uint32_t row, uint8_t bucket) { out[row] = bucket; });
+  const std::vector<int64_t> values = KeysOf(keys);
+  std::vector<uint8_t> buckets(values.size());
+  for (size_t i = 0; i < values.size(); ++i) {
+    if (!mixed_keys_.empty() && i + 2 * kKeysAhead < values.size()) {
+      __builtin_prefetch(&starts_[MixBits(values[i + 2 * kKeysAhead]) >> shift_]);
+      const uint32_t start = starts_[MixBits(values[i + kKeysAhead]) >> shift_];
+      __builtin_prefetch(mixed_keys_.data() + start);
+      __builtin_prefetch(buckets_.data() + start);
+    }
+    buckets[i] = BucketOf(values[i]);
+  }
+  buckets = ByRow(keys, std::move(buckets));
+  buckets.resize(keys.rows + kSlackBytes);
   for (uint32_t row = 0; row < keys.rows && keys.nulls != 0; ++row) {
     if (!keys.IsValid(row)) buckets[row] = kNull;
   }

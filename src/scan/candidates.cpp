@@ -96,11 +96,10 @@ bool FitCandidates(UnitPlan& plan) {
   return !plan.candidates.empty();
 }
 
-void KeepBucketRuns(const columns::Column& column, const RowOrder& order, size_t key, const columns::Unit& unit,
+void KeepBucketRuns(std::span<const uint8_t> buckets, const RowOrder& order, size_t key, const columns::Unit& unit,
                     cache::DiskCache& cache) {
   const memory::WorkingFor shared(memory::kNobody);
-  cache.Put(NameOf(order, key, unit), columns::ListBucketRuns(*order.keys[key].map, column),
-            {.uses = cache::Heat::kHotUses});
+  cache.Put(NameOf(order, key, unit), columns::ListBucketRuns(buckets), {.uses = cache::Heat::kHotUses});
 }
 
 }  // namespace varve::scan

@@ -13,8 +13,8 @@ bool FindCandidates(std::span<const ScanColumn> columns, const Footer& footer, c
 // Once the plan's rows are final: counts the candidates from their first. False if none is among them.
 bool FitCandidates(UnitPlan& plan);
 
-// `column` is that of the order's key with this number, whole and in that order.
-void KeepBucketRuns(const columns::Column& column, const RowOrder& order, size_t key, const columns::Unit& unit,
+// `buckets` are those of the order's key with this number, for all rows in that order.
+void KeepBucketRuns(std::span<const uint8_t> buckets, const RowOrder& order, size_t key, const columns::Unit& unit,
                     cache::DiskCache& cache);
 
 }  // namespace varve::scan

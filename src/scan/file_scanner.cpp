@@ -131,7 +131,7 @@ void FileScanner::State::ConvertHotColumns(const catalog::pb::DataFile& file) tr
   for (uint32_t row_group = 0; row_group < file.row_groups(); ++row_group) {
     source.Start({file, row_group});
     for (size_t position = 0; position < request.columns.size(); ++position) source.Find(position);
-    reorderer.Consider(*footer, {file, row_group}, nullptr, Now());
+    reorderer.ConsiderNew(*footer, {file, row_group});
   }
 } catch (...) {
   spdlog::debug("cannot prepare file {}: {}", file.id(), embedded::CurrentDuckDbError().what());

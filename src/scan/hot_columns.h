@@ -21,6 +21,11 @@ class HotColumns {
     use.at = now;
   }
 
+  size_t size() {
+    const std::lock_guard lock(mutex_);
+    return uses_.size();
+  }
+
   std::vector<catalog::pb::Column> List(Instant now) {
     const std::lock_guard lock(mutex_);
     std::erase_if(uses_, [&](const auto& entry) { return now - entry.second.at > kHotFor; });

@@ -12,7 +12,11 @@ constexpr Duration kHalfLife = 5min;
 constexpr int kShapesAveraged = 8;
 // Of all rows that count, before it chooses again.
 constexpr double kShareOfNewRows = 1.0 / 64;
-constexpr double kCostShareToChange = 0.7;
+constexpr double kCostShareToChange = 0.8;
+// So that files do not get different orders that are about as good.
+constexpr double kCostShareToReconsider = 0.95;
+// In nanoseconds. It is more, but takes only cores that queries leave.
+constexpr double kCostOfSortingValue = 1.5;
 constexpr double kMostWastedShare = 1.0 / 8;
 
 }  // namespace
@@ -58,7 +62,8 @@ void OrderAdvisor::Age(Instant now) {
 
 void OrderAdvisor::Choose() {
   rows_since_choice_ = 0;
-  best_keys_ = costs_.Cheapest();
+  std::vector<KeyName> cheapest = costs_.Cheapest();
+  if (costs_.Of(cheapest) < costs_.Of(best_keys_) * kCostShareToReconsider) best_keys_ = std::move(cheapest);
   std::erase_if(
       maps_, [&](const auto& map) { return !std::ranges::contains(best_keys_, map.first) || IsOutdated(*map.second); });
   best_ = nullptr;
@@ -91,9 +96,20 @@ void OrderAdvisor::SetMap(KeyName key, columns::KeyMapPtr map) {
   Choose();
 }
 
-OrderPtr OrderAdvisor::Advise(OrderPtr current) const {
+OrderPtr OrderAdvisor::Advise(OrderPtr current, double scans, double columns) {
   const std::lock_guard lock(mutex_);
-  return best_ && costs_.Of(best_keys_) < CostOf(current) * kCostShareToChange ? best_ : current;
+  if (!best_ || best_->id == IdOf(current)) return current;
+  const double before = CostOf(current);
+  const double after = costs_.Of(best_keys_);
+  const double saved = (before - after) / costs_.scanned_rows * scans;
+  if (after >= before * kCostShareToChange || saved < kCostOfSortingValue * columns) return current;
+  advised_ = best_->id;
+  return best_;
+}
+
+OrderPtr OrderAdvisor::Proven() const {
+  const std::lock_guard lock(mutex_);
+  return IdOf(best_) == advised_ ? best_ : nullptr;
 }
 
 bool OrderAdvisor::IsOutdated(const columns::KeyMap& map) const {

@@ -34,8 +34,11 @@ class OrderAdvisor {
   // It advises no order before it has the maps for it.
   bool WantsMap(KeyName key) const;
   void SetMap(KeyName key, columns::KeyMapPtr map);
-  // Keeps to `current`, which may be null, unless another order is much better.
-  OrderPtr Advise(OrderPtr current) const;
+  // Keeps to `current`, which may be null, unless another order is much better, and would by now have repaid sorting
+  // `columns` of a row group that has had `scans`.
+  OrderPtr Advise(OrderPtr current, double scans, double columns);
+  // For a new file: the best order, if it has been advised for another.
+  OrderPtr Proven() const;
 
  private:
   struct Column {
@@ -61,6 +64,7 @@ class OrderAdvisor {
   std::vector<KeyName> best_keys_;
   std::map<KeyName, columns::KeyMapPtr> maps_;  // For those keys.
   OrderPtr best_;
+  uint64_t advised_ = 0;
   double rows_since_choice_ = 0;
 };
 

@@ -6,6 +6,7 @@
 #include "columns/part.h"
 #include "columns/reorder.h"
 #include "embedded/instance.h"
+#include "scan/candidates.h"
 #include "scan/unit_columns.h"
 
 namespace varve::scan {
@@ -27,11 +28,11 @@ OrderedUnit::OrderedUnit(duckdb::ClientContext& context, cache::ChunkReader& chu
   source.Start(unit_);
   std::vector<columns::Column> keys;
   keys.reserve(order_->keys.size());
-  std::vector<std::vector<uint8_t>> buckets;
+  buckets_.resize(order_->keys.size());
   for (const auto [position, key] : std::views::enumerate(order_->keys)) {
     columns::Column& column = keys.emplace_back(source.Get(position));
     if (!key.map) continue;
-    const uint8_t* codes = buckets.emplace_back(key.map->BucketsOf(column)).data();
+    const uint8_t* codes = (buckets_[position] = key.map->BucketsOf(column)).data();
     column = {.width = 1, .rows = column.rows, .data = codes, .max_code = columns::KeyMap::kNull};
   }
   rows_ = columns::RowsByKeys(keys);
@@ -46,36 +47,65 @@ cache::Chunk OrderedUnit::Make(const ScanColumn& column, const columns::Column& 
   return form;
 }
 
+void OrderedUnit::MakeBucketRuns() const {
+  std::vector<uint8_t> sorted(rows_.size());
+  for (const auto [key, buckets] : std::views::enumerate(buckets_)) {
+    if (buckets.empty()) continue;
+    std::ranges::transform(rows_, sorted.begin(), [&](uint32_t row) { return buckets[row]; });
+    KeepBucketRuns(sorted, *order_, key, unit_, cache_);
+  }
+}
+
 Reorderer::Reorderer(duckdb::DatabaseInstance& database, cache::ChunkReader& chunks, FooterCache& footers)
     : database_(database), chunks_(chunks), footers_(footers), threads_(std::min(UsableCpus(), kMostThreads)) {}
 
-void Reorderer::Consider(const Footer& footer, const columns::Unit& unit, const OrderPtr& in_use, Instant now) {
-  if (footer.row_groups[unit.row_group].rows < kLeastRowsToReorder || IsOneChunk(unit.file)) return;
-  if (chunks_.cache().IsTooSmall(now)) return;
-  const OrderPtr order = footer.schema->order_advisor().Advise(footer.order->current());
-  if (!order || order->id == IdOf(in_use) || waiting_ >= kMostWaiting) return;
-  if (order->map_bytes() * kFileBytesPerMapByte > unit.file.bytes()) return;
-  if (!footer.order->Try(unit.row_group, *order, now)) return;
+void Reorderer::CountScan(const Footer& footer, const columns::Unit& unit, const OrderPtr& in_use) {
+  const Instant now = Now();
+  const int scans = footer.order->CountScan(unit.row_group, now);
+  if (scans == 0) return;
+  const size_t columns = footer.schema->columns_to_reorder().size();
+  const OrderPtr order =
+      footer.schema->order_advisor().Advise(footer.order->current(), scans, static_cast<double>(columns));
+  if (IdOf(order) != IdOf(in_use)) Enqueue(footer, unit, order);
+}
+
+void Reorderer::ConsiderNew(const Footer& footer, const columns::Unit& unit) {
+  Enqueue(footer, unit, footer.schema->order_advisor().Proven());
+}
+
+void Reorderer::Enqueue(const Footer& footer, const columns::Unit& unit, const OrderPtr& order) {
+  if (!order || footer.row_groups[unit.row_group].rows < kLeastRowsToReorder || IsOneChunk(unit.file)) return;
+  if (order->map_bytes() * kFileBytesPerMapByte > unit.file.bytes() || waiting_ >= kMostWaiting) return;
+  if (chunks_.cache().IsTooSmall(Now()) || !footer.order->Try(unit.row_group, *order, Now())) return;
   const memory::WorkingFor shared(memory::kNobody);
   ++waiting_;
-  threads_.Submit([this, unit] {
+  threads_.Submit([this, unit, from = footer.order->current(), order] {
     RunBehindQueries();
-    Reorder(unit);
+    Reorder(unit, from, order);
     --waiting_;
   });
 }
 
-void Reorderer::Reorder(const columns::Unit& unit) try {
+void Reorderer::Reorder(const columns::Unit& unit, const OrderPtr& from, const OrderPtr& order) try {
   const std::shared_ptr<const Footer> footer = footers_.Find(unit.file.id());
-  const OrderPtr order = footer ? footer->schema->order_advisor().Advise(footer->order->current()) : nullptr;
   cache::DiskCache& cache = chunks_.cache();
-  if (!order || cache.IsTooSmall(Now())) return;
+  if (!footer || cache.IsTooSmall(Now())) return;
+  if (const uint64_t now = IdOf(footer->order->current()); now != IdOf(from) && now != order->id) return;
   ScanRequest request{.columns = footer->schema->columns_to_reorder().List(Now()),
                       .reads = std::make_shared<cache::ReadContext>()};
+  const auto name_of = [&](const catalog::pb::Column& column, const OrderPtr& in) {
+    return FormName(ScanColumnsOf({.columns = {column}}).front(), unit, in);
+  };
   const auto is_cached = [&](const catalog::pb::Column& column) {
-    return cache.ContainsOnDisk(FormName(ScanColumnsOf({.columns = {column}}).front(), unit, nullptr));
+    return cache.ContainsOnDisk(name_of(column, nullptr));
+  };
+  const auto is_hot = [&](const catalog::pb::Column& column) {
+    return std::ranges::any_of(std::array{OrderPtr(), from, footer->order->previous()},
+                               [&](const OrderPtr& in) { return cache.HeatOnDisk(name_of(column, in)).hot(); });
   };
   std::erase_if(request.columns, std::not_fn(is_cached));
+  // Of a new file, none is.
+  if (std::ranges::any_of(request.columns, is_hot)) std::erase_if(request.columns, std::not_fn(is_hot));
   // A file that this worker only borrows, or that is being evicted, is not worth it.
   if (request.columns.empty() || std::ranges::none_of(order->columns(), is_cached)) return;
 
@@ -86,6 +116,7 @@ void Reorderer::Reorder(const columns::Unit& unit) try {
   source.Start(unit);
   for (const auto [position, column] : std::views::enumerate(source.request()))
     ordered.Make(column, source.Get(position));
+  ordered.MakeBucketRuns();
   footer->order->Set(order, cache);
   if (const OrderPtr previous = footer->order->previous()) {
     for (const ScanColumn& column : source.request()) cache.Erase(FormName(column, unit, previous));

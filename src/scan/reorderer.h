@@ -20,11 +20,13 @@ class OrderedUnit {
   bool is_worthwhile() const;
   // `whole` is in the file's order. If the cache has that form, the new one supersedes it.
   cache::Chunk Make(const ScanColumn& column, const columns::Column& whole) const;
+  void MakeBucketRuns() const;
 
  private:
   cache::DiskCache& cache_;
   const columns::Unit unit_;
   const OrderPtr order_;
+  std::vector<std::vector<uint8_t>> buckets_;  // For each key with a map, in the file's order.
   std::vector<uint32_t> rows_;
 };
 
@@ -34,11 +36,14 @@ class Reorderer {
  public:
   Reorderer(duckdb::DatabaseInstance& database, cache::ChunkReader& chunks, FooterCache& footers);
 
-  // Never blocks. `in_use` is the order that the row group's forms have now.
-  void Consider(const Footer& footer, const columns::Unit& unit, const OrderPtr& in_use, Instant now);
+  // These two never block. `in_use` is the order that the row group's forms have now.
+  void CountScan(const Footer& footer, const columns::Unit& unit, const OrderPtr& in_use);
+  void ConsiderNew(const Footer& footer, const columns::Unit& unit);
 
  private:
-  void Reorder(const columns::Unit& unit);
+  void Enqueue(const Footer& footer, const columns::Unit& unit, const OrderPtr& order);
+  // Unless the file has come to have a third order meanwhile.
+  void Reorder(const columns::Unit& unit, const OrderPtr& from, const OrderPtr& order);
 
   duckdb::DatabaseInstance& database_;
   cache::ChunkReader& chunks_;

@@ -10,6 +10,7 @@ namespace varve::scan {
 namespace {
 
 constexpr int kScansThatMakeHot = 3;
+constexpr int kMostScansCounted = 1 << 20;
 constexpr Duration kAskEvery = 1s;
 constexpr Duration kTryAgainAfter = 10min;
 
@@ -93,6 +94,7 @@ void FileOrder::Set(OrderPtr order, cache::DiskCache& cache) {
   std::unique_lock lock(mutex_);
   if (IdOf(current_) == IdOf(order)) return;
   previous_ = std::exchange(current_, std::move(order));
+  for (RowGroup& group : row_groups_) group.scans = std::min(group.scans, kScansThatMakeHot);
   lock.unlock();
   cache.Erase(NoteName(file_));
   KeepNote(cache);
@@ -107,13 +109,13 @@ void FileOrder::KeepNote(cache::DiskCache& cache) const {
   cache.Touch(NoteName(file_));
 }
 
-bool FileOrder::CountScan(uint32_t row_group, Instant now) {
+int FileOrder::CountScan(uint32_t row_group, Instant now) {
   const std::lock_guard lock(mutex_);
   RowGroup& group = row_groups_[row_group];
-  group.scans = std::min(group.scans + 1, kScansThatMakeHot);
-  if (group.scans < kScansThatMakeHot || now - group.asked_at < kAskEvery) return false;
+  group.scans = std::min(group.scans + 1, kMostScansCounted);
+  if (group.scans < kScansThatMakeHot || now - group.asked_at < kAskEvery) return 0;
   group.asked_at = now;
-  return true;
+  return group.scans;
 }
 
 bool FileOrder::Try(uint32_t row_group, const RowOrder& order, Instant now) {

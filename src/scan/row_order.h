@@ -51,8 +51,9 @@ class FileOrder {
   // Counts a use of the note, and writes it again if it is gone.
   void KeepNote(cache::DiskCache& cache) const;
 
-  // Counts a scan, and says whether it is time to ask which order the row group should have.
-  bool CountScan(uint32_t row_group, Instant now);
+  // Counts a scan. If it is time to ask which order the row group should have, gives its scans since the file's order
+  // last changed, and else 0.
+  int CountScan(uint32_t row_group, Instant now);
   // False if this order was tried lately.
   bool Try(uint32_t row_group, const RowOrder& order, Instant now);
 

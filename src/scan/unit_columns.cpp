@@ -65,8 +65,7 @@ uint32_t UnitColumns::Start(const columns::Unit& unit) {
   if (!plan) return 0;
   if (TakesNotes()) {
     notes_.StartUnit(*footer_, plan_, request_);
-    const Instant now = Now();
-    if (footer_->order->CountScan(row_group_, now)) reorderer_->Consider(*footer_, unit, plan_.order, now);
+    reorderer_->CountScan(*footer_, unit, plan_.order);
   }
 
   for (size_t position = 0; position < request_.size(); ++position) {
@@ -78,7 +77,8 @@ uint32_t UnitColumns::Start(const columns::Unit& unit) {
                     [&](size_t at) { return std::pair(slots_[at].rows_passed / slots_[at].rows_tested, at); });
   row_count_ = plan_.rows.count();
   for (const auto [key, position] : plan_.lacking_runs) {
-    KeepBucketRuns(Get(position), *plan_.order, key, unit, chunks_.cache());
+    const std::vector<uint8_t> buckets = plan_.order->keys[key].map->BucketsOf(Get(position));
+    KeepBucketRuns(std::span(buckets).first(row_count_), *plan_.order, key, unit, chunks_.cache());
   }
   return row_count_;
 }

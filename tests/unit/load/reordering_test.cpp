@@ -123,6 +123,7 @@ class OrderAdvisorTest : public ::testing::Test {
  protected:
   using Keys = std::vector<scan::KeyName>;
   static constexpr double kGroupRows = 120'000;
+  static constexpr double kScans = 1000;
 
   static scan::FilterTally Tally(scan::KeyName key, double distinct, double row_groups, double passing_share) {
     scan::FilterTally tally{.key = key, .type = "INTEGER", .buckets = 1 / passing_share, .shape = {{distinct}}};
@@ -145,7 +146,7 @@ class OrderAdvisorTest : public ::testing::Test {
   scan::OrderPtr Advise(const scan::FilterTally& tally, const scan::OrderPtr& current) {
     const double rows = tally.rows.tested + tally.rows.pinpointed;
     advisor_.Add(std::array{tally}, rows, rows / kGroupRows, now_);
-    return advisor_.Advise(current);
+    return advisor_.Advise(current, kScans, 8);
   }
 
   scan::OrderAdvisor advisor_;
@@ -158,7 +159,7 @@ TEST_F(OrderAdvisorTest, ChoosesKeysThatRepeatAndChangesItsMindSlowly) {
   const scan::OrderPtr first = Advise(Tally({2}, 500, 1000, 0.1), nullptr);
   EXPECT_EQ(KeysOf(first), Keys({{2}}));
   EXPECT_EQ(Advise(Tally({3}, 4, 300, 0.25), first), first);
-  EXPECT_EQ(KeysOf(advisor_.Advise(nullptr)).size(), 2);
+  EXPECT_EQ(KeysOf(advisor_.Advise(nullptr, kScans, 8)).size(), 2);
   now_ += 1h;
   EXPECT_EQ(KeysOf(Advise(Tally({1}, 50'000, 100, 0.0001), first)), Keys({{1}})) << "zones find so few rows";
 }
@@ -169,7 +170,10 @@ TEST_F(OrderAdvisorTest, AsksForAMapAndForAnotherOnceThatIsOutdated) {
   EXPECT_EQ(Advise(tally, nullptr), nullptr);
   ASSERT_TRUE(advisor_.WantsMap(by_kind));
   advisor_.SetMap(by_kind, Map(7, 0));
-  const scan::OrderPtr first = advisor_.Advise(nullptr);
+  EXPECT_EQ(advisor_.Advise(nullptr, 3, 8), nullptr) << "so few scans do not repay sorting";
+  EXPECT_EQ(advisor_.Proven(), nullptr);
+  const scan::OrderPtr first = advisor_.Advise(nullptr, kScans, 8);
+  EXPECT_EQ(advisor_.Proven(), first);
   ASSERT_EQ(KeysOf(first), Keys({by_kind}));
 
   tally.map = first->keys[0].map->id();
@@ -181,7 +185,7 @@ TEST_F(OrderAdvisorTest, AsksForAMapAndForAnotherOnceThatIsOutdated) {
   EXPECT_EQ(Advise(tally, first), first);
   ASSERT_TRUE(advisor_.WantsMap(by_kind));
   advisor_.SetMap(by_kind, Map(7, 1));
-  EXPECT_NE(advisor_.Advise(first)->id, first->id);
+  EXPECT_NE(advisor_.Advise(first, kScans, 8)->id, first->id);
 }
 
 }  // namespace
