@@ -44,6 +44,8 @@ set_source_files_properties(exec/shuffle/codec.cpp exec/flat/row_order.cpp PROPE
 set_source_files_properties(sql/split/set_encoding.cpp exec/kernels/pair_set.cpp exec/kernels/key_table.cpp
   PROPERTIES
   COMPILE_OPTIONS "-O3;-mavx2;-mbmi;-mpopcnt" SKIP_PRECOMPILE_HEADERS ON)
+set_source_files_properties(sql/split/rice_code.cpp PROPERTIES
+  COMPILE_OPTIONS "-O3;-mavx2;-mbmi;-mbmi2;-mpopcnt" SKIP_PRECOMPILE_HEADERS ON)
 target_link_libraries(varve_cli PUBLIC CLI11::CLI11 ${PQ_LIBRARY})
 
 # In brackets, so that the generated header holds no absolute path and checkouts share their ccache entries.

@@ -16,8 +16,8 @@ namespace varve::exec {
 
 class ShuffleSession;
 
-// The partial aggregate of some units, which has not become a batch yet. One thread at a time uses it, and it must not
-// outlive its fragment.
+// The groups or the first rows of some units, which have not become a batch yet. One thread at a time uses it, and it
+// must not outlive its fragment.
 class Tally {
  public:
   // How long it is worth keeping back, for more units or other tallies.

@@ -16,6 +16,8 @@ class Aggregation {
   // `input` as for AggregateStates. Either may be null.
   Aggregation(Terms& terms, const Numberings* numberings, const duckdb::DataChunk* input);
 
+  // About so many groups will come.
+  void Expect(uint64_t groups) { grouping_.Expect(groups); }
   void Add(const Batch& batch);
   // Takes over the rows of another of the same pipeline and sides, which is of no use afterwards. If it cannot, it
   // gives false and changes neither.

@@ -31,6 +31,7 @@ class GroupTally : public Tally {
         full_bytes_(std::min(setup.plan.has_whole_scan() ? kFullBytesOfWholeScan : kFullBytes,
                              duckdb::BufferManager::GetBufferManager(setup.context).GetMaxMemory() / kFullShare)) {
     runs_.push_back(std::make_unique<Run>(std::move(cursor), setup.numberings));
+    if (setup.plan.has_whole_scan()) runs_.front()->groups.Expect(setup.estimated_groups);
   }
 
   void Add(columns::UnitSource& units) override {
@@ -60,7 +61,7 @@ class GroupTally : public Tally {
 
   std::string Finish(bool covers_scan) override {
     return embedded::IntoDuckDb([&] {
-      Output output(setup_.context, setup_.pipeline, setup_.plan, setup_.shuffles);
+      Output output = setup_.NewOutput();
       duckdb::DataChunk groups;
       groups.Initialize(duckdb::Allocator::DefaultAllocator(), setup_.pipeline.types(), kBatchRows);
       for (const std::unique_ptr<Run>& run : runs_) {

@@ -9,13 +9,15 @@ namespace varve::exec::kernels {
 using sql::kernels::Slot;
 
 Grouping::Grouping(Terms& terms, const std::vector<sql::ExpressionPtr>& keys, const Numberings* numberings)
-    : expressions_(keys), late_terms_(terms.scan(), false), rooms_(std::max<size_t>(keys.size(), 1)) {
+    : expressions_(keys), terms_(terms), late_terms_(terms.scan(), false), rooms_(std::max<size_t>(keys.size(), 1)) {
   FindDependentKeys();
   for (size_t position = 0; position < keys.size(); ++position) {
     if (std::ranges::contains(dependent_, position)) continue;
     positions_.push_back(position);
-    keys_.emplace_back(terms, *keys[position], numberings);
   }
+  if ((deciding_ = FindDecidingTable())) key_terms_.emplace(terms.scan());
+  for (const size_t position : positions_)
+    keys_.emplace_back(deciding_ ? *key_terms_ : terms, *keys[position], numberings);
   integers_.resize(keys_.size());
   if (keys_.size() > 1 || (keys_.size() == 1 && !keys_[0].is_numbered())) table_.emplace(keys_.size());
 }
@@ -64,8 +66,30 @@ void Grouping::FindDependentKeys() {
   }
 }
 
+std::optional<uint32_t> Grouping::FindDecidingTable() const {
+  std::optional<uint32_t> table;
+  for (const size_t position : positions_) {
+    for (const Slot slot : sql::kernels::SlotsOf(*expressions_[position])) {
+      if (slot.relation == 0 || slot.column == Slot::kMark || slot.relation != table.value_or(slot.relation))
+        return std::nullopt;
+      table = slot.relation;
+    }
+  }
+  return positions_.size() > 1 ? table : std::nullopt;
+}
+
 const int64_t* Grouping::Assign(const Batch& batch) {
   if (keys_.empty()) return Repeated<0>();
+  if (!deciding_) return AssignByKeys(batch);
+  const Integers& rows = terms_.RowsOf(*deciding_, batch);
+  if (!by_row_.Accepts(rows.min, rows.max, batch.size)) return AssignByKeys(batch);
+  return by_row_.Get({rows}, batch.size, [&](const int64_t* positions, size_t count, int64_t* groups) {
+    missed_.Take(batch, positions, count);
+    std::copy_n(AssignByKeys(missed_), count, groups);
+  });
+}
+
+const int64_t* Grouping::AssignByKeys(const Batch& batch) {
   for (size_t i = 0; i < keys_.size(); ++i) integers_[i] = keys_[i].Get(batch);
   return table_ ? table_->Assign(integers_, batch.size) : integers_[0].values;
 }

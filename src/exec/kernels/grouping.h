@@ -14,6 +14,9 @@ class Grouping {
  public:
   Grouping(Terms& terms, const std::vector<sql::ExpressionPtr>& keys, const Numberings* numberings);
 
+  void Expect(uint64_t groups) {
+    if (table_) table_->Expect(groups);
+  }
   // Each row's group.
   const int64_t* Assign(const Batch& batch);
   // Adds the groups of another run, and gives each one's number here, with padding.
@@ -27,6 +30,8 @@ class Grouping {
   size_t bytes() const;
 
  private:
+  static constexpr uint64_t kEntriesPerRow = 16;
+
   // A joined table whose row is that which has the values of some keys.
   struct LookUp {
     uint32_t relation = 0;
@@ -35,9 +40,18 @@ class Grouping {
 
   std::optional<LookUp> FindLookUp(uint32_t relation) const;
   void FindDependentKeys();
+  // The joined table whose row decides all of several keys, if there is one.
+  std::optional<uint32_t> FindDecidingTable() const;
+  const int64_t* AssignByKeys(const Batch& batch);
   void DecodeDependentKeys(size_t count, duckdb::DataChunk& out);
 
   const std::vector<sql::ExpressionPtr>& expressions_;
+  Terms& terms_;
+  // With such a table, the keys are computed once for each of its rows, by terms of their own.
+  std::optional<uint32_t> deciding_;
+  std::optional<Terms> key_terms_;
+  Memo by_row_{kEntriesPerRow};
+  Batch missed_;
   std::vector<size_t> positions_;  // Of `keys_` among those.
   std::deque<GroupKey> keys_;
   std::optional<KeyTable> table_;  // Unless one key's own numbers will do.

@@ -14,6 +14,7 @@
 #include "exec/kernels/lower_part.h"
 #include "exec/kernels/output.h"
 #include "exec/kernels/sides.h"
+#include "exec/kernels/top_rows.h"
 #include "exec/kernels/unit_groups.h"
 #include "sql/kernels/choice.h"
 #include "sql/split/fragment_plan.h"
@@ -95,7 +96,7 @@ class Fragment : public OpenFragment {
   std::unique_ptr<Tally> NewTally() override {
     return embedded::IntoDuckDb([&] {
       JoinOnce();
-      return tallies_ && !groups_by_unit() ? NewGroupTally(*tallies_, NewCursor()) : nullptr;
+      return tallies_ && !groups_by_unit() ? (pipeline_.aggregates_rows ? NewGroupTally : NewTopRows)(*tallies_, NewCursor()) : nullptr;
     });
   }
 
@@ -146,10 +147,11 @@ class Fragment : public OpenFragment {
   }
 
   void SetRequest(std::shared_ptr<const duckdb::TableFilterSet> filters) {
-    scan::ScanRequest request{.columns = pipeline_.relations[0].columns,
-                              .filters = filters.get(),
-                              .reads = setup_.reads,
-                              .allows_any_order = pipeline_.aggregates_rows || setup_.plan.routed()};
+    scan::ScanRequest request{
+        .columns = pipeline_.relations[0].columns,
+        .filters = filters.get(),
+        .reads = setup_.reads,
+        .allows_any_order = pipeline_.aggregates_rows || !pipeline_.orders.empty() || setup_.plan.routed()};
     for (const auto& filter : key_filters_) request.key_filters.push_back(filter.get());
     request.Seal();
     request_ = &requests_.emplace_back(std::move(request), std::move(filters)).first;
@@ -179,6 +181,8 @@ class Fragment : public OpenFragment {
         general_ = OpenUpperPart();
       } else if (pipeline_.aggregates_rows) {
         PrepareTallies();
+      } else if (!pipeline_.orders.empty()) {
+        tallies_.emplace(context(), pipeline_, setup_.plan, setup_.shuffles.get());
       }
     } catch (...) {
       join_error_ = embedded::CurrentDuckDbError();
@@ -242,7 +246,7 @@ class Fragment : public OpenFragment {
   JoinSides sides_;
   std::optional<Error> join_error_;
   std::shared_ptr<OpenFragment> general_;  // Null if the kernels do everything.
-  std::optional<TallySetup> tallies_;      // If they do, and aggregate.
+  std::optional<TallySetup> tallies_;      // If they do, and keep groups or the first rows.
   bool join_falls_back_ = false;
   std::atomic<bool> matches_nothing_ = false;
   // The sides are in memory, so prefetching can wait to learn which rows they leave.

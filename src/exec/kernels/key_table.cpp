@@ -154,6 +154,26 @@ void KeyTable::ReserveSlots(size_t tuples) {
   for (const Slot slot : std::span(old).first(used)) Place(slot);
 }
 
+bool KeyTable::AssignAscending(std::span<const Integers> keys, size_t count) {
+  const int64_t* values = keys[0].values;
+  if (keys.size() != 1 || keys[0].nulls != nullptr || count == 0) return false;
+  const int64_t last = size_ != 0 ? columns_[0].values[size_ - 1] : values[0];
+  bool falls = values[0] < last;
+  for (size_t row = 1; row < count; ++row) falls |= values[row] < values[row - 1];
+  if (falls) return false;
+  int64_t* ids = ids_.get();
+  int64_t* new_rows = new_rows_.get();
+  const auto known = static_cast<int64_t>(size_);
+  int64_t added = 0;
+  for (size_t row = 0; row < count; ++row) {
+    new_rows[added] = static_cast<int64_t>(row);
+    added += (row == 0 ? known == 0 || values[0] != last : values[row] != values[row - 1]) ? 1 : 0;
+    ids[row] = known + added - 1;
+  }
+  new_count_ = added;
+  return true;
+}
+
 void KeyTable::AssignInArray(const int64_t* words, size_t count) {
   int64_t* ids = ids_.get();
   if (!simd::LookUp(array_.data(), words_, static_cast<int64_t>(first_word_), words, count, ids)) return;
@@ -234,6 +254,17 @@ void KeyTable::AssignByComparing(std::span<const Integers> keys, size_t count) {
 
 const int64_t* KeyTable::Assign(std::span<const Integers> keys, size_t count) {
   rows_seen_ += count;
+  if (layout_ == Layout::kNone || layout_ == Layout::kAscending) {
+    Cover(keys);
+    // Long runs of one key are cheaper to look up in an array.
+    const bool has_many = layout_ == Layout::kAscending || words_ > kBatchRows;
+    if (has_many && AssignAscending(keys, count)) {
+      layout_ = Layout::kAscending;
+      AppendNewRows(keys);
+      return ids_.get();
+    }
+    Rebuild(ChooseLayout());
+  }
   if (layout_ != Layout::kCompared) {
     const bool changed = Cover(keys);
     if (const Layout layout = ChooseLayout(); changed || layout != layout_) Rebuild(layout);

@@ -9,7 +9,7 @@ namespace varve::exec::kernels {
 
 // Numbers tuples of integers from 0, in the order in which they come. By its keys' bounds so far, a tuple is packed
 // into one word. That indexes an array if the words are few, and else a hash table of 8 bytes a slot. Only tuples that
-// need over 32 bits are ever compared.
+// need over 32 bits are ever compared. A single key of many values needs neither while it ascends.
 class KeyTable {
  public:
   explicit KeyTable(size_t keys) : columns_(keys) {}
@@ -28,7 +28,7 @@ class KeyTable {
   size_t bytes() const;
 
  private:
-  enum class Layout : uint8_t { kNone, kArray, kPacked, kCompared };
+  enum class Layout : uint8_t { kNone, kAscending, kArray, kPacked, kCompared };
 
   struct Column {
     std::vector<int64_t> values;  // By ID, and padded. A NULL is 0.
@@ -54,6 +54,8 @@ class KeyTable {
   const int64_t* Tags(std::span<const Integers> keys, size_t count);
   void ReserveSlots(size_t tuples);
   void Place(Slot slot);
+  // False, having done nothing, unless they go on ascending.
+  bool AssignAscending(std::span<const Integers> keys, size_t count);
   void AssignInArray(const int64_t* words, size_t count);
   void AssignInSlots(const int64_t* tags, size_t count, const auto& prefetch, const auto& is_same);
   void AssignByComparing(std::span<const Integers> keys, size_t count);

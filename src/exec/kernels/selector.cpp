@@ -74,15 +74,24 @@ RowMask Selector::Passing() {
   return passing;
 }
 
-bool Selector::Advance(const Consume& consume) {
-  const std::vector<uint64_t>& words = mask_.words();
-  if (next_word_ == words.size()) return false;
+void Selector::RunBatch(size_t& word, size_t end, const Consume& consume) {
   cancel_.ThrowIfCanceled();
-  batch_.Changed(simd::ListBits(words.data(), next_word_, words.size(), batch_.rows[0].numbers.get(), kBatchRows));
+  batch_.Changed(simd::ListBits(mask_.words().data(), word, end, batch_.rows[0].numbers.get(), kBatchRows));
   batch_.matched = matched_;
   if (batch_.size != 0) RunSteps(0, batch_, consume);
+}
+
+bool Selector::Advance(const Consume& consume) {
+  if (next_word_ == mask_.words().size()) return false;
+  RunBatch(next_word_, mask_.words().size(), consume);
   return true;
 }
+
+void Selector::RunWords(size_t first, size_t end, const Consume& consume) {
+  for (end = std::min(end, mask_.words().size()); first < end;) RunBatch(first, end, consume);
+}
+
+size_t Selector::CountCandidates() const { return next_word_ == mask_.words().size() ? 0 : mask_.Count(); }
 
 void Selector::Finish(const Consume& consume) {
   while (Advance(consume)) continue;

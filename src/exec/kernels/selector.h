@@ -27,11 +27,15 @@ class Selector {
   // Runs the steps on the next rows, which gives at most one batch unless they repeat rows. False at the unit's end.
   bool Advance(const Consume& consume);
   void Finish(const Consume& consume);
+  // In place of those: runs the steps on the rows of some words of the mask, if it has candidates.
+  void RunWords(size_t first, size_t end, const Consume& consume);
+  size_t CountCandidates() const;
   bool repeats_rows() const { return repeats_rows_; }
   // In place of those, for steps that repeat no row.
   RowMask Passing();
 
  private:
+  void RunBatch(size_t& word, size_t end, const Consume& consume);
   void RunSteps(size_t first, Batch& batch, const Consume& consume);
   void Expand(size_t step, const Batch& batch, const Consume& consume);
 

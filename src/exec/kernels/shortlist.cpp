@@ -76,17 +76,8 @@ class Judge {
       values = ToIntegers(vector, count, room_);
     }
     if (!values) return nullptr;
-    int64_t* ranks = ranks_.get();
-    if (rank.return_type.IsFloating()) {
-      simd::OrderReals(values->values, true, count, ranks);
-      values->values = ranks;
-    }
-    simd::Scale(values->values, shortlist_.descends ? 1 : -1, shortlist_.descends ? 0 : -1, count, ranks);
-    if (values->nulls != nullptr) {
-      simd::Choose(values->nulls, shortlist_.nulls_first ? Repeated<INT64_MAX>() : Repeated<INT64_MIN>(), ranks, count,
-                   ranks);
-    }
-    return ranks;
+    RankValues(*values, rank.return_type, shortlist_.descends, shortlist_.nulls_first, count, ranks_.get());
+    return ranks_.get();
   }
 
  private:
@@ -111,6 +102,14 @@ class Judge {
 };
 
 }  // namespace
+
+void RankValues(const Integers& values, const duckdb::LogicalType& type, bool descends, bool nulls_first, size_t count,
+                int64_t* ranks) {
+  if (type.IsFloating()) simd::OrderReals(values.values, true, count, ranks);
+  simd::Scale(type.IsFloating() ? ranks : values.values, descends ? 1 : -1, descends ? 0 : -1, count, ranks);
+  if (values.nulls == nullptr) return;
+  simd::Choose(values.nulls, nulls_first ? Repeated<INT64_MAX>() : Repeated<INT64_MIN>(), ranks, count, ranks);
+}
 
 std::optional<std::vector<int64_t>> MakeShortlist(duckdb::ClientContext& context,
                                                   const sql::kernels::Pipeline& pipeline, Accumulators states,

@@ -8,6 +8,10 @@
 
 namespace varve::exec::kernels {
 
+// For values that compare as integers, or reals. One that comes earlier in that order never has a lower rank.
+void RankValues(const Integers& values, const duckdb::LogicalType& type, bool descends, bool nulls_first, size_t count,
+                int64_t* ranks);
+
 using Accumulators = std::span<const std::unique_ptr<Accumulator>>;
 
 // The groups that may pass the pipeline's shortlist, by their aggregates alone. Nothing if all may.

@@ -15,7 +15,7 @@ bool IsAllowed(duckdb::ClientContext& context) {
 }
 
 Choice ChoosePath(duckdb::LogicalOperator& root) {
-  auto whole = MakePipeline(root);
+  auto whole = root.type == duckdb::LogicalOperatorType::LOGICAL_TOP_N ? MakeTopRows(root) : MakePipeline(root);
   if (whole) return {.pipeline = std::move(*whole)};
   size_t depth = 1;
   for (duckdb::LogicalOperator* op = &root; !op->children.empty(); op = op->children[0].get(), ++depth) {

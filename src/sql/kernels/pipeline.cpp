@@ -27,6 +27,9 @@ constexpr uint64_t kMaxTestedRows = 1 << 24;
 // Each is tried for every row.
 constexpr uint64_t kMaxRowsWithoutKey = 24;
 
+// A run holds twice as many, and cannot spill.
+constexpr uint64_t kMaxTopRows = 20'000;
+
 struct Unsupported {
   std::string reason;
 };
@@ -134,6 +137,22 @@ class Analysis {
     for (LogicalOperator* op = &root; input_ != nullptr && op != input_; op = op->children[0].get()) {
       ++pipeline_.input_depth;
     }
+    return std::move(pipeline_);
+  }
+
+  Pipeline RunTop(duckdb::LogicalTopN& top) && {
+    const LogicalType& first = top.orders[0].expression->return_type;
+    const bool has_ranks = first.IsFloating() || (IsNarrowInteger(first) && (first.IsNumeric() || first.IsTemporal()) &&
+                                                  EqualsByBytes(first));
+    if (!has_ranks || top.offset != 0 || top.limit == 0 || top.limit > kMaxTopRows)
+      throw Unsupported{"it has a step TOP_N"};
+    Rows rows = Walk(*top.children[0]);
+    for (const auto& binding : top.GetColumnBindings()) pipeline_.outputs.push_back(rows.columns.at(binding)->Copy());
+    for (const duckdb::BoundOrderByNode& order : top.orders) {
+      pipeline_.orders.emplace_back(order.type, order.null_order, Inline(*order.expression, rows));
+    }
+    pipeline_.top_rows = top.limit;
+    relations()[0].steps = std::move(rows.steps);
     return std::move(pipeline_);
   }
 
@@ -455,6 +474,14 @@ std::vector<Slot> SlotsOf(const Expression& expression) {
 std::expected<Pipeline, std::string> MakePipeline(LogicalOperator& root) {
   try {
     return Analysis().Run(root);
+  } catch (const Unsupported& unsupported) {
+    return std::unexpected(unsupported.reason);
+  }
+}
+
+std::expected<Pipeline, std::string> MakeTopRows(LogicalOperator& root) {
+  try {
+    return Analysis().RunTop(root.Cast<duckdb::LogicalTopN>());
   } catch (const Unsupported& unsupported) {
     return std::unexpected(unsupported.reason);
   }

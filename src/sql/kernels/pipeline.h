@@ -1,5 +1,6 @@
 #pragma once
 
+#include <duckdb/planner/bound_result_modifier.hpp>
 #include <duckdb/planner/expression/bound_aggregate_expression.hpp>
 #include <duckdb/planner/expression/bound_reference_expression.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
@@ -97,10 +98,16 @@ struct Pipeline {
   // If not 0, the first relation is no table, but the rows of the operator that lies this far below the aggregate.
   size_t input_depth = 0;
   Shortlist shortlist;
+  // If not empty, only the first `top_rows` rows in this order are wanted. The first key is a number or a time.
+  std::vector<duckdb::BoundOrderByNode> orders;
+  size_t top_rows = 0;
 };
 
 // Gives the reason if the kernels cannot run all of `root`, whose leftmost leaf is the driving scan.
 std::expected<Pipeline, std::string> MakePipeline(duckdb::LogicalOperator& root);
+
+// The same for a top-N, whose rows it gives in no order.
+std::expected<Pipeline, std::string> MakeTopRows(duckdb::LogicalOperator& root);
 
 // The same for an aggregate or DISTINCT whose groups must be exact, over the rows of any subplan.
 std::expected<Pipeline, std::string> MakeGrouping(duckdb::LogicalOperator& root);

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstring>
 
+#include "sql/split/best_text.h"
 #include "sql/split/distinct_count.h"
 #include "sql/split/quantiles.h"
 
@@ -138,6 +139,9 @@ void ExportAggregate(BoundAggregateExpression& partial, const pb::AggregateExpor
     const QuantileFinalizers finalizers = CollectValues(partial);
     exported->give_result = finalizers.result;
     exported->export_whole = finalizers.deciding_values;
+  } else if (how.has_ranked_text()) {
+    exported->give_result = KeepRankWithText(partial);
+    exported->export_whole = partial.function.finalize;
   } else {
     return;
   }
@@ -156,8 +160,8 @@ ExpressionPtr MergeExports(const BoundAggregateExpression& partial, const pb::Ag
   } else if (how.has_distinct_values()) {
     CountDistinctValues(merge, how.distinct_values());
     exported = merge.function.arguments[0];
-  } else if (how.has_value_list()) {
-    SelectAmongValues(merge);
+  } else if (how.has_value_list() || how.has_ranked_text()) {
+    how.has_value_list() ? SelectAmongValues(merge) : ChooseAmongRankedTexts(merge);
     exported = merge.function.arguments[0];
   } else if (how.has_count()) {
     merge.function.name = "sum_of_counts";

@@ -3,6 +3,7 @@
 #include <duckdb/planner/operator/list.hpp>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "sql/split/estimates.h"
@@ -25,6 +26,10 @@ constexpr double kMaxRows = 1e18;
 constexpr double kValuesFromTime = 400;
 
 double RowsOf(const LogicalOperator& op) { return std::max(static_cast<double>(op.estimated_cardinality), 1.0); }
+
+bool IsCount(const Expression& call) {
+  return call.Cast<duckdb::BoundAggregateExpression>().function.name.starts_with("count");
+}
 
 // The values of one expression.
 struct Spread {
@@ -108,6 +113,11 @@ class Estimator {
         return Of(*op.children[0], *op.expressions[column.column_index]);
       case LOGICAL_AGGREGATE_AND_GROUP_BY: {
         const auto& aggregate = op.Cast<duckdb::LogicalAggregate>();
+        if (column.table_index == aggregate.aggregate_index && IsCount(*aggregate.expressions[column.column_index])) {
+          // Counts that add up to the rows cannot take more different values.
+          const double values = std::sqrt(2 * RowsOf(*op.children[0]));
+          return {.values = values, .in_table = values};
+        }
         if (column.table_index != aggregate.group_index) break;
         return Of(*op.children[0], *aggregate.groups[column.column_index]);
       }

@@ -10,6 +10,7 @@
 #include <ranges>
 
 #include "sql/kernels/pipeline.h"
+#include "sql/split/arena_aggregate.h"
 #include "sql/split/estimates.h"
 #include "sql/split/integer_set.h"
 #include "sql/split/value_set.h"
@@ -62,15 +63,10 @@ struct Sets {
     }
   }
 
-  static std::span<State*> Of(Vector& states, idx_t count) {
-    states.Flatten(count);
-    return {FlatVector::GetData<State*>(states), count};
-  }
-
   static void Unite(Vector* columns, AggregateInputData& input, idx_t, Vector& states, idx_t count) {
     columns[0].Flatten(count);
     const string_t* next = FlatVector::GetData<string_t>(columns[0]);
-    for (State* state : Of(states, count)) {
+    for (State* state : StatesIn<State>(states, count)) {
       const std::string_view piece(next->GetData(), next->GetSize());
       ++next;
       if (piece.starts_with(std::to_underlying(PieceTag::kCount))) {
@@ -82,7 +78,7 @@ struct Sets {
   }
 
   static void Combine(Vector& sources, Vector& targets, AggregateInputData& input, idx_t count) {
-    for (const auto [from, to] : std::views::zip(Of(sources, count), Of(targets, count))) {
+    for (const auto [from, to] : std::views::zip(StatesIn<State>(sources, count), StatesIn<State>(targets, count))) {
       to->set.InsertAll(from->set, SpaceOf(input));
       to->counted += from->counted;
     }
@@ -90,7 +86,7 @@ struct Sets {
 
   static void Encode(Vector& states, AggregateInputData& input, Vector& result, idx_t count, idx_t offset) {
     SetWriter writer(input.bind_data->Cast<Domain>().values);
-    for (State* state : Of(states, count)) {
+    for (State* state : StatesIn<State>(states, count)) {
       std::string_view set;
       if (state->counted != 0) {
         set = writer.OfCount(state->counted);
@@ -106,7 +102,7 @@ struct Sets {
 
   static void Count(Vector& states, AggregateInputData& input, Vector& result, idx_t count, idx_t offset) {
     uint64_t* counts = reinterpret_cast<uint64_t*>(result.GetData()) + offset;
-    for (State* state : Of(states, count)) {
+    for (State* state : StatesIn<State>(states, count)) {
       if constexpr (std::is_same_v<Set, IntegerSet>) {
         *counts++ = state->counted + state->set.Count(SpaceOf(input));
       } else {
@@ -116,24 +112,11 @@ struct Sets {
   }
 
   template <auto kUpdate>
-  static AggregateFunction Function(const char* name, const LogicalType& argument, const LogicalType& result,
-                                    duckdb::aggregate_finalize_t finalize) {
-    const auto initialize = [](const AggregateFunction&, duckdb::data_ptr_t state) { new (state) State(); };
-    const auto update_one = [](Vector* columns, AggregateInputData& input, idx_t, duckdb::data_ptr_t state,
-                               idx_t count) {
-      Vector states(duckdb::Value::POINTER(duckdb::CastPointerToValue(state)));
-      kUpdate(columns, input, 1, states, count);
-    };
-    return {name,    {argument}, result,     AggregateFunction::StateSize<State>, initialize, kUpdate,
-            Combine, finalize,   +update_one};
-  }
-
-  template <auto kUpdate>
   static AggregateFunction Collecting(const LogicalType& type) {
-    return Function<kUpdate>("value_set", type, LogicalType::BLOB, Encode);
+    return ArenaAggregate<State, kUpdate>("value_set", {type}, LogicalType::BLOB, Combine, Encode);
   }
   static AggregateFunction Uniting() {
-    return Function<Unite>("count_union", LogicalType::BLOB, LogicalType::BIGINT, Count);
+    return ArenaAggregate<State, Unite>("count_union", {LogicalType::BLOB}, LogicalType::BIGINT, Combine, Count);
   }
 };
 
@@ -143,7 +126,7 @@ struct Bounded : Sets<IntegerSet> {
     UnifiedVectorFormat column;
     columns[0].ToUnifiedFormat(count, column);
     const T* values = UnifiedVectorFormat::GetData<T>(column);
-    const std::span<State*> sets = Of(states, count);
+    const std::span<State*> sets = StatesIn<State>(states, count);
     const auto least = static_cast<uint64_t>(input.bind_data->Cast<Domain>().values.min());
     const IntegerSet::Space space = SpaceOf(input);
     for (idx_t row = 0; row < count; ++row) {
@@ -177,7 +160,7 @@ struct Hashed : Sets<ValueSet<Value>> {
     UnifiedVectorFormat column;
     columns[0].ToUnifiedFormat(count, column);
     const T* values = UnifiedVectorFormat::GetData<T>(column);
-    const auto sets = Hashed::Of(states, count);
+    const auto sets = StatesIn<typename Hashed::State>(states, count);
     std::array<uint64_t, 64> hashes{};
     for (idx_t first = 0; first < count; first += hashes.size()) {
       const auto for_each = [&](const auto& use) {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "sql/split/aggregate_export.h"
+#include "sql/split/best_text.h"
 #include "sql/split/distinct_count.h"
 #include "sql/split/mobility.h"
 #include "sql/split/quantiles.h"
@@ -46,6 +47,8 @@ std::optional<pb::AggregateExport> ChooseExport(duckdb::ClientContext& context, 
     *how.mutable_distinct_values() = *domain;
   } else if (distincts == Distincts::kAsSets && IsQuantileOfNumbers(aggregate)) {
     how.set_value_list(true);
+  } else if (ChoosesText(aggregate)) {
+    how.set_ranked_text(true);
   } else if (HasPlainState(aggregate)) {
     how.set_state(true);
   } else if (!MergesItself(aggregate, !op.groups.empty())) {

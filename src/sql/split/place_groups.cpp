@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/kernels/pipeline.h"
 #include "sql/split/cardinality.h"
 #include "sql/split/mobility.h"
 #include "sql/split/placer.h"
@@ -21,6 +22,20 @@ Keys PartitionsOfEveryWindow(const LogicalOperator& window) {
     });
   }
   return keys;
+}
+
+// For a window over all groups of an aggregate. A worker's flat operators take a fraction of DuckDB's time for each
+// row, which must repay a further stage.
+bool SortsSoonerOnWorker(const LogicalOperator& window) {
+  constexpr uint64_t kFewestRows = 30'000;
+  constexpr uint64_t kMostRows = 2'000'000;
+  const LogicalOperator* below = window.children[0].get();
+  const uint64_t rows = below->estimated_cardinality;
+  while (below->children.size() == 1 && !kernels::GroupsRows(*below)) below = below->children[0].get();
+  return kernels::GroupsRows(*below) && rows >= kFewestRows && rows <= kMostRows &&
+         std::ranges::any_of(window.expressions, [](const ExpressionPtr& call) {
+           return !call->Cast<duckdb::BoundWindowExpression>().orders.empty();
+         });
 }
 
 OperatorPtr DistinctOver(Expressions targets, uint64_t rows) {
@@ -61,7 +76,12 @@ Distribution Placer::PlaceWindow(OperatorPtr& op) {
   const auto keys_of = [&](const ExpressionPtr& call) {
     return WithoutVolatile(KeysOf(call->Cast<duckdb::BoundWindowExpression>().partitions));
   };
-  if (std::ranges::any_of(window.expressions, &Keys::empty, keys_of)) return Gather(child, input);
+  if (std::ranges::any_of(window.expressions, &Keys::empty, keys_of)) {
+    if (!SortsSoonerOnWorker(window)) return Gather(child, input);
+    const duckdb::BoundConstantExpression one_place(duckdb::Value::BOOLEAN(true));
+    Partition(child, {}, {&one_place});
+    return Partitioning();
+  }
   Bindings bindings = window.GetColumnBindings();
   Partitioning spread = *input;
   for (ExpressionPtr& call : window.expressions) {

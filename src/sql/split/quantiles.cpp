@@ -10,6 +10,8 @@
 #include <span>
 
 #include "base/packed_bits.h"
+#include "sql/split/arena_aggregate.h"
+#include "sql/split/number_order.h"
 
 namespace varve::sql {
 namespace {
@@ -28,52 +30,26 @@ using duckdb::Vector;
 constexpr size_t kFirstBlockValues = 4;
 constexpr size_t kMostBlockValues = 4096;
 
-template <typename T>
-using BitsOf = std::conditional_t<sizeof(T) == sizeof(int32_t), int32_t, int64_t>;
-
-template <typename T>
-auto FlipNegative(T bits) {
-  return bits < 0 ? bits ^ std::numeric_limits<T>::max() : bits;
-}
-
-// An integer in the order of SQL, with -0 before 0.
-template <typename T>
-int64_t OrderOf(T value) {
-  if constexpr (std::is_integral_v<T>) {
-    return value;
-  } else {
-    return FlipNegative(std::bit_cast<BitsOf<T>>(std::isnan(value) ? std::numeric_limits<T>::quiet_NaN() : value));
-  }
-}
-
-template <typename T>
-T ValueOf(int64_t order) {
-  if constexpr (std::is_integral_v<T>) {
-    return static_cast<T>(order);
-  } else {
-    return std::bit_cast<T>(FlipNegative(static_cast<BitsOf<T>>(order)));
-  }
-}
-
 // An aggregate's state. It starts as zeros, and its blocks are in an arena.
 class ValueList {
  public:
   void Add(int64_t value, duckdb::ArenaAllocator& arena) {
-    if (newest_ == nullptr || newest_->size == newest_->capacity) {
+    if (next_ == end_) [[unlikely]] {
       AddBlock(newest_ == nullptr ? kFirstBlockValues : std::min<size_t>(2 * newest_->size, kMostBlockValues), arena);
     }
-    newest_->values()[newest_->size++] = value;
+    *next_++ = value;
   }
 
   // The caller sets them.
   int64_t* AddMany(size_t count, duckdb::ArenaAllocator& arena) {
     AddBlock(count, arena);
-    newest_->size = count;
-    return newest_->values();
+    return std::exchange(next_, end_);
   }
 
   // The other's arena must last as long as this one's.
   void TakeAll(ValueList& other) {
+    Seal();
+    other.Seal();
     Block** end = &other.newest_;
     while (*end != nullptr) end = &(*end)->older;
     *end = newest_;
@@ -81,13 +57,14 @@ class ValueList {
   }
 
   void CopyTo(std::vector<int64_t>& all) const {
+    const auto values_of = [&](Block* block) {
+      return std::span(block->values(), block->size - (block == newest_ ? end_ - next_ : 0));
+    };
     size_t count = 0;
-    for (Block* block = newest_; block != nullptr; block = block->older) count += block->size;
+    for (Block* block = newest_; block != nullptr; block = block->older) count += values_of(block).size();
     all.clear();
     all.reserve(count);
-    for (Block* block = newest_; block != nullptr; block = block->older) {
-      all.append_range(std::span(block->values(), block->size));
-    }
+    for (Block* block = newest_; block != nullptr; block = block->older) all.append_range(values_of(block));
   }
 
   uint64_t chosen_from = 0;  // If not 0, it has only the deciding values out of so many.
@@ -97,16 +74,25 @@ class ValueList {
     int64_t* values() { return reinterpret_cast<int64_t*>(this + 1); }
 
     Block* older = nullptr;
-    uint32_t size = 0;
-    uint32_t capacity = 0;
+    size_t size = 0;
   };
 
-  void AddBlock(size_t capacity, duckdb::ArenaAllocator& arena) {
-    void* room = arena.AllocateAligned(sizeof(Block) + capacity * sizeof(int64_t));
-    newest_ = new (room) Block{newest_, 0, static_cast<uint32_t>(capacity)};
+  // Cuts the newest block down to its values.
+  void Seal() {
+    if (next_ != end_) newest_->size -= end_ - next_;
+    end_ = next_;
+  }
+
+  void AddBlock(size_t size, duckdb::ArenaAllocator& arena) {
+    Seal();
+    newest_ = new (arena.AllocateAligned(sizeof(Block) + size * sizeof(int64_t))) Block{newest_, size};
+    next_ = newest_->values();
+    end_ = next_ + size;
   }
 
   Block* newest_ = nullptr;
+  int64_t* next_ = nullptr;  // The room that is left in that.
+  int64_t* end_ = nullptr;
 };
 
 // Of a list that has values. Each one's distance from the least follows, in `bits`.
@@ -151,32 +137,26 @@ template <typename T>
   list.Add(OrderOf(value), arena);
 }
 
-std::span<ValueList*> Lists(Vector& states, idx_t count) {
-  states.Flatten(count);
-  return {FlatVector::GetData<ValueList*>(states), count};
-}
-
 template <typename T>
 void Update(Vector* columns, AggregateInputData& input, idx_t, Vector& states, idx_t count) {
   UnifiedVectorFormat column;
   columns[0].ToUnifiedFormat(count, column);
   const T* values = UnifiedVectorFormat::GetData<T>(column);
-  const std::span<ValueList*> lists = Lists(states, count);
+  const std::span<ValueList*> lists = StatesIn<ValueList>(states, count);
+  if (!column.sel->IsSet() && column.validity.AllValid()) {
+    for (idx_t row = 0; row < count; ++row) Add(*lists[row], values[row], input.allocator);
+    return;
+  }
   for (idx_t row = 0; row < count; ++row) {
     const idx_t index = column.sel->get_index(row);
     if (column.validity.RowIsValid(index)) Add(*lists[row], values[index], input.allocator);
   }
 }
 
-template <typename T>
-void UpdateOne(Vector* columns, AggregateInputData& input, idx_t, duckdb::data_ptr_t state, idx_t count) {
-  Vector states(duckdb::Value::POINTER(duckdb::CastPointerToValue(state)));
-  Update<T>(columns, input, 1, states, count);
-}
-
 void Combine(Vector& sources, Vector& targets, AggregateInputData& input, idx_t count) {
   std::vector<int64_t> values;
-  for (const auto [from, to] : std::views::zip(Lists(sources, count), Lists(targets, count))) {
+  for (const auto [from, to] :
+       std::views::zip(StatesIn<ValueList>(sources, count), StatesIn<ValueList>(targets, count))) {
     to->chosen_from += from->chosen_from;
     if (input.combine_type == duckdb::AggregateCombineType::ALLOW_DESTRUCTIVE) {
       to->TakeAll(*from);
@@ -190,7 +170,7 @@ void Combine(Vector& sources, Vector& targets, AggregateInputData& input, idx_t 
 void GiveAll(Vector& states, AggregateInputData&, Vector& result, idx_t count, idx_t offset) {
   std::vector<int64_t> values;
   std::string room;
-  for (const ValueList* list : Lists(states, count)) {
+  for (const ValueList* list : StatesIn<ValueList>(states, count)) {
     list->CopyTo(values);
     FlatVector::GetData<string_t>(result)[offset++] = Pack(values, 0, room, result);
   }
@@ -252,7 +232,7 @@ template <bool kDiscrete>
 void GiveDeciding(Vector& states, AggregateInputData& input, Vector& result, idx_t count, idx_t offset) {
   Selection<kDiscrete> selection(input);
   std::string room;
-  for (const ValueList* list : Lists(states, count)) {
+  for (const ValueList* list : StatesIn<ValueList>(states, count)) {
     const std::span<const int64_t> deciding = selection.Of(*list);
     FlatVector::GetData<string_t>(result)[offset++] = Pack(deciding, selection.size(), room, result);
   }
@@ -261,7 +241,7 @@ void GiveDeciding(Vector& states, AggregateInputData& input, Vector& result, idx
 template <typename T, typename Result, bool kDiscrete>
 void GiveResult(Vector& states, AggregateInputData& input, Vector& result, idx_t count, idx_t offset) {
   Selection<kDiscrete> selection(input);
-  for (const ValueList* list : Lists(states, count)) {
+  for (const ValueList* list : StatesIn<ValueList>(states, count)) {
     const idx_t row = offset++;
     const std::span<const int64_t> deciding = selection.Of(*list);
     if (deciding.empty()) {
@@ -278,18 +258,10 @@ void GiveResult(Vector& states, AggregateInputData& input, Vector& result, idx_t
       out = &duckdb::ListVector::GetEntry(result);
     }
     for (size_t i = 0; i < selection.quantiles(); ++i) {
-      const std::array pair = {ValueOf<T>(deciding[2 * i]), ValueOf<T>(deciding[2 * i + 1])};
+      const std::array pair = {ValueOfOrder<T>(deciding[2 * i]), ValueOfOrder<T>(deciding[2 * i + 1])};
       FlatVector::GetData<Result>(*out)[first + i] = selection.At(i).template Extract<T, Result>(pair.data(), *out);
     }
   }
-}
-
-template <typename T>
-AggregateFunction ListFunction(const char* name, const LogicalType& argument, const LogicalType& result,
-                               duckdb::aggregate_finalize_t finalize) {
-  const auto initialize = [](const AggregateFunction&, duckdb::data_ptr_t state) { new (state) ValueList(); };
-  return {name,    {argument}, result,      AggregateFunction::StateSize<ValueList>, initialize, Update<T>,
-          Combine, finalize,   UpdateOne<T>};
 }
 
 struct Halves {
@@ -302,7 +274,7 @@ std::optional<Halves> HalvesFor(const BoundAggregateExpression& call) {
   const LogicalType& type = call.children[0]->return_type;
   const LogicalType& result =
       call.return_type.IsNested() ? duckdb::ListType::GetChildType(call.return_type) : call.return_type;
-  Halves halves{ListFunction<T>("value_list", type, LogicalType::BLOB, GiveAll)};
+  Halves halves{ArenaAggregate<ValueList, Update<T>>("value_list", {type}, LogicalType::BLOB, Combine, GiveAll)};
   if (call.function.name == "quantile_disc" && result == type) {
     halves.finalizers = {GiveResult<T, T, true>, GiveDeciding<true>};
   } else if (call.function.name != "quantile_cont" && call.function.name != "median") {
@@ -319,26 +291,10 @@ std::optional<Halves> HalvesFor(const BoundAggregateExpression& call) {
 
 std::optional<Halves> HalvesOf(const BoundAggregateExpression& call) {
   if (!call.function.name.starts_with("quantile") && call.function.name != "median") return std::nullopt;
-  if (call.children.size() != 1 || call.children[0]->return_type.HasAlias()) return std::nullopt;
-  const LogicalType& type = call.children[0]->return_type;
-  if (!type.IsNumeric() && type != LogicalType::DATE && type != LogicalType::TIMESTAMP) return std::nullopt;
-  switch (type.InternalType()) {
-    using enum duckdb::PhysicalType;
-    case INT8:
-      return HalvesFor<int8_t>(call);
-    case INT16:
-      return HalvesFor<int16_t>(call);
-    case INT32:
-      return HalvesFor<int32_t>(call);
-    case INT64:
-      return HalvesFor<int64_t>(call);
-    case FLOAT:
-      return HalvesFor<float>(call);
-    case DOUBLE:
-      return HalvesFor<double>(call);
-    default:
-      return std::nullopt;
-  }
+  std::optional<Halves> halves;
+  if (call.children.size() != 1) return halves;
+  WithOrderedNumber(call.children[0]->return_type, [&]<typename T>(T) { halves = HalvesFor<T>(call); });
+  return halves;
 }
 
 }  // namespace
@@ -352,8 +308,8 @@ QuantileFinalizers CollectValues(BoundAggregateExpression& call) {
 }
 
 void SelectAmongValues(BoundAggregateExpression& call) {
-  call.function = ListFunction<string_t>("quantile_of_lists", LogicalType::BLOB, call.return_type,
-                                         HalvesOf(call).value().finalizers.result);
+  call.function = ArenaAggregate<ValueList, Update<string_t>>(
+      "quantile_of_lists", {LogicalType::BLOB}, call.return_type, Combine, HalvesOf(call).value().finalizers.result);
 }
 
 }  // namespace varve::sql

@@ -4,12 +4,11 @@
 #include <duckdb/common/helper.hpp>
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <cstring>
 #include <ranges>
 
-#include "base/packed_bits.h"
+#include "sql/split/rice_code.h"
 
 namespace varve::sql {
 namespace {
@@ -33,81 +32,13 @@ T Load(const char* from) {
 
 size_t BitmapWords(uint32_t limit) { return (size_t{limit} + 63) / 64; }
 
-struct [[gnu::packed]] GapsHeader {
-  uint32_t count = 0;
-  uint8_t low_bits = 0;
-};
-
-// How so many offsets below a limit are written as gaps.
-struct Gaps {
-  Gaps(size_t count, uint32_t limit)
-      : low_bits(std::max(std::bit_width(limit / count * 31 / 32), 1) - 1),
-        low_bytes(PackedBytes(count, low_bits)),
-        most_bytes(sizeof(GapsHeader) + low_bytes + (count + (limit >> low_bits)) / 8 + 1),
-        beat_bitmap(most_bytes * 5 / 4 < BitmapWords(limit) * sizeof(uint64_t)) {}
-
-  const int low_bits;
-  const size_t low_bytes;
-  const size_t most_bytes;
-  const bool beat_bitmap;  // By enough to repay their work.
-};
-
-// `out` is zeros, and has slack.
-char* WriteGaps(std::span<const uint32_t> offsets, uint32_t first, const Gaps& gaps, char* out) {
-  const int bits = gaps.low_bits;
-  char* lows = Store(GapsHeader{static_cast<uint32_t>(offsets.size()), static_cast<uint8_t>(bits)}, out);
-  const auto gap_at = [&](size_t i) { return offsets[i] - (i == 0 ? first : offsets[i - 1] + 1); };
-  PackBits(offsets.size(), bits, lows, [&](size_t i) { return gap_at(i) & ((1U << bits) - 1); });
-  char* highs = lows + gaps.low_bytes;
-  uint64_t word = 0;
-  uint64_t end = 0;
-  for (size_t i = 0; i < offsets.size(); ++i) {
-    const uint64_t bit = end + (gap_at(i) >> bits);
-    word = (bit / 64 == (end - 1) / 64 ? word : 0) | uint64_t{1} << bit % 64;
-    Store(word, highs + bit / 64 * sizeof word);
-    end = bit + 1;
-  }
-  return highs + (end + 7) / 8;
+// By enough to repay their work.
+bool GapsBeatBitmap(size_t count, uint32_t limit) {
+  return RiceCode(count, limit).usual_bytes() * 5 / 4 < BitmapWords(limit) * sizeof(uint64_t);
 }
 
-GapsHeader HeaderOfGaps(std::string_view piece) {
-  if (piece.size() <= sizeof(GapsHeader) || static_cast<PieceTag>(piece[0]) != PieceTag::kGaps) ThrowDamagedSet();
-  const auto header = Load<GapsHeader>(&piece[1]);
-  if (header.low_bits > 31 || header.count * (header.low_bits + uint64_t{1}) > 8 * (piece.size() - 1 - sizeof header)) {
-    ThrowDamagedSet();
-  }
-  return header;
-}
-
-// Calls `visit` with some of the offsets at a time.
-void ReadGaps(std::string_view piece, uint32_t limit, auto visit) {
-  constexpr size_t kWordsAtOnce = 32;
-  const GapsHeader header = HeaderOfGaps(piece);
-  const int bits = header.low_bits;
-  const std::string_view lows = piece.substr(1 + sizeof header);
-  std::string_view highs = lows.substr(PackedBytes(header.count, bits));
-  std::array<uint32_t, 64 * kWordsAtOnce + kListedSlack> offsets;  // NOLINT(*-member-init): written before it is read.
-  std::array<char, 64 * kWordsAtOnce * sizeof(uint32_t) + 2 * sizeof(uint64_t)> own_lows;  // NOLINT(*-member-init)
-  uint64_t read = 0;
-  uint64_t sum = 0;  // Of the low bits so far.
-  for (uint64_t first_bit = 0; !highs.empty(); first_bit += 64 * kWordsAtOnce) {
-    std::array<uint64_t, kWordsAtOnce> words{};
-    const size_t bytes = highs.copy(reinterpret_cast<char*>(words.data()), sizeof words);
-    highs.remove_prefix(bytes);
-    const size_t count = ListBits(std::span(words).first((bytes + 7) / 8), 0, offsets.data());
-    if (read + count > header.count) ThrowDamagedSet();
-    // A copy may be read past its end.
-    lows.copy(own_lows.data(), PackedBytes(count, bits) + 1, read * bits / 8);
-    uint64_t offset = 0;
-    for (size_t i = 0, bit = read * bits % 8; i < count; ++i, ++read, bit += bits) {
-      sum += Load<uint64_t>(&own_lows[bit / 8]) >> bit % 8 & ((uint64_t{1} << bits) - 1);
-      offset = ((first_bit + offsets[i] - read) << bits) + sum + read;
-      offsets[i] = static_cast<uint32_t>(offset);
-    }
-    if (offset >= limit) ThrowDamagedSet();
-    visit(std::span(offsets).first(count));
-  }
-  if (read != header.count) ThrowDamagedSet();
+void ReadGaps(std::string_view piece, uint32_t limit, absl::FunctionRef<void(std::span<const uint32_t>)> visit) {
+  if (!RiceCode(CountOffsets(piece), limit).Read(piece.substr(1 + sizeof(uint32_t)), visit)) ThrowDamagedSet();
 }
 
 }  // namespace
@@ -126,7 +57,7 @@ SetWriter::SetWriter(const pb::IntegerDomain& domain)
 
 char* SetWriter::OpenPiece(uint32_t part, PieceTag tag, size_t most_bytes) {
   piece_start_ = set_.size();
-  set_.resize(piece_start_ + sizeof(PieceHeader) + sizeof tag + most_bytes + kPackingSlack);
+  set_.resize(piece_start_ + sizeof(PieceHeader) + sizeof tag + most_bytes);
   char* out = &set_[piece_start_];
   return Store(tag, has_parts_ ? Store(PieceHeader{static_cast<uint16_t>(part)}, out) : out);
 }
@@ -138,8 +69,10 @@ void SetWriter::ClosePiece(const char* end) {
 }
 
 void SetWriter::AddOffsets(uint32_t part, std::span<const uint32_t> offsets, uint32_t first) {
-  if (const Gaps gaps(offsets.size(), limit_); gaps.beat_bitmap) {
-    return ClosePiece(WriteGaps(offsets, first, gaps, OpenPiece(part, PieceTag::kGaps, gaps.most_bytes)));
+  if (GapsBeatBitmap(offsets.size(), limit_)) {
+    const RiceCode code(offsets.size(), limit_);
+    char* out = OpenPiece(part, PieceTag::kGaps, sizeof(uint32_t) + code.most_bytes());
+    return ClosePiece(code.Write(offsets, first, Store<uint32_t>(offsets.size(), out)));
   }
   const size_t bytes = BitmapWords(limit_) * sizeof(uint64_t);
   char* out = OpenPiece(part, PieceTag::kBitmap, bytes);
@@ -153,7 +86,7 @@ std::string_view SetWriter::OfBitmap(std::span<const uint64_t> words) {
   for (const auto [part, bits] : words | std::views::chunk(BitmapWords(limit_)) | std::views::enumerate) {
     const uint64_t count = CountBits(bits);
     if (count == 0) continue;
-    if (!Gaps(count, limit_).beat_bitmap) {
+    if (!GapsBeatBitmap(count, limit_)) {
       const auto bytes = std::as_bytes(std::span(bits));
       char* out = OpenPiece(part, PieceTag::kBitmap, bytes.size());
       ClosePiece(static_cast<char*>(std::memcpy(out, bytes.data(), bytes.size())) + bytes.size());
@@ -233,7 +166,12 @@ void AddToBitmap(std::string_view piece, uint32_t limit, uint64_t* words) {
   for (size_t word = 0; word < count; ++word) words[word] |= Load<uint64_t>(&piece[1 + word * sizeof(uint64_t)]);
 }
 
-uint32_t CountOffsets(std::string_view piece) { return HeaderOfGaps(piece).count; }
+uint32_t CountOffsets(std::string_view piece) {
+  if (piece.size() <= sizeof(uint32_t) || static_cast<PieceTag>(piece[0]) != PieceTag::kGaps) ThrowDamagedSet();
+  const auto count = Load<uint32_t>(&piece[1]);
+  if (count / 8 > piece.size()) ThrowDamagedSet();
+  return count;
+}
 
 void ListOffsets(std::string_view piece, uint32_t limit, uint32_t* out) {
   ReadGaps(piece, limit, [&](std::span<const uint32_t> offsets) { out = std::ranges::copy(offsets, out).out; });

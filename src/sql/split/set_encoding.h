@@ -14,9 +14,7 @@ namespace varve::sql {
 
 enum class PieceTag : char {
   kBitmap = 'b',
-  // The gaps between ascending offsets, in Rice's code: their number, how many low bits each keeps, those bits, and
-  // then the rest of each gap in unary. For scattered values that is within 2% of the least that any code can take.
-  kGaps = 'g',
+  kGaps = 'g',    // Their number, and then the offsets in a RiceCode.
   kHashed = 'h',  // Their number, and then each integer's hash or each string's size and bytes.
   kCount = 'c',   // Only their number. No other piece of the group has any of them.
 };

@@ -333,6 +333,38 @@ TEST_F(FusedTest, KeptPartnersServeEveryKindOfJoin) {
   }
 }
 
+TEST_F(FusedTest, TheFirstRowsAgreeWithDuckDb) {
+  int turn = 0;
+  for (const char* key : {"f.id", "run", "tiny", "wide", "extreme", "old", "price", "f.id % 1000 / 7", "wide::FLOAT"}) {
+    for (const char* order : {"", "DESC", "NULLS FIRST", "DESC NULLS FIRST"}) {
+      const std::string text = fmt::format(
+          "SELECT f.id, note, [tiny, run] FROM {} ORDER BY {} {}, note, f.id DESC LIMIT {} OFFSET {}",
+          std::array{"f", "f WHERE tiny > 2", "f JOIN twins ON item = twins.id", "f WHERE f.id % 9 = 1", "f"}[turn % 5],
+          key, order, std::array{1, 20, 3000}[turn % 3], turn % 7);
+      schedule_seed_ = ++turn;
+      EXPECT_TRUE(Explain(text).contains("Path: fused\n")) << Explain(text);
+      EXPECT_TRUE(Agree(Run(text, true), Plain(text))) << text;
+    }
+  }
+}
+
+TEST_F(FusedTest, TheBestTextsAgreeWithDuckDb) {
+  std::unique_ptr<sql::Engine> merging_on_workers = warehouse_.NewEngine({.gathered_bytes = 0});
+  for (const char* call :
+       {"arg_max(note, id)", "min_by(channel, id / 3) FILTER (flag)", "arg_min(note, -id), count(DISTINCT wide)",
+        "arg_max(repeat(note, id % 9), CASE WHEN flag THEN id * 0.5 END)"}) {
+    for (const char* groups :
+         {"", "WHERE id % 2 = 7", "GROUP BY run", "GROUP BY item", "GROUP BY ROLLUP (flag, late)"}) {
+      const std::string text = fmt::format("SELECT count(*), {} FROM f {}", call, groups);
+      for (int attempt = 0; attempt < 3; ++attempt) {
+        reuses_ = ++schedule_seed_ % 7 == 0;
+        std::swap(engine_, merging_on_workers);
+        EXPECT_TRUE(Agree(Run(text, schedule_seed_ % 5 != 0), Plain(text))) << text;
+      }
+    }
+  }
+}
+
 TEST_F(FusedTest, ATruncatedNullIsNull) {
   const std::vector<Row> expected = Run("SELECT count(*) FROM f WHERE old IS NULL", false).value();
   for (const bool fused : {true, false}) {
@@ -345,7 +377,7 @@ TEST_F(FusedTest, ExplainNamesThePath) {
   EXPECT_TRUE(Explain(text).contains("Path: fused"));
   EXPECT_TRUE(Explain(text, false).contains("Path: general, since fused_kernels is off"));
   EXPECT_TRUE(Explain("SELECT sum(random() * price) FROM f").contains("Path: general, since it calls random"));
-  EXPECT_TRUE(Explain("SELECT name FROM f JOIN items ON item = items.id ORDER BY price LIMIT 5")
+  EXPECT_TRUE(Explain("SELECT name FROM f JOIN items ON item = items.id ORDER BY note LIMIT 5")
                   .contains("Path: fused look-ups, then general, since it has a step TOP_N"));
 }
 

@@ -12,7 +12,7 @@ using Tuple = std::vector<std::optional<int64_t>>;
 
 // The keys' ranges drift and grow, so a table goes through all its layouts.
 TEST(KeyTableTest, NumbersTuplesAsAMapWould) {
-  for (uint64_t seed = 0; seed < 60; ++seed) {
+  for (uint64_t seed = 0; seed < 120; ++seed) {
     std::mt19937_64 random(seed);
     const size_t width = 1 + seed % 3;
     KeyTable table(width);
@@ -21,13 +21,15 @@ TEST(KeyTableTest, NumbersTuplesAsAMapWould) {
     const uint64_t origin = std::array<uint64_t, 4>{0, UINT64_MAX - 50, INT64_MAX - 300, uint64_t{1} << 63}[seed % 4];
     for (int round = 0; round < 12; ++round) {
       const size_t count = 1 + random() % kBatchRows;
+      const bool ascends = seed >= 60 && round < static_cast<int>(seed % 7);
       std::vector<Tuple> tuples(count);
       std::vector<Integers> keys;
       for (IntegerRoom& room : rooms) {
         const bool has_nulls = round > 2 && random() % 3 == 0;
         const int shift = static_cast<int>(random() % (1 + round * (seed % 5)));
         for (size_t row = 0; row < count; ++row) {
-          const int64_t value = room.values.get()[row] = static_cast<int64_t>(origin + (random() % 40 << shift));
+          const int64_t value = room.values.get()[row] = static_cast<int64_t>(
+              origin + (ascends ? (round * (kBatchRows - 2) + row) / 3 * 50 : random() % 40 << shift));
           room.nulls.get()[row] = has_nulls && random() % 9 == 0 ? 1 : 0;
           tuples[row].push_back(room.nulls.get()[row] != 0 ? std::nullopt : std::optional(value));
         }

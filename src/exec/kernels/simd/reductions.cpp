@@ -92,11 +92,24 @@ bool ReduceFew(const Groups& groups, const int64_t* column, size_t count, int64_
   return true;
 }
 
+constexpr size_t kPrefetchedRows = 48;
+
+// So many of the first rows should ask for the cells of a later one.
+size_t PrefetchingRows(const Groups& groups, size_t count, size_t stride) {
+  constexpr size_t kCachedCells = 1 << 15;
+  const bool is_cached = (groups.bounds.max - groups.bounds.min) * stride < kCachedCells;
+  return is_cached ? 0 : count - std::min(count, kPrefetchedRows);
+}
+
 template <typename How>
 void Reduce(const Groups& groups, const int64_t* values, size_t count, int64_t* HWY_RESTRICT cells) {
   if (ReduceFew<How>(groups, values, count, cells, 1)) return;
   const int64_t* ids = groups.ids;
-  for (size_t i = 0; i < count; ++i) cells[ids[i]] = How::CombineOne(cells[ids[i]], values[i]);
+  const size_t prefetching = PrefetchingRows(groups, count, 1);
+  for (size_t i = 0; i < count; ++i) {
+    if (i < prefetching) __builtin_prefetch(cells + ids[i + kPrefetchedRows]);
+    cells[ids[i]] = How::CombineOne(cells[ids[i]], values[i]);
+  }
 }
 
 void ReduceToGroups(Reduction reduction, const Groups& groups, const int64_t* values, size_t count, int64_t* cells) {
@@ -107,13 +120,10 @@ void ReduceToGroups(Reduction reduction, const Groups& groups, const int64_t* va
 template <size_t kColumns, bool kFirstIsOnes>
 void AddInMemory(const Groups& of_rows, const int64_t* const* columns, size_t count, int64_t* HWY_RESTRICT cells,
                  size_t stride) {
-  constexpr size_t kCachedCells = 1 << 15;
-  constexpr size_t kPrefetchedRows = 48;
   const int64_t* groups = of_rows.ids;
   std::array<const int64_t*, kColumns> from;
   std::copy_n(columns, kColumns, from.begin());
-  const bool is_cached = (of_rows.bounds.max - of_rows.bounds.min) * stride < kCachedCells;
-  const size_t prefetching = is_cached ? 0 : count - std::min(count, kPrefetchedRows);
+  const size_t prefetching = PrefetchingRows(of_rows, count, stride);
   for (size_t i = 0; i < count; ++i) {
     if (i < prefetching) __builtin_prefetch(cells + groups[i + kPrefetchedRows] * stride);
     int64_t* to = cells + groups[i] * stride;
