@@ -14,6 +14,9 @@ class Accumulator {
   Accumulator(const Accumulator&) = delete;
   virtual ~Accumulator() = default;
 
+  // Whether it holds only a few words for each group, so that groups without rows cost little.
+  virtual bool is_plain() const { return false; }
+
   // Before and after the Sums have seen the batch.
   virtual void Prepare(const Batch&, const Integers& /*groups*/) {}
   virtual void Add(const Batch& batch, const simd::Groups& groups) = 0;

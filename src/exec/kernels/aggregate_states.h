@@ -21,6 +21,7 @@ class AggregateStates : public Accumulator {
                   const duckdb::DataChunk* input);
   ~AggregateStates() override;
 
+  bool is_plain() const override { return kernel_ && !distinct_; }
   void Prepare(const Batch& batch, const Integers& groups) override;
   void Add(const Batch& batch, const simd::Groups& groups) override;
   bool CanAbsorb(const Accumulator&) const override { return !distinct_; }

@@ -3,7 +3,6 @@
 #include <duckdb/storage/buffer_manager.hpp>
 
 #include <bit>
-#include <numeric>
 #include <ranges>
 
 #include "exec/kernels/aggregate_states.h"
@@ -31,11 +30,23 @@ Aggregation::Aggregation(Terms& terms, const Numberings* numberings, const duckd
   }
 }
 
+void Aggregation::Expect(uint64_t groups, uint64_t most_direct) {
+  const bool is_plain = std::ranges::all_of(accumulators_, &Accumulator::is_plain);
+  grouping_.Expect(groups, is_plain ? most_direct : 0);
+  if (is_plain) sums_.Declare(nullptr, nullptr, false);  // So that it counts the rows even without aggregates.
+}
+
+std::vector<int64_t> Aggregation::GroupsWithRows() const {
+  if (grouping_.may_have_empty_groups()) return sums_.GroupsWithRows();
+  return {std::from_range, std::views::iota(int64_t{0}, static_cast<int64_t>(grouping_.size()))};
+}
+
 void Aggregation::Add(const Batch& batch) {
   const int64_t* ids = grouping_.Assign(batch);
   const simd::Groups groups{ids, grouping_.size() == 1 ? simd::Bounds() : simd::FindBounds(ids, batch.size)};
   const Integers numbers{ids, nullptr, 0, static_cast<int64_t>(std::bit_ceil(grouping_.size()) - 1)};
   for (const auto& accumulator : accumulators_) accumulator->Prepare(batch, numbers);
+  if (grouping_.may_have_empty_groups()) sums_.Grow(grouping_.size());
   sums_.Add(batch, groups);
   for (const auto& accumulator : accumulators_) accumulator->Add(batch, groups);
 }
@@ -47,7 +58,7 @@ bool Aggregation::Absorb(Aggregation& other) {
     return false;
   }
   arenas_.append_range(other.arenas_ | std::views::as_rvalue);
-  const std::vector<int64_t> padded = grouping_.Absorb(other.grouping_);
+  const std::vector<int64_t> padded = grouping_.Absorb(other.grouping_, other.GroupsWithRows());
   const std::span<const int64_t> groups = std::span(padded).first(other.grouping_.size());
   sums_.Grow(grouping_.size());
   sums_.Absorb(other.sums_, groups);
@@ -58,18 +69,15 @@ bool Aggregation::Absorb(Aggregation& other) {
 void Aggregation::Close(bool is_whole) {
   sums_.Grow(grouping_.size());
   for (const auto& accumulator : accumulators_) accumulator->Close(grouping_.size(), is_whole);
-  if (is_whole) chosen_ = MakeShortlist(scan_.context, scan_.pipeline, accumulators_, grouping_.size());
+  chosen_ = GroupsWithRows();
+  if (is_whole) ApplyShortlist(scan_.context, scan_.pipeline, accumulators_, chosen_);
 }
 
 bool Aggregation::Next(duckdb::DataChunk& out) {
-  const size_t count = std::min(kBatchRows, (chosen_ ? chosen_->size() : grouping_.size()) - given_);
+  const size_t count = std::min(kBatchRows, chosen_.size() - given_);
   if (count == 0) return false;
   int64_t* groups = groups_.get();
-  if (chosen_) {
-    std::copy_n(&(*chosen_)[given_], count, groups);
-  } else {
-    std::iota(groups, groups + count, static_cast<int64_t>(given_));
-  }
+  std::copy_n(&chosen_[given_], count, groups);
   given_ += count;
   grouping_.Decode(groups, count, out);
   const size_t keys = scan_.pipeline.outputs.size();

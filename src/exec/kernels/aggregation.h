@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "exec/kernels/accumulator.h"
@@ -16,8 +15,8 @@ class Aggregation {
   // `input` as for AggregateStates. Either may be null.
   Aggregation(Terms& terms, const Numberings* numberings, const duckdb::DataChunk* input);
 
-  // About so many groups will come.
-  void Expect(uint64_t groups) { grouping_.Expect(groups); }
+  // As for a Grouping.
+  void Expect(uint64_t groups, uint64_t most_direct);
   void Add(const Batch& batch);
   // Takes over the rows of another of the same pipeline and sides, which is of no use afterwards. If it cannot, it
   // gives false and changes neither.
@@ -37,13 +36,15 @@ class Aggregation {
   bool is_nearly_full() const { return sums_.is_nearly_full(); }
 
  private:
+  std::vector<int64_t> GroupsWithRows() const;
+
   const Scan& scan_;
   std::vector<std::unique_ptr<duckdb::ArenaAllocator>> arenas_;  // Its own, and those that it has absorbed.
   Grouping grouping_;
   Sums sums_;
   std::vector<std::unique_ptr<Accumulator>> accumulators_;
 
-  std::optional<std::vector<int64_t>> chosen_;  // Otherwise all.
+  std::vector<int64_t> chosen_;
   size_t given_ = 0;
   Buffer groups_;
 };

@@ -17,6 +17,13 @@ constexpr size_t kFullShare = 16;
 constexpr uint64_t kMostUnitedGroups = 4'000'000;
 constexpr size_t kAlwaysUnitedGroups = 50'000;
 
+// Groups are numbered by their keys' words if those are few, or if enough of them are expected to have rows.
+constexpr uint64_t kAlwaysDirectWords = 1 << 12;
+constexpr uint64_t kDirectWordsPerGroup = 2;
+constexpr uint64_t kMostDirectWords = 1 << 16;
+constexpr uint64_t kMostDirectWordsOfWholeScan = 1 << 21;
+constexpr uint64_t kBytesPerDirectWord = 128;
+
 // A thread that joins in must make each group again and then unite it, which takes about a quarter of the first
 // figure. The last bounds the wait for a scan that is left to fewer threads.
 constexpr auto kWorkPerGroup = 120ns;
@@ -31,7 +38,13 @@ class GroupTally : public Tally {
         full_bytes_(std::min(setup.plan.has_whole_scan() ? kFullBytesOfWholeScan : kFullBytes,
                              duckdb::BufferManager::GetBufferManager(setup.context).GetMaxMemory() / kFullShare)) {
     runs_.push_back(std::make_unique<Run>(std::move(cursor), setup.numberings));
-    if (setup.plan.has_whole_scan()) runs_.front()->groups.Expect(setup.estimated_groups);
+    // Of other scans, a worker may have any share.
+    const bool has_all = setup.plan.has_whole_scan();
+    const uint64_t most =
+        std::min(has_all ? kMostDirectWordsOfWholeScan : kMostDirectWords, full_bytes_ / kBytesPerDirectWord);
+    runs_.front()->groups.Expect(
+        has_all ? setup.estimated_groups : 0,
+        std::max(kAlwaysDirectWords, std::min(kDirectWordsPerGroup * setup.estimated_groups, most)));
   }
 
   void Add(columns::UnitSource& units) override {

@@ -66,6 +66,12 @@ void Grouping::FindDependentKeys() {
   }
 }
 
+void Grouping::Expect(uint64_t groups, uint64_t most_direct) {
+  if (!table_) return;
+  table_->Expect(groups);
+  if (!deciding_) table_->AllowDirect(most_direct);
+}
+
 std::optional<uint32_t> Grouping::FindDecidingTable() const {
   std::optional<uint32_t> table;
   for (const size_t position : positions_) {
@@ -98,22 +104,23 @@ bool Grouping::CanAbsorb(const Grouping& other) const {
   return std::ranges::equal(keys_, other.keys_, &GroupKey::CanAbsorb);
 }
 
-std::vector<int64_t> Grouping::Absorb(Grouping& other) {
+std::vector<int64_t> Grouping::Absorb(Grouping& other, std::span<const int64_t> theirs) {
   std::vector<std::vector<int64_t>> numbers;
   for (const auto [own, absorbed] : std::views::zip(keys_, other.keys_)) numbers.push_back(own.Absorb(absorbed));
   std::vector<int64_t> groups = !table_ && !keys_.empty() ? std::move(numbers[0]) : std::vector<int64_t>();
   groups.resize(other.size() + simd::kPadding);
   if (table_) table_->Expect(other.table_->rows_seen());
-  for (size_t first = 0; table_ && first < other.size(); first += kBatchRows) {
-    const size_t count = std::min(kBatchRows, other.size() - first);
-    simd::Scale(Counting(), 1, static_cast<int64_t>(first), count, scratch_.get());
+  for (size_t first = 0; table_ && first < theirs.size(); first += kBatchRows) {
+    const size_t count = std::min(kBatchRows, theirs.size() - first);
+    std::copy_n(&theirs[first], count, scratch_.get());
     for (size_t i = 0; i < keys_.size(); ++i) {
       integers_[i] = other.table_->KeyOf(i, scratch_.get(), count, rooms_[i]);
       if (!keys_[i].is_numbered()) continue;
       for (int64_t& number : std::span(rooms_[i].values.get(), count)) number = numbers[i][number];
       integers_[i] = keys_[i].Numbers(rooms_[i].values.get());
     }
-    std::copy_n(table_->Assign(integers_, count), count, &groups[first]);
+    const int64_t* own = table_->Assign(integers_, count);
+    for (size_t i = 0; i < count; ++i) groups[theirs[first + i]] = own[i];
   }
   return groups;
 }

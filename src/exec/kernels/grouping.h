@@ -14,14 +14,14 @@ class Grouping {
  public:
   Grouping(Terms& terms, const std::vector<sql::ExpressionPtr>& keys, const Numberings* numberings);
 
-  void Expect(uint64_t groups) {
-    if (table_) table_->Expect(groups);
-  }
+  // Before the first batch. With `most_direct`, as in KeyTable::AllowDirect, there may be groups without rows.
+  void Expect(uint64_t groups, uint64_t most_direct);
+  bool may_have_empty_groups() const { return table_ && table_->is_direct(); }
   // Each row's group.
   const int64_t* Assign(const Batch& batch);
-  // Adds the groups of another run, and gives each one's number here, with padding.
+  // Adds some groups of another run. Gives the number here of each of all its groups, or 0, and padding.
   bool CanAbsorb(const Grouping& other) const;
-  std::vector<int64_t> Absorb(Grouping& other);
+  std::vector<int64_t> Absorb(Grouping& other, std::span<const int64_t> theirs);
   // Writes the keys of `groups` to the first columns of `out`, which are fresh. They are valid until the next call.
   void Decode(const int64_t* groups, size_t count, duckdb::DataChunk& out);
 

@@ -96,7 +96,9 @@ class Fragment : public OpenFragment {
   std::unique_ptr<Tally> NewTally() override {
     return embedded::IntoDuckDb([&] {
       JoinOnce();
-      return tallies_ && !groups_by_unit() ? (pipeline_.aggregates_rows ? NewGroupTally : NewTopRows)(*tallies_, NewCursor()) : nullptr;
+      return tallies_ && !groups_by_unit()
+                 ? (pipeline_.aggregates_rows ? NewGroupTally : NewTopRows)(*tallies_, NewCursor())
+                 : nullptr;
     });
   }
 

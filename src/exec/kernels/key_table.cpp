@@ -39,8 +39,7 @@ bool KeyTable::Cover(std::span<const Integers> keys) {
   bool changed = is_first;
   for (auto [column, key] : std::views::zip(columns_, keys)) {
     if (is_first) std::tie(column.low, column.high) = std::pair(key.min, key.max);
-    column.seen = {is_first ? key.min : std::min(key.min, column.seen.min),
-                   is_first ? key.max : std::max(key.max, column.seen.max)};
+    column.Note(key);
     if (key.nulls != nullptr && !std::exchange(column.has_nulls, true)) {
       column.nulls.resize(column.values.size());
       changed = true;
@@ -52,7 +51,11 @@ bool KeyTable::Cover(std::span<const Integers> keys) {
     if (key.max > column.high) column.high = static_cast<int64_t>(std::min<Int128>(key.max + slack, INT64_MAX));
     changed = true;
   }
-  if (!changed) return false;
+  if (changed) CountWords();
+  return changed;
+}
+
+void KeyTable::CountWords() {
   words_ = 1;
   first_word_ = 0;
   for (Column& column : columns_) {
@@ -61,7 +64,6 @@ bool KeyTable::Cover(std::span<const Integers> keys) {
     const Int128 span = Int128{column.high} - column.low + (column.has_nulls ? 2 : 1);
     words_ = words_ > UINT32_MAX || span > UINT32_MAX ? UINT64_MAX : words_ * static_cast<uint64_t>(span);
   }
-  return true;
 }
 
 KeyTable::Layout KeyTable::ChooseLayout() const {
@@ -254,6 +256,7 @@ void KeyTable::AssignByComparing(std::span<const Integers> keys, size_t count) {
 
 const int64_t* KeyTable::Assign(std::span<const Integers> keys, size_t count) {
   rows_seen_ += count;
+  if (is_direct() || (layout_ == Layout::kNone && TryDirect(keys, count))) return AssignDirectly(keys, count);
   if (layout_ == Layout::kNone || layout_ == Layout::kAscending) {
     Cover(keys);
     // Long runs of one key are cheaper to look up in an array.
@@ -284,6 +287,7 @@ const int64_t* KeyTable::Assign(std::span<const Integers> keys, size_t count) {
 }
 
 Integers KeyTable::KeyOf(size_t key, const int64_t* ids, size_t count, IntegerRoom& room) const {
+  if (is_direct()) return DirectKeyOf(key, ids, count, room);
   const Column& column = columns_[key];
   simd::LookUp(column.values.data(), size_, ids, count, room.values.get());
   if (column.has_nulls) simd::LookUp(column.nulls.data(), size_, ids, count, room.nulls.get());
@@ -291,7 +295,7 @@ Integers KeyTable::KeyOf(size_t key, const int64_t* ids, size_t count, IntegerRo
 }
 
 size_t KeyTable::bytes() const {
-  size_t total = std::span(array_).size_bytes() + std::span(slots_).size_bytes();
+  size_t total = std::span(array_).size_bytes() + std::span(slots_).size_bytes() + (outside_ ? outside_->bytes() : 0);
   for (const Column& column : columns_) total += (column.values.capacity() + column.nulls.capacity()) * sizeof(int64_t);
   return total;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -14,6 +15,12 @@ class KeyTable {
  public:
   explicit KeyTable(size_t keys) : columns_(keys) {}
 
+  // Before the first batch. If that one's bounds then have at most so many words, a tuple within them has its word for
+  // its number, which spares a look-up. The others follow those. Then not every number need have come, and there are no
+  // new_rows.
+  void AllowDirect(uint64_t most_words) { most_direct_words_ = most_words; }
+  bool is_direct() const { return layout_ == Layout::kDirect; }
+
   // NULL is a value like any other.
   const int64_t* Assign(std::span<const Integers> keys, size_t count);
   // The rows of the last batch whose tuples were new.
@@ -24,21 +31,23 @@ class KeyTable {
   // The more rows it has seen or expects, the larger an array they repay.
   void Expect(uint64_t rows) { rows_seen_ += rows; }
   uint64_t rows_seen() const { return rows_seen_; }
-  size_t size() const { return size_; }
+  size_t size() const { return is_direct() ? words_ + outside_->size() : size_; }
   size_t bytes() const;
 
  private:
-  enum class Layout : uint8_t { kNone, kAscending, kArray, kPacked, kCompared };
+  enum class Layout : uint8_t { kNone, kDirect, kAscending, kArray, kPacked, kCompared };
 
   struct Column {
     std::vector<int64_t> values;  // By ID, and padded. A NULL is 0.
     std::vector<int64_t> nulls;   // Likewise, if `has_nulls`.
     bool has_nulls = false;
-    simd::Bounds seen;  // These lie within the next two, which have slack.
+    simd::Bounds seen{INT64_MAX, INT64_MIN};  // The next two have slack.
     int64_t low = 0;
     int64_t high = 0;
     int widenings = 0;
     uint64_t stride = 0;
+
+    void Note(const Integers& key) { seen = {std::min(key.min, seen.min), std::max(key.max, seen.max)}; }
   };
   struct Slot {
     uint32_t tag = 0;     // A packed word, scrambled, or else a hash. Its top bits are the slot's home.
@@ -47,6 +56,7 @@ class KeyTable {
 
   // Says whether a column's bounds have changed.
   bool Cover(std::span<const Integers> keys);
+  void CountWords();
   Layout ChooseLayout() const;
   void Rebuild(Layout layout);
   // Less `first_word_`, they lie below `words_`.
@@ -54,6 +64,10 @@ class KeyTable {
   const int64_t* Tags(std::span<const Integers> keys, size_t count);
   void ReserveSlots(size_t tuples);
   void Place(Slot slot);
+  bool TryDirect(std::span<const Integers> keys, size_t count);
+  const int64_t* AssignDirectly(std::span<const Integers> keys, size_t count);
+  void AssignOutside(std::span<const Integers> keys, size_t count);
+  Integers DirectKeyOf(size_t key, const int64_t* ids, size_t count, IntegerRoom& room) const;
   // False, having done nothing, unless they go on ascending.
   bool AssignAscending(std::span<const Integers> keys, size_t count);
   void AssignInArray(const int64_t* words, size_t count);
@@ -71,6 +85,10 @@ class KeyTable {
   std::vector<int32_t> array_;
   std::vector<Slot> slots_;  // Linear probing.
   int home_shift_ = 0;
+
+  uint64_t most_direct_words_ = 0;
+  std::unique_ptr<KeyTable> outside_;
+  std::vector<IntegerRoom> outside_rooms_;
 
   size_t new_count_ = 0;
   Buffer ids_, new_rows_, packed_, scratch_, misses_;

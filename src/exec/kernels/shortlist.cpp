@@ -2,7 +2,6 @@
 
 #include <duckdb/planner/expression_iterator.hpp>
 
-#include <numeric>
 #include <ranges>
 
 #include "sql/split/aggregate_export.h"
@@ -111,20 +110,19 @@ void RankValues(const Integers& values, const duckdb::LogicalType& type, bool de
   simd::Choose(values.nulls, nulls_first ? Repeated<INT64_MAX>() : Repeated<INT64_MIN>(), ranks, count, ranks);
 }
 
-std::optional<std::vector<int64_t>> MakeShortlist(duckdb::ClientContext& context,
-                                                  const sql::kernels::Pipeline& pipeline, Accumulators states,
-                                                  size_t groups) {
+void ApplyShortlist(duckdb::ClientContext& context, const sql::kernels::Pipeline& pipeline, Accumulators states,
+                    std::vector<int64_t>& groups) {
   const sql::kernels::Shortlist& shortlist = pipeline.shortlist;
-  const bool ranks = shortlist.rank && shortlist.leaders > 0 && shortlist.leaders < groups &&
+  const bool ranks = shortlist.rank && shortlist.leaders > 0 && shortlist.leaders < groups.size() &&
                      (ComparesAsInteger(shortlist.rank->return_type) || shortlist.rank->return_type.IsFloating());
-  if (!shortlist.having && !ranks) return std::nullopt;
+  if (!shortlist.having && !ranks) return;
   Judge judge(context, pipeline, states);
   Leaders leaders(shortlist.leaders);
   std::vector<int64_t> unranked;
   Buffer some;
-  for (size_t first = 0; first < groups; first += kBatchRows) {
-    size_t count = std::min(kBatchRows, groups - first);
-    std::iota(some.get(), some.get() + count, static_cast<int64_t>(first));
+  for (size_t first = 0; first < groups.size(); first += kBatchRows) {
+    size_t count = std::min(kBatchRows, groups.size() - first);
+    std::copy_n(&groups[first], count, some.get());
     count = judge.KeepPassing(some.get(), count);
     if (const int64_t* of_some = ranks && count != 0 ? judge.Ranks(some.get(), count) : nullptr) {
       leaders.Add(some.get(), of_some, count);
@@ -133,7 +131,7 @@ std::optional<std::vector<int64_t>> MakeShortlist(duckdb::ClientContext& context
     }
   }
   unranked.append_range(leaders.Finish());
-  return unranked;
+  groups = std::move(unranked);
 }
 
 }  // namespace varve::exec::kernels

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "exec/kernels/accumulator.h"
@@ -14,9 +13,8 @@ void RankValues(const Integers& values, const duckdb::LogicalType& type, bool de
 
 using Accumulators = std::span<const std::unique_ptr<Accumulator>>;
 
-// The groups that may pass the pipeline's shortlist, by their aggregates alone. Nothing if all may.
-std::optional<std::vector<int64_t>> MakeShortlist(duckdb::ClientContext& context,
-                                                  const sql::kernels::Pipeline& pipeline, Accumulators states,
-                                                  size_t groups);
+// Keeps those of `groups` that may pass the pipeline's shortlist, by their aggregates alone.
+void ApplyShortlist(duckdb::ClientContext& context, const sql::kernels::Pipeline& pipeline, Accumulators states,
+                    std::vector<int64_t>& groups);
 
 }  // namespace varve::exec::kernels

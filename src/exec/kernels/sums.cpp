@@ -82,6 +82,17 @@ void Sums::Absorb(const Sums& other, std::span<const int64_t> groups) {
   }
 }
 
+std::vector<int64_t> Sums::GroupsWithRows() const {
+  std::vector<int64_t> groups(cells_.size() / stride_);
+  size_t count = 0;
+  for (size_t group = 0, stride = stride_; group < groups.size(); ++group) {
+    groups[count] = static_cast<int64_t>(group);
+    count += cells_[group * stride] != 0 ? 1 : 0;
+  }
+  groups.resize(count);
+  return groups;
+}
+
 void Sums::CountsOf(size_t total, const int64_t* groups, size_t count, int64_t* out) const {
   const std::span<const int64_t> skipped = totals_[total].skipped;
   const int64_t* cells = cells_.data();

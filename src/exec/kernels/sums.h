@@ -23,6 +23,7 @@ class Sums {
   // Flags for the rows of the last batch that it left out. Null if there were none.
   const int64_t* SkippedRows(size_t total) const { return totals_[total].skipped_rows; }
 
+  std::vector<int64_t> GroupsWithRows() const;
   void CountsOf(size_t total, const int64_t* groups, size_t count, int64_t* out) const;
   void SumsOf(size_t total, const int64_t* groups, size_t count, int64_t* out) const;
   size_t bytes() const;
