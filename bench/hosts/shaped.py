@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import psutil
 import psycopg
 
 from bench.hosts.meters import Meters
@@ -53,8 +54,12 @@ class ShapedCluster:
             yield
         finally:
             for process in processes:
+                workers = psutil.Process(process.pid).children() if process.poll() is None else []
                 process.kill()
                 process.wait()
+                for worker in workers:
+                    with suppress(psutil.NoSuchProcess):
+                        worker.kill()
 
     def set_links(self, worker_mbit: float) -> None:
         for name in self._names:

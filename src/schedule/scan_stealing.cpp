@@ -130,8 +130,12 @@ bool Scan::Hedge(WorkerId victim, WorkerId thief, Instant now) {
   workers_.at(victim).hedge_after = now + kHedgeLinkDivisor * fetch;
   ++hedges_;
   Revoke(victim, units);
-  Reissue(units, victim, now, thief);
-  attempts_.at(thief).hedges_before = attempts_.at(victim).hedges_before + 1;
+  // Dashboards' files have standbys and copies, so those who have them fetch nothing from a worker that is slow
+  // already.
+  Reissue(units, victim, now, is_light_ && uses_copies() ? kNobody : thief);
+  for (const UnitId unit : units) {
+    attempts_.at(ledger_.holder(unit)).hedges_before = attempts_.at(victim).hedges_before + 1;
+  }
   return true;
 }
 

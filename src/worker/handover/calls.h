@@ -1,5 +1,7 @@
 #pragma once
 
+#include <spdlog/spdlog.h>
+
 #include <future>
 #include <optional>
 #include <string>
@@ -15,6 +17,8 @@ namespace varve::worker {
 class HandoverCall {
  public:
   static constexpr Duration kPatience = 2s;
+  // A newcomer that gave up on a busy peer would take traffic for files that it lacks.
+  static constexpr Duration kNewcomersPatience = 6s;
 
   HandoverCall(net::Caller& caller, const std::string& address, const pb::HandoverRequest& request,
                Duration patience = kPatience)
@@ -24,7 +28,8 @@ class HandoverCall {
   std::optional<pb::Entries> Await() try {
     if (pb::Entries entries; entries.ParseFromString(reply_.get())) return entries;
     return std::nullopt;
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    spdlog::debug("handover: {}", error.what());
     return std::nullopt;
   }
 

@@ -45,7 +45,7 @@ void Handover::Join(const OnWarm& on_warm, const std::stop_token& stop) {
   };
   const Neighbours::View view = neighbours_.Await(complete, Now() + schedule::kWaitForOthers, stop);
   std::vector<Move> moves = AskWhatToPull(*view);
-  DropLukewarm(moves);
+  DropUnused(moves);
   LoadPresent(moves, stop);
   moves = shelf_.Choose(std::move(moves), 1);
   GroupByFile(moves);
@@ -92,7 +92,7 @@ std::vector<Move> Handover::AskWhatToPull(const WarehouseView& view) {
   std::vector<HandoverCall> calls;
   for (size_t i = 0; i < sources.size(); ++i) {
     request.mutable_list()->set_joined((self + i) % sources.size() < schedule::kSourcesOfJoined);
-    calls.emplace_back(caller_, sources[i].address(), request);
+    calls.emplace_back(caller_, sources[i].address(), request, HandoverCall::kNewcomersPatience);
   }
   std::vector<Move> moves;
   for (size_t i = 0; i < sources.size(); ++i) {
@@ -109,7 +109,7 @@ uint64_t Handover::Copy(catalog::FileId file, const std::string& peer, uint64_t 
   const pb::Entries listed = HandoverCall(caller_, peer, request).Await().value_or(pb::Entries());
   std::vector<Move> wanted;
   for (const pb::Entry& entry : listed.entries()) wanted.push_back({peer, entry});
-  DropLukewarm(wanted);
+  DropUnused(wanted);
   uint64_t bytes = 0;
   std::vector<Move> missing;
   for (const Move& move : wanted) {
@@ -173,6 +173,8 @@ uint64_t Handover::Run(const Transfer& transfer, MoveQueue moves) {
   };
   const bool pulls = transfer.direction == Direction::kPull;
   const bool rests = transfer.urgency == Urgency::kLeisurely;
+  const Duration patience =
+      transfer.urgency == Urgency::kInLulls ? HandoverCall::kNewcomersPatience : HandoverCall::kPatience;
   std::deque<UnderWay> under_way;
   TransferWindow window;
   uint64_t moved = 0;
@@ -186,7 +188,7 @@ uint64_t Handover::Run(const Transfer& transfer, MoveQueue moves) {
       *(pulls ? request.mutable_pull() : request.mutable_give()) = std::move(batch->entries);
       if (!pulls) shelf_.TakeOut(*request.mutable_give());
       window.Sent(batch->bytes);
-      under_way.push_back({batch->peer, batch->bytes, Now(), HandoverCall(caller_, batch->peer, request)});
+      under_way.push_back({batch->peer, batch->bytes, Now(), HandoverCall(caller_, batch->peer, request, patience)});
       continue;
     }
     if (under_way.empty()) break;

@@ -13,8 +13,8 @@ namespace {
 constexpr uint64_t kUsableTenths = 9;
 // The most of a full cache that one handover replaces.
 constexpr uint64_t kReplacedDivisor = 2;
-// An entry is lukewarm if the hottest has this many times its uses, unless those would earn it a standby.
-constexpr uint32_t kLukewarmDivisor = 8;
+// An entry that has had no use while another had this many is not part of the traffic.
+constexpr uint32_t kUsesThatShowTraffic = 16;
 // Moving one this small costs less than a miss.
 constexpr uint64_t kSmallEntryBytes = 16 << 10;
 
@@ -28,12 +28,10 @@ bool Hotter(const pb::Entry& a, const pb::Entry& b) {
 
 bool IsInUse(const pb::Entry& entry) { return entry.uses() > cache::Heat::kHotUses; }
 
-void DropLukewarm(std::vector<Move>& moves) {
-  uint32_t most_uses = 0;
-  for (const Move& move : moves) most_uses = std::max(most_uses, move.entry.uses());
-  const uint32_t least_uses = std::min(most_uses / kLukewarmDivisor, schedule::kUsesForStandby);
+void DropUnused(std::vector<Move>& moves) {
+  if (std::ranges::all_of(moves, [](const Move& move) { return move.entry.uses() < kUsesThatShowTraffic; })) return;
   std::erase_if(moves, [&](const Move& move) {
-    return !move.entry.joined() && move.entry.uses() < least_uses && move.entry.size() > kSmallEntryBytes;
+    return !move.entry.joined() && !IsInUse(move.entry) && move.entry.size() > kSmallEntryBytes;
   });
 }
 

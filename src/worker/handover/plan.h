@@ -30,8 +30,8 @@ bool Hotter(const pb::Entry& a, const pb::Entry& b);
 // Entries that were merely restored after a restart, or that are standbys, count as hot but are not in use.
 bool IsInUse(const pb::Entry& entry);
 
-// Drops large entries that have hardly been used beside the others. Their holder still serves a miss.
-void DropLukewarm(std::vector<Move>& moves);
+// Drops large entries that are not in use, if others are used a lot. Their holder still serves a miss.
+void DropUnused(std::vector<Move>& moves);
 
 struct Room {
   // Of a cache that `givers` workers hand entries to at once.

@@ -135,8 +135,7 @@ uint64_t Shelf::TakeOut(pb::Entries& entries) {
 uint64_t Shelf::PutIn(const pb::Entries& entries) {
   const uint64_t bytes = Pace(entries);
   for (const pb::Entry& entry : entries.entries()) {
-    if (entry.has_content() && Wants(entry)) Keep(entry);
-    Load(entry);
+    entry.has_content() && Wants(entry) ? Keep(entry) : void(Load(entry));
   }
   return bytes;
 }
@@ -147,12 +146,14 @@ void Shelf::Keep(const pb::Entry& entry) try {
   if (Has(entry)) cache_.Erase(entry.name());
   // It has had its first use, so the next counts as a hit.
   cache_.Adopt(entry.name(), content.bytes, {std::max(entry.uses(), 1U), entry.joined()});
+  if (IsInUse(entry)) cache_.Get(entry.name());
 } catch (const Error& error) {
   spdlog::debug("cannot unpack an entry, as on a CPU without pdep: {}", error.what());
 }
 
 bool Shelf::Load(const pb::Entry& entry) {
   if (!IsInUse(entry) || !cache_.Get(entry.name())) return true;
+  cache_.Touch(entry.name(), entry.joined());  // A standby is in use from now on.
   return cache_.TierOf(entry.name()) == cache::DiskCache::Tier::kMemory;
 }
 

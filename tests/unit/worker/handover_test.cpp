@@ -35,13 +35,13 @@ TEST(HandoverPlan, ChoosesJoinedTablesAndThenTheHottestThatFit) {
   EXPECT_EQ(NamesOf(ChooseMoves(offered, {.for_hot = 50, .for_cold = 0})), (Names{"b:joined", "b:hot", "a:warm"}));
 }
 
-TEST(HandoverPlan, LeavesBehindWhatIsHardlyUsedBesideTheRest) {
+TEST(HandoverPlan, LeavesBehindWhatTheTrafficDoesNotUse) {
   std::vector moves = {MoveOf("a", "restored", kBatchBytes, 2), MoveOf("a", "footer", 100, 2),
-                       MoveOf("a", "joined", kBatchBytes, 1, true), MoveOf("b", "used", kBatchBytes, 8)};
-  DropLukewarm(moves);
+                       MoveOf("a", "joined", kBatchBytes, 1, true), MoveOf("b", "used", kBatchBytes, 3)};
+  DropUnused(moves);
   EXPECT_EQ(moves.size(), 4);
   moves.push_back(MoveOf("b", "hot", kBatchBytes, 1000));
-  DropLukewarm(moves);
+  DropUnused(moves);
   EXPECT_EQ(NamesOf(moves), (Names{"a:footer", "a:joined", "b:used", "b:hot"}));
 }
 
