@@ -10,6 +10,7 @@ from bench.scale.tables import Table
 from bench.scale.workers import slowed
 
 REPEATS = 200
+INSERTS_A_COORDINATOR = 4
 # A worker was used if it got this much for each repeat of a query. One that only hears heartbeats gets far less.
 CONTACT_BYTES = 100
 
@@ -41,7 +42,7 @@ def workers_used(cluster: RemoteCluster, meters: Meters, table: Table, files: in
 def run(cluster: RemoteCluster, meters: Meters, workers: int, file_counts: Sequence[int], seconds: float) -> None:
     tables = [Table(f"files_{files}", files) for files in file_counts]
     for table in tables:
-        table.create(cluster)
+        table.create(cluster, INSERTS_A_COORDINATOR * len(cluster.dsns))
     cluster.resize(workers)
     for table in tables:
         print(f"{table.files:,} files: a query on three uses {workers_used(cluster, meters, table, 3)} workers")

@@ -1,6 +1,7 @@
 """Tables of many tiny real files, whose every answer is known in advance."""
 
 import random
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import cache
 from itertools import accumulate
@@ -39,15 +40,20 @@ class Table:
     name: str
     files: int
 
-    def create(self, cluster: Cluster) -> None:
+    def create(self, cluster: Cluster, inserts_at_once: int = 1) -> None:
         if cluster.sql("SELECT 1 FROM sys.tables WHERE table_name = %s", [self.name]):
             return
         cluster.sql(f"CREATE TABLE {self.name} AS {rows_sql(0, 0)}")
         options = f"file_rows = {ROWS_PER_FILE}, auto_compact = false, cluster_by = 'order_id'"
         cluster.sql(f"ALTER TABLE {self.name} SET ({options})")
-        for first in range(0, self.files, FILES_PER_INSERT):
+
+        def insert(first: int) -> None:
             end = min(first + FILES_PER_INSERT, self.files)
-            cluster.sql(f"INSERT INTO {self.name} {rows_sql(first * ROWS_PER_FILE + 1, end * ROWS_PER_FILE + 1)}")
+            rows = rows_sql(first * ROWS_PER_FILE + 1, end * ROWS_PER_FILE + 1)
+            cluster.sql(f"INSERT INTO {self.name} {rows}", coordinator=first // FILES_PER_INSERT % len(cluster.dsns))
+
+        with ThreadPoolExecutor(inserts_at_once) as pool:
+            list(pool.map(insert, range(0, self.files, FILES_PER_INSERT)))
 
     def small_insert(self) -> str:
         """Of one row that no question counts."""
