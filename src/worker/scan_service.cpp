@@ -271,7 +271,8 @@ bool ScanService::ShortScansWait() {
 
 void ScanService::FreeUnlocked(schedule::Lane lane, std::shared_ptr<void> garbage) {
   dropped_[lane].push_back(std::move(garbage));
-  (lane == schedule::Lane::kLong ? long_work_arrived_ : work_arrived_).notify_one();
+  // Otherwise the next thread to end its turn finds it.
+  if (threads_.MayBeginTurn(lane)) (lane == schedule::Lane::kLong ? long_work_arrived_ : work_arrived_).notify_one();
 }
 
 void ScanService::Receive(const net::LinkPtr& link, const std::string& bytes) {
@@ -309,7 +310,9 @@ void ScanService::KeepWatch() {
 
 // Each thread that begins a turn wakes the next, so a short scan ends before it has woken them all.
 void ScanService::WakeThreads() {
-  if (queue_.has_runnable(schedule::Lane::kShort)) work_arrived_.notify_one();
+  // A spare thread would only find that it may not begin.
+  if (threads_.MayBeginTurn(schedule::Lane::kShort) && queue_.has_runnable(schedule::Lane::kShort))
+    work_arrived_.notify_one();
   if (queue_.has_runnable(schedule::Lane::kLong)) long_work_arrived_.notify_one();
 }
 
