@@ -216,7 +216,7 @@ inline constexpr size_t kPartitionsPerThread = 3;
 inline constexpr uint64_t kLeastPartitionBytes = 1 << 20;
 inline constexpr uint64_t kLeastBytesPerHolder = 64 << 10;
 // A busy warehouse has few cores to spread over, and requests cost it more than latency: they grow up to this much.
-inline constexpr double kMostRequestGrowth = 3;
+inline constexpr double kMostRequestGrowth = 5;
 // A bucket is skewed at this many times the mean, which hashing does not reach by chance.
 inline constexpr uint64_t kSkew = 4;
 
