@@ -7,6 +7,7 @@ namespace varve::scan {
 namespace {
 
 constexpr int kUnitsPerFlush = 32;
+constexpr double kMostPassingShare = 0.75;
 constexpr uint64_t kFewCodes = 8;
 
 bool IsKey(const UnitPlan& plan, catalog::ColumnId id) {
@@ -56,6 +57,7 @@ void FilterNotes::Note(const UnitPlan& plan, size_t position, const ScanColumn& 
                        double passing_share) {
   const ColumnPlan& step = plan.columns[position];
   if (step.source == nullptr || !column.has_codes() || HasAttribute(asked)) return;
+  if (passing_share > kMostPassingShare && !step.narrows_rows) return;
   // As with a date that has some late rows: it is cheap to filter on in any order.
   if (!column.run_ends.empty() && column.max_code < kFewCodes && !IsKey(plan, asked.id)) return;
   double rows = plan.candidates.empty() ? plan.rows.count() : 0;

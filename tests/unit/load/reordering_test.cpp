@@ -159,7 +159,7 @@ TEST_F(OrderAdvisorTest, ChoosesKeysThatRepeatAndChangesItsMindSlowly) {
   const scan::OrderPtr first = Advise(Tally({2}, 500, 1000, 0.1), nullptr);
   EXPECT_EQ(KeysOf(first), Keys({{2}}));
   EXPECT_EQ(Advise(Tally({3}, 4, 300, 0.25), first), first);
-  EXPECT_EQ(KeysOf(advisor_.Advise(nullptr, kScans, 8)).size(), 2);
+  EXPECT_EQ(KeysOf(advisor_.Advise(nullptr, kScans, 8)), Keys({{2}, {3}}));
   now_ += 1h;
   EXPECT_EQ(KeysOf(Advise(Tally({1}, 50'000, 100, 0.0001), first)), Keys({{1}})) << "zones find so few rows";
 }

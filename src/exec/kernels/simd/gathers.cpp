@@ -103,8 +103,12 @@ HWY_INLINE void GatherAscending(const T* codes, int64_t base, const int64_t* row
   } else if (span < 4 * count) {
     for (size_t row = 0; row < span; row += kLineRows) PrefetchAhead(first + row);
     GatherFrom(codes, base, rows, count, out);
+  } else if (LieTogether(rows, count)) {
+    // The stretches of a sorted row group are too short for the processor to foresee.
+    for (size_t i = 0; i < count; i += kLineRows / 2) __builtin_prefetch(codes + rows[i], 0, 2);
+    GatherFrom(codes, base, rows, count, out);
   } else {
-    LieTogether(rows, count) ? GatherFrom(codes, base, rows, count, out) : GatherFar(codes, base, rows, count, out);
+    GatherFar(codes, base, rows, count, out);
   }
 }
 
