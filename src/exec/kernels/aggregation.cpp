@@ -41,10 +41,20 @@ std::vector<int64_t> Aggregation::GroupsWithRows() const {
   return {std::from_range, std::views::iota(int64_t{0}, static_cast<int64_t>(grouping_.size()))};
 }
 
+simd::Groups Aggregation::Assign(const Batch& batch) {
+  if (!uniformity_.Holds(batch)) {
+    const int64_t* ids = grouping_.Assign(batch);
+    return {ids, grouping_.size() == 1 ? simd::Bounds() : simd::FindBounds(ids, batch.size)};
+  }
+  first_row_.Take(batch, nullptr, 1);
+  const int64_t group = *grouping_.Assign(first_row_);
+  if (std::exchange(repeated_group_, group) != group) one_group_.Fill(group);
+  return {one_group_.get(), {group, group}};
+}
+
 void Aggregation::Add(const Batch& batch) {
-  const int64_t* ids = grouping_.Assign(batch);
-  const simd::Groups groups{ids, grouping_.size() == 1 ? simd::Bounds() : simd::FindBounds(ids, batch.size)};
-  const Integers numbers{ids, nullptr, 0, static_cast<int64_t>(std::bit_ceil(grouping_.size()) - 1)};
+  const simd::Groups groups = Assign(batch);
+  const Integers numbers{groups.ids, nullptr, 0, static_cast<int64_t>(std::bit_ceil(grouping_.size()) - 1)};
   for (const auto& accumulator : accumulators_) accumulator->Prepare(batch, numbers);
   if (grouping_.may_have_empty_groups()) sums_.Grow(grouping_.size());
   sums_.Add(batch, groups);

@@ -6,6 +6,7 @@
 #include "exec/kernels/accumulator.h"
 #include "exec/kernels/grouping.h"
 #include "exec/kernels/sums.h"
+#include "exec/kernels/uniformity.h"
 
 namespace varve::exec::kernels {
 
@@ -36,11 +37,16 @@ class Aggregation {
   bool is_nearly_full() const { return sums_.is_nearly_full(); }
 
  private:
+  simd::Groups Assign(const Batch& batch);
   std::vector<int64_t> GroupsWithRows() const;
 
   const Scan& scan_;
   std::vector<std::unique_ptr<duckdb::ArenaAllocator>> arenas_;  // Its own, and those that it has absorbed.
   Grouping grouping_;
+  const Uniformity uniformity_{scan_, scan_.pipeline.outputs};
+  Batch first_row_;
+  Buffer one_group_;
+  int64_t repeated_group_ = -1;  // All through `one_group_`.
   Sums sums_;
   std::vector<std::unique_ptr<Accumulator>> accumulators_;
 

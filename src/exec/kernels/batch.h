@@ -28,7 +28,7 @@ class Buffer {
   }
   const int64_t* get() const { return items_->all.data(); }
   int64_t* Fill(int64_t value, size_t count = kBatchRows) {
-    std::fill_n(get(), count, value);
+    simd::Fill(value, count, get());
     return get();
   }
 

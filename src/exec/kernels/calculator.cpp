@@ -81,7 +81,7 @@ Integers Calculator::Within(const Integers& x, int64_t min, int64_t max) {
 
 Integers Calculator::Constant(int64_t value) {
   int64_t* out = Room();
-  simd::Scale(Repeated<0>(), 0, value, count_, out);
+  simd::Fill(value, count_, out);
   return {out, nullptr, value, value};
 }
 

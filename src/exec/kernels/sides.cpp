@@ -1,5 +1,8 @@
 #include "exec/kernels/sides.h"
 
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+
 #include "embedded/instance.h"
 #include "exec/kernels/computed_side.h"
 #include "exec/kernels/key_bits_side.h"
@@ -76,6 +79,29 @@ class Joining {
   JoinSides& sides_;
 };
 
+// A side of one row without keys, such as a scalar subquery's, gives constants to the filters, which may then be
+// sieves.
+void FilterByOnlyRow(uint32_t number, const JoinSide& side, sql::kernels::Pipeline& pipeline) {
+  const Relation& relation = pipeline.relations[number];
+  if (!relation.probe_keys.empty() || relation.join != duckdb::JoinType::INNER || side.table().rows != 1 ||
+      side.is_empty())
+    return;
+  const std::function<void(sql::ExpressionPtr&)> fill = [&](sql::ExpressionPtr& expression) {
+    if (!sql::kernels::IsSlot(*expression)) return duckdb::ExpressionIterator::EnumerateChildren(*expression, fill);
+    const auto slot = sql::kernels::Slot::Of(*expression);
+    if (slot.relation != number) return;
+    duckdb::Vector value(expression->return_type, 1);
+    IntegerRoom room;
+    ReadVector(side.table().column(slot.column), {Repeated<0>()}, 1, room, value);
+    expression = duckdb::make_uniq<duckdb::BoundConstantExpression>(value.GetValue(0));
+  };
+  std::vector<Step>& steps = pipeline.relations[0].steps;
+  std::erase_if(steps, [&](const Step& step) { return step.kind == Step::Kind::kMatch && step.relation == number; });
+  for (Step& step : steps) {
+    if (step.filter) fill(step.filter);
+  }
+}
+
 }  // namespace
 
 bool JoinSidesOf(sql::kernels::Pipeline& pipeline, const RunnerSetup& setup, duckdb::Connection& connection,
@@ -93,6 +119,8 @@ bool JoinSidesOf(sql::kernels::Pipeline& pipeline, const RunnerSetup& setup, duc
     if (pipeline.relations[relation].matches_nulls && sides[relation]->has_null_key()) return false;
     if (pipeline.relations[relation].must_be_unique && !sides[relation]->is_unique()) return false;
   }
+  for (uint32_t relation = 1; relation < sides.size(); ++relation)
+    FilterByOnlyRow(relation, *sides[relation], pipeline);
   return true;
 }
 

@@ -100,6 +100,7 @@ void LookUp(const int64_t* table, size_t size, const int64_t* keys, size_t count
 // Not for kDivide. Arithmetic wraps around, and comparisons give 0 or 1. kAndNot keeps `left` where the flag `right` is
 // 0, else gives 0. kTimesSign negates `left` where `right` is negative.
 void Apply(Operation operation, const int64_t* left, const int64_t* right, size_t count, int64_t* out);
+void Fill(int64_t value, size_t count, int64_t* out);
 // out = values * factor + offset
 void Scale(const int64_t* values, int64_t factor, int64_t offset, size_t count, int64_t* out);
 // out = values >> bits

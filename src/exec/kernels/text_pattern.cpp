@@ -15,7 +15,8 @@ using duckdb::BoundFunctionExpression;
 using duckdb::Expression;
 
 // The only others whose lower or upper case is ASCII: dotted and dotless i, long s, and the Kelvin sign.
-constexpr std::array<std::string_view, 4> kLookalikes = {"\u0130", "\u0131", "\u017f", "\u212a"};
+constexpr std::array<std::pair<std::string_view, std::string_view>, 4> kLookalikes = {
+    {{"iI", "\u0130"}, {"iI", "\u0131"}, {"sS", "\u017f"}, {"kK", "\u212a"}}};
 
 }  // namespace
 
@@ -98,8 +99,9 @@ bool TextPattern::Match(const columns::Strings& strings, int64_t* flags) const {
   const auto find = [&](std::string_view needle, bool ignores_case) {
     return simd::FindInStrings(strings.bytes, strings.offsets, strings.count, needle, ignores_case, flags);
   };
-  if (ignores_case_ && std::ranges::any_of(kLookalikes, [&](std::string_view one) { return find(one, false); })) {
-    return false;
+  for (const auto& [letters, lookalike] : kLookalikes) {
+    const auto has_letter = [&](const std::string& piece) { return piece.find_first_of(letters) != std::string::npos; };
+    if (ignores_case_ && std::ranges::any_of(pieces_, has_letter) && find(lookalike, false)) return false;
   }
   const bool is_needle = pieces_.size() == 3 && pieces_[0].empty() && pieces_[1] == needle_ && pieces_[2].empty();
   if (find(needle_, ignores_case_) && !is_needle) {

@@ -150,6 +150,9 @@ class FusedQueries {
     if (depth == 2 && Below(8) == 0) {
       return fmt::format("{} EXISTS (FROM {} e WHERE e.id = {})", OneOf({"", "NOT"}), Side(), Integer());
     }
+    if (depth == 2 && Below(12) == 0) {
+      return fmt::format("{} {} (SELECT avg(number) FROM {})", Number(0), comparison, Side());
+    }
     switch (Below(depth == 0 ? 7 : 11)) {
       case 0:
       case 1:

@@ -16,6 +16,10 @@ HWY_BEFORE_NAMESPACE();
 namespace varve::exec::kernels::simd::HWY_NAMESPACE {  // NOLINT(modernize-concat-nested-namespaces)
 namespace {
 
+void Fill(int64_t value, size_t count, int64_t* out) {
+  for (size_t i = 0; i < count; i += kLanes) hn::StoreU(hn::Set(kWide, value), kWide, out + i);
+}
+
 void Scale(const int64_t* values, int64_t factor, int64_t offset, size_t count, int64_t* out) {
   for (size_t i = 0; i < count; i += kLanes) {
     const auto product = hn::Mul(hn::LoadU(kWide, values + i), hn::Set(kWide, factor));
@@ -95,7 +99,14 @@ Bounds FindBounds(const int64_t* values, size_t count) {
   const auto first = hn::Set(kWide, values[0]);
   auto min = first;
   auto max = first;
-  for (size_t i = 0; i < count; i += kLanes) {
+  size_t i = 0;
+  for (; i + 2 * kLanes <= count; i += 2 * kLanes) {
+    const auto a = hn::LoadU(kWide, values + i);
+    const auto b = hn::LoadU(kWide, values + i + kLanes);
+    min = hn::Min(min, hn::Min(a, b));
+    max = hn::Max(max, hn::Max(a, b));
+  }
+  for (; i < count; i += kLanes) {
     const auto some = hn::IfThenElse(hn::FirstN(kWide, count - i), hn::LoadU(kWide, values + i), first);
     min = hn::Min(min, some);
     max = hn::Max(max, some);
@@ -217,6 +228,7 @@ HWY_AFTER_NAMESPACE();
 namespace varve::exec::kernels::simd {
 
 HWY_EXPORT(Apply);
+HWY_EXPORT(Fill);
 HWY_EXPORT(Scale);
 HWY_EXPORT(ShiftDown);
 HWY_EXPORT(Divide);
@@ -234,6 +246,7 @@ HWY_EXPORT(OrderReals);
 void Apply(Operation operation, const int64_t* left, const int64_t* right, size_t count, int64_t* out) {
   HWY_DYNAMIC_DISPATCH(Apply)(operation, left, right, count, out);
 }
+void Fill(int64_t value, size_t count, int64_t* out) { HWY_DYNAMIC_DISPATCH(Fill)(value, count, out); }
 void Scale(const int64_t* values, int64_t factor, int64_t offset, size_t count, int64_t* out) {
   HWY_DYNAMIC_DISPATCH(Scale)(values, factor, offset, count, out);
 }

@@ -156,6 +156,21 @@ void GatherRuns(Codes codes, const uint32_t* run_ends, size_t run, int64_t base,
       }
       return;
     }
+    // With about a row a run, as where most values are NULL, each row looks through the next runs by itself.
+    seek(rows[0]);
+    const size_t sampled = std::min<size_t>(count - 1, 2 * kLanes);
+    if (run_ends[run] <= rows[sampled / 4] && run_ends[run + 1] <= rows[sampled / 2] &&
+        run_ends[run + 2] <= rows[sampled]) {
+      for (size_t i = 0; i < count; run += hn::Lanes(kEnds)) {
+        const auto ends = hn::LoadU(kEnds, run_ends + run);
+        for (; i < count; ++i) {
+          const auto later = hn::Gt(ends, hn::Set(kEnds, static_cast<uint32_t>(rows[i])));
+          if (hn::AllFalse(kEnds, later)) break;
+          out[i] = Plus(base, data[run + hn::FindKnownFirstTrue(kEnds, later)] * step);
+        }
+      }
+      return;
+    }
     for (size_t i = 0; i < count;) {
       seek(rows[i]);
       const auto value = value_of(run);

@@ -1,5 +1,6 @@
 // Choosing rows by their codes, and listing them.
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstring>
@@ -266,10 +267,41 @@ size_t ListWords(const uint64_t* mask, size_t& next_word, size_t words, int64_t*
   return count;
 }
 
+// For a mask most of whose words are 0.
+size_t ListSparseWords(const uint64_t* mask, size_t& next_word, size_t words, int64_t* out, size_t capacity) {
+  size_t count = 0;
+  for (size_t block = next_word; block < words; block += kWordBits) {
+    uint64_t used = 0;
+    for (size_t at = 0; at < kWordBits && block + at < words; at += kLanes) {
+      const auto some = hn::LoadN(kWide, reinterpret_cast<const int64_t*>(mask) + block + at, words - block - at);
+      used |= hn::BitsFromMask(kWide, hn::Ne(some, hn::Zero(kWide))) << at;
+    }
+    for (; used != 0; used &= used - 1) {
+      next_word = block + std::countr_zero(used);
+      if (count + kWordBits > capacity) return count;
+      uint64_t bits = mask[next_word];
+      int64_t* to = out + count;
+      count += std::popcount(bits);
+      do {
+        HWY_UNROLL(3)
+        for (int i = 0; i < 3; ++i, bits &= bits - 1)
+          *to++ = static_cast<int64_t>(next_word * kWordBits) + std::countr_zero(bits);
+      } while (bits != 0);
+    }
+  }
+  next_word = words;
+  return count;
+}
+
 size_t ListBits(const uint64_t* mask, size_t& word, size_t words, int64_t* out, size_t capacity) {
   constexpr size_t kSampled = 16;
+  const auto is_used = [](uint64_t bits) { return bits != 0; };
+  word = std::find_if(mask + word, mask + words, is_used) - mask;
   const size_t per_word = CountBits(mask + word, std::min(kSampled, words - word)) / kSampled;
-  const auto list = per_word < 2 ? ListWords<4> : per_word < 5 ? ListWords<8> : ListWords<16>;
+  const auto list = per_word == 0  ? ListSparseWords
+                    : per_word < 2 ? ListWords<4>
+                    : per_word < 5 ? ListWords<8>
+                                   : ListWords<16>;
   return list(mask, word, words, out, capacity);
 }
 

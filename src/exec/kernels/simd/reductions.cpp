@@ -50,45 +50,55 @@ struct Greatest {
   static HWY_INLINE int64_t CombineOne(int64_t a, int64_t b) { return a < b ? b : a; }
 };
 
-// With so few groups, updating memory would wait for the last row's update. Each group gets a register instead.
-template <typename How, size_t kGroups>
-void ReduceInRegisters(const Groups& groups, const int64_t* column, size_t count, int64_t* cells, size_t stride) {
+// With so few groups, updating memory would wait for the last row's update. Each group gets a register for each column
+// instead. Comparing costs more than adding, so columns go in pairs.
+template <typename How, size_t kGroups, size_t kColumns>
+void ReduceInRegisters(const Groups& groups, const int64_t* const* columns, size_t count, int64_t* cells,
+                       size_t stride) {
   const auto identity = hn::Set(kWide, How::kIdentity);
   const int64_t first = groups.bounds.min;
   const int64_t* ids = groups.ids;
-  hn::Vec<Wide> results[kGroups];
-  HWY_UNROLL(8)
+  const int64_t* left = columns[0];
+  const int64_t* right = columns[kColumns - 1];
+  hn::Vec<Wide> results[kGroups * kColumns];
+  HWY_UNROLL(16)
   for (auto& result : results) result = identity;
-  for (size_t i = 0; i < count; i += kLanes) {
-    auto values = column != nullptr ? hn::LoadU(kWide, column + i) : hn::Set(kWide, 1);
-    if (i + kLanes > count) values = hn::IfThenElse(hn::FirstN(kWide, count - i), values, identity);
-    if constexpr (kGroups == 1) {
-      results[0] = How::Combine(results[0], values);
-    } else {
-      const auto of = hn::Sub(hn::LoadU(kWide, ids + i), hn::Set(kWide, first));
-      HWY_UNROLL(8)
-      for (size_t group = 0; group < kGroups; ++group) {
-        results[group] =
-            hn::IfThenElse(hn::Eq(of, hn::Set(kWide, group)), How::Combine(results[group], values), results[group]);
+  const auto add = [&](size_t i, const auto& trim) HWY_ATTR __attribute__((always_inline)) {
+    const hn::Vec<Wide> values[] = {trim(left != nullptr ? hn::LoadU(kWide, left + i) : hn::Set(kWide, 1)),
+                                    kColumns > 1 ? trim(hn::LoadU(kWide, right + i)) : identity};
+    const auto of = kGroups > 1 ? hn::Sub(hn::LoadU(kWide, ids + i), hn::Set(kWide, first)) : hn::Zero(kWide);
+    HWY_UNROLL(8)
+    for (size_t group = 0; group < kGroups; ++group) {
+      const auto is_in = hn::Eq(of, hn::Set(kWide, group));
+      HWY_UNROLL(2)
+      for (size_t column = 0; column < kColumns; ++column) {
+        auto& result = results[group * kColumns + column];
+        const auto combined = How::Combine(result, values[column]);
+        result = kGroups > 1 ? hn::IfThenElse(is_in, combined, result) : combined;
       }
     }
-  }
-  HWY_UNROLL(8)
-  for (size_t group = 0; group < kGroups; ++group) {
-    const int64_t id = first + static_cast<int64_t>(group);
-    if (id <= groups.bounds.max) cells[id * stride] = How::CombineOne(cells[id * stride], How::Total(results[group]));
+  };
+  size_t i = 0;
+  for (; i + kLanes <= count; i += kLanes) add(i, [](auto values) HWY_ATTR { return values; });
+  if (i < count)
+    add(i, [&](auto values) HWY_ATTR { return hn::IfThenElse(hn::FirstN(kWide, count - i), values, identity); });
+  HWY_UNROLL(16)
+  for (size_t at = 0; at < kGroups * kColumns; ++at) {
+    const int64_t id = first + static_cast<int64_t>(at / kColumns);
+    if (id > groups.bounds.max) continue;
+    int64_t& cell = cells[id * stride + at % kColumns];
+    cell = How::CombineOne(cell, How::Total(results[at]));
   }
 }
 
 // Says whether the groups were few enough.
-template <typename How>
-bool ReduceFew(const Groups& groups, const int64_t* column, size_t count, int64_t* cells, size_t stride) {
+template <typename How, size_t kColumns>
+bool ReduceFew(const Groups& groups, const int64_t* const* columns, size_t count, int64_t* cells, size_t stride) {
   const size_t span = groups.bounds.max - groups.bounds.min + 1;
   if (span > kLanes) return false;
-  const auto reduce = span == 1   ? ReduceInRegisters<How, 1>
-                      : span <= 4 ? ReduceInRegisters<How, 4>
-                                  : ReduceInRegisters<How, 8>;
-  reduce(groups, column, count, cells, stride);
+  static constexpr std::array kByPairs = {ReduceInRegisters<How, 2, kColumns>, ReduceInRegisters<How, 4, kColumns>,
+                                          ReduceInRegisters<How, 6, kColumns>, ReduceInRegisters<How, 8, kColumns>};
+  (span == 1 ? ReduceInRegisters<How, 1, kColumns> : kByPairs[(span - 1) / 2])(groups, columns, count, cells, stride);
   return true;
 }
 
@@ -103,7 +113,7 @@ size_t PrefetchingRows(const Groups& groups, size_t count, size_t stride) {
 
 template <typename How>
 void Reduce(const Groups& groups, const int64_t* values, size_t count, int64_t* HWY_RESTRICT cells) {
-  if (ReduceFew<How>(groups, values, count, cells, 1)) return;
+  if (ReduceFew<How, 1>(groups, &values, count, cells, 1)) return;
   const int64_t* ids = groups.ids;
   const size_t prefetching = PrefetchingRows(groups, count, 1);
   for (size_t i = 0; i < count; ++i) {
@@ -136,7 +146,9 @@ void AddInMemory(const Groups& of_rows, const int64_t* const* columns, size_t co
 void AddToGroups(const Groups& groups, const int64_t* const* columns, size_t column_count, size_t count, int64_t* cells,
                  size_t stride) {
   size_t done = 0;
-  while (done < column_count && ReduceFew<IntegerSum>(groups, columns[done], count, cells + done, stride)) ++done;
+  while (done + 1 < column_count && ReduceFew<IntegerSum, 2>(groups, columns + done, count, cells + done, stride))
+    done += 2;
+  if (done + 1 == column_count && ReduceFew<IntegerSum, 1>(groups, columns + done, count, cells + done, stride)) return;
   if (done != 0) return;
   static constexpr std::array kWithOnes = {AddInMemory<1, true>, AddInMemory<2, true>, AddInMemory<3, true>,
                                            AddInMemory<kMaxSummed, true>};
