@@ -56,8 +56,7 @@ void Aggregation::Add(const Batch& batch) {
   const simd::Groups groups = Assign(batch);
   const Integers numbers{groups.ids, nullptr, 0, static_cast<int64_t>(std::bit_ceil(grouping_.size()) - 1)};
   for (const auto& accumulator : accumulators_) accumulator->Prepare(batch, numbers);
-  if (grouping_.may_have_empty_groups()) sums_.Grow(grouping_.size());
-  sums_.Add(batch, groups);
+  sums_.Add(batch, groups, grouping_.size());
   for (const auto& accumulator : accumulators_) accumulator->Add(batch, groups);
 }
 

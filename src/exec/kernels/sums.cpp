@@ -22,7 +22,17 @@ void Sums::Grow(size_t groups) {
   if (cells_.size() < groups * stride_) cells_.resize(groups * stride_);
 }
 
-const int64_t* Sums::Prepare(Total& total, const Batch& batch, const simd::Groups& groups) {
+size_t Sums::AddCell() {
+  const size_t stride = stride_++;
+  std::vector<int64_t> wider(cells_.size() / stride * stride_);
+  for (size_t from = 0, to = 0; from < cells_.size(); ++to) {
+    for (size_t cell = 0; cell < stride; ++cell) wider[to++] = cells_[from++];
+  }
+  cells_ = std::move(wider);
+  return stride;
+}
+
+const int64_t* Sums::Prepare(Total& total, const Batch& batch) {
   const int64_t* values = nullptr;
   const int64_t* skipped = nullptr;
   if (total.cell != 0) {
@@ -42,18 +52,21 @@ const int64_t* Sums::Prepare(Total& total, const Batch& batch, const simd::Group
   }
   total.skipped_rows = skipped;
   if (skipped == nullptr) return values;
-  total.skipped.resize(cells_.size() / stride_);
-  simd::AddToGroups(groups, &skipped, 1, batch.size, total.skipped.data(), 1);
+  if (total.skipped_cell == 0) total.skipped_cell = AddCell();
   if (values == nullptr) return nullptr;
   simd::Apply(simd::Operation::kAndNot, values, skipped, batch.size, total.values.get());
   return total.values.get();
 }
 
-void Sums::Add(const Batch& batch, const simd::Groups& groups) {
+void Sums::Add(const Batch& batch, const simd::Groups& groups, size_t all_groups) {
   if (totals_.empty()) return;
-  Grow(groups.bounds.max + 1);
-  columns_.assign(stride_, nullptr);
-  for (Total& total : totals_) columns_[total.cell] = Prepare(total, batch, groups);
+  columns_.resize(1 + 2 * totals_.size());
+  for (Total& total : totals_) {
+    columns_[total.cell] = Prepare(total, batch);
+    if (total.skipped_cell != 0)
+      columns_[total.skipped_cell] = total.skipped_rows != nullptr ? total.skipped_rows : Repeated<0>();
+  }
+  Grow(all_groups);
   for (size_t first = 0; first < stride_; first += simd::kMaxSummed) {
     simd::AddToGroups(groups, &columns_[first], std::min(simd::kMaxSummed, stride_ - first), batch.size, &cells_[first],
                       stride_);
@@ -68,17 +81,20 @@ bool Sums::CanAbsorb(const Sums& other) const {
 
 void Sums::Absorb(const Sums& other, std::span<const int64_t> groups) {
   constexpr size_t kPrefetchedGroups = 32;
+  std::vector<size_t> own_cells(other.stride_);
+  for (auto [own, absorbed] : std::views::zip(totals_, other.totals_)) {
+    own.magnitude += absorbed.magnitude;
+    own_cells[absorbed.cell] = own.cell;
+    if (absorbed.skipped_cell == 0) continue;
+    if (own.skipped_cell == 0) own.skipped_cell = AddCell();
+    own_cells[absorbed.skipped_cell] = own.skipped_cell;
+  }
   const size_t stride = stride_;
   int64_t* __restrict cells = cells_.data();
   const int64_t* __restrict from = other.cells_.data();
-  for (size_t group = 0, end = other.cells_.size() / stride; group < end; ++group) {
+  for (size_t group = 0, end = other.cells_.size() / other.stride_; group < end; ++group) {
     __builtin_prefetch(cells + groups.data()[group + kPrefetchedGroups] * stride, 1);
-    for (size_t cell = 0; cell < stride; ++cell) cells[groups[group] * stride + cell] += *from++;
-  }
-  for (auto [own, absorbed] : std::views::zip(totals_, other.totals_)) {
-    own.magnitude += absorbed.magnitude;
-    if (!absorbed.skipped.empty()) own.skipped.resize(cells_.size() / stride);
-    for (const auto [group, rows] : std::views::zip(groups, absorbed.skipped)) own.skipped[group] += rows;
+    for (const size_t cell : own_cells) cells[groups[group] * stride + cell] += *from++;
   }
 }
 
@@ -94,22 +110,16 @@ std::vector<int64_t> Sums::GroupsWithRows() const {
 }
 
 void Sums::CountsOf(size_t total, const int64_t* groups, size_t count, int64_t* out) const {
-  const std::span<const int64_t> skipped = totals_[total].skipped;
-  const int64_t* cells = cells_.data();
+  const size_t skipped = totals_[total].skipped_cell;
   for (size_t i = 0, stride = stride_; i < count; ++i) {
-    out[i] = cells[groups[i] * stride] - (groups[i] < std::ssize(skipped) ? skipped[groups[i]] : 0);
+    const int64_t* cells = cells_.data() + groups[i] * stride;
+    out[i] = cells[0] - (skipped != 0 ? cells[skipped] : 0);
   }
 }
 
 void Sums::SumsOf(size_t total, const int64_t* groups, size_t count, int64_t* out) const {
   const int64_t* cells = cells_.data() + totals_[total].cell;
   for (size_t i = 0, stride = stride_; i < count; ++i) out[i] = cells[groups[i] * stride];
-}
-
-size_t Sums::bytes() const {
-  size_t cells = cells_.capacity();
-  for (const Total& total : totals_) cells += total.skipped.capacity();
-  return cells * sizeof(int64_t);
 }
 
 bool Sums::is_nearly_full() const {

@@ -14,7 +14,8 @@ class Sums {
   size_t Declare(Term* value, Term* filter, bool needs_sum);
 
   void Grow(size_t groups);
-  void Add(const Batch& batch, const simd::Groups& groups);
+  // There are `all_groups` by now.
+  void Add(const Batch& batch, const simd::Groups& groups, size_t all_groups);
   // As for an Accumulator. It has grown to hold the groups.
   bool CanAbsorb(const Sums& other) const;
   void Absorb(const Sums& other, std::span<const int64_t> groups);
@@ -26,7 +27,7 @@ class Sums {
   std::vector<int64_t> GroupsWithRows() const;
   void CountsOf(size_t total, const int64_t* groups, size_t count, int64_t* out) const;
   void SumsOf(size_t total, const int64_t* groups, size_t count, int64_t* out) const;
-  size_t bytes() const;
+  size_t bytes() const { return cells_.capacity() * sizeof(int64_t); }
   // A fresh run would be faster than going on.
   bool is_nearly_full() const;
 
@@ -34,19 +35,21 @@ class Sums {
   struct Total {
     Term* value = nullptr;
     Term* filter = nullptr;
-    size_t cell = 0;               // 0 if it needs no sum.
-    std::vector<int64_t> skipped;  // Rows by group; shorter if the later groups have none.
-    uint64_t magnitude = 0;        // No group's sum is further from 0.
+    size_t cell = 0;          // 0 if it needs no sum.
+    size_t skipped_cell = 0;  // Counts the rows that it leaves out. 0 until there is one.
+    uint64_t magnitude = 0;   // No group's sum is further from 0.
     bool took_batch = true;
     const int64_t* skipped_rows = nullptr;
     Buffer flags, values;
   };
 
   // Gives what to add to the total's cell.
-  const int64_t* Prepare(Total& total, const Batch& batch, const simd::Groups& groups);
+  const int64_t* Prepare(Total& total, const Batch& batch);
+  // Gives each group a further cell, whose place it returns.
+  size_t AddCell();
 
   std::vector<Total> totals_;
-  // For each group, its rows and then each sum.
+  // For each group, its rows and then the totals' cells, which one miss of the cache brings together.
   std::vector<int64_t> cells_;
   size_t stride_ = 1;
   std::vector<const int64_t*> columns_;

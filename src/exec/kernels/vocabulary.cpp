@@ -23,8 +23,12 @@ std::atomic<uint64_t> last_serial = 0;
 
 }  // namespace
 
-Vocabulary::Vocabulary(duckdb::LogicalType type, size_t most_bytes, Cache& cache)
-    : type_(std::move(type)), most_bytes_(most_bytes), cache_(cache), serial_(++last_serial) {
+Vocabulary::Vocabulary(duckdb::LogicalType type, size_t most_bytes, Cache& cache, std::function<void()> on_growth)
+    : type_(std::move(type)),
+      most_bytes_(most_bytes),
+      cache_(cache),
+      on_growth_(std::move(on_growth)),
+      serial_(++last_serial) {
   const Integers integer{Repeated<0>(), Repeated<1>()};
   duckdb::Vector vector((duckdb::Value(type_)));
   Buffer number;
@@ -44,10 +48,13 @@ void Vocabulary::Number(const Keys& keys, size_t count, int64_t* numbers) {
   }
   if (simd::FindBounds(numbers, count).min >= 0) return;
   const memory::WorkingFor all(memory::kNobody);
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   values_.Assign(keys, count, numbers);
   size_ = values_.size();
+  if (values_.bytes() == bytes_) return;
   bytes_ = values_.bytes();
+  lock.unlock();
+  on_growth_();
 }
 
 std::shared_ptr<const ColumnNumbers> Vocabulary::NumbersOf(const Column& column, std::string name,
@@ -113,10 +120,20 @@ std::shared_ptr<Vocabulary> Vocabularies::Of(const sql::kernels::Relation& table
     entry = std::make_shared<Entry>(nullptr, Now());
   } else if (!entry || (!entry->vocabulary && Now() - entry->since > kPauseAfterOvergrowing)) {
     const size_t most_bytes = entries_.capacity_bytes() / 2;
-    entry = std::make_shared<Entry>(std::make_shared<Vocabulary>(table.types[position], most_bytes, numbers_));
+    const auto recount = [this, name] {
+      const std::lock_guard recounting(mutex_);
+      if (const std::shared_ptr<const Entry> kept = entries_.Find(name)) Keep(name, kept);
+    };
+    entry = std::make_shared<Entry>(std::make_shared<Vocabulary>(table.types[position], most_bytes, numbers_, recount));
   }
-  entries_.Insert(name, entry, kBytesPerEntry + (entry->vocabulary ? entry->vocabulary->bytes() : 0));
+  Keep(name, entry);
   return entry->vocabulary;
+}
+
+void Vocabularies::Keep(const std::string& name, const std::shared_ptr<const Entry>& entry) {
+  // One that is overgrown must stay long enough to be found so.
+  const size_t bytes = entry->vocabulary ? std::min(entry->vocabulary->bytes(), entries_.capacity_bytes() * 3 / 4) : 0;
+  entries_.Insert(name, entry, kBytesPerEntry + bytes);
 }
 
 Numberings Vocabularies::For(const sql::kernels::Pipeline& pipeline, std::span<const uint32_t> repeating,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <memory>
 #include <shared_mutex>
@@ -26,7 +27,8 @@ class Vocabulary {
   static constexpr int64_t kNumberOfNull = 0;
 
   using Cache = BoundedMap<std::string, ColumnNumbers>;
-  Vocabulary(duckdb::LogicalType type, size_t most_bytes, Cache& cache);
+  // It calls `on_growth` whenever its bytes have changed.
+  Vocabulary(duckdb::LogicalType type, size_t most_bytes, Cache& cache, std::function<void()> on_growth);
 
   void Number(const Keys& keys, size_t count, int64_t* numbers);
   // Null until enough of its rows have been `wanted` to repay numbering all. `column` is `part` of what has that
@@ -45,6 +47,7 @@ class Vocabulary {
   const duckdb::LogicalType type_;
   const size_t most_bytes_;
   Cache& cache_;
+  const std::function<void()> on_growth_;
   const uint64_t serial_;
   mutable std::shared_mutex mutex_;
   ValueIds values_;
@@ -68,6 +71,8 @@ class Vocabularies {
 
   // Null for a while after it has outgrown its share.
   std::shared_ptr<Vocabulary> Of(const sql::kernels::Relation& table, uint32_t position);
+  // Under the lock: keeps it, by its present size.
+  void Keep(const std::string& name, const std::shared_ptr<const Entry>& entry);
 
   Vocabulary::Cache numbers_;
   std::mutex mutex_;
