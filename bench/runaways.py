@@ -42,6 +42,7 @@ RUNAWAYS = [
     "SELECT count(*) FROM (SELECT unnest(generate_series(1, 300000000)))",
     "SELECT max(q) FROM (SELECT approx_quantile(amount, 0.5) AS q FROM sales GROUP BY id)",
     "SELECT count(*) FROM sales WHERE list_sum(list_transform(range(id % 7 + 10000), x -> hash(x) % 7)) < 0",
+    "SELECT max(hash(i)) FROM range(100000000000) r(i)",
 ]
 UNREAD = "SELECT *, md5(id::TEXT) FROM sales"
 

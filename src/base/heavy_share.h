@@ -25,6 +25,7 @@ class HeavyShare {
   bool has_heavy_work(Instant now) const;
 
  private:
+  double LeastShare() const;
   void Advance(Instant now);
 
   const double cores_;
@@ -34,6 +35,8 @@ class HeavyShare {
   Duration allowed_{};
   Instant advanced_;
   Instant last_heavy_work_;
+  Instant last_light_work_;
+  bool has_met_light_work_ = false;
 };
 
 }  // namespace varve

@@ -24,6 +24,7 @@ struct ScanQueue::Scan {
   int64_t credit_bytes = 0;
   Lane lane = Lane::kShort;
   bool is_light = false;
+  bool is_on_trial = false;  // Of an unknown shape, beside light ones, and until its first turn ends.
   bool needs_room = false;
   bool dropped = false;
   size_t turns = 0;
@@ -59,6 +60,7 @@ struct ScanQueue::Scan {
   bool runnable() const {
     if (turns == 0 && open_units > 0) return true;
     if (turns > 0 && unit_time * unstarted.size() < attachment->least_work_of_turn() * (turns + 1)) return false;
+    if (is_on_trial && lane == Lane::kShort && 2 * turns >= threads) return false;
     // One that has changed lanes still has turns in the other, and must not hold the threads and output of both.
     const bool changed_lanes = stuck_turns > 0 || output_bytes >= kLongOutputBytes;
     return !unstarted.empty() && credit_bytes > 0 && !needs_room && (!changed_lanes || turns < threads);
@@ -134,12 +136,14 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
                                     .credit_bytes = static_cast<int64_t>(assign.window_bytes()),
                                     .lane = assign.is_long() || assign.needs_room() ? Lane::kLong : Lane::kShort,
                                     .is_light = assign.is_light(),
+                                    .is_on_trial = !assign.is_light() && now - last_light_scan_ < kLightScansAround,
                                     .needs_room = assign.needs_room(),
                                     .threads = threads_,
                                     .last_served = now});
   }
   if (!scans_.contains(key)) return;
   Scan& scan = *scans_.at(key);
+  if (scan.is_light && !assign.has_shuffle()) last_light_scan_ = now;
   links_.at(key.first).told.reset();
   for (const std::string& address : assign.silent()) effects_.Shun(address);
   if (scan.unstarted.empty()) {
@@ -286,7 +290,8 @@ bool ScanQueue::ShouldMakeWay(const Turn& turn, Instant now) const {
 bool ScanQueue::IsStuck(Turn& turn, Duration time, Duration cpu) {
   Scan& scan = *turn.scan;
   if (cpu >= kLongService) scan.is_light = false;
-  if (!scan.is_light && (cpu >= kLongUnit || turn.attachment->WaitsForMemory())) scan.lane = Lane::kLong;
+  const Duration long_unit = scan.is_on_trial ? kLongUnitOnTrial : kLongUnit;
+  if (!scan.is_light && (cpu >= long_unit || turn.attachment->WaitsForMemory())) scan.lane = Lane::kLong;
   // A heavy scan's other turns may be waiting for this one, and use no CPU at all.
   const bool is_stuck = turn.lane == Lane::kLong ? time >= kRunawayUnit
                                                  : cpu >= kLongLightUnit || (turn.is_heavy() && time >= kWatchPeriod);
@@ -301,6 +306,7 @@ void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant no
   Scan& scan = *turn.scan;
   --turns_[turn.lane];
   --scan.turns;
+  scan.is_on_trial = false;
   scan.open_units -= turn.units.size();
   scan.service += now - turn.began;
   scan.running_time += (now - turn.began) / (scan.turns + 1);

@@ -160,6 +160,7 @@ class ScanQueue {
   std::map<Lane, size_t> turns_ = {{Lane::kShort, 0}, {Lane::kLong, 0}};
   Instant link_free_at_;
   Instant last_batch_;
+  Instant last_light_scan_;
   LoadMeter load_;
   HeldCopies copies_;
   bool draining_ = false;

@@ -61,6 +61,9 @@ inline constexpr Duration kLongHold = 5s;
 inline constexpr uint64_t kLongOutputBytes = 4 << 20;
 // And one of an unknown shape that computes for this long in a single unit: it holds others up no longer than a turn.
 inline constexpr Duration kLongUnit = kShortestSlice;
+// If a light scan came this shortly before, its first turn is a trial: on half of the threads, and with less patience.
+inline constexpr Duration kLightScansAround = 100ms;
+inline constexpr Duration kLongUnitOnTrial = 10ms;
 // A light shape has a reason to be slow, such as converting a cold file or building a joined table, and others may be
 // waiting for that. After the first figure another thread takes its place, but it keeps its priority until
 // kLongService.

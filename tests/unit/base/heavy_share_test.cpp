@@ -34,6 +34,7 @@ class HeavyShareTest : public ::testing::Test {
 
 TEST_F(HeavyShareTest, HasNoLimitUnlessLightWorkWaits) {
   EXPECT_EQ(Share(0, 0ms), 1);
+  Share(0.9, 1ms, 400ms);
   EXPECT_EQ(Share(0.9, 1ms), 1);
 }
 
@@ -44,7 +45,12 @@ TEST_F(HeavyShareTest, FallsToItsFloorAndComesBack) {
   EXPECT_EQ(Share(0.6, 0ms), 1);
 }
 
-TEST_F(HeavyShareTest, ALittleLightWorkDoesNotIdleTheCores) { EXPECT_GT(Share(0.1, 5ms), 0.75); }
+TEST_F(HeavyShareTest, LightWorkThatHasEndedHoldsNothingBack) {
+  for (int query = 0; query < 100; ++query) share.NoteLightWork(10ms, now += 10ms);
+  EXPECT_EQ(Share(0, 0ms, 100ms), 1);
+}
+
+TEST_F(HeavyShareTest, ALittleLightWorkDoesNotIdleTheCores) { EXPECT_GT(Share(0.1, 5ms), 0.7); }
 
 }  // namespace
 }  // namespace varve

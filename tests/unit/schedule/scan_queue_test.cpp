@@ -165,6 +165,15 @@ TEST_F(ScanQueueTest, AnUnknownShapeThatComputesForLongLeavesWithTheTurnsThatWai
   EXPECT_TRUE(queue.idle(Lane::kShort));
 }
 
+TEST_F(ScanQueueTest, BesideLightScansAnUnknownShapeIsTriedOnHalfOfTheThreads) {
+  Assign(1, 1, false, true);
+  RunTurn();
+  Assign(2, 10);
+  auto trial = queue.BeginTurn(Lane::kShort, now).value();
+  EXPECT_FALSE(queue.has_runnable(Lane::kShort));
+  EXPECT_TRUE(queue.IsStuck(trial, kLongUnitOnTrial, kLongUnitOnTrial));
+}
+
 TEST_F(ScanQueueTest, ALightShapeKeepsItsPriorityOnAColdWorkerButNotForEver) {
   Assign(1, 1000, false, true);
   for (const Instant end = now + 3s; now < end;) RunTurn();  // It waits for the store.
