@@ -2,9 +2,11 @@
 
 import random
 
+from bench import schema_contest
 from bench.dashboards import Query
 from bench.second_schema import queries
 from bench.second_schema.queries import BY_CALENDAR, CITY, COUNTRY, DAYS, KEYS, PERIOD
+from bench.second_schema.trips import Trips
 
 FROM = f"FROM trips t WHERE {PERIOD}"
 BY_1 = "GROUP BY 1 ORDER BY 1"
@@ -66,3 +68,7 @@ SHAPES = {
 
 def draw_dashboard(rng: random.Random) -> list[Query]:
     return queries.draw_tiles({shape: (30, template) for shape, template in SHAPES.items()}, rng)
+
+
+if __name__ == "__main__":
+    schema_contest.main("trips", Trips, draw_dashboard)

@@ -2,11 +2,14 @@
 
 import random
 
+from bench import schema_contest
 from bench.dashboards import Query
 from bench.third_schema import queries
+from bench.third_schema.parcels import Parcels
 from bench.third_schema.queries import COURIERS, DAYS, DEPOTS, HERE, SHIPPERS, TIMES
 
 FROM = f"FROM parcels WHERE {DAYS}"
+LATEST = "(SELECT max(closed_on) FROM parcels)"
 BY_1 = "GROUP BY 1 ORDER BY 1"
 BY_2 = "GROUP BY 1, 2 ORDER BY 1, 2"
 SHAPES = {
@@ -30,8 +33,8 @@ SHAPES = {
     "formatted_month": f"SELECT outcome, count(*) FROM parcels WHERE strftime(closed_at, '%Y-%m') = '2026-05' {BY_1}",
     "two_windows": f"""SELECT closed_on, sum(price) FROM parcels
         WHERE closed_on = DATE '{{first}}' OR closed_on BETWEEN DATE '{{middle}}' AND DATE '{{last}}' {BY_1}""",
-    "latest_day": f"SELECT service, count(*) FROM parcels WHERE closed_on = (SELECT max(closed_on) FROM parcels) {BY_1}",
-    "latest_week": f"SELECT service, count(*) FROM parcels WHERE closed_on > (SELECT max(closed_on) - 7 FROM parcels) {BY_1}",
+    "latest_day": f"SELECT service, count(*) FROM parcels WHERE closed_on = {LATEST} {BY_1}",
+    "latest_week": f"SELECT service, count(*) FROM parcels WHERE closed_on > {LATEST} - 7 {BY_1}",
     "price_per_kg": f"SELECT service, avg(price / nullif(weight_kg, 0)) {FROM} {BY_1}",
     "rounded_tax": f"SELECT service, sum(round(price * 0.19, 2)) {FROM} {BY_1}",
     "chargeable_weight": f"SELECT service, sum(greatest(ceil(weight_kg), distance_km / 100, 1)) {FROM} {BY_1}",
@@ -69,7 +72,8 @@ SHAPES = {
     "filter_values": f"SELECT DISTINCT service, outcome {FROM} ORDER BY 1, 2",
     "extent": "SELECT min(closed_at), max(closed_at), count(*) FROM parcels",
     "stacked": f"""SELECT 'in', territory, count(*) FROM {DEPOTS} WHERE {DAYS} GROUP BY 2 UNION ALL SELECT 'out',
-        territory, count(*) FROM parcels p JOIN depots d ON d.depot_id = origin_id WHERE {DAYS} GROUP BY 2 ORDER BY 1, 2""",
+        territory, count(*) FROM parcels p JOIN depots d ON d.depot_id = origin_id
+        WHERE {DAYS} GROUP BY 2 ORDER BY 1, 2""",
     "union_below": f"""SELECT depot_id % 10, sum(amount) FROM (SELECT depot_id, price AS amount {FROM}
         UNION ALL SELECT origin_id, -claim {FROM} AND claim > 0) {BY_1}""",
     "base_used_twice": f"""WITH base AS (SELECT service, outcome, price {FROM})
@@ -87,7 +91,8 @@ SHAPES = {
     "dimension_first": f"""SELECT d.territory, count(p.parcel_id), sum(p.price) FROM depots d
         LEFT JOIN parcels p ON p.depot_id = d.depot_id AND {DAYS} AND p.service = '{{service}}' {BY_1}""",
     "idle_couriers": f"""SELECT vehicle, count(*) FROM couriers c WHERE NOT EXISTS
-        (SELECT 1 FROM parcels p WHERE p.courier_id = c.courier_id AND {DAYS} AND outcome = 'lost' AND is_late) {BY_1}""",
+        (SELECT 1 FROM parcels p WHERE p.courier_id = c.courier_id
+        AND {DAYS} AND outcome = 'lost' AND is_late) {BY_1}""",
     "either_table": f"""SELECT service, count(*) FROM {SHIPPERS}
         WHERE {DAYS} AND (plan = 'enterprise' OR price > 25) {BY_1}""",
     "shipper_search": f"SELECT closed_on, count(*) FROM {SHIPPERS} WHERE {DAYS} AND shipper ILIKE '%abc%' {BY_1}",
@@ -105,3 +110,7 @@ SHAPES = {
 
 def draw_dashboard(rng: random.Random) -> list[Query]:
     return queries.draw_tiles({shape: (14, template) for shape, template in SHAPES.items()}, rng)
+
+
+if __name__ == "__main__":
+    schema_contest.main("parcels", Parcels, draw_dashboard)

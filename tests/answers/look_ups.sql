@@ -48,6 +48,12 @@ SELECT count(*) FROM sale WHERE day > 2 AND NOT EXISTS (FROM shops WHERE id = sh
 SELECT sum((SELECT count(*) FROM shops WHERE id = shop)) FROM sale WHERE day > 3;
 --> 50
 
+-- case: a subquery on the same table
+SELECT shop, count(*) FROM sale s WHERE amount > 0 AND day > (SELECT avg(day) FROM sale WHERE shop = s.shop) GROUP BY 1 ORDER BY 1;
+--> 1 | 50
+--> 2 | 40
+--> 9 | 30
+
 -- case: a scalar subquery fails only for a row that finds several
 CREATE TABLE twin AS FROM (VALUES (1, 10), (1, 11), (2, 20)) t(id, n);
 SELECT sum((SELECT n FROM twin WHERE id = shop)) FROM sale WHERE day > 2;

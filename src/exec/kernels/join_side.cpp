@@ -25,7 +25,8 @@ PassingRows::PassingRows(const IndexedTable& table, const sql::kernels::Relation
       has_null_key |= (mask.words()[word] & ~valid[word]) != 0;
     }
   }
-  if (!index.is_unique()) ChainRows(index);
+  const bool gives_rows = relation.join == duckdb::JoinType::INNER || relation.join == duckdb::JoinType::LEFT;
+  if (!index.is_unique()) gives_rows ? ChainRows(index) : KeepFirstRows(index);
   if (relation.key_columns.size() != 1) return;
   const columns::Column& key = table.column(relation.key_columns[0]);
   // Most rows find a partner in a whole dimension, so testing a bit first would spare few of them the hashing.
@@ -44,6 +45,15 @@ void PassingRows::ChainRows(const KeyIndex& index) {
     next_rows[row] = std::exchange(first_passing[first], static_cast<int32_t>(row));
     unique = unique && next_rows[row] < 0;
   });
+}
+
+void PassingRows::KeepFirstRows(const KeyIndex& index) {
+  RowMask firsts;
+  firsts.Reset(index.rows(), false);
+  mask.ForEach([&](size_t row) {
+    if (const int32_t first = index.first_rows()[row]; first >= 0) firsts.Add(first);
+  });
+  mask = std::move(firsts);
 }
 
 void PassingRows::CollectKeys(const columns::Column& key) {
@@ -101,7 +111,7 @@ void JoinSide::FlagPartnered(const EntryRows& entries, size_t count, uint8_t* __
   const auto flag = [&](const auto& passes) {
     for (size_t i = 0; i < count; ++i) flags[i] = static_cast<uint8_t>(passes(std::max(rows[i], 0))) & ~rows[i] >> 31;
   };
-  if (table_.index->is_unique()) return flag([&](int32_t row) { return passing_->mask.Has(row); });
+  if (passing_->first_passing.empty()) return flag([&](int32_t row) { return passing_->mask.Has(row); });
   flag([&](int32_t row) { return passing_->first_passing[row] >= 0; });
 }
 

@@ -20,7 +20,7 @@ struct PassingRows {
   size_t count = 0;
   bool unique = true;
   bool has_null_key = false;
-  // Both are by row, and empty if the whole table's keys are unique.
+  // Both are by row, and empty if the whole table's keys are unique or one partner is enough.
   std::vector<int32_t> first_passing;
   std::vector<int32_t> next_rows;
   std::optional<IntegerBits> keys;  // It points into `mask` or `key_bits`.
@@ -28,6 +28,8 @@ struct PassingRows {
 
  private:
   void ChainRows(const KeyIndex& index);
+  // For a join that only tests for a partner: a key's first row stands for all that pass.
+  void KeepFirstRows(const KeyIndex& index);
   void CollectKeys(const columns::Column& key);
 };
 

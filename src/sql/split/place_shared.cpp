@@ -4,6 +4,7 @@
 #include "sql/split/cardinality.h"
 #include "sql/split/exists_join.h"
 #include "sql/split/join_sides.h"
+#include "sql/split/mobility.h"
 #include "sql/split/placer.h"
 
 namespace varve::sql {
@@ -28,6 +29,17 @@ void ReplaceOuterKeys(OperatorPtr& op, const Replace& replace) {
   } else {
     for (OperatorPtr& child : op->children) ReplaceOuterKeys(child, replace);
   }
+}
+
+// Than to shuffle: one table, of which many rows pass.
+bool IsCheaperToScanAgain(duckdb::LogicalOperator& rows) {
+  constexpr uint64_t kScannedPerShuffledRow = 32;
+  duckdb::LogicalOperator* op = &rows;
+  while (op->type == LogicalOperatorType::LOGICAL_PROJECTION || op->type == LogicalOperatorType::LOGICAL_FILTER) {
+    op = op->children[0].get();
+  }
+  const TableScanData* data = AsTableScan(*op);
+  return data != nullptr && rows.estimated_cardinality * kScannedPerShuffledRow > RowsInFiles(*data);
 }
 
 void MakePlain(duckdb::LogicalComparisonJoin& join) {
@@ -59,11 +71,16 @@ Distribution Placer::PlaceCorrelatedJoin(duckdb::LogicalComparisonJoin& join) {
     MakePlain(join);
     return PlaceJoin(join);
   }
-  const Distribution distribution = PlaceChild(join, outer);
-  Materialize(rows, distribution, WithoutVolatile(FindJoinKeys(join)[outer]));
+  const bool scans_again = IsCheaperToScanAgain(*rows) && IsRepeatable(context_, *rows);
+  if (!scans_again) {
+    const Distribution distribution = PlaceChild(join, outer);
+    Materialize(rows, distribution, WithoutVolatile(FindJoinKeys(join)[outer]));
+  }
 
   ReplaceOuterKeys(join.children[1 - outer], [&](duckdb::idx_t table_index) {
-    OperatorPtr keys = rows->Cast<LogicalEarlierResult>().Alias(rows->GetColumnBindings());
+    OperatorPtr keys =
+        scans_again ? rows->Copy(context_) : rows->Cast<LogicalEarlierResult>().Alias(rows->GetColumnBindings());
+    if (scans_again) PrepareEstimates(context_, *keys);
     auto distinct =
         duckdb::make_uniq<duckdb::LogicalAggregate>(table_index, binder_.GenerateTableIndex(), Expressions());
     for (const ExpressionPtr& column : join.duplicate_eliminated_columns) distinct->groups.push_back(column->Copy());
