@@ -25,14 +25,6 @@ bool CountsUp(const Column& keys) {
   return !HasStrings(keys) && keys.max_code * keys.step < kBytesPerListedKey * keys.rows;
 }
 
-// For each row, or each entry if it has a dictionary. A NULL's is unspecified.
-std::vector<int64_t> KeysOf(const Column& keys) {
-  std::vector<int64_t> all(HasStrings(keys) ? keys.strings.count : keys.rows);
-  for (uint32_t i = 0; i < keys.strings.count; ++i) all[i] = static_cast<int64_t>(HashBytes(keys.strings[i]));
-  if (!HasStrings(keys)) DecodeIntegers(keys, {.count = keys.rows}, all.data());
-  return all;
-}
-
 // Turns something for each of KeysOf into something for each row.
 template <typename T>
 std::vector<T> ByRow(const Column& keys, std::vector<T> by_key) {
@@ -49,6 +41,15 @@ void Append(std::string& bytes, const auto& value) {
 }
 
 }  // namespace
+
+int64_t KeyOf(std::string_view text) { return static_cast<int64_t>(HashBytes(text)); }
+
+std::vector<int64_t> KeysOf(const Column& keys) {
+  std::vector<int64_t> all(HasStrings(keys) ? keys.strings.count : keys.rows);
+  for (uint32_t i = 0; i < keys.strings.count; ++i) all[i] = KeyOf(keys.strings[i]);
+  if (!HasStrings(keys)) DecodeIntegers(keys, {.count = keys.rows}, all.data());
+  return all;
+}
 
 uint64_t KeyMap::BytesFor(const Column& keys) {
   return CountsUp(keys) ? keys.max_code * keys.step + 1 : kBytesPerListedKey * keys.rows;

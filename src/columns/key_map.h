@@ -12,9 +12,14 @@
 
 namespace varve::columns {
 
+// A key is an integer that fits an int64_t, or the hash of a string.
+int64_t KeyOf(std::string_view text);
+// For each row, or each entry if the column has a dictionary. A NULL's is unspecified.
+std::vector<int64_t> KeysOf(const Column& keys);
+
 // Puts the values of a join's key into a few buckets, such as products into their categories. It is made from one
 // version of a joined table, and then stands by itself: that table's changes make it less useful, but never wrong.
-// A column of keys holds either integers that always fit an int64_t, or strings.
+// The type of its columns is text, or one whose integers always fit an int64_t.
 class KeyMap {
  public:
   static constexpr uint32_t kMostBuckets = 254;

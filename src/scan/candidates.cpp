@@ -8,8 +8,6 @@ namespace {
 
 using columns::RowRange;
 
-constexpr uint64_t kMostValuesJudged = 64;
-
 std::string NameOf(const RowOrder& order, size_t key, const columns::Unit& unit) {
   const std::array<uint64_t, 2> part = {(uint64_t{unit.row_group} << 32) | key, order.id};
   return cache::EntryName(cache::EntryKind::kBucketRuns, unit.file.id(),
@@ -32,17 +30,11 @@ std::optional<cache::Chunk> FindBucketRuns(const RowOrder& order, size_t key, co
   return runs;
 }
 
-// Empty unless a filter names a few integers.
+// Empty unless a filter names a few values.
 std::optional<columns::Verdicts> JudgeValues(const ScanColumn& column, const columns::KeyMap& map) {
-  if (!column.passing) return std::nullopt;
+  if (column.needles.empty()) return std::nullopt;
   columns::Verdicts verdicts;
-  if (column.passing->has_null) verdicts.of[columns::KeyMap::kNull] = catalog::Match::kSome;
-  uint64_t values = 0;
-  for (const auto [low, high] : column.passing->ranges) {
-    const uint64_t span = static_cast<uint64_t>(high) - static_cast<uint64_t>(low);
-    if (span >= kMostValuesJudged || (values += span + 1) > kMostValuesJudged) return std::nullopt;
-    for (int64_t i = 0; std::cmp_less_equal(i, span); ++i) verdicts.of[map.BucketOf(low + i)] = catalog::Match::kSome;
-  }
+  for (const int64_t key : column.needles) verdicts.of[map.BucketOf(key)] = catalog::Match::kSome;
   return verdicts;
 }
 

@@ -50,7 +50,7 @@ class ResidentForms {
 
   static constexpr size_t kBytesPerChunk = 96;
 
-  explicit ResidentForms(size_t row_groups) : by_row_group_(row_groups), checked_(row_groups) {}
+  explicit ResidentForms(size_t row_groups) : by_row_group_(row_groups), checked_(row_groups), searches_(row_groups) {}
 
   std::optional<Found> Find(const Key& key, Instant now) {
     const std::lock_guard lock(mutex_);
@@ -99,6 +99,12 @@ class ResidentForms {
     form->uses.Count(now);
   }
 
+  // Gives how many there have been, until that wraps around.
+  uint8_t CountSearch(uint32_t row_group) {
+    const std::lock_guard lock(mutex_);
+    return ++searches_[row_group];
+  }
+
   bool CountFooterUse(Instant now) {
     const std::lock_guard lock(mutex_);
     if (!footer_uses_.IsDue(now)) return false;
@@ -123,6 +129,7 @@ class ResidentForms {
   std::mutex mutex_;
   std::vector<std::vector<Form>> by_row_group_;
   std::vector<Checked> checked_;
+  std::vector<uint8_t> searches_;
   UseSampler footer_uses_;
 };
 

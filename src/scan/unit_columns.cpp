@@ -4,6 +4,7 @@
 
 #include "columns/encoder.h"
 #include "scan/candidates.h"
+#include "scan/needles.h"
 
 namespace varve::scan {
 namespace {
@@ -70,6 +71,7 @@ uint32_t UnitColumns::Start(const columns::Unit& unit) {
 
   for (size_t position = 0; position < request_.size(); ++position) {
     const ColumnPlan& step = plan_.columns[position];
+    if (step.lacks_bloom) CountSearch(request_[position], *footer_, unit, chunks_.cache(), step);
     const bool has_optional = step.source != nullptr && request_[position].filter != nullptr;
     if (step.needs_filter || has_optional) filtered_.push_back(position);
   }

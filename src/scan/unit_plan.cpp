@@ -9,6 +9,7 @@
 #include "embedded/column_type.h"
 #include "scan/candidates.h"
 #include "scan/filter_bounds.h"
+#include "scan/needles.h"
 #include "sql/hidden_columns.h"
 
 namespace varve::scan {
@@ -166,6 +167,7 @@ std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request) {
     for (const auto& [position, filter] : request.filters->filters) {
       columns.at(position).filter = filter.get();
       columns[position].passing = columns::IntegersPassing(*filter, columns[position].type);
+      columns[position].needles = NeedlesOf(columns[position]);
     }
   }
   for (const columns::KeyFilter* filter : request.key_filters) columns.at(filter->position).key_filter = filter;
@@ -217,6 +219,7 @@ std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const F
       continue;
     }
     step.source = source;
+    if (!column.needles.empty() && !MayHaveNeedles(column, footer, unit, bytes.cache(), step)) return std::nullopt;
   }
   ChooseOrder(columns, footer, unit, bytes.cache(),
               liberties.any_order && rows >= kLeastRowsToReorder && !bytes.is_one_chunk(), plan);

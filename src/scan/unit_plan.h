@@ -23,6 +23,7 @@ struct ScanColumn {
   const duckdb::TableFilter* filter = nullptr;
   bool is_output = true;
   std::optional<columns::IntegerSet> passing;  // If the filter can be put so.
+  std::vector<int64_t> needles;
   const columns::KeyFilter* key_filter = nullptr;
 };
 
@@ -39,6 +40,7 @@ struct ColumnPlan {
   std::optional<size_t> first_chunk;   // In the unit's plan, unless `form` is all that is needed.
   bool is_reordered = false;           // That chunk's form is in the unit's order, and not in the file's.
   bool is_put_off = false;             // It is probably not needed, so the three above are not set.
+  bool lacks_bloom = false;            // For its needles.
   bool is_settled = false;             // All candidates pass its key filter.
   bool narrows_rows = false;           // Its zones have left some rows out.
   duckdb::Value constant;

@@ -121,3 +121,29 @@ def test_an_order_by_a_joined_table_survives_its_changes_and_a_handover(make_clu
         check(f"items AT (VERSION => {version})", "old")
     wait_until(lambda: check() or (bucket_runs(0) | bucket_runs(1)) - first_order, "an order by the new kinds")
     check()
+
+
+def test_repeated_searches_for_a_few_values_find_all_their_rows(make_cluster):
+    cluster = make_cluster(workers=1)
+    oracle = duckdb.connect()
+    rows = """AS SELECT range AS id, nullif(('0x' || md5(range::TEXT)[:5])::INT, 0) AS account,
+              if(range % 9 = 0, NULL, md5((range % 150000)::TEXT)) AS token, 'w' || account % 30000 AS word
+              FROM range(200000)"""
+    cluster.sql(f"CREATE TABLE t WITH (file_rows = 25000, auto_compact = false) {rows}")
+    oracle.sql(f"CREATE TABLE t {rows}")
+    for account, token, word in oracle.sql("SELECT account, token, word FROM t WHERE id % 19999 = 1").fetchall():
+        for condition in (
+            f"account = {account}",
+            f"account IN ({account}, 5, 777777) OR account IS NULL",
+            f"account BETWEEN {account} AND {account + 9}",
+            f"token = '{token}'",
+            f"token IN ('{token}', 'none', md5('7'))",
+            f"token IS NOT DISTINCT FROM '{token}' OR token IS NULL AND id < 50",
+            f"word = '{word}'",
+            f"word COLLATE NOCASE = '{word.upper()}'",
+        ):
+            for query in (
+                f"SELECT count(*), sum(id) FROM t WHERE {condition}",
+                f"FROM t WHERE {condition} ORDER BY id",
+            ):
+                assert cluster.sql(query) == oracle.sql(query).fetchall(), query

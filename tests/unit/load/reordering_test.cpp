@@ -119,6 +119,29 @@ TEST_F(ReorderingTest, AFilterOnTheKeyLeavesAFewZonesAlsoFromTheDisk) {
   }
 }
 
+TEST_F(ReorderingTest, SearchesForAValuePassOverARowGroupOnlyIfItLacksIt) {
+  // Scattered integers with NULLs, and plain text.
+  for (const size_t position : {3, 6}) {
+    const std::string name = all()[position].name();
+    const auto rows_left = [&](const duckdb::Value& value) {
+      duckdb::TableFilterSet filters;
+      filters.filters[0] = duckdb::make_uniq<duckdb::ConstantFilter>(duckdb::ExpressionType::COMPARE_EQUAL, value);
+      const scan::ScanRequest request{{all()[position]}, &filters, std::make_shared<cache::ReadContext>()};
+      const auto source = own_scanner_->NewColumnSource(*oracle_.context, request);
+      const uint32_t rows = source->Start(Units().at(0));
+      if (rows != 0) source->Get(0);
+      return rows;
+    };
+    const auto present = oracle_.Query(fmt::format("SELECT {0} FROM t WHERE {0} IS NOT NULL LIMIT 3000", name));
+    for (size_t row = 0; row < present->RowCount(); ++row) ASSERT_NE(rows_left(present->GetValue(0, row)), 0) << name;
+    const auto absent = oracle_.Query(fmt::format("SELECT {1} FROM range(1000, 1500) EXCEPT SELECT {0} FROM t", name,
+                                                  position == 3 ? "range" : "md5('no' || range)"));
+    size_t read = 0;
+    for (size_t row = 0; row < absent->RowCount(); ++row) read += rows_left(absent->GetValue(0, row)) != 0 ? 1 : 0;
+    EXPECT_LT(read, absent->RowCount() / 10) << name;
+  }
+}
+
 class OrderAdvisorTest : public ::testing::Test {
  protected:
   using Keys = std::vector<scan::KeyName>;

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "scan/unit_plan.h"
+
+// Passes over the row groups that lack the few values that a filter names, its *needles*, by Bloom filters. Those are
+// made for the columns that are searched so again and again, and are kept in memory only.
+namespace varve::scan {
+
+// As KeyMap's keys. Empty if NULL or other values may pass too.
+std::vector<int64_t> NeedlesOf(const ScanColumn& column);
+
+// False if the row group surely lacks them. Notes in `step` if it has no Bloom filter.
+bool MayHaveNeedles(const ScanColumn& column, const Footer& footer, const columns::Unit& unit, cache::DiskCache& cache,
+                    ColumnPlan& step);
+// Of a column that had none.
+void CountSearch(const ScanColumn& column, const Footer& footer, const columns::Unit& unit, cache::DiskCache& cache,
+                 const ColumnPlan& step);
+
+}  // namespace varve::scan
