@@ -63,9 +63,7 @@ only 31 times a second there, because threads waited for their slices.
 No shape is shown to be near its roofline. With two threads on the loaded machine, best sellers took 118 ms, best customers
 179 and top searches 393. In best customers a quarter is the hash table and its growth, and a fifth the shuffle.
 
-Top searches still hashes each entry of each row group's dictionary in every query.
-[many-groups-vocabulary.patch](many-groups-vocabulary.patch) numbers those texts once for all queries. It passes its test
-and the random queries, but its gain was not measured, so it is not applied.
+[whole-scans.md](whole-scans.md) takes these shapes further, and measures their rooflines.
 
 ## Costs, and wrong guesses
 
@@ -78,4 +76,4 @@ and the random queries, but its gain was not measured, so it is not applied.
 - The first planner judged a volatile key before the partial aggregate had computed it, and gathered a million groups.
   Four tests of lost workers found that, since no shuffle was left to lose.
 - Not tried: bounds from each worker's own top-N, which would spare shuffling most groups; arrays indexed by range
-  partitions; merging a whole scan inside a lone worker without a shuffle.
+  partitions.

@@ -188,6 +188,13 @@ IndexedTable Dimensions::Load(duckdb::ClientContext& context, const Relation& re
                           [&] { return ValueIndex(*columns[column]); });
     });
   };
+  table.equal_rows = [this, index, reads, names = loading.names(), columns = table.columns](uint32_t column) {
+    return IfRoom([&] {
+      derived_.RequireRoom(EqualRows::BytesToMake(columns[column]->rows));
+      return derived_.Get("equal " + names.OfColumn(column, index->reorders()), reads->cancel,
+                          [&] { return EqualRows(*columns[column]); });
+    });
+  };
   table.entry_rows = std::bind_front(RowsOfEntries, std::ref(derived_), index);
   table.partner_rows = std::bind_front(RowsOfPartners, std::ref(derived_), index);
   return table;

@@ -41,6 +41,30 @@ GroupKey::GroupKey(Terms& terms, const duckdb::Expression& expression, const Num
   }
 }
 
+std::shared_ptr<const EqualRows> GroupKey::EqualRowsOf(const Scan& scan, const duckdb::Expression& expression) {
+  if (!sql::kernels::IsSlot(expression) || expression.return_type.InternalType() != duckdb::PhysicalType::VARCHAR)
+    return nullptr;
+  const Slot slot = Slot::Of(expression);
+  if (slot.relation == scan.relation || scan.ColumnAt(slot).encoding != columns::Encoding::kPlain) return nullptr;
+  const IndexedTable& table = scan.sides[slot.relation]->table();
+  return table.equal_rows ? table.equal_rows(slot.column) : nullptr;
+}
+
+void GroupKey::UseRows(std::shared_ptr<const EqualRows> equal_rows) {
+  equal_rows_ = std::move(equal_rows);
+  vocabulary_ = nullptr;
+  by_column_.reset();
+  number_of_null_.reset();
+}
+
+Integers GroupKey::FirstEqualRows(const Batch& batch) {
+  const Integers& rows = terms_.RowsOf(Slot::Of(expression_).relation, batch);
+  if (equal_rows_->is_distinct()) return rows;
+  const std::vector<int32_t>& first = equal_rows_->first();
+  simd::LookUp(first.data(), first.size() - simd::kPadding, 0, rows.values, batch.size, found_.get());
+  return {found_.get(), term_.Nulls(batch), rows.min, rows.max};
+}
+
 void GroupKey::Number(const Keys& keys, size_t count, int64_t* out) {
   if (keys.integers == nullptr) {
     texts_.Assign(keys, count, out);
@@ -89,6 +113,7 @@ Integers GroupKey::Get(const Batch& batch) {
   if (dictionary_ != nullptr) {
     return ReadCodes(*dictionary_, terms_.RowsOf(Slot::Of(expression_).relation, batch), batch.size, room_);
   }
+  if (equal_rows_) return FirstEqualRows(batch);
   if (vocabulary_) {
     LookUpInVocabulary(batch, found_.get());
     return {found_.get(), nullptr, 0, static_cast<int64_t>(vocabulary_->size()) - 1};
@@ -140,6 +165,8 @@ void GroupKey::Decode(const Integers& keys, size_t count, duckdb::Vector& out) {
       strings[i] = duckdb::string_t(text.data(), text.size());
       if (is_null) duckdb::FlatVector::Validity(out).SetInvalid(i);
     }
+  } else if (equal_rows_) {
+    ReadVector(terms_.scan().ColumnAt(Slot::Of(expression_)), keys, count, room_, out);
   } else if (vocabulary_) {
     vocabulary_->Decode(keys.values, count, out);
   } else if (!FitsIntegers(expression_.return_type)) {

@@ -16,8 +16,13 @@ Grouping::Grouping(Terms& terms, const std::vector<sql::ExpressionPtr>& keys, co
     positions_.push_back(position);
   }
   if ((deciding_ = FindDecidingTable())) key_terms_.emplace(terms.scan());
-  for (const size_t position : positions_)
-    keys_.emplace_back(deciding_ ? *key_terms_ : terms, *keys[position], numberings);
+  for (const size_t position : positions_) {
+    GroupKey& key = keys_.emplace_back(deciding_ ? *key_terms_ : terms, *keys[position], numberings);
+    const auto is_by_it = [&](const LookUp& look_up) { return look_up.distinct && look_up.keys[0] == position; };
+    const auto found = std::ranges::find_if(look_ups_, is_by_it);
+    auto equal_rows = found != look_ups_.end() ? found->distinct : GroupKey::EqualRowsOf(terms.scan(), *keys[position]);
+    if (equal_rows) key.UseRows(std::move(equal_rows));
+  }
   integers_.resize(keys_.size());
   if (keys_.size() > 1 || (keys_.size() == 1 && !keys_[0].is_numbered())) table_.emplace(keys_.size());
 }
@@ -38,6 +43,16 @@ std::optional<Grouping::LookUp> Grouping::FindLookUp(uint32_t relation) const {
   return look_up.keys.empty() ? std::nullopt : std::optional(look_up);
 }
 
+std::optional<Grouping::LookUp> Grouping::FindDistinctText(uint32_t relation) const {
+  for (size_t position = 0; position < expressions_.size(); ++position) {
+    const duckdb::Expression& key = *expressions_[position];
+    if (!sql::kernels::IsSlot(key) || Slot::Of(key).relation != relation) continue;
+    std::shared_ptr<const EqualRows> rows = GroupKey::EqualRowsOf(terms_.scan(), key);
+    if (rows && rows->is_distinct()) return LookUp{relation, {position}, std::move(rows)};
+  }
+  return std::nullopt;
+}
+
 void Grouping::FindDependentKeys() {
   const Scan& scan = late_terms_.scan();
   std::vector<uint32_t> known;  // The relations in which each group has one row.
@@ -48,14 +63,17 @@ void Grouping::FindDependentKeys() {
     });
   };
   for (uint32_t relation = 1; relation < scan.sides.size(); ++relation) {
-    if (!scan.sides[relation]->is_unique()) continue;
-    if (std::ranges::all_of(scan.pipeline.relations[relation].probe_keys, is_known) && !known.empty()) {
+    const bool is_unique = scan.sides[relation]->is_unique();
+    if (is_unique && std::ranges::all_of(scan.pipeline.relations[relation].probe_keys, is_known) && !known.empty()) {
       known.push_back(relation);
-    } else if (std::optional<LookUp> look_up = FindLookUp(relation)) {
-      known.push_back(relation);
-      look_ups_.push_back(std::move(*look_up));
-      late_batch_.rows.emplace_back(relation);
+      continue;
     }
+    std::optional<LookUp> look_up = is_unique ? FindLookUp(relation) : std::nullopt;
+    if (!look_up) look_up = FindDistinctText(relation);
+    if (!look_up) continue;
+    known.push_back(relation);
+    look_ups_.push_back(std::move(*look_up));
+    late_batch_.rows.emplace_back(relation);
   }
   for (size_t position = 0; position < expressions_.size(); ++position) {
     const auto needs_it = [&](const LookUp& look_up) { return std::ranges::contains(look_up.keys, position); };
@@ -101,7 +119,7 @@ const int64_t* Grouping::AssignByKeys(const Batch& batch) {
 }
 
 bool Grouping::CanAbsorb(const Grouping& other) const {
-  return std::ranges::equal(keys_, other.keys_, &GroupKey::CanAbsorb);
+  return positions_ == other.positions_ && std::ranges::equal(keys_, other.keys_, &GroupKey::CanAbsorb);
 }
 
 std::vector<int64_t> Grouping::Absorb(Grouping& other, std::span<const int64_t> theirs) {
@@ -129,13 +147,23 @@ void Grouping::Decode(const int64_t* groups, size_t count, duckdb::DataChunk& ou
   for (size_t i = 0; i < keys_.size(); ++i) {
     const Integers keys = table_ ? table_->KeyOf(i, groups, count, rooms_[0]) : Integers{groups};
     keys_[i].Decode(keys, count, out.data[positions_[i]]);
+    NoteRowsOfTexts(positions_[i], keys, count);
   }
   if (!dependent_.empty()) DecodeDependentKeys(count, out);
+}
+
+void Grouping::NoteRowsOfTexts(size_t position, const Integers& keys, size_t count) {
+  for (size_t i = 0; i < look_ups_.size(); ++i) {
+    if (!look_ups_[i].distinct || look_ups_[i].keys[0] != position) continue;
+    simd::Choose(keys.nulls != nullptr ? keys.nulls : Repeated<0>(), Repeated<-1>(), keys.values, count,
+                 late_batch_.rows[i + 1].numbers.get());
+  }
 }
 
 void Grouping::DecodeDependentKeys(size_t count, duckdb::DataChunk& out) {
   std::vector<std::optional<Integers>> integers(expressions_.size());
   for (size_t i = 0; i < look_ups_.size(); ++i) {
+    if (look_ups_[i].distinct) continue;
     std::vector<Keys> key;
     for (const size_t position : look_ups_[i].keys) {
       duckdb::Vector& values = out.data[position];

@@ -36,13 +36,16 @@ class Grouping {
   struct LookUp {
     uint32_t relation = 0;
     std::vector<size_t> keys;
+    std::shared_ptr<const EqualRows> distinct;  // If the one key is a text that no two rows share.
   };
 
   std::optional<LookUp> FindLookUp(uint32_t relation) const;
+  std::optional<LookUp> FindDistinctText(uint32_t relation) const;
   void FindDependentKeys();
   // The joined table whose row decides all of several keys, if there is one.
   std::optional<uint32_t> FindDecidingTable() const;
   const int64_t* AssignByKeys(const Batch& batch);
+  void NoteRowsOfTexts(size_t position, const Integers& keys, size_t count);
   void DecodeDependentKeys(size_t count, duckdb::DataChunk& out);
 
   const std::vector<sql::ExpressionPtr>& expressions_;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "columns/column_source.h"
+#include "exec/kernels/equal_rows.h"
 #include "exec/kernels/key_index.h"
 #include "exec/kernels/value_index.h"
 #include "sql/kernels/pipeline.h"
@@ -63,6 +64,7 @@ struct IndexedTable {
   // These give nothing if there is no room, the last two also if they would first have to look all keys up and that
   // is not repaid by `rows`.
   std::function<std::shared_ptr<const ValueIndex>(uint32_t position)> value_index;
+  std::function<std::shared_ptr<const EqualRows>(uint32_t position)> equal_rows;
   std::function<std::shared_ptr<const EntryRows>(const columns::Column& dictionary, const UnitOrigin&,
                                                  uint32_t column_id, size_t rows)>
       entry_rows;

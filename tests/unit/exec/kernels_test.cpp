@@ -312,6 +312,30 @@ TEST_F(FusedTest, RepeatingValuesAreGroupedAcrossRowGroupsAndQueries) {
   }
 }
 
+// Of these texts the first is distinct, the second has a few twins and the third one NULL. Some keys repeat.
+TEST_F(FusedTest, RowsOfAJoinedTableStandForItsTexts) {
+  warehouse_.Plain(R"(
+    CREATE TABLE people AS SELECT i AS id, i // 2 AS home, i * 7 % 9001 AS shuffled, 'a long handle ' || i AS handle,
+      'name ' || i % 8900 AS name, CASE WHEN i <> 17 THEN 'mail ' || i END AS mail, maybe(i, 1, i % 320) AS item
+      FROM range(9000) t(i);
+    CREATE TABLE visits AS SELECT i, maybe(i, 2, pick(i, 3, 9500)) AS person FROM range(40000) t(i))");
+  warehouse_.Load("people", 5000);
+  warehouse_.Load("visits", 5000);
+  for (const char* join : {"", "LEFT"}) {
+    for (const char* key : {"id", "home", "shuffled"}) {
+      for (const char* keys : {"handle", "coalesce(item, -1), handle, items.name", "i % 2, mail, handle",
+                               "p.name, item % 2", "mail, items.text", "person, handle"}) {
+        const std::string text = fmt::format(
+            "SELECT {}, count(*), sum(i) FROM visits {} JOIN people p ON person = p.{} "
+            "LEFT JOIN items ON item = items.id GROUP BY ALL",
+            keys, join, key);
+        ++schedule_seed_;
+        EXPECT_TRUE(Agree(Run(text, true), Plain(text))) << text;
+      }
+    }
+  }
+}
+
 // The first query keeps each row's partner, and the others read those for a part of a row group.
 TEST_F(FusedTest, KeptPartnersServeEveryKindOfJoin) {
   warehouse_.Plain(R"(
