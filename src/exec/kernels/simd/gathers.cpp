@@ -264,7 +264,10 @@ bool LookUpNarrow(const int32_t* table, size_t size, int64_t first, const int64_
   } else {
     // Wraps around to where key 0 would be.
     const uintptr_t origin = std::bit_cast<uintptr_t>(table) - static_cast<uintptr_t>(first) * sizeof(int32_t);
-    GatherFrom(std::bit_cast<const int32_t*>(origin), 0, keys, count, out);
+    constexpr size_t kCachedEntries = 1 << 19;
+    const bool is_far = size > kCachedEntries && !LieTogether(keys, count);
+    is_far ? GatherFar(std::bit_cast<const int32_t*>(origin), 0, keys, count, out)
+           : GatherFrom(std::bit_cast<const int32_t*>(origin), 0, keys, count, out);
   }
   return !hn::AllFalse(kWide, hn::IsNegative(BitsOfAny(out, count)));
 }
