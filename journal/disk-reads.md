@@ -54,8 +54,7 @@ filters and the key's zones, and not from the kernels' mask, because only that i
 
 With a store of 27 ms, six clients and a hot set of 360 MB, disks of 400, 200 and 80 MB gave about 32, 4 and under 1 query a
 second. The share of misses grows smoothly, but a miss costs some 15 ms of CPU for each MB: the request, a file for the
-chunk, conversion, a file for the form. **So the rate still falls steeply.** Writing only a sample of the misses to a
-full disk is the next thing to try.
+chunk, conversion, a file for the form. **So the rate still falls steeply.** [disk-parts.md](disk-parts.md) goes on from here.
 
 ## Conversion
 

@@ -55,5 +55,5 @@ Its scan did vanish, and what is left is the fixed cost of a unit and of waking 
   fetched the key too. Sorting now stops while the disk evicts hot entries. With 400 MB it still gained: 61 and 60 against
   73 and 93.
 
-Filters on the category gain nothing, and `top_stores` is half of the dashboards' work. It needs an order or an index by a
-dimension's attribute, which a change to the dimension would void. That was not tried.
+Filters on the category gain nothing, and `top_stores` is half of the dashboards' work. That led to
+[joined-order.md](joined-order.md), which also replaced the choice of keys and the rule of three scans.

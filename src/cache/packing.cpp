@@ -67,6 +67,48 @@ uint64_t FillBytes(uint64_t mask) {
   return words / 8 * 8;
 }
 
+// Whether each half of a word keeps its lowest bits, 16 or more in all, as codes of four bytes do.
+bool KeepsLowBitsOfHalves(uint64_t mask) {
+  const auto is_low_bits = [](uint32_t half) { return (half & (half + 1)) == 0; };
+  return is_low_bits(mask) && is_low_bits(mask >> 32) && std::popcount(mask) >= 16;
+}
+
+// The same for such a mask. It leaves at least the last eight words, and reads up to 16 bytes into them.
+[[gnu::target("avx2")]] size_t UnpackHalves(const char* in, size_t words, uint64_t mask, char* out) {
+  constexpr uint64_t kEachByte = 0x0101010101010101;
+  const size_t bits = std::popcount(mask);
+  // Four words start at a whole or a half byte, and each pair of them is loaded from its own.
+  const auto places = [bits](size_t four) __attribute__((target("avx2"))) {
+    const __v4du first_bits = (__v4du{0, 1, 2, 3} + 4 * four) * bits;
+    const __v4du loaded_from = (__v4du{0, 0, 2, 2} + 4 * four) * bits / 8;
+    return std::pair((first_bits / 8 - loaded_from) * kEachByte + 0x0706050403020100, first_bits % 8);
+  };
+  const auto [spread_0, shifts_0] = places(0);
+  const auto [spread_1, shifts_1] = places(1);
+  const int gap = 32 - std::popcount(static_cast<uint32_t>(mask));
+  const auto unpack = [&](size_t pair, __v4du spread, __v4du shifts) __attribute__((target("avx2"))) {
+    const __m256i loaded = _mm256_loadu2_m128i(reinterpret_cast<const __m128i_u*>(in + (pair + 1) * 2 * bits / 8),
+                                               reinterpret_cast<const __m128i_u*>(in + pair * 2 * bits / 8));
+    const __v4du codes =
+        reinterpret_cast<__v4du>(_mm256_shuffle_epi8(loaded, reinterpret_cast<__m256i>(spread))) >> shifts;
+    const __m256i halves =
+        _mm256_blend_epi32(reinterpret_cast<__m256i>(codes), reinterpret_cast<__m256i>(codes << gap), 0xAA);
+    _mm256_storeu_si256(reinterpret_cast<__m256i_u*>(out + pair * 2 * kWord),
+                        reinterpret_cast<__m256i>(reinterpret_cast<__v4du>(halves) & mask));
+  };
+  size_t done = 0;
+  for (; done + 16 <= words; done += 8, in += bits, out += 8 * kWord) {
+    unpack(0, spread_0, shifts_0);
+    unpack(2, spread_1, shifts_1);
+  }
+  return done;
+}
+
+size_t UnpackInVectors(const char* in, size_t words, uint64_t mask, char* out) {
+  if (KeepsLowBitsOfHalves(mask) && __builtin_cpu_supports("avx2")) return UnpackHalves(in, words, mask, out);
+  return __builtin_cpu_supports("avx512vbmi") && mask == FillBytes(mask) ? UnpackEights(in, words, mask, out) : 0;
+}
+
 [[gnu::target("bmi2"), gnu::flatten]] void UnpackBlock(std::string_view in, size_t words, uint64_t mask, char* out) {
   UnpackBits(in, words, std::popcount(mask), [=](size_t i, uint64_t code) __attribute__((target("bmi2"))) {
     Store(_pdep_u64(code, mask), out + i * kWord);
@@ -113,8 +155,7 @@ bool Unpack(std::string_view packed, std::span<char> content) {
     if (mask == kAllBits) {
       packed.copy(content.data(), words * kWord);
     } else {
-      const bool in_eights = __builtin_cpu_supports("avx512vbmi") && mask == FillBytes(mask);
-      const size_t done = in_eights ? UnpackEights(&packed.front(), words, mask, content.data()) : 0;
+      const size_t done = UnpackInVectors(&packed.front(), words, mask, content.data());
       UnpackBlock(packed.substr(PackedBytes(done, std::popcount(mask))), words - done, mask,
                   content.data() + done * kWord);
     }

@@ -12,7 +12,7 @@ constexpr double kPinpointShare = 1.0 / 128;
 constexpr size_t kMostKeys = 4;
 constexpr double kLeastGainOfKey = 0.03;
 
-// These are nanoseconds: see journal/row-order.md. For each row that is scanned:
+// These are nanoseconds: see journal/joined-order.md. For each row that is scanned:
 constexpr double kCostOfAnyRow = 0.05;
 constexpr double kCostOfComparing = 0.15;
 constexpr double kCostOfLookingUp = 0.6;  // Among more keys than registers hold.

@@ -18,7 +18,8 @@ std::string Codes(size_t bytes, uint64_t mask) {
 
 TEST(Packing, GivesBackEveryWidthAndLength) {
   if (!Pack(Codes(1000, 0))) GTEST_SKIP() << "this CPU does not pack";
-  for (const uint64_t mask : {0x0UL, 0x1UL, 0x0303030303030303UL, 0x0001FFFF0001FFFFUL, 0x800000FFFFFFFFF1UL}) {
+  for (const uint64_t mask : {0x0UL, 0x1UL, 0x0303030303030303UL, 0x0001FFFF0001FFFFUL, 0x0000000F0007FFFFUL,
+                              0x00000FFFFFFFFFFFUL, 0x03FF03FF03FF03FFUL, 0x800000FFFFFFFFF1UL}) {
     for (const size_t bytes : {1000, 4096, 4099, 40000, 40967}) {
       const std::string content = Codes(bytes, mask);
       const std::optional<std::string> packed = Pack(content);
