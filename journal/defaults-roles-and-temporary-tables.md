@@ -41,3 +41,15 @@ a lease closes, but a paused coordinator loses its lease and keeps its sessions.
 It is appended to a file in the coordinator's folder once a second. A table would make a version with every flush. Objects in
 the store would outlive the disk, but at 300 queries a second they are gigabytes a day, and need a retention and a way to
 prune them. So 10,000 statements a coordinator remain the limit: minutes, at that rate.
+
+## What the independent check found
+
+All within an hour of the first commit, from the manual alone.
+
+| Breach | Cause, and the cure |
+|---|---|
+| After a pause of ten minutes, `DELETE FROM t` emptied the real `t` | The temporary one had been swept, and the name fell through. A session now checks that its schema exists at every pin. No test waits that long |
+| A repeated `CREATE TEMP TABLE` with a `request_id` made nothing | The first session's table stood for it. The schema is now part of the request |
+| `sys.tables` showed stray memory | It looked up a hidden `cluster_by` column. Hiding columns now hides the key in one place |
+| `REVOKE` left the past of a replaced table open; also in 0.1.0 | That table keeps grants under its own ID. The coordinator finds such tables in the history, and revokes there too |
+| `UNDROP` lost grants on columns | They are copied |

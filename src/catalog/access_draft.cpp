@@ -50,19 +50,21 @@ void AccessDraft::Grant(const pb::GrantChange& change, const pb::Grant& object) 
 }
 
 void AccessDraft::Grant(const pb::GrantChange& change, TableChange& table) {
-  const TableId id = table.definition.id;
+  // A revocation may name a table that this one has replaced.
+  const TableId id =
+      change.revoke() && change.grant().table_id() != 0 ? change.grant().table_id() : table.definition.id;
   if (change.grant().scope() == pb::Grant::COLUMN) {
-    if (!table.base) throw Error(sqlstate::kNotSupported, "commit a new table before granting its columns");
+    if (id == 0) throw Error(sqlstate::kNotSupported, "commit a new table before granting its columns");
     pb::Grant column = change.grant();
     column.set_table_id(id);
     return Grant(change, column);
   }
-  if (table.base && LevelAfter(pb::READ, change) == pb::NONE) {
+  if (id != 0 && LevelAfter(pb::READ, change) == pb::NONE) {
     for (const ColumnId column : ColumnsGranted(current().Require(change.user()), id)) {
       users().SetLevel(change.user(), OnColumn(id, column), pb::NONE);
     }
   }
-  if (table.base) return Grant(change, OnTable(id));
+  if (id != 0) return Grant(change, OnTable(id));
   pb::Level& level = table.grants[current().Require(change.user()).name()];
   level = LevelAfter(level, change);
 }

@@ -109,11 +109,22 @@ void GrantOnNewTable(Users& users, const Tables& tables, TableId id, const Table
   }
 }
 
+void CopyColumnGrants(const Users& before, std::optional<Users>& after, TableId from, TableId to) {
+  for (const pb::User* user : before.All()) {
+    for (const ColumnId column : ColumnsGranted(*user, from)) {
+      if (!after) after.emplace(before);
+      after->SetLevel(user->name(), OnColumn(to, column), pb::READ);
+    }
+  }
+}
+
 void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) {
   const Version version = state.timeline.Commit(time);
   for (TableChange& change : draft.tables) {
     pb::HistoryRecord row;
     row.set_table_id(state.tables.Apply(change, version));
+    if (change.undrops != 0)
+      CopyColumnGrants(Users(draft.users ? *draft.users : *state.users), draft.users, change.undrops, row.table_id());
     if (!change.grants.empty()) {
       GrantOnNewTable(draft.users ? *draft.users : draft.users.emplace(*state.users), state.tables, row.table_id(),
                       change);

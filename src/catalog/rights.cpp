@@ -113,7 +113,10 @@ class RestrictedSnapshot final : public Snapshot {
         granted.insert_range(then->columns | std::views::transform(&pb::Column::id));
       }
     }
-    return std::erase_if(table.columns, [&](const pb::Column& column) { return !granted.contains(column.id()); }) > 0;
+    if (std::erase_if(table.columns, [&](const pb::Column& column) { return !granted.contains(column.id()); }) == 0)
+      return false;
+    table.options.clear_cluster_by();
+    return true;
   }
 
   std::shared_ptr<const Table> Visible(std::shared_ptr<const Table> table, Version at) {
@@ -121,7 +124,6 @@ class RestrictedSnapshot final : public Snapshot {
     const auto definition = std::make_shared<TableDefinition>(table->definition());
     if (!HideColumns(*definition, at)) return table;
     if (definition->columns.empty()) RefusePast(*table, at);
-    definition->options.clear_cluster_by();
     return MakeTable(definition, table->files());
   }
 

@@ -175,7 +175,7 @@ void ReadEntry(std::string_view input) {
   std::ofstream(dir.path() / name) << input.substr(std::min(input.size(), name.size() + 1));
   const absl::Cleanup remove = [&] { std::filesystem::remove(dir.path() / name); };
   for (const auto& [entry, file] : folder.List()) {
-    cache::BlockReader reader = folder.Open(entry, file);
+    cache::BlockReader reader = folder.Open(entry, file, {});
     reader.Read(0, file.content_bytes);
     VARVE_CHECK(reader.content().bytes == "content");
   }

@@ -44,3 +44,10 @@ def test_they_follow_transactions_and_end_with_the_session(cluster, connect):
             leaving.execute("CREATE TEMP TABLE gone AS SELECT 1")
         wait_until(lambda: len(temporary_tables(cluster)) == 1, "the cleanup")
         assert answer(staying, "FROM kept") == [(1,)]
+
+
+def test_a_repeated_request_does_not_stand_for_another_sessions_table(connect):
+    statement = "SET request_id = 'temporary'; CREATE TEMP TABLE t AS SELECT 5 AS n"
+    with connect() as first, connect() as second:
+        first.execute(statement)
+        assert sqlstate(second, statement) == "22023"

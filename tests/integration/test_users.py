@@ -343,3 +343,24 @@ def test_a_grant_on_columns_hides_the_others_on_every_path(shop):
     assert sqlstate(shop.user, "UPDATE t SET x = 0") == DENIED
     shop.revoke("ALL ON t")
     assert sqlstate(shop.user, "SELECT x FROM t") == DENIED
+
+
+@pytest.mark.parametrize("what", ["SELECT", "SELECT (x)"])
+def test_a_revocation_reaches_the_past_of_replaced_tables(shop, what):
+    shop.grant(f"{what} ON t")
+    shop.admin.execute("CREATE OR REPLACE TABLE t AS SELECT 2 AS x")
+    shop.admin.execute("ALTER TABLE t RENAME TO u")
+    shop.admin.execute("CREATE OR REPLACE TABLE u AS SELECT 3 AS x")
+    past = f"FROM t AT (VERSION => {shop.loaded})"
+    assert answer(shop.user, past) == [(1,)]
+    shop.revoke(f"{what} ON u")
+    assert sqlstate(shop.user, past) == DENIED
+
+
+def test_a_grant_on_columns_follows_undrop_and_hides_the_sort_key(shop):
+    shop.admin.execute("ALTER TABLE t ADD secret INT; ALTER TABLE t SET (cluster_by = 'secret')")
+    shop.grant("SELECT (x) ON t")
+    shop.admin.execute("DROP TABLE t")
+    shop.admin.execute("UNDROP TABLE t")
+    assert answer(shop.user, "FROM t") == [(1,)]
+    assert answer(shop.user, "SELECT coalesce(cluster_by, '') FROM sys.tables") == [("",)]

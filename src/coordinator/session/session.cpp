@@ -305,6 +305,7 @@ Outcome Session::Run(const sql::DiscardAll&, const Call& call) {
     throw Error(sqlstate::kActiveTransaction, "DISCARD ALL cannot run after BEGIN");
   Run(sql::Set{.name = "all"}, call);
   temporary_schema_ = nullptr;
+  had_temporary_schema_ = false;
   return {"DISCARD ALL"};
 }
 
@@ -329,9 +330,8 @@ Outcome Session::Run(const sql::Optimize& optimize, const Call& call) {
 Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementWriter&)>& stage) {
   RefuseIfReadOnly();
   const auto* create = std::get_if<sql::CreateTable>(&call.statement.body);
-  if (create && catalog::IsTemporary(create->table.schema) && !temporary_schema_) {
-    temporary_schema_ = services_.temporary_schemas.NewName();
-  }
+  const bool creates_temporary = create && catalog::IsTemporary(create->table.schema);
+  if (creates_temporary && !temporary_schema_) temporary_schema_ = services_.temporary_schemas.NewName();
   std::optional<CopySpool> spool;
   if (const auto* copy = std::get_if<sql::CopyIn>(&call.statement.body)) {
     spool.emplace(*copy, settings().all(), services_.spool_folders);
@@ -346,6 +346,8 @@ Outcome Session::Write(const Call& call, const std::function<uint64_t(StatementW
   Transaction& transaction = OpenTransaction(*call.run, scope);
   transaction.set_search_path(sql::SearchPathOf(StatementSettings()));
   transaction.NoteRequest(RequestContent(call.statement, call.parameters, spool));
+  // Another session's table does not stand for this one's.
+  if (creates_temporary) transaction.NoteRequest(*temporary_schema_);
   const WriteTools tools{services_, call.parameters, [&] { return Context(call.run); }, settings().warehouse(),
                          notices_};
   const std::function<void()> rebase = [&] { transaction.Rebase(Pin(*call.run, scope)); };
@@ -402,8 +404,18 @@ std::optional<std::string> Session::Resolve(const std::string& setting, const st
   return std::to_string(*version);
 }
 
-std::shared_ptr<catalog::Snapshot> Session::Pin(QueryRun& run, meta::PinScope scope) const {
-  return catalog::SeenBy(user_, services_.meta.Pin(run.id(), scope, *run.cancel()));
+std::shared_ptr<catalog::Snapshot> Session::Pin(QueryRun& run, meta::PinScope scope) {
+  auto snapshot = catalog::SeenBy(user_, services_.meta.Pin(run.id(), scope, *run.cancel()));
+  if (!temporary_schema_) return snapshot;
+  const bool exists = snapshot->FindTable(catalog::NameOfSchema(*temporary_schema_), snapshot->version()) != nullptr;
+  // Their names would now find other tables.
+  if (!exists && had_temporary_schema_) {
+    throw Error(
+        sqlstate::kUndefinedSchema,
+        "this session's temporary tables were dropped while its coordinator was cut off; reconnect, or DISCARD ALL");
+  }
+  had_temporary_schema_ = exists;
+  return snapshot;
 }
 
 std::shared_ptr<catalog::Snapshot> Session::Snapshot(QueryRun& run) {
@@ -484,6 +496,7 @@ void Session::Commit(QueryRun& run) {
     StageHeldRows(*transaction_, services_.loader, *run.cancel());
     NoteVersion(transaction_->Commit(user_.name, request_id_, *run.cancel()), run);
     request_id_.clear();
+    had_temporary_schema_ = temporary_schema_ && transaction_->HasSchema(*temporary_schema_);
   }
   settings_.Commit();
   Rollback();

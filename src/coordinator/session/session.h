@@ -70,7 +70,7 @@ class Session : public pgwire::Session {
   std::optional<std::string> Resolve(const std::string& setting, const std::optional<std::string>& value,
                                      QueryRun& run);
   // Of what the user may see.
-  std::shared_ptr<catalog::Snapshot> Pin(QueryRun& run, meta::PinScope scope) const;
+  std::shared_ptr<catalog::Snapshot> Pin(QueryRun& run, meta::PinScope scope);
   // The transaction's snapshot, or a new one for this statement alone.
   std::shared_ptr<catalog::Snapshot> Snapshot(QueryRun& run);
   Transaction& OpenTransaction(QueryRun& run, meta::PinScope scope);
@@ -88,6 +88,7 @@ class Session : public pgwire::Session {
   const int32_t process_id_;
   SessionSettings settings_;
   TemporarySchemas::Name temporary_schema_;  // Null until it is needed.
+  bool had_temporary_schema_ = false;        // It has been committed.
   std::vector<std::string> notices_;         // Of the running statement.
   // Outlives failures and rollbacks, so that a statement repeated after an unknown outcome is still covered.
   std::string request_id_;

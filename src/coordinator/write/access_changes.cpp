@@ -1,6 +1,8 @@
 #include "coordinator/write/access_changes.h"
 
 #include <ranges>
+#include <set>
+#include "base/text.h"
 #include "coordinator/write/column_changes.h"
 #include "coordinator/write/operations.h"
 #include "pgwire/scram.h"
@@ -21,6 +23,41 @@ std::string VerifierOf(const std::string& password) {
 catalog::TableDefinition TableOrView(const Transaction& transaction, const catalog::TableName& name) {
   const auto object = transaction.Find(name);
   return object ? object->definition() : transaction.Require(name);
+}
+
+// The dropped tables that its past shows, under any name that it or they have had.
+std::set<catalog::TableId> PredecessorsOf(const catalog::TableDefinition& table, const Transaction& transaction) {
+  std::set<std::string> names = {Lowercase(catalog::DisplayName(table.name))};
+  std::set<catalog::TableId> live;
+  live.insert_range(transaction.snapshot()->ListObjects(transaction.version()) |
+                    std::views::transform(&catalog::TableDefinition::id));
+  std::set<catalog::TableId> found;
+  for (const catalog::HistoryEntry& entry : transaction.committed().History() | std::views::reverse) {
+    if (entry.table_id == 0) continue;
+    const std::string name = Lowercase(entry.table_name);
+    if (!live.contains(entry.table_id) && names.contains(name)) found.insert(entry.table_id);
+    if (entry.table_id == table.id || found.contains(entry.table_id)) names.insert(name);
+  }
+  return found;
+}
+
+// Each replaced table keeps grants of its own, by which its past is read.
+void RevokeOnPredecessors(const Transaction& transaction, const sql::ChangeGrants& statement,
+                          const catalog::TableDefinition& table, Operation operation,
+                          std::vector<Operation>& operations) {
+  const std::set<catalog::TableId> predecessors = PredecessorsOf(table, transaction);
+  const auto users = transaction.snapshot()->users();
+  for (const std::string& user : statement.users) {
+    operation.mutable_change_grant()->set_user(user);
+    for (Grant grant : users->Require(user).grants()) {
+      if (!predecessors.contains(grant.table_id()) || (grant.scope() == Grant::TABLE && !statement.columns.empty()))
+        continue;
+      if (grant.scope() == Grant::COLUMN && statement.level != catalog::pb::READ) continue;
+      grant.set_level(statement.level);
+      *operation.mutable_change_grant()->mutable_grant() = grant;
+      operations.push_back(operation);
+    }
+  }
 }
 
 }  // namespace
@@ -46,7 +83,9 @@ void StageAccessChange(Transaction& transaction, const sql::ChangeGrants& statem
     change.mutable_grant()->set_scope(statement.scope);
     change.mutable_grant()->set_level(statement.level);
     if (statement.scope == Grant::TABLE) {
-      *operation.mutable_table() = RefOf(TableOrView(transaction, object));
+      const catalog::TableDefinition table = TableOrView(transaction, object);
+      *operation.mutable_table() = RefOf(table);
+      if (statement.revoke) RevokeOnPredecessors(transaction, statement, table, operation, operations);
     } else {
       change.mutable_grant()->set_name(object.name);
     }
