@@ -43,7 +43,7 @@ void AwaitRoom(Holding& holding, int64_t request) {
     const bool is_late = Now() - began > kLongestWait;
     // Where the overhead is at fault, stopping small statements would not help.
     const int64_t counted = is_small ? totals.allocated - totals.awaited : totals.used() - totals.awaited + request;
-    if (holding.bytes > limit || (is_late && counted > ceiling)) holding.stopped = true;
+    if (is_late && counted > (request > limit / 16 ? limit : ceiling)) holding.stopped = true;
     WakeKeeper();
     if (is_late || holding.stopped) break;
     std::this_thread::sleep_for(kWaitStep);
@@ -85,7 +85,9 @@ bool Tally::Review(int64_t request, bool may_refuse) {
   }
   Settle();
   Holding* holding = totals.Find(owner_);
-  if (totals.used() > totals.comfortable()) {
+  if (holding && may_refuse && holding->bytes > totals.limit) {
+    holding->stopped = true;  // It can never fit, so no cache should yield for it.
+  } else if (totals.used() > totals.comfortable()) {
     if (holding && may_refuse) AwaitRoom(*holding, request);
     WakeKeeper();
   } else if (totals.used() + static_cast<int64_t>(BufferPool::Get().idle_bytes()) > totals.limit) {
