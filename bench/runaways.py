@@ -71,7 +71,7 @@ def check(replies: list[Reply], rows: int) -> None:
 
 
 def measure_capacity(varve: Varve, options: argparse.Namespace) -> float:
-    seconds = min(options.seconds / 4, 8)
+    seconds: float = min(options.seconds / 4, 8)
     for loop, length in enumerate((2, seconds)):
         replies = traffic.closed_loop(varve, 4 * options.cores, length, str(loop), dashboards)
     check(replies, options.rows)

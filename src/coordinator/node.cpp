@@ -17,6 +17,7 @@ namespace {
 constexpr size_t kStatementThreads = 2048;
 constexpr Duration kHealthPatience = 900ms;
 constexpr size_t kReserveThreads = 256;
+constexpr double kOwnPartOfCores = 0.5;  // Workers may share its host.
 constexpr uint64_t kMostReuseBytes = uint64_t{2} << 30;
 
 std::shared_ptr<const pgwire::TlsIdentity> TlsFor(const NodeOptions& options) {
@@ -41,7 +42,10 @@ struct Node::State : pgwire::Backend {
                store),
         dispatcher(loop, options.secret),
         history(options.dir),
-        queries(admission, {kStatementThreads - kReserveThreads, options.memory_bytes / 4, UsableCpus()}, &history),
+        queries(admission,
+                {kStatementThreads - kReserveThreads, options.memory_bytes / 4,
+                 kOwnPartOfCores * static_cast<double>(UsableCpus())},
+                &history),
         cluster(options.name, options.secret, queries, meta),
         services{meta,    engine,     loader,     dispatcher,        queries,       cluster,
                  signals, file_names, file_lines, temporary_schemas, spool_folders, options.copy_locations} {}

@@ -126,11 +126,11 @@ class QueryLog {
   struct Limits {
     size_t threads_before_reserve = 0;
     uint64_t unread_bytes = 0;  // For all statements that wait for their clients.
-    size_t cores = 1;
+    double cores = 1;           // Of which heavy statements get a share, while light ones wait.
   };
 
   QueryLog(Admission& admission, Limits limits, QueryHistory* history = nullptr)
-      : admission_(admission), limits_(limits), pacer_(static_cast<double>(limits.cores)), history_(history) {}
+      : admission_(admission), limits_(limits), pacer_(limits.cores), history_(history) {}
 
   std::shared_ptr<QueryRun> Begin(const std::string& user, int32_t pid, const std::string& warehouse,
                                   std::string_view sql, uint64_t user_id = 0);
