@@ -24,11 +24,13 @@ evicted by the columns that pass through the tier, and each then cost a request 
 I chose `io_submit` over `io_uring`, which containers often forbid. Blocks of 4 KB, and unpacking only the rows that may
 pass, would have saved about 3% by the profile, and were not built.
 
-Later, faster kernels brought the mix in memory to 3.5 ms, and the advisor chose category first. The regions' shapes then read whole
-columns: 6.5 ms and 5.4 MB a query. On two cores that is 54% of the rate in memory, and 75% of what a disk of 2.2 GB/s allows.
+Later, faster kernels brought the mix in memory to 3.5 ms. From the disk it then took 5.2 to 6.9 and read 5.4 MB with category
+first, and 6.0 to 6.8 and 4.0 MB with region first. I did not find why that is more than the 3.2 MB above. **On two cores it is 55 to
+60% of the rate in memory**, and about 80% of what a disk of 2.2 GB/s allows for 5.4 MB. Both are computed from CPU time: this
+machine's disk was shared, and gave 140 to 220 queries a second.
+
 Held to AVX2 it was 9.2 ms, or 53% of the disk's. That led to unpacking four-byte codes in AVX2: 16 KB take 0.6 µs, against 2.1
-with `pdep` and 0.34 with AVX-512. It is used on both kinds of processor, so that tests reach it. **The advisor does not know
-that memory is short**, and region first would then read two fifths less.
+with `pdep` and 0.34 with AVX-512. It is used on both kinds of processor, so that tests reach it. The mix was not measured again under AVX2.
 
 ## A disk that is too small
 

@@ -2,7 +2,7 @@
 
 #include "base/hash.h"
 
-#ifdef __x86_64__
+#if defined(__x86_64__) && !defined(__clang__)
 #include <immintrin.h>
 
 #pragma GCC push_options
@@ -20,7 +20,7 @@ uint64_t HashWithAvx2(const char* bytes, size_t size) { return XXH3_64bits(bytes
 namespace varve::cache {
 
 uint64_t HashBlock(std::string_view bytes) {
-#ifdef __x86_64__
+#if defined(__x86_64__) && !defined(__clang__)
   if (__builtin_cpu_supports("avx2")) return HashWithAvx2(bytes.data(), bytes.size());
 #endif
   return HashBytes(bytes);

@@ -53,8 +53,8 @@ bool FindCandidates(std::span<const ScanColumn> columns, const Footer& footer, c
     if (!map || asked == columns.end() || asked->type_text != sorted.type()) continue;
     ColumnPlan& step = plan.columns[asked - columns.begin()];
     if (step.source == nullptr) continue;
-    std::optional<columns::Verdicts> by_values;
-    if (asked->key_filter == nullptr && !(by_values = JudgeValues(*asked, *map))) continue;
+    const auto by_values = asked->key_filter == nullptr ? JudgeValues(*asked, *map) : std::nullopt;
+    if (asked->key_filter == nullptr && !by_values) continue;
     const std::optional<cache::Chunk> runs = FindBucketRuns(*plan.order, key, footer, unit, cache, now);
     if (!runs) {
       plan.lacking_runs.emplace_back(key, asked - columns.begin());

@@ -309,7 +309,7 @@ TEST_F(DiskCacheTest, APartThatWasReadAheadNeedsNoFurtherRequestAndIsCheckedToo)
     return true;
   };
   for (const bool is_damaged : {false, true}) {
-    for (float from = 0; from < 1; from += 0.125) {
+    for (const float from : {0.F, 0.125F, 0.25F, 0.375F, 0.5F, 0.625F, 0.75F, 0.875F}) {
       cache_->Erase(name);
       cache_->Adopt(name, content, {});
       const Portion portion{from, from + 0.125F};
