@@ -23,5 +23,5 @@ handles, of which 60% went to the texts. Integer keys took a look-up even where 
 ## Costs
 
 The first query that groups by a joined text hashes the whole column on one thread, however few rows it wants, and so does
-the first after the table changes. A single NULL, or a hole among a table's keys, makes a column count as not distinct: it
+the first after the table changes. A single NULL, or holes among a table's keys, make a column count as not distinct: it
 is then as right, but its other keys are read for each row. `SELECT DISTINCT` of many pairs gained little: 381 to 305.

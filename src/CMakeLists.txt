@@ -32,7 +32,7 @@ set(core_functions -isystem${DUCKDB_SOURCE}/extension/core_functions/include)
 set_source_files_properties(exec/kernels/moments.cpp PROPERTIES COMPILE_OPTIONS "${core_functions};-Wno-cpp")
 # The headers that it needs use DuckDB's own copy of fmt.
 set_source_files_properties(sql/split/quantiles.cpp PROPERTIES
-  COMPILE_OPTIONS "${core_functions};-isystem${DUCKDB_SOURCE}/third_party/fmt/include" SKIP_PRECOMPILE_HEADERS ON)
+  COMPILE_OPTIONS "${core_functions};-iquote${DUCKDB_SOURCE}/third_party/fmt/include" SKIP_PRECOMPILE_HEADERS ON)
 target_link_libraries(varve_columns PRIVATE hwy::hwy)
 target_link_libraries(varve_load PRIVATE ZLIB::ZLIB)
 set_source_files_properties(load/json_leaves.cpp PROPERTIES COMPILE_OPTIONS

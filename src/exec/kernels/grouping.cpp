@@ -15,7 +15,8 @@ Grouping::Grouping(Terms& terms, const std::vector<sql::ExpressionPtr>& keys, co
     if (std::ranges::contains(dependent_, position)) continue;
     positions_.push_back(position);
   }
-  if ((deciding_ = FindDecidingTable())) key_terms_.emplace(terms.scan());
+  deciding_ = FindDecidingTable();
+  if (deciding_) key_terms_.emplace(terms.scan());
   for (const size_t position : positions_) {
     GroupKey& key = keys_.emplace_back(deciding_ ? *key_terms_ : terms, *keys[position], numberings);
     const auto is_by_it = [&](const LookUp& look_up) { return look_up.distinct && look_up.keys[0] == position; };

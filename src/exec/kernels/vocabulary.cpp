@@ -65,7 +65,7 @@ std::shared_ptr<const ColumnNumbers> Vocabulary::NumbersOf(const Column& column,
   const uint32_t count = by_entry ? column.strings.count : part.group_rows;
   name +=
       by_entry ? fmt::format(" {} entries in {}", count, serial_) : fmt::format(" order {} in {}", part.order, serial_);
-  const std::shared_ptr<const ColumnNumbers> known = cache_.Find(name);
+  std::shared_ptr<const ColumnNumbers> known = cache_.Find(name);
   if (known && !known->numbers.empty()) return known;
   if (known) wanted += known->rows_missed.fetch_add(wanted);
   const bool repays = wanted * kEntriesPerWantedRow >= count && (by_entry || part.is_whole);

@@ -34,7 +34,9 @@ struct Best {
   }
 
   static int64_t RankOf(std::string_view bytes) {
-    return duckdb::Load<int64_t>(duckdb::const_data_ptr_cast(bytes.data()));
+    int64_t rank = 0;
+    bytes.copy(reinterpret_cast<char*>(&rank), sizeof rank);
+    return rank;
   }
   int64_t rank() const { return RankOf(bytes()); }
   std::string_view bytes() const { return {ranked.begin(), ranked.end()}; }

@@ -275,13 +275,12 @@ std::optional<Halves> HalvesFor(const BoundAggregateExpression& call) {
   const LogicalType& result =
       call.return_type.IsNested() ? duckdb::ListType::GetChildType(call.return_type) : call.return_type;
   Halves halves{ArenaAggregate<ValueList, Update<T>>("value_list", {type}, LogicalType::BLOB, Combine, GiveAll)};
+  const bool interpolates = call.function.name == "quantile_cont" || call.function.name == "median";
   if (call.function.name == "quantile_disc" && result == type) {
     halves.finalizers = {GiveResult<T, T, true>, GiveDeciding<true>};
-  } else if (call.function.name != "quantile_cont" && call.function.name != "median") {
-    return std::nullopt;
-  } else if (type.IsNumeric() && result == type) {
+  } else if (interpolates && type.IsNumeric() && result == type) {
     halves.finalizers = {GiveResult<T, T, false>, GiveDeciding<false>};
-  } else if (type.IsIntegral() && result == LogicalType::DOUBLE) {
+  } else if (interpolates && type.IsIntegral() && result == LogicalType::DOUBLE) {
     halves.finalizers = {GiveResult<T, double, false>, GiveDeciding<false>};
   } else {
     return std::nullopt;

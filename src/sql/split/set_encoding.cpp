@@ -143,7 +143,8 @@ std::string_view SetWriter::TakeHashed() {
 }
 
 std::pair<uint32_t, std::string_view> TakePiece(std::string_view& set) {
-  const auto header = Load<PieceHeader>(set.data());
+  PieceHeader header{};
+  set.copy(reinterpret_cast<char*>(&header), sizeof header);
   const std::string_view piece = set.substr(sizeof header, header.bytes);
   set.remove_prefix(sizeof header + piece.size());
   return {uint32_t{header.part}, piece};
