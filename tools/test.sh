@@ -3,8 +3,8 @@
 # Runs every check. Tests mostly wait, so a large machine compiles and lints meanwhile, on the cores that they leave idle.
 set -euo pipefail
 jobs=$1
-log=$(mktemp)
-trap 'cat "$log"; rm "$log"' EXIT
+held=$(mktemp -d)
+trap 'find "$held" -type f -exec cat {} +; rm -r "$held"' EXIT
 
 stage() {
   local start=$SECONDS
@@ -14,9 +14,11 @@ stage() {
 
 # The second one's output comes afterwards. Unlike &, a pipeline lets Ctrl-C reach both.
 together() {
+  local log
+  log=$(mktemp -p "$held")
   $2 >"$log" 2>&1 | $1 </dev/null
   cat "$log"
-  : >"$log"
+  rm "$log"
 }
 
 tests() {
@@ -25,10 +27,16 @@ tests() {
   stage clients
 }
 
-spare_time_work() {
-  local prefix="chrt --idle 0"
-  stage lint JOBS=$((jobs * 3 / 4))
-  stage build-sanitize-address build-sanitize-thread JOBS=$((jobs * 3 / 4))
+sanitized_tests() {
+  if [ "$jobs" -lt 24 ]; then
+    stage sanitize
+  else
+    together "stage sanitize-thread" "stage sanitize-address"
+  fi
+}
+
+on_idle_cores() {
+  prefix="chrt --idle 0" stage "$@" JOBS=$((jobs * 3 / 4))
 }
 
 if [ "$jobs" -lt 8 ]; then
@@ -40,9 +48,5 @@ if [ "$jobs" -lt 8 ]; then
 fi
 stage deps
 together "stage build TARGET=all" "stage tpc-data client-tools"
-together tests spare_time_work
-if [ "$jobs" -lt 24 ]; then
-  stage sanitize
-else
-  together "stage sanitize-thread" "stage sanitize-address"
-fi
+together tests "on_idle_cores build-sanitize-address build-sanitize-thread"
+together sanitized_tests "on_idle_cores lint"
