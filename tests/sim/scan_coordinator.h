@@ -39,6 +39,7 @@ class ScanCoordinator : schedule::StageEffects {
     worker.Accept(id, link, [this, id](schedule::pb::FromWorker message) {
       links.at(id).last_heard = world_.now();
       links.at(id).draining |= message.status().draining();
+      if (message.status().has_copies()) links.at(id).copies = message.status().copies();
       batches_received += message.has_batch() ? 1 : 0;
       scheduler_.Receive(id, std::move(message), world_.now());
     });
@@ -86,6 +87,7 @@ class ScanCoordinator : schedule::StageEffects {
     bool warming = false;
     bool draining = false;
     std::optional<Instant> last_heard;
+    schedule::pb::Copies copies;  // As it last reported them.
   };
 
   Process process;
@@ -111,8 +113,13 @@ class ScanCoordinator : schedule::StageEffects {
   }
 
   void Send(schedule::WorkerId id, const schedule::pb::ToWorker& message) override {
+    // It may scan what it has a copy of, as when another coordinator already knows it to be ready.
+    const bool has_copies =
+        !message.assign().work().empty() && std::ranges::all_of(message.assign().work(), [&](const auto& work) {
+          return std::ranges::contains(links.at(id).copies.files(), work.file().id());
+        });
     // One ready worker is not enough, since units that it has just failed go to any other.
-    if (message.has_assign() && links.at(id).warming && CountSurelyReady() > 1)
+    if (message.has_assign() && links.at(id).warming && !has_copies && CountSurelyReady() > 1)
       throw Breach("a warming worker got work");
     links.at(id).link->Send(ScanLink::kWorker,
                             [worker = links.at(id).worker, id, message] { worker->Receive(id, message); });
