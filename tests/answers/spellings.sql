@@ -48,6 +48,14 @@ SELECT j ->> '*', j ->> '"q\', j -> 'a[0]' -> 'd\.e' ->> 0 FROM t;
 SELECT json_deserialize_sql(json_serialize_sql('FROM w PIVOT (sum(v) FOR k IN (5) GROUP BY "a b")')) LIKE '%BY "a b")';
 --> t
 
+-- case: text for a map that is cut short
+SELECT TRY_CAST(t AS MAP(TEXT, DATE))['a'] FROM (VALUES (1, '{a="2026'), (2, '{a=2026-01-31}'), (3, '{NULL=x, b=y, c=z}'),
+  (4, '{a=2026-01-31, b=')) v(n, t) ORDER BY n;
+--> NULL
+--> 2026-01-31
+--> NULL
+--> NULL
+
 -- case: cast keys of a map
 SELECT MAP {1.2: 'a', 1.4: 'b'}::MAP(INT, TEXT);
 --> ERROR 22000
