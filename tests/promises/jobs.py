@@ -5,7 +5,7 @@ import time
 
 from tests.promises import grants, model
 from tests.promises.clients import Client, plain_rows
-from tests.promises.queries import QUERIES, columns_read
+from tests.promises.queries import QUERIES
 
 FIRST_NEW_ID = 100_000_000
 IDS_PER_WRITE = 10_000
@@ -139,9 +139,7 @@ class User(Client):
     def guest(self):
         """Sends the texts whose results the administrator's dashboards have left behind."""
         query = self.draw_query([*DASHBOARDS, *["catalogue"] * 3])
-        # The manual does not say whether a grant reaches the past of a table that was replaced before it.
-        is_past = self.random.random() < 0.2 and not columns_read(query[0]).keys() & {"stores", "big_sales"}
-        self.read(query, **self.draw_past() if is_past else {})
+        self.read(query, **self.draw_past() if self.random.random() < 0.3 else {})
 
     def transaction(self):
         """Reads for longer than the retention."""
