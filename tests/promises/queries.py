@@ -238,6 +238,18 @@ def leaders(s, t, k):
     return zip(store[sums >= half], sums[sums >= half], strict=True)
 
 
+@query(f"SELECT id, amount FROM sales s WHERE {DAYS} AND sku = ({{k}} * 101 + 1)::BIGINT * {SKU_STEP} ORDER BY id")
+def needle(s, t, k):
+    s = s.where(s.sku == k * 101 + 1)
+    return sorted(zip(s.id, s.amount, strict=True))
+
+
+@query("SELECT min(amount), max(amount), max(id) FROM sales s")
+def extremes(s, t, k):
+    """Statistics leave only a few files to read."""
+    return [(t["sales"].amount.min(), t["sales"].amount.max(), t["sales"].id.max())]
+
+
 def with_products(s, products):
     hit, at = matches(s.sku, products.sku)
     return s.where(hit), Selection(products, at)
