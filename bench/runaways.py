@@ -175,7 +175,7 @@ def beside_runaways(cluster: Cluster, varve: Varve, rate: float, cores: list[int
             replies = offer(varve, rate, options.seconds, 400, start, str(options.seed))
         check(replies, options.rows)
         median, p99 = (percentile_ms(latencies_of(replies), share) for share in (0.5, 0.99))
-        failed = sum(reply.error is not None for reply in replies)
+        failed = dict(Counter(reply.error for reply in replies if reply.error)) or 0
         print(
             f"{title}, {rate:.0f}/s: median {median:.1f} ms, p99 {p99:.0f} ms, {failed} failed; {dict(others.result())}"
         )

@@ -6,13 +6,16 @@
 namespace varve::schedule {
 namespace {
 
-// A costly file makes its next owner slow too, so several slow workers mean that the data is to blame.
-void SetAsideUnlessManyAre(Worker& slow, Workers& workers, Instant now) {
-  slow.health.SetAsideAsSlow(now);
+// A costly file makes its next owner compute as long, so then the data is to blame. A busy host says nothing of others.
+void SetAsideUnlessManyAre(Worker& slow, bool computes_more, Workers& workers, Instant now) {
   auto colleagues = workers | std::views::values |
                     std::views::filter([&](const Worker& other) { return other.warehouse == slow.warehouse; });
   const auto is_slow = [](const Worker& worker) { return worker.health.is_slow(); };
-  if (std::ranges::count_if(colleagues, is_slow) <= 1 + std::ranges::distance(colleagues) / kWorkersPerSlowOne) return;
+  if (is_slow(slow) ||
+      std::ranges::count_if(colleagues, is_slow) <= std::ranges::distance(colleagues) / kWorkersPerSlowOne)
+    return slow.health.SetAsideAsSlow(now);
+  if (!computes_more) return;
+  slow.health.Excuse(now);
   for (Worker& worker : colleagues | std::views::filter(is_slow)) worker.health.Excuse(now);
 }
 
@@ -21,6 +24,7 @@ void SetAsideUnlessManyAre(Worker& slow, Workers& workers, Instant now) {
 void Laggards::Add(WorkerId worker, const pb::FromWorker::Batch& batch, const Ledger& ledger) {
   Work& work = work_[worker];
   work.time += Duration(batch.elapsed_us());
+  work.cpu += Duration(batch.cpu_us());
   work.units += batch.units_size();
   work.fetched |= batch.bytes_from_peers() + batch.bytes_from_store() > 0;
   for (const UnitId unit : batch.units()) {
@@ -45,7 +49,8 @@ void Laggards::Judge(Workers& workers, Instant now) {
     } else if (work.unit_time() <= kLagFactor * usual.unit_time() || work.time < usual.time + kLeastLag) {
       health.NoteNoVerdict(now);
     } else if (health.NoteLag(work.files, work.fetched, now)) {
-      SetAsideUnlessManyAre(workers.at(id), workers, now);
+      const bool computes_more = work.cpu / work.units > kLagFactor * usual.cpu / usual.units;
+      SetAsideUnlessManyAre(workers.at(id), computes_more, workers, now);
     }
   }
 }

@@ -19,6 +19,7 @@ class Laggards {
  private:
   struct Work {
     Duration time{};
+    Duration cpu{};
     int64_t units = 0;
     bool fetched = false;
     std::vector<catalog::FileId> files;

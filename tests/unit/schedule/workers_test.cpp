@@ -85,7 +85,7 @@ TEST_F(LaggardsTest, ColdOrCostlyFilesAreNoSickness) {
   EXPECT_FALSE(IsAside(1) || IsAside(2));
 }
 
-TEST(Laggards, ASecondSlowWorkerExcusesTheFirst) {
+TEST(Laggards, ASecondSlowWorkerExcusesTheFirstIfItComputesMore) {
   Workers workers = {{1, {.name = "a"}}, {2, {.name = "b"}}, {3, {.name = "c"}}};
   workers.at(1).health.SetAsideAsSlow({});
   std::vector<catalog::pb::DataFile> files(4);
@@ -98,13 +98,16 @@ TEST(Laggards, ASecondSlowWorkerExcusesTheFirst) {
   slow.set_elapsed_us(50'000);
   pb::FromWorker::Batch quick;
   quick.add_units(3);
-  for (int scan = 0; scan < 100; ++scan) {
-    Laggards laggards;
-    laggards.Add(2, slow, Ledger(files));
-    laggards.Add(3, quick, Ledger(files));
-    laggards.Judge(workers, {});
+  for (const uint64_t cpu_us : {0, 50'000}) {
+    slow.set_cpu_us(cpu_us);
+    for (int scan = 0; scan < 100; ++scan) {
+      Laggards laggards;
+      laggards.Add(2, slow, Ledger(files));
+      laggards.Add(3, quick, Ledger(files));
+      laggards.Judge(workers, {});
+    }
+    for (const auto& [id, worker] : workers) EXPECT_EQ(worker.health.set_aside(), id == 1 && cpu_us == 0);
   }
-  for (const auto& [id, worker] : workers) EXPECT_FALSE(worker.health.set_aside());
 }
 
 TEST(Owners, AWorkerThatIsSetAsideIsUsedOnlyWhenNoOtherIsLeft) {
