@@ -13,7 +13,7 @@ from pathlib import Path
 
 import psycopg
 
-from bench import runaways, traffic
+from bench import runaways
 from bench.contest import cores_besides, pinned
 from bench.oracle import WrongAnswer
 from bench.report import latencies_of, percentile_ms
@@ -107,7 +107,7 @@ def main() -> None:
             Peaks(cluster.nodes("coordinator") + cluster.nodes("worker"), enforce) as peaks,
             ThreadPoolExecutor() as pool,
         ):
-            start = time.monotonic() + traffic.LEAD_SECONDS
+            start = time.monotonic() + runaways.LEAD_SECONDS
             until = start + options.seconds
             others = pool.submit(runaways.misbehave, cluster, str(options.seed), until)
             writes = pool.submit(write, cluster, until)

@@ -34,6 +34,7 @@ from tools.local_cluster import Cluster, to_flags, wait_until
 RUNS = ["runaways", "flood", "writers"]
 STORES, DAYS = 10, 30
 SENDERS = 4
+LEAD_SECONDS = 8  # For the senders to start and connect, also on a busy machine.
 LOAD = 0.6  # Of capacity, beside runaways.
 RUNAWAYS = [
     "SELECT sum(amount * price) FROM sales, products",
@@ -168,7 +169,7 @@ def most_threads(cluster: Cluster) -> Iterator[list[int]]:
 
 def beside_runaways(cluster: Cluster, varve: Varve, rate: float, cores: list[int], options: argparse.Namespace) -> None:
     def measure(title: str, seconds_of_runaways: float) -> float:
-        start = time.monotonic() + traffic.LEAD_SECONDS
+        start = time.monotonic() + LEAD_SECONDS
         with ThreadPoolExecutor(1) as pool:
             until = start + seconds_of_runaways if seconds_of_runaways else 0
             others = pool.submit(misbehave, cluster, str(options.seed), until)
@@ -179,6 +180,7 @@ def beside_runaways(cluster: Cluster, varve: Varve, rate: float, cores: list[int
         print(
             f"{title}, {rate:.0f}/s: median {median:.1f} ms, p99 {p99:.0f} ms, {failed} failed; {dict(others.result())}"
         )
+        print(f"    1% were sent over {percentile_ms([reply.sent - reply.due for reply in replies], 0.99):.0f} ms late")
         return p99
 
     calm = measure("Calm", 0)
@@ -189,7 +191,7 @@ def beside_runaways(cluster: Cluster, varve: Varve, rate: float, cores: list[int
 
 def flood(cluster: Cluster, varve: Varve, capacity: float, options: argparse.Namespace) -> None:
     for times in (5, 20):
-        start = time.monotonic() + traffic.LEAD_SECONDS + options.connections / 400
+        start = time.monotonic() + LEAD_SECONDS + options.connections / 400
         with most_threads(cluster) as threads:
             replies = offer(
                 varve, times * capacity, options.seconds, options.connections, start, f"{options.seed}/{times}"
@@ -229,7 +231,7 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=9_600_000, help=f"a multiple of {STORES * DAYS}")
     parser.add_argument("--cores", type=int, default=4, help="for Varve; clients use the others")
     parser.add_argument("--connections", type=int, default=4000, help="of a flood")
-    parser.add_argument("--seconds", type=float, default=20)
+    parser.add_argument("--seconds", type=float, default=32)
     parser.add_argument("--reuse", choices=["off", "on"], default="off", help="for the dashboards")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
