@@ -136,8 +136,13 @@ Owners Scan::OwnersWithout(WorkerId except) const {
   return {workers_, warehouse_, except, avoided};
 }
 
-void Scan::NoteProgress(WorkerId worker, const Progress& progress) {
-  if (attempts_.contains(worker)) attempts_.at(worker).progress = progress;
+void Scan::NoteProgress(WorkerId worker, const Progress& progress, Instant now) {
+  if (!attempts_.contains(worker)) return;
+  Attempt& attempt = attempts_.at(worker);
+  // One that has only just got its units, or begins further ones, is not stuck, however late its first batch is.
+  const bool is_first_news = attempt.progress.open_units() + attempt.progress.unstarted_units() == 0;
+  if (is_first_news || progress.open_units() > attempt.progress.open_units()) attempt.last_progress = now;
+  attempt.progress = progress;
 }
 
 void Scan::Consumed(WorkerId worker, size_t bytes, Instant now) {

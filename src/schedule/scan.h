@@ -79,7 +79,7 @@ class Scan {
        ScanEffects& effects, Instant now);
 
   void Receive(WorkerId from, pb::FromWorker& message, Instant now);
-  void NoteProgress(WorkerId worker, const Progress& progress);
+  void NoteProgress(WorkerId worker, const Progress& progress, Instant now);
   void Consumed(WorkerId worker, size_t bytes, Instant now);
   // Its link has closed, and it has left `workers`.
   void OnWorkerLost(WorkerId worker, const Worker& lost, Instant now);

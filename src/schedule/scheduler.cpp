@@ -55,7 +55,7 @@ void Scheduler::OnStatus(WorkerId from, const pb::FromWorker::Status& status, In
   worker.waiting_units = status.waiting_units();
   if (status.has_copies()) balancer_.NoteCopies(from, status.copies(), now);
   for (const auto& progress : status.progress()) {
-    if (Scan* scan = Find(progress.scan())) scan->NoteProgress(from, progress);
+    if (Scan* scan = Find(progress.scan())) scan->NoteProgress(from, progress, now);
   }
   const auto waits = [](const Progress& progress) { return Duration(progress.wait_us()) >= kWorthStealing; };
   const bool may_match = std::ranges::any_of(status.progress(), waits) || (status.idle() && had_backlogs_);
