@@ -113,6 +113,7 @@ class Scan {
   struct Attempt {
     Instant opened;
     Instant last_progress;
+    Instant help_after;        // Once no thief could help it.
     Progress progress;         // As it last reported.
     WorkerId thief = kNobody;  // While a steal is unanswered.
     bool thief_reads_cold = false;

@@ -7,12 +7,18 @@
 #include "schedule/thresholds.h"
 
 namespace varve::schedule {
+namespace {
+
+// Weighing a theft takes this thread about 20 us, and it also reads the heartbeats: late ones look like stuck workers.
+constexpr Duration kHelpPausePerWorker = 200us;
+
+}  // namespace
 
 std::vector<Scan::Backlog> Scan::Backlogs(Instant now) const {
   std::vector<Backlog> backlogs;
   if (!stealing_) return backlogs;
   for (const auto& [worker, attempt] : attempts_) {
-    if (Throttled(attempt) || attempt.thief != kNobody) continue;
+    if (Throttled(attempt) || attempt.thief != kNobody || now < attempt.help_after) continue;
     if ((MayYield(attempt) || Stuck(worker, attempt, now)) && ledger_.HoldsAny(worker))
       backlogs.push_back({worker, Duration(attempt.progress.wait_us())});
   }
@@ -75,6 +81,7 @@ WorkerId Scan::Help(WorkerId victim, std::span<const WorkerId> thieves, Instant 
   } else if (const size_t most = UnitsWorthFetching(progress, pace_, route)) {
     Steal(victim, thief, std::move(units), most, route.TimeFor(pace_.unit_bytes()));
   } else if (!Stuck(victim, attempt, now) || !Hedge(victim, thief, now)) {
+    attempt.help_after = now + kHelpPausePerWorker * std::ssize(attempts_);
     return kNobody;
   }
   return thief;
