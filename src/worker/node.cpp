@@ -173,8 +173,11 @@ Node::~Node() = default;
 void Node::Drain() {
   if (!state_->working) return;
   state_->starter = {};
-  state_->Announce(placement::pb::Member::DRAINING);
-  state_->work->handover.Leave();
+  // A draining worker serves its files until it has handed them over, which one that is still cold must not begin.
+  if (state_->announced == placement::pb::Member::READY) {
+    state_->Announce(placement::pb::Member::DRAINING);
+    state_->work->handover.Leave();
+  }
   state_->work->scans.Drain(kDrainPatience, kShuffleDrainPatience);
 }
 
