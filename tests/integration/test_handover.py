@@ -125,6 +125,23 @@ def test_a_paused_peer_delays_neither_joining_nor_leaving_for_ever(loaded):
     scan(cluster)
 
 
+def test_a_worker_that_leaves_while_it_warms_never_owns_its_files(loaded):
+    cluster = loaded()
+    heat(cluster)
+    cluster.pause("worker-main-1")  # The new worker waits for it.
+    cluster.sql("ALTER WAREHOUSE main SET SIZE = 3")
+    wait_until(lambda: states(cluster).get("worker-main-2") == "warming", "the new worker")
+    cluster.sql("ALTER WAREHOUSE main SET SIZE = 2")
+    seen = set()
+
+    def has_left():
+        seen.add(states(cluster).get("worker-main-2"))
+        return None in seen
+
+    wait_until(has_left, "it to leave")
+    assert "draining" not in seen
+
+
 def test_a_long_query_uses_workers_that_join_and_outlasts_every_resize(loaded):
     cluster = loaded(workers=1)
     # The client holds the scan open by not reading: its output is far more than fits in the buffers.
