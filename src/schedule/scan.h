@@ -181,7 +181,7 @@ class Scan {
 
   Instant last_had_workers_;
   Duration longest_batch_{};
-  Pace pace_;
+  Pace pace_{is_light_};
   Laggards laggards_;
   std::map<size_t, std::vector<WorkerId>> choices_;  // For each file that several workers have, those.
   // These count since the last accepted batch.

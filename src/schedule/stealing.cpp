@@ -17,6 +17,7 @@ Duration LeastWorthSharing(const Pace& pace) { return std::max(kWorthStealing, p
 void Pace::Add(const pb::FromWorker::Batch& batch, uint64_t most_bytes) {
   units_ += batch.units_size();
   cpu_ += Duration(batch.cpu_us());
+  least_unit_cpu_ = std::min(least_unit_cpu_, Duration(batch.cpu_us()) / batch.units_size());
   bytes_ += std::min(batch.bytes_from_cache() + batch.bytes_from_peers() + batch.bytes_from_store(), most_bytes);
   store_bytes_ += std::min(batch.bytes_from_store(), most_bytes);
   setup_ = std::min(setup_, Duration(batch.setup_us()));

@@ -14,17 +14,22 @@ using Progress = pb::FromWorker::Status::Progress;
 // What a scan's units have cost, by the batches that were accepted.
 class Pace {
  public:
+  // A light shape is dear only on a worker that has just started, so one cheap batch tells its cost.
+  explicit Pace(bool is_light = false) : is_light_(is_light) {}
+
   // No unit can have read more than `most_bytes`; the rest was of joined tables.
   void Add(const pb::FromWorker::Batch& batch, uint64_t most_bytes);
 
   bool known() const { return units_ > 0; }
-  Duration unit_cpu() const { return cpu_ / units_; }
+  Duration unit_cpu() const { return is_light_ ? least_unit_cpu_ : cpu_ / units_; }
   uint64_t unit_bytes() const { return bytes_ / units_; }
   Duration setup() const { return setup_; }
   // Most of the bytes came from the store.
   bool cold() const { return 2 * store_bytes_ > bytes_; }
 
  private:
+  bool is_light_;
+  Duration least_unit_cpu_ = Duration::max();
   int64_t units_ = 0;
   Duration cpu_{};
   uint64_t bytes_ = 0;

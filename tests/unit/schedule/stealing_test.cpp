@@ -36,6 +36,17 @@ TEST(Stealing, ADashboardsColumnsNeverMoveHoweverLongItWaits) {
   EXPECT_EQ(UnitsWorthTaking(Waiting(400, 10s), PaceOf(500us)), 200);
 }
 
+TEST(Stealing, AColdWorkerDoesNotMakeALightShapeLookDear) {
+  Pace pace(/*is_light=*/true);
+  for (const Duration cpu : {Duration(100us), Duration(50ms)}) {
+    pb::FromWorker::Batch batch;
+    batch.add_units(0);
+    batch.set_cpu_us(cpu.count());
+    pace.Add(batch, 0);
+  }
+  EXPECT_EQ(pace.unit_cpu(), 100us);
+}
+
 TEST(Stealing, AThiefFetchesWhatItCanFinishSooner) {
   EXPECT_EQ(UnitsWorthFetching(Waiting(100, 1s), PaceOf(10ms), kFastLink), 50);
   EXPECT_EQ(UnitsWorthFetching(Waiting(100, 1s), PaceOf(10ms), kSlowLink), 27);
