@@ -65,7 +65,9 @@ bool IsRepaid(Kept& kept, const std::string& name, size_t wanted, const UnitKey&
   if (is_whole && wanted * kRowsPerWantedRow >= group_rows) return true;
   auto tally = kept.Find<WantedRows>(name);
   if (!tally) tally = IfRoom([&] { return kept.Insert(name, WantedRows()); });
-  if (!tally || (*tally->count += wanted) * kRowsPerWantedRow < group_rows || !is_whole) return false;
+  if (!tally) return false;
+  const size_t so_far = *tally->count += wanted;
+  if (so_far * kRowsPerWantedRow < group_rows || !is_whole) return false;
   *tally->count = 0;
   return true;
 }

@@ -222,6 +222,32 @@ void Sieve::Keep(const Column& column, const CodeChoice& choice, RowMask& mask) 
   mask.Remove(matching_);
 }
 
+// Such as an IN list of scattered IDs. Comparing with each costs less than hashing.
+bool Sieve::KeepFewKeys(const Column& column, RowMask& mask) {
+  if (step_.kind != Step::Kind::kMatch || column.encoding != Encoding::kOffsets) return false;
+  const sql::kernels::Relation& relation = scan_.pipeline.relations[step_.relation];
+  const JoinSide& side = *scan_.sides[step_.relation];
+  if (side.keys() || side.table().index->is_dense() || side.passing().count > kMaxAlternatives ||
+      !sql::kernels::IsSlot(*relation.probe_keys[0]))
+    return false;
+  const Column& keys = side.table().column(relation.key_columns[0]);
+  if (keys.encoding != Encoding::kOffsets) return false;
+  if (!few_keys_) {
+    side.passing().mask.ForEach([&, &values = few_keys_.emplace()](size_t row) {
+      if (keys.IsValid(row)) values.push_back(keys.ValueOf(keys.StoredCode(row)));
+    });
+  }
+  undecided_ = mask;
+  for (const int64_t key : *few_keys_) {
+    matching_ = undecided_;
+    matching_.Keep(column, *ChooseValues({key, key}, column));
+    undecided_.Remove(matching_);
+  }
+  inverts_ ? std::swap(mask, undecided_) : mask.Remove(undecided_);
+  cost_ = 4.0 * column.width * static_cast<double>(few_keys_->size());
+  return true;
+}
+
 bool Sieve::KeepByPartners(RowMask& mask, size_t rows) {
   if (step_.kind != Step::Kind::kMatch) return false;
   const JoinSide& side = *scan_.sides[step_.relation];
@@ -300,6 +326,7 @@ bool Sieve::KeepByColumn(RowMask& mask, size_t rows) {
     choice = ChooseCodes(IntegerBits::Of(code_bits_, 0));
   }
   if (!choice && granule_.micros > 1 && granule_.Covers(column)) return KeepGranules(column, mask, rows);
+  if (!choice && KeepFewKeys(column, mask)) return true;
   if (!choice && KeepByPartners(mask, rows)) return true;
   if (!choice) choice = ChooseEntries(column, rows);
   if (choice) choice->has_null = null_passes_;

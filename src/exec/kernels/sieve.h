@@ -40,6 +40,7 @@ class Sieve {
   // Each of these says whether it could.
   bool KeepByColumn(RowMask& mask, size_t rows);
   bool KeepGranules(const columns::Column& column, RowMask& mask, size_t rows);
+  bool KeepFewKeys(const columns::Column& column, RowMask& mask);
   bool KeepByPartners(RowMask& mask, size_t rows);
   bool KeepAlternatives(RowMask& mask);
   void Keep(const columns::Column& column, const CodeChoice& choice, RowMask& mask);
@@ -68,6 +69,7 @@ class Sieve {
   Granule granule_;
   std::optional<simd::RealRange> reals_;
   std::optional<IntegerBits> partners_;  // The rows of the joined table.
+  std::optional<std::vector<int64_t>> few_keys_;
   std::deque<sql::kernels::Step> parts_;
   std::vector<std::vector<std::unique_ptr<Sieve>>> alternatives_;
   bool null_passes_ = false;

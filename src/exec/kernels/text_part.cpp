@@ -14,14 +14,15 @@ using sql::kernels::Slot;
 
 bool ContinuesCharacter(char byte) { return (byte & 0xc0) == 0x80; }
 
-// How many bytes the first `characters` take. It reads into the column's slack.
+// How many bytes the first `characters` take.
 size_t BytesOf(std::string_view text, size_t characters) {
-  const uint64_t high_bits = duckdb::Load<uint64_t>(duckdb::const_data_ptr_cast(text.data())) & 0x8080808080808080;
+  const uint64_t high_bits = FirstWordOf(text) & 0x8080808080808080;
   if (characters <= static_cast<size_t>(std::countr_zero(high_bits)) / 8) return std::min(characters, text.size());
   if (characters >= text.size()) return text.size();
   size_t at = 0;
   for (; characters != 0 && at < text.size(); --characters) {
-    while (++at < text.size() && ContinuesCharacter(text[at])) continue;
+    ++at;
+    while (at < text.size() && ContinuesCharacter(text[at])) ++at;
   }
   return at;
 }

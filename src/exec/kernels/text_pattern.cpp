@@ -87,7 +87,8 @@ bool TextPattern::Matches(std::string_view text) const {
       continue;
     }
     size_t start = at;
-    if (is_last && !has_wildcards_) start = std::max(at, text.size() - std::min(text.size(), piece.size()));
+    if (is_last && !(has_wildcards_ && piece.contains('_')))
+      start = std::max(at, text.size() - std::min(text.size(), piece.size()));
     for (at = start; !IsAt(text, at, piece) || (is_last && at != text.size()); at = start) {
       if (++start > text.size()) return false;
     }

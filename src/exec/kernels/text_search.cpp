@@ -2,6 +2,7 @@
 
 #include <duckdb/planner/expression/list.hpp>
 
+#include "exec/kernels/values.h"
 #include "sql/kernels/pipeline.h"
 
 namespace varve::exec::kernels {
@@ -19,9 +20,9 @@ const std::string* TextOf(const Expression& column, const Expression& constant) 
   return fits ? &duckdb::StringValue::Get(value) : nullptr;
 }
 
-// The first 8 bytes, in the order of the texts. It reads into a column's slack.
+// The first 8 bytes, in the order of the texts.
 uint64_t HeadOf(std::string_view text) {
-  const uint64_t bytes = std::byteswap(duckdb::Load<uint64_t>(duckdb::const_data_ptr_cast(text.data())));
+  const uint64_t bytes = std::byteswap(FirstWordOf(text));
   return text.size() < sizeof(bytes) ? bytes & ~(UINT64_MAX >> 8 * text.size()) : bytes;
 }
 
@@ -78,6 +79,7 @@ bool TextSearch::AddPrefix(const Expression& column, const Expression& constant)
 void TextSearch::Keep(const columns::Column& column, RowMask& mask) const {
   const auto head_of = [](const std::string& text) { return HeadOf({(text + std::string(8, 0)).data(), text.size()}); };
   std::vector<std::pair<uint64_t, uint64_t>> heads;
+  heads.reserve(ranges_.size());
   for (const Range& range : ranges_)
     heads.emplace_back(head_of(range.from), range.until ? head_of(*range.until) : UINT64_MAX);
   mask.KeepValid(column);

@@ -50,7 +50,7 @@ void ReadPlain(const Column& column, const int64_t* rows, size_t count, Vector& 
 }  // namespace
 
 void PrefetchStrings(const columns::Strings& strings, const int64_t* indexes, size_t count) {
-  constexpr uint32_t kCachedStrings = 2048;
+  constexpr uint32_t kCachedStrings = 1 << 14;
   if (strings.count <= kCachedStrings || count == 0 || std::cmp_equal(indexes[count - 1] - indexes[0] + 1, count))
     return;
   for (size_t i = 0; i < count; ++i) __builtin_prefetch(strings.offsets + indexes[i]);

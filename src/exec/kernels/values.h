@@ -46,6 +46,11 @@ void ReadVector(const columns::Column& column, const Integers& rows, size_t coun
 // Lets the misses of the cache overlap.
 void PrefetchStrings(const columns::Strings& strings, const int64_t* indexes, size_t count);
 
+// The first 8 bytes of a column's string, which may reach into the next or into the column's slack.
+inline uint64_t FirstWordOf(std::string_view text) {
+  return duckdb::Load<uint64_t>(std::bit_cast<duckdb::const_data_ptr_t>(std::to_address(text.begin())));
+}
+
 // What string_t's constructor does, without its branches on the size. It reads into the column's slack.
 inline void SetString(std::string_view text, duckdb::string_t& out) {
   static_assert(duckdb::string_t::INLINE_LENGTH == 12 && std::endian::native == std::endian::little);

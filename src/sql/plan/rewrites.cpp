@@ -81,6 +81,11 @@ class Rewriter {
   }
 
  private:
+  bool Afford(size_t scans) {
+    scans_ += scans;
+    return scans_ <= kMostScans;
+  }
+
   // Empty if it does more, or might give other rows a second time.
   std::optional<Work> WorkOf(LogicalOperator& op) const {
     using enum LogicalOperatorType;
@@ -121,7 +126,7 @@ class Rewriter {
       readers += op.type == LogicalOperatorType::LOGICAL_CTE_REF &&
                  op.Cast<duckdb::LogicalCTERef>().cte_index == table.table_index;
     });
-    if (readers > 1 && (scans_ += readers * work->scans) > kMostScans) return;
+    if (readers > 1 && !Afford(readers * work->scans)) return;
     table.materialize = duckdb::CTEMaterialize::CTE_MATERIALIZE_NEVER;
     inlined_[table.table_index] = *work;
   }
@@ -145,7 +150,7 @@ class Rewriter {
     if (std::ranges::any_of(aggregate.groups, reads_facts) ||
         !std::ranges::all_of(aggregate.expressions, ignores_padding) ||
         (filter != nullptr && (!MayBeCopied(*filter) || std::ranges::any_of(filter->expressions, reads_facts))) ||
-        (scans_ += kept->scans) > kMostScans) {
+        !Afford(kept->scans)) {
       return;
     }
 

@@ -344,13 +344,16 @@ TEST_F(FusedTest, KeptPartnersServeEveryKindOfJoin) {
       FROM range(60000) t(i))");
   warehouse_.Load("people", 9000);
   warehouse_.Load("visits", 20000);
-  for (const char* rows : {"true", "i BETWEEN 25000 AND 27000", "i % 100 = 0"}) {
+  for (const auto& [kept, rows] : {std::pair("kind < 3", "true"),
+                                   {"kind < 3", "i BETWEEN 25000 AND 27000"},
+                                   {"kind < 3", "i % 100 = 0"},
+                                   {"key % 1500 = 0", "true"}}) {
     for (const char* join : {"", "LEFT", "SEMI", "ANTI"}) {
       for (const char* key : {"person = id", "who = name", "person = id AND who = name"}) {
         const std::string text = fmt::format(
-            "SELECT i % 3, count(*), sum(i) + {} FROM visits {} JOIN (FROM people WHERE kind < 3) ON {} WHERE {} GROUP "
+            "SELECT i % 3, count(*), sum(i) + {} FROM visits {} JOIN (FROM people WHERE {}) ON {} WHERE {} GROUP "
             "BY 1",
-            std::strlen(join) == 0 || *join == 'L' ? "sum(kind * i)" : "0", join, key, rows);
+            std::strlen(join) == 0 || *join == 'L' ? "sum(kind * i)" : "0", join, kept, key, rows);
         EXPECT_TRUE(Agree(Run(text, true), Run(text, false).value())) << text;
       }
     }
