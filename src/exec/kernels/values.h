@@ -48,7 +48,7 @@ void PrefetchStrings(const columns::Strings& strings, const int64_t* indexes, si
 
 // The first 8 bytes of a column's string, which may reach into the next or into the column's slack.
 inline uint64_t FirstWordOf(std::string_view text) {
-  return duckdb::Load<uint64_t>(std::bit_cast<duckdb::const_data_ptr_t>(std::to_address(text.begin())));
+  return duckdb::Load<uint64_t>(duckdb::const_data_ptr_cast(std::to_address(text.begin())));
 }
 
 // What string_t's constructor does, without its branches on the size. It reads into the column's slack.
