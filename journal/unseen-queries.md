@@ -5,7 +5,7 @@
 On the third schema DuckDB took only 2.1 to 2.6 times Varve's CPU. A profile that gave each of the 40 queries the same time,
 as a geometric mean does, was led by hashing the facts' keys (16%, with their comparison). No other cause had over 6%. To
 find what those 40 had missed, 101 further queries were written, each with one kind of expression or plan that BI tools
-generate: `bench.third_schema.varied` and `bench.second_schema.varied`. Of the first 100, 70 were under 3 times DuckDB and 22
+generate: `bench.third_schema.varied` and `bench.second_schema.varied`. Of the first 100, 70 were under 3 times DuckDB and 23
 were slower than it, one 50 times.
 
 Figures are CPU ms of all processes: one worker of 4 threads, reuse off, the mean of three sets of constants, each the least
