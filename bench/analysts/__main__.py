@@ -1,4 +1,4 @@
-"""Analysts' heavy queries: alone, beside dashboards, and far larger than memory. Every answer is checked."""
+"""Analysts' heavy queries: against DuckDB, beside dashboards, and far larger than memory. Answers are checked."""
 
 import argparse
 import os
@@ -9,7 +9,7 @@ from itertools import islice
 from pathlib import Path
 
 from bench import sales, traffic
-from bench.analysts import memory, queries
+from bench.analysts import contest, memory, queries
 from bench.contest import pinned
 from bench.oracle import Oracle
 from bench.overload import beside, print_heavy, run_phases, summary
@@ -19,16 +19,6 @@ from bench.varve_cluster import load_tables, new_cluster, watch_usage
 
 RUNS = ["alone", "beside", "memory"]
 QUERIES_OF_AN_ANALYST = 10_000
-
-
-def alone(bench: Bench) -> None:
-    client = bench.varve(reuse=False).connect(0)
-    rounds = islice(queries.fresh_queries(f"alone {bench.seed}"), 2 * len(queries.SHAPES))
-    with pinned(bench.other_cores):
-        replies = [traffic.ask(client, query, time.monotonic()) for query in rounds]
-    bench.oracle.check(replies)
-    print("One analyst alone")
-    print_heavy(replies)
 
 
 def beside_dashboards(bench: Bench, rate: float, analysts: int) -> None:
@@ -80,7 +70,7 @@ def main() -> None:
         for query in islice(queries.fresh_queries("warm-up"), 3 * len(queries.SHAPES)):
             cluster.sql(query.sql)
         if "alone" in options.runs:
-            alone(bench)
+            contest.run(bench, data)
         if "beside" in options.runs:
             bench.contest.closed_loop(bench.varve(reuse=False), options.seconds / 6, "warm-up")
             beside_dashboards(bench, options.rate, options.analysts)
