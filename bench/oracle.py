@@ -27,7 +27,7 @@ class WrongAnswer(Exception):
 
 class Oracle:
     def __init__(self, data: Sales) -> None:
-        self._db = duckdb.connect(config={"threads": 1})
+        self._db = duckdb.connect(config={"threads": 1, "memory_limit": "8GB"})
         self._db.execute(f"""
             ATTACH {quoted(data.native_copy)} AS source (READ_ONLY);
             CREATE VIEW stores AS FROM source.stores;

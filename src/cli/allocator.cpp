@@ -38,7 +38,7 @@ struct Request {
   if (!buffer.start) {
     tally.Credit(bytes);
   } else if (buffer.is_fresh) {
-    if (totals.used() + static_cast<int64_t>(pool.idle_bytes()) > totals.limit) pool.Release(2 * bytes);
+    if (totals.used() + static_cast<int64_t>(pool.idle_bytes()) > totals.comfortable()) pool.Release(2 * bytes);
   } else if (request.zeroed) {
     std::memset(buffer.start, 0, request.size);
   }

@@ -90,7 +90,7 @@ void KeepWithinLimit(BufferPool& pool) {
   // Where the overhead is at fault, stopping small statements would not help.
   const int64_t least = totals.allocated > limit ? 0 : limit / 32;
   StopLargestStatements(caches_yielded ? 0 : totals.used() - limit, least);
-  pool.Release(std::max<int64_t>(totals.used() + static_cast<int64_t>(pool.idle_bytes()) - limit, 0));
+  pool.Release(std::max<int64_t>(totals.used() + static_cast<int64_t>(pool.idle_bytes()) - totals.comfortable(), 0));
 }
 
 void Keep(const std::stop_token& stop) {

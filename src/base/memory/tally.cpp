@@ -90,7 +90,7 @@ bool Tally::Review(int64_t request, bool may_refuse) {
   } else if (totals.used() > totals.comfortable()) {
     if (holding && may_refuse) AwaitRoom(*holding, request);
     WakeKeeper();
-  } else if (totals.used() + static_cast<int64_t>(BufferPool::Get().idle_bytes()) > totals.limit) {
+  } else if (totals.used() + static_cast<int64_t>(BufferPool::Get().idle_bytes()) > totals.comfortable()) {
     WakeKeeper();
   }
   if (!holding || !holding->stopped || !HasIgnoredStop(request) || !may_refuse || std::uncaught_exceptions() > 0) {
