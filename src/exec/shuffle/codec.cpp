@@ -93,12 +93,18 @@ class SegmentEncoder {
     for (const uint16_t bucket : row_buckets) ++starts[bucket + 1];
     std::partial_sum(starts.begin(), starts.end(), starts.begin());
     layout_.add_indexes()->mutable_starts()->Assign(starts.begin(), starts.end());
-    std::vector<uint32_t>& order = lists_.emplace_back(row_buckets.size());
+    lists_.emplace_back(row_buckets.size());
     places_.resize(row_buckets.size());
-    for (uint32_t row = 0; row < row_buckets.size(); ++row) order[places_[row] = starts[row_buckets[row]]++] = row;
+    for (uint32_t row = 0; row < row_buckets.size(); ++row) places_[row] = starts[row_buckets[row]]++;
   }
 
   void AddColumn(uint32_t column, Vector& vector) {
+    // Numbers without NULLs go straight to their places, and need only the size of the order.
+    const bool is_plain =
+        duckdb::TypeIsConstantSize(vector.GetType().InternalType()) && FlatVector::Validity(vector).AllValid();
+    if (!is_plain && !std::exchange(has_order_, true)) {
+      for (uint32_t row = 0; row < places_.size(); ++row) lists_.front()[places_[row]] = row;
+    }
     Add(vector, {.order = lists_.front(), .column = column, .dense = true});
     Weigh(0, FixedBytes(vector.GetType()));
   }
@@ -170,6 +176,8 @@ class SegmentEncoder {
           return static_cast<Narrow>(static_cast<uint64_t>(values[row * step]) - base);
         };
         if (places.empty()) std::ranges::transform(order, out, narrow);
+        // Fresh memory comes into the cache far sooner in order than a line here and a line there.
+        std::fill_n(out, places.size(), 0);
         // Reading in turn is faster: only a line for each bucket must stay in the cache, and not the column.
         for (size_t row = 0; row < places.size(); ++row) out[places[row]] = narrow(row);
       });
@@ -294,6 +302,7 @@ class SegmentEncoder {
   std::vector<uint64_t>& bucket_bytes_;
   pb::SegmentLayout layout_;
   size_t size_ = 0;
+  bool has_order_ = false;
   std::vector<uint32_t> places_;             // Of each row in the order of the buckets.
   std::deque<std::vector<uint32_t>> lists_;  // Orders and lengths, which the writes refer to.
   std::vector<std::function<void(char*)>> writes_;

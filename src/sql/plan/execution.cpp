@@ -10,6 +10,7 @@
 #include "sql/plan/pruning.h"
 #include "sql/plan/rewrites.h"
 #include "sql/plan/shortcuts.h"
+#include "sql/split/result_reader.h"
 #include "sql/split/splitter.h"
 #include "sql/split/steps.h"
 
@@ -86,7 +87,7 @@ struct Execution::Attempt {
   std::vector<std::string> last_step = {"On the coordinator"};
   std::shared_ptr<Stage> short_input;  // If the last step may be a short run.
   ChunkSource short_run;
-  ChunkSource result;  // If the workers give it as it is.
+  std::optional<ResultReader> result;  // If the workers give it as it is.
   std::optional<LocalRun> run;
   bool ended = false;
 };
@@ -149,7 +150,7 @@ void Execution::StartAttempt() {
   }
   Split(exchange);
   if (std::shared_ptr<Stage> stage = GatheredStage(*query_.plan)) {
-    attempt_->result = ReadChunks(workspace_.connection(), std::move(stage));
+    attempt_->result.emplace(workspace_.connection(), std::move(stage));
     return;
   }
   attempt_->short_input = PrepareShortRun(*query_.plan);
@@ -159,7 +160,7 @@ void Execution::StartAttempt() {
 duckdb::unique_ptr<duckdb::DataChunk> Execution::NextOfAttempt() {
   Attempt& attempt = *attempt_;
   if (attempt.ended) return nullptr;
-  if (attempt.result) return attempt.result();
+  if (attempt.result) return attempt.result->Next();
   if (!attempt.run && !attempt.short_run) {
     if (attempt.short_input->ReadAhead(kMostShortRunBytes)) {
       attempt.short_run = StartShortRun(workspace_.connection(), *query_.plan, *attempt.short_input);

@@ -35,6 +35,7 @@ class BatchReader {
 
   // `out` has the batch's types and was reset. False at the end.
   bool Next(duckdb::DataChunk& out);
+  bool ended() const { return rest_.empty(); }
 
  private:
   std::string_view rest_;

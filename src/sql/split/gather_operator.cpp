@@ -115,18 +115,6 @@ OperatorPtr MakeGatherOperator(std::shared_ptr<Stage> stage, bool rescanned) {
   return duckdb::make_uniq<LogicalGather>(std::move(stage), rescanned);
 }
 
-std::move_only_function<duckdb::unique_ptr<DataChunk>()> ReadChunks(duckdb::ClientContext& context,
-                                                                    std::shared_ptr<Stage> stage) {
-  const Types types = stage->plan().types;
-  return [&context, types, reader = std::make_unique<GatherReader>(std::move(stage))] mutable {
-    if (context.interrupted) throw duckdb::InterruptException();
-    auto chunk = duckdb::make_uniq<DataChunk>();
-    chunk->Initialize(duckdb::Allocator::DefaultAllocator(), types);
-    if (reader && !reader->Next(*chunk)) reader = nullptr;
-    return reader ? std::move(chunk) : nullptr;
-  };
-}
-
 std::shared_ptr<Stage> GatheredStage(duckdb::LogicalOperator& op) {
   const auto* gather = dynamic_cast<LogicalGather*>(&op);
   return gather ? gather->StageReadOnce() : nullptr;

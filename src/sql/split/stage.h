@@ -8,7 +8,6 @@
 #include <string>
 #include <vector>
 
-#include <functional>
 #include "sql/exchange.h"
 #include "sql/split/plan_tree.h"
 
@@ -92,9 +91,6 @@ class Stage {
 // The operator that reads the stage's batches in the coordinator's plan. With `rescanned` it keeps the rows, so that it
 // can be read again.
 OperatorPtr MakeGatherOperator(std::shared_ptr<Stage> stage, bool rescanned);
-// For a plan that is nothing but that operator. It gives null from the end on, and has then closed the stage.
-std::move_only_function<duckdb::unique_ptr<duckdb::DataChunk>()> ReadChunks(duckdb::ClientContext& context,
-                                                                            std::shared_ptr<Stage> stage);
 // Null unless `op` is such an operator that is read once.
 std::shared_ptr<Stage> GatheredStage(duckdb::LogicalOperator& op);
 
