@@ -53,7 +53,7 @@ def measured(cluster: Cluster, name: str) -> Iterator[None]:
     if not all(psutil.pid_exists(process.pid) for _, process in processes):
         raise RuntimeError("a node was replaced")
     shuffled, spilled = cluster.sql("""SELECT shuffled_bytes, spilled_bytes FROM sys.queries WHERE files_total > 0
-                                       ORDER BY string_split(query_id, '-')[2]::BIGINT DESC LIMIT 1""")[0]
+                                       ORDER BY started_at DESC LIMIT 1""")[0]
     print(
         f"{name}: {seconds:.1f} s; {shuffled / 1e9:.2f} GB shuffled, {spilled / 1e9:.2f} GB of it on disk; "
         f"peak MiB of a worker {peaks['worker'] >> 20}, of a coordinator {peaks['coordinator'] >> 20}"
