@@ -393,6 +393,7 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
       lock.lock();
       thread.turn = nullptr;
       scan.pool().Drop(*turn);
+      if (batch.kept().id() != 0) Discard(batch.kept().id());  // It was stopped just as its run ended.
       queue_.Fail(*turn, CurrentError(), scan.unreadable());
       continue;
     }
