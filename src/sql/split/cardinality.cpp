@@ -39,6 +39,17 @@ struct Spread {
   double table_rows = kMaxRows;  // That are left.
 };
 
+// Where files overlap, the catalog counts the values of its richest one. The rarer they repeat there, the more nearly
+// they go on growing in step with the rows.
+double InAllFiles(double values, const TableScanData& data) {
+  constexpr double kLeastGrowingShare = 0.25;
+  double largest = 1;
+  for (const auto& file : data.scan.files()) largest = std::max(largest, static_cast<double>(file.row_count()));
+  const double share = values / largest;
+  if (share < kLeastGrowingShare || share > 1) return values;
+  return values * std::pow(static_cast<double>(RowsInFiles(data)) / largest, share);
+}
+
 class Estimator {
  public:
   explicit Estimator(duckdb::ClientContext& context) : context_(context) {}
@@ -158,6 +169,8 @@ class Estimator {
         get.function.statistics(context_, &data, get.GetColumnIds()[column.column_index].GetPrimaryIndex());
     double values = statistics ? static_cast<double>(statistics->GetDistinctCount()) : 0;
     if (values == 0) values = data.table ? static_cast<double>(data.table->row_count()) : RowsOf(get);
+    const auto possible = static_cast<double>(CountPossibleValues(statistics.get()).value_or(UINT64_MAX));
+    values = std::max(values, std::min(InAllFiles(values, data), possible));
     return {.values = values, .in_table = values, .table = &get};
   }
 
