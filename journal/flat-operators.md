@@ -82,3 +82,5 @@ The build also had that day's changes to the cache, the allocator and look-ups, 
 - Quantiles run in DuckDB's states, at about its own CPU; a fifth of that is `std::nth_element`.
 - No filter on a join's whole composite key, and no cut of a top-N for each group before the shuffle.
 - Independent stages still run one after the other.
+
+[What followed](analysts-on-many-workers.md).

@@ -118,11 +118,14 @@ std::string GroupUnitByUnit(const TallySetup& setup, scan::FileScanner& scanner,
   UnitGroups groups(setup, cursor);
   std::optional<uint64_t> file;
   std::vector<KeyRange> own;
-  for (std::optional<columns::Unit> unit; !groups.IsFull() || !file;) {
-    if (!cursor.Start(unit = units.Next())) break;
+  while (!file || !groups.IsFull()) {
+    const std::optional<columns::Unit> unit = units.Next();
+    if (!unit) break;
+    cursor.Start(unit);
     if (std::exchange(file, unit->file.id()) != unit->file.id()) {
       scan::FileBytes bytes = scanner.BytesOf(unit->file, reads);
-      own = OwnKeysOf(keys, setup.pipeline.outputs.at(keys.group())->return_type, *file, *scanner.FooterOf(bytes));
+      own = OwnKeysOf(keys, setup.pipeline.outputs.at(keys.group())->return_type, unit->file.id(),
+                      *scanner.FooterOf(bytes));
     }
     groups.AddUnit(own.at(unit->row_group));
   }
