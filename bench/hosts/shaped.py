@@ -54,10 +54,10 @@ class ShapedCluster:
             yield
         finally:
             for process in processes:
-                workers = psutil.Process(process.pid).children() if process.poll() is None else []
+                children = psutil.Process(process.pid).children() if process.poll() is None else []
                 process.kill()
                 process.wait()
-                for worker in workers:
+                for worker in children:
                     with suppress(psutil.NoSuchProcess):
                         worker.kill()
 
