@@ -60,9 +60,11 @@ void PrepareProcess() {
 }
 
 pid_t SpawnSelf(const std::vector<std::string>& arguments, const fs::path& output) {
-  // Read once: the link stops naming a file when the program is replaced by an upgrade.
-  static const std::string program = fs::read_symlink("/proc/self/exe");
-  std::vector<char*> argv = {const_cast<char*>(program.c_str())};
+  // The link gains this ending when an upgrade replaces the program.
+  constexpr std::string_view kReplaced = " (deleted)";
+  std::string program = fs::read_symlink("/proc/self/exe");
+  if (program.ends_with(kReplaced)) program.resize(program.size() - kReplaced.size());
+  std::vector<char*> argv = {program.data()};
   for (const std::string& argument : arguments) argv.push_back(const_cast<char*>(argument.c_str()));
   argv.push_back(nullptr);
 

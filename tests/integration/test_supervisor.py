@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 import pytest
 
-from tests.support.cluster import CommandError, wait_until
+from tests.support.cluster import CommandError, default_binary, wait_until
 
 
 @pytest.fixture
@@ -42,6 +42,15 @@ def test_a_resize_adds_and_removes_only_the_last_workers(cluster):
     wait_until(lambda: workers(cluster) == first, "three workers to leave")
     assert not (cluster.dir / "worker-main-4").exists()
     assert_answers(cluster)
+
+
+def test_workers_start_after_an_upgrade_has_replaced_the_program(make_cluster, tmp_path):
+    program = tmp_path / "varve"
+    shutil.copy(default_binary(), program)
+    cluster = make_cluster(binary=program, workers=1)
+    program.unlink()
+    program.symlink_to(default_binary())
+    cluster.resize(2)
 
 
 def test_quick_resizes_end_at_the_last_size(cluster):
