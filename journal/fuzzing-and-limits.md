@@ -56,3 +56,22 @@ Two runs of `python -m tests.faults.run --minio --seed 1`, with the same binary,
 In the first, MinIO did not answer and nothing committed for 128 s, while builds on the same host stood still too. Versions
 age only by rounds that reach the log, which would explain the late expiry. The second run was made once, to test that
 explanation; it fits, but does not prove it. The harness excused only 4 s, because it notes only stalls of its own process.
+
+A later run, `--minio --seed 3`, on a host with twice as many runnable threads as cores, had no breach in 7,185
+operations and 2,933 versions.
+
+## A second round of fuzzing
+
+The loader had gained parsers of its own, and the fuzzers no longer linked, which nothing noticed: only the replay of
+their inputs is among the tests. Five new targets cover CSV files, loaded values, Arrow's schema, settings and the
+stand-in's requests. All 19 ran for 180 s without AddressSanitizer, and then for 150 s or more with it. `csv_file` is
+slow, at 300 inputs a second, so it got the least far.
+
+One finding, in `text_value`: DuckDB counts the entries of a map's text before it reads them, and cast all that it had
+counted, even if malformed text had stopped short. The unwritten entry crashed the cast to `DATE`.
+
+## Encodings at the edge
+
+ICU's callback that stops at a missing character lets invisible ones, such as U+200B, vanish, so we have our own. `COPY
+FROM` hands the session's encoding to the loader, which already converted files. Its binary format would need each
+column's type at the edge, and is refused instead.
