@@ -69,7 +69,7 @@ threads of a shared host. The 40,000 seeds of the other scenarios passed again.
 
 ## 290,000 further seeds
 
-A million seeds of `meta-chaos` now cost three CPU-hours, so all 13 scenarios shared 17 CPU-minutes, from seed 1,000,001:
+A million seeds of `meta-chaos` now cost three CPU-hours, so all 13 scenarios shared 18 CPU-minutes, from seed 1,000,001:
 100,000 of `scan`, 25,000 of `meta-chaos` and 3,000 to 30,000 of each other one. Two failed, `scan` 1072550 and
 `shuffle-wide` 1003370, with "a warming worker got work". The check was older than the copies of hot files, which a
 warming worker may scan: a coordinator woke from a pause with an old roster, and the worker had a copy by then. The check
