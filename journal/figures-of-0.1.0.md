@@ -439,3 +439,106 @@ The counts of successful statements include repeats.
 **The run failed, and the cause is not fixed.** Two `UPDATE`s and a `DELETE` got `53100` twice each while one host's disk
 was full, which should fail nothing. Earlier faults had left workers 0 to 2 on that host, and a shrink to three then ended
 the workers that had room. A shrink keeps the lowest-numbered workers, whatever their hosts.
+
+## Scale on one host
+
+How one host fares with the target's 8 million files, 512 workers and 4,000 connections. All runs use a real cluster of three
+replicas and two coordinators, over a store with 27 ms of latency and 0.5% errors, with reuse off. Every answer is checked.
+
+```sh
+make build TARGET="varve scale_client"
+.deps/env/bin/python -m bench.scale --dir /tmp/scale catalog --keep    # 15 minutes, 12 GB of memory
+.deps/env/bin/python -m bench.scale --dir /tmp/scale users
+.deps/env/bin/python -m bench.scale --dir /tmp/scale catalog --files 8000000
+.deps/env/bin/python -m bench.scale workers
+```
+
+The host is a 32-core AMD EPYC virtual machine that was busy with other work. Varve had 12 cores to itself unless the
+text says *on shared cores*, where the load average was 50 to 90. Each figure is from one run, of 0.1.0 unless it says otherwise.
+
+**The data is synthetic.** Real files have 4 rows of 20 columns, so these runs measure coordination and not scanning. The
+large table has 2,000 of them. Its other files exist only as catalog entries, of 5 million rows and 250 MB each, with bounds
+for all 20 columns (`bench/scale/synthetic_files.h`). They are committed through the replicas and the log, 13 at a time,
+each commit with a `request_id`.
+
+### The catalog
+
+*Pin, prune and assign* is timed in a process that follows the log as a coordinator does. It makes a read round, prunes by
+order ID, and places the files on 512 workers; half of the time at a random past version. *Whole queries* are SQL over real
+files, 200 a second, likewise half in the past.
+
+| Files | 80,000, shared cores | 800,000, shared cores | 8 million |
+|---|--:|--:|--:|
+| Retained versions | 6,157 | 61,624 | 615,470 |
+| Pin, prune and assign 10 files: median, p99 | 0.10, 0.76 ms | 0.14, 3.2 ms | 0.20, 0.35 ms |
+| 1,000 files | 0.28, 5.6 ms | 0.40, 12 ms | 0.40, 0.75 ms |
+| 100,000 files | | 30, 55 ms | 22, 34 ms |
+| Whole queries on 10 files | 6.2, 17 ms | 9.3, 27 ms | 4.3, 6.2 ms |
+| One-row `INSERT`, median: this table, an empty one | 191, 188 ms | 177, 164 ms | 207, 182 ms |
+| Peak memory: replica, coordinator | 184, 253 MB | 369, 357 MB | 1,554, 1,587 MB |
+| Serves after a start with an empty disk: replica, coordinator | 1.5, 1.0 s | 1.8, 1.1 s | 3.8, 3.7 s |
+
+Queries on 10 files, 200 a second, from 1 s before to 1 s after each of these at 8 million files:
+
+| Meanwhile | It took | p99 | Slowest |
+|---|--:|--:|--:|
+| Nothing | | 10 ms | 12 ms |
+| `CLONE` | 0.07 s | 9 ms | 10 ms |
+| 427 commits a second | | 14 ms | 23 ms |
+| Those and a checkpoint | 14 s | 14 ms | 22 ms |
+| `RESTORE` that removes half the files; one that brings them back | 0.14 s; 0.18 s | 10 ms | 11 ms |
+| `DELETE` of a million whole files; the release after, on 7 cores | 1.1 s | 9 ms | 34 ms |
+| `DELETE` of 35,000 scattered files; likewise | 0.5 s | 88 ms | 104 ms |
+| Every past version expires, and those files are collected | 85 s | 27 ms | 51 ms |
+
+By the end, the peaks were 1,825 MB for a replica and 1,802 MB for a coordinator, but 2,335 MB for the coordinator that ran
+these statements. Before the two `DELETE`s, it was 1,603 MB.
+
+`make build TARGET=catalog_bench && build/bin/catalog_bench FILES` times the catalog's own work, without a cluster.
+
+### Workers
+
+512 processes of two threads each share the 12 cores.
+
+| What | Result |
+|---|---|
+| Idle, all processes together | 0.31 cores |
+| Scan of 10,000 files; of 100,000 | 0.2 s; 0.7 s |
+
+| Files read, of those in the table | 3 of 10,000 | 3 of 100,000 | 100 of 100,000 | 1,000 of 100,000 |
+|---|--:|--:|--:|--:|
+| The coordinator's CPU for one query, 8 workers | 2.2 ms | 2.5 ms | 3.0 ms | 6.0 ms |
+| 512 workers | 2.2 ms | 3.1 ms | 15 ms | 52 ms |
+
+From 8 workers to 512 and back, under 100 queries a second, none of which failed:
+
+| | Before | Growing, 9.6 s | At 512 | Shrinking, 2.0 s | After |
+|---|--:|--:|--:|--:|--:|
+| Median | 6 ms | 559 ms | 6 ms | 547 ms | 5 ms |
+| p99 | 10 ms | 2.4 s | 10 ms | 1.5 s | 7 ms |
+
+The 504 processes start and stop on the cores that also run the queries. This run was made without the
+[pacing of starts and stops](../docs/warehouses.md#resizing), which can add 8 s each way.
+
+### Users
+
+4,000 connections ask in an open loop for 1 to 30 files of the table with 8 million. A row is inserted every second, and the
+warehouse changes between 8 and 12 workers every 10 s. Each rate runs for 12 s.
+
+| Queries a second | Median | p99 | Refused | Cores: coordinators, workers | The coordinators' growth afterwards, for each connection |
+|---|--:|--:|--:|--:|--:|
+| 300 | 6 ms | 10 ms | 0 | 1.1, 1.5 | 5 KB |
+| 1,000 | 7 ms | 20 ms | 0 | 2.8, 3.2 | 16 KB |
+| 2,000 | 14 ms | 49 ms | 0 | 4.5, 4.1 | 37 KB |
+| 3,000 | 77 ms | 1.2 s | 51% | 5.8, 2.7 | 137 KB |
+
+A new idle connection took 2 to 15 KB over five runs, without the kernel's buffers. When a coordinator that held all 4,000 was
+killed at 300 queries a second, they had reconnected to the other one and been answered within 2.9 s.
+
+### Longer and larger runs
+
+`python -m bench.scale soak --minutes 60` repeats the [storm](dashboards-of-0.1.0.md#the-storm) with repairs, under a retention of one minute,
+and prints memory, descriptors, caches and the store's size after each. One cursor reads the first version throughout.
+An hour on 7 cores, with 20 million rows and 60 queries a second, early in the release after 0.1.0: all 176,400 answers and the cursor were
+right, and none failed. Caches, descriptors and the log stayed level. In the last 45 minutes, while the table grew by a tenth,
+the coordinators went from 455 to 542 MB and the workers from 1.6 to 1.8 GB.

@@ -216,7 +216,6 @@ second for 14 s (`--seconds 7`) while two analysts scan every column of the tabl
 | 1 | 293 MB | 98.5% | 0.9% | 0.6% | 256 ms |
 | 2 | 297 MB | 99.0% | 0.7% | 0.4% | 222 ms |
 
-
 ## The spare rate, and standbys
 
 On separate hosts a resize had a p99 of 2 to 9 s. Handover sent one megabyte at a time, which leaves a long link idle, and
@@ -225,6 +224,14 @@ gave up after 30 s, when the new worker took all of its files whether it had the
 A fixed rate cannot be right for both 300 Mbit/s and 10 Gbit/s. Now a transfer keeps as much on its way as comes back within
 40 ms, so several transfers on one link share that queue. A joining worker pulls whole files, hottest first, and announces
 each as a [copy](copies-by-load.md), which needed no new mechanism; it is ready only when it has all.
+
+In one run on a heavily loaded machine, eight workers on links of 300 Mbit/s then shrank to five in 6 s and grew back in
+13 s, under 50 dashboard queries a second. Nothing was wrong, refused or read from the store, and the p99 of each 10 s was
+308 to 911 ms:
+
+```sh
+python -m bench.hosts shaped --links 300 --warm-up 25 --variants defaults --cache-size 900MB --open 50:60 --resize 10:5 35:8
+```
 
 A copy in use cures the loss of a host only for the few files that have one. The others need a standby. Three were considered:
 

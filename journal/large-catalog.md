@@ -12,7 +12,7 @@ took 2,085 MiB of a limit of 2 GB. Reading the code showed more:
 - A round could repack a segment for each of its 100,000 files, and a start could have 8,192 slots to read, 32 at a time.
 
 Figures are from `catalog_bench` and `python -m bench.scale catalog` on a shared 32-core AMD EPYC host, often at a load
-average over 40. [docs/scale.md](../docs/scale.md) has the current ones.
+average over 40. [The figures of 0.1.0](figures-of-0.1.0.md#the-catalog) have the final ones.
 
 ## Memory
 
