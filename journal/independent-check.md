@@ -1,87 +1,119 @@
 # An independent check of the promises
 
 `tests/faults` was written with the code that it checks, and its reads are sums over numbered batches. Kept plans, cubes,
-kernels, flat operators and scheduling were then rewritten, and a stale or wrong answer there needs real queries to show.
-So `tests/promises` was written from the README and docs/ alone, without reading `src/` or `tests/faults`.
-
-```sh
-python -m tests.promises --seconds 120 --seed 9
-python -m tests.promises --seconds 60 --seed 10 --rows 1500000 --roles worker meta host
-```
+kernels, tallies, row orders and scheduling were then rewritten, and a stale or wrong answer there needs real queries to
+show. So `tests/promises` was written from the README and docs/ alone, without reading `src/` or `tests/faults`, and later
+extended in the same way. [Testing](../docs/inside/testing.md#the-independent-check) has the commands.
 
 ## What the manual promises
 
 | Promise | Checked as |
 |---|---|
-| A query at V gives exactly V's result, through crashes, pauses and resizes | `exact`: every answer equals the model's at the version that it reported |
-| Kept results, plans, partials and cubes are never stale; a kept plan is right for all constants, and when values leave its bounds | `exact` |
-| Kernels, shuffles and broadcasts change no answer; compaction changes no row | `exact` |
+| A query at V gives exactly V's result, through crashes, pauses, partitions and resizes | `exact`: every answer equals the model's at the version that it reported |
+| Kept results, plans, partials, cubes, row orders and partners are never stale; a kept plan is right for all constants | `exact` |
+| Kernels, shuffles, broadcasts and a warehouse's size change no answer; compaction changes no row | `exact` |
 | Any node's disk but the store's may be old, empty or damaged | `exact`, `durable`, `recovery` |
-| A commit is whole over all its tables; a rollback leaves nothing | `exact`, `exactly once` |
+| A commit is whole over all its tables; a rollback leaves nothing; a transaction reads its own writes | `exact`, `exactly once` |
 | An acknowledged write survives, and every later query sees it | `durable`, `monotonic` |
 | No older version after a newer one, on any coordinator | `monotonic`, over all clients |
-| A transaction reads one version, and keeps it past retention | `one snapshot`, `available` |
-| A write gives what running it at its commit version would | `serial writes` (row counts) and `exact`; rival updates do not commute |
+| A transaction or cursor reads one version, and keeps it past retention, also `WITH HOLD` | `one snapshot`, `exact`, `available` |
+| A write gives what running it at its commit version would, also through a change of columns | `serial writes` (row counts) and `exact`; rival updates do not commute |
 | A `request_id` commits once, and a repeat reports the first version | `exactly once` |
 | Only `40003` or a broken connection leaves the outcome open | `failed means not committed` |
-| Reads in retention succeed; later ones are refused within two collection intervals; so is the future | `retention`, `expiry` (5 s of slack), `future is refused` |
-| Losing a worker, a supervisor or one replica fails nothing; appends never conflict; single statements retry | `available` |
+| A large `COPY` from the store, or clustered `INSERT ... SELECT`, is one commit though workers die | `exact`, `serial writes`, `collection` |
+| Reads in retention succeed; later ones are refused within two collection intervals; so is the future | `retention`, `expiry` (5 s of slack), `future is refused`; by version and time, with `AT` and `SET as_of` |
+| Versions have no gaps; their times increase and never change, so a time always means one version | `history`, `exact` |
+| The past has the columns, tables and views that it had then | `exact`, `refusals` |
+| `RESTORE` gives a version's rows, columns and defaults; a clone is independent; `UNDROP` gives the last dropped | `exact`, `refusals` |
+| An added column has its default in old rows; `SET DEFAULT` is for later rows; a dropped column is gone | `exact`, `refusals` |
+| A user reads only what they, or their role, are granted today, by table or column, also in the past and from reused results | `grants`; and `refusals`, since each refusal needs a reason at a version that it may have met |
+| Only its session sees a temporary table, before others of its name; it goes soon after the session | `exact`, `temporary tables end` |
+| Losing a worker, a host of workers, a supervisor or one replica fails nothing; appends never conflict; single statements retry | `available`. `40000` is allowed to a write or cursor that met a fault |
 | Failures have stated codes and take bounded time; no node ends by itself | `stated errors`, `bounded time`, `no crash` |
-| The store comes to hold exactly the live files | `collection`, by count |
+| The store comes to hold exactly the live files | `collection`, by key |
 
-Promised, and **not** checked here: partitions, power loss, separate hosts, full disks and clock jumps; overload, fairness
-and memory limits; cursors, reads by time and `SET as_of`; `RESTORE`, `CLONE`, `UNDROP`, column changes, views and
-`table_changes`; a `request_id` with other content; Parquet input; grants and TLS; backups; every figure of speed.
+Promised, and **not** checked here: full disks and clock jumps; overload, fairness, autoscaling, memory and other limits;
+cancels and timeouts; savepoints, renames, schemas, `table_changes` and `_loaded_version`; a `request_id` with other
+content; input formats and exports; grants to write, and on schemas and warehouses; TLS; backups, upgrades and changes of
+the replica set; the SQL dialect; every figure of speed. A cursor's result is too small to need its files for long.
 
 ## How
 
-Eleven clients use two coordinators. They send 16 shapes of query, with repeated and new constants, as text and as
-parameters, with reuse on and off and with forced exchanges. Writers load, delete, update and merge, replace a dimension
-and make its key repeat. Faults come one at a time. The model is NumPy arrays, so it shares no code with DuckDB. It replays
-the commits in the order of `sys.history`, which is itself held against what writers were told.
+Twenty-one clients use two coordinators, a warehouse of three to five workers, and one of a single worker, which finishes
+whole queries by itself. They send 37 shapes of query, with repeated and new constants, as text and as parameters, with
+reuse on and off and with forced exchanges. The facts are 1.5 million rows in files of two row groups, of which the first
+keeps changing. They join a small table whose key repeats, a dense one, and one with a sparse key; all three change. Bulk
+loads have 10.5 million rows. Each host is a network namespace, and faults come one at a time.
 
-## Runs
+The model is NumPy arrays, so it shares no code with DuckDB. It replays the commits in the order of `sys.history`, which is
+itself held against what writers were told. Checking takes about 20 ms of CPU for each answer.
 
-On one shared machine, at load averages from 16 to 128. Builds A to D are main at four times within about 20 minutes.
-E is main after the last fix, *Keep a constant array from being greater than its equal*; its two runs went side by side.
-A made no cubes. None of the twelve runs was repeated or left out.
+No counter shows that a worker ordered its rows by a joined column, or kept their partners. `perf` did: both appear within a
+minute if workers live that long, and the order only rarely while they are killed every few seconds.
 
-| Seed | Build | Seconds | Rows | Faults strike | Faults and resizes | Answers checked | Writes acknowledged | Breaches |
-|--:|---|--:|--:|---|--:|--:|--:|--:|
-| 1 | A | 20 | 400,000 | All | 6 | 2,728 | 117 | 0 |
-| 2 | A | 150 | 400,000 | All | 47 | 15,432 | 753 | 0 |
-| 3 | A | 120 | 400,000 | Workers, replicas, supervisor | 35 | 13,468 | 684 | 0 |
-| 4 | A | 45 | 1,500,000 | Workers | 15 | 2,990 | 228 | 0 |
-| 5 | B | 100 | 400,000 | All | 32 | 12,865 | 558 | 0 |
-| 6 | B | 60 | 1,500,000 | Workers, replicas, supervisor | 16 | 5,759 | 340 | 0 |
-| 7 | B | 180 | 400,000 | All | 50 | 26,680 | 905 | 0 |
-| 8 | C | 120 | 1,500,000 | Workers | 46 | 12,187 | 709 | 0 |
-| 9 | D | 120 | 400,000 | All | 32 | 23,719 | 636 | 0 |
-| 10 | D | 60 | 1,500,000 | Workers, replicas, supervisor | 20 | 12,192 | 360 | 0 |
-| 9 | E | 120 | 400,000 | All | 28 | 9,844 | 556 | 0 |
-| 10 | E | 60 | 1,500,000 | Workers, replicas, supervisor | 18 | 4,156 | 313 | 0 |
+## Runs on one machine
 
-Writes include repeats. In run 8, 4,449 queries ran a kept plan, 110 read a cube, 1,291 shuffled, 174 had stolen files,
-64 reissued ones, and 19 redid lost shuffles. Runs that restart coordinators count these only since the last restart.
+The machine was shared, at load averages from 35 to 135. Each run is of main as it then was, while grouping, row orders and
+scheduling were being rewritten. None was repeated or left out. Writes include repeats.
+
+| Seed | Seconds | Faults strike | Faults | Resizes | Answers | Refusals | Writes | Bulk loads on workers; with work redone | Breaches |
+|--:|--:|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 30 | Nobody | 0 | | 1,788 | 343 | 214 | | 0 |
+| 11 | 150 | Workers, their hosts, supervisors, replicas | 28 | 28 | 9,861 | 1,845 | 1,191 | | 0 |
+| 12 | 200 | All | 38 | 22 | 9,247 | 1,623 | 1,230 | | [1, a false one](#what-was-wrong-with-the-check) |
+| 13 | 180 | Workers, their hosts | 29 | 19 | 9,637 | 2,207 | 1,281 | 27; 9 | 0 |
+| 14 | 280 | All | 43 | 34 | 11,657 | 2,166 | 1,619 | 33; 4 | 0 |
+| 15 | 240 | Workers' hosts, replicas; 500,000 rows | 34 | 36 | 17,227 | 3,933 | 1,989 | 45; 2 | **2** `grants`: [the open past](#failures-of-varve) |
+| 16 | 200 | Workers, their hosts | 40 | 29 | 8,066 | 1,465 | 1,311 | 22; 8 | 0 |
+| 17 | 200 | Supervisors, replicas; after the fixes | 25 | 14 | 8,006 | 1,382 | 1,227 | 23; 0 | 0 |
+
+The first form of the check had 16 shapes, and no partitions, grants or changes of schema. Its twelve runs, with about
+142,000 answers through 345 faults and resizes, had no breach.
+
+## Failures of Varve
+
+All were in features of that day. All were found by trying the manual's sentences by hand, in pairs. The recorder was
+then changed to catch the first, and did; the others are beyond it.
+
+| Failure | Now |
+|---|---|
+| After `CREATE OR REPLACE`, a `REVOKE` left the table's past open, and `sys.grants` showed nothing to revoke | Closed |
+| A coordinator was paused for 10 minutes, and its sessions' temporary tables were swept. A session lived on, and its `DELETE FROM t` emptied the real `t` | `3F000` |
+| `CREATE TEMP TABLE t`, repeated with its `request_id` in a new session, succeeded and made nothing, so `t` meant the real table | `22023` |
+| `sys.tables.cluster_by` gave stray memory, or `22000`, to a user whose grants hid that column | NULL |
+| `UNDROP` lost grants on columns | They stay |
+
+The fixes are in *Mend what the independent check found in temporary tables and grants*. Two edges remain. A grant on a column
+does not reach the past before its rename, which the manual now says. And a replaced table's past stays open through a grant
+on its schema after its successor has moved to another.
 
 ## Planted faults
 
-`test_promises.py` plants 17 breaches in the record of a real run. Four more were planted once in a running cluster:
+`test_promises.py` plants 32 breaches in the record of a real run, and shows that the planting breaks nothing by itself.
+Others were planted once in a running cluster, mostly by a client that is not recorded, whose commits also count as nobody's:
 
 | Planted | Reported |
 |---|---|
-| One of 400,000 amounts raised by 1, by a client that is not recorded | 214 `exact`, 1 `exactly once` |
+| One of 400,000 amounts raised by 1 | 214 `exact` |
+| Six of 40,000 products given another brand | 58 `exact` |
+| A sixth of a bulk load, loaded again | 7 `exact` |
+| Another default for a column | 21 `exact` |
+| A grant on one more column; on the schema | 36 `grants`; 127 `grants` |
+| A role's grant revoked | 110 `refusals` |
+| A column granted to a user who had it anyway; a grant revoked that a role also gave | Rightly, no read |
 | The store's disk rolled back by 4 s | 20 `durable`, 610 `monotonic`, 391 `exact`, and others |
-| A retention of 1 s where 4 s is promised | 117 `retention` |
-| A retention of 20 s | 19 `expiry` |
+| A retention of 1 s where 4 s is promised; of 20 s | 117 `retention`; 19 `expiry` |
+
+The first and the last two rows are from the first form of the check.
 
 ## What was wrong with the check
 
 - Its first rows were linear in their ID. The whole store took under 1 MB, so files were too small for their forms to
-  reach a disk that could be damaged. From seed 4 on they are squares.
-- Random shapes hardly ever became cubes: 2 in run 5. From seed 7 on, one client slides one shape over new constants.
-- Checking took several times as long as recording. The model now groups by dense arrays, in four processes.
+  reach a disk that could be damaged. They are now squares.
+- Random shapes hardly ever became cubes. One client now slides one shape over new constants.
 - Its queries are a fixed set, none of which can fail on a value. So it missed that a kept plan moved an `IN` list behind
   a cast that the list guarded, which a review of the code found.
-
-After the last fix, a race in a worker's list of threads, both runs (seeds 9 and 10) were made once more: no breach.
+- Seed 12 demanded that no temporary table be left at the end, though the manual gives those of a lost coordinator 10 minutes.
+  Each is now judged by its age, and by whether a fault met its session.
+- Users without administrator's rights did not read the past of the table that is replaced, since the manual leaves open
+  whether a grant reaches it. That hid the open past. They now do: a refusal there needs no reason, but an answer needs a grant.
