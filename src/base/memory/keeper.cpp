@@ -61,7 +61,8 @@ void MeasureOverhead(BufferPool& pool) {
     count_after = Now() + (ThreadCpuTime() - began) * (is_short ? kPauseOverCountWhenShort : kPauseOverCount);
   }
   const int64_t overhead = std::max<int64_t>(taken - std::max(before, known()), 0);
-  if (is_exact) last_exact = overhead;
+  // There is always some. If we find none, a thread has counted a buffer that it has yet to take.
+  if (is_exact && overhead > 0) last_exact = overhead;
   totals.overhead = std::max(overhead, last_exact);
 }
 

@@ -39,17 +39,17 @@ void AwaitRoom(Holding& holding, int64_t request) {
   totals.awaited += request;
   ++holding.waiting;
   // Nor do they wait behind what others only ask for.
-  while (totals.used() - (is_small ? totals.awaited.load() : 0) > allowed && !holding.stopped) {
-    const bool is_late = Now() - began > kLongestWait;
-    // Where the overhead is at fault, stopping small statements would not help.
-    const int64_t counted = is_small ? totals.allocated - totals.awaited : totals.used() - totals.awaited + request;
-    if (is_late && counted > (request > limit / 16 ? limit : ceiling)) holding.stopped = true;
+  const auto is_full = [&] { return totals.used() - (is_small ? totals.awaited.load() : 0) > allowed; };
+  while (is_full() && !holding.stopped && Now() - began < kLongestWait) {
     WakeKeeper();
-    if (is_late || holding.stopped) break;
     std::this_thread::sleep_for(kWaitStep);
   }
   --holding.waiting;
-  totals.awaited -= request;
+  // It takes its room before it looks, or two that have waited together would each take the same.
+  const int64_t others_await = totals.awaited -= request;
+  // Where the overhead is at fault, stopping small statements would not help.
+  const int64_t counted = (is_small ? totals.allocated.load() : totals.used()) - others_await;
+  if (Now() - began >= kLongestWait && counted > (request > limit / 16 ? limit : ceiling)) holding.stopped = true;
 }
 
 }  // namespace
