@@ -16,7 +16,7 @@ constexpr size_t kMostListed = 200'000;
 constexpr Duration kLullCheckPeriod = 4ms;
 
 cache::Chunk ContentOf(const pb::Entry& entry) {
-  const cache::Chunk sent{entry.content()};
+  cache::Chunk sent{entry.content()};
   if (!entry.is_packed()) return sent;
   cache::BlockReader blocks(sent, 0, entry.size());
   blocks.Read(0, entry.size());
