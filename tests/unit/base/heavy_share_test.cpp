@@ -50,7 +50,7 @@ TEST_F(HeavyShareTest, LightWorkThatHasEndedHoldsNothingBack) {
   EXPECT_EQ(Share(0, 0ms, 100ms), 1);
 }
 
-TEST_F(HeavyShareTest, ALittleLightWorkDoesNotIdleTheCores) { EXPECT_GT(Share(0.1, 5ms), 0.7); }
+TEST_F(HeavyShareTest, ALittleLightWorkDoesNotIdleTheCores) { EXPECT_GT(Share(0.1, 5ms), 0.75); }
 
 }  // namespace
 }  // namespace varve
