@@ -20,8 +20,7 @@ too, which takes care of clients that stop reading.
 One runaway no longer stops dashboards (`tests/integration/test_neighbours.py`; the test times out on the earlier build).
 A stream of two a second was still too much in the first measurement: the median went from 14 ms to 620-710 ms, and 22-31%
 were refused. Dozens of threads at niceness 10 add up to several cores' weight, so a turn that began as short now goes to 19
-after 225 ms. Statements that run on the coordinator keep their priority: its threads serve a connection's next statement,
-and threads that they start inherit the niceness. That is the next thing to mend.
+after 225 ms. That was not enough either: see [pacing](pacing.md).
 
 ## Floods
 
@@ -41,7 +40,19 @@ eight for each CPU are younger than 20 ms.
 | Answered at 20 times (0.1.0 took only 10-13 from the clients) | 54, 67, 56% | 85, 78, 74% |
 | Threads at 20 times | 2,064 | 609-701 |
 
-At 20 times, the refusals themselves share the four cores with the workers.
+At 20 times, the refusals themselves share the four cores with the workers. To answer 85% there, a refusal may cost 0.8% of a
+query, which is 160 µs here. Each step was profiled in one flood of about 3,000 to 4,000 refusals a second:
+
+| | A refusal's CPU |
+|---|--:|
+| Parsed, given a snapshot's place, and refused by three exceptions | About 300 µs |
+| A known shape refused unparsed; settings copied only when they have changed | 130-150 µs |
+| On the thread that watches sockets, several at a time | 62 µs there, two fifths of it in `send` |
+
+With the last, the coordinator's total hardly fell at first: a whole batch saw the one free place, and all but one were then
+parsed and refused. A query that passes now holds its place. With reuse on, a text that was answered before is never refused
+unparsed, since its result may be kept. Only simple queries are: an extended one mostly has a known text, which is not parsed
+again, but still costs a thread.
 
 ## Writers of one file
 

@@ -23,6 +23,24 @@ retry into a storm of reads. The second in a row sets it aside for 1 s, doubling
 
 The limit: five sick workers that rank first for a one-file query still fail it, until other queries have set them aside.
 
+When its time is up, one light scan tries it, not all that arrive until the first has failed.
+
+## A worker that is only slow
+
+We gave the benchmark a worker with 1 MB of cache and refused keys, and expected errors. It had none: its peers handed it the
+Parquet files, which fitted, and it decoded them for every query at about six times the CPU. Dashboards went from 25 to 600 ms.
+Stealing does not pay within a dashboard, and copies follow load, which was even because the cores were shared.
+
+| Rule | Judgement |
+|---|---|
+| Set aside one that keeps fetching its own files from peers | Built first, on a wrong guess: this one fetched nothing |
+| Four times the median for a unit, eight scans in a row | Never fired in 25 scans: on shared cores a healthy worker's time varies sevenfold |
+| **Three times the median; a scan in which it keeps up undoes two lags; eight set it aside** | Chosen |
+
+Three things look alike and are no sickness. A cold worker fetches new files, which clears its count. One costly file is
+ruled out by asking for three. If the files are costly after all, their next owner computes as long, and both are excused
+for ten minutes. A warehouse with two slow workers among few therefore keeps both.
+
 ## The paused holder
 
 A stage that had delivered was assumed to have read its broadcasts. One that does not fit in memory is read again for
