@@ -56,6 +56,22 @@ switches a request, but four analysts' queries took 10,211 and 9,907 as they wer
 - With one worker, 8.3 million customers were estimated at one file's 2.8 million, and so summed in parts that did not shrink:
   4,372 against 1,767 on eight workers. The estimate now grows with the files.
 
+## Where it stood
+
+Elapsed milliseconds on 12 cores, beside DuckDB on its own storage, at a load of 40 to 75. Each pair is one run.
+
+| Sum of | Workers | Varve | DuckDB | Varve's CPU |
+|---|--:|---|---|---|
+| TPC-H at scale 10 | 8 | 1,790, 1,787, 1,745 | 4,989, 3,949, 3,985 | 9,970, 9,810, 9,360 |
+| | 1 | 1,143 | 4,392 | 6,660 |
+| `bench.analysts`, 100 million rows | 8 | 2,228, 2,682, 2,491 | 3,852, 4,561, 4,531 | |
+| | 1 | 951 | 2,162 | |
+| Its three exports | 8 | 3,026, 2,687, 4,691 | 1,983, 2,148, 5,428 | |
+| | 1 | 2,169 | 1,555 | |
+
+Of the analysts' runs on eight workers, only the last had every change. Distinct pairs and joins of facts are 1.0 to 2.0
+times DuckDB. The workers of those runs had caches of 700 MB; whether that slowed them was not checked.
+
 ## Not done
 
 - A sorted export sends nothing until its last partition is sorted, so that a lost worker cannot fail it.
