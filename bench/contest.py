@@ -1,6 +1,7 @@
 """Varve and its peers take turns on the same cores, in a closed loop."""
 
 import os
+import random
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
@@ -33,6 +34,11 @@ def pinned(cores: list[int]) -> Iterator[None]:
 
 def cores_besides(cores: list[int]) -> list[int]:
     return sorted(os.sched_getaffinity(0) - set(cores)) or cores
+
+
+def sampled(check: Callable[[list[Reply]], None], size: int | None) -> Callable[[list[Reply]], None]:
+    """Checks so many replies of each loop, or all without a size."""
+    return lambda replies: check(random.sample(replies, min(size or len(replies), len(replies))))
 
 
 @dataclass

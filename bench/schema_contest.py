@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Protocol
 
 from bench.alone import print_alone
-from bench.contest import Contest
+from bench.contest import Contest, sampled
 from bench.dashboards import Query
 from bench.peers import DuckDBNative
 from bench.plain_oracle import Oracle
@@ -49,6 +49,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--coordinators", type=int, default=2)
     parser.add_argument("--seconds", type=float, default=25, help="of each closed loop")
     parser.add_argument("--rounds", type=int, default=3, help="of the closed loop")
+    parser.add_argument("--sample", type=int, help="so many answers of each loop are checked; by default all")
     return parser.parse_args()
 
 
@@ -66,7 +67,8 @@ def main(fact_table: str, make_data: Callable[[Path, int, int], Data], draw_dash
         print(f"{options.rows:,} {fact_table} in {files} files, {size / 10**9:.2f} GB")
         if not options.runs:
             return
-        contest = Contest(cluster, cores, partial(fresh_queries, draw_dashboard), Oracle(data.native_copy).check)
+        check = sampled(Oracle(data.native_copy).check, options.sample)
+        contest = Contest(cluster, cores, partial(fresh_queries, draw_dashboard), check)
         peer, varve = DuckDBNative(data.native_copy), Varve(tuple(cluster.dsns), ("result_reuse = off",))
         cluster.sql(f"SELECT min(hash(COLUMNS(*))) FROM {fact_table}")
         for engine in (peer, varve):

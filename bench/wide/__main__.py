@@ -2,12 +2,11 @@
 
 import argparse
 import os
-import random
 import sys
 from pathlib import Path
 
 from bench.alone import print_alone
-from bench.contest import Contest
+from bench.contest import Contest, sampled
 from bench.peers import DuckDBNative
 from bench.plain_oracle import Oracle
 from bench.traffic import Engine
@@ -39,9 +38,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rounds", type=int, default=3, help="of the closed loop")
     parser.add_argument("--rates", nargs="+", type=float, default=[300], help="queries a second, with reuse on")
     parser.add_argument("--open-seconds", type=float, default=60, help="of each open loop")
-    parser.add_argument(
-        "--sample", type=int, help="while tuning: no peer in the closed loop, and so many answers checked"
-    )
+    parser.add_argument("--sample", type=int, help="so many answers of each loop are checked; by default all")
+    parser.add_argument("--no-peer", action="store_true", help="in the closed loop, while tuning")
     return parser.parse_args()
 
 
@@ -71,12 +69,9 @@ def main() -> None:
         if not options.runs:
             return
         oracle = Oracle(data.native_copy)
-        contest = Contest(cluster, cores, tiles.fresh_queries, oracle.check)
+        contest = Contest(cluster, cores, tiles.fresh_queries, sampled(oracle.check, options.sample))
         peer, varve = DuckDBNative(data.native_copy), Varve(tuple(cluster.dsns), ("result_reuse = off",))
-        engines: list[Engine] = [peer, varve]
-        if options.sample:
-            contest.check = lambda replies: oracle.check(random.sample(replies, min(options.sample, len(replies))))
-            engines = [varve]
+        engines: list[Engine] = [varve] if options.no_peer else [peer, varve]
         cluster.sql("SELECT min(hash(COLUMNS(*))) FROM sales")
         for engine in engines if "capacity" in options.runs else [varve]:
             contest.closed_loop(engine, options.seconds / 2, f"warm-up {options.seed}")
