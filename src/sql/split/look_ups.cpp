@@ -146,6 +146,8 @@ bool IsCheapAsItStands(duckdb::ClientContext& context, LogicalOperator& join, si
   const auto probes = static_cast<double>(other.estimated_cardinality);
   cost *= copies;
   // One thread filters the table while its worker's others wait, so few large workers lose as much as many small ones.
+  // With always_late, small tables reach the late filters too. It is off since those pay only for large ones; turn it
+  // on to test them (journal/analysts-on-many-workers.md).
   const double early = room.always_late ? HUGE_VAL : cost_of_first * std::max(copies, kLeastWaitingThreads);
   const bool may_be_late =
       early > kLeastCostWorthSparing && join.Cast<duckdb::LogicalJoin>().join_type == duckdb::JoinType::INNER;
