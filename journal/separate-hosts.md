@@ -136,4 +136,4 @@ seemed to leak 55 MB a minute on coordinators, but its bounds were simply too hi
 | Objects of the log | 104 | 238 | 170 | 145 | 124 | 149 |
 
 The table itself grew by 3 million rows. In two earlier trials, the store kept up to 330 table files for 11 live ones: a pin keeps
-the inputs of *every* later compaction, not only of those that touched its files. That is open.
+the inputs of *every* later compaction, not only of those that touched its files. Since then, only a transaction that changes rows does.
