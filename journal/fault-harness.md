@@ -244,3 +244,6 @@ functions, and 20 reports appeared in which DuckDB raced with itself through ato
 had gone by the module's name. It now goes by the first caller outside the standard library, which has no line numbers only if
 it is DuckDB's. Five more reports were libstdc++ freeing an exception after its catcher had read it, under a count of owners that
 is as invisible. A read after such a free is still reported. An instrumented DuckDB would need no filter, at 40 CPU-minutes more.
+
+The 204 scans with a lost worker in [guarantees](../docs/guarantees.md#under-faults) are `bench.faults --runs lost --faults 34`
+with the seeds 201 to 206.

@@ -542,3 +542,8 @@ and prints memory, descriptors, caches and the store's size after each. One curs
 An hour on 7 cores, with 20 million rows and 60 queries a second, early in the release after 0.1.0: all 176,400 answers and the cursor were
 right, and none failed. Caches, descriptors and the log stayed level. In the last 45 minutes, while the table grew by a tenth,
 the coordinators went from 455 to 542 MB and the workers from 1.6 to 1.8 GB.
+
+### Other costs
+
+The catalog took about 160 bytes for each of these files, 130 of them statistics. Pruning for one store over all time
+took 30 ms at 8 million files. Overload's 2,048 threads took up to 600 MB more on a coordinator.
