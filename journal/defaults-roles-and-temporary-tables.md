@@ -52,4 +52,5 @@ All within an hour of the first commit, from the manual alone.
 | A repeated `CREATE TEMP TABLE` with a `request_id` made nothing | The first session's table stood for it. The schema is now part of the request |
 | `sys.tables` showed stray memory | It looked up a hidden `cluster_by` column. Hiding columns now hides the key in one place |
 | `REVOKE` left the past of a replaced table open; also in 0.1.0 | That table keeps grants under its own ID. The coordinator finds such tables in the history, and revokes there too |
+| A damaged disk changed the history of queries, or made `sys.queries` fail everywhere | Its records had no checksum |
 | `UNDROP` lost grants on columns | They are copied |

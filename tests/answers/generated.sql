@@ -141,3 +141,9 @@ SELECT count(*) FROM t WHERE a = [1, 2]::INT[2] AND a > [1, 2]::INT[2];
 --> 0
 SELECT count(*) FROM t WHERE a = [1, 2]::INT[2] AND a < [1, 2]::INT[2];
 --> 0
+
+-- case: distinct values of one byte
+CREATE TABLE bytes WITH (file_rows = 100, auto_compact = false) AS
+  SELECT (range % 200 - 100)::TINYINT AS i, (range % 250)::UTINYINT AS u, range % 2 = 0 AS b FROM range(500);
+SELECT count(DISTINCT i | 0::TINYINT), count(DISTINCT u | 0::UTINYINT), count(DISTINCT NOT b), min(i), median(i) FROM bytes;
+--> 200 | 250 | 2 | -100 | -17

@@ -168,3 +168,13 @@ def test_the_history_of_queries_outlasts_restarts_and_a_torn_record(make_cluster
         cluster.start_node("coordinator-0")
     ask = "SELECT user_name, sql FROM sys.queries WHERE suffix(sql, 'remembered') ORDER BY started_at"
     assert cluster.sql(ask) == [("varve", f"SELECT {number} AS remembered") for number in range(2)]
+
+
+def test_a_damaged_record_of_a_query_is_left_out(make_cluster):
+    cluster = make_cluster()
+    cluster.sql("SELECT 1 AS original")
+    cluster.stop_node("coordinator-0")
+    [file] = cluster.node("coordinator-0").dir.glob("**/queries")
+    file.write_bytes(file.read_bytes().replace(b"original", b"orig\xffnal"))
+    cluster.start_node("coordinator-0")
+    assert cluster.sql("SELECT sql FROM sys.queries WHERE suffix(sql, 'nal')") == []

@@ -213,3 +213,11 @@ def test_a_parameter_cast_to_numeric_keeps_its_digits(cluster):
         for value in ("0.00064", Decimal("0.00064")):
             assert db.execute("SELECT %s::numeric", [value]).fetchall() == [(Decimal("0.00064"),)]
         assert db.execute("SELECT %s::numeric[]", [[Decimal("0.00064")]]).fetchall() == [([Decimal("0.00064")],)]
+
+
+def test_a_lone_workers_having_leaves_no_row_of_nulls(make_cluster):
+    cluster = make_cluster(workers=1)
+    cluster.sql("CREATE TABLE t AS SELECT range AS n FROM range(1001)")
+    with cluster.connect(options="-c result_reuse=off") as db:
+        for having in ("median(n) IS NULL", "count(DISTINCT n) = 0"):
+            assert db.execute(f"SELECT median(n), count(DISTINCT n) FROM t HAVING {having}").fetchall() == []

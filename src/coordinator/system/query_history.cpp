@@ -1,16 +1,15 @@
 #include "coordinator/system/query_history.h"
 
 #include <fcntl.h>
-#include <google/protobuf/io/zero_copy_stream_impl.h>
-#include <google/protobuf/util/delimited_message_util.h>
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
 #include <fstream>
-#include <sstream>
+#include <optional>
 
 #include "base/error.h"
 #include "base/files.h"
+#include "base/hash.h"
 #include "base/time.h"
 
 namespace varve::coordinator {
@@ -18,14 +17,37 @@ namespace {
 
 constexpr Duration kWritePeriod = 1s;
 
+struct Header {
+  uint64_t bytes = 0;
+  uint64_t checksum = 0;
+};
+
+void AppendRecord(const pb::QueryRecord& record, std::string& out) {
+  const std::string body = record.SerializeAsString();
+  const Header header{body.size(), HashBytes(body)};
+  out.append(reinterpret_cast<const char*>(&header), sizeof header).append(body);
+}
+
+// Empty at the end, and at the first damage.
+std::optional<pb::QueryRecord> TakeRecord(std::string_view& rest) {
+  Header header;
+  if (rest.size() < sizeof header) return std::nullopt;
+  rest.copy(reinterpret_cast<char*>(&header), sizeof header);
+  const std::string_view body = rest.substr(sizeof header, header.bytes);
+  pb::QueryRecord record;
+  if (HashBytes(body) != header.checksum || !record.ParseFromString(body)) return std::nullopt;
+  rest.remove_prefix(sizeof header + body.size());
+  return record;
+}
+
 }  // namespace
 
 QueryHistory::QueryHistory(const std::filesystem::path& dir) : older_(dir / "queries.old"), newer_(dir / "queries") {
   for (const std::filesystem::path& path : {older_, newer_}) {
     std::ifstream file(path, std::ios::binary);
-    google::protobuf::io::IstreamInputStream bytes(&file);
-    for (pb::QueryRecord record; google::protobuf::util::ParseDelimitedFromZeroCopyStream(&record, &bytes, nullptr);) {
-      earlier_.push_back(std::exchange(record, {}));
+    const std::string content(std::istreambuf_iterator<char>(file), {});
+    for (std::string_view rest = content; auto record = TakeRecord(rest);) {
+      earlier_.push_back(*std::move(record));
       if (earlier_.size() > kKeptQueries) earlier_.pop_front();
     }
   }
@@ -62,12 +84,12 @@ void QueryHistory::Save() {
   const std::deque<pb::QueryRecord> batch = std::exchange(unwritten_, {});
   lock.unlock();
   if (batch.empty()) return;
-  std::ostringstream bytes;
-  for (const pb::QueryRecord& record : batch) google::protobuf::util::SerializeDelimitedToOstream(record, &bytes);
+  std::string bytes;
+  for (const pb::QueryRecord& record : batch) AppendRecord(record, bytes);
   try {
     if (records_in_newer_ >= kKeptQueries && exists(newer_)) rename(newer_, older_);
     if (records_in_newer_ >= kKeptQueries) records_in_newer_ = 0;
-    File(newer_, O_WRONLY | O_CREAT | O_APPEND).Write(bytes.view());
+    File(newer_, O_WRONLY | O_CREAT | O_APPEND).Write(bytes);
     records_in_newer_ += batch.size();
   } catch (const std::exception& error) {
     records_in_newer_ = kKeptQueries;  // Nothing may follow a torn record.

@@ -185,6 +185,8 @@ bool WithHashedType(const LogicalType& type, const Use& use) {
     use(duckdb::hugeint_t(), Hashed<std::string_view>());
   } else if (type.InternalType() == duckdb::PhysicalType::UINT64) {
     use(uint64_t{}, Hashed<uint64_t>());
+  } else if (type.InternalType() == duckdb::PhysicalType::INT8) {
+    use(int8_t{}, Hashed<uint64_t>());
   } else if (duckdb::GetTypeIdSize(type.InternalType()) == 1) {
     use(uint8_t{}, Hashed<uint64_t>());
   } else {

@@ -41,6 +41,8 @@ std::optional<pb::WholeScan> DescribeWholeScan(duckdb::ClientContext& context,
     return !expression || MobilityOf(context, *expression) == Mobility::kRepeatable;
   };
   pb::WholeScan whole_scan;
+  // Without groups, the merge would make a row even of none.
+  if (aggregate.groups.empty()) return whole_scan;
   if (!can_travel(shortlist.having) || !can_travel(shortlist.rank)) return whole_scan;
   if (shortlist.having) whole_scan.set_having(SerializeNode(*shortlist.having));
   if (!shortlist.rank) return whole_scan;

@@ -266,8 +266,8 @@ TEST_F(DistributedTest, ALoneWorkerFinishesItsGroups) {
            "SELECT note, avg(price) FROM facts GROUP BY 1 ORDER BY 2 DESC NULLS FIRST, 1 LIMIT 3 OFFSET 2",
            "SELECT item, count(DISTINCT buyer) FROM facts GROUP BY 1 HAVING sum(price) > 9 ORDER BY 2 DESC, 1 LIMIT 3",
            "SELECT item, median(price) FROM facts GROUP BY 1 ORDER BY 2, 1 LIMIT 3",
-           "SELECT flag, count(DISTINCT buyer), count(DISTINCT note), count(DISTINCT wide), max(note) FROM facts GROUP "
-           "BY 1",
+           R"(SELECT flag, count(DISTINCT buyer), count(DISTINCT note), count(DISTINCT wide), max(note)
+              FROM facts GROUP BY 1)",
            "SELECT quantile_disc(id, [0.9, 0.1, 0.1]), quantile_cont(price, -0.3), median(id / 7) FROM facts",
        }) {
     EXPECT_TRUE(SameRows(Run(text, *engine_, {}), Expected(text))) << text;

@@ -60,8 +60,8 @@ TEST(Stealing, NoThiefBuildsJoinsThatTakeLongerThanItsShare) {
 }
 
 TEST(Stealing, WhatMayBeARunawayStaysWhereItIs) {
-  EXPECT_EQ(UnitsWorthTaking(Waiting(40, 1h), {}), 0);
-  EXPECT_EQ(UnitsWorthFetching(Waiting(40, 1h), {}, kFastLink), 0);
+  EXPECT_EQ(UnitsWorthTaking(Waiting(40, 1h), Pace()), 0);
+  EXPECT_EQ(UnitsWorthFetching(Waiting(40, 1h), Pace(), kFastLink), 0);
 }
 
 TEST(Stealing, AColdScanSharesOnlyWhatItHasNotBegunToFetch) {
