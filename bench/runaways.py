@@ -73,8 +73,9 @@ def check(replies: list[Reply], rows: int) -> None:
 
 def measure_capacity(varve: Varve, options: argparse.Namespace) -> float:
     seconds: float = min(options.seconds / 4, 8)
-    for loop, length in enumerate((2, seconds)):
-        replies = traffic.closed_loop(varve, 4 * options.cores, length, str(loop), dashboards)
+    for length in (2, seconds):
+        seed = str(time.monotonic())  # An earlier loop's results may be kept.
+        replies = traffic.closed_loop(varve, 4 * options.cores, length, seed, dashboards)
     check(replies, options.rows)
     print(f"Capacity: {len(replies) / seconds:.0f} queries/s", flush=True)
     return len(replies) / seconds
@@ -199,9 +200,12 @@ def flood(cluster: Cluster, varve: Varve, capacity: float, options: argparse.Nam
         check(replies, options.rows)
         seconds = max(reply.done for reply in replies) - min(reply.sent for reply in replies)
         answered = sum(reply.error is None for reply in replies) / seconds
+        # A shared machine's speed drifts.
+        before, capacity = capacity, measure_capacity(varve, options)
+        mean = (before + capacity) / 2
         print(
-            f"{len(replies) / seconds / capacity:.1f} times capacity sent, of {times}: "
-            f"{answered / capacity:.0%} of capacity answered, on up to {threads[0]} threads"
+            f"{len(replies) / seconds / mean:.1f} times capacity sent, of {times}: "
+            f"{answered / mean:.0%} of capacity answered, on up to {threads[0]} threads"
         )
 
 

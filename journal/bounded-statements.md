@@ -73,3 +73,8 @@ grew beside freed buffers without waking the keeper. With these, five minutes pe
 
 The shares still add up to more than the flag on a small worker that writes, and on a coordinator with unread results. They
 are ceilings for spilling; the node's limit is what holds.
+
+The first run of thirty minutes still killed one worker, at 416 MB, with no line in its log. That is its usual 104 MB and two
+lists. Two requests that had waited together could each judge the room before the other took it, and waking the keeper in
+between often cost a thread of the least priority its core. That is mended, but was not reproduced: a second thirty minutes
+before the mend, with another seed and only a stricter rule for large requests, killed none, and nor did 16 minutes after it.

@@ -54,3 +54,9 @@ terrible constant gets 1 s at full priority, once.
 
 Two runs had a p99 of seconds, and we blamed the rule for slow workers. Then a calm run had one too. The senders had needed
 more than their 3 s to connect, and sent all that was due at once. The benchmark now says how late it sent.
+
+## Together
+
+With the same benchmark, the build before all this refused half of the dashboards. Earlier runs of the finished mechanisms,
+with the senders' short lead, gave ratios of 0.9 to 3.3 and once 8.5, which is not explained. Floods whose capacity was
+measured only beforehand gave 80 to 117% at twenty times, so it is now measured afterwards too.
