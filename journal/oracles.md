@@ -78,3 +78,14 @@ DuckDB's and old: a constant array counted as greater than its equal, so `a = x 
 that size does not show that nothing is left.
 
 After that fix, 212,000 more from seed 4000 gave no finding.
+
+## Two findings where the judge was at fault
+
+- Seed 6006, query 3373: 12 against PostgreSQL's 6. The `LATERAL` beside it was the first suspect, and had no part. PostgreSQL
+  18.6 gives NULL for `last_value(k) OVER (ORDER BY k ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING EXCLUDE TIES)` on the second 2 of
+  1, 2, 2, 3, while its own `array_agg` over that frame is `{1}`. `first_value` and `nth_value` do likewise in a following frame.
+  Where the frame misses the current row, it is now asked for `EXCLUDE GROUP`, which means the same; no query is left out.
+- Seed 7033, query 461: `regr_count` of no rows is 0, as Varve said; plain DuckDB loses that in a correlated subquery. The patched
+  DuckDB could not say so, because its tables were CTEs, which decorrelation takes for correlated and refuses under a `FULL JOIN`.
+  They are now subqueries. Excusing a refusal instead would have let any wrong answer to such a query pass. Users still meet
+  that refusal (0A000) with a CTE of their own.

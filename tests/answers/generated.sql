@@ -147,3 +147,23 @@ CREATE TABLE bytes WITH (file_rows = 100, auto_compact = false) AS
   SELECT (range % 200 - 100)::TINYINT AS i, (range % 250)::UTINYINT AS u, range % 2 = 0 AS b FROM range(500);
 SELECT count(DISTINCT i | 0::TINYINT), count(DISTINCT u | 0::UTINYINT), count(DISTINCT NOT b), min(i), median(i) FROM bytes;
 --> 200 | 250 | 2 | -100 | -17
+
+-- case: EXCLUDE TIES does not add the current row to a frame that misses it
+CREATE TABLE t (k INT); INSERT INTO t VALUES (1), (2), (2), (3);
+SELECT k, last_value(k) OVER (ORDER BY k ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING EXCLUDE TIES) FROM t ORDER BY ALL;
+--> 1 | NULL
+--> 2 | 1
+--> 2 | 1
+--> 3 | 2
+SELECT k, first_value(k) OVER w, nth_value(k, 1) OVER w FROM t
+  WINDOW w AS (ORDER BY k ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING EXCLUDE TIES) ORDER BY ALL;
+--> 1 | 2 | 2
+--> 2 | 3 | 3
+--> 2 | 3 | 3
+--> 3 | NULL | NULL
+
+-- case: regr_count of no rows of a full join is zero in a correlated subquery
+CREATE TABLE t (k INT); INSERT INTO t VALUES (1), (2);
+SELECT k, (SELECT regr_count(a.k, a.k) FROM t a FULL JOIN t b ON a.k < b.k WHERE a.k = t.k + 1) FROM t ORDER BY k;
+--> 1 | 1
+--> 2 | 0

@@ -1,6 +1,7 @@
 """Random tables. The same statements fill them in Varve and in DuckDB."""
 
 import random
+import re
 from dataclasses import dataclass, field
 
 from tests.differential.column_types import BIGINT, COMMON, INTEGER, RARE, VARCHAR, Type, quote
@@ -96,17 +97,20 @@ def random_tables(seed, large_rows=0, sizes=None):
     return [random_table(rng, f"s{seed}_t{i}", rows, files) for i, (rows, files) in enumerate(sizes or usual)]
 
 
+def computed_rows(table):
+    names = ", ".join(column.name for column in table.columns)
+    casts = ", ".join(f"{column.name}::{column.type.name} AS {column.name}" for column in table.columns)
+    selects = (statement.removeprefix(f"INSERT INTO {table.name} ") for statement, _ in table.statements[1:])
+    return " UNION ALL ".join(f"SELECT {casts} FROM ({select}) q({names})" for select in selects)
+
+
 def computed_in_place(tables, sql):
-    """The query, with the expressions that filled each table standing in for it."""
-    definitions = []
-    for table in tables:
-        if table.name in sql:
-            names = ", ".join(column.name for column in table.columns)
-            casts = ", ".join(f"{column.name}::{column.type.name}" for column in table.columns)
-            selects = (statement.removeprefix(f"INSERT INTO {table.name} ") for statement, _ in table.statements[1:])
-            rows = " UNION ALL ".join(f"SELECT {casts} FROM ({select}) q({names})" for select in selects)
-            definitions.append(f"{table.name}({names}) AS MATERIALIZED ({rows})")
-    return f"WITH {', '.join(definitions)} {sql}"
+    """The query, with the expressions that filled each table standing in for it.
+
+    They are subqueries, because DuckDB takes an outer CTE for correlated, and then refuses a FULL JOIN of it.
+    """
+    rows = {table.name: f"({computed_rows(table)})" for table in tables}
+    return re.sub(rf"\b({'|'.join(rows)})\b", lambda match: rows[match[0]], sql)
 
 
 def sample_values(table, database):

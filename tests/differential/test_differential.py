@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from tests.differential.compare import Comparison
+from tests.differential.queries import Query
 from tests.differential.verdicts import Verdict, most_patched
 
 CLUSTER_OPTIONS = {"workers": 3}
@@ -24,6 +25,16 @@ def test_random_queries_agree_with_duckdb(cluster, seed, large_rows):
     assert Counter(outcome.verdict for outcome in outcomes)[Verdict.AGREED] > QUERIES / 2
     assert cluster.sql("SELECT sum(files_reused) > 0 FROM sys.queries") == [(True,)]
     assert cluster.nodes() == nodes
+
+
+def test_the_patched_duckdb_judges_a_full_join_in_a_correlated_subquery(cluster):
+    with Comparison(cluster.dsn, 3, 10) as comparison:
+        t = comparison.tables[2].name
+        join = f"(SELECT id AS a FROM {t}) FULL JOIN (SELECT id AS b FROM {t}) ON a < b"
+        sql = f"SELECT (SELECT regr_count(a, b) FROM {join} WHERE a = id + 100)::VARCHAR FROM {t}"
+        query = Query(sql, (), "UTC", False, 0)
+        assert comparison.settle(query, [[("0",)] * 20])[0] == Verdict.PATCHED
+        assert comparison.settle(query, [[("1",)] * 20])[0] == Verdict.WRONG
 
 
 def test_is_distinct_from_in_an_or_keeps_a_row_group_of_nulls(cluster):

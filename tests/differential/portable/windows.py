@@ -4,6 +4,7 @@ PostgreSQL has no DISTINCT, IGNORE NULLS or ORDER BY inside a window function. F
 arrays, and a subquery computes the function from its definition.
 """
 
+import re
 from dataclasses import dataclass
 
 from tests.differential.portable.dialects import either
@@ -12,6 +13,7 @@ from tests.differential.portable.tables import BOOLEAN, COLUMNS, DECIMAL, DOUBLE
 from tests.differential.tables import Column
 
 EXCLUSIONS = ("", "", "", "", " EXCLUDE CURRENT ROW", " EXCLUDE GROUP", " EXCLUDE TIES")
+MISSES_CURRENT_ROW = re.compile(r"BETWEEN [1-9]\d* FOLLOWING|AND [1-9]\d* PRECEDING")
 OFFSETS = {
     INTEGER: ("0", "0", "1", "2", "3", "40"),
     **dict.fromkeys((DECIMAL, DOUBLE), ("0", "0.5", "1", "2.25")),
@@ -74,6 +76,14 @@ def random_frame(rng, mode, offsets):
     return f"{mode} BETWEEN {bound(start)} AND {'UNBOUNDED FOLLOWING' if end == 4 else bound(end)}"
 
 
+def for_positions(window):
+    """PostgreSQL's first_value and its kin can land on the current row under EXCLUDE TIES though the frame misses it,
+    and then give NULL. For such a frame, EXCLUDE GROUP means the same."""
+    if MISSES_CURRENT_ROW.search(window):
+        return window.replace("EXCLUDE TIES", either("EXCLUDE TIES", "EXCLUDE GROUP"))
+    return window
+
+
 class Windows:
     """Calls over some columns. Rows that agree in those named by `unique` are alike."""
 
@@ -129,7 +139,7 @@ class Windows:
             call = f"{rng.choice(['lag', 'lead'])}({x.name}{more}) OVER ({self.ordered(True)})"
         else:
             call = rng.choice([f"first_value({x.name})", f"last_value({x.name})", f"nth_value({x.name}, 2)"])
-            call += f" OVER ({self.framed(True)})"
+            call += f" OVER ({for_positions(self.framed(True))})"
         return self.named(Column(call, x.type))
 
     def shared(self):
