@@ -66,6 +66,19 @@ engines. A condition that can fail is not pushed through a projection, and decor
 Varve's product was 30 times slower than DuckDB's no longer matters: a condition on both sides of a product now becomes its
 join. It goes no deeper, so it meets no row that an inner filter hides. The replay takes 9 s with its loading, and took over 120.
 
+## Seed 6025, query 34: PostgreSQL was wrong
+
+A correlated count over a CTE gave 0 where PostgreSQL 18.6 gave 1, and I suspected our decorrelation. But PostgreSQL agrees
+with Varve when asked for each outer row alone, or with the CTE `MATERIALIZED`. Its plan shows why: a subquery that reads an
+outer column and filters an inlined `UNION` becomes an InitPlan that runs once for eight outer rows. The generator is
+unchanged, so that replay still reports a difference.
+
+## Seed 6024, query 1033
+
+`XX000`, and DuckDB's. An `IN` list of five or more constants becomes a mark join, and the filter above it hides the mark by a
+map of positions. The next pass removes needless joins with a subquery's outer rows, which left the map too long. It now
+renews the maps above such a join. Clearing them would be shorter, but would show the mark to operators that read by position.
+
 ## Not covered
 
 Writes, dates before year 100, zones' history, collations, nested types against PostgreSQL, and outer columns under

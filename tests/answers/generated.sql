@@ -167,3 +167,29 @@ CREATE TABLE t (k INT); INSERT INTO t VALUES (1), (2);
 SELECT k, (SELECT regr_count(a.k, a.k) FROM t a FULL JOIN t b ON a.k < b.k WHERE a.k = t.k + 1) FROM t ORDER BY k;
 --> 1 | 1
 --> 2 | 0
+
+-- case: a long IN list filters the aggregate of a correlated subquery
+CREATE TABLE t AS SELECT * FROM (VALUES (1, 30), (2, 5), (3, 40), (4, 0)) v(id, a);
+CREATE TABLE u AS SELECT * FROM (VALUES (1, 10), (1, 20), (2, 30), (3, 41)) v(k, x);
+SELECT id, (SELECT sum(x) FROM u WHERE k = id HAVING sum(x) > 0 AND (sum(x) = a OR id IN (2, 4, 6, 8, 10))) FROM t;
+--> 1 | 30
+--> 2 | 30
+--> 3 | NULL
+--> 4 | NULL
+SELECT id, s FROM t, LATERAL (SELECT sum(x) AS s FROM u WHERE k <= id HAVING s = a OR (s <> a AND id IN (2, 4, 6, 8, 10)));
+--> 1 | 30
+--> 2 | 60
+--> 4 | 101
+SELECT id, s FROM t, LATERAL (SELECT sum(x) AS s FROM u WHERE k <= id
+  HAVING (s = a AND id NOT IN (2, 3, 5, 7, 9)) OR (s <> a AND id IN (3, 5, 6, 8, 10)));
+--> 1 | 30
+--> 3 | 101
+
+-- case: a subquery that filters a correlated union runs for each outer row
+CREATE TABLE t AS SELECT * FROM (VALUES (1, 1), (2, 9), (3, 2)) v(id, f);
+SELECT id, (SELECT count(v) FROM (
+  WITH c AS NOT MATERIALIZED (SELECT 1 AS v FROM t u WHERE u.id <> t.id UNION SELECT u.id + 5 FROM t u)
+  SELECT v FROM c WHERE v = (SELECT count(*) WHERE t.f < 3)) w) FROM t;
+--> 1 | 1
+--> 2 | 0
+--> 3 | 1
