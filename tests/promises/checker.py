@@ -20,6 +20,7 @@ LONGEST_S = 150
 SESSION_S = 30  # From the last write of a temporary table until it is dropped, with slack.
 ORPHANS_LAST_S = 660
 UNSENT = ("COMPACT", "ALTER WAREHOUSE")
+EXCHANGES = ("read", "write", "rollback", "control", "history", "coverage")
 
 
 class Running:
@@ -49,7 +50,7 @@ class Checker:
         self.committed_at = {row[0]: row[-1] / 10**6 for row in self.history}
         by_time = Running((row[-1], row[0]) for row in self.history)
         self.of["read"] = [e | {"as_of": by_time.below(e["at_us"] + 1)} if "at_us" in e else e for e in self.of["read"]]
-        self.exchanges = [event for kind in ("read", "write", "rollback", "control") for event in self.of[kind]]
+        self.exchanges = [event for kind in EXCHANGES for event in self.of[kind]]
         self.answered = [event for event in self.of["read"] + self.of["write"] if "error" not in event]
         self.newest_seen = Running((event["received"], event["version"]) for event in self.answered)
         self.attempts = defaultdict(list)
