@@ -250,6 +250,11 @@ def extremes(s, t, k):
     return [(t["sales"].amount.min(), t["sales"].amount.max(), t["sales"].id.max())]
 
 
+@query(f"SELECT count(*), sum(amount) FROM sales s WHERE {DAYS} HAVING count(*) % 2 = {{k}} % 2")
+def perhaps_a_total(s, t, k):
+    return [(len(s), total(s.amount))] if len(s) % 2 == k % 2 else []
+
+
 def with_products(s, products):
     hit, at = matches(s.sku, products.sku)
     return s.where(hit), Selection(products, at)
