@@ -46,7 +46,8 @@ QueryHistory::QueryHistory(const std::filesystem::path& dir) : older_(dir / "que
   for (const std::filesystem::path& path : {older_, newer_}) {
     std::ifstream file(path, std::ios::binary);
     const std::string content(std::istreambuf_iterator<char>(file), {});
-    for (std::string_view rest = content; auto record = TakeRecord(rest);) {
+    std::string_view rest = content;
+    while (std::optional<pb::QueryRecord> record = TakeRecord(rest)) {
       earlier_.push_back(*std::move(record));
       if (earlier_.size() > kKeptQueries) earlier_.pop_front();
     }
