@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: bench/headline.sh prepare|run|run-old
-# The figures of docs/performance.md, after `make build`. It needs 32 cores, 125 GB of memory and 80 GB of disk.
+# The figures of docs/performance.md, after `make build`. It needs 32 cores and 125 GB of memory.
+# The caches grow in the first pass: leave well over 35 GB of disk free after `prepare`.
 # `prepare` makes the data and loads the clusters. `run` makes one pass on a new seed, two benchmarks at a time.
 # `run-old` times OLD_BINARY, which must be set for `prepare` too. Whole outputs are kept in $CLUSTERS/logs.
 set -u

@@ -125,3 +125,117 @@ With one worker, two queries lost to DuckDB in every run: Q18 (695, 630, 627 ms 
 
 One coordinator on one core served 1,254, 1,695 and 1,342 queries a second. Each cost the worker 2.30, 1.99 and 2.41 ms of CPU,
 and the replicas 0.12, 0.09 and 0.12. 500 answers of each run were checked.
+
+## Third round
+
+The commit "Script the headline figures" and release 0.1.0 (`3b23f25`) took turns three times on an idle machine, through
+`bench/headline.sh`. The seeds were 13912, 7910 and 132, and 16369, 13063 and 32755 for 0.1.0; TPC-H and the fixed cost take none. These
+were the only runs. [docs/performance.md](../docs/performance.md) has the method. `bench.wide` had its full size. Checking every answer
+of a loop would have taken 15 times as long as the loop, so samples were checked: 300 with one worker and on the other schemas, 150 with
+eight workers or within 6 GB, 500 with reuse and for the fixed cost, 50 for 0.1.0. No loop that finished had a failed query or a wrong
+answer. The baseline and ClickHouse were not run. A few fixes of wrong answers landed after this commit.
+
+| Target | Measured | Verdict |
+|---|---|---|
+| Reuse off, one worker: 6 times DuckDB | 20.5, 20.2, 20.6 | Met |
+| The same with eight | 7.8; the other two runs did not finish | Met in one run of three, so not shown |
+| 4 times within 6 GB | 17.2, 14.9, 15.9, at a peak of 4.2 GB | Met |
+| No shape takes more CPU than in DuckDB | For the worst, DuckDB takes 4.3, 3.6, 4.0 times Varve's | Met on `bench.wide`; not on the other schemas |
+| An unseen schema's first run: geometric mean of 4 | Third: 2.1 to 2.6, in the second round. Fourth: 4.35, worst 0.33 | Missed on the third; met on the fourth, in one run on a busy machine |
+| Reuse from empty: 20 times, p99 under 1 s, nothing refused | p99 of 552, 247, 203 ms; none refused | Met, but see below |
+| TPC-H: twice DuckDB | 3.32, 3.46, 3.82 with one worker; 2.16, 2.15, 2.55 with eight | Met |
+| Analysts: twice DuckDB | 1.30, 1.27, 1.30, with eight workers on 50 million rows | Missed |
+| Exports as fast as DuckDB's | 0.71, 0.71, 0.73, likewise | Missed |
+| A coordinator under 1 ms | 0.79, 1.14, 0.66 ms | Missed in one run of three |
+| The heaviest shapes within twice their roofline | `best_customers`: 309 to 436 ms against 27; `top_searches`: 88 to 148 against 23 | Missed |
+
+The [rooflines](many-groups.md#rooflines) are scaled from 60 to 200 million rows. `best_sellers` is at 2.4 to 3.3 times its own, and
+`distinct_customers` at 1.9 to 3.3.
+
+**What was tuned.** `bench.wide` and TPC-H were tuned on. The third schema has been since its first run. The fourth schema's only untuned
+run was of the commit "Keep partial results only where merging them is cheaper than scanning", one query at a time, on a machine loaded to
+twice its cores; its slow kinds of query were mended afterwards. So no figure below is of unseen queries.
+
+### What went wrong, and the noise
+
+Nothing was profiled and only a summary of each pass was kept, so causes are guesses.
+
+- **The disk filled up again.** 33 GB were free before the first pass, and 3 to 5 GB after each. The source files were in memory this
+  time, but the sizes allowed to the caches of the seven clusters added up to more than the disk. Next time, measure what a pass adds.
+- **Two loops ran from the store:** the fourth schema's second, which read 4.6 GB and lost to DuckDB, and the third schema's third, which
+  read 2.4 GB. Their workers probably gave up cached files for the full disk.
+- **Eight workers did not finish in the second and third passes.** DuckDB's loop was printed; Varve's loop and its check were not
+  done 140 s after the start, where the whole first run took 92 s. The full disk may be the cause, but 0.1.0 finished on it each time. **A
+  fault in Varve is not ruled out.** The first run already had a p99 of 3.5 s, and twice one worker's memory.
+- **Reuse at 30 times has no figure.** It came last, and the pass's limit of 465 s ended it each time.
+- **DuckDB's loops hold only 51 to 101 queries,** of up to 9 s. It gave 5.1 to 7.1 a second beside another benchmark, and 6.5 to 10.1 in the
+  passes of 0.1.0, with nothing beside it. Against its best loop of all, one worker is 10 to 13 times as fast, and eight 5.2.
+- **20 times asks little of reuse at this size:** Varve serves about as much with reuse off. The rate came from the better of the two
+  DuckDB loops before it. Against the third loop of the same pass it is 19, 21 and 15 times.
+- The machine waited for its host's CPUs for 2, 2 and 51 s during the passes, of 470 s each. Both engines were slower on `bench.wide` in the third.
+
+### Closed loops of the third round
+
+Varve's figures come first, then those of DuckDB's loop just before. A dash is a run that did not finish.
+
+| Set-up | Queries/s | Median, ms | p99, ms | Peak GB | Store reads, MB |
+|---|---|---|---|---|---|
+| One worker | 118.7, 135.6, 104.9 | 143, 122, 133 | 880, 902, 1,570 | 10.39, 12.10, 12.08 | 0 |
+| DuckDB | 5.8, 6.7, 5.1 | 716, 576, 986 | 8,358, 8,172, 8,762 | 19.50, 23.43, 20.66 | |
+| Flags of 5.8 GB | 122.4, 97.0, 108.2 | 166, 203, 191 | 619, 849, 746 | 4.12, 4.19, 4.08 | 0 |
+| DuckDB | 7.1, 6.5, 6.8 | 713, 629, 735 | 8,765, 7,566, 9,070 | 19.51, 22.52, 21.88 | |
+| Eight workers | 52.3, -, - | 210 | 3,498 | 22.58 | 79 |
+| DuckDB | 6.7, 6.7, 5.2 | 697, 595, 942 | 9,006, 7,829, 8,823 | 19.72, 23.27, 20.85 | |
+| 0.1.0, eight workers | 11.5, 13.9, 15.2 | 359, 218, 88 | 8,607, 7,997, 7,767 | 25.68, 24.64, 25.09 | 186, 0, 74 |
+| DuckDB | 6.5, 7.7, 10.1 | 579, 599, 547 | 7,800, 6,231, 6,620 | 20.57, 22.98, 21.71 | |
+| Third schema | 613.3, 532.0, 78.7 | 30, 34, 118 | 157, 176, 3,097 | 4.33, 3.12, 2.17 | 0, 0, 2,447 |
+| DuckDB | 44.6, 39.4, 35.6 | 104, 108, 140 | 1,911, 2,182, 2,509 | 2.04, 2.07, 2.13 | |
+| Fourth schema | 356.7, 18.9, 277.1 | 44, 159, 58 | 428, 7,210, 526 | 5.37, 1.49, 3.53 | 0, 4,647, 106 |
+| DuckDB | 40.2, 43.1, 32.9 | 135, 126, 162 | 1,543, 1,429, 2,022 | 4.02, 4.16, 3.89 | |
+
+The open loops with reuse, at 135, 135 and 105 a second, had medians of 28, 26 and 29 ms and peaks of 13.33, 12.42 and 12.32 GB. They read
+nothing from the store, and their clients were at most 1.6 ms late at p99.
+
+### CPU, one query at a time
+
+In ms, with one worker. DuckDB has one thread here, so latencies are not compared. The geometric mean of DuckDB's over Varve's was 12.07,
+10.99 and 9.51 on `bench.wide`; 6.21, 4.01 and 2.72 on the third schema; and 4.80, 1.17 and 4.20 on the fourth.
+
+| Shape of `bench.wide` | Varve | DuckDB |
+|---|---|---|
+| `region_by_channel` | 58, 70, 82 | 252, 251, 330 |
+| `top_searches` | 88, 110, 148 | 488, 499, 629 |
+| `store_trend` | 21, 19, 25 | 119, 119, 116 |
+| `top_products` | 13, 14, 27 | 97, 99, 135 |
+| `top_brands` | 40, 39, 70 | 314, 315, 289 |
+| `hourly_revenue` | 3.6, 4.3, 5.8 | 31, 27, 33 |
+| `top_cities` | 102, 124, 142 | 1,206, 1,290, 1,480 |
+| `top_stores` | 47, 51, 60 | 606, 617, 791 |
+| `margin_by_category` | 35, 40, 46 | 518, 554, 632 |
+| `best_customers` | 309, 366, 436 | 5,870, 5,676, 6,413 |
+| `distinct_customers` | 44, 52, 78 | 914, 1,001, 1,067 |
+| `campaign_media` | 30, 33, 42 | 670, 752, 920 |
+| `best_sellers` | 55, 55, 76 | 1,232, 1,397, 1,726 |
+| `segments` | 93, 133, 182 | 4,339, 4,303, 5,168 |
+
+| Schema, pass | All 40, Varve / DuckDB | The three worst |
+|---|---|---|
+| Third, 1 | 951 / 8,024 | `shipper_sizes` 59 / 81, `totals` 14 / 29, `distance_histogram` 12 / 29 |
+| Third, 2 | 1,363 / 8,462 | `late_share` 122 / 72, `shipper_sizes` 57 / 74, `totals` 17 / 29 |
+| Third, 3 | 2,130 / 9,573 | `latest_losses` 50 / 30, `best_couriers` 90 / 65, `one_shipper` 81 / 62 |
+| Fourth, 1 | 1,950 / 10,104 | `latest_errors` 4.7 / 3.0, `unwatched` 29 / 36, `engagement` 446 / 568 |
+| Fourth, 2 | 6,256 / 9,587 | `latest_errors` 68 / 3.7, `one_account` 901 / 113, `slowest_starts` 125 / 31 |
+| Fourth, 3 | 2,039 / 10,221 | `latest_errors` 6.4 / 3.2, `unwatched` 39 / 35, `start_times` 73 / 93 |
+
+### TPC-H, analysts and the fixed cost
+
+Times in ms. DuckDB has 12 threads.
+
+| Run | Varve's sum | DuckDB's | The worst, Varve / DuckDB |
+|---|---|---|---|
+| TPC-H, one worker of 12 threads | 1,249, 1,268, 1,226 | 4,148, 4,386, 4,689 | Q11: 23 / 27, 21 / 23, 22 / 27 |
+| TPC-H, eight of 2 | 2,069, 2,142, 1,918 | 4,472, 4,616, 4,895 | Q22: 98 / 93, 132 / 107; then Q20: 113 / 120 |
+| Analysts, eight of 2 | 1,027, 1,163, 1,068 | 1,331, 1,477, 1,390 | Repeat purchases: 216 / 133, 284 / 123, 206 / 116 |
+| Their three exports of 5 million rows | 1,316, 1,477, 1,500 | 931, 1,043, 1,102 | Sorted: 574 / 288, 657 / 336, 642 / 346 |
+
+One coordinator on one core served 1,233, 863 and 1,461 small queries a second. Each cost the worker 1.70, 2.02 and 1.70 ms of CPU.
