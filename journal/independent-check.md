@@ -40,7 +40,7 @@ the replica set; the SQL dialect; every figure of speed. A cursor's result is to
 ## How
 
 Twenty-one clients use two coordinators, a warehouse of three to five workers, and one of a single worker, which finishes
-whole queries by itself. They send 37 shapes of query, with repeated and new constants, as text and as parameters, with
+whole queries by itself. They send 38 shapes of query, with repeated and new constants, as text and as parameters, with
 reuse on and off and with forced exchanges. The facts are 1.5 million rows in files of two row groups, of which the first
 keeps changing. They join a small table whose key repeats, a dense one, and one with a sparse key; all three change. Bulk
 loads have 10.5 million rows. Each host is a network namespace, and faults come one at a time.
@@ -65,15 +65,57 @@ scheduling were being rewritten. None was repeated or left out. Writes include r
 | 14 | 280 | All | 43 | 34 | 11,657 | 2,166 | 1,619 | 33; 4 | 0 |
 | 15 | 240 | Workers' hosts, replicas; 500,000 rows | 34 | 36 | 17,227 | 3,933 | 1,989 | 45; 2 | **2** `grants`: [the open past](#failures-of-varve) |
 | 16 | 200 | Workers, their hosts | 40 | 29 | 8,066 | 1,465 | 1,311 | 22; 8 | 0 |
-| 17 | 200 | Supervisors, replicas; after the fixes | 25 | 14 | 8,006 | 1,382 | 1,227 | 23; 0 | 0 |
+| 17 | 200 | Supervisors, replicas | 25 | 14 | 8,006 | 1,382 | 1,227 | 23; 0 | 0 |
+| 18 | 200 | All | 28 | 16 | 6,769 | 1,247 | 1,056 | 3; 3 | **5** `stated errors`: [the damaged history](#failures-of-varve) |
+| 19 | 290 | All | 39 | 30 | 3,915 | 709 | 1,084 | 15; 4 | 0 |
+| 20 | 290 | All | 44 | 25 | 4,832 | 798 | 1,112 | 10; 4 | 0 |
+
+Seeds 19 and 20 ran side by side, at *Read the history of queries in a loop that clang-tidy can follow*, after the fixes below.
 
 The first form of the check had 16 shapes, and no partitions, grants or changes of schema. Its twelve runs, with about
 142,000 answers through 345 faults and resizes, had no breach.
 
+## The run on separate hosts
+
+Nine virtual machines held the store, three replicas, two coordinators and three hosts of workers, at *Say why late filters
+can be forced, and when*: before the last fixes of wrong answers and of the history of queries. Two clusters
+shared them, and so every fault. One served this check (seed 21), and one the fault harness's workload (seed 49, `--clock-error 0.1`). Clients ran for 31 minutes, on
+two more machines. A power loss dropped whatever a node had not synced.
+
+Faults were drawn at random, one at a time, for 29.6 minutes. The first 50, in ten minutes, struck one worker, one host of
+workers or one replica, so that nothing was allowed to fail. Of the other 63, 48 were disruptive.
+
+| | |
+|---|--:|
+| Power losses; those of the store; of all nine machines | 49; 6; 6 |
+| Partitions, one-way and full; kills; pauses | 35; 16; 13 |
+| Returns with an old disk; with an empty one | 43; 35 |
+| **This check:** answers; refusals; writes; versions; resizes | 111,159; 18,887; 11,376; 11,020; 197 |
+| Queries with reused files; with a shuffle; with reissued files, at least | 27,333; 19,317; 511 |
+| Bulk loads on workers; with work redone, at least | 254; 32 |
+| Breaches | **5** `temporary tables end` |
+| **The fault harness:** operations; versions; resizes | 211,319; 55,586; 427 |
+| Breaches | **24,504** `available`, after two crashes |
+
+The answers were checked in five ranges of versions while the run went on, and everything else on the whole record.
+
+**Both of the harness's coordinators ended**, 9.6 and 10.4 minutes after their start, on an uncaught `std::system_error`
+("Resource temporarily unavailable"). Nothing started them again for three minutes. With that outage declared as a fault, its
+checker finds no breach; about 51,000 of its operations reached no coordinator. Each node ran under `ulimit -d` of 6 GB, beside
+`--coordinator-memory 1GB`, and loads got `53200` just before the second crash. That limit counts address space: later, a coordinator
+had 3 GB of it with 0.4 GB resident. So the run's own cap was very likely the trigger, but a thread that cannot start should
+not end a node. A limit 100 MB above a coordinator's present size, and 100 busy connections, end it at once. Why the address
+space doubled was not found.
+
+**Temporary tables of lost coordinators stayed for up to 21 minutes**, where the manual says 10. They went 608 s after the last
+power loss of all nodes, so the wait seems to start anew with the coordinators.
+
+Neither was mended when this was written.
+
 ## Failures of Varve
 
-All were in features of that day. All were found by trying the manual's sentences by hand, in pairs. The recorder was
-then changed to catch the first, and did; the others are beyond it.
+These were found on one machine, all in new features. The first five came from trying the manual's sentences by hand, in
+pairs; the recorder was then changed to catch the first, and did. A run found the last. Each fix was tried again by hand.
 
 | Failure | Now |
 |---|---|
@@ -82,8 +124,10 @@ then changed to catch the first, and did; the others are beyond it.
 | `CREATE TEMP TABLE t`, repeated with its `request_id` in a new session, succeeded and made nothing, so `t` meant the real table | `22023` |
 | `sys.tables.cluster_by` gave stray memory, or `22000`, to a user whose grants hid that column | NULL |
 | `UNDROP` lost grants on columns | They stay |
+| A coordinator's history of queries had no checksum. After damage to its disk, `sys.queries` showed altered text, or failed on every coordinator | Damaged records are left out |
 
-The fixes are in *Mend what the independent check found in temporary tables and grants*. Two edges remain. A grant on a column
+The fixes are in *Mend what the independent check found in temporary tables and grants* and *Mend a lone worker's HAVING without
+groups, distinct bytes, and a damaged history*. Two edges remain. A grant on a column
 does not reach the past before its rename, which the manual now says. And a replaced table's past stays open through a grant
 on its schema after its successor has moved to another.
 
@@ -117,3 +161,6 @@ The first and the last two rows are from the first form of the check.
   Each is now judged by its age, and by whether a fault met its session.
 - Users without administrator's rights did not read the past of the table that is replaced, since the manual leaves open
   whether a grant reaches it. That hid the open past. They now do: a refusal there needs no reason, but an answer needs a grant.
+- It recorded the errors of `sys.queries` and `sys.history`, but did not judge them. Seed 18 first passed, with five `22000`
+  among its counts.
+- No shape had `HAVING` without groups, so it missed a lone worker's wrong answer there, which the oracles found. One has now.
