@@ -78,3 +78,6 @@ The first run of thirty minutes still killed one worker, at 416 MB, with no line
 lists. Two requests that had waited together could each judge the room before the other took it, and waking the keeper in
 between often cost a thread of the least priority its core. That is mended, but was not reproduced: a second thirty minutes
 before the mend, with another seed and only a stricter rule for large requests, killed none, and nor did 16 minutes after it.
+
+`bench.hard_limit` with seed 2 had peaks of 1.07 and 0.81 times the flags in 30 minutes, and 2% of the dashboards refused. Seed 3, after the
+last fix and beside a whole test run, had 1.04 and 0.77, and 32%. Why a sick worker's `403` now and then fails a write is not known.

@@ -42,3 +42,9 @@ workers and about 10 million rows on. There are at most 256 ranges, each of whic
 hundreds of GB gets `53200` and has to be made in parts. That limit was not measured.
 
 The results of shuffled joins and groupings are now written on the workers too: 12 million groups took 0.6 s instead of 1.2.
+
+## On separate hosts
+
+`bench.hosts.bulk_load`, 200 million rows of Parquet, on hosts of two cores: 4 workers took 51.9, 46.2 and 44.0 s, and 16 took
+23.2, 22.7 and 31.2. That is 2.2, 2.0 and 1.4 times, where 3.2 was the aim. The coordinator did under 1% of the work. The
+stand-in store's one link carried 9 GB each time, which probably bound it; a store on several hosts was not tried.
