@@ -1,7 +1,9 @@
 """A schema of dimensions and one fact table that arrives day by day, made from a seed."""
 
 import os
+import random
 from abc import ABC, abstractmethod
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from datetime import date, timedelta
@@ -10,6 +12,7 @@ from typing import ClassVar
 
 import duckdb
 
+from bench.dashboards import WINDOW_ENDS, Query
 from bench.sales import uniform, write_native_copy, write_parquet
 
 DAYS = 120
@@ -59,3 +62,19 @@ class DailyTables(ABC):
     @abstractmethod
     def _dimensions(self) -> dict[str, str]:
         """SQL for each of the other tables."""
+
+
+def draw_tiles(
+    shapes: Mapping[str, tuple[int, str]],
+    draw_constants: Callable[[random.Random], dict[str, object]],
+    rng: random.Random,
+) -> list[Query]:
+    """One tile of each shape, each with a window and constants of its own."""
+    tiles = []
+    for shape, (days, template) in shapes.items():
+        last = LAST_DAY - timedelta(rng.randrange(WINDOW_ENDS))
+        first = last - timedelta(days - 1)
+        sql = template.format(first=first, middle=last - timedelta(days // 2), last=last, **draw_constants(rng))
+        tiles.append(Query(shape, " ".join(sql.split()), first, last))
+    rng.shuffle(tiles)
+    return tiles

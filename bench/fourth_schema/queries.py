@@ -1,10 +1,9 @@
 """Forty dashboard queries over the plays. Those who tuned the kernels did not see them."""
 
 import random
-from datetime import timedelta
 
-from bench.daily_tables import LAST_DAY
-from bench.dashboards import WINDOW_ENDS, Query
+from bench.daily_tables import draw_tiles
+from bench.dashboards import Query
 from bench.fourth_schema import plays
 
 DAYS = "day >= DATE '{first}' AND day <= DATE '{last}'"
@@ -216,28 +215,21 @@ SHAPES = {
 }
 
 
+def draw_constants(rng: random.Random) -> dict[str, object]:
+    return {
+        "country": f"C{rng.randint(1, plays.COUNTRIES):02}",
+        "market": f"Market {rng.randrange(7)}",
+        "genre": f"Genre {rng.randrange(plays.GENRES)}",
+        "studio": f"Studio {rng.randrange(plays.STUDIOS)}",
+        "maker": f"Maker {rng.randrange(60)}",
+        "show": rng.randint(1, plays.SHOWS),
+        "account": 70_000_000 + rng.randint(1, plays.ACCOUNTS),
+        "platform": rng.choice(plays.PLATFORMS),
+        "cdn": rng.choice(plays.CDNS),
+        "source": rng.choice(plays.SOURCES),
+        "letters": f"{rng.randrange(4096):03X}",
+    }
+
+
 def draw_dashboard(rng: random.Random) -> list[Query]:
-    """One tile of each shape, each with parameters of its own."""
-    tiles = []
-    for shape, (days, template) in SHAPES.items():
-        last = LAST_DAY - timedelta(rng.randrange(WINDOW_ENDS))
-        first = last - timedelta(days - 1)
-        sql = template.format(
-            first=first,
-            middle=last - timedelta(days // 2),
-            last=last,
-            country=f"C{rng.randint(1, plays.COUNTRIES):02}",
-            market=f"Market {rng.randrange(7)}",
-            genre=f"Genre {rng.randrange(plays.GENRES)}",
-            studio=f"Studio {rng.randrange(plays.STUDIOS)}",
-            maker=f"Maker {rng.randrange(60)}",
-            show=rng.randint(1, plays.SHOWS),
-            account=70_000_000 + rng.randint(1, plays.ACCOUNTS),
-            platform=rng.choice(plays.PLATFORMS),
-            cdn=rng.choice(plays.CDNS),
-            source=rng.choice(plays.SOURCES),
-            letters=f"{rng.randrange(4096):03X}",
-        )
-        tiles.append(Query(shape, " ".join(sql.split()), first, last))
-    rng.shuffle(tiles)
-    return tiles
+    return draw_tiles(SHAPES, draw_constants, rng)

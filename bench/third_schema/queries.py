@@ -1,10 +1,9 @@
 """Forty dashboard queries over the parcels. They were written after the tuning, without reading the kernels."""
 
 import random
-from datetime import timedelta
 
-from bench.daily_tables import LAST_DAY
-from bench.dashboards import WINDOW_ENDS, Query
+from bench.daily_tables import draw_tiles
+from bench.dashboards import Query
 from bench.third_schema import parcels
 
 DAYS = "closed_on BETWEEN DATE '{first}' AND DATE '{last}'"
@@ -210,27 +209,16 @@ SHAPES = {
 }
 
 
+def draw_constants(rng: random.Random) -> dict[str, object]:
+    return {
+        "territory": f"Territory {rng.randrange(parcels.TERRITORIES)}",
+        "industry": f"Industry {rng.randrange(parcels.INDUSTRIES)}",
+        "contractor": f"Contractor {rng.randrange(200)}",
+        "service": rng.choice(parcels.SERVICES),
+        "depot": rng.randint(1, parcels.DEPOTS),
+        "shipper": rng.randint(1, parcels.SHIPPERS) * 104729,
+    }
+
+
 def draw_dashboard(rng: random.Random) -> list[Query]:
-    return draw_tiles(SHAPES, rng)
-
-
-def draw_tiles(shapes: dict[str, tuple[int, str]], rng: random.Random) -> list[Query]:
-    """One tile of each shape, each with parameters of its own."""
-    tiles = []
-    for shape, (days, template) in shapes.items():
-        last = LAST_DAY - timedelta(rng.randrange(WINDOW_ENDS))
-        first = last - timedelta(days - 1)
-        sql = template.format(
-            first=first,
-            middle=last - timedelta(days // 2),
-            last=last,
-            territory=f"Territory {rng.randrange(parcels.TERRITORIES)}",
-            industry=f"Industry {rng.randrange(parcels.INDUSTRIES)}",
-            contractor=f"Contractor {rng.randrange(200)}",
-            service=rng.choice(parcels.SERVICES),
-            depot=rng.randint(1, parcels.DEPOTS),
-            shipper=rng.randint(1, parcels.SHIPPERS) * 104729,
-        )
-        tiles.append(Query(shape, " ".join(sql.split()), first, last))
-    rng.shuffle(tiles)
-    return tiles
+    return draw_tiles(SHAPES, draw_constants, rng)

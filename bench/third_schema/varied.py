@@ -3,6 +3,7 @@
 import random
 
 from bench import schema_contest
+from bench.daily_tables import draw_tiles
 from bench.dashboards import Query
 from bench.third_schema import queries
 from bench.third_schema.parcels import Parcels
@@ -109,7 +110,7 @@ SHAPES = {
 
 
 def draw_dashboard(rng: random.Random) -> list[Query]:
-    return queries.draw_tiles({shape: (14, template) for shape, template in SHAPES.items()}, rng)
+    return draw_tiles({shape: (14, template) for shape, template in SHAPES.items()}, queries.draw_constants, rng)
 
 
 if __name__ == "__main__":
