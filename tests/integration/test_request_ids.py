@@ -473,6 +473,18 @@ def test_a_repeat_keeps_no_temporary_table_with_other_rows(job, db, before):
     db.execute("CREATE TEMP TABLE batch AS SELECT 1")
 
 
+@pytest.mark.parametrize("fill", ["VALUES (1, {})", "SELECT range, {} FROM range(1000001)"])
+@pytest.mark.parametrize("value", ["uuid()", "'a'"])
+def test_a_repeat_checks_a_temporary_table_that_its_first_try_did_not_read_again(job, db, fill, value):
+    steps = ["CREATE TEMP TABLE s (n INT, id TEXT)", f"INSERT INTO s {fill.format(value)}", "INSERT INTO t VALUES (1)"]
+    made, _ = job.run(*steps)
+    assert commit(db, "; ".join([job.set_id, *steps])) == made
+    if value == "uuid()":
+        assert sqlstate(db, "SELECT id FROM s") == "22000"
+    else:
+        assert answer(db, "SELECT DISTINCT id FROM s") == [("a",)]
+
+
 def test_a_repeat_in_the_same_session_hides_the_lasting_table_too(job, db):
     request = f"{job.set_id}; CREATE TEMP TABLE t AS SELECT uuid() AS id; INSERT INTO {job.name}.t SELECT 1 FROM t"
     for _ in range(2):
@@ -488,12 +500,96 @@ def test_a_repeat_keeps_no_temporary_table_whose_floats_differ_in_their_last_dig
     assert sqlstate(db, "FROM s") == "22000"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 314: any table of the name passes for its own")
 def test_a_repeat_after_a_later_request_has_its_own_temporary_table(job, db):
     for day in (1, 2, 1):
         db.execute(f"SET request_id = '{job.name}-{day}'")
         db.execute(f"CREATE OR REPLACE TEMP TABLE s AS SELECT {day} AS n; INSERT INTO t FROM s")
     assert rows(db, "s") == [(1,)]
+
+
+def test_a_repeat_leaves_no_later_requests_rows_in_a_table_that_it_cannot_make(job, db):
+    for day in (1, 2, 1):
+        db.execute(f"SET request_id = '{job.name}-{day}'")
+        db.execute(f"CREATE OR REPLACE TEMP TABLE s AS SELECT {day} + random() AS n; INSERT INTO t FROM s")
+    assert sqlstate(db, "FROM s") == "22000"
+
+
+def test_a_request_of_nothing_but_temporary_rows_is_not_made_twice(job, db):
+    db.execute("CREATE TEMP TABLE s (n INT)")
+    for left in ([(1,)], []):
+        db.execute(f"{job.set_id}; INSERT INTO s VALUES (1)")
+        assert rows(db, "s") == left
+        db.execute("DELETE FROM s")
+
+
+# Each step is a transaction, which has an ID if it writes to t.
+JOBS = {
+    "adds to an earlier request's table": [
+        "CREATE OR REPLACE TEMP TABLE s AS SELECT {day} AS n; INSERT INTO t VALUES (0)",
+        "INSERT INTO s VALUES (10); INSERT INTO t VALUES (0)",
+        "UPDATE s SET n = n + 100; INSERT INTO t FROM s",
+    ],
+    "empties its table first": [
+        "CREATE TEMP TABLE IF NOT EXISTS s (n INT)",
+        "DELETE FROM s; INSERT INTO s FROM range({day}); INSERT INTO t FROM s",
+    ],
+    "truncates its table first": [
+        "CREATE TEMP TABLE IF NOT EXISTS s (n INT)",
+        "TRUNCATE s; INSERT INTO s VALUES ({day}); INSERT INTO t FROM s",
+    ],
+    "moves rows out of its table": [
+        "CREATE OR REPLACE TEMP TABLE s AS FROM range({day} + 1) r(n)",
+        "INSERT INTO t FROM s WHERE n > 0; DELETE FROM s WHERE n > 0",
+    ],
+    "swaps its table": [
+        "CREATE OR REPLACE TEMP TABLE s AS SELECT {day} AS n",
+        "CREATE TEMP TABLE u AS SELECT n + 10 AS n FROM s; DROP TABLE s; ALTER TABLE u RENAME TO s; "
+        "INSERT INTO t FROM s",
+    ],
+    "keeps a log beside its table": [
+        "CREATE TEMP TABLE IF NOT EXISTS log (n INT)",
+        "INSERT INTO log VALUES ({day}); CREATE OR REPLACE TEMP TABLE s AS SELECT {day} AS n; INSERT INTO t FROM s",
+    ],
+    "alters and clones its table": [
+        "CREATE OR REPLACE TEMP TABLE u AS SELECT {day} AS n",
+        "ALTER TABLE u ADD m INT DEFAULT 7; CREATE OR REPLACE TABLE pg_temp.s CLONE u; INSERT INTO t SELECT m FROM s",
+    ],
+}
+
+
+@pytest.mark.parametrize("steps", JOBS.values(), ids=JOBS)
+def test_a_job_that_is_run_again_has_the_temporary_tables_of_its_first_run(job, db, steps):
+    def run(session, sends=1):
+        seen = []
+        for day, (number, step) in itertools.product((1, 2, 3), enumerate(steps)):
+            has_id = "INTO t " in step
+            for _ in range(sends if has_id else 1):
+                session.execute(f"SET request_id = '{job.name}-{day}-{number}'" if has_id else "RESET request_id")
+                session.execute(step.format(day=day))
+            if step == steps[-1]:
+                seen.append(sorted(rows(session, "s")))
+        logs = answer(session, "FROM log ORDER BY n") if "log" in steps[0] else None
+        return seen, logs, sorted(rows(session, "t"))
+
+    first = run(db)
+    assert run(db) == run(db, sends=2) == first
+    for sends in (1, 2):
+        with job.connect(1) as other:
+            assert run(other, sends) == first
+
+
+def test_a_repeat_on_a_new_connection_empties_and_fills_its_table(job, db):
+    def send(session, day):
+        session.execute(f"SET request_id = '{job.name}-{day}'")
+        session.execute(f"DELETE FROM s; INSERT INTO s FROM range({day}); INSERT INTO t FROM s")
+        assert len(rows(session, "s")) == day
+
+    with job.connect() as other:
+        for session, days in ((db, (1, 2)), (other, (2, 3))):
+            session.execute("CREATE TEMP TABLE s (n INT)")
+            for day in days:
+                send(session, day)
+    assert len(rows(db, "t")) == 6
 
 
 def test_a_query_that_failed_the_second_time_fails_only_then_in_the_repeat(job, db):
@@ -511,26 +607,38 @@ def test_a_query_that_failed_the_second_time_fails_only_then_in_the_repeat(job, 
     assert attempt() == attempt()
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.InvalidParameterValue, reason="bug 307: FETCH is not traced")
-def test_a_repeat_gets_the_timeout_of_its_first_trys_fetch(make_cluster):
+def test_a_repeat_gets_the_timeout_that_its_first_trys_rows_got(make_cluster):
     own = make_cluster(workers=1)
     own.sql("CREATE TABLE t AS FROM range(100000) r(n); CREATE TABLE log (failed BOOLEAN)")
+    query, write = "SELECT sum(n % 7) FROM t", "INSERT INTO log VALUES (NULL)"
+    requests = [
+        (write, f"DECLARE c CURSOR FOR {query}; FETCH 1 FROM c"),
+        (f"DECLARE c CURSOR FOR {query}; {write}", "MOVE 1 IN c"),
+        (write, f"COPY ({query}) TO STDOUT"),
+        ("SELECT 1", query),
+    ]
 
-    def attempt(timeout):
-        with own.connect(options="-c result_reuse=off") as session:
-            session.execute("SET request_id = 'a'; BEGIN; INSERT INTO log VALUES (NULL); SAVEPOINT a")
-            session.execute(f"SET LOCAL statement_timeout = {timeout}")
+    def attempt(number, timeout):
+        before, risky = requests[number]
+        with own.connect(options=f"-c result_reuse=off -c request_id={number}") as session:
+            session.execute(f"BEGIN; SET LOCAL statement_timeout = {timeout}; {before}; SAVEPOINT a")
             failed = False
             try:
-                session.execute("DECLARE c CURSOR FOR SELECT sum(n % 7) FROM t; FETCH 1 FROM c")
+                if risky.startswith("COPY"):
+                    with session.cursor().copy(risky) as copy:
+                        list(copy)
+                else:
+                    session.execute(risky)
             except psycopg.errors.QueryCanceled:
                 failed = True
-            return commit(session, f"ROLLBACK TO a; INSERT INTO log VALUES ({failed}); COMMIT")
+            session.execute("ROLLBACK TO a; SET LOCAL statement_timeout = 0")
+            return failed, commit(session, f"INSERT INTO log VALUES ({failed}); COMMIT")
 
     own.pause("worker-main-0")
-    first = attempt("'2s'")
+    firsts = [attempt(number, "'2s'") for number in range(len(requests))]
     own.resume("worker-main-0")
-    assert attempt(0) == first
+    assert all(failed for failed, _ in firsts)
+    assert [attempt(number, 0) for number in range(len(requests))] == firsts
 
 
 def test_a_commit_of_values_needs_no_worker(make_cluster):
@@ -564,9 +672,34 @@ def test_a_repeat_does_not_take_an_older_temporary_table_for_its_own(job, db):
     assert sqlstate(db, "; ".join([job.set_id, *steps])) == "42P07"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 261: chance is drawn again")
-def test_a_repeat_reads_the_values_that_chance_gave_its_first_try(job):
-    steps = ["INSERT INTO t SELECT (random() * 1e9)::INT FROM range(3)", "FROM t ORDER BY n"]
+@pytest.mark.parametrize("binary", [False, True])
+def test_a_repeat_reads_the_values_that_chance_gave_its_first_try(job, db, binary):
+    db.execute("CREATE TABLE orders (id UUID, name TEXT); CREATE TABLE items (of_order UUID)")
+
+    def attempt():
+        with job.connect() as session:
+            session.execute(f"{job.set_id}; BEGIN; INSERT INTO orders VALUES (uuid(), 'a')")
+            [(made,)] = session.execute("SELECT id FROM orders WHERE name = %s", ["a"], binary=binary).fetchall()
+            assert rows(session, "items") == []
+            session.execute("INSERT INTO items VALUES (%s)", [made])
+            session.execute("INSERT INTO t SELECT (random() * 1e9)::INT FROM range(3)")
+            with session.cursor("c", binary=binary) as cursor:
+                drawn = cursor.execute("FROM t ORDER BY n").fetchall()
+            return made, drawn, commit(session, "COMMIT")
+
+    assert attempt() == attempt()
+
+
+def test_a_repeat_with_other_rows_in_one_table_reads_another_as_it_was_between_two_writes(job, db):
+    db.execute("CREATE TABLE drawn (n BIGINT)")
+    steps = ["INSERT INTO drawn FROM range(100000) WHERE random() < 0.5", "INSERT INTO t VALUES (1)", "FROM t"]
+    steps += ["SELECT sum(n) FROM drawn", "INSERT INTO t VALUES (2)"]
+    assert job.run(*steps) == job.run(*steps)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 261: no version has these values")
+def test_a_repeat_reads_the_values_by_chance_that_its_first_try_then_removed(job):
+    steps = ["INSERT INTO t SELECT (random() * 1e9)::INT FROM range(3)", "FROM t ORDER BY n", "DELETE FROM t"]
     assert job.run(*steps) == job.run(*steps)
 
 

@@ -14,24 +14,15 @@ namespace {
 class TrackedRows : public pgtypes::Rows, public pgtypes::Rewritable {
  public:
   TrackedRows(std::unique_ptr<pgtypes::Rows> rows, std::shared_ptr<QueryRun> run, CurrentRun& current,
-              TimeBudget budget, std::function<void(const Error&)> on_failure)
-      : rows_(std::move(rows)),
-        run_(std::move(run)),
-        current_(current),
-        budget_(budget),
-        on_failure_(std::move(on_failure)) {}
+              TimeBudget budget)
+      : rows_(std::move(rows)), run_(std::move(run)), current_(current), budget_(budget) {}
   ~TrackedRows() override { run_->End(); }
 
   const std::vector<pgtypes::ResultColumn>& columns() const override { return rows_->columns(); }
 
   size_t Encode(size_t limit, std::span<const pgtypes::Format> formats, std::string& out) override {
     size_t count = 0;
-    try {
-      WorkFor(run_, current_, budget_, [&] { count = rows_->Encode(limit, formats, out); });
-    } catch (const Error& error) {
-      if (on_failure_) on_failure_(error);
-      throw;
-    }
+    WorkFor(run_, current_, budget_, [&] { count = rows_->Encode(limit, formats, out); });
     if (count == 0) run_->End();
     return count;
   }
@@ -42,7 +33,6 @@ class TrackedRows : public pgtypes::Rows, public pgtypes::Rewritable {
   const std::shared_ptr<QueryRun> run_;
   CurrentRun& current_;
   TimeBudget budget_;
-  const std::function<void(const Error&)> on_failure_;
 };
 
 }  // namespace
@@ -79,9 +69,8 @@ void WorkFor(const std::shared_ptr<QueryRun>& run, CurrentRun& current, TimeBudg
 }
 
 std::unique_ptr<pgtypes::Rows> TrackRows(std::unique_ptr<pgtypes::Rows> rows, std::shared_ptr<QueryRun> run,
-                                         CurrentRun& current, TimeBudget budget,
-                                         std::function<void(const Error&)> on_failure) {
-  return std::make_unique<TrackedRows>(std::move(rows), std::move(run), current, budget, std::move(on_failure));
+                                         CurrentRun& current, TimeBudget budget) {
+  return std::make_unique<TrackedRows>(std::move(rows), std::move(run), current, budget);
 }
 
 }  // namespace varve::coordinator

@@ -35,9 +35,7 @@ void WorkFor(const std::shared_ptr<QueryRun>& run, CurrentRun& current, TimeBudg
              const std::function<void()>& work);
 
 // Does WorkFor for each read of `rows`, and ends the run with them. `current` must outlive the result.
-// `on_failure` may be null.
 std::unique_ptr<pgtypes::Rows> TrackRows(std::unique_ptr<pgtypes::Rows> rows, std::shared_ptr<QueryRun> run,
-                                         CurrentRun& current, TimeBudget budget,
-                                         std::function<void(const Error&)> on_failure);
+                                         CurrentRun& current, TimeBudget budget);
 
 }  // namespace varve::coordinator

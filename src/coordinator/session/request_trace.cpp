@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "coordinator/session/error_kinds.h"
 #include "pgtypes/oids.h"
 
 namespace varve::coordinator {
@@ -12,6 +13,7 @@ constexpr size_t kMaxFailures = 2000;
 constexpr size_t kMaxFigures = 2000;
 constexpr size_t kMaxTurns = 20'000;
 constexpr size_t kMaxTypeBytes = 128 << 10;
+constexpr size_t kMaxAnswerBytes = 32 << 10;
 
 template <typename Entry>
 const Entry* MostExact(const google::protobuf::RepeatedPtrField<Entry>& entries, const RequestTrace::Keys& keys) {
@@ -37,9 +39,30 @@ void RequestTrace::EndTurn(const Keys& keys) {
   }
 }
 
-void RequestTrace::NoteFailure(const Keys& keys, const std::string& code, bool follows_from_tables) {
-  const size_t most = follows_from_tables ? kMaxFailures / 2 : kMaxFailures;
-  if (!keys.empty() && failures_.size() < most) failures_[keys.back()] = code;
+void RequestTrace::NoteFailure(const Keys& keys, const Error& error) {
+  const size_t most = FollowsFromTables(error) ? kMaxFailures / 2 : kMaxFailures;
+  if (keys.empty() || failures_.size() >= most) return;
+  Failure& failure = failures_[keys.back()] = {};
+  failure.set_statement(keys.back());
+  failure.set_sqlstate(error.code());
+}
+
+void RequestTrace::NoteCutShort(uint64_t key, const Error& error, uint64_t rows) {
+  if (IsFault(error)) NoteFault();
+  if (FollowsFromTables(error)) return;  // It comes again by itself, after the same rows.
+  NoteFailure({key}, error);
+  if (const auto noted = failures_.find(key); noted != failures_.end()) noted->second.set_after_rows(rows);
+}
+
+void RequestTrace::NoteAnswer(uint64_t key, std::span<const pgtypes::Format> formats, uint64_t hash) {
+  if (answer_bytes_ > kMaxAnswerBytes) return;
+  Answer answer;
+  answer.set_statement(key);
+  answer.set_hash(hash);
+  for (const auto& [column, format] : std::views::enumerate(formats)) {
+    if (format == pgtypes::Format::kBinary) answer.add_binary_columns(column);
+  }
+  if (answers_.try_emplace(key, answer).second) answer_bytes_ += answer.ByteSizeLong();
 }
 
 void RequestTrace::NoteSuccess(const Keys& keys) {
@@ -71,11 +94,8 @@ catalog::pb::RequestTrace RequestTrace::Saved(std::optional<Timestamp> began_at)
     figure.set_statement(key);
     figure.set_value(value);
   }
-  for (const auto& [key, code] : failures_) {
-    auto& failure = *saved.add_failures();
-    failure.set_statement(key);
-    failure.set_sqlstate(code);
-  }
+  for (const auto& [key, failure] : failures_) *saved.add_failures() = failure;
+  for (const auto& [key, answer] : answers_) *saved.add_answers() = answer;
   for (const auto& [key, oids] : types_) {
     auto& types = *saved.add_types();
     types.set_statement(key);
@@ -84,9 +104,12 @@ catalog::pb::RequestTrace RequestTrace::Saved(std::optional<Timestamp> began_at)
   return saved;
 }
 
-std::optional<std::string> RequestTrace::FailureIn(const catalog::pb::RequestTrace& saved, const Keys& keys) {
-  const auto* failure = MostExact(saved.failures(), keys);
-  return failure ? std::optional(failure->sqlstate()) : std::nullopt;
+const RequestTrace::Failure* RequestTrace::FailureIn(const catalog::pb::RequestTrace& saved, const Keys& keys) {
+  return MostExact(saved.failures(), keys);
+}
+
+const RequestTrace::Answer* RequestTrace::AnswerIn(const catalog::pb::RequestTrace& saved, uint64_t key) {
+  return MostExact(saved.answers(), {key});
 }
 
 std::optional<std::vector<pgtypes::TypeOid>> RequestTrace::TypesIn(const catalog::pb::RequestTrace& saved,

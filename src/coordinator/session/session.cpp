@@ -11,7 +11,9 @@
 #include "catalog/limits.h"
 #include "catalog/names.h"
 #include "coordinator/dispatch/warehouse_exchange.h"
+#include "coordinator/session/error_kinds.h"
 #include "coordinator/session/option_values.h"
+#include "coordinator/session/traced_rows.h"
 #include "coordinator/system/system_tables.h"
 #include "coordinator/write/compaction.h"
 #include "coordinator/write/definition_writer.h"
@@ -86,34 +88,16 @@ bool Writes(const sql::Statement& statement) {
       statement.body);
 }
 
+bool IsQuery(const sql::Statement& statement) { return QueryOf(statement) && !Writes(statement); }
+
+Error FailedAtFirst(const std::string& code, const std::string& request_id) {
+  return {code, "this statement failed when request_id \"{}\" was first run, so it fails in the repeat too",
+          request_id};
+}
+
 bool DeclaresAll(const sql::Query& query, std::span<const pgtypes::TypeOid> types) {
   return types.size() >= sql::CountParameters(query) && !std::ranges::contains(types, 0U);
 }
-
-bool IsAnyOf(const Error& error, std::initializer_list<std::string_view> prefixes) {
-  return std::ranges::any_of(prefixes, [&](std::string_view prefix) { return error.code().starts_with(prefix); });
-}
-
-bool LostARace(const Error& error) {
-  using namespace sqlstate;
-  return IsAnyOf(error, {kWriteConflict, kDuplicateTable, kUndefinedTable, kDuplicateSchema});
-}
-
-// Whether it could be that the statement was written for the tables of another version.
-bool MissesItsTables(const Error& error) {
-  return IsAnyOf(error, {"42", sqlstate::kUndefinedSchema, sqlstate::kVersionExpired}) &&
-         error.code() != sqlstate::kNotAllowed;
-}
-
-// Whether the same statement on the same tables would always get it.
-bool FollowsFromTables(const Error& error) {
-  using namespace sqlstate;
-  return IsAnyOf(error, {"21", "22", "23", kUndefinedTable, kDuplicateTable, kUndefinedColumn, kDuplicateColumn,
-                         kUndefinedSchema, kDuplicateSchema, kDependentObjects, kWrongObjectType, kUndefinedFunction});
-}
-
-// Whether another try may be spared it.
-bool IsFault(const Error& error) { return IsAnyOf(error, {"08", "40", "53", "57", "58", "XX"}); }
 
 struct NewTable {
   std::string name;
@@ -147,7 +131,7 @@ bool ChangesWhatHasNoPast(const sql::Statement& statement) {
          std::holds_alternative<sql::ChangeRoles>(definition->action);
 }
 
-// A commit waits for this query, so a large table goes unchecked.
+// A commit waits for this query, so a larger table is known by its bounds alone.
 constexpr uint64_t kMostHashedRows = 1'000'000;
 
 uint64_t HashOfTry(const std::string& request_id, catalog::Version read_at) {
@@ -243,45 +227,97 @@ RequestTrace::Keys Session::KeysOfTypes(const sql::Statement& statement) const {
           request.KeyOf(statement, {}, {}, settings().all())};
 }
 
+RequestTrace::Keys Session::KeysOfAnyTurn(const sql::Statement& statement,
+                                          std::span<const pgtypes::Parameter> parameters) const {
+  if ((request_ ? request_->id() : request_id()).empty()) return {};
+  // A query's rows may fail under a savepoint that is yet to be made.
+  const bool may_recover =
+      !savepoints_.empty() || (IsQuery(statement) && (request_ || status_ != TransactionStatus::kIdle));
+  const bool is_in_request = request_ || Writes(statement) || QueryOf(statement);
+  if (!may_recover || !is_in_request || CommitsOrRollsBack(statement)) return {};
+  const Request before = CurrentRequest();
+  RequestTrace::Keys keys = {before.KeyOf(statement, {}, {}, settings().all())};
+  if (!parameters.empty()) keys.push_back(before.KeyOf(statement, parameters, {}, settings().all()));
+  return keys;
+}
+
 void Session::Traced(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                      bool only_describes, const std::function<void()>& work) {
-  traced_as_.clear();
+  const RequestTrace::Keys of_any_turn = KeysOfAnyTurn(statement, parameters);
+  traced_as_ = trace_->OfThisTurn(of_any_turn);
+  if (traced_as_.empty()) return work();
   // A query before the first write may be no part of a repeat, but a look at what has become of the request.
-  const bool is_in_request = request_ ? !request_->id().empty() : Writes(statement) && !request_id().empty();
-  if (savepoints_.empty() || !is_in_request || CommitsOrRollsBack(statement)) return work();
-  const Request before = CurrentRequest();
-  traced_as_.push_back(before.KeyOf(statement, {}, {}, settings().all()));
-  if (!parameters.empty()) traced_as_.push_back(before.KeyOf(statement, parameters, {}, settings().all()));
-  const RequestTrace::Keys of_any_turn = traced_as_;
-  traced_as_ = trace_.OfThisTurn(of_any_turn);
+  const bool may_be_a_look = !request_ && !Writes(statement);
   try {
     work();
     if (only_describes) return;
-    trace_.NoteSuccess(traced_as_);
-    if (!Writes(statement) && QueryOf(statement)) trace_.EndTurn(of_any_turn);
+    trace_->NoteSuccess(traced_as_);
+    if (IsQuery(statement)) trace_->EndTurn(of_any_turn);
   } catch (...) {
     const Error error = CurrentError();
-    trace_.NoteFailure(traced_as_, error.code(), FollowsFromTables(error));
+    if (!may_be_a_look || IsFault(error)) trace_->NoteFailure(traced_as_, error);
     const auto first_failure = FirstFailure();
-    if (!first_failure) repeat_met_fault_ |= IsFault(error);
+    if (!first_failure && IsFault(error)) trace_->NoteFault();
     if (!first_failure || first_failure == error.code() || error.code() == sqlstate::kShutdown) throw;
   }
-  if (const auto code = FirstFailure()) {
-    throw Error(*code, "this statement failed when request_id \"{}\" was first run, so it fails in the repeat too",
-                before.id());
-  }
+  if (const auto code = FirstFailure()) throw FailedAtFirst(*code, CurrentRequest().id());
+}
+
+std::optional<RequestTrace::Failure> Session::FindFirstFailure() {
+  if (traced_as_.empty() || !transaction_) return std::nullopt;
+  const auto first = FindFirstCommit(transaction_->committed());
+  const RequestTrace::Failure* failure = first ? RequestTrace::FailureIn(*first->trace, traced_as_) : nullptr;
+  return failure ? std::optional(*failure) : std::nullopt;
 }
 
 std::optional<std::string> Session::FirstFailure() {
-  if (traced_as_.empty() || !transaction_) return std::nullopt;
+  const auto failure = FindFirstFailure();
+  return failure && !failure->has_after_rows() ? std::optional(failure->sqlstate()) : std::nullopt;
+}
+
+// Writes that are acted out draw chance anew, and the first commit has later writes and others' commits too.
+std::shared_ptr<catalog::Snapshot> Session::FindSideOfFirstAnswer(const Call& call) {
+  const sql::Query* query = QueryOf(call.statement);
+  if (!request_ || !transaction_->is_rewound() || !IsQuery(call.statement) || !query->may_scan || settings().as_of())
+    return nullptr;
   const auto first = FindFirstCommit(transaction_->committed());
-  return first ? RequestTrace::FailureIn(*first->trace, traced_as_) : std::nullopt;
+  const auto* answer =
+      RequestTrace::AnswerIn(*first->trace, trace_->OfThisTurn(KeysOfAnyTurn(call.statement, call.parameters)).back());
+  if (!answer) return nullptr;
+  for (const bool is_acted_out : {!request_->has_gaps(), request_->has_gaps()}) {
+    const auto run = services_.queries.BeginUnlisted(settings().warehouse());
+    TimeBudget budget{settings().statement_timeout()};
+    std::shared_ptr<catalog::Snapshot> side;
+    try {
+      WorkFor(run, current_run_, budget, [&] {
+        HeedRevocationsBefore(call.statement, *run);
+        StageHeldRowsBefore(call.statement, *run);
+        side = is_acted_out ? transaction_->snapshot() : AsFirstCommitted(*first);
+        if (!GiveAnswer(*services_.engine.Execute(*query, call.parameters, Context(run, side)), *answer))
+          side = nullptr;
+      });
+    } catch (const Error& error) {
+      if (!IsFault(error)) continue;
+      trace_->NoteFault();
+      throw;
+    }
+    run->End();
+    if (side) return side;
+  }
+  return nullptr;
+}
+
+std::shared_ptr<catalog::Snapshot> Session::AsFirstCommitted(const catalog::KnownRequest& first) const {
+  return catalog::Rewound(lineage_.AnyHas(TryOf(first)) ? transaction_->base() : transaction_->snapshot(),
+                          first.version);
 }
 
 Outcome Session::Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                          const pgwire::CopySource& copy, bool last) {
   RefuseIfFailed(statement);
-  const Call call{statement, parameters, &copy, last, NewRun(statement.text)};
+  Call call{statement, parameters, &copy, last};
+  call.side = FindSideOfFirstAnswer(call);
+  call.run = NewRun(statement.text);
   TimeBudget budget{settings().statement_timeout(), std::holds_alternative<sql::DeclareCursor>(statement.body)};
   Outcome outcome;
   notices_.clear();
@@ -303,15 +339,13 @@ Outcome Session::Execute(const sql::Statement& statement, std::span<const pgtype
   tables_seen_ = nullptr;
   outcome.notices = std::exchange(notices_, {});
   if (outcome.rows) {
-    std::function<void(const Error&)> on_failure;
-    if (!traced_as_.empty() && std::holds_alternative<sql::Query>(statement.body)) {
-      // Others come again by themselves, after the same rows.
-      on_failure = [this, keys = traced_as_](const Error& error) {
-        if (!FollowsFromTables(error)) trace_.NoteFailure(keys, error.code(), false);
-        repeat_met_fault_ |= IsFault(error);
-      };
+    outcome.rows = TrackRows(std::move(outcome.rows), call.run, current_run_, budget);
+    if (!traced_as_.empty() && IsQuery(statement)) {
+      std::optional<CutShort> at_first;
+      if (const auto failure = FindFirstFailure())
+        at_first = {failure->after_rows(), FailedAtFirst(failure->sqlstate(), CurrentRequest().id())};
+      outcome.rows = TraceRows(std::move(outcome.rows), trace_, traced_as_.back(), std::move(at_first));
     }
-    outcome.rows = TrackRows(std::move(outcome.rows), call.run, current_run_, budget, std::move(on_failure));
   } else {
     call.run->End();
   }
@@ -527,7 +561,7 @@ Outcome Session::Run(const sql::Savepoint& command, const Call&) {
                   kMaxSavepoints, catalog::kMaxNameBytes);
     }
     savepoints_.push_back({command.name, ++savepoints_made_, transaction_ ? transaction_->mark() : Transaction::Mark(),
-                           settings_.mark(), request_, local_request_id_});
+                           settings_.mark(), request_, local_request_id_, lineage_.staged()});
     return {"SAVEPOINT"};
   }
   const auto named = std::ranges::find_last(savepoints_, command.name, &Savepoint::name).begin();
@@ -541,6 +575,7 @@ Outcome Session::Run(const sql::Savepoint& command, const Call&) {
   if (request_ && !named->request) id_of_undone_writes_ = request_->id();
   request_ = named->request;
   local_request_id_ = named->local_request_id;
+  lineage_.RollBackTo(named->lineage);
   savepoints_.erase(named + 1, savepoints_.end());
   status_ = TransactionStatus::kOpen;
   return {"ROLLBACK"};
@@ -553,6 +588,7 @@ Outcome Session::Run(const sql::DiscardAll&, const Call& call) {
   temporary_schema_ = nullptr;
   had_temporary_schema_ = false;
   own_tries_.clear();
+  lineage_ = {};
   return {"DISCARD ALL"};
 }
 
@@ -614,7 +650,7 @@ Outcome Session::Write(const Call& call, const Stager& stage) {
     traced_as_.push_back(request_->KeyOf(call.statement, call.parameters, files, settings().all()));
   }
   if (!call.parameters.empty() && !request_->id().empty())
-    trace_.NoteTypes(KeysOfTypes(call.statement), call.parameters);
+    trace_->NoteTypes(KeysOfTypes(call.statement), call.parameters);
   request_->Add(call.statement, call.parameters, files, settings().all());
   if (creates_temporary && std::holds_alternative<sql::CreateTable>(call.statement.body))
     request_->NoteTemporaryTable();
@@ -626,15 +662,18 @@ Outcome Session::Write(const Call& call, const Stager& stage) {
     return stage(writer);
   };
   RowChange change(tools, alone ? rebase : nullptr);
+  if (temporary_schema_ && !tables_seen_) tables_seen_ = std::make_shared<std::set<catalog::TableId>>();
   for (int restarts = 0;; ++restarts) {
     const Instant began = Now();
     notices_.clear();
     const auto first = FindFirstCommit(transaction.committed());
     RowChange acted(tools, nullptr);
+    const int first_operation = transaction.operations().size();
     const uint64_t rows = first ? ActOut(call, *first, [&] { return stage_with(acted); }) : stage_with(change);
+    if (!first && temporary_schema_) lineage_.Note(transaction, {call.statement, first_operation, *tables_seen_});
     // A repeat counts the rows of VALUES by itself.
     if (!first && !alone && !request_->id().empty() && CountsRows(call.statement))
-      trace_.NoteFigure(request_->key(), rows);
+      trace_->NoteFigure(request_->key(), rows);
     std::string tag = WriteTag(call.statement, rows);
     if (!first && call.reported_tag && tag != *call.reported_tag) {
       throw Error(sqlstate::kWriteConflict,
@@ -669,12 +708,13 @@ uint64_t Session::ActOut(const Call& call, const catalog::KnownRequest& first, c
   if (!tables_seen_) tables_seen_ = std::make_shared<std::set<catalog::TableId>>();
   const bool has_no_past = ChangesWhatHasNoPast(call.statement);
   if (has_no_past) request_->NoteChangeWithoutPast();
+  TemporaryLineage::Write write{call.statement, transaction_->operations().size(), *tables_seen_, TryOf(first)};
   uint64_t rows = 0;
   try {
     rows = stage();
-    const bool finds_own_changes =
-        WasFirstTriedHere(first) && UsesTemporaryTableChangedSince(first.read_at, *tables_seen_);
-    if (finds_own_changes || rows != first_rows.value_or(rows)) request_->NoteGap();
+    if (rows != first_rows.value_or(rows)) write.outcome = TemporaryLineage::Outcome::kOtherCount;
+    if (own_tries_.contains(TryOf(first)) && UsesTemporaryTableChangedSince(first.read_at, *tables_seen_))
+      request_->NoteGap();
   } catch (const Error& error) {
     call.run->cancel()->ThrowIfCanceled();
     // The client got this error the first time too, and what it sends next depends on it.
@@ -685,19 +725,21 @@ uint64_t Session::ActOut(const Call& call, const catalog::KnownRequest& first, c
       // Without this write, later queries would give other rows.
       if (IsFault(error)) throw;
       if (const auto table = TemporaryTableOf(call.statement)) {
-        const bool was_here = WasFirstTriedHere(first);
-        if (!was_here && error.code() == sqlstate::kDuplicateTable) throw;  // It has other rows under the name.
-        StageStandIn(*transaction_, table->name, table->or_replace && !was_here);
+        const bool is_own = lineage_.Has(Lowercase(table->name), TryOf(first));
+        if (!is_own && error.code() == sqlstate::kDuplicateTable) throw;  // It has other rows under the name.
+        StageStandIn(*transaction_, table->name, table->or_replace && !is_own);
       }
-      request_->NoteGap();
+      write.outcome = TemporaryLineage::Outcome::kFailed;
     }
   }
+  if (write.outcome != TemporaryLineage::Outcome::kSame) request_->NoteGap();
+  lineage_.Note(*transaction_, write);
   notices_.clear();
   return first_rows.value_or(rows);
 }
 
-bool Session::WasFirstTriedHere(const catalog::KnownRequest& first) const {
-  return own_tries_.contains(HashOfTry(request_->id(), first.read_at));
+TemporaryLineage::Try Session::TryOf(const catalog::KnownRequest& first) const {
+  return HashOfTry(request_->id(), first.read_at);
 }
 
 bool Session::UsesTemporaryTableChangedSince(catalog::Version version, std::set<catalog::TableId> read) {
@@ -713,21 +755,40 @@ bool Session::UsesTemporaryTableChangedSince(catalog::Version version, std::set<
   });
 }
 
-std::map<uint64_t, uint64_t> Session::HashNewTemporaryTables(const std::shared_ptr<QueryRun>& run) {
-  std::map<uint64_t, uint64_t> hashes;
+uint64_t Session::HashRowsOf(const std::string& name, const std::shared_ptr<QueryRun>& run) {
+  const auto parsed = sql::Parse(fmt::format("SELECT sum(hash(*COLUMNS(*))) FROM {}.\"{}\"", catalog::kTemporarySchema,
+                                             absl::StrReplaceAll(name, {{"\"", "\"\""}})));
+  sql::StatementContext context = Context(run);
+  context.as_of.reset();
+  std::string row;
+  services_.engine.Execute(std::get<sql::Query>(parsed.front().body), {}, std::move(context))
+      ->Encode(1, std::array{pgtypes::Format::kText}, row);
+  return HashBytes(row);
+}
+
+void Session::NoteNewTemporaryTables(const std::shared_ptr<QueryRun>& run) {
+  // Without a count, no write has run a query, and the commit must not need workers.
+  const bool may_query = trace_->has_figures();
   for (const std::string& name : transaction_->NewTemporaryTables()) {
     const auto table = transaction_->Find({catalog::kTemporarySchema, name});
-    if (table->definition().kind != catalog::pb::TABLE || table->row_count() > kMostHashedRows) continue;
-    const auto parsed = sql::Parse(fmt::format("SELECT sum(hash(*COLUMNS(*))) FROM {}.\"{}\"",
-                                               catalog::kTemporarySchema, absl::StrReplaceAll(name, {{"\"", "\"\""}})));
-    sql::StatementContext context = Context(run);
-    context.as_of.reset();
-    std::string row;
-    services_.engine.Execute(std::get<sql::Query>(parsed.front().body), {}, std::move(context))
-        ->Encode(1, std::array{pgtypes::Format::kText}, row);
-    hashes[HashBytes(name)] = HashBytes(row);
+    if (table->definition().kind != catalog::pb::TABLE) continue;
+    if (may_query && table->row_count() <= kMostHashedRows) {
+      trace_->NoteFigure(HashBytes(name), HashRowsOf(name, run));
+    } else if (const auto bounds = HashBoundsOf(*transaction_, name)) {
+      trace_->NoteFigure(MixBits(HashBytes(name)), *bounds);
+    }
   }
-  return hashes;
+}
+
+// Chance, or a LIMIT without an order, may have given a table other rows, and a doubtful write need not have.
+RepeatedChange Session::CompareWithFirst(const std::string& name, RepeatedChange expected,
+                                         const catalog::KnownRequest& first, const std::shared_ptr<QueryRun>& run) {
+  if (transaction_->Find({catalog::kTemporarySchema, name})->definition().kind != catalog::pb::TABLE) return expected;
+  if (const auto rows = RequestTrace::FigureIn(*first.trace, HashBytes(name))) {
+    return rows == HashRowsOf(name, run) ? RepeatedChange::kKept : RepeatedChange::kDoubtful;
+  }
+  const auto bounds = RequestTrace::FigureIn(*first.trace, MixBits(HashBytes(name)));
+  return bounds && bounds != HashBoundsOf(*transaction_, name) ? RepeatedChange::kDoubtful : expected;
 }
 
 std::optional<catalog::KnownRequest> Session::FindFirstCommit(catalog::Snapshot& snapshot) {
@@ -745,8 +806,7 @@ void Session::Read(const sql::Statement& statement, const std::shared_ptr<QueryR
   if (!request_ && Writes(statement)) std::swap(sides[0], sides[1]);
   // The writes that could not be acted out are in what the first try committed.
   if (request_ && request_->has_gaps() && !Writes(statement)) {
-    sides = {catalog::Rewound(WasFirstTriedHere(*first) ? transaction_->base() : snapshot, first->version),
-             transaction_->base(), snapshot};
+    sides = {AsFirstCommitted(*first), transaction_->base(), snapshot};
   }
   std::optional<Error> expired;
   for (const auto& side : sides) {
@@ -906,17 +966,18 @@ std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const 
     return answer;
   };
   std::unique_ptr<sql::Cursor> cursor;
-  Read(call.statement, call.run, !transaction_ && status_ == TransactionStatus::kIdle,
-       [&](sql::StatementContext context) {
-         if (!transaction_) {
-           cursor = start(context);
-           context.snapshot->EndLookups();  // A kept result is not planned.
-           return;
-         }
-         cursor = start(context);
-         transaction_->NoteReads(cursor->TablesRead(),
-                                 RowsReadBy(services_.engine, query, call.parameters, std::move(context)));
-       });
+  const Reader read = [&](sql::StatementContext context) {
+    cursor = start(context);
+    if (!transaction_) return context.snapshot->EndLookups();  // A kept result is not planned.
+    transaction_->NoteReads(cursor->TablesRead(),
+                            RowsReadBy(services_.engine, query, call.parameters, std::move(context)));
+  };
+  if (call.side) {
+    NoteVersion(transaction_->read_version(), *call.run);
+    read(Context(call.run, call.side));
+  } else {
+    Read(call.statement, call.run, !transaction_ && status_ == TransactionStatus::kIdle, read);
+  }
   return cursor;
 }
 
@@ -945,22 +1006,19 @@ void Session::CommitWrites(const std::shared_ptr<QueryRun>& run) {
   } else {
     StageHeldRows(*transaction_, services_.loader, *run->cancel());
     try {
-      // Without a count, no write has run a query, and the commit must not need workers.
-      if (trace_.has_figures() && !only_temporary) {
-        for (const auto& [table, hash] : HashNewTemporaryTables(run)) trace_.NoteFigure(table, hash);
-      }
+      if (!request_->id().empty() && !only_temporary) NoteNewTemporaryTables(run);
     } catch (const Error&) {
       run->cancel()->ThrowIfCanceled();  // Only a repeat's check is lost, which is not worth the commit.
     }
     if (!hold_) services_.table_holds.AwaitHolders(transaction_->TablesChanged(), *run->cancel());
     // It is a repeat after all if its first try has committed since its snapshot.
     committed = SendCommit(
-        {request_->id(), request_->Digest(temporary_schema, only_temporary), trace_.Saved(transaction_start_)},
+        {request_->id(), request_->Digest(temporary_schema, only_temporary), trace_->Saved(transaction_start_)},
         transaction_->version(), *run->cancel());
   }
   if (!committed.repeated) {
     had_temporary_schema_ = temporary_schema_ && transaction_->HasSchema(temporary_schema);
-  } else if (temporary_schema_ && !only_temporary) {
+  } else if (!lineage_.staged().tables.empty()) {
     KeepTemporaryTablesOfRepeat(run);
   }
   NoteVersion(committed.version, *run);
@@ -976,7 +1034,7 @@ void Session::RequireRepeats(const catalog::KnownRequest& first, const std::stri
   if (!only_temporary && request_->RepeatsWithOldSchema(first, history)) return;
   request_->RequireRepeats(first, temporary_schema, only_temporary);
 } catch (const Error& error) {
-  if (!repeat_met_fault_ || error.code() != sqlstate::kInvalidParameter) throw;
+  if (!trace_->has_met_fault() || error.code() != sqlstate::kInvalidParameter) throw;
   throw Error(sqlstate::kWriteConflict,
               "request_id \"{}\" was committed in version {}, but this try differs, perhaps since it recovered from a "
               "fault; repeat it with the same ID",
@@ -985,73 +1043,66 @@ void Session::RequireRepeats(const catalog::KnownRequest& first, const std::stri
 
 meta::Committed Session::SendCommit(const Transaction::Receipt& receipt, catalog::Version read_at,
                                     const Cancellation& cancel) {
-  const auto remember = [&] {
-    if (temporary_schema_ && !request_->id().empty()) own_tries_.insert(HashOfTry(request_->id(), read_at));
+  const auto remember = [&](bool is_certain) {
+    if (!temporary_schema_) return;
+    const auto own = request_->id().empty() ? std::nullopt : std::optional(HashOfTry(request_->id(), read_at));
+    if (own) own_tries_.insert(*own);
+    lineage_.Commit(*transaction_, own, is_certain);
   };
   try {
     const meta::Committed committed = transaction_->Commit(user_.name, receipt, cancel);
-    if (!committed.repeated) remember();
+    if (!committed.repeated) remember(true);
     return committed;
   } catch (const Error& error) {
-    if (error.code() == sqlstate::kOutcomeUnknown) remember();
+    if (error.code() == sqlstate::kOutcomeUnknown) remember(false);
     throw;
   }
 }
 
-// The first commit made them for a session that may be gone, and this one's next statements expect them.
 void Session::KeepTemporaryTablesOfRepeat(const std::shared_ptr<QueryRun>& run) {
   const Cancellation& cancel = *run->cancel();
   const bool overlapped = !FindFirstCommit(transaction_->committed());
   const auto first = overlapped ? FindFirstCommit(*services_.meta.Pin(run->id(), meta::PinScope::kTablesRead, cancel))
                                 : FindFirstCommit(transaction_->committed());
-  const bool was_here = first && WasFirstTriedHere(*first);
-  StageHeldRows(*transaction_, services_.loader, cancel);
   const bool read_the_same = first && first->read_at == transaction_->read_version();
-  const bool are_right = read_the_same ? HasFirstTrysTemporaryTables(*first, run) : !request_->has_gaps();
-  const auto changes_old_table = [](const catalog::pb::Operation& operation) {
-    return catalog::IsTemporary(operation.table().schema()) && operation.table().id() != 0;
-  };
-  std::set<std::string> names = transaction_->NewTemporaryTables();
-  // What the first try made in this session stays, but the session may have dropped it since.
-  std::erase_if(names, [&](const std::string& name) {
-    return was_here && (overlapped || transaction_->committed().FindTable({*temporary_schema_, name},
-                                                                          transaction_->version()) != nullptr);
-  });
-  const bool is_kept = are_right && transaction_->KeepNewTemporaryTables(/*may_replace=*/!was_here);
-  if (is_kept || !names.empty()) {
-    if (overlapped && !read_the_same) {
+  // Such a request is nothing but its changes to this session's tables, which it must not make twice.
+  const bool only_temporary = first && first->digest == request_->Digest(*temporary_schema_, true);
+  std::map<std::string, RepeatedChange> fates;
+  for (const auto& [name, rows] : lineage_.staged().tables) {
+    const auto made = transaction_->Find({catalog::kTemporarySchema, name});
+    const bool is_new = made && made->definition().id == 0;
+    // After a commit with an unknown outcome, the lineage may have a table that the session has not.
+    const bool exists =
+        transaction_->committed().FindTable({*temporary_schema_, name}, transaction_->version()) != nullptr;
+    const bool is_present =
+        first && (exists || overlapped) && (lineage_.Has(name, TryOf(*first)) || (only_temporary && !is_new));
+    fates[name] = is_present         ? RepeatedChange::kPresent
+                  : rows.is_doubtful ? RepeatedChange::kDoubtful
+                                     : RepeatedChange::kKept;
+  }
+  const auto any_is = [&](RepeatedChange fate) { return std::ranges::contains(fates | std::views::values, fate); };
+  if (any_is(RepeatedChange::kKept) || any_is(RepeatedChange::kDoubtful)) {
+    StageHeldRows(*transaction_, services_.loader, cancel);
+    for (const std::string& name : transaction_->NewTemporaryTables()) {
+      RepeatedChange& fate = fates.at(Lowercase(name));
+      if (read_the_same && fate != RepeatedChange::kPresent) fate = CompareWithFirst(name, fate, *first, run);
+    }
+    RestageTemporaryChanges(*transaction_, lineage_, fates);
+    if (!transaction_->operations().empty() && !read_the_same) {
       throw Error(sqlstate::kWriteConflict,
                   "request_id \"{}\" was committed meanwhile, from other rows; repeat it with the same ID to get its "
                   "temporary tables",
                   request_->id());
     }
-    if (!is_kept) {
-      std::set<std::string> dropped;
-      for (const catalog::pb::Operation& operation : transaction_->operations()) {
-        if (changes_old_table(operation) && operation.has_drop_table())
-          dropped.insert(Lowercase(operation.table().name()));
-      }
-      transaction_->Rebase(transaction_->base());
-      for (const std::string& name : names) StageStandIn(*transaction_, name, dropped.contains(Lowercase(name)));
-      notices_.emplace_back("the request had been committed before, and its temporary tables cannot be made again");
-    }
-    SendCommit({}, first->read_at, cancel);
-    had_temporary_schema_ = true;
-  } else if (request_->has_gaps() || std::ranges::any_of(transaction_->operations(), changes_old_table)) {
-    notices_.emplace_back("the request had been committed before, so this session's temporary tables are unchanged");
+    if (read_the_same) SendCommit({}, first->read_at, cancel);
+    had_temporary_schema_ = transaction_->HasSchema(*temporary_schema_);
   }
-}
-
-// Chance, or a LIMIT without an order, may have given them other rows, and a gap need not have.
-bool Session::HasFirstTrysTemporaryTables(const catalog::KnownRequest& first, const std::shared_ptr<QueryRun>& run) {
-  if (first.trace->figures().empty()) return !request_->has_gaps();
-  const auto hashes = HashNewTemporaryTables(run);
-  if (request_->has_gaps() && (hashes.empty() || hashes.size() < transaction_->NewTemporaryTables().size()))
-    return false;
-  return std::ranges::all_of(hashes, [&](const auto& table) {
-    const auto first_hash = RequestTrace::FigureIn(*first.trace, table.first);
-    return first_hash ? first_hash == table.second : !request_->has_gaps();
-  });
+  if (any_is(RepeatedChange::kDoubtful)) {
+    notices_.emplace_back("the request had been committed before, and its temporary tables cannot be made again");
+  } else if (any_is(RepeatedChange::kPresent)) {
+    notices_.emplace_back(
+        "the request had been committed before, and temporary tables that have its changes are left as they are");
+  }
 }
 
 // A write whose Sync came late is a single statement all the same, and catches up like one.
@@ -1072,9 +1123,9 @@ void Session::Rollback() {
   transaction_.reset();
   request_.reset();
   id_of_undone_writes_.clear();
-  trace_ = {};
+  lineage_.RollBackTo({});
+  trace_ = std::make_shared<RequestTrace>();
   traced_as_.clear();
-  repeat_met_fault_ = false;
   local_request_id_.reset();
   lone_write_.reset();
   hold_.reset();

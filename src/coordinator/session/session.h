@@ -8,9 +8,11 @@
 
 #include "coordinator/services.h"
 #include "coordinator/session/current_run.h"
+#include "coordinator/session/repeated_changes.h"
 #include "coordinator/session/request.h"
 #include "coordinator/session/request_trace.h"
 #include "coordinator/session/session_settings.h"
+#include "coordinator/session/temporary_lineage.h"
 #include "coordinator/write/writes.h"
 #include "pgwire/backend.h"
 
@@ -44,6 +46,7 @@ class Session : public pgwire::Session {
     bool last = false;
     std::shared_ptr<QueryRun> run;
     const std::string* reported_tag = nullptr;  // If it runs again after its client was answered.
+    std::shared_ptr<catalog::Snapshot> side;    // What a repeat's query must read, if that is known.
   };
 
   // A write that began its transaction, and is all of it so far.
@@ -63,6 +66,7 @@ class Session : public pgwire::Session {
     SessionSettings::Mark settings;
     std::optional<Request> request;
     std::optional<std::string> local_request_id;
+    TemporaryLineage::Staged lineage;
   };
 
   pgtypes::Description DescribeQuery(const sql::Statement& statement, const sql::Query& query,
@@ -85,18 +89,29 @@ class Session : public pgwire::Session {
   pgwire::Outcome Write(const Call& call, const Stager& stage);
   // Stages a write of a request that has committed, only so that its later statements find what they did at first.
   uint64_t ActOut(const Call& call, const catalog::KnownRequest& first, const std::function<uint64_t()>& stage);
-  bool WasFirstTriedHere(const catalog::KnownRequest& first) const;
+  TemporaryLineage::Try TryOf(const catalog::KnownRequest& first) const;
   // Whether any of `read`, or of the tables that it has changed, is a temporary one that is no longer as it was then.
   bool UsesTemporaryTableChangedSince(catalog::Version version, std::set<catalog::TableId> read);
-  // Of the rows of the transaction's new temporary tables, by hashes of their names.
-  std::map<uint64_t, uint64_t> HashNewTemporaryTables(const std::shared_ptr<QueryRun>& run);
+  // Of a temporary table.
+  uint64_t HashRowsOf(const std::string& name, const std::shared_ptr<QueryRun>& run);
+  void NoteNewTemporaryTables(const std::shared_ptr<QueryRun>& run);
+  RepeatedChange CompareWithFirst(const std::string& name, RepeatedChange expected, const catalog::KnownRequest& first,
+                                  const std::shared_ptr<QueryRun>& run);
   // In a repeated request, tables that are missing on one side of its commit are looked for on the other.
   void Read(const sql::Statement& statement, const std::shared_ptr<QueryRun>& run, bool alone, const Reader& read);
   // Runs a statement, or describes it. If the client can recover from its failure, that goes into the request's trace,
   // and a repeat gets it again.
   void Traced(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters, bool only_describes,
               const std::function<void()>& work);
-  // The SQLSTATE that the running statement got in the first try.
+  // Empty if it is not traced.
+  RequestTrace::Keys KeysOfAnyTurn(const sql::Statement& statement,
+                                   std::span<const pgtypes::Parameter> parameters) const;
+  // For a repeat's query: the tables that give its first try's answer, or null.
+  std::shared_ptr<catalog::Snapshot> FindSideOfFirstAnswer(const Call& call);
+  std::shared_ptr<catalog::Snapshot> AsFirstCommitted(const catalog::KnownRequest& first) const;
+  // Of the running statement, in the first try.
+  std::optional<RequestTrace::Failure> FindFirstFailure();
+  // Its SQLSTATE, unless the statement had begun to give rows.
   std::optional<std::string> FirstFailure();
   // The writes so far.
   Request CurrentRequest() const { return request_ ? *request_ : Request(request_id(), user_); }
@@ -135,7 +150,6 @@ class Session : public pgwire::Session {
   // Remembers that the request, which first read at that version, may have changed this session's tables.
   meta::Committed SendCommit(const Transaction::Receipt& receipt, catalog::Version read_at, const Cancellation& cancel);
   void KeepTemporaryTablesOfRepeat(const std::shared_ptr<QueryRun>& run);
-  bool HasFirstTrysTemporaryTables(const catalog::KnownRequest& first, const std::shared_ptr<QueryRun>& run);
   void Rollback();
   std::shared_ptr<QueryRun> NewRun(std::string_view sql) const;
   const Settings& settings() const { return settings_.current(); }
@@ -147,8 +161,9 @@ class Session : public pgwire::Session {
   SessionSettings settings_;
   TemporarySchemas::Name temporary_schema_;  // Null until it is needed.
   bool had_temporary_schema_ = false;        // It has been committed.
-  absl::flat_hash_set<uint64_t> own_tries_;  // The requests that may have changed its tables.
-  std::vector<std::string> notices_;         // Of the running statement.
+  absl::flat_hash_set<uint64_t> own_tries_;  // The requests that it may have committed while it had such tables.
+  TemporaryLineage lineage_;
+  std::vector<std::string> notices_;  // Of the running statement.
   // Outlives failures and rollbacks, so that a statement repeated after an unknown outcome is still covered.
   std::string request_id_;
   std::optional<std::string> local_request_id_;
@@ -160,14 +175,13 @@ class Session : public pgwire::Session {
 
   std::optional<Timestamp> transaction_start_;
   std::optional<Transaction> transaction_;
-  std::optional<Request> request_;   // From its first write on.
-  std::string id_of_undone_writes_;  // If ROLLBACK TO took all of them back.
-  RequestTrace trace_;
-  RequestTrace::Keys traced_as_;   // The running statement; empty if it is not traced.
-  bool repeat_met_fault_ = false;  // One that its first try did not.
+  std::optional<Request> request_;                                          // From its first write on.
+  std::string id_of_undone_writes_;                                         // If ROLLBACK TO took all of them back.
+  std::shared_ptr<RequestTrace> trace_ = std::make_shared<RequestTrace>();  // A cursor may outlive it.
+  RequestTrace::Keys traced_as_;  // The running statement; empty if it is not traced.
   std::optional<LoneWrite> lone_write_;
   std::optional<TableHolds::Hold> hold_;
-  std::shared_ptr<std::set<catalog::TableId>> tables_seen_;  // By the running statement, if a savepoint may follow.
+  std::shared_ptr<std::set<catalog::TableId>> tables_seen_;  // By the running statement, if that matters.
   std::vector<Savepoint> savepoints_;
   uint64_t savepoints_made_ = 0;
   std::optional<catalog::Version> version_;

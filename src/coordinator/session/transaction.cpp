@@ -143,27 +143,6 @@ void Transaction::Rewind(catalog::Version version) {
   staged_.reset();
 }
 
-bool Transaction::KeepNewTemporaryTables(bool may_replace) {
-  std::vector<catalog::pb::Operation> kept;
-  std::ranges::copy_if(operations(), std::back_inserter(kept), IsOnTemporary);
-  const auto changes_old_table = [&](const catalog::pb::Operation& operation) {
-    return operation.table().id() != 0 && !(may_replace && operation.has_drop_table());
-  };
-  const auto clones_discarded_changes = [](const catalog::pb::Operation& operation) {
-    const auto& clone = operation.clone();
-    return operation.has_clone() && !clone.has_version() && !catalog::IsTemporary(clone.source().schema());
-  };
-  if (std::ranges::any_of(kept, clones_discarded_changes)) return false;
-  const auto lasts = [&](const catalog::pb::Operation& operation) {
-    const std::string& name = operation.has_rename() ? operation.rename().name() : operation.table().name();
-    return !name.empty() && (operation.table().id() != 0 || Find({operation.table().schema(), name}));
-  };
-  if (std::ranges::any_of(kept, changes_old_table) || std::ranges::none_of(kept, lasts)) return false;
-  Rebase(base_);
-  Stage(std::move(kept));
-  return true;
-}
-
 void Transaction::NameWriter() {
   write_.set_base_version(version());
   write_.set_user_name(user_.name);

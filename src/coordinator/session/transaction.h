@@ -93,9 +93,6 @@ class Transaction {
   // staged, and it cannot commit afterwards.
   void Rewind(catalog::Version version);
   bool is_rewound() const { return rewound_ != nullptr; }
-  // Ends the rewinding, and keeps only the changes to temporary tables. False if there would be nothing to commit, or
-  // if they may have been made before.
-  bool KeepNewTemporaryTables(bool may_replace);
 
   // The version that holds the changes, or the pinned one if there were none and there is no request_id to record.
   meta::Committed Commit(const std::string& user, const Receipt& receipt, const Cancellation& cancel);
