@@ -189,7 +189,8 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
   state.clients.emplace(pgwire::ServerOptions{.listen = options.sql_listen,
                                               .tls = TlsFor(options),
                                               .max_running_statements = StatementThreads(options.memory_bytes),
-                                              .idle_pin_limit = options.idle_pin_limit},
+                                              .idle_pin_limit = options.idle_pin_limit,
+ .spool_folders = &state.spool_folders},
                         state);
   state.signals.SetClients(&*state.clients);
 }

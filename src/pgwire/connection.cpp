@@ -186,7 +186,7 @@ void Connection::OpenSession(Login login) {
   handshake_.reset();  // From here on, Close gives the slot back.
   login.process_id = key_.process_id;
   auto conversation = std::make_unique<Conversation>(
-      commons_.backend.OpenSession(login), Channel{in_, out_, [this] { AwaitCopyData(); }, commons_.copy_slots}, key_);
+      commons_.backend.OpenSession(login), Channel{in_, out_, [this] { AwaitCopyData(); }, commons_.copy_slots, commons_.options.spool_folders}, key_);
   {
     const std::lock_guard lock(mutex_);
     conversation_ = std::move(conversation);

@@ -1,5 +1,7 @@
 #include "pgwire/conversation.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "pgtypes/oids.h"
@@ -87,8 +89,7 @@ Conversation::Conversation(std::unique_ptr<Session> session, Channel channel, Ca
 }
 
 Conversation::Next Conversation::Advance() {
-  fetch_begin_.reset();
-  for (flush_ = false; !flush_ && channel_.out.unsent().size() < (fetch_begin_ ? kHeldFetchBytes : kFlushBytes);) {
+  for (flush_ = false; !flush_ && channel_.out.unsent().size() < kFlushBytes;) {
     std::optional<Message> message;
     if (!delivery_ && !script_) {
       message = channel_.in.Take(kMaxMessageBytes);
@@ -347,9 +348,26 @@ void Conversation::ContinueScript() {
   auto prepared = std::make_shared<Prepared>(Prepared{.statement = std::move(script_->statements[script_->next++])});
   auto portal = std::make_shared<Portal>(Portal{.prepared = std::move(prepared)});
   runner_.Start(*portal, script_->next == script_->statements.size());
-  if (portal->rows && portal->prepared->As<sql::Fetch>()) fetch_begin_ = channel_.out.unsent().size();
+  const size_t begin = channel_.out.unsent().size();
   if (const auto columns = ColumnsOf(*portal)) SendColumns(columns, portal->formats);
-  BeginDelivery(std::move(portal), kAllRows);
+  BeginDelivery(portal, kAllRows);
+  if (delivery_ && portal->prepared->As<sql::Fetch>()) CompleteBeforeSending(begin);
+}
+
+// The delivery's messages start at `begin` in the unsent bytes. If it fails, none of them is sent.
+void Conversation::CompleteBeforeSending(size_t begin) {
+  const absl::Cleanup take_back = [&] { channel_.out.KeepUnsent(begin); };
+  const auto answer = [&] { return channel_.out.unsent().substr(begin); };
+  held_.emplace(channel_.spool_folders);
+  while (!delivery_->is_complete) {
+    if (answer().size() >= kHeldFetchMemoryBytes) {
+      if (!held_->TryAdd(answer())) break;
+      channel_.out.KeepUnsent(begin);
+    }
+    interrupt_.ThrowIfRequested();
+    AddRows();
+  }
+  held_->End(answer());
 }
 
 void Conversation::BeginDelivery(std::shared_ptr<Portal> portal, uint64_t limit) {
@@ -361,8 +379,14 @@ void Conversation::BeginDelivery(std::shared_ptr<Portal> portal, uint64_t limit)
 }
 
 void Conversation::ContinueDelivery() {
-  auto& [portal, formats, limit, sent] = *delivery_;
   interrupt_.ThrowIfRequested();
+  held_ ? channel_.out.PutBack(held_->Take()) : AddRows();
+  if (held_ && held_->empty()) held_.reset();
+  if (!held_ && delivery_->is_complete) delivery_.reset();
+}
+
+void Conversation::AddRows() {
+  auto& [portal, formats, limit, sent, is_complete] = *delivery_;
   const uint64_t wanted = std::min(limit - sent, portal->rows_allowed);
   const size_t count = wanted == 0 ? 0 : channel_.out.DataRows(*portal->rows, wanted, formats);
   sent += count;
@@ -372,18 +396,15 @@ void Conversation::ContinueDelivery() {
   } else if (count == 0) {
     const bool counted = portal->tag == "SELECT" || portal->tag == "FETCH" || portal->tag == "COPY";
     channel_.out.CommandComplete(counted ? fmt::format("{} {}", portal->tag, sent) : portal->tag);
-  } else {
-    return;
   }
-  delivery_.reset();
-  fetch_begin_.reset();
+  is_complete = sent == limit || count == 0;
 }
 
 void Conversation::Fail(const Error& error) {
   interrupt_.EndWork();
   const pgtypes::Rows* being_sent = delivery_ ? delivery_->portal->rows.get() : nullptr;
   delivery_.reset();
-  if (const auto begin = std::exchange(fetch_begin_, std::nullopt)) channel_.out.KeepUnsent(*begin);
+  held_.reset();
   runner_.Fail(error, being_sent);
   channel_.out.ErrorResponse(error);
   skipping_to_sync_ = true;

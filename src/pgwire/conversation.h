@@ -9,6 +9,7 @@
 #include "pgtypes/bytes.h"
 #include "pgwire/backend.h"
 #include "pgwire/copy_in.h"
+#include "pgwire/held_answer.h"
 #include "pgwire/interrupt.h"
 #include "pgwire/statement_runner.h"
 
@@ -40,6 +41,7 @@ class Conversation {
     std::vector<pgtypes::Format> formats;
     uint64_t limit = kAllRows;
     uint64_t sent = 0;
+    bool is_complete = false;
   };
 
   // The statements of a simple query.
@@ -68,7 +70,9 @@ class Conversation {
 
   void ContinueScript();
   void BeginDelivery(std::shared_ptr<Portal> portal, uint64_t limit);
+  void CompleteBeforeSending(size_t begin);
   void ContinueDelivery();
+  void AddRows();
   void Fail(const Error& error);
   void Sync();
   void SendReady();
@@ -82,7 +86,7 @@ class Conversation {
   StatementRunner runner_;
   std::optional<Script> script_;
   std::optional<Delivery> delivery_;
-  std::optional<size_t> fetch_begin_;  // In the unsent bytes, until some of its answer has gone out.
+  std::optional<HeldAnswer> held_;  // Of the delivery.
   std::vector<std::weak_ptr<Prepared>> parsed_again_;
   bool skipping_to_sync_ = false;
   bool flush_ = false;

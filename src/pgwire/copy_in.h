@@ -5,6 +5,7 @@
 #include <semaphore>
 #include <string>
 
+#include "base/scratch_pool.h"
 #include "pgwire/inbox.h"
 #include "pgwire/interrupt.h"
 #include "pgwire/outbox.h"
@@ -20,6 +21,7 @@ struct Channel {
   std::function<void()> await_input;
   // Shared by all connections. A COPY holds a thread while it waits for its client, so it must take one of these.
   std::counting_semaphore<>& copy_slots;
+  ScratchPool* spool_folders = nullptr;
 };
 
 // The data of one COPY FROM STDIN. The socket is read only as fast as the session asks, which holds the client back.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 // What one connection may ask of us. docs/clients.md states these.
 namespace varve::pgwire {
@@ -14,8 +15,10 @@ inline constexpr size_t kMaxRetainedBytes = size_t{128} << 20;
 
 // Output goes to the socket once it is this large, and nothing more is produced until it has gone.
 inline constexpr size_t kFlushBytes = size_t{64} << 10;
-// PostgreSQL answers a FETCH that fails with the error alone, and ODBC crashes otherwise. This much waits to be sure.
-inline constexpr size_t kHeldFetchBytes = size_t{4} << 20;
+// PostgreSQL answers a FETCH that fails with the error alone, and ODBC crashes otherwise. So its answer waits until
+// it is complete, in memory and then on disk.
+inline constexpr size_t kHeldFetchMemoryBytes = size_t{4} << 20;
+inline constexpr uint64_t kMaxHeldFetchBytes = uint64_t{8} << 30;
 // Larger buffers are freed when the connection falls idle.
 inline constexpr size_t kIdleBufferBytes = size_t{16} << 10;
 

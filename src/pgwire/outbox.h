@@ -58,6 +58,7 @@ class Outbox {
   void MarkSent(size_t count);
   // Takes back the rest.
   void KeepUnsent(size_t count) { bytes_.resize(sent_ + count); }
+  void PutBack(std::string_view messages) { bytes_ += messages; }
   void FreeIfLarge();
 
  private:

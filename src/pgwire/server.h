@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <memory>
 
+#include "base/scratch_pool.h"
 #include "base/time.h"
 #include "net/address.h"
 #include "pgwire/backend.h"
@@ -23,6 +24,8 @@ struct ServerOptions {
   // A client that keeps a transaction, portal or unread result open without progress for this long is disconnected,
   // which frees its pin.
   Duration idle_pin_limit = 1h;
+  // For the answers of large FETCHes.
+  ScratchPool* spool_folders = nullptr;
 };
 
 // The PostgreSQL port. An idle connection holds no thread. Serves from construction, and raises the process's limit on

@@ -1,5 +1,7 @@
 """Run by the Python of tools/analysis-environment.txt, with the name of a tool and a connection URI."""
 
+import contextlib
+import functools
 import sys
 from urllib.parse import parse_qs, urlsplit
 
@@ -30,7 +32,8 @@ def odbc(uri):
     import pyodbc
 
     to = urlsplit(uri)
-    db = pyodbc.connect(
+    connect = functools.partial(
+        pyodbc.connect,
         driver=f"{sys.prefix}/lib/psqlodbcw.so",
         server=to.hostname,
         port=to.port,
@@ -41,6 +44,7 @@ def odbc(uri):
         pqopt=f"{{sslrootcert={parse_qs(to.query)['sslrootcert'][0]}}}",
         UseDeclareFetch=1,
     )
+    db = connect()
     rows = db.execute("SELECT id FROM sales ORDER BY id")
     assert [id for (id,) in rows.fetchmany(150)] == list(range(150))
     db.commit()
@@ -48,14 +52,17 @@ def odbc(uri):
     assert [column.column_name for column in db.cursor().columns("sales")] == COLUMNS
     assert db.execute("SELECT unhex('00ff5c') = ?", b"\0\xff\\").fetchval() in (True, "1")
     assert db.execute("SELECT 1000 * ? = 400", 0.4).fetchval() in (True, "1")
-    try:
-        db.execute(
-            "SELECT if(n = 290000, 'x', '1')::INT FROM (SELECT row_number() OVER () n FROM range(300000))"
-        ).fetchall()
-        raise AssertionError("no error")
-    except pyodbc.Error as error:
-        assert error.args[0] == "22P02"
-    db.rollback()
+    numbered = "FROM (SELECT row_number() OVER () n FROM range(300000))"
+    with contextlib.closing(connect(Fetch=100_000)) as in_large_parts:
+        for connection, padding in ((db, ""), (in_large_parts, "x" * 100)):
+            try:
+                connection.execute(f"SELECT '{padding}', if(n = 290000, 'x', '1')::INT {numbered}").fetchall()
+                raise AssertionError("no error")
+            except pyodbc.Error as error:
+                assert error.args[0] == "22P02"
+            connection.rollback()
+        rows = in_large_parts.execute(f"SELECT n, repeat('x', 100) {numbered}").fetchall()
+        assert [n for n, _ in rows] == list(range(1, 300_001))
     assert db.cursor().primaryKeys("sales").fetchall() == []
     assert db.cursor().foreignKeys("sales").fetchall() == db.cursor().foreignKeys(foreignTable="sales").fetchall() == []
 
