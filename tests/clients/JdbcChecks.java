@@ -89,6 +89,9 @@ public class JdbcChecks {
       for (int n = 0; n < 1100; n++) {
         saving.createStatement().execute(n < 990 ? "SELECT 1" : "INSERT INTO scratch.saved VALUES (1)");
       }
+      var own = saving.setSavepoint();
+      saving.createStatement().execute("DELETE FROM scratch.saved");
+      saving.rollback(own);
       saving.commit();
     }
     expect("110", query(db, "SELECT count(*) AS n FROM scratch.saved"));

@@ -58,7 +58,7 @@ def test_reads_that_were_rolled_back_still_conflict(cluster, db):
 
 
 def test_savepoints_are_bounded(db):
-    db.execute("BEGIN;" + "SAVEPOINT a;" * 1000)
+    db.execute("BEGIN;" + "".join(f"SAVEPOINT a{n};" for n in range(1000)))
     assert sqlstate(db, "SAVEPOINT b") == "54000"
 
 
@@ -85,3 +85,29 @@ def test_a_repeated_name_forgets_its_oldest_at_the_limit(db):
     assert sqlstate(db, "ROLLBACK TO again") == "3B001"
     db.execute("ROLLBACK TO first; COMMIT")
     assert rows(db, "t") == []
+
+
+def test_only_the_most_repeated_name_forgets(db):
+    db.execute("BEGIN; SAVEPOINT mine; INSERT INTO t VALUES (1);" + "SAVEPOINT auto;" * 1000)
+    db.execute("SAVEPOINT mine; SAVEPOINT other; RELEASE mine; ROLLBACK TO mine")
+    assert rows(db, "t") == []
+
+
+FAILING = "SELECT if(n = 9000, 'x', '1')::INT FROM range(10000) r(n)"
+
+
+@pytest.mark.parametrize("verb", ["FETCH", "MOVE"])
+def test_a_cursor_that_failed_can_be_closed_but_not_read(db, verb):
+    db.execute(f"BEGIN; INSERT INTO t VALUES (1); DECLARE c CURSOR FOR {FAILING}; SAVEPOINT a")
+    for state in ("22P02", "55000"):
+        assert sqlstate(db, f"{verb} ALL c") == state
+        db.execute("ROLLBACK TO a")
+    db.execute("CLOSE c; COMMIT")
+    assert rows(db, "t") == [(1,)]
+
+
+def test_held_cursors_that_failed_keep_neither_their_names_nor_their_room(db):
+    for name in ("c", "c", *(f"c{n}" for n in range(101))):
+        db.execute(f"DECLARE {name} CURSOR WITH HOLD FOR {FAILING}")
+        assert sqlstate(db, f"FETCH ALL {name}") == "22P02"
+    db.execute("CLOSE c100")

@@ -551,10 +551,13 @@ Outcome Session::Run(const sql::Rollback&, const Call&) {
 Outcome Session::Run(const sql::Savepoint& command, const Call&) {
   if (status_ == TransactionStatus::kIdle) throw Error(sqlstate::kNoTransaction, "a savepoint needs BEGIN first");
   if (command.verb == sql::Savepoint::Verb::kMake) {
-    // JDBC sets one name before each statement, and answers a refusal by rolling the last statement back.
+    // JDBC sets one name before each statement and releases none. Those must not crowd out the user's own.
     if (savepoints_.size() == kMaxSavepoints) {
-      const auto oldest = std::ranges::find(savepoints_, command.name, &Savepoint::name);
-      if (oldest != savepoints_.end()) savepoints_.erase(oldest);
+      std::map<std::string_view, size_t> uses = {{command.name, 1}};
+      for (const Savepoint& savepoint : savepoints_) ++uses[savepoint.name];
+      const auto oldest =
+          std::ranges::max_element(savepoints_, {}, [&](const Savepoint& each) { return uses[each.name]; });
+      if (uses[oldest->name] > 1) savepoints_.erase(oldest);
     }
     if (savepoints_.size() == kMaxSavepoints || command.name.size() > catalog::kMaxNameBytes) {
       throw Error(sqlstate::kLimitExceeded, "a transaction may keep {} savepoints, with names of up to {} bytes",
