@@ -190,7 +190,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
                                               .tls = TlsFor(options),
                                               .max_running_statements = StatementThreads(options.memory_bytes),
                                               .idle_pin_limit = options.idle_pin_limit,
- .spool_folders = &state.spool_folders},
+                                              .spool_folders = &state.spool_folders},
                         state);
   state.signals.SetClients(&*state.clients);
 }

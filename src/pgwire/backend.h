@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/time.h"
 #include "pgtypes/values.h"
 #include "sql/statement.h"
 
@@ -83,7 +84,8 @@ struct Order {
   bool terminate = false;
   std::optional<uint32_t> secret;   // Needed from those who have not logged in.
   std::optional<std::string> user;  // Applies only to a connection of this user.
-  bool cut_off = false;  // The socket is shut at once, since the statement's thread is stuck and cannot say why.
+  bool cut_off = false;      // The socket is shut at once, since the statement's thread is stuck and cannot say why.
+  Instant given_at = Now();  // A cancel is not meant for statements that the client sent after this.
 };
 
 class Backend {

@@ -17,6 +17,8 @@ constexpr size_t kLoginThreads = 16;
 constexpr size_t kReadBytes = size_t{64} << 10;
 constexpr size_t kUncountedInputBytes = 4 * kReadBytes;
 constexpr size_t kSecretBytes = 24;
+// A cancel request can overtake its statement, and the kernel's times are coarse.
+constexpr Duration kArrivalSlack = 100ms;
 
 Handshake::Encryption EncryptionFor(const Socket& socket, const TlsIdentity* tls) {
   return {.offered = tls != nullptr, .required = !socket.IsFromLoopback(), .end_point = tls ? tls->end_point() : ""};
@@ -79,6 +81,9 @@ bool Connection::Obey(const Order& order) {
     AbortLocked(Error(sqlstate::kShutdown, "terminating connection due to administrator command"));
     return true;
   }
+  // Work may also begin late because we were paused, and bytes may also come late for work that is under way.
+  if (std::min(conversation_->interrupt().WorkBegan(), socket_.LastArrival()) > order.given_at + kArrivalSlack)
+    return true;
   conversation_->interrupt().Request(Error(sqlstate::kCanceled, "canceling statement due to user request"),
                                      activity_ == Activity::kQueued);
   if (activity_ == Activity::kRunning) Wake();
@@ -168,7 +173,7 @@ bool Connection::Greet() {
         continue;
       }
       if (const auto* key = std::get_if<CancelKey>(&*result)) {
-        commons_.cancel(*key);
+        commons_.cancel({.process_id = key->process_id, .secret = key->secret, .given_at = socket_.LastArrival()});
         return false;
       }
       OpenSession(std::get<Login>(std::move(*result)));
@@ -186,7 +191,8 @@ void Connection::OpenSession(Login login) {
   handshake_.reset();  // From here on, Close gives the slot back.
   login.process_id = key_.process_id;
   auto conversation = std::make_unique<Conversation>(
-      commons_.backend.OpenSession(login), Channel{in_, out_, [this] { AwaitCopyData(); }, commons_.copy_slots, commons_.options.spool_folders}, key_);
+      commons_.backend.OpenSession(login),
+      Channel{in_, out_, [this] { AwaitCopyData(); }, commons_.copy_slots, commons_.options.spool_folders}, key_);
   {
     const std::lock_guard lock(mutex_);
     conversation_ = std::move(conversation);
@@ -226,6 +232,8 @@ bool Connection::Park(bool pinned) {
   if (std::exchange(has_news_, false)) return false;
   if (draining_ && !pinned) throw ServerStopping();
   if (conversation_) StartIdleClock(pinned);
+  // It may have been canceled while it was queued for nothing.
+  if (conversation_ && next_ == Conversation::Next::kReceive) conversation_->interrupt().EndWork();
   activity_ = Activity::kParked;
   return true;
 }

@@ -27,7 +27,7 @@ struct Commons {
   std::counting_semaphore<> session_slots;
   std::counting_semaphore<> copy_slots;
   std::atomic<size_t> input_bytes = 0;
-  std::function<void(CancelKey)> cancel;
+  std::function<void(const Order&)> cancel;
   std::function<void(int32_t process_id)> forget;
   // Apart from the statements' threads, so that a cancel request gets through when those are all busy.
   ThreadPool login_threads;

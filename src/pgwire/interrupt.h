@@ -2,6 +2,7 @@
 
 #include <mutex>
 #include <optional>
+#include <utility>
 
 #include "base/error.h"
 #include "pgwire/backend.h"
@@ -29,7 +30,13 @@ class Interrupt {
 
   void BeginWork() {
     const std::lock_guard lock(mutex_);
-    working_ = true;
+    if (!std::exchange(working_, true)) began_ = Now();
+  }
+
+  // Now, if there is none.
+  Instant WorkBegan() {
+    const std::lock_guard lock(mutex_);
+    return working_ ? began_ : Now();
   }
 
   void EndWork() {
@@ -51,6 +58,7 @@ class Interrupt {
   Session& session_;
   std::mutex mutex_;
   bool working_ = false;
+  Instant began_;
   std::optional<Error> reason_;
 };
 

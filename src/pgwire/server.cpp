@@ -42,8 +42,7 @@ struct Server::State {
   State(ServerOptions options, Backend& backend) : listener(options.listen), commons(std::move(options), backend) {
     VARVE_CHECK(commons.options.max_connections + kSpareSockets <= size_t{1} << kPidLowBits);
     RaiseFileLimit();
-    commons.cancel = [this](CancelKey key) {
-      const Order order{.process_id = key.process_id, .secret = key.secret};
+    commons.cancel = [this](const Order& order) {
       if (!Deliver(order)) commons.backend.PassOnCancel(order);
     };
     commons.forget = [this](int32_t process_id) { Forget(process_id); };

@@ -63,6 +63,13 @@ Socket::Socket(Descriptor descriptor) : descriptor_(std::move(descriptor)) {
   SetOption(descriptor_, IPPROTO_TCP, TCP_KEEPCNT, kKeepAliveProbes);
 }
 
+Instant Socket::LastArrival() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return Now() - std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
 bool Socket::IsFromLoopback() const {
   boost::asio::ip::tcp::endpoint peer;
   socklen_t size = peer.capacity();

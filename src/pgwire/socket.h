@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/time.h"
 #include "net/address.h"
 #include "pgwire/tls.h"
 
@@ -34,6 +35,8 @@ class Socket {
   explicit Socket(Descriptor descriptor);
 
   bool IsFromLoopback() const;
+  // When the last bytes reached this host, whether or not we were running. From any thread.
+  Instant LastArrival() const;
   // From here on, the calls also carry out the TLS handshake. SIGPIPE must be ignored.
   void StartTls(const TlsIdentity& identity) { tls_ = identity.Accept(descriptor()); }
   // Short of filling `buffer`, it gives all that has arrived.

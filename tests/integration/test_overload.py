@@ -6,7 +6,7 @@ import socket
 import socketserver
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
 import pytest
@@ -73,6 +73,7 @@ class Balancer(socketserver.ThreadingTCPServer):
     def __init__(self, cluster):
         super().__init__(("127.0.0.1", 0), None)
         self.port = self.server_address[1]
+        self.cancel_passed = threading.Event()
         self.targets = [("127.0.0.1", int(conninfo_to_dict(dsn)["port"])) for dsn in cluster.dsns]
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -86,6 +87,8 @@ class Balancer(socketserver.ThreadingTCPServer):
         first[-1] ^= is_cancel and self.spoil_key
         with socket.create_connection(self.targets[is_cancel]) as server:
             server.sendall(first)
+            if is_cancel:
+                self.cancel_passed.set()
             while data := (source := select.select([client, server], [], [])[0][0]).recv(65536):
                 (server if source is client else client).sendall(data)
 
@@ -211,6 +214,44 @@ def test_a_cancel_request_works_through_another_coordinator_with_the_right_key_o
         balancer.spoil_key = False
         db.cancel_safe()
         assert running.result() == "57014"
+
+
+def test_a_cancel_that_a_paused_coordinator_delays_ends_only_the_statement_of_its_time(make_cluster):
+    cluster = make_cluster(**CLUSTER_OPTIONS)
+    make_numbers(cluster)
+    with (
+        Balancer(cluster) as balancer,
+        cluster.connect(port=balancer.port, sslmode="disable", gssencmode="disable") as db,
+        cluster.connect(1) as other,
+        ThreadPoolExecutor() as pool,
+    ):
+        home, passer = (node.name for node in cluster.nodes("coordinator"))
+        by_function = f"SELECT pg_cancel_backend({db.info.backend_pid})"
+
+        def by_request():
+            balancer.cancel_passed.clear()
+            pool.submit(db.cancel_safe)
+            balancer.cancel_passed.wait()
+
+        for paused, cancel in ((passer, by_request), (home, lambda: outcome(other, by_function))):
+            wait_until(lambda: outcome(other, by_function) == [(True,)], "the coordinators to know each other")
+            cluster.pause(paused)
+            cancel()
+            time.sleep(0.3)
+            later = pool.submit(outcome, db, ENDLESS)
+            time.sleep(0.3)
+            cluster.resume(paused)
+            wait_until(lambda later=later: later.done() or count_active(cluster), "the later query")
+            time.sleep(0.5)
+            assert not later.done()
+
+            cluster.pause(passer)
+            by_request()
+            time.sleep(0.3)
+            cluster.resume(passer)
+            while not wait([later], timeout=5).done:  # The pause may have cost it its place in the roster.
+                db.cancel_safe()
+            assert later.result() == "57014"
 
 
 def test_a_dropped_connection_frees_the_workers(cluster):

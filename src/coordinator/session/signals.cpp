@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "base/take_reply.h"
+
 namespace varve::coordinator {
 namespace {
 
 using placement::pb::Member;
 
 constexpr const char* kSignalService = "signal";
+constexpr const char* kClockService = "clock";
 
 }  // namespace
 
@@ -34,8 +37,20 @@ void Signals::Serve(net::Server& server) {
     if (!signal.ParseFromString(bytes)) throw Error(sqlstate::kProtocolViolation, "malformed signal");
     const auto secret = signal.has_secret() ? std::optional(signal.secret()) : std::nullopt;
     const auto user = signal.has_user() ? std::optional(signal.user()) : std::nullopt;
-    return std::string(DeliverHere({signal.process_id(), signal.terminate(), secret, user}) ? "found" : "");
+    pgwire::Order order{signal.process_id(), signal.terminate(), secret, user};
+    if (!order.terminate) order.given_at = TimeHere(signal.sender(), Instant(Duration(signal.given_at_us())));
+    return std::string(DeliverHere(order) ? "found" : "");
   });
+  server.ServeCalls(kClockService, [](const std::string&) { return std::to_string(Now().time_since_epoch().count()); });
+}
+
+// A signal may have waited anywhere on its way, and hosts' clocks differ, so only its sender can tell its age.
+Instant Signals::TimeHere(const std::string& sender, Instant there) {
+  auto calls =
+      cluster_.CallCoordinators(kClockService, "", [&](const Member& member) { return member.name() == sender; });
+  if (calls.empty()) return Now();
+  const Duration age = Instant(Duration(std::stoll(TakeReply(std::move(calls.front()))))) - there;
+  return Now() - age;
 }
 
 void Signals::SetClients(pgwire::Server* clients) {
@@ -48,6 +63,8 @@ bool Signals::Send(const pgwire::Order& order) {
   pb::Signal signal;
   signal.set_process_id(order.process_id);
   signal.set_terminate(order.terminate);
+  signal.set_sender(cluster_.name());
+  signal.set_given_at_us(order.given_at.time_since_epoch().count());
   if (order.secret) signal.set_secret(*order.secret);
   if (order.user) signal.set_user(*order.user);
   const auto is_home = [&](const Member& member) { return member.pid_prefix() == pgwire::PidPrefix(order.process_id); };

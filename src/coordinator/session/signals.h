@@ -28,6 +28,8 @@ class Signals {
   bool DeliverHere(const pgwire::Order& order);
 
  private:
+  Instant TimeHere(const std::string& sender, Instant there);
+
   ClusterView& cluster_;
   std::shared_mutex mutex_;
   pgwire::Server* clients_ = nullptr;
