@@ -241,7 +241,7 @@ void Conversation::OnBind(pgtypes::FieldReader& reader) {
     channel_.out.encoding().Decode(parameter);
     if (parameter.bytes && parameter.format == pgtypes::Format::kText) pgtypes::CheckText(*parameter.bytes);
   }
-  runner_.portals().Add(name, std::move(portal));
+  runner_.AddPortal(name, std::move(portal));
   channel_.out.Send(Signal::kBindComplete);
 }
 
@@ -329,6 +329,7 @@ void Conversation::OnExecute(pgtypes::FieldReader& reader) {
   const uint64_t limit = ReadRowLimit(reader);
   if (const auto found = runner_.portals().Find(name); !found || found->started) runner_.RefuseInFailedTransaction();
   auto portal = runner_.portals().Get(name);
+  portal->RefuseIfFailed(name);
   if (!portal->started) {
     runner_.Start(*portal, channel_.in.NextIs(kSync));
   } else if (!portal->rows && portal->prepared->statement) {

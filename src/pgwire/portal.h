@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -54,11 +55,19 @@ struct Portal {
   bool started = false;
   bool with_hold = false;
   bool committed = false;  // Its transaction has, so it lasts until it is closed.
+  bool failed = false;     // It has lost rows, and is kept only for its client to close.
   uint64_t savepoint = 0;  // The session's, when it started.
   std::string tag;
   std::shared_ptr<pgtypes::Rows> rows;  // A FETCH shares its cursor's.
   uint64_t rows_allowed = kAllRows;
 
+  void Fail() {
+    failed = true;
+    rows.reset();
+  }
+  void RefuseIfFailed(const std::string& name) const {
+    if (failed) throw Error("55000", "cursor \"{}\" has failed, and can only be closed", name);
+  }
   size_t bytes() const {
     size_t total = prepared->bytes() + std::span(parameters).size_bytes();
     for (const pgtypes::Parameter& parameter : parameters) total += parameter.bytes ? parameter.bytes->size() : 0;
@@ -139,7 +148,11 @@ class Registry {
     RemoveIf([kept](const T& item) { return &item != kept; });
   }
 
-  bool empty() const { return entries_.empty(); }
+  bool AllOf(const auto& holds) const {
+    return std::ranges::all_of(entries_, [&](const auto& named) { return holds(*named.second.item); });
+  }
+
+  size_t size() const { return entries_.size(); }
   size_t bytes() const { return bytes_; }
 
  private:

@@ -17,6 +17,8 @@ void RemoveOneOrAll(Registry<T>& registry, const std::optional<std::string>& nam
   registry.Remove(*name);
 }
 
+bool IsWaitingQuery(const Portal& portal) { return !portal.started && portal.prepared->As<sql::Query>(); }
+
 bool KeepsPromise(const pgtypes::ResultColumn& told, const pgtypes::ResultColumn& actual) {
   return told.name == actual.name && told.type == actual.type &&
          (told.modifier == -1 || told.modifier == actual.modifier);
@@ -32,6 +34,15 @@ void CheckPromises(const Portal& portal) {
 }
 
 }  // namespace
+
+void StatementRunner::AddPortal(const std::string& name, std::shared_ptr<Portal> portal) {
+  // Not every client closes one that has failed.
+  const auto old = portals_.Find(name);
+  const bool is_full = portals_.size() >= kMaxPortals;
+  if (old || is_full)
+    portals_.RemoveIf([&](const Portal& other) { return other.failed && (is_full || &other == old.get()); });
+  portals_.Add(name, std::move(portal));
+}
 
 pgtypes::Description StatementRunner::Describe(const Prepared& prepared,
                                                std::span<const pgtypes::TypeOid> parameter_types) {
@@ -89,7 +100,10 @@ void StatementRunner::Fail(const Error& error, const pgtypes::Rows* being_sent) 
   // A rollback to the last savepoint brings those from before it back into use, unless they may have lost rows.
   const uint64_t savepoint = session_.status() == TransactionStatus::kIdle ? 0 : session_.savepoint();
   portals_.RemoveIf([&](const Portal& portal) {
-    return !portal.rows || portal.rows.get() == being_sent || !(portal.committed || portal.savepoint < savepoint);
+    return !(portal.rows || portal.failed) || !(portal.committed || portal.savepoint < savepoint);
+  });
+  portals_.ForEach([&](Portal& portal) {
+    if (portal.rows.get() == being_sent) portal.Fail();
   });
   session_.Fail(error);
 }
@@ -103,6 +117,7 @@ void StatementRunner::RefuseInFailedTransaction() const {
 void StatementRunner::Fetch(Portal& portal, const sql::Fetch& fetch) {
   RefuseInFailedTransaction();
   const auto cursor = portals_.Get(fetch.cursor);
+  cursor->RefuseIfFailed(fetch.cursor);
   if (!cursor->rows) throw Error(sqlstate::kUndefinedCursor, "cursor \"{}\" has no rows to fetch", fetch.cursor);
   if (fetch.count == 0 && !fetch.move) throw Error(sqlstate::kNotSupported, "a cursor cannot fetch a row again");
   portal.rows_allowed = fetch.count.value_or(kAllRows);
@@ -114,7 +129,7 @@ void StatementRunner::Fetch(Portal& portal, const sql::Fetch& fetch) {
   }
   const std::vector formats(cursor->rows->columns().size(), pgtypes::Format::kBinary);
   uint64_t moved = 0;
-  absl::Cleanup lose_place = [&] { portals_.Remove(fetch.cursor); };
+  absl::Cleanup lose_place = [&] { cursor->Fail(); };
   for (std::string skipped; moved < portal.rows_allowed; skipped.clear()) {
     interrupt_.ThrowIfRequested();
     const size_t count = cursor->rows->Encode(portal.rows_allowed - moved, formats, skipped);
@@ -139,7 +154,7 @@ void StatementRunner::Declare(Portal& portal, const sql::DeclareCursor& declare,
       .savepoint = portal.savepoint,
       .tag = "SELECT",
   });
-  portals_.Add(declare.name, cursor);
+  AddPortal(declare.name, cursor);
   RunInSession(portal, last);
   cursor->rows = std::move(portal.rows);
   portal.tag = "DECLARE CURSOR";
@@ -149,6 +164,15 @@ void StatementRunner::Discard(Portal& portal, bool last) {
   portals_.Clear(&portal);
   RunInSession(portal, last);
   statements_.Clear();
+}
+
+// A portal reads what its Bind saw, so it must start before anything that could change that.
+void StatementRunner::StartBoundQueries() {
+  std::vector<Portal*> waiting;
+  portals_.ForEach([&](Portal& portal) {
+    if (IsWaitingQuery(portal)) waiting.push_back(&portal);
+  });
+  for (Portal* portal : waiting) Start(*portal, false);
 }
 
 void StatementRunner::RunInSession(Portal& portal, bool last) {
@@ -161,6 +185,10 @@ void StatementRunner::RunInSession(Portal& portal, bool last) {
         [&](const Portal& other) { return &other != &portal && !(rolls_back ? other.committed : other.with_hold); });
   }
 
+  const auto* savepoint = prepared.As<sql::Savepoint>();
+  const bool rolls_back_part = savepoint && savepoint->verb == sql::Savepoint::Verb::kRollBackTo;
+  if (!prepared.As<sql::Query>() && !rolls_back_part) StartBoundQueries();
+
   std::optional<CopyIn> copy;
   if (const auto* statement = prepared.As<sql::CopyIn>()) copy.emplace(*statement, session_, channel_, interrupt_);
   unsynced_ = true;
@@ -169,9 +197,11 @@ void StatementRunner::RunInSession(Portal& portal, bool last) {
   if (copy) copy->SkipRest();
   if (commits) NoteCommit();
   for (const std::string& notice : outcome.notices) channel_.out.NoticeResponse(notice);
-  if (const auto* to = prepared.As<sql::Savepoint>(); to && to->verb == sql::Savepoint::Verb::kRollBackTo) {
+  if (rolls_back_part) {
     // Those opened since may be reading rows that have just been taken back.
-    portals_.RemoveIf([&](const Portal& other) { return other.rows && other.savepoint >= session_.savepoint(); });
+    portals_.RemoveIf([&](const Portal& other) {
+      return IsWaitingQuery(other) || ((other.rows || other.failed) && other.savepoint >= session_.savepoint());
+    });
   }
   // Parquet comes as such messages already.
   if (const auto* out = prepared.As<sql::CopyOut>();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -21,6 +22,7 @@ class StatementRunner {
 
   Registry<Prepared>& statements() { return statements_; }
   Registry<Portal>& portals() { return portals_; }
+  void AddPortal(const std::string& name, std::shared_ptr<Portal> portal);
 
   pgtypes::Description Describe(const Prepared& prepared, std::span<const pgtypes::TypeOid> parameter_types);
   // Gives the portal its tag and rows. `last` says that the implicit transaction ends after it.
@@ -31,7 +33,7 @@ class StatementRunner {
   void RefuseInFailedTransaction() const;
   // Or holding a cursor, which pins a version just as well.
   bool in_transaction() const {
-    return unsynced_ || session_.status() != TransactionStatus::kIdle || !portals_.empty();
+    return unsynced_ || session_.status() != TransactionStatus::kIdle || !portals_.AllOf(std::mem_fn(&Portal::failed));
   }
 
  private:
@@ -39,6 +41,7 @@ class StatementRunner {
   void Declare(Portal& portal, const sql::DeclareCursor& declare, bool last);
   void Discard(Portal& portal, bool last);
   void RunInSession(Portal& portal, bool last);
+  void StartBoundQueries();
   void NoteCommit();
 
   Session& session_;

@@ -118,6 +118,25 @@ def test_asyncpg(service, doomed, balanced_port):
     asyncio.run(cancel())
 
 
+def test_an_asyncpg_cursor_reads_what_was_there_when_it_was_opened(service):
+    async def check():
+        db = await asyncpg.connect(service.uri())
+        await db.execute("CREATE TABLE scratch.queue AS FROM range(3) r(n)")
+        async with db.transaction():
+            await db.execute("INSERT INTO scratch.queue VALUES (3)")
+            before_delete = await db.cursor("FROM scratch.queue ORDER BY n")
+            await db.execute("DELETE FROM scratch.queue WHERE n < $1", 2)
+            before_error = await db.cursor("FROM scratch.queue WHERE n > $1 ORDER BY n", 0)
+            with pytest.raises(asyncpg.DataError):
+                async with db.transaction():
+                    await db.execute("SELECT 'x'::INT")
+            assert [n for (n,) in await before_delete.fetch(9)] == [0, 1, 2, 3]
+            assert [n for (n,) in await before_error.fetch(9)] == [2, 3]
+        await db.close()
+
+    asyncio.run(check())
+
+
 def test_asyncpg_recovers_from_a_changed_result(service):
     async def check():
         db = await asyncpg.connect(service.uri())

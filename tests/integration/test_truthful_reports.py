@@ -223,12 +223,12 @@ def test_a_cursor_outlives_an_error_after_a_savepoint(db):
     assert sqlstate(db, "FETCH late") == "34000"
 
 
-def test_a_cursor_that_lost_rows_is_closed(db):
+def test_a_cursor_that_lost_rows_gives_no_more(db):
     db.execute("SET client_encoding = LATIN1")
     db.execute("BEGIN; DECLARE c CURSOR FOR SELECT chr(254 + range::INTEGER) FROM range(3); SAVEPOINT s")
     assert sqlstate(db, "FETCH ALL c") == "22P05"
     db.execute("ROLLBACK TO s")
-    assert sqlstate(db, "FETCH c") == "34000"
+    assert sqlstate(db, "FETCH c") == "55000"
 
 
 def test_a_signal_may_be_a_sort_key(cluster):
