@@ -97,6 +97,14 @@ public class JdbcChecks {
     expect("110", query(db, "SELECT count(*) AS n FROM scratch.saved"));
   }
 
+  public static void coarseTimes(Connection db) throws Exception {
+    PreparedStatement later = db.prepareStatement("SELECT '2026-03-01 12:00'::timestamp(3) > ? AS n");
+    later.setObject(1, java.time.OffsetDateTime.parse("2026-02-01T12:00+09:00"));
+    ResultSet row = later.executeQuery();
+    row.next();
+    expect("true", row.getObject("n").toString());
+  }
+
   public static void changedResults(Connection db) throws Exception {
     Statement ddl = db.createStatement();
     ddl.execute("CREATE TABLE scratch.totals AS SELECT 100 AS n, 7 AS cost");

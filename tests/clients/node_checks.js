@@ -31,6 +31,11 @@ const checks = {
     await db.query('UPDATE scratch.exact SET cents = cents * $1, balance = balance + $2, address = $3', [0.4, 1, address])
     const { rows } = await db.query('FROM scratch.exact WHERE address = $1', [address])
     assert.deepEqual(rows, [{ cents: 400, balance: '1234567891.12345678', address }])
+    const times = `SELECT $1::timestamptz IS NULL OR (t::date <= $1 AND t >= $1) AS later, (t - $2)::text AS since
+                   FROM (SELECT TIMESTAMP '2026-03-07 22:00' AS t)`
+    await db.query(`SET TimeZone = 'UTC'`)
+    const got = await db.query(times, ['2026-03-08T05:00+09:00', '2026-03-07 21:00'])
+    assert.deepEqual(got.rows, [{ later: true, since: '01:00:00' }])
   },
 
   async cursor(db) {

@@ -18,7 +18,7 @@ def java(tmp_path_factory):
 
 
 @pytest.mark.parametrize(
-    "check", ["metadata", "values", "fetchSize", "batches", "autosave", "changedResults", "timestamps"]
+    "check", ["metadata", "values", "fetchSize", "batches", "autosave", "changedResults", "timestamps", "coarseTimes"]
 )
 def test_jdbc(service, java, check):
     service.check([*java, check])

@@ -1,5 +1,6 @@
 """A parameter or a literal keeps its value, and a statement is described as it runs."""
 
+import datetime
 import json
 from decimal import Decimal
 
@@ -152,6 +153,8 @@ def test_a_function_refuses_a_fraction_for_a_whole_number(db):
         ("SELECT amount * $1 FROM described", "numeric", "numeric"),
         ("SELECT amount - $1 FROM described", "numeric", "numeric"),
         ("SELECT sold_at + $1 FROM described", "interval", "timestamp"),
+        ("SELECT sold_at - $1 FROM described", "timestamp", "interval"),
+        ("SELECT sold_at::date - $1 FROM described", "int4", "date"),
         ("SELECT name || $1 FROM described", "text", "text"),
         ("SELECT $1 || name || $1 FROM described", "text", "text"),
         ("FROM generate_series(1, $1)", "int4", "int8"),
@@ -236,3 +239,60 @@ def test_a_parameter_that_is_also_a_date_keeps_its_time(db):
     db.execute("CREATE TABLE visits (day DATE, seen TIMESTAMP)")
     db.execute("INSERT INTO visits VALUES (%(at)s, %(at)s)", {"at": "2026-03-08 12:30:00"})
     assert one(db, "SELECT seen::TEXT FROM visits") == "2026-03-08 12:30:00"
+
+
+def test_an_instant_stays_one_beside_a_date_and_wherever_its_cast_stands(db):
+    db.execute("SET TimeZone = 'UTC'; CREATE TABLE stamps (z TIMESTAMPTZ, t TIMESTAMP, d DATE)")
+    early = {"at": "2026-03-08 05:00+09"}
+    for first in ("%(at)s::timestamptz", "%(at)s"):
+        db.execute(f"INSERT INTO stamps VALUES ({first}, %(at)s, %(at)s)", early)
+    assert answer(db, "SELECT DISTINCT t::TEXT, d::TEXT FROM stamps") == [("2026-03-07 20:00:00", "2026-03-07")]
+    for query in (
+        "FROM stamps WHERE %(at)s::timestamptz IS NULL OR (d <= %(at)s AND t >= %(at)s)",
+        "FROM stamps WHERE z >= %(at)s AND d <= %(at)s AND t >= %(at)s",
+        "SELECT %(at)s::timestamptz FROM stamps WHERE d <= %(at)s AND t >= %(at)s",
+        "FROM stamps WHERE %(at)s = '' OR z >= %(at)s::timestamptz",
+    ):
+        assert db.execute(query, early).rowcount == 2
+    with pytest.raises(psycopg.errors.DatatypeMismatch):
+        db.execute("FROM stamps WHERE %(at)s::timestamptz IS NULL OR t::TIMESTAMP_NS >= %(at)s", early)
+
+
+@pytest.mark.parametrize("cursor", [psycopg.Cursor, psycopg.ClientCursor], ids=["parameter", "literal"])
+@pytest.mark.parametrize(
+    ("expression", "value", "expected"),
+    [
+        ("TIMESTAMP '2026-01-02 12:00' - %s", "2026-01-01 10:30", "1 day 01:30:00"),
+        ("'2026-01-02 12:00:00'::timestamp(0) - %s", "2026-01-02 11:59:59.6", "00:00:00.4"),
+        ("TIMESTAMPTZ '2026-01-02 12:00+00' - %s", "2026-01-02 12:00+02", "02:00:00"),
+        ("DATE '2026-01-31' - %s", "2026-01-01", "30"),
+        ("INTERVAL 2 DAY + %s", "1 hour", "2 days 01:00:00"),
+        ("%s - INTERVAL 2 DAY", "3 days", "1 day"),
+        ("TIME '12:00' + %s", "1 hour", "13:00:00"),
+    ],
+)
+def test_an_operand_beside_a_time_is_typed_as_in_postgresql(db, cursor, expression, value, expected):
+    assert cursor(db).execute(f"SELECT ({expression})::TEXT", [value]).fetchone() == (expected,)
+
+
+def test_a_date_less_a_parameter_takes_days_or_a_date(db):
+    query = "SELECT DATE '2026-01-31' - %s = %s"
+    for _ in range(3):
+        assert one(db, query, "30", "2026-01-01") is one(db, query, "2026-01-01", "30") is True
+
+
+@pytest.mark.parametrize("unit", [0, 3])
+def test_a_coarse_timestamp_meets_an_instant_as_a_fine_one_does(db, unit):
+    db.execute(f"""
+        SET TimeZone = 'Europe/Berlin';
+        CREATE OR REPLACE TABLE clocks WITH (file_rows = 1000) AS
+        SELECT fine, fine::timestamp({unit}) AS coarse
+        FROM (VALUES (TIMESTAMP '2026-03-29'), ('2026-10-25')) days(day), range(0, 18000, 5) r(n),
+             LATERAL (SELECT day + to_seconds(n) AS fine)
+        ORDER BY fine""")
+    uses = ("{} > %s", "{} <= %s", "{} BETWEEN %s AND now() + INTERVAL 99 YEAR", "{} - %s > INTERVAL 1 HOUR")
+    for text in ("2026-03-29 01:15:00.0004Z", "2026-10-25 00:30Z", "2026-10-25 01:30Z"):
+        instant = datetime.datetime.fromisoformat(text)
+        for use in (*uses, "greatest({}, %s) = fine"):
+            query = f"SELECT count(*) FROM clocks WHERE {use}"
+            assert one(db, query.format("coarse"), instant) == one(db, query.format("fine"), instant)

@@ -1,5 +1,6 @@
 #include "sql/parse/parameter_uses.h"
 
+#include <duckdb/parser/expression/cast_expression.hpp>
 #include <duckdb/parser/expression/parameter_expression.hpp>
 #include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/parser/tableref/basetableref.hpp>
@@ -12,11 +13,28 @@ namespace {
 using duckdb::ExpressionClass;
 using Expression = SyntaxVisitor::Expression;
 
+std::optional<size_t> IndexOfParameter(const duckdb::ParsedExpression& expression) {
+  if (expression.GetExpressionClass() != ExpressionClass::PARAMETER) return std::nullopt;
+  return std::stoul(expression.Cast<duckdb::ParameterExpression>().identifier) - 1;
+}
+
+// The binder meets the uses in another order, and forgets a type that they disagree on.
+std::set<size_t> InstantParametersIn(duckdb::SQLStatement& statement) {
+  std::set<size_t> met;
+  std::set<size_t> found;
+  SyntaxVisitor{.before_children = [&](Expression& part) {
+    const auto* cast = dynamic_cast<duckdb::CastExpression*>(part.get());
+    const std::optional<size_t> index = IndexOfParameter(cast ? *cast->child : *part);
+    if (!index || !met.insert(*index).second) return;
+    if (cast && !cast->try_cast && cast->cast_type.id() == duckdb::LogicalTypeId::TIMESTAMP_TZ) found.insert(*index);
+  }}.Visit(statement);
+  return found;
+}
+
 std::set<size_t> VersionParametersIn(auto& syntax) {
   std::set<size_t> found;
   const SyntaxVisitor collector{.before_children = [&](Expression& part) {
-    if (part->GetExpressionClass() != ExpressionClass::PARAMETER) return;
-    found.insert(std::stoul(part->Cast<duckdb::ParameterExpression>().identifier) - 1);
+    if (const auto index = IndexOfParameter(*part)) found.insert(*index);
   }};
   const auto in_call = [&](Expression& expression) {
     if (AsTableChanges(*expression)) collector.Visit(expression);
@@ -55,6 +73,7 @@ duckdb::FunctionExpression* AsTableChanges(duckdb::ParsedExpression& expression)
 void NoteParameterUses(ParsedQuery& query) {
   if (query.parameter_count == 0) return;
   query.version_parameters = VersionParametersIn(*query.statement);
+  query.instant_parameters = InstantParametersIn(*query.statement);
   auto* select = dynamic_cast<duckdb::SelectStatement*>(query.statement.get());
   if (select) KeepColumnNames(*select, WillBeRewritten);
 }

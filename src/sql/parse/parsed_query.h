@@ -26,7 +26,9 @@ struct ParsedQuery {
   std::vector<std::string> column_names;  // These replace the first columns' own.
   size_t parameter_count = 0;
   std::set<size_t> version_parameters;  // From 0: those in AT or table_changes, on which the columns depend.
-  bool asks_catalogs = false;           // A SELECT of pg_catalog and information_schema alone.
+  // Those whose first use is a cast to timestamptz. Without a type, they are that instant in all their uses.
+  std::set<size_t> instant_parameters;
+  bool asks_catalogs = false;  // A SELECT of pg_catalog and information_schema alone.
 };
 
 }  // namespace varve::sql

@@ -26,7 +26,7 @@ class Reader {
       signature = Infer(declared_);
     }
     // What is compared with a product must take a fraction too, if the factor is one.
-    if (signature && DeclareFractionalOperands(*signature)) signature = Infer(declared_);
+    if (signature && DeclareMisfits(*signature)) signature = Infer(declared_);
     ParameterValues values = versions_;
     for (size_t i = 0; i < query_.parameter_count; ++i) {
       if (!query_.version_parameters.contains(i)) values.emplace(std::to_string(i + 1), ValueOf(i, signature));
@@ -57,18 +57,25 @@ class Reader {
   static bool IsJson(pgtypes::TypeOid type) { return type == pgtypes::oid::kJson || type == pgtypes::oid::kJsonb; }
   static bool MayYieldToUse(pgtypes::TypeOid type) { return IsJson(type) || type == pgtypes::oid::kNumeric; }
 
-  // Whether any. These are the operands whose values do not fit the integer type that their function gave them.
-  bool DeclareFractionalOperands(const Signature& signature) {
+  bool Fits(size_t index, const LogicalType& type) const {
+    try {
+      pgtypes::ParameterValue(parameters_[index], type, workspace_.connection());
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  }
+
+  // Whether any. Their values do not fit the integer type that they were given: a factor may be a fraction, and what is
+  // taken from a date may be another.
+  bool DeclareMisfits(const Signature& signature) {
     bool any = false;
     for (size_t i = 0; i < query_.parameter_count; ++i) {
       const auto& [type, is_operand] = signature.parameters[i];
-      if (!is_operand || !type->IsIntegral() || pgtypes::TypeOfOid(declared_[i])) continue;
-      try {
-        pgtypes::ParameterValue(parameters_[i], *type, workspace_.connection());
-      } catch (const Error&) {
-        declared_[i] = pgtypes::oid::kNumeric;
-        any = true;
-      }
+      if (!type || !type->IsIntegral() || pgtypes::TypeOfOid(declared_[i]) || Fits(i, *type)) continue;
+      if (!is_operand && !Fits(i, LogicalType::DATE)) continue;
+      declared_[i] = is_operand ? pgtypes::oid::kNumeric : pgtypes::oid::kDate;
+      any = true;
     }
     return any;
   }
@@ -76,8 +83,12 @@ class Reader {
   Value ValueOf(size_t index, const std::optional<Signature>& signature) {
     const pgtypes::Parameter& parameter = parameters_[index];
     if (pgtypes::TypeOfOid(parameter.type)) return DeclaredValue(index);
+    // Even if the statement does not bind with it: as a literal it might, and drop its offset.
+    if (pgtypes::oid::IsOpen(parameter.type) && query_.instant_parameters.contains(index)) {
+      return pgtypes::ParameterValue(parameter, LogicalType::TIMESTAMP_TZ, workspace_.connection());
+    }
     const auto type = signature ? signature->parameters[index].type : std::nullopt;
-    // As a literal in quotes, a fractional operand has the type of the number that it spells.
+    // As a literal in quotes, a misfit has the type of the value that it spells.
     if (!type || declared_[index] != parameter.type) return pgtypes::ParameterValue(parameter, workspace_.connection());
     return pgtypes::ParameterValue(parameter, *type, workspace_.connection());
   }

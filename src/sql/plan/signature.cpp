@@ -13,6 +13,7 @@
 
 #include "base/text.h"
 #include "embedded/instance.h"
+#include "pgtypes/oids.h"
 #include "pgtypes/types.h"
 #include "sql/parse/parameter_uses.h"
 #include "sql/plan/statement_state.h"
@@ -214,6 +215,9 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
   for (size_t i = 0; i < declared.size(); ++i) {
     // Text may stand for anything, as a string literal does.
     if (const auto type = pgtypes::TypeOfOid(declared[i]); type != LogicalType::VARCHAR) slots[i].type = type;
+  }
+  for (const size_t i : query.instant_parameters) {
+    if (i >= declared.size() || pgtypes::oid::IsOpen(declared[i])) slots.at(i).type = LogicalType::TIMESTAMP_TZ;
   }
   for (const auto& [number, version] : versions) slots.at(std::stoul(number) - 1).sample = version.GetValue();
   const bool has_open_versions = versions.empty() && !query.version_parameters.empty();
