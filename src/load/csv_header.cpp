@@ -64,6 +64,7 @@ class HeaderParser {
   CsvHeader Split(const Line& line, char delimiter) const {
     CsvHeader header{.dialect = With(delimiter), .first_row = line.next};
     if (CountFields(line.text, header.dialect) == 0) FailQuotes(line);
+    header.is_quoted = line.text.starts_with(header.dialect.quote);
     std::string text = line.text;
     std::vector<CsvField> fields;
     SplitRecord(text, header.dialect, fields);

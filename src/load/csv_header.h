@@ -19,6 +19,7 @@ struct CsvHeader {
   CsvDialect dialect;
   std::vector<std::string> names;
   bool has_spare_delimiter = false;  // After the last name.
+  bool is_quoted = false;            // Its first name.
   TextPosition first_row;
 };
 

@@ -142,7 +142,10 @@ std::optional<std::string> CastNestedText(duckdb::ClientContext& context, Vector
   from.Flatten(count);
   const auto* texts = duckdb::FlatVector::GetData<duckdb::string_t>(from);
   const pgtypes::RespellLeaf respell = RespellOne;
-  Vector pieces(pgtypes::WithTextLeaves(type), count);
+  const auto as_read = [](const LogicalType& part) {
+    return part.IsNested() || part.IsJSONType() ? part : LogicalType::VARCHAR;
+  };
+  Vector pieces(duckdb::TypeVisitor::VisitReplace(type, as_read), count);
   try {
     for (duckdb::idx_t row = 0; row < count; ++row) {
       if (duckdb::FlatVector::IsNull(from, row)) {
@@ -164,6 +167,10 @@ std::optional<std::string> CastText(duckdb::ClientContext& context, Vector& from
   from.Flatten(count);
   if (form.date_format.empty() && !form.decimal_comma && CastPlainTexts(from, to, count)) return std::nullopt;
   const LogicalType type = to.GetType();
+  if (type.IsJSONType()) {  // The cast would refuse deep values that a table may hold.
+    to.Reinterpret(from);
+    return Unfit(type, FindTextLoss(from, count, type));
+  }
   Vector texts(LogicalType::VARCHAR, count);
   if (!Respell(from, count, type, form, texts) || !TryCast(context, texts, to, count)) {
     return NotValid(type, form);

@@ -61,9 +61,7 @@ bool IsBookkeeping(std::string_view path) {
     if (folder.starts_with('.') || (folder.starts_with('_') && !IsPartition(folder))) return true;
   }
   const std::string name = Lowercase(path.substr(path.rfind('/') + 1));
-  const std::string_view unpacked = absl::StripSuffix(name, kGzipEnding);
-  return name.starts_with('.') || name.ends_with("_$folder$") ||
-         (name.starts_with('_') && !HasParquetEnding(unpacked) && !HasCsvEnding(unpacked));
+  return name.starts_with('.') || name.ends_with("_$folder$") || (name.starts_with('_') && !HasDataEnding(name));
 }
 
 bool HasParquetEnding(std::string_view name) {
@@ -72,6 +70,12 @@ bool HasParquetEnding(std::string_view name) {
 
 bool HasCsvEnding(std::string_view name) {
   return name.ends_with(".csv") || name.ends_with(".tsv") || name.ends_with(".txt");
+}
+
+bool HasDataEnding(std::string_view name) {
+  const std::string lower = Lowercase(name);
+  const std::string_view unpacked = absl::StripSuffix(lower, kGzipEnding);
+  return HasParquetEnding(unpacked) || HasCsvEnding(unpacked);
 }
 
 }  // namespace varve::load

@@ -28,5 +28,7 @@ inline constexpr std::string_view kGzipEnding = ".gz";
 // Of a name in lower case, without that ending.
 bool HasParquetEnding(std::string_view name);
 bool HasCsvEnding(std::string_view name);
+// Either, in any case and perhaps with that ending.
+bool HasDataEnding(std::string_view name);
 
 }  // namespace varve::load

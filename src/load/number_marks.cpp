@@ -22,6 +22,10 @@ std::string_view Unsigned(std::string_view text) {
   return text.substr(text.starts_with('-') || text.starts_with('+') ? 1 : 0);
 }
 
+std::string WithPointsForSpaces(std::string_view text) {
+  return absl::StrReplaceAll(text, {{" ", "."}, {"\u00A0", "."}, {"\u202F", "."}});
+}
+
 // As 1.002 and 12.345.678.
 bool IsGrouped(std::string_view digits) {
   const size_t first = digits.find('.');
@@ -67,12 +71,20 @@ std::optional<std::string> WithDecimalPoint(std::string_view text) {
   text = absl::StripAsciiWhitespace(text);
   const std::string_view number = Unsigned(text);
   const size_t comma = std::min(number.size(), number.find(','));
-  std::string whole = absl::StrReplaceAll(number.substr(0, comma), {{" ", "."}, {"\u00A0", "."}, {"\u202F", "."}});
+  std::string whole = WithPointsForSpaces(number.substr(0, comma));
   if (number.substr(comma).contains('.') || (whole.contains('.') && !IsGrouped(whole))) return std::nullopt;
   std::erase(whole, '.');
   const std::string_view sign = text.substr(0, text.size() - number.size());
   if (comma == number.size()) return fmt::format("{}{}", sign, whole);
   return fmt::format("{}{}.{}", sign, whole, number.substr(comma + 1));
+}
+
+bool MayBeGroupedCode(std::string_view text) {
+  const std::string pointed = WithPointsForSpaces(text);
+  const std::vector<std::string_view> groups = absl::StrSplit(pointed, '.');
+  if (groups.size() < 3 || !std::ranges::all_of(groups, AllDigits)) return false;
+  const auto is_byte = [](std::string_view group) { return group.size() < kGroupDigits || group <= "255"; };
+  return groups.front().size() == kGroupDigits || (groups.size() == 4 && std::ranges::all_of(groups, is_byte));
 }
 
 void RefuseDoubtfulPoints(LoadSession& session, const SourceFile& file, std::span<const NumberField> fields) {

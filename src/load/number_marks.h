@@ -13,6 +13,10 @@ namespace varve::load {
 // 1002.75 for 1.002,75 or 1 002,75. Empty if a point or space does not stand before three digits.
 std::optional<std::string> WithDecimalPoint(std::string_view text);
 
+// Whether a text that WithDecimalPoint takes is also how codes are written: the address 10.100.120.200, or nine or more
+// digits in full groups, as the telephone number 612 345 678.
+bool MayBeGroupedCode(std::string_view text);
+
 // A field of a CSV file that goes into a numeric column.
 struct NumberField {
   size_t position = 0;

@@ -1,12 +1,14 @@
 #include "load/pg_file.h"
 
 #include <absl/strings/escaping.h>
+#include <fmt/ranges.h>
 
 #include <charconv>
 #include <optional>
 
 #include "embedded/column_type.h"
 #include "load/csv_file.h"
+#include "pgtypes/array_text.h"
 #include "pgtypes/bytes.h"
 #include "pgtypes/numeric.h"
 #include "pgtypes/oids.h"
@@ -94,8 +96,19 @@ class BinaryFile {
   uint64_t offset_ = 0;
 };
 
+// In DuckDB's text, white space around an element would pass for layout.
+std::string JsonArrayAsText(std::string_view bytes) {
+  std::vector<std::string> texts;
+  for (const auto& element : pgtypes::SplitBinaryArray(bytes, pgtypes::oid::kJson)) {
+    texts.push_back(element.value_or("NULL"));
+    if (element) pgtypes::QuoteArrayElement(texts.back(), 0);
+  }
+  return fmt::format("{{{}}}", fmt::join(texts, ","));
+}
+
 std::string BinaryAsText(std::string bytes, pgtypes::TypeOid type, duckdb::ClientContext& context) {
   if (type == pgtypes::oid::kText || type == pgtypes::oid::kJson) return bytes;
+  if (pgtypes::ElementOid(type) == pgtypes::oid::kJson) return JsonArrayAsText(bytes);
   if (type == pgtypes::oid::kBytea) return "\\x" + absl::BytesToHexString(bytes);
   if (type == pgtypes::oid::kNumeric) {
     pgtypes::FieldReader reader(bytes, sqlstate::kInvalidBinary);

@@ -21,6 +21,7 @@
 #include "load/number_marks.h"
 #include "load/parquet_footer.h"
 #include "load/pg_file.h"
+#include "load/stray_quotes.h"
 #include "load/transcode.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
@@ -158,6 +159,9 @@ class SourceOpener {
     source.layout.names = NamesOfFields(header.names);
     source.layout.csv = {header.dialect, source.layout.names.size(), format().empty_rows};
     LookAtFirstRow(source.path, source.first_row, header.has_spare_delimiter, source.layout.csv);
+    if (!header.dialect.is_postgres && !header.is_quoted) {
+      RefuseStrayQuotes(source.path, source.first_row, source.layout.csv, session_.cancel());
+    }
     if (!format().decimal_comma) CheckPoints(source);
   }
 

@@ -209,6 +209,10 @@ std::string_view IntervalLoss(std::string_view text, const LogicalType& type) {
   return "";
 }
 
+std::string_view JsonLoss(std::string_view text, const LogicalType&) {
+  return duckdb::StringUtil::ValidateJSON(text.data(), text.size()).empty() ? "" : "it is not valid JSON";
+}
+
 }  // namespace
 
 bool SurvivesAsDouble(std::string_view text) {
@@ -223,6 +227,7 @@ std::string_view ZoneOf(std::string_view text) {
 }
 
 TextLoss TextLossFor(const LogicalType& type) {
+  if (type.IsJSONType()) return JsonLoss;
   switch (type.id()) {
     case LogicalTypeId::DECIMAL:
       return FixedPointLoss;

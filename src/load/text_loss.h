@@ -11,7 +11,8 @@ inline constexpr std::string_view kDateAdvice =
     "(DATEFORMAT and TIMESTAMPFORMAT in COPY)";
 
 // DuckDB's casts from text round numbers, drop times and zones, and read 01/02/24 as a day of the year 1. For a text
-// that it did cast to `type`, this says what went wrong that way; it is empty if nothing did.
+// that it did cast to `type`, this says what went wrong that way; it is empty if nothing did. JSON is not cast, so this
+// judges it.
 using TextLoss = std::string_view (*)(std::string_view text, const duckdb::LogicalType& type);
 
 // Whether the double that is nearest to a number without a sign shows its digits again.

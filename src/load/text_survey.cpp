@@ -155,6 +155,7 @@ void TextSurvey::Add(duckdb::ClientContext& context, duckdb::Vector& texts, duck
     if (layout.decimal_comma ? AddNumber(WithDecimalPoint(text).value_or("")) : AddNumber(text)) {
       ++numbers_;
       may_be_versions_ &= !layout.decimal_comma && !layout.has_decimal_point;
+      may_be_grouped_codes_ = may_be_grouped_codes_ && MayBeGroupedCode(text);
       if (most_padded_places_ > 1 && first_padded_.empty()) first_padded_ = shown();
       infinities_ += IsInfinity(text) ? 1 : 0;
     } else if (LooksLikeMoment(text)) {
@@ -190,6 +191,7 @@ void TextSurvey::Merge(const TextSurvey& later) {
   has_point_ |= later.has_point_;
   has_bare_exponent_ |= later.has_bare_exponent_;
   may_be_versions_ &= later.may_be_versions_;
+  may_be_grouped_codes_ &= later.may_be_grouped_codes_;
   most_padded_places_ = std::max(most_padded_places_, later.most_padded_places_);
   least_places_after_point_ = std::min(least_places_after_point_, later.least_places_after_point_);
   if (first_padded_.empty()) first_padded_ = later.first_padded_;
@@ -207,7 +209,7 @@ void TextSurvey::Merge(const TextSurvey& later) {
 
 LogicalType TextSurvey::NumberType() const {
   constexpr size_t kWidth = duckdb::Decimal::MAX_WIDTH_DECIMAL;
-  if (!has_digits_ || (has_bare_exponent_ && !has_point_) || are_versions()) return VARCHAR;
+  if (!has_digits_ || (has_bare_exponent_ && !has_point_) || are_versions() || may_be_grouped_codes_) return VARCHAR;
   if (!has_fraction_ && fits_bigint_) return BIGINT;
   if (has_fraction_ && fits_double_) return DOUBLE;
   if (!fits_decimal_ || whole_digits_ + most_written_places_ > kWidth) return VARCHAR;

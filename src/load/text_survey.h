@@ -12,7 +12,7 @@
 namespace varve::load {
 
 // Finds the type of a new table's column from its texts. Every value fits it, and a text that may be a code, such as
-// 007, +44, 0x2A, 12E3, or 1.10 beside 1.2, stays text.
+// 007, +44, 0x2A, 12E3, 192.168.100.200, or 1.10 beside 1.2, stays text.
 class TextSurvey {
  public:
   // `texts` is flat, and from `file`.
@@ -48,6 +48,7 @@ class TextSurvey {
   bool has_point_ = false;
   bool has_bare_exponent_ = false;
   bool may_be_versions_ = true;  // None has a sign, an exponent or a fraction such as .05.
+  bool may_be_grouped_codes_ = true;
   bool fits_bigint_ = true;
   bool fits_double_ = true;
   bool fits_decimal_ = true;

@@ -17,6 +17,7 @@
 
 #include "base/error.h"
 #include "pgtypes/array_text.h"
+#include "pgtypes/embedded_json.h"
 
 namespace varve::pgtypes {
 namespace {
@@ -174,15 +175,53 @@ std::optional<std::vector<std::optional<std::string>>> SplitComposite(std::strin
 
 using Json = std::unique_ptr<yy::yyjson_doc, decltype([](yy::yyjson_doc* json) { yy::yyjson_doc_free(json); })>;
 
-// Null if it is none. Numbers stay text, since they would otherwise pass through a double.
+// Null if it is none. Numbers stay text, since they would otherwise pass through a double. It is walked only as
+// deep as the type is.
 Json ParseJson(std::string_view text) {
-  const yy::yyjson_read_flag flags =
-      yy::YYJSON_READ_NUMBER_AS_RAW | yy::YYJSON_READ_ALLOW_INF_AND_NAN | yy::YYJSON_READ_ALLOW_TRAILING_COMMAS;
+  const yy::yyjson_read_flag flags = yy::YYJSON_READ_NUMBER_AS_RAW | yy::YYJSON_READ_ALLOW_INF_AND_NAN |
+                                     yy::YYJSON_READ_ALLOW_TRAILING_COMMAS | yy::YYJSON_READ_ALLOW_ANY_DEPTH;
   yy::yyjson_read_err failure{};
   Json json(yy::yyjson_read_opts(const_cast<char*>(text.data()), text.size(), flags, nullptr, &failure));
   if (failure.code == yy::YYJSON_READ_ERROR_MEMORY_ALLOCATION) throw std::bad_alloc();
   return json;
 }
+
+// Of the first value or key. Only its end is looked for, so it may not be valid.
+size_t LengthOfJson(std::string_view text) {
+  bool quoted = false;
+  for (size_t at = 0, depth = 0; at < text.size(); ++at) {
+    const char c = text[at];
+    if (quoted && c == '\\') ++at;
+    if (c == '"') quoted = !quoted;
+    if (quoted) continue;
+    if (depth == 0 && std::string_view(",:]}").contains(c)) return at;
+    if (c == '[' || c == '{') ++depth;
+    if (c == ']' || c == '}') --depth;
+  }
+  FailSyntax();
+}
+
+// The keys and values of a valid array or object as they are written, which the parser does not keep. All are empty if
+// the text is.
+class Spellings {
+ public:
+  explicit Spellings(std::string_view text) : rest_(absl::StripLeadingAsciiWhitespace(text)) {}
+
+  std::string_view Next() {
+    if (rest_.empty()) return rest_;
+    const std::string_view part = rest_.substr(1, LengthOfJson(rest_.substr(1)));
+    rest_.remove_prefix(1 + part.size());
+    return part;
+  }
+
+  std::string_view NextAfterKey() {
+    Next();
+    return Next();
+  }
+
+ private:
+  std::string_view rest_;  // From the punctuation before the next.
+};
 
 // DuckDB writes their elements as they are, so that "12" is a string, and null is not NULL.
 bool IsListOfJson(const LogicalType& type) {
@@ -204,7 +243,7 @@ class Reader {
       }
     }
     if (const Json json = IsListOfJson(slot.type) ? Json() : ParseJson(text)) {
-      return ReadJson(yy::yyjson_doc_get_root(json.get()), slot);
+      return ReadJson(yy::yyjson_doc_get_root(json.get()), HasEmbeddedJson(slot.type) ? text : "", slot);
     }
     TakeNested(text, slot);
     if (!text.empty()) FailSyntax();
@@ -242,11 +281,12 @@ class Reader {
     elements.Finish();
   }
 
-  void ReadJson(yy::yyjson_val* value, Slot slot) const {
+  void ReadJson(yy::yyjson_val* value, std::string_view spelling, Slot slot) const {
     const auto text_of = [](yy::yyjson_val* string) {
       return std::string_view(yy::yyjson_is_raw(string) ? yy::yyjson_get_raw(string) : yy::yyjson_get_str(string),
                               yy::yyjson_get_len(string));
     };
+    if (slot.type.IsJSONType() && !spelling.empty()) return ReadText(EmbeddedJsonAt(spelling), Grammar::kJson, slot);
     if (yy::yyjson_is_null(value)) return slot.SetNull();
     if (yy::yyjson_is_str(value) ? !slot.type.IsJSONType() : yy::yyjson_is_raw(value) && !slot.type.IsNested()) {
       return ReadText(text_of(value), Grammar::kJson, slot);
@@ -257,17 +297,20 @@ class Reader {
       return ReadText(written.get(), Grammar::kJson, slot);
     }
     if (IsSequence(slot.type) ? !yy::yyjson_is_arr(value) : !yy::yyjson_is_obj(value)) Fail("it is nested otherwise");
+    Spellings spellings(spelling);
     if (IsSequence(slot.type)) {
       Elements elements(slot);
       yy::yyjson_arr_iter each = yy::yyjson_arr_iter_with(value);
-      while (yy::yyjson_val* element = yy::yyjson_arr_iter_next(&each)) ReadJson(element, elements.Add());
+      while (yy::yyjson_val* element = yy::yyjson_arr_iter_next(&each)) {
+        ReadJson(element, spellings.Next(), elements.Add());
+      }
       return elements.Finish();
     }
     yy::yyjson_obj_iter each = yy::yyjson_obj_iter_with(value);
     if (slot.type.id() == LogicalTypeId::STRUCT) {
       Fields fields(slot);
       while (yy::yyjson_val* key = yy::yyjson_obj_iter_next(&each)) {
-        ReadJson(yy::yyjson_obj_iter_get_val(key), fields.Named(text_of(key)));
+        ReadJson(yy::yyjson_obj_iter_get_val(key), spellings.NextAfterKey(), fields.Named(text_of(key)));
       }
       return fields.Finish();
     }
@@ -275,7 +318,7 @@ class Reader {
     while (yy::yyjson_val* key = yy::yyjson_obj_iter_next(&each)) {
       Fields entry(entries.Add());
       ReadText(text_of(key), Grammar::kJson, entry.Next());
-      ReadJson(yy::yyjson_obj_iter_get_val(key), entry.Next());
+      ReadJson(yy::yyjson_obj_iter_get_val(key), spellings.NextAfterKey(), entry.Next());
     }
   }
 
@@ -342,21 +385,6 @@ class Reader {
     const std::string_view text = rest.substr(0, LengthOfJson(rest));
     rest.remove_prefix(text.size());
     ReadText(text, Grammar::kJson, slot);
-  }
-
-  // Only its end is looked for here. The cast to JSON judges it.
-  static size_t LengthOfJson(std::string_view text) {
-    bool quoted = false;
-    for (size_t at = 0, depth = 0; at < text.size(); ++at) {
-      const char c = text[at];
-      if (quoted && c == '\\') ++at;
-      if (c == '"') quoted = !quoted;
-      if (quoted) continue;
-      if (depth == 0 && (c == ',' || c == ']')) return at;
-      if (c == '[' || c == '{') ++depth;
-      if (c == ']' || c == '}') --depth;
-    }
-    FailSyntax();
   }
 
   void TakeNested(std::string_view& rest, Slot slot) const {

@@ -16,7 +16,7 @@ duckdb::LogicalType WithTextLeaves(const duckdb::LogicalType& type);
 using RespellLeaf = std::function<std::optional<std::string>(std::string_view text, const duckdb::LogicalType& type)>;
 
 // Takes the text of a list, array, struct or map apart by the grammar that it is in: PostgreSQL's, JSON or DuckDB's.
-// Puts its scalars, as texts to be cast, into a row of `leaves`, a flat vector of WithTextLeaves(type). Bytes come in
+// Puts its scalars, as texts to be cast, into a row of `leaves`, a flat vector of that nesting. Bytes come in
 // DuckDB's spelling. Throws 22P02.
 void ReadNestedText(std::string_view text, const duckdb::LogicalType& type, const RespellLeaf& respell,
                     duckdb::Vector& leaves, duckdb::idx_t row);

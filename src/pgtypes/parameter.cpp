@@ -223,6 +223,17 @@ Value ReadBinary(FieldReader& reader, TypeOid type, ClientContext& context) {
   }
 }
 
+Value ArrayValue(const Parameter& array, TypeOid element_oid, ClientContext& context) {
+  Elements elements =
+      array.format == Format::kText ? SplitArray(*array.bytes) : SplitBinaryArray(*array.bytes, element_oid);
+  duckdb::vector<Value> values;
+  for (auto& element : elements)
+    values.push_back(ParameterValue({element_oid, array.format, std::move(element)}, context));
+  return ListOf(std::move(values), *TypeOfOid(element_oid), context);
+}
+
+}  // namespace
+
 Elements SplitBinaryArray(std::string_view bytes, TypeOid element_type) {
   FieldReader reader(bytes, sqlstate::kInvalidBinary);
   const auto dimensions = reader.Int<uint32_t>();
@@ -240,17 +251,6 @@ Elements SplitBinaryArray(std::string_view bytes, TypeOid element_type) {
   reader.ExpectEnd();
   return elements;
 }
-
-Value ArrayValue(const Parameter& array, TypeOid element_oid, ClientContext& context) {
-  Elements elements =
-      array.format == Format::kText ? SplitArray(*array.bytes) : SplitBinaryArray(*array.bytes, element_oid);
-  duckdb::vector<Value> values;
-  for (auto& element : elements)
-    values.push_back(ParameterValue({element_oid, array.format, std::move(element)}, context));
-  return ListOf(std::move(values), *TypeOfOid(element_oid), context);
-}
-
-}  // namespace
 
 Value ParameterValue(const Parameter& parameter, ClientContext& context) {
   const std::optional<LogicalType> type = TypeOfOid(parameter.type);

@@ -18,4 +18,7 @@ duckdb::Value ParameterValue(const Parameter& parameter, const duckdb::LogicalTy
 // The same for a literal in quotes that is used as bytes or a nested value. NULL if it is in DuckDB's own spelling.
 duckdb::Value QuotedValue(const std::string& text, const duckdb::LogicalType& wanted, duckdb::ClientContext& context);
 
+// The bytes of each element. Throws 22P03.
+std::vector<std::optional<std::string>> SplitBinaryArray(std::string_view bytes, TypeOid element_type);
+
 }  // namespace varve::pgtypes

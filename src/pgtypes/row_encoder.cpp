@@ -14,6 +14,7 @@
 #include "pgtypes/cells.h"
 #include "pgtypes/datetime.h"
 #include "pgtypes/digits.h"
+#include "pgtypes/embedded_json.h"
 #include "pgtypes/nested_text.h"
 #include "pgtypes/numeric.h"
 #include "pgtypes/oids.h"
@@ -205,7 +206,7 @@ bool HasNanoseconds(const LogicalType& type) {
 class ColumnEncoder {
  public:
   ColumnEncoder(duckdb::ClientContext& context, const Vector& column, idx_t begin, idx_t count, Format format)
-      : cells_(column, begin, begin + count), format_(format == Format::kCopyText ? Format::kText : format) {
+      : cells_(column, begin, begin + count), format_(OnTheWire(format)) {
     if (IsSmallDecimal(column.GetType())) {
       TakeDecimals(count);
       return;
@@ -216,8 +217,12 @@ class ColumnEncoder {
       scale_ = 0;
       return;
     }
+    const bool is_copy = format != format_;
     if (type == oid::kJson && duckdb::TypeVisitor::Contains(column.GetType(), duckdb::LogicalTypeId::BLOB)) {
       cells_.ReferenceAndSetType(WithBytesAsText(cells_, count));
+    }
+    if (type == oid::kJson && is_copy && HasEmbeddedJson(cells_.GetType())) {
+      cells_.ReferenceAndSetType(WithEmbeddedJsonAsSpelled(context, cells_, count));
     }
     element_type_ = ElementOid(type);
     const TypeOid scalar = element_type_.value_or(type);

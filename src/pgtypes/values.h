@@ -16,8 +16,13 @@ inline constexpr TypeOid kTextOid = 25;
 enum class Format {
   kText,
   kBinary,
-  kCopyText,  // Text that no driver parses as PostgreSQL's type, so it can keep the nanoseconds that this lacks.
+  kCopyText,    // Text that no driver parses as PostgreSQL's type, so it can keep the nanoseconds that this lacks.
+  kCopyBinary,  // As kCopyText does, it keeps the spelling of JSON in nested values.
 };
+
+inline Format OnTheWire(Format format) {
+  return format == Format::kText || format == Format::kCopyText ? Format::kText : Format::kBinary;
+}
 
 struct Parameter {
   TypeOid type = 0;

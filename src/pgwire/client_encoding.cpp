@@ -47,7 +47,7 @@ void ConvertSized(FieldReader& reader, std::string& out, const auto& convert) {
 
 // Applies `convert` to the text in a value of any type.
 std::string ConvertValue(const std::string& bytes, pgtypes::TypeOid type, Format format, const auto& convert) {
-  if (format != Format::kBinary || IsText(type)) return convert(bytes);
+  if (pgtypes::OnTheWire(format) != Format::kBinary || IsText(type)) return convert(bytes);
   const auto element = pgtypes::ElementOid(type);
   if (!element || !IsText(*element)) return bytes;
   // An array starts with its number of dimensions, flags, the elements' type, and two numbers for each dimension.

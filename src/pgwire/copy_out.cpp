@@ -27,8 +27,8 @@ class CopyData : public pgtypes::Rows {
  public:
   CopyData(std::unique_ptr<pgtypes::Rows> rows, const pgtypes::CopyFormat& format)
       : format_(format),
-        formats_(
-            ExpandFormats({binary() ? pgtypes::Format::kBinary : pgtypes::Format::kCopyText}, rows->columns().size())),
+        formats_(ExpandFormats({binary() ? pgtypes::Format::kCopyBinary : pgtypes::Format::kCopyText},
+                               rows->columns().size())),
         rows_(std::move(rows)) {
     const std::string controls = format.kind == Kind::kCsv ? std::string{format.quote, '\r', '\n'}
                                                            : "\\" + std::string(pgtypes::kCopyEscapedControls);

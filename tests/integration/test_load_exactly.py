@@ -109,6 +109,62 @@ def test_the_table_or_the_rows_settle_the_delimiter(loads, name, flags, columns,
     assert loads.texts() == expected
 
 
+@pytest.mark.parametrize(
+    ("name", "lines"),
+    [
+        ("in.tsv", 'id\tunit / 1\tkg / 2\t" / 3\t" / 4\tg'),
+        ("in.tsv", 'who\twhat\tsize / Al\t"Weird\ts / Bo\tLP 12"\tm'),
+        ("in.csv", 'a;b / x;"open /  / y;5"'),
+        ("in.csv", 'item,unit\r / fig,"\r / pear,"\r'),
+        ("in.csv", 'id,title / 1,"Weird / 2,LP 12"'),
+        ("in.csv", 'who,title / Al,"Weird / Bo,Hits / Cy,LP 12"'),
+        ("in.csv", 'unit / kg / " / "'),
+    ],
+)
+def test_stray_quotes_join_no_rows(loads, name, lines):
+    assert "ditto mark" in loads.refusal(loads.csv(lines, name))
+
+
+@pytest.mark.parametrize(
+    ("name", "lines", "expected"),
+    [
+        ("in.csv", 'id,address / 1,"5 Oak St / Reno, NV"', ["1|5 Oak St\nReno, NV"]),
+        ("in.csv", 'note / "a / b / c"', ["a\nb\nc"]),
+        ("in.tsv", 'id\tnote / 1\t"a / b"', ["1|a\nb"]),
+        ("in.tsv", '"id"\t"code" / 1\t"if a: / \tb"', ["1|if a:\n\tb"]),
+        ("in.tsv", 'id\tcode / 1\t"if a: / \tb" / 2\t"say ""c"""', ["1|if a:\n\tb", '2|say "c"']),
+        ("in.tsv", 'id\tunit / 1\t"""" / 2\t""""', ['1|"', '2|"']),
+    ],
+)
+def test_quotes_that_a_writer_made_hold_lines(loads, name, lines, expected):
+    loads.load(loads.csv(lines, name))
+    assert loads.texts() == expected
+
+
+@pytest.mark.parametrize(("quote", "expected"), [('"', ["1|\n2\t"]), ("~", ['1|"', '2|"'])])
+def test_copy_says_what_a_lone_quote_is(loads, quote, expected):
+    loads.create("(id INT, unit TEXT)")
+    copy_in(loads.cluster, loads.table, f"(FORMAT csv, DELIMITER E'\\t', QUOTE '{quote}')", b'1\t"\n2\t"\n')
+    assert loads.texts() == expected
+
+
+@pytest.mark.parametrize(
+    ("values", "type"),
+    [
+        (["192.168.100.200", "10.100.120.200"], "VARCHAR"),
+        (["612 345 678", "698 765 432"], "VARCHAR"),
+        (["123.456.789"], "VARCHAR"),
+        (["123.456.789", "83.200.000"], "BIGINT"),
+        (["192.168.100.200", "950"], "BIGINT"),
+        (["192.168.100.200,5"], "DOUBLE"),
+    ],
+)
+def test_codes_in_groups_stay_text_beside_decimal_commas(loads, values, type):
+    notices = loads.load("--decimal-comma", loads.csv(" / ".join(["v;price", *(f"{v};1,5" for v in values)])))
+    assert loads.types() == [type, "DOUBLE"]
+    assert (f'is text because of "{values[0]}"' in notices) == (type == "VARCHAR")
+
+
 def test_a_delimiter_that_nothing_settles_is_named(loads):
     assert "delimiter may be ';' or ','" in loads.refusal(loads.csv("item;price, EUR / pear;1,50"))
 

@@ -1,6 +1,7 @@
 """A Parquet file's values reach the table unchanged, with whatever its footer and folders say of them."""
 
 import datetime as dt
+import glob
 from decimal import Decimal
 
 import duckdb
@@ -45,10 +46,31 @@ def test_partition_folders_fill_their_columns(loads):
 @pytest.mark.parametrize("ending", ["", "/"])
 def test_a_named_folder_is_loaded_unless_it_is_a_job_s(loads, ending):
     names = ["early", "_late", "_temporary"]
-    for n, name in enumerate(names):
+    for n, name in enumerate([*names, "not_named"]):
         loads.csv(f"n / {n}", f"{name}/part.csv")
     loads.load(*(f"{loads.folder}/{name}{ending}" for name in names))
     assert loads.texts() == ["0", "1"]
+
+
+@pytest.mark.parametrize("pattern", ["*", "*/"])
+def test_a_staging_folder_that_a_shell_may_have_found_is_not_loaded_unasked(loads, pattern):
+    loads.csv("n / 1", "day=1/part.csv")
+    loads.file("_logs/history.xml", "<job/>")
+    staged = loads.csv("n / 2", "_staging/part.csv").parent
+    found = sorted(glob.glob(f"{loads.folder}/{pattern}"))
+    assert f"write {staged}/. to load it" in loads.refusal(*found)
+    loads.load(*(f"{staged}/." if staged.samefile(path) else path for path in found))
+    assert loads.texts() == ["1|1", "2|NULL"]
+
+
+@pytest.mark.parametrize("pattern", ["*/*", "**/*.csv"])
+def test_a_pattern_s_paths_through_a_job_s_folder_are_passed_over(loads, pattern):
+    loads.csv("n / 1", "done/part.csv")
+    loads.csv("n / 2", "_temporary/0/part.csv")
+    loads.load(*glob.glob(f"{loads.folder}/{pattern}", recursive=True))
+    assert loads.texts() == ["1"]
+    loads.load(loads.csv("n / 3", "_temporary/mine.csv"))
+    assert loads.texts() == ["1", "3"]
 
 
 def test_a_new_table_gets_the_columns_of_a_folder_of_many_partitions(loads):

@@ -1,5 +1,7 @@
 """Lists, structs and maps load exactly from PostgreSQL's text, JSON and DuckDB's."""
 
+import csv
+import io
 import json
 import random
 
@@ -87,6 +89,10 @@ def test_each_grammar_means_what_its_writer_meant(loads, type, text, value):
         ("VARCHAR[]", "{{a,b},{c,d}}"),
         ("VARCHAR[]", "['a' 'b']"),
         ("BLOB[]", r'["\\x00ff"]'),
+        ("JSON", "[1"),
+        ("JSON[]", "{a}"),
+        ("JSON[]", "[1, a]"),
+        ("STRUCT(j JSON, k JSON)", "(1,a)"),
         ("INT[2]", "[1]"),
         ("INT[2]", "{1,2,3}"),
         ("INT[]", "[1.5]"),
@@ -112,8 +118,53 @@ def test_duckdb_s_lists_of_json_keep_their_elements(loads, shape):
     assert loads.cluster.sql(f"SELECT v::VARCHAR FROM {loads.table}") == [(text,)]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 166: a struct is written as one JSON value")
-def test_json_in_a_struct_comes_back_as_it_was_spelled(loads):
-    loads.create("""AS FROM (VALUES ({'j': 'null'::JSON}), ({'j': '{"k": 1}'::JSON})) t(v)""")
-    copy_in(loads.cluster, loads.table, "", copy_out(loads.cluster, loads.table, ""))
-    assert loads.cluster.sql(f"SELECT count(DISTINCT coalesce(v.j::VARCHAR, '')) FROM {loads.table}") == [(2,)]
+JSON_VALUES = [
+    None,
+    "null",
+    " null",
+    '"null"',
+    '{"k": 1, "a:b": ["]}", null]}',
+    " \t1\t ",
+    "[1,\n 2.50]\n",
+    '"\\u00e9\\/"',
+]
+JSON_SHAPES = """{j: j, 'a"b': n, z: '\\x00ff'::BLOB} AS a, MAP {'k:': j, 'l': NULL} AS b, [[j, j], NULL, []] AS c,
+    [j, j] AS d, [{l: [j], t: j::VARCHAR}, NULL] AS e, [[j, NULL]]::JSON[2][] AS f, if(n = 1, NULL, {j: j}) AS g,
+    MAP {coalesce(j, '0'): 1} AS h, MAP {{j: j}: j} AS i"""
+
+
+@pytest.mark.parametrize("options", ["", "(FORMAT csv)", "(FORMAT binary)"])
+def test_json_in_nested_values_comes_back_as_it_was_spelled(loads, options):
+    loads.create("(n INT, j JSON)")
+    with loads.cluster.connect() as db:
+        db.cursor().executemany(f"INSERT INTO {loads.table} VALUES (%s, %s::TEXT)", [*enumerate(JSON_VALUES)])
+    loads.cluster.sql(f"INSERT INTO {loads.table} SELECT n + 10 * i, j FROM {loads.table}, range(1, 300) r(i)")
+    loads.create(f"AS SELECT n, {JSON_SHAPES} FROM {loads.table}")
+    before = loads.texts()
+    data = copy_out(loads.cluster, loads.table, options)
+    loads.create(f"AS FROM {loads.table} LIMIT 0")
+    copy_in(loads.cluster, loads.table, options, data)
+    assert loads.texts() == before
+
+
+def test_other_readers_and_writers_of_json_mean_the_same(loads):
+    loads.create("(n INT, v STRUCT(j JSON))")
+    values = [{"j": None}, {"j": {"k": [1, None]}}]
+    with loads.cluster.connect() as db, db.cursor().copy(f"COPY {loads.table} FROM STDIN") as copy:
+        for indent in [None, 2, "\t"]:
+            copy.write_row([0, json.dumps(values[0], indent=indent)])
+        copy.write_row([1, json.dumps(values[1])])
+    assert loads.texts() == ["0|{'j': NULL}"] * 3 + ["""1|{'j': '{"k": [1, null]}'}"""]
+    loads.cluster.sql(f"INSERT INTO {loads.table} VALUES (2, {{j: 'null'}})")
+    exported = csv.reader(io.StringIO(copy_out(loads.cluster, loads.table, "CSV").decode()))
+    assert [json.loads(text) for _, text in exported] == [values[0]] * 3 + [values[1], values[0]]
+
+
+@pytest.mark.parametrize("options", ["", "(FORMAT csv)", "(FORMAT binary)"])
+@pytest.mark.parametrize("shape", ["j", "{j: j}", "[j]"])
+def test_json_that_is_too_deep_to_compute_with_comes_back(loads, shape, options):
+    deep = "json_array((repeat('[', 1000) || repeat(']', 1000))::JSON)"
+    loads.create(f"AS SELECT 1 AS n, {shape} AS v FROM (SELECT {deep} AS j)")
+    before = loads.texts()
+    copy_in(loads.cluster, loads.table, options, copy_out(loads.cluster, loads.table, options))
+    assert loads.texts() == before * 2

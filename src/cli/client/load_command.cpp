@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "base/files.h"
 #include "cli/client/commands.h"
@@ -61,32 +62,71 @@ void RefuseTableFormats(const std::vector<std::filesystem::path>& files) {
   }
 }
 
-// Spark and Hadoop keep no committed rows in these. Any other folder is meant when it is named.
-bool IsJobFolder(const std::filesystem::path& folder) {
-  const std::string name = (folder / "").parent_path().filename();
-  return name == "_temporary" || name == "_spark_metadata";
+// Without a slash at its end.
+std::filesystem::path Whole(const std::filesystem::path& path) {
+  return (absolute(path) / "").lexically_normal().parent_path();
+}
+
+// Spark and Hadoop keep no committed rows in these, nor in the numbered attempts that a deeper pattern finds.
+bool IsOfJobFolder(const std::filesystem::path& path) {
+  static const std::regex kJobs("(^|/)((_temporary|_spark_metadata)/*$|_temporary/+[0-9]+(/|$))");
+  return std::regex_search(path.native(), kJobs);
+}
+
+// Whether a search would pass over the folder, and the arguments are just what a shell makes of * or */ there.
+bool MayBeUnmeant(const std::filesystem::path& folder, const std::set<std::filesystem::path>& named) {
+  const bool has_slash = !folder.has_filename();
+  const std::string name = (has_slash ? folder.parent_path() : folder).filename();
+  if (!name.starts_with('_') || !load::IsBookkeeping(name + "/")) return false;
+  size_t matches = 0;
+  std::error_code unreadable;
+  for (const auto& entry : std::filesystem::directory_iterator(Whole(folder).parent_path(), unreadable)) {
+    if (entry.path().filename().native().starts_with('.') || (has_slash && !entry.is_directory())) continue;
+    if (!named.contains(entry.path())) return false;
+    ++matches;
+  }
+  return matches > (has_slash ? 1 : 0);
+}
+
+std::vector<std::filesystem::path> FilesBelow(const std::filesystem::path& folder) {
+  std::vector<std::filesystem::path> files;
+  constexpr auto kOptions = std::filesystem::directory_options::follow_directory_symlink;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(folder, kOptions)) {
+    if (!entry.is_directory() && !load::IsBookkeeping(entry.path().lexically_relative(folder).string()))
+      files.push_back(entry);
+  }
+  std::ranges::sort(files);
+  return files;
 }
 
 // A folder stands for the files in and below it. Markers are passed over, also those that a shell's * has found.
 std::vector<std::filesystem::path> FindFiles(const std::vector<std::filesystem::path>& named) {
+  std::set<std::filesystem::path> whole_paths;
+  for (const auto& path : named) whole_paths.insert(Whole(path));
   std::vector<std::filesystem::path> files;
+  std::optional<std::filesystem::path> doubtful;
   for (const auto& path : named) {
+    if (exists(path) && IsOfJobFolder(path)) continue;
     if (!std::filesystem::is_directory(path)) {
       const std::string name = path.filename();
       if (!name.starts_with('_') || !load::IsBookkeeping(name) || !exists(path)) files.push_back(path);
       continue;
     }
-    if (IsJobFolder(path)) continue;
-    const size_t before = files.size();
-    constexpr auto kOptions = std::filesystem::directory_options::follow_directory_symlink;
-    for (const auto& entry : std::filesystem::recursive_directory_iterator(path, kOptions)) {
-      if (!entry.is_directory() && !load::IsBookkeeping(entry.path().lexically_relative(path).string()))
-        files.push_back(entry);
+    const std::vector<std::filesystem::path> below = FilesBelow(path);
+    if (MayBeUnmeant(path, whole_paths)) {
+      if (std::ranges::none_of(below, [](const auto& file) { return load::HasDataEnding(file.native()); })) continue;
+      doubtful = path;
     }
-    std::sort(files.begin() + before, files.end());
+    files.insert(files.end(), below.begin(), below.end());
   }
   if (files.empty()) throw Error(sqlstate::kMissingFile, "there is no file to load in {}", named.front().string());
   RefuseTableFormats(files);
+  if (doubtful) {
+    throw Error(sqlstate::kInvalidParameter,
+                "{} may hold a job's unfinished files that a shell's * has found, or be meant; name the folder above "
+                "it to leave it out, or write {} to load it",
+                doubtful->string(), (*doubtful / ".").string());
+  }
   return files;
 }
 
