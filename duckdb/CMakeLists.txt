@@ -41,7 +41,7 @@ endforeach()
 target_compile_definitions(duckdb PRIVATE NDEBUG)
 
 # Fused multiply-adds would change the last digits of results.
-target_compile_options(duckdb PRIVATE -w -O2 -march=x86-64-v3 -ffp-contract=off -fvect-cost-model=dynamic
+target_compile_options(duckdb PRIVATE -w -O2 -ffp-contract=off -fvect-cost-model=dynamic
   -fno-semantic-interposition -ffunction-sections)
 # Varve never runs DuckDB's own table storage, indexes or C interfaces, so they are only made to link.
 set(unused ${sources})

@@ -41,14 +41,10 @@ target_link_libraries(varve_pgwire PRIVATE ICU::uc ICU::data)
 set_source_files_properties(pgtypes/nested_text.cpp PROPERTIES COMPILE_OPTIONS
   -isystem${DUCKDB_SOURCE}/third_party/yyjson/include)
 target_link_libraries(varve_exec PRIVATE hwy::hwy hwy::hwy_contrib)
-# Their plain loops are for the compiler to vectorise, with the instructions that our DuckDB needs anyway.
-set_source_files_properties(exec/shuffle/codec.cpp exec/flat/row_order.cpp PROPERTIES
-  COMPILE_OPTIONS "-O3;-mavx2" SKIP_PRECOMPILE_HEADERS ON)
-set_source_files_properties(sql/split/set_encoding.cpp exec/kernels/pair_set.cpp exec/kernels/key_table.cpp
-  PROPERTIES
-  COMPILE_OPTIONS "-O3;-mavx2;-mbmi;-mpopcnt" SKIP_PRECOMPILE_HEADERS ON)
-set_source_files_properties(sql/split/rice_code.cpp PROPERTIES
-  COMPILE_OPTIONS "-O3;-mavx2;-mbmi;-mbmi2;-mpopcnt" SKIP_PRECOMPILE_HEADERS ON)
+# Their plain loops are for the compiler to vectorise.
+set_source_files_properties(exec/shuffle/codec.cpp exec/flat/row_order.cpp sql/split/set_encoding.cpp
+  sql/split/rice_code.cpp exec/kernels/pair_set.cpp exec/kernels/key_table.cpp
+  PROPERTIES COMPILE_OPTIONS -O3 SKIP_PRECOMPILE_HEADERS ON)
 target_link_libraries(varve_cli PUBLIC CLI11::CLI11 ${PQ_LIBRARY})
 
 # In brackets, so that the generated header holds no absolute path and checkouts share their ccache entries.

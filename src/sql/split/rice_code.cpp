@@ -8,6 +8,8 @@
 #include <cstring>
 #include <utility>
 
+#include "base/wide_instructions.h"
+
 namespace varve::sql {
 namespace {
 
@@ -19,31 +21,51 @@ constexpr int kEscapeBits = 32;
 
 // A byte for each gap of a block.
 struct Bytes {
-  __m256i& half(size_t i) { return reinterpret_cast<__m256i*>(all.data())[i]; }
+  __m128i& quarter(size_t i) { return reinterpret_cast<__m128i*>(all.data())[i]; }
 
   // The top bit of each byte of what `transform` makes of them.
   uint64_t TopBits(auto transform) {
-    const auto of_half = [&](size_t i) -> uint64_t {
-      return static_cast<uint32_t>(_mm256_movemask_epi8(transform(half(i))));
-    };
-    return of_half(0) | of_half(1) << 32;
+    uint64_t bits = 0;
+    for (size_t i = 0; i < 4; ++i) bits |= static_cast<uint64_t>(_mm_movemask_epi8(transform(quarter(i)))) << 16 * i;
+    return bits;
   }
 
   // Adds `addend` to those whose bit is set.
   void AddWhere(uint64_t bits, uint8_t addend) {
-    const __m256i sources = _mm256_setr_epi64x(0, 0x0101010101010101, 0x0202020202020202, 0x0303030303030303);
-    const __m256i own_bit = _mm256_set1_epi64x(static_cast<int64_t>(0x8040201008040201));
-    for (size_t i = 0; i < 2; ++i, bits >>= 32) {
-      const __m256i spread = _mm256_shuffle_epi8(_mm256_set1_epi32(static_cast<int32_t>(bits)), sources);
-      const __m256i is_set = _mm256_cmpeq_epi8(_mm256_and_si256(spread, own_bit), own_bit);
-      half(i) = _mm256_add_epi8(half(i), _mm256_and_si256(is_set, _mm256_set1_epi8(static_cast<char>(addend))));
+    const __m128i own_bit = _mm_set1_epi64x(static_cast<int64_t>(0x8040201008040201));
+    const __m128i once = _mm_cvtsi64_si128(static_cast<int64_t>(bits));
+    const __m128i twice = _mm_unpacklo_epi8(once, once);
+    for (size_t i = 0; i < 4; ++i) {
+      const __m128i fourfold = i < 2 ? _mm_unpacklo_epi16(twice, twice) : _mm_unpackhi_epi16(twice, twice);
+      const __m128i spread =
+          i % 2 == 0 ? _mm_unpacklo_epi32(fourfold, fourfold) : _mm_unpackhi_epi32(fourfold, fourfold);
+      const __m128i is_set = _mm_cmpeq_epi8(_mm_and_si128(spread, own_bit), own_bit);
+      quarter(i) = _mm_add_epi8(quarter(i), _mm_and_si128(is_set, _mm_set1_epi8(static_cast<char>(addend))));
     }
   }
 
-  alignas(sizeof(__m256i)) std::array<uint8_t, kBlock> all{};
+  alignas(sizeof(__m128i)) std::array<uint8_t, kBlock> all{};
 };
 
-uint64_t FirstBits(size_t count) { return _bzhi_u64(~uint64_t{0}, count); }
+uint64_t FirstBits(size_t count) { return count == 64 ? ~uint64_t{0} : (uint64_t{1} << count) - 1; }
+
+[[gnu::target("bmi2")]] uint64_t GatherWide(uint64_t bits, uint64_t places) { return _pext_u64(bits, places); }
+[[gnu::target("bmi2")]] uint64_t ScatterWide(uint64_t bits, uint64_t places) { return _pdep_u64(bits, places); }
+
+// Moves the bits at `places` to the lowest ones.
+uint64_t Gather(uint64_t bits, uint64_t places) {
+  if (HasWideInstructions()) return GatherWide(bits, places);
+  uint64_t packed = 0;
+  for (int i = 0; places != 0; places &= places - 1, ++i) packed |= (bits >> std::countr_zero(places) & 1) << i;
+  return packed;
+}
+
+uint64_t Scatter(uint64_t bits, uint64_t places) {
+  if (HasWideInstructions()) return ScatterWide(bits, places);
+  uint64_t spread = 0;
+  for (; places != 0; places &= places - 1, bits >>= 1) spread |= (bits & 1) << std::countr_zero(places);
+  return spread;
+}
 
 class BitWriter {
  public:
@@ -51,7 +73,7 @@ class BitWriter {
 
   // Writes those of `bits` that `places` has.
   void Put(uint64_t bits, uint64_t places) {
-    const uint64_t packed = _pext_u64(bits, places);
+    const uint64_t packed = Gather(bits, places);
     const std::array words = {pending_ | packed << used_, packed >> 1 >> (63 - used_)};
     std::memcpy(out_, words.data(), sizeof(uint64_t));
     used_ += std::popcount(places);
@@ -84,7 +106,7 @@ class BitReader {
     }
     const auto bits = static_cast<uint64_t>(window >> bit_ % 8);
     bit_ += std::popcount(places);
-    return _pdep_u64(bits, places);
+    return Scatter(bits, places);
   }
 
   bool is_at_end() const { return (bit_ + 7) / 8 == bytes_.size(); }
@@ -102,12 +124,12 @@ void WriteBlock(const Gaps& gaps, uint64_t places, int low_bits, BitWriter& out)
   for (int first = 0; first < low_bits; first += 8) {
     for (size_t i = 0; i < kBlock; ++i) bytes.all[i] = static_cast<uint8_t>(gaps[i] >> first);
     for (int bit = 0; bit < std::min(8, low_bits - first); ++bit) {
-      out.Put(bytes.TopBits([&](__m256i some) { return _mm256_slli_epi16(some, 7 - bit); }), places);
+      out.Put(bytes.TopBits([&](__m128i some) { return _mm_slli_epi16(some, 7 - bit); }), places);
     }
   }
   for (size_t i = 0; i < kBlock; ++i) bytes.all[i] = static_cast<uint8_t>(std::min(gaps[i] >> low_bits, kMostInUnary));
   for (char level = 0; places != 0 && level < char{kMostInUnary}; ++level) {
-    const uint64_t over = bytes.TopBits([&](__m256i some) { return _mm256_cmpgt_epi8(some, _mm256_set1_epi8(level)); });
+    const uint64_t over = bytes.TopBits([&](__m128i some) { return _mm_cmpgt_epi8(some, _mm_set1_epi8(level)); });
     out.Put(over, std::exchange(places, over));
   }
   for (; places != 0; places &= places - 1) {
@@ -148,7 +170,7 @@ char* RiceCode::Write(std::span<const uint32_t> values, uint32_t first, char* ou
     const std::span<const uint32_t> block = values.subspan(done, std::min(kBlock, values.size() - done));
     Gaps gaps{block[0] - std::exchange(first, block.back() + 1)};
     for (size_t i = 1; i < block.size(); ++i) gaps[i] = block[i] - block[i - 1] - 1;
-    WriteBlock(gaps, FirstBits(block.size()), low_bits_, writer);
+    WithWideInstructions([&] { WriteBlock(gaps, FirstBits(block.size()), low_bits_, writer); });
   }
   return writer.Finish();
 }
@@ -160,7 +182,7 @@ bool RiceCode::Read(std::string_view bytes, absl::FunctionRef<void(std::span<con
   for (size_t done = 0; done < count_; done += values.size()) {
     const size_t count = std::min(values.size(), count_ - done);
     for (size_t i = 0; i < count; i += kBlock)
-      ReadBlock(reader, FirstBits(std::min(kBlock, count - i)), low_bits_, &values[i]);
+      WithWideInstructions([&] { ReadBlock(reader, FirstBits(std::min(kBlock, count - i)), low_bits_, &values[i]); });
     for (uint32_t& value : std::span(values).first(count)) {
       next += uint64_t{value} + 1;
       value = static_cast<uint32_t>(next - 1);

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <ranges>
 
+#include "base/wide_instructions.h"
 #include "sql/split/rice_code.h"
 
 namespace varve::sql {
@@ -179,22 +180,26 @@ void ListOffsets(std::string_view piece, uint32_t limit, uint32_t* out) {
 }
 
 uint64_t CountBits(std::span<const uint64_t> words) {
-  uint64_t count = 0;
-  for (const uint64_t word : words) count += std::popcount(word);
-  return count;
+  return WithWideInstructions([words] {
+    uint64_t count = 0;
+    for (const uint64_t word : words) count += std::popcount(word);
+    return count;
+  });
 }
 
 // Most words have too few bits for a branch on their number to be predicted, so it always writes the first few.
 size_t ListBits(std::span<const uint64_t> words, uint32_t first, uint32_t* out) {
-  size_t count = 0;
-  for (uint64_t bits : words) {
-    uint32_t* next = out + count;
-    count += std::popcount(bits);
-    for (size_t i = 0; i < kListedSlack; ++i, bits &= bits - 1) *next++ = first + std::countr_zero(bits);
-    for (; bits != 0; bits &= bits - 1) *next++ = first + std::countr_zero(bits);
-    first += 64;
-  }
-  return count;
+  return WithWideInstructions([&] {
+    size_t count = 0;
+    for (uint64_t bits : words) {
+      uint32_t* next = out + count;
+      count += std::popcount(bits);
+      for (size_t i = 0; i < kListedSlack; ++i, bits &= bits - 1) *next++ = first + std::countr_zero(bits);
+      for (; bits != 0; bits &= bits - 1) *next++ = first + std::countr_zero(bits);
+      first += 64;
+    }
+    return count;
+  });
 }
 
 }  // namespace varve::sql
