@@ -229,13 +229,8 @@ Duration TableHistory::Retention(Duration by_default) const {
   return states_.back().definition->kind == pb::VIEW ? std::max(own, by_default) : own;
 }
 
-std::vector<TableName> TableHistory::Sources() const {
-  std::vector<TableName> names;
-  if (states_.empty()) return names;
-  for (const pb::TableRef& source : states_.back().definition->options.sources()) {
-    names.push_back({source.schema(), source.name()});
-  }
-  return names;
+const google::protobuf::RepeatedPtrField<pb::TableRef>& TableHistory::Sources() const {
+  return (states_.empty() ? pb::TableOptions::default_instance() : states_.back().definition->options).sources();
 }
 
 void TableHistory::Save(pb::SavedTable& saved, BlobNumbers& blobs) const {

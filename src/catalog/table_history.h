@@ -57,7 +57,7 @@ class TableHistory {
   // Zero once all of it has left retention.
   Duration Retention(Duration by_default) const;
   // Of a view.
-  std::vector<TableName> Sources() const;
+  const google::protobuf::RepeatedPtrField<pb::TableRef>& Sources() const;
   // Of the definitions that it keeps from the floor on.
   uint64_t definition_bytes() const;
   bool collected() const { return states_.empty() && pinned_.empty() && generations_.empty(); }

@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "catalog/definition.h"
 #include "catalog/limits.h"
+#include "catalog/range_readers.h"
 
 namespace varve::catalog {
 namespace {
@@ -77,39 +78,50 @@ void Tables::ExpirePast(Version current, Slot slot) {
 
 // For each view, the longest among what any of its kept versions reads, also through other views.
 std::map<const TableHistory*, Duration> Tables::RetentionsOfSources(Duration default_retention) const {
-  std::map<const TableHistory*, std::vector<const TableHistory*>> readers;
-  // Of each name, the holders that can lengthen a retention. Few have any, however often they were replaced.
-  struct Holder {
-    const TableHistory* source;
-    Version from;
-    Version to;
+  using Readers = RangeReaders<const TableHistory*>;
+  // The holders of a name that can lengthen a retention, in order.
+  struct Holders {
+    std::vector<Binding> bindings;
+    Readers readers;
   };
-  std::map<NameKey, std::vector<Holder>> holders;
+  struct Reads {
+    std::vector<std::pair<Readers*, size_t>> by_name;
+    std::vector<const TableHistory*> by_id;
+  };
+  std::map<NameKey, Holders> names;
+  std::map<const TableHistory*, Reads> sources;
   for (const TableHistory& view : tables_ | std::views::values) {
-    for (const TableName& name : view.Sources()) {
-      const auto [known, is_new] = holders.try_emplace(KeyOf(name));
+    for (const pb::TableRef& read : view.Sources()) {
+      if (const TableHistory* source = Find(read.id())) sources[source].by_id.push_back(&view);
+      const TableName name{read.schema(), read.name()};
+      const auto [known, is_new] = names.try_emplace(KeyOf(name));
+      auto& [bindings, readers] = known->second;
       for (const Binding& binding : is_new ? BindingsAfter(name, 0) : std::span<const Binding>()) {
         const TableHistory* source = Find(binding.table);
         if (source && (source->Retention(default_retention) > default_retention || !source->Sources().empty())) {
-          known->second.push_back({source, binding.from, binding.to});
+          sources[source].by_name.emplace_back(&readers, bindings.size());
+          bindings.push_back(binding);
         }
       }
-      auto holder = std::ranges::upper_bound(known->second, view.horizon(), {}, &Holder::to);
-      for (; holder != known->second.end() && holder->from < view.dropped(); ++holder) {
-        readers[holder->source].push_back(&view);
-      }
+      if (is_new) readers = Readers(bindings.size());
+      readers.Add(&view, std::ranges::upper_bound(bindings, view.horizon(), {}, &Binding::to) - bindings.begin(),
+                  std::ranges::lower_bound(bindings, view.dropped(), {}, &Binding::from) - bindings.begin());
     }
   }
   std::priority_queue<std::pair<Duration, const TableHistory*>> longest;
-  for (const TableHistory* source : readers | std::views::keys)
+  for (const TableHistory* source : sources | std::views::keys)
     longest.emplace(source->Retention(default_retention), source);
   std::map<const TableHistory*, Duration> retentions;
   while (!longest.empty()) {
     const auto [retention, source] = longest.top();
     longest.pop();
-    for (const TableHistory* view : std::exchange(readers[source], {})) {
+    const auto reads = sources.extract(source);
+    if (!reads) continue;
+    const auto retain = [&](const TableHistory* view) {
       if (retentions.emplace(view, retention).second) longest.emplace(retention, view);
-    }
+    };
+    for (const auto& [readers, place] : reads.mapped().by_name) readers->Take(place, retain);
+    std::ranges::for_each(reads.mapped().by_id, retain);
   }
   return retentions;
 }

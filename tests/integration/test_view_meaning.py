@@ -137,6 +137,19 @@ def test_each_version_that_a_view_reads_has_its_own_columns(db):
     assert rows(db, "v") == [(2, 5, "b", 2, 5)]
 
 
+@pytest.mark.parametrize("kind", ["", "MATERIALIZED", "NOT MATERIALIZED"])
+def test_a_with_table_is_not_read_at_a_version(db, kind):
+    first = commit(db, "CREATE TABLE costs AS SELECT 1 AS n")
+    db.execute("UPDATE costs SET n = 2")
+    at = f"AT (VERSION => {first})"
+    assert sqlstate(db, f"WITH p AS {kind} (FROM costs) FROM p {at}") == "0A000"
+    assert sqlstate(db, f"WITH p AS {kind} (FROM costs) UPDATE costs SET n = p.n FROM p {at}") == "0A000"
+    assert rows(db, f"(WITH p AS {kind} (FROM costs {at}) FROM p)") == [(1,)]
+    db.execute(f"CREATE VIEW v AS WITH p AS {kind} (FROM costs) FROM p")
+    later = commit(db, "UPDATE costs SET n = 3")
+    assert rows(db, f"v AT (VERSION => {later - 1})") == [(2,)]
+
+
 def test_views_that_read_each_other_are_an_error(db):
     db.execute("CREATE VIEW a AS SELECT 1 AS x; CREATE VIEW b AS SELECT x FROM a")
     db.execute("CREATE VIEW c AS SELECT x, 2 AS y FROM b; DROP VIEW a; ALTER VIEW c RENAME TO a")
@@ -194,7 +207,22 @@ def test_a_view_keeps_its_past_as_long_as_its_tables_do(db, change):
     if "retention" in change:
         db.execute("ALTER TABLE orders SET (retention = '1s')")
     then = commit(db, "CREATE VIEW under AS FROM orders; CREATE VIEW v AS SELECT sum(qty) FROM under")
-    db.execute(f"{change}; DROP VIEW under; DELETE FROM prices")
+    db.execute(f"{change}; DROP VIEW under")
+    outlive_the_default_retention(db, then)
+    assert rows(db, f"v AT (VERSION => {then})") == [(25,)]
+
+
+@pytest.mark.parametrize("change", ["ALTER TABLE orders RENAME TO sold", "DROP TABLE orders"])
+def test_a_view_keeps_its_past_as_long_as_the_table_that_had_the_name_at_its_version(db, change):
+    before = commit(db, change) - 1
+    then = commit(db, f"CREATE VIEW v AS SELECT sum(qty) FROM orders AT (VERSION => {before})")
+    db.execute("DROP VIEW v")
+    outlive_the_default_retention(db, then)
+    assert rows(db, f"v AT (VERSION => {then})") == [(25,)]
+
+
+def outlive_the_default_retention(db, then):
+    db.execute("DELETE FROM prices")
 
     def default_has_passed():
         try:
@@ -203,4 +231,3 @@ def test_a_view_keeps_its_past_as_long_as_its_tables_do(db, change):
             return error.sqlstate == "72000"
 
     wait_until(default_has_passed, "the default retention to pass")
-    assert rows(db, f"v AT (VERSION => {then})") == [(25,)]

@@ -155,8 +155,12 @@ std::map<size_t, std::string> SchemasFound(std::string_view text, duckdb::SQLSta
 catalog::pb::TableOptions RetainedWith(const pb::ViewSources& sources, const StatementState& state) {
   catalog::pb::TableOptions options;
   for (const pb::ViewSource& source : sources.sources()) {
-    const auto table = state.context.snapshot->FindTable({source.schema(), source.name()}, state.default_version());
+    catalog::Snapshot& snapshot = *state.context.snapshot;
+    const bool is_past = source.version() <= snapshot.version();
+    const auto table =
+        snapshot.FindTable({source.schema(), source.name()}, is_past ? source.version() : state.default_version());
     catalog::pb::TableRef& noted = *options.add_sources();
+    if (is_past && table) noted.set_id(table->definition().id);
     noted.set_schema(source.schema());
     noted.set_name(source.name());
     // In case that name is later given up.

@@ -37,6 +37,36 @@ TEST_F(RetentionTest, AVersionAgesFromItsReplacement) {
   EXPECT_TRUE(Read(3).starts_with("22023"));
 }
 
+// A round that looked at each pair of them would take minutes and gigabytes.
+TEST_F(RetentionTest, ManyViewsKeepTheirPastWithAViewThatIsOftenReplaced) {
+  constexpr int kMany = 30'000;
+  const auto view = [](const std::string& name, const std::string& source) {
+    pb::Operation operation = Create(name);
+    pb::Operation::CreateTable& create = *operation.mutable_create_table();
+    create.set_kind(pb::VIEW);
+    create.set_view_query("FROM " + source);
+    *create.mutable_options()->add_sources() = On(source, 0, "").table();
+    return operation;
+  };
+  const auto id_of = [&](const std::string& name) {
+    const auto snapshot = db.Pin();
+    return snapshot->FindTable({kDefaultSchema, name}, snapshot->version())->definition().id;
+  };
+  pb::Write readers = WriteOf({view("today", "none")});
+  for (int i = 0; i < kMany; ++i) *readers.add_operations() = view(fmt::format("v{}", i), "today");
+  const Version made = db.Commit(readers);
+  db.Commit(WriteOf({Drop("v0", id_of("v0")), SetRetention("t", 1, 10h)}));
+  for (int i = 0; i < kMany; ++i)
+    db.Commit(WriteOf({Drop("today", id_of("today")), view("today", i == kMany / 3 ? "t" : "none")}));
+  db.Commit(WriteOf({Drop("v1", id_of("v1"))}));
+  db.Age(2h);
+  const auto read = [&](const std::string& name) {
+    return CodeOf([&] { db.Pin()->FindTable({kDefaultSchema, name}, made); });
+  };
+  EXPECT_EQ(read("v0"), "72000");
+  EXPECT_EQ(read("v1"), "ok");
+}
+
 TEST_F(RetentionTest, ADroppedTableHasTheRetentionThatItsLastTransactionSet) {
   db.Commit(WriteOf({SetRetention("t", 1, 10h), Drop("t", 1)}));
   db.RestartFromCheckpoint();
