@@ -1,8 +1,10 @@
 """Every operator, with every column type, and a value in each form that drivers send: the exact result, or an error."""
 
 import datetime
+import itertools
 import json
 import operator
+import re
 import uuid
 from decimal import Decimal
 from fractions import Fraction
@@ -90,6 +92,7 @@ NUMBERS = [
     ("DOUBLE", "2", ["2", "1.5", "2.25"]),
 ]
 NOON = "2026-01-02 12:00:00"
+TIMESTAMPS = ["TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP", "TIMESTAMP_NS", "TIMESTAMPTZ"]
 INSTANTS = [NOON, NOON + ".4", NOON + ".0004", "2026-01-02 11:59:59.9996"]
 ONE_ID = "00000000-0000-0000-0000-000000000001"
 
@@ -100,10 +103,7 @@ def struct_of(text):
 
 # The column's type and value, the OID of a typed parameter, the values, and how Python reads them all.
 OTHERS = [
-    *(
-        (name, NOON, TIMESTAMP, INSTANTS, datetime.datetime.fromisoformat)
-        for name in ["TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP", "TIMESTAMP_NS", "TIMESTAMPTZ"]
-    ),
+    *((name, NOON, TIMESTAMP, INSTANTS, datetime.datetime.fromisoformat) for name in TIMESTAMPS),
     ("DATE", "2026-01-02", DATE, ["2026-01-02", "2026-01-03"], datetime.date.fromisoformat),
     ("TIME", "12:00:00", TIME, ["12:00:00", "12:00:00.4"], datetime.time.fromisoformat),
     ("INTERVAL", "2 seconds", INTERVAL, ["2 seconds", "2.4 seconds"], lambda text: Decimal(text.split()[0])),
@@ -126,8 +126,8 @@ def db(cluster):
 
 def forms(value, oid):
     """By name: how the statement spells the value, and the OID of its parameter, if it has one."""
-    spelled = {"untyped": ("$1", 0), "typed": ("$1", oid), "text": ("$1", TEXT), "quoted": (f"'{value}'", None)}
-    return spelled | ({"bare": (value, None)} if oid == NUMERIC else {})
+    spelled = {"untyped": ("$1", 0), "text": ("$1", TEXT), "quoted": (f"'{value}'", None)}
+    return spelled | ({"typed": ("$1", oid)} if oid else {}) | ({"bare": (value, None)} if oid == NUMERIC else {})
 
 
 def ask(db, expression, column, value, form):
@@ -189,3 +189,59 @@ def test_arithmetic_is_exact(db, column_type, own, values):
         return constant is not None and float(got) == pytest.approx(float(constant), rel=1e-15)
 
     assert min(cross(db, column, NUMERIC, values, [*ARITHMETIC, *DIVISIONS], is_right).values()) > 0.5
+
+
+# The rest is held against the same value as a typed constant. A column's type and value, and values to send.
+LIKE_CONSTANTS = [
+    *((name, "6", ["3", "1.5"]) for name in (*INTEGERS, "BIGNUM", "DECIMAL(4, 1)", "REAL", "DOUBLE")),
+    *((name, NOON, [*INSTANTS[:3], "1 day 00:00:00.0004"]) for name in TIMESTAMPS),
+    ("DATE", "2026-01-02", ["2026-01-02", "2025-12-03", "3", "1.5"]),
+    ("TIME", "12:00:00", ["12:00:00", "12:00:00.4"]),
+    ("TIME_NS", "12:00:00", ["12:00:00", "12:00:00.000000004"]),
+    ("TIMETZ", "12:00:00+02", ["12:00:00+02", "12:00:00.4+02", "12:00:00+03"]),
+    ("INTERVAL", "2 seconds", ["2 seconds", "2.4 seconds"]),
+    ("BOOLEAN", "true", ["true", "false"]),
+    ("UUID", ONE_ID, [ONE_ID]),
+    ("VARCHAR", "007", ["007", "7", "0%", "0.7"]),
+    ("ENUM('a', 'b')", "b", ["a", "b"]),
+    ("BIT", "0110", ["0110", "0011"]),
+    ("BLOB", "ab", ["ab", "b"]),
+    ("JSON", '{"a": 1}', ['{"a": 1}', '{"a": 2}']),
+    ("DECIMAL(4, 1)[]", "[1.5]", ["[1.5]", "[2.5]"]),
+    ("INTEGER[2]", "[1, 2]", ["[1, 2]", "[1, 3]"]),
+    ("DOUBLE[]", "[1.5]", ["[1.5]", "[1.54]"]),
+    ("MAP(TEXT, INTEGER)", "{a=1}", ["{a=1}", "{a=2}"]),
+    ("STRUCT(n INTEGER)", "{n: 1}", ["{n: 1}", "{n: 2}"]),
+]
+OPERATORS = "+ - * / // % ^ ** & | << >> || && @> <@ <-> <=> ^@ ~ !~ ~~ ~~* ~~~ AND OR = <> < <= > >="
+
+
+def constant_of(value, column_type, expression):
+    """Of the type that the value's use gives it."""
+    joins_text = "||" in expression and not column_type.endswith("]")
+    if joins_text or column_type.startswith(("VARCHAR", "ENUM")):
+        return f"'{value}'::VARCHAR"
+    if re.fullmatch(r"[\d.]+", value) and (column_type != "BIT" or "<<" in expression or ">>" in expression):
+        return value
+    if "day" in value or (column_type == "TIME" and re.search(" [-+] ", expression)):
+        return f"'{value}'::INTERVAL"
+    return f"'{value}'::{'TIMESTAMP' if column_type in ('TIMESTAMP_S', 'TIMESTAMP_MS') else column_type}"
+
+
+@pytest.mark.parametrize(("column_type", "own", "values"), LIKE_CONSTANTS, ids=[each[0] for each in LIKE_CONSTANTS])
+def test_every_operator_takes_a_value_as_it_takes_a_constant(db, column_type, own, values):
+    column = f"'{own}'::{column_type}"
+
+    def is_right(expression, value, got):
+        return got == ask(db, expression, column, value, (constant_of(value, column_type, expression), None))
+
+    # Bytes are joined with bytes, which test_bytes_and_empty_lists_in_the_text covers.
+    signs = [sign for sign in OPERATORS.split() if (sign, column_type) != ("||", "BLOB")]
+    expressions = [order % sign for sign in signs for order in ("{c} %s {v}", "{v} %s {c}")]
+    assert cross(db, column, None, values, expressions, is_right)["untyped"] > 0
+    if column_type == "TIME_NS":  # No parameter's type has nanoseconds.
+        return
+    for value, expression in itertools.product(values, expressions):
+        constant = re.sub(r"^\d+$", r"\g<0>::INTEGER", constant_of(value, column_type, expression))
+        got = ask(db, expression, column, value, ("$1", db.pgconn.exec_(f"SELECT {constant}".encode()).ftype(0)))
+        assert got is None or got == ask(db, expression, column, value, (constant, None)), (expression, value)
