@@ -72,6 +72,27 @@ void AppendBytea(std::string& out, string_t bytes) {
   for (const unsigned char byte : View(bytes)) (out += kDigits[byte >> 4]) += kDigits[byte & 15];
 }
 
+// JSON has no NaN or Infinity, so they become strings, as in PostgreSQL's to_json. No other word has their capitals.
+void AppendStrictJson(std::string& out, string_t json) {
+  for (std::string_view rest = View(json); !rest.empty();) {
+    size_t length = std::min(rest.find_first_of("\"NI-", 1), rest.size());
+    if (rest.front() == '"') {
+      for (length = 1; length < rest.size() && rest[length] != '"';) length += rest[length] == '\\' ? 2 : 1;
+      length = std::min(length + 1, rest.size());
+    }
+    bool is_word = false;
+    for (const std::string_view word : {"NaN", "Infinity", "-Infinity"}) {
+      if (!rest.starts_with(word)) continue;
+      is_word = true;
+      length = word.size();
+    }
+    if (is_word) out += '"';
+    out += rest.substr(0, length);
+    if (is_word) out += '"';
+    rest.remove_prefix(length);
+  }
+}
+
 void AppendUuid(std::string& out, duckdb::hugeint_t uuid) { out += duckdb::UUID::ToString(uuid); }
 
 void AppendBinaryUuid(std::string& out, duckdb::hugeint_t uuid) {
@@ -202,6 +223,10 @@ bool HasNanoseconds(const LogicalType& type) {
          duckdb::TypeVisitor::Contains(type, duckdb::LogicalTypeId::TIME_NS);
 }
 
+bool HasFloats(const LogicalType& type) {
+  return duckdb::TypeVisitor::Contains(type, [](const LogicalType& part) { return part.IsFloating(); });
+}
+
 // A range of one column, cast and flattened once so that writing a cell needs no decision about its type.
 class ColumnEncoder {
  public:
@@ -229,6 +254,9 @@ class ColumnEncoder {
     codec_ = format_ == Format::kText ? TextCodec(scalar) : BinaryCodec(scalar);
     if (format == Format::kCopyText && scalar != oid::kJson && HasNanoseconds(column.GetType())) {
       codec_ = VerbatimCodec(LogicalType::VARCHAR);
+    }
+    if (format != Format::kCopyText && type == oid::kJson && HasFloats(column.GetType())) {
+      codec_ = MakeCodec<string_t, AppendStrictJson>(LogicalType::JSON());
     }
     CastTo(context, element_type_ ? LogicalType::LIST(codec_.type) : codec_.type, count);
 

@@ -38,6 +38,13 @@ const checks = {
     assert.deepEqual(got.rows, [{ later: true, since: '01:00:00' }])
   },
 
+  async nestedFloats(db) {
+    await db.query(`CREATE TABLE scratch.floats AS
+                    SELECT {'NaN': ['nan'::DOUBLE, 'inf', '-inf', -1e-300], 's': '"NaN \\', 'r': 'nan'::REAL} AS v`)
+    const v = { NaN: ['NaN', 'Infinity', '-Infinity', -1e-300], s: '"NaN \\', r: 'NaN' }
+    assert.deepEqual((await db.query('FROM scratch.floats WHERE v = $1', [v])).rows, [{ v }])
+  },
+
   async cursor(db) {
     const cursor = db.query(new Cursor('SELECT id::int AS id FROM sales WHERE id >= $1 ORDER BY id', [10]))
     const ids = []

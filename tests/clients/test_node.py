@@ -10,7 +10,7 @@ NODE = [DEPS / "clients" / "bin" / "node", Path(__file__).with_name("node_checks
 MODULES = DEPS / "node-pg" / "node_modules"
 
 
-@pytest.mark.parametrize("check", ["values", "exactValues", "cursor", "transactions", "goodbye"])
+@pytest.mark.parametrize("check", ["values", "exactValues", "nestedFloats", "cursor", "transactions", "goodbye"])
 def test_node(service, check):
     service.check([*NODE, check], NODE_PATH=MODULES)
 
