@@ -54,6 +54,8 @@ class Rows {
   // Appends at most `limit` rows, and at most about kEncodeBytes, to `out` as whole DataRow messages. `formats` has one
   // entry per column. Returns the number of rows, which is 0 only at the end. Throws if the result is cut short.
   virtual size_t Encode(size_t limit, std::span<const Format> formats, std::string& out) = 0;
+  // The client asks for another part, with a FETCH or a further Execute.
+  virtual void BeginPart() {}
 };
 
 }  // namespace varve::pgtypes

@@ -332,7 +332,9 @@ void Conversation::OnExecute(pgtypes::FieldReader& reader) {
   portal->RefuseIfFailed(name);
   if (!portal->started) {
     runner_.Start(*portal, channel_.in.NextIs(kSync));
-  } else if (!portal->rows && portal->prepared->statement) {
+  } else if (portal->rows) {
+    portal->rows->BeginPart();
+  } else if (portal->prepared->statement) {
     throw Error(sqlstate::kUndefinedCursor, "portal \"{}\" has already run", name);
   }
   BeginDelivery(std::move(portal), limit);

@@ -120,6 +120,7 @@ void StatementRunner::Fetch(Portal& portal, const sql::Fetch& fetch) {
   cursor->RefuseIfFailed(fetch.cursor);
   if (!cursor->rows) throw Error(sqlstate::kUndefinedCursor, "cursor \"{}\" has no rows to fetch", fetch.cursor);
   if (fetch.count == 0 && !fetch.move) throw Error(sqlstate::kNotSupported, "a cursor cannot fetch a row again");
+  cursor->rows->BeginPart();
   portal.rows_allowed = fetch.count.value_or(kAllRows);
   if (!fetch.move) {
     portal.tag = "FETCH";

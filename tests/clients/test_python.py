@@ -137,6 +137,20 @@ def test_an_asyncpg_cursor_reads_what_was_there_when_it_was_opened(service):
     asyncio.run(check())
 
 
+def test_each_part_of_an_asyncpg_cursor_has_its_own_timeout(service):
+    async def check():
+        db = await asyncpg.connect(service.uri())
+        await db.transaction().start()
+        cursor = await db.cursor("SELECT md5(repeat(n::TEXT, 200)) FROM range(9000000) r(n)")
+        await cursor.fetch(1)
+        await db.execute("SET statement_timeout = '100ms'")
+        with pytest.raises(asyncpg.QueryCanceledError):
+            await cursor.fetch(9_000_000)
+        await db.close()
+
+    asyncio.run(check())
+
+
 def test_asyncpg_recovers_from_a_changed_result(service):
     async def check():
         db = await asyncpg.connect(service.uri())

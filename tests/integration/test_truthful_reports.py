@@ -214,6 +214,13 @@ def test_the_timeout_does_not_count_the_wait_for_copy_data(db):
     assert answer(db, "FROM slow") == [(1,)]
 
 
+@pytest.mark.parametrize("verb", ["FETCH", "MOVE"])
+def test_the_timeout_counts_the_whole_of_a_fetch(db, verb):
+    db.execute("BEGIN; DECLARE c CURSOR FOR SELECT md5(repeat(n::TEXT, 200)) FROM range(9000000) r(n)")
+    db.execute("SET statement_timeout = '300ms'")
+    assert sqlstate(db, f"{verb} ALL c") == "57014"
+
+
 def test_a_cursor_outlives_an_error_after_a_savepoint(db):
     db.execute("BEGIN; DECLARE early CURSOR FOR FROM range(3); SAVEPOINT s; DECLARE late CURSOR FOR FROM range(3)")
     assert sqlstate(db, "FROM nowhere") == "42P01"

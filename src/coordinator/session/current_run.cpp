@@ -14,8 +14,12 @@ namespace {
 class TrackedRows : public pgtypes::Rows, public pgtypes::Rewritable {
  public:
   TrackedRows(std::unique_ptr<pgtypes::Rows> rows, std::shared_ptr<QueryRun> run, CurrentRun& current,
-              TimeBudget budget)
-      : rows_(std::move(rows)), run_(std::move(run)), current_(current), budget_(budget) {}
+              TimeBudget budget, std::function<Duration()> timeout)
+      : rows_(std::move(rows)),
+        run_(std::move(run)),
+        current_(current),
+        budget_(budget),
+        timeout_(std::move(timeout)) {}
   ~TrackedRows() override { run_->End(); }
 
   const std::vector<pgtypes::ResultColumn>& columns() const override { return rows_->columns(); }
@@ -26,6 +30,7 @@ class TrackedRows : public pgtypes::Rows, public pgtypes::Rewritable {
     if (count == 0) run_->End();
     return count;
   }
+  void BeginPart() override { budget_ = {timeout_()}; }
   bool RewriteWith(const pgtypes::Rewriter& rewriter) override { return TryRewriteWith(*rows_, rewriter); }
 
  private:
@@ -33,6 +38,7 @@ class TrackedRows : public pgtypes::Rows, public pgtypes::Rewritable {
   const std::shared_ptr<QueryRun> run_;
   CurrentRun& current_;
   TimeBudget budget_;
+  const std::function<Duration()> timeout_;
 };
 
 }  // namespace
@@ -65,12 +71,12 @@ void WorkFor(const std::shared_ptr<QueryRun>& run, CurrentRun& current, TimeBudg
     if (IsSystemFault(error.code())) spdlog::warn("a statement failed with {}: {}", error.code(), error.what());
     throw Error(error);
   }
-  if (limited && !budget.renewed) budget.left = std::max<Duration>(deadline - Now(), 1us);
+  if (limited) budget.left = std::max<Duration>(deadline - Now(), 1us);
 }
 
 std::unique_ptr<pgtypes::Rows> TrackRows(std::unique_ptr<pgtypes::Rows> rows, std::shared_ptr<QueryRun> run,
-                                         CurrentRun& current, TimeBudget budget) {
-  return std::make_unique<TrackedRows>(std::move(rows), std::move(run), current, budget);
+                                         CurrentRun& current, TimeBudget budget, std::function<Duration()> timeout) {
+  return std::make_unique<TrackedRows>(std::move(rows), std::move(run), current, budget, std::move(timeout));
 }
 
 }  // namespace varve::coordinator

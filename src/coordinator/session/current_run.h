@@ -26,8 +26,7 @@ class CurrentRun {
 
 // What is left of a statement's timeout. It runs only while the server works, not while it waits for the client.
 struct TimeBudget {
-  Duration left{};       // Zero for no limit.
-  bool renewed = false;  // For each call, as for a cursor's FETCH.
+  Duration left{};  // Zero for no limit.
 };
 
 // Runs `work` for the statement: cancelable, within its budget, and with a failure recorded in sys.queries.
@@ -35,7 +34,8 @@ void WorkFor(const std::shared_ptr<QueryRun>& run, CurrentRun& current, TimeBudg
              const std::function<void()>& work);
 
 // Does WorkFor for each read of `rows`, and ends the run with them. `current` must outlive the result.
+// Each later part that the client asks for has a new `timeout`.
 std::unique_ptr<pgtypes::Rows> TrackRows(std::unique_ptr<pgtypes::Rows> rows, std::shared_ptr<QueryRun> run,
-                                         CurrentRun& current, TimeBudget budget);
+                                         CurrentRun& current, TimeBudget budget, std::function<Duration()> timeout);
 
 }  // namespace varve::coordinator

@@ -318,7 +318,7 @@ Outcome Session::Execute(const sql::Statement& statement, std::span<const pgtype
   Call call{statement, parameters, &copy, last};
   call.side = FindSideOfFirstAnswer(call);
   call.run = NewRun(statement.text);
-  TimeBudget budget{settings().statement_timeout(), std::holds_alternative<sql::DeclareCursor>(statement.body)};
+  TimeBudget budget{settings().statement_timeout()};
   Outcome outcome;
   notices_.clear();
   lone_write_.reset();
@@ -339,7 +339,8 @@ Outcome Session::Execute(const sql::Statement& statement, std::span<const pgtype
   tables_seen_ = nullptr;
   outcome.notices = std::exchange(notices_, {});
   if (outcome.rows) {
-    outcome.rows = TrackRows(std::move(outcome.rows), call.run, current_run_, budget);
+    outcome.rows = TrackRows(std::move(outcome.rows), call.run, current_run_, budget,
+                             [this] { return settings().statement_timeout(); });
     if (!traced_as_.empty() && IsQuery(statement)) {
       std::optional<CutShort> at_first;
       if (const auto failure = FindFirstFailure())

@@ -48,6 +48,7 @@ class TracedRows : public pgtypes::Rows, public pgtypes::Rewritable {
     return count;
   }
 
+  void BeginPart() override { rows_->BeginPart(); }
   bool RewriteWith(const pgtypes::Rewriter& rewriter) override {
     const bool rewrites = TryRewriteWith(*rows_, rewriter);
     is_hashed_ = !rewrites;
