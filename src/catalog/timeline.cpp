@@ -5,11 +5,20 @@
 #include "base/error.h"
 
 namespace varve::catalog {
+namespace {
+
+// More than rounds are apart by default, and than clocks that are kept right differ.
+constexpr Duration kLeastJump = 2min;
+
+}  // namespace
 
 Timeline::Timeline(const pb::SavedTimeline& saved)
     : version_(saved.version()), time_(Duration(saved.time_us())), clock_(saved.clock_us()), rounds_(saved.rounds()) {
   for (const int64_t time : saved.commit_times_us()) commit_times_.Push(Timestamp(Duration(time)));
   for (const auto& stamp : saved.stamps()) stamps_.Push({stamp.version(), Duration(stamp.clock_us())});
+  if (saved.has_jumped_from_us()) jumped_from_ = Timestamp(Duration(saved.jumped_from_us()));
+  is_ahead_ = saved.is_ahead();
+  for (const auto& one : saved.misdated()) misdated_.push_back({Timestamp(Duration(one.since_us())), one.last()});
 }
 
 void Timeline::Save(pb::SavedTimeline& saved) const {
@@ -23,11 +32,29 @@ void Timeline::Save(pb::SavedTimeline& saved) const {
     out.set_version(stamp.version);
     out.set_clock_us(stamp.clock.count());
   }
+  if (jumped_from_ != Timestamp::max()) saved.set_jumped_from_us(jumped_from_.time_since_epoch().count());
+  saved.set_is_ahead(is_ahead_);
+  for (const Misdated& one : misdated_) {
+    auto& out = *saved.add_misdated();
+    out.set_since_us(one.since.time_since_epoch().count());
+    out.set_last(one.last);
+  }
+}
+
+void Timeline::NoteWallClock(Timestamp reading) {
+  if (reading > time_) {
+    is_ahead_ = false;
+    if (reading > time_ + kLeastJump && time_ != Timestamp()) jumped_from_ = time_;
+  } else if (!is_ahead_ && reading + kLeastJump < time_ && reading >= jumped_from_) {
+    is_ahead_ = true;
+    misdated_.push_back({jumped_from_, version_});
+  }
 }
 
 Version Timeline::Commit(Timestamp proposed) {
   time_ = std::max(proposed, time_ + 1us);
   commit_times_.Push(time_);
+  if (is_ahead_) misdated_.back().last = version_ + 1;
   return ++version_;
 }
 
@@ -54,13 +81,23 @@ Version Timeline::VersionAt(Timestamp time) const {
     throw Error(sqlstate::kVersionExpired,
                 "that time has left retention; the oldest version that can be found by its time is {}", first_timed());
   }
-  return first_timed() + count - 1;
+  const Version version = first_timed() + count - 1;
+  // A time that was taken from sys.history means its version all the same.
+  const bool is_of_commit = count > 0 && commit_times_[count - 1] == time;
+  for (const Misdated& one : misdated_) {
+    if (is_of_commit || time <= one.since || version >= one.last) continue;
+    throw Error(sqlstate::kInvalidParameter,
+                "that time is ambiguous, since a clock that was ahead dated versions {} to {} too late; name a version",
+                version + 1, one.last);
+  }
+  return version;
 }
 
 void Timeline::ForgetAgesOver(Duration age) { stamps_.Pop(std::max<size_t>(CountStampsAged(age), 1) - 1); }
 
 void Timeline::ForgetTimesBefore(Version version) {
   if (version > first_timed()) commit_times_.Pop(version - first_timed());
+  if (!is_ahead_) std::erase_if(misdated_, [&](const Misdated& one) { return one.last < version; });
 }
 
 }  // namespace varve::catalog

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "base/time.h"
 #include "catalog/checkpoint.pb.h"
@@ -22,6 +23,8 @@ class Timeline {
   Duration clock() const { return clock_; }
   uint64_t rounds() const { return rounds_; }
 
+  // Of a slot, before its commits.
+  void NoteWallClock(Timestamp reading);
   // The new version's timestamp is then time().
   Version Commit(Timestamp proposed);
   // No later commit will have a timestamp at or before `time`.
@@ -30,7 +33,7 @@ class Timeline {
 
   // The last version that is known to have been committed at least `age` ago.
   Version AgedBy(Duration age) const;
-  // Throws 72000 if that is forgotten.
+  // Throws 72000 if that is forgotten, and 22023 if a wrong clock has made it ambiguous.
   Version VersionAt(Timestamp time) const;
 
   void ForgetAgesOver(Duration age);
@@ -43,6 +46,13 @@ class Timeline {
     Duration clock;
   };
 
+  // The wall clock jumped ahead from `since`, and came back. The commits up to `last` may have been at any time after
+  // it.
+  struct Misdated {
+    Timestamp since;
+    Version last;
+  };
+
   Version first_timed() const { return version_ + 1 - commit_times_.size(); }
   size_t CountStampsAged(Duration age) const;
 
@@ -52,6 +62,9 @@ class Timeline {
   uint64_t rounds_ = 0;
   SharedQueue<Timestamp> commit_times_;
   SharedQueue<Stamp> stamps_;
+  Timestamp jumped_from_ = Timestamp::max();  // The last time before a long step, or a long stop.
+  bool is_ahead_ = false;                     // Of the wall clock, as that came back.
+  std::vector<Misdated> misdated_;
 };
 
 }  // namespace varve::catalog

@@ -57,6 +57,29 @@ def test_the_id_cannot_change_after_the_first_write(job, db, first):
     assert rows(db, "t") == []
 
 
+@pytest.mark.parametrize("reset", ["RESET request_id", "RESET ALL", "DISCARD ALL"])
+def test_a_reset_goes_back_to_the_connections_id_until_that_is_used(job, db, reset):
+    for _ in range(2):
+        with job.cluster.connect(options=f"-c search_path={job.name} -c request_id={job.name}") as pooled:
+            for value in (1, 2):
+                pooled.execute(reset)
+                pooled.execute(f"INSERT INTO t VALUES ({value})")
+    assert rows(db, "t") == [(1,), (2,), (2,)]
+
+
+@pytest.mark.parametrize("asks", [(True, False), (False, True)])
+def test_a_repeat_need_not_ask_for_its_parameters_types_as_the_first_try_did(job, db, asks):
+    db.execute("CREATE TABLE prices (price DECIMAL(9, 2))")
+    for ask in asks:
+        with job.connect() as session:
+            session.execute(job.set_id)
+            session.pgconn.prepare(b"add", b"INSERT INTO prices VALUES ($1)")
+            if ask:
+                session.pgconn.describe_prepared(b"add")
+            assert session.pgconn.exec_prepared(b"add", [b"1.50"]).status == pq.ExecStatus.COMMAND_OK
+    assert rows(db, "(SELECT price::TEXT FROM prices)") == [("1.50",)]
+
+
 def test_rolling_back_the_first_write_frees_the_id(job, db):
     db.execute("BEGIN; SAVEPOINT s; SET LOCAL request_id = 'undone'; INSERT INTO t VALUES (1); ROLLBACK TO s")
     assert answer(db, "SHOW request_id") == [("",)]

@@ -77,3 +77,21 @@ def test_a_range_may_end_with_a_view_under_the_name(db):
     replaced = commit(db, "DROP TABLE t; CREATE VIEW t AS SELECT 2 AS z")
     db.execute("DROP VIEW t")
     assert changes(db, before, through=replaced) == [(1, "delete")]
+
+
+@pytest.mark.parametrize("change", ["ALTER TABLE t DROP b", "ALTER TABLE t RENAME b TO c", "DROP TABLE t"])
+def test_an_empty_range_has_the_columns_of_its_version(db, change):
+    then = commit(db, "CREATE TABLE t AS SELECT 1 AS a, 2 AS b")
+    db.execute(change)
+    result = db.execute(f"FROM table_changes('t', {then}, {then}) WHERE b > 0")
+    assert [column.name for column in result.description][:2] == ["a", "b"]
+    assert result.fetchall() == []
+
+
+def test_versions_are_parameters_in_a_transaction_that_has_written(db):
+    then = commit(db, "CREATE TABLE t AS SELECT 1 AS a")
+    db.execute("BEGIN; DELETE FROM t")
+    query = "SELECT a FROM table_changes('t', $1, $2)"
+    db.pgconn.prepare(b"changes", query.encode())
+    assert db.pgconn.describe_prepared(b"changes").nfields == 1
+    assert db.pgconn.exec_prepared(b"changes", [b"%d" % (then - 1), b"%d" % then]).get_value(0, 0) == b"1"

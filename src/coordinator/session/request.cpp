@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "catalog/names.h"
+#include "pgtypes/oids.h"
 #include "sql/engine.h"
 
 namespace varve::coordinator {
@@ -37,7 +38,10 @@ void Request::Add(const sql::Statement& statement, std::span<const pgtypes::Para
   std::string types;
   for (const pgtypes::Parameter& parameter : parameters) {
     content += parameter.bytes ? fmt::format("{}:{}", parameter.bytes->size(), *parameter.bytes) : "-";
-    if (parameter.bytes) types += fmt::format("{}:{},", parameter.type, parameter.format == pgtypes::Format::kText);
+    // As the client sent it, whether or not it had asked for the type on this connection.
+    const bool is_text = parameter.format == pgtypes::Format::kText;
+    const bool is_open = is_text && (parameter.described != 0 || pgtypes::oid::IsOpen(parameter.type));
+    if (parameter.bytes) types += fmt::format("{}:{},", is_open ? 0 : parameter.type, is_text);
   }
   Extend(content_, content + files.digest);
   Extend(old_content_, content + files.of_content);

@@ -158,7 +158,7 @@ Session::Session(const Services& services, const pgwire::Login& login)
   QueryRun run(services.queries, {});
   for (const auto& [name, value] : login.settings) {
     if (name == "request_id") {
-      request_id_ = value;
+      request_id_ = initial_request_id_ = value;
     } else {
       initial.Set(name, Resolve(name, value, run));
     }
@@ -498,12 +498,13 @@ Outcome Session::Run(const sql::Set& set, const Call& call) {
 }
 
 void Session::SetRequestId(const sql::Set& set, const Call& call) {
-  std::string id = set.value.value_or("");
-  if (request_ && !id.empty() && id != request_->id()) {
+  std::string id = set.value.value_or(initial_request_id_);
+  const bool names_one = set.value && !id.empty();
+  if (request_ && names_one && id != request_->id()) {
     throw Error(sqlstate::kActiveTransaction,
                 "a transaction has one request_id, which must be set before its first write; commit first");
   }
-  if (set.local && !id.empty() && call.last && status_ == TransactionStatus::kIdle && !request_) {
+  if (set.local && names_one && call.last && status_ == TransactionStatus::kIdle && !request_) {
     throw Error(sqlstate::kNoTransaction, "SET LOCAL request_id would cover no write here; BEGIN first, or use SET");
   }
   local_request_id_ = set.local ? std::optional(id) : std::nullopt;
@@ -1028,6 +1029,7 @@ void Session::CommitWrites(const std::shared_ptr<QueryRun>& run) {
   NoteVersion(committed.version, *run);
   follows_repeated_batch_ = committed.repeated && request_->writes() >= kWritesOfSplitBatch;
   if (request_id_ == request_->id()) request_id_.clear();
+  if (initial_request_id_ == request_->id()) initial_request_id_.clear();
 }
 
 void Session::RequireRepeats(const catalog::KnownRequest& first, const std::string& temporary_schema,

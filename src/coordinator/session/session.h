@@ -166,6 +166,7 @@ class Session : public pgwire::Session {
   std::vector<std::string> notices_;  // Of the running statement.
   // Outlives failures and rollbacks, so that a statement repeated after an unknown outcome is still covered.
   std::string request_id_;
+  std::string initial_request_id_;  // Of the connection string, until it is used up. A RESET goes back to it.
   std::optional<std::string> local_request_id_;
   bool follows_repeated_batch_ = false;
   std::optional<std::string> reported_request_id_;

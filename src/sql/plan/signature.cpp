@@ -221,9 +221,10 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
   }
   for (const auto& [number, version] : versions) slots.at(std::stoul(number) - 1).sample = version.GetValue();
   const bool has_open_versions = versions.empty() && !query.version_parameters.empty();
+  const StatementContext& context = StatementState::Find(connection)->context;
   Inference inference(
       connection, *query.statement,
-      has_open_versions ? std::optional(StatementState::Find(connection)->default_version()) : std::nullopt);
+      has_open_versions ? std::optional(context.as_of.value_or(context.snapshot->version())) : std::nullopt);
   std::optional<Signature> signature = inference.Search(std::move(slots));
   if (!signature) throw inference.failure();
   return *std::move(signature);

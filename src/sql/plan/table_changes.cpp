@@ -49,13 +49,23 @@ catalog::Version VersionArgument(const duckdb::Value& value) {
   throw Error(sqlstate::kInvalidParameter, "{} is not a version", value.ToString());
 }
 
+// It has no rows, whatever has expired. At the present, it is also how parameters for the versions are described.
+std::shared_ptr<const catalog::Table> TableOfEmptyRange(catalog::Snapshot& snapshot, const catalog::TableName& name,
+                                                        catalog::Version at) {
+  try {
+    if (auto table = snapshot.FindTable(name, at == snapshot.version() ? snapshot.now() : at)) return table;
+  } catch (const Error& error) {
+    if (error.code() != sqlstate::kVersionExpired) throw;
+  }
+  return snapshot.FindTable(name, snapshot.now());
+}
+
 std::optional<Range> RangeOf(catalog::Snapshot& snapshot, const catalog::TableName& name, catalog::Version after,
                              catalog::Version through) {
-  // An empty range is also how a query with parameters for its versions is described.
   const bool empty = after == through && through <= snapshot.version();
   auto changes = empty ? std::vector<catalog::VersionChange>() : snapshot.Changes(name, after, through);
   std::erase_if(changes, [](const catalog::VersionChange& change) { return change.same_rows; });
-  auto table = snapshot.FindTable(name, empty ? snapshot.now() : through);
+  auto table = empty ? TableOfEmptyRange(snapshot, name, through) : snapshot.FindTable(name, through);
   const auto has_rows = [&] { return table && table->definition().kind == catalog::pb::TABLE; };
   for (auto change = changes.rbegin(); !has_rows() && change != changes.rend(); ++change) {
     table = change->after;

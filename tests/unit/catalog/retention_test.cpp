@@ -266,6 +266,31 @@ TEST_F(RetentionTest, TimestampsRiseAndAnAnsweredTimeStaysAnswered) {
   EXPECT_EQ(CodeOf([&] { snapshot->VersionAt(start + 1h); }), "22023");
 }
 
+TEST_F(RetentionTest, RefusesTheTimesThatAClockWhichWasAheadHasMadeAmbiguous) {
+  const Timestamp start = db.wall;
+  const auto at = [&](Duration since) { return CodeOf([&] { db.Pin()->VersionAt(start + since); }); };
+  db.wall = start + 24h;
+  db.Age(1s);
+  db.wall = start + 1min;
+  db.Age(1s);
+  EXPECT_EQ(db.Pin()->VersionAt(start + 30s), 1);
+  db.RestartFromCheckpoint();
+  Replace();
+  db.wall = start + 10min;
+  Replace();
+  EXPECT_EQ(at(5min), "22023");
+
+  db.wall = start + 25h;
+  Replace();
+  db.RestartFromCheckpoint();
+  EXPECT_EQ(at(5min), "22023");
+  const auto snapshot = db.Pin();
+  EXPECT_EQ(snapshot->VersionAt(start + 1us), 1);
+  EXPECT_EQ(snapshot->VersionAt(start + 24h + 30min), 3);
+  for (const HistoryEntry& entry : snapshot->History())
+    EXPECT_EQ(snapshot->VersionAt(entry.committed_at), entry.version);
+}
+
 TEST_F(RetentionTest, HistoryAndCommitTimesAreBounded) {
   for (uint64_t i = 0; i < kMinHistoryVersions + 500; ++i) db.Commit(WriteOf({Truncate("t", 1)}));
   db.Age(59min);
