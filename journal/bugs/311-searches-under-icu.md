@@ -1,4 +1,4 @@
-# 311. Searches do not follow ICU's collations
+# 311. Searches did not follow ICU's collations
 
 - **Found by** the tester of the fixes of SQL, a model. It is the rest of bug 277.
 - **Shown:** under `de`, `contains` misses an accent in its other spelling, and under `icu_noaccent` it misses `O` in
@@ -6,5 +6,12 @@
 - **Cause:** these collations give sort keys, which cannot be searched.
 - **What failed:** searching as `NFC` does under every language. `instr` and `replace` then took a letter and its marks
   as one, and missed Hindi and Thai text, so that was undone.
-- **Open:** a fix needs ICU's own string search.
-- **Test:** tests/integration/test_open_text_bugs.py, expected to fail.
+- **Fix:** a match is a run of code points that the collator finds equal to what is sought (yet-more-collations.patch).
+  A run grows until its letters no longer begin those sought, unless it ends inside a contraction. The same characters
+  always match. Text that the collation wholly ignores, such as a space in Thai, is sought as it is. `LIKE`, `GLOB`,
+  prefixes, positions, splits and edits share that rule. Under `NFC`, only marks that NFC changes join their letter.
+- **Checked:** against `=` over every substring, with 4,000 random pairs for each of 12 collations. Five differed, all at
+  the text's start or end, where a mark is ignored only after a certain neighbour, as `·` after `l`.
+- **Cost:** these searches prune no files, and cost what the collator does: `LIKE '%abc%'` under `de` over a million hashes took 3.2 s
+  on busy cores, where it took 0.2 s and `=` takes 1 s.
+- **Test:** "a search under ICU finds what is equal" and the next case in tests/answers/collations.sql.

@@ -1,8 +1,9 @@
-# 312. The position after `FROM` in `substring` is computed more than once
+# 312. The position after `FROM` in `substring` was computed more than once
 
 - **Found by** the tester of the fixes of SQL, a model. It came from the fix of bug 269.
-- **Shown:** a random position that can be negative may count from the end, and `GROUP BY substring(s, n)` no longer
-  covers `substring(s FROM n)`. A quoted `'-2'` counted from the end too, which is fixed.
-- **Cause:** the call is rewritten with a `CASE` that repeats the position.
-- **Open:** a fix needs a function of its own. The old bug, on a driver's defaults, was worse.
-- **Test:** tests/integration/test_open_text_bugs.py, expected to fail.
+- **Shown:** a random position that can be negative could count from the end. So did a quoted `'-2'`, and
+  `FROM '2' FOR '3'` got `42725`.
+- **Cause:** the call was rewritten with a `CASE` that repeated the position.
+- **Fix:** it calls `substring_from` (substring-from-a-position.patch). The releases' views keep their reading.
+- **Not changed:** `GROUP BY substring(s, n)` does not cover `substring(s FROM n)`, since they differ.
+- **Test:** the queries with `substring` in tests/answers/spellings.sql.

@@ -42,3 +42,28 @@ SELECT instr('किताब' COLLATE hi, 'क'), replace('किताब' COL
 --> 1 | t
 SELECT replace((chr(4370) || chr(4449) || chr(4523)) COLLATE nfc, chr(54620), '!');
 --> !
+
+-- case: a search under ICU finds what is equal
+CREATE TABLE spelt AS SELECT 'caf' || chr(233) AS joined, 'cafe' || chr(769) AS apart, 'Øre łódź straße' AS far;
+SELECT contains(apart COLLATE de, joined), contains(joined COLLATE de, apart), contains(joined COLLATE de, 'cafe'),
+  starts_with(apart COLLATE de, joined), ends_with(joined COLLATE de, apart), instr(('x' || apart) COLLATE de, joined),
+  replace(apart COLLATE de, chr(233), '!'), rtrim(apart COLLATE de, chr(233)), translate(apart COLLATE de, chr(233), '!') FROM spelt;
+--> t | t | f | t | t | 2 | caf! | caf | caf!
+SELECT apart COLLATE de LIKE joined, apart COLLATE de LIKE 'caf_', apart COLLATE de NOT LIKE '%' || chr(233), apart COLLATE de ILIKE upper(joined),
+  upper(apart) COLLATE nocase.de LIKE 'c%' || chr(233), apart COLLATE de LIKE 'C%', apart COLLATE de GLOB '?a*[' || chr(233) || ']' FROM spelt;
+--> t | t | f | t | t | f | t
+SELECT contains(w, 'Ore lodz'), contains(w, 'ore'), instr(w, 'strasse'), replace(w, 'lodz', '-'), split_part(w, 'ss', 2),
+  ltrim(w, 'Oer '), w LIKE 'O__ l%sse', w GLOB '[NO]re [a-m]*' FROM (SELECT far COLLATE icu_noaccent AS w FROM spelt);
+--> t | f | 10 | Øre - straße | e | łódź straße | t | t
+SELECT replace(apart COLLATE icu_noaccent, 'e', '!'), apart COLLATE icu_noaccent LIKE 'caf_', apart COLLATE icu_noaccent LIKE 'cafe_' FROM spelt;
+--> caf! | t | f
+SELECT '5%' COLLATE de LIKE '5#%' ESCAPE '#', '55' COLLATE de LIKE '5#%' ESCAPE '#', '' COLLATE de LIKE '', contains(far COLLATE de, ''),
+  contains(far COLLATE de, nullif(far, far)) FROM spelt;
+--> t | f | t | t | NULL
+
+-- case: a search under ICU still finds the same characters
+SELECT contains('chata' COLLATE cs, 'c'), instr('chata' COLLATE cs, 'h'), instr('किताब' COLLATE nfc, 'क'), contains('किताब' COLLATE icu_noaccent, 'कत');
+--> t | 2 | 1 | f
+SELECT split_part('a,b c' COLLATE th, ' ', 2), contains('a,b' COLLATE th, ' '), replace('a, b' COLLATE th, 'a', 'x'), trim('.a ' COLLATE th, ' ');
+--> c | f | x, b | .a
+CREATE TABLE pieces AS SELECT string_split('a b' COLLATE de, ' ');

@@ -67,3 +67,25 @@ SELECT count(*) FROM o WHERE n > 100 OR length(repeat('*', n)) = 3;
 --> 300
 SELECT count(*) FROM o WHERE id % 100 <> 7 AND length(repeat('*', n)) = 3;
 --> 250
+
+-- case: a subquery raises nothing for a row that does not take its branch
+CREATE TABLE owners AS FROM (VALUES (1, 'a'), (2, 'b'), (2, 'c')) v(id, name);
+CREATE TABLE pets AS FROM (VALUES (1, true, '1'), (2, false, 'none'), (3, NULL, '2')) v(id, is_owned, code);
+SELECT id, CASE WHEN (SELECT count(*) FROM owners o WHERE o.id = p.id) = 1 THEN (SELECT name FROM owners o WHERE o.id = p.id) ELSE '?' END FROM pets p;
+--> 1 | a
+--> 2 | ?
+--> 3 | ?
+SELECT id, CASE WHEN is_owned THEN (SELECT max(name) FROM owners o WHERE o.id = code::INT) END,
+  CASE WHEN id > 1 THEN NULL ELSE EXISTS (FROM owners o WHERE o.id = code::INT) END,
+  coalesce(if(id = 2, 'many', NULL), (SELECT name FROM owners o WHERE o.id = p.id)) FROM pets p;
+--> 1 | a | t | a
+--> 2 | NULL | NULL | many
+--> 3 | NULL | NULL | NULL
+SELECT sum(CASE WHEN id * id = 5 THEN (SELECT id FROM owners) ELSE (SELECT id FROM owners WHERE name = 'b') END) FROM pets;
+--> 6
+SELECT sum(CASE WHEN code::INT = 1 THEN (SELECT o.id FROM owners o WHERE o.id = p.id) END) FILTER (WHERE id <> 2) FROM pets p;
+--> 1
+SELECT CASE WHEN id = 2 THEN (SELECT name FROM owners o WHERE o.id = p.id) END FROM pets p;
+--> ERROR 21000
+SELECT CASE WHEN id = 2 THEN (SELECT name FROM owners) END FROM pets;
+--> ERROR 21000

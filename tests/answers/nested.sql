@@ -125,3 +125,9 @@ SELECT a = b FROM (SELECT unnest((SELECT {a: r, b: r} FROM (SELECT random() AS r
 --> t
 SELECT unnest({a: 1, b: (SELECT 3)}), unnest((SELECT {c: {d: 4}}), recursive := true);
 --> 1 | 3 | 4
+
+-- case: NULL is in no bin of a histogram
+SELECT is_histogram_other_bin(n), is_histogram_other_bin(b) FROM (VALUES (NULL, NULL), (1, true), (2147483647, NULL)) v(n, b);
+--> NULL | NULL
+--> f | f
+--> t | NULL

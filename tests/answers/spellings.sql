@@ -131,6 +131,13 @@ SELECT n, '<' || substring('abc' FROM n), '<' || substring('abc' FROM n FOR 3), 
 --> NULL | NULL | NULL | NULL
 SELECT substring('abc' FROM -1), substring('abc', -1), substring('abc' FROM (SELECT max(n) FROM starts));
 --> abc | c | bc
+SELECT DISTINCT substring('abc' FROM CASE WHEN random() < 0.5 THEN -1 ELSE 1 END) FROM range(1000);
+--> abc
+SELECT substring('abcd' FROM '2' FOR '2'), substring('abc' FROM -9223372036854775807), substring('abc' FROM -1 FOR -5) = '';
+--> bc | abc | t
+SELECT substring('abc' FROM n FOR 3) FROM starts WHERE n IN (-1, 2) GROUP BY substring('abc' FROM n FOR 3);
+--> a
+--> bc
 
 -- case: a literal in quotes loses nothing in a set operation
 CREATE TABLE codes AS SELECT 1 AS id, 'x' AS code, DATE '2026-03-01' AS d;
@@ -149,3 +156,12 @@ SELECT id FROM codes UNION ALL (SELECT '2' AS k ORDER BY k COLLATE nocase);
 --> 2
 SELECT substring('abc' FROM '-2'), substring('abc' FROM '2');
 --> abc | bc
+
+-- case: a set operation's literal suits the branches around it
+CREATE TABLE one AS SELECT 9.50::DECIMAL(10, 2) AS m, INTERVAL 1 HOUR AS took, 0.1::REAL AS r, 0.5::DOUBLE AS f, DATE '2026-01-01' AS d;
+SELECT max(m) FROM (SELECT m FROM one UNION ALL (SELECT '100' FROM one ORDER BY took LIMIT 1));
+--> 100.00
+SELECT r FROM one EXCEPT SELECT '0.1' UNION ALL SELECT f FROM one;
+--> 0.5
+SELECT max(d) FROM (SELECT d FROM one UNION ALL SELECT '2026-03-08 05:00:00+09');
+--> 2026-03-07 20:00:00+00

@@ -219,6 +219,7 @@ def test_a_parameter_takes_the_type_of_the_other_branch(db):
     assert db.execute("SELECT %s UNION SELECT %s ORDER BY 1", ["b", "a"]).fetchall() == [("a",), ("b",)]
     assert db.execute("SELECT %s UNION SELECT 'b' ORDER BY 1", ["a"]).fetchall() == [("a",), ("b",)]
     assert one(db, "SELECT min(m) FROM (SELECT m FROM amounts UNION ALL SELECT %s)", "0.125") == Decimal("0.125")
+    assert one(db, "SELECT count(*) FROM (SELECT 0.1::REAL EXCEPT SELECT %s UNION ALL SELECT 1::DOUBLE)", "0.1") == 1
 
 
 def test_a_selected_parameter_takes_the_type_of_its_column(db):

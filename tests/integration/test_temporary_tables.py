@@ -46,6 +46,20 @@ def test_they_follow_transactions_and_end_with_the_session(cluster, connect):
         assert answer(staying, "FROM kept") == [(1,)]
 
 
+def test_a_view_of_one_is_temporary_too(cluster):
+    with cluster.connect() as own, cluster.connect() as other:
+        own.execute("CREATE TEMP TABLE staged AS SELECT 1 AS n; CREATE VIEW shared AS SELECT 0 AS n")
+        own.execute("CREATE VIEW seen AS FROM staged; CREATE VIEW above AS FROM query('FROM seen')")
+        own.execute("CREATE OR REPLACE VIEW seen AS SELECT n + 1 AS n FROM staged")
+        assert answer(own, "FROM above") == [(2,)]
+        assert sqlstate(own, "CREATE VIEW public.seen AS FROM staged") == "42P16"
+        assert sqlstate(own, "CREATE OR REPLACE VIEW shared AS FROM staged") == "42P16"
+        other.execute("CREATE VIEW seen AS FROM shared; CREATE VIEW above AS FROM seen")
+        own.execute("DROP VIEW above")
+        assert answer(other, "FROM above") == [(0,)]
+    wait_until(lambda: not temporary_tables(cluster), "the cleanup")
+
+
 def test_a_repeated_request_does_not_stand_for_another_sessions_table(connect):
     statement = "SET request_id = 'temporary'; CREATE TEMP TABLE t AS SELECT 5 AS n"
     with connect() as first, connect() as second:

@@ -84,6 +84,8 @@ def test_varve_sql_prints_past_a_zero_byte(cluster):
         ("SELECT rank FROM {} WHERE rank = 1 AND pg_terminate_backend(pid)", [1]),
         ("SELECT [pg_terminate_backend(p) FOR p IN [pid]] FROM {} ORDER BY rank LIMIT 1", [0]),
         ("SELECT count(*) FROM (SELECT pg_terminate_backend(pid) FROM {} WHERE rank > 0) LIMIT 1", [1, 2]),
+        ("FROM (SELECT pg_terminate_backend(pid) FROM {} WHERE rank > 0) LIMIT 100", [1, 2]),
+        ("FROM (FROM (SELECT pg_terminate_backend(pid) FROM {} ORDER BY rank DESC)) LIMIT 1", [2]),
         ("CREATE OR REPLACE TABLE done AS SELECT pg_terminate_backend(pid) FROM {} ORDER BY rank LIMIT 1", [0]),
         ("INSERT INTO noted SELECT pg_terminate_backend(pid) FROM {} ORDER BY rank LIMIT 1", [0]),
     ],
@@ -111,7 +113,7 @@ def test_only_the_connections_of_the_result_are_ended(cluster, db, query, ended)
     [
         "SELECT (SELECT pg_terminate_backend(pid)) FROM {} LIMIT 1",
         "SELECT pg_terminate_backend(pid) FROM {} UNION ALL SELECT false LIMIT 1",
-        "FROM (SELECT pg_terminate_backend(pid) FROM {}) LIMIT 1",
+        "FROM (SELECT pid, pg_terminate_backend(pid) FROM {}) ORDER BY pid LIMIT 1",
     ],
 )
 def test_a_call_that_would_run_before_the_limit_is_refused(db, query):

@@ -119,6 +119,16 @@ def test_a_struct_is_not_spread_in_another_order(db):
     assert rows(db, "one") == [(2,)]
 
 
+@pytest.mark.parametrize("spread", ["s.*", "unnest(s)"])
+def test_a_field_that_query_would_spread_takes_no_column_s_place(db, spread):
+    db.execute("CREATE TABLE priced AS SELECT {'a': 1} AS s, 100 AS price")
+    db.execute(f"CREATE VIEW spread AS SELECT price FROM query('SELECT {spread}, price FROM priced')")
+    db.execute("CREATE VIEW named AS FROM query('SELECT s.a, price FROM priced')")
+    db.execute("CREATE OR REPLACE TABLE priced AS SELECT {'a': 1, 'price': 7} AS s, 100 AS price")
+    assert sqlstate(db, "FROM spread") in ("42000", "42703")
+    assert rows(db, "named") == [(1, 100)]
+
+
 def test_a_table_s_star_spreads_no_struct(db):
     db.execute("CREATE TABLE nest AS SELECT {'a': 1} AS s")
     db.execute("CREATE VIEW whole AS SELECT t.* FROM nest t, (SELECT nest.* FROM nest) u")

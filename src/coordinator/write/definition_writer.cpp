@@ -156,6 +156,16 @@ void DefinitionWriter::Stage(const sql::CreateView& statement) {
   // Before the query is bound, so that a view cannot come to read itself.
   if (existing && statement.or_replace) transaction_.Stage({Drop(transaction_.Require(name, catalog::pb::VIEW))});
   sql::ViewText view = engine_.DefineView(statement, context_());
+  // No other session could read it, so it is temporary too, as in PostgreSQL.
+  if (!catalog::IsTemporary(name.schema) &&
+      std::ranges::any_of(view.options.sources(), catalog::IsTemporary, &catalog::pb::TableRef::schema)) {
+    if (!statement.name.schema.empty() || existing) {
+      throw Error("42P16", "the lasting view \"{}\" cannot read a temporary table", catalog::DisplayName(name));
+    }
+    sql::CreateView temporary = statement;
+    temporary.name.schema = catalog::kTemporarySchema;
+    return Stage(temporary);
+  }
   Operation create = Create({.name = name,
                              .columns = std::move(view.columns),
                              .options = std::move(view.options),

@@ -54,7 +54,7 @@ std::optional<TextPart> TextPart::For(const Expression& expression) {
     part.from_end_ = name == "right";
     return part;
   }
-  if (name != "substring" && name != "substr") return std::nullopt;
+  if (name != "substring" && name != "substr" && name != "substring_from") return std::nullopt;
   part.skipped_ = NumberOf(*arguments[1]) - 1;
   if (arguments.size() == 3) part.taken_ = NumberOf(*arguments[2]);
   return part.taken_ != 0 ? std::optional(std::move(part)) : std::nullopt;

@@ -149,7 +149,18 @@ void KeepCalls(OperatorPtr& op) {
   op = std::move(filter);
 }
 
+// Tools put a LIMIT around a user's query. Columns keep their rows, so it can go down to the query that has the calls.
+void LowerLimit(OperatorPtr& op) {
+  if (op->type != LogicalOperatorType::LOGICAL_LIMIT) return;
+  LogicalOperator& columns = *op->children[0];
+  if (columns.type != LogicalOperatorType::LOGICAL_PROJECTION || !HasCallsBelow(*columns.children[0])) return;
+  OperatorPtr top = std::exchange(op->children[0], std::move(columns.children[0]));
+  top->children[0] = std::move(op);
+  op = std::move(top);
+}
+
 void Place(duckdb::Binder& binder, OperatorPtr& op) {
+  LowerLimit(op);
   if (const LogicalOperator& modifier = *op; DropsRows(modifier)) {
     LiftAbove(binder, op);
     if (HasCallsBelow(modifier) && MayHaveSeveralRows(modifier)) RefuseCalls();

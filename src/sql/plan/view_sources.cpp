@@ -30,6 +30,7 @@
 #include "sql/hidden_columns.h"
 #include "sql/plan/old_views.h"
 #include "sql/plan/snapshot_schema.h"
+#include "sql/plan/stars.h"
 #include "sql/plan/statement_state.h"
 #include "sql/search_path.h"
 #include "sql/table_scan.h"
@@ -226,6 +227,13 @@ void NoteColumn(pb::ViewSource& source, const Column& column, bool spreads_struc
   if (spreads_structs) noted.set_fields(FieldsOf(column.type));
 }
 
+bool MaySpreadStructs(duckdb::Parser& parser) {
+  return std::ranges::any_of(parser.statements, [](const auto& statement) {
+    auto* query = dynamic_cast<duckdb::SelectStatement*>(statement.get());
+    return query && Stars(*query).may_spread_structs;
+  });
+}
+
 class SourcesShown : public duckdb::ViewScope {
  public:
   explicit SourcesShown(ClientContext& connection) : connection_(connection) {}
@@ -314,6 +322,7 @@ class InferredSources : public SourcesShown {
     const duckdb::PostgresSpellings spellings(!view_.is_of_first_release);
     const duckdb::InexactLiterals literals(true);
     parser.ParseQuery(text);
+    view_.spreads_structs |= MaySpreadStructs(parser);
     for (const auto& statement : parser.statements) {
       if (auto* query = dynamic_cast<duckdb::SelectStatement*>(statement.get())) {
         KeepOldReading(*query, view_.is_of_first_release);
@@ -322,7 +331,7 @@ class InferredSources : public SourcesShown {
   }
 
  private:
-  const OldView view_;
+  OldView view_;
   const std::shared_ptr<const catalog::OldViewSources> known_;
   const std::optional<catalog::Version> created_;
 };
@@ -366,10 +375,22 @@ CatalogEntry& SourceRecorder::Present(CatalogEntry& found, bool qualified, At at
   source.set_version(VersionRead(connection_, at));
   // What is built in changes only with a release.
   if (!found.internal && source.schema() != kSystemSchema) {
-    for (const Column& column : ColumnsOf(found)) NoteColumn(source, column, spreads_structs_);
+    for (const Column& column : ColumnsOf(found)) NoteColumn(source, column, /*spreads_structs=*/true);
   }
   Note(source);
   return found;
+}
+
+void SourceRecorder::Parse(duckdb::Parser& parser, const std::string& text) {
+  ViewScope::Parse(parser, text);
+  spreads_structs_ |= MaySpreadStructs(parser);
+}
+
+void SourceRecorder::Finish() {
+  if (spreads_structs_) return;
+  for (pb::ViewSource& source : *found_.mutable_sources()) {
+    for (pb::ViewSource::Column& column : *source.mutable_columns()) column.clear_fields();
+  }
 }
 
 void SourceRecorder::Note(const pb::ViewSource& source) {

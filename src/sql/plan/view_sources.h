@@ -23,11 +23,14 @@ class SourceRecorder : public duckdb::ViewScope {
 
   duckdb::CatalogEntry& Present(duckdb::CatalogEntry& found, bool qualified,
                                 duckdb::optional_ptr<duckdb::BoundAtClause> at) override;
+  void Parse(duckdb::Parser& parser, const std::string& text) override;
   void Note(const pb::ViewSource& source);
+  // Only once all is bound is it known whether the fields of structs matter, since query() may spread them.
+  void Finish();
 
  private:
   duckdb::ClientContext& connection_;
-  const bool spreads_structs_;
+  bool spreads_structs_;
   pb::ViewSources& found_;
 };
 

@@ -1,21 +1,16 @@
 #include "sql/plan/views.h"
 
 #include <duckdb/catalog/catalog_entry/view_catalog_entry.hpp>
-#include <duckdb/parser/expression/function_expression.hpp>
-#include <duckdb/parser/expression/star_expression.hpp>
 #include <duckdb/parser/keyword_helper.hpp>
 #include <duckdb/parser/parsed_data/create_view_info.hpp>
 #include <duckdb/parser/postgres_spellings.hpp>
-#include <duckdb/parser/query_node/select_node.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
 #include <duckdb/parser/tableref/basetableref.hpp>
-#include <duckdb/parser/tableref/joinref.hpp>
 #include <duckdb/parser/written_values.hpp>
 #include <duckdb/planner/expression_binder.hpp>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <fmt/ranges.h>
@@ -26,6 +21,7 @@
 #include "sql/pg_catalog/pg_catalog.h"
 #include "sql/plan/bound_query.h"
 #include "sql/plan/old_views.h"
+#include "sql/plan/stars.h"
 #include "sql/plan/statement_state.h"
 #include "sql/plan/syntax_tree.h"
 #include "sql/plan/table_entries.h"
@@ -61,40 +57,6 @@ struct StoredView {
   bool has_sources = false;
   bool has_dialect_mark = false;
   std::string query;
-};
-
-bool HasTable(const duckdb::TableRef& from, const std::string& name) {
-  if (!from.alias.empty()) return absl::EqualsIgnoreCase(from.alias, name);
-  if (const auto* join = dynamic_cast<const duckdb::JoinRef*>(&from)) {
-    return HasTable(*join->left, name) || HasTable(*join->right, name);
-  }
-  const auto* table = dynamic_cast<const duckdb::BaseTableRef*>(&from);
-  return table && absl::EqualsIgnoreCase(table->table_name, name);
-}
-
-struct Stars {
-  explicit Stars(duckdb::SelectStatement& query) {
-    std::set<const duckdb::ParsedExpression*> of_tables;
-    VisitNodes(query, [&](duckdb::QueryNode& node) {
-      const auto* select = dynamic_cast<duckdb::SelectNode*>(&node);
-      if (select == nullptr) return;
-      for (const auto& column : select->select_list) {
-        const auto* star = dynamic_cast<duckdb::StarExpression*>(column.get());
-        if (star && HasTable(*select->from_table, star->relation_name)) of_tables.insert(star);
-      }
-    });
-    SyntaxVisitor{.before_children = [&](auto& expression) {
-      if (const auto* star = dynamic_cast<duckdb::StarExpression*>(expression.get())) {
-        any = true;
-        may_spread_structs |= !star->relation_name.empty() && !of_tables.contains(star);
-      } else if (const auto* call = dynamic_cast<duckdb::FunctionExpression*>(expression.get())) {
-        may_spread_structs |= call->function_name == "unnest" || call->function_name == "unlist";
-      }
-    }}.Visit(query);
-  }
-
-  bool any = false;
-  bool may_spread_structs = false;
 };
 
 class ViewEntry : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
@@ -178,8 +140,10 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
   const Stars stars(copy->Cast<duckdb::SelectStatement>());
   pb::ViewSources sources;
   BoundQuery bound = [&] {
-    const SourceRecorder recorder(connection, stars.may_spread_structs, sources);
-    return BindQuery(connection, *query.statement, {});
+    SourceRecorder recorder(connection, stars.may_spread_structs, sources);
+    BoundQuery result = BindQuery(connection, *query.statement, {});
+    recorder.Finish();
+    return result;
   }();
   if (view.column_names.size() > bound.names.size()) {
     throw Error(sqlstate::kSyntaxError, "more column names are given than the query has columns");
