@@ -53,7 +53,7 @@ SELECT apart COLLATE de LIKE joined, apart COLLATE de LIKE 'caf_', apart COLLATE
   upper(apart) COLLATE nocase.de LIKE 'c%' || chr(233), apart COLLATE de LIKE 'C%', apart COLLATE de GLOB '?a*[' || chr(233) || ']' FROM spelt;
 --> t | t | f | t | t | f | t
 SELECT contains(w, 'Ore lodz'), contains(w, 'ore'), instr(w, 'strasse'), replace(w, 'lodz', '-'), split_part(w, 'ss', 2),
-  ltrim(w, 'Oer '), w LIKE 'O__ l%sse', w GLOB '[NO]re [a-m]*' FROM (SELECT far COLLATE icu_noaccent AS w FROM spelt);
+  ltrim(w, 'Oer '), w LIKE 'O__ l%sse', w GLOB '[NO]re l[a-p]*' FROM (SELECT far COLLATE icu_noaccent AS w FROM spelt);
 --> t | f | 10 | Øre - straße | e | łódź straße | t | t
 SELECT replace(apart COLLATE icu_noaccent, 'e', '!'), apart COLLATE icu_noaccent LIKE 'caf_', apart COLLATE icu_noaccent LIKE 'cafe_' FROM spelt;
 --> caf! | t | f
