@@ -122,11 +122,25 @@ def test_a_struct_is_not_spread_in_another_order(db):
 @pytest.mark.parametrize("spread", ["s.*", "unnest(s)"])
 def test_a_field_that_query_would_spread_takes_no_column_s_place(db, spread):
     db.execute("CREATE TABLE priced AS SELECT {'a': 1} AS s, 100 AS price")
-    db.execute(f"CREATE VIEW spread AS SELECT price FROM query('SELECT {spread}, price FROM priced')")
+    db.execute(f"CREATE VIEW spread AS FROM query('SELECT {spread}, price FROM priced')")
     db.execute("CREATE VIEW named AS FROM query('SELECT s.a, price FROM priced')")
     db.execute("CREATE OR REPLACE TABLE priced AS SELECT {'a': 1, 'price': 7} AS s, 100 AS price")
     assert sqlstate(db, "FROM spread") in ("42000", "42703")
     assert rows(db, "named") == [(1, 100)]
+
+
+@pytest.mark.parametrize("source", ["bills", "staged", "restaged"])
+@pytest.mark.parametrize("fields", ["{'tax': 2, 'net': 10}", "{'net': 10, 'tax': 2, 'fee': 3}", "{'net': 10}"])
+def test_other_fields_are_not_spread_through_a_view(db, source, fields):
+    replace = "CREATE OR REPLACE TABLE bills AS SELECT {} AS s, 100 AS price, {} AS unread"
+    db.execute(replace.format("{'first': 0}", "{'a': 1}"))
+    db.execute("CREATE VIEW staged AS FROM bills; CREATE VIEW restaged AS FROM staged")
+    db.execute(replace.format("{'net': 10, 'tax': 2}", "{'a': 1}"))
+    db.execute(f"CREATE VIEW mart AS SELECT unnest(s), price FROM {source}")
+    db.execute(replace.format("{'net': 10::BIGINT, 'tax': 2}", "{'b': 1}"))
+    assert rows(db, "mart") == [(10, 2, 100)]
+    db.execute(replace.format(fields, "{'a': 1}"))
+    assert sqlstate(db, "SELECT tax FROM mart").startswith("42")
 
 
 def test_a_table_s_star_spreads_no_struct(db):

@@ -17,6 +17,7 @@
 #include "sql/plan/old_views.h"
 #include "sql/plan/signal_calls.h"
 #include "sql/plan/statement_state.h"
+#include "sql/plan/view_sources.h"
 #include "sql/search_path.h"
 #include "sql/statement.h"
 
@@ -116,6 +117,7 @@ void ReplaceSessionFunctions(ClientContext& connection) {
   }
   AddBackendFunctions(connection);
   AddFunction(connection, pg::FormatFunction());
+  AddFunction(connection, FieldCheckFunction());
   for (const duckdb::ScalarFunction& function : FunctionsOfOldViews()) AddFunction(connection, function);
   for (const char* name : {"current_role", "current_user", "session_user"}) {
     auto& macro = *BuiltIn(connection, name).Cast<duckdb::ScalarMacroCatalogEntry>().macros.at(0);

@@ -17,6 +17,7 @@
 #include <duckdb/parser/written_values.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
+#include <duckdb/planner/expression_binder.hpp>
 #include <duckdb/planner/logical_operator_visitor.hpp>
 #include <duckdb/planner/operator/logical_materialized_cte.hpp>
 #include <duckdb/storage/table_storage_info.hpp>
@@ -48,6 +49,8 @@ using At = duckdb::optional_ptr<duckdb::BoundAtClause>;
 
 // A column that is gone keeps its place as a call of error() with this, since the view may not need it.
 constexpr std::string_view kGone = "a view reads column ";
+constexpr std::string_view kOtherFields = "whose fields have changed";
+constexpr const char* kFieldCheck = "varve_same_fields";
 // In StatementState::tables, that of the entries which stand in for changed sources.
 constexpr const char* kStandInSchema = "";
 
@@ -101,16 +104,21 @@ struct Gone {
 // A source's column among today's.
 using Place = std::variant<size_t, Gone>;
 
-Place PlaceOf(const pb::ViewSource::Column& column, const pb::ViewSource& source, const std::vector<Column>& today) {
-  const auto gone = [&](std::string_view why, const LogicalType& type) {
-    return Gone{fmt::format("{}\"{}\" of \"{}\", {}", kGone, column.name(), source.name(), why), type};
+std::string GoneMessage(const pb::ViewSource::Column& column, const pb::ViewSource& source, std::string_view why) {
+  return fmt::format("{}\"{}\" of \"{}\", {}", kGone, column.name(), source.name(), why);
+}
+
+// The types that a view lists are those of its creation, so its fields are checked once it is bound.
+Place PlaceOf(const pb::ViewSource::Column& column, const pb::ViewSource& source, const std::vector<Column>& today,
+              bool is_view) {
+  // Of its old type, or the columns after a spread struct would move.
+  const auto gone = [&](std::string_view why) {
+    return Gone{GoneMessage(column, source, why), embedded::ParseType(column.type())};
   };
   const auto found =
       std::ranges::find_if(today, [&](const Column& one) { return EqualsIgnoreCase(one.name, column.name()); });
-  if (found == today.end()) return gone("which does not exist", embedded::ParseType(column.type()));
-  if (!column.fields().empty() && column.fields() != FieldsOf(found->type)) {
-    return gone("whose fields have changed", found->type);
-  }
+  if (found == today.end()) return gone("which does not exist");
+  if (!is_view && !column.fields().empty() && column.fields() != FieldsOf(found->type)) return gone(kOtherFields);
   return static_cast<size_t>(found - today.begin());
 }
 
@@ -120,6 +128,22 @@ unique_ptr<duckdb::ParsedExpression> Failure(const Gone& gone) {
   auto call = make_uniq<duckdb::FunctionExpression>("error", std::move(arguments));
   // Without a type, a function of it would be folded to NULL.
   return make_uniq<duckdb::CastExpression>(gone.type, std::move(call));
+}
+
+// Gives the first argument, a column, if that has the fields of the second, its failure.
+unique_ptr<duckdb::Expression> BindFieldCheck(duckdb::FunctionBindExpressionInput& input) {
+  auto& arguments = input.children;
+  return std::move(arguments[FieldsOf(arguments[0]->return_type) == FieldsOf(arguments[1]->return_type) ? 0 : 1]);
+}
+
+unique_ptr<duckdb::ParsedExpression> WithFieldsOf(const pb::ViewSource::Column& column, const pb::ViewSource& source,
+                                                  const std::string& name) {
+  auto value = make_uniq<duckdb::ColumnRefExpression>(name);
+  if (column.fields().empty()) return value;
+  duckdb::vector<unique_ptr<duckdb::ParsedExpression>> arguments;
+  arguments.push_back(std::move(value));
+  arguments.push_back(Failure({GoneMessage(column, source, kOtherFields), embedded::ParseType(column.type())}));
+  return make_uniq<duckdb::FunctionExpression>(kFieldCheck, std::move(arguments));
 }
 
 class RearrangedTable : public duckdb::TableCatalogEntry {
@@ -189,7 +213,7 @@ std::unique_ptr<CatalogEntry> Rearranged(duckdb::ViewCatalogEntry& view, const p
   select->from_table = std::move(whole);
   for (const auto& [column, place] : std::views::zip(source.columns(), places)) {
     const size_t* position = std::get_if<size_t>(&place);
-    select->select_list.push_back(position ? make_uniq<duckdb::ColumnRefExpression>(view.names[*position])
+    select->select_list.push_back(position ? WithFieldsOf(column, source, view.names[*position])
                                            : Failure(std::get<Gone>(place)));
     info.names.push_back(column.name());
     info.types.push_back(position ? view.types[*position] : std::get<Gone>(place).type);
@@ -202,11 +226,12 @@ std::unique_ptr<CatalogEntry> Rearranged(duckdb::ViewCatalogEntry& view, const p
 
 CatalogEntry& WithColumnsOf(const pb::ViewSource& source, CatalogEntry& found, ClientContext& connection) {
   const std::vector<Column> today = ColumnsOf(found);
+  auto* view = dynamic_cast<duckdb::ViewCatalogEntry*>(&found);
   std::vector<Place> places;
   bool is_same = std::cmp_equal(today.size(), source.columns_size());
   for (const pb::ViewSource::Column& column : source.columns()) {
-    places.push_back(PlaceOf(column, source, today));
-    is_same = is_same && places.back() == Place(places.size() - 1);
+    places.push_back(PlaceOf(column, source, today, view != nullptr));
+    is_same = is_same && places.back() == Place(places.size() - 1) && (!view || column.fields().empty());
   }
   if (is_same) return found;
 
@@ -214,7 +239,6 @@ CatalogEntry& WithColumnsOf(const pb::ViewSource& source, CatalogEntry& found, C
   const std::string key = fmt::format("{} {}", fmt::ptr(&found), source.SerializeAsString());
   auto& entry = StatementState::Find(connection)->tables[{kStandInSchema, key, 0}];
   if (entry) return *entry;
-  auto* view = dynamic_cast<duckdb::ViewCatalogEntry*>(&found);
   entry = view ? Rearranged(*view, source, places)
                : Rearranged(found.Cast<duckdb::TableCatalogEntry>(), source, std::move(places));
   return *entry;
@@ -377,8 +401,22 @@ CatalogEntry& SourceRecorder::Present(CatalogEntry& found, bool qualified, At at
   if (!found.internal && source.schema() != kSystemSchema) {
     for (const Column& column : ColumnsOf(found)) NoteColumn(source, column, /*spreads_structs=*/true);
   }
-  Note(source);
+  if (found.type == duckdb::CatalogType::VIEW_ENTRY) {
+    unbound_view_ = std::move(source);
+  } else {
+    Note(source);
+  }
   return found;
+}
+
+void SourceRecorder::ViewIsBound(const duckdb::vector<LogicalType>& types) {
+  if (!unbound_view_) return;
+  for (auto [column, type] : std::views::zip(*unbound_view_->mutable_columns(), types)) {
+    if (column.fields() == FieldsOf(type)) continue;
+    column.set_type(duckdb::ExpressionBinder::ExchangeNullType(type).ToString());
+    column.set_fields(FieldsOf(type));
+  }
+  Note(*std::exchange(unbound_view_, std::nullopt));
 }
 
 void SourceRecorder::Parse(duckdb::Parser& parser, const std::string& text) {
@@ -428,6 +466,13 @@ void NoteFound(const catalog::TableName& table, bool qualified, catalog::Version
 const duckdb::TableCatalogEntry* TableBehind(const duckdb::TableCatalogEntry* entry) {
   const auto* rearranged = dynamic_cast<const RearrangedTable*>(entry);
   return rearranged ? &rearranged->table() : entry;
+}
+
+duckdb::ScalarFunction FieldCheckFunction() {
+  duckdb::ScalarFunction check(kFieldCheck, {LogicalType::ANY, LogicalType::ANY}, LogicalType::VARCHAR, nullptr);
+  check.bind_expression = BindFieldCheck;
+  check.null_handling = duckdb::FunctionNullHandling::SPECIAL_HANDLING;
+  return check;
 }
 
 void RequireViewsColumns(const BoundQuery& query) {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <duckdb/catalog/catalog_entry.hpp>
+#include <duckdb/function/scalar_function.hpp>
 #include <duckdb/planner/view_scope.hpp>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,6 +25,7 @@ class SourceRecorder : public duckdb::ViewScope {
 
   duckdb::CatalogEntry& Present(duckdb::CatalogEntry& found, bool qualified,
                                 duckdb::optional_ptr<duckdb::BoundAtClause> at) override;
+  void ViewIsBound(const duckdb::vector<duckdb::LogicalType>& types) override;
   void Parse(duckdb::Parser& parser, const std::string& text) override;
   void Note(const pb::ViewSource& source);
   // Only once all is bound is it known whether the fields of structs matter, since query() may spread them.
@@ -32,6 +35,7 @@ class SourceRecorder : public duckdb::ViewScope {
   duckdb::ClientContext& connection_;
   bool spreads_structs_;
   pb::ViewSources& found_;
+  std::optional<pb::ViewSource> unbound_view_;
 };
 
 // Shows queries those sources while it lives.
@@ -55,6 +59,9 @@ void NoteFound(const catalog::TableName& table, bool qualified, catalog::Version
 
 // The entry itself, unless it shows a view a table with other columns than that has now. May be null.
 const duckdb::TableCatalogEntry* TableBehind(const duckdb::TableCatalogEntry* entry);
+
+// What the catalog must have for a view that spreads the structs of another.
+duckdb::ScalarFunction FieldCheckFunction();
 
 // Throws 42703 if the query needs a column that the source of one of its views no longer has.
 void RequireViewsColumns(const BoundQuery& query);
