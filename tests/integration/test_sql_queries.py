@@ -192,6 +192,8 @@ def test_the_time_zone_and_clock_are_the_sessions(make_cluster):
         ("FROM days AT (VERSION => 1000000)", "22023"),
         ("INSERT INTO days (id) VALUES (1), ('x')", "22P02"),
         ("INSERT INTO days (id) VALUES (1) RETURNING id", "0A000"),
+        ("INSERT INTO days (id.a) VALUES (1)", "0A000"),
+        ("INSERT INTO days (id[2]) VALUES (1)", "0A000"),
         ("SELECT " + "+".join(["id"] * 5000) + " FROM days", "54001"),
     ],
     ids=lambda text: text[:40],
