@@ -1,5 +1,6 @@
 #include "store/upload_room.h"
 
+#include <algorithm>
 #include <map>
 
 #include "base/cancel_scope.h"
@@ -28,35 +29,53 @@ UploadRoom& UploadRoom::Named(const std::string& name) {
 
 void UploadRoom::Run(uint64_t bytes, const std::function<void()>& upload) {
   if (bytes <= kNegligibleBytes) return upload();
-  Enter(bytes);
+  const auto place = [&] {
+    const std::lock_guard lock(mutex_);
+    return line_.insert(line_.end(), {bytes});
+  }();
   try {
+    Enter(place);
     upload();
   } catch (const Error& error) {
-    Leave(bytes, error.code() == sqlstate::kUnavailable ? std::current_exception() : nullptr);
+    Leave(place, error.code() == sqlstate::kUnavailable && !place->is_waiting ? std::current_exception() : nullptr);
     throw;
   } catch (...) {
-    Leave(bytes);
+    Leave(place);
     throw;
   }
-  Leave(bytes);
+  Leave(place);
 }
 
-void UploadRoom::Enter(uint64_t bytes) {
+// Those who pass the first that waits leave room for it, so it waits only for those that came before it.
+bool UploadRoom::MayEnter(Place place) const {
   const uint64_t room = static_cast<uint64_t>(memory::totals.limit.load()) / kRoomsPerMemory;
+  const auto held_from = [&](std::list<Upload>::const_iterator upload) {
+    uint64_t bytes = 0;
+    for (; upload != line_.end(); ++upload) bytes += upload->is_waiting ? 0 : upload->bytes;
+    return bytes;
+  };
+  const auto first = std::ranges::find_if(line_, &Upload::is_waiting);
+  const uint64_t held = held_from(line_.begin());
+  if (held > 0 && held + place->bytes > room) return false;
+  return first == place || first->bytes + held_from(first) + place->bytes <= room;
+}
+
+void UploadRoom::Enter(Place place) {
   std::unique_lock lock(mutex_);
-  for (const std::exception_ptr earlier = last_outage_; held_ > 0 && held_ + bytes > room;) {
-    left_.wait_for(lock, kCancelPoll);
+  for (const std::exception_ptr earlier = last_outage_; !MayEnter(place);) {
+    moved_.wait_for(lock, kCancelPoll);
     CancelScope::ThrowIfCanceled();
     if (last_outage_ != earlier) std::rethrow_exception(last_outage_);
   }
-  held_ += bytes;
+  place->is_waiting = false;
+  moved_.notify_all();
 }
 
-void UploadRoom::Leave(uint64_t bytes, std::exception_ptr outage) {
+void UploadRoom::Leave(Place place, std::exception_ptr outage) {
   const std::lock_guard lock(mutex_);
-  held_ -= bytes;
+  line_.erase(place);
   if (outage) last_outage_ = std::move(outage);
-  left_.notify_all();
+  moved_.notify_all();
 }
 
 }  // namespace varve::store

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <exception>
 #include <functional>
+#include <list>
 #include <mutex>
 #include <string>
 
@@ -21,12 +22,19 @@ class UploadRoom {
   void Run(uint64_t bytes, const std::function<void()>& upload);
 
  private:
-  void Enter(uint64_t bytes);
-  void Leave(uint64_t bytes, std::exception_ptr outage = nullptr);
+  struct Upload {
+    uint64_t bytes = 0;
+    bool is_waiting = true;
+  };
+  using Place = std::list<Upload>::iterator;
+
+  bool MayEnter(Place place) const;
+  void Enter(Place place);
+  void Leave(Place place, std::exception_ptr outage = nullptr);
 
   std::mutex mutex_;
-  std::condition_variable left_;
-  uint64_t held_ = 0;
+  std::condition_variable moved_;
+  std::list<Upload> line_;  // In order of arrival.
   std::exception_ptr last_outage_;
 };
 
