@@ -9,6 +9,11 @@
   (duckdb/patches/parquet-with-large-pages.patch).
   A large page of plain values, in Snappy, zstd or uncompressed, is unpacked as its values are read. Snappy's library
   cannot do that, so the patch has a decoder of its own; its speed was not measured.
-- **Still open:** Other pages are unpacked whole, so one thread needs about three times their size. Mapping them from a
-  file would put unchecked bytes on disk.
-- **Test:** The last two in tests/integration/test_load_memory.py, and tests/integration/test_large_pages.py.
+- **The rest:** gzip, Brotli and LZ4 are now unpacked in pieces too, and the delta, split and dictionary encodings are
+  decoded so. A page with several streams gets an unpacker for each. pyarrow's defaults turned out to be the commonest
+  case: they put 1,024 values in a dictionary, so values of 20 KB failed on 256 MB. A dictionary of over an eighth of the
+  reader's memory now stays in its file, and is unpacked again when an earlier entry is wanted.
+- **Rejected:** mapping an unpacked page from a file, which would put unchecked bytes on disk.
+- **Cost:** such a dictionary is unpacked up to once for each chunk of rows. 3,000 values of 100 KB, drawn at random from
+  600, loaded in 2.2 s. Pages of `BOOLEAN`s, and split values of over 16 bytes, are still held whole.
+- **Test:** The last three in tests/integration/test_load_memory.py, and tests/integration/test_large_pages.py.

@@ -40,13 +40,60 @@ def columns():
 
 
 @pytest.mark.parametrize("version", ["1.0", "2.0"])
-@pytest.mark.parametrize("codec", ["none", "snappy", "zstd"])
-def test_every_value_arrives(cluster, loads, columns, codec, version):
-    loads.load(
-        loads.parquet(columns, compression=codec, data_page_version=version, write_page_checksum=True, **ONE_PAGE)
-    )
+@pytest.mark.parametrize("codec", ["none", "snappy", "zstd", "gzip", "brotli", "lz4"])
+def test_every_value_arrives(loads, columns, codec, version):
+    options = {"compression": codec, "data_page_version": version, "write_page_checksum": True}
+    check_load(loads, columns, **options, **ONE_PAGE, compression_level=1 if codec in ("gzip", "brotli") else None)
+
+
+@pytest.mark.parametrize(
+    ("version", "texts", "integers"),
+    [("1.0", "DELTA_LENGTH_BYTE_ARRAY", "DELTA_BINARY_PACKED"), ("2.0", "DELTA_BYTE_ARRAY", "BYTE_STREAM_SPLIT")],
+)
+def test_every_encoding_arrives(loads, columns, version, texts, integers):
+    draw = random.Random(3)
+
+    def lists(bits):
+        widths = [draw.choice([0, 5, bits, bits, bits]) for _ in range(8000)]
+        values = [[draw.getrandbits(width) - (1 << width >> 1) for _ in range(draw.randrange(300))] for width in widths]
+        return pa.array(values, pa.list_(pa.int32() if bits == 32 else pa.int64()))
+
+    encodings = {
+        "text": texts,
+        "long_text": texts,
+        "fixed": "DELTA_BYTE_ARRAY",
+        "doubles.list.element": "BYTE_STREAM_SPLIT",
+    }
+    encodings |= {"integers.list.element": integers, "longs.list.element": integers}
+    wide = columns | {"integers": lists(32), "longs": lists(64)}
+    check_load(loads, wide, column_encoding=encodings, data_page_version=version, **ONE_PAGE)
+
+
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+def test_large_dictionaries_arrive(loads, version):
+    draw = random.Random(4)
+    texts = [draw.randbytes(10_000).hex() for _ in range(1500)]
+    # After 1,024 of these, the writer finds its dictionary too large, and goes on without.
+    some = [draw.choice([None, "", texts[n], texts[n], texts[n], texts[n], texts[n // 2]]) for n in range(1500)]
+    columns = {
+        "id": range(4500),
+        "text": [*texts, *some, *[None] * 1500],
+        "few": [*[draw.choice("ab") for _ in range(1500)], *some, *some],
+        "fixed": pa.array([text.encode() if text else None for text in some * 3], pa.binary(20_000)),
+    }
+    check_load(loads, columns, group_rows=1500, data_page_version=version, write_page_checksum=True)
+
+
+def test_large_pages_of_a_small_dictionary_s_entries_arrive(loads):
+    draw = random.Random(6)
+    runs = [[draw.choice([None, *range(3)])] * 20 + draw.choices(range(3000), k=700) for _ in range(2500)]
+    check_load(loads, {"id": range(2500), "runs": runs}, **ONE_PAGE | {"use_dictionary": True})
+
+
+def check_load(loads, columns, **options):
+    loads.load(loads.parquet(columns, **options))
     expected = [tuple(row.values()) for row in pa.table(columns).to_pylist()]
-    assert cluster.sql(f"FROM {loads.table} ORDER BY id") == expected
+    assert sorted(loads.cluster.sql(f"FROM {loads.table}")) == expected
 
 
 def replace_page(path, make):
@@ -59,11 +106,18 @@ def replace_page(path, make):
     path.write_bytes(content)
 
 
-@pytest.mark.parametrize(("codec", "checksum"), [("none", True), ("snappy", False), ("zstd", False)])
-def test_damage_is_refused(loads, columns, codec, checksum):
-    path = loads.parquet({"text": columns["text"]}, compression=codec, write_page_checksum=checksum, **ONE_PAGE)
+@pytest.mark.parametrize("codec", ["none", "snappy", "zstd", "gzip", "brotli", "lz4"])
+def test_damage_is_refused(loads, columns, codec):
+    path = loads.parquet({"text": columns["text"]}, compression=codec, write_page_checksum=codec == "none", **ONE_PAGE)
     replace_page(path, lambda _: b"\xff" * 300_000)
     assert "22P04" in loads.refusal(path)
+
+
+@pytest.mark.parametrize("size", [5000, 3_000_000])
+def test_gzip_s_own_checksum_must_match(loads, size):
+    path = loads.parquet({"b": [random.Random(5).randbytes(size)]}, compression="gzip", **ONE_PAGE)
+    replace_page(path, lambda page: bytes([page[-100] ^ 1]) + page[-99:])
+    assert "gzip's checksum" in loads.refusal(path)
 
 
 def test_snappy_may_repeat_from_far_back(cluster, loads):

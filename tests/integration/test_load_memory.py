@@ -155,17 +155,25 @@ def test_duckdb_s_pages_of_100_mb(make_cluster, tmp_path):
     duckdb.sql(f"COPY (SELECT i AS id, {note} AS s FROM range(370000) r(i)) TO '{tmp_path}/in.parquet'")
     own = make_cluster(workers=1, coordinator_memory="2GB")
     own.load("t", tmp_path / "in.parquet")
+    (tmp_path / "in.parquet").unlink()
     assert own.sql(TOTALS) == [(370_000, sum(range(370_000)), 370_000 * 1024)]
 
 
-@pytest.mark.parametrize(
-    "codec",
-    ["snappy", pytest.param("lz4", marks=pytest.mark.xfail(strict=True, reason="bug 165: the page is held whole"))],
-)
-def test_pages_of_100_mb_on_a_small_node(cluster, tmp_path, codec):
+@pytest.mark.parametrize("options", ["COMPRESSION snappy", "COMPRESSION lz4", "PARQUET_VERSION v2"])
+def test_pages_of_100_mb_on_a_small_node(cluster, tmp_path, options):
     note = " || ".join(f"md5((i * 32 + {part})::TEXT)" for part in range(32))
     rows = f"SELECT i AS id, {note} AS s FROM range(130000) r(i)"
-    duckdb.sql(f"COPY ({rows}) TO '{tmp_path}/in.parquet' (COMPRESSION {codec})")
+    duckdb.sql(f"COPY ({rows}) TO '{tmp_path}/in.parquet' ({options})")
     create(cluster)
     cluster.load("t", tmp_path / "in.parquet")
+    (tmp_path / "in.parquet").unlink()
     assert cluster.sql(TOTALS) == [(130_000, sum(range(130_000)), 130_000 * 1024)]
+
+
+def test_pyarrow_s_dictionary_of_wide_values_on_a_small_node(cluster, tmp_path):
+    values = texts(100_000)
+    pq.write_table(pa.table({"id": range(len(values)), "s": values}), tmp_path / "in.parquet")
+    create(cluster)
+    cluster.load("t", tmp_path / "in.parquet")
+    (tmp_path / "in.parquet").unlink()
+    assert cluster.sql(TOTALS) == totals(values)

@@ -32,11 +32,11 @@ class Loads:
     def csv(self, lines, name="in.csv"):
         return self.file(name, lines.replace(" / ", "\n") + "\n")
 
-    def parquet(self, columns, name="in.parquet", footer=None, **options):
+    def parquet(self, columns, name="in.parquet", footer=None, group_rows=None, **options):
         table = pa.table(columns)
         path = self.file(name, b"")
         with pq.ParquetWriter(path, table.schema, **options) as writer:
-            writer.write_table(table)
+            writer.write_table(table, group_rows)
             writer.add_key_value_metadata(footer or {})
         return path
 
