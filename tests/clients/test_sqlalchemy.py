@@ -75,3 +75,18 @@ def test_a_pool_fails_over(service, doomed):
             assert db.scalar(sa.text("SELECT count(*) FROM sales")) == 5000
         doomed.kill()
     engine.dispose()
+
+
+AGE, REFUND, PAID = sa.cast(27, sa.Integer), sa.cast(4, sa.Numeric(12, 2)), sa.cast(1000, sa.Numeric(12, 2))
+
+
+@pytest.mark.xfail(strict=True, reason="364: SQLAlchemy counts on PostgreSQL's /, and ours gives a DOUBLE")
+@pytest.mark.parametrize(("quotient", "expected"), [(AGE // 10, 2), (REFUND / PAID, 0.004)], ids=["floor", "numeric"])
+def test_division(engine, quotient, expected):
+    with engine.connect() as db:
+        assert float(db.scalar(sa.select(quotient))) == expected
+
+
+def test_division_as_the_manual_spells_it(engine):
+    with engine.connect() as db:
+        assert db.execute(sa.select(AGE.op("//")(10), sa.cast(REFUND / PAID, sa.Double))).one() == (2, 0.004)
