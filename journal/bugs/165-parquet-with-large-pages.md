@@ -13,7 +13,12 @@
   decoded so. A page with several streams gets an unpacker for each. pyarrow's defaults turned out to be the commonest
   case: they put 1,024 values in a dictionary, so values of 20 KB failed on 256 MB. A dictionary of over an eighth of the
   reader's memory now stays in its file, and is unpacked again when an earlier entry is wanted.
+- **What failed:** such a dictionary's entries are copied for each row, so DuckDB's files of repeated wide values, which had
+  loaded, ran out of memory. Chunks are now sized by the footer's count of distinct values. Where the footer hides the
+  repeats, the dictionary is held as before.
 - **Rejected:** mapping an unpacked page from a file, which would put unchecked bytes on disk.
 - **Cost:** such a dictionary is unpacked up to once for each chunk of rows. 3,000 values of 100 KB, drawn at random from
-  600, loaded in 2.2 s. Pages of `BOOLEAN`s, and split values of over 16 bytes, are still held whole.
+  600, loaded in 2.2 s. So is a page of split values of over 16 bytes. Levels and `BOOLEAN`s are held whole.
+- **Still open:** that last case gets `53200` if the dictionary does not fit. A chunk's rows are chosen before any page's
+  header is read, so nothing there knows the entries' size.
 - **Test:** The last three in tests/integration/test_load_memory.py, and tests/integration/test_large_pages.py.

@@ -255,7 +255,7 @@ class ColumnEncoder {
     if (format == Format::kCopyText && scalar != oid::kJson && HasNanoseconds(column.GetType())) {
       codec_ = VerbatimCodec(LogicalType::VARCHAR);
     }
-    if (format != Format::kCopyText && type == oid::kJson && HasFloats(column.GetType())) {
+    if (!is_copy && type == oid::kJson && HasFloats(column.GetType())) {
       codec_ = MakeCodec<string_t, AppendStrictJson>(LogicalType::JSON());
     }
     CastTo(context, element_type_ ? LogicalType::LIST(codec_.type) : codec_.type, count);

@@ -3,6 +3,7 @@
 import random
 import uuid
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -61,7 +62,7 @@ def test_every_encoding_arrives(loads, columns, version, texts, integers):
     encodings = {
         "text": texts,
         "long_text": texts,
-        "fixed": "DELTA_BYTE_ARRAY",
+        "fixed": "DELTA_BYTE_ARRAY" if version == "1.0" else "BYTE_STREAM_SPLIT",
         "doubles.list.element": "BYTE_STREAM_SPLIT",
     }
     encodings |= {"integers.list.element": integers, "longs.list.element": integers}
@@ -139,3 +140,20 @@ def test_snappy_may_repeat_from_far_back(cluster, loads):
     replace_page(path, lambda _: page)
     loads.load(path)
     assert cluster.sql(f"FROM {loads.table}") == [(value[:-repeated] + value[-repeated - distance : -distance],)]
+
+
+@pytest.mark.parametrize(("entries", "rows"), [(500, 5000), (3000, 6000)])
+def test_duckdb_s_large_dictionary_of_repeated_values(cluster, loads, entries, rows):
+    path = loads.folder / "in.parquet"
+    values = f"SELECT i AS id, repeat(md5((i % {entries})::TEXT), 600) AS s FROM range({rows}) r(i)"
+    duckdb.sql(f"COPY ({values}) TO '{path}' (DICTIONARY_SIZE_LIMIT {entries + 1})")
+    assert pq.read_metadata(path).row_group(0).column(1).has_dictionary_page
+    loads.load(path)
+    right = f"SELECT count(*) FROM {loads.table} WHERE s = repeat(md5((id % {entries})::TEXT), 600)"
+    assert cluster.sql(right) == [(rows,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 165: the footer hides the repeats")
+def test_a_large_dictionary_whose_repeats_the_footer_hides(loads):
+    values = [random.Random(n).randbytes(200_000) for n in range(200)] * 3
+    loads.load(loads.parquet({"b": pa.array(values, pa.binary(200_000))}, write_statistics=False))

@@ -122,6 +122,7 @@ JSON_VALUES = [
     None,
     "null",
     " null",
+    "[NaN]",
     '"null"',
     '{"k": 1, "a:b": ["]}", null]}',
     " \t1\t ",
@@ -130,7 +131,7 @@ JSON_VALUES = [
 ]
 JSON_SHAPES = """{j: j, 'a"b': n, z: '\\x00ff'::BLOB} AS a, MAP {'k:': j, 'l': NULL} AS b, [[j, j], NULL, []] AS c,
     [j, j] AS d, [{l: [j], t: j::VARCHAR}, NULL] AS e, [[j, NULL]]::JSON[2][] AS f, if(n = 1, NULL, {j: j}) AS g,
-    MAP {coalesce(j, '0'): 1} AS h, MAP {{j: j}: j} AS i"""
+    MAP {coalesce(j, '0'): 1} AS h, MAP {{j: j}: j} AS i, {j: j, x: 'nan'::DOUBLE} AS k"""
 
 
 @pytest.mark.parametrize("options", ["", "(FORMAT csv)", "(FORMAT binary)"])
