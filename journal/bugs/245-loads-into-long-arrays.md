@@ -9,7 +9,12 @@
   beside those of others. With turns alone, up to 3 of 32 still failed, so the chunks that hold `VALUES` until they are
   written are now only as large as their rows.
 - **Cost:** on a small coordinator, such an `INSERT` waits for a long `INSERT ... SELECT` of long arrays.
-- **Still open:** a query's own chunks are DuckDB's. On that coordinator one `SELECT` of a few such rows can get `53200`, as
-  can `INSERT ... SELECT` or several `MERGE`s at once. That needs arrays that are allocated as they fill; not tried.
-- **Test:** `test_many_loads_of_long_arrays_at_once` and `test_many_inserts_of_long_arrays_at_once` in
+- **The same for queries:** one `INSERT ... SELECT`, `MERGE` or `ORDER BY ... LIMIT` of one such row failed even on a
+  worker of 1 GB. A chunk now gets its room when its elements are first asked for, which most never are, and a top-N
+  starts with room for one row (long-arrays-wait-for-their-room.patch).
+- **Still open:** a chunk that is filled still takes 48 MB, so statements at once can crowd each other out. Of 1,000
+  queries by 32 clients on 256 MB, 7 got `53200`, where 336 did. A fix needs chunks of fewer rows, a number that is
+  compiled into DuckDB.
+- **Test:** `test_one_long_array_fits_any_statement`, `test_many_loads_of_long_arrays_at_once` and
+  `test_many_inserts_of_long_arrays_at_once` in
   tests/integration/test_load_memory.py. `test_many_queries_of_long_arrays_at_once` there is expected to fail.

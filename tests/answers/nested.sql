@@ -131,3 +131,8 @@ SELECT is_histogram_other_bin(n), is_histogram_other_bin(b) FROM (VALUES (NULL, 
 --> NULL | NULL
 --> f | f
 --> t | NULL
+
+-- case: long arrays keep their rows through a top-N that grows and shrinks
+CREATE TABLE vectors AS SELECT i AS id, CASE WHEN i % 7 <> 0 THEN range(i, i + 128)::INT[128] END AS v FROM range(5000) r(i);
+SELECT count(v), count(*) FILTER (WHERE v[128] = id + 127), min(id) FROM (FROM vectors ORDER BY id DESC LIMIT 140);
+--> 120 | 120 | 4860

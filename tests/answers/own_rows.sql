@@ -53,3 +53,12 @@ SELECT id FROM a WHERE v BETWEEN [1, 1]::INT[2] AND [2, 2]::INT[2];
 SELECT id FROM a WHERE v > [1, 1]::INT[2] AND v <= [9, 9]::INT[2];
 --> 2
 --> 3
+
+-- case: a correlated subquery's arrays go to their own rows
+CREATE TABLE pairs AS SELECT i AS id, [i, -i]::INT[2] AS a, {'s': [i::TEXT || ' is longer than 12']::TEXT[1]} AS s FROM range(0, 5000, 3) r(i);
+SELECT i, (SELECT a FROM pairs WHERE id = i), (SELECT [a] FROM pairs WHERE id = i)[1][2], (SELECT s FROM pairs WHERE id = i).s[1] FROM range(2, 5) r(i);
+--> 2 | NULL | NULL | NULL
+--> 3 | {3,-3} | -3 | 3 is longer than 12
+--> 4 | NULL | NULL | NULL
+SELECT count(a), count(*) FILTER (WHERE a[1] = i AND a[2] = -i) FROM (SELECT i, (SELECT a FROM pairs WHERE id = i) AS a FROM range(5000) r(i));
+--> 1667 | 1667

@@ -140,6 +140,15 @@ def test_many_inserts_of_long_arrays_at_once(make_cluster, length, rows):
     assert own.sql("SELECT count(*) FROM embeddings") == [(16,)]
 
 
+def test_one_long_array_fits_any_statement(make_cluster):
+    own = make_cluster(workers=1, coordinator_memory=LEAST)
+    own.sql("CREATE TABLE given (id INT, v DOUBLE[3072]); CREATE TABLE kept (id INT, v DOUBLE[3072])")
+    own.sql(f"INSERT INTO given VALUES (1, '{[0.5] * 3072}')")
+    own.sql("INSERT INTO kept FROM given")
+    own.sql("MERGE INTO kept k USING given g ON k.id = -g.id WHEN NOT MATCHED THEN INSERT VALUES (2, g.v)")
+    assert own.sql("FROM kept ORDER BY id LIMIT 3") == [(1, [0.5] * 3072), (2, [0.5] * 3072)]
+
+
 @pytest.mark.xfail(strict=False, reason="bug 245: a query's chunks are whole, and it takes no turn")
 def test_many_queries_of_long_arrays_at_once(make_cluster):
     own = make_cluster(workers=1, coordinator_memory=LEAST)
