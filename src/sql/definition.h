@@ -16,7 +16,8 @@ struct ParsedQuery;
 // Anything that DuckDB evaluates to rows.
 struct Query {
   std::shared_ptr<const ParsedQuery> parsed;
-  bool may_scan = false;  // By its text alone: it names tables, and none of the system's.
+  bool may_scan = false;       // By its text alone: it names tables, and none of the system's.
+  bool asks_catalogs = false;  // It reads only pg_catalog and information_schema.
 };
 
 struct ColumnChange {

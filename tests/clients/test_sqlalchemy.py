@@ -64,6 +64,16 @@ def test_pandas(engine, method):
     assert [len(part) for part in pd.read_sql(query, engine, params={"text": HOSTILE, "n": 5}, chunksize=6)] == [6, 4]
 
 
+@pytest.mark.parametrize("if_exists", ["append", "replace"])
+def test_pandas_repeats_the_request_that_created_its_table(engine, if_exists):
+    name = f"once_{engine.driver}_{if_exists}"
+    for _ in range(2):
+        with engine.begin() as db:
+            db.exec_driver_sql(f"SET LOCAL request_id = '{name}'")
+            pd.DataFrame({"n": range(10)}).to_sql(name, db, schema="scratch", index=False, if_exists=if_exists)
+    assert len(pd.read_sql_table(name, engine, schema="scratch")) == 10
+
+
 def test_a_pool_fails_over(service, doomed):
     query = {"host": [f"{HOST}:{port}" for port in (doomed.port, service.port)]}
     query |= {"sslmode": "verify-full", "sslrootcert": str(service.certificate)}

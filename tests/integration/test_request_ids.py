@@ -80,6 +80,43 @@ def test_a_repeat_need_not_ask_for_its_parameters_types_as_the_first_try_did(job
     assert rows(db, "(SELECT price::TEXT FROM prices)") == [("1.50",)]
 
 
+@pytest.mark.parametrize("later", [1, 2])
+def test_an_id_that_a_rollback_left_on_a_pooled_connection_skips_no_later_write(job, db, later):
+    db.execute(f"BEGIN; {job.set_id}; INSERT INTO t VALUES (1); ROLLBACK")
+    job.run("INSERT INTO t VALUES (1)")
+    assert sqlstate(db, f"INSERT INTO t VALUES ({later})") == "22023"
+    db.execute(f"INSERT INTO t VALUES ({later})")
+    assert rows(db, "t") == [(1,), (later,)]
+
+
+@pytest.mark.parametrize("committed_before", [False, True])
+def test_an_id_that_was_set_once_covers_the_tries_after_a_rollback(job, db, committed_before):
+    if committed_before:
+        job.run("INSERT INTO t VALUES (1)")
+    db.execute(f"BEGIN; {job.set_id}; INSERT INTO t VALUES (1); ROLLBACK")
+    assert commit(db, "INSERT INTO t VALUES (1)") == job.run("INSERT INTO t VALUES (1)")[0]
+    assert rows(db, "t") == [(1,)]
+
+
+def test_an_id_that_a_rolled_back_repeat_left_fails_only_one_other_write(job, db):
+    job.run("INSERT INTO t VALUES (1)")
+    db.execute(f"BEGIN; {job.set_id}; INSERT INTO t VALUES (1); ROLLBACK")
+    assert sqlstate(db, "INSERT INTO t VALUES (2)") == "22023"
+    db.execute("INSERT INTO t VALUES (2)")
+    assert rows(db, "t") == [(1,), (2,)]
+
+
+def test_only_a_repeat_sees_the_catalogs_that_its_first_try_chose_its_writes_by(job, db):
+    has_table = f"SELECT count(*) FROM pg_tables WHERE schemaname = '{job.name}' AND tablename = 'u'"
+    steps = [has_table, "CREATE TABLE u (n INT)"]
+    assert job.run(*steps) == job.run(*steps)
+    with job.cluster.connect(options=f"-c search_path={job.name} -c request_id={job.name}") as reader:
+        reader.execute("BEGIN")
+        assert answer(reader, has_table) == [(1,)]
+    db.execute(f"{job.set_id}; BEGIN")
+    assert answer(db, f"{has_table} AND true") == [(1,)]
+
+
 def test_rolling_back_the_first_write_frees_the_id(job, db):
     db.execute("BEGIN; SAVEPOINT s; SET LOCAL request_id = 'undone'; INSERT INTO t VALUES (1); ROLLBACK TO s")
     assert answer(db, "SHOW request_id") == [("",)]

@@ -108,8 +108,9 @@ const RequestTrace::Failure* RequestTrace::FailureIn(const catalog::pb::RequestT
   return MostExact(saved.failures(), keys);
 }
 
-const RequestTrace::Answer* RequestTrace::AnswerIn(const catalog::pb::RequestTrace& saved, uint64_t key) {
-  return MostExact(saved.answers(), {key});
+std::optional<RequestTrace::Answer> RequestTrace::AnswerIn(const catalog::pb::RequestTrace& saved, uint64_t key) {
+  const Answer* answer = MostExact(saved.answers(), {key});
+  return answer ? std::optional(*answer) : std::nullopt;
 }
 
 std::optional<std::vector<pgtypes::TypeOid>> RequestTrace::TypesIn(const catalog::pb::RequestTrace& saved,

@@ -42,9 +42,9 @@ class RequestTrace {
   bool has_figures() const { return !figures_.empty(); }
   catalog::pb::RequestTrace Saved(std::optional<Timestamp> began_at) const;
 
-  // Both may be null.
+  // May be null.
   static const Failure* FailureIn(const catalog::pb::RequestTrace& saved, const Keys& keys);
-  static const Answer* AnswerIn(const catalog::pb::RequestTrace& saved, uint64_t key);
+  static std::optional<Answer> AnswerIn(const catalog::pb::RequestTrace& saved, uint64_t key);
   // 0 for a parameter whose type was not asked for.
   static std::optional<std::vector<pgtypes::TypeOid>> TypesIn(const catalog::pb::RequestTrace& saved, const Keys& keys);
   static std::optional<uint64_t> FigureIn(const catalog::pb::RequestTrace& saved, uint64_t key);

@@ -278,21 +278,30 @@ std::optional<std::string> Session::FirstFailure() {
 // Writes that are acted out draw chance anew, and the first commit has later writes and others' commits too.
 std::shared_ptr<catalog::Snapshot> Session::FindSideOfFirstAnswer(const Call& call) {
   const sql::Query* query = QueryOf(call.statement);
-  if (!request_ || !transaction_->is_rewound() || !IsQuery(call.statement) || !query->may_scan || settings().as_of())
-    return nullptr;
-  const auto first = FindFirstCommit(transaction_->committed());
-  const auto* answer =
-      RequestTrace::AnswerIn(*first->trace, trace_->OfThisTurn(KeysOfAnyTurn(call.statement, call.parameters)).back());
-  if (!answer) return nullptr;
-  for (const bool is_acted_out : {!request_->has_gaps(), request_->has_gaps()}) {
+  const RequestTrace::Keys keys =
+      IsQuery(call.statement) ? KeysOfAnyTurn(call.statement, call.parameters) : RequestTrace::Keys();
+  if (keys.empty() || settings().as_of()) return nullptr;
+  // Drivers choose their writes by the catalogs. Only a SET says that this transaction is the request, and no reader's.
+  const bool chooses_writes =
+      !request_ && query->asks_catalogs && request_id() != initial_request_id_ && !abandoned_at_;
+  if (!chooses_writes && !(request_ && transaction_->is_rewound() && query->may_scan)) return nullptr;
+  for (const bool is_first_choice : {true, false}) {
     const auto run = services_.queries.BeginUnlisted(settings().warehouse());
     TimeBudget budget{settings().statement_timeout()};
     std::shared_ptr<catalog::Snapshot> side;
+    std::optional<RequestTrace::Answer> answer;
     try {
       WorkFor(run, current_run_, budget, [&] {
         HeedRevocationsBefore(call.statement, *run);
+        const auto first = FindFirstCommit(OpenTransaction(*run, meta::PinScope::kAllTables).committed());
+        answer = first ? RequestTrace::AnswerIn(*first->trace, trace_->OfThisTurn(keys).back()) : std::nullopt;
+        if (!answer) return;
         StageHeldRowsBefore(call.statement, *run);
-        side = is_acted_out ? transaction_->snapshot() : AsFirstCommitted(*first);
+        if (chooses_writes) {
+          side = is_first_choice ? transaction_->base() : catalog::Rewound(transaction_->base(), first->read_at);
+        } else {
+          side = is_first_choice == request_->has_gaps() ? AsFirstCommitted(*first) : transaction_->snapshot();
+        }
         if (!GiveAnswer(*services_.engine.Execute(*query, call.parameters, Context(run, side)), *answer))
           side = nullptr;
       });
@@ -302,7 +311,7 @@ std::shared_ptr<catalog::Snapshot> Session::FindSideOfFirstAnswer(const Call& ca
       throw;
     }
     run->End();
-    if (side) return side;
+    if (side || !answer) return side;
   }
   return nullptr;
 }
@@ -416,6 +425,7 @@ void Session::Sync() {
     run->End();
   } else if (status_ == TransactionStatus::kIdle) {
     settings_.Commit();
+    has_set_request_id_ = false;
     Rollback();
   }
   current_run_.Set(nullptr);
@@ -508,7 +518,30 @@ void Session::SetRequestId(const sql::Set& set, const Call& call) {
     throw Error(sqlstate::kNoTransaction, "SET LOCAL request_id would cover no write here; BEGIN first, or use SET");
   }
   local_request_id_ = set.local ? std::optional(id) : std::nullopt;
-  if (!set.local) request_id_ = std::move(id);
+  if (set.local) return;
+  request_id_ = std::move(id);
+  has_set_request_id_ = names_one;
+  abandoned_at_.reset();
+}
+
+void Session::ForgetRequestId(const std::string& id) {
+  if (initial_request_id_ == id) initial_request_id_.clear();
+  if (request_id_ != id) return;
+  request_id_.clear();
+  abandoned_at_.reset();
+}
+
+void Session::RefuseIfIdWasUsedElsewhere() {
+  if (request_ || local_request_id_ || !abandoned_at_) return;
+  const auto first = FindFirstCommit(transaction_->committed());
+  if (!first || first->version <= *abandoned_at_) return;
+  const std::string id = request_id_;
+  ForgetRequestId(id);
+  throw Error(
+      sqlstate::kInvalidParameter,
+      "request_id \"{}\" was left by a transaction that was rolled back, and another connection has committed it "
+      "in version {}; it is now reset, so send this write again if it is a new one",
+      id, first->version);
 }
 
 Outcome Session::Run(const sql::Show& show, const Call& call) {
@@ -644,6 +677,7 @@ Outcome Session::Write(const Call& call, const Stager& stage) {
   Transaction& transaction = OpenTransaction(*call.run, scope);
   transaction.set_search_path(sql::SearchPathOf(StatementSettings()));
   if (!alone && !transaction_start_) transaction_start_ = WallNow();
+  RefuseIfIdWasUsedElsewhere();
   if (!request_) request_.emplace(request_id(), user_);
   Request::Files files;
   const auto known = FindFirstCommit(transaction.committed());
@@ -997,6 +1031,7 @@ void Session::Commit(const std::shared_ptr<QueryRun>& run) {
   if (!request_ && !request_id().empty() && request_id() == id_of_undone_writes_) request_.emplace(request_id(), user_);
   if (request_) CommitWrites(run);
   settings_.Commit();
+  has_set_request_id_ = false;
   Rollback();
 }
 
@@ -1028,19 +1063,22 @@ void Session::CommitWrites(const std::shared_ptr<QueryRun>& run) {
   }
   NoteVersion(committed.version, *run);
   follows_repeated_batch_ = committed.repeated && request_->writes() >= kWritesOfSplitBatch;
-  if (request_id_ == request_->id()) request_id_.clear();
-  if (initial_request_id_ == request_->id()) initial_request_id_.clear();
+  ForgetRequestId(request_->id());
 }
 
 void Session::RequireRepeats(const catalog::KnownRequest& first, const std::string& temporary_schema,
-                             bool only_temporary, QueryRun& run) const try {
+                             bool only_temporary, QueryRun& run) try {
   const auto history = [&] {
     return services_.meta.Pin(run.id(), meta::PinScope::kTablesRead, *run.cancel())->History();
   };
   if (!only_temporary && request_->RepeatsWithOldSchema(first, history)) return;
   request_->RequireRepeats(first, temporary_schema, only_temporary);
 } catch (const Error& error) {
-  if (!trace_->has_met_fault() || error.code() != sqlstate::kInvalidParameter) throw;
+  if (error.code() != sqlstate::kInvalidParameter) throw;
+  if (!trace_->has_met_fault()) {
+    if (abandoned_at_) ForgetRequestId(request_->id());
+    throw;
+  }
   throw Error(sqlstate::kWriteConflict,
               "request_id \"{}\" was committed in version {}, but this try differs, perhaps since it recovered from a "
               "fault; repeat it with the same ID",
@@ -1060,7 +1098,11 @@ meta::Committed Session::SendCommit(const Transaction::Receipt& receipt, catalog
     if (!committed.repeated) remember(true);
     return committed;
   } catch (const Error& error) {
-    if (error.code() == sqlstate::kOutcomeUnknown) remember(false);
+    if (error.code() != sqlstate::kOutcomeUnknown) throw;
+    remember(false);
+    // The commit may be this connection's own.
+    has_set_request_id_ = false;
+    abandoned_at_.reset();
     throw;
   }
 }
@@ -1125,6 +1167,8 @@ void Session::CommitAtSync(const std::shared_ptr<QueryRun>& run) {
 }
 
 void Session::Rollback() {
+  if (std::exchange(has_set_request_id_, false))
+    abandoned_at_ = transaction_ ? transaction_->version() : version_.value_or(0);
   settings_.Rollback();
   transaction_.reset();
   request_.reset();

@@ -119,6 +119,9 @@ class Session : public pgwire::Session {
   Error Explain(Error error);
   void NoteFailedReads(const Call& call, const Error& error);
   void SetRequestId(const sql::Set& set, const Call& call);
+  // Takes the setting back, so that it fails no further write.
+  void ForgetRequestId(const std::string& id);
+  void RefuseIfIdWasUsedElsewhere();
   // The setting, which a transaction that has written no longer follows.
   const std::string& request_id() const { return local_request_id_ ? *local_request_id_ : request_id_; }
   std::optional<catalog::KnownRequest> FindFirstCommit(catalog::Snapshot& snapshot);
@@ -146,7 +149,7 @@ class Session : public pgwire::Session {
   void CommitWrites(const std::shared_ptr<QueryRun>& run);
   void CommitAtSync(const std::shared_ptr<QueryRun>& run);
   void RequireRepeats(const catalog::KnownRequest& first, const std::string& temporary_schema, bool only_temporary,
-                      QueryRun& run) const;
+                      QueryRun& run);
   // Remembers that the request, which first read at that version, may have changed this session's tables.
   meta::Committed SendCommit(const Transaction::Receipt& receipt, catalog::Version read_at, const Cancellation& cancel);
   void KeepTemporaryTablesOfRepeat(const std::shared_ptr<QueryRun>& run);
@@ -166,7 +169,10 @@ class Session : public pgwire::Session {
   std::vector<std::string> notices_;  // Of the running statement.
   // Outlives failures and rollbacks, so that a statement repeated after an unknown outcome is still covered.
   std::string request_id_;
-  std::string initial_request_id_;  // Of the connection string, until it is used up. A RESET goes back to it.
+  std::string initial_request_id_;   // Of the connection string, until it is used up. A RESET goes back to it.
+  bool has_set_request_id_ = false;  // The open transaction has.
+  // The version at which the transaction that set it was rolled back. A pool may since have lent the connection on.
+  std::optional<catalog::Version> abandoned_at_;
   std::optional<std::string> local_request_id_;
   bool follows_repeated_batch_ = false;
   std::optional<std::string> reported_request_id_;

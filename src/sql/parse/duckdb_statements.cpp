@@ -80,7 +80,8 @@ Query Share(ParsedQuery query, bool is_select = false) {
   for (const auto& pivot : query.pivots) AdoptPgSpellings(*pivot.values, query.text);
   NoteParameterUses(query);
   const bool may_scan = is_select && MayScan(query);
-  return {std::make_shared<const ParsedQuery>(std::move(query)), may_scan};
+  const bool asks_catalogs = query.asks_catalogs;
+  return {std::make_shared<const ParsedQuery>(std::move(query)), may_scan, asks_catalogs};
 }
 
 Insert ToInsert(ParsedQuery query) {
