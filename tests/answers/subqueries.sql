@@ -158,3 +158,16 @@ SELECT id, (WITH c AS NOT MATERIALIZED (SELECT a AS x FROM five WHERE a <> o.b A
 --> 1 | 5
 --> 2 | 2
 --> 3 | 5
+
+-- case: a correlated WITH table keeps to its outer row as a side of a join in a nested subquery
+CREATE TABLE three AS FROM range(3) r(id);
+SELECT id, (WITH c(x, n) AS MATERIALIZED (SELECT id, 0 UNION SELECT id, 1)
+  SELECT sum(h.x) FROM c d, LATERAL (SELECT f.x FROM c f, c g WHERE d.x <> 5) h) FROM three;
+--> 0 | 0
+--> 1 | 8
+--> 2 | 16
+SELECT id, (WITH RECURSIVE c(x, n) AS (SELECT id, 0 UNION SELECT x, n + 1 FROM c WHERE n < 1)
+  SELECT sum((SELECT count(*) FROM c f LEFT JOIN c g ON f.n = g.n WHERE d.x <> 5)) FROM c d) FROM three;
+--> 0 | 4
+--> 1 | 4
+--> 2 | 4
