@@ -12,7 +12,6 @@
   No commit is acknowledged on it. A store offers no condition on another key that would fence it.
 - **Cost:** each slot waits for one more round trip, and takes four more GETs. An idle replica makes two more a second.
   Replicas now end when their store is emptied.
-- **A side effect,** seen by an independent tester: a replica that hangs just after its start, is replaced against the
-  manual's advice, and then wakes deletes its successor's witness. The successor ends, and serves again once restarted.
+- **A side effect** became [bug 331](331-late-replica-ends-its-successor.md).
 - **Test:** `test_replicas_that_all_outlive_a_restore_stop_and_leave_it_alone` in tests/integration/test_one_store.py.
   `ACanceledCommitThatMayStillLandIsUnknown` waited for a PUT to a store that was down, so now only its PUTs fail.

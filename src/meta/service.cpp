@@ -74,7 +74,7 @@ struct Service::State final : Driver {
                    if (!named.empty() && witnesses.IsOurs(from, message.witness())) Deliver(from, message);
                  }});
     server.Serve(kFollowerService, FollowerHandlers());
-    ServeProbes(server, own_store, witness, last_slot);
+    ServeProbes(server, own_store, witness, last_slot, is_probed);
     Start(kReplicaTick);
     loop.Every(kPredecessorPollPeriod, [this, &loop] { PollPredecessors(loop); });
   }
@@ -152,12 +152,30 @@ struct Service::State final : Driver {
   // Only once the log has been read, so that a store that is refused is not written to.
   void LeaveOwnWitness() {
     if (std::exchange(is_leaving_witness, true)) return;
-    CallUntilDone([key = witness,
-                   last = replica.tail().position()](store::ObjectStore& store) { LeaveWitness(store, key, last); },
-                  [this] { NameWitness(witness); });
+    const auto others = std::make_shared<std::vector<std::string>>();
+    CallUntilDone([others, key = witness, last = replica.tail().position()](
+                      store::ObjectStore& store) { *others = LeaveWitness(store, key, last); },
+                  [this, others] {
+                    other_witnesses = std::move(*others);
+                    NameWitness(witness);
+                    CheckOwnAddress();
+                  });
     own_loop.After(kWitnessPatience, [this] {
       if (named.empty()) Feed([this](Clocks) { NameWitness(UnwrittenWitness(witness)); });
     });
+  }
+
+  // Two processes that speak for one replica would keep the others from believing either.
+  void CheckOwnAddress() {
+    CallUntilDone([address = options.replicas[options.index], secret = options.secret,
+                   key = witness](store::ObjectStore&) { ProbeOwnAddress(address, secret, key); },
+                  [] {});
+  }
+
+  // That ends their processes, if any still runs.
+  void DeleteOtherWitnesses() {
+    CallUntilDone([keys = std::exchange(other_witnesses, {})](store::ObjectStore& store) { store.Delete(keys); },
+                  [] {});
   }
 
   void NameWitness(std::string key) {
@@ -181,6 +199,7 @@ struct Service::State final : Driver {
     const catalog::Catalog& catalog = replica.catalog();
     last_slot->Set(replica.tail().position());
     if (replica.IsActive()) LeaveOwnWitness();
+    if (*is_probed && !other_witnesses.empty()) DeleteOtherWitnesses();
     replica.set_may_write(named == witness && witnesses.CountProved() + 1 >= Majority(peers.size()));
     active = !named.empty();
     obstacle = active                            ? ""
@@ -205,6 +224,8 @@ struct Service::State final : Driver {
   const ServiceOptions options;
   const std::string witness = NewWitnessKey(options.index);
   const std::shared_ptr<SharedPosition> last_slot = std::make_shared<SharedPosition>();
+  const std::shared_ptr<std::atomic<bool>> is_probed = std::make_shared<std::atomic<bool>>();
+  std::vector<std::string> other_witnesses;
   bool is_leaving_witness = false;
   std::string named;  // The witness as others are told it. Until then, they are told nothing.
   Replica replica;

@@ -36,7 +36,7 @@ std::string NewWitnessKey(size_t replica) {
 
 std::string UnwrittenWitness(const std::string& key) { return std::string(kUnwritten) + key; }
 
-void LeaveWitness(store::ObjectStore& store, const std::string& key, LogPosition last) {
+std::vector<std::string> LeaveWitness(store::ObjectStore& store, const std::string& key, LogPosition last) {
   if (store.Create(key, "") != store::CreateOutcome::kCreated && !store.Get(key)) {
     throw Error(sqlstate::kUnavailable, "it does not take {}", key);
   }
@@ -46,20 +46,35 @@ void LeaveWitness(store::ObjectStore& store, const std::string& key, LogPosition
   RequireHistory(store, last);
   if (const std::string seal = NumberedKey(kSealPrefix, last.slot); !store.Get(seal))
     store.Put(seal, EncodeSeal(last.hash));
-  std::vector<std::string> earlier;
+  std::vector<std::string> others;
   for (store::ObjectInfo& object : store.List(key.substr(0, key.rfind('-') + 1), "", kMostEarlierWitnesses)) {
-    if (!object.key.starts_with(key)) earlier.push_back(std::move(object.key));
+    if (!object.key.starts_with(key)) others.push_back(std::move(object.key));
   }
-  store.Delete(earlier);
+  // The replicas that took over have other addresses.
+  if (!store.List(std::string(kTakeOverPrefix), NumberedKey(kTakeOverPrefix, last.slot), 1).empty()) others.clear();
+  return others;
+}
+
+void ProbeOwnAddress(const net::Address& address, const std::string& secret, const std::string& key) {
+  try {
+    if (TakeReply(net::Caller(secret).Call(address, kProbeService, key, kProbeLimit)) == key) return;
+  } catch (const std::exception&) {
+    return;
+  }
+  throw Error(sqlstate::kCorrupt, "another process answers at this replica's address, {}", address.ToString());
 }
 
 void ServeProbes(net::Server& server, std::shared_ptr<store::ObjectStore> store, std::string witness,
-                 std::shared_ptr<const SharedPosition> last) {
-  server.ServeCalls(kProbeService, [store = std::move(store), witness = std::move(witness),
-                                    last = std::move(last)](std::string probe) {
-    RequireSealOrHistory(*store, last->Get());
-    if (probe.empty()) return store->Url();
-    return store->Get(witness + probe) ? witness : "";
+                 std::shared_ptr<const SharedPosition> last, std::shared_ptr<std::atomic<bool>> is_probed) {
+  server.ServeCalls(kProbeService, [store = std::move(store), witness = std::move(witness), last = std::move(last),
+                                    is_probed = std::move(is_probed)](std::string probe) {
+    if (probe != witness) {  // Which only this process itself sends.
+      RequireSealOrHistory(*store, last->Get());
+      if (probe.empty()) return store->Url();
+      if (!store->Get(witness + probe)) return std::string();
+    }
+    *is_probed = true;
+    return witness;
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -27,9 +28,15 @@ std::string NewWitnessKey(size_t replica);
 // What a replica names while it cannot leave its witness.
 std::string UnwrittenWitness(const std::string& key);
 
-// Also removes those of the replica's earlier processes, and seals the last slot, whose proposer may have died first.
-// Throws 0A000 if the store lets the key be created twice, and as RequireHistory does.
-void LeaveWitness(store::ObjectStore& store, const std::string& key, LogPosition last);
+// Also seals the last slot, whose proposer may have died first. Throws 0A000 if the store lets the key be created
+// twice, and as RequireHistory does.
+//
+// Gives the keys that the replica's other processes have left. They may be a successor's, if this one was paused. So
+// delete them only once a probe has come, which shows that this one had the address after they were listed.
+std::vector<std::string> LeaveWitness(store::ObjectStore& store, const std::string& key, LogPosition last);
+
+// Throws XX001 if another process answers there. Silence means nothing: behind NAT, a host may not reach itself.
+void ProbeOwnAddress(const net::Address& address, const std::string& secret, const std::string& key);
 
 // A replica's last slot, for other threads than the loop's.
 class SharedPosition {
@@ -49,9 +56,9 @@ class SharedPosition {
 };
 
 // Looks for other nodes' probes. An empty one asks for the store's URL. Refuses either if the store lacks the `last`
-// slot: a copy that was put back has the witness too.
+// slot: a copy that was put back has the witness too. Sets `is_probed` at the first that was meant for this process.
 void ServeProbes(net::Server& server, std::shared_ptr<store::ObjectStore> store, std::string witness,
-                 std::shared_ptr<const SharedPosition> last);
+                 std::shared_ptr<const SharedPosition> last, std::shared_ptr<std::atomic<bool>> is_probed);
 
 // Throws XX001 unless the store still has it.
 void RequireWitness(store::ObjectStore& store, const std::string& key);
