@@ -236,8 +236,8 @@ class Drafter {
   // The writer may go on to rewrite a clone's files, and a new table has no compactions to undo.
   TableFiles FilesAsSeen(const TableChange& change) const {
     if (rules_ < 2 || !change.base) return change.files;
-    return change.WithoutCompactions(writer_saw_,
-                                     [&](Version at) { return base_.CompactionAt(change.definition.id, at); });
+    const auto find = [&](Version at) { return base_.CompactionAt(change.definition.id, at); };
+    return rules_ > 2 ? change.WithoutCompactions(writer_saw_, find) : change.WithoutLastCompactions(writer_saw_, find);
   }
 
   TableChange& Clone(const TableName& name, const pb::Operation::Clone& clone, bool replaces) {

@@ -7,8 +7,8 @@
 
 namespace varve::catalog {
 
-// Of the writes that this release logs. Those of 0.1.0 have 0, and only builds between the releases logged 1.
-inline constexpr uint32_t kRules = 2;
+// Of the writes that this release logs. Those of 0.1.0 have 0, and only builds between the releases logged 1 or 2.
+inline constexpr uint32_t kRules = 3;
 
 // Each changed definition is kept whole while its version is.
 inline constexpr uint64_t kMaxDefinitionBytes = uint64_t{512} << 20;

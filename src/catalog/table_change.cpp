@@ -1,6 +1,7 @@
 #include "catalog/table_change.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.h"
 #include "catalog/limits.h"
@@ -100,6 +101,28 @@ uint64_t TableChange::Remove(const FileSelection& selection, const FindCompactio
 }
 
 TableFiles TableChange::WithoutCompactions(Version since, const FindCompaction& find) const {
+  // Newest first, since undoing one brings back the outputs of those before it.
+  std::map<Version, std::vector<IndexedFile>, std::greater<>> outputs;
+  for (const IndexedFile& entry : files.index.Changed(since, files.at)) {
+    if (entry.added > since && find(entry.added)) outputs[entry.added].push_back(entry);
+  }
+  TableChange undone(nullptr, files.at);
+  undone.files = files;
+  for (const auto& [version, made] : outputs | std::views::take(kMaxCompactionsUndone)) {
+    FileSelection live = FileSelection::Of(made);
+    live.or_after = since;
+    if (undone.files.index.List(live, files.at).size() < made.size()) continue;
+    const TableFiles before = undone.files;
+    try {
+      undone.UndoCompaction(version, since, find, 0);
+    } catch (const Error&) {
+      undone.files = before;
+    }
+  }
+  return undone.files;
+}
+
+TableFiles TableChange::WithoutLastCompactions(Version since, const FindCompaction& find) const {
   TableChange undone = *this;
   try {
     for (int count = 0; count < kMaxCompactionsUndone; ++count) {

@@ -32,6 +32,8 @@ struct TableChange {
   void Truncate();
   // Its files, with the inputs in place of the outputs of the compactions after `since`, as far as those are kept.
   TableFiles WithoutCompactions(Version since, const FindCompaction& find) const;
+  // As writes with rules 2 did it: no compaction whose outputs another has taken, and nothing if one cannot be undone.
+  TableFiles WithoutLastCompactions(Version since, const FindCompaction& find) const;
   // Leaves the table with exactly the files of `source`.
   void Restore(const TableFiles& source);
 

@@ -302,7 +302,6 @@ def test_compaction_fails_no_change_to_the_clone_of_a_changed_table(cluster, tab
     assert cluster.sql(f"FROM {table}_copy EXCEPT ALL FROM {table}") == []
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.SerializationFailure, reason="bug 305: only the last is undone")
 def test_two_compactions_fail_no_change_to_the_clone_of_a_changed_table(cluster):
     cluster.sql("CREATE TABLE twice (n INT) WITH (auto_compact = false, file_rows = 1000)")
     for i in range(8):

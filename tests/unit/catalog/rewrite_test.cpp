@@ -84,6 +84,28 @@ TEST_F(RewriteTest, UndoesTheCompactionsInAUsersWayEvenPastRetention) {
   EXPECT_EQ(Condemned(), (FileIds{doomed, other, merged, merged_again}));
 }
 
+TEST_F(RewriteTest, ACloneIsRewrittenPastTwoCompactionsExceptUnderTheRulesThatRefusedIt) {
+  const FileId doomed = Load();
+  const FileId other = Load();
+  const Version base = db.replica.version();
+  const FileId own = db.NewFileId();
+  pb::Operation clone = On("copy", 0, "CLONE");
+  *clone.mutable_clone()->mutable_source() = On("sales", 1, "").table();
+  pb::Operation rewrite = Rewrite(*Now(), {doomed}, {});
+  *rewrite.mutable_table() = clone.table();
+  *rewrite.mutable_rewrite()->mutable_removed_added_versions() = {};
+  CompactAll();
+  CompactAll();
+
+  pb::Write write = WriteOf({Append("sales", 1, File(own)), clone, rewrite});
+  write.set_base_version(base);
+  write.set_rules(2);
+  EXPECT_EQ(CodeOf([&] { db.Commit(write); }), "40001");
+  write.set_rules(3);
+  db.Commit(write);
+  EXPECT_EQ(Files("copy"), (FileIds{other, own}));
+}
+
 TEST_F(RewriteTest, ATransactionThatOnlyReadsKeepsNoLaterCompactionsInput) {
   const FileId pinned = Load();
   const auto transaction = db.Pin(PinScope::kAllTables);
