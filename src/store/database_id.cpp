@@ -6,7 +6,9 @@
 namespace varve::store {
 namespace {
 
-constexpr const char* kKey = "database-id";
+// Not "database-id", which earlier releases drew. Copies of a store that went on under those share that name, and have
+// different files with the same IDs and no checksums.
+constexpr const char* kKey = "meta/database-id";
 constexpr std::string_view kFormat = "1 ";
 constexpr int kMaxAttempts = 20;
 

@@ -63,6 +63,23 @@ def test_later_kinds_of_change_open_whole(cluster, make_cluster, schema):
         assert rows(reader, f"prices AT (VERSION => {replaced - 1})") == [(1,)]
 
 
+def test_a_cache_serves_nothing_of_another_copy_of_an_earlier_release_s_store(cluster, make_cluster):
+    """Copies that went on apart under that release have different files with the same IDs, and no checksums."""
+    bucket, query = Bucket(cluster, "stored"), "SELECT sum(amount) FROM sales"
+    upload(bucket, "refreshed", ARCHIVES[0])
+    opened = make_cluster(workers=1, take_over=True, **bucket.cluster_options("refreshed"))
+    opened.sql(query)
+    wait_until(lambda: opened.sql("SELECT cache_bytes > 0 FROM sys.workers") == [(True,)], "a warm cache")
+    opened.down()
+    for key in bucket.list("refreshed/"):
+        bucket.delete(key)
+    upload(bucket, "refreshed", ARCHIVES[0])
+    for key in bucket.list("refreshed/data/"):  # So that only a cache could answer.
+        bucket.delete(key)
+    with opened.up(take_over=True).connect() as db:
+        assert sqlstate(db, query) == "58P01"
+
+
 def test_what_this_build_logs_is_of_a_format_that_earlier_releases_refuse(cluster, make_cluster):
     bucket = Bucket(cluster, "stored")
     upload(bucket, "written", ARCHIVES[0])
