@@ -68,9 +68,19 @@ bool CreateOnce(ObjectStore& store, const std::string& key, const std::string& b
 }
 
 void RequireUnused(ObjectStore& target) {
-  if (target.Get(kSummaryKey) || !target.List(std::string(kSlotPrefix), "", 1).empty() || target.Get(FirstMarker())) {
-    throw NotEmpty();
+  if (const std::optional<std::string> summary = target.Get(kSummaryKey)) {
+    throw Error(sqlstate::kDuplicateObject,
+                "the target is not empty: it has a finished backup of version {}; choose another prefix",
+                summary->substr(0, summary->find(' ')));
   }
+  if (!target.List(std::string(kSlotPrefix), "", 1).empty() || target.Get(FirstMarker())) throw NotEmpty();
+}
+
+// Whether an earlier run has done it all, and no replica has started there. Slots are deleted only under a marker.
+bool IsRestored(ObjectStore& target, const std::string& summary) {
+  return target.Get(kCopySourceKey) == summary && target.Get(FirstMarker()) &&
+         target.List(std::string(kSlotPrefix), "", 1).empty() &&
+         target.List(std::string(kMarkerPrefix), FirstMarker(), 1).empty();
 }
 
 // Replicas refuse a store that has the claim and no log yet.
@@ -161,9 +171,15 @@ catalog::Catalog LoadCatalog(ObjectStore& backup, const std::string& summary) {
 Copied BackUp(Client& client, ObjectStore& database, ObjectStore& target) {
   const Cancellation never;
   // The first pin catches up with the log. The second can see the copy's version, which may be past the first one's.
-  client.Pin("backup", PinScope::kTablesRead, never);
+  try {
+    client.Pin("backup", PinScope::kTablesRead, never);
+  } catch (const Error& error) {
+    if (error.code() != sqlstate::kUnavailable) throw;
+    // A store that takes no writes gives no lease. If a file is collected for lack of one, the copy fails.
+    client.PinEvenUnleased("backup", PinScope::kTablesRead, never);
+  }
   catalog::Catalog catalog = client.CopyCatalog();
-  const auto snapshot = client.Pin("backup", PinScope::kTablesRead, never);
+  const auto snapshot = client.PinEvenUnleased("backup", PinScope::kTablesRead, never);
   PinTables(*snapshot, catalog.version());
   const std::vector<DataFile> files = catalog.LiveFiles();
 
@@ -195,8 +211,10 @@ Copied Restore(ObjectStore& backup, ObjectStore& target) {
   const std::vector<DataFile> files = checkpoint.catalog.LiveFiles();
   RequireAll(backup, files);
 
-  Claim(target, *summary);
+  const bool is_restored = IsRestored(target, *summary);
+  if (!is_restored) Claim(target, *summary);
   const Copied copied{checkpoint.catalog.version(), files.size(), CopyMissing(backup, files, target)};
+  if (is_restored) return copied;
   RequireUnused(target);
   DirectCalls direct(target);
   StoredCheckpoints checkpoints({}, direct.calls(), {});

@@ -171,6 +171,19 @@ struct Client::State final : OwnLoop, Driver {
     }
   }
 
+  std::shared_ptr<catalog::Snapshot> Pin(decltype(&Follower::Read) read, const std::string& holder, PinScope scope,
+                                         const Cancellation& cancel) {
+    const auto await_time = [this](Timestamp time) {
+      AwaitForStatement<Slot>(
+          [this, time](Clocks clocks, Callback<Slot> done) { follower.AwaitTime(clocks, time, std::move(done)); });
+    };
+    for (int attempt = 0; attempt < kMaxPinAttempts; ++attempt) {
+      const Slot slot = Await<Slot>(std::bind_front(read, &follower), &cancel);
+      if (auto snapshot = registry.Pin(slot, holder, scope, await_time)) return snapshot;
+    }
+    throw Error(sqlstate::kUnavailable, "this coordinator cannot keep up with the metadata log");
+  }
+
   // Nothing passes a link until the replica's witness has been found.
   struct Link {
     std::string witness;
@@ -222,16 +235,12 @@ Client::~Client() {
 }
 
 std::shared_ptr<catalog::Snapshot> Client::Pin(std::string holder, PinScope scope, const Cancellation& cancel) {
-  const auto await_time = [&state = *state_](Timestamp time) {
-    state.AwaitForStatement<Slot>([&state, time](Clocks clocks, Callback<Slot> done) {
-      state.follower.AwaitTime(clocks, time, std::move(done));
-    });
-  };
-  for (int attempt = 0; attempt < kMaxPinAttempts; ++attempt) {
-    const Slot slot = state_->Await<Slot>(std::bind_front(&Follower::Read, &state_->follower), &cancel);
-    if (auto snapshot = state_->registry.Pin(slot, holder, scope, await_time)) return snapshot;
-  }
-  throw Error(sqlstate::kUnavailable, "this coordinator cannot keep up with the metadata log");
+  return state_->Pin(&Follower::Read, holder, scope, cancel);
+}
+
+std::shared_ptr<catalog::Snapshot> Client::PinEvenUnleased(std::string holder, PinScope scope,
+                                                           const Cancellation& cancel) {
+  return state_->Pin(&Follower::ReadUnleased, holder, scope, cancel);
 }
 
 Committed Client::Commit(const catalog::pb::Write& write, const Cancellation& cancel) {

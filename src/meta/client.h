@@ -47,6 +47,10 @@ class Client {
   // is released. Throws 57P03 without a majority.
   std::shared_ptr<catalog::Snapshot> Pin(std::string holder, PinScope scope, const Cancellation& cancel);
 
+  // The same, also while the store takes no writes. Then there is no lease, and what it gives is not safe until there
+  // is.
+  std::shared_ptr<catalog::Snapshot> PinEvenUnleased(std::string holder, PinScope scope, const Cancellation& cancel);
+
   // Throws 40003 if the write may yet commit; after any other error it never will.
   Committed Commit(const catalog::pb::Write& write, const Cancellation& cancel);
 

@@ -46,6 +46,12 @@ void Follower::Read(Clocks clocks, Callback<Slot> done) {
   Advance();
 }
 
+void Follower::ReadUnleased(Clocks clocks, Callback<Slot> done) {
+  clocks_ = clocks;
+  reads_.push_back({rounds_.last_begun() + 1, clocks.now, std::move(done), false});
+  Advance();
+}
+
 void Follower::Commit(Clocks clocks, PackedWrite write, Callback<Committed> done) {
   clocks_ = clocks;
   const size_t bytes = write.command.size();
@@ -274,7 +280,7 @@ void Follower::LogOwn(Command command, bool& busy, Callback<Outcome> done) {
 void Follower::FinishReads() {
   if (reads_.empty() && !poll_due_) return;
   complete_round_ = rounds_.Complete(applied_);
-  while (lease_ != 0 && !reads_.empty() && reads_.front().round <= complete_round_) {
+  while (!reads_.empty() && (lease_ != 0 || !reads_.front().needs_lease) && reads_.front().round <= complete_round_) {
     reads_.front().done(applied_);
     reads_.pop_front();
   }

@@ -44,6 +44,8 @@ class Follower final : public Node {
 
   // Gives a slot to pin, under an open lease, that is at or past every one acknowledged or read before the call.
   void Read(Clocks clocks, Callback<Slot> done);
+  // The same, but it does not wait for a lease.
+  void ReadUnleased(Clocks clocks, Callback<Slot> done);
   void Commit(Clocks clocks, PackedWrite write, Callback<Committed> done);
   // Gives a slot after which no commit can get a timestamp at or before `time`.
   void AwaitTime(Clocks clocks, Timestamp time, Callback<Slot> done);
@@ -61,6 +63,7 @@ class Follower final : public Node {
     uint64_t round = 0;
     Instant began;
     Callback<Slot> done;
+    bool needs_lease = true;
   };
 
   bool IsActive() const override { return true; }

@@ -1,5 +1,6 @@
 """varve backup and varve restore."""
 
+import contextlib
 import signal
 import subprocess
 import threading
@@ -9,6 +10,7 @@ import pytest
 
 from tests.support.bucket import Bucket
 from tests.support.cluster import CommandError, default_binary, to_flags, wait_until
+from tests.support.intercepted_lake import InterceptedLake, failure
 from tests.support.sessions import commit, rows, sqlstate, version
 
 CLUSTER_OPTIONS = {"retention": "1s", "gc_interval": "200ms", "store_latency_ms": 5}
@@ -79,11 +81,13 @@ def test_a_backup_taken_under_writes_restores_one_version(cluster, make_cluster)
 def test_neither_command_overwrites_or_accepts_a_part(cluster):
     cluster.sql("CREATE TABLE kept WITH (file_rows = 1, auto_compact = false) AS FROM range(3)")
     cluster.varve("backup", "--to", "s3://backups/two")
-    assert "not empty" in cluster.varve("backup", "--to", "s3://backups/two/", check=False).stderr
+    assert "has a finished backup" in cluster.varve("backup", "--to", "s3://backups/two/", check=False).stderr
     assert "no complete backup" in restore(cluster, "s3://backups/none", "s3://restored/two").stderr
     assert restore(cluster, "s3://backups/two", "s3://restored/two").returncode == 0
-    for taken in ("s3://restored/two", "s3://backups/two/backup", "s3://backups"):
+    for taken in ("s3://backups/two/backup", "s3://backups"):
         assert "not empty" in restore(cluster, "s3://backups/two", taken).stderr
+    cluster.varve("backup", "--to", "s3://backups/other")
+    assert "not empty" in restore(cluster, "s3://backups/other", "s3://restored/two").stderr
 
     bucket = Bucket(cluster, "backups")
     bucket.delete(bucket.list("two/backup/data/")[0])
@@ -92,6 +96,26 @@ def test_neither_command_overwrites_or_accepts_a_part(cluster):
     cluster.sql("DELETE FROM kept WHERE range = 1")
     cluster.varve("backup", "--to", "s3://backups/two")
     assert restore(cluster, "s3://backups/two", "s3://restored/three").returncode == 0
+
+
+def test_a_finished_restore_can_be_run_again_until_it_is_used(cluster, make_cluster):
+    cluster.sql("CREATE TABLE again AS SELECT 1 AS x")
+    cluster.varve("backup", "--to", "s3://backups/again")
+    first, second = (restore(cluster, "s3://backups/again", "s3://restored/again") for _ in range(2))
+    assert (second.returncode, second.stdout) == (0, first.stdout)
+    assert restored_rows(cluster, make_cluster, "again", "FROM again") == [(1,)]
+    assert "not empty" in restore(cluster, "s3://backups/again", "s3://restored/again").stderr
+
+
+def test_a_store_that_takes_no_writes_is_backed_up(cluster, make_cluster):
+    with contextlib.closing(InterceptedLake(cluster)) as lake:
+        full = make_cluster(workers=1, **lake.cluster_options() | {"store": "s3://lake/database"})
+        full.sql("CREATE TABLE t AS FROM range(5)")
+        lake.intercept = lambda request: failure(507, "InsufficientStorage") if request.method == "PUT" else None
+        full.varve("backup", "--to", "s3://backups/full")
+        full.kill_all()
+    assert restore(cluster, "s3://backups/full", "s3://restored/full").returncode == 0
+    assert restored_rows(cluster, make_cluster, "full", "SELECT sum(range) FROM t") == [(10,)]
 
 
 @pytest.fixture
