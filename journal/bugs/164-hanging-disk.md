@@ -8,4 +8,4 @@
 - **Test:** `test_the_others_answer_for_a_worker_whose_disk_hangs` in tests/integration/test_node_folders.py, which
   makes opens hang with leases.
 - **Rejected:** failing its scans. A warehouse's only worker on a busy disk would then fail queries that can wait.
-- **Not covered:** a disk that still reads but hangs on writes, as a frozen file system does.
+- **Not covered** at first: a disk that still reads but hangs on writes, which became bug 335.

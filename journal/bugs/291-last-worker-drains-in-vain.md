@@ -7,4 +7,6 @@
 - **Fix:** a worker without heirs waits only the 3 s that it gives to short scans. The dashboard waited 3.6 s.
 - **Not chosen:** never restarting a last worker, which would overcommit the host again.
 - **Cost:** work that would have ended between 3 and 30 s is done again by the successor.
+- **Checked** later for `40000`: none in 45 writes, cursors and slow reads over shuffles, through five stops of the only
+  worker.
 - **Test:** the last in tests/integration/test_default_sizes.py.

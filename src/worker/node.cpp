@@ -170,7 +170,9 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
       };
       // It makes its folders before it serves anything, so it can begin again.
       if (!Persist<std::filesystem::filesystem_error>("the disk", stop, set_up)) return;
-      state.loop.Every(DiskWatch::kPeriod, [&work = *state.work] { work.scans.SetStalled(work.disk.Hangs()); });
+      state.loop.Every(DiskWatch::kPeriod, [&work = *state.work] {
+        work.scans.SetStalled(work.disk.Hangs([&] { return work.scans.HasSlowUnit(); }));
+      });
       state.working = true;
       state.Announce(placement::pb::Member::WARMING);
       state.work->handover.Join([&](catalog::FileId file) { state.work->scans.NoteWarmed(file, 0); }, stop);

@@ -282,6 +282,12 @@ void ScanService::SetStalled(bool stalled) {
   queue_.SetStalled(stalled, Now());
 }
 
+bool ScanService::HasSlowUnit() {
+  constexpr Duration kSlowUnit = 2s;
+  const std::lock_guard lock(mutex_);
+  return threads_.AnyInOneUnitSince(Now() - kSlowUnit);
+}
+
 bool ScanService::ShortScansWait() {
   const std::lock_guard lock(mutex_);
   return queue_.has_runnable(schedule::Lane::kShort);

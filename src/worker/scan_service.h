@@ -38,6 +38,8 @@ class ScanService : schedule::ScanQueue::Effects {
   void NoteWarmed(catalog::FileId file, uint64_t bytes);
   bool ShortScansWait();
   void SetStalled(bool stalled);
+  // Whether a thread has been in one unit for seconds.
+  bool HasSlowUnit();
 
  private:
   class OpenScan;

@@ -83,6 +83,13 @@ bool ScanThreads::needs_watching() const {
   });
 }
 
+bool ScanThreads::AnyInOneUnitSince(Instant time) const {
+  return std::ranges::any_of(threads_, [time](const Thread& thread) {
+    return thread.turn && thread.place == std::pair(thread.turn->began, thread.turn->units.size()) &&
+           thread.arrival <= time;
+  });
+}
+
 void ScanThreads::ReplaceStuck(schedule::ScanQueue& queue, Instant now) {
   std::erase_if(threads_, [](const Thread& thread) { return thread.ended; });
   for (Thread& thread : threads_) {

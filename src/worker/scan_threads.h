@@ -42,6 +42,7 @@ class ScanThreads {
   // Call every heartbeat, and every kWatchPeriod while needs_watching().
   void ReplaceStuck(schedule::ScanQueue& queue, Instant now);
   bool needs_watching() const;
+  bool AnyInOneUnitSince(Instant time) const;
   // A short thread that waits for other workers lends its core to a spare, which is started when first needed.
   void SetWaiting(Thread& thread, bool waits);
   bool MayBeginTurn(schedule::Lane lane) const;

@@ -84,7 +84,7 @@ def test_a_worker_that_cannot_make_its_folders_waits(cluster):
 
 
 @contextlib.contextmanager
-def hanging(folder):
+def hanging(folder, spared):
     """A lease makes every open of a file wait, for 45 s."""
 
     def lease(descriptor):
@@ -92,7 +92,7 @@ def hanging(folder):
             return fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK) == 0
 
     with contextlib.ExitStack() as stack:
-        for path in filter(Path.is_file, Path(folder).rglob("*")):
+        for path in filter(Path.is_file, set(folder.rglob("*")) - {folder / name for name in spared}):
             descriptor = os.open(path, os.O_RDONLY)
             stack.callback(os.close, descriptor)
             fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)  # Which is ignored.
@@ -100,14 +100,16 @@ def hanging(folder):
         yield
 
 
-def test_the_others_answer_for_a_worker_whose_disk_hangs(cluster):
+# A frozen file system, which only root can make, holds up the worker's threads but not its probe of reads.
+@pytest.mark.parametrize("spared", [[], ["probe"]], ids=["wholly", "like a frozen one"])
+def test_the_others_answer_for_a_worker_whose_disk_hangs(cluster, spared):
     query = "SELECT count(DISTINCT s[1]) FROM t"
     assert cluster.sql(query) == [(16,)]
     cluster.down()
     cluster.up()
     with cluster.connect() as db:
         db.execute("SET work_stealing = off; SET statement_timeout = '35s'")
-        with hanging(Path(cluster.node("worker-main-0").dir, "data")):
+        with hanging(Path(cluster.node("worker-main-0").dir, "data"), spared):
             assert db.execute(query).fetchall() == [(16,)]
         with contextlib.ExitStack() as stack:
             cluster.pause("worker-main-1")
