@@ -114,6 +114,28 @@ def test_a_single_statement_catches_up_at_a_late_sync(cluster, db):
     assert rows(db, "t") == [(111,)]
 
 
+@pytest.mark.parametrize(
+    ("mine", "theirs"),
+    [
+        ("DROP SCHEMA raced CASCADE", "CREATE TABLE raced.u (n INTEGER)"),
+        ("DROP SCHEMA raced CASCADE", "DROP TABLE raced.t"),
+        ("DROP SCHEMA IF EXISTS raced CASCADE", "DROP SCHEMA raced CASCADE"),
+        ("DROP TABLE IF EXISTS raced.t", "DROP SCHEMA raced CASCADE"),
+        ("CREATE TABLE IF NOT EXISTS raced.u (n INTEGER)", "CREATE TABLE raced.u (n INTEGER)"),
+    ],
+)
+def test_a_lost_race_for_a_name_is_a_conflict(cluster, db, mine, theirs):
+    anew = "DROP SCHEMA IF EXISTS raced CASCADE; CREATE SCHEMA raced; CREATE TABLE raced.t (n INTEGER)"
+    db.execute(anew)
+    db.execute(f"BEGIN; {mine}")
+    cluster.sql(theirs)
+    assert sqlstate(db, "COMMIT") == "40001"
+    db.execute(anew)
+    send(db, mine)
+    cluster.sql(theirs)
+    assert sync(db) is None
+
+
 def test_it_does_not_commit_another_count_than_it_has_reported(cluster, db):
     send(db, "UPDATE t SET n = n + 10")
     cluster.sql("INSERT INTO t VALUES (2)")

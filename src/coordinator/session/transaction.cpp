@@ -14,6 +14,16 @@ constexpr size_t kMaxOperations = 100'000;
 
 bool IsOnTemporary(const catalog::pb::Operation& operation) { return catalog::IsTemporary(operation.table().schema()); }
 
+// Each operation was allowed when it was staged, so at the commit these can only come of another commit.
+bool IsOfChangedNames(const Error& error, const catalog::pb::Write& write) {
+  using namespace sqlstate;
+  // That is how a session hears that its temporary tables are gone. A second try would find lasting ones.
+  if (error.code() == kUndefinedSchema) return std::ranges::none_of(write.operations(), IsOnTemporary);
+  const std::array codes = {kUndefinedTable,  kDuplicateTable,  kDuplicateSchema,
+                            kUndefinedObject, kDuplicateObject, kDependentObjects};
+  return std::ranges::contains(codes, error.code());
+}
+
 }  // namespace
 
 Transaction::Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base, catalog::Principal user)
@@ -201,7 +211,12 @@ meta::Committed Transaction::Commit(const std::string& user, const Receipt& rece
     noted.set_table_id(read.key());
     *noted.mutable_rows() = catalog::ToCondition(read.mapped());
   }
-  return meta_.Commit(write_, cancel);
+  try {
+    return meta_.Commit(write_, cancel);
+  } catch (const Error& error) {
+    if (!IsOfChangedNames(error, write_)) throw;
+    throw Error(sqlstate::kWriteConflict, "nothing was committed, since after another commit {}", error.what());
+  }
 }
 
 }  // namespace varve::coordinator
