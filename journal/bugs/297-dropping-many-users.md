@@ -6,5 +6,5 @@
 - **Fix:** a commit's first drop lists the members of all roles, and later ones use that list.
 - **Considered:** a lasting index of members and grants, which every slot's copy of the users would pay for.
 - **Not changed:** each table that a commit replaces still takes a few passes over the users. The tester measured 1 s
-  for 50 tables among 10,000 users.
+  for 50 tables among 10,000 users. That became bug 343.
 - **Test:** `Users.DroppingManyTakesFewPasses` in tests/unit/catalog/users_test.cpp.

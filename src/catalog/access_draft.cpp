@@ -49,6 +49,7 @@ void AccessDraft::Grant(const pb::GrantChange& change, const pb::Grant& object) 
   pb::Grant grant = object;
   grant.set_since(version_);
   if (granted_names_) granted_names_->insert(grant.name());
+  if (grantees_) (*grantees_)[grant.table_id()].push_back(change.user());
   users().SetLevel(change.user(), grant, LevelAfter(LevelOf(current().Require(change.user()), object), change));
 }
 
@@ -80,12 +81,27 @@ void AccessDraft::SetLevel(TableChange& table, const std::string& user, const pb
   grant.set_level(LevelAfter(grant.level(), change));
 }
 
+std::vector<const pb::User*> AccessDraft::GranteesOf(TableId table) {
+  if (!grantees_) {
+    auto grantees = std::make_shared<std::map<TableId, std::vector<std::string>>>();
+    for (const pb::User* user : current().Unordered()) {
+      for (const pb::Grant& grant : user->grants()) (*grantees)[grant.table_id()].push_back(user->name());
+    }
+    grantees_ = std::move(grantees);
+  }
+  std::vector<const pb::User*> users;
+  for (const std::string& name : std::set(std::from_range, (*grantees_)[table])) {
+    if (const pb::User* user = current().Find(name)) users.push_back(user);
+  }
+  return users;
+}
+
 void AccessDraft::OnCreated(TableChange& table, const TableChange* replaced) {
   if (replaced) {
     table.grants = replaced->grants;
     table.succeeds = replaced->base ? replaced->definition.id : replaced->succeeds;
     OnColumnsReplaced(table);
-    for (const pb::User* user : replaced->base ? current().Unordered() : std::vector<const pb::User*>()) {
+    for (const pb::User* user : replaced->base ? GranteesOf(table.succeeds) : std::vector<const pb::User*>()) {
       if (const pb::Grant* grant = FindGrant(*user, OnTable(table.succeeds))) table.grants[{user->name(), 0}] = *grant;
     }
   }
@@ -96,7 +112,7 @@ void AccessDraft::OnCreated(TableChange& table, const TableChange* replaced) {
 
 void AccessDraft::OnUndropped(TableChange& table, TableId holder, Version dropped) {
   table.succeeds = table.undrops;
-  for (const pb::User* user : current().Unordered()) {
+  for (const pb::User* user : GranteesOf(holder)) {
     const auto inherit = [&](ColumnId column, const pb::Grant* grant) {
       if (grant && (holder == table.undrops || grant->since() < dropped)) table.grants[{user->name(), column}] = *grant;
     };
@@ -109,9 +125,11 @@ void AccessDraft::OnUndropped(TableChange& table, TableId holder, Version droppe
 void AccessDraft::OnColumnsReplaced(TableChange& table) {
   std::erase_if(table.grants, [](const auto& entry) { return entry.first.second != 0; });
   if (!table.base) return;
-  users().RevokeIf([&](const pb::Grant& grant) {
-    return grant.scope() == pb::Grant::COLUMN && grant.table_id() == table.definition.id;
-  });
+  const TableId id = table.definition.id;
+  for (const pb::User* user : GranteesOf(id)) {
+    const std::string name = user->name();  // The first change replaces the record.
+    for (const ColumnId column : ColumnsGranted(*user, id)) users().SetLevel(name, OnColumn(id, column), pb::NONE);
+  }
 }
 
 void AccessDraft::OnDropped(const pb::Grant& object) {

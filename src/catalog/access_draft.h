@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -38,6 +39,8 @@ class AccessDraft {
 
  private:
   void SetLevel(TableChange& table, const std::string& user, const pb::GrantChange& change) const;
+  // At least those who have a grant on it, or on a column of it.
+  std::vector<const pb::User*> GranteesOf(TableId table);
   const Users& current() const { return changed_ ? *changed_ : *before_; }
   Users& users() { return changed_ ? *changed_ : changed_.emplace(*before_); }
 
@@ -49,6 +52,8 @@ class AccessDraft {
   std::optional<Users> changed_;
   // Of the schemas and warehouses that may have grants, so that dropping thousands goes through the users once.
   std::optional<std::set<std::string>> granted_names_;
+  // Likewise for tables. It may also name those who no longer have a grant, so copies of the draft share it.
+  std::shared_ptr<std::map<TableId, std::vector<std::string>>> grantees_;
 };
 
 }  // namespace varve::catalog

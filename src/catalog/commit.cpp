@@ -131,29 +131,30 @@ void AddHistory(State& state, const pb::Write& write, const std::vector<std::str
   if (state.history.size() > kMaxHistoryRows) state.history.Pop(1);
 }
 
-void GrantOnNewTable(Users& users, const Tables& tables, TableId id, const TableChange& change) {
+// For all of a commit's tables at once, since it goes through every grant of every user.
+void GrantOnNewTables(Users& users, const Tables& tables, const std::map<TableId, const TableChange*>& created) {
   // A dropped table's grants cover its past, so they last until it is forgotten or has an heir.
   users.RevokeIf([&](const pb::Grant& old) {
     const TableHistory* table = tables.Find(old.table_id());
-    return old.table_id() != 0 && (!table || table->heir() == id);
+    return old.table_id() != 0 && (!table || created.contains(table->heir()));
   });
-  for (const auto& [key, granted] : change.grants) {
-    const auto& [user, column] = key;
-    pb::Grant grant = column == 0 ? OnTable(id) : OnColumn(id, column);
-    grant.set_since(granted.since());
-    if (users.Find(user)) users.SetLevel(user, grant, granted.level());
+  for (const auto& [id, change] : created) {
+    for (const auto& [key, granted] : change->grants) {
+      const auto& [user, column] = key;
+      pb::Grant grant = column == 0 ? OnTable(id) : OnColumn(id, column);
+      grant.set_since(granted.since());
+      if (users.Find(user)) users.SetLevel(user, grant, granted.level());
+    }
   }
 }
 
 void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) {
   const Version version = state.timeline.Commit(time);
+  std::map<TableId, const TableChange*> with_grants;
   for (TableChange& change : draft.tables) {
     pb::HistoryRecord row;
     row.set_table_id(state.tables.Apply(change, version, write.rules()));
-    if (!change.grants.empty() || change.succeeds != 0) {
-      GrantOnNewTable(draft.users ? *draft.users : draft.users.emplace(*state.users), state.tables, row.table_id(),
-                      change);
-    }
+    if (!change.grants.empty() || change.succeeds != 0) with_grants[row.table_id()] = &change;
     for (const uint64_t file : change.fingerprints) state.loaded_files.Remember(row.table_id(), file, version);
     row.set_table_name(DisplayName(change.definition.name));
     row.set_rows_added(change.rows_added);
@@ -161,6 +162,8 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
     AddHistory(state, write, change.labels, std::move(row));
     state.files.Refer(std::move(change.references));
   }
+  if (!with_grants.empty())
+    GrantOnNewTables(draft.users ? *draft.users : draft.users.emplace(*state.users), state.tables, with_grants);
   if (draft.changes_warehouses) state.SetWarehouses(std::move(draft.warehouses));
   if (draft.users) state.users = std::make_shared<Users>(*std::move(draft.users));
   if (!draft.labels.empty() || draft.tables.empty()) AddHistory(state, write, draft.labels, {});

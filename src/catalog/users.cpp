@@ -200,10 +200,10 @@ void Users::RemoveMembers(const std::string& role) {
 }
 
 void Users::SetLevel(const std::string& name, pb::Grant object, pb::Level level) {
-  const auto user = std::make_shared<pb::User>(Require(name));
-  auto& grants = *user->mutable_grants();
-  const int place = PlaceOf(*user, object);
-  if (LevelOf(*user, object) != pb::NONE) {
+  pb::User& user = Own(name);
+  auto& grants = *user.mutable_grants();
+  const int place = PlaceOf(user, object);
+  if (LevelOf(user, object) != pb::NONE) {
     object.set_since(grants[place].since());
     grants.DeleteSubrange(place, 1);
   }
@@ -212,7 +212,18 @@ void Users::SetLevel(const std::string& name, pb::Grant object, pb::Level level)
     grants.Add(std::move(object));
     std::rotate(grants.pointer_begin() + place, grants.pointer_end() - 1, grants.pointer_end());
   }
-  Put(name, user);
+}
+
+// Copying it for each change would make many grants to one user take their square.
+pb::User& Users::Own(const std::string& name) {
+  const pb::User& present = Require(name);
+  std::weak_ptr<pb::User>& made = made_.records[name];
+  const bool is_shared = made.use_count() > 1 || shards_[HashBytes(name) % kShards].use_count() > 1;
+  if (const auto own = made.lock(); own.get() == &present && !is_shared) return *own;
+  const auto copy = std::make_shared<pb::User>(present);
+  made = copy;
+  Put(copy->name(), copy);
+  return *copy;
 }
 
 void Users::RevokeIf(const std::function<bool(const pb::Grant&)>& gone) {

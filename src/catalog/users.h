@@ -71,15 +71,19 @@ class Users {
     Made(const Made&) {}
     Made& operator=(const Made&) {
       shards.reset();
+      records.clear();
       members.reset();
       return *this;
     }
-    std::bitset<kShards> shards;  // Those that it has made itself.
+    std::bitset<kShards> shards;                             // Those that it has made itself.
+    std::map<std::string, std::weak_ptr<pb::User>> records;  // Likewise.
     // By role, from the first DROP on. It may also name those who have left.
     std::optional<std::multimap<std::string, std::string>> members;
   };
 
   void RemoveMembers(const std::string& role);
+  // A record that no copy shares.
+  pb::User& Own(const std::string& name);
   // Null removes the user.
   void Put(const std::string& name, std::shared_ptr<const pb::User> user);
 

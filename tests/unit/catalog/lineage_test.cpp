@@ -1,5 +1,7 @@
 #include "catalog/lineage.h"
 
+#include <ctime>
+
 #include "catalog/limits.h"
 #include "writes.h"
 
@@ -50,6 +52,31 @@ TEST_F(LineageTest, WhatAnEarlierReleaseReplacedHasOnlyAGuessedHeir) {
   EXPECT_EQ(LineageOf(1).holder.id, 1);
   EXPECT_EQ(LineageOf(1).last.id, 3);
   EXPECT_EQ(LineageOf(2).holder.id, 3);
+}
+
+// CPU time, against that of making the users and tables, so that neither the machine nor its load matters.
+TEST_F(LineageTest, ReplacingManyTablesGoesThroughTheUsersOnce) {
+  pb::Write create;
+  pb::Write replace;
+  for (int i = 0; i < 20'000; ++i) {
+    pb::UserChange& user = *create.add_operations()->mutable_change_user();
+    user.set_verb(pb::UserChange::CREATE);
+    user.set_name("user " + std::to_string(i));
+  }
+  for (TableId id = 1; id <= 2000; ++id) {
+    const std::string name = "t" + std::to_string(id);
+    *create.add_operations() = Create(name);
+    *replace.add_operations() = Drop(name, id);
+    *replace.add_operations() = Create(name);
+    replace.mutable_operations()->rbegin()->set_keeps_grants(true);
+  }
+  create.set_rules(kRules);
+  replace.set_rules(kRules);
+  const std::clock_t began = std::clock();
+  replace.set_base_version(db.Commit(create));
+  const std::clock_t created = std::clock();
+  db.Commit(replace);
+  EXPECT_LT(std::clock() - created, 10 * (created - began));
 }
 
 TEST_F(LineageTest, EpochsSurviveACheckpoint) {

@@ -35,6 +35,30 @@ TEST(Users, AChangeToEveryUserTakesOnePass) {
   EXPECT_LT(std::clock() - passed, 30 * (passed - began));
 }
 
+TEST(Users, ManyGrantsToOneUserTakeOnePass) {
+  constexpr size_t kGrants = 20'000;
+  Users users(Numbered(kGrants));
+  const std::clock_t began = std::clock();
+  for (size_t i = 0; i < kGrants; ++i) users.SetLevel("user " + std::to_string(i), OnTable(1), pb::READ);
+  const std::clock_t passed = std::clock();
+  for (size_t i = 0; i < kGrants; ++i) users.SetLevel("user 0", OnTable(i + 1), pb::READ);
+  EXPECT_LT(std::clock() - passed, 30 * (passed - began));
+}
+
+TEST(Users, ARecordThatHasBeenChangedIsNotChangedUnderACopy) {
+  Users source(Numbered(1000));
+  source.SetLevel("user 1", OnTable(1), pb::READ);
+  const Users first = source;
+  source.SetLevel("user 1", OnTable(2), pb::READ);
+  const Users second = source;
+  // Now the source has maps of its own, with a record that is still shared.
+  for (int i = 2; i < 1000; ++i) source.SetLevel("user " + std::to_string(i), OnTable(1), pb::READ);
+  source.SetLevel("user 1", OnTable(3), pb::READ);
+  EXPECT_EQ(first.Require("user 1").grants_size(), 1);
+  EXPECT_EQ(second.Require("user 1").grants_size(), 2);
+  EXPECT_EQ(source.Require("user 1").grants_size(), 3);
+}
+
 void Change(Users& users, pb::UserChange::Verb verb, const std::string& name) {
   pb::UserChange change;
   change.set_verb(verb);
