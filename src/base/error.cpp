@@ -1,10 +1,20 @@
 #include "base/error.h"
 
+#include <cerrno>
 #include <cstdlib>
 #include <new>
 #include <system_error>
 
 namespace varve {
+
+std::string_view CodeOfErrno(int cause) {
+  if (cause == ENOSPC || cause == EDQUOT) return "53100";
+  return cause == EMFILE || cause == ENFILE ? sqlstate::kOverloaded : sqlstate::kIoError;
+}
+
+bool IsOutOfDescriptors(const Error& error) {
+  return error.code() == sqlstate::kOverloaded && std::string_view(error.what()).contains("Too many open files");
+}
 
 Error CurrentError() {
   try {
@@ -18,8 +28,7 @@ Error CurrentError() {
     if (cause == std::errc::resource_unavailable_try_again) {
       return {sqlstate::kOverloaded, "a node cannot start a thread; try again"};
     }
-    const bool is_full = cause == std::errc::no_space_on_device || cause.value() == EDQUOT;
-    return {is_full ? "53100" : sqlstate::kIoError, "{}", error.what()};
+    return {CodeOfErrno(cause.value()), "{}", error.what()};
   } catch (const std::exception& error) {
     return {sqlstate::kInternal, "internal error: {}", error.what()};
   }

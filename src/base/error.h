@@ -85,6 +85,11 @@ class Error : public std::exception {
   std::string code_;
 };
 
+// The SQLSTATE for a failed call about a node's own files or sockets.
+std::string_view CodeOfErrno(int cause);
+// Whether it is the 53000 of a node that has no descriptor to spare.
+bool IsOutOfDescriptors(const Error& error);
+
 // Call inside a catch block. Anything but an Error is our bug, or memory running out.
 Error CurrentError();
 

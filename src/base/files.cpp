@@ -113,8 +113,7 @@ void File::FailShort(uint64_t end) const {
 
 void File::Fail(std::string_view action) const {
   const std::error_code cause(errno, std::generic_category());
-  const bool disk_full = cause.value() == ENOSPC || cause.value() == EDQUOT;
-  throw Error(disk_full ? "53100" : sqlstate::kIoError, "cannot {} {}: {}", action, path_.string(), cause.message());
+  throw Error(CodeOfErrno(cause.value()), "cannot {} {}: {}", action, path_.string(), cause.message());
 }
 
 std::string ReadFile(const fs::path& path) {

@@ -75,6 +75,7 @@ constexpr auto kMappings = std::to_array<Mapping>({
     {ExceptionType::OBJECT_SIZE, "", sqlstate::kLimitExceeded},
     {ExceptionType::OUT_OF_MEMORY, "max_temp_directory_size", "53100"},
     {ExceptionType::IO, "No space left on device", "53100"},
+    {ExceptionType::IO, "Too many open files", sqlstate::kOverloaded},
     {ExceptionType::OUT_OF_MEMORY, "", sqlstate::kOutOfMemory},
     {ExceptionType::INTERRUPT, "", sqlstate::kCanceled},
     {ExceptionType::PERMISSION, "", sqlstate::kNotAllowed},

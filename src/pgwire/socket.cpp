@@ -48,7 +48,7 @@ Descriptor Listen(net::Address& address) {
 
 Descriptor::Descriptor(int number) : number_(number) {
   if (number < 0)
-    throw Error(sqlstate::kIoError, "cannot open a descriptor: {}", std::system_category().message(errno));
+    throw Error(CodeOfErrno(errno), "cannot open a descriptor: {}", std::system_category().message(errno));
 }
 
 Descriptor::~Descriptor() {

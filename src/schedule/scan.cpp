@@ -21,8 +21,10 @@ bool MayBeTheWorkers(const Error& error) {
   return error.code() == sqlstate::kUnavailable || kind == "08" || kind == "53" || kind == "58" || kind == "XX";
 }
 
-// Refused keys, a broken disk or a full one.
-bool MayLastOnOneWorker(const Error& error) { return error.code() == sqlstate::kIoError || error.code() == "53100"; }
+// Refused keys, a broken disk or a full one, or a lack of descriptors.
+bool MayLastOnOneWorker(const Error& error) {
+  return error.code() == sqlstate::kIoError || error.code() == "53100" || IsOutOfDescriptors(error);
+}
 
 }  // namespace
 

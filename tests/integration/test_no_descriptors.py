@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 
 from tests.support.cluster import has_ended, wait_until
+from tests.support.sessions import sqlstate
 
 CLUSTER_OPTIONS = {"workers": 1, "copy_from": "s3://lake", "copy_to": "s3://lake"}
 LOG_BYTES = 16 << 20
@@ -63,6 +64,14 @@ def test_a_load_blames_no_file_and_leaves_none(cluster):
     assert "22P04" not in codes
     db.execute("COPY w FROM 's3://lake/t.parquet'")
     wait_until(lambda: not scratch_files(), "an empty scratch folder", 30)
+
+
+def test_a_write_blames_the_node_and_not_the_store(cluster):
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE blamed AS SELECT 1 AS n")
+        with without_descriptors(cluster.node("coordinator-0").pid):
+            assert sqlstate(db, "INSERT INTO blamed VALUES (2)") == "53000"
+        assert db.execute("FROM blamed").fetchall() == [(1,)]
 
 
 def test_a_read_of_the_store_waits_for_a_descriptor(make_cluster):
