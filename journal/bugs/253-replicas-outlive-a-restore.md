@@ -8,7 +8,7 @@
   creation, and before a manifest or marker. Deletions and repeated calls make them by themselves.
 - **Not chosen:** the witness alone, which a copy of a running store has too. The last slot alone, which can be large,
   and whose loss would end the replicas that still have it. The seal alone, which a late PUT can put into the new store.
-- **What remains:** a request that is under way when the store changes, or within its 30 s of retries, can still land.
+- **What remains:** a request that is under way when the store changes, or within 5 s of a check (bug 344), can still land.
   No commit is acknowledged on it. A store offers no condition on another key that would fence it.
 - **Cost:** each slot waits for one more round trip, and takes four more GETs. An idle replica makes two more a second.
   Replicas now end when their store is emptied.

@@ -1,6 +1,7 @@
 # 341. A lost race for a name gave a false error
 
-- **Found by** the developer of the store, a model, from a lead of the tester who recorded clients' requests.
+- **Found by** the developer of the store, a model, from a lead of the tester who recorded clients' requests. The next
+  such tester found it too, as bug 359.
 - **Shown:** beside other changes of the schema, `DROP SCHEMA ... CASCADE` got `2BP01` with the advice to add `CASCADE`, and
   `DROP TABLE IF EXISTS` got `3F000`. Inside `BEGIN`, those and `42P01` or `42P07` came from `COMMIT`, so clients did not
   run the transaction again.

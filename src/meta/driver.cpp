@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "store/write_guard.h"
+
 namespace varve::meta {
 namespace {
 
@@ -41,9 +43,10 @@ void Driver::CallUntilDone(StoreCall call, std::function<void()> done) {
 }
 
 void Driver::Call(StoreCall call, std::function<void(Clocks, bool)> ended) {
-  store_threads_.Submit([this, call = std::move(call), ended = std::move(ended)] {
+  store_threads_.Submit([this, call = std::move(call), check = CheckBeforeWrites(), ended = std::move(ended)] {
     std::optional<Error> error;
     try {
+      const store::WriteGuard guard([&] { check(*store_); });
       call(*store_);
     } catch (...) {
       error = CurrentError();

@@ -50,6 +50,10 @@ class Driver : public Effects {
 
   virtual Node& node() = 0;
   virtual void AfterInput() {}
+  // Gives what a call that starts now must pass before each of its writes.
+  virtual StoreCall CheckBeforeWrites() const {
+    return [](store::ObjectStore&) {};
+  }
   virtual void OnFailure(const Error& error) = 0;
 
  private:

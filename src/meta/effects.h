@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 
@@ -16,6 +17,9 @@ struct Clocks {
   Instant now;
   Timestamp wall;
 };
+
+// The monotonic clock stands still while a host is suspended.
+inline Duration Elapsed(Clocks from, Clocks to) { return std::max<Duration>(to.now - from.now, to.wall - from.wall); }
 
 // Makes one request of the store. It touches nothing else that is shared, so any thread may run it.
 using StoreCall = std::function<void(store::ObjectStore&)>;

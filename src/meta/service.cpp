@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "meta/driver.h"
 #include "meta/majority.h"
+#include "meta/recent_check.h"
 #include "meta/replica.h"
 #include "meta/witnesses.h"
 #include "net/peer.h"
@@ -55,7 +56,7 @@ struct Service::State final : Driver {
         replica(ConfigOf(options), *this),
         peers(options.replicas.size()),
         last_follower(options.replicas.size()) {
-    replica.set_store_checks([this] { return StoreChecks(); });
+    replica.set_store_checks([this] { return StoreChecks(&RecentCheck::Run); });
   }
 
   // On the loop, so that no handler finds `peers` half filled.
@@ -125,13 +126,23 @@ struct Service::State final : Driver {
   }
 
   // A restore lacks the witness. A copy that is put back may have it, but lacks the last slot and its seal.
-  std::vector<StoreCall> StoreChecks() const {
+  std::vector<StoreCall> StoreChecks(decltype(&RecentCheck::Run) how) const {
     if (!replica.IsActive()) return {};
-    std::vector<StoreCall> checks = {
-        [last = replica.tail().position()](store::ObjectStore& store) { RequireSealOrHistory(store, last); }};
-    if (named == witness)
-      checks.emplace_back([key = witness](store::ObjectStore& store) { RequireWitness(store, key); });
+    std::vector<StoreCall> checks = {std::bind_front(
+        how, history_check,
+        [last = replica.tail().position()](store::ObjectStore& store) { RequireSealOrHistory(store, last); })};
+    if (named == witness) {
+      checks.emplace_back(std::bind_front(how, witness_check,
+                                          [key = witness](store::ObjectStore& store) { RequireWitness(store, key); }));
+    }
     return checks;
+  }
+
+  // This process may have been paused since the checks that let it write.
+  StoreCall CheckBeforeWrites() const override {
+    return [checks = StoreChecks(&RecentCheck::Renew)](store::ObjectStore& store) {
+      for (const StoreCall& check : checks) check(store);
+    };
   }
 
   void StopIfOutsider() {
@@ -226,6 +237,8 @@ struct Service::State final : Driver {
   const std::shared_ptr<SharedPosition> last_slot = std::make_shared<SharedPosition>();
   const std::shared_ptr<std::atomic<bool>> is_probed = std::make_shared<std::atomic<bool>>();
   std::vector<std::string> other_witnesses;
+  const std::shared_ptr<RecentCheck> history_check = std::make_shared<RecentCheck>();
+  const std::shared_ptr<RecentCheck> witness_check = std::make_shared<RecentCheck>();
   bool is_leaving_witness = false;
   std::string named;  // The witness as others are told it. Until then, they are told nothing.
   Replica replica;

@@ -13,9 +13,6 @@ constexpr Duration kSuccession = 5s;
 // A replica that turns blind later than this may tell its successors too late. Only the store can renew its tenure.
 constexpr Duration kLatestBlindRenewal = kSuccession - 500ms;
 
-// The monotonic clock stands still while a host is suspended.
-Duration Elapsed(Clocks from, Clocks to) { return std::max<Duration>(to.now - from.now, to.wall - from.wall); }
-
 }  // namespace
 
 void Tenure::Tick(Clocks clocks, Slot head) {

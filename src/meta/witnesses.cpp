@@ -8,6 +8,7 @@
 #include "base/take_reply.h"
 #include "meta/majority.h"
 #include "net/caller.h"
+#include "store/write_guard.h"
 
 namespace varve::meta {
 namespace {
@@ -28,6 +29,17 @@ bool TryToLeave(store::ObjectStore& store, const std::string& key) try {
   return false;
 }
 
+void CreateWitness(store::ObjectStore& store, const std::string& key) {
+  // It harms no other database. And a store that ignores conditions may have lost the last slot, which would hide why.
+  const store::WriteGuard unchecked([] {});
+  if (store.Create(key, "") != store::CreateOutcome::kCreated && !store.Get(key)) {
+    throw Error(sqlstate::kUnavailable, "it does not take {}", key);
+  }
+  if (store.Create(key, "") == store::CreateOutcome::kCreated) {
+    throw Error(sqlstate::kNotSupported, "the object store ignores If-None-Match, so it would lose commits");
+  }
+}
+
 }  // namespace
 
 std::string NewWitnessKey(size_t replica) {
@@ -37,12 +49,7 @@ std::string NewWitnessKey(size_t replica) {
 std::string UnwrittenWitness(const std::string& key) { return std::string(kUnwritten) + key; }
 
 std::vector<std::string> LeaveWitness(store::ObjectStore& store, const std::string& key, LogPosition last) {
-  if (store.Create(key, "") != store::CreateOutcome::kCreated && !store.Get(key)) {
-    throw Error(sqlstate::kUnavailable, "it does not take {}", key);
-  }
-  if (store.Create(key, "") == store::CreateOutcome::kCreated) {
-    throw Error(sqlstate::kNotSupported, "the object store ignores If-None-Match, so it would lose commits");
-  }
+  CreateWitness(store, key);
   RequireHistory(store, last);
   if (const std::string seal = NumberedKey(kSealPrefix, last.slot); !store.Get(seal))
     store.Put(seal, EncodeSeal(last.hash));

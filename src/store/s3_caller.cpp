@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/metrics.h"
 #include "store/s3_text.h"
+#include "store/write_guard.h"
 
 namespace varve::store {
 namespace {
@@ -118,6 +119,7 @@ HttpResponse S3Caller::Send(HttpRequest request, const Patience& patience) {
 
 std::expected<S3Reply, std::string> S3Caller::Attempt(const S3Call& call, Duration timeout, bool awaits_keys,
                                                       ReadWindow::Turn* turn) {
+  if (call.request.method != "GET") WriteGuard::Check();
   Patience patience{.abandon_after = timeout};
   if (turn && !turn->IsCongested()) {
     patience.hedge_after = hedge_delay_.Get();

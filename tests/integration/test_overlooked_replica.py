@@ -4,6 +4,7 @@ import contextlib
 import re
 import signal
 import threading
+import time
 
 import pytest
 
@@ -132,3 +133,29 @@ def test_it_deletes_nothing_once_the_new_history_has_passed_its_own(hosts, lake)
     wait_until(lambda: overlooked.poll() is not None or not lake.bucket.list(file), "its end")
     assert lake.bucket.list(file)
     assert "no longer has" in hosts.log("meta-0")
+
+
+@pytest.mark.parametrize("step", ["/meta/log/", "/meta/acknowledged/"], ids=["slot", "seal"])
+def test_it_writes_nothing_when_it_wakes_within_a_commit(hosts, lake, step):
+    start_overlooked(hosts, lake, 0)
+    start(hosts, [1, 2])
+    overlooked, is_paused = hosts.processes["meta-0"], threading.Event()
+
+    def pause_before_the_answer(request):
+        if request.method != "PUT" or step not in request.path or is_paused.is_set():
+            return None
+        answer = lake.forward(request)
+        overlooked.send_signal(signal.SIGSTOP)
+        wait_until(lambda: is_stopped(overlooked.pid), "a pause")
+        is_paused.set()
+        return answer if step == "/meta/log/" else failure(500, "InternalError")
+
+    lake.intercept = pause_before_the_answer
+    while not is_paused.is_set():
+        hosts.sql("CREATE OR REPLACE VIEW v AS SELECT 1")
+    hosts.kill("meta-1", "meta-2", "coordinator", "w")
+    time.sleep(5)  # For which a check counts.
+    put_back(lake, {})
+    overlooked.send_signal(signal.SIGCONT)
+    assert overlooked.wait(timeout=60) != 0
+    assert lake.bucket.list("db/") == []
