@@ -17,6 +17,8 @@
 - **What remains:** damage before that rewrite, and to files that only earlier versions have. No fix exists for damage
   before the upgrade: those releases recorded nothing but size and bounds, so a file with a changed value can be exactly
   what they would have written for that value.
+- **Read again** by another developer, a model: that holds for damage before the upgrade. Later damage to a file that only
+  earlier versions have could be caught by the second object above, which was not built; such files go with their retention.
 - **Cost:** 8 bytes for each file in the catalog, and 16 for each chunk: 17,616 bytes in 856 MB. These are medians of
   five alternating runs on 4 cores of a host that was busy with other work, in seconds (and CPU seconds). They include
   bugs 8 and 10. The first two columns differ by up to a third where their code should not, so that is the noise.

@@ -15,6 +15,10 @@
   what it sees in an outage of the store, in which it must answer. The new replicas see exactly what they see when the
   old hosts are dead, which is what a take-over is for. So no rule can act differently without giving up one of those.
   Another secret, or replicas of an earlier release, amount to the same.
+- **Read again** by another developer, a model: that holds while both promises are unbounded. A trade is left, and was not
+  tried: end a blind replica's reads after some minutes, and have every take-over wait that long unless the old majority
+  has recorded its stop in the store. Warm reads would then fail in a longer outage, and recovery from lost hosts would
+  take those minutes.
 - **Cost:** one listing a second for each replica, and 5 s for a take-over. A replica that wakes from a pause of over
   3.5 s during an outage answers 2 s later.
 - **Test:** tests/integration/test_take_over.py, whose last test shows the remaining case.

@@ -7,8 +7,12 @@
   room. The stand-in's `StagedFile` threw from its constructor, so its destructor never ran.
 - **Fix:** if that command times out, the coordinator deletes the files that it has sent in no commit. `StagedFile`
   removes its file in either case.
-- **Not chosen:** room that is set aside for the log. Any other writer can take it once it is freed.
-- **What remains:** if the coordinator ends first, or committed files have filled the store, only more room helps.
-  `test_the_files_of_a_killed_writer_go` shows the first, and is expected to fail.
+- **Second fix:** the stand-in keeps the last 64 MB of its disk for keys under `meta/`. So there a `DROP` commits, and a
+  killed coordinator's lease closes. That costs table files those 64 MB.
+- **Considered for other stores,** and not built: deleting a silent coordinator's files without a slot is unsafe, since a
+  slot that commits them may be on its way, and only a write can fence it. Objects that hold room for the log would work
+  only if all writers of table files stood back once one is deleted, and stores have no common way to say "full".
+- **What remains:** on another store, if the coordinator ends first or committed files have filled it, only more room
+  helps. `test_the_files_of_a_killed_writer_go` shows the first, and is expected to fail.
 - **Test:** tests/integration/test_full_store.py, and `AnObjectThatFindsNoRoomLeavesNoFile` in
   tests/unit/store/standin_test.cpp.

@@ -1,14 +1,20 @@
 """A write that fills the store leaves the log no room to have its files collected."""
 
 import contextlib
+import itertools
+import os
+import subprocess
 import threading
+import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
 from tests.support.cluster import wait_until
+from tests.support.hosts import KEYS
 from tests.support.intercepted_lake import InterceptedLake, failure
+from tests.support.s3 import signed_request
 from tests.support.sessions import sqlstate
 
 FULL = failure(507, "InsufficientStorage")
@@ -58,6 +64,36 @@ def test_the_writer_deletes_its_files_but_for_those_that_may_commit(lake, make_c
             return cluster.sql("CREATE OR REPLACE TABLE v AS SELECT 1") == []
 
     wait_until(writes, "a write")
+
+
+def test_the_stand_in_keeps_room_to_drop_a_table_and_close_a_lease(hosts):
+    data = hosts.folder / "store/data"
+    data.mkdir(parents=True)
+    mount = f'mount -t tmpfs -o size=48m none {data} && exec "$@"'
+    prefix = ["unshare", "--mount", "--map-root-user", "sh", "-c", mount, "sh"]
+    if subprocess.run([*prefix, "true"], capture_output=True).returncode != 0:
+        pytest.skip("needs user namespaces")
+    store = hosts.command("store", "store", listen=f"{hosts.host(1)}:9000")
+    hosts.processes["store"] = subprocess.Popen([*prefix, *store], env=os.environ | KEYS)
+    for index in range(3):
+        hosts.start("meta", f"meta-{index}", index=index, gc_interval="1s", lease_timeout="5s")
+    for name, host in [("killed", 21), ("c", 20)]:
+        hosts.start_coordinator(name, name=name, host=host)
+        hosts.await_workers([], host=host)
+    hosts.sql("CREATE TABLE committed WITH (retention = 0) AS SELECT hash(range) FROM range(1000000)")
+    writer = hosts.connect(host=21)
+    writer.execute("BEGIN; CREATE TABLE uncommitted AS SELECT hash(range) FROM range(1000000)")
+
+    endpoint, numbers = hosts.store["store_endpoint"], itertools.count()
+    for size in (1 << 20, 1 << 15, 1):
+        with contextlib.suppress(urllib.error.URLError):
+            while True:
+                signed_request("PUT", endpoint, f"/bucket/filler-{next(numbers)}", KEYS, body=bytes(size))
+    hosts.kill("killed")
+    hosts.sql("DROP TABLE committed")
+    listing = {"list-type": "2", "prefix": "db/data/"}
+    wait_until(lambda: b"<Key>" not in signed_request("GET", endpoint, "/bucket", KEYS, parameters=listing), "room")
+    hosts.sql("CREATE TABLE later AS SELECT hash(range) FROM range(1000000)")
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="bug 288: closing the writer's lease needs room too")

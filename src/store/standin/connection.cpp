@@ -92,6 +92,7 @@ class BodySink {
     if (request_.header.method() == http::verb::put) {
       if (!request_.staged) request_.staged = objects_.Stage(request_.path);
       request_.staged->Append(piece);
+      objects_.RequireRoomAfter(*request_.staged);
     } else {
       request_.body += piece;
       if (request_.body.size() > kMaxXmlBytes) throw Refusal(400, "MaxMessageLengthExceeded", "The body is too long.");

@@ -1,6 +1,7 @@
 #include "store/standin/object_folder.h"
 
 #include <sys/file.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,6 +14,10 @@ namespace varve::store::standin {
 namespace fs = std::filesystem;
 
 namespace {
+
+// Nothing is dropped or collected without a slot of the log, so a disk that table files had filled would stay full.
+constexpr uint64_t kBytesKeptForMetadata = 64 << 20;
+constexpr uint64_t kSmallDiskDivisor = 8;
 
 File OpenDurableFolder(const fs::path& dir) {
   if (!fs::exists(dir)) {
@@ -72,6 +77,15 @@ ObjectFolder::ObjectFolder(const fs::path& dir)
 
 std::shared_ptr<StagedFile> ObjectFolder::Stage(std::string name) const {
   return std::make_shared<StagedFile>(staging_dir_, std::move(name));
+}
+
+void ObjectFolder::RequireRoomAfter(const StagedFile& staged) const {
+  struct statvfs disk{};
+  if (staged.header().name.contains("/meta/") || fstatvfs(folder_.descriptor(), &disk) != 0) return;
+  const uint64_t kept = std::min(kBytesKeptForMetadata, disk.f_blocks * disk.f_frsize / kSmallDiskDivisor);
+  if (disk.f_bavail * disk.f_frsize >= kept) return;
+  throw Error("53100", "the disk of {} is full, but for {} MB that are kept for metadata", named_dir_.string(),
+              kept >> 20);
 }
 
 bool ObjectFolder::Publish(StagedFile& staged, bool only_if_absent) {

@@ -33,6 +33,8 @@ class ObjectFolder {
   explicit ObjectFolder(const std::filesystem::path& dir);
 
   std::shared_ptr<StagedFile> Stage(std::string name) const;
+  // Call it whenever `staged` has grown. Throws 53100 if that has taken room that is kept for metadata.
+  void RequireRoomAfter(const StagedFile& staged) const;
   // False, with no effect, if `only_if_absent` and the name is taken.
   bool Publish(StagedFile& staged, bool only_if_absent);
   // Waits for a sync only while this very object is being replaced or removed. Throws XX001 if its file is damaged or

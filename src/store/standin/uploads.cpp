@@ -38,7 +38,10 @@ Reply Uploads::Complete(const Request& request) {
   const std::lock_guard alone(*ending);
   const auto parts = ChosenParts(request);
   const std::shared_ptr<StagedFile> whole = objects_.Stage(request.path);
-  for (const auto& part : parts) whole->Append(*part);
+  for (const auto& part : parts) {
+    whole->Append(*part);
+    objects_.RequireRoomAfter(*whole);
+  }
   if (!objects_.Publish(*whole, /*only_if_absent=*/request.header.contains("If-None-Match"))) {
     throw Refusal(412, "PreconditionFailed", "The key exists.");
   }
