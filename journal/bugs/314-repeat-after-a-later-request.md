@@ -12,6 +12,6 @@
 - **Left as it was:** a request of nothing but changes to existing temporary tables is never made again, as on a lasting
   table. A table that a request emptied and the client filled again still has that request, since the new rows may be
   the next batch.
-- **Cost:** 8 bytes for each request and table, until the table is replaced or the session ends.
+- **Cost:** 16 bytes for each request, until the session ends. Bugs 366 and 368 changed how the requests are kept.
 - **Test:** `test_a_repeat_after_a_later_request_has_its_own_temporary_table` and the next two, in
   tests/integration/test_request_ids.py.

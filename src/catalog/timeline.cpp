@@ -9,6 +9,7 @@ namespace {
 
 // More than rounds are apart by default, and than clocks that are kept right differ.
 constexpr Duration kLeastJump = 2min;
+constexpr size_t kMaxJumps = 32;
 
 }  // namespace
 
@@ -16,7 +17,8 @@ Timeline::Timeline(const pb::SavedTimeline& saved)
     : version_(saved.version()), time_(Duration(saved.time_us())), clock_(saved.clock_us()), rounds_(saved.rounds()) {
   for (const int64_t time : saved.commit_times_us()) commit_times_.Push(Timestamp(Duration(time)));
   for (const auto& stamp : saved.stamps()) stamps_.Push({stamp.version(), Duration(stamp.clock_us())});
-  if (saved.has_jumped_from_us()) jumped_from_ = Timestamp(Duration(saved.jumped_from_us()));
+  for (const auto& one : saved.jumps())
+    jumps_.push_back({Timestamp(Duration(one.from_us())), Timestamp(Duration(one.to_us()))});
   is_ahead_ = saved.is_ahead();
   for (const auto& one : saved.misdated()) misdated_.push_back({Timestamp(Duration(one.since_us())), one.last()});
 }
@@ -32,7 +34,11 @@ void Timeline::Save(pb::SavedTimeline& saved) const {
     out.set_version(stamp.version);
     out.set_clock_us(stamp.clock.count());
   }
-  if (jumped_from_ != Timestamp::max()) saved.set_jumped_from_us(jumped_from_.time_since_epoch().count());
+  for (const Jump& one : jumps_) {
+    auto& out = *saved.add_jumps();
+    out.set_from_us(one.from.time_since_epoch().count());
+    out.set_to_us(one.to.time_since_epoch().count());
+  }
   saved.set_is_ahead(is_ahead_);
   for (const Misdated& one : misdated_) {
     auto& out = *saved.add_misdated();
@@ -44,10 +50,18 @@ void Timeline::Save(pb::SavedTimeline& saved) const {
 void Timeline::NoteWallClock(Timestamp reading) {
   if (reading > time_) {
     is_ahead_ = false;
-    if (reading > time_ + kLeastJump && time_ != Timestamp()) jumped_from_ = time_;
-  } else if (!is_ahead_ && reading + kLeastJump < time_ && reading >= jumped_from_) {
+    if (reading <= time_ + kLeastJump || time_ == Timestamp()) return;
+    // The shortest of the older half gives way, or rounds that are far apart would soon push out any.
+    const auto length = [](const Jump& jump) { return jump.to - jump.from; };
+    if (jumps_.size() == kMaxJumps)
+      jumps_.erase(std::ranges::min_element(jumps_.begin(), jumps_.begin() + kMaxJumps / 2, {}, length));
+    jumps_.push_back({time_, reading});
+  } else if (!is_ahead_ && reading + kLeastJump < time_) {
+    const auto jump =
+        std::ranges::find_if(jumps_, [&](const Jump& one) { return one.from <= reading && reading < one.to; });
+    if (jump == jumps_.end()) return;
     is_ahead_ = true;
-    misdated_.push_back({jumped_from_, version_});
+    misdated_.push_back({jump->from, version_});
   }
 }
 

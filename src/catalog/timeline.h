@@ -46,6 +46,12 @@ class Timeline {
     Duration clock;
   };
 
+  // A long step of the wall clock, or a long stop.
+  struct Jump {
+    Timestamp from;
+    Timestamp to;
+  };
+
   // The wall clock jumped ahead from `since`, and came back. The commits up to `last` may have been at any time after
   // it.
   struct Misdated {
@@ -62,8 +68,8 @@ class Timeline {
   uint64_t rounds_ = 0;
   SharedQueue<Timestamp> commit_times_;
   SharedQueue<Stamp> stamps_;
-  Timestamp jumped_from_ = Timestamp::max();  // The last time before a long step, or a long stop.
-  bool is_ahead_ = false;                     // Of the wall clock, as that came back.
+  std::vector<Jump> jumps_;  // The last few.
+  bool is_ahead_ = false;    // Of the wall clock, as that came back.
   std::vector<Misdated> misdated_;
 };
 

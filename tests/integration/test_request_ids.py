@@ -638,6 +638,90 @@ def test_a_job_that_is_run_again_has_the_temporary_tables_of_its_first_run(job, 
             assert run(other, sends) == first
 
 
+@pytest.mark.parametrize("clear", ["DELETE FROM s", "TRUNCATE s", "CREATE OR REPLACE TEMP TABLE s (n INT)"])
+@pytest.mark.parametrize("order", ["1a 1b 1a 1b 2a 2b", "1a 1b 1a 2a 2b", "1a 1b 2a 2b 3a 1b 1a 2b 3b"])
+def test_repeats_move_the_rows_of_a_temporary_table_once(job, db, clear, order):
+    db.execute("CREATE TEMP TABLE s (n INT); CREATE TABLE log (n INT)")
+    for day, part in order.split():
+        fill, move = f"INSERT INTO s VALUES ({day}); INSERT INTO log VALUES (0)", f"INSERT INTO t FROM s; {clear}"
+        db.execute(f"SET request_id = '{job.name}-{day}{part}'; {fill if part == 'a' else move}")
+    assert rows(db, "t") == [(int(day),) for day in sorted({step[0] for step in order.split()})]
+
+
+def test_a_table_that_a_later_request_made_from_another_is_not_the_repeats(job, db):
+    db.execute("CREATE TEMP TABLE seen (n INT)")
+    for day in (1, 2, 1):
+        db.execute(f"SET request_id = '{job.name}-{day}'; BEGIN")
+        db.execute(f"CREATE OR REPLACE TEMP TABLE s AS SELECT {day} AS n WHERE n NOT IN (FROM seen)")
+        db.execute("INSERT INTO seen FROM s; INSERT INTO t FROM s; COMMIT")
+    assert sqlstate(db, "FROM s") == "22000"
+    assert rows(db, "seen") == [(1,), (2,)]
+
+
+def test_a_repeat_that_cannot_swap_its_tables_again_leaves_none_with_other_rows(job, db):
+    db.execute("CREATE TEMP TABLE a AS SELECT 1 AS n; CREATE TEMP TABLE b AS SELECT 2 AS n")
+    steps = ["DELETE FROM b", "ALTER TABLE a RENAME TO c; ALTER TABLE b RENAME TO a; ALTER TABLE c RENAME TO b"]
+    for number in (0, 1, 0, 1):
+        db.execute(f"SET request_id = '{job.name}-{number}'; INSERT INTO t VALUES (0); {steps[number]}")
+    assert (rows(db, "a"), sqlstate(db, "FROM b")) == ([], "22000")
+
+
+def test_a_repeat_has_a_timeout_for_each_part_of_a_cursor(job):
+    slow = "SELECT md5(repeat(r::TEXT, 30)) FROM range(6000000) x(r) WHERE r >= (SELECT min(n) FROM t)"
+
+    def attempt():
+        with job.connect() as session:
+            session.execute(f"{job.set_id}; SET statement_timeout = '3s'; BEGIN; INSERT INTO t VALUES (0)")
+            session.execute(f"DECLARE c CURSOR FOR {slow}")
+            while session.execute("MOVE 20000 IN c").statusmessage != "MOVE 0":
+                pass
+            return commit(session, "COMMIT")
+
+    assert attempt() == attempt()
+
+
+def test_a_repeat_whose_own_commit_was_left_open_makes_its_temporary_changes_again(make_cluster):
+    own = make_cluster(workers=1)
+    own.sql("CREATE TABLE log (n INT)")
+    request = (
+        "SET request_id = 'a'; BEGIN; DELETE FROM s; INSERT INTO s VALUES (1); INSERT INTO log VALUES (1); SELECT 1"
+    )
+    replicas = [node.name for node in own.nodes("meta")]
+    with own.connect() as first, own.connect() as second:
+        for session in (first, second):
+            session.execute("CREATE TEMP TABLE s AS SELECT 99 AS n")
+        first.execute(f"{request}; COMMIT")
+        second.execute(request)
+        for name in replicas:
+            own.pause(name)
+        assert sqlstate(second, "COMMIT") == "40003"
+        for name in replicas:
+            own.kill(name)
+        own.up()
+        try:
+            second.execute(f"{request}; COMMIT")
+        except psycopg.errors.SerializationFailure:  # The open commit was made after all.
+            second.execute(f"{request}; COMMIT")
+        assert rows(second, "s") == [(1,)]
+
+
+def test_a_repeat_does_not_run_the_query_that_it_explains(job):
+    endless = "EXPLAIN SELECT sum(n + range) FROM t, range(1000000000000)"
+    steps = ["INSERT INTO t VALUES (1)", "SET LOCAL statement_timeout = '20s'", endless]
+    assert job.run(*steps)[0] == job.run(*steps)[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 369: a temporary table keeps no past")
+def test_a_repeat_reads_the_temporary_rows_that_its_first_try_removed(job, db):
+    db.execute("CREATE TEMP TABLE s AS SELECT 1 AS n")
+    seen = []
+    for _ in range(2):
+        db.execute(f"{job.set_id}; BEGIN; INSERT INTO t FROM s")
+        seen.append(rows(db, "s"))
+        db.execute("DELETE FROM s; COMMIT")
+    assert seen[0] == seen[1]
+
+
 def test_a_repeat_on_a_new_connection_empties_and_fills_its_table(job, db):
     def send(session, day):
         session.execute(f"SET request_id = '{job.name}-{day}'")

@@ -1,3 +1,5 @@
+import random
+
 import psycopg
 import pytest
 
@@ -62,15 +64,19 @@ def test_savepoints_are_bounded(db):
     assert sqlstate(db, "SAVEPOINT b") == "54000"
 
 
-@pytest.mark.parametrize("following", ["INSERT INTO t VALUES (2)", "INSERT INTO t SELECT n + 1 FROM t"])
-def test_rows_before_a_savepoint_outlast_a_silent_store(cluster, db, following):
+# A row writes the held ones only if it is refused, or if they take too much room.
+@pytest.mark.parametrize(
+    ("failing", "following"),
+    [("INSERT INTO t VALUES (NULL)", "INSERT INTO t VALUES (2)"), ("INSERT INTO t SELECT n + 1 FROM t",) * 2],
+)
+def test_rows_before_a_savepoint_outlast_a_silent_store(cluster, db, failing, following):
     """Drivers wrap each statement in a savepoint, and never look whether that worked."""
     db.execute("BEGIN; SAVEPOINT auto; INSERT INTO t VALUES (1); SET LOCAL statement_timeout = '300ms'")
     cluster.pause("store")
     try:
         db.execute("SAVEPOINT hidden; RELEASE hidden; RELEASE auto; SAVEPOINT auto")
         for _ in range(2):
-            assert sqlstate(db, following) == "57014"
+            assert sqlstate(db, failing) == "57014"
             db.execute("ROLLBACK TO auto")
     finally:
         cluster.resume("store")
@@ -111,3 +117,46 @@ def test_held_cursors_that_failed_keep_neither_their_names_nor_their_room(db):
         db.execute(f"DECLARE {name} CURSOR WITH HOLD FOR {FAILING}")
         assert sqlstate(db, f"FETCH ALL {name}") == "22P02"
     db.execute("CLOSE c100")
+
+
+def test_rows_share_a_file_under_a_savepoint_for_each(db):
+    """As psqlODBC sends them."""
+    db.execute("BEGIN; SAVEPOINT s")
+    for n in range(300):
+        db.execute(f"RELEASE s; SAVEPOINT s; INSERT INTO t VALUES ({n})")
+    db.execute("ROLLBACK TO s; COMMIT")
+    assert rows(db, "t") == [(n,) for n in range(299)]
+    assert db.execute("SELECT file_count FROM sys.tables WHERE table_name = 't'").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_savepoints_keep_just_the_rows_before_them(db, seed):
+    chance, names = random.Random(seed), [f"held{seed}_{i}" for i in range(2 + 6 * seed)]
+    db.execute("; ".join(f"CREATE TABLE {name} (n INT NOT NULL)" for name in names))
+    kept, saved = [], []
+
+    def check(name):
+        assert rows(db, name) == [(n,) for table, n in kept if table == name]
+
+    db.execute("BEGIN")
+    for n in range(600):
+        name, depth, dice = chance.choice(names), chance.randrange(len(saved) or 1), chance.random()
+        if dice < 0.55:
+            db.execute(f"INSERT INTO {name} VALUES ({n})")
+            kept.append((name, n))
+        elif dice < 0.75 or not saved:
+            db.execute(f"SAVEPOINT s{len(saved)}")
+            saved.append(len(kept))
+        elif dice < 0.87:
+            db.execute(f"RELEASE s{depth}")
+            del saved[depth:]
+        elif dice < 0.97:
+            if dice < 0.9:
+                assert sqlstate(db, f"INSERT INTO {name} VALUES ({n}), (NULL)") == "23502"
+            db.execute(f"ROLLBACK TO s{depth}")
+            del kept[saved[depth] :], saved[depth + 1 :]
+        else:
+            check(name)
+    db.execute("COMMIT")
+    for name in names:
+        check(name)

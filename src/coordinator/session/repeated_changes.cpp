@@ -63,11 +63,16 @@ std::optional<uint64_t> HashBoundsOf(const Transaction& transaction, const std::
 }
 
 void RestageTemporaryChanges(Transaction& transaction, TemporaryLineage& lineage, Fates& fates) {
+  const Fates own = fates;
   SpreadFates(transaction, fates);
   const auto find = [&](const std::string& name) { return transaction.Find({catalog::kTemporarySchema, name}); };
   std::map<std::string, std::string> remaining;  // With their spelling.
-  for (const auto& [name, fate] : fates) {
-    if (const auto table = find(name)) remaining[name] = table->definition().name.name;
+  for (auto& [name, fate] : fates) {
+    const auto table = find(name);
+    if (!table) continue;
+    remaining[name] = table->definition().name.name;
+    // It lacks changes that cannot be made without making another table's again.
+    if (fate == RepeatedChange::kPresent && own.at(name) != fate) fate = RepeatedChange::kDoubtful;
   }
   std::vector<Operation> kept;
   std::ranges::copy_if(transaction.operations(), std::back_inserter(kept), [&](const Operation& operation) {

@@ -1,6 +1,5 @@
 #include "coordinator/session/session.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_replace.h>
 
 #include <ranges>
@@ -280,17 +279,19 @@ std::shared_ptr<catalog::Snapshot> Session::FindSideOfFirstAnswer(const Call& ca
   const sql::Query* query = QueryOf(call.statement);
   const RequestTrace::Keys keys =
       IsQuery(call.statement) ? KeysOfAnyTurn(call.statement, call.parameters) : RequestTrace::Keys();
-  if (keys.empty() || settings().as_of()) return nullptr;
+  if (keys.empty() || settings().as_of() || std::holds_alternative<sql::Explain>(call.statement.body)) return nullptr;
   // Drivers choose their writes by the catalogs. Only a SET says that this transaction is the request, and no reader's.
   const bool chooses_writes =
       !request_ && query->asks_catalogs && request_id() != initial_request_id_ && !abandoned_at_;
   if (!chooses_writes && !(request_ && transaction_->is_rewound() && query->may_scan)) return nullptr;
   for (const bool is_first_choice : {true, false}) {
     const auto run = services_.queries.BeginUnlisted(settings().warehouse());
-    TimeBudget budget{settings().statement_timeout()};
+    const auto timeout = [this] { return settings().statement_timeout(); };
+    TimeBudget budget{timeout()};
     std::shared_ptr<catalog::Snapshot> side;
     std::optional<RequestTrace::Answer> answer;
     try {
+      std::unique_ptr<pgtypes::Rows> rows;
       WorkFor(run, current_run_, budget, [&] {
         HeedRevocationsBefore(call.statement, *run);
         const auto first = FindFirstCommit(OpenTransaction(*run, meta::PinScope::kAllTables).committed());
@@ -302,9 +303,9 @@ std::shared_ptr<catalog::Snapshot> Session::FindSideOfFirstAnswer(const Call& ca
         } else {
           side = is_first_choice == request_->has_gaps() ? AsFirstCommitted(*first) : transaction_->snapshot();
         }
-        if (!GiveAnswer(*services_.engine.Execute(*query, call.parameters, Context(run, side)), *answer))
-          side = nullptr;
+        rows = services_.engine.Execute(*query, call.parameters, Context(run, side));
       });
+      if (rows && !GiveAnswer(*TrackRows(std::move(rows), run, current_run_, budget, timeout), *answer)) side = nullptr;
     } catch (const Error& error) {
       if (!IsFault(error)) continue;
       trace_->NoteFault();
@@ -313,6 +314,7 @@ std::shared_ptr<catalog::Snapshot> Session::FindSideOfFirstAnswer(const Call& ca
     run->End();
     if (side || !answer) return side;
   }
+  notices_.emplace_back("the request had been committed before, and this query gave other rows then");
   return nullptr;
 }
 
@@ -324,12 +326,12 @@ std::shared_ptr<catalog::Snapshot> Session::AsFirstCommitted(const catalog::Know
 Outcome Session::Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                          const pgwire::CopySource& copy, bool last) {
   RefuseIfFailed(statement);
+  notices_.clear();
   Call call{statement, parameters, &copy, last};
   call.side = FindSideOfFirstAnswer(call);
   call.run = NewRun(statement.text);
   TimeBudget budget{settings().statement_timeout()};
   Outcome outcome;
-  notices_.clear();
   lone_write_.reset();
   follows_repeated_batch_ &= Writes(statement);
   tables_seen_ = savepoints_.empty() ? nullptr : std::make_shared<std::set<catalog::TableId>>();
@@ -585,6 +587,10 @@ Outcome Session::Run(const sql::Rollback&, const Call&) {
 
 Outcome Session::Run(const sql::Savepoint& command, const Call&) {
   if (status_ == TransactionStatus::kIdle) throw Error(sqlstate::kNoTransaction, "a savepoint needs BEGIN first");
+  const auto note_last = [&] {
+    if (transaction_)
+      transaction_->SetLastSavepoint(savepoints_.empty() ? Transaction::Mark() : savepoints_.back().staged);
+  };
   if (command.verb == sql::Savepoint::Verb::kMake) {
     // JDBC sets one name before each statement and releases none. Those must not crowd out the user's own.
     if (savepoints_.size() == kMaxSavepoints) {
@@ -600,12 +606,14 @@ Outcome Session::Run(const sql::Savepoint& command, const Call&) {
     }
     savepoints_.push_back({command.name, ++savepoints_made_, transaction_ ? transaction_->mark() : Transaction::Mark(),
                            settings_.mark(), request_, local_request_id_, lineage_.staged()});
+    note_last();
     return {"SAVEPOINT"};
   }
   const auto named = std::ranges::find_last(savepoints_, command.name, &Savepoint::name).begin();
   if (named == savepoints_.end()) throw Error("3B001", "savepoint \"{}\" does not exist", command.name);
   if (command.verb == sql::Savepoint::Verb::kRelease) {
     savepoints_.erase(named, savepoints_.end());
+    note_last();
     return {"RELEASE"};
   }
   if (transaction_) transaction_->RollBackTo(named->staged);
@@ -615,6 +623,7 @@ Outcome Session::Run(const sql::Savepoint& command, const Call&) {
   local_request_id_ = named->local_request_id;
   lineage_.RollBackTo(named->lineage);
   savepoints_.erase(named + 1, savepoints_.end());
+  note_last();
   status_ = TransactionStatus::kOpen;
   return {"ROLLBACK"};
 }
@@ -625,7 +634,6 @@ Outcome Session::Run(const sql::DiscardAll&, const Call& call) {
   Run(sql::Set{.name = "all"}, call);
   temporary_schema_ = nullptr;
   had_temporary_schema_ = false;
-  own_tries_.clear();
   lineage_ = {};
   return {"DISCARD ALL"};
 }
@@ -752,7 +760,7 @@ uint64_t Session::ActOut(const Call& call, const catalog::KnownRequest& first, c
   try {
     rows = stage();
     if (rows != first_rows.value_or(rows)) write.outcome = TemporaryLineage::Outcome::kOtherCount;
-    if (own_tries_.contains(TryOf(first)) && UsesTemporaryTableChangedSince(first.read_at, *tables_seen_))
+    if (lineage_.Knows(TryOf(first)) && UsesTemporaryTableChangedSince(first.read_at, *tables_seen_))
       request_->NoteGap();
   } catch (const Error& error) {
     call.run->cancel()->ThrowIfCanceled();
@@ -877,14 +885,7 @@ void Session::StageHeldRowsBefore(const sql::Statement& statement, QueryRun& run
   const bool is_control = std::holds_alternative<sql::Savepoint>(statement.body) ||
                           std::holds_alternative<sql::Set>(statement.body) ||
                           std::holds_alternative<sql::Show>(statement.body);
-  if (is_control || CommitsOrRollsBack(statement)) return;
-  const auto is_after_rows = [](const Savepoint& savepoint) { return savepoint.staged.has_held_rows; };
-  if (sql::InsertsOnlyValues(statement) && (savepoints_.empty() || !is_after_rows(savepoints_.back()))) return;
-  const absl::Cleanup renew_marks = [&] {
-    for (Savepoint& savepoint : savepoints_ | std::views::reverse | std::views::take_while(is_after_rows)) {
-      savepoint.staged = transaction_->mark();
-    }
-  };
+  if (is_control || CommitsOrRollsBack(statement) || sql::InsertsOnlyValues(statement)) return;
   StageHeldRows(*transaction_, services_.loader, *run.cancel());
 }
 
@@ -1087,19 +1088,19 @@ void Session::RequireRepeats(const catalog::KnownRequest& first, const std::stri
 
 meta::Committed Session::SendCommit(const Transaction::Receipt& receipt, catalog::Version read_at,
                                     const Cancellation& cancel) {
-  const auto remember = [&](bool is_certain) {
+  using Ending = TemporaryLineage::Ending;
+  const auto remember = [&](Ending ending) {
     if (!temporary_schema_) return;
     const auto own = request_->id().empty() ? std::nullopt : std::optional(HashOfTry(request_->id(), read_at));
-    if (own) own_tries_.insert(*own);
-    lineage_.Commit(*transaction_, own, is_certain);
+    lineage_.Commit(*transaction_, own, ending);
   };
   try {
     const meta::Committed committed = transaction_->Commit(user_.name, receipt, cancel);
-    if (!committed.repeated) remember(true);
+    if (!committed.repeated) remember(Ending::kCommitted);
     return committed;
   } catch (const Error& error) {
     if (error.code() != sqlstate::kOutcomeUnknown) throw;
-    remember(false);
+    remember(receipt.request_id.empty() && !request_->id().empty() ? Ending::kRepeatOpen : Ending::kRequestOpen);
     // The commit may be this connection's own.
     has_set_request_id_ = false;
     abandoned_at_.reset();

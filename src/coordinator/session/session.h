@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <optional>
 #include <string>
 #include <vector>
@@ -164,7 +162,6 @@ class Session : public pgwire::Session {
   SessionSettings settings_;
   TemporarySchemas::Name temporary_schema_;  // Null until it is needed.
   bool had_temporary_schema_ = false;        // It has been committed.
-  absl::flat_hash_set<uint64_t> own_tries_;  // The requests that it may have committed while it had such tables.
   TemporaryLineage lineage_;
   std::vector<std::string> notices_;  // Of the running statement.
   // Outlives failures and rollbacks, so that a statement repeated after an unknown outcome is still covered.

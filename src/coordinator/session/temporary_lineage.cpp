@@ -8,20 +8,12 @@
 namespace varve::coordinator {
 namespace {
 
-using Try = TemporaryLineage::Try;
-using Tries = TemporaryLineage::Tries;
 using Rows = TemporaryLineage::Rows;
 
-bool Contains(const Tries& tries, Try one) { return tries && tries->contains(one); }
-
-Tries Union(const Tries& left, const Tries& right) {
-  if (!left || !right || left == right) return left ? left : right;
-  auto both = std::make_shared<absl::flat_hash_set<Try>>(*left);
-  both->insert(right->begin(), right->end());
-  return both;
+void Add(Rows& to, const Rows& more) {
+  to.newest = std::max(to.newest, more.newest);
+  to.is_doubtful |= more.is_doubtful;
 }
-
-void Add(Rows& to, const Rows& more) { to = {Union(to.tries, more.tries), to.is_doubtful || more.is_doubtful}; }
 
 // The temporary table whose rows it changes. No operation need tell that, as rows may be held or none may match.
 std::shared_ptr<const catalog::Table> TargetOf(const Transaction& transaction, const sql::Statement& statement) {
@@ -42,42 +34,59 @@ std::shared_ptr<const catalog::Table> TargetOf(const Transaction& transaction, c
 }  // namespace
 
 bool TemporaryLineage::Has(const std::string& name, Try one) const {
-  const auto found = committed_.find(name);
-  return found != committed_.end() && Contains(found->second, one);
+  const auto turn = turns_.find(one);
+  const auto span = committed_.find(name);
+  if (turn == turns_.end() || span == committed_.end() || span->second.is_unknown || span->second.last < turn->second)
+    return false;
+  return span->second.first <= turn->second || staged_.used.contains(name);
 }
 
 bool TemporaryLineage::AnyHas(Try one) const {
-  return std::ranges::any_of(committed_, [&](const auto& table) { return Contains(table.second, one); });
+  return std::ranges::any_of(committed_, [&](const auto& table) { return Has(table.first, one); });
 }
 
 Rows TemporaryLineage::RowsOf(const std::string& name) const {
   if (const auto found = staged_.tables.find(name); found != staged_.tables.end()) return found->second;
   const auto found = committed_.find(name);
-  return {found == committed_.end() ? nullptr : found->second};
+  return {found == committed_.end() ? 0 : found->second.last};
 }
 
-Rows TemporaryLineage::SourcesOf(const Transaction& transaction, const Write& write) const {
+Rows TemporaryLineage::Use(const std::string& name, const Write& write) {
+  Rows rows = RowsOf(name);
+  if (!rows.are_fresh) {
+    staged_.used.insert(name);
+    rows.is_doubtful |= write.repeats && committed_.contains(name) && committed_.at(name).is_unknown;
+  }
+  rows.is_doubtful |= write.repeats && Knows(*write.repeats) && rows.newest >= turns_.at(*write.repeats);
+  return rows;
+}
+
+Rows TemporaryLineage::SourcesOf(const Transaction& transaction, const Write& write) {
   Rows sources;
   for (const catalog::TableId id : write.tables_read) {
     const auto fate = id == 0 ? std::nullopt : transaction.committed().FateOf(id, transaction.version());
     if (fate && catalog::IsTemporary(fate->name.schema)) {
-      Add(sources, RowsOf(Lowercase(fate->name.name)));
+      Add(sources, Use(Lowercase(fate->name.name), write));
     } else {
       if (id == 0) Add(sources, staged_.new_tables);
       sources.is_doubtful |= staged_.doubts_lasting_tables;
     }
   }
-  sources.is_doubtful |= write.repeats && Contains(sources.tries, *write.repeats);
   return sources;
 }
 
 void TemporaryLineage::Note(const Transaction& transaction, const Write& write) {
   const auto target = TargetOf(transaction, write.statement);
+  const bool changes = std::holds_alternative<sql::Change>(write.statement.body);
+  const bool removes = changes || std::holds_alternative<sql::Truncate>(write.statement.body);
+  if (target && removes && write.outcome != Outcome::kFailed && target->row_count() == 0) {
+    staged_.tables[Lowercase(target->definition().name.name)] = {.are_fresh = true};
+    return;
+  }
   Rows sources = SourcesOf(transaction, write);
   // Another session's table may well have other rows to delete or update.
-  const bool may_count_otherwise = target && std::holds_alternative<sql::Change>(write.statement.body);
   sources.is_doubtful |=
-      write.outcome == Outcome::kFailed || (write.outcome == Outcome::kOtherCount && !may_count_otherwise);
+      write.outcome == Outcome::kFailed || (write.outcome == Outcome::kOtherCount && !(target && changes));
 
   bool writes_temporary = false;
   const auto set = [&](const std::string& name, const Rows& rows, bool is_new) {
@@ -88,38 +97,46 @@ void TemporaryLineage::Note(const Transaction& transaction, const Write& write) 
   for (const catalog::pb::Operation& operation : transaction.operations() | std::views::drop(write.first_operation)) {
     const catalog::pb::TableRef& table = operation.table();
     if (!catalog::IsTemporary(table.schema()) || table.name().empty()) continue;
-    Rows rows = operation.has_create_table() || operation.has_clone() ? sources : RowsOf(Lowercase(table.name()));
-    if (const auto& source = operation.clone().source(); catalog::IsTemporary(source.schema())) {
-      Add(rows, RowsOf(Lowercase(source.name())));
-      rows.is_doubtful |= write.repeats && Contains(rows.tries, *write.repeats);
+    Rows rows{.are_fresh = true};
+    if (operation.has_create_table() || operation.has_clone()) {
+      Add(rows, sources);
+    } else if (!operation.has_drop_table()) {
+      rows = Use(Lowercase(table.name()), write);
     }
-    set(table.name(), rows, table.id() == 0 && !operation.has_drop_table());
-    if (operation.has_rename()) set(operation.rename().name(), rows, false);
+    if (const auto& source = operation.clone().source(); catalog::IsTemporary(source.schema())) {
+      Add(rows, Use(Lowercase(source.name()), write));
+    }
+    set(table.name(), rows, table.id() == 0);
+    if (operation.has_rename()) set(operation.rename().name(), {rows.newest, true, rows.is_doubtful}, false);
   }
   if (target) {
     const catalog::TableDefinition& table = target->definition();
-    const bool removes = std::holds_alternative<sql::Change>(write.statement.body) ||
-                         std::holds_alternative<sql::Truncate>(write.statement.body);
-    const bool is_emptied = removes && write.outcome != Outcome::kFailed && target->row_count() == 0;
-    Rows rows = RowsOf(Lowercase(table.name.name));
+    Rows rows = Use(Lowercase(table.name.name), write);
     Add(rows, sources);
-    set(table.name.name, is_emptied ? Rows() : rows, table.id == 0);
+    set(table.name.name, rows, table.id == 0);
   }
   staged_.doubts_lasting_tables |= sources.is_doubtful && !writes_temporary;
 }
 
-void TemporaryLineage::Commit(const Transaction& transaction, std::optional<Try> one, bool is_certain) {
-  const Tries own = one ? std::make_shared<const absl::flat_hash_set<Try>>(std::initializer_list<Try>{*one}) : nullptr;
+void TemporaryLineage::Commit(const Transaction& transaction, std::optional<Try> one, Ending ending) {
+  const bool is_certain = ending == Ending::kCommitted;
+  const Turn next = turns_.size() + 1;
+  const Turn own = one ? turns_.try_emplace(*one, next).first->second : 0;
   for (const auto& [name, rows] : std::exchange(staged_, {}).tables) {
-    const bool remains = transaction.Find({catalog::kTemporarySchema, name}) != nullptr;
-    // A stand-in has nothing, so that the next repeat may replace it.
-    Tries tries = (remains || !is_certain) && !rows.is_doubtful ? Union(rows.tries, own) : nullptr;
-    if (!is_certain) tries = Union(tries, RowsOf(name).tries);
-    if (tries) {
-      committed_[name] = std::move(tries);
-    } else {
-      committed_.erase(name);
+    // A new table tells by itself whether it was made.
+    const catalog::TableName table = transaction.Candidates({catalog::kTemporarySchema, name}).front();
+    if (ending == Ending::kRepeatOpen && transaction.committed().FindTable(table, transaction.version())) {
+      committed_[name].is_unknown = true;
+      continue;
     }
+    // A stand-in has nothing, so that the next repeat may replace it.
+    if (rows.is_doubtful || (is_certain && !transaction.Find({catalog::kTemporarySchema, name}))) {
+      committed_.erase(name);
+      continue;
+    }
+    Span& span = committed_[name];
+    if (rows.are_fresh && is_certain) span = {.first = one ? own : next};
+    span.last = std::max({span.last, rows.newest, own});
   }
 }
 

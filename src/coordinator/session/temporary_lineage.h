@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <map>
-#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -13,22 +12,25 @@
 
 namespace varve::coordinator {
 
-// Which requests have gone into each of a session's temporary tables, also by way of other temporary tables. A repeat
-// changes those that lack it, so that each has it once. Names are in lower case.
+// How far each of a session's temporary tables has come through the session's requests. A repeat changes those that
+// have not come as far as it, so that each has it once. Names are in lower case.
 class TemporaryLineage {
  public:
   // A request_id, hashed with the version that its committed try read.
   using Try = uint64_t;
-  using Tries = std::shared_ptr<const absl::flat_hash_set<Try>>;  // Null if there are none.
+  // The place of a request among the session's, from 1. A repeat keeps it.
+  using Turn = uint64_t;
 
   struct Rows {
-    Tries tries;
+    Turn newest = 0;           // That has gone into them, also by way of other temporary tables.
+    bool are_fresh = false;    // The open transaction has made or emptied the table.
     bool is_doubtful = false;  // In a repeat, they may not be what the first try made.
   };
 
   // The open transaction's part, which a savepoint keeps.
   struct Staged {
     std::map<std::string, Rows> tables;  // Those that it wrote or dropped.
+    std::set<std::string> used;          // Its writes have read or added to the rows that these had before.
     Rows new_tables;                     // All together, since they have no IDs to be told apart by.
     bool doubts_lasting_tables = false;
   };
@@ -44,6 +46,9 @@ class TemporaryLineage {
     Outcome outcome = Outcome::kSame;
   };
 
+  // Whether the session may have committed it, or its changes to temporary tables.
+  bool Knows(Try one) const { return turns_.contains(one); }
+  // Whether the table has its changes, or later rows that the repeat has built on.
   bool Has(const std::string& name, Try one) const;
   bool AnyHas(Try one) const;
 
@@ -51,14 +56,25 @@ class TemporaryLineage {
   void Note(const Transaction& transaction, const Write& write);
   const Staged& staged() const { return staged_; }
   void RollBackTo(Staged staged) { staged_ = std::move(staged); }
-  // If the outcome is unknown, each table is taken to have all that it had, too.
-  void Commit(const Transaction& transaction, std::optional<Try> one, bool is_certain);
+  // An open outcome of a request shows later, by its Try. That of a repeat's changes never does.
+  enum class Ending { kCommitted, kRequestOpen, kRepeatOpen };
+  void Commit(const Transaction& transaction, std::optional<Try> one, Ending ending);
 
  private:
-  Rows RowsOf(const std::string& name) const;
-  Rows SourcesOf(const Transaction& transaction, const Write& write) const;
+  // The requests that a table has.
+  struct Span {
+    Turn first = 0;
+    Turn last = 0;
+    bool is_unknown = false;
+  };
 
-  std::map<std::string, Tries> committed_;
+  Rows RowsOf(const std::string& name) const;
+  // What a write gets from the table.
+  Rows Use(const std::string& name, const Write& write);
+  Rows SourcesOf(const Transaction& transaction, const Write& write);
+
+  absl::flat_hash_map<Try, Turn> turns_;
+  std::map<std::string, Span> committed_;
   Staged staged_;
 };
 

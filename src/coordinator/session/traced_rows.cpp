@@ -79,7 +79,10 @@ bool GiveAnswer(pgtypes::Rows& rows, const catalog::pb::RequestTrace::Answer& an
     if (column < formats.size()) formats[column] = Format::kBinary;
   }
   uint64_t hash = 0;
-  for (std::string some; rows.Encode(SIZE_MAX, formats, some) > 0; some.clear()) hash += SumOfHashes(some);
+  for (std::string some; rows.Encode(SIZE_MAX, formats, some) > 0; some.clear()) {
+    hash += SumOfHashes(some);
+    rows.BeginPart();  // The client may have fetched them in parts, each with its own timeout.
+  }
   return hash == answer.hash();
 }
 

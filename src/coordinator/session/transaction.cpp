@@ -141,6 +141,8 @@ void Transaction::Rebase(std::shared_ptr<catalog::Snapshot> base) {
   rewound_ = nullptr;
   write_.Clear();
   write_bytes_ = 0;
+  staged_buffers_.clear();
+  saved_buffers_ = 0;
   staged_.reset();
   rows_read_.clear();
   queries_.clear();
@@ -176,14 +178,46 @@ void Transaction::Stage(std::vector<catalog::pb::Operation> operations) {
   write_bytes_ = bytes;
 }
 
+size_t Transaction::FindBuffer(const catalog::TableName& name) const {
+  size_t index = saved_buffers_ - std::min(saved_buffers_, staged_buffers_.size());
+  while (index < held_rows_.size() && catalog::KeyOf(held_rows_[index].table().name) != catalog::KeyOf(name)) ++index;
+  return index;
+}
+
+sql::RowBuffer& Transaction::BufferFor(const catalog::TableDefinition& table) {
+  const size_t index = FindBuffer(table.name);
+  return index < held_rows_.size() ? held_rows_[index] : held_rows_.emplace_back(table);
+}
+
+void Transaction::StageFirstHeld(catalog::pb::Operation append) {
+  if (staged_buffers_.size() == staged_buffers_.capacity()) staged_buffers_.reserve(2 * staged_buffers_.size() + 1);
+  Stage({std::move(append)});
+  staged_buffers_.push_back(write_.operations_size());
+  held_rows_.erase(held_rows_.begin());
+}
+
+void Transaction::SetLastSavepoint(const Mark& mark) {
+  saved_buffers_ = mark.buffers;
+  for (size_t i = 0; i < held_rows_.size(); ++i) {
+    if (const size_t first = FindBuffer(held_rows_[i].table().name); first < i) {
+      held_rows_[first].Append(held_rows_[i]);
+      held_rows_.erase(held_rows_.begin() + static_cast<std::ptrdiff_t>(i--));
+    }
+  }
+}
+
 void Transaction::RollBackTo(const Mark& mark) {
-  if (!mark.has_held_rows) held_rows_.clear();
-  if (std::exchange(rewound_, mark.rewound) == mark.rewound && mark.operations == write_.operations_size()) return;
+  // Rows that were held at the mark stay, also if they have been staged since.
+  staged_buffers_.resize(std::min(staged_buffers_.size(), mark.buffers));
+  held_rows_.erase(held_rows_.begin() + static_cast<std::ptrdiff_t>(mark.buffers - staged_buffers_.size()),
+                   held_rows_.end());
+  const int operations = std::max(mark.operations, staged_buffers_.empty() ? 0 : staged_buffers_.back());
+  if (std::exchange(rewound_, mark.rewound) == mark.rewound && operations == write_.operations_size()) return;
   NameWriter();
   catalog::pb::Write kept = write_;
-  kept.mutable_operations()->DeleteSubrange(mark.operations, kept.operations_size() - mark.operations);
+  kept.mutable_operations()->DeleteSubrange(operations, kept.operations_size() - operations);
   auto staged = std::make_unique<catalog::Uncommitted>(start(), kept);
-  view_ = mark.operations == 0 ? start() : staged->View();
+  view_ = operations == 0 ? start() : staged->View();
   staged_ = std::move(staged);
   write_ = std::move(kept);
   write_bytes_ = write_.ByteSizeLong();

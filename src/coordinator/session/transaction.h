@@ -25,8 +25,7 @@ class Transaction {
   struct Mark {
     int operations = 0;
     std::shared_ptr<catalog::Snapshot> rewound;
-    // The held rows came before it. They must be staged before any others, and the mark then renewed.
-    bool has_held_rows = false;
+    size_t buffers = 0;  // Of held rows, with those that have been staged since they were held.
   };
 
   // What the catalog remembers of a write that has a request_id.
@@ -81,8 +80,14 @@ class Transaction {
   void Stage(std::vector<catalog::pb::Operation> operations);
   meta::Upload& upload();
   // Rows of INSERT ... VALUES that wait for more, by table. They are not in snapshot() until StageHeldRows.
-  std::vector<sql::RowBuffer>& held_rows() { return held_rows_; }
-  Mark mark() const { return {write_.operations_size(), rewound_, !held_rows_.empty()}; }
+  const std::vector<sql::RowBuffer>& held_rows() const { return held_rows_; }
+  // One that no savepoint shares.
+  sql::RowBuffer& BufferFor(const catalog::TableDefinition& table);
+  // The operation has the rows of the first buffer.
+  void StageFirstHeld(catalog::pb::Operation append);
+  // Rows from before the mark stay in buffers of their own, and later ones of a table are joined.
+  void SetLastSavepoint(const Mark& mark);
+  Mark mark() const { return {write_.operations_size(), rewound_, staged_buffers_.size() + held_rows_.size()}; }
   // Forgets the later writes, but not the later reads: the client has seen their results.
   void RollBackTo(const Mark& mark);
   // After a conflict: starts again from a newer snapshot, with nothing staged or read. Uploaded files can be named
@@ -100,6 +105,8 @@ class Transaction {
  private:
   const std::shared_ptr<catalog::Snapshot>& start() const { return rewound_ ? rewound_ : base_; }
   void NameWriter();
+  // Among held_rows_, from the first that no savepoint shares. Their number if there is none.
+  size_t FindBuffer(const catalog::TableName& name) const;
 
   meta::Client& meta_;
   catalog::Principal user_;
@@ -111,6 +118,8 @@ class Transaction {
   size_t write_bytes_ = 0;
   std::unique_ptr<catalog::Uncommitted> staged_;  // Has the operations of write_, or is null.
   std::vector<sql::RowBuffer> held_rows_;
+  std::vector<int> staged_buffers_;  // How many operations there were after each.
+  size_t saved_buffers_ = 0;         // Of the last savepoint's mark.
   std::vector<std::string> search_path_ = {catalog::kDefaultSchema};
   std::map<catalog::TableId, catalog::Predicate> rows_read_;  // Each a kOr.
   std::multimap<catalog::TableId, RowsRead> queries_;

@@ -204,19 +204,16 @@ TableDefinition StatementWriter::Require(const catalog::TableName& name) const {
 }
 
 uint64_t StatementWriter::Hold(const TableDefinition& table, const sql::Query& values) {
-  std::vector<sql::RowBuffer>& held = transaction_.held_rows();
-  auto buffer = std::ranges::find_if(held, [&](const sql::RowBuffer& rows) {
-    return rows.table().name.schema == table.name.schema && rows.table().name.name == table.name.name;
-  });
-  if (buffer == held.end()) buffer = held.emplace(held.end(), table);
+  const std::vector<sql::RowBuffer>& held = transaction_.held_rows();
+  sql::RowBuffer& buffer = transaction_.BufferFor(table);
   const uint64_t count = [&] {
     const auto room = loader_.AwaitRoomForArrays(table.columns, cancel_);
-    return buffer->Append(*tools_.services.engine.Execute(values, tools_.parameters, tools_.new_context()));
+    return buffer.Append(*tools_.services.engine.Execute(values, tools_.parameters, tools_.new_context()));
   }();
   size_t bytes = 0;
   for (const sql::RowBuffer& rows : held) bytes += rows.bytes();
   // The writer refuses a broken constraint, and this is the statement that must hear of it.
-  if (buffer->breaks_constraint() || bytes > kMaxHeldBytes || held.size() > kMaxHeldTables) {
+  if (buffer.breaks_constraint() || bytes > kMaxHeldBytes || held.size() > kMaxHeldTables) {
     StageHeldRows(transaction_, loader_, cancel_);
   }
   return count;
@@ -232,10 +229,10 @@ void StageTemporarySchema(Transaction& transaction, const catalog::TableName& ta
 }
 
 void StageHeldRows(Transaction& transaction, load::Loader& loader, const Cancellation& cancel) {
-  for (std::vector<sql::RowBuffer>& held = transaction.held_rows(); !held.empty(); held.erase(held.begin())) {
-    const sql::RowBuffer& rows = held.front();
+  while (!transaction.held_rows().empty()) {
+    const sql::RowBuffer& rows = transaction.held_rows().front();
     const auto files = loader.WriteRows(rows.Read(), Target(transaction, rows.table()), cancel);
-    transaction.Stage({Append(rows.table(), "INSERT", files)});
+    transaction.StageFirstHeld(Append(rows.table(), "INSERT", files));
   }
 }
 

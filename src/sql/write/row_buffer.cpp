@@ -75,6 +75,12 @@ uint64_t RowBuffer::Append(Cursor& rows) {
   return count;
 }
 
+void RowBuffer::Append(const RowBuffer& later) {
+  batch_ += later.batch_;
+  rows_ += later.rows_;
+  breaks_constraint_ |= later.breaks_constraint_;
+}
+
 std::function<duckdb::DataChunk*()> RowBuffer::Read() const {
   return [reader = embedded::IntoDuckDb([&] { return std::make_shared<Reader>(batch_, rows_, table_); })] {
     return reader->Next();

@@ -23,6 +23,8 @@ class RowBuffer {
 
   // `rows` have the table's columns. Returns their number.
   uint64_t Append(Cursor& rows);
+  // Of the same table.
+  void Append(const RowBuffer& later);
   // Each call of the result gives a chunk that is valid until the next, and null at the end.
   std::function<duckdb::DataChunk*()> Read() const;
 

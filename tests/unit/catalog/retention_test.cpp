@@ -271,6 +271,9 @@ TEST_F(RetentionTest, RefusesTheTimesThatAClockWhichWasAheadHasMadeAmbiguous) {
   const auto at = [&](Duration since) { return CodeOf([&] { db.Pin()->VersionAt(start + since); }); };
   db.wall = start + 24h;
   db.Age(1s);
+  db.wall = start + 24h + 5min;
+  db.Age(1s);
+  db.RestartFromCheckpoint();
   db.wall = start + 1min;
   db.Age(1s);
   EXPECT_EQ(db.Pin()->VersionAt(start + 30s), 1);
@@ -289,6 +292,15 @@ TEST_F(RetentionTest, RefusesTheTimesThatAClockWhichWasAheadHasMadeAmbiguous) {
   EXPECT_EQ(snapshot->VersionAt(start + 24h + 30min), 3);
   for (const HistoryEntry& entry : snapshot->History())
     EXPECT_EQ(snapshot->VersionAt(entry.committed_at), entry.version);
+}
+
+TEST_F(RetentionTest, AStepBackLongAfterAStopMakesNoTimeAmbiguous) {
+  const Timestamp start = db.wall;
+  for (const Duration since : {10min, 12min, 14min, 16min, 13min}) {
+    db.wall = start + since;
+    Replace();
+  }
+  EXPECT_EQ(db.Pin()->VersionAt(start + 11min), 2);
 }
 
 TEST_F(RetentionTest, HistoryAndCommitTimesAreBounded) {
