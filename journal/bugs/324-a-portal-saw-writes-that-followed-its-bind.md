@@ -6,5 +6,5 @@
 - **Cause:** a portal's query started at its first Execute, which asyncpg sends only at the first fetch.
 - **Fix:** bound queries start before any other statement but a query. Starting at the Bind would plan before it is known
   whether the client will ask for a description.
-- **Cost:** an error in starting one fails that other statement. PostgreSQL gives errors of planning at the Bind.
+- **Cost:** see bug 376.
 - **Test:** `test_an_asyncpg_cursor_reads_what_was_there_when_it_was_opened` in tests/clients/test_python.py.

@@ -41,6 +41,8 @@ class Session {
   // Outside BEGIN, statements join an implicit transaction that lasts until Sync. `last` says that Sync comes next.
   virtual Outcome Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                           const CopySource& copy, bool last) = 0;
+  // A query has been bound, and may be executed much later. It is to see no commit that follows.
+  virtual void TakeSnapshot() {}
   // While the backend is overloaded, for a simple query that has not been parsed or given a thread. Must not block.
   virtual std::optional<Error> RefuseAtOnce(std::string_view /*text*/) { return std::nullopt; }
   // How many columns the client is told to send.

@@ -54,9 +54,10 @@ struct Portal {
   bool describes_itself = false;  // The client is about to be told the columns of its rows.
   bool started = false;
   bool with_hold = false;
-  bool committed = false;  // Its transaction has, so it lasts until it is closed.
-  bool failed = false;     // It has lost rows, and is kept only for its client to close.
-  uint64_t savepoint = 0;  // The session's, when it started.
+  bool committed = false;            // Its transaction has, so it lasts until it is closed.
+  bool failed = false;               // It has lost rows, and is kept only for its client to close.
+  uint64_t savepoint = 0;            // The session's, when a query was bound or another statement started.
+  std::optional<Error> early_error;  // It was started before its Execute, which is to get this.
   std::string tag;
   std::shared_ptr<pgtypes::Rows> rows;  // A FETCH shares its cursor's.
   uint64_t rows_allowed = kAllRows;

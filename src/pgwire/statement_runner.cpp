@@ -41,6 +41,11 @@ void StatementRunner::AddPortal(const std::string& name, std::shared_ptr<Portal>
   const bool is_full = portals_.size() >= kMaxPortals;
   if (old || is_full)
     portals_.RemoveIf([&](const Portal& other) { return other.failed && (is_full || &other == old.get()); });
+  if (IsWaitingQuery(*portal)) {
+    portal->savepoint = session_.savepoint();
+    // The unnamed one does not outlast the next statement.
+    if (!name.empty()) session_.TakeSnapshot();
+  }
   portals_.Add(name, std::move(portal));
 }
 
@@ -60,8 +65,12 @@ pgtypes::Description StatementRunner::Describe(const Prepared& prepared,
 
 void StatementRunner::Start(Portal& portal, bool last) {
   const Prepared& prepared = *portal.prepared;
+  if (!IsWaitingQuery(portal)) portal.savepoint = session_.savepoint();
   portal.started = true;
-  portal.savepoint = session_.savepoint();
+  if (portal.early_error) {
+    portal.Fail();
+    throw Error(*portal.early_error);
+  }
   if (!prepared.statement) return;
   interrupt_.ThrowIfRequested();
   if (const auto* fetch = prepared.As<sql::Fetch>()) {
@@ -100,10 +109,11 @@ void StatementRunner::Fail(const Error& error, const pgtypes::Rows* being_sent) 
   // A rollback to the last savepoint brings those from before it back into use, unless they may have lost rows.
   const uint64_t savepoint = session_.status() == TransactionStatus::kIdle ? 0 : session_.savepoint();
   portals_.RemoveIf([&](const Portal& portal) {
-    return !(portal.rows || portal.failed) || !(portal.committed || portal.savepoint < savepoint);
+    return !(portal.rows || portal.failed || IsWaitingQuery(portal)) ||
+           !(portal.committed || portal.savepoint < savepoint);
   });
   portals_.ForEach([&](Portal& portal) {
-    if (portal.rows.get() == being_sent) portal.Fail();
+    if (being_sent && portal.rows.get() == being_sent) portal.Fail();
   });
   session_.Fail(error);
 }
@@ -171,9 +181,18 @@ void StatementRunner::Discard(Portal& portal, bool last) {
 void StatementRunner::StartBoundQueries() {
   std::vector<Portal*> waiting;
   portals_.ForEach([&](Portal& portal) {
-    if (IsWaitingQuery(portal)) waiting.push_back(&portal);
+    if (IsWaitingQuery(portal) && !portal.early_error) waiting.push_back(&portal);
   });
-  for (Portal* portal : waiting) Start(*portal, false);
+  for (Portal* portal : waiting) {
+    try {
+      Start(*portal, false);
+    } catch (const Error& error) {
+      if (error.code().starts_with("57")) throw;  // The client's statement is what was canceled, or took too long.
+      portal->rows.reset();
+      portal->started = false;
+      portal->early_error = error;
+    }
+  }
 }
 
 void StatementRunner::RunInSession(Portal& portal, bool last) {
@@ -188,7 +207,10 @@ void StatementRunner::RunInSession(Portal& portal, bool last) {
 
   const auto* savepoint = prepared.As<sql::Savepoint>();
   const bool rolls_back_part = savepoint && savepoint->verb == sql::Savepoint::Verb::kRollBackTo;
-  if (!prepared.As<sql::Query>() && !rolls_back_part) StartBoundQueries();
+  const auto* set = prepared.As<sql::Set>();
+  const bool changes_no_answer =
+      prepared.As<sql::Query>() || prepared.As<sql::Show>() || savepoint || (set && set->name == "statement_timeout");
+  if (!changes_no_answer) StartBoundQueries();
 
   std::optional<CopyIn> copy;
   if (const auto* statement = prepared.As<sql::CopyIn>()) copy.emplace(*statement, session_, channel_, interrupt_);
@@ -201,7 +223,7 @@ void StatementRunner::RunInSession(Portal& portal, bool last) {
   if (rolls_back_part) {
     // Those opened since may be reading rows that have just been taken back.
     portals_.RemoveIf([&](const Portal& other) {
-      return IsWaitingQuery(other) || ((other.rows || other.failed) && other.savepoint >= session_.savepoint());
+      return (other.rows || other.failed || IsWaitingQuery(other)) && other.savepoint >= session_.savepoint();
     });
   }
   // Parquet comes as such messages already.

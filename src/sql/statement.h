@@ -53,7 +53,8 @@ struct Insert {
 struct Change {
   const char* verb = nullptr;
   catalog::TableName table;
-  Query rows;  // Evaluates to its changes, as StatementContext::change describes.
+  Query rows;                // Evaluates to its changes, as StatementContext::change describes.
+  bool deletes_all = false;  // Whatever rows the table has.
 };
 
 struct Optimize {

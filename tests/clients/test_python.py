@@ -137,6 +137,43 @@ def test_an_asyncpg_cursor_reads_what_was_there_when_it_was_opened(service):
     asyncio.run(check())
 
 
+def test_an_unread_asyncpg_cursor_fails_and_delays_no_other_statement(service):
+    async def check():
+        db = await asyncpg.connect(service.uri())
+        await db.execute("CREATE TABLE scratch.unread AS SELECT 'x' AS s")
+        async with db.transaction():
+            for between in ("SELECT 1", "INSERT INTO scratch.unread VALUES ('y')"):
+                bad = await db.cursor("SELECT sum(s::INT) FROM scratch.unread")
+                await db.execute(between)
+                with pytest.raises(asyncpg.DataError):
+                    async with db.transaction():
+                        await bad.fetch(1)
+            endless = await db.cursor("SELECT sum(n % 7) FROM range(1000000000000) r(n)")
+            with pytest.raises(asyncpg.QueryCanceledError):
+                async with db.transaction():
+                    await db.execute("SET LOCAL statement_timeout = '1s'")
+                    await endless.fetch(1)
+        assert await db.fetchval("SELECT count(*) FROM scratch.unread") == 2
+        await db.close()
+
+    asyncio.run(check())
+
+
+def test_an_asyncpg_cursor_of_a_kept_statement_sees_no_later_commit(service):
+    async def check():
+        db, other = [await asyncpg.connect(service.uri()) for _ in range(2)]
+        await db.execute("CREATE TABLE scratch.kept AS FROM range(3) r(n)")
+        await db.fetch("FROM scratch.kept")
+        async with db.transaction():
+            cursor = await db.cursor("FROM scratch.kept")
+            await other.execute("DELETE FROM scratch.kept")
+            assert len(await cursor.fetch(9)) == 3
+        for connection in (db, other):
+            await connection.close()
+
+    asyncio.run(check())
+
+
 def test_each_part_of_an_asyncpg_cursor_has_its_own_timeout(service):
     async def check():
         db = await asyncpg.connect(service.uri())

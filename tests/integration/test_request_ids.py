@@ -638,6 +638,14 @@ def test_a_job_that_is_run_again_has_the_temporary_tables_of_its_first_run(job, 
             assert run(other, sends) == first
 
 
+def test_a_repeat_whose_condition_finds_a_table_empty_has_not_emptied_it(job, db):
+    db.execute("CREATE TEMP TABLE s AS FROM range(3) r(n)")
+    steps = ["DELETE FROM s WHERE n = 0", "INSERT INTO t FROM s; DELETE FROM s", "INSERT INTO s VALUES (0)"]
+    for number in (0, 1, 2, 0):
+        db.execute(f"SET request_id = '{job.name}-{number}'; INSERT INTO t VALUES (0); {steps[number]}")
+    assert rows(db, "s") == [(0,)]
+
+
 @pytest.mark.parametrize("clear", ["DELETE FROM s", "TRUNCATE s", "CREATE OR REPLACE TEMP TABLE s (n INT)"])
 @pytest.mark.parametrize("order", ["1a 1b 1a 1b 2a 2b", "1a 1b 1a 2a 2b", "1a 1b 2a 2b 3a 1b 1a 2b 3b"])
 def test_repeats_move_the_rows_of_a_temporary_table_once(job, db, clear, order):

@@ -276,6 +276,20 @@ def test_an_operand_beside_a_time_is_typed_as_in_postgresql(db, cursor, expressi
     assert cursor(db).execute(f"SELECT ({expression})::TEXT", [value]).fetchone() == (expected,)
 
 
+@pytest.mark.parametrize(
+    ("condition", "value"),
+    [
+        ("%(p)s::interval IS NULL OR ts - %(p)s < ts", "1 day"),
+        ("ts BETWEEN ts + %(p)s AND ts - %(p)s", "-1 day"),
+        ("%(p)s::date IS NULL OR ts - %(p)s > INTERVAL '2 hours'", None),
+        ("%(p)s::date IS NULL OR ts - %(p)s > INTERVAL '2 hours'", "2026-03-08 09:00:00"),
+    ],
+)
+def test_a_parameter_keeps_its_earlier_type_beside_a_time(db, condition, value):
+    query = f"SELECT count(*) FROM (SELECT TIMESTAMP '2026-03-08 10:00:00' AS ts) WHERE {condition}"
+    assert db.execute(query, {"p": value}).fetchone() == (1,)
+
+
 def test_a_date_less_a_parameter_takes_days_or_a_date(db):
     query = "SELECT DATE '2026-01-31' - %s = %s"
     for _ in range(3):

@@ -398,6 +398,14 @@ void Session::NoteFailedReads(const Call& call, const Error& error) {
   transaction_->NoteReads(tables, RowsReadBy(services_.engine, *query, call.parameters, Context(call.run)));
 }
 
+void Session::TakeSnapshot() {
+  if (status_ != TransactionStatus::kOpen || transaction_) return;
+  const auto run = services_.queries.BeginUnlisted(settings().warehouse());
+  TimeBudget budget{settings().statement_timeout()};
+  WorkFor(run, current_run_, budget, [&] { OpenTransaction(*run, meta::PinScope::kAllTables); });
+  run->End();
+}
+
 std::optional<Error> Session::RefuseAtOnce(std::string_view text) {
   if (status_ != TransactionStatus::kIdle || transaction_) return std::nullopt;
   auto refusal =

@@ -25,6 +25,7 @@ class Session : public pgwire::Session {
                                 std::span<const pgtypes::TypeOid> parameter_types) override;
   pgwire::Outcome Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                           const pgwire::CopySource& copy, bool last) override;
+  void TakeSnapshot() override;
   std::optional<Error> RefuseAtOnce(std::string_view text) override;
   size_t CountColumns(const sql::CopyIn& copy) override;
   void Sync() override;

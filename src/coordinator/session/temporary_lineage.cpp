@@ -77,9 +77,9 @@ Rows TemporaryLineage::SourcesOf(const Transaction& transaction, const Write& wr
 
 void TemporaryLineage::Note(const Transaction& transaction, const Write& write) {
   const auto target = TargetOf(transaction, write.statement);
-  const bool changes = std::holds_alternative<sql::Change>(write.statement.body);
-  const bool removes = changes || std::holds_alternative<sql::Truncate>(write.statement.body);
-  if (target && removes && write.outcome != Outcome::kFailed && target->row_count() == 0) {
+  const auto* changes = std::get_if<sql::Change>(&write.statement.body);
+  const bool empties = changes ? changes->deletes_all : std::holds_alternative<sql::Truncate>(write.statement.body);
+  if (target && empties && write.outcome != Outcome::kFailed) {
     staged_.tables[Lowercase(target->definition().name.name)] = {.are_fresh = true};
     return;
   }

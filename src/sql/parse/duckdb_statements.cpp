@@ -98,7 +98,10 @@ Change ToChange(const char* verb, duckdb::unique_ptr<duckdb::TableRef> Parsed::*
   if (!change.returning_list.empty()) Unsupported("RETURNING");
   const auto& named = (change.*target)->template Cast<duckdb::BaseTableRef>();
   catalog::TableName table = TargetName(named.catalog_name, named.schema_name, named.table_name);
-  return {verb, std::move(table), Share(std::move(query))};
+  bool deletes_all = false;
+  if constexpr (std::same_as<Parsed, duckdb::DeleteStatement>)
+    deletes_all = !change.condition && change.using_clauses.empty();
+  return {verb, std::move(table), Share(std::move(query)), deletes_all};
 }
 
 duckdb::Value ConstantOf(const duckdb::ParsedExpression& expression) {
