@@ -144,7 +144,7 @@ def test_numbers_in_json_keep_their_digits(loads):
     )
     loads.load(loads.csv('s / "' + json.replace('"', '""') + '"'))
     assert loads.cluster.sql(f"SELECT s.d::TEXT, s.h::TEXT, s.code, s.j::TEXT, s.b FROM {loads.table}") == [
-        ("0.12345678901234567891", "[98765432109876543210123, NULL]", "2.10", '{"k":1.50}', True)
+        ("0.12345678901234567891", "[98765432109876543210123, NULL]", "2.10", '{"k": 1.50}', True)
     ]
 
 
