@@ -15,3 +15,4 @@
 - **Cost:** these searches prune no files, and cost what the collator does: `LIKE '%abc%'` under `de` over a million hashes took 3.2 s
   on busy cores, where it took 0.2 s and `=` takes 1 s.
 - **Test:** "a search under ICU finds what is equal" and the next case in tests/answers/collations.sql.
+  The rest is open: `test_a_text_ends_with_what_it_equals` in tests/integration/test_open_text_bugs.py is expected to fail.
