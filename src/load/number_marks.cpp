@@ -83,7 +83,9 @@ bool MayBeGroupedCode(std::string_view text) {
   const std::string pointed = WithPointsForSpaces(text);
   const std::vector<std::string_view> groups = absl::StrSplit(pointed, '.');
   if (groups.size() < 3 || !std::ranges::all_of(groups, AllDigits)) return false;
-  const auto is_byte = [](std::string_view group) { return group.size() < kGroupDigits || group <= "255"; };
+  const auto is_byte = [](std::string_view group) {
+    return group.size() < kGroupDigits || (group >= "100" && group <= "255");
+  };
   return groups.front().size() == kGroupDigits || (groups.size() == 4 && std::ranges::all_of(groups, is_byte));
 }
 

@@ -23,11 +23,32 @@ std::vector<Fields> UnquotedRows(std::string_view record, char delimiter) {
   return rows;
 }
 
-bool HaveNumbersInOneColumn(const Fields& one, const Fields& other) {
-  const auto is_number = [](std::string_view field) { return !field.empty() && absl::ascii_isdigit(field[0]); };
-  return std::ranges::any_of(std::views::zip(one, other), [&](const auto& pair) {
-    return is_number(std::get<0>(pair)) && is_number(std::get<1>(pair));
-  });
+bool StartsWithDigit(std::string_view field) { return !field.empty() && absl::ascii_isdigit(field[0]); }
+
+bool HasLaterWord(std::string_view field) {
+  const auto starts_word = [](char before, char c) { return before == ' ' && absl::ascii_isalpha(c); };
+  return std::ranges::adjacent_find(field, starts_word) != field.end();
+}
+
+// 1 is like 2, and 5 kg like 12 g, but 1 is not like 12 Oak St.
+bool AreLikeNumbers(std::string_view one, std::string_view other) {
+  return StartsWithDigit(one) && StartsWithDigit(other) && HasLaterWord(one) == HasLaterWord(other);
+}
+
+// Whether lines that commas divide are rather those of an address or a note. More than two must follow a number, and
+// have the space after each comma that the file's delimiters lack.
+bool IsProse(std::string_view record, const std::vector<Fields>& rows) {
+  for (const Fields& later : rows | std::views::drop(1)) {
+    for (const auto& [one, other] : std::views::zip(rows.front(), later)) {
+      if (AreLikeNumbers(one, other)) return false;
+    }
+  }
+  if (rows.size() == 2) return true;
+  const size_t first_end = record.find_first_of("\r\n");
+  const auto is_bare_comma = [](char c, char after) { return c == ',' && after != ' '; };
+  const std::string_view rest = record.substr(first_end);
+  return std::ranges::any_of(rows.front(), StartsWithDigit) && !record.substr(0, first_end).contains(", ") &&
+         std::ranges::adjacent_find(rest, is_bare_comma) == rest.end();
 }
 
 size_t FieldsOfRow(const CsvShape& shape) { return shape.columns + (shape.has_spare_delimiter ? 1 : 0); }
@@ -39,7 +60,8 @@ bool IsPlainRow(std::string_view record, const CsvShape& shape) {
          !record.contains(std::string(2, shape.dialect.quote));
 }
 
-bool MayBeUnquoted(const std::vector<Fields>& rows, const CsvShape& shape) {
+bool MayBeUnquoted(std::string_view record, const std::vector<Fields>& rows, const CsvShape& shape,
+                   const FieldFits& fits) {
   const std::string_view quote(&shape.dialect.quote, 1);
   const std::string doubled(2, shape.dialect.quote);
   const auto has_doubled_quote = [&](std::string_view field) { return field != doubled && field.contains(doubled); };
@@ -49,15 +71,36 @@ bool MayBeUnquoted(const std::vector<Fields>& rows, const CsvShape& shape) {
   if (!std::ranges::all_of(rows, is_row)) return false;
   if (rows.size() < 2) return true;
   if (std::ranges::contains(rows.front(), quote) && std::ranges::contains(rows.back(), quote)) return true;
-  // Any lines fit one column, and the two lines of an address may fit a few that commas divide.
-  return shape.columns > 1 &&
-         (shape.dialect.delimiter != ',' || rows.size() > 2 || HaveNumbersInOneColumn(rows.front(), rows.back()));
+  // Any lines fit one column, and those of an address may fit a few that commas divide.
+  if (shape.columns == 1 || (shape.dialect.delimiter == ',' && IsProse(record, rows))) return false;
+  for (const Fields& fields : rows) {
+    for (size_t i = 0; i < shape.columns; ++i) {
+      if (fields[i] != quote && !fits(i, fields[i])) return false;
+    }
+  }
+  return true;
+}
+
+// A title in quotes here and there shows nothing about the writer.
+bool MostRecordsHaveQuotedField(RecordReader records, const CsvDialect& dialect, const Cancellation& cancel) {
+  const auto is_quoted = [&](std::string_view field) {
+    return field.size() > 2 && field.starts_with(dialect.quote) && field.ends_with(dialect.quote);
+  };
+  uint64_t all = 0;
+  uint64_t quoted = 0;
+  while (const auto record = records.Next()) {
+    cancel.ThrowIfCanceled();
+    const std::vector<Fields> rows = UnquotedRows({record->data(), record->size()}, dialect.delimiter);
+    all += rows.empty() ? 0 : 1;
+    quoted += std::ranges::any_of(rows | std::views::join, is_quoted) ? 1 : 0;
+  }
+  return quoted > 1 && quoted > all / 2;
 }
 
 }  // namespace
 
 void RefuseStrayQuotes(const std::filesystem::path& file, TextPosition start, const CsvShape& shape,
-                       const Cancellation& cancel) {
+                       const FieldFits& fits, const Cancellation& cancel) {
   RecordReader records(file, start, shape.dialect);
   uint64_t doubtful_line = 0;
   while (const auto record = records.Next()) {
@@ -65,10 +108,10 @@ void RefuseStrayQuotes(const std::filesystem::path& file, TextPosition start, co
     const std::string_view text(record->data(), record->size());
     if (!text.contains(shape.dialect.quote) || IsPlainRow(text, shape)) continue;
     const std::vector<Fields> rows = UnquotedRows(text, shape.dialect.delimiter);
-    if (!MayBeUnquoted(rows, shape)) return;
+    if (!MayBeUnquoted(text, rows, shape, fits)) return;
     if (rows.size() > 1 && doubtful_line == 0) doubtful_line = records.line();
   }
-  if (doubtful_line == 0) return;
+  if (doubtful_line == 0 || MostRecordsHaveQuotedField({file, start, shape.dialect}, shape.dialect, cancel)) return;
   throw Error(sqlstate::kBadFile,
               "line {0}: a quote may open a value of several lines, or be text such as a ditto mark, since each of "
               "those lines is also a row; for the first use COPY with FORMAT csv, and for the second write such a "

@@ -119,6 +119,11 @@ def test_the_table_or_the_rows_settle_the_delimiter(loads, name, flags, columns,
         ("in.csv", 'id,title / 1,"Weird / 2,LP 12"'),
         ("in.csv", 'who,title / Al,"Weird / Bo,Hits / Cy,LP 12"'),
         ("in.csv", 'unit / kg / " / "'),
+        ("in.csv", 'day,title / 2026-01-30,"Weird / 2026-01-31,LP 12"'),
+        ("in.csv", 'size,title / 5 kg,"Weird / 12 g,LP 12"'),
+        ("in.csv", 'id,title / 1,"Weird / 2, Hits / 3, LP 12"'),
+        ("in.tsv", 'id\ttitle / 1\t"Heroes" / 2\t" / 3\t"'),
+        ("in.tsv", 'title\tby / "Heroes"\t" / Low\t"'),
     ],
 )
 def test_stray_quotes_join_no_rows(loads, name, lines):
@@ -129,6 +134,9 @@ def test_stray_quotes_join_no_rows(loads, name, lines):
     ("name", "lines", "expected"),
     [
         ("in.csv", 'id,address / 1,"5 Oak St / Reno, NV"', ["1|5 Oak St\nReno, NV"]),
+        ("in.csv", 'id,address / 1,"Acme Ltd / 12 Oak St, Reno"', ["1|Acme Ltd\n12 Oak St, Reno"]),
+        ("in.csv", 'id,note / 1,"Hi / yes, do / bye, Al"', ["1|Hi\nyes, do\nbye, Al"]),
+        ("in.csv", 'id,at / 1,"Acme / 12, Rue X" / 2,"a" / 3,"b"', ["1|Acme\n12, Rue X", "2|a", "3|b"]),
         ("in.csv", 'note / "a / b / c"', ["a\nb\nc"]),
         ("in.tsv", 'id\tnote / 1\t"a / b"', ["1|a\nb"]),
         ("in.tsv", '"id"\t"code" / 1\t"if a: / \tb"', ["1|if a:\n\tb"]),
@@ -139,6 +147,16 @@ def test_stray_quotes_join_no_rows(loads, name, lines):
 def test_quotes_that_a_writer_made_hold_lines(loads, name, lines, expected):
     loads.load(loads.csv(lines, name))
     assert loads.texts() == expected
+
+
+@pytest.mark.parametrize(("type", "key"), [("INT", "1"), ("DATE", "2026-01-31")])
+def test_the_table_s_types_settle_what_quotes_are(loads, type, key):
+    loads.create(f"(k {type}, note TEXT)")
+    for fitting in [key, "", "NA"]:
+        flags = ["--null", "NA"] if fitting == "NA" else []
+        assert "ditto mark" in loads.refusal(*flags, loads.csv(f'k;note / {key};"a / {fitting};b"'))
+    loads.load(loads.csv(f'k;note / {key};"a / 12b;c"'))
+    assert loads.texts() == [f"{key}|a\n12b;c"]
 
 
 @pytest.mark.parametrize(("quote", "expected"), [('"', ["1|\n2\t"]), ("~", ['1|"', '2|"'])])
@@ -154,6 +172,8 @@ def test_copy_says_what_a_lone_quote_is(loads, quote, expected):
         (["192.168.100.200", "10.100.120.200"], "VARCHAR"),
         (["612 345 678", "698 765 432"], "VARCHAR"),
         (["123.456.789"], "VARCHAR"),
+        (["1.000.000.000", "2.100.050.000"], "BIGINT"),
+        (["192.168.001.010"], "VARCHAR"),
         (["123.456.789", "83.200.000"], "BIGINT"),
         (["192.168.100.200", "950"], "BIGINT"),
         (["192.168.100.200,5"], "DOUBLE"),

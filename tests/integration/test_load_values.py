@@ -66,11 +66,28 @@ def test_a_staging_folder_that_a_shell_may_have_found_is_not_loaded_unasked(load
 @pytest.mark.parametrize("pattern", ["*/*", "**/*.csv"])
 def test_a_pattern_s_paths_through_a_job_s_folder_are_passed_over(loads, pattern):
     loads.csv("n / 1", "done/part.csv")
-    loads.csv("n / 2", "_temporary/0/part.csv")
+    loads.csv("n / 2", "_temporary/0/_temporary/attempt_202601310000_0001_m_000000_0/part.csv")
+    loads.csv("n / 2", "_temporary/0/task_202601310000_0001_m_000001/part.csv")
     loads.load(*glob.glob(f"{loads.folder}/{pattern}", recursive=True))
     assert loads.texts() == ["1"]
     loads.load(loads.csv("n / 3", "_temporary/mine.csv"))
     assert loads.texts() == ["1", "3"]
+
+
+def test_a_named_file_below_temporary_is_loaded_or_refused(loads):
+    other = loads.csv("n / 1")
+    doubtful = loads.csv("n / 2", "_temporary/0/part.csv")
+    for named in [doubtful, doubtful.parent]:
+        assert f"write {loads.folder}/_temporary/. to load it" in loads.refusal(other, named)
+    loads.load(other, f"{loads.folder}/_temporary/./0/part.csv", loads.csv("n / 3", "_temporary/2026/jan.csv"))
+    assert loads.texts() == ["1", "2", "3"]
+
+
+@pytest.mark.parametrize("name", ["_late/jan.csv.zst", "_late/000000_0", "_logs/jan.json", "_late.csv.zst"])
+def test_what_is_named_is_not_left_out_for_its_ending(loads, name):
+    loads.csv("n / 1", name)
+    top = name.split("/")[0]
+    assert top in loads.refusal(loads.folder / top, loads.csv("n / 2"))
 
 
 def test_a_new_table_gets_the_columns_of_a_folder_of_many_partitions(loads):

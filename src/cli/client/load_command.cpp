@@ -67,10 +67,29 @@ std::filesystem::path Whole(const std::filesystem::path& path) {
   return (absolute(path) / "").lexically_normal().parent_path();
 }
 
-// Spark and Hadoop keep no committed rows in these, nor in the numbered attempts that a deeper pattern finds.
+// Spark and Hadoop keep no committed rows in these, nor in the tasks of their numbered attempts.
 bool IsOfJobFolder(const std::filesystem::path& path) {
-  static const std::regex kJobs("(^|/)((_temporary|_spark_metadata)/*$|_temporary/+[0-9]+(/|$))");
+  static const std::regex kJobs(
+      "(^|/)((_temporary|_spark_metadata)/*$|_temporary/+[0-9]+/+(_temporary/|_?(task|attempt)_[0-9]+_[0-9]+_))");
   return std::regex_search(path.native(), kJobs);
+}
+
+// The _temporary in a path that goes on as a job's attempt would, though not into a task.
+std::optional<std::filesystem::path> FolderOfPossibleAttempt(const std::filesystem::path& file) {
+  static const std::regex kAttempt("(^|/)_temporary(?=/+[0-9]{1,2}/)");
+  std::smatch found;
+  if (!std::regex_search(file.native(), found, kAttempt)) return std::nullopt;
+  return std::string(file.native().begin(), found[0].second);
+}
+
+bool IsJobHistory(const std::filesystem::path& file) {
+  return ("/" + file.native()).contains("/_logs/history") && !load::HasDataEnding(file.native());
+}
+
+// Such as _SUCCESS, but not _late.csv.zst.
+bool IsMarker(const std::filesystem::path& file) {
+  const std::string name = file.filename();
+  return name.starts_with('_') && load::IsBookkeeping(name) && !load::HasDataEnding(file.stem().native());
 }
 
 // Whether a search would pass over the folder, and the arguments are just what a shell makes of * or */ there.
@@ -108,19 +127,22 @@ std::vector<std::filesystem::path> FindFiles(const std::vector<std::filesystem::
   for (const auto& path : named) {
     if (exists(path) && IsOfJobFolder(path)) continue;
     if (!std::filesystem::is_directory(path)) {
-      const std::string name = path.filename();
-      if (!name.starts_with('_') || !load::IsBookkeeping(name) || !exists(path)) files.push_back(path);
+      if (!IsMarker(path) || !exists(path)) files.push_back(path);
       continue;
     }
-    const std::vector<std::filesystem::path> below = FilesBelow(path);
+    std::vector<std::filesystem::path> below = FilesBelow(path);
+    std::erase_if(below, IsOfJobFolder);
     if (MayBeUnmeant(path, whole_paths)) {
-      if (std::ranges::none_of(below, [](const auto& file) { return load::HasDataEnding(file.native()); })) continue;
+      if (std::ranges::all_of(below, IsJobHistory)) continue;
       doubtful = path;
     }
     files.insert(files.end(), below.begin(), below.end());
   }
   if (files.empty()) throw Error(sqlstate::kMissingFile, "there is no file to load in {}", named.front().string());
   RefuseTableFormats(files);
+  for (const auto& file : files) {
+    if (!doubtful && exists(file)) doubtful = FolderOfPossibleAttempt(file);
+  }
   if (doubtful) {
     throw Error(sqlstate::kInvalidParameter,
                 "{} may hold a job's unfinished files that a shell's * has found, or be meant; name the folder above "
