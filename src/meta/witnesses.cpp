@@ -75,11 +75,11 @@ void ServeProbes(net::Server& server, std::shared_ptr<store::ObjectStore> store,
                  std::shared_ptr<const SharedPosition> last, std::shared_ptr<std::atomic<bool>> is_probed) {
   server.ServeCalls(kProbeService, [store = std::move(store), witness = std::move(witness), last = std::move(last),
                                     is_probed = std::move(is_probed)](std::string probe) {
-    if (probe != witness) {  // Which only this process itself sends.
-      RequireSealOrHistory(*store, last->Get());
-      if (probe.empty()) return store->Url();
-      if (!store->Get(witness + probe)) return std::string();
-    }
+    // Only this process sends that, and it shows no more than how its own host routes the address.
+    if (probe == witness) return witness;
+    RequireSealOrHistory(*store, last->Get());
+    if (probe.empty()) return store->Url();
+    if (!store->Get(witness + probe)) return std::string();
     *is_probed = true;
     return witness;
   });

@@ -56,7 +56,8 @@ class SharedPosition {
 };
 
 // Looks for other nodes' probes. An empty one asks for the store's URL. Refuses either if the store lacks the `last`
-// slot: a copy that was put back has the witness too. Sets `is_probed` at the first that was meant for this process.
+// slot: a copy that was put back has the witness too. Sets `is_probed` at the first of another node's that was meant
+// for this process.
 void ServeProbes(net::Server& server, std::shared_ptr<store::ObjectStore> store, std::string witness,
                  std::shared_ptr<const SharedPosition> last, std::shared_ptr<std::atomic<bool>> is_probed);
 

@@ -136,6 +136,13 @@ def test_a_lost_race_for_a_name_is_a_conflict(cluster, db, mine, theirs):
     assert sync(db) is None
 
 
+def test_a_lost_race_for_a_schema_is_a_conflict_beside_a_temporary_table(cluster, db):
+    db.execute("CREATE SCHEMA lost; CREATE TABLE lost.t (n INTEGER)")
+    db.execute("BEGIN; CREATE TEMP TABLE staged (n INTEGER); DROP TABLE IF EXISTS lost.t")
+    cluster.sql("DROP SCHEMA lost CASCADE")
+    assert sqlstate(db, "COMMIT") == "40001"
+
+
 def test_it_does_not_commit_another_count_than_it_has_reported(cluster, db):
     send(db, "UPDATE t SET n = n + 10")
     cluster.sql("INSERT INTO t VALUES (2)")

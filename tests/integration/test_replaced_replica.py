@@ -2,6 +2,7 @@
 
 import contextlib
 import threading
+import time
 
 import pytest
 
@@ -60,3 +61,18 @@ def test_it_leaves_its_successor_alone_when_it_wakes(hosts, lake):
     assert "another process answers" in hosts.log("late")
     hosts.kill("meta-1")
     hosts.sql("CREATE TABLE t (x INT)")
+
+
+def test_reaching_itself_does_not_show_that_the_address_is_its_own(hosts, lake):
+    """A pod resolves its name to itself, also after another has taken its place."""
+    for index in range(3):
+        hosts.start("meta", f"meta-{index}", index=index)
+    first = wait_until(lambda: witnesses(lake), "a witness")
+    for index in range(3):
+        hosts.kill(f"meta-{index}")
+    hosts.start("meta", "meta-0", index=0)
+    wait_until(lambda: witnesses(lake) - first, "its witness")
+    time.sleep(2)
+    assert first <= witnesses(lake)
+    hosts.start("meta", "meta-1", index=1)
+    wait_until(lambda: not first & witnesses(lake), "it to clear up")

@@ -18,7 +18,10 @@ bool IsOnTemporary(const catalog::pb::Operation& operation) { return catalog::Is
 bool IsOfChangedNames(const Error& error, const catalog::pb::Write& write) {
   using namespace sqlstate;
   // That is how a session hears that its temporary tables are gone. A second try would find lasting ones.
-  if (error.code() == kUndefinedSchema) return std::ranges::none_of(write.operations(), IsOnTemporary);
+  const auto lacks_its_schema = [&](const catalog::pb::Operation& operation) {
+    return IsOnTemporary(operation) && std::string_view(error.what()).contains(operation.table().schema());
+  };
+  if (error.code() == kUndefinedSchema) return std::ranges::none_of(write.operations(), lacks_its_schema);
   const std::array codes = {kUndefinedTable,  kDuplicateTable,  kDuplicateSchema,
                             kUndefinedObject, kDuplicateObject, kDependentObjects};
   return std::ranges::contains(codes, error.code());
