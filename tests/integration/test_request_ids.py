@@ -638,6 +638,25 @@ def test_a_job_that_is_run_again_has_the_temporary_tables_of_its_first_run(job, 
             assert run(other, sends) == first
 
 
+@pytest.mark.parametrize("order", ["1a - 2a 2b 1a 1a 1b", "1a 2a - 2a 1a 2a 1b"])
+@pytest.mark.parametrize("discard", ["TRUNCATE s", "DROP TABLE s; CREATE TEMP TABLE s (n INT)"])
+def test_a_repeat_brings_back_temporary_rows_that_were_discarded_unread(job, db, order, discard):
+    db.execute("CREATE TEMP TABLE s (n INT); CREATE TABLE log (n INT)")
+    for step in order.split():
+        fill = f"INSERT INTO s VALUES ({step[0]}); INSERT INTO log VALUES (0)"
+        request = fill if step.endswith("a") else "INSERT INTO t FROM s; DELETE FROM s"
+        db.execute(discard if step == "-" else f"SET request_id = '{job.name}-{step}'; {request}")
+    assert rows(db, "t") == [(1,), (2,)]
+
+
+def test_the_repeat_of_a_request_discards_the_rows_that_an_earlier_ones_brought_back(job, db):
+    db.execute("CREATE TEMP TABLE s (n INT)")
+    steps = ["INSERT INTO s VALUES (1)", "CREATE OR REPLACE TEMP TABLE s AS SELECT 2 AS n", "INSERT INTO s VALUES (3)"]
+    for number in (0, 1, 2, 0, 1, 2):
+        db.execute(f"SET request_id = '{job.name}-{number}'; INSERT INTO t VALUES (0); {steps[number]}")
+    assert rows(db, "s") == [(2,), (3,)]
+
+
 def test_a_repeat_whose_condition_finds_a_table_empty_has_not_emptied_it(job, db):
     db.execute("CREATE TEMP TABLE s AS FROM range(3) r(n)")
     steps = ["DELETE FROM s WHERE n = 0", "INSERT INTO t FROM s; DELETE FROM s", "INSERT INTO s VALUES (0)"]

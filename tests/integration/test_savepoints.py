@@ -129,6 +129,23 @@ def test_rows_share_a_file_under_a_savepoint_for_each(db):
     assert db.execute("SELECT file_count FROM sys.tables WHERE table_name = 't'").fetchall() == [(1,)]
 
 
+def test_a_commit_joins_the_rows_of_savepoints_that_were_never_released(db):
+    db.execute("; ".join(["BEGIN", *(f"SAVEPOINT s; INSERT INTO t VALUES ({n})" for n in range(15)), "COMMIT"]))
+    assert rows(db, "t") == [(n,) for n in range(15)]
+    assert db.execute("SELECT file_count FROM sys.tables WHERE table_name = 't'").fetchall() == [(1,)]
+
+
+def test_rows_before_savepoints_outlast_a_silent_store_that_a_valid_row_meets(cluster, db):
+    db.execute("; ".join(["BEGIN", *(f"INSERT INTO t VALUES ({n}); SAVEPOINT s" for n in range(16))]))
+    cluster.pause("store")
+    try:
+        assert sqlstate(db, "SET LOCAL statement_timeout = '300ms'; INSERT INTO t VALUES (-1)") == "57014"
+    finally:
+        cluster.resume("store")
+    db.execute("ROLLBACK TO s; COMMIT")
+    assert rows(db, "t") == [(n,) for n in range(16)]
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_random_savepoints_keep_just_the_rows_before_them(db, seed):
     chance, names = random.Random(seed), [f"held{seed}_{i}" for i in range(2 + 6 * seed)]

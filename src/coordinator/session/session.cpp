@@ -1045,6 +1045,7 @@ void Session::Commit(const std::shared_ptr<QueryRun>& run) {
 }
 
 void Session::CommitWrites(const std::shared_ptr<QueryRun>& run) {
+  transaction_->SetLastSavepoint({});  // None is rolled back to any more.
   const std::string temporary_schema = temporary_schema_ ? *temporary_schema_ : "";
   const bool only_temporary =
       transaction_->ChangesOnlyTemporary() && !request_->has_change_without_past() && !request_->has_gaps();

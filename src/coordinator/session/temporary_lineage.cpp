@@ -38,7 +38,13 @@ bool TemporaryLineage::Has(const std::string& name, Try one) const {
   const auto span = committed_.find(name);
   if (turn == turns_.end() || span == committed_.end() || span->second.is_unknown || span->second.last < turn->second)
     return false;
-  return span->second.first <= turn->second || staged_.used.contains(name);
+  if (WasDiscarded(name, turn->second)) return false;
+  return (span->second.first <= turn->second && !span->second.has_earlier) || staged_.used.contains(name);
+}
+
+bool TemporaryLineage::WasDiscarded(const std::string& name, Turn turn) const {
+  const auto found = discarded_.find(name);
+  return found != discarded_.end() && found->second.contains(turn);
 }
 
 bool TemporaryLineage::AnyHas(Try one) const {
@@ -57,7 +63,9 @@ Rows TemporaryLineage::Use(const std::string& name, const Write& write) {
     staged_.used.insert(name);
     rows.is_doubtful |= write.repeats && committed_.contains(name) && committed_.at(name).is_unknown;
   }
-  rows.is_doubtful |= write.repeats && Knows(*write.repeats) && rows.newest >= turns_.at(*write.repeats);
+  if (!write.repeats || !Knows(*write.repeats)) return rows;
+  const Turn turn = turns_.at(*write.repeats);
+  rows.is_doubtful |= rows.newest >= turn && !WasDiscarded(name, turn);
   return rows;
 }
 
@@ -66,7 +74,9 @@ Rows TemporaryLineage::SourcesOf(const Transaction& transaction, const Write& wr
   for (const catalog::TableId id : write.tables_read) {
     const auto fate = id == 0 ? std::nullopt : transaction.committed().FateOf(id, transaction.version());
     if (fate && catalog::IsTemporary(fate->name.schema)) {
-      Add(sources, Use(Lowercase(fate->name.name), write));
+      const std::string name = Lowercase(fate->name.name);
+      if (!RowsOf(name).are_fresh) staged_.read.insert(name);
+      Add(sources, Use(name, write));
     } else {
       if (id == 0) Add(sources, staged_.new_tables);
       sources.is_doubtful |= staged_.doubts_lasting_tables;
@@ -104,9 +114,11 @@ void TemporaryLineage::Note(const Transaction& transaction, const Write& write) 
       rows = Use(Lowercase(table.name()), write);
     }
     if (const auto& source = operation.clone().source(); catalog::IsTemporary(source.schema())) {
+      staged_.read.insert(Lowercase(source.name()));
       Add(rows, Use(Lowercase(source.name()), write));
     }
     set(table.name(), rows, table.id() == 0);
+    if (operation.has_rename()) staged_.read.insert(Lowercase(table.name()));
     if (operation.has_rename()) set(operation.rename().name(), {rows.newest, true, rows.is_doubtful}, false);
   }
   if (target) {
@@ -122,7 +134,16 @@ void TemporaryLineage::Commit(const Transaction& transaction, std::optional<Try>
   const bool is_certain = ending == Ending::kCommitted;
   const Turn next = turns_.size() + 1;
   const Turn own = one ? turns_.try_emplace(*one, next).first->second : 0;
-  for (const auto& [name, rows] : std::exchange(staged_, {}).tables) {
+  const Staged staged = std::exchange(staged_, {});
+  for (const std::string& name : staged.read) {
+    if (const auto span = committed_.find(name); one && span != committed_.end()) span->second.unread.clear();
+  }
+  for (const auto& [name, rows] : staged.tables) {
+    if (const auto span = committed_.find(name); span != committed_.end() && rows.are_fresh && is_certain) {
+      // A table that is made from its own rows still has them.
+      if (!staged.read.contains(name) && !span->second.unread.empty()) discarded_[name].merge(span->second.unread);
+    }
+    if (const auto turns = discarded_.find(name); turns != discarded_.end()) turns->second.erase(own);
     // A new table tells by itself whether it was made.
     const catalog::TableName table = transaction.Candidates({catalog::kTemporarySchema, name}).front();
     if (ending == Ending::kRepeatOpen && transaction.committed().FindTable(table, transaction.version())) {
@@ -136,7 +157,10 @@ void TemporaryLineage::Commit(const Transaction& transaction, std::optional<Try>
     }
     Span& span = committed_[name];
     if (rows.are_fresh && is_certain) span = {.first = one ? own : next};
+    span.has_earlier |= one && own < span.first;
     span.last = std::max({span.last, rows.newest, own});
+    // One that builds on the table's rows cannot be made again from other rows.
+    if (one && !staged.read.contains(name)) span.unread.insert(own);
   }
 }
 

@@ -31,6 +31,7 @@ class TemporaryLineage {
   struct Staged {
     std::map<std::string, Rows> tables;  // Those that it wrote or dropped.
     std::set<std::string> used;          // Its writes have read or added to the rows that these had before.
+    std::set<std::string> read;          // Those of them that they have read.
     Rows new_tables;                     // All together, since they have no IDs to be told apart by.
     bool doubts_lasting_tables = false;
   };
@@ -66,8 +67,11 @@ class TemporaryLineage {
     Turn first = 0;
     Turn last = 0;
     bool is_unknown = false;
+    bool has_earlier = false;  // A repeat has brought back rows that the first of them had discarded.
+    std::set<Turn> unread;     // No later request has read their changes.
   };
 
+  bool WasDiscarded(const std::string& name, Turn turn) const;
   Rows RowsOf(const std::string& name) const;
   // What a write gets from the table.
   Rows Use(const std::string& name, const Write& write);
@@ -75,6 +79,7 @@ class TemporaryLineage {
 
   absl::flat_hash_map<Try, Turn> turns_;
   std::map<std::string, Span> committed_;
+  std::map<std::string, std::set<Turn>> discarded_;  // With the table's rows, before any request had read them.
   Staged staged_;
 };
 
