@@ -43,3 +43,18 @@ Commit 6ad3da6 against 23fcc8f, in the same way, on default sizes with one worke
 | A grouping with `sum(c * c)` and `covar_pop` | 15.3; 14.0; 13.2 | 18.2; 15.5; 14.2 | 1.11 |
 
 A commit now waits for its seal (bug 181) and for a check that the store is still its own (bug 253).
+
+## Without AVX2 in DuckDB (bug 325)
+
+Commit 6ad3da6 against f757792, in the same way, with one worker. `bench.tpc` had scale 10, 12 threads and `--repeats 3`,
+and its answers were not checked. `bench.wide` had 20 million sales and a closed loop of 10 s, with 50 answers checked.
+No query failed.
+
+| | 6ad3da6 | f757792 | Ratio of medians |
+|---|---|---|---|
+| TPC-H, the sum in ms | 895; 1,068; 1,009 | 986; 1,064; 1,489 | 1.05 |
+| Dashboards a second | 1,607; 1,433; 711 | 1,593; 1,425; 947 | 0.99 |
+| Their p99, ms | 40; 45; 91 | 41; 44; 66 | 0.98 |
+
+The host's other tenants disturbed the third pair. In the other two, TPC-H took 1.10 and 1.00 times as long. The commits
+differ in much else, so this bounds the flag's cost but does not isolate it.

@@ -5,9 +5,9 @@
   killed after its last PUT got "the target is not empty" when it was run again.
 - **Cause:** a pin waits for a lease, which takes a slot. Neither command knew its own finished copy.
 - **Fix:** after 10 s without a lease, the backup goes on without one, and pins its version if it gets one later. IDs are
-  not used twice, so a file that is collected meanwhile can only fail it. A restore that finds its own finished copy, on
-  which no replica has started, checks the files and succeeds.
+  not used twice, so a file that is collected meanwhile can only fail it. A restore was also made to accept its own
+  finished copy; that was undone (bug 384).
 - **Still refused:** a backup to a place that has a finished one, now with that one's version. It may be meant as a new
   backup, and a nightly job must not report success for last night's. What an interrupted run left there stays.
-- **Test:** `test_a_store_that_takes_no_writes_is_backed_up` and `test_a_finished_restore_can_be_run_again_until_it_is_used`
-  in tests/integration/test_backup.py. An older test there expected the refusal, and now restores another backup to get it.
+- **Test:** `test_a_store_that_takes_no_writes_is_backed_up` in tests/integration/test_backup.py.
+  The restore's part is open: `test_a_restore_that_was_killed_after_its_last_write_can_be_run_again` is expected to fail.

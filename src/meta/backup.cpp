@@ -76,13 +76,6 @@ void RequireUnused(ObjectStore& target) {
   if (!target.List(std::string(kSlotPrefix), "", 1).empty() || target.Get(FirstMarker())) throw NotEmpty();
 }
 
-// Whether an earlier run has done it all, and no replica has started there. Slots are deleted only under a marker.
-bool IsRestored(ObjectStore& target, const std::string& summary) {
-  return target.Get(kCopySourceKey) == summary && target.Get(FirstMarker()) &&
-         target.List(std::string(kSlotPrefix), "", 1).empty() &&
-         target.List(std::string(kMarkerPrefix), FirstMarker(), 1).empty();
-}
-
 // Replicas refuse a store that has the claim and no log yet.
 void Claim(ObjectStore& target, const std::string& source) {
   const bool empty = target.List("", "", 1).empty();
@@ -211,10 +204,8 @@ Copied Restore(ObjectStore& backup, ObjectStore& target) {
   const std::vector<DataFile> files = checkpoint.catalog.LiveFiles();
   RequireAll(backup, files);
 
-  const bool is_restored = IsRestored(target, *summary);
-  if (!is_restored) Claim(target, *summary);
+  Claim(target, *summary);
   const Copied copied{checkpoint.catalog.version(), files.size(), CopyMissing(backup, files, target)};
-  if (is_restored) return copied;
   RequireUnused(target);
   DirectCalls direct(target);
   StoredCheckpoints checkpoints({}, direct.calls(), {});

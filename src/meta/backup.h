@@ -16,8 +16,7 @@ struct Copied {
   uint64_t bytes = 0;
 };
 
-// Both refuse a target that holds anything but an interrupted copy from the same source, which they continue. A restore
-// also accepts its finished copy, until that is used. A backup does not, since it may be meant as a newer one.
+// Both refuse a target that holds anything but an interrupted copy from the same source, which they continue.
 
 // Pins the newest version and makes `target` a backup of it, without its past.
 Copied BackUp(Client& client, store::ObjectStore& database, store::ObjectStore& target);

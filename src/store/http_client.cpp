@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <exception>
 #include <list>
 #include <new>
 #include <regex>
@@ -11,6 +12,7 @@
 #include "base/crypto.h"
 #include "base/error.h"
 #include "store/trusted_certificates.h"
+#include "store/write_guard.h"
 
 namespace varve::store {
 namespace {
@@ -40,14 +42,15 @@ Handle* Allocated(Handle* handle) {
 // One request on the wire. Destroying it early closes its connection.
 class HttpClient::Transfer {
  public:
-  Transfer(const HttpClient& client, CURLM* channel, const HttpRequest& request) : channel_(channel) {
+  Transfer(const HttpClient& client, CURLM* channel, const HttpRequest& request)
+      : channel_(channel), is_write_(request.method != "GET") {
     Connect(client.UrlOf(request));
     if (request.is_signed) Sign(client, request.body);
     Describe(request);
     Set(CURLOPT_HTTPHEADER, headers_.get());
     Set(CURLOPT_WRITEFUNCTION, &Transfer::Receive);
     Set(CURLOPT_WRITEDATA, this);
-    Set(CURLOPT_PREREQFUNCTION, &Transfer::CountSending);
+    Set(CURLOPT_PREREQFUNCTION, &Transfer::BeforeSending);
     Set(CURLOPT_PREREQDATA, this);
     VARVE_CHECK(curl_multi_add_handle(channel_, handle()) == CURLM_OK);
   }
@@ -61,6 +64,7 @@ class HttpClient::Transfer {
   }
 
   HttpResponse Finish(CURLcode result) {
+    if (refusal_) std::rethrow_exception(refusal_);
     if (result == CURLE_PEER_FAILED_VERIFICATION) ForgetCertificates();  // The operator may be adding one.
     if (result != CURLE_OK) {
       return {.failure = curl_easy_strerror(result),
@@ -116,9 +120,15 @@ class HttpClient::Transfer {
     if (!headers_) headers_.reset(first);
   }
 
-  static int CountSending(Transfer* self, char*, char*, int, int) {
+  // A pause may have come while connecting, or before a redirect or libcurl's own repeat. The guard's requests take
+  // another channel.
+  static int BeforeSending(Transfer* self, char*, char*, int, int) try {
+    if (self->is_write_) WriteGuard::Check();
     ++self->sendings_;
     return CURL_PREREQFUNC_OK;
+  } catch (...) {
+    self->refusal_ = std::current_exception();
+    return CURL_PREREQFUNC_ABORT;
   }
 
   static size_t Receive(const char* bytes, size_t, size_t count, Transfer* self) try {
@@ -146,6 +156,8 @@ class HttpClient::Transfer {
   }
 
   CURLM* channel_;
+  const bool is_write_;
+  std::exception_ptr refusal_;  // What the WriteGuard threw.
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr, curl_slist_free_all};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{Allocated(curl_easy_init()), curl_easy_cleanup};
   std::string body_;

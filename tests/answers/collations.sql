@@ -67,3 +67,10 @@ SELECT contains('chata' COLLATE cs, 'c'), instr('chata' COLLATE cs, 'h'), instr(
 SELECT split_part('a,b c' COLLATE th, ' ', 2), contains('a,b' COLLATE th, ' '), replace('a, b' COLLATE th, 'a', 'x'), trim('.a ' COLLATE th, ' ');
 --> c | f | x, b | .a
 CREATE TABLE pieces AS SELECT string_split('a b' COLLATE de, ' ');
+
+-- case: translate and trim find a mark that replace finds
+CREATE TABLE marked AS FROM (VALUES ('cafe' || chr(769), chr(769)), ('ok' || chr(10084) || chr(65039), chr(65039))) v(s, m);
+SELECT length(replace(s COLLATE fr, m, '')), length(translate(s COLLATE fr, m, '')), length(rtrim(s COLLATE fr, m)),
+  length(translate(s COLLATE icu_noaccent, chr(768) || chr(769) || chr(65039), '')), translate(s COLLATE fr, m, '!') LIKE '%!' FROM marked ORDER BY s;
+--> 4 | 4 | 4 | 4 | t
+--> 3 | 3 | 3 | 3 | t

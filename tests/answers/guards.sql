@@ -89,3 +89,8 @@ SELECT CASE WHEN id = 2 THEN (SELECT name FROM owners o WHERE o.id = p.id) END F
 --> ERROR 21000
 SELECT CASE WHEN id = 2 THEN (SELECT name FROM owners) END FROM pets;
 --> ERROR 21000
+SELECT sum(CASE WHEN 1 = 2 THEN (SELECT id FROM owners) WHEN NULL THEN (SELECT id FROM owners) ELSE coalesce(1, (SELECT id FROM owners)) END),
+  sum(CASE WHEN 1 = 1 THEN 1 ELSE (SELECT id FROM owners) END), sum(coalesce(NULL, id, (SELECT id FROM owners))) FROM pets;
+--> 3 | 3 | 6
+SELECT coalesce(NULL, (SELECT name FROM owners)) FROM pets;
+--> ERROR 21000

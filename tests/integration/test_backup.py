@@ -98,13 +98,29 @@ def test_neither_command_overwrites_or_accepts_a_part(cluster):
     assert restore(cluster, "s3://backups/two", "s3://restored/three").returncode == 0
 
 
-def test_a_finished_restore_can_be_run_again_until_it_is_used(cluster, make_cluster):
-    cluster.sql("CREATE TABLE again AS SELECT 1 AS x")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 334: nothing tells that the copy is whole and unused"
+)
+def test_a_restore_that_was_killed_after_its_last_write_can_be_run_again(cluster):
+    cluster.sql("CREATE OR REPLACE TABLE again AS SELECT 1 AS x")
     cluster.varve("backup", "--to", "s3://backups/again")
-    first, second = (restore(cluster, "s3://backups/again", "s3://restored/again") for _ in range(2))
-    assert (second.returncode, second.stdout) == (0, first.stdout)
-    assert restored_rows(cluster, make_cluster, "again", "FROM again") == [(1,)]
-    assert "not empty" in restore(cluster, "s3://backups/again", "s3://restored/again").stderr
+    assert [restore(cluster, "s3://backups/again", "s3://restored/again").returncode for _ in range(2)] == [0, 0]
+
+
+@pytest.mark.parametrize("state", ["damaged", "used"])
+def test_a_finished_restore_is_not_taken_for_a_new_one(cluster, make_cluster, state):
+    cluster.sql("CREATE OR REPLACE TABLE again AS SELECT 1 AS x")
+    source, target = f"s3://backups/{state}-again", f"s3://restored/{state}-again"
+    cluster.varve("backup", "--to", source)
+    assert restore(cluster, source, target).returncode == 0
+    if state == "used":
+        assert restored_rows(cluster, make_cluster, "used-again", "FROM again") == [(1,)]
+    bucket, folder = Bucket(cluster, "restored"), "log" if state == "used" else "checkpoints"
+    lost = [key for key in bucket.list(f"{state}-again/") if f"/meta/{folder}/" in key]
+    assert lost
+    for key in lost:
+        bucket.delete(key)
+    assert "not empty" in restore(cluster, source, target).stderr
 
 
 def test_a_store_that_takes_no_writes_is_backed_up(cluster, make_cluster):

@@ -157,3 +157,13 @@ def test_duckdb_s_large_dictionary_of_repeated_values(cluster, loads, entries, r
 def test_a_large_dictionary_whose_repeats_the_footer_hides(loads):
     values = [random.Random(n).randbytes(200_000) for n in range(200)] * 3
     loads.load(loads.parquet({"b": pa.array(values, pa.binary(200_000))}, write_statistics=False))
+
+
+def test_a_dictionary_that_fits_is_held_and_shares_its_long_entry(make_cluster, tmp_path):
+    cluster, path = make_cluster(workers=1, coordinator_memory="512MB"), tmp_path / "traces.parquet"
+    text = "CASE WHEN i % 2 = 0 THEN repeat('stack trace ', 10000) ELSE repeat(md5((i % 8000)::TEXT), 150) END"
+    rows = f"SELECT {text} AS x FROM range(30000) r(i)"
+    with duckdb.connect() as writer:
+        writer.sql(f"COPY ({rows}) TO '{path}'")
+    cluster.load("traces", path)
+    assert cluster.sql("SELECT count(*) FROM traces") == [(30000,)]

@@ -135,8 +135,9 @@ def test_it_deletes_nothing_once_the_new_history_has_passed_its_own(hosts, lake)
     assert "no longer has" in hosts.log("meta-0")
 
 
+@pytest.mark.parametrize("is_closed", [False, True], ids=["answered", "closed"])
 @pytest.mark.parametrize("step", ["/meta/log/", "/meta/acknowledged/"], ids=["slot", "seal"])
-def test_it_writes_nothing_when_it_wakes_within_a_commit(hosts, lake, step):
+def test_it_writes_nothing_when_it_wakes_within_a_commit(hosts, lake, step, is_closed):
     start_overlooked(hosts, lake, 0)
     start(hosts, [1, 2])
     overlooked, is_paused = hosts.processes["meta-0"], threading.Event()
@@ -148,6 +149,8 @@ def test_it_writes_nothing_when_it_wakes_within_a_commit(hosts, lake, step):
         overlooked.send_signal(signal.SIGSTOP)
         wait_until(lambda: is_stopped(overlooked.pid), "a pause")
         is_paused.set()
+        if is_closed:
+            raise ConnectionAbortedError  # libcurl then repeats the request by itself.
         return answer if step == "/meta/log/" else failure(500, "InternalError")
 
     lake.intercept = pause_before_the_answer

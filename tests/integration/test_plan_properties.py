@@ -48,3 +48,17 @@ def test_files_are_skipped_by_any_type_of_key(cluster, key, query, answer):
         plan = "\n".join(line for (line,) in db.execute("EXPLAIN ANALYZE " + query))
         assert int(re.search(r"(\d+) of 20 files of t\b", plan)[1]) <= 3
         assert db.execute(query).fetchone() == (answer,)
+
+
+@pytest.mark.parametrize("value", ["coalesce(%s::INT, {})", "CASE WHEN %s::INT IS NULL THEN {} ELSE 1 END"])
+def test_files_are_skipped_by_a_subquery_in_a_branch_that_every_row_takes(cluster, value):
+    with cluster.connect() as db:
+        db.execute("""CREATE OR REPLACE TABLE days WITH (cluster_by = 'd', file_rows = 300000, auto_compact = false) AS
+                      SELECT (range // 300000)::INT AS d, hash(range) % 1000000 AS k FROM range(3000000)""")
+        db.execute("CREATE OR REPLACE TABLE chosen AS SELECT 3 AS d")
+        query = "SELECT count(*), min(d), sum(k) FROM days WHERE d = " + value.format("(SELECT d FROM chosen)")
+        plan = "\n".join(line for (line,) in db.execute("EXPLAIN ANALYZE " + query, [None]))
+        assert int(re.search(r"(\d+) of \d+ files of days\b", plan)[1]) <= 3
+        assert db.execute(query, [None], prepare=True).fetchone()[:2] == (300_000, 3)
+        db.execute("INSERT INTO chosen VALUES (4)")
+        assert db.execute(query, [1], prepare=True).fetchone()[:2] == (300_000, 1)

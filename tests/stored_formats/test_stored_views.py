@@ -84,3 +84,15 @@ def test_a_view_reads_no_guess_among_several_schemas(upgrade):
 def test_a_view_s_past_has_the_columns_of_its_time(upgrade):
     with upgrade("6ad3da6", "rebuilt", "rebuilt").connect() as db:
         assert rows(db, "selling AT (VERSION => 4)") == [(1,)]
+
+
+def test_a_view_over_a_view_keeps_the_fields_of_the_upgrade(upgrade):
+    with upgrade("6ad3da6", "layered", "layered").connect() as db:
+        assert rows(db, "by_tag") == rows(db, "plain_by_tag") == [(1, "x")]
+        assert rows(db, "flat") == rows(db, "deep") == [(1, 1, 2, 3)]
+        db.execute("CREATE OR REPLACE TABLE t AS SELECT 1 AS id, {'b': 2, 'a': 1, 'c': 3} AS s, ['x'] AS tags")
+        assert rows(db, "base") == [(1, *rows(db, "t")[0][1:])]
+        assert rows(db, "plain_by_tag") == [(1, "x")]
+        assert {sqlstate(db, "FROM flat"), sqlstate(db, "FROM deep")} <= {"42000", "42703"}
+        db.execute("CREATE OR REPLACE VIEW base AS FROM t")
+        assert {sqlstate(db, "FROM flat"), sqlstate(db, "FROM deep")} <= {"42000", "42703"}

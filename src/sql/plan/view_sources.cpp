@@ -328,16 +328,22 @@ class InferredSources : public SourcesShown {
   }
 
   CatalogEntry& Present(CatalogEntry& found, bool, At at) override {
+    source_holds_fields_ = false;
     // A version before the view's own is one that its query names, and is as it was.
     const catalog::Version version = VersionRead(connection_, at);
     if (!created_ || found.internal || version < *created_) return found;
     // Earlier releases let the fields of structs change.
     const bool holds_fields = view_.spreads_structs && !known_->PrecedesUpgrade(version);
+    // The types that an old view lists may have been stale at the upgrade, so its own sources are checked instead.
+    const bool delegates = holds_fields && IsOldView(found);
+    source_holds_fields_ = delegates && std::ranges::any_of(ColumnsOf(found), [](const Column& column) {
+                             return !FieldsOf(column.type).empty();
+                           });
     pb::ViewSource source;
     source.set_name(found.name);
     for (const catalog::pb::Column& column :
          known_->ColumnsOf({found.ParentSchema().name, found.name}, *created_, version)) {
-      NoteColumn(source, {column.name(), embedded::ParseType(column.type())}, holds_fields);
+      NoteColumn(source, {column.name(), embedded::ParseType(column.type())}, holds_fields && !delegates);
     }
     return source.columns().empty() ? found : WithColumnsOf(source, found, connection_);
   }
@@ -354,8 +360,20 @@ class InferredSources : public SourcesShown {
     }
   }
 
+  // Whether the view that was last presented must keep the fields that its structs had at the upgrade.
+  bool source_holds_fields() const { return source_holds_fields_; }
+
  private:
+  bool IsOldView(CatalogEntry& entry) const {
+    auto* view = dynamic_cast<duckdb::ScopedView*>(&entry);
+    if (view == nullptr) return false;
+    const auto scope = view->Enter(connection_);
+    const auto* inferred = dynamic_cast<const InferredSources*>(scope.get());
+    return inferred != nullptr && inferred->created_.has_value();
+  }
+
   OldView view_;
+  bool source_holds_fields_ = false;
   const std::shared_ptr<const catalog::OldViewSources> known_;
   const std::optional<catalog::Version> created_;
 };
@@ -441,6 +459,8 @@ unique_ptr<duckdb::ViewScope> ShowSources(ClientContext& connection, const pb::V
 }
 
 unique_ptr<duckdb::ViewScope> ShowSources(ClientContext& connection, OldView view) {
+  const auto* reader = dynamic_cast<InferredSources*>(duckdb::ViewScope::Current());
+  view.spreads_structs |= reader != nullptr && reader->source_holds_fields();
   return make_uniq<InferredSources>(connection, std::move(view));
 }
 

@@ -1,0 +1,10 @@
+# 386. A categorical column's dictionary was unpacked again for each chunk
+
+- **Found by** the tester of the answers' and loads' fixes, a model. It came from the fix of bug 165.
+- **Shown:** a file of 19 MB took 43 s on a coordinator of 512 MB, and 0.7 s before.
+- **Cause:** any dictionary over an eighth of the reader's memory stayed in its file, though it would have fitted.
+- **Fix:** it is held if it fits beside its row group's others, and fewer threads read such a file
+  (parquet-with-large-pages.patch). That file now takes 0.8 s.
+- **Left:** a dictionary that does not fit is still unpacked again and again.
+- **Test:** `test_a_dictionary_that_fits_is_held_and_shares_its_long_entry` in tests/integration/test_large_pages.py
+  shows that it is held. No test times it.
