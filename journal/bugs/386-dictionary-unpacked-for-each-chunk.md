@@ -5,6 +5,8 @@
 - **Cause:** any dictionary over an eighth of the reader's memory stayed in its file, though it would have fitted.
 - **Fix:** it is held if it fits beside its row group's others, and fewer threads read such a file
   (parquet-with-large-pages.patch). That file now takes 0.8 s.
+- **What failed:** with three quarters of the memory as the bound, 2 of 20 files with wide dictionaries got `53200` at
+  512 MB. With 0.6, all load, also at 256 MB.
 - **Left:** a dictionary that does not fit is still unpacked again and again.
 - **Test:** `test_a_dictionary_that_fits_is_held_and_shares_its_long_entry` in tests/integration/test_large_pages.py
   shows that it is held. No test times it.
