@@ -37,3 +37,13 @@ began 0.5 s late, they had stolen as few as 6 of 500 files. Another developer, a
   0.70 s before, and 0.11 and 0.19 s after; scans without a fault took 2.2 to 3.6 s and 2.4 to 3.3 s. That noise could
   hide half a second.
 - **Eight workers that did not finish `bench.wide`** were not tried again, and stay unexplained.
+
+## Two changes that nobody else has checked yet
+
+Each test failed once, on a machine that ran other checks too.
+
+- **`test_a_rolling_restart_under_load_fails_no_read`** allows a lost connection, but did not know psycopg's "connection
+  socket closed" for one.
+- **`test_a_cancel_that_a_paused_coordinator_delays_ends_only_the_statement_of_its_time`** got `53200` from its endless
+  query, whose lists take 160 MB a chunk on a worker of 1 GB. The worker now has 4 GB. Why the query needed more in that
+  run was not traced, so a fault in freeing a canceled query's memory is not ruled out.

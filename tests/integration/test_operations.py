@@ -112,7 +112,9 @@ def test_a_rolling_restart_under_load_fails_no_read(cluster):
                     check(connection.execute(statement))
                     count += 1
             except psycopg.OperationalError as error:
-                if not (connection.broken if connection else "is stopping" in str(error) or "closed" in str(error)):
+                # psycopg can see a reset before libpq does, and then does not call the connection broken.
+                is_lost = connection and (connection.broken or str(error) == "connection socket closed")
+                if not (is_lost if connection else "is stopping" in str(error) or "closed" in str(error)):
                     raise
         return count
 

@@ -217,7 +217,8 @@ def test_a_cancel_request_works_through_another_coordinator_with_the_right_key_o
 
 
 def test_a_cancel_that_a_paused_coordinator_delays_ends_only_the_statement_of_its_time(make_cluster):
-    cluster = make_cluster(**CLUSTER_OPTIONS)
+    # ENDLESS has lists of 160 MB on each thread, and must not end by itself while coordinators are paused.
+    cluster = make_cluster(**CLUSTER_OPTIONS, worker_memory="4GB")
     make_numbers(cluster)
     with (
         Balancer(cluster) as balancer,
