@@ -12,7 +12,10 @@
   prefixes, positions, splits and edits share that rule. Under `NFC`, only marks that NFC changes join their letter.
 - **Checked:** against `=` over every substring, with 4,000 random pairs for each of 12 collations. Five differed, all at
   the text's start or end, where a mark is ignored only after a certain neighbour, as `·` after `l`.
+- **Fix of those:** a pattern also passes over a unit that adds nothing to the up to eight before it. A run may start with
+  an ignored unit that changes the next, and end with a mark that joins its letter across others. Of 199,000 further
+  pairs under 11 collations, no equal run was missed. 259 matched without one: each had the same characters as were
+  sought, beside marks or Thai's punctuation that the collation ignores alone.
 - **Cost:** these searches prune no files, and cost what the collator does: `LIKE '%abc%'` under `de` over a million hashes took 3.2 s
   on busy cores, where it took 0.2 s and `=` takes 1 s.
-- **Test:** "a search under ICU finds what is equal" and the next case in tests/answers/collations.sql.
-  The rest is open: `test_a_text_ends_with_what_it_equals` in tests/integration/test_open_text_bugs.py is expected to fail.
+- **Test:** "a search under ICU finds what is equal" and the next two cases in tests/answers/collations.sql.

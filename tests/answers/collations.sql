@@ -61,6 +61,17 @@ SELECT '5%' COLLATE de LIKE '5#%' ESCAPE '#', '55' COLLATE de LIKE '5#%' ESCAPE 
   contains(far COLLATE de, nullif(far, far)) FROM spelt;
 --> t | f | t | t | NULL
 
+-- case: a search under ICU passes over what is ignored only beside its neighbours
+SELECT w = 'l', ends_with(w, 'l'), w LIKE '%l', ends_with(w, '·'), ends_with('a·' COLLATE icu_noaccent, 'a'),
+  ends_with('l·' COLLATE de, 'l'), 'col·legi' COLLATE icu_noaccent LIKE 'col_egi' FROM (SELECT 'l·' COLLATE icu_noaccent AS w);
+--> t | t | t | t | f | f | t
+SELECT ends_with(('ก,' || chr(3656) || chr(3657)) COLLATE th, 'ก'), starts_with((',' || chr(3656) || 'ก') COLLATE th, 'ก'),
+  ends_with(('ก' || chr(3656)) COLLATE th, 'ก');
+--> t | t | f
+SELECT contains(('ก' || chr(3661) || chr(3634)) COLLATE icu_noaccent, chr(3635)),
+  contains((chr(1575) || chr(1614) || chr(1620)) COLLATE icu_noaccent, chr(1571));
+--> t | t
+
 -- case: a search under ICU still finds the same characters
 SELECT contains('chata' COLLATE cs, 'c'), instr('chata' COLLATE cs, 'h'), instr('किताब' COLLATE nfc, 'क'), contains('किताब' COLLATE icu_noaccent, 'कत');
 --> t | 2 | 1 | f
