@@ -261,6 +261,24 @@ def test_an_instant_stays_one_beside_a_date_and_wherever_its_cast_stands(db):
 
 @pytest.mark.parametrize("cursor", [psycopg.Cursor, psycopg.ClientCursor], ids=["parameter", "literal"])
 @pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        ("age(DATE '2026-01-02', %(at)s)", "1 day 04:00:00"),
+        ("age(%(at)s, DATE '2025-12-31')", "20:00:00"),
+        ("len(generate_series(DATE '2025-12-30', %(at)s, INTERVAL 1 DAY))", "2"),
+        ("CASE WHEN DATE '2026-01-02' > %(at)s THEN age(DATE '2026-01-02', %(at)s) END", "1 day 04:00:00"),
+        ("age(DATE '2026-01-02', %(local)s)", "17:00:00"),
+        ("age(TIMESTAMP '2026-01-02', %(at)s)", "1 day"),
+    ],
+)
+def test_an_offset_counts_where_a_function_takes_a_date_for_a_time(db, cursor, expression, expected):
+    db.execute("SET TimeZone = 'Europe/Berlin'")
+    values = {"at": "2026-01-01 00:00+05", "local": "2026-01-01 07:00"}
+    assert cursor(db).execute(f"SELECT ({expression})::TEXT", values).fetchall() == [(expected,)]
+
+
+@pytest.mark.parametrize("cursor", [psycopg.Cursor, psycopg.ClientCursor], ids=["parameter", "literal"])
+@pytest.mark.parametrize(
     ("expression", "value", "expected"),
     [
         ("TIMESTAMP '2026-01-02 12:00' - %s", "2026-01-01 10:30", "1 day 01:30:00"),
