@@ -72,23 +72,23 @@ void AppendBytea(std::string& out, string_t bytes) {
   for (const unsigned char byte : View(bytes)) (out += kDigits[byte >> 4]) += kDigits[byte & 15];
 }
 
-// JSON has no NaN or Infinity, so they become strings, as in PostgreSQL's to_json. No other word has their capitals.
+// JSON has no NaN or Infinity, so they become strings, as in PostgreSQL's to_json. A JSON field may also spell them as
+// nan or inf, in any case.
 void AppendStrictJson(std::string& out, string_t json) {
   for (std::string_view rest = View(json); !rest.empty();) {
-    size_t length = std::min(rest.find_first_of("\"NI-", 1), rest.size());
+    size_t length = std::min(rest.find_first_of("\"NnIi-", 1), rest.size());
     if (rest.front() == '"') {
       for (length = 1; length < rest.size() && rest[length] != '"';) length += rest[length] == '\\' ? 2 : 1;
       length = std::min(length + 1, rest.size());
     }
-    bool is_word = false;
-    for (const std::string_view word : {"NaN", "Infinity", "-Infinity"}) {
-      if (!rest.starts_with(word)) continue;
-      is_word = true;
-      length = word.size();
+    const size_t sign = rest.size() > 1 && rest.front() == '-' ? 1 : 0;
+    const bool is_infinite = rest[sign] == 'I' || rest[sign] == 'i';
+    if (is_infinite || rest[sign] == 'N' || (rest[sign] == 'n' && !rest.starts_with("null"))) {
+      length = std::min(rest.find_first_of(",]} \t\r\n"), rest.size());
+      out += !is_infinite ? "\"NaN\"" : sign == 0 ? "\"Infinity\"" : "\"-Infinity\"";
+    } else {
+      out += rest.substr(0, length);
     }
-    if (is_word) out += '"';
-    out += rest.substr(0, length);
-    if (is_word) out += '"';
     rest.remove_prefix(length);
   }
 }
@@ -223,8 +223,10 @@ bool HasNanoseconds(const LogicalType& type) {
          duckdb::TypeVisitor::Contains(type, duckdb::LogicalTypeId::TIME_NS);
 }
 
-bool HasFloats(const LogicalType& type) {
-  return duckdb::TypeVisitor::Contains(type, [](const LogicalType& part) { return part.IsFloating(); });
+// Not for a value of the type JSON, which arrives as it is spelled.
+bool MayHoldNaN(const LogicalType& type) {
+  return type.IsNested() && duckdb::TypeVisitor::Contains(
+                                type, [](const LogicalType& part) { return part.IsFloating() || part.IsJSONType(); });
 }
 
 // A range of one column, cast and flattened once so that writing a cell needs no decision about its type.
@@ -255,7 +257,7 @@ class ColumnEncoder {
     if (format == Format::kCopyText && scalar != oid::kJson && HasNanoseconds(column.GetType())) {
       codec_ = VerbatimCodec(LogicalType::VARCHAR);
     }
-    if (!is_copy && type == oid::kJson && HasFloats(column.GetType())) {
+    if (!is_copy && type == oid::kJson && MayHoldNaN(column.GetType())) {
       codec_ = MakeCodec<string_t, AppendStrictJson>(LogicalType::JSON());
     }
     CastTo(context, element_type_ ? LogicalType::LIST(codec_.type) : codec_.type, count);

@@ -43,6 +43,8 @@ const checks = {
                     SELECT {'NaN': ['nan'::DOUBLE, 'inf', '-inf', -1e-300], 's': '"NaN \\', 'r': 'nan'::REAL} AS v`)
     const v = { NaN: ['NaN', 'Infinity', '-Infinity', -1e-300], s: '"NaN \\', r: 'NaN' }
     assert.deepEqual((await db.query('FROM scratch.floats WHERE v = $1', [v])).rows, [{ v }])
+    const inJson = await db.query(`SELECT {'j': to_json(v.r)} AS s, MAP {'k': '[-inf, null, nan, -1]'::JSON} AS m FROM scratch.floats`)
+    assert.deepEqual(inJson.rows, [{ s: { j: 'NaN' }, m: { k: ['-Infinity', null, 'NaN', -1] } }])
   },
 
   async cursor(db) {
