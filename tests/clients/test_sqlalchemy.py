@@ -1,3 +1,7 @@
+import re
+from decimal import Decimal
+from pathlib import Path
+
 import pandas as pd
 import pytest
 import sqlalchemy as sa
@@ -100,3 +104,17 @@ def test_division(engine, quotient, expected):
 def test_division_as_the_manual_spells_it(engine):
     with engine.connect() as db:
         assert db.execute(sa.select(AGE.op("//")(10), sa.cast(REFUND / PAID, sa.Double))).one() == (2, 0.004)
+
+
+def test_division_with_the_engine_of_the_manual(engine):
+    [code] = re.findall(r"```python\n(.*?)```", (Path(__file__).parents[2] / "docs/clients.md").read_text(), re.DOTALL)
+    manual = {}
+    exec(code, manual)
+    mended = manual["varve_engine"](engine.url)
+    large, missing = sa.cast(2**53 + 1, sa.BigInteger), sa.cast(None, sa.Numeric(12, 2))
+    with mended.connect() as db:
+        assert db.execute(sa.select(AGE // 10, (AGE + 3) // (AGE - 20) * 2, large // 1)).one() == (2, 8, 2**53 + 1)
+        row = db.execute(sa.select(REFUND / PAID, AGE / 10, PAID // AGE, missing / PAID, PAID)).one()
+        assert row == (Decimal("0.004"), Decimal("2.7"), 37, None, 1000)
+        assert db.scalar(sa.select(sa.func.count()).where(AGE // 10 == 2)) == 1
+    mended.dispose()
