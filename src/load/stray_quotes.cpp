@@ -36,19 +36,20 @@ bool AreLikeNumbers(std::string_view one, std::string_view other) {
 }
 
 // Whether lines that commas divide are rather those of an address or a note. More than two must follow a number, and
-// have the space after each comma that the file's delimiters lack.
-bool IsProse(std::string_view record, const std::vector<Fields>& rows) {
+// have the space after each comma that the file's delimiters lack. Two need either if a lone quote opens them.
+bool IsProse(std::string_view record, const std::vector<Fields>& rows, std::string_view quote) {
   for (const Fields& later : rows | std::views::drop(1)) {
     for (const auto& [one, other] : std::views::zip(rows.front(), later)) {
       if (AreLikeNumbers(one, other)) return false;
     }
   }
-  if (rows.size() == 2) return true;
   const size_t first_end = record.find_first_of("\r\n");
   const auto is_bare_comma = [](char c, char after) { return c == ',' && after != ' '; };
   const std::string_view rest = record.substr(first_end);
-  return std::ranges::any_of(rows.front(), StartsWithDigit) && !record.substr(0, first_end).contains(", ") &&
-         std::ranges::adjacent_find(rest, is_bare_comma) == rest.end();
+  const bool follows_number = std::ranges::any_of(rows.front(), StartsWithDigit);
+  const bool has_spaces = std::ranges::adjacent_find(rest, is_bare_comma) == rest.end();
+  if (rows.size() == 2) return follows_number || has_spaces || !std::ranges::contains(rows.front(), quote);
+  return follows_number && has_spaces && !record.substr(0, first_end).contains(", ");
 }
 
 size_t FieldsOfRow(const CsvShape& shape) { return shape.columns + (shape.has_spare_delimiter ? 1 : 0); }
@@ -64,15 +65,18 @@ bool MayBeUnquoted(std::string_view record, const std::vector<Fields>& rows, con
                    const FieldFits& fits) {
   const std::string_view quote(&shape.dialect.quote, 1);
   const std::string doubled(2, shape.dialect.quote);
-  const auto has_doubled_quote = [&](std::string_view field) { return field != doubled && field.contains(doubled); };
-  const auto is_row = [&](const Fields& fields) {
-    return fields.size() == FieldsOfRow(shape) && std::ranges::none_of(fields, has_doubled_quote);
-  };
-  if (!std::ranges::all_of(rows, is_row)) return false;
-  if (rows.size() < 2) return true;
-  if (std::ranges::contains(rows.front(), quote) && std::ranges::contains(rows.back(), quote)) return true;
+  if (std::ranges::any_of(rows, [&](const Fields& fields) { return fields.size() != FieldsOfRow(shape); }))
+    return false;
+  // A writer doubles quotes only inside quotes, so 5"" alone in a field is no sign of one.
+  const bool has_doubled_quote = std::ranges::any_of(rows | std::views::join, [&](std::string_view field) {
+    return field != doubled && field.contains(doubled) && (rows.size() > 1 || field.starts_with(quote));
+  });
+  if (rows.size() < 2) return !has_doubled_quote;
+  const bool has_ditto_marks = std::ranges::contains(rows.front(), quote) && std::ranges::contains(rows.back(), quote);
+  if (has_ditto_marks && !has_doubled_quote) return true;
   // Any lines fit one column, and those of an address may fit a few that commas divide.
-  if (shape.columns == 1 || (shape.dialect.delimiter == ',' && IsProse(record, rows))) return false;
+  if (shape.columns == 1 || (has_doubled_quote && !has_ditto_marks)) return false;
+  if (shape.dialect.delimiter == ',' && IsProse(record, rows, quote)) return false;
   for (const Fields& fields : rows) {
     for (size_t i = 0; i < shape.columns; ++i) {
       if (fields[i] != quote && !fits(i, fields[i])) return false;

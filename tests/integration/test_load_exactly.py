@@ -124,10 +124,21 @@ def test_the_table_or_the_rows_settle_the_delimiter(loads, name, flags, columns,
         ("in.csv", 'id,title / 1,"Weird / 2, Hits / 3, LP 12"'),
         ("in.tsv", 'id\ttitle / 1\t"Heroes" / 2\t" / 3\t"'),
         ("in.tsv", 'title\tby / "Heroes"\t" / Low\t"'),
+        ("in.tsv", 'id\tsize\tunit / 1\t5""\tkg / 2\t3\t" / 3\t4\t"'),
+        ("in.tsv", 'id\tsize\tunit / 1\t3\t" / 2\t5""\tg / 3\t4\t"'),
+        ("in.csv", 'id,note,unit / 1,x," / 2,y," / 3,say ""hi"",kg'),
+        ("in.csv", 'id,note,unit / 1,x," / 2,say ""hi"",kg / 3,y,"'),
+        ("in.csv", 'item,size / fig," / pipe,12"'),
     ],
 )
 def test_stray_quotes_join_no_rows(loads, name, lines):
     assert "ditto mark" in loads.refusal(loads.csv(lines, name))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 392: a writer of CSV could have made these")
+@pytest.mark.parametrize("lines", ['who,title / Al,"Weird / Bo,LP 12"', 'item,unit / "fig, dried",kg / nut," / pea,"'])
+def test_stray_quotes_join_no_rows_of_a_file_that_passes_for_a_writer_s(loads, lines):
+    loads.refusal(loads.csv(lines))
 
 
 @pytest.mark.parametrize(
@@ -142,6 +153,11 @@ def test_stray_quotes_join_no_rows(loads, name, lines):
         ("in.tsv", '"id"\t"code" / 1\t"if a: / \tb"', ["1|if a:\n\tb"]),
         ("in.tsv", 'id\tcode / 1\t"if a: / \tb" / 2\t"say ""c"""', ["1|if a:\n\tb", '2|say "c"']),
         ("in.tsv", 'id\tunit / 1\t"""" / 2\t""""', ['1|"', '2|"']),
+        ("in.csv", 'who,note / Al," / Hello, world"', ["Al|\nHello, world"]),
+        ("in.csv", 'who,note / Al,"Hi / regards,"', ["Al|Hi\nregards,"]),
+        ("in.csv", 'id,note / 1," / [1,2]"', ["1|\n[1,2]"]),
+        ("in.csv", 'who,note / Al," / {""a"":1,""b"":2}"', ['Al|\n{"a":1,"b":2}']),
+        ("in.csv", 'note / " / say ""c"" / "', ['\nsay "c"\n']),
     ],
 )
 def test_quotes_that_a_writer_made_hold_lines(loads, name, lines, expected):
