@@ -233,6 +233,19 @@ def test_long_lists_of_such_values(loads):
     assert loads.cluster.sql(f"SELECT len(x), epoch_ns(x[-1]) FROM {loads.table}") == [(0, None), (5000, 4999)]
 
 
+@pytest.mark.parametrize("encoding", ["PLAIN", "DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"])
+def test_text_is_checked_in_every_encoding(loads, encoding):
+    def file(values, type):
+        column = pa.array(values, pa.binary()).view(pa.string()).cast(type)
+        return loads.parquet({"s": column}, use_dictionary=False, column_encoding=encoding, write_statistics=False)
+
+    assert "not valid UTF8" in loads.refusal(file([b"a", b"m\xff", b"z"], pa.string()))
+    assert "not valid UTF8" in loads.refusal(file([b"a", b"m\xc3", None, b"", b"\xa9", "\u20ac".encode()], pa.string()))
+    assert "Invalid JSON" in loads.refusal(file([b"1", b"{"], pa.json_()))
+    loads.load(file(["è".encode(), "é".encode(), None, b""], pa.string()))
+    assert loads.texts() == ["", "NULL", "è", "é"]
+
+
 def test_a_decimal_with_only_the_newer_annotation(loads):
     path = loads.parquet({"x": pa.array([Decimal("7.25")], pa.decimal128(5, 2))}, store_decimal_as_integer=True)
     content = path.read_bytes()
