@@ -359,3 +359,12 @@ def test_no_row_is_taken_for_an_empty_header(loads, header):
     loads.create("(id INT, s TEXT)")
     with pytest.raises(psycopg.Error, match="first line must name the columns"):
         copy_in(loads.cluster, f"{loads.table} (id, s)", "(FORMAT csv, HEADER)", f"{header}\n1,a\n2,b\n".encode())
+
+
+@pytest.mark.parametrize("options", ["", "(FORMAT csv)", "(FORMAT binary)"])
+def test_an_offset_keeps_its_seconds_without_minutes(loads, options):
+    times = ["12:00:00+00:00:30", "12:00:00+05:30", "12:00:00-00:25:21", "12:00:00-05:00:07"]
+    loads.create("(n INT, t TIMETZ, l TIMETZ[], s STRUCT(t TIMETZ))")
+    rows = f"(SELECT 1 AS n, unnest({times})::TIMETZ AS t, [t], {{t: t}})"
+    copy_in(loads.cluster, loads.table, options, copy_out(loads.cluster, rows, options))
+    assert loads.texts() == [f"1|{t}|['{t}']|{{'t': '{t}'}}" for t in times]
