@@ -229,6 +229,14 @@ bool MayHoldNaN(const LogicalType& type) {
                                 type, [](const LogicalType& part) { return part.IsFloating() || part.IsJSONType(); });
 }
 
+// A map's key is written as DuckDB's text, which quotes the elements of a list, but not those of a fixed-size array.
+bool HasArrayInKey(const LogicalType& type) {
+  return duckdb::TypeVisitor::Contains(type, [](const LogicalType& part) {
+    return part.id() == duckdb::LogicalTypeId::MAP &&
+           duckdb::TypeVisitor::Contains(duckdb::MapType::KeyType(part), duckdb::LogicalTypeId::ARRAY);
+  });
+}
+
 // A range of one column, cast and flattened once so that writing a cell needs no decision about its type.
 class ColumnEncoder {
  public:
@@ -245,6 +253,9 @@ class ColumnEncoder {
       return;
     }
     const bool is_copy = format != format_;
+    if (type == oid::kJson && is_copy && HasArrayInKey(column.GetType())) {
+      CastTo(context, duckdb::ArrayType::ConvertToList(column.GetType()), count);
+    }
     if (type == oid::kJson && duckdb::TypeVisitor::Contains(column.GetType(), duckdb::LogicalTypeId::BLOB)) {
       cells_.ReferenceAndSetType(WithBytesAsText(cells_, count));
     }

@@ -169,3 +169,14 @@ def test_json_that_is_too_deep_to_compute_with_comes_back(loads, shape, options)
     before = loads.texts()
     copy_in(loads.cluster, loads.table, options, copy_out(loads.cluster, loads.table, options))
     assert loads.texts() == before * 2
+
+
+@pytest.mark.parametrize("options", ["", "(FORMAT csv)", "(FORMAT binary)"])
+def test_fixed_size_arrays_in_a_map_s_keys_come_back(loads, source, options):
+    texts = "SELECT n, a[1] AS s FROM source WHERE n % 5 = 0"
+    shapes = """MAP {[s, NULL]::TEXT[2]: [s]::TEXT[1]} AS a, [MAP {{b: [encode(s)]::BLOB[1]}: 1}, NULL] AS b,
+        if(n = 5, NULL, MAP {[to_json(s), NULL, 'null'::JSON, ' 1'::JSON]::JSON[4]: 1}) AS c"""
+    rows = f"(SELECT n, {shapes} FROM ({texts}))"
+    loads.create(f"AS FROM {rows} LIMIT 0")
+    copy_in(loads.cluster, loads.table, options, copy_out(loads.cluster, rows, options))
+    assert loads.cluster.sql(f"SELECT n FROM (FROM {rows} EXCEPT FROM {loads.table}) LIMIT 5") == []
