@@ -109,10 +109,21 @@ std::optional<std::string> FindTwins(LoadSession& session, const std::vector<Sou
   return twins;
 }
 
+LogicalType WithTimesInNanos(const LogicalType& type) {
+  return duckdb::TypeVisitor::VisitReplace(type, [](const LogicalType& part) {
+    return part == LogicalType::TIME ? LogicalType(duckdb::LogicalTypeId::TIME_NS) : part;
+  });
+}
+
 void Widen(LoadSession& session, Finding& column, const LogicalType& type, std::string_view where) {
   const LogicalType before = column.type;
   column.may_lose |= before != type && before != LogicalType::SQLNULL && type != LogicalType::SQLNULL;
   if (LogicalType::TryGetMaxLogicalType(session.context(), before, type, column.type)) return;
+  // DuckDB does not unite TIME and TIME_NS.
+  if (LogicalType::TryGetMaxLogicalType(session.context(), WithTimesInNanos(before), WithTimesInNanos(type),
+                                        column.type)) {
+    return;
+  }
   throw Error(sqlstate::kTypeMismatch, "{}: column \"{}\" is {} here but {} in an earlier file", where, column.name,
               type.ToString(), before.ToString());
 }

@@ -226,6 +226,19 @@ def test_a_digit_that_does_not_fit_is_refused(loads, values, options, column, sh
     assert all(part in error for part in ["22P02", "in.parquet: row 1", shown]), error
 
 
+@pytest.mark.parametrize("nested", [False, True])
+def test_times_of_both_units_share_a_column(loads, nested):
+    def file(unit, value):
+        values = pa.array([value, None], pa.time64(unit))
+        return loads.parquet({"t": pa.ListArray.from_arrays([0, 2], values) if nested else values}, f"{unit}{value}.pq")
+
+    loads.load(file("us", 1), file("ns", 2001), file("ns", 3000))
+    loads.load(file("us", 86_399_999_999))
+    assert loads.types() == ["TIME_NS[]" if nested else "TIME_NS"]
+    times = ["00:00:00.000001", "00:00:00.000002001", "00:00:00.000003", "23:59:59.999999"]
+    assert loads.texts() == ([f"['{time}', NULL]" for time in times] if nested else times + ["NULL"] * 4)
+
+
 def test_long_lists_of_such_values(loads):
     values = pa.array(range(5000), pa.timestamp("ns"))
     loads.create("(x TIMESTAMP_NS[])")
