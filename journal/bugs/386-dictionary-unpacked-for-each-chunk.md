@@ -8,5 +8,5 @@
 - **What failed:** with three quarters of the memory as the bound, 2 of 20 files with wide dictionaries got `53200` at
   512 MB. With 0.6, all load, also at 256 MB.
 - **Left:** a dictionary that does not fit is still unpacked again and again.
-- **Test:** `test_a_dictionary_that_fits_is_held_and_shares_its_long_entry` in tests/integration/test_large_pages.py
-  shows that it is held. No test times it.
+- **Test:** `test_a_categorical_column_s_dictionary_is_not_read_again_for_each_chunk` in
+  tests/integration/test_large_pages.py counts the bytes that the coordinator reads.
