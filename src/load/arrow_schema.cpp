@@ -19,6 +19,9 @@ constexpr size_t kFieldType = 3;
 constexpr size_t kFieldChildren = 5;
 constexpr size_t kTimestampZone = 1;
 constexpr size_t kDurationUnit = 0;
+constexpr size_t kIntBits = 0;
+constexpr size_t kIntIsSigned = 1;
+constexpr uint8_t kIntTag = 2;
 constexpr uint8_t kTimestampTag = 10;
 constexpr uint8_t kDurationTag = 18;
 constexpr auto kPlacesOfUnits = std::to_array<uint32_t>({0, 3, 6, 9});
@@ -56,6 +59,11 @@ class SchemaWalk {
     return offset == 0 ? 0 : table + offset;
   }
 
+  template <typename T>
+  T Scalar(size_t slot) const {
+    return slot == 0 ? 0 : At<T>(slot);
+  }
+
   // Of a vector or a string.
   uint32_t Length(size_t slot) const { return slot == 0 ? 0 : At<uint32_t>(Follow(slot)); }
 
@@ -71,6 +79,9 @@ class SchemaWalk {
       const uint8_t tag = tag_slot == 0 ? 0 : At<uint8_t>(tag_slot);
       const size_t type = Follow(Slot(field, kFieldType));
       ArrowLeaf& leaf = leaves.emplace_back(tag == kTimestampTag && Length(Slot(type, kTimestampZone)) > 0);
+      if (tag == kIntTag && Scalar<int32_t>(Slot(type, kIntBits)) == 128) {
+        leaf.int128_is_signed = Scalar<uint8_t>(Slot(type, kIntIsSigned)) != 0;
+      }
       if (tag != kDurationTag) continue;
       const size_t unit = Slot(type, kDurationUnit);
       leaf.duration_places = kPlacesOfUnits.at(unit == 0 ? kDefaultUnit : At<uint16_t>(unit));

@@ -11,6 +11,7 @@ namespace varve::load {
 struct ArrowLeaf {
   bool has_zone = false;                    // Of a timestamp. INT96 itself cannot say so.
   std::optional<uint32_t> duration_places;  // Of a second. Parquet has a plain integer.
+  std::optional<bool> int128_is_signed;     // Of Polars' integers of 128 bits. Parquet has plain bytes.
 };
 
 // Empty if `base64` is no such schema.

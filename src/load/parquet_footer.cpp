@@ -63,6 +63,10 @@ LeafForm FormOfLeaf(const duckdb::ParquetColumnSchema& leaf, const duckdb_parque
       if (leaf.type_info == ParquetExtraTypeInfo::DECIMAL_BYTE_ARRAY) {
         return {.kind = Kind::kWideDecimal, .scale = leaf.type_scale};
       }
+      if (arrow.int128_is_signed && leaf.parquet_type == duckdb_parquet::Type::FIXED_LEN_BYTE_ARRAY &&
+          leaf.type_length == sizeof(duckdb::hugeint_t)) {
+        return {*arrow.int128_is_signed ? Kind::kInt128 : Kind::kUint128};
+      }
       if (leaf.type_info != ParquetExtraTypeInfo::IMPALA_TIMESTAMP) return {Kind::kBytes};
       return {Kind::kInt96, writer.int96_is_instant || arrow.has_zone ? Zone::kImplied : Zone::kNone,
               writer.julian_int96};

@@ -39,6 +39,8 @@ LogicalType UsualType(const LeafForm& leaf, const LogicalType& stored) {
   if (leaf.zone == Zone::kStated || leaf.zone == Zone::kImplied) return LogicalType::TIMESTAMP_TZ;
   if (leaf.kind == Kind::kInt96) return LogicalType::TIMESTAMP;
   if (leaf.kind == Kind::kTimeNanos) return LogicalType::TIME;
+  if (leaf.kind == Kind::kInt128) return LogicalType::HUGEINT;
+  if (leaf.kind == Kind::kUint128) return LogicalType::UHUGEINT;
   return leaf.kind == Kind::kWideDecimal ? LogicalType::VARCHAR : stored;
 }
 
@@ -146,6 +148,7 @@ class LeafReader {
     if (leaf.kind == Kind::kDuration) {
       return type == LogicalType::INTERVAL ? Intervals(stored, count, leaf) : Cast(stored, count, type);
     }
+    if (leaf.kind == Kind::kInt128 || leaf.kind == Kind::kUint128) return WideIntegers(stored, count, leaf, type);
     if (leaf.kind == Kind::kWideDecimal) return Decimals(stored, count, leaf, type);
     return leaf.kind == Kind::kDate ? JulianDates(stored, count, type) : Times(stored, count, leaf, type);
   }
@@ -200,6 +203,18 @@ class LeafReader {
       FlatVector::GetData<string_t>(texts)[row] = duckdb::StringVector::AddString(texts, text.data(), text.size());
     });
     return Cast(texts, count, type);
+  }
+
+  Read WideIntegers(Vector& stored, idx_t count, const LeafForm& leaf, const LogicalType& type) {
+    if (type == LogicalType::BLOB) return Vector(stored);  // As in the tables that earlier releases made of them.
+    Vector numbers(UsualType(leaf, stored.GetType()), count);
+    ForEachRow(stored, count, numbers, [&](idx_t row) {
+      // Both are little-endian.
+      const string_t& bytes = FlatVector::GetData<string_t>(stored)[row];
+      std::copy_n(bytes.GetData(), sizeof(duckdb::hugeint_t),
+                  FlatVector::GetData(numbers) + row * sizeof(duckdb::hugeint_t));
+    });
+    return Cast(numbers, count, type);
   }
 
   static Read Intervals(Vector& stored, idx_t count, const LeafForm& leaf) {

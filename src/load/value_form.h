@@ -8,7 +8,19 @@ namespace varve::load {
 
 // What the values in one leaf of a Parquet column mean, beyond the type in which DuckDB's reader gives them.
 struct LeafForm {
-  enum class Kind { kPlain, kBytes, kDate, kMicros, kNanos, kInt96, kTimeNanos, kDuration, kWideDecimal };
+  enum class Kind {
+    kPlain,
+    kBytes,
+    kDate,
+    kMicros,
+    kNanos,
+    kInt96,
+    kTimeNanos,
+    kDuration,
+    kWideDecimal,
+    kInt128,
+    kUint128
+  };
   // A timestamp is an instant if its type says so, or if that is implied by who wrote it. Parquet's older annotation
   // should mean one too, but some programs used it for local times, so it counts only for a column with a zone.
   enum class Zone { kNone, kStated, kImplied, kLikely };

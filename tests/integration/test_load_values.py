@@ -239,6 +239,35 @@ def test_times_of_both_units_share_a_column(loads, nested):
     assert loads.texts() == ([f"['{time}', NULL]" for time in times] if nested else times + ["NULL"] * 4)
 
 
+# What Polars 1.44 writes for i: Int128, u: UInt128 and l: List(Int128).
+POLARS_SCHEMA = (
+    "/////woBAAAEAAAA8v///xQAAAAEAAEAAAAKAAsACAAKAAQA+P///wwAAAAIAAgAAAAEAAMAAACYAAAAZAAAAAQAAABg////UAAAAEQAAAAIAA"
+    "AAARUAAAEAAAAEAAAAfP///yAAAAAQAAAACAAAAAECAAAAAAAAdP///4AAAAABAAAABAAAAGl0ZW0AAAAA/P///wQABAABAAAAbAAAALz///8k"
+    "AAAAEAAAAAgAAAABAgAAAAAAAPb///+AAAAAAAAGAAgABAABAAAAdQAAAOz///84AAAAIAAAABgAAAABAgAAEAASAAQAEAARAAgAAAAMAAAAAA"
+    "D0////gAAAAAEAAAAIAAkABAAIAAEAAABpAA=="
+)
+
+
+def test_polars_widest_integers_are_numbers(loads):
+    def stored(*numbers):
+        return pa.array([n and (n % 2**128).to_bytes(16, "little") for n in numbers], pa.binary(16))
+
+    columns = {"i": stored(-(2**127), None), "u": stored(2**128 - 1, 7)}
+    columns["l"] = pa.ListArray.from_arrays([0, 0, 3], stored(-2, None, 2**100))
+    path = loads.parquet(columns, footer={"ARROW:schema": POLARS_SCHEMA}, store_schema=False)
+    expected = [f"{-(2**127)}|{2**128 - 1}|[]", f"NULL|7|[-2, NULL, {2**100}]"]
+    loads.load(path)
+    assert (loads.types(), loads.texts()) == (["HUGEINT", "UHUGEINT", "HUGEINT[]"], expected)
+    loads.create("(i TEXT, u TEXT, l DECIMAL(38, 0)[])")
+    loads.load(path)
+    assert loads.texts() == expected
+    loads.create("(i BIGINT, u BLOB, l BLOB[])")
+    assert 'column "i"' in loads.refusal(path)
+    loads.create("(u BLOB)")
+    loads.load("--ignore-extra-columns", path)
+    assert sorted(loads.cluster.sql(f"FROM {loads.table}")) == [(b"\x07" + bytes(15),), (b"\xff" * 16,)]
+
+
 def test_long_lists_of_such_values(loads):
     values = pa.array(range(5000), pa.timestamp("ns"))
     loads.create("(x TIMESTAMP_NS[])")
