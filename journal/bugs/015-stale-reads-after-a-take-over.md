@@ -11,14 +11,28 @@
   replicas to stop would also stop a healthy cluster when somebody takes over a copy of its store.
 - **What failed:** at first a starting replica spoke to others before its first listing, which delayed a waiting read
   (`AWaitingReadEndsAsSoonAsAMajorityIsBack`). It now looks first.
-- **What remains, and why:** an old majority that is cut off from both the store and the new replicas. It sees exactly
-  what it sees in an outage of the store, in which it must answer. The new replicas see exactly what they see when the
-  old hosts are dead, which is what a take-over is for. So no rule can act differently without giving up one of those.
-  Another secret, or replicas of an earlier release, amount to the same.
-- **Read again** by another developer, a model: that holds while both promises are unbounded. A trade is left, and was not
-  tried: end a blind replica's reads after some minutes, and have every take-over wait that long unless the old majority
-  has recorded its stop in the store. Warm reads would then fail in a longer outage, and recovery from lost hosts would
-  take those minutes.
+- **Second fix:** a coordinator that hears from a blind replica lists the notices itself, twice a second, and ignores
+  replicas that are behind one. At first that listing kept a coordinator from stopping for 26 s in an outage; now its end
+  cancels it.
+- **What remains:** an old majority that reaches neither the store nor the new replicas, with a coordinator that has had
+  no answer from the store since the take-over either: it is cut off too, or has just woken from a pause.
+- **Why no rule can close that.** Three things are promised: (A) warm reads go on while the store is away, with no bound;
+  (B) a take-over recovers a database whose old hosts are all gone; (C) a read sees every write that was acknowledged
+  before it. Take any protocol, and a time *t* at which the old cluster is healthy.
+  1. In history 1, the store is away from *t* on. By A, the old cluster answers a warm read at any later time.
+  2. In history 2, all old hosts die at *t*, and the store is well. By B, new replicas acknowledge a write at some time *w*.
+  3. In history 3, the old hosts are cut off from all else at *t*, and the same take-over runs. The new nodes and the store
+     get the very same inputs as in history 2, so they acknowledge the write at *w*. The old nodes and their client get the
+     very same inputs as in history 1, so they answer a read after *w*, without that write. That breaks C.
+
+  The clocks are perfect in all three, so no lease helps. Another secret, or replicas of an earlier release, amount to
+  history 3.
+- **The trade that was left, and why it is not made:** ending a blind replica's reads after a time T, with a take-over that
+  waits for T, gives C by giving up A in history 1 after T, and delays B by T. Going on reading while the replicas hear one
+  another, or a coordinator, restores history 3 exactly. A record of a clean stop only spares the wait. So each form weakens
+  a promise for ordinary outages, to mend a case in which the operator has left out the procedure's first step.
+- **Also not done:** making a coordinator's reads wait for its own listing would close the case of the pause, but stall or
+  end warm reads in history 1.
 - **Cost:** one listing a second for each replica, and 5 s for a take-over. A replica that wakes from a pause of over
-  3.5 s during an outage answers 2 s later.
+  3.5 s during an outage answers 2 s later. While a replica is blind, each coordinator makes two listings a second.
 - **Test:** tests/integration/test_take_over.py, whose last test shows the remaining case.

@@ -148,6 +148,8 @@ void Follower::OnMessage(NodeId from, const pb::Message& message) {
     throw Error(sqlstate::kInvalidParameter, "two of this coordinator's addresses lead to metadata replica {}",
                 message.replica());
   }
+  if (message.is_blind()) lookout_.HeardBlindReplica(clocks_.now, message.head());
+  if (lookout_.Outdates(message.head())) return;
   silence_.Heard(from);
   if (message.round() != 0) rounds_.Answered(from, message.round(), message.head());
 }

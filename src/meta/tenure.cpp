@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/cancel_scope.h"
+
 namespace varve::meta {
 namespace {
 
@@ -34,6 +36,21 @@ Task Tenure::Look(Clocks began, Slot head) {
   if (keys.empty()) co_await calls_.RequireSameStore();
   if (!keys.empty()) noticed_ = std::max(noticed_, KeyNumber(kTakeOverPrefix, keys.front()));
   if (!renewed_ || renewed_->now < began.now) renewed_ = began;
+}
+
+void Lookout::HeardBlindReplica(Instant now, Slot head) {
+  if (look_.running() || now < next_look_ || Outdates(head)) return;
+  next_look_ = now + kLookPeriod / 2;
+  look_.Start(Look(head));
+}
+
+Task Lookout::Look(Slot head) {
+  auto listing = calls_.Start([cancel = cancel_, head](store::ObjectStore& store) {
+    const CancelScope scope(cancel);
+    return store.List(std::string(kTakeOverPrefix), NumberedKey(kTakeOverPrefix, head), 1);
+  });
+  const std::vector<store::ObjectInfo> notices = co_await listing;
+  if (!notices.empty()) noticed_ = std::max(noticed_, KeyNumber(kTakeOverPrefix, notices.front().key));
 }
 
 bool Succession::IsOver(Instant now, Slot slot) {

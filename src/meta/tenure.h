@@ -1,7 +1,9 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
+#include "base/cancel.h"
 #include "meta/effects.h"
 #include "meta/format.h"
 #include "meta/store_calls.h"
@@ -32,6 +34,27 @@ class Tenure {
   Clocks last_tick_;
   Instant waiting_since_;
   bool is_blind_ = false;
+  Slot noticed_ = 0;
+  Task look_;
+};
+
+// A follower's own look for notices, on behalf of replicas that are blind. It may reach the store when they do not.
+class Lookout {
+ public:
+  explicit Lookout(StoreCalls& calls) : calls_(calls) {}
+  // In an outage there is always a look under way, which must not hold up the node's end.
+  ~Lookout() { cancel_->Cancel(Error(sqlstate::kShutdown, "shutting down")); }
+
+  void HeardBlindReplica(Instant now, Slot head);
+  // Whether a replica that has come no further has been replaced.
+  bool Outdates(Slot head) const { return head < noticed_; }
+
+ private:
+  Task Look(Slot head);
+
+  StoreCalls& calls_;
+  const std::shared_ptr<Cancellation> cancel_ = std::make_shared<Cancellation>();
+  Instant next_look_;
   Slot noticed_ = 0;
   Task look_;
 };

@@ -94,6 +94,23 @@ def test_replicas_that_have_lost_the_store_are_waited_for(old, new, lake):
     assert_not_stale(db)
 
 
+def test_a_coordinator_that_reaches_the_store_stops_believing_replicas_that_do_not(hosts, lake, make_cluster):
+    direct = {"store": "s3://lake/apart", "store_endpoint": lake.bucket.endpoint}
+    hosts.cluster |= direct | {"store_keys_file": lake.bucket.keys_file}
+    for index, name in enumerate(REPLICAS):
+        hosts.start("meta", name, index=index, store_endpoint=lake.cluster_options()["store_endpoint"])
+    hosts.start_coordinator()
+    hosts.await_workers([])
+    db = hosts.connect()
+    db.execute("CREATE TABLE t AS SELECT 'old' AS writer")
+    lake.intercept = lambda _: failure(503, "ServiceUnavailable")
+    time.sleep(5)
+    assert db.execute("SELECT count(*) FROM t").fetchall() == [(1,)]
+    # It has another secret, so no link to the old replicas opens.
+    make_cluster(workers=1, take_over=True, **lake.bucket.cluster_options("apart")).sql("INSERT INTO t VALUES ('new')")
+    assert_not_stale(db)
+
+
 @pytest.mark.xfail(strict=True, reason="cut off from the store and from their successors, they see only an outage")
 def test_replicas_that_are_cut_off_from_everything_stop(old, new, lake):
     db = old.connect()
