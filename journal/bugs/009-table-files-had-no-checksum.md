@@ -12,13 +12,18 @@
   reader. Key-value metadata is given to DuckDB's writer before the first row.
 - **Files of earlier releases:** compaction rewrites each, in the background from a minute after a start, or at
   `OPTIMIZE` (`test_an_earlier_release_s_file_gets_checksums`). That writes the database once more, and keeps both
-  copies for a retention. Recording checksums instead would take a list for each file outside it, since scans read
-  single chunks: a second object to fetch, collect and back up, for good.
-- **What remains:** damage before that rewrite, and to files that only earlier versions have. No fix exists for damage
-  before the upgrade: those releases recorded nothing but size and bounds, so a file with a changed value can be exactly
-  what they would have written for that value.
-- **Read again** by another developer, a model: that holds for damage before the upgrade. Later damage to a file that only
-  earlier versions have could be caught by the second object above, which was not built; such files go with their retention.
+  copies for a retention.
+- **Late checksums:** that left out the files that only past versions have, and tables without automatic compaction. So
+  each coordinator, as it starts, also reads every such file that has no record yet, and creates one beside it with a
+  checksum for each 64 KiB. Workers check what they fetch from the store against it, for a peer too. Backups and restores
+  check and copy it, and the sweep takes it after its file. A damaged record counts as none, with a warning.
+- **Considered for those:** lists in the catalog would take 20 MB for each TB, on every replica and coordinator. Checking
+  as a scan takes a chunk from the cache would make warm reads need the store, for the record.
+- **What remains:** damage before a file's record is made. No fix exists for damage before the upgrade: those releases
+  recorded nothing but size and bounds, so a file with a changed value can be exactly what they would have written for
+  that value. `test_damage_to_an_earlier_release_s_file_is_noticed` shows it, and is expected to fail.
+- **Cost of late checksums:** up to one read of those files by each coordinator, and then one GET for each at every start.
+  A cold read of one takes a GET for the record first, and up to 128 KiB more for each chunk.
 - **Cost:** 8 bytes for each file in the catalog, and 16 for each chunk: 17,616 bytes in 856 MB. These are medians of
   five alternating runs on 4 cores of a host that was busy with other work, in seconds (and CPU seconds). They include
   bugs 8 and 10. The first two columns differ by up to a third where their code should not, so that is the noise.
@@ -33,6 +38,7 @@
   | A window whose sort spills | 4.69 (5.77) | 5.55 (6.61) | 5.51 (6.38) |
 
   Writes seem to take 5 to 15% more CPU. Warm scans of scan-ready forms compute no further checksum.
-- **Test:** tests/integration/test_damaged_table_files.py. tests/stored_formats/test_each_object.py loses, flips and cuts
+- **Test:** tests/integration/test_damaged_table_files.py, and tests/stored_formats/test_late_checksums.py.
+  tests/stored_formats/test_each_object.py loses, flips and cuts
   each object of a store and of a backup in turn. That showed that a damaged slot or checkpoint was not named; now it
   is. It also showed [bug 181](181-lost-newest-slot.md).

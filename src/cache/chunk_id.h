@@ -16,6 +16,8 @@ struct ChunkId {
   // If set, names an entry that is made from the chunk and serves the reader better: its scan-ready form.
   std::string form;
   Portion needed;  // Of the form, for reading ahead.
+  // The file's size if it has no checksums of its own, and otherwise 0. See OldFiles.
+  uint64_t old_file_bytes = 0;
 };
 
 inline std::string EntryName(const ChunkId& id) {

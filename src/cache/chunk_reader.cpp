@@ -9,6 +9,7 @@
 #include <unordered_map>
 
 #include "base/thread_pool.h"
+#include "cache/old_files.h"
 
 namespace varve::cache {
 namespace {
@@ -156,11 +157,15 @@ struct ChunkReader::State {
     }
   }
 
+  std::string FromStore(const ChunkId& id) {
+    return id.old_file_bytes != 0 ? old_files.Fetch(*store, id) : store->GetRange(catalog::DataKey(id.file), id.range);
+  }
+
   std::expected<Found, Error> Obtain(const ChunkId& id, ReadContext& context) try {
     // An earlier fetch may have ended since the caller missed.
     if (std::optional<Found> cached = Get(id)) return std::move(*cached);
     const std::optional<Found> from_peer = AskPeer(id, context);
-    Found found = from_peer ? *from_peer : Found{Chunk::Of(store->GetRange(catalog::DataKey(id.file), id.range))};
+    Found found = from_peer ? *from_peer : Found{Chunk::Of(FromStore(id))};
     if (!found.is_form && found.bytes.size() != id.range.length) {
       throw Error(sqlstate::kCorrupt, "{} is shorter than its catalog entry says", catalog::DataKey(id.file));
     }
@@ -180,6 +185,7 @@ struct ChunkReader::State {
 
   DiskCache cache;
   const std::shared_ptr<store::ObjectStore> store;
+  OldFiles old_files;
   const uint64_t max_bytes_for_prefetch;
   const uint64_t disk_lookahead_bytes;
   std::mutex mutex;
@@ -207,7 +213,7 @@ std::optional<Found> ChunkReader::ReadAgain(const ChunkId& id, ReadContext& cont
                                             absl::FunctionRef<bool(std::string_view)> is_sound) {
   const memory::WorkingFor shared(memory::kNobody);
   state_->cache.Erase(EntryName(id));
-  Found found{Chunk::Of(state_->store->GetRange(catalog::DataKey(id.file), id.range))};
+  Found found{Chunk::Of(state_->FromStore(id))};
   context.bytes_from_store += id.range.length;
   if (!is_sound(found.bytes)) return std::nullopt;
   state_->cache.Offer(EntryName(id), found);

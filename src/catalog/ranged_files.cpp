@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "catalog/file_checksums.h"
+#include "catalog/state.h"
 #include "catalog/table_files.h"
 
 namespace varve::catalog {
@@ -42,7 +43,22 @@ void FindUnchecked(const IndexNode& node, Version at, size_t limit, std::vector<
   }
 }
 
+void VisitUnchecked(const IndexNode& node, const VisitFile& visit) {
+  for (const IndexNodePtr& child : node.Children()) VisitUnchecked(*child, visit);
+  for (const IndexedFile& file : node.Files()) {
+    if (file.footer_checksum == kUnchecked) visit(file.id, file.bytes);
+  }
+}
+
 }  // namespace
+
+void ForEachUncheckedFile(const Catalog& catalog, const VisitFile& visit) {
+  for (const TableHistory& history : catalog.state().tables.all() | std::views::values) {
+    for (const FileIndex& index : history.indexes()) {
+      if (!index.empty()) VisitUnchecked(index.root(), visit);
+    }
+  }
+}
 
 std::vector<LiveFile> UncheckedFiles(const Table& table, size_t limit) {
   const TableFiles& files = table.files();

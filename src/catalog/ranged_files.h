@@ -1,10 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "catalog/catalog.h"
 #include "catalog/snapshot.h"
 
 namespace varve::catalog {
@@ -18,5 +20,8 @@ struct RangedFile {
 std::vector<RangedFile> NewestFiles(const Table& table, ColumnId column, size_t limit);
 // Up to `limit` of those that have no checksums, as release 0.1.0 wrote them.
 std::vector<LiveFile> UncheckedFiles(const Table& table, size_t limit);
+// All such files, of every version that is kept. One that several tables have comes several times.
+using VisitFile = std::function<void(FileId file, uint64_t bytes)>;
+void ForEachUncheckedFile(const Catalog& catalog, const VisitFile& visit);
 
 }  // namespace varve::catalog

@@ -1,6 +1,7 @@
 #include "catalog/table_history.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace varve::catalog {
 
@@ -219,6 +220,10 @@ std::optional<Compaction> TableHistory::CompactionAt(Version version) const {
   const size_t earlier = compactions_.CountLeading([&](const Compaction& other) { return other.version < version; });
   if (earlier == compactions_.size() || compactions_[earlier].version != version) return std::nullopt;
   return compactions_[earlier];
+}
+
+std::vector<FileIndex> TableHistory::indexes() const {
+  return generations_ | std::views::transform(&Generation::index) | std::ranges::to<std::vector>();
 }
 
 Duration TableHistory::Retention(Duration by_default) const {

@@ -60,6 +60,8 @@ class TableHistory {
   const google::protobuf::RepeatedPtrField<pb::TableRef>& Sources() const;
   // Of the definitions that it keeps from the floor on.
   uint64_t definition_bytes() const;
+  // Together they have the files of every version that is kept.
+  std::vector<FileIndex> indexes() const;
   bool collected() const { return states_.empty() && pinned_.empty() && generations_.empty(); }
 
   void Save(pb::SavedTable& saved, BlobNumbers& blobs) const;

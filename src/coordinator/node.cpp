@@ -4,6 +4,7 @@
 #include "coordinator/dispatch/deletion_news.h"
 #include "coordinator/dispatch/load_monitor.h"
 #include "coordinator/session/session.h"
+#include "coordinator/write/checksum_recorder.h"
 #include "coordinator/write/compactor.h"
 #include "pgwire/scram.h"
 #include "pgwire/server.h"
@@ -70,6 +71,7 @@ struct Node::State : pgwire::Backend {
     signals.SetClients(nullptr);
     clients.reset();
     compactor.reset();
+    checksum_recorder.reset();
     loop.Stop();
     queries.Sweep();
   }
@@ -149,6 +151,7 @@ struct Node::State : pgwire::Backend {
   std::optional<net::Server> server;
   std::optional<placement::DirectoryClient> directory;
   std::optional<Compactor> compactor;
+  std::optional<ChecksumRecorder> checksum_recorder;
   std::optional<pgwire::Server> clients;
 };
 
@@ -172,6 +175,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
   state.temporary_schemas.set_incarnation(state.self.incarnation());
   state.file_names.Serve(*state.server, state.self.address());
   state.compactor.emplace(state.services, options.name);
+  state.checksum_recorder.emplace(state.meta, store);
   state.AnnounceIfChanged();
   state.loop.Every(QueryLog::kSweepPeriod, [&state] {
     for (const int32_t pid : state.queries.Sweep()) {

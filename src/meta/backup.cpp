@@ -7,6 +7,7 @@
 #include "base/crypto.h"
 #include "base/in_parallel.h"
 #include "catalog/file_checksums.h"
+#include "catalog/late_checksums.h"
 #include "meta/stored_checkpoints.h"
 #include "store/database_id.h"
 #include "store/retry.h"
@@ -98,13 +99,25 @@ void RequireAll(ObjectStore& store, const std::vector<DataFile>& files) {
   }
 }
 
+std::optional<catalog::LateChecksums> LateChecksumsOf(ObjectStore& store, const DataFile& file) {
+  if (file.footer_checksum() != catalog::kUnchecked) return std::nullopt;
+  return catalog::LateChecksums::Load(store, file.id(), file.bytes());
+}
+
+bool IsIntact(const DataFile& file, const std::optional<catalog::LateChecksums>& late, std::string_view content) {
+  return catalog::IsIntact(file, content) && (!late || late->Match(0, content));
+}
+
 // What an earlier attempt has left needs no second copy, unless it has been damaged since.
 void CopyFile(ObjectStore& source, const DataFile& file, bool is_present, ObjectStore& target) {
   const std::string key = catalog::DataKey(file.id());
-  if (is_present && catalog::IsIntact(file, target.GetRange(key, {0, file.bytes()}))) return;
-  const std::string content = source.GetRange(key, {0, file.bytes()});
-  if (!catalog::IsIntact(file, content)) throw catalog::Damaged(file, "it does not match its checksum");
-  target.Put(key, content);
+  const std::optional<catalog::LateChecksums> late = LateChecksumsOf(source, file);
+  if (!is_present || !IsIntact(file, late, target.GetRange(key, {0, file.bytes()}))) {
+    const std::string content = source.GetRange(key, {0, file.bytes()});
+    if (!IsIntact(file, late, content)) throw catalog::Damaged(file, "it does not match its checksum");
+    target.Put(key, content);
+  }
+  if (late) target.Put(catalog::LateChecksumsKey(file.id()), late->Encode());
 }
 
 uint64_t CopyMissing(ObjectStore& source, const std::vector<DataFile>& files, ObjectStore& target) {
@@ -129,13 +142,21 @@ Error NotKept() { return {sqlstate::kIoError, "the target does not give back the
 // Another backup or a database may lie in a folder below.
 bool IsOfRun(std::string_view key) {
   const std::string_view folder = key.substr(0, key.rfind('/') + 1);
-  return catalog::ParseDataKey(key) || folder == kPartPrefix || folder == kCheckpointPrefix;
+  return catalog::FileOfKey(key) || folder == kPartPrefix || folder == kCheckpointPrefix;
+}
+
+absl::flat_hash_set<std::string> KeysOf(const std::vector<DataFile>& files) {
+  absl::flat_hash_set<std::string> keys;
+  for (const DataFile& file : files) {
+    keys.insert(catalog::DataKey(file.id()));
+    if (file.footer_checksum() == catalog::kUnchecked) keys.insert(catalog::LateChecksumsKey(file.id()));
+  }
+  return keys;
 }
 
 // What interrupted or overtaken runs have copied. No run deletes anything before it has won.
 void DeleteLeftovers(ObjectStore& target, const std::vector<DataFile>& files, Slot slot, const pb::Manifest& manifest) {
-  absl::flat_hash_set<std::string> wanted;
-  for (const DataFile& file : files) wanted.insert(catalog::DataKey(file.id()));
+  absl::flat_hash_set<std::string> wanted = KeysOf(files);
   for (int part = 0; part < manifest.part_hashes_size(); ++part) wanted.insert(PartKey(slot, manifest.writer(), part));
   std::vector<std::string> left_over;
   for (ObjectInfo& object : ListAll(target, "")) {

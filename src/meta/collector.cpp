@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "catalog/late_checksums.h"
+
 namespace varve::meta {
 namespace {
 
@@ -48,7 +50,7 @@ Task Collector::SweepPage() {
   const bool last_page = keys.size() < options_.page_keys;
   sweep_cursor_ = last_page ? "" : keys.back();
   std::erase_if(keys, [this](const std::string& key) {
-    const std::optional<catalog::FileId> file = catalog::ParseDataKey(key);
+    const std::optional<catalog::FileId> file = catalog::FileOfKey(key);
     return !file || !catalog_.MaySweep(*file);
   });
   if (!keys.empty()) co_await calls_.Delete(std::move(keys));

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/error.h"
-#include "catalog/ids.h"
+#include "catalog/late_checksums.h"
 #include "meta/backup.h"
 #include "meta/format.h"
 
@@ -15,7 +15,7 @@ namespace varve::meta {
 
 bool IsStoredByDatabase(std::string_view key) {
   const size_t data = key.rfind(catalog::kDataPrefix);
-  if (data != std::string_view::npos && catalog::ParseDataKey(key.substr(data))) return true;
+  if (data != std::string_view::npos && catalog::FileOfKey(key.substr(data))) return true;
 
   const std::string_view name = key.substr(key.rfind('/') + 1);
   const std::string folder = fmt::format("/{}", key.substr(0, key.size() - name.size()));

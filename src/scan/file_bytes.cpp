@@ -2,9 +2,19 @@
 
 #include <array>
 
-#include "catalog/file_checksums.h"
-
 namespace varve::scan {
+
+cache::ChunkId FileBytes::Marked(cache::ChunkId id) const {
+  if (is_old()) id.old_file_bytes = file_.bytes();
+  return id;
+}
+
+std::vector<cache::ChunkId> FileBytes::AllMarked(std::span<const cache::ChunkId> ids) const {
+  std::vector<cache::ChunkId> marked;
+  marked.reserve(ids.size());
+  for (const cache::ChunkId& id : ids) marked.push_back(Marked(id));
+  return marked;
+}
 
 // The damage may have come from a peer, or on the way, or have been mended in the store since.
 cache::Found FileBytes::Read(const cache::ChunkId& id, uint64_t checksum) {
@@ -21,7 +31,7 @@ cache::Found FileBytes::Read(const cache::ChunkId& id, uint64_t checksum) {
 }
 
 cache::Found FileBytes::ReadUnchecked(const cache::ChunkId& id) {
-  if (!is_one_chunk()) return reader_.Read(id, reads_);
+  if (!is_one_chunk()) return is_old() ? reader_.Read(Marked(id), reads_) : reader_.Read(id, reads_);
   if (std::optional<cache::Chunk> form = reader_.cache().Get(id.form)) {
     reader_.cache().Touch(id.form);
     if (!std::exchange(whole_file_counted_, true)) {
@@ -53,13 +63,15 @@ std::optional<FileBytes::FormPart> FileBytes::ReadOwnForm(const cache::ChunkId& 
 }
 
 void FileBytes::Prefetch(std::span<const cache::ChunkId> ids) {
-  if (!is_one_chunk()) return reader_.Prefetch(ids, reads_);
+  if (!is_one_chunk()) return is_old() ? reader_.Prefetch(AllMarked(ids), reads_) : reader_.Prefetch(ids, reads_);
   if (!ids.empty() && !whole_file_) reader_.Prefetch(std::array{WholeFile()}, reads_);
 }
 
 void FileBytes::Reach(store::ByteRange row_group, std::span<const cache::ChunkId> wanted) {
   // A single chunk is fetched when it is read.
-  if (wanted.size() > 1 && !is_one_chunk()) reader_.FetchNow(wanted, reads_);
+  if (wanted.size() > 1 && !is_one_chunk()) {
+    is_old() ? reader_.FetchNow(AllMarked(wanted), reads_) : reader_.FetchNow(wanted, reads_);
+  }
   read_ahead_ = reader_.Pass(file_.id(), is_one_chunk() ? WholeFile().range : row_group, reads_);
 }
 

@@ -3,8 +3,10 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "cache/chunk_reader.h"
+#include "catalog/file_checksums.h"
 #include "catalog/write.pb.h"
 #include "columns/part.h"
 
@@ -29,7 +31,7 @@ class FileBytes {
   const catalog::pb::DataFile& file() const { return file_; }
   cache::DiskCache& cache() const { return reader_.cache(); }
   bool is_one_chunk() const { return IsOneChunk(file_); }
-  cache::ChunkId footer() const { return {file_.id(), FooterRange(file_)}; }
+  cache::ChunkId footer() const { return Marked({file_.id(), FooterRange(file_)}); }
 
   // `id` is a column chunk. These two throw XX001 if the store's bytes are not those that were committed.
   cache::Found Read(const cache::ChunkId& id, uint64_t checksum);
@@ -53,7 +55,11 @@ class FileBytes {
  private:
   cache::Found ReadUnchecked(const cache::ChunkId& id);
   cache::Found PartOfWholeFile(store::ByteRange range) const;
-  cache::ChunkId WholeFile() const { return {file_.id(), {0, file_.bytes()}}; }
+  cache::ChunkId WholeFile() const { return Marked({file_.id(), {0, file_.bytes()}}); }
+  // Whatever may be fetched must say if the file has only late checksums.
+  cache::ChunkId Marked(cache::ChunkId id) const;
+  std::vector<cache::ChunkId> AllMarked(std::span<const cache::ChunkId> ids) const;
+  bool is_old() const { return file_.footer_checksum() == catalog::kUnchecked; }
 
   cache::ChunkReader& reader_;
   catalog::pb::DataFile file_;

@@ -19,7 +19,8 @@ void ServeChunks(net::Server& server, cache::ChunkReader& reader, PeerReads& pee
   server.ServeCalls(kChunkService, [&reader, &peers](std::string bytes) {
     pb::ChunkRead request;
     if (!request.ParseFromString(bytes)) throw Error(sqlstate::kProtocolViolation, "malformed chunk request");
-    const cache::ChunkId chunk{request.file(), {request.offset(), request.length()}, request.form()};
+    const cache::ChunkId chunk{
+        request.file(), {request.offset(), request.length()}, request.form(), {}, request.old_file_bytes()};
     const auto reads = std::make_shared<cache::ReadContext>();
     reads->ask_peer = std::bind_front(&PeerReads::ReadOwn, &peers);
     const cache::Found found = reader.Read(chunk, reads);
@@ -36,6 +37,7 @@ std::optional<cache::Found> PeerReads::ReadThrough(const std::string& owner, con
   request.set_offset(chunk.range.offset);
   request.set_length(chunk.range.length);
   request.set_form(chunk.form);
+  request.set_old_file_bytes(chunk.old_file_bytes);
   std::optional<std::string> reply = Ask(owner, kChunkService, request.SerializeAsString(), chunk.range.length);
   if (!reply || reply->empty()) return std::nullopt;
   const bool is_form = reply->back() != 0;
