@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <atomic>
 #include <deque>
 
 #include "base/crypto.h"
@@ -120,10 +121,13 @@ void CopyFile(ObjectStore& source, const DataFile& file, bool is_present, Object
   if (late) target.Put(catalog::LateChecksumsKey(file.id()), late->Encode());
 }
 
-uint64_t CopyMissing(ObjectStore& source, const std::vector<DataFile>& files, ObjectStore& target) {
+void CopyMissing(ObjectStore& source, const std::vector<DataFile>& files, ObjectStore& target) {
   const std::vector<ObjectInfo> present = ListAll(target, catalog::kDataPrefix);
   InParallel(files.size(), kCopiesAtOnce,
              [&](size_t i, size_t) { CopyFile(source, files[i], IsListed(files[i], present), target); });
+}
+
+uint64_t BytesOf(const std::vector<DataFile>& files) {
   return std::ranges::fold_left(files | std::views::transform(&DataFile::bytes), uint64_t{0}, std::plus());
 }
 
@@ -180,6 +184,34 @@ catalog::Catalog LoadCatalog(ObjectStore& backup, const std::string& summary) {
   return std::move(checkpoint->catalog);
 }
 
+// Whether the target has nothing but what a restore of this backup writes, and all of that whole. It is only read.
+bool IsUnusedRestore(ObjectStore& target, ObjectStore& backup, const std::string& summary,
+                     const std::vector<DataFile>& files, Slot slot) try {
+  if (target.Get(kCopySourceKey) != summary || target.Get(FirstMarker()) != EncodeMarker()) return false;
+  absl::flat_hash_set<std::string> expected = KeysOf(files);
+  expected.insert({kCopySourceKey, FirstMarker(), NumberedKey(kCheckpointPrefix, slot)});
+  // An interrupted run may have left parts of its own.
+  for (const ObjectInfo& object : ListAll(target, "")) {
+    if (!expected.contains(object.key) && !object.key.starts_with(NumberedKey(kPartPrefix, slot))) return false;
+  }
+  DirectCalls direct(target);
+  StoredCheckpoints checkpoints({}, direct.calls(), [] { return catalog::Catalog(); });
+  std::optional<Checkpoint> checkpoint;
+  direct.Run(checkpoints.LoadNewest(0, checkpoint));
+  if (!checkpoint) return false;
+  RequireAll(target, files);
+  std::atomic<bool> is_whole = true;
+  InParallel(files.size(), kCopiesAtOnce, [&](size_t i, size_t) {
+    if (!is_whole) return;
+    const std::string content = target.GetRange(catalog::DataKey(files[i].id()), {0, files[i].bytes()});
+    if (!IsIntact(files[i], LateChecksumsOf(backup, files[i]), content)) is_whole = false;
+  });
+  return is_whole;
+} catch (const Error& error) {
+  if (error.code() != sqlstate::kCorrupt && error.code() != sqlstate::kNotSupported) throw;
+  return false;
+}
+
 }  // namespace
 
 Copied BackUp(Client& client, ObjectStore& database, ObjectStore& target) {
@@ -198,7 +230,8 @@ Copied BackUp(Client& client, ObjectStore& database, ObjectStore& target) {
   const std::vector<DataFile> files = catalog.LiveFiles();
 
   Claim(target, store::DatabaseId(database));
-  const Copied copied{catalog.version(), files.size(), CopyMissing(database, files, target)};
+  CopyMissing(database, files, target);
+  const Copied copied{catalog.version(), files.size(), BytesOf(files)};
   catalog.ForgetAllButPresent();
   Checkpoint checkpoint = CheckpointOf(std::move(catalog));
   const Slot slot = checkpoint.catalog.slot();
@@ -225,8 +258,11 @@ Copied Restore(ObjectStore& backup, ObjectStore& target) {
   const std::vector<DataFile> files = checkpoint.catalog.LiveFiles();
   RequireAll(backup, files);
 
+  const Copied copied{checkpoint.catalog.version(), files.size(), BytesOf(files)};
+  // A run that was killed after its last write could not say that it had finished.
+  if (IsUnusedRestore(target, backup, *summary, files, slot)) return copied;
   Claim(target, *summary);
-  const Copied copied{checkpoint.catalog.version(), files.size(), CopyMissing(backup, files, target)};
+  CopyMissing(backup, files, target);
   RequireUnused(target);
   DirectCalls direct(target);
   StoredCheckpoints checkpoints({}, direct.calls(), {});

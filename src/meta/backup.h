@@ -16,7 +16,8 @@ struct Copied {
   uint64_t bytes = 0;
 };
 
-// Both refuse a target that holds anything but an interrupted copy from the same source, which they continue.
+// Both refuse a target that holds anything but an interrupted copy from the same source, which they continue. A
+// restore also accepts its own finished copy, if that is whole and unused.
 
 // Pins the newest version and makes `target` a backup of it, without its past.
 Copied BackUp(Client& client, store::ObjectStore& database, store::ObjectStore& target);

@@ -10,6 +10,7 @@ import pytest
 
 from tests.support.bucket import Bucket
 from tests.support.cluster import CommandError, default_binary, to_flags, wait_until
+from tests.support.damage import flipped
 from tests.support.intercepted_lake import InterceptedLake, failure
 from tests.support.sessions import commit, rows, sqlstate, version
 
@@ -98,13 +99,24 @@ def test_neither_command_overwrites_or_accepts_a_part(cluster):
     assert restore(cluster, "s3://backups/two", "s3://restored/three").returncode == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 334: nothing tells that the copy is whole and unused"
-)
-def test_a_restore_that_was_killed_after_its_last_write_can_be_run_again(cluster):
+def test_a_restore_that_was_killed_after_its_last_write_can_be_run_again(cluster, make_cluster):
     cluster.sql("CREATE OR REPLACE TABLE again AS SELECT 1 AS x")
     cluster.varve("backup", "--to", "s3://backups/again")
     assert [restore(cluster, "s3://backups/again", "s3://restored/again").returncode for _ in range(2)] == [0, 0]
+    bucket = Bucket(cluster, "restored")
+    whole = bucket.contents("again/")
+    # One of each kind of object. Without its marker, the restore had not finished.
+    for key, content in {key.split("/")[1 + ("/meta/" in key)]: (key, whole[key]) for key in whole}.values():
+        bucket.request("PUT", key, body=flipped(content, len(content) // 2))
+        assert "not empty" in restore(cluster, "s3://backups/again", "s3://restored/again").stderr, key
+        bucket.delete(key)
+        if "/truncated/" not in key:
+            assert "not empty" in restore(cluster, "s3://backups/again", "s3://restored/again").stderr, key
+        bucket.request("PUT", key, body=content)
+    assert restore(cluster, "s3://backups/again", "s3://restored/again").returncode == 0
+    assert bucket.contents("again/") == whole
+    assert restored_rows(cluster, make_cluster, "again", "FROM again") == [(1,)]
+    assert "not empty" in restore(cluster, "s3://backups/again", "s3://restored/again").stderr
 
 
 @pytest.mark.parametrize("state", ["damaged", "used"])
