@@ -170,15 +170,19 @@ def test_a_dictionary_that_fits_is_held_and_shares_its_long_entry(make_cluster, 
     assert cluster.sql("SELECT count(*) FROM traces") == [(30000,)]
 
 
-def test_a_categorical_column_s_dictionary_is_not_read_again_for_each_chunk(make_cluster, tmp_path):
-    cluster, draw = make_cluster(workers=1, coordinator_memory="512MB"), random.Random(7)
-    entries = [draw.randbytes(18).hex() for _ in range(500_000)]
-    numbers = pa.array(draw.choices(range(len(entries)), k=200_000), pa.int32())
+TOO_LARGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 411: the dictionary does not fit")
+
+
+@pytest.mark.parametrize("memory", ["512MB", pytest.param("256MB", marks=TOO_LARGE)])
+def test_a_categorical_column_s_dictionary_is_not_read_again_for_each_chunk(make_cluster, tmp_path, memory):
+    cluster, draw = make_cluster(workers=1, coordinator_memory=memory), random.Random(7)
+    entries = [draw.randbytes(18).hex() for _ in range(700_000)]
+    numbers = pa.array(draw.choices(range(len(entries)), k=100_000), pa.int32())
     path = tmp_path / "customers.parquet"
     pq.write_table(pa.table({"customer": pa.DictionaryArray.from_arrays(numbers, entries)}), path)
     coordinator = psutil.Process(cluster.nodes("coordinator")[0].pid)
     before = coordinator.io_counters().read_chars
     cluster.load("customers", path)
-    # Those rows are about a hundred chunks.
+    # Those rows are about fifty chunks.
     assert coordinator.io_counters().read_chars - before < 20 * path.stat().st_size
     assert cluster.sql("SELECT count(DISTINCT customer) FROM customers") == [(len(numbers.unique()),)]
