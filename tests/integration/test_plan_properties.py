@@ -57,8 +57,9 @@ def test_files_are_skipped_by_a_subquery_in_a_branch_that_every_row_takes(cluste
                       SELECT (range // 300000)::INT AS d, hash(range) % 1000000 AS k FROM range(3000000)""")
         db.execute("CREATE OR REPLACE TABLE chosen AS SELECT 3 AS d")
         query = "SELECT count(*), min(d), sum(k) FROM days WHERE d = " + value.format("(SELECT d FROM chosen)")
-        plan = "\n".join(line for (line,) in db.execute("EXPLAIN ANALYZE " + query, [None]))
-        assert int(re.search(r"(\d+) of \d+ files of days\b", plan)[1]) <= 3
+        for given in (None, 1):
+            plan = "\n".join(line for (line,) in db.execute("EXPLAIN ANALYZE " + query, [given]))
+            assert int(re.search(r"(\d+) of \d+ files of days\b", plan)[1]) <= 3
         assert db.execute(query, [None], prepare=True).fetchone()[:2] == (300_000, 3)
         db.execute("INSERT INTO chosen VALUES (4)")
         assert db.execute(query, [1], prepare=True).fetchone()[:2] == (300_000, 1)
