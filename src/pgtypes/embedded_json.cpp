@@ -89,7 +89,8 @@ class Writer {
     const auto& fields = duckdb::StructVector::GetEntries(values);
     Texts parts(count * fields.size());
     for (size_t field = 0; field < fields.size(); ++field) {
-      Vector name{duckdb::Value(duckdb::StructType::GetChildName(type, field))};
+      Vector name{duckdb::Value(duckdb::StructType::IsUnnamed(type) ? fmt::format("f{}", field + 1)
+                                                                    : duckdb::StructType::GetChildName(type, field))};
       Texts members = WriteMembers(name, *fields[field], count);
       for (idx_t row = 0; row < count; ++row) parts[row * fields.size() + field] = std::move(members[row]);
     }
