@@ -55,6 +55,14 @@ public class JdbcChecks {
     }
   }
 
+  public static void dateLessADate(Connection db) throws Exception {
+    PreparedStatement days = db.prepareStatement("SELECT DATE '2026-03-10' - ? AS n");
+    for (int run = 0; run < 8; run++) {
+      days.setDate(1, java.sql.Date.valueOf("2026-03-08"));
+      expect("2", rows(days.executeQuery(), "n"));
+    }
+  }
+
   public static void fetchSize(Connection db) throws Exception {
     db.setAutoCommit(false);
     Statement statement = db.createStatement();

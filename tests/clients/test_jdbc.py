@@ -24,6 +24,11 @@ def test_jdbc(service, java, check):
     service.check([*java, check])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="413: the parameter is described as a number of days")
+def test_a_date_less_a_prepared_date(service, java):
+    service.check([*java, "dateLessADate"])
+
+
 def test_cancel_through_another_coordinator(service, java, balanced_port):
     service.check([*java, "cancel"], PORT=balanced_port)
 
