@@ -39,6 +39,11 @@ Value Convert(const Value& value, const LogicalType& type, ClientContext& contex
 }
 
 Value ParseBytea(std::string_view text) {
+  // No spelling of PostgreSQL's has a later \x. In DuckDB's, each takes two digits.
+  if (Value escaped; text.find("\\x", 1) != std::string_view::npos) {
+    std::string error;
+    if (Value(std::string(text)).DefaultTryCastAs(LogicalType::BLOB, escaped, &error)) return escaped;
+  }
   std::string bytes;
   const bool valid =
       text.starts_with("\\x") ? absl::HexStringToBytes(text.substr(2), &bytes) : absl::CUnescape(text, &bytes);
@@ -46,12 +51,12 @@ Value ParseBytea(std::string_view text) {
   return Value::BLOB_RAW(bytes);
 }
 
-// Of a type just wide enough. NaN and infinity are DOUBLEs.
+// Of a type just wide enough, unless its fraction is long. NaN and infinity are DOUBLEs.
 Value ParseNumeric(const std::string& text, ClientContext& context) {
   const duckdb::WrittenNumber number(text);
   if (!number.IsValid()) return Convert(Value(text), LogicalType::DOUBLE, context);
   Value exact = number.TryExact();
-  if (!exact.IsNull()) return exact;
+  if (!exact.IsNull()) return duckdb::WithRoomToCompute(std::move(exact));
   throw Error(sqlstate::kOutOfRange, "the number {:.{}} has more than the 38 digits that NUMERIC can hold; round it",
               text, kShownCharacters);
 }

@@ -246,7 +246,7 @@ void Conversation::OnBind(pgtypes::FieldReader& reader) {
 }
 
 // Binary bytes mean nothing without a type: an open one is the type that the client was told, or would be told.
-// Text that it was told to be a numeric is one too, or a whole number would give the result another type.
+// Text that it was told to be a numeric or float is one too, or a whole number would give the result another type.
 void Conversation::TypeOpenParameters(Portal& portal) {
   const Prepared& prepared = *portal.prepared;
   std::optional<std::vector<pgtypes::TypeOid>> types;
@@ -256,8 +256,8 @@ void Conversation::TypeOpenParameters(Portal& portal) {
     if (prepared.promised && i < prepared.promised->parameters.size()) {
       parameter.described = prepared.promised->parameters[i];
     }
-    if (parameter.described == pgtypes::oid::kNumeric) {
-      parameter.type = pgtypes::oid::kNumeric;
+    if (parameter.described == pgtypes::oid::kNumeric || parameter.described == pgtypes::oid::kFloat8) {
+      parameter.type = parameter.described;
       continue;
     }
     if (parameter.format == pgtypes::Format::kText || !parameter.bytes) continue;

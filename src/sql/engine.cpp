@@ -1,7 +1,6 @@
 #include "sql/engine.h"
 
 #include <duckdb/function/cast/cast_function_set.hpp>
-#include <duckdb/parser/expression/function_expression.hpp>
 #include <duckdb/parser/written_values.hpp>
 #include <duckdb/planner/expression_binder.hpp>
 #include <duckdb/planner/untyped_columns.hpp>
@@ -18,6 +17,7 @@
 #include "sql/parse/parsed_query.h"
 #include "sql/pg_catalog/pg_catalog.h"
 #include "sql/plan/bound_query.h"
+#include "sql/plan/described_signature.h"
 #include "sql/plan/execution.h"
 #include "sql/plan/live_bounds.h"
 #include "sql/plan/parameter_values.h"
@@ -25,7 +25,6 @@
 #include "sql/plan/signal_calls.h"
 #include "sql/plan/signature.h"
 #include "sql/plan/snapshot_schema.h"
-#include "sql/plan/syntax_tree.h"
 #include "sql/plan/view_sources.h"
 #include "sql/plan/views.h"
 #include "sql/plan/workspace.h"
@@ -157,37 +156,6 @@ std::unique_ptr<Execution> Plan(Planning& kept, Workspace& workspace, const Quer
 }
 
 // Whether a parameter stands under //, which drops the remainder only between integers.
-bool DividesWholeNumbers(const ParsedQuery& query) {
-  bool found = false;
-  SyntaxVisitor{.before_children = [&](SyntaxVisitor::Expression& expression) {
-    const auto* call = dynamic_cast<duckdb::FunctionExpression*>(expression.get());
-    found |= call && (call->function_name == "//" || call->function_name == "divide") && call->HasParameter();
-  }}.Visit(*query.statement->Copy());
-  return found;
-}
-
-// asyncpg silently cuts a fraction that it is told to send as an integer, so an operand that may be one is numeric.
-Signature SignatureToDescribe(duckdb::ClientContext& connection, const ParsedQuery& query,
-                              std::span<const pgtypes::TypeOid> declared) {
-  Signature signature = InferSignature(connection, query, declared);
-  const auto is_operand = [](const Signature::Parameter& parameter) { return parameter.is_operand; };
-  if (std::ranges::none_of(signature.parameters, is_operand) || DividesWholeNumbers(query)) return signature;
-  std::vector<pgtypes::TypeOid> widened(declared.begin(), declared.end());
-  widened.resize(signature.parameters.size());
-  bool any = false;
-  for (auto [parameter, oid] : std::views::zip(signature.parameters, widened)) {
-    if (!parameter.is_operand || !parameter.type->IsIntegral() || pgtypes::TypeOfOid(oid)) continue;
-    oid = pgtypes::oid::kNumeric;
-    any = true;
-  }
-  try {
-    return any ? InferSignature(connection, query, widened) : signature;
-  } catch (const Error& error) {
-    if (!error.code().starts_with("42")) throw;
-    return signature;
-  }
-}
-
 double Milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
 
 }  // namespace

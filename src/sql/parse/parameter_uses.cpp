@@ -19,15 +19,25 @@ std::optional<size_t> IndexOfParameter(const duckdb::ParsedExpression& expressio
 }
 
 // The binder meets the uses in another order, and forgets a type that they disagree on.
-std::set<size_t> InstantParametersIn(duckdb::SQLStatement& statement) {
+std::map<size_t, duckdb::LogicalType> TimeParametersIn(duckdb::SQLStatement& statement) {
+  using duckdb::LogicalTypeId;
   std::set<size_t> met;
-  std::set<size_t> found;
+  std::set<size_t> minuends;
+  std::map<size_t, duckdb::LogicalType> found;
   SyntaxVisitor{.before_children = [&](Expression& part) {
+    const auto* call = dynamic_cast<duckdb::FunctionExpression*>(part.get());
+    if (call && call->function_name == "-" && call->children.size() == 2) {
+      if (const auto index = IndexOfParameter(*call->children.front())) minuends.insert(*index);
+    }
     const auto* cast = dynamic_cast<duckdb::CastExpression*>(part.get());
     const std::optional<size_t> index = IndexOfParameter(cast ? *cast->child : *part);
-    if (!index || !met.insert(*index).second) return;
-    if (cast && !cast->try_cast && cast->cast_type.id() == duckdb::LogicalTypeId::TIMESTAMP_TZ) found.insert(*index);
+    if (index && met.insert(*index).second && cast && !cast->try_cast) found.emplace(*index, cast->cast_type);
   }}.Visit(statement);
+  std::erase_if(found, [&](const auto& parameter) {
+    const LogicalTypeId type = parameter.second.id();
+    const bool is_local = type == LogicalTypeId::DATE || type == LogicalTypeId::TIMESTAMP;
+    return type != LogicalTypeId::TIMESTAMP_TZ && !(is_local && minuends.contains(parameter.first));
+  });
   return found;
 }
 
@@ -73,7 +83,7 @@ duckdb::FunctionExpression* AsTableChanges(duckdb::ParsedExpression& expression)
 void NoteParameterUses(ParsedQuery& query) {
   if (query.parameter_count == 0) return;
   query.version_parameters = VersionParametersIn(*query.statement);
-  query.instant_parameters = InstantParametersIn(*query.statement);
+  query.time_parameters = TimeParametersIn(*query.statement);
   auto* select = dynamic_cast<duckdb::SelectStatement*>(query.statement.get());
   if (select) KeepColumnNames(*select, WillBeRewritten);
 }

@@ -9,7 +9,7 @@ namespace varve::sql {
 // Null for any other expression.
 duckdb::FunctionExpression* AsTableChanges(duckdb::ParsedExpression& expression);
 
-// Finds the query's version_parameters and instant_parameters, and sees to it that no parameter's value changes the
+// Finds the query's version_parameters and time_parameters, and sees to it that no parameter's value changes the
 // name of a result column.
 void NoteParameterUses(ParsedQuery& query);
 

@@ -3,6 +3,7 @@
 #include <duckdb/parser/sql_statement.hpp>
 
 #include <cstddef>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -26,8 +27,9 @@ struct ParsedQuery {
   std::vector<std::string> column_names;  // These replace the first columns' own.
   size_t parameter_count = 0;
   std::set<size_t> version_parameters;  // From 0: those in AT or table_changes, on which the columns depend.
-  // Those whose first use is a cast to timestamptz. Without a type, they are that instant in all their uses.
-  std::set<size_t> instant_parameters;
+  // Those whose first use is a cast to timestamptz, or to a date or timestamp from which something is later taken.
+  // Without a type, they have the cast's in all their uses.
+  std::map<size_t, duckdb::LogicalType> time_parameters;
   bool asks_catalogs = false;  // A SELECT of pg_catalog and information_schema alone.
 };
 

@@ -84,8 +84,8 @@ class Reader {
     const pgtypes::Parameter& parameter = parameters_[index];
     if (pgtypes::TypeOfOid(parameter.type)) return DeclaredValue(index);
     // Even if the statement does not bind with it: as a literal it might, and drop its offset.
-    if (pgtypes::oid::IsOpen(parameter.type) && query_.instant_parameters.contains(index)) {
-      return pgtypes::ParameterValue(parameter, LogicalType::TIMESTAMP_TZ, workspace_.connection());
+    if (pgtypes::oid::IsOpen(parameter.type) && query_.time_parameters.contains(index)) {
+      return pgtypes::ParameterValue(parameter, query_.time_parameters.at(index), workspace_.connection());
     }
     const auto type = signature ? signature->parameters[index].type : std::nullopt;
     // As a literal in quotes, a misfit has the type of the value that it spells.

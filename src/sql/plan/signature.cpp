@@ -8,7 +8,12 @@
 #include <duckdb/parser/tableref/basetableref.hpp>
 #include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/bound_parameter_map.hpp>
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/logical_operator_visitor.hpp>
 
+#include <fmt/format.h>
+
+#include <array>
 #include <ranges>
 
 #include "base/text.h"
@@ -18,6 +23,8 @@
 #include "sql/parse/parameter_uses.h"
 #include "sql/plan/statement_state.h"
 #include "sql/plan/syntax_tree.h"
+#include "sql/plan/text_read_as_bytes.h"
+#include "sql/split/expression_parts.h"
 
 namespace varve::sql {
 namespace {
@@ -127,16 +134,60 @@ bool IsKnown(const LogicalType& type) {
   });
 }
 
+void CountCall(const duckdb::Expression& part, Signature& signature) {
+  constexpr std::array<std::string_view, 2> kDivisions{"//", "divide"};
+  constexpr std::array<std::string_view, 3> kMedians{"median", "quantile_cont", "mad"};
+  if (IsCallOf(part, kDivisions) && part.return_type.IsIntegral()) ++signature.whole_divisions;
+  const duckdb::AggregateFunction* function = nullptr;
+  if (const auto* call = dynamic_cast<const duckdb::BoundAggregateExpression*>(&part)) function = &call->function;
+  if (const auto* call = dynamic_cast<const duckdb::BoundWindowExpression*>(&part)) function = call->aggregate.get();
+  if (function && std::ranges::contains(kMedians, function->name) &&
+      duckdb::TypeVisitor::Contains(part.return_type, LogicalTypeId::DECIMAL)) {
+    ++signature.decimal_medians;
+  }
+}
+
+void CountCalls(duckdb::LogicalOperator& plan, Signature& signature) {
+  duckdb::LogicalOperatorVisitor::EnumerateExpressions(plan, [&](auto* expression) {
+    HasPart(**expression, [&](const duckdb::Expression& part) {
+      CountCall(part, signature);
+      return false;
+    });
+  });
+  for (const auto& child : plan.children) CountCalls(*child, signature);
+}
+
+Slot TextSlot(bool list = false) { return {.sample = duckdb::Value("1"), .list = list}; }
+
+struct Solution {
+  Slots slots;
+  Signature signature;
+};
+
 class Inference {
  public:
   Inference(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement,
             std::optional<catalog::Version> present)
       : connection_(connection), statement_(statement), present_(present) {}
 
-  std::optional<Signature> Search(Slots slots) {
+  std::optional<Solution> Solve(const Slots& slots) {
+    const auto has_null_guess = [](const Solution& solution) {
+      return std::ranges::any_of(solution.slots,
+                                 [](const Slot& slot) { return !slot.type && slot.sample && slot.sample->IsNull(); });
+    };
+    std::optional<Solution> together = Search(slots);
+    if (!has_shared_a_guess_ || (together && !has_null_guess(*together))) return together;
+    // In date_trunc($1, day - $2) no one guess suits both, and in format($1, day - $2) only NULL seems to.
+    attempts_ = 0;
+    guesses_singly_ = true;
+    std::optional<Solution> singly = Search(slots);
+    return !together || (singly && !has_null_guess(*singly)) ? singly : together;
+  }
+
+  std::optional<Solution> Search(Slots slots) {
     if (++attempts_ > kMaxAttempts) return std::nullopt;
     std::vector<size_t> met;
-    if (auto signature = Attempt(slots, met)) return signature;
+    if (auto signature = Attempt(slots, met)) return Solution{std::move(slots), *std::move(signature)};
 
     std::vector<size_t> open = met;
     std::erase_if(open, [&](size_t i) { return slots[i].type.has_value(); });
@@ -144,13 +195,42 @@ class Inference {
       for (const size_t i : met) slots[i].sample = SampleOf(*slots[i].type);
       return met.empty() ? std::nullopt : Search(std::move(slots));
     }
+    has_shared_a_guess_ |= open.size() > 1;
+    if (guesses_singly_) open = {std::ranges::max(open)};
     // NULL suits the functions that look at their text, such as date_trunc. It comes last, as it suits any other too.
-    for (const Slot& guess : {Slot{.sample = duckdb::Value("1")}, Slot{LogicalType::DECIMAL(18, 3)},
-                              Slot{LogicalType::INTEGER}, Slot{.sample = duckdb::Value(LogicalType::VARCHAR)}}) {
+    for (const Slot& guess : {TextSlot(), Slot{LogicalType::DECIMAL(18, 3)}, Slot{LogicalType::INTEGER},
+                              Slot{.sample = duckdb::Value(LogicalType::VARCHAR)}}) {
       for (const size_t i : open) slots[i] = {guess.type, guess.sample, slots[i].list};
-      if (auto signature = Search(slots)) return signature;
+      if (auto solution = Search(slots)) {
+        if (guess.type && open.size() > 1) TakeBackGuess(open, *solution);
+        return solution;
+      }
     }
     return std::nullopt;
+  }
+
+  // A parameter in VALUES or a subquery is text, whose cast to BLOB would read escapes in it. If nothing needs it as
+  // text, it is bytes.
+  void TypeBytes(std::span<const pgtypes::TypeOid> declared, Solution& solution) {
+    if (!casts_.any) return;
+    const auto marker = [](size_t i) { return fmt::format("parameter {} as text", i); };
+    Slots slots = solution.slots;
+    for (size_t i = 0; i < slots.size(); ++i) {
+      const bool is_open = i >= declared.size() || pgtypes::oid::IsOpen(declared[i]);
+      if (is_open && !slots[i].type && !slots[i].list) slots[i].sample = duckdb::Value(marker(i));
+    }
+    std::vector<size_t> met;
+    if (!Attempt(slots, met)) return;
+    const TextReadAsBytes as_text = casts_;
+    slots = solution.slots;
+    for (size_t i = 0; i < slots.size(); ++i) {
+      if (as_text.constants.contains(marker(i))) slots[i] = {LogicalType::BLOB};
+    }
+    std::optional<Signature> signature = Attempt(slots, met);
+    if (signature && signature->types == solution.signature.types &&
+        casts_.casts_from_bytes == as_text.casts_from_bytes) {
+      solution = {std::move(slots), *std::move(signature)};
+    }
   }
 
   Error failure() const {
@@ -158,6 +238,30 @@ class Inference {
   }
 
  private:
+  // All that were open got the number that perhaps only one needed, as in concat($1, day - $2). The others become text,
+  // or what a later use makes them.
+  void TakeBackGuess(std::span<const size_t> guessed, Solution& solution) {
+    Slots learned = solution.slots;
+    for (const size_t i : guessed) learned[i] = {.list = learned[i].list};
+    std::vector<size_t> met;
+    Attempt(learned, met);
+
+    Slots slots = solution.slots;
+    std::vector<size_t> doubtful;
+    for (const size_t i : guessed) {
+      if (learned[i].type && learned[i].type->IsNumeric()) continue;
+      slots[i] = learned[i].type ? learned[i] : TextSlot(learned[i].list);
+      doubtful.push_back(i);
+    }
+    if (doubtful.empty()) return;
+    if (auto signature = Attempt(slots, met)) {
+      solution = {std::move(slots), *std::move(signature)};
+    } else if (doubtful.size() > 1) {
+      TakeBackGuess(std::span(doubtful).first(doubtful.size() / 2), solution);
+      TakeBackGuess(std::span(doubtful).subspan(doubtful.size() / 2), solution);
+    }
+  }
+
   // Learns what it can even if it fails, and lists in `met` the unsampled parameters that the binder reached.
   std::optional<Signature> Attempt(Slots& slots, std::vector<size_t>& met) {
     const auto statement = statement_.Copy();
@@ -167,7 +271,7 @@ class Inference {
       if (slots[i].sample) samples.emplace(std::to_string(i + 1), *slots[i].sample);
     }
     duckdb::BoundParameterMap parameters(samples);
-    std::optional<Signature> signature = TryBind(*statement, parameters);
+    std::optional<Signature> signature = TryBind(*statement, parameters, slots);
 
     bool has_learned = false;
     for (const auto& [number, data] : parameters.GetParameters()) {
@@ -187,12 +291,18 @@ class Inference {
     return signature;
   }
 
-  std::optional<Signature> TryBind(duckdb::SQLStatement& statement, duckdb::BoundParameterMap& parameters) {
+  std::optional<Signature> TryBind(duckdb::SQLStatement& statement, duckdb::BoundParameterMap& parameters,
+                                   const Slots& slots) {
+    const bool may_have_bytes =
+        std::ranges::any_of(slots, [](const Slot& slot) { return !slot.type || slot.type == LogicalType::BLOB; });
     const auto binder = duckdb::Binder::CreateBinder(connection_);
     binder->parameters = &parameters;
     try {
       duckdb::BoundStatement bound = binder->Bind(statement);
-      return Signature{.names = std::move(bound.names), .types = std::move(bound.types)};
+      if (may_have_bytes && bound.plan) casts_ = FindTextReadAsBytes(*bound.plan);
+      Signature signature{.names = std::move(bound.names), .types = std::move(bound.types)};
+      if (!slots.empty() && bound.plan) CountCalls(*bound.plan, signature);
+      return signature;
     } catch (const duckdb::Exception&) {
       const Error error = embedded::CurrentDuckDbError();
       if (!failure_ && error.code() != sqlstate::kIndeterminateType) failure_ = error;
@@ -204,6 +314,9 @@ class Inference {
   const duckdb::SQLStatement& statement_;
   const std::optional<catalog::Version> present_;
   int attempts_ = 0;
+  bool has_shared_a_guess_ = false;
+  bool guesses_singly_ = false;
+  TextReadAsBytes casts_;         // Of the last plan.
   std::optional<Error> failure_;  // The first, which owes least to our guesses.
 };
 
@@ -216,8 +329,8 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
     // Text may stand for anything, as a string literal does.
     if (const auto type = pgtypes::TypeOfOid(declared[i]); type != LogicalType::VARCHAR) slots[i].type = type;
   }
-  for (const size_t i : query.instant_parameters) {
-    if (i >= declared.size() || pgtypes::oid::IsOpen(declared[i])) slots.at(i).type = LogicalType::TIMESTAMP_TZ;
+  for (const auto& [i, type] : query.time_parameters) {
+    if (i >= declared.size() || pgtypes::oid::IsOpen(declared[i])) slots.at(i).type = type;
   }
   for (const auto& [number, version] : versions) slots.at(std::stoul(number) - 1).sample = version.GetValue();
   const bool has_open_versions = versions.empty() && !query.version_parameters.empty();
@@ -225,9 +338,10 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
   Inference inference(
       connection, *query.statement,
       has_open_versions ? std::optional(context.as_of.value_or(context.snapshot->version())) : std::nullopt);
-  std::optional<Signature> signature = inference.Search(std::move(slots));
-  if (!signature) throw inference.failure();
-  return *std::move(signature);
+  std::optional<Solution> solution = inference.Solve(slots);
+  if (!solution) throw inference.failure();
+  inference.TypeBytes(declared, *solution);
+  return std::move(solution->signature);
 }
 
 }  // namespace varve::sql

@@ -23,6 +23,10 @@ struct Signature {
   std::vector<Parameter> parameters;
   duckdb::vector<std::string> names;
   duckdb::vector<duckdb::LogicalType> types;
+  // The calls whose answers differ between an integer and the same number as a decimal. Counted if there are
+  // parameters.
+  size_t whole_divisions = 0;
+  size_t decimal_medians = 0;
 };
 
 // `declared` may be shorter than the query's parameters, or longer. Throws what binding the query does.

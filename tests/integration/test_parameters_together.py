@@ -1,0 +1,82 @@
+"""An untyped parameter gets the type that its own uses need, whatever the statement's others need."""
+
+import pytest
+
+from tests.support.sessions import answer
+
+BYTES = b"C:\\x41b"
+
+
+@pytest.fixture
+def db(cluster):
+    with cluster.connect() as connection:
+        connection.execute("""
+            CREATE OR REPLACE TEMP TABLE t AS
+            SELECT 1 AS id, DATE '2026-03-09' AS day, TIMESTAMP '2026-03-09 10:00' AS ts,
+                25000 AS qty, 1999.99::DECIMAL(10, 2) AS price, NULL::BLOB AS b, 'x' AS s
+        """)
+        yield connection
+
+
+def texts(result):
+    assert not result.error_message
+    return [result.get_value(0, column).decode() for column in range(result.nfields)]
+
+
+@pytest.mark.parametrize(
+    ("columns", "values", "expected"),
+    [
+        ("concat($1, '/', day - $2)", ["0042", "7"], ["0042/2026-03-02"]),
+        ("concat($1, $2 * $3, $4, abs($5))", ["007", "1.5", "2", "north", "1"], ["0073.0north1"]),
+        ("concat($1, qty * coalesce($2, $3))", ["007", "0.1", "2"], ["0072500.0"]),
+        ("date_part($1, day - $2)", ["month", "9"], ["2"]),
+        ("format($1, day - $2)", ["on {}", "1"], ["on 2026-03-08"]),
+        ("$1::timestamp IS NULL, $1 - day", ["2026-03-10 09:30"], ["f", "1 day 09:30:00"]),
+        ("$1::date IS NULL, $1 - ts", ["2026-03-10 09:30"], ["f", "14:00:00"]),
+        ("(SELECT sum(p) FROM (VALUES ($1::numeric), ($2)) v(p))", ["9.99", "19.99"], ["29.98"]),
+        ("id IN (VALUES ($1), ($2)), 0.25 < '100'", ["1", "10"], ["t", "t"]),
+        ("round(qty * $1, 1), round(price + $2, 1)", [str(1 / 3)] * 2, ["8333.3", "2000.3"]),
+        ("hex($1::bytea), hex($2::bytea)", [r"a\x00b", r"\x00\xFF"], ["610062", "00FF"]),
+    ],
+)
+def test_answers(db, columns, values, expected):
+    query = f"SELECT {columns} FROM t".encode()
+    assert texts(db.pgconn.exec_params(query, [value.encode() for value in values])) == expected
+
+
+@pytest.mark.parametrize(
+    ("columns", "types", "values", "expected"),
+    [
+        ("sum(qty) // $1", ["int8"], ["6"], ["4166"]),
+        ("qty * $1 AS units, units // 7", ["int4"], ["2"], ["50000", "7142"]),
+        ("list_transform([qty * $1], n -> n // 7)", ["int4"], ["2"], ["{7142}"]),
+        ("id - $1, (SELECT median(k - $1) FROM range(2) r(k))", ["float8"], ["6"], ["-5", "-5.5"]),
+        ("round(qty * $1, $2), left(s, $3)", ["numeric", "int4", "int8"], ["0.9", "1", "1"], ["22500.0", "x"]),
+        ("qty * $1, qty // $2", ["numeric", "int4"], ["0.9", "6"], ["22500.0", "4166"]),
+    ],
+)
+def test_each_operand_is_described_by_itself(db, columns, types, values, expected):
+    db.pgconn.prepare(b"", f"SELECT {columns} FROM t".encode())
+    description = db.pgconn.describe_prepared(b"")
+    assert [db.adapters.types[description.param_type(i)].name for i in range(description.nparams)] == types
+    assert texts(db.pgconn.exec_prepared(b"", [value.encode() for value in values])) == expected
+
+
+@pytest.mark.parametrize(("sent", "is_binary"), [(BYTES, 1), (b"\\x" + BYTES.hex().encode(), 0)])
+@pytest.mark.parametrize(
+    "write",
+    [
+        "MERGE INTO t USING (VALUES (1, $1)) v(id, b) ON t.id = v.id WHEN MATCHED THEN UPDATE SET b = v.b",
+        "UPDATE t SET b = v.b FROM (VALUES (2, NULL), (1, $1)) v(id, b) WHERE t.id = v.id",
+        "UPDATE t SET b = (SELECT $1)",
+        "WITH v AS MATERIALIZED (SELECT $1 AS b) INSERT INTO t (b) SELECT b FROM v",
+    ],
+)
+def test_bytes_pass_through_a_subquery(db, write, sent, is_binary):
+    assert db.pgconn.exec_params(write.encode(), [sent], [0], [is_binary]).command_tuples == 1
+    assert answer(db, "SELECT b FROM t WHERE b IS NOT NULL") == [(BYTES,)]
+
+
+def test_what_is_also_stored_as_text_stays_text(db):
+    db.execute("UPDATE t SET b = v.p, s = v.p FROM (VALUES (%s)) v(p)", ["\\x41"])
+    assert answer(db, "SELECT b, s FROM t") == [(b"A", "\\x41")]
