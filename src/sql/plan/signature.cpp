@@ -305,6 +305,8 @@ class Inference {
       return signature;
     } catch (const duckdb::Exception&) {
       const Error error = embedded::CurrentDuckDbError();
+      // A cancel or a lack of memory says nothing about a guess.
+      if (error.code().starts_with("57") || error.code().starts_with("53")) throw;
       if (!failure_ && error.code() != sqlstate::kIndeterminateType) failure_ = error;
       return std::nullopt;
     }
