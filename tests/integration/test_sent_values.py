@@ -269,6 +269,9 @@ def test_an_instant_stays_one_beside_a_date_and_wherever_its_cast_stands(db):
         ("CASE WHEN DATE '2026-01-02' > %(at)s THEN age(DATE '2026-01-02', %(at)s) END", "1 day 04:00:00"),
         ("age(DATE '2026-01-02', %(local)s)", "17:00:00"),
         ("age(TIMESTAMP '2026-01-02', %(at)s)", "1 day"),
+        ("date_diff('hour', DATE '2026-01-01', %(local)s)", "7"),
+        ("date_sub('minute', %(local)s, DATE '2026-01-02')", "1020"),
+        ("date_diff('day', DATE '2025-12-31', %(at)s)", "1"),
     ],
 )
 def test_an_offset_counts_where_a_function_takes_a_date_for_a_time(db, cursor, expression, expected):
