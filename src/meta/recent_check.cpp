@@ -5,7 +5,8 @@ namespace {
 
 // Replicas check each second anyway, so only a pause or a very slow store makes a write wait for another check.
 constexpr Duration kLongestValidity = 5s;
-// One that is too old as it ends may have met a pause. Two in a row mean a slow store, which must still be written to.
+// One that is too old as it ends may have been held up on its way. After two, a slow store must still be written to, so
+// the caller has to rule out a pause.
 constexpr int kMostRenewals = 2;
 
 }  // namespace

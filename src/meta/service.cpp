@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "meta/driver.h"
 #include "meta/majority.h"
+#include "meta/pauses.h"
 #include "meta/recent_check.h"
 #include "meta/replica.h"
 #include "meta/witnesses.h"
@@ -77,6 +78,7 @@ struct Service::State final : Driver {
     server.Serve(kFollowerService, FollowerHandlers());
     ServeProbes(server, own_store, witness, last_slot, is_probed);
     Start(kReplicaTick);
+    loop.Every(kReplicaTick, [this] { pauses->Count(); });
     loop.Every(kPredecessorPollPeriod, [this, &loop] { PollPredecessors(loop); });
   }
 
@@ -140,8 +142,10 @@ struct Service::State final : Driver {
 
   // This process may have been paused since the checks that let it write.
   StoreCall CheckBeforeWrites() const override {
-    return [checks = StoreChecks(&RecentCheck::Renew)](store::ObjectStore& store) {
+    return [checks = StoreChecks(&RecentCheck::Renew), pauses = pauses](store::ObjectStore& store) {
+      const uint64_t before = pauses->Count();
       for (const StoreCall& check : checks) check(store);
+      if (pauses->Count() != before) throw Error(sqlstate::kUnavailable, "this replica was paused just before a write");
     };
   }
 
@@ -239,6 +243,7 @@ struct Service::State final : Driver {
   std::vector<std::string> other_witnesses;
   const std::shared_ptr<RecentCheck> history_check = std::make_shared<RecentCheck>();
   const std::shared_ptr<RecentCheck> witness_check = std::make_shared<RecentCheck>();
+  const std::shared_ptr<Pauses> pauses = std::make_shared<Pauses>();
   bool is_leaving_witness = false;
   std::string named;  // The witness as others are told it. Until then, they are told nothing.
   Replica replica;

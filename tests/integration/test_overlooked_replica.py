@@ -162,3 +162,41 @@ def test_it_writes_nothing_when_it_wakes_within_a_commit(hosts, lake, step, is_c
     overlooked.send_signal(signal.SIGCONT)
     assert overlooked.wait(timeout=60) != 0
     assert lake.bucket.list("db/") == []
+
+
+def test_it_writes_nothing_when_it_wakes_within_the_last_check_of_a_slow_store(hosts, lake):
+    start_overlooked(hosts, lake, 0)
+    start(hosts, [1, 2])
+    overlooked, is_paused = hosts.processes["meta-0"], threading.Event()
+    asked, listings, answers = [], [], []
+
+    def slow_checks(request):
+        """Each check of the witness takes longer than it counts. The fifth is the last before the slot's PUT."""
+        if "take-overs" in request.path:  # Which keeps the checks of each second away.
+            listings.append(request)
+            return failure(500, "InternalError")
+        if request.method != "GET" or "/meta/replicas/0-" not in request.path or len(listings) < 2:
+            return None
+        asked.append(time.monotonic())
+        if asked[-1] - asked[0] < 5 and len(answers) < 4:
+            return failure(500, "InternalError")
+        asked.clear()
+        answers.append(lake.forward(request))
+        if len(answers) == 5:
+            overlooked.send_signal(signal.SIGSTOP)
+            wait_until(lambda: is_stopped(overlooked.pid), "a pause")
+            is_paused.set()
+        return answers[-1]
+
+    lake.intercept = slow_checks
+    wait_until(lambda: len(listings) >= 2, "its listing to fail")
+    while not asked and not answers:
+        hosts.sql("CREATE OR REPLACE VIEW v AS SELECT 1")
+    wait_until(is_paused.is_set, "the last check")
+    hosts.kill("meta-1", "meta-2", "coordinator", "w")
+    time.sleep(5)  # For which a check counts.
+    put_back(lake, {})
+    lake.intercept = lambda request: failure(500, "InternalError") if "take-overs" in request.path else None
+    overlooked.send_signal(signal.SIGCONT)
+    assert overlooked.wait(timeout=60) != 0
+    assert lake.bucket.list("db/") == []
