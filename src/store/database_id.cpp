@@ -25,6 +25,8 @@ std::string DatabaseId(ObjectStore& store) {
   throw Error(sqlstate::kUnavailable, "the object store keeps failing to create \"{}\"", kKey);
 }
 
+bool HasDatabaseId(ObjectStore& store) { return store.Get(kKey).has_value(); }
+
 bool Answers(ObjectStore& store) try {
   store.Get(kKey);
   return true;

@@ -26,6 +26,7 @@ constexpr Duration kDrainPatience = 3s;
 // With the cache's handover, this stays within the time that a supervisor allows.
 constexpr Duration kShuffleDrainPatience = 30s;
 constexpr Duration kRetryPause = 250ms;
+constexpr Duration kRosterPoll = 10ms;
 // In and out together. Copying costs about a core for each GB/s, so this takes up to an eighth of a worker.
 constexpr uint64_t kHandoverBytesPerThreadSecond = 128 << 20;
 constexpr Duration kFileNameTimeout = 20s;
@@ -124,6 +125,7 @@ struct Node::State {
                   [this](const auto& roster) {
                     neighbours.OnRoster(*roster);
                     warmer.OnRoster(roster);
+                    has_roster = true;
                   },
                   {std::move(store), options.on_foreign_store,
                    std::bind_front(&store::CachedDatabase::RequireIn, &database)}),
@@ -147,6 +149,7 @@ struct Node::State {
   }
 
   store::CachedDatabase database;
+  std::atomic<bool> has_roster = false;  // Which only a replica with this node's store sends.
   net::EventLoop loop;
   std::optional<net::Server> server;
   Neighbours neighbours;
@@ -163,6 +166,12 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
     : state_(std::make_unique<State>(options, store)) {
   state_->starter = std::jthread([&state = *state_, options, store](const std::stop_token& stop) {
     try {
+      bool is_named = false;
+      if (!Persist<Error>("the store", stop, [&] { is_named = store::HasDatabaseId(*store); })) return;
+      // Until a replica vouches for it, the store may be awaiting a restore, or belong to an earlier release.
+      for (; !is_named && !state.has_roster; std::this_thread::sleep_for(kRosterPoll)) {
+        if (stop.stop_requested()) return;
+      }
       std::string database;
       if (!Persist<Error>("the store", stop, [&] { database = state.database.Adopt(*store); })) return;
       const auto set_up = [&] {
@@ -203,7 +212,7 @@ void Node::Drain() {
 }
 
 std::string Node::Trouble() const {
-  if (!state_->working) return "waiting for the store or the disk";
+  if (!state_->working) return "waiting for the store, the replicas or the disk";
   const placement::pb::Member::State state = state_->announced;
   return state == placement::pb::Member::READY ? "" : Lowercase(placement::pb::Member::State_Name(state));
 }

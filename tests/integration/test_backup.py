@@ -4,6 +4,7 @@ import contextlib
 import signal
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -211,3 +212,22 @@ def test_a_restored_database_outlasts_its_first_marker(slow, make_cluster):
     restored.down()
     bucket.delete(f"marked/meta/truncated/{0:020}")
     assert restored.up().sql("SELECT count(*) FROM t, later") == [(200,)]
+
+
+def test_a_worker_that_starts_early_leaves_the_prefix_to_the_restore(cluster, hosts):
+    cluster.sql("CREATE OR REPLACE TABLE early AS FROM range(5)")
+    cluster.varve("backup", "--to", "s3://backups/early")
+    with contextlib.closing(InterceptedLake(cluster)) as lake:
+        endpoint, asked = lake.cluster_options()["store_endpoint"], threading.Event()
+        hosts.cluster |= {"store": "s3://lake/early", "store_endpoint": endpoint}
+        hosts.cluster |= {"store_keys_file": lake.bucket.keys_file}
+        lake.intercept = lambda _: asked.set()
+        hosts.start("worker", "w", name="w", listen=f"{hosts.host(30)}:0", worker_threads=2, worker_memory="512MB")
+        wait_until(asked.is_set, "the worker's first request")
+        time.sleep(1)
+        assert restore(cluster, "s3://backups/early", "s3://lake/early").returncode == 0
+        for index in range(3):
+            hosts.start("meta", f"meta-{index}", index=index)
+        hosts.start_coordinator()
+        hosts.await_workers(["w"])
+        assert hosts.sql("SELECT sum(range) FROM early") == [(10,)]
