@@ -19,7 +19,8 @@ constexpr int kMissesOfForeign = 2;
 constexpr std::string_view kUnwritten = "unwritten:";
 constexpr size_t kMostEarlierWitnesses = 1000;
 constexpr const char* kProbeService = "meta-probe";
-constexpr Duration kProbeLimit = 5s;
+// The replica asks its store twice before it answers, and that may be slow.
+constexpr Duration kProbeLimit = 8s;
 
 bool TryToLeave(store::ObjectStore& store, const std::string& key) try {
   return store.Create(key, "") == store::CreateOutcome::kCreated || store.Get(key);

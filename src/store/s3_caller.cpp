@@ -16,7 +16,9 @@ namespace varve::store {
 namespace {
 
 constexpr std::string_view kConditionFailed = "PreconditionFailed";
-constexpr Duration kFirstReadTimeout = 2s;
+constexpr Duration kLongestFirstReadTimeout = 8s;
+// Larger answers may have been slow for their size.
+constexpr size_t kSmallAnswerBytes = 64 << 10;
 constexpr Duration kFirstWriteTimeout = 5s;
 constexpr uint64_t kSlowestStoredBytesPerSecond = 16 << 20;
 // Replaced keys are noticed within a second. After this, another node may as well do the work.
@@ -96,7 +98,7 @@ bool S3Caller::TryOnce(const S3Call& call) {
 }
 
 Retries S3Caller::NewRetries(const S3Call& call) const {
-  if (call.request.method == "GET") return {give_up_after_, kFirstReadTimeout};
+  if (call.request.method == "GET") return {give_up_after_, first_read_timeout_};
   const std::chrono::seconds to_store((call.request.body.size() + call.bytes_to_store) / kSlowestStoredBytesPerSecond);
   return {give_up_after_ + to_store, kFirstWriteTimeout + to_store};
 }
@@ -128,7 +130,11 @@ std::expected<S3Reply, std::string> S3Caller::Attempt(const S3Call& call, Durati
   const Instant start = Now();
   S3Reply reply{.http = Send(call.request, patience)};
   const HttpResponse& http = reply.http;
-  Count(call.request, http, Now() - start);
+  const Duration elapsed = Now() - start;
+  Count(call.request, http, elapsed);
+  if (call.request.method == "GET" && http.status != 0 && http.body.size() <= kSmallAnswerBytes && elapsed < timeout) {
+    first_read_timeout_ = std::clamp(2 * elapsed, kFirstReadTimeout, kLongestFirstReadTimeout);
+  }
   const auto describe = [&](std::string_view cause) {
     return fmt::format("{} {}{}: {}", call.request.method, http_.endpoint(), call.request.target, cause);
   };

@@ -46,6 +46,8 @@ class S3Caller {
   Retries NewRetries(const S3Call& call = {}) const;
 
  private:
+  static constexpr Duration kFirstReadTimeout = 2s;
+
   std::expected<S3Reply, std::string> Attempt(const S3Call& call, Duration timeout, bool awaits_keys,
                                               ReadWindow::Turn* turn = nullptr);
   // Repeats the request as the store demands: with a digest, or at another address.
@@ -53,6 +55,8 @@ class S3Caller {
 
   HttpClient http_;
   const Duration give_up_after_;
+  // Follows a slow store, or every read would lose its first attempt.
+  std::atomic<Duration> first_read_timeout_ = kFirstReadTimeout;
   HedgeDelay hedge_delay_;
   ReadWindow window_;  // Of the calls that may be hedged, which come by the hundred.
   // A bucket with Object Lock does. Others are spared a second pass over each body.
