@@ -73,6 +73,31 @@ SELECT TRY_CAST(m AS MAP(INT, INT))::TEXT, cardinality(m) FROM t;
 --> NULL | NULL
 --> NULL | 1
 
+-- case: NUMERIC gets no scale from a placeholder
+CREATE TABLE t AS SELECT a, 0::numeric AS total FROM n;
+--> ERROR 0A000
+CREATE TEMP TABLE t AS WITH w AS (FROM n) SELECT a, CAST(NULL AS decimal) FROM w;
+--> ERROR 0A000
+CREATE TABLE t AS SELECT 0.00::numeric;
+--> ERROR 0A000
+CREATE TABLE t AS SELECT 0::numeric(9, 2) AS a, 1.25::numeric AS b, coalesce(2.5, 0::numeric) AS c, 0e0::numeric AS d;
+CREATE TABLE u AS SELECT NULL::numeric AS x UNION ALL SELECT 0.00049;
+INSERT INTO u SELECT 0::numeric;
+SELECT sum(x) FROM u;
+--> 0.00049
+
+-- case: types in a structure of JSON are those of a cast
+SELECT unnest(from_json('{"f": 16777217, "l": [16777217], "r": 16777217}', '{"f": "FLOAT", "l": "float[]", "r": "REAL"}'));
+--> 16777217 | {16777217} | 1.6777216e+07
+SELECT from_json('{"n": 1.23456}', '{"n": "NUMERIC"}');
+--> ERROR 0A000
+CREATE VIEW v AS SELECT (SELECT JSON_TRANSFORM_STRICT('[[1.23456]]', '["decimal[]"]'));
+--> ERROR 0A000
+SELECT unnest(from_json('{"numeric": 1.23456, "j": [1]}', '{"numeric" : "DECIMAL(9, 5)", "j": "JSON"}'));
+--> 1.23456 | [1]
+SELECT from_json('{"a": [1, 2], "m": {"k": [3]}}', '{"a": "INT[2]", "m": "MAP(TEXT, JSON)"}')::TEXT;
+--> {'a': [1, 2], 'm': {k='[3]'}}
+
 -- case: NUMERIC keeps every digit
 SELECT 0.00064::numeric, '-1234567890123456789.0123456'::numeric, '1.5e-7'::decimal, 9223372036854775807::numeric;
 --> 0.00064 | -1234567890123456789.0123456 | 0.00000015 | 9223372036854775807

@@ -21,6 +21,7 @@
 #include "embedded/column_default.h"
 #include "embedded/column_type.h"
 #include "sql/parse/grammar.h"
+#include "sql/parse/open_numerics.h"
 #include "sql/parse/parameter_uses.h"
 #include "sql/parse/parsed_query.h"
 #include "sql/pg_catalog/pg_catalog.h"
@@ -78,6 +79,7 @@ bool MayScan(const ParsedQuery& query) {
 Query Share(ParsedQuery query, bool is_select = false) {
   query.asks_catalogs = AdoptPgSpellings(*query.statement, query.text) && is_select;
   for (const auto& pivot : query.pivots) AdoptPgSpellings(*pivot.values, query.text);
+  RefuseOpenNumericsInJsonStructures(*query.statement);
   NoteParameterUses(query);
   const bool may_scan = is_select && MayScan(query);
   const bool asks_catalogs = query.asks_catalogs;
@@ -144,6 +146,7 @@ CreateTable ToCreateTable(ParsedQuery query) {
                      .if_not_exists = info.on_conflict == duckdb::OnCreateConflict::IGNORE_ON_CONFLICT,
                      .or_replace = info.on_conflict == duckdb::OnCreateConflict::REPLACE_ON_CONFLICT};
   if (info.query) {
+    RefuseOpenNumericPlaceholders(*info.query);
     query.statement = std::move(info.query);
     query.column_names = info.columns.GetColumnNames();
     create.as = Share(std::move(query));
