@@ -140,12 +140,13 @@ void Follower::Close(Clocks clocks, Callback<Outcome> done) {
 }
 
 void Follower::OnMessage(NodeId from, const pb::Message& message) {
+  // Every later statement gets these two errors, and may succeed on another coordinator.
   if (message.replica_count() != replica_count()) {
-    throw Error(sqlstate::kInvalidParameter, "this coordinator was given {} metadata replicas, but there are {}",
+    throw Error(sqlstate::kUnavailable, "this coordinator was given {} metadata replicas, but there are {}",
                 replica_count(), message.replica_count());
   }
   if (link_of_replica_.try_emplace(message.replica(), from).first->second != from) {
-    throw Error(sqlstate::kInvalidParameter, "two of this coordinator's addresses lead to metadata replica {}",
+    throw Error(sqlstate::kUnavailable, "two of this coordinator's addresses lead to metadata replica {}",
                 message.replica());
   }
   if (message.is_blind()) lookout_.HeardBlindReplica(clocks_.now, message.head());

@@ -111,6 +111,19 @@ def test_a_coordinator_that_reaches_the_store_stops_believing_replicas_that_do_n
     assert_not_stale(db)
 
 
+def test_a_coordinator_with_the_old_number_of_replicas_sends_its_clients_elsewhere(hosts):
+    hosts.start_core()
+    hosts.await_workers([])
+    db = hosts.connect()
+    hosts.kill(*REPLICAS)
+    hosts.cluster["replicas"] += f",{hosts.host(13)}:7400,{hosts.host(14)}:7400"
+    for index in range(5):
+        hosts.start("meta", f"meta-{index}", index=index, take_over=True)
+    wait_until(lambda: "but there are 5" in hosts.log("coordinator"), "the coordinator to notice")
+    with pytest.raises(psycopg.errors.CannotConnectNow):
+        db.execute("CREATE TABLE t (n INT)")
+
+
 @pytest.mark.xfail(strict=True, reason="cut off from the store and from their successors, they see only an outage")
 def test_replicas_that_are_cut_off_from_everything_stop(old, new, lake):
     db = old.connect()

@@ -219,11 +219,20 @@ TEST_F(MetaService, AnotherReplicaSetNeedsATakeover) {
   EXPECT_TRUE(Eventually([&] { return cluster_.fatal_reasons().size() == 1; }));
 }
 
+// A mere timeout has the same code.
+void ExpectRefusal(const std::function<void()>& read, std::string_view reason) try {
+  read();
+  ADD_FAILURE() << "it was not refused";
+} catch (const Error& error) {
+  EXPECT_EQ(error.code(), sqlstate::kUnavailable);
+  EXPECT_TRUE(std::string_view(error.what()).contains(reason)) << error.what();
+}
+
 TEST_F(MetaService, ACoordinatorThatKnowsOnlySomeReplicasRefusesToRead) {
   ClientOptions options = cluster_.client_options();
   options.replicas.resize(1);
   Client misled(options, cluster_.store);
-  EXPECT_EQ(CodeOf([&] { Pin(misled); }), sqlstate::kInvalidParameter);
+  ExpectRefusal([&] { Pin(misled); }, "was given 1 metadata replicas, but there are 3");
 }
 
 TEST_F(MetaService, AReplicaUnderTwoNamesIsRefused) {
@@ -231,7 +240,7 @@ TEST_F(MetaService, AReplicaUnderTwoNamesIsRefused) {
   options.replicas[1] = {"localhost", options.replicas[0].port};
   cluster_.Kill(2);
   Client misled(options, cluster_.store);
-  EXPECT_EQ(CodeOf([&] { Pin(misled); }), sqlstate::kInvalidParameter);
+  ExpectRefusal([&] { Pin(misled); }, "addresses lead to metadata replica 0");
 }
 
 TEST_F(MetaService, ASlowReplicaJoinsABusyLog) {
