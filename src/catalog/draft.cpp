@@ -76,7 +76,7 @@ class Drafter {
       return created;
     }
     TableChange& change = Existing(operation.table());
-    access_.Authorize(operation, change.definition);
+    if (!IsPastTemporary(change.definition)) access_.Authorize(operation, change.definition);
     const bool names_columns = operation.set_comment().column_id() != 0 || operation.set_options().cluster_by();
     if (rules_ > 0 && names_columns) RequireSameColumns(change);
     if (operation.has_drop_table()) {
@@ -90,6 +90,13 @@ class Drafter {
       ChangeTable(change, operation);
     }
     return change;
+  }
+
+  // Only the repeat of the request that dropped it finds one, and its grants may have gone to its replacement.
+  bool IsPastTemporary(const TableDefinition& table) const {
+    if (base_.is_commit() || table.id == 0 || !IsTemporary(table.name.schema)) return false;
+    const std::optional<Fate> fate = base_.FateOf(table.id);
+    return fate && fate->dropped != kNever;
   }
 
   void Grant(const pb::GrantChange& change, const pb::TableRef& table) {

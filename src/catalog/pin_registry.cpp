@@ -114,6 +114,14 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
     reader_->every_table_until.reset();
   }
 
+  std::shared_ptr<Snapshot> Narrowed(std::span<const TableId> tables) override {
+    const std::lock_guard lock(shared_->mutex);
+    Reader narrow{reader_->holder, view_.version, Duration::min()};
+    for (const TableId id : tables) narrow.pins.emplace(id, view_.version);
+    const auto reader = shared_->readers.insert(shared_->readers.end(), std::move(narrow));
+    return std::make_shared<PinnedSnapshot>(shared_, reader, view_, await_time_);
+  }
+
   std::shared_ptr<const OldViewSources> old_view_sources() override {
     const std::lock_guard lock(shared_->mutex);
     return state().old_view_sources;

@@ -25,6 +25,10 @@ class RestrictedSnapshot final : public Snapshot {
   std::optional<Fate> FateOf(TableId id, Version newest) override { return base_->FateOf(id, newest); }
   void EndLookups() override { base_->EndLookups(); }
   void ExpectRewrites() override { base_->ExpectRewrites(); }
+  std::shared_ptr<Snapshot> Narrowed(std::span<const TableId> tables) override {
+    auto narrow = base_->Narrowed(tables);
+    return narrow ? SeenBy(user_, std::move(narrow)) : nullptr;
+  }
   std::shared_ptr<const OldViewSources> old_view_sources() override { return base_->old_view_sources(); }
   std::vector<DatedDefinition> DefinitionsOf(TableId id, Version first, Version last) override {
     return base_->DefinitionsOf(id, first, last);

@@ -165,6 +165,8 @@ class Snapshot {
   virtual void ExpectRewrites() {}
   // Its statement will look up no further table, so it need not keep them all for much longer.
   virtual void EndLookups() {}
+  // Another snapshot of this version that keeps just these tables, which this one must have found at it. May be null.
+  virtual std::shared_ptr<Snapshot> Narrowed(std::span<const TableId> /*tables*/) { return nullptr; }
   virtual std::vector<HistoryEntry> History() = 0;
   // The write that was committed with this request_id, at or before version().
   virtual std::optional<KnownRequest> FindRequest(const std::string& /*request_id*/) { return std::nullopt; }

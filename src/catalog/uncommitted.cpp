@@ -163,6 +163,37 @@ class RewoundSnapshot final : public Overlay {
   const Version to_;
 };
 
+class SnapshotWithTables final : public Overlay {
+ public:
+  SnapshotWithTables(std::shared_ptr<Snapshot> others, std::shared_ptr<const NamedTables> named)
+      : Overlay(std::move(others)), named_(std::move(named)) {}
+
+  // A clone names its source so.
+  std::shared_ptr<const Table> FindTableById(TableId id, Version at) override {
+    for (const auto& [name, table] : named_->tables) {
+      if (table && table->definition().id == id && table->last_change() == at) return table;
+    }
+    return base().FindTableById(id, at);
+  }
+
+ private:
+  std::shared_ptr<const Table> FindNow(const TableName& name) override {
+    const auto found = named_->tables.find(KeyOf(name));
+    return found == named_->tables.end() ? base().FindTable(name, base().now()) : found->second;
+  }
+
+  std::vector<TableDefinition> ListNow() override {
+    std::vector<TableDefinition> objects = base().ListObjects(base().now());
+    std::erase_if(objects, [&](const TableDefinition& object) { return named_->tables.contains(KeyOf(object.name)); });
+    for (const auto& [name, table] : named_->tables) {
+      if (table) objects.push_back(table->definition());
+    }
+    return objects;
+  }
+
+  const std::shared_ptr<const NamedTables> named_;
+};
+
 }  // namespace
 
 Uncommitted::Uncommitted(std::shared_ptr<Snapshot> base, const pb::Write& write)
@@ -177,6 +208,10 @@ std::shared_ptr<Snapshot> Uncommitted::View() const {
 
 std::shared_ptr<Snapshot> Rewound(std::shared_ptr<Snapshot> base, Version to) {
   return std::make_shared<RewoundSnapshot>(std::move(base), to);
+}
+
+std::shared_ptr<Snapshot> WithTables(std::shared_ptr<Snapshot> base, std::shared_ptr<const NamedTables> named) {
+  return named ? std::make_shared<SnapshotWithTables>(std::move(base), std::move(named)) : base;
 }
 
 std::shared_ptr<Snapshot> WithUncommitted(std::shared_ptr<Snapshot> base, const pb::Write& write) {

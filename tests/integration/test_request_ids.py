@@ -738,14 +738,71 @@ def test_a_repeat_does_not_run_the_query_that_it_explains(job):
     assert job.run(*steps)[0] == job.run(*steps)[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 369: a temporary table keeps no past")
-def test_a_repeat_reads_the_temporary_rows_that_its_first_try_removed(job, db):
+REMOVALS = [
+    "DELETE FROM s",
+    "UPDATE s SET n = 5",
+    "DROP TABLE s",
+    "ALTER TABLE s RENAME TO u",
+    "ALTER TABLE s ADD m INT; ALTER TABLE s DROP n",
+    "CREATE OR REPLACE TEMP TABLE s AS SELECT n + 1 AS n FROM s",
+    "CREATE TABLE pg_temp.u CLONE s; TRUNCATE s; INSERT INTO s SELECT n + 1 FROM u",
+]
+
+
+@pytest.mark.parametrize("removal", REMOVALS)
+@pytest.mark.parametrize("is_admin", [True, False])
+def test_a_repeat_reads_the_temporary_rows_that_its_first_try_removed(job, db, removal, is_admin):
+    db.execute(f"CREATE USER {job.name} PASSWORD 'pw'; GRANT WRITE ON t TO {job.name}")
+    with job.connect(**({} if is_admin else {"user": job.name, "password": "pw"})) as session:
+        session.execute("CREATE TEMP TABLE s AS SELECT 1 AS n")
+        left = []
+        for _ in range(3):
+            session.execute(f"{job.set_id}; BEGIN; INSERT INTO t FROM s; UPDATE s SET n = n + 1")
+            assert rows(session, "s") == [(2,)]
+            session.execute(f"{removal}; COMMIT")
+            names = answer(session, "SELECT tablename FROM pg_tables WHERE schemaname LIKE 'pg_temp%'")
+            left.append({name: rows(session, name) for (name,) in [("t",), *names]})
+    assert left == [left[0]] * 3
+
+
+def test_the_temporary_rows_of_a_repeat_outlast_collection_until_the_next_change(job, db):
+    def is_stored(key):
+        return any(stored.endswith(key) for stored in Bucket(job.cluster, "varve").list(""))
+
+    db.execute("CREATE TEMP TABLE s AS SELECT 1 AS n")
+    [(name,)] = answer(db, f"SELECT max(table_name) FROM sys.history WHERE version = {version(db)}")
+    [(staged,)] = answer(db, f"SELECT object_key FROM sys.files WHERE table_name = '{name}'")
+    db.execute("CREATE TABLE brief WITH (retention = '0s') AS SELECT 1 AS n")
+    [(other,)] = answer(db, f"SELECT object_key FROM sys.files WHERE table_name = '{job.name}.brief'")
+    request = f"{job.set_id}; BEGIN; INSERT INTO t FROM s"
+    db.execute(f"{request}; DROP TABLE s; COMMIT; DROP TABLE brief")
+    wait_until(lambda: not is_stored(other), "a round of collection")
+    assert is_stored(staged)
+    db.execute(request)
+    assert rows(db, "s") == [(1,)]
+    db.execute("DROP TABLE s; COMMIT; CREATE TEMP TABLE u (n INT)")
+    wait_until(lambda: not is_stored(staged), "the temporary rows to be collected")
+
+
+def test_a_repeat_reads_a_part_of_the_temporary_rows_that_chance_gave_its_first_try(job, db):
+    db.execute("CREATE TEMP TABLE s (x DOUBLE)")
+
+    def attempt():
+        db.execute(f"{job.set_id}; BEGIN; INSERT INTO t VALUES (1); INSERT INTO s SELECT random() FROM range(9)")
+        db.execute("DECLARE c CURSOR FOR FROM s ORDER BY x")
+        return answer(db, "FETCH 2 FROM c"), commit(db, "COMMIT")
+
+    assert attempt() == attempt()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 369: only the last change's past is kept")
+def test_a_repeat_after_a_later_change_reads_the_temporary_rows_that_its_first_try_removed(job, db):
     db.execute("CREATE TEMP TABLE s AS SELECT 1 AS n")
     seen = []
     for _ in range(2):
         db.execute(f"{job.set_id}; BEGIN; INSERT INTO t FROM s")
         seen.append(rows(db, "s"))
-        db.execute("DELETE FROM s; COMMIT")
+        db.execute("DELETE FROM s; COMMIT; INSERT INTO s VALUES (2)")
     assert seen[0] == seen[1]
 
 

@@ -59,6 +59,10 @@ class Request {
   // A repeat's writes are only acted out, for its reads to see. Whether one of them could not be, or gave other rows.
   bool has_gaps() const { return has_gaps_; }
   void NoteGap() { has_gaps_ = true; }
+  // Whether they began with the temporary tables that the first try found, though this session has what it left.
+  bool has_temporary_past() const { return has_temporary_past_; }
+  void NoteTemporaryPast() { has_temporary_past_ = true; }
+  bool HasAllWritesOf(const catalog::KnownRequest& first) const { return first.digest.starts_with(Digest("", false)); }
   // Users, grants and warehouses have no past, so a repeat finds its changes to them made, and stages none.
   void NoteChangeWithoutPast() { has_change_without_past_ = true; }
   bool has_change_without_past() const { return has_change_without_past_; }
@@ -72,6 +76,7 @@ class Request {
   std::optional<catalog::KnownRequest> first_;
   size_t writes_ = 0;
   bool has_gaps_ = false;
+  bool has_temporary_past_ = false;
   bool has_change_without_past_ = false;
 };
 

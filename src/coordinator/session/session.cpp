@@ -43,6 +43,8 @@ using pgwire::TransactionStatus;
 constexpr const char* kVersionParameter = "varve.version";
 constexpr const char* kReadOnlySetting = "transaction_read_only";
 constexpr const char* kPlanColumn = "QUERY PLAN";
+constexpr const char* kTemporaryTablesAreLeft =
+    "the request had been committed before, and temporary tables that have its changes are left as they are";
 // A statement that is its own transaction starts over after a conflict, this many times at most.
 constexpr int kMostRestarts = 8;
 // One that changes rows only catches up on what is new, so it can afford more.
@@ -299,7 +301,7 @@ std::shared_ptr<catalog::Snapshot> Session::FindSideOfFirstAnswer(const Call& ca
         if (!answer) return;
         StageHeldRowsBefore(call.statement, *run);
         if (chooses_writes) {
-          side = is_first_choice ? transaction_->base() : catalog::Rewound(transaction_->base(), first->read_at);
+          side = is_first_choice ? transaction_->base() : AsFirstRead(*first, transaction_->base());
         } else {
           side = is_first_choice == request_->has_gaps() ? AsFirstCommitted(*first) : transaction_->snapshot();
         }
@@ -318,9 +320,19 @@ std::shared_ptr<catalog::Snapshot> Session::FindSideOfFirstAnswer(const Call& ca
   return nullptr;
 }
 
+std::shared_ptr<const catalog::NamedTables> Session::TemporaryTablesBefore(const catalog::KnownRequest& first,
+                                                                           catalog::Snapshot& present) const {
+  return temporary_past_ ? temporary_past_->Before(HashOfTry(CurrentRequest().id(), first.read_at), present) : nullptr;
+}
+
+std::shared_ptr<catalog::Snapshot> Session::AsFirstRead(const catalog::KnownRequest& first,
+                                                        const std::shared_ptr<catalog::Snapshot>& present) const {
+  return catalog::WithTables(catalog::Rewound(present, first.read_at), TemporaryTablesBefore(first, *present));
+}
+
 std::shared_ptr<catalog::Snapshot> Session::AsFirstCommitted(const catalog::KnownRequest& first) const {
-  return catalog::Rewound(lineage_.AnyHas(TryOf(first)) ? transaction_->base() : transaction_->snapshot(),
-                          first.version);
+  const bool has_changes = RepeatsFromTemporaryPast() || lineage_.AnyHas(TryOf(first));
+  return catalog::Rewound(has_changes ? transaction_->base() : transaction_->snapshot(), first.version);
 }
 
 Outcome Session::Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
@@ -643,6 +655,7 @@ Outcome Session::Run(const sql::DiscardAll&, const Call& call) {
   temporary_schema_ = nullptr;
   had_temporary_schema_ = false;
   lineage_ = {};
+  temporary_past_.reset();
   return {"DISCARD ALL"};
 }
 
@@ -757,7 +770,11 @@ uint64_t Session::ActOut(const Call& call, const catalog::KnownRequest& first, c
   const auto first_rows = RequestTrace::FigureIn(*first.trace, request_->key());
   // No read can follow, and no temporary table can be meant.
   if (call.last && status_ == TransactionStatus::kIdle && !temporary_schema_) return first_rows.value_or(0);
-  if (!transaction_->is_rewound()) transaction_->Rewind(first.read_at);
+  if (!transaction_->is_rewound()) {
+    const auto temporary = TemporaryTablesBefore(first, transaction_->committed());
+    transaction_->Rewind(first.read_at, temporary);
+    if (temporary) request_->NoteTemporaryPast();
+  }
   NoteVersion(first.read_at, *call.run);
   if (first.trace->began_at_us() != 0) transaction_start_ = Timestamp(Duration(first.trace->began_at_us()));
   if (!tables_seen_) tables_seen_ = std::make_shared<std::set<catalog::TableId>>();
@@ -768,8 +785,8 @@ uint64_t Session::ActOut(const Call& call, const catalog::KnownRequest& first, c
   try {
     rows = stage();
     if (rows != first_rows.value_or(rows)) write.outcome = TemporaryLineage::Outcome::kOtherCount;
-    if (lineage_.Knows(TryOf(first)) && UsesTemporaryTableChangedSince(first.read_at, *tables_seen_))
-      request_->NoteGap();
+    const bool may_find_own_changes = lineage_.Knows(TryOf(first)) && !RepeatsFromTemporaryPast();
+    if (may_find_own_changes && UsesTemporaryTableChangedSince(first.read_at, *tables_seen_)) request_->NoteGap();
   } catch (const Error& error) {
     call.run->cancel()->ThrowIfCanceled();
     // The client got this error the first time too, and what it sends next depends on it.
@@ -857,8 +874,11 @@ void Session::Read(const sql::Statement& statement, const std::shared_ptr<QueryR
   const auto first = alone || settings().as_of() ? std::nullopt : FindFirstCommit(*snapshot);
   if (!first) return read(Context(run, snapshot));
   // Until it writes, this may be no repeat at all, but a look at what has become of the request.
-  std::vector sides = {snapshot, request_ ? transaction_->base() : catalog::Rewound(snapshot, first->read_at)};
+  std::vector sides = {snapshot, request_ ? transaction_->base() : AsFirstRead(*first, snapshot)};
   if (!request_ && Writes(statement)) std::swap(sides[0], sides[1]);
+  // These have the very values that chance gave at first.
+  if (RepeatsFromTemporaryPast() && request_->HasAllWritesOf(*first) && !Writes(statement))
+    sides[0] = catalog::WithTables(snapshot, temporary_past_->After(transaction_->base()));
   // The writes that could not be acted out are in what the first try committed.
   if (request_ && request_->has_gaps() && !Writes(statement)) {
     sides = {AsFirstCommitted(*first), transaction_->base(), snapshot};
@@ -1068,6 +1088,8 @@ void Session::CommitWrites(const std::shared_ptr<QueryRun>& run) {
   }
   if (!committed.repeated) {
     had_temporary_schema_ = temporary_schema_ && transaction_->HasSchema(temporary_schema);
+  } else if (RepeatsFromTemporaryPast()) {
+    notices_.emplace_back(kTemporaryTablesAreLeft);
   } else if (!lineage_.staged().tables.empty()) {
     KeepTemporaryTablesOfRepeat(run);
   }
@@ -1098,9 +1120,14 @@ void Session::RequireRepeats(const catalog::KnownRequest& first, const std::stri
 meta::Committed Session::SendCommit(const Transaction::Receipt& receipt, catalog::Version read_at,
                                     const Cancellation& cancel) {
   using Ending = TemporaryLineage::Ending;
+  const auto own = request_->id().empty() ? std::nullopt : std::optional(HashOfTry(request_->id(), read_at));
+  const bool changes_temporary = !lineage_.staged().tables.empty();
+  std::optional<TemporaryPast> past;
+  if (own && changes_temporary && !request_->has_gaps())
+    past = TemporaryPast::Of(*transaction_, *temporary_schema_, lineage_.staged(), *own);
   const auto remember = [&](Ending ending) {
     if (!temporary_schema_) return;
-    const auto own = request_->id().empty() ? std::nullopt : std::optional(HashOfTry(request_->id(), read_at));
+    if (changes_temporary) temporary_past_ = ending == Ending::kRepeatOpen ? std::nullopt : std::move(past);
     lineage_.Commit(*transaction_, own, ending);
   };
   try {
@@ -1158,8 +1185,7 @@ void Session::KeepTemporaryTablesOfRepeat(const std::shared_ptr<QueryRun>& run) 
   if (any_is(RepeatedChange::kDoubtful)) {
     notices_.emplace_back("the request had been committed before, and its temporary tables cannot be made again");
   } else if (any_is(RepeatedChange::kPresent)) {
-    notices_.emplace_back(
-        "the request had been committed before, and temporary tables that have its changes are left as they are");
+    notices_.emplace_back(kTemporaryTablesAreLeft);
   }
 }
 

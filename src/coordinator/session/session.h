@@ -11,6 +11,7 @@
 #include "coordinator/session/request_trace.h"
 #include "coordinator/session/session_settings.h"
 #include "coordinator/session/temporary_lineage.h"
+#include "coordinator/session/temporary_past.h"
 #include "coordinator/write/writes.h"
 #include "pgwire/backend.h"
 
@@ -107,6 +108,13 @@ class Session : public pgwire::Session {
                                    std::span<const pgtypes::Parameter> parameters) const;
   // For a repeat's query: the tables that give its first try's answer, or null.
   std::shared_ptr<catalog::Snapshot> FindSideOfFirstAnswer(const Call& call);
+  // Null unless the session still has them.
+  std::shared_ptr<const catalog::NamedTables> TemporaryTablesBefore(const catalog::KnownRequest& first,
+                                                                    catalog::Snapshot& present) const;
+  // A DISCARD ALL within the request ends that.
+  bool RepeatsFromTemporaryPast() const { return request_ && request_->has_temporary_past() && temporary_past_; }
+  std::shared_ptr<catalog::Snapshot> AsFirstRead(const catalog::KnownRequest& first,
+                                                 const std::shared_ptr<catalog::Snapshot>& present) const;
   std::shared_ptr<catalog::Snapshot> AsFirstCommitted(const catalog::KnownRequest& first) const;
   // Of the running statement, in the first try.
   std::optional<RequestTrace::Failure> FindFirstFailure();
@@ -164,7 +172,8 @@ class Session : public pgwire::Session {
   TemporarySchemas::Name temporary_schema_;  // Null until it is needed.
   bool had_temporary_schema_ = false;        // It has been committed.
   TemporaryLineage lineage_;
-  std::vector<std::string> notices_;  // Of the running statement.
+  std::optional<TemporaryPast> temporary_past_;  // Of the last commit to temporary tables, if it was a request's.
+  std::vector<std::string> notices_;             // Of the running statement.
   // Outlives failures and rollbacks, so that a statement repeated after an unknown outcome is still covered.
   std::string request_id_;
   std::string initial_request_id_;   // Of the connection string, until it is used up. A RESET goes back to it.

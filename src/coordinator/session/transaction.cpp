@@ -151,9 +151,10 @@ void Transaction::Rebase(std::shared_ptr<catalog::Snapshot> base) {
   queries_.clear();
 }
 
-void Transaction::Rewind(catalog::Version version) {
+void Transaction::Rewind(catalog::Version version, std::shared_ptr<const catalog::NamedTables> temporary) {
   VARVE_CHECK(operations().empty() && held_rows_.empty());
-  view_ = rewound_ = catalog::Rewound(base_, version);
+  rewound_users_ = (temporary ? temporary->pin : base_)->users();
+  view_ = rewound_ = catalog::WithTables(catalog::Rewound(base_, version), std::move(temporary));
   rewound_to_ = version;
   staged_.reset();
 }

@@ -45,7 +45,7 @@ class Transaction {
   const std::shared_ptr<catalog::Snapshot>& base() const { return base_; }
   catalog::Snapshot& committed() const { return *base_; }
   // For refusing early. The catalog checks each operation when it is staged, and again at the commit.
-  catalog::Rights rights() const { return {base_->users(), user_}; }
+  catalog::Rights rights() const { return {rewound_ ? rewound_users_ : base_->users(), user_}; }
   const auto& operations() const { return write_.operations(); }
   // Whether it has staged or holds changes, and all are to temporary tables.
   bool ChangesOnlyTemporary() const;
@@ -95,8 +95,8 @@ class Transaction {
   void Rebase(std::shared_ptr<catalog::Snapshot> base);
 
   // For acting out a request that has committed: the tables start as they were at an earlier version. Nothing may be
-  // staged, and it cannot commit afterwards.
-  void Rewind(catalog::Version version);
+  // staged, and it cannot commit afterwards. `temporary` may be null.
+  void Rewind(catalog::Version version, std::shared_ptr<const catalog::NamedTables> temporary);
   bool is_rewound() const { return rewound_ != nullptr; }
 
   // The version that holds the changes, or the pinned one if there were none and there is no request_id to record.
@@ -113,6 +113,8 @@ class Transaction {
   std::shared_ptr<catalog::Snapshot> base_;
   std::shared_ptr<catalog::Snapshot> rewound_;
   catalog::Version rewound_to_ = 0;
+  std::shared_ptr<const catalog::Users>
+      rewound_users_;  // With their grants on the temporary tables that it starts from.
   std::shared_ptr<catalog::Snapshot> view_;
   catalog::pb::Write write_;
   size_t write_bytes_ = 0;
