@@ -210,7 +210,8 @@ void StatementRunner::RunInSession(Portal& portal, bool last) {
   const auto* set = prepared.As<sql::Set>();
   const bool changes_no_answer =
       prepared.As<sql::Query>() || prepared.As<sql::Show>() || savepoint || (set && set->name == "statement_timeout");
-  if (!changes_no_answer) StartBoundQueries();
+  // In a failed transaction it is refused, or ends the portals too.
+  if (!changes_no_answer && session_.status() != TransactionStatus::kFailed) StartBoundQueries();
 
   std::optional<CopyIn> copy;
   if (const auto* statement = prepared.As<sql::CopyIn>()) copy.emplace(*statement, session_, channel_, interrupt_);

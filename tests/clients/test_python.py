@@ -159,6 +159,22 @@ def test_an_unread_asyncpg_cursor_fails_and_delays_no_other_statement(service):
     asyncio.run(check())
 
 
+def test_a_write_in_a_failed_transaction_spoils_no_unread_asyncpg_cursor(service):
+    async def check():
+        db = await asyncpg.connect(service.uri())
+        async with db.transaction():
+            cursor = await db.cursor("FROM range(3)")
+            await db.execute("SAVEPOINT p")
+            for refused in ("SELECT 'x'::INT", "CREATE TABLE scratch.refused (n INT)"):
+                with pytest.raises(asyncpg.PostgresError):
+                    await db.execute(refused)
+            await db.execute("ROLLBACK TO p")
+            assert len(await cursor.fetch(9)) == 3
+        await db.close()
+
+    asyncio.run(check())
+
+
 def test_an_asyncpg_cursor_of_a_kept_statement_sees_no_later_commit(service):
     async def check():
         db, other = [await asyncpg.connect(service.uri()) for _ in range(2)]
