@@ -649,6 +649,66 @@ def test_a_repeat_brings_back_temporary_rows_that_were_discarded_unread(job, db,
     assert rows(db, "t") == [(1,), (2,)]
 
 
+def run_days(job, db, order, steps):
+    """A step is a day and a letter, or just "-", which has no ID."""
+    db.execute("CREATE TEMP TABLE s (n INT); CREATE TABLE log (n INT)")
+    steps = {"m": "INSERT INTO t FROM s; DELETE FROM s", **steps}
+    for step in order.split():
+        request = f"SET request_id = '{job.name}-{step}'; INSERT INTO log VALUES (0); " if step != "-" else ""
+        db.execute(request + steps[step[-1]].format(day=step[0]))
+    return [n for (n,) in rows(db, "t")]
+
+
+@pytest.mark.parametrize("order", ["1s - 1s 1m 2s 2m", "1s 1d 1s 1m 2s 2m", "1s 1d 1s 1d 2s 2m 3s 3m"])
+@pytest.mark.parametrize("discard", ["DELETE FROM s WHERE n = 1", "CREATE OR REPLACE TEMP TABLE s AS FROM s LIMIT 0"])
+def test_a_repeat_refills_a_temporary_table_that_a_condition_has_emptied(job, db, order, discard):
+    moved = run_days(job, db, order, {"s": "INSERT INTO s VALUES ({day})", "-": discard, "d": discard})
+    assert moved == [int(step[0]) for step in order.split() if step.endswith("m")]
+
+
+@pytest.mark.parametrize("order", ["1s - 2s 2m 1s 1m", "1s 2s - 3s 3m 1s 2s 2m", "1s 1c - 2s 2c 2m 1s 1c 1m"])
+@pytest.mark.parametrize("look", ["DELETE FROM s WHERE n IS NULL", "INSERT INTO log SELECT count(*) FROM s"])
+def test_a_repeat_brings_back_the_discarded_rows_that_it_also_cleans_or_counts(job, db, order, look):
+    steps = {"s": f"INSERT INTO s VALUES ({{day}}); {look}", "c": "UPDATE s SET n = -n", "-": "TRUNCATE s"}
+    days = sorted({int(step[0]) * (-1 if "c" in order else 1) for step in order.split() if step != "-"})
+    assert run_days(job, db, order, steps) == days
+
+
+def test_a_repeat_that_would_clean_a_later_requests_rows_away_leaves_a_stand_in(job, db):
+    steps = {"s": "DELETE FROM s WHERE n > 0; INSERT INTO s VALUES ({day})", "-": "TRUNCATE s"}
+    run_days(job, db, "1s - 2s 1s", steps)
+    assert sqlstate(db, "FROM s") == "22000"
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        ["INSERT INTO b VALUES (1)", "INSERT INTO b VALUES (2); TRUNCATE b"],
+        [
+            "CREATE OR REPLACE TEMP TABLE b AS FROM a",
+            "INSERT INTO a FROM b; CREATE OR REPLACE TEMP TABLE b AS SELECT 7 AS n",
+        ],
+    ],
+)
+def test_a_repeat_empties_or_replaces_again_the_table_that_it_first_uses(job, db, steps):
+    db.execute("CREATE TEMP TABLE a (n INT); CREATE TEMP TABLE b (n INT)")
+    left = []
+    for _ in range(2):
+        for number, step in enumerate(steps):
+            db.execute(f"SET request_id = '{job.name}-{number}'; {step}; INSERT INTO t VALUES (0)")
+        left.append(rows(db, "b"))
+    assert left[0] == left[1]
+
+
+def test_a_request_of_nothing_but_a_truncate_is_made_again_after_the_one_before_it(job, db):
+    steps = ["INSERT INTO s VALUES ({}); INSERT INTO t VALUES (0)", "INSERT INTO t FROM s", "TRUNCATE s"]
+    for days in ([1], [1, 2]):
+        db.execute("CREATE OR REPLACE TEMP TABLE s (n INT)")
+        for day, (number, step) in itertools.product(days, enumerate(steps)):
+            db.execute(f"SET request_id = '{job.name}-{day}-{number}'; {step.format(day)}")
+    assert rows(db, "t WHERE n > 0") == [(1,), (2,)]
+
+
 def test_the_repeat_of_a_request_discards_the_rows_that_an_earlier_ones_brought_back(job, db):
     db.execute("CREATE TEMP TABLE s (n INT)")
     steps = ["INSERT INTO s VALUES (1)", "CREATE OR REPLACE TEMP TABLE s AS SELECT 2 AS n", "INSERT INTO s VALUES (3)"]

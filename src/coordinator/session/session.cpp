@@ -1159,8 +1159,8 @@ void Session::KeepTemporaryTablesOfRepeat(const std::shared_ptr<QueryRun>& run) 
     // After a commit with an unknown outcome, the lineage may have a table that the session has not.
     const bool exists =
         transaction_->committed().FindTable({*temporary_schema_, name}, transaction_->version()) != nullptr;
-    const bool is_present =
-        first && (exists || overlapped) && (lineage_.Has(name, TryOf(*first)) || (only_temporary && !is_new));
+    const bool is_spent = only_temporary && !is_new && !lineage_.IsSetBack(name, TryOf(*first));
+    const bool is_present = first && (exists || overlapped) && (lineage_.Has(name, TryOf(*first)) || is_spent);
     fates[name] = is_present         ? RepeatedChange::kPresent
                   : rows.is_doubtful ? RepeatedChange::kDoubtful
                                      : RepeatedChange::kKept;

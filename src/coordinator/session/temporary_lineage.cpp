@@ -31,6 +31,17 @@ std::shared_ptr<const catalog::Table> TargetOf(const Transaction& transaction, c
       statement.body);
 }
 
+// Of the one that it replaces, or empty.
+std::string NameOfNewTable(const sql::Statement& statement) {
+  const auto* create = std::get_if<sql::CreateTable>(&statement.body);
+  return create && catalog::IsTemporary(create->table.schema) ? Lowercase(create->table.name) : "";
+}
+
+uint64_t CountRows(catalog::Snapshot& snapshot, const Transaction& transaction, const std::string& name) {
+  const auto table = snapshot.FindTable(transaction.Candidates({catalog::kTemporarySchema, name}).front(), snapshot.now());
+  return table ? table->row_count() : 0;
+}
+
 }  // namespace
 
 bool TemporaryLineage::Has(const std::string& name, Try one) const {
@@ -39,12 +50,29 @@ bool TemporaryLineage::Has(const std::string& name, Try one) const {
   if (turn == turns_.end() || span == committed_.end() || span->second.is_unknown || span->second.last < turn->second)
     return false;
   if (WasDiscarded(name, turn->second)) return false;
+  // The rows that it discarded are back, whatever it did to the table before that.
+  const bool discards = RowsOf(name).are_fresh && !staged_.copied.contains(name);
+  if (discards && span->second.has_earlier && span->second.first == turn->second) return false;
   return (span->second.first <= turn->second && !span->second.has_earlier) || staged_.used.contains(name);
+}
+
+bool TemporaryLineage::IsSetBack(const std::string& name, Try one) const {
+  const auto turn = turns_.find(one);
+  const auto span = committed_.find(name);
+  if (turn == turns_.end() || span == committed_.end()) return false;
+  return span->second.has_earlier || (span->second.last > 0 && span->second.last < turn->second);
 }
 
 bool TemporaryLineage::WasDiscarded(const std::string& name, Turn turn) const {
   const auto found = discarded_.find(name);
-  return found != discarded_.end() && found->second.contains(turn);
+  if (found == discarded_.end() || !found->second.contains(turn)) return false;
+  return !amendments_.contains({name, turn}) || (committed_.contains(name) && committed_.at(name).has_earlier);
+}
+
+bool TemporaryLineage::Refills(const std::string& name, const Write& write) const {
+  if (!write.repeats || !Knows(*write.repeats) || RowsOf(name).are_fresh) return false;
+  const Turn turn = turns_.at(*write.repeats);
+  return WasDiscarded(name, turn) && !amendments_.contains({name, turn});
 }
 
 bool TemporaryLineage::AnyHas(Try one) const {
@@ -69,13 +97,17 @@ Rows TemporaryLineage::Use(const std::string& name, const Write& write) {
   return rows;
 }
 
-Rows TemporaryLineage::SourcesOf(const Transaction& transaction, const Write& write) {
+Rows TemporaryLineage::SourcesOf(const Transaction& transaction, const Write& write, const std::string& own_name) {
   Rows sources;
   for (const catalog::TableId id : write.tables_read) {
     const auto fate = id == 0 ? std::nullopt : transaction.committed().FateOf(id, transaction.version());
     if (fate && catalog::IsTemporary(fate->name.schema)) {
       const std::string name = Lowercase(fate->name.name);
-      if (!RowsOf(name).are_fresh) staged_.read.insert(name);
+      if (!RowsOf(name).are_fresh) (name == own_name ? staged_.rewritten : staged_.copied).insert(name);
+      // The rows beside its own are not those that its first try found. Cleaning its own may leave them alone.
+      const bool cleans = name == own_name && std::holds_alternative<sql::Change>(write.statement.body) &&
+                          (write.outcome == Outcome::kSame || CountRows(transaction.committed(), transaction, name) == 0);
+      sources.is_doubtful |= !cleans && Refills(name, write);
       Add(sources, Use(name, write));
     } else {
       if (id == 0) Add(sources, staged_.new_tables);
@@ -93,7 +125,9 @@ void TemporaryLineage::Note(const Transaction& transaction, const Write& write) 
     staged_.tables[Lowercase(target->definition().name.name)] = {.are_fresh = true};
     return;
   }
-  Rows sources = SourcesOf(transaction, write);
+  const std::string own_name = target ? Lowercase(target->definition().name.name) : NameOfNewTable(write.statement);
+  if (target && !changes) staged_.filled.insert(own_name);
+  Rows sources = SourcesOf(transaction, write, own_name);
   // Another session's table may well have other rows to delete or update.
   sources.is_doubtful |=
       write.outcome == Outcome::kFailed || (write.outcome == Outcome::kOtherCount && !(target && changes));
@@ -114,11 +148,11 @@ void TemporaryLineage::Note(const Transaction& transaction, const Write& write) 
       rows = Use(Lowercase(table.name()), write);
     }
     if (const auto& source = operation.clone().source(); catalog::IsTemporary(source.schema())) {
-      staged_.read.insert(Lowercase(source.name()));
+      staged_.copied.insert(Lowercase(source.name()));
       Add(rows, Use(Lowercase(source.name()), write));
     }
     set(table.name(), rows, table.id() == 0);
-    if (operation.has_rename()) staged_.read.insert(Lowercase(table.name()));
+    if (operation.has_rename()) staged_.copied.insert(Lowercase(table.name()));
     if (operation.has_rename()) set(operation.rename().name(), {rows.newest, true, rows.is_doubtful}, false);
   }
   if (target) {
@@ -130,19 +164,35 @@ void TemporaryLineage::Note(const Transaction& transaction, const Write& write) 
   staged_.doubts_lasting_tables |= sources.is_doubtful && !writes_temporary;
 }
 
+TemporaryLineage::Effect TemporaryLineage::EffectOn(const std::string& name, const Staged& staged,
+                                                    const Transaction& transaction) {
+  const bool is_copied = staged.copied.contains(name);
+  const bool is_rewritten = staged.rewritten.contains(name);
+  const auto rows = staged.tables.find(name);
+  if (rows == staged.tables.end()) return Effect::kTakes;
+  if (!is_copied && !is_rewritten) return rows->second.are_fresh ? Effect::kDiscards : Effect::kNone;
+  const uint64_t before = CountRows(transaction.committed(), transaction, name);
+  const uint64_t after = CountRows(*transaction.snapshot(), transaction, name);
+  if (!is_copied && before > 0 && after == 0) return Effect::kDiscards;
+  if (rows->second.are_fresh || (is_copied && is_rewritten && before > 0)) return Effect::kTakes;
+  if (staged.filled.contains(name) || after > before) return Effect::kNone;
+  return is_copied ? Effect::kTakes : Effect::kAmends;
+}
+
 void TemporaryLineage::Commit(const Transaction& transaction, std::optional<Try> one, Ending ending) {
   const bool is_certain = ending == Ending::kCommitted;
   const Turn next = turns_.size() + 1;
   const Turn own = one ? turns_.try_emplace(*one, next).first->second : 0;
   const Staged staged = std::exchange(staged_, {});
-  for (const std::string& name : staged.read) {
-    if (const auto span = committed_.find(name); one && span != committed_.end()) span->second.unread.clear();
+  for (auto& [name, span] : committed_) {
+    if (!staged.tables.contains(name) && !staged.copied.contains(name)) continue;
+    const Effect effect = EffectOn(name, staged, transaction);
+    if (effect == Effect::kTakes && one) span.unread.clear();
+    if (effect == Effect::kDiscards && is_certain && !span.unread.empty()) discarded_[name].merge(span.unread);
   }
   for (const auto& [name, rows] : staged.tables) {
-    if (const auto span = committed_.find(name); span != committed_.end() && rows.are_fresh && is_certain) {
-      // A table that is made from its own rows still has them.
-      if (!staged.read.contains(name) && !span->second.unread.empty()) discarded_[name].merge(span->second.unread);
-    }
+    const Effect effect = EffectOn(name, staged, transaction);
+    const bool has_read = staged.rewritten.contains(name);
     if (const auto turns = discarded_.find(name); turns != discarded_.end()) turns->second.erase(own);
     // A new table tells by itself whether it was made.
     const catalog::TableName table = transaction.Candidates({catalog::kTemporarySchema, name}).front();
@@ -156,11 +206,14 @@ void TemporaryLineage::Commit(const Transaction& transaction, std::optional<Try>
       continue;
     }
     Span& span = committed_[name];
-    if (rows.are_fresh && is_certain) span = {.first = one ? own : next};
+    if ((rows.are_fresh || effect == Effect::kDiscards) && is_certain) span = {.first = one ? own : next};
     span.has_earlier |= one && own < span.first;
-    span.last = std::max({span.last, rows.newest, own});
-    // One that builds on the table's rows cannot be made again from other rows.
-    if (one && !staged.read.contains(name)) span.unread.insert(own);
+    const bool is_emptied = effect == Effect::kDiscards && has_read && is_certain;
+    // A repeat's rows are kept only if they are its first try's, whatever later requests went into their sources.
+    span.last = std::max(span.last, one || is_emptied ? own : rows.newest);
+    if (!one || effect == Effect::kTakes || (effect == Effect::kAmends && span.unread.empty())) continue;
+    if (effect == Effect::kAmends || (effect == Effect::kDiscards && has_read)) amendments_.emplace(name, own);
+    (is_emptied ? discarded_[name] : span.unread).insert(own);
   }
 }
 

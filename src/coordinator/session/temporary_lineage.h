@@ -31,7 +31,9 @@ class TemporaryLineage {
   struct Staged {
     std::map<std::string, Rows> tables;  // Those that it wrote or dropped.
     std::set<std::string> used;          // Its writes have read or added to the rows that these had before.
-    std::set<std::string> read;          // Those of them that they have read.
+    std::set<std::string> copied;        // Those of them that they have read for another table,
+    std::set<std::string> rewritten;     // or for the table itself.
+    std::set<std::string> filled;        // By INSERT or COPY.
     Rows new_tables;                     // All together, since they have no IDs to be told apart by.
     bool doubts_lasting_tables = false;
   };
@@ -52,6 +54,8 @@ class TemporaryLineage {
   // Whether the table has its changes, or later rows that the repeat has built on.
   bool Has(const std::string& name, Try one) const;
   bool AnyHas(Try one) const;
+  // Whether the repeats of earlier requests have set the table back to before it.
+  bool IsSetBack(const std::string& name, Try one) const;
 
   // After the write was staged.
   void Note(const Transaction& transaction, const Write& write);
@@ -71,15 +75,27 @@ class TemporaryLineage {
     std::set<Turn> unread;     // No later request has read their changes.
   };
 
+  // What a commit does with the rows that a table had.
+  enum class Effect {
+    kNone,      // It only adds to them, though it may also count or clean them.
+    kAmends,    // It changes them where they are.
+    kDiscards,  // None is left, and none has gone elsewhere.
+    kTakes,     // They have gone into another table, or into a new one under this name.
+  };
+
+  static Effect EffectOn(const std::string& name, const Staged& staged, const Transaction& transaction);
   bool WasDiscarded(const std::string& name, Turn turn) const;
   Rows RowsOf(const std::string& name) const;
   // What a write gets from the table.
   Rows Use(const std::string& name, const Write& write);
-  Rows SourcesOf(const Transaction& transaction, const Write& write);
+  Rows SourcesOf(const Transaction& transaction, const Write& write, const std::string& own_name);
+  // Whether the write repeats a request whose rows in the table were discarded, and that added rather than amended.
+  bool Refills(const std::string& name, const Write& write) const;
 
   absl::flat_hash_map<Try, Turn> turns_;
   std::map<std::string, Span> committed_;
   std::map<std::string, std::set<Turn>> discarded_;  // With the table's rows, before any request had read them.
+  std::set<std::pair<std::string, Turn>> amendments_;  // Made again only after the rows that they changed.
   Staged staged_;
 };
 
