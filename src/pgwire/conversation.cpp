@@ -382,7 +382,8 @@ void Conversation::BeginDelivery(std::shared_ptr<Portal> portal, uint64_t limit)
 }
 
 void Conversation::ContinueDelivery() {
-  interrupt_.ThrowIfRequested();
+  // A FETCH that has succeeded is sent whole.
+  if (!held_ || !delivery_->is_complete) interrupt_.ThrowIfRequested();
   held_ ? channel_.out.PutBack(held_->Take()) : AddRows();
   if (held_ && held_->empty()) held_.reset();
   if (!held_ && delivery_->is_complete) delivery_.reset();

@@ -1,5 +1,6 @@
 """What a client is told is what happened."""
 
+import select
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -238,6 +239,16 @@ def test_a_cursor_that_lost_rows_gives_no_more(db):
     assert sqlstate(db, "FETCH ALL c") == "22P05"
     db.execute("ROLLBACK TO s")
     assert sqlstate(db, "FETCH c") == "55000"
+
+
+def test_a_cancel_does_not_cut_a_fetch_that_is_being_sent(cluster, db):
+    [(pid,)] = answer(db, "SELECT pg_backend_pid()")
+    db.execute("BEGIN; DECLARE c CURSOR FOR SELECT repeat('x', 500) || range FROM range(200000)")
+    db.pgconn.send_query(b"FETCH 150000 FROM c")
+    select.select([db.pgconn.socket], [], [])
+    cluster.sql(f"SELECT pg_cancel_backend({pid})")
+    assert [result.ntuples for result in iter(db.pgconn.get_result, None)] == [150000]
+    db.close()
 
 
 def test_a_signal_may_be_a_sort_key(cluster):
