@@ -560,6 +560,30 @@ def test_a_repeat_keeps_no_temporary_table_whose_floats_differ_in_their_last_dig
     assert sqlstate(db, "FROM s") == "22000"
 
 
+@pytest.mark.parametrize(
+    ("first", "other"),
+    [
+        ("0::HUGEINT", "-1"),
+        ("0::DECIMAL(38, 0)", "-1"),
+        ("[]::INT[]", "NULL"),
+        ("[[1], [2]]", "[[1, 2]]"),
+        ("{'a': NULL::INT}", "NULL"),
+        ("[INTERVAL '1 month']", "[INTERVAL '30 days']"),
+        ("0::DOUBLE", "'-0'::DOUBLE"),
+    ],
+)
+def test_a_repeat_keeps_no_temporary_table_whose_values_only_hash_alike(job, first, other):
+    value = f"if(current_setting('application_name') = 'first', {first}, {other})"
+    request = f'{job.set_id}; CREATE TEMP TABLE s AS SELECT {value} AS "a""b"; INSERT INTO t VALUES (1)'
+    for _ in range(2):
+        with job.connect(application_name="first") as session:
+            session.execute(request)
+            assert answer(session, "SELECT count(*) FROM s") == [(1,)]
+    with job.connect() as session:
+        session.execute(request)
+        assert sqlstate(session, "FROM s") == "22000"
+
+
 def test_a_repeat_after_a_later_request_has_its_own_temporary_table(job, db):
     for day in (1, 2, 1):
         db.execute(f"SET request_id = '{job.name}-{day}'")

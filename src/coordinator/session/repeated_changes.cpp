@@ -1,5 +1,8 @@
 #include "coordinator/session/repeated_changes.h"
 
+#include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/hash.h"
@@ -45,6 +48,22 @@ void SpreadFates(const Transaction& transaction, Fates& fates) {
 }
 
 }  // namespace
+
+// hash() alone takes a HUGEINT's 0 for -1, and [] for NULL. A sort key only takes equal values for each other.
+std::string QueryOfHash(const catalog::TableDefinition& table) {
+  const auto quoted = [](const std::string& name) {
+    return fmt::format("\"{}\"", absl::StrReplaceAll(name, {{"\"", "\"\""}}));
+  };
+  std::vector<std::string> terms;
+  for (const catalog::pb::Column& column : table.columns) {
+    const std::string name = quoted(column.name());
+    terms.push_back(column.type().contains("INTERVAL") ? name + "::VARCHAR"
+                                                       : fmt::format("create_sort_key({}, 'ASC NULLS LAST')", name));
+    if (column.type() == "DOUBLE" || column.type() == "FLOAT") terms.push_back(fmt::format("signbit({})", name));
+  }
+  return fmt::format("SELECT sum(hash({})) FROM {}.{}", fmt::join(terms, ", "), catalog::kTemporarySchema,
+                     quoted(table.name.name));
+}
 
 std::optional<uint64_t> HashBoundsOf(const Transaction& transaction, const std::string& name) {
   const auto does_more_than_add = [&](const Operation& operation) {

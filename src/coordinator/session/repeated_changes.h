@@ -18,6 +18,9 @@ enum class RepeatedChange {
   kPresent,   // The table has them from an earlier try.
 };
 
+// Gives a hash of a temporary table's rows, whatever their order.
+std::string QueryOfHash(const catalog::TableDefinition& table);
+
 // Of the least and greatest values in each column of a temporary table. Empty if they may depend on how its rows fell
 // into files, as they do once some have been removed.
 std::optional<uint64_t> HashBoundsOf(const Transaction& transaction, const std::string& name);

@@ -1,7 +1,5 @@
 #include "coordinator/session/session.h"
 
-#include <absl/strings/str_replace.h>
-
 #include <ranges>
 
 #include "base/hash.h"
@@ -828,8 +826,7 @@ bool Session::UsesTemporaryTableChangedSince(catalog::Version version, std::set<
 }
 
 uint64_t Session::HashRowsOf(const std::string& name, const std::shared_ptr<QueryRun>& run) {
-  const auto parsed = sql::Parse(fmt::format("SELECT sum(hash(*COLUMNS(*))) FROM {}.\"{}\"", catalog::kTemporarySchema,
-                                             absl::StrReplaceAll(name, {{"\"", "\"\""}})));
+  const auto parsed = sql::Parse(QueryOfHash(transaction_->Require({catalog::kTemporarySchema, name})));
   sql::StatementContext context = Context(run);
   context.as_of.reset();
   std::string row;
