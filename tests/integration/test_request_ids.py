@@ -1,6 +1,8 @@
 """A transaction has one request_id, a true repeat gives the first commit's version, and nothing else is skipped."""
 
+import contextlib
 import itertools
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -104,6 +106,29 @@ def test_an_id_that_a_rolled_back_repeat_left_fails_only_one_other_write(job, db
     assert sqlstate(db, "INSERT INTO t VALUES (2)") == "22023"
     db.execute("INSERT INTO t VALUES (2)")
     assert rows(db, "t") == [(1,), (2,)]
+
+
+def test_an_id_that_an_unknown_outcome_left_on_a_pooled_connection_skips_no_later_write(make_cluster):
+    own = make_cluster(workers=1)
+    own.sql("CREATE TABLE t (n INT)")
+    replicas = [node.name for node in own.nodes("meta")]
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(4) as pool:
+        equal, other, looping = sessions = [stack.enter_context(own.connect()) for _ in range(3)]
+        for n, session in enumerate(sessions):
+            session.execute(f"BEGIN; SET request_id = '{n}'; INSERT INTO t VALUES ({n}); SELECT 1")
+        # Another connection commits the first ID, so that its open try cannot.
+        own.sql("BEGIN; SET request_id = '0'; INSERT INTO t VALUES (0); COMMIT")
+        for name in replicas:
+            own.pause(name)
+        assert list(pool.map(lambda session: sqlstate(session, "COMMIT"), sessions)) == ["40003"] * 3
+        for name in replicas:
+            own.resume(name)
+        own.sql("BEGIN; SET request_id = '1'; INSERT INTO t VALUES (1); COMMIT")
+        for session, write in ((equal, "INSERT INTO t VALUES (0)"), (other, "INSERT INTO t VALUES (9)")):
+            assert sqlstate(session, write) == "22023"
+            session.execute(write)
+        looping.execute("INSERT INTO t VALUES (2)")
+        assert rows(looping, "t") == [(0,), (0,), (1,), (2,), (9,)]
 
 
 def test_only_a_repeat_sees_the_catalogs_that_its_first_try_chose_its_writes_by(job, db):

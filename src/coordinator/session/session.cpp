@@ -281,8 +281,8 @@ std::shared_ptr<catalog::Snapshot> Session::FindSideOfFirstAnswer(const Call& ca
       IsQuery(call.statement) ? KeysOfAnyTurn(call.statement, call.parameters) : RequestTrace::Keys();
   if (keys.empty() || settings().as_of() || std::holds_alternative<sql::Explain>(call.statement.body)) return nullptr;
   // Drivers choose their writes by the catalogs. Only a SET says that this transaction is the request, and no reader's.
-  const bool chooses_writes =
-      !request_ && query->asks_catalogs && request_id() != initial_request_id_ && !abandoned_at_;
+  const bool is_meant = request_id() != initial_request_id_ && (!abandoned_at_ || !open_tries_.empty());
+  const bool chooses_writes = !request_ && query->asks_catalogs && is_meant;
   if (!chooses_writes && !(request_ && transaction_->is_rewound() && query->may_scan)) return nullptr;
   for (const bool is_first_choice : {true, false}) {
     const auto run = services_.queries.BeginUnlisted(settings().warehouse());
@@ -539,6 +539,7 @@ void Session::SetRequestId(const sql::Set& set, const Call& call) {
   }
   local_request_id_ = set.local ? std::optional(id) : std::nullopt;
   if (set.local) return;
+  if (id != request_id_) open_tries_.clear();
   request_id_ = std::move(id);
   has_set_request_id_ = names_one;
   abandoned_at_.reset();
@@ -549,12 +550,16 @@ void Session::ForgetRequestId(const std::string& id) {
   if (request_id_ != id) return;
   request_id_.clear();
   abandoned_at_.reset();
+  open_tries_.clear();
 }
 
 void Session::RefuseIfIdWasUsedElsewhere() {
   if (request_ || local_request_id_ || !abandoned_at_) return;
   const auto first = FindFirstCommit(transaction_->committed());
   if (!first || first->version <= *abandoned_at_) return;
+  // After an unknown outcome, the commit may be this connection's own.
+  const Timestamp began_at{Duration(first->trace->began_at_us())};
+  if (!open_tries_.empty() && (began_at == Timestamp() || open_tries_.contains(began_at))) return;
   const std::string id = request_id_;
   ForgetRequestId(id);
   throw Error(
@@ -1134,9 +1139,7 @@ meta::Committed Session::SendCommit(const Transaction::Receipt& receipt, catalog
   } catch (const Error& error) {
     if (error.code() != sqlstate::kOutcomeUnknown) throw;
     remember(receipt.request_id.empty() && !request_->id().empty() ? Ending::kRepeatOpen : Ending::kRequestOpen);
-    // The commit may be this connection's own.
-    has_set_request_id_ = false;
-    abandoned_at_.reset();
+    if (request_->id() == request_id_) open_tries_.insert(transaction_start_.value_or(Timestamp()));
     throw;
   }
 }

@@ -180,6 +180,7 @@ class Session : public pgwire::Session {
   bool has_set_request_id_ = false;  // The open transaction has.
   // The version at which the transaction that set it was rolled back. A pool may since have lent the connection on.
   std::optional<catalog::Version> abandoned_at_;
+  std::set<Timestamp> open_tries_;  // When those under it began whose outcome is unknown. The epoch if no trace tells.
   std::optional<std::string> local_request_id_;
   bool follows_repeated_batch_ = false;
   std::optional<std::string> reported_request_id_;
