@@ -142,6 +142,11 @@ def test_only_a_repeat_sees_the_catalogs_that_its_first_try_chose_its_writes_by(
     assert answer(db, f"{has_table} AND true") == [(1,)]
 
 
+def test_a_repeat_finds_by_to_regclass_what_its_first_try_did(job):
+    steps = ["SELECT to_regclass('u') IS NULL", "CREATE TABLE u (n INT)"]
+    assert job.run(*steps) == job.run(*steps)
+
+
 def test_rolling_back_the_first_write_frees_the_id(job, db):
     db.execute("BEGIN; SAVEPOINT s; SET LOCAL request_id = 'undone'; INSERT INTO t VALUES (1); ROLLBACK TO s")
     assert answer(db, "SHOW request_id") == [("",)]

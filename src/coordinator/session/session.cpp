@@ -282,7 +282,8 @@ std::shared_ptr<catalog::Snapshot> Session::FindSideOfFirstAnswer(const Call& ca
   if (keys.empty() || settings().as_of() || std::holds_alternative<sql::Explain>(call.statement.body)) return nullptr;
   // Drivers choose their writes by the catalogs. Only a SET says that this transaction is the request, and no reader's.
   const bool is_meant = request_id() != initial_request_id_ && (!abandoned_at_ || !open_tries_.empty());
-  const bool chooses_writes = !request_ && query->asks_catalogs && is_meant;
+  const auto looks_up_names = [&] { return !query->may_scan && Lowercase(call.statement.text).contains("to_reg"); };
+  const bool chooses_writes = !request_ && is_meant && (query->asks_catalogs || looks_up_names());
   if (!chooses_writes && !(request_ && transaction_->is_rewound() && query->may_scan)) return nullptr;
   for (const bool is_first_choice : {true, false}) {
     const auto run = services_.queries.BeginUnlisted(settings().warehouse());
