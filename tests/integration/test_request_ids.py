@@ -112,7 +112,13 @@ def test_an_id_that_an_unknown_outcome_left_on_a_pooled_connection_skips_no_late
     own = make_cluster(workers=1)
     own.sql("CREATE TABLE t (n INT)")
     replicas = [node.name for node in own.nodes("meta")]
-    with contextlib.ExitStack() as stack, ThreadPoolExecutor(4) as pool:
+
+    def send_again():
+        with contextlib.suppress(psycopg.OperationalError):
+            own.sql("BEGIN; SET request_id = '1'; INSERT INTO t VALUES (1); COMMIT")
+            return True
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(3) as pool:
         equal, other, looping = sessions = [stack.enter_context(own.connect()) for _ in range(3)]
         for n, session in enumerate(sessions):
             session.execute(f"BEGIN; SET request_id = '{n}'; INSERT INTO t VALUES ({n}); SELECT 1")
@@ -123,7 +129,7 @@ def test_an_id_that_an_unknown_outcome_left_on_a_pooled_connection_skips_no_late
         assert list(pool.map(lambda session: sqlstate(session, "COMMIT"), sessions)) == ["40003"] * 3
         for name in replicas:
             own.resume(name)
-        own.sql("BEGIN; SET request_id = '1'; INSERT INTO t VALUES (1); COMMIT")
+        wait_until(send_again, "the second ID to be committed")
         for session, write in ((equal, "INSERT INTO t VALUES (0)"), (other, "INSERT INTO t VALUES (9)")):
             assert sqlstate(session, write) == "22023"
             session.execute(write)

@@ -38,7 +38,8 @@ std::string NameOfNewTable(const sql::Statement& statement) {
 }
 
 uint64_t CountRows(catalog::Snapshot& snapshot, const Transaction& transaction, const std::string& name) {
-  const auto table = snapshot.FindTable(transaction.Candidates({catalog::kTemporarySchema, name}).front(), snapshot.now());
+  const auto table =
+      snapshot.FindTable(transaction.Candidates({catalog::kTemporarySchema, name}).front(), snapshot.now());
   return table ? table->row_count() : 0;
 }
 
@@ -105,8 +106,9 @@ Rows TemporaryLineage::SourcesOf(const Transaction& transaction, const Write& wr
       const std::string name = Lowercase(fate->name.name);
       if (!RowsOf(name).are_fresh) (name == own_name ? staged_.rewritten : staged_.copied).insert(name);
       // The rows beside its own are not those that its first try found. Cleaning its own may leave them alone.
-      const bool cleans = name == own_name && std::holds_alternative<sql::Change>(write.statement.body) &&
-                          (write.outcome == Outcome::kSame || CountRows(transaction.committed(), transaction, name) == 0);
+      const bool cleans =
+          name == own_name && std::holds_alternative<sql::Change>(write.statement.body) &&
+          (write.outcome == Outcome::kSame || CountRows(transaction.committed(), transaction, name) == 0);
       sources.is_doubtful |= !cleans && Refills(name, write);
       Add(sources, Use(name, write));
     } else {
