@@ -35,6 +35,12 @@ bool AreLikeNumbers(std::string_view one, std::string_view other) {
   return StartsWithDigit(one) && StartsWithDigit(other) && HasLaterWord(one) == HasLaterWord(other);
 }
 
+bool LaterCommasHaveSpaces(std::string_view record) {
+  const auto is_bare_comma = [](char c, char after) { return c == ',' && after != ' '; };
+  const std::string_view rest = record.substr(record.find_first_of("\r\n"));
+  return std::ranges::adjacent_find(rest, is_bare_comma) == rest.end();
+}
+
 // Whether lines that commas divide are rather those of an address or a note. More than two must follow a number, and
 // have the space after each comma that the file's delimiters lack. Two need either if a lone quote opens them.
 bool IsProse(std::string_view record, const std::vector<Fields>& rows, std::string_view quote) {
@@ -44,10 +50,8 @@ bool IsProse(std::string_view record, const std::vector<Fields>& rows, std::stri
     }
   }
   const size_t first_end = record.find_first_of("\r\n");
-  const auto is_bare_comma = [](char c, char after) { return c == ',' && after != ' '; };
-  const std::string_view rest = record.substr(first_end);
   const bool follows_number = std::ranges::any_of(rows.front(), StartsWithDigit);
-  const bool has_spaces = std::ranges::adjacent_find(rest, is_bare_comma) == rest.end();
+  const bool has_spaces = LaterCommasHaveSpaces(record);
   if (rows.size() == 2) return follows_number || has_spaces || !std::ranges::contains(rows.front(), quote);
   return follows_number && has_spaces && !record.substr(0, first_end).contains(", ");
 }
@@ -59,6 +63,27 @@ bool IsPlainRow(std::string_view record, const CsvShape& shape) {
   const size_t delimiters = std::ranges::count(record, shape.dialect.delimiter);
   return delimiters + 1 == FieldsOfRow(shape) && !record.contains('\n') && !record.contains('\r') &&
          !record.contains(std::string(2, shape.dialect.quote));
+}
+
+bool FitsTable(const Fields& fields, const CsvShape& shape, const FieldFits& fits) {
+  const std::string_view quote(&shape.dialect.quote, 1);
+  return std::ranges::all_of(std::views::iota(size_t{0}, size_t{shape.columns}),
+                             [&](size_t i) { return fields[i] == quote || fits(i, fields[i]); });
+}
+
+// The more rows two stray quotes enclose, the likelier one of them has a flaw, which then shows nothing.
+bool IsMostlyRows(std::string_view record, const std::vector<Fields>& rows, const CsvShape& shape,
+                  const FieldFits& fits) {
+  constexpr size_t kLinesForOneFlaw = 5;
+  if (rows.size() < kLinesForOneFlaw || shape.columns == 1) return false;
+  if (rows.front().size() != FieldsOfRow(shape) || rows.back().size() != FieldsOfRow(shape)) return false;
+  if (shape.dialect.delimiter == ',' && LaterCommasHaveSpaces(record)) return false;
+  const std::string doubled(2, shape.dialect.quote);
+  const size_t flawed = std::ranges::count_if(rows, [&](const Fields& fields) {
+    return fields.size() != FieldsOfRow(shape) || !FitsTable(fields, shape, fits) ||
+           std::ranges::any_of(fields, [&](std::string_view field) { return field.contains(doubled); });
+  });
+  return flawed * kLinesForOneFlaw <= rows.size();
 }
 
 bool MayBeUnquoted(std::string_view record, const std::vector<Fields>& rows, const CsvShape& shape,
@@ -77,12 +102,7 @@ bool MayBeUnquoted(std::string_view record, const std::vector<Fields>& rows, con
   // Any lines fit one column, and those of an address may fit a few that commas divide.
   if (shape.columns == 1 || (has_doubled_quote && !has_ditto_marks)) return false;
   if (shape.dialect.delimiter == ',' && IsProse(record, rows, quote)) return false;
-  for (const Fields& fields : rows) {
-    for (size_t i = 0; i < shape.columns; ++i) {
-      if (fields[i] != quote && !fits(i, fields[i])) return false;
-    }
-  }
-  return true;
+  return std::ranges::all_of(rows, [&](const Fields& fields) { return FitsTable(fields, shape, fits); });
 }
 
 // A title in quotes here and there shows nothing about the writer.
@@ -112,7 +132,7 @@ void RefuseStrayQuotes(const std::filesystem::path& file, TextPosition start, co
     const std::string_view text(record->data(), record->size());
     if (!text.contains(shape.dialect.quote) || IsPlainRow(text, shape)) continue;
     const std::vector<Fields> rows = UnquotedRows(text, shape.dialect.delimiter);
-    if (!MayBeUnquoted(text, rows, shape, fits)) return;
+    if (!MayBeUnquoted(text, rows, shape, fits) && !IsMostlyRows(text, rows, shape, fits)) return;
     if (rows.size() > 1 && doubtful_line == 0) doubtful_line = records.line();
   }
   if (doubtful_line == 0 || MostRecordsHaveQuotedField({file, start, shape.dialect}, shape.dialect, cancel)) return;

@@ -136,7 +136,14 @@ def test_stray_quotes_join_no_rows(loads, name, lines):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 392: a writer of CSV could have made these")
-@pytest.mark.parametrize("lines", ['who,title / Al,"Weird / Bo,LP 12"', 'item,unit / "fig, dried",kg / nut," / pea,"'])
+@pytest.mark.parametrize(
+    "lines",
+    [
+        'who,title / Al,"Weird / Bo,LP 12"',
+        'item,unit / "fig, dried",kg / nut," / pea,"',
+        'id,title / 1,"Weird / 2 / 3,LP 12"',
+    ],
+)
 def test_stray_quotes_join_no_rows_of_a_file_that_passes_for_a_writer_s(loads, lines):
     loads.refusal(loads.csv(lines))
 
@@ -173,6 +180,23 @@ def test_the_table_s_types_settle_what_quotes_are(loads, type, key):
         assert "ditto mark" in loads.refusal(*flags, loads.csv(f'k;note / {key};"a / {fitting};b"'))
     loads.load(loads.csv(f'k;note / {key};"a / 12b;c"'))
     assert loads.texts() == [f"{key}|a\n12b;c"]
+
+
+@pytest.mark.parametrize("delimiter", "\t,")
+@pytest.mark.parametrize("flawed", ["3,c,N/A", "3,c", "3,c,5,5", '3,5"",5'])
+def test_one_flawed_row_between_stray_quotes_joins_none(loads, flawed, delimiter):
+    loads.create("(id INT, item TEXT, qty INT)")
+    lines = f'id,item,qty / 1,"Heavy,5 / 2,b,5 / {flawed} / 4,d,5 / 5,pipe 12",5'
+    assert "ditto mark" in loads.refusal(loads.csv(lines.replace(",", delimiter)))
+
+
+@pytest.mark.parametrize(
+    "value",
+    ["Dear Bo\nyes, do\nso\nno, don't\nbye, Al", '{\n"a":1,\n"b":2,\n"c":3,\n"d":4,"e":5}', "a\nb,c\nd\ne\nf,g"],
+)
+def test_a_long_value_with_commas_is_no_run_of_rows(loads, value):
+    loads.load(loads.file("in.csv", 'who,note\nAl,"' + value.replace('"', '""') + '"\n'))
+    assert loads.texts() == [f"Al|{value}"]
 
 
 @pytest.mark.parametrize(("quote", "expected"), [('"', ["1|\n2\t"]), ("~", ['1|"', '2|"'])])
