@@ -128,6 +128,10 @@ and capped.
 | Plain DuckDB from 23101 | 8464bf5 | 24,000 | None. The patches excused 129 |
 | Oracles from 25001 | dcf9ab9 | 48,000 | None |
 | Only functions, from 26001 | With the fix of 235 | 12,000 | None |
+| Oracles, seeds 9100 to 9149 | Before the fix of 357 | 200,000 | Bug 357, twice |
+| Oracles, seeds 9200 to 9219 | Before the fix of 372 | 80,000 | Bug 372 |
+| Oracles, seeds 41001 to 41050 | 402ecab | 200,000 | None |
+| Oracles, seeds 42001 to 42004 | b124beb | 16,000 | None |
 
 The patched DuckDB is still the only judge of what its patches excuse. A sample of those was read, but not each traced to
 its patch: most that show a cause have bit strings or the seconds of a zone's offset.
