@@ -219,3 +219,12 @@ def await_collection(cluster):
     assert is_stored(cluster, key)
     cluster.sql("TRUNCATE probe")
     wait_until(lambda: not is_stored(cluster, key), "collection")
+
+
+def test_an_optimize_leaves_its_message_one_version(cluster, db):
+    db.execute("INSERT INTO t VALUES (2)")
+    assert send(db, "FROM t").ntuples == 2
+    cluster.sql("INSERT INTO t VALUES (3)")
+    assert send(db, "OPTIMIZE t", "FROM t").ntuples == 2
+    sync(db)
+    assert cluster.sql("SELECT count(*) FROM sys.files WHERE table_name = 't'") == [(1,)]

@@ -668,12 +668,13 @@ Outcome Session::Run(const sql::Optimize& optimize, const Call& call) {
   if (status_ != TransactionStatus::kIdle || request_) {
     throw Error(sqlstate::kActiveTransaction, "OPTIMIZE cannot run inside a transaction");
   }
+  const bool follows_reads = transaction_.has_value();  // Of the same message, whose later ones share their snapshot.
   Transaction& lookup = OpenTransaction(*call.run, meta::PinScope::kTablesRead);
   lookup.set_search_path(sql::SearchPathOf(StatementSettings()));
   const catalog::TableDefinition table = lookup.Require(optimize.table);
   lookup.rights().Require(catalog::pb::WRITE, table);
   const auto exchange = Context(call.run).exchange;
-  transaction_.reset();
+  if (!follows_reads) transaction_.reset();
   const size_t at_once = RewritesAtOnce(services_, settings().warehouse());
   Compaction compaction{services_, *exchange, *call.run->cancel(), Effort::kComplete, at_once, user_.name};
   compaction.Complete(table.name, call.run->id());
