@@ -131,7 +131,7 @@ void RowChange::Apply(Pass& pass) {
   context.change = pass.scan;
   const auto rows = tools_.services.engine.Execute(pass.statement.rows, tools_.parameters, std::move(context));
   tables_read_ = rows->TablesRead();
-  for (const LiveFile& live : pass.scan->deleted_unread) {
+  for (const LiveFile& live : std::views::values(pass.scan->deleted_unread)) {
     pieces_.push_back({.inputs = {live}, .affected_rows = live.file.row_count()});
   }
 

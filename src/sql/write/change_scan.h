@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 #include <set>
-#include <vector>
 
 #include "catalog/snapshot.h"
 #include "sql/write/change.pb.h"
@@ -30,8 +29,9 @@ struct ChangeScan {
   Reach reach = Reach::kOwnRow;
   // Holds for every row that could matter, in whatever file it may yet arrive.
   catalog::Predicate reads{.kind = catalog::Predicate::Kind::kOr};
+  // By ID, since a statement that starts again is planned again.
   std::map<catalog::FileId, catalog::LiveFile> scanned;
-  std::vector<catalog::LiveFile> deleted_unread;
+  std::map<catalog::FileId, catalog::LiveFile> deleted_unread;
 };
 
 }  // namespace varve::sql

@@ -38,7 +38,7 @@ class WatchedTable final : public catalog::Table {
     for (catalog::LiveFile& live : table_->Prune(predicate)) {
       if (scan_->only_files && !scan_->only_files->contains(live.file.id())) continue;
       if (deletes_every_match && live.match == catalog::Match::kAll) {
-        scan_->deleted_unread.push_back(std::move(live));
+        scan_->deleted_unread.emplace(live.file.id(), live);
       } else {
         scan_->scanned.emplace(live.file.id(), live);
         files.push_back(std::move(live));

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <span>
 
+#include "sql/write/change_scan.h"
 #include "support/local_warehouse.h"
 #include "unit/exec/distributed_queries.h"
 
@@ -344,6 +345,23 @@ TEST_F(DistributedTest, AQueryStartsOverAfterALossButNotForEver) {
   };
   EXPECT_EQ(run(3), Expected(text)[0][0]);
   EXPECT_EQ(CodeThrownBy([&] { run(100); }), sql::kRestartStatement);
+}
+
+TEST_F(DistributedTest, ADeleteThatStartsOverListsOnceTheFilesThatItDropsUnread) {
+  const auto change = std::get<sql::Change>(sql::Parse("DELETE FROM facts WHERE id > 3000").at(0).body);
+  const auto unread = [&](int losses) {
+    const auto exchange = std::make_shared<LosingExchange>(*executor_, kRough);
+    exchange->streams = 1;
+    exchange->losses = losses;
+    sql::StatementContext context = warehouse_.NewContext(exchange);
+    const auto scan = context.change = std::make_shared<sql::ChangeScan>(
+        context.snapshot->FindTable({catalog::kDefaultSchema, "facts"}, context.snapshot->version()));
+    engine_->Execute(change.rows, {}, std::move(context))->NextChunk();
+    EXPECT_LE(exchange->losses, 0);
+    return scan->deleted_unread.size();
+  };
+  EXPECT_EQ(unread(0), 4);
+  EXPECT_EQ(unread(1), 4);
 }
 
 TEST_F(DistributedTest, RecursionScansOnce) {
