@@ -4,7 +4,6 @@
 - **Shown:** a second step hid the first, so reads by time missed commits again. And after any stop, one step back
   refused all times since.
 - **Fix:** the catalog keeps 32 jumps with both their ends, and the clock must come back between those.
-- **Limit:** a clock that stays ahead for longer than it is ahead comes back after that stretch. Nothing tells that from
-  a stop and a step back. Its commits' dates are then off by the step, as `sys.history` shows them.
+- **Missed:** a clock that stays ahead for longer than it is ahead comes back after that stretch. That is bug 419.
 - **Test:** `RetentionTest.RefusesTheTimesThatAClockWhichWasAheadHasMadeAmbiguous` and the next, in
   tests/unit/catalog/retention_test.cpp.

@@ -59,9 +59,11 @@ void Timeline::NoteWallClock(Timestamp reading) {
   } else if (!is_ahead_ && reading + kLeastJump < time_) {
     const auto jump =
         std::ranges::find_if(jumps_, [&](const Jump& one) { return one.from <= reading && reading < one.to; });
-    if (jump == jumps_.end()) return;
+    // A clock that goes back further than it ever jumped is taken to be wrong now, and not before.
+    const auto is_as_long = [&](const Jump& one) { return one.to - one.from + kLeastJump >= time_ - reading; };
+    if (jump == jumps_.end() && std::ranges::none_of(jumps_, is_as_long)) return;
     is_ahead_ = true;
-    misdated_.push_back({jump->from, version_});
+    misdated_.push_back({jump == jumps_.end() ? reading : jump->from, version_});
   }
 }
 

@@ -52,8 +52,8 @@ class Timeline {
     Timestamp to;
   };
 
-  // The wall clock jumped ahead from `since`, and came back. The commits up to `last` may have been at any time after
-  // it.
+  // The wall clock came back to `since`, or into a jump from there. The commits up to `last` may have been at any time
+  // after it.
   struct Misdated {
     Timestamp since;
     Version last;

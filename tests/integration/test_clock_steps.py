@@ -1,10 +1,12 @@
-"""The nodes' wall clock steps ahead, by a library that only they load."""
+"""The nodes' wall clock steps, by a library that only they load."""
 
 import subprocess
 import time
 
 import psycopg
 import pytest
+
+from tests.support.sessions import sqlstate
 
 STEPPING_CLOCK = """
 #include <stdlib.h>
@@ -13,17 +15,36 @@ STEPPING_CLOCK = """
 #include <unistd.h>
 int clock_gettime(clockid_t id, struct timespec* time) {
   const int result = syscall(SYS_clock_gettime, id, time);
-  if (id == CLOCK_REALTIME && syscall(SYS_access, getenv("STEPPED"), F_OK) == 0) time->tv_sec += 6;
+  if (id == CLOCK_REALTIME && syscall(SYS_access, getenv("STEPPED"), F_OK) == 0) time->tv_sec += STEP;
   return result;
 }
 """
 
 
+def clock_that_is_ahead(seconds, while_exists):
+    library = while_exists.with_name("clock.so")
+    command = ["gcc", "-shared", "-fPIC", f"-DSTEP={seconds}", "-xc", "-o", library, "-"]
+    subprocess.run(command, input=STEPPING_CLOCK.encode(), check=True)
+    return {"LD_PRELOAD": str(library), "STEPPED": str(while_exists)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 419: no jump shows which clock was right")
+def test_a_read_by_time_misses_no_commit_once_a_clock_that_began_ahead_is_corrected(make_cluster, tmp_path):
+    stepped = tmp_path / "stepped"
+    stepped.touch()
+    cluster = make_cluster(workers=1, env=clock_that_is_ahead(600, while_exists=stepped))
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE t AS SELECT 1 AS n")
+        stepped.unlink()
+        db.execute("INSERT INTO t VALUES (2)")
+        # Both commits are dated in the future, so the read misses even the table.
+        assert sqlstate(db, "FROM t AT (TIMESTAMP => now())") == "22023"
+
+
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.CannotConnectNow, reason="bug 360: a step ends the tenure")
 def test_warm_reads_go_on_when_the_clock_steps_during_an_outage(make_cluster, tmp_path):
-    library, stepped = tmp_path / "clock.so", tmp_path / "stepped"
-    subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=STEPPING_CLOCK.encode(), check=True)
-    cluster = make_cluster(workers=1, env={"LD_PRELOAD": str(library), "STEPPED": str(stepped)})
+    stepped = tmp_path / "stepped"
+    cluster = make_cluster(workers=1, env=clock_that_is_ahead(6, while_exists=stepped))
     with cluster.connect() as db:
         db.execute("CREATE TABLE t AS SELECT 1 AS n")
         assert db.execute("FROM t").fetchall() == [(1,)]

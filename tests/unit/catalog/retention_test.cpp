@@ -294,13 +294,27 @@ TEST_F(RetentionTest, RefusesTheTimesThatAClockWhichWasAheadHasMadeAmbiguous) {
     EXPECT_EQ(snapshot->VersionAt(entry.committed_at), entry.version);
 }
 
-TEST_F(RetentionTest, AStepBackLongAfterAStopMakesNoTimeAmbiguous) {
+TEST_F(RetentionTest, AStepBackMakesNoEarlierTimeAmbiguous) {
   const Timestamp start = db.wall;
   for (const Duration since : {10min, 12min, 14min, 16min, 13min}) {
     db.wall = start + since;
     Replace();
   }
   EXPECT_EQ(db.Pin()->VersionAt(start + 11min), 2);
+}
+
+TEST_F(RetentionTest, RefusesTheTimesThatComeAgainAfterAClockWasAheadForLong) {
+  const Timestamp start = db.wall;
+  for (const Duration since : {5min, 7min, 9min, 11min, 13min, 8min}) {
+    db.wall = start + since;
+    db.Age(1s);
+  }
+  Replace();
+  EXPECT_EQ(CodeOf([&] { db.Pin()->VersionAt(start + 9min); }), "22023");
+  EXPECT_EQ(db.Pin()->VersionAt(start + 6min), 1);
+  db.wall = start + 15min;
+  db.Age(1s);
+  EXPECT_EQ(db.Pin()->VersionAt(start + 14min), 2);
 }
 
 TEST_F(RetentionTest, HistoryAndCommitTimesAreBounded) {
