@@ -3,6 +3,7 @@
 #include "base/thread_pool.h"
 #include "coordinator/dispatch/deletion_news.h"
 #include "coordinator/dispatch/load_monitor.h"
+#include "coordinator/scratch_watch.h"
 #include "coordinator/session/session.h"
 #include "coordinator/write/checksum_recorder.h"
 #include "coordinator/write/compactor.h"
@@ -18,6 +19,7 @@ namespace {
 constexpr Duration kLongestWaitForPrefix = 2s;
 constexpr Duration kHealthPatience = 900ms;
 constexpr size_t kThreadsPerReserved = 8;
+constexpr const char* kFailedDisk = "this coordinator's disk has failed";
 constexpr double kOwnPartOfCores = 0.5;  // Workers may share its host.
 
 // A thread's stack and its allocator's pages take a third of a megabyte, which stopping its statement does not free.
@@ -64,7 +66,8 @@ struct Node::State : pgwire::Backend {
                  temporary_schemas,
                  spool_folders,
                  export_sweeper,
-                 options.copy_locations} {}
+                 options.copy_locations,
+                 [this] { return SendsClientsAway(); }} {}
 
   // Sessions end first, since their scans need the loop.
   ~State() override {
@@ -85,9 +88,20 @@ struct Node::State : pgwire::Backend {
     meta.Pin(std::move(holder), meta::PinScope::kTablesRead, *cancel);
   }
 
+  // Unless they would lose their reads too.
+  bool SendsClientsAway() const {
+    if (!disk.HasFailed()) return false;
+    const auto roster = cluster.roster();
+    return std::ranges::any_of(roster->members, [&](const placement::pb::Member& member) {
+      return member.role() == placement::pb::Member::COORDINATOR && member.name() != cluster.name() &&
+             !member.has_failed_disk();
+    });
+  }
+
   std::optional<std::string> FindVerifier(const std::string& user) override {
     // Refused at this step, a client goes on to its next host.
     if (meta.IsCutOff()) RequireMajority("login");
+    if (SendsClientsAway()) throw Error(sqlstate::kUnavailable, "{}; connect to another", kFailedDisk);
     if (user == catalog::kAdminUser) return verifier;
     const auto users = meta.Pin("login", meta::PinScope::kTablesRead, Cancellation())->users();
     const catalog::pb::User* found = users->Find(user);
@@ -116,12 +130,15 @@ struct Node::State : pgwire::Backend {
 
   void AnnounceIfChanged() {
     const uint32_t prefix = ChoosePidPrefix(self, *cluster.roster(), RandomId());
-    if (prefix == self.pid_prefix()) return;
+    const bool has_failed_disk = disk.HasFailed();
+    if (prefix == self.pid_prefix() && has_failed_disk == self.has_failed_disk()) return;
+    self.set_has_failed_disk(has_failed_disk);
     self.set_pid_prefix(current_pid_prefix = prefix);
     directory->Announce(self);
   }
 
   const std::filesystem::path scratch;
+  ScratchWatch disk{scratch};
   ScratchPool spool_folders{scratch / "copy"};
   ExportSweeper export_sweeper;
   const std::string verifier;
@@ -203,6 +220,7 @@ Node::~Node() = default;
 
 std::string Node::Trouble() {
   if (state_->draining) return "draining";
+  if (state_->disk.HasFailed()) return kFailedDisk;
   try {
     state_->RequireMajority("health");
     return "";

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/scratch_pool.h"
 #include "coordinator/dispatch/dispatcher.h"
 #include "coordinator/session/signals.h"
@@ -33,6 +35,8 @@ struct Services {
   ScratchPool& spool_folders;
   ExportSweeper& export_sweeper;
   CopyLocations copy_locations;
+  // Whether this one's disk has failed, and another's has not.
+  std::function<bool()> sends_clients_away;
 };
 
 }  // namespace varve::coordinator

@@ -1,4 +1,4 @@
-"""A coordinator whose disk hangs, or that gets more statements at once than its memory has threads for."""
+"""A coordinator whose disk hangs or fails, or that gets more statements at once than its memory has threads for."""
 
 import contextlib
 import os
@@ -11,6 +11,8 @@ import psycopg
 import pytest
 
 from tests.support.hosts import KEYS
+from tests.support.metrics import get
+from tests.support.sessions import sqlstate
 from tools.local_cluster import wait_until
 from tools.node_memory import Peaks
 
@@ -36,6 +38,41 @@ def test_a_statement_that_waits_for_the_disk_past_its_timeout_loses_its_connecti
             wait_until(lambda: not cluster.sql(running), "the statement to end")
     cluster.sql("INSERT INTO t VALUES (3)")
     assert cluster.sql("FROM t ORDER BY n") == [(1,), (3,)]
+
+
+def test_a_coordinator_whose_disk_has_failed_sends_its_clients_to_a_sound_one(hosts):
+    prefix = ["unshare", "--mount", "--map-root-user"]
+    if subprocess.run([*prefix, "true"], capture_output=True).returncode != 0:
+        pytest.skip("needs user namespaces")
+    hosts.start_core()
+    command = hosts.command("coordinator", "failing", **hosts.coordinator_flags("failing", 21))
+    failing = hosts.processes["failing"] = subprocess.Popen([*prefix, *command], env=os.environ | KEYS)
+    hosts.await_workers([], host=21)
+    kept = hosts.connect(host=21)
+    inside = ["nsenter", f"--target={failing.pid}", "--user", "--mount", "--preserve-credentials"]
+    (scratch,) = (hosts.folder / "failing").glob("**/scratch")
+
+    def refusal():
+        try:
+            hosts.connect(host=21).close()
+        except psycopg.OperationalError as error:
+            return str(error)
+        return ""
+
+    subprocess.run([*inside, "mount", "--bind", "-o", "ro", scratch, scratch], check=True)
+    assert "disk has failed" in wait_until(refusal, "a refusal")
+    metrics = (hosts.folder / "failing/metrics-address").read_text().strip()
+    assert get(metrics, "/health") == (503, "this coordinator's disk has failed\n")
+    assert sqlstate(kept, "CREATE TABLE t AS SELECT 1") == "58030"
+    assert kept.broken
+    hosts.sql("CREATE TABLE t AS SELECT 1")
+
+    hosts.kill("coordinator")
+    wait_until(lambda: not refusal(), "the last coordinator to take readers")
+    assert hosts.sql("SELECT row_count FROM sys.tables", host=21) == [(1,)]
+    subprocess.run([*inside, "umount", scratch], check=True)
+    wait_until(lambda: get(metrics, "/health")[0] == 200, "it to heal")
+    hosts.sql("INSERT INTO t VALUES (2)", host=21)
 
 
 def test_thousands_of_small_writes_at_once_stay_within_the_memory_flag(make_cluster):

@@ -455,6 +455,7 @@ void Session::Sync() {
 void Session::Fail(const Error& error) {
   // A client that kept its connection would not try another coordinator.
   if (error.code() == sqlstate::kUnavailable && services_.meta.IsCutOff()) throw Error(error);
+  if (error.code() == sqlstate::kIoError && services_.sends_clients_away()) throw Error(error);
   const bool in_block = status_ != TransactionStatus::kIdle;
   if (!in_block || savepoints_.empty()) Rollback();
   if (in_block) status_ = TransactionStatus::kFailed;
