@@ -104,6 +104,7 @@ void CreatePrivately(const fs::path& dir) {
 LocalCluster BringUp(const cluster::Site& site, const cluster::UpRequest& request, cluster::StopSignal& stop) {
   CreatePrivately(site.root());
   const cluster::ControlLock turn(site);
+  cluster::RequireNodesOfThisProtocol(site);
   // Nodes that have lost their configuration may hold the port that is asked for.
   const bool has_strays = !cluster::LocalConfig::Load(site) && cluster::HasRunningNodes(site);
   if (has_strays || site.HasMovedNode()) cluster::StopNodes(site);

@@ -66,6 +66,17 @@ bool HasRunningNodes(const Site& site) {
   return site.HasNodeWithoutLock() || std::ranges::any_of(site.NamesOfLocks(), std::bind_front(&Site::IsHeld, &site));
 }
 
+void RequireNodesOfThisProtocol(const Site& site) {
+  for (const std::string& name : site.NamesOfLocks()) {
+    const auto holder = site.FindRunning(name);
+    if (!holder || !holder->has_other_protocol) continue;
+    throw Error(sqlstate::kNotSupported,
+                "{} runs a release with another node protocol; to upgrade, take a backup with that release, and then "
+                "run: varve down --dir {}",
+                name, site.root().string());
+  }
+}
+
 void StopNodes(const Site& site, std::set<std::string> names) {
   // The supervisor goes first and leaves its workers behind, so that no new ones appear.
   site.Bar(kSupervisor);
@@ -163,6 +174,7 @@ void LocalCluster::StopAll() const {
 
 void LocalCluster::StartNode(const std::string& name) const {
   const bool is_worker = RoleOf(name) == "worker";
+  RequireNodesOfThisProtocol(site_);
   site_.Unbar(name);
   // Whichever node comes back first after a crash of them all brings the supervisor with it.
   std::vector<NodePlan> nodes = plan_;

@@ -37,6 +37,8 @@ class ControlLock {
 // These two go by the nodes' locks, so they work although cluster.json is lost. Hold the ControlLock for the second,
 // which also stops the nodes in `names` that are just starting.
 bool HasRunningNodes(const Site& site);
+// Throws if a node runs that could not talk to those that this program starts.
+void RequireNodesOfThisProtocol(const Site& site);
 void StopNodes(const Site& site, std::set<std::string> names = {});
 
 // The processes of a cluster that `varve up` made.

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "cluster/process.h"
+#include "net/handshake.h"
 
 namespace varve::cluster {
 namespace {
@@ -16,8 +17,10 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxRecordBytes = 512;
 
-// The file holds one line: this, then the address. The pid shows whether the line is an earlier holder's.
+// The file's first line holds this, then the address. The pid shows whether the line is an earlier holder's.
 std::string RecordStart(pid_t pid) { return fmt::format("v1 {} ", pid); }
+// Releases before 0.2.0 wrote no second line.
+std::string SecondLine() { return fmt::format("protocol {}\n", net::kProtocolVersion); }
 
 }  // namespace
 
@@ -35,7 +38,7 @@ void NodeLock::Take() {
 }
 
 void NodeLock::Publish(const std::string& address) {
-  record_ = RecordStart(getpid()) + address + "\n";
+  record_ = RecordStart(getpid()) + address + "\n" + SecondLine();
   file_->Write(record_);
 }
 
@@ -70,7 +73,9 @@ std::optional<LockHolder> FindHolder(const fs::path& lock) {
   const std::string_view record(buffer.data(), std::max<ssize_t>(read(descriptor, buffer.data(), buffer.size()), 0));
   const std::string start = RecordStart(holder.pid);
   if (record.starts_with(start) && record.ends_with('\n')) {
-    holder.address = record.substr(start.size(), record.size() - start.size() - 1);
+    const size_t end_of_line = record.find('\n');
+    holder.address = record.substr(start.size(), end_of_line - start.size());
+    holder.has_other_protocol = record.substr(end_of_line + 1) != SecondLine();
   }
   return holder;
 }

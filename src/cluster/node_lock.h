@@ -38,6 +38,7 @@ struct LockHolder {
   pid_t pid = 0;
   bool dying = false;
   std::optional<std::string> address;  // Once it serves.
+  bool has_other_protocol = false;     // Likewise.
 };
 
 std::optional<LockHolder> FindHolder(const std::filesystem::path& lock);

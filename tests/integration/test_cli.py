@@ -177,6 +177,19 @@ def test_down_never_signals_a_stranger(make_cluster):
             stranger.kill()
 
 
+def test_up_refuses_to_start_nodes_beside_those_of_an_earlier_release(make_cluster):
+    cluster = make_cluster(workers=1)
+    cluster.kill("meta-0")
+    lock = cluster.dir / "run/coordinator-0.lock"
+    lock.write_text(lock.read_text().splitlines(keepends=True)[0])  # As those wrote it.
+    for command in (["up", "--detach"], ["node", "start", "meta-0"]):
+        result = cluster.varve(*command, check=False)
+        assert result.returncode != 0
+        assert "coordinator-0 runs a release with another node protocol" in result.stderr
+    assert pids(cluster)["meta-0"] is None
+    assert cluster.sql("SELECT 1") == [(1,)]
+
+
 def test_a_taken_port_is_refused_and_another_can_be_given(make_cluster):
     cluster = make_cluster(start=False, workers=1)
     with socket.create_server(("127.0.0.1", 0)) as other:
