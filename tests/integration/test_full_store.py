@@ -88,7 +88,7 @@ def test_the_stand_in_keeps_room_to_drop_a_table_and_close_a_lease(hosts):
     for size in (1 << 20, 1 << 15, 1):
         with contextlib.suppress(urllib.error.URLError):
             while True:
-                signed_request("PUT", endpoint, f"/bucket/filler-{next(numbers)}", KEYS, body=bytes(size))
+                signed_request("PUT", endpoint, f"/bucket/meta/filler-{next(numbers)}.parquet", KEYS, body=bytes(size))
     hosts.kill("killed")
     hosts.sql("DROP TABLE committed")
     listing = {"list-type": "2", "prefix": "db/data/"}

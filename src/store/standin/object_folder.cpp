@@ -30,6 +30,11 @@ File OpenDurableFolder(const fs::path& dir) {
 
 std::string Etag(uint64_t bytes, int64_t written_ns) { return fmt::format("\"{:x}-{:x}\"", written_ns, bytes); }
 
+// A database or an export may lie in a folder of that name too, but their files have extensions.
+bool IsMetadata(std::string_view name) {
+  return name.contains("/meta/") && !name.substr(name.rfind('/')).contains('.');
+}
+
 }  // namespace
 
 // The right to change some names, taken all at once so that claims cannot deadlock. Other names never wait for it.
@@ -81,7 +86,7 @@ std::shared_ptr<StagedFile> ObjectFolder::Stage(std::string name) const {
 
 void ObjectFolder::RequireRoomAfter(const StagedFile& staged) const {
   struct statvfs disk{};
-  if (staged.header().name.contains("/meta/") || fstatvfs(folder_.descriptor(), &disk) != 0) return;
+  if (IsMetadata(staged.header().name) || fstatvfs(folder_.descriptor(), &disk) != 0) return;
   const uint64_t kept = std::min(kBytesKeptForMetadata, disk.f_blocks * disk.f_frsize / kSmallDiskDivisor);
   if (disk.f_bavail * disk.f_frsize >= kept) return;
   throw Error("53100", "the disk of {} is full, but for {} MB that are kept for metadata", named_dir_.string(),
