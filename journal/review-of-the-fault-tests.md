@@ -38,12 +38,13 @@ began 0.5 s late, they had stolen as few as 6 of 500 files. Another developer, a
   hide half a second.
 - **Eight workers that did not finish `bench.wide`** were not tried again, and stay unexplained.
 
-## Two changes that nobody else has checked yet
+## Two later changes, checked by the tester of recent fixes, a model
 
-Each test failed once, on a machine that ran other checks too.
+Each test failed once, on a machine that ran other checks too. Both were judged wrong, and their replacements as strict.
 
 - **`test_a_rolling_restart_under_load_fails_no_read`** allows a lost connection, but did not know psycopg's "connection
   socket closed" for one.
 - **`test_a_cancel_that_a_paused_coordinator_delays_ends_only_the_statement_of_its_time`** got `53200` from its endless
-  query, whose lists take 160 MB a chunk on a worker of 1 GB. The worker now has 4 GB. Why the query needed more in that
-  run was not traced, so a fault in freeing a canceled query's memory is not ruled out.
+  query, whose lists take 160 MB a chunk on a worker of 1 GB. It does so by itself after about 2 s on a fresh worker,
+  in 9 of 9 runs and at 6ad3da6 too, and a canceled query's memory is freed within about 0.3 s. More memory for that one
+  test left the same race in its neighbours, so the query now does as much work in short lists.

@@ -7,6 +7,7 @@
   261. That needs a `SET` of the ID, since readers may share a connection string.
 - **Not changed:** other queries before the first write see the present. They may be a look at what has become of the
   request, and an acknowledged write must show to those.
+- **Cost:** such a query does not list a table that was created since, though that was acknowledged.
 - **Test:** `test_pandas_repeats_the_request_that_created_its_table` in tests/clients/test_sqlalchemy.py, and
   `test_only_a_repeat_sees_the_catalogs_that_its_first_try_chose_its_writes_by` in
   tests/integration/test_request_ids.py.

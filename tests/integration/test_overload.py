@@ -21,8 +21,9 @@ CANCEL_REQUEST = 80877102
 ROWS = 400_000
 TOTAL = [(sum(range(ROWS)),)]
 SUM = "SELECT sum(n) FROM numbers"
-# Minutes of work, in pieces that are quick to interrupt.
-ENDLESS = "SELECT count(*) FROM numbers WHERE list_sum(list_transform(range(n % 7 + 10000), x -> hash(x) % 7)) < 0"
+# Minutes of work, in pieces that are quick to interrupt. One long list for each row would run out of memory first.
+ENDLESS = """SELECT count(*) FROM numbers WHERE list_sum(list_transform(range(n % 7 + 100),
+                 x -> list_sum(list_transform(range(x % 7 + 100), y -> hash(x + y) % 7)))) < 0"""
 ACTIVE = "FROM sys.queries WHERE state IN ('running', 'queued') AND sql = %s"
 
 
@@ -217,8 +218,7 @@ def test_a_cancel_request_works_through_another_coordinator_with_the_right_key_o
 
 
 def test_a_cancel_that_a_paused_coordinator_delays_ends_only_the_statement_of_its_time(make_cluster):
-    # ENDLESS has lists of 160 MB on each thread, and must not end by itself while coordinators are paused.
-    cluster = make_cluster(**CLUSTER_OPTIONS, worker_memory="4GB")
+    cluster = make_cluster(**CLUSTER_OPTIONS)
     make_numbers(cluster)
     with (
         Balancer(cluster) as balancer,

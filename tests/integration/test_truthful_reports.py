@@ -129,12 +129,10 @@ def test_sys_queries_waits_for_a_slow_coordinator(cluster, db):
     wait_until(lambda: answer(db, listed) == [(1,)], "the statement to be listed")
     cluster.pause(name)
     with ThreadPoolExecutor() as pool:
-        # Only a coordinator that has left the cluster may be missing.
         asked = pool.submit(answer, db, listed)
         time.sleep(1.2)
-        has_left = asked.done() and not cluster.sql("FROM sys.nodes WHERE name = %s", [name])
         cluster.resume(name)
-        assert asked.result() == [(1,)] or has_left
+        assert asked.result() == [(1,)]
 
 
 @pytest.mark.parametrize(
