@@ -58,3 +58,34 @@ No query failed.
 
 The host's other tenants disturbed the third pair. In the other two, TPC-H took 1.10 and 1.00 times as long. The commits
 differ in much else, so this bounds the flag's cost but does not isolate it.
+
+## Single faults
+
+Commit 6ad3da6 against efc80a2, in the same way, with
+`python -m bench.faults --runs lost slow metadata --faults 21 --rounds 1 --seed 7`. Every scan was exact.
+
+| | 6ad3da6 | efc80a2 | Ratio of medians |
+|---|---|---|---|
+| A scan of 10,000 files without a fault, s | 3.01; 3.04; 2.96 | 3.15; 3.18; 3.36 | 1.06 |
+| The longest delay by a paused worker, s | 0.59; 0.60; 0.68 | 0.49; 0.57; 0.91 | 0.95 |
+| The slowest commit without a fault, ms | 623; 437; 448 | 593; 755; 754 | 1.68 |
+| Commits made by the same clients over the replicas' faults | 408; 424; 433 | 252; 242; 242 | 0.57 |
+| Serving again after all replicas' disks were emptied, s | 1.1; 1.0; 1.0 | 2.1; 1.8; 1.8 | 1.8 |
+
+The host's other tenants disturbed the last run of efc80a2. On a store with latency and errors, a client that commits in a
+loop gets 0.57 of the commits that it got, which is worse than the ratio of single inserts' medians above.
+
+The manual of 6ad3da6 gave these, mostly from a machine with two to four times as much work as cores:
+
+| `--runs` | Fault | Result |
+|---|---|---|
+| `lost` | One of 8 workers is killed or paused after some of its 10,000 files were stolen, or a thief is killed | All 204 scans (`--faults 34`) were exact and counted each file once. At most 0.67 s of scanning was redone |
+| `slow` | One of 16 workers runs a tenth of the time | The scan takes 1.06 to 1.10 times as long, and 9.5 to 10.5 times without stealing (three scans each) |
+| `retention` | A cold query outlives a retention of 2 s, through 675 commits | It was right after 203 s. New reads got `72000` after 2.6 s. 2.9 s after its end, the store held only the live file |
+| `metadata` | Each replica in turn is killed, and paused | Nothing failed. The slowest read took 23 ms, and 11 ms without a fault |
+| | All three replicas' disks are emptied | All 424 commits were there, 1.3 s after the restart |
+| | Two replicas are killed, or paused | Reads and writes get `57P03` after 10.1 s |
+| | The store is killed, or paused | No warm read failed. The slowest took 21 ms |
+
+On an idle machine, 34 more `lost` scans were exact. Killing the victim delayed them by a median of 0.05 s and at most 0.95,
+pausing it by 0.33 and 1.06, and killing a thief by 0.09 and 0.42. Without a fault, four scans took 3.5 to 4.9 s.
