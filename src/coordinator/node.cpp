@@ -138,7 +138,7 @@ struct Node::State : pgwire::Backend {
   }
 
   const std::filesystem::path scratch;
-  ScratchWatch disk{scratch};
+  ScratchWatch disk{scratch.parent_path()};
   ScratchPool spool_folders{scratch / "copy"};
   ExportSweeper export_sweeper;
   const std::string verifier;

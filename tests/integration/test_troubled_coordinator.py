@@ -50,7 +50,7 @@ def test_a_coordinator_whose_disk_has_failed_sends_its_clients_to_a_sound_one(ho
     hosts.await_workers([], host=21)
     kept = hosts.connect(host=21)
     inside = ["nsenter", f"--target={failing.pid}", "--user", "--mount", "--preserve-credentials"]
-    (scratch,) = (hosts.folder / "failing").glob("**/scratch")
+    data = hosts.folder / "failing/data"
 
     def refusal():
         try:
@@ -59,7 +59,7 @@ def test_a_coordinator_whose_disk_has_failed_sends_its_clients_to_a_sound_one(ho
             return str(error)
         return ""
 
-    subprocess.run([*inside, "mount", "--bind", "-o", "ro", scratch, scratch], check=True)
+    subprocess.run([*inside, "mount", "--bind", "-o", "ro", data, data], check=True)
     assert "disk has failed" in wait_until(refusal, "a refusal")
     metrics = (hosts.folder / "failing/metrics-address").read_text().strip()
     assert get(metrics, "/health") == (503, "this coordinator's disk has failed\n")
@@ -70,7 +70,7 @@ def test_a_coordinator_whose_disk_has_failed_sends_its_clients_to_a_sound_one(ho
     hosts.kill("coordinator")
     wait_until(lambda: not refusal(), "the last coordinator to take readers")
     assert hosts.sql("SELECT row_count FROM sys.tables", host=21) == [(1,)]
-    subprocess.run([*inside, "umount", scratch], check=True)
+    subprocess.run([*inside, "umount", "--lazy", data], check=True)
     wait_until(lambda: get(metrics, "/health")[0] == 200, "it to heal")
     hosts.sql("INSERT INTO t VALUES (2)", host=21)
 
