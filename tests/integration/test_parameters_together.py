@@ -1,6 +1,7 @@
 """An untyped parameter gets the type that its own uses need, whatever the statement's others need."""
 
 import pytest
+from psycopg.pq import DiagnosticField
 
 from tests.support.sessions import answer
 
@@ -18,6 +19,15 @@ def db(cluster):
         yield connection
 
 
+def described(db, columns):
+    """The parameters' types, or the SQLSTATE."""
+    db.pgconn.prepare(b"", f"SELECT {columns} FROM t".encode())
+    description = db.pgconn.describe_prepared(b"")
+    if description.error_message:
+        return description.error_field(DiagnosticField.SQLSTATE).decode()
+    return [db.adapters.types[description.param_type(i)].name for i in range(description.nparams)]
+
+
 def texts(result):
     assert not result.error_message
     return [result.get_value(0, column).decode() for column in range(result.nfields)]
@@ -29,6 +39,8 @@ def texts(result):
         ("concat($1, '/', day - $2)", ["0042", "7"], ["0042/2026-03-02"]),
         ("concat($1, $2 * $3, $4, abs($5))", ["007", "1.5", "2", "north", "1"], ["0073.0north1"]),
         ("concat($1, qty * coalesce($2, $3))", ["007", "0.1", "2"], ["0072500.0"]),
+        ("CASE WHEN $1 >= $2 THEN $1 * $3 ELSE $1 END", ["100", "50", "0.9"], ["90.0"]),
+        ("$1 > $2 AND day > DATE '2026-03-20' - $3", ["10", "9", "30"], ["t"]),
         ("date_part($1, day - $2)", ["month", "9"], ["2"]),
         ("format($1, day - $2)", ["on {}", "1"], ["on 2026-03-08"]),
         ("$1::timestamp IS NULL, $1 - day", ["2026-03-10 09:30"], ["f", "1 day 09:30:00"]),
@@ -48,18 +60,44 @@ def test_answers(db, columns, values, expected):
     ("columns", "types", "values", "expected"),
     [
         ("sum(qty) // $1", ["int8"], ["6"], ["4166"]),
-        ("qty * $1 AS units, units // 7", ["int4"], ["2"], ["50000", "7142"]),
-        ("list_transform([qty * $1], n -> n // 7)", ["int4"], ["2"], ["{7142}"]),
+        ("qty * $1::int AS units, units // 7", ["int4"], ["2"], ["50000", "7142"]),
+        ("day <= $1, date_diff('day', day, $1), year($1)", ["date"], ["2026-03-11"], ["t", "2", "2026"]),
         ("id - $1, (SELECT median(k - $1) FROM range(2) r(k))", ["float8"], ["6"], ["-5", "-5.5"]),
         ("round(qty * $1, $2), left(s, $3)", ["numeric", "int4", "int8"], ["0.9", "1", "1"], ["22500.0", "x"]),
         ("qty * $1, qty // $2", ["numeric", "int4"], ["0.9", "6"], ["22500.0", "4166"]),
     ],
 )
 def test_each_operand_is_described_by_itself(db, columns, types, values, expected):
-    db.pgconn.prepare(b"", f"SELECT {columns} FROM t".encode())
-    description = db.pgconn.describe_prepared(b"")
-    assert [db.adapters.types[description.param_type(i)].name for i in range(description.nparams)] == types
+    assert described(db, columns) == types
     assert texts(db.pgconn.exec_prepared(b"", [value.encode() for value in values])) == expected
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        "qty * $1 AS units, units // 7",
+        "list_transform([qty * $1], n -> n // 7)",
+        pytest.param("qty * $1 // 7", marks=pytest.mark.xfail(strict=True, reason="bug 437: it is taken to be whole")),
+    ],
+)
+def test_a_factor_that_decides_what_a_division_does_needs_a_cast(db, columns):
+    assert described(db, columns) == "42P18"
+
+
+def rounded_products(count):
+    return ", ".join(f"round(qty * ${2 * i + 1}, ${2 * i + 2})" for i in range(count))
+
+
+def test_no_factor_is_left_whole_for_lack_of_tries(db):
+    assert described(db, rounded_products(40)) == ["numeric", "int4"] * 40
+    assert described(db, ", ".join(f"qty * ${2 * i + 1}, day + 7 * ${2 * i + 2}" for i in range(40))) == "42P18"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 441: it is bound again for each whole operand")
+def test_many_whole_operands_are_described_within_a_timeout(db):
+    branches = [f"SELECT ${3 * i + 1}, qty * ${3 * i + 2}, round(price, ${3 * i + 3}) FROM t" for i in range(30)]
+    db.execute("SET statement_timeout = '1s'")
+    assert described(db, f"(SELECT count(*) FROM ({' UNION ALL '.join(branches)}))") != "57014"
 
 
 @pytest.mark.parametrize(("sent", "is_binary"), [(BYTES, 1), (b"\\x" + BYTES.hex().encode(), 0)])

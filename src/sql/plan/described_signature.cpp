@@ -33,6 +33,24 @@ std::set<size_t> ParametersInDivisions(const ParsedQuery& query) {
   return found;
 }
 
+std::set<size_t> ParametersInArithmetic(const ParsedQuery& query) {
+  std::set<size_t> found;
+  SyntaxVisitor{.before_children = [&](SyntaxVisitor::Expression& expression) {
+    const auto* call = dynamic_cast<duckdb::FunctionExpression*>(expression.get());
+    if (!call || !call->is_operator) return;
+    for (const SyntaxVisitor::Expression& operand : call->children) {
+      const auto* parameter = dynamic_cast<duckdb::ParameterExpression*>(operand.get());
+      if (parameter) found.insert(std::stoul(parameter->identifier) - 1);
+    }
+  }}.Visit(*query.statement->Copy());
+  return found;
+}
+
+Error Unclear(size_t operand, std::string_view reason) {
+  return {sqlstate::kIndeterminateType,
+          "${0} may be a whole number or a fraction, {1}; write ${0}::int or ${0}::numeric", operand + 1, reason};
+}
+
 class Widening {
  public:
   Widening(duckdb::ClientContext& connection, const ParsedQuery& query, std::span<const pgtypes::TypeOid> declared)
@@ -54,14 +72,22 @@ class Widening {
     for (const size_t i : divided) {
       if (std::erase(operands, i) > 0) KeepWhole(i);
     }
-    Widen(operands);
+    // Apart, since a function's arguments must often be whole, and would use up the tries.
+    in_arithmetic_ = ParametersInArithmetic(query_);
+    const auto others = std::ranges::stable_partition(operands, [&](size_t i) { return in_arithmetic_.contains(i); });
+    Widen({operands.begin(), others.begin()});
+    Widen(others);
     return std::move(signature_);
   }
 
  private:
   // All at once, or else by halves. A numeric would keep its remainder under //, and its scale in a median.
   void Widen(std::span<const size_t> operands) {
-    if (operands.empty() || ++tries_ > kMaxTries) return;
+    if (operands.empty()) return;
+    if (++tries_ > kMaxTries) {
+      if (in_arithmetic_.contains(operands.front())) throw Unclear(operands.front(), "among too many to try");
+      return;
+    }
     std::optional<Signature> widened = Try(operands, oid::kNumeric);
     const bool divides_alike = widened && widened->whole_divisions == signature_.whole_divisions;
     if (divides_alike && widened->decimal_medians == signature_.decimal_medians) {
@@ -72,6 +98,8 @@ class Widening {
       Widen(operands.subspan(operands.size() / 2));
     } else if (divides_alike) {
       Declare(operands.front(), oid::kFloat8);
+    } else if (widened && in_arithmetic_.contains(operands.front())) {
+      throw Unclear(operands.front(), "which decides what a later // does");
     } else {
       KeepWhole(operands.front());
     }
@@ -105,6 +133,7 @@ class Widening {
   const ParsedQuery& query_;
   Types types_;
   Signature signature_;  // With types_.
+  std::set<size_t> in_arithmetic_;
   int tries_ = 0;
 };
 

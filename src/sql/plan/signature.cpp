@@ -14,7 +14,9 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <map>
 #include <ranges>
+#include <set>
 
 #include "base/text.h"
 #include "embedded/instance.h"
@@ -159,6 +161,23 @@ void CountCalls(duckdb::LogicalOperator& plan, Signature& signature) {
 
 Slot TextSlot(bool list = false) { return {.sample = duckdb::Value("1"), .list = list}; }
 
+// Those with a use other than as a function's argument or in ||. Elsewhere text may bind too, and mean something else.
+std::set<size_t> ParametersOutsideCalls(const duckdb::SQLStatement& statement) {
+  std::map<size_t, int> uses;
+  const auto count = [&](const ParsedExpression& part, int change) {
+    const auto* parameter = dynamic_cast<const duckdb::ParameterExpression*>(&part);
+    if (parameter) uses[std::stoul(parameter->identifier) - 1] += change;
+  };
+  SyntaxVisitor{.before_children = [&](ExpressionPointer& part) {
+    count(*part, 1);
+    const auto* call = dynamic_cast<duckdb::FunctionExpression*>(part.get());
+    if (!call || (call->is_operator && call->function_name != "||")) return;
+    for (const ExpressionPointer& argument : call->children) count(*argument, -1);
+  }}.Visit(*statement.Copy());
+  std::erase_if(uses, [](const auto& parameter) { return parameter.second == 0; });
+  return {std::from_range, std::views::keys(uses)};
+}
+
 struct Solution {
   Slots slots;
   Signature signature;
@@ -247,9 +266,10 @@ class Inference {
     Attempt(learned, met);
 
     Slots slots = solution.slots;
+    const std::set<size_t> outside_calls = ParametersOutsideCalls(statement_);
     std::vector<size_t> doubtful;
     for (const size_t i : guessed) {
-      if (learned[i].type && learned[i].type->IsNumeric()) continue;
+      if (learned[i].type ? learned[i].type->IsNumeric() : outside_calls.contains(i)) continue;
       slots[i] = learned[i].type ? learned[i] : TextSlot(learned[i].list);
       doubtful.push_back(i);
     }
