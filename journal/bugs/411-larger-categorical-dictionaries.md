@@ -4,12 +4,10 @@
 - **Shown:** 700,000 categories in 26 MB took 53 s on a coordinator of 512 MB, and 1.5 million took 64 s on one of 1 GB.
 - **Cause:** the bound that suits a few wide entries left room for a second row group even in a file of one, and for the
   packed page beside both.
-- **Fix:** a dictionary of over 8,192 entries is held if it fits in 0.7 of the reader's memory beside another
-  group's, or in a file of one group beside its packed page (parquet-with-large-pages.patch). Those files now
-  take 1 s and 2 s.
-- **What failed:** holding every such dictionary. Three row groups with 44 MB each got `53200` in a clustered load on
-  512 MB. With the bound, 58 clustered loads around it all succeeded, on 256 MB to 1 GB.
-- **Still open:** a dictionary past that bound is unpacked for each chunk. Two columns like that of bug 387 get `53200`
-  on 512 MB, which is bug 165.
+- **Tried:** holding every such dictionary. Three row groups with 44 MB each got `53200` in a clustered load on 512 MB.
+- **Tried, and undone:** holding one of over 8,192 entries if it fits in 0.7 of the reader's memory. Those files then took
+  1 s and 2 s, but several files or loads at once got `53200` (bugs 438 and 444).
+- **Open:** such a dictionary is unpacked for each chunk. Two columns like that of bug 387 get `53200` on 512 MB, which is
+  bug 165.
 - **Test:** `test_a_categorical_column_s_dictionary_is_not_read_again_for_each_chunk` in
   tests/integration/test_large_pages.py.

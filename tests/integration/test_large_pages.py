@@ -170,13 +170,21 @@ def test_a_dictionary_that_fits_is_held_and_shares_its_long_entry(make_cluster, 
     assert cluster.sql("SELECT count(*) FROM traces") == [(30000,)]
 
 
+def test_several_files_with_dictionaries_of_wide_entries_load_together(make_cluster, tmp_path):
+    cluster, paths = make_cluster(workers=1, coordinator_memory="512MB"), [tmp_path / f"{n}.parquet" for n in range(3)]
+    for n, path in enumerate(paths):
+        duckdb.sql(f"COPY (SELECT repeat(md5((i % 12000 + {n})::TEXT), 150) AS x FROM range(100000) t(i)) TO '{path}'")
+    cluster.load("days", *paths)
+    assert cluster.sql("SELECT count(*) FROM days") == [(300_000,)]
+
+
 TOO_LARGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 411: the dictionary does not fit")
 
 
-@pytest.mark.parametrize("memory", ["512MB", pytest.param("256MB", marks=TOO_LARGE)])
-def test_a_categorical_column_s_dictionary_is_not_read_again_for_each_chunk(make_cluster, tmp_path, memory):
-    cluster, draw = make_cluster(workers=1, coordinator_memory=memory), random.Random(7)
-    entries = [draw.randbytes(18).hex() for _ in range(700_000)]
+@pytest.mark.parametrize("categories", [500_000, pytest.param(700_000, marks=TOO_LARGE)])
+def test_a_categorical_column_s_dictionary_is_not_read_again_for_each_chunk(make_cluster, tmp_path, categories):
+    cluster, draw = make_cluster(workers=1, coordinator_memory="512MB"), random.Random(7)
+    entries = [draw.randbytes(18).hex() for _ in range(categories)]
     numbers = pa.array(draw.choices(range(len(entries)), k=100_000), pa.int32())
     path = tmp_path / "customers.parquet"
     pq.write_table(pa.table({"customer": pa.DictionaryArray.from_arrays(numbers, entries)}), path)
