@@ -50,7 +50,10 @@ void LateChecksums::Record(store::ObjectStore& store, FileId file, uint64_t file
   made.file_bytes_ = file_bytes;
   for (uint64_t offset = 0; offset < file_bytes; offset += kBytesReadAtOnce) {
     CancelScope::ThrowIfCanceled();
-    const std::string bytes = store.GetRange(DataKey(file), {offset, std::min(kBytesReadAtOnce, file_bytes - offset)});
+    const store::ByteRange range{offset, std::min(kBytesReadAtOnce, file_bytes - offset)};
+    const std::string bytes = store.GetRange(DataKey(file), range);
+    // Damage on the way would condemn a sound file for good.
+    if (bytes != store.GetRange(DataKey(file), range)) throw Error(sqlstate::kCorrupt, "two reads of it differ");
     for (size_t at = 0; at < bytes.size(); at += kBlockBytes) {
       made.blocks_.push_back(ChecksumOf(std::string_view(bytes).substr(at, kBlockBytes)));
     }

@@ -109,11 +109,18 @@ bool IsIntact(const DataFile& file, const std::optional<catalog::LateChecksums>&
   return catalog::IsIntact(file, content) && (!late || late->Match(0, content));
 }
 
+// Without checksums, only the original can tell.
+bool IsGoodCopy(ObjectStore& source, const DataFile& file, const std::optional<catalog::LateChecksums>& late,
+                std::string_view copy) {
+  if (late || file.footer_checksum() != catalog::kUnchecked) return IsIntact(file, late, copy);
+  return copy == source.GetRange(catalog::DataKey(file.id()), {0, file.bytes()});
+}
+
 // What an earlier attempt has left needs no second copy, unless it has been damaged since.
 void CopyFile(ObjectStore& source, const DataFile& file, bool is_present, ObjectStore& target) {
   const std::string key = catalog::DataKey(file.id());
   const std::optional<catalog::LateChecksums> late = LateChecksumsOf(source, file);
-  if (!is_present || !IsIntact(file, late, target.GetRange(key, {0, file.bytes()}))) {
+  if (!is_present || !IsGoodCopy(source, file, late, target.GetRange(key, {0, file.bytes()}))) {
     const std::string content = source.GetRange(key, {0, file.bytes()});
     if (!IsIntact(file, late, content)) throw catalog::Damaged(file, "it does not match its checksum");
     target.Put(key, content);
@@ -204,7 +211,7 @@ bool IsUnusedRestore(ObjectStore& target, ObjectStore& backup, const std::string
   InParallel(files.size(), kCopiesAtOnce, [&](size_t i, size_t) {
     if (!is_whole) return;
     const std::string content = target.GetRange(catalog::DataKey(files[i].id()), {0, files[i].bytes()});
-    if (!IsIntact(files[i], LateChecksumsOf(backup, files[i]), content)) is_whole = false;
+    if (!IsGoodCopy(backup, files[i], LateChecksumsOf(backup, files[i]), content)) is_whole = false;
   });
   return is_whole;
 } catch (const Error& error) {

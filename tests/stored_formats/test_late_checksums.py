@@ -1,5 +1,6 @@
 """Files of earlier releases get checksums without being rewritten, also those that only past versions have."""
 
+import contextlib
 import subprocess
 
 import psycopg
@@ -10,6 +11,7 @@ from tests.stored_formats.wide_files import ROWS
 from tests.support.bucket import Bucket
 from tests.support.cluster import default_binary, to_flags, wait_until
 from tests.support.damage import flipped
+from tests.support.intercepted_lake import InterceptedLake
 
 CLUSTER_OPTIONS = {"workers": 1}
 SUM = "SELECT sum(hash(COLUMNS(*))) FROM {}"
@@ -90,3 +92,39 @@ def test_backups_and_restores_check_and_keep_them(cluster, make_cluster):
     backups.request("PUT", key, body=content)
     subprocess.run(restore, check=True)
     assert len(restored.list("db/data/")) == 2
+
+
+def test_a_repeated_restore_compares_files_without_checksums_with_the_backup(cluster, make_cluster):
+    old = Upgraded(cluster, make_cluster, "unchecked")
+    old.cluster.varve("backup", "--to", "s3://backups/unchecked")
+    backups, restored = Bucket(cluster, "backups"), Bucket(cluster, "restored")
+    _, record = backups.list("unchecked/backup/data/")
+    backups.delete(record)  # An earlier release's backup has none.
+    flags = {"from": "s3://backups/unchecked", "store": "s3://restored/unchecked", "store_endpoint": backups.endpoint}
+    restore = [default_binary(), "restore", *to_flags(flags | {"store_keys_file": backups.keys_file})]
+    for _ in range(2):
+        subprocess.run(restore, check=True)
+    [(key, content)] = restored.contents("unchecked/data/").items()
+    restored.request("PUT", key, body=in_the_middle(content))
+    assert "not empty" in subprocess.run(restore, capture_output=True, text=True).stderr
+
+
+def test_damage_on_the_way_is_not_recorded(cluster, make_cluster):
+    with contextlib.closing(InterceptedLake(cluster)) as lake:
+        upload(lake.bucket, "noisy", FOLDER / "samples" / "wide-files-6ad3da6.tar.xz")
+        files, damaged = lake.bucket.list("noisy/data/"), []
+
+        def damage_once(request):
+            if request.method != "GET" or not request.path.endswith(".parquet") or damaged:
+                return None
+            damaged.append(request.path)
+            status, headers, body = lake.forward(request)
+            return status, headers, in_the_middle(body)
+
+        lake.intercept = damage_once
+        opened = make_cluster(workers=1, take_over=True, **lake.cluster_options() | {"store": "s3://lake/noisy"})
+        wait_until(lambda: len(lake.bucket.list("noisy/data/")) == 2 * len(files), "the checksums")
+        assert damaged
+        for source in SOURCES:
+            assert opened.sql(SUM.format(source)) == cluster.sql(SUM.format(f"({ROWS})"))
+        opened.down()
