@@ -126,13 +126,17 @@ bool MostRecordsHaveQuotedField(RecordReader records, const CsvDialect& dialect,
 void RefuseStrayQuotes(const std::filesystem::path& file, TextPosition start, const CsvShape& shape,
                        const FieldFits& fits, const Cancellation& cancel) {
   RecordReader records(file, start, shape.dialect);
+  constexpr int kMostFlawedRecords = 2;  // More are rather a writer's long values, such as stack traces.
+  int flawed_records = 0;
   uint64_t doubtful_line = 0;
   while (const auto record = records.Next()) {
     cancel.ThrowIfCanceled();
     const std::string_view text(record->data(), record->size());
     if (!text.contains(shape.dialect.quote) || IsPlainRow(text, shape)) continue;
     const std::vector<Fields> rows = UnquotedRows(text, shape.dialect.delimiter);
-    if (!MayBeUnquoted(text, rows, shape, fits) && !IsMostlyRows(text, rows, shape, fits)) return;
+    if (!MayBeUnquoted(text, rows, shape, fits)) {
+      if (!IsMostlyRows(text, rows, shape, fits) || ++flawed_records > kMostFlawedRecords) return;
+    }
     if (rows.size() > 1 && doubtful_line == 0) doubtful_line = records.line();
   }
   if (doubtful_line == 0 || MostRecordsHaveQuotedField({file, start, shape.dialect}, shape.dialect, cancel)) return;

@@ -142,6 +142,7 @@ def test_stray_quotes_join_no_rows(loads, name, lines):
         'who,title / Al,"Weird / Bo,LP 12"',
         'item,unit / "fig, dried",kg / nut," / pea,"',
         'id,title / 1,"Weird / 2 / 3,LP 12"',
+        'id,title,qty / 1,"Weird / 2,b,5 / 3,c,5 / 4,d,5 / 5,e,5 / 6,LP 12",5',
     ],
 )
 def test_stray_quotes_join_no_rows_of_a_file_that_passes_for_a_writer_s(loads, lines):
@@ -197,6 +198,14 @@ def test_one_flawed_row_between_stray_quotes_joins_none(loads, flawed, delimiter
 def test_a_long_value_with_commas_is_no_run_of_rows(loads, value):
     loads.load(loads.file("in.csv", 'who,note\nAl,"' + value.replace('"', '""') + '"\n'))
     assert loads.texts() == [f"Al|{value}"]
+
+
+def test_many_stack_traces_are_no_runs_of_flawed_rows(loads):
+    loads.create("(id INT, trace TEXT)")
+    trace = "Error: x\n" + "\tat a.B\n" * 20 + "Caused by: y\n\tat c.D"
+    lines = [f'{n}\t"{trace}"' if n % 10 == 0 else f"{n}\tok" for n in range(100)]
+    loads.load(loads.file("in.tsv", "\n".join(["id\ttrace", *lines, ""])))
+    assert sorted(loads.texts()) == sorted(f"{n}|{trace if n % 10 == 0 else 'ok'}" for n in range(100))
 
 
 @pytest.mark.parametrize(("quote", "expected"), [('"', ["1|\n2\t"]), ("~", ['1|"', '2|"'])])
