@@ -16,7 +16,8 @@
   cancels it.
 - **What remains:** an old majority that reaches neither the store nor the new replicas, with a coordinator that has had
   no answer from the store since the take-over either: it is cut off too, or has just woken from a pause.
-- **Why no rule can close that.** Three things are promised: (A) warm reads go on while the store is away, with no bound;
+- **Why no rule can close that for hosts that stay cut off.** The argument covers neither the pause nor bug 446.
+  Three things are promised: (A) warm reads go on while the store is away, with no bound;
   (B) a take-over recovers a database whose old hosts are all gone; (C) a read sees every write that was acknowledged
   before it. Take any protocol, and a time *t* at which the old cluster is healthy.
   1. In history 1, the store is away from *t* on. By A, the old cluster answers a warm read at any later time.

@@ -221,6 +221,14 @@ def await_collection(cluster):
     wait_until(lambda: not is_stored(cluster, key), "collection")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 449: the DELETE works on the files that it replaced")
+def test_a_write_after_a_query_and_an_optimize_in_one_message_keeps_the_merge(cluster, db):
+    for n in range(2, 6):
+        db.execute(f"INSERT INTO t VALUES ({n})")
+    db.execute("SELECT count(*) FROM t; OPTIMIZE t; DELETE FROM t WHERE n = 2")
+    assert cluster.sql("SELECT count(*) FROM sys.files WHERE table_name = 't'") == [(1,)]
+
+
 def test_an_optimize_leaves_its_message_one_version(cluster, db):
     db.execute("INSERT INTO t VALUES (2)")
     assert send(db, "FROM t").ntuples == 2

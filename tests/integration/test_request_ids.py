@@ -734,6 +734,20 @@ def test_a_repeat_brings_back_the_discarded_rows_that_it_also_cleans_or_counts(j
     assert run_days(job, db, order, steps) == days
 
 
+@pytest.mark.parametrize("order", ["1s - 1s - 2s -", "1s - 2s - 1s - 2s -"])
+def test_a_repeat_fills_one_emptied_temporary_table_from_another(job, db, order):
+    db.execute("CREATE TEMP TABLE raw (n INT)")
+    load = "INSERT INTO raw VALUES ({day}); INSERT INTO s SELECT sum(n) FROM raw; INSERT INTO t FROM s"
+    assert run_days(job, db, order, {"s": load, "-": "TRUNCATE raw; TRUNCATE s"}) == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 450: the rebuilding passes for a use of the rows")
+def test_a_repeat_brings_back_discarded_rows_whose_table_was_rebuilt_from_itself(job, db):
+    rebuild = "CREATE OR REPLACE TEMP TABLE s AS SELECT DISTINCT * FROM s"
+    steps = {"s": "INSERT INTO s VALUES ({day})", "r": rebuild, "-": "TRUNCATE s"}
+    assert run_days(job, db, "1s 1r - 2s 2r 2m 1s 1r 1m", steps) == [1, 2]
+
+
 def test_a_repeat_that_would_clean_a_later_requests_rows_away_leaves_a_stand_in(job, db):
     steps = {"s": "DELETE FROM s WHERE n > 0; INSERT INTO s VALUES ({day})", "-": "TRUNCATE s"}
     run_days(job, db, "1s - 2s 1s", steps)

@@ -109,7 +109,10 @@ Rows TemporaryLineage::SourcesOf(const Transaction& transaction, const Write& wr
       const bool cleans =
           name == own_name && std::holds_alternative<sql::Change>(write.statement.body) &&
           (write.outcome == Outcome::kSame || CountRows(transaction.committed(), transaction, name) == 0);
-      sources.is_doubtful |= !cleans && Refills(name, write);
+      if (!cleans && Refills(name, write)) {
+        sources.is_doubtful |= !found_empty_.contains({name, turns_.at(*write.repeats)}) ||
+                               CountRows(transaction.committed(), transaction, name) > 0;
+      }
       Add(sources, Use(name, write));
     } else {
       if (id == 0) Add(sources, staged_.new_tables);
@@ -195,6 +198,8 @@ void TemporaryLineage::Commit(const Transaction& transaction, std::optional<Try>
   for (const auto& [name, rows] : staged.tables) {
     const Effect effect = EffectOn(name, staged, transaction);
     const bool has_read = staged.rewritten.contains(name);
+    if (own == next && staged.copied.contains(name) && CountRows(transaction.committed(), transaction, name) == 0)
+      found_empty_.emplace(name, own);
     if (const auto turns = discarded_.find(name); turns != discarded_.end()) turns->second.erase(own);
     // A new table tells by itself whether it was made.
     const catalog::TableName table = transaction.Candidates({catalog::kTemporarySchema, name}).front();

@@ -94,8 +94,9 @@ class TemporaryLineage {
 
   absl::flat_hash_map<Try, Turn> turns_;
   std::map<std::string, Span> committed_;
-  std::map<std::string, std::set<Turn>> discarded_;    // With the table's rows, before any request had read them.
-  std::set<std::pair<std::string, Turn>> amendments_;  // Made again only after the rows that they changed.
+  std::map<std::string, std::set<Turn>> discarded_;     // With the table's rows, before any request had read them.
+  std::set<std::pair<std::string, Turn>> amendments_;   // Made again only after the rows that they changed.
+  std::set<std::pair<std::string, Turn>> found_empty_;  // By a first try that then read it for another.
   Staged staged_;
 };
 

@@ -1,0 +1,7 @@
+# 447. A rerun that filled one temporary table from another left a stand-in
+
+- **Found by** the tester of the repeats' fixes, a model. It came from the fix of bug 401.
+- **Shown:** a day's job with two staging tables was run again in its session, and every later `TRUNCATE` got `42809`.
+- **Cause:** any read of a refilled table for another was doubted, since it might hold other rows than at first.
+- **Fix:** it is not doubted if both the first try and the repeat found the table empty.
+- **Test:** `test_a_repeat_fills_one_emptied_temporary_table_from_another` in tests/integration/test_request_ids.py.
