@@ -741,6 +741,13 @@ def test_a_repeat_fills_one_emptied_temporary_table_from_another(job, db, order)
     assert run_days(job, db, order, {"s": load, "-": "TRUNCATE raw; TRUNCATE s"}) == [1, 2]
 
 
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.WrongObjectType, reason="bug 447: the copy is doubted")
+def test_a_repeat_fills_a_temporary_table_from_one_that_it_then_empties(job, db):
+    db.execute("CREATE TEMP TABLE raw (n INT)")
+    load = "INSERT INTO raw VALUES ({day}); INSERT INTO s FROM raw; TRUNCATE raw; INSERT INTO t FROM s"
+    assert run_days(job, db, "1s - 2s - 2s - 3s", {"s": load, "-": "DELETE FROM s WHERE n > 0"}) == [1, 2, 3]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 450: the rebuilding passes for a use of the rows")
 def test_a_repeat_brings_back_discarded_rows_whose_table_was_rebuilt_from_itself(job, db):
     rebuild = "CREATE OR REPLACE TEMP TABLE s AS SELECT DISTINCT * FROM s"
