@@ -41,6 +41,9 @@ def texts(result):
         ("concat($1, qty * coalesce($2, $3))", ["007", "0.1", "2"], ["0072500.0"]),
         ("CASE WHEN $1 >= $2 THEN $1 * $3 ELSE $1 END", ["100", "50", "0.9"], ["90.0"]),
         ("$1 > $2 AND day > DATE '2026-03-20' - $3", ["10", "9", "30"], ["t"]),
+        ("(SELECT min(v) FROM (SELECT $1 AS v UNION ALL SELECT s WHERE day > day - $2))", ["0042", "7"], ["0042"]),
+        ("concat(coalesce($1, $2), day - $3)", ["0042", "x", "7"], ["00422026-03-02"]),
+        ("least($1, $2), abs(least($3, $2))", ["10", "9", "2"], ["9", "2"]),
         ("date_part($1, day - $2)", ["month", "9"], ["2"]),
         ("format($1, day - $2)", ["on {}", "1"], ["on 2026-03-08"]),
         ("$1::timestamp IS NULL, $1 - day", ["2026-03-10 09:30"], ["f", "1 day 09:30:00"]),
@@ -61,6 +64,7 @@ def test_answers(db, columns, values, expected):
     [
         ("sum(qty) // $1", ["int8"], ["6"], ["4166"]),
         ("qty * $1::int AS units, units // 7", ["int4"], ["2"], ["50000", "7142"]),
+        ("list_transform([qty * $1::int], n -> n // 7)", ["int4"], ["2"], ["{7142}"]),
         ("day <= $1, date_diff('day', day, $1), year($1)", ["date"], ["2026-03-11"], ["t", "2", "2026"]),
         ("id - $1, (SELECT median(k - $1) FROM range(2) r(k))", ["float8"], ["6"], ["-5", "-5.5"]),
         ("round(qty * $1, $2), left(s, $3)", ["numeric", "int4", "int8"], ["0.9", "1", "1"], ["22500.0", "x"]),
@@ -82,6 +86,19 @@ def test_each_operand_is_described_by_itself(db, columns, types, values, expecte
 )
 def test_a_factor_that_decides_what_a_division_does_needs_a_cast(db, columns):
     assert described(db, columns) == "42P18"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs 455, 456 and 457")
+@pytest.mark.parametrize(
+    ("columns", "type"),
+    [
+        ("qty * coalesce($1, 1)", "numeric"),
+        ("(SELECT max(x // 2) FROM (SELECT id - $1 AS x FROM t WHERE id >= $1::int))", "int4"),
+        ("(SELECT age($1, day) FROM t WHERE day <= $1::date)", "date"),
+    ],
+)
+def test_a_description_fits_the_values_that_the_statement_takes(db, columns, type):
+    assert described(db, columns) == [type]
 
 
 def rounded_products(count):

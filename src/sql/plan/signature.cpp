@@ -5,6 +5,7 @@
 
 #include <duckdb/common/type_visitor.hpp>
 #include <duckdb/parser/expression/list.hpp>
+#include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/parser/tableref/basetableref.hpp>
 #include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/bound_parameter_map.hpp>
@@ -14,7 +15,6 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <map>
 #include <ranges>
 #include <set>
 
@@ -161,21 +161,28 @@ void CountCalls(duckdb::LogicalOperator& plan, Signature& signature) {
 
 Slot TextSlot(bool list = false) { return {.sample = duckdb::Value("1"), .list = list}; }
 
-// Those with a use other than as a function's argument or in ||. Elsewhere text may bind too, and mean something else.
-std::set<size_t> ParametersOutsideCalls(const duckdb::SQLStatement& statement) {
-  std::map<size_t, int> uses;
-  const auto count = [&](const ParsedExpression& part, int change) {
-    const auto* parameter = dynamic_cast<const duckdb::ParameterExpression*>(&part);
-    if (parameter) uses[std::stoul(parameter->identifier) - 1] += change;
-  };
+// Whether its operands would bind as text too, and then mean something else.
+bool ComparesOrComputes(const ParsedExpression& expression) {
+  if (const auto* call = dynamic_cast<const duckdb::FunctionExpression*>(&expression)) {
+    const std::string& name = call->function_name;
+    return call->is_operator ? name != "||" : name == "least" || name == "greatest" || name == "list_value";
+  }
+  const duckdb::ExpressionType type = expression.GetExpressionType();
+  return expression.GetExpressionClass() == ExpressionClass::COMPARISON ||
+         expression.GetExpressionClass() == ExpressionClass::BETWEEN || type == duckdb::ExpressionType::COMPARE_IN ||
+         type == duckdb::ExpressionType::COMPARE_NOT_IN;
+}
+
+std::set<size_t> ParametersAsOperands(const duckdb::SQLStatement& statement) {
+  std::set<size_t> found;
   SyntaxVisitor{.before_children = [&](ExpressionPointer& part) {
-    count(*part, 1);
-    const auto* call = dynamic_cast<duckdb::FunctionExpression*>(part.get());
-    if (!call || (call->is_operator && call->function_name != "||")) return;
-    for (const ExpressionPointer& argument : call->children) count(*argument, -1);
+    if (!ComparesOrComputes(*part)) return;
+    duckdb::ParsedExpressionIterator::EnumerateChildren(*part, [&](const ParsedExpression& operand) {
+      const auto* parameter = dynamic_cast<const duckdb::ParameterExpression*>(&operand);
+      if (parameter) found.insert(std::stoul(parameter->identifier) - 1);
+    });
   }}.Visit(*statement.Copy());
-  std::erase_if(uses, [](const auto& parameter) { return parameter.second == 0; });
-  return {std::from_range, std::views::keys(uses)};
+  return found;
 }
 
 struct Solution {
@@ -266,10 +273,10 @@ class Inference {
     Attempt(learned, met);
 
     Slots slots = solution.slots;
-    const std::set<size_t> outside_calls = ParametersOutsideCalls(statement_);
+    const std::set<size_t> operands = ParametersAsOperands(statement_);
     std::vector<size_t> doubtful;
     for (const size_t i : guessed) {
-      if (learned[i].type ? learned[i].type->IsNumeric() : outside_calls.contains(i)) continue;
+      if (learned[i].type ? learned[i].type->IsNumeric() : operands.contains(i)) continue;
       slots[i] = learned[i].type ? learned[i] : TextSlot(learned[i].list);
       doubtful.push_back(i);
     }
