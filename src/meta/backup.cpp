@@ -109,10 +109,14 @@ bool IsIntact(const DataFile& file, const std::optional<catalog::LateChecksums>&
   return catalog::IsIntact(file, content) && (!late || late->Match(0, content));
 }
 
-// Without checksums, only the original can tell.
+bool HasChecksums(const DataFile& file, const std::optional<catalog::LateChecksums>& late) {
+  return late || file.footer_checksum() != catalog::kUnchecked;
+}
+
+// Without checksums, only another read of the original can tell.
 bool IsGoodCopy(ObjectStore& source, const DataFile& file, const std::optional<catalog::LateChecksums>& late,
                 std::string_view copy) {
-  if (late || file.footer_checksum() != catalog::kUnchecked) return IsIntact(file, late, copy);
+  if (HasChecksums(file, late)) return IsIntact(file, late, copy);
   return copy == source.GetRange(catalog::DataKey(file.id()), {0, file.bytes()});
 }
 
@@ -121,8 +125,11 @@ void CopyFile(ObjectStore& source, const DataFile& file, bool is_present, Object
   const std::string key = catalog::DataKey(file.id());
   const std::optional<catalog::LateChecksums> late = LateChecksumsOf(source, file);
   if (!is_present || !IsGoodCopy(source, file, late, target.GetRange(key, {0, file.bytes()}))) {
+    if (is_present && !HasChecksums(file, late))
+      throw catalog::Damaged(file, "it differs from an earlier attempt's copy, and no checksum tells which is right");
     const std::string content = source.GetRange(key, {0, file.bytes()});
-    if (!IsIntact(file, late, content)) throw catalog::Damaged(file, "it does not match its checksum");
+    if (!IsGoodCopy(source, file, late, content))
+      throw catalog::Damaged(file, HasChecksums(file, late) ? "it does not match its checksum" : "two reads differ");
     target.Put(key, content);
   }
   if (late) target.Put(catalog::LateChecksumsKey(file.id()), late->Encode());
@@ -211,7 +218,9 @@ bool IsUnusedRestore(ObjectStore& target, ObjectStore& backup, const std::string
   InParallel(files.size(), kCopiesAtOnce, [&](size_t i, size_t) {
     if (!is_whole) return;
     const std::string content = target.GetRange(catalog::DataKey(files[i].id()), {0, files[i].bytes()});
-    if (!IsGoodCopy(backup, files[i], LateChecksumsOf(backup, files[i]), content)) is_whole = false;
+    const std::optional<catalog::LateChecksums> late = LateChecksumsOf(backup, files[i]);
+    if (!IsGoodCopy(backup, files[i], late, content)) is_whole = false;
+    if (late && target.Get(catalog::LateChecksumsKey(files[i].id())) != late->Encode()) is_whole = false;
   });
   return is_whole;
 } catch (const Error& error) {

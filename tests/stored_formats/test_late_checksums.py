@@ -38,6 +38,17 @@ def in_the_middle(content):
     return flipped(content, len(content) // 2)
 
 
+def damaging_once(lake, damaged):
+    def intercept(request):
+        if request.method != "GET" or not request.path.endswith(".parquet") or damaged:
+            return None
+        damaged.append(request.path)
+        status, headers, body = lake.forward(request)
+        return status, headers, in_the_middle(body)
+
+    return intercept
+
+
 def test_later_damage_is_refused_in_every_version(cluster, make_cluster):
     old = Upgraded(cluster, make_cluster, "versions")
     for damage in (in_the_middle, lambda content: flipped(content, len(content) - 100)):
@@ -91,7 +102,9 @@ def test_backups_and_restores_check_and_keep_them(cluster, make_cluster):
     assert "is damaged" in subprocess.run(restore, capture_output=True, text=True).stderr
     backups.request("PUT", key, body=content)
     subprocess.run(restore, check=True)
-    assert len(restored.list("db/data/")) == 2
+    _, record = restored.list("db/data/")
+    restored.request("PUT", record, body=b"junk")
+    assert "not empty" in subprocess.run(restore, capture_output=True, text=True).stderr
 
 
 def test_a_repeated_restore_compares_files_without_checksums_with_the_backup(cluster, make_cluster):
@@ -108,20 +121,28 @@ def test_a_repeated_restore_compares_files_without_checksums_with_the_backup(clu
     restored.request("PUT", key, body=in_the_middle(content))
     assert "not empty" in subprocess.run(restore, capture_output=True, text=True).stderr
 
+    for unfinished in restored.list("unchecked/meta/"):
+        restored.delete(unfinished)
+    assert "no checksum tells" in subprocess.run(restore, capture_output=True, text=True).stderr
+
+
+def test_a_restore_reads_a_file_without_checksums_twice(cluster, make_cluster):
+    Upgraded(cluster, make_cluster, "twice").cluster.varve("backup", "--to", "s3://lake/twice")
+    with contextlib.closing(InterceptedLake(cluster)) as lake:
+        lake.bucket.delete(lake.bucket.list("twice/backup/data/")[1])
+        lake.intercept = damaging_once(lake, [])
+        endpoint = lake.cluster_options()["store_endpoint"]
+        flags = {"from": "s3://lake/twice", "store": "s3://restored/twice", "store_endpoint": endpoint}
+        restore = [default_binary(), "restore", *to_flags(flags | {"store_keys_file": lake.bucket.keys_file})]
+        assert "two reads differ" in subprocess.run(restore, capture_output=True, text=True).stderr
+        subprocess.run(restore, check=True)
+
 
 def test_damage_on_the_way_is_not_recorded(cluster, make_cluster):
     with contextlib.closing(InterceptedLake(cluster)) as lake:
         upload(lake.bucket, "noisy", FOLDER / "samples" / "wide-files-6ad3da6.tar.xz")
         files, damaged = lake.bucket.list("noisy/data/"), []
-
-        def damage_once(request):
-            if request.method != "GET" or not request.path.endswith(".parquet") or damaged:
-                return None
-            damaged.append(request.path)
-            status, headers, body = lake.forward(request)
-            return status, headers, in_the_middle(body)
-
-        lake.intercept = damage_once
+        lake.intercept = damaging_once(lake, damaged)
         opened = make_cluster(workers=1, take_over=True, **lake.cluster_options() | {"store": "s3://lake/noisy"})
         wait_until(lambda: len(lake.bucket.list("noisy/data/")) == 2 * len(files), "the checksums")
         assert damaged
