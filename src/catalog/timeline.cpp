@@ -56,14 +56,16 @@ void Timeline::NoteWallClock(Timestamp reading) {
     if (jumps_.size() == kMaxJumps)
       jumps_.erase(std::ranges::min_element(jumps_.begin(), jumps_.begin() + kMaxJumps / 2, {}, length));
     jumps_.push_back({time_, reading});
-  } else if (!is_ahead_ && reading + kLeastJump < time_) {
+  } else if (reading + kLeastJump < time_) {
     const auto jump =
         std::ranges::find_if(jumps_, [&](const Jump& one) { return one.from <= reading && reading < one.to; });
     // A clock that goes back further than it ever jumped is taken to be wrong now, and not before.
     const auto is_as_long = [&](const Jump& one) { return one.to - one.from + kLeastJump >= time_ - reading; };
     if (jump == jumps_.end() && std::ranges::none_of(jumps_, is_as_long)) return;
+    const Timestamp since = jump == jumps_.end() ? reading : jump->from;
+    if (!is_ahead_) misdated_.push_back({since, version_});
     is_ahead_ = true;
-    misdated_.push_back({jump == jumps_.end() ? reading : jump->from, version_});
+    misdated_.back().since = std::min(misdated_.back().since, since);  // It may come back in several steps.
   }
 }
 

@@ -317,6 +317,16 @@ TEST_F(RetentionTest, RefusesTheTimesThatComeAgainAfterAClockWasAheadForLong) {
   EXPECT_EQ(db.Pin()->VersionAt(start + 14min), 2);
 }
 
+TEST_F(RetentionTest, RefusesThemAlsoIfTheClockComesBackInTwoSteps) {
+  const Timestamp start = db.wall;
+  for (const Duration since : {6min, 8min, 10min, 7min, 4min}) {
+    db.wall = start + since;
+    db.Age(1s);
+  }
+  Replace();
+  EXPECT_EQ(CodeOf([&] { db.Pin()->VersionAt(start + 5min); }), "22023");
+}
+
 TEST_F(RetentionTest, HistoryAndCommitTimesAreBounded) {
   for (uint64_t i = 0; i < kMinHistoryVersions + 500; ++i) db.Commit(WriteOf({Truncate("t", 1)}));
   db.Age(59min);
