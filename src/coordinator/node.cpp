@@ -94,7 +94,7 @@ struct Node::State : pgwire::Backend {
     const auto roster = cluster.roster();
     return std::ranges::any_of(roster->members, [&](const placement::pb::Member& member) {
       return member.role() == placement::pb::Member::COORDINATOR && member.name() != cluster.name() &&
-             !member.has_failed_disk();
+             !member.takes_no_writers();
     });
   }
 
@@ -130,9 +130,9 @@ struct Node::State : pgwire::Backend {
 
   void AnnounceIfChanged() {
     const uint32_t prefix = ChoosePidPrefix(self, *cluster.roster(), RandomId());
-    const bool has_failed_disk = disk.HasFailed();
-    if (prefix == self.pid_prefix() && has_failed_disk == self.has_failed_disk()) return;
-    self.set_has_failed_disk(has_failed_disk);
+    const bool takes_no_writers = disk.HasFailed() || draining;
+    if (prefix == self.pid_prefix() && takes_no_writers == self.takes_no_writers()) return;
+    self.set_takes_no_writers(takes_no_writers);
     self.set_pid_prefix(current_pid_prefix = prefix);
     directory->Announce(self);
   }

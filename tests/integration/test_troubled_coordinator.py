@@ -67,8 +67,11 @@ def test_a_coordinator_whose_disk_has_failed_sends_its_clients_to_a_sound_one(ho
     assert kept.broken
     hosts.sql("CREATE TABLE t AS SELECT 1")
 
-    hosts.kill("coordinator")
-    wait_until(lambda: not refusal(), "the last coordinator to take readers")
+    with hosts.connect() as holding, holding.transaction():
+        holding.execute("SELECT 1")
+        hosts.processes["coordinator"].terminate()
+        wait_until(lambda: not refusal(), "it to take readers while the other drains")
+        holding.execute("SELECT 1")
     assert hosts.sql("SELECT row_count FROM sys.tables", host=21) == [(1,)]
     subprocess.run([*inside, "umount", "--lazy", data], check=True)
     wait_until(lambda: get(metrics, "/health")[0] == 200, "it to heal")
