@@ -89,3 +89,20 @@ The manual of 6ad3da6 gave these, mostly from a machine with two to four times a
 
 On an idle machine, 34 more `lost` scans were exact. Killing the victim delayed them by a median of 0.05 s and at most 0.95,
 pausing it by 0.33 and 1.06, and killing a thief by 0.09 and 0.42. Without a fault, four scans took 3.5 to 4.9 s.
+
+## At the end
+
+Commit 6ad3da6 against 7f9f6d1, in the same way, with one worker. `bench.tpc` had scale 10, 12 threads and `--repeats 3`.
+`bench.wide` had 20 million sales, 2 million customers and a closed loop of 8 s, with 50 answers checked. The loads are one
+sample in each run, of 10 million rows with an MD5 text each, and inserts the median of 200. Row counts were checked.
+
+| | 6ad3da6 | 7f9f6d1 | Ratio of medians |
+|---|---|---|---|
+| TPC-H, the sum in ms | 1,142; 1,095; 1,279 | 1,205; 1,115; 1,126 | 0.99 |
+| Dashboards a second | 1,332; 1,416; 1,365 | 1,219; 1,336; 1,440 | 0.98 |
+| Their p99, ms | 48; 50; 46 | 56; 49; 44 | 1.02 |
+| CSV load, ms | 8,318; 7,795; 8,627 | 8,729; 9,336; 8,903 | 1.07 |
+| Parquet load, ms | 1,215; 1,152; 1,169 | 1,332; 1,242; 1,279 | 1.09 |
+| Single-row `INSERT`, ms | 10.9; 9.7; 9.5 | 12.8; 11.8; 12.0 | 1.24 |
+
+Queries show no change. Every load and insert of the later commit was slower than every one of the earlier.

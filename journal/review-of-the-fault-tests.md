@@ -48,3 +48,13 @@ Each test failed once, on a machine that ran other checks too. Both were judged 
   query, whose lists take 160 MB a chunk on a worker of 1 GB. It does so by itself after about 2 s on a fresh worker,
   in 9 of 9 runs and at 6ad3da6 too, and a canceled query's memory is freed within about 0.3 s. More memory for that one
   test left the same race in its neighbours, so the query now does as much work in short lists.
+
+## The last changes, checked by two testers, models
+
+- **The endless query** in short lists took 114 MB, but only about 60 s, so a test that waits 120 s for a cancel would have
+  passed without one. It now has the tenfold work that one of them measured: still running after 130 s, in 221 MB.
+- **Stricter than before:** the fillers of `test_full_store.py`, and `test_sys_queries_waits_for_a_slow_coordinator`, whose
+  excuse asked a table that does not exist.
+- **As strict:** the expectations that bug 432 changed. Bug 412's script asks for more than the promise (bug 437).
+- **Checked by nobody else:** `test_a_transaction_swaps_two_tables_in_one_version`, which is no fault test, once saw two
+  versions on a cluster that it shares. It now counts those of its own schema.

@@ -23,3 +23,5 @@
 - **Test:** tests/unit/schedule/failing_scan_test.cpp, `WhatCountsForNobodyCanCrowdAStatementOut`,
   `YieldsItsOwnMemoryOnlyWhileItIsLent`, and `test_nodes_stay_near_their_flags_beside_runaways_writes_and_faults`,
   which expects no other write to fail.
+- **Again** at 69f44c5, with seed 5: it passed, with 300 writes. A run before it is void, since its program was rebuilt in
+  its last minute, and no worker could start.

@@ -200,12 +200,13 @@ def test_a_long_value_with_commas_is_no_run_of_rows(loads, value):
     assert loads.texts() == [f"Al|{value}"]
 
 
-def test_many_stack_traces_are_no_runs_of_flawed_rows(loads):
+@pytest.mark.parametrize("count", [100, pytest.param(20, marks=pytest.mark.xfail(strict=True, reason="bug 451"))])
+def test_many_stack_traces_are_no_runs_of_flawed_rows(loads, count):
     loads.create("(id INT, trace TEXT)")
     trace = "Error: x\n" + "\tat a.B\n" * 20 + "Caused by: y\n\tat c.D"
-    lines = [f'{n}\t"{trace}"' if n % 10 == 0 else f"{n}\tok" for n in range(100)]
+    lines = [f'{n}\t"{trace}"' if n % 10 == 0 else f"{n}\tok" for n in range(count)]
     loads.load(loads.file("in.tsv", "\n".join(["id\ttrace", *lines, ""])))
-    assert sorted(loads.texts()) == sorted(f"{n}|{trace if n % 10 == 0 else 'ok'}" for n in range(100))
+    assert sorted(loads.texts()) == sorted(f"{n}|{trace if n % 10 == 0 else 'ok'}" for n in range(count))
 
 
 @pytest.mark.parametrize(("quote", "expected"), [('"', ["1|\n2\t"]), ("~", ['1|"', '2|"'])])

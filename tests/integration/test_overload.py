@@ -22,7 +22,7 @@ ROWS = 400_000
 TOTAL = [(sum(range(ROWS)),)]
 SUM = "SELECT sum(n) FROM numbers"
 # Minutes of work, in pieces that are quick to interrupt. One long list for each row would run out of memory first.
-ENDLESS = """SELECT count(*) FROM numbers WHERE list_sum(list_transform(range(n % 7 + 100),
+ENDLESS = """SELECT count(*) FROM numbers WHERE list_sum(list_transform(range(n % 7 + 1000),
                  x -> list_sum(list_transform(range(x % 7 + 100), y -> hash(x + y) % 7)))) < 0"""
 ACTIVE = "FROM sys.queries WHERE state IN ('running', 'queued') AND sql = %s"
 

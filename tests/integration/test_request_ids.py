@@ -748,6 +748,15 @@ def test_a_repeat_fills_a_temporary_table_from_one_that_it_then_empties(job, db)
     assert run_days(job, db, "1s - 2s - 2s - 3s", {"s": load, "-": "DELETE FROM s WHERE n > 0"}) == [1, 2, 3]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 462: such a request is made only once")
+def test_a_repeat_of_nothing_but_staging_refills_its_emptied_table(job, db):
+    db.execute("CREATE TEMP TABLE s (n INT)")
+    for _ in range(2):
+        db.execute("TRUNCATE s")
+        db.execute(f"SET request_id = '{job.name}'; INSERT INTO s VALUES (1)")
+    assert rows(db, "s") == [(1,)]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 450: the rebuilding passes for a use of the rows")
 def test_a_repeat_brings_back_discarded_rows_whose_table_was_rebuilt_from_itself(job, db):
     rebuild = "CREATE OR REPLACE TEMP TABLE s AS SELECT DISTINCT * FROM s"

@@ -107,13 +107,16 @@ def test_single_statements_outlast_a_race_with_a_change_of_columns(db, other):
     assert rows(db, "t") == [(n, *[None] * 6) for n in range(1, 40)]
 
 
-def test_a_transaction_swaps_two_tables_in_one_version(db, other):
+def test_a_transaction_swaps_two_tables_in_one_version(db, other, schema):
     before = commit(db, "CREATE TABLE u AS SELECT 'new' AS s")
     with db.transaction():
         db.execute("ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u")
         db.execute("ALTER TABLE u ADD d DECIMAL(5,2); INSERT INTO u VALUES (3, 1.5)")
         assert (rows(db, "t"), rows(other, "t")) == ([("new",)], [(1,), (2,)])
-    assert version(db) == before + 1
+    committed = version(db)
+    # Other tests' tables are compacted meanwhile.
+    own = f"SELECT DISTINCT version FROM sys.history WHERE version > {before} AND table_name LIKE '{schema}.%'"
+    assert answer(db, own) == [(committed,)]
     assert rows(other, "u") == [(1, None), (2, None), (3, Decimal("1.50"))]
     assert rows(other, f"u AT (VERSION => {before})") == [("new",)]
 
