@@ -75,6 +75,20 @@ Seeds 19 and 20 ran side by side, at *Read the history of queries in a loop that
 The first form of the check had 16 shapes, and no partitions, grants or changes of schema. Its twelve runs, with about
 142,000 answers through 345 faults and resizes, had no breach.
 
+## Runs for 0.2.0
+
+All on one busy machine, for 240 s.
+
+| Commit | Seed | Faults | Answers | Writes | Breaches |
+|---|--:|--:|--:|--:|--:|
+| Shortly before c1adcd1 | 12 | 44 | 12,220 | 1,644 | 0 |
+| a9375e6 | 31 | 48 | 13,871 | 1,748 | 0 |
+| f92b847 | 32 | 47 | 11,678 | 1,616 | 0 |
+
+A second recorder, which testers wrote, flagged one event on each of the last two commits. Among 78,675 requests and 80
+faults, it was a `40001` for dropping a schema that another had just dropped; the manual allows that, and the checker was
+corrected. Among 82,977 requests and 87 faults, it was bug 463.
+
 ## The run on separate hosts
 
 Nine virtual machines held the store, three replicas, two coordinators and three hosts of workers, at *Say why late filters

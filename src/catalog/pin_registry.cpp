@@ -193,6 +193,9 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
           any_expired |= !IsTemporary(name.schema);
         }
       }
+      // A transaction's own version expires only if its lease was closed, and it did not ask for the past.
+      if (any_expired && at == view_.version && reader_->every_table_until == Duration::max())
+        throw Error(sqlstate::kVersionExpired, "some tables of version {} have left retention", at);
       if (any_expired &&
           std::ranges::none_of(tables, [](const auto& table) { return table->definition().kind == pb::TABLE; })) {
         throw Error(sqlstate::kVersionExpired, "every table of version {} has left retention", at);

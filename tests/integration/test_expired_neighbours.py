@@ -1,6 +1,8 @@
 """A table that has left retention does not stand in the way of one that has not."""
 
+import contextlib
 import itertools
+import time
 from functools import partial
 
 import psycopg
@@ -118,3 +120,23 @@ def test_many_forgotten_names_hide_no_other_table(cluster, db):
     assert rows(db, f"t AT (VERSION => {then})") == [(1,), (2,)]
     db.execute(f"SET as_of = {then}")
     assert ("t",) in answer(db, "SELECT table_name FROM information_schema.tables")
+
+
+def test_a_transaction_whose_lease_was_closed_lists_all_its_tables_or_none(make_cluster):
+    cluster = make_cluster(workers=1, coordinators=2, retention="1s", gc_interval="200ms", lease_timeout="2s")
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE kept WITH (retention = '1d') AS FROM t")
+
+    def listing(db, query):
+        try:
+            return db.execute(query).fetchall()
+        except psycopg.Error as error:
+            return error.sqlstate
+
+    with contextlib.closing(cluster.connect()) as db, cluster.connect(1) as other:
+        db.execute("BEGIN; SELECT 1")
+        cluster.pause("coordinator-0")
+        other.execute("DELETE FROM t")
+        time.sleep(8)  # Its lease closes, and the version expires.
+        cluster.resume("coordinator-0")
+        time.sleep(1)
+        assert listing(db, "SELECT count(*) FROM sys.tables") in ([(2,)], "72000")
