@@ -87,7 +87,8 @@ All on one busy machine, for 240 s.
 
 A second recorder, which testers wrote, flagged one event on each of the last two commits. Among 78,675 requests and 80
 faults, it was a `40001` for dropping a schema that another had just dropped; the manual allows that, and the checker was
-corrected. Among 82,977 requests and 87 faults, it was bug 463.
+corrected. Among 82,977 requests and 87 faults, it was bug 463. After that fix, at 71868fb, it flagged nothing in
+90,901 requests and 88 faults.
 
 ## The run on separate hosts
 

@@ -56,5 +56,5 @@ Each test failed once, on a machine that ran other checks too. Both were judged 
 - **Stricter than before:** the fillers of `test_full_store.py`, and `test_sys_queries_waits_for_a_slow_coordinator`, whose
   excuse asked a table that does not exist.
 - **As strict:** the expectations that bug 432 changed. Bug 412's script asks for more than the promise (bug 437).
-- **Checked by nobody else:** `test_a_transaction_swaps_two_tables_in_one_version`, which is no fault test, once saw two
+- **Accepted by a third:** `test_a_transaction_swaps_two_tables_in_one_version`, which is no fault test, once saw two
   versions on a cluster that it shares. It now counts those of its own schema.

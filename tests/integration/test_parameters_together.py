@@ -101,6 +101,12 @@ def test_a_description_fits_the_values_that_the_statement_takes(db, columns, typ
     assert described(db, columns) == [type]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 464: only a direct operand keeps its number")
+def test_numbers_that_are_compared_through_coalesce_stay_numbers(db):
+    query = b"SELECT coalesce($1, $2) > coalesce($2, $1), abs($3)"
+    assert texts(db.pgconn.exec_params(query, [b"10", b"9", b"1"])) == ["t", "1"]
+
+
 def rounded_products(count):
     return ", ".join(f"round(qty * ${2 * i + 1}, ${2 * i + 2})" for i in range(count))
 
