@@ -1,5 +1,7 @@
 #!/usr/bin/env bash
 # Usage: duckdb-source.sh DEPS
-# Unpacks DuckDB's source, which its own npm package holds, into DEPS/duckdb.
-exec "$(dirname "$0")/npm-unpack.sh" "$1/duckdb" duckdb 1.4.3 \
-  502bcc065fabfd50fece0549300d2710063ea540e74a2c57e6c7d36342227186 package/src/duckdb
+# Unpacks DuckDB's source, which its own npm package holds, into DEPS/duckdb-VERSION.
+set -euo pipefail
+tools=$(dirname "$0")
+read -r version sha256 <"$tools/../duckdb/release.txt"
+exec "$tools/npm-unpack.sh" "$1/duckdb-$version" duckdb "$version" "$sha256" package/src/duckdb

@@ -1,7 +1,8 @@
 """Usage: duckdb_patches.py apply | save NAME
 
 `apply` makes build-duckdb/source DuckDB's source with every patch of duckdb/patches. It touches only the files that
-change, and refuses to overwrite edits. `save` moves the edits made there into duckdb/patches/NAME.patch, new or not.
+change, and refuses to overwrite edits, unless they are to another release than that of duckdb/release.txt.
+`save` moves the edits made there into duckdb/patches/NAME.patch, new or not.
 """
 
 import difflib
@@ -16,7 +17,8 @@ from collections.abc import Iterable
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-ORIGINAL = ROOT / ".deps/duckdb"
+VERSION = (ROOT / "duckdb/release.txt").read_text().split()[0]
+ORIGINAL = ROOT / f".deps/duckdb-{VERSION}"
 PATCHES = ROOT / "duckdb/patches"
 SOURCE = ROOT / "build-duckdb/source"
 APPLIED = ROOT / "build-duckdb/applied.json"  # The digest of each patched file, as this tool left it.
@@ -53,9 +55,16 @@ def applied() -> dict[str, str]:
     return dict(json.loads(APPLIED.read_text())) if APPLIED.exists() else {}
 
 
+def start_anew() -> None:
+    """Another release has other files, so its build goes too. The copies are dated now, to be newer than any object."""
+    if SOURCE.parent.exists():
+        shutil.rmtree(SOURCE.parent)
+    shutil.copytree(ORIGINAL, SOURCE, copy_function=shutil.copy)
+
+
 def apply() -> None:
-    if not APPLIED.exists():
-        shutil.copytree(ORIGINAL, SOURCE, dirs_exist_ok=True)
+    if not APPLIED.exists() or not (SOURCE / f".version-{VERSION}").exists():
+        start_anew()
     before, wanted = applied(), patched(PATCHES.glob("*.patch"))
     changes = {}
     for name in before.keys() | wanted.keys():

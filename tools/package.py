@@ -16,7 +16,8 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parents[1]
 ENVIRONMENT = Path(sys.prefix).resolve()
-# libduckdb stands for the same release, which we build ourselves.
+# We build DuckDB ourselves, and take only its licence from libduckdb, whose release may be another.
+OWN_VERSIONS = {"libduckdb": (ROOT / "duckdb/release.txt").read_text().split()[0]}
 COMPILED_IN_PACKAGES = {"cli11", "libboost-headers", "libduckdb", "libhwy", "nlohmann_json"}
 INSTALL_SECTION = """## Install
 
@@ -71,7 +72,8 @@ def copy_licences(packages: list[dict[str, Any]], target: Path) -> None:
                 shutil.copy(ENVIRONMENT / file, folder)
         if not any(folder.iterdir()):
             raise SystemExit(f"{package['name']}'s licence has left the package cache: remove .deps/env and try again.")
-    index = "".join(f"{package['name']} {package['version']}: {package['license']}\n" for package in packages)
+    versions = {package["name"]: package["version"] for package in packages} | OWN_VERSIONS
+    index = "".join(f"{each['name']} {versions[each['name']]}: {each['license']}\n" for each in packages)
     (target / "INDEX").write_text("Varve includes these conda-forge packages.\n\n" + index)
 
 
