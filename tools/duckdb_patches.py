@@ -1,8 +1,9 @@
-"""Usage: duckdb_patches.py apply | save NAME
+"""Usage: duckdb_patches.py apply | save NAME | check
 
 `apply` makes build-duckdb/source DuckDB's source with every patch of duckdb/patches. It touches only the files that
 change, and refuses to overwrite edits, unless they are to another release than that of duckdb/release.txt.
 `save` moves the edits made there into duckdb/patches/NAME.patch, new or not.
+`check` requires each patch to begin with its kind, its reason and its test.
 """
 
 import difflib
@@ -22,7 +23,8 @@ ORIGINAL = ROOT / f".deps/duckdb-{VERSION}"
 PATCHES = ROOT / "duckdb/patches"
 SOURCE = ROOT / "build-duckdb/source"
 APPLIED = ROOT / "build-duckdb/applied.json"  # The digest of each patched file, as this tool left it.
-NEW_PREAMBLE = "Reason: \nTest: \n\n"
+NEW_PREAMBLE = "Kind: \nReason: \nTest: \n\n"
+PREAMBLE = re.compile(r"Kind: (fault|dialect|embedding)\nReason: (.+\n)+Test: \S")
 
 Files = dict[str, bytes]
 
@@ -99,11 +101,18 @@ def save(name: str) -> None:
     apply()
 
 
+def check() -> None:
+    if names := [patch.name for patch in sorted(PATCHES.glob("*.patch")) if not PREAMBLE.match(patch.read_text())]:
+        raise SystemExit(f"{', '.join(names)}: begin with Kind: (fault, dialect or embedding), Reason: and Test:.")
+
+
 if __name__ == "__main__":
     match sys.argv[1:]:
         case ["apply"]:
             apply()
         case ["save", patch_name]:
             save(patch_name)
+        case ["check"]:
+            check()
         case _:
             raise SystemExit(__doc__)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: lint.sh BUILD [PATH...]
-# Checks formatting, layering, links, C++ and Python. With paths, clang-tidy looks only under them.
+# Checks formatting, layering, links, patches, C++ and Python. With paths, clang-tidy looks only under them.
 set -euo pipefail
 build=$1
 shift
@@ -12,5 +12,6 @@ ruff check --quiet .
 sources '*.py' ':!tests' | xargs -r mypy --no-error-summary
 python tools/check_layers.py
 python tools/check_links.py
+python tools/duckdb_patches.py check
 # What is in duckdb/ belongs to DuckDB's build, whose flags this one lacks.
 sources "${@:-.}" ':!duckdb' | { grep '\.cpp$' || true; } | xargs -r python tools/tidy.py "$build" "${JOBS:-1}"
