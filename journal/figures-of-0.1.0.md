@@ -70,7 +70,7 @@ Single runs on 200 million sales and a shared machine, with every answer compare
 `--runs beside --seconds 40 --rate 150`, on 8 workers and 12 cores: beside three analysts who never pause, 150 dashboards
 a second had a p99 of 700 ms with reuse off, and the slowest of the analysts' 50 queries took 7.2 s.
 
-`tests/integration/test_tpc_under_faults.py` checks TPC-H and TPC-DS while a worker is killed or paused.
+`tests/integration/failures/test_tpc_under_faults.py` checks TPC-H and TPC-DS while a worker is killed or paused.
 
 ## Loads
 

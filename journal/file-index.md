@@ -8,7 +8,7 @@ the table. Replicas and coordinators each hold the whole catalog, so it should a
 
 ## What was built
 
-One tree for all versions of a table (`src/catalog/file_index.h`). Leaves are segments of up to 128 files in commit
+One tree for all versions of a table (`src/catalog/files/file_index.h`). Leaves are segments of up to 128 files in commit
 order, each file with the range of versions in which it is live. Above them are summaries of up to 32 nodes, with the
 enclosing bounds and version ranges of each. Nodes are immutable: a commit rebuilds one path, and a query copies the
 root pointer under the lock and prunes outside it.

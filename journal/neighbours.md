@@ -17,7 +17,7 @@ The thread must end, because a process without privileges cannot raise a priorit
 so a thread that waits for the store or for a shared join is not punished. A scan that has sent 4 MB from one worker is long
 too, which takes care of clients that stop reading.
 
-One runaway no longer stops dashboards (`tests/integration/test_neighbours.py`; the test times out on the earlier build).
+One runaway no longer stops dashboards (`tests/integration/limits/test_neighbours.py`; the test times out on the earlier build).
 A stream of two a second was still too much in the first measurement: the median went from 14 ms to 620-710 ms, and 22-31%
 were refused. Dozens of threads at niceness 10 add up to several cores' weight, so a turn that began as short now goes to 19
 after 225 ms. That was not enough either: see [pacing](pacing.md).

@@ -102,7 +102,7 @@ with no further code.
 
 ## What the random test showed
 
-`tests/integration/test_random_writes.py` has found no wrong answer; 20 seeds were run, 19 of them with faults, of about 750
+`tests/integration/writes/test_random_writes.py` has found no wrong answer; 20 seeds were run, 19 of them with faults, of about 750
 versions and 5,500 reads each. Its own first versions were weak in three ways, each seen only by counting what a run did:
 no table ever had enough small files to be compacted, up to two thirds of the final reads had expired and so proved
 nothing, and most runs ended before any fault had left a commit's outcome unknown.

@@ -4,7 +4,7 @@
 
 A worker with 1 MB of memory, with a file in place of its data folder, or with an expired token for the store failed
 every query that it took part in. `58030` was taken to be the same everywhere, and a worker that ran out of memory stole
-again until its third failure ended the scan. `tests/integration/test_sick_workers.py` fails on 0.1.0 for the first two.
+again until its third failure ended the scan. `tests/integration/failures/test_sick_workers.py` fails on 0.1.0 for the first two.
 
 ## Whose fault is it?
 

@@ -5,8 +5,8 @@ target_include_directories(protos SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(protos PUBLIC protobuf::libprotobuf)
 target_compile_options(protos PRIVATE -w)
 
-# Each folder is a library that may use those before it in layers.txt.
-file(STRINGS layers.txt layers)
+# Each top folder is a library that may use those before it in layers.txt.
+file(STRINGS layers.txt layers REGEX "^[^/]+$")
 set(VARVE_LAYERS ${layers} PARENT_SCOPE)
 set(previous protos)
 foreach(layer ${layers})
@@ -29,11 +29,11 @@ foreach(layer ${DUCKDB_LAYERS})
 endforeach()
 target_link_libraries(varve_sql PRIVATE hwy::hwy hwy::hwy_contrib)
 set(core_functions -isystem${DUCKDB_SOURCE}/extension/core_functions/include)
-set_source_files_properties(exec/kernels/moments.cpp PROPERTIES COMPILE_OPTIONS "${core_functions};-Wno-cpp")
+set_source_files_properties(exec/kernels/groups/moments.cpp PROPERTIES COMPILE_OPTIONS "${core_functions};-Wno-cpp")
 # The headers that it needs use DuckDB's own copy of fmt.
-set_source_files_properties(sql/split/quantiles.cpp PROPERTIES
+set_source_files_properties(sql/aggregates/quantiles.cpp PROPERTIES
   COMPILE_OPTIONS "${core_functions};-iquote${DUCKDB_SOURCE}/third_party/fmt/include" SKIP_PRECOMPILE_HEADERS ON)
-set_source_files_properties(sql/split/fragment_plan.cpp PROPERTIES
+set_source_files_properties(sql/fragment/fragment_plan.cpp PROPERTIES
   COMPILE_DEFINITIONS DUCKDB_PATCHES="${DUCKDB_PATCHES}")
 target_link_libraries(varve_columns PRIVATE hwy::hwy)
 target_link_libraries(varve_load PRIVATE ZLIB::ZLIB)
@@ -42,8 +42,8 @@ set_source_files_properties(pgtypes/nested_text.cpp PROPERTIES COMPILE_OPTIONS
   -isystem${DUCKDB_SOURCE}/third_party/yyjson/include)
 target_link_libraries(varve_exec PRIVATE hwy::hwy hwy::hwy_contrib)
 # Their plain loops are for the compiler to vectorise.
-set_source_files_properties(exec/shuffle/codec.cpp exec/flat/row_order.cpp sql/split/set_encoding.cpp
-  sql/split/rice_code.cpp exec/kernels/pair_set.cpp exec/kernels/key_table.cpp
+set_source_files_properties(exec/shuffle/codec.cpp exec/flat/row_order.cpp sql/wire/set_encoding.cpp
+  sql/wire/rice_code.cpp exec/kernels/groups/pair_set.cpp exec/kernels/groups/key_table.cpp
   PROPERTIES COMPILE_OPTIONS -O3 SKIP_PRECOMPILE_HEADERS ON)
 target_link_libraries(varve_cli PUBLIC CLI11::CLI11 ${PQ_LIBRARY})
 

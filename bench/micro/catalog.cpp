@@ -11,9 +11,9 @@
 
 #include "../scale/synthetic_files.h"
 #include "base/error.h"
+#include "catalog/files/removed_files.h"
 #include "catalog/limits.h"
-#include "catalog/pin_registry.h"
-#include "catalog/removed_files.h"
+#include "catalog/state/pin_registry.h"
 
 namespace varve::catalog {
 namespace {

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/hash.h"
-#include "catalog/bounds.h"
+#include "catalog/files/bounds.h"
 #include "catalog/predicate.h"
 
 // Catalog entries for the 250 MB files of a sales table with 20 columns. No object stands behind them.

@@ -8,4 +8,4 @@
 - **What failed:** Two unit tests gave a coordinator a store of its own. One still gets `XX001`. The other now has the
   witnesses in that store, and counts them as its only reads.
 - **Cost:** A node needs the store once for each start of a replica, before it believes that replica.
-- **Test:** tests/integration/test_one_store.py.
+- **Test:** tests/integration/store/test_one_store.py.

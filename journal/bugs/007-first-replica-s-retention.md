@@ -5,5 +5,5 @@
 - **Cause:** A replica only ever proposed its own settings, and the first one proposes.
 - **Fix:** Heartbeats carry the settings, and the proposer logs those of the majority. A new database without a majority
   gets the longest retention and lease.
-- **Test:** `test_the_retention_is_that_of_the_majority` in tests/integration/test_replica_flags.py. It can pass on
+- **Test:** `test_the_retention_is_that_of_the_majority` in tests/integration/cluster/test_replica_flags.py. It can pass on
   6ad3da6, if another replica happens to propose, so the next test there raises the retention on a running cluster.

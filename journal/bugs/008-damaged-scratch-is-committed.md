@@ -12,5 +12,5 @@
 - **Considered:** reading each file once more before the commit. That misses a disk that answers wrongly only once, and
   costs a pass.
 - **Cost:** 8 bytes of memory for each 16 KB on the disk. For time, see [bug 9](009-table-files-had-no-checksum.md).
-- **Test:** tests/integration/test_damaged_scratch.py, tests/unit/base/scratch_file_test.cpp, and `ADamagedRunIsRefused`
+- **Test:** tests/integration/failures/test_damaged_scratch.py, tests/unit/base/scratch_file_test.cpp, and `ADamagedRunIsRefused`
   in tests/unit/load/sort_test.cpp.

@@ -38,7 +38,7 @@
   | A window whose sort spills | 4.69 (5.77) | 5.55 (6.61) | 5.51 (6.38) |
 
   Writes seem to take 5 to 15% more CPU. Warm scans of scan-ready forms compute no further checksum.
-- **Test:** tests/integration/test_damaged_table_files.py, and tests/stored_formats/test_late_checksums.py.
+- **Test:** tests/integration/failures/test_damaged_table_files.py, and tests/stored_formats/test_late_checksums.py.
   tests/stored_formats/test_each_object.py loses, flips and cuts
   each object of a store and of a backup in turn. That showed that a damaged slot or checkpoint was not named; now it
   is. It also showed [bug 181](181-lost-newest-slot.md).

@@ -8,4 +8,4 @@
   block or believes its stated size. Damage gives `XX001`.
 - **Cost:** a map entry for each spilled block. The time was within the noise; see
   [bug 9](009-table-files-had-no-checksum.md).
-- **Test:** `test_a_spill_changes_no_answer` in tests/integration/test_damaged_scratch.py.
+- **Test:** `test_a_spill_changes_no_answer` in tests/integration/failures/test_damaged_scratch.py.

@@ -5,4 +5,4 @@
 - **Cause:** The worker outlived its supervisor with the old `--store`, and both databases numbered their files alike.
 - **Fix:** A worker looks for the replicas' witnesses (bug 2), and ends if a majority's are not in its store. Its new
   supervisor starts it again with the right flags.
-- **Test:** `test_an_adopted_worker_of_another_database_is_replaced` in tests/integration/test_one_store.py.
+- **Test:** `test_an_adopted_worker_of_another_database_is_replaced` in tests/integration/store/test_one_store.py.

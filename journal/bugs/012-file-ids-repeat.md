@@ -5,4 +5,4 @@
 - **Cause:** An ID was a lease's number and a count from 0.
 - **Fix:** The count starts at a random one of 2^37 numbers. Two histories that each write n files under one lease
   collide with a chance of about 2n in 2^37.
-- **Test:** `test_caches_serve_no_rows_of_a_history_that_the_store_has_lost` in tests/integration/test_one_store.py.
+- **Test:** `test_caches_serve_no_rows_of_a_history_that_the_store_has_lost` in tests/integration/store/test_one_store.py.

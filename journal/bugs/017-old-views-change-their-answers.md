@@ -4,7 +4,7 @@
 - **Shown:** after the upgrade alone, a view that joins on `(a, b) = (c, d)` counted 2 where it had counted 3, and one
   with `AT TIME ZONE 'PST'` was an hour off.
 - **Cause:** only the parser's spellings and `date_trunc` of a bare literal were put back for such a view.
-- **Fix:** src/sql/plan/old_views.cpp rewrites it when it is read. Rows in comparisons, `IN`, `BETWEEN`, `IS NULL` and
+- **Fix:** src/sql/dialect/old_views.cpp rewrites it when it is read. Rows in comparisons, `IN`, `BETWEEN`, `IS NULL` and
   `nullif` are structs again. The 26 three-letter zones that ICU took for regions, and `GMT+2`, mean what they did, also
   from a column or at the end of a time's text. `date_trunc` gives a `DATE` for any constant part. Nineteen views with
   such spellings were made by 3b23f25 and read by both programs.

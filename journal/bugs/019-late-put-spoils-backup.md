@@ -4,4 +4,4 @@
 - **Shown:** `restore` refused a backup with one table file too many.
 - **Cause:** It counted the objects.
 - **Fix:** It copies the files that the backup's catalog names.
-- **Test:** `test_a_late_put_does_not_spoil_a_backup` in tests/integration/test_backup.py.
+- **Test:** `test_a_late_put_does_not_spoil_a_backup` in tests/integration/store/test_backup.py.

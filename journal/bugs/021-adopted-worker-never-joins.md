@@ -6,4 +6,4 @@
 - **Fix:** an adopted worker that the roster has not listed within 10 s is killed and replaced. That also covers other
   replicas and another protocol, which comparing flags would not all have shown.
 - **Cost:** a worker that is paused during those 10 s is replaced too.
-- **Test:** `test_an_adopted_worker_with_the_old_secret_is_replaced` in tests/integration/test_lost_node_files.py.
+- **Test:** `test_an_adopted_worker_with_the_old_secret_is_replaced` in tests/integration/failures/test_lost_node_files.py.

@@ -5,4 +5,4 @@
 - **Cause:** only the configuration said which nodes to stop.
 - **Fix:** nodes are stopped by their locks. `down` does so before it reads the configuration, and `up` does so if there
   is none. `up` also restarts the nodes if it has to make a new secret.
-- **Test:** the two tests of nodes "that have lost their configuration" in tests/integration/test_lost_node_files.py.
+- **Test:** the two tests of nodes "that have lost their configuration" in tests/integration/failures/test_lost_node_files.py.

@@ -8,4 +8,4 @@
   and only the overlays in uncommitted.cpp know that value. The first design passed it down to every snapshot, where the
   rules on grants would have compared it with real versions.
 - **Test:** `test_a_repair_reads_the_version_that_its_transaction_began_at` and the next, in
-  tests/integration/test_one_snapshot.py.
+  tests/integration/sessions/test_one_snapshot.py.

@@ -6,6 +6,6 @@
 - **Cause:** each write was skipped by the ID of its moment, and the commit recorded the ID of a later one.
 - **Fix:** `Request` takes the ID at the first write. Another one after that gets `25001`. Rolling back to a savepoint
   before that write frees it.
-- **Test:** the first three tests of tests/integration/test_request_ids.py, and
-  tests/integration/test_random_requests.py, which cuts random requests off at any byte.
+- **Test:** the first three tests of tests/integration/sessions/test_request_ids.py, and
+  tests/integration/sessions/test_random_requests.py, which cuts random requests off at any byte.
 - **Cost:** a program that sets the ID after its write, or one for each write, is now refused.

@@ -6,6 +6,6 @@
 - **Fix:** a second hash covers the user, `search_path`, the time zone and the parameters' types. A third names the
   session if only temporary tables change. A digest of 0.1.0 is the first hash alone, and still matches.
 - **Test:** `test_the_same_text_with_another_meaning_is_refused` and the next three, in
-  tests/integration/test_request_ids.py; tests/stored_formats repeats an ID of 0.1.0.
+  tests/integration/sessions/test_request_ids.py; tests/stored_formats repeats an ID of 0.1.0.
 - **Cost:** 32 or 64 more bytes for each remembered ID. An ID that a release recorded is still compared by its text
   alone.

@@ -5,5 +5,5 @@
 - **Cause:** temporary tables have the option `retention = 0`, and a clone copies options.
 - **Fix:** a clone across that border sets its retention: that of the table it replaces, or the default, or 0 for a
   temporary one. `ALTER TABLE` cannot give a temporary table a past either.
-- **Test:** `test_a_clone_of_a_temporary_table_keeps_a_past` and the next, in tests/integration/test_table_options.py.
+- **Test:** `test_a_clone_of_a_temporary_table_keeps_a_past` and the next, in tests/integration/writes/test_table_options.py.
 - **Left:** clones that a release made still have the 0. `sys.tables` shows them.

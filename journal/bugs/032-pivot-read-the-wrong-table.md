@@ -6,4 +6,4 @@
   have the ID 0, and all versions of a table share one.
 - **Fix:** a query's scans are only watched, and keep the tables that they were bound to. A write whose pivot reads its
   target starts over after a conflict.
-- **Test:** the two tests `test_a_pivot_finds_its_columns_...` in tests/integration/test_one_snapshot.py.
+- **Test:** the two tests `test_a_pivot_finds_its_columns_...` in tests/integration/sessions/test_one_snapshot.py.

@@ -4,4 +4,4 @@
 - **Shown:** the first query missed a write that was acknowledged after the `SET`.
 - **Cause:** the value was checked against the transaction's snapshot, which opened it.
 - **Fix:** without a transaction, `SET warehouse` and `SET as_of` pin a version of their own.
-- **Test:** `test_a_setting_does_not_take_the_snapshot` in tests/integration/test_one_snapshot.py.
+- **Test:** `test_a_setting_does_not_take_the_snapshot` in tests/integration/sessions/test_one_snapshot.py.

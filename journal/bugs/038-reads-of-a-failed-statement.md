@@ -7,4 +7,4 @@
 - **Fix:** under a savepoint, a statement's tables are collected as it ends. A failed query counts by its conditions,
   and a failed write with every row. Errors about names count for nothing. Also, the 64 remembered reads are now counted
   for each table, as the manual says.
-- **Test:** `test_what_a_failed_statement_read_counts` and the next, in tests/integration/test_one_snapshot.py.
+- **Test:** `test_what_a_failed_statement_read_counts` and the next, in tests/integration/sessions/test_one_snapshot.py.

@@ -6,4 +6,4 @@
 - **Fix:** both pass over the tables that the write has undropped. If it may have dropped one of them again, the next
   `UNDROP` gets `0A000`.
 - **Test:** `test_a_second_undrop_in_a_transaction_gives_the_earlier_table` in
-  tests/integration/test_expired_neighbours.py.
+  tests/integration/versions/test_expired_neighbours.py.

@@ -8,8 +8,8 @@
   tables. Acting them out on the present was rejected: a count after an `INSERT` would show the rows twice. So was
   rewinding before the first write: a client that only looks whether its request committed would be told no. A read that
   misses its tables on one side of the commit tries the other.
-- **Test:** the tests `test_a_repeat_...` in tests/integration/test_request_ids.py, and
-  tests/integration/test_random_requests.py.
+- **Test:** the tests `test_a_repeat_...` in tests/integration/sessions/test_request_ids.py, and
+  tests/integration/sessions/test_random_requests.py.
 - **Cost:** a repeat inside `BEGIN` does its work again.
 - **Second fix:** once that version had left retention, an untyped parameter beside a dropped table got `72000`, or
   another type and then `22023`. The request's trace (bug 239) now has the types that its client was told. The test that

@@ -4,4 +4,4 @@
 - **Shown:** after 10 sessions with a temporary table had ended, 10 fewer tables fitted.
 - **Cause:** the session's hidden schema had the default retention.
 - **Fix:** it has a retention of 0, like its tables.
-- **Test:** `test_nothing_of_an_ended_session_stays_in_retention` in tests/integration/test_table_options.py.
+- **Test:** `test_nothing_of_an_ended_session_stays_in_retention` in tests/integration/writes/test_table_options.py.

@@ -7,4 +7,4 @@
 - **A wrong first try** looked no further than the last change of rows, and so missed a rival's insert whose file had
   been compacted and collected. Below the floor, forgotten compactions now count as changes.
 - **Test:** `test_an_old_day_does_not_conflict_with_a_load_past_retention`, and the next for true conflicts, in
-  tests/integration/test_one_snapshot.py.
+  tests/integration/sessions/test_one_snapshot.py.

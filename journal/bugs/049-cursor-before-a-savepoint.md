@@ -6,4 +6,4 @@
 - **Fix:** those from before the last savepoint stay. The one that was being read is closed, also `WITH HOLD`, since
   rows that failed to encode have left it.
 - **Test:** `test_a_cursor_outlives_an_error_after_a_savepoint` and `test_a_cursor_that_lost_rows_gives_no_more` in
-  tests/integration/test_truthful_reports.py.
+  tests/integration/cluster/test_truthful_reports.py.

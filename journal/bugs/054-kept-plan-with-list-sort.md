@@ -6,4 +6,4 @@
   about that only for the coordinator's step.
 - **Fix:** the bind data holds no connection: copies share the sort, and a call uses its executor's
   (list-sort-keeps-no-connection.patch). The plan cache's guard is gone.
-- **Test:** `test_a_kept_plan_sorts_lists_on_any_connection` in tests/integration/test_kept_state.py.
+- **Test:** `test_a_kept_plan_sorts_lists_on_any_connection` in tests/integration/reuse/test_kept_state.py.

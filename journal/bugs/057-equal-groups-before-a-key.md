@@ -4,4 +4,4 @@
 - **Shown:** 299,986 groups of 300,000, or `XX000`.
 - **Cause:** the key's position was noted before equal groups were merged.
 - **Fix:** the position is translated where the partial aggregate gets it, after all rewrites.
-- **Test:** `test_equal_groups_before_a_clustered_key` in tests/integration/test_plan_properties.py.
+- **Test:** `test_equal_groups_before_a_clustered_key` in tests/integration/queries/test_plan_properties.py.

@@ -6,4 +6,4 @@
   ran apart.
 - **Fix:** other types take their thresholds from the files' bounds. An unfiltered side prunes if it has clearly fewer
   keys, and a one-row side is computed ahead if it bounds a clustered column. Those cost one more small step.
-- **Test:** `test_files_are_skipped_by_any_type_of_key` in tests/integration/test_plan_properties.py.
+- **Test:** `test_files_are_skipped_by_any_type_of_key` in tests/integration/queries/test_plan_properties.py.

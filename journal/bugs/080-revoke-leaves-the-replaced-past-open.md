@@ -8,6 +8,6 @@
   `ADMIN` on the heir covers the tables before it. For tables that an earlier release replaced, the heir is guessed from
   the names' bindings. A guess only closes: both tables must be granted, and it never decides a commit.
 - **Test:** `test_a_tables_administrator_reads_and_closes_the_past_of_those_before_it` in
-  tests/integration/test_past_rights.py; tests/stored_formats/test_stored_pasts.py.
+  tests/integration/access/test_past_rights.py; tests/stored_formats/test_stored_pasts.py.
 - **Cost:** two fields in checkpoints. A dropped last heir counts among the 100,000 tables as long as a table before it
   is kept.

@@ -4,7 +4,7 @@
 - **Shown:** a dropped salary, after an upgrade.
 - **Cause:** checkpoints of 0.1.0 have no dates of grants, and none was taken for the oldest.
 - **Fix:** loading gives such a grant the latest date that it may have: that of the last `GRANT` in the history before
-  the first dated grant (src/catalog/earlier_releases.cpp). New grants always have one.
+  the first dated grant (src/catalog/state/earlier_releases.cpp). New grants always have one.
 - **Test:** tests/stored_formats/test_stored_pasts.py, on databases that both releases stored.
 - **Cost:** an old grant may now lack a past column that was dropped after it, but before the last `GRANT` of 0.1.0.
   `ADMIN` still reads that.

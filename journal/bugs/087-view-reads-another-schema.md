@@ -12,5 +12,5 @@
   third schema's search path then read the wrong table.
 - **Cost:** such a view in `public`, beside a staging table of the same name, must be replaced after the upgrade, and
   its past cannot be read.
-- **Test:** `test_a_view_reads_the_table_that_its_query_read` in tests/integration/test_view_meaning.py.
+- **Test:** `test_a_view_reads_the_table_that_its_query_read` in tests/integration/queries/test_view_meaning.py.
   The refusal is in tests/stored_formats/test_stored_views.py.

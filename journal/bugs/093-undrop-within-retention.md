@@ -8,4 +8,4 @@
 - **Fix:** it takes the last dropped table in retention, by the name at its drop or before that transaction. Logged
   writes of earlier releases keep the old search.
 - **Test:** `test_undrop_passes_over_expired_tables` and
-  `test_a_table_that_one_transaction_renamed_and_dropped_comes_back` in tests/integration/test_expired_neighbours.py.
+  `test_a_table_that_one_transaction_renamed_and_dropped_comes_back` in tests/integration/versions/test_expired_neighbours.py.

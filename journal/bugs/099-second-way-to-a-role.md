@@ -4,4 +4,4 @@
 - **Shown:** a past version lost a column when the user got directly a role that they had through another.
 - **Cause:** a role was dated by the shortest way to it.
 - **Fix:** it is dated by the oldest.
-- **Test:** `test_a_role_counts_from_the_oldest_way_to_it` in tests/integration/test_past_rights.py.
+- **Test:** `test_a_role_counts_from_the_oldest_way_to_it` in tests/integration/access/test_past_rights.py.

@@ -8,4 +8,4 @@
   would miss a raise after that. The longest retention in the database would let one table fill the limit of 100,000
   with replaced views.
 - **Cost:** A look-up for each source in each round. Views of earlier releases name no sources, and keep the default.
-- **Test:** `test_a_view_keeps_its_past_as_long_as_its_tables_do` in tests/integration/test_view_meaning.py.
+- **Test:** `test_a_view_keeps_its_past_as_long_as_its_tables_do` in tests/integration/queries/test_view_meaning.py.

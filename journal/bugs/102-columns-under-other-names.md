@@ -7,4 +7,4 @@
   ANY($1)` differently, so such columns are named at parsing. A first form of this took a `*` in a subquery for the
   column's own.
 - **Test:** `test_a_described_result_keeps_its_names_and_scales` and `test_a_value_does_not_rename_a_column` in
-  tests/integration/test_truthful_reports.py; asyncpg in tests/clients/test_python.py.
+  tests/integration/cluster/test_truthful_reports.py; asyncpg in tests/clients/test_python.py.

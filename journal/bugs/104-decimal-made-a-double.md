@@ -5,4 +5,4 @@
 - **Cause:** no overload for decimals takes a string literal, so the one for doubles won.
 - **Fix:** as for bug 103: beside a decimal, it is an exact number. An exact result is no longer cast to a described
   float either.
-- **Test:** `test_arithmetic_is_exact` in tests/integration/test_values_crossed.py.
+- **Test:** `test_arithmetic_is_exact` in tests/integration/sessions/test_values_crossed.py.

@@ -6,4 +6,4 @@
 - **Fix:** it prints the data of the `COPY`. If it cannot write its output, it says `40003`. A read error on standard
   input is no longer its end.
 - **Test:** `test_varve_sql_receives_a_copy` and `test_varve_sql_says_when_the_outcome_is_unknown` in
-  tests/integration/test_truthful_reports.py.
+  tests/integration/cluster/test_truthful_reports.py.

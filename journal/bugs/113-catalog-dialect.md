@@ -6,4 +6,4 @@
   changed.
 - **Fix:** `WithScopes` knows where a name holds, `pg_format` is PostgreSQL's function, and aggregates and windows sort
   as the query does.
-- **Test:** `test_only_catalog_queries_have_postgres_meanings` in tests/integration/test_truthful_reports.py.
+- **Test:** `test_only_catalog_queries_have_postgres_meanings` in tests/integration/cluster/test_truthful_reports.py.

@@ -7,7 +7,7 @@
   NULL. An integer operand still takes a fraction that comes as text.
 - **What failed:** the first form described a parameter as `text` if two operators gave it different types. Comparing
   90 queries through asyncpg with the release showed it; it now takes a type that holds both.
-- **Test:** `test_described_types` in tests/integration/test_sent_values.py; asyncpg in tests/clients/test_python.py.
+- **Test:** `test_described_types` in tests/integration/sessions/test_sent_values.py; asyncpg in tests/clients/test_python.py.
 - **Cost:** like PostgreSQL's, `cents * $1` is described with an integer, so with asyncpg a fraction needs a cast.
   The driver itself cuts it otherwise. The release happened to describe some such operands as `numeric`.
 - **Later:** it is `numeric` again; see bug 192.

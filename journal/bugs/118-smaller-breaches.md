@@ -6,5 +6,5 @@
 - **Cause:** each had its own gap: the deadline ran during the wait, a description counted as a transaction, there was
   no SASLprep, and defaults overwrote the running transaction's mode.
 - **Fix:** each as in PostgreSQL. ICU normalises passwords; one that was stored unnormalised must be set again.
-- **Test:** tests/integration/test_truthful_reports.py, and `ADescriptionHoldsNoPin` in
+- **Test:** tests/integration/cluster/test_truthful_reports.py, and `ADescriptionHoldsNoPin` in
   tests/unit/pgwire/server_test.cpp.

@@ -13,4 +13,4 @@
   scans in halves. That silently loaded 601 rows of 1,200: DuckDB numbers the batches of a union on the right of another
   in the wrong order, and its streamed result drops them. Each layout now has a query of its own.
 - **Test:** `test_a_large_file_whose_values_start_with_a_line_break`, `test_awkward_texts_cross_the_ends_of_pieces` and
-  `test_each_byte_of_a_row_meets_the_end_of_a_piece` in tests/integration/test_load_exactly.py.
+  `test_each_byte_of_a_row_meets_the_end_of_a_piece` in tests/integration/loads/test_load_exactly.py.

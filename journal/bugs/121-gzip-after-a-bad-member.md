@@ -6,4 +6,4 @@
   clean end.
 - **Fix:** `inflate`, member by member, until the file's last byte. Zeros at the end are refused too, since they are
   also what a crash leaves of a last member.
-- **Test:** `test_gzip_is_read_to_its_last_byte` in tests/integration/test_load_exactly.py.
+- **Test:** `test_gzip_is_read_to_its_last_byte` in tests/integration/loads/test_load_exactly.py.

@@ -6,4 +6,4 @@
   stopped at slashes.
 - **Fix:** a matcher of our own (`key_pattern.cpp`), in time proportional to pattern times key. `?` is now one
   character, not one byte.
-- **Test:** `test_a_pattern_loads_all_that_it_matches` in tests/integration/test_objects_of_loads_and_exports.py.
+- **Test:** `test_a_pattern_loads_all_that_it_matches` in tests/integration/loads/test_objects_of_loads_and_exports.py.

@@ -16,4 +16,4 @@
 - **Cost:** two more requests for `_SUCCESS` and for a small last part. The store must honour `If-None-Match` on the
   completion of an upload, as S3 and MinIO do.
 - **Test:** `test_a_late_write_of_a_failed_export_changes_nothing` in
-  tests/integration/test_objects_of_loads_and_exports.py.
+  tests/integration/loads/test_objects_of_loads_and_exports.py.

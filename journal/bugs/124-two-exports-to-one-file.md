@@ -6,4 +6,4 @@
 - **Fix:** the conditional writes of bug 123. A failed condition after a lost reply may be our own object, so then, and
   only then, the content is read back and compared.
 - **Test:** `test_of_two_exports_to_one_file_one_succeeds` and `test_an_export_knows_its_own_file_after_a_lost_reply` in
-  tests/integration/test_objects_of_loads_and_exports.py.
+  tests/integration/loads/test_objects_of_loads_and_exports.py.

@@ -9,4 +9,4 @@
 - **Cost:** a repeat of a large load that an earlier release committed on the stand-in gets `22023`, since nothing says
   which content that had. So does one after equal bytes were stored again.
 - **Test:** `test_a_repeat_with_other_content_of_equal_size_is_refused` in
-  tests/integration/test_objects_of_loads_and_exports.py.
+  tests/integration/loads/test_objects_of_loads_and_exports.py.

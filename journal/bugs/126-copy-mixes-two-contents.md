@@ -8,4 +8,4 @@
   an object that is replaced and put back, so the second listing is gone. A worker reports the change as its result: as
   an error it would have counted against the worker's health.
 - **Test:** `test_an_object_that_is_replaced_meanwhile_is_not_loaded` in
-  tests/integration/test_objects_of_loads_and_exports.py.
+  tests/integration/loads/test_objects_of_loads_and_exports.py.

@@ -7,4 +7,4 @@
   row must be like the first.
 - **Cost:** a file whose rows end in a delimiter and whose header does not is now refused, with that cause: it looks
   just like shifted rows.
-- **Test:** `test_a_row_with_other_fields_is_refused` in tests/integration/test_load_exactly.py.
+- **Test:** `test_a_row_with_other_fields_is_refused` in tests/integration/loads/test_load_exactly.py.

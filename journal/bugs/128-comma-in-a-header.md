@@ -7,4 +7,4 @@
   then the ending, `--decimal-comma` or `FORMAT csv`. A tie is refused with both delimiters named. Names now also match
   in the case of letters beyond ASCII.
 - **Test:** `test_the_table_or_the_rows_settle_the_delimiter` and `test_a_delimiter_that_nothing_settles_is_named` in
-  tests/integration/test_load_exactly.py.
+  tests/integration/loads/test_load_exactly.py.

@@ -8,4 +8,4 @@
   above each file. Iceberg's `metadata/` beside `data/` counts too.
 - **Cost:** two or three small listings, side by side, for each folder between the allowed one and the pattern.
 - **Test:** `test_copy_refuses_the_files_of_a_table_format` and `test_varve_load_refuses_the_files_of_a_table_format` in
-  tests/integration/test_objects_of_loads_and_exports.py.
+  tests/integration/loads/test_objects_of_loads_and_exports.py.

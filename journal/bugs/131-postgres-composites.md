@@ -10,4 +10,4 @@
 - **Cost:** in JSON, `\x00ff` is two bytes for PostgreSQL and three for DuckDB, so it is refused. Varve itself now
   writes those three as `\x00\x66f`.
 - **Test:** `test_each_grammar_means_what_its_writer_meant` and `test_any_other_text_is_refused` in
-  tests/integration/test_nested_text.py.
+  tests/integration/sessions/test_nested_text.py.

@@ -11,4 +11,4 @@
 - **What failed:** with groups of a tenth, a worker of 256 MB could load a table but not scan it, since a reader holds a
   page twice. Pages of 3 MB made it worse: DuckDB's writer gives each page a buffer for the whole column.
 - **Cost:** coordinators under 1.7 GB write smaller row groups for rows of over about 150 bytes.
-- **Test:** tests/integration/test_load_memory.py, on nodes of 256 MB.
+- **Test:** tests/integration/loads/test_load_memory.py, on nodes of 256 MB.

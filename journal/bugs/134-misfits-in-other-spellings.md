@@ -8,4 +8,4 @@
   interval must come out as exactly that part of its unit. A Parquet string now goes into a `BLOB` as its own bytes.
 - **Wrong guess:** I took `1.0000001 hours` for a misfit. It is exactly 360 microseconds more.
 - **Test:** `test_misfits_in_any_spelling_are_refused` and `test_a_parquet_string_is_no_escape` in
-  tests/integration/test_load_exactly.py.
+  tests/integration/loads/test_load_exactly.py.

@@ -8,4 +8,4 @@
   format all lines end alike. U+FEFF stays where it can start a text value.
 - **Choice:** for PostgreSQL, two lines with `5" nail` are one row. No program writes a quote in the middle of a field
   that closes on a later line, so that is refused.
-- **Test:** `test_copy_reads_lines_as_postgresql_does` in tests/integration/test_load_exactly.py.
+- **Test:** `test_copy_reads_lines_as_postgresql_does` in tests/integration/loads/test_load_exactly.py.

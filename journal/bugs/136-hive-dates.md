@@ -6,4 +6,4 @@
 - **Fix:** that key chooses it for dates. Hive's `NanoTimeUtils` numbers an `INT96`'s day in UTC with Jodd's Julian day,
   whatever that key says, so those are rebased in UTC. No file that Hive really wrote was at hand, and that Jodd's
   calendar is the old one is from memory.
-- **Test:** `test_hive_keeps_its_old_calendar` in tests/integration/test_load_exactly.py.
+- **Test:** `test_hive_keeps_its_old_calendar` in tests/integration/loads/test_load_exactly.py.

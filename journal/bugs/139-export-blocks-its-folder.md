@@ -7,4 +7,4 @@
   still that export's own, and only what that export may have written. Refusals, as for keys that may not delete, end it
   after about an hour.
 - **Test:** `test_an_export_that_an_outage_failed_is_removed_afterwards` in
-  tests/integration/test_objects_of_loads_and_exports.py.
+  tests/integration/loads/test_objects_of_loads_and_exports.py.

@@ -7,4 +7,4 @@
 - **Fix:** a column whose type was united, or has nanoseconds, is tried on all its values. If one does not fit, it
   becomes `DOUBLE`, `DECIMAL(38,9)` or text, with a notice.
 - **Cost:** one more read of such a column.
-- **Test:** `test_a_new_column_holds_*` in tests/integration/test_load_exactly.py.
+- **Test:** `test_a_new_column_holds_*` in tests/integration/loads/test_load_exactly.py.

@@ -8,7 +8,7 @@
   `Submit` is `noexcept`. One thread for the process asks again for refused threads every 20 ms, since a pool's own may
   be waiting for its queue. `InParallel`, which uploads in parts now use, goes on with the threads that it gets.
   `OrderedTasks` drops tasks that have not begun.
-- **Test:** tests/integration/test_threads.py, and test_passing_limits.py, which limits threads, descriptors and file
+- **Test:** tests/integration/limits/test_threads.py, and test_passing_limits.py, which limits threads, descriptors and file
   sizes for every role under load.
 - **Also found** by that test: a write past `ulimit -f` ended any node with SIGXFSZ. The signal is ignored now.
 - **Cost:** an idle thread for each pool. A pool's first thread has the priority of whoever makes it, so the loader now

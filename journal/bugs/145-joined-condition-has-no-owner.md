@@ -6,5 +6,5 @@
 - **Fix:** whatever it makes is the calling statement's work. If that is stopped, the next statement that wants the
   thing makes it. The worker peaked at 132 MB.
 - **Test:** `test_a_condition_on_a_joined_table_is_refused_memory_and_stopped` in
-  tests/integration/test_costly_statements.py.
+  tests/integration/limits/test_costly_statements.py.
 - **Cost:** the statement that builds a joined table's index counts as its holder while it runs.

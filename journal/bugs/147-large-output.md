@@ -7,7 +7,7 @@
   rows, in pieces of about 14 MB that it hands over while they are made. The coordinator fetches it 2 MB at a time, into
   an eighth of its memory and then its disk. Only then does the scheduler see the batch, so a lost worker still costs
   nothing but its units. The coordinator peaked at 137 MB.
-- **Test:** tests/integration/test_large_outputs.py.
+- **Test:** tests/integration/queries/test_large_outputs.py.
 - **Changed test:** test_overload.py expected `53200` for some of 45 stalled cursors. Their rows now wait on disk, and it
   expects all of them.
 - **Rejected:** letting the reader fetch pieces as it needs them. A worker's loss would then fail a query that has

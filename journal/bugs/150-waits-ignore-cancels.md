@@ -7,6 +7,6 @@
   retries, the log's client and `OrderedTasks` look there. A request still gets 300 ms, so that a canceled statement can
   clean up on a healthy store. An export to one object that is canceled in its upload gets `40003`. All scripts'
   statements ended after 1.1 s.
-- **Test:** tests/integration/test_waits.py.
+- **Test:** tests/integration/limits/test_waits.py.
 - **Rejected:** a parameter on every call of the store. The catalog and DuckDB's callbacks lie between, and a caller
   could leave it out.

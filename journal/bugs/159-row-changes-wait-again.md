@@ -5,4 +5,4 @@
 - **Cause:** the coordinator's failure to name a file counted as the asking worker's, so others tried. The read was also
   tried twice.
 - **Fix:** when such a wait for the log fails, it cancels its statement with that error.
-- **Test:** `test_without_a_majority_statements_wait_once_and_logins_are_refused` in tests/integration/test_waits.py.
+- **Test:** `test_without_a_majority_statements_wait_once_and_logins_are_refused` in tests/integration/limits/test_waits.py.

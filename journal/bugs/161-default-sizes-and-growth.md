@@ -6,5 +6,5 @@
 - **Cause:** a worker is sized once, by the workers that there are at its start.
 - **Fix:** when a worker on a default size has over 1.25 times its share, the supervisor drains it and starts it again
   with its cache, one at a time and only while all others serve.
-- **Test:** tests/integration/test_default_sizes.py.
+- **Test:** tests/integration/limits/test_default_sizes.py.
 - **Cost:** one restart for each such worker. See also [bug 207](207-workers-stay-small.md).

@@ -21,4 +21,4 @@
   600, loaded in 2.2 s. So is a page of split values of over 16 bytes. Levels and `BOOLEAN`s are held whole.
 - **Still open:** that last case gets `53200` if the dictionary does not fit. A chunk's rows are chosen before any page's
   header is read, so nothing there knows the entries' size.
-- **Test:** The last three in tests/integration/test_load_memory.py, and tests/integration/test_large_pages.py.
+- **Test:** The last three in tests/integration/loads/test_load_memory.py, and tests/integration/loads/test_large_pages.py.

@@ -13,4 +13,4 @@
   readers get. White space changes nothing for them.
 - **Cost:** a tool that rewrites the JSON between export and load loses the marks. Such columns are written by slower
   code, which was not measured.
-- **Test:** The last four in tests/integration/test_nested_text.py.
+- **Test:** The last four in tests/integration/sessions/test_nested_text.py.

@@ -6,4 +6,4 @@
   it.
 - **Fix:** The node also leaves a probe in its store, which the replica must find in its own.
 - **Cost:** A node that starts, or meets a new replica process, needs one PUT and one DELETE for each replica.
-- **Test:** `test_a_copy_of_a_running_store_is_another_store` in tests/integration/test_one_store.py.
+- **Test:** `test_a_copy_of_a_running_store_is_another_store` in tests/integration/store/test_one_store.py.

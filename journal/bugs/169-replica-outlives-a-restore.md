@@ -5,4 +5,4 @@
 - **Cause:** The new replicas did not find its witness, but it found theirs, and so had a majority.
 - **Fix:** Before a replica or coordinator believes a new replica process, it checks that the store still has the last
   slot that it read, and a replica its own witness.
-- **Test:** `test_nodes_that_outlive_a_restore_stop` in tests/integration/test_one_store.py.
+- **Test:** `test_nodes_that_outlive_a_restore_stop` in tests/integration/store/test_one_store.py.

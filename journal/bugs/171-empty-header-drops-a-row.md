@@ -6,4 +6,4 @@
   first row passed for it.
 - **Fix:** With a list, a header below line 1 must name the table's columns. Otherwise either line may be the header,
   and the file is refused.
-- **Test:** `test_no_row_is_taken_for_an_empty_header` in tests/integration/test_load_exactly.py.
+- **Test:** `test_no_row_is_taken_for_an_empty_header` in tests/integration/loads/test_load_exactly.py.

@@ -5,4 +5,4 @@
 - **Cause:** It found their witnesses, since the location was the same, and they took its slots on trust.
 - **Fix:** That of bug 169.
 - **What it missed:** [bug 197](197-coordinator-behind-a-restore.md).
-- **Test:** `test_nodes_that_outlive_a_restore_stop` in tests/integration/test_one_store.py.
+- **Test:** `test_nodes_that_outlive_a_restore_stop` in tests/integration/store/test_one_store.py.

@@ -6,5 +6,5 @@
 - **Cause:** a list named the operators whose rows may vary, and lacked aggregates, `ASOF` joins and system tables.
 - **Fix:** only operators that are known to give the same rows allow catching up, by the rule that workers already use.
   Otherwise the statement starts over, which [47](047-starving-write.md) lets it finish.
-- **Test:** `test_a_source_that_may_vary_gives_one_value_to_a_commit` in tests/integration/test_writes_beside_loads.py.
+- **Test:** `test_a_source_that_may_vary_gives_one_value_to_a_commit` in tests/integration/writes/test_writes_beside_loads.py.
 - **Cost:** more statements start over after a conflict, such as those with a scalar subquery.

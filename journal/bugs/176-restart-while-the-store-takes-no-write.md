@@ -12,5 +12,5 @@
   one lagging replica that is a majority. Proof by deleting a spare object fails on a read-only store.
 - **What remains:** a coordinator that starts needs a lease, and so a write, as in 0.1.0. Nodes with different URLs for
   one store wait. If one URL leads to two stores, and a node's refuses writes, it is believed until a write succeeds.
-- **Test:** `test_reads_go_on_when_replicas_restart_on_a_full_store` in tests/integration/test_one_store.py, with a full
+- **Test:** `test_reads_go_on_when_replicas_restart_on_a_full_store` in tests/integration/store/test_one_store.py, with a full
   and a read-only store.

@@ -6,4 +6,4 @@
   request again by itself, when a kept connection closes without a reply.
 - **Fix:** The client counts each sending.
 - **Test:** `test_an_export_knows_its_own_object_after_a_lost_reply` in
-  tests/integration/test_objects_of_loads_and_exports.py.
+  tests/integration/loads/test_objects_of_loads_and_exports.py.

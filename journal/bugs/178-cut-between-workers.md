@@ -10,5 +10,5 @@
 - **Cost:** a new message to workers. During a cut, shuffled queries run on fewer workers. The first query still waits
   once for each worker that has to be avoided, and each coordinator finds out by itself. If an idle worker repeats
   the stuck work before a read has failed, the cut is not noticed, and each such query takes 0.4 s longer.
-- **Test:** tests/integration/test_cut_between_workers.py, which now looks at redone work instead of the time, and heals
+- **Test:** tests/integration/failures/test_cut_between_workers.py, which now looks at redone work instead of the time, and heals
   the cut; tests/unit/schedule/cuts_test.cpp.

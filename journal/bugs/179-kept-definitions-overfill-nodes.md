@@ -7,4 +7,4 @@
 - **Fix:** each column of an earlier definition counts 128 bytes more. The same loop now gets `54000` after 2,263
   comments, with the coordinator at 514 MB. Present definitions count as before, so that as many tables fit.
 - **What remains:** the bound does not follow `--coordinator-memory`, so a much smaller node can still be filled.
-- **Test:** `test_other_tables_are_served_at_the_bound` in tests/integration/test_bound_on_definitions.py.
+- **Test:** `test_other_tables_are_served_at_the_bound` in tests/integration/queries/test_bound_on_definitions.py.

@@ -12,5 +12,5 @@
 - **Considered:** sharing for live tables too. Readers of the past would copy each definition that they use, and some
   ask for all of a table's at once, so the bound would no longer bound them.
 - **What remains:** definitions that share nothing, such as 500 dropped views of 1 MB, count until their retention ends.
-- **Test:** tests/integration/test_bound_on_definitions.py, and `ADroppedTableKeepsItsDefinitionsInLessRoom` in
+- **Test:** tests/integration/queries/test_bound_on_definitions.py, and `ADroppedTableKeepsItsDefinitionsInLessRoom` in
   tests/unit/catalog/stored_size_test.cpp.

@@ -7,4 +7,4 @@
 - **Fix:** the supervisor does so too before it announces itself, and ends with the workers' message if it is foreign.
 - **Cost:** a host that starts while the store takes no writes claims nothing until it does. See
   [bug 176](176-restart-while-the-store-takes-no-write.md).
-- **Test:** `test_a_host_with_another_prefix_claims_no_worker` in tests/integration/test_one_store.py.
+- **Test:** `test_a_host_with_another_prefix_claims_no_worker` in tests/integration/store/test_one_store.py.

@@ -5,4 +5,4 @@
 - **Cause:** The fix of bug 86 put a call of `error` without a type in the column's place, and DuckDB folds a function
   of that to NULL. The test had only bare columns and comparisons.
 - **Fix:** A view records its sources' types too, and the call is cast.
-- **Test:** `test_a_dropped_column_fails_only_the_views_that_need_it` in tests/integration/test_view_meaning.py.
+- **Test:** `test_a_dropped_column_fails_only_the_views_that_need_it` in tests/integration/queries/test_view_meaning.py.

@@ -7,4 +7,4 @@
   had.
 - **Fix:** a repeat that the log finds ends as one that the coordinator finds, and keeps its new temporary tables.
 - **Test:** `test_a_repeat_that_overlaps_its_first_try_keeps_its_temporary_tables` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

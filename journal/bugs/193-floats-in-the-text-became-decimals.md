@@ -5,4 +5,4 @@
 - **Cause:** The fix of bug 108 read every exponent as exact. PostgreSQL can, since its `numeric` has no fixed scale.
 - **Fix:** Only `1E-8` and `1E+3`, as Python and Java write their decimals, are exact, and numbers with more digits than
   a `DOUBLE` has.
-- **Test:** `test_a_float_in_the_text_stays_a_float` in tests/integration/test_sent_values.py.
+- **Test:** `test_a_float_in_the_text_stays_a_float` in tests/integration/sessions/test_sent_values.py.

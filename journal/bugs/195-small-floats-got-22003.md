@@ -4,4 +4,4 @@
 - **Shown:** `bigint_column > 1e-30`, as psycopg2 writes a float.
 - **Cause:** That of bug 193.
 - **Fix:** That of bug 193.
-- **Test:** `test_a_float_in_the_text_stays_a_float` in tests/integration/test_sent_values.py.
+- **Test:** `test_a_float_in_the_text_stays_a_float` in tests/integration/sessions/test_sent_values.py.

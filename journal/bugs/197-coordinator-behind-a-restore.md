@@ -14,4 +14,4 @@
 - **Cost:** about 15 bytes in each manifest for each of up to 1,000 processes. A node that sleeps through more restarts
   of proposers than that must be started again.
 - **Test:** `test_a_coordinator_that_is_behind_a_restore_keeps_no_old_result`, with a restore and with a copy, and
-  `test_a_coordinator_that_was_only_paused_goes_on_past_a_checkpoint`, in tests/integration/test_one_store.py.
+  `test_a_coordinator_that_was_only_paused_goes_on_past_a_checkpoint`, in tests/integration/store/test_one_store.py.

@@ -6,4 +6,4 @@
   with.
 - **Fix:** the record has the distance between the two, which is mostly 0 and then takes no space. Earlier releases'
   records keep the old meaning.
-- **Test:** `test_a_repeat_reads_what_its_first_try_read` in tests/integration/test_request_ids.py.
+- **Test:** `test_a_repeat_reads_what_its_first_try_read` in tests/integration/sessions/test_request_ids.py.

@@ -9,4 +9,4 @@
   tenure's own 3.5 s would let a stall of half a second, as an outage begins, end reads for all of it.
 - **Cost:** A replica that is paused for more than 1.5 to 4.5 s during an outage of the store answers no reads until the
   store answers again. If a majority is, warm reads stop.
-- **Test:** `test_paused_replicas_that_wake_to_a_slow_store_answer_nothing` in tests/integration/test_take_over.py.
+- **Test:** `test_paused_replicas_that_wake_to_a_slow_store_answer_nothing` in tests/integration/store/test_take_over.py.

@@ -5,4 +5,4 @@
 - **Cause:** The fix of bug 114 lifts such calls above the limit. A sort key cannot be lifted, so it tried again without
   end.
 - **Fix:** It does nothing unless some call can be lifted.
-- **Test:** `test_a_signal_may_be_a_sort_key` in tests/integration/test_truthful_reports.py.
+- **Test:** `test_a_signal_may_be_a_sort_key` in tests/integration/cluster/test_truthful_reports.py.

@@ -8,4 +8,4 @@
 - **Fix:** the call moves above all of a query's modifiers. As a key it decides nothing if its arguments are keys before
   it, so a constant takes its place. Otherwise the request is circular: which connections to end depends on having ended
   them. That gets `0A000`.
-- **Test:** `test_only_the_connections_in_the_result_are_ended` in tests/integration/test_truthful_reports.py.
+- **Test:** `test_only_the_connections_in_the_result_are_ended` in tests/integration/cluster/test_truthful_reports.py.

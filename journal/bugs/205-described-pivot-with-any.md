@@ -4,4 +4,4 @@
 - **Shown:** `0A000` at each execution, if it had several aggregates and one without a name used the parameter.
 - **Cause:** Describe rewrites that comparison, and the pivot's column was named after the rewritten text.
 - **Fix:** such aggregates get their names first, as result columns do.
-- **Test:** `test_a_pivot_with_any_runs_as_described` in tests/integration/test_sent_values.py.
+- **Test:** `test_a_pivot_with_any_runs_as_described` in tests/integration/sessions/test_sent_values.py.

@@ -5,4 +5,4 @@
 - **Cause:** The fix of bug 161 restarted only workers that were too large, and no adopted one.
 - **Fix:** A worker that was cut down is restarted once its share has grown by over a quarter. One that was always small
   is left alone, so a mere shrink restarts none. An adopted worker's size is read from its command line.
-- **Test:** `test_it_gets_its_size_back_even_from_another_supervisor` in tests/integration/test_default_sizes.py.
+- **Test:** `test_it_gets_its_size_back_even_from_another_supervisor` in tests/integration/limits/test_default_sizes.py.

@@ -6,4 +6,4 @@
 - **Cause:** A supervisor kept any worker that joined, whatever its flags.
 - **Fix:** It compares an adopted worker's command line with the one that it would give, and drains and replaces one
   that differs.
-- **Test:** `test_an_adopted_worker_gets_its_supervisor_s_new_flags` in tests/integration/test_lost_folders.py.
+- **Test:** `test_an_adopted_worker_gets_its_supervisor_s_new_flags` in tests/integration/failures/test_lost_folders.py.

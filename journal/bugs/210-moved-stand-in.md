@@ -8,4 +8,4 @@
 - **Fix:** The stand-in reaches its files through the descriptor, and any node ends once its lock file's path leads
   elsewhere.
 - **Test:** `test_a_store_that_was_moved_aside_leaves_its_successor_alone` and
-  `test_nodes_end_when_their_folder_is_moved` in tests/integration/test_lost_folders.py.
+  `test_nodes_end_when_their_folder_is_moved` in tests/integration/failures/test_lost_folders.py.

@@ -8,4 +8,4 @@
   list of its keys, as Arrow reads it (parquet-with-only-a-maps-keys.patch).
 - **Left:** comparing `TIMESTAMP_NS` with `TIMESTAMPTZ` asks for a cast, since neither holds the other's values.
 - **Tests:** "an instant is cast to a timestamp of any unit" in tests/answers/time_zones.sql, and `map_no_value` in
-  tests/integration/test_public_parquet.py.
+  tests/integration/loads/test_public_parquet.py.

@@ -5,4 +5,4 @@
   Its loss would have gone unnoticed until another slot followed.
 - **Cause:** Only a proposer wrote seals, and a start reads slots without proposing them.
 - **Fix:** A replica seals the last slot when it leaves its witness. That costs a start two more GETs.
-- **Test:** `test_a_restarted_replica_seals_the_slot_of_a_killed_proposer` in tests/integration/test_one_store.py.
+- **Test:** `test_a_restarted_replica_seals_the_slot_of_a_killed_proposer` in tests/integration/store/test_one_store.py.

@@ -5,4 +5,4 @@
   replica's restart could end any role so.
 - **Cause:** An event loop opened its three descriptors at its first timer, inside a task, where an error ends the node.
 - **Fix:** It opens them when it is made.
-- **Test:** `test_a_first_call_ends_no_node` in tests/integration/test_no_descriptors.py.
+- **Test:** `test_a_first_call_ends_no_node` in tests/integration/failures/test_no_descriptors.py.

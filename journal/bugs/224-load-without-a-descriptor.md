@@ -6,4 +6,4 @@
   tried once.
 - **Fix:** An I/O error that names a fault of the host keeps `58030`. A folder that cannot be removed is tried again
   whenever another is done with.
-- **Test:** `test_a_load_blames_no_file_and_leaves_none` in tests/integration/test_no_descriptors.py.
+- **Test:** `test_a_load_blames_no_file_and_leaves_none` in tests/integration/failures/test_no_descriptors.py.

@@ -4,4 +4,4 @@
 - **Shown:** `54000`, where the manual says `54011`.
 - **Cause:** The catalog's own check used the general code.
 - **Fix:** It uses `54011`.
-- **Test:** `added columns` in tests/integration/test_limits.py.
+- **Test:** `added columns` in tests/integration/limits/test_limits.py.

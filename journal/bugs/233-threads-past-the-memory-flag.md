@@ -9,4 +9,4 @@
 - **Cost:** on a coordinator of under 2 GB, statements wait for a thread sooner, and long ones meet the reserve's `53000`
   sooner.
 - **Test:** `test_thousands_of_small_writes_at_once_stay_within_the_memory_flag` in
-  tests/integration/test_troubled_coordinator.py.
+  tests/integration/failures/test_troubled_coordinator.py.

@@ -7,4 +7,4 @@
   lost connection, as with a lost coordinator. When the thread comes back, it finds the statement canceled. This also
   bounds the client's wait for one function's work on a huge value.
 - **Limits:** the thread stays taken until the disk answers. For the node's own log, see [bug 289](289-log-on-a-hanging-disk.md).
-- **Test:** the first in tests/integration/test_troubled_coordinator.py.
+- **Test:** the first in tests/integration/failures/test_troubled_coordinator.py.

@@ -6,4 +6,4 @@
 - **Fix:** The catalog compares the replaced table's options at the writer's version and now, and answers `40001`. A
   single statement then starts over. A clone of a temporary table is checked too; other clones keep no old option.
 - **Cost:** It conflicts also if the statement states the option that changed.
-- **Test:** tests/integration/test_replacements.py.
+- **Test:** tests/integration/writes/test_replacements.py.

@@ -7,7 +7,7 @@
 - **Fix:** it gets `40001` unless both tries read one version. The next repeat finds the commit, and reads what the
   first try read.
 - **Test:** `test_an_overlapping_repeat_keeps_no_rows_that_its_first_try_lacked` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.
 - **Cost:** one more try, also when the versions between changed nothing that it read.
 - **The finder's script** stops at that error. Its note allows it: the table has the first try's rows, or the repeat is
   told to run again.

@@ -7,6 +7,6 @@
 - **Fix:** a session with temporary tables remembers a hash of each request that it may have committed. The repeat of
   one drops no table, and sends a notice.
 - **Test:** `test_a_repeat_in_the_same_session_replaces_no_temporary_table_again` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.
 - **Rejected:** looking at the table's last change, which later requests overwrite.
 - **Cost:** 8 bytes for each such request, until the session ends.

@@ -14,4 +14,4 @@
 - **Cost:** a new field in the log and in checkpoints: 18 bytes a failure, at most 2,000 of them a request, and 256 MB
   for all traces. Past half of that, new traces keep only failures and times.
 - **Test:** `test_a_repeat_gets_the_error_that_its_first_try_recovered_from` and the next two, in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

@@ -5,4 +5,4 @@
 - **Cause:** The fix of bug 207 replaces adopted workers too. Their process IDs are read from lock files, and that step
   had no handler.
 - **Fix:** The step logs the failure and is tried again. A worker counts as draining only once it has had the signal.
-- **Test:** `test_a_supervisor_waits_to_replace_an_adopted_worker` in tests/integration/test_no_descriptors.py.
+- **Test:** `test_a_supervisor_waits_to_replace_an_adopted_worker` in tests/integration/failures/test_no_descriptors.py.

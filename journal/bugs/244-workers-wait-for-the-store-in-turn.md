@@ -8,4 +8,4 @@
 - **Not chosen:** fewer tries, which would fail statements when only some workers are cut off from the store.
 - **Cost:** a statement no longer outlasts an outage of 35 to 90 s, which nothing promised. A store that answers reads
   but no writes is still waited for in turn.
-- **Test:** tests/integration/test_silent_store.py, and tests/unit/schedule/failing_scan_test.cpp.
+- **Test:** tests/integration/store/test_silent_store.py, and tests/unit/schedule/failing_scan_test.cpp.

@@ -17,4 +17,4 @@
   compiled into DuckDB.
 - **Test:** `test_one_long_array_fits_any_statement`, `test_many_loads_of_long_arrays_at_once` and
   `test_many_inserts_of_long_arrays_at_once` in
-  tests/integration/test_load_memory.py. `test_many_queries_of_long_arrays_at_once` there is expected to fail.
+  tests/integration/loads/test_load_memory.py. `test_many_queries_of_long_arrays_at_once` there is expected to fail.

@@ -6,4 +6,4 @@
 - **Fix:** only a sign, an exponent or a fraction such as `.05` proves that.
 - **Cost:** hand-typed prices such as `19.90`, `5.5` and `7` become text too, with a notice that names
   `--decimal-point`. The test's case that expected numbers for them is gone, since nothing tells the two apart.
-- **Test:** `test_a_new_column_keeps_text_that_another_type_would_change` in tests/integration/test_load_text.py.
+- **Test:** `test_a_new_column_keeps_text_that_another_type_would_change` in tests/integration/loads/test_load_text.py.

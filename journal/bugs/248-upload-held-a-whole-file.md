@@ -9,4 +9,4 @@
   56 to 61 MB instead of 124 to 130, and a worker that sorted at 132 instead of 178.
 - **Cost:** nodes under 2 GB upload more slowly. With 300 ms of latency, two sorted loads of 200 MB on a worker of
   256 MB took 21 and 13 s instead of 11 each.
-- **Test:** `test_a_small_node_never_holds_a_whole_table_file` in tests/integration/test_load_memory.py.
+- **Test:** `test_a_small_node_never_holds_a_whole_table_file` in tests/integration/loads/test_load_memory.py.

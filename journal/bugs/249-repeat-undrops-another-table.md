@@ -7,4 +7,4 @@
 - **Fix:** a table records the version that brought it back, and `UNDROP` looks at the version that its transaction
   reads. For an earlier release's `UNDROP`, that version is taken from the next table with the same columns.
 - **Cost:** an `UNDROP` inside `BEGIN` that loses a race for its table now gets `40001`, where it took the one before.
-- **Test:** `test_a_repeat_undrops_the_table_that_its_first_try_did` in tests/integration/test_request_ids.py.
+- **Test:** `test_a_repeat_undrops_the_table_that_its_first_try_did` in tests/integration/sessions/test_request_ids.py.

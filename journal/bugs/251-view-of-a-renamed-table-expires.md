@@ -7,4 +7,4 @@
 - **Fix:** every table or view counts that had a source's name at any version of the view that is still kept.
 - **Cost:** each round looks once at all holders of each such name.
 - **Test:** the last three cases of `test_a_view_keeps_its_past_as_long_as_its_tables_do` in
-  tests/integration/test_view_meaning.py.
+  tests/integration/queries/test_view_meaning.py.

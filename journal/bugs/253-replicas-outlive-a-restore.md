@@ -13,5 +13,5 @@
 - **Cost:** each slot waits for one more round trip, and takes four more GETs. An idle replica makes two more a second.
   Replicas now end when their store is emptied.
 - **A side effect** became [bug 331](331-late-replica-ends-its-successor.md).
-- **Test:** `test_replicas_that_all_outlive_a_restore_stop_and_leave_it_alone` in tests/integration/test_one_store.py.
+- **Test:** `test_replicas_that_all_outlive_a_restore_stop_and_leave_it_alone` in tests/integration/store/test_one_store.py.
   `ACanceledCommitThatMayStillLandIsUnknown` waited for a PUT to a store that was down, so now only its PUTs fail.

@@ -6,4 +6,4 @@
 - **Cause:** a majority had to agree on all three flags at once.
 - **Fix:** each setting is the median by itself, which is a majority's value if there is one. A silent replica counts as
   what is logged, so that it neither causes nor undoes a change.
-- **Test:** `test_a_majority_raises_the_retention_without_the_first_replica` in tests/integration/test_replica_flags.py.
+- **Test:** `test_a_majority_raises_the_retention_without_the_first_replica` in tests/integration/cluster/test_replica_flags.py.

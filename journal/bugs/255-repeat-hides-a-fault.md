@@ -6,4 +6,4 @@
 - **Fix:** those of the classes 08, 40, 53, 57, 58 and XX are passed on. If the client recovers and then sends other
   writes, its `COMMIT` gets `40001`, not `22023`.
 - **Cost:** such a repeat must be repeated.
-- **Test:** `test_a_repeat_hides_no_fault_of_its_write` in tests/integration/test_request_ids.py.
+- **Test:** `test_a_repeat_hides_no_fault_of_its_write` in tests/integration/sessions/test_request_ids.py.

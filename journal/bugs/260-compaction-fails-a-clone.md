@@ -7,4 +7,4 @@
 - **Fix:** the clone gets the source's files with the compactions since the writer's snapshot undone. Logged writes have
   rules 2 from here on.
 - **Test:** `test_compaction_fails_no_change_to_the_clone_of_a_changed_table` in
-  tests/integration/test_concurrent_changes.py.
+  tests/integration/writes/test_concurrent_changes.py.

@@ -21,5 +21,5 @@
 - **Rejected:** refusing such queries, since a request with one `uuid()` could then never be repeated. Keeping the
   queries' rows would break retention. A seed does not help, as workers draw in any order.
 - **Test:** `test_a_repeat_has_its_first_trys_clock_and_counts` and the next two, and
-  `test_a_repeat_reads_the_values_that_chance_gave_its_first_try` and the next, in tests/integration/test_request_ids.py.
+  `test_a_repeat_reads_the_values_that_chance_gave_its_first_try` and the next, in tests/integration/sessions/test_request_ids.py.
   `test_a_repeat_reads_the_values_by_chance_that_its_first_try_then_removed` is expected to fail.

@@ -5,4 +5,4 @@
 - **Cause:** libcurl keeps them, about 1 MB, for each multi handle, and every request has one of its own.
 - **Fix:** the process reads them once, and again after a certificate has been refused.
 - **Cost:** a certificate that is taken off the list stays trusted until then, or until the node starts again.
-- **Test:** `test_connections_share_the_certificates` in tests/integration/test_https_store.py.
+- **Test:** `test_connections_share_the_certificates` in tests/integration/store/test_https_store.py.

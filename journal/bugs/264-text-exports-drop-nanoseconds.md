@@ -7,6 +7,6 @@
 - **Fix:** its text has a format of its own, which keeps all digits, also in arrays.
 - **Not changed:** binary `COPY` and results still arrive as `timestamp` and `time`. Their binary form holds no more, and
   drivers parse their text.
-- **Test:** `test_text_keeps_nanoseconds` in tests/integration/test_export.py, and `test_what_varve_writes` in
+- **Test:** `test_text_keeps_nanoseconds` in tests/integration/loads/test_export.py, and `test_what_varve_writes` in
   test_load_every_type.py, which now has every type.
 - **Cost:** such an export no longer loads into a `TIMESTAMP` column here, which would round it.

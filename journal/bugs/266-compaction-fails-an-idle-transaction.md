@@ -7,4 +7,4 @@
 - **Cost:** an idle transaction again holds the inputs of later compactions in the store, unless it is `READ ONLY`
   ([neighbours.md](../neighbours.md#an-idle-transaction)).
 - **Test:** `test_a_transaction_changes_files_whose_compaction_expired_while_it_idled` in
-  tests/integration/test_concurrent_changes.py.
+  tests/integration/writes/test_concurrent_changes.py.

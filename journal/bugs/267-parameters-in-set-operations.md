@@ -7,5 +7,5 @@
 - **Fix:** a parameter takes the other branches' type. So does a literal that spells a value of it; any other, such as
   `'total'`, still makes text, since reports rely on that. Views of earlier releases keep their text
   (written-values-type-their-columns.patch).
-- **Test:** `test_a_parameter_takes_the_type_of_the_other_branch` in tests/integration/test_sent_values.py, and
+- **Test:** `test_a_parameter_takes_the_type_of_the_other_branch` in tests/integration/sessions/test_sent_values.py, and
   tests/answers/spellings.sql.

@@ -8,4 +8,4 @@
 - **Left:** such a batch is several transactions, so its client must find out itself how far the first try came.
 - **Checked** by an independent tester, a model, who finds the rule too broad: it also refuses an unrelated write that
   follows such a repeat. A JDBC batch may mix any statements, so it was left; the message says how to go on.
-- **Test:** `test_the_rest_of_a_batch_that_its_driver_split_is_not_written_again` in tests/integration/test_request_ids.py.
+- **Test:** `test_the_rest_of_a_batch_that_its_driver_split_is_not_written_again` in tests/integration/sessions/test_request_ids.py.

@@ -8,4 +8,4 @@
 - **Fix:** savepoints, `SET` and `SHOW` write nothing. A savepoint notes that rows wait before it; the next statement
   writes them first, and they stay if it cannot.
 - **Considered:** copying the rows into each savepoint, which would keep all of a transaction's rows in memory.
-- **Test:** `test_rows_before_a_savepoint_outlast_a_silent_store` in tests/integration/test_savepoints.py.
+- **Test:** `test_rows_before_a_savepoint_outlast_a_silent_store` in tests/integration/sessions/test_savepoints.py.

@@ -5,4 +5,4 @@
 - **Cause:** a session remembered its first tries (bug 238), but not the repeats whose temporary tables it had kept.
 - **Fix:** both commit through one function, which remembers them.
 - **Test:** `test_a_repeat_in_the_same_session_replaces_no_temporary_table_again` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

@@ -7,4 +7,4 @@
   inner query asks for all its rows, and the outer for some, and ending a connection cannot be taken back.
 - **Checked** by an independent tester, a model: the refusal is sound where the limit cuts rows, and too broad where the
   limit happens to exceed them, which is not known when it is planned.
-- **Test:** `test_a_call_that_would_run_before_the_limit_is_refused` in tests/integration/test_truthful_reports.py.
+- **Test:** `test_a_call_that_would_run_before_the_limit_is_refused` in tests/integration/cluster/test_truthful_reports.py.

@@ -8,4 +8,4 @@
 - **Fix:** at the limit, a repeated name forgets its oldest savepoint. Only releasing all the later ones could reach
   that, and it then gets `3B001`.
 - **Test:** `autosave` in tests/clients/JdbcChecks.java, and `test_a_repeated_name_forgets_its_oldest_at_the_limit` in
-  tests/integration/test_savepoints.py.
+  tests/integration/sessions/test_savepoints.py.

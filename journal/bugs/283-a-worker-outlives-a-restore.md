@@ -8,4 +8,4 @@
 - **Fix:** before it believes a replica's new process, a worker checks that the store still has that ID. Otherwise it
   ends, and its next process discards the cache.
 - **Cost:** one GET for each replica that it meets. A worker without a host must be started again after a restore.
-- **Test:** `test_a_worker_that_outlives_a_restore_gives_up_its_cache` in tests/integration/test_one_store.py.
+- **Test:** `test_a_worker_that_outlives_a_restore_gives_up_its_cache` in tests/integration/store/test_one_store.py.

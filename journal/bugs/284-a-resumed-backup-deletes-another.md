@@ -5,4 +5,4 @@
   again. Monday's was gone.
 - **Cause:** a finished backup deleted every key below its folder that it did not need.
 - **Fix:** it deletes only keys of the forms that a run writes: table files, and its catalog's parts and manifests.
-- **Test:** `test_a_resumed_backup_deletes_only_its_own_leftovers` in tests/integration/test_backup.py.
+- **Test:** `test_a_resumed_backup_deletes_only_its_own_leftovers` in tests/integration/store/test_backup.py.

@@ -10,4 +10,4 @@
 - **Not chosen:** a fixed wait. A deleted folder leaves no trace, so every first `up` would have paid it.
 - **Cost:** those commands read the command lines of the user's processes.
 - **Test:** `test_up_before_the_locks_are_back_starts_one_cluster` and `test_up_right_after_a_move_replaces_the_nodes` in
-  tests/integration/test_lost_folders.py.
+  tests/integration/failures/test_lost_folders.py.

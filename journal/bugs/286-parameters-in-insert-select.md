@@ -5,4 +5,4 @@
 - **Cause:** only `VALUES` gave a parameter its column's type.
 - **Fix:** a parameter that is a whole column of the query gets it too (written-values-type-their-columns.patch). After
   a `*` its place is not known yet, and it needs a cast.
-- **Test:** `test_a_selected_parameter_takes_the_type_of_its_column` in tests/integration/test_sent_values.py.
+- **Test:** `test_a_selected_parameter_takes_the_type_of_its_column` in tests/integration/sessions/test_sent_values.py.

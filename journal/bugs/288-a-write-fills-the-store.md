@@ -14,5 +14,5 @@
   only if all writers of table files stood back once one is deleted, and stores have no common way to say "full".
 - **What remains:** on another store, if the coordinator ends first or committed files have filled it, only more room
   helps. `test_the_files_of_a_killed_writer_go` shows the first, and is expected to fail.
-- **Test:** tests/integration/test_full_store.py, and `AnObjectThatFindsNoRoomLeavesNoFile` in
+- **Test:** tests/integration/store/test_full_store.py, and `AnObjectThatFindsNoRoomLeavesNoFile` in
   tests/unit/store/standin_test.cpp.

@@ -6,4 +6,4 @@
 - **Fix:** all exports share one instance and one pool of encoders. The same case peaked at 121 MB, with 34 of the
   300 turned away with `53000`, and a look at `sys.queries` took 0.6 s.
 - **Test:** `test_hundreds_of_tiny_exports_at_once_stay_within_the_memory_flag` in
-  tests/integration/test_troubled_coordinator.py.
+  tests/integration/failures/test_troubled_coordinator.py.

@@ -9,4 +9,4 @@
 - **Cost:** work that would have ended between 3 and 30 s is done again by the successor.
 - **Checked** later for `40000`: none in 45 writes, cursors and slow reads over shuffles, through five stops of the only
   worker.
-- **Test:** the last in tests/integration/test_default_sizes.py.
+- **Test:** the last in tests/integration/limits/test_default_sizes.py.

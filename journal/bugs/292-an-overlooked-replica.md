@@ -9,5 +9,5 @@
 - **Also:** bug 253's check took any seal of that number for proof. Once the new history had got that far, a replica that
   had been cut off repeated a deletion, and took a live file. A seal now holds its slot's hash.
 - **Cost:** one more GET for each probe, and 16 bytes in each seal. No release has written seals.
-- **Test:** tests/integration/test_overlooked_replica.py. `ReadsGoOnThroughAStoreOutageAndAnUnknownCommitCanBeRepeated`
+- **Test:** tests/integration/failures/test_overlooked_replica.py. `ReadsGoOnThroughAStoreOutageAndAnUnknownCommitCanBeRepeated`
   counted the GETs of a proof that its outage had interrupted, so it now waits for all three proofs first.

@@ -9,4 +9,4 @@
   239).
 - **Rejected:** failing the `COMMIT`. A job that never uses the table again could then not finish.
 - **Test:** `test_a_temporary_table_that_a_repeat_cannot_make_still_hides_the_lasting_one` and the next, in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

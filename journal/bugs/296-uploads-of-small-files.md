@@ -7,4 +7,4 @@
   tables, and another for the exports to each store. Files of up to 64 KB do not wait. When one upload gives up on the
   store, those that wait fail with it. The same load peaked at 100 MB.
 - **Cost:** small nodes send fewer files at once, so a distant store slows their loads more. That was not measured.
-- **Test:** `test_small_files_wait_on_disk_for_a_slow_store` in tests/integration/test_load_memory.py.
+- **Test:** `test_small_files_wait_on_disk_for_a_slow_store` in tests/integration/loads/test_load_memory.py.

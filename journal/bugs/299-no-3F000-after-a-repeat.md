@@ -5,4 +5,4 @@
 - **Cause:** only a first commit, or a later statement, noted that the session's schema had been committed.
 - **Fix:** so does a repeat that keeps its temporary tables.
 - **Test:** `test_a_session_is_told_when_the_temporary_table_of_its_repeat_is_gone` in
-  tests/integration/test_absent_coordinator.py. It waits out the ten minutes, since no statement can drop such a schema.
+  tests/integration/failures/test_absent_coordinator.py. It waits out the ten minutes, since no statement can drop such a schema.

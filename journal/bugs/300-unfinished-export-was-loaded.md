@@ -6,4 +6,4 @@
 - **Fix:** a wildcard refuses the files of a folder that has `_STARTED` but no `_SUCCESS`. A part can still be loaded by
   its name.
 - **Cost:** one more listing for a pattern such as `part-*`, which would not pass the markers.
-- **Test:** `test_an_unfinished_export_is_refused` in tests/integration/test_copy_from_store.py.
+- **Test:** `test_an_unfinished_export_is_refused` in tests/integration/loads/test_copy_from_store.py.

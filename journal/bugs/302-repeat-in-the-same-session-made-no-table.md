@@ -5,4 +5,4 @@
   the lasting table of that name.
 - **Cause:** a session that sent the first try was assumed to have its tables still.
 - **Fix:** every name that the session lacks gets the view that fails.
-- **Test:** `test_a_repeat_in_the_same_session_hides_the_lasting_table_too` in tests/integration/test_request_ids.py.
+- **Test:** `test_a_repeat_in_the_same_session_hides_the_lasting_table_too` in tests/integration/sessions/test_request_ids.py.

@@ -5,4 +5,4 @@
 - **Cause:** a failure was known by its text and the writes before it.
 - **Fix:** also by how often that query has succeeded since.
 - **Test:** `test_a_query_that_failed_the_second_time_fails_only_then_in_the_repeat` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

@@ -7,4 +7,4 @@
 - **Cost:** others that a repeat keeps are checked by their counts alone, so values by chance go unnoticed there (bug
   261).
 - **What remains:** after a write that ran a query, the commit of such a table still waits for a worker.
-- **Test:** `test_a_commit_of_values_needs_no_worker` in tests/integration/test_request_ids.py.
+- **Test:** `test_a_commit_of_values_needs_no_worker` in tests/integration/sessions/test_request_ids.py.

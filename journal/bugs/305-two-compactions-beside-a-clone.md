@@ -9,4 +9,4 @@
 - **Checked** with 80 random transactions that change and clone beside one to four compactions: 16 failed before, and none
   after, with the rows of a model.
 - **Test:** `test_two_compactions_fail_no_change_to_the_clone_of_a_changed_table` in
-  tests/integration/test_concurrent_changes.py, and the one about rules in tests/unit/catalog/rewrite_test.cpp.
+  tests/integration/writes/test_concurrent_changes.py, and the one about rules in tests/unit/catalog/rewrite_test.cpp.

@@ -9,4 +9,4 @@
 - **Not changed:** a statement that failed before its first row and then succeeded is not failed again. Drivers make
   such retries by themselves, and only on some connections, so failing it would stop their repeats for good. A client
   that writes down how many tries it took sends other statements, which is no repeat.
-- **Test:** `test_a_repeat_gets_the_timeout_that_its_first_trys_rows_got` in tests/integration/test_request_ids.py.
+- **Test:** `test_a_repeat_gets_the_timeout_that_its_first_trys_rows_got` in tests/integration/sessions/test_request_ids.py.

@@ -12,4 +12,4 @@
   313 of 48; with both, 346 of 176. With all three, none of 80 had over 200. Each batch ran 14 or 16 at once on a busy
   machine.
 - **Cost:** fewer hedges when many reads are slow at once; not measured.
-- **Test:** that one, unchanged, in tests/integration/test_waits.py.
+- **Test:** that one, unchanged, in tests/integration/limits/test_waits.py.

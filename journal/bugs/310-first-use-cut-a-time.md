@@ -6,4 +6,4 @@
 - **Fix:** only an instant stays one. In every other pair each use reads the text by itself, as before, which loses
   nothing. So `$1::date IS NULL OR t >= $1` keeps the time, where PostgreSQL cuts it; the script of bug 273 asks for
   that, and no promise does.
-- **Test:** `test_a_parameter_that_is_also_a_date_keeps_its_time` in tests/integration/test_sent_values.py.
+- **Test:** `test_a_parameter_that_is_also_a_date_keeps_its_time` in tests/integration/sessions/test_sent_values.py.

@@ -7,4 +7,4 @@
 - **Cost:** a repeat often cannot keep a temporary table with a `sum` of doubles, which then gives an error when it is
   used.
 - **Test:** `test_a_repeat_keeps_no_temporary_table_whose_floats_differ_in_their_last_digits` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

@@ -14,4 +14,4 @@
   the next batch.
 - **Cost:** 16 bytes for each request, until the session ends. Bugs 366 and 368 changed how the requests are kept.
 - **Test:** `test_a_repeat_after_a_later_request_has_its_own_temporary_table` and the next two, in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

@@ -9,4 +9,4 @@
 - **Wrong guess:** that any other count is a doubt. A new connection's `DELETE FROM staging` finds no rows where the
   first found the last batch.
 - **Test:** `test_a_job_that_is_run_again_has_the_temporary_tables_of_its_first_run` and the next, in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

@@ -11,4 +11,4 @@
 - **Cost:** after such a cast, a comparison with a `TIMESTAMP_NS` gets `42804`, as it does for a typed constant, and a text
   column stores the instant's own spelling.
 - **Test:** `test_an_instant_stays_one_beside_a_date_and_wherever_its_cast_stands` in
-  tests/integration/test_sent_values.py, and `exactValues` in tests/clients/node_checks.js.
+  tests/integration/sessions/test_sent_values.py, and `exactValues` in tests/clients/node_checks.js.

@@ -9,4 +9,4 @@
 - **Not changed:** beside a `TIMESTAMP` a literal loses its offset, and beside a `DATE` a parameter its time, as in
   PostgreSQL.
 - **Test:** "a set operation's literal suits the branches around it" in tests/answers/spellings.sql, and
-  `test_a_parameter_takes_the_type_of_the_other_branch` in tests/integration/test_sent_values.py.
+  `test_a_parameter_takes_the_type_of_the_other_branch` in tests/integration/sessions/test_sent_values.py.

@@ -5,4 +5,4 @@
 - **Cause:** at the limit, a new savepoint could only replace one of its own name.
 - **Fix:** the most repeated name forgets its oldest, whatever the new one is called.
 - **Test:** `autosave` in tests/clients/JdbcChecks.java, and `test_only_the_most_repeated_name_forgets` in
-  tests/integration/test_savepoints.py.
+  tests/integration/sessions/test_savepoints.py.

@@ -10,4 +10,4 @@
 - **Not chosen:** a deadline, which would drop a late cancel whose statement still runs.
 - **Cost:** a second round trip for a cancel that is passed on, which is lost if its sender falls silent before that.
 - **Test:** `test_a_cancel_that_a_paused_coordinator_delays_ends_only_the_statement_of_its_time` in
-  tests/integration/test_overload.py.
+  tests/integration/limits/test_overload.py.

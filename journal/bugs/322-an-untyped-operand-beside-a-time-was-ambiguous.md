@@ -7,4 +7,4 @@
 - **Fix:** PostgreSQL's rule: the operand is of the other's kind if there is such a form, and otherwise an interval.
   `day - $1` took a number of days, and still does and is described so; a value that is a date is then read as one.
 - **Test:** `test_an_operand_beside_a_time_is_typed_as_in_postgresql` and the next in
-  tests/integration/test_sent_values.py, and `exactValues` in tests/clients/node_checks.js.
+  tests/integration/sessions/test_sent_values.py, and `exactValues` in tests/clients/node_checks.js.

@@ -9,4 +9,4 @@
   float sums.
 - **Rejected:** stating the need and checking it at the start, which is a weaker promise.
 - **Cost:** see [what the fixes cost](../cost-of-the-fixes.md).
-- **Test:** tests/integration/test_old_processors.py, which looks through the program's instructions.
+- **Test:** tests/integration/cluster/test_old_processors.py, which looks through the program's instructions.

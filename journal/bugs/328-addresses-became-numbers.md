@@ -6,4 +6,4 @@
 - **Fix:** a column stays text, with a notice, if every value is an IPv4 address or has three or more full groups.
 - **Wrong at first:** `1.000.000.000` passed for an address, though a part of one has no zero in front.
 - **Cost:** so does a column of whole amounts that all lie between 100 and 999 million. Create the table first.
-- **Test:** `test_codes_in_groups_stay_text_beside_decimal_commas` in tests/integration/test_load_exactly.py.
+- **Test:** `test_codes_in_groups_stay_text_beside_decimal_commas` in tests/integration/loads/test_load_exactly.py.

@@ -10,4 +10,4 @@
 - **Not chosen:** listing at the very start, since a process can hang before that too. Its own probe alone, since a host
   behind NAT may not reach its public address.
 - **Cost:** one more listing and one call at a start.
-- **Test:** tests/integration/test_replaced_replica.py.
+- **Test:** tests/integration/failures/test_replaced_replica.py.

@@ -12,5 +12,5 @@
   witness. It writes nothing there, and refuses any other target as before.
 - **Still refused:** a backup to a place that has a finished one, now with that one's version. It may be meant as a new
   backup, and a nightly job must not report success for last night's. What an interrupted run left there stays.
-- **Test:** `test_a_store_that_takes_no_writes_is_backed_up` in tests/integration/test_backup.py.
+- **Test:** `test_a_store_that_takes_no_writes_is_backed_up` in tests/integration/store/test_backup.py.
   `test_a_restore_that_was_killed_after_its_last_write_can_be_run_again` damages and deletes each kind of object in turn.

@@ -8,5 +8,5 @@
 - **Not chosen:** stalling on the probe alone, which would stop the warm reads of a single host during each snapshot.
   Writing past the page cache, which a busy disk delays more than the worker's own writes.
 - **Cost:** a thread, and two small writes a second. If all workers' disks are frozen, a write also holds up reads.
-- **Test:** `test_the_others_answer_for_a_worker_whose_disk_hangs` in tests/integration/test_node_folders.py. Only root can
+- **Test:** `test_the_others_answer_for_a_worker_whose_disk_hangs` in tests/integration/cluster/test_node_folders.py. Only root can
   freeze a file system, so it makes every file hang but that of the probe of reads.

@@ -13,4 +13,4 @@
   a subquery in a clause of `MERGE` that the row does not take.
 - **Cost:** those subqueries need a further column, and their join is no longer simplified.
 - **Test:** "a subquery raises nothing for a row that does not take its branch" in tests/answers/guards.sql.
-  tests/integration/test_open_subquery_bugs.py is expected to fail.
+  tests/integration/queries/test_open_subquery_bugs.py is expected to fail.

@@ -6,4 +6,4 @@
 - **Cause:** nothing looked at the schemas of a view's tables.
 - **Fix:** such a view is temporary too, as in PostgreSQL. With a lasting schema in its name, or in place of a lasting
   view, it gets `42P16`.
-- **Test:** `test_a_view_of_one_is_temporary_too` in tests/integration/test_temporary_tables.py.
+- **Test:** `test_a_view_of_one_is_temporary_too` in tests/integration/sessions/test_temporary_tables.py.

@@ -10,4 +10,4 @@
 - **Fix:** each operation was allowed when it was staged, so at the commit any error about a name is a conflict, `40001`.
   The second try then succeeds or gives the true error. A lost temporary schema keeps its `3F000`, since a second try
   would find lasting tables.
-- **Test:** `test_a_lost_race_for_a_name_is_a_conflict` in tests/integration/test_one_snapshot.py.
+- **Test:** `test_a_lost_race_for_a_name_is_a_conflict` in tests/integration/sessions/test_one_snapshot.py.

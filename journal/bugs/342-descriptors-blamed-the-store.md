@@ -5,4 +5,4 @@
 - **Cause:** every failure about a file but a full disk had that code.
 - **Fix:** `CodeOfErrno` gives `53000`, as PostgreSQL does, and so do DuckDB's errors. Such a worker is still set aside.
   A node's broken disk keeps `58030`, PostgreSQL's code for it, which the manual now says.
-- **Test:** `test_a_write_blames_the_node_and_not_the_store` in tests/integration/test_no_descriptors.py.
+- **Test:** `test_a_write_blames_the_node_and_not_the_store` in tests/integration/failures/test_no_descriptors.py.

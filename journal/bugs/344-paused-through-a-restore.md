@@ -11,4 +11,4 @@
 - **Not chosen:** making strays harmless. A stray slot would have to be deleted, and no rule may delete a slot on a guess.
 - **What remains:** a request that has already been sent, or a restore within those 5 s.
 - **Cost:** none while the checks of each second succeed.
-- **Test:** `test_it_writes_nothing_when_it_wakes_within_a_commit` in tests/integration/test_overlooked_replica.py.
+- **Test:** `test_it_writes_nothing_when_it_wakes_within_a_commit` in tests/integration/failures/test_overlooked_replica.py.

@@ -7,4 +7,4 @@
 - **Fix:** a view records the ID of each table that it reads at a past version. Views that were logged before have none,
   so their rounds are unchanged.
 - **Test:** `test_a_view_keeps_its_past_as_long_as_the_table_that_had_the_name_at_its_version` in
-  tests/integration/test_view_meaning.py.
+  tests/integration/queries/test_view_meaning.py.

@@ -6,5 +6,5 @@
 - **Cause:** a cursor's time began anew for each batch inside a `FETCH`, and a portal's never did.
 - **Fix:** the protocol says when the client asks for another part. Each has the timeout that is then set, as in
   PostgreSQL.
-- **Test:** `test_the_timeout_counts_the_whole_of_a_fetch` in tests/integration/test_truthful_reports.py, and
+- **Test:** `test_the_timeout_counts_the_whole_of_a_fetch` in tests/integration/cluster/test_truthful_reports.py, and
   `test_each_part_of_an_asyncpg_cursor_has_its_own_timeout` in tests/clients/test_python.py.

@@ -6,5 +6,5 @@
   to its stated size.
 - **Fix:** pages of any size in those codecs go through the unpackers of bug 165, which check both
   (duckdb/patches/parquet-with-large-pages.patch).
-- **Test:** `test_gzip_s_own_checksum_must_match` in tests/integration/test_large_pages.py.
+- **Test:** `test_gzip_s_own_checksum_must_match` in tests/integration/loads/test_large_pages.py.
 - **Cost:** a checksum and two more copies of each such page, which were not measured.

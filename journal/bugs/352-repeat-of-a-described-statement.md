@@ -5,4 +5,4 @@
 - **Cause:** an open parameter that was described as `numeric` takes that type, and the request's digest had it.
 - **Fix:** the digest has a text parameter's type as the client sent it. The releases' digests have no types.
 - **Test:** `test_a_repeat_need_not_ask_for_its_parameters_types_as_the_first_try_did` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

@@ -5,4 +5,4 @@
 - **Cause:** the fields were compared with the types that the inner view lists, which are those of its creation.
 - **Fix:** they are recorded, and compared, as the inner view is bound. A struct that has changed stands in with its old
   type, so that no later column moves. A query that needs it gets `42703`.
-- **Test:** `test_other_fields_are_not_spread_through_a_view` in tests/integration/test_view_meaning.py.
+- **Test:** `test_other_fields_are_not_spread_through_a_view` in tests/integration/queries/test_view_meaning.py.

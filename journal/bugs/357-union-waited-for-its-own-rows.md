@@ -7,4 +7,4 @@
   the cancel. DuckDB's larger buffer hides it for small results.
 - **Fix:** the first fetch also starts once every task waits for it (union-streams-its-first-branch.patch).
 - **Wrong guess:** the recursive `WITH` of the first query. The oracles' report looked like a crash.
-- **Test:** tests/integration/test_streamed_unions.py.
+- **Test:** tests/integration/queries/test_streamed_unions.py.

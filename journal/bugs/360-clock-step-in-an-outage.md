@@ -7,4 +7,4 @@
   store can tell it otherwise.
 - **Open:** `CLOCK_BOOTTIME` tells a step from a host's suspension, but not from a paused virtual machine whose wall
   clock is then set. Trusting it would trade this wait for stale answers, so it was left.
-- **Test:** tests/integration/test_clock_steps.py, expected to fail.
+- **Test:** tests/integration/versions/test_clock_steps.py, expected to fail.

@@ -5,4 +5,4 @@
   did the same.
 - **Cause:** DuckDB's grammar accepts them, and its transformer kept only the name.
 - **Fix:** `0A000` (insert-into-a-part.patch). `UPDATE` refuses them too, and DuckDB gives them no meaning.
-- **Test:** two cases of the refused statements in tests/integration/test_sql_queries.py.
+- **Test:** two cases of the refused statements in tests/integration/queries/test_sql_queries.py.

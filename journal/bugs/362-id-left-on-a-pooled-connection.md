@@ -12,4 +12,4 @@
 - **Left:** until the ID is committed, the connection's next write has it. Nothing tells that from the job's next try,
   which may have other statements after a conflict. The manual now shows `SET LOCAL` for pools.
 - **Test:** `test_an_id_that_a_rollback_left_on_a_pooled_connection_skips_no_later_write` and the next two, in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

@@ -10,4 +10,4 @@
 - **Cost:** such a query does not list a table that was created since, though that was acknowledged.
 - **Test:** `test_pandas_repeats_the_request_that_created_its_table` in tests/clients/test_sqlalchemy.py, and
   `test_only_a_repeat_sees_the_catalogs_that_its_first_try_chose_its_writes_by` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

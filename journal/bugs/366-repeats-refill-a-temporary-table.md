@@ -8,4 +8,4 @@
   rows leaves the table alone. That also takes less memory than the sets.
 - **Also:** the tester's random jobs then found a swap of names that was left half made. That table now gets a stand-in.
   And only a `DELETE` without a condition counts as emptying a table.
-- **Test:** `test_repeats_move_the_rows_of_a_temporary_table_once` in tests/integration/test_request_ids.py.
+- **Test:** `test_repeats_move_the_rows_of_a_temporary_table_once` in tests/integration/sessions/test_request_ids.py.

@@ -4,4 +4,4 @@
 - **Shown:** it hung, or timed out at every try.
 - **Cause:** the plan's text was noted as that query's answer, and looked for.
 - **Fix:** `EXPLAIN` is left out of that search.
-- **Test:** `test_a_repeat_does_not_run_the_query_that_it_explains` in tests/integration/test_request_ids.py.
+- **Test:** `test_a_repeat_does_not_run_the_query_that_it_explains` in tests/integration/sessions/test_request_ids.py.

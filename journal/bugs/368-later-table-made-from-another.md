@@ -5,4 +5,4 @@
 - **Cause:** having read a request's rows was taken for having its changes.
 - **Fix:** a table that is made anew begins a new span (bug 366). It stays only if the repeat reads its rows.
 - **Test:** `test_a_table_that_a_later_request_made_from_another_is_not_the_repeats` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

@@ -17,4 +17,4 @@
   retention. Bug 261 is as it was, since the values that chance gave within a request are not in its past either.
 - **Also left:** a closed lease ends the pin, and the repeat then reads as before.
 - **Test:** `test_a_repeat_reads_the_temporary_rows_that_its_first_try_removed` and the next two, in
-  tests/integration/test_request_ids.py. The one after them is expected to fail.
+  tests/integration/sessions/test_request_ids.py. The one after them is expected to fail.

@@ -9,4 +9,4 @@
   Any of them may be rolled back to.
 - **Changed test:** `test_rows_before_a_savepoint_outlast_a_silent_store` let a second row meet the silent store. Such a
   row no longer writes the first, so it is now a NULL, which does.
-- **Test:** `test_rows_share_a_file_under_a_savepoint_for_each` and the next, in tests/integration/test_savepoints.py.
+- **Test:** `test_rows_share_a_file_under_a_savepoint_for_each` and the next, in tests/integration/sessions/test_savepoints.py.

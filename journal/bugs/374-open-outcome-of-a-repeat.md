@@ -6,4 +6,4 @@
 - **Fix:** such a table is unknown. The next repeat makes it again if it begins by replacing or emptying it, and else a
   stand-in takes its name.
 - **Test:** `test_a_repeat_whose_own_commit_was_left_open_makes_its_temporary_changes_again` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

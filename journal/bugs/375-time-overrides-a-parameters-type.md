@@ -5,4 +5,4 @@
   used.
 - **Cause:** the operand took the other's kind, whatever an earlier use had said.
 - **Fix:** a parameter that already is a time or an interval keeps that type.
-- **Test:** `test_a_parameter_keeps_its_earlier_type_beside_a_time` in tests/integration/test_sent_values.py.
+- **Test:** `test_a_parameter_keeps_its_earlier_type_beside_a_time` in tests/integration/sessions/test_sent_values.py.

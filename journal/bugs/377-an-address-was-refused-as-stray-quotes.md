@@ -8,5 +8,5 @@
   have a quoted field. `1` is no longer like `12 Oak St`, and a note's lines are known by the spaces after their commas.
 - **Rejected:** one quoted field as a sign. A title such as `"Heroes"` would let ditto marks join rows again.
 - **Test:** `test_quotes_that_a_writer_made_hold_lines` and `test_the_table_s_types_settle_what_quotes_are` in
-  tests/integration/test_load_exactly.py.
+  tests/integration/loads/test_load_exactly.py.
 - **Cost:** one more pass over a file that would otherwise be refused.

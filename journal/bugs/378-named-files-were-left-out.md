@@ -7,5 +7,5 @@
   in `_temporary/0` to `_temporary/99` are refused with the spelling that loads them, and `_temporary/2026` loads.
   A named `_late.csv.zst` no longer passes for a marker.
 - **Test:** `test_a_named_file_below_temporary_is_loaded_or_refused` and the next in
-  tests/integration/test_load_values.py. The test of 329 now has a job's real layout; its old file is refused.
+  tests/integration/loads/test_load_values.py. The test of 329 now has a job's real layout; its old file is refused.
 - **Cost:** `dir/*` is refused if it finds another tool's folder of notes, such as `_reports`. Name `dir` instead.

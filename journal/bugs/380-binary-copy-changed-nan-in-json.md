@@ -4,4 +4,4 @@
 - **Shown:** `{"score":NaN}` in a `STRUCT(j JSON, f DOUBLE)` came back from a binary `COPY` as `{"score":"NaN"}`.
 - **Cause:** the encoder quoted such words in every format but that of `COPY` in text and CSV.
 - **Fix:** it quotes them only in a query's result (src/pgtypes/row_encoder.cpp).
-- **Test:** `[NaN]` among the `JSON_VALUES` of tests/integration/test_nested_text.py.
+- **Test:** `[NaN]` among the `JSON_VALUES` of tests/integration/sessions/test_nested_text.py.

@@ -8,4 +8,4 @@
 - **Fix:** the guard is also asked each time that libcurl has a connection and is about to send a write.
 - **Cost:** none while the checks of each second succeed. Otherwise a write may run them once more.
 - **Test:** the `closed` cases of `test_it_writes_nothing_when_it_wakes_within_a_commit` in
-  tests/integration/test_overlooked_replica.py.
+  tests/integration/failures/test_overlooked_replica.py.

@@ -5,4 +5,4 @@
 - **Cause:** any missing schema was taken for the session's own.
 - **Fix:** only that one is.
 - **Test:** `test_a_lost_race_for_a_schema_is_a_conflict_beside_a_temporary_table` in
-  tests/integration/test_one_snapshot.py.
+  tests/integration/sessions/test_one_snapshot.py.

@@ -6,5 +6,5 @@
 - **Cause:** the claim, the first marker and the lack of slots were taken for a whole, unused copy.
 - **Fix:** that part of 334 is undone. A target with the first marker is refused as not empty, as before.
 - **Cost:** a restore that was killed after its last PUT was refused when run again, until the second fix of bug 334.
-- **Test:** `test_a_finished_restore_is_not_taken_for_a_new_one` in tests/integration/test_backup.py. It replaces the test
+- **Test:** `test_a_finished_restore_is_not_taken_for_a_new_one` in tests/integration/store/test_backup.py. It replaces the test
   of the undone behaviour.

@@ -6,4 +6,4 @@
 - **Fix:** only another node's does.
 - **Left:** such a process goes on running, out of everyone's reach, until it is stopped.
 - **Test:** `test_reaching_itself_does_not_show_that_the_address_is_its_own` in
-  tests/integration/test_replaced_replica.py.
+  tests/integration/failures/test_replaced_replica.py.

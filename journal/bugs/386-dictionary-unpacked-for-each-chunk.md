@@ -9,4 +9,4 @@
   512 MB. With 0.6, all load, also at 256 MB.
 - **Left:** a dictionary that does not fit is still unpacked again and again.
 - **Test:** `test_a_categorical_column_s_dictionary_is_not_read_again_for_each_chunk` in
-  tests/integration/test_large_pages.py counts the bytes that the coordinator reads.
+  tests/integration/loads/test_large_pages.py counts the bytes that the coordinator reads.

@@ -10,4 +10,4 @@
   An earlier tester's random jobs showed that.
 - **Cost:** a set's entry for each such request, until the session ends.
 - **Test:** `test_a_repeat_brings_back_temporary_rows_that_were_discarded_unread` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

@@ -6,5 +6,5 @@
 - **Fix:** the commit joins them first.
 - **Left:** a query, or a 17th buffer, still writes them one after another.
 - **Test:** `test_a_commit_joins_the_rows_of_savepoints_that_were_never_released` in
-  tests/integration/test_savepoints.py. The next has a valid row meet a silent store, which that tester found missing
+  tests/integration/sessions/test_savepoints.py. The next has a valid row meet a silent store, which that tester found missing
   after the test was changed for bug 371.

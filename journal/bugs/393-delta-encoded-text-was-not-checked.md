@@ -6,5 +6,5 @@
 - **Cause:** DuckDB's first decoder checked nothing, and its second checked all bytes together.
 - **Fix:** the first checks each value, and the second also one that starts inside a character
   (parquet-delta-text-is-checked.patch). Such a file gets `22P04`, as it does in the other encodings.
-- **Test:** `test_text_is_checked_in_every_encoding` in tests/integration/test_load_values.py.
+- **Test:** `test_text_is_checked_in_every_encoding` in tests/integration/loads/test_load_values.py.
 - **Cost:** one more pass over text in `DELTA_BYTE_ARRAY`; not measured.

@@ -5,4 +5,4 @@
   writes got `22003`.
 - **Cause:** DuckDB's text left out minutes of zero even if seconds followed. Binary values and stored ones pass through it.
 - **Fix:** it writes them (zone-offset-keeps-zero-minutes.patch).
-- **Test:** `test_an_offset_keeps_its_seconds_without_minutes` in tests/integration/test_load_exactly.py.
+- **Test:** `test_an_offset_keeps_its_seconds_without_minutes` in tests/integration/loads/test_load_exactly.py.

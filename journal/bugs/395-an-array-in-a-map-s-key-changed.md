@@ -6,4 +6,4 @@
 - **Cause:** a key is written as DuckDB's text, which quotes the elements of a list but not those of such an array.
 - **Fix:** `COPY` writes those arrays as lists (src/pgtypes/row_encoder.cpp).
 - **Left:** a query's result and a cast to text keep DuckDB's spelling.
-- **Test:** `test_fixed_size_arrays_in_a_map_s_keys_come_back` in tests/integration/test_nested_text.py.
+- **Test:** `test_fixed_size_arrays_in_a_map_s_keys_come_back` in tests/integration/sessions/test_nested_text.py.

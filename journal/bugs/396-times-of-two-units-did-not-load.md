@@ -6,5 +6,5 @@
 - **Cause:** each file gets the coarsest type that holds its values, and DuckDB neither unites the two types nor casts
   `TIME` to `TIME_NS`.
 - **Fix:** it has that cast now (zoneless-time-casts-to-nanoseconds.patch), and a new table's column unites them in
-  `TIME_NS` (src/load/new_columns.cpp).
-- **Test:** `test_times_of_both_units_share_a_column` in tests/integration/test_load_values.py.
+  `TIME_NS` (src/load/sources/new_columns.cpp).
+- **Test:** `test_times_of_both_units_share_a_column` in tests/integration/loads/test_load_values.py.

@@ -9,4 +9,4 @@
   (zoned-text-beside-a-date.patch). A parameter there is described as `text`, as in the last release.
 - **Not chosen:** PostgreSQL's overload, which would change the type of a series, also for text without an offset.
 - **Not changed:** beside a `TIMESTAMP` the offset is dropped, and where a `DATE` is wanted the time, as in PostgreSQL.
-- **Test:** `test_an_offset_counts_where_a_function_takes_a_date_for_a_time` in tests/integration/test_sent_values.py.
+- **Test:** `test_an_offset_counts_where_a_function_takes_a_date_for_a_time` in tests/integration/sessions/test_sent_values.py.

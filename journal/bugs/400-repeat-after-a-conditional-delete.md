@@ -8,4 +8,4 @@
   repeat deletes again only once those rows are back.
 - **Left as it was:** a table that still has rows is taken to have the request's, as a lasting one is.
 - **Test:** `test_a_repeat_refills_a_temporary_table_that_a_condition_has_emptied` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

@@ -10,4 +10,4 @@
   before, and in none of 212 after.
 - **Cost:** a job of several requests that is run again in its session ends with a stand-in in 12 of 386 random runs, for 9 of 383.
 - **Test:** `test_a_repeat_brings_back_the_discarded_rows_that_it_also_cleans_or_counts` and the next, in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

@@ -5,4 +5,4 @@
 - **Cause:** text beside a decimal got a type of its own only if it had more places.
 - **Fix:** also if it has more whole digits, and 38 hold both (written-values-widen-a-decimal.patch).
 - **Not changed:** beside an integer type, text must fit that type, as in PostgreSQL.
-- **Test:** `test_answers` in tests/integration/test_parameters_together.py.
+- **Test:** `test_answers` in tests/integration/sessions/test_parameters_together.py.

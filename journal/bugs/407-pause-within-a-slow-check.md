@@ -9,4 +9,4 @@
   that call fails, and is made again after new checks.
 - **Cost:** a write waits 200 ms more if the replica's loop stalls for 1 s during those checks.
 - **Test:** `test_it_writes_nothing_when_it_wakes_within_the_last_check_of_a_slow_store` in
-  tests/integration/test_overlooked_replica.py.
+  tests/integration/failures/test_overlooked_replica.py.

@@ -10,4 +10,4 @@
   a replica's first listing must end within 3.5 s, and it must turn blind within 4.5 s of that listing's start, so one that
   starts may answer no reads from about 2.5 s. Those limits were left: the first is promised, and take-overs rest on the
   others (bug 15).
-- **Test:** tests/integration/test_slow_store.py, whose last test is expected to fail.
+- **Test:** tests/integration/store/test_slow_store.py, whose last test is expected to fail.

@@ -6,4 +6,4 @@
 - **Fix:** such a parameter has the type of its first cast in all its uses, as an instant has (bug 316).
 - **Not chosen:** the type of any earlier use. The binder meets `WHERE` first, so `SELECT $1 - day ... WHERE ts <= $1`
   would change from PostgreSQL's answer. Without a cast, each use reads the text by itself (bug 310).
-- **Test:** `test_answers` in tests/integration/test_parameters_together.py.
+- **Test:** `test_answers` in tests/integration/sessions/test_parameters_together.py.

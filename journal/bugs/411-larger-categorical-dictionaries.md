@@ -10,4 +10,4 @@
 - **Open:** such a dictionary is unpacked for each chunk. Two columns like that of bug 387 get `53200` on 512 MB, which is
   bug 165.
 - **Test:** `test_a_categorical_column_s_dictionary_is_not_read_again_for_each_chunk` in
-  tests/integration/test_large_pages.py.
+  tests/integration/loads/test_large_pages.py.

@@ -5,7 +5,7 @@
 - **Cause:** the operand was described as `numeric`. Only a parameter that stood under `//` in the text kept its integer
   type, and beside a sum that type is `numeric` too.
 - **Fix:** the plans tell whether a `numeric` would change a whole division or a median. The operand is then an integer, at
-  most `int8`, or for a median a `float8` (src/sql/plan/described_signature.cpp).
+  most `int8`, or for a median a `float8` (src/sql/parameters/described_signature.cpp).
 - **Cost:** asyncpg cut a fraction for such an integer, which is bug 437. A factor that reaches the `//` by a name now gets
   `42P18`.
-- **Test:** `test_each_operand_is_described_by_itself` in tests/integration/test_parameters_together.py.
+- **Test:** `test_each_operand_is_described_by_itself` in tests/integration/sessions/test_parameters_together.py.

@@ -6,4 +6,4 @@
 - **Fix:** a parameter or quoted operand with a fraction and 13 to 18 digits gets 19, so the result may have 38
   (written-values-widen-a-decimal.patch).
 - **Not changed:** shorter numbers, and literals without quotes, compute as in DuckDB.
-- **Test:** `test_answers` in tests/integration/test_parameters_together.py.
+- **Test:** `test_answers` in tests/integration/sessions/test_parameters_together.py.

@@ -5,4 +5,4 @@
 - **Cause:** they used DuckDB's casts without a connection, which lack ICU's.
 - **Fix:** `TIMESTAMPTZ` and `TIMETZ` use the connection's (json-times-in-the-session-zone.patch).
 - **Not changed:** JSON is written with instants in UTC, and their offset.
-- **Test:** `test_an_instant_in_json_is_read_like_its_text` and the next in tests/integration/test_json_meaning.py.
+- **Test:** `test_an_instant_in_json_is_read_like_its_text` and the next in tests/integration/queries/test_json_meaning.py.

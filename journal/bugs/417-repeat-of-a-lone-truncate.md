@@ -7,4 +7,4 @@
 - **Fix:** it is, where the repeats of earlier requests have set the table back to before it.
 - **Left as it was:** otherwise it is made once, also if the table has been emptied or replaced.
 - **Test:** `test_a_request_of_nothing_but_a_truncate_is_made_again_after_the_one_before_it` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

@@ -15,4 +15,4 @@
 - **Tests:** `RetentionTest.RefusesTheTimesThatComeAgainAfterAClockWasAheadForLong` in
   tests/unit/catalog/retention_test.cpp, and for what is open
   `test_a_read_by_time_misses_no_commit_once_a_clock_that_began_ahead_is_corrected` in
-  tests/integration/test_clock_steps.py.
+  tests/integration/versions/test_clock_steps.py.

@@ -10,4 +10,4 @@
 - **Rejected:** ending the node, or refusing always: a lone coordinator would lose its reads too.
 - **Cost:** a client that lists only that coordinator loses its reads as well, and the roster has one more field.
 - **Test:** `test_a_coordinator_whose_disk_has_failed_sends_its_clients_to_a_sound_one` in
-  tests/integration/test_troubled_coordinator.py.
+  tests/integration/failures/test_troubled_coordinator.py.

@@ -7,4 +7,4 @@
 - **Fix:** a node writes its protocol into its lock file, and `up` and `node start` refuse to start nodes beside another
   protocol.
 - **Rejected:** restarting them. An upgrade cannot be undone, so it should follow a backup.
-- **Test:** `test_up_refuses_to_start_nodes_beside_those_of_an_earlier_release` in tests/integration/test_cli.py.
+- **Test:** `test_up_refuses_to_start_nodes_beside_those_of_an_earlier_release` in tests/integration/cluster/test_cli.py.

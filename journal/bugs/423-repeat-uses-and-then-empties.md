@@ -7,4 +7,4 @@
   later requests of its source.
 - **Fix:** the request that discarded rows does so again once they are back. A repeat's table has no later request than it.
 - **Test:** `test_a_repeat_empties_or_replaces_again_the_table_that_it_first_uses` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

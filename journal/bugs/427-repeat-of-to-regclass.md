@@ -5,4 +5,4 @@
 - **Cause:** only a query that names a table of the catalogs got its first answer.
 - **Fix:** so does one that reads no user's table and calls such a function.
 - **Test:** `test_a_repeat_finds_by_to_regclass_what_its_first_try_did` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

@@ -7,4 +7,4 @@
 - **Fix:** if the store has no name, the worker first waits for a roster. Only a replica of this protocol that has the same
   store sends one.
 - **Cost:** one GET at a worker's start. A new database's first workers set up only once a replica serves.
-- **Test:** `test_a_worker_that_starts_early_leaves_the_prefix_to_the_restore` in tests/integration/test_backup.py.
+- **Test:** `test_a_worker_that_starts_early_leaves_the_prefix_to_the_restore` in tests/integration/store/test_backup.py.

@@ -4,7 +4,7 @@
 - **Shown:** a `.tsv` of 1,000 rows, with stray quotes in two and `N/A` for an `INT` between them, loaded as 110 rows.
 - **Cause:** one line that was no fitting row counted as proof that the quotes were a writer's.
 - **Fix:** they are also doubted if four lines in five are such rows, and the first and last have a row's fields
-  (src/load/stray_quotes.cpp). Lines whose commas all have a space after them stay prose.
+  (src/load/csv/stray_quotes.cpp). Lines whose commas all have a space after them stay prose.
 - **Cost:** a file whose only quoted values are tables of its own shape needs `FORMAT csv`.
 - **Still open:** with more flaws than that, as one in three lines, the rows pass for a value, like those of bug 392.
-- **Test:** `test_one_flawed_row_between_stray_quotes_joins_none` and the next in tests/integration/test_load_exactly.py.
+- **Test:** `test_one_flawed_row_between_stray_quotes_joins_none` and the next in tests/integration/loads/test_load_exactly.py.

@@ -8,4 +8,4 @@
 - **Wrong guess:** that another write could pass for a repeat. That digest is of the bytes sent, and told 22 such pairs apart.
 - **Left:** 0 and -0 inside a nested value still count as the same. They are equal.
 - **Test:** `test_a_repeat_keeps_no_temporary_table_whose_values_only_hash_alike` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

@@ -9,4 +9,4 @@
 - **Left:** if the commit is its own, or was a single statement, an equal write is a repeat. Nothing tells it from the one
   that the manual asks for after a `40003`.
 - **Test:** `test_an_id_that_an_unknown_outcome_left_on_a_pooled_connection_skips_no_later_write` in
-  tests/integration/test_request_ids.py.
+  tests/integration/sessions/test_request_ids.py.

@@ -6,4 +6,4 @@
 - **Cause:** the follower's complaint about its flags was meant for the operator, but every later statement gets it.
 - **Fix:** it has `57P03`, as has the one about two addresses of one replica.
 - **Test:** `test_a_coordinator_with_the_old_number_of_replicas_sends_its_clients_elsewhere` in
-  tests/integration/test_take_over.py.
+  tests/integration/store/test_take_over.py.

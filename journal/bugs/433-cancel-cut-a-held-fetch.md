@@ -7,4 +7,4 @@
 - **Fix:** a `FETCH` that has succeeded is sent whole. Ending the connection still stops it.
 - **Cost:** such a cancel comes too late for that `FETCH`.
 - **Wrong guess:** that the driver's own cancel shows it. That did no harm in the first `FETCH`, and had no effect in a later one.
-- **Test:** `test_a_cancel_does_not_cut_a_fetch_that_is_being_sent` in tests/integration/test_truthful_reports.py.
+- **Test:** `test_a_cancel_does_not_cut_a_fetch_that_is_being_sent` in tests/integration/cluster/test_truthful_reports.py.

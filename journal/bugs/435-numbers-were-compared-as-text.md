@@ -5,4 +5,4 @@
 - **Cause:** a guessed number was taken back wherever the statement still bound with text, and two texts compare.
 - **Fix:** a parameter that is compared or computed with keeps the guess, as at 6ad3da6. A first form kept it for all but
   functions' arguments, which gave bugs 454 and 461.
-- **Test:** `test_answers` in tests/integration/test_parameters_together.py.
+- **Test:** `test_answers` in tests/integration/sessions/test_parameters_together.py.

@@ -6,4 +6,4 @@
 - **Cause:** the parameter was read as a literal even if an earlier use had typed it.
 - **Fix:** only one without a type yet is (zoned-text-beside-a-date.patch). If the call is bound before the other uses,
   it is still described as text.
-- **Test:** `test_each_operand_is_described_by_itself` in tests/integration/test_parameters_together.py.
+- **Test:** `test_each_operand_is_described_by_itself` in tests/integration/sessions/test_parameters_together.py.

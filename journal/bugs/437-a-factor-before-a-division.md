@@ -9,4 +9,4 @@
 - **Still open:** a parameter written inside an operand of `//` is described as an integer. Refusing those would refuse
   `(id - $1) // 10`, which is right today, and describing them as `numeric` is bug 412 again.
 - **Test:** `test_a_factor_that_decides_what_a_division_does_needs_a_cast` in
-  tests/integration/test_parameters_together.py.
+  tests/integration/sessions/test_parameters_together.py.

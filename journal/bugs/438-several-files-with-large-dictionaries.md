@@ -5,4 +5,4 @@
 - **Cause:** the looser bound held each file's dictionary as if it were the only one.
 - **Fix:** that fix is undone, since a slow load is less bad than a refused one. Bug 411 is open again.
 - **Test:** `test_several_files_with_dictionaries_of_wide_entries_load_together` in
-  tests/integration/test_large_pages.py.
+  tests/integration/loads/test_large_pages.py.

@@ -5,4 +5,4 @@
 - **Cause:** each value by itself looked like rows with one flaw, and the flaws were never added up.
 - **Fix:** a third such value shows a writer of CSV. So three flawed runs between stray quotes in one file are joined
   again.
-- **Test:** `test_many_stack_traces_are_no_runs_of_flawed_rows` in tests/integration/test_load_exactly.py.
+- **Test:** `test_many_stack_traces_are_no_runs_of_flawed_rows` in tests/integration/loads/test_load_exactly.py.

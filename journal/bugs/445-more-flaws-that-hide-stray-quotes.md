@@ -6,4 +6,4 @@
 - **Cause:** both files are well-formed CSV with one long value, and have the signs of prose that spare addresses.
 - **Open:** each wider doubt so far has refused valid files (bugs 377 and 443). No further one was tried.
 - **Test:** `test_stray_quotes_join_no_rows_of_a_file_that_passes_for_a_writer_s` in
-  tests/integration/test_load_exactly.py, which is expected to fail.
+  tests/integration/loads/test_load_exactly.py, which is expected to fail.

@@ -5,4 +5,4 @@
   take-over. Both releases serve stale reads for longer.
 - **Cause:** it has one listing under way, whose timeout had doubled to 16 s, while the new replicas wait for 5 s.
 - **Open:** beginning another listing beside an overdue one should close it. That was not tried.
-- **Test:** the last in tests/integration/test_take_over.py shows bug 15's stale read. None has this timing.
+- **Test:** the last in tests/integration/store/test_take_over.py shows bug 15's stale read. None has this timing.

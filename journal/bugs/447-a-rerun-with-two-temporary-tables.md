@@ -7,4 +7,4 @@
 - **Still open:** if the request also empties the first table, or the two are filled by different requests, the second
   still becomes a stand-in. Of 164 random jobs with one or two staging tables, 14 ended so when a day was run twice, and
   6ad3da6 ran all of those rightly. Undoing the doubt would bring back silent wrong rows (bugs 401 and 423).
-- **Test:** `test_a_repeat_fills_one_emptied_temporary_table_from_another` in tests/integration/test_request_ids.py.
+- **Test:** `test_a_repeat_fills_one_emptied_temporary_table_from_another` in tests/integration/sessions/test_request_ids.py.

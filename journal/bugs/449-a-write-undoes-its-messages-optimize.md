@@ -7,4 +7,4 @@
 - **Open:** bug 434 was worse, as its message read two versions, so its fix stays. Refusing such an `OPTIMIZE` would
   break scripts that work.
 - **Test:** `test_a_write_after_a_query_and_an_optimize_in_one_message_keeps_the_merge` in
-  tests/integration/test_one_snapshot.py, which is expected to fail.
+  tests/integration/sessions/test_one_snapshot.py, which is expected to fail.

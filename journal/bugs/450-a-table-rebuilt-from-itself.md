@@ -6,4 +6,4 @@
 - **Cause:** rebuilding counts as a use of the rows, so emptying the table afterwards discards nothing.
 - **Open:** it should count as an amendment that keeps the earlier requests unread.
 - **Test:** `test_a_repeat_brings_back_discarded_rows_whose_table_was_rebuilt_from_itself` in
-  tests/integration/test_request_ids.py, which is expected to fail.
+  tests/integration/sessions/test_request_ids.py, which is expected to fail.

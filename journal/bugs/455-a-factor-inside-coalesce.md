@@ -5,4 +5,4 @@
 - **Cause:** by reading, `coalesce` gives the parameter its literal's type, and only operators count as arithmetic.
 - **Open:** no fix was tried, for lack of time to test one.
 - **Test:** `test_a_description_fits_the_values_that_the_statement_takes` in
-  tests/integration/test_parameters_together.py, which is expected to fail.
+  tests/integration/sessions/test_parameters_together.py, which is expected to fail.

@@ -5,4 +5,4 @@
 - **Cause:** not traced. The call and the comparison probably count as uses that disagree.
 - **Open:** no fix was tried, for lack of time to test one.
 - **Test:** `test_a_description_fits_the_values_that_the_statement_takes` in
-  tests/integration/test_parameters_together.py, which is expected to fail.
+  tests/integration/sessions/test_parameters_together.py, which is expected to fail.

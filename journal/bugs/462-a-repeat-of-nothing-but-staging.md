@@ -6,5 +6,5 @@
 - **Cause:** such a request is nothing but its temporary changes, so making them again would commit it twice.
   docs/settings.md says so.
 - **Open:** the promise of exactly once and the job's intent conflict here. No change was tried.
-- **Test:** `test_a_repeat_of_nothing_but_staging_refills_its_emptied_table` in tests/integration/test_request_ids.py,
+- **Test:** `test_a_repeat_of_nothing_but_staging_refills_its_emptied_table` in tests/integration/sessions/test_request_ids.py,
   which is expected to fail.

@@ -7,4 +7,4 @@
 - **Fix:** there the listing gets `72000`, as a read of such a table does.
 - **Wrong guess:** a first test had only one table, and passed: a version with no readable table was refused already.
 - **Test:** `test_a_transaction_whose_lease_was_closed_lists_all_its_tables_or_none` in
-  tests/integration/test_expired_neighbours.py.
+  tests/integration/versions/test_expired_neighbours.py.

@@ -7,4 +7,4 @@
 - **Open:** keeping it for every use but a function's argument was tried, and turned labels into numbers (bug 454),
   which takes plainer statements.
 - **Test:** `test_numbers_that_are_compared_through_coalesce_stay_numbers` in
-  tests/integration/test_parameters_together.py, which is expected to fail.
+  tests/integration/sessions/test_parameters_together.py, which is expected to fail.

@@ -7,7 +7,7 @@
 #include "base/bounded_map.h"
 #include "base/time.h"
 #include "cache/chunk_id.h"
-#include "catalog/late_checksums.h"
+#include "catalog/files/late_checksums.h"
 
 namespace varve::cache {
 

@@ -3,21 +3,12 @@
 #include <algorithm>
 
 #include "catalog/names.h"
-#include "catalog/table_files.h"
 
 namespace varve::catalog {
 
 std::string DisplayName(const TableName& name) {
   if (name.name.empty()) return name.schema;
   return KeyOf(name).first == kDefaultSchema ? name.name : name.schema + "." + name.name;
-}
-
-FileDiff DiffFiles(const Table* before, const Table* after) {
-  const TableFiles none;
-  const TableFiles& old_files = before ? before->files() : none;
-  const TableFiles& new_files = after ? after->files() : none;
-  const IndexDiff diff = Diff(old_files, new_files);
-  return {new_files.index.List(diff.added, new_files.at), old_files.index.List(diff.removed, old_files.at)};
 }
 
 const google::protobuf::RepeatedPtrField<pb::NewFile>& NewFilesOf(const pb::Operation& operation) {

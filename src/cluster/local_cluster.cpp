@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "base/error.h"
-#include "catalog/users.h"
+#include "catalog/access/users.h"
 #include "cluster/ports.h"
 #include "cluster/process.h"
 #include "cluster/secrets.h"

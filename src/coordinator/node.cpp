@@ -2,9 +2,9 @@
 
 #include "base/thread_pool.h"
 #include "coordinator/dispatch/deletion_news.h"
-#include "coordinator/dispatch/load_monitor.h"
 #include "coordinator/scratch_watch.h"
 #include "coordinator/session/session.h"
+#include "coordinator/system/load_monitor.h"
 #include "coordinator/write/checksum_recorder.h"
 #include "coordinator/write/compactor.h"
 #include "pgwire/scram.h"
@@ -61,7 +61,7 @@ struct Node::State : pgwire::Backend {
                  cluster,
                  signals,
                  file_names,
-                 file_lines,
+                 rewrite_queues,
                  table_holds,
                  temporary_schemas,
                  spool_folders,
@@ -156,7 +156,7 @@ struct Node::State : pgwire::Backend {
   Signals signals{cluster};
   LoadMonitor monitor{admission, cluster, meta};
   FileNames file_names;
-  FileLines file_lines;
+  RewriteQueues rewrite_queues;
   TableHolds table_holds{cluster};
   TemporarySchemas temporary_schemas;
   const Services services;

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "coordinator/write/copy_locations.h"
+#include "coordinator/services/copy_locations.h"
 #include "net/address.h"
 #include "store/object_store.h"
 

@@ -6,8 +6,8 @@
 #include <ranges>
 
 #include "embedded/instance.h"
+#include "sql/logical/plan_tree.h"
 #include "sql/reuse/roll_up.h"
-#include "sql/split/plan_tree.h"
 
 namespace varve::exec {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <memory>
 
-#include "exec/executor.h"
-#include "sql/split/fragment_plan.pb.h"
+#include "exec/fragment/open_fragment.h"
+#include "sql/wire/fragment_plan.pb.h"
 
 namespace varve::exec {
 

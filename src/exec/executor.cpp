@@ -16,8 +16,8 @@
 #include "exec/kernels/kernels.h"
 #include "exec/write/fragment_writer.h"
 #include "scan/file_scanner.h"
-#include "sql/split/fragment_plan.h"
-#include "sql/split/range_route.h"
+#include "sql/fragment/fragment_plan.h"
+#include "sql/wire/range_route.h"
 
 namespace varve::exec {
 namespace {

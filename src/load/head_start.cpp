@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/thread_priority.h"
-#include "load/column_match.h"
 #include "load/row_order.h"
+#include "load/sources/column_match.h"
 
 namespace varve::load {
 namespace {

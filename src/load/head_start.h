@@ -11,8 +11,8 @@
 #include "base/scratch_pool.h"
 #include "load/loader.h"
 #include "load/sort/sorter.h"
-#include "load/source_file.h"
-#include "load/turns.h"
+#include "load/sources/source_file.h"
+#include "load/support/turns.h"
 
 namespace varve::load {
 

@@ -8,15 +8,15 @@
 #include "base/thread_priority.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
-#include "load/column_match.h"
-#include "load/csv_scan.h"
-#include "load/exact_cast.h"
 #include "load/head_start.h"
-#include "load/new_columns.h"
 #include "load/row_order.h"
-#include "load/splicer.h"
-#include "load/table_writer.h"
-#include "load/vector_allowance.h"
+#include "load/sources/column_match.h"
+#include "load/sources/csv_scan.h"
+#include "load/sources/new_columns.h"
+#include "load/support/vector_allowance.h"
+#include "load/values/exact_cast.h"
+#include "load/write/splicer.h"
+#include "load/write/table_writer.h"
 
 namespace varve::load {
 namespace {

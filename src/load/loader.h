@@ -11,50 +11,15 @@
 
 #include "base/cancel.h"
 #include "catalog/snapshot.h"
-#include "load/turns.h"
-#include "load/written_file.h"
+#include "load/sources/input.h"
+#include "load/support/turns.h"
+#include "load/write/write_target.h"
+#include "load/write/written_file.h"
 #include "pgtypes/copy_format.h"
-#include "sql/engine.h"
+#include "sql/cursor.h"
 #include "store/object_store.h"
 
 namespace varve::load {
-
-// A table file ends with the row group that takes it past this.
-inline constexpr uint64_t kFileBytes = 100 << 20;
-
-// A user's file, already on the local disk.
-struct InputFile {
-  std::filesystem::path path;
-  std::string name;  // As the user knows it. Its ending tells the format, and its folders may give columns.
-};
-
-// Work on the first files of a load, begun while the rest arrive.
-class HeadStart {
- public:
-  virtual ~HeadStart() = default;
-  // All the files that are whole so far. They must outlive this.
-  virtual void Offer(std::span<const InputFile> files) = 0;
-};
-
-// How to read all the files of one load.
-struct InputOptions {
-  pgtypes::CopyFormat format;
-  std::vector<std::string> columns;  // Those that the fields fill, in order. By default a header says, or else all.
-  std::string time_zone;             // Of times that name none; UTC if empty.
-  bool is_share = false;             // The load has other files too.
-  std::shared_ptr<HeadStart> head_start;  // From Loader::StartEarly, for these files.
-};
-
-// Takes what the user should know of a load that succeeds.
-using Notify = std::function<void(std::string notice)>;
-
-struct WriteTarget {
-  catalog::TableDefinition table;
-  std::function<catalog::FileId()> new_file_id;  // Thread-safe.
-};
-
-// Gives rows that are valid until its next call, and null at the end.
-using RowSource = std::function<duckdb::DataChunk*()>;
 
 struct SplicedRowGroup;
 using RowGroupSource = std::function<std::optional<SplicedRowGroup>()>;

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "embedded/column_type.h"
-#include "load/column_match.h"
-#include "load/vector_leaves.h"
+#include "load/sources/column_match.h"
+#include "load/support/vector_leaves.h"
 
 namespace varve::load {
 namespace {

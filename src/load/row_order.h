@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "load/sort/sorter.h"
-#include "load/source_file.h"
+#include "load/sources/source_file.h"
 
 namespace varve::load {
 

@@ -7,8 +7,8 @@
 
 #include "base/crypto.h"
 #include "base/in_parallel.h"
-#include "catalog/file_checksums.h"
-#include "catalog/late_checksums.h"
+#include "catalog/files/file_checksums.h"
+#include "catalog/files/late_checksums.h"
 #include "meta/stored_checkpoints.h"
 #include "store/database_id.h"
 #include "store/retry.h"

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/cancel.h"
-#include "catalog/pin_registry.h"
 #include "catalog/snapshot.h"
+#include "catalog/state/pin_registry.h"
 #include "meta/committed.h"
 #include "net/address.h"
 #include "store/object_store.h"

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "catalog/late_checksums.h"
+#include "catalog/files/late_checksums.h"
 
 namespace varve::meta {
 namespace {

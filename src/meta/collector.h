@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "catalog/catalog.h"
+#include "catalog/state/catalog.h"
 #include "meta/command_queue.h"
 #include "meta/store_calls.h"
 #include "meta/task.h"

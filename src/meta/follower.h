@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/pin_registry.h"
+#include "catalog/state/pin_registry.h"
 #include "meta/committed.h"
 #include "meta/node.h"
 #include "meta/read_rounds.h"

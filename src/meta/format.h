@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "catalog/catalog.h"
+#include "catalog/state/catalog.h"
 #include "meta/ancestry.h"
 #include "meta/meta.pb.h"
 

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/error.h"
-#include "catalog/late_checksums.h"
+#include "catalog/files/late_checksums.h"
 #include "meta/backup.h"
 #include "meta/format.h"
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cache/chunk_reader.h"
-#include "catalog/file_checksums.h"
+#include "catalog/files/file_checksums.h"
 #include "catalog/write.pb.h"
 #include "columns/part.h"
 

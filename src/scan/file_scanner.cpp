@@ -49,8 +49,8 @@ bool SeemsResident(const ScanRequest& request, const Footer& footer, uint32_t ro
 void PrefetchChunks(const std::vector<ScanColumn>& columns, FileBytes& bytes, const Footer& footer,
                     const columns::Unit& unit, const ScanRequest& request) {
   // A request that allows any order is for a column source, which takes fewer rows too.
-  const Liberties liberties{.fewer_rows = request.allows_any_order, .any_order = request.allows_any_order};
-  if (const auto plan = PlanUnit(columns, footer, unit, bytes, liberties)) bytes.Prefetch(plan->chunks);
+  const ScanOptions options{.fewer_rows = request.allows_any_order, .any_order = request.allows_any_order};
+  if (const auto plan = PlanUnit(columns, footer, unit, bytes, options)) bytes.Prefetch(plan->chunks);
 }
 
 }  // namespace

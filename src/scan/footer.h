@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/files.h"
-#include "catalog/file_checksums.h"
+#include "catalog/files/file_checksums.h"
 #include "scan/file_schema.h"
 #include "scan/resident_forms.h"
 #include "store/object_store.h"

@@ -179,7 +179,7 @@ bool NeedsNoRead(const std::vector<ScanColumn>& columns, const columns::Unit& un
 }
 
 std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const Footer& footer,
-                                 const columns::Unit& unit, const FileBytes& bytes, Liberties liberties) {
+                                 const columns::Unit& unit, const FileBytes& bytes, ScanOptions options) {
   const RowGroupInfo& group = footer.row_groups.at(unit.row_group);
   const auto rows = static_cast<uint32_t>(group.rows);
   // A selective scan waits mostly for such small things, so they are asked for together.
@@ -215,17 +215,17 @@ std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const F
     if (column.id == sql::kRowColumn) {
       step.constant = bounds.range->first;
       step.counts_up = true;
-      liberties.any_order = false;
+      options.any_order = false;
       continue;
     }
     step.source = source;
     if (!column.needles.empty() && !MayHaveNeedles(column, footer, unit, bytes.cache(), step)) return std::nullopt;
   }
   ChooseOrder(columns, footer, unit, bytes.cache(),
-              liberties.any_order && rows >= kLeastRowsToReorder && !bytes.is_one_chunk(), plan);
+              options.any_order && rows >= kLeastRowsToReorder && !bytes.is_one_chunk(), plan);
   if (plan.rows.count() == 0) return std::nullopt;
   AddKeysIfNeeded(footer, unit, plan);
-  if (liberties.fewer_rows && !bytes.is_one_chunk() && !NarrowRows(columns, plan)) return std::nullopt;
+  if (options.fewer_rows && !bytes.is_one_chunk() && !NarrowRows(columns, plan)) return std::nullopt;
   return plan;
 }
 

@@ -61,14 +61,14 @@ struct UnitPlan {
 };
 
 // What a reader can take besides all rows in the file's order.
-struct Liberties {
+struct ScanOptions {
   bool fewer_rows = false;
   bool any_order = false;
 };
 
 // Empty if statistics show that no row passes the filters.
 std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const Footer& footer,
-                                 const columns::Unit& unit, const FileBytes& bytes, Liberties liberties);
+                                 const columns::Unit& unit, const FileBytes& bytes, ScanOptions options);
 
 // Sets where the column at `position` is to be found. Says whether the cache has it in the plan's order.
 bool FindForm(const ScanColumn& column, size_t position, const Footer& footer, const columns::Unit& unit,

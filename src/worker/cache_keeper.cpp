@@ -5,7 +5,7 @@
 #include "base/error.h"
 #include "base/memory/host.h"
 #include "cache/entry_name.h"
-#include "worker/handover.pb.h"
+#include "worker/protocol/handover.pb.h"
 
 namespace varve::worker {
 namespace {

@@ -16,8 +16,8 @@
 #include "worker/handover/owner_warmer.h"
 #include "worker/handover/standbys.h"
 #include "worker/memory.h"
+#include "worker/protocol/services.h"
 #include "worker/scan_service.h"
-#include "worker/services.h"
 
 namespace varve::worker {
 namespace {

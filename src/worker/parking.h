@@ -5,7 +5,7 @@
 
 #include "exec/shuffle/store.h"
 #include "schedule/messages.pb.h"
-#include "sql/split/overflow.h"
+#include "sql/wire/overflow.h"
 
 namespace varve::worker {
 

@@ -9,7 +9,7 @@
 #include "schedule/relocation.h"
 #include "schedule/thresholds.h"
 #include "store/database_id.h"
-#include "worker/services.h"
+#include "worker/protocol/services.h"
 
 namespace varve::worker {
 namespace {

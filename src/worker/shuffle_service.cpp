@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/take_reply.h"
-#include "worker/services.h"
+#include "worker/protocol/services.h"
 
 namespace varve::worker {
 namespace {

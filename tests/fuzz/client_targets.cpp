@@ -4,7 +4,7 @@
 #include "base/files.h"
 #include "fuzz/loading.h"
 #include "fuzz/targets.h"
-#include "load/pg_file.h"
+#include "load/csv/pg_file.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/parameter.h"
 #include "pgtypes/text_rows.h"

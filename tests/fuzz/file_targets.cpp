@@ -7,10 +7,10 @@
 #include "embedded/column_type.h"
 #include "fuzz/loading.h"
 #include "fuzz/targets.h"
-#include "load/arrow_schema.h"
-#include "load/exact_cast.h"
-#include "load/source_file.h"
-#include "load/text_survey.h"
+#include "load/sources/arrow_schema.h"
+#include "load/sources/source_file.h"
+#include "load/sources/text_survey.h"
+#include "load/values/exact_cast.h"
 
 namespace varve::fuzz {
 namespace {

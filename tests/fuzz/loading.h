@@ -1,8 +1,8 @@
 #pragma once
 
 #include "embedded/instance.h"
-#include "load/csv_scan.h"
-#include "load/session.h"
+#include "load/sources/csv_scan.h"
+#include "load/support/session.h"
 
 namespace varve::fuzz {
 

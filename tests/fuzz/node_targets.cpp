@@ -19,7 +19,7 @@
 #include "net/call_tag.h"
 #include "net/framed_link.h"
 #include "net/handshake.h"
-#include "sql/split/batch.h"
+#include "sql/wire/batch.h"
 #include "support/local_catalog.h"
 #include "support/table_writes.h"
 

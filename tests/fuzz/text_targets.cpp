@@ -6,7 +6,7 @@
 #include "base/units.h"
 #include "embedded/date_format.h"
 #include "fuzz/targets.h"
-#include "load/folders.h"
+#include "load/sources/folders.h"
 #include "net/address.h"
 #include "sql/search_path.h"
 #include "store/standin/signature.h"

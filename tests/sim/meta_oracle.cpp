@@ -7,7 +7,7 @@
 #include <ranges>
 
 #include "base/hash.h"
-#include "catalog/state.h"
+#include "catalog/state/state.h"
 #include "meta/format.h"
 
 namespace varve::sim {

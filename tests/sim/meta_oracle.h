@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "catalog/catalog.h"
+#include "catalog/state/catalog.h"
 #include "meta/committed.h"
 #include "sim/store.h"
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "catalog/pin_registry.h"
+#include "catalog/state/pin_registry.h"
 
 namespace varve::testing {
 

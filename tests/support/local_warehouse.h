@@ -10,7 +10,7 @@
 #include "base/files.h"
 #include "embedded/instance.h"
 #include "load/loader.h"
-#include "sql/engine.h"
+#include "sql/engine/engine.h"
 #include "support/local_catalog.h"
 #include "support/local_exchange.h"
 #include "support/memory_store.h"

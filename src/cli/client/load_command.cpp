@@ -9,8 +9,8 @@
 #include "cli/client/commands.h"
 #include "cli/client/pg_client.h"
 #include "coordinator/write/bundle.h"
-#include "load/folders.h"
-#include "load/table_formats.h"
+#include "load/sources/folders.h"
+#include "load/sources/table_formats.h"
 
 namespace varve::cli {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "worker/handover.pb.h"
-#include "worker/services.h"
+#include "worker/protocol/handover.pb.h"
+#include "worker/protocol/services.h"
 
 namespace varve::coordinator {
 namespace {

@@ -7,7 +7,7 @@
 #include "coordinator/dispatch/result_spool.h"
 #include "schedule/batch_size.h"
 #include "schedule/thresholds.h"
-#include "worker/services.h"
+#include "worker/protocol/services.h"
 
 namespace varve::coordinator {
 namespace {

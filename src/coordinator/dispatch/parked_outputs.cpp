@@ -7,7 +7,7 @@
 #include "base/memory/budget.h"
 #include "base/take_reply.h"
 #include "exec/shuffle/shuffle.pb.h"
-#include "worker/services.h"
+#include "worker/protocol/services.h"
 
 namespace varve::coordinator {
 namespace {

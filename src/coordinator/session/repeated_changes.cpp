@@ -8,7 +8,7 @@
 #include "base/hash.h"
 #include "base/text.h"
 #include "catalog/names.h"
-#include "coordinator/write/operations.h"
+#include "coordinator/transaction/operations.h"
 #include "coordinator/write/stand_ins.h"
 #include "coordinator/write/writes.h"
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "coordinator/session/temporary_lineage.h"
-#include "coordinator/session/transaction.h"
+#include "coordinator/transaction/transaction.h"
 
 // A request's first commit may have changed the temporary tables of a session that is gone, or tables that this session
 // has replaced since. The client cannot tell a repeat from a first try, and its next statements expect the changes.

@@ -8,7 +8,7 @@
 #include "base/hash.h"
 #include "catalog/names.h"
 #include "pgtypes/oids.h"
-#include "sql/engine.h"
+#include "sql/engine/engine.h"
 
 namespace varve::coordinator {
 namespace {

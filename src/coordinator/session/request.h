@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/rights.h"
+#include "catalog/access/rights.h"
 #include "pgtypes/values.h"
 #include "sql/statement.h"
 

@@ -4,14 +4,14 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/services.h"
+#include "coordinator/services/services.h"
 #include "coordinator/session/current_run.h"
 #include "coordinator/session/repeated_changes.h"
 #include "coordinator/session/request.h"
 #include "coordinator/session/request_trace.h"
-#include "coordinator/session/session_settings.h"
 #include "coordinator/session/temporary_lineage.h"
 #include "coordinator/session/temporary_past.h"
+#include "coordinator/settings/session_settings.h"
 #include "coordinator/write/writes.h"
 #include "pgwire/backend.h"
 

@@ -7,7 +7,7 @@
 #include <set>
 #include <string>
 
-#include "coordinator/session/transaction.h"
+#include "coordinator/transaction/transaction.h"
 #include "sql/statement.h"
 
 namespace varve::coordinator {

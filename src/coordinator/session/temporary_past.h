@@ -5,9 +5,9 @@
 #include <optional>
 #include <string>
 
-#include "catalog/uncommitted.h"
+#include "catalog/state/uncommitted.h"
 #include "coordinator/session/temporary_lineage.h"
-#include "coordinator/session/transaction.h"
+#include "coordinator/transaction/transaction.h"
 
 namespace varve::coordinator {
 

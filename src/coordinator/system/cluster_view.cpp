@@ -4,7 +4,7 @@
 
 #include "base/take_reply.h"
 #include "schedule/messages.pb.h"
-#include "worker/services.h"
+#include "worker/protocol/services.h"
 
 namespace varve::coordinator {
 namespace {

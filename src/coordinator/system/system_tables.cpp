@@ -7,9 +7,9 @@
 
 #include "base/text.h"
 #include "base/units.h"
-#include "catalog/lineage.h"
+#include "catalog/access/users.h"
 #include "catalog/names.h"
-#include "catalog/users.h"
+#include "catalog/tables/lineage.h"
 #include "placement/rendezvous.h"
 
 namespace varve::coordinator {

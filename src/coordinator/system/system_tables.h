@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "coordinator/system/cluster_view.h"
-#include "sql/engine.h"
+#include "sql/statement_context.h"
 
 namespace varve::coordinator {
 

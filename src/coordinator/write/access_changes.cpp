@@ -4,10 +4,10 @@
 #include <ranges>
 
 #include "base/text.h"
-#include "catalog/lineage.h"
 #include "catalog/names.h"
+#include "catalog/tables/lineage.h"
+#include "coordinator/transaction/operations.h"
 #include "coordinator/write/column_changes.h"
-#include "coordinator/write/operations.h"
 #include "pgwire/scram.h"
 
 namespace varve::coordinator {

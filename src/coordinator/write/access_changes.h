@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/session/transaction.h"
+#include "coordinator/transaction/transaction.h"
 #include "sql/definition.h"
 
 namespace varve::coordinator {

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/services.h"
-#include "coordinator/write/copy_locations.h"
+#include "coordinator/services/copy_locations.h"
+#include "coordinator/services/services.h"
 #include "coordinator/write/rewrites.h"
 
 namespace varve::coordinator {

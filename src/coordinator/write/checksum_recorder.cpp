@@ -5,8 +5,8 @@
 #include <condition_variable>
 
 #include "base/cancel_scope.h"
-#include "catalog/late_checksums.h"
-#include "catalog/ranged_files.h"
+#include "catalog/files/late_checksums.h"
+#include "catalog/state/ranged_files.h"
 
 namespace varve::coordinator {
 namespace {

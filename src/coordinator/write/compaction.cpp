@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "coordinator/session/transaction.h"
+#include "coordinator/transaction/transaction.h"
 #include "coordinator/write/rewrites.h"
 
 namespace varve::coordinator {

@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 
-#include "coordinator/services.h"
+#include "coordinator/services/services.h"
 #include "coordinator/write/compaction_plan.h"
 
 namespace varve::coordinator {

@@ -4,7 +4,7 @@
 #include <ranges>
 #include <span>
 
-#include "catalog/bounds.h"
+#include "catalog/files/bounds.h"
 #include "load/loader.h"
 
 namespace varve::coordinator {

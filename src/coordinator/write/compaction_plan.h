@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "catalog/ranged_files.h"
+#include "catalog/state/ranged_files.h"
 
 namespace varve::coordinator {
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <thread>
 
-#include "coordinator/services.h"
+#include "coordinator/services/services.h"
 
 namespace varve::coordinator {
 

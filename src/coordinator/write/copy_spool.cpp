@@ -3,9 +3,9 @@
 #include "base/crypto.h"
 #include "base/hash.h"
 #include "base/in_parallel.h"
-#include "coordinator/session/option_values.h"
-#include "coordinator/session/settings.h"
-#include "load/fetch.h"
+#include "coordinator/settings/option_values.h"
+#include "coordinator/settings/settings.h"
+#include "load/sources/fetch.h"
 
 namespace varve::coordinator {
 namespace {

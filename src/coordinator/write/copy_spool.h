@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/scratch_pool.h"
-#include "coordinator/write/copy_locations.h"
+#include "coordinator/services/copy_locations.h"
 #include "load/loader.h"
 #include "pgwire/backend.h"
 #include "sql/statement.h"

@@ -4,9 +4,9 @@
 
 #include "base/text.h"
 #include "catalog/names.h"
+#include "coordinator/transaction/operations.h"
 #include "coordinator/write/access_changes.h"
 #include "coordinator/write/column_changes.h"
-#include "coordinator/write/operations.h"
 #include "coordinator/write/stand_ins.h"
 #include "coordinator/write/writes.h"
 

@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "coordinator/session/transaction.h"
-#include "sql/engine.h"
+#include "coordinator/transaction/transaction.h"
+#include "sql/engine/engine.h"
 
 namespace varve::coordinator {
 

@@ -1,6 +1,6 @@
 #include "coordinator/write/early_load.h"
 
-#include "coordinator/session/transaction.h"
+#include "coordinator/transaction/transaction.h"
 
 namespace varve::coordinator {
 

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/services.h"
+#include "coordinator/services/services.h"
 #include "coordinator/write/copy_spool.h"
 
 namespace varve::coordinator {

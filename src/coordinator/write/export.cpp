@@ -1,7 +1,7 @@
 #include "coordinator/write/export.h"
 
 #include "coordinator/write/export_target.h"
-#include "load/parquet_export.h"
+#include "load/write/parquet_export.h"
 #include "pgtypes/bytes.h"
 #include "pgwire/copy_out.h"
 #include "pgwire/portal.h"

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/services.h"
+#include "coordinator/services/services.h"
 #include "pgwire/backend.h"
 
 namespace varve::coordinator {

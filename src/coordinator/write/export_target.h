@@ -4,9 +4,9 @@
 #include <memory>
 #include <string>
 
-#include "coordinator/write/copy_locations.h"
-#include "coordinator/write/export_sweeper.h"
-#include "load/ordered_tasks.h"
+#include "coordinator/services/copy_locations.h"
+#include "coordinator/services/export_sweeper.h"
+#include "load/support/ordered_tasks.h"
 
 namespace varve::coordinator {
 

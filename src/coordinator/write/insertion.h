@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "coordinator/session/transaction.h"
+#include "coordinator/transaction/transaction.h"
 #include "coordinator/write/rewrites.h"
 #include "coordinator/write/write_tools.h"
 

@@ -1,8 +1,8 @@
 #include "coordinator/write/rewrites.h"
 
 #include "base/error.h"
-#include "catalog/removed_files.h"
-#include "coordinator/write/operations.h"
+#include "catalog/files/removed_files.h"
+#include "coordinator/transaction/operations.h"
 #include "exec/executor.h"
 
 namespace varve::coordinator {

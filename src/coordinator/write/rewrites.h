@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "catalog/snapshot.h"
-#include "coordinator/write/file_names.h"
+#include "coordinator/services/file_names.h"
 #include "exec/write/write_plan.pb.h"
 #include "sql/exchange.h"
 

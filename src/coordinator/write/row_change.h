@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/session/transaction.h"
+#include "coordinator/transaction/transaction.h"
 #include "coordinator/write/rewrites.h"
 #include "coordinator/write/write_tools.h"
 #include "exec/write/change_reader.h"
@@ -49,7 +49,7 @@ class RowChange {
 
   const WriteTools& tools_;
   const std::function<void()> rebase_;
-  FileLines::Place place_{tools_.services.file_lines};
+  RewriteQueues::Place place_{tools_.services.rewrite_queues};
   sql::StatementContext context_;  // Other tables are read at its snapshot.
   std::shared_ptr<catalog::Snapshot> pin_;
   std::shared_ptr<const catalog::Table> table_;  // As of `pin_`; the pieces are the statement's effect on it.

@@ -2,8 +2,8 @@
 
 #include <span>
 
-#include "coordinator/session/transaction.h"
-#include "sql/engine.h"
+#include "coordinator/transaction/transaction.h"
+#include "sql/engine/engine.h"
 
 namespace varve::coordinator {
 

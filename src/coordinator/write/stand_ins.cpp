@@ -1,7 +1,7 @@
 #include "coordinator/write/stand_ins.h"
 
 #include "catalog/names.h"
-#include "coordinator/write/operations.h"
+#include "coordinator/transaction/operations.h"
 #include "coordinator/write/writes.h"
 
 namespace varve::coordinator {

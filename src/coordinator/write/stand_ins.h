@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/session/transaction.h"
+#include "coordinator/transaction/transaction.h"
 
 // A repeat cannot always make a temporary table as its first try did. A view that fails then takes the name, which
 // would otherwise find a lasting table, or older rows.

@@ -9,7 +9,7 @@
 #include "base/error.h"
 #include "base/text.h"
 #include "base/units.h"
-#include "coordinator/session/option_values.h"
+#include "coordinator/settings/option_values.h"
 
 namespace varve::coordinator {
 namespace {

@@ -3,8 +3,8 @@
 #include <functional>
 #include <span>
 
-#include "coordinator/services.h"
-#include "coordinator/session/transaction.h"
+#include "coordinator/services/services.h"
+#include "coordinator/transaction/transaction.h"
 
 namespace varve::coordinator {
 

@@ -5,11 +5,11 @@
 #include "base/overloaded.h"
 #include "base/text.h"
 #include "catalog/names.h"
-#include "coordinator/session/option_values.h"
+#include "coordinator/settings/option_values.h"
+#include "coordinator/transaction/operations.h"
 #include "coordinator/write/bulk_load.h"
 #include "coordinator/write/insertion.h"
 #include "coordinator/write/load_notices.h"
-#include "coordinator/write/operations.h"
 #include "coordinator/write/stand_ins.h"
 #include "coordinator/write/table_options.h"
 

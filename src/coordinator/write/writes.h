@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "coordinator/session/transaction.h"
+#include "coordinator/transaction/transaction.h"
 #include "coordinator/write/copy_spool.h"
 #include "coordinator/write/row_change.h"
 #include "load/loader.h"

@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "sql/split/plan_tree.h"
+#include "sql/logical/plan_tree.h"
 
 namespace varve::exec::flat {
 

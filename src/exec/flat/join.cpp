@@ -13,7 +13,7 @@
 
 #include "exec/flat/held_rows.h"
 #include "exec/flat/operators.h"
-#include "sql/split/join_sides.h"
+#include "sql/logical/join_sides.h"
 
 namespace varve::exec::flat {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "exec/flat/held_rows.h"
 #include "exec/shuffle/operators.h"
-#include "sql/split/operators.h"
+#include "sql/wire/operators.h"
 
 namespace varve::exec::flat {
 namespace {

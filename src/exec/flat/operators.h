@@ -2,7 +2,7 @@
 
 #include <duckdb/execution/physical_plan_generator.hpp>
 
-#include "sql/split/plan_tree.h"
+#include "sql/logical/plan_tree.h"
 
 // Joins, windows and sorts for one partition of a shuffle. A partition is small, so they hold it as plain arrays, and
 // show its rows by number instead of copying them. They cannot spill: a run that gets 53200 is for DuckDB's operators.

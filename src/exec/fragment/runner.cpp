@@ -10,8 +10,8 @@
 
 #include "embedded/instance.h"
 #include "exec/flat/operators.h"
-#include "sql/split/fragment_plan.h"
-#include "sql/split/set_cutter.h"
+#include "sql/fragment/fragment_plan.h"
+#include "sql/wire/set_cutter.h"
 
 namespace varve::exec {
 namespace {

@@ -10,9 +10,9 @@
 
 #include "exec/fragment/table_reader.h"
 #include "exec/shuffle/operators.h"
-#include "sql/split/fragment_plan.pb.h"
-#include "sql/split/operators.h"
-#include "sql/split/overflow.h"
+#include "sql/wire/fragment_plan.pb.h"
+#include "sql/wire/operators.h"
+#include "sql/wire/overflow.h"
 
 namespace varve::exec {
 

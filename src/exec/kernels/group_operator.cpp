@@ -4,10 +4,10 @@
 #include <duckdb/storage/buffer_manager.hpp>
 
 #include "embedded/instance.h"
-#include "exec/kernels/aggregation.h"
-#include "exec/kernels/selector.h"
-#include "sql/split/aggregate_export.h"
-#include "sql/split/operators.h"
+#include "exec/kernels/filters/selector.h"
+#include "exec/kernels/groups/aggregation.h"
+#include "sql/aggregates/aggregate_export.h"
+#include "sql/wire/operators.h"
 
 namespace varve::exec::kernels {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/cancel.h"
-#include "exec/kernels/terms.h"
+#include "exec/kernels/terms/terms.h"
 
 namespace varve::exec::kernels {
 

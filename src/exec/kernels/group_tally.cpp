@@ -3,7 +3,7 @@
 #include <duckdb/storage/buffer_manager.hpp>
 
 #include "embedded/instance.h"
-#include "exec/kernels/aggregation.h"
+#include "exec/kernels/groups/aggregation.h"
 
 namespace varve::exec::kernels {
 namespace {

@@ -8,17 +8,17 @@
 
 #include "embedded/instance.h"
 #include "exec/fragment/table_reader.h"
+#include "exec/kernels/filters/key_filters.h"
 #include "exec/kernels/group_operator.h"
 #include "exec/kernels/group_tally.h"
-#include "exec/kernels/key_filters.h"
 #include "exec/kernels/lower_part.h"
 #include "exec/kernels/output.h"
 #include "exec/kernels/sides.h"
 #include "exec/kernels/top_rows.h"
 #include "exec/kernels/unit_groups.h"
+#include "sql/fragment/fragment_plan.h"
+#include "sql/fragment/whole_scan.h"
 #include "sql/kernels/choice.h"
-#include "sql/split/fragment_plan.h"
-#include "sql/split/whole_scan.h"
 
 namespace varve::exec::kernels {
 namespace {

@@ -3,10 +3,10 @@
 #include <functional>
 #include <memory>
 
-#include "exec/executor.h"
+#include "exec/fragment/open_fragment.h"
 #include "exec/fragment/runner.h"
-#include "exec/kernels/dimensions.h"
-#include "exec/kernels/vocabulary.h"
+#include "exec/kernels/joins/dimensions.h"
+#include "exec/kernels/terms/vocabulary.h"
 
 namespace varve::exec::kernels {
 

@@ -4,7 +4,7 @@
 
 #include "embedded/instance.h"
 #include "exec/fragment/table_reader.h"
-#include "sql/split/operators.h"
+#include "sql/wire/operators.h"
 
 namespace varve::exec::kernels {
 namespace {

@@ -3,7 +3,7 @@
 #include <functional>
 #include <memory>
 
-#include "exec/kernels/cursor.h"
+#include "exec/kernels/filters/cursor.h"
 
 namespace varve::exec::kernels {
 

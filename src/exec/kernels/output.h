@@ -8,8 +8,8 @@
 #include "exec/shuffle/codec.h"
 #include "exec/shuffle/session.h"
 #include "sql/kernels/pipeline.h"
-#include "sql/split/batch.h"
-#include "sql/split/set_cutter.h"
+#include "sql/wire/batch.h"
+#include "sql/wire/set_cutter.h"
 
 namespace varve::exec::kernels {
 

@@ -4,10 +4,10 @@
 #include <duckdb/planner/expression_iterator.hpp>
 
 #include "embedded/instance.h"
-#include "exec/kernels/computed_side.h"
-#include "exec/kernels/key_bits_side.h"
-#include "exec/kernels/selector.h"
-#include "sql/reuse/clock.h"
+#include "exec/kernels/filters/selector.h"
+#include "exec/kernels/joins/computed_side.h"
+#include "exec/kernels/joins/key_bits_side.h"
+#include "sql/logical/clock.h"
 
 namespace varve::exec::kernels {
 namespace {

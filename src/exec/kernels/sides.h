@@ -1,8 +1,8 @@
 #pragma once
 
 #include "exec/fragment/runner.h"
-#include "exec/kernels/dimensions.h"
-#include "exec/kernels/terms.h"
+#include "exec/kernels/joins/dimensions.h"
+#include "exec/kernels/terms/terms.h"
 
 namespace varve::exec::kernels {
 

@@ -3,10 +3,10 @@
 #include <atomic>
 #include <memory>
 
-#include "exec/executor.h"
-#include "exec/kernels/cursor.h"
+#include "exec/fragment/open_fragment.h"
+#include "exec/kernels/filters/cursor.h"
 #include "exec/kernels/output.h"
-#include "exec/kernels/vocabulary.h"
+#include "exec/kernels/terms/vocabulary.h"
 
 namespace varve::exec::kernels {
 

@@ -8,7 +8,7 @@
 #include <ranges>
 
 #include "embedded/instance.h"
-#include "exec/kernels/shortlist.h"
+#include "exec/kernels/groups/shortlist.h"
 
 namespace varve::exec::kernels {
 namespace {

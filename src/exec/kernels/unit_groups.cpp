@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "exec/kernels/aggregation.h"
+#include "exec/kernels/groups/aggregation.h"
 #include "scan/file_bytes.h"
 #include "scan/footer.h"
-#include "sql/split/own_keys.h"
+#include "sql/fragment/own_keys.h"
 
 namespace varve::exec::kernels {
 namespace {

@@ -3,7 +3,7 @@
 #include <duckdb/execution/physical_plan_generator.hpp>
 
 #include "embedded/instance.h"
-#include "sql/split/operators.h"
+#include "sql/wire/operators.h"
 
 namespace varve::exec {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "exec/shuffle/codec.h"
 #include "exec/shuffle/session.h"
-#include "sql/split/fragment_plan.h"
+#include "sql/fragment/fragment_plan.h"
 
 // The two ends of a shuffle in a worker's plan.
 namespace varve::exec {

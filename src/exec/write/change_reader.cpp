@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "embedded/instance.h"
-#include "sql/split/batch.h"
+#include "sql/wire/batch.h"
 
 namespace varve::exec {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "exec/write/write_plan.pb.h"
 #include "load/loader.h"
-#include "sql/write/change_scan.h"
+#include "sql/change_scan.h"
 
 namespace varve::exec {
 

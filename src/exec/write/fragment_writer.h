@@ -6,7 +6,8 @@
 #include <mutex>
 #include <optional>
 
-#include "exec/executor.h"
+#include "exec/fragment/open_fragment.h"
+#include "exec/write/worker_writes.h"
 #include "scan/file_scanner.h"
 
 namespace varve::exec {

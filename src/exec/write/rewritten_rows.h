@@ -8,7 +8,7 @@
 
 #include "exec/write/write_plan.pb.h"
 #include "scan/file_scanner.h"
-#include "sql/split/batch.h"
+#include "sql/wire/batch.h"
 
 namespace varve::exec {
 

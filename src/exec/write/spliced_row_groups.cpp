@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "embedded/column_type.h"
-#include "load/vector_leaves.h"
+#include "load/support/vector_leaves.h"
 #include "scan/footer.h"
 
 namespace varve::exec {

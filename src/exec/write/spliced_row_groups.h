@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "exec/write/rewritten_rows.h"
-#include "load/splicer.h"
+#include "load/write/splicer.h"
 #include "scan/file_bytes.h"
 
 namespace varve::exec {

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/hash.h"
-#include "load/fetch.h"
+#include "load/sources/fetch.h"
 
 namespace varve::exec {
 namespace {

@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "load/sort/packed_integers.h"
-#include "load/vector_leaves.h"
+#include "load/support/vector_leaves.h"
 
 namespace varve::load {
 namespace {

@@ -7,7 +7,7 @@
 #include "base/block_hash.h"
 #include "base/scratch_checksums.h"
 #include "base/thread_priority.h"
-#include "load/ordered_tasks.h"
+#include "load/support/ordered_tasks.h"
 
 namespace varve::load {
 namespace {

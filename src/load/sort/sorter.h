@@ -11,9 +11,9 @@
 
 #include "base/cancel.h"
 #include "base/thread_pool.h"
-#include "load/sized_chunk.h"
 #include "load/sort/row_buffer.h"
 #include "load/sort/runs.h"
+#include "load/support/sized_chunk.h"
 
 namespace varve::load {
 

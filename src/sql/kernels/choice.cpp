@@ -3,7 +3,7 @@
 #include <duckdb/planner/operator/logical_cte.hpp>
 
 #include "sql/kernels/shortlist.h"
-#include "sql/plan/statement_state.h"
+#include "sql/logical/statement_state.h"
 
 namespace varve::sql::kernels {
 

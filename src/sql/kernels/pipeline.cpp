@@ -6,8 +6,8 @@
 
 #include <algorithm>
 
+#include "sql/estimates/estimates.h"
 #include "sql/hidden_columns.h"
-#include "sql/split/estimates.h"
 
 namespace varve::sql::kernels {
 namespace {

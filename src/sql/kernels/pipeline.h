@@ -11,7 +11,7 @@
 #include <string>
 #include <vector>
 
-#include "sql/split/plan_tree.h"
+#include "sql/logical/plan_tree.h"
 
 // A fragment as the fused kernels run it: one scan, look-ups in other tables, filters, and perhaps an aggregate.
 namespace varve::sql::kernels {

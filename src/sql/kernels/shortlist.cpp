@@ -6,7 +6,7 @@
 
 #include <ranges>
 
-#include "sql/split/column_replacement.h"
+#include "sql/logical/column_replacement.h"
 
 namespace varve::sql::kernels {
 namespace {

@@ -1,8 +1,8 @@
 #include "sql/parse/clauses.h"
 
 #include "embedded/instance.h"
-#include "sql/parse/parsed_query.h"
-#include "sql/parse/tokens.h"
+#include "sql/syntax/parsed_query.h"
+#include "sql/syntax/tokens.h"
 
 namespace varve::sql {
 

@@ -3,7 +3,7 @@
 #include "base/error.h"
 #include "base/text.h"
 #include "sql/parse/grammar.h"
-#include "sql/parse/parsed_query.h"
+#include "sql/syntax/parsed_query.h"
 
 namespace varve::sql {
 namespace {

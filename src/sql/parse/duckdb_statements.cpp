@@ -20,13 +20,13 @@
 #include "catalog/names.h"
 #include "embedded/column_default.h"
 #include "embedded/column_type.h"
+#include "sql/dialect/catalog_queries.h"
+#include "sql/dialect/open_numerics.h"
 #include "sql/parse/grammar.h"
-#include "sql/parse/open_numerics.h"
 #include "sql/parse/parameter_uses.h"
-#include "sql/parse/parsed_query.h"
-#include "sql/pg_catalog/pg_catalog.h"
-#include "sql/plan/syntax_tree.h"
 #include "sql/search_path.h"
+#include "sql/syntax/parsed_query.h"
+#include "sql/syntax/syntax_tree.h"
 
 namespace varve::sql {
 namespace {

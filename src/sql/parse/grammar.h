@@ -4,8 +4,8 @@
 #include <string>
 #include <string_view>
 
-#include "sql/parse/tokens.h"
 #include "sql/statement.h"
+#include "sql/syntax/tokens.h"
 
 namespace varve::sql {
 
@@ -32,7 +32,5 @@ catalog::TableName TargetName(const std::string& database, const std::string& sc
 catalog::TableName ReadTableName(TokenReader& reader);
 catalog::TableName ReadTableToRemove(TokenReader& reader);
 std::vector<std::string> ReadEnclosedNames(TokenReader& reader);
-
-[[noreturn]] void Unsupported(std::string_view feature);
 
 }  // namespace varve::sql

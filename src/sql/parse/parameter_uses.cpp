@@ -5,7 +5,7 @@
 #include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/parser/tableref/basetableref.hpp>
 
-#include "sql/plan/syntax_tree.h"
+#include "sql/syntax/syntax_tree.h"
 
 namespace varve::sql {
 namespace {

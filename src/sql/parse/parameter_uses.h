@@ -2,7 +2,7 @@
 
 #include <duckdb/parser/expression/function_expression.hpp>
 
-#include "sql/parse/parsed_query.h"
+#include "sql/syntax/parsed_query.h"
 
 namespace varve::sql {
 

@@ -146,8 +146,6 @@ catalog::TableName TargetName(const std::string& database, const std::string& sc
   return {schema, std::move(name)};
 }
 
-void Unsupported(std::string_view feature) { throw Error(sqlstate::kNotSupported, "{} is not supported", feature); }
-
 std::vector<Statement> Parse(std::string_view text) {
   if (text.size() > kMaxTextBytes) {
     throw Error(sqlstate::kLimitExceeded, "SQL text of {} bytes is past the limit of {}", text.size(), kMaxTextBytes);

@@ -14,9 +14,9 @@
 #include "base/text.h"
 #include "catalog/names.h"
 #include "embedded/instance.h"
+#include "sql/bind/views.h"
 #include "sql/pg_catalog/objects.h"
 #include "sql/pg_catalog/pg_catalog.h"
-#include "sql/plan/views.h"
 
 namespace varve::sql::pg {
 namespace {

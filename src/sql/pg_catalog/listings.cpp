@@ -8,8 +8,9 @@
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "pgtypes/types.h"
+#include "sql/bind/snapshot_schema.h"
 #include "sql/pg_catalog/objects.h"
-#include "sql/plan/snapshot_schema.h"
+#include "sql/statement.h"
 
 namespace varve::sql::pg {
 namespace {

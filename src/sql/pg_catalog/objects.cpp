@@ -12,9 +12,10 @@
 #include "embedded/column_type.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
-#include "sql/plan/snapshot_schema.h"
-#include "sql/plan/table_entries.h"
+#include "sql/bind/snapshot_schema.h"
+#include "sql/bind/table_entries.h"
 #include "sql/search_path.h"
+#include "sql/statement.h"
 
 namespace varve::sql::pg {
 namespace {

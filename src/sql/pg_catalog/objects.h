@@ -10,16 +10,15 @@
 #include <utility>
 #include <vector>
 
-#include "catalog/rights.h"
-#include "sql/plan/statement_state.h"
+#include "catalog/access/rights.h"
+#include "sql/logical/statement_state.h"
+#include "sql/pg_catalog/definitions/definitions.h"
 
 namespace varve::sql::pg {
 
 using Oid = int64_t;
 
 inline constexpr Oid kFirstRoleOid = 100'000;
-inline constexpr const char* kCatalogSchema = "pg_catalog";
-inline constexpr const char* kInformationSchema = "information_schema";
 
 struct Relation {
   Oid schema = 0;
@@ -71,7 +70,5 @@ std::optional<std::string> FormatType(Oid type, int64_t modifier);
 // The parts of InstallPgCatalog.
 void InstallFunctions(duckdb::ClientContext& connection);
 void InstallListings(duckdb::ClientContext& connection);
-// Whether pg_catalog has a table of this name.
-bool IsCatalogTable(const std::string& name);
 
 }  // namespace varve::sql::pg

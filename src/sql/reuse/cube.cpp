@@ -5,10 +5,10 @@
 
 #include <algorithm>
 
-#include "sql/split/aggregate_export.h"
-#include "sql/split/estimates.h"
-#include "sql/split/mobility.h"
-#include "sql/split/partial_aggregate.h"
+#include "sql/aggregates/aggregate_export.h"
+#include "sql/aggregates/mobility.h"
+#include "sql/aggregates/partial_aggregate.h"
+#include "sql/estimates/estimates.h"
 
 namespace varve::sql {
 namespace {

@@ -3,8 +3,8 @@
 #include <optional>
 #include <span>
 
-#include "sql/plan/execution.h"
-#include "sql/plan/open_conditions.h"
+#include "sql/reuse/open_conditions.h"
+#include "sql/run/execution.h"
 
 // A cube is a partial aggregate that groups by the columns of the open conditions instead of applying those. The
 // coordinator applies them to the groups, so each file's partial serves all constants.

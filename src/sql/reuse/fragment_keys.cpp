@@ -6,10 +6,10 @@
 #include <algorithm>
 
 #include "base/crypto.h"
-#include "sql/plan/statement_state.h"
+#include "sql/fragment/fragment_plan.h"
+#include "sql/logical/statement_state.h"
 #include "sql/reuse/content_names.h"
 #include "sql/reuse/scan_conditions.h"
-#include "sql/split/fragment_plan.h"
 
 namespace varve::sql {
 namespace {

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "sql/exchange.h"
-#include "sql/split/fragment_plan.pb.h"
-#include "sql/split/plan_tree.h"
+#include "sql/logical/plan_tree.h"
+#include "sql/wire/fragment_plan.pb.h"
 
 namespace varve::sql {
 

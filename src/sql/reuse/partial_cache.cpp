@@ -7,7 +7,7 @@
 #include <ranges>
 
 #include "embedded/instance.h"
-#include "sql/plan/statement_state.h"
+#include "sql/logical/statement_state.h"
 #include "sql/reuse/roll_up.h"
 
 namespace varve::sql {

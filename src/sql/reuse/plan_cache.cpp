@@ -9,9 +9,9 @@
 #include <set>
 
 #include "base/metrics.h"
-#include "sql/plan/open_conditions.h"
-#include "sql/plan/pruning.h"
+#include "sql/prune/pruning.h"
 #include "sql/reuse/cube.h"
+#include "sql/reuse/open_conditions.h"
 #include "sql/reuse/result_cache.h"
 #include "sql/reuse/reuse.h"
 #include "sql/reuse/table_reads.h"

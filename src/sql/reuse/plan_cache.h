@@ -5,8 +5,8 @@
 #include <string>
 
 #include "base/bounded_map.h"
-#include "sql/plan/execution.h"
-#include "sql/plan/query_shape.h"
+#include "sql/reuse/query_shape.h"
+#include "sql/run/execution.h"
 
 namespace varve::sql {
 

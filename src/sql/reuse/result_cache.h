@@ -11,8 +11,10 @@
 #include <unordered_map>
 
 #include "base/bounded_map.h"
-#include "sql/engine.h"
+#include "sql/cursor.h"
 #include "sql/reuse/table_reads.h"
+#include "sql/statement.h"
+#include "sql/statement_context.h"
 
 namespace varve::sql {
 

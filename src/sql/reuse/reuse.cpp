@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "sql/plan/query_cursor.h"
-#include "sql/split/batch.h"
+#include "sql/run/query_cursor.h"
+#include "sql/wire/batch.h"
 
 namespace varve::sql {
 namespace {

@@ -3,9 +3,9 @@
 #include <functional>
 #include <memory>
 
-#include "sql/plan/execution.h"
 #include "sql/reuse/partial_cache.h"
 #include "sql/reuse/result_cache.h"
+#include "sql/run/execution.h"
 
 namespace varve::sql {
 

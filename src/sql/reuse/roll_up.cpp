@@ -3,9 +3,9 @@
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/storage/buffer_manager.hpp>
 
-#include "sql/split/aggregate_export.h"
-#include "sql/split/batch.h"
-#include "sql/split/group_table.h"
+#include "sql/aggregates/aggregate_export.h"
+#include "sql/wire/batch.h"
+#include "sql/wire/group_table.h"
 
 namespace varve::sql {
 namespace {

@@ -10,7 +10,7 @@
 #include <algorithm>
 
 #include "base/crypto.h"
-#include "sql/plan/pruning.h"
+#include "sql/prune/pruning.h"
 
 namespace varve::sql {
 namespace {

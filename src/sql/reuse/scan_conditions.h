@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "catalog/predicate.h"
-#include "sql/split/plan_tree.h"
+#include "sql/logical/plan_tree.h"
 
 namespace varve::sql {
 

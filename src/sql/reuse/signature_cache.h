@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/bounded_map.h"
-#include "sql/plan/signature.h"
-#include "sql/plan/workspace.h"
+#include "sql/parameters/signature.h"
 #include "sql/reuse/table_reads.h"
+#include "sql/run/workspace.h"
 
 namespace varve::sql {
 

@@ -4,7 +4,7 @@
 
 #include "base/crypto.h"
 #include "base/error.h"
-#include "catalog/definition.h"
+#include "catalog/tables/definition.h"
 #include "sql/reuse/coarse_bounds.h"
 
 namespace varve::sql {

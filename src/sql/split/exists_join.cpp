@@ -7,8 +7,8 @@
 #include <set>
 
 #include <functional>
-#include "sql/split/cardinality.h"
-#include "sql/split/join_sides.h"
+#include "sql/estimates/cardinality.h"
+#include "sql/logical/join_sides.h"
 #include "sql/split/placer.h"
 
 namespace varve::sql {

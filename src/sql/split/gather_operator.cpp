@@ -2,9 +2,9 @@
 #include <duckdb/execution/physical_plan_generator.hpp>
 
 #include "embedded/instance.h"
-#include "sql/split/batch.h"
-#include "sql/split/operators.h"
 #include "sql/split/stage.h"
+#include "sql/wire/batch.h"
+#include "sql/wire/operators.h"
 
 namespace varve::sql {
 namespace {

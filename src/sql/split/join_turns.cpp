@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "sql/split/join_sides.h"
-#include "sql/split/key_sources.h"
+#include "sql/estimates/key_sources.h"
+#include "sql/logical/join_sides.h"
 #include "sql/split/look_ups.h"
 
 namespace varve::sql {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "sql/split/plan_tree.h"
+#include "sql/logical/plan_tree.h"
 
 // The optimiser puts the side with fewer rows on the right. Look-ups want the largest table leftmost, and in each side
 // the table that has the keys.

@@ -6,11 +6,11 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/aggregates/mobility.h"
+#include "sql/estimates/cardinality.h"
 #include "sql/kernels/pipeline.h"
-#include "sql/split/cardinality.h"
-#include "sql/split/column_replacement.h"
-#include "sql/split/join_sides.h"
-#include "sql/split/mobility.h"
+#include "sql/logical/column_replacement.h"
+#include "sql/logical/join_sides.h"
 
 namespace varve::sql {
 namespace {

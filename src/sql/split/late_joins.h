@@ -6,7 +6,7 @@
 
 #include <vector>
 
-#include "sql/split/partitioning.h"
+#include "sql/logical/partitioning.h"
 
 namespace varve::sql {
 

@@ -6,8 +6,8 @@
 #include <ranges>
 
 #include "base/error.h"
-#include "sql/split/batch.h"
 #include "sql/split/stage.h"
+#include "sql/wire/batch.h"
 
 namespace varve::sql {
 namespace {
@@ -22,10 +22,6 @@ Types TypesAt(const Stage& stage, const std::vector<uint32_t>& positions) {
 
 std::vector<uint32_t> FirstPositions(size_t count) {
   return std::views::iota(uint32_t{0}, static_cast<uint32_t>(count)) | std::ranges::to<std::vector>();
-}
-
-void LogicalEarlierResult::Serialize(duckdb::Serializer& serializer) const {
-  duckdb::LogicalEmptyResult(types, bindings()).Serialize(serializer);
 }
 
 LogicalShuffled::LogicalShuffled(std::shared_ptr<Stage> stage, Bindings bindings)

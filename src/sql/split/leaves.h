@@ -7,8 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "sql/split/operators.h"
-#include "sql/split/plan_tree.h"
+#include "sql/estimates/earlier_result.h"
+#include "sql/logical/plan_tree.h"
+#include "sql/wire/operators.h"
 
 // The leaves through which a plan reads what an earlier step of its query computed.
 namespace varve::sql {
@@ -16,19 +17,6 @@ namespace varve::sql {
 class Stage;
 
 std::vector<uint32_t> FirstPositions(size_t count);
-
-// It travels as an empty result, which a note in the plan replaces on the worker.
-class LogicalEarlierResult : public LogicalStandIn {
- public:
-  using LogicalStandIn::LogicalStandIn;
-
-  void Serialize(duckdb::Serializer& serializer) const override;
-  // Another reader of the same rows.
-  virtual OperatorPtr Alias(Bindings bindings) const = 0;
-  virtual uint64_t bytes() const = 0;
-  // The subplan whose first columns these are, for estimates.
-  virtual duckdb::LogicalOperator* origin() const = 0;
-};
 
 // Rows that stay on the workers. Only workers can run it.
 class LogicalShuffled : public LogicalEarlierResult {
@@ -44,6 +32,7 @@ class LogicalShuffled : public LogicalEarlierResult {
   OperatorPtr Alias(Bindings bindings) const override;
   uint64_t bytes() const override;
   duckdb::LogicalOperator* origin() const override;
+  size_t PositionInOrigin(size_t position) const override { return positions_[position]; }
   std::string GetName() const override { return whole ? "BROADCAST" : "SHUFFLE"; }
   duckdb::InsertionOrderPreservingMap<std::string> ParamsToString() const override;
   duckdb::PhysicalOperator& CreatePlan(duckdb::ClientContext&, duckdb::PhysicalPlanGenerator&) override;

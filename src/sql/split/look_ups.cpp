@@ -1,11 +1,11 @@
 #include "sql/split/look_ups.h"
 
+#include "sql/estimates/estimates.h"
+#include "sql/estimates/key_sources.h"
 #include "sql/kernels/choice.h"
-#include "sql/plan/pruning.h"
-#include "sql/split/estimates.h"
-#include "sql/split/join_sides.h"
+#include "sql/logical/join_sides.h"
+#include "sql/prune/pruning.h"
 #include "sql/split/join_turns.h"
-#include "sql/split/key_sources.h"
 
 namespace varve::sql {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "sql/split/plan_tree.h"
+#include "sql/logical/plan_tree.h"
 
 // Joins that the fused kernels run by looking one side up in indexes of whole tables, which workers keep.
 namespace varve::sql {

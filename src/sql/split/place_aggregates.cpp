@@ -5,17 +5,17 @@
 #include <bit>
 #include <ranges>
 
-#include "sql/plan/pruning.h"
-#include "sql/split/cardinality.h"
-#include "sql/split/distinct_count.h"
-#include "sql/split/key_sources.h"
+#include "sql/aggregates/distinct_count.h"
+#include "sql/aggregates/mobility.h"
+#include "sql/aggregates/partial_aggregate.h"
+#include "sql/aggregates/quantiles.h"
+#include "sql/estimates/cardinality.h"
+#include "sql/estimates/key_sources.h"
+#include "sql/fragment/own_keys.h"
+#include "sql/fragment/whole_scan.h"
+#include "sql/prune/pruning.h"
 #include "sql/split/late_joins.h"
-#include "sql/split/mobility.h"
-#include "sql/split/own_keys.h"
-#include "sql/split/partial_aggregate.h"
 #include "sql/split/placer.h"
-#include "sql/split/quantiles.h"
-#include "sql/split/whole_scan.h"
 
 namespace varve::sql {
 namespace {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/aggregates/mobility.h"
+#include "sql/estimates/cardinality.h"
 #include "sql/kernels/pipeline.h"
-#include "sql/split/cardinality.h"
-#include "sql/split/mobility.h"
 #include "sql/split/placer.h"
 
 namespace varve::sql {

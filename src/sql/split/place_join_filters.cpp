@@ -7,14 +7,14 @@
 
 #include <algorithm>
 
+#include "sql/estimates/cardinality.h"
+#include "sql/estimates/estimates.h"
+#include "sql/estimates/key_filter.h"
+#include "sql/estimates/key_sources.h"
 #include "sql/kernels/pipeline.h"
-#include "sql/plan/pruning.h"
-#include "sql/split/cardinality.h"
-#include "sql/split/column_replacement.h"
-#include "sql/split/estimates.h"
-#include "sql/split/join_sides.h"
-#include "sql/split/key_filter.h"
-#include "sql/split/key_sources.h"
+#include "sql/logical/column_replacement.h"
+#include "sql/logical/join_sides.h"
+#include "sql/prune/pruning.h"
 #include "sql/split/placer.h"
 
 namespace varve::sql {

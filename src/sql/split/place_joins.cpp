@@ -3,13 +3,13 @@
 
 #include <algorithm>
 
+#include "sql/aggregates/mobility.h"
+#include "sql/estimates/cardinality.h"
+#include "sql/estimates/estimates.h"
 #include "sql/kernels/pipeline.h"
-#include "sql/plan/statement_state.h"
-#include "sql/split/cardinality.h"
-#include "sql/split/estimates.h"
-#include "sql/split/join_sides.h"
+#include "sql/logical/join_sides.h"
+#include "sql/logical/statement_state.h"
 #include "sql/split/look_ups.h"
-#include "sql/split/mobility.h"
 #include "sql/split/placer.h"
 
 namespace varve::sql {

@@ -1,10 +1,10 @@
 // Subplans with several readers, which are computed once: common table expressions, and the outer query of a correlated
 // subquery.
 
-#include "sql/split/cardinality.h"
+#include "sql/aggregates/mobility.h"
+#include "sql/estimates/cardinality.h"
+#include "sql/logical/join_sides.h"
 #include "sql/split/exists_join.h"
-#include "sql/split/join_sides.h"
-#include "sql/split/mobility.h"
 #include "sql/split/placer.h"
 
 namespace varve::sql {

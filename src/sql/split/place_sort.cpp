@@ -4,9 +4,9 @@
 #include <span>
 
 #include <ranges>
-#include "sql/split/mobility.h"
+#include "sql/aggregates/mobility.h"
 #include "sql/split/placer.h"
-#include "sql/split/range_route.h"
+#include "sql/wire/range_route.h"
 
 namespace varve::sql {
 namespace {

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <ranges>
 
-#include "sql/split/cardinality.h"
-#include "sql/split/estimates.h"
-#include "sql/split/join_sides.h"
-#include "sql/split/key_filter.h"
-#include "sql/split/mobility.h"
+#include "sql/aggregates/mobility.h"
+#include "sql/estimates/cardinality.h"
+#include "sql/estimates/estimates.h"
+#include "sql/estimates/key_filter.h"
+#include "sql/logical/join_sides.h"
 
 namespace varve::sql {
 namespace {

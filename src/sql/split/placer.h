@@ -5,9 +5,9 @@
 #include <array>
 #include <vector>
 
+#include "sql/aggregates/partial_aggregate.h"
+#include "sql/logical/partitioning.h"
 #include "sql/split/options.h"
-#include "sql/split/partial_aggregate.h"
-#include "sql/split/partitioning.h"
 #include "sql/split/steps.h"
 
 namespace varve::sql {

@@ -7,8 +7,8 @@
 #include <memory>
 #include <string>
 
-#include "sql/split/batch.h"
 #include "sql/split/stage.h"
+#include "sql/wire/batch.h"
 
 namespace varve::sql {
 

@@ -1,8 +1,8 @@
 #include "sql/split/splitter.h"
 
-#include "sql/engine.h"
-#include "sql/split/cardinality.h"
+#include "sql/estimates/cardinality.h"
 #include "sql/split/placer.h"
+#include "sql/statement_context.h"
 
 namespace varve::sql {
 

@@ -8,8 +8,8 @@
 #include <span>
 #include <string>
 
+#include "sql/logical/plan_tree.h"
 #include "sql/split/options.h"
-#include "sql/split/plan_tree.h"
 
 namespace varve::sql {
 

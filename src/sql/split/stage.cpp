@@ -6,14 +6,14 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "sql/aggregates/aggregate_export.h"
+#include "sql/aggregates/mobility.h"
+#include "sql/estimates/estimates.h"
+#include "sql/estimates/key_filter.h"
+#include "sql/fragment/fragment_plan.h"
 #include "sql/kernels/choice.h"
-#include "sql/split/aggregate_export.h"
-#include "sql/split/estimates.h"
-#include "sql/split/fragment_plan.h"
-#include "sql/split/join_sides.h"
-#include "sql/split/key_filter.h"
+#include "sql/logical/join_sides.h"
 #include "sql/split/leaves.h"
-#include "sql/split/mobility.h"
 
 namespace varve::sql {
 namespace {

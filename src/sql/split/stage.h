@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "sql/exchange.h"
-#include "sql/split/plan_tree.h"
+#include "sql/logical/plan_tree.h"
 
 namespace varve::sql {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "sql/split/estimates.h"
+#include "sql/estimates/estimates.h"
 
 namespace varve::sql {
 namespace {

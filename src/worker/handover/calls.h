@@ -9,8 +9,8 @@
 #include "base/error.h"
 #include "base/take_reply.h"
 #include "net/caller.h"
-#include "worker/handover.pb.h"
-#include "worker/services.h"
+#include "worker/protocol/handover.pb.h"
+#include "worker/protocol/services.h"
 
 namespace varve::worker {
 

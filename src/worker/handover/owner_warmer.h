@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/thread_pool.h"
-#include "load/written_file.h"
+#include "load/write/written_file.h"
 #include "net/caller.h"
 #include "placement/directory_client.h"
 

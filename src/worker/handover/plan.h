@@ -11,7 +11,7 @@
 #include "base/time.h"
 #include "catalog/ids.h"
 #include "schedule/thresholds.h"
-#include "worker/handover.pb.h"
+#include "worker/protocol/handover.pb.h"
 
 // Which cache entries move, in which order and how fast. No I/O and no lock.
 namespace varve::worker {

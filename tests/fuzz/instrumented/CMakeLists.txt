@@ -10,16 +10,16 @@ include(${root}/cmake/dependencies.cmake)
 
 set(parsers
   base/units.cpp cache/entry_blocks.cpp cache/entry_folder.cpp cache/packing.cpp
-  catalog/checkpoint.cpp catalog/file_block.cpp catalog/index_node.cpp catalog/stats_block.cpp catalog/catalog.cpp
+  catalog/state/checkpoint.cpp catalog/files/file_block.cpp catalog/files/index_node.cpp catalog/files/stats_block.cpp catalog/state/catalog.cpp
   columns/decode.cpp columns/layout.cpp embedded/date_format.cpp exec/shuffle/codec.cpp
-  load/arrow_schema.cpp load/csv_*.cpp load/exact_cast.cpp load/folders.cpp load/gunzip.cpp load/number_marks.cpp
-  load/pg_file.cpp load/plain_text.cpp load/respell.cpp load/text_*.cpp load/transcode.cpp
+  load/sources/arrow_schema.cpp load/csv_*.cpp load/values/exact_cast.cpp load/sources/folders.cpp load/sources/gunzip.cpp load/sources/doubtful_points.cpp
+  load/csv/pg_file.cpp load/values/plain_text.cpp load/values/respell.cpp load/text_*.cpp load/csv/transcode.cpp
   meta/format.cpp
   net/address.cpp net/framed_link.cpp net/handshake.cpp
   pgwire/conversation.cpp pgwire/copy_in.cpp pgwire/handshake.cpp pgwire/inbox.cpp pgwire/scram.cpp
   pgwire/client_encoding.cpp pgwire/statement_runner.cpp
   store/s3_text.cpp store/standin/message.cpp store/standin/signature.cpp
-  pgtypes/copy_format.cpp sql/parse/*.cpp sql/search_path.cpp sql/split/batch.cpp
+  pgtypes/copy_format.cpp sql/parse/*.cpp sql/search_path.cpp sql/wire/batch.cpp
   pgtypes/array_text.cpp pgtypes/bytes.cpp pgtypes/datetime.cpp pgtypes/numeric.cpp pgtypes/parameter.cpp)
 list(TRANSFORM parsers PREPEND ${root}src/)
 file(GLOB sources CONFIGURE_DEPENDS ${parsers} ../*_targets.cpp main.cpp)

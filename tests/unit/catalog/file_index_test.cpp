@@ -1,4 +1,4 @@
-#include "catalog/file_index.h"
+#include "catalog/files/file_index.h"
 
 #include <algorithm>
 #include <random>

@@ -1,4 +1,4 @@
-#include "catalog/lineage.h"
+#include "catalog/tables/lineage.h"
 
 #include <ctime>
 

@@ -1,4 +1,4 @@
-#include "catalog/index_node.h"
+#include "catalog/files/index_node.h"
 #include "sales_fixture.h"
 
 namespace varve::catalog {

@@ -1,7 +1,7 @@
 #include <atomic>
 #include <thread>
 
-#include "catalog/index_node.h"
+#include "catalog/files/index_node.h"
 #include "catalog/limits.h"
 #include "writes.h"
 

@@ -1,4 +1,4 @@
-#include "catalog/bounds.h"
+#include "catalog/files/bounds.h"
 #include "sales_fixture.h"
 
 namespace varve::catalog {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "catalog/limits.h"
-#include "catalog/state.h"
+#include "catalog/state/state.h"
 #include "catalog/stored_messages.h"
 #include "sales_fixture.h"
 #include "support/error_code.h"

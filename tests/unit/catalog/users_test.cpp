@@ -1,4 +1,4 @@
-#include "catalog/users.h"
+#include "catalog/access/users.h"
 
 #include <gtest/gtest.h>
 

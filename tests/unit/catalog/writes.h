@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/removed_files.h"
+#include "catalog/files/removed_files.h"
 #include "catalog/snapshot.h"
 #include "support/local_catalog.h"
 

@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "coordinator/session/signals.h"
 #include "coordinator/system/query_log.h"
+#include "coordinator/system/signals.h"
 #include "schedule/admission_queue.h"
 #include "support/error_code.h"
 

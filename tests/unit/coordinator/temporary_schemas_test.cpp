@@ -1,10 +1,10 @@
-#include "coordinator/session/temporary_schemas.h"
+#include "coordinator/transaction/temporary_schemas.h"
 
 #include <gtest/gtest.h>
 
-#include "catalog/draft.h"
-#include "catalog/table_files.h"
-#include "coordinator/write/operations.h"
+#include "catalog/files/table_files.h"
+#include "catalog/state/draft.h"
+#include "coordinator/transaction/operations.h"
 
 namespace varve::coordinator {
 namespace {

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <span>
 
-#include "sql/write/change_scan.h"
+#include "sql/change_scan.h"
 #include "support/local_warehouse.h"
 #include "unit/exec/distributed_queries.h"
 

@@ -1,4 +1,4 @@
-#include "exec/kernels/key_table.h"
+#include "exec/kernels/groups/key_table.h"
 
 #include <gtest/gtest.h>
 

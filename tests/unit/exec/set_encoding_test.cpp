@@ -1,4 +1,4 @@
-#include "sql/split/set_encoding.h"
+#include "sql/wire/set_encoding.h"
 
 #include <gtest/gtest.h>
 #include <duckdb/common/exception.hpp>

@@ -1,4 +1,4 @@
-#include "exec/kernels/value_index.h"
+#include "exec/kernels/joins/value_index.h"
 
 #include <gtest/gtest.h>
 

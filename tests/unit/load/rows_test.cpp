@@ -2,7 +2,7 @@
 #include <latch>
 
 #include "embedded/order_key.h"
-#include "load/parquet_format.h"
+#include "load/write/parquet_format.h"
 #include "support/eventually.h"
 #include "unit/load/load_fixture.h"
 

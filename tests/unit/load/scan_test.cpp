@@ -13,7 +13,7 @@
 #include <random>
 
 #include "base/bounded_map.h"
-#include "load/parquet_format.h"
+#include "load/write/parquet_format.h"
 #include "scan/footer_cache.h"
 #include "scan/unit_plan.h"
 #include "support/eventually.h"

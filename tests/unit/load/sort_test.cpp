@@ -1,7 +1,7 @@
 #include <duckdb/common/types/value.hpp>
 
-#include "load/plain_text.h"
 #include "load/sort/sorter.h"
+#include "load/values/plain_text.h"
 #include "support/damage.h"
 #include "support/error_code.h"
 #include "unit/load/load_fixture.h"

@@ -11,7 +11,7 @@
 
 #include "base/files.h"
 #include "embedded/order_key.h"
-#include "sql/engine.h"
+#include "sql/engine/engine.h"
 #include "support/local_catalog.h"
 
 namespace varve::sql {

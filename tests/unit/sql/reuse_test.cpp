@@ -1,4 +1,4 @@
-// What needs a clock or a catalog that the test controls. The rest is in tests/integration/test_reuse.py.
+// What needs a clock or a catalog that the test controls. The rest is in tests/integration/reuse/test_reuse.py.
 
 #include "engine_fixture.h"
 

@@ -8,7 +8,7 @@
 
 #include <hwy/highway.h>
 
-#include "exec/kernels/simd.h"
+#include "exec/kernels/simd/simd.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace varve::exec::kernels::simd::HWY_NAMESPACE {

@@ -1,0 +1,147 @@
+#include "catalog/access/access_draft.h"
+
+#include "base/error.h"
+#include "catalog/names.h"
+
+namespace varve::catalog {
+namespace {
+
+pb::Grant OnSchemaOrDefault(const std::string& schema) { return OnSchema(schema.empty() ? kDefaultSchema : schema); }
+
+}  // namespace
+
+AccessDraft::AccessDraft(std::shared_ptr<const Users> users, const pb::Write& write, Version version, uint32_t rules)
+    : before_(std::move(users)),
+      writer_(write.user_name()),
+      rights_(before_, {writer_, write.user_id()}),
+      version_(version),
+      rules_(rules) {}
+
+void AccessDraft::Authorize(const pb::Operation& operation) const {
+  if (rights_.is_admin()) return;
+  if (const pb::UserChange& change = operation.change_user(); operation.has_change_user()) {
+    const bool own_password = change.verb() == pb::UserChange::ALTER && change.name() == writer_ && !change.has_admin();
+    if (!own_password) rights_.RequireAdmin("create, change or drop users");
+  }
+  if (operation.has_change_role()) rights_.RequireAdmin("grant or revoke roles");
+  if (IsTemporary(operation.table().schema())) return;
+  if (operation.has_create_warehouse()) rights_.RequireAdmin("create warehouses");
+  if (operation.has_alter_warehouse()) rights_.Require(pb::WRITE, OnWarehouse(operation.alter_warehouse().name()));
+  if (operation.has_drop_warehouse()) rights_.Require(pb::ADMIN, OnWarehouse(operation.drop_warehouse().name()));
+  if (operation.create_table().kind() == pb::SCHEMA) rights_.RequireAdmin("create schemas");
+  if (operation.clone().undrop() && rules_ > 0) return;
+  if (operation.has_create_table() || operation.has_clone()) {
+    rights_.Require(pb::WRITE, OnSchemaOrDefault(operation.table().schema()));
+  }
+}
+
+void AccessDraft::Authorize(const pb::Operation& operation, const TableDefinition& table) const {
+  if (rights_.is_admin()) return;
+  const bool changes_only_rows =
+      operation.has_append() || operation.has_rewrite() || operation.has_truncate() || operation.has_restore();
+  rights_.Require(changes_only_rows ? pb::WRITE : pb::ADMIN, table);
+  if (!operation.has_rename()) return;
+  const pb::Grant target = OnSchemaOrDefault(operation.rename().schema());
+  if (target.name() != OnSchema(table.name.schema).name()) rights_.Require(pb::WRITE, target);
+}
+
+void AccessDraft::Grant(const pb::GrantChange& change, const pb::Grant& object) {
+  pb::Grant grant = object;
+  grant.set_since(version_);
+  if (granted_names_) granted_names_->insert(grant.name());
+  if (grantees_) (*grantees_)[grant.table_id()].push_back(change.user());
+  users().SetLevel(change.user(), grant, LevelAfter(LevelOf(current().Require(change.user()), object), change));
+}
+
+void AccessDraft::Grant(const pb::GrantChange& change, TableChange& table) {
+  // A revocation may name a table that this one replaced under an earlier release.
+  const TableId id =
+      change.revoke() && change.grant().table_id() != 0 ? change.grant().table_id() : table.definition.id;
+  if (change.grant().scope() == pb::Grant::COLUMN) {
+    if (id == 0) throw Error(sqlstate::kNotSupported, "commit a new table before granting its columns");
+    pb::Grant column = change.grant();
+    column.set_table_id(id);
+    return Grant(change, column);
+  }
+  if (id != 0 && LevelAfter(pb::READ, change) == pb::NONE) {
+    for (const ColumnId column : ColumnsGranted(current().Require(change.user()), id)) {
+      users().SetLevel(change.user(), OnColumn(id, column), pb::NONE);
+    }
+  }
+  if (id != 0) return Grant(change, OnTable(id));
+  SetLevel(table, current().Require(change.user()).name(), change);
+}
+
+void AccessDraft::SetLevel(TableChange& table, const std::string& user, const pb::GrantChange& change) const {
+  if (LevelAfter(pb::READ, change) == pb::NONE) {
+    std::erase_if(table.grants, [&](const auto& entry) { return entry.first.first == user; });
+  }
+  pb::Grant& grant = table.grants[{user, 0}];
+  if (grant.level() == pb::NONE) grant.set_since(version_);
+  grant.set_level(LevelAfter(grant.level(), change));
+}
+
+std::vector<const pb::User*> AccessDraft::GranteesOf(TableId table) {
+  if (!grantees_) {
+    auto grantees = std::make_shared<std::map<TableId, std::vector<std::string>>>();
+    for (const pb::User* user : current().Unordered()) {
+      for (const pb::Grant& grant : user->grants()) (*grantees)[grant.table_id()].push_back(user->name());
+    }
+    grantees_ = std::move(grantees);
+  }
+  std::vector<const pb::User*> users;
+  for (const std::string& name : std::set(std::from_range, (*grantees_)[table])) {
+    if (const pb::User* user = current().Find(name)) users.push_back(user);
+  }
+  return users;
+}
+
+void AccessDraft::OnCreated(TableChange& table, const TableChange* replaced) {
+  if (replaced) {
+    table.grants = replaced->grants;
+    table.succeeds = replaced->base ? replaced->definition.id : replaced->succeeds;
+    OnColumnsReplaced(table);
+    for (const pb::User* user : replaced->base ? GranteesOf(table.succeeds) : std::vector<const pb::User*>()) {
+      if (const pb::Grant* grant = FindGrant(*user, OnTable(table.succeeds))) table.grants[{user->name(), 0}] = *grant;
+    }
+  }
+  pb::GrantChange administer;
+  administer.mutable_grant()->set_level(pb::ADMIN);
+  if (!rights_.is_admin()) SetLevel(table, writer_, administer);
+}
+
+void AccessDraft::OnUndropped(TableChange& table, TableId holder, Version dropped) {
+  table.succeeds = table.undrops;
+  for (const pb::User* user : GranteesOf(holder)) {
+    const auto inherit = [&](ColumnId column, const pb::Grant* grant) {
+      if (grant && (holder == table.undrops || grant->since() < dropped)) table.grants[{user->name(), column}] = *grant;
+    };
+    inherit(0, FindGrant(*user, OnTable(holder)));
+    for (const ColumnId column : ColumnsGranted(*user, holder))
+      inherit(column, FindGrant(*user, OnColumn(holder, column)));
+  }
+}
+
+void AccessDraft::OnColumnsReplaced(TableChange& table) {
+  std::erase_if(table.grants, [](const auto& entry) { return entry.first.second != 0; });
+  if (!table.base) return;
+  const TableId id = table.definition.id;
+  for (const pb::User* user : GranteesOf(id)) {
+    const std::string name = user->name();  // The first change replaces the record.
+    for (const ColumnId column : ColumnsGranted(*user, id)) users().SetLevel(name, OnColumn(id, column), pb::NONE);
+  }
+}
+
+void AccessDraft::OnDropped(const pb::Grant& object) {
+  if (!granted_names_) {
+    granted_names_.emplace();
+    for (const pb::User* user : current().Unordered()) {
+      for (const pb::Grant& grant : user->grants()) granted_names_->insert(grant.name());
+    }
+  }
+  if (!granted_names_->contains(object.name())) return;
+  users().RevokeIf(
+      [&](const pb::Grant& grant) { return grant.scope() == object.scope() && grant.name() == object.name(); });
+}
+
+}  // namespace varve::catalog

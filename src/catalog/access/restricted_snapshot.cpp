@@ -1,0 +1,152 @@
+#include <algorithm>
+#include <atomic>
+#include <map>
+
+#include "base/error.h"
+#include "catalog/access/rights.h"
+#include "catalog/access/visibility.h"
+#include "catalog/files/table_files.h"
+
+namespace varve::catalog {
+namespace {
+
+using Purpose = Visibility::Purpose;
+
+class RestrictedSnapshot final : public Snapshot {
+ public:
+  RestrictedSnapshot(std::shared_ptr<Snapshot> base, Principal user)
+      : base_(std::move(base)),
+        user_(std::move(user)),
+        visibility_(*base_, base_->version(), {base_->users(), user_}) {}
+
+  Version version() const override { return base_->version(); }
+  Version VersionAt(Timestamp time) override { return base_->VersionAt(time); }
+  std::optional<KnownRequest> FindRequest(const std::string& id) override { return base_->FindRequest(id); }
+  std::optional<Version> FindLoad(TableId table, uint64_t file) override { return base_->FindLoad(table, file); }
+  std::shared_ptr<const Users> users() override { return base_->users(); }
+  std::optional<Fate> FateOf(TableId id, Version newest) override { return base_->FateOf(id, newest); }
+  void EndLookups() override { base_->EndLookups(); }
+  void ExpectRewrites() override { base_->ExpectRewrites(); }
+  std::shared_ptr<Snapshot> Narrowed(std::span<const TableId> tables) override {
+    auto narrow = base_->Narrowed(tables);
+    return narrow ? SeenBy(user_, std::move(narrow)) : nullptr;
+  }
+  std::shared_ptr<const OldViewSources> old_view_sources() override { return base_->old_view_sources(); }
+  std::vector<DatedDefinition> DefinitionsOf(TableId id, Version first, Version last) override {
+    return base_->DefinitionsOf(id, first, last);
+  }
+
+  void HeedRevocations(Snapshot& newer) override {
+    if (newer.version() == version()) return;
+    newer_visibility_ = std::make_shared<Visibility>(*base_, newer.version(), Rights(newer.users(), user_));
+  }
+
+  std::shared_ptr<const Table> FindTable(const TableName& name, Version at) override {
+    return Visible(base_->FindTable(name, at), at, Purpose::kRead);
+  }
+  // Clones and restores come this way, and would take hidden columns along.
+  std::shared_ptr<const Table> FindTableById(TableId id, Version at) override {
+    return Whole(base_->FindTableById(id, at), at);
+  }
+  std::shared_ptr<const Table> FindDropped(const TableName& name, Version at,
+                                           std::span<const TableId> passed_over) override {
+    auto table = base_->FindDropped(name, at, passed_over);
+    return table ? Whole(table, table->last_change().value_or(0)) : nullptr;
+  }
+
+  std::vector<VersionChange> Changes(const TableName& name, Version after, Version through) override {
+    std::vector<VersionChange> changes = base_->Changes(name, after, through);
+    for (VersionChange& change : changes) {
+      change.before = Visible(change.before, change.version - 1, Purpose::kReadChanges);
+      change.after = Visible(change.after, change.version, Purpose::kReadChanges);
+    }
+    return changes;
+  }
+
+  std::vector<TableDefinition> ListObjects(Version at) override {
+    std::vector<TableDefinition> listed;
+    for (TableDefinition& object : base_->ListObjects(at)) {
+      if (object.kind == pb::SCHEMA) {
+        if (!Holds(OnSchema(object.name.schema))) object.options.clear_comments();
+      } else {
+        const std::set<ColumnId> open = visibility_.OpenColumns(object, at, Purpose::kRead);
+        if (open.empty() || RevokingVisibility(object, at, open)) continue;
+        KeepOnly(open, object);
+      }
+      listed.push_back(std::move(object));
+    }
+    return listed;
+  }
+
+  std::vector<pb::Warehouse> Warehouses() override {
+    std::vector<pb::Warehouse> warehouses = base_->Warehouses();
+    std::erase_if(warehouses, [&](const auto& other) { return !Holds(OnWarehouse(other.name())); });
+    return warehouses;
+  }
+
+  std::vector<HistoryEntry> History() override {
+    const std::shared_ptr<Visibility> newer = newer_visibility_;
+    const bool is_admin = visibility_.rights().is_admin() && (!newer || newer->rights().is_admin());
+    std::vector<HistoryEntry> entries = base_->History();
+    std::map<TableId, bool> readable;
+    std::erase_if(entries, [&](const HistoryEntry& entry) {
+      const TableId id = entry.table_id;
+      if (id == 0) return !is_admin && entry.user_name != user_.name;
+      const auto [known, is_new] = readable.try_emplace(id);
+      if (is_new) known->second = visibility_.OpensAnyVersion(id) && (!newer || newer->OpensAnyVersion(id));
+      return !known->second;
+    });
+    return entries;
+  }
+
+ private:
+  static void KeepOnly(const std::set<ColumnId>& open, TableDefinition& table) {
+    if (std::erase_if(table.columns, [&](const pb::Column& column) { return !open.contains(column.id()); }) > 0) {
+      table.options.clear_cluster_by();
+    }
+  }
+
+  bool Holds(const pb::Grant& object) const {
+    const std::shared_ptr<Visibility> newer = newer_visibility_;
+    return visibility_.rights().On(object) != pb::NONE && (!newer || newer->rights().On(object) != pb::NONE);
+  }
+
+  // Null unless some of `open` has been closed since. Hiding it instead would change a table within a transaction.
+  std::shared_ptr<Visibility> RevokingVisibility(const TableDefinition& table, Version at,
+                                                 const std::set<ColumnId>& open) const {
+    std::shared_ptr<Visibility> newer = newer_visibility_;
+    return !newer || std::ranges::includes(newer->OpenColumns(table, at, Purpose::kKeepReading), open) ? nullptr
+                                                                                                       : newer;
+  }
+
+  std::shared_ptr<const Table> Visible(std::shared_ptr<const Table> table, Version at, Purpose purpose) {
+    if (!table || table->definition().kind == pb::SCHEMA) return table;
+    const TableDefinition& whole = table->definition();
+    const std::set<ColumnId> open = visibility_.OpenColumns(whole, at, purpose);
+    if (open.empty()) visibility_.Refuse(whole, at);
+    if (const auto newer = RevokingVisibility(whole, at, open)) newer->Refuse(whole, at);
+    if (open.size() == whole.columns.size()) return table;
+    const auto definition = std::make_shared<TableDefinition>(whole);
+    KeepOnly(open, *definition);
+    return MakeTable(definition, table->files());
+  }
+
+  std::shared_ptr<const Table> Whole(std::shared_ptr<const Table> table, Version at) {
+    if (Visible(table, at, Purpose::kRead) != table) visibility_.Refuse(table->definition(), at);
+    return table;
+  }
+
+  const std::shared_ptr<Snapshot> base_;
+  const Principal user_;
+  Visibility visibility_;
+  std::atomic<std::shared_ptr<Visibility>> newer_visibility_;
+};
+
+}  // namespace
+
+std::shared_ptr<Snapshot> SeenBy(const Principal& principal, std::shared_ptr<Snapshot> snapshot) {
+  if (principal.id == 0) return snapshot;
+  return std::make_shared<RestrictedSnapshot>(std::move(snapshot), principal);
+}
+
+}  // namespace varve::catalog

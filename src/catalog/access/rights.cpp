@@ -1,0 +1,77 @@
+#include "catalog/access/rights.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.h"
+#include "base/text.h"
+#include "catalog/tables/definition.h"
+
+namespace varve::catalog {
+
+Rights::Rights(std::shared_ptr<const Users> users, const Principal& principal) : users_(std::move(users)) {
+  if (principal.id == 0) return;
+  user_ = users_->Find(principal.name);
+  if (!user_ || user_->id() != principal.id) {
+    throw Error(sqlstate::kInvalidAuthorization, "user \"{}\" has been dropped", principal.name);
+  }
+  roles_ = users_->WithRoles(*user_);
+}
+
+pb::Level Rights::On(const pb::Grant& object) const {
+  if (is_admin()) return pb::ADMIN;
+  pb::Level level = pb::NONE;
+  for (const auto& [role, since] : roles_) level = std::max(level, LevelOf(*role, object));
+  return level;
+}
+
+pb::Level Rights::OnTableIn(const std::string& schema, TableId table) const {
+  return is_admin() || table == 0 ? pb::ADMIN : std::max(On(OnTable(table)), On(OnSchema(schema)));
+}
+
+pb::Level Rights::On(const Lineage& lineage) const {
+  return std::min(OnTableIn(lineage.holder.fate.name.schema, lineage.holder.id),
+                  OnTableIn(lineage.last.fate.name.schema, lineage.last.id));
+}
+
+Version Rights::Since(const pb::Grant& object) const {
+  Version earliest = kNever;
+  for (const auto& [role, since] : roles_) {
+    if (const pb::Grant* grant = FindGrant(*role, object))
+      earliest = std::min(earliest, std::max(since, grant->since()));
+  }
+  return earliest;
+}
+
+std::set<ColumnId> Rights::ColumnsOf(TableId table) const {
+  std::set<ColumnId> columns;
+  for (const auto& [role, since] : roles_) columns.insert_range(ColumnsGranted(*role, table));
+  return columns;
+}
+
+bool Rights::HasRole(const std::string& name) const {
+  return is_admin() || std::ranges::contains(roles_ | std::views::keys, name, &pb::User::name);
+}
+
+void Rights::Require(pb::Level level, const pb::Grant& object) const {
+  if (On(object) < level) Refuse(level, Lowercase(pb::Grant::Scope_Name(object.scope())), object.name());
+}
+
+void Rights::Require(pb::Level level, const TableDefinition& table) const {
+  if (OnTableIn(table.name.schema, table.id) < level) Refuse(level, table);
+}
+
+void Rights::Refuse(pb::Level level, const TableDefinition& table) const {
+  Refuse(level, KindName(table.kind), DisplayName(table.name));
+}
+
+void Rights::RequireAdmin(std::string_view action) const {
+  if (!is_admin()) throw Error(sqlstate::kNotAllowed, "permission denied: only an administrator may {}", action);
+}
+
+void Rights::Refuse(pb::Level level, std::string_view kind, std::string_view name) const {
+  throw Error(sqlstate::kNotAllowed, "permission denied: user \"{}\" needs {} on {} \"{}\"", user_->name(),
+              pb::Level_Name(level), kind, name);
+}
+
+}  // namespace varve::catalog

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <string>
+
+#include "catalog/access/users.h"
+#include "catalog/snapshot.h"
+#include "catalog/tables/lineage.h"
+
+namespace varve::catalog {
+
+// What one user may do. The Require methods throw 42501.
+class Rights {
+ public:
+  // Throws 28000 if the user has been dropped.
+  Rights(std::shared_ptr<const Users> users, const Principal& principal);
+
+  bool is_admin() const { return !user_ || user_->admin(); }
+  const std::string& user_name() const { return user_->name(); }
+  pb::Level On(const pb::Grant& object) const;
+  // A table with ID 0 is being created by this user.
+  pb::Level OnTableIn(const std::string& schema, TableId table) const;
+  // For a table that may have been dropped. A guess can only lower it.
+  pb::Level On(const Lineage& lineage) const;
+  // The version from which the user has had a grant on it, by whatever role; kNever if there is none.
+  Version Since(const pb::Grant& object) const;
+  // Those that are granted one by one.
+  std::set<ColumnId> ColumnsOf(TableId table) const;
+  bool HasRole(const std::string& name) const;
+
+  // For a schema or a warehouse.
+  void Require(pb::Level level, const pb::Grant& object) const;
+  void Require(pb::Level level, const TableDefinition& table) const;
+  [[noreturn]] void Refuse(pb::Level level, const TableDefinition& table) const;
+  // `action` completes "only an administrator may ...".
+  void RequireAdmin(std::string_view action) const;
+
+ private:
+  [[noreturn]] void Refuse(pb::Level level, std::string_view kind, std::string_view name) const;
+
+  std::shared_ptr<const Users> users_;
+  const pb::User* user_ = nullptr;  // Null for ID 0.
+  std::vector<std::pair<const pb::User*, Version>> roles_;
+};
+
+// What the user's Visibility shows of `snapshot`: finding a closed version of a table throws 42501, one that is partly
+// open has only those columns, and lists leave out closed tables and the warehouses that the user may not use. Throws
+// 28000 if the user has been dropped.
+std::shared_ptr<Snapshot> SeenBy(const Principal& principal, std::shared_ptr<Snapshot> snapshot);
+
+}  // namespace varve::catalog

@@ -1,0 +1,252 @@
+#include "catalog/access/users.h"
+
+#include <algorithm>
+#include <deque>
+#include <ranges>
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "base/text.h"
+#include "catalog/limits.h"
+
+namespace varve::catalog {
+namespace {
+
+pb::Grant OnName(pb::Grant::Scope scope, const std::string& name) {
+  pb::Grant object;
+  object.set_scope(scope);
+  object.set_name(Lowercase(name));
+  return object;
+}
+
+auto ObjectOf(const pb::Grant& grant) {
+  return std::tuple(grant.scope(), grant.table_id(), std::string_view(grant.name()));
+}
+
+int PlaceOf(const pb::User& user, const pb::Grant& object) {
+  return std::ranges::lower_bound(user.grants(), ObjectOf(object), {}, ObjectOf) - user.grants().begin();
+}
+
+void CheckName(const std::string& name) {
+  if (name == kAdminUser || name == kEveryone) {
+    throw Error(sqlstate::kNotAllowed, "\"{}\" is built in, and cannot be created, changed or dropped", name);
+  }
+  if (name.size() > kMaxNameBytes) {
+    throw Error(sqlstate::kLimitExceeded, "a user's name may have at most {} bytes", kMaxNameBytes);
+  }
+}
+
+}  // namespace
+
+pb::Grant OnTable(TableId table) {
+  pb::Grant object;
+  object.set_table_id(table);
+  return object;
+}
+
+pb::Grant OnColumn(TableId table, ColumnId column) {
+  pb::Grant object = OnName(pb::Grant::COLUMN, std::to_string(column));
+  object.set_table_id(table);
+  return object;
+}
+
+pb::Grant OnSchema(const std::string& schema) { return OnName(pb::Grant::SCHEMA, schema); }
+pb::Grant OnWarehouse(const std::string& warehouse) { return OnName(pb::Grant::WAREHOUSE, warehouse); }
+
+const pb::Grant* FindGrant(const pb::User& user, const pb::Grant& object) {
+  const int place = PlaceOf(user, object);
+  const bool found = place < user.grants_size() && ObjectOf(user.grants(place)) == ObjectOf(object);
+  return found ? &user.grants(place) : nullptr;
+}
+
+pb::Level LevelOf(const pb::User& user, const pb::Grant& object) {
+  const pb::Grant* grant = FindGrant(user, object);
+  return grant ? grant->level() : pb::NONE;
+}
+
+std::vector<ColumnId> ColumnsGranted(const pb::User& user, TableId table) {
+  std::vector<ColumnId> columns;
+  for (const pb::Grant& grant : user.grants() | std::views::drop(PlaceOf(user, OnColumn(table, 0)))) {
+    if (grant.table_id() != table) break;
+    columns.push_back(std::stoul(grant.name()));
+  }
+  return columns;
+}
+
+pb::Level LevelAfter(pb::Level before, const pb::GrantChange& change) {
+  const pb::Level named = change.grant().level();
+  return change.revoke() ? std::min(before, static_cast<pb::Level>(named - 1)) : std::max(before, named);
+}
+
+Users::Users() {
+  shards_.fill(std::make_shared<Shard>());
+  pb::User everyone;
+  everyone.set_name(kEveryone);
+  Put(kEveryone, std::make_shared<pb::User>(everyone));
+  SetLevel(kEveryone, OnWarehouse(kDefaultWarehouse), pb::READ);
+}
+
+Users::Users(const pb::SavedUsers& saved) : Users() {
+  last_id_ = saved.last_id();
+  for (const pb::User& user : saved.users()) Put(user.name(), std::make_shared<pb::User>(user));
+}
+
+void Users::Save(pb::SavedUsers& saved) const {
+  saved.set_last_id(last_id_);
+  for (const pb::User* user : All()) *saved.add_users() = *user;
+}
+
+std::vector<const pb::User*> Users::Unordered() const {
+  std::vector<const pb::User*> users;
+  for (const auto& shard : shards_) {
+    for (const auto& [name, user] : *shard) users.push_back(user.get());
+  }
+  return users;
+}
+
+std::vector<const pb::User*> Users::All() const {
+  std::vector<const pb::User*> users = Unordered();
+  std::ranges::sort(users, {}, &pb::User::name);
+  return users;
+}
+
+const pb::User* Users::Find(const std::string& name) const {
+  const Shard& shard = *shards_[HashBytes(name) % shards_.size()];
+  const auto found = shard.find(name);
+  return found == shard.end() ? nullptr : found->second.get();
+}
+
+const pb::User& Users::Require(const std::string& name) const {
+  if (const pb::User* user = Find(name)) return *user;
+  CheckName(name);
+  throw Error(sqlstate::kUndefinedObject, "user \"{}\" does not exist", name);
+}
+
+std::vector<std::pair<const pb::User*, Version>> Users::WithRoles(const pb::User& user) const {
+  std::vector<std::pair<const pb::User*, Version>> all = {{&user, 0}, {&Require(kEveryone), 0}};
+  std::map<const pb::User*, size_t> places = {{all[1].first, 1}, {&user, 0}};
+  // The oldest way to a role counts, so one that is reached by an older way is followed again.
+  for (std::deque<size_t> open = {0, 1}; !open.empty(); open.pop_front()) {
+    const auto [member, since] = all[open.front()];
+    for (const pb::Membership& membership : member->roles()) {
+      const auto [known, is_new] = places.try_emplace(&Require(membership.role()), all.size());
+      if (is_new) all.emplace_back(known->first, kNever);
+      const Version by_this_way = std::max(since, membership.since());
+      if (by_this_way >= all[known->second].second) continue;
+      all[known->second].second = by_this_way;
+      open.push_back(known->second);
+    }
+  }
+  return all;
+}
+
+void Users::Apply(const pb::RoleChange& change, Version version) {
+  CheckName(change.role());
+  const pb::User& role = Require(change.role());
+  const auto user = std::make_shared<pb::User>(Require(change.user()));
+  const auto known = std::ranges::find(*user->mutable_roles(), role.name(), &pb::Membership::role);
+  if (change.revoke() == (known == user->mutable_roles()->end())) return;
+  if (change.revoke()) {
+    user->mutable_roles()->erase(known);
+  } else if (user->id() != 0 && std::ranges::contains(WithRoles(role) | std::views::keys, user->id(), &pb::User::id)) {
+    throw Error("0LP01", "\"{}\" already has the role \"{}\"", role.name(), user->name());
+  } else {
+    pb::Membership& membership = *user->add_roles();
+    membership.set_role(role.name());
+    membership.set_since(version);
+    if (made_.members) made_.members->emplace(role.name(), user->name());
+  }
+  Put(user->name(), user);
+}
+
+void Users::Apply(const pb::UserChange& change) {
+  const std::string& name = change.name();
+  CheckName(name);
+  pb::User user;
+  if (change.verb() != pb::UserChange::CREATE) {
+    user = Require(name);
+  } else if (Find(name)) {
+    throw Error(sqlstate::kDuplicateObject, "user \"{}\" already exists", name);
+  } else if (count_ > kMaxUsers) {
+    throw Error(sqlstate::kLimitExceeded, "there may be at most {} users", kMaxUsers);
+  } else {
+    user.set_name(name);
+    user.set_id(++last_id_);
+  }
+  if (change.verb() == pb::UserChange::DROP) RemoveMembers(name);
+  if (change.has_verifier()) user.set_verifier(change.verifier());
+  if (change.has_admin()) user.set_admin(change.admin());
+  Put(name, change.verb() == pb::UserChange::DROP ? nullptr : std::make_shared<pb::User>(std::move(user)));
+}
+
+void Users::RemoveMembers(const std::string& role) {
+  if (!made_.members) {
+    std::multimap<std::string, std::string> members;
+    for (const pb::User* user : Unordered()) {
+      for (const pb::Membership& membership : user->roles()) members.emplace(membership.role(), user->name());
+    }
+    made_.members = std::move(members);
+  }
+  const auto [first, end] = made_.members->equal_range(role);
+  for (const std::string& member : std::ranges::subrange(first, end) | std::views::values) {
+    if (!Find(member)) continue;
+    pb::RoleChange leave;
+    leave.set_user(member);
+    leave.set_role(role);
+    leave.set_revoke(true);
+    Apply(leave, 0);
+  }
+  made_.members->erase(role);
+}
+
+void Users::SetLevel(const std::string& name, pb::Grant object, pb::Level level) {
+  pb::User& user = Own(name);
+  auto& grants = *user.mutable_grants();
+  const int place = PlaceOf(user, object);
+  if (LevelOf(user, object) != pb::NONE) {
+    object.set_since(grants[place].since());
+    grants.DeleteSubrange(place, 1);
+  }
+  if (level != pb::NONE) {
+    object.set_level(level);
+    grants.Add(std::move(object));
+    std::rotate(grants.pointer_begin() + place, grants.pointer_end() - 1, grants.pointer_end());
+  }
+}
+
+// Copying it for each change would make many grants to one user take their square.
+pb::User& Users::Own(const std::string& name) {
+  const pb::User& present = Require(name);
+  std::weak_ptr<pb::User>& made = made_.records[name];
+  const bool is_shared = made.use_count() > 1 || shards_[HashBytes(name) % kShards].use_count() > 1;
+  if (const auto own = made.lock(); own.get() == &present && !is_shared) return *own;
+  const auto copy = std::make_shared<pb::User>(present);
+  made = copy;
+  Put(copy->name(), copy);
+  return *copy;
+}
+
+void Users::RevokeIf(const std::function<bool(const pb::Grant&)>& gone) {
+  for (const pb::User* user : Unordered()) {
+    if (std::ranges::none_of(user->grants(), gone)) continue;
+    const auto changed = std::make_shared<pb::User>(*user);
+    auto& grants = *changed->mutable_grants();
+    grants.erase(std::remove_if(grants.begin(), grants.end(), gone), grants.end());
+    Put(changed->name(), changed);
+  }
+}
+
+void Users::Put(const std::string& name, std::shared_ptr<const pb::User> user) {
+  const size_t place = HashBytes(name) % kShards;
+  std::shared_ptr<Shard>& shard = shards_[place];
+  // Copying it for each user would make a change to all of them take their square.
+  if (!made_.shards[place] || shard.use_count() > 1) shard = std::make_shared<Shard>(*shard);
+  made_.shards.set(place);
+  if (user) {
+    count_ += shard->insert_or_assign(name, std::move(user)).second ? 1 : 0;
+  } else {
+    count_ -= shard->erase(name);
+  }
+}
+
+}  // namespace varve::catalog

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "catalog/access/rights.h"
+#include "catalog/tables/lineage.h"
+
+namespace varve::catalog {
+
+// Decides what one user may see of any version of any table or view. Thread-safe.
+class Visibility {
+ public:
+  enum class Purpose {
+    kRead,
+    kReadChanges,  // Which shows each column under the name that it has last.
+    kKeepReading,  // An earlier Visibility allowed it, which only the loss of a grant undoes.
+  };
+
+  // Judges by the database at `today`, whose grants `rights` must have. The snapshot must outlive it.
+  Visibility(Snapshot& snapshot, Version today, Rights rights);
+
+  const Rights& rights() const { return rights_; }
+
+  // The columns that are open of `table`, which is as version `at` had it. Empty if it is closed.
+  std::set<ColumnId> OpenColumns(const TableDefinition& table, Version at, Purpose purpose);
+  // Whether a grant on more than its columns opens some version.
+  bool OpensAnyVersion(TableId table);
+  // Throws 42501.
+  [[noreturn]] void Refuse(const TableDefinition& table, Version at);
+
+ private:
+  const Lineage* LineageOf(TableId table);
+  // Since when grants that still count have covered the table, in the schema that `table` gives it; or kNever.
+  Version ReadableFrom(const TableDefinition& table, const Lineage& lineage, Purpose purpose) const;
+  std::set<ColumnId> GrantedColumns(const TableDefinition& table, Version at, const Lineage& lineage, Purpose purpose);
+
+  Snapshot& snapshot_;
+  const Version today_;
+  const Rights rights_;
+  std::mutex mutex_;
+  Lineages lineages_;
+};
+
+}  // namespace varve::catalog

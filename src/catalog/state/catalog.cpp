@@ -1,0 +1,186 @@
+#include "catalog/state/catalog.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "catalog/limits.h"
+#include "catalog/state/commit.h"
+#include "catalog/state/state.h"
+#include "catalog/stored_messages.h"
+
+namespace varve::catalog {
+namespace {
+
+void Configure(State& state, const pb::Settings& settings) {
+  state.settings = settings;
+  if (std::ranges::contains(*state.warehouses, kDefaultWarehouse, &pb::Warehouse::name)) return;
+  pb::Warehouse warehouse;
+  warehouse.set_name(kDefaultWarehouse);
+  warehouse.set_size(std::clamp(settings.initial_warehouse_size(), 1U, kMaxWarehouseSize));
+  std::vector<pb::Warehouse> warehouses = *state.warehouses;
+  warehouses.insert(std::ranges::lower_bound(warehouses, warehouse.name(), {}, &pb::Warehouse::name), warehouse);
+  state.SetWarehouses(std::move(warehouses));
+}
+
+void CloseLease(State& state, LeaseId lease) {
+  if (!state.leases.Find(lease)) return;
+  state.leases.Close(lease);
+  state.files.SettleAllOf(lease);
+}
+
+pb::Outcome OpenLease(State& state, const pb::Command::OpenLease& request) try {
+  if (request.rules() > 0 && !state.old_view_sources) {
+    state.old_view_sources = std::make_shared<OldViewSources>(state.tables, state.timeline.version());
+  }
+  pb::Outcome outcome;
+  outcome.set_lease(state.leases.Open(request));
+  return outcome;
+} catch (const Error& error) {
+  return Refusal(error);
+}
+
+pb::Outcome SetHold(Lease* lease, const pb::Hold& hold) {
+  pb::Outcome outcome;
+  outcome.set_lease_closed(!lease);
+  outcome.set_ignored(!lease || hold.number() < lease->hold.number());
+  if (!outcome.ignored()) {
+    lease->hold = hold;
+    lease->silent_rounds = 0;
+  }
+  return outcome;
+}
+
+void ForgetThePast(State& state, Duration longest_retention) {
+  Timeline& timeline = state.timeline;
+  const Version recent = timeline.version() - std::min(timeline.version(), kMinHistoryVersions);
+  const Version first_kept = std::min(timeline.AgedBy(longest_retention), recent);
+  state.history.Pop(state.history.CountLeading([&](const auto& row) { return row.version() < first_kept; }));
+  state.requests.ForgetThrough(timeline.AgedBy(kRequestIdLifetime));
+  if (state.old_view_sources && state.old_view_sources->IsObsolete(state.tables)) {
+    state.old_view_sources = std::make_shared<OldViewSources>();
+  }
+  timeline.ForgetTimesBefore(first_kept);
+  timeline.ForgetAgesOver(std::max(longest_retention, kRequestIdLifetime));
+}
+
+void Collect(State& state) {
+  state.has_more_garbage = false;
+  const Holds holds = state.leases.CombineHolds(state.slot);
+  // A lease that has yet to log a hold may be about to pin again what only other leases' pins have kept.
+  if (holds.seen_slot == 0) return;
+  Garbage garbage = state.tables.Collect(holds);
+  state.has_more_garbage = garbage.full();
+  state.files.Release(std::move(garbage.dead.ids));
+}
+
+// Before the settings are logged, a round would take their zeros for the retention and the lease timeout.
+bool RunRound(State& state, const pb::Command::Round& round) {
+  if (state.settings.max_silent_rounds() == 0) return false;
+  if (round.previous() != state.timeline.rounds()) return false;
+  const Duration retention(state.settings.default_retention_us());
+  state.timeline.CountRound(Duration(round.elapsed_us()));
+  for (const LeaseId lease : state.leases.CountSilence(state.settings.max_silent_rounds())) CloseLease(state, lease);
+  state.tables.AdvanceHorizons(state.timeline, retention, state.slot);
+  Collect(state);
+  ForgetThePast(state, state.tables.LongestRetention(retention));
+  return true;
+}
+
+pb::Outcome ApplyCommand(State& state, const pb::Command& command, Timestamp time) {
+  pb::Outcome outcome;
+  switch (command.kind_case()) {
+    case pb::Command::kCommit:
+      return ApplyCommit(state, command.lease(), command.commit(), time);
+    case pb::Command::kOpenLease:
+      return OpenLease(state, command.open_lease());
+    case pb::Command::kHold:
+      return SetHold(state.leases.Find(command.lease()), command.hold());
+    case pb::Command::kCloseLease:
+      CloseLease(state, command.lease());
+      break;
+    case pb::Command::kConfigure:
+      Configure(state, command.configure());
+      break;
+    case pb::Command::kGiveUp:
+      for (const FileId file : command.give_up().ids()) {
+        if (state.leases.Find(LeaseOf(file))) state.files.GiveUp(file);
+      }
+      break;
+    case pb::Command::kForget:
+      for (const FileId file : command.forget().ids()) state.files.Forget(file);
+      break;
+    case pb::Command::kRound:
+      outcome.set_ignored(!RunRound(state, command.round()));
+      break;
+    case pb::Command::kCollect:
+      Collect(state);
+      break;
+    case pb::Command::KIND_NOT_SET:
+      break;
+  }
+  return outcome;
+}
+
+}  // namespace
+
+Catalog::Catalog() : state_(std::make_unique<State>()) {}
+Catalog::Catalog(const Catalog& other) : state_(std::make_unique<State>(*other.state_)) {}
+Catalog::Catalog(Catalog&& other) noexcept = default;
+Catalog::~Catalog() = default;
+
+Catalog& Catalog::operator=(Catalog other) noexcept {
+  state_.swap(other.state_);
+  return *this;
+}
+
+std::vector<pb::Outcome> Catalog::Apply(Slot slot, const pb::Batch& batch) {
+  VARVE_CHECK(slot == state_->slot + 1);
+  RequireKnownFields(batch);
+  state_->slot = slot;
+  const Timestamp time{Duration(batch.timestamp_us())};
+  state_->timeline.NoteWallClock(time);
+  std::vector<pb::Outcome> outcomes;
+  outcomes.reserve(batch.commands_size());
+  for (const pb::Command& command : batch.commands()) outcomes.push_back(ApplyCommand(*state_, command, time));
+  state_->timeline.Pass(time);
+  return outcomes;
+}
+
+void Catalog::ForgetAllButPresent() {
+  State& state = *state_;
+  for (const LeaseId lease : state.leases.CountSilence(0)) CloseLease(state, lease);
+  state.tables.ExpirePast(version(), state.slot);
+  do {
+    Collect(state);
+  } while (state.has_more_garbage);
+  for (const FileId file : Condemned(SIZE_MAX)) state.files.Forget(file);
+}
+
+Slot Catalog::slot() const { return state_->slot; }
+Version Catalog::version() const { return state_->timeline.version(); }
+Timestamp Catalog::time() const { return state_->timeline.time(); }
+uint64_t Catalog::rounds() const { return state_->timeline.rounds(); }
+const pb::Settings& Catalog::settings() const { return state_->settings; }
+std::vector<pb::Warehouse> Catalog::warehouses() const { return *state_->warehouses; }
+uint64_t Catalog::warehouse_revision() const { return state_->warehouse_revision; }
+bool Catalog::IsOpen(LeaseId lease) const { return state_->leases.Find(lease) != nullptr; }
+bool Catalog::has_more_garbage() const { return state_->has_more_garbage; }
+std::vector<FileId> Catalog::Condemned(size_t limit) const { return state_->files.Condemned(limit); }
+
+std::vector<pb::DataFile> Catalog::LiveFiles() const {
+  std::vector<pb::DataFile> files;
+  absl::flat_hash_set<FileId> seen;  // Clones share files.
+  for (const TableHistory& history : state_->tables.all() | std::views::values) {
+    const std::shared_ptr<const Table> table = history.At(version());
+    if (!table) continue;
+    for (LiveFile& live : table->Prune({})) {
+      if (seen.insert(live.file.id()).second) files.push_back(std::move(live.file));
+    }
+  }
+  return files;
+}
+
+bool Catalog::MaySweep(FileId file) const { return state_->files.IsSettled(file) && !state_->files.IsReferenced(file); }
+
+}  // namespace varve::catalog

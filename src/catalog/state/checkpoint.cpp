@@ -1,0 +1,63 @@
+#include "catalog/state/catalog.h"
+#include "catalog/state/earlier_releases.h"
+#include "catalog/state/state.h"
+#include "catalog/stored_messages.h"
+
+namespace varve::catalog {
+namespace {
+
+pb::CheckpointHead Describe(const State& state, BlobNumbers& blobs) {
+  pb::CheckpointHead head;
+  head.set_slot(state.slot);
+  *head.mutable_settings() = state.settings;
+  head.mutable_warehouses()->Add(state.warehouses->begin(), state.warehouses->end());
+  head.set_warehouse_revision(state.warehouse_revision);
+  state.users->Save(*head.mutable_users());
+  state.timeline.Save(*head.mutable_timeline());
+  state.leases.Save(*head.mutable_leases());
+  state.files.Save(*head.mutable_files());
+  state.tables.Save(*head.mutable_tables(), blobs);
+  head.set_has_more_garbage(state.has_more_garbage);
+  state.history.Save(*head.mutable_history(), blobs);
+  state.requests.Save(*head.mutable_requests(), blobs);
+  state.loaded_files.Save(*head.mutable_loaded_files(), blobs);
+  if (state.old_view_sources) state.old_view_sources->Save(*head.mutable_old_view_sources());
+  return head;
+}
+
+}  // namespace
+
+Blobs Catalog::Save() const {
+  BlobNumbers blobs;
+  blobs.Of(MakeBlob(Serialized(Describe(*state_, blobs))));
+  return std::move(blobs).Finish();
+}
+
+Catalog Catalog::Load(const Blobs& blobs) {
+  pb::CheckpointHead head;
+  if (blobs.empty() || !head.ParseFromString(*blobs.back())) {
+    throw Error(sqlstate::kCorrupt, "the catalog checkpoint is damaged");
+  }
+  RequireKnownFields(head);
+  Catalog catalog;
+  State& state = *catalog.state_;
+  state.slot = head.slot();
+  state.settings = head.settings();
+  state.SetWarehouses({head.warehouses().begin(), head.warehouses().end()});
+  state.warehouse_revision = head.warehouse_revision();
+  state.users = std::make_shared<Users>(head.users());
+  state.timeline = Timeline(head.timeline());
+  state.leases = Leases(head.leases());
+  state.files = FileFates(head.files());
+  state.has_more_garbage = head.has_more_garbage();
+  state.history = {head.history(), blobs};
+  InferEpochs(*head.mutable_tables(), state.history);
+  state.tables = Tables(head.tables(), blobs);
+  DateGrants(state);
+  state.requests = Requests(head.requests(), blobs);
+  state.loaded_files = LoadedFiles(head.loaded_files(), blobs);
+  if (head.has_old_view_sources()) state.old_view_sources = std::make_shared<OldViewSources>(head.old_view_sources());
+  return catalog;
+}
+
+}  // namespace varve::catalog

@@ -1,0 +1,235 @@
+#include "catalog/state/commit.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "catalog/limits.h"
+#include "catalog/state/draft.h"
+
+namespace varve::catalog {
+namespace {
+
+pb::Outcome Success(Version version, bool repeated) {
+  pb::Outcome outcome;
+  outcome.set_version(version);
+  outcome.set_repeated(repeated);
+  return outcome;
+}
+
+void CheckFiles(const State& state, const std::vector<FileId>& files) {
+  if (std::ranges::adjacent_find(files) != files.end()) {
+    throw Error(sqlstate::kInternal, "the write names one file twice");
+  }
+  for (const FileId file : files) {
+    if (state.leases.Find(LeaseOf(file)) && !state.files.IsSettled(file)) continue;
+    throw Error(sqlstate::kWriteConflict,
+                "the write's files were already committed or given up, as happens when a coordinator is cut off for "
+                "too long; nothing was committed, so run it again");
+  }
+}
+
+void CheckReads(const State& state, const pb::Write& write) {
+  for (const pb::Write::Read& read : write.reads()) {
+    const TableHistory* table = state.tables.Find(read.table_id());
+    if (table && !table->MayHaveChanged(write.base_version(), ToPredicate(read.rows()), write.rules() > 0)) continue;
+    const auto current = table ? table->At(state.timeline.version()) : nullptr;
+    throw Error(sqlstate::kWriteConflict, "{} after version {}, which this write read; nothing was committed",
+                current ? fmt::format("table \"{}\" changed", current->definition().name.name) : "a table was dropped",
+                write.base_version());
+  }
+}
+
+void CheckUndrops(const State& state, const pb::Write& write) {
+  std::vector<TableId> earlier;
+  for (const pb::Operation& operation : write.operations()) {
+    if (!operation.clone().undrop()) continue;
+    const TableName name{operation.table().schema(), operation.table().name()};
+    const TableHistory* source = state.tables.Find(operation.clone().source().id());
+    const Version newest = state.timeline.version();
+    const TableHistory* last = write.rules() > 0 ? state.tables.LastDropped(name, newest, earlier)
+                                                 : state.tables.LastDroppedOrExpired(name, newest);
+    earlier.push_back(operation.clone().source().id());
+    if (last && last == source) continue;
+    // It has left retention since, and the writer's pin keeps it.
+    const bool is_pinned = write.rules() > 0 && source && !source->undropped();
+    if (is_pinned && (!last || last->dropped() < source->dropped())) continue;
+    throw Error(sqlstate::kWriteConflict, "a table \"{}\" was dropped or brought back meanwhile", name.name);
+  }
+}
+
+class LatestState final : public DraftBase {
+ public:
+  explicit LatestState(const State& state) : state_(state) {}
+
+  Version version() const override { return state_.timeline.version(); }
+  bool is_commit() const override { return true; }
+  std::vector<pb::Warehouse> Warehouses() const override { return *state_.warehouses; }
+  std::shared_ptr<const Users> users() const override { return state_.users; }
+  std::optional<Fate> FateOf(TableId id) const override { return state_.tables.FateOf(id, version()); }
+  std::vector<TableName> Names() const override { return state_.tables.Names(version()); }
+
+  std::shared_ptr<const Table> Current(const TableName& name) const override {
+    const TableHistory* table = state_.tables.Resolve(name, version());
+    return table ? table->At(version()) : nullptr;
+  }
+
+  // A version is kept exactly as long as all its files are, so this cannot name a condemned file.
+  std::shared_ptr<const Table> Past(TableId id, Version at) const override {
+    const TableHistory* table = state_.tables.Find(id);
+    return table && at <= version() ? table->At(at) : nullptr;
+  }
+
+  std::optional<Compaction> CompactionAt(TableId id, Version at) const override {
+    const TableHistory* table = state_.tables.Find(id);
+    return table ? table->CompactionAt(at) : std::nullopt;
+  }
+
+ private:
+  const State& state_;
+};
+
+// Dropping a table and shortening its retention make room. Only a retention of 0 cannot be shortened again and again.
+void CheckDefinitionBytes(const State& state, const Draft& draft) {
+  const Duration by_default(state.settings.default_retention_us());
+  uint64_t added = 0;
+  uint64_t most = kMaxDefinitionBytes + kSpareDefinitionBytes;
+  for (const TableChange& change : draft.tables) {
+    if (change.dropped || !change.redefined) continue;
+    const pb::TableOptions& options = change.definition.options;
+    const bool shortens =
+        change.base && options.has_retention_us() &&
+        Duration(options.retention_us()) < state.tables.Find(change.definition.id)->Retention(by_default);
+    if (!shortens) most = kMaxDefinitionBytes;
+    if (!shortens || options.retention_us() != 0) added += BytesOf(change.definition);
+  }
+  if (added == 0 || state.tables.definition_bytes() + added <= most) return;
+  throw Error(sqlstate::kLimitExceeded,
+              "the definitions of tables and views may take {} MB, with those of all retained versions; change many "
+              "columns in one transaction, or drop a table that was often altered, or set its retention to '0s'",
+              kMaxDefinitionBytes >> 20);
+}
+
+Draft CheckedDraft(const State& state, const pb::Write& write) {
+  Draft draft = MakeDraft(write, LatestState(state));
+  const size_t created = std::ranges::count(draft.tables, nullptr, &TableChange::base);
+  if (state.tables.size() + created > kMaxTables) {
+    throw Error(sqlstate::kLimitExceeded, "there may be at most {} tables, with dropped ones still in retention",
+                kMaxTables);
+  }
+  if (write.rules() > 0) CheckDefinitionBytes(state, draft);
+  return draft;
+}
+
+void AddHistory(State& state, const pb::Write& write, const std::vector<std::string>& labels, pb::HistoryRecord row) {
+  row.set_version(state.timeline.version());
+  row.set_committed_at_us(state.timeline.time().time_since_epoch().count());
+  row.set_operation(fmt::to_string(fmt::join(labels, ", ")));
+  row.set_user_name(write.user_name());
+  row.set_request_id(write.request_id());
+  state.history.Push(row);
+  if (state.history.size() > kMaxHistoryRows) state.history.Pop(1);
+}
+
+// For all of a commit's tables at once, since it goes through every grant of every user.
+void GrantOnNewTables(Users& users, const Tables& tables, const std::map<TableId, const TableChange*>& created) {
+  // A dropped table's grants cover its past, so they last until it is forgotten or has an heir.
+  users.RevokeIf([&](const pb::Grant& old) {
+    const TableHistory* table = tables.Find(old.table_id());
+    return old.table_id() != 0 && (!table || created.contains(table->heir()));
+  });
+  for (const auto& [id, change] : created) {
+    for (const auto& [key, granted] : change->grants) {
+      const auto& [user, column] = key;
+      pb::Grant grant = column == 0 ? OnTable(id) : OnColumn(id, column);
+      grant.set_since(granted.since());
+      if (users.Find(user)) users.SetLevel(user, grant, granted.level());
+    }
+  }
+}
+
+void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) {
+  const Version version = state.timeline.Commit(time);
+  std::map<TableId, const TableChange*> with_grants;
+  for (TableChange& change : draft.tables) {
+    pb::HistoryRecord row;
+    row.set_table_id(state.tables.Apply(change, version, write.rules()));
+    if (!change.grants.empty() || change.succeeds != 0) with_grants[row.table_id()] = &change;
+    for (const uint64_t file : change.fingerprints) state.loaded_files.Remember(row.table_id(), file, version);
+    row.set_table_name(DisplayName(change.definition.name));
+    row.set_rows_added(change.rows_added);
+    row.set_rows_removed(change.rows_removed);
+    AddHistory(state, write, change.labels, std::move(row));
+    state.files.Refer(std::move(change.references));
+  }
+  if (!with_grants.empty())
+    GrantOnNewTables(draft.users ? *draft.users : draft.users.emplace(*state.users), state.tables, with_grants);
+  if (draft.changes_warehouses) state.SetWarehouses(std::move(draft.warehouses));
+  if (draft.users) state.users = std::make_shared<Users>(*std::move(draft.users));
+  if (!draft.labels.empty() || draft.tables.empty()) AddHistory(state, write, draft.labels, {});
+  if (!write.request_id().empty()) {
+    pb::SavedRequest request;
+    request.set_id(write.request_id());
+    request.set_digest(write.request_digest());
+    request.set_version(version);
+    if (write.rules() > 0 && write.base_version() < version)
+      request.set_versions_unseen(version - 1 - write.base_version());
+    *request.mutable_trace() = write.request_trace();
+    state.requests.Remember(std::move(request));
+  }
+}
+
+pb::Outcome ApplyWrite(State& state, const pb::Write& write, Timestamp time) {
+  const std::vector<FileId> files = NewFileIds(write);
+  Draft draft;
+  try {
+    if (const auto first = state.requests.Check(write); first) return Success(*first, true);
+    CheckReads(state, write);
+    CheckUndrops(state, write);
+    CheckFiles(state, files);
+    draft = CheckedDraft(state, write);
+  } catch (const Error& error) {
+    return Refusal(error);
+  }
+  Publish(state, write, std::move(draft), time);
+  for (const FileId file : files) state.files.GiveUp(file);  // Those that the write itself truncated or dropped.
+  return Success(state.timeline.version(), false);
+}
+
+// An earlier copy of the command may have committed, which only its request_id can still tell.
+pb::Outcome RefuseForgotten(const State& state, const pb::Write& write) {
+  try {
+    if (const auto first = state.requests.Check(write)) return Success(*first, true);
+  } catch (const Error& error) {
+    return Refusal(error);
+  }
+  return Refusal(Error(sqlstate::kOutcomeUnknown,
+                       "the coordinator lost touch with the metadata service, and the commit's outcome is unknown"));
+}
+
+}  // namespace
+
+pb::Outcome Refusal(const Error& error) {
+  pb::Outcome outcome;
+  outcome.set_error_code(error.code());
+  outcome.set_error_message(error.what());
+  return outcome;
+}
+
+pb::Outcome ApplyCommit(State& state, LeaseId lease_id, const pb::Command::Commit& commit, Timestamp time) {
+  Lease* lease = state.leases.Find(lease_id);
+  if (!lease) {
+    pb::Outcome outcome = RefuseForgotten(state, commit.write());
+    outcome.set_lease_closed(true);
+    return outcome;
+  }
+  lease->silent_rounds = 0;
+  lease->StopAwaiting(std::min(commit.oldest_awaited(), commit.sequence()));
+  if (commit.sequence() < lease->oldest_awaited) return RefuseForgotten(state, commit.write());
+  if (lease->outcomes.contains(commit.sequence())) return lease->outcomes.at(commit.sequence());
+  pb::Outcome outcome = ApplyWrite(state, commit.write(), time);
+  lease->Remember(commit.sequence(), outcome);
+  return outcome;
+}
+
+}  // namespace varve::catalog

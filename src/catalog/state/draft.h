@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/access/users.h"
+#include "catalog/tables/table_change.h"
+
+namespace varve::catalog {
+
+// A write that has been checked and can no longer fail, ready to be committed or shown to its own transaction.
+struct Draft {
+  std::vector<TableChange> tables;
+  std::vector<pb::Warehouse> warehouses;
+  bool changes_warehouses = false;
+  std::optional<Users> users;       // Empty if they are unchanged.
+  std::vector<std::string> labels;  // Of the operations that change no table.
+};
+
+// The database that a write is applied to: the latest one when it commits, and its own snapshot until then.
+class DraftBase {
+ public:
+  virtual ~DraftBase() = default;
+
+  virtual Version version() const = 0;
+  virtual bool is_commit() const = 0;
+  virtual std::vector<pb::Warehouse> Warehouses() const = 0;
+  virtual std::shared_ptr<const Users> users() const = 0;
+  virtual std::optional<Fate> FateOf(TableId table) const = 0;
+  virtual std::vector<TableName> Names() const = 0;
+  // Both are null if there is no such table.
+  virtual std::shared_ptr<const Table> Current(const TableName& name) const = 0;
+  virtual std::shared_ptr<const Table> Past(TableId table, Version at) const = 0;
+  virtual std::optional<Compaction> CompactionAt(TableId table, Version at) const = 0;
+};
+
+class Drafter;
+
+// A draft that takes one operation at a time. `base` must outlive it.
+class GrowingDraft {
+ public:
+  // Takes the writer and the base version from `write`, and then its operations.
+  GrowingDraft(const pb::Write& write, const DraftBase& base);
+  ~GrowingDraft();
+
+  // Throws if the operation is not allowed, and is then of no further use.
+  void Add(const pb::Operation& operation);
+  Draft SoFar() const;
+  Draft Finish() &&;
+
+ private:
+  std::unique_ptr<Drafter> drafter_;
+};
+
+// Throws the error of the first operation that is not allowed.
+Draft MakeDraft(const pb::Write& write, const DraftBase& base);
+
+}  // namespace varve::catalog

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "catalog/access/users.h"
+#include "catalog/files/file_fates.h"
+#include "catalog/files/loaded_files.h"
+#include "catalog/state/requests.h"
+#include "catalog/tables/leases.h"
+#include "catalog/tables/old_view_sources.h"
+#include "catalog/tables/tables.h"
+#include "catalog/tables/timeline.h"
+
+namespace varve::catalog {
+
+// The inside of a Catalog.
+struct State {
+  Slot slot = 0;
+  pb::Settings settings;
+  std::shared_ptr<const std::vector<pb::Warehouse>> warehouses = std::make_shared<std::vector<pb::Warehouse>>();
+  uint64_t warehouse_revision = 0;
+  std::shared_ptr<const Users> users = std::make_shared<Users>();
+  Timeline timeline;
+  Leases leases;
+  FileFates files;
+  Tables tables;
+  bool has_more_garbage = false;  // The last step of collection stopped at its bound.
+  PackedQueue<pb::HistoryRecord> history;
+  Requests requests;
+  LoadedFiles loaded_files;
+  std::shared_ptr<const OldViewSources> old_view_sources;  // Null until this release opens its first lease.
+
+  void SetWarehouses(std::vector<pb::Warehouse> changed) {
+    warehouses = std::make_shared<std::vector<pb::Warehouse>>(std::move(changed));
+    ++warehouse_revision;
+  }
+};
+
+}  // namespace varve::catalog

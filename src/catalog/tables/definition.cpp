@@ -1,0 +1,177 @@
+#include "catalog/tables/definition.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.h"
+#include "base/text.h"
+#include "base/units.h"
+#include "catalog/files/implied_stats.h"
+#include "catalog/limits.h"
+
+namespace varve::catalog {
+namespace {
+
+constexpr std::string_view kInvalidDefinition = "42P16";
+
+void CheckName(std::string_view what, const std::string& name) {
+  if (name.empty()) throw Error(kInvalidDefinition, "a {} needs a name", what);
+  if (name.size() > kMaxNameBytes) {
+    throw Error(sqlstate::kLimitExceeded, "a {} name may have at most {} bytes", what, kMaxNameBytes);
+  }
+}
+
+void CheckColumns(const TableDefinition& table) {
+  if (table.columns.empty()) throw Error(kInvalidDefinition, "a table needs at least one column");
+  if (table.columns.size() > kMaxColumns) {
+    throw Error("54011", "a table may have at most {} columns", kMaxColumns);
+  }
+  std::set<std::string> names;
+  std::set<ColumnId> ids{0};
+  for (const pb::Column& column : table.columns) {
+    CheckName("column", column.name());
+    if (table.kind == pb::TABLE && Lowercase(column.name()) == kLoadedVersionName) {
+      throw Error(sqlstate::kDuplicateColumn, "\"{}\" is the name of a hidden column", column.name());
+    }
+    if (!names.insert(Lowercase(column.name())).second) {
+      throw Error(sqlstate::kDuplicateColumn, "column \"{}\" is given more than once", column.name());
+    }
+    if (column.default_value().size() > kMaxDefaultBytes) {
+      throw Error(sqlstate::kLimitExceeded, "a default may have at most {} bytes", kMaxDefaultBytes);
+    }
+    if (!ids.insert(column.id()).second || column.id() >= kLoadedVersionColumn) {
+      throw Error(kInvalidDefinition, "column \"{}\" has no ID of its own", column.name());
+    }
+  }
+}
+
+void CheckOptions(const TableDefinition& table) {
+  for (const ColumnId id : table.options.cluster_by()) {
+    if (!std::ranges::contains(table.columns, id, &pb::Column::id)) {
+      throw Error(sqlstate::kUndefinedColumn, "cluster_by names a column that \"{}\" does not have", table.name.name);
+    }
+  }
+  if (const Duration retention(table.options.retention_us()); retention < 0s || retention > kMaxRetention) {
+    throw Error(sqlstate::kInvalidParameter, "retention must be from 0 to {}", FormatDuration(kMaxRetention));
+  }
+}
+
+ColumnId HighestId(const std::vector<pb::Column>& columns) {
+  return columns.empty() ? 0 : std::ranges::max(columns, {}, &pb::Column::id).id();
+}
+
+void ReplaceColumns(TableChange& change, std::vector<pb::Column> columns) {
+  TableDefinition& table = change.definition;
+  if (std::ranges::equal(columns, table.columns, SameColumn)) return;
+  table.columns = std::move(columns);
+  table.last_column_id = std::max(table.last_column_id, HighestId(table.columns));
+  table.columns_changed = change.files.at;
+  auto& keys = *table.options.mutable_cluster_by();
+  const auto is_gone = [&](ColumnId id) { return !std::ranges::contains(table.columns, id, &pb::Column::id); };
+  keys.erase(std::remove_if(keys.begin(), keys.end(), is_gone), keys.end());
+  change.redefined = true;
+}
+
+// Every file counts the NULLs of the columns that it has, and has their absent values in the others.
+void RequireNoNulls(const TableChange& change, const pb::Column& column) {
+  Predicate is_null{.kind = Predicate::Kind::kIsNull, .column = column.id()};
+  if (column.has_absent_value()) is_null = {Predicate::Kind::kAnd, {is_null, HasColumn(column.id())}};
+  if (change.files.index.Prune(is_null, change.files.at).empty()) return;
+  throw Error(sqlstate::kNotNullViolation, "column \"{}\" of table \"{}\" contains null values", column.name(),
+              change.definition.name.name);
+}
+
+}  // namespace
+
+bool SameColumn(const pb::Column& a, const pb::Column& b) {
+  const auto traits = [](const pb::Column& column) {
+    return std::tuple(column.id(), std::string_view(column.name()), std::string_view(column.type()), column.not_null(),
+                      column.has_default_value(), std::string_view(column.default_value()), column.has_absent_value(),
+                      std::string_view(column.absent_value()));
+  };
+  return traits(a) == traits(b);
+}
+
+const char* KindName(pb::ObjectKind kind) {
+  if (kind == pb::TABLE) return "table";
+  return kind == pb::VIEW ? "view" : "schema";
+}
+
+void RequireKind(const TableDefinition& object, pb::ObjectKind kind) {
+  if (object.kind == kind) return;
+  throw Error(sqlstate::kWrongObjectType, "\"{}\" is a {}, not a {}", DisplayName(object.name), KindName(object.kind),
+              KindName(kind));
+}
+
+void CheckName(const TableName& name, pb::ObjectKind kind) {
+  CheckName(KindName(kind), kind == pb::SCHEMA ? name.schema : name.name);
+}
+
+TableDefinition NewDefinition(TableName name, const pb::Operation::CreateTable& create) {
+  TableDefinition table{.name = std::move(name),
+                        .columns = {create.columns().begin(), create.columns().end()},
+                        .options = create.options(),
+                        .kind = create.kind(),
+                        .view_query = create.view_query()};
+  table.last_column_id = HighestId(table.columns);
+  if (table.view_query.size() > kMaxViewBytes) {
+    throw Error(sqlstate::kLimitExceeded, "the query of a view may have at most {} bytes", kMaxViewBytes);
+  }
+  if (table.kind != pb::SCHEMA) CheckColumns(table);
+  CheckOptions(table);
+  return table;
+}
+
+void SetOptions(TableChange& change, const pb::Operation::SetOptions& set) {
+  pb::TableOptions& options = change.definition.options;
+  if (set.cluster_by()) *options.mutable_cluster_by() = set.options().cluster_by();
+  if (set.retention()) options.clear_retention_us();
+  if (set.retention() && set.options().has_retention_us()) options.set_retention_us(set.options().retention_us());
+  if (set.file_rows()) options.set_file_rows(set.options().file_rows());
+  if (set.manual_compaction()) options.set_manual_compaction(set.options().manual_compaction());
+  change.redefined = true;
+  CheckOptions(change.definition);
+}
+
+void SetColumns(TableChange& change, const pb::Operation::SetColumns& set) {
+  const TableDefinition& table = change.definition;
+  for (const pb::Column& column : set.columns()) {
+    const auto old = std::ranges::find(table.columns, column.id(), &pb::Column::id);
+    const bool is_new = old == table.columns.end();
+    if (is_new && column.id() <= table.last_column_id) {
+      throw Error(sqlstate::kWriteConflict, "the columns of table \"{}\" were changed meanwhile", table.name.name);
+    }
+    if (column.not_null() && (is_new || !old->not_null())) RequireNoNulls(change, column);
+  }
+  ReplaceColumns(change, {set.columns().begin(), set.columns().end()});
+  CheckColumns(table);
+}
+
+void SetComment(TableChange& change, const pb::Comment& comment) {
+  if (comment.text().size() > kMaxCommentBytes) {
+    throw Error(sqlstate::kLimitExceeded, "a comment may have at most {} bytes", kMaxCommentBytes);
+  }
+  auto& comments = *change.definition.options.mutable_comments();
+  const auto is_outdated = [&](const pb::Comment& old) {
+    return old.column_id() == comment.column_id() ||
+           (old.column_id() != 0 &&
+            !std::ranges::contains(change.definition.columns, old.column_id(), &pb::Column::id));
+  };
+  comments.erase(std::remove_if(comments.begin(), comments.end(), is_outdated), comments.end());
+  if (!comment.text().empty()) *comments.Add() = comment;
+  change.redefined = true;
+}
+
+void RestoreColumns(TableChange& change, const TableDefinition& source) {
+  change.definition.epoch = source.id == change.definition.id ? source.epoch : change.files.at;
+  change.definition.last_column_id = std::max(change.definition.last_column_id, source.last_column_id);
+  change.redefined = true;
+  ReplaceColumns(change, source.columns);
+}
+
+void RestoreOptionsOfColumns(TableChange& change, const TableDefinition& source) {
+  *change.definition.options.mutable_cluster_by() = source.options.cluster_by();
+  *change.definition.options.mutable_comments() = source.options.comments();
+}
+
+}  // namespace varve::catalog

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <vector>
+
+#include "catalog/tables/table_change.h"
+
+// The rules for what a table, view or schema may be like, and the changes to that.
+namespace varve::catalog {
+
+const char* KindName(pb::ObjectKind kind);
+// Throws 42809 unless the object is of that kind.
+void RequireKind(const TableDefinition& object, pb::ObjectKind kind);
+
+void CheckName(const TableName& name, pb::ObjectKind kind);
+TableDefinition NewDefinition(TableName name, const pb::Operation::CreateTable& create);
+
+void SetOptions(TableChange& change, const pb::Operation::SetOptions& set);
+void SetColumns(TableChange& change, const pb::Operation::SetColumns& set);
+void SetComment(TableChange& change, const pb::Comment& comment);
+void RestoreColumns(TableChange& change, const TableDefinition& source);
+// For after RestoreColumns, if the IDs that the table's own options name now mean other columns.
+void RestoreOptionsOfColumns(TableChange& change, const TableDefinition& source);
+
+bool SameColumn(const pb::Column& a, const pb::Column& b);
+
+}  // namespace varve::catalog

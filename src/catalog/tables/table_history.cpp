@@ -1,0 +1,326 @@
+#include "catalog/tables/table_history.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace varve::catalog {
+
+namespace {
+
+constexpr uint64_t kFewestBytesPacked = 1 << 20;
+
+void SaveDefinition(const TableDefinition& definition, pb::SavedTable::Definition& saved) {
+  saved.set_schema(definition.name.schema);
+  saved.set_name(definition.name.name);
+  saved.mutable_columns()->Add(definition.columns.begin(), definition.columns.end());
+  *saved.mutable_options() = definition.options;
+  saved.set_kind(definition.kind);
+  saved.set_view_query(definition.view_query);
+  saved.set_last_column_id(definition.last_column_id);
+  saved.set_columns_changed(definition.columns_changed);
+}
+
+TableDefinition LoadDefinition(TableId id, const pb::SavedTable::Definition& saved) {
+  return {.id = id,
+          .name = {saved.schema(), saved.name()},
+          .columns = {saved.columns().begin(), saved.columns().end()},
+          .options = saved.options(),
+          .kind = saved.kind(),
+          .view_query = saved.view_query(),
+          .last_column_id = saved.last_column_id(),
+          .columns_changed = saved.columns_changed(),
+          .epoch = saved.epoch()};
+}
+
+}  // namespace
+
+// In memory a column takes about this much more than when it is saved.
+static uint64_t UnpackedBytesOf(const TableDefinition& definition) { return 128 * definition.columns.size(); }
+
+uint64_t BytesOf(const TableDefinition& definition) {
+  pb::SavedTable::Definition saved;
+  SaveDefinition(definition, saved);
+  return saved.ByteSizeLong() + UnpackedBytesOf(definition);
+}
+
+void TableHistory::Apply(const TableChange& change, Version version) {
+  const bool new_generation = change.files.generation == version;
+  if (change.base && (change.dropped || new_generation)) generations_.back().to = version;
+  if (change.dropped) {
+    dropped_ = version;
+    if (change.redefined) options_at_drop_ = change.definition.options;
+    return;
+  }
+  if (new_generation) generations_.push_back({.from = version});
+  generations_.back().index = change.files.index;
+  if (change.changes_rows) {
+    rows_changed_ = version;
+  } else if (!change.references.empty()) {
+    const std::vector<IndexedFile> touched = change.files.index.Changed(version - 1, version);
+    const uint64_t outputs = std::ranges::count(touched, version, &IndexedFile::added);
+    compactions_.Push({version, touched.size() - outputs, outputs});
+  }
+
+  State state{version, nullptr, change.files.row_count, change.files.file_count};
+  if (change.redefined) {
+    TableDefinition definition = change.definition;
+    definition.id = id_;
+    state.definition = std::make_shared<TableDefinition>(std::move(definition));
+  } else {
+    state.definition = states_.back().definition;
+  }
+  PushState(std::move(state));
+}
+
+std::shared_ptr<const TableDefinition> TableHistory::State::Whole() const {
+  return packed ? packed->Whole() : definition;
+}
+
+void TableHistory::State::Pack(PackedDefinition::Difference difference, const PackedDefinition* before) {
+  const uint64_t own_bytes = BytesOf(difference.definition);
+  packed = std::make_shared<PackedDefinition>(std::move(difference), before);
+  definition = nullptr;
+  definition_bytes = own_bytes + packed->pointer_bytes();
+}
+
+void TableHistory::PackDefinitions() {
+  if (definition_bytes() < kFewestBytesPacked) return;
+  const SharedQueue<State> whole = std::exchange(states_, {});
+  const void* last_packed = nullptr;
+  for (State state : whole.items()) {
+    if (state.definition != whole.back().definition) {
+      const State before = states_.empty() ? State() : states_.back();
+      if (std::exchange(last_packed, state.identity()) == state.identity()) {
+        state.definition = nullptr;
+        state.packed = before.packed;
+      } else {
+        state.Pack(PackedDefinition::Compare(*state.definition, before.packed.get()), before.packed.get());
+      }
+    }
+    PushState(std::move(state));
+  }
+}
+
+void TableHistory::PushState(State state) {
+  const bool is_same = !states_.empty() && states_.back().identity() == state.identity();
+  if (is_same) {
+    state.definition_bytes = states_.back().definition_bytes;
+  } else if (!state.packed) {
+    state.definition_bytes = BytesOf(*state.definition);
+  }
+  state.defined_so_far = (states_.empty() ? 0 : states_.back().defined_so_far) + (is_same ? 0 : state.definition_bytes);
+  states_.Push(std::move(state));
+}
+
+uint64_t TableHistory::definition_bytes() const {
+  if (states_.empty()) return 0;
+  const State& first = states_[0];
+  const uint64_t first_bytes = first.packed ? BytesOf(*first.Whole()) : first.definition_bytes;
+  // The present definition counts only as saved, or the bound would leave no room for all tables that are allowed.
+  return states_.back().defined_so_far - first.defined_so_far + first_bytes -
+         UnpackedBytesOf(*states_.back().definition);
+}
+
+void TableHistory::AdvanceHorizon(Version aged, Slot slot) {
+  if (aged <= horizon()) return;
+  const Version next = aged >= dropped_ ? dropped_ : StateAt(aged)->from;
+  if (next > horizon()) steps_.push_back({slot, next});
+}
+
+void TableHistory::Collect(Slot seen_slot, std::set<Version> pinned, Version oldest_rewriter, Garbage& garbage) {
+  for (; !steps_.empty() && steps_.front().slot <= seen_slot; steps_.pop_front()) floor_ = steps_.front().horizon;
+  PinCompactionInputs(oldest_rewriter, pinned);
+  const KeptVersions kept{floor_, std::move(pinned)};
+  CollectStates(kept);
+
+  auto generation = generations_.begin();
+  for (Version from = 0; generation != generations_.end() && from <= floor_; from = generation++->to) {
+    generation->index.Collect(kept, generation->to, garbage);
+  }
+  const auto unused = [&](const Generation& old) { return old.to <= floor_ && old.index.empty(); };
+  generations_.erase(std::remove_if(generations_.begin(), generation, unused), generation);
+}
+
+// Whoever rewrites the files of a pinned version has to undo the compactions since.
+void TableHistory::PinCompactionInputs(Version oldest_rewriter, std::set<Version>& pinned) {
+  const Version oldest = std::min(floor_, oldest_rewriter);
+  compactions_.Pop(compactions_.CountLeading([&](const Compaction& old) { return old.version <= oldest; }));
+  for (size_t i = 0; i < compactions_.size() && compactions_[i].version <= floor_; ++i) {
+    pinned.insert(compactions_[i].version - 1);
+  }
+}
+
+void TableHistory::CollectStates(const KeptVersions& kept) {
+  std::erase_if(pinned_, [&](const PinnedState& old) { return !kept.AnyIn(old.state.from, old.to); });
+  const size_t below_floor = states_.CountLeading([&](const State& state) { return state.from < floor_; });
+  for (size_t i = 0; i < below_floor; ++i) {
+    const Version to = i + 1 < states_.size() ? states_[i + 1].from : dropped_;
+    if (kept.AnyIn(states_[i].from, to)) pinned_.push_back({states_[i], to});
+  }
+  states_.Pop(below_floor);
+}
+
+const TableHistory::State* TableHistory::StateAt(Version version) const {
+  if (version >= dropped_) return nullptr;
+  const size_t count = states_.CountLeading([&](const State& state) { return state.from <= version; });
+  if (count > 0) return &states_[count - 1];
+  const auto old = std::ranges::upper_bound(pinned_, version, {}, &PinnedState::to);
+  return old != pinned_.end() && old->state.from <= version ? &old->state : nullptr;
+}
+
+std::shared_ptr<const Table> TableHistory::At(Version version) const {
+  const State* state = StateAt(version);
+  if (!state) return nullptr;
+  TableFiles files{.table = id_, .at = state->from, .row_count = state->row_count, .file_count = state->file_count};
+  // A version without files may have lost its generation.
+  const auto generation = std::ranges::upper_bound(generations_, version, {}, &Generation::to);
+  if (generation != generations_.end() && generation->from <= version) {
+    files.generation = generation->from;
+    files.index = generation->index;
+  }
+  return MakeTable(state->Whole(), std::move(files));
+}
+
+std::vector<Version> TableHistory::VersionsIn(Version after, Version through) const {
+  std::vector<Version> versions;
+  size_t next = states_.CountLeading([&](const State& state) { return state.from <= after; });
+  for (; next < states_.size() && states_[next].from <= through; ++next) versions.push_back(states_[next].from);
+  return versions;
+}
+
+std::vector<DatedDefinition> TableHistory::Definitions(Version first, Version last) const {
+  std::vector<DatedDefinition> definitions;
+  for (const PinnedState& old : pinned_) {
+    if (old.to > first && old.state.from <= last)
+      definitions.push_back({old.state.Whole(), std::min(old.to - 1, last)});
+  }
+  size_t next = std::max<size_t>(1, states_.CountLeading([&](const State& state) { return state.from <= first; })) - 1;
+  while (first < dropped_ && next < states_.size() && states_[next].from <= last) {
+    const State& state = states_[next];
+    next = states_.CountLeading([&](const State& other) { return other.defined_so_far <= state.defined_so_far; });
+    const Version to = next < states_.size() ? states_[next].from : dropped_;
+    definitions.push_back({state.Whole(), std::min(to - 1, last)});
+  }
+  return definitions;
+}
+
+bool TableHistory::MayHaveChanged(Version base, const Predicate& rows, bool trusts_pins) const {
+  if (dropped_ != kNever || states_.back().definition->columns_changed > base) return true;
+  if (rows_changed_ <= base) return false;
+  if ((base < floor_ && !(trusts_pins && StateAt(base))) || base < generations_.back().from) return true;
+  // Below the floor, a compaction may be all that is left of a change. It is forgotten with its inputs, and then
+  // counts.
+  const Version through = base < floor_ ? states_.back().from : rows_changed_;
+  const auto is_change = [&](Version version) { return version > base && version != kNever && !CompactionAt(version); };
+  return std::ranges::any_of(generations_.back().index.Changed(base, through, rows),
+                             [&](const IndexedFile& file) { return is_change(file.added) || is_change(file.removed); });
+}
+
+std::optional<Compaction> TableHistory::CompactionAt(Version version) const {
+  const size_t earlier = compactions_.CountLeading([&](const Compaction& other) { return other.version < version; });
+  if (earlier == compactions_.size() || compactions_[earlier].version != version) return std::nullopt;
+  return compactions_[earlier];
+}
+
+std::vector<FileIndex> TableHistory::indexes() const {
+  return generations_ | std::views::transform(&Generation::index) | std::ranges::to<std::vector>();
+}
+
+Duration TableHistory::Retention(Duration by_default) const {
+  if (states_.empty()) return 0s;
+  const pb::TableOptions& options = options_at_drop_ ? *options_at_drop_ : states_.back().definition->options;
+  const Duration own = options.has_retention_us() ? Duration(options.retention_us()) : by_default;
+  // A view's is that of its tables, and only ever lengthens the default.
+  return states_.back().definition->kind == pb::VIEW ? std::max(own, by_default) : own;
+}
+
+const google::protobuf::RepeatedPtrField<pb::TableRef>& TableHistory::Sources() const {
+  return (states_.empty() ? pb::TableOptions::default_instance() : states_.back().definition->options).sources();
+}
+
+void TableHistory::Save(pb::SavedTable& saved, BlobNumbers& blobs) const {
+  saved.set_id(id_);
+  saved.set_dropped(dropped_);
+  saved.set_floor(floor_);
+  saved.set_created(created_);
+  saved.set_undropped(undropped_);
+  saved.set_undropped_in(undropped_in_);
+  saved.set_heir(heir_);
+  if (dropped_as_) {
+    saved.mutable_dropped_as()->set_schema(dropped_as_->schema);
+    saved.mutable_dropped_as()->set_name(dropped_as_->name);
+  }
+  if (options_at_drop_) *saved.mutable_options_at_drop() = *options_at_drop_;
+  saved.set_rows_changed(rows_changed_);
+  for (const Compaction& compaction : compactions_.items()) {
+    auto& out = *saved.add_compactions();
+    out.set_version(compaction.version);
+    out.set_inputs(compaction.inputs);
+    out.set_outputs(compaction.outputs);
+  }
+  for (const HorizonStep& step : steps_) {
+    auto& out = *saved.add_steps();
+    out.set_slot(step.slot);
+    out.set_horizon(step.horizon);
+  }
+  const void* previous = nullptr;
+  const PackedDefinition* last_packed = nullptr;
+  const auto add = [&](const State& state) {
+    auto* out = saved.add_states();
+    out->set_from(state.from);
+    out->set_row_count(state.row_count);
+    out->set_file_count(state.file_count);
+    if (std::exchange(previous, state.identity()) == state.identity()) return out;
+    PackedDefinition::Difference difference;
+    if (state.packed) {
+      difference = PackedDefinition::Compare(state.packed->Unpack(), std::exchange(last_packed, state.packed.get()));
+      *out->mutable_sharing() = std::move(difference.sharing);
+    }
+    const TableDefinition& definition = state.packed ? difference.definition : *state.definition;
+    SaveDefinition(definition, *out->mutable_definition());
+    out->mutable_definition()->set_epoch(definition.epoch);  // Is inferred at times, so BytesOf leaves it out.
+    return out;
+  };
+  for (const PinnedState& old : pinned_) add(old.state)->set_to(old.to);
+  for (const State& state : states_.items()) add(state);
+  for (const Generation& generation : generations_) {
+    auto& out = *saved.add_generations();
+    out.set_from(generation.from);
+    out.set_to(generation.to);
+    generation.index.Save(*out.mutable_index(), blobs);
+  }
+}
+
+TableHistory TableHistory::Load(const pb::SavedTable& saved, const Blobs& blobs) {
+  TableHistory table(saved.id(), saved.created());
+  table.floor_ = saved.floor();
+  table.dropped_ = saved.dropped();
+  table.undropped_ = saved.undropped();
+  table.undropped_in_ = saved.undropped_in();
+  table.heir_ = saved.heir();
+  if (saved.has_dropped_as()) table.dropped_as_ = {saved.dropped_as().schema(), saved.dropped_as().name()};
+  if (saved.has_options_at_drop()) table.options_at_drop_ = saved.options_at_drop();
+  table.rows_changed_ = saved.rows_changed();
+  for (const auto& in : saved.compactions()) table.compactions_.Push({in.version(), in.inputs(), in.outputs()});
+  for (const auto& step : saved.steps()) table.steps_.push_back({step.slot(), step.horizon()});
+  State state;
+  std::shared_ptr<const PackedDefinition> last_packed;
+  for (const auto& in : saved.states()) {
+    if (in.has_sharing()) {
+      state.Pack({LoadDefinition(saved.id(), in.definition()), in.sharing()}, last_packed.get());
+      last_packed = state.packed;
+    } else if (in.has_definition()) {
+      state = {.definition = std::make_shared<TableDefinition>(LoadDefinition(saved.id(), in.definition()))};
+    }
+    state.from = in.from();
+    state.row_count = in.row_count();
+    state.file_count = in.file_count();
+    in.has_to() ? table.pinned_.push_back({state, in.to()}) : table.PushState(state);
+  }
+  for (const auto& in : saved.generations()) {
+    table.generations_.push_back({in.from(), in.to(), FileIndex::Load(in.index(), blobs)});
+  }
+  return table;
+}
+
+}  // namespace varve::catalog

@@ -1,0 +1,379 @@
+#include "catalog/tables/tables.h"
+
+#include <algorithm>
+#include <queue>
+
+#include "base/hash.h"
+#include "catalog/containers/range_readers.h"
+#include "catalog/limits.h"
+#include "catalog/tables/definition.h"
+
+namespace varve::catalog {
+namespace {
+
+uint16_t HashOf(const NameKey& name) { return static_cast<uint16_t>(HashBytes(name.first + "." + name.second)); }
+
+}  // namespace
+
+Tables::Tables(const pb::SavedTables& saved, const Blobs& blobs)
+    : last_id_(saved.last_id()), names_known_from_(saved.names_known_from()) {
+  for (const auto& in : saved.bindings()) {
+    bindings_[{in.schema(), in.name()}].push_back({in.table_id(), in.from(), in.to()});
+  }
+  for (const auto& names : saved.forgotten_names()) hashes_known_from_[names.hash()] = names.known_from();
+  for (const auto& table : saved.tables()) tables_.emplace(table.id(), TableHistory::Load(table, blobs));
+  CountDefinitions();
+}
+
+void Tables::CountDefinitions() {
+  definition_bytes_ = 0;
+  for (const TableHistory& table : tables_ | std::views::values) definition_bytes_ += table.definition_bytes();
+}
+
+void Tables::Save(pb::SavedTables& saved, BlobNumbers& blobs) const {
+  saved.set_last_id(last_id_);
+  saved.set_names_known_from(names_known_from_);
+  for (const auto& [hash, version] : hashes_known_from_) {
+    auto& out = *saved.add_forgotten_names();
+    out.set_hash(hash);
+    out.set_known_from(version);
+  }
+  for (const auto& [name, bindings] : bindings_) {
+    for (const Binding& binding : bindings) {
+      auto& out = *saved.add_bindings();
+      out.set_schema(name.first);
+      out.set_name(name.second);
+      out.set_table_id(binding.table);
+      out.set_from(binding.from);
+      out.set_to(binding.to);
+    }
+  }
+  for (const auto& [id, table] : tables_) table.Save(*saved.add_tables(), blobs);
+}
+
+TableId Tables::Apply(const TableChange& change, Version version, uint32_t rules) {
+  const TableId id = change.base ? change.definition.id : ++last_id_;
+  const NameKey name = KeyOf(change.definition.name);
+  const bool renamed = change.base && KeyOf(change.base->definition().name) != name;
+  if (change.base && (change.dropped || renamed)) {
+    // Not the last binding, if this write has already given the name to another table.
+    auto bindings = bindings_[KeyOf(change.base->definition().name)] | std::views::reverse;
+    std::ranges::find(bindings, id, &Binding::table)->to = version;
+  }
+  if (!change.dropped && (!change.base || renamed)) bindings_[name].push_back({id, version});
+  if (change.undrops != 0) tables_.at(change.undrops).MarkUndropped(rules > 0 ? version : 0);
+  TableHistory& table = tables_.try_emplace(id, id, version).first->second;
+  if (rules > 0 && change.dropped) table.set_dropped_as(change.definition.name);
+  if (rules > 0 && change.succeeds != 0) tables_.at(change.succeeds).set_heir(id);
+  definition_bytes_ -= table.definition_bytes();
+  table.Apply(change, version);
+  if (rules > 0 && change.dropped) table.PackDefinitions();
+  definition_bytes_ += table.definition_bytes();
+  return id;
+}
+
+void Tables::ExpirePast(Version current, Slot slot) {
+  for (auto& [id, table] : tables_) table.AdvanceHorizon(current, slot);
+}
+
+// For each view, the longest among what any of its kept versions reads, also through other views.
+std::map<const TableHistory*, Duration> Tables::RetentionsOfSources(Duration default_retention) const {
+  using Readers = RangeReaders<const TableHistory*>;
+  // The holders of a name that can lengthen a retention, in order.
+  struct Holders {
+    std::vector<Binding> bindings;
+    Readers readers;
+  };
+  struct Reads {
+    std::vector<std::pair<Readers*, size_t>> by_name;
+    std::vector<const TableHistory*> by_id;
+  };
+  std::map<NameKey, Holders> names;
+  std::map<const TableHistory*, Reads> sources;
+  for (const TableHistory& view : tables_ | std::views::values) {
+    for (const pb::TableRef& read : view.Sources()) {
+      if (const TableHistory* source = Find(read.id())) sources[source].by_id.push_back(&view);
+      const TableName name{read.schema(), read.name()};
+      const auto [known, is_new] = names.try_emplace(KeyOf(name));
+      auto& [bindings, readers] = known->second;
+      for (const Binding& binding : is_new ? BindingsAfter(name, 0) : std::span<const Binding>()) {
+        const TableHistory* source = Find(binding.table);
+        if (source && (source->Retention(default_retention) > default_retention || !source->Sources().empty())) {
+          sources[source].by_name.emplace_back(&readers, bindings.size());
+          bindings.push_back(binding);
+        }
+      }
+      if (is_new) readers = Readers(bindings.size());
+      readers.Add(&view, std::ranges::upper_bound(bindings, view.horizon(), {}, &Binding::to) - bindings.begin(),
+                  std::ranges::lower_bound(bindings, view.dropped(), {}, &Binding::from) - bindings.begin());
+    }
+  }
+  std::priority_queue<std::pair<Duration, const TableHistory*>> longest;
+  for (const TableHistory* source : sources | std::views::keys)
+    longest.emplace(source->Retention(default_retention), source);
+  std::map<const TableHistory*, Duration> retentions;
+  while (!longest.empty()) {
+    const auto [retention, source] = longest.top();
+    longest.pop();
+    const auto reads = sources.extract(source);
+    if (!reads) continue;
+    const auto retain = [&](const TableHistory* view) {
+      if (retentions.emplace(view, retention).second) longest.emplace(retention, view);
+    };
+    for (const auto& [readers, place] : reads.mapped().by_name) readers->Take(place, retain);
+    std::ranges::for_each(reads.mapped().by_id, retain);
+  }
+  return retentions;
+}
+
+void Tables::AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot) {
+  const auto of_sources = RetentionsOfSources(default_retention);
+  for (auto& [id, table] : tables_) {
+    Duration retention = table.Retention(default_retention);
+    if (of_sources.contains(&table)) retention = std::max(retention, of_sources.at(&table));
+    Version aged = timeline.AgedBy(retention);
+    table.AdvanceHorizon(aged, slot);
+  }
+}
+
+Garbage Tables::Collect(const Holds& holds) {
+  Garbage garbage{.max_files = kMaxCondemnedPerStep, .max_repacks = kMaxRepacksPerStep};
+  for (auto& [id, table] : tables_)
+    table.Collect(holds.seen_slot, holds.PinsOf(id), holds.OldestRewriterOf(id), garbage);
+  EraseCollected();
+  ForgetOldestNames();
+  CountDefinitions();
+  return garbage;
+}
+
+// The last heir of a kept table stays, as its schema and grants decide who reads that.
+void Tables::EraseCollected() {
+  std::set<TableId> last_heirs;
+  for (auto& [id, table] : tables_ | std::views::reverse) {
+    const TableHistory* heir = Find(table.heir());
+    if (!heir || !heir->collected()) continue;
+    if (heir->heir() != 0) table.set_heir(heir->heir());
+    if (!table.collected()) last_heirs.insert(table.heir());
+  }
+  std::erase_if(tables_,
+                [&](const auto& entry) { return entry.second.collected() && !last_heirs.contains(entry.first); });
+}
+
+bool Tables::IsForgotten(const Binding& binding) const {
+  if (binding.to == kNever) return false;
+  const TableHistory* table = Find(binding.table);
+  return !table || table->oldest_kept() >= binding.to;
+}
+
+void Tables::ForgetOldestNames() {
+  std::vector<Version> ends;
+  for (const Binding& binding : bindings_ | std::views::values | std::views::join) {
+    if (IsForgotten(binding)) ends.push_back(binding.to);
+  }
+  if (ends.size() <= kMaxForgottenNames) return;
+  const auto last_to_go = ends.end() - kMaxForgottenNames - 1;
+  std::ranges::nth_element(ends, last_to_go);
+  for (auto& [name, bindings] : bindings_) {
+    std::erase_if(bindings, [&](const Binding& old) {
+      if (old.to > *last_to_go || !IsForgotten(old)) return false;
+      if (!IsTemporary(name.first)) hashes_known_from_[HashOf(name)] = std::max(KnownFrom(name), old.to);
+      return true;
+    });
+  }
+  std::erase_if(bindings_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+const TableHistory* Tables::Find(TableId id) const {
+  const auto found = tables_.find(id);
+  return found == tables_.end() ? nullptr : &found->second;
+}
+
+std::span<const Tables::Binding> Tables::BindingsAfter(const TableName& name, Version version) const {
+  const auto bindings = bindings_.find(KeyOf(name));
+  if (bindings == bindings_.end()) return {};
+  return {std::ranges::upper_bound(bindings->second, version, {}, &Binding::to), bindings->second.end()};
+}
+
+const Tables::Binding* Tables::BindingAt(const NameKey& name, Version at) const {
+  const auto bindings = bindings_.find(name);
+  if (bindings == bindings_.end()) return nullptr;
+  const auto binding = std::ranges::upper_bound(bindings->second, at, {}, &Binding::to);
+  return binding != bindings->second.end() && binding->from <= at ? &*binding : nullptr;
+}
+
+Version Tables::KnownFrom(const NameKey& name) const {
+  if (IsTemporary(name.first)) return 0;
+  const auto found = hashes_known_from_.find(HashOf(name));
+  return found == hashes_known_from_.end() ? names_known_from_ : found->second;
+}
+
+std::optional<Fate> Tables::FateOf(TableId id, Version newest) const {
+  const TableHistory* table = Find(id);
+  const auto name = table ? LastName(*table, id, newest) : std::nullopt;
+  if (!name) return std::nullopt;
+  if (table->dropped() > newest) return Fate{*name};
+  Fate fate{*name, table->dropped()};
+  if (const TableHistory* heir = Find(table->heir()); heir && heir->created() <= newest) {
+    fate.heir = table->heir();
+  } else if (!table->dropped_as()) {
+    fate.heir = GuessHeir(*table, *name, newest);
+    fate.heir_is_guess = true;
+  }
+  fate.name_reused =
+      fate.heir == 0 && std::ranges::any_of(BindingsAfter(*name, fate.dropped), [&](const Binding& later) {
+        const TableHistory* other = Find(later.table);
+        return later.from >= fate.dropped && later.from <= newest && (!other || other->created() == later.from);
+      });
+  return fate;
+}
+
+// The table that the same commit made under its name or, if it was undropped, the next one there with its columns.
+TableId Tables::GuessHeir(const TableHistory& table, const TableName& name, Version newest) const {
+  const auto last = table.At(table.dropped() - 1);
+  Version replaced = table.dropped();
+  for (const Binding& later : BindingsAfter(name, table.dropped())) {
+    if (later.from > newest || (later.from != replaced && !table.undropped())) break;
+    const TableHistory* other = Find(later.table);
+    if (!other) replaced = later.to;
+    if (!other || other->created() != later.from || later.from < table.dropped()) continue;
+    if (!table.undropped()) return later.table;
+    const auto first = other->At(later.from);
+    if (later.from == table.dropped()) continue;
+    if (!last || !first || std::ranges::equal(last->definition().columns, first->definition().columns, SameColumn)) {
+      return later.table;
+    }
+  }
+  return 0;
+}
+
+std::optional<TableName> Tables::LastName(const TableHistory& history, TableId id, Version newest) const {
+  if (history.dropped() <= newest && history.dropped_as()) return history.dropped_as();
+  const auto table = history.At(std::min(newest, history.dropped() - 1));
+  if (table) return table->definition().name;
+  // That version is collected, while a reader may still hold an earlier one.
+  std::optional<TableName> last;
+  Version named = 0;
+  for (const auto& [name, bindings] : bindings_) {
+    for (const Binding& binding : bindings) {
+      if (binding.table != id || binding.from > newest || binding.from < named) continue;
+      last = {name.first, name.second};
+      named = binding.from;
+    }
+  }
+  return last;
+}
+
+const TableHistory* Tables::HolderOf(const TableName& name, Version at) const {
+  const Binding* binding = BindingAt(KeyOf(name), at);
+  return binding ? Find(binding->table) : nullptr;
+}
+
+const TableHistory* Tables::Resolve(const TableName& name, Version at) const {
+  if (const TableHistory* table = HolderOf(name, at)) return table;
+  if (BindingAt(KeyOf(name), at) || at < KnownFrom(KeyOf(name))) throw Expired(name, at);
+  return nullptr;
+}
+
+// No heir is later than the newest version, so the guess never decides a commit's outcome.
+bool Tables::WasUndropped(const TableHistory& table, const TableName& name, Version at) const {
+  if (!table.undropped()) return false;
+  if (table.undropped_in() != 0) return table.undropped_in() <= at;
+  if (const TableHistory* heir = Find(GuessHeir(table, name, kNever))) return heir->created() <= at;
+  // The transaction that brought it back may have renamed it.
+  const auto last = table.At(table.dropped() - 1);
+  for (const TableHistory& other : tables_ | std::views::values) {
+    const auto first = last && other.created() > table.dropped() ? other.At(other.created()) : nullptr;
+    if (first && std::ranges::equal(last->definition().columns, first->definition().columns, SameColumn)) {
+      return other.created() <= at;
+    }
+  }
+  return true;
+}
+
+// A transaction may rename a table and drop it, which leaves it under both names.
+const TableHistory* Tables::LastDropped(const TableName& name, Version at, std::span<const TableId> passed_over) const {
+  const NameKey key = KeyOf(name);
+  const TableHistory* last = nullptr;
+  for (const auto& [id, table] : tables_) {
+    if (table.dropped() > at || table.horizon() >= table.dropped()) continue;
+    if (std::ranges::contains(passed_over, id)) continue;
+    const TableDefinition& definition = *table.Definitions(table.dropped() - 1, at).back().definition;
+    const bool is_named = KeyOf(table.dropped_as().value_or(definition.name)) == key;
+    if (definition.kind != pb::TABLE || !(is_named || KeyOf(definition.name) == key)) continue;
+    if (WasUndropped(table, name, at)) continue;
+    if (!last || table.dropped() > last->dropped() || (table.dropped() == last->dropped() && is_named)) last = &table;
+  }
+  return last;
+}
+
+const TableHistory* Tables::LastDroppedOrExpired(const TableName& name, Version at) const {
+  const auto bindings = bindings_.find(KeyOf(name));
+  if (bindings == bindings_.end()) return nullptr;
+  for (const Binding& binding : bindings->second | std::views::reverse) {
+    if (binding.to > at) continue;
+    const TableHistory* table = Find(binding.table);
+    if (!table) throw Expired(name, binding.to - 1);
+    if (table->dropped() != binding.to || WasUndropped(*table, name, at)) continue;
+    const auto last = table->At(binding.to - 1);
+    if (!last || last->definition().kind == pb::TABLE) return table;
+  }
+  return nullptr;
+}
+
+std::vector<Version> Tables::VersionsIn(const TableName& name, Version after, Version through) const {
+  std::vector<Version> versions;
+  const auto bindings = bindings_.find(KeyOf(name));
+  if (bindings == bindings_.end()) return versions;
+  for (const Binding& binding : bindings->second) {
+    if (binding.to <= after || binding.from > through) continue;
+    const Version first = std::max(after, binding.from);
+    const TableHistory* table = Find(binding.table);
+    const Version last = std::min(through, binding.to - 1);
+    if (!table || (first < last && first < table->horizon())) throw Expired(name, first);
+    if (first > after && (versions.empty() || versions.back() != first)) versions.push_back(first);
+    std::ranges::copy(table->VersionsIn(first, last), std::back_inserter(versions));
+    if (binding.to <= through) versions.push_back(binding.to);
+  }
+  return versions;
+}
+
+std::vector<TableName> Tables::Names(Version at) const {
+  std::vector<TableName> names;
+  for (const auto& [name, bindings] : bindings_) {
+    if (BindingAt(name, at)) names.push_back({name.first, name.second});
+  }
+  return names;
+}
+
+std::vector<Tables::Naming> Tables::Namings() const {
+  std::vector<Naming> namings;
+  for (const auto& [name, bindings] : bindings_) {
+    if (KnownFrom(name) > 0) namings.push_back({name, 0, 0, KnownFrom(name)});
+    for (const Binding& binding : bindings) namings.push_back({name, binding.table, binding.from, binding.to});
+  }
+  return namings;
+}
+
+Error Tables::Expired(const TableName& name, Version at) const {
+  const NameKey key = KeyOf(name);
+  Version oldest = BindingAt(key, at) ? at : std::max(at, KnownFrom(key));
+  while (const Binding* binding = BindingAt(key, oldest)) {
+    const TableHistory* table = Find(binding->table);
+    oldest = std::max(oldest, table ? std::min(table->horizon(), binding->to) : binding->to);
+    if (oldest < binding->to) break;
+  }
+  return {sqlstate::kVersionExpired,
+          "version {} of table \"{}\" has left retention; the oldest readable version is {}{}",
+          at,
+          name.name,
+          oldest,
+          BindingAt(key, oldest) ? "" : ", which has no such table"};
+}
+
+Duration Tables::LongestRetention(Duration default_retention) const {
+  Duration longest = default_retention;
+  for (const auto& [id, table] : tables_) longest = std::max(longest, table.Retention(default_retention));
+  return longest;
+}
+
+}  // namespace varve::catalog

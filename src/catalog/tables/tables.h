@@ -1,0 +1,91 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/error.h"
+#include "catalog/names.h"
+#include "catalog/tables/leases.h"
+#include "catalog/tables/table_history.h"
+#include "catalog/tables/timeline.h"
+
+namespace varve::catalog {
+
+// Every table that is still kept, and which name meant which table when.
+class Tables {
+ public:
+  // The name meant the table in the versions [from, to). With table 0, what it meant then is forgotten.
+  struct Naming {
+    NameKey name;
+    TableId table;
+    Version from;
+    Version to;
+  };
+
+  Tables() = default;
+  Tables(const pb::SavedTables& saved, const Blobs& blobs);
+  void Save(pb::SavedTables& saved, BlobNumbers& blobs) const;
+
+  // `rules` are those of the write.
+  TableId Apply(const TableChange& change, Version version, uint32_t rules);
+  // Whatever the retention.
+  void ExpirePast(Version current, Slot slot);
+  void AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot);
+  // Returns files that nobody can read any more, as many as one step may condemn.
+  Garbage Collect(const Holds& holds);
+
+  size_t size() const { return tables_.size(); }
+  uint64_t definition_bytes() const { return definition_bytes_; }
+  const std::map<TableId, TableHistory>& all() const { return tables_; }
+  const TableHistory* Find(TableId id) const;
+  // As Snapshot::FateOf.
+  std::optional<Fate> FateOf(TableId id, Version newest) const;
+  // Null if no table had the name at that version, or it is forgotten.
+  const TableHistory* HolderOf(const TableName& name, Version at) const;
+  // Null if no table had the name at that version. Throws 72000 if one did, or may have, and is forgotten.
+  const TableHistory* Resolve(const TableName& name, Version at) const;
+  // Of the tables in retention, the last that was dropped under the name, and not brought back, by version `at`.
+  const TableHistory* LastDropped(const TableName& name, Version at, std::span<const TableId> passed_over) const;
+  // As earlier releases chose it: it may have expired, and a forgotten later table throws 72000.
+  const TableHistory* LastDroppedOrExpired(const TableName& name, Version at) const;
+  // The versions in (after, through] that gave the name to another table or changed the one that had it, in order.
+  std::vector<Version> VersionsIn(const TableName& name, Version after, Version through) const;
+  // Every name that Resolve may know at that version, in order.
+  std::vector<TableName> Names(Version at) const;
+  std::vector<Naming> Namings() const;
+  Error Expired(const TableName& name, Version at) const;
+  Duration LongestRetention(Duration default_retention) const;
+
+ private:
+  // Outlives its table, so that a forgotten table is refused and not reported as missing.
+  struct Binding {
+    TableId table;
+    Version from;
+    Version to = kNever;
+  };
+
+  const Binding* BindingAt(const NameKey& name, Version at) const;
+  // The bindings of the name that last beyond that version.
+  std::span<const Binding> BindingsAfter(const TableName& name, Version version) const;
+  Version KnownFrom(const NameKey& name) const;
+  std::optional<TableName> LastName(const TableHistory& history, TableId id, Version newest) const;
+  TableId GuessHeir(const TableHistory& table, const TableName& name, Version newest) const;
+  bool WasUndropped(const TableHistory& table, const TableName& name, Version at) const;
+  std::map<const TableHistory*, Duration> RetentionsOfSources(Duration default_retention) const;
+  void EraseCollected();
+  bool IsForgotten(const Binding& binding) const;
+  void ForgetOldestNames();
+  void CountDefinitions();
+
+  TableId last_id_ = 0;
+  uint64_t definition_bytes_ = 0;
+  std::map<TableId, TableHistory> tables_;
+  std::map<NameKey, std::vector<Binding>> bindings_;
+  // Bindings that ended by these versions may be gone: of any name, and of those with a hash.
+  Version names_known_from_ = 0;
+  std::map<uint16_t, Version> hashes_known_from_;
+};
+
+}  // namespace varve::catalog

@@ -1,0 +1,121 @@
+#include "catalog/tables/timeline.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace varve::catalog {
+namespace {
+
+// More than rounds are apart by default, and than clocks that are kept right differ.
+constexpr Duration kLeastJump = 2min;
+constexpr size_t kMaxJumps = 32;
+
+}  // namespace
+
+Timeline::Timeline(const pb::SavedTimeline& saved)
+    : version_(saved.version()), time_(Duration(saved.time_us())), clock_(saved.clock_us()), rounds_(saved.rounds()) {
+  for (const int64_t time : saved.commit_times_us()) commit_times_.Push(Timestamp(Duration(time)));
+  for (const auto& stamp : saved.stamps()) stamps_.Push({stamp.version(), Duration(stamp.clock_us())});
+  for (const auto& one : saved.jumps())
+    jumps_.push_back({Timestamp(Duration(one.from_us())), Timestamp(Duration(one.to_us()))});
+  is_ahead_ = saved.is_ahead();
+  for (const auto& one : saved.misdated()) misdated_.push_back({Timestamp(Duration(one.since_us())), one.last()});
+}
+
+void Timeline::Save(pb::SavedTimeline& saved) const {
+  saved.set_version(version_);
+  saved.set_time_us(time_.time_since_epoch().count());
+  saved.set_clock_us(clock_.count());
+  saved.set_rounds(rounds_);
+  for (const Timestamp time : commit_times_.items()) saved.add_commit_times_us(time.time_since_epoch().count());
+  for (const Stamp& stamp : stamps_.items()) {
+    auto& out = *saved.add_stamps();
+    out.set_version(stamp.version);
+    out.set_clock_us(stamp.clock.count());
+  }
+  for (const Jump& one : jumps_) {
+    auto& out = *saved.add_jumps();
+    out.set_from_us(one.from.time_since_epoch().count());
+    out.set_to_us(one.to.time_since_epoch().count());
+  }
+  saved.set_is_ahead(is_ahead_);
+  for (const Misdated& one : misdated_) {
+    auto& out = *saved.add_misdated();
+    out.set_since_us(one.since.time_since_epoch().count());
+    out.set_last(one.last);
+  }
+}
+
+void Timeline::NoteWallClock(Timestamp reading) {
+  if (reading > time_) {
+    is_ahead_ = false;
+    if (reading <= time_ + kLeastJump || time_ == Timestamp()) return;
+    // The shortest of the older half gives way, or rounds that are far apart would soon push out any.
+    const auto length = [](const Jump& jump) { return jump.to - jump.from; };
+    if (jumps_.size() == kMaxJumps)
+      jumps_.erase(std::ranges::min_element(jumps_.begin(), jumps_.begin() + kMaxJumps / 2, {}, length));
+    jumps_.push_back({time_, reading});
+  } else if (reading + kLeastJump < time_) {
+    const auto jump =
+        std::ranges::find_if(jumps_, [&](const Jump& one) { return one.from <= reading && reading < one.to; });
+    // A clock that goes back further than it ever jumped is taken to be wrong now, and not before.
+    const auto is_as_long = [&](const Jump& one) { return one.to - one.from + kLeastJump >= time_ - reading; };
+    if (jump == jumps_.end() && std::ranges::none_of(jumps_, is_as_long)) return;
+    const Timestamp since = jump == jumps_.end() ? reading : jump->from;
+    if (!is_ahead_) misdated_.push_back({since, version_});
+    is_ahead_ = true;
+    misdated_.back().since = std::min(misdated_.back().since, since);  // It may come back in several steps.
+  }
+}
+
+Version Timeline::Commit(Timestamp proposed) {
+  time_ = std::max(proposed, time_ + 1us);
+  commit_times_.Push(time_);
+  if (is_ahead_) misdated_.back().last = version_ + 1;
+  return ++version_;
+}
+
+void Timeline::Pass(Timestamp time) { time_ = std::max(time_, time); }
+
+void Timeline::CountRound(Duration elapsed) {
+  ++rounds_;
+  clock_ += std::max<Duration>(elapsed, 0s);
+  if (stamps_.empty() || stamps_.back().version != version_) stamps_.Push({version_, clock_});
+}
+
+size_t Timeline::CountStampsAged(Duration age) const {
+  return stamps_.CountLeading([&](const Stamp& stamp) { return clock_ - stamp.clock >= age; });
+}
+
+Version Timeline::AgedBy(Duration age) const {
+  const size_t count = CountStampsAged(age);
+  return count == 0 ? 0 : stamps_[count - 1].version;
+}
+
+Version Timeline::VersionAt(Timestamp time) const {
+  const size_t count = commit_times_.CountLeading([&](Timestamp committed) { return committed <= time; });
+  if (count == 0 && first_timed() > 1) {
+    throw Error(sqlstate::kVersionExpired,
+                "that time has left retention; the oldest version that can be found by its time is {}", first_timed());
+  }
+  const Version version = first_timed() + count - 1;
+  // A time that was taken from sys.history means its version all the same.
+  const bool is_of_commit = count > 0 && commit_times_[count - 1] == time;
+  for (const Misdated& one : misdated_) {
+    if (is_of_commit || time <= one.since || version >= one.last) continue;
+    throw Error(sqlstate::kInvalidParameter,
+                "that time is ambiguous, since a clock that was ahead dated versions {} to {} too late; name a version",
+                version + 1, one.last);
+  }
+  return version;
+}
+
+void Timeline::ForgetAgesOver(Duration age) { stamps_.Pop(std::max<size_t>(CountStampsAged(age), 1) - 1); }
+
+void Timeline::ForgetTimesBefore(Version version) {
+  if (version > first_timed()) commit_times_.Pop(version - first_timed());
+  if (!is_ahead_) std::erase_if(misdated_, [&](const Misdated& one) { return one.last < version; });
+}
+
+}  // namespace varve::catalog

@@ -1,0 +1,156 @@
+#include "coordinator/settings/settings.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
+
+#include "base/text.h"
+#include "base/units.h"
+#include "coordinator/settings/option_values.h"
+#include "pgwire/client_encoding.h"
+#include "sql/search_path.h"
+
+namespace varve::coordinator {
+namespace {
+
+constexpr size_t kLongestValue = 1024;
+
+struct Definition {
+  std::string default_value;
+  // Gives the value to keep, or throws. Without it the setting is a fact, and can only be set to what it is.
+  std::function<std::string(const std::string& name, const std::string& value)> accept;
+};
+
+std::string AnyText(const std::string&, const std::string& value) { return value; }
+std::string Name(const std::string&, const std::string& value) { return Lowercase(value); }
+std::string Switch(const std::string& name, const std::string& value) {
+  return ParseSwitch(name, value) ? "on" : "off";
+}
+std::string ExchangeKind(const std::string& name, const std::string& value) {
+  std::string kind = Lowercase(value);
+  if (kind == "off" || kind == "shuffle" || kind == "broadcast") return kind;
+  throw Error(sqlstate::kInvalidParameter, "{} must be off, shuffle or broadcast, not \"{}\"", name, value);
+}
+std::string Schemas(const std::string&, const std::string& value) {
+  return fmt::to_string(fmt::join(sql::ParseSearchPath(value), ", "));
+}
+std::string Encoding(const std::string&, const std::string& value) { return pgwire::ClientEncoding::NameOf(value); }
+std::string Timeout(const std::string&, const std::string& value) { return FormatDuration(ParseDuration(value, 1ms)); }
+
+// Dates are read only if they start with their year, so the order changes nothing.
+std::string DateStyle(const std::string& name, const std::string& value) {
+  std::string order = "MDY";
+  for (const std::string_view word : absl::StrSplit(value, absl::ByAnyChar(", \"'"), absl::SkipEmpty())) {
+    const std::string upper = absl::AsciiStrToUpper(word);
+    if (upper == "MDY" || upper == "DMY" || upper == "YMD") {
+      order = upper;
+    } else if (upper != "ISO") {
+      throw Error(sqlstate::kNotSupported, "{} can only be ISO, with MDY, DMY or YMD, not \"{}\"", name, value);
+    }
+  }
+  return "ISO, " + order;
+}
+
+// For a setting that drivers send, but of which we have only one behaviour.
+Definition SpelledAs(std::string value, std::vector<std::string> spellings) {
+  return {value, [=](const std::string& name, const std::string& given) {
+            std::string squeezed = Lowercase(given);
+            std::erase_if(squeezed, [](char c) { return c == ' ' || c == '"' || c == '\'' || c == '-'; });
+            if (std::ranges::contains(spellings, squeezed)) return value;
+            throw Error(sqlstate::kNotSupported, "{} can only be {}, not \"{}\"", name, value, given);
+          }};
+}
+
+const std::map<std::string, Definition>& Definitions() {
+  static const Definition isolation =
+      SpelledAs("repeatable read", {"repeatableread", "readcommitted", "readuncommitted"});
+  static const std::map<std::string, Definition> definitions = {
+      {"warehouse", {catalog::kDefaultWarehouse, Name}},
+      {"as_of", {"", AnyText}},
+      {"result_reuse", {"on", Switch}},
+      {"fused_kernels", {"on", Switch}},
+      {"optimizer", {"on", Switch}},
+      {sql::kPruningSetting, {"on", Switch}},
+      // Overrides the estimates that choose between a shuffle and a broadcast. Off, since either is slower
+      // where it does not fit; turn it on to test an exchange or get past a wrong estimate
+      // (journal/planning-shuffles.md).
+      {sql::kForceExchangeSetting, {"off", ExchangeKind}},
+      {"work_stealing", {"on", Switch}},
+      {"statement_timeout", {"0", Timeout}},
+      {"lock_timeout", {"0", Timeout}},  // There are no locks to wait for.
+      {"idle_in_transaction_session_timeout", SpelledAs("0", {"0"})},
+      {"idle_session_timeout", SpelledAs("0", {"0"})},
+      {"transaction_timeout", SpelledAs("0", {"0"})},
+      {"default_transaction_read_only", {"off", Switch}},
+      {"transaction_read_only", {"off", Switch}},
+      {"application_name", {"", AnyText}},
+      {"client_min_messages", {"notice", Name}},
+      {"extra_float_digits", {"1", AnyText}},
+      {kClientEncodingSetting, {"UTF8", Encoding}},
+      {"datestyle", {"ISO, MDY", DateStyle}},
+      {"intervalstyle", SpelledAs("postgres", {"postgres"})},
+      {"password_encryption", SpelledAs("scram-sha-256", {"scramsha256"})},
+      {"search_path", {catalog::kDefaultSchema, Schemas}},
+      {"standard_conforming_strings", SpelledAs("on", {"on", "true"})},
+      {"transaction_isolation", isolation},
+      {"default_transaction_isolation", isolation},
+      {"session_authorization", {}},
+      {"server_version", {"16.0 (Varve " VARVE_VERSION ")"}},
+      {"server_version_num", {"160000"}},
+      {"server_encoding", {"UTF8"}},
+      {"integer_datetimes", {"on"}},
+      {"in_hot_standby", {"off"}},
+      {"default_table_access_method", {"parquet"}},
+      {"jit", {"off"}},
+      {"max_identifier_length", {"63"}},
+  };
+  return definitions;
+}
+
+}  // namespace
+
+Settings::Settings(sql::Engine& engine, const std::string& user) : engine_(&engine) {
+  for (const auto& [name, definition] : Definitions()) values_[name] = definition.default_value;
+  values_["session_authorization"] = user;
+  Set("timezone", std::nullopt);
+}
+
+void Settings::Set(const std::string& name, const std::optional<std::string>& value) {
+  if (value && value->size() > kLongestValue) {
+    throw Error(sqlstate::kLimitExceeded, "a setting's value may have at most {} bytes", kLongestValue);
+  }
+  const auto definition = Definitions().find(name);
+  if (definition == Definitions().end()) {
+    std::string checked = engine_->CheckSetting(name, value);
+    values_[name] = std::move(checked);
+  } else if (definition->second.accept) {
+    values_[name] = value ? definition->second.accept(name, *value) : definition->second.default_value;
+  } else if (value && *value != values_.at(name)) {
+    throw Error(sqlstate::kInvalidParameter, "{} cannot be changed", name);
+  }
+  if (name == "default_transaction_read_only") values_["transaction_read_only"] = values_.at(name);
+}
+
+std::string Settings::Show(const std::string& name) const {
+  const auto found = values_.find(name);
+  return found == values_.end() ? engine_->CheckSetting(name, std::nullopt) : found->second;
+}
+
+std::map<std::string, std::string> Settings::Reported() const {
+  std::map<std::string, std::string> reported;
+  for (const char* name :
+       {"application_name", "client_encoding", "DateStyle", "default_transaction_read_only", "in_hot_standby",
+        "integer_datetimes", "IntervalStyle", "server_encoding", "server_version", "session_authorization",
+        "standard_conforming_strings", "TimeZone",
+        // A pooler must carry these from one connection to the next, since they change answers or commits.
+        "as_of", "search_path", "warehouse"}) {
+    reported[name] = Show(Lowercase(name));
+  }
+  return reported;
+}
+
+std::optional<catalog::Version> Settings::as_of() const { return AsCount(Show("as_of")); }
+
+Duration Settings::statement_timeout() const { return ParseDuration(Show("statement_timeout")); }
+
+}  // namespace varve::coordinator

@@ -1,0 +1,129 @@
+#include "coordinator/system/load_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+namespace varve::coordinator {
+namespace {
+
+using placement::pb::Member;
+
+constexpr const char* kLoadService = "load";
+constexpr const char* kAutoscalerUser = "autoscaler";
+constexpr Duration kReportLifetime = 2s;
+constexpr size_t kMostStepsInHand = 16;
+
+struct Staff {
+  uint32_t workers = 0;
+  uint64_t threads = 0;
+};
+
+std::map<std::string, Staff> ReadyStaff(const placement::Roster& roster) {
+  std::map<std::string, Staff> staff;
+  for (const Member& member : roster.members) {
+    if (member.role() != Member::WORKER || member.state() != Member::READY) continue;
+    ++staff[member.warehouse()].workers;
+    staff[member.warehouse()].threads += member.threads();
+  }
+  return staff;
+}
+
+pb::LoadReport::Load LoadOn(const std::string& warehouse, const pb::LoadReport& report) {
+  const auto found = report.warehouses().find(warehouse);
+  return found == report.warehouses().end() ? pb::LoadReport::Load() : found->second;
+}
+
+}  // namespace
+
+LoadMonitor::~LoadMonitor() { stopping_.Cancel(Error(sqlstate::kShutdown, "the coordinator is stopping")); }
+
+void LoadMonitor::Serve(net::Server& server) {
+  server.ServeCalls(kLoadService, [this](const std::string& bytes) {
+    pb::LoadReport report;
+    if (!report.ParseFromString(bytes)) throw Error(sqlstate::kProtocolViolation, "malformed load report");
+    const std::lock_guard lock(mutex_);
+    heard_[report.coordinator()] = {report, Now()};
+    return std::string();
+  });
+}
+
+void LoadMonitor::Tick() {
+  const Instant now = Now();
+  const auto roster = cluster_.roster();
+  const pb::LoadReport own = OwnReport(now);
+  cluster_.CallCoordinators(kLoadService, own.SerializeAsString());
+  const auto others = OthersReports(*roster, now);
+
+  std::map<std::string, Staff> ready = ReadyStaff(*roster);
+  std::map<std::string, Admission::Supply> supply;
+  std::map<std::string, schedule::ScalingPolicy> policies;
+  for (const catalog::pb::Warehouse& warehouse : roster->warehouses) {
+    const std::string& name = warehouse.name();
+    const Staff staff = ready[name];
+    schedule::ScalingPolicy::Sample sample{staff.workers, LoadOn(name, own).demand(), 0, roster->settled};
+    double busy_threads = LoadOn(name, own).busy_threads();
+    std::vector<double> demands;
+    for (const auto& other : others) {
+      sample.complete &= other.has_value();
+      if (!other) continue;
+      const auto load = LoadOn(name, *other);
+      demands.push_back(load.demand());
+      sample.demand += load.demand();
+      busy_threads += load.busy_threads();
+    }
+    supply[name] = {staff.threads, schedule::FairShare(std::move(demands)), staff.workers};
+    if (!warehouse.has_max_size()) continue;
+    sample.utilization = busy_threads / static_cast<double>(std::max<uint64_t>(staff.threads, 1));
+    schedule::ScalingPolicy& policy = policies[name] = std::move(policies_[name]);
+    if (const auto size = policy.Observe(warehouse, sample, now)) AskForSize(warehouse, *size);
+  }
+  admission_.SetSupply(std::move(supply));
+  policies_ = std::move(policies);
+}
+
+pb::LoadReport LoadMonitor::OwnReport(Instant now) {
+  const Duration elapsed = std::max(now - std::exchange(last_tick_, now), schedule::kSamplePeriod);
+  pb::LoadReport report;
+  report.set_coordinator(cluster_.name());
+  for (const auto& [warehouse, use] : admission_.TakeUse()) {
+    pb::LoadReport::Load& load = (*report.mutable_warehouses())[warehouse];
+    load.set_demand(use.demand);
+    load.set_busy_threads(1.0 * use.work / elapsed);
+  }
+  return report;
+}
+
+std::vector<std::optional<pb::LoadReport>> LoadMonitor::OthersReports(const placement::Roster& roster, Instant now) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(heard_, [&](const auto& entry) { return now - entry.second.when > kReportLifetime; });
+  std::vector<std::optional<pb::LoadReport>> reports;
+  for (const Member& member : roster.members) {
+    if (member.role() != Member::COORDINATOR || member.name() == cluster_.name()) continue;
+    reports.emplace_back();
+    if (heard_.contains(member.name())) reports.back() = heard_.at(member.name()).report;
+  }
+  return reports;
+}
+
+void LoadMonitor::AskForSize(const catalog::pb::Warehouse& warehouse, uint32_t size) {
+  if (steps_in_hand_ >= kMostStepsInHand) return;
+  catalog::pb::Write write;
+  write.set_user_name(kAutoscalerUser);
+  catalog::pb::Operation& operation = *write.add_operations();
+  operation.set_label(fmt::format("RESIZE WAREHOUSE {} FROM {} TO {}", warehouse.name(), warehouse.size(), size));
+  catalog::pb::Warehouse& step = *operation.mutable_alter_warehouse();
+  step.set_name(warehouse.name());
+  step.set_size(size);
+  step.set_revision(warehouse.revision());
+  ++steps_in_hand_;
+  committer_.Submit([this, write = std::move(write)] {
+    const std::string& label = write.operations(0).label();
+    try {
+      spdlog::info("{}: version {}", label, meta_.Commit(write, stopping_).version);
+    } catch (...) {
+      spdlog::info("{}: {}", label, CurrentError().what());
+    }
+    --steps_in_hand_;
+  });
+}
+
+}  // namespace varve::coordinator

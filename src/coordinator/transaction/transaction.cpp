@@ -1,0 +1,260 @@
+#include "coordinator/transaction/transaction.h"
+
+#include "base/text.h"
+#include "catalog/limits.h"
+#include "catalog/names.h"
+#include "catalog/tables/definition.h"
+#include "meta/bounds.h"
+
+namespace varve::coordinator {
+namespace {
+
+// A writing statement makes one or two for each table that it changes.
+constexpr size_t kMaxOperations = 100'000;
+
+bool IsOnTemporary(const catalog::pb::Operation& operation) { return catalog::IsTemporary(operation.table().schema()); }
+
+// Each operation was allowed when it was staged, so at the commit these can only come of another commit.
+bool IsOfChangedNames(const Error& error, const catalog::pb::Write& write) {
+  using namespace sqlstate;
+  // That is how a session hears that its temporary tables are gone. A second try would find lasting ones.
+  const auto lacks_its_schema = [&](const catalog::pb::Operation& operation) {
+    return IsOnTemporary(operation) && std::string_view(error.what()).contains(operation.table().schema());
+  };
+  if (error.code() == kUndefinedSchema) return std::ranges::none_of(write.operations(), lacks_its_schema);
+  const std::array codes = {kUndefinedTable,  kDuplicateTable,  kDuplicateSchema,
+                            kUndefinedObject, kDuplicateObject, kDependentObjects};
+  return std::ranges::contains(codes, error.code());
+}
+
+}  // namespace
+
+Transaction::Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base, catalog::Principal user)
+    : meta_(meta), user_(std::move(user)), base_(std::move(base)), view_(base_) {}
+
+std::vector<catalog::TableName> Transaction::Candidates(const catalog::TableName& name) const {
+  if (name.schema == catalog::kTemporarySchema && !search_path_.empty() && catalog::IsTemporary(search_path_.front())) {
+    return {{search_path_.front(), name.name}};
+  }
+  if (!name.schema.empty()) return {name};
+  std::vector<catalog::TableName> names;
+  names.reserve(search_path_.size());
+  for (const std::string& schema : search_path_) names.push_back({schema, name.name});
+  return names;
+}
+
+std::shared_ptr<const catalog::Table> Transaction::Find(const catalog::TableName& name) const {
+  for (const catalog::TableName& candidate : Candidates(name)) {
+    if (auto table = view_->FindTable(candidate, view_->now())) return table;
+  }
+  return nullptr;
+}
+
+catalog::TableDefinition Transaction::Require(const catalog::TableName& name, catalog::pb::ObjectKind kind) const {
+  const auto object = Find(name);
+  if (!object) {
+    if (!name.schema.empty()) NewName(name);
+    throw Error(sqlstate::kUndefinedTable, "{} \"{}\" does not exist", catalog::KindName(kind),
+                catalog::DisplayName(name));
+  }
+  catalog::RequireKind(object->definition(), kind);
+  return object->definition();
+}
+
+catalog::TableName Transaction::NewName(const catalog::TableName& name) const {
+  for (catalog::TableName& candidate : Candidates(name)) {
+    if (name.schema.empty() && catalog::IsTemporary(candidate.schema)) continue;
+    if (HasSchema(candidate.schema)) return std::move(candidate);
+  }
+  if (name.schema.empty()) throw Error(sqlstate::kUndefinedSchema, "search_path names no schema to create in");
+  throw Error(sqlstate::kUndefinedSchema, "schema \"{}\" does not exist", name.schema);
+}
+
+bool Transaction::HasSchema(const std::string& schema) const {
+  return Lowercase(schema) == catalog::kDefaultSchema || view_->FindTable(catalog::NameOfSchema(schema), view_->now());
+}
+
+bool Transaction::ChangesOnlyTemporary() const {
+  const auto is_temporary = [](const sql::RowBuffer& rows) { return catalog::IsTemporary(rows.table().name.schema); };
+  return !(operations().empty() && held_rows_.empty()) && std::ranges::all_of(operations(), IsOnTemporary) &&
+         std::ranges::all_of(held_rows_, is_temporary);
+}
+
+std::set<catalog::TableId> Transaction::TablesChanged() const {
+  std::set<catalog::TableId> tables;
+  for (const catalog::pb::Operation& operation : operations()) tables.insert(operation.table().id());
+  tables.erase(0);
+  return tables;
+}
+
+std::set<std::string> Transaction::NewTemporaryTables() const {
+  std::set<std::string> names;
+  for (const catalog::pb::Operation& operation : operations()) {
+    const std::string& name = operation.has_rename() ? operation.rename().name() : operation.table().name();
+    if (!IsOnTemporary(operation) || name.empty() || names.contains(name)) continue;
+    const auto table = Find({operation.table().schema(), name});
+    if (table && table->definition().id == 0) names.insert(name);
+  }
+  return names;
+}
+
+bool Transaction::HasLostFiles() {
+  const std::vector<catalog::FileId> files = catalog::NewFileIds(write_);
+  if (files.empty()) return false;
+  meta_.Pin("lease", meta::PinScope::kTablesRead, Cancellation());  // So as to have heard of it.
+  return catalog::LeaseOf(files.front()) != catalog::LeaseOf(upload().NewFileId());
+}
+
+bool Transaction::HasNewFilesIn(const std::vector<catalog::TableId>& tables) const {
+  return std::ranges::any_of(operations(), [&](const catalog::pb::Operation& operation) {
+    // A new table may be the clone of one that has such files.
+    return !catalog::NewFilesOf(operation).empty() &&
+           (std::ranges::contains(tables, operation.table().id()) || std::ranges::contains(tables, 0));
+  });
+}
+
+void Transaction::NoteReads(const std::vector<catalog::TableId>& tables) {
+  for (const catalog::TableId table : tables) NoteRead(table, {});
+}
+
+void Transaction::NoteReads(const std::vector<catalog::TableId>& tables, const RowsRead& rows) {
+  constexpr size_t kMostKeptQueries = 64;
+  for (const catalog::TableId table : tables) {
+    if (queries_.count(table) < kMostKeptQueries) {
+      queries_.emplace(table, rows);
+    } else {
+      NoteRead(table, {});
+    }
+  }
+}
+
+void Transaction::NoteRead(catalog::TableId table, const catalog::Predicate& rows) {
+  using Kind = catalog::Predicate::Kind;
+  auto& any_of = rows_read_.try_emplace(table, Kind::kOr).first->second.children;
+  if (!any_of.empty() && any_of.front().kind == Kind::kOpaque) return;
+  if (rows.kind == Kind::kOpaque || any_of.size() == catalog::kMaxConditionTerms) {
+    any_of = {catalog::Predicate()};
+  } else {
+    any_of.push_back(rows);
+  }
+}
+
+void Transaction::Rebase(std::shared_ptr<catalog::Snapshot> base) {
+  view_ = base_ = std::move(base);
+  rewound_ = nullptr;
+  write_.Clear();
+  write_bytes_ = 0;
+  staged_buffers_.clear();
+  saved_buffers_ = 0;
+  staged_.reset();
+  rows_read_.clear();
+  queries_.clear();
+}
+
+void Transaction::Rewind(catalog::Version version, std::shared_ptr<const catalog::NamedTables> temporary) {
+  VARVE_CHECK(operations().empty() && held_rows_.empty());
+  rewound_users_ = (temporary ? temporary->pin : base_)->users();
+  view_ = rewound_ = catalog::WithTables(catalog::Rewound(base_, version), std::move(temporary));
+  rewound_to_ = version;
+  staged_.reset();
+}
+
+void Transaction::NameWriter() {
+  write_.set_base_version(version());
+  write_.set_user_name(user_.name);
+  write_.set_user_id(user_.id);
+}
+
+void Transaction::Stage(std::vector<catalog::pb::Operation> operations) {
+  size_t bytes = write_bytes_;
+  for (const catalog::pb::Operation& operation : operations) bytes += operation.ByteSizeLong();
+  if (write_.operations_size() + operations.size() > kMaxOperations || bytes > meta::kMaxCommandBytes) {
+    throw Error(sqlstate::kLimitExceeded,
+                "a transaction may make {} changes, with {} MB of metadata; commit more often", kMaxOperations,
+                meta::kMaxCommandBytes >> 20);
+  }
+  NameWriter();
+  auto staged = staged_ ? std::move(staged_) : std::make_unique<catalog::Uncommitted>(start(), write_);
+  for (const catalog::pb::Operation& operation : operations) staged->Add(operation);
+  view_ = staged->View();
+  staged_ = std::move(staged);
+  for (catalog::pb::Operation& operation : operations) *write_.add_operations() = std::move(operation);
+  write_bytes_ = bytes;
+}
+
+size_t Transaction::FindBuffer(const catalog::TableName& name) const {
+  size_t index = saved_buffers_ - std::min(saved_buffers_, staged_buffers_.size());
+  while (index < held_rows_.size() && catalog::KeyOf(held_rows_[index].table().name) != catalog::KeyOf(name)) ++index;
+  return index;
+}
+
+sql::RowBuffer& Transaction::BufferFor(const catalog::TableDefinition& table) {
+  const size_t index = FindBuffer(table.name);
+  return index < held_rows_.size() ? held_rows_[index] : held_rows_.emplace_back(table);
+}
+
+void Transaction::StageFirstHeld(catalog::pb::Operation append) {
+  if (staged_buffers_.size() == staged_buffers_.capacity()) staged_buffers_.reserve(2 * staged_buffers_.size() + 1);
+  Stage({std::move(append)});
+  staged_buffers_.push_back(write_.operations_size());
+  held_rows_.erase(held_rows_.begin());
+}
+
+void Transaction::SetLastSavepoint(const Mark& mark) {
+  saved_buffers_ = mark.buffers;
+  for (size_t i = 0; i < held_rows_.size(); ++i) {
+    if (const size_t first = FindBuffer(held_rows_[i].table().name); first < i) {
+      held_rows_[first].Append(held_rows_[i]);
+      held_rows_.erase(held_rows_.begin() + static_cast<std::ptrdiff_t>(i--));
+    }
+  }
+}
+
+void Transaction::RollBackTo(const Mark& mark) {
+  // Rows that were held at the mark stay, also if they have been staged since.
+  staged_buffers_.resize(std::min(staged_buffers_.size(), mark.buffers));
+  held_rows_.erase(held_rows_.begin() + static_cast<std::ptrdiff_t>(mark.buffers - staged_buffers_.size()),
+                   held_rows_.end());
+  const int operations = std::max(mark.operations, staged_buffers_.empty() ? 0 : staged_buffers_.back());
+  if (std::exchange(rewound_, mark.rewound) == mark.rewound && operations == write_.operations_size()) return;
+  NameWriter();
+  catalog::pb::Write kept = write_;
+  kept.mutable_operations()->DeleteSubrange(operations, kept.operations_size() - operations);
+  auto staged = std::make_unique<catalog::Uncommitted>(start(), kept);
+  view_ = operations == 0 ? start() : staged->View();
+  staged_ = std::move(staged);
+  write_ = std::move(kept);
+  write_bytes_ = write_.ByteSizeLong();
+}
+
+meta::Upload& Transaction::upload() {
+  if (!upload_) upload_ = meta_.BeginUpload();
+  return *upload_;
+}
+
+meta::Committed Transaction::Commit(const std::string& user, const Receipt& receipt, const Cancellation& cancel) {
+  VARVE_CHECK(held_rows_.empty() && !rewound_);
+  if (write_.operations().empty() && receipt.request_id.empty()) return {version()};
+  NameWriter();
+  write_.set_user_name(user);
+  write_.set_request_id(receipt.request_id);
+  write_.set_request_digest(receipt.digest);
+  if (receipt.trace.ByteSizeLong() > 0) *write_.mutable_request_trace() = receipt.trace;
+  for (const catalog::pb::Operation& operation : write_.operations()) {
+    while (const auto query = queries_.extract(operation.table().id()))
+      NoteRead(query.key(), query.mapped()(query.key()));
+    const auto read = rows_read_.extract(operation.table().id());
+    if (!read || read.key() == 0) continue;
+    auto& noted = *write_.add_reads();
+    noted.set_table_id(read.key());
+    *noted.mutable_rows() = catalog::ToCondition(read.mapped());
+  }
+  try {
+    return meta_.Commit(write_, cancel);
+  } catch (const Error& error) {
+    if (!IsOfChangedNames(error, write_)) throw;
+    throw Error(sqlstate::kWriteConflict, "nothing was committed, since after another commit {}", error.what());
+  }
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "exec/kernels/groups/accumulator.h"
+#include "exec/kernels/groups/group_key.h"
+#include "exec/kernels/groups/pair_set.h"
+#include "sql/wire/set_encoding.h"
+
+namespace varve::exec::kernels {
+
+// The first half of count(DISTINCT x).
+class DistinctSets : public Accumulator {
+ public:
+  DistinctSets(Terms& terms, const duckdb::BoundAggregateExpression& call, const sql::pb::IntegerDomain& domain,
+               const Numberings* numberings);
+
+  void Add(const Batch& batch, const simd::Groups& groups) override;
+  bool CanAbsorb(const Accumulator& other) const override;
+  void Absorb(Accumulator& other, std::span<const int64_t> groups) override;
+  void Close(size_t groups, bool is_whole) override;
+  void Finalize(const int64_t* groups, size_t count, duckdb::Vector& out) override;
+  void GiveResults(const int64_t* groups, size_t count, duckdb::Vector& out) override;
+  size_t bytes() const override { return key_.bytes() + pairs_.bytes(); }
+
+ private:
+  // Has the call's own functions encode the values that the numbers stand for.
+  void EncodeNumbered(std::span<const uint32_t> numbers, duckdb::Vector& out, size_t row);
+
+  const duckdb::BoundAggregateExpression& call_;
+  const sql::pb::IntegerDomain& domain_;
+  GroupKey key_;
+  TakenRows taken_;
+  PairSet pairs_;
+  bool is_whole_ = false;
+  sql::SetWriter writer_{domain_};
+  duckdb::ArenaAllocator arena_;
+  VectorRoom decoded_;
+  Buffer groups_, values_, offsets_;
+};
+
+}  // namespace varve::exec::kernels

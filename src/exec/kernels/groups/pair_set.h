@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <variant>
+#include <vector>
+
+#include "exec/kernels/batches/batch.h"
+
+namespace varve::exec::kernels {
+
+// Pairs of small natural numbers, each once: a bitmap for each group if that is repaid, and else a list that is sorted
+// when it is read.
+class PairSet {
+ public:
+  // The values are at most `max_value`.
+  void Add(const simd::Groups& groups, const int64_t* values, int64_t max_value, size_t count);
+  // `numbers` gives the value here of each of the other's, unless it is empty.
+  void Absorb(PairSet& other, std::span<const int64_t> groups, std::span<const int64_t> numbers);
+
+  // Before any of the rest. It drops the value `ignored`.
+  void Close(size_t groups, std::optional<int64_t> ignored);
+  uint64_t CountOf(size_t group) const;
+  // Empty if it has no bitmaps.
+  std::span<const uint64_t> BitmapOf(size_t group) const { return std::span(bitmaps_).subspan(group * words_, words_); }
+  // They ascend, and are valid until the next call.
+  std::span<const uint32_t> ValuesOf(size_t group);
+
+  size_t bytes() const;
+
+ private:
+  // Makes room for those, in the form that suits them.
+  void Cover(int64_t max_group, int64_t max_value, size_t more);
+  void Insert(const int64_t* groups, const int64_t* values, size_t count);
+  void ForEachBatch(const auto& visit);
+  void RemoveRepeats();
+
+  size_t groups_ = 0;
+  uint64_t limit_ = 0;
+  uint64_t added_ = 0;
+
+  size_t words_ = 0;  // In each bitmap; 0 while it has none.
+  std::vector<uint64_t> bitmaps_;
+  int value_bits_ = 0;  // A listed pair is its group above so many bits for its value.
+  std::variant<std::vector<uint32_t>, std::vector<uint64_t>> pairs_;
+  size_t sorted_ = 0;           // So many pairs were left by the last sort.
+  std::vector<size_t> starts_;  // Of each group's pairs.
+  std::vector<uint32_t> listed_;
+};
+
+}  // namespace varve::exec::kernels

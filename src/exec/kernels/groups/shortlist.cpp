@@ -1,0 +1,137 @@
+#include "exec/kernels/groups/shortlist.h"
+
+#include <duckdb/planner/expression_iterator.hpp>
+
+#include <ranges>
+
+#include "sql/aggregates/aggregate_export.h"
+
+namespace varve::exec::kernels {
+namespace {
+
+// Keeps the groups whose rank is among the highest so far, with all that tie.
+class Leaders {
+ public:
+  explicit Leaders(size_t wanted) : wanted_(wanted) {}
+
+  void Add(const int64_t* groups, const int64_t* ranks, size_t count) {
+    if (simd::FindBounds(ranks, count).max < bar_) return;
+    for (size_t i = 0; i < count; ++i) {
+      if (ranks[i] >= bar_) ranked_.emplace_back(ranks[i], groups[i]);
+    }
+    if (ranked_.size() > 2 * kept_) Prune();
+  }
+
+  std::vector<int64_t> Finish() {
+    Prune();
+    return ranked_ | std::views::values | std::ranges::to<std::vector>();
+  }
+
+ private:
+  void Prune() {
+    if (ranked_.size() <= wanted_) return;
+    std::ranges::nth_element(ranked_, ranked_.begin() + static_cast<ptrdiff_t>(wanted_ - 1), std::greater());
+    bar_ = ranked_[wanted_ - 1].first;
+    std::erase_if(ranked_, [&](const auto& group) { return group.first < bar_; });
+    kept_ = ranked_.size();
+  }
+
+  const size_t wanted_;
+  std::vector<std::pair<int64_t, int64_t>> ranked_;
+  int64_t bar_ = INT64_MIN;
+  size_t kept_ = 0;
+};
+
+// Evaluates expressions over the aggregates of some groups.
+class Judge {
+ public:
+  Judge(duckdb::ClientContext& context, const sql::kernels::Pipeline& pipeline, Accumulators states)
+      : shortlist_(pipeline.shortlist), states_(states), having_(context), rank_(context) {
+    duckdb::vector<duckdb::LogicalType> types;
+    for (const sql::ExpressionPtr& call : pipeline.aggregates)
+      types.push_back(sql::ResultTypeOf(call->Cast<duckdb::BoundAggregateExpression>()));
+    results_.Initialize(duckdb::Allocator::DefaultAllocator(), types, kBatchRows);
+    if (shortlist_.having) having_.AddExpression(*shortlist_.having);
+    if (shortlist_.rank) rank_.AddExpression(*shortlist_.rank);
+  }
+
+  // Moves those that pass to the front, and gives their number.
+  size_t KeepPassing(int64_t* groups, size_t count) {
+    if (!shortlist_.having) return count;
+    const size_t passing = having_.SelectExpression(Results(*shortlist_.having, groups, count), chosen_);
+    for (size_t i = 0; i < passing; ++i) room_.values.get()[i] = groups[chosen_.get_index(i)];
+    std::copy_n(room_.values.get(), passing, groups);
+    return passing;
+  }
+
+  // A group that comes earlier never has a lower one. Null if they do not fit.
+  const int64_t* Ranks(const int64_t* groups, size_t count) {
+    const duckdb::Expression& rank = *shortlist_.rank;
+    std::optional<Integers> values;
+    if (sql::kernels::IsSlot(rank)) values = states_[sql::kernels::Slot::Of(rank).column]->Totals(groups, count);
+    if (!values) {
+      duckdb::Vector& vector = vector_room_.Fresh(rank.return_type);
+      rank_.ExecuteExpression(Results(rank, groups, count), vector);
+      values = ToIntegers(vector, count, room_);
+    }
+    if (!values) return nullptr;
+    RankValues(*values, rank.return_type, shortlist_.descends, shortlist_.nulls_first, count, ranks_.get());
+    return ranks_.get();
+  }
+
+ private:
+  duckdb::DataChunk& Results(const duckdb::Expression& reader, const int64_t* groups, size_t count) {
+    results_.Reset();
+    for (const sql::kernels::Slot used : sql::kernels::SlotsOf(reader)) {
+      states_[used.column]->GiveResults(groups, count, results_.data[used.column]);
+    }
+    results_.SetCardinality(count);
+    return results_;
+  }
+
+  const sql::kernels::Shortlist& shortlist_;
+  const Accumulators states_;
+  duckdb::ExpressionExecutor having_;
+  duckdb::ExpressionExecutor rank_;
+  duckdb::DataChunk results_;
+  duckdb::SelectionVector chosen_{STANDARD_VECTOR_SIZE};
+  VectorRoom vector_room_;
+  IntegerRoom room_;
+  Buffer ranks_;
+};
+
+}  // namespace
+
+void RankValues(const Integers& values, const duckdb::LogicalType& type, bool descends, bool nulls_first, size_t count,
+                int64_t* ranks) {
+  if (type.IsFloating()) simd::OrderReals(values.values, true, count, ranks);
+  simd::Scale(type.IsFloating() ? ranks : values.values, descends ? 1 : -1, descends ? 0 : -1, count, ranks);
+  if (values.nulls == nullptr) return;
+  simd::Choose(values.nulls, nulls_first ? Repeated<INT64_MAX>() : Repeated<INT64_MIN>(), ranks, count, ranks);
+}
+
+void ApplyShortlist(duckdb::ClientContext& context, const sql::kernels::Pipeline& pipeline, Accumulators states,
+                    std::vector<int64_t>& groups) {
+  const sql::kernels::Shortlist& shortlist = pipeline.shortlist;
+  const bool ranks = shortlist.rank && shortlist.leaders > 0 && shortlist.leaders < groups.size() &&
+                     (ComparesAsInteger(shortlist.rank->return_type) || shortlist.rank->return_type.IsFloating());
+  if (!shortlist.having && !ranks) return;
+  Judge judge(context, pipeline, states);
+  Leaders leaders(shortlist.leaders);
+  std::vector<int64_t> unranked;
+  Buffer some;
+  for (size_t first = 0; first < groups.size(); first += kBatchRows) {
+    size_t count = std::min(kBatchRows, groups.size() - first);
+    std::copy_n(&groups[first], count, some.get());
+    count = judge.KeepPassing(some.get(), count);
+    if (const int64_t* of_some = ranks && count != 0 ? judge.Ranks(some.get(), count) : nullptr) {
+      leaders.Add(some.get(), of_some, count);
+    } else {
+      unranked.append_range(std::span(some.get(), count));
+    }
+  }
+  unranked.append_range(leaders.Finish());
+  groups = std::move(unranked);
+}
+
+}  // namespace varve::exec::kernels

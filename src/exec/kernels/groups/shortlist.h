@@ -1,0 +1,20 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "exec/kernels/groups/accumulator.h"
+
+namespace varve::exec::kernels {
+
+// For values that compare as integers, or reals. One that comes earlier in that order never has a lower rank.
+void RankValues(const Integers& values, const duckdb::LogicalType& type, bool descends, bool nulls_first, size_t count,
+                int64_t* ranks);
+
+using Accumulators = std::span<const std::unique_ptr<Accumulator>>;
+
+// Keeps those of `groups` that may pass the pipeline's shortlist, by their aggregates alone.
+void ApplyShortlist(duckdb::ClientContext& context, const sql::kernels::Pipeline& pipeline, Accumulators states,
+                    std::vector<int64_t>& groups);
+
+}  // namespace varve::exec::kernels

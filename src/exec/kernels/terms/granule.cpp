@@ -1,0 +1,149 @@
+#include "exec/kernels/terms/granule.h"
+
+#include <duckdb/common/enums/date_part_specifier.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+
+#include <numeric>
+#include <optional>
+
+namespace varve::exec::kernels {
+namespace {
+
+using duckdb::Expression;
+using duckdb::ExpressionClass;
+using duckdb::Interval;
+using duckdb::LogicalTypeId;
+
+constexpr int64_t kDay = Interval::MICROS_PER_DAY;
+// Since then, every time zone's offsets and transitions have been whole minutes.
+constexpr int64_t kYear1973 = 1096 * kDay;
+constexpr int64_t kLongestShiftDays = 800;
+constexpr int64_t kYear1900 = -25567 * kDay;
+
+int64_t GranuleOfPart(const std::string& name) {
+  using enum duckdb::DatePartSpecifier;
+  if (name == "monthname" || name == "dayname" || name == "last_day") return kDay;
+  duckdb::DatePartSpecifier part{};
+  if (!duckdb::TryGetDatePartSpecifier(name, part)) return 1;
+  if (part == HOUR) return Interval::MICROS_PER_HOUR;
+  if (part == MINUTE) return Interval::MICROS_PER_MINUTE;
+  constexpr std::array kOfDay = {YEAR, MONTH, DAY, DECADE, CENTURY, QUARTER, DOW, ISODOW, WEEK, ISOYEAR, DOY, YEARWEEK};
+  return std::ranges::contains(kOfDay, part) ? kDay : 1;
+}
+
+int64_t GranuleOfFormat(std::string_view format) {
+  int64_t granule = kDay;
+  for (size_t at = format.find('%'); at != std::string_view::npos; at = format.find('%', at + 1)) {
+    at = format.find_first_not_of('-', at + 1);
+    if (at == std::string_view::npos || !std::string_view("aAwudbBmyYjUWVGHIpM").contains(format[at])) return 1;
+    if (std::string_view("HIp").contains(format[at])) granule = std::min(granule, Interval::MICROS_PER_HOUR);
+    if (format[at] == 'M') granule = Interval::MICROS_PER_MINUTE;
+  }
+  return granule;
+}
+
+std::optional<duckdb::Value> ConstantOf(const Expression& expression, LogicalTypeId type) {
+  if (expression.GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) return std::nullopt;
+  const duckdb::Value& value = expression.Cast<duckdb::BoundConstantExpression>().value;
+  return value.IsNull() || value.type().id() != type ? std::nullopt : std::optional(value);
+}
+
+// For a call that has the column among its arguments.
+int64_t GranuleOfCall(const duckdb::BoundFunctionExpression& call) {
+  const std::string& name = call.function.name;
+  if (call.children.size() == 1) return GranuleOfPart(name);
+  if (call.children.size() == 3 && (name == "date_diff" || name == "datediff")) {
+    const auto part = ConstantOf(*call.children[0], LogicalTypeId::VARCHAR);
+    return part ? GranuleOfPart(duckdb::StringValue::Get(*part)) : 1;
+  }
+  if (call.children.size() != 2) return 1;
+  if (name == "date_trunc" || name == "datetrunc" || name == "date_part" || name == "datepart") {
+    const auto part = ConstantOf(*call.children[0], LogicalTypeId::VARCHAR);
+    return part ? GranuleOfPart(duckdb::StringValue::Get(*part)) : 1;
+  }
+  if (name == "strftime") {
+    const auto format = ConstantOf(*call.children[1], LogicalTypeId::VARCHAR);
+    return format ? GranuleOfFormat(duckdb::StringValue::Get(*format)) : 1;
+  }
+  const auto width = name == "time_bucket" ? ConstantOf(*call.children[0], LogicalTypeId::INTERVAL) : std::nullopt;
+  // Buckets count from a midnight.
+  return width ? std::gcd(duckdb::IntervalValue::Get(*width).micros % kDay, kDay) : 1;
+}
+
+// What all of a zone's offsets since 1973 are multiples of. A name with many digits may give seconds.
+int64_t StepOfOffsets(const std::string& zone) {
+  const bool has_many_digits = std::ranges::count_if(zone, duckdb::StringUtil::CharacterIsDigit) > 2;
+  return has_many_digits ? Interval::MICROS_PER_SEC : Interval::MICROS_PER_MINUTE;
+}
+
+// The column under any shifts by constants and changes of zone, or null. Those leave only `step`'s multiples in place.
+const Expression* ColumnUnder(const Expression& expression, int64_t& step) {
+  if (sql::kernels::IsSlot(expression)) return &expression;
+  if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return nullptr;
+  const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
+  if (call.children.size() != 2) return nullptr;
+  if (call.function.name == "+" || call.function.name == "-") {
+    const auto shift = ConstantOf(*call.children[1], LogicalTypeId::INTERVAL);
+    // A long way back there may be other zones, whose offsets have seconds.
+    const duckdb::interval_t span = shift ? duckdb::IntervalValue::Get(*shift) : duckdb::interval_t{};
+    if (!shift || std::abs(int64_t{span.months}) * 31 + std::abs(int64_t{span.days}) + std::abs(span.micros / kDay) >
+                      kLongestShiftDays) {
+      return nullptr;
+    }
+    step = std::gcd(step, span.micros % kDay);
+    return sql::kernels::IsSlot(*call.children[0]) ? call.children[0].get() : nullptr;
+  }
+  const Expression& column = *call.children[1];
+  const auto zone = ConstantOf(*call.children[0], LogicalTypeId::VARCHAR);
+  const bool fits = call.function.name == "timezone" && zone && sql::kernels::IsSlot(column) &&
+                    column.return_type.id() == LogicalTypeId::TIMESTAMP_TZ;
+  if (!fits) return nullptr;
+  step = std::gcd(step, StepOfOffsets(duckdb::StringValue::Get(*zone)));
+  return &column;
+}
+
+// 0 if it does not read the column.
+int64_t MicrosOf(const Expression& expression, sql::kernels::Slot slot, LogicalTypeId& column_type) {
+  int64_t granule = 0;
+  duckdb::ExpressionIterator::EnumerateChildren(expression, [&](const Expression& child) {
+    int64_t step = kDay;
+    const Expression* column = ColumnUnder(child, step);
+    if (column == nullptr) {
+      granule = std::gcd(granule, MicrosOf(child, slot, column_type));
+      return;
+    }
+    if (sql::kernels::Slot::Of(*column) != slot) return;
+    column_type = column->return_type.id();
+    int64_t micros = 1;
+    if (expression.GetExpressionClass() == ExpressionClass::BOUND_CAST) {
+      micros = expression.return_type.id() == LogicalTypeId::DATE ? kDay : 1;
+    } else if (expression.GetExpressionClass() == ExpressionClass::BOUND_FUNCTION) {
+      micros = GranuleOfCall(expression.Cast<duckdb::BoundFunctionExpression>());
+    }
+    granule = std::gcd(granule, std::gcd(micros, step));
+  });
+  return granule;
+}
+
+std::string Setting(duckdb::ClientContext& context, const char* name) {
+  duckdb::Value value;
+  return context.TryGetCurrentSetting(name, value) ? value.ToString() : "";
+}
+
+}  // namespace
+
+bool IsInUtc(duckdb::ClientContext& context) {
+  const std::string zone = Setting(context, "TimeZone");
+  return (zone == "UTC" || zone == "Etc/UTC") && Setting(context, "Calendar") == "gregorian";
+}
+
+Granule GranuleOf(duckdb::ClientContext& context, const Expression& expression, sql::kernels::Slot slot) {
+  LogicalTypeId type = LogicalTypeId::INVALID;
+  const int64_t micros = MicrosOf(expression, slot, type);
+  if (type == LogicalTypeId::TIMESTAMP) return {micros, kYear1900};
+  if (type != LogicalTypeId::TIMESTAMP_TZ) return {};
+  return {IsInUtc(context) ? micros : std::gcd(micros, StepOfOffsets(Setting(context, "TimeZone"))),
+          kYear1973 + kLongestShiftDays * kDay};
+}
+
+}  // namespace varve::exec::kernels

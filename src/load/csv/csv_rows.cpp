@@ -1,0 +1,97 @@
+#include "load/csv/csv_rows.h"
+
+#include <utf8_validity.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "load/csv/transcode.h"
+
+namespace varve::load {
+namespace {
+
+using EmptyRows = pgtypes::CopyFormat::EmptyRows;
+
+int FilledFields(std::string_view record, const CsvDialect& dialect) {
+  return FilledFields(record, {&dialect.delimiter, 1}, dialect);
+}
+
+// In a file of one column, an empty line is a row.
+bool IsPassedOver(std::string_view record, uint64_t line, const CsvShape& shape) {
+  if (shape.columns == 1 || FilledFields(record, shape.dialect) > 0) return false;
+  if (!record.contains(shape.dialect.delimiter) || shape.empty_rows == EmptyRows::kSkip) return true;
+  if (shape.empty_rows == EmptyRows::kNull) return false;
+  throw Error(sqlstate::kBadFile,
+              "line {} has nothing but delimiters, which may be an empty row or a row of NULLs; say which with "
+              "--empty-rows skip|null, or EMPTY_ROWS in COPY",
+              line);
+}
+
+void CheckText(std::string_view record, const CsvDialect& dialect) {
+  const std::string_view code = dialect.is_postgres ? sqlstate::kInvalidEncoding : sqlstate::kBadFile;
+  if (!utf8_range::IsStructurallyValid(record)) throw Error(code, "it is not valid text; {}", kEncodingAdvice);
+  if (dialect.is_postgres && record.contains('\0')) throw Error(code, "it has a zero byte; {}", kEncodingAdvice);
+}
+
+void CheckCount(std::vector<CsvField>& fields, const CsvShape& shape) {
+  const size_t expected = shape.columns + (shape.has_spare_delimiter ? 1 : 0);
+  const bool ends_empty = fields.back().value_or("").empty();
+  if (fields.size() != expected) {
+    throw Error(sqlstate::kBadFile, "expected {} fields, found {}{}", expected, fields.size(),
+                fields.size() < expected ? ""
+                : ends_empty
+                    ? "; quote a value that has the delimiter, and end rows with it only if the header and all "
+                      "rows do"
+                    : "; quote a value that has the delimiter");
+  }
+  if (!shape.has_spare_delimiter) return;
+  if (!ends_empty) throw Error(sqlstate::kBadFile, "field {} has a value, but no name in the header", expected);
+  fields.pop_back();
+}
+
+}  // namespace
+
+bool NextCsvRow(RecordReader& records, const CsvShape& shape, std::vector<CsvField>& fields) {
+  while (const auto record = records.Next()) {
+    const std::string_view text(record->data(), record->size());
+    if (shape.dialect.is_postgres && text == pgtypes::kCopyEndMarker) {
+      if (records.ends_file()) return false;
+      throw Error(sqlstate::kBadFile, "line {}: data follows the end marker \\.", records.line() + 1);
+    }
+    if (IsPassedOver(text, records.line(), shape)) continue;
+    try {
+      // With more columns, the count of fields shows a CR that is no line ending.
+      if (shape.columns == 1 && !records.ending().empty() && (records.ending() == "\r") != shape.ends_in_bare_cr) {
+        throw Error(sqlstate::kBadFile, "some lines end in a bare CR and some do not; quote a value that has one");
+      }
+      CheckText(text, shape.dialect);
+      SplitRecord(*record, shape.dialect, fields);
+      CheckCount(fields, shape);
+      return true;
+    } catch (const Error& error) {
+      if (error.code().starts_with("53")) throw;
+      throw Error(error.code(), "CSV error on Line: {}; {}", records.line(), error.what());
+    }
+  }
+  return false;
+}
+
+void LookAtFirstRow(const std::filesystem::path& file, TextPosition start, bool header_has_spare_delimiter,
+                    CsvShape& shape) {
+  if (shape.columns > 1 && !header_has_spare_delimiter) return;
+  RecordReader records(file, start, shape.dialect);
+  auto record = records.Next();
+  shape.ends_in_bare_cr = shape.columns == 1 && records.ending() == "\r";
+  if (!header_has_spare_delimiter) return;
+  while (record && FilledFields({record->data(), record->size()}, shape.dialect) == 0) record = records.Next();
+  shape.has_spare_delimiter = !record || CountFields({record->data(), record->size()}, shape.dialect) > shape.columns;
+}
+
+uint64_t LineOfCsvRow(const std::filesystem::path& file, TextPosition start, const CsvShape& shape, uint64_t row) {
+  RecordReader records(file, start, shape.dialect, shape.max_record_bytes);
+  std::vector<CsvField> fields;
+  while (row > 0 && NextCsvRow(records, shape, fields)) --row;
+  return records.line();
+}
+
+}  // namespace varve::load

@@ -1,0 +1,259 @@
+#include "load/sources/column_match.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <ranges>
+
+#include <duckdb/common/type_visitor.hpp>
+#include <duckdb/parser/keyword_helper.hpp>
+#include "base/text.h"
+#include "embedded/column_type.h"
+#include "load/csv/csv_header.h"
+#include "load/values/exact_cast.h"
+#include "load/values/parquet_values.h"
+#include "pgtypes/nested_text.h"
+
+namespace varve::load {
+namespace {
+
+using catalog::pb::Column;
+using duckdb::LogicalType;
+
+constexpr size_t kMostNamedColumns = 20;
+constexpr size_t kMostNoticedLayouts = 10;
+
+// One of the table's columns as a file gives it, before any cast.
+struct Input {
+  std::string sql = "NULL";
+  LogicalType type = LogicalType::SQLNULL;
+  ValueForm form;
+
+  bool is_given() const { return sql != Input().sql; }
+};
+
+struct Match {
+  std::vector<Input> inputs;
+  std::vector<std::string> left_out;
+  std::vector<std::string> defaulted;
+};
+
+// Some programs quote every field, so "" is an empty string only where a column can hold one.
+std::string TextSql(const std::string& text, const LogicalType& type) {
+  const bool is_label = type.id() == duckdb::LogicalTypeId::ENUM && duckdb::EnumType::GetPos(type, "") >= 0;
+  return type == LogicalType::VARCHAR || type == LogicalType::BLOB || is_label ? text : EmptyAsNullSql(text);
+}
+
+Input FieldInput(const SourceLayout& layout, size_t field, const LogicalType& type) {
+  Input input{fmt::format("c{}", field), layout.types[field], layout.is_parquet() ? layout.forms[field] : ValueForm()};
+  if (layout.kind == pgtypes::CopyFormat::Kind::kCsv) input.sql = TextSql(input.sql, type);
+  // A cast would read escapes in it.
+  if (layout.is_parquet() && input.type == LogicalType::VARCHAR && type == LogicalType::BLOB) {
+    return {fmt::format("encode({})", input.sql), type};
+  }
+  input.form.date_format = layout.DateFormatFor(type);
+  input.form.decimal_comma = layout.decimal_comma && type.IsNumeric();
+  return input;
+}
+
+// For a scan of `files`, which share a layout.
+Match MatchColumns(std::span<const SourceFile> files, const std::vector<Column>& columns) {
+  const SourceLayout& layout = files.front().layout;
+  std::map<std::string, size_t> by_name;
+  for (const Column& column : columns) by_name.emplace(Lowercase(column.name()), by_name.size());
+
+  Match match{std::vector<Input>(columns.size())};
+  const bool is_csv = layout.kind == pgtypes::CopyFormat::Kind::kCsv;
+  const std::string_view header_advice = is_csv ? " (its first line must name the columns)" : "";
+  for (size_t i = 0; i < layout.names.size(); ++i) {
+    const auto found = by_name.find(Lowercase(layout.names[i]));
+    if (found == by_name.end() && !layout.ignores_extra_columns) {
+      throw Error(sqlstate::kUndefinedColumn, "the table has no column \"{}\"{}; {}", layout.names[i], header_advice,
+                  kExtraColumnsAdvice);
+    }
+    if (found == by_name.end()) {
+      match.left_out.push_back(layout.names[i]);
+    } else if (match.inputs[found->second].is_given()) {
+      throw Error(sqlstate::kDuplicateColumn, "column \"{}\" is given more than once", layout.names[i]);
+    } else {
+      match.inputs[found->second] = FieldInput(layout, i, embedded::ParseType(columns[found->second].type()));
+    }
+  }
+  // A folder above the table's own may look like a partition too, so one that the table lacks is no error.
+  for (size_t i = 0; i < layout.folder_names.size(); ++i) {
+    const auto found = by_name.find(Lowercase(layout.folder_names[i]));
+    if (found == by_name.end()) {
+      match.left_out.push_back(layout.folder_names[i]);
+      continue;
+    }
+    std::vector<duckdb::Value> values;
+    for (const SourceFile& file : files) values.push_back(file.folder_values[i]);
+    const LogicalType type = embedded::ParseType(columns[found->second].type());
+    match.inputs[found->second] = {TextSql(OfFileSql(values), type), LogicalType::VARCHAR};
+  }
+  if (std::ranges::none_of(match.inputs, &Input::is_given)) {
+    throw Error(sqlstate::kUndefinedColumn, "the table has none of its columns{}", header_advice);
+  }
+  for (const auto& [input, column] : std::views::zip(match.inputs, columns)) {
+    if (input.is_given() || !column.has_default_value()) continue;
+    match.defaulted.push_back(column.name());
+    const std::string text = duckdb::KeywordHelper::WriteQuoted(column.default_value());
+    input = {fmt::format("CAST({} AS {})", text, column.type()), embedded::ParseType(column.type())};
+  }
+  return match;
+}
+
+// Adds the paths of the fields of `wanted`, at any depth, that a cast from `given` would fill with NULL.
+void FindMissingFields(const LogicalType& given, const LogicalType& wanted, const std::string& path,
+                       std::vector<std::string>& missing) {
+  using duckdb::LogicalTypeId;
+  using duckdb::StructType;
+  const auto element_of = [](const LogicalType& type) -> const LogicalType* {
+    if (type.id() == LogicalTypeId::ARRAY) return &duckdb::ArrayType::GetChildType(type);
+    return type.InternalType() == duckdb::PhysicalType::LIST ? &duckdb::ListType::GetChildType(type) : nullptr;
+  };
+  if (element_of(given) != nullptr && element_of(wanted) != nullptr) {
+    FindMissingFields(*element_of(given), *element_of(wanted), path, missing);
+  } else if (given.id() == LogicalTypeId::STRUCT && wanted.id() == LogicalTypeId::STRUCT) {
+    std::map<std::string, LogicalType> fields;
+    for (const auto& [name, type] : StructType::GetChildTypes(given)) fields.emplace(Lowercase(name), type);
+    for (const auto& [name, type] : StructType::GetChildTypes(wanted)) {
+      const std::string inner = fmt::format("{}.{}", path, name);
+      if (const auto found = fields.find(Lowercase(name)); found != fields.end()) {
+        FindMissingFields(found->second, type, inner, missing);
+      } else {
+        missing.push_back(inner);
+      }
+    }
+  }
+}
+
+std::string Listed(const std::vector<std::string>& columns) {
+  const std::string more =
+      columns.size() > kMostNamedColumns ? fmt::format(" and {} more", columns.size() - kMostNamedColumns) : "";
+  return fmt::format("column{} \"{}\"{}", columns.size() > 1 ? "s" : "",
+                     fmt::join(columns | std::views::take(kMostNamedColumns), "\", \""), more);
+}
+
+std::string TextOf(duckdb::ClientContext& context, const duckdb::Value& value, const ValueForm& form) {
+  if (form.leaves.empty()) return value.ToString();
+  duckdb::Vector stored(value);
+  const auto read = ReadLeaves(context, stored, 1, form, pgtypes::WithTextLeaves(value.type()));
+  return (read ? read->GetValue(0) : value).ToString();
+}
+
+struct BadValue {
+  duckdb::idx_t row = 0;
+  std::string_view code;
+  std::string message;
+};
+
+std::optional<BadValue> FindBadValue(duckdb::ClientContext& context, duckdb::Vector& values, duckdb::idx_t count,
+                                     const Column& column, const ValueForm& form) {
+  const LogicalType type = embedded::ParseType(column.type());
+  duckdb::Vector all(type);
+  const bool has_bad_null = column.not_null() && duckdb::VectorOperations::HasNull(values, count);
+  if (!has_bad_null && !TryCastExactly(context, values, all, count, form)) return std::nullopt;
+  for (duckdb::idx_t row = 0; row < count; ++row) {
+    const duckdb::Value value = values.GetValue(row);
+    if (value.IsNull()) {
+      if (!column.not_null()) continue;
+      return BadValue{row, sqlstate::kNotNullViolation,
+                      fmt::format("column \"{}\" is NOT NULL, but has no value", column.name())};
+    }
+    duckdb::Vector from(value);
+    duckdb::Vector to(type);
+    if (const auto problem = TryCastExactly(context, from, to, 1, form)) {
+      return BadValue{
+          row, sqlstate::kInvalidText,
+          fmt::format("column \"{}\": {} {}", column.name(), Shown(TextOf(context, value, form)), *problem)};
+    }
+  }
+  return std::nullopt;
+}
+
+void CheckRows(LoadSession& session, const SourceFile& file, const std::vector<Column>& columns) {
+  std::vector<std::string> list;
+  const std::vector<Input> inputs = MatchColumns({&file, 1}, columns).inputs;
+  list.reserve(inputs.size());
+  for (const Input& input : inputs) list.push_back(input.sql);
+  uint64_t rows_before = 0;
+  const auto check = [&](auto chunk) {
+    std::optional<BadValue> first;
+    for (size_t i = 0; i < columns.size(); ++i) {
+      auto bad = FindBadValue(session.context(), chunk->data[i], first ? first->row : chunk->size(), columns[i],
+                              inputs[i].form);
+      if (bad) first = std::move(bad);
+    }
+    if (first) throw Error(first->code, "{}, {}", PlaceOfRow(file, rows_before + first->row + 1), first->message);
+    rows_before += chunk->size();
+  };
+  session.Stream(fmt::format("SELECT {} FROM {}", fmt::join(list, ", "), ScanSql({&file, 1})), check);
+}
+
+}  // namespace
+
+std::vector<std::string> ValuesSql(std::span<const SourceFile> files, const std::vector<Column>& columns) {
+  std::vector<Input> inputs;
+  ReadingFile(files.front(), [&] { inputs = MatchColumns(files, columns).inputs; });
+  std::vector<std::string> list;
+  for (const auto& [input, column] : std::views::zip(inputs, columns)) {
+    const bool is_ready = input.type == embedded::ParseType(column.type()) && input.form.leaves.empty() &&
+                          !duckdb::TypeVisitor::Contains(input.type, duckdb::LogicalTypeId::MAP);
+    list.push_back(is_ready ? input.sql : ExactCastSql(input.sql, column.type(), input.form));
+  }
+  return list;
+}
+
+std::vector<std::string> SelectSql(const std::vector<SourceFile>& files, const std::vector<Column>& columns) {
+  std::vector<std::string> selects;
+  for (const std::vector<SourceFile>& group : ByLayout(files)) {
+    selects.push_back(fmt::format("SELECT {} FROM {}", fmt::join(ValuesSql(group, columns), ", "), ScanSql(group)));
+  }
+  return selects;
+}
+
+void NoticeUnmatched(const std::vector<SourceFile>& files, const std::vector<Column>& columns, const Notify& notify) {
+  size_t noticed = 0;
+  for (const std::vector<SourceFile>& group : ByLayout(files)) {
+    const Match match = MatchColumns(std::span(group).first(1), columns);
+    std::vector<std::string> missing;
+    for (const auto& [input, column] : std::views::zip(match.inputs, columns)) {
+      if (!input.is_given()) missing.push_back(column.name());
+      FindMissingFields(input.type, embedded::ParseType(column.type()), column.name(), missing);
+    }
+    if (missing.empty() && match.left_out.empty() && match.defaulted.empty()) continue;
+    if (++noticed > kMostNoticedLayouts) return notify("further files do not have just the table's columns either");
+    const std::string name =
+        group.front().name + (group.size() > 1 ? fmt::format(" (and {} more)", group.size() - 1) : "");
+    if (!missing.empty()) notify(fmt::format("{} lacks {}, so its rows have NULL there", name, Listed(missing)));
+    if (!match.defaulted.empty())
+      notify(fmt::format("{} lacks {}, so its rows have the default there", name, Listed(match.defaulted)));
+    if (!match.left_out.empty())
+      notify(fmt::format("{}: left out {}, which the table lacks", name, Listed(match.left_out)));
+  }
+}
+
+bool AllValuesFit(LoadSession& session, const std::vector<SourceFile>& files, const Column& column) try {
+  for (SourceFile file : files) {
+    file.layout.ignores_extra_columns = true;
+    const auto has_it = [&](const auto& names) {
+      return std::ranges::contains(names, Lowercase(column.name()), Lowercase);
+    };
+    if (has_it(file.layout.names) || has_it(file.layout.folder_names)) {
+      ReadingFile(file, [&] { CheckRows(session, file, {column}); });
+    }
+  }
+  return true;
+} catch (const Error& error) {
+  if (error.code() != sqlstate::kInvalidText) throw;
+  return false;
+}
+
+void ThrowFirstBadRow(LoadSession& session, const std::vector<SourceFile>& files, const std::vector<Column>& columns) {
+  for (const SourceFile& file : files) ReadingFile(file, [&] { CheckRows(session, file, columns); });
+}
+
+}  // namespace varve::load

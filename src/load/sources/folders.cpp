@@ -1,0 +1,81 @@
+#include "load/sources/folders.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/text.h"
+
+namespace varve::load {
+namespace {
+
+// Hive's and DuckDB's.
+constexpr auto kNullNames = std::to_array<std::string_view>({"__HIVE_DEFAULT_PARTITION__", "NULL"});
+
+std::vector<std::string_view> FoldersOf(std::string_view path) {
+  std::vector<std::string_view> parts = absl::StrSplit(path, '/');
+  parts.pop_back();
+  return parts;
+}
+
+bool IsPartition(std::string_view folder) { return folder.contains('=') && !folder.starts_with('='); }
+
+// A % without two hex digits is itself.
+std::string Unescaped(std::string_view text) {
+  std::string plain;
+  for (size_t i = 0; i < text.size(); ++i) {
+    std::string byte;
+    const bool escapes = text[i] == '%' && i + 2 < text.size() && absl::HexStringToBytes(text.substr(i + 1, 2), &byte);
+    plain += escapes ? byte[0] : text[i];
+    i += escapes ? 2 : 0;
+  }
+  return plain;
+}
+
+}  // namespace
+
+std::vector<PartitionValue> PartitionValues(std::string_view path) {
+  std::vector<PartitionValue> values;
+  for (const std::string_view folder : FoldersOf(path)) {
+    if (!IsPartition(folder)) continue;
+    const std::string column = Unescaped(folder.substr(0, folder.find('=')));
+    const std::string_view written = folder.substr(folder.find('=') + 1);
+    std::erase_if(values, [&](const PartitionValue& outer) { return Lowercase(outer.column) == Lowercase(column); });
+    values.push_back(
+        {column, std::ranges::contains(kNullNames, written) ? std::nullopt : std::optional(Unescaped(written))});
+  }
+  return values;
+}
+
+std::string FromFirstPartition(std::string_view path) {
+  const std::vector<std::string_view> folders = FoldersOf(path);
+  const auto first = std::ranges::find_if(folders, IsPartition);
+  return std::string(path.substr(first == folders.end() ? path.rfind('/') + 1 : first->data() - path.data()));
+}
+
+bool IsBookkeeping(std::string_view path) {
+  for (const std::string_view folder : FoldersOf(path)) {
+    if (folder.starts_with('.') || (folder.starts_with('_') && !IsPartition(folder))) return true;
+  }
+  const std::string name = Lowercase(path.substr(path.rfind('/') + 1));
+  return name.starts_with('.') || name.ends_with("_$folder$") || (name.starts_with('_') && !HasDataEnding(name));
+}
+
+bool HasParquetEnding(std::string_view name) {
+  return name.ends_with(".parquet") || name.ends_with(".parq") || name.ends_with(".pq");
+}
+
+bool HasCsvEnding(std::string_view name) {
+  return name.ends_with(".csv") || name.ends_with(".tsv") || name.ends_with(".txt");
+}
+
+bool HasDataEnding(std::string_view name) {
+  const std::string lower = Lowercase(name);
+  const std::string_view unpacked = absl::StripSuffix(lower, kGzipEnding);
+  return HasParquetEnding(unpacked) || HasCsvEnding(unpacked);
+}
+
+}  // namespace varve::load

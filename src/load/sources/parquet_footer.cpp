@@ -1,0 +1,111 @@
+#include "load/sources/parquet_footer.h"
+
+#include <algorithm>
+#include <cstdio>
+#include <map>
+#include <utility>
+
+#include "load/sources/arrow_schema.h"
+
+namespace varve::load {
+namespace {
+
+using duckdb::LogicalTypeId;
+using duckdb::ParquetExtraTypeInfo;
+using Kind = LeafForm::Kind;
+using Zone = LeafForm::Zone;
+
+// What the program that wrote the file says of itself.
+struct Writer {
+  bool is_spark = false;
+  bool int96_is_instant = false;
+  bool julian_dates = false;
+  bool julian = false;  // Timestamps of 64 bits.
+  bool julian_int96 = false;
+  std::string zone;
+  std::vector<ArrowLeaf> arrow_leaves;
+};
+
+Writer WriterOf(const duckdb_parquet::FileMetaData& footer, const std::string& session_zone) {
+  std::map<std::string, std::string> keys;
+  for (const auto& entry : footer.key_value_metadata) keys[entry.key] = entry.value;
+  const auto spark = [&](const std::string& key) { return keys.contains("org.apache.spark." + key); };
+  // Spark began to state its version shortly before 3.0, and its schema long before.
+  Writer writer{.is_spark = spark("version") || spark("sql.parquet.row.metadata")};
+  writer.int96_is_instant = writer.is_spark || keys.contains("writer.time.zone");  // Hive's.
+  writer.zone = spark("timeZone") ? keys["org.apache.spark.timeZone"] : session_zone;
+  writer.arrow_leaves = ArrowLeaves(keys["ARROW:schema"]);
+  if (!writer.is_spark) {
+    // Hive numbers an INT96's day in UTC, and in the old calendar whatever it does with dates.
+    writer.julian_dates = keys["writer.date.proleptic"] == "false";
+    writer.julian_int96 = writer.int96_is_instant;
+    writer.zone = "UTC";
+    return writer;
+  }
+  std::pair version(0, 0);
+  // NOLINTNEXTLINE(cert-err34-c,bugprone-unchecked-string-to-number-conversion): a missing number stays 0.
+  std::sscanf(keys["org.apache.spark.version"].c_str(), "%4d.%4d", &version.first, &version.second);
+  writer.julian_dates = writer.julian = version < std::pair(3, 0) || spark("legacyDateTime");
+  writer.julian_int96 = version < std::pair(3, 1) || spark("legacyINT96");
+  return writer;
+}
+
+LeafForm FormOfLeaf(const duckdb::ParquetColumnSchema& leaf, const duckdb_parquet::SchemaElement& element,
+                    const Writer& writer) {
+  const bool has_logical_type = element.logicalType.__isset.TIMESTAMP;
+  const Zone stated = has_logical_type && element.logicalType.TIMESTAMP.isAdjustedToUTC ? Zone::kStated : Zone::kNone;
+  const ArrowLeaf arrow =
+      leaf.column_index < writer.arrow_leaves.size() ? writer.arrow_leaves[leaf.column_index] : ArrowLeaf();
+  switch (leaf.type.id()) {
+    case LogicalTypeId::BIGINT:
+      return arrow.duration_places ? LeafForm{.kind = Kind::kDuration, .scale = *arrow.duration_places} : LeafForm();
+    case LogicalTypeId::BLOB: {
+      if (leaf.type_info == ParquetExtraTypeInfo::DECIMAL_BYTE_ARRAY) {
+        return {.kind = Kind::kWideDecimal, .scale = leaf.type_scale};
+      }
+      if (arrow.int128_is_signed && leaf.parquet_type == duckdb_parquet::Type::FIXED_LEN_BYTE_ARRAY &&
+          leaf.type_length == sizeof(duckdb::hugeint_t)) {
+        return {*arrow.int128_is_signed ? Kind::kInt128 : Kind::kUint128};
+      }
+      if (leaf.type_info != ParquetExtraTypeInfo::IMPALA_TIMESTAMP) return {Kind::kBytes};
+      return {Kind::kInt96, writer.int96_is_instant || arrow.has_zone ? Zone::kImplied : Zone::kNone,
+              writer.julian_int96};
+    }
+    case LogicalTypeId::DATE:
+      return writer.julian_dates ? LeafForm{.kind = Kind::kDate, .is_julian = true} : LeafForm();
+    case LogicalTypeId::TIMESTAMP:
+      if (has_logical_type) return {};
+      return {Kind::kMicros, writer.is_spark ? Zone::kImplied : Zone::kLikely, writer.julian};
+    case LogicalTypeId::TIMESTAMP_TZ:
+      return {Kind::kMicros, Zone::kStated, writer.julian};
+    case LogicalTypeId::TIMESTAMP_NS:
+      return {Kind::kNanos, stated};
+    case LogicalTypeId::TIME_NS:
+      return {Kind::kTimeNanos};
+    default:
+      return {};
+  }
+}
+
+void AddLeaves(const duckdb::ParquetColumnSchema& node, const duckdb_parquet::FileMetaData& footer,
+               const Writer& writer, std::vector<LeafForm>& leaves) {
+  if (!node.type.IsNested()) return leaves.push_back(FormOfLeaf(node, footer.schema.at(node.schema_index), writer));
+  for (const duckdb::ParquetColumnSchema& child : node.children) AddLeaves(child, footer, writer, leaves);
+}
+
+}  // namespace
+
+std::vector<ValueForm> FormsOfColumns(const duckdb::ParquetReader& reader, const std::string& session_zone) {
+  const duckdb_parquet::FileMetaData& footer = *reader.GetFileMetadata();
+  const Writer writer = WriterOf(footer, session_zone);
+  std::vector<ValueForm> forms;
+  for (const duckdb::ParquetColumnSchema& column : reader.root_schema->children) {
+    ValueForm& form = forms.emplace_back();
+    AddLeaves(column, footer, writer, form.leaves);
+    if (std::ranges::all_of(form.leaves, [](const LeafForm& leaf) { return leaf == LeafForm(); })) form.leaves.clear();
+    if (std::ranges::any_of(form.leaves, &LeafForm::is_julian)) form.writer_zone = writer.zone;
+  }
+  return forms;
+}
+
+}  // namespace varve::load

@@ -1,0 +1,322 @@
+#include "load/sources/source_file.h"
+
+#include <parquet_reader.hpp>
+
+#include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
+#include <unicode/unistr.h>
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "base/files.h"
+#include "base/text.h"
+#include "embedded/column_type.h"
+#include "embedded/instance.h"
+#include "load/csv/csv_header.h"
+#include "load/csv/pg_file.h"
+#include "load/csv/stray_quotes.h"
+#include "load/csv/transcode.h"
+#include "load/sources/csv_scan.h"
+#include "load/sources/doubtful_points.h"
+#include "load/sources/folders.h"
+#include "load/sources/gunzip.h"
+#include "load/sources/parquet_footer.h"
+#include "load/values/exact_cast.h"
+#include "pgtypes/oids.h"
+#include "pgtypes/types.h"
+
+namespace varve::load {
+namespace {
+
+using catalog::pb::Column;
+using Kind = pgtypes::CopyFormat::Kind;
+
+constexpr size_t kMaxCharactersPerLine = 400;
+
+Kind KindOf(std::string_view name, Kind stated) {
+  if (stated != Kind::kByName && stated != Kind::kBundle) return stated;
+  if (HasParquetEnding(name)) return Kind::kParquet;
+  if (HasCsvEnding(name)) return Kind::kCsv;
+  throw Error(sqlstate::kNotSupported, "its name must end in .parquet, .csv or .tsv, with .gz if it is gzipped");
+}
+
+class SourceOpener {
+ public:
+  // Its files' names start with `scratch_prefix`.
+  SourceOpener(LoadSession& session, const InputOptions& options, const std::vector<Column>& columns,
+               std::string scratch_prefix)
+      : session_(session), options_(options), scratch_prefix_(std::move(scratch_prefix)) {
+    for (const Column& column : columns) by_name_.emplace(Lowercase(column.name()), &column);
+    for (const std::string& name : options.columns) {
+      if (!IsColumn(name)) throw Error(sqlstate::kUndefinedColumn, "the table has no column \"{}\"", name);
+      listed_.push_back(*by_name_.at(Lowercase(name)));
+    }
+    if (listed_.empty()) listed_ = columns;
+  }
+
+  void Open(SourceFile& source) {
+    std::string name = Lowercase(source.name);
+    if (name.ends_with(kGzipEnding)) {
+      name.resize(name.size() - kGzipEnding.size());
+      if (IsGzipped(source.path)) Rewrite(source, [&](const auto& to) { Gunzip(source.path, to, session_.cancel()); });
+    }
+    source.layout = {.kind = KindOf(name, format().kind),
+                     .date_format = format().date_format,
+                     .timestamp_format = format().timestamp_format,
+                     .ignores_extra_columns = format().ignore_extra_columns};
+    const bool has_header = format().header && source.layout.kind == Kind::kCsv;
+    if (has_header && File(source.path, O_RDONLY).Size() == 0) return;
+    source.layout.is_parquet() ? OpenParquet(source) : OpenFields(source, name.ends_with(".tsv"));
+    for (std::string& field : source.layout.names) field = ColumnFor(field);
+    ReadFolders(source);
+  }
+
+ private:
+  using Names = std::vector<std::string>;
+
+  void OpenFields(SourceFile& source, bool is_named_tsv) {
+    source.layout.decimal_comma = format().decimal_comma.value_or(false);
+    source.layout.has_decimal_point = format().decimal_comma == false;
+    if (is_transcoded()) {
+      Rewrite(source, [&](const auto& to) { Transcode(source.path, format().encoding, to, session_.cancel()); });
+    }
+    if (source.layout.kind == Kind::kCsv) {
+      OpenCsv(source, is_named_tsv);
+    } else if (source.layout.kind == Kind::kText) {
+      source.layout.names = NamesOfFields(format().header ? ReadTextHeader(source.path, format()) : Names());
+      source.dropped_lines = format().header ? 1 : 0;
+      const size_t fields = source.layout.names.size();
+      Rewrite(source,
+              [&](const auto& to) { TextToCsv(session_, source.path, FirstRow(source), format(), fields, to); });
+    } else {
+      source.layout.names = NamesOfFields({});
+      Rewrite(source, [&](const auto& to) { BinaryToCsv(session_, source.path, listed_, to); });
+    }
+    if (source.layout.kind != Kind::kCsv) {
+      source.layout.csv = {.columns = source.layout.names.size(), .max_record_bytes = kMaxRewrittenRecordBytes};
+    }
+    source.layout.types.assign(source.layout.names.size(), duckdb::LogicalType::VARCHAR);
+  }
+
+  // A column that the file has itself keeps the file's values.
+  void ReadFolders(SourceFile& source) const {
+    for (const auto& [folder, value] : PartitionValues(source.name)) {
+      const std::string column = ColumnFor(folder);
+      if (std::ranges::contains(source.layout.names, Lowercase(column), Lowercase)) continue;
+      if (const std::string text = column + value.value_or("");
+          text.contains('\0') || !duckdb::Value::StringIsValid(text)) {
+        throw Error(sqlstate::kBadFile, "the name of a folder is not UTF-8 text");
+      }
+      source.layout.folder_names.push_back(column);
+      source.folder_values.push_back(value ? duckdb::Value(*value) : duckdb::Value(duckdb::LogicalType::VARCHAR));
+    }
+  }
+
+  // As PostgreSQL's COPY does, one that states its format takes a point before a fraction for what it is.
+  void CheckPoints(const SourceFile& source) const {
+    std::vector<NumberField> fields;
+    for (size_t i = 0; i < source.layout.names.size(); ++i) {
+      const auto column = by_name_.find(Lowercase(ColumnFor(source.layout.names[i])));
+      if (column == by_name_.end()) continue;
+      const duckdb::LogicalType type = embedded::ParseType(column->second->type());
+      const bool is_whole = type.IsIntegral() ||
+                            (type.id() == duckdb::LogicalTypeId::DECIMAL && duckdb::DecimalType::GetScale(type) == 0);
+      if (is_whole || (type.IsNumeric() && format().kind != Kind::kCsv)) fields.push_back({i, is_whole});
+    }
+    RefuseDoubtfulPoints(session_, source, fields);
+  }
+
+  const pgtypes::CopyFormat& format() const { return options_.format; }
+  bool IsColumn(const std::string& name) const { return by_name_.contains(Lowercase(name)); }
+  std::filesystem::path NewPath() { return fmt::format("{}-{}", scratch_prefix_, ++copies_); }
+
+  void Rewrite(SourceFile& source, const std::function<void(const std::filesystem::path&)>& write) {
+    const std::filesystem::path to = NewPath();
+    write(to);
+    source.path = to;
+  }
+
+  void OpenParquet(SourceFile& source) const {
+    if (!options_.columns.empty()) {
+      throw Error(sqlstate::kNotSupported, "Parquet columns match by name, so COPY takes no list of them");
+    }
+    const duckdb::ParquetReader reader(session_.context(), duckdb::OpenFileInfo(source.path), duckdb::ParquetOptions());
+    source.values = reader.NumRows() * reader.columns.size();
+    source.layout.forms = FormsOfColumns(reader, options_.time_zone);
+    for (const auto& column : reader.columns) {
+      source.layout.names.push_back(column.name);
+      source.layout.types.push_back(column.type);
+    }
+  }
+
+  void OpenCsv(SourceFile& source, bool is_named_tsv) {
+    const HeaderHints hints{[&](const std::string& name) { return IsColumn(ColumnFor(name)); }, options_.columns.size(),
+                            is_named_tsv};
+    const CsvHeader header = format().header ? ReadCsvHeader(source.path, format(), hints)
+                                             : CsvHeader{.dialect = DialectOf(format()), .first_row = FirstRow(source)};
+    source.first_row = header.first_row;
+    source.layout.names = NamesOfFields(header.names);
+    source.layout.csv = {header.dialect, source.layout.names.size(), format().empty_rows};
+    LookAtFirstRow(source.path, source.first_row, header.has_spare_delimiter, source.layout.csv);
+    if (!header.dialect.is_postgres && !header.is_quoted) {
+      const auto fits = [&](size_t field, std::string_view text) { return MayFit(source.layout, field, text); };
+      RefuseStrayQuotes(source.path, source.first_row, source.layout.csv, fits, session_.cancel());
+    }
+    if (!format().decimal_comma) CheckPoints(source);
+  }
+
+  // Only columns of numbers and times are asked.
+  bool MayFit(const SourceLayout& layout, size_t field, std::string_view text) const {
+    const auto column = by_name_.find(Lowercase(ColumnFor(layout.names[field])));
+    if (column == by_name_.end() || text.empty() || text == layout.csv.dialect.null) return true;
+    const duckdb::LogicalType type = embedded::ParseType(column->second->type());
+    if (!(type.IsNumeric() || type.IsTemporal()) || !duckdb::Value::StringIsValid(text.data(), text.size()))
+      return true;
+    duckdb::Vector from(duckdb::LogicalType::VARCHAR, 1);
+    from.SetValue(0, std::string(text));
+    duckdb::Vector to(type, 1);
+    const ValueForm form{.date_format = layout.DateFormatFor(type),
+                         .decimal_comma = layout.decimal_comma && type.IsNumeric()};
+    return !TryCastExactly(session_.context(), from, to, 1, form);
+  }
+
+  // For PostgreSQL, U+FEFF is a character like any other. It is a byte order mark where it can be no value's start.
+  TextPosition FirstRow(const SourceFile& source) const {
+    const TextPosition past_mark = StartOfText(source.path);
+    const bool is_postgres = format().kind == Kind::kText || format().kind == Kind::kCsv;
+    if (past_mark.offset == 0 || !is_postgres || format().header || is_transcoded() || listed_.empty() ||
+        embedded::ParseType(listed_.front().type()) != duckdb::LogicalType::VARCHAR) {
+      return past_mark;
+    }
+    const File file(source.path, O_RDONLY);
+    char next = 0;
+    if (file.Size() > past_mark.offset) file.ReadAt(past_mark.offset, {&next, 1});
+    return next == 0 || (format().kind == Kind::kCsv && next == format().quote) ? past_mark : TextPosition();
+  }
+
+  bool is_transcoded() const { return !format().encoding.empty() && format().encoding != "UTF8"; }
+
+  // The table's own spelling, for a name that differs from just one of them in the case of letters beyond ASCII.
+  std::string ColumnFor(const std::string& name) const {
+    if (IsColumn(name) || std::ranges::all_of(name, absl::ascii_isascii)) return name;
+    const auto folded = [](const std::string& text) { return icu::UnicodeString::fromUTF8(text).foldCase(); };
+    auto alike = by_name_ | std::views::keys |
+                 std::views::filter([&](const std::string& column) { return folded(column) == folded(name); });
+    return std::ranges::distance(alike) == 1 ? alike.front() : name;
+  }
+
+  // A list of columns overrides the header, as in PostgreSQL, unless that would swap two of them.
+  Names NamesOfFields(const Names& header) const {
+    if (options_.columns.empty() && !header.empty()) return header;
+    Names names;
+    for (const Column& column : listed_) names.push_back(Lowercase(column.name()));
+    if (!header.empty() && header.size() != names.size()) {
+      throw Error(sqlstate::kBadFile, "its header has {} fields, but COPY lists {}", header.size(), names.size());
+    }
+    for (size_t i = 0; i < header.size(); ++i) {
+      if (const std::string name = Lowercase(header[i]); name != names[i] && std::ranges::contains(names, name)) {
+        throw Error(sqlstate::kBadFile, "field {} is \"{}\" in its header, but \"{}\" in the list of columns", i + 1,
+                    header[i], names[i]);
+      }
+    }
+    return names;
+  }
+
+  LoadSession& session_;
+  const InputOptions& options_;
+  const std::string scratch_prefix_;
+  size_t copies_ = 0;
+  std::map<std::string, const Column*> by_name_;
+  std::vector<Column> listed_;  // Those that the fields of a file without names fill.
+};
+
+// One line, without the scratch path, our own query or the whole of a long value.
+std::string ForUser(std::string message, const SourceFile& file) {
+  message = duckdb::StringUtil::Replace(message, file.path, file.name);
+  message.resize(std::min(message.size(), message.find("\n\nLINE 1:")));
+  std::vector<std::string> lines = duckdb::StringUtil::Split(message, '\n');
+  for (std::string& line : lines) {
+    duckdb::StringUtil::Trim(line);
+    line = fmt::format("{:.{}}", line, kMaxCharactersPerLine);
+  }
+  std::erase(lines, "");
+  return fmt::to_string(fmt::join(lines, "; "));
+}
+
+}  // namespace
+
+std::vector<SourceFile> OpenSources(LoadSession& session, const std::vector<InputFile>& files,
+                                    const InputOptions& options, const std::vector<Column>& columns,
+                                    const std::filesystem::path& scratch_dir, size_t threads) {
+  if (!options.format.encoding.empty()) CheckEncoding(options.format.encoding);
+  session.SetTimeZone(options.time_zone);
+  std::vector<SourceFile> sources(files.size());
+  std::vector<std::optional<SourceOpener>> openers(threads);
+  session.InParallel(files.size(), threads, [&](size_t file, size_t thread, LoadSession& own) {
+    auto& opener = openers[thread];
+    if (!opener) opener.emplace(own, options, columns, scratch_dir / fmt::format("input-{}", thread));
+    sources[file] = {files[file].name, files[file].path};
+    ReadingFile(sources[file], [&] { opener->Open(sources[file]); });
+  });
+  std::erase_if(sources,
+                [](const SourceFile& source) { return !source.layout.is_parquet() && source.layout.names.empty(); });
+  return sources;
+}
+
+std::string SourceLayout::DateFormatFor(const duckdb::LogicalType& type) const {
+  if (type == duckdb::LogicalType::DATE) return date_format;
+  const pgtypes::TypeOid oid = pgtypes::OidOf(type);
+  return oid == pgtypes::oid::kTimestamp || oid == pgtypes::oid::kTimestampTz ? timestamp_format : "";
+}
+
+std::vector<std::vector<SourceFile>> ByLayout(const std::vector<SourceFile>& files) {
+  std::vector<std::vector<SourceFile>> groups;
+  for (const SourceFile& file : files) {
+    auto same = std::ranges::find_if(groups, [&](const auto& group) { return group.front().layout == file.layout; });
+    (same == groups.end() ? groups.emplace_back() : *same).push_back(file);
+  }
+  return groups;
+}
+
+std::string ScanSql(std::span<const SourceFile> files) {
+  if (!files.front().layout.is_parquet()) return CsvScanSql(files);
+  const auto paths = files | std::views::transform([](const SourceFile& file) { return Literal(file.path); });
+  const auto names = std::views::iota(size_t{0}, files.front().layout.names.size());
+  return fmt::format("read_parquet([{}], hive_partitioning = false) AS source(c{})", fmt::join(paths, ", "),
+                     fmt::join(names, ", c"));
+}
+
+std::string PlaceOfRow(const SourceFile& file, uint64_t row) {
+  const SourceLayout& layout = file.layout;
+  if (layout.kind == Kind::kText) return fmt::format("line {}", file.dropped_lines + row);
+  if (layout.kind != Kind::kCsv) return fmt::format("row {}", row);
+  return fmt::format("line {}", LineOfCsvRow(file.path, file.first_row, layout.csv, row));
+}
+
+// DuckDB reports these as it does a file that ends early.
+static bool IsOfTheHost(const Error& error) {
+  const auto is_named = [&](int cause) {
+    return std::string_view(error.what()).contains(std::generic_category().message(cause));
+  };
+  return error.code() == sqlstate::kIoError &&
+         std::ranges::any_of(std::array{EMFILE, ENFILE, EIO, EFBIG, EROFS, EDQUOT, ENOMEM, EACCES, ENOENT}, is_named);
+}
+
+void ReadingFile(const SourceFile& file, const std::function<void()>& read) {
+  try {
+    embedded::IntoDuckDb(read);
+  } catch (const Error& error) {
+    const std::string& code = error.code();
+    if (code.starts_with("53") || code.starts_with("57") || IsOfTheHost(error)) throw;
+    // Whatever else DuckDB's readers throw, even an internal error, comes of a file that they cannot make sense of.
+    const bool is_precise =
+        code == sqlstate::kNotSupported || code == sqlstate::kLimitExceeded || code == sqlstate::kInvalidText ||
+        code == sqlstate::kInvalidBinary || code == sqlstate::kInvalidEncoding || code == sqlstate::kNotNullViolation ||
+        code == sqlstate::kUndefinedColumn || code == sqlstate::kDuplicateColumn || code == sqlstate::kCorrupt;
+    throw Error(is_precise ? code : sqlstate::kBadFile, "{}: {}", file.name, ForUser(error.what(), file));
+  }
+}
+
+}  // namespace varve::load

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <duckdb.hpp>
+
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "catalog/snapshot.h"
+#include "load/csv/csv_rows.h"
+#include "load/sources/input.h"
+#include "load/support/session.h"
+#include "load/values/value_form.h"
+
+namespace varve::load {
+
+// Files with equal layouts can be read by one scan.
+struct SourceLayout {
+  pgtypes::CopyFormat::Kind kind = pgtypes::CopyFormat::Kind::kParquet;  // As it arrived; the others are CSV by now.
+  CsvShape csv;
+  std::vector<std::string> names;          // Empty for a field without one.
+  std::vector<duckdb::LogicalType> types;  // All VARCHAR for CSV.
+  std::vector<ValueForm> forms;            // Of Parquet's columns.
+  std::vector<std::string> folder_names;   // The columns that only its partition folders give.
+  std::string date_format;
+  std::string timestamp_format;
+  bool decimal_comma = false;
+  bool has_decimal_point = false;  // As the user has stated.
+  bool ignores_extra_columns = false;
+
+  std::string DateFormatFor(const duckdb::LogicalType& type) const;
+  bool is_parquet() const { return kind == pgtypes::CopyFormat::Kind::kParquet; }
+  bool operator==(const SourceLayout&) const = default;
+};
+
+// A user's file, ready to be read.
+struct SourceFile {
+  std::string name;
+  std::filesystem::path path;  // Of a copy, if it had to be unpacked or rewritten.
+  SourceLayout layout;
+  TextPosition first_row;
+  uint64_t dropped_lines = 0;  // Those at its start that the copy lacks.
+  uint64_t values = 0;         // Of a Parquet file, whose size may be tiny beside them.
+  std::vector<duckdb::Value> folder_values;
+};
+
+// Reads the files' headers and footers. `columns` is empty for a new table. The results need what this puts in
+// `scratch_dir`. Leaves out text files that are too empty for their header.
+std::vector<SourceFile> OpenSources(LoadSession& session, const std::vector<InputFile>& files,
+                                    const InputOptions& options, const std::vector<catalog::pb::Column>& columns,
+                                    const std::filesystem::path& scratch_dir, size_t threads);
+
+// The files in groups of one layout, in the order of each group's first.
+std::vector<std::vector<SourceFile>> ByLayout(const std::vector<SourceFile>& files);
+
+// For a FROM clause: the rows of files that share a layout, in order, as the columns c0, c1 and so on, and file_index.
+std::string ScanSql(std::span<const SourceFile> files);
+
+// Where the user finds a row, which is counted from 1: "line 7" or "row 6".
+std::string PlaceOfRow(const SourceFile& file, uint64_t row);
+
+// Runs `read`, and makes any error that it throws speak of the file as the user knows it.
+void ReadingFile(const SourceFile& file, const std::function<void()>& read);
+
+}  // namespace varve::load

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <duckdb.hpp>
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "load/values/value_form.h"
+
+namespace varve::load {
+
+// Casts `count` values of `from` into `to` if none of them changes on the way. Otherwise says why one of them would,
+// as the end of a sentence about it. Texts are read as Respell does.
+std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, duckdb::Vector& from, duckdb::Vector& to,
+                                          duckdb::idx_t count, const ValueForm& form = {});
+
+// As nullif(text, ''), which would copy every text.
+void EmptyAsNull(duckdb::Vector& texts, duckdb::idx_t count, duckdb::Vector& result);
+
+// A value in a message: quoted, and cut if it is long.
+std::string Shown(const std::string& text);
+
+// Makes the SQL of the next three work.
+void RegisterExactCast(duckdb::DatabaseInstance& database);
+std::string EmptyAsNullSql(const std::string& text);
+// It fails with 22P02 and does not say for which value.
+std::string ExactCastSql(const std::string& expression, const std::string& type, const ValueForm& form);
+// The one of `values` that belongs to the row's file, in a scan of as many files.
+std::string OfFileSql(std::span<const duckdb::Value> values);
+
+}  // namespace varve::load

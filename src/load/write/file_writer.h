@@ -1,0 +1,66 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "base/cancel.h"
+#include "load/support/ordered_tasks.h"
+#include "load/write/row_group_encoder.h"
+#include "load/write/write_target.h"
+#include "load/write/written_file.h"
+#include "store/object_store.h"
+
+namespace varve::load {
+
+// What the loads of one process share.
+struct WriteResources {
+  std::shared_ptr<store::ObjectStore> store;
+  size_t encoder_threads = 1;
+  uint64_t encoder_bytes = 0;  // For each load: the decoded rows that may wait or be at work.
+  WrittenFileWatcher on_file;
+  ThreadPool encoders{encoder_threads};
+  ThreadPool uploaders = ThreadPool::ForTransfers(kUploadThreads);
+
+  static constexpr size_t kUploadThreads = 256;
+};
+
+// Appends row groups to one local file after another, and uploads each while the next is written. For one thread.
+class FileWriter {
+ public:
+  FileWriter(duckdb::ClientContext& context, WriteResources& resources, const WriteTarget& target,
+             std::filesystem::path scratch_dir, const Cancellation& cancel);
+
+  void Append(EncodedRowGroup& group);
+  // Does nothing if no file has been begun.
+  void EndFile();
+  // Takes over a complete file that was put together elsewhere. Its footer starts at `chunks_end`.
+  void Publish(const std::filesystem::path& path, uint64_t chunks_end, uint64_t rows, size_t row_groups,
+               const std::vector<ColumnSummary>& summaries);
+  // Returns once all the files are in the store.
+  std::vector<catalog::pb::NewFile> Finish();
+
+ private:
+  struct OpenFile {
+    std::filesystem::path path;
+    std::unique_ptr<duckdb::ParquetWriter> writer;
+    std::vector<ColumnSummary> summaries;
+    uint64_t rows = 0;
+    std::string checksums;
+  };
+
+  void Show(const std::filesystem::path& path, const catalog::pb::DataFile& entry);
+
+  duckdb::ClientContext& context_;
+  store::ObjectStore& store_;
+  const WrittenFileWatcher& on_file_;
+  const WriteTarget& target_;
+  const std::filesystem::path scratch_dir_;
+  const Cancellation& cancel_;
+  std::optional<OpenFile> open_;
+  std::vector<catalog::pb::NewFile> files_;
+  uint64_t shown_bytes_ = 0;
+  OrderedTasks<void> uploads_;
+};
+
+}  // namespace varve::load

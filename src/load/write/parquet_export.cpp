@@ -1,0 +1,87 @@
+#include "load/write/parquet_export.h"
+
+#include "embedded/instance.h"
+#include "load/write/row_group_line.h"
+
+namespace varve::load {
+namespace {
+
+constexpr size_t kEncoderThreads = 4;
+constexpr uint64_t kMostEncodingBytes = 2 * kRowGroupBytes;
+// Far above what the rows in flight take. The node's own limit is the one that binds.
+constexpr uint64_t kInstanceBytes = 1ULL << 50;
+
+// For all exports of the process. An instance and threads for each would take megabytes that cannot be refused.
+struct SharedTools {
+  static SharedTools& Get() {
+    const memory::WorkingFor shared(memory::kNobody);
+    static SharedTools& tools = *new SharedTools;
+    return tools;
+  }
+
+  duckdb::DuckDB database{nullptr, embedded::InstanceConfig({.memory_bytes = kInstanceBytes}).get()};
+  ThreadPool threads{std::max(kEncoderThreads, UsableCpus())};
+};
+
+class Exporter {
+ public:
+  Exporter(const std::vector<catalog::pb::Column>& columns, const ExportFiles& files)
+      : columns_(columns),
+        files_(files),
+        encoder_(*connection_.context, columns, files.dir),
+        groups_(encoder_, SharedTools::Get().threads,
+                {kEncoderThreads, std::min(files.encoding_bytes, kMostEncodingBytes)},
+                [this](EncodedRowGroup& group, bool) { Write(group); }) {}
+
+  void Append(duckdb::DataChunk& rows) { groups_.AppendCopy(rows); }
+
+  void Finish() {
+    groups_.Finish();
+    if (files_begun_ == 0) BeginFile();
+    if (writer_) EndFile();
+  }
+
+ private:
+  void Write(EncodedRowGroup& group) {
+    if (!writer_) BeginFile();
+    writer_->FlushRowGroup(group.pages);
+    if (writer_->FileSize() >= files_.bytes_each) EndFile();
+  }
+
+  void BeginFile() {
+    path_ = files_.dir / fmt::format("output-{}", files_begun_++);
+    writer_ = NewParquetWriter(*connection_.context, columns_, path_);
+  }
+
+  void EndFile() {
+    std::exchange(writer_, nullptr)->Finalize();
+    files_.take(path_);
+  }
+
+  const std::vector<catalog::pb::Column>& columns_;
+  const ExportFiles& files_;
+  duckdb::Connection connection_{SharedTools::Get().database};
+  const RowGroupEncoder encoder_;
+  size_t files_begun_ = 0;
+  std::filesystem::path path_;
+  std::unique_ptr<duckdb::ParquetWriter> writer_;
+  RowGroupLine groups_;
+};
+
+}  // namespace
+
+uint64_t ExportParquet(const RowSource& rows, const std::vector<catalog::pb::Column>& columns,
+                       const ExportFiles& files) {
+  return embedded::IntoDuckDb([&] {
+    Exporter exporter(columns, files);
+    uint64_t count = 0;
+    while (duckdb::DataChunk* chunk = rows()) {
+      if (chunk->size() > 0) exporter.Append(*chunk);
+      count += chunk->size();
+    }
+    exporter.Finish();
+    return count;
+  });
+}
+
+}  // namespace varve::load

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "load/support/ordered_tasks.h"
+#include "load/support/sized_chunk.h"
+#include "load/write/row_group_encoder.h"
+
+namespace varve::load {
+
+struct EncodingLimits {
+  size_t threads = 1;
+  // Of the decoded rows that wait or are at work. Encoding them takes about four times as much.
+  uint64_t bytes = 0;
+  uint64_t file_rows = UINT64_MAX;
+};
+
+// Cuts a stream of rows into row groups, has them encoded in parallel, and gives them out in order. For one thread.
+class RowGroupLine {
+ public:
+  using Take = std::function<void(EncodedRowGroup& group, bool has_last_row_of_file)>;
+
+  RowGroupLine(const RowGroupEncoder& encoder, ThreadPool& pool, const EncodingLimits& limits, Take take);
+
+  void Append(SizedChunk chunk);
+  void AppendCopy(duckdb::DataChunk& rows);
+  void Finish();
+
+ private:
+  struct Encoded {
+    std::unique_ptr<EncodedRowGroup> group;
+    bool ends_file = false;
+  };
+
+  // The rows that the current row group can still take.
+  uint64_t Room() const;
+  void Gather(SizedChunk chunk);
+  void EndRowGroup();
+  void MakeRoomForGathered();
+  void TakeOldest();
+
+  const RowGroupEncoder& encoder_;
+  const EncodingLimits limits_;
+  const uint64_t group_bytes_;
+  const Take take_;
+  Chunks gathered_;
+  uint64_t gathered_rows_ = 0;
+  uint64_t gathered_bytes_ = 0;
+  uint64_t file_rows_ = 0;  // Includes the gathered rows.
+  OrderedTasks<Encoded> encodings_;
+};
+
+}  // namespace varve::load

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "catalog/snapshot.h"
+
+namespace duckdb {
+class DataChunk;
+}
+
+namespace varve::load {
+
+// A table file ends with the row group that takes it past this.
+inline constexpr uint64_t kFileBytes = 100 << 20;
+
+struct WriteTarget {
+  catalog::TableDefinition table;
+  std::function<catalog::FileId()> new_file_id;  // Thread-safe.
+};
+
+// Gives rows that are valid until its next call, and null at the end.
+using RowSource = std::function<duckdb::DataChunk*()>;
+
+}  // namespace varve::load

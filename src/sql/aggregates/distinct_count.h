@@ -1,0 +1,26 @@
+#pragma once
+
+#include <duckdb/planner/expression/bound_aggregate_expression.hpp>
+
+#include <optional>
+
+#include "sql/wire/fragment_plan.pb.h"
+
+// count(DISTINCT x) by sets. Grouping by x on the workers barely shrinks their input, and every row is then hashed
+// twice more; sets are small to send and cheap to unite, above all those of integers with known bounds.
+namespace varve::sql {
+
+// The values that `argument` can take over the rows of `input`, if tables' statistics allow fewer than 2^32 of them.
+// Otherwise a domain of size 0, which stands for any value, if its type has hash sets. Else nothing.
+std::optional<pb::IntegerDomain> FindDomain(duckdb::ClientContext& context, const duckdb::Expression& argument,
+                                            duckdb::LogicalOperator& input);
+// Whether one thread is sure to hold the hash sets of an argument of that type.
+bool HashSetsFit(duckdb::ClientContext& context, const duckdb::LogicalType& type, duckdb::LogicalOperator& input);
+[[noreturn]] void ThrowOutsideDomain();
+
+// Turns a count into the aggregate that returns the set of its argument's values as a BLOB.
+void CollectDistinctValues(duckdb::BoundAggregateExpression& count, const pb::IntegerDomain& domain);
+// Turns a count into the aggregate that unites such sets and returns the size.
+void CountDistinctValues(duckdb::BoundAggregateExpression& count, const pb::IntegerDomain& domain);
+
+}  // namespace varve::sql

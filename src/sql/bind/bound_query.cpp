@@ -1,0 +1,120 @@
+#include "sql/bind/bound_query.h"
+
+#include <duckdb/catalog/catalog_entry/table_catalog_entry.hpp>
+#include <duckdb/parser/expression/list.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
+#include <duckdb/planner/operator/logical_insert.hpp>
+#include <duckdb/planner/operator/logical_projection.hpp>
+#include <duckdb/planner/planner.hpp>
+
+#include "base/error.h"
+#include "sql/bind/changed_rows.h"
+#include "sql/bind/changed_table.h"
+#include "sql/bind/view_sources.h"
+#include "sql/logical/statement_state.h"
+#include "sql/syntax/syntax_tree.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::make_uniq;
+using Plan = duckdb::unique_ptr<duckdb::LogicalOperator>;
+using Expressions = duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>;
+
+constexpr size_t kMaxSpelledElements = 10'000;
+
+Plan Project(duckdb::Binder& binder, Expressions columns, Plan input) {
+  auto projection = make_uniq<duckdb::LogicalProjection>(binder.GenerateTableIndex(), std::move(columns));
+  projection->children.push_back(std::move(input));
+  return projection;
+}
+
+// DuckDB has matched and cast the given columns. In place of the insertion goes a projection that orders them and adds
+// NULL for the others.
+void KeepInsertedRows(BoundQuery& query) {
+  Plan* node = &query.plan;
+  while ((*node)->type == duckdb::LogicalOperatorType::LOGICAL_MATERIALIZED_CTE) node = &(*node)->children.back();
+  auto& insert = (*node)->Cast<duckdb::LogicalInsert>();
+  const auto given = insert.children[0]->GetColumnBindings();
+  Expressions columns;
+  for (const duckdb::ColumnDefinition& column : insert.table.GetColumns().Physical()) {
+    const duckdb::idx_t source =
+        insert.column_index_map.empty() ? column.Physical().index : insert.column_index_map[column.Physical()];
+    if (source == duckdb::DConstants::INVALID_INDEX) {
+      columns.push_back(std::move(insert.bound_defaults[column.Physical().index]));
+    } else {
+      columns.push_back(make_uniq<duckdb::BoundColumnRefExpression>(column.Type(), given[source]));
+    }
+  }
+  const auto names = insert.table.GetColumns().GetColumnNames();
+  query.names.assign(names.begin(), names.end());
+  query.types = insert.table.GetTypes();
+  *node = Project(*query.binder, std::move(columns), std::move(insert.children[0]));
+}
+
+// x = ANY($n) is how drivers send a list. As a subquery it would be a join; as x IN (...) it prunes files.
+void SpellOutList(SyntaxVisitor::Expression& expression, const ParameterValues& parameters) {
+  const SyntaxVisitor::Expression* parameter = ParameterOfAny(*expression);
+  if (parameter == nullptr) return;
+  auto& any = expression->Cast<duckdb::SubqueryExpression>();
+  const duckdb::Value& list = parameters.at((*parameter)->Cast<duckdb::ParameterExpression>().identifier).GetValue();
+  if (any.comparison_type != duckdb::ExpressionType::COMPARE_EQUAL || list.IsNull()) return;
+  if (list.type().id() != duckdb::LogicalTypeId::LIST || duckdb::ListType::GetChildType(list.type()).IsNested()) return;
+  const auto& elements = duckdb::ListValue::GetChildren(list);
+  if (elements.empty() || elements.size() > kMaxSpelledElements) return;
+  ReplaceKeepingName(expression, [&] {
+    auto in = make_uniq<duckdb::OperatorExpression>(duckdb::ExpressionType::COMPARE_IN, std::move(any.child));
+    for (const duckdb::Value& element : elements)
+      in->children.push_back(make_uniq<duckdb::ConstantExpression>(element));
+    return in;
+  });
+}
+
+}  // namespace
+
+BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement,
+                     ParameterValues parameters) {
+  auto copy = statement.Copy();
+  if (!parameters.empty()) {
+    SyntaxVisitor{.before_children = [&](auto& expression) { SpellOutList(expression, parameters); }}.Visit(*copy);
+  }
+  duckdb::Planner planner(connection);
+  planner.parameter_data = std::move(parameters);
+  planner.binder->SetCanContainNulls(true);
+  Stability& stability = StatementState::Find(connection)->stability;
+  planner.binder->SetCatalogLookupCallback([&stability](duckdb::CatalogEntry& entry) { stability.NoteLookup(entry); });
+  planner.CreatePlan(std::move(copy));
+  planner.binder->parameters = nullptr;  // They lived on CreatePlan's stack.
+  if (!planner.plan || !planner.properties.bound_all_parameters) {
+    throw Error(sqlstate::kIndeterminateType, "the type of a parameter is unclear; give it a cast");
+  }
+  stability.NotePlan(*planner.plan);
+  BoundQuery query{planner.binder, std::move(planner.plan), std::move(planner.names), std::move(planner.types)};
+  RequireViewsColumns(query);
+  const std::shared_ptr<ChangeScan>& scan = StatementState::Find(connection)->context.change;
+  if (scan) WatchChangedTable(query, scan);
+  if (statement.type == duckdb::StatementType::SELECT_STATEMENT) return query;
+  if (statement.type == duckdb::StatementType::INSERT_STATEMENT) {
+    KeepInsertedRows(query);
+  } else {
+    VARVE_CHECK(scan);
+    KeepChangedRows(query, *scan);
+  }
+  return query;
+}
+
+void CastResult(BoundQuery& query, const duckdb::vector<duckdb::LogicalType>& types) {
+  if (types == query.types) return;
+  const auto bindings = query.plan->GetColumnBindings();
+  Expressions columns;
+  for (size_t i = 0; i < types.size(); ++i) {
+    auto column = make_uniq<duckdb::BoundColumnRefExpression>(query.types[i], bindings[i]);
+    columns.push_back(duckdb::BoundCastExpression::AddCastToType(query.binder->context, std::move(column), types[i]));
+  }
+  query.plan = Project(*query.binder, std::move(columns), std::move(query.plan));
+  query.types = types;
+}
+
+}  // namespace varve::sql

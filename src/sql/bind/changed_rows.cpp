@@ -1,0 +1,325 @@
+#include "sql/bind/changed_rows.h"
+
+#include <duckdb/catalog/catalog_entry/table_catalog_entry.hpp>
+#include <duckdb/common/type_visitor.hpp>
+#include <duckdb/function/function_binder.hpp>
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/list.hpp>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/error.h"
+#include "sql/logical/plan_tree.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::ExpressionType;
+using duckdb::LogicalOperator;
+using duckdb::LogicalOperatorType;
+using duckdb::LogicalType;
+using duckdb::make_uniq;
+using duckdb::MergeActionType;
+using duckdb::Value;
+using Expressions = duckdb::vector<ExpressionPtr>;
+
+// One thing that the statement does to rows. The first whose condition holds is done.
+struct Action {
+  ExpressionPtr condition;
+  MergeActionType type = MergeActionType::MERGE_DELETE;
+  std::map<size_t, ExpressionPtr> values;  // By position in the table.
+  ExpressionPtr message;                   // Of an ERROR action; may be null.
+};
+
+// The three statements in one form. Its expressions are over the columns of the statement's input.
+struct Change {
+  duckdb::vector<LogicalType> column_types;
+  Expressions row_id;
+  std::vector<Action> actions;
+};
+
+ExpressionPtr Constant(Value value) { return make_uniq<duckdb::BoundConstantExpression>(std::move(value)); }
+
+ExpressionPtr ColumnOf(LogicalOperator& op, size_t index) {
+  op.ResolveOperatorTypes();
+  return make_uniq<duckdb::BoundColumnRefExpression>(op.types[index], op.GetColumnBindings()[index]);
+}
+
+ExpressionPtr Test(ExpressionType test, ExpressionPtr input) {
+  auto result = make_uniq<duckdb::BoundOperatorExpression>(test, LogicalType::BOOLEAN);
+  result->children.push_back(std::move(input));
+  return result;
+}
+
+ExpressionPtr Both(ExpressionPtr left, ExpressionPtr right) {
+  if (!right) return left;
+  return make_uniq<duckdb::BoundConjunctionExpression>(ExpressionType::CONJUNCTION_AND, std::move(left),
+                                                       std::move(right));
+}
+
+// Unlike an AND, this evaluates `value` for no other rows.
+ExpressionPtr OnlyIf(ExpressionPtr condition, ExpressionPtr value) {
+  ExpressionPtr null = Constant(Value(value->return_type));
+  return make_uniq<duckdb::BoundCaseExpression>(std::move(condition), std::move(value), std::move(null));
+}
+
+void AssignColumns(Action& action, const duckdb::vector<duckdb::PhysicalIndex>& columns, Expressions& values,
+                   const Expressions& defaults) {
+  for (size_t i = 0; i < columns.size(); ++i) {
+    const bool is_default = values[i]->GetExpressionType() == ExpressionType::VALUE_DEFAULT;
+    action.values[columns[i].index] = is_default ? defaults[columns[i].index]->Copy() : std::move(values[i]);
+  }
+}
+
+// DuckDB puts them last.
+Expressions RowIdOf(LogicalOperator& input) {
+  const size_t count = input.GetColumnBindings().size();
+  Expressions row_id;
+  for (const size_t index : {count - 2, count - 1}) row_id.push_back(ColumnOf(input, index));
+  return row_id;
+}
+
+Change ReadDelete(duckdb::LogicalDelete& op) {
+  Change change{op.table.GetTypes(), std::move(op.expressions)};
+  change.actions.emplace_back();
+  return change;
+}
+
+Change ReadUpdate(duckdb::LogicalUpdate& op) {
+  Change change{op.table.GetTypes(), RowIdOf(*op.children[0])};
+  AssignColumns(change.actions.emplace_back(nullptr, MergeActionType::MERGE_UPDATE), op.columns, op.expressions,
+                op.bound_defaults);
+  return change;
+}
+
+ExpressionPtr MatchCondition(duckdb::LogicalMergeInto& op, duckdb::MergeActionCondition match) {
+  using enum duckdb::MergeActionCondition;
+  LogicalOperator& input = *op.children[0];
+  ExpressionPtr in_source;
+  if (op.source_marker.IsValid()) {
+    in_source = Test(ExpressionType::OPERATOR_IS_NOT_NULL, ColumnOf(input, op.source_marker.GetIndex()));
+  }
+  if (match == WHEN_NOT_MATCHED_BY_SOURCE) return Test(ExpressionType::OPERATOR_NOT, std::move(in_source));
+  const auto test = match == WHEN_MATCHED ? ExpressionType::OPERATOR_IS_NOT_NULL : ExpressionType::OPERATOR_IS_NULL;
+  return Both(Test(test, ColumnOf(input, op.row_id_start)), std::move(in_source));
+}
+
+Change ReadMerge(duckdb::LogicalMergeInto& op) {
+  Change change{op.table.GetTypes(), RowIdOf(*op.children[0])};
+  for (auto& [match, actions] : op.actions) {
+    for (const auto& bound : actions) {
+      Action& action = change.actions.emplace_back(MatchCondition(op, match), bound->action_type);
+      if (bound->condition) action.condition = OnlyIf(std::move(action.condition), std::move(bound->condition));
+      if (action.type == MergeActionType::MERGE_UPDATE)
+        AssignColumns(action, bound->columns, bound->expressions, op.bound_defaults);
+      if (action.type == MergeActionType::MERGE_ERROR && !bound->expressions.empty()) {
+        action.message = std::move(bound->expressions[0]);
+      }
+      if (action.type != MergeActionType::MERGE_INSERT) continue;
+      if (match != duckdb::MergeActionCondition::WHEN_NOT_MATCHED_BY_TARGET) {
+        throw Error(sqlstate::kNotSupported, "MERGE can insert only WHEN NOT MATCHED [BY TARGET]");
+      }
+      for (size_t column = 0; column < change.column_types.size(); ++column) {
+        const auto& sources = bound->column_index_map;
+        const duckdb::idx_t source = sources.empty() ? column : sources[duckdb::PhysicalIndex(column)];
+        const bool given = source < bound->expressions.size();
+        action.values[column] = given ? std::move(bound->expressions[source]) : op.bound_defaults[column]->Copy();
+      }
+    }
+  }
+  return change;
+}
+
+ExpressionPtr Call(duckdb::Binder& binder, const std::string& function, Expressions arguments) {
+  duckdb::ErrorData error;
+  auto call = duckdb::FunctionBinder(binder).BindScalarFunction(DEFAULT_SCHEMA, function, std::move(arguments), error);
+  if (!call) error.Throw();
+  return call;
+}
+
+// values[index], from 0. CASE cannot give every type.
+ExpressionPtr Pick(duckdb::Binder& binder, Expressions values, ExpressionPtr index) {
+  Expressions sum;
+  sum.push_back(std::move(index));
+  sum.push_back(Constant(Value::INTEGER(1)));
+  Expressions arguments;
+  arguments.push_back(Call(binder, "list_value", std::move(values)));
+  arguments.push_back(Call(binder, "+", std::move(sum)));
+  return Call(binder, "list_extract", std::move(arguments));
+}
+
+// The number of the action, or NULL for one that does nothing.
+ExpressionPtr Outcome(duckdb::Binder& binder, Action& action, size_t index) {
+  if (action.type == MergeActionType::MERGE_DO_NOTHING) return Constant(Value(LogicalType::INTEGER));
+  if (action.type != MergeActionType::MERGE_ERROR) return Constant(Value::INTEGER(static_cast<int32_t>(index)));
+  Expressions parts;
+  parts.push_back(Constant(Value(action.message ? "MERGE met its ERROR action: " : "MERGE met its ERROR action")));
+  if (action.message) parts.push_back(std::move(action.message));
+  Expressions message;
+  message.push_back(Call(binder, "concat", std::move(parts)));
+  return duckdb::BoundCastExpression::AddCastToType(binder.context, Call(binder, "error", std::move(message)),
+                                                    LogicalType::INTEGER);
+}
+
+ExpressionPtr ChooseAction(duckdb::Binder& binder, std::vector<Action>& actions) {
+  if (!actions[0].condition) return Outcome(binder, actions[0], 0);
+  auto choice = make_uniq<duckdb::BoundCaseExpression>(LogicalType::INTEGER);
+  for (size_t i = 0; i < actions.size(); ++i) {
+    choice->case_checks.push_back({std::move(actions[i].condition), Outcome(binder, actions[i], i)});
+  }
+  choice->else_expr = Constant(Value(LogicalType::INTEGER));
+  return choice;
+}
+
+pb::ChangeShape ShapeOf(const std::vector<Action>& actions) {
+  std::set<size_t> columns;
+  for (const Action& action : actions) columns.insert_range(action.values | std::views::keys);
+  pb::ChangeShape shape;
+  shape.mutable_columns()->Assign(columns.begin(), columns.end());
+  for (const Action& action : actions) {
+    pb::ChangeShape::Action& described = *shape.add_actions();
+    described.set_deletes(action.type == MergeActionType::MERGE_DELETE);
+    if (action.type != MergeActionType::MERGE_UPDATE) continue;
+    for (const size_t column : action.values | std::views::keys) {
+      described.add_values(std::distance(columns.begin(), columns.find(column)));
+    }
+  }
+  return shape;
+}
+
+void Project(duckdb::Binder& binder, OperatorPtr& plan, Expressions columns) {
+  PutAbove(plan, make_uniq<duckdb::LogicalProjection>(binder.GenerateTableIndex(), std::move(columns)));
+}
+
+void ReplaceColumns(Change& change, const Bindings& columns, const Expressions& replacements) {
+  const auto replace_in = [&](ExpressionPtr& root) {
+    if (!root) return;
+    duckdb::ExpressionIterator::VisitExpressionMutable<duckdb::BoundColumnRefExpression>(
+        root, [&](duckdb::BoundColumnRefExpression& column, ExpressionPtr& place) {
+          place = replacements[std::ranges::find(columns, column.binding) - columns.begin()]->Copy();
+        });
+  };
+  std::ranges::for_each(change.row_id, replace_in);
+  for (Action& action : change.actions) {
+    replace_in(action.condition);
+    replace_in(action.message);
+    std::ranges::for_each(action.values | std::views::values, replace_in);
+  }
+}
+
+// DuckDB computes every clause for every row, though one may fail on rows that are meant for another. This chooses the
+// action first, and leaves each value to the rows of its own action. Returns the action's number.
+ExpressionPtr ChooseMergeAction(duckdb::Binder& binder, OperatorPtr& plan, Change& change) {
+  const OperatorPtr clauses = std::move(plan);
+  ReplaceColumns(change, clauses->GetColumnBindings(), clauses->expressions);
+  plan = std::move(clauses->children[0]);
+
+  const Bindings joined = plan->GetColumnBindings();
+  Expressions columns = ColumnsOf(*plan);
+  columns.push_back(ChooseAction(binder, change.actions));
+  Project(binder, plan, std::move(columns));
+  columns = ColumnsOf(*plan);
+  ReplaceColumns(change, joined, columns);
+  for (size_t i = 0; i < change.actions.size(); ++i) {
+    for (ExpressionPtr& value : change.actions[i].values | std::views::values) {
+      if (duckdb::TypeVisitor::Contains(value->return_type, duckdb::LogicalTypeId::ARRAY)) continue;  // See Pick.
+      auto is_chosen = make_uniq<duckdb::BoundComparisonExpression>(
+          ExpressionType::COMPARE_EQUAL, columns.back()->Copy(), Constant(Value::INTEGER(static_cast<int32_t>(i))));
+      value = OnlyIf(std::move(is_chosen), std::move(value));
+    }
+  }
+  return std::move(columns.back());
+}
+
+// Two steps, so that a condition is evaluated once: the action's number beside every action's values, then the values
+// of the action that was chosen.
+void ProjectChanges(duckdb::Binder& binder, OperatorPtr& plan, Change change, const pb::ChangeShape& shape) {
+  constexpr size_t kActionColumn = 2;
+  const bool is_merge = shape.refuses_repeats();
+  ExpressionPtr number = is_merge ? ChooseMergeAction(binder, plan, change) : ChooseAction(binder, change.actions);
+  Expressions all = std::move(change.row_id);
+  all.push_back(std::move(number));
+  std::map<size_t, std::vector<std::pair<size_t, size_t>>> choices;  // For each column: actions, and places in `all`.
+  for (size_t i = 0; i < change.actions.size(); ++i) {
+    for (auto& [column, value] : change.actions[i].values) {
+      choices[column].emplace_back(i, all.size());
+      all.push_back(
+          duckdb::BoundCastExpression::AddCastToType(binder.context, std::move(value), change.column_types[column]));
+    }
+  }
+  Project(binder, plan, std::move(all));
+  plan->ResolveOperatorTypes();
+  const auto at = [types = plan->types, bindings = plan->GetColumnBindings()](size_t index) -> ExpressionPtr {
+    return make_uniq<duckdb::BoundColumnRefExpression>(types[index], bindings[index]);
+  };
+  if (is_merge) {
+    PutAbove(plan, make_uniq<duckdb::LogicalFilter>(Test(ExpressionType::OPERATOR_IS_NOT_NULL, at(kActionColumn))));
+  }
+
+  Expressions chosen;
+  for (size_t i = 0; i <= kActionColumn; ++i) chosen.push_back(at(i));
+  for (const auto& places : choices | std::views::values) {
+    ExpressionPtr first = at(places.front().second);
+    if (places.size() == 1) {
+      chosen.push_back(std::move(first));
+      continue;
+    }
+    Expressions by_action(change.actions.size());
+    for (ExpressionPtr& value : by_action) value = Constant(Value(first->return_type));
+    for (const auto& [action, place] : places) by_action[action] = at(place);
+    chosen.push_back(Pick(binder, std::move(by_action), at(kActionColumn)));
+  }
+  Project(binder, plan, std::move(chosen));
+}
+
+void KeepJoinedRows(duckdb::Binder& binder, OperatorPtr& plan, Expressions row_id) {
+  PutAbove(plan, make_uniq<duckdb::LogicalFilter>(Test(ExpressionType::OPERATOR_IS_NOT_NULL, row_id[0]->Copy())));
+  Project(binder, plan, std::move(row_id));
+}
+
+void SortByRowId(OperatorPtr& plan) {
+  duckdb::vector<duckdb::BoundOrderByNode> orders;
+  for (const size_t column : {0, 1}) {
+    orders.emplace_back(duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST, ColumnOf(*plan, column));
+  }
+  PutAbove(plan, make_uniq<duckdb::LogicalOrder>(std::move(orders)));
+}
+
+Change ReadChange(LogicalOperator& op) {
+  if (op.type == LogicalOperatorType::LOGICAL_DELETE) return ReadDelete(op.Cast<duckdb::LogicalDelete>());
+  if (op.type == LogicalOperatorType::LOGICAL_UPDATE) return ReadUpdate(op.Cast<duckdb::LogicalUpdate>());
+  return ReadMerge(op.Cast<duckdb::LogicalMergeInto>());
+}
+
+}  // namespace
+
+void KeepChangedRows(BoundQuery& query, ChangeScan& scan) {
+  OperatorPtr* node = &query.plan;
+  while ((*node)->type == LogicalOperatorType::LOGICAL_MATERIALIZED_CTE) node = &(*node)->children.back();
+  const OperatorPtr statement = std::move(*node);
+  Change change = ReadChange(*statement);
+  *node = std::move(statement->children[0]);
+
+  scan.shape = ShapeOf(change.actions);
+  if (statement->type == LogicalOperatorType::LOGICAL_MERGE_INTO) {
+    scan.shape.set_refuses_repeats(true);
+    const auto& actions = statement->Cast<duckdb::LogicalMergeInto>().actions;
+    if (actions.contains(duckdb::MergeActionCondition::WHEN_NOT_MATCHED_BY_TARGET)) {
+      scan.reach = std::max(scan.reach, ChangeScan::Reach::kJoinedRows);
+    }
+  }
+  if (scan.only_joined_rows) {
+    KeepJoinedRows(*query.binder, *node, std::move(change.row_id));
+  } else {
+    ProjectChanges(*query.binder, *node, std::move(change), scan.shape);
+    SortByRowId(*node);
+  }
+  query.plan->ResolveOperatorTypes();
+  query.types = query.plan->types;
+  query.names.assign(query.types.size(), "change");
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,173 @@
+#include "sql/bind/table_entries.h"
+
+#include <duckdb/catalog/catalog_entry/table_catalog_entry.hpp>
+#include <duckdb/common/serializer/deserializer.hpp>
+#include <duckdb/common/serializer/serializer.hpp>
+#include <duckdb/common/vector_operations/vector_operations.hpp>
+#include <duckdb/parser/constraints/not_null_constraint.hpp>
+#include <duckdb/parser/parsed_data/create_table_info.hpp>
+#include <duckdb/storage/table_storage_info.hpp>
+
+#include <duckdb/parser/expression/constant_expression.hpp>
+#include "embedded/column_default.h"
+#include "embedded/column_type.h"
+#include "embedded/instance.h"
+#include "sql/hidden_columns.h"
+#include "sql/logical/statement_state.h"
+#include "sql/table_scan.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::ClientContext;
+using duckdb::FunctionData;
+using duckdb::TableFunction;
+using duckdb::unique_ptr;
+
+constexpr duckdb::idx_t kFirstSystemOid = 900'000'000;
+
+constexpr duckdb::field_id_t kIndexField = 100;
+
+class ReadOnlyEntry : public duckdb::TableCatalogEntry {
+ public:
+  ReadOnlyEntry(duckdb::SchemaCatalogEntry& parent, duckdb::CreateTableInfo& info, duckdb::idx_t stable_oid)
+      : TableCatalogEntry(parent.catalog, parent, info) {
+    oid = stable_oid;
+  }
+
+  unique_ptr<duckdb::BaseStatistics> GetStatistics(ClientContext&, duckdb::column_t) override { return nullptr; }
+  duckdb::TableStorageInfo GetStorageInfo(ClientContext&) override { return {}; }
+  duckdb::virtual_column_map_t GetVirtualColumns() const override { return {}; }
+};
+
+class TableEntry : public ReadOnlyEntry {
+ public:
+  TableEntry(duckdb::SchemaCatalogEntry& parent, duckdb::CreateTableInfo& info, catalog::TableId id,
+             catalog::Version version)
+      : ReadOnlyEntry(parent, info, kFirstTableOid + id), version_(version) {}
+
+  duckdb::virtual_column_map_t GetVirtualColumns() const override { return HiddenColumns(); }
+  duckdb::vector<duckdb::column_t> GetRowIdColumns() const override {
+    return {HiddenIndex(kFileColumn), HiddenIndex(kRowColumn)};
+  }
+  // DuckDB's own tables need further columns to update a list.
+  void BindUpdateConstraints(duckdb::Binder&, duckdb::LogicalGet&, duckdb::LogicalProjection&, duckdb::LogicalUpdate&,
+                             ClientContext&) override {}
+
+  TableFunction GetScanFunction(ClientContext& connection, unique_ptr<FunctionData>& bind_data) override {
+    auto data = duckdb::make_uniq<TableScanData>();
+    data->entry = this;
+    StatementState& state = *StatementState::Find(connection);
+    catalog::Snapshot& snapshot = *state.context.snapshot;
+    data->table = embedded::FromDuckDb([&] { return snapshot.FindTable({schema.name, name}, version_); });
+    VARVE_CHECK(data->table);
+    auto& bound = connection.registered_state->GetOrCreate<BoundTables>(BoundTables::kKey)->tables;
+    data->slot = bound.size();
+    bound.push_back(data->table);
+
+    const catalog::TableDefinition& definition = data->table->definition();
+    if (version_ == snapshot.now()) state.tables_read.insert(definition.id);
+    data->scan.set_table_id(definition.id);
+    data->scan.set_table_name(name);
+    data->scan.mutable_columns()->Assign(definition.columns.begin(), definition.columns.end());
+    data->scan.set_estimated_rows(data->table->row_count());
+    bind_data = std::move(data);
+
+    TableFunction function = TableScanFunction();
+    function.get_bind_info = [](duckdb::optional_ptr<FunctionData> scan) {
+      return duckdb::BindInfo(*scan->Cast<TableScanData>().entry);
+    };
+    return function;
+  }
+
+ private:
+  catalog::Version version_;
+};
+
+struct SystemScanData : duckdb::TableFunctionData {
+  explicit SystemScanData(size_t table_index) : index(table_index) {}
+  unique_ptr<FunctionData> Copy() const override { return duckdb::make_uniq<SystemScanData>(index); }
+
+  size_t index;
+};
+
+struct SystemScanState : duckdb::GlobalTableFunctionState {
+  std::vector<TextRow> rows;
+  size_t next = 0;
+};
+
+class SystemEntry : public ReadOnlyEntry {
+ public:
+  SystemEntry(duckdb::SchemaCatalogEntry& parent, duckdb::CreateTableInfo& info, size_t index)
+      : ReadOnlyEntry(parent, info, kFirstSystemOid + index), index_(index) {}
+
+  TableFunction GetScanFunction(ClientContext&, unique_ptr<FunctionData>& bind_data) override {
+    bind_data = duckdb::make_uniq<SystemScanData>(index_);
+    return SystemScanFunction();
+  }
+
+ private:
+  size_t index_;
+};
+
+unique_ptr<duckdb::GlobalTableFunctionState> FetchSystemRows(ClientContext& connection,
+                                                             duckdb::TableFunctionInitInput& input) {
+  const auto& tables = StatementState::Find(connection)->context.system_tables;
+  auto state = duckdb::make_uniq<SystemScanState>();
+  state->rows = embedded::FromDuckDb(tables.at(input.bind_data->Cast<SystemScanData>().index).rows);
+  return state;
+}
+
+void ScanSystemRows(ClientContext& connection, duckdb::TableFunctionInput& input, duckdb::DataChunk& out) {
+  auto& state = input.global_state->Cast<SystemScanState>();
+  const size_t count = std::min<size_t>(state.rows.size() - state.next, STANDARD_VECTOR_SIZE);
+  for (size_t column = 0; column < out.ColumnCount() && count > 0; ++column) {
+    duckdb::Vector text(duckdb::LogicalType::VARCHAR);
+    for (size_t row = 0; row < count; ++row) {
+      const std::optional<std::string>& cell = state.rows[state.next + row].at(column);
+      text.SetValue(row, cell ? duckdb::Value(*cell) : duckdb::Value(duckdb::LogicalType::VARCHAR));
+    }
+    duckdb::VectorOperations::Cast(connection, text, out.data[column], count);
+  }
+  state.next += count;
+  out.SetCardinality(count);
+}
+
+}  // namespace
+
+std::unique_ptr<duckdb::CatalogEntry> MakeTableEntry(duckdb::SchemaCatalogEntry& schema,
+                                                     const catalog::TableDefinition& definition,
+                                                     catalog::Version version) {
+  duckdb::CreateTableInfo info(schema, definition.name.name);
+  for (const catalog::pb::Column& column : definition.columns) {
+    const duckdb::LogicalIndex index(info.columns.LogicalColumnCount());
+    if (column.not_null()) info.constraints.push_back(duckdb::make_uniq<duckdb::NotNullConstraint>(index));
+    duckdb::ColumnDefinition described(column.name(), embedded::ParseType(column.type()));
+    if (column.has_default_value()) {
+      described.SetDefaultValue(duckdb::make_uniq<duckdb::ConstantExpression>(embedded::DefaultValue(column)));
+    }
+    info.columns.AddColumn(std::move(described));
+  }
+  return std::make_unique<TableEntry>(schema, info, definition.id, version);
+}
+
+std::unique_ptr<duckdb::CatalogEntry> MakeSystemEntry(duckdb::SchemaCatalogEntry& schema, const SystemTable& table,
+                                                      size_t index) {
+  duckdb::CreateTableInfo info(schema, table.name);
+  for (const auto& [name, type] : table.columns) info.columns.AddColumn({name, embedded::ParseType(type)});
+  return std::make_unique<SystemEntry>(schema, info, index);
+}
+
+TableFunction SystemScanFunction() {
+  TableFunction function("varve_system_scan", {}, ScanSystemRows, nullptr, FetchSystemRows);
+  function.serialize = [](duckdb::Serializer& serializer, const duckdb::optional_ptr<FunctionData> data,
+                          const TableFunction&) {
+    serializer.WriteProperty<uint64_t>(kIndexField, "index", data->Cast<SystemScanData>().index);
+  };
+  function.deserialize = [](duckdb::Deserializer& deserializer, TableFunction&) -> unique_ptr<FunctionData> {
+    return duckdb::make_uniq<SystemScanData>(deserializer.ReadProperty<uint64_t>(kIndexField, "index"));
+  };
+  return function;
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,514 @@
+#include "sql/bind/view_sources.h"
+
+#include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
+#include <duckdb/catalog/catalog_entry/table_catalog_entry.hpp>
+#include <duckdb/catalog/catalog_entry/view_catalog_entry.hpp>
+#include <duckdb/optimizer/cte_inlining.hpp>
+#include <duckdb/optimizer/optimizer.hpp>
+#include <duckdb/optimizer/remove_unused_columns.hpp>
+#include <duckdb/parser/expression/cast_expression.hpp>
+#include <duckdb/parser/expression/columnref_expression.hpp>
+#include <duckdb/parser/expression/constant_expression.hpp>
+#include <duckdb/parser/expression/function_expression.hpp>
+#include <duckdb/parser/parsed_data/create_table_info.hpp>
+#include <duckdb/parser/parsed_data/create_view_info.hpp>
+#include <duckdb/parser/query_node/select_node.hpp>
+#include <duckdb/parser/tableref/subqueryref.hpp>
+#include <duckdb/parser/written_values.hpp>
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
+#include <duckdb/planner/expression_binder.hpp>
+#include <duckdb/planner/logical_operator_visitor.hpp>
+#include <duckdb/planner/operator/logical_materialized_cte.hpp>
+#include <duckdb/storage/table_storage_info.hpp>
+
+#include <absl/strings/match.h>
+
+#include "base/text.h"
+#include "catalog/tables/old_view_sources.h"
+#include "embedded/column_type.h"
+#include "embedded/instance.h"
+#include "sql/bind/snapshot_schema.h"
+#include "sql/bind/stars.h"
+#include "sql/dialect/old_views.h"
+#include "sql/hidden_columns.h"
+#include "sql/logical/statement_state.h"
+#include "sql/search_path.h"
+#include "sql/statement.h"
+#include "sql/table_scan.h"
+
+namespace varve::sql {
+namespace {
+
+using absl::EqualsIgnoreCase;
+using duckdb::CatalogEntry;
+using duckdb::ClientContext;
+using duckdb::LogicalType;
+using duckdb::make_uniq;
+using duckdb::unique_ptr;
+using At = duckdb::optional_ptr<duckdb::BoundAtClause>;
+
+// A column that is gone keeps its place as a call of error() with this, since the view may not need it.
+constexpr std::string_view kGone = "a view reads column ";
+constexpr std::string_view kOtherFields = "whose fields have changed";
+constexpr const char* kFieldCheck = "varve_same_fields";
+// In StatementState::tables, that of the entries which stand in for changed sources.
+constexpr const char* kStandInSchema = "";
+
+struct Column {
+  std::string name;
+  LogicalType type;
+};
+
+std::vector<Column> ColumnsOf(CatalogEntry& entry) {
+  std::vector<Column> columns;
+  if (const auto* view = dynamic_cast<duckdb::ViewCatalogEntry*>(&entry)) {
+    for (size_t i = 0; i < view->types.size(); ++i) {
+      columns.push_back({i < view->aliases.size() ? view->aliases[i] : view->names[i], view->types[i]});
+    }
+    return columns;
+  }
+  for (const duckdb::ColumnDefinition& column : entry.Cast<duckdb::TableCatalogEntry>().GetColumns().Logical()) {
+    columns.push_back({column.Name(), column.Type()});
+  }
+  return columns;
+}
+
+std::string FieldsOf(const LogicalType& type) {
+  using duckdb::LogicalTypeId;
+  if (type.id() == LogicalTypeId::ARRAY) return FieldsOf(duckdb::ArrayType::GetChildType(type));
+  if (type.InternalType() == duckdb::PhysicalType::LIST) return FieldsOf(duckdb::ListType::GetChildType(type));
+  std::string fields;
+  if (type.id() != LogicalTypeId::STRUCT) return fields;
+  for (const auto& [name, child] : duckdb::StructType::GetChildTypes(type)) {
+    fields += fmt::format("{:?}({})", Lowercase(name), FieldsOf(child));
+  }
+  return fields;
+}
+
+// The present counts as later than any version that AT can name.
+catalog::Version VersionRead(ClientContext& connection, At at) {
+  const StatementContext& context = StatementState::Find(connection)->context;
+  if (!at) return context.as_of.value_or(context.snapshot->version() + 1);
+  return embedded::FromDuckDb([&] {
+    return VersionOf(EqualsIgnoreCase(at->Unit(), "timestamp"), at->GetValue(), connection, *context.snapshot);
+  });
+}
+
+struct Gone {
+  bool operator==(const Gone&) const = default;
+
+  std::string message;
+  LogicalType type;
+};
+
+// A source's column among today's.
+using Place = std::variant<size_t, Gone>;
+
+std::string GoneMessage(const pb::ViewSource::Column& column, const pb::ViewSource& source, std::string_view why) {
+  return fmt::format("{}\"{}\" of \"{}\", {}", kGone, column.name(), source.name(), why);
+}
+
+// The types that a view lists are those of its creation, so its fields are checked once it is bound.
+Place PlaceOf(const pb::ViewSource::Column& column, const pb::ViewSource& source, const std::vector<Column>& today,
+              bool is_view) {
+  // Of its old type, or the columns after a spread struct would move.
+  const auto gone = [&](std::string_view why) {
+    return Gone{GoneMessage(column, source, why), embedded::ParseType(column.type())};
+  };
+  const auto found =
+      std::ranges::find_if(today, [&](const Column& one) { return EqualsIgnoreCase(one.name, column.name()); });
+  if (found == today.end()) return gone("which does not exist");
+  if (!is_view && !column.fields().empty() && column.fields() != FieldsOf(found->type)) return gone(kOtherFields);
+  return static_cast<size_t>(found - today.begin());
+}
+
+unique_ptr<duckdb::ParsedExpression> Failure(const Gone& gone) {
+  duckdb::vector<unique_ptr<duckdb::ParsedExpression>> arguments;
+  arguments.push_back(make_uniq<duckdb::ConstantExpression>(gone.message));
+  auto call = make_uniq<duckdb::FunctionExpression>("error", std::move(arguments));
+  // Without a type, a function of it would be folded to NULL.
+  return make_uniq<duckdb::CastExpression>(gone.type, std::move(call));
+}
+
+// Gives the first argument, a column, if that has the fields of the second, its failure.
+unique_ptr<duckdb::Expression> BindFieldCheck(duckdb::FunctionBindExpressionInput& input) {
+  auto& arguments = input.children;
+  return std::move(arguments[FieldsOf(arguments[0]->return_type) == FieldsOf(arguments[1]->return_type) ? 0 : 1]);
+}
+
+unique_ptr<duckdb::ParsedExpression> WithFieldsOf(const pb::ViewSource::Column& column, const pb::ViewSource& source,
+                                                  const std::string& name) {
+  auto value = make_uniq<duckdb::ColumnRefExpression>(name);
+  if (column.fields().empty()) return value;
+  duckdb::vector<unique_ptr<duckdb::ParsedExpression>> arguments;
+  arguments.push_back(std::move(value));
+  arguments.push_back(Failure({GoneMessage(column, source, kOtherFields), embedded::ParseType(column.type())}));
+  return make_uniq<duckdb::FunctionExpression>(kFieldCheck, std::move(arguments));
+}
+
+class RearrangedTable : public duckdb::TableCatalogEntry {
+ public:
+  RearrangedTable(TableCatalogEntry& table, duckdb::CreateTableInfo& info, std::vector<Place> places)
+      : TableCatalogEntry(table.catalog, table.schema, info), table_(table), places_(std::move(places)) {}
+
+  const TableCatalogEntry& table() const { return table_; }
+
+  unique_ptr<duckdb::BaseStatistics> GetStatistics(ClientContext&, duckdb::column_t) override { return nullptr; }
+  duckdb::TableStorageInfo GetStorageInfo(ClientContext&) override { return {}; }
+  duckdb::virtual_column_map_t GetVirtualColumns() const override { return table_.GetVirtualColumns(); }
+  duckdb::vector<duckdb::column_t> GetRowIdColumns() const override { return table_.GetRowIdColumns(); }
+
+  duckdb::TableFunction GetScanFunction(ClientContext& connection, unique_ptr<duckdb::FunctionData>& data) override {
+    duckdb::TableFunction function = table_.GetScanFunction(connection, data);
+    auto& bound = data->Cast<TableScanData>();
+    bound.entry = this;
+    const auto today = std::move(*bound.scan.mutable_columns());
+    bound.scan.clear_columns();
+    for (const Place& place : places_) {
+      const size_t* position = std::get_if<size_t>(&place);
+      // No plan reads the column behind a generated one.
+      *bound.scan.add_columns() = position ? today[static_cast<int>(*position)] : HiddenColumn(kRowColumn);
+    }
+    return function;
+  }
+
+ private:
+  TableCatalogEntry& table_;
+  const std::vector<Place> places_;
+};
+
+class RearrangedView : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
+ public:
+  RearrangedView(ViewCatalogEntry& view, duckdb::CreateViewInfo& info)
+      : ViewCatalogEntry(view.catalog, view.schema, info), view_(dynamic_cast<ScopedView&>(view)) {}
+
+  bool HasTypes() const override { return false; }
+  unique_ptr<duckdb::ViewScope> Enter(ClientContext& connection) override { return view_.Enter(connection); }
+
+ private:
+  ScopedView& view_;
+};
+
+std::unique_ptr<CatalogEntry> Rearranged(duckdb::TableCatalogEntry& table, const pb::ViewSource& source,
+                                         std::vector<Place> places) {
+  duckdb::CreateTableInfo info(table.schema, table.name);
+  for (const auto& [column, place] : std::views::zip(source.columns(), places)) {
+    if (const size_t* position = std::get_if<size_t>(&place)) {
+      info.columns.AddColumn(table.GetColumn(duckdb::LogicalIndex(*position)).Copy());
+    } else {
+      info.columns.AddColumn(
+          {column.name(), LogicalType::BIGINT, Failure(std::get<Gone>(place)), duckdb::TableColumnType::GENERATED});
+    }
+  }
+  return std::make_unique<RearrangedTable>(table, info, std::move(places));
+}
+
+std::unique_ptr<CatalogEntry> Rearranged(duckdb::ViewCatalogEntry& view, const pb::ViewSource& source,
+                                         const std::vector<Place>& places) {
+  duckdb::CreateViewInfo info(view.schema, view.name);
+  auto whole = make_uniq<duckdb::SubqueryRef>(
+      duckdb::unique_ptr_cast<duckdb::SQLStatement, duckdb::SelectStatement>(view.GetQuery().Copy()), view.name);
+  whole->column_name_alias = view.names;
+  auto select = make_uniq<duckdb::SelectNode>();
+  select->from_table = std::move(whole);
+  for (const auto& [column, place] : std::views::zip(source.columns(), places)) {
+    const size_t* position = std::get_if<size_t>(&place);
+    select->select_list.push_back(position ? WithFieldsOf(column, source, view.names[*position])
+                                           : Failure(std::get<Gone>(place)));
+    info.names.push_back(column.name());
+    info.types.push_back(position ? view.types[*position] : std::get<Gone>(place).type);
+  }
+  info.aliases = info.names;
+  info.query = make_uniq<duckdb::SelectStatement>();
+  info.query->node = std::move(select);
+  return std::make_unique<RearrangedView>(view, info);
+}
+
+CatalogEntry& WithColumnsOf(const pb::ViewSource& source, CatalogEntry& found, ClientContext& connection) {
+  const std::vector<Column> today = ColumnsOf(found);
+  auto* view = dynamic_cast<duckdb::ViewCatalogEntry*>(&found);
+  std::vector<Place> places;
+  bool is_same = std::cmp_equal(today.size(), source.columns_size());
+  for (const pb::ViewSource::Column& column : source.columns()) {
+    places.push_back(PlaceOf(column, source, today, view != nullptr));
+    is_same = is_same && places.back() == Place(places.size() - 1) && (!view || column.fields().empty());
+  }
+  if (is_same) return found;
+
+  // The same entry each time, since that is how DuckDB notices a view that reads itself.
+  const std::string key = fmt::format("{} {}", fmt::ptr(&found), source.SerializeAsString());
+  auto& entry = StatementState::Find(connection)->tables[{kStandInSchema, key, 0}];
+  if (entry) return *entry;
+  entry = view ? Rearranged(*view, source, places)
+               : Rearranged(found.Cast<duckdb::TableCatalogEntry>(), source, std::move(places));
+  return *entry;
+}
+
+void NoteColumn(pb::ViewSource& source, const Column& column, bool spreads_structs) {
+  pb::ViewSource::Column& noted = *source.add_columns();
+  noted.set_name(column.name);
+  noted.set_type(column.type.ToString());
+  if (spreads_structs) noted.set_fields(FieldsOf(column.type));
+}
+
+bool MaySpreadStructs(duckdb::Parser& parser) {
+  return std::ranges::any_of(parser.statements, [](const auto& statement) {
+    auto* query = dynamic_cast<duckdb::SelectStatement*>(statement.get());
+    return query && Stars(*query).may_spread_structs;
+  });
+}
+
+class SourcesShown : public duckdb::ViewScope {
+ public:
+  explicit SourcesShown(ClientContext& connection) : connection_(connection) {}
+
+  // Empty if the search path decides.
+  virtual std::string SchemaAt(const std::string& name, catalog::Version at) const = 0;
+
+  std::string SchemaOf(const std::string& name, At at) final {
+    const catalog::Version version = VersionRead(connection_, at);
+    return embedded::FromDuckDb([&] { return SchemaAt(name, version); });
+  }
+
+ protected:
+  ClientContext& connection_;
+};
+
+class RecordedSources : public SourcesShown {
+ public:
+  RecordedSources(ClientContext& connection, const pb::ViewSources& sources)
+      : SourcesShown(connection), all_(sources) {}
+
+  std::string SchemaAt(const std::string& name, catalog::Version at) const override {
+    const pb::ViewSource* source =
+        Nearest(at, [&](const pb::ViewSource& one) { return one.unqualified() && EqualsIgnoreCase(one.name(), name); });
+    return source ? source->schema() : "";
+  }
+
+  CatalogEntry& Present(CatalogEntry& found, bool, At at) override {
+    const pb::ViewSource* source = Nearest(VersionRead(connection_, at), [&](const pb::ViewSource& one) {
+      return !one.columns().empty() && EqualsIgnoreCase(one.name(), found.name) &&
+             EqualsIgnoreCase(one.schema(), found.ParentSchema().name);
+    });
+    return source ? WithColumnsOf(*source, found, connection_) : found;
+  }
+
+ private:
+  // A query may read one table at several versions. This is the last not after `at`, or else the first.
+  const pb::ViewSource* Nearest(catalog::Version at, const std::function<bool(const pb::ViewSource&)>& fits) const {
+    const auto distance = [at](const pb::ViewSource& source) {
+      return std::pair(source.version() > at, std::max(source.version(), at) - std::min(source.version(), at));
+    };
+    const pb::ViewSource* best = nullptr;
+    for (const pb::ViewSource& source : all_.sources()) {
+      if (fits(source) && (best == nullptr || distance(source) < distance(*best))) best = &source;
+    }
+    return best;
+  }
+
+  const pb::ViewSources& all_;
+};
+
+class InferredSources : public SourcesShown {
+ public:
+  InferredSources(ClientContext& connection, OldView view)
+      : SourcesShown(connection),
+        view_(std::move(view)),
+        known_(StatementState::Find(connection)->context.snapshot->old_view_sources()),
+        created_(known_ ? known_->CreationOf(view_.id) : std::nullopt) {}
+
+  // Its maker's search path is unknown, so any choice among several schemas could read the wrong table.
+  std::string SchemaAt(const std::string& name, catalog::Version at) const override {
+    const std::set<std::string> schemas =
+        created_ ? known_->SchemasWith(name, std::min(at, *created_)) : std::set<std::string>();
+    if (schemas.size() <= 1) return schemas.empty() ? "" : *schemas.begin();
+    throw Error("42P09",
+                "view \"{}\" is of an earlier release, which did not record which schema's \"{}\" it reads; replace it",
+                catalog::DisplayName(view_.name), name);
+  }
+
+  CatalogEntry& Present(CatalogEntry& found, bool, At at) override {
+    source_holds_fields_ = false;
+    // A version before the view's own is one that its query names, and is as it was.
+    const catalog::Version version = VersionRead(connection_, at);
+    if (!created_ || found.internal || version < *created_) return found;
+    // Earlier releases let the fields of structs change.
+    const bool holds_fields = view_.spreads_structs && !known_->PrecedesUpgrade(version);
+    // The types that an old view lists may have been stale at the upgrade, so its own sources are checked instead.
+    const bool delegates = holds_fields && IsOldView(found);
+    source_holds_fields_ = delegates && std::ranges::any_of(ColumnsOf(found), [](const Column& column) {
+                             return !FieldsOf(column.type).empty();
+                           });
+    pb::ViewSource source;
+    source.set_name(found.name);
+    for (const catalog::pb::Column& column :
+         known_->ColumnsOf({found.ParentSchema().name, found.name}, *created_, version)) {
+      NoteColumn(source, {column.name(), embedded::ParseType(column.type())}, holds_fields && !delegates);
+    }
+    return source.columns().empty() ? found : WithColumnsOf(source, found, connection_);
+  }
+
+  void Parse(duckdb::Parser& parser, const std::string& text) override {
+    const duckdb::PostgresSpellings spellings(!view_.is_of_first_release);
+    const duckdb::InexactLiterals literals(true);
+    parser.ParseQuery(text);
+    view_.spreads_structs |= MaySpreadStructs(parser);
+    for (const auto& statement : parser.statements) {
+      if (auto* query = dynamic_cast<duckdb::SelectStatement*>(statement.get())) {
+        KeepOldReading(*query, view_.is_of_first_release);
+      }
+    }
+  }
+
+  // Whether the view that was last presented must keep the fields that its structs had at the upgrade.
+  bool source_holds_fields() const { return source_holds_fields_; }
+
+ private:
+  bool IsOldView(CatalogEntry& entry) const {
+    auto* view = dynamic_cast<duckdb::ScopedView*>(&entry);
+    if (view == nullptr) return false;
+    const auto scope = view->Enter(connection_);
+    const auto* inferred = dynamic_cast<const InferredSources*>(scope.get());
+    return inferred != nullptr && inferred->created_.has_value();
+  }
+
+  OldView view_;
+  bool source_holds_fields_ = false;
+  const std::shared_ptr<const catalog::OldViewSources> known_;
+  const std::optional<catalog::Version> created_;
+};
+
+struct GoneColumnFinder : duckdb::LogicalOperatorVisitor {
+  unique_ptr<duckdb::Expression> VisitReplace(duckdb::BoundFunctionExpression& call,
+                                              unique_ptr<duckdb::Expression>*) override {
+    if (call.function.name != "error") return nullptr;
+    const auto* argument = dynamic_cast<duckdb::BoundConstantExpression*>(call.children[0].get());
+    if (argument == nullptr || !argument->value.ToString().starts_with(kGone)) return nullptr;
+    message = argument->value.ToString();
+    if (!replaces) return nullptr;
+    return make_uniq<duckdb::BoundConstantExpression>(duckdb::Value(call.return_type));
+  }
+
+  bool replaces = false;  // With NULL.
+  std::optional<std::string> message;
+};
+
+// A WITH table that is computed once keeps all its columns.
+void PreferInlining(duckdb::LogicalOperator& op) {
+  if (auto* table = dynamic_cast<duckdb::LogicalMaterializedCTE*>(&op)) {
+    table->materialize = duckdb::CTEMaterialize::CTE_MATERIALIZE_NEVER;
+  }
+  for (const auto& child : op.children) PreferInlining(*child);
+}
+
+std::optional<std::string> GoneColumnIn(duckdb::LogicalOperator& plan) {
+  GoneColumnFinder finder;
+  finder.VisitOperator(plan);
+  return finder.message;
+}
+
+}  // namespace
+
+CatalogEntry& SourceRecorder::Present(CatalogEntry& found, bool qualified, At at) {
+  pb::ViewSource source;
+  source.set_schema(found.ParentSchema().name);
+  source.set_name(found.name);
+  source.set_unqualified(!qualified);
+  source.set_version(VersionRead(connection_, at));
+  // What is built in changes only with a release.
+  if (!found.internal && source.schema() != kSystemSchema) {
+    for (const Column& column : ColumnsOf(found)) NoteColumn(source, column, /*spreads_structs=*/true);
+  }
+  if (found.type == duckdb::CatalogType::VIEW_ENTRY) {
+    unbound_view_ = std::move(source);
+  } else {
+    Note(source);
+  }
+  return found;
+}
+
+void SourceRecorder::ViewIsBound(const duckdb::vector<LogicalType>& types) {
+  if (!unbound_view_) return;
+  for (auto [column, type] : std::views::zip(*unbound_view_->mutable_columns(), types)) {
+    if (column.fields() == FieldsOf(type)) continue;
+    column.set_type(duckdb::ExpressionBinder::ExchangeNullType(type).ToString());
+    column.set_fields(FieldsOf(type));
+  }
+  Note(*std::exchange(unbound_view_, std::nullopt));
+}
+
+void SourceRecorder::Parse(duckdb::Parser& parser, const std::string& text) {
+  ViewScope::Parse(parser, text);
+  spreads_structs_ |= MaySpreadStructs(parser);
+}
+
+void SourceRecorder::Finish() {
+  if (spreads_structs_) return;
+  for (pb::ViewSource& source : *found_.mutable_sources()) {
+    for (pb::ViewSource::Column& column : *source.mutable_columns()) column.clear_fields();
+  }
+}
+
+void SourceRecorder::Note(const pb::ViewSource& source) {
+  const auto bytes = [](const pb::ViewSource& one) { return one.SerializeAsString(); };
+  if (!std::ranges::contains(found_.sources(), bytes(source), bytes)) *found_.add_sources() = source;
+}
+
+unique_ptr<duckdb::ViewScope> ShowSources(ClientContext& connection, const pb::ViewSources& sources) {
+  return make_uniq<RecordedSources>(connection, sources);
+}
+
+unique_ptr<duckdb::ViewScope> ShowSources(ClientContext& connection, OldView view) {
+  const auto* reader = dynamic_cast<InferredSources*>(duckdb::ViewScope::Current());
+  view.spreads_structs |= reader != nullptr && reader->source_holds_fields();
+  return make_uniq<InferredSources>(connection, std::move(view));
+}
+
+bool IsBindingOldView() { return dynamic_cast<InferredSources*>(duckdb::ViewScope::Current()) != nullptr; }
+
+std::vector<std::string> SchemasToTry(ClientContext& connection, const std::string& table, catalog::Version at) {
+  const auto* shown = dynamic_cast<SourcesShown*>(duckdb::ViewScope::Current());
+  if (const std::string schema = shown ? shown->SchemaAt(table, at) : ""; !schema.empty()) return {schema};
+  return SearchPathOf(StatementState::Find(connection)->context.settings);
+}
+
+void NoteFound(const catalog::TableName& table, bool qualified, catalog::Version at) {
+  auto* recorder = dynamic_cast<SourceRecorder*>(duckdb::ViewScope::Current());
+  if (recorder == nullptr) return;
+  pb::ViewSource source;
+  source.set_schema(table.schema);
+  source.set_name(table.name);
+  source.set_unqualified(!qualified);
+  source.set_version(at);
+  recorder->Note(source);
+}
+
+const duckdb::TableCatalogEntry* TableBehind(const duckdb::TableCatalogEntry* entry) {
+  const auto* rearranged = dynamic_cast<const RearrangedTable*>(entry);
+  return rearranged ? &rearranged->table() : entry;
+}
+
+duckdb::ScalarFunction FieldCheckFunction() {
+  duckdb::ScalarFunction check(kFieldCheck, {LogicalType::ANY, LogicalType::ANY}, LogicalType::VARCHAR, nullptr);
+  check.bind_expression = BindFieldCheck;
+  check.null_handling = duckdb::FunctionNullHandling::SPECIAL_HANDLING;
+  return check;
+}
+
+void RequireViewsColumns(const BoundQuery& query) {
+  ClientContext& connection = query.binder->context;
+  const auto& entries = StatementState::Find(connection)->tables;
+  if (entries.empty() || std::get<0>(entries.begin()->first) != kStandInSchema || !GoneColumnIn(*query.plan)) return;
+  auto needed = query.plan->Copy(connection);
+  PreferInlining(*needed);
+  duckdb::Optimizer optimizer(*query.binder, connection);
+  needed = duckdb::CTEInlining(optimizer).Optimize(std::move(needed));
+  duckdb::RemoveUnusedColumns(*query.binder, connection, /*is_root=*/true).VisitOperator(*needed);
+  if (const auto message = GoneColumnIn(*needed)) throw Error(sqlstate::kUndefinedColumn, "{}", *message);
+  GoneColumnFinder unneeded;
+  unneeded.replaces = true;
+  unneeded.VisitOperator(*query.plan);
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,194 @@
+#include "sql/bind/views.h"
+
+#include <duckdb/catalog/catalog_entry/view_catalog_entry.hpp>
+#include <duckdb/parser/keyword_helper.hpp>
+#include <duckdb/parser/parsed_data/create_view_info.hpp>
+#include <duckdb/parser/postgres_spellings.hpp>
+#include <duckdb/parser/statement/select_statement.hpp>
+#include <duckdb/parser/tableref/basetableref.hpp>
+#include <duckdb/parser/written_values.hpp>
+#include <duckdb/planner/expression_binder.hpp>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <fmt/ranges.h>
+
+#include "embedded/column_type.h"
+#include "embedded/instance.h"
+#include "sql/bind/bound_query.h"
+#include "sql/bind/stars.h"
+#include "sql/bind/table_entries.h"
+#include "sql/bind/view_sources.h"
+#include "sql/dialect/catalog_queries.h"
+#include "sql/dialect/old_views.h"
+#include "sql/logical/statement_state.h"
+#include "sql/syntax/parsed_query.h"
+#include "sql/syntax/syntax_tree.h"
+
+namespace varve::sql {
+namespace {
+
+// Starts a stored query. One without it was written by 0.1.0, and is read in that release's dialect.
+constexpr std::string_view kDialectMark = "-- dialect 2\n";
+// Starts a line before that, with ViewSources in Base64. Releases before 0.2.0 wrote schemas into the query instead.
+constexpr std::string_view kSourcesMark = "-- sources ";
+
+std::string Quoted(const std::string& name) { return duckdb::KeywordHelper::WriteOptionallyQuoted(name); }
+
+struct StoredView {
+  explicit StoredView(std::string_view stored) {
+    auto [first_line, rest] =
+        std::pair<std::string_view, std::string_view>(absl::StrSplit(stored, absl::MaxSplits('\n', 1)));
+    if (rest.starts_with(kDialectMark) && absl::ConsumePrefix(&first_line, kSourcesMark)) {
+      std::string bytes;
+      if (!absl::Base64Unescape(first_line, &bytes) || !sources.ParseFromString(bytes)) {
+        throw Error(sqlstate::kCorrupt, "a view's definition is damaged");
+      }
+      stored = rest;
+      has_sources = true;
+    }
+    has_dialect_mark = absl::ConsumePrefix(&stored, kDialectMark);
+    query = stored;
+  }
+
+  pb::ViewSources sources;
+  bool has_sources = false;
+  bool has_dialect_mark = false;
+  std::string query;
+};
+
+class ViewEntry : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
+ public:
+  ViewEntry(duckdb::SchemaCatalogEntry& parent, duckdb::CreateViewInfo& info, const catalog::TableDefinition& view)
+      : ViewCatalogEntry(parent.catalog, parent, info), stored_(view.view_query), id_(view.id) {
+    oid = kFirstTableOid + view.id;
+  }
+
+  // Or DuckDB would refuse the view once a column under it has been widened.
+  bool HasTypes() const override { return false; }
+
+  // Parsed only once it is read, so that a view that cannot be harms no listing.
+  const duckdb::SelectStatement& GetQuery() override {
+    if (!query) query = embedded::FromDuckDb([&] { return Parse(); });
+    return *query;
+  }
+  std::string ToSQL() const override { return fmt::format("CREATE VIEW {} AS {}", Quoted(name), sql); }
+
+  duckdb::unique_ptr<duckdb::ViewScope> Enter(duckdb::ClientContext& connection) override {
+    if (stored_.has_sources) return ShowSources(connection, stored_.sources);
+    GetQuery();
+    return ShowSources(connection,
+                       OldView{id_, {schema.name, name}, Stars(*query).may_spread_structs, !stored_.has_dialect_mark});
+  }
+
+ private:
+  duckdb::unique_ptr<duckdb::SelectStatement> Parse() const {
+    const duckdb::PostgresSpellings spellings(stored_.has_dialect_mark);
+    const duckdb::InexactLiterals literals(!stored_.has_sources);
+    auto parsed = duckdb::CreateViewInfo::ParseSelect(RespellForParser(stored_.query));
+    AdoptPgSpellings(*parsed, stored_.query);
+    if (!stored_.has_sources) KeepOldReading(*parsed, !stored_.has_dialect_mark);
+    // These positions are not in the statement's text.
+    SyntaxVisitor{.table = [](duckdb::TableRef& table) { table.query_location.SetInvalid(); }}.Visit(*parsed);
+    return parsed;
+  }
+
+  const StoredView stored_;
+  const catalog::TableId id_;
+};
+
+// The schema that binding found for each table that was plainly named without one, by its offset in the text.
+std::map<size_t, std::string> SchemasFound(std::string_view text, duckdb::SQLStatement& copy,
+                                           const StatementState& state) {
+  std::map<size_t, std::string> schemas;
+  SyntaxVisitor{.table = [&](duckdb::TableRef& table) {
+    if (table.type != duckdb::TableReferenceType::BASE_TABLE || !table.query_location.IsValid()) return;
+    const auto& named = table.Cast<duckdb::BaseTableRef>();
+    const size_t offset = table.query_location.GetIndex();
+    const auto found = state.schemas_found.find({offset, named.table_name});
+    if (!named.schema_name.empty() || found == state.schemas_found.end()) return;
+    if (offset < text.size() && text[offset] != '\'') schemas[offset] = found->second;
+  }}.Visit(copy);
+  return schemas;
+}
+
+catalog::pb::TableOptions RetainedWith(const pb::ViewSources& sources, const StatementState& state) {
+  catalog::pb::TableOptions options;
+  for (const pb::ViewSource& source : sources.sources()) {
+    catalog::Snapshot& snapshot = *state.context.snapshot;
+    const bool is_past = source.version() <= snapshot.version();
+    const auto table =
+        snapshot.FindTable({source.schema(), source.name()}, is_past ? source.version() : state.default_version());
+    catalog::pb::TableRef& noted = *options.add_sources();
+    if (is_past && table) noted.set_id(table->definition().id);
+    noted.set_schema(source.schema());
+    noted.set_name(source.name());
+    // In case that name is later given up.
+    const int64_t retention = table ? table->definition().options.retention_us() : 0;
+    if (retention > options.retention_us()) options.set_retention_us(retention);
+  }
+  return options;
+}
+
+}  // namespace
+
+ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
+  const ParsedQuery& query = *view.query.parsed;
+  const auto copy = query.statement->Copy();
+  const Stars stars(copy->Cast<duckdb::SelectStatement>());
+  pb::ViewSources sources;
+  BoundQuery bound = [&] {
+    SourceRecorder recorder(connection, stars.may_spread_structs, sources);
+    BoundQuery result = BindQuery(connection, *query.statement, {});
+    recorder.Finish();
+    return result;
+  }();
+  if (view.column_names.size() > bound.names.size()) {
+    throw Error(sqlstate::kSyntaxError, "more column names are given than the query has columns");
+  }
+  std::vector<std::string> names = bound.names;
+  std::ranges::copy(view.column_names, names.begin());
+  for (duckdb::LogicalType& type : bound.types) type = duckdb::ExpressionBinder::ExchangeNullType(type);
+
+  std::string before;
+  if (stars.any) {
+    // A star may also stand for columns of a function's result, which are no source's.
+    duckdb::QueryResult::DeduplicateColumns(bound.names);
+    std::ranges::transform(bound.names, bound.names.begin(), Quoted);
+    before = fmt::format("SELECT {} FROM (\n", fmt::join(bound.names, ", "));
+  }
+  const std::string_view text = absl::StripAsciiWhitespace(query.text);
+  const size_t stripped = text.data() - query.text.data();
+  for (const auto& [offset, schema] :
+       SchemasFound(query.text, *copy, *StatementState::Find(connection)) | std::views::reverse) {
+    pb::ViewSources::ShownSchema& shown = *sources.add_shown_schemas();
+    shown.set_offset(before.size() + offset - stripped);
+    shown.set_schema(schema);
+  }
+  return {fmt::format("{}{}\n{}{}{}{}", kSourcesMark, absl::Base64Escape(sources.SerializeAsString()), kDialectMark,
+                      before, text, stars.any ? "\n)" : ""),
+          embedded::MakeColumns(names, bound.types), RetainedWith(sources, *StatementState::Find(connection))};
+}
+
+std::string QueryOfView(const catalog::TableDefinition& view) {
+  StoredView stored(view.view_query);
+  for (const auto& shown : stored.sources.shown_schemas())
+    stored.query.insert(shown.offset(), Quoted(shown.schema()) + ".");
+  return std::move(stored.query);
+}
+
+std::unique_ptr<duckdb::CatalogEntry> MakeViewEntry(duckdb::SchemaCatalogEntry& schema,
+                                                    const catalog::TableDefinition& view) {
+  duckdb::CreateViewInfo info(schema, view.name.name);
+  info.sql = QueryOfView(view);
+  for (const catalog::pb::Column& column : view.columns) {
+    info.names.push_back(column.name());
+    info.types.push_back(embedded::ParseType(column.type()));
+  }
+  info.aliases = info.names;
+  return std::make_unique<ViewEntry>(schema, info, view);
+}
+
+}  // namespace varve::sql

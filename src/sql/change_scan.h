@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "catalog/snapshot.h"
+#include "sql/change.pb.h"
+
+namespace varve::sql {
+
+// How one run of an INSERT, DELETE, UPDATE or MERGE reads the table that it writes. Other tables are read as usual.
+struct ChangeScan {
+  // What other rows of the table can do to the statement's effect on a row.
+  enum class Reach {
+    kOwnRow,       // Nothing, so the files can be treated one by one.
+    kJoinedRows,   // A row that a MERGE's source joins keeps that source row from being inserted.
+    kWholeResult,  // Anything, as when a subquery reads the table.
+  };
+
+  // Set by the caller.
+  std::shared_ptr<const catalog::Table> table;  // Read in place of the snapshot's, whose columns it must have.
+  std::optional<std::set<catalog::FileId>> only_files;
+  bool only_joined_rows = false;  // Every row of the table that a MERGE looks at, changed or not, and no other.
+
+  // Set by planning.
+  pb::ChangeShape shape;
+  Reach reach = Reach::kOwnRow;
+  // Holds for every row that could matter, in whatever file it may yet arrive.
+  catalog::Predicate reads{.kind = catalog::Predicate::Kind::kOr};
+  // By ID, since a statement that starts again is planned again.
+  std::map<catalog::FileId, catalog::LiveFile> scanned;
+  std::map<catalog::FileId, catalog::LiveFile> deleted_unread;
+};
+
+}  // namespace varve::sql

@@ -1,0 +1,305 @@
+#include "sql/engine/engine.h"
+
+#include <duckdb/function/cast/cast_function_set.hpp>
+#include <duckdb/parser/written_values.hpp>
+#include <duckdb/planner/expression_binder.hpp>
+#include <duckdb/planner/untyped_columns.hpp>
+
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "base/text.h"
+#include "embedded/instance.h"
+#include "pgtypes/object_reference.h"
+#include "pgtypes/parameter.h"
+#include "pgtypes/types.h"
+#include "sql/bind/bound_query.h"
+#include "sql/bind/signal_calls.h"
+#include "sql/bind/snapshot_schema.h"
+#include "sql/bind/view_sources.h"
+#include "sql/bind/views.h"
+#include "sql/engine/parameter_values.h"
+#include "sql/parameters/described_signature.h"
+#include "sql/parameters/signature.h"
+#include "sql/pg_catalog/pg_catalog.h"
+#include "sql/reuse/plan_cache.h"
+#include "sql/reuse/reuse.h"
+#include "sql/reuse/signature_cache.h"
+#include "sql/run/execution.h"
+#include "sql/run/live_bounds.h"
+#include "sql/run/query_cursor.h"
+#include "sql/run/workspace.h"
+#include "sql/syntax/parsed_query.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::LogicalType;
+
+constexpr size_t kMaxResultColumns = 32767;  // The protocol counts them in 16 bits.
+
+// What planning keeps for later statements.
+struct Planning {
+  explicit Planning(uint64_t memory_bytes) : plans(memory_bytes / 16), signatures(memory_bytes / 128) {}
+
+  PlanCache plans;
+  SignatureCache signatures;
+};
+
+void CheckColumnCount(size_t count) {
+  if (count > kMaxResultColumns) throw Error("54011", "a result can have at most {} columns", kMaxResultColumns);
+}
+
+// Runs the query that finds a PIVOT's columns, at the statement's own snapshot.
+LogicalType FindPivotColumns(Workspace& workspace, const duckdb::SQLStatement& statement) {
+  Execution execution(workspace, [&] {
+    BoundQuery query = BindQuery(workspace.connection(), statement, {});
+    if (query.types.size() != 1) throw Error(sqlstate::kSyntaxError, "the subquery of a PIVOT must return one column");
+    CastResult(query, {LogicalType::VARCHAR});
+    return query;
+  });
+  execution.Start();
+
+  std::set<std::string> seen;
+  duckdb::Vector ordered(LogicalType::VARCHAR, kMaxResultColumns);
+  while (const auto chunk = execution.Next()) {
+    for (size_t row = 0; row < chunk->size(); ++row) {
+      const duckdb::Value value = chunk->GetValue(0, row);
+      if (value.IsNull() || !seen.insert(value.ToString()).second) continue;
+      CheckColumnCount(seen.size());
+      ordered.SetValue(seen.size() - 1, value);
+    }
+  }
+  return LogicalType::ENUM(ordered, seen.size());
+}
+
+void DefinePivotTypes(Workspace& workspace, const ParsedQuery& query) {
+  for (const ParsedQuery::PivotColumns& pivot : query.pivots) {
+    workspace.state().pivot_types.emplace(pivot.type_name, FindPivotColumns(workspace, *pivot.values));
+    workspace.ThrowIfCanceled();
+  }
+}
+
+void NameColumns(const ParsedQuery& query, std::vector<std::string>& names) {
+  CheckColumnCount(names.size());
+  if (query.column_names.size() > names.size()) {
+    throw Error(sqlstate::kSyntaxError, "more column names are given than the query has columns");
+  }
+  std::ranges::copy(query.column_names, names.begin());
+}
+
+// A constant can give a result a narrower type than its parameter promised; this widens it again.
+LogicalType PromisedType(const LogicalType& actual, const LogicalType* described, duckdb::ClientContext& connection) {
+  const auto is_exact = [](const LogicalType& type) { return pgtypes::OidOf(type) == pgtypes::oid::kNumeric; };
+  const bool loses_digits = described != nullptr && ((described->IsFloating() && is_exact(actual)) ||
+                                                     (actual.IsFloating() && is_exact(*described)));
+  if (described != nullptr && !loses_digits &&
+      (duckdb::ExpressionBinder::ContainsNullType(actual) || pgtypes::OidOf(actual) != pgtypes::OidOf(*described)) &&
+      duckdb::CastFunctionSet::ImplicitCastCost(connection, actual, *described) >= 0) {
+    return *described;
+  }
+  return duckdb::ExpressionBinder::ExchangeNullType(actual);
+}
+
+BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery& query,
+                           const duckdb::SQLStatement& statement, ParameterValues values,
+                           const std::optional<Signature>& signature) {
+  BoundQuery bound = BindQuery(connection, statement, std::move(values));
+  SignalOnlyForResultRows(bound);
+  const bool described =
+      signature && query.statement->type == duckdb::StatementType::SELECT_STATEMENT && signature->names == bound.names;
+  NameColumns(query, bound.names);
+
+  duckdb::vector<LogicalType> types;
+  for (size_t i = 0; i < bound.types.size(); ++i) {
+    types.push_back(
+        pgtypes::WithObjectNames(PromisedType(bound.types[i], described ? &signature->types[i] : nullptr, connection)));
+  }
+  if (query.asks_catalogs) std::ranges::transform(types, types.begin(), pgtypes::WithOidArrays);
+  CastResult(bound, types);
+  return bound;
+}
+
+// All that BindAsDescribed goes by, beside the statement and its values.
+std::string WishesOf(const ParsedQuery& query, const std::optional<Signature>& signature) {
+  std::string wishes = fmt::format("{} {}", query.asks_catalogs, query.column_names);
+  if (!signature) return wishes;
+  for (const LogicalType& type : signature->types) wishes += SerializeNode(type);
+  return wishes;
+}
+
+std::unique_ptr<Execution> Plan(Planning& kept, Workspace& workspace, const Query& statement,
+                                std::span<const pgtypes::Parameter> parameters, bool explained = false) {
+  const ParsedQuery& query = *statement.parsed;
+  if (parameters.size() < query.parameter_count)
+    throw Error("42P02", "there is no parameter ${}", query.parameter_count);
+  if (const auto& before_planning = workspace.state().context.before_planning) before_planning();
+  duckdb::ClientContext& connection = workspace.connection();
+  DefinePivotTypes(workspace, query);
+  if (const auto& after_waits = workspace.state().context.after_waits) after_waits();
+
+  const auto read_by_pivots = workspace.state().tables_read;
+  auto [signature, values] = ReadParameters(kept.signatures, workspace, query, parameters);
+  workspace.state().tables_read = read_by_pivots;  // Inference may look at other versions than the query will.
+  const auto bind = [&connection, &query, signature](const duckdb::SQLStatement& syntax, ParameterValues given) {
+    return BindAsDescribed(connection, query, syntax, std::move(given), signature);
+  };
+  const PlanCache::Request request{.statement = {statement.parsed, query.statement.get()},
+                                   .parameters = std::move(values),
+                                   .wishes = WishesOf(query, signature),
+                                   .bind = bind,
+                                   .explained = explained};
+  if (auto execution = kept.plans.Plan(workspace, request); !workspace.state().stability.shows_bounds) return execution;
+  return std::make_unique<Execution>(
+      workspace, WithLiveBounds(workspace, [request] { return request.bind(*request.statement, request.parameters); }));
+}
+
+// Whether a parameter stands under //, which drops the remainder only between integers.
+double Milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
+
+}  // namespace
+
+struct Engine::State {
+  explicit State(const EngineOptions& options)
+      : database(std::make_shared<PlanningDatabase>(options)),
+        planning(options.memory_bytes),
+        reuse(options.reuse_bytes) {
+    duckdb::keeps_quoted_columns_text = IsBindingOldView;
+    duckdb::quoted_value_reader = [](duckdb::ClientContext& connection, const std::string& text,
+                                     const LogicalType& type) {
+      if (IsBindingOldView()) return duckdb::Value();
+      return embedded::FromDuckDb([&] { return pgtypes::QuotedValue(text, type, connection); });
+    };
+  }
+
+  std::unique_ptr<Workspace> Open(StatementContext context, std::string text = {}) const {
+    return embedded::IntoDuckDb(
+        [&] { return std::make_unique<Workspace>(database, std::move(context), std::move(text)); });
+  }
+
+  std::unique_ptr<Workspace> OpenToRun(StatementContext context, std::string text) {
+    auto workspace = Open(std::move(context), std::move(text));
+    if (Reuse::IsAllowed(workspace->state().context)) reuse.UsePartials(*workspace);
+    return workspace;
+  }
+
+  std::shared_ptr<PlanningDatabase> database;  // Shared with cursors.
+  Planning planning;
+  Reuse reuse;
+};
+
+Engine::Engine(EngineOptions options)
+    : state_(embedded::IntoDuckDb([&] { return std::make_unique<State>(options); })) {}
+
+Engine::~Engine() = default;
+
+pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtypes::TypeOid> parameter_types,
+                                      StatementContext context) {
+  const ParsedQuery& parsed = *query.parsed;
+  const auto workspace = state_->Open(std::move(context), parsed.text);
+  return workspace->Run([&] {
+    DefinePivotTypes(*workspace, parsed);
+    Signature signature = SignatureToDescribe(workspace->connection(), parsed, parameter_types);
+    if (parsed.asks_catalogs) {
+      std::ranges::transform(signature.types, signature.types.begin(), pgtypes::WithOidArrays);
+      for (auto& parameter : signature.parameters) parameter.type = parameter.type.transform(pgtypes::WithOidArrays);
+    }
+    pgtypes::Description description;
+    for (size_t i = 0; i < signature.parameters.size(); ++i) {
+      const bool declared = i < parameter_types.size() && pgtypes::TypeOfOid(parameter_types[i]);
+      description.parameters.push_back(
+          declared ? parameter_types[i]
+                   : signature.parameters[i].type.transform(pgtypes::OidOf).value_or(pgtypes::kTextOid));
+    }
+    if (parsed.statement->type != duckdb::StatementType::SELECT_STATEMENT) return description;
+    NameColumns(parsed, signature.names);
+    description.columns = DescribeColumns(signature.names, signature.types);
+    // A decimal's width and scale may follow a parameter's value.
+    for (pgtypes::ResultColumn& column : *description.columns) {
+      if (parsed.parameter_count > 0) column.modifier = -1;
+    }
+    return description;
+  });
+}
+
+std::unique_ptr<Cursor> Engine::Execute(const Query& query, std::span<const pgtypes::Parameter> parameters,
+                                        StatementContext context) {
+  auto workspace = state_->OpenToRun(std::move(context), query.parsed->text);
+  auto execution = workspace->Run([&] { return Plan(state_->planning, *workspace, query, parameters); });
+  workspace->Run([&] { execution->Start(); });
+  const Execution& described = *execution;
+  return MakeCursor(std::move(workspace), described.names(), described.types(),
+                    [execution = std::move(execution)] { return execution->Next(); });
+}
+
+std::unique_ptr<Cursor> Engine::Answer(const Query& query, std::span<const pgtypes::Parameter> parameters,
+                                       StatementContext context) {
+  if (!Reuse::IsAllowed(context)) return Execute(query, parameters, std::move(context));
+  const ParsedQuery& parsed = *query.parsed;
+  const std::string key = ResultKey(parsed.text, parameters, context.settings);
+  return state_->reuse.Answer(key, state_->Open(std::move(context), parsed.text), [&](Workspace& workspace) {
+    return Plan(state_->planning, workspace, query, parameters);
+  });
+}
+
+std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<const pgtypes::Parameter> parameters,
+                                         StatementContext context) {
+  const Instant began = Now();
+  const auto workspace = state_->OpenToRun(std::move(context), explain.query.parsed->text);
+  return workspace->Run([&] {
+    const auto execution = Plan(state_->planning, *workspace, explain.query, parameters, true);
+    const Duration planning = Now() - began;
+    std::vector<std::string> lines = execution->Explain(explain.analyze);
+    if (!explain.analyze) return lines;
+    const Duration running = Now() - began - planning;
+    lines.push_back(fmt::format("Planning time: {:.3f} ms", Milliseconds(planning)));
+    lines.push_back(fmt::format("Execution time: {:.3f} ms", Milliseconds(running)));
+    return lines;
+  });
+}
+
+ViewText Engine::DefineView(const CreateView& view, StatementContext context) {
+  const auto workspace = state_->Open(std::move(context), view.query.parsed->text);
+  return workspace->Run([&] { return sql::DefineView(workspace->connection(), view); });
+}
+
+catalog::Version Engine::Evaluate(const PastVersion& version, std::span<const pgtypes::Parameter> parameters,
+                                  StatementContext context) {
+  const auto workspace = state_->Open(std::move(context), version.value.parsed->text);
+  return workspace->Run([&] {
+    const auto execution = Plan(state_->planning, *workspace, version.value, parameters);
+    execution->Start();
+    const auto rows = execution->Next();
+    if (!rows || rows->size() != 1 || rows->ColumnCount() != 1)
+      throw Error(sqlstate::kInvalidParameter, "a version or time must be a single value");
+    const duckdb::Value value = rows->GetValue(0, 0);
+    return VersionOf(version.by_time, value, workspace->connection(), *workspace->state().context.snapshot);
+  });
+}
+
+std::string Engine::CheckSetting(const std::string& name, const std::optional<std::string>& value) {
+  if (name != kTimeZoneSetting) throw Error(sqlstate::kUndefinedObject, "there is no setting \"{}\"", name);
+  if (!value) return "UTC";
+  const auto workspace = state_->Open({});
+  duckdb::ClientContext& connection = workspace->connection();
+  try {
+    duckdb::Value zone(*value);
+    duckdb::DBConfig::GetConfig(connection)
+        .extension_parameters.at(name)
+        .set_function(connection, duckdb::SetScope::SESSION, zone);
+    return zone.ToString();
+  } catch (const duckdb::Exception&) {
+    throw Error(sqlstate::kInvalidParameter, "unknown time zone \"{}\"; pg_timezone_names() lists them", *value);
+  }
+}
+
+Timestamp Engine::ParseTimestamp(const std::string& text, const std::map<std::string, std::string>& settings) {
+  const auto workspace = state_->Open({.settings = settings});
+  return workspace->Run([&] {
+    const duckdb::Value instant = duckdb::Value(text).CastAs(workspace->connection(), LogicalType::TIMESTAMP_TZ);
+    return Timestamp(Duration(instant.GetValueUnsafe<int64_t>()));
+  });
+}
+
+}  // namespace varve::sql

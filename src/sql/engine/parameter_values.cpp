@@ -1,0 +1,129 @@
+#include "sql/engine/parameter_values.h"
+
+#include "pgtypes/parameter.h"
+#include "pgtypes/types.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::LogicalType;
+using duckdb::Value;
+
+class Reader {
+ public:
+  Reader(SignatureCache& signatures, Workspace& workspace, const ParsedQuery& query,
+         std::span<const pgtypes::Parameter> parameters)
+      : signatures_(signatures), workspace_(workspace), query_(query), parameters_(parameters) {
+    for (const pgtypes::Parameter& parameter : parameters) declared_.push_back(parameter.type);
+  }
+
+  ReadValues Read() {
+    std::optional<Signature> signature = Infer(declared_);
+    if (!query_.version_parameters.empty()) {
+      ParameterValues versions;
+      for (const size_t i : query_.version_parameters) versions.emplace(std::to_string(i + 1), ValueOf(i, signature));
+      versions_ = std::move(versions);
+      signature = Infer(declared_);
+    }
+    // What is compared with a product must take a fraction too, if the factor is one.
+    if (signature && DeclareMisfits(*signature)) signature = Infer(declared_);
+    ParameterValues values = versions_;
+    for (size_t i = 0; i < query_.parameter_count; ++i) {
+      if (!query_.version_parameters.contains(i)) values.emplace(std::to_string(i + 1), ValueOf(i, signature));
+    }
+    return {std::move(signature), std::move(values)};
+  }
+
+ private:
+  std::optional<Signature> Infer(std::span<const pgtypes::TypeOid> declared) const {
+    try {
+      return versions_.empty() ? signatures_.Infer(workspace_, query_, declared)
+                               : InferSignature(workspace_.connection(), query_, declared, versions_);
+    } catch (const Error&) {
+      return std::nullopt;
+    }
+  }
+
+  // The type that it would get if it had none.
+  LogicalType UseOf(size_t index) {
+    if (!uses_) {
+      std::vector<pgtypes::TypeOid> declared = declared_;
+      std::ranges::replace_if(declared, MayYieldToUse, pgtypes::oid::kOpen);
+      uses_ = Infer(declared).value_or(Signature()).parameters;
+    }
+    return (index < uses_->size() ? (*uses_)[index].type : std::nullopt).value_or(LogicalType::VARCHAR);
+  }
+
+  static bool IsJson(pgtypes::TypeOid type) { return type == pgtypes::oid::kJson || type == pgtypes::oid::kJsonb; }
+  static bool MayYieldToUse(pgtypes::TypeOid type) { return IsJson(type) || type == pgtypes::oid::kNumeric; }
+
+  bool Fits(size_t index, const LogicalType& type) const {
+    try {
+      pgtypes::ParameterValue(parameters_[index], type, workspace_.connection());
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  }
+
+  // Whether any. Their values do not fit the integer type that they were given: a factor may be a fraction, and what is
+  // taken from a date may be another.
+  bool DeclareMisfits(const Signature& signature) {
+    bool any = false;
+    for (size_t i = 0; i < query_.parameter_count; ++i) {
+      const auto& [type, is_operand] = signature.parameters[i];
+      if (!type || !type->IsIntegral() || pgtypes::TypeOfOid(declared_[i]) || Fits(i, *type)) continue;
+      if (!is_operand && !Fits(i, LogicalType::DATE)) continue;
+      declared_[i] = is_operand ? pgtypes::oid::kNumeric : pgtypes::oid::kDate;
+      any = true;
+    }
+    return any;
+  }
+
+  Value ValueOf(size_t index, const std::optional<Signature>& signature) {
+    const pgtypes::Parameter& parameter = parameters_[index];
+    if (pgtypes::TypeOfOid(parameter.type)) return DeclaredValue(index);
+    // Even if the statement does not bind with it: as a literal it might, and drop its offset.
+    if (pgtypes::oid::IsOpen(parameter.type) && query_.time_parameters.contains(index)) {
+      return pgtypes::ParameterValue(parameter, query_.time_parameters.at(index), workspace_.connection());
+    }
+    const auto type = signature ? signature->parameters[index].type : std::nullopt;
+    // As a literal in quotes, a misfit has the type of the value that it spells.
+    if (!type || declared_[index] != parameter.type) return pgtypes::ParameterValue(parameter, workspace_.connection());
+    return pgtypes::ParameterValue(parameter, *type, workspace_.connection());
+  }
+
+  Value DeclaredValue(size_t index) {
+    const pgtypes::Parameter& parameter = parameters_[index];
+    duckdb::ClientContext& connection = workspace_.connection();
+    // Structs and the like travel as JSON. Left so, they would be compared as text.
+    if (IsJson(parameter.type) && parameter.bytes && UseOf(index).IsNested()) {
+      return pgtypes::ParameterValue(parameter, UseOf(index), connection);
+    }
+    try {
+      return pgtypes::ParameterValue(parameter, connection);
+    } catch (const Error& error) {
+      // A float needs no more digits than it has.
+      const bool is_long_number = parameter.type == pgtypes::oid::kNumeric && error.code() == sqlstate::kOutOfRange;
+      if (!is_long_number || !UseOf(index).IsFloating()) throw;
+      return pgtypes::ParameterValue(parameter, UseOf(index), connection);
+    }
+  }
+
+  SignatureCache& signatures_;
+  Workspace& workspace_;
+  const ParsedQuery& query_;
+  const std::span<const pgtypes::Parameter> parameters_;
+  std::vector<pgtypes::TypeOid> declared_;
+  ParameterValues versions_;
+  std::optional<std::vector<Signature::Parameter>> uses_;
+};
+
+}  // namespace
+
+ReadValues ReadParameters(SignatureCache& signatures, Workspace& workspace, const ParsedQuery& query,
+                          std::span<const pgtypes::Parameter> parameters) {
+  return query.parameter_count == 0 ? ReadValues() : Reader(signatures, workspace, query, parameters).Read();
+}
+
+}  // namespace varve::sql

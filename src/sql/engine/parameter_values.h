@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "sql/parameters/signature.h"
+#include "sql/reuse/signature_cache.h"
+
+namespace varve::sql {
+
+struct ReadValues {
+  // If there is none, no client was promised one, and binding with the values will tell whether the query is wrong.
+  std::optional<Signature> signature;
+  ParameterValues values;
+};
+
+// Settles each parameter's type: the declared one, or that of its use if that holds the value. Never rounds a value.
+ReadValues ReadParameters(SignatureCache& signatures, Workspace& workspace, const ParsedQuery& query,
+                          std::span<const pgtypes::Parameter> parameters);
+
+}  // namespace varve::sql

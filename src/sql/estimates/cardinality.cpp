@@ -1,0 +1,279 @@
+#include "sql/estimates/cardinality.h"
+
+#include <duckdb/planner/operator/list.hpp>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "sql/estimates/earlier_result.h"
+#include "sql/estimates/estimates.h"
+#include "sql/estimates/key_filter.h"
+#include "sql/logical/join_sides.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::ColumnBinding;
+using duckdb::Expression;
+using duckdb::ExpressionClass;
+using duckdb::JoinType;
+using duckdb::LogicalOperator;
+using duckdb::LogicalOperatorType;
+
+constexpr double kMaxRows = 1e18;
+// A function of a time, such as its hour or its month, is usually there to make few groups.
+constexpr double kValuesFromTime = 400;
+
+double RowsOf(const LogicalOperator& op) { return std::max(static_cast<double>(op.estimated_cardinality), 1.0); }
+
+bool IsCount(const Expression& call) {
+  return call.Cast<duckdb::BoundAggregateExpression>().function.name.starts_with("count");
+}
+
+// The values of one expression.
+struct Spread {
+  double values = 1;
+  double in_table = 1;           // Before any filter or join.
+  const void* table = nullptr;   // Columns of one table have no more combinations than it has rows.
+  double table_rows = kMaxRows;  // That are left.
+};
+
+// Where files overlap, the catalog counts the values of its richest one. The rarer they repeat there, the more nearly
+// they go on growing in step with the rows.
+double InAllFiles(double values, const TableScanData& data) {
+  constexpr double kLeastGrowingShare = 0.25;
+  double largest = 1;
+  for (const auto& file : data.scan.files()) largest = std::max(largest, static_cast<double>(file.row_count()));
+  const double share = values / largest;
+  if (share < kLeastGrowingShare || share > 1) return values;
+  return values * std::pow(static_cast<double>(RowsInFiles(data)) / largest, share);
+}
+
+class Estimator {
+ public:
+  explicit Estimator(duckdb::ClientContext& context) : context_(context) {}
+
+  Spread Of(LogicalOperator& input, const Expression& expression) const {
+    if (expression.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF) {
+      return OfColumn(input, expression.Cast<duckdb::BoundColumnRefExpression>().binding);
+    }
+    if (expression.return_type.id() == duckdb::LogicalTypeId::BOOLEAN) return {.values = 2, .in_table = 2};
+    std::vector<Spread> arguments;
+    if (expression.GetExpressionClass() == ExpressionClass::BOUND_CASE) {
+      const auto& choice = expression.Cast<duckdb::BoundCaseExpression>();
+      double values = Of(input, *choice.else_expr).values;
+      for (const auto& check : choice.case_checks) values += Of(input, *check.then_expr).values;
+      return {.values = values, .in_table = values};
+    }
+    const double limit = RowsOf(input);
+    duckdb::ExpressionIterator::EnumerateChildren(expression, [&](const Expression& argument) {
+      if (argument.GetExpressionClass() == ExpressionClass::BOUND_CONSTANT) return;
+      arguments.push_back(Of(input, argument));
+      if (argument.return_type.IsTemporal())
+        arguments.back().values = std::min(arguments.back().values, kValuesFromTime);
+    });
+    if (expression.IsVolatile()) return {.values = limit, .in_table = limit};
+    Spread spread = arguments.size() == 1 ? arguments[0] : Spread{.values = Combine(arguments)};
+    spread.values = std::min({spread.values, limit, Modulus(expression)});
+    spread.in_table = std::max(spread.in_table, spread.values);
+    return spread;
+  }
+
+  static double Combine(const std::vector<Spread>& spreads) {
+    std::map<const void*, double> by_table;
+    for (const Spread& spread : spreads) {
+      double& combinations = by_table.try_emplace(spread.table, 1).first->second;
+      combinations = std::min(combinations * spread.values, spread.table ? spread.table_rows : kMaxRows);
+    }
+    double all = 1;
+    for (const auto& [table, combinations] : by_table) all = std::min(all * combinations, kMaxRows);
+    return all;
+  }
+
+ private:
+  static double Modulus(const Expression& expression) {
+    if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return kMaxRows;
+    const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
+    if (call.function.name != "%" || !call.return_type.IsIntegral() ||
+        call.children[1]->GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) {
+      return kMaxRows;
+    }
+    const duckdb::Value& divisor = call.children[1]->Cast<duckdb::BoundConstantExpression>().value;
+    return divisor.IsNull() ? 1 : std::max(std::abs(divisor.GetValue<double>()), 1.0);
+  }
+
+  Spread OfColumn(LogicalOperator& op, ColumnBinding column) const {
+    Spread spread = Trace(op, column);
+    spread.values = std::clamp(spread.values, 1.0, RowsOf(op));
+    spread.table_rows = std::min(spread.table_rows, RowsOf(op));
+    return spread;
+  }
+
+  Spread Trace(LogicalOperator& op, ColumnBinding column) const {
+    if (const TableScanData* data = AsTableScan(op)) return OfTable(op.Cast<duckdb::LogicalGet>(), *data, column);
+    const Bindings bindings = op.GetColumnBindings();
+    const size_t position = std::ranges::find(bindings, column) - bindings.begin();
+    if (const auto* leaf = dynamic_cast<LogicalEarlierResult*>(&op);
+        leaf && leaf->origin() && position < bindings.size()) {
+      LogicalOperator& routed = *leaf->origin();
+      return Of(*routed.children[0], *routed.expressions[leaf->PositionInOrigin(position)]);
+    }
+    switch (op.type) {
+      using enum LogicalOperatorType;
+      case LOGICAL_PROJECTION:
+        return Of(*op.children[0], *op.expressions[column.column_index]);
+      case LOGICAL_AGGREGATE_AND_GROUP_BY: {
+        const auto& aggregate = op.Cast<duckdb::LogicalAggregate>();
+        if (column.table_index == aggregate.aggregate_index && IsCount(*aggregate.expressions[column.column_index])) {
+          // Counts that add up to the rows cannot take more different values.
+          const double values = std::sqrt(2 * RowsOf(*op.children[0]));
+          return {.values = values, .in_table = values};
+        }
+        if (column.table_index != aggregate.group_index) break;
+        return Of(*op.children[0], *aggregate.groups[column.column_index]);
+      }
+      case LOGICAL_UNION:
+      case LOGICAL_EXCEPT:
+      case LOGICAL_INTERSECT: {
+        Spread spread = OfColumn(*op.children[0], op.children[0]->GetColumnBindings()[column.column_index]);
+        if (op.type == LOGICAL_UNION) spread.table_rows *= 2;
+        return spread;
+      }
+      default:
+        for (size_t side = 0; side < op.children.size(); ++side) {
+          if (!std::ranges::contains(op.children[side]->GetColumnBindings(), column)) continue;
+          return AfterJoin(op, side, column, OfColumn(*op.children[side], column));
+        }
+    }
+    return {.values = RowsOf(op), .in_table = RowsOf(op)};
+  }
+
+  // A key keeps only the values that the other side has too, and counts as a column of the smaller table.
+  Spread AfterJoin(LogicalOperator& op, size_t side, ColumnBinding column, Spread spread) const {
+    if (!MayFilter(op, side)) return spread;
+    const std::array<Keys, 2> keys = FindJoinKeys(op);
+    for (size_t i = 0; i < keys[side].size(); ++i) {
+      if (ColumnsUsedBy(*keys[side][i]) != Bindings{column}) continue;
+      const Spread other = Of(*op.children[1 - side], *keys[1 - side][i]);
+      spread.values = std::min(spread.values, other.values);
+      if (other.table && other.table_rows < spread.table_rows) {
+        spread.table = other.table;
+        spread.table_rows = other.table_rows;
+      }
+    }
+    return spread;
+  }
+
+  Spread OfTable(duckdb::LogicalGet& get, const TableScanData& data, ColumnBinding column) const {
+    const auto statistics =
+        get.function.statistics(context_, &data, get.GetColumnIds()[column.column_index].GetPrimaryIndex());
+    double values = statistics ? static_cast<double>(statistics->GetDistinctCount()) : 0;
+    if (values == 0) values = data.table ? static_cast<double>(data.table->row_count()) : RowsOf(get);
+    const auto possible = static_cast<double>(CountPossibleValues(statistics.get()).value_or(UINT64_MAX));
+    values = std::max(values, std::min(InAllFiles(values, data), possible));
+    return {.values = values, .in_table = values, .table = &get};
+  }
+
+  duckdb::ClientContext& context_;
+};
+
+bool ReadsEarlierResult(LogicalOperator& plan) {
+  return dynamic_cast<LogicalEarlierResult*>(&plan) ||
+         std::ranges::any_of(plan.children, [](OperatorPtr& child) { return ReadsEarlierResult(*child); });
+}
+
+double EstimateJoin(duckdb::ClientContext& context, duckdb::LogicalComparisonJoin& join) {
+  const std::array<Keys, 2> keys = FindJoinKeys(join);
+  const double left = RowsOf(*join.children[0]);
+  const double right = RowsOf(*join.children[1]);
+  if (keys[0].empty()) return std::min(RowsOf(join), left * right);
+  const double left_keys = EstimateGroups(context, *join.children[0], keys[0]);
+  const double right_keys = EstimateGroups(context, *join.children[1], keys[1]);
+  const double matches = left * right / std::max(left_keys, right_keys);
+  switch (join.join_type) {
+    case JoinType::INNER:
+      return matches;
+    case JoinType::LEFT:
+      return std::max(matches, left);
+    case JoinType::RIGHT:
+      return std::max(matches, right);
+    case JoinType::OUTER:
+      return std::max({matches, left, right});
+    case JoinType::SEMI:
+      return left * std::min(1.0, right_keys / left_keys);
+    case JoinType::RIGHT_SEMI:
+      return right * std::min(1.0, left_keys / right_keys);
+    case JoinType::RIGHT_ANTI:
+      return right;
+    default:
+      return left;
+  }
+}
+
+}  // namespace
+
+void PrepareEstimates(duckdb::ClientContext& context, LogicalOperator& plan) {
+  plan.ResolveOperatorTypes();
+  ForEachOperator(plan, [&](LogicalOperator& op) { op.SetEstimatedCardinality(op.EstimateCardinality(context)); });
+}
+
+double EstimateGroups(duckdb::ClientContext& context, LogicalOperator& input, const Keys& keys) {
+  std::vector<Spread> spreads;
+  for (const Expression* key : keys) spreads.push_back(Estimator(context).Of(input, *key));
+  return std::min(Estimator::Combine(spreads), RowsOf(input));
+}
+
+double EstimateGroups(duckdb::ClientContext& context, duckdb::LogicalAggregate& aggregate) {
+  std::vector<Spread> spreads;
+  for (size_t i = 0; i < aggregate.groups.size(); ++i) {
+    Spread& spread = spreads.emplace_back(Estimator(context).Of(*aggregate.children[0], *aggregate.groups[i]));
+    const auto possible =
+        CountPossibleValues(i < aggregate.group_stats.size() ? aggregate.group_stats[i].get() : nullptr);
+    if (possible) spread.values = std::min(spread.values, static_cast<double>(*possible));
+  }
+  return std::min(Estimator::Combine(spreads), RowsOf(*aggregate.children[0]));
+}
+
+double EstimateMatchingShare(duckdb::ClientContext& context, LogicalOperator& scan, const Expression& column,
+                             LogicalOperator& rows, const Expression& key) {
+  const Spread keys = Estimator(context).Of(rows, key);
+  return std::min(1.0, keys.values / std::max(Estimator(context).Of(scan, column).in_table, keys.in_table));
+}
+
+void ReviseEstimate(duckdb::ClientContext& context, LogicalOperator& op, uint64_t input_rows) {
+  if (op.children.empty() || dynamic_cast<LogicalKeyFilter*>(&op)) return;
+  double rows = RowsOf(op);
+  switch (op.type) {
+    using enum LogicalOperatorType;
+    case LOGICAL_PROJECTION:
+    case LOGICAL_WINDOW:
+    case LOGICAL_ORDER_BY:
+      rows = RowsOf(*op.children[0]);
+      break;
+    case LOGICAL_FILTER:
+      rows = RowsOf(*op.children[0]) * std::min(1.0, rows / std::max(static_cast<double>(input_rows), 1.0));
+      break;
+    case LOGICAL_UNION:
+      rows = RowsOf(*op.children[0]) + RowsOf(*op.children[1]);
+      break;
+    case LOGICAL_COMPARISON_JOIN:
+      if (ReadsEarlierResult(op)) rows = EstimateJoin(context, op.Cast<duckdb::LogicalComparisonJoin>());
+      break;
+    default:
+      return;
+  }
+  op.SetEstimatedCardinality(static_cast<uint64_t>(std::min(rows, kMaxRows)));
+}
+
+bool DropsRows(LogicalOperator& plan) {
+  if (AsTableScan(plan)) {
+    // The optimiser narrows the scans of both sides of a join to the range that their keys share.
+    const TableScanData& data = *AsTableScan(plan);
+    return data.files_pruned > 0 || plan.estimated_cardinality < RowsInFiles(data);
+  }
+  return plan.type == LogicalOperatorType::LOGICAL_FILTER || dynamic_cast<LogicalEarlierResult*>(&plan) ||
+         std::ranges::any_of(plan.children, [](OperatorPtr& child) { return DropsRows(*child); });
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,68 @@
+#include "sql/logical/stability.h"
+
+#include <duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp>
+#include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
+#include <duckdb/planner/logical_operator_visitor.hpp>
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+#include "sql/logical/clock.h"
+#include "sql/logical/plan_tree.h"
+#include "sql/statement.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::CatalogType;
+
+// These become constants while they are bound.
+constexpr auto kSessionFunctions = std::to_array<std::string_view>({"current_setting", "pg_backend_pid"});
+constexpr auto kStableTableFunctions = std::to_array<std::string_view>(
+    {"generate_series", "json_each", "json_tree", "query", "query_table", "range", "repeat", "repeat_row", "unnest"});
+
+bool IsStable(duckdb::ScalarFunctionCatalogEntry& entry) {
+  if (IsClockFunction(entry.name) || std::ranges::contains(kSessionFunctions, entry.name)) {
+    return false;
+  }
+  // error() is only marked volatile so that it is not folded.
+  return entry.name == "error" || std::ranges::all_of(entry.functions.functions, [](const auto& overload) {
+           return overload.stability == duckdb::FunctionStability::CONSISTENT;
+         });
+}
+
+}  // namespace
+
+void Stability::NoteLookup(duckdb::CatalogEntry& entry) {
+  if ((entry.type == CatalogType::AGGREGATE_FUNCTION_ENTRY && entry.name == "bitstring_agg") ||
+      (entry.type == CatalogType::SCALAR_FUNCTION_ENTRY && entry.name == "stats")) {
+    shows_bounds = true;
+    stable = false;
+  } else if (entry.type == CatalogType::SCALAR_FUNCTION_ENTRY &&
+             (entry.name == "current_date" || entry.name == "today")) {
+    reads_today = true;
+  } else if (entry.type == CatalogType::SCALAR_FUNCTION_ENTRY) {
+    stable &= IsStable(entry.Cast<duckdb::ScalarFunctionCatalogEntry>());
+    if (IsClockFunction(entry.name)) clock_functions.insert(entry.name);
+  } else if (entry.type == CatalogType::TABLE_FUNCTION_ENTRY) {
+    stable &= std::ranges::contains(kStableTableFunctions, entry.name);
+  } else if (entry.type == CatalogType::TABLE_ENTRY) {
+    stable &= entry.ParentSchema().name != kSystemSchema;
+  }
+}
+
+void Stability::NotePlan(duckdb::LogicalOperator& plan) {
+  ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(
+        op, [&](ExpressionPtr* expression) { NoteExpression(**expression); });
+    stable &= op.type != duckdb::LogicalOperatorType::LOGICAL_SAMPLE;
+  });
+}
+
+void Stability::NoteExpression(const duckdb::Expression& expression) {
+  casts_by_clock |= TakesTodaysOffset(expression);
+  stable &= !casts_by_clock;
+}
+
+}  // namespace varve::sql

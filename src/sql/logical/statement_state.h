@@ -1,0 +1,53 @@
+#pragma once
+
+#include <duckdb/catalog/catalog_entry.hpp>
+#include <duckdb/common/case_insensitive_map.hpp>
+#include <duckdb/main/client_context.hpp>
+#include <duckdb/main/client_context_state.hpp>
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <tuple>
+
+#include "sql/logical/stability.h"
+#include "sql/statement_context.h"
+#include "sql/table_scan.pb.h"
+
+namespace varve::sql {
+
+namespace pg {
+class Objects;
+}
+
+// What a connection knows while it serves one statement, and forgets afterwards. Our catalog and functions keep nothing
+// themselves, so a statement cannot see another's.
+struct StatementState : duckdb::ClientContextState {
+  static constexpr const char* kKey = "varve_statement";
+
+  // Null while the engine sets itself up.
+  static StatementState* Find(duckdb::ClientContext& connection) {
+    return connection.registered_state->Get<StatementState>(kKey).get();
+  }
+
+  catalog::Version default_version() const { return context.as_of ? *context.as_of : context.snapshot->now(); }
+
+  StatementContext context;
+  std::string text;
+  Stability stability;
+  std::set<catalog::TableId> tables_read;                        // At the snapshot's now().
+  std::optional<std::vector<catalog::TableDefinition>> objects;  // At the default version, once they have been listed.
+  std::map<std::pair<size_t, std::string>, std::string>
+      schemas_found;      // By a table's offset in the text, and its name.
+  size_t view_bytes = 0;  // Of views' queries, as often as they are used.
+  duckdb::case_insensitive_map_t<std::unique_ptr<duckdb::CatalogEntry>> schemas;
+  // DuckDB's plans refer to these. By schema, lowercase name and version.
+  std::map<std::tuple<std::string, std::string, catalog::Version>, std::unique_ptr<duckdb::CatalogEntry>> tables;
+  duckdb::case_insensitive_map_t<duckdb::LogicalType> pivot_types;
+  duckdb::case_insensitive_map_t<std::unique_ptr<duckdb::CatalogEntry>> types;
+  std::shared_ptr<const pg::Objects> pg_objects;
+  std::vector<pb::TableScan> changed_files;  // What the queries that stand for table_changes read.
+};
+
+}  // namespace varve::sql

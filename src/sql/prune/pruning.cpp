@@ -1,0 +1,350 @@
+#include "sql/prune/pruning.h"
+
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/operator/logical_get.hpp>
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+#include <unordered_set>
+
+#include "embedded/order_key.h"
+#include "sql/estimates/estimates.h"
+#include "sql/hidden_columns.h"
+#include "sql/logical/plan_tree.h"
+#include "sql/prune/cast_bounds.h"
+#include "sql/table_scan.h"
+
+namespace varve::sql {
+namespace {
+
+using catalog::Predicate;
+using duckdb::Expression;
+using duckdb::ExpressionClass;
+using duckdb::ExpressionType;
+using duckdb::Value;
+using Kind = Predicate::Kind;
+
+// A longer IN list prunes by its lowest and highest value alone.
+constexpr size_t kMaxListedValues = 1024;
+// More of a join's keys are gathered into this many ranges.
+constexpr size_t kMaxKeyRanges = 256;
+// Among fewer files there is little to gain.
+constexpr int kMinClusteredFiles = 4;
+
+Predicate AllOf(std::vector<Predicate> children) { return {.kind = Kind::kAnd, .children = std::move(children)}; }
+Predicate AnyOf(std::vector<Predicate> children) { return {.kind = Kind::kOr, .children = std::move(children)}; }
+
+// For a condition that the real one implies but does not equal.
+Predicate Loosely(Predicate implied) { return AllOf({std::move(implied), Predicate()}); }
+
+const Value* ConstantOf(const Expression& expression) {
+  if (expression.GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) return nullptr;
+  return &expression.Cast<duckdb::BoundConstantExpression>().value;
+}
+
+// A date reaches TIMESTAMPTZ by way of TIMESTAMP, and the two steps count as one.
+const Expression& OperandOf(const duckdb::BoundCastExpression& cast) {
+  const Expression& operand = *cast.child;
+  if (cast.return_type != duckdb::LogicalType::TIMESTAMP_TZ || operand.return_type != duckdb::LogicalType::TIMESTAMP ||
+      operand.GetExpressionClass() != ExpressionClass::BOUND_CAST) {
+    return operand;
+  }
+  const Expression& inner = *operand.Cast<duckdb::BoundCastExpression>().child;
+  return inner.return_type == duckdb::LogicalType::DATE ? inner : operand;
+}
+
+// Turns conditions on one scan's columns into predicates. What it does not understand becomes opaque.
+class Translator {
+ public:
+  Translator(const duckdb::LogicalGet& get, const pb::TableScan& scan) : get_(get), scan_(scan) {}
+
+  Predicate Translate(const Expression& condition) const {
+    switch (condition.GetExpressionClass()) {
+      case ExpressionClass::BOUND_CONJUNCTION: {
+        std::vector<Predicate> parts;
+        for (const auto& part : condition.Cast<duckdb::BoundConjunctionExpression>().children) {
+          parts.push_back(Translate(*part));
+        }
+        const bool all = condition.GetExpressionType() == ExpressionType::CONJUNCTION_AND;
+        return all ? AllOf(std::move(parts)) : AnyOf(std::move(parts));
+      }
+      case ExpressionClass::BOUND_COMPARISON: {
+        const auto& comparison = condition.Cast<duckdb::BoundComparisonExpression>();
+        const ExpressionType type = comparison.GetExpressionType();
+        if (const Value* left = ConstantOf(*comparison.left)) {
+          return Compare(*comparison.right, duckdb::FlipComparisonExpression(type), left);
+        }
+        return Compare(*comparison.left, type, ConstantOf(*comparison.right));
+      }
+      case ExpressionClass::BOUND_BETWEEN: {
+        const auto& between = condition.Cast<duckdb::BoundBetweenExpression>();
+        return Range(*between.input, {ConstantOf(*between.lower), between.lower_inclusive},
+                     {ConstantOf(*between.upper), between.upper_inclusive});
+      }
+      case ExpressionClass::BOUND_OPERATOR:
+        return TranslateOperator(condition.Cast<duckdb::BoundOperatorExpression>());
+      case ExpressionClass::BOUND_FUNCTION:
+        return TranslatePrefix(condition.Cast<duckdb::BoundFunctionExpression>());
+      case ExpressionClass::BOUND_CONSTANT:  // What is left of a filter that a top-N sets while it runs.
+        return Value::NotDistinctFrom(*ConstantOf(condition), Value::BOOLEAN(true)) ? AllOf({}) : Predicate();
+      default:
+        return Equals(condition, Value::BOOLEAN(true));
+    }
+  }
+
+ private:
+  // One end of a range. Left out, the range is open there; with a null `value`, the end is not a constant.
+  struct End {
+    const Value* value;
+    bool inclusive;
+  };
+
+  std::optional<catalog::ColumnId> ColumnOf(const Expression& expression) const {
+    duckdb::idx_t index = duckdb::COLUMN_IDENTIFIER_EMPTY;
+    if (expression.GetExpressionClass() == ExpressionClass::BOUND_REF) {
+      index = expression.Cast<duckdb::BoundReferenceExpression>().index;
+    } else if (expression.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF) {
+      const duckdb::ColumnBinding binding = expression.Cast<duckdb::BoundColumnRefExpression>().binding;
+      if (binding.table_index == get_.table_index) index = get_.GetColumnIds()[binding.column_index].GetPrimaryIndex();
+    }
+    return ColumnAt(scan_, index).transform(&catalog::pb::Column::id);
+  }
+
+  Predicate Range(const Expression& input, std::optional<End> lower, std::optional<End> upper) const {
+    if (!embedded::HasOrderKeys(input.return_type)) return {};
+    for (const std::optional<End>& end : {lower, upper}) {
+      if (end && (end->value == nullptr || end->value->type() != input.return_type)) return {};
+      if (end && end->value->IsNull()) return AnyOf({});
+    }
+    if (input.GetExpressionClass() == ExpressionClass::BOUND_CAST) {
+      return RangeBeforeCast(OperandOf(input.Cast<duckdb::BoundCastExpression>()), lower, upper);
+    }
+    const auto column = ColumnOf(input);
+    if (!column) return {};
+    const auto to_bound = [](const End& end) {
+      return Predicate::Bound{embedded::OrderKey(*end.value), end.inclusive};
+    };
+    return {.kind = Kind::kRange,
+            .column = *column,
+            .lower = lower.transform(to_bound),
+            .upper = upper.transform(to_bound)};
+  }
+  Predicate Range(const Expression& input, End lower, End upper) const {
+    return Range(input, std::optional(lower), std::optional(upper));
+  }
+
+  // As in `sold_at > now() - INTERVAL 1 DAY`, where DuckDB casts the column and so pushes no filter down.
+  Predicate RangeBeforeCast(const Expression& input, std::optional<End> lower, std::optional<End> upper) const {
+    const auto column = ColumnOf(input);
+    if (!column || !embedded::HasOrderKeys(input.return_type)) return {};
+    const auto bound = [&](const std::optional<End>& end, Side side) {
+      return end ? BoundBeforeCast(*end->value, input.return_type, side) : std::nullopt;
+    };
+    return Loosely({.kind = Kind::kRange,
+                    .column = *column,
+                    .lower = bound(lower, Side::kLower),
+                    .upper = bound(upper, Side::kUpper)});
+  }
+
+  Predicate Equals(const Expression& input, const Value& value) const {
+    return Range(input, End{&value, true}, End{&value, true});
+  }
+
+  Predicate NullTest(const Expression& input, Kind kind) const {
+    const auto column = ColumnOf(input);
+    return column ? Predicate{.kind = kind, .column = *column} : Predicate();
+  }
+
+  Predicate Compare(const Expression& input, ExpressionType type, const Value* value) const {
+    if (value == nullptr) return {};
+    switch (type) {
+      case ExpressionType::COMPARE_EQUAL:
+        return Equals(input, *value);
+      case ExpressionType::COMPARE_GREATERTHAN:
+      case ExpressionType::COMPARE_GREATERTHANOREQUALTO:
+        return Range(input, End{value, type == ExpressionType::COMPARE_GREATERTHANOREQUALTO}, std::nullopt);
+      case ExpressionType::COMPARE_LESSTHAN:
+      case ExpressionType::COMPARE_LESSTHANOREQUALTO:
+        return Range(input, std::nullopt, End{value, type == ExpressionType::COMPARE_LESSTHANOREQUALTO});
+      case ExpressionType::COMPARE_NOTEQUAL:
+        return AnyOf({Range(input, std::nullopt, End{value, false}), Range(input, End{value, false}, std::nullopt)});
+      case ExpressionType::COMPARE_NOT_DISTINCT_FROM:
+        return value->IsNull() ? NullTest(input, Kind::kIsNull) : Equals(input, *value);
+      case ExpressionType::COMPARE_DISTINCT_FROM:
+        if (value->IsNull()) return NullTest(input, Kind::kIsNotNull);
+        return AnyOf({NullTest(input, Kind::kIsNull), Compare(input, ExpressionType::COMPARE_NOTEQUAL, value)});
+      default:
+        return {};
+    }
+  }
+
+  Predicate TranslateOperator(const duckdb::BoundOperatorExpression& condition) const {
+    switch (condition.GetExpressionType()) {
+      case ExpressionType::OPERATOR_IS_NULL:
+        return NullTest(*condition.children[0], Kind::kIsNull);
+      case ExpressionType::OPERATOR_IS_NOT_NULL:
+        return NullTest(*condition.children[0], Kind::kIsNotNull);
+      case ExpressionType::OPERATOR_NOT:
+        return Equals(*condition.children[0], Value::BOOLEAN(false));
+      case ExpressionType::COMPARE_IN:
+        return TranslateIn(condition);
+      default:
+        return {};
+    }
+  }
+
+  Predicate TranslateIn(const duckdb::BoundOperatorExpression& condition) const {
+    const Expression& input = *condition.children[0];
+    std::vector<const Value*> values;
+    for (size_t i = 1; i < condition.children.size(); ++i) {
+      const Value* value = ConstantOf(*condition.children[i]);
+      if (value == nullptr || !embedded::HasOrderKeys(value->type())) return {};
+      if (!value->IsNull()) values.push_back(value);
+    }
+    if (values.size() > kMaxListedValues) {
+      const auto [min, max] =
+          std::ranges::minmax(values, {}, [](const Value* value) { return embedded::OrderKey(*value); });
+      return Loosely(Range(input, End{min, true}, End{max, true}));
+    }
+    std::vector<Predicate> choices;
+    choices.reserve(values.size());
+    for (const Value* value : values) choices.push_back(Equals(input, *value));
+    return AnyOf(std::move(choices));
+  }
+
+  // The optimiser has turned LIKE 'abc%' into prefix().
+  Predicate TranslatePrefix(const duckdb::BoundFunctionExpression& call) const {
+    if (call.function.name != "prefix" && call.function.name != "starts_with" && call.function.name != "^@") return {};
+    const auto column = ColumnOf(*call.children[0]);
+    const Value* prefix = ConstantOf(*call.children[1]);
+    if (!column || prefix == nullptr || prefix->IsNull()) return {};
+    const std::string key = embedded::OrderKey(*prefix);
+    Predicate range{.kind = Kind::kRange, .column = *column, .lower = Predicate::Bound{key}};
+    if (auto above = embedded::KeyAfterPrefix(key)) range.upper = Predicate::Bound{*std::move(above), false};
+    return range;
+  }
+
+  const duckdb::LogicalGet& get_;
+  const pb::TableScan& scan_;
+};
+
+Predicate ConditionsOn(duckdb::LogicalGet& get, const pb::TableScan& scan, const duckdb::LogicalOperator* parent) {
+  const Translator translator(get, scan);
+  std::vector<Predicate> conditions;
+  for (const auto& [index, filter] : get.table_filters.filters) {
+    const duckdb::BoundReferenceExpression column(get.GetColumnType(duckdb::ColumnIndex(index)), index);
+    conditions.push_back(translator.Translate(*filter->ToExpression(column)));
+  }
+  if (parent != nullptr && parent->type == duckdb::LogicalOperatorType::LOGICAL_FILTER) {
+    for (const auto& condition : parent->expressions) conditions.push_back(translator.Translate(*condition));
+  }
+  return AllOf(std::move(conditions));
+}
+
+void NoteFiles(duckdb::LogicalGet& get, TableScanData& data) {
+  data.files_pruned = data.table->file_count() - data.scan.files_size();
+  const uint64_t rows = RowsInFiles(data);
+  data.scan.set_estimated_rows(rows);
+  if (get.has_estimated_cardinality) get.estimated_cardinality = std::min(get.estimated_cardinality, rows);
+}
+
+struct Pruner {
+  void Visit(duckdb::LogicalOperator& node, const duckdb::LogicalOperator* parent) const {
+    for (const auto& child : node.children) Visit(*child, &node);
+    TableScanData* data = AsTableScan(node);
+    if (!data || !data->table) return;  // A scan without a table came with its files.
+    auto& get = node.Cast<duckdb::LogicalGet>();
+    const bool is_changed = data->table->definition().id == changed;
+    Predicate conditions = enabled || is_changed ? ConditionsOn(get, data->scan, parent) : Predicate();
+    for (catalog::LiveFile& live : data->table->Prune(conditions)) *data->scan.add_files() = std::move(live.file);
+    NoteFiles(get, *data);
+    if (enabled && !is_changed) data->conditions = std::move(conditions);
+  }
+
+  bool enabled;
+  std::optional<catalog::TableId> changed;
+};
+
+Predicate Between(catalog::ColumnId column, const std::string& lowest, const std::string& highest) {
+  return {
+      .kind = Kind::kRange, .column = column, .lower = Predicate::Bound{lowest}, .upper = Predicate::Bound{highest}};
+}
+
+}  // namespace
+
+void PruneScans(duckdb::LogicalOperator& plan, bool enabled, std::optional<catalog::TableId> changed) {
+  Pruner{enabled, changed}.Visit(plan, nullptr);
+}
+
+Predicate TranslateCondition(duckdb::LogicalGet& scan, const Expression& condition) {
+  return Translator(scan, AsTableScan(scan)->scan).Translate(condition);
+}
+
+std::optional<catalog::ColumnId> PrunableColumn(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
+  const TableScanData& data = *AsTableScan(scan);
+  const duckdb::ColumnIndex& index = scan.GetColumnIds()[column.column_index];
+  if (!data.conditions || index.IsVirtualColumn() || !embedded::HasOrderKeys(scan.GetColumnType(index)))
+    return std::nullopt;
+  return ColumnAt(data.scan, index.GetPrimaryIndex()).transform(&catalog::pb::Column::id);
+}
+
+std::vector<catalog::LiveFile> FindFiles(duckdb::LogicalGet& scan, Predicate further) {
+  const TableScanData& data = *AsTableScan(scan);
+  return data.table->Prune(AllOf({data.conditions.value(), std::move(further)}));
+}
+
+void KeepFiles(duckdb::LogicalGet& scan, const std::vector<catalog::LiveFile>& files) {
+  TableScanData& data = *AsTableScan(scan);
+  std::unordered_set<catalog::FileId> kept;
+  for (const catalog::LiveFile& live : files) kept.insert(live.file.id());
+  auto& listed = *data.scan.mutable_files();
+  const auto is_dropped = [&](const catalog::pb::DataFile& file) { return !kept.contains(file.id()); };
+  listed.erase(std::remove_if(listed.begin(), listed.end(), is_dropped), listed.end());
+  NoteFiles(scan, data);
+}
+
+// If it is not, nearly every file spans the middle of its range.
+bool IsClusteredBy(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
+  const TableScanData& data = *AsTableScan(scan);
+  const std::optional<catalog::ColumnId> id = PrunableColumn(scan, column);
+  if (!id || data.scan.files_size() < kMinClusteredFiles) return false;
+  const duckdb::LogicalType& type = scan.GetColumnType(scan.GetColumnIds()[column.column_index]);
+  const catalog::pb::ColumnStats summary = data.table->Summarize(*id);
+  const std::optional<Value> min = summary.has_min() ? embedded::FromOrderKey(summary.min(), type) : std::nullopt;
+  const std::optional<Value> max = summary.has_max() ? embedded::FromOrderKey(summary.max(), type) : std::nullopt;
+  std::string middle;
+  const auto find_middle = [&]<typename T>(T) {
+    middle = embedded::OrderKey(Value::CreateValue(std::midpoint(min->GetValueUnsafe<T>(), max->GetValueUnsafe<T>())));
+  };
+  if (!min || !max || !WithIntegerType(type, find_middle)) {
+    const auto& order = data.table->definition().options.cluster_by();
+    return !order.empty() && order[0] == *id;
+  }
+  return std::cmp_less_equal(2 * FindFiles(scan, Between(*id, middle, middle)).size(), data.scan.files_size());
+}
+
+void PruneByKeys(duckdb::LogicalGet& scan, duckdb::ColumnBinding column, const duckdb::ColumnDataCollection& keys,
+                 bool null_matches) {
+  const catalog::ColumnId id = PrunableColumn(scan, column).value();
+  std::vector<std::string> sorted;
+  bool has_null = false;
+  for (const duckdb::DataChunk& chunk : keys.Chunks()) {
+    for (size_t row = 0; row < chunk.size(); ++row) {
+      const Value key = chunk.GetValue(0, row);
+      has_null |= key.IsNull();
+      if (!key.IsNull()) sorted.push_back(embedded::OrderKey(key));
+    }
+  }
+  std::ranges::sort(sorted);
+  sorted.erase(std::ranges::unique(sorted).begin(), sorted.end());
+
+  std::vector<Predicate> choices;
+  for (const auto range : std::views::chunk(sorted, 1 + sorted.size() / kMaxKeyRanges)) {
+    choices.push_back(Between(id, range.front(), range.back()));
+  }
+  if (has_null && null_matches) choices.push_back({.kind = Kind::kIsNull, .column = id});
+  KeepFiles(scan, FindFiles(scan, AnyOf(std::move(choices))));
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,239 @@
+#include "sql/run/execution.h"
+
+#include <duckdb/execution/physical_plan_generator.hpp>
+#include <duckdb/main/prepared_statement_data.hpp>
+#include <duckdb/optimizer/optimizer.hpp>
+#include <duckdb/parser/statement/select_statement.hpp>
+
+#include "base/text.h"
+#include "sql/logical/fallible_calls.h"
+#include "sql/prune/pruning.h"
+#include "sql/prune/shortcuts.h"
+#include "sql/run/rewrites.h"
+#include "sql/split/result_reader.h"
+#include "sql/split/splitter.h"
+#include "sql/split/steps.h"
+
+namespace varve::sql {
+namespace {
+
+constexpr int kMaxRestarts = 8;
+// More goes to DuckDB's operators, which can spill.
+constexpr size_t kMostShortRunBytes = 8 << 20;
+
+// A plan that runs on the calling thread. A connection runs one at a time.
+class LocalRun {
+ public:
+  LocalRun(Workspace& workspace, duckdb::Binder& binder, OperatorPtr plan, duckdb::vector<std::string> names = {})
+      : connection_(workspace.connection()) {
+    PushJoinFiltersDown(binder, *plan);
+    MarkFallibleCalls(*plan);
+    const auto prepared =
+        duckdb::make_shared_ptr<duckdb::PreparedStatementData>(duckdb::StatementType::SELECT_STATEMENT);
+    prepared->properties.allow_stream_result = true;
+    prepared->unbound_statement = duckdb::make_uniq<duckdb::SelectStatement>();  // Required, and never looked at.
+    prepared->physical_plan = duckdb::PhysicalPlanGenerator(connection_).Plan(std::move(plan));
+    prepared->types = prepared->physical_plan->Root().types;
+    prepared->names = std::move(names);
+    prepared->names.resize(prepared->types.size());
+
+    duckdb::vector<duckdb::Value> no_values;
+    pending_ = duckdb::PreparedStatement(connection_.shared_from_this(), prepared, "", {}).PendingQuery(no_values);
+    if (pending_->HasError()) pending_->ThrowError();
+    workspace.ThrowIfCanceled();  // Starting a query clears an earlier interrupt.
+  }
+
+  duckdb::unique_ptr<duckdb::DataChunk> Next() {
+    if (finished_) return nullptr;
+    if (!result_) result_ = pending_->Execute();
+    auto chunk = result_->HasError() ? nullptr : result_->Fetch();
+    if (result_->HasError()) result_->ThrowError();
+    finished_ = !chunk;
+    return chunk;
+  }
+
+ private:
+  duckdb::ClientContext& connection_;
+  duckdb::unique_ptr<duckdb::PendingQueryResult> pending_;
+  duckdb::unique_ptr<duckdb::QueryResult> result_;
+  bool finished_ = false;
+};
+
+}  // namespace
+
+bool IsOptimizerOn(const std::map<std::string, std::string>& settings) {
+  const auto setting = settings.find("optimizer");
+  return setting == settings.end() || setting->second == "on";
+}
+
+struct Execution::Attempt {
+  Attempt(Workspace& workspace, duckdb::Binder& binder, Exchange* exchange, bool described)
+      : connection(workspace.connection()),
+        steps(
+            binder, exchange,
+            [&workspace, &binder](OperatorPtr plan, duckdb::ColumnDataCollection& rows) {
+              LocalRun run(workspace, binder, std::move(plan));
+              while (const auto chunk = run.Next()) rows.Append(*chunk);
+            },
+            described) {}
+
+  ~Attempt() {
+    connection.Interrupt();  // Or DuckDB would finish the queued tasks before it drops them.
+    connection.CancelTransaction();
+  }
+
+  duckdb::ClientContext& connection;
+  Steps steps;
+  std::vector<std::string> last_step = {"On the coordinator"};
+  std::shared_ptr<Stage> short_input;  // If the last step may be a short run.
+  ChunkSource short_run;
+  std::optional<ResultReader> result;  // If the workers give it as it is.
+  std::optional<LocalRun> run;
+  bool ended = false;
+};
+
+Execution::Execution(Workspace& workspace, std::function<BoundQuery()> bind, Keep keep)
+    : workspace_(workspace),
+      bind_(std::move(bind)),
+      keep_(std::move(keep)),
+      options_(WithSettings(workspace.split(), workspace.state().context.settings)) {
+  Optimize();
+}
+
+Execution::Execution(Workspace& workspace, SplitPlan plan, Keep keep, std::function<BoundQuery()> second_choice)
+    : workspace_(workspace),
+      bind_(std::move(second_choice)),
+      keep_(std::move(keep)),
+      query_{duckdb::Binder::CreateBinder(workspace.connection()), std::move(plan.last_step), std::move(plan.names),
+             std::move(plan.types)},
+      kept_stage_(std::move(plan.stage)),
+      options_(WithSettings(workspace.split(), workspace.state().context.settings)),
+      has_second_choice_(bind_ != nullptr) {}
+
+Execution::~Execution() = default;
+
+void Execution::Optimize() {
+  query_ = bind_();
+  if (IsOptimizerOn(workspace_.state().context.settings)) {
+    // A plan that may be kept has conditions that are filled in later, and so must stay where they are.
+    if (!query_.before_pruning) RewriteForScans(*query_.binder, query_.plan);
+    query_.plan = duckdb::Optimizer(*query_.binder, workspace_.connection()).Optimize(std::move(query_.plan));
+  }
+  if (query_.before_pruning) query_.before_pruning(query_.plan);
+  const ChangeScan* change = workspace_.state().context.change.get();
+  PruneScans(*query_.plan, options_.pruning, change ? std::optional(change->table->definition().id) : std::nullopt);
+  if (query_.instead_of_shortcuts) {
+    query_.instead_of_shortcuts(*query_.plan);
+  } else if (options_.pruning) {
+    TakeShortcuts(*query_.binder, query_.plan);
+  }
+}
+
+void Execution::Split(Exchange* exchange) {
+  attempt_ = std::make_unique<Attempt>(workspace_, *query_.binder, exchange, explained_);
+  std::vector<size_t> cluster_keys;
+  for (const std::string& name : workspace_.state().context.cluster_by) {
+    const auto column = std::ranges::find(query_.names, name, Lowercase);
+    if (column != query_.names.end()) cluster_keys.push_back(column - query_.names.begin());
+  }
+  sql::Split(*query_.binder, query_.plan, attempt_->steps, options_, cluster_keys);
+  if (explained_) DescribeTree(*query_.plan, attempt_->last_step);
+}
+
+void Execution::StartAttempt() {
+  Exchange* exchange = workspace_.state().context.exchange.get();
+  if (!exchange) throw Error(sqlstate::kNotSupported, "this PIVOT needs an IN list to be described before it runs");
+  if (kept_stage_) {
+    attempt_ = std::make_unique<Attempt>(workspace_, *query_.binder, exchange, false);
+    attempt_->short_input = kept_stage_;
+    return attempt_->steps.Repeat(std::move(kept_stage_));
+  }
+  Split(exchange);
+  if (std::shared_ptr<Stage> stage = GatheredStage(*query_.plan)) {
+    attempt_->result.emplace(workspace_.connection(), std::move(stage));
+    return;
+  }
+  attempt_->short_input = PrepareShortRun(*query_.plan);
+  if (!attempt_->short_input) attempt_->run.emplace(workspace_, *query_.binder, std::move(query_.plan), query_.names);
+}
+
+duckdb::unique_ptr<duckdb::DataChunk> Execution::NextOfAttempt() {
+  Attempt& attempt = *attempt_;
+  if (attempt.ended) return nullptr;
+  if (attempt.result) return attempt.result->Next();
+  if (!attempt.run && !attempt.short_run) {
+    if (attempt.short_input->ReadAhead(kMostShortRunBytes)) {
+      attempt.short_run = StartShortRun(workspace_.connection(), *query_.plan, *attempt.short_input);
+      attempt.short_input->Close();
+    } else if (has_second_choice_) {
+      throw Error(sqlstate::kLimitExceeded, "the stage gives too much");
+    } else {
+      attempt.run.emplace(workspace_, *query_.binder, std::move(query_.plan), query_.names);
+    }
+  }
+  if (attempt.run) return attempt.run->Next();
+  auto chunk = attempt.short_run();
+  if (chunk) return chunk;
+  attempt.ended = true;
+  attempt.short_run = nullptr;
+  if (keep_ && attempt.steps.ReleaseOnlyStage()) {
+    keep_({query_.names, query_.types, std::move(attempt.short_input), std::move(query_.plan)});
+  }
+  return nullptr;
+}
+
+template <typename Function>
+decltype(auto) Execution::WithRestarts(const Function& function) {
+  for (bool again = false;; again = true) {
+    try {
+      if (again) {
+        workspace_.state().context.exchange->Restart();
+        attempt_.reset();
+        // Scans are numbered as before, so that the exchange knows the fragments that it has already run.
+        workspace_.ForgetBinding();
+        Optimize();
+      }
+      if (!attempt_) StartAttempt();
+      return function();
+    } catch (...) {
+      workspace_.ThrowIfCanceled();
+      const Error error = embedded::CurrentDuckDbError();
+      if (gave_rows_ || !bind_ || error.code() == sqlstate::kOverloaded) throw;
+      if (std::exchange(has_second_choice_, false)) {
+        keep_ = nullptr;
+      } else if (error.code() != kRestartStatement || ++restarts_ > kMaxRestarts) {
+        throw;
+      }
+    }
+  }
+}
+
+void Execution::Start() {
+  WithRestarts([] {});
+}
+
+duckdb::unique_ptr<duckdb::DataChunk> Execution::Next() {
+  auto chunk = WithRestarts([&] {
+    auto next = NextOfAttempt();
+    if (next && !gave_rows_) attempt_->steps.AwaitHeldOutputs();
+    return next;
+  });
+  gave_rows_ = true;
+  return chunk;
+}
+
+std::vector<std::string> Execution::Explain(bool analyze) {
+  explained_ = true;
+  uint64_t rows = 0;
+  if (analyze) {
+    while (const auto chunk = Next()) rows += chunk->size();
+  } else {
+    Split(nullptr);
+  }
+  std::vector<std::string> lines = attempt_->last_step;
+  lines.append_range(attempt_->steps.Describe());
+  if (analyze) lines.push_back(fmt::format("Rows: {}", rows));
+  return lines;
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/cancel.h"
+#include "catalog/snapshot.h"
+#include "sql/change_scan.h"
+#include "sql/exchange.h"
+
+namespace varve::sql {
+
+inline constexpr const char* kTimeZoneSetting = "timezone";
+inline constexpr const char* kReuseSetting = "result_reuse";
+
+using TextRow = std::vector<std::optional<std::string>>;
+
+// A table of the schema "sys". Its cells are cast from text to the columns' types.
+struct SystemTable {
+  std::string name;
+  std::vector<std::pair<std::string, std::string>> columns;  // Name and type.
+  std::function<std::vector<TextRow>()> rows;                // Called only if a running statement reads the table.
+};
+
+// All that one statement can see and use.
+struct StatementContext {
+  std::shared_ptr<catalog::Snapshot> snapshot;
+  std::optional<catalog::Version> as_of;  // For tables without their own AT clause.
+  std::vector<SystemTable> system_tables;
+  std::shared_ptr<Exchange> exchange;  // Describe needs it only for a PIVOT without an IN list.
+  std::shared_ptr<Cancellation> cancel;
+  std::string user_name;
+  Timestamp now;
+  // For current_setting(). The time zone among them takes effect, and must have passed Engine::CheckSetting.
+  std::map<std::string, std::string> settings;
+  int32_t process_id = 0;
+  // For pg_cancel_backend() and pg_terminate_backend(). Returns whether there is such a connection.
+  std::function<bool(int32_t process_id, bool terminate)> signal;
+  std::shared_ptr<ChangeScan> change;   // A DELETE, UPDATE or MERGE needs it to run.
+  std::vector<std::string> cluster_by;  // In lower case, of the table that the result is written to.
+  // Both may be empty, and may throw to refuse the statement.
+  std::function<void()> before_planning;                  // Not called if a kept result is the answer.
+  std::function<void(const ScanCounters&)> count_reused;  // For files that the exchange never hears of.
+  std::function<void()> after_waits;  // If set. Nothing slow stands between it and the look-ups of the tables.
+  // If set, gets the tables that it has read once it is over, also if it failed.
+  std::shared_ptr<std::set<catalog::TableId>> tables_seen;
+  // The least that a worker of the session's warehouse has for joins, groups and sorts. Empty, or 0, if unknown.
+  std::function<uint64_t()> operator_bytes;
+};
+
+}  // namespace varve::sql
