@@ -34,12 +34,13 @@ std::string TemporarySchemaOf(const std::map<std::string, std::string>& settings
   return setting == settings.end() ? "" : setting->second;
 }
 
-std::vector<std::string> SearchPathOf(const std::map<std::string, std::string>& settings) {
+std::vector<std::string> SearchPathOf(const SettingValues& settings, const ClientFacts& client) {
   const auto setting = settings.find(kSearchPathSetting);
   std::vector<std::string> path =
       ParseSearchPath(setting == settings.end() ? catalog::kDefaultSchema : setting->second);
-  const auto user = settings.find("session_authorization");
-  if (user != settings.end()) std::ranges::replace(path, std::string("$user"), Lowercase(user->second));
+  for (std::string& schema : path) {
+    if (schema == "$user") schema = Lowercase(client.user());
+  }
   std::erase_if(path, catalog::IsTemporary);
   if (std::string own = TemporarySchemaOf(settings); !own.empty()) path.insert(path.begin(), std::move(own));
   return path;

@@ -5,6 +5,8 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/client_facts.h"
+
 namespace varve::sql {
 
 inline constexpr const char* kSearchPathSetting = "search_path";
@@ -20,6 +22,6 @@ std::vector<std::string> ParseSearchPath(std::string_view setting);
 // The session's schema for temporary tables; empty until it has one.
 std::string TemporarySchemaOf(const std::map<std::string, std::string>& settings);
 // That, if there is one, and then the schemas of the setting.
-std::vector<std::string> SearchPathOf(const std::map<std::string, std::string>& settings);
+std::vector<std::string> SearchPathOf(const SettingValues& settings, const ClientFacts& client);
 
 }  // namespace varve::sql

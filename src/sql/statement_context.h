@@ -12,6 +12,7 @@
 #include "base/cancel.h"
 #include "catalog/snapshot.h"
 #include "sql/change_scan.h"
+#include "sql/client_facts.h"
 #include "sql/exchange.h"
 
 namespace varve::sql {
@@ -30,16 +31,20 @@ struct SystemTable {
 
 // All that one statement can see and use.
 struct StatementContext {
+  std::optional<std::string> Setting(const std::string& name) const {
+    const auto found = settings.find(name);
+    return found == settings.end() ? client.Setting(name) : found->second;
+  }
+
   std::shared_ptr<catalog::Snapshot> snapshot;
   std::optional<catalog::Version> as_of;  // For tables without their own AT clause.
   std::vector<SystemTable> system_tables;
   std::shared_ptr<Exchange> exchange;  // Describe needs it only for a PIVOT without an IN list.
   std::shared_ptr<Cancellation> cancel;
-  std::string user_name;
+  ClientFacts client;
   Timestamp now;
-  // For current_setting(). The time zone among them takes effect, and must have passed Engine::CheckSetting.
-  std::map<std::string, std::string> settings;
-  int32_t process_id = 0;
+  // Those that `client` has not taken. The time zone among them must have passed Engine::CheckSetting.
+  SettingValues settings;
   // For pg_cancel_backend() and pg_terminate_backend(). Returns whether there is such a connection.
   std::function<bool(int32_t process_id, bool terminate)> signal;
   std::shared_ptr<ChangeScan> change;   // A DELETE, UPDATE or MERGE needs it to run.

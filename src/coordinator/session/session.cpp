@@ -432,7 +432,7 @@ size_t Session::CountColumns(const sql::CopyIn& copy) {
   const auto run = services_.queries.BeginUnlisted(settings().warehouse());
   Transaction& lookup =
       transaction_ ? *transaction_ : own.emplace(services_.meta, Pin(*run, meta::PinScope::kTablesRead), user_);
-  lookup.set_search_path(sql::SearchPathOf(StatementSettings()));
+  lookup.set_search_path(sql::SearchPathOf(StatementSettings(), sql::ClientFacts(user_.name)));
   const auto table = lookup.Find(copy.table);
   run->End();
   return table ? table->definition().columns.size() : 0;
@@ -671,7 +671,7 @@ Outcome Session::Run(const sql::Optimize& optimize, const Call& call) {
   }
   const bool follows_reads = transaction_.has_value();  // Of the same message, whose later ones share their snapshot.
   Transaction& lookup = OpenTransaction(*call.run, meta::PinScope::kTablesRead);
-  lookup.set_search_path(sql::SearchPathOf(StatementSettings()));
+  lookup.set_search_path(sql::SearchPathOf(StatementSettings(), sql::ClientFacts(user_.name)));
   const catalog::TableDefinition table = lookup.Require(optimize.table);
   lookup.rights().Require(catalog::pb::WRITE, table);
   const auto exchange = Context(call.run).exchange;
@@ -701,7 +701,8 @@ Outcome Session::Write(const Call& call, const Stager& stage) {
       return data;
     };
     spool->Fill(receive, services_.copy_locations, *call.run->cancel(),
-                EarlyLoad(services_, copy->table, sql::SearchPathOf(StatementSettings()), *call.run->cancel()));
+                EarlyLoad(services_, copy->table, sql::SearchPathOf(StatementSettings(), sql::ClientFacts(user_.name)),
+                          *call.run->cancel()));
   }
 
   const bool begins = status_ == TransactionStatus::kIdle && !transaction_;
@@ -710,7 +711,7 @@ Outcome Session::Write(const Call& call, const Stager& stage) {
   const meta::PinScope scope = alone ? meta::PinScope::kTablesRead : meta::PinScope::kAllTables;
   const int most_restarts = std::holds_alternative<sql::Change>(call.statement.body) ? kMostCatchUps : kMostRestarts;
   Transaction& transaction = OpenTransaction(*call.run, scope);
-  transaction.set_search_path(sql::SearchPathOf(StatementSettings()));
+  transaction.set_search_path(sql::SearchPathOf(StatementSettings(), sql::ClientFacts(user_.name)));
   if (!alone && !transaction_start_) transaction_start_ = WallNow();
   RefuseIfIdWasUsedElsewhere();
   if (!request_) request_.emplace(request_id(), user_);
@@ -1000,16 +1001,18 @@ sql::StatementContext Session::Context(const std::shared_ptr<QueryRun>& run,
   const auto as_of = settings().as_of();
   const bool is_admin = !is_demoted_ && catalog::Rights(snapshot->users(), user_).is_admin();
   const auto only_user = is_admin ? std::nullopt : std::optional(user_.name);
+  sql::SettingValues values = StatementSettings();
+  sql::ClientFacts client(user_.name, process_id_);
+  client.TakeFrom(values);
   return {.snapshot = snapshot,
           .as_of = as_of,
           .system_tables = SystemTables({services_.cluster, snapshot, as_of.value_or(snapshot->now()),
                                          settings().warehouse(), only_user, user_.id}),
           .exchange = WarehouseExchange(services_, snapshot, settings(), run),
           .cancel = run->cancel(),
-          .user_name = user_.name,
+          .client = std::move(client),
           .now = transaction_start_.value_or(WallNow()),
-          .settings = StatementSettings(),
-          .process_id = process_id_,
+          .settings = std::move(values),
           .signal =
               [&signals = services_.signals, only_user](int32_t pid, bool terminate) {
                 return signals.Send({.process_id = pid, .terminate = terminate, .user = only_user});

@@ -38,11 +38,12 @@ Bound QueryText(Input& input) { return Constant(StatementState::Find(input.conte
 
 Bound CurrentSchema(Input& input) {
   StatementState& state = *StatementState::Find(input.context);
-  const std::vector<std::string> path = SearchPathOf(state.context.settings);
+  const std::vector<std::string> path = SearchPathOf(state.context.settings, state.context.client);
   const auto first = std::ranges::find_if(path, [&](const std::string& name) {
     if (IsReservedSchema(name)) return name == kSystemSchema;
     // Most users have no schema of their own for "$user" to name.
-    return name != Lowercase(state.context.user_name) || name == catalog::kDefaultSchema || embedded::FromDuckDb([&] {
+    return name != Lowercase(state.context.client.user()) || name == catalog::kDefaultSchema ||
+           embedded::FromDuckDb([&] {
              return state.context.snapshot->FindTable(catalog::NameOfSchema(name), state.default_version()) != nullptr;
            });
   });
@@ -56,14 +57,14 @@ Bound Setting(Input& input) {
     embedded::ThrowThroughDuckDb(Error(sqlstate::kNotSupported, "current_setting needs a constant"));
   const std::string name = Lowercase(duckdb::ExpressionExecutor::EvaluateScalar(input.context, argument).ToString());
   const StatementContext& session = StatementState::Find(input.context)->context;
-  if (name == "session_authorization") return Constant(session.user_name);
   if (name == kTimeZoneSetting) return Constant(input.context.GetClientProperties().time_zone);
-  if (const auto found = session.settings.find(name); found != session.settings.end()) return Constant(found->second);
+  if (const auto found = session.Setting(name)) return Constant(*found);
   embedded::ThrowThroughDuckDb(Error(sqlstate::kUndefinedObject, "there is no setting \"{}\"", name));
 }
 
 Bound ProcessId(Input& input) {
-  return duckdb::make_uniq<duckdb::BoundConstantExpression>(StatementState::Find(input.context)->context.process_id);
+  return duckdb::make_uniq<duckdb::BoundConstantExpression>(
+      StatementState::Find(input.context)->context.client.process_id());
 }
 
 template <bool kTerminate>

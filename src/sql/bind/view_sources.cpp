@@ -470,7 +470,8 @@ bool IsBindingOldView() { return dynamic_cast<InferredSources*>(duckdb::ViewScop
 std::vector<std::string> SchemasToTry(ClientContext& connection, const std::string& table, catalog::Version at) {
   const auto* shown = dynamic_cast<SourcesShown*>(duckdb::ViewScope::Current());
   if (const std::string schema = shown ? shown->SchemaAt(table, at) : ""; !schema.empty()) return {schema};
-  return SearchPathOf(StatementState::Find(connection)->context.settings);
+  const StatementContext& context = StatementState::Find(connection)->context;
+  return SearchPathOf(context.settings, context.client);
 }
 
 void NoteFound(const catalog::TableName& table, bool qualified, catalog::Version at) {

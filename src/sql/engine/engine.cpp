@@ -237,8 +237,9 @@ std::unique_ptr<Cursor> Engine::Answer(const Query& query, std::span<const pgtyp
                                        StatementContext context) {
   if (!Reuse::IsAllowed(context)) return Execute(query, parameters, std::move(context));
   const ParsedQuery& parsed = *query.parsed;
-  const std::string key = ResultKey(parsed.text, parameters, context.settings);
-  return state_->reuse.Answer(key, state_->Open(std::move(context), parsed.text), [&](Workspace& workspace) {
+  auto opened = state_->Open(std::move(context), parsed.text);
+  const ReuseKey key(opened->state(), parsed.text, parameters);
+  return state_->reuse.Answer(key, std::move(opened), [&](Workspace& workspace) {
     return Plan(state_->planning, workspace, query, parameters);
   });
 }

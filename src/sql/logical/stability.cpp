@@ -17,15 +17,11 @@ namespace {
 
 using duckdb::CatalogType;
 
-// These become constants while they are bound.
-constexpr auto kSessionFunctions = std::to_array<std::string_view>({"current_setting", "pg_backend_pid"});
 constexpr auto kStableTableFunctions = std::to_array<std::string_view>(
     {"generate_series", "json_each", "json_tree", "query", "query_table", "range", "repeat", "repeat_row", "unnest"});
 
 bool IsStable(duckdb::ScalarFunctionCatalogEntry& entry) {
-  if (IsClockFunction(entry.name) || std::ranges::contains(kSessionFunctions, entry.name)) {
-    return false;
-  }
+  if (IsClockFunction(entry.name)) return false;
   // error() is only marked volatile so that it is not folded.
   return entry.name == "error" || std::ranges::all_of(entry.functions.functions, [](const auto& overload) {
            return overload.stability == duckdb::FunctionStability::CONSISTENT;

@@ -272,9 +272,8 @@ Value CurrentSchemas(const Call& call) {
 
 // Drivers call it to make sure of a setting. A query cannot reach its session to change one.
 Value ConfirmSetting(const Call& call) {
-  const auto& settings = StatementState::Find(call.connection)->context.settings;
-  const auto found = settings.find(Lowercase(call.text(0)));
-  if (found != settings.end() && found->second == call.text(1)) return found->second;
+  const auto value = StatementState::Find(call.connection)->context.Setting(Lowercase(call.text(0)));
+  if (value == call.text(1)) return *value;
   throw Error(sqlstate::kNotSupported, "set_config cannot change {}; use SET", call.text(0));
 }
 

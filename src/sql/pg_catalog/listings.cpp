@@ -102,7 +102,10 @@ Rows Comments(ClientContext* connection) {
 }
 
 Rows Settings(ClientContext* connection) {
-  for (const auto& [name, value] : StatementState::Find(*connection)->context.settings) co_yield Row{name, value};
+  const StatementContext& context = StatementState::Find(*connection)->context;
+  SettingValues all = context.settings;
+  all.insert_range(context.client.AllSettings());
+  for (const auto& [name, value] : all) co_yield Row{name, value};
 }
 
 // Those of sys.queries, which holds only what the user may see.

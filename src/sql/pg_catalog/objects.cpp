@@ -109,8 +109,8 @@ void Objects::AddRelation(Oid oid, const catalog::TableDefinition& definition, b
 void Objects::AddRoles() {
   roles[kAdminOid] = {catalog::kAdminUser};
   const auto users = state.context.snapshot->users();
-  const catalog::pb::User* asking = users->Find(state.context.user_name);
-  const bool sees_all = asking ? asking->admin() : state.context.user_name == catalog::kAdminUser;
+  const catalog::pb::User* asking = users->Find(state.context.client.user());
+  const bool sees_all = asking ? asking->admin() : state.context.client.user() == catalog::kAdminUser;
   std::vector<const catalog::pb::User*> seen;
   if (sees_all) seen = users->All();
   if (!sees_all && asking) seen.append_range(users->WithRoles(*asking) | std::views::keys);

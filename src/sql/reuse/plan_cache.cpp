@@ -12,8 +12,8 @@
 #include "sql/prune/pruning.h"
 #include "sql/reuse/cube.h"
 #include "sql/reuse/open_conditions.h"
-#include "sql/reuse/result_cache.h"
 #include "sql/reuse/reuse.h"
+#include "sql/reuse/reuse_key.h"
 #include "sql/reuse/table_reads.h"
 #include "sql/split/look_ups.h"
 #include "sql/split/splitter.h"
@@ -135,7 +135,7 @@ struct PlanCache::KeptPlan {
   OpenConditions conditions;
   std::vector<Scan> scans;
   TableReads reads;  // All that the plan was built on, but for the files.
-  bool stable = false;
+  bool follows_from_key = false;
   std::optional<int32_t> today;
   SplitPlan plan;
 };
@@ -181,9 +181,9 @@ class PlanCache::Planner {
     while (std::optional<QueryShape> shape = QueryShape::Of(*request_.statement, request_.parameters, closed)) {
       shape_ = std::make_shared<QueryShape>(std::move(*shape));
       const std::string bytes = shape_->Serialize() + request_.wishes;
-      key_ = ResultKey(bytes, {}, state_.context.settings);
+      key_.emplace(state_, bytes);
       shape_bytes_ = bytes.size();
-      std::shared_ptr<const Shelf> shelf = shelves_.Find(key_);
+      std::shared_ptr<const Shelf> shelf = shelves_.Find(key_->digest());
       if (shelf && (shelf->refused || shelf->closed.any()) && Now() - shelf->made > kLongestRefusal) shelf = nullptr;
       if (!shelf || (!shelf->refused && shelf->closed.none())) {
         try {
@@ -205,7 +205,7 @@ class PlanCache::Planner {
   std::shared_ptr<const Shelf> NoteMisfit(ConditionSet conditions) {
     auto shelf = std::make_shared<Shelf>(conditions.none(), conditions);
     // One odd constant must not cost all other queries of the shape their plans.
-    if (!had_plan_) shelves_.Insert(key_, shelf, kBytesPerShelf);
+    if (!had_plan_) shelves_.Insert(key_->digest(), shelf, kBytesPerShelf);
     return shelf;
   }
 
@@ -236,7 +236,7 @@ class PlanCache::Planner {
     const auto kept = std::make_shared<KeptPlan>();
     const auto keep = [keeper = Keeper(shelf, kept), kept, snapshot = snapshot_,
                        &workspace = workspace_](SplitPlan plan) {
-      if (!kept->stable || !snapshot->reads()) return;
+      if (!kept->follows_from_key || !snapshot->reads()) return;
       if (!kept->PointsInto(plan.stage->plan())) return;
       kept->reads = snapshot->reads()->WithoutFiles();
       if (workspace.state().stability.reads_today) kept->today = workspace.Today();
@@ -244,20 +244,21 @@ class PlanCache::Planner {
     };
     return std::make_unique<Execution>(
         workspace_,
-        [&workspace = workspace_, request = request_, shape = shape_, kept] {
-          return Bind(workspace, request, shape, *kept);
+        [&workspace = workspace_, request = request_, shape = shape_, key = *key_, kept] {
+          return Bind(workspace, request, shape, key, *kept);
         },
         request_.explained ? Execution::Keep() : keep);
   }
 
   static BoundQuery Bind(Workspace& workspace, const Request& request, const std::shared_ptr<QueryShape>& shape,
-                         KeptPlan& kept) {
+                         const ReuseKey& key, KeptPlan& kept) {
     workspace.ForgetBinding();
     BoundQuery query = request.bind(*shape->statement, shape->parameters);
     if (!IsStarAggregate(*query.plan) || workspace.state().stability.shows_bounds) throw Misfit{};
-    kept = {.stable = workspace.state().stability.stable};
+    kept = {};
     ThrowIfAny(kept.conditions.Hide(*shape, *query.plan));
-    query.before_pruning = [&workspace, &kept, shape, parameters = request.parameters](OperatorPtr& plan) {
+    query.before_pruning = [&workspace, &kept, shape, key, parameters = request.parameters](OperatorPtr& plan) {
+      kept.follows_from_key = key.CoversAllInputs();  // The open conditions are filled anew each time.
       ThrowIfAny(kept.conditions.Locate(plan));
       ThrowIfAny(kept.conditions.Fill(workspace.connection(), *shape, parameters));
       kept.conditions.ReviseEstimates(workspace.connection(), *plan);
@@ -312,7 +313,7 @@ class PlanCache::Planner {
   }
 
   Execution::Keep Keeper(std::shared_ptr<const Shelf> shelf, std::shared_ptr<KeptPlan> kept) {
-    return [&shelves = shelves_, key = key_, bytes = shape_bytes_, shelf, kept](SplitPlan plan) {
+    return [&shelves = shelves_, key = key_->digest(), bytes = shape_bytes_, shelf, kept](SplitPlan plan) {
       const memory::WorkingFor shared(memory::kNobody);
       kept->plan = std::move(plan);
       kept->DropTables();
@@ -338,7 +339,7 @@ class PlanCache::Planner {
   std::shared_ptr<RecordingSnapshot> snapshot_;
 
   std::shared_ptr<QueryShape> shape_;
-  std::string key_;
+  std::optional<ReuseKey> key_;
   size_t shape_bytes_ = 0;
   bool had_plan_ = false;
 };

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/crypto.h"
-
 namespace varve::sql {
 namespace {
 
@@ -13,35 +11,7 @@ constexpr int kMostWaits = 2;
 constexpr size_t kBytesPerResult = 1024;
 constexpr size_t kBytesPerColumn = 128;
 
-// Any other setting is part of the key. A query that reads one of these is not stable.
-constexpr auto kSettingsWithoutEffect =
-    std::to_array<std::string_view>({"application_name", "default_transaction_read_only", "session_authorization",
-                                     "statement_timeout", "transaction_read_only"});
-
 }  // namespace
-
-std::string ResultKey(const std::string& text, std::span<const pgtypes::Parameter> parameters,
-                      const std::map<std::string, std::string>& settings) {
-  std::string all;
-  const auto add_number = [&](uint64_t number) { all.append(reinterpret_cast<const char*>(&number), sizeof(number)); };
-  const auto add = [&](std::string_view field) {
-    add_number(field.size());
-    all += field;
-  };
-  add(text);
-  add_number(parameters.size());
-  for (const pgtypes::Parameter& parameter : parameters) {
-    add_number(parameter.type);
-    add(!parameter.bytes ? "null" : parameter.format == pgtypes::Format::kText ? "text" : "binary");
-    if (parameter.bytes) add(*parameter.bytes);
-  }
-  for (const auto& [name, value] : settings) {
-    if (std::ranges::contains(kSettingsWithoutEffect, name)) continue;
-    add(name);
-    add(value);
-  }
-  return Sha256(all);
-}
 
 ResultCache::Found ResultCache::Find(const std::string& key, catalog::Snapshot& snapshot,
                                      const std::function<int32_t()>& today, const Cancellation& cancel) {

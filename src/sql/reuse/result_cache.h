@@ -28,10 +28,6 @@ struct KeptResult {
   ScanCounters scanned;
 };
 
-// Everything but the tables that a stable query's answer depends on.
-std::string ResultKey(const std::string& text, std::span<const pgtypes::Parameter> parameters,
-                      const std::map<std::string, std::string>& settings);
-
 // Whole results, and the executions that are about to give one. Thread-safe.
 class ResultCache {
   struct Flight;

@@ -116,16 +116,15 @@ Reuse::Watchers Reuse::Watch(Workspace& workspace) {
   return watchers;
 }
 
-std::unique_ptr<Cursor> Reuse::Answer(const std::string& key, std::unique_ptr<Workspace> workspace,
-                                      const Planner& plan) {
+std::unique_ptr<Cursor> Reuse::Answer(const ReuseKey& key, std::unique_ptr<Workspace> workspace, const Planner& plan) {
   const StatementState& state = workspace->state();
   const auto today = [&] { return workspace->Run([&] { return workspace->Today(); }); };
-  auto [kept, lead] = results_.Find(key, *state.context.snapshot, today, *state.context.cancel);
+  auto [kept, lead] = results_.Find(key.digest(), *state.context.snapshot, today, *state.context.cancel);
   if (kept) return Replay(std::move(workspace), std::move(kept));
 
   const Watchers watchers = Watch(*workspace);
   const std::optional<TableReads>& reads = watchers.snapshot->reads();
-  const auto can_keep = [&] { return state.stability.stable && reads && reads->has_tables(); };
+  const auto can_keep = [&] { return key.CoversAllInputs() && reads && reads->has_tables(); };
   std::unique_ptr<Execution> execution = workspace->Run([&] { return plan(*workspace); });
   if (can_keep()) {
     lead->Announce(*reads);

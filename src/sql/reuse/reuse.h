@@ -5,6 +5,7 @@
 
 #include "sql/reuse/partial_cache.h"
 #include "sql/reuse/result_cache.h"
+#include "sql/reuse/reuse_key.h"
 #include "sql/run/execution.h"
 
 namespace varve::sql {
@@ -21,7 +22,7 @@ class Reuse {
   // Before planning: lets the statement's aggregates use and keep partial results.
   void UsePartials(Workspace& workspace) { Watch(workspace); }
   // The rows of the statement with this key: kept ones, those of an execution under way, or new ones.
-  std::unique_ptr<Cursor> Answer(const std::string& key, std::unique_ptr<Workspace> workspace, const Planner& plan);
+  std::unique_ptr<Cursor> Answer(const ReuseKey& key, std::unique_ptr<Workspace> workspace, const Planner& plan);
 
  private:
   class ReusingExchange;

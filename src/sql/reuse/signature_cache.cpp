@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
-#include "sql/reuse/result_cache.h"
+#include "sql/reuse/reuse_key.h"
 
 namespace varve::sql {
 namespace {
@@ -20,17 +20,18 @@ Signature SignatureCache::Infer(Workspace& workspace, const ParsedQuery& query,
   if (query.statement->type != duckdb::StatementType::SELECT_STATEMENT || !query.pivots.empty()) {
     return InferSignature(workspace.connection(), query, declared);
   }
-  const std::string key = ResultKey(fmt::format("{} {}", declared, query.text), {}, context.settings);
-  if (const auto known = known_.Find(key); known && known->reads.HoldAt(*context.snapshot)) return known->signature;
+  const ReuseKey key(state, fmt::format("{} {}", declared, query.text));
+  if (const auto known = known_.Find(key.digest()); known && known->reads.HoldAt(*context.snapshot))
+    return known->signature;
 
   const auto recording =
       std::make_shared<RecordingSnapshot>(context.snapshot, context.as_of.has_value(), state.stability.shows_bounds);
   const absl::Cleanup restore = [&, own = std::exchange(context.snapshot, recording)] { context.snapshot = own; };
   Signature signature = InferSignature(workspace.connection(), query, declared);
-  if (const std::optional<TableReads>& reads = recording->reads(); reads && state.stability.stable) {
+  if (const std::optional<TableReads>& reads = recording->reads(); reads && key.CoversAllInputs()) {
     size_t bytes = reads->bytes() + kBytesPerColumn * (1 + signature.parameters.size());
     for (const std::string& name : signature.names) bytes += kBytesPerColumn + name.size();
-    known_.Insert(key, std::make_shared<Known>(*reads, signature), bytes);
+    known_.Insert(key.digest(), std::make_shared<Known>(*reads, signature), bytes);
   }
   return signature;
 }

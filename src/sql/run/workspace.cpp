@@ -44,9 +44,9 @@ void Command(duckdb::Connection& connection, const std::string& text) {
   if (result->HasError()) result->ThrowError();
 }
 
-void SetSearchPath(duckdb::ClientContext& connection, const std::map<std::string, std::string>& settings) {
+void SetSearchPath(duckdb::ClientContext& connection, const StatementContext& context) {
   duckdb::vector<duckdb::CatalogSearchEntry> path;
-  for (std::string& schema : SearchPathOf(settings)) {
+  for (std::string& schema : SearchPathOf(context.settings, context.client)) {
     // DuckDB searches pg_catalog by itself, and would look for it in our catalog only.
     if (!IsReservedSchema(schema) || schema == kSystemSchema || catalog::IsTemporary(schema))
       path.emplace_back(kDatabaseName, std::move(schema));
@@ -113,7 +113,7 @@ Workspace::Workspace(std::shared_ptr<PlanningDatabase> database, StatementContex
   if (const auto zone = session.settings.find(kTimeZoneSetting); zone != session.settings.end()) {
     connection().config.set_variables[kTimeZoneSetting] = zone->second;
   }
-  SetSearchPath(connection(), session.settings);
+  SetSearchPath(connection(), session);
   connection().transaction.SetAutoCommit(false);
   duckdb::MetaTransaction::Get(connection()).start_timestamp =
       duckdb::timestamp_t(session.now.time_since_epoch().count());

@@ -133,7 +133,8 @@ class EngineFixture : public ::testing::Test {
   ScratchDir scratch_;
   Engine engine_{{.scratch_dir = scratch_.path(), .memory_bytes = 64 << 20}};
   std::shared_ptr<RecordingExchange> exchange_ = std::make_shared<RecordingExchange>();
-  StatementContext session_{.user_name = "ada", .now = std::chrono::sys_days(std::chrono::March / 1 / 2026) + 20h};
+  StatementContext session_{.client = ClientFacts("ada"),
+                            .now = std::chrono::sys_days(std::chrono::March / 1 / 2026) + 20h};
 };
 
 }  // namespace varve::sql

@@ -83,7 +83,7 @@ TEST_F(EngineTest, SessionValuesDoNotOutliveTheirStatement) {
   EXPECT_EQ(engine_.ParseTimestamp("2026-03-02 05:00", session_.settings), session_.now);
 
   session_.settings.clear();
-  session_.user_name = "bo'b";
+  session_.client = ClientFacts("bo'b");
   EXPECT_EQ(Rows(query), "2026-03-01 20:00:00+00|2026-03-01|bo'b|UTC");
   EXPECT_EQ(CodeOf([&] { engine_.CheckSetting("timezone", "Mars/Olympus"); }), "22023");
   EXPECT_EQ(CodeOf([&] { engine_.CheckSetting("threads", "4"); }), "42704");

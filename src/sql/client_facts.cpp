@@ -1,0 +1,39 @@
+#include "sql/client_facts.h"
+
+namespace varve::sql {
+namespace {
+
+constexpr const char* kUserSetting = "session_authorization";
+
+}  // namespace
+
+ClientFacts::ClientFacts(std::string user, int32_t process_id)
+    : settings_{{kUserSetting, std::move(user)}}, process_id_(process_id) {}
+
+void ClientFacts::TakeFrom(SettingValues& settings) {
+  for (const char* name : {kUserSetting, "application_name", "default_transaction_read_only", "statement_timeout",
+                           "transaction_read_only"}) {
+    settings_.insert(settings.extract(name));
+  }
+}
+
+std::string ClientFacts::user() const { return Setting(kUserSetting).value_or(""); }
+
+int32_t ClientFacts::process_id() const {
+  read_.try_emplace("process ID", std::to_string(process_id_));
+  return process_id_;
+}
+
+std::optional<std::string> ClientFacts::Setting(const std::string& name) const {
+  const auto found = settings_.find(name);
+  if (found == settings_.end()) return std::nullopt;
+  read_.insert(*found);
+  return found->second;
+}
+
+const SettingValues& ClientFacts::AllSettings() const {
+  read_.insert_range(settings_);
+  return settings_;
+}
+
+}  // namespace varve::sql

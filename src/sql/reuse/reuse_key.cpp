@@ -1,0 +1,32 @@
+#include "sql/reuse/reuse_key.h"
+
+#include "base/crypto.h"
+
+namespace varve::sql {
+
+ReuseKey::ReuseKey(const StatementState& statement, std::string_view text,
+                   std::span<const pgtypes::Parameter> parameters)
+    : statement_(&statement), client_facts_(statement.context.client.read_so_far().size()) {
+  std::string all;
+  const auto add_number = [&](uint64_t number) { all.append(reinterpret_cast<const char*>(&number), sizeof(number)); };
+  const auto add = [&](std::string_view field) {
+    add_number(field.size());
+    all += field;
+  };
+  add(text);
+  add_number(parameters.size());
+  for (const pgtypes::Parameter& parameter : parameters) {
+    add_number(parameter.type);
+    add(!parameter.bytes ? "null" : parameter.format == pgtypes::Format::kText ? "text" : "binary");
+    if (parameter.bytes) add(*parameter.bytes);
+  }
+  for (const SettingValues* values : {&statement.context.settings, &statement.context.client.read_so_far()}) {
+    for (const auto& [name, value] : *values) {
+      add(name);
+      add(value);
+    }
+  }
+  digest_ = Sha256(all);
+}
+
+}  // namespace varve::sql
