@@ -2,6 +2,7 @@ import contextlib
 
 import pytest
 
+from tests.differential.postgres import postgres_server
 from tests.support.cluster import Cluster
 
 # Each takes a minute or more. Begun last, one would keep a single worker busy long after the others have finished.
@@ -48,6 +49,13 @@ def without_reuse():
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PGOPTIONS", "-c result_reuse=off")
         yield
+
+
+@pytest.fixture(scope="module")
+def postgres_dsn():
+    """One running PostgreSQL for a module's tests."""
+    with postgres_server() as dsn:
+        yield dsn
 
 
 @pytest.fixture

@@ -8,6 +8,7 @@ import sys
 from collections import Counter, deque
 from concurrent.futures import ProcessPoolExecutor
 
+from tests.differential.as_written.check import LEAST_ANSWERED_SHARE, AsWritten, answered_share
 from tests.differential.compare import Comparison
 from tests.differential.oracles import FAMILIES, ORACLES, Oracles
 from tests.differential.postgres import postgres_server
@@ -20,6 +21,7 @@ UNREMARKABLE = (Verdict.AGREED, Verdict.AGREED_ON_NOTHING, Verdict.AGREED_ON_ERR
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--oracles", nargs="*", choices=ORACLES, help="ask these (or all) instead of plain DuckDB")
+    parser.add_argument("--as-written", action="store_true", help="send PostgreSQL's SQL to it and to Varve instead")
     parser.add_argument("--families", nargs="+", choices=FAMILIES, help="with --oracles: leave the other queries out")
     parser.add_argument("--seed", type=int, default=1, help="the first seed; each has its own tables")
     parser.add_argument("--seeds", type=int, default=1)
@@ -40,6 +42,8 @@ def query_numbers(arguments):
 
 
 def open_checker(arguments, postgres_dsn, dsn, seed):
+    if arguments.as_written:
+        return AsWritten(dsn, postgres_dsn, seed)
     if postgres_dsn:
         return Oracles(dsn, postgres_dsn, seed, arguments.oracles or ORACLES)
     return Comparison(dsn, seed, arguments.large_rows)
@@ -74,14 +78,19 @@ def run_seed(arguments, postgres_dsn, seed):
 
 def main():
     arguments = parse_arguments()
+    needs_postgres = arguments.as_written or arguments.oracles is not None
     with (
-        contextlib.nullcontext() if arguments.oracles is None else postgres_server() as postgres_dsn,
+        postgres_server() if needs_postgres else contextlib.nullcontext() as postgres_dsn,
         ProcessPoolExecutor(arguments.jobs, multiprocessing.get_context("fork")) as pool,
     ):
         seeds = range(arguments.seed, arguments.seed + arguments.seeds)
         tally = sum(pool.map(functools.partial(run_seed, arguments, postgres_dsn), seeds), Counter())
     overused = overused_excuses(tally)
     print(f"in all: {by_name(tally)}", *overused, sep="\n")
+    if arguments.as_written:
+        print(f"Varve answered {answered_share(tally):.1%} of those that PostgreSQL did")
+        if answered_share(tally) < LEAST_ANSWERED_SHARE:
+            return True
     return bool(overused) or any(Outcome(verdict).is_finding for verdict in tally)
 
 

@@ -19,7 +19,8 @@ SETTINGS = ("listen_addresses=", "fsync=off", "jit=off", "max_parallel_workers=0
 PARTS = (
     *("bin/postgres", "bin/initdb", "lib/plpgsql.so", "lib/dict_snowball.so", "share/postgres.bki"),
     *("share/*.sql", "share/*.sample", "share/sql_features.txt", "share/extension/plpgsql*", "share/timezonesets/*"),
-    "share/tsearch_data/*",
+    *("share/tsearch_data/*", "share/zoneinfo/UTC", "share/zoneinfo/America/New_York", "share/zoneinfo/Asia/Kolkata"),
+    "share/zoneinfo/Europe/Berlin",
 )
 
 

@@ -6,16 +6,9 @@ import pytest
 
 from tests.differential.oracles import FAMILIES, Oracles
 from tests.differential.portable.dialects import filtered
-from tests.differential.postgres import postgres_server
 from tests.differential.verdicts import EXCUSES, Verdict, overused_excuses
 
 QUERIES = 400
-
-
-@pytest.fixture(scope="module")
-def postgres_dsn():
-    with postgres_server() as dsn:
-        yield dsn
 
 
 @pytest.mark.parametrize("seed", [1, 2])
