@@ -51,7 +51,7 @@ void RefuseTableFormats(const std::vector<std::filesystem::path>& files) {
   for (const auto& file : files) {
     const std::filesystem::path path = weakly_canonical(absolute(file));
     for (auto folder = path.parent_path(); seen.insert(folder).second; folder = folder.parent_path()) {
-      for (const std::string_view log : load::LogFoldersFor("")) {
+      for (const std::string_view log : load::LogPrefixesFor("")) {
         std::error_code absent;
         for (const auto& entry : std::filesystem::directory_iterator(folder / log, absent)) {
           if (const auto table = load::FolderOfLog(entry.path().string())) table_folders.insert(*table);

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -23,81 +24,144 @@ constexpr std::string_view kScheme = "s3://";
 constexpr size_t kLongestKey = 1024;
 constexpr size_t kKeysPerPage = 10'000;
 constexpr size_t kMostListedKeys = 1'000'000;
-constexpr size_t kLogKeys = 100;
+constexpr size_t kLogKeysPerPage = 1000;
 constexpr size_t kRequestsAtOnce = 8;
 
-// Follows listings. Both markers sort before the parts, so a listing that has shown `_SUCCESS` shows all of those.
-class UnfinishedExports {
- public:
-  void See(std::string_view key) {
-    if (NameOf(key) == kStarted) folders_.insert(FolderOf(key));
-    if (NameOf(key) == kSuccess) folders_.erase(FolderOf(key));
-  }
+std::string FolderOf(std::string_view key) { return std::string(key.substr(0, key.rfind('/') + 1)); }
 
-  void Refuse(std::string_view key) const {
-    if (!folders_.contains(FolderOf(key))) return;
-    throw Error("55000", "{} is part of an export that has not finished: its folder has {} but no {}", key, kStarted,
-                kSuccess);
+// Finds the objects that a pattern stands for. Each listing goes on until its question is answered, and a match is
+// left out without a word only if it is a job's marker or provably a database's.
+class Search {
+ public:
+  // `allowed_from` is the length of the outermost allowed folder that holds the pattern.
+  Search(Listing& listing, const Location& database, size_t allowed_from, const Cancellation& cancel)
+      : listing_(listing), database_(database), allowed_from_(allowed_from), cancel_(cancel) {}
+
+  void Run() {
+    // The listing of such a pattern may not pass the markers. Looking for the last one before it and for the first
+    // after it also catches an export that runs meanwhile.
+    const bool may_be_unfinished = has_wildcard() && prefix_ != folder_ && !Exists(folder_ + kSuccess);
+    ListMatches();
+    if (may_be_unfinished && Exists(folder_ + kStarted)) unfinished_exports_.insert(folder_);
+    DropObjectsOfDatabases();
+    if (!listing_.objects.empty()) FindTablesAbove();
+    for (const ObjectInfo& object : listing_.objects) {
+      load::RefuseTableFormat(object.key, table_folders_);
+      if (!has_wildcard() || !unfinished_exports_.contains(FolderOf(object.key))) continue;
+      throw Error("55000", "{} is part of an export that has not finished: its folder has {} but no {}", object.key,
+                  kStarted, kSuccess);
+    }
+    if (hidden_ == 0) return;
+    listing_.notice = fmt::format(
+        "{}{} left out, since wildcards pass over names that start with _ or a dot; to load one, spell such a name "
+        "before any wildcard",
+        first_hidden_, hidden_ > 1 ? fmt::format(" and {} more are", hidden_ - 1) : " is");
   }
 
  private:
-  static std::string_view NameOf(std::string_view key) { return key.substr(key.rfind('/') + 1); }
-  static std::string FolderOf(std::string_view key) { return std::string(key.substr(0, key.rfind('/') + 1)); }
+  bool has_wildcard() const { return prefix_ != listing_.pattern.key; }
 
-  std::set<std::string> folders_;
-};
+  bool Exists(const std::string& key) const {
+    return std::ranges::contains(bucket_.List(key, "", 1), key, &ObjectInfo::key);
+  }
 
-// Gives the matches, and adds the folders of the tables whose logs it passes to `table_folders`.
-std::vector<ObjectInfo> ListMatches(store::ObjectStore& bucket, const Location& pattern, const Location& database,
-                                    std::set<std::string>& table_folders, const Cancellation& cancel) {
-  const std::string prefix = pattern.key.substr(0, pattern.key.find_first_of("*?"));
-  const size_t searched_from = prefix.rfind('/') + 1;
-  std::vector<ObjectInfo> matches;
-  UnfinishedExports exports;
-  if (prefix != pattern.key && searched_from < prefix.size()) {
-    for (const ObjectInfo& marker : bucket.List(prefix.substr(0, searched_from) + "_S", "", kLogKeys)) {
-      exports.See(marker.key);
+  void ListMatches() {
+    std::string after;
+    for (size_t listed = 0; listed < kMostListedKeys; listed += kKeysPerPage) {
+      cancel_.ThrowIfCanceled();
+      const std::vector<ObjectInfo> page = bucket_.List(prefix_, after, kKeysPerPage);
+      for (const ObjectInfo& object : page) See(object);
+      if (page.size() < kKeysPerPage) return;
+      after = page.back().key;
+    }
+    throw Error(sqlstate::kLimitExceeded, "{} or more objects begin like {}; narrow it", kMostListedKeys,
+                listing_.pattern.ToString());
+  }
+
+  void See(const ObjectInfo& object) {
+    const std::string& key = object.key;
+    if (const auto table = load::FolderOfLog(key)) table_folders_.insert(*table);
+    // Both markers sort before the parts, so a listing that has shown the second shows all of those.
+    const std::string folder = FolderOf(key);
+    if (key == folder + kStarted) unfinished_exports_.insert(folder);
+    if (key == folder + kSuccess) unfinished_exports_.erase(folder);
+
+    const Location& pattern = listing_.pattern;
+    if (key == folder || database_.Holds({pattern.bucket, key}) || !MatchesPattern(pattern.key, key)) return;
+    const std::string_view below = std::string_view(key).substr(folder_.size());
+    if (!has_wildcard() || !load::IsBookkeeping(below)) {
+      listing_.objects.push_back(object);
+    } else if (object.bytes > 0 && !load::IsLeftByJob(below) && ++hidden_ == 1) {
+      first_hidden_ = listing_.NameOf(object);
     }
   }
-  std::string after;
-  for (size_t listed = 0; listed < kMostListedKeys; listed += kKeysPerPage) {
-    cancel.ThrowIfCanceled();
-    const std::vector<ObjectInfo> page = bucket.List(prefix, after, kKeysPerPage);
-    for (const ObjectInfo& object : page) {
-      if (const auto folder = load::FolderOfLog(object.key)) table_folders.insert(*folder);
-      exports.See(object.key);
-      const bool is_file = !object.key.ends_with('/') && !database.Holds({pattern.bucket, object.key});
-      // A backup or another database may lie in an allowed folder, and reading its files would get around the grants.
-      if (!is_file || meta::IsStoredByDatabase(object.key) || !MatchesPattern(pattern.key, object.key)) continue;
-      if (prefix != pattern.key && load::IsBookkeeping(object.key.substr(searched_from))) continue;
-      exports.Refuse(object.key);
-      matches.push_back(object);
-    }
-    if (page.size() < kKeysPerPage) return matches;
-    after = page.back().key;
-  }
-  throw Error(sqlstate::kLimitExceeded, "{} or more objects begin like {}; narrow it", kMostListedKeys,
-              pattern.ToString());
-}
 
-// A pattern may begin inside a table, so that its own listing does not pass the log.
-void FindTablesAbove(store::ObjectStore& bucket, const std::string& prefix, size_t allowed_from,
-                     std::set<std::string>& table_folders) {
-  std::vector<std::string> logs;
-  for (size_t end = allowed_from; end <= prefix.size(); ++end) {
-    if (end > 0 && prefix[end - 1] != '/') continue;
-    for (const std::string_view log : load::LogFoldersFor(std::string_view(prefix).substr(end))) {
-      if (std::string key = fmt::format("{}{}/", prefix.substr(0, end), log); !key.starts_with(prefix)) {
-        logs.push_back(std::move(key));
+  // A backup or another database may lie in an allowed folder, and reading its files would get around the grants.
+  void DropObjectsOfDatabases() {
+    std::map<std::string, bool> is_database;
+    for (const ObjectInfo& object : listing_.objects) {
+      if (const auto folder = meta::FolderOfPossibleOwner(object.key)) is_database.emplace(*folder, false);
+    }
+    const auto folders = is_database | std::views::keys | std::ranges::to<std::vector<std::string>>();
+    InParallel(folders.size(), kRequestsAtOnce, [&](size_t i, size_t) {
+      cancel_.ThrowIfCanceled();
+      is_database.at(folders[i]) = meta::HoldsDatabase(bucket_, folders[i]);
+    });
+    std::erase_if(listing_.objects, [&](const ObjectInfo& object) {
+      const auto folder = meta::FolderOfPossibleOwner(object.key);
+      return folder && is_database.at(*folder);
+    });
+  }
+
+  // A pattern may begin inside a table, so that its own listing does not pass the log.
+  void FindTablesAbove() {
+    std::vector<std::pair<std::string, bool>> logs;
+    for (size_t end = 0; end <= prefix_.size(); ++end) {
+      if (end > 0 && prefix_[end - 1] != '/') continue;
+      for (const std::string_view log : load::LogPrefixesFor(std::string_view(prefix_).substr(end))) {
+        std::string start = fmt::format("{}{}", prefix_.substr(0, end), log);
+        if (!start.starts_with(prefix_)) logs.emplace_back(std::move(start), end >= allowed_from_);
       }
     }
+    std::vector<std::set<std::string>> found(logs.size());
+    InParallel(logs.size(), kRequestsAtOnce, [&](size_t i, size_t) {
+      const auto& [start, is_allowed] = logs[i];
+      try {
+        found[i] = TablesOfLog(start);
+      } catch (const Error& error) {
+        // The cluster's keys need not reach above the allowed folder.
+        if (is_allowed || error.code() != sqlstate::kIoError) throw;
+      }
+    });
+    for (std::set<std::string>& tables : found) table_folders_.merge(tables);
   }
-  std::vector<std::vector<ObjectInfo>> found(logs.size());
-  InParallel(logs.size(), kRequestsAtOnce, [&](size_t i, size_t) { found[i] = bucket.List(logs[i], "", kLogKeys); });
-  for (const ObjectInfo& object : found | std::views::join) {
-    if (const auto folder = load::FolderOfLog(object.key)) table_folders.insert(*folder);
+
+  std::set<std::string> TablesOfLog(const std::string& start) const {
+    std::set<std::string> tables;
+    const auto holds_every_match = [&](const std::string& table) { return prefix_.starts_with(table); };
+    for (std::string after;;) {
+      cancel_.ThrowIfCanceled();
+      const std::vector<ObjectInfo> page = bucket_.List(start, after, kLogKeysPerPage);
+      for (const ObjectInfo& object : page) {
+        if (const auto table = load::FolderOfLog(object.key)) tables.insert(*table);
+      }
+      if (page.size() < kLogKeysPerPage || std::ranges::any_of(tables, holds_every_match)) return tables;
+      after = page.back().key;
+    }
   }
-}
+
+  Listing& listing_;
+  const Location& database_;
+  const size_t allowed_from_;
+  const Cancellation& cancel_;
+  store::ObjectStore& bucket_ = *listing_.bucket;
+  const std::string prefix_ = listing_.pattern.key.substr(0, listing_.pattern.key.find_first_of("*?"));
+  const std::string folder_ = FolderOf(prefix_);
+  std::set<std::string> table_folders_;
+  std::set<std::string> unfinished_exports_;
+  size_t hidden_ = 0;
+  std::string first_hidden_;
+};
 
 }  // namespace
 
@@ -122,15 +186,17 @@ bool Location::Holds(const Location& other) const {
 }
 
 std::shared_ptr<store::ObjectStore> CopyLocations::OpenForExport(const Location& target) const {
-  if (database.Holds(target) || meta::IsStoredByDatabase(target.key)) {
-    throw Error(sqlstate::kNotAllowed, "COPY cannot write among a database's own files");
-  }
+  const auto refusal = [] { return Error(sqlstate::kNotAllowed, "COPY cannot write among a database's own files"); };
+  if (database.Holds(target)) throw refusal();
   const auto holds = [&](const Location& folder) { return folder.bucket == target.bucket && folder.Holds(target); };
   if (std::ranges::none_of(for_exports, holds)) {
     throw Error(sqlstate::kNotAllowed, "COPY may not write {}; an operator can allow its folder with --copy-to",
                 target.ToString());
   }
-  return open_bucket(target.bucket);
+  std::shared_ptr<store::ObjectStore> bucket = open_bucket(target.bucket);
+  const auto owner = meta::FolderOfPossibleOwner(target.key);
+  if (owner && meta::HoldsDatabase(*bucket, *owner)) throw refusal();
+  return bucket;
 }
 
 Listing CopyLocations::List(std::string_view pattern, const Cancellation& cancel) const {
@@ -143,17 +209,17 @@ Listing CopyLocations::List(std::string_view pattern, const Cancellation& cancel
                 pattern);
   }
   Listing listing{wanted, open_bucket(wanted.bucket)};
-  std::set<std::string> table_folders;
-  listing.objects = ListMatches(*listing.bucket, wanted, database, table_folders, cancel);
-  if (listing.objects.empty()) throw Error(sqlstate::kMissingFile, "no object matches {}", pattern);
   size_t allowed_from = fixed_part.key.size();
   for (const Location& folder : allowed | std::views::filter(holds)) {
     allowed_from = std::min(allowed_from, folder.key.size());
   }
-  FindTablesAbove(*listing.bucket, fixed_part.key, allowed_from, table_folders);
+  Search(listing, database, allowed_from, cancel).Run();
+  if (listing.objects.empty()) {
+    throw Error(sqlstate::kMissingFile, "no object matches {}{}", pattern,
+                listing.notice ? ": " + *listing.notice : "");
+  }
   std::vector<ObjectInfo*> untagged;
   for (ObjectInfo& object : listing.objects) {
-    load::RefuseTableFormat(object.key, table_folders);
     if (object.etag.empty() && object.bytes > 0) untagged.push_back(&object);
   }
   InParallel(untagged.size(), kRequestsAtOnce, [&](size_t i, size_t) {

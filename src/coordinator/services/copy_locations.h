@@ -36,6 +36,7 @@ struct Listing {
   Location pattern;
   std::shared_ptr<store::ObjectStore> bucket;
   std::vector<store::ObjectInfo> objects;  // In the order of their keys. Those with content have an ETag.
+  std::optional<std::string> notice;       // Of hidden objects that match too, and may hold rows.
 };
 
 // Throws 58030 for an object that was replaced or removed between a load's listing and its reading.

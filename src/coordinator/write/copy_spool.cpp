@@ -54,6 +54,7 @@ void CopySpool::Fill(const pgwire::CopySource& source, const CopyLocations& loca
   if (location_) {
     Listing listing = locations.List(*location_, cancel);
     CheckFileCount(listing.objects.size());
+    notice_ = listing.notice;
     if (listing.bytes() >= kLeastBulkBytes) {
       for (const store::ObjectInfo& object : listing.objects) {
         digest_ = Sha256(fmt::format("{}{:?} {} {}", digest_, object.key, object.bytes, object.etag));

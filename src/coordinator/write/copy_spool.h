@@ -38,6 +38,7 @@ class CopySpool {
 
   const std::vector<load::InputFile>& files() const { return files_; }
   const load::InputOptions& options() const { return options_; }
+  const std::optional<std::string>& notice() const { return notice_; }
   bool may_create_table() const { return options_.format.kind == pgtypes::CopyFormat::Kind::kBundle; }
   // Of the files' content and partition folders, whatever their other names. Of a bulk load's listing.
   const std::string& digest() const { return digest_; }
@@ -58,6 +59,7 @@ class CopySpool {
   load::InputOptions options_;
   std::vector<load::InputFile> files_;
   std::optional<Listing> bulk_;
+  std::optional<std::string> notice_;
   std::string digest_;
   std::vector<uint64_t> fingerprints_;
 };

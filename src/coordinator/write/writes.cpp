@@ -133,6 +133,7 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
   std::optional<TableDefinition> table =
       spool_->may_create_table() && !Find(statement.table) ? std::nullopt : std::optional(Require(statement.table));
   const load::Notify notify = [&](std::string notice) { tools_.notices.push_back(std::move(notice)); };
+  if (spool_->notice()) notify(*spool_->notice());
   if (!table) {
     table = {.name = transaction_.NewName(statement.table),
              .columns = loader_.InferColumns(spool_->files(), cancel_, spool_->options(), notify)};

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <regex>
 
 #include "base/text.h"
 
@@ -62,6 +63,12 @@ bool IsBookkeeping(std::string_view path) {
   }
   const std::string name = Lowercase(path.substr(path.rfind('/') + 1));
   return name.starts_with('.') || name.ends_with("_$folder$") || (name.starts_with('_') && !HasDataEnding(name));
+}
+
+bool IsLeftByJob(std::string_view path) {
+  static const std::regex kKnown(
+      R"((^|/)_(temporary/|(SUCCESS|STARTED|(common_)?metadata|(started|committed)_\w+)$)|(\.crc|_\$folder\$)$)");
+  return std::regex_search(path.begin(), path.end(), kKnown);
 }
 
 bool HasParquetEnding(std::string_view name) {

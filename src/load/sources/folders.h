@@ -24,6 +24,9 @@ std::string FromFirstPartition(std::string_view path);
 // checksums, and whatever lies in a hidden folder such as _temporary.
 bool IsBookkeeping(std::string_view path);
 
+// Whether such a file is known to hold no committed rows, so that nobody needs to be told of it.
+bool IsLeftByJob(std::string_view path);
+
 inline constexpr std::string_view kGzipEnding = ".gz";
 // Of a name in lower case, without that ending.
 bool HasParquetEnding(std::string_view name);

@@ -7,29 +7,30 @@
 namespace varve::load {
 namespace {
 
-constexpr std::string_view kDeltaLog = "_delta_log";
-constexpr std::string_view kHudiLog = ".hoodie";
-constexpr std::string_view kIcebergLog = "metadata";
+constexpr std::string_view kDeltaLog = "_delta_log/";
+constexpr std::string_view kHudiLog = ".hoodie/";
+constexpr std::string_view kIcebergLog = "metadata/";
+constexpr std::string_view kIcebergSnapshots = "metadata/snap-";
 constexpr std::string_view kIcebergFiles = "data/";
 
 std::optional<std::string_view> Above(std::string_view folder, std::string_view path) {
-  const size_t at = fmt::format("/{}", path).rfind(fmt::format("/{}/", folder));
+  const size_t at = fmt::format("/{}", path).rfind(fmt::format("/{}", folder));
   return at == std::string::npos ? std::nullopt : std::optional(path.substr(0, at));
 }
 
 }  // namespace
 
-std::vector<std::string_view> LogFoldersFor(std::string_view path_below) {
-  if (path_below.starts_with(kIcebergFiles) || kIcebergFiles.starts_with(path_below)) {
-    return {kDeltaLog, kHudiLog, kIcebergLog};
-  }
-  return {kDeltaLog, kHudiLog};
+std::vector<std::string_view> LogPrefixesFor(std::string_view path_below) {
+  const bool may_be_in_data = path_below.starts_with(kIcebergFiles) || kIcebergFiles.starts_with(path_below);
+  return {kDeltaLog, kHudiLog, may_be_in_data ? kIcebergLog : kIcebergSnapshots};
 }
 
 std::optional<std::string> FolderOfLog(std::string_view path) {
   for (const std::string_view log : {kDeltaLog, kHudiLog}) {
     if (const auto folder = Above(log, path)) return std::string(*folder);
   }
+  // A table that was Hive's before keeps its files outside data/.
+  if (const auto table = Above(kIcebergSnapshots, path); table && path.ends_with(".avro")) return std::string(*table);
   const auto folder = path.contains(".metadata.json") ? Above(kIcebergLog, path) : std::nullopt;
   return folder.transform([](std::string_view table) { return fmt::format("{}{}", table, kIcebergFiles); });
 }

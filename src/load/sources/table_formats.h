@@ -9,8 +9,8 @@
 // Delta, Hudi and Iceberg keep deleted rows among a table's files, and only their logs say which those are.
 namespace varve::load {
 
-// The names that a log could have in some folder, given the start of a file's path from there on.
-std::vector<std::string_view> LogFoldersFor(std::string_view path_below);
+// How the paths of a log's files could begin in some folder, given the start of a file's path from there on.
+std::vector<std::string_view> LogPrefixesFor(std::string_view path_below);
 
 // If `path` is in such a log: the folder of that table's files, which is empty or ends in a slash.
 std::optional<std::string> FolderOfLog(std::string_view path);

@@ -82,8 +82,9 @@ def test_a_backup_in_an_allowed_folder_cannot_be_read(cluster, put):
     cluster.varve("backup", "--to", "s3://lake/in/backup")
     with pytest.raises(psycopg.errors.UndefinedFile):
         copied(cluster, "'s3://lake/in/backup/**/*.parquet'")
-    for key in Bucket(cluster, "varve").list("db/"):
-        put("lake/in/backup/other/" + key.removeprefix("db/"), b"1\n")
+    database = Bucket(cluster, "varve")
+    for key in database.list("db/"):
+        put("lake/in/backup/other/" + key.removeprefix("db/"), database.request("GET", key) if "/log/" in key else b"1")
     with pytest.raises(psycopg.errors.UndefinedFile):
         copied(cluster, "'s3://lake/in/backup/**' (FORMAT csv)")
     put("lake/in/backup/meta/log/2026.csv", b"n\n3\n")

@@ -4,11 +4,13 @@ import contextlib
 import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import unquote
 
 import psycopg
 import pytest
 
 from tests.conftest import reported
+from tests.support.bucket import Bucket
 from tests.support.cluster import Cluster, wait_until
 from tests.support.intercepted_lake import InterceptedLake, failure
 from tests.support.sessions import rows, sqlstate
@@ -89,6 +91,77 @@ def test_varve_load_refuses_the_files_of_a_table_format(loads, log):
     for named in (file, file.parent, loads.folder):
         assert "deleted rows" in loads.refusal(named)
     loads.load(loads.csv("n / 1", "t2/data/a.csv"))
+
+
+@pytest.mark.parametrize(
+    ("earlier", "log", "file"),
+    [
+        ("metadata/{}-m0.avro", "metadata/v9.metadata.json", "data/a.csv"),
+        ("metadata/{}-m0.avro", "metadata/snap-1-1-f.avro", "k=1/a.csv"),
+        (".hoodie/.aux/.hoodie/{}", ".hoodie/hoodie.properties", "k=1/a.csv"),
+    ],
+)
+def test_a_table_s_log_is_found_behind_any_number_of_keys(lake, db, tmp_path, earlier, log, file):
+    folder = tmp_path.name
+    with ThreadPoolExecutor(8) as pool:
+        list(
+            pool.map(lambda key: lake.put(f"{folder}/{key}", "n\n1\n"), [*map(earlier.format, range(1001)), log, file])
+        )
+    assert sqlstate(db, f"COPY t FROM 's3://lake/{folder}/{file}'") == "0A000"
+
+
+def test_a_log_above_the_allowed_folder_counts_if_the_store_shows_it(lake, make_cluster):
+    for key in ["data/a.csv", "metadata/v1.metadata.json"]:
+        lake.put("above/" + key, "n\n1\n")
+    options = {"store": "s3://intercepted/inside", "copy_from": "s3://lake/above/data", "workers": 1}
+    with make_cluster(**lake.cluster_options() | options).connect() as db:
+        db.execute("CREATE TABLE t (n INT)")
+        assert sqlstate(db, "COPY t FROM 's3://lake/above/data/*'") == "0A000"
+        lake.intercept = lambda request: (
+            None if "above/data/" in unquote(request.path) else failure(403, "AccessDenied")
+        )
+        assert db.execute("COPY t FROM 's3://lake/above/data/*'").rowcount == 1
+
+
+@pytest.mark.parametrize("folder", ["alike/", "sales_"])
+def test_files_that_are_only_named_like_a_database_s_are_loaded_and_exported(cluster, lake, db, folder):
+    db.execute("CREATE OR REPLACE TABLE named WITH (file_rows = 1, auto_compact = false) AS FROM range(2)")
+    [(exported,), _] = db.execute("SELECT object_key FROM sys.files LIMIT 2")
+    own = {key.removeprefix("database/") for key in Bucket(cluster, "intercepted").list("database/")}
+    keys = own - {exported} | {"copied-from", "database-id", "backup/complete"}
+    for key in keys:
+        lake.put(folder + key, "1\n")
+    assert db.execute(f"COPY t FROM 's3://lake/{folder}**' (FORMAT csv)").rowcount == len(keys)
+    db.execute(f"COPY (SELECT 1 AS n) TO 's3://lake/{folder}{exported}'")
+    assert db.execute(f"COPY t FROM 's3://lake/{folder}{exported}'").rowcount == 1
+
+
+def test_a_wildcard_tells_of_the_hidden_files_that_it_passes_over(lake, db):
+    for key in ["a.csv", "_late/b.csv", "_late/c.csv", "_SUCCESS", "_temporary/0/d.csv"]:
+        lake.put("hidden/" + key, "n\n1\n")
+    notices = []
+    db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    assert db.execute("COPY t FROM 's3://lake/hidden/**'").rowcount == 1
+    assert "hidden/_late/b.csv and 1 more are left out" in "".join(notices)
+    with pytest.raises(psycopg.errors.UndefinedFile, match=r"b\.csv is left out"):
+        db.execute("COPY t FROM 's3://lake/hidden/*/b.csv'")
+    assert db.execute("COPY t FROM 's3://lake/hidden/_late/*'").rowcount == 2
+
+
+def test_an_export_s_markers_are_found_among_like_names(lake, db):
+    for key in [*(f"_S{n:03}.csv" for n in range(101)), "_STARTED", "part-000000.csv"]:
+        lake.put("crowded/" + key, "n\n1\n")
+    assert sqlstate(db, "COPY t FROM 's3://lake/crowded/part-*'") == "55000"
+
+
+def test_an_export_that_starts_during_the_listing_is_noticed(lake, db):
+    def start_export(request):
+        if "prefix=meanwhile/part-" in unquote(request.path):
+            lake.put("meanwhile/_STARTED", "1")
+            lake.put("meanwhile/part-000000.csv", "n\n1\n")
+
+    lake.intercept = start_export
+    assert sqlstate(db, "COPY t FROM 's3://lake/meanwhile/part-*'") == "55000"
 
 
 @pytest.mark.parametrize("lists_etags", [True, False])
