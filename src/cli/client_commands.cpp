@@ -67,6 +67,9 @@ void AddLoad(CLI::App& program) {
   CLI::Option* comma = add_switch("--decimal-comma", "decimal_comma", true, "Numbers in CSV are written as 1.234,5");
   add_switch("--decimal-point", "decimal_comma", false, "2.000 in CSV is two, even where that is in doubt")
       ->excludes(comma);
+  CLI::Option* multiline = add_switch("--multiline", "multiline", true, "Quoted CSV values span lines, even like rows");
+  add_switch("--single-line", "multiline", false, "Each line of CSV is a row, and a stray quote is text")
+      ->excludes(multiline);
   command.add_option("TABLE", arguments->table, "Created if it is missing")->required();
   command.add_option("FILE", arguments->files, "Parquet, CSV with a header, or a folder of them")->required();
   command.callback([arguments] {

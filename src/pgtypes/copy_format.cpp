@@ -37,7 +37,7 @@ CopyFormat Defaults(Kind kind) {
       return {.kind = kind, .header = false, .delimiter = '\t', .null = "\\N", .empty_rows = EmptyRows::kNull};
     case Kind::kCsv:
     case Kind::kBinary:
-      return {.kind = kind, .header = false, .empty_rows = EmptyRows::kNull};
+      return {.kind = kind, .header = false, .empty_rows = EmptyRows::kNull, .multiline = true};
     default:
       return {.kind = kind};
   }
@@ -64,6 +64,8 @@ bool Apply(const std::string& name, const std::string& value, CopyEnd end, CopyF
     format.quote = ParseMark(name, value);
   } else if (name == "escape" && has_quotes) {
     format.escape = ParseMark(name, value);
+  } else if (name == "multiline" && has_quotes && reads) {
+    format.multiline = Lowercase(value) == "auto" ? std::nullopt : std::optional(ParseSwitch(name, value));
   } else if (name == "empty_rows" && has_quotes && reads) {
     format.empty_rows = Choose<EmptyRows>(
         name, value, {{"refuse", EmptyRows::kRefuse}, {"skip", EmptyRows::kSkip}, {"null", EmptyRows::kNull}});

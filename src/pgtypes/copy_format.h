@@ -34,6 +34,7 @@ struct CopyFormat {
   std::string encoding;               // If it was named. UTF-8 is always "UTF8".
   std::optional<bool> decimal_comma;  // Without it a point marks a fraction, unless the file leaves that in doubt.
   bool ignore_extra_columns = false;
+  std::optional<bool> multiline;  // Whether quoted values span lines. Without it they do, unless that is in doubt.
 
   bool operator==(const CopyFormat&) const = default;
 };

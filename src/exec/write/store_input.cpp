@@ -24,7 +24,8 @@ load::InputOptions OptionsOf(const pb::StoreInput& input) {
                      .timestamp_format = input.timestamp_format(),
                      .encoding = input.encoding(),
                      .decimal_comma = input.has_decimal_comma() ? std::optional(input.decimal_comma()) : std::nullopt,
-                     .ignore_extra_columns = input.ignore_extra_columns()},
+                     .ignore_extra_columns = input.ignore_extra_columns(),
+                     .multiline = input.has_multiline() ? std::optional(input.multiline()) : std::nullopt},
           .columns = {input.columns().begin(), input.columns().end()},
           .time_zone = input.time_zone(),
           .is_share = true};
@@ -49,6 +50,7 @@ pb::StoreInput StoreInputOf(const load::InputOptions& options) {
   input.set_encoding(format.encoding);
   if (format.decimal_comma) input.set_decimal_comma(*format.decimal_comma);
   input.set_ignore_extra_columns(format.ignore_extra_columns);
+  if (format.multiline) input.set_multiline(*format.multiline);
   VARVE_CHECK(OptionsOf(input).format == format);  // Or a new option would be ignored in large loads only.
   return input;
 }

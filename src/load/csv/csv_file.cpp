@@ -66,9 +66,11 @@ std::optional<std::span<char>> RecordReader::Next() {
   ending_ = LineEnding(rest.substr(record.size()));
   line_ = next_.line++;
   if (record.size() > max_record_bytes_ || (ending_.empty() && !piece_.ends_file)) {
-    throw Error(sqlstate::kLimitExceeded, "line {}: a row is longer than 2 MB, or a quote is not closed", line_);
+    throw Error(sqlstate::kLimitExceeded, "line {}: a row is longer than 2 MB, or a quote is not closed; {}", line_,
+                kSingleLineAdvice);
   }
-  if (pieces_ && record.contains('\n')) next_.line += std::ranges::count(record, '\n');
+  const char line_break = ending_ == "\r" ? '\r' : '\n';
+  if (pieces_ && record.contains(line_break)) next_.line += std::ranges::count(record, line_break);
   at_ += record.size() + ending_.size();
   next_.offset += record.size() + ending_.size();
   return std::span(start, record.size());

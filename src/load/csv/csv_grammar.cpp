@@ -26,7 +26,7 @@ bool StartsField(std::string_view text, size_t at, const CsvDialect& dialect) {
 
 // `from` is outside quotes.
 size_t OpeningQuote(std::string_view text, size_t from, const CsvDialect& dialect) {
-  if (dialect.quote == CsvDialect::kNone) return kNowhere;
+  if (dialect.quote == CsvDialect::kNone || dialect.is_single_line) return kNowhere;
   size_t at = text.find(dialect.quote, from);
   while (at != kNowhere && !dialect.is_postgres && !StartsField(text, at, dialect)) {
     at = text.find(dialect.quote, at + 1);
@@ -54,7 +54,25 @@ size_t ClosingQuote(std::string_view text, size_t opening, const CsvDialect& dia
 }
 
 [[noreturn]] void FailQuotes(std::string_view problem) {
-  throw Error(sqlstate::kBadFile, "{}; check that quotes are paired, and doubled inside quotes", problem);
+  throw Error(sqlstate::kBadFile, "{}; check that quotes are paired, and doubled inside quotes, or {}", problem,
+              kSingleLineAdvice);
+}
+
+[[noreturn]] void FailTwoReadings(uint64_t line) {
+  throw Error(sqlstate::kBadFile,
+              "a quote on line {} may open a value of several lines, or be text in a row, such as a ditto mark; use "
+              "--multiline (MULTILINE true in COPY) if values span lines, or {}",
+              line, kSingleLineAdvice);
+}
+
+std::vector<size_t> DelimitersByLine(std::string_view value, char delimiter) {
+  std::vector<size_t> counts;
+  while (true) {
+    const std::string_view line(value.begin(), std::ranges::find_if(value, IsLineBreak));
+    counts.push_back(std::ranges::count(line, delimiter));
+    if (line.size() == value.size()) return counts;
+    value.remove_prefix(line.size() + LineEnding(value.substr(line.size())).size());
+  }
 }
 
 class Splitter {
@@ -62,10 +80,13 @@ class Splitter {
   Splitter(std::span<char> record, const CsvDialect& dialect)
       : record_(record), text_(record.data(), record.size()), dialect_(dialect) {}
 
-  void Split(std::vector<CsvField>& fields) {
+  void Split(std::vector<CsvField>& fields, size_t width) {
     const bool has_quotes = text_.contains(dialect_.quote);
+    const bool mixes = dialect_.is_postgres && !dialect_.is_single_line;
+    needs_every_delimiter_ = has_quotes && dialect_.is_single_line &&
+                             std::cmp_equal(std::ranges::count(text_, dialect_.delimiter) + 1, width);
     while (true) {
-      fields.push_back(!has_quotes ? TakeBare() : dialect_.is_postgres ? TakeMixed() : TakeBareOrQuoted());
+      fields.push_back(!has_quotes ? TakeBare() : mixes ? TakeMixed() : TakeBareOrQuoted());
       if (at_++ == text_.size()) return;
       if (dialect_.is_spaced && text_.substr(at_).starts_with(' ')) ++at_;
     }
@@ -100,10 +121,17 @@ class Splitter {
     return to;
   }
 
+  // Whether the quote at this place and another stand around a field. Two ditto marks in one row do not.
+  bool EnclosesField() const {
+    const size_t closing = ClosingQuote(text_, at_, dialect_);
+    if (closing == kNowhere || (needs_every_delimiter_ && text_.find(dialect_.delimiter, at_) < closing)) return false;
+    return text_.find_first_not_of(' ', closing + 1) >= text_.find(dialect_.delimiter, closing);
+  }
+
   CsvField TakeBareOrQuoted() {
     const size_t start = at_;
     SkipPadding();
-    if (at_end_of_field() || text_[at_] != dialect_.quote) {
+    if (at_end_of_field() || text_[at_] != dialect_.quote || (dialect_.is_single_line && !EnclosesField())) {
       at_ = start;
       return TakeBare();
     }
@@ -139,6 +167,7 @@ class Splitter {
   const std::string_view text_;
   const CsvDialect& dialect_;
   size_t at_ = 0;
+  bool needs_every_delimiter_ = false;
 };
 
 }  // namespace
@@ -182,9 +211,28 @@ size_t WholeRecordsBytes(std::string_view text, const CsvDialect& dialect) {
   return last_break == kNowhere ? 0 : last_break + LineEnding(text.substr(last_break)).size();
 }
 
-void SplitRecord(std::span<char> record, const CsvDialect& dialect, std::vector<CsvField>& fields) {
+void SplitRecord(std::span<char> record, const CsvDialect& dialect, std::vector<CsvField>& fields, size_t width) {
   fields.clear();
-  Splitter(record, dialect).Split(fields);
+  Splitter(record, dialect).Split(fields, width);
+}
+
+void RefuseTwoReadings(std::span<const CsvField> fields, size_t width, char delimiter, uint64_t line) {
+  // Where one value opens on the line on which another closes, all four quotes may be text.
+  const uint64_t first_line = line;
+  bool is_each_line_a_row = true;
+  size_t fields_on_line = 0;
+  for (size_t i = 0; i < fields.size(); ++i) {
+    ++fields_on_line;
+    if (!fields[i] || std::ranges::none_of(*fields[i], IsLineBreak)) continue;
+    const std::vector<size_t> delimiters = DelimitersByLine(*fields[i], delimiter);
+    const auto inside = std::span(delimiters).subspan(1, delimiters.size() - 2);
+    const bool ends_are_rows = i + 1 + delimiters.front() == width && delimiters.back() + fields.size() - i == width;
+    if (ends_are_rows || std::ranges::contains(inside, width - 1)) FailTwoReadings(line);
+    is_each_line_a_row &= inside.empty() && fields_on_line + delimiters.front() == width;
+    fields_on_line = delimiters.back() + 1;
+    line += delimiters.size() - 1;
+  }
+  if (line > first_line && is_each_line_a_row && fields_on_line == width) FailTwoReadings(first_line);
 }
 
 size_t CountFields(std::string_view record, const CsvDialect& dialect) try {

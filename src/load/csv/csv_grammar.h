@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
@@ -10,6 +11,8 @@
 namespace varve::load {
 
 inline constexpr std::string_view kUsualDelimiters = ",;\t|";
+inline constexpr std::string_view kSingleLineAdvice =
+    "use --single-line (MULTILINE false in COPY) if each line is a row and stray quotes are text";
 
 struct CsvDialect {
   static constexpr char kNone = '\0';
@@ -21,6 +24,10 @@ struct CsvDialect {
   // For PostgreSQL, quotes may open anywhere in a field. For others they open at its start, and spaces may pad them.
   bool is_postgres = false;
   bool is_spaced = false;  // A space follows each delimiter, and is no part of the field.
+  // Each line is a record, and a quote is text unless it and another enclose a field.
+  bool is_single_line = false;
+  // The user has not said whether values span lines, so whoever takes a record must call RefuseTwoReadings.
+  bool refuses_two_readings = false;
 
   bool operator==(const CsvDialect&) const = default;
 };
@@ -38,7 +45,13 @@ size_t WholeRecordsBytes(std::string_view text, const CsvDialect& dialect);
 using CsvField = std::optional<std::string_view>;
 
 // The fields are parts of `record`, from which this removes the escapes. Throws 22P04 for a misplaced quote.
-void SplitRecord(std::span<char> record, const CsvDialect& dialect, std::vector<CsvField>& fields);
+// `width` is the number of fields that a row has, if that is known.
+void SplitRecord(std::span<char> record, const CsvDialect& dialect, std::vector<CsvField>& fields, size_t width = 0);
+
+// Two stray quotes, such as ditto marks, look like one value that holds the rows between them. Throws 22P04 if a value
+// of the record on `line` spans lines and, were its two quotes text, a line inside it or both its first and its last
+// would have `width` fields.
+void RefuseTwoReadings(std::span<const CsvField> fields, size_t width, char delimiter, uint64_t line);
 
 // Zero if it has a misplaced quote.
 size_t CountFields(std::string_view record, const CsvDialect& dialect);

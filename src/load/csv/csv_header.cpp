@@ -38,6 +38,12 @@ class HeaderParser {
       throw Error(sqlstate::kBadFile, "its header is not text; {}", kEncodingAdvice);
     }
     CsvHeader header = Split(line, format_.delimiter ? *format_.delimiter : FindDelimiter(line));
+    if (header.dialect.refuses_two_readings) {
+      std::string text = line.text;
+      std::vector<CsvField> fields;
+      SplitRecord(text, header.dialect, fields);
+      RefuseTwoReadings(fields, fields.size(), header.dialect.delimiter, line.number);
+    }
     std::set<std::string> seen;
     for (size_t i = 0; i < header.names.size() && !format_.ignore_extra_columns; ++i) {
       if (!header.names[i].empty() && seen.insert(Lowercase(header.names[i])).second) continue;
@@ -64,7 +70,6 @@ class HeaderParser {
   CsvHeader Split(const Line& line, char delimiter) const {
     CsvHeader header{.dialect = With(delimiter), .first_row = line.next};
     if (CountFields(line.text, header.dialect) == 0) FailQuotes(line);
-    header.is_quoted = line.text.starts_with(header.dialect.quote);
     std::string text = line.text;
     std::vector<CsvField> fields;
     SplitRecord(text, header.dialect, fields);
@@ -153,8 +158,13 @@ class HeaderParser {
 }  // namespace
 
 CsvDialect DialectOf(const pgtypes::CopyFormat& format) {
-  return {format.delimiter.value_or(','), format.quote, format.escape, format.null,
-          format.kind == pgtypes::CopyFormat::Kind::kCsv};
+  return {.delimiter = format.delimiter.value_or(','),
+          .quote = format.quote,
+          .escape = format.escape,
+          .null = format.null,
+          .is_postgres = format.kind == pgtypes::CopyFormat::Kind::kCsv,
+          .is_single_line = format.multiline == false,
+          .refuses_two_readings = !format.multiline.has_value()};
 }
 
 CsvHeader ReadCsvHeader(const std::filesystem::path& file, const pgtypes::CopyFormat& format,

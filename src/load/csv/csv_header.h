@@ -19,7 +19,6 @@ struct CsvHeader {
   CsvDialect dialect;
   std::vector<std::string> names;
   bool has_spare_delimiter = false;  // After the last name.
-  bool is_quoted = false;            // Its first name.
   TextPosition first_row;
 };
 

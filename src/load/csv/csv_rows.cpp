@@ -1,5 +1,6 @@
 #include "load/csv/csv_rows.h"
 
+#include <absl/strings/str_replace.h>
 #include <utf8_validity.h>
 
 #include <algorithm>
@@ -12,13 +13,18 @@ namespace {
 
 using EmptyRows = pgtypes::CopyFormat::EmptyRows;
 
-int FilledFields(std::string_view record, const CsvDialect& dialect) {
-  return FilledFields(record, {&dialect.delimiter, 1}, dialect);
+bool IsEmpty(std::string_view record, const CsvDialect& dialect) {
+  // A row of nothing but ditto marks is not empty.
+  if (dialect.is_single_line && record.contains(dialect.quote)) {
+    const std::string unpaired = absl::StrReplaceAll(record, {{std::string(2, dialect.quote), ""}});
+    if (unpaired.contains(dialect.quote)) return false;
+  }
+  return FilledFields(record, {&dialect.delimiter, 1}, dialect) == 0;
 }
 
 // In a file of one column, an empty line is a row.
 bool IsPassedOver(std::string_view record, uint64_t line, const CsvShape& shape) {
-  if (shape.columns == 1 || FilledFields(record, shape.dialect) > 0) return false;
+  if (shape.columns == 1 || !IsEmpty(record, shape.dialect)) return false;
   if (!record.contains(shape.dialect.delimiter) || shape.empty_rows == EmptyRows::kSkip) return true;
   if (shape.empty_rows == EmptyRows::kNull) return false;
   throw Error(sqlstate::kBadFile,
@@ -34,7 +40,7 @@ void CheckText(std::string_view record, const CsvDialect& dialect) {
 }
 
 void CheckCount(std::vector<CsvField>& fields, const CsvShape& shape) {
-  const size_t expected = shape.columns + (shape.has_spare_delimiter ? 1 : 0);
+  const size_t expected = shape.width();
   const bool ends_empty = fields.back().value_or("").empty();
   if (fields.size() != expected) {
     throw Error(sqlstate::kBadFile, "expected {} fields, found {}{}", expected, fields.size(),
@@ -65,7 +71,10 @@ bool NextCsvRow(RecordReader& records, const CsvShape& shape, std::vector<CsvFie
         throw Error(sqlstate::kBadFile, "some lines end in a bare CR and some do not; quote a value that has one");
       }
       CheckText(text, shape.dialect);
-      SplitRecord(*record, shape.dialect, fields);
+      SplitRecord(*record, shape.dialect, fields, shape.width());
+      if (shape.dialect.refuses_two_readings && (text.contains('\n') || text.contains('\r'))) {
+        RefuseTwoReadings(fields, shape.width(), shape.dialect.delimiter, records.line());
+      }
       CheckCount(fields, shape);
       return true;
     } catch (const Error& error) {
@@ -83,7 +92,7 @@ void LookAtFirstRow(const std::filesystem::path& file, TextPosition start, bool 
   auto record = records.Next();
   shape.ends_in_bare_cr = shape.columns == 1 && records.ending() == "\r";
   if (!header_has_spare_delimiter) return;
-  while (record && FilledFields({record->data(), record->size()}, shape.dialect) == 0) record = records.Next();
+  while (record && IsEmpty({record->data(), record->size()}, shape.dialect)) record = records.Next();
   shape.has_spare_delimiter = !record || CountFields({record->data(), record->size()}, shape.dialect) > shape.columns;
 }
 

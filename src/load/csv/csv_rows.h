@@ -17,6 +17,7 @@ struct CsvShape {
   bool ends_in_bare_cr = false;      // As the first line does.
   size_t max_record_bytes = kMaxRecordBytes;
 
+  size_t width() const { return columns + (has_spare_delimiter ? 1 : 0); }
   bool operator==(const CsvShape&) const = default;
 };
 

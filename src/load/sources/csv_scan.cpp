@@ -17,7 +17,8 @@ struct ScannedFile {
   TextPosition start;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvDialect, delimiter, quote, escape, null, is_postgres, is_spaced)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvDialect, delimiter, quote, escape, null, is_postgres, is_spaced, is_single_line,
+                                   refuses_two_readings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvShape, dialect, columns, empty_rows, has_spare_delimiter, ends_in_bare_cr,
                                    max_record_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TextPosition, offset, line)

@@ -16,14 +16,12 @@
 #include "embedded/instance.h"
 #include "load/csv/csv_header.h"
 #include "load/csv/pg_file.h"
-#include "load/csv/stray_quotes.h"
 #include "load/csv/transcode.h"
 #include "load/sources/csv_scan.h"
 #include "load/sources/doubtful_points.h"
 #include "load/sources/folders.h"
 #include "load/sources/gunzip.h"
 #include "load/sources/parquet_footer.h"
-#include "load/values/exact_cast.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
 
@@ -160,26 +158,7 @@ class SourceOpener {
     source.layout.names = NamesOfFields(header.names);
     source.layout.csv = {header.dialect, source.layout.names.size(), format().empty_rows};
     LookAtFirstRow(source.path, source.first_row, header.has_spare_delimiter, source.layout.csv);
-    if (!header.dialect.is_postgres && !header.is_quoted) {
-      const auto fits = [&](size_t field, std::string_view text) { return MayFit(source.layout, field, text); };
-      RefuseStrayQuotes(source.path, source.first_row, source.layout.csv, fits, session_.cancel());
-    }
     if (!format().decimal_comma) CheckPoints(source);
-  }
-
-  // Only columns of numbers and times are asked.
-  bool MayFit(const SourceLayout& layout, size_t field, std::string_view text) const {
-    const auto column = by_name_.find(Lowercase(ColumnFor(layout.names[field])));
-    if (column == by_name_.end() || text.empty() || text == layout.csv.dialect.null) return true;
-    const duckdb::LogicalType type = embedded::ParseType(column->second->type());
-    if (!(type.IsNumeric() || type.IsTemporal()) || !duckdb::Value::StringIsValid(text.data(), text.size()))
-      return true;
-    duckdb::Vector from(duckdb::LogicalType::VARCHAR, 1);
-    from.SetValue(0, std::string(text));
-    duckdb::Vector to(type, 1);
-    const ValueForm form{.date_format = layout.DateFormatFor(type),
-                         .decimal_comma = layout.decimal_comma && type.IsNumeric()};
-    return !TryCastExactly(session_.context(), from, to, 1, form);
   }
 
   // For PostgreSQL, U+FEFF is a character like any other. It is a byte order mark where it can be no value's start.

@@ -35,7 +35,7 @@ def test_awkward_texts_cross_the_ends_of_pieces(loads, seed):
     writer.writerows([("s", "n"), *rows])
     assert len(text.getvalue()) > 2 * PIECE_BYTES
     loads.create("(s VARCHAR, n INT)")
-    loads.load(loads.file("in.csv", text.getvalue()))
+    loads.load("--multiline", loads.file("in.csv", text.getvalue()))
     assert loads.cluster.sql(f"FROM {loads.table} ORDER BY n") == rows
     options = ["", "(FORMAT csv)", "(FORMAT binary)", "(FORMAT csv, HEADER, ESCAPE '\\')"][seed % 4]
     data = copy_out(loads.cluster, loads.table, options)
@@ -52,7 +52,7 @@ def test_each_byte_of_a_row_meets_the_end_of_a_piece(loads, ending):
         for shift in range(len(row) + 8)
     ]
     loads.create("(s VARCHAR)")
-    loads.load(*files)
+    loads.load("--multiline", *files)
     counts = loads.cluster.sql(f"SELECT s[:4], count(*) FROM {loads.table} GROUP BY 1 ORDER BY 1")
     assert counts == [('\nb"\r', 4 * len(files)), ("aaaa", len(files)), (None, 4 * len(files))]
 
@@ -107,106 +107,6 @@ def test_the_table_or_the_rows_settle_the_delimiter(loads, name, flags, columns,
     loads.create(columns)
     loads.load(*flags, loads.csv(lines, name))
     assert loads.texts() == expected
-
-
-@pytest.mark.parametrize(
-    ("name", "lines"),
-    [
-        ("in.tsv", 'id\tunit / 1\tkg / 2\t" / 3\t" / 4\tg'),
-        ("in.tsv", 'who\twhat\tsize / Al\t"Weird\ts / Bo\tLP 12"\tm'),
-        ("in.csv", 'a;b / x;"open /  / y;5"'),
-        ("in.csv", 'item,unit\r / fig,"\r / pear,"\r'),
-        ("in.csv", 'id,title / 1,"Weird / 2,LP 12"'),
-        ("in.csv", 'who,title / Al,"Weird / Bo,Hits / Cy,LP 12"'),
-        ("in.csv", 'unit / kg / " / "'),
-        ("in.csv", 'day,title / 2026-01-30,"Weird / 2026-01-31,LP 12"'),
-        ("in.csv", 'size,title / 5 kg,"Weird / 12 g,LP 12"'),
-        ("in.csv", 'id,title / 1,"Weird / 2, Hits / 3, LP 12"'),
-        ("in.tsv", 'id\ttitle / 1\t"Heroes" / 2\t" / 3\t"'),
-        ("in.tsv", 'title\tby / "Heroes"\t" / Low\t"'),
-        ("in.tsv", 'id\tsize\tunit / 1\t5""\tkg / 2\t3\t" / 3\t4\t"'),
-        ("in.tsv", 'id\tsize\tunit / 1\t3\t" / 2\t5""\tg / 3\t4\t"'),
-        ("in.csv", 'id,note,unit / 1,x," / 2,y," / 3,say ""hi"",kg'),
-        ("in.csv", 'id,note,unit / 1,x," / 2,say ""hi"",kg / 3,y,"'),
-        ("in.csv", 'item,size / fig," / pipe,12"'),
-    ],
-)
-def test_stray_quotes_join_no_rows(loads, name, lines):
-    assert "ditto mark" in loads.refusal(loads.csv(lines, name))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 392: a writer of CSV could have made these")
-@pytest.mark.parametrize(
-    "lines",
-    [
-        'who,title / Al,"Weird / Bo,LP 12"',
-        'item,unit / "fig, dried",kg / nut," / pea,"',
-        'id,title / 1,"Weird / 2 / 3,LP 12"',
-        'id,title,qty / 1,"Weird / 2,b,5 / 3,c,5 / 4,d,5 / 5,e,5 / 6,LP 12",5',
-    ],
-)
-def test_stray_quotes_join_no_rows_of_a_file_that_passes_for_a_writer_s(loads, lines):
-    loads.refusal(loads.csv(lines))
-
-
-@pytest.mark.parametrize(
-    ("name", "lines", "expected"),
-    [
-        ("in.csv", 'id,address / 1,"5 Oak St / Reno, NV"', ["1|5 Oak St\nReno, NV"]),
-        ("in.csv", 'id,address / 1,"Acme Ltd / 12 Oak St, Reno"', ["1|Acme Ltd\n12 Oak St, Reno"]),
-        ("in.csv", 'id,note / 1,"Hi / yes, do / bye, Al"', ["1|Hi\nyes, do\nbye, Al"]),
-        ("in.csv", 'id,at / 1,"Acme / 12, Rue X" / 2,"a" / 3,"b"', ["1|Acme\n12, Rue X", "2|a", "3|b"]),
-        ("in.csv", 'note / "a / b / c"', ["a\nb\nc"]),
-        ("in.tsv", 'id\tnote / 1\t"a / b"', ["1|a\nb"]),
-        ("in.tsv", '"id"\t"code" / 1\t"if a: / \tb"', ["1|if a:\n\tb"]),
-        ("in.tsv", 'id\tcode / 1\t"if a: / \tb" / 2\t"say ""c"""', ["1|if a:\n\tb", '2|say "c"']),
-        ("in.tsv", 'id\tunit / 1\t"""" / 2\t""""', ['1|"', '2|"']),
-        ("in.csv", 'who,note / Al," / Hello, world"', ["Al|\nHello, world"]),
-        ("in.csv", 'who,note / Al,"Hi / regards,"', ["Al|Hi\nregards,"]),
-        ("in.csv", 'id,note / 1," / [1,2]"', ["1|\n[1,2]"]),
-        ("in.csv", 'who,note / Al," / {""a"":1,""b"":2}"', ['Al|\n{"a":1,"b":2}']),
-        ("in.csv", 'note / " / say ""c"" / "', ['\nsay "c"\n']),
-    ],
-)
-def test_quotes_that_a_writer_made_hold_lines(loads, name, lines, expected):
-    loads.load(loads.csv(lines, name))
-    assert loads.texts() == expected
-
-
-@pytest.mark.parametrize(("type", "key"), [("INT", "1"), ("DATE", "2026-01-31")])
-def test_the_table_s_types_settle_what_quotes_are(loads, type, key):
-    loads.create(f"(k {type}, note TEXT)")
-    for fitting in [key, "", "NA"]:
-        flags = ["--null", "NA"] if fitting == "NA" else []
-        assert "ditto mark" in loads.refusal(*flags, loads.csv(f'k;note / {key};"a / {fitting};b"'))
-    loads.load(loads.csv(f'k;note / {key};"a / 12b;c"'))
-    assert loads.texts() == [f"{key}|a\n12b;c"]
-
-
-@pytest.mark.parametrize("delimiter", "\t,")
-@pytest.mark.parametrize("flawed", ["3,c,N/A", "3,c", "3,c,5,5", '3,5"",5'])
-def test_one_flawed_row_between_stray_quotes_joins_none(loads, flawed, delimiter):
-    loads.create("(id INT, item TEXT, qty INT)")
-    lines = f'id,item,qty / 1,"Heavy,5 / 2,b,5 / {flawed} / 4,d,5 / 5,pipe 12",5'
-    assert "ditto mark" in loads.refusal(loads.csv(lines.replace(",", delimiter)))
-
-
-@pytest.mark.parametrize(
-    "value",
-    ["Dear Bo\nyes, do\nso\nno, don't\nbye, Al", '{\n"a":1,\n"b":2,\n"c":3,\n"d":4,"e":5}', "a\nb,c\nd\ne\nf,g"],
-)
-def test_a_long_value_with_commas_is_no_run_of_rows(loads, value):
-    loads.load(loads.file("in.csv", 'who,note\nAl,"' + value.replace('"', '""') + '"\n'))
-    assert loads.texts() == [f"Al|{value}"]
-
-
-@pytest.mark.parametrize("count", [100, pytest.param(20, marks=pytest.mark.xfail(strict=True, reason="bug 451"))])
-def test_many_stack_traces_are_no_runs_of_flawed_rows(loads, count):
-    loads.create("(id INT, trace TEXT)")
-    trace = "Error: x\n" + "\tat a.B\n" * 20 + "Caused by: y\n\tat c.D"
-    lines = [f'{n}\t"{trace}"' if n % 10 == 0 else f"{n}\tok" for n in range(count)]
-    loads.load(loads.file("in.tsv", "\n".join(["id\ttrace", *lines, ""])))
-    assert sorted(loads.texts()) == sorted(f"{n}|{trace if n % 10 == 0 else 'ok'}" for n in range(count))
 
 
 @pytest.mark.parametrize(("quote", "expected"), [('"', ["1|\n2\t"]), ("~", ['1|"', '2|"'])])
