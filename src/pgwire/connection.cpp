@@ -164,7 +164,11 @@ void Connection::Run() {
 bool Connection::Greet() {
   do {
     ThrowIfAborted();
-    while (Flush() && Receive() > 0) {
+    while (SeeOpening() && Flush() && Receive() > 0) {
+      // Nothing else shows that it was not meant for another service with the same certificate.
+      if (opening_ == Opening::kTls && !socket_.HasNamedProtocol()) {
+        throw Error(sqlstate::kProtocolViolation, "a client that begins with TLS must name \"postgresql\" by ALPN");
+      }
       std::optional<Handshake::Result> result = handshake_->Advance(in_, out_);
       if (!result) continue;
       if (std::holds_alternative<Handshake::StartTls>(*result)) {
@@ -180,6 +184,19 @@ bool Connection::Greet() {
       return true;
     }
   } while (!Park(false));
+  return true;
+}
+
+// Returns whether the first byte has come. No packet's length starts like TLS.
+bool Connection::SeeOpening() {
+  if (opening_ != Opening::kUnknown || !commons_.options.tls) return true;
+  const std::optional<bool> is_tls = socket_.NextIsTls();
+  if (!is_tls) return false;
+  opening_ = *is_tls ? Opening::kTls : Opening::kPlain;
+  if (*is_tls) {
+    socket_.StartTls(*commons_.options.tls);
+    handshake_->NoteEncrypted();
+  }
   return true;
 }
 

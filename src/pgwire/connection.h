@@ -52,6 +52,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   enum class Activity { kParked, kQueued, kRunning, kClosed };
+  // What the client has begun with. After a plain start it may still ask for TLS.
+  enum class Opening { kUnknown, kPlain, kTls };
 
   // These need the lock.
   void Wake();
@@ -65,6 +67,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // These run on the borrowed thread.
   void Run();
   bool Greet();
+  bool SeeOpening();
   void OpenSession(Login login);
   bool Converse();
   bool Park(bool pinned);
@@ -83,6 +86,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Inbox in_;
   size_t counted_input_bytes_ = 0;
   Outbox out_;
+  Opening opening_ = Opening::kUnknown;
   std::unique_ptr<Handshake> handshake_;
   Conversation::Next next_ = Conversation::Next::kAdvance;
   bool drained_ = false;     // The last read emptied the socket, so whatever comes later is news.

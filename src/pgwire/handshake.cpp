@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/text.h"
+#include "base/units.h"
 #include "pgtypes/bytes.h"
 #include "pgwire/limits.h"
 
@@ -66,6 +67,10 @@ Login ReadStartup(int32_t version, pgtypes::FieldReader& reader, Outbox& out) {
       login.user = std::move(value);
     } else if (name == "options") {
       options = std::move(value);
+    } else if (name == "replication") {
+      if (value == "database" || ParseSwitch(name, value)) {
+        throw Error(sqlstate::kNotSupported, "replication connections are not supported");
+      }
     } else if (name.starts_with("_pq_.")) {
       extensions.push_back(name);
     } else if (name != "database") {  // A cluster is one database, by whatever name.

@@ -32,6 +32,8 @@ class Handshake {
         decoy_secret_(std::move(decoy_secret)),
         random_bytes_(std::move(random_bytes)) {}
 
+  // For a client that begins with TLS, without asking.
+  void NoteEncrypted() { encrypted_ = true; }
   // Empty while it needs more input. Whatever it throws ends the connection.
   std::optional<Result> Advance(Inbox& in, Outbox& out);
 

@@ -76,6 +76,19 @@ bool Socket::IsFromLoopback() const {
   return getpeername(descriptor(), peer.data(), &size) == 0 && peer.address().is_loopback();
 }
 
+std::optional<bool> Socket::NextIsTls() const {
+  char first = 0;
+  if (Transferred(recv(descriptor(), &first, 1, MSG_PEEK)) == 0) return std::nullopt;
+  return first == SSL3_RT_HANDSHAKE;
+}
+
+bool Socket::HasNamedProtocol() const {
+  const unsigned char* name = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(tls_.get(), &name, &size);
+  return size > 0;
+}
+
 size_t Socket::Read(std::span<char> buffer) {
   if (!tls_) return Transferred(recv(descriptor(), buffer.data(), buffer.size(), 0));
   ERR_clear_error();  // Threads take turns, and others use OpenSSL too.

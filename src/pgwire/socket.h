@@ -39,6 +39,10 @@ class Socket {
   Instant LastArrival() const;
   // From here on, the calls also carry out the TLS handshake. SIGPIPE must be ignored.
   void StartTls(const TlsIdentity& identity) { tls_ = identity.Accept(descriptor()); }
+  // Whether the unread bytes start a TLS handshake. Empty if there are none yet.
+  std::optional<bool> NextIsTls() const;
+  // Whether the client has named our protocol in its TLS handshake (ALPN).
+  bool HasNamedProtocol() const;
   // Short of filling `buffer`, it gives all that has arrived.
   size_t Read(std::span<char> buffer);
   size_t Write(std::string_view bytes);

@@ -14,11 +14,21 @@ constexpr int kValidDays = 3650;
 template <typename T>
 using Owned = std::unique_ptr<T, void (*)(T*)>;
 
+int ChooseProtocol(SSL*, const unsigned char** chosen, unsigned char* chosen_size, const unsigned char* offered,
+                   unsigned offered_size, void*) {
+  static constexpr unsigned char kOurs[] = "\012postgresql";  // Its length comes first.
+  const int outcome = SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size, kOurs, sizeof kOurs - 1,
+                                            offered, offered_size);
+  // Other protocols are no error here, since the HTTP port has such a context too.
+  return outcome == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
+}
+
 SSL_CTX* NewContext() {
   SSL_CTX* context = SSL_CTX_new(TLS_server_method());
   VARVE_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION) == 1);
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_alpn_select_cb(context, ChooseProtocol, nullptr);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_mode(context,
                    SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER | SSL_MODE_RELEASE_BUFFERS);

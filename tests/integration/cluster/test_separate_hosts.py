@@ -79,6 +79,21 @@ def test_clients_can_verify_the_operators_certificate(hosts):
     with pytest.raises(psycopg.OperationalError, match="certificate verify failed"):
         hosts.sql("SELECT 1", sslmode="verify-full", sslrootcert=other)
 
+    assert hosts.sql("SELECT 1", sslnegotiation="direct", channel_binding="require", **verified) == [(1,)]
+
+    def answer_to_direct_tls(protocols):
+        context = ssl.create_default_context(cafile=certificate)
+        context.verify_flags = ssl.VERIFY_DEFAULT
+        context.set_alpn_protocols(protocols)
+        plain = socket.create_connection((hosts.host(20), 15432))
+        with plain, context.wrap_socket(plain, server_hostname=hosts.host(20)) as connection:
+            connection.sendall(b"\0\0\0\x14\0\3\0\0user\0admin\0\0")
+            return connection.recv(1000)
+
+    assert b"SCRAM" in answer_to_direct_tls(["h2", "postgresql"])
+    assert b"08P01" in answer_to_direct_tls([])
+    assert b"08P01" in answer_to_direct_tls(["h2"])
+
 
 def test_supervisors_share_a_warehouse_and_cover_for_each_other(hosts):
     def names(count):
