@@ -41,6 +41,10 @@ class PgClient {
   // As last reported by the server.
   std::optional<std::string> Setting(const char* name) const;
   bool connected() const { return PQstatus(connection_.get()) == CONNECTION_OK; }
+  bool in_transaction() const {
+    const PGTransactionStatusType status = PQtransactionStatus(connection_.get());
+    return status == PQTRANS_INTRANS || status == PQTRANS_INERROR;
+  }
 
  private:
   [[noreturn]] void Fail(std::string_view code) const;

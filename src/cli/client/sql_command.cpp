@@ -89,6 +89,10 @@ int RunSql(const std::string& dsn, const std::optional<std::string>& sql) {
   return ReportFailure([&] {
     PgClient client(dsn);
     sql ? RunAndPrint(client, *sql, StandardInput::kFree) : RunStandardInput(client);
+    if (client.in_transaction()) {
+      throw Error(sqlstate::kActiveTransaction,
+                  "the input ends inside a transaction, which is rolled back; add COMMIT");
+    }
   });
 }
 

@@ -54,6 +54,14 @@ def test_a_value_does_not_rename_a_column(db, query, value):
     assert run_prepared(db, value or answer(db, "SELECT now()::TEXT")[0][0]) == b"1"
 
 
+def test_only_a_wish_for_replication_is_refused(cluster):
+    with cluster.connect(replication="false") as db:
+        assert db.execute("SELECT 1").fetchall() == [(1,)]
+    for wish in ["true", "database"]:
+        with pytest.raises(psycopg.OperationalError, match="replication connections are not supported"):
+            cluster.connect(replication=wish)
+
+
 def test_varve_sql_receives_a_copy(cluster, db):
     db.execute("CREATE TABLE copied (id INTEGER)")
     result = cluster.varve("sql", "-c", "INSERT INTO copied VALUES (1); COPY copied TO STDOUT; SELECT 2 AS n")
@@ -66,6 +74,17 @@ def test_varve_sql_says_when_the_outcome_is_unknown(cluster):
         result = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
     assert result.returncode != 0
     assert result.stderr.startswith("ERROR 40003")
+
+
+@pytest.mark.parametrize("as_argument", [True, False])
+def test_varve_sql_fails_if_it_leaves_a_transaction_open(cluster, as_argument):
+    cluster.sql("CREATE OR REPLACE TABLE uncommitted (id INTEGER)")
+    script = "BEGIN; INSERT INTO uncommitted VALUES (1);"
+    command = [cluster.binary, "sql", "--dir", cluster.dir, *(["-c", script] if as_argument else [])]
+    result = subprocess.run(command, input=script, capture_output=True, text=True)
+    assert (result.returncode, result.stderr[:11]) == (1, "ERROR 25001")
+    cluster.varve("sql", input=script + "COMMIT")
+    assert cluster.sql("FROM uncommitted") == [(1,)]
 
 
 def test_varve_sql_prints_past_a_zero_byte(cluster):
