@@ -1,5 +1,9 @@
 #include "meta/store_calls.h"
 
+#include <spdlog/spdlog.h>
+
+#include "store/keys_left.h"
+
 namespace varve::meta {
 namespace {
 
@@ -23,7 +27,13 @@ StoreCalls::Pending<std::vector<std::string>> StoreCalls::List(std::string_view 
 StoreCalls::Pending<size_t> StoreCalls::Delete(std::vector<std::string> keys) {
   Pending<size_t> pending;
   pending.state_->result = keys.size();
-  Add(pending.state_, Checked([keys = std::move(keys)](store::ObjectStore& store) { store.Delete(keys); }));
+  Add(pending.state_, Checked([keys = std::move(keys)](store::ObjectStore& store) {
+        try {
+          store.Delete(keys);
+        } catch (const store::KeysLeft& left) {
+          spdlog::warn("{}; a later sweep tries again", left.what());
+        }
+      }));
   return pending;
 }
 

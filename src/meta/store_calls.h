@@ -59,7 +59,8 @@ class StoreCalls {
 
   Pending<std::optional<std::string>> Get(std::string key);
   Pending<std::vector<std::string>> List(std::string_view prefix, std::string start_after, size_t limit);
-  // Gives the number of keys.
+  // For garbage that a later listing finds again: it ends even if the store keeps some of the keys, so that those hold
+  // up no others. Gives the number of keys.
   Pending<size_t> Delete(std::vector<std::string> keys);
   // Ends after the pause that precedes a retry.
   Pending<bool> Pause();

@@ -47,7 +47,7 @@ class Upload {
 
   const std::string& id() const { return id_; }
 
-  // Empty if the store no longer knows the upload: it restarted, or the reply to the last step was lost.
+  // Empty if it takes a new upload: the store restarted, the reply to the last step was lost, or that met a conflict.
   std::optional<Creation> Run(bool only_if_absent) {
     std::atomic<bool> known = true;
     std::vector<std::string> buffers(PartsInFlight());
@@ -86,12 +86,14 @@ class Upload {
                 .tolerated = kForgotten,
                 .root = "CompleteMultipartUploadResult",
                 .bytes_to_store = bytes_,
-                .is_conditional = only_if_absent};
+                .is_conditional = only_if_absent,
+                .ends_at_conflict = only_if_absent};
     if (only_if_absent) call.request.headers.emplace_back(kOnlyIfAbsent);
     const S3Reply reply = caller_.Call(call);
     if (reply.succeeded) return Creation::kCreated;
-    if (reply.xml.child("Error").child_value("Code") == kForgotten) return std::nullopt;
-    Abort();
+    const std::string_view code = reply.xml.child("Error").child_value("Code");
+    if (code != kForgotten) Abort();
+    if (code != kConditionFailed) return std::nullopt;
     return reply.repeated ? Creation::kTakenMeanwhile : Creation::kTaken;
   }
 
@@ -109,7 +111,7 @@ Creation Store(S3Caller& caller, const std::string& path, const File& file, bool
   if (file.Size() > kMaxParts * kPartBytes) {
     throw Error(sqlstate::kLimitExceeded, "cannot store a file of more than {} bytes", kMaxParts * kPartBytes);
   }
-  for (Retries retries = caller.NewRetries();; retries.PauseOrGiveUp("it keeps forgetting the upload of " + path)) {
+  for (Retries retries = caller.NewRetries();; retries.PauseOrGiveUp("it keeps dropping the upload of " + path)) {
     Upload upload(caller, path, file);
     uploads.push_back(upload.id());
     try {

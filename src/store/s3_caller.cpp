@@ -15,7 +15,6 @@
 namespace varve::store {
 namespace {
 
-constexpr std::string_view kConditionFailed = "PreconditionFailed";
 constexpr Duration kLongestFirstReadTimeout = 8s;
 // Larger answers may have been slow for their size.
 constexpr size_t kSmallAnswerBytes = 64 << 10;
@@ -55,6 +54,11 @@ bool IsPassing(long status, std::string_view code) {
   // The request was damaged on its way, or held up by a pause of either side.
   return code == "RequestTimeout" || code == "RequestTimeTooSkewed" || code == "IncompleteBody" ||
          code == "BadDigest" || code == "XAmzContentSHA256Mismatch";
+}
+
+std::string_view Refusal(long status, std::string_view code) {
+  if (code == "InvalidObjectState") return "has archived the object, which must be restored first";
+  return status == 403 ? "refused our credentials" : "refused a request";
 }
 
 }  // namespace
@@ -153,11 +157,11 @@ std::expected<S3Reply, std::string> S3Caller::Attempt(const S3Call& call, Durati
   if (reply.succeeded) return reply;
 
   if (!code.empty() && (code == call.tolerated || (call.is_conditional && code == kConditionFailed))) return reply;
+  if (call.ends_at_conflict && (http.status == 409 || code == "ConditionalRequestConflict")) return reply;
   const std::string failure = describe(fmt::format("HTTP {} {} {}", http.status, code, error.child_value("Message")));
   if (turn && IsThrottling(http.status, code)) turn->NoteRefusal(failure);
   if (IsPassing(http.status, code) || (awaits_keys && code == "ExpiredToken")) return std::unexpected(failure);
-  const char* what = http.status == 403 ? "our credentials" : "a request";
-  throw Error(sqlstate::kIoError, "the object store refused {}: {}", what, failure);
+  throw Error(sqlstate::kIoError, "the object store {}: {}", Refusal(http.status, code), failure);
 }
 
 }  // namespace varve::store

@@ -6,7 +6,9 @@
 
 #include "base/error.h"
 #include "base/files.h"
+#include "store/keys_left.h"
 #include "store/multipart_upload.h"
+#include "store/outage.h"
 #include "store/s3_caller.h"
 #include "store/s3_text.h"
 #include "store/upload_room.h"
@@ -118,13 +120,21 @@ class S3Client : public ObjectStore {
   }
 
   void Delete(const std::vector<std::string>& keys) override {
+    std::optional<KeysLeft> failure;
     for (const auto batch : keys | std::views::chunk(kMaxKeysPerRequest)) {
       std::vector<std::string> left;
       for (const std::string& key : batch) left.push_back(prefix_ + key);
-      for (Retries retries = caller_.NewRetries(); !(left = TryDelete(left)).empty();) {
-        retries.PauseOrGiveUp("it keeps failing to delete " + left.front());
+      for (Retries retries = caller_.NewRetries(); !(left = TryDelete(left, failure)).empty();) {
+        try {
+          retries.PauseOrGiveUp("it keeps failing to delete " + left.front());
+        } catch (const Error& error) {
+          if (!IsOutage(error)) throw;
+          failure = KeysLeft(error.code(), "{}", error.what());
+          break;
+        }
       }
     }
+    if (failure) throw KeysLeft(*failure);
   }
 
  private:
@@ -183,8 +193,8 @@ class S3Client : public ObjectStore {
     return {key.substr(prefix_.size()), entry.child("Size").text().as_ullong(), entry.child_value("ETag")};
   }
 
-  // Takes whole keys, and returns those that met a passing fault.
-  std::vector<std::string> TryDelete(const std::vector<std::string>& keys) {
+  // Takes whole keys, and returns those that met a passing fault. Notes in `refusal` if any is denied.
+  std::vector<std::string> TryDelete(const std::vector<std::string>& keys, std::optional<KeysLeft>& refusal) {
     pugi::xml_document document;
     pugi::xml_node root = document.append_child("Delete");
     AddElement(root, "Quiet", true);
@@ -198,8 +208,12 @@ class S3Client : public ObjectStore {
     for (const pugi::xml_node error : reply.xml.document_element().children("Error")) {
       const std::string_view code = error.child_value("Code");
       const char* key = error.child_value("Key");
-      if (code == "AccessDenied") throw Error(sqlstate::kIoError, "our credentials may not delete {}", key);
-      if (code != "NoSuchKey") failed.emplace_back(key);
+      // MinIO gives the second for a locked object.
+      if (code == "AccessDenied" || code == "InvalidRequest") {
+        refusal = KeysLeft(sqlstate::kIoError, "the object store refused to delete {}: {}", key, code);
+      } else if (code != "NoSuchKey") {
+        failed.emplace_back(key);
+      }
     }
     return failed;
   }

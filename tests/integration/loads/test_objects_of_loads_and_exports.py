@@ -323,3 +323,54 @@ def test_a_late_claim_does_not_block_a_folder(lake, db):
     assert sqlstate(db, "COPY (SELECT error('no ' || range) FROM range(2)) TO 's3://lake/late-claim/'") != "58P02"
     assert held[1][0] == 200
     wait_until(lambda: not lake.bucket.list("late-claim/"), "an empty folder", 30)
+
+
+@pytest.mark.parametrize(("status", "has_rival"), [(409, False), (200, False), (409, True)])
+def test_an_export_begins_a_new_upload_after_a_conflict(lake, db, status, has_rival):
+    key, spoiled = f"conflict-{status}-{has_rival}.csv", []
+
+    def spoil_the_first_upload(request):
+        if request.method != "POST" or "?uploadId" not in request.path or spoiled not in ([], [request.path]):
+            return None
+        spoiled[:] = [request.path]
+        if has_rival:
+            lake.put(key, "8")
+        return failure(status, "ConditionalRequestConflict")
+
+    lake.intercept = spoil_the_first_upload
+    with pytest.raises(psycopg.errors.DuplicateFile) if has_rival else contextlib.nullcontext():
+        db.execute(f"COPY ({LARGE_RESULT.format(7)}) TO 's3://lake/{key}' (FORMAT csv)")
+    assert spoiled
+    assert lake.bucket.request("GET", key).startswith(b"8" if has_rival else b"7")
+
+
+def test_an_archived_object_is_named_as_such(lake, db):
+    lake.put("cold.csv", "n\n1\n")
+    lake.intercept = lambda request: failure(403, "InvalidObjectState") if "Range" in request.headers else None
+    with pytest.raises(psycopg.errors.IoError, match=r"has archived the object.*cold\.csv"):
+        db.execute("COPY t FROM 's3://lake/cold.csv'")
+
+
+def test_a_key_that_cannot_be_deleted_holds_up_no_other(lake, make_cluster):
+    options = {"store": "s3://lake/collected", "retention": "1s", "gc_interval": "1s", "workers": 1}
+    database = make_cluster(**lake.cluster_options() | options)
+    database.sql("CREATE TABLE a AS SELECT 1 AS x")
+    [guarded], refused = lake.bucket.list("collected/data/"), threading.Event()
+
+    def refuse_one(request):
+        if "?delete" not in request.path or guarded.encode() not in request.body:
+            return None
+        for key in set(re.findall("<Key>(.*?)</Key>", request.body.decode())) - {guarded}:
+            lake.bucket.request("DELETE", key)
+        refused.set()
+        error = f"<Error><Key>{guarded}</Key><Code>AccessDenied</Code></Error>"
+        return 200, [], f"<DeleteResult>{error}</DeleteResult>".encode()
+
+    lake.intercept = refuse_one
+    database.sql("DROP TABLE a")
+    assert refused.wait(60)
+    database.sql("CREATE TABLE b WITH (file_rows = 10) AS FROM range(50)")
+    database.sql("DROP TABLE b")
+    wait_until(lambda: lake.bucket.list("collected/data/") == [guarded], "the later files to go", 30)
+    lake.intercept = lambda request: None
+    wait_until(lambda: not lake.bucket.list("collected/data/"), "the sweep to take the first", 60)
