@@ -9,7 +9,8 @@
   that fit the table. Two lines that a lone quote opens are a value only after a number, or with spaces after the
   second's commas (src/load/csv/stray_quotes.cpp).
 - **Cost:** a valid file whose only sign of quoting is a value of those two shapes now needs `FORMAT csv`.
-- **Still open:** `Al,"Weird` before `Bo,LP 12"` has the bytes of a name and an address, and ditto marks beside a field
+- **Left open then:** `Al,"Weird` before `Bo,LP 12"` has the bytes of a name and an address, and ditto marks beside a field
   that needs its quotes have those of a value that starts with a line break. Refusing either would refuse exports, as in
   bug 377.
-- **Test:** `test_stray_quotes_join_no_rows` and the next two in tests/integration/loads/test_load_exactly.py.
+- **Closed** by [one rule](../csv-quotes.md), which replaced every such guess and refuses these files.
+- **Test:** tests/integration/loads/test_csv_quotes.py.

@@ -6,5 +6,6 @@
 - **Fix:** they are also doubted if four lines in five are such rows, and the first and last have a row's fields
   (src/load/csv/stray_quotes.cpp). Lines whose commas all have a space after them stay prose.
 - **Cost:** a file whose only quoted values are tables of its own shape needs `FORMAT csv`.
-- **Still open:** with more flaws than that, as one in three lines, the rows pass for a value, like those of bug 392.
-- **Test:** `test_one_flawed_row_between_stray_quotes_joins_none` and the next in tests/integration/loads/test_load_exactly.py.
+- **Left open then:** with more flaws than that, as one in three lines, the rows pass for a value, like those of bug 392.
+- **Closed** by [one rule](../csv-quotes.md), which replaced every such guess and refuses these files.
+- **Test:** tests/integration/loads/test_csv_quotes.py.

@@ -4,6 +4,6 @@
 - **Shown:** 891 rows were joined, with exit 0, if the delimiter is a comma and a space or the opening quote's line
   lacks a field. 6ad3da6 does the same.
 - **Cause:** both files are well-formed CSV with one long value, and have the signs of prose that spare addresses.
-- **Open:** each wider doubt so far has refused valid files (bugs 377 and 443). No further one was tried.
-- **Test:** `test_stray_quotes_join_no_rows_of_a_file_that_passes_for_a_writer_s` in
-  tests/integration/loads/test_load_exactly.py, which is expected to fail.
+- **Left open then:** each wider doubt so far has refused valid files (bugs 377 and 443). No further one was tried.
+- **Closed** by [one rule](../csv-quotes.md), which replaced every such guess and refuses these files.
+- **Test:** tests/integration/loads/test_csv_quotes.py.

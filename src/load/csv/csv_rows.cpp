@@ -42,6 +42,11 @@ void CheckText(std::string_view record, const CsvDialect& dialect) {
 void CheckCount(std::vector<CsvField>& fields, const CsvShape& shape) {
   const size_t expected = shape.width();
   const bool ends_empty = fields.back().value_or("").empty();
+  const auto spans_lines = [](const CsvField& field) { return field && field->find_first_of("\r\n") < field->size(); };
+  if (fields.size() != expected && std::ranges::any_of(fields, spans_lines)) {
+    throw Error(sqlstate::kBadFile, "expected {} fields, found {} on several lines; {}", expected, fields.size(),
+                kSingleLineAdvice);
+  }
   if (fields.size() != expected) {
     throw Error(sqlstate::kBadFile, "expected {} fields, found {}{}", expected, fields.size(),
                 fields.size() < expected ? ""

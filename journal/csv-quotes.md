@@ -1,0 +1,22 @@
+# One rule for CSV's stray quotes
+
+Two lone quotes, such as ditto marks, have the bytes of one value that holds the rows between them. The loader told the
+two apart by the table's types, like numbers, spaces after commas and how often the file quoted. Each fix either joined
+rows elsewhere (bugs 327, 392, 429, 445) or refused valid files with no flag to load them (377, 443, 451).
+
+| Option | Joins rows | Valid files that need a flag |
+|---|---|---|
+| More guesses | Whenever a file passes for a writer's | Some, and nobody can say which |
+| RFC 4180 and a notice | Always | None |
+| One line for each row, unless told | Never | All with a value of several lines |
+| Refuse where there are two readings (chosen) | Only if no line between the quotes is a row, and the first or last is malformed too | Those whose lines have a row's width |
+
+The rule only counts delimiters, in the fields that the scan has split anyway. That removed a serial pass over the file.
+
+- `FORMAT csv` is PostgreSQL's format, and must read back what `COPY TO` writes, so it states the first reading.
+  `MULTILINE auto` gives it the rule.
+- The second reading is no "no quotes at all", which would break `"fig, dried"` in a file that also has ditto marks.
+- Judging each value alone was not enough: in `"a,b,c,d`, `e,f",g,"h`, `i,j,k",l`, three rows pass for one with two
+  values. So a record is also refused if each of its lines is a row. The header is judged too, as it can swallow rows.
+- The cost is highest in narrow files. With one column, nearly any value of several lines needs the flag; with two, so
+  does `1,"5 Oak St` before `Reno, NV"`. A quoted header no longer spares a file.
