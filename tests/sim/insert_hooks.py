@@ -14,7 +14,7 @@ def side(lines, mark):
 
 
 def main(source, copy, folders):
-    paths = [path for folder in folders for path in (source / folder).iterdir() if path.suffix in (".h", ".cpp")]
+    paths = [path for folder in folders for path in (source / folder).rglob("*") if path.suffix in (".h", ".cpp")]
     texts = {str(path.relative_to(source)): path.read_text() for path in paths}
     for block in RULES.read_text().split("\n@ ")[1:]:
         name, *lines = block.splitlines(keepends=True)
