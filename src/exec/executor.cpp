@@ -16,6 +16,7 @@
 #include "exec/kernels/kernels.h"
 #include "exec/write/fragment_writer.h"
 #include "scan/file_scanner.h"
+#include "sql/dialect/rewrite.h"
 #include "sql/fragment/fragment_plan.h"
 #include "sql/wire/range_route.h"
 
@@ -126,6 +127,7 @@ struct Executor::State {
     duckdb::ExtensionLoader loader(*database.instance, "varve");
     loader.RegisterFunction(TableReaderFunction());
     loader.RegisterFunction(sql::RangeRouteFunction());
+    sql::dialect::InstallFunctions(*database.instance);
   }
 
   duckdb::DuckDB database;

@@ -444,4 +444,19 @@ size_t EncodeRows(duckdb::ClientContext& context, duckdb::DataChunk& chunk, size
   return done;
 }
 
+Vector EncodeAsTexts(duckdb::ClientContext& context, const Vector& values, size_t count) {
+  Vector texts(LogicalType::VARCHAR, count);
+  Cells cells;
+  for (size_t done = 0; done < count; done += cells.rows) {
+    const idx_t batch = std::min<idx_t>(kBatchRows, count - done);
+    ColumnEncoder(context, values, done, batch, Format::kText).Write(batch, cells);
+    for (size_t row = 0; row < cells.rows; ++row) {
+      duckdb::FlatVector::GetData<string_t>(texts)[done + row] =
+          duckdb::StringVector::AddString(texts, cells[row].data(), cells[row].size());
+      duckdb::FlatVector::SetNull(texts, done + row, cells.nulls[row] != 0);
+    }
+  }
+  return texts;
+}
+
 }  // namespace varve::pgtypes

@@ -16,4 +16,7 @@ namespace varve::pgtypes {
 size_t EncodeRows(duckdb::ClientContext& context, duckdb::DataChunk& chunk, size_t offset, size_t limit,
                   std::span<const Format> formats, const Rewriter& rewriter, std::string& out);
 
+// A flat vector with the text that a client would be sent for each value.
+duckdb::Vector EncodeAsTexts(duckdb::ClientContext& context, const duckdb::Vector& values, size_t count);
+
 }  // namespace varve::pgtypes

@@ -57,6 +57,8 @@ class Session {
   virtual uint64_t savepoint() const { return 0; }
   // One of ClientEncoding's names.
   virtual std::string_view client_encoding() const { return "UTF8"; }
+  // In which its next statement is to be parsed.
+  virtual sql::Dialect dialect() const { return sql::Dialect::kDuckDb; }
   // For ParameterStatus: all reported settings at first, then those that changed since the last call.
   virtual std::map<std::string, std::string> TakeChangedSettings() = 0;
 

@@ -168,9 +168,9 @@ void Conversation::BeginScript() {
 
 void Conversation::OnQuery(pgtypes::FieldReader& reader) {
   BeginScript();
-  const std::string text = ReadText(reader);
+  script_->text = ReadText(reader);
   reader.ExpectEnd();
-  script_->statements = sql::Parse(text);
+  script_->statements = sql::Parse(script_->text, runner_.dialect());
   if (script_->statements.empty()) channel_.out.Send(Signal::kEmptyQuery);
 }
 
@@ -178,14 +178,14 @@ void Conversation::OnParse(pgtypes::FieldReader& reader) {
   const std::string name = ReadText(reader);
   if (name.empty()) runner_.statements().Remove(name);
   const std::string text = ReadText(reader);
-  auto prepared = std::make_shared<Prepared>(Prepared{.named = !name.empty()});
+  auto prepared = std::make_shared<Prepared>(Prepared{.named = !name.empty(), .dialect = runner_.dialect()});
   prepared->declared_types.resize(reader.Int<uint16_t>());
   for (pgtypes::TypeOid& type : prepared->declared_types) type = reader.Int<pgtypes::TypeOid>();
   reader.ExpectEnd();
 
   std::vector<sql::Statement> statements;
   const memory::Account tree(std::make_shared<Cancellation>());
-  tree.Charging([&] { statements = sql::Parse(text); });
+  tree.Charging([&] { statements = sql::Parse(text, prepared->dialect); });
   if (statements.size() > 1) {
     throw Error(sqlstate::kSyntaxError, "cannot insert multiple commands into a prepared statement");
   }
@@ -199,7 +199,7 @@ std::shared_ptr<Prepared> Conversation::GetParsed(const std::string& name) {
   std::shared_ptr<Prepared> prepared = runner_.statements().Get(name);
   if (prepared->statement || !prepared->text) return prepared;
   DropUnusedTrees();
-  prepared->statement = std::move(sql::Parse(*prepared->text).front());
+  prepared->statement = std::move(sql::Parse(*prepared->text, prepared->dialect).front());
   parsed_again_.push_back(prepared);
   return prepared;
 }
@@ -348,6 +348,9 @@ void Conversation::OnClose(pgtypes::FieldReader& reader) {
 
 void Conversation::ContinueScript() {
   if (script_->next == script_->statements.size()) return Sync();
+  if (script_->statements[script_->next].dialect != runner_.dialect()) {
+    script_->statements = sql::Parse(script_->text, runner_.dialect());
+  }
   auto prepared = std::make_shared<Prepared>(Prepared{.statement = std::move(script_->statements[script_->next++])});
   auto portal = std::make_shared<Portal>(Portal{.prepared = std::move(prepared)});
   runner_.Start(*portal, script_->next == script_->statements.size());

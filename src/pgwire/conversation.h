@@ -46,6 +46,7 @@ class Conversation {
 
   // The statements of a simple query.
   struct Script {
+    std::string text;
     std::vector<sql::Statement> statements;
     size_t next = 0;
   };

@@ -27,6 +27,7 @@ struct Prepared {
   // The same for its portals: JDBC describes one, and reads all later ones by that.
   std::optional<std::vector<pgtypes::ResultColumn>> portal_columns;
   bool named = false;
+  sql::Dialect dialect = sql::Dialect::kDuckDb;
   // A named one keeps its tree only if the node has room for that. Otherwise it is parsed again from `text`.
   std::optional<std::string> text;
   KeptMemory::Share text_share;

@@ -22,6 +22,7 @@ class StatementRunner {
 
   Registry<Prepared>& statements() { return statements_; }
   Registry<Portal>& portals() { return portals_; }
+  sql::Dialect dialect() const { return session_.dialect(); }
   void AddPortal(const std::string& name, std::shared_ptr<Portal> portal);
 
   pgtypes::Description Describe(const Prepared& prepared, std::span<const pgtypes::TypeOid> parameter_types);

@@ -12,6 +12,7 @@
 #include "catalog/snapshot.h"
 #include "pgtypes/copy_format.h"
 #include "sql/definition.h"
+#include "sql/dialect.h"
 
 namespace varve::sql {
 
@@ -143,10 +144,11 @@ struct Statement {
                CopyOut, WarehouseChange, Set, Show, Begin, Commit, Rollback, Savepoint, Unlisten, DeclareCursor, Fetch,
                CloseCursor, Deallocate, DiscardAll, Definition>
       body;
+  Dialect dialect = Dialect::kDuckDb;
 };
 
 // Needs no catalog. Throws 42601 for bad syntax, 0A000 for any statement or clause that is not listed above, and 54xxx
 // for text that is too long or too deeply nested.
-std::vector<Statement> Parse(std::string_view text);
+std::vector<Statement> Parse(std::string_view text, Dialect dialect = Dialect::kDuckDb);
 
 }  // namespace varve::sql

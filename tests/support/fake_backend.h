@@ -107,7 +107,7 @@ class FakeBackend : public pgwire::Backend {
 
     pgwire::Outcome Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                             const pgwire::CopySource& copy, bool last) override {
-      const auto& [text, body] = statement;
+      const auto& [text, body, dialect] = statement;
       backend_.Log(fmt::format("[{}{}]", text, last ? "!" : ""));
       if (std::holds_alternative<sql::Commit>(body) || std::holds_alternative<sql::Rollback>(body)) {
         status_ = Status::kIdle;

@@ -88,11 +88,13 @@ Users::Users() {
 
 Users::Users(const pb::SavedUsers& saved) : Users() {
   last_id_ = saved.last_id();
+  defaults_ = std::make_shared<std::vector<pb::SettingDefault>>(std::from_range, saved.defaults());
   for (const pb::User& user : saved.users()) Put(user.name(), std::make_shared<pb::User>(user));
 }
 
 void Users::Save(pb::SavedUsers& saved) const {
   saved.set_last_id(last_id_);
+  saved.mutable_defaults()->Add(defaults_->begin(), defaults_->end());
   for (const pb::User* user : All()) *saved.add_users() = *user;
 }
 
@@ -159,8 +161,31 @@ void Users::Apply(const pb::RoleChange& change, Version version) {
   Put(user->name(), user);
 }
 
+std::map<std::string, std::string> Users::DefaultsFor(const std::string& user) const {
+  std::map<std::string, std::string> values;
+  for (const std::string& holder : {std::string(kEveryone), std::string(), user}) {
+    for (const auto& setting : std::ranges::equal_range(*defaults_, holder, {}, &pb::SettingDefault::user)) {
+      values[setting.name()] = setting.value();
+    }
+  }
+  return values;
+}
+
+void Users::SetDefault(const std::string& user, pb::SettingDefault setting) {
+  if (!user.empty() && user != kAdminUser) Require(user);
+  std::vector<pb::SettingDefault> all = *defaults_;
+  std::erase_if(all, [&](const pb::SettingDefault& old) {
+    return old.user() == user && (setting.name().empty() || old.name() == setting.name());
+  });
+  setting.set_user(user);
+  const auto key = [](const pb::SettingDefault& of) { return std::tie(of.user(), of.name()); };
+  if (setting.has_value()) all.insert(std::ranges::lower_bound(all, key(setting), {}, key), setting);
+  defaults_ = std::make_shared<std::vector<pb::SettingDefault>>(std::move(all));
+}
+
 void Users::Apply(const pb::UserChange& change) {
   const std::string& name = change.name();
+  if (change.has_setting() && name != kEveryone) return SetDefault(name, change.setting());
   CheckName(name);
   pb::User user;
   if (change.verb() != pb::UserChange::CREATE) {
@@ -173,7 +198,10 @@ void Users::Apply(const pb::UserChange& change) {
     user.set_name(name);
     user.set_id(++last_id_);
   }
-  if (change.verb() == pb::UserChange::DROP) RemoveMembers(name);
+  if (change.verb() == pb::UserChange::DROP) {
+    RemoveMembers(name);
+    if (std::ranges::binary_search(*defaults_, name, {}, &pb::SettingDefault::user)) SetDefault(name, {});
+  }
   if (change.has_verifier()) user.set_verifier(change.verifier());
   if (change.has_admin()) user.set_admin(change.admin());
   Put(name, change.verb() == pb::UserChange::DROP ? nullptr : std::make_shared<pb::User>(std::move(user)));

@@ -37,7 +37,7 @@ pb::Level LevelOf(const pb::User& user, const pb::Grant& object);
 std::vector<ColumnId> ColumnsGranted(const pb::User& user, TableId table);
 pb::Level LevelAfter(pb::Level before, const pb::GrantChange& change);
 
-// All users with their grants. A copy shares the records.
+// All users with their grants, and the defaults of settings. A copy shares the records.
 class Users {
  public:
   // Everyone may run queries on the default warehouse.
@@ -55,6 +55,13 @@ class Users {
 
   // The user, everyone, and their roles at any depth, each with the version since which it has counted.
   std::vector<std::pair<const pb::User*, Version>> WithRoles(const pb::User& user) const;
+
+  // By the settings' names: the defaults that the database was made with, over them its present ones, and over those
+  // the user's own.
+  std::map<std::string, std::string> DefaultsFor(const std::string& user) const;
+  // Sorted by user and name.
+  const std::vector<pb::SettingDefault>& defaults() const { return *defaults_; }
+  void SetDefault(const std::string& user, pb::SettingDefault setting);
 
   void Apply(const pb::UserChange& change);
   void Apply(const pb::RoleChange& change, Version version);
@@ -89,6 +96,8 @@ class Users {
 
   // Recent slots each keep their own copy, so a change must copy few of thousands of users.
   std::array<std::shared_ptr<Shard>, kShards> shards_;
+  std::shared_ptr<const std::vector<pb::SettingDefault>> defaults_ =
+      std::make_shared<std::vector<pb::SettingDefault>>();
   Made made_;
   size_t count_ = 0;
   uint64_t last_id_ = 0;

@@ -29,7 +29,15 @@ void CloseLease(State& state, LeaseId lease) {
   state.files.SettleAllOf(lease);
 }
 
+// No coordinator since 0.1.0 has had a lease, and that release has committed nothing.
+bool IsNew(const State& state) { return !state.old_view_sources && state.timeline.version() == 0; }
+
 pb::Outcome OpenLease(State& state, const pb::Command::OpenLease& request) try {
+  if (IsNew(state)) {
+    const auto users = std::make_shared<Users>(*state.users);
+    for (const pb::SettingDefault& setting : request.first_defaults()) users->SetDefault(kEveryone, setting);
+    state.users = users;
+  }
   if (request.rules() > 0 && !state.old_view_sources) {
     state.old_view_sources = std::make_shared<OldViewSources>(state.tables, state.timeline.version());
   }
@@ -162,6 +170,7 @@ Version Catalog::version() const { return state_->timeline.version(); }
 Timestamp Catalog::time() const { return state_->timeline.time(); }
 uint64_t Catalog::rounds() const { return state_->timeline.rounds(); }
 const pb::Settings& Catalog::settings() const { return state_->settings; }
+std::shared_ptr<const Users> Catalog::users() const { return state_->users; }
 std::vector<pb::Warehouse> Catalog::warehouses() const { return *state_->warehouses; }
 uint64_t Catalog::warehouse_revision() const { return state_->warehouse_revision; }
 bool Catalog::IsOpen(LeaseId lease) const { return state_->leases.Find(lease) != nullptr; }

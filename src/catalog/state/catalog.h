@@ -12,6 +12,7 @@
 
 namespace varve::catalog {
 
+class Users;
 struct State;
 
 // What the log means: a deterministic state machine without I/O or clocks. Not thread-safe, but a copy shares the bulk
@@ -42,6 +43,7 @@ class Catalog {
   uint64_t rounds() const;
   // All zero until the first configure command.
   const pb::Settings& settings() const;
+  std::shared_ptr<const Users> users() const;
   std::vector<pb::Warehouse> warehouses() const;
   // Grows with every change of the warehouses.
   uint64_t warehouse_revision() const;

@@ -48,6 +48,8 @@ void Request::Add(const sql::Statement& statement, std::span<const pgtypes::Para
   if (first_ && IsOfEarlierRelease(*first_)) old_steps_.push_back(Sha256(content + files.digest));
   Extend(meaning_, types);
   for (const char* name : {"search_path", sql::kTimeZoneSetting}) Extend(meaning_, settings.at(name));
+  // DuckDB's adds nothing, so that the digests of releases without dialects stay as they are.
+  if (statement.dialect != sql::Dialect::kDuckDb) Extend(meaning_, sql::NameOf(statement.dialect));
   if (const std::string* password = PasswordOf(statement)) {
     Extend(meaning_, StretchPassword(*password, Sha256(id_ + content_ + meaning_), kPasswordRounds));
   }
@@ -95,7 +97,7 @@ void Request::RequireRepeats(const catalog::KnownRequest& first, const std::stri
   if (first.digest == Digest(temporary_schema, only_temporary)) return;
   throw Error(sqlstate::kInvalidParameter, "request_id \"{}\" was already used, {}, in version {}", id_,
               first.digest.starts_with(content_)
-                  ? "with another user, search_path, time zone, password, parameter type or temporary table"
+                  ? "with another user, search_path, time zone, dialect, password, parameter type or temporary table"
                   : "for other content",
               first.version);
 }

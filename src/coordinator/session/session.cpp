@@ -11,6 +11,7 @@
 #include "coordinator/session/error_kinds.h"
 #include "coordinator/session/traced_rows.h"
 #include "coordinator/settings/option_values.h"
+#include "coordinator/settings/setting_defaults.h"
 #include "coordinator/system/system_tables.h"
 #include "coordinator/write/compaction.h"
 #include "coordinator/write/definition_writer.h"
@@ -154,6 +155,7 @@ Session::Session(const Services& services, const pgwire::Login& login)
       process_id_(login.process_id),
       settings_(Settings(services.engine, login.user)) {
   Settings initial = settings();
+  for (const auto& [name, value] : DefaultsAtLogin(services.meta, login.user)) initial.Set(name, value);
   QueryRun run(services.queries, {});
   for (const auto& [name, value] : login.settings) {
     if (name == "request_id") {

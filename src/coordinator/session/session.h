@@ -32,6 +32,7 @@ class Session : public pgwire::Session {
   void Sync() override;
   void Fail(const Error& error) override;
   pgwire::TransactionStatus status() const override { return status_; }
+  sql::Dialect dialect() const override { return settings().dialect(); }
   std::string_view client_encoding() const override { return settings().all().at(kClientEncodingSetting); }
   uint64_t savepoint() const override { return savepoints_.empty() ? 0 : savepoints_.back().number; }
   std::map<std::string, std::string> TakeChangedSettings() override;

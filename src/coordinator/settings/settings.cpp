@@ -31,6 +31,11 @@ std::string ExchangeKind(const std::string& name, const std::string& value) {
   if (kind == "off" || kind == "shuffle" || kind == "broadcast") return kind;
   throw Error(sqlstate::kInvalidParameter, "{} must be off, shuffle or broadcast, not \"{}\"", name, value);
 }
+std::string DialectName(const std::string& name, const std::string& value) {
+  std::string dialect = Lowercase(value);
+  if (dialect == sql::NameOf(sql::DialectNamed(dialect))) return dialect;
+  throw Error(sqlstate::kInvalidParameter, "{} must be postgres or duckdb, not \"{}\"", name, value);
+}
 std::string Schemas(const std::string&, const std::string& value) {
   return fmt::to_string(fmt::join(sql::ParseSearchPath(value), ", "));
 }
@@ -66,6 +71,8 @@ const std::map<std::string, Definition>& Definitions() {
       SpelledAs("repeatable read", {"repeatableread", "readcommitted", "readuncommitted"});
   static const std::map<std::string, Definition> definitions = {
       {"warehouse", {catalog::kDefaultWarehouse, Name}},
+      // A database that this release made has a default of its own.
+      {sql::kDialectSetting, {sql::NameOf(sql::Dialect::kDuckDb), DialectName}},
       {"as_of", {"", AnyText}},
       {"result_reuse", {"on", Switch}},
       {"fused_kernels", {"on", Switch}},
@@ -143,7 +150,7 @@ std::map<std::string, std::string> Settings::Reported() const {
         "integer_datetimes", "IntervalStyle", "server_encoding", "server_version", "session_authorization",
         "standard_conforming_strings", "TimeZone",
         // A pooler must carry these from one connection to the next, since they change answers or commits.
-        "as_of", "search_path", "warehouse"}) {
+        "as_of", "dialect", "search_path", "warehouse"}) {
     reported[name] = Show(Lowercase(name));
   }
   return reported;

@@ -25,6 +25,7 @@ class Settings {
   std::map<std::string, std::string> Reported() const;
 
   std::string warehouse() const { return Show("warehouse"); }
+  sql::Dialect dialect() const { return sql::DialectNamed(values_.at(sql::kDialectSetting)); }
   bool work_stealing() const { return Show("work_stealing") == "on"; }
   bool read_only() const { return Show("transaction_read_only") == "on"; }
   std::optional<catalog::Version> as_of() const;

@@ -75,10 +75,11 @@ bool RevokeOnDropped(const Transaction& transaction, const sql::ChangeGrants& st
 
 void StageAccessChange(Transaction& transaction, const sql::ChangeUser& statement) {
   const UserChange& change = statement.change;
-  const bool exists = transaction.snapshot()->users()->Find(change.name()) != nullptr;
+  const bool exists = transaction.snapshot()->users()->Find(change.name()) != nullptr ||
+                      (change.has_setting() && change.name() == catalog::kAdminUser);
   if (statement.optional && exists == (change.verb() == UserChange::CREATE)) return;
   Operation operation;
-  operation.set_label(UserChange::Verb_Name(change.verb()) + " USER");
+  operation.set_label(UserChange::Verb_Name(change.verb()) + (change.name().empty() ? " DATABASE" : " USER"));
   *operation.mutable_change_user() = change;
   if (statement.password) operation.mutable_change_user()->set_verifier(VerifierOf(*statement.password));
   transaction.Stage({operation});

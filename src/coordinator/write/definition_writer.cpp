@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "catalog/names.h"
+#include "coordinator/settings/setting_defaults.h"
 #include "coordinator/transaction/operations.h"
 #include "coordinator/write/access_changes.h"
 #include "coordinator/write/column_changes.h"
@@ -200,7 +201,12 @@ void DefinitionWriter::Stage(const sql::DropSchema& statement) {
   transaction_.Stage(std::move(operations));
 }
 
-void DefinitionWriter::Stage(const sql::ChangeUser& statement) { StageAccessChange(transaction_, statement); }
+void DefinitionWriter::Stage(const sql::ChangeUser& statement) {
+  sql::ChangeUser checked = statement;
+  if (checked.change.has_setting()) CheckDefault(engine_, *checked.change.mutable_setting());
+  StageAccessChange(transaction_, checked);
+}
+
 void DefinitionWriter::Stage(const sql::ChangeGrants& statement) { StageAccessChange(transaction_, statement); }
 void DefinitionWriter::Stage(const sql::ChangeRoles& statement) { StageAccessChange(transaction_, statement); }
 

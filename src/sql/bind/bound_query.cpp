@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "sql/bind/changed_rows.h"
 #include "sql/bind/changed_table.h"
+#include "sql/bind/dialect_scope.h"
 #include "sql/bind/view_sources.h"
 #include "sql/logical/statement_state.h"
 #include "sql/syntax/syntax_tree.h"
@@ -80,6 +81,7 @@ BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStateme
   if (!parameters.empty()) {
     SyntaxVisitor{.before_children = [&](auto& expression) { SpellOutList(expression, parameters); }}.Visit(*copy);
   }
+  const auto scope = DialectScope(connection);
   duckdb::Planner planner(connection);
   planner.parameter_data = std::move(parameters);
   planner.binder->SetCanContainNulls(true);

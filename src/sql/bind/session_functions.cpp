@@ -13,7 +13,6 @@
 #include "base/text.h"
 #include "catalog/names.h"
 #include "embedded/instance.h"
-#include "sql/bind/format.h"
 #include "sql/bind/signal_calls.h"
 #include "sql/bind/view_sources.h"
 #include "sql/dialect/old_views.h"
@@ -117,7 +116,6 @@ void ReplaceSessionFunctions(ClientContext& connection) {
     AddFunction(connection, ReplaceFunction(connection, name, bind));
   }
   AddBackendFunctions(connection);
-  AddFunction(connection, pg::FormatFunction());
   AddFunction(connection, FieldCheckFunction());
   for (const duckdb::ScalarFunction& function : FunctionsOfOldViews()) AddFunction(connection, function);
   for (const char* name : {"current_role", "current_user", "session_user"}) {

@@ -12,6 +12,7 @@
 #include <duckdb/parser/expression/function_expression.hpp>
 #include <duckdb/parser/parsed_data/create_table_info.hpp>
 #include <duckdb/parser/parsed_data/create_view_info.hpp>
+#include <duckdb/parser/postgres_dialect.hpp>
 #include <duckdb/parser/query_node/select_node.hpp>
 #include <duckdb/parser/tableref/subqueryref.hpp>
 #include <duckdb/parser/written_values.hpp>
@@ -261,7 +262,8 @@ bool MaySpreadStructs(duckdb::Parser& parser) {
 
 class SourcesShown : public duckdb::ViewScope {
  public:
-  explicit SourcesShown(ClientContext& connection) : connection_(connection) {}
+  SourcesShown(ClientContext& connection, Dialect dialect)
+      : connection_(connection), dialect_(dialect == Dialect::kPostgres) {}
 
   // Empty if the search path decides.
   virtual std::string SchemaAt(const std::string& name, catalog::Version at) const = 0;
@@ -273,12 +275,15 @@ class SourcesShown : public duckdb::ViewScope {
 
  protected:
   ClientContext& connection_;
+
+ private:
+  duckdb::PostgresDialect dialect_;
 };
 
 class RecordedSources : public SourcesShown {
  public:
-  RecordedSources(ClientContext& connection, const pb::ViewSources& sources)
-      : SourcesShown(connection), all_(sources) {}
+  RecordedSources(ClientContext& connection, const pb::ViewSources& sources, Dialect dialect)
+      : SourcesShown(connection, dialect), all_(sources) {}
 
   std::string SchemaAt(const std::string& name, catalog::Version at) const override {
     const pb::ViewSource* source =
@@ -313,7 +318,7 @@ class RecordedSources : public SourcesShown {
 class InferredSources : public SourcesShown {
  public:
   InferredSources(ClientContext& connection, OldView view)
-      : SourcesShown(connection),
+      : SourcesShown(connection, Dialect::kDuckDb),
         view_(std::move(view)),
         known_(StatementState::Find(connection)->context.snapshot->old_view_sources()),
         created_(known_ ? known_->CreationOf(view_.id) : std::nullopt) {}
@@ -455,8 +460,8 @@ void SourceRecorder::Note(const pb::ViewSource& source) {
   if (!std::ranges::contains(found_.sources(), bytes(source), bytes)) *found_.add_sources() = source;
 }
 
-unique_ptr<duckdb::ViewScope> ShowSources(ClientContext& connection, const pb::ViewSources& sources) {
-  return make_uniq<RecordedSources>(connection, sources);
+unique_ptr<duckdb::ViewScope> ShowSources(ClientContext& connection, const pb::ViewSources& sources, Dialect dialect) {
+  return make_uniq<RecordedSources>(connection, sources, dialect);
 }
 
 unique_ptr<duckdb::ViewScope> ShowSources(ClientContext& connection, OldView view) {

@@ -12,6 +12,7 @@
 #include "catalog/snapshot.h"
 #include "sql/bind/bound_query.h"
 #include "sql/bind/view_sources.pb.h"
+#include "sql/dialect.h"
 
 // A view's query is bound anew at each read. It keeps its meaning because it is shown the tables as it first found
 // them: in the same schemas, and with the same columns in the same order.
@@ -38,8 +39,9 @@ class SourceRecorder : public duckdb::ViewScope {
   std::optional<pb::ViewSource> unbound_view_;
 };
 
-// Shows queries those sources while it lives.
-duckdb::unique_ptr<duckdb::ViewScope> ShowSources(duckdb::ClientContext& connection, const pb::ViewSources& sources);
+// Shows queries those sources, and has them bound in that dialect, while it lives.
+duckdb::unique_ptr<duckdb::ViewScope> ShowSources(duckdb::ClientContext& connection, const pb::ViewSources& sources,
+                                                  Dialect dialect);
 
 // A view of a release before 0.2.0, which recorded no sources.
 struct OldView {

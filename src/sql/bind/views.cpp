@@ -21,8 +21,9 @@
 #include "sql/bind/stars.h"
 #include "sql/bind/table_entries.h"
 #include "sql/bind/view_sources.h"
-#include "sql/dialect/catalog_queries.h"
+#include "sql/dialect/catalog_spellings.h"
 #include "sql/dialect/old_views.h"
+#include "sql/dialect/reading.h"
 #include "sql/logical/statement_state.h"
 #include "sql/syntax/parsed_query.h"
 #include "sql/syntax/syntax_tree.h"
@@ -30,8 +31,9 @@
 namespace varve::sql {
 namespace {
 
-// Starts a stored query. One without it was written by 0.1.0, and is read in that release's dialect.
-constexpr std::string_view kDialectMark = "-- dialect 2\n";
+// One of these starts a stored query. One without was written by 0.1.0, and is read in that release's dialect.
+constexpr std::string_view kDuckDbMark = "-- dialect 2\n";
+constexpr std::string_view kPostgresMark = "-- dialect postgres\n";
 // Starts a line before that, with ViewSources in Base64. Releases before 0.2.0 wrote schemas into the query instead.
 constexpr std::string_view kSourcesMark = "-- sources ";
 
@@ -41,7 +43,8 @@ struct StoredView {
   explicit StoredView(std::string_view stored) {
     auto [first_line, rest] =
         std::pair<std::string_view, std::string_view>(absl::StrSplit(stored, absl::MaxSplits('\n', 1)));
-    if (rest.starts_with(kDialectMark) && absl::ConsumePrefix(&first_line, kSourcesMark)) {
+    if ((rest.starts_with(kDuckDbMark) || rest.starts_with(kPostgresMark)) &&
+        absl::ConsumePrefix(&first_line, kSourcesMark)) {
       std::string bytes;
       if (!absl::Base64Unescape(first_line, &bytes) || !sources.ParseFromString(bytes)) {
         throw Error(sqlstate::kCorrupt, "a view's definition is damaged");
@@ -49,13 +52,15 @@ struct StoredView {
       stored = rest;
       has_sources = true;
     }
-    has_dialect_mark = absl::ConsumePrefix(&stored, kDialectMark);
+    if (has_sources && absl::ConsumePrefix(&stored, kPostgresMark)) dialect = Dialect::kPostgres;
+    has_dialect_mark = dialect == Dialect::kPostgres || absl::ConsumePrefix(&stored, kDuckDbMark);
     query = stored;
   }
 
   pb::ViewSources sources;
   bool has_sources = false;
   bool has_dialect_mark = false;
+  Dialect dialect = Dialect::kDuckDb;
   std::string query;
 };
 
@@ -77,7 +82,7 @@ class ViewEntry : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
   std::string ToSQL() const override { return fmt::format("CREATE VIEW {} AS {}", Quoted(name), sql); }
 
   duckdb::unique_ptr<duckdb::ViewScope> Enter(duckdb::ClientContext& connection) override {
-    if (stored_.has_sources) return ShowSources(connection, stored_.sources);
+    if (stored_.has_sources) return ShowSources(connection, stored_.sources, stored_.dialect);
     GetQuery();
     return ShowSources(connection,
                        OldView{id_, {schema.name, name}, Stars(*query).may_spread_structs, !stored_.has_dialect_mark});
@@ -87,8 +92,12 @@ class ViewEntry : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
   duckdb::unique_ptr<duckdb::SelectStatement> Parse() const {
     const duckdb::PostgresSpellings spellings(stored_.has_dialect_mark);
     const duckdb::InexactLiterals literals(!stored_.has_sources);
-    auto parsed = duckdb::CreateViewInfo::ParseSelect(RespellForParser(stored_.query));
-    AdoptPgSpellings(*parsed, stored_.query);
+    auto parsed = duckdb::unique_ptr_cast<duckdb::SQLStatement, duckdb::SelectStatement>(
+        dialect::ParseOne(stored_.query, stored_.dialect));
+    const bool only_catalogs =
+        dialect::CatalogUseOf(*parsed, stored_.query).is_exclusive &&
+        std::ranges::all_of(stored_.sources.sources(), dialect::IsCatalogSchema, &pb::ViewSource::schema);
+    dialect::GiveMeaning(*parsed, stored_.query, stored_.dialect, only_catalogs);
     if (!stored_.has_sources) KeepOldReading(*parsed, !stored_.has_dialect_mark);
     // These positions are not in the statement's text.
     SyntaxVisitor{.table = [](duckdb::TableRef& table) { table.query_location.SetInvalid(); }}.Visit(*parsed);
@@ -167,8 +176,9 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
     shown.set_offset(before.size() + offset - stripped);
     shown.set_schema(schema);
   }
-  return {fmt::format("{}{}\n{}{}{}{}", kSourcesMark, absl::Base64Escape(sources.SerializeAsString()), kDialectMark,
-                      before, text, stars.any ? "\n)" : ""),
+  return {fmt::format("{}{}\n{}{}{}{}", kSourcesMark, absl::Base64Escape(sources.SerializeAsString()),
+                      query.dialect == Dialect::kPostgres ? kPostgresMark : kDuckDbMark, before, text,
+                      stars.any ? "\n)" : ""),
           embedded::MakeColumns(names, bound.types), RetainedWith(sources, *StatementState::Find(connection))};
 }
 

@@ -30,6 +30,7 @@
 #include "sql/run/live_bounds.h"
 #include "sql/run/query_cursor.h"
 #include "sql/run/workspace.h"
+#include "sql/search_path.h"
 #include "sql/syntax/parsed_query.h"
 
 namespace varve::sql {
@@ -129,9 +130,20 @@ std::string WishesOf(const ParsedQuery& query, const std::optional<Signature>& s
   return wishes;
 }
 
+const Query& AsMeant(const Query& query, const StatementContext& context) {
+  for (const std::string& name : query.parsed->over_own_tables.names) {
+    for (const std::string& schema : SearchPathOf(context.settings, context.client)) {
+      if (context.snapshot->FindTable({schema, name}, context.as_of.value_or(context.snapshot->now()))) {
+        return query.parsed->over_own_tables.query;
+      }
+    }
+  }
+  return query;
+}
+
 std::unique_ptr<Execution> Plan(Planning& kept, Workspace& workspace, const Query& statement,
                                 std::span<const pgtypes::Parameter> parameters, bool explained = false) {
-  const ParsedQuery& query = *statement.parsed;
+  const ParsedQuery& query = *AsMeant(statement, workspace.state().context).parsed;
   if (parameters.size() < query.parameter_count)
     throw Error("42P02", "there is no parameter ${}", query.parameter_count);
   if (const auto& before_planning = workspace.state().context.before_planning) before_planning();
@@ -155,7 +167,6 @@ std::unique_ptr<Execution> Plan(Planning& kept, Workspace& workspace, const Quer
       workspace, WithLiveBounds(workspace, [request] { return request.bind(*request.statement, request.parameters); }));
 }
 
-// Whether a parameter stands under //, which drops the remainder only between integers.
 double Milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
 
 }  // namespace
@@ -178,8 +189,14 @@ struct Engine::State {
         [&] { return std::make_unique<Workspace>(database, std::move(context), std::move(text)); });
   }
 
-  std::unique_ptr<Workspace> OpenToRun(StatementContext context, std::string text) {
-    auto workspace = Open(std::move(context), std::move(text));
+  // A prepared statement keeps its dialect, whatever the session's has become.
+  std::unique_ptr<Workspace> Open(StatementContext context, const ParsedQuery& query) const {
+    context.settings[kDialectSetting] = NameOf(query.dialect);
+    return Open(std::move(context), query.text);
+  }
+
+  std::unique_ptr<Workspace> OpenToRun(StatementContext context, const ParsedQuery& query) {
+    auto workspace = Open(std::move(context), query);
     if (Reuse::IsAllowed(workspace->state().context)) reuse.UsePartials(*workspace);
     return workspace;
   }
@@ -196,8 +213,8 @@ Engine::~Engine() = default;
 
 pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtypes::TypeOid> parameter_types,
                                       StatementContext context) {
-  const ParsedQuery& parsed = *query.parsed;
-  const auto workspace = state_->Open(std::move(context), parsed.text);
+  const ParsedQuery& parsed = *AsMeant(query, context).parsed;
+  const auto workspace = state_->Open(std::move(context), parsed);
   return workspace->Run([&] {
     DefinePivotTypes(*workspace, parsed);
     Signature signature = SignatureToDescribe(workspace->connection(), parsed, parameter_types);
@@ -225,7 +242,7 @@ pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtype
 
 std::unique_ptr<Cursor> Engine::Execute(const Query& query, std::span<const pgtypes::Parameter> parameters,
                                         StatementContext context) {
-  auto workspace = state_->OpenToRun(std::move(context), query.parsed->text);
+  auto workspace = state_->OpenToRun(std::move(context), *query.parsed);
   auto execution = workspace->Run([&] { return Plan(state_->planning, *workspace, query, parameters); });
   workspace->Run([&] { execution->Start(); });
   const Execution& described = *execution;
@@ -237,7 +254,7 @@ std::unique_ptr<Cursor> Engine::Answer(const Query& query, std::span<const pgtyp
                                        StatementContext context) {
   if (!Reuse::IsAllowed(context)) return Execute(query, parameters, std::move(context));
   const ParsedQuery& parsed = *query.parsed;
-  auto opened = state_->Open(std::move(context), parsed.text);
+  auto opened = state_->Open(std::move(context), parsed);
   const ReuseKey key(opened->state(), parsed.text, parameters);
   return state_->reuse.Answer(key, std::move(opened), [&](Workspace& workspace) {
     return Plan(state_->planning, workspace, query, parameters);
@@ -247,7 +264,7 @@ std::unique_ptr<Cursor> Engine::Answer(const Query& query, std::span<const pgtyp
 std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<const pgtypes::Parameter> parameters,
                                          StatementContext context) {
   const Instant began = Now();
-  const auto workspace = state_->OpenToRun(std::move(context), explain.query.parsed->text);
+  const auto workspace = state_->OpenToRun(std::move(context), *explain.query.parsed);
   return workspace->Run([&] {
     const auto execution = Plan(state_->planning, *workspace, explain.query, parameters, true);
     const Duration planning = Now() - began;
@@ -261,13 +278,13 @@ std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<
 }
 
 ViewText Engine::DefineView(const CreateView& view, StatementContext context) {
-  const auto workspace = state_->Open(std::move(context), view.query.parsed->text);
+  const auto workspace = state_->Open(std::move(context), *view.query.parsed);
   return workspace->Run([&] { return sql::DefineView(workspace->connection(), view); });
 }
 
 catalog::Version Engine::Evaluate(const PastVersion& version, std::span<const pgtypes::Parameter> parameters,
                                   StatementContext context) {
-  const auto workspace = state_->Open(std::move(context), version.value.parsed->text);
+  const auto workspace = state_->Open(std::move(context), *version.value.parsed);
   return workspace->Run([&] {
     const auto execution = Plan(state_->planning, *workspace, version.value, parameters);
     execution->Start();

@@ -22,6 +22,8 @@
 #include "embedded/instance.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
+#include "sql/bind/dialect_scope.h"
+#include "sql/dialect/syntax.h"
 #include "sql/logical/expression_parts.h"
 #include "sql/logical/statement_state.h"
 #include "sql/parameters/text_read_as_bytes.h"
@@ -164,7 +166,7 @@ Slot TextSlot(bool list = false) { return {.sample = duckdb::Value("1"), .list =
 // Whether its operands would bind as text too, and then mean something else.
 bool ComparesOrComputes(const ParsedExpression& expression) {
   if (const auto* call = dynamic_cast<const duckdb::FunctionExpression*>(&expression)) {
-    const std::string& name = call->function_name;
+    const std::string_view name = dialect::WrittenName(call->function_name);
     return call->is_operator ? name != "||" : name == "least" || name == "greatest" || name == "list_value";
   }
   const duckdb::ExpressionType type = expression.GetExpressionType();
@@ -322,6 +324,7 @@ class Inference {
                                    const Slots& slots) {
     const bool may_have_bytes =
         std::ranges::any_of(slots, [](const Slot& slot) { return !slot.type || slot.type == LogicalType::BLOB; });
+    const auto scope = DialectScope(connection_);
     const auto binder = duckdb::Binder::CreateBinder(connection_);
     binder->parameters = &parameters;
     try {

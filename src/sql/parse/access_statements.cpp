@@ -1,4 +1,4 @@
-// Statements about users and grants.
+// Statements about users, grants and the defaults of settings.
 
 #include <fmt/format.h>
 
@@ -12,6 +12,26 @@ namespace {
 using catalog::pb::Grant;
 using catalog::pb::UserChange;
 
+// SET or RESET, as a session writes it.
+catalog::pb::SettingDefault ParseSettingDefault(TokenReader& reader) {
+  if (!reader.AtAnyOf({"set", "reset"})) Unsupported("ALTER DATABASE other than SET and RESET");
+  const Set set = std::get<Set>(ParseSessionStatement(reader).value());
+  if (set.local) throw Error(sqlstate::kSyntaxError, "a default cannot be local to a transaction");
+  catalog::pb::SettingDefault setting;
+  if (set.value || set.name != "all") setting.set_name(set.name);
+  if (set.value) setting.set_value(*set.value);
+  return setting;
+}
+
+// The database's defaults are those of a user without a name.
+ChangeUser ParseAlterDatabase(TokenReader& reader) {
+  TargetName(reader.Name(), "", "");
+  ChangeUser statement;
+  statement.change.set_verb(UserChange::ALTER);
+  *statement.change.mutable_setting() = ParseSettingDefault(reader);
+  return statement;
+}
+
 ChangeUser ParseUser(TokenReader& reader, UserChange::Verb verb, bool is_role = false) {
   ChangeUser statement;
   statement.optional =
@@ -19,6 +39,10 @@ ChangeUser ParseUser(TokenReader& reader, UserChange::Verb verb, bool is_role = 
   statement.change.set_verb(verb);
   statement.change.set_name(reader.FoldedName());
   if (verb == UserChange::DROP || (is_role && verb == UserChange::CREATE && reader.AtEnd())) return statement;
+  if (verb == UserChange::ALTER && reader.AtAnyOf({"set", "reset"})) {
+    *statement.change.mutable_setting() = ParseSettingDefault(reader);
+    return statement;
+  }
   reader.Accept({"with"});
   do {
     if (reader.Accept({"password"}) || reader.Accept({"encrypted", "password"})) {
@@ -98,6 +122,7 @@ ChangeGrants ParseGrants(TokenReader& reader, bool revoke) {
 std::optional<Definition> ParseAccessStatement(TokenReader& reader) {
   if (reader.Accept({"create", "user"})) return {{"CREATE USER", ParseUser(reader, UserChange::CREATE)}};
   if (reader.Accept({"alter", "user"})) return {{"ALTER USER", ParseUser(reader, UserChange::ALTER)}};
+  if (reader.Accept({"alter", "database"})) return {{"ALTER DATABASE", ParseAlterDatabase(reader)}};
   if (reader.Accept({"drop", "user"})) return {{"DROP USER", ParseUser(reader, UserChange::DROP)}};
   if (reader.Accept({"create", "role"})) return {{"CREATE ROLE", ParseUser(reader, UserChange::CREATE, true)}};
   if (reader.Accept({"alter", "role"})) return {{"ALTER ROLE", ParseUser(reader, UserChange::ALTER, true)}};

@@ -20,8 +20,8 @@ std::string_view ReadClause(TokenReader& reader, TokenReader::Phrase ends = {}) 
 }
 
 // As CREATE TABLE reads it, so that the same types and clauses are accepted and refused.
-catalog::pb::Column ParseColumn(std::string_view definition) {
-  return std::get<CreateTable>(ParseByDuckDb(fmt::format("CREATE TABLE t ({}\n)", definition))).columns.at(0);
+catalog::pb::Column ParseColumn(std::string_view definition, Dialect dialect) {
+  return std::get<CreateTable>(ParseByDuckDb(fmt::format("CREATE TABLE t ({}\n)", definition), dialect)).columns.at(0);
 }
 
 ColumnChange ParseAlterColumn(TokenReader& reader) {
@@ -34,7 +34,7 @@ ColumnChange ParseAlterColumn(TokenReader& reader) {
   }
   if (const bool sets = reader.Accept({"set", "default"}); sets || reader.Accept({"drop", "default"})) {
     change.verb = ColumnChange::Verb::kSetDefault;
-    if (sets) change.to = ParseDefault(ReadClause(reader));
+    if (sets) change.to = ParseDefault(ReadClause(reader), reader.dialect());
     return change;
   }
   if (reader.AtEnd()) reader.Fail();
@@ -42,7 +42,7 @@ ColumnChange ParseAlterColumn(TokenReader& reader) {
     Unsupported("ALTER COLUMN other than TYPE, DEFAULT and NOT NULL");
   }
   change.verb = ColumnChange::Verb::kSetType;
-  change.to = ParseColumn(fmt::format("c {}", ReadClause(reader, {"using", "not", "null"})));
+  change.to = ParseColumn(fmt::format("c {}", ReadClause(reader, {"using", "not", "null"})), reader.dialect());
   if (reader.At({"using"})) Unsupported("ALTER COLUMN ... USING");
   return change;
 }
@@ -57,7 +57,9 @@ ColumnChange ParseColumnChange(TokenReader& reader) {
   if (verb == "alter") return ParseAlterColumn(reader);
   ColumnChange change;
   if (verb == "add") {
-    change = {.verb = kAdd, .optional = reader.Accept({"if", "not", "exists"}), .to = ParseColumn(ReadClause(reader))};
+    change = {.verb = kAdd,
+              .optional = reader.Accept({"if", "not", "exists"}),
+              .to = ParseColumn(ReadClause(reader), reader.dialect())};
     change.name = change.to.name();
   } else if (verb == "drop") {
     change = {.verb = kDrop, .optional = reader.Accept({"if", "exists"}), .name = reader.Name()};
@@ -86,8 +88,8 @@ Definition ParseAlter(TokenReader& reader, ObjectKind kind) {
   return {tag, std::move(alter)};
 }
 
-PastVersion PastVersionOf(bool by_time, std::string_view expression) {
-  return {by_time, std::get<Query>(ParseByDuckDb(fmt::format("SELECT ({}\n)", expression)))};
+PastVersion ReadPastVersion(bool by_time, TokenReader& reader) {
+  return {by_time, std::get<Query>(ParseByDuckDb(fmt::format("SELECT ({}\n)", ReadClause(reader)), reader.dialect()))};
 }
 
 bool ReadIsTime(TokenReader& reader) {
@@ -102,7 +104,7 @@ RestoreTable ParseRestore(TokenReader& reader) {
   reader.Expect({"to"});
   const bool by_time = ReadIsTime(reader);
   reader.Accept({"as", "of"});
-  restore.to = PastVersionOf(by_time, ReadClause(reader));
+  restore.to = ReadPastVersion(by_time, reader);
   return restore;
 }
 
@@ -118,7 +120,7 @@ std::optional<CloneTable> ParseClone(TokenReader& statement) {
   if (reader.Accept({"at", "("})) {
     const bool by_time = ReadIsTime(reader);
     reader.Expect({"=>"});
-    clone.at = PastVersionOf(by_time, ReadClause(reader));
+    clone.at = ReadPastVersion(by_time, reader);
     reader.Expect({")"});
   }
   statement = reader;

@@ -20,8 +20,9 @@
 #include "catalog/names.h"
 #include "embedded/column_default.h"
 #include "embedded/column_type.h"
-#include "sql/dialect/catalog_queries.h"
 #include "sql/dialect/open_numerics.h"
+#include "sql/dialect/reading.h"
+#include "sql/dialect/text_lengths.h"
 #include "sql/parse/grammar.h"
 #include "sql/parse/parameter_uses.h"
 #include "sql/search_path.h"
@@ -76,9 +77,20 @@ bool MayScan(const ParsedQuery& query) {
   return names_table && !names_system;
 }
 
-Query Share(ParsedQuery query, bool is_select = false) {
-  query.asks_catalogs = AdoptPgSpellings(*query.statement, query.text) && is_select;
-  for (const auto& pivot : query.pivots) AdoptPgSpellings(*pivot.values, query.text);
+Query Share(ParsedQuery query, bool is_select = false, bool may_ask_catalogs = true) {
+  const auto catalogs = may_ask_catalogs ? dialect::CatalogUseOf(*query.statement, query.text) : dialect::CatalogUse();
+  if (query.dialect == Dialect::kDuckDb && !catalogs.bare_names.empty() && query.pivots.empty()) {
+    ParsedQuery copy{.text = query.text,
+                     .statement = query.statement->Copy(),
+                     .column_names = query.column_names,
+                     .parameter_count = query.parameter_count};
+    query.over_own_tables = {catalogs.bare_names, Share(std::move(copy), is_select, false)};
+  }
+  query.asks_catalogs = catalogs.is_exclusive && is_select;
+  dialect::GiveMeaning(*query.statement, query.text, query.dialect, catalogs.is_exclusive);
+  for (const auto& pivot : query.pivots) {
+    dialect::GiveMeaning(*pivot.values, query.text, query.dialect, catalogs.is_exclusive);
+  }
   RefuseOpenNumericsInJsonStructures(*query.statement);
   NoteParameterUses(query);
   const bool may_scan = is_select && MayScan(query);
@@ -112,7 +124,7 @@ duckdb::Value ConstantOf(const duckdb::ParsedExpression& expression) {
   if (expression.GetExpressionClass() != duckdb::ExpressionClass::CAST) Unsupported("a DEFAULT other than a constant");
   const auto& cast = expression.Cast<duckdb::CastExpression>();
   if (duckdb::PostgresSpellings::IsOpenNumeric(cast.cast_type)) return ConstantOf(*cast.child);
-  return ConstantOf(*cast.child).DefaultCastAs(embedded::ParseType(cast.cast_type.ToString()));
+  return ConstantOf(*cast.child).DefaultCastAs(embedded::ParseType(dialect::WithoutLengths(cast.cast_type).ToString()));
 }
 
 std::vector<catalog::pb::Column> ToColumns(const duckdb::CreateTableInfo& info) {
@@ -120,8 +132,9 @@ std::vector<catalog::pb::Column> ToColumns(const duckdb::CreateTableInfo& info) 
     if (column.Generated()) Unsupported("a generated column");
     if (column.CompressionType() != duckdb::CompressionType::COMPRESSION_AUTO) Unsupported("USING COMPRESSION");
   }
-  std::vector<catalog::pb::Column> columns =
-      embedded::MakeColumns(info.columns.GetColumnNames(), info.columns.GetColumnTypes());
+  std::vector<duckdb::LogicalType> types;
+  std::ranges::transform(info.columns.GetColumnTypes(), std::back_inserter(types), dialect::WithoutLengths);
+  std::vector<catalog::pb::Column> columns = embedded::MakeColumns(info.columns.GetColumnNames(), types);
   for (const duckdb::ColumnDefinition& column : info.columns.Logical()) {
     if (column.HasDefaultValue())
       embedded::SetDefault(columns.at(column.Logical().index), ConstantOf(column.DefaultValue()));
@@ -156,18 +169,11 @@ CreateTable ToCreateTable(ParsedQuery query) {
   return create;
 }
 
-duckdb::unique_ptr<duckdb::SQLStatement> ParseOne(std::string_view text) {
-  duckdb::Parser parser;
-  parser.ParseQuery(RespellForParser(text));
-  if (parser.statements.size() != 1) throw Error(sqlstate::kSyntaxError, "syntax error at end of input");
-  return std::move(parser.statements.front());
-}
-
 }  // namespace
 
-catalog::pb::Column ParseDefault(std::string_view constant) {
+catalog::pb::Column ParseDefault(std::string_view constant, Dialect dialect) {
   const duckdb::PostgresSpellings spellings;
-  const auto statement = ParseOne(fmt::format("CREATE TABLE t (c VARCHAR DEFAULT {}\n)", constant));
+  const auto statement = dialect::ParseOne(fmt::format("CREATE TABLE t (c VARCHAR DEFAULT {}\n)", constant), dialect);
   const auto* create = dynamic_cast<const duckdb::CreateStatement*>(statement.get());
   if (create == nullptr) Unsupported("a DEFAULT other than a constant");
   const auto& parsed = create->info->Cast<duckdb::CreateTableInfo>().columns.GetColumn(duckdb::LogicalIndex(0));
@@ -179,9 +185,10 @@ catalog::pb::Column ParseDefault(std::string_view constant) {
   return column;
 }
 
-StatementBody ParseByDuckDb(std::string_view text) {
+StatementBody ParseByDuckDb(std::string_view text, Dialect dialect) {
   const duckdb::PostgresSpellings spellings;
-  ParsedQuery query = SeparatePivots(ParseOne(text));
+  ParsedQuery query = SeparatePivots(dialect::ParseOne(text, dialect));
+  query.dialect = dialect;
   query.text = text;
   query.parameter_count = CountParameters(*query.statement);
   switch (query.statement->type) {
@@ -205,7 +212,7 @@ StatementBody ParseByDuckDb(std::string_view text) {
 }
 
 Query ParseQuery(TokenReader& reader) {
-  StatementBody body = ParseByDuckDb(reader.Rest());
+  StatementBody body = ParseByDuckDb(reader.Rest(), reader.dialect());
   if (!std::holds_alternative<Query>(body)) Unsupported("a statement other than a query in this place");
   reader = TokenReader({}, {});
   return std::get<Query>(std::move(body));

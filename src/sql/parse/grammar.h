@@ -21,9 +21,9 @@ std::optional<Definition> ParseAccessStatement(TokenReader& reader);
 std::string WithoutPassword(std::string_view text, const StatementBody& body);
 
 // By DuckDB's parser: a query, an INSERT, or a CREATE TABLE without options.
-StatementBody ParseByDuckDb(std::string_view text);
+StatementBody ParseByDuckDb(std::string_view text, Dialect dialect);
 // As the default of a column of the constant's own type, so that it is cast only once, to the column that gets it.
-catalog::pb::Column ParseDefault(std::string_view constant);
+catalog::pb::Column ParseDefault(std::string_view constant, Dialect dialect);
 // Reads the rest of the statement, which must be a query.
 Query ParseQuery(TokenReader& reader);
 

@@ -53,9 +53,9 @@ CreateTable ParseCreateTable(TokenReader& reader, std::string_view text) {
   }
   if (!reader.At({"as"})) reader.ExpectEnd();
   plain += reader.Rest();
-  reader = TokenReader({}, {});
 
-  auto create = std::get<CreateTable>(ParseByDuckDb(plain));
+  auto create = std::get<CreateTable>(ParseByDuckDb(plain, reader.dialect()));
+  reader = TokenReader({}, {});
   create.options = std::move(options);
   return create;
 }
@@ -158,7 +158,7 @@ StatementBody ParseCopy(TokenReader& reader) {
   if (reader.At({"program"})) Unsupported("COPY TO PROGRAM");
   pgtypes::CopyFormat format =
       reader.Accept({"stdout"}) ? ReadCopyFormat(reader, pgtypes::CopyEnd::kToClient) : ReadExportFormat(reader);
-  return CopyOut{std::get<Query>(ParseByDuckDb(query)), std::move(format)};
+  return CopyOut{std::get<Query>(ParseByDuckDb(query, reader.dialect())), std::move(format)};
 }
 
 WarehouseChange ParseWarehouse(TokenReader& reader, WarehouseChange::Verb verb) {

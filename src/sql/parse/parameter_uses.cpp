@@ -5,6 +5,7 @@
 #include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/parser/tableref/basetableref.hpp>
 
+#include "sql/dialect/syntax.h"
 #include "sql/syntax/syntax_tree.h"
 
 namespace varve::sql {
@@ -26,7 +27,7 @@ std::map<size_t, duckdb::LogicalType> TimeParametersIn(duckdb::SQLStatement& sta
   std::map<size_t, duckdb::LogicalType> found;
   SyntaxVisitor{.before_children = [&](Expression& part) {
     const auto* call = dynamic_cast<duckdb::FunctionExpression*>(part.get());
-    if (call && call->function_name == "-" && call->children.size() == 2) {
+    if (call && dialect::WrittenName(call->function_name) == "-" && call->children.size() == 2) {
       if (const auto index = IndexOfParameter(*call->children.front())) minuends.insert(*index);
     }
     const auto* cast = dynamic_cast<duckdb::CastExpression*>(part.get());

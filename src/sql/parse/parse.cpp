@@ -112,11 +112,11 @@ StatementBody ParseBody(TokenReader reader) {
     return *std::move(body);
   }
   RefuseKnownStatements(reader);
-  return ParseByDuckDb(reader.Rest());
+  return ParseByDuckDb(reader.Rest(), reader.dialect());
 }
 
 // Adds the size of their trees to `tree_tokens`.
-std::vector<Statement> ParseAll(std::string_view text, size_t& tree_tokens) {
+std::vector<Statement> ParseAll(std::string_view text, Dialect dialect, size_t& tree_tokens) {
   const std::vector<Token> tokens = Tokenize(text);
   std::vector<Statement> statements;
   for (std::span rest(tokens); !rest.empty();) {
@@ -124,10 +124,10 @@ std::vector<Statement> ParseAll(std::string_view text, size_t& tree_tokens) {
     const bool closed = count < rest.size();
     if (count > 0) {
       const std::string_view own(rest.front().text.begin(), closed ? rest[count].text.begin() : text.end());
-      const TokenReader reader(rest.first(count), own);
+      const TokenReader reader(rest.first(count), own, dialect);
       tree_tokens += CheckTreeSize(reader);
       StatementBody body = ParseBody(reader);
-      statements.push_back({WithoutPassword(own, body), std::move(body)});
+      statements.push_back({WithoutPassword(own, body), std::move(body), dialect});
     }
     rest = rest.subspan(closed ? count + 1 : count);
   }
@@ -146,13 +146,13 @@ catalog::TableName TargetName(const std::string& database, const std::string& sc
   return {schema, std::move(name)};
 }
 
-std::vector<Statement> Parse(std::string_view text) {
+std::vector<Statement> Parse(std::string_view text, Dialect dialect) {
   if (text.size() > kMaxTextBytes) {
     throw Error(sqlstate::kLimitExceeded, "SQL text of {} bytes is past the limit of {}", text.size(), kMaxTextBytes);
   }
   // Parsing would be a third of the work for a query whose result is kept.
   static BoundedMap<std::string, Statement> queries(kRememberedBytes);
-  const std::string key(text);
+  const std::string key = fmt::format("{}:{}", NameOf(dialect), text);
   if (const auto known = queries.Find(key)) return {*known};
 
   size_t tree_tokens = 0;
@@ -160,7 +160,8 @@ std::vector<Statement> Parse(std::string_view text) {
   const auto parse = [&] {
     statements = embedded::IntoDuckDb([&] {
       std::string plain;
-      return ParseAll(duckdb::Parser::StripUnicodeSpaces(key, plain) ? plain : key, tree_tokens);
+      return ParseAll(duckdb::Parser::StripUnicodeSpaces(std::string(text), plain) ? plain : text, dialect,
+                      tree_tokens);
     });
   };
   // DuckDB copies parts of the tree, so its size is not known from the text.

@@ -18,6 +18,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/bind/dialect_scope.h"
 #include "sql/logical/statement_state.h"
 
 namespace varve::sql {
@@ -200,6 +201,7 @@ OpenConditions::Misfits OpenConditions::Fill(duckdb::ClientContext& connection, 
   fingerprint_ = 0;
   if (lifted_to_) lifted_to_->expressions.clear();
   duckdb::BoundParameterMap values(parameters);
+  const auto scope = DialectScope(connection);
   const auto binder = duckdb::Binder::CreateBinder(connection);
   binder->parameters = &values;
   Stability& stability = StatementState::Find(connection)->stability;

@@ -14,6 +14,8 @@
 #include "sql/bind/snapshot_catalog.h"
 #include "sql/bind/table_changes.h"
 #include "sql/bind/table_entries.h"
+#include "sql/dialect/reading.h"
+#include "sql/dialect/rewrite.h"
 #include "sql/pg_catalog/pg_catalog.h"
 #include "sql/search_path.h"
 #include "sql/split/splitter.h"
@@ -65,6 +67,7 @@ PlanningDatabase::PlanningDatabase(const EngineOptions& options)
   loader.RegisterFunction(TableScanFunction());
   loader.RegisterFunction(SystemScanFunction());
   RegisterTableChanges(loader);
+  dialect::InstallFunctions(*database_.instance);
 
   duckdb::Connection setup(database_);
   duckdb::ClientContext& connection = *setup.context;
@@ -73,6 +76,7 @@ PlanningDatabase::PlanningDatabase(const EngineOptions& options)
     duckdb::DatabaseManager::Get(connection).SetDefaultDatabase(connection, kDatabaseName);
     ReplaceSessionFunctions(connection);
     InstallPgCatalog(connection);
+    dialect::ExtendToQueryFunction(connection);
     DisarmFunctions(connection);
   });
   Command(setup, "DETACH memory");

@@ -21,7 +21,14 @@ struct ParsedQuery {
     duckdb::unique_ptr<duckdb::SQLStatement> values;
   };
 
+  // What a query that seems to read only the catalogs means instead, if a user's table has one of those names.
+  struct OverOwnTables {
+    std::vector<std::string> names;
+    Query query;
+  };
+
   std::string text;
+  Dialect dialect = Dialect::kDuckDb;
   duckdb::unique_ptr<duckdb::SQLStatement> statement;  // A SELECT, or a write whose rows or changes are wanted.
   std::vector<PivotColumns> pivots;
   std::vector<std::string> column_names;  // These replace the first columns' own.
@@ -31,6 +38,7 @@ struct ParsedQuery {
   // Without a type, they have the cast's in all their uses.
   std::map<size_t, duckdb::LogicalType> time_parameters;
   bool asks_catalogs = false;  // A SELECT of pg_catalog and information_schema alone.
+  OverOwnTables over_own_tables;
 };
 
 }  // namespace varve::sql

@@ -109,7 +109,7 @@ void TokenReader::Skip() {
 }
 
 std::string TokenReader::Name() {
-  if (At(Kind::kWord)) return std::string(Take().text);
+  if (At(Kind::kWord)) return dialect_ == Dialect::kPostgres ? Lowercase(Take().text) : std::string(Take().text);
   if (!At(Kind::kQuotedName)) Fail();
   return Unquote(Take())->Cast<duckdb::ColumnRefExpression>().GetColumnName();
 }

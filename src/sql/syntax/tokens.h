@@ -8,6 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/dialect.h"
+
 namespace varve::sql {
 
 struct Token {
@@ -26,8 +28,10 @@ class TokenReader {
   using Phrase = std::initializer_list<std::string_view>;
 
   // `text` ends where the statement does.
-  TokenReader(std::span<const Token> tokens, std::string_view text) : tokens_(tokens), text_(text) {}
+  TokenReader(std::span<const Token> tokens, std::string_view text, Dialect dialect = Dialect::kDuckDb)
+      : tokens_(tokens), text_(text), dialect_(dialect) {}
 
+  Dialect dialect() const { return dialect_; }
   bool AtEnd() const { return tokens_.empty(); }
   bool At(Token::Kind kind) const { return !AtEnd() && tokens_.front().kind == kind; }
   bool At(Phrase phrase) const;
@@ -39,7 +43,7 @@ class TokenReader {
   // Passes one token, or a whole group in parentheses.
   void Skip();
 
-  // As written.
+  // As written in DuckDB's dialect, and folded in PostgreSQL's.
   std::string Name();
   // In lowercase unless it is quoted, as PostgreSQL names cursors and settings.
   std::string FoldedName();
@@ -55,6 +59,7 @@ class TokenReader {
 
   std::span<const Token> tokens_;
   std::string_view text_;
+  Dialect dialect_;
 };
 
 [[noreturn]] void Unsupported(std::string_view feature);

@@ -57,8 +57,7 @@ CREATE MACRO _pg_expandarray(a) AS unnest(list_transform(a, lambda element, plac
 CREATE MACRO "~*"(x, pattern) AS regexp_matches(x, pattern, 'is');
 CREATE MACRO "!~*"(x, pattern) AS NOT regexp_matches(x, pattern, 'is');
 CREATE MACRO pg_matches(x, pattern) AS regexp_matches(x, pattern, 's');
-CREATE MACRO pg_array_to_string(a, separator) AS
-  CASE WHEN a IS NOT NULL THEN coalesce(array_to_string(a, separator), '') END;
+CREATE MACRO btrim(x) AS trim(x), (x, characters) AS trim(x, characters);
 
 -- Varve has no such objects or features, so these are the answers for every argument.
 CREATE MACRO shobj_description(a, b) AS NULL::text;

@@ -1,4 +1,4 @@
-#include "sql/bind/format.h"
+// format, with %s, %I and %L.
 
 #include <duckdb/parser/keyword_helper.hpp>
 
@@ -8,9 +8,12 @@
 #include <charconv>
 #include <optional>
 
-#include "embedded/instance.h"
+#include "sql/dialect/by_row.h"
+#include "sql/dialect/rules.h"
+#include "sql/dialect/subjects.h"
+#include "sql/dialect/text_output.h"
 
-namespace varve::sql::pg {
+namespace varve::sql::dialect {
 namespace {
 
 using duckdb::LogicalType;
@@ -24,19 +27,19 @@ std::optional<uint16_t> TakeNumber(std::string_view& rest) {
   return number;
 }
 
-std::string Spell(char kind, const Value& value, duckdb::ClientContext& connection) {
-  if (value.IsNull() && kind == 'I') throw Error("22004", "format cannot make a name of NULL");
-  if (value.IsNull()) return kind == 'L' ? "NULL" : "";
-  std::string text = value.CastAs(connection, LogicalType::VARCHAR).ToString();
-  if (value.type() == LogicalType::BOOLEAN) text.resize(1);
+std::string Spell(char kind, Row row, size_t argument) {
+  if (row.IsNull(argument) && kind == 'I') throw Error("22004", "format cannot make a name of NULL");
+  if (row.IsNull(argument)) return kind == 'L' ? "NULL" : "";
+  std::string text(row.Text(argument));
   if (kind == 's') return text;
   if (kind == 'I') return duckdb::KeywordHelper::WriteOptionallyQuoted(text, '"', false);
   return fmt::format("{}'{}'", text.contains('\\') ? "E" : "",
                      absl::StrReplaceAll(text, {{"'", "''"}, {"\\", "\\\\"}}));
 }
 
-std::string Format(std::string_view rest, const duckdb::DataChunk& arguments, size_t row,
-                   duckdb::ClientContext& connection) {
+Value Format(Row row) {
+  if (row.IsNull(0)) return Value();
+  std::string_view rest = row.Text(0);
   std::string result;
   for (size_t next = 1;;) {
     const size_t mark = rest.find('%');
@@ -54,35 +57,27 @@ std::string Format(std::string_view rest, const duckdb::DataChunk& arguments, si
     if (rest.empty() || !std::string_view("sIL").contains(rest.front())) {
       throw Error(sqlstate::kInvalidParameter, "format takes %s, %I and %L, with a position and a width in digits");
     }
-    if (next == 0 || next >= arguments.ColumnCount()) {
+    if (next == 0 || next >= row.size()) {
       throw Error(sqlstate::kInvalidParameter, "too few arguments for format");
     }
-    const std::string text = Spell(rest.front(), arguments.GetValue(next++, row), connection);
+    const std::string text = Spell(rest.front(), row, next++);
     rest.remove_prefix(1);
     result +=
         leftwards ? fmt::format("{:<{}}", text, width.value_or(0)) : fmt::format("{:>{}}", text, width.value_or(0));
   }
 }
 
-void FormatRows(duckdb::DataChunk& arguments, duckdb::ExpressionState& state, duckdb::Vector& result) {
-  for (size_t row = 0; row < arguments.size(); ++row) {
-    const Value pattern = arguments.GetValue(0, row);
-    result.SetValue(row, pattern.IsNull() ? Value() : embedded::FromDuckDb([&] {
-                      return Value(Format(duckdb::StringValue::Get(pattern), arguments, row, state.GetContext()));
-                    }));
-  }
-}
-
 }  // namespace
 
-duckdb::ScalarFunction FormatFunction() {
-  duckdb::ScalarFunction function("pg_format", {LogicalType::VARCHAR}, LogicalType::VARCHAR, FormatRows);
-  function.varargs = LogicalType::ANY;
-  function.null_handling = duckdb::FunctionNullHandling::SPECIAL_HANDLING;
-  function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
-  // This keeps it from the workers, which lack it.
-  function.stability = duckdb::FunctionStability::VOLATILE;
-  return function;
+void AddFormat(Rules& rules) {
+  duckdb::ScalarFunction format = ByRow("pg_format", {LogicalType::VARCHAR}, LogicalType::VARCHAR, Format,
+                                        duckdb::FunctionNullHandling::SPECIAL_HANDLING);
+  format.varargs = LogicalType::VARCHAR;
+  rules.Add(format);
+  rules.Add(Replacing("format"), [](duckdb::ClientContext& connection, Arguments& arguments) {
+    for (Bound& argument : arguments) argument = BindOutput(connection, std::move(argument));
+    return BindCall(connection, "pg_format", std::move(arguments));
+  });
 }
 
-}  // namespace varve::sql::pg
+}  // namespace varve::sql::dialect

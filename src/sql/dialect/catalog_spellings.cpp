@@ -1,9 +1,6 @@
-// Queries of the catalogs are written for PostgreSQL, mostly inside drivers where no user can change them.
+#include "sql/dialect/catalog_spellings.h"
 
 #include <duckdb/parser/expression/list.hpp>
-#include <duckdb/parser/query_node/list.hpp>
-#include <duckdb/parser/statement/insert_statement.hpp>
-#include <duckdb/parser/statement/select_statement.hpp>
 #include <duckdb/parser/tableref/list.hpp>
 
 #include <absl/strings/ascii.h>
@@ -11,65 +8,22 @@
 
 #include "base/text.h"
 #include "pgtypes/array_text.h"
-#include "sql/dialect/catalog_queries.h"
+#include "sql/dialect/rewrite.h"
+#include "sql/dialect/walk.h"
 #include "sql/pg_catalog/definitions/definitions.h"
 #include "sql/statement.h"
-#include "sql/syntax/syntax_tree.h"
 #include "sql/syntax/tokens.h"
-#include "sql/syntax/with_scopes.h"
 
-namespace varve::sql {
+namespace varve::sql::dialect {
 namespace {
 
 using duckdb::FunctionExpression;
 using duckdb::LogicalType;
 using duckdb::LogicalTypeId;
 using duckdb::make_uniq;
-using duckdb::QueryNode;
-using duckdb::TableReferenceType;
-using Expression = SyntaxVisitor::Expression;
 
 constexpr std::string_view kCatalogPrefix = "pg_catalog.";
 constexpr size_t kMaxOperatorBytes = 100;  // Of OPERATOR(...), with any spaces.
-
-bool IsCatalogSchema(const std::string& schema) {
-  return Lowercase(schema) == pg::kCatalogSchema || Lowercase(schema) == pg::kInformationSchema;
-}
-
-bool ReadsOnlyCatalogs(duckdb::SelectStatement& query, std::string_view text) {
-  const WithScopes named_queries(text);
-  bool catalogs = false;
-  bool others = false;
-  SyntaxVisitor{.table = [&](duckdb::TableRef& table) {
-    if (table.type == TableReferenceType::TABLE_FUNCTION) {
-      const auto* call = dynamic_cast<FunctionExpression*>(table.Cast<duckdb::TableFunctionRef>().function.get());
-      const std::string name = call ? Lowercase(call->function_name) : "";
-      (name.starts_with("pg_") ? catalogs : others) |= name != "generate_series" && name != "unnest";
-    }
-    if (table.type != TableReferenceType::BASE_TABLE) return;
-    const auto& named = table.Cast<duckdb::BaseTableRef>();
-    const bool bare = named.schema_name.empty();
-    if (bare &&
-        named_queries.Hides(named.table_name, named.query_location.IsValid() ? named.query_location.GetIndex() : 0))
-      return;
-    ((bare ? pg::IsCatalogTable(named.table_name) : IsCatalogSchema(named.schema_name)) ? catalogs : others) = true;
-  }}.Visit(query);
-  return catalogs && !others;
-}
-
-// Ordinary statements go no further than this.
-bool MayHavePgSpellings(std::string_view text) {
-  const std::string lower = absl::AsciiStrToLower(text);
-  return lower.contains("pg_") || lower.contains(pg::kInformationSchema) || lower.contains("bytea") ||
-         lower.contains("'{}'");
-}
-
-// Null for a statement that reads more than its query does.
-duckdb::SelectStatement* QueryOf(duckdb::SQLStatement& statement) {
-  auto* insert = dynamic_cast<duckdb::InsertStatement*>(&statement);
-  if (insert && insert->cte_map.map.empty()) return insert->select_statement.get();
-  return dynamic_cast<duckdb::SelectStatement*>(&statement);
-}
 
 // Of a string such as '\x00ff'.
 std::optional<std::string_view> HexDigitsOf(const Token& token) {
@@ -79,14 +33,7 @@ std::optional<std::string_view> HexDigitsOf(const Token& token) {
   return is_hex ? std::optional(digits) : std::nullopt;
 }
 
-// Null unless it is a string constant.
-const std::string* TextOf(const duckdb::ParsedExpression& expression) {
-  const auto* constant = dynamic_cast<const duckdb::ConstantExpression*>(&expression);
-  const bool is_text = constant && !constant->value.IsNull() && constant->value.type() == LogicalType::VARCHAR;
-  return is_text ? &duckdb::StringValue::Get(constant->value) : nullptr;
-}
-
-void ReadAsArray(Expression& expression) {
+void ReadAsArray(Syntax& expression) {
   const std::string* text = TextOf(*expression);
   if (!text || !text->starts_with('{')) return;
   duckdb::vector<duckdb::Value> elements;
@@ -95,53 +42,14 @@ void ReadAsArray(Expression& expression) {
   expression = make_uniq<duckdb::ConstantExpression>(duckdb::Value::LIST(LogicalType::VARCHAR, std::move(elements)));
 }
 
-void SortNullsAsLargest(duckdb::vector<duckdb::OrderByNode>& orders) {
-  for (duckdb::OrderByNode& order : orders) {
-    if (order.type == duckdb::OrderType::DESCENDING && order.null_order == duckdb::OrderByNullType::ORDER_DEFAULT) {
-      order.null_order = duckdb::OrderByNullType::NULLS_FIRST;
-    }
-  }
-}
-
-void GivePgMeaning(FunctionExpression& call) {
-  static const std::map<std::string, std::string> renamed = {
-      {"/", "//"},
-      {"array_to_string", "pg_array_to_string"},
-      {"btrim", "trim"},
-      {"format", "pg_format"},
-      {"json_build_array", "json_array"},
-      {"json_build_object", "json_object"},
-  };
-  static const std::map<std::string, std::string> escaping = {
-      {"~~", "like_escape"}, {"!~~", "not_like_escape"}, {"~~*", "ilike_escape"}, {"!~~*", "not_ilike_escape"}};
-  const std::string name = Lowercase(call.function_name);
-  if (renamed.contains(name)) call.function_name = renamed.at(name);
-  if (escaping.contains(name)) {
-    call.function_name = escaping.at(name);
-    call.is_operator = false;
-    call.children.push_back(make_uniq<duckdb::ConstantExpression>(duckdb::Value("\\")));
-  }
-  if (call.order_bys) SortNullsAsLargest(call.order_bys->orders);
-  if (name == "unnest" && call.children.size() == 1) ReadAsArray(call.children[0]);
-}
-
-// Of x = ANY(array), which the parser reads as a subquery of nothing but unnest(array). Null for a true subquery.
-Expression* ArrayOfAny(duckdb::SubqueryExpression& any) {
-  auto* select = dynamic_cast<duckdb::SelectNode*>(any.subquery->node.get());
-  if (!select || select->select_list.size() != 1) return nullptr;
-  auto* call = dynamic_cast<FunctionExpression*>(select->select_list[0].get());
-  const bool is_bare = call && select->ToString() == "SELECT " + call->ToString();
-  return is_bare && call->function_name == "unnest" && call->children.size() == 1 ? call->children.data() : nullptr;
-}
-
 // DuckDB runs x = ANY(array) as a subquery, which the condition of an outer join cannot hold.
-void SearchArrayInPlace(Expression& expression) {
+void SearchArrayInPlace(Syntax& expression) {
   auto* any = dynamic_cast<duckdb::SubqueryExpression*>(expression.get());
   if (any && any->comparison_type == duckdb::ExpressionType::COMPARE_EQUAL) {
-    Expression* array = ArrayOfAny(*any);
+    Syntax* array = ArrayOfAny(*any);
     if (!array) return;
     ReadAsArray(*array);
-    duckdb::vector<Expression> arguments;
+    duckdb::vector<Syntax> arguments;
     arguments.push_back(std::move(*array));
     arguments.push_back(std::move(any->child));
     expression = make_uniq<FunctionExpression>("list_contains", std::move(arguments));
@@ -164,12 +72,8 @@ class Rewriter {
  public:
   Rewriter(std::string_view text, bool of_catalogs) : text_(text), of_catalogs_(of_catalogs) {}
 
-  void Rewrite(Expression& expression) const {
+  void Rewrite(Syntax& expression) const {
     if (of_catalogs_) RewriteMatch(*expression);
-    if (auto* window = dynamic_cast<duckdb::WindowExpression*>(expression.get()); window && of_catalogs_) {
-      SortNullsAsLargest(window->orders);
-      SortNullsAsLargest(window->arg_orders);
-    }
     auto* comparison = dynamic_cast<duckdb::ComparisonExpression*>(expression.get());
     if (comparison && of_catalogs_) NameMissingFunction(*comparison);
     if (auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get())) return RewriteCast(*cast);
@@ -181,7 +85,9 @@ class Rewriter {
     if (!call) return;
     if (call->is_operator && call->function_name == pg::kCatalogSchema) return ResolveOperator(expression);
     if (IsCatalogSchema(call->schema)) call->schema.clear();
-    if (of_catalogs_) GivePgMeaning(*call);
+    if (of_catalogs_ && call->function_name.starts_with("json_build_")) call->function_name.erase(4, 6);
+    // Until a rule replaces "/".
+    if (of_catalogs_ && call->function_name == "/") call->function_name = "//";
     // psycopg2 writes an empty list so, as in x = ANY('{}').
     const std::string* list =
         call->function_name == "unnest" && call->children.size() == 1 ? TextOf(*call->children[0]) : nullptr;
@@ -196,11 +102,6 @@ class Rewriter {
     }
     auto* join = dynamic_cast<duckdb::JoinRef*>(&table);
     if (of_catalogs_ && join && join->type != duckdb::JoinType::INNER) SearchArrayInPlace(join->condition);
-    // In FROM generate_series(1, 2) s, the name is also the column's.
-    if (!of_catalogs_ || table.type != TableReferenceType::TABLE_FUNCTION) return;
-    const auto* call = dynamic_cast<FunctionExpression*>(table.Cast<duckdb::TableFunctionRef>().function.get());
-    if (!call || call->function_name.starts_with("pg_") || table.alias.empty()) return;
-    if (table.column_name_alias.empty()) table.column_name_alias.push_back(table.alias);
   }
 
  private:
@@ -230,7 +131,7 @@ class Rewriter {
   }
 
   // Of OPERATOR(pg_catalog.~), the parser keeps only the schema.
-  void ResolveOperator(Expression& expression) const {
+  void ResolveOperator(Syntax& expression) const {
     auto& call = expression->Cast<FunctionExpression>();
     const std::string_view spelled = TextAt(call).substr(0, kMaxOperatorBytes);
     const std::vector<Token> tokens = Tokenize(spelled.substr(0, spelled.find(')')));
@@ -248,7 +149,7 @@ class Rewriter {
         expression = make_uniq<duckdb::OperatorExpression>(duckdb::ExpressionType::OPERATOR_NOT, std::move(expression));
       }
     } else {
-      GivePgMeaning(call);
+      Redirect(call.function_name);
     }
     expression->SetAlias(alias);
   }
@@ -257,32 +158,21 @@ class Rewriter {
   bool of_catalogs_;
 };
 
-void SortResultNullsAsLargest(QueryNode& node) {
-  for (auto& modifier : node.modifiers) {
-    if (auto* order = dynamic_cast<duckdb::OrderModifier*>(modifier.get())) SortNullsAsLargest(order->orders);
-  }
-}
-
-// As a result column, generate_series gives rows in PostgreSQL, and a list in DuckDB.
-void SeriesAsRows(QueryNode& node) {
-  if (node.type != duckdb::QueryNodeType::SELECT_NODE) return;
-  for (Expression& column : node.Cast<duckdb::SelectNode>().select_list) {
-    const auto* call = dynamic_cast<FunctionExpression*>(column.get());
-    if (!call || call->function_name != "generate_series") continue;
-    const std::string name = column->HasAlias() ? column->GetAlias() : call->function_name;
-    column->ClearAlias();
-    duckdb::vector<Expression> series;
-    series.push_back(std::move(column));
-    column = make_uniq<FunctionExpression>("unnest", std::move(series));
-    column->SetAlias(name);
-  }
-}
-
 }  // namespace
+
+bool IsCatalogSchema(const std::string& schema) {
+  return Lowercase(schema) == pg::kCatalogSchema || Lowercase(schema) == pg::kInformationSchema;
+}
+
+bool MayHaveCatalogSpellings(std::string_view text) {
+  const std::string lower = absl::AsciiStrToLower(text);
+  return lower.contains("pg_") || lower.contains(pg::kInformationSchema) || lower.contains("bytea") ||
+         lower.contains("'{}'");
+}
 
 std::string RespellForParser(std::string_view text) {
   std::string respelled(text);
-  if (!MayHavePgSpellings(text)) return respelled;
+  if (!MayHaveCatalogSpellings(text)) return respelled;
   const std::vector<Token> tokens = Tokenize(text);
   const auto replace = [&](const char* from, const char* to, std::string with) {
     with.resize(to - from, ' ');
@@ -300,17 +190,13 @@ std::string RespellForParser(std::string_view text) {
   return respelled;
 }
 
-bool AdoptPgSpellings(duckdb::SQLStatement& statement, std::string_view text) {
-  if (!MayHavePgSpellings(text)) return false;
-  duckdb::SelectStatement* query = QueryOf(statement);
-  const bool of_catalogs = query && ReadsOnlyCatalogs(*query, text);
-  const Rewriter rewriter(text, of_catalogs);
-  SyntaxVisitor{.after_children = [&](Expression& expression) { rewriter.Rewrite(expression); },
-                .table = [&](duckdb::TableRef& table) { rewriter.Rewrite(table); }}
-      .Visit(statement);
-  if (of_catalogs) VisitNodes(*query, SortResultNullsAsLargest);
-  if (of_catalogs) VisitNodes(*query, SeriesAsRows);
-  return of_catalogs;
+void ResolveCatalogSpellings(duckdb::SQLStatement& statement, std::string_view text, bool only_catalogs) {
+  const Rewriter rewriter(text, only_catalogs);
+  const auto in_expression = [&](Syntax& expression) { rewriter.Rewrite(expression); };
+  Walk{.expression = in_expression,
+       .table = [&](Table& table) { rewriter.Rewrite(*table); },
+       .table_call = in_expression}
+      .Over(statement);
 }
 
-}  // namespace varve::sql
+}  // namespace varve::sql::dialect

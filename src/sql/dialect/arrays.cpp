@@ -1,0 +1,267 @@
+// Arrays: their literals, subscripts and sizes, and comparisons with ANY or ALL of their elements.
+
+#include <duckdb/parser/expression/list.hpp>
+#include <duckdb/parser/parsed_expression_iterator.hpp>
+#include <duckdb/parser/postgres_dialect.hpp>
+#include <duckdb/parser/tableref/table_function_ref.hpp>
+#include <duckdb/planner/expression/list.hpp>
+
+#include <absl/strings/str_split.h>
+
+#include "pgtypes/array_text.h"
+#include "sql/dialect/by_row.h"
+#include "sql/dialect/rules.h"
+#include "sql/dialect/subjects.h"
+
+namespace varve::sql::dialect {
+namespace {
+
+using duckdb::ClientContext;
+using duckdb::ExpressionType;
+using duckdb::LogicalType;
+using duckdb::make_uniq;
+using duckdb::Value;
+
+constexpr size_t kMostSpelledElements = 1000;
+
+bool IsArray(const LogicalType& type) {
+  return type.id() == duckdb::LogicalTypeId::LIST || type.id() == duckdb::LogicalTypeId::ARRAY;
+}
+
+size_t DimensionsOf(const LogicalType& type) {
+  if (!IsArray(type)) return 0;
+  return 1 + DimensionsOf(duckdb::ListType::GetChildType(duckdb::ArrayType::ConvertToList(type)));
+}
+
+// Of '{a,b}', as constants that take their type from what they meet.
+std::optional<duckdb::vector<Syntax>> ElementsOfLiteral(const duckdb::ParsedExpression& array) {
+  const std::string* text = TextOf(array);
+  if (text == nullptr || !text->starts_with('{')) return std::nullopt;
+  duckdb::vector<Syntax> elements;
+  for (const auto& element : pgtypes::SplitArray(*text))
+    elements.push_back(MakeConstant(element ? Value(*element) : Value()));
+  return elements;
+}
+
+Syntax Combine(ExpressionType conjunction, duckdb::vector<Syntax> terms) {
+  if (terms.empty()) return MakeConstant(Value::BOOLEAN(conjunction == ExpressionType::CONJUNCTION_AND));
+  if (terms.size() == 1) return std::move(terms[0]);
+  return make_uniq<duckdb::ConjunctionExpression>(conjunction, std::move(terms));
+}
+
+void CompareWithLiteral(Syntax& expression) {
+  const Syntax* array = ArrayOfAny(*expression);
+  auto elements = array ? ElementsOfLiteral(**array) : std::nullopt;
+  if (!elements || elements->empty()) return;
+  auto& any = expression->Cast<duckdb::SubqueryExpression>();
+  if (any.comparison_type == ExpressionType::COMPARE_EQUAL) {
+    elements->insert(elements->begin(), std::move(any.child));
+    expression = make_uniq<duckdb::OperatorExpression>(ExpressionType::COMPARE_IN, *std::move(elements));
+    return;
+  }
+  for (Syntax& element : *elements) {
+    element = make_uniq<duckdb::ComparisonExpression>(any.comparison_type, any.child->Copy(), std::move(element));
+  }
+  expression = Combine(ExpressionType::CONJUNCTION_OR, *std::move(elements));
+}
+
+void PutElement(Syntax& test, const duckdb::ParsedExpression& element) {
+  const auto* name = dynamic_cast<duckdb::ColumnRefExpression*>(test.get());
+  if (name && name->GetColumnName() == duckdb::PostgresDialect::ELEMENT) {
+    test = element.Copy();
+  } else if (test->GetExpressionClass() != duckdb::ExpressionClass::LAMBDA) {
+    duckdb::ParsedExpressionIterator::EnumerateChildren(*test, [&](Syntax& part) { PutElement(part, element); });
+  }
+}
+
+// The parser gives x LIKE ANY(array) as pg_any(x LIKE element, array), and so for other operators and for ALL.
+void TestElements(Syntax& expression) {
+  duckdb::FunctionExpression* call = AsCall(expression, {"pg_any", "pg_all"});
+  if (call == nullptr || call->children.size() != 2) return;
+  const bool is_any = call->function_name == "pg_any";
+  Syntax& test = call->children[0];
+  Syntax& array = call->children[1];
+  auto elements = ElementsOfLiteral(*array);
+  if (array->GetExpressionType() == ExpressionType::ARRAY_CONSTRUCTOR &&
+      array->Cast<duckdb::OperatorExpression>().children.size() <= kMostSpelledElements) {
+    elements = std::move(array->Cast<duckdb::OperatorExpression>().children);
+  }
+  if (!elements) {
+    expression = MakeCall(is_any ? "pg_any_true" : "pg_all_true",
+                          MakeTransform(std::move(array), duckdb::PostgresDialect::ELEMENT, std::move(test)));
+    return;
+  }
+  duckdb::vector<Syntax> tests;
+  for (const Syntax& element : *elements) PutElement(tests.emplace_back(test->Copy()), *element);
+  expression = Combine(is_any ? ExpressionType::CONJUNCTION_OR : ExpressionType::CONJUNCTION_AND, std::move(tests));
+}
+
+// PostgreSQL's arrays have dimensions, and no arrays as their elements.
+Bound Flatten(ClientContext& connection, Bound array) {
+  while (DimensionsOf(array->return_type) > 1) array = BindCall(connection, "flatten", std::move(array));
+  return array;
+}
+
+void UnnestAllDimensions(Syntax& expression) {
+  duckdb::FunctionExpression* call = AsCall(expression, {"unnest"});
+  if (call == nullptr || call->children.size() != 1) return;
+  Syntax& array = call->children[0];
+  // Others look for these in x = ANY(...).
+  using enum duckdb::ExpressionClass;
+  if (array->GetExpressionClass() != PARAMETER && array->GetExpressionClass() != CONSTANT) {
+    array = MakeCall("pg_elements", std::move(array));
+  }
+}
+
+// Unlike greatest, it keeps a NULL.
+Bound AtLeast(ClientContext& connection, Bound position, int64_t least) {
+  if (IsArray(position->return_type)) return position;  // The parser's sign of a bound that is left out.
+  return BindCall(connection, "pg_at_least", BindCast(connection, std::move(position), LogicalType::BIGINT),
+                  BindConstant(Value::BIGINT(least)));
+}
+
+// A position below 1 lies before the array, and does not count from its end.
+Bound ResolveSlice(ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() == 3 && IsArray(arguments[0]->return_type)) {
+    arguments[1] = AtLeast(connection, std::move(arguments[1]), 1);
+    arguments[2] = AtLeast(connection, std::move(arguments[2]), 0);
+  }
+  return BindCall(connection, "array_slice", std::move(arguments));
+}
+
+// pg_subscript(x, i) is what stands for i in x[i], where x may also be a map, a struct, text or JSON.
+Bound ResolveSubscript(ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() != 2) return nullptr;
+  return IsArray(arguments[0]->return_type) ? AtLeast(connection, std::move(arguments[1]), 0) : std::move(arguments[1]);
+}
+
+void CountFromStart(Syntax& expression) {
+  if (expression->GetExpressionType() == ExpressionType::ARRAY_SLICE) {
+    expression = make_uniq<duckdb::FunctionExpression>(
+        "pg_slice", std::move(expression->Cast<duckdb::OperatorExpression>().children));
+  } else if (expression->GetExpressionType() == ExpressionType::ARRAY_EXTRACT) {
+    auto& operands = expression->Cast<duckdb::OperatorExpression>().children;
+    const auto* constant = dynamic_cast<duckdb::ConstantExpression*>(operands.at(1).get());
+    if (constant && !constant->value.ToString().starts_with('-')) return;
+    operands[1] = MakeCall("pg_subscript", operands[0]->Copy(), std::move(operands[1]));
+  }
+}
+
+// Beside an array, text in quotes is an array too, and any other value is one element.
+Bound ResolveJoin(ClientContext& connection, Arguments& arguments) {
+  const auto array = std::ranges::find_if(arguments, IsArray, &duckdb::Expression::return_type);
+  if (arguments.size() != 2 || array == arguments.end()) return nullptr;
+  const LogicalType type = (*array)->return_type;
+  const size_t dimensions = std::max(DimensionsOf(arguments[0]->return_type), DimensionsOf(arguments[1]->return_type));
+  for (Bound& side : arguments) {
+    using enum duckdb::LogicalTypeId;
+    const auto* constant = dynamic_cast<duckdb::BoundConstantExpression*>(side.get());
+    if (side->return_type.id() == SQLNULL || side->return_type.id() == UNKNOWN ||
+        (constant && IsText(side->return_type) && constant->value.ToString().starts_with('{'))) {
+      side = BindCast(connection, std::move(side), duckdb::ArrayType::ConvertToList(type));
+    } else if (DimensionsOf(side->return_type) < dimensions) {
+      side = BindCall(connection, "list_value", std::move(side));
+    }
+  }
+  return BindCall(connection, "list_concat", std::move(arguments));
+}
+
+Bound ResolveCardinality(ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() != 1 || !IsArray(arguments[0]->return_type)) return nullptr;
+  return BindCast(connection, BindCall(connection, "len", Flatten(connection, std::move(arguments[0]))),
+                  LogicalType::INTEGER);
+}
+
+// (text, delimiter [, what stands for NULL])
+Value StringToArray(Row row) {
+  if (row.IsNull(0)) return Value();
+  const std::string_view text = row.Text(0);
+  std::vector<std::string_view> parts;
+  if (row.IsNull(1)) {
+    for (const auto character : text | std::views::chunk_by([](char, char next) { return (next & 0xC0) == 0x80; })) {
+      parts.emplace_back(character);
+    }
+  } else if (!text.empty()) {
+    parts = row.Text(1).empty() ? std::vector{text} : absl::StrSplit(text, row.Text(1));
+  }
+  duckdb::vector<Value> elements;
+  for (const std::string_view part : parts) {
+    const bool is_null = row.size() > 2 && !row.IsNull(2) && part == row.Text(2);
+    elements.push_back(is_null ? Value(LogicalType::VARCHAR) : Value(std::string(part)));
+  }
+  return Value::LIST(LogicalType::VARCHAR, std::move(elements));
+}
+
+constexpr const char* kMacros = R"sql(
+CREATE MACRO pg_any_true(tests) AS [false, NULL, true][list_max(list_transform(
+  [false] || tests, lambda test: coalesce(test::INTEGER * 2, 1))) + 1];
+CREATE MACRO pg_all_true(tests) AS NOT pg_any_true(list_transform(tests, lambda test: NOT test));
+CREATE MACRO "pg:array_length"(a) AS array_length(a), (a, dimension) AS pg_dimension(a, dimension);
+CREATE MACRO pg_subscripts(a, dimension) AS generate_series(1, pg_dimension(a, dimension))::INTEGER[];
+CREATE MACRO pg_join(a, separator, absent) AS substr(list_aggr([''] || list_transform(pg_elements(a),
+  lambda element: separator || CASE WHEN element IS NULL THEN absent ELSE "pg:concat"(element) END),
+  'string_agg', ''), length(separator) + 1);
+CREATE MACRO "pg:array_to_string"(a, separator) AS pg_join(a, separator, NULL),
+  (a, separator, absent) AS pg_join(a, separator, absent);
+)sql";
+
+// pg_dimension(array, n) is NULL for an empty array, which has no dimensions.
+void MeasureDimension(duckdb::DataChunk& input, duckdb::ExpressionState&, duckdb::Vector& result) {
+  duckdb::RecursiveUnifiedVectorFormat arrays;
+  duckdb::Vector::RecursiveToUnifiedFormat(input.data[0], input.size(), arrays);
+  const auto columns = input.ToUnifiedFormat();
+  for (size_t i = 0; i < input.size(); ++i) {
+    const Row row({columns.get(), input.ColumnCount()}, i);
+    const int64_t dimension = row.IsNull(1) ? 0 : row.Number(1);
+    duckdb::list_entry_t list(i, dimension > 0 ? 1 : 0);
+    const duckdb::RecursiveUnifiedVectorFormat* level = &arrays;
+    for (int64_t depth = 0; depth < dimension && list.length > 0; ++depth, level = level->children.data()) {
+      const Row first({&level->unified, 1}, list.offset);
+      const bool is_list = level->logical_type.id() == duckdb::LogicalTypeId::LIST && !first.IsNull(0);
+      list = is_list ? first.Get<duckdb::list_entry_t>(0) : duckdb::list_entry_t(0, 0);
+    }
+    duckdb::FlatVector::GetData<int32_t>(result)[i] = static_cast<int32_t>(list.length);
+    duckdb::FlatVector::SetNull(result, i, list.length == 0);
+  }
+  if (input.AllConstant()) result.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
+}
+
+}  // namespace
+
+void AddArrays(Rules& rules) {
+  const LogicalType text = LogicalType::VARCHAR;
+  const LogicalType number = LogicalType::BIGINT;
+  rules.AddMacros(kMacros);
+  rules.OnExpression(CompareWithLiteral);
+  rules.OnExpression(TestElements);
+
+  rules.OnExpression(UnnestAllDimensions);
+  rules.OnTable([](Table& table) {
+    if (auto* call = dynamic_cast<duckdb::TableFunctionRef*>(table.get())) UnnestAllDimensions(call->function);
+  });
+  rules.Add("pg_elements", [](ClientContext& connection, Arguments& arguments) {
+    return arguments.size() == 1 ? Flatten(connection, std::move(arguments[0])) : nullptr;
+  });
+
+  rules.OnExpression(CountFromStart);
+  rules.Add("pg_slice", ResolveSlice);
+  rules.Add("pg_subscript", ResolveSubscript);
+  rules.Add(ByRow("pg_at_least", {number, number}, number,
+                  [](Row row) { return Value::BIGINT(std::max(row.Number(0), row.Number(1))); }));
+
+  rules.Add(Replacing("||"), ResolveJoin);
+  rules.Add(Replacing("cardinality"), ResolveCardinality);
+  rules.Add(duckdb::ScalarFunction("pg_dimension", {LogicalType::LIST(LogicalType::TEMPLATE("T")), number},
+                                   LogicalType::INTEGER, MeasureDimension));
+  rules.AddSetReturning("generate_subscripts", "pg_subscripts");
+
+  duckdb::ScalarFunctionSet split(Replacing("string_to_array"));
+  for (const size_t count : {2, 3}) {
+    split.AddFunction(ByRow(split.name, duckdb::vector<LogicalType>(count, text), LogicalType::LIST(text),
+                            StringToArray, duckdb::FunctionNullHandling::SPECIAL_HANDLING));
+  }
+  rules.Add(split);
+  rules.AddSetReturning("string_to_table", split.name);
+}
+
+}  // namespace varve::sql::dialect

@@ -1,0 +1,44 @@
+#include "sql/dialect/binding.h"
+
+#include <duckdb/execution/expression_executor.hpp>
+#include <duckdb/function/function_binder.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
+#include <duckdb/planner/quoted_numbers.hpp>
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+
+namespace varve::sql::dialect {
+
+Bound BindCall(duckdb::ClientContext& connection, const std::string& function, Arguments arguments) {
+  // The binder does so for a call that is written.
+  if (std::ranges::contains(std::array{"+", "-", "%", "least", "greatest", "list_value"}, function)) {
+    duckdb::KeepQuotedDigits({arguments.begin(), arguments.end()});
+  }
+  const bool is_operator = std::ranges::none_of(function, absl::ascii_isalpha);
+  duckdb::ErrorData error;
+  Bound call = duckdb::FunctionBinder(connection)
+                   .BindScalarFunction(DEFAULT_SCHEMA, function, std::move(arguments), error, is_operator);
+  if (!call) error.Throw();
+  return call;
+}
+
+Bound BindCast(duckdb::ClientContext& connection, Bound value, const duckdb::LogicalType& type) {
+  return duckdb::BoundCastExpression::AddCastToType(connection, std::move(value), type);
+}
+
+Bound BindConstant(duckdb::Value value) { return duckdb::make_uniq<duckdb::BoundConstantExpression>(std::move(value)); }
+
+std::optional<duckdb::Value> ValueOf(duckdb::ClientContext& connection, const duckdb::Expression& expression) {
+  duckdb::Value value;
+  const bool is_known = expression.IsFoldable() && expression.IsConsistent() && !expression.HasParameter() &&
+                        duckdb::ExpressionExecutor::TryEvaluateScalar(connection, expression, value);
+  return is_known ? std::optional(std::move(value)) : std::nullopt;
+}
+
+bool IsText(const duckdb::LogicalType& type) { return type.id() == duckdb::LogicalTypeId::VARCHAR && !type.HasAlias(); }
+
+}  // namespace varve::sql::dialect

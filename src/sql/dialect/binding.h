@@ -1,0 +1,32 @@
+#pragma once
+
+#include <duckdb/planner/expression.hpp>
+
+#include <optional>
+#include <string>
+
+// Builds expressions whose types are known.
+namespace varve::sql::dialect {
+
+using Bound = duckdb::unique_ptr<duckdb::Expression>;
+using Arguments = duckdb::vector<Bound>;
+
+// Of a scalar function, which must be no macro and must not read the clock or the session. Throws 42883.
+Bound BindCall(duckdb::ClientContext& connection, const std::string& function, Arguments arguments);
+
+template <std::convertible_to<Bound>... Argument>
+Bound BindCall(duckdb::ClientContext& connection, const std::string& function, Argument... arguments) {
+  Arguments list;
+  (list.push_back(std::move(arguments)), ...);
+  return BindCall(connection, function, std::move(list));
+}
+
+Bound BindCast(duckdb::ClientContext& connection, Bound value, const duckdb::LogicalType& type);
+Bound BindConstant(duckdb::Value value);
+
+// Empty unless it is the same for all rows and executions. A parameter that has its value is.
+std::optional<duckdb::Value> ValueOf(duckdb::ClientContext& connection, const duckdb::Expression& expression);
+// Text, but not JSON.
+bool IsText(const duckdb::LogicalType& type);
+
+}  // namespace varve::sql::dialect

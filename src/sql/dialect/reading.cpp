@@ -1,0 +1,117 @@
+#include "sql/dialect/reading.h"
+
+#include <duckdb/catalog/catalog.hpp>
+#include <duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp>
+#include <duckdb/parser/parser.hpp>
+#include <duckdb/parser/postgres_dialect.hpp>
+#include <duckdb/parser/statement/insert_statement.hpp>
+#include <duckdb/parser/tableref/list.hpp>
+
+#include "base/text.h"
+#include "embedded/instance.h"
+#include "sql/dialect/catalog_spellings.h"
+#include "sql/dialect/rewrite.h"
+#include "sql/dialect/walk.h"
+#include "sql/pg_catalog/definitions/definitions.h"
+#include "sql/syntax/syntax_tree.h"
+#include "sql/syntax/with_scopes.h"
+
+namespace varve::sql::dialect {
+namespace {
+
+bool NamesWithQuery(const duckdb::BaseTableRef& table, const WithScopes& scopes) {
+  return table.schema_name.empty() &&
+         scopes.Hides(table.table_name, table.query_location.IsValid() ? table.query_location.GetIndex() : 0);
+}
+
+// PostgreSQL searches pg_catalog before the search path.
+void PutCatalogFirst(duckdb::SQLStatement& statement, std::string_view text) {
+  const WithScopes scopes(text);
+  Walk{.table = [&](Table& table) {
+    auto* named = dynamic_cast<duckdb::BaseTableRef*>(table.get());
+    if (named && named->schema_name.empty() && pg::IsCatalogTable(named->table_name) &&
+        !NamesWithQuery(*named, scopes)) {
+      named->schema_name = pg::kCatalogSchema;
+    }
+  }}.Over(statement);
+}
+
+// Null for a statement that reads more than its query does.
+duckdb::SelectStatement* QueryOf(duckdb::SQLStatement& statement) {
+  auto* insert = dynamic_cast<duckdb::InsertStatement*>(&statement);
+  if (insert && insert->cte_map.map.empty()) return insert->select_statement.get();
+  return dynamic_cast<duckdb::SelectStatement*>(&statement);
+}
+
+bool IsNamedByItsText(const Syntax& column) {
+  using enum duckdb::ExpressionClass;
+  return !std::ranges::contains(std::array{COLUMN_REF, POSITIONAL_REFERENCE, STAR}, column->GetExpressionClass()) &&
+         !AsCall(column, {"generate_series"});
+}
+
+std::atomic<duckdb::table_function_bind_replace_t> read_query_in_duckdb;
+
+Table ReadQuery(duckdb::ClientContext& connection, duckdb::TableFunctionBindInput& input) {
+  // This also checks the text, and tells a view's scope of it.
+  Table table = read_query_in_duckdb.load()(connection, input);
+  if (!duckdb::PostgresDialect::IsActive()) return table;
+  embedded::FromDuckDb([&] {
+    const duckdb::PostgresSpellings spellings;
+    const std::string text = input.inputs[0].ToString();
+    const auto query = ParseOne(text, Dialect::kPostgres);
+    GiveMeaning(*query, text, Dialect::kPostgres, false);
+    table->Cast<duckdb::SubqueryRef>().subquery->node = std::move(query->Cast<duckdb::SelectStatement>().node);
+  });
+  return table;
+}
+
+}  // namespace
+
+duckdb::unique_ptr<duckdb::SQLStatement> ParseOne(std::string_view text, Dialect dialect) {
+  const duckdb::PostgresDialect scope(dialect == Dialect::kPostgres);
+  duckdb::ParserOptions options;
+  options.preserve_identifier_case = dialect != Dialect::kPostgres;
+  duckdb::Parser parser(options);
+  parser.ParseQuery(RespellForParser(text));
+  if (parser.statements.size() != 1) throw Error(sqlstate::kSyntaxError, "syntax error at end of input");
+  return std::move(parser.statements.front());
+}
+
+CatalogUse CatalogUseOf(duckdb::SQLStatement& statement, std::string_view text) {
+  duckdb::SelectStatement* query = QueryOf(statement);
+  if (query == nullptr || !MayHaveCatalogSpellings(text)) return {};
+  const WithScopes scopes(text);
+  CatalogUse use;
+  bool others = false;
+  SyntaxVisitor{.table = [&](duckdb::TableRef& table) {
+    if (const auto* function = dynamic_cast<duckdb::TableFunctionRef*>(&table)) {
+      const auto* call = dynamic_cast<duckdb::FunctionExpression*>(function->function.get());
+      const std::string name = call ? call->function_name : "";
+      (name.starts_with("pg_") ? use.is_exclusive : others) |= name != "generate_series" && name != "unnest";
+    }
+    const auto* named = dynamic_cast<duckdb::BaseTableRef*>(&table);
+    if (named == nullptr || NamesWithQuery(*named, scopes)) return;
+    const bool is_bare = named->schema_name.empty();
+    const bool is_catalog = is_bare ? pg::IsCatalogTable(named->table_name) : IsCatalogSchema(named->schema_name);
+    (is_catalog ? use.is_exclusive : others) = true;
+    if (is_bare) use.bare_names.push_back(named->table_name);
+  }}.Visit(*query);
+  return others ? CatalogUse() : use;
+}
+
+void GiveMeaning(duckdb::SQLStatement& statement, std::string_view text, Dialect dialect, bool only_catalogs) {
+  if (MayHaveCatalogSpellings(text)) {
+    ResolveCatalogSpellings(statement, text, only_catalogs);
+    if (dialect == Dialect::kPostgres) PutCatalogFirst(statement, text);
+  }
+  if (dialect == Dialect::kDuckDb && only_catalogs) KeepColumnNames(*QueryOf(statement), IsNamedByItsText);
+  if (dialect == Dialect::kPostgres || only_catalogs) ApplyRules(statement);
+}
+
+void ExtendToQueryFunction(duckdb::ClientContext& connection) {
+  auto& entry = duckdb::Catalog::GetSystemCatalog(connection)
+                    .GetEntry<duckdb::TableFunctionCatalogEntry>(connection, DEFAULT_SCHEMA, "query");
+  read_query_in_duckdb = std::exchange(entry.functions.functions.at(0).bind_replace, ReadQuery);
+}
+
+}  // namespace varve::sql::dialect

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+// PostgreSQL's patterns in the syntax of RE2. What RE2 lacks, such as back references, is left for it to refuse.
+namespace varve::sql::dialect {
+
+struct Regex {
+  // For RE2 with a dot that matches a line break.
+  std::string pattern;
+  bool is_global = false;
+  // Where several matches start at one place. RE2 has no rule that is PostgreSQL's for kMixed.
+  enum class Preference { kLongest, kShortest, kMixed } preference = Preference::kLongest;
+};
+
+// Throws 22023 for an unknown flag, and 0A000 for what RE2 would take in another sense.
+Regex TranslateRegex(std::string_view pattern, std::string_view flags = {});
+
+// Of SIMILAR TO. The part between two marks of `escape` and a double quote is the only group. Throws 22025.
+std::string SimilarToRegex(std::string_view pattern, std::string_view escape);
+
+}  // namespace varve::sql::dialect

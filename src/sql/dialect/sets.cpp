@@ -1,0 +1,147 @@
+// Functions that give rows, in a select list and in FROM. DuckDB's give lists, which are unnested here.
+
+#include <duckdb/parser/expression/list.hpp>
+#include <duckdb/parser/parsed_expression_iterator.hpp>
+#include <duckdb/parser/query_node/select_node.hpp>
+#include <duckdb/parser/tableref/list.hpp>
+
+#include <fmt/format.h>
+
+#include "sql/dialect/rules.h"
+#include "sql/dialect/subjects.h"
+
+namespace varve::sql::dialect {
+namespace {
+
+using duckdb::ExpressionClass;
+using duckdb::ExpressionType;
+using duckdb::FunctionExpression;
+using duckdb::LogicalType;
+
+// PostgreSQL refuses a set in these, so a call there can only be meant as DuckDB's.
+bool HoldsNoSets(const Syntax& expression) {
+  using enum ExpressionClass;
+  return std::ranges::contains(std::array{CASE, CONJUNCTION, LAMBDA, STAR, SUBQUERY, WINDOW},
+                               expression->GetExpressionClass()) ||
+         expression->GetExpressionType() == ExpressionType::OPERATOR_COALESCE ||
+         expression->GetExpressionType() == ExpressionType::OPERATOR_NOT ||
+         AsCall(expression, {"count", "count_star", "count_if", "sum", "avg", "min", "max", "bool_and", "bool_or"});
+}
+
+// PostgreSQL would find a number where these need an array.
+bool TakesSeriesAsList(const Syntax& expression) {
+  if (const auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get())) return cast->cast_type.IsNested();
+  if (const auto* call = dynamic_cast<FunctionExpression*>(expression.get())) {
+    return call->function_name.starts_with("list") || call->IsLambdaFunction() ||
+           AsCall(expression,
+                  {"unnest", "len", "length", "flatten", "array_length", "array_to_string", "pg_elements", "pg_slice"});
+  }
+  return expression->GetExpressionType() == ExpressionType::ARRAY_EXTRACT;
+}
+
+void UnnestSets(const Rules& rules, Syntax& expression) {
+  if (HoldsNoSets(expression)) return;
+  duckdb::ParsedExpressionIterator::EnumerateChildren(*expression, [&](Syntax& part) {
+    if (!AsCall(part, {"generate_series"}) || !TakesSeriesAsList(expression)) UnnestSets(rules, part);
+  });
+  auto* call = dynamic_cast<FunctionExpression*>(expression.get());
+  const auto set = call ? rules.set_returning.find(WrittenName(call->function_name)) : rules.set_returning.end();
+  if (set == rules.set_returning.end()) return;
+  const std::string name = call->HasAlias() ? std::exchange(call->alias, {}) : set->first;
+  call->function_name = set->second;
+  expression = MakeCall("unnest", std::move(expression));
+  expression->SetAlias(name);
+}
+
+void UnnestInSelectList(const Rules& rules, duckdb::QueryNode& query) {
+  auto* select = dynamic_cast<duckdb::SelectNode*>(&query);
+  if (select == nullptr) return;
+  for (Syntax& column : select->select_list) UnnestSets(rules, column);
+  duckdb::ParsedExpressionIterator::EnumerateQueryNodeModifiers(query, [&](Syntax& key) { UnnestSets(rules, key); });
+}
+
+// A series of dates has times in the session's zone, and text takes the type of what is beside it.
+void TypeSeries(duckdb::ClientContext& connection, std::span<Bound> arguments) {
+  if (arguments.size() != 3) return;
+  const auto has = [&](const LogicalType& type) {
+    return arguments[0]->return_type == type || arguments[1]->return_type == type;
+  };
+  const bool is_local = has(LogicalType::TIMESTAMP) && !has(LogicalType::TIMESTAMP_TZ);
+  if (!is_local && !has(LogicalType::DATE) && !has(LogicalType::TIMESTAMP_TZ) &&
+      !(has(LogicalType::VARCHAR) && arguments[2]->return_type == LogicalType::INTERVAL)) {
+    return;
+  }
+  for (Bound& end : arguments.first(2)) {
+    end = BindCast(connection, std::move(end), is_local ? LogicalType::TIMESTAMP : LogicalType::TIMESTAMP_TZ);
+  }
+  arguments[2] = BindCast(connection, std::move(arguments[2]), LogicalType::INTERVAL);
+}
+
+// A function in FROM cannot be resolved as a whole. pg_series_argument(start, stop, step, i) is its argument i.
+Bound ResolveSeriesArgument(duckdb::ClientContext& connection, Arguments& arguments) {
+  const auto place = arguments.size() == 4 ? ValueOf(connection, *arguments[3]) : std::nullopt;
+  if (!place || place->IsNull() || place->GetValue<uint64_t>() > 2) return nullptr;
+  TypeSeries(connection, std::span(arguments).first(3));
+  return std::move(arguments[place->GetValue<uint64_t>()]);
+}
+
+void TypeSeriesLater(duckdb::vector<Syntax>& arguments) {
+  if (arguments.size() != 3) return;
+  const duckdb::vector<Syntax> written = std::exchange(arguments, {});
+  for (const int place : {0, 1, 2}) {
+    arguments.push_back(MakeCall("pg_series_argument", written[0]->Copy(), written[1]->Copy(), written[2]->Copy(),
+                                 MakeConstant(place)));
+  }
+}
+
+void UnnestInFrom(const Rules& rules, Table& table) {
+  auto* function = dynamic_cast<duckdb::TableFunctionRef*>(table.get());
+  auto* call = function ? dynamic_cast<FunctionExpression*>(function->function.get()) : nullptr;
+  if (call == nullptr) return;
+  const std::string name = call->function_name;
+  if (name != "unnest" && !rules.set_returning.contains(name)) return;
+  // The table's name is also its column's.
+  if (table->alias.empty()) table->alias = name;
+  if (table->column_name_alias.empty()) table->column_name_alias.push_back(table->alias);
+  if (name == "generate_series") {
+    TypeSeriesLater(call->children);
+  } else if (name != "unnest") {
+    call->function_name = rules.set_returning.at(name);
+    function->function = MakeCall("unnest", std::move(function->function));
+  }
+}
+
+void NameColumnsOfValues(Table& table) {
+  auto* rows = dynamic_cast<duckdb::ExpressionListRef*>(table.get());
+  if (rows == nullptr) return;
+  for (size_t i = rows->expected_names.size(); i < rows->values.at(0).size(); ++i) {
+    rows->expected_names.push_back(fmt::format("column{}", i + 1));
+  }
+}
+
+// A series of integers is of BIGINT, which DuckDB would not add to a date.
+Bound ResolveDaysLater(duckdb::ClientContext& connection, Arguments& arguments) {
+  if (!std::ranges::contains(arguments, LogicalType(LogicalType::DATE), &duckdb::Expression::return_type))
+    return nullptr;
+  for (Bound& days : arguments) {
+    if (days->return_type == LogicalType::BIGINT) days = BindCast(connection, std::move(days), LogicalType::INTEGER);
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+void AddSets(Rules& rules) {
+  rules.OnQuery([&rules](duckdb::QueryNode& query) { UnnestInSelectList(rules, query); });
+  rules.OnTable([&rules](Table& table) { UnnestInFrom(rules, table); });
+  rules.OnTable(NameColumnsOfValues);
+  rules.AddSetReturning("generate_series", "pg_series");
+  rules.Add("pg_series", [](duckdb::ClientContext& connection, Arguments& arguments) {
+    TypeSeries(connection, arguments);
+    return BindCall(connection, "generate_series", std::move(arguments));
+  });
+  rules.Add("pg_series_argument", ResolveSeriesArgument);
+  for (const char* sign : {"+", "-"}) rules.Add(Replacing(sign), ResolveDaysLater);
+}
+
+}  // namespace varve::sql::dialect

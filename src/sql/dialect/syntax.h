@@ -1,0 +1,39 @@
+#pragma once
+
+#include <duckdb/parser/expression/function_expression.hpp>
+#include <duckdb/parser/tableref.hpp>
+
+#include <initializer_list>
+#include <string>
+#include <string_view>
+
+// Reads and builds parts of a syntax tree.
+namespace varve::sql::dialect {
+
+using Syntax = duckdb::unique_ptr<duckdb::ParsedExpression>;
+using Table = duckdb::unique_ptr<duckdb::TableRef>;
+
+// The name of the function that gets the calls of `written` in PostgreSQL's dialect: "pg:" and that.
+std::string Replacing(std::string_view written);
+// The reverse. Any other name stays as it is.
+std::string_view WrittenName(std::string_view function);
+
+// Null unless it is a call that was written with one of these names.
+duckdb::FunctionExpression* AsCall(const Syntax& expression, std::initializer_list<std::string_view> names);
+// Null unless it is a constant in quotes.
+const std::string* TextOf(const duckdb::ParsedExpression& expression);
+// Of x = ANY(array), which the parser reads as a subquery of nothing but unnest(array). Null for anything else.
+Syntax* ArrayOfAny(duckdb::ParsedExpression& expression);
+
+Syntax MakeConstant(duckdb::Value value);
+// list_transform(list, lambda element: body)
+Syntax MakeTransform(Syntax list, const std::string& element, Syntax body);
+
+template <std::convertible_to<Syntax>... Argument>
+Syntax MakeCall(const std::string& function, Argument... arguments) {
+  duckdb::vector<Syntax> list;
+  (list.push_back(std::move(arguments)), ...);
+  return duckdb::make_uniq<duckdb::FunctionExpression>(function, std::move(list));
+}
+
+}  // namespace varve::sql::dialect

@@ -1,0 +1,117 @@
+// Values become the text that PostgreSQL would send, and its text of arrays and bytes is read back.
+
+#include <duckdb/parser/expression/list.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
+
+#include "embedded/instance.h"
+#include "pgtypes/parameter.h"
+#include "sql/dialect/rules.h"
+#include "sql/dialect/subjects.h"
+#include "sql/dialect/text_lengths.h"
+#include "sql/dialect/text_output.h"
+
+namespace varve::sql::dialect {
+namespace {
+
+using duckdb::ClientContext;
+using duckdb::LogicalType;
+using duckdb::Value;
+using Id = duckdb::LogicalTypeId;
+
+constexpr const char* kInput = "pg_input";
+
+void CastToText(ClientContext& connection, Bound& operand, const LogicalType& target, bool) {
+  if (operand->GetExpressionClass() == duckdb::ExpressionClass::BOUND_PARAMETER) return;
+  // An array becomes one of texts by way of its own text.
+  const bool is_of_elements = operand->return_type.id() == Id::LIST &&
+                              target == LogicalType::LIST(LogicalType::VARCHAR) && operand->return_type.IsComplete();
+  const Bound element =
+      is_of_elements ? BindConstant(Value(duckdb::ListType::GetChildType(operand->return_type))) : nullptr;
+  const duckdb::Expression& value = element ? *element : *operand;
+  // The cast of a boolean is a word.
+  if ((element ? !value.return_type.IsNested() : IsText(target)) && value.return_type != LogicalType::BOOLEAN &&
+      HasOwnOutput(value)) {
+    operand = BindOutput(connection, std::move(operand));
+  }
+}
+
+// The binder reads a constant by itself.
+void CastFromText(ClientContext& connection, Bound& operand, const LogicalType& target, bool tries) {
+  using enum duckdb::ExpressionClass;
+  const bool has_other_spelling = target.id() == Id::BLOB || target.id() == Id::LIST;
+  if (!has_other_spelling || !target.IsComplete() || !IsText(operand->return_type) ||
+      std::ranges::contains(std::array{BOUND_CONSTANT, BOUND_PARAMETER}, operand->GetExpressionClass())) {
+    return;
+  }
+  operand = BindCall(connection, kInput, std::move(operand), BindConstant(Value(target)),
+                     BindConstant(Value::BOOLEAN(tries)));
+}
+
+Value Read(ClientContext& connection, const Value& text, const LogicalType& type, bool tries) try {
+  return embedded::IntoDuckDb([&] {
+    const Value read = text.IsNull() ? Value() : pgtypes::QuotedValue(duckdb::StringValue::Get(text), type, connection);
+    return (read.IsNull() ? text : read).CastAs(connection, type);
+  });
+} catch (const Error& error) {
+  if (tries && error.code().starts_with("22")) return Value(type);
+  embedded::ThrowThroughDuckDb(error);
+}
+
+// pg_input(text, NULL::type, tries)
+duckdb::ScalarFunction InputFunction() {
+  const auto run = [](duckdb::DataChunk& input, duckdb::ExpressionState& state, duckdb::Vector& result) {
+    for (size_t row = 0; row < input.size(); ++row) {
+      const bool tries = Value::NotDistinctFrom(input.GetValue(2, row), Value::BOOLEAN(true));
+      result.SetValue(row, Read(state.GetContext(), input.GetValue(0, row), result.GetType(), tries));
+    }
+    if (input.AllConstant()) result.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
+  };
+  duckdb::ScalarFunction input(kInput, {LogicalType::VARCHAR, LogicalType::ANY, LogicalType::BOOLEAN}, LogicalType::ANY,
+                               run);
+  input.bind = [](ClientContext&, duckdb::ScalarFunction& function, Arguments& arguments) {
+    function.return_type = arguments[1]->return_type;
+    return duckdb::unique_ptr<duckdb::FunctionData>();
+  };
+  input.null_handling = duckdb::FunctionNullHandling::SPECIAL_HANDLING;
+  input.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
+  return input;
+}
+
+// DuckDB's would join arrays, and write a boolean as a word.
+Bound ResolveConcat(ClientContext& connection, Arguments& arguments) {
+  for (Bound& argument : arguments) {
+    if (HasOwnOutput(*argument)) argument = BindOutput(connection, std::move(argument));
+  }
+  return nullptr;
+}
+
+Syntax Cut(Syntax text, TextLength length) {
+  Syntax cut = MakeCall("left", std::move(text), MakeConstant(length.characters));
+  return length.is_padded ? MakeCall("rtrim", std::move(cut), MakeConstant(" ")) : std::move(cut);
+}
+
+void CutToLength(Syntax& expression) {
+  if (expression->GetExpressionClass() != duckdb::ExpressionClass::CAST) return;
+  LogicalType& type = expression->Cast<duckdb::CastExpression>().cast_type;
+  const bool is_list = type.id() == Id::LIST;
+  const std::optional<TextLength> length = LengthOf(is_list ? duckdb::ListType::GetChildType(type) : type);
+  type = WithoutLengths(type);
+  if (!length) return;
+  constexpr const char* kElement = "__element";
+  expression = is_list ? MakeTransform(std::move(expression), kElement,
+                                       Cut(duckdb::make_uniq<duckdb::ColumnRefExpression>(kElement), *length))
+                       : Cut(std::move(expression), *length);
+}
+
+}  // namespace
+
+void AddTextCasts(Rules& rules) {
+  rules.Add(OutputFunction());
+  rules.Add(InputFunction());
+  rules.OnCast(CastToText);
+  rules.OnCast(CastFromText);
+  rules.OnExpression(CutToLength);
+  for (const char* name : {"concat", "concat_ws"}) rules.Add(Replacing(name), ResolveConcat);
+}
+
+}  // namespace varve::sql::dialect
