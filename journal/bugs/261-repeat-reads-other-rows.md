@@ -15,11 +15,11 @@
 - **Cost:** a request with an ID reads the temporary tables that it leaves once more, at its commit. A repeat runs each
   query after its first write up to three times, each with its own timeout. About 20 bytes a query in the catalog, for up
   to 32 KB a request.
-- **Still open:** where neither gives the hash, or the client did not read to the end. Values by chance that the request
+- **Left by that:** where neither gives the hash, or the client did not read to the end. Values by chance that the request
   itself removed or left in a temporary table are in no version, so nothing can give them again. A kept temporary table
   with other values goes unnoticed if it existed before, or if only its bounds are compared.
 - **Rejected:** refusing such queries, since a request with one `uuid()` could then never be repeated. Keeping the
   queries' rows would break retention. A seed does not help, as workers draw in any order.
-- **Test:** `test_a_repeat_has_its_first_trys_clock_and_counts` and the next two, and
-  `test_a_repeat_reads_the_values_that_chance_gave_its_first_try` and the next, in tests/integration/sessions/test_request_ids.py.
-  `test_a_repeat_reads_the_values_by_chance_that_its_first_try_then_removed` is expected to fail.
+- **Closed** with its whole kind: [a repeat is never executed](../repeats.md), so it shows no rows and leaves no table.
+- **Test:** `test_a_query_after_a_skipped_write_is_told_of_the_commit` in
+  tests/integration/sessions/test_request_ids.py.

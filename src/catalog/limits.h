@@ -26,7 +26,7 @@ inline constexpr uint32_t kMaxWarehouseSize = 1024;
 
 inline constexpr size_t kMaxRequestIdBytes = 255;
 inline constexpr size_t kMaxRequestIds = 5'000'000;
-// Of all requests together. Past half of it, only failures and times are kept.
+// Of all requests together. Past half of it, no more milestones are kept.
 inline constexpr uint64_t kMaxRequestTraceBytes = uint64_t{256} << 20;
 inline constexpr Duration kRequestIdLifetime = std::chrono::days(7);
 

@@ -117,7 +117,6 @@ struct HistoryEntry {
 struct KnownRequest {
   Version version = 0;
   std::string digest;
-  Version read_at = 0;  // Earlier releases did not record it, so theirs is the version before the commit.
   std::shared_ptr<const pb::RequestTrace> trace;  // Never null.
 };
 

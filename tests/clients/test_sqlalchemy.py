@@ -68,13 +68,26 @@ def test_pandas(engine, method):
     assert [len(part) for part in pd.read_sql(query, engine, params={"text": HOSTILE, "n": 5}, chunksize=6)] == [6, 4]
 
 
+def send_frame(engine, table, request_id, if_exists):
+    with engine.begin() as db:
+        db.exec_driver_sql(f"SET LOCAL request_id = '{request_id}'")
+        pd.DataFrame({"n": range(10)}).to_sql(table, db, schema="scratch", index=False, if_exists=if_exists)
+
+
+def test_pandas_repeats_an_append(engine):
+    name = f"twice_{engine.driver}"
+    for request in ("creates", "appends", "appends"):
+        send_frame(engine, name, f"{name} {request}", "append")
+    assert len(pd.read_sql_table(name, engine, schema="scratch")) == 20
+
+
 @pytest.mark.parametrize("if_exists", ["append", "replace"])
-def test_pandas_repeats_the_request_that_created_its_table(engine, if_exists):
+def test_pandas_does_not_commit_again_the_request_that_created_its_table(engine, if_exists):
+    """It finds the table the second time, and so sends other writes."""
     name = f"once_{engine.driver}_{if_exists}"
-    for _ in range(2):
-        with engine.begin() as db:
-            db.exec_driver_sql(f"SET LOCAL request_id = '{name}'")
-            pd.DataFrame({"n": range(10)}).to_sql(name, db, schema="scratch", index=False, if_exists=if_exists)
+    send_frame(engine, name, name, if_exists)
+    with pytest.raises(sa.exc.DBAPIError, match="already used"):
+        send_frame(engine, name, name, if_exists)
     assert len(pd.read_sql_table(name, engine, schema="scratch")) == 10
 
 

@@ -100,7 +100,10 @@ class Checker:
             first = attempts[0]
             found = versions.pop(first["request_id"] or first["steps"][0][2], set())
             told = {attempt["version"] for attempt in attempts if "error" not in attempt}
-            changed = any("error" not in attempt and max(attempt["counts"]) > 0 for attempt in attempts)
+            stopped = any(attempt.get("stopped") for attempt in attempts)  # It was told "already committed".
+            changed = stopped or any("error" not in attempt and max(attempt["counts"]) > 0 for attempt in attempts)
+            if stopped and not any(step[0] == "stage" for step in first["steps"]):
+                yield "stated errors", f"a repeat without temporary tables is stopped: {brief(first)}"
             if len(found) > 1 or (found and told - found) or found & self.commits.keys():
                 yield "exactly once", f"committed as {found}, told {told}: {brief(first)}"
             if changed and not found:

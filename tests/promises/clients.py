@@ -12,6 +12,7 @@ import psycopg
 
 from tests.promises import model, writes
 from tests.promises.queries import QUERIES, TABLE_AND_ALIAS, shortened
+from tests.support.sessions import committed_version
 
 GIVE_UP_S = 150
 UNKNOWN = ("lost", "40003")
@@ -69,10 +70,13 @@ class Client:
             yield event
             event.setdefault("version", self.version())
         except psycopg.Error as error:
-            event |= {"error": error.sqlstate or "lost", "message": str(error)}
+            if kind == "write" and (version := committed_version(error)):
+                event |= {"version": version, "stopped": True}
+            else:
+                event |= {"error": error.sqlstate or "lost", "message": str(error)}
             if connection := self.connections.pop(self.coordinator, None):
                 connection.close()
-            time.sleep(0.2 if event["error"] in ("lost", "57P03") else 0)
+            time.sleep(0.2 if event.get("error") in ("lost", "57P03") else 0)
         self.last_used[self.coordinator] = time.time()
         self.recorder.add(**event, received=time.time())
 

@@ -232,6 +232,16 @@ def repeat_that_is_refused(events):
     events.append(last_attempts(events)[0] | {"error": "42P07"})
 
 
+@plant("stated errors")
+def plain_repeat_that_is_stopped(events):
+    events.append(of(events, "write")[0] | {"stopped": True})
+
+
+@plant("durable")
+def already_committed_without_a_commit(events):
+    events.append(of(events, "write")[0] | {"write": -1, "request_id": "planted", "stopped": True, "counts": []})
+
+
 @plant("serial writes")
 def wrong_count_of_rows(events):
     last_attempts(events)[0]["counts"][0] += 1

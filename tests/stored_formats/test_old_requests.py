@@ -36,14 +36,15 @@ def test_a_large_load_of_the_first_release_is_known_again(cluster, make_cluster)
         db.execute(LOAD)
 
 
-def test_the_second_release_s_requests_with_temporary_tables_and_undrop_are_known_again(cluster, make_cluster):
+def test_the_second_release_s_requests_never_commit_again(cluster, make_cluster):
+    """That recorded no user, so only a repeat that reaches its commit is known for one."""
     bucket = Bucket(cluster, "stored")
     upload(bucket, "second", FOLDER / "samples" / "rebuilt-6ad3da6.tar.xz")
     db = make_cluster(workers=1, take_over=True, **bucket.cluster_options("second")).connect()
+    assert commit(db, f"SET request_id = 'undrop'; {rebuilt.REQUESTS['undrop']}") == 10
     for version, (name, statements) in enumerate(rebuilt.REQUESTS.items(), start=10):
-        db.execute(f"SET request_id = '{name}'; BEGIN; {statements}")
-        assert rows(db, "counted") == [(2,), (10,), (100,)][: version - 9]
-        assert commit(db, "COMMIT") == version
-    assert (rows(db, "counted"), rows(db, "kept")) == ([(2,), (10,), (100,)], [(10,)])
+        with pytest.raises(psycopg.errors.InvalidParameterValue, match=f"already used.* in version {version}"):
+            db.execute(f"SET request_id = '{name}'; {statements}; FROM counted")
     with pytest.raises(psycopg.errors.InvalidParameterValue, match="other content"):
-        db.execute(f"SET request_id = 'dropped'; {rebuilt.REQUESTS['dropped'].replace('100', '200')}")
+        db.execute("SET request_id = 'dropped'; INSERT INTO counted VALUES (200)")
+    assert rows(db, "counted") == [(2,), (10,), (100,)]

@@ -1,5 +1,7 @@
 """What tests ask of a connection besides rows."""
 
+import re
+
 import psycopg
 import pytest
 
@@ -12,6 +14,17 @@ def sqlstate(connection, statement):
     with pytest.raises(psycopg.Error) as caught:
         connection.execute(statement)
     return caught.value.sqlstate
+
+
+def committed_version(error):
+    """The version that the refusal of a repeat names, or None for any other error."""
+    return int(re.search(r"already committed in version (\d+)", str(error))[1]) if error.sqlstate == "25V01" else None
+
+
+def already_committed(connection, statement):
+    with pytest.raises(psycopg.Error, match="already committed") as caught:
+        connection.execute(statement)
+    return committed_version(caught.value)
 
 
 def rows(connection, source):

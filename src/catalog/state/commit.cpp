@@ -172,8 +172,6 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
     request.set_id(write.request_id());
     request.set_digest(write.request_digest());
     request.set_version(version);
-    if (write.rules() > 0 && write.base_version() < version)
-      request.set_versions_unseen(version - 1 - write.base_version());
     *request.mutable_trace() = write.request_trace();
     state.requests.Remember(std::move(request));
   }

@@ -231,8 +231,7 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
     const std::lock_guard lock(shared_->mutex);
     const std::optional<pb::SavedRequest> request = state().requests.Find(request_id);
     if (!request || request->version() > view_.version) return std::nullopt;
-    return KnownRequest{request->version(), request->digest(), request->version() - 1 - request->versions_unseen(),
-                        std::make_shared<pb::RequestTrace>(request->trace())};
+    return KnownRequest{request->version(), request->digest(), std::make_shared<pb::RequestTrace>(request->trace())};
   }
 
   std::optional<Version> FindLoad(TableId table, uint64_t fingerprint) override {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 
 #include "catalog/names.h"
@@ -24,16 +23,5 @@ class Uncommitted {
   std::vector<pb::Warehouse> first_warehouses_;
   GrowingDraft draft_;
 };
-
-// `base`, but with the tables of an earlier version at now(). Temporary ones stay as they are: they have no past.
-std::shared_ptr<Snapshot> Rewound(std::shared_ptr<Snapshot> base, Version to);
-
-struct NamedTables {
-  std::map<NameKey, std::shared_ptr<const Table>> tables;  // Committed ones. Null for a name that is free.
-  std::shared_ptr<Snapshot> pin;                           // Keeps their files.
-};
-
-// `base`, but with these under their names at now(). Null changes nothing.
-std::shared_ptr<Snapshot> WithTables(std::shared_ptr<Snapshot> base, std::shared_ptr<const NamedTables> named);
 
 }  // namespace varve::catalog

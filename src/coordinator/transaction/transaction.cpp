@@ -74,10 +74,9 @@ bool Transaction::HasSchema(const std::string& schema) const {
   return Lowercase(schema) == catalog::kDefaultSchema || view_->FindTable(catalog::NameOfSchema(schema), view_->now());
 }
 
-bool Transaction::ChangesOnlyTemporary() const {
-  const auto is_temporary = [](const sql::RowBuffer& rows) { return catalog::IsTemporary(rows.table().name.schema); };
-  return !(operations().empty() && held_rows_.empty()) && std::ranges::all_of(operations(), IsOnTemporary) &&
-         std::ranges::all_of(held_rows_, is_temporary);
+TemporaryChanges Transaction::temporary_changes() const {
+  if (std::ranges::none_of(operations(), IsOnTemporary)) return TemporaryChanges::kNone;
+  return std::ranges::all_of(operations(), IsOnTemporary) ? TemporaryChanges::kAll : TemporaryChanges::kSome;
 }
 
 std::set<catalog::TableId> Transaction::TablesChanged() const {
@@ -85,17 +84,6 @@ std::set<catalog::TableId> Transaction::TablesChanged() const {
   for (const catalog::pb::Operation& operation : operations()) tables.insert(operation.table().id());
   tables.erase(0);
   return tables;
-}
-
-std::set<std::string> Transaction::NewTemporaryTables() const {
-  std::set<std::string> names;
-  for (const catalog::pb::Operation& operation : operations()) {
-    const std::string& name = operation.has_rename() ? operation.rename().name() : operation.table().name();
-    if (!IsOnTemporary(operation) || name.empty() || names.contains(name)) continue;
-    const auto table = Find({operation.table().schema(), name});
-    if (table && table->definition().id == 0) names.insert(name);
-  }
-  return names;
 }
 
 bool Transaction::HasLostFiles() {
@@ -141,7 +129,6 @@ void Transaction::NoteRead(catalog::TableId table, const catalog::Predicate& row
 
 void Transaction::Rebase(std::shared_ptr<catalog::Snapshot> base) {
   view_ = base_ = std::move(base);
-  rewound_ = nullptr;
   write_.Clear();
   write_bytes_ = 0;
   staged_buffers_.clear();
@@ -149,14 +136,6 @@ void Transaction::Rebase(std::shared_ptr<catalog::Snapshot> base) {
   staged_.reset();
   rows_read_.clear();
   queries_.clear();
-}
-
-void Transaction::Rewind(catalog::Version version, std::shared_ptr<const catalog::NamedTables> temporary) {
-  VARVE_CHECK(operations().empty() && held_rows_.empty());
-  rewound_users_ = (temporary ? temporary->pin : base_)->users();
-  view_ = rewound_ = catalog::WithTables(catalog::Rewound(base_, version), std::move(temporary));
-  rewound_to_ = version;
-  staged_.reset();
 }
 
 void Transaction::NameWriter() {
@@ -174,7 +153,7 @@ void Transaction::Stage(std::vector<catalog::pb::Operation> operations) {
                 meta::kMaxCommandBytes >> 20);
   }
   NameWriter();
-  auto staged = staged_ ? std::move(staged_) : std::make_unique<catalog::Uncommitted>(start(), write_);
+  auto staged = staged_ ? std::move(staged_) : std::make_unique<catalog::Uncommitted>(base_, write_);
   for (const catalog::pb::Operation& operation : operations) staged->Add(operation);
   view_ = staged->View();
   staged_ = std::move(staged);
@@ -216,12 +195,12 @@ void Transaction::RollBackTo(const Mark& mark) {
   held_rows_.erase(held_rows_.begin() + static_cast<std::ptrdiff_t>(mark.buffers - staged_buffers_.size()),
                    held_rows_.end());
   const int operations = std::max(mark.operations, staged_buffers_.empty() ? 0 : staged_buffers_.back());
-  if (std::exchange(rewound_, mark.rewound) == mark.rewound && operations == write_.operations_size()) return;
+  if (operations == write_.operations_size()) return;
   NameWriter();
   catalog::pb::Write kept = write_;
   kept.mutable_operations()->DeleteSubrange(operations, kept.operations_size() - operations);
-  auto staged = std::make_unique<catalog::Uncommitted>(start(), kept);
-  view_ = operations == 0 ? start() : staged->View();
+  auto staged = std::make_unique<catalog::Uncommitted>(base_, kept);
+  view_ = operations == 0 ? base_ : staged->View();
   staged_ = std::move(staged);
   write_ = std::move(kept);
   write_bytes_ = write_.ByteSizeLong();
@@ -233,7 +212,7 @@ meta::Upload& Transaction::upload() {
 }
 
 meta::Committed Transaction::Commit(const std::string& user, const Receipt& receipt, const Cancellation& cancel) {
-  VARVE_CHECK(held_rows_.empty() && !rewound_);
+  VARVE_CHECK(held_rows_.empty());
   if (write_.operations().empty() && receipt.request_id.empty()) return {version()};
   NameWriter();
   write_.set_user_name(user);

@@ -15,6 +15,9 @@
 
 namespace varve::coordinator {
 
+// How many of a transaction's staged changes are to temporary tables.
+enum class TemporaryChanges { kNone, kSome, kAll };
+
 // One pinned snapshot and the changes staged on top of it. Destroying it rolls them back.
 class Transaction {
  public:
@@ -24,7 +27,6 @@ class Transaction {
   // How much had been staged at some moment.
   struct Mark {
     int operations = 0;
-    std::shared_ptr<catalog::Snapshot> rewound;
     size_t buffers = 0;  // Of held rows, with those that have been staged since they were held.
   };
 
@@ -38,21 +40,16 @@ class Transaction {
   Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base, catalog::Principal user = {});
 
   catalog::Version version() const { return base_->version(); }
-  // Earlier than that while it is rewound.
-  catalog::Version read_version() const { return rewound_ ? rewound_to_ : version(); }
   // With the staged changes.
   const std::shared_ptr<catalog::Snapshot>& snapshot() const { return view_; }
   const std::shared_ptr<catalog::Snapshot>& base() const { return base_; }
   catalog::Snapshot& committed() const { return *base_; }
   // For refusing early. The catalog checks each operation when it is staged, and again at the commit.
-  catalog::Rights rights() const { return {rewound_ ? rewound_users_ : base_->users(), user_}; }
+  catalog::Rights rights() const { return {base_->users(), user_}; }
   const auto& operations() const { return write_.operations(); }
-  // Whether it has staged or holds changes, and all are to temporary tables.
-  bool ChangesOnlyTemporary() const;
+  TemporaryChanges temporary_changes() const;
   // Those that existed before.
   std::set<catalog::TableId> TablesChanged() const;
-  // The names of those that it has created and still has, and of their stand-ins.
-  std::set<std::string> NewTemporaryTables() const;
   // Whether the lease of some staged files has been closed, so that it can never commit.
   bool HasLostFiles();
   // Whether any of the tables has files that only this transaction keeps.
@@ -87,23 +84,17 @@ class Transaction {
   void StageFirstHeld(catalog::pb::Operation append);
   // Rows from before the mark stay in buffers of their own, and later ones of a table are joined.
   void SetLastSavepoint(const Mark& mark);
-  Mark mark() const { return {write_.operations_size(), rewound_, staged_buffers_.size() + held_rows_.size()}; }
+  Mark mark() const { return {write_.operations_size(), staged_buffers_.size() + held_rows_.size()}; }
   // Forgets the later writes, but not the later reads: the client has seen their results.
   void RollBackTo(const Mark& mark);
   // After a conflict: starts again from a newer snapshot, with nothing staged or read. Uploaded files can be named
   // again.
   void Rebase(std::shared_ptr<catalog::Snapshot> base);
 
-  // For acting out a request that has committed: the tables start as they were at an earlier version. Nothing may be
-  // staged, and it cannot commit afterwards. `temporary` may be null.
-  void Rewind(catalog::Version version, std::shared_ptr<const catalog::NamedTables> temporary);
-  bool is_rewound() const { return rewound_ != nullptr; }
-
   // The version that holds the changes, or the pinned one if there were none and there is no request_id to record.
   meta::Committed Commit(const std::string& user, const Receipt& receipt, const Cancellation& cancel);
 
  private:
-  const std::shared_ptr<catalog::Snapshot>& start() const { return rewound_ ? rewound_ : base_; }
   void NameWriter();
   // Among held_rows_, from the first that no savepoint shares. Their number if there is none.
   size_t FindBuffer(const catalog::TableName& name) const;
@@ -111,10 +102,6 @@ class Transaction {
   meta::Client& meta_;
   catalog::Principal user_;
   std::shared_ptr<catalog::Snapshot> base_;
-  std::shared_ptr<catalog::Snapshot> rewound_;
-  catalog::Version rewound_to_ = 0;
-  std::shared_ptr<const catalog::Users>
-      rewound_users_;  // With their grants on the temporary tables that it starts from.
   std::shared_ptr<catalog::Snapshot> view_;
   catalog::pb::Write write_;
   size_t write_bytes_ = 0;

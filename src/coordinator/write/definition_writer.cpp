@@ -8,7 +8,6 @@
 #include "coordinator/transaction/operations.h"
 #include "coordinator/write/access_changes.h"
 #include "coordinator/write/column_changes.h"
-#include "coordinator/write/stand_ins.h"
 #include "coordinator/write/writes.h"
 
 namespace varve::coordinator {
@@ -68,7 +67,6 @@ void DefinitionWriter::Stage(const sql::RestoreTable& statement) {
 void DefinitionWriter::Stage(const sql::CloneTable& statement) {
   if (catalog::IsTemporary(statement.table.schema)) StageTemporarySchema(transaction_, statement.table);
   const TableName name = transaction_.NewName(statement.table);
-  DropStandIn(transaction_, name);
   const auto existing = transaction_.Find(name);
   if (existing && statement.if_not_exists) return;
   const Operation::Clone clone = CloneSource(statement);
@@ -99,8 +97,7 @@ Operation::Clone DefinitionWriter::CloneSource(const sql::CloneTable& statement)
     const TableDefinition source = transaction_.Require(statement.source);
     transaction_.NoteReads({source.id});
     *clone.mutable_source() = RefOf(source);
-    const std::optional<catalog::Version> committed = transaction_.Find(source.name)->last_change();
-    if (committed) clone.set_version(transaction_.is_rewound() ? *committed : transaction_.version());
+    if (transaction_.Find(source.name)->last_change()) clone.set_version(transaction_.version());
     return clone;
   }
   clone.set_version(Evaluate(*statement.at));
@@ -125,7 +122,7 @@ void DefinitionWriter::Stage(const sql::UndropTable& statement) {
   std::exception_ptr expired;
   for (const TableName& name : transaction_.Candidates(statement.table)) {
     if (statement.table.schema.empty() && catalog::IsTemporary(name.schema)) continue;
-    const auto live = transaction_.committed().FindTable(name, transaction_.read_version());
+    const auto live = transaction_.committed().FindTable(name, transaction_.version());
     if (live && !std::ranges::contains(transaction_.snapshot()->ListObjects(transaction_.snapshot()->now()),
                                        live->definition().id, &TableDefinition::id)) {
       throw Error(sqlstate::kNotSupported, "\"{}\" was dropped by this transaction; ROLLBACK brings it back",
@@ -133,7 +130,7 @@ void DefinitionWriter::Stage(const sql::UndropTable& statement) {
     }
     std::shared_ptr<const catalog::Table> dropped;
     try {
-      dropped = transaction_.committed().FindDropped(name, transaction_.read_version(), undropped);
+      dropped = transaction_.committed().FindDropped(name, transaction_.version(), undropped);
     } catch (const Error& error) {
       if (error.code() != sqlstate::kVersionExpired) throw;
       expired = std::current_exception();

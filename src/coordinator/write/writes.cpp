@@ -8,9 +8,9 @@
 #include "coordinator/settings/option_values.h"
 #include "coordinator/transaction/operations.h"
 #include "coordinator/write/bulk_load.h"
+#include "coordinator/write/definition_writer.h"
 #include "coordinator/write/insertion.h"
 #include "coordinator/write/load_notices.h"
-#include "coordinator/write/stand_ins.h"
 #include "coordinator/write/table_options.h"
 
 namespace varve::coordinator {
@@ -62,7 +62,6 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   const bool is_temporary = catalog::IsTemporary(statement.table.schema);
   if (is_temporary) StageTemporarySchema(transaction_, statement.table);
   const catalog::TableName name = transaction_.NewName(statement.table);
-  if (is_temporary) DropStandIn(transaction_, name);
   const auto existing = Find(name);
   if (existing) {
     if (statement.if_not_exists) return 0;
@@ -87,7 +86,6 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
 }
 
 uint64_t StatementWriter::Stage(const sql::DropTable& statement) {
-  if (DropStandIn(transaction_, statement.table)) return 0;
   if (!statement.if_exists || Find(statement.table)) transaction_.Stage({Drop(Require(statement.table))});
   return 0;
 }
@@ -181,6 +179,11 @@ uint64_t StatementWriter::Stage(const sql::WarehouseChange& statement) {
     if (name == "max_size") warehouse.set_max_size(workers);
   }
   transaction_.Stage({operation});
+  return 0;
+}
+
+uint64_t StatementWriter::Stage(const sql::Definition& statement) {
+  DefinitionWriter(transaction_, tools_.services.engine, tools_.parameters, tools_.new_context).Stage(statement);
   return 0;
 }
 

@@ -28,6 +28,7 @@ class StatementWriter {
   uint64_t Stage(const sql::SetTableOptions& statement);
   uint64_t Stage(const sql::CopyIn& statement);
   uint64_t Stage(const sql::WarehouseChange& statement);
+  uint64_t Stage(const sql::Definition& statement);
 
  private:
   std::optional<catalog::TableDefinition> Find(const catalog::TableName& name) const;

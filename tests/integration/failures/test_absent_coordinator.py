@@ -10,11 +10,10 @@ from tools.local_cluster import wait_until
 
 
 @pytest.mark.timeout(1500)
-def test_a_session_is_told_when_the_temporary_table_of_its_repeat_is_gone(make_cluster):
+def test_a_session_is_told_when_the_temporary_table_of_its_request_is_gone(make_cluster):
     cluster = make_cluster(workers=1, coordinators=2)
     cluster.sql("CREATE TABLE t (n INT)")
     request = "SET request_id = 'a'; CREATE TEMP TABLE t AS SELECT 1 AS n; INSERT INTO public.t FROM t"
-    cluster.sql(request, coordinator=1)
 
     def serves():
         with contextlib.suppress(psycopg.Error):

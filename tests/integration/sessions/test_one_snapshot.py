@@ -221,12 +221,13 @@ def await_collection(cluster):
     wait_until(lambda: not is_stored(cluster, key), "collection")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 449: the DELETE works on the files that it replaced")
-def test_a_write_after_a_query_and_an_optimize_in_one_message_keeps_the_merge(cluster, db):
+@pytest.mark.parametrize("write", ["DELETE FROM t WHERE n = 2", "BEGIN; UPDATE t SET n = 0 WHERE n = 2; COMMIT"])
+def test_a_write_after_a_query_and_an_optimize_in_one_message_keeps_the_merge(cluster, db, write):
     for n in range(2, 6):
         db.execute(f"INSERT INTO t VALUES ({n})")
-    db.execute("SELECT count(*) FROM t; OPTIMIZE t; DELETE FROM t WHERE n = 2")
+    db.execute(f"SELECT count(*) FROM t; OPTIMIZE t; {write}")
     assert cluster.sql("SELECT count(*) FROM sys.files WHERE table_name = 't'") == [(1,)]
+    assert rows(db, "t WHERE n > 0") == [(1,), (3,), (4,), (5,)]
 
 
 def test_an_optimize_leaves_its_message_one_version(cluster, db):

@@ -17,7 +17,7 @@ import pytest
 from psycopg import generators, pq
 from psycopg.conninfo import conninfo_to_dict
 
-from tests.support.sessions import version
+from tests.support.sessions import committed_version, version
 
 CLUSTER_OPTIONS = {"coordinators": 2}
 SEED = int(os.environ.get("VARVE_SEED", "1"))
@@ -73,12 +73,12 @@ class Step:
 
 
 def steps_of(shape, job, amount):
-    """Each adds one row to the ledger, but for the last shape."""
+    """Each adds one row to the ledger, but for the last shape. Another amount changes its very first write."""
     book = Step(f"INSERT INTO ledger VALUES ({job}, %s)", amount)
 
     def staged(kind):
         return [
-            Step(f"CREATE {kind} TABLE s{job} (amount INT)"),
+            Step(f"CREATE {kind} TABLE s{job} (amount INT DEFAULT {amount})"),
             Step(f"INSERT INTO s{job} VALUES (%s)", amount),
             Step(f"SELECT amount FROM s{job}", rows=[(amount,)]),
             Step(f"INSERT INTO ledger SELECT {job}, amount FROM s{job}"),
@@ -91,8 +91,8 @@ def steps_of(shape, job, amount):
         "staged": [*staged(""), Step(f"DROP TABLE s{job}")],
         "temporary": staged("TEMP"),
         "consuming": [
-            Step(f"SELECT n FROM in{job}", rows=[(1,)]),
-            Step(f"INSERT INTO ledger SELECT {job}, n * %s FROM in{job}", amount),
+            Step("SELECT count(*) FROM total", rows=[(1,)]),
+            Step(f"INSERT INTO ledger SELECT {job}, n * %s FROM in{job} WHERE n < {amount}", amount),
             Step(f"DROP TABLE in{job}"),
         ],
         "idle": [Step(f"DROP TABLE IF EXISTS never{amount}")],
@@ -124,8 +124,7 @@ def bound_under_savepoints(db, name, steps):
 
 def require_success(result):
     if result.status == pq.ExecStatus.FATAL_ERROR:
-        code = result.error_field(pq.DiagnosticField.SQLSTATE)
-        raise (psycopg.errors.lookup(code.decode()) if code else psycopg.OperationalError)(result.error_message)
+        raise psycopg.errors.error_from_result(result)
 
 
 def check_result(step, result):
@@ -174,8 +173,8 @@ FORMS = [one_message, one_by_one, bound_under_savepoints, pipelined, described]
 SHAPES = ["plain", "counted", "checked", "staged", "temporary", "consuming", "idle"]
 
 
-def attempt(dsn, send, budget=None):
-    """Gives the version, or None if it is to be repeated, and how many bytes were sent."""
+def attempt(dsn, send, budget, may_be_stopped):
+    """Gives the version, or None if it is to be repeated, and how many bytes a whole try has."""
     cutter = Cutter(dsn)
     with contextlib.closing(psycopg.connect(dsn, port=cutter.port, sslmode="disable", autocommit=True)) as db:
         logged_in = cutter.sent
@@ -185,6 +184,8 @@ def attempt(dsn, send, budget=None):
             send(db)
             return version(db), cutter.sent - logged_in
         except psycopg.Error as error:
+            if may_be_stopped and (made := committed_version(error)):
+                return made, 0
             if not (budget and cutter.sent >= cutter.budget) and error.sqlstate != "40001":
                 raise
             return None, 0
@@ -197,7 +198,9 @@ def run_job(cluster, chance, job, sizes):
 
     def send(budget=None, value=amount):
         steps = steps_of(shape, job, value)
-        made, size = attempt(chance.choice(cluster.dsns), lambda db: form(db, f"job-{job}", steps), budget)
+        needs_effects = any(step.rows for step in steps[1:]) or (shape, form) == ("consuming", described)
+        dsn = chance.choice(cluster.dsns)
+        made, size = attempt(dsn, lambda db: form(db, f"job-{job}", steps), budget, needs_effects)
         sizes[shape, form] = size or sizes.get((shape, form), 200)
         return made
 
@@ -211,7 +214,7 @@ def run_job(cluster, chance, job, sizes):
     versions += [cut(), send()]
     assert versions[-1], f"the repeat of job {job}, {shape} and {form.__name__}, met a conflict"
     assert set(versions) - {None} == {versions[-1]}, (job, shape, form.__name__)
-    if shape != "checked" and chance.random() < 0.3:
+    if chance.random() < 0.3:
         with pytest.raises(psycopg.errors.InvalidParameterValue):
             send(value=amount + 1)
     return job, shape, amount, versions[-1]

@@ -1,0 +1,226 @@
+#include "coordinator/session/session_state.h"
+
+#include "base/text.h"
+#include "catalog/names.h"
+#include "coordinator/services/warehouse_exchange.h"
+#include "coordinator/session/statement_kinds.h"
+#include "coordinator/settings/option_values.h"
+#include "coordinator/settings/setting_defaults.h"
+#include "coordinator/system/system_tables.h"
+#include "coordinator/write/writes.h"
+#include "sql/search_path.h"
+
+namespace varve::coordinator {
+namespace {
+
+uint64_t LeastOperatorBytes(const placement::Roster& roster, const std::string& warehouse) {
+  uint64_t least = 0;
+  for (const placement::pb::Member& member : roster.members) {
+    if (member.warehouse() != warehouse || member.operator_bytes() == 0) continue;
+    least = least == 0 ? member.operator_bytes() : std::min(least, member.operator_bytes());
+  }
+  return least;
+}
+
+// The user may have been changed or replaced while the client was proving its password.
+catalog::Principal Identify(meta::Client& meta, const pgwire::Login& login) {
+  if (login.user == catalog::kAdminUser) return {login.user};
+  const auto users = meta.Pin("login", meta::PinScope::kTablesRead, Cancellation())->users();
+  const catalog::pb::User* user = users->Find(login.user);
+  if (!user || user->verifier() != login.verifier) throw pgwire::WrongPassword(login.user);
+  return {login.user, user->id()};
+}
+
+}  // namespace
+
+SessionState::SessionState(const Services& services, const pgwire::Login& login)
+    : services_(services),
+      user_(Identify(services.meta, login)),
+      process_id_(login.process_id),
+      settings_(Settings(services.engine, login.user)),
+      guard_(user_, login.settings.contains(kRequestIdSetting) ? login.settings.at(kRequestIdSetting) : "") {
+  Settings initial = settings();
+  for (const auto& [name, value] : DefaultsAtLogin(services.meta, login.user)) initial.Set(name, value);
+  QueryRun run(services.queries, {});
+  for (const auto& [name, value] : login.settings) {
+    if (name != kRequestIdSetting) initial.Set(name, Resolve(name, value, run));
+  }
+  settings_ = SessionSettings(initial);
+}
+
+void SessionState::EndTransaction(bool committed) {
+  committed ? settings_.Commit() : settings_.Rollback();
+  guard_.EndTransaction(committed, work() ? work()->version() : last_version_);
+  transaction_.emplace(settings_, guard_);
+}
+
+void SessionState::Set(const sql::Set& set, const Call& call) {
+  const bool was_read_only = settings().read_only();
+  if (set.name == kRequestIdSetting) {
+    const bool ends_here = call.last && transaction_->is_implicit() && !guard_.has_written();
+    if (set.local && ends_here && !set.value.value_or("").empty()) {
+      throw Error(sqlstate::kNoTransaction, "SET LOCAL request_id would cover no write here; BEGIN first, or use SET");
+    }
+    guard_.SetId(set.value, set.local);
+  } else if (set.name == "all" && !set.value) {
+    settings_.ResetAll();
+    guard_.SetId(std::nullopt, /*local=*/false);
+  } else {
+    settings_.Set(set.name, Resolve(set.name, set.value, *call.run), set.local);
+  }
+  if (transaction_->is_implicit() || settings().read_only() == was_read_only) return;
+  // A default, or a RESET, is for later transactions.
+  const bool is_meant = set.name == kReadOnlySetting && set.value;
+  const bool is_late = was_read_only && (work() || transaction_->savepoint() != 0);
+  if (!is_meant || is_late) settings_.Set(kReadOnlySetting, was_read_only ? "on" : "off", true);
+  if (is_meant && is_late) {
+    throw Error(sqlstate::kActiveTransaction, "a transaction can become READ WRITE only before its first query");
+  }
+}
+
+std::optional<std::string> SessionState::Resolve(const std::string& setting, const std::optional<std::string>& value,
+                                                 QueryRun& run) {
+  // SET is no query, so it does not take its transaction's snapshot.
+  const auto newest = [&] { return work() ? work()->snapshot() : Pin(run, meta::PinScope::kTablesRead); };
+  if (value && setting == "warehouse") RequireWarehouse(*newest(), Lowercase(*value));
+  if (!value || value->empty() || setting != "as_of") return value;
+  const auto snapshot = newest();
+  const std::optional<catalog::Version> version = AsCount(*value);
+  // A recent time can mean a commit that was still under way when the snapshot was taken.
+  if (!version) return std::to_string(snapshot->VersionAt(services_.engine.ParseTimestamp(*value, settings().all())));
+  if (*version > snapshot->version()) {
+    throw Error(sqlstate::kInvalidParameter, "version {} does not exist yet; the newest is {}", *version,
+                snapshot->version());
+  }
+  return std::to_string(*version);
+}
+
+std::map<std::string, std::string> SessionState::TakeChangedSettings() {
+  auto changed = settings_.TakeChanged();
+  if (reported_request_id_ != guard_.id()) reported_request_id_ = changed[kRequestIdSetting] = guard_.id();
+  if (const auto version = std::exchange(unreported_version_, {}))
+    changed[kVersionParameter] = std::to_string(*version);
+  return changed;
+}
+
+void SessionState::NoteVersion(catalog::Version version, QueryRun& run) {
+  run.SetVersion(version);
+  unreported_version_ = last_version_ = version;
+}
+
+std::shared_ptr<catalog::Snapshot> SessionState::Pin(QueryRun& run, meta::PinScope scope) {
+  auto snapshot = catalog::SeenBy(user_, services_.meta.Pin(run.id(), scope, *run.cancel()));
+  if (!temporary_schema_) return snapshot;
+  const bool exists = snapshot->FindTable(catalog::NameOfSchema(*temporary_schema_), snapshot->version()) != nullptr;
+  // Their names would now find other tables.
+  if (!exists && had_temporary_schema_) {
+    throw Error(
+        sqlstate::kUndefinedSchema,
+        "this session's temporary tables were dropped while its coordinator was cut off; reconnect, or DISCARD ALL");
+  }
+  had_temporary_schema_ = exists;
+  return snapshot;
+}
+
+std::shared_ptr<catalog::Snapshot> SessionState::Snapshot(QueryRun& run) {
+  if (work() || transaction_->status() == pgwire::TransactionStatus::kOpen) {
+    return OpenWork(run, meta::PinScope::kAllTables).snapshot();
+  }
+  // It pins all tables until its look-ups, since it may first wait in the queue, or for an equal query.
+  auto snapshot = Pin(run, meta::PinScope::kAllTables);
+  NoteVersion(snapshot->version(), run);
+  return snapshot;
+}
+
+Transaction& SessionState::OpenWork(QueryRun& run, meta::PinScope scope) {
+  if (!work()) {
+    transaction_->Open(services_.meta, Pin(run, scope), user_);
+    // By the time that it changes rows, the inputs of a compaction that it must undo could be gone.
+    if (scope == meta::PinScope::kAllTables && !settings().read_only()) work()->committed().ExpectRewrites();
+  }
+  NoteVersion(work()->version(), run);
+  return *work();
+}
+
+void SessionState::JoinTransaction(const Call& call) {
+  if (call.last) return;
+  OpenWork(*call.run, meta::PinScope::kAllTables);
+  transaction_->StartClock();
+}
+
+void SessionState::CatchUpBefore(const sql::Statement& statement, QueryRun& run) {
+  is_demoted_ = false;
+  if (!work() || sql::InsertsOnlyValues(statement)) return;
+  // What only writes has its rights checked at the commit.
+  if (user_.id != 0 && (QueryOf(statement) || std::holds_alternative<sql::Definition>(statement.body))) {
+    const auto newest = services_.meta.Pin(run.id(), meta::PinScope::kTablesRead, *run.cancel());
+    is_demoted_ = !catalog::Rights(newest->users(), user_).is_admin();
+    work()->committed().HeedRevocations(*newest);
+  }
+  // Drivers send the other statements by themselves, and count on their success.
+  if (QueryOf(statement) || Writes(statement)) StageHeldRows(*work(), services_.loader, *run.cancel());
+}
+
+RequestGuard::Found SessionState::FindFirstCommit(catalog::Snapshot& snapshot) const {
+  return guard_.id_of_writes().empty() ? std::nullopt : snapshot.FindRequest(guard_.id_of_writes());
+}
+
+sql::StatementContext SessionState::Context(const std::shared_ptr<QueryRun>& run) {
+  const auto snapshot = Snapshot(*run);
+  const auto as_of = settings().as_of();
+  const std::string warehouse = settings().warehouse();
+  const bool is_admin = !is_demoted_ && catalog::Rights(snapshot->users(), user_).is_admin();
+  const auto only_user = is_admin ? std::nullopt : std::optional(user_.name);
+  sql::SettingValues values = StatementSettings();
+  sql::ClientFacts client(user_.name, process_id_);
+  client.TakeFrom(values);
+  return {.snapshot = snapshot,
+          .as_of = as_of,
+          .system_tables = SystemTables(
+              {services_.cluster, snapshot, as_of.value_or(snapshot->now()), warehouse, only_user, user_.id}),
+          .exchange = WarehouseExchange(services_, snapshot, settings(), run),
+          .cancel = run->cancel(),
+          .client = std::move(client),
+          .now = transaction_->began_at().value_or(WallNow()),
+          .settings = std::move(values),
+          .signal =
+              [&signals = services_.signals, only_user](int32_t pid, bool terminate) {
+                return signals.Send({.process_id = pid, .terminate = terminate, .user = only_user});
+              },
+          .count_reused =
+              [run, snapshot, warehouse](const sql::ScanCounters& counters) {
+                RequireWarehouse(*snapshot, warehouse);
+                run->CountReused(counters);
+              },
+          .after_waits = work() ? std::function<void()>() : [snapshot] { snapshot->EndLookups(); },
+          .tables_seen = tables_seen_,
+          .operator_bytes = [&cluster = services_.cluster,
+                             warehouse] { return LeastOperatorBytes(*cluster.roster(), warehouse); }};
+}
+
+std::map<std::string, std::string> SessionState::StatementSettings() const {
+  std::map<std::string, std::string> all = settings().all();
+  if (temporary_schema_) all[sql::kTemporarySchemaSetting] = *temporary_schema_;
+  return all;
+}
+
+std::vector<std::string> SessionState::SearchPath() const {
+  return sql::SearchPathOf(StatementSettings(), sql::ClientFacts(user_.name));
+}
+
+void SessionState::NameTemporarySchema() {
+  if (!temporary_schema_) temporary_schema_ = services_.temporary_schemas.NewName();
+  guard_.set_temporary_schema(*temporary_schema_);
+}
+
+void SessionState::NoteTemporarySchemaCommitted() {
+  had_temporary_schema_ = temporary_schema_ && work()->HasSchema(*temporary_schema_);
+}
+
+void SessionState::DiscardTemporarySchema() {
+  temporary_schema_ = nullptr;
+  had_temporary_schema_ = false;
+  guard_.set_temporary_schema("");
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,215 @@
+#include "coordinator/session/write_runner.h"
+
+#include <ranges>
+
+#include "coordinator/session/statement_kinds.h"
+#include "coordinator/write/compaction.h"
+#include "coordinator/write/early_load.h"
+#include "coordinator/write/writes.h"
+
+namespace varve::coordinator {
+namespace {
+
+using Verdict = RequestGuard::Verdict;
+
+// A statement that is its own transaction starts over after a conflict, this many times at most.
+constexpr int kMostRestarts = 8;
+// One that changes rows only catches up on what is new, so it can afford more.
+constexpr int kMostCatchUps = 100;
+// After so many lost tries it has other commits to its table wait: soon if it starts over, later if it catches up.
+constexpr int kRestartsBeforeHold = 2;
+constexpr int kCatchUpsBeforeHold = 20;
+// They wait this long for a try, and a multiple of what the last one took.
+constexpr Duration kLeastHold = 10s;
+constexpr int kHoldFactor = 4;
+
+bool LostARace(const Error& error) {
+  using namespace sqlstate;
+  return std::ranges::contains(std::array{kWriteConflict, kDuplicateTable, kUndefinedTable, kDuplicateSchema},
+                               error.code());
+}
+
+uint64_t Stage(StatementWriter writer, const sql::Statement& statement) {
+  uint64_t rows = 0;
+  std::visit(
+      [&]<typename Body>(const Body& body) {
+        if constexpr (WritingStatement<Body>) rows = writer.Stage(body);
+      },
+      statement.body);
+  return rows;
+}
+
+}  // namespace
+
+std::string WriteRunner::Write(const Call& call, const std::string* reported_tag) {
+  RefuseIfReadOnly();
+  if (CreatesTemporaryTable(call.statement)) state_.NameTemporarySchema();
+  std::unique_ptr<CopySpool> spool;
+  if (const auto* copy = std::get_if<sql::CopyIn>(&call.statement.body)) {
+    spool = std::make_unique<CopySpool>(*copy, state_.settings().all(), services_.spool_folders);
+    Receive(*copy, call, *spool);
+  }
+
+  SessionTransaction& transaction = state_.transaction();
+  const bool begins = transaction.is_implicit() && !transaction.work();
+  const bool commits = transaction.is_implicit() && call.last;
+  const bool alone = begins && commits;
+  const meta::PinScope scope = alone ? meta::PinScope::kTablesRead : meta::PinScope::kAllTables;
+  Transaction& work = state_.OpenWork(*call.run, scope);
+  work.set_search_path(state_.SearchPath());
+  if (!alone) transaction.StartClock();
+  Verdict verdict = Admit(call, work, spool.get());
+
+  const Cancellation& cancel = *call.run->cancel();
+  const WriteTools tools{services_, call.parameters, [&] { return state_.Context(call.run); },
+                         state_.settings().warehouse(), notices_};
+  const std::function<void()> rebase = [&] { work.Rebase(state_.Pin(*call.run, scope)); };
+  RowChange change(tools, alone ? rebase : nullptr);
+  const int most_restarts = std::holds_alternative<sql::Change>(call.statement.body) ? kMostCatchUps : kMostRestarts;
+  for (int restarts = 0;; ++restarts) {
+    const Instant began = Now();
+    notices_.clear();
+    const uint64_t rows =
+        verdict == Verdict::kRun ? Stage({work, tools, change, spool.get(), cancel}, call.statement) : 0;
+    std::string tag = WriteTag(call.statement, rows);
+    if (verdict == Verdict::kRun && reported_tag && tag != *reported_tag) {
+      throw Error(sqlstate::kWriteConflict,
+                  "after another commit the statement gives {}, not the {} that was reported; nothing was committed",
+                  tag, *reported_tag);
+    }
+    if (!commits) {
+      if (begins && !spool)
+        transaction.writes().lone = {call.statement, std::ranges::to<std::vector>(call.parameters), tag};
+      return tag;
+    }
+    try {
+      Commit(call.run);
+      return tag;
+    } catch (const Error& error) {
+      if (!alone || !LostARace(error) || restarts == most_restarts) throw;
+    }
+    if (restarts + 1 >= (change.starts_over() ? kRestartsBeforeHold : kCatchUpsBeforeHold)) {
+      HoldTable(work, std::chrono::duration_cast<Duration>(Now() - began), cancel);
+    }
+    rebase();
+    verdict = state_.guard().AdmitAgain(state_.FindFirstCommit(work.committed()));
+  }
+}
+
+void WriteRunner::Receive(const sql::CopyIn& copy, const Call& call, CopySpool& spool) {
+  const auto receive = [&] {
+    std::optional<std::string> data;
+    call.run->AwaitClient([&] { data = (*call.copy)(); });
+    return data;
+  };
+  spool.Fill(receive, services_.copy_locations, *call.run->cancel(),
+             EarlyLoad(services_, copy.table, state_.SearchPath(), *call.run->cancel()));
+}
+
+Verdict WriteRunner::Admit(const Call& call, const Transaction& work, const CopySpool* spool) {
+  auto first = state_.FindFirstCommit(work.committed());
+  Request::Write write{call.statement, call.parameters, state_.settings().all()};
+  if (spool) write.files = spool->digest();
+  if (spool && first && Request::IsOfEarlierRelease(*first)) {
+    write.files_by_content = spool->DigestOfContent(*call.run->cancel());
+  }
+  return state_.guard().AdmitWrite(write, TargetsTemporary(call.statement, work), std::move(first));
+}
+
+void WriteRunner::HoldTable(const Transaction& work, Duration last_try, const Cancellation& cancel) {
+  const std::set<catalog::TableId> tables = work.TablesChanged();
+  if (tables.size() != 1) return;
+  auto& hold = state_.transaction().writes().hold;
+  if (!hold) hold.emplace(services_.table_holds, *tables.begin());
+  hold->BeginTry(kLeastHold + kHoldFactor * last_try, cancel);
+}
+
+void WriteRunner::Commit(const std::shared_ptr<QueryRun>& run) {
+  RequestGuard& guard = state_.guard();
+  if (guard.BeginCommit()) state_.NoteVersion(guard.is_repeat() ? guard.CommitRepeat() : SendCommit(run), *run);
+  state_.EndTransaction(/*committed=*/true);
+}
+
+catalog::Version WriteRunner::SendCommit(const std::shared_ptr<QueryRun>& run) {
+  Transaction& work = *state_.work();
+  RequestGuard& guard = state_.guard();
+  const Cancellation& cancel = *run->cancel();
+  work.SetLastSavepoint({});  // None is rolled back to any more.
+  StageHeldRows(work, services_.loader, cancel);
+  if (!state_.transaction().writes().hold) services_.table_holds.AwaitHolders(work.TablesChanged(), cancel);
+  const auto receipt = guard.Receipt(work.temporary_changes(), state_.transaction().began_at());
+  meta::Committed committed;
+  try {
+    committed = work.Commit(state_.user().name, receipt, cancel);
+  } catch (const Error& error) {
+    if (error.code() == sqlstate::kOutcomeUnknown) guard.NoteUnknownOutcome();
+    throw;
+  }
+  guard.NoteCommitted(committed);
+  if (!committed.repeated) {
+    state_.NoteTemporarySchemaCommitted();
+    MergeAgain(run);
+  }
+  return committed.version;
+}
+
+// A write whose Sync came late is a single statement all the same, and catches up like one.
+void WriteRunner::CommitAtSync(const std::shared_ptr<QueryRun>& run) {
+  const auto lone = std::exchange(state_.transaction().writes().lone, std::nullopt);
+  try {
+    Commit(run);
+  } catch (const Error& error) {
+    if (!lone || !LostARace(error)) throw;
+    state_.transaction().Close();
+    state_.guard().StartOver();
+    Write({lone->statement, lone->parameters, nullptr, true, run}, &lone->tag);
+  }
+}
+
+void WriteRunner::Optimize(const sql::Optimize& optimize, const Call& call) {
+  RefuseIfReadOnly();
+  SessionTransaction& transaction = state_.transaction();
+  if (!transaction.is_implicit() || state_.guard().has_written()) {
+    throw Error(sqlstate::kActiveTransaction, "OPTIMIZE cannot run inside a transaction");
+  }
+  const bool follows_reads = transaction.work() != nullptr;  // The rest of the message shares their snapshot.
+  Transaction& lookup = state_.OpenWork(*call.run, meta::PinScope::kTablesRead);
+  lookup.set_search_path(state_.SearchPath());
+  const catalog::TableDefinition table = lookup.Require(optimize.table);
+  lookup.rights().Require(catalog::pb::WRITE, table);
+  const auto exchange = state_.Context(call.run).exchange;
+  if (follows_reads) {
+    transaction.writes().optimized[table.id] = table.name;
+  } else {
+    transaction.Close();
+  }
+  state_.NoteVersion(Merge(table.name, *exchange, *call.run), *call.run);
+}
+
+catalog::Version WriteRunner::Merge(const catalog::TableName& table, sql::Exchange& exchange, QueryRun& run) {
+  const size_t at_once = RewritesAtOnce(services_, state_.settings().warehouse());
+  Compaction compaction{services_, exchange, *run.cancel(), Effort::kComplete, at_once, state_.user().name};
+  compaction.Complete(table, run.id());
+  return compaction.newest_version;
+}
+
+// A write wins over the merges that followed its snapshot, and so undoes those of its own message's OPTIMIZE too.
+void WriteRunner::MergeAgain(const std::shared_ptr<QueryRun>& run) try {
+  for (const auto& [id, name] : state_.transaction().writes().optimized) {
+    const auto table = state_.work()->Find(name);
+    if (table && table->definition().id == id && state_.work()->TablesChanged().contains(id)) {
+      Merge(name, *state_.Context(run).exchange, *run);
+    }
+  }
+} catch (const Error& error) {
+  // An error would tell the client that nothing was committed.
+  notices_.push_back(fmt::format("the writes are committed, but OPTIMIZE must be sent again: {}", error.what()));
+}
+
+void WriteRunner::RefuseIfReadOnly() const {
+  const Settings& settings = state_.settings();
+  if (settings.as_of()) throw Error(sqlstate::kReadOnly, "cannot write while as_of is set; RESET as_of first");
+  if (settings.read_only()) throw Error(sqlstate::kReadOnly, "cannot write in a read-only transaction");
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "coordinator/session/session_state.h"
+#include "coordinator/write/copy_spool.h"
+
+namespace varve::coordinator {
+
+// Runs a session's writes and commits, as its RequestGuard allows. It keeps nothing of its own.
+//
+// Invariant: a write is run again after a lost race only if it is all of its transaction, and its client has been told
+// nothing that the new run contradicts.
+//
+// After any call has thrown, the caller fails or ends the transaction: a statement may be half staged.
+class WriteRunner {
+ public:
+  // `notices` gets those of the running statement.
+  WriteRunner(const Services& services, SessionState& state, std::vector<std::string>& notices)
+      : services_(services), state_(state), notices_(notices) {}
+
+  // Stages a write, and commits it if it ends an implicit transaction. Gives the command tag.
+  std::string Write(const Call& call) { return Write(call, nullptr); }
+  void Optimize(const sql::Optimize& optimize, const Call& call);
+  // Both end the transaction if they succeed. The second is for an implicit one.
+  void Commit(const std::shared_ptr<QueryRun>& run);
+  void CommitAtSync(const std::shared_ptr<QueryRun>& run);
+
+ private:
+  // `reported_tag` is set if the client has had its answer already.
+  std::string Write(const Call& call, const std::string* reported_tag);
+  void Receive(const sql::CopyIn& copy, const Call& call, CopySpool& spool);
+  RequestGuard::Verdict Admit(const Call& call, const Transaction& work, const CopySpool* spool);
+  void HoldTable(const Transaction& work, Duration last_try, const Cancellation& cancel);
+  catalog::Version SendCommit(const std::shared_ptr<QueryRun>& run);
+  catalog::Version Merge(const catalog::TableName& table, sql::Exchange& exchange, QueryRun& run);
+  void MergeAgain(const std::shared_ptr<QueryRun>& run);
+  void RefuseIfReadOnly() const;
+
+  const Services& services_;
+  SessionState& state_;
+  std::vector<std::string>& notices_;
+};
+
+}  // namespace varve::coordinator
