@@ -28,7 +28,7 @@ void Laggards::Add(WorkerId worker, const pb::FromWorker::Batch& batch, const Le
   work.units += batch.units_size();
   work.fetched |= batch.bytes_from_peers() + batch.bytes_from_store() > 0;
   for (const UnitId unit : batch.units()) {
-    const catalog::FileId file = ledger.file(ledger.FileIndex(unit)).id();
+    const catalog::FileId file = ledger.FileOf(unit).id();
     if (work.files.empty() || work.files.back() != file) work.files.push_back(file);
   }
 }

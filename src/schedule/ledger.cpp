@@ -6,62 +6,92 @@
 
 namespace varve::schedule {
 
-Ledger::Ledger(std::vector<catalog::pb::DataFile> files) {
-  Holding& unissued = held_[kNobody];
-  for (catalog::pb::DataFile& file : files) {
-    const uint32_t row_groups = file.row_groups();
-    const auto first = static_cast<UnitId>(units_.size());
-    unissued.units += row_groups;
-    unissued.files.push_back(files_.size());
-    units_.resize(first + row_groups, {.file = static_cast<uint32_t>(files_.size())});
-    files_.push_back({std::move(file), first, row_groups});
-    if (row_groups == 0) ++files_counted_;
+Ledger::Ledger(std::shared_ptr<const ScanFiles> files, UnitSet accepted)
+    : files_(std::move(files)), accepted_(std::move(accepted)) {}
+
+std::vector<UnitId> Ledger::Open(size_t units, size_t most_files) {
+  std::vector<UnitId> opened;
+  for (; has_unopened() && opened.size() < units && most_files > 0; --most_files) {
+    const size_t file = files_opened_++;
+    const size_t before = opened.size();
+    for (UnitId unit = files_->first_unit(file); unit < files_->first_unit(file + 1); ++unit) {
+      if (!accepted_.contains(unit)) opened.push_back(unit);
+    }
+    const size_t count = opened.size() - before;
+    if (count == 0) continue;
+    open_[file] = {std::vector(files()[file].row_groups(), kNobody), count};
+    held_[kNobody].units += count;
+    held_[kNobody].units_by_file[file] = count;
+  }
+  return opened;
+}
+
+void Ledger::Issue(std::span<const UnitId> units, WorkerId holder) {
+  for (const UnitId unit : units) {
+    VARVE_CHECK(!accepted_.contains(unit));
+    const size_t file = FileIndex(unit);
+    Release(std::exchange(open_.at(file).holders[unit - files_->first_unit(file)], holder), file);
+    Holding& holding = held_[holder];
+    ++holding.units;
+    ++holding.units_by_file[file];
   }
 }
 
 bool Ledger::Accept(std::span<const UnitId> units) {
   std::vector<UnitId> sorted(units.begin(), units.end());
   std::ranges::sort(sorted);
-  if (sorted.empty() || sorted.back() >= units_.size()) return false;
+  if (sorted.empty() || sorted.back() >= files_->first_unit(files_opened_)) return false;
   const bool repeats = std::ranges::adjacent_find(sorted) != sorted.end();
-  const bool overlaps = std::ranges::any_of(sorted, [&](UnitId unit) { return units_[unit].accepted; });
+  const bool overlaps = std::ranges::any_of(sorted, [&](UnitId unit) { return accepted_.contains(unit); });
   if (repeats) return false;
   if (overlaps) return false;
 
-  for (const UnitId id : sorted) {
-    Unit& unit = units_[id];
-    if (std::exchange(unit.accepted, true)) continue;
-    --held_[unit.holder].units;
-    if (--files_[unit.file].unaccepted == 0) ++files_counted_;
+  for (const UnitId unit : sorted) {
+    if (accepted_.contains(unit)) continue;
+    accepted_.Insert({&unit, 1});
+    const size_t file = FileIndex(unit);
+    OpenFile& open = open_.at(file);
+    Release(open.holders[unit - files_->first_unit(file)], file);
+    if (--open.open_units == 0) open_.erase(file);
   }
   return true;
 }
 
-void Ledger::Issue(std::span<const UnitId> units, WorkerId holder) {
-  Holding& holding = held_[holder];
-  if (holding.units == 0) holding.files.clear();
-  for (const UnitId id : units) {
-    Unit& unit = units_[id];
-    VARVE_CHECK(!unit.accepted);
-    --held_.at(std::exchange(unit.holder, holder)).units;
-    ++holding.units;
-    if (holding.files.empty() || holding.files.back() != unit.file) holding.files.push_back(unit.file);
-  }
+void Ledger::Release(WorkerId holder, size_t file) {
+  Holding& holding = held_.at(holder);
+  if (--holding.units_by_file.at(file) == 0) holding.units_by_file.erase(file);
+  if (--holding.units == 0) held_.erase(holder);
+}
+
+WorkerId Ledger::holder(UnitId unit) const {
+  if (unit >= files_->first_unit(files_opened_) || accepted_.contains(unit)) return kNobody;
+  const size_t file = FileIndex(unit);
+  return open_.at(file).holders[unit - files_->first_unit(file)];
+}
+
+size_t Ledger::MostHeldByOne() const {
+  size_t most = 0;
+  for (const auto& [worker, holding] : held_) most = std::max(most, holding.units);
+  return most;
 }
 
 std::vector<UnitId> Ledger::HeldBy(WorkerId worker) const {
-  if (!HoldsAny(worker)) return {};
-  std::vector<uint32_t> files = held_.at(worker).files;
-  std::ranges::sort(files);
-  files.erase(std::ranges::unique(files).begin(), files.end());
   std::vector<UnitId> units;
-  for (const uint32_t index : files) {
-    const File& file = files_[index];
-    for (UnitId unit = file.first_unit; unit < file.first_unit + file.data.row_groups(); ++unit) {
-      if (Holds(worker, unit)) units.push_back(unit);
+  if (!HoldsAny(worker)) return units;
+  for (const auto& [file, count] : held_.at(worker).units_by_file) {
+    UnitId unit = files_->first_unit(file);
+    for (const WorkerId holder : open_.at(file).holders) {
+      if (holder == worker && !accepted_.contains(unit)) units.push_back(unit);
+      ++unit;
     }
   }
   return units;
+}
+
+size_t Ledger::FileIndex(UnitId unit) const {
+  if (unit < files_->first_unit(last_file_) || unit >= files_->first_unit(last_file_ + 1))
+    last_file_ = files_->IndexOf(unit);
+  return last_file_;
 }
 
 }  // namespace varve::schedule

@@ -32,7 +32,7 @@ Scan::Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Worker
            ScanEffects& effects, Instant now)
     : id_(id),
       plan_(std::move(request.fragment.plan)),
-      file_groups_(std::move(request.fragment.file_groups)),
+      units_per_worker_(request.units_per_worker),
       warehouse_(std::move(request.warehouse)),
       stealing_(request.stealing),
       is_long_(request.is_long || request.fragment.batch_time > 0s),
@@ -42,19 +42,16 @@ Scan::Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Worker
       workers_(workers),
       balancer_(balancer),
       effects_(effects),
-      ledger_(std::move(request.fragment.files)),
+      ledger_(std::move(request.files), stage_ ? std::move(stage_->done) : UnitSet()),
       last_had_workers_(now),
       longest_batch_(request.fragment.batch_time) {
   counters_.files_pruned = request.fragment.files_pruned;
-  counters_.files_total = counters_.files_pruned + ledger_.file_count();
-  if (stage_) {
-    ledger_.Accept(stage_->done);
-    longest_batch_ = std::max(longest_batch_, stage_->batch_time);
-  }
+  counters_.files_total = counters_.files_pruned + ledger_.files().size();
+  if (stage_) longest_batch_ = std::max(longest_batch_, stage_->batch_time);
   const Owners owners = OwnersWithout(kNobody);
   window_bytes_ = request.buffer_bytes / std::max(owners.size(), kFewestWindows);
   if (ledger_.complete()) End(std::nullopt);
-  Issue(ledger_.HeldBy(kNobody), owners, now);
+  IssueNext(owners, now);
 }
 
 void Scan::Receive(WorkerId from, FromWorker& message, Instant now) {
@@ -92,6 +89,10 @@ void Scan::OnBatch(WorkerId from, FromWorker::Batch& batch, Instant now) {
   counters_.bytes_from_store += batch.bytes_from_store();
 
   const std::span<const UnitId> units(batch.units());
+  std::map<WorkerId, std::vector<UnitId>> overtaken;
+  for (const UnitId unit : units) {
+    if (const WorkerId holder = ledger_.holder(unit); holder != from) overtaken[holder].push_back(unit);
+  }
   if (!ledger_.Accept(units)) {
     counters_.units_wasted += units.size();
     Consumed(from, OutputBytes(batch), now);
@@ -111,10 +112,6 @@ void Scan::OnBatch(WorkerId from, FromWorker::Batch& batch, Instant now) {
   }
 
   // A late original won. Left in the new holder's queue, these units would spoil its batch.
-  std::map<WorkerId, std::vector<UnitId>> overtaken;
-  for (const UnitId unit : units) {
-    if (ledger_.holder(unit) != from) overtaken[ledger_.holder(unit)].push_back(unit);
-  }
   for (const auto& [holder, needless] : overtaken) Revoke(holder, needless);
 }
 
@@ -258,6 +255,7 @@ void Scan::Tick(Instant now) {
     }
   }
   last_had_workers_ = now;
+  if (ledger_.has_unopened()) IssueNext(OwnersWithout(kNobody), now);
 }
 
 void Scan::Relocate(const exec::pb::InputLocations& locations) {
@@ -291,6 +289,13 @@ std::vector<std::pair<WorkerId, Instant>> Scan::Awaited() const {
   return awaited;
 }
 
+void Scan::IssueNext(const Owners& owners, Instant now) {
+  if (ledger_.HoldsAny(kNobody)) return;
+  const size_t room = units_per_worker_ - std::min(units_per_worker_, ledger_.MostHeldByOne());
+  const size_t units = std::min(room * std::max<size_t>(owners.size(), 1), kMostUnitsOpenedAtOnce);
+  Issue(ledger_.Open(units, kMostFilesOpenedAtOnce), owners, now);
+}
+
 void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant now, WorkerId chosen, bool cold) {
   if (chosen == kNobody && owners.exhausted() && now < retry_after_) return ledger_.Issue(units, kNobody);
   const bool partitions = by_partition();
@@ -299,7 +304,7 @@ void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant
   };
   auto by_file = units | std::views::chunk_by(same_file) | std::ranges::to<std::vector>();
   const auto lacks_copies = [&](const auto& units_of_file) {
-    return !uses_copies() || balancer_.HoldersOf(ledger_.file(ledger_.FileIndex(units_of_file.front())).id()).empty();
+    return !uses_copies() || balancer_.HoldersOf(ledger_.FileOf(units_of_file.front()).id()).empty();
   };
   // Files with a choice come last, to even out what the others have made uneven.
   std::ranges::stable_partition(by_file, lacks_copies);
@@ -307,7 +312,7 @@ void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant
   Assignments assignments;
   for (const std::span<const UnitId> units_of_file : by_file) {
     const size_t file = ledger_.FileIndex(units_of_file.front());
-    const catalog::FileId id = ledger_.file(file).id();
+    const catalog::FileId id = ledger_.files()[file].id();
     const WorkerId owner = partitions ? owners.InTurn(stage_->task.query() + units_of_file.front()) : owners.Of(id);
     WorkerId holder = chosen == kNobody ? owner : chosen;
     if (chosen == kNobody && owner != kNobody && !lacks_copies(units_of_file))
@@ -316,9 +321,9 @@ void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant
     if (holder == kNobody) continue;
     if (!is_long_) workers_.at(holder).waiting_units += units_of_file.size();
     pb::FileWork& work = *assignments[holder].mutable_assign()->add_work();
-    *work.mutable_file() = ledger_.file(file);
-    work.set_first_unit(ledger_.first_unit(file));
-    if (!file_groups_.empty()) work.set_group(file_groups_[file]);
+    *work.mutable_file() = ledger_.files()[file];
+    work.set_first_unit(ledger_.files().first_unit(file));
+    work.set_group(ledger_.files().group(file));
     for (const UnitId unit : units_of_file) work.add_row_groups(unit - work.first_unit());
     if (owner == holder || owner == kNobody) continue;
     work.set_owner(workers_.at(owner).address);
@@ -331,7 +336,7 @@ void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant
 WorkerId Scan::LeastLoaded(size_t file, size_t units, WorkerId owner, const Owners& owners,
                            const Assignments& planned) {
   std::vector<WorkerId>& choices = choices_[file] = {owner};
-  for (const WorkerId holder : balancer_.HoldersOf(ledger_.file(file).id())) {
+  for (const WorkerId holder : balancer_.HoldersOf(ledger_.files()[file].id())) {
     if (holder != owner && owners.Admits(holder) && workers_.at(holder).warehouse == warehouse_)
       choices.push_back(holder);
   }
@@ -345,7 +350,7 @@ void Scan::NoteHeat(WorkerId worker, const FromWorker::Batch& batch) {
   const auto same_file = [&](UnitId a, UnitId b) { return ledger_.FileIndex(a) == ledger_.FileIndex(b); };
   for (const auto units : batch.units() | std::views::chunk_by(same_file)) {
     const Duration share = Duration(batch.elapsed_us()) * std::ssize(units) / batch.units_size();
-    balancer_.NoteWork(worker, ledger_.file(ledger_.FileIndex(units.front())).id(), share);
+    balancer_.NoteWork(worker, ledger_.FileOf(units.front()).id(), share);
   }
 }
 
@@ -369,7 +374,7 @@ void Scan::SendAssignments(Assignments& assignments, Instant now) {
       message.mutable_assign()->set_is_light(is_light_);
       message.mutable_assign()->set_needs_room(needs_room_);
       if (stage_) *message.mutable_assign()->mutable_shuffle() = stage_->task;
-      message.mutable_assign()->set_all_units(ledger_.unit_count());
+      message.mutable_assign()->set_all_units(ledger_.files().unit_count());
     }
     workers_.at(holder).idle = false;
     effects_.Send(holder, message);
@@ -390,14 +395,14 @@ void Scan::Revoke(WorkerId worker, const std::vector<UnitId>& units) {
 }
 
 std::vector<UnitId> Scan::StillHeld(WorkerId worker, std::span<const UnitId> units) const {
-  const auto held = units | std::views::filter([&](UnitId unit) { return ledger_.Holds(worker, unit); });
+  const auto held = units | std::views::filter([&](UnitId unit) { return ledger_.holder(unit) == worker; });
   return std::ranges::to<std::vector>(std::ranges::to<std::set>(auto(held)));
 }
 
 uint64_t Scan::StoredBytes(std::span<const UnitId> units) const {
   uint64_t bytes = 0;
   for (const UnitId unit : units) {
-    const catalog::pb::DataFile& file = ledger_.file(ledger_.FileIndex(unit));
+    const catalog::pb::DataFile& file = ledger_.FileOf(unit);
     bytes += file.bytes() / file.row_groups();
   }
   return bytes;

@@ -12,6 +12,7 @@
 #include "schedule/ledger.h"
 #include "schedule/messages.pb.h"
 #include "schedule/stealing.h"
+#include "schedule/thresholds.h"
 #include "schedule/workers.h"
 #include "sql/exchange.h"
 
@@ -27,6 +28,11 @@ struct StageInput {
 };
 
 struct ScanRequest {
+  // Moves the fragment's files into `files`. Callers owe this before the request goes to the scheduler's thread.
+  void NumberUnits() {
+    files = std::make_shared<ScanFiles>(std::exchange(fragment.files, {}), std::exchange(fragment.file_groups, {}));
+  }
+
   sql::Fragment fragment;
   std::string warehouse;
   bool stealing = true;
@@ -34,6 +40,8 @@ struct ScanRequest {
   size_t buffer_bytes = size_t{256} << 20;
   bool is_long = false;
   bool is_light = false;  // By its shape.
+  size_t units_per_worker = kUnitsPerWorker;
+  std::shared_ptr<const ScanFiles> files;
 
   // The rest is for a stage: a fragment that reads or makes a shuffle. All stages of a query have the same random
   // number.
@@ -48,7 +56,7 @@ struct ScanRequest {
 // What one of a stage's scans has beyond the request.
 struct StageRun {
   exec::pb::ShuffleTask task;
-  std::vector<UnitId> done;  // By earlier scans.
+  UnitSet done;  // By earlier scans.
   Duration batch_time{};
   std::set<WorkerId> avoided;
 };
@@ -85,7 +93,7 @@ class Scan {
   void OnWorkerLost(WorkerId worker, const Worker& lost, Instant now);
   // A worker has answered a probe: it does not reach the store.
   void OnStoreMissed(Instant now);
-  // Issues units that nobody holds, or that a silent worker does.
+  // Issues further units, those that nobody holds, and those of silent workers.
   void Tick(Instant now);
   void Relocate(const exec::pb::InputLocations& locations);
   // The stage's inputs at `holder` are lost. A worker that still needs them fails at once.
@@ -136,6 +144,9 @@ class Scan {
   void NoteSuccess(WorkerId worker, Instant now);
 
   Owners OwnersWithout(WorkerId except) const;
+  // Opens as many units as the busiest worker has room for, times the number of workers. So no more are ever open than
+  // all workers have room for, and one file.
+  void IssueNext(const Owners& owners, Instant now);
   // Gives units to their files' owners or the least loaded holders of copies, partitions to the workers in turn, or
   // either to `chosen`.
   void Issue(const std::vector<UnitId>& units, const Owners& owners, Instant now, WorkerId chosen = kNobody,
@@ -155,7 +166,7 @@ class Scan {
   bool Stuck(WorkerId worker, const Attempt& attempt, Instant now) const;
   WorkerId StealCopied(WorkerId victim, const std::vector<UnitId>& units, std::span<const WorkerId> thieves);
   bool Hedge(WorkerId victim, WorkerId thief, Instant now);
-  void Steal(WorkerId victim, WorkerId thief, std::vector<UnitId> units, size_t most, Duration unit_link_time = {});
+  void Steal(WorkerId victim, WorkerId thief, std::span<const UnitId> units, size_t most, Duration unit_link_time = {});
 
   // A long scan reads columns that copies lack.
   bool uses_copies() const { return stealing_ && !is_long_ && !by_partition(); }
@@ -168,7 +179,7 @@ class Scan {
 
   const ScanId id_;
   const std::string plan_;
-  const std::vector<uint32_t> file_groups_;
+  const size_t units_per_worker_;
   const std::string warehouse_;
   const bool stealing_;
   const bool is_long_;

@@ -67,19 +67,19 @@ WorkerId Scan::Help(WorkerId victim, std::span<const WorkerId> thieves, Instant 
   std::vector<UnitId> units = ledger_.HeldBy(victim);
   if (const WorkerId holder = StealCopied(victim, units, thieves)) return holder;
   // The runner-up for the victim's last file is the likeliest to have it.
-  const catalog::FileId last_file = ledger_.file(ledger_.FileIndex(units.back())).id();
+  const catalog::FileId last_file = ledger_.FileOf(units.back()).id();
   const WorkerId thief =
       std::ranges::max(thieves, {}, [&](WorkerId id) { return placement::Score(last_file, workers_.at(id).seed); });
 
   const Route route = RouteOf(victim, thief, now);
   if (const size_t most = by_partition() ? UnitsWorthTaking(progress, pace_) : 0) {
-    Steal(victim, thief, std::move(units), most);
+    Steal(victim, thief, units, most);
   } else if (const size_t most = UnitsWorthReadingCold(progress, pace_)) {
     units.erase(units.begin(), units.end() - std::min<ptrdiff_t>(most, std::ssize(units)));
-    Steal(victim, thief, std::move(units), most);
+    Steal(victim, thief, units, most);
     attempt.thief_reads_cold = true;
   } else if (const size_t most = UnitsWorthFetching(progress, pace_, route)) {
-    Steal(victim, thief, std::move(units), most, route.TimeFor(pace_.unit_bytes()));
+    Steal(victim, thief, units, most, route.TimeFor(pace_.unit_bytes()));
   } else if (!Stuck(victim, attempt, now) || !Hedge(victim, thief, now)) {
     attempt.help_after = now + kHelpPausePerWorker * std::ssize(attempts_);
     return kNobody;
@@ -100,7 +100,7 @@ WorkerId Scan::StealCopied(WorkerId victim, const std::vector<UnitId>& units, st
     if (thief == kNobody && idle != holders->second.end()) thief = *idle;
     if (std::ranges::contains(holders->second, thief)) copied.push_back(unit);
   }
-  if (thief != kNobody) Steal(victim, thief, std::move(copied), most);
+  if (thief != kNobody) Steal(victim, thief, copied, most);
   return thief;
 }
 
@@ -110,16 +110,18 @@ Route Scan::RouteOf(WorkerId victim, WorkerId thief, Instant now) const {
   return {to.fetch_bytes_per_second, std::max(from.link_free_at - now, 0us), from.threads, to.threads};
 }
 
-void Scan::Steal(WorkerId victim, WorkerId thief, std::vector<UnitId> units, size_t most, Duration unit_link_time) {
+void Scan::Steal(WorkerId victim, WorkerId thief, std::span<const UnitId> units, size_t most, Duration unit_link_time) {
   // The files that rank the thief highest come first, so it steals the same ones each time and finds them cached.
   // Within a file it takes the last row groups, which the victim would reach last.
   const placement::WorkerSeed seed = workers_.at(thief).seed;
-  std::ranges::sort(units, std::greater(), [&](UnitId unit) {
-    return std::pair(placement::Score(ledger_.file(ledger_.FileIndex(unit)).id(), seed), unit);
-  });
+  const auto with_score = [&](UnitId unit) {
+    return std::pair(placement::Score(ledger_.FileOf(unit).id(), seed), unit);
+  };
+  auto ranked = units | std::views::transform(with_score) | std::ranges::to<std::vector>();
+  std::ranges::sort(ranked, std::greater());
   pb::ToWorker message = NewMessage();
   pb::ToWorker::Steal& steal = *message.mutable_steal();
-  for (const UnitId unit : units | std::views::take(kMostUnitsInOneSteal)) steal.add_units(unit);
+  for (const auto& [score, unit] : ranked | std::views::take(kMostUnitsInOneSteal)) steal.add_units(unit);
   steal.set_most(most);
   steal.set_unit_link_us(unit_link_time.count());
   Attempt& attempt = attempts_.at(victim);

@@ -46,7 +46,7 @@ void StageGraph::Consumed(ScanId id, WorkerId worker, size_t bytes, Instant now)
 void StageGraph::Deliver(ScanId scan, WorkerId worker, FromWorker::Batch& batch, const sql::ScanCounters& counters) {
   const ScanId id = stage_of_scan_.at(scan);
   Stage& stage = stages_.at(id);
-  stage.done.insert(batch.units().begin(), batch.units().end());
+  stage.done.Insert(batch.units());
   units_done_ += batch.units_size();
   if (units_done_ > most_units_done_) {
     most_units_done_ = units_done_;
@@ -83,8 +83,7 @@ void StageGraph::End(ScanId scan, std::optional<Error> error, const sql::ScanCou
   }
   if (error) return Fail(id, *error);
 
-  size_t units = stage.partitions.size();
-  for (const catalog::pb::DataFile& file : stage.request.fragment.files) units += file.row_groups();
+  const size_t units = stage.partitions.size() + stage.request.files->unit_count();
   stage.complete = stage.done.size() == units;
   if (!stage.complete || std::exchange(stage.ended, true)) return;
   if (!stage.request.shuffled) Escape(stage);
@@ -158,7 +157,7 @@ void StageGraph::Launch(ScanId id, Stage& stage, Instant now) {
   stage.request.is_long |= input_bytes > kLongInputBytes;
   if (stage.partitions.empty()) ChoosePartitions(stage);
 
-  StageRun run{.done = {stage.done.begin(), stage.done.end()}};
+  StageRun run{.done = stage.done};
   run.task.set_query(stage.request.query);
   run.task.set_buckets(buckets_);
   run.task.set_keeps_output(stage.request.shuffled);
@@ -167,7 +166,10 @@ void StageGraph::Launch(ScanId id, Stage& stage, Instant now) {
   run.batch_time = Duration(1s) * input_bytes / std::max<size_t>(stage.partitions.size(), 1) / kSlowBytesPerSecond;
   run.avoided = Avoided();
   ScanRequest request = stage.request;
-  if (!stage.partitions.empty()) request.fragment.files.emplace_back().set_row_groups(stage.partitions.size());
+  if (!stage.partitions.empty()) {
+    request.fragment.files.emplace_back().set_row_groups(stage.partitions.size());
+    request.NumberUnits();
+  }
   stage.scan = runner_.NewId();
   stage_of_scan_[stage.scan] = id;
   runner_.Launch(stage.scan, std::move(request), std::move(run), *this, now);
@@ -301,7 +303,7 @@ void StageGraph::LoseOutputsOf(WorkerId holder) {
     stage.outputs.erase(held.begin(), held.end());
     Free(lost);
     for (const Output& output : lost) {
-      for (const UnitId unit : output.units) stage.done.erase(unit);
+      stage.done.Erase(output.units);
       units_done_ -= output.units.size();
       stage.earlier.units_redone += output.units.size();
     }

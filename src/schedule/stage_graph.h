@@ -70,7 +70,7 @@ class StageGraph : ScanEffects {
     ScanRequest request;
     std::vector<exec::pb::Partition> partitions;  // Chosen when it first runs.
     std::vector<Output> outputs;
-    std::set<UnitId> done;
+    UnitSet done;
     std::vector<uint64_t> bucket_bytes;  // Also of outputs that were lost.
     uint64_t held_bytes = 0;
     uint64_t fineness = 1;

@@ -47,6 +47,15 @@ inline constexpr size_t kFewestLaggedFiles = 3;
 inline constexpr ptrdiff_t kWorkersPerSlowOne = 32;
 inline constexpr Duration kLagsExcusedFor = 10min;
 
+// Issuing.
+
+// A scan hands out this many units for each worker ahead of its progress. That is about a hundred full files, enough to
+// even out their hashing, and more than a dashboard reads.
+inline constexpr size_t kUnitsPerWorker = 4096;
+// In one tick, for one scan. Either takes the scheduler's thread a millisecond or two.
+inline constexpr size_t kMostUnitsOpenedAtOnce = 16'384;
+inline constexpr size_t kMostFilesOpenedAtOnce = 2048;
+
 // A worker's queue.
 
 // A batch ends at the first unit boundary after this long, which bounds the work that is lost with a worker.

@@ -27,6 +27,7 @@ class ScanCoordinator : schedule::StageEffects {
     if (std::ranges::any_of(links, [&](const auto& entry) { return entry.second.worker == &worker; })) return;
     const auto link = std::make_shared<ScanLink>(world_, process, worker.process, max_delay);
     links[id] = {link, &worker};
+    most_workers_ = std::max(most_workers_, links.size());
     links[id].warming = world_.now() < worker.warming_until;
     scheduler_.AddWorker(
         id,
@@ -62,11 +63,13 @@ class ScanCoordinator : schedule::StageEffects {
     for (uint64_t file = world_.random.Below(world_.random.OneOf({4, 40})); file > 0; --file) {
       auto& data = request.fragment.files.emplace_back();
       data.set_id(file + 100 * (id % 3));
-      data.set_row_groups(1 + world_.random.Below(world_.random.OneOf({1, 3, 30})));
+      data.set_row_groups(1 + world_.random.Below(world_.random.OneOf({1, 3, kMostRowGroups})));
       for (uint32_t group = 0; group < data.row_groups(); ++group) client.missing.emplace(data.id(), group);
     }
+    request.units_per_worker = units_per_worker;
     client.files = request.fragment.files.size();
     world_.Trace("{} starts scan {} of {} units", process.name(), id, client.missing.size());
+    request.NumberUnits();
     scheduler_.Start(id, std::move(request), world_.now());
     if (!world_.random.Chance(0.1)) return;
     process.After(world_.random.Between(0s, 300ms), [this, id] {
@@ -76,6 +79,7 @@ class ScanCoordinator : schedule::StageEffects {
   }
 
   void StartStatement(ShuffleBoard& board, ShuffleClient::Rules rules) {
+    rules.units_per_worker = units_per_worker;
     statements_.emplace_back(world_, process, scheduler_, board, rules);
   }
 
@@ -91,6 +95,7 @@ class ScanCoordinator : schedule::StageEffects {
   };
 
   Process process;
+  size_t units_per_worker = schedule::kUnitsPerWorker;
   size_t batches_received = 0;
   size_t batches_accepted = 0;
   std::map<schedule::WorkerId, Connection> links;
@@ -98,9 +103,11 @@ class ScanCoordinator : schedule::StageEffects {
  private:
   // Small, so that workers often run out of credit.
   static constexpr size_t kBufferBytes = 16'000;
+  static constexpr int kMostRowGroups = 30;
 
   struct Client {
     std::set<std::pair<uint64_t, uint32_t>> missing;
+    std::set<std::pair<uint64_t, uint32_t>> issued;  // Of those.
     size_t files = 0;
     Duration read_time{};
     bool may_fail = false;
@@ -112,6 +119,14 @@ class ScanCoordinator : schedule::StageEffects {
     });
   }
 
+  void NoteIssued(Client& client, const schedule::pb::ToWorker::Assign& assign) const {
+    for (const schedule::pb::FileWork& work : assign.work()) {
+      for (const uint32_t group : work.row_groups()) client.issued.emplace(work.file().id(), group);
+    }
+    if (client.issued.size() >= most_workers_ * units_per_worker + kMostRowGroups)
+      throw Breach("{} workers were given {} units of one scan at once", most_workers_, client.issued.size());
+  }
+
   void Send(schedule::WorkerId id, const schedule::pb::ToWorker& message) override {
     // It may scan what it has a copy of, as when another coordinator already knows it to be ready.
     const bool has_copies =
@@ -121,6 +136,8 @@ class ScanCoordinator : schedule::StageEffects {
     // One ready worker is not enough, since units that it has just failed go to any other.
     if (message.has_assign() && links.at(id).warming && !has_copies && CountSurelyReady() > 1)
       throw Breach("a warming worker got work");
+    if (message.has_assign() && clients_.contains(message.scan()))
+      NoteIssued(clients_.at(message.scan()), message.assign());
     links.at(id).link->Send(ScanLink::kWorker,
                             [worker = links.at(id).worker, id, message] { worker->Receive(id, message); });
   }
@@ -132,6 +149,7 @@ class ScanCoordinator : schedule::StageEffects {
     Client& client = clients_.at(scan);
     std::istringstream lines(batch.output());
     for (std::pair<uint64_t, uint32_t> unit; lines >> unit.first >> unit.second;) {
+      client.issued.erase(unit);
       if (client.missing.erase(unit) == 0)
         throw Breach("scan {} counted a row group of file {} twice", scan, unit.first);
     }
@@ -161,6 +179,7 @@ class ScanCoordinator : schedule::StageEffects {
   World& world_;
   schedule::Scheduler scheduler_{*this};
   schedule::ScanId last_scan_ = 0;
+  size_t most_workers_ = 0;
   std::map<schedule::ScanId, Client> clients_;
   std::deque<ShuffleClient> statements_;
 };

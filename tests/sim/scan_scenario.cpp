@@ -34,6 +34,12 @@ class ScanCluster {
     KeepConnecting();
   }
 
+  // So that these small scans are issued as they go, like large ones.
+  ScanCluster& WithLittleRoom() {
+    for (ScanCoordinator& coordinator : coordinators_) coordinator.units_per_worker = random_.OneOf({1, 2, 8});
+    return *this;
+  }
+
   // One worker may also be cut off from the others for good, while its coordinators still reach it.
   void RunShuffleFaults() {
     StartStatements({.may_fail = store_faults_});
@@ -263,6 +269,9 @@ const NamedScenario shuffle("shuffle", [](World& world) { ScanCluster(world).Run
 // With enough workers that small broadcasts are collected.
 const NamedScenario wide("shuffle-wide", [](World& world) { ScanCluster(world, 40).RunShuffleFaults(); });
 const NamedScenario churn("shuffle-churn", [](World& world) { ScanCluster(world).RunChurn(); });
+const NamedScenario stepwise("scan-stepwise", [](World& world) { ScanCluster(world).WithLittleRoom().RunFaults(); });
+const NamedScenario stepwise_stages("shuffle-stepwise",
+                                    [](World& world) { ScanCluster(world).WithLittleRoom().RunShuffleFaults(); });
 const NamedScenario shrinks("shuffle-shrinks", [](World& world) { ScanCluster(world).RunShrinks(); });
 
 }  // namespace

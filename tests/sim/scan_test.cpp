@@ -27,6 +27,15 @@ TEST(ScanSimulation, SickWorkersFailNoQueryThatOthersCanAnswer) {
   EXPECT_TRUE(RunSeeds(sickness, {.seeds = 1'000, .threads = 2, .sabotage = "try-other-workers"}));
 }
 
+TEST(ScanSimulation, ScansThatAreIssuedAsTheyGoStayExactAndBounded) {
+  for (const char* scenario : {"scan-stepwise", "shuffle-stepwise"}) {
+    const auto failure = RunSeeds(Scenarios().at(scenario), {.seeds = 3'000, .threads = 2});
+    EXPECT_FALSE(failure) << scenario << ", seed " << failure->seed << ": " << failure->reason;
+  }
+  for (const char* rule : {"issue-further", "wait-for-room"})
+    EXPECT_TRUE(RunSeeds(Scenarios().at("scan-stepwise"), {.seeds = 1'000, .threads = 2, .sabotage = rule})) << rule;
+}
+
 class ScanSabotage : public ::testing::TestWithParam<const char*> {};
 
 TEST_P(ScanSabotage, IsCaught) {

@@ -17,6 +17,7 @@ class ShuffleClient {
   struct Rules {
     bool may_fail = false;
     bool may_redo = true;
+    size_t units_per_worker = schedule::kUnitsPerWorker;
   };
 
   ShuffleClient(World& world, Process& process, schedule::Scheduler& scheduler, ShuffleBoard& board, Rules rules)
@@ -89,6 +90,7 @@ class ShuffleClient {
     Stage stage;
     schedule::ScanRequest& request = stage.request;
     request = {.stealing = random_.Chance(0.9), .buffer_bytes = 16'000, .query = query_};
+    request.units_per_worker = rules_.units_per_worker;
     request.shuffled = shuffles.empty() || (!is_last && random_.Chance(0.75));
     request.hold_bytes = random_.OneOf<uint64_t>({0, 10'000, UINT64_MAX, UINT64_MAX});
     stage.awaited = is_last || random_.Chance(request.shuffled ? 0.3 : 0.8);
@@ -149,6 +151,7 @@ class ShuffleClient {
     board_.plans.push_back(stage.plan);
     for (schedule::StageInput& input : request.inputs) input.stage = stages_[input.stage].id;
     world_.Trace("{} starts stage {} with {} inputs", process_.name(), stage.id, request.inputs.size());
+    request.NumberUnits();
     scheduler_.Start(stage.id, std::move(request), world_.now());
   }
 

@@ -17,6 +17,8 @@ constexpr uint64_t kMostSpooledBytes = uint64_t{32} << 30;
 // Of a scan's buffer, for the part of such a result that stays in memory.
 constexpr uint64_t kHeldInMemoryDivisor = 8;
 constexpr size_t kFetchesAtOnce = 8;
+// Freeing the list of a scan with more would hold up every other query.
+constexpr size_t kMostFilesFreedOnLoop = 10'000;
 
 struct Delivery {
   schedule::WorkerId worker = schedule::kNobody;
@@ -68,10 +70,12 @@ class Dispatcher::Handle {
 
   ~Handle() {
     const std::lock_guard lock(inbox->mutex);
-    if (inbox->ended && !inbox->is_stage) return;
-    dispatcher.loop_.Post([&dispatcher = dispatcher, id = id] {
+    const bool is_large = files_->size() > kMostFilesFreedOnLoop;
+    if (inbox->ended && !inbox->is_stage && !is_large) return;
+    dispatcher.loop_.Post([&dispatcher = dispatcher, id = id, is_large, files = std::move(files_)] mutable {
       dispatcher.scheduler_.Stop(id, Now());
       dispatcher.inboxes_.erase(id);
+      if (is_large) dispatcher.fetchers_.Submit([files = std::move(files)] mutable { files.reset(); });
     });
   }
 
@@ -96,6 +100,7 @@ class Dispatcher::Handle {
  private:
   const std::shared_ptr<const Cancellation> cancel_;
   const std::vector<sql::ShuffleInput> inputs_;  // In case their output must be read, or made, again.
+  std::shared_ptr<const schedule::ScanFiles> files_;
 };
 
 class Dispatcher::Shuffle : public sql::Shuffle {
@@ -122,6 +127,8 @@ Dispatcher::Handle::Handle(Dispatcher& dispatcher, schedule::ScanRequest request
   for (const sql::ShuffleInput& input : inputs_) {
     request.inputs.push_back({dynamic_cast<Shuffle&>(*input.shuffle).scan.id, input.whole, input.divisible});
   }
+  request.NumberUnits();
+  files_ = request.files;
   inbox->watcher = std::move(watcher);
   inbox->is_stage = inbox->held = request.query != 0;
   inbox->shuffled = request.shuffled;

@@ -18,6 +18,9 @@ using duckdb::LogicalOperator;
 
 using FormPtr = std::shared_ptr<const FragmentForm>;
 
+// The keys and partials of more would take seconds to make, and push all else out of the cache.
+constexpr size_t kMostKeyedFiles = 100'000;
+
 struct NotedForm {
   FormPtr form;
   size_t columns = 0;
@@ -88,6 +91,7 @@ FormPtr FormOf(duckdb::ClientContext& connection, const Fragment& fragment) {
 std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Fragment& fragment, LogicalOperator& root,
                                    std::any& notes) {
   if (fragment.files.empty() || !fragment.inputs.empty() || fragment.gives_result) return std::nullopt;
+  if (fragment.files.size() > kMostKeyedFiles) return std::nullopt;
   // A plan that becomes a cube gets more columns.
   const auto* noted = std::any_cast<NotedForm>(&notes);
   if (noted == nullptr || noted->columns != root.types.size()) {

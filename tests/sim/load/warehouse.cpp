@@ -66,6 +66,7 @@ class Coordinator : schedule::StageEffects {
     const double cpu = static_cast<double>(units) * site_.rows_per_unit * shape.cpu_per_row;
     request.is_long = cpu > kLongCpu;
     queries_[++last_scan_] = {world_.now(), cpu, std::move(then)};
+    request.NumberUnits();
     scheduler_.Start(last_scan_, std::move(request), world_.now());
   }
 

@@ -13,6 +13,7 @@ class FailingScan : public testing::Test, ScanEffects {
     for (WorkerId id = 1; id <= count; ++id) workers_.emplace(id, Worker{.name = std::to_string(id), .warehouse = "w"});
     ScanRequest request{.fragment = {.batch_time = batch_time}, .warehouse = "w"};
     request.fragment.files.emplace_back().set_row_groups(1);
+    request.NumberUnits();
     scan_.emplace(1, std::move(request), std::nullopt, workers_, balancer_, static_cast<ScanEffects&>(*this), now_);
   }
 

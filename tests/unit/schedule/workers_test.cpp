@@ -47,7 +47,7 @@ class LaggardsTest : public ::testing::Test {
         all[i].set_id(cold ? ++last_file : i + 1);
         all[i].set_row_groups(1);
       }
-      const Ledger ledger(all);
+      const Ledger ledger(std::make_shared<ScanFiles>(all));
       Laggards laggards;
       for (const auto& [id, worker] : workers) {
         pb::FromWorker::Batch batch;
@@ -102,8 +102,8 @@ TEST(Laggards, ASecondSlowWorkerExcusesTheFirstIfItComputesMore) {
     slow.set_cpu_us(cpu_us);
     for (int scan = 0; scan < 100; ++scan) {
       Laggards laggards;
-      laggards.Add(2, slow, Ledger(files));
-      laggards.Add(3, quick, Ledger(files));
+      laggards.Add(2, slow, Ledger(std::make_shared<ScanFiles>(files)));
+      laggards.Add(3, quick, Ledger(std::make_shared<ScanFiles>(files)));
       laggards.Judge(workers, {});
     }
     for (const auto& [id, worker] : workers) EXPECT_EQ(worker.health.set_aside(), id == 1 && cpu_us == 0);
