@@ -84,7 +84,7 @@ def apply() -> None:
 
 
 def lines(content: bytes) -> list[str]:
-    return content.decode().splitlines(keepends=True)
+    return [line.decode() for line in content.splitlines(keepends=True)]  # Text would split at form feeds too.
 
 
 def save(name: str) -> None:

@@ -94,3 +94,39 @@ SELECT sum(CASE WHEN 1 = 2 THEN (SELECT id FROM owners) WHEN NULL THEN (SELECT i
 --> 3 | 3 | 6
 SELECT coalesce(NULL, (SELECT name FROM owners)) FROM pets;
 --> ERROR 21000
+
+-- case: the operand of a long IN list stays behind its guards
+CREATE TABLE items AS FROM (VALUES (1, '4'), (2, 'n/a'), (3, '5'), (4, NULL)) t(id, size);
+SELECT id, CASE WHEN size = 'n/a' THEN NULL ELSE size::INT IN (2, 4, 8, 16, 32, 4) END, try(size::INT NOT IN (2, 4, 8, 16, 32)),
+  coalesce(if(id = 2, false, NULL), size::INT IN (2, 4, 8, 16, NULL)), if(id <> 2, size::INT IN (SELECT id FROM items), NULL) FROM items;
+--> 1 | t | f | t | t
+--> 2 | NULL | NULL | f | NULL
+--> 3 | f | t | NULL | f
+--> 4 | NULL | NULL | NULL | NULL
+SELECT id FROM items WHERE size = 'n/a' OR size::INT + id IN (1, 2, 3, 4, 5);
+--> 1
+--> 2
+SELECT id FROM items WHERE size ~ '^[0-9]+$' AND size::INT + id IN (2, 5, 9, 16, 32);
+--> 1
+SELECT id, if(id = 2, NULL, size ->> '$' IN ('1', '2', '3', '4', '6')), id * 2 NOT IN (-9223372036854775807, 2, 4, 9223372036854775807, NULL),
+  id - 3 NOT IN (-1, 0, 5, 6, 7), id::HUGEINT << 100 IN (1, 2, 3, 9223372036854775807, 1::HUGEINT << 100) FROM items;
+--> 1 | t | f | t | t
+--> 2 | NULL | f | f | f
+--> 3 | f | NULL | f | f
+--> 4 | NULL | NULL | t | f
+SELECT size::INT IN (2, 4, 8, 16, 32) FROM items;
+--> ERROR 22P02
+
+-- case: a long IN list finds equal values that are written otherwise
+SELECT f::DOUBLE IN (0, 1, 2, 3, 'NaN'::DOUBLE), i::INTERVAL IN ('1 day', '1 month', '2 days', '3 days', '4 days'),
+  l::INT[] IN ([1, NULL], [2], [3], [4], []), f::DOUBLE::TEXT COLLATE NOCASE IN ('NAN', 'a', 'b', 'c', 'a rather long text')
+FROM (VALUES ('-0.0', '24 hours', '[]'), ('nan', '30 days', '[2]'), ('7', '25 hours', '[2, 2]')) v(f, i, l);
+--> t | t | t | f
+--> t | t | t | t
+--> f | f | f | f
+
+-- case: a guarded total computes nothing from the rows that it was spared
+CREATE TABLE t AS FROM (VALUES (1), (3)) v(n);
+SELECT n, CASE WHEN n = 1 THEN (SELECT ln(count(*)) FROM t i WHERE i.n = o.n) END FROM t o;
+--> 1 | 0
+--> 3 | NULL

@@ -65,3 +65,47 @@ MERGE INTO t USING f ON t.id = f.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED AN
 SELECT * FROM t;
 --> 2 | 20
 --> 3 | 33
+
+-- case: a bare name means the side that has a row
+CREATE TABLE kept AS FROM (VALUES (1, 10), (2, 20), (5, 50)) v(id, n);
+CREATE TABLE fresh AS FROM (VALUES (2, 21), (3, 31), (4, 41)) v(id, n);
+MERGE INTO kept USING fresh ON kept.id = fresh.id
+  WHEN NOT MATCHED AND id = 3 THEN INSERT VALUES (id, n + (SELECT count(*) FROM range(9) WHERE range < id))
+  WHEN NOT MATCHED BY SOURCE AND id = 1 THEN UPDATE SET n = n + id;
+FROM kept;
+--> 1 | 11
+--> 2 | 20
+--> 3 | 34
+--> 5 | 50
+MERGE INTO kept USING fresh a JOIN fresh b USING (id) ON kept.id = a.id
+  WHEN NOT MATCHED THEN INSERT (id) VALUES (id) WHEN NOT MATCHED BY SOURCE AND id + n = 55 THEN DELETE;
+SELECT count(*), sum(id) FROM kept;
+--> 4 | 10
+MERGE INTO kept USING fresh ON kept.id = fresh.id WHEN NOT MATCHED THEN INSERT VALUES (id, n) WHEN MATCHED THEN UPDATE SET n = n;
+--> ERROR 42702
+MERGE INTO kept USING fresh a JOIN fresh b USING (id) ON kept.id = a.id WHEN NOT MATCHED THEN INSERT VALUES (id, n);
+--> ERROR 42702
+
+-- case: a clause's subquery raises nothing for the rows of other clauses
+CREATE TABLE kept AS FROM (VALUES (1, 'old'), (2, 'old'), (5, '1')) v(id, name);
+CREATE TABLE fresh AS FROM (VALUES (1, '1'), (2, 'gone'), (3, 'new')) v(id, code);
+CREATE TABLE names AS FROM (VALUES (1, 'a'), (2, 'b'), (2, 'c'), (3, 'd')) v(k, word);
+MERGE INTO kept USING fresh ON kept.id = fresh.id
+  WHEN MATCHED AND code = 'gone' THEN DELETE
+  WHEN MATCHED AND EXISTS (FROM names WHERE k = code::INT) THEN UPDATE SET name = (SELECT word FROM names WHERE k = code::INT)
+  WHEN MATCHED THEN UPDATE SET name = (SELECT word FROM names)
+  WHEN NOT MATCHED THEN INSERT VALUES (fresh.id, (SELECT word FROM names WHERE k = fresh.id))
+  WHEN NOT MATCHED BY SOURCE THEN UPDATE SET name = (SELECT word FROM names WHERE k = name::INT);
+FROM kept;
+--> 1 | a
+--> 3 | d
+--> 5 | a
+MERGE INTO kept USING fresh ON kept.id = fresh.id WHEN NOT MATCHED THEN INSERT VALUES (0, (SELECT word FROM names WHERE k = fresh.id));
+--> ERROR 21000
+MERGE INTO kept USING fresh ON kept.id = fresh.id
+  WHEN MATCHED THEN UPDATE SET name = (SELECT upper(word) FROM names WHERE k = fresh.id) WHEN NOT MATCHED THEN INSERT VALUES (fresh.id, code);
+FROM kept;
+--> 1 | A
+--> 2 | gone
+--> 3 | D
+--> 5 | a

@@ -96,3 +96,57 @@ SELECT o.id, s.id FROM ordered o LEFT JOIN LATERAL (FROM shipped WHERE id = o.id
   ON s.price = (SELECT price FROM priced p WHERE p.product = o.product AND p.region = coalesce(s.region, p.region));
 --> 1 | 1
 --> 2 | NULL
+
+-- case: the key of a FULL JOIN is a column like any other
+CREATE TABLE sold AS SELECT 1 AS store, 10 AS amount;
+CREATE TABLE shops AS SELECT 9 AS store, 5 AS staff;
+SELECT COLUMNS(c -> c IN ('store', 'amount')), COLUMNS(['store']) + 1, * LIKE 'sto%' FROM sold FULL JOIN shops USING (store);
+--> 1 | 10 | 2 | 1
+--> 9 | NULL | 10 | 9
+SELECT max(COLUMNS(c -> c <> 'staff')), min(COLUMNS(c -> c <> 'store')) FROM sold NATURAL FULL JOIN shops;
+--> 9 | 10 | 10 | 5
+FROM (sold FULL JOIN shops USING (store)) UNPIVOT (n FOR what IN (amount, staff));
+--> 1 | amount | 10
+--> 9 | staff | 5
+FROM (sold FULL JOIN shops USING (store)) UNPIVOT (n FOR what IN (COLUMNS(*)));
+--> store | 1
+--> amount | 10
+--> store | 9
+--> staff | 5
+
+-- case: a table's whole row is NULL in padding, and only there
+CREATE TABLE shops AS FROM (VALUES (1), (9), (NULL)) v(shop);
+CREATE TABLE sold AS FROM (VALUES (1, 10), (1, 10), (NULL, NULL), (7, 70)) v(shop, sold);
+CREATE VIEW seen AS FROM sold;
+SELECT h.shop, count(s.*), count(s), count(DISTINCT s.*), count(h.*) FROM shops h LEFT JOIN sold s ON s.shop IS NOT DISTINCT FROM h.shop GROUP BY 1;
+--> 1 | 2 | 2 | 1 | 2
+--> 9 | 0 | 0 | 0 | 1
+--> NULL | 1 | 1 | 1 | 1
+SELECT count(sold.*), count(sold), count(shops.*), count(*) FROM shops FULL JOIN sold USING (shop);
+--> 4 | 3 | 4 | 6
+SELECT h.shop FROM seen s RIGHT JOIN shops h USING (shop) GROUP BY 1 HAVING count(s.*) = 0 ORDER BY count(s.*), 1;
+--> 9
+--> NULL
+WITH c AS MATERIALIZED (SELECT 9 AS shop)
+SELECT count(c.*), count(r.*), count(v.*), count(l.*) FROM shops h LEFT JOIN c USING (shop) LEFT JOIN range(3) r(n) ON n = h.shop
+  LEFT JOIN (VALUES (1), (9)) v(m) ON m = h.shop LEFT JOIN LATERAL (FROM sold WHERE sold.shop = h.shop LIMIT 1) l ON true;
+--> 1 | 1 | 2 | 1
+SELECT count(a.*), count(b.*) FROM shops h LEFT JOIN (shops a LEFT JOIN sold b ON a.shop = b.shop) ON a.shop = h.shop;
+--> 3 | 2
+SELECT count(u.*) FROM (VALUES ([1, NULL]), ([])) v(l) LEFT JOIN unnest(l) u ON true;
+--> 2
+SELECT DISTINCT *, to_json(s.*), count(s.*) OVER (), (SELECT s IS NULL) FROM shops LEFT JOIN sold s USING (shop) WHERE shop > 0;
+--> 1 | 10 | {"shop":1,"sold":10} | 2 | f
+--> 9 | NULL | NULL | 2 | t
+SELECT h.shop FROM shops h LEFT JOIN sold s USING (shop) WHERE s IS NULL;
+--> 9
+--> NULL
+SELECT shop, (SELECT count(s.*) FROM shops h LEFT JOIN sold s ON s.shop = h.shop WHERE h.shop = o.shop) FROM shops o;
+--> 1 | 2
+--> 9 | 0
+--> NULL | 0
+CREATE VIEW counted AS SELECT count(s.*) AS n FROM shops LEFT JOIN sold s USING (shop);
+FROM counted;
+--> 2
+SELECT count(missing.*) FROM shops;
+--> ERROR 42P01

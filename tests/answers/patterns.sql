@@ -65,3 +65,26 @@ SELECT regexp_extract('a', 'b', NULL::VARCHAR[]);
 --> ERROR 42000
 SELECT regexp_extract('a', 'a', NULL::INTEGER) IS NOT DISTINCT FROM regexp_extract('a', 'a', NULL);
 --> t
+
+-- case: nothing matches a NULL pattern that comes through a subquery
+CREATE TABLE t AS FROM (VALUES (1, 'north'), (2, 'NULL'), (3, NULL)) v(id, s);
+CREATE VIEW v AS SELECT *, NULL::TEXT AS p FROM t;
+SELECT (SELECT count(*) FROM v WHERE s LIKE p), (SELECT count(*) FROM v WHERE s NOT LIKE p),
+  (SELECT count(*) FROM v WHERE s ILIKE p), (SELECT count(*) FROM v WHERE s LIKE p ESCAPE '!'),
+  (SELECT count(*) FROM v WHERE s GLOB p), (SELECT count(*) FROM v WHERE s SIMILAR TO p), (SELECT count(*) FROM v WHERE s ~ p);
+--> 0 | 0 | 0 | 0 | 0 | 0 | 0
+SELECT (SELECT count(*) FROM v WHERE prefix(s, p)), (SELECT count(*) FROM v WHERE starts_with(s, p)),
+  (SELECT count(*) FROM v WHERE suffix(s, p)), (SELECT count(*) FROM v WHERE contains(s, p));
+--> 0 | 0 | 0 | 0
+SELECT id, p FROM (FROM v UNION ALL SELECT *, 'n%' FROM t UNION ALL SELECT *, '' FROM t) WHERE s LIKE p AND id = 1;
+--> 1 | n%
+SELECT id FROM v WHERE s NOT LIKE '%' || p OR s LIKE lower(p);
+--> NO ROWS
+DELETE FROM t WHERE id IN (SELECT id FROM v WHERE s LIKE p);
+SELECT count(*) FROM t;
+--> 3
+
+-- case: a regular expression computes its text once
+-- Half of the rows pass, give or take 160. A second draw would leave a quarter.
+SELECT count(*) BETWEEN 45000 AND 55000 FROM range(100000) WHERE regexp_full_match(if(random() < 0.5, 'ab', 'zz'), 'a.');
+--> t

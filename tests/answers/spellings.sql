@@ -190,3 +190,44 @@ SELECT r FROM one EXCEPT SELECT '0.1' UNION ALL SELECT f FROM one;
 --> 0.5
 SELECT max(d) FROM (SELECT d FROM one UNION ALL SELECT '2026-03-08 05:00:00+09');
 --> 2026-03-07 20:00:00+00
+
+-- case: JSON's arrows bind as other operators do
+CREATE TABLE events AS SELECT 'view' AS kind, '{"a": {"b": 3}, "n": "5", "l": [{"k": 1}, {"k": 2}]}'::JSON AS d;
+SELECT count(*) FROM events WHERE kind = 'view' AND d ->> 'n' = '5' AND d -> 'a' ->> 'b' = '3' AND NOT d -> 'a' IS NULL;
+--> 1
+SELECT '5' = d ->> 'n', false OR d -> 'z' IS NULL, d -> 'l' -> 0 + 1 ->> 'k', d -> 'a' ->> 'b' || '!', '4' BETWEEN d -> 'a' ->> 'b' AND d ->> 'n',
+  coalesce(d -> 'a' ->> 'b' IN ('3'), false), count(*) FILTER (true AND d -> 'a' ->> 'b' LIKE '3') OVER () FROM events;
+--> t | t | 2 | 3! | t | t | 1
+
+-- case: a lambda's arrow still takes all that follows
+CREATE TABLE events AS SELECT [1, 2] AS l, '{"a": {"l": [{"k": 1}, {"k": 2}]}}'::JSON AS d;
+SELECT len(list_filter((d -> 'a' -> 'l')::JSON[], x -> true AND x ->> 'k' = '2')), len(filter(CAST(d -> 'a' -> 'l' AS JSON[]), lambda x: true AND x -> 'k' IS NOT NULL)),
+  l.list_filter(x -> x > 1 OR false)[1], main.list_transform(l, (x -> x = 1))[1], list_reduce([1, 2], (a, b) -> a + b, 4),
+  apply([l, l], x -> len(array_filter(x, (y, i) -> y = i AND true)) = 2)[2] FROM events;
+--> 1 | 2 | 2 | t | 7 | t
+
+-- case: a word that is not reserved names a column without AS
+SELECT name, value, "time", year, "type", "position" FROM (
+  SELECT 'a' name, count(*) value, max(n)::INT time, 1 + max(n) year, (2) type, CASE WHEN true THEN 3 END position FROM range(2) r(n));
+--> a | 2 | 1 | 2 | 2 | 3
+SELECT INTERVAL '1' year = INTERVAL '12 months', 1::DOUBLE precision;
+--> t | 1
+SELECT 1 name value;
+--> ERROR 42601
+SELECT 1 WHERE true name;
+--> ERROR 42601
+
+-- case: escapes beyond ASCII
+SELECT E'\u00e9', E'\xc3\xa9', E'\303\251', E'\U0001F600' = chr(128512), E'\ud83d\ude00' = chr(128512), U&'\00e9t\00e9';
+--> é | é | é | t | t | été
+CREATE TABLE u (v INT);
+CREATE TABLE U&"\0061" (v INT);
+DROP TABLE U&"a";
+FROM u;
+--> NO ROWS
+SELECT E'\xc3';
+--> ERROR 42601
+SELECT E'a\0';
+--> ERROR 42601
+SELECT E'\ud83d';
+--> ERROR 42601

@@ -170,3 +170,28 @@ CREATE TABLE zoned_times AS FROM (VALUES ('01:00:00+02'::TIMETZ), ('23:00:00-03'
 SELECT epoch(z), epoch_ms(z) FROM zoned_times WHERE epoch(z) < 0 OR epoch(z) > 90000 ORDER BY 1;
 --> -3600 | -3600000
 --> 93600 | 93600000
+
+-- case: try_strptime reads the special words as strptime does
+SELECT try_strptime(s, '%d.%m.%Y')::TEXT, try_strptime(s, ['%Y', '%d'])::TEXT, try_strptime(s, '%S.%n')::TEXT
+FROM (VALUES ('infinity'), (' -infinity '), ('epoch'), ('infinity!'), ('  ')) v(s);
+--> infinity | infinity | infinity
+--> -infinity | -infinity | -infinity
+--> 1970-01-01 00:00:00 | 1970-01-01 00:00:00 | 1970-01-01 00:00:00
+--> NULL | NULL | NULL
+--> NULL | NULL | NULL
+
+-- case: interval text with loose signs, commas and bare days
+SELECT INTERVAL '1 month - 1 day' = INTERVAL '1 month' - INTERVAL '1 day', DATE '2026-02-01' + INTERVAL '1 month - 1 day';
+--> t | 2026-02-28 00:00:00
+SELECT epoch(TRY_CAST(s AS INTERVAL))::INT FROM (VALUES (1, '- 1 min'), (2, '1 day + 1 s'), (3, '1 day - 01:00'), (4, '1 day, 2 secs'),
+  (5, '1 00:00:03'), (6, '-1 00:00:04'), (7, '1 day -'), (8, '1 day - - 1 s'), (9, '1,5 days'), (10, '1 2')) v(n, s) ORDER BY n;
+--> -60
+--> 86401
+--> 82800
+--> 86402
+--> 86403
+--> -86396
+--> NULL
+--> NULL
+--> NULL
+--> NULL

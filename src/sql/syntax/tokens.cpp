@@ -35,7 +35,7 @@ Token Classify(duckdb::SimplifiedTokenType type, std::string_view text) {
   if (type == duckdb::SimplifiedTokenType::SIMPLIFIED_TOKEN_NUMERIC_CONSTANT) {
     return {Kind::kNumber, text.substr(0, NumberLength(text))};
   }
-  if (text.front() == '"') return {Kind::kQuotedName, text};
+  if (text.front() == '"' || text.starts_with("U&\"") || text.starts_with("u&\"")) return {Kind::kQuotedName, text};
   if (text.front() != '$' && IsWordByte(text.front())) {
     return {Kind::kWord, {text.begin(), std::ranges::find_if_not(text, IsWordByte)}};
   }

@@ -5,6 +5,7 @@
 #include "exec/kernels/terms/calculator.h"
 #include "exec/kernels/terms/column_memo.h"
 #include "exec/kernels/terms/granule.h"
+#include "exec/kernels/terms/in_list.h"
 #include "exec/kernels/terms/operators.h"
 #include "exec/kernels/terms/partners.h"
 #include "exec/kernels/terms/text_part.h"
@@ -247,6 +248,7 @@ std::unique_ptr<Term> NewTerm(Terms& terms, const Expression& expression) {
     return std::make_unique<ColumnTerm>(terms, expression);
   }
   if (std::unique_ptr<Term> term = NewOperatorTerm(terms, expression)) return term;
+  if (std::unique_ptr<Term> term = NewInListTerm(terms, expression)) return term;
   if (auto pattern = TextPattern::For(expression))
     return std::make_unique<PatternTerm>(terms, expression, std::move(*pattern));
   if (auto part = TextPart::For(expression)) return std::make_unique<PartTerm>(terms, expression, std::move(*part));

@@ -1,0 +1,67 @@
+#include "exec/kernels/terms/in_list.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <bitset>
+
+#include "columns/integers.h"
+#include "exec/kernels/terms/terms.h"
+
+namespace varve::exec::kernels {
+namespace {
+
+class InList : public Term {
+ public:
+  InList(Terms& terms, const duckdb::BoundOperatorExpression& test, absl::flat_hash_set<int64_t> members, bool has_null)
+      : Term(terms, test), operand_(terms.Get(*test.children[0])), members_(std::move(members)), has_null_(has_null) {
+    for (const int64_t member : members_) endings_.set(EndingOf(member));
+  }
+
+ private:
+  static constexpr size_t kEndings = 1 << 16;
+
+  static size_t EndingOf(int64_t value) { return static_cast<uint64_t>(value) % kEndings; }
+
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    const Integers* operand = operand_.AsIntegers(batch);
+    if (operand == nullptr) return std::nullopt;
+    int64_t* missing = missing_.get();
+    std::ranges::transform(std::span(operand->values, batch.size), missing,
+                           [&](int64_t value) { return !endings_[EndingOf(value)] || !members_.contains(value); });
+    const int64_t* nulls = Either(operand->nulls, has_null_ ? missing : nullptr, batch.size, room_.nulls);
+    if (expression_.GetExpressionType() == duckdb::ExpressionType::COMPARE_NOT_IN)
+      return Integers{missing, nulls, 0, 1};
+    simd::Apply(simd::Operation::kAndNot, Repeated<1>(), missing, batch.size, room_.values.get());
+    return Integers{room_.values.get(), nulls, 0, 1};
+  }
+
+  Term& operand_;
+  const absl::flat_hash_set<int64_t> members_;
+  const bool has_null_;
+  std::bitset<kEndings> endings_;  // The members' low bits, which rule out most values without a hash.
+  Buffer missing_;
+};
+
+}  // namespace
+
+std::unique_ptr<Term> NewInListTerm(Terms& terms, const duckdb::Expression& expression) {
+  using enum duckdb::ExpressionType;
+  if (expression.GetExpressionType() != COMPARE_IN && expression.GetExpressionType() != COMPARE_NOT_IN) return nullptr;
+  const auto& test = expression.Cast<duckdb::BoundOperatorExpression>();
+  const duckdb::LogicalType& type = test.children[0]->return_type;
+  if (!ComparesAsInteger(type)) return nullptr;
+  absl::flat_hash_set<int64_t> members;
+  bool has_null = false;
+  for (const sql::ExpressionPtr& listed : test.children | std::views::drop(1)) {
+    if (listed->GetExpressionType() != VALUE_CONSTANT || listed->return_type != type) return nullptr;
+    const duckdb::Value& value = listed->Cast<duckdb::BoundConstantExpression>().value;
+    has_null |= value.IsNull();
+    if (value.IsNull()) continue;
+    const columns::Int128 member = columns::ClampedInteger(value);
+    if (member < INT64_MIN || member > INT64_MAX) return nullptr;
+    members.insert(static_cast<int64_t>(member));
+  }
+  return std::make_unique<InList>(terms, test, std::move(members), has_null);
+}
+
+}  // namespace varve::exec::kernels

@@ -1,0 +1,60 @@
+CREATE TABLE sales AS FROM (VALUES ('north', 1, 10), ('north', 2, 20), ('south', 3, 40)) t(region, store, amount);
+
+-- case: a key is the same however it is spelled
+SELECT region, store, sum(amount), grouping(region) FROM sales GROUP BY GROUPING SETS ((1, 2), (region));
+--> north | 1 | 10 | 0
+--> north | 2 | 20 | 0
+--> north | NULL | 30 | 0
+--> south | 3 | 40 | 0
+--> south | NULL | 40 | 0
+SELECT region AS r, upper(s.region), sum(amount) FROM sales s WHERE store < 3 GROUP BY GROUPING SETS (s.region, region, r, 1, ());
+--> north | NORTH | 30
+--> north | NORTH | 30
+--> north | NORTH | 30
+--> north | NORTH | 30
+--> NULL | NULL | 30
+SELECT store % 2, count(*) FROM sales s WHERE store <> 2 GROUP BY CUBE (s.store % 2, store::INT % 2);
+--> 1 | 2
+--> 1 | 2
+--> 1 | 2
+--> NULL | 2
+SELECT store AS a, store AS b FROM sales WHERE store = 1 GROUP BY GROUPING SETS (a, b);
+--> 1 | 1
+--> 1 | 1
+
+-- case: the keys after a repeated one keep their places
+SELECT store // 3, region COLLATE NOCASE, sum(amount) FROM sales s GROUP BY 1, s.store // 3, 2, s.region COLLATE NOCASE;
+--> 0 | north | 30
+--> 1 | south | 40
+SELECT (SELECT max(k) FROM (SELECT i.store + o.store AS k FROM sales i GROUP BY 1, k, store + o.store)) FROM sales o;
+--> 4
+--> 5
+--> 6
+
+-- case: the alias of a key that is named twice
+SELECT store % 2 AS odd, sum(amount), odd + 1, grouping(odd) FROM sales GROUP BY 1, odd HAVING odd = 1;
+--> 1 | 50 | 2 | 0
+SELECT store % 2 AS odd, rank() OVER (ORDER BY odd) FROM sales GROUP BY ROLLUP (1), odd ORDER BY -odd;
+--> 1 | 3
+--> 1 | 3
+--> 0 | 1
+--> 0 | 1
+
+-- case: two random keys are two keys
+SELECT count(*), count(*) FILTER (a = c) FROM (
+  SELECT random() < 0.5 AS a, random() < 0.5 AS b, NOT NOT a AS c FROM range(1000) GROUP BY 1, 2, a);
+--> 4 | 4
+
+-- case: no other name reads a key
+SELECT region, count(*) AS "0", sum(amount) AS "1", "1" + "0" FROM sales GROUP BY 1 HAVING "0" > 0 ORDER BY -"0";
+--> north | 2 | 30 | 32
+--> south | 1 | 40 | 41
+SELECT store AS "1", amount AS "0" FROM sales WHERE store = 1 GROUP BY "1", "0";
+--> 1 | 10
+SELECT store % 2 AS k, list_sum(list_transform([100], k -> k + 1)) FROM sales GROUP BY k;
+--> 0 | 101
+--> 1 | 101
+
+-- case: a position counts only the result's columns
+SELECT count(*) FROM sales GROUP BY 2 ORDER BY region;
+--> ERROR 42803
