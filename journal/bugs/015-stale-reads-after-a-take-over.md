@@ -36,4 +36,5 @@
   end warm reads in history 1.
 - **Cost:** one listing a second for each replica, and 5 s for a take-over. A replica that wakes from a pause of over
   3.5 s during an outage answers 2 s later. While a replica is blind, each coordinator makes two listings a second.
-- **Test:** tests/integration/store/test_take_over.py, whose last test shows the remaining case.
+- **Closed** by making that trade after all: [the read lease](../read-lease.md) replaces both fixes above.
+- **Test:** tests/integration/store/test_take_over.py, and the scenario `meta-cut-off`.

@@ -5,6 +5,6 @@
   back.
 - **Cause:** a replica takes such a step for a suspension, in which it may have been replaced (bug 15), and only the
   store can tell it otherwise.
-- **Open:** `CLOCK_BOOTTIME` tells a step from a host's suspension, but not from a paused virtual machine whose wall
-  clock is then set. Trusting it would trade this wait for stale answers, so it was left.
-- **Test:** tests/integration/versions/test_clock_steps.py, expected to fail.
+- **Fix:** such a step now only shortens the [read lease](../read-lease.md) by its size. It must count, since a paused
+  virtual machine looks the same.
+- **Test:** tests/integration/versions/test_clock_steps.py.

@@ -79,7 +79,7 @@ void AddUp(CLI::App& program) {
   external.add_option("--store-endpoint", request.store_endpoint, "The object store's server")->type_name("URL");
   external.add_option("--store-region", request.store_region, "The region to sign requests for")
       ->default_str(defaults.store_region);
-  external.add_flag("--take-over", request.take_over, "Adopt a database from another cluster, which must be stopped");
+  AddTakeOverFlags(external, request.take_over, request.old_replicas_stopped);
 
   arguments->tuning_by_role = {{"store", AddStandinTuning(command, arguments->standin)},
                                {"meta", AddMetaTuning(command, arguments->meta)},

@@ -127,11 +127,23 @@ CLI::App* AddStandinTuning(CLI::App& command, store::standin::Options& options) 
   return group;
 }
 
+void AddTakeOverFlags(CLI::App& command, bool& take_over, bool& old_replicas_stopped) {
+  CLI::Option* flag = command.add_flag("--take-over", take_over,
+                                       "Replace the replicas that the store records. Unless they stopped in good "
+                                       "order, this waits out their --read-lease");
+  command
+      .add_flag("--old-replicas-stopped", old_replicas_stopped,
+                "Do not wait: they are surely gone. If they still run, they can serve stale reads")
+      ->needs(flag);
+}
+
 CLI::App* AddMetaTuning(CLI::App& command, meta::ServiceOptions& options) {
   CLI::App* group = command.add_option_group("Metadata");
   AddDuration(*group, "--retention", options.retention, "How long a replaced version stays readable");
   AddDuration(*group, "--gc-interval", options.gc_interval, "The time between rounds of garbage collection");
   AddDuration(*group, "--lease-timeout", options.lease_timeout, "How long a silent coordinator keeps its pins");
+  AddDuration(*group, "--read-lease", options.read_lease,
+              "How long reads go on without the store, and a take-over may wait");
   return group;
 }
 

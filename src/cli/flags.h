@@ -19,6 +19,7 @@ void AddClusterFlags(CLI::App& command, cluster::ClusterOptions& options);
 // The part of those that names the store.
 void AddStoreFlags(CLI::App& command, cluster::ClusterOptions& options);
 void AddAdvertiseFlag(CLI::App& command, std::string& host);
+void AddTakeOverFlags(CLI::App& command, bool& take_over, bool& old_replicas_stopped);
 
 // Each adds a group of flags, and returns it.
 CLI::App* AddStandinTuning(CLI::App& command, store::standin::Options& options);

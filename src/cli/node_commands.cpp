@@ -52,8 +52,7 @@ void AddMeta(CLI::App& program) {
   command
       .add_option("--initial-workers", role.service.initial_warehouse_size, "The size of a new database's warehouse")
       ->capture_default_str();
-  command.add_flag("--take-over", role.service.take_over,
-                   "Replace the replicas that the store records; those must be stopped");
+  AddTakeOverFlags(command, role.service.take_over, role.service.old_replicas_stopped);
   AddMetaTuning(command, role.service);
 }
 

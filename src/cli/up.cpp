@@ -10,6 +10,7 @@
 #include "cluster/process.h"
 #include "cluster/secrets.h"
 #include "cluster/staffing.h"
+#include "meta/service.h"
 
 namespace varve::cli {
 namespace {
@@ -47,7 +48,10 @@ class Readiness {
   // What queries still wait for, if anything.
   std::optional<std::string> Obstacle() try {
     const auto roster = roster_.load();
-    if (!roster) return "no metadata replica has read its log from the store";
+    if (!roster) {
+      const std::string said = cluster_.site().LastWords("meta-0");
+      return said.contains(meta::kAwaitingOldReplicas) ? said : "no metadata replica has read its log from the store";
+    }
     const auto main = std::ranges::find(roster->warehouses, catalog::kDefaultWarehouse, &catalog::pb::Warehouse::name);
     if (workers_ && main != roster->warehouses.end() && main->size() != *workers_) {
       if (!resized_) FirstColumn(dsns_[0], fmt::format("ALTER WAREHOUSE {} SET SIZE = {}", main->name(), *workers_));
@@ -89,7 +93,10 @@ void AwaitReady(const LocalCluster& cluster, std::optional<uint32_t> workers, cl
   while (const std::optional<std::string> obstacle = readiness.Obstacle()) {
     if (stop.WaitFor(kPollPeriod)) throw Error(sqlstate::kCanceled, "interrupted");
     cluster.CheckAlive();
-    if (std::exchange(last_obstacle, *obstacle) != *obstacle) last_progress = Now();
+    if (std::exchange(last_obstacle, *obstacle) != *obstacle) {
+      last_progress = Now();
+      if (obstacle->contains(meta::kAwaitingOldReplicas)) fmt::print(stderr, "{}\n", *obstacle);
+    }
     if (Now() - last_progress > kStallLimit) {
       throw Error(sqlstate::kUnavailable, "the cluster did not become ready: {}", *obstacle);
     }
@@ -115,7 +122,7 @@ LocalCluster BringUp(const cluster::Site& site, const cluster::UpRequest& reques
   const LocalCluster cluster(site);
   const bool was_running = std::ranges::any_of(cluster.Nodes(), [](const auto& node) { return node.pid.has_value(); });
   try {
-    cluster.StartAll(request.take_over);
+    cluster.StartAll(request.take_over, request.old_replicas_stopped);
     AwaitReady(cluster, request.workers, stop);
   } catch (...) {
     if (!was_running) cluster.StopAll();

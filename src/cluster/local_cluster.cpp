@@ -159,11 +159,14 @@ void LocalCluster::CheckAlive() const {
   }
 }
 
-void LocalCluster::StartAll(bool take_over) const {
+void LocalCluster::StartAll(bool take_over, bool old_replicas_stopped) const {
   for (const std::string& name : NamesOf("worker")) site_.Unbar(name);
   std::vector<NodePlan> nodes = plan_;
   for (NodePlan& node : nodes) {
-    if (take_over && node.role == "meta") node.arguments.emplace_back("--take-over");
+    if (!take_over || node.role != "meta") continue;
+    node.arguments.emplace_back("--take-over");
+    // The replicas of the folder's own store ran in this folder, where no two processes have one name.
+    if (old_replicas_stopped || config_.uses_standin()) node.arguments.emplace_back("--old-replicas-stopped");
   }
   Start(nodes);
 }

@@ -64,7 +64,7 @@ class LocalCluster {
   void CheckAlive() const;
 
   // For these, hold the ControlLock. Starting returns once the process serves, whether or not the others do.
-  void StartAll(bool take_over) const;
+  void StartAll(bool take_over, bool old_replicas_stopped) const;
   void StopAll() const;
   void StartNode(const std::string& name) const;
   void StopNode(const std::string& name) const;

@@ -21,6 +21,7 @@ struct UpRequest {
   std::optional<std::string> store_region;
   std::map<std::string, Flags> flags;
   bool take_over = false;
+  bool old_replicas_stopped = false;
 };
 
 // The cluster that a request asks for, checked. Nothing is written before Save.

@@ -167,6 +167,8 @@ void Run(MetaRole role) {
   // Its threads may be waiting for a silent store, and a replica has nothing to finish.
   EndWithin(kReplicaEndLimit, is_refused ? EXIT_FAILURE : EXIT_SUCCESS);
   if (is_refused) throw Error(sqlstate::kNotAllowed, "{}", refused.get());
+  loop.Stop();
+  service->RecordStop();
 }
 
 void Run(CoordinatorRole role) {

@@ -16,6 +16,9 @@ inline constexpr Duration kRequestTimeout = 10s;
 inline constexpr Duration kCutOffAfter = 1500ms;
 inline constexpr Duration kCutOffReadTimeout = 200ms;
 
+// Every take-over waits this out, so a replica may use it without having recorded anything.
+inline constexpr Duration kShortestReadLease = 4s;
+
 inline constexpr size_t kMaxCommandBytes = size_t{128} << 20;
 // Of the commands that wait to be logged, at a follower and at a replica.
 inline constexpr size_t kMaxWaitingCommands = 65536;

@@ -37,7 +37,7 @@ class Driver : public Effects {
   void Feed(Input input) {
     if (failure_) return;
     try {
-      input(Clocks{Now(), WallNow()});
+      input(ReadClocks());
       AfterInput();
     } catch (...) {
       Fail(CurrentError());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <ctime>
 #include <functional>
 
 #include "base/time.h"
@@ -18,7 +19,14 @@ struct Clocks {
   Timestamp wall;
 };
 
-// The monotonic clock stands still while a host is suspended.
+// Unlike Now(), its monotonic clock goes on while the host is suspended.
+inline Clocks ReadClocks() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return {Instant(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000)), WallNow()};
+}
+
+// Only the wall clock may show that a virtual machine was paused.
 inline Duration Elapsed(Clocks from, Clocks to) { return std::max<Duration>(to.now - from.now, to.wall - from.wall); }
 
 // Makes one request of the store. It touches nothing else that is shared, so any thread may run it.

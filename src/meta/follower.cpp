@@ -149,8 +149,6 @@ void Follower::OnMessage(NodeId from, const pb::Message& message) {
     throw Error(sqlstate::kUnavailable, "two of this coordinator's addresses lead to metadata replica {}",
                 message.replica());
   }
-  if (message.is_blind()) lookout_.HeardBlindReplica(clocks_.now, message.head());
-  if (lookout_.Outdates(message.head())) return;
   silence_.Heard(from);
   if (message.round() != 0) rounds_.Answered(from, message.round(), message.head());
 }
@@ -171,6 +169,11 @@ void Follower::OnTick() {
 Error Follower::WhyReadTimedOut(const WaitingRead& read) const {
   if (reader_.running())
     return Error(sqlstate::kUnavailable, "this coordinator is still reading the catalog from the store");
+  if (read.round > complete_round_ && !IsOutOfReach()) {
+    return Error(sqlstate::kUnavailable,
+                 "a majority of the metadata replicas cannot vouch for the newest version, as when the store has been "
+                 "away for longer than their --read-lease");
+  }
   if (read.round > complete_round_) {
     return Error(sqlstate::kUnavailable, "a majority of the metadata replicas did not answer in time");
   }

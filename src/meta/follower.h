@@ -13,7 +13,6 @@
 #include "meta/read_rounds.h"
 #include "meta/silence.h"
 #include "meta/submissions.h"
-#include "meta/tenure.h"
 
 namespace varve::meta {
 
@@ -94,7 +93,6 @@ class Follower final : public Node {
 
   ReadRounds rounds_;
   Silence silence_;
-  Lookout lookout_{calls_};
   uint64_t complete_round_ = 0;
   std::deque<WaitingRead> reads_;
   bool poll_due_ = false;

@@ -12,8 +12,11 @@
 namespace varve::meta {
 namespace {
 
-// Raise it with any new field or rule of the catalog. Format 1 differs only in lacking some.
-constexpr uint8_t kFormatVersion = 2;
+// Raise it once in each release that stores a new field or rule. Earlier formats differ only in lacking some, so an
+// absent field must mean what those releases did.
+constexpr uint8_t kFormatVersion = 3;
+// Seals and markers are compared by their bytes, and have not changed.
+constexpr uint8_t kFormatOfSeals = 2;
 constexpr size_t kHeaderBytes = 1 + sizeof(uint64_t);
 constexpr int kCompressionLevel = 1;
 // A block of zstd takes at least 4 bytes, and gives at most 128 KiB.
@@ -25,8 +28,8 @@ std::string Header(std::string_view payload, uint8_t format = kFormatVersion) {
   return static_cast<char>(format) + std::string(checksum.begin(), checksum.end());
 }
 
-std::string Seal(std::string payload) {
-  payload.insert(0, Header(payload));
+std::string Seal(std::string payload, uint8_t format = kFormatVersion) {
+  payload.insert(0, Header(payload, format));
   return payload;
 }
 
@@ -70,6 +73,8 @@ Message Parse(std::string_view payload, std::string_view what) {
 Error HistoryIsGone(Slot slot) {
   return {sqlstate::kCorrupt, "the store no longer has the slot {} that this node has read", slot};
 }
+
+std::string WitnessPrefixOf(size_t replica) { return fmt::format("{}{}-", kWitnessPrefix, replica); }
 
 std::string PartKey(Slot slot, uint64_t writer, size_t part) {
   return fmt::format("{}-{:016x}-{}", NumberedKey(kPartPrefix, slot), writer, part);
@@ -124,8 +129,8 @@ pb::Part DecodePart(std::string_view bytes) {
   return Parse<pb::Part>(Decompress(Unseal(bytes, "checkpoint")), "checkpoint");
 }
 
-std::string EncodeMarker() { return Seal(""); }
+std::string EncodeMarker() { return Seal("", kFormatOfSeals); }
 
-std::string EncodeSeal(uint64_t slot_hash) { return Seal(fmt::format("{:016x}", slot_hash)); }
+std::string EncodeSeal(uint64_t slot_hash) { return Seal(fmt::format("{:016x}", slot_hash), kFormatOfSeals); }
 
 }  // namespace varve::meta

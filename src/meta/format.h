@@ -24,20 +24,32 @@ inline constexpr std::string_view kSealPrefix = "meta/acknowledged/";
 inline constexpr std::string_view kMarkerPrefix = "meta/truncated/";
 inline constexpr std::string_view kCheckpointPrefix = "meta/checkpoints/";
 inline constexpr std::string_view kPartPrefix = "meta/parts/";
+// The notice that ends the term of that number.
 inline constexpr std::string_view kTakeOverPrefix = "meta/take-overs/";
 inline constexpr std::string_view kWitnessPrefix = "meta/replicas/";
 // A backup or a restore writes this first. It names where the copy comes from.
 inline constexpr const char* kCopySourceKey = "copied-from";
 
+std::string WitnessPrefixOf(size_t replica);
 std::string PartKey(Slot slot, uint64_t writer, size_t part);
 std::string NumberedKey(std::string_view prefix, uint64_t number);
 // 0 for a key that NumberedKey did not make.
 uint64_t KeyNumber(std::string_view prefix, std::string_view key);
 
+// The time in which one set of replicas has the store.
+struct Term {
+  // The replicas of 0.2.0 look for any notice past their last slot, so they find one with this number.
+  static constexpr Slot kOfEarlierRelease = UINT64_MAX;
+
+  std::vector<std::string> replicas;  // None in a new or restored database.
+  Slot number = kOfEarlierRelease;    // That of the slot which began it.
+  Duration read_lease{};
+};
+
 // Everything that the log up to catalog.slot() means.
 struct Checkpoint {
   uint64_t slot_hash = 0;
-  std::vector<std::string> replicas;
+  Term term;
   catalog::Catalog catalog;
   Ancestry ancestry;
 };

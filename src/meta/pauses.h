@@ -14,7 +14,7 @@ class Pauses {
   // How many there have been. Call it at each tick too.
   uint64_t Count() {
     const std::lock_guard lock(mutex_);
-    const Clocks clocks{Now(), WallNow()};
+    const Clocks clocks = ReadClocks();
     if (Elapsed(std::exchange(last_, clocks), clocks) > kShortest) ++count_;
     return count_;
   }
@@ -23,7 +23,7 @@ class Pauses {
   static constexpr Duration kShortest = 1s;
 
   std::mutex mutex_;
-  Clocks last_{Now(), WallNow()};
+  Clocks last_ = ReadClocks();
   uint64_t count_ = 0;
 };
 

@@ -30,6 +30,7 @@ void Peers::Heard(Clocks own, NodeId from, const pb::Message& message) {
                   .clock = Timestamp(Duration(message.clock_us())),
                   .can_propose = message.can_propose(),
                   .settings = message.settings(),
+                  .read_lease = Duration(message.read_lease_us()),
                   .sent = Duration(message.sent_us()),
                   .made_after = std::clamp(echo, *first_heard_, now)};
 
@@ -78,6 +79,13 @@ catalog::pb::Settings Peers::SettingsOfMajority(Instant now, const catalog::pb::
       median([](const Settings& one) { return one.default_retention_us(); }, logged.max_silent_rounds() > 0));
   agreed.set_initial_warehouse_size(median([](const Settings& one) { return one.initial_warehouse_size(); }, false));
   return agreed;
+}
+
+Duration Peers::ReadLeaseOfMajority(Instant now, Duration own, Duration logged) const {
+  return ReachedByMajority(peers_, [&](const Peer& peer) {
+    if (&peer == &peers_[self_]) return own;
+    return peer.IsLive(now) ? peer.read_lease : logged;
+  });
 }
 
 bool Peers::HaveBetterProposer(Instant now) const {

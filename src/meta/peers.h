@@ -25,6 +25,8 @@ class Peers {
   // The median of each setting by itself. A silent replica counts as what is logged, or else as the longest.
   catalog::pb::Settings SettingsOfMajority(Instant now, const catalog::pb::Settings& own,
                                            const catalog::pb::Settings& logged) const;
+  // The longest that a majority wants. A silent replica counts as what is logged.
+  Duration ReadLeaseOfMajority(Instant now, Duration own, Duration logged) const;
   // Whether a live replica that comes before this one can propose.
   bool HaveBetterProposer(Instant now) const;
   // The highest wall time that a majority of the clocks has reached, so that no single clock can drag the log into the
@@ -40,6 +42,7 @@ class Peers {
     Timestamp clock;
     bool can_propose = false;
     catalog::pb::Settings settings;
+    Duration read_lease{};
     Duration sent{};     // By its own clock.
     Instant made_after;  // By ours.
 

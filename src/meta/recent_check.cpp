@@ -12,7 +12,7 @@ constexpr int kMostRenewals = 2;
 }  // namespace
 
 void RecentCheck::Run(const StoreCall& check, store::ObjectStore& store) {
-  const Clocks asked{Now(), WallNow()};
+  const Clocks asked = ReadClocks();
   check(store);
   const std::lock_guard lock(mutex_);
   if (!asked_ || asked_->now < asked.now) asked_ = asked;
@@ -24,7 +24,7 @@ void RecentCheck::Renew(const StoreCall& check, store::ObjectStore& store) {
 
 bool RecentCheck::IsRecent() const {
   const std::lock_guard lock(mutex_);
-  return asked_ && Elapsed(*asked_, {Now(), WallNow()}) < kLongestValidity;
+  return asked_ && Elapsed(*asked_, ReadClocks()) < kLongestValidity;
 }
 
 }  // namespace varve::meta

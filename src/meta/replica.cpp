@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kHeartbeatPeriod = 75ms;
 // How long work waits for the preferred replica before any other proposes it.
 constexpr Duration kPatience = 1s;
+constexpr Duration kTakeOverReadingPeriod = 1s;
 // A version is refused up to two rounds and one PUT after its window ends, which is then within two intervals.
 constexpr int kRoundsPerInterval = 2;
 // A follower answers a round with a hold, which can take a few more rounds to be logged.
@@ -50,7 +51,7 @@ void Replica::Describe(pb::Message& status) const {
   status.set_replica_count(replica_count());
   status.set_clock_us(clocks_.wall.time_since_epoch().count());
   status.set_can_propose(CanPropose());
-  status.set_is_blind(tenure_.is_blind());
+  status.set_read_lease_us(config_.read_lease.count());
   *status.mutable_settings() = settings_;
   peers_.Stamp(clocks_.now, status);
 }
@@ -72,15 +73,14 @@ void Replica::OnDisconnected(NodeId peer) {
 void Replica::OnTick() {
   queue_.DropOlderThan(clocks_.now - kRequestTimeout);
   if (!IsActive()) return;
-  KeepTenure();
+  read_lease_.Tick(clocks_, term_, has_witness_);
   if (clocks_.now >= next_heartbeat_) SendToReplicas(Status());
   // Only what a majority has is acted on. Followers rely on that when they load a checkpoint.
   if (!IsPreferred() || confirmed() < tail_.head() || catalog_.slot() < tail_.head()) return;
   collector_.Tick(clocks_.now);
   if (IsCheckpointDue()) {
     since_checkpoint_ = {};
-    truncator_.Start(
-        stored_log_.Truncate({tail_.head_hash(), recorded_replicas_, catalog_, tail_.ancestry()}, config_.seed));
+    truncator_.Start(stored_log_.Truncate({tail_.head_hash(), term_, catalog_, tail_.ancestry()}, config_.seed));
   }
 }
 
@@ -88,7 +88,7 @@ void Replica::Advance() {
   ApplyNewSlots();
   if (!IsActive()) Join();
   if (!IsActive()) return;
-  RefuseOtherReplicaSet();
+  if (!IsOwnTerm()) throw NotOwnTerm();
   Announce();
   if (!HasSlotToPropose()) return time_asked_.reset();
   if (!time_asked_) time_asked_ = clocks_.now;
@@ -100,8 +100,8 @@ void Replica::Advance() {
 void Replica::ApplyNewSlots() {
   if (std::optional<Checkpoint> checkpoint = tail_.TakeCheckpoint()) {
     catalog_ = std::move(checkpoint->catalog);
-    recorded_replicas_ = std::move(checkpoint->replicas);
-    predecessors_.clear();
+    term_ = std::move(checkpoint->term);
+    previous_read_lease_ = term_.read_lease;
     since_checkpoint_ = {};
     round_timer_.Restart(clocks_, catalog_.rounds(), false);
   }
@@ -114,12 +114,11 @@ void Replica::ApplyNewSlots() {
 void Replica::Apply(const pb::Slot& slot) {
   const uint64_t rounds = catalog_.rounds();
   catalog_.Apply(slot.number(), slot.batch());
-  // Any other slot comes from a replica that has waited.
-  if (slot.replicas().empty()) {
-    predecessors_.clear();
-  } else {
-    predecessors_.append_range(std::exchange(recorded_replicas_, {std::from_range, slot.replicas()}));
+  previous_read_lease_ = term_.read_lease;
+  if (!slot.replicas().empty()) {
+    term_ = {{std::from_range, slot.replicas()}, slot.read_lease_us() != 0 ? slot.number() : Term::kOfEarlierRelease};
   }
+  if (slot.read_lease_us() != 0) term_.read_lease = Duration(slot.read_lease_us());
   for (const uint64_t id : slot.command_ids()) queue_.MarkLogged(id);
   since_checkpoint_.commands += slot.command_ids_size();
 
@@ -135,32 +134,49 @@ void Replica::Join() {
     reader_.Start(stored_log_.ReadToEnd());
   }
   if (reader_.running() || proposer_.running()) return;
-  if (recorded_replicas_.empty() || (config_.take_over && recorded_replicas_ != config_.replicas)) {
-    pb::Slot slot;
-    slot.mutable_replicas()->Assign(config_.replicas.begin(), config_.replicas.end());
-    Propose(std::move(slot), {});
-    return;
-  }
-  RefuseOtherReplicaSet();
-  if (!predecessors_.empty() && !succession_.IsOver(clocks_.now, tail_.head())) return;
-  predecessors_.clear();
-  KeepTenure();
-  if (!MayAnswerReads()) return;
+  wait_left_.reset();
+  if (!IsOwnTerm()) return BeginTerm();
+  read_lease_.Tick(clocks_, term_, has_witness_);
+  if (!read_lease_.was_granted()) return;
   phase_ = Phase::kServing;
   round_timer_.Restart(clocks_, catalog_.rounds(), false);
 }
 
-void Replica::KeepTenure() {
-  tenure_.Tick(clocks_, tail_.head());
-  if (tenure_.noticed() > tail_.head() && !reader_.running()) reader_.Start(CatchUpFromStore(tenure_.noticed()));
+void Replica::BeginTerm() {
+  if (!term_.replicas.empty()) {
+    const bool is_upgrade = term_.number == Term::kOfEarlierRelease && term_.replicas == config_.replicas;
+    if (!config_.take_over && !is_upgrade) throw NotOwnTerm();
+    wait_left_ = take_over_.TimeLeft(clocks_.now, term_, std::max(previous_read_lease_, term_.read_lease));
+    if (!wait_left_) return;
+    if (*wait_left_ > 0s) {
+      // Another of this set may have begun to wait earlier.
+      if (clocks_.now < next_reading_) return;
+      next_reading_ = clocks_.now + kTakeOverReadingPeriod;
+      return reader_.Start(stored_log_.ReadToEnd());
+    }
+  }
+  pb::Slot slot;
+  slot.mutable_replicas()->Assign(config_.replicas.begin(), config_.replicas.end());
+  slot.set_read_lease_us(config_.read_lease.count());
+  Propose(std::move(slot), {});
 }
 
-void Replica::RefuseOtherReplicaSet() const {
-  if (recorded_replicas_ == config_.replicas) return;
-  throw Error(sqlstate::kNotAllowed,
-              "this store belongs to the metadata replicas {}, not to {}; to replace them, stop them all and start the "
-              "new ones with --take-over",
-              fmt::join(recorded_replicas_, ","), fmt::join(config_.replicas, ","));
+bool Replica::IsOwnTerm() const {
+  if (term_.number == Term::kOfEarlierRelease || read_lease_.IsRevoked(term_)) return false;
+  return term_.replicas == config_.replicas;
+}
+
+Error Replica::NotOwnTerm() const {
+  if (term_.replicas == config_.replicas) {
+    return Error(sqlstate::kNotAllowed,
+                 "other metadata replicas have begun to take this store over; to take it back, stop those and start "
+                 "these with --take-over");
+  }
+  return Error(
+      sqlstate::kNotAllowed,
+      "this store belongs to the metadata replicas {}, not to {}; to replace them, stop them all and start the "
+      "new ones with --take-over",
+      fmt::join(term_.replicas, ","), fmt::join(config_.replicas, ","));
 }
 
 void Replica::Announce() {
@@ -196,7 +212,8 @@ bool Replica::IsPreferred() const { return CanPropose() && !peers_.HaveBetterPro
 bool Replica::HasSlotToPropose() const {
   if (proposer_.running() || confirmed() < tail_.head() || !CanPropose()) return false;
   const Instant due = std::min(round_timer_.due(), queue_.oldest_arrival().value_or(Instant::max()));
-  return IsPreferred() ? clocks_.now >= due || WantedSettings().has_value() : clocks_.now >= due + kPatience;
+  if (!IsPreferred()) return clocks_.now >= due + kPatience;
+  return clocks_.now >= due || WantedSettings() || WantedReadLease();
 }
 
 // It takes a majority to change them, or one replica started with a wrong retention could expire history.
@@ -206,10 +223,16 @@ std::optional<catalog::pb::Settings> Replica::WantedSettings() const {
   return agreed;
 }
 
+std::optional<Duration> Replica::WantedReadLease() const {
+  const Duration agreed = peers_.ReadLeaseOfMajority(clocks_.now, config_.read_lease, term_.read_lease);
+  return agreed == term_.read_lease ? std::nullopt : std::optional(agreed);
+}
+
 pb::Slot Replica::NextSlot() {
   pb::Slot slot;
   slot.mutable_batch()->set_timestamp_us(peers_.MedianClock(clocks_).time_since_epoch().count());
   if (const auto wanted = WantedSettings()) *AddCommand(slot).mutable_configure() = *wanted;
+  if (const auto wanted = WantedReadLease()) slot.set_read_lease_us(wanted->count());
   // Before the commits, which have not happened yet at the time that the round measures.
   if (clocks_.now >= round_timer_.due()) *AddCommand(slot).mutable_round() = round_timer_.Make(clocks_);
   return slot;

@@ -7,8 +7,8 @@
 #include "meta/collector.h"
 #include "meta/node.h"
 #include "meta/peers.h"
+#include "meta/read_lease.h"
 #include "meta/round_timer.h"
-#include "meta/tenure.h"
 
 namespace varve::meta {
 
@@ -16,9 +16,11 @@ struct ReplicaConfig {
   std::vector<std::string> replicas;
   size_t index = 0;
   bool take_over = false;
+  bool old_replicas_stopped = false;
   Duration retention;
   Duration gc_interval;
   Duration lease_timeout;
+  Duration read_lease;
   uint32_t initial_warehouse_size = 1;
   uint64_t seed = 0;  // Random, and new for each process.
   LogSizes sizes;
@@ -33,9 +35,11 @@ class Replica final : public Node {
   // Whether it has read the log to its end and found itself in the recorded replica set.
   bool IsActive() const override { return phase_ == Phase::kServing; }
   const catalog::Catalog& catalog() const { return catalog_; }
-  // The set that this one has just replaced, while this replica waits for it to stop serving.
-  const std::vector<std::string>& predecessors() const { return predecessors_; }
-  void PredecessorIsBlind(Clocks clocks) { succession_.PutOff(clocks.now); }
+  const Term& term() const { return term_; }
+  // While it waits for the read leases of the replicas that it replaces.
+  std::optional<Duration> wait_left() const { return wait_left_; }
+  // The witness must then stay in the store until this replica answers no more.
+  void NoteWitness() { has_witness_ = true; }
   // Without this it only answers reads, and passes slots on.
   void set_may_write(bool may_write) { may_write_ = may_write; }
   void set_store_checks(StoreCalls::Checks checks) { calls_.set_checks(std::move(checks)); }
@@ -43,7 +47,7 @@ class Replica final : public Node {
  private:
   enum class Phase { kNew, kReading, kServing };
 
-  bool MayAnswerReads() const override { return tenure_.Holds(clocks_, tail_.head()); }
+  bool MayAnswerReads() const override { return read_lease_.Holds(clocks_, term_); }
   catalog::Catalog CopyCatalog() const override { return catalog_; }
   void Describe(pb::Message& status) const override;
   void OnMessage(NodeId from, const pb::Message& message) override;
@@ -54,8 +58,9 @@ class Replica final : public Node {
   void ApplyNewSlots();
   void Apply(const pb::Slot& slot);
   void Join();
-  void KeepTenure();
-  void RefuseOtherReplicaSet() const;
+  void BeginTerm();
+  bool IsOwnTerm() const;
+  Error NotOwnTerm() const;
   void Announce();
   void SendToReplicas(const pb::Message& message);
 
@@ -64,6 +69,7 @@ class Replica final : public Node {
   bool HasSlotToPropose() const;
   // If they are not those of the log.
   std::optional<catalog::pb::Settings> WantedSettings() const;
+  std::optional<Duration> WantedReadLease() const;
   pb::Slot NextSlot();
   void Propose(pb::Slot slot, const std::vector<const pb::Submission*>& commands);
   void HandCommandsTo(NodeId winner);
@@ -73,10 +79,12 @@ class Replica final : public Node {
   const catalog::pb::Settings settings_;
   Phase phase_ = Phase::kNew;
   bool may_write_ = true;
+  bool has_witness_ = false;
   std::optional<Instant> time_asked_;  // Since when a slot has waited only for its timestamp.
   catalog::Catalog catalog_;
-  std::vector<std::string> recorded_replicas_;
-  std::vector<std::string> predecessors_;
+  Term term_;
+  // Before the last slot. A majority has every slot but that one, so it holds no longer lease than this or the term's.
+  Duration previous_read_lease_{};
   struct {
     size_t bytes = 0;
     size_t commands = 0;
@@ -95,8 +103,10 @@ class Replica final : public Node {
     Instant began;
   } proposal_;
 
-  Tenure tenure_{calls_};
-  Succession succession_{calls_};
+  ReadLease read_lease_{calls_};
+  TakeOver take_over_{calls_, config_.old_replicas_stopped};
+  std::optional<Duration> wait_left_;
+  Instant next_reading_;
   Collector collector_;
   Task proposer_;
   Task truncator_;

@@ -17,7 +17,8 @@
 namespace varve::meta {
 namespace {
 
-constexpr Duration kPredecessorPollPeriod = 200ms;
+constexpr Duration kWaitReportPeriod = 1min;
+constexpr Duration kLongestReadLease = std::chrono::days(365);
 // After this long without its witness, a replica serves reads all the same.
 constexpr Duration kWitnessPatience = 500ms;
 constexpr const char* kReadingLog = "reading the log from the store";
@@ -31,11 +32,17 @@ ReplicaConfig ConfigOf(const ServiceOptions& options) {
     throw Error(sqlstate::kInvalidParameter,
                 "the collection interval and the lease timeout must be positive, and retention must not be negative");
   }
+  if (options.read_lease < kShortestReadLease || options.read_lease > kLongestReadLease) {
+    throw Error(sqlstate::kInvalidParameter, "--read-lease must be from {}s to {}d", kShortestReadLease / 1s,
+                kLongestReadLease / 24h);
+  }
   ReplicaConfig config{.index = options.index,
                        .take_over = options.take_over,
+                       .old_replicas_stopped = options.old_replicas_stopped,
                        .retention = options.retention,
                        .gc_interval = options.gc_interval,
                        .lease_timeout = options.lease_timeout,
+                       .read_lease = options.read_lease,
                        .initial_warehouse_size = options.initial_warehouse_size,
                        .seed = RandomId()};
   for (const net::Address& address : options.replicas) config.replicas.push_back(address.ToString());
@@ -79,28 +86,13 @@ struct Service::State final : Driver {
     ServeProbes(server, own_store, witness, last_slot, is_probed);
     Start(kReplicaTick);
     loop.Every(kReplicaTick, [this] { pauses->Count(); });
-    loop.Every(kPredecessorPollPeriod, [this, &loop] { PollPredecessors(loop); });
   }
 
-  // Asks as a follower would. It must not tell them to stop: they may be serving the store that this one is a copy of.
-  void PollPredecessors(net::EventLoop& loop) {
-    if (replica.predecessors().empty()) predecessors.clear();
-    pb::Message question;
-    question.set_round(1);
-    for (const std::string& name : replica.predecessors()) {
-      const net::Address address = net::Address::Parse(name);
-      if (std::ranges::contains(options.replicas, address)) continue;
-      const auto hear = [this, name, has_warned = false](const net::LinkPtr&, std::string bytes) mutable {
-        if (!Parse(bytes).is_blind()) return;
-        if (!std::exchange(has_warned, true)) {
-          spdlog::warn("waiting for the old replica {}, which is cut off from its store; stop it", name);
-        }
-        Feed([this](Clocks clocks) { replica.PredecessorIsBlind(clocks); });
-      };
-      predecessors
-          .try_emplace(name, loop, address, options.secret, kFollowerService, net::LinkHandlers{.on_message = hear})
-          .first->second.Send(question.SerializeAsString());
-    }
+  void ReportWait(Duration left) {
+    if (left < 2 * kShortestReadLease || Now() < next_wait_report) return;
+    next_wait_report = Now() + kWaitReportPeriod;
+    spdlog::warn("{} in {} s; if they are surely gone, start again with --old-replicas-stopped", kAwaitingOldReplicas,
+                 left / 1s);
   }
 
   net::LinkHandlers FollowerHandlers() {
@@ -129,7 +121,7 @@ struct Service::State final : Driver {
 
   // A restore lacks the witness. A copy that is put back may have it, but lacks the last slot and its seal.
   std::vector<StoreCall> StoreChecks(decltype(&RecentCheck::Run) how) const {
-    if (!replica.IsActive()) return {};
+    if (!replica.IsActive() && !replica.wait_left()) return {};
     std::vector<StoreCall> checks = {std::bind_front(
         how, history_check,
         [last = replica.tail().position()](store::ObjectStore& store) { RequireSealOrHistory(store, last); })};
@@ -168,10 +160,11 @@ struct Service::State final : Driver {
   void LeaveOwnWitness() {
     if (std::exchange(is_leaving_witness, true)) return;
     const auto others = std::make_shared<std::vector<std::string>>();
-    CallUntilDone([others, key = witness, last = replica.tail().position()](
-                      store::ObjectStore& store) { *others = LeaveWitness(store, key, last); },
+    CallUntilDone([others, key = witness, last = replica.tail().position(), term = replica.term().number](
+                      store::ObjectStore& store) { *others = LeaveWitness(store, key, last, term); },
                   [this, others] {
                     other_witnesses = std::move(*others);
+                    replica.NoteWitness();
                     NameWitness(witness);
                     CheckOwnAddress();
                   });
@@ -216,11 +209,12 @@ struct Service::State final : Driver {
     if (replica.IsActive()) LeaveOwnWitness();
     if (*is_probed && !other_witnesses.empty()) DeleteOtherWitnesses();
     replica.set_may_write(named == witness && witnesses.CountProved() + 1 >= Majority(peers.size()));
+    if (const auto left = replica.wait_left()) ReportWait(*left);
     active = !named.empty();
-    obstacle = active                            ? ""
-               : is_leaving_witness              ? "waiting for the store to take a write"
-               : !replica.predecessors().empty() ? "waiting for the old replicas to stop"
-                                                 : kReadingLog;
+    obstacle = active                ? ""
+               : is_leaving_witness  ? "waiting for the store to take a write"
+               : replica.wait_left() ? kAwaitingOldReplicas
+                                     : kReadingLog;
     slot = catalog.slot();
     version = catalog.version();
     if (!active || catalog.warehouse_revision() == reported_revision) return;
@@ -248,7 +242,7 @@ struct Service::State final : Driver {
   std::string named;  // The witness as others are told it. Until then, they are told nothing.
   Replica replica;
   std::vector<std::unique_ptr<net::Peer>> peers;
-  std::map<std::string, net::Peer> predecessors;
+  Instant next_wait_report;
   std::map<const net::Link*, NodeId> follower_ids;
   std::map<NodeId, net::LinkPtr> follower_links;
   NodeId last_follower;
@@ -274,5 +268,11 @@ Service::~Service() = default;
 bool Service::is_active() const { return state_->active; }
 
 std::string Service::Obstacle() const { return state_->obstacle.load(); }
+
+void Service::RecordStop() try {
+  if (state_->is_leaving_witness) state_->own_store->Delete({state_->witness});
+} catch (const Error& error) {
+  spdlog::warn("cannot record the stop, so a take-over may wait for this replica's read lease: {}", error.what());
+}
 
 }  // namespace varve::meta

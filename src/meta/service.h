@@ -14,14 +14,19 @@
 
 namespace varve::meta {
 
+// A replica logs this now and then while it waits to take a store over.
+inline constexpr const char* kAwaitingOldReplicas = "waiting for the old replicas' read lease to end";
+
 struct ServiceOptions {
   std::vector<net::Address> replicas;
   size_t index = 0;  // This replica's place among them.
   std::string secret;
-  bool take_over = false;  // Replace the replica set that the log records.
+  bool take_over = false;             // Replace the replica set that the log records.
+  bool old_replicas_stopped = false;  // The operator's word, which spares that the wait for their read leases.
   Duration retention = 168h;
   Duration gc_interval = 1min;
   Duration lease_timeout = 10min;
+  Duration read_lease = 10min;
   uint32_t initial_warehouse_size = 1;  // Of the default warehouse, in a new database.
   // Called on the loop once the replica has caught up, and whenever they change. The higher revision is the newer.
   std::function<void(uint64_t revision, std::vector<catalog::pb::Warehouse>)> on_warehouses;
@@ -41,6 +46,9 @@ class Service {
   // These two are thread-safe. The second says what it waits for before it serves, if anything.
   bool is_active() const;
   std::string Obstacle() const;
+
+  // Tells a later take-over that this replica answers no more. The loop must have stopped. It may wait for the store.
+  void RecordStop();
 
  private:
   struct State;

@@ -24,6 +24,13 @@ StoreCalls::Pending<std::vector<std::string>> StoreCalls::List(std::string_view 
   });
 }
 
+StoreCalls::Pending<bool> StoreCalls::Put(std::string key, std::string bytes) {
+  return Start([key = std::move(key), bytes = std::move(bytes)](store::ObjectStore& store) {
+    store.Put(key, bytes);
+    return true;
+  });
+}
+
 StoreCalls::Pending<size_t> StoreCalls::Delete(std::vector<std::string> keys) {
   Pending<size_t> pending;
   pending.state_->result = keys.size();

@@ -86,13 +86,21 @@ auto PutManifest(StoreCalls& calls, Slot slot, const pb::Manifest& manifest) {
   });
 }
 
+Term TermOf(const pb::Manifest& manifest) {
+  return {.replicas = {std::from_range, manifest.replicas()},
+          .number = manifest.term() != 0 ? manifest.term() : Term::kOfEarlierRelease,
+          .read_lease = Duration(manifest.read_lease_us())};
+}
+
 }  // namespace
 
 Task StoredCheckpoints::SaveParts(Checkpoint checkpoint, uint64_t writer, std::optional<pb::Manifest>& saved) {
   const Slot slot = checkpoint.catalog.slot();
   pb::Manifest manifest;
   manifest.set_slot_hash(checkpoint.slot_hash);
-  manifest.mutable_replicas()->Assign(checkpoint.replicas.begin(), checkpoint.replicas.end());
+  manifest.mutable_replicas()->Assign(checkpoint.term.replicas.begin(), checkpoint.term.replicas.end());
+  manifest.set_term(checkpoint.term.number);
+  manifest.set_read_lease_us(checkpoint.term.read_lease.count());
   manifest.set_writer(writer);
   checkpoint.ancestry.Save(manifest);
 
@@ -163,10 +171,7 @@ Task StoredCheckpoints::Load(Slot slot, const pb::Manifest& manifest, std::optio
   bytes_ = BytesOf(*blobs);
   catalog::Catalog catalog = co_await PutTogether(calls_, *std::move(blobs));
   if (catalog.slot() != slot) throw Error(sqlstate::kCorrupt, "{} is damaged", NumberedKey(kCheckpointPrefix, slot));
-  loaded = {manifest.slot_hash(),
-            {manifest.replicas().begin(), manifest.replicas().end()},
-            std::move(catalog),
-            Ancestry(manifest)};
+  loaded = {manifest.slot_hash(), TermOf(manifest), std::move(catalog), Ancestry(manifest)};
 }
 
 Task StoredCheckpoints::LoadParts(Slot slot, const pb::Manifest& manifest, std::optional<Blobs>& blobs) {

@@ -18,15 +18,8 @@ auto CreateSlot(StoreCalls& calls, Slot number, std::string bytes) {
   });
 }
 
-auto Put(StoreCalls& calls, std::string key, std::string bytes) {
-  return calls.Start([key = std::move(key), bytes = std::move(bytes)](store::ObjectStore& store) {
-    store.Put(key, bytes);
-    return true;
-  });
-}
-
 auto PutMarker(StoreCalls& calls, uint64_t segment) {
-  return Put(calls, NumberedKey(kMarkerPrefix, segment), EncodeMarker());
+  return calls.Put(NumberedKey(kMarkerPrefix, segment), EncodeMarker());
 }
 
 }  // namespace
@@ -107,7 +100,7 @@ Task StoredLog::Propose(Slot number, std::string bytes) {
     if (!created) found = co_await calls_.Get(NumberedKey(kSlotPrefix, number));
 
     std::optional<StoreCalls::Pending<bool>> seal;
-    if (found) seal = Put(calls_, NumberedKey(kSealPrefix, number), EncodeSeal(HashBytes(*found)));
+    if (found) seal = calls_.Put(NumberedKey(kSealPrefix, number), EncodeSeal(HashBytes(*found)));
     StoreCalls::Pending<bool> marker = IsTruncated(number);
     co_await calls_.RequireSameStore();  // Again, since this process may have been paused.
     const bool truncated = co_await marker;

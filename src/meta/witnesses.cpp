@@ -43,13 +43,11 @@ void CreateWitness(store::ObjectStore& store, const std::string& key) {
 
 }  // namespace
 
-std::string NewWitnessKey(size_t replica) {
-  return fmt::format("{}{}-{}", kWitnessPrefix, replica, Hex(RandomBytes(16)));
-}
+std::string NewWitnessKey(size_t replica) { return WitnessPrefixOf(replica) + Hex(RandomBytes(16)); }
 
 std::string UnwrittenWitness(const std::string& key) { return std::string(kUnwritten) + key; }
 
-std::vector<std::string> LeaveWitness(store::ObjectStore& store, const std::string& key, LogPosition last) {
+std::vector<std::string> LeaveWitness(store::ObjectStore& store, const std::string& key, LogPosition last, Slot term) {
   CreateWitness(store, key);
   RequireHistory(store, last);
   if (const std::string seal = NumberedKey(kSealPrefix, last.slot); !store.Get(seal))
@@ -59,7 +57,7 @@ std::vector<std::string> LeaveWitness(store::ObjectStore& store, const std::stri
     if (!object.key.starts_with(key)) others.push_back(std::move(object.key));
   }
   // The replicas that took over have other addresses.
-  if (!store.List(std::string(kTakeOverPrefix), NumberedKey(kTakeOverPrefix, last.slot), 1).empty()) others.clear();
+  if (store.Get(NumberedKey(kTakeOverPrefix, term))) others.clear();
   return others;
 }
 

@@ -18,6 +18,7 @@
 
 // Each process of a replica leaves an object with a random name in its store, and tells others that name. Whoever finds
 // it in their own store has the same one, or a copy. To tell which, they leave a probe for the replica to find.
+// It deletes the object when it stops, which spares a take-over the wait for its read lease.
 //
 // While the store takes no writes, neither can be left. So that reads go on, a replica that reaches its store by the
 // very same URL is then presumed to have the same one. No slot is proposed on the strength of that.
@@ -33,7 +34,7 @@ std::string UnwrittenWitness(const std::string& key);
 //
 // Gives the keys that the replica's other processes have left. They may be a successor's, if this one was paused. So
 // delete them only once a probe has come, which shows that this one had the address after they were listed.
-std::vector<std::string> LeaveWitness(store::ObjectStore& store, const std::string& key, LogPosition last);
+std::vector<std::string> LeaveWitness(store::ObjectStore& store, const std::string& key, LogPosition last, Slot term);
 
 // Throws XX001 if another process answers there. Silence means nothing: behind NAT, a host may not reach itself.
 void ProbeOwnAddress(const net::Address& address, const std::string& secret, const std::string& key);

@@ -15,6 +15,7 @@ using catalog::Version;
 using Fate = Store::Fate;
 
 constexpr catalog::TableId kSales = 1;
+constexpr Duration kReadLease = 2min;
 
 // Three replicas, two coordinators, and a table with one file.
 struct Script {
@@ -23,6 +24,7 @@ struct Script {
         s(world, {.retention = retention,
                   .gc_interval = gc_interval,
                   .lease_timeout = 10 * gc_interval,
+                  .read_lease = kReadLease,
                   .sizes = {.segment_slots = 8, .checkpoint_slots = 8, .tail_slots = 8}}) {
     cluster.Start();
     loaded = first.CreateTableWithFile("sales");
@@ -302,6 +304,63 @@ TEST(MetaCase, OneReplicaCannotShortenRetentionButAMajorityCan) {
   };
   EXPECT_EQ(retention_after_restarting(run.proposer), 1h);
   EXPECT_EQ(retention_after_restarting(*run.cluster.replicas[2]), 1s);
+}
+
+TEST(MetaCase, ReadsGoOnWithoutTheStoreForTheLeaseAndNoLonger) {
+  Script run;
+  run.s.store.Cut(nullptr);
+  run.world.RunFor(kReadLease - 2s);
+  EXPECT_TRUE(run.first.Pin().Wait());
+  run.world.RunFor(2s);
+  EXPECT_FALSE(run.first.Pin().Wait());
+  run.s.store.Heal();
+  EXPECT_TRUE(run.first.Pin().Wait());
+}
+
+TEST(MetaCase, OnlyAMajoritysStopOrTheOperatorsWordShortensATakeOver) {
+  const auto is_quick = [](size_t stopped, bool are_declared_stopped) {
+    Script run;
+    for (const auto& replica : run.cluster.replicas | std::views::take(stopped)) replica->Stop();
+    run.cluster.Crash();
+    run.world.RunFor(1s);
+    Deployment next(run.s, "new-", 3, 0, true);
+    next.config.old_replicas_stopped = are_declared_stopped;
+    next.Start();
+    const Instant began = run.world.now();
+    EXPECT_TRUE(run.world.RunUntil([&] { return next.replicas[0]->IsServing(); }, 2 * kReadLease));
+    const Duration waited = run.world.now() - began;
+    EXPECT_TRUE(waited < 6s || waited > kReadLease);
+    return waited < 6s;
+  };
+  EXPECT_FALSE(is_quick(1, false));
+  EXPECT_TRUE(is_quick(2, false));
+  EXPECT_TRUE(is_quick(0, true));
+}
+
+TEST(MetaCase, ANewReplicaThatStartsLateWaitsNoLongerThanTheFirst) {
+  Script run;
+  run.cluster.Crash();
+  const Deployment next(run.s, "new-", 3, 0, true);
+  next.replicas[0]->Start();
+  run.world.RunFor(kReadLease);
+  next.replicas[1]->Start();
+  ASSERT_TRUE(run.world.RunUntil([&] { return next.replicas[0]->IsServing(); }, kReadLease));
+  EXPECT_TRUE(run.world.RunUntil([&] { return next.replicas[1]->IsServing(); }, 2s));
+}
+
+TEST(MetaCase, TheOldReplicasCanTakeBackAStoreWhoseTakeOverWasGivenUp) {
+  Script run;
+  const Deployment mistaken(run.s, "new-", 3, 0, true);
+  mistaken.Start();
+  run.world.RunFor(3s);
+  mistaken.Crash();
+  run.cluster.Start();
+  run.world.RunFor(3s);
+  EXPECT_FALSE(run.proposer.process.up());
+  run.cluster.config.take_over = true;
+  run.cluster.Start();
+  run.world.RunFor(2 * kReadLease);
+  EXPECT_EQ(run.ReadCurrent().first, run.loaded);
 }
 
 }  // namespace

@@ -20,6 +20,15 @@ void Host::Crash() {
   OnCrash();
 }
 
+void Host::Freeze(Duration length) {
+  process.Pause();
+  s_.world.After(length, [this, length, life = process.life()] {
+    if (process.life() != life) return;
+    monotonic_origin_ -= length;
+    process.Resume();
+  });
+}
+
 void Host::CallStore(uint64_t id, meta::StoreCall call) {
   s_.store.Request(process, std::move(call), [this, id](bool succeeded) {
     Feed([&](meta::Node& node, meta::Clocks clocks) { node.StoreCallEnded(clocks, id, succeeded); });
@@ -79,6 +88,22 @@ void ReplicaHost::OnStart() {
   config.index = index_;
   config.seed = s_.world.random.Next();
   replica_ = std::make_unique<meta::Replica>(std::move(config), *this);
+  if (can_leave_witness) LeaveWitness();
+}
+
+std::string ReplicaHost::WitnessKey() const {
+  return fmt::format("{}{}/{}", meta::WitnessPrefixOf(index_), process.name(), process.life());
+}
+
+void ReplicaHost::LeaveWitness() {
+  if (!IsServing()) return process.After(10ms, [this] { LeaveWitness(); });
+  const auto put = [key = WitnessKey()](store::ObjectStore& store) { store.Put(key, ""); };
+  s_.store.Request(process, put, [this](bool succeeded) { succeeded ? replica_->NoteWitness() : LeaveWitness(); });
+}
+
+void ReplicaHost::Stop() {
+  Crash();
+  s_.store.Request(s_.worker, [key = WitnessKey()](store::ObjectStore& store) { store.Delete({key}); }, [](bool) {});
 }
 
 void ReplicaHost::OnCrash() {
@@ -87,8 +112,9 @@ void ReplicaHost::OnCrash() {
 }
 
 void ReplicaHost::Failed(const Error& error) {
-  const bool is_right =
-      error.code() == sqlstate::kNotAllowed && s_.oracle.recorded_replicas() != deployment_.config.replicas;
+  const bool is_replaced = s_.oracle.recorded_replicas() != deployment_.config.replicas ||
+                           (!deployment_.config.take_over && !s_.store.Keys(meta::kTakeOverPrefix).empty());
+  const bool is_right = error.code() == sqlstate::kNotAllowed && is_replaced;
   if (!is_right) Host::Failed(error);
   s_.world.Trace("{} refuses to run", process.name());
   Crash();

@@ -39,6 +39,8 @@ class Host : public meta::Effects {
   // Each does nothing if the process is already in that state.
   void Start();
   void Crash();
+  // Pauses it as a virtual machine may be: its monotonic clock stands still.
+  void Freeze(Duration length);
 
   void CallStore(uint64_t id, meta::StoreCall call) override;
   // Gives the node an input, if it runs.
@@ -98,6 +100,10 @@ class ReplicaHost final : public Host {
 
   void Send(meta::NodeId to, const meta::pb::Message& message) override;
   bool IsServing() const { return process.up() && replica_->IsActive(); }
+  // Ends it, and records that.
+  void Stop();
+
+  bool can_leave_witness = true;
 
  private:
   meta::Node* node() override { return replica_.get(); }
@@ -105,6 +111,8 @@ class ReplicaHost final : public Host {
   void OnStart() override;
   void OnCrash() override;
   void Failed(const Error& error) override;
+  std::string WitnessKey() const;
+  void LeaveWitness();
 
   Deployment& deployment_;
   const size_t index_;

@@ -17,6 +17,7 @@ meta::ReplicaConfig DrawConfig(Random& random) {
   return {.retention = random.OneOf<Duration>({0s, 500ms, 2s}),
           .gc_interval = random.OneOf<Duration>({600ms, 1s}),
           .lease_timeout = random.OneOf<Duration>({2500ms, 4s}),
+          .read_lease = 10min,
           .sizes = {.segment_slots = segment_slots,
                     .checkpoint_slots = random.OneOf<uint64_t>({segment_slots, 24}),
                     .tail_slots = random.OneOf<size_t>({2, 8, 4096}),
@@ -96,6 +97,18 @@ void RunWithEveryFault(World& world, size_t repairers) {
   run.Finish(cluster);
 }
 
+enum class Parting { kCutOff, kStopped, kPaused, kFrozen };
+
+// None of them sees the store again. One that sleeps may find its wall clock set back once it is awake.
+void Part(Surroundings& s, ReplicaHost& replica, Parting parting, Duration sleep) {
+  s.store.Cut(&replica.process);
+  if (parting == Parting::kCutOff) return;
+  if (parting == Parting::kStopped) return replica.Stop();
+  parting == Parting::kFrozen ? replica.Freeze(sleep) : replica.process.Pause();
+  s.world.After(sleep, [&replica] { replica.process.Resume(); });
+  if (s.world.random.Chance(0.5)) s.world.After(sleep + 1s, [&replica] { replica.wall_clock_error = -1h; });
+}
+
 }  // namespace
 
 void RunChaos(World& world) { RunWithEveryFault(world, 0); }
@@ -148,7 +161,8 @@ void RunTakeover(World& world) {
   Run run(world);
   const Deployment first(run.s, "old-", 3, 1);
   const Deployment mistaken(run.s, "stray-", 3, 1);
-  const Deployment second(run.s, "new-", world.random.OneOf({3, 5}), 2, true);
+  Deployment second(run.s, "new-", world.random.OneOf({3, 5}), 2, true);
+  second.config.old_replicas_stopped = true;
   Faults old_faults(run.s, first, 2s);
   Faults new_faults(run.s, second, 2s);
   run.clients.ConnectTo(first);
@@ -176,6 +190,51 @@ void RunTakeover(World& world) {
   run.Finish(second);
 }
 
+void RunCutOff(World& world) {
+  Random& random = world.random;
+  const auto draw_lease = [&] { return random.OneOf<Duration>({meta::kShortestReadLease, 10s, 20s}); };
+  Run run(world);
+  Deployment first(run.s, "old-", random.OneOf({1, 3, 3, 5}), 1);
+  Deployment second(run.s, "new-", 3, 1, true);
+  first.config.read_lease = draw_lease();
+  second.config.read_lease = draw_lease();
+  run.clients.ConnectTo(first);
+  first.Start();
+  run.AwaitService(first);
+
+  // Some start again with another lease, perhaps while the store takes no writes.
+  first.config.read_lease = draw_lease();
+  const bool takes_writes = random.Chance(0.7);
+  for (const auto& replica : first.replicas) {
+    if (random.Chance(0.3)) continue;
+    replica->Stop();
+    replica->can_leave_witness = takes_writes;
+    replica->Start();
+  }
+  world.RunFor(random.Between(0s, 3s));
+
+  const Duration sleep = random.Between(1s, 30s);
+  for (const auto& replica : first.replicas) {
+    if (random.Chance(0.1)) continue;
+    Part(run.s, *replica, random.OneOf({Parting::kCutOff, Parting::kStopped, Parting::kPaused, Parting::kFrozen}),
+         sleep);
+  }
+  Faults faults(run.s, second, 2s);
+  if (random.Chance(0.5)) faults.WorsenConditions();
+  run.clients.ConnectTo(second);
+  second.Start();
+  run.Torment(35s, 250ms, [&] {
+    if (random.Chance(0.02)) faults.Harm(*random.Among(second.replicas));
+    second.coordinators.front()->Commit({});
+    first.coordinators.front()->Pin();
+  });
+  faults.Heal();
+  first.Crash();
+  run.clients.Disconnect();
+  run.clients.ConnectTo(second);
+  run.Finish(second);
+}
+
 namespace {
 
 const NamedScenario kChaos("meta-chaos", RunChaos);
@@ -184,6 +243,7 @@ const NamedScenario kOneReplicaDown("meta-one-replica-down", RunOneReplicaDown);
 const NamedScenario kStoreOutages("meta-store-outages", RunStoreOutages);
 const NamedScenario kExpiry("meta-expiry", RunExpiry);
 const NamedScenario kTakeover("meta-takeover", RunTakeover);
+const NamedScenario kCutOff("meta-cut-off", RunCutOff);
 
 }  // namespace
 }  // namespace varve::sim

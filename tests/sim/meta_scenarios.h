@@ -17,6 +17,8 @@ void RunOneReplicaDown(World& world);
 void RunStoreOutages(World& world);
 // Amid faults, another replica set starts on the same store by mistake, and later takes over.
 void RunTakeover(World& world);
+// Others take over from replicas that are cut off from the store, paused or stopped, and that clients go on asking.
+void RunCutOff(World& world);
 
 // Without faults, a version is refused after its window ends, and within two collection intervals of that.
 void RunExpiry(World& world);

@@ -28,6 +28,7 @@ TEST(MetaScenario, RepairsNameNoCondemnedFile) { ExpectPasses("meta-repairs", 1,
 TEST(MetaScenario, OneReplicaDownFailsNoRequest) { ExpectPasses("meta-one-replica-down", 1, 300); }
 TEST(MetaScenario, StoreOutagesFailNoRead) { ExpectPasses("meta-store-outages", 1, 200); }
 TEST(MetaScenario, ATakeoverLosesNothing) { ExpectPasses("meta-takeover", 1, 300); }
+TEST(MetaScenario, ReplacedReplicasAnswerNoRead) { ExpectPasses("meta-cut-off", 1, 300); }
 TEST(MetaScenario, VersionsExpireOnTime) { ExpectPasses("meta-expiry", 1, 200); }
 
 TEST(MetaScenario, ASeedAlwaysGivesTheSameRun) {
@@ -69,6 +70,16 @@ const std::vector<Sabotage> kSabotages = {
     {"fresh-round", "promise 2"},
     {"read-before-serving", "promise 2"},
     {"replica-set", "promise 2", RunTakeover},
+    // The read lease.
+    {"lease-ends", "promise 2", RunCutOff},
+    {"lease-from-sending", "promise 2", RunCutOff},
+    {"lease-counts-pauses", "promise 2", RunCutOff},
+    {"lease-stays-over", "promise 2", RunCutOff},
+    {"lease-needs-witness", "promise 2", RunCutOff},
+    {"notice", "promise 2", RunCutOff},
+    {"wait-for-lease", "promise 2", RunCutOff},
+    {"wait-for-old-lease", "promise 2", RunCutOff},
+    {"majority-stopped", "promise 2", RunCutOff},
     // The log in the store.
     {"read-back", "one log"},
     {"error-is-not-absence", "promise 2"},

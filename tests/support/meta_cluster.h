@@ -65,6 +65,12 @@ class MetaCluster {
 
   void Kill(size_t index) { replicas_[index].reset(); }
 
+  void Stop(size_t index) {
+    replicas_[index]->loop.Stop();
+    replicas_[index]->service->RecordStop();
+    Kill(index);
+  }
+
   void Start(size_t index, std::shared_ptr<store::ObjectStore> own_store = nullptr) {
     if (!replicas_[index]) replicas_[index] = std::make_unique<Replica>(options_.replicas[index]);
     options_.index = index;

@@ -11,9 +11,11 @@ import pytest
 
 from tests.support.cluster import wait_until
 from tests.support.intercepted_lake import InterceptedLake, failure
+from tests.support.sessions import sqlstate
 
 CLUSTER_OPTIONS = {"workers": 1}
 REPLICAS = ["meta-0", "meta-1", "meta-2"]
+LEASE_S = 12
 
 
 @pytest.fixture
@@ -26,7 +28,7 @@ def lake(cluster):
 def old(make_cluster, lake, request):
     """It has nothing to log for an hour, and reaches its store through the proxy."""
     options = lake.cluster_options() | {"copy_from": None, "copy_to": None, "store": f"s3://lake/{request.node.name}"}
-    old = make_cluster(workers=1, gc_interval="2h", lease_timeout="10h", **options)
+    old = make_cluster(workers=1, gc_interval="2h", lease_timeout="10h", read_lease=f"{LEASE_S}s", **options)
     old.sql("CREATE TABLE t AS SELECT 'old' AS writer")
     return old
 
@@ -97,8 +99,9 @@ def test_replicas_that_have_lost_the_store_are_waited_for(old, new, lake):
 def test_a_coordinator_that_reaches_the_store_stops_believing_replicas_that_do_not(hosts, lake, make_cluster):
     direct = {"store": "s3://lake/apart", "store_endpoint": lake.bucket.endpoint}
     hosts.cluster |= direct | {"store_keys_file": lake.bucket.keys_file}
+    proxy = lake.cluster_options()["store_endpoint"]
     for index, name in enumerate(REPLICAS):
-        hosts.start("meta", name, index=index, store_endpoint=lake.cluster_options()["store_endpoint"])
+        hosts.start("meta", name, index=index, store_endpoint=proxy, read_lease=f"{LEASE_S}s")
     hosts.start_coordinator()
     hosts.await_workers([])
     db = hosts.connect()
@@ -118,16 +121,46 @@ def test_a_coordinator_with_the_old_number_of_replicas_sends_its_clients_elsewhe
     hosts.kill(*REPLICAS)
     hosts.cluster["replicas"] += f",{hosts.host(13)}:7400,{hosts.host(14)}:7400"
     for index in range(5):
-        hosts.start("meta", f"meta-{index}", index=index, take_over=True)
+        hosts.start("meta", f"meta-{index}", index=index, take_over=True, old_replicas_stopped=True)
     wait_until(lambda: "but there are 5" in hosts.log("coordinator"), "the coordinator to notice")
     with pytest.raises(psycopg.errors.CannotConnectNow):
         db.execute("CREATE TABLE t (n INT)")
 
 
-@pytest.mark.xfail(strict=True, reason="cut off from the store and from their successors, they see only an outage")
 def test_replicas_that_are_cut_off_from_everything_stop(old, new, lake):
     db = old.connect()
     (new.dir / "secrets/cluster-secret").write_text("another secret, so that no link opens")
     lake.intercept = lambda _: failure(503, "ServiceUnavailable")
     new.up().sql("INSERT INTO t VALUES ('new')")
     assert_not_stale(db)
+
+
+def test_warm_reads_end_with_the_lease_and_come_back_with_the_store(old, lake):
+    db = old.connect()
+    lake.intercept = lambda _: failure(503, "ServiceUnavailable")
+    assert db.execute("SELECT count(*) FROM t").fetchall() == [(1,)]
+    time.sleep(LEASE_S)
+    with pytest.raises(psycopg.errors.CannotConnectNow, match="--read-lease"):
+        db.execute("SELECT count(*) FROM t")
+    lake.intercept = lambda _: None
+    assert old.sql("SELECT count(*) FROM t") == [(1,)]
+
+
+def test_a_stop_in_good_order_spares_the_wait(old, new):
+    old.up(read_lease="10h").sql("INSERT INTO t VALUES ('old')")
+    old.down()
+    assert new.up().sql("SELECT count(*) FROM t") == [(2,)]
+
+
+def test_the_old_replicas_longer_lease_is_waited_for(old, new, lake):
+    db = old.up(read_lease=f"{2 * LEASE_S}s").connect()
+    lake.intercept = lambda _: failure(503, "ServiceUnavailable")
+    new.up(read_lease="4s").sql("INSERT INTO t VALUES ('new')")
+    assert sqlstate(db, "SELECT count(*) FROM t") == "57P03"
+
+
+def test_idle_replicas_list_nothing(old, lake):
+    requests = []
+    lake.intercept = requests.append
+    wait_until(lambda: sum("take-overs" in request.path for request in requests) >= 9, "some renewals")
+    assert [request.path for request in requests if "list-type" in request.path] == []

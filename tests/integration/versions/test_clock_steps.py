@@ -3,7 +3,6 @@
 import subprocess
 import time
 
-import psycopg
 import pytest
 
 from tests.support.sessions import sqlstate
@@ -41,7 +40,6 @@ def test_a_read_by_time_misses_no_commit_once_a_clock_that_began_ahead_is_correc
         assert sqlstate(db, "FROM t AT (TIMESTAMP => now())") == "22023"
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.CannotConnectNow, reason="bug 360: a step ends the tenure")
 def test_warm_reads_go_on_when_the_clock_steps_during_an_outage(make_cluster, tmp_path):
     stepped = tmp_path / "stepped"
     cluster = make_cluster(workers=1, env=clock_that_is_ahead(6, while_exists=stepped))

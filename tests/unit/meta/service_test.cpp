@@ -212,7 +212,7 @@ TEST_F(MetaService, AnotherReplicaSetNeedsATakeover) {
   EXPECT_TRUE(stranger.fatal_reasons().front().contains("--take-over"));
 
   client_.reset();
-  for (size_t replica = 0; replica < 3; ++replica) cluster_.Kill(replica);
+  for (size_t replica = 0; replica < 3; ++replica) cluster_.Stop(replica);
   const MetaCluster successor({.take_over = true}, 5, cluster_.store);
   EXPECT_EQ(CountRows(*successor.NewClient()), 1);
   cluster_.Start(0);

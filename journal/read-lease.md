@@ -1,0 +1,51 @@
+# Reads without the store have a lease
+
+## The problem
+
+Reads ask the replicas and not the store. Bug 15 proves that three promises cannot all hold: reads go on through any
+outage, a take-over recovers from lost hosts, and reads are fresh. 0.2.0 kept the first two, and narrowed the hole in the
+third by special cases: *blind* replicas, successors that polled the old addresses, and coordinators that listed the store
+for them. Each left a rest (15, 446), and the tight timing gave two more bugs (360, 408).
+
+## The rule
+
+A replica answers for the logged lease after it sent a GET that found no notice against its term. A take-over writes the
+notice, waits for the lease and a fifth, and then logs the next term. So the first promise gives way, after 10 minutes.
+
+## Choices
+
+- **Wait first, log afterwards.** 0.2.0 logged the new set and then waited, so every replica had to track unfinished
+  predecessors through chains of take-overs. Now a term's slot means that the wait is over, and a sibling that starts late
+  need not repeat it. The cost: a take-over that is given up leaves the notice, and the old set must take the store back.
+- **What the GET asks for.** The next slot would do on an idle log, but a slow replica never finds the end of a busy one. One
+  fixed key would be overwritten by a late PUT. So the key is the term's number, which checkpoints now carry.
+- **The recorded stop is the deletion of the witness.** A stop in the log needs a majority, which the last replica to stop
+  lacks. A separate object would have to be withdrawn at each start, which a store that takes no writes forbids. Witnesses
+  already come and go with processes. A process without one gets 4 s, which every take-over waits out, so replicas that
+  start on a read-only store still answer.
+- **Changing the lease.** A replica applies the logged lease to its last renewal at once. A slot is proposed only when a
+  majority has the one before it, so a take-over waits for the longer of the leases before and after the last slot. Keeping
+  the longest ever logged would have made one mistaken `24h` permanent.
+- **The clock.** Each tick adds the larger of the boot clock's and the wall clock's advance. My first design compared two
+  readings, as 0.2.0 did; then a wall clock that shows a virtual machine's pause and is later set back revives the lease.
+  A step ahead shortens the lease by its size, and no more.
+- **The margin** is a fifth because chrony may slew a clock by a twelfth, on both sides.
+
+## Earlier releases
+
+Their blind replicas answer without end, so no wait is enough, and a longer one would only delay every upgrade. Their
+manual says to stop them first, and the upgrade steps repeat it. They get the notice with the highest number, which their
+listing finds, and 4.8 s for their 3.5. A start under the same addresses does that too, so a forgotten one that reaches the
+store ends.
+
+A process under an existing replica's address is a restart, and waits for nothing. From the store it cannot be told from
+one after a power loss. The manual says to do that only once the old one is surely gone.
+
+## The format
+
+It is 3, once for the release. Seals keep format 2: replicas compare their bytes, and a restore compares a marker's.
+
+## Checks
+
+The scenario `meta-cut-off` takes a store over from replicas that are cut off, stopped, paused or frozen. The simulator can
+remove nine parts of the rule, and finds a stale read for each.
