@@ -168,3 +168,11 @@ SELECT n FROM spelled WHERE n = 1 AND s = 1::BIGNUM;
 --> ERROR 22003
 SELECT n FROM spelled WHERE s = 1::DECIMAL(38, 10);
 --> ERROR 22003
+
+-- case: approx_count_distinct is exact
+CREATE TABLE visits AS SELECT i % 2 AS shop, i % 30000 AS visitor FROM range(90000) r(i);
+SELECT shop, approx_count_distinct(visitor), approx_count_distinct('v' || visitor) FILTER (visitor < 5000) FROM visits GROUP BY 1;
+--> 0 | 15000 | 2500
+--> 1 | 15000 | 2500
+SELECT DISTINCT approx_count_distinct(visitor) OVER () FROM visits WHERE visitor < 1234;
+--> 1234
