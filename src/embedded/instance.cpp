@@ -65,6 +65,7 @@ constexpr auto kMappings = std::to_array<Mapping>({
     {ExceptionType::CONVERSION, "Could not cast value", sqlstate::kOutOfRange},
     {ExceptionType::CONVERSION, "Unimplemented type for cast", "42846"},
     {ExceptionType::CONVERSION, "", sqlstate::kInvalidText},
+    {ExceptionType::OUT_OF_RANGE, "division by zero", "22012"},
     {ExceptionType::OUT_OF_RANGE, "", sqlstate::kOutOfRange},
     {ExceptionType::DECIMAL, "", sqlstate::kOutOfRange},
     {ExceptionType::DIVIDE_BY_ZERO, "", "22012"},

@@ -9,6 +9,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "embedded/numeric_type.h"
 #include "pgtypes/array_text.h"
 #include "pgtypes/bytes.h"
 #include "pgtypes/cells.h"
@@ -65,6 +66,13 @@ void AppendNumeric(std::string& out, string_t decimal) {
 }
 
 void AppendNumericDigits(std::string& out, string_t decimal) { AppendBinaryNumeric(out, View(decimal)); }
+
+// For a decimal with a point.
+template <auto kAppend>
+void AppendWithoutIdleZeros(std::string& out, string_t decimal) {
+  const std::string_view text = View(decimal).substr(0, View(decimal).find_last_not_of('0') + 1);
+  kAppend(out, string_t(text.data(), text.size() - (text.ends_with('.') ? 1 : 0)));
+}
 
 void AppendBytea(std::string& out, string_t bytes) {
   constexpr std::string_view kDigits = "0123456789abcdef";
@@ -265,6 +273,10 @@ class ColumnEncoder {
     element_type_ = ElementOid(type);
     const TypeOid scalar = element_type_.value_or(type);
     codec_ = format_ == Format::kText ? TextCodec(scalar) : BinaryCodec(scalar);
+    if (scalar == oid::kNumeric && duckdb::TypeVisitor::Contains(column.GetType(), embedded::IsNumericType)) {
+      codec_ = format_ == Format::kText ? MakeCodec<string_t, AppendWithoutIdleZeros<AppendNumeric>>(codec_.type)
+                                        : MakeCodec<string_t, AppendWithoutIdleZeros<AppendNumericDigits>>(codec_.type);
+    }
     if (format == Format::kCopyText && scalar != oid::kJson && HasNanoseconds(column.GetType())) {
       codec_ = VerbatimCodec(LogicalType::VARCHAR);
     }

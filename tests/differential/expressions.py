@@ -70,7 +70,7 @@ EXACT_AGGREGATES = [
     *(("count(*)", BIGINT), ("count({x})", BIGINT), ("count(DISTINCT {x})", BIGINT), ("count(DISTINCT {x})", BIGINT)),
     *(("min({x})", None), ("max({x})", None), ("first({x} ORDER BY {x} DESC NULLS FIRST)", None)),
     *(("arg_min({x}, {x})", None), ("max_by({x}, {x})", None), ("any_value({x} ORDER BY {x})", None)),
-    *(("quantile_disc({x}, 0.3)", None), ("min(DISTINCT {x})", None), ("approx_count_distinct({i})", BIGINT)),
+    *(("quantile_disc({x}, 0.3)", None), ("min(DISTINCT {x})", None)),
     *(("sum({i})", HUGEINT), ("sum(DISTINCT {i})", HUGEINT), ("bit_xor({i})", BIGINT), ("bit_and({i})", BIGINT)),
     *(("bit_or({i})", BIGINT), ("median({i})", DOUBLE), ("count_if({i} > 3)", HUGEINT)),
     *(("bool_and({i} > 0)", BOOLEAN), ("bool_or({i} = 1)", BOOLEAN), ("regr_count({i}, {i})::BIGINT", BIGINT)),

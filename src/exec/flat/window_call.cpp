@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/dialect/numbers/names.h"
+
 namespace varve::exec::flat {
 namespace {
 
@@ -19,8 +21,9 @@ constexpr size_t kChunkRows = STANDARD_VECTOR_SIZE;
 // A moving frame is added up row by row. For a longer one DuckDB's trees are faster.
 constexpr int64_t kMostMovingRows = 32;
 // Their states are plain bytes, which can be merged in any order and without changing the source.
-constexpr auto kAggregates = std::to_array<std::string_view>(
-    {"count", "count_star", "sum", "sum_no_overflow", "avg", "min", "max", "bool_and", "bool_or"});
+constexpr auto kAggregates =
+    std::to_array<std::string_view>({"count", "count_star", "sum", "sum_no_overflow", "avg",
+                                     sql::dialect::kNumericAverage, "min", "max", "bool_and", "bool_or"});
 
 // The first position of a run of rows, and the one after its last.
 struct Span {

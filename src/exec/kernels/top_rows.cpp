@@ -118,8 +118,13 @@ class TopRows : public Tally {
 
   void AddBatch(const Batch& batch) {
     int64_t* ranks = ranks_.get();
-    RankValues(*cursor_->terms().Get(*first_.expression).AsIntegers(batch), first_.expression->return_type, descends(),
-               has_nulls_first(), batch.size, ranks);
+    Term& key = cursor_->terms().Get(*first_.expression);
+    const duckdb::LogicalType& type = first_.expression->return_type;
+    const Integers* narrow = key.AsIntegers(batch);
+    const Integers values = narrow != nullptr && NeedNoSqueezing(*narrow, type)
+                                ? *narrow
+                                : Squeeze(key.AsVector(batch), batch.size, squeezed_);
+    RankValues(values, type, descends(), has_nulls_first(), batch.size, ranks);
     if (simd::FindBounds(ranks, batch.size).max < setup_.bar) return;
     int64_t* positions = positions_.get();
     const auto list_reaching = [&] {
@@ -200,6 +205,7 @@ class TopRows : public Tally {
   Batch chosen_;
   DataChunk keys_, shown_;
   VectorRoom sort_keys_;
+  IntegerRoom squeezed_;
   Buffer ranks_, positions_, scratch_;
 };
 

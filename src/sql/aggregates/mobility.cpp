@@ -12,6 +12,7 @@
 
 #include "pgtypes/object_reference.h"
 #include "sql/aggregates/aggregate_export.h"
+#include "sql/dialect/numbers/names.h"
 
 namespace varve::sql {
 namespace {
@@ -41,6 +42,7 @@ constexpr auto kPlainAggregates = std::to_array<PlainAggregate>({
     {"sum", true},
     {"avg", true},
     {"mean", true},
+    {dialect::kNumericAverage, true},
     {"min", true},
     {"max", true},
     {"bool_and", true},
@@ -87,7 +89,6 @@ constexpr auto kPlainAggregates = std::to_array<PlainAggregate>({
     {"argmax"},
     {"arg_min_null"},
     {"arg_max_null"},
-    {"approx_count_distinct"},
 });
 
 const PlainAggregate* FindPlainAggregate(std::string_view name) {
@@ -235,7 +236,7 @@ Mobility MobilityOf(ClientContext& context, LogicalOperator& op) {
 bool HasPlainState(const BoundAggregateExpression& aggregate) {
   const std::string& name = aggregate.function.name;
   if (!FindPlainAggregate(name) || aggregate.function.destructor || !IsFixedSize(aggregate.return_type)) return false;
-  const bool keeps_no_values = name == "count" || name == "approx_count_distinct";
+  const bool keeps_no_values = name == "count";
   return keeps_no_values || std::ranges::all_of(aggregate.children, IsFixedSize, &Expression::return_type);
 }
 

@@ -86,8 +86,6 @@ class Rewriter {
     if (call->is_operator && call->function_name == pg::kCatalogSchema) return ResolveOperator(expression);
     if (IsCatalogSchema(call->schema)) call->schema.clear();
     if (of_catalogs_ && call->function_name.starts_with("json_build_")) call->function_name.erase(4, 6);
-    // Until a rule replaces "/".
-    if (of_catalogs_ && call->function_name == "/") call->function_name = "//";
     // psycopg2 writes an empty list so, as in x = ANY('{}').
     const std::string* list =
         call->function_name == "unnest" && call->children.size() == 1 ? TextOf(*call->children[0]) : nullptr;

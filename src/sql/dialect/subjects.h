@@ -10,6 +10,7 @@ struct Rules;
 void AddArrays(Rules& rules);
 void AddFormat(Rules& rules);
 void AddNulls(Rules& rules);
+void AddNumbers(Rules& rules);
 void AddPatterns(Rules& rules);
 void AddRegexFunctions(Rules& rules);
 void AddSets(Rules& rules);
@@ -20,6 +21,7 @@ inline constexpr std::array kSubjects = {
     AddArrays,
     AddFormat,
     AddNulls,
+    AddNumbers,
     AddPatterns,
     AddRegexFunctions,
     AddSets,

@@ -6,6 +6,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "embedded/instance.h"
+#include "embedded/numeric_type.h"
 #include "pgtypes/array_text.h"
 #include "pgtypes/row_encoder.h"
 
@@ -108,6 +109,7 @@ const Arguments* ColumnsOfWholeRow(const duckdb::Expression& value) {
 bool HasOwnOutput(const duckdb::Expression& value) {
   const LogicalType& type = value.return_type;
   if (type.IsNested()) return ColumnsOfWholeRow(value) || !duckdb::TypeVisitor::Contains(type, IsOnlyInDuckDb);
+  if (embedded::IsNumericType(type)) return true;
   if (type.id() == Id::DECIMAL) return duckdb::DecimalType::GetWidth(type) == duckdb::DecimalType::GetScale(type);
   return std::ranges::contains(
       std::array{Id::BOOLEAN, Id::FLOAT, Id::DOUBLE, Id::BLOB, Id::INTERVAL, Id::DATE, Id::TIME_TZ, Id::TIMESTAMP,

@@ -19,6 +19,7 @@
 #include "sql/bind/snapshot_schema.h"
 #include "sql/bind/view_sources.h"
 #include "sql/bind/views.h"
+#include "sql/dialect/numbers/column_scales.h"
 #include "sql/engine/parameter_values.h"
 #include "sql/parameters/described_signature.h"
 #include "sql/parameters/signature.h"
@@ -118,13 +119,14 @@ BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery&
         pgtypes::WithObjectNames(PromisedType(bound.types[i], described ? &signature->types[i] : nullptr, connection)));
   }
   if (query.asks_catalogs) std::ranges::transform(types, types.begin(), pgtypes::WithOidArrays);
+  if (query.makes_table && query.dialect == Dialect::kPostgres) dialect::ChooseColumnScales(*bound.plan, types);
   CastResult(bound, types);
   return bound;
 }
 
 // All that BindAsDescribed goes by, beside the statement and its values.
 std::string WishesOf(const ParsedQuery& query, const std::optional<Signature>& signature) {
-  std::string wishes = fmt::format("{} {}", query.asks_catalogs, query.column_names);
+  std::string wishes = fmt::format("{} {} {}", query.asks_catalogs, query.makes_table, query.column_names);
   if (!signature) return wishes;
   for (const LogicalType& type : signature->types) wishes += SerializeNode(type);
   return wishes;

@@ -144,13 +144,16 @@ class Analysis {
     const LogicalType& first = top.orders[0].expression->return_type;
     const bool has_ranks = first.IsFloating() || (IsNarrowInteger(first) && (first.IsNumeric() || first.IsTemporal()) &&
                                                   EqualsByBytes(first));
-    if (!has_ranks || top.offset != 0 || top.limit == 0 || top.limit > kMaxTopRows)
+    if ((!has_ranks && first.id() != duckdb::LogicalTypeId::DECIMAL) || top.offset != 0 || top.limit == 0 ||
+        top.limit > kMaxTopRows)
       throw Unsupported{"it has a step TOP_N"};
     Rows rows = Walk(*top.children[0]);
     for (const auto& binding : top.GetColumnBindings()) pipeline_.outputs.push_back(rows.columns.at(binding)->Copy());
     for (const duckdb::BoundOrderByNode& order : top.orders) {
       pipeline_.orders.emplace_back(order.type, order.null_order, Inline(*order.expression, rows));
     }
+    // A wide quotient or product has ranks too, but the zones of a wide column would not be in their terms.
+    if (!has_ranks && IsSlot(*pipeline_.orders[0].expression)) throw Unsupported{"it has a step TOP_N"};
     pipeline_.top_rows = top.limit;
     relations()[0].steps = std::move(rows.steps);
     return std::move(pipeline_);

@@ -20,6 +20,7 @@
 #include "catalog/names.h"
 #include "embedded/column_default.h"
 #include "embedded/column_type.h"
+#include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/open_numerics.h"
 #include "sql/dialect/reading.h"
 #include "sql/dialect/text_lengths.h"
@@ -91,7 +92,7 @@ Query Share(ParsedQuery query, bool is_select = false, bool may_ask_catalogs = t
   for (const auto& pivot : query.pivots) {
     dialect::GiveMeaning(*pivot.values, query.text, query.dialect, catalogs.is_exclusive);
   }
-  RefuseOpenNumericsInJsonStructures(*query.statement);
+  if (query.dialect == Dialect::kDuckDb) RefuseOpenNumericsInJsonStructures(*query.statement);
   NoteParameterUses(query);
   const bool may_scan = is_select && MayScan(query);
   const bool asks_catalogs = query.asks_catalogs;
@@ -127,13 +128,14 @@ duckdb::Value ConstantOf(const duckdb::ParsedExpression& expression) {
   return ConstantOf(*cast.child).DefaultCastAs(embedded::ParseType(dialect::WithoutLengths(cast.cast_type).ToString()));
 }
 
-std::vector<catalog::pb::Column> ToColumns(const duckdb::CreateTableInfo& info) {
+std::vector<catalog::pb::Column> ToColumns(const duckdb::CreateTableInfo& info, Dialect dialect) {
   for (const duckdb::ColumnDefinition& column : info.columns.Logical()) {
     if (column.Generated()) Unsupported("a generated column");
     if (column.CompressionType() != duckdb::CompressionType::COMPRESSION_AUTO) Unsupported("USING COMPRESSION");
   }
   std::vector<duckdb::LogicalType> types;
   std::ranges::transform(info.columns.GetColumnTypes(), std::back_inserter(types), dialect::WithoutLengths);
+  if (dialect == Dialect::kPostgres) std::ranges::transform(types, types.begin(), dialect::WithNumericType);
   std::vector<catalog::pb::Column> columns = embedded::MakeColumns(info.columns.GetColumnNames(), types);
   for (const duckdb::ColumnDefinition& column : info.columns.Logical()) {
     if (column.HasDefaultValue())
@@ -159,12 +161,13 @@ CreateTable ToCreateTable(ParsedQuery query) {
                      .if_not_exists = info.on_conflict == duckdb::OnCreateConflict::IGNORE_ON_CONFLICT,
                      .or_replace = info.on_conflict == duckdb::OnCreateConflict::REPLACE_ON_CONFLICT};
   if (info.query) {
-    RefuseOpenNumericPlaceholders(*info.query);
+    if (query.dialect == Dialect::kDuckDb) RefuseOpenNumericPlaceholders(*info.query);
+    query.makes_table = true;
     query.statement = std::move(info.query);
     query.column_names = info.columns.GetColumnNames();
     create.as = Share(std::move(query));
   } else {
-    create.columns = ToColumns(info);
+    create.columns = ToColumns(info, query.dialect);
   }
   return create;
 }

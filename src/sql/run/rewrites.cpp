@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <map>
 
+#include "sql/dialect/numbers/names.h"
 #include "sql/logical/column_replacement.h"
 
 namespace varve::sql {
@@ -55,13 +56,23 @@ bool IsNullWith(const Expression& expression, const Bindings& columns) {
   }
   if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return false;
   const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
-  return call.return_type.IsNumeric() && std::ranges::contains(std::array{"+", "-", "*", "/"}, call.function.name) &&
+  constexpr std::array kArithmetic{"+",
+                                   "-",
+                                   "*",
+                                   "/",
+                                   "//",
+                                   dialect::kCheckedDivide,
+                                   dialect::kCheckedIntegerDivide,
+                                   dialect::kNumericMultiply,
+                                   dialect::kNumericDivide};
+  return call.return_type.IsNumeric() && std::ranges::contains(kArithmetic, call.function.name) &&
          std::ranges::any_of(call.children, [&](const ExpressionPtr& child) { return IsNullWith(*child, columns); });
 }
 
 bool IgnoresRowsWithout(const Expression& aggregate, const Bindings& columns) {
   const auto& call = aggregate.Cast<duckdb::BoundAggregateExpression>();
-  return std::ranges::contains(std::array{"count", "sum", "avg", "min", "max"}, call.function.name) &&
+  return std::ranges::contains(std::array{"count", "sum", "avg", dialect::kNumericAverage, "min", "max"},
+                               call.function.name) &&
          call.children.size() == 1 && IsNullWith(*call.children[0], columns);
 }
 

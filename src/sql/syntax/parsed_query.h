@@ -32,6 +32,7 @@ struct ParsedQuery {
   duckdb::unique_ptr<duckdb::SQLStatement> statement;  // A SELECT, or a write whose rows or changes are wanted.
   std::vector<PivotColumns> pivots;
   std::vector<std::string> column_names;  // These replace the first columns' own.
+  bool makes_table = false;               // It is the query of a CREATE TABLE.
   size_t parameter_count = 0;
   std::set<size_t> version_parameters;  // From 0: those in AT or table_changes, on which the columns depend.
   // Those whose first use is a cast to timestamptz, or to a date or timestamp from which something is later taken.

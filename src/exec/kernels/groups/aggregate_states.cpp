@@ -5,7 +5,9 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "embedded/average_state.h"
 #include "sql/aggregates/aggregate_export.h"
+#include "sql/dialect/numbers/names.h"
 
 namespace varve::exec::kernels {
 namespace {
@@ -14,21 +16,17 @@ using duckdb::BoundAggregateExpression;
 using duckdb::data_ptr_t;
 using duckdb::hugeint_t;
 using duckdb::Vector;
+using embedded::AverageState;
 using simd::Reduction;
 
 constexpr size_t kStatesPerBlock = 64;
 // More are likely not in the processor's cache.
 constexpr size_t kCachedStates = 1 << 14;
 
-// DuckDB's states, whose definitions it does not export.
+// The state of DuckDB's sum, whose definition it does not export.
 template <typename T>
 struct SumState {
   bool is_set;
-  T sum;
-};
-template <typename T>
-struct AverageState {
-  uint64_t count;
   T sum;
 };
 
@@ -70,7 +68,7 @@ void AddToAverages(const data_ptr_t* states, const int64_t* counts, const int64_
 
 // Other types cost too little to hash or compare.
 bool IgnoresRepeatedText(const BoundAggregateExpression& call) {
-  constexpr std::array<std::string_view, 3> kNames = {"approx_count_distinct", "min", "max"};
+  constexpr std::array<std::string_view, 2> kNames = {"min", "max"};
   return !call.filter && !call.IsDistinct() && call.children.size() == 1 &&
          std::ranges::contains(kNames, call.function.name) &&
          call.children[0]->return_type.InternalType() == duckdb::PhysicalType::VARCHAR;
@@ -137,7 +135,7 @@ std::optional<AggregateStates::Kernel> AggregateStates::KernelOf(const BoundAggr
     return Kernel{.reduction = name == "bool_and" ? Reduction::kMin : Reduction::kMax};
   }
   const bool sums = name == "sum" || name == "sum_no_overflow" || name == "count_if" || name == "countif";
-  if (!sums && name != "avg" && name != "mean") return std::nullopt;
+  if (!sums && name != "avg" && name != "mean" && name != sql::dialect::kNumericAverage) return std::nullopt;
   static_assert(sizeof(SumState<double>) == sizeof(AverageState<int64_t>));
   const size_t bytes = call.function.state_size(call.function);
   const bool is_narrow = bytes == sizeof(SumState<int64_t>);

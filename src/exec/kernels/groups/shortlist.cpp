@@ -1,13 +1,18 @@
 #include "exec/kernels/groups/shortlist.h"
 
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 
+#include <bit>
 #include <ranges>
 
+#include "columns/integers.h"
 #include "sql/aggregates/aggregate_export.h"
 
 namespace varve::exec::kernels {
 namespace {
+
+constexpr int64_t kLeastSqueezed = int64_t{1} << 62;
 
 // Keeps the groups whose rank is among the highest so far, with all that tie.
 class Leaders {
@@ -64,17 +69,22 @@ class Judge {
     return passing;
   }
 
-  // A group that comes earlier never has a lower one. Null if they do not fit.
+  // A group that comes earlier never has a lower one.
   const int64_t* Ranks(const int64_t* groups, size_t count) {
     const duckdb::Expression& rank = *shortlist_.rank;
+    // PostgreSQL's dialect casts a sum of integers to bigint.
+    const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&rank);
+    const duckdb::Expression& uncast =
+        cast && rank.return_type.IsIntegral() && !cast->try_cast && cast->child->return_type.IsIntegral() ? *cast->child
+                                                                                                          : rank;
     std::optional<Integers> values;
-    if (sql::kernels::IsSlot(rank)) values = states_[sql::kernels::Slot::Of(rank).column]->Totals(groups, count);
-    if (!values) {
+    if (sql::kernels::IsSlot(uncast)) values = states_[sql::kernels::Slot::Of(uncast).column]->Totals(groups, count);
+    if (!values || !NeedNoSqueezing(*values, rank.return_type)) {
       duckdb::Vector& vector = vector_room_.Fresh(rank.return_type);
       rank_.ExecuteExpression(Results(rank, groups, count), vector);
-      values = ToIntegers(vector, count, room_);
+      values =
+          FitsIntegers(rank.return_type) ? ToIntegers(vector, count, room_).value() : Squeeze(vector, count, room_);
     }
-    if (!values) return nullptr;
     RankValues(*values, rank.return_type, shortlist_.descends, shortlist_.nulls_first, count, ranks_.get());
     return ranks_.get();
   }
@@ -110,6 +120,25 @@ void RankValues(const Integers& values, const duckdb::LogicalType& type, bool de
   simd::Choose(values.nulls, nulls_first ? Repeated<INT64_MAX>() : Repeated<INT64_MIN>(), ranks, count, ranks);
 }
 
+Integers Squeeze(duckdb::Vector& wide, size_t count, IntegerRoom& room) {
+  wide.Flatten(count);
+  int64_t* values = room.values.get();
+  columns::WithIntegerType(wide.GetType(), [&]<typename T>(T) {
+    for (size_t i = 0; i < count; ++i) {
+      const T whole = duckdb::Load<T>(wide.GetData() + i * sizeof(T));
+      const columns::Int128 value = columns::Clamped(whole);
+      // The bits of a double have its order, and from 2 on they exceed kLeastSqueezed.
+      const auto bits = [&] { return std::bit_cast<int64_t>(std::abs(static_cast<double>(whole))); };
+      values[i] = value >= kLeastSqueezed ? bits() : value <= -kLeastSqueezed ? -bits() : static_cast<int64_t>(value);
+    }
+  });
+  return {values, NullsOf(wide, count, room.nulls), INT64_MIN, INT64_MAX};
+}
+
+bool NeedNoSqueezing(const Integers& values, const duckdb::LogicalType& type) {
+  return FitsIntegers(type) || (values.min > -kLeastSqueezed && values.max < kLeastSqueezed);
+}
+
 void ApplyShortlist(duckdb::ClientContext& context, const sql::kernels::Pipeline& pipeline, Accumulators states,
                     std::vector<int64_t>& groups) {
   const sql::kernels::Shortlist& shortlist = pipeline.shortlist;
@@ -124,8 +153,8 @@ void ApplyShortlist(duckdb::ClientContext& context, const sql::kernels::Pipeline
     size_t count = std::min(kBatchRows, groups.size() - first);
     std::copy_n(&groups[first], count, some.get());
     count = judge.KeepPassing(some.get(), count);
-    if (const int64_t* of_some = ranks && count != 0 ? judge.Ranks(some.get(), count) : nullptr) {
-      leaders.Add(some.get(), of_some, count);
+    if (ranks && count != 0) {
+      leaders.Add(some.get(), judge.Ranks(some.get(), count), count);
     } else {
       unranked.append_range(std::span(some.get(), count));
     }

@@ -11,6 +11,11 @@ namespace varve::exec::kernels {
 void RankValues(const Integers& values, const duckdb::LogicalType& type, bool descends, bool nulls_first, size_t count,
                 int64_t* ranks);
 
+// Stand-ins for values of 128 bits, which RankValues orders among those that fit in 64. Near ones may tie.
+Integers Squeeze(duckdb::Vector& wide, size_t count, IntegerRoom& room);
+// Whether Squeeze would leave them as they are, or they are of a narrower type.
+bool NeedNoSqueezing(const Integers& values, const duckdb::LogicalType& type);
+
 using Accumulators = std::span<const std::unique_ptr<Accumulator>>;
 
 // Keeps those of `groups` that may pass the pipeline's shortlist, by their aggregates alone.

@@ -5,6 +5,7 @@
 
 #include "columns/integers.h"
 #include "exec/kernels/terms/calculator.h"
+#include "sql/dialect/numbers/names.h"
 
 namespace varve::exec::kernels {
 namespace {
@@ -54,6 +55,7 @@ std::optional<Rounding> RoundingOf(const std::string& name) {
   if (name == "floor") return Rounding::kDown;
   if (name == "ceil" || name == "ceiling") return Rounding::kUp;
   if (name == "trunc") return Rounding::kToZero;
+  if (name == sql::dialect::kRoundHalfEven) return Rounding::kHalfEven;
   return name == "round" ? std::optional(Rounding::kHalfAway) : std::nullopt;
 }
 
@@ -93,11 +95,41 @@ std::unique_ptr<Term> NewUnary(Terms& terms, const duckdb::Expression& expressio
                         [unary = std::move(unary)](Calculator& c, auto operands) { return unary(c, operands[0]); });
 }
 
+// A quotient's 20 places do not fit in 64 bits, but `rounded` keeps only some. It is the same to round once, to those,
+// as long as the dividend is under 10^16 of their units. Null unless `operand` is a quotient by a positive constant.
+std::unique_ptr<Term> NewRoundedQuotient(Terms& terms, const duckdb::Expression& rounded,
+                                         const duckdb::Expression& operand, Rounding rounding) {
+  constexpr int64_t kLimit = 9'999'999'999'999'999;
+  const duckdb::BoundFunctionExpression* quotient = AsCall(operand);
+  if (quotient == nullptr || quotient->function.name != sql::dialect::kNumericDivide || !IsExact(rounded.return_type))
+    return nullptr;
+  const duckdb::Value* constant = ValueOf(*quotient->children[1]);
+  if (constant == nullptr) return nullptr;
+  const duckdb::Expression& dividend = *quotient->children[0];
+  const int places = ScaleOf(rounded.return_type);
+  const int shift = places - ScaleOf(dividend.return_type) + ScaleOf(constant->type());
+  columns::Int128 divisor = columns::ClampedInteger(*constant);
+  if (std::max(std::abs(shift), places) > kMostDigits || divisor <= 0 || divisor > kLimit) return nullptr;
+  divisor *= PowerOfTen(std::max(-shift, 0));
+  const int64_t scale = PowerOfTen(std::max(shift, 0));
+  if (scale % divisor == 0) {
+    return NewUnary(terms, rounded, dividend,
+                    [factor = static_cast<int64_t>(scale / divisor)](Calculator& c, const Integers& x) {
+                      return c.Within(c.Scale(x, factor), -kLimit, kLimit);
+                    });
+  }
+  if (divisor > kLimit / PowerOfTen(places)) return nullptr;
+  return NewUnary(terms, rounded, dividend, [=](Calculator& c, const Integers& x) {
+    return c.Divide(c.Within(c.Scale(x, scale), -kLimit, kLimit), static_cast<int64_t>(divisor), rounding);
+  });
+}
+
 }  // namespace
 
 std::unique_ptr<Term> NewNumberCast(Terms& terms, const duckdb::BoundCastExpression& cast) {
   const LogicalType& from = cast.child->return_type;
   const LogicalType& to = cast.return_type;
+  if (auto term = NewRoundedQuotient(terms, cast, *cast.child, Rounding::kHalfAway)) return term;
   if (from.IsFloating()) return NewUnary(terms, cast, *cast.child, CastOfFloating(to));
   if (from.id() == LogicalTypeId::BOOLEAN) return NewUnary(terms, cast, *cast.child, CastOfExact(0, to));
   return IsExact(from) ? NewUnary(terms, cast, *cast.child, CastOfExact(ScaleOf(from), to)) : nullptr;
@@ -105,6 +137,7 @@ std::unique_ptr<Term> NewNumberCast(Terms& terms, const duckdb::BoundCastExpress
 
 std::unique_ptr<Term> NewNumberFunction(Terms& terms, const duckdb::BoundFunctionExpression& call) {
   if (call.children.empty() || call.children.size() > 2) return nullptr;
+  if (auto term = NewRoundedQuotient(terms, call, call, Rounding::kHalfAway)) return term;
   std::optional<int64_t> second;
   if (call.children.size() == 2) {
     const duckdb::Value* value = ValueOf(*call.children[1]);
@@ -116,6 +149,9 @@ std::unique_ptr<Term> NewNumberFunction(Terms& terms, const duckdb::BoundFunctio
   const duckdb::Expression& operand = *call.children[0];
   const LogicalType& from = operand.return_type;
   const std::string& name = call.function.name;
+  if (const std::optional<Rounding> rounding = RoundingOf(name); rounding && second.value_or(0) >= 0) {
+    if (auto term = NewRoundedQuotient(terms, call, operand, *rounding)) return term;
+  }
   if (IsExact(from) && IsExact(call.return_type)) {
     return NewUnary(terms, call, operand, FunctionOfExact(name, from, second, call.return_type));
   }

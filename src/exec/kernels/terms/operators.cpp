@@ -4,6 +4,7 @@
 #include "exec/kernels/terms/calculator.h"
 #include "exec/kernels/terms/number_functions.h"
 #include "exec/kernels/terms/terms.h"
+#include "sql/dialect/numbers/names.h"
 
 namespace varve::exec::kernels {
 namespace {
@@ -283,8 +284,12 @@ std::unique_ptr<Term> NewArithmetic(Terms& terms, const duckdb::BoundFunctionExp
       std::ranges::all_of(call.children, has_own_type)) {
     return std::make_unique<Extreme>(terms, call);
   }
-  static const std::map<std::string, Operation> operations = {
-      {"+", Operation::kAdd}, {"-", Operation::kSubtract}, {"*", Operation::kMultiply}, {"/", Operation::kDivide}};
+  static const std::map<std::string, Operation> operations = {{"+", Operation::kAdd},
+                                                              {"-", Operation::kSubtract},
+                                                              {"*", Operation::kMultiply},
+                                                              {"/", Operation::kDivide},
+                                                              {sql::dialect::kNumericMultiply, Operation::kMultiply},
+                                                              {sql::dialect::kCheckedDivide, Operation::kDivide}};
   const auto named = operations.find(call.function.name);
   if (named == operations.end() || call.children.size() != 2) return nullptr;
   const Operation operation = named->second;

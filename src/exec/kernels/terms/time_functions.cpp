@@ -6,6 +6,7 @@
 #include "exec/kernels/terms/calculator.h"
 #include "exec/kernels/terms/granule.h"
 #include "exec/kernels/terms/terms.h"
+#include "sql/dialect/numbers/names.h"
 
 namespace varve::exec::kernels {
 namespace {
@@ -148,7 +149,9 @@ class TimeTerms {
 
   // Seconds are added up as DuckDB does it for each type, so that they round alike.
   std::unique_ptr<Term> OfEpoch(const std::string& name, const Expression& of) {
-    if (const std::vector<const Expression*> ends = EndsOf(of); !ends.empty() && name == "epoch") {
+    const std::vector<const Expression*> ends = EndsOf(of);
+    if (!ends.empty() && name == sql::dialect::kIntervalMicros) return New(ends, Elapsed);
+    if (!ends.empty() && name == "epoch") {
       return New(ends, [](Calculator& c, Operands x) {
         const Integers micros = Elapsed(c, x);
         const Integers days = c.Divide(micros, kDay, Rounding::kToZero);

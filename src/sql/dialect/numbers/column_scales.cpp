@@ -1,0 +1,193 @@
+#include "sql/dialect/numbers/column_scales.h"
+
+#include <duckdb/common/type_visitor.hpp>
+#include <duckdb/parser/postgres_spellings.hpp>
+#include <duckdb/parser/written_values.hpp>
+#include <duckdb/planner/column_binding_map.hpp>
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/list.hpp>
+
+#include <algorithm>
+#include <map>
+
+#include "embedded/numeric_type.h"
+#include "sql/dialect/numbers/numeric_calls.h"
+#include "sql/dialect/numbers/operands.h"
+
+namespace varve::sql::dialect {
+namespace {
+
+using duckdb::ExpressionClass;
+using duckdb::LogicalOperator;
+using duckdb::LogicalType;
+using duckdb::LogicalTypeId;
+
+constexpr int kInferredWidth = embedded::kMostDigits - 1;
+constexpr const char* kUnrounded = "unrounded";
+
+// Where a decimal's scale comes from.
+enum class Scale : uint8_t {
+  kIncidental,  // From constants or integers.
+  kComputed,
+  kDeclared,  // By a table or a cast.
+};
+
+Scale OfAlternatives(Scale one, Scale other) { return one == other ? one : Scale::kComputed; }
+
+class ScaleFinder {
+ public:
+  // For each of its columns.
+  std::vector<Scale> Visit(LogicalOperator& op) {
+    std::vector<std::vector<Scale>> inputs;
+    for (const auto& child : op.children) {
+      inputs.push_back(Visit(*child));
+      if (op.type == duckdb::LogicalOperatorType::LOGICAL_MATERIALIZED_CTE) {
+        with_tables_.emplace(op.Cast<duckdb::LogicalMaterializedCTE>().table_index, inputs.front());
+      }
+    }
+    const auto bindings = op.GetColumnBindings();
+    const std::vector<Scale> own = OwnColumns(op, inputs);
+    std::vector<Scale> all;
+    for (size_t i = 0; i < bindings.size(); ++i) {
+      if (i < own.size()) columns_[bindings[i]] = own[i];
+      all.push_back(OfColumn(bindings[i]));
+    }
+    return all;
+  }
+
+ private:
+  static std::vector<Scale> OfRows(const std::vector<std::vector<Scale>>& rows) {
+    std::vector<Scale> common = rows.front();
+    for (const auto& row : rows) std::ranges::transform(common, row, common.begin(), OfAlternatives);
+    return common;
+  }
+
+  // Of its first columns. None if it reads a table, or only passes columns on.
+  std::vector<Scale> OwnColumns(LogicalOperator& op, std::vector<std::vector<Scale>> inputs) {
+    switch (op.type) {
+      using enum duckdb::LogicalOperatorType;
+      case LOGICAL_PROJECTION:
+        return OfEach(op.expressions);
+      case LOGICAL_AGGREGATE_AND_GROUP_BY:
+        return OfEach(op.expressions, OfEach(op.Cast<duckdb::LogicalAggregate>().groups));
+      case LOGICAL_WINDOW:
+      case LOGICAL_UNNEST:
+        return OfEach(op.expressions, inputs.front());
+      case LOGICAL_EXPRESSION_GET:
+        inputs.clear();
+        for (const Arguments& row : op.Cast<duckdb::LogicalExpressionGet>().expressions) inputs.push_back(OfEach(row));
+        return OfRows(inputs);
+      case LOGICAL_UNION:
+      case LOGICAL_EXCEPT:
+      case LOGICAL_INTERSECT:
+      case LOGICAL_RECURSIVE_CTE:
+        return OfRows(inputs);
+      case LOGICAL_CTE_REF:
+        return with_tables_[op.Cast<duckdb::LogicalCTERef>().cte_index];
+      default:
+        return {};
+    }
+  }
+
+  std::vector<Scale> OfEach(const Arguments& expressions, std::vector<Scale> earlier = {}) const {
+    for (const Bound& expression : expressions) earlier.push_back(Of(*expression));
+    return earlier;
+  }
+
+  Scale OfColumn(duckdb::ColumnBinding column) const {
+    const auto known = columns_.find(column);
+    return known == columns_.end() ? Scale::kDeclared : known->second;
+  }
+
+  Scale Of(const duckdb::Expression& expression) const {
+    if (!duckdb::TypeVisitor::Contains(expression.return_type, LogicalTypeId::DECIMAL)) return Scale::kIncidental;
+    if (expression.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF) {
+      return OfColumn(expression.Cast<duckdb::BoundColumnRefExpression>().binding);
+    }
+    if (IsWrittenCast(expression)) return Scale::kDeclared;
+    Scale scale = Scale::kIncidental;
+    duckdb::ExpressionIterator::EnumerateChildren(
+        expression, [&](const duckdb::Expression& operand) { scale = OfAlternatives(scale, Of(operand)); });
+    return scale;
+  }
+
+  duckdb::column_binding_map_t<Scale> columns_;
+  std::map<duckdb::idx_t, std::vector<Scale>> with_tables_;
+};
+
+[[noreturn]] void ThrowWouldRound(const std::string& value, int places) {
+  throw duckdb::OutOfRangeException(
+      "%s has more places than NUMERIC(37, %d), the type of a column that a query made; round the value, or give the "
+      "column a type with more places",
+      value, places);
+}
+
+void PassUnrounded(duckdb::DataChunk& arguments, duckdb::ExpressionState&, duckdb::Vector& result) {
+  duckdb::Vector& values = arguments.data[0];
+  if (values.GetType().id() == LogicalTypeId::VARCHAR) {
+    duckdb::BinaryExecutor::Execute<duckdb::string_t, int32_t, duckdb::string_t>(
+        values, arguments.data[1], result, arguments.size(), [&](duckdb::string_t text, int places) {
+          const duckdb::WrittenNumber number(text.GetString());
+          const duckdb::Value exact = number.IsValid() ? number.Exact() : duckdb::Value();
+          if (exact.type().id() == LogicalTypeId::DECIMAL && Trimmed(DecimalOf(exact)).places > places)
+            ThrowWouldRound(exact.ToString(), places);
+          return duckdb::StringVector::AddString(result, text);
+        });
+    return;
+  }
+  const int scale = duckdb::DecimalType::GetScale(values.GetType());
+  duckdb::BinaryExecutor::Execute<duckdb::hugeint_t, int32_t, duckdb::hugeint_t>(
+      values, arguments.data[1], result, arguments.size(), [&](duckdb::hugeint_t digits, int places) {
+        const Decimal number = Trimmed({ToInt128(digits), scale});
+        if (number.places <= places) return digits;
+        ThrowWouldRound(ValueOfDecimal(number).ToString(), places);
+      });
+}
+
+}  // namespace
+
+LogicalType WithNumericType(const LogicalType& declared) {
+  return duckdb::TypeVisitor::VisitReplace(declared, [](const LogicalType& part) {
+    return duckdb::PostgresSpellings::IsOpenNumeric(part) ? embedded::NumericType() : part;
+  });
+}
+
+void ChooseColumnScales(LogicalOperator& query, duckdb::vector<LogicalType>& types) {
+  if (!std::ranges::contains(types, LogicalTypeId::DECIMAL, &LogicalType::id)) return;
+  const std::vector<Scale> scales = ScaleFinder().Visit(query);
+  for (size_t i = 0; i < types.size(); ++i) {
+    if (types[i].id() != LogicalTypeId::DECIMAL || scales.at(i) == Scale::kDeclared ||
+        embedded::IsNumericType(types[i]))
+      continue;
+    const int places = duckdb::DecimalType::GetScale(types[i]);
+    const bool is_open = scales[i] == Scale::kIncidental && places <= embedded::kNumericPlaces;
+    types[i] = is_open ? embedded::NumericType() : LogicalType::DECIMAL(std::max(kInferredWidth, places), places);
+  }
+}
+
+bool HasInferredScale(const LogicalType& decimal) { return duckdb::DecimalType::GetWidth(decimal) == kInferredWidth; }
+
+void RefuseRounding(duckdb::ClientContext& connection, Bound& value, int places) {
+  if (IsFloat(KindOf(value))) value = BindNumericOfFloat(std::move(value), std::max(places, embedded::kNumericPlaces));
+  const bool is_finer = KindOf(value) == Kind::kNumeric && DigitsOf(value).places > places;
+  if (is_finer || IsText(value->return_type)) {
+    value = BindCall(connection, kUnrounded, std::move(value), BindConstant(duckdb::Value::INTEGER(places)));
+  }
+}
+
+duckdb::ScalarFunction UnroundedFunction() {
+  duckdb::ScalarFunction function(kUnrounded, {LogicalType::ANY, LogicalType::INTEGER}, LogicalType::ANY,
+                                  PassUnrounded);
+  function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
+  function.bind = [](duckdb::ClientContext&, duckdb::ScalarFunction& bound, Arguments& arguments) {
+    const LogicalType& given = arguments[0]->return_type;
+    bound.arguments[0] =
+        given.id() == LogicalTypeId::DECIMAL ? WidestDecimal(DigitsOf(given).places) : LogicalType::VARCHAR;
+    bound.return_type = bound.arguments[0];
+    return duckdb::unique_ptr<duckdb::FunctionData>();
+  };
+  return function;
+}
+
+}  // namespace varve::sql::dialect

@@ -1,0 +1,58 @@
+// Lengths, positions and differences of dates are integers in PostgreSQL, and bigints in DuckDB. It matters since a sum
+// of bigints is a numeric, whose quotient keeps its fraction.
+
+#include <algorithm>
+
+#include "sql/dialect/numbers/operands.h"
+#include "sql/dialect/numbers/parts.h"
+
+namespace varve::sql::dialect {
+namespace {
+
+using duckdb::LogicalType;
+
+constexpr const char* kNarrowed = "narrowed_to_integer";
+
+// Some overloads of these functions give lists.
+Bound ResolveNarrowed(duckdb::ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() != 1) return nullptr;
+  if (arguments[0]->return_type.IsIntegral()) CastInPlace(connection, arguments[0], LogicalType::INTEGER);
+  return std::move(arguments[0]);
+}
+
+void Narrow(Syntax& expression) {
+  using enum duckdb::ExpressionType;
+  if (expression->GetExpressionType() == WINDOW_NTILE || expression->GetExpressionType() == GROUPING_FUNCTION ||
+      AsCall(expression, {"length", "char_length", "character_length", "octet_length", "bit_length", "position",
+                          "strpos", "array_length", "cardinality", "json_array_length", "jsonb_array_length",
+                          "regexp_count", "regexp_instr"})) {
+    expression = MakeCall(kNarrowed, std::move(expression));
+  }
+}
+
+Bound ResolveDaysBetween(duckdb::ClientContext& connection, Arguments& operands) {
+  const auto is_date = [](const Bound& operand) { return operand->return_type == LogicalType::DATE; };
+  const auto may_be_date = [&](const Bound& operand) { return is_date(operand) || KindOf(operand) == Kind::kUntyped; };
+  if (std::ranges::none_of(operands, is_date) || !std::ranges::all_of(operands, may_be_date)) return nullptr;
+  return BindCall(connection, kNarrowed, BindCall(connection, "-", std::move(operands)));
+}
+
+// DuckDB has these for bigints only.
+Bound ResolveOfIntegers(const char* name, duckdb::ClientContext& connection, Arguments& arguments) {
+  const auto is_narrow = [](const Bound& argument) {
+    return argument->return_type == LogicalType::INTEGER || argument->return_type == LogicalType::SMALLINT;
+  };
+  if (!std::ranges::all_of(arguments, is_narrow)) return nullptr;
+  return BindCall(connection, kNarrowed, BindCall(connection, name, std::move(arguments)));
+}
+
+}  // namespace
+
+void AddIntegerResults(Rules& rules) {
+  rules.OnExpression(Narrow);
+  rules.Add(kNarrowed, ResolveNarrowed);
+  for (const char* name : {"gcd", "lcm"}) rules.Add(Replacing(name), std::bind_front(ResolveOfIntegers, name));
+  rules.Add(Replacing("-"), ResolveDaysBetween);
+}
+
+}  // namespace varve::sql::dialect

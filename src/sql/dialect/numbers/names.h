@@ -1,0 +1,23 @@
+#pragma once
+
+// The functions of numbers that PostgreSQL's dialect leaves in a plan, beside DuckDB's own.
+namespace varve::sql::dialect {
+
+// As /, // and %, but a divisor of zero is an error.
+constexpr const char* kCheckedDivide = "checked_divide";
+constexpr const char* kCheckedIntegerDivide = "checked_integer_divide";
+constexpr const char* kCheckedRemainder = "checked_remainder";
+
+// These take integers and decimals of any size, and round to the places of the call's type.
+constexpr const char* kNumericMultiply = "numeric_multiply";
+constexpr const char* kNumericDivide = "numeric_divide";
+
+constexpr const char* kNumericDivideAsText = "numeric_divide_as_text";
+constexpr const char* kNumericOfFloat = "numeric_of_float";
+constexpr const char* kRoundHalfEven = "round_half_even";
+constexpr const char* kIntervalMicros = "interval_micros";
+
+// It has the states of avg.
+constexpr const char* kNumericAverage = "numeric_avg";
+
+}  // namespace varve::sql::dialect

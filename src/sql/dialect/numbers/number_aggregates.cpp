@@ -1,0 +1,125 @@
+// Aggregates of numbers keep DuckDB's states, which kernels and partial aggregates know. Only their results differ.
+
+#include <duckdb/catalog/catalog.hpp>
+#include <duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp>
+#include <duckdb/function/function_binder.hpp>
+#include <duckdb/planner/aggregate_results.hpp>
+
+#include <algorithm>
+
+#include "embedded/average_state.h"
+#include "embedded/numeric_type.h"
+#include "sql/dialect/numbers/names.h"
+#include "sql/dialect/numbers/numeric_calls.h"
+#include "sql/dialect/numbers/operands.h"
+#include "sql/dialect/numbers/parts.h"
+
+namespace varve::sql::dialect {
+namespace {
+
+using duckdb::AggregateFunction;
+using duckdb::ClientContext;
+using duckdb::FunctionData;
+using duckdb::hugeint_t;
+using duckdb::LogicalType;
+using embedded::AverageState;
+using embedded::kMostDigits;
+using embedded::kNumericPlaces;
+
+// A variance is a square, so that of large numbers needs more room before the point.
+constexpr int kLargeVariancePlaces = 14;
+
+struct ArgumentPlaces : FunctionData {
+  explicit ArgumentPlaces(int number) : places(number) {}
+  duckdb::unique_ptr<FunctionData> Copy() const override { return duckdb::make_uniq<ArgumentPlaces>(places); }
+  bool Equals(const FunctionData& other) const override { return places == other.Cast<ArgumentPlaces>().places; }
+
+  int places;
+};
+
+struct SumByCount {
+  template <typename, typename State>
+  static void Finalize(State& state, hugeint_t& average, duckdb::AggregateFinalizeData& call) {
+    if (state.count == 0) return call.ReturnNull();
+    const int places = call.input.bind_data->Cast<ArgumentPlaces>().places;
+    const Decimal sum{ToInt128(state.sum), places};
+    const Decimal quotient = Divide(places == kNumericPlaces ? Trimmed(sum) : sum, {state.count});
+    average = ToHugeint(Rescale(quotient, duckdb::DecimalType::GetScale(call.result.GetType())));
+  }
+};
+
+duckdb::unique_ptr<FunctionData> BindAverage(ClientContext& connection, AggregateFunction& function,
+                                             Arguments& arguments) {
+  auto& plain = duckdb::Catalog::GetSystemCatalog(connection)
+                    .GetEntry<duckdb::AggregateFunctionCatalogEntry>(connection, DEFAULT_SCHEMA, "avg");
+  duckdb::ErrorData error;
+  const duckdb::optional_idx overload =
+      duckdb::FunctionBinder(connection).BindFunction("avg", plain.functions, arguments, error);
+  if (!overload.IsValid()) error.Throw();
+  function = plain.functions.GetFunctionByOffset(overload.GetIndex());
+  auto data = function.bind != nullptr ? function.bind(connection, function, arguments) : nullptr;
+  const LogicalType& type = arguments[0]->return_type;
+  if (!IsExact(KindOf(type))) return data;
+
+  using Narrow = AverageState<int64_t>;
+  function.name = kNumericAverage;
+  function.finalize = function.state_size(function) == sizeof(Narrow)
+                          ? AggregateFunction::StateFinalize<Narrow, hugeint_t, SumByCount>
+                          : AggregateFunction::StateFinalize<AverageState<hugeint_t>, hugeint_t, SumByCount>;
+  const Digits digits = DigitsOf(type);
+  // One place less lets the average of any bigints fit.
+  function.return_type =
+      WidestDecimal(type == LogicalType::BIGINT ? kMostDigits - digits.whole : std::max(digits.places, kNumericPlaces));
+  return duckdb::make_uniq<ArgumentPlaces>(digits.places);
+}
+
+Bound ConvertResult(ClientContext& connection, const std::string& aggregate, const LogicalType& argument,
+                    Bound result) {
+  const Kind kind = KindOf(argument);
+  if (aggregate == "sum") {
+    if (kind == Kind::kReal) return BindCast(connection, std::move(result), argument);
+    const bool is_narrow = kind == Kind::kInteger && argument != LogicalType::BIGINT;
+    return is_narrow ? BindCast(connection, std::move(result), LogicalType::BIGINT) : std::move(result);
+  }
+  if (!IsExact(kind)) return result;
+  if (aggregate.starts_with("stddev")) return BindNumericOfFloat(std::move(result), kNumericPlaces);
+  if (!aggregate.starts_with("var")) return result;
+  const bool is_large =
+      2 * DigitsOf(argument).whole > kMostDigits - kNumericPlaces && !embedded::IsNumericType(argument);
+  return BindNumericOfFloat(std::move(result), is_large ? kLargeVariancePlaces : kNumericPlaces);
+}
+
+constexpr const char* kToInterpolate = "to_interpolate";
+
+// DuckDB would round what lies between two decimals to their scale.
+Bound ResolveInterpolated(ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() != 1) return nullptr;
+  const Kind kind = KindOf(arguments[0]);
+  if (kind == Kind::kNumeric || kind == Kind::kReal) CastInPlace(connection, arguments[0], LogicalType::DOUBLE);
+  return std::move(arguments[0]);
+}
+
+// The parser has renamed percentile_cont, whose values are those that it orders by.
+void InterpolateDoubles(Syntax& expression) {
+  duckdb::FunctionExpression* call = AsCall(expression, {"quantile_cont"});
+  if (call == nullptr || call->children.size() != 1 || call->order_bys->orders.size() != 1) return;
+  Syntax& values = call->order_bys->orders[0].expression;
+  values = MakeCall(kToInterpolate, std::move(values));
+}
+
+}  // namespace
+
+void AddNumberAggregates(Rules& rules) {
+  for (const std::string& name : {Replacing("avg"), std::string(kNumericAverage)}) {
+    duckdb::AggregateFunctionSet average(name);
+    average.AddFunction(AggregateFunction({LogicalType::ANY}, LogicalType::ANY, nullptr, nullptr, nullptr, nullptr,
+                                          nullptr, duckdb::FunctionNullHandling::DEFAULT_NULL_HANDLING, nullptr,
+                                          BindAverage));
+    rules.Add(average);
+  }
+  duckdb::aggregate_result_converter = ConvertResult;
+  rules.Add(kToInterpolate, ResolveInterpolated);
+  rules.OnExpression(InterpolateDoubles);
+}
+
+}  // namespace varve::sql::dialect

@@ -1,0 +1,79 @@
+// Casts to numeric, with and without a precision.
+
+#include <duckdb/parser/expression/cast_expression.hpp>
+#include <duckdb/parser/expression/constant_expression.hpp>
+#include <duckdb/parser/postgres_spellings.hpp>
+#include <duckdb/parser/written_values.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+
+#include "embedded/numeric_type.h"
+#include "sql/dialect/numbers/column_scales.h"
+#include "sql/dialect/numbers/numeric_calls.h"
+#include "sql/dialect/numbers/operands.h"
+#include "sql/dialect/numbers/parts.h"
+
+namespace varve::sql::dialect {
+namespace {
+
+using duckdb::ClientContext;
+using duckdb::ExpressionClass;
+using duckdb::LogicalType;
+using duckdb::LogicalTypeId;
+
+// DuckDB reads 1e9 as a DOUBLE. One that no decimal holds stays so.
+void ReadExponentExactly(Syntax& expression) {
+  if (expression->GetExpressionClass() != ExpressionClass::CONSTANT) return;
+  duckdb::Value& value = expression->Cast<duckdb::ConstantExpression>().value;
+  if (value.type() != LogicalType::DOUBLE || value.IsNull()) return;
+  const duckdb::WrittenNumber number(fmt::to_string(duckdb::DoubleValue::Get(value)));
+  if (!number.IsValid()) return;
+  if (duckdb::Value exact = number.TryExact(); exact.type().id() == LogicalTypeId::DECIMAL) value = std::move(exact);
+}
+
+// The binder itself gives a literal in quotes or a parameter the type that holds its digits.
+void RedirectBareCast(Syntax& expression) {
+  if (expression->GetExpressionClass() != ExpressionClass::CAST) return;
+  auto& cast = expression->Cast<duckdb::CastExpression>();
+  if (!duckdb::PostgresSpellings::IsOpenNumeric(cast.cast_type) || cast.try_cast) return;
+  if (TextOf(*cast.child) != nullptr || cast.child->GetExpressionClass() == ExpressionClass::PARAMETER) return;
+  expression = MakeCall(kAsNumeric, std::move(cast.child));
+}
+
+Bound ResolveBareCast(ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() != 1) return nullptr;
+  Bound& operand = arguments[0];
+  const LogicalType from = operand->return_type;
+  if (IsFloat(KindOf(from))) return BindNumericOfFloat(connection, std::move(operand));
+  if (from.id() == LogicalTypeId::DECIMAL) {
+    // It changes no value, but tells a new table that the column's scale is no longer declared.
+    return duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(operand), from, duckdb::DefaultCasts::NopCast);
+  }
+  if (from.IsIntegral()) return BindCast(connection, std::move(operand), DecimalWith(DigitsOf(from)));
+  if (const std::optional<duckdb::Value> text = IsText(from) ? ValueOf(connection, *operand) : std::nullopt) {
+    if (const duckdb::WrittenNumber number(text->ToString()); number.IsValid()) return BindConstant(number.Exact());
+  }
+  return from.id() == LogicalTypeId::BIGNUM ? std::move(operand)
+                                            : BindCast(connection, std::move(operand), embedded::NumericType());
+}
+
+void BeforeCastToDecimal(ClientContext& connection, Bound& operand, const LogicalType& target, bool tries) {
+  if (target.id() != LogicalTypeId::DECIMAL || !target.AuxInfo() || tries) return;
+  const int places = duckdb::DecimalType::GetScale(target);
+  if (HasInferredScale(target)) {
+    RefuseRounding(connection, operand, places);
+  } else if (IsFloat(KindOf(operand))) {
+    operand = BindNumericOfFloat(std::move(operand), places);
+  }
+}
+
+}  // namespace
+
+void AddNumberCasts(Rules& rules) {
+  rules.OnExpression(ReadExponentExactly);
+  rules.OnExpression(RedirectBareCast);
+  rules.Add(kAsNumeric, ResolveBareCast);
+  rules.OnCast(BeforeCastToDecimal);
+  rules.Add(UnroundedFunction());
+}
+
+}  // namespace varve::sql::dialect

@@ -1,0 +1,190 @@
+#include "sql/dialect/numbers/numeric_calls.h"
+
+#include <duckdb/common/exception/binder_exception.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
+
+#include <limits>
+
+#include "embedded/numeric_type.h"
+#include "sql/dialect/numbers/names.h"
+#include "sql/dialect/numbers/operands.h"
+
+namespace varve::sql::dialect {
+namespace {
+
+using duckdb::DataChunk;
+using duckdb::ExpressionState;
+using duckdb::hugeint_t;
+using duckdb::idx_t;
+using duckdb::LogicalType;
+using duckdb::ScalarFunction;
+using duckdb::Vector;
+
+// Reads integers and decimals of any size, since DuckDB's cast to the widest costs more than a product.
+class ExactColumn {
+ public:
+  ExactColumn(Vector& column, idx_t count)
+      : type_(column.GetType().InternalType()),
+        places_(DigitsOf(column.GetType()).places),
+        has_idle_zeros_(embedded::IsNumericType(column.GetType())) {
+    column.ToUnifiedFormat(count, format_);
+  }
+
+  bool IsNull(idx_t row) const { return !format_.validity.RowIsValid(format_.sel->get_index(row)); }
+  Decimal operator[](idx_t row) const { return {DigitsAt(format_.sel->get_index(row)), places_}; }
+  // With the places that it would have in PostgreSQL, as far as we know them.
+  Decimal AsShown(idx_t row) const { return has_idle_zeros_ ? Trimmed((*this)[row]) : (*this)[row]; }
+
+ private:
+  template <typename T>
+  T At(idx_t index) const {
+    return duckdb::Load<T>(format_.data + index * sizeof(T));
+  }
+
+  Int128 DigitsAt(idx_t index) const {
+    switch (type_) {
+      using enum duckdb::PhysicalType;
+      case INT8:
+        return At<int8_t>(index);
+      case INT16:
+        return At<int16_t>(index);
+      case INT32:
+        return At<int32_t>(index);
+      case INT64:
+        return At<int64_t>(index);
+      case UINT8:
+        return At<uint8_t>(index);
+      case UINT16:
+        return At<uint16_t>(index);
+      case UINT32:
+        return At<uint32_t>(index);
+      case UINT64:
+        return At<uint64_t>(index);
+      default:
+        return ToInt128(At<hugeint_t>(index));
+    }
+  }
+
+  duckdb::PhysicalType type_;
+  int places_;
+  bool has_idle_zeros_;
+  duckdb::UnifiedVectorFormat format_;
+};
+
+// `compute` gets both columns, and a row in which neither is NULL.
+template <typename Result>
+[[gnu::flatten]] void ComputeRows(DataChunk& operands, Vector& result, const auto& compute) {
+  const bool is_constant = operands.AllConstant();
+  const idx_t count = is_constant ? 1 : operands.size();
+  const ExactColumn left(operands.data[0], count);
+  const ExactColumn right(operands.data[1], count);
+  result.SetVectorType(duckdb::VectorType::FLAT_VECTOR);
+  auto* out = duckdb::FlatVector::GetData<Result>(result);
+  for (idx_t row = 0; row < count; ++row) {
+    if (left.IsNull(row) || right.IsNull(row)) {
+      duckdb::FlatVector::SetNull(result, row, true);
+    } else {
+      out[row] = compute(left, right, row);
+    }
+  }
+  if (is_constant) result.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
+}
+
+void MultiplyRows(DataChunk& operands, ExpressionState&, Vector& result) {
+  const int places = duckdb::DecimalType::GetScale(result.GetType());
+  ComputeRows<hugeint_t>(operands, result, [=](const ExactColumn& left, const ExactColumn& right, idx_t row) {
+    return ToHugeint(Multiply(left[row], right[row], places));
+  });
+}
+
+void DivideRows(DataChunk& operands, ExpressionState&, Vector& result) {
+  const int places = duckdb::DecimalType::GetScale(result.GetType());
+  ComputeRows<hugeint_t>(operands, result, [=](const ExactColumn& left, const ExactColumn& right, idx_t row) {
+    return ToHugeint(Divide(left.AsShown(row), right.AsShown(row), places));
+  });
+}
+
+void DivideRowsAsText(DataChunk& operands, ExpressionState&, Vector& result) {
+  ComputeRows<duckdb::string_t>(operands, result, [&](const ExactColumn& left, const ExactColumn& right, idx_t row) {
+    return duckdb::StringVector::AddString(result,
+                                           ValueOfDecimal(Divide(left.AsShown(row), right.AsShown(row))).ToString());
+  });
+}
+
+int TrustedDigitsOf(const LogicalType& type) {
+  return KindOf(type) == Kind::kReal ? std::numeric_limits<float>::digits10 : std::numeric_limits<double>::digits10;
+}
+
+void ConvertFloats(DataChunk& operands, ExpressionState&, Vector& result) {
+  Vector& floats = operands.data[0];
+  const int places = duckdb::DecimalType::GetScale(result.GetType());
+  const int digits = TrustedDigitsOf(floats.GetType());
+  const auto convert = [&](double number) { return ToHugeint(Rescale(DecimalOfFloat(number, digits), places)); };
+  if (KindOf(floats.GetType()) == Kind::kReal) {
+    duckdb::UnaryExecutor::Execute<float, hugeint_t>(floats, result, operands.size(), convert);
+  } else {
+    duckdb::UnaryExecutor::Execute<double, hugeint_t>(floats, result, operands.size(), convert);
+  }
+}
+
+ScalarFunction Define(const char* name, size_t operands, duckdb::scalar_function_t compute,
+                      const LogicalType& result = duckdb::LogicalTypeId::DECIMAL) {
+  using Data = duckdb::unique_ptr<duckdb::FunctionData>;
+  ScalarFunction function(name, duckdb::vector<LogicalType>(operands, LogicalType::ANY), result, std::move(compute));
+  function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
+  function.bind = [](duckdb::ClientContext&, ScalarFunction& named, Arguments&) -> Data {
+    throw duckdb::BinderException("No function matches: %s is for plans only", named.name);
+  };
+  // With these two, a call that is read from a plan is not bound again, and keeps its type.
+  function.serialize = [](duckdb::Serializer&, duckdb::optional_ptr<duckdb::FunctionData>, const ScalarFunction&) {};
+  function.deserialize = [](duckdb::Deserializer&, ScalarFunction&) -> Data { return nullptr; };
+  return function;
+}
+
+ScalarFunction Product() { return Define(kNumericMultiply, 2, MultiplyRows); }
+ScalarFunction Quotient() { return Define(kNumericDivide, 2, DivideRows); }
+ScalarFunction QuotientAsText() { return Define(kNumericDivideAsText, 2, DivideRowsAsText, LogicalType::VARCHAR); }
+ScalarFunction Conversion() { return Define(kNumericOfFloat, 1, ConvertFloats); }
+
+template <typename... Operand>
+Bound Call(ScalarFunction function, const LogicalType& type, Operand... operands) {
+  Arguments list;
+  (list.push_back(std::move(operands)), ...);
+  function.return_type = type;
+  return duckdb::make_uniq<duckdb::BoundFunctionExpression>(type, std::move(function), std::move(list), nullptr);
+}
+
+}  // namespace
+
+Bound BindProduct(Bound left, Bound right, int places) {
+  return Call(Product(), WidestDecimal(places), std::move(left), std::move(right));
+}
+
+Bound BindQuotient(Bound dividend, Bound divisor, int places) {
+  return Call(Quotient(), WidestDecimal(places), std::move(dividend), std::move(divisor));
+}
+
+Bound BindQuotientAsText(Bound dividend, Bound divisor) {
+  return Call(QuotientAsText(), LogicalType::VARCHAR, std::move(dividend), std::move(divisor));
+}
+
+Bound BindNumericOfFloat(Bound number, int places) {
+  return Call(Conversion(), WidestDecimal(places), std::move(number));
+}
+
+Bound BindNumericOfFloat(duckdb::ClientContext& connection, Bound number) {
+  const std::optional<duckdb::Value> value = ValueOf(connection, *number);
+  if (!value || value->IsNull()) return BindNumericOfFloat(std::move(number), embedded::kNumericPlaces);
+  const auto constant = value->GetValue<double>();
+  Bound exact = std::isfinite(constant)
+                    ? TryBindDecimal(Trimmed(DecimalOfFloat(constant, TrustedDigitsOf(value->type()))))
+                    : nullptr;
+  // As with 'NaN'::numeric, a constant that no decimal holds stays a float.
+  return exact ? std::move(exact) : std::move(number);
+}
+
+void AddNumericCalls(Rules& rules) {
+  for (const ScalarFunction& function : {Product(), Quotient(), QuotientAsText(), Conversion()}) rules.Add(function);
+}
+
+}  // namespace varve::sql::dialect

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "sql/dialect/rules.h"
+
+// Calls of the functions that compute in decimal.h's way. SQL cannot name them, since the caller chooses their type.
+namespace varve::sql::dialect {
+
+// Each gives a DECIMAL(38, places).
+Bound BindProduct(Bound left, Bound right, int places);
+Bound BindQuotient(Bound dividend, Bound divisor, int places);
+Bound BindNumericOfFloat(Bound number, int places);
+
+// With all the places that PostgreSQL shows.
+Bound BindQuotientAsText(Bound dividend, Bound divisor);
+
+// As a cast to numeric without a precision: a constant keeps the places that it has.
+Bound BindNumericOfFloat(duckdb::ClientContext& connection, Bound number);
+
+// Workers find them by name.
+void AddNumericCalls(Rules& rules);
+
+}  // namespace varve::sql::dialect

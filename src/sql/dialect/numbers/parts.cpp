@@ -1,0 +1,20 @@
+#include "sql/dialect/numbers/parts.h"
+
+#include "sql/dialect/numbers/numeric_calls.h"
+#include "sql/dialect/subjects.h"
+
+namespace varve::sql::dialect {
+
+void AddNumbers(Rules& rules) {
+  AddArithmetic(rules);
+  AddIntegerResults(rules);
+  AddMathFunctions(rules);
+  AddNumberAggregates(rules);
+  AddNumberCasts(rules);
+  AddNumberTemplates(rules);
+  AddNumericCalls(rules);
+  AddShownPlaces(rules);
+  AddTimeFields(rules);
+}
+
+}  // namespace varve::sql::dialect

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "sql/dialect/rules.h"
+
+// The parts of the subject of numbers. Each is in the file of its name.
+namespace varve::sql::dialect {
+
+// A cast to numeric without a precision, as a function.
+constexpr const char* kAsNumeric = "as_numeric";
+
+void AddArithmetic(Rules& rules);
+void AddIntegerResults(Rules& rules);
+void AddMathFunctions(Rules& rules);
+void AddNumberAggregates(Rules& rules);
+void AddNumberCasts(Rules& rules);
+void AddNumberTemplates(Rules& rules);
+void AddShownPlaces(Rules& rules);
+void AddTimeFields(Rules& rules);
+
+}  // namespace varve::sql::dialect

@@ -1,0 +1,112 @@
+// extract gives a numeric and date_part a double, so dividing either keeps the fraction. Seconds have theirs too.
+
+#include <duckdb/common/enums/date_part_specifier.hpp>
+
+#include <algorithm>
+
+#include "embedded/numeric_type.h"
+#include "sql/dialect/numbers/names.h"
+#include "sql/dialect/numbers/operands.h"
+#include "sql/dialect/numbers/parts.h"
+
+namespace varve::sql::dialect {
+namespace {
+
+using duckdb::ClientContext;
+using duckdb::DatePartSpecifier;
+using duckdb::LogicalType;
+
+constexpr const char* kExtract = "extract_numeric";
+constexpr int kSecondPlaces = 6;
+constexpr int kMillisecondPlaces = 3;
+// The hours of an interval need the most.
+constexpr int kFieldDigits = 10;
+// Of the seconds since 1970, which last for 31,000 years so. With their fraction, they fit in 64 bits.
+constexpr int kEpochDigits = 12;
+
+// Empty unless it is one constant.
+std::optional<DatePartSpecifier> FieldOf(ClientContext& connection, const Arguments& arguments) {
+  const std::optional<duckdb::Value> name = arguments.size() == 2 ? ValueOf(connection, *arguments[0]) : std::nullopt;
+  DatePartSpecifier field{};
+  return name && duckdb::TryGetDatePartSpecifier(name->ToString(), field) ? std::optional(field) : std::nullopt;
+}
+
+Bound BindField(ClientContext& connection, const char* field, Bound time) {
+  return BindCall(connection, "date_part", BindConstant(field), std::move(time));
+}
+
+Bound MovePoint(ClientContext& connection, Bound micros, int places) {
+  return BindCall(connection, Replacing("*"), std::move(micros), TryBindDecimal({1, places}));
+}
+
+Bound BindSeconds(ClientContext& connection, DatePartSpecifier field, Bound time) {
+  Bound micros = BindCast(connection, BindField(connection, "microseconds", std::move(time)),
+                          DecimalWith({.whole = kFieldDigits}));
+  return MovePoint(connection, std::move(micros),
+                   field == DatePartSpecifier::SECOND ? kSecondPlaces : kMillisecondPlaces);
+}
+
+// Unlike DuckDB's epoch_us, it gives a year 365.25 days.
+void MeasureIntervals(duckdb::DataChunk& arguments, duckdb::ExpressionState&, duckdb::Vector& result) {
+  using duckdb::Interval;
+  duckdb::UnaryExecutor::Execute<duckdb::interval_t, int64_t>(
+      arguments.data[0], result, arguments.size(), [](duckdb::interval_t span) {
+        constexpr int64_t kBeyondTwelveMonths = 21 * Interval::MICROS_PER_DAY / 4;
+        const Int128 micros =
+            Interval::GetMicro(span) + Int128{span.months / Interval::MONTHS_PER_YEAR} * kBeyondTwelveMonths;
+        if (micros != static_cast<int64_t>(micros))
+          throw duckdb::OutOfRangeException("The interval is too long to count its microseconds");
+        return static_cast<int64_t>(micros);
+      });
+}
+
+Bound BindEpoch(ClientContext& connection, Bound time) {
+  if (time->return_type == LogicalType::DATE) {
+    Bound seconds = BindCast(connection, BindField(connection, "epoch", std::move(time)), LogicalType::BIGINT);
+    return BindCast(connection, std::move(seconds), DecimalWith({.whole = kEpochDigits}));
+  }
+  if (time->return_type == LogicalType::TIME_TZ) {
+    return BindCast(connection, BindField(connection, "epoch", std::move(time)),
+                    DecimalWith({kFieldDigits, kSecondPlaces}));
+  }
+  const char* function = time->return_type == LogicalType::INTERVAL ? kIntervalMicros : "epoch_us";
+  Bound seconds = MovePoint(connection, BindCall(connection, function, std::move(time)), kSecondPlaces);
+  return BindCast(connection, std::move(seconds), DecimalWith({kEpochDigits, kSecondPlaces}));
+}
+
+Bound ResolveExtract(ClientContext& connection, Arguments& arguments) {
+  using enum DatePartSpecifier;
+  const std::optional<DatePartSpecifier> field = FieldOf(connection, arguments);
+  if (field == SECOND || field == MILLISECONDS) return BindSeconds(connection, *field, std::move(arguments[1]));
+  if (field == EPOCH) return BindEpoch(connection, std::move(arguments[1]));
+  Bound value = BindCall(connection, "date_part", std::move(arguments));
+  if (!field) return value;
+  return BindCast(connection, std::move(value),
+                  field == JULIAN_DAY ? embedded::NumericType() : DecimalWith({.whole = kFieldDigits}));
+}
+
+Bound ResolveDatePart(ClientContext& connection, Arguments& arguments) {
+  const std::optional<DatePartSpecifier> field = FieldOf(connection, arguments);
+  if (!field) return nullptr;
+  const bool has_fraction = field == DatePartSpecifier::SECOND || field == DatePartSpecifier::MILLISECONDS;
+  Bound value = has_fraction ? BindSeconds(connection, *field, std::move(arguments[1]))
+                             : BindCall(connection, "date_part", std::move(arguments));
+  return BindCast(connection, std::move(value), LogicalType::DOUBLE);
+}
+
+// The parser writes extract as date_part, and names the schema.
+void RedirectExtract(Syntax& expression) {
+  duckdb::FunctionExpression* call = AsCall(expression, {"date_part"});
+  if (call != nullptr && call->schema == DEFAULT_SCHEMA) call->function_name = kExtract;
+}
+
+}  // namespace
+
+void AddTimeFields(Rules& rules) {
+  rules.OnExpression(RedirectExtract);
+  rules.Add(kExtract, ResolveExtract);
+  rules.Add(Replacing("date_part"), ResolveDatePart);
+  rules.Add(duckdb::ScalarFunction(kIntervalMicros, {LogicalType::INTERVAL}, LogicalType::BIGINT, MeasureIntervals));
+}
+
+}  // namespace varve::sql::dialect
