@@ -50,5 +50,5 @@ would move them again. So a commit records whether it changed a temporary table.
 
 With the acting out gone, `Session` was split. `RequestGuard` decides without I/O, and is tested against a model that
 keeps in plain text what the guard knows by hashes. `SessionTransaction` has all that ends with a transaction, so a
-destructor replaces a list of twelve resets. `SessionState` gives snapshots and contexts, and `WriteRunner` stages, retries
+destructor replaces a list of resets. `SessionState` gives snapshots and contexts, and `WriteRunner` stages, retries
 and commits. A query by itself no longer copies its context, nor allocates a trace at each Sync. That gain was not timed.
