@@ -20,3 +20,15 @@ The rule only counts delimiters, in the fields that the scan has split anyway. T
   values. So a record is also refused if each of its lines is a row. The header is judged too, as it can swallow rows.
 - The cost is highest in narrow files. With one column, nearly any value of several lines needs the flag; with two, so
   does `1,"5 Oak St` before `Reno, NV"`. A quoted header no longer spares a file.
+
+## Speed
+
+Seconds to load 3 million rows of four columns, in four alternating runs on three cores of a busy machine:
+
+| Text | 0.2.0 | The rule |
+|---|---|---|
+| No quotes | 1.07 to 1.65 | 1.07 to 1.49 |
+| One quoted field a row | 1.32 to 1.69 | 1.40 to 1.62 |
+| One value of two lines a row | 1.40 to 1.90 | 1.29 to 2.57 (the others up to 1.64) |
+
+The last was about a tenth slower in every run until records with too few delimiters for two rows skipped the check.

@@ -39,6 +39,12 @@ void CheckText(std::string_view record, const CsvDialect& dialect) {
   if (dialect.is_postgres && record.contains('\0')) throw Error(code, "it has a zero byte; {}", kEncodingAdvice);
 }
 
+// Spares most records the check, as it takes several lines and the delimiters of two rows.
+bool MayHaveTwoReadings(std::string_view record, const CsvShape& shape) {
+  return shape.dialect.refuses_two_readings && (record.contains('\n') || record.contains('\r')) &&
+         std::cmp_greater_equal(std::ranges::count(record, shape.dialect.delimiter), 2 * (shape.width() - 1));
+}
+
 void CheckCount(std::vector<CsvField>& fields, const CsvShape& shape) {
   const size_t expected = shape.width();
   const bool ends_empty = fields.back().value_or("").empty();
@@ -76,10 +82,9 @@ bool NextCsvRow(RecordReader& records, const CsvShape& shape, std::vector<CsvFie
         throw Error(sqlstate::kBadFile, "some lines end in a bare CR and some do not; quote a value that has one");
       }
       CheckText(text, shape.dialect);
+      const bool is_doubtful = MayHaveTwoReadings(text, shape);
       SplitRecord(*record, shape.dialect, fields, shape.width());
-      if (shape.dialect.refuses_two_readings && (text.contains('\n') || text.contains('\r'))) {
-        RefuseTwoReadings(fields, shape.width(), shape.dialect.delimiter, records.line());
-      }
+      if (is_doubtful) RefuseTwoReadings(fields, shape.width(), shape.dialect.delimiter, records.line());
       CheckCount(fields, shape);
       return true;
     } catch (const Error& error) {
