@@ -19,6 +19,10 @@
 - **Rejected:** mapping an unpacked page from a file, which would put unchecked bytes on disk.
 - **Cost:** such a dictionary is unpacked up to once for each chunk of rows. 3,000 values of 100 KB, drawn at random from
   600, loaded in 2.2 s. So is a page of split values of over 16 bytes. Levels and `BOOLEAN`s are held whole.
-- **Still open:** that last case gets `53200` if the dictionary does not fit. A chunk's rows are chosen before any page's
-  header is read, so nothing there knows the entries' size.
+- **The last case** got `53200`, since a chunk's rows were chosen before any page's header was read, and each row copied
+  its entry. Now the dictionary's own header sizes the chunks, and each batch of values gets a small dictionary of its
+  distinct entries, which its rows share. Those come from the disk (bug 411). Two columns like that of bug 387 load on
+  512 MB in 3.0 to 3.9 s.
+- **Limit:** chunks are sized by the mean entry, as they are by the mean value in plain pages. Many different, far
+  longer entries in adjacent rows still have to fit at once.
 - **Test:** The last three in tests/integration/loads/test_load_memory.py, and tests/integration/loads/test_large_pages.py.

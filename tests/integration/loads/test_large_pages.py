@@ -1,5 +1,6 @@
 """Parquet pages that a small node unpacks piece by piece load exactly, or are refused if damaged."""
 
+import hashlib
 import random
 import uuid
 
@@ -154,20 +155,31 @@ def test_duckdb_s_large_dictionary_of_repeated_values(cluster, loads, entries, r
     assert cluster.sql(right) == [(rows,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 165: the footer hides the repeats")
-def test_a_large_dictionary_whose_repeats_the_footer_hides(loads):
+def test_a_large_dictionary_whose_repeats_the_footer_hides(cluster, loads):
     values = [random.Random(n).randbytes(200_000) for n in range(200)] * 3
     loads.load(loads.parquet({"b": pa.array(values, pa.binary(200_000))}, write_statistics=False))
+    expected = sorted((hashlib.md5(value).hexdigest(),) for value in values)
+    assert cluster.sql(f"SELECT md5(b) FROM {loads.table} ORDER BY 1") == expected
 
 
-def test_a_dictionary_that_fits_is_held_and_shares_its_long_entry(make_cluster, tmp_path):
+@pytest.mark.parametrize("names", ["x", "xy"])
+def test_rows_share_a_large_dictionary_s_long_entry(make_cluster, tmp_path, names):
     cluster, path = make_cluster(workers=1, coordinator_memory="512MB"), tmp_path / "traces.parquet"
     text = "CASE WHEN i % 2 = 0 THEN repeat('stack trace ', 10000) ELSE repeat(md5((i % 8000)::TEXT), 150) END"
-    rows = f"SELECT {text} AS x FROM range(30000) r(i)"
+    rows = f"SELECT {', '.join(f'{text} AS {name}' for name in names)} FROM range(30000) r(i)"
     with duckdb.connect() as writer:
         writer.sql(f"COPY ({rows}) TO '{path}'")
     cluster.load("traces", path)
-    assert cluster.sql("SELECT count(*) FROM traces") == [(30000,)]
+    assert cluster.sql(f"SELECT sum(strlen({names[-1]})) FROM traces") == [(15000 * (120_000 + 4800),)]
+
+
+def test_dictionaries_on_the_disk_serve_nulls_lists_and_numbers(loads):
+    draw = random.Random(8)
+    texts = [None, "", *(draw.randbytes(draw.randrange(40)).hex() for _ in range(150_000))]
+    columns = {"id": range(240_000), "numbers": [[draw.getrandbits(60) for _ in range(3)] for _ in range(240_000)]}
+    columns["texts"] = [[*draw.choices(texts, k=2), None] if n % 9 else None for n in columns["id"]]
+    columns |= {name: [draw.choice(texts) if n % 20_000 > 5000 else None for n in columns["id"]] for name in "ab"}
+    check_load(loads, columns, group_rows=120_000, dictionary_pagesize_limit=1 << 30)
 
 
 def test_several_files_with_dictionaries_of_wide_entries_load_together(make_cluster, tmp_path):
@@ -178,10 +190,7 @@ def test_several_files_with_dictionaries_of_wide_entries_load_together(make_clus
     assert cluster.sql("SELECT count(*) FROM days") == [(300_000,)]
 
 
-TOO_LARGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 411: the dictionary does not fit")
-
-
-@pytest.mark.parametrize("categories", [500_000, pytest.param(700_000, marks=TOO_LARGE)])
+@pytest.mark.parametrize("categories", [500_000, 700_000, 3_000_000])
 def test_a_categorical_column_s_dictionary_is_not_read_again_for_each_chunk(make_cluster, tmp_path, categories):
     cluster, draw = make_cluster(workers=1, coordinator_memory="512MB"), random.Random(7)
     entries = [draw.randbytes(18).hex() for _ in range(categories)]
