@@ -52,9 +52,14 @@ std::optional<hugeint_t> NumberBeforeCast(const duckdb::Value& limit, const Logi
 
 }  // namespace
 
-// The bound is inclusive, so it holds whichever way a division above rounds.
+// The bound is inclusive, so it holds whichever way the limit is rounded.
 std::optional<catalog::Predicate::Bound> BoundBeforeCast(const duckdb::Value& limit, const LogicalType& source,
                                                          Side side) {
+  if (source.id() == LogicalTypeId::FLOAT && limit.type().id() == LogicalTypeId::DOUBLE) {
+    duckdb::Value nearest = limit;
+    if (!nearest.DefaultTryCastAs(source)) return std::nullopt;
+    return catalog::Predicate::Bound{embedded::OrderKey(nearest)};
+  }
   const bool instants = IsInstant(source.id()) && IsInstant(limit.type().id());
   const auto count = instants ? InstantBeforeCast(limit, source.id(), side) : NumberBeforeCast(limit, source);
   if (!count) return std::nullopt;

@@ -2,8 +2,8 @@
 
 #include <duckdb/catalog/catalog.hpp>
 #include <duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp>
-#include <duckdb/common/exception/binder_exception.hpp>
 #include <duckdb/common/vector_operations/vector_operations.hpp>
+#include <duckdb/function/function_binder.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 
 #include "embedded/numeric_type.h"
@@ -117,7 +117,10 @@ ScalarFunction CheckedFunction() {
   const auto bind = [](ClientContext& connection, ScalarFunction& function, Arguments& operands) {
     auto& plain = duckdb::Catalog::GetSystemCatalog(connection)
                       .GetEntry<duckdb::ScalarFunctionCatalogEntry>(connection, DEFAULT_SCHEMA, kDivision.plain);
-    function = plain.functions.GetFunctionByArguments(connection, {operands[0]->return_type, operands[1]->return_type});
+    duckdb::ErrorData error;
+    const auto overload = duckdb::FunctionBinder(connection).BindFunction(plain.name, plain.functions, operands, error);
+    if (!overload.IsValid()) error.Throw();
+    function = plain.functions.GetFunctionByOffset(overload.GetIndex());
     auto data = function.bind != nullptr ? function.bind(connection, function, operands) : nullptr;
     AddCheck(function, kDivision);
     return data;

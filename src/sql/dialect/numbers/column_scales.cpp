@@ -101,14 +101,26 @@ class ScaleFinder {
   }
 
   Scale Of(const duckdb::Expression& expression) const {
-    if (!duckdb::TypeVisitor::Contains(expression.return_type, LogicalTypeId::DECIMAL)) return Scale::kIncidental;
-    if (expression.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF) {
-      return OfColumn(expression.Cast<duckdb::BoundColumnRefExpression>().binding);
+    const bool is_wide_integer = expression.return_type.id() == LogicalTypeId::HUGEINT;
+    if (!is_wide_integer && !duckdb::TypeVisitor::Contains(expression.return_type, LogicalTypeId::DECIMAL))
+      return Scale::kIncidental;
+    switch (expression.GetExpressionClass()) {
+      case ExpressionClass::BOUND_COLUMN_REF:
+        return OfColumn(expression.Cast<duckdb::BoundColumnRefExpression>().binding);
+      case ExpressionClass::BOUND_FUNCTION:
+        if (!is_wide_integer && !expression.IsFoldable()) return Scale::kComputed;
+        break;
+      default:
+        if (IsWrittenCast(expression)) return is_wide_integer ? Scale::kIncidental : Scale::kDeclared;
     }
-    if (IsWrittenCast(expression)) return Scale::kDeclared;
+    // The sum of bigints is a numeric too.
+    const bool aggregates =
+        expression.GetExpressionClass() == ExpressionClass::BOUND_AGGREGATE || expression.IsWindow();
     Scale scale = Scale::kIncidental;
-    duckdb::ExpressionIterator::EnumerateChildren(
-        expression, [&](const duckdb::Expression& operand) { scale = OfAlternatives(scale, Of(operand)); });
+    duckdb::ExpressionIterator::EnumerateChildren(expression, [&](const duckdb::Expression& operand) {
+      const bool sums_bigints = is_wide_integer && aggregates && operand.return_type.id() == LogicalTypeId::BIGINT;
+      scale = OfAlternatives(scale, sums_bigints ? Scale::kComputed : Of(operand));
+    });
     return scale;
   }
 
@@ -154,13 +166,13 @@ LogicalType WithNumericType(const LogicalType& declared) {
 }
 
 void ChooseColumnScales(LogicalOperator& query, duckdb::vector<LogicalType>& types) {
-  if (!std::ranges::contains(types, LogicalTypeId::DECIMAL, &LogicalType::id)) return;
+  if (std::ranges::none_of(types, [](const LogicalType& type) { return KindOf(type) == Kind::kNumeric; })) return;
   const std::vector<Scale> scales = ScaleFinder().Visit(query);
   for (size_t i = 0; i < types.size(); ++i) {
-    if (types[i].id() != LogicalTypeId::DECIMAL || scales.at(i) == Scale::kDeclared ||
-        embedded::IsNumericType(types[i]))
+    if (scales.at(i) == Scale::kDeclared || KindOf(types[i]) != Kind::kNumeric || embedded::IsNumericType(types[i]))
       continue;
-    const int places = duckdb::DecimalType::GetScale(types[i]);
+    if (types[i].IsIntegral() && scales[i] != Scale::kComputed) continue;
+    const int places = DigitsOf(types[i]).places;
     const bool is_open = scales[i] == Scale::kIncidental && places <= embedded::kNumericPlaces;
     types[i] = is_open ? embedded::NumericType() : LogicalType::DECIMAL(std::max(kInferredWidth, places), places);
   }

@@ -89,22 +89,28 @@ Bound ConvertResult(ClientContext& connection, const std::string& aggregate, con
   return BindNumericOfFloat(std::move(result), is_large ? kLargeVariancePlaces : kNumericPlaces);
 }
 
-constexpr const char* kToInterpolate = "to_interpolate";
+constexpr const char* kAsDouble = "fraction_as_double";
 
 // DuckDB would round what lies between two decimals to their scale.
-Bound ResolveInterpolated(ClientContext& connection, Arguments& arguments) {
+Bound ResolveAsDouble(ClientContext& connection, Arguments& arguments) {
   if (arguments.size() != 1) return nullptr;
   const Kind kind = KindOf(arguments[0]);
   if (kind == Kind::kNumeric || kind == Kind::kReal) CastInPlace(connection, arguments[0], LogicalType::DOUBLE);
   return std::move(arguments[0]);
 }
 
-// The parser has renamed percentile_cont, whose values are those that it orders by.
-void InterpolateDoubles(Syntax& expression) {
-  duckdb::FunctionExpression* call = AsCall(expression, {"quantile_cont"});
-  if (call == nullptr || call->children.size() != 1 || call->order_bys->orders.size() != 1) return;
-  Syntax& values = call->order_bys->orders[0].expression;
-  values = MakeCall(kToInterpolate, std::move(values));
+// The parser has renamed percentile_cont and percentile_disc, whose values are those that they order by.
+void ComputePercentilesInDoubles(Syntax& expression) {
+  duckdb::FunctionExpression* call = AsCall(expression, {"quantile_cont", "quantile_disc", "median"});
+  if (call == nullptr || call->children.empty()) return;
+  const auto as_double = [](Syntax& number) { number = MakeCall(kAsDouble, std::move(number)); };
+  const bool orders_values =
+      call->function_name != "median" && call->children.size() == 1 && call->order_bys->orders.size() == 1;
+  if (call->function_name != "quantile_disc") {
+    as_double(orders_values ? call->order_bys->orders[0].expression : call->children[0]);
+  } else if (orders_values) {
+    as_double(call->children[0]);
+  }
 }
 
 }  // namespace
@@ -118,8 +124,8 @@ void AddNumberAggregates(Rules& rules) {
     rules.Add(average);
   }
   duckdb::aggregate_result_converter = ConvertResult;
-  rules.Add(kToInterpolate, ResolveInterpolated);
-  rules.OnExpression(InterpolateDoubles);
+  rules.Add(kAsDouble, ResolveAsDouble);
+  rules.OnExpression(ComputePercentilesInDoubles);
 }
 
 }  // namespace varve::sql::dialect

@@ -39,6 +39,12 @@ void RedirectBareCast(Syntax& expression) {
   expression = MakeCall(kAsNumeric, std::move(cast.child));
 }
 
+// These resolve to casts, which must not pass for written ones.
+void ForgetLocation(Syntax& expression) {
+  if (AsCall(expression, {"round", "trunc", "floor", "ceil", "ceiling", "sign", "div", "date_part"}))
+    expression->SetQueryLocation({});
+}
+
 Bound ResolveBareCast(ClientContext& connection, Arguments& arguments) {
   if (arguments.size() != 1) return nullptr;
   Bound& operand = arguments[0];
@@ -71,6 +77,7 @@ void BeforeCastToDecimal(ClientContext& connection, Bound& operand, const Logica
 void AddNumberCasts(Rules& rules) {
   rules.OnExpression(ReadExponentExactly);
   rules.OnExpression(RedirectBareCast);
+  rules.OnExpression(ForgetLocation);
   rules.Add(kAsNumeric, ResolveBareCast);
   rules.OnCast(BeforeCastToDecimal);
   rules.Add(UnroundedFunction());

@@ -31,6 +31,7 @@ struct Template {
   // The parts point into `text`.
   explicit Template(std::string_view text) {
     while (!text.empty()) Add(TakePart(text));
+    if (digits.places == 0) std::erase_if(parts, [](const Part& part) { return part.pattern == "."; });
   }
 
   bool Has(std::string_view pattern) const { return std::ranges::contains(parts, pattern, &Part::pattern); }

@@ -101,7 +101,7 @@ const Arguments* AsQuotient(const duckdb::Expression& expression) {
   return call != nullptr && call->function.name == kNumericDivide ? &call->children : nullptr;
 }
 
-// A cast that the binder adds has its operand's place in the text, and one to a bare numeric has none.
+// A cast that the binder adds has its operand's place in the text, and one that a rule adds has none.
 bool IsWrittenCast(const duckdb::Expression& expression) {
   const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&expression);
   return cast != nullptr && cast->GetQueryLocation().IsValid() &&

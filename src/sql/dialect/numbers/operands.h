@@ -48,7 +48,7 @@ Bound TryBindDecimal(Decimal number);
 
 // The operands, or null unless it is a quotient of numerics.
 const Arguments* AsQuotient(const duckdb::Expression& expression);
-// Neither one that the binder has added, nor one to numeric without a precision.
+// Not one that the binder or a rule has added. One to numeric without a precision is a rule's.
 bool IsWrittenCast(const duckdb::Expression& expression);
 
 // Gives an untyped operand the type of the number that it meets, or a finer one if that would round it.

@@ -7,6 +7,7 @@ namespace varve::sql::dialect {
 
 void AddNumbers(Rules& rules) {
   AddArithmetic(rules);
+  AddBitLengths(rules);
   AddIntegerResults(rules);
   AddMathFunctions(rules);
   AddNumberAggregates(rules);

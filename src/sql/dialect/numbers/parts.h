@@ -9,6 +9,7 @@ namespace varve::sql::dialect {
 constexpr const char* kAsNumeric = "as_numeric";
 
 void AddArithmetic(Rules& rules);
+void AddBitLengths(Rules& rules);
 void AddIntegerResults(Rules& rules);
 void AddMathFunctions(Rules& rules);
 void AddNumberAggregates(Rules& rules);
