@@ -10,9 +10,12 @@
   `22023` too. Versions, and the times in `sys.history`, still work.
 - **Tried:** doing so after any step back. Then one clock that is wrongly set back by an hour refuses that hour's times,
   which had been answered rightly, and `TimestampsRiseAndAnAnsweredTimeStaysAnswered` fails.
-- **Open:** a clock that was ahead from the database's start, or drifted there, has no jump. The log then holds the same
-  readings as for a right clock that is wrongly set back, where the old answers must stay.
-- **Tests:** `RetentionTest.RefusesTheTimesThatComeAgainAfterAClockWasAheadForLong` in
-  tests/unit/catalog/retention_test.cpp, and for what is open
-  `test_a_read_by_time_misses_no_commit_once_a_clock_that_began_ahead_is_corrected` in
+- **What that left:** a clock that was ahead from the database's start, or drifted there, has no jump. Steps of under 2
+  minutes hid commits too, and so did any step until the next slot showed it, or for good if the clock had caught up by then.
+- **Second fix:** what was tried is now the rule, from a step of 1 s. The log cannot tell which clock was right, and a
+  refusal is no wrong answer, so that test now expects one. Replicas log their lowest reading unasked, also after an outage.
+  A coordinator whose own clock went back asks for a slot before its next read by time.
+- **Limits:** times are exact only to that second. If the replicas' clocks step and the coordinator's does not, it learns of
+  that with their slot, one commit's time later.
+- **Tests:** `ATimeAfterTheClocksAreSetBackNeverMissesAnEarlierCommit` in the simulator, and
   tests/integration/versions/test_clock_steps.py.

@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "catalog/limits.h"
 #include "catalog/stored_messages.h"
+#include "catalog/tables/timeline.h"
 
 namespace varve::meta {
 namespace {
@@ -20,6 +21,8 @@ constexpr uint64_t kMaxRoundsInFlight = 2;
 constexpr Duration kIdlePollPeriod = 1s;
 // A time this little ahead of the log's clock is waited for: the client's "now" may come from a faster clock.
 constexpr Duration kMaxClockLead = 1s;
+// By then the replicas' heartbeats have told each other of a step of their clocks.
+constexpr Duration kStepSpreadsIn = 500ms;
 constexpr size_t kMaxFilesGivenUpAtOnce = 65536;
 
 }  // namespace
@@ -88,16 +91,25 @@ void Follower::Commit(Clocks clocks, PackedWrite write, Callback<Committed> done
 
 void Follower::AwaitTime(Clocks clocks, Timestamp time, Callback<Slot> done) {
   clocks_ = clocks;
-  if (registry_.time() >= time) return done(applied_);
-  LogNoOp(clocks.now, clocks.now + kRequestTimeout, time, std::move(done));
+  WatchClock();
+  if (registry_.time() >= time && !step_known_at_) return done(applied_);
+  LogNoOp(std::max(clocks.now, step_known_at_.value_or(clocks.now)), clocks.now + kRequestTimeout, time,
+          std::move(done));
   Advance();
+}
+
+void Follower::WatchClock() {
+  if (clocks_.wall + catalog::kClockTolerance < last_wall_) step_known_at_ = clocks_.now + kStepSpreadsIn;
+  last_wall_ = clocks_.wall;
 }
 
 void Follower::LogNoOp(Instant send_at, Instant deadline, Timestamp time, Callback<Slot> done) {
   // After the clocks step back, the log's time stands still ahead of them, and a time just past it is far off.
   const bool is_last = send_at >= deadline - kRequestTimeout + kMaxClockLead;
-  auto finish = [this, deadline, time, is_last, done = std::move(done)](std::expected<Outcome, Error> outcome) mutable {
+  auto finish = [this, send_at, deadline, time, is_last,
+                 done = std::move(done)](std::expected<Outcome, Error> outcome) mutable {
     if (!outcome) return done(std::unexpected(outcome.error()));
+    if (step_known_at_ <= send_at) step_known_at_.reset();
     const Timestamp logged = registry_.time();
     if (logged >= time) return done(applied_);
     if (is_last || time > logged + kMaxClockLead) {
@@ -154,6 +166,7 @@ void Follower::OnMessage(NodeId from, const pb::Message& message) {
 }
 
 void Follower::OnTick() {
+  WatchClock();
   poll_due_ = !reads_.empty() || !submissions_.empty() || clocks_.now >= next_idle_poll_;
   // Whatever the next tick would find overdue ends now, with another tick to spare for its way to the client.
   constexpr Duration kEarly = 2 * kFollowerTick;

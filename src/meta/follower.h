@@ -82,6 +82,7 @@ class Follower final : public Node {
   void FinishReads();
   Error WhyReadTimedOut(const WaitingRead& read) const;
   void SendWhatIsDue();
+  void WatchClock();
   void LogNoOp(Instant send_at, Instant deadline, Timestamp time, Callback<Slot> done);
   // Logs one command of a kind at a time; `busy` is set meanwhile.
   void LogOwn(catalog::pb::Command command, bool& busy, Callback<catalog::pb::Outcome> done);
@@ -99,6 +100,9 @@ class Follower final : public Node {
   Instant next_idle_poll_;
 
   Submissions submissions_;
+  Timestamp last_wall_;
+  // The own clock was set back, so the replicas' may have been. Only a slot that is asked for from then on tells.
+  std::optional<Instant> step_known_at_;
 
   catalog::LeaseId lease_ = 0;  // 0 while none is open.
   uint64_t leases_lost_ = 0;

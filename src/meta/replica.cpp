@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "catalog/tables/timeline.h"
 
 namespace varve::meta {
 namespace {
@@ -74,6 +75,7 @@ void Replica::OnTick() {
   queue_.DropOlderThan(clocks_.now - kRequestTimeout);
   if (!IsActive()) return;
   read_lease_.Tick(clocks_, term_, has_witness_);
+  WatchClock();
   if (clocks_.now >= next_heartbeat_) SendToReplicas(Status());
   // Only what a majority has is acted on. Followers rely on that when they load a checkpoint.
   if (!IsPreferred() || confirmed() < tail_.head() || catalog_.slot() < tail_.head()) return;
@@ -94,7 +96,10 @@ void Replica::Advance() {
   if (!time_asked_) time_asked_ = clocks_.now;
   if (!peers_.KnowTheTime(clocks_, *time_asked_)) return;
   time_asked_.reset();
-  Propose(NextSlot(), queue_.Oldest());
+  if (!set_back_to_) return Propose(NextSlot(), queue_.Oldest());
+  pb::Slot step;
+  step.mutable_batch()->set_timestamp_us(set_back_to_->time_since_epoch().count());
+  Propose(std::move(step), {});
 }
 
 void Replica::ApplyNewSlots() {
@@ -102,6 +107,8 @@ void Replica::ApplyNewSlots() {
     catalog_ = std::move(checkpoint->catalog);
     term_ = std::move(checkpoint->term);
     previous_read_lease_ = term_.read_lease;
+    last_reading_ = catalog_.time();
+    set_back_to_.reset();
     since_checkpoint_ = {};
     round_timer_.Restart(clocks_, catalog_.rounds(), false);
   }
@@ -124,6 +131,9 @@ void Replica::Apply(const pb::Slot& slot) {
 
   const bool contested = slot.number() == proposal_.number;
   const bool own = contested && slot.proposer_seed() == config_.seed;
+  if (slot.has_batch()) last_reading_ = Timestamp(Duration(slot.batch().timestamp_us()));
+  // A slot that this replica was proposing may be from before the step.
+  if (!contested || last_reading_ - catalog::kClockTolerance <= set_back_to_) set_back_to_.reset();
   if (catalog_.rounds() != rounds) round_timer_.Restart(clocks_, catalog_.rounds(), own);
   if (contested && !own && IsActive()) HandCommandsTo(slot.proposer());
 }
@@ -179,6 +189,13 @@ Error Replica::NotOwnTerm() const {
       fmt::join(term_.replicas, ","), fmt::join(config_.replicas, ","));
 }
 
+// The log must learn which times come twice, even if it has nothing else to record, or cannot until they have passed.
+void Replica::WatchClock() {
+  if (!peers_.HaveMajority(clocks_.now) || !peers_.KnowTheTime(clocks_, clocks_.now)) return;
+  const Timestamp reading = peers_.MedianClock(clocks_);
+  if (reading + catalog::kClockTolerance < set_back_to_.value_or(last_reading_)) set_back_to_ = reading;
+}
+
 void Replica::Announce() {
   if (announced_ == tail_.head()) return;
   pb::Message news = Status();
@@ -213,7 +230,7 @@ bool Replica::HasSlotToPropose() const {
   if (proposer_.running() || confirmed() < tail_.head() || !CanPropose()) return false;
   const Instant due = std::min(round_timer_.due(), queue_.oldest_arrival().value_or(Instant::max()));
   if (!IsPreferred()) return clocks_.now >= due + kPatience;
-  return clocks_.now >= due || WantedSettings() || WantedReadLease();
+  return clocks_.now >= due || WantedSettings() || WantedReadLease() || set_back_to_;
 }
 
 // It takes a majority to change them, or one replica started with a wrong retention could expire history.

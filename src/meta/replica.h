@@ -61,6 +61,7 @@ class Replica final : public Node {
   void BeginTerm();
   bool IsOwnTerm() const;
   Error NotOwnTerm() const;
+  void WatchClock();
   void Announce();
   void SendToReplicas(const pb::Message& message);
 
@@ -80,7 +81,9 @@ class Replica final : public Node {
   Phase phase_ = Phase::kNew;
   bool may_write_ = true;
   bool has_witness_ = false;
-  std::optional<Instant> time_asked_;  // Since when a slot has waited only for its timestamp.
+  std::optional<Instant> time_asked_;     // Since when a slot has waited only for its timestamp.
+  Timestamp last_reading_;                // The last slot's timestamp.
+  std::optional<Timestamp> set_back_to_;  // The lowest reading since, if it is well below that.
   catalog::Catalog catalog_;
   Term term_;
   // Before the last slot. A majority has every slot but that one, so it holds no longer lease than this or the term's.

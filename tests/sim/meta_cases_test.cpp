@@ -293,6 +293,29 @@ TEST(MetaCase, ATimeJustPastALogThatStandsStillIsTheFuture) {
   EXPECT_EQ(version.error().code(), sqlstate::kInvalidParameter);
 }
 
+TEST(MetaCase, ATimeAfterTheClocksAreSetBackNeverMissesAnEarlierCommit) {
+  for (const Duration step : {3s, 20s, 600s}) {
+    for (const Duration asked_after : {0s, 1s, 25s}) {
+      for (const bool is_store_away : {false, true}) {
+        Script run(1, 1h, 1h);
+        if (is_store_away) run.s.store.Cut(nullptr);
+        run.s.was_clock_set_back = true;
+        for (Host* host : run.cluster.hosts()) host->wall_clock_error = -step;
+        const Timestamp time = run.s.oracle.TrueTime() - step;
+        run.world.RunFor(asked_after);
+        run.s.store.Heal();
+        const auto version = run.first.VersionAt(run.first.Pin().Wait().value(), time).Wait();
+        ASSERT_FALSE(version) << step << ", " << asked_after << ", " << is_store_away;
+        EXPECT_TRUE(std::string_view(version.error().what()).contains("ambiguous"));
+
+        run.world.RunFor(step + 1s);
+        const Query later = run.first.Pin().Wait().value();
+        EXPECT_EQ(run.first.VersionAt(later, run.s.oracle.TrueTime() - step).Wait().value(), run.loaded);
+      }
+    }
+  }
+}
+
 TEST(MetaCase, OneReplicaCannotShortenRetentionButAMajorityCan) {
   Script run(1, 1h);
   run.cluster.config.retention = 1s;

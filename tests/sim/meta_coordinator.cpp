@@ -100,10 +100,15 @@ void Coordinator::Scan(const Query& query, const catalog::Table& table, Version 
 
 Future<Version> Coordinator::VersionAt(const Query& query, Timestamp time) {
   const auto judge = [this, query, time](std::expected<meta::Slot, Error> slot) {
-    return slot.transform([&](meta::Slot) {
-      const Version version = query.snapshot->VersionAt(time);
-      s_.oracle.Resolved(time, version);
-      return version;
+    return slot.and_then([&](meta::Slot) -> std::expected<Version, Error> {
+      try {
+        const Version version = query.snapshot->VersionAt(time);
+        s_.oracle.Resolved(time, version);
+        return version;
+      } catch (const Error& error) {
+        if (error.code() != sqlstate::kInvalidParameter || !s_.was_clock_set_back) throw;
+        return std::unexpected(error);
+      }
     });
   };
   return Ask<Version, meta::Slot>(

@@ -82,6 +82,7 @@ void Faults::JumpClock() {
   Host& host = *random_.Among(deployment_.replicas);
   const Duration size = random_.OneOf<Duration>({200ms, 3s, 24h});
   host.wall_clock_error = &host == fast_clock_ ? size : -size;
+  s_.was_clock_set_back |= host.wall_clock_error < -1s;
   s_.world.Trace("{}'s clock is off by {}", host.process.name(), host.wall_clock_error);
   Later([&host] { host.wall_clock_error = 0s; });
 }

@@ -28,7 +28,8 @@ struct Surroundings {
   Network network;
   Store store;
   Oracle oracle;
-  Process worker;  // Uploads table files.
+  Process worker;                   // Uploads table files.
+  bool was_clock_set_back = false;  // Only then may a time be refused as ambiguous.
 };
 
 // The simulator's counterpart of meta::Driver: it runs a state machine of the product in a simulated process.

@@ -59,6 +59,7 @@ class LocalCatalog {
 
   std::shared_ptr<catalog::Snapshot> Pin(catalog::PinScope scope = catalog::PinScope::kTablesRead) {
     return registry.Pin(registry.slot(), "test", scope, [this](Timestamp time) {
+      if (time <= registry.time()) return;
       if (time > wall) throw Error(sqlstate::kInvalidParameter, "that time is in the future");
       Log({});
     });

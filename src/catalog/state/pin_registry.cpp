@@ -21,7 +21,6 @@ constexpr TableId kEveryTable = 0;
 struct SlotView {
   Slot slot;
   Version version;
-  Timestamp time;
   std::shared_ptr<const std::vector<pb::Warehouse>> warehouses;
   std::shared_ptr<const Users> users;
 };
@@ -70,8 +69,7 @@ struct PinRegistry::Shared {
   uint64_t holds_made = 0;
 
   void RememberSlot() {
-    recent.push_back(
-        {catalog.slot(), catalog.version(), catalog.time(), catalog.state().warehouses, catalog.state().users});
+    recent.push_back({catalog.slot(), catalog.version(), catalog.state().warehouses, catalog.state().users});
     if (recent.size() > kMaxRecentSlots) recent.pop_front();
   }
 
@@ -208,7 +206,7 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
   }
 
   Version VersionAt(Timestamp time) override {
-    if (time > view_.time) await_time_(time);
+    await_time_(time);
     const std::lock_guard lock(shared_->mutex);
     const Version version = state().timeline.VersionAt(time);
     newest_ = std::max(newest_, version);

@@ -28,7 +28,7 @@ inline constexpr Duration kLookupGrace = 1min;
 class PinRegistry {
  public:
   // Returns once a confirmed slot with Catalog::time() at or past the given time has been applied; throws 22023 if that
-  // time is in the future. Called by Snapshot::VersionAt, without the lock, only for a time past the snapshot's own.
+  // time is in the future. Called by Snapshot::VersionAt, without the lock.
   using AwaitTime = std::function<void(Timestamp)>;
 
   PinRegistry();

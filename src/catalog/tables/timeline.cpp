@@ -56,14 +56,13 @@ void Timeline::NoteWallClock(Timestamp reading) {
     if (jumps_.size() == kMaxJumps)
       jumps_.erase(std::ranges::min_element(jumps_.begin(), jumps_.begin() + kMaxJumps / 2, {}, length));
     jumps_.push_back({time_, reading});
-  } else if (reading + kLeastJump < time_) {
-    const auto jump =
-        std::ranges::find_if(jumps_, [&](const Jump& one) { return one.from <= reading && reading < one.to; });
-    // A clock that goes back further than it ever jumped is taken to be wrong now, and not before.
-    const auto is_as_long = [&](const Jump& one) { return one.to - one.from + kLeastJump >= time_ - reading; };
-    if (jump == jumps_.end() && std::ranges::none_of(jumps_, is_as_long)) return;
-    const Timestamp since = jump == jumps_.end() ? reading : jump->from;
-    if (!is_ahead_) misdated_.push_back({since, version_});
+  } else if (reading != Timestamp() && reading + kClockTolerance < time_) {
+    // Nothing tells whether the clock is wrong now or was before.
+    Timestamp since = reading - kClockTolerance;
+    for (const Jump& jump : jumps_) {
+      if (reading + kLeastJump < time_ && jump.from <= reading && reading < jump.to) since = jump.from;
+    }
+    if (misdated_.empty() || misdated_.back().last < version_) misdated_.push_back({since, version_});
     is_ahead_ = true;
     misdated_.back().since = std::min(misdated_.back().since, since);  // It may come back in several steps.
   }
@@ -105,7 +104,8 @@ Version Timeline::VersionAt(Timestamp time) const {
   for (const Misdated& one : misdated_) {
     if (is_of_commit || time <= one.since || version >= one.last) continue;
     throw Error(sqlstate::kInvalidParameter,
-                "that time is ambiguous, since a clock that was ahead dated versions {} to {} too late; name a version",
+                "that time is ambiguous, since the clock was set back and versions {} to {} may be dated too late; "
+                "name a version",
                 version + 1, one.last);
   }
   return version;

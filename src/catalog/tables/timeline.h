@@ -10,6 +10,9 @@
 
 namespace varve::catalog {
 
+// Clocks that are kept right differ by less. A reading that is further behind the log's time has been set back.
+inline constexpr Duration kClockTolerance = 1s;
+
 // When each version was made, on two clocks. Commit timestamps are wall time, for people. Ages are counted on the log's
 // own clock, a sum of monotonic intervals, which no jump of a wall clock moves.
 class Timeline {

@@ -27,16 +27,20 @@ def clock_that_is_ahead(seconds, while_exists):
     return {"LD_PRELOAD": str(library), "STEPPED": str(while_exists)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 419: no jump shows which clock was right")
-def test_a_read_by_time_misses_no_commit_once_a_clock_that_began_ahead_is_corrected(make_cluster, tmp_path):
+@pytest.mark.parametrize("writes_again", [False, True])
+@pytest.mark.parametrize("seconds", [30, 600])
+def test_a_read_by_time_misses_no_commit_once_a_clock_that_began_ahead_is_corrected(
+    make_cluster, tmp_path, seconds, writes_again
+):
     stepped = tmp_path / "stepped"
     stepped.touch()
-    cluster = make_cluster(workers=1, env=clock_that_is_ahead(600, while_exists=stepped))
+    cluster = make_cluster(workers=1, env=clock_that_is_ahead(seconds, while_exists=stepped))
     with cluster.connect() as db:
         db.execute("CREATE TABLE t AS SELECT 1 AS n")
         stepped.unlink()
-        db.execute("INSERT INTO t VALUES (2)")
-        # Both commits are dated in the future, so the read misses even the table.
+        if writes_again:
+            db.execute("INSERT INTO t VALUES (2)")
+        # The commits are dated in the future, so an answer would miss even the table.
         assert sqlstate(db, "FROM t AT (TIMESTAMP => now())") == "22023"
 
 
