@@ -21,7 +21,7 @@
   as a scan takes a chunk from the cache would make warm reads need the store, for the record.
 - **What remains:** damage before a file's record is made. No fix exists for damage before the upgrade: those releases
   recorded nothing but size and bounds, so a file with a changed value can be exactly what they would have written for
-  that value. `test_damage_to_an_earlier_release_s_file_is_noticed` shows it, and is expected to fail.
+  that value. So it is a step of the upgrade, and a test checks only that later damage is noticed.
 - **Cost of late checksums:** up to one read of those files by each coordinator, and then one GET for each at every start.
   A cold read of one takes a GET for the record first, and up to 128 KiB more for each chunk.
 - **Cost:** 8 bytes for each file in the catalog, and 16 for each chunk: 17,616 bytes in 856 MB. These are medians of

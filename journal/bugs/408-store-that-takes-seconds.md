@@ -6,8 +6,13 @@
   PUT, against 10 s, and a probe for two, against 5 s.
 - **Fix:** a read's first attempt may take twice as long as the last small answer did, from 2 to 8 s. A probe may take 8 s.
 - **Cost:** after a slow answer, a lost request is repeated later, until a quick answer has come.
-- **What remains:** a commit's three requests in turn must fit in 10 s, so it gets `40003` from about 3 s each. By the code,
-  a replica's first listing must end within 3.5 s, and it must turn blind within 4.5 s of that listing's start, so one that
-  starts may answer no reads from about 2.5 s. Those limits were left: the first is promised, and take-overs rest on the
-  others (bug 15).
-- **Test:** tests/integration/store/test_slow_store.py, whose last test is expected to fail.
+- **What that left:** a commit waits for the slot under way and then its own, three requests each, against a fixed 10 s. And
+  a starting replica's first listing had to end within 3.5 s.
+- **Second fix:** the 10 s are for a store that is silent. Replicas say if an answer in the last 8 s took over 1 s, and while
+  one does and a majority is in reach, commands wait for up to 2 minutes. The [read lease](../read-lease.md) removed the
+  other limit, and a probe may take 20 s.
+- **What failed:** that alone did not help a store that went from quick to 4 s. Attempts were abandoned after 2 and 4 s, so the
+  first slow answer came just as the commit timed out. The second attempt of an unhedged read now gets 6 s.
+- **Considered:** dropping the check before the PUT saves a third, which only moves the limit, and lets a stray slot into a
+  restored store (253). A longer deadline for all would slow down every failover.
+- **Test:** tests/integration/store/test_slow_store.py, and `ACommitWaitsForASlowStoreButNotForASilentOneOrAMinority`.

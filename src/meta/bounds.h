@@ -12,6 +12,9 @@ inline constexpr Duration kFollowerTick = 100ms;
 
 // How long a read or a commit waits for a majority or the store before it fails.
 inline constexpr Duration kRequestTimeout = 10s;
+// A commit waits for about six answers of the store in turn. While those are slow but do come, it waits this long.
+inline constexpr Duration kSlowAnswer = 1s;
+inline constexpr Duration kSlowStoreTimeout = 2min;
 // After this much silence of a majority, reads wait only briefly, so that their clients can try another coordinator.
 inline constexpr Duration kCutOffAfter = 1500ms;
 inline constexpr Duration kCutOffReadTimeout = 200ms;

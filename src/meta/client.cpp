@@ -122,7 +122,10 @@ struct Client::State final : OwnLoop, Driver {
     if (links[to].is_trusted) peers[to]->Send(message.SerializeAsString());
   }
   Node& node() override { return follower; }
-  void AfterInput() override { cut_off = follower.IsOutOfReach(); }
+  void AfterInput() override {
+    cut_off = follower.IsOutOfReach();
+    awaits_slow_store = follower.AwaitsSlowStore();
+  }
   void OnFailure(const Error& error) override { failure.Cancel(error); }
 
   template <typename Input>
@@ -144,6 +147,15 @@ struct Client::State final : OwnLoop, Driver {
     return reply;
   }
 
+  template <typename Value>
+  bool Arrives(Reply<Value>& reply, const std::stop_token& stop) const {
+    const Instant limit = Now() + kSlowStoreTimeout + kGrace;
+    bool has_arrived = reply.Wait(kWaitLimit, stop);
+    while (!has_arrived && awaits_slow_store && !stop.stop_requested() && Now() < limit)
+      has_arrived = reply.Wait(kGrace, stop);
+    return has_arrived;
+  }
+
   // For requests that change nothing.
   template <typename Value, typename Request>
   Value Await(Request request, const Cancellation* cancel) {
@@ -152,7 +164,7 @@ struct Client::State final : OwnLoop, Driver {
     const auto stop = [&give_up] { give_up.request_stop(); };
     const std::stop_callback on_failure(failure.token(), stop);
     const std::stop_callback on_cancel(cancel != nullptr ? cancel->token() : std::stop_token(), stop);
-    if (reply.Wait(kWaitLimit, give_up.get_token())) return reply.Get();
+    if (Arrives(reply, give_up.get_token())) return reply.Get();
     if (cancel != nullptr) cancel->ThrowIfCanceled();
     failure.ThrowIfCanceled();
     throw Error(sqlstate::kUnavailable, "this coordinator is still catching up with the metadata log");
@@ -195,6 +207,7 @@ struct Client::State final : OwnLoop, Driver {
   Follower follower;
   std::vector<std::unique_ptr<net::Peer>> peers;
   std::atomic<bool> cut_off = false;
+  std::atomic<bool> awaits_slow_store = false;
   Cancellation failure;  // Why the follower stopped, for other threads.
 };
 
@@ -250,7 +263,7 @@ Committed Client::Commit(const catalog::pb::Write& write, const Cancellation& ca
       [&follower = state_->follower, write = PackedWrite(write)](Clocks clocks, Callback<Committed> done) mutable {
         follower.Commit(clocks, std::move(write), std::move(done));
       });
-  if (reply.Wait(State::kWaitLimit, cancel.token()) || reply.Wait(kGrace)) return reply.Get();
+  if (state_->Arrives(reply, cancel.token()) || reply.Wait(kGrace)) return reply.Get();
   throw OutcomeUnknown(cancel.canceled() ? "it was canceled on its way to the log"
                                          : "the metadata log is not advancing");
 }

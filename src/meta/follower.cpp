@@ -162,6 +162,7 @@ void Follower::OnMessage(NodeId from, const pb::Message& message) {
                 message.replica());
   }
   silence_.Heard(from);
+  if (message.store_is_slow()) store_slow_until_ = clocks_.now + kCutOffAfter;
   if (message.round() != 0) rounds_.Answered(from, message.round(), message.head());
 }
 
@@ -170,7 +171,7 @@ void Follower::OnTick() {
   poll_due_ = !reads_.empty() || !submissions_.empty() || clocks_.now >= next_idle_poll_;
   // Whatever the next tick would find overdue ends now, with another tick to spare for its way to the client.
   constexpr Duration kEarly = 2 * kFollowerTick;
-  submissions_.Expire(clocks_.now + kEarly);
+  submissions_.Expire(clocks_.now + kEarly - (AwaitsSlowStore() ? kSlowStoreTimeout - kRequestTimeout : 0s));
   silence_.Tick();
   const Duration timeout = IsCutOff() ? kCutOffReadTimeout : kRequestTimeout - kEarly;
   while (!reads_.empty() && clocks_.now >= reads_.front().began + timeout) {

@@ -37,7 +37,8 @@ struct PackedWrite {
 // A coordinator's side of the protocol. It applies only slots that a majority of the replicas has, so whatever its
 // catalog shows, be it a version or the outcome of a commit, every later read on any coordinator will see too.
 //
-// Each request's callback runs once, within kRequestTimeout, during some input. It must not make another request.
+// Each request's callback runs once, during some input: within kRequestTimeout, or kSlowStoreTimeout while
+// AwaitsSlowStore. It must not make another request.
 class Follower final : public Node {
  public:
   Follower(FollowerConfig config, catalog::PinRegistry& registry, Effects& effects);
@@ -57,6 +58,7 @@ class Follower final : public Node {
 
   bool IsCutOff() const { return silence_.IsCutOff(); }
   bool IsOutOfReach() const { return silence_.IsOutOfReach(); }
+  bool AwaitsSlowStore() const { return clocks_.now < store_slow_until_ && !IsOutOfReach(); }
 
  private:
   struct WaitingRead {
@@ -100,6 +102,7 @@ class Follower final : public Node {
   Instant next_idle_poll_;
 
   Submissions submissions_;
+  Instant store_slow_until_;
   Timestamp last_wall_;
   // The own clock was set back, so the replicas' may have been. Only a slot that is asked for from then on tells.
   std::optional<Instant> step_known_at_;

@@ -52,6 +52,7 @@ void Replica::Describe(pb::Message& status) const {
   status.set_replica_count(replica_count());
   status.set_clock_us(clocks_.wall.time_since_epoch().count());
   status.set_can_propose(CanPropose());
+  status.set_store_is_slow(calls_.IsStoreSlow());
   status.set_read_lease_us(config_.read_lease.count());
   *status.mutable_settings() = settings_;
   peers_.Stamp(clocks_.now, status);
@@ -72,7 +73,7 @@ void Replica::OnDisconnected(NodeId peer) {
 }
 
 void Replica::OnTick() {
-  queue_.DropOlderThan(clocks_.now - kRequestTimeout);
+  queue_.DropOlderThan(clocks_.now - (calls_.IsStoreSlow() ? kSlowStoreTimeout : kRequestTimeout));
   if (!IsActive()) return;
   read_lease_.Tick(clocks_, term_, has_witness_);
   WatchClock();

@@ -4,15 +4,19 @@
 
 #include "store/keys_left.h"
 
+#include "meta/bounds.h"
+
 namespace varve::meta {
 namespace {
 
 constexpr Duration kRetryPeriod = 200ms;
+// So that a commit on a store that has since fallen silent still ends within kRequestTimeout.
+constexpr Duration kSlowAnswerCountsFor = 8s;
 
 }  // namespace
 
 StoreCalls::Pending<std::optional<std::string>> StoreCalls::Get(std::string key) {
-  return Start([key = std::move(key)](store::ObjectStore& store) { return store.Get(key); });
+  return Timed(Start([key = std::move(key)](store::ObjectStore& store) { return store.Get(key); }));
 }
 
 StoreCalls::Pending<std::vector<std::string>> StoreCalls::List(std::string_view prefix, std::string start_after,
@@ -25,10 +29,10 @@ StoreCalls::Pending<std::vector<std::string>> StoreCalls::List(std::string_view 
 }
 
 StoreCalls::Pending<bool> StoreCalls::Put(std::string key, std::string bytes) {
-  return Start([key = std::move(key), bytes = std::move(bytes)](store::ObjectStore& store) {
+  return Timed(Start([key = std::move(key), bytes = std::move(bytes)](store::ObjectStore& store) {
     store.Put(key, bytes);
     return true;
-  });
+  }));
 }
 
 StoreCalls::Pending<size_t> StoreCalls::Delete(std::vector<std::string> keys) {
@@ -46,7 +50,7 @@ StoreCalls::Pending<size_t> StoreCalls::Delete(std::vector<std::string> keys) {
 
 Task StoreCalls::RequireSameStore() {
   std::vector<Pending<bool>> checks;
-  for (StoreCall& check : checks_()) Add(checks.emplace_back().state_, std::move(check));
+  for (StoreCall& check : checks_()) Add(checks.emplace_back(Timed(Pending<bool>())).state_, std::move(check));
   for (Pending<bool>& check : checks) co_await check;
 }
 
@@ -71,16 +75,19 @@ void StoreCalls::Add(std::shared_ptr<Progress> progress, StoreCall call) {
 
 void StoreCalls::Ended(uint64_t id, bool succeeded) {
   if (!succeeded) {
+    entries_.at(id).progress->asked.reset();
     paused_.push_back(id);
     return;
   }
   const std::shared_ptr<Progress> progress = entries_.at(id).progress;
   entries_.erase(id);
   progress->ended = true;
+  if (progress->asked && now_ - *progress->asked > kSlowAnswer) slow_until_ = now_ + kSlowAnswerCountsFor;
   if (progress->waiter) progress->waiter.resume();
 }
 
 void StoreCalls::Tick(Instant now) {
+  now_ = now;
   if (now < next_retry_) return;
   next_retry_ = now + kRetryPeriod;
   for (const uint64_t id : std::exchange(paused_, {})) {

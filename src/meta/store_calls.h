@@ -20,6 +20,7 @@ class StoreCalls {
   struct Progress {
     bool ended = false;
     std::coroutine_handle<> waiter;
+    std::optional<Instant> asked;  // Of a call whose success means that the store has answered.
   };
 
  public:
@@ -68,6 +69,8 @@ class StoreCalls {
 
   void Ended(uint64_t id, bool succeeded);
   void Tick(Instant now);
+  // Whether the store has lately answered, but slowly.
+  bool IsStoreSlow() const { return now_ < slow_until_; }
 
  private:
   struct Entry {
@@ -75,6 +78,11 @@ class StoreCalls {
     StoreCall call;  // Empty for a pause.
   };
 
+  template <typename Result>
+  Pending<Result> Timed(Pending<Result> pending) const {
+    pending.state_->asked = now_;
+    return pending;
+  }
   void Add(std::shared_ptr<Progress> progress, StoreCall call);
   StoreCall Checked(StoreCall call) const;
 
@@ -83,7 +91,9 @@ class StoreCalls {
   std::map<uint64_t, Entry> entries_;
   uint64_t last_id_ = 0;
   std::vector<uint64_t> paused_;
+  Instant now_;  // As of the last tick.
   Instant next_retry_;
+  Instant slow_until_;
 };
 
 }  // namespace varve::meta

@@ -20,7 +20,7 @@ constexpr std::string_view kUnwritten = "unwritten:";
 constexpr size_t kMostEarlierWitnesses = 1000;
 constexpr const char* kProbeService = "meta-probe";
 // The replica asks its store twice before it answers, and that may be slow.
-constexpr Duration kProbeLimit = 8s;
+constexpr Duration kProbeLimit = 20s;
 
 bool TryToLeave(store::ObjectStore& store, const std::string& key) try {
   return store.Create(key, "") == store::CreateOutcome::kCreated || store.Get(key);

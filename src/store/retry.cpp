@@ -27,7 +27,7 @@ Duration Retries::timeout() const { return std::max(std::min(timeout_, budget_),
 void Retries::PauseOrGiveUp(std::string_view failure) {
   // Time beyond the timeout went into moving bytes, or this process was paused. Neither is the store's fault.
   const Duration waited = std::min(Now() - attempt_start_, timeout());
-  if (waited == timeout()) timeout_ *= 2;
+  if (waited == timeout()) timeout_ *= growth_;
   const Duration longest = kFirstPause * (1 << std::min(attempts_++, kMaxDoublings));
   const Duration pause = longest / 2 + Duration(RandomId() % (longest / 2).count());
   budget_ -= waited + pause;

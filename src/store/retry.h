@@ -10,7 +10,9 @@ namespace varve::store {
 // The attempts of one call: how long each may stay silent, and the jittered pauses between them.
 class Retries {
  public:
-  Retries(Duration budget, Duration first_timeout) : budget_(budget), timeout_(first_timeout) {}
+  // After an attempt has timed out, the next may take `growth` times as long.
+  Retries(Duration budget, Duration first_timeout, int growth = 2)
+      : budget_(budget), timeout_(first_timeout), growth_(growth) {}
 
   Duration timeout() const;
   // Sleeps before the next attempt, or throws 57P03 with `failure` once the budget is spent. A cancel ends it.
@@ -24,6 +26,7 @@ class Retries {
  private:
   Duration budget_;
   Duration timeout_;
+  int growth_;
   int attempts_ = 0;
   Instant attempt_start_ = Now();
 };

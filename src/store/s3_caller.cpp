@@ -102,7 +102,8 @@ bool S3Caller::TryOnce(const S3Call& call) {
 }
 
 Retries S3Caller::NewRetries(const S3Call& call) const {
-  if (call.request.method == "GET") return {give_up_after_, first_read_timeout_};
+  // The log must hear from a store that has turned slow before its commits time out. Its reads are not hedged.
+  if (call.request.method == "GET") return {give_up_after_, first_read_timeout_, call.hedge ? 2 : 3};
   const std::chrono::seconds to_store((call.request.body.size() + call.bytes_to_store) / kSlowestStoredBytesPerSecond);
   return {give_up_after_ + to_store, kFirstWriteTimeout + to_store};
 }

@@ -329,6 +329,20 @@ TEST(MetaCase, OneReplicaCannotShortenRetentionButAMajorityCan) {
   EXPECT_EQ(retention_after_restarting(*run.cluster.replicas[2]), 1s);
 }
 
+TEST(MetaCase, ACommitWaitsForASlowStoreButNotForASilentOneOrAMinority) {
+  for (const bool loses_store : {false, true}) {
+    Script run(1, 1h, 1min);
+    run.s.store.conditions = {.min_delay = 2s, .max_delay = 3s};
+    for (int commit = 0; commit < 5; ++commit) EXPECT_TRUE(run.first.Commit({}).Wait());
+    if (loses_store) run.s.store.Cut(nullptr);
+    run.world.RunFor(3s);  // For the answers that are on their way.
+    if (!loses_store) std::ranges::for_each(run.cluster.replicas | std::views::drop(1), &Host::Crash);
+    const Instant began = run.world.now();
+    EXPECT_FALSE(run.first.Commit({}).Wait());
+    EXPECT_LE(run.world.now() - began, meta::kRequestTimeout);
+  }
+}
+
 TEST(MetaCase, ReadsGoOnWithoutTheStoreForTheLeaseAndNoLonger) {
   Script run;
   run.s.store.Cut(nullptr);

@@ -54,15 +54,23 @@ Future<Value> Coordinator::Ask(bool must_succeed, Request request, Judge judge) 
   };
   process.Run([this, number, request = std::move(request), done = std::move(done)]() mutable {
     Feed([&](meta::Node&, meta::Clocks clocks) { request(clocks, std::move(done)); });
-    // Two steps, so that the tick that follows a pause comes first.
-    process.After(meta::kRequestTimeout, [this, number] {
-      if (!hang_ups_.contains(number)) return;
-      process.After(2 * meta::kFollowerTick, [this, number] {
-        if (hang_ups_.contains(number)) throw Breach("promise 5: {} left a request unanswered", process.name());
-      });
-    });
+    ExpectAnswer(number, s_.world.now(), meta::kRequestTimeout);
   });
   return future;
+}
+
+// Two steps, so that the tick that follows a pause comes first.
+void Coordinator::ExpectAnswer(uint64_t number, Instant asked, Duration wait) {
+  process.After(wait, [=, this] {
+    if (!hang_ups_.contains(number)) return;
+    process.After(2 * meta::kFollowerTick, [=, this] {
+      if (!hang_ups_.contains(number)) return;
+      if (!s_.store.WasSlowWithin(meta::kRequestTimeout) || s_.world.now() - asked > meta::kSlowStoreTimeout) {
+        throw Breach("promise 5: {} left a request unanswered", process.name());
+      }
+      ExpectAnswer(number, asked, 0s);
+    });
+  });
 }
 
 Future<Query> Coordinator::Pin(catalog::PinScope scope) {

@@ -5,7 +5,11 @@
 namespace varve::sim {
 
 void Store::Request(Process& caller, Call call, std::move_only_function<void(bool)> done) {
-  auto arrive = [this, &caller, life = caller.life(), call = std::move(call), done = std::move(done)]() mutable {
+  auto answer = [this, asked = world_.now(), done = std::move(done)](bool succeeded) mutable {
+    if (succeeded && world_.now() - asked > 900ms) last_slow_answer_ = world_.now();
+    done(succeeded);
+  };
+  auto arrive = [this, &caller, life = caller.life(), call = std::move(call), done = std::move(answer)]() mutable {
     const bool succeeded = Serve(caller, call);
     if (caller.life() == life)
       caller.After(Delay(), [succeeded, done = std::move(done)]() mutable { done(succeeded); });

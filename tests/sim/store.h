@@ -46,6 +46,9 @@ class Store : private store::ObjectStore {
   // Whether no write is still on its way to land late.
   bool IsSettled() const { return late_writes_ == 0; }
 
+  // Whether a caller has lately had to wait about a second or more for an answer.
+  bool WasSlowWithin(Duration time) const { return last_slow_answer_ > world_.now() - time; }
+
   Conditions conditions;
   // If set, it and not chance decides the fate of each conditional PUT.
   std::function<Fate()> fate_of_create;
@@ -75,6 +78,7 @@ class Store : private store::ObjectStore {
   std::map<std::string, std::string> objects_;
   std::multiset<const Process*> cuts_;
   size_t late_writes_ = 0;
+  Instant last_slow_answer_ = Instant::min();
   // Of the request being served.
   Fate fate_ = Fate::kServed;
   bool reports_failure_ = false;

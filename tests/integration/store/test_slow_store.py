@@ -40,12 +40,22 @@ def test_commits_are_acknowledged_and_a_coordinator_joins(make_cluster, lake):
     lake.intercept = lambda _: None
 
 
-@pytest.mark.xfail(
-    strict=True, raises=psycopg.errors.StatementCompletionUnknown, reason="bug 408: three requests must fit in 10 s"
-)
 def test_commits_are_acknowledged_on_a_store_that_takes_four_seconds(make_cluster, lake):
     slow = start_slow(make_cluster, lake, "slower", 4)
     try:
         slow.sql("CREATE VIEW v AS SELECT 1")
     finally:
         lake.intercept = lambda _: None
+
+
+def test_replicas_that_start_on_a_store_that_takes_three_seconds_serve(make_cluster, lake):
+    slow = start_slow(make_cluster, lake, "restarted", 3)
+    try:
+        for name in ("meta-0", "meta-1"):
+            slow.kill(name)
+            slow.start_node(name)
+        wait_until(lambda: is_made(slow, "SELECT count(*) FROM t"), "a read", 180)
+        slow.sql("INSERT INTO t VALUES (2)")
+    finally:
+        lake.intercept = lambda _: None
+    assert slow.sql("SELECT sum(n) FROM t") == [(3,)]
