@@ -12,7 +12,14 @@
 - **Considered for other stores,** and not built: deleting a silent coordinator's files without a slot is unsafe, since a
   slot that commits them may be on its way, and only a write can fence it. Objects that hold room for the log would work
   only if all writers of table files stood back once one is deleted, and stores have no common way to say "full".
-- **What remains:** on another store, if the coordinator ends first or committed files have filled it, only more room
-  helps. `test_the_files_of_a_killed_writer_go` shows the first, and is expected to fail.
+- **Third fix:** that second idea, after all. Replicas keep 1 MB in `meta/reserve`, and delete it when the store answers reads
+  but takes no slot. "Full" needs no error code: it is a store that takes slots but not the reserve. Slots then say so, and
+  coordinators give out no file IDs, which is how writers stand back. Against a quota of bytes, a `DROP` and a killed
+  writer's lease then free the store, whether it refuses with 507 or 403.
+- **Considered:** a flag in the replicas' messages would let one replica with bad keys stop all writes. A slot's author has at
+  least shown that it can write. A larger reserve would be written by every new database.
+- **What remains:** a store that counts its use late, and so is further over its quota than the reserve, takes no write at all.
+  Then no `DROP` can be made durable, and no silent writer fenced. `test_the_files_of_a_killed_writer_go` shows it, and is
+  expected to fail. The reserve was tested only against a mock's quota.
 - **Test:** tests/integration/store/test_full_store.py, and `AnObjectThatFindsNoRoomLeavesNoFile` in
   tests/unit/store/standin_test.cpp.

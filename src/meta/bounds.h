@@ -42,6 +42,8 @@ struct LogSizes {
   size_t page_keys = 1000;
   // A part of a checkpoint takes no further blob once it has this many bytes.
   size_t part_bytes = size_t{2} << 20;
+  // The room that is kept for the log in a full store.
+  size_t reserve_bytes = size_t{1} << 20;
 };
 
 // These bound the log that a starting node has to read and apply, to a few seconds each.

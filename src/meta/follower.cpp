@@ -125,6 +125,10 @@ void Follower::NewFileId(Clocks clocks, Callback<catalog::FileId> done) {
   // The read waits for a lease, and finds out if it has been closed.
   Read(clocks, [this, done = std::move(done)](std::expected<Slot, Error> slot) mutable {
     if (!slot) return done(std::unexpected(slot.error()));
+    if (is_store_full_) {
+      return done(std::unexpected(
+          Error("53100", "the object store is full; add room, or drop tables and shorten their retention")));
+    }
     const catalog::FileId file = catalog::MakeFileId(lease_, next_file_number_++);
     uncommitted_files_.insert(file);
     unsent_files_.insert(file);
@@ -218,6 +222,7 @@ void Follower::ApplyConfirmedSlots() {
   while (const auto slot = tail_.TakeSlot(confirmed())) {
     const std::vector<Outcome> outcomes = registry_.Apply(slot->number(), slot->batch());
     applied_ = slot->number();
+    is_store_full_ = slot->store_is_full();
     for (int i = 0; i < slot->command_ids_size(); ++i) submissions_.Logged(slot->command_ids(i), outcomes.at(i));
     hold_due_ |= std::ranges::any_of(slot->batch().commands(), &Command::has_round);
     for (const Command& command : slot->batch().commands()) {

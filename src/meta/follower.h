@@ -114,6 +114,7 @@ class Follower final : public Node {
   std::set<catalog::FileId> files_to_give_up_;
   std::set<catalog::FileId> unsent_files_;  // Of those two, the ones that have been in no commit.
   Task deleter_;
+  bool is_store_full_ = false;
   bool hold_due_ = false;
   bool opening_ = false;
   bool holding_ = false;

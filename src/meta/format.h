@@ -27,6 +27,7 @@ inline constexpr std::string_view kPartPrefix = "meta/parts/";
 // The notice that ends the term of that number.
 inline constexpr std::string_view kTakeOverPrefix = "meta/take-overs/";
 inline constexpr std::string_view kWitnessPrefix = "meta/replicas/";
+inline constexpr const char* kReserveKey = "meta/reserve";
 // A backup or a restore writes this first. It names where the copy comes from.
 inline constexpr const char* kCopySourceKey = "copied-from";
 

@@ -19,6 +19,7 @@ class ReadLease {
   // A take-over knows only of replicas that have left their witness, so any other gets a lease of seconds.
   void Tick(Clocks clocks, const Term& term, bool has_witness);
   bool Holds(Clocks clocks, const Term& term) const;
+  bool WasRenewedWithin(Duration time) const { return granted_ && time_ - granted_->sent < time; }
   bool was_granted() const { return granted_.has_value(); }
   bool IsRevoked(const Term& term) const { return revoked_ == term.number; }
 

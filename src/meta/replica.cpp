@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kHeartbeatPeriod = 75ms;
 // How long work waits for the preferred replica before any other proposes it.
 constexpr Duration kPatience = 1s;
+constexpr Duration kStuckAfter = 2s;
 constexpr Duration kTakeOverReadingPeriod = 1s;
 // A version is refused up to two rounds and one PUT after its window ends, which is then within two intervals.
 constexpr int kRoundsPerInterval = 2;
@@ -77,6 +78,8 @@ void Replica::OnTick() {
   if (!IsActive()) return;
   read_lease_.Tick(clocks_, term_, has_witness_);
   WatchClock();
+  const bool is_stuck = proposer_.running() && clocks_.now - proposal_.began > kStuckAfter;
+  if (is_stuck && read_lease_.WasRenewedWithin(kStuckAfter) && !calls_.IsStoreSlow()) reserve_.Release();
   if (clocks_.now >= next_heartbeat_) SendToReplicas(Status());
   // Only what a majority has is acted on. Followers rely on that when they load a checkpoint.
   if (!IsPreferred() || confirmed() < tail_.head() || catalog_.slot() < tail_.head()) return;
@@ -136,6 +139,9 @@ void Replica::Apply(const pb::Slot& slot) {
   // A slot that this replica was proposing may be from before the step.
   if (!contested || last_reading_ - catalog::kClockTolerance <= set_back_to_) set_back_to_.reset();
   if (catalog_.rounds() != rounds) round_timer_.Restart(clocks_, catalog_.rounds(), own);
+  is_logged_full_ = slot.store_is_full();
+  if (!own) reserve_.Doubt();
+  if (own && IsActive()) reserve_.Restore(clocks_.now);
   if (contested && !own && IsActive()) HandCommandsTo(slot.proposer());
 }
 
@@ -231,7 +237,8 @@ bool Replica::HasSlotToPropose() const {
   if (proposer_.running() || confirmed() < tail_.head() || !CanPropose()) return false;
   const Instant due = std::min(round_timer_.due(), queue_.oldest_arrival().value_or(Instant::max()));
   if (!IsPreferred()) return clocks_.now >= due + kPatience;
-  return clocks_.now >= due || WantedSettings() || WantedReadLease() || set_back_to_;
+  return clocks_.now >= due || WantedSettings() || WantedReadLease() || set_back_to_ ||
+         reserve_.IsStoreFull() != is_logged_full_;
 }
 
 // It takes a majority to change them, or one replica started with a wrong retention could expire history.
@@ -259,6 +266,7 @@ pb::Slot Replica::NextSlot() {
 void Replica::Propose(pb::Slot slot, const std::vector<const pb::Submission*>& commands) {
   slot.set_number(tail_.head() + 1);
   slot.set_previous_hash(tail_.head_hash());
+  slot.set_store_is_full(reserve_.IsStoreFull());
   slot.set_proposer(config_.index);
   slot.set_proposer_seed(config_.seed);
   proposal_ = {.number = slot.number(), .began = clocks_.now};
@@ -276,6 +284,7 @@ void Replica::HandCommandsTo(NodeId winner) {
 bool Replica::IsCheckpointDue() const {
   const uint64_t slots = catalog_.slot() - std::min(catalog_.slot(), checkpoints_.slot());
   if (truncator_.running() || slots < config_.sizes.checkpoint_slots) return false;
+  if (is_logged_full_ && 4 * checkpoints_.bytes() > config_.sizes.reserve_bytes) return false;
   return since_checkpoint_.bytes * kCheckpointBytesPerLogByte >= checkpoints_.bytes() ||
          since_checkpoint_.commands >= kMaxCommandsSinceCheckpoint ||
          slots >= kMaxCheckpointGap * config_.sizes.checkpoint_slots;

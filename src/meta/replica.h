@@ -8,6 +8,7 @@
 #include "meta/node.h"
 #include "meta/peers.h"
 #include "meta/read_lease.h"
+#include "meta/reserve.h"
 #include "meta/round_timer.h"
 
 namespace varve::meta {
@@ -110,6 +111,8 @@ class Replica final : public Node {
   TakeOver take_over_{calls_, config_.old_replicas_stopped};
   std::optional<Duration> wait_left_;
   Instant next_reading_;
+  Reserve reserve_{calls_, config_.sizes.reserve_bytes};
+  bool is_logged_full_ = false;
   Collector collector_;
   Task proposer_;
   Task truncator_;

@@ -25,7 +25,7 @@ struct Script {
                   .gc_interval = gc_interval,
                   .lease_timeout = 10 * gc_interval,
                   .read_lease = kReadLease,
-                  .sizes = {.segment_slots = 8, .checkpoint_slots = 8, .tail_slots = 8}}) {
+                  .sizes = {.segment_slots = 8, .checkpoint_slots = 8, .tail_slots = 8, .reserve_bytes = 16}}) {
     cluster.Start();
     loaded = first.CreateTableWithFile("sales");
   }

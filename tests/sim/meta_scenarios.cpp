@@ -22,7 +22,8 @@ meta::ReplicaConfig DrawConfig(Random& random) {
                     .checkpoint_slots = random.OneOf<uint64_t>({segment_slots, 24}),
                     .tail_slots = random.OneOf<size_t>({2, 8, 4096}),
                     .page_keys = random.OneOf<size_t>({4, 1000}),
-                    .part_bytes = random.OneOf<size_t>({1, meta::LogSizes().part_bytes})}};
+                    .part_bytes = random.OneOf<size_t>({1, meta::LogSizes().part_bytes}),
+                    .reserve_bytes = 16}};
 }
 
 class Run {

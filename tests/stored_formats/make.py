@@ -75,7 +75,7 @@ def save(archive_path, before_checkpoint, after_checkpoint):
         for node in cluster.nodes("meta"):
             cluster.pause(node.name)
         with tarfile.open(archive_path, "w:xz") as archive:
-            for key in bucket.list("db/"):
+            for key in sorted(set(bucket.list("db/")) - {"db/meta/reserve"}):
                 content = bucket.request("GET", key)
                 member = tarfile.TarInfo(key.removeprefix("db/"))
                 member.size = len(content)

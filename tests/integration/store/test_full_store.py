@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import re
 import subprocess
 import threading
 import urllib.error
@@ -96,7 +97,58 @@ def test_the_stand_in_keeps_room_to_drop_a_table_and_close_a_lease(hosts):
     hosts.sql("CREATE TABLE later AS SELECT hash(range) FROM range(1000000)")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="bug 288: closing the writer's lease needs room too")
+class Quota:
+    """Refuses each PUT that would take the bucket past `limit` bytes."""
+
+    def __init__(self, lake, refusal):
+        self.lake, self.refusal, self.sizes, self.limit, self.lock = lake, refusal, {}, float("inf"), threading.Lock()
+
+    def fill(self):
+        with self.lock:
+            self.limit = sum(self.sizes.values())
+
+    def __call__(self, request):
+        with self.lock:
+            if request.method == "PUT":
+                sizes = self.sizes | {request.path.removeprefix("/lake/"): len(request.body)}
+                if sum(sizes.values()) > self.limit:
+                    return self.refusal
+                self.sizes = sizes
+            elif request.method == "POST":
+                for key in re.findall("<Key>(.*?)</Key>", request.body.decode()):
+                    self.sizes.pop(key, None)
+
+
+@pytest.mark.parametrize("refusal", [FULL, failure(403, "QuotaExceeded")], ids=["507", "403"])
+@pytest.mark.parametrize("is_committed", [True, False], ids=["committed", "abandoned"])
+def test_a_store_at_its_quota_can_be_freed(lake, make_cluster, refusal, is_committed):
+    lake.intercept = quota = Quota(lake, refusal)
+    options = lake.cluster_options() | {"store": "s3://lake/database"}
+    cluster = make_cluster(workers=1, coordinators=2, gc_interval="1s", lease_timeout="5s", **options)
+    db, writer = cluster.connect(0), cluster.connect(1)
+    writer.execute("BEGIN; CREATE TABLE large WITH (retention = 0) AS SELECT hash(range) FROM range(300000)")
+    if is_committed:
+        writer.execute("COMMIT")
+    large = files(lake)
+    quota.fill()
+
+    def code_of_a_write():
+        try:
+            db.execute("CREATE OR REPLACE TABLE small AS SELECT 1")
+        except psycopg.Error as error:
+            return error.sqlstate
+
+    wait_until(lambda: code_of_a_write() == "53100", "small writes to leave the last room to the log")
+    if is_committed:
+        db.execute("DROP TABLE large")
+    else:
+        cluster.kill("coordinator-1")
+    wait_until(lambda: not large & files(lake), "room")
+    wait_until(lambda: code_of_a_write() is None, "a write")
+    assert lake.bucket.list("database/meta/reserve")
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="bug 288: it is further over its quota than the reserve")
 def test_the_files_of_a_killed_writer_go(lake, make_cluster):
     options = lake.cluster_options() | {"store": "s3://lake/database"}
     cluster = make_cluster(workers=1, gc_interval="1s", lease_timeout="5s", **options)
