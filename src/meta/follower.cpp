@@ -166,12 +166,19 @@ void Follower::OnMessage(NodeId from, const pb::Message& message) {
                 message.replica());
   }
   silence_.Heard(from);
-  if (message.store_is_slow()) store_slow_until_ = clocks_.now + kCutOffAfter;
+  if (message.store_is_slow()) slow_round_ = std::max(slow_round_, message.round());
   if (message.round() != 0) rounds_.Answered(from, message.round(), message.head());
+}
+
+// A message may be late, so it counts from when its round began.
+bool Follower::AwaitsSlowStore() const {
+  return !recent_rounds_.empty() && slow_round_ > recent_rounds_.begin()->second && !IsOutOfReach();
 }
 
 void Follower::OnTick() {
   WatchClock();
+  recent_rounds_[clocks_.now] = rounds_.last_begun();
+  recent_rounds_.erase(recent_rounds_.begin(), recent_rounds_.lower_bound(clocks_.now - kCutOffAfter));
   poll_due_ = !reads_.empty() || !submissions_.empty() || clocks_.now >= next_idle_poll_;
   // Whatever the next tick would find overdue ends now, with another tick to spare for its way to the client.
   constexpr Duration kEarly = 2 * kFollowerTick;

@@ -58,7 +58,7 @@ class Follower final : public Node {
 
   bool IsCutOff() const { return silence_.IsCutOff(); }
   bool IsOutOfReach() const { return silence_.IsOutOfReach(); }
-  bool AwaitsSlowStore() const { return clocks_.now < store_slow_until_ && !IsOutOfReach(); }
+  bool AwaitsSlowStore() const;
 
  private:
   struct WaitingRead {
@@ -102,7 +102,8 @@ class Follower final : public Node {
   Instant next_idle_poll_;
 
   Submissions submissions_;
-  Instant store_slow_until_;
+  uint64_t slow_round_ = 0;                    // The last in which a replica has said that the store is slow.
+  std::map<Instant, uint64_t> recent_rounds_;  // The last that had begun at each recent tick.
   Timestamp last_wall_;
   // The own clock was set back, so the replicas' may have been. Only a slot that is asked for from then on tells.
   std::optional<Instant> step_known_at_;
