@@ -48,6 +48,7 @@ void SetDefault(Column& column, const Value& value) {
   if (!IntoDuckDb([&] { return WithPostgresBytes(value, type).DefaultTryCastAs(type, cast, &problem); })) {
     throw Error(sqlstate::kInvalidText, "the default of column \"{}\" does not fit {}", column.name(), column.type());
   }
+  if (const auto length = TextLength::Of(column)) cast = std::string(length.Fit(duckdb::StringValue::Get(cast)));
   column.set_default_value(duckdb::StringValue::Get(cast.DefaultCastAs(duckdb::LogicalType::VARCHAR)));
 }
 

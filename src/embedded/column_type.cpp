@@ -111,7 +111,8 @@ std::string ColumnTypeText(const LogicalType& type, const std::string& column) {
 }
 
 std::vector<catalog::pb::Column> MakeColumns(const std::vector<std::string>& names,
-                                             const std::vector<LogicalType>& types) {
+                                             const std::vector<LogicalType>& types,
+                                             std::span<const TextLength> lengths) {
   if (names.size() > catalog::kMaxColumns)
     throw Error("54011", "a table can have at most {} columns", catalog::kMaxColumns);
   std::vector<catalog::pb::Column> columns(names.size());
@@ -123,6 +124,7 @@ std::vector<catalog::pb::Column> MakeColumns(const std::vector<std::string>& nam
     columns[i].set_id(i + 1);
     columns[i].set_name(names[i]);
     columns[i].set_type(ColumnTypeText(types[i], names[i]));
+    if (i < lengths.size()) lengths[i].PutIn(columns[i]);
   }
   return columns;
 }

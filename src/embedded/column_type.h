@@ -2,10 +2,12 @@
 
 #include <duckdb/common/types.hpp>
 
+#include <span>
 #include <string>
 #include <vector>
 
 #include "catalog/write.pb.h"
+#include "embedded/text_length.h"
 
 namespace varve::embedded {
 
@@ -18,6 +20,7 @@ std::string ColumnTypeText(const duckdb::LogicalType& type, const std::string& c
 
 // A new table's columns, with IDs from 1. Throws as above, 42701 for a repeated name and 54011 for too many.
 std::vector<catalog::pb::Column> MakeColumns(const std::vector<std::string>& names,
-                                             const std::vector<duckdb::LogicalType>& types);
+                                             const std::vector<duckdb::LogicalType>& types,
+                                             std::span<const TextLength> lengths = {});
 
 }  // namespace varve::embedded

@@ -257,6 +257,9 @@ void Follower::TendLease() {
     command.mutable_open_lease()->set_token(MixBits(config_.seed + leases_lost_));
     command.mutable_open_lease()->set_holder(config_.name);
     command.mutable_open_lease()->set_rules(catalog::kRules);
+    catalog::pb::SettingDefault& dialect = *command.mutable_open_lease()->add_first_defaults();
+    dialect.set_name("dialect");
+    dialect.set_value("postgres");
     LogOwn(std::move(command), opening_, [this](std::expected<Outcome, Error> outcome) {
       if (!outcome) return;
       if (!outcome->error_code().empty()) throw Error(outcome->error_code(), "{}", outcome->error_message());

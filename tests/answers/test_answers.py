@@ -79,7 +79,7 @@ def test_answer(cluster, preamble, steps):
     assert any(step.expected for step in steps), "the case expects nothing"
     changes_rows = any(CHANGE.match(step.sql) for step in steps)
     for for_writes in WITHOUT_REUSE if changes_rows else COMBINATIONS[:1]:
-        with cluster.connect(prepare_threshold=None) as db:
+        with cluster.connect(prepare_threshold=None, options="-c dialect=duckdb") as db:
             schema = f"case_{uuid.uuid4().hex}"
             db.execute(f"CREATE SCHEMA {schema}; SET search_path = {schema}; SET statement_timeout = '60s'")
             for step in preamble + steps:

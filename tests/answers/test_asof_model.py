@@ -92,7 +92,7 @@ def model(kind, left, right, sign, tests):
 def test_asof_joins(cluster, seed):
     rng = random.Random(seed)
     sizes = SIZES[seed % len(SIZES)]
-    with cluster.connect() as db:
+    with cluster.connect(options="-c dialect=duckdb") as db:
         left = create(db, rng, f"l{seed}", sizes[0], 2 * max(sizes))
         right = create(db, rng, f"r{seed}", sizes[1], 2 * max(sizes))
         for _ in range(10 if max(sizes) > 1000 else 30):

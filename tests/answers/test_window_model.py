@@ -204,7 +204,7 @@ def test_windows(cluster, seed):
     rows = random_rows(rng, SIZES[seed % len(SIZES)])
     large = len(rows) > 1000
     sample = set(rng.sample(range(len(rows)), min(len(rows), 40)))
-    with cluster.connect() as db:
+    with cluster.connect(options="-c dialect=duckdb") as db:
         db.execute(f"CREATE TABLE t{seed} (id INT, g INT, k INT, o INT, v INT) WITH (file_rows = {1 + len(rows) // 3})")
         db.execute(f"INSERT INTO t{seed} VALUES {', '.join(str(tuple(row)) for row in rows).replace('None', 'NULL')}")
         for _ in range(3 if large else 25):

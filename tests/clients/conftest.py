@@ -13,7 +13,7 @@ CREATE USER ada PASSWORD 'l0velace';
 CREATE SCHEMA shop;
 CREATE SCHEMA scratch;
 CREATE TABLE sales (id BIGINT NOT NULL, amount DECIMAL(12,2), note TEXT, sold_at TIMESTAMPTZ, tags INTEGER[]);
-INSERT INTO sales SELECT i, i / 4, 'n' || i, TIMESTAMPTZ '2026-03-01' + to_hours(i), [i] FROM range(5000) t(i);
+INSERT INTO sales SELECT i, i / 4.0, 'n' || i, TIMESTAMPTZ '2026-03-01' + to_hours(i), [i] FROM range(5000) t(i);
 CREATE VIEW big_sales AS SELECT id, amount FROM sales WHERE amount > 1000;
 CREATE TABLE shop.store_list (name TEXT);
 CREATE TABLE shop.storeXlist (name TEXT);

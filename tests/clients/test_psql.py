@@ -83,4 +83,4 @@ def test_pgbench(service, psql, tmp_path, mode):
     """)
     report = output([BIN / "pgbench", "-n", "-M", mode, "-c", "3", "-t", "10", "-f", script, service.uri()])
     assert "processed: 30/30" in report
-    assert psql(f"SELECT count(*) FROM scratch.{mode}_log WHERE total = id / 4") == ["30"]
+    assert psql(f"SELECT count(*) FROM scratch.{mode}_log WHERE total = id / 4.0") == ["30"]

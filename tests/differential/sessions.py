@@ -51,6 +51,12 @@ class Session(psycopg.Connection):
 
 
 class VarveSession(Session):
+    """For statements in DuckDB's SQL."""
+
+    @classmethod
+    def open(cls, dsn):
+        return super().open(psycopg.conninfo.make_conninfo(dsn, options="-c dialect=duckdb"))
+
     def load(self, table):
         self.execute(f"DROP TABLE IF EXISTS {table.name}")
         for statement, rows in table.statements:

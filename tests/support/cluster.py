@@ -10,10 +10,18 @@ LOG_TAIL_LINES = 15
 
 
 class Cluster(local_cluster.Cluster):
-    """Pass None for an option to get the product's own default."""
+    """Pass None for an option to get the product's own default. `dialect` becomes the database's."""
 
-    def __init__(self, dir=None, **options):
+    def __init__(self, dir=None, dialect=None, **options):
         super().__init__(dir, **(TEST_DEFAULTS | options))
+        self._dialect_to_set = dialect
+
+    def up(self, **options):
+        super().up(**options)
+        if self._dialect_to_set:
+            self.sql(f"ALTER DATABASE varve SET dialect = {self._dialect_to_set}")
+            self._dialect_to_set = None
+        return self
 
     def log_tails(self):
         tails = {

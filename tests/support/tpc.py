@@ -40,7 +40,9 @@ def query(suite: str, number: int) -> str:
 
 
 def same_value(actual: object, expected: Any) -> bool:
-    """Exactly, but for floating-point numbers, whose last digits depend on the order of a sum."""
+    """Exactly, but for floats, whose last digits depend on the order of a sum. The published quotients are floats."""
+    if isinstance(actual, Decimal) and isinstance(expected, str) and actual != round(actual, 6):
+        actual = float(actual)
     if isinstance(actual, float) and expected is not None:
         return math.isclose(actual, float(expected), rel_tol=1e-9) or str(actual) == str(expected)
     if isinstance(expected, str):

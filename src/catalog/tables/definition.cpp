@@ -87,7 +87,7 @@ bool SameColumn(const pb::Column& a, const pb::Column& b) {
   const auto traits = [](const pb::Column& column) {
     return std::tuple(column.id(), std::string_view(column.name()), std::string_view(column.type()), column.not_null(),
                       column.has_default_value(), std::string_view(column.default_value()), column.has_absent_value(),
-                      std::string_view(column.absent_value()));
+                      std::string_view(column.absent_value()), column.max_characters(), column.is_padded());
   };
   return traits(a) == traits(b);
 }

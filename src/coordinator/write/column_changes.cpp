@@ -11,7 +11,17 @@ namespace {
 using catalog::pb::Column;
 using Verb = sql::ColumnChange::Verb;
 
-void Widen(Column& column, const std::string& type) {
+void Widen(Column& column, const Column& to) {
+  const std::string& type = to.type();
+  const auto limit = [](const Column& of) { return of.max_characters() == 0 ? UINT32_MAX : of.max_characters(); };
+  if (limit(to) < limit(column) || (to.is_padded() && !column.is_padded())) {
+    throw Error(sqlstate::kNotSupported,
+                "column \"{}\" cannot get a shorter length or become a char(n) in place; use CREATE OR REPLACE TABLE "
+                "... AS SELECT with a cast",
+                column.name());
+  }
+  column.set_max_characters(to.max_characters());
+  column.set_is_padded(to.is_padded());
   if (!sql::IsWidening(column.type(), type)) {
     throw Error(sqlstate::kNotSupported,
                 "column \"{}\" cannot change from {} to {}: only integers, FLOAT and the precision of a DECIMAL can be "
@@ -40,7 +50,7 @@ void Apply(const sql::ColumnChange& change, catalog::TableDefinition& table) {
     case Verb::kRename:
       return column->set_name(change.to.name());
     case Verb::kSetType:
-      return Widen(*column, change.to.type());
+      return Widen(*column, change.to);
     case Verb::kSetNotNull:
       return column->set_not_null(change.to.not_null());
     case Verb::kDrop:

@@ -13,6 +13,7 @@
 
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
+#include "embedded/text_length.h"
 #include "load/support/session.h"
 #include "load/support/vector_leaves.h"
 #include "load/values/parquet_values.h"
@@ -286,6 +287,7 @@ void RegisterExactCast(duckdb::DatabaseInstance& database) {
   loader.RegisterFunction(
       duckdb::ScalarFunction(kEmptyAsNullName, {LogicalType::VARCHAR}, LogicalType::VARCHAR, empty_as_null));
   loader.RegisterFunction(CastFunction());
+  loader.RegisterFunction(embedded::FitTextFunction());
   loader.RegisterFunction(OfFileFunction());
 }
 

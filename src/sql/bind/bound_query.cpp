@@ -13,6 +13,7 @@
 #include "sql/bind/changed_rows.h"
 #include "sql/bind/changed_table.h"
 #include "sql/bind/dialect_scope.h"
+#include "sql/bind/sized_text.h"
 #include "sql/bind/view_sources.h"
 #include "sql/logical/statement_state.h"
 #include "sql/syntax/syntax_tree.h"
@@ -39,6 +40,7 @@ void KeepInsertedRows(BoundQuery& query) {
   while ((*node)->type == duckdb::LogicalOperatorType::LOGICAL_MATERIALIZED_CTE) node = &(*node)->children.back();
   auto& insert = (*node)->Cast<duckdb::LogicalInsert>();
   const auto given = insert.children[0]->GetColumnBindings();
+  const auto lengths = TextLengthsOf(query.binder->context, insert.table);
   Expressions columns;
   for (const duckdb::ColumnDefinition& column : insert.table.GetColumns().Physical()) {
     const duckdb::idx_t source =
@@ -48,6 +50,7 @@ void KeepInsertedRows(BoundQuery& query) {
     } else {
       columns.push_back(make_uniq<duckdb::BoundColumnRefExpression>(column.Type(), given[source]));
     }
+    columns.back() = Fitted(query.binder->context, std::move(columns.back()), lengths.at(column.Physical().index));
   }
   const auto names = insert.table.GetColumns().GetColumnNames();
   query.names.assign(names.begin(), names.end());
@@ -95,6 +98,7 @@ BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStateme
   stability.NotePlan(*planner.plan);
   BoundQuery query{planner.binder, std::move(planner.plan), std::move(planner.names), std::move(planner.types)};
   RequireViewsColumns(query);
+  FollowTextLengths(query, statement.type == duckdb::StatementType::SELECT_STATEMENT);
   const std::shared_ptr<ChangeScan>& scan = StatementState::Find(connection)->context.change;
   if (scan) WatchChangedTable(query, scan);
   if (statement.type == duckdb::StatementType::SELECT_STATEMENT) return query;
@@ -107,16 +111,21 @@ BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStateme
   return query;
 }
 
-void CastResult(BoundQuery& query, const duckdb::vector<duckdb::LogicalType>& types) {
-  if (types == query.types) return;
+void ChangeResult(BoundQuery& query, const ColumnChanger& change) {
   const auto bindings = query.plan->GetColumnBindings();
   Expressions columns;
-  for (size_t i = 0; i < types.size(); ++i) {
-    auto column = make_uniq<duckdb::BoundColumnRefExpression>(query.types[i], bindings[i]);
-    columns.push_back(duckdb::BoundCastExpression::AddCastToType(query.binder->context, std::move(column), types[i]));
+  for (size_t i = 0; i < query.types.size(); ++i) {
+    columns.push_back(change(make_uniq<duckdb::BoundColumnRefExpression>(query.types[i], bindings[i]), i));
+    query.types[i] = columns[i]->return_type;
   }
   query.plan = Project(*query.binder, std::move(columns), std::move(query.plan));
-  query.types = types;
+}
+
+void CastResult(BoundQuery& query, const duckdb::vector<duckdb::LogicalType>& types) {
+  if (types == query.types) return;
+  ChangeResult(query, [&](ExpressionPtr column, size_t i) {
+    return duckdb::BoundCastExpression::AddCastToType(query.binder->context, std::move(column), types[i]);
+  });
 }
 
 }  // namespace varve::sql

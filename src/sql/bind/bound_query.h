@@ -27,6 +27,10 @@ struct BoundQuery {
 BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement,
                      ParameterValues parameters);
 
+// Puts what `change` makes of each column, and of its position, in the column's place.
+using ColumnChanger =
+    std::function<duckdb::unique_ptr<duckdb::Expression>(duckdb::unique_ptr<duckdb::Expression>, size_t)>;
+void ChangeResult(BoundQuery& query, const ColumnChanger& change);
 void CastResult(BoundQuery& query, const duckdb::vector<duckdb::LogicalType>& types);
 
 }  // namespace varve::sql

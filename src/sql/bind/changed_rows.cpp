@@ -12,6 +12,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "sql/bind/sized_text.h"
 #include "sql/logical/plan_tree.h"
 
 namespace varve::sql {
@@ -36,7 +37,7 @@ struct Action {
 
 // The three statements in one form. Its expressions are over the columns of the statement's input.
 struct Change {
-  duckdb::vector<LogicalType> column_types;
+  const duckdb::TableCatalogEntry& table;
   Expressions row_id;
   std::vector<Action> actions;
 };
@@ -83,13 +84,13 @@ Expressions RowIdOf(LogicalOperator& input) {
 }
 
 Change ReadDelete(duckdb::LogicalDelete& op) {
-  Change change{op.table.GetTypes(), std::move(op.expressions)};
+  Change change{op.table, std::move(op.expressions)};
   change.actions.emplace_back();
   return change;
 }
 
 Change ReadUpdate(duckdb::LogicalUpdate& op) {
-  Change change{op.table.GetTypes(), RowIdOf(*op.children[0])};
+  Change change{op.table, RowIdOf(*op.children[0])};
   AssignColumns(change.actions.emplace_back(nullptr, MergeActionType::MERGE_UPDATE), op.columns, op.expressions,
                 op.bound_defaults);
   return change;
@@ -108,7 +109,7 @@ ExpressionPtr MatchCondition(duckdb::LogicalMergeInto& op, duckdb::MergeActionCo
 }
 
 Change ReadMerge(duckdb::LogicalMergeInto& op) {
-  Change change{op.table.GetTypes(), RowIdOf(*op.children[0])};
+  Change change{op.table, RowIdOf(*op.children[0])};
   for (auto& [match, actions] : op.actions) {
     for (const auto& bound : actions) {
       Action& action = change.actions.emplace_back(MatchCondition(op, match), bound->action_type);
@@ -122,7 +123,7 @@ Change ReadMerge(duckdb::LogicalMergeInto& op) {
       if (match != duckdb::MergeActionCondition::WHEN_NOT_MATCHED_BY_TARGET) {
         throw Error(sqlstate::kNotSupported, "MERGE can insert only WHEN NOT MATCHED [BY TARGET]");
       }
-      for (size_t column = 0; column < change.column_types.size(); ++column) {
+      for (size_t column = 0; column < op.bound_defaults.size(); ++column) {
         const auto& sources = bound->column_index_map;
         const duckdb::idx_t source = sources.empty() ? column : sources[duckdb::PhysicalIndex(column)];
         const bool given = source < bound->expressions.size();
@@ -237,6 +238,8 @@ ExpressionPtr ChooseMergeAction(duckdb::Binder& binder, OperatorPtr& plan, Chang
 // Two steps, so that a condition is evaluated once: the action's number beside every action's values, then the values
 // of the action that was chosen.
 void ProjectChanges(duckdb::Binder& binder, OperatorPtr& plan, Change change, const pb::ChangeShape& shape) {
+  const auto types = change.table.GetTypes();
+  const auto lengths = TextLengthsOf(binder.context, change.table);
   constexpr size_t kActionColumn = 2;
   const bool is_merge = shape.refuses_repeats();
   ExpressionPtr number = is_merge ? ChooseMergeAction(binder, plan, change) : ChooseAction(binder, change.actions);
@@ -246,8 +249,9 @@ void ProjectChanges(duckdb::Binder& binder, OperatorPtr& plan, Change change, co
   for (size_t i = 0; i < change.actions.size(); ++i) {
     for (auto& [column, value] : change.actions[i].values) {
       choices[column].emplace_back(i, all.size());
-      all.push_back(
-          duckdb::BoundCastExpression::AddCastToType(binder.context, std::move(value), change.column_types[column]));
+      all.push_back(Fitted(binder.context,
+                           duckdb::BoundCastExpression::AddCastToType(binder.context, std::move(value), types[column]),
+                           lengths.at(column)));
     }
   }
   Project(binder, plan, std::move(all));

@@ -179,7 +179,8 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
   return {fmt::format("{}{}\n{}{}{}{}", kSourcesMark, absl::Base64Escape(sources.SerializeAsString()),
                       query.dialect == Dialect::kPostgres ? kPostgresMark : kDuckDbMark, before, text,
                       stars.any ? "\n)" : ""),
-          embedded::MakeColumns(names, bound.types), RetainedWith(sources, *StatementState::Find(connection))};
+          embedded::MakeColumns(names, bound.types, StatementState::Find(connection)->result_lengths),
+          RetainedWith(sources, *StatementState::Find(connection))};
 }
 
 std::string QueryOfView(const catalog::TableDefinition& view) {

@@ -163,7 +163,16 @@ Bound ResolveJoin(ClientContext& connection, Arguments& arguments) {
       side = BindCall(connection, "list_value", std::move(side));
     }
   }
-  return BindCall(connection, "list_concat", std::move(arguments));
+  if (std::ranges::any_of(arguments, [](const Bound& side) { return side->HasSubquery() || side->IsVolatile(); })) {
+    return BindCall(connection, "list_concat", std::move(arguments));
+  }
+  // Two NULLs give NULL.
+  const auto is_null = [&](size_t side) { return BindTest(ExpressionType::OPERATOR_IS_NULL, arguments[side]->Copy()); };
+  Bound neither =
+      make_uniq<duckdb::BoundConjunctionExpression>(ExpressionType::CONJUNCTION_AND, is_null(0), is_null(1));
+  Bound joined = BindCall(connection, "list_concat", std::move(arguments));
+  Bound null = BindConstant(Value(joined->return_type));
+  return make_uniq<duckdb::BoundCaseExpression>(std::move(neither), std::move(null), std::move(joined));
 }
 
 Bound ResolveCardinality(ClientContext& connection, Arguments& arguments) {
@@ -196,6 +205,9 @@ constexpr const char* kMacros = R"sql(
 CREATE MACRO pg_any_true(tests) AS [false, NULL, true][list_max(list_transform(
   [false] || tests, lambda test: coalesce(test::INTEGER * 2, 1))) + 1];
 CREATE MACRO pg_all_true(tests) AS NOT pg_any_true(list_transform(tests, lambda test: NOT test));
+CREATE MACRO pg_has_no_null(a) AS list_count(a) = len(a);
+CREATE MACRO "pg:@>"(a, b) AS list_has_all(a, b) AND pg_has_no_null(CASE WHEN a IS NULL THEN a ELSE b END);
+CREATE MACRO "pg:<@"(a, b) AS "pg:@>"(b, a);
 CREATE MACRO "pg:array_length"(a) AS array_length(a), (a, dimension) AS pg_dimension(a, dimension);
 CREATE MACRO pg_subscripts(a, dimension) AS generate_series(1, pg_dimension(a, dimension))::INTEGER[];
 CREATE MACRO pg_join(a, separator, absent) AS substr(list_aggr([''] || list_transform(pg_elements(a),

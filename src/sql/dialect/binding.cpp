@@ -4,6 +4,7 @@
 #include <duckdb/function/function_binder.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
+#include <duckdb/planner/expression/bound_operator_expression.hpp>
 #include <duckdb/planner/quoted_numbers.hpp>
 
 #include <absl/strings/ascii.h>
@@ -31,6 +32,12 @@ Bound BindCast(duckdb::ClientContext& connection, Bound value, const duckdb::Log
 }
 
 Bound BindConstant(duckdb::Value value) { return duckdb::make_uniq<duckdb::BoundConstantExpression>(std::move(value)); }
+
+Bound BindTest(duckdb::ExpressionType test, Bound operand) {
+  auto result = duckdb::make_uniq<duckdb::BoundOperatorExpression>(test, duckdb::LogicalType::BOOLEAN);
+  result->children.push_back(std::move(operand));
+  return result;
+}
 
 std::optional<duckdb::Value> ValueOf(duckdb::ClientContext& connection, const duckdb::Expression& expression) {
   duckdb::Value value;

@@ -23,6 +23,8 @@ Bound BindCall(duckdb::ClientContext& connection, const std::string& function, A
 
 Bound BindCast(duckdb::ClientContext& connection, Bound value, const duckdb::LogicalType& type);
 Bound BindConstant(duckdb::Value value);
+// IS NULL or IS NOT NULL.
+Bound BindTest(duckdb::ExpressionType test, Bound operand);
 
 // Empty unless it is the same for all rows and executions. A parameter that has its value is.
 std::optional<duckdb::Value> ValueOf(duckdb::ClientContext& connection, const duckdb::Expression& expression);

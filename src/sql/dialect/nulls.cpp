@@ -49,20 +49,14 @@ void TestNameLater(Syntax& expression) {
     expression = MakeCall(FunctionFor(test), std::move(operand));
 }
 
-Bound Test(ExpressionType test, Bound operand) {
-  auto result = duckdb::make_uniq<duckdb::BoundOperatorExpression>(test, duckdb::LogicalType::BOOLEAN);
-  result->children.push_back(std::move(operand));
-  return result;
-}
-
 Bound ResolveTest(ExpressionType test, duckdb::ClientContext&, Arguments& arguments) {
   if (arguments.size() != 1) return nullptr;
   const Arguments* columns = ColumnsOfWholeRow(*arguments[0]);
-  if (columns == nullptr) return Test(test, std::move(arguments[0]));
+  if (columns == nullptr) return BindTest(test, std::move(arguments[0]));
   Bound all = BindConstant(duckdb::Value::BOOLEAN(true));
   for (const Bound& column : *columns) {
     all = duckdb::make_uniq<duckdb::BoundConjunctionExpression>(ExpressionType::CONJUNCTION_AND, std::move(all),
-                                                                Test(test, column->Copy()));
+                                                                BindTest(test, column->Copy()));
   }
   return all;
 }

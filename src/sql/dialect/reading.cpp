@@ -7,6 +7,10 @@
 #include <duckdb/parser/statement/insert_statement.hpp>
 #include <duckdb/parser/tableref/list.hpp>
 
+#include <absl/strings/ascii.h>
+
+#include <charconv>
+
 #include "base/text.h"
 #include "embedded/instance.h"
 #include "sql/dialect/catalog_spellings.h"
@@ -14,6 +18,7 @@
 #include "sql/dialect/walk.h"
 #include "sql/pg_catalog/definitions/definitions.h"
 #include "sql/syntax/syntax_tree.h"
+#include "sql/syntax/tokens.h"
 #include "sql/syntax/with_scopes.h"
 
 namespace varve::sql::dialect {
@@ -49,6 +54,30 @@ bool IsNamedByItsText(const Syntax& column) {
          !AsCall(column, {"generate_series"});
 }
 
+// DuckDB's lexer would read 0x10 as 0 AS x10. All else keeps its offset in the text.
+std::string WithDecimalIntegers(std::string text) {
+  constexpr std::string_view kLetters = "bBoOxX";
+  const auto is_prefix = [&](char digit, char letter) { return digit == '0' && kLetters.contains(letter); };
+  if (std::ranges::adjacent_find(text, is_prefix) == text.end()) return text;
+  for (const Token& token : Tokenize(text)) {
+    const std::string_view rest(token.text.data(), text.data() + text.size());
+    if (token.kind != Token::Kind::kNumber || rest.size() < 2 || !is_prefix(rest[0], rest[1])) continue;
+    const std::string_view written(
+        rest.begin(), std::ranges::find_if_not(rest, [](char c) { return absl::ascii_isalnum(c) || c == '_'; }));
+    std::string digits(written.substr(2));
+    std::erase(digits, '_');
+    uint64_t value = 0;
+    const int base = std::array{2, 8, 16}.at(kLetters.find(written[1]) / 2);
+    const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), value, base);
+    const std::string decimal = fmt::format("{:<{}}", value, written.size());
+    if (error != std::errc() || *end != '\0' || decimal.size() > written.size()) {
+      throw Error(sqlstate::kNotSupported, "write the number {:.40} in decimal digits", written);
+    }
+    std::ranges::copy(decimal, text.begin() + (written.data() - text.data()));
+  }
+  return text;
+}
+
 std::atomic<duckdb::table_function_bind_replace_t> read_query_in_duckdb;
 
 Table ReadQuery(duckdb::ClientContext& connection, duckdb::TableFunctionBindInput& input) {
@@ -72,7 +101,8 @@ duckdb::unique_ptr<duckdb::SQLStatement> ParseOne(std::string_view text, Dialect
   duckdb::ParserOptions options;
   options.preserve_identifier_case = dialect != Dialect::kPostgres;
   duckdb::Parser parser(options);
-  parser.ParseQuery(RespellForParser(text));
+  parser.ParseQuery(dialect == Dialect::kPostgres ? WithDecimalIntegers(RespellForParser(text))
+                                                  : RespellForParser(text));
   if (parser.statements.size() != 1) throw Error(sqlstate::kSyntaxError, "syntax error at end of input");
   return std::move(parser.statements.front());
 }

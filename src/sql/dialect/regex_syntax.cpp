@@ -4,6 +4,8 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <array>
+#include <optional>
 
 #include "base/error.h"
 
@@ -33,6 +35,26 @@ std::string_view TakeBracketed(std::string_view& rest) {
     end = class_end != std::string_view::npos ? class_end + 2 : end + (rest[end] == '\\' ? 2 : 1);
   }
   return TakeBytes(rest, end + 1);
+}
+
+// RE2's own classes hold only ASCII. This takes one from `rest`, and gives its members as they stand in brackets.
+std::optional<std::string_view> TakeClass(std::string_view& rest) {
+  constexpr auto kClasses = std::to_array<std::pair<std::string_view, std::string_view>>({
+      {R"(\w)", R"(_\pL\d)"},
+      {"[:word:]", R"(_\pL\d)"},
+      {"[:alnum:]", R"(\pL\d)"},
+      {"[:alpha:]", R"(\pL)"},
+      {"[:upper:]", R"(\p{Lu})"},
+      {"[:lower:]", R"(\p{Ll})"},
+      {R"(\s)", R"(\v\s\pZ)"},
+      {"[:space:]", R"(\v\s\pZ)"},
+      {"[:punct:]", R"(\pP\pS)"},
+      {"[:print:]", R"(\PC)"},
+  });
+  for (const auto& [name, members] : kClasses) {
+    if (absl::ConsumePrefix(&rest, name)) return members;
+  }
+  return std::nullopt;
 }
 
 bool IsWordCharacter(char c) { return absl::ascii_isalnum(c) || c == '_'; }
@@ -92,6 +114,10 @@ class Translator {
   void AddNext() {
     if (absl::ConsumePrefix(&rest_, "\\m") || absl::ConsumePrefix(&rest_, "[[:<:]]")) return AddWordStart();
     if (absl::ConsumePrefix(&rest_, "\\M") || absl::ConsumePrefix(&rest_, "[[:>:]]")) return AddWordEnd();
+    if (absl::ConsumePrefix(&rest_, "\\w")) return AddBracketed("\\w]");
+    if (absl::ConsumePrefix(&rest_, "\\W")) return AddBracketed("^\\w]");
+    if (absl::ConsumePrefix(&rest_, "\\s")) return AddBracketed("\\s]");
+    if (absl::ConsumePrefix(&rest_, "\\S")) return AddBracketed("^\\s]");
     if (absl::ConsumePrefix(&rest_, "\\")) return AddEscape(rest_);
     if (absl::ConsumePrefix(&rest_, "[")) return AddBracketed(TakeBracketed(rest_));
     const bool is_bound = rest_.size() > 1 && rest_[0] == '{' && absl::ascii_isdigit(rest_[1]) && rest_.contains('}');
@@ -133,8 +159,8 @@ class Translator {
       out_ += fmt::format("\\x{{{}}}", TakeBytes(rest, letter == "x" ? digits : letter == "u" ? 4 : 8));
       return;
     }
-    constexpr std::pair<std::string_view, std::string_view> kRespelled[] = {{"y", "b"},  {"Y", "B"}, {"b", "x08"},
-                                                                            {"B", "\\"}, {"Z", "z"}, {"e", "x1b"}};
+    constexpr auto kRespelled = std::to_array<std::pair<std::string_view, std::string_view>>(
+        {{"y", "b"}, {"Y", "B"}, {"b", "x08"}, {"B", "\\"}, {"Z", "z"}, {"e", "x1b"}});
     const auto* other = std::ranges::find(kRespelled, letter, [](const auto& pair) { return pair.first; });
     (out_ += '\\') += other == std::end(kRespelled) ? letter : other->second;
   }
@@ -148,7 +174,9 @@ class Translator {
       out_ += inside.starts_with(']') || inside.starts_with('-') ? "^\\n\\" : "^\\n";
     }
     while (!inside.empty()) {
-      if (absl::ConsumePrefix(&inside, "\\")) {
+      if (const auto members = TakeClass(inside)) {
+        out_ += *members;
+      } else if (absl::ConsumePrefix(&inside, "\\")) {
         AddEscape(inside);
       } else {
         out_ += TakeCharacter(inside);

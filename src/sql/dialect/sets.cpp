@@ -85,13 +85,49 @@ Bound ResolveSeriesArgument(duckdb::ClientContext& connection, Arguments& argume
   return std::move(arguments[place->GetValue<uint64_t>()]);
 }
 
-void TypeSeriesLater(duckdb::vector<Syntax>& arguments) {
-  if (arguments.size() != 3) return;
-  const duckdb::vector<Syntax> written = std::exchange(arguments, {});
-  for (const int place : {0, 1, 2}) {
-    arguments.push_back(MakeCall("pg_series_argument", written[0]->Copy(), written[1]->Copy(), written[2]->Copy(),
-                                 MakeConstant(place)));
+// DuckDB's series of integers are all of BIGINT.
+bool IsOfIntegers(std::span<const Bound> arguments) {
+  return std::ranges::all_of(arguments, [](const Bound& argument) {
+    return argument->return_type == LogicalType::INTEGER || argument->return_type == LogicalType::SMALLINT;
+  });
+}
+
+Bound ResolveSeries(duckdb::ClientContext& connection, Arguments& arguments) {
+  TypeSeries(connection, arguments);
+  const bool is_narrow = IsOfIntegers(arguments);
+  Bound series = BindCall(connection, "generate_series", std::move(arguments));
+  return is_narrow ? BindCast(connection, std::move(series), LogicalType::LIST(LogicalType::INTEGER))
+                   : std::move(series);
+}
+
+// pg_series_value(value, start, stop [, step]) is a value of that series, with its proper type.
+Bound ResolveSeriesValue(duckdb::ClientContext& connection, Arguments& arguments) {
+  if (arguments.empty()) return nullptr;
+  if (!IsOfIntegers(std::span(arguments).subspan(1))) return std::move(arguments[0]);
+  return BindCast(connection, std::move(arguments[0]), LogicalType::INTEGER);
+}
+
+// Puts it in a subquery that gives its values their type.
+void TypeSeriesLater(Table& table, duckdb::vector<Syntax>& arguments) {
+  if (arguments.size() != 2 && arguments.size() != 3) return;
+  constexpr const char* kValue = "__series";
+  Syntax value = MakeCall("pg_series_value", duckdb::make_uniq<duckdb::ColumnRefExpression>(kValue));
+  duckdb::vector<Syntax>& written = value->Cast<FunctionExpression>().children;
+  for (const Syntax& argument : arguments) written.push_back(argument->Copy());
+  for (int place = 0; arguments.size() == 3 && place < 3; ++place) {
+    arguments[place] =
+        MakeCall("pg_series_argument", written[1]->Copy(), written[2]->Copy(), written[3]->Copy(), MakeConstant(place));
   }
+  auto columns = duckdb::make_uniq<duckdb::StarExpression>();
+  columns->replace_list[kValue] = std::move(value);
+  auto typed = duckdb::make_uniq<duckdb::SubqueryRef>(duckdb::make_uniq<duckdb::SelectStatement>(),
+                                                      std::exchange(table->alias, kValue));
+  typed->column_name_alias = std::exchange(table->column_name_alias, {kValue});
+  auto select = duckdb::make_uniq<duckdb::SelectNode>();
+  select->select_list.push_back(std::move(columns));
+  select->from_table = std::move(table);
+  typed->subquery->node = std::move(select);
+  table = std::move(typed);
 }
 
 void UnnestInFrom(const Rules& rules, Table& table) {
@@ -104,7 +140,7 @@ void UnnestInFrom(const Rules& rules, Table& table) {
   if (table->alias.empty()) table->alias = name;
   if (table->column_name_alias.empty()) table->column_name_alias.push_back(table->alias);
   if (name == "generate_series") {
-    TypeSeriesLater(call->children);
+    TypeSeriesLater(table, call->children);
   } else if (name != "unnest") {
     call->function_name = rules.set_returning.at(name);
     function->function = MakeCall("unnest", std::move(function->function));
@@ -119,16 +155,6 @@ void NameColumnsOfValues(Table& table) {
   }
 }
 
-// A series of integers is of BIGINT, which DuckDB would not add to a date.
-Bound ResolveDaysLater(duckdb::ClientContext& connection, Arguments& arguments) {
-  if (!std::ranges::contains(arguments, LogicalType(LogicalType::DATE), &duckdb::Expression::return_type))
-    return nullptr;
-  for (Bound& days : arguments) {
-    if (days->return_type == LogicalType::BIGINT) days = BindCast(connection, std::move(days), LogicalType::INTEGER);
-  }
-  return nullptr;
-}
-
 }  // namespace
 
 void AddSets(Rules& rules) {
@@ -136,12 +162,9 @@ void AddSets(Rules& rules) {
   rules.OnTable([&rules](Table& table) { UnnestInFrom(rules, table); });
   rules.OnTable(NameColumnsOfValues);
   rules.AddSetReturning("generate_series", "pg_series");
-  rules.Add("pg_series", [](duckdb::ClientContext& connection, Arguments& arguments) {
-    TypeSeries(connection, arguments);
-    return BindCall(connection, "generate_series", std::move(arguments));
-  });
+  rules.Add("pg_series", ResolveSeries);
+  rules.Add("pg_series_value", ResolveSeriesValue);
   rules.Add("pg_series_argument", ResolveSeriesArgument);
-  for (const char* sign : {"+", "-"}) rules.Add(Replacing(sign), ResolveDaysLater);
 }
 
 }  // namespace varve::sql::dialect

@@ -3,8 +3,14 @@
 #include <duckdb/parser/expression/list.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 
+#include <absl/strings/ascii.h>
+
+#include <charconv>
+
 #include "embedded/instance.h"
+#include "pgtypes/nested_text.h"
 #include "pgtypes/parameter.h"
+#include "sql/dialect/by_row.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
 #include "sql/dialect/text_lengths.h"
@@ -38,8 +44,7 @@ void CastToText(ClientContext& connection, Bound& operand, const LogicalType& ta
 // The binder reads a constant by itself.
 void CastFromText(ClientContext& connection, Bound& operand, const LogicalType& target, bool tries) {
   using enum duckdb::ExpressionClass;
-  const bool has_other_spelling = target.id() == Id::BLOB || target.id() == Id::LIST;
-  if (!has_other_spelling || !target.IsComplete() || !IsText(operand->return_type) ||
+  if (target.id() != Id::LIST || !target.IsComplete() || !IsText(operand->return_type) ||
       std::ranges::contains(std::array{BOUND_CONSTANT, BOUND_PARAMETER}, operand->GetExpressionClass())) {
     return;
   }
@@ -77,6 +82,35 @@ duckdb::ScalarFunction InputFunction() {
   return input;
 }
 
+// Only a cast that is written makes bytes of text in PostgreSQL.
+void ReadBytesLater(Syntax& expression) {
+  auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get());
+  if (!cast || cast->cast_type != LogicalType::BLOB || TextOf(*cast->child) || cast->child->HasParameter()) return;
+  cast->child = MakeCall("pg_bytes", std::move(cast->child));
+}
+
+Bound ResolveBytes(ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() == 1 && !IsText(arguments[0]->return_type)) return std::move(arguments[0]);
+  return BindCall(connection, "pg_respell_bytes", std::move(arguments));
+}
+
+// From either of PostgreSQL's formats to DuckDB's, whose own \x41 stays.
+std::string RespellBytes(Row row) {
+  std::string_view rest = row.Text(0);
+  if (const auto hex = pgtypes::FromPostgresBytes(rest)) return *hex;
+  std::string out;
+  while (!rest.empty()) {
+    auto byte = static_cast<uint8_t>(rest.front());
+    const bool is_octal =
+        byte == '\\' && rest.size() > 3 && std::from_chars(&rest[1], &rest[1] + 3, byte, 8).ptr == &rest[1] + 3;
+    const size_t length = is_octal ? 4 : rest.starts_with(R"(\\)") ? 2 : 1;
+    out += length == 1 && absl::ascii_isascii(rest.front()) ? std::string(1, rest.front())
+                                                            : fmt::format("\\x{:02x}", byte);
+    rest.remove_prefix(length);
+  }
+  return out;
+}
+
 // DuckDB's would join arrays, and write a boolean as a word.
 Bound ResolveConcat(ClientContext& connection, Arguments& arguments) {
   for (Bound& argument : arguments) {
@@ -85,22 +119,23 @@ Bound ResolveConcat(ClientContext& connection, Arguments& arguments) {
   return nullptr;
 }
 
-Syntax Cut(Syntax text, TextLength length) {
-  Syntax cut = MakeCall("left", std::move(text), MakeConstant(length.characters));
-  return length.is_padded ? MakeCall("rtrim", std::move(cut), MakeConstant(" ")) : std::move(cut);
+Syntax Cut(Syntax text, embedded::TextLength length) {
+  const Value characters = Value::UINTEGER(length.characters);
+  return MakeCall(embedded::kFitTextFunction, MakeCall("left", std::move(text), MakeConstant(characters)),
+                  MakeConstant(characters), MakeConstant(Value::BOOLEAN(length.is_padded)));
 }
 
 void CutToLength(Syntax& expression) {
   if (expression->GetExpressionClass() != duckdb::ExpressionClass::CAST) return;
   LogicalType& type = expression->Cast<duckdb::CastExpression>().cast_type;
   const bool is_list = type.id() == Id::LIST;
-  const std::optional<TextLength> length = LengthOf(is_list ? duckdb::ListType::GetChildType(type) : type);
+  const embedded::TextLength length = LengthOf(is_list ? duckdb::ListType::GetChildType(type) : type);
   type = WithoutLengths(type);
   if (!length) return;
   constexpr const char* kElement = "__element";
   expression = is_list ? MakeTransform(std::move(expression), kElement,
-                                       Cut(duckdb::make_uniq<duckdb::ColumnRefExpression>(kElement), *length))
-                       : Cut(std::move(expression), *length);
+                                       Cut(duckdb::make_uniq<duckdb::ColumnRefExpression>(kElement), length))
+                       : Cut(std::move(expression), length);
 }
 
 }  // namespace
@@ -110,6 +145,10 @@ void AddTextCasts(Rules& rules) {
   rules.Add(InputFunction());
   rules.OnCast(CastToText);
   rules.OnCast(CastFromText);
+  rules.OnExpression(ReadBytesLater);
+  rules.Add("pg_bytes", ResolveBytes);
+  rules.Add(ByRow("pg_respell_bytes", {LogicalType::VARCHAR}, LogicalType::VARCHAR, RespellBytes));
+  rules.Add(embedded::FitTextFunction());
   rules.OnExpression(CutToLength);
   for (const char* name : {"concat", "concat_ws"}) rules.Add(Replacing(name), ResolveConcat);
 }

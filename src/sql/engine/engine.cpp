@@ -194,7 +194,9 @@ struct Engine::State {
   // A prepared statement keeps its dialect, whatever the session's has become.
   std::unique_ptr<Workspace> Open(StatementContext context, const ParsedQuery& query) const {
     context.settings[kDialectSetting] = NameOf(query.dialect);
-    return Open(std::move(context), query.text);
+    auto workspace = Open(std::move(context), query.text);
+    workspace->state().makes_table = query.makes_table;
+    return workspace;
   }
 
   std::unique_ptr<Workspace> OpenToRun(StatementContext context, const ParsedQuery& query) {

@@ -11,6 +11,7 @@
 #include <string>
 #include <tuple>
 
+#include "embedded/text_length.h"
 #include "sql/logical/stability.h"
 #include "sql/statement_context.h"
 #include "sql/table_scan.pb.h"
@@ -35,6 +36,8 @@ struct StatementState : duckdb::ClientContextState {
 
   StatementContext context;
   std::string text;
+  bool makes_table = false;
+  std::vector<embedded::TextLength> result_lengths;  // Of what was last bound. Empty if no column has one.
   Stability stability;
   std::set<catalog::TableId> tables_read;                        // At the snapshot's now().
   std::optional<std::vector<catalog::TableDefinition>> objects;  // At the default version, once they have been listed.

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
+#include "sql/dialect/syntax.h"
 #include "sql/syntax/syntax_tree.h"
 
 namespace varve::sql {
@@ -27,8 +28,7 @@ std::set<size_t> ParametersInDivisions(const ParsedQuery& query) {
     if (parameter) found.insert(std::stoul(parameter->identifier) - 1);
   }};
   SyntaxVisitor{.before_children = [&](SyntaxVisitor::Expression& expression) {
-    const auto* call = dynamic_cast<duckdb::FunctionExpression*>(expression.get());
-    if (call && (call->function_name == "//" || call->function_name == "divide")) collector.Visit(expression);
+    if (dialect::AsCall(expression, {"//", "divide"})) collector.Visit(expression);
   }}.Visit(*query.statement->Copy());
   return found;
 }

@@ -84,6 +84,7 @@ Query Share(ParsedQuery query, bool is_select = false, bool may_ask_catalogs = t
     ParsedQuery copy{.text = query.text,
                      .statement = query.statement->Copy(),
                      .column_names = query.column_names,
+                     .makes_table = query.makes_table,
                      .parameter_count = query.parameter_count};
     query.over_own_tables = {catalogs.bare_names, Share(std::move(copy), is_select, false)};
   }
@@ -138,6 +139,7 @@ std::vector<catalog::pb::Column> ToColumns(const duckdb::CreateTableInfo& info, 
   if (dialect == Dialect::kPostgres) std::ranges::transform(types, types.begin(), dialect::WithNumericType);
   std::vector<catalog::pb::Column> columns = embedded::MakeColumns(info.columns.GetColumnNames(), types);
   for (const duckdb::ColumnDefinition& column : info.columns.Logical()) {
+    dialect::LengthOf(column.Type()).PutIn(columns.at(column.Logical().index));
     if (column.HasDefaultValue())
       embedded::SetDefault(columns.at(column.Logical().index), ConstantOf(column.DefaultValue()));
   }

@@ -7,6 +7,7 @@
 #include "embedded/column_default.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
+#include "pgtypes/oids.h"
 #include "pgtypes/types.h"
 #include "sql/bind/snapshot_schema.h"
 #include "sql/pg_catalog/objects.h"
@@ -39,8 +40,11 @@ Rows Relations(ClientContext* connection) {
 Rows Columns(ClientContext* connection) {
   for (const auto& [oid, relation] : Objects::Of(*connection).relations) {
     for (int64_t number = 0; const catalog::pb::Column& column : relation.definition->columns) {
-      const pgtypes::ResultColumn described =
-          pgtypes::DescribeColumn(column.name(), embedded::ParseType(column.type()));
+      pgtypes::ResultColumn described = pgtypes::DescribeColumn(column.name(), embedded::ParseType(column.type()));
+      if (column.max_characters() != 0) {
+        described.type = column.is_padded() ? pgtypes::oid::kBpchar : pgtypes::oid::kVarchar;
+        described.modifier = static_cast<int32_t>(column.max_characters() + pgtypes::kModifierBias);
+      }
       co_yield Row{Number(oid),
                    column.name(),
                    Number(++number),

@@ -41,7 +41,12 @@ struct Parts {
         columns += IsColumn(part);
         return;
       case ExpressionClass::CONSTANT:
-      case ExpressionClass::PARAMETER:
+        return Add(part.Cast<duckdb::ConstantExpression>().value);
+      case ExpressionClass::PARAMETER: {
+        const auto given = parameters.find(part.Cast<duckdb::ParameterExpression>().identifier);
+        if (given != parameters.end()) Add(given->second.GetValue());
+        return;
+      }
       case ExpressionClass::CAST:
       case ExpressionClass::FUNCTION:
       case ExpressionClass::OPERATOR:
@@ -50,10 +55,16 @@ struct Parts {
         plain = false;
     }
   }
+  // Only the whole plan tells whether the column is a char(n), which ignores trailing spaces.
+  void Add(const duckdb::Value& value) {
+    plain &= value.IsNull() || value.type() != duckdb::LogicalType::VARCHAR ||
+             !duckdb::StringValue::Get(value).ends_with(' ');
+  }
   void AddChildren(const ParsedExpression& parent) {
     duckdb::ParsedExpressionIterator::EnumerateChildren(parent, [&](const ParsedExpression& part) { Add(part); });
   }
 
+  const ParameterValues& parameters;
   size_t columns = 0;
   bool reads_date = false;
   bool plain = true;
@@ -106,7 +117,7 @@ struct Opener {
     }
     Term* column = FindColumn(*term);
     if (column == nullptr || !IsColumn(**column) || seen == closed.size()) return;
-    Parts parts;
+    Parts parts{parameters};
     parts.AddChildren(*term);
     if (!parts.plain || parts.columns != 1) return;
     const size_t number = seen++;
@@ -116,6 +127,7 @@ struct Opener {
     term = Mark(std::move(*column), number, KindOf(original));
   }
 
+  const ParameterValues& parameters;
   QueryShape::ConditionSet closed;
   std::vector<QueryShape::Condition> conditions;
   size_t seen = 0;
@@ -134,7 +146,7 @@ std::optional<QueryShape> QueryShape::Of(const duckdb::SQLStatement& statement, 
 
   QueryShape shape{.statement = statement.Copy()};
   Term& where = shape.statement->Cast<duckdb::SelectStatement>().node->Cast<duckdb::SelectNode>().where_clause;
-  Opener opener{.closed = closed};
+  Opener opener{.parameters = parameters, .closed = closed};
   if (where) opener.Visit(where, *original.where_clause);
   if (opener.reads_date) {
     where = duckdb::make_uniq<duckdb::ConjunctionExpression>(

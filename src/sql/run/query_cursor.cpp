@@ -22,7 +22,9 @@ class QueryCursor : public Cursor, public pgtypes::Rewritable {
 
   const std::vector<pgtypes::ResultColumn>& columns() const override { return columns_; }
 
-  std::vector<catalog::pb::Column> TableColumns() const override { return embedded::MakeColumns(names_, types_); }
+  std::vector<catalog::pb::Column> TableColumns() const override {
+    return embedded::MakeColumns(names_, types_, workspace_->state().result_lengths);
+  }
 
   std::vector<catalog::TableId> TablesRead() const override {
     const auto& tables = workspace_->state().tables_read;

@@ -64,7 +64,7 @@ def run_with_lost_rows(cluster, db, query):
 
 @pytest.mark.parametrize("suite", SUITES)
 def test_answers_survive_faults(make_cluster, suite):
-    cluster = make_cluster(workers=WORKERS, cache_size="128MB")
+    cluster = make_cluster(workers=WORKERS, cache_size="128MB", dialect="duckdb")
     tpc.load(cluster, suite, file_rows=500_000 if suite.startswith("tpch") else 40_000)
     plain = duckdb.connect()
     for table, file in tpc.tables(suite).items():

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-CLUSTER_OPTIONS = {"coordinators": 2}
+CLUSTER_OPTIONS = {"coordinators": 2, "dialect": "duckdb"}
 
 
 def export(path, query):

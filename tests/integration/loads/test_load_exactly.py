@@ -11,7 +11,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 
-CLUSTER_OPTIONS = {"workers": 1}
+CLUSTER_OPTIONS = {"workers": 1, "dialect": "duckdb"}
 PIECE_BYTES = 1 << 20  # Of the reader.
 AWKWARD = ["\n", "\r\n", "\r", '"', '""', ",", ";", " ", "\t", "\\", "\\.", "\\N", "é", "\ufeff", "x", "NULL", "'"]
 

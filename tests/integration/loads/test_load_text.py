@@ -5,7 +5,7 @@ import gzip
 import pyarrow as pa
 import pytest
 
-CLUSTER_OPTIONS = {"workers": 1, "coordinators": 2}
+CLUSTER_OPTIONS = {"workers": 1, "coordinators": 2, "dialect": "duckdb"}
 
 
 @pytest.mark.parametrize(

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-CLUSTER_OPTIONS = {"workers": 1, "coordinator_memory": "512MB"}
+CLUSTER_OPTIONS = {"workers": 1, "coordinator_memory": "512MB", "dialect": "duckdb"}
 
 NOON = 1_740_830_400  # 2025-03-01 12:00 UTC
 DAY = 86_400

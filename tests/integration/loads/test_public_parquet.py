@@ -9,6 +9,7 @@ import psycopg
 import pyarrow.parquet
 import pytest
 
+CLUSTER_OPTIONS = {"dialect": "duckdb"}
 FOLDER = Path(__file__).resolve().parents[3].parent / "shared" / "parquet-files"
 AS_TEXT = "SELECT COLUMNS(*)::VARCHAR FROM {}"
 # As the collection's notes give them.

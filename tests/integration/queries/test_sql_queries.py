@@ -9,6 +9,7 @@ import duckdb
 import psycopg
 import pytest
 
+CLUSTER_OPTIONS = {"dialect": "duckdb"}
 STEM = "a" * 63 + "é" + "a" * 235
 TABLES = {
     "days": """SELECT range::INT AS id, DATE '2026-03-01' + (range // 10)::INT AS day,

@@ -5,7 +5,7 @@ import pytest
 
 from tests.support import tpc
 
-CLUSTER_OPTIONS = {"workers": 3}
+CLUSTER_OPTIONS = {"workers": 3, "dialect": "duckdb"}
 
 
 @pytest.fixture(scope="module")

@@ -11,7 +11,7 @@ import pytest
 from tests.support.metrics import count
 from tests.support.sessions import commit
 
-CLUSTER_OPTIONS = {"workers": 3}
+CLUSTER_OPTIONS = {"workers": 3, "dialect": "duckdb"}
 SEEDS = [int(seed) for seed in os.environ.get("VARVE_REUSE_SEEDS", "1 2").split()]
 STEPS = 60
 QUERIES_PER_STEP = 8

@@ -49,6 +49,7 @@ def test_writes_give_a_catalog_query_the_same_meaning(db):
 
 
 def test_queries_of_tables_keep_their_dialect(db):
+    db.execute("SET dialect = duckdb")
     assert column(db, "SELECT DISTINCT [name LIKE '\\sale%', n / 2 = 11.5] FROM a_b, pg_namespace") == [[False, True]]
     assert column(db, "SELECT DISTINCT name OPERATOR(pg_catalog.~) 'ale' FROM a_b") == [True]
     assert db.execute(r"SELECT '\x41ff'::bytea, '\x41ff'::BLOB, '\x41\x42'::bytea").fetchone() == (

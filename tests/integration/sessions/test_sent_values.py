@@ -88,7 +88,7 @@ def test_bytes_in_a_struct_go_back_as_they_arrive(db, wrap):
 
 
 def test_a_second_cast_leaves_the_first_its_say(db):
-    assert one(db, "SELECT %s::VARCHAR[]::JSON[]::VARCHAR", ["1", None]) == "[1, NULL]"
+    assert one(db, "SELECT %s::VARCHAR[]::JSON[]::VARCHAR", ["1", None]) == "{1,NULL}"
 
 
 def test_an_array_goes_back_as_it_arrives(db):
@@ -157,7 +157,7 @@ def test_a_function_refuses_a_fraction_for_a_whole_number(db):
         ("SELECT sold_at::date - $1 FROM described", "int4", "date"),
         ("SELECT name || $1 FROM described", "text", "text"),
         ("SELECT $1 || name || $1 FROM described", "text", "text"),
-        ("FROM generate_series(1, $1)", "int4", "int8"),
+        ("FROM generate_series(1, $1)", "int4", "int4"),
         ("SELECT date_trunc($1, sold_at) FROM described", "text", "timestamp"),
         ("SELECT $1::INTEGER IS NULL OR id = $1 FROM described", "int8", "bool"),
         ("SELECT id * $1, amount * $1 FROM described", "numeric", "numeric"),
@@ -190,6 +190,7 @@ def test_a_parameter_names_a_version_as_a_constant_does(db):
 
 
 def test_a_float_in_the_text_stays_a_float(db):
+    db.execute("SET dialect = duckdb")
     db.execute("CREATE TABLE scores AS SELECT 0e0 AS score; UPDATE scores SET score = 0.37")
     assert one(db, "SELECT score FROM scores") == 0.37
     assert one(db, "SELECT median(v * 1e0) FROM range(1, 3) r(v)") == 1.5

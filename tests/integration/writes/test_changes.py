@@ -8,7 +8,7 @@ import pytest
 
 from tests.support.sessions import sqlstate
 
-CLUSTER_OPTIONS = {"workers": 3}
+CLUSTER_OPTIONS = {"workers": 3, "dialect": "duckdb"}
 numbers = itertools.count()
 
 ROWS = """

@@ -209,7 +209,7 @@ def test_one_attempt_counts_while_workers_are_killed_and_paused(make_cluster):
     rows = 600_000
     cluster.sql(f"CREATE TABLE t WITH (file_rows = 60000) AS SELECT i, md5(i::VARCHAR) h, 0 n FROM range({rows}) r(i)")
     rounds = 0
-    reissued = "SELECT count(*) FROM sys.queries WHERE files_reissued > 0 AND sql SIMILAR TO '(UPDATE|CREATE).*'"
+    reissued = "SELECT count(*) FROM sys.queries WHERE files_reissued > 0 AND sql SIMILAR TO '(UPDATE|CREATE)%'"
     with cluster.connect() as connection, failing_workers(cluster):
         while rounds < 4 or connection.execute(reissued).fetchone()[0] < 4:
             rounds += 1

@@ -9,7 +9,7 @@ import pytest
 
 from tests.support.sessions import answer, commit, rows, sqlstate, version
 
-CLUSTER_OPTIONS = {"coordinators": 2}
+CLUSTER_OPTIONS = {"coordinators": 2, "dialect": "duckdb"}
 numbers = itertools.count()
 
 

@@ -7,7 +7,7 @@ import duckdb
 import pyarrow.parquet
 import pytest
 
-CLUSTER_OPTIONS = {"workers": 2}
+CLUSTER_OPTIONS = {"workers": 2, "dialect": "duckdb"}
 numbers = itertools.count()
 GROUP = 122_880
 # Three row groups. Only the second has a NaN, and only the last has values in `late`.

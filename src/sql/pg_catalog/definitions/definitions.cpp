@@ -159,7 +159,8 @@ CREATE VIEW information_schema.views AS SELECT 'varve' AS table_catalog, scheman
 CREATE VIEW information_schema.columns AS SELECT 'varve' AS table_catalog, nspname AS table_schema,
   relname AS table_name, attname AS column_name, attnum::int4 AS ordinal_position, adbin AS column_default,
   if(attnotnull, 'NO', 'YES') AS is_nullable, if(typelem > 0, 'ARRAY', format_type(atttypid, NULL)) AS data_type,
-  NULL::int4 AS character_maximum_length, NULL::int4 AS character_octet_length,
+  CASE WHEN typcategory = 'S' THEN nullif(atttypmod, -1) - 4 END::int4 AS character_maximum_length,
+  4 * character_maximum_length AS character_octet_length,
   CASE WHEN typname LIKE 'int_' THEN 8 * typlen WHEN typname = 'float4' THEN 24 WHEN typname = 'float8' THEN 53
     WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) >> 16 END AS numeric_precision,
   CASE WHEN typname = 'numeric' THEN 10 WHEN typcategory = 'N' THEN 2 END AS numeric_precision_radix,

@@ -1,0 +1,256 @@
+#include "sql/bind/sized_text.h"
+
+#include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
+#include <duckdb/planner/column_binding_map.hpp>
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/list.hpp>
+
+#include <ranges>
+
+#include "sql/dialect/binding.h"
+#include "sql/logical/statement_state.h"
+
+namespace varve::sql {
+namespace {
+
+using dialect::BindCall;
+using dialect::BindConstant;
+using duckdb::Expression;
+using duckdb::ExpressionClass;
+using duckdb::ExpressionType;
+using duckdb::LogicalOperator;
+using duckdb::LogicalOperatorType;
+using duckdb::Value;
+using embedded::TextLength;
+using Lengths = std::vector<TextLength>;
+
+bool IsOneOf(std::string_view name, std::initializer_list<std::string_view> names) {
+  return std::ranges::contains(names, name);
+}
+
+duckdb::BoundFunctionExpression* AsCall(Expression& expression, std::initializer_list<std::string_view> names) {
+  auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(&expression);
+  return call && IsOneOf(call->function.name, names) ? call : nullptr;
+}
+
+// The operands of which it gives one's value.
+std::vector<ExpressionPtr*> ChoicesOf(Expression& expression) {
+  std::vector<ExpressionPtr*> choices;
+  if (auto* cases = dynamic_cast<duckdb::BoundCaseExpression*>(&expression)) {
+    for (duckdb::BoundCaseCheck& check : cases->case_checks) choices.push_back(&check.then_expr);
+    choices.push_back(&cases->else_expr);
+  } else if (expression.GetExpressionType() == ExpressionType::OPERATOR_COALESCE ||
+             AsCall(expression, {"least", "greatest"})) {
+    duckdb::ExpressionIterator::EnumerateChildren(expression,
+                                                  [&](ExpressionPtr& operand) { choices.push_back(&operand); });
+  }
+  return choices;
+}
+
+// Null unless it is an aggregate or window function that gives this operand's value in one of the rows.
+Expression* OperandPickedBy(Expression& expression) {
+  const auto picks = [](const duckdb::AggregateFunction& function) {
+    return IsOneOf(function.name, {"min", "max", "first", "last", "any_value", "mode", "quantile_disc"});
+  };
+  if (auto* call = dynamic_cast<duckdb::BoundAggregateExpression*>(&expression)) {
+    return picks(call->function) ? call->children[0].get() : nullptr;
+  }
+  auto* window = dynamic_cast<duckdb::BoundWindowExpression*>(&expression);
+  return window && (!window->aggregate || picks(*window->aggregate)) ? window->children.at(0).get() : nullptr;
+}
+
+bool Compares(const Expression& expression) {
+  return expression.GetExpressionClass() == ExpressionClass::BOUND_COMPARISON ||
+         expression.GetExpressionClass() == ExpressionClass::BOUND_BETWEEN ||
+         expression.GetExpressionType() == ExpressionType::COMPARE_IN ||
+         expression.GetExpressionType() == ExpressionType::COMPARE_NOT_IN;
+}
+
+ExpressionPtr Padded(duckdb::ClientContext& connection, ExpressionPtr text, TextLength length) {
+  if (!length.is_padded) return text;
+  return BindCall(connection, "rpad", std::move(text), BindConstant(static_cast<int32_t>(length.characters)),
+                  BindConstant(" "));
+}
+
+class Follower {
+ public:
+  // A column of `result` that is a char(n) only in some rows is padded there.
+  Follower(duckdb::ClientContext& connection, const LogicalOperator* result)
+      : connection_(connection), result_(result) {}
+
+  void Visit(LogicalOperator& op) {
+    for (const OperatorPtr& child : op.children) {
+      Visit(*child);
+      const auto* with = dynamic_cast<duckdb::LogicalCTE*>(&op);
+      if (with && child == op.children.front()) with_queries_[with->table_index] = LengthsOf(*child);
+    }
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* root) { MindSpaces(**root); });
+    if (const Lengths lengths = NewLengthsOf(op); std::ranges::any_of(lengths, &TextLength::characters)) {
+      for (const auto& [column, length] : std::views::zip(op.GetColumnBindings(), lengths)) columns_[column] = length;
+    }
+    if (&op == result_ && op.type == LogicalOperatorType::LOGICAL_PROJECTION) {
+      for (ExpressionPtr& column : op.expressions) {
+        if (!LengthOf(*column)) Pad(column);
+      }
+    }
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* root) { RemoveMarks(*root); });
+  }
+
+  // Empty if none has one.
+  Lengths LengthsOf(LogicalOperator& op) {
+    Lengths lengths;
+    if (columns_.empty()) return lengths;
+    for (const duckdb::ColumnBinding& column : op.GetColumnBindings()) lengths.push_back(columns_[column]);
+    return lengths;
+  }
+
+ private:
+  TextLength LengthOf(Expression& value) const {
+    if (!dialect::IsText(value.return_type)) return {};
+    if (const auto* column = dynamic_cast<duckdb::BoundColumnRefExpression*>(&value)) {
+      const auto known = columns_.find(column->binding);
+      return known != columns_.end() ? known->second : TextLength();
+    }
+    if (const auto* fit = AsCall(value, {embedded::kFitTextFunction})) {
+      const auto characters = dialect::ValueOf(connection_, *fit->children[1]).value_or(Value());
+      const auto is_padded = dialect::ValueOf(connection_, *fit->children[2]).value_or(Value());
+      if (!characters.IsNull() && !is_padded.IsNull())
+        return {characters.GetValue<uint32_t>(), is_padded.GetValue<bool>()};
+    }
+    if (Expression* picked = OperandPickedBy(value)) return LengthOf(*picked);
+    std::optional<TextLength> common;
+    for (const ExpressionPtr* choice : ChoicesOf(value)) {
+      if (HasNoValue(**choice)) continue;
+      const TextLength length = LengthOf(**choice);
+      if (!length || common.value_or(length) != length) return {};
+      common = length;
+    }
+    return common.value_or(TextLength());
+  }
+
+  bool HasNoValue(Expression& expression) const {
+    if (AsCall(expression, {"error"})) return true;
+    const auto value = dialect::ValueOf(connection_, expression);
+    return value && value->IsNull();
+  }
+
+  // Of its columns from the first on. Empty for an operator that only passes on those of its inputs.
+  Lengths NewLengthsOf(LogicalOperator& op) {
+    Lengths lengths;
+    const auto add = [&](const duckdb::vector<ExpressionPtr>& columns) {
+      for (const ExpressionPtr& column : columns) lengths.push_back(LengthOf(*column));
+    };
+    if (const TableScanData* table = AsTableScan(op)) {
+      for (const duckdb::ColumnIndex& column : op.Cast<duckdb::LogicalGet>().GetColumnIds()) {
+        const auto place = column.GetPrimaryIndex();
+        const bool is_stored = std::cmp_less(place, table->scan.columns_size());
+        lengths.push_back(is_stored ? TextLength::Of(table->scan.columns(static_cast<int>(place))) : TextLength());
+      }
+    } else if (op.type == LogicalOperatorType::LOGICAL_PROJECTION) {
+      add(op.expressions);
+    } else if (op.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) {
+      add(op.Cast<duckdb::LogicalAggregate>().groups);
+      add(op.expressions);
+    } else if (op.type == LogicalOperatorType::LOGICAL_WINDOW) {
+      lengths = LengthsOf(*op.children[0]);
+      lengths.resize(op.children[0]->GetColumnBindings().size());
+      add(op.expressions);
+    } else if (op.type == LogicalOperatorType::LOGICAL_CTE_REF) {
+      lengths = with_queries_[op.Cast<duckdb::LogicalCTERef>().cte_index];
+    } else if (dynamic_cast<duckdb::LogicalSetOperation*>(&op) ||
+               op.type == LogicalOperatorType::LOGICAL_RECURSIVE_CTE) {
+      for (const auto& [left, right] : std::views::zip(LengthsOf(*op.children[0]), LengthsOf(*op.children[1]))) {
+        lengths.push_back(left == right ? left : TextLength());
+      }
+    }
+    return lengths;
+  }
+
+  void Pad(ExpressionPtr& text) const {
+    if (const TextLength length = LengthOf(*text)) {
+      text = Padded(connection_, std::move(text), length);
+    } else {
+      for (ExpressionPtr* choice : ChoicesOf(*text)) Pad(*choice);
+    }
+  }
+
+  void MindSpaces(Expression& expression) const {
+    bool has_padded_operand = false;
+    duckdb::ExpressionIterator::EnumerateChildren(expression, [&](Expression& operand) {
+      MindSpaces(operand);
+      has_padded_operand = has_padded_operand || (Compares(expression) && LengthOf(operand).is_padded);
+    });
+    auto* aggregate = dynamic_cast<duckdb::BoundAggregateExpression*>(&expression);
+    if (has_padded_operand) {
+      duckdb::ExpressionIterator::EnumerateChildren(expression, [&](ExpressionPtr& operand) {
+        if (!operand->IsFoldable()) return;
+        operand = BindCall(connection_, "rtrim", std::move(operand), BindConstant(" "));
+      });
+    } else if (auto* match =
+                   AsCall(expression, {"~~", "!~~", "~~*", "!~~*", "like_escape", "not_like_escape", "ilike_escape",
+                                       "not_ilike_escape", "prefix", "suffix", "contains", "regexp_matches"})) {
+      Pad(match->children[0]);
+    } else if (AsCall(expression,
+                      {"concat", "concat_ws", "pg_format", "list_value", "row", "struct_pack", "to_json"}) ||
+               (aggregate && aggregate->function.name == "array_agg")) {
+      auto& operands = aggregate ? aggregate->children : expression.Cast<duckdb::BoundFunctionExpression>().children;
+      for (ExpressionPtr& operand : operands) Pad(operand);
+    }
+  }
+
+  // Kernels would not see through them.
+  void RemoveMarks(ExpressionPtr& expression) const {
+    duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](ExpressionPtr& operand) { RemoveMarks(operand); });
+    if (auto* fit = AsCall(*expression, {embedded::kFitTextFunction}); fit && !LengthOf(*fit).is_padded) {
+      expression = std::move(fit->children[0]);
+    }
+    auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(expression.get());
+    if (cast && dialect::IsText(cast->return_type) && dialect::IsText(cast->child->return_type) &&
+        cast->child->GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) {
+      expression = std::move(cast->child);
+    }
+  }
+
+  duckdb::ClientContext& connection_;
+  const LogicalOperator* result_;
+  duckdb::column_binding_map_t<TextLength> columns_;
+  std::map<duckdb::idx_t, Lengths> with_queries_;
+};
+
+const LogicalOperator* SelectListOf(const LogicalOperator& op) {
+  using enum LogicalOperatorType;
+  constexpr std::array kAbove{LOGICAL_ORDER_BY, LOGICAL_LIMIT, LOGICAL_MATERIALIZED_CTE};
+  return std::ranges::contains(kAbove, op.type) ? SelectListOf(*op.children.back()) : &op;
+}
+
+}  // namespace
+
+void FollowTextLengths(BoundQuery& query, bool is_select) {
+  duckdb::ClientContext& connection = query.binder->context;
+  StatementState& state = *StatementState::Find(connection);
+  const bool is_sent = is_select && !state.makes_table;
+  Follower follower(connection, is_sent ? SelectListOf(*query.plan) : nullptr);
+  follower.Visit(*query.plan);
+  const Lengths& lengths = state.result_lengths = is_select ? follower.LengthsOf(*query.plan) : Lengths();
+  // A kept plan would come without them.
+  if (state.makes_table && !lengths.empty()) state.stability.stable = false;
+  if (!is_sent || std::ranges::none_of(lengths, &TextLength::is_padded)) return;
+  ChangeResult(query,
+               [&](ExpressionPtr column, size_t i) { return Padded(connection, std::move(column), lengths[i]); });
+}
+
+Lengths TextLengthsOf(duckdb::ClientContext& connection, const duckdb::TableCatalogEntry& table) {
+  catalog::Snapshot& snapshot = *StatementState::Find(connection)->context.snapshot;
+  const auto stored = snapshot.FindTable({table.schema.name, table.name}, snapshot.now());
+  VARVE_CHECK(stored);
+  return {std::from_range, stored->definition().columns | std::views::transform(TextLength::Of)};
+}
+
+ExpressionPtr Fitted(duckdb::ClientContext& connection, ExpressionPtr value, TextLength length) {
+  if (!length) return value;
+  return BindCall(connection, embedded::kFitTextFunction, std::move(value),
+                  BindConstant(Value::UINTEGER(length.characters)), BindConstant(Value::BOOLEAN(length.is_padded)));
+}
+
+}  // namespace varve::sql

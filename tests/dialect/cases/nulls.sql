@@ -1,0 +1,23 @@
+CREATE TABLE h (k int, valid_to date, v text);
+INSERT INTO h VALUES (1, '2024-01-01', 'old'), (1, NULL, 'current'), (2, '2024-02-01', 'last'), (2, '2023-02-01', NULL);
+SELECT v FROM h ORDER BY valid_to DESC;
+SELECT v FROM h ORDER BY valid_to DESC LIMIT 1;
+SELECT v FROM h ORDER BY valid_to DESC NULLS LAST;
+SELECT v FROM h ORDER BY valid_to;
+SELECT DISTINCT ON (k) k, v FROM h ORDER BY k, valid_to DESC;
+SELECT v, row_number() OVER (PARTITION BY k ORDER BY valid_to DESC), count(*) OVER w FROM h WINDOW w AS (ORDER BY v DESC) ORDER BY 1;
+SELECT string_agg(v, ',' ORDER BY valid_to DESC), array_agg(v ORDER BY v DESC), array_agg(DISTINCT v ORDER BY v DESC) FROM h;
+SELECT percentile_disc(0) WITHIN GROUP (ORDER BY valid_to DESC), mode() WITHIN GROUP (ORDER BY k) FROM h;
+SELECT v FROM h UNION SELECT 'z' ORDER BY 1 DESC;
+SELECT ARRAY(SELECT v FROM h ORDER BY valid_to DESC), (SELECT v FROM h ORDER BY valid_to DESC LIMIT 1);
+WITH latest AS (SELECT v FROM h ORDER BY valid_to DESC LIMIT 1) SELECT * FROM latest a, latest b;
+SELECT k, (SELECT i.v FROM h i WHERE i.k = h.k ORDER BY i.valid_to DESC LIMIT 1) FROM h ORDER BY 1;
+CREATE VIEW newest AS SELECT v FROM h ORDER BY valid_to DESC LIMIT 1;
+SELECT * FROM newest;
+UPDATE h SET v = (SELECT v FROM h ORDER BY valid_to DESC LIMIT 1) WHERE v = 'last';
+SELECT * FROM h;
+
+SELECT h.k, r IS NULL, r IS NOT NULL, h IS NULL, h IS NOT NULL, v IS NULL FROM h LEFT JOIN (SELECT 1 AS j) r ON j = k;
+SELECT count(r), count(r.*), count(DISTINCT h.*), count(*) FROM h LEFT JOIN (SELECT 1 AS j) r ON j = k;
+SELECT v, count(*) FROM h GROUP BY v HAVING v IS NOT NULL;
+SELECT v IS NULL, count(*) FROM h GROUP BY h.v IS NULL;
