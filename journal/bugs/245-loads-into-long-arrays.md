@@ -11,10 +11,12 @@
 - **Cost:** on a small coordinator, such an `INSERT` waits for a long `INSERT ... SELECT` of long arrays.
 - **The same for queries:** one `INSERT ... SELECT`, `MERGE` or `ORDER BY ... LIMIT` of one such row failed even on a
   worker of 1 GB. A chunk now gets its room when its elements are first asked for, which most never are, and a top-N
-  starts with room for one row (long-arrays-wait-for-their-room.patch).
-- **Still open:** a chunk that is filled still takes 48 MB, so statements at once can crowd each other out. Of 1,000
-  queries by 32 clients on 256 MB, 7 got `53200`, where 336 did. A fix needs chunks of fewer rows, a number that is
-  compiled into DuckDB.
+  starts with room for one row (vectors-of-long-arrays-start-small.patch).
+- **Chunks that are filled** still took 48 MB. We had guessed that only a smaller vector size would help. But most
+  writers know their rows first, so scans, batches, expressions, sorts and results now take room for just those. Of 200
+  queries by 32 clients on a coordinator of 256 MB, none failed with `LIMIT`, `DISTINCT`, a window or a list of arrays.
+- **Still open:** other steps take the whole room. Of 200 queries with `first(v)` by group, 22 got `53200`. On a worker of
+  256 MB, so did all with that aggregate or with two such columns.
 - **Test:** `test_one_long_array_fits_any_statement`, `test_many_loads_of_long_arrays_at_once` and
   `test_many_inserts_of_long_arrays_at_once` in
-  tests/integration/loads/test_load_memory.py. `test_many_queries_of_long_arrays_at_once` there is expected to fail.
+  tests/integration/loads/test_load_memory.py. One case of `test_many_queries_of_long_arrays_at_once` there is expected to fail.

@@ -1,5 +1,6 @@
 #include "scan/row_group_reader.h"
 
+#include <duckdb/common/types/long_arrays.hpp>
 #include <duckdb/planner/filter/conjunction_filter.hpp>
 
 #include <algorithm>
@@ -36,6 +37,7 @@ bool RowGroupReader::Next(duckdb::DataChunk& out) {
     Selection selection{.total = std::min<uint32_t>(STANDARD_VECTOR_SIZE, row_count_ - rows.first),
                         .count = rows.count,
                         .rows = duckdb::SelectionVector(const_cast<uint32_t*>(rows.offsets))};
+    duckdb::FitLongArrays(out, selection.total);
     FilterParquet(rows.first, selection, out);
     if (selection.count == 0) continue;
     for (size_t position = 0; position < columns_.size(); ++position) {

@@ -136,3 +136,17 @@ SELECT is_histogram_other_bin(n), is_histogram_other_bin(b) FROM (VALUES (NULL, 
 CREATE TABLE vectors AS SELECT i AS id, CASE WHEN i % 7 <> 0 THEN range(i, i + 128)::INT[128] END AS v FROM range(5000) r(i);
 SELECT count(v), count(*) FILTER (WHERE v[128] = id + 127), min(id) FROM (FROM vectors ORDER BY id DESC LIMIT 140);
 --> 120 | 120 | 4860
+
+-- case: long arrays in chunks that have room for only their rows
+CREATE TABLE long_ones AS SELECT i AS id, if(i % 3 = 0, NULL, range(i, i + 128))::INT[128] AS a, {f: a, g: 'x'} AS s, [a, a, NULL] AS l,
+  a::TEXT[128] AS w FROM range(2060) r(i);
+SELECT count(a), sum(a[128] - id), sum(s.f[2] - id), sum(l[2][1] - id), sum(w[3]::INT - id) FROM (FROM long_ones ORDER BY -id OFFSET 1);
+--> 1372 | 174244 | 1372 | 0 | 2744
+SELECT id, a[128], s.f[1], l[2][2], w[1], ([a, a, a] || l)[5][1], coalesce(a, lead(a) OVER (ORDER BY id))[1]
+FROM (SELECT DISTINCT * FROM long_ones WHERE id > 2056 LIMIT 5) ORDER BY id;
+--> 2057 | 2184 | 2057 | 2058 | 2057 | 2057 | 2057
+--> 2058 | NULL | NULL | NULL | NULL | NULL | 2059
+--> 2059 | 2186 | 2059 | 2060 | 2059 | 2059 | 2059
+WITH few AS MATERIALIZED (FROM long_ones WHERE id < 3) SELECT x.id, y.l[2][128], y.w[128], y.s.f[1] FROM few x JOIN few y USING (a);
+--> 1 | 128 | 128 | 1
+--> 2 | 129 | 129 | 2

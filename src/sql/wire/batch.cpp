@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <duckdb/common/types/long_arrays.hpp>
 
 #include "base/packed_bits.h"
 #include "embedded/append_rows.h"
@@ -273,6 +274,7 @@ bool BatchReader::Next(duckdb::DataChunk& out) {
   VectorReader reader(rest_);
   const uint64_t rows = reader.ReadNumber();
   if (rows > out.GetCapacity()) throw duckdb::SerializationException("a batch holds an oversized chunk");
+  duckdb::FitLongArrays(out, rows);
   for (Vector& column : out.data) reader.Read(column, rows);
   out.SetCardinality(rows);
   return true;

@@ -149,14 +149,25 @@ def test_one_long_array_fits_any_statement(make_cluster):
     assert own.sql("FROM kept ORDER BY id LIMIT 3") == [(1, [0.5] * 3072), (2, [0.5] * 3072)]
 
 
-@pytest.mark.xfail(strict=False, reason="bug 245: a query's chunks are whole, and it takes no turn")
-def test_many_queries_of_long_arrays_at_once(make_cluster):
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT v FROM embeddings WHERE random() < 2 LIMIT 1",
+        "SELECT v FROM embeddings ORDER BY rank() OVER (ORDER BY random())",
+        "SELECT l[2] FROM (SELECT [v, v, v] AS l FROM embeddings WHERE random() < 2 LIMIT 1)",
+        "SELECT DISTINCT v FROM embeddings WHERE random() < 2",
+        pytest.param(
+            "SELECT first(v) FROM embeddings GROUP BY random()",
+            marks=pytest.mark.xfail(strict=False, reason="bug 245: an aggregate's result takes a whole chunk"),
+        ),
+    ],
+)
+def test_many_queries_of_long_arrays_at_once(make_cluster, query):
     own = make_cluster(workers=1, coordinator_memory=LEAST)
     own.sql("CREATE TABLE embeddings (v DOUBLE[3072])")
     own.sql(f"INSERT INTO embeddings VALUES ('{[0.5] * 3072}')")
-    with ThreadPoolExecutor(16) as pool:
-        results = list(pool.map(own.sql, ["SELECT v FROM embeddings WHERE random() < 2 LIMIT 1"] * 64))
-    assert results == [[([0.5] * 3072,)]] * 64
+    with ThreadPoolExecutor(32) as pool:
+        assert all(rows == [([0.5] * 3072,)] for rows in pool.map(own.sql, [query] * 500))
 
 
 def test_duckdb_s_pages_of_100_mb(make_cluster, tmp_path):

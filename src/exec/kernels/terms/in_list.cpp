@@ -14,20 +14,29 @@ class InList : public Term {
  public:
   InList(Terms& terms, const duckdb::BoundOperatorExpression& test, absl::flat_hash_set<int64_t> members, bool has_null)
       : Term(terms, test), operand_(terms.Get(*test.children[0])), members_(std::move(members)), has_null_(has_null) {
-    for (const int64_t member : members_) endings_.set(EndingOf(member));
+    for (const int64_t member : members_) least_ = std::min(least_, member);
+    for (const int64_t member : members_) {
+      if (PlaceOf(member) < kNear) near_.set(PlaceOf(member));
+    }
+    has_far_members_ = near_.count() < members_.size();
   }
 
  private:
-  static constexpr size_t kEndings = 1 << 16;
+  static constexpr uint64_t kNear = 1 << 16;
 
-  static size_t EndingOf(int64_t value) { return static_cast<uint64_t>(value) % kEndings; }
+  // All values that are not near the least member share the last place, which is never set.
+  size_t PlaceOf(int64_t value) const { return std::min(static_cast<uint64_t>(value) - least_, kNear); }
 
   std::optional<Integers> ComputeIntegers(const Batch& batch) override {
     const Integers* operand = operand_.AsIntegers(batch);
     if (operand == nullptr) return std::nullopt;
     int64_t* missing = missing_.get();
-    std::ranges::transform(std::span(operand->values, batch.size), missing,
-                           [&](int64_t value) { return !endings_[EndingOf(value)] || !members_.contains(value); });
+    const std::span values(operand->values, batch.size);
+    if (has_far_members_) {
+      std::ranges::transform(values, missing, [&](int64_t value) { return !members_.contains(value); });
+    } else {
+      std::ranges::transform(values, missing, [&](int64_t value) { return !near_[PlaceOf(value)]; });
+    }
     const int64_t* nulls = Either(operand->nulls, has_null_ ? missing : nullptr, batch.size, room_.nulls);
     if (expression_.GetExpressionType() == duckdb::ExpressionType::COMPARE_NOT_IN)
       return Integers{missing, nulls, 0, 1};
@@ -38,7 +47,9 @@ class InList : public Term {
   Term& operand_;
   const absl::flat_hash_set<int64_t> members_;
   const bool has_null_;
-  std::bitset<kEndings> endings_;  // The members' low bits, which rule out most values without a hash.
+  int64_t least_ = INT64_MAX;
+  std::bitset<kNear + 1> near_;
+  bool has_far_members_ = false;
   Buffer missing_;
 };
 
