@@ -67,6 +67,9 @@ client-tools: deps
 	@tools/deb-unpack.sh $(DEPS)/pgbouncer pgbouncer
 	@test -d $(DEPS)/node-pg/node_modules/pg-cursor || PATH=$(DEPS)/clients/bin:$$PATH npm install --silent \
 		--ignore-scripts --no-package-lock --no-save --prefix $(DEPS)/node-pg pg@8.23.1 pg-cursor@2.22.1
+	@test -d $(DEPS)/cube/node_modules/@cubejs-backend/postgres-driver || PATH=$(DEPS)/clients/bin:$$PATH npm install \
+		--silent --ignore-scripts --no-audit --no-update-notifier --no-package-lock --no-save --prefix $(DEPS)/cube \
+		@cubejs-backend/schema-compiler@1.7.43 @cubejs-backend/postgres-driver@1.7.43
 
 clients: build client-tools
 	@$(DEPS)/clients/bin/python -m pytest tests/clients

@@ -16,6 +16,8 @@ inline constexpr uint64_t kMaxDefinitionBytes = uint64_t{512} << 20;
 inline constexpr uint64_t kSpareDefinitionBytes = uint64_t{16} << 20;
 inline constexpr size_t kMaxNameBytes = 255;
 inline constexpr size_t kMaxColumns = 1600;
+inline constexpr int kMaxKeys = 256;  // Of one table, with its indexes.
+inline constexpr int kMaxKeyColumns = 32;
 inline constexpr size_t kMaxTables = 100'000;  // Dropped ones count until they leave retention.
 inline constexpr Duration kMaxRetention = std::chrono::days(36'500);
 

@@ -1,6 +1,10 @@
 #include "embedded/column_default.h"
 
+#include <duckdb/parser/expression/constant_expression.hpp>
+#include <duckdb/parser/parser.hpp>
+
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
 #include "base/error.h"
@@ -30,6 +34,10 @@ Value WithPostgresBytes(const Value& value, const duckdb::LogicalType& wanted) {
   return absl::ConsumePrefix(&digits, "\\x") && absl::HexStringToBytes(digits, &bytes) ? Value::BLOB_RAW(bytes) : value;
 }
 
+duckdb::unique_ptr<duckdb::ParsedExpression> ParseExpression(const std::string& text) {
+  return std::move(duckdb::Parser::ParseExpressionList(text).at(0));
+}
+
 }  // namespace
 
 Value DefaultValue(const Column& column) { return Read(column.has_default_value(), column.default_value(), column); }
@@ -37,6 +45,7 @@ Value AbsentValue(const Column& column) { return Read(column.has_absent_value(),
 
 void SetDefault(Column& column, const Value& value) {
   column.clear_default_value();
+  column.clear_default_expression();
   if (value.IsNull()) return;
   const duckdb::LogicalType type = ParseType(column.type());
   if (type.IsNested() || HasZone(type) || HasZone(value.type())) {
@@ -50,6 +59,28 @@ void SetDefault(Column& column, const Value& value) {
   }
   if (const auto length = TextLength::Of(column)) cast = std::string(length.Fit(duckdb::StringValue::Get(cast)));
   column.set_default_value(duckdb::StringValue::Get(cast.DefaultCastAs(duckdb::LogicalType::VARCHAR)));
+}
+
+bool SetClockDefault(Column& column, const duckdb::ParsedExpression& parsed) {
+  using enum duckdb::LogicalTypeId;
+  if (parsed.GetExpressionClass() == duckdb::ExpressionClass::CONSTANT) return false;
+  for (const char* clock : {"now()", "CURRENT_TIMESTAMP", "CURRENT_DATE", "LOCALTIMESTAMP", "transaction_timestamp()",
+                            "(now() AT TIME ZONE 'utc')", "(CURRENT_TIMESTAMP AT TIME ZONE 'utc')"}) {
+    if (!absl::EqualsIgnoreCase(parsed.ToString(), ParseExpression(clock)->ToString())) continue;
+    if (const auto type = ParseType(column.type()).id(); type != DATE && type != TIMESTAMP && type != TIMESTAMP_TZ) {
+      throw Error(sqlstate::kNotSupported, "column \"{}\": only a date or timestamp can have the default {}",
+                  column.name(), clock);
+    }
+    column.clear_default_value();
+    column.set_default_expression(clock);
+    return true;
+  }
+  return false;
+}
+
+duckdb::unique_ptr<duckdb::ParsedExpression> DefaultExpression(const Column& column) {
+  if (column.has_default_value()) return duckdb::make_uniq<duckdb::ConstantExpression>(DefaultValue(column));
+  return column.default_expression().empty() ? nullptr : ParseExpression(column.default_expression());
 }
 
 void SetType(Column& column, const std::string& type) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <duckdb/common/types/value.hpp>
+#include <duckdb/parser/parsed_expression.hpp>
 
 #include <string>
 
@@ -14,6 +15,12 @@ duckdb::Value AbsentValue(const catalog::pb::Column& column);
 
 // Throws 22P02 unless the value fits the column's type, and 0A000 for a nested type or one with a time zone.
 void SetDefault(catalog::pb::Column& column, const duckdb::Value& value);
+
+// The default becomes one of the expressions of the clock, if `parsed` is one. Throws 0A000 unless the column holds
+// dates or timestamps.
+bool SetClockDefault(catalog::pb::Column& column, const duckdb::ParsedExpression& parsed);
+// Null if it has none.
+duckdb::unique_ptr<duckdb::ParsedExpression> DefaultExpression(const catalog::pb::Column& column);
 
 // To a wider type. Its default and absent values stay the same numbers.
 void SetType(catalog::pb::Column& column, const std::string& type);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/snapshot.h"
+#include "sql/dialect.h"
 
 // The statements that change nothing but the catalog. A name that was written without a schema has an empty one.
 namespace varve::sql {
@@ -20,8 +21,18 @@ struct Query {
   bool asks_catalogs = false;  // It reads only pg_catalog and information_schema.
 };
 
+// A catalog::pb::Key, by names. Those that were left out are empty.
+struct DeclaredKey {
+  std::string name;
+  catalog::pb::Key::Kind kind = catalog::pb::Key::PRIMARY;
+  std::vector<std::string> columns;
+  catalog::TableName referenced;
+  std::vector<std::string> referenced_columns;
+  bool if_not_exists = false;
+};
+
 struct ColumnChange {
-  enum class Verb { kAdd, kDrop, kRename, kSetType, kSetNotNull, kSetDefault };
+  enum class Verb { kAdd, kDrop, kRename, kSetType, kSetNotNull, kSetDefault, kDropKey };
   Verb verb = Verb::kAdd;
   bool optional = false;  // IF EXISTS, or IF NOT EXISTS.
   std::string name;
@@ -32,6 +43,17 @@ struct AlterColumns {
   catalog::TableName table;
   bool if_exists = false;
   std::vector<ColumnChange> changes;
+  std::vector<DeclaredKey> new_keys;  // Added after the changes.
+};
+
+struct DropIndex {
+  bool if_exists = false;
+  catalog::TableName name;
+};
+
+// ANALYZE or VACUUM. Statistics and compaction need no asking, so it only checks the names.
+struct Analyze {
+  std::vector<catalog::TableName> tables;
 };
 
 struct Rename {
@@ -74,6 +96,8 @@ struct CreateView {
 struct DropView {
   bool if_exists = false;
   catalog::TableName name;
+  bool cascade = false;
+  Dialect dialect = Dialect::kDuckDb;
 };
 
 struct CreateSchema {
@@ -100,6 +124,8 @@ struct ChangeGrants {
   std::vector<catalog::TableName> objects;  // Of a schema or warehouse, only `name` is set.
   std::vector<std::string> users;
   std::vector<std::string> columns;  // Of each table, if only those are meant.
+  uint32_t actions = 0;              // With neither these nor a level, it grants what everyone has, such as USAGE.
+  bool all_tables = false;           // The objects are schemas, and stand for the tables and views now in them.
 };
 
 struct ChangeRoles {
@@ -118,7 +144,7 @@ struct SetComment {
 struct Definition {
   std::string tag;
   std::variant<AlterColumns, Rename, RestoreTable, CloneTable, UndropTable, CreateView, DropView, CreateSchema,
-               DropSchema, ChangeUser, ChangeGrants, ChangeRoles, SetComment>
+               DropSchema, ChangeUser, ChangeGrants, ChangeRoles, SetComment, DropIndex, Analyze>
       action;
 
   // The query whose parameters are the statement's, if there is one.

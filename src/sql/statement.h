@@ -34,15 +34,20 @@ struct CreateTable {
   OptionList options;
   bool if_not_exists = false;
   bool or_replace = false;
+  std::vector<DeclaredKey> keys;
+  catalog::pb::TableOptions::OnCommit on_commit = catalog::pb::TableOptions::PRESERVE_ROWS;
 };
 
 struct DropTable {
   catalog::TableName table;
   bool if_exists = false;
+  bool cascade = false;  // The views that read it go too.
+  Dialect dialect = Dialect::kDuckDb;
 };
 
 struct Truncate {
   catalog::TableName table;
+  bool cascade = false;
 };
 
 struct Insert {

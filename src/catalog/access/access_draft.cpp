@@ -8,6 +8,8 @@ namespace {
 
 pb::Grant OnSchemaOrDefault(const std::string& schema) { return OnSchema(schema.empty() ? kDefaultSchema : schema); }
 
+bool RevokesAll(const pb::GrantChange& change) { return change.revoke() && change.grant().level() == pb::READ; }
+
 }  // namespace
 
 AccessDraft::AccessDraft(std::shared_ptr<const Users> users, const pb::Write& write, Version version, uint32_t rules)
@@ -39,18 +41,23 @@ void AccessDraft::Authorize(const pb::Operation& operation, const TableDefinitio
   if (rights_.is_admin()) return;
   const bool changes_only_rows =
       operation.has_append() || operation.has_rewrite() || operation.has_truncate() || operation.has_restore();
-  rights_.Require(changes_only_rows ? pb::WRITE : pb::ADMIN, table);
+  if (changes_only_rows) return rights_.RequireToWrite(operation.label(), table);
+  rights_.Require(pb::ADMIN, table);
   if (!operation.has_rename()) return;
   const pb::Grant target = OnSchemaOrDefault(operation.rename().schema());
   if (target.name() != OnSchema(table.name.schema).name()) rights_.Require(pb::WRITE, target);
 }
 
 void AccessDraft::Grant(const pb::GrantChange& change, const pb::Grant& object) {
+  const pb::Grant* held = FindGrant(current().Require(change.user()), object);
   pb::Grant grant = object;
+  grant.set_level(held ? held->level() : pb::NONE);
+  grant.set_actions(held ? held->actions() : 0);
+  grant = GrantAfter(grant, change);
   grant.set_since(version_);
   if (granted_names_) granted_names_->insert(grant.name());
   if (grantees_) (*grantees_)[grant.table_id()].push_back(change.user());
-  users().SetLevel(change.user(), grant, LevelAfter(LevelOf(current().Require(change.user()), object), change));
+  users().SetLevel(change.user(), grant, grant.level());
 }
 
 void AccessDraft::Grant(const pb::GrantChange& change, TableChange& table) {
@@ -63,7 +70,7 @@ void AccessDraft::Grant(const pb::GrantChange& change, TableChange& table) {
     column.set_table_id(id);
     return Grant(change, column);
   }
-  if (id != 0 && LevelAfter(pb::READ, change) == pb::NONE) {
+  if (id != 0 && RevokesAll(change)) {
     for (const ColumnId column : ColumnsGranted(current().Require(change.user()), id)) {
       users().SetLevel(change.user(), OnColumn(id, column), pb::NONE);
     }
@@ -73,12 +80,12 @@ void AccessDraft::Grant(const pb::GrantChange& change, TableChange& table) {
 }
 
 void AccessDraft::SetLevel(TableChange& table, const std::string& user, const pb::GrantChange& change) const {
-  if (LevelAfter(pb::READ, change) == pb::NONE) {
+  if (RevokesAll(change)) {
     std::erase_if(table.grants, [&](const auto& entry) { return entry.first.first == user; });
   }
   pb::Grant& grant = table.grants[{user, 0}];
   if (grant.level() == pb::NONE) grant.set_since(version_);
-  grant.set_level(LevelAfter(grant.level(), change));
+  grant = GrantAfter(grant, change);
 }
 
 std::vector<const pb::User*> AccessDraft::GranteesOf(TableId table) {

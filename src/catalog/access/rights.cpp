@@ -1,6 +1,7 @@
 #include "catalog/access/rights.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/error.h"
@@ -8,6 +9,14 @@
 #include "catalog/tables/definition.h"
 
 namespace varve::catalog {
+
+std::vector<std::string> NamesOfActions(uint32_t actions) {
+  std::vector<std::string> names;
+  for (const pb::Action action : {pb::INSERT, pb::UPDATE, pb::DELETE, pb::TRUNCATE}) {
+    if ((actions & action) != 0) names.push_back(pb::Action_Name(action));
+  }
+  return names;
+}
 
 Rights::Rights(std::shared_ptr<const Users> users, const Principal& principal) : users_(std::move(users)) {
   if (principal.id == 0) return;
@@ -34,10 +43,19 @@ pb::Level Rights::On(const Lineage& lineage) const {
                   OnTableIn(lineage.last.fate.name.schema, lineage.last.id));
 }
 
+uint32_t Rights::ActionsOn(const TableDefinition& table) const {
+  if (OnTableIn(table.name.schema, table.id) >= pb::WRITE) return pb::ALL_ACTIONS;
+  uint32_t actions = 0;
+  for (const auto& [role, since] : roles_) {
+    if (const pb::Grant* grant = FindGrant(*role, OnTable(table.id))) actions |= grant->actions();
+  }
+  return actions;
+}
+
 Version Rights::Since(const pb::Grant& object) const {
   Version earliest = kNever;
   for (const auto& [role, since] : roles_) {
-    if (const pb::Grant* grant = FindGrant(*role, object))
+    if (const pb::Grant* grant = FindGrant(*role, object); grant && grant->level() != pb::NONE)
       earliest = std::min(earliest, std::max(since, grant->since()));
   }
   return earliest;
@@ -59,6 +77,16 @@ void Rights::Require(pb::Level level, const pb::Grant& object) const {
 
 void Rights::Require(pb::Level level, const TableDefinition& table) const {
   if (OnTableIn(table.name.schema, table.id) < level) Refuse(level, table);
+}
+
+void Rights::RequireToWrite(std::string_view label, const TableDefinition& table) const {
+  static const std::map<std::string_view, uint32_t> actions = {
+      {"INSERT", pb::INSERT}, {"LOAD", pb::INSERT},       {"UPDATE", pb::UPDATE},
+      {"DELETE", pb::DELETE}, {"TRUNCATE", pb::TRUNCATE}, {"MERGE", pb::INSERT | pb::UPDATE | pb::DELETE}};
+  const auto needed = actions.find(label);
+  if (needed == actions.end() || (needed->second & ~ActionsOn(table)) != 0) Require(pb::WRITE, table);
+  // Whoever sees only some columns would write rows without the others.
+  Require(pb::READ, table);
 }
 
 void Rights::Refuse(pb::Level level, const TableDefinition& table) const {

@@ -10,6 +10,9 @@
 
 namespace varve::catalog {
 
+// As in SQL, such as "INSERT".
+std::vector<std::string> NamesOfActions(uint32_t actions);
+
 // What one user may do. The Require methods throw 42501.
 class Rights {
  public:
@@ -23,7 +26,8 @@ class Rights {
   pb::Level OnTableIn(const std::string& schema, TableId table) const;
   // For a table that may have been dropped. A guess can only lower it.
   pb::Level On(const Lineage& lineage) const;
-  // The version from which the user has had a grant on it, by whatever role; kNever if there is none.
+  uint32_t ActionsOn(const TableDefinition& table) const;
+  // The version from which the user has had a level on it, by whatever role; kNever if there is none.
   Version Since(const pb::Grant& object) const;
   // Those that are granted one by one.
   std::set<ColumnId> ColumnsOf(TableId table) const;
@@ -32,6 +36,8 @@ class Rights {
   // For a schema or a warehouse.
   void Require(pb::Level level, const pb::Grant& object) const;
   void Require(pb::Level level, const TableDefinition& table) const;
+  // WRITE, or the actions that a statement with this label of sys.history takes.
+  void RequireToWrite(std::string_view label, const TableDefinition& table) const;
   [[noreturn]] void Refuse(pb::Level level, const TableDefinition& table) const;
   // `action` completes "only an administrator may ...".
   void RequireAdmin(std::string_view action) const;

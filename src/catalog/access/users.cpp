@@ -73,9 +73,22 @@ std::vector<ColumnId> ColumnsGranted(const pb::User& user, TableId table) {
   return columns;
 }
 
-pb::Level LevelAfter(pb::Level before, const pb::GrantChange& change) {
-  const pb::Level named = change.grant().level();
-  return change.revoke() ? std::min(before, static_cast<pb::Level>(named - 1)) : std::max(before, named);
+uint32_t ActionsOf(const pb::Grant& grant) {
+  return grant.level() >= pb::WRITE ? uint32_t{pb::ALL_ACTIONS} : grant.actions();
+}
+
+pb::Grant GrantAfter(pb::Grant grant, const pb::GrantChange& change) {
+  const pb::Grant& named = change.grant();
+  const uint32_t actions = change.revoke() ? ActionsOf(grant) & ~ActionsOf(named) : ActionsOf(grant) | ActionsOf(named);
+  if (!change.revoke()) {
+    grant.set_level(std::max(grant.level(), named.level()));
+  } else {
+    const pb::Level lost = named.level() == pb::NONE ? pb::WRITE : named.level();
+    grant.set_level(std::min(grant.level(), static_cast<pb::Level>(lost - 1)));
+  }
+  const bool loses_all = change.revoke() && named.level() == pb::READ;
+  grant.set_actions(loses_all || grant.level() >= pb::WRITE ? 0 : actions);
+  return grant;
 }
 
 Users::Users() {
@@ -231,11 +244,11 @@ void Users::SetLevel(const std::string& name, pb::Grant object, pb::Level level)
   pb::User& user = Own(name);
   auto& grants = *user.mutable_grants();
   const int place = PlaceOf(user, object);
-  if (LevelOf(user, object) != pb::NONE) {
-    object.set_since(grants[place].since());
+  if (const pb::Grant* old = FindGrant(user, object)) {
+    if (old->level() != pb::NONE) object.set_since(old->since());
     grants.DeleteSubrange(place, 1);
   }
-  if (level != pb::NONE) {
+  if (level != pb::NONE || object.actions() != 0) {
     object.set_level(level);
     grants.Add(std::move(object));
     std::rotate(grants.pointer_begin() + place, grants.pointer_end() - 1, grants.pointer_end());

@@ -35,7 +35,10 @@ pb::Grant OnWarehouse(const std::string& warehouse);
 const pb::Grant* FindGrant(const pb::User& user, const pb::Grant& object);
 pb::Level LevelOf(const pb::User& user, const pb::Grant& object);
 std::vector<ColumnId> ColumnsGranted(const pb::User& user, TableId table);
-pb::Level LevelAfter(pb::Level before, const pb::GrantChange& change);
+// With those that its level includes.
+uint32_t ActionsOf(const pb::Grant& grant);
+// With the level and actions that the change leaves.
+pb::Grant GrantAfter(pb::Grant grant, const pb::GrantChange& change);
 
 // All users with their grants, and the defaults of settings. A copy shares the records.
 class Users {
@@ -65,6 +68,7 @@ class Users {
 
   void Apply(const pb::UserChange& change);
   void Apply(const pb::RoleChange& change, Version version);
+  // The grant also gets the actions of `object`.
   void SetLevel(const std::string& user, pb::Grant object, pb::Level level);
   void RevokeIf(const std::function<bool(const pb::Grant&)>& gone);
 

@@ -143,6 +143,7 @@ void GrantOnNewTables(Users& users, const Tables& tables, const std::map<TableId
       const auto& [user, column] = key;
       pb::Grant grant = column == 0 ? OnTable(id) : OnColumn(id, column);
       grant.set_since(granted.since());
+      grant.set_actions(granted.actions());
       if (users.Find(user)) users.SetLevel(user, grant, granted.level());
     }
   }

@@ -77,7 +77,8 @@ class Drafter {
     }
     TableChange& change = Existing(operation.table());
     if (!IsPastTemporary(change.definition)) access_.Authorize(operation, change.definition);
-    const bool names_columns = operation.set_comment().column_id() != 0 || operation.set_options().cluster_by();
+    const bool names_columns =
+        operation.set_comment().column_id() != 0 || operation.set_options().cluster_by() || operation.has_set_key();
     if (rules_ > 0 && names_columns) RequireSameColumns(change);
     if (operation.has_drop_table()) {
       Drop(change);
@@ -157,6 +158,7 @@ class Drafter {
     if (operation.has_truncate()) change.Truncate();
     if (operation.has_set_options()) SetOptions(change, operation.set_options());
     if (operation.has_set_columns()) SetColumns(change, operation.set_columns());
+    if (operation.has_set_key()) SetKey(change, operation.set_key());
     if (operation.has_rewrite()) {
       change.Rewrite(operation.rewrite(), writer_saw_, born,
                      [&](Version at) { return base_.CompactionAt(change.definition.id, at); });
@@ -176,6 +178,7 @@ class Drafter {
     const auto options_of = [](const Table& table) {
       pb::TableOptions options = table.definition().options;
       options.clear_comments();
+      options.clear_keys();
       return options.SerializeAsString();
     };
     const auto seen = base_.Past(replaced.definition.id, writer_saw_);
@@ -258,6 +261,8 @@ class Drafter {
     definition.epoch = 0;
     definition.name = name;
     definition.columns_changed = 0;
+    definition.options.clear_on_commit();
+    if (!clone.undrop()) definition.options.clear_keys();  // Their names are taken.
     TableChange& change = Create(std::move(definition));
     change.Restore(past ? past->files() : FilesAsSeen(*own));
     if (clone.undrop()) {

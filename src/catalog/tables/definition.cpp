@@ -45,7 +45,26 @@ void CheckColumns(const TableDefinition& table) {
   }
 }
 
+void CheckKeys(const TableDefinition& table) {
+  const auto& keys = table.options.keys();
+  if (std::ranges::count(keys, pb::Key::PRIMARY, &pb::Key::kind) > 1) {
+    throw Error(kInvalidDefinition, "table \"{}\" can have only one primary key", table.name.name);
+  }
+  std::set<std::string> names;
+  for (const pb::Key& key : keys) {
+    CheckName("key", key.name());
+    if (keys.size() > kMaxKeys || key.column_ids_size() > kMaxKeyColumns) {
+      throw Error(sqlstate::kLimitExceeded, "a table may have {} keys and indexes, of up to {} columns", kMaxKeys,
+                  kMaxKeyColumns);
+    }
+    if (!names.insert(Lowercase(key.name())).second) {
+      throw Error(sqlstate::kDuplicateObject, "key or index \"{}\" already exists", key.name());
+    }
+  }
+}
+
 void CheckOptions(const TableDefinition& table) {
+  CheckKeys(table);
   for (const ColumnId id : table.options.cluster_by()) {
     if (!std::ranges::contains(table.columns, id, &pb::Column::id)) {
       throw Error(sqlstate::kUndefinedColumn, "cluster_by names a column that \"{}\" does not have", table.name.name);
@@ -69,6 +88,14 @@ void ReplaceColumns(TableChange& change, std::vector<pb::Column> columns) {
   auto& keys = *table.options.mutable_cluster_by();
   const auto is_gone = [&](ColumnId id) { return !std::ranges::contains(table.columns, id, &pb::Column::id); };
   keys.erase(std::remove_if(keys.begin(), keys.end(), is_gone), keys.end());
+  const auto is_void = [&](const pb::Key& key) {
+    return std::ranges::any_of(key.column_ids(), [&](ColumnId id) {
+      return is_gone(id) ||
+             (key.kind() == pb::Key::PRIMARY && !std::ranges::find(table.columns, id, &pb::Column::id)->not_null());
+    });
+  };
+  auto& declared = *table.options.mutable_keys();
+  declared.erase(std::remove_if(declared.begin(), declared.end(), is_void), declared.end());
   change.redefined = true;
 }
 
@@ -89,7 +116,7 @@ bool SameColumn(const pb::Column& a, const pb::Column& b) {
                       column.has_default_value(), std::string_view(column.default_value()), column.has_absent_value(),
                       std::string_view(column.absent_value()), column.max_characters(), column.is_padded());
   };
-  return traits(a) == traits(b);
+  return traits(a) == traits(b) && a.default_expression() == b.default_expression();
 }
 
 const char* KindName(pb::ObjectKind kind) {
@@ -147,6 +174,17 @@ void SetColumns(TableChange& change, const pb::Operation::SetColumns& set) {
   CheckColumns(table);
 }
 
+void SetKey(TableChange& change, const pb::Key& key) {
+  auto& keys = *change.definition.options.mutable_keys();
+  if (!key.column_ids().empty()) {
+    *keys.Add() = key;
+  } else if (const auto old = std::ranges::find(keys, key.name(), &pb::Key::name); old != keys.end()) {
+    keys.erase(old);
+  }
+  change.redefined = true;
+  CheckKeys(change.definition);
+}
+
 void SetComment(TableChange& change, const pb::Comment& comment) {
   if (comment.text().size() > kMaxCommentBytes) {
     throw Error(sqlstate::kLimitExceeded, "a comment may have at most {} bytes", kMaxCommentBytes);
@@ -172,6 +210,7 @@ void RestoreColumns(TableChange& change, const TableDefinition& source) {
 void RestoreOptionsOfColumns(TableChange& change, const TableDefinition& source) {
   *change.definition.options.mutable_cluster_by() = source.options.cluster_by();
   *change.definition.options.mutable_comments() = source.options.comments();
+  *change.definition.options.mutable_keys() = source.options.keys();
 }
 
 }  // namespace varve::catalog

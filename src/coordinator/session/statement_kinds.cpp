@@ -54,6 +54,9 @@ bool CommitsOrRollsBack(const sql::Statement& statement) {
 bool CreatesTemporaryTable(const sql::Statement& statement) {
   const auto is_temporary = [](const auto* create) { return create && catalog::IsTemporary(create->table.schema); };
   const auto* definition = std::get_if<sql::Definition>(&statement.body);
+  if (const auto* view = definition ? std::get_if<sql::CreateView>(&definition->action) : nullptr) {
+    return catalog::IsTemporary(view->name.schema);
+  }
   return definition ? is_temporary(std::get_if<sql::CloneTable>(&definition->action))
                     : is_temporary(std::get_if<sql::CreateTable>(&statement.body));
 }

@@ -136,6 +136,7 @@ catalog::Version WriteRunner::SendCommit(const std::shared_ptr<QueryRun>& run) {
   const Cancellation& cancel = *run->cancel();
   work.SetLastSavepoint({});  // None is rolled back to any more.
   StageHeldRows(work, services_.loader, cancel);
+  StageCommitActions(work);
   if (!state_.transaction().writes().hold) services_.table_holds.AwaitHolders(work.TablesChanged(), cancel);
   const auto receipt = guard.Receipt(work.temporary_changes(), state_.transaction().began_at());
   meta::Committed committed;

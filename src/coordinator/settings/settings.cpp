@@ -14,12 +14,16 @@ namespace varve::coordinator {
 namespace {
 
 constexpr size_t kLongestValue = 1024;
+constexpr size_t kMostOwnSettings = 100;
 
 struct Definition {
   std::string default_value;
   // Gives the value to keep, or throws. Without it the setting is a fact, and can only be set to what it is.
   std::function<std::string(const std::string& name, const std::string& value)> accept;
 };
+
+// Such as app.tenant, which only carries a value to current_setting.
+bool IsUsersOwn(const std::string& name) { return name.contains('.') && !name.starts_with("varve."); }
 
 std::string AnyText(const std::string&, const std::string& value) { return value; }
 std::string Name(const std::string&, const std::string& value) { return Lowercase(value); }
@@ -101,6 +105,10 @@ const std::map<std::string, Definition>& Definitions() {
       {"standard_conforming_strings", SpelledAs("on", {"on", "true"})},
       {"transaction_isolation", isolation},
       {"default_transaction_isolation", isolation},
+      {"role", SpelledAs("none", {"none"})},
+      // Hooks tune PostgreSQL with these. They change no answer there, and nothing here.
+      {"work_mem", {"4MB", AnyText}},
+      {"maintenance_work_mem", {"64MB", AnyText}},
       {"session_authorization", {}},
       {"server_version", {"16.0 (Varve " VARVE_VERSION ")"}},
       {"server_version_num", {"160000"}},
@@ -127,7 +135,14 @@ void Settings::Set(const std::string& name, const std::optional<std::string>& va
     throw Error(sqlstate::kLimitExceeded, "a setting's value may have at most {} bytes", kLongestValue);
   }
   const auto definition = Definitions().find(name);
-  if (definition == Definitions().end()) {
+  if (IsUsersOwn(name)) {
+    if (name.size() > kLongestValue ||
+        (!values_.contains(name) && values_.size() > Definitions().size() + kMostOwnSettings)) {
+      throw Error(sqlstate::kLimitExceeded, "a session may have {} settings of its own, with names of up to {} bytes",
+                  kMostOwnSettings, kLongestValue);
+    }
+    values_[name] = value.value_or("");
+  } else if (definition == Definitions().end()) {
     std::string checked = engine_->CheckSetting(name, value);
     values_[name] = std::move(checked);
   } else if (definition->second.accept) {

@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "base/units.h"
+#include "catalog/access/rights.h"
 #include "catalog/access/users.h"
 #include "catalog/names.h"
 #include "catalog/tables/lineage.h"
@@ -185,8 +186,12 @@ Rows Grants(const SystemScope& scope) {
           name += "." + column->name();
         }
       }
-      sql::TextRow row = Row(user->name(), kind, name, Lowercase(catalog::pb::Level_Name(grant.level())));
-      if (listed.insert(row).second) rows.push_back(std::move(row));
+      std::vector<std::string> held = catalog::NamesOfActions(grant.actions());
+      if (grant.level() != catalog::pb::NONE) held.push_back(catalog::pb::Level_Name(grant.level()));
+      for (const std::string& privilege : held) {
+        sql::TextRow row = Row(user->name(), kind, name, Lowercase(privilege));
+        if (listed.insert(row).second) rows.push_back(std::move(row));
+      }
     }
   }
   return rows;

@@ -63,12 +63,32 @@ bool RevokeOnDropped(const Transaction& transaction, const sql::ChangeGrants& st
       operation.set_label("REVOKE");
       if (precedes) *operation.mutable_table() = RefOf(live->definition());
       grant.set_level(statement.level);
+      grant.set_actions(statement.actions);
       operation.mutable_change_grant()->set_user(user);
       operation.mutable_change_grant()->set_revoke(true);
       *operation.mutable_change_grant()->mutable_grant() = grant;
     }
   }
   return found;
+}
+
+std::vector<catalog::TableName> ObjectsOf(const Transaction& transaction, const sql::ChangeGrants& statement) {
+  const bool changes_nothing = statement.level == catalog::pb::NONE && statement.actions == 0;
+  if (!statement.all_tables && !changes_nothing) return statement.objects;
+  for (const catalog::TableName& schema : statement.objects) transaction.NewName(catalog::NameOfSchema(schema.name));
+  for (const std::string& user : statement.users) transaction.snapshot()->users()->Require(user);
+  if (changes_nothing) return {};
+  std::vector<catalog::TableName> tables;
+  // Whoever lacks this may not see them all, and would miss some without a word.
+  for (const catalog::TableName& schema : statement.objects) {
+    transaction.rights().Require(catalog::pb::READ, catalog::OnSchema(schema.name));
+  }
+  for (const auto& object : transaction.snapshot()->ListObjects(transaction.snapshot()->now())) {
+    const bool is_inside =
+        std::ranges::contains(statement.objects, Lowercase(object.name.schema), &catalog::TableName::name);
+    if (is_inside && object.kind != catalog::pb::SCHEMA) tables.push_back(object.name);
+  }
+  return tables;
 }
 
 }  // namespace
@@ -87,13 +107,14 @@ void StageAccessChange(Transaction& transaction, const sql::ChangeUser& statemen
 
 void StageAccessChange(Transaction& transaction, const sql::ChangeGrants& statement) {
   std::vector<Operation> operations;
-  for (const catalog::TableName& object : statement.objects) {
+  for (const catalog::TableName& object : ObjectsOf(transaction, statement)) {
     Operation operation;
     operation.set_label(statement.revoke ? "REVOKE" : "GRANT");
     catalog::pb::GrantChange& change = *operation.mutable_change_grant();
     change.set_revoke(statement.revoke);
     change.mutable_grant()->set_scope(statement.scope);
     change.mutable_grant()->set_level(statement.level);
+    change.mutable_grant()->set_actions(statement.actions);
     if (statement.scope == Grant::TABLE) {
       const auto live = transaction.Find(object);
       if (statement.revoke && RevokeOnDropped(transaction, statement, object, live.get(), operations) && !live)

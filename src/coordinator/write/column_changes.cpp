@@ -31,6 +31,12 @@ void Widen(Column& column, const Column& to) {
   sql::SetColumnType(column, type);
 }
 
+bool IsInPrimaryKey(const catalog::TableDefinition& table, catalog::ColumnId column) {
+  return std::ranges::any_of(table.options.keys(), [&](const catalog::pb::Key& key) {
+    return key.kind() == catalog::pb::Key::PRIMARY && std::ranges::contains(key.column_ids(), column);
+  });
+}
+
 void Apply(const sql::ColumnChange& change, catalog::TableDefinition& table) {
   const auto column = std::ranges::find(table.columns, Lowercase(change.name),
                                         [](const Column& known) { return Lowercase(known.name()); });
@@ -44,6 +50,7 @@ void Apply(const sql::ColumnChange& change, catalog::TableDefinition& table) {
     case Verb::kAdd:
       table.columns.emplace_back(change.to).set_id(++table.last_column_id);
       if (change.to.has_default_value()) table.columns.back().set_absent_value(change.to.default_value());
+      if (!change.to.default_expression().empty()) table.columns.back().clear_default_value();
       return;
     case Verb::kSetDefault:
       return sql::SetColumnDefault(*column, change.to);
@@ -52,7 +59,12 @@ void Apply(const sql::ColumnChange& change, catalog::TableDefinition& table) {
     case Verb::kSetType:
       return Widen(*column, change.to);
     case Verb::kSetNotNull:
+      if (!change.to.not_null() && IsInPrimaryKey(table, column->id())) {
+        throw Error("42P16", "column \"{}\" is in a primary key", column->name());
+      }
       return column->set_not_null(change.to.not_null());
+    case Verb::kDropKey:
+      std::unreachable();
     case Verb::kDrop:
       table.columns.erase(column);
   }

@@ -8,7 +8,10 @@
 #include "coordinator/transaction/operations.h"
 #include "coordinator/write/access_changes.h"
 #include "coordinator/write/column_changes.h"
+#include "coordinator/write/key_changes.h"
+#include "coordinator/write/removals.h"
 #include "coordinator/write/writes.h"
+#include "sql/engine/clock_defaults.h"
 
 namespace varve::coordinator {
 
@@ -27,11 +30,31 @@ void DefinitionWriter::Stage(const sql::Definition& statement) {
 
 void DefinitionWriter::Stage(const sql::AlterColumns& statement) {
   if (statement.if_exists && !transaction_.Find(statement.table)) return;
-  const TableDefinition table = transaction_.Require(statement.table);
-  const std::vector<catalog::pb::Column> columns = ChangedColumns(table, statement.changes);
-  Operation operation = NewOperation(table, "ALTER TABLE");
-  operation.mutable_set_columns()->mutable_columns()->Assign(columns.begin(), columns.end());
-  transaction_.Stage({operation});
+  std::vector<sql::ColumnChange> changes;
+  for (const sql::ColumnChange& change : statement.changes) {
+    if (change.verb != sql::ColumnChange::Verb::kDropKey) {
+      changes.push_back(change);
+      if (change.verb == sql::ColumnChange::Verb::kAdd) sql::EvaluateDefault(engine_, changes.back().to, context_);
+    } else if (!StageKeyRemoval(transaction_, transaction_.Require(statement.table), change.name) && !change.optional) {
+      throw Error(sqlstate::kUndefinedObject, "constraint \"{}\" does not exist", change.name);
+    }
+  }
+  if (!changes.empty()) {
+    const TableDefinition table = transaction_.Require(statement.table);
+    const std::vector<catalog::pb::Column> columns = ChangedColumns(table, changes);
+    Operation operation = NewOperation(table, "ALTER TABLE");
+    operation.mutable_set_columns()->mutable_columns()->Assign(columns.begin(), columns.end());
+    transaction_.Stage({operation});
+  }
+  for (const sql::DeclaredKey& key : statement.new_keys) StageNewKey(transaction_, statement.table, key);
+}
+
+void DefinitionWriter::Stage(const sql::DropIndex& statement) { StageIndexRemoval(transaction_, statement); }
+
+void DefinitionWriter::Stage(const sql::Analyze& statement) {
+  for (const TableName& table : statement.tables) {
+    if (!transaction_.Find(table)) transaction_.Require(table);
+  }
 }
 
 void DefinitionWriter::Stage(const sql::Rename& statement) {
@@ -148,6 +171,7 @@ void DefinitionWriter::Stage(const sql::UndropTable& statement) {
 }
 
 void DefinitionWriter::Stage(const sql::CreateView& statement) {
+  if (catalog::IsTemporary(statement.name.schema)) StageTemporarySchema(transaction_, statement.name);
   const TableName name = transaction_.NewName(statement.name);
   const auto existing = transaction_.Find(name);
   if (existing && statement.if_not_exists) return;
@@ -164,6 +188,7 @@ void DefinitionWriter::Stage(const sql::CreateView& statement) {
     temporary.name.schema = catalog::kTemporarySchema;
     return Stage(temporary);
   }
+  if (catalog::IsTemporary(name.schema)) view.options.set_retention_us(0);
   Operation create = Create({.name = name,
                              .columns = std::move(view.columns),
                              .options = std::move(view.options),
@@ -174,8 +199,8 @@ void DefinitionWriter::Stage(const sql::CreateView& statement) {
 }
 
 void DefinitionWriter::Stage(const sql::DropView& statement) {
-  if (statement.if_exists && !transaction_.Find(statement.name)) return;
-  transaction_.Stage({Drop(transaction_.Require(statement.name, catalog::pb::VIEW))});
+  if (statement.if_exists && !ExistsAsWritten(transaction_, statement.name, statement.dialect)) return;
+  StageDrop(transaction_, transaction_.Require(statement.name, catalog::pb::VIEW), statement.cascade);
 }
 
 void DefinitionWriter::Stage(const sql::CreateSchema& statement) {

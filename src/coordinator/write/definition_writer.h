@@ -32,6 +32,8 @@ class DefinitionWriter {
   void Stage(const sql::ChangeGrants& statement);
   void Stage(const sql::ChangeRoles& statement);
   void Stage(const sql::SetComment& statement);
+  void Stage(const sql::DropIndex& statement);
+  void Stage(const sql::Analyze& statement);
 
   catalog::Version Evaluate(const sql::PastVersion& version);
   catalog::pb::Operation::Clone CloneSource(const sql::CloneTable& statement);

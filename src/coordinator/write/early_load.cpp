@@ -12,7 +12,10 @@ CopySpool::EarlyStart EarlyLoad(const Services& services, catalog::TableName tab
     Transaction guess(services.meta, services.meta.Pin("load", meta::PinScope::kTablesRead, cancel));
     guess.set_search_path(search_path);
     const auto found = guess.Find(table);
-    return found ? services.loader.StartEarly(found->definition(), options) : nullptr;
+    // The time that a default stands for is not known yet.
+    const auto reads_clock = [](const catalog::pb::Column& column) { return !column.default_expression().empty(); };
+    if (!found || std::ranges::any_of(found->definition().columns, reads_clock)) return nullptr;
+    return services.loader.StartEarly(found->definition(), options);
   };
 }
 

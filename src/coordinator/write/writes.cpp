@@ -10,8 +10,11 @@
 #include "coordinator/write/bulk_load.h"
 #include "coordinator/write/definition_writer.h"
 #include "coordinator/write/insertion.h"
+#include "coordinator/write/key_changes.h"
 #include "coordinator/write/load_notices.h"
+#include "coordinator/write/removals.h"
 #include "coordinator/write/table_options.h"
+#include "sql/engine/clock_defaults.h"
 
 namespace varve::coordinator {
 namespace {
@@ -32,6 +35,12 @@ load::WriteTarget Target(Transaction& transaction, const TableDefinition& table)
 Operation Append(const TableDefinition& table, const char* label, const std::vector<NewFile>& files) {
   Operation operation = NewOperation(table, label);
   operation.mutable_append()->mutable_files()->Assign(files.begin(), files.end());
+  return operation;
+}
+
+Operation Truncate(const TableDefinition& table) {
+  Operation operation = NewOperation(table, "TRUNCATE");
+  operation.mutable_truncate();
   return operation;
 }
 
@@ -78,27 +87,30 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   options.append_range(statement.options);
   table.options = ParseTableOptions(options, table.columns).options();
   if (is_temporary) table.options.set_retention_us(0);
+  table.options.set_on_commit(statement.on_commit);
   operations.emplace_back(Create(table)).set_keeps_grants(existing.has_value());
   const auto files = rows ? rows->Write(table) : std::vector<NewFile>();
   if (!files.empty()) operations.push_back(Append(table, "INSERT", files));
   transaction_.Stage(std::move(operations));
+  for (const sql::DeclaredKey& key : statement.keys) StageNewKey(transaction_, name, key);
   return CountRows(files);
 }
 
 uint64_t StatementWriter::Stage(const sql::DropTable& statement) {
-  if (!statement.if_exists || Find(statement.table)) transaction_.Stage({Drop(Require(statement.table))});
+  if (!statement.if_exists || ExistsAsWritten(transaction_, statement.table, statement.dialect))
+    StageDrop(transaction_, Require(statement.table), statement.cascade);
   return 0;
 }
 
 uint64_t StatementWriter::Stage(const sql::Truncate& statement) {
-  Operation operation = NewOperation(Require(statement.table), "TRUNCATE");
-  operation.mutable_truncate();
-  transaction_.Stage({operation});
+  const TableDefinition table = Require(statement.table, "TRUNCATE");
+  if (statement.cascade) RefuseCascadeToRows(transaction_, table);
+  transaction_.Stage({Truncate(table)});
   return 0;
 }
 
 uint64_t StatementWriter::Stage(const sql::Insert& statement) {
-  const TableDefinition table = Require(statement.table);
+  const TableDefinition table = Require(statement.table, "INSERT");
   if (sql::InsertsOnlyValues(statement)) return Hold(table, statement.rows);
   const auto room = loader_.AwaitRoomForArrays(table.columns, cancel_);
   const auto files =
@@ -108,7 +120,7 @@ uint64_t StatementWriter::Stage(const sql::Insert& statement) {
 }
 
 uint64_t StatementWriter::Stage(const sql::Change& statement) {
-  Require(statement.table);
+  Require(statement.table, statement.verb);
   return change_.Stage(statement, transaction_);
 }
 
@@ -128,8 +140,9 @@ uint64_t StatementWriter::Stage(const sql::SetTableOptions& statement) {
 
 uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
   std::vector<Operation> operations;
-  std::optional<TableDefinition> table =
-      spool_->may_create_table() && !Find(statement.table) ? std::nullopt : std::optional(Require(statement.table));
+  std::optional<TableDefinition> table = spool_->may_create_table() && !Find(statement.table)
+                                             ? std::nullopt
+                                             : std::optional(Require(statement.table, "LOAD"));
   const load::Notify notify = [&](std::string notice) { tools_.notices.push_back(std::move(notice)); };
   if (spool_->notice()) notify(*spool_->notice());
   if (!table) {
@@ -137,6 +150,9 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
              .columns = loader_.InferColumns(spool_->files(), cancel_, spool_->options(), notify)};
     notify(CreationNotice(*table));
     operations.push_back(Create(*table));
+  }
+  for (catalog::pb::Column& column : table->columns) {
+    sql::EvaluateDefault(tools_.services.engine, column, tools_.new_context);
   }
   const std::vector<std::string> workers = ReadyWorkers(tools_.services, tools_.warehouse);
   if (spool_->bulk() && workers.empty()) spool_->FetchBulk(cancel_);
@@ -192,7 +208,7 @@ std::optional<TableDefinition> StatementWriter::Find(const catalog::TableName& n
   return table ? std::optional(table->definition()) : std::nullopt;
 }
 
-TableDefinition StatementWriter::Require(const catalog::TableName& name) const {
+TableDefinition StatementWriter::Require(const catalog::TableName& name, std::string_view label) const {
   TableDefinition table = transaction_.Require(name);
   // The statement's query would find the system table.
   for (const catalog::TableName& earlier : transaction_.Candidates(name)) {
@@ -203,7 +219,7 @@ TableDefinition StatementWriter::Require(const catalog::TableName& name) const {
                   name.name);
     }
   }
-  transaction_.rights().Require(catalog::pb::WRITE, table);
+  transaction_.rights().RequireToWrite(label, table);
   return table;
 }
 
@@ -237,6 +253,23 @@ void StageHeldRows(Transaction& transaction, load::Loader& loader, const Cancell
     const sql::RowBuffer& rows = transaction.held_rows().front();
     const auto files = loader.WriteRows(rows.Read(), Target(transaction, rows.table()), cancel);
     transaction.StageFirstHeld(Append(rows.table(), "INSERT", files));
+  }
+}
+
+void StageCommitActions(Transaction& transaction) {
+  // One that the transaction has not touched is empty already.
+  std::set<catalog::NameKey> touched;
+  for (const Operation& operation : transaction.operations()) {
+    if (!catalog::IsTemporary(operation.table().schema())) continue;
+    const std::string& name = operation.has_rename() ? operation.rename().name() : operation.table().name();
+    touched.insert(catalog::KeyOf({operation.table().schema(), name}));
+  }
+  for (const auto& [schema, name] : touched) {
+    using Options = catalog::pb::TableOptions;
+    const auto table = transaction.Find({schema, name});
+    const auto action = table ? table->definition().options.on_commit() : Options::PRESERVE_ROWS;
+    if (action == Options::DROP) StageDrop(transaction, table->definition(), /*cascade=*/true);
+    if (action == Options::DELETE_ROWS) transaction.Stage({Truncate(table->definition())});
   }
 }
 

@@ -32,7 +32,8 @@ class StatementWriter {
 
  private:
   std::optional<catalog::TableDefinition> Find(const catalog::TableName& name) const;
-  catalog::TableDefinition Require(const catalog::TableName& name) const;
+  // `label` is that of the operation, if a part of WRITE may be enough for it.
+  catalog::TableDefinition Require(const catalog::TableName& name, std::string_view label = "") const;
   uint64_t Hold(const catalog::TableDefinition& table, const sql::Query& values);
 
   Transaction& transaction_;
@@ -52,6 +53,9 @@ void StageTemporarySchema(Transaction& transaction, const catalog::TableName& ta
 // Writes them as files. It is due before the transaction reads, or writes anything but more values. Those that cannot
 // be written stay held.
 void StageHeldRows(Transaction& transaction, load::Loader& loader, const Cancellation& cancel);
+
+// Drops or empties the temporary tables whose ON COMMIT says so. It is the last thing to be staged.
+void StageCommitActions(Transaction& transaction);
 
 // The command tag of a writing statement that wrote `rows` rows.
 std::string WriteTag(const sql::Statement& statement, uint64_t rows);

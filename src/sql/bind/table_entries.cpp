@@ -143,9 +143,7 @@ std::unique_ptr<duckdb::CatalogEntry> MakeTableEntry(duckdb::SchemaCatalogEntry&
     const duckdb::LogicalIndex index(info.columns.LogicalColumnCount());
     if (column.not_null()) info.constraints.push_back(duckdb::make_uniq<duckdb::NotNullConstraint>(index));
     duckdb::ColumnDefinition described(column.name(), embedded::ParseType(column.type()));
-    if (column.has_default_value()) {
-      described.SetDefaultValue(duckdb::make_uniq<duckdb::ConstantExpression>(embedded::DefaultValue(column)));
-    }
+    if (auto given = embedded::DefaultExpression(column)) described.SetDefaultValue(std::move(given));
     info.columns.AddColumn(std::move(described));
   }
   return std::make_unique<TableEntry>(schema, info, definition.id, version);

@@ -60,12 +60,34 @@ void SearchArrayInPlace(Syntax& expression) {
   }
 }
 
-// A regproc is a name here, and PostgreSQL's name for the function 0 is "-".
-void NameMissingFunction(duckdb::ComparisonExpression& comparison) {
-  static const duckdb::case_insensitive_set_t functions = {"typinput", "typoutput", "typreceive", "typsend"};
-  const auto* column = dynamic_cast<duckdb::ColumnRefExpression*>(comparison.left.get());
-  if (!column || !functions.contains(column->GetColumnName()) || comparison.right->ToString() != "0") return;
-  comparison.right = make_uniq<duckdb::ConstantExpression>(duckdb::Value("-"));
+// A vector, such as pg_index.indkey, is text here, as it arrives: "1 2". This makes an array of one.
+bool ReadVector(Syntax& expression) {
+  static const duckdb::case_insensitive_set_t vectors = {"indclass", "indcollation", "indkey", "indoption"};
+  const auto* column = dynamic_cast<duckdb::ColumnRefExpression*>(expression.get());
+  if (!column || !vectors.contains(column->GetColumnName())) return false;
+  expression = MakeCall("varve_vector", std::move(expression));
+  return true;
+}
+
+// Their subscripts start at 0.
+void UseVectorsAsArrays(Syntax& expression) {
+  if (auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get())) {
+    if (cast->cast_type.id() == LogicalTypeId::LIST) ReadVector(cast->child);
+  } else if (expression->type == duckdb::ExpressionType::ARRAY_EXTRACT) {
+    auto& parts = expression->Cast<duckdb::OperatorExpression>().children;
+    if (ReadVector(parts.at(0))) parts.at(1) = MakeCall("add", std::move(parts.at(1)), MakeConstant(1));
+  } else if (expression->type == duckdb::ExpressionType::ARRAY_SLICE) {
+    if (ReadVector(expression->Cast<duckdb::OperatorExpression>().children.at(0))) Unsupported("a slice of a vector");
+  } else if (auto* call = AsCall(expression, {"_pg_expandarray", "array_length", "array_to_string", "cardinality",
+                                              "list_contains", "unnest"})) {
+    std::ranges::for_each(call->children, ReadVector);
+  } else if (auto* place =
+                 AsCall(expression, {"array_lower", "array_position", "array_upper", "generate_subscripts"})) {
+    if (place->children.empty() || !ReadVector(place->children[0])) return;
+    const std::string alias = std::exchange(place->alias, "");
+    expression = MakeCall("subtract", std::move(expression), MakeConstant(1));
+    expression->SetAlias(alias);
+  }
 }
 
 class Rewriter {
@@ -74,8 +96,7 @@ class Rewriter {
 
   void Rewrite(Syntax& expression) const {
     if (of_catalogs_) RewriteMatch(*expression);
-    auto* comparison = dynamic_cast<duckdb::ComparisonExpression*>(expression.get());
-    if (comparison && of_catalogs_) NameMissingFunction(*comparison);
+    if (has_vectors_) UseVectorsAsArrays(expression);
     if (auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get())) return RewriteCast(*cast);
     if (auto* collate = dynamic_cast<duckdb::CollateExpression*>(expression.get())) {
       if (collate->collation.starts_with(kCatalogPrefix)) collate->collation.erase(0, kCatalogPrefix.size());
@@ -121,11 +142,6 @@ class Rewriter {
 
   void RewriteCast(duckdb::CastExpression& cast) const {
     if (of_catalogs_ && cast.cast_type.id() == LogicalTypeId::LIST) ReadAsArray(cast.child);
-    // Functions have no OIDs here, so a regproc is a bare name.
-    const std::string* text = TextOf(*cast.child);
-    if (text && text->starts_with(kCatalogPrefix) && cast.cast_type.ToString() == "regproc") {
-      cast.child = make_uniq<duckdb::ConstantExpression>(duckdb::Value(text->substr(kCatalogPrefix.size())));
-    }
   }
 
   // Of OPERATOR(pg_catalog.~), the parser keeps only the schema.
@@ -154,6 +170,7 @@ class Rewriter {
 
   std::string_view text_;
   bool of_catalogs_;
+  bool has_vectors_ = Lowercase(text_).contains("pg_index");
 };
 
 }  // namespace

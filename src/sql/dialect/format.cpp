@@ -12,6 +12,7 @@
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
 #include "sql/dialect/text_output.h"
+#include "sql/syntax/quoted_name.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -32,7 +33,7 @@ std::string Spell(char kind, Row row, size_t argument) {
   if (row.IsNull(argument)) return kind == 'L' ? "NULL" : "";
   std::string text(row.Text(argument));
   if (kind == 's') return text;
-  if (kind == 'I') return duckdb::KeywordHelper::WriteOptionallyQuoted(text, '"', false);
+  if (kind == 'I') return QuotedName(text);
   return fmt::format("{}'{}'", text.contains('\\') ? "E" : "",
                      absl::StrReplaceAll(text, {{"'", "''"}, {"\\", "\\\\"}}));
 }

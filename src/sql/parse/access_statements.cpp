@@ -1,5 +1,6 @@
 // Statements about users, grants and the defaults of settings.
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include "base/error.h"
@@ -82,34 +83,74 @@ std::optional<ChangeRoles> ParseRoles(TokenReader& statement, bool revoke) {
   return change;
 }
 
-ChangeGrants ParseGrants(TokenReader& reader, bool revoke) {
-  ChangeGrants statement{.revoke = revoke};
-  if (reader.AcceptAnyOf({"read", "select"})) {
-    statement.level = catalog::pb::READ;
-    if (reader.At({"("})) statement.columns = ReadEnclosedNames(reader);
-  } else if (reader.Accept({"write"})) {
-    statement.level = catalog::pb::WRITE;
-  } else if (reader.Accept({"admin"})) {
-    statement.level = catalog::pb::ADMIN;
-  } else if (reader.Accept({"all", "privileges"}) || reader.Accept({"all"})) {
-    statement.level = revoke ? catalog::pb::READ : catalog::pb::ADMIN;
-  }
-  if (statement.level == catalog::pb::NONE || !reader.Accept({"on"})) {
-    throw Error(sqlstate::kNotSupported, "name one level to grant or revoke: READ, WRITE, ADMIN or ALL");
-  }
+void ReadObjects(TokenReader& reader, ChangeGrants& statement) {
   if (reader.Accept({"schema"})) {
     statement.scope = Grant::SCHEMA;
   } else if (reader.Accept({"warehouse"})) {
     statement.scope = Grant::WAREHOUSE;
-  } else if (reader.At({"all", "tables"})) {
-    throw Error(sqlstate::kNotSupported, "write ON SCHEMA, which covers all its tables, present and future");
+  } else if (reader.Accept({"all", "tables", "in", "schema"})) {
+    statement.all_tables = true;
+  } else if (reader.At({"all"}) || reader.At({"database", kDatabaseName})) {
+    Unsupported("that grant on anything but tables, schemas and warehouses");
   } else {
     reader.AcceptAnyOf({"table", "view"});
   }
+  const bool names_tables = statement.scope == Grant::TABLE && !statement.all_tables;
   do {
-    statement.objects.push_back(statement.scope == Grant::TABLE ? ReadTableName(reader)
-                                                                : catalog::TableName{"", Lowercase(reader.Name())});
+    statement.objects.push_back(names_tables ? ReadTableName(reader)
+                                             : catalog::TableName{"", Lowercase(reader.Name())});
   } while (reader.Accept({","}));
+}
+
+// What a list of privileges names besides a level and actions.
+struct OtherPrivileges {
+  bool usage = false;
+  bool of_database = false;
+};
+
+void ReadPrivilege(TokenReader& reader, ChangeGrants& statement, OtherPrivileges& others) {
+  const std::string word = absl::AsciiStrToUpper(reader.Name());
+  catalog::pb::Level level = catalog::pb::NONE;
+  if (catalog::pb::Action action{}; catalog::pb::Action_Parse(word, &action) && !word.contains('_')) {
+    statement.actions |= action;
+  } else if (word == "USAGE") {
+    others.usage = true;
+  } else if (word == "CONNECT" || word == "TEMP" || word == "TEMPORARY") {
+    others.of_database = true;
+  } else if (word == "ALL") {
+    reader.Accept({"privileges"});
+    level = statement.revoke ? catalog::pb::READ : catalog::pb::ADMIN;
+  } else if (!catalog::pb::Level_Parse(word == "SELECT" ? "READ" : word, &level) || level == catalog::pb::NONE) {
+    throw Error(sqlstate::kNotSupported, "{} is no privilege here; the levels are READ, WRITE and ADMIN", word);
+  }
+  if (reader.At({"("})) {
+    const bool is_first = statement.level == catalog::pb::NONE && statement.actions == 0;
+    statement.columns = ReadEnclosedNames(reader);
+    if (level != catalog::pb::READ || !is_first || reader.At({","})) Unsupported("on columns, more than SELECT");
+  }
+  if (level == catalog::pb::NONE) return;
+  const bool takes_lower = statement.revoke && statement.level != catalog::pb::NONE;
+  statement.level = takes_lower ? std::min(statement.level, level) : std::max(statement.level, level);
+}
+
+ChangeGrants ParseGrants(TokenReader& reader, bool revoke) {
+  ChangeGrants statement{.revoke = revoke};
+  OtherPrivileges others;
+  do ReadPrivilege(reader, statement, others);
+  while (reader.Accept({","}));
+  if (revoke && (others.usage || others.of_database)) {
+    throw Error(sqlstate::kNotSupported, "every user has USAGE, CONNECT and TEMPORARY; revoke READ instead");
+  }
+  reader.Expect({"on"});
+  if (others.of_database) {
+    reader.Expect({"database"});
+    if (statement.level != catalog::pb::NONE || statement.actions != 0) Unsupported("that grant on a database");
+    TargetName(reader.Name(), "", "");
+  } else {
+    ReadObjects(reader, statement);
+  }
+  if (statement.scope != Grant::TABLE && statement.actions != 0) Unsupported("a part of WRITE on anything but tables");
+  if (statement.scope != Grant::SCHEMA && others.usage) Unsupported("USAGE on anything but a schema");
   reader.Expect({revoke ? "from" : "to"});
   statement.users = ReadUsers(reader);
   if (statement.scope != Grant::TABLE && !statement.columns.empty())
@@ -123,6 +164,9 @@ std::optional<Definition> ParseAccessStatement(TokenReader& reader) {
   if (reader.Accept({"create", "user"})) return {{"CREATE USER", ParseUser(reader, UserChange::CREATE)}};
   if (reader.Accept({"alter", "user"})) return {{"ALTER USER", ParseUser(reader, UserChange::ALTER)}};
   if (reader.Accept({"alter", "database"})) return {{"ALTER DATABASE", ParseAlterDatabase(reader)}};
+  if (reader.At({"alter", "default", "privileges"})) {
+    throw Error(sqlstate::kNotSupported, "write GRANT ... ON SCHEMA, which covers all its tables, present and future");
+  }
   if (reader.Accept({"drop", "user"})) return {{"DROP USER", ParseUser(reader, UserChange::DROP)}};
   if (reader.Accept({"create", "role"})) return {{"CREATE ROLE", ParseUser(reader, UserChange::CREATE, true)}};
   if (reader.Accept({"alter", "role"})) return {{"ALTER ROLE", ParseUser(reader, UserChange::ALTER, true)}};

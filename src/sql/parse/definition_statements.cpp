@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "base/text.h"
 #include "sql/parse/grammar.h"
+#include "sql/parse/keys.h"
 #include "sql/syntax/parsed_query.h"
 
 namespace varve::sql {
@@ -12,11 +13,11 @@ using catalog::pb::ObjectKind;
 
 // The text up to the next comma, closing parenthesis or one of `ends`, outside any parentheses.
 std::string_view ReadClause(TokenReader& reader, TokenReader::Phrase ends = {}) {
-  const std::string_view start = reader.Rest();
+  const TokenReader start = reader;
   do {
     reader.Skip();
   } while (!reader.AtEnd() && !reader.AtAnyOf({",", ")"}) && !reader.AtAnyOf(ends));
-  return start.substr(0, start.size() - reader.Rest().size());
+  return TextBetween(start, reader);
 }
 
 // As CREATE TABLE reads it, so that the same types and clauses are accepted and refused.
@@ -51,18 +52,12 @@ ColumnChange ParseColumnChange(TokenReader& reader) {
   using enum ColumnChange::Verb;
   if (!reader.At(Token::Kind::kWord)) reader.Fail();
   const std::string verb = reader.FoldedName();
-  if (!reader.Accept({"column"}) && reader.AtAnyOf({"check", "constraint", "foreign", "primary", "unique"})) {
-    Unsupported("a PRIMARY KEY, UNIQUE, FOREIGN KEY or CHECK constraint");
-  }
+  const bool of_key = !reader.Accept({"column"}) && reader.Accept({"constraint"});
+  if (of_key && verb != "drop") Unsupported("changing a constraint other than by ADD and DROP");
   if (verb == "alter") return ParseAlterColumn(reader);
   ColumnChange change;
-  if (verb == "add") {
-    change = {.verb = kAdd,
-              .optional = reader.Accept({"if", "not", "exists"}),
-              .to = ParseColumn(ReadClause(reader), reader.dialect())};
-    change.name = change.to.name();
-  } else if (verb == "drop") {
-    change = {.verb = kDrop, .optional = reader.Accept({"if", "exists"}), .name = reader.Name()};
+  if (verb == "drop") {
+    change = {.verb = of_key ? kDropKey : kDrop, .optional = reader.Accept({"if", "exists"}), .name = reader.Name()};
     reader.AcceptAnyOf({"cascade", "restrict"});
   } else if (verb == "rename") {
     change = {.verb = kRename, .name = reader.Name()};
@@ -74,8 +69,20 @@ ColumnChange ParseColumnChange(TokenReader& reader) {
   return change;
 }
 
+void ReadAddition(TokenReader& reader, AlterColumns& alter) {
+  reader.Accept({"column"});
+  const bool optional = reader.Accept({"if", "not", "exists"});
+  const size_t keys_before = alter.new_keys.size();
+  const std::string definition = ReadTableElement(reader, alter.new_keys);
+  if (optional && alter.new_keys.size() > keys_before) Unsupported("IF NOT EXISTS with a key");
+  if (definition.empty()) return;
+  const catalog::pb::Column column = ParseColumn(definition, reader.dialect());
+  alter.changes.push_back({ColumnChange::Verb::kAdd, optional, column.name(), column});
+}
+
 Definition ParseAlter(TokenReader& reader, ObjectKind kind) {
   const bool if_exists = reader.Accept({"if", "exists"});
+  reader.Accept({"only"});
   const catalog::TableName name = ReadTableName(reader);
   const char* tag = kind == catalog::pb::VIEW ? "ALTER VIEW" : "ALTER TABLE";
   if (reader.Accept({"rename", "to"})) return {tag, Rename{name, kind, if_exists, {"", reader.Name()}}};
@@ -83,7 +90,11 @@ Definition ParseAlter(TokenReader& reader, ObjectKind kind) {
   if (kind == catalog::pb::VIEW && !reader.AtEnd()) Unsupported("ALTER VIEW other than RENAME TO and SET SCHEMA");
   AlterColumns alter{name, if_exists};
   do {
-    alter.changes.push_back(ParseColumnChange(reader));
+    if (reader.Accept({"add"})) {
+      ReadAddition(reader, alter);
+    } else {
+      alter.changes.push_back(ParseColumnChange(reader));
+    }
   } while (reader.Accept({","}));
   return {tag, std::move(alter)};
 }
@@ -127,9 +138,17 @@ std::optional<CloneTable> ParseClone(TokenReader& statement) {
   return clone;
 }
 
-CreateView ParseCreateView(TokenReader& reader, bool or_replace) {
+// Reads nothing unless the statement is a CREATE VIEW.
+std::optional<CreateView> ParseCreateView(TokenReader& reader) {
+  TokenReader start = reader;
+  if (!start.Accept({"create"})) return std::nullopt;
+  const bool or_replace = start.Accept({"or", "replace"});
+  const bool is_temporary = start.AcceptAnyOf({"temp", "temporary"});
+  if (!start.Accept({"view"})) return std::nullopt;
+  reader = start;
   CreateView view{.if_not_exists = !or_replace && reader.Accept({"if", "not", "exists"}), .or_replace = or_replace};
   view.name = ReadTableName(reader);
+  if (is_temporary) view.name = TemporaryName(view.name.schema, view.name.name);
   if (reader.At({"("})) view.column_names = ReadEnclosedNames(reader);
   if (reader.At({"with"})) Unsupported("CREATE VIEW ... WITH");
   reader.Expect({"as"});
@@ -183,6 +202,26 @@ SetComment ParseComment(TokenReader& reader) {
   return comment;
 }
 
+DropIndex ParseDropIndex(TokenReader& reader) {
+  reader.Accept({"concurrently"});
+  DropIndex drop{reader.Accept({"if", "exists"}), ReadTableToRemove(reader)};
+  ReadCascade(reader);
+  return drop;
+}
+
+Analyze ParseAnalyze(TokenReader& reader) {
+  if (reader.At({"("})) reader.Skip();
+  while (reader.AcceptAnyOf({"analyse", "analyze", "freeze", "full", "verbose"})) {
+  }
+  Analyze analyze;
+  if (reader.AtEnd()) return analyze;
+  do {
+    analyze.tables.push_back(ReadTableName(reader));
+    if (reader.At({"("})) ReadEnclosedNames(reader);
+  } while (reader.Accept({","}));
+  return analyze;
+}
+
 // SET (...) and RESET (...) are statements of another kind.
 bool AtOptions(TokenReader reader) {
   reader.Expect({"alter", "table"});
@@ -201,11 +240,18 @@ std::optional<Definition> ParseDefinition(TokenReader& reader) {
   if (reader.Accept({"restore"})) return {{"RESTORE", ParseRestore(reader)}};
   if (reader.Accept({"undrop", "table"})) return {{"UNDROP TABLE", UndropTable{ReadTableName(reader)}}};
   if (auto clone = ParseClone(reader)) return {{"CREATE TABLE", *std::move(clone)}};
-  if (reader.Accept({"create", "view"})) return {{"CREATE VIEW", ParseCreateView(reader, false)}};
-  if (reader.Accept({"create", "or", "replace", "view"})) return {{"CREATE VIEW", ParseCreateView(reader, true)}};
+  if (auto view = ParseCreateView(reader)) return {{"CREATE VIEW", *std::move(view)}};
   if (reader.Accept({"drop", "view"})) {
-    return {{"DROP VIEW", DropView{.if_exists = reader.Accept({"if", "exists"}), .name = ReadTableToRemove(reader)}}};
+    return {{"DROP VIEW", DropView{reader.Accept({"if", "exists"}), ReadTableToRemove(reader), ReadCascade(reader),
+                                   reader.dialect()}}};
   }
+  if (const bool unique = reader.Accept({"create", "unique", "index"}); unique || reader.Accept({"create", "index"})) {
+    return {
+        {"CREATE INDEX", ParseCreateIndex(reader, unique ? catalog::pb::Key::UNIQUE_INDEX : catalog::pb::Key::INDEX)}};
+  }
+  if (reader.Accept({"drop", "index"})) return {{"DROP INDEX", ParseDropIndex(reader)}};
+  if (reader.AcceptAnyOf({"analyse", "analyze"})) return {{"ANALYZE", ParseAnalyze(reader)}};
+  if (reader.Accept({"vacuum"})) return {{"VACUUM", ParseAnalyze(reader)}};
   if (reader.Accept({"create", "schema"})) return {{"CREATE SCHEMA", ParseCreateSchema(reader)}};
   if (reader.Accept({"drop", "schema"})) return {{"DROP SCHEMA", ParseDropSchema(reader)}};
   return std::nullopt;

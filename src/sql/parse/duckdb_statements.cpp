@@ -123,7 +123,8 @@ Change ToChange(const char* verb, duckdb::unique_ptr<duckdb::TableRef> Parsed::*
 duckdb::Value ConstantOf(const duckdb::ParsedExpression& expression) {
   if (expression.GetExpressionClass() == duckdb::ExpressionClass::CONSTANT)
     return expression.Cast<duckdb::ConstantExpression>().value;
-  if (expression.GetExpressionClass() != duckdb::ExpressionClass::CAST) Unsupported("a DEFAULT other than a constant");
+  if (expression.GetExpressionClass() != duckdb::ExpressionClass::CAST)
+    Unsupported("a DEFAULT other than a constant or the current time");
   const auto& cast = expression.Cast<duckdb::CastExpression>();
   if (duckdb::PostgresSpellings::IsOpenNumeric(cast.cast_type)) return ConstantOf(*cast.child);
   return ConstantOf(*cast.child).DefaultCastAs(embedded::ParseType(dialect::WithoutLengths(cast.cast_type).ToString()));
@@ -139,14 +140,13 @@ std::vector<catalog::pb::Column> ToColumns(const duckdb::CreateTableInfo& info, 
   if (dialect == Dialect::kPostgres) std::ranges::transform(types, types.begin(), dialect::WithNumericType);
   std::vector<catalog::pb::Column> columns = embedded::MakeColumns(info.columns.GetColumnNames(), types);
   for (const duckdb::ColumnDefinition& column : info.columns.Logical()) {
-    dialect::LengthOf(column.Type()).PutIn(columns.at(column.Logical().index));
-    if (column.HasDefaultValue())
-      embedded::SetDefault(columns.at(column.Logical().index), ConstantOf(column.DefaultValue()));
+    catalog::pb::Column& made = columns.at(column.Logical().index);
+    dialect::LengthOf(column.Type()).PutIn(made);
+    if (!column.HasDefaultValue() || embedded::SetClockDefault(made, column.DefaultValue())) continue;
+    embedded::SetDefault(made, ConstantOf(column.DefaultValue()));
   }
   for (const auto& constraint : info.constraints) {
-    if (constraint->type != duckdb::ConstraintType::NOT_NULL) {
-      Unsupported("a PRIMARY KEY, UNIQUE, FOREIGN KEY or CHECK constraint");
-    }
+    if (constraint->type != duckdb::ConstraintType::NOT_NULL) Unsupported("a constraint in this place");
     columns.at(constraint->Cast<duckdb::NotNullConstraint>().index.index).set_not_null(true);
   }
   return columns;
@@ -155,11 +155,8 @@ std::vector<catalog::pb::Column> ToColumns(const duckdb::CreateTableInfo& info, 
 CreateTable ToCreateTable(ParsedQuery query) {
   const auto statement = std::move(query.statement);
   auto& info = statement->Cast<duckdb::CreateStatement>().info->Cast<duckdb::CreateTableInfo>();
-  if (info.temporary && !info.schema.empty() && Lowercase(info.schema) != catalog::kTemporarySchema) {
-    throw Error("42P16", "a temporary table cannot be in the schema {}", info.schema);
-  }
-  CreateTable create{.table = TargetName(info.temporary ? "" : info.catalog,
-                                         info.temporary ? catalog::kTemporarySchema : info.schema, info.table),
+  CreateTable create{.table = info.temporary ? TemporaryName(info.schema, info.table)
+                                             : TargetName(info.catalog, info.schema, info.table),
                      .if_not_exists = info.on_conflict == duckdb::OnCreateConflict::IGNORE_ON_CONFLICT,
                      .or_replace = info.on_conflict == duckdb::OnCreateConflict::REPLACE_ON_CONFLICT};
   if (info.query) {
@@ -182,9 +179,11 @@ catalog::pb::Column ParseDefault(std::string_view constant, Dialect dialect) {
   const auto* create = dynamic_cast<const duckdb::CreateStatement*>(statement.get());
   if (create == nullptr) Unsupported("a DEFAULT other than a constant");
   const auto& parsed = create->info->Cast<duckdb::CreateTableInfo>().columns.GetColumn(duckdb::LogicalIndex(0));
-  const duckdb::Value value = ConstantOf(parsed.DefaultValue());
   catalog::pb::Column column;
   column.set_name("c");
+  column.set_type("TIMESTAMP");
+  if (embedded::SetClockDefault(column, parsed.DefaultValue())) return column;
+  const duckdb::Value value = ConstantOf(parsed.DefaultValue());
   column.set_type(value.type().ToString());
   embedded::SetDefault(column, value);
   return column;

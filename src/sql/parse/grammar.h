@@ -31,6 +31,11 @@ Query ParseQuery(TokenReader& reader);
 catalog::TableName TargetName(const std::string& database, const std::string& schema, std::string name);
 catalog::TableName ReadTableName(TokenReader& reader);
 catalog::TableName ReadTableToRemove(TokenReader& reader);
+// Whether the views that read a dropped table go with it.
+bool ReadCascade(TokenReader& reader);
+// Of a table or view that is declared TEMPORARY.
+catalog::TableName TemporaryName(const std::string& schema, std::string name);
+std::string_view TextBetween(const TokenReader& earlier, const TokenReader& later);
 std::vector<std::string> ReadEnclosedNames(TokenReader& reader);
 
 }  // namespace varve::sql

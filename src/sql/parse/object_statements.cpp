@@ -8,7 +8,9 @@
 
 #include "base/error.h"
 #include "base/text.h"
+#include "catalog/names.h"
 #include "sql/parse/grammar.h"
+#include "sql/parse/keys.h"
 
 namespace varve::sql {
 namespace {
@@ -39,16 +41,34 @@ OptionList ReadEnclosedOptions(TokenReader& reader) {
   return options;
 }
 
-// We read the outline and the options, and DuckDB the columns or the query. `text` is the whole statement.
-CreateTable ParseCreateTable(TokenReader& reader, std::string_view text) {
+catalog::pb::TableOptions::OnCommit ReadCommitAction(TokenReader& reader) {
+  if (reader.Accept({"drop"})) return catalog::pb::TableOptions::DROP;
+  if (reader.Accept({"delete", "rows"})) return catalog::pb::TableOptions::DELETE_ROWS;
+  reader.Expect({"preserve", "rows"});
+  return catalog::pb::TableOptions::PRESERVE_ROWS;
+}
+
+// We read the outline, the keys and the options, and DuckDB the columns or the query. `plain` is the statement up to
+// TABLE.
+CreateTable ParseCreateTable(TokenReader& reader, std::string plain) {
+  const TokenReader start = reader;
   reader.Accept({"if", "not", "exists"});
   ReadTableName(reader);
   if (reader.At({"(", "like"})) Unsupported("CREATE TABLE ... LIKE");
-  if (reader.At({"("})) reader.Skip();
-
-  std::string plain(text.substr(0, text.size() - reader.Rest().size()));
+  plain += TextBetween(start, reader);
+  std::vector<DeclaredKey> keys;
+  if (reader.Accept({"("})) {
+    std::vector<std::string> columns;
+    while (!reader.Accept({")"})) {
+      columns.push_back(ReadTableElement(reader, keys));
+      if (!reader.At({")"})) reader.Expect({","});
+    }
+    std::erase(columns, "");
+    plain += fmt::format("({})", fmt::join(columns, ","));
+  }
   OptionList options = reader.Accept({"with"}) ? ReadEnclosedOptions(reader) : OptionList();
-  if (reader.AtAnyOf({"inherits", "on", "partition", "tablespace", "using", "without"})) {
+  const auto on_commit = reader.Accept({"on", "commit"}) ? std::optional(ReadCommitAction(reader)) : std::nullopt;
+  if (reader.AtAnyOf({"inherits", "partition", "tablespace", "using", "without"})) {
     Unsupported("CREATE TABLE ... " + reader.Name());
   }
   if (!reader.At({"as"})) reader.ExpectEnd();
@@ -56,8 +76,43 @@ CreateTable ParseCreateTable(TokenReader& reader, std::string_view text) {
 
   auto create = std::get<CreateTable>(ParseByDuckDb(plain, reader.dialect()));
   reader = TokenReader({}, {});
+  if (on_commit && !catalog::IsTemporary(create.table.schema)) {
+    throw Error("42P16", "ON COMMIT is only for temporary tables");
+  }
   create.options = std::move(options);
+  create.keys = std::move(keys);
+  create.on_commit = on_commit.value_or(create.on_commit);
   return create;
+}
+
+// As DuckDB takes it. UNLOGGED allows a table to lose its rows, and ours never do.
+const char* ReadPersistence(TokenReader& reader) {
+  if (reader.Accept({"unlogged"})) return "";
+  TokenReader temporary = reader;
+  temporary.AcceptAnyOf({"global", "local"});
+  if (!temporary.AcceptAnyOf({"temp", "temporary"}) || temporary.At({"."})) return "";
+  reader = temporary;
+  return "TEMP";
+}
+
+// Reads nothing unless the statement is a SELECT ... INTO.
+std::optional<CreateTable> ParseSelectInto(TokenReader& statement) {
+  if (!statement.AtAnyOf({"select", "with"})) return std::nullopt;
+  TokenReader reader = statement;
+  // After AS or a dot, INTO is a name.
+  while (!reader.AtEnd() && !reader.AtAnyOf({"from", "insert", "into"}) && !reader.At({"merge", "into"})) {
+    if (!reader.AcceptAnyOf({"as", "."}) || !reader.AtEnd()) reader.Skip();
+  }
+  const std::string_view columns = TextBetween(statement, reader);
+  if (!reader.Accept({"into"})) return std::nullopt;
+  const char* persistence = ReadPersistence(reader);
+  reader.Accept({"table"});
+  const TokenReader name = reader;
+  ReadTableName(reader);
+  statement = TokenReader({}, {});
+  return std::get<CreateTable>(ParseByDuckDb(
+      fmt::format("CREATE {} TABLE {}\nAS {} {}", persistence, TextBetween(name, reader), columns, reader.Rest()),
+      reader.dialect()));
 }
 
 SetTableOptions ParseAlterTable(TokenReader& reader) {
@@ -137,17 +192,14 @@ CopyIn ParseCopyIn(TokenReader& reader) {
 StatementBody ParseCopy(TokenReader& reader) {
   if (reader.At({"from", "database"})) Unsupported("COPY FROM DATABASE");
   const TokenReader start = reader;
-  const auto text_since = [&](const TokenReader& earlier) {
-    return earlier.Rest().substr(0, earlier.Rest().size() - reader.Rest().size());
-  };
   std::string query;
   if (reader.At({"("})) {
     reader.Skip();
-    query = text_since(start);
+    query = TextBetween(start, reader);
   } else {
     do reader.Name();
     while (reader.Accept({"."}));
-    const std::string_view table = text_since(start);
+    const std::string_view table = TextBetween(start, reader);
     std::vector<std::string> columns = reader.At({"("}) ? ReadEnclosedNames(reader) : std::vector<std::string>();
     if (reader.At({"from"})) return ParseCopyIn(reader = start);
     for (std::string& column : columns) column = duckdb::KeywordHelper::WriteQuoted(column, '"');
@@ -185,12 +237,25 @@ catalog::TableName ReadTableName(TokenReader& reader) {
   return TargetName(database, schema, std::move(name));
 }
 
-// A view finds its tables when it is read, and so stands in the way of nothing:
-// CASCADE and RESTRICT both hold.
+catalog::TableName TemporaryName(const std::string& schema, std::string name) {
+  if (!schema.empty() && Lowercase(schema) != catalog::kTemporarySchema) {
+    throw Error("42P16", "a temporary table or view cannot be in the schema {}", schema);
+  }
+  return {catalog::kTemporarySchema, std::move(name)};
+}
+
+std::string_view TextBetween(const TokenReader& earlier, const TokenReader& later) {
+  return earlier.Rest().substr(0, earlier.Rest().size() - later.Rest().size());
+}
+
+// A view finds its tables when it is read, and so RESTRICT always holds.
+bool ReadCascade(TokenReader& reader) {
+  return !reader.Accept({"restrict"}) && reader.Accept({"cascade"}) && reader.dialect() == Dialect::kPostgres;
+}
+
 catalog::TableName ReadTableToRemove(TokenReader& reader) {
   catalog::TableName table = ReadTableName(reader);
   if (reader.At({","})) Unsupported("removing several tables in one statement");
-  reader.AcceptAnyOf({"cascade", "restrict"});
   return table;
 }
 
@@ -206,19 +271,21 @@ std::vector<std::string> ReadEnclosedNames(TokenReader& reader) {
 
 std::optional<StatementBody> ParseObjectStatement(TokenReader& reader) {
   using enum WarehouseChange::Verb;
-  const std::string_view text = reader.Rest();
+  if (auto create = ParseSelectInto(reader)) return *std::move(create);
   if (TokenReader create = reader; create.Accept({"create"})) {
-    create.Accept({"or", "replace"});
-    create.Accept({"local"});
-    create.AcceptAnyOf({"temp", "temporary"});
-    if (create.Accept({"table"})) return ParseCreateTable(reader = create, text);
+    const char* replace = create.Accept({"or", "replace"}) ? "OR REPLACE" : "";
+    const std::string start = fmt::format("CREATE {} {} TABLE ", replace, ReadPersistence(create));
+    if (create.Accept({"table"})) return ParseCreateTable(reader = create, start);
   }
   if (reader.Accept({"alter", "table"})) return ParseAlterTable(reader);
   if (reader.Accept({"drop", "table"})) {
     const bool if_exists = reader.Accept({"if", "exists"});
-    return DropTable{ReadTableToRemove(reader), if_exists};
+    return DropTable{ReadTableToRemove(reader), if_exists, ReadCascade(reader), reader.dialect()};
   }
-  if (reader.Accept({"truncate", "table"}) || reader.Accept({"truncate"})) return Truncate{ReadTableToRemove(reader)};
+  if (reader.Accept({"truncate", "table"}) || reader.Accept({"truncate"})) {
+    const catalog::TableName table = ReadTableToRemove(reader);
+    return Truncate{table, ReadCascade(reader)};
+  }
   if (reader.Accept({"optimize", "table"}) || reader.Accept({"optimize"})) return Optimize{ReadTableName(reader)};
   if (reader.Accept({"copy"})) return ParseCopy(reader);
   if (reader.Accept({"create", "warehouse"})) return ParseWarehouse(reader, kCreate);

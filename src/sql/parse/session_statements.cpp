@@ -77,7 +77,7 @@ Set ParseSet(TokenReader& reader) {
   if (reader.Accept({"session", "characteristics", "as", "transaction"})) return ParseSetTransaction(reader, false);
   const bool local = reader.Accept({"local"});
   if (!local) reader.Accept({"session"});
-  if (reader.AtAnyOf({"authorization", "constraints", "global", "role", "variable"})) {
+  if (reader.AtAnyOf({"authorization", "constraints", "global", "variable"})) {
     Unsupported("SET " + reader.Name());
   }
   if (reader.Accept({"time", "zone"})) {
@@ -89,7 +89,7 @@ Set ParseSet(TokenReader& reader) {
     name = "search_path";
   } else if (name == "names") {
     name = "client_encoding";
-  } else if (!assigned) {
+  } else if (!assigned && name != "role") {
     reader.Fail();
   }
   return {std::move(name), ReadSettingValue(reader), local};

@@ -3,7 +3,6 @@
 #include <duckdb/catalog/catalog.hpp>
 #include <duckdb/common/operator/cast_operators.hpp>
 #include <duckdb/function/cast/cast_function_set.hpp>
-#include <duckdb/parser/keyword_helper.hpp>
 #include <duckdb/parser/parsed_data/create_scalar_function_info.hpp>
 #include <duckdb/parser/parsed_data/create_type_info.hpp>
 
@@ -17,6 +16,8 @@
 #include "sql/bind/views.h"
 #include "sql/pg_catalog/objects.h"
 #include "sql/pg_catalog/pg_catalog.h"
+#include "sql/syntax/quoted_name.h"
+#include "sql/syntax/tokens.h"
 
 namespace varve::sql::pg {
 namespace {
@@ -25,8 +26,6 @@ using duckdb::ClientContext;
 using duckdb::LogicalType;
 using duckdb::Value;
 using Name = std::optional<std::string>;
-
-std::string Quoted(const std::string& name) { return duckdb::KeywordHelper::WriteOptionallyQuoted(name, '"', false); }
 
 template <typename T>
 const T* Lookup(const std::map<Oid, T>& objects, Oid oid) {
@@ -37,19 +36,30 @@ const T* Lookup(const std::map<Oid, T>& objects, Oid oid) {
 Name NameOfRelation(ClientContext& connection, Oid oid) {
   const Objects& objects = Objects::Of(connection);
   const Relation* relation = Lookup(objects.relations, oid);
-  if (!relation) return std::nullopt;
-  const std::string name = Quoted(relation->definition->name.name);
-  return objects.IsVisible(*relation) ? name : Quoted(objects.schemas.at(relation->schema)) + "." + name;
+  return relation ? Name(objects.NameOf(*relation)) : std::nullopt;
 }
 
 Name NameOfSchema(ClientContext& connection, Oid oid) {
   const std::string* name = Lookup(Objects::Of(connection).schemas, oid);
-  return name ? Name(Quoted(*name)) : std::nullopt;
+  return name ? Name(QuotedName(*name)) : std::nullopt;
 }
 
 Name NameOfRole(ClientContext& connection, Oid oid) {
   const catalog::Principal* role = Lookup(Objects::Of(connection).roles, oid);
-  return role ? Name(Quoted(role->name)) : std::nullopt;
+  return role ? Name(QuotedName(role->name)) : std::nullopt;
+}
+
+Name NameOfFunction(ClientContext&, Oid oid) {
+  const std::string* name = Lookup(TypeFunctions(), oid);
+  return name ? Name(*name) : std::nullopt;
+}
+
+std::optional<Oid> FindFunction(ClientContext&, const std::string& name) {
+  if (name == "-") return 0;
+  for (const auto& [oid, known] : TypeFunctions()) {
+    if (name == known || name == fmt::format("{}.{}", kCatalogSchema, known)) return oid;
+  }
+  return std::nullopt;
 }
 
 template <std::optional<Oid> (Objects::*kFind)(const std::string&) const>
@@ -80,7 +90,8 @@ constexpr Reference kRole{"regrole", "role", sqlstate::kUndefinedObject, Find<&O
 constexpr Reference kType{"regtype", "type", sqlstate::kUndefinedObject,
                           [](ClientContext&, const std::string& name) { return FindType(name); },
                           [](ClientContext&, Oid oid) { return FormatType(oid, -1); }};
-constexpr std::array kReferences = {kClass, kSchema, kRole, kType};
+constexpr Reference kFunction{"regproc", "function", "42883", FindFunction, NameOfFunction};
+constexpr std::array kReferences = {kClass, kSchema, kRole, kType, kFunction};
 
 struct CastData : duckdb::BoundCastData {
   CastData(ClientContext& asking, const Reference& kind) : connection(asking), reference(kind) {}
@@ -183,7 +194,7 @@ void AddFunction(ClientContext& connection, const std::string& name, duckdb::vec
 }
 
 // Whether `held` meets any of a list such as 'SELECT, INSERT'. Whoever sees an object may use it.
-Value Allows(catalog::pb::Level held, const std::string& privileges) {
+Value Allows(catalog::pb::Level held, const std::string& privileges, uint32_t actions = 0) {
   using catalog::pb::Level;
   static const std::map<std::string, Level, std::less<>> levels = {
       {"usage", Level{}},           {"connect", Level{}},     {"select", Level::READ},    {"insert", Level::WRITE},
@@ -196,6 +207,7 @@ Value Allows(catalog::pb::Level held, const std::string& privileges) {
     const auto needed = levels.find(name);
     if (needed == levels.end()) throw Error(sqlstate::kInvalidParameter, "unknown privilege \"{}\"", name);
     allowed |= held >= (to_grant ? Level::ADMIN : needed->second);
+    allowed |= !to_grant && std::ranges::contains(catalog::NamesOfActions(actions), name, Lowercase);
   }
   return Value::BOOLEAN(allowed);
 }
@@ -205,7 +217,8 @@ Value TablePrivilege(const Call& call) {
   if (!relation) return Value();
   if (relation->built_in) return Allows(catalog::pb::READ, call.text(2));
   const catalog::TableDefinition& table = *relation->definition;
-  return Allows(call.objects().RightsOf(call.oid(0)).OnTableIn(table.name.schema, table.id), call.text(2));
+  const catalog::Rights rights = call.objects().RightsOf(call.oid(0));
+  return Allows(rights.OnTableIn(table.name.schema, table.id), call.text(2), rights.ActionsOn(table));
 }
 
 // The column is given by its name or number, or is empty for any.
@@ -256,6 +269,31 @@ Value ViewQuery(const Call& call) {
   return view && view->definition->kind == catalog::pb::VIEW ? Value(QueryOfView(*view->definition)) : Value();
 }
 
+Value ConstraintDefinition(const Call& call) {
+  const Key* key = Lookup(call.objects().keys, call.oid(0));
+  return key ? Value(ConstraintText(call.objects(), *key)) : Value();
+}
+
+// The whole statement for column 0.
+Value IndexDefinition(const Call& call) {
+  const Relation* index = call.relation(0);
+  if (!index || !index->is_index) return Value();
+  const size_t column = call.oid(1);
+  if (column == 0) return IndexText(call.objects(), call.objects().keys.at(call.oid(0)));
+  return column <= index->definition->columns.size() ? QuotedName(index->definition->columns[column - 1].name()) : "";
+}
+
+Value SplitName(const Call& call) {
+  const std::string text = call.text(0);
+  const std::vector<Token> tokens = Tokenize(text);
+  TokenReader reader(tokens, text);
+  duckdb::vector<Value> parts;
+  do parts.emplace_back(reader.FoldedName());
+  while (reader.Accept({"."}));
+  if (duckdb::BooleanValue::Get(call.arguments.at(1))) reader.ExpectEnd();
+  return Value::LIST(LogicalType::VARCHAR, std::move(parts));
+}
+
 Value UserName(const Call& call) {
   const catalog::Principal* role = Lookup(call.objects().roles, call.oid(0));
   return role ? role->name : fmt::format("unknown (OID={})", call.oid(0));
@@ -287,7 +325,6 @@ void InstallFunctions(ClientContext& connection) {
   using Types = duckdb::vector<LogicalType>;
 
   AddType(connection, "name", text);
-  AddType(connection, "regproc", text);
   for (const Reference& reference : kReferences) {
     AddReference(connection, reference.type());
     add(std::string("to_") + reference.type_name, Types{text}, reference.type(), [&reference](const Call& call) {
@@ -298,12 +335,15 @@ void InstallFunctions(ClientContext& connection) {
   add("pg_get_userbyid", Types{number}, text, UserName);
   add("pg_table_is_visible", Types{number}, flag, IsVisible);
   add("pg_table_size", Types{kClass.type()}, number, TableSize);
-  add("quote_ident", Types{text}, text, [](const Call& call) { return Value(Quoted(call.text(0))); });
+  add("quote_ident", Types{text}, text, [](const Call& call) { return Value(QuotedName(call.text(0))); });
   add("set_config", Types{text, text, flag}, text, ConfirmSetting);
   // Macros give these their optional arguments.
   add("varve_format_type", Types{number, number}, text,
       [](const Call& call) { return Value(FormatType(call.oid(0), call.oid(1)).value_or("???")); });
   add("varve_column_privilege", Types{kRole.type(), kClass.type(), text, text}, flag, ColumnPrivilege);
+  add("varve_constraint_text", Types{number}, text, ConstraintDefinition);
+  add("varve_index_text", Types{kClass.type(), number}, text, IndexDefinition);
+  add("varve_split_name", Types{text, flag}, LogicalType::LIST(text), SplitName);
   add("varve_is_member", Types{kRole.type(), kRole.type()}, flag, HasRole);
   add("varve_row_count", Types{number}, number, RowCount);
   add("varve_schema_privilege", Types{kRole.type(), kSchema.type(), text}, flag, SchemaPrivilege);

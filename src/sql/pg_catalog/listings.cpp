@@ -4,6 +4,7 @@
 
 #include <generator>
 
+#include "base/text.h"
 #include "embedded/column_default.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
@@ -32,9 +33,20 @@ Rows Relations(ClientContext* connection) {
   for (const auto& [oid, relation] : Objects::Of(*connection).relations) {
     const catalog::TableDefinition& table = *relation.definition;
     const bool stored = !relation.built_in && table.kind == catalog::pb::TABLE;
-    co_yield Row{Number(oid), table.name.name, Number(relation.schema), stored ? "r" : "v",
-                 Number(table.columns.size())};
+    const char* kind = stored ? "r" : "v";
+    const bool has_index = !std::ranges::all_of(table.options.keys(), &catalog::pb::Key::has_referenced);
+    co_yield Row{Number(oid),
+                 table.name.name,
+                 Number(relation.schema),
+                 relation.is_index ? "i" : kind,
+                 Number(table.columns.size()),
+                 Value::BOOLEAN(has_index)};
   }
+}
+
+Value DefaultText(const catalog::pb::Column& column) {
+  if (column.has_default_value()) return embedded::DefaultValue(column).ToSQLString();
+  return column.default_expression().empty() ? Value() : column.default_expression();
 }
 
 Rows Columns(ClientContext* connection) {
@@ -51,16 +63,83 @@ Rows Columns(ClientContext* connection) {
                    Number(described.type),
                    Number(described.modifier),
                    Value::BOOLEAN(column.not_null()),
-                   column.has_default_value() ? Value(embedded::DefaultValue(column).ToSQLString()) : Value()};
+                   DefaultText(column)};
     }
   }
 }
 
 Rows Types(ClientContext*) {
   for (const pgtypes::PgType& type : pgtypes::PgTypes()) {
-    co_yield Row{Number(type.oid), type.name,         Number(type.length), std::string(1, type.category),
-                 Number(0),        Number(type.array)};
-    co_yield Row{Number(type.array), std::string("_") + type.name, Number(-1), "A", Number(type.oid), Number(0)};
+    co_yield Row{Number(type.oid), type.name,          Number(type.length),    std::string(1, type.category),
+                 Number(0),        Number(type.array), FunctionStem(type.name)};
+    co_yield Row{
+        Number(type.array), std::string("_") + type.name, Number(-1), "A", Number(type.oid), Number(0), "array_"};
+  }
+}
+
+Rows Functions(ClientContext*) {
+  for (const auto& [oid, name] : TypeFunctions()) co_yield Row{Number(oid), name};
+}
+
+Value Places(const std::vector<int16_t>& places) {
+  duckdb::vector<Value> values;
+  std::ranges::transform(places, std::back_inserter(values), Value::SMALLINT);
+  return places.empty() ? Value() : Value::LIST(LogicalType::SMALLINT, std::move(values));
+}
+
+Rows Keys(ClientContext* connection) {
+  const Objects& objects = Objects::Of(*connection);
+  for (const auto& [oid, key] : objects.keys) {
+    const Relation& table = objects.relations.at(key.table);
+    co_yield Row{Number(oid),
+                 key.declared->name(),
+                 catalog::pb::Key::Kind_Name(key.declared->kind()),
+                 Number(table.schema),
+                 table.definition->name.schema,
+                 Number(key.table),
+                 table.definition->name.name,
+                 Places(key.columns),
+                 Number(key.referenced),
+                 Places(key.referenced_columns)};
+  }
+}
+
+Value PrivilegesOf(const catalog::pb::Grant& grant) {
+  duckdb::vector<Value> names;
+  if (grant.level() != catalog::pb::NONE) names.emplace_back("SELECT");
+  names.append_range(catalog::NamesOfActions(catalog::ActionsOf(grant)));
+  return Value::LIST(LogicalType::VARCHAR, std::move(names));
+}
+
+// The grants on each table and on its schema. Whoever may revoke them sees them all, and counts as their grantor, since
+// dbt revokes only those that its user gave. Others see their own.
+Rows Grants(ClientContext* connection) {
+  const Objects& objects = Objects::Of(*connection);
+  const auto users = objects.state.context.snapshot->users();
+  const std::string asking = objects.state.context.client.user();
+  const catalog::Rights rights = objects.RightsOf(objects.FindRole(asking).value_or(0));
+  using Object = std::pair<catalog::TableId, std::string>;
+  std::multimap<Object, std::pair<const catalog::pb::User*, const catalog::pb::Grant*>> grants;
+  for (const catalog::pb::User* user : users->All()) {
+    for (const catalog::pb::Grant& grant : user->grants()) {
+      if (grant.scope() > catalog::pb::Grant::SCHEMA) continue;
+      grants.emplace(Object(grant.table_id(), grant.name()), std::pair(user, &grant));
+    }
+  }
+  for (const auto& [oid, relation] : objects.relations) {
+    if (relation.built_in || relation.is_index) continue;
+    const catalog::TableDefinition& table = *relation.definition;
+    const bool administers = rights.OnTableIn(table.name.schema, table.id) == catalog::pb::ADMIN;
+    const std::array holders = {Object(table.id, ""), Object(0, Lowercase(table.name.schema))};
+    for (const Object& object : holders) {
+      for (auto [entry, end] = grants.equal_range(object); entry != end; ++entry) {
+        const auto& [user, grant] = entry->second;
+        if (!administers && !rights.HasRole(user->name())) continue;
+        Row row{Number(oid), administers ? asking : catalog::kAdminUser, user->id() == 0 ? "PUBLIC" : user->name(),
+                PrivilegesOf(*grant), Value::BOOLEAN(grant->level() == catalog::pb::ADMIN)};
+        co_yield std::move(row);
+      }
+    }
   }
 }
 
@@ -85,8 +164,6 @@ Rows Memberships(ClientContext* connection) {
 }
 
 Rows Comments(ClientContext* connection) {
-  constexpr Oid kClassCatalog = 1259;
-  constexpr Oid kSchemaCatalog = 2615;
   const Objects& objects = Objects::Of(*connection);
   for (const auto& [oid, relation] : objects.relations) {
     const std::vector<catalog::pb::Column>& columns = relation.definition->columns;
@@ -137,11 +214,17 @@ struct Listing {
 const std::vector<Listing>& Listings() {
   static const std::vector<Listing> listings = {
       {"schemas", Schemas, "STRUCT(oid oid, name text)"},
-      {"relations", Relations, "STRUCT(oid oid, name text, namespace oid, kind text, width int2)"},
+      {"relations", Relations, "STRUCT(oid oid, name text, namespace oid, kind text, width int2, has_index bool)"},
       {"columns", Columns,
        "STRUCT(relation oid, name text, number int2, typid oid, modifier int4, not_null bool, "
        "default_sql text)"},
-      {"types", Types, "STRUCT(oid oid, name text, length int2, category text, element oid, array_type oid)"},
+      {"types", Types,
+       "STRUCT(oid oid, name text, length int2, category text, element oid, array_type oid, stem text)"},
+      {"functions", Functions, "STRUCT(oid oid, name text)"},
+      {"keys", Keys,
+       "STRUCT(oid oid, name text, kind text, namespace oid, schema_name text, relation oid, table_name text, places "
+       "int2[], referenced oid, referenced_places int2[])"},
+      {"grants", Grants, "STRUCT(relation oid, grantor text, grantee text, privileges text[], may_grant bool)"},
       {"roles", Roles, "STRUCT(oid oid, name text, is_admin bool, can_log_in bool)"},
       {"memberships", Memberships, "STRUCT(roleid oid, member oid)"},
       {"comments", Comments, "STRUCT(objoid oid, classoid oid, objsubid int4, description text)"},

@@ -16,6 +16,7 @@
 #include "sql/bind/table_entries.h"
 #include "sql/search_path.h"
 #include "sql/statement.h"
+#include "sql/syntax/quoted_name.h"
 
 namespace varve::sql::pg {
 namespace {
@@ -23,6 +24,9 @@ namespace {
 constexpr Oid kAdminOid = 10;
 constexpr Oid kFirstBuiltInOid = 12'000;
 constexpr Oid kFirstUncommittedOid = 400'000'000;
+constexpr Oid kFirstKeyOid = 2 * kFirstUncommittedOid + 1'000'000;
+constexpr Oid kKeyOids = 100'000'000;
+constexpr Oid kFirstFunctionOid = 10'000;
 
 // What the open transaction created has no ID yet, so its name stands in.
 Oid OidOf(const catalog::TableDefinition& object) {
@@ -49,6 +53,17 @@ void AddColumn(catalog::TableDefinition& table, const std::string& name, const s
   column.set_type(type);
 }
 
+// Empty unless the table has them all.
+std::vector<int16_t> PlacesOf(const catalog::TableDefinition& table, auto&& wanted, auto projection) {
+  std::vector<int16_t> places;
+  for (const auto& each : wanted) {
+    const auto column = std::ranges::find(table.columns, each, projection);
+    if (column == table.columns.end()) return {};
+    places.push_back(static_cast<int16_t>(column - table.columns.begin() + 1));
+  }
+  return places;
+}
+
 }  // namespace
 
 const Objects& Objects::Of(duckdb::ClientContext& connection) {
@@ -72,6 +87,7 @@ Objects::Objects(duckdb::ClientContext& connection)
   }
   AddBuiltIn(connection);
   AddStored();
+  AddKeys();
   AddRoles();
 }
 
@@ -89,13 +105,52 @@ void Objects::AddBuiltIn(duckdb::ClientContext& connection) {
     auto& table = built_in_.emplace_back(catalog::TableDefinition{.name = {kSystemSchema, system.name}});
     for (const auto& [name, type] : system.columns) AddColumn(table, name, type);
   }
-  for (const auto& table : built_in_) AddRelation(kFirstBuiltInOid + relations.size(), table, true);
+  static const std::map<std::string, Oid> fixed = {{"pg_class", kClassCatalog}, {"pg_namespace", kSchemaCatalog}};
+  for (const auto& table : built_in_) {
+    AddRelation(Lookup(fixed, table.name.name).value_or(kFirstBuiltInOid + relations.size()), table, true);
+  }
 }
 
 void Objects::AddStored() {
   for (const catalog::TableDefinition& object : ListObjects(state)) {
     if (object.kind != catalog::pb::SCHEMA) AddRelation(OidOf(object), object, false);
   }
+}
+
+void Objects::AddKeys() {
+  for (const auto& [oid, relation] : relations) {
+    const catalog::TableDefinition& table = *relation.definition;
+    for (const catalog::pb::Key& declared : table.options.keys()) {
+      Key key{&declared, oid, PlacesOf(table, declared.column_ids(), &catalog::pb::Column::id)};
+      if (declared.has_referenced()) {
+        key.referenced = FindRelation(declared.referenced().schema(), declared.referenced().name()).value_or(0);
+        if (key.referenced == 0) continue;
+        key.referenced_columns = PlacesOf(*relations.at(key.referenced).definition,
+                                          declared.referenced_columns() | std::views::transform(Lowercase),
+                                          [](const catalog::pb::Column& column) { return Lowercase(column.name()); });
+        if (key.referenced_columns.empty()) continue;
+      }
+      const std::string name = fmt::format("{} {}", oid, declared.name());
+      if (!key.columns.empty())
+        AddAtFreeOid(keys, kFirstKeyOid + (duckdb::Hash(name.data(), name.size()) % kKeyOids), key);
+    }
+  }
+  for (const auto& [oid, key] : keys) {
+    if (key.referenced == 0) AddIndex(oid, key);
+  }
+}
+
+void Objects::AddIndex(Oid oid, const Key& key) {
+  const Relation& table = relations.at(key.table);
+  catalog::TableDefinition& index = indexes_.emplace_back();
+  index.id = table.definition->id;
+  index.name = {table.definition->name.schema, key.declared->name()};
+  for (const int16_t place : key.columns) {
+    const catalog::pb::Column& column = table.definition->columns.at(place - 1);
+    AddColumn(index, column.name(), column.type());
+  }
+  relations.emplace(oid, Relation{.schema = table.schema, .definition = &index, .is_index = true});
+  relation_oids_.emplace(catalog::KeyOf(index.name), oid);
 }
 
 void Objects::AddRelation(Oid oid, const catalog::TableDefinition& definition, bool built_in) {
@@ -153,9 +208,14 @@ bool Objects::IsVisible(const Relation& relation) const {
   return found && relations.at(*found).definition == relation.definition;
 }
 
+std::string Objects::NameOf(const Relation& relation) const {
+  const std::string name = QuotedName(relation.definition->name.name);
+  return IsVisible(relation) ? name : QuotedName(schemas.at(relation.schema)) + "." + name;
+}
+
 std::shared_ptr<const catalog::Table> Objects::StoredTable(Oid relation) const {
   const auto found = relations.find(relation);
-  if (found == relations.end() || found->second.built_in) return nullptr;
+  if (found == relations.end() || found->second.built_in || found->second.is_index) return nullptr;
   const catalog::TableDefinition& table = *found->second.definition;
   if (table.kind != catalog::pb::TABLE) return nullptr;
   return state.context.snapshot->FindTable(table.name, state.default_version());
@@ -164,6 +224,27 @@ std::shared_ptr<const catalog::Table> Objects::StoredTable(Oid relation) const {
 catalog::Rights Objects::RightsOf(Oid role) const {
   if (!roles.contains(role)) throw Error(sqlstate::kUndefinedObject, "role {} does not exist", role);
   return {state.context.snapshot->users(), roles.at(role)};
+}
+
+std::string FunctionStem(std::string_view type) {
+  const bool is_joined =
+      type.starts_with("float") || type.ends_with("char") ||
+      std::ranges::contains(std::array{"bool", "bytea", "int2", "int4", "int8", "name", "oid", "text"}, type);
+  return fmt::format("{}{}", type, is_joined ? "" : "_");
+}
+
+const std::map<Oid, std::string>& TypeFunctions() {
+  static const auto functions = [] {
+    std::vector<std::string> stems = {"array_", "domain_", "enum_", "multirange_", "range_", "record_"};
+    for (const pgtypes::PgType& type : pgtypes::PgTypes()) stems.push_back(FunctionStem(type.name));
+    std::map<Oid, std::string> names;
+    for (const std::string& stem : stems) {
+      for (const char* ending : {"in", "out", "recv", "send"})
+        names.emplace(kFirstFunctionOid + names.size(), stem + ending);
+    }
+    return names;
+  }();
+  return functions;
 }
 
 std::optional<Oid> FindType(const std::string& name) {

@@ -18,12 +18,25 @@ namespace varve::sql::pg {
 
 using Oid = int64_t;
 
+// Of pg_class and pg_namespace, as in PostgreSQL.
+inline constexpr Oid kClassCatalog = 1259;
+inline constexpr Oid kSchemaCatalog = 2615;
 inline constexpr Oid kFirstRoleOid = 100'000;
 
 struct Relation {
   Oid schema = 0;
   const catalog::TableDefinition* definition = nullptr;
   bool built_in = false;
+  bool is_index = false;  // Its key has the same OID. It has its table's ID, and no files.
+};
+
+// A declared key, of which the user may see every column.
+struct Key {
+  const catalog::pb::Key* declared = nullptr;
+  Oid table = 0;
+  std::vector<int16_t> columns;  // By their places, from 1.
+  Oid referenced = 0;
+  std::vector<int16_t> referenced_columns;
 };
 
 // What one statement may see, under OIDs that last from one statement to the next.
@@ -39,6 +52,8 @@ class Objects {
   std::optional<Oid> FindRole(const std::string& name) const;
   // Whether its name finds it without a schema.
   bool IsVisible(const Relation& relation) const;
+  // As in SQL, with its schema if it needs that.
+  std::string NameOf(const Relation& relation) const;
   // Null unless it is a table with files.
   std::shared_ptr<const catalog::Table> StoredTable(Oid relation) const;
   // Throws 42704.
@@ -47,17 +62,21 @@ class Objects {
   StatementState& state;
   std::map<Oid, std::string> schemas;
   std::map<Oid, Relation> relations;
+  std::map<Oid, Key> keys;
   std::map<Oid, catalog::Principal> roles;
   std::vector<std::string> search_path;  // Those of its schemas that exist.
 
  private:
   void AddBuiltIn(duckdb::ClientContext& connection);
   void AddStored();
+  void AddKeys();
+  void AddIndex(Oid oid, const Key& key);
   void AddRoles();
   void AddRelation(Oid oid, const catalog::TableDefinition& definition, bool built_in);
   std::optional<Oid> FindRelation(const std::string& schema, const std::string& name) const;
 
   std::deque<catalog::TableDefinition> built_in_;
+  std::deque<catalog::TableDefinition> indexes_;
   duckdb::case_insensitive_map_t<Oid> schema_oids_;
   std::map<std::pair<std::string, std::string>, Oid> relation_oids_;  // By lowercase schema and name.
 };
@@ -66,6 +85,15 @@ class Objects {
 std::optional<Oid> FindType(const std::string& name);
 // As in SQL, such as "numeric(12,2)[]".
 std::optional<std::string> FormatType(Oid type, int64_t modifier);
+
+// The functions that read and write the types, such as int4recv. Drivers tell types apart by their names.
+const std::map<Oid, std::string>& TypeFunctions();
+// Of a type's four: that without "in", "out", "recv" or "send".
+std::string FunctionStem(std::string_view type);
+
+// As pg_get_constraintdef and pg_get_indexdef give them.
+std::string ConstraintText(const Objects& objects, const Key& key);
+std::string IndexText(const Objects& objects, const Key& key);
 
 // The parts of InstallPgCatalog.
 void InstallFunctions(duckdb::ClientContext& connection);

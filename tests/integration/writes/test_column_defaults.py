@@ -93,7 +93,7 @@ def test_values_of_every_plain_type_survive_widening_and_are_listed(db):
     ("column", "code"),
     [
         ("INT DEFAULT 'x'", "22P02"),
-        ("DATE DEFAULT now()", "0A000"),
+        ("DATE DEFAULT now() + INTERVAL 1 DAY", "0A000"),
         ("TIMESTAMPTZ DEFAULT '2026-01-01'", "0A000"),
         ("INT[] DEFAULT '[]'", "0A000"),
     ],

@@ -15,6 +15,10 @@ using duckdb::CatalogType;
 constexpr const char* kMacros = R"sql(
 CREATE MACRO format_type(type, modifier) AS varve_format_type(type, coalesce(modifier, -1));
 CREATE MACRO pg_get_viewdef(t) AS varve_view_query(t::regclass), (t, pretty) AS varve_view_query(t::regclass);
+CREATE MACRO pg_get_constraintdef(k) AS varve_constraint_text(k), (k, pretty) AS varve_constraint_text(k);
+CREATE MACRO pg_get_indexdef(i) AS varve_index_text(i::regclass, 0), (i, n, pretty) AS varve_index_text(i::regclass, n);
+CREATE MACRO parse_ident(x) AS varve_split_name(x, true), (x, whole) AS varve_split_name(x, whole);
+CREATE MACRO varve_vector(x) AS regexp_extract_all(x::text, '\d+')::int4[];
 CREATE MACRO pg_relation_size(t) AS pg_table_size(t::regclass);
 CREATE MACRO pg_total_relation_size(t) AS pg_table_size(t::regclass);
 CREATE MACRO pg_database_size(d) AS (SELECT sum(pg_table_size(oid))::int8 FROM varve_catalog('relations'));
@@ -40,6 +44,12 @@ CREATE MACRO pg_type_is_visible(type) AS CASE WHEN format_type(type, NULL) <> '?
 CREATE MACRO pg_typeof(x) AS lower(typeof(x));
 CREATE MACRO pg_encoding_to_char(code) AS CASE code WHEN 6 THEN 'UTF8' ELSE '' END;
 CREATE MACRO getdatabaseencoding() AS 'UTF8';
+-- Each foreign key comes with a key of the columns that it refers to, if they have one.
+CREATE MACRO varve_constraints() AS TABLE
+  SELECT DISTINCT ON (k.oid) k.*, u.schema_name AS unique_schema, u.name AS unique_name, u.places AS unique_places
+  FROM varve_catalog('keys') k LEFT JOIN varve_catalog('keys') u ON u.relation = k.referenced
+    AND u.kind IN ('PRIMARY', 'UNIQUE') AND list_sort(u.places) = list_sort(k.referenced_places)
+  WHERE k.kind NOT LIKE '%INDEX' ORDER BY k.oid, u.kind, u.name;
 CREATE MACRO pg_get_keywords() AS TABLE SELECT keyword_name AS word FROM duckdb_keywords();
 CREATE MACRO pg_available_extensions() AS TABLE
   SELECT NULL::text AS name, NULL::text AS default_version, NULL::text AS comment WHERE false;
@@ -61,8 +71,12 @@ CREATE MACRO btrim(x) AS trim(x), (x, characters) AS trim(x, characters);
 
 -- Varve has no such objects or features, so these are the answers for every argument.
 CREATE MACRO shobj_description(a, b) AS NULL::text;
-CREATE MACRO pg_get_constraintdef(a) AS NULL::text, (a, b) AS NULL::text;
-CREATE MACRO pg_get_indexdef(a) AS NULL::text, (a, b, c) AS NULL::text;
+CREATE MACRO pg_get_partkeydef(a) AS NULL::text;
+CREATE MACRO pg_get_triggerdef(a) AS NULL::text, (a, b) AS NULL::text;
+CREATE MACRO pg_get_functiondef(a) AS NULL::text;
+CREATE MACRO pg_get_function_identity_arguments(a) AS NULL::text;
+CREATE MACRO pg_indexes_size(a) AS 0::int8;
+CREATE MACRO pg_stat_get_numscans(a) AS 0::int8;
 CREATE MACRO pg_get_ruledef(a) AS NULL::text, (a, b) AS NULL::text;
 CREATE MACRO pg_get_serial_sequence(a, b) AS NULL::text;
 CREATE MACRO pg_get_statisticsobjdef_columns(a) AS NULL::text;
@@ -82,11 +96,15 @@ constexpr const char* kViews = R"sql(
 CREATE VIEW pg_namespace AS SELECT oid, name AS nspname, 10::oid AS nspowner, NULL::text[] AS nspacl
   FROM varve_catalog('schemas');
 CREATE VIEW pg_class AS SELECT oid, name AS relname, namespace AS relnamespace, 0::oid AS reltype, 0::oid AS reloftype,
-  10::oid AS relowner, 0::oid AS relam, 0::oid AS relfilenode, 0::oid AS reltablespace, 0 AS relpages,
-  varve_row_count(oid)::float4 AS reltuples, 0 AS relallvisible, 0::oid AS reltoastrelid, false AS relhasindex,
+  10::oid AS relowner, if(kind = 'i', 403, 0)::oid AS relam,
+  0::oid AS relfilenode, 0::oid AS reltablespace, 0 AS relpages,
+  varve_row_count(oid)::float4 AS reltuples, 0 AS relallvisible, 0::oid AS reltoastrelid, has_index AS relhasindex,
   false AS relisshared, if(namespace = pg_my_temp_schema(), 't', 'p') AS relpersistence,
   kind AS relkind, width AS relnatts, 0::int2 AS relchecks,
-  false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
+  false AS relhasrules,
+  -- psql looks for foreign keys only in tables with triggers.
+  oid IN (SELECT unnest([relation, referenced]) FROM varve_catalog('keys') WHERE referenced > 0) AS relhastriggers,
+  false AS relhassubclass, false AS relrowsecurity,
   false AS relforcerowsecurity, true AS relispopulated, if(kind = 'r', 'd', 'n') AS relreplident,
   false AS relispartition, 0::oid AS relrewrite, NULL::text[] AS relacl, NULL::text[] AS reloptions,
   NULL::text AS relpartbound
@@ -94,12 +112,41 @@ CREATE VIEW pg_class AS SELECT oid, name AS relname, namespace AS relnamespace, 
 CREATE VIEW pg_type AS SELECT oid, name AS typname, 11::oid AS typnamespace, 10::oid AS typowner, length AS typlen,
   length BETWEEN 1 AND 8 AS typbyval, 'b' AS typtype, category AS typcategory,
   name IN ('bool', 'text', 'oid', 'float8', 'timestamptz', 'interval') AS typispreferred, true AS typisdefined,
-  ',' AS typdelim, 0::oid AS typrelid, element AS typelem, array_type AS typarray, stem || 'in' AS typinput,
-  stem || 'out' AS typoutput, stem || 'recv' AS typreceive, stem || 'send' AS typsend,
+  ',' AS typdelim, 0::oid AS typrelid, element AS typelem, array_type AS typarray, (stem || 'in')::regproc AS typinput,
+  (stem || 'out')::regproc AS typoutput, (stem || 'recv')::regproc AS typreceive, (stem || 'send')::regproc AS typsend,
+  0::regproc AS typmodin, 0::regproc AS typmodout, 0::regproc AS typanalyze,
+  CASE length WHEN 1 THEN 'c' WHEN 2 THEN 's' WHEN 8 THEN 'd' ELSE 'i' END AS typalign,
   if(length > 0, 'p', 'x') AS typstorage, false AS typnotnull, 0::oid AS typbasetype, -1 AS typtypmod, 0 AS typndims,
   0::oid AS typcollation, NULL::text AS typdefaultbin, NULL::text AS typdefault, NULL::text[] AS typacl
-  FROM (SELECT *, CASE WHEN element > 0 THEN 'array_' WHEN oid < 1050 AND name <> 'json' THEN name ELSE name || '_' END
-    AS stem FROM varve_catalog('types'));
+  FROM varve_catalog('types');
+CREATE VIEW pg_proc AS SELECT oid, name AS proname, 11::oid AS pronamespace, 10::oid AS proowner, 12::oid AS prolang,
+  'f' AS prokind, false AS prosecdef, true AS proisstrict, false AS proretset, 's' AS provolatile,
+  NULL::int2 AS pronargs, NULL::oid AS prorettype, NULL::oid[] AS proargtypes, NULL::oid[] AS proallargtypes,
+  NULL::text[] AS proargmodes, NULL::text[] AS proargnames, NULL::text AS proargdefaults, name AS prosrc,
+  NULL::text[] AS proconfig, NULL::text[] AS proacl FROM varve_catalog('functions');
+CREATE VIEW pg_am AS SELECT 403::oid AS oid, 'btree' AS amname, 'bthandler' AS amhandler, 'i' AS amtype;
+CREATE VIEW pg_constraint AS SELECT oid, name AS conname, namespace AS connamespace, lower(kind[1]) AS contype,
+  false AS condeferrable, false AS condeferred, false AS convalidated, relation AS conrelid, 0::oid AS contypid,
+  if(referenced = 0, oid, 0)::oid AS conindid, 0::oid AS conparentid, referenced AS confrelid,
+  if(referenced = 0, ' ', 'a') AS confupdtype, confupdtype AS confdeltype, if(referenced = 0, ' ', 's') AS confmatchtype,
+  true AS conislocal, 0::int2 AS coninhcount, true AS connoinherit, places AS conkey, referenced_places AS confkey,
+  NULL::text AS conbin FROM varve_catalog('keys') WHERE kind NOT LIKE '%INDEX';
+CREATE VIEW pg_index AS SELECT oid AS indexrelid, relation AS indrelid, len(places)::int2 AS indnatts,
+  indnatts AS indnkeyatts, kind <> 'INDEX' AS indisunique, false AS indnullsnotdistinct, kind = 'PRIMARY' AS indisprimary,
+  false AS indisexclusion, true AS indimmediate, false AS indisclustered, true AS indisvalid, false AS indcheckxmin,
+  true AS indisready, true AS indislive, false AS indisreplident, array_to_string(places, ' ') AS indkey,
+  rtrim(repeat('0 ', indnatts)) AS indcollation, indcollation AS indclass, indcollation AS indoption,
+  NULL::text AS indexprs, NULL::text AS indpred FROM varve_catalog('keys') WHERE referenced = 0;
+CREATE VIEW pg_indexes AS SELECT schema_name AS schemaname, table_name AS tablename, name AS indexname,
+  NULL::text AS "tablespace", pg_get_indexdef(oid) AS indexdef FROM varve_catalog('keys') WHERE referenced = 0;
+CREATE VIEW pg_stat_user_tables AS SELECT c.oid AS relid, nspname AS schemaname, relname, NULL::int8 AS seq_scan,
+  NULL::int8 AS seq_tup_read, NULL::int8 AS idx_scan, NULL::int8 AS idx_tup_fetch, NULL::int8 AS n_tup_ins,
+  NULL::int8 AS n_tup_upd, NULL::int8 AS n_tup_del, varve_row_count(c.oid) AS n_live_tup, 0::int8 AS n_dead_tup,
+  0::int8 AS n_mod_since_analyze, NULL::timestamptz AS last_vacuum, NULL::timestamptz AS last_autovacuum,
+  NULL::timestamptz AS last_analyze, NULL::timestamptz AS last_autoanalyze
+  FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
+CREATE VIEW pg_stat_all_tables AS FROM pg_catalog.pg_stat_user_tables;
+CREATE VIEW pg_timezone_names AS FROM pg_timezone_names();
 CREATE VIEW pg_attribute AS SELECT relation AS attrelid, c.name AS attname, typid AS atttypid, length AS attlen,
   number AS attnum, modifier AS atttypmod, (element > 0)::int2 AS attndims, length BETWEEN 1 AND 8 AS attbyval,
   if(length > 0, 'p', 'x') AS attstorage, '' AS attcompression, not_null AS attnotnull,
@@ -129,7 +176,7 @@ CREATE VIEW pg_tablespace AS SELECT 1663::oid AS oid, 'pg_default' AS spcname, 1
 -- JDBC sizes its queries about keys by max_index_keys.
 CREATE VIEW pg_settings AS FROM varve_catalog('settings') UNION ALL SELECT 'max_index_keys', '32';
 CREATE VIEW pg_tables AS SELECT nspname AS schemaname, relname AS tablename, 'varve' AS tableowner,
-  NULL::text AS "tablespace", false AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
+  NULL::text AS "tablespace", relhasindex AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
   FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
 CREATE VIEW pg_views AS SELECT nspname AS schemaname, relname AS viewname, 'varve' AS viewowner,
   pg_get_viewdef(c.oid) AS definition
@@ -147,12 +194,15 @@ CREATE VIEW pg_stat_activity AS SELECT 5::oid AS datid, 'varve' AS datname, pid,
 CREATE VIEW information_schema.schemata AS SELECT 'varve' AS catalog_name, nspname AS schema_name,
   'varve' AS schema_owner, NULL::text AS default_character_set_catalog, NULL::text AS default_character_set_schema,
   NULL::text AS default_character_set_name, NULL::text AS sql_path FROM pg_catalog.pg_namespace;
+CREATE VIEW information_schema.character_sets AS SELECT NULL::text AS character_set_catalog,
+  NULL::text AS character_set_schema, 'UTF8' AS character_set_name, 'UCS' AS character_repertoire, 'UTF8' AS form_of_use;
 CREATE VIEW information_schema.tables AS SELECT 'varve' AS table_catalog, nspname AS table_schema,
-  relname AS table_name, if(relkind = 'r', 'BASE TABLE', 'VIEW') AS table_type,
+  relname AS table_name, if(relkind = 'v', 'VIEW', if(relpersistence = 't', 'LOCAL TEMPORARY', 'BASE TABLE'))
+    AS table_type,
   NULL::text AS self_referencing_column_name, NULL::text AS reference_generation,
   NULL::text AS user_defined_type_catalog, NULL::text AS user_defined_type_schema, NULL::text AS user_defined_type_name,
   if(relkind = 'r', 'YES', 'NO') AS is_insertable_into, 'NO' AS is_typed, NULL::text AS commit_action
-  FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace;
+  FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind <> 'i';
 CREATE VIEW information_schema.views AS SELECT 'varve' AS table_catalog, schemaname AS table_schema,
   viewname AS table_name, definition AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable,
   'NO' AS is_insertable_into FROM pg_catalog.pg_views;
@@ -173,46 +223,74 @@ CREATE VIEW information_schema.columns AS SELECT 'varve' AS table_catalog, nspna
   NULL::text AS generation_expression, if(relkind = 'r', 'YES', 'NO') AS is_updatable
   FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class c ON c.oid = attrelid
   JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace JOIN pg_catalog.pg_type t ON t.oid = atttypid
-  LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum;
+  LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum WHERE relkind <> 'i';
 -- The built-in administrator owns everything. Other administrators need no grants.
-CREATE VIEW information_schema.table_privileges AS SELECT 'varve' AS grantor, rolname AS grantee,
-  'varve' AS table_catalog, nspname AS table_schema, relname AS table_name, privilege_type,
-  if(has_table_privilege(r.oid, c.oid, privilege_type || ' WITH GRANT OPTION'), 'YES', 'NO') AS is_grantable,
+CREATE VIEW information_schema.table_privileges AS SELECT grantor, grantee, 'varve' AS table_catalog,
+  nspname AS table_schema, relname AS table_name, privilege_type, if(bool_or(may_grant), 'YES', 'NO') AS is_grantable,
   if(privilege_type = 'SELECT', 'YES', 'NO') AS with_hierarchy
-  FROM pg_catalog.pg_roles r, pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace,
-    (VALUES ('SELECT'), ('INSERT'), ('UPDATE'), ('DELETE'), ('TRUNCATE')) p(privilege_type)
-  WHERE (NOT rolsuper OR r.oid = 10) AND nspname NOT IN ('pg_catalog', 'information_schema', 'sys')
-    AND has_table_privilege(r.oid, c.oid, privilege_type);
+  FROM (SELECT *, unnest(privileges) AS privilege_type FROM (FROM varve_catalog('grants') UNION ALL
+    SELECT oid, 'varve', 'varve', ['SELECT', 'INSERT', 'UPDATE', 'DELETE', 'TRUNCATE'], true
+    FROM varve_catalog('relations') WHERE kind <> 'i'))
+  JOIN pg_catalog.pg_class c ON c.oid = relation JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+  WHERE nspname NOT IN ('pg_catalog', 'information_schema', 'sys')
+  GROUP BY grantor, grantee, nspname, relname, privilege_type;
 CREATE VIEW information_schema.role_table_grants AS FROM information_schema.table_privileges;
+CREATE VIEW information_schema.table_constraints AS SELECT 'varve' AS constraint_catalog,
+  schema_name AS constraint_schema, name AS constraint_name, 'varve' AS table_catalog, schema_name AS table_schema,
+  table_name, if(kind = 'UNIQUE', kind, kind || ' KEY') AS constraint_type, 'NO' AS is_deferrable,
+  'NO' AS initially_deferred, 'NO' AS enforced, if(kind = 'UNIQUE', 'YES', NULL) AS nulls_distinct
+  FROM varve_catalog('keys') WHERE kind NOT LIKE '%INDEX';
+CREATE VIEW information_schema.key_column_usage AS SELECT 'varve' AS constraint_catalog,
+  schema_name AS constraint_schema, k.name AS constraint_name, 'varve' AS table_catalog, schema_name AS table_schema,
+  table_name, c.name AS column_name, list_position(places, number) AS ordinal_position,
+  list_position(unique_places, referenced_places[ordinal_position]) AS position_in_unique_constraint
+  FROM varve_constraints() k JOIN varve_catalog('columns') c USING (relation) WHERE list_contains(places, number);
+CREATE VIEW information_schema.referential_constraints AS SELECT 'varve' AS constraint_catalog,
+  schema_name AS constraint_schema, name AS constraint_name, 'varve' AS unique_constraint_catalog,
+  unique_schema AS unique_constraint_schema, unique_name AS unique_constraint_name, 'NONE' AS match_option,
+  'NO ACTION' AS update_rule, 'NO ACTION' AS delete_rule FROM varve_constraints() WHERE referenced > 0;
+CREATE VIEW information_schema.constraint_column_usage AS SELECT 'varve' AS table_catalog, s.name AS table_schema,
+  r.name AS table_name, c.name AS column_name, 'varve' AS constraint_catalog, schema_name AS constraint_schema,
+  k.name AS constraint_name
+  FROM varve_constraints() k JOIN varve_catalog('columns') c ON c.relation = if(referenced > 0, referenced, k.relation)
+  JOIN varve_catalog('relations') r ON r.oid = c.relation JOIN varve_catalog('schemas') s ON s.oid = r.namespace
+  WHERE list_contains(coalesce(referenced_places, places), number);
 )sql";
 
 // Of the kinds of objects that Varve does not have. Each group is some columns and then their type.
 constexpr auto kEmptyTables = std::to_array<std::pair<const char*, const char*>>({
-    {"pg_am", "oid oid, amname amhandler amtype text"},
+    {"information_schema.check_constraints", "constraint_catalog constraint_schema constraint_name check_clause text"},
+    {"information_schema.parameters",
+     "specific_catalog specific_schema specific_name text, ordinal_position int4, parameter_mode parameter_name "
+     "data_type udt_name text"},
+    {"information_schema.routines",
+     "specific_catalog specific_schema specific_name routine_catalog routine_schema routine_name routine_type "
+     "data_type routine_definition text"},
+    {"information_schema.sequences", "sequence_catalog sequence_schema sequence_name data_type text"},
+    {"information_schema.triggers",
+     "trigger_catalog trigger_schema trigger_name event_manipulation event_object_schema event_object_table "
+     "action_statement action_timing text"},
+    {"pg_available_extensions", "name default_version installed_version comment text"},
     {"pg_collation", "oid oid, collname text, collnamespace collowner oid, collprovider text, collencoding int4"},
-    {"pg_constraint",
-     "oid oid, conname text, connamespace oid, contype text, condeferrable condeferred convalidated bool, "
-     "conrelid contypid conindid conparentid confrelid oid, confupdtype confdeltype confmatchtype text, "
-     "conislocal bool, coninhcount int2, connoinherit bool, conkey confkey int2[], conbin text"},
+    {"pg_conversion", "oid oid, conname text, conforencoding contoencoding int4"},
+    {"pg_default_acl", "oid defaclrole defaclnamespace oid, defaclobjtype text, defaclacl text[]"},
     {"pg_depend", "classid objid oid, objsubid int4, refclassid refobjid oid, refobjsubid int4, deptype text"},
     {"pg_enum", "oid enumtypid oid, enumsortorder float4, enumlabel text"},
-    {"pg_extension", "oid oid, extname text, extowner extnamespace oid, extrelocatable bool, extversion text"},
+    {"pg_event_trigger", "oid oid, evtname evtevent text, evtowner evtfoid oid, evtenabled text"},
+    {"pg_extension",
+     "oid oid, extname text, extowner extnamespace oid, extrelocatable bool, extversion text, extconfig oid[], "
+     "extcondition text[]"},
+    {"pg_foreign_data_wrapper", "oid oid, fdwname text, fdwowner fdwhandler fdwvalidator oid"},
+    {"pg_foreign_server", "oid oid, srvname text, srvowner srvfdw oid, srvoptions text[]"},
     {"pg_foreign_table", "ftrelid ftserver oid, ftoptions text[]"},
-    {"pg_index",
-     "indexrelid indrelid oid, indnatts indnkeyatts int2, indisunique indnullsnotdistinct indisprimary indisexclusion "
-     "indimmediate indisclustered indisvalid indcheckxmin indisready indislive indisreplident bool, indkey int2[], "
-     "indcollation indclass oid[], indoption int2[], indexprs indpred text"},
-    {"pg_indexes", "schemaname tablename indexname tablespace indexdef text"},
     {"pg_inherits", "inhrelid inhparent oid, inhseqno int4, inhdetachpending bool"},
     {"pg_language", "oid oid, lanname text"},
     {"pg_matviews",
      "schemaname matviewname matviewowner tablespace text, hasindexes ispopulated bool, definition text"},
     {"pg_opclass", "oid opcmethod oid, opcname text, opcnamespace opcowner opcfamily opcintype oid, opcdefault bool"},
+    {"pg_partitioned_table", "partrelid oid, partstrat text, partnatts int2, partattrs int2[]"},
     {"pg_policy",
      "oid oid, polname text, polrelid oid, polcmd text, polpermissive bool, polroles oid[], polqual polwithcheck text"},
-    {"pg_proc",
-     "oid oid, proname text, pronamespace proowner prolang oid, prokind text, proretset bool, pronargs int2, "
-     "prorettype oid, proargtypes proallargtypes oid[], proargmodes proargnames text[], prosrc text"},
     {"pg_publication", "oid oid, pubname text, pubowner oid, puballtables bool"},
     {"pg_publication_namespace", "oid pnpubid pnnspid oid"},
     {"pg_publication_rel", "oid prpubid prrelid oid, prqual text, prattrs int2[]"},

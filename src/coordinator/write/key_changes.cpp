@@ -1,0 +1,114 @@
+#include "coordinator/write/key_changes.h"
+
+#include <fmt/ranges.h>
+
+#include "catalog/names.h"
+#include "coordinator/transaction/operations.h"
+#include "coordinator/write/column_changes.h"
+
+namespace varve::coordinator {
+namespace {
+
+using catalog::TableDefinition;
+using catalog::pb::Column;
+using catalog::pb::Key;
+using catalog::pb::Operation;
+
+// The table of each key in the schema, by the key's name in lowercase.
+std::map<std::string, catalog::TableName> KeysIn(const Transaction& transaction, const std::string& schema) {
+  std::map<std::string, catalog::TableName> tables;
+  for (const TableDefinition& table : transaction.snapshot()->ListObjects(transaction.snapshot()->now())) {
+    if (Lowercase(table.name.schema) != Lowercase(schema)) continue;
+    for (const Key& key : table.options.keys()) tables.emplace(Lowercase(key.name()), table.name);
+  }
+  return tables;
+}
+
+// As PostgreSQL makes it up.
+std::string FreeName(const std::string& table, const sql::DeclaredKey& key, const auto& taken) {
+  static const std::map<Key::Kind, const char*> endings = {{Key::PRIMARY, "pkey"},
+                                                           {Key::UNIQUE, "key"},
+                                                           {Key::FOREIGN, "fkey"},
+                                                           {Key::INDEX, "idx"},
+                                                           {Key::UNIQUE_INDEX, "idx"}};
+  const std::string start = key.kind == Key::PRIMARY ? table : fmt::format("{}_{}", table, fmt::join(key.columns, "_"));
+  const std::string stem = fmt::format("{:.58}_{}", start, endings.at(key.kind));
+  std::string name = stem;
+  for (int number = 1; taken.contains(Lowercase(name)); ++number) name = stem + std::to_string(number);
+  return name;
+}
+
+void SetReference(Key& key, const TableDefinition& referenced, const std::vector<std::string>& columns) {
+  key.mutable_referenced()->set_schema(referenced.name.schema);
+  key.mutable_referenced()->set_name(referenced.name.name);
+  auto ids =
+      std::ranges::to<std::vector>(columns | std::views::transform(std::bind_front(IdOfColumn, std::cref(referenced))));
+  for (const Key& primary : referenced.options.keys()) {
+    if (columns.empty() && primary.kind() == Key::PRIMARY) ids.append_range(primary.column_ids());
+  }
+  if (std::cmp_not_equal(ids.size(), key.column_ids_size())) {
+    throw Error("42830", "foreign key \"{}\" must name as many columns of \"{}\" as it has", key.name(),
+                referenced.name.name);
+  }
+  for (const catalog::ColumnId id : ids) {
+    key.add_referenced_columns(std::ranges::find(referenced.columns, id, &Column::id)->name());
+  }
+}
+
+Operation SetKey(const TableDefinition& table, const Key& key) {
+  Operation operation = NewOperation(table, "ALTER TABLE");
+  *operation.mutable_set_key() = key;
+  return operation;
+}
+
+Operation ForbidNulls(const TableDefinition& table, const Key& key) {
+  Operation operation = NewOperation(table, "ALTER TABLE");
+  for (Column column : table.columns) {
+    if (std::ranges::contains(key.column_ids(), column.id())) column.set_not_null(true);
+    *operation.mutable_set_columns()->add_columns() = std::move(column);
+  }
+  return operation;
+}
+
+}  // namespace
+
+void StageNewKey(Transaction& transaction, const catalog::TableName& table, const sql::DeclaredKey& declared) {
+  const TableDefinition owner = transaction.Require(table);
+  const auto taken = KeysIn(transaction, owner.name.schema);
+  if (taken.contains(Lowercase(declared.name))) {
+    if (declared.if_not_exists) return;
+    // PostgreSQL lets the foreign keys of two tables share a name.
+    if (declared.kind != Key::FOREIGN) {
+      throw Error(sqlstate::kDuplicateTable, "key or index \"{}\" already exists", declared.name);
+    }
+  }
+  Key key;
+  key.set_name(declared.name.empty() ? FreeName(owner.name.name, declared, taken) : declared.name);
+  key.set_kind(declared.kind);
+  for (const std::string& column : declared.columns) key.add_column_ids(IdOfColumn(owner, column));
+  if (key.kind() == Key::FOREIGN)
+    SetReference(key, transaction.Require(declared.referenced), declared.referenced_columns);
+  if (key.kind() == Key::PRIMARY) transaction.Stage({ForbidNulls(owner, key)});
+  transaction.Stage({SetKey(owner, key)});
+}
+
+bool StageKeyRemoval(Transaction& transaction, const TableDefinition& table, const std::string& name) {
+  const auto& keys = table.options.keys();
+  const auto found = std::ranges::find(keys, Lowercase(name), [](const Key& key) { return Lowercase(key.name()); });
+  if (found == keys.end()) return false;
+  Key removed;
+  removed.set_name(found->name());
+  transaction.Stage({SetKey(table, removed)});
+  return true;
+}
+
+void StageIndexRemoval(Transaction& transaction, const sql::DropIndex& statement) {
+  for (const catalog::TableName& name : transaction.Candidates(statement.name)) {
+    const auto keys = KeysIn(transaction, name.schema);
+    const auto found = keys.find(Lowercase(name.name));
+    if (found != keys.end() && StageKeyRemoval(transaction, transaction.Require(found->second), name.name)) return;
+  }
+  if (!statement.if_exists) throw Error(sqlstate::kUndefinedObject, "index \"{}\" does not exist", statement.name.name);
+}
+
+}  // namespace varve::coordinator

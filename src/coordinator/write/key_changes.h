@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string>
+
+#include "coordinator/transaction/transaction.h"
+#include "sql/definition.h"
+
+// Declared keys and indexes. Their names are kept apart within a schema, since the catalogs join by them.
+namespace varve::coordinator {
+
+// A primary key also makes its columns NOT NULL.
+void StageNewKey(Transaction& transaction, const catalog::TableName& table, const sql::DeclaredKey& declared);
+// Gives whether the table has one of that name.
+bool StageKeyRemoval(Transaction& transaction, const catalog::TableDefinition& table, const std::string& name);
+void StageIndexRemoval(Transaction& transaction, const sql::DropIndex& statement);
+
+}  // namespace varve::coordinator

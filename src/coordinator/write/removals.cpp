@@ -1,0 +1,53 @@
+#include "coordinator/write/removals.h"
+
+#include "catalog/names.h"
+#include "coordinator/transaction/operations.h"
+
+namespace varve::coordinator {
+namespace {
+
+using catalog::TableDefinition;
+
+catalog::NameKey KeyOf(const catalog::pb::TableRef& table) { return catalog::KeyOf({table.schema(), table.name()}); }
+
+}  // namespace
+
+bool ExistsAsWritten(const Transaction& transaction, const catalog::TableName& name, sql::Dialect dialect) {
+  const auto found = transaction.Find(name);
+  const bool is_exact = dialect == sql::Dialect::kPostgres && name.name != Lowercase(name.name);
+  return found && (!is_exact || found->definition().name.name == name.name);
+}
+
+void StageDrop(Transaction& transaction, const TableDefinition& object, bool cascade) {
+  transaction.Stage({Drop(object)});
+  if (!cascade) return;
+  const std::vector<TableDefinition> others = transaction.snapshot()->ListObjects(transaction.snapshot()->now());
+  std::multimap<catalog::NameKey, const TableDefinition*> readers;
+  for (const TableDefinition& view : others) {
+    for (const catalog::pb::TableRef& source : view.options.sources()) readers.emplace(KeyOf(source), &view);
+  }
+  std::vector<catalog::pb::Operation> drops;
+  std::set<const TableDefinition*> reached;
+  for (std::vector open = {&object}; !open.empty();) {
+    const auto [first, end] = readers.equal_range(KeyOf(open.back()->name));
+    open.pop_back();
+    for (const TableDefinition* view : std::ranges::subrange(first, end) | std::views::values) {
+      if (!reached.insert(view).second) continue;
+      drops.push_back(Drop(*view));
+      open.push_back(view);
+    }
+  }
+  transaction.Stage(std::move(drops));
+}
+
+void RefuseCascadeToRows(const Transaction& transaction, const TableDefinition& table) {
+  for (const TableDefinition& other : transaction.snapshot()->ListObjects(transaction.snapshot()->now())) {
+    for (const catalog::pb::Key& key : other.options.keys()) {
+      if (KeyOf(key.referenced()) != KeyOf(table.name) || KeyOf(other.name) == KeyOf(table.name)) continue;
+      throw Error(sqlstate::kNotSupported,
+                  "CASCADE does not follow the foreign key of \"{}\"; truncate each table by itself", other.name.name);
+    }
+  }
+}
+
+}  // namespace varve::coordinator

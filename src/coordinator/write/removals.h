@@ -1,0 +1,17 @@
+#pragma once
+
+#include "coordinator/transaction/transaction.h"
+#include "sql/dialect.h"
+
+// What a removal reaches, among the objects that the user can see.
+namespace varve::coordinator {
+
+// Whether DROP ... IF EXISTS finds it. Names match in any letter case, but in PostgreSQL's dialect one with a capital
+// was quoted, and must not drop another.
+bool ExistsAsWritten(const Transaction& transaction, const catalog::TableName& name, sql::Dialect dialect);
+// With `cascade`, also of the views that read it, at any depth.
+void StageDrop(Transaction& transaction, const catalog::TableDefinition& object, bool cascade);
+// Throws 0A000 if another table has a foreign key to it. A key that is not enforced must not cost that table its rows.
+void RefuseCascadeToRows(const Transaction& transaction, const catalog::TableDefinition& table);
+
+}  // namespace varve::coordinator

@@ -1,0 +1,11 @@
+#pragma once
+
+#include <string>
+
+namespace varve::sql {
+
+// As quote_ident gives it: a keyword gets quotes only if PostgreSQL or DuckDB reserves it somewhere. Tools compare the
+// result with plain names.
+std::string QuotedName(const std::string& name);
+
+}  // namespace varve::sql
