@@ -13,7 +13,7 @@ SELECT to_char(DATE '2026-03-01', 'YYYYMMDD'), to_char(TIMESTAMPTZ '2026-03-01 2
 SELECT to_char(1.5, '9D9');
 --> ERROR 0A000
 SELECT to_char(DATE '2026-03-01', 'DDth');
---> ERROR 0A000
+--> 01st
 
 -- case: to_date and to_timestamp
 CREATE TABLE t AS SELECT '05 Dec 2024' AS written;
@@ -22,4 +22,4 @@ SELECT to_date(written, 'DD Mon YYYY') FROM t;
 SELECT to_timestamp('2024-12-05 1:02:03.4 PM', 'YYYY-MM-DD HH:MI:SS.MS AM'), to_timestamp(60);
 --> 2024-12-05 13:02:03.4+00 | 1970-01-01 00:01:00+00
 SELECT to_date('05/12/69', 'DD/MM/YY');
---> ERROR 0A000
+--> 2069-12-05

@@ -205,9 +205,6 @@ constexpr const char* kMacros = R"sql(
 CREATE MACRO pg_any_true(tests) AS [false, NULL, true][list_max(list_transform(
   [false] || tests, lambda test: coalesce(test::INTEGER * 2, 1))) + 1];
 CREATE MACRO pg_all_true(tests) AS NOT pg_any_true(list_transform(tests, lambda test: NOT test));
-CREATE MACRO pg_has_no_null(a) AS list_count(a) = len(a);
-CREATE MACRO "pg:@>"(a, b) AS list_has_all(a, b) AND pg_has_no_null(CASE WHEN a IS NULL THEN a ELSE b END);
-CREATE MACRO "pg:<@"(a, b) AS "pg:@>"(b, a);
 CREATE MACRO "pg:array_length"(a) AS array_length(a), (a, dimension) AS pg_dimension(a, dimension);
 CREATE MACRO pg_subscripts(a, dimension) AS generate_series(1, pg_dimension(a, dimension))::INTEGER[];
 CREATE MACRO pg_join(a, separator, absent) AS substr(list_aggr([''] || list_transform(pg_elements(a),

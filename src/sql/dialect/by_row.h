@@ -38,9 +38,9 @@ class Row {
   size_t row_;
 };
 
-// A function that is computed a row at a time, by `body`, which gives a std::string or a duckdb::Value and may throw
-// varve::Error. Each thread has its own copy of it, in which it may keep something between rows. A NULL argument gives
-// NULL, unless `nulls` says otherwise.
+// A function that is computed a row at a time, by `body`, which gives a std::string, a duckdb::Value or what a vector
+// of `type` holds, and may throw varve::Error. Each thread has its own copy of it, in which it may keep something
+// between rows. A NULL argument gives NULL, unless `nulls` says otherwise.
 template <typename Body>
 duckdb::ScalarFunction ByRow(const std::string& name, duckdb::vector<duckdb::LogicalType> parameters,
                              const duckdb::LogicalType& type, Body body,
@@ -62,8 +62,10 @@ duckdb::ScalarFunction ByRow(const std::string& name, duckdb::vector<duckdb::Log
         } else if constexpr (std::same_as<std::invoke_result_t<Body, Row>, std::string>) {
           duckdb::FlatVector::GetData<duckdb::string_t>(result)[i] =
               duckdb::StringVector::AddStringOrBlob(result, (*own)(row));
-        } else {
+        } else if constexpr (std::same_as<std::invoke_result_t<Body, Row>, duckdb::Value>) {
           result.SetValue(i, (*own)(row));
+        } else {
+          duckdb::FlatVector::GetData<std::invoke_result_t<Body, Row>>(result)[i] = (*own)(row);
         }
       }
     });

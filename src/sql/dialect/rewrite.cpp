@@ -1,6 +1,8 @@
 #include "sql/dialect/rewrite.h"
 
 #include <duckdb/catalog/catalog.hpp>
+#include <duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp>
+#include <duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp>
 #include <duckdb/parser/expression/star_expression.hpp>
 #include <duckdb/parser/expression/window_expression.hpp>
 #include <duckdb/parser/postgres_dialect.hpp>
@@ -57,6 +59,10 @@ void Rewrite(Syntax& expression) {
   expression->alias = std::move(alias);
 }
 
+void AddOverloads(const auto& more, auto& entry) {
+  for (const auto& overload : more.functions.functions) entry.functions.AddFunction(overload);
+}
+
 }  // namespace
 
 void Redirect(std::string& function) {
@@ -76,9 +82,19 @@ void ApplyRules(duckdb::SQLStatement& statement) {
 void InstallFunctions(duckdb::DatabaseInstance& database) {
   duckdb::PostgresDialect::before_cast = BeforeCast;
   const auto transaction = duckdb::CatalogTransaction::GetSystemTransaction(database);
+  duckdb::Catalog& catalog = duckdb::Catalog::GetSystemCatalog(database);
   for (const auto& function : TheRules().functions) {
-    duckdb::Catalog::GetSystemCatalog(database).CreateFunction(transaction,
-                                                               function->Copy()->Cast<duckdb::CreateFunctionInfo>());
+    auto namesake =
+        catalog.GetSchema(transaction, DEFAULT_SCHEMA).GetEntry(transaction, function->type, function->name);
+    if (!namesake || namesake->type != function->type || function->type == duckdb::CatalogType::MACRO_ENTRY) {
+      catalog.CreateFunction(transaction, function->Copy()->Cast<duckdb::CreateFunctionInfo>());
+    } else if (function->type == duckdb::CatalogType::SCALAR_FUNCTION_ENTRY) {
+      AddOverloads(function->Cast<duckdb::CreateScalarFunctionInfo>(),
+                   namesake->Cast<duckdb::ScalarFunctionCatalogEntry>());
+    } else {
+      AddOverloads(function->Cast<duckdb::CreateAggregateFunctionInfo>(),
+                   namesake->Cast<duckdb::AggregateFunctionCatalogEntry>());
+    }
   }
 }
 

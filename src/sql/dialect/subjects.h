@@ -7,7 +7,9 @@ namespace varve::sql::dialect {
 struct Rules;
 
 // Each is in the file of its name.
+void AddArrayFunctions(Rules& rules);
 void AddArrays(Rules& rules);
+void AddByteFunctions(Rules& rules);
 void AddFormat(Rules& rules);
 void AddNulls(Rules& rules);
 void AddNumbers(Rules& rules);
@@ -15,10 +17,14 @@ void AddPatterns(Rules& rules);
 void AddRegexFunctions(Rules& rules);
 void AddSets(Rules& rules);
 void AddTextCasts(Rules& rules);
+void AddTextFunctions(Rules& rules);
+void AddTimes(Rules& rules);
 
 // clang-format off
 inline constexpr std::array kSubjects = {
+    AddArrayFunctions,
     AddArrays,
+    AddByteFunctions,
     AddFormat,
     AddNulls,
     AddNumbers,
@@ -26,6 +32,8 @@ inline constexpr std::array kSubjects = {
     AddRegexFunctions,
     AddSets,
     AddTextCasts,
+    AddTextFunctions,
+    AddTimes,
 };
 // clang-format on
 

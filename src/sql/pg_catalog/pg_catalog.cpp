@@ -9,7 +9,6 @@
 
 #include "sql/pg_catalog/definitions/definitions.h"
 #include "sql/pg_catalog/objects.h"
-#include "sql/pg_catalog/time_templates.h"
 
 namespace varve::sql {
 
@@ -21,7 +20,6 @@ void InstallPgCatalog(duckdb::ClientContext& connection) {
   }
   pg::InstallListings(connection);
   pg::InstallFunctions(connection);
-  pg::InstallTimeTemplates(connection);
   const auto transaction = duckdb::CatalogTransaction::GetSystemTransaction(*connection.db);
   for (const auto& definition : pg::Definitions()) {
     const auto info = definition->Copy();

@@ -6,6 +6,7 @@
 #include <duckdb/parser/statement/select_statement.hpp>
 
 #include "base/text.h"
+#include "sql/dialect/times/midnights.h"
 #include "sql/logical/fallible_calls.h"
 #include "sql/prune/pruning.h"
 #include "sql/prune/shortcuts.h"
@@ -115,6 +116,7 @@ Execution::~Execution() = default;
 void Execution::Optimize() {
   query_ = bind_();
   if (IsOptimizerOn(workspace_.state().context.settings)) {
+    dialect::CompareMidnightsLocally(workspace_.connection(), *query_.plan);
     // A plan that may be kept has conditions that are filled in later, and so must stay where they are.
     if (!query_.before_pruning) RewriteForScans(*query_.binder, query_.plan);
     query_.plan = duckdb::Optimizer(*query_.binder, workspace_.connection()).Optimize(std::move(query_.plan));

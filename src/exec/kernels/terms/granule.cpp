@@ -6,6 +6,8 @@
 #include <numeric>
 #include <optional>
 
+#include "sql/dialect/numbers/names.h"
+
 namespace varve::exec::kernels {
 namespace {
 
@@ -22,7 +24,8 @@ constexpr int64_t kYear1900 = -25567 * kDay;
 
 int64_t GranuleOfPart(const std::string& name) {
   using enum duckdb::DatePartSpecifier;
-  if (name == "monthname" || name == "dayname" || name == "last_day") return kDay;
+  if (name == "monthname" || name == "dayname" || name == "last_day" || name == sql::dialect::kRequireFields)
+    return kDay;
   duckdb::DatePartSpecifier part{};
   if (!duckdb::TryGetDatePartSpecifier(name, part)) return 1;
   if (part == HOUR) return Interval::MICROS_PER_HOUR;

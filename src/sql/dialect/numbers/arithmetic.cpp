@@ -11,6 +11,7 @@
 #include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/parts.h"
+#include "sql/dialect/times/parts.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -158,6 +159,8 @@ Bound DivideExactly(ClientContext& connection, Bound dividend, Bound divisor) {
 
 Bound ResolveQuotient(ClientContext& connection, Arguments& operands) {
   if (operands.size() != 2) return nullptr;
+  if (operands[0]->return_type == LogicalType::INTERVAL)
+    return BindCall(connection, kDivideInterval, std::move(operands));
   for (const size_t side : {0, 1}) Settle(connection, operands[side], operands[1 - side]->return_type);
   Promote(connection, operands);
   if (AreNumeric(operands)) return DivideExactly(connection, std::move(operands[0]), std::move(operands[1]));

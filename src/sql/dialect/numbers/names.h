@@ -16,6 +16,8 @@ constexpr const char* kNumericDivideAsText = "numeric_divide_as_text";
 constexpr const char* kNumericOfFloat = "numeric_of_float";
 constexpr const char* kRoundHalfEven = "round_half_even";
 constexpr const char* kIntervalMicros = "interval_micros";
+// True for a finite date or time, and an error for any other.
+constexpr const char* kRequireFields = "pg_require_fields";
 
 // It has the states of avg.
 constexpr const char* kNumericAverage = "numeric_avg";

@@ -13,6 +13,7 @@
 #include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/parts.h"
+#include "sql/dialect/times/parts.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -59,6 +60,10 @@ duckdb::unique_ptr<FunctionData> BindAverage(ClientContext& connection, Aggregat
   function = plain.functions.GetFunctionByOffset(overload.GetIndex());
   auto data = function.bind != nullptr ? function.bind(connection, function, arguments) : nullptr;
   const LogicalType& type = arguments[0]->return_type;
+  if (type == LogicalType::INTERVAL) {
+    function = IntervalAverage();
+    function.name = kNumericAverage;
+  }
   if (!IsExact(KindOf(type))) return data;
 
   using Narrow = AverageState<int64_t>;

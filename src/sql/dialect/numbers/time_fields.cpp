@@ -4,10 +4,13 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "embedded/numeric_type.h"
+#include "sql/dialect/by_row.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/parts.h"
+#include "sql/dialect/times/parts.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -17,6 +20,8 @@ using duckdb::DatePartSpecifier;
 using duckdb::LogicalType;
 
 constexpr const char* kExtract = "extract_numeric";
+constexpr const char* kIntervalQuarter = "interval_quarter";
+constexpr const char* kDecade = "decade_of_year";
 constexpr int kSecondPlaces = 6;
 constexpr int kMillisecondPlaces = 3;
 // The hours of an interval need the most.
@@ -27,12 +32,40 @@ constexpr int kEpochDigits = 12;
 // Empty unless it is one constant.
 std::optional<DatePartSpecifier> FieldOf(ClientContext& connection, const Arguments& arguments) {
   const std::optional<duckdb::Value> name = arguments.size() == 2 ? ValueOf(connection, *arguments[0]) : std::nullopt;
+  if (arguments.size() == 2 && IsText(arguments[0]->return_type) && !arguments[0]->IsScalar()) {
+    throw Error(sqlstate::kNotSupported, "the field of date_part must be a constant");
+  }
   DatePartSpecifier field{};
   return name && duckdb::TryGetDatePartSpecifier(name->ToString(), field) ? std::optional(field) : std::nullopt;
 }
 
-Bound BindField(ClientContext& connection, const char* field, Bound time) {
-  return BindCall(connection, "date_part", BindConstant(field), std::move(time));
+Bound BindField(ClientContext& connection, const std::string& field, Bound time) {
+  Bound value = BindCall(connection, "date_part", BindConstant(field), time->Copy());
+  return GuardField(connection, duckdb::GetDatePartSpecifier(field), *time, std::move(value));
+}
+
+// DuckDB counts the decades before year 1 and the quarters of a negative interval otherwise.
+Bound BindWholeField(ClientContext& connection, DatePartSpecifier field, Arguments& arguments) {
+  using enum DatePartSpecifier;
+  Bound& time = arguments[1];
+  const bool is_interval = time->return_type == LogicalType::INTERVAL;
+  if (is_interval && field == QUARTER) return BindCall(connection, kIntervalQuarter, std::move(time));
+  if (is_interval && field == WEEK) {
+    return BindCall(connection, "//", BindField(connection, "day", std::move(time)), BindConstant(7));
+  }
+  if (!is_interval && field == DECADE)
+    return BindCall(connection, kDecade, BindField(connection, "year", std::move(time)));
+  return BindField(connection, ValueOf(connection, *arguments[0]).value_or("").ToString(), std::move(time));
+}
+
+int64_t QuarterOfInterval(Row row) {
+  const int32_t months = row.Get<duckdb::interval_t>(0).months;
+  return months % duckdb::Interval::MONTHS_PER_YEAR / duckdb::Interval::MONTHS_PER_QUARTER + (months < 0 ? -1 : 1);
+}
+
+// Decade 0 begins with 1 BC.
+int64_t DecadeOfYear(Row row) {
+  return (row.Number(0) > 0 ? row.Number(0) : std::max<int64_t>(row.Number(0), INT32_MIN) - 8) / 10;
 }
 
 Bound MovePoint(ClientContext& connection, Bound micros, int places) {
@@ -70,7 +103,8 @@ Bound BindEpoch(ClientContext& connection, Bound time) {
                     DecimalWith({kFieldDigits, kSecondPlaces}));
   }
   const char* function = time->return_type == LogicalType::INTERVAL ? kIntervalMicros : "epoch_us";
-  Bound seconds = MovePoint(connection, BindCall(connection, function, std::move(time)), kSecondPlaces);
+  Bound micros = GuardField(connection, DatePartSpecifier::EPOCH, *time, BindCall(connection, function, time->Copy()));
+  Bound seconds = MovePoint(connection, std::move(micros), kSecondPlaces);
   return BindCast(connection, std::move(seconds), DecimalWith({kEpochDigits, kSecondPlaces}));
 }
 
@@ -79,9 +113,8 @@ Bound ResolveExtract(ClientContext& connection, Arguments& arguments) {
   const std::optional<DatePartSpecifier> field = FieldOf(connection, arguments);
   if (field == SECOND || field == MILLISECONDS) return BindSeconds(connection, *field, std::move(arguments[1]));
   if (field == EPOCH) return BindEpoch(connection, std::move(arguments[1]));
-  Bound value = BindCall(connection, "date_part", std::move(arguments));
-  if (!field) return value;
-  return BindCast(connection, std::move(value),
+  if (!field) return BindCall(connection, "date_part", std::move(arguments));
+  return BindCast(connection, BindWholeField(connection, *field, arguments),
                   field == JULIAN_DAY ? embedded::NumericType() : DecimalWith({.whole = kFieldDigits}));
 }
 
@@ -90,7 +123,7 @@ Bound ResolveDatePart(ClientContext& connection, Arguments& arguments) {
   if (!field) return nullptr;
   const bool has_fraction = field == DatePartSpecifier::SECOND || field == DatePartSpecifier::MILLISECONDS;
   Bound value = has_fraction ? BindSeconds(connection, *field, std::move(arguments[1]))
-                             : BindCall(connection, "date_part", std::move(arguments));
+                             : BindWholeField(connection, *field, arguments);
   return BindCast(connection, std::move(value), LogicalType::DOUBLE);
 }
 
@@ -104,6 +137,8 @@ void RedirectExtract(Syntax& expression) {
 
 void AddTimeFields(Rules& rules) {
   rules.OnExpression(RedirectExtract);
+  rules.Add(ByRow(kIntervalQuarter, {LogicalType::INTERVAL}, LogicalType::BIGINT, &QuarterOfInterval));
+  rules.Add(ByRow(kDecade, {LogicalType::BIGINT}, LogicalType::BIGINT, &DecadeOfYear));
   rules.Add(kExtract, ResolveExtract);
   rules.Add(Replacing("date_part"), ResolveDatePart);
   rules.Add(duckdb::ScalarFunction(kIntervalMicros, {LogicalType::INTERVAL}, LogicalType::BIGINT, MeasureIntervals));

@@ -1,0 +1,56 @@
+// The functions of arrays that DuckDB lacks, and containment.
+
+#include <duckdb/planner/expression/list.hpp>
+
+#include "sql/dialect/rules.h"
+#include "sql/dialect/subjects.h"
+
+namespace varve::sql::dialect {
+namespace {
+
+// No array contains NULL, where DuckDB would pass over it.
+Bound ResolveContainment(size_t part, duckdb::ClientContext& connection, Arguments& arrays) {
+  if (arrays.size() != 2) return nullptr;
+  const duckdb::LogicalType whole = arrays[1 - part]->return_type;
+  if (whole.id() == duckdb::LogicalTypeId::LIST && IsText(arrays[part]->return_type)) {
+    arrays[part] = BindCast(connection, std::move(arrays[part]), whole);
+  }
+  if (arrays[part]->return_type.id() != duckdb::LogicalTypeId::LIST) return nullptr;
+  auto has_null = duckdb::make_uniq<duckdb::BoundOperatorExpression>(duckdb::ExpressionType::OPERATOR_IS_NOT_NULL,
+                                                                     duckdb::LogicalType::BOOLEAN);
+  has_null->children.push_back(
+      BindCall(connection, "list_position", arrays[part]->Copy(), BindConstant(duckdb::Value())));
+  // Unlike AND NOT, this is NULL for a NULL array.
+  return duckdb::make_uniq<duckdb::BoundComparisonExpression>(
+      duckdb::ExpressionType::COMPARE_GREATERTHAN,
+      BindCall(connection, "@>", std::move(arrays[1 - part]), std::move(arrays[part])), std::move(has_null));
+}
+
+// An argument could name a column that a lambda's parameter hides, so those have unlikely names.
+constexpr const char* kMacros = R"sql(
+CREATE MACRO "pg:array_upper"(a, dimension) AS pg_dimension(a, dimension);
+CREATE MACRO "pg:array_lower"(a, dimension) AS CASE WHEN pg_dimension(a, dimension) > 0 THEN 1 END;
+CREATE MACRO pg_dimensions(a) AS nullif(list_filter(
+  list_transform([1, 2, 3, 4, 5, 6], lambda __n: pg_dimension(a, __n)), lambda __size: __size > 0), []);
+CREATE MACRO array_ndims(a) AS len(pg_dimensions(a))::INTEGER;
+CREATE MACRO array_dims(a) AS '[1:' || list_aggr(pg_dimensions(a), 'string_agg', '][1:') || ']';
+CREATE MACRO array_positions(a, x) AS list_filter(list_transform(a, lambda __element, __place:
+  CASE WHEN __element IS NOT DISTINCT FROM x THEN __place::INTEGER END), lambda __found: __found > 0);
+CREATE MACRO "pg:array_position"(a, x) AS array_position(a, x),
+  (a, x, start) AS list_filter(array_positions(a, x), lambda __later: __later >= start)[1];
+CREATE MACRO array_replace(a, x, y) AS
+  list_transform(a, lambda __element: CASE WHEN __element IS NOT DISTINCT FROM x THEN y ELSE __element END);
+CREATE MACRO trim_array(a, n) AS CASE
+  WHEN n < 0 AND a IS NOT NULL OR n > len(a) THEN error('trim_array needs a count from 0 to the length of the array')
+  ELSE a[1:len(a) - n] END;
+)sql";
+
+}  // namespace
+
+void AddArrayFunctions(Rules& rules) {
+  rules.AddMacros(kMacros);
+  rules.Add(Replacing("@>"), std::bind_front(ResolveContainment, 1));
+  rules.Add(Replacing("<@"), std::bind_front(ResolveContainment, 0));
+}
+
+}  // namespace varve::sql::dialect

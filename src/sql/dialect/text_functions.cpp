@@ -1,0 +1,126 @@
+// The functions of text that DuckDB lacks, or where it gives another answer.
+
+#include <duckdb/parser/expression/list.hpp>
+
+#include <absl/strings/str_replace.h>
+#include <unicode/uchar.h>
+#include <unicode/unistr.h>
+
+#include "sql/dialect/by_row.h"
+#include "sql/dialect/rules.h"
+#include "sql/dialect/subjects.h"
+
+namespace varve::sql::dialect {
+namespace {
+
+using duckdb::ClientContext;
+using duckdb::LogicalType;
+using duckdb::string_t;
+
+// DuckDB's would also take the spaces that do not break, and those of other widths.
+template <bool kStart, bool kEnd>
+void TrimSpaces(duckdb::DataChunk& input, duckdb::ExpressionState&, duckdb::Vector& result) {
+  duckdb::UnaryExecutor::Execute<string_t, string_t>(input.data[0], result, input.size(), [&](const string_t& whole) {
+    std::string_view text(whole.GetData(), whole.GetSize());
+    while (kStart && text.starts_with(' ')) text.remove_prefix(1);
+    while (kEnd && text.ends_with(' ')) text.remove_suffix(1);
+    return duckdb::StringVector::AddStringOrBlob(result, text.data(), text.size());
+  });
+}
+
+void AddTrim(Rules& rules, const std::string& name, const duckdb::scalar_function_t& trim) {
+  const std::string own = "pg_" + name;
+  rules.Add(duckdb::ScalarFunction(own, {LogicalType::VARCHAR}, LogicalType::VARCHAR, trim));
+  rules.AddMacros(fmt::format(R"(CREATE MACRO "{}"(x) AS {}(x), (x, characters) AS {}(x, characters))", Replacing(name),
+                              own, name));
+}
+
+std::string Capitalize(Row row) {
+  const icu::UnicodeString text = icu::UnicodeString::fromUTF8(row.Text(0));
+  icu::UnicodeString capitalized;
+  bool is_in_word = false;
+  for (int32_t i = 0; i < text.length(); i = text.moveIndex32(i, 1)) {
+    const UChar32 character = text.char32At(i);
+    capitalized.append(is_in_word ? u_tolower(character) : u_toupper(character));
+    is_in_word = u_isUAlphabetic(character) || (character >= '0' && character <= '9');
+  }
+  std::string bytes;
+  return capitalized.toUTF8String(bytes);
+}
+
+std::string QuoteLiteral(Row row) {
+  return fmt::format("{}'{}'", row.Text(0).contains('\\') ? "E" : "",
+                     absl::StrReplaceAll(row.Text(0), {{"'", "''"}, {"\\", "\\\\"}}));
+}
+
+// A negative number is written as its two's complement.
+void AddBase(Rules& rules, const std::string& name, const char* format) {
+  rules.Add(ByRow(name, {LogicalType::INTEGER}, LogicalType::VARCHAR, [=](Row row) {
+    return fmt::format(fmt::runtime(format), static_cast<uint32_t>(row.Get<int32_t>(0)));
+  }));
+  rules.Add(ByRow(name, {LogicalType::BIGINT}, LogicalType::VARCHAR,
+                  [=](Row row) { return fmt::format(fmt::runtime(format), static_cast<uint64_t>(row.Number(0))); }));
+}
+
+Bound ResolveToHex(ClientContext& connection, Arguments& arguments) {
+  const bool is_in_postgres = arguments.size() == 1 && (arguments[0]->return_type == LogicalType::INTEGER ||
+                                                        arguments[0]->return_type == LogicalType::BIGINT);
+  return is_in_postgres ? BindCall(connection, "pg_hex", std::move(arguments)) : nullptr;
+}
+
+void CountNulls(Syntax& expression) {
+  duckdb::FunctionExpression* call = AsCall(expression, {"num_nulls", "num_nonnulls"});
+  if (call == nullptr) return;
+  using enum duckdb::ExpressionType;
+  const auto test = call->function_name == "num_nulls" ? OPERATOR_IS_NULL : OPERATOR_IS_NOT_NULL;
+  for (Syntax& value : call->children) value = duckdb::make_uniq<duckdb::OperatorExpression>(test, std::move(value));
+  call->function_name = "list_value";
+  expression = MakeCall("pg_count_true", std::move(expression));
+}
+
+// A NULL separator is an empty one.
+void JoinWithoutSeparator(Syntax& expression) {
+  duckdb::FunctionExpression* call = AsCall(expression, {"string_agg"});
+  if (call == nullptr || call->children.size() != 2 || TextOf(*call->children[1])) return;
+  call->children[1] = MakeCall("concat", std::move(call->children[1]));
+}
+
+void RenameEvery(Syntax& expression) {
+  if (duckdb::FunctionExpression* call = AsCall(expression, {"every"})) call->function_name = "bool_and";
+  if (expression->GetExpressionType() != duckdb::ExpressionType::WINDOW_AGGREGATE) return;
+  if (std::string& name = expression->Cast<duckdb::WindowExpression>().function_name; name == "every")
+    name = "bool_and";
+}
+
+constexpr const char* kMacros = R"sql(
+CREATE MACRO "pg:btrim"(x) AS pg_trim(x), (x, characters) AS trim(x, characters);
+CREATE MACRO "pg:lpad"(x, n) AS lpad(x, n, ' '), (x, n, filler) AS lpad(x, n, filler);
+CREATE MACRO "pg:rpad"(x, n) AS rpad(x, n, ' '), (x, n, filler) AS rpad(x, n, filler);
+CREATE MACRO pg_overlay(x, y, start, n) AS CASE WHEN start < 1 THEN error('overlay needs a position of 1 or more')
+  ELSE left(x, start - 1) || y || substring_from(x, start + n) END;
+CREATE MACRO "overlay"(x, y, start) AS pg_overlay(x, y, start, length(y)), (x, y, start, n) AS pg_overlay(x, y, start, n);
+CREATE MACRO "pg:quote_literal"(x) AS pg_quote_literal(x::VARCHAR);
+CREATE MACRO quote_nullable(x) AS coalesce(pg_quote_literal(x::VARCHAR), 'NULL');
+CREATE MACRO pg_count_true(tests) AS list_sum(tests::INTEGER[])::INTEGER;
+)sql";
+
+}  // namespace
+
+void AddTextFunctions(Rules& rules) {
+  const LogicalType text = LogicalType::VARCHAR;
+  rules.AddMacros(kMacros);
+  AddTrim(rules, "trim", TrimSpaces<true, true>);
+  AddTrim(rules, "ltrim", TrimSpaces<true, false>);
+  AddTrim(rules, "rtrim", TrimSpaces<false, true>);
+  rules.Add(ByRow("initcap", {text}, text, &Capitalize));
+  rules.Add(ByRow("pg_quote_literal", {text}, text, &QuoteLiteral));
+  AddBase(rules, "to_bin", "{:b}");
+  AddBase(rules, "to_oct", "{:o}");
+  AddBase(rules, "pg_hex", "{:x}");
+  rules.Add(Replacing("to_hex"), ResolveToHex);
+  rules.OnExpression(CountNulls);
+  rules.OnExpression(JoinWithoutSeparator);
+  rules.OnExpression(RenameEvery);
+}
+
+}  // namespace varve::sql::dialect
