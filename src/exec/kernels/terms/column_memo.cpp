@@ -69,7 +69,10 @@ void Append(std::string& bytes, const T* items, size_t count) {
 
 const Expression* RoundedNumberIn(const Expression& expression) {
   if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST) {
-    return RoundedNumberIn(*expression.Cast<duckdb::BoundCastExpression>().child);
+    const Expression& operand = *expression.Cast<duckdb::BoundCastExpression>().child;
+    // In PostgreSQL's dialect, date_part and floor(n / 10) come to this.
+    const bool is_whole = expression.return_type.IsFloating() && operand.return_type.IsIntegral() && AsCall(operand);
+    return is_whole ? &expression : RoundedNumberIn(operand);
   }
   const duckdb::BoundFunctionExpression* call = AsCall(expression);
   if (call == nullptr) return nullptr;

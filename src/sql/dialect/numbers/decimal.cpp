@@ -114,6 +114,8 @@ Decimal Trimmed(Decimal number) {
   return number;
 }
 
+int PlacesOfQuotientNear(Decimal quotient) { return kQuotientDigits - kGroupDigits * HeadOf(quotient).position; }
+
 Int128 Rescale(Decimal number, int places) {
   const int added = places - number.places;
   if (number.digits == 0 || added < -kMostDigits) return 0;

@@ -24,6 +24,8 @@ Decimal Trimmed(Decimal number);
 // PostgreSQL keeps about 16 significant digits of a quotient, and no fewer places than either operand has. So does
 // this, as far as 38 digits allow.
 Decimal Divide(Decimal dividend, Decimal divisor);
+// What a quotient of that size gets, unless its operands begin with the same digits.
+int PlacesOfQuotientNear(Decimal quotient);
 
 // These give the digits of a result with so many `places`.
 Int128 Rescale(Decimal number, int places);

@@ -14,6 +14,7 @@ constexpr const char* kNumericDivide = "numeric_divide";
 
 constexpr const char* kNumericDivideAsText = "numeric_divide_as_text";
 constexpr const char* kNumericOfFloat = "numeric_of_float";
+constexpr const char* kNumericOfDeviation = "numeric_of_deviation";
 constexpr const char* kRoundHalfEven = "round_half_even";
 constexpr const char* kIntervalMicros = "interval_micros";
 // True for a finite date or time, and an error for any other.

@@ -87,7 +87,7 @@ Bound ConvertResult(ClientContext& connection, const std::string& aggregate, con
     return is_narrow ? BindCast(connection, std::move(result), LogicalType::BIGINT) : std::move(result);
   }
   if (!IsExact(kind)) return result;
-  if (aggregate.starts_with("stddev")) return BindNumericOfFloat(std::move(result), kNumericPlaces);
+  if (aggregate.starts_with("stddev")) return BindNumericOfDeviation(std::move(result), DigitsOf(argument).places);
   if (!aggregate.starts_with("var")) return result;
   const bool is_large =
       2 * DigitsOf(argument).whole > kMostDigits - kNumericPlaces && !embedded::IsNumericType(argument);

@@ -127,6 +127,18 @@ void ConvertFloats(DataChunk& operands, ExpressionState&, Vector& result) {
   }
 }
 
+// PostgreSQL keeps only as many places as the variance has, which is a quotient of squares.
+void ConvertDeviations(DataChunk& operands, ExpressionState&, Vector& result) {
+  const auto convert = [](double deviation, int places_of_values) {
+    const Decimal root = DecimalOfFloat(deviation, std::numeric_limits<double>::digits10);
+    const Decimal square{root.digits * root.digits, 2 * root.places};
+    const int places = std::min(std::max(PlacesOfQuotientNear(square), 2 * places_of_values), root.places);
+    return ToHugeint(Rescale({Rescale(root, places), places}, embedded::kNumericPlaces));
+  };
+  duckdb::BinaryExecutor::Execute<double, int32_t, hugeint_t>(operands.data[0], operands.data[1], result,
+                                                              operands.size(), convert);
+}
+
 ScalarFunction Define(const char* name, size_t operands, duckdb::scalar_function_t compute,
                       const LogicalType& result = duckdb::LogicalTypeId::DECIMAL) {
   using Data = duckdb::unique_ptr<duckdb::FunctionData>;
@@ -145,6 +157,7 @@ ScalarFunction Product() { return Define(kNumericMultiply, 2, MultiplyRows); }
 ScalarFunction Quotient() { return Define(kNumericDivide, 2, DivideRows); }
 ScalarFunction QuotientAsText() { return Define(kNumericDivideAsText, 2, DivideRowsAsText, LogicalType::VARCHAR); }
 ScalarFunction Conversion() { return Define(kNumericOfFloat, 1, ConvertFloats); }
+ScalarFunction Deviation() { return Define(kNumericOfDeviation, 2, ConvertDeviations); }
 
 template <typename... Operand>
 Bound Call(ScalarFunction function, const LogicalType& type, Operand... operands) {
@@ -183,8 +196,13 @@ Bound BindNumericOfFloat(duckdb::ClientContext& connection, Bound number) {
   return exact ? std::move(exact) : std::move(number);
 }
 
+Bound BindNumericOfDeviation(Bound deviation, int places_of_values) {
+  return Call(Deviation(), embedded::NumericType(), std::move(deviation), BindConstant(places_of_values));
+}
+
 void AddNumericCalls(Rules& rules) {
-  for (const ScalarFunction& function : {Product(), Quotient(), QuotientAsText(), Conversion()}) rules.Add(function);
+  for (const ScalarFunction& function : {Product(), Quotient(), QuotientAsText(), Conversion(), Deviation()})
+    rules.Add(function);
 }
 
 }  // namespace varve::sql::dialect

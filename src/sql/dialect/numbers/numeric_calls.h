@@ -10,6 +10,9 @@ Bound BindProduct(Bound left, Bound right, int places);
 Bound BindQuotient(Bound dividend, Bound divisor, int places);
 Bound BindNumericOfFloat(Bound number, int places);
 
+// Of the standard deviation of exact numbers that have so many places.
+Bound BindNumericOfDeviation(Bound deviation, int places_of_values);
+
 // With all the places that PostgreSQL shows.
 Bound BindQuotientAsText(Bound dividend, Bound divisor);
 
