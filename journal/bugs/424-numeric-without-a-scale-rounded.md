@@ -5,12 +5,13 @@
   `from_json`, `"NUMERIC"` kept three places, and `"FLOAT"` was a `REAL`.
 - **Cause:** the cast takes its scale from its operand, so the new table never saw a bare `NUMERIC`. A structure's names
   of types are parsed at binding, where DuckDB's meanings held.
-- **Fix:** `NULL` or zero, cast so as a new table's column, gets `0A000`, as a declared column does. So does a bare
+- **First fix,** which DuckDB's dialect keeps: `NULL` or zero, cast so as a new table's column, gets `0A000`, as a declared column does. So does a bare
   `NUMERIC` in a written structure (src/sql/dialect/open_numerics.cpp). There `FLOAT` is a `DOUBLE`, in older views too
   (type-names-in-json-structures.patch).
 - **Cost:** statements with those spellings need a precision, even if they never lost a digit.
 - **Rejected:** refusing every such cast in a new table's query. `amount::numeric` changes no value, and is common.
-- **Still open:** that column has its source's scale, and so has a placeholder in a subquery or a `UNION`. `NUMERIC` keeps
-  three places in an older view's structure, in one that is computed or a parameter, and inside a name such as
-  `STRUCT(n NUMERIC)`.
-- **Test:** two cases in tests/answers/spellings.sql; tests/integration/queries/test_open_numeric_bugs.py for what is open.
+- **What that left:** the column had its source's scale, and so had a placeholder in a subquery or a `UNION`. `NUMERIC`
+  kept three places in a structure that was computed.
+- **Fix in PostgreSQL's dialect:** such a column [has 20 places, or refuses to round](../postgres-numbers.md#columns-without-a-scale),
+  however deep its source lies. A structure's `NUMERIC` has 20 places. Columns that exist keep their types.
+- **Test:** tests/dialect/test_numbers.py and cases/numbers.sql; two cases in tests/answers/spellings.sql.

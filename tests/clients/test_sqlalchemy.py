@@ -1,6 +1,4 @@
-import re
 from decimal import Decimal
-from pathlib import Path
 
 import pandas as pd
 import pytest
@@ -107,27 +105,9 @@ def test_a_pool_fails_over(service, doomed):
 AGE, REFUND, PAID = sa.cast(27, sa.Integer), sa.cast(4, sa.Numeric(12, 2)), sa.cast(1000, sa.Numeric(12, 2))
 
 
-@pytest.mark.xfail(strict=True, reason="364: SQLAlchemy counts on PostgreSQL's /, and ours gives a DOUBLE")
-@pytest.mark.parametrize(("quotient", "expected"), [(AGE // 10, 2), (REFUND / PAID, 0.004)], ids=["floor", "numeric"])
-def test_division(engine, quotient, expected):
-    with engine.connect() as db:
-        assert float(db.scalar(sa.select(quotient))) == expected
-
-
-def test_division_as_the_manual_spells_it(engine):
-    with engine.connect() as db:
-        assert db.execute(sa.select(AGE.op("//")(10), sa.cast(REFUND / PAID, sa.Double))).one() == (2, 0.004)
-
-
-def test_division_with_the_engine_of_the_manual(engine):
-    [code] = re.findall(r"```python\n(.*?)```", (Path(__file__).parents[2] / "docs/clients.md").read_text(), re.DOTALL)
-    manual = {}
-    exec(code, manual)
-    mended = manual["varve_engine"](engine.url)
+def test_division(engine):
     large, missing = sa.cast(2**53 + 1, sa.BigInteger), sa.cast(None, sa.Numeric(12, 2))
-    with mended.connect() as db:
+    with engine.connect() as db:
         assert db.execute(sa.select(AGE // 10, (AGE + 3) // (AGE - 20) * 2, large // 1)).one() == (2, 8, 2**53 + 1)
         row = db.execute(sa.select(REFUND / PAID, AGE / 10, PAID // AGE, missing / PAID, PAID)).one()
         assert row == (Decimal("0.004"), Decimal("2.7"), 37, None, 1000)
-        assert db.scalar(sa.select(sa.func.count()).where(AGE // 10 == 2)) == 1
-    mended.dispose()

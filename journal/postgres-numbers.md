@@ -1,0 +1,80 @@
+# Numbers in PostgreSQL's dialect
+
+## The problem
+
+Tools write `age / 10 * 10` and `round(amount / qty, 2)`. DuckDB divides in floats, so the first made 62 bands for 7, and
+the second differed in 740 of 100,000 rows. PostgreSQL's `numeric` has a scale for each value. DuckDB's `DECIMAL` has
+one for each type, and 38 digits.
+
+## The type of a quotient
+
+| Option | Verdict |
+|---|---|
+| A `DOUBLE`, with `round` and `floor` of a quotient rewritten | Not built. Sums, comparisons and subqueries would still differ |
+| A new type with its scale in each value | Not built. Every function, kernel and file format would have to learn it |
+| A scale chosen from the operands' types | Not built. All sums have 38 digits, so the types say nothing where it matters, and equal quotients of different types would be unequal |
+| **`DECIMAL(38, 20)`, rounded where PostgreSQL rounds** | Chosen |
+
+PostgreSQL gives a quotient 16 places from 1 to 9,999, 20 from 0.0001, and fewer for larger ones. With its rule, each
+quotient from 0.0001 to 1e18 has the very same digits, and so have their sums and comparisons. Smaller ones are rounded
+at the 20th place, and larger ones are refused. Rounding a small one once, straight to 20 places, differed in 1 of 5,000
+rows from PostgreSQL's value so rounded; now it is rounded twice.
+
+`avg` keeps DuckDB's sum and count and gets another finaliser. Rewriting it as `sum / count` would have drawn a volatile
+argument twice, and cannot see types. `sum`, `stddev` and `variance` stay DuckDB's, with a cast of the result. So kernels,
+partial aggregates and reuse needed only one more name.
+
+## Columns without a scale
+
+Making all of them `DECIMAL(38, 20)` would take every computed amount of a dbt model out of the kernels, which hold 64
+bits. So only those that tell nothing of their values get it: `numeric`, `0.0`, `n::numeric`. A computed one keeps its
+scale, and refuses a value that it would round.
+
+That needs a mark. A field in the catalog would have to be found from each `INSERT`, `UPDATE` and `MERGE`, and would be
+lost when dbt copies a type by its name. The mark is instead the width, 37, and one rule on casts enforces it. Its price
+is that a declared `numeric(37, s)` refuses too. Widening the column on a write would be better, but statistics hold
+digits without their point.
+
+## Speed
+
+Milliseconds; the median of 7 alternating warm runs, with the worst. Two workers on 3 cores of a busy machine, reuse
+off; 6 million sales, and TPC-H at scale 1. In all 36 dashboard and TPC-H queries, `EXPLAIN` shows the same fragments,
+operators, paths and files in both dialects.
+
+| Query | `duckdb` | `postgres` |
+|---|--:|--:|
+| The 14 dashboard shapes, summed (each 0.79 to 1.08 times) | 76.6 | 72.9 |
+| The 22 of TPC-H, summed (each 0.89 to 1.15 times) | 520.5 | 509 |
+| By store: `avg(revenue)` | 8.9 (11) | 10.4 (11) |
+| `sum(revenue) / sum(quantity)` | 10.2 (12) | 10.5 (12) |
+| `sum(revenue * (1 - discount))` | 10.9 (13) | 11.3 (16) |
+| `sum(revenue / 100.0)` | 14.4 (18) | 10.2 (11) |
+| `sum(round(revenue / 1.19, 2))` | 78 (80) | 11 (11) |
+| `sum(customer_id / quantity)` | 16 (16) | 22 (27) |
+| `percentile_cont(0.5)` of `revenue` | 70 (76) | 89 (136) |
+| **`sum(revenue / quantity)`** | 16 (21) | **136** (142) |
+| **`avg(sqrt(revenue))`** | 14 (20) | **130** (142) |
+| **The 10 rows with the greatest `revenue / quantity`** | 12 (13) | **135** (139) |
+| The 10 customers with the greatest `avg(revenue)` | 141 (157) | 226 (242) |
+
+A quotient for each row is the real loss: it takes 128 bits and three divisions, where a float took a part of one vector
+instruction. It is still fused, on workers and reused. The first version lost more, in times the other dialect's:
+
+| Shape | First | Now | By |
+|---|--:|--:|---|
+| `round(f::numeric, 1)` | 4.7 | 0.8 | Native division; DuckDB divided 128 bits one at a time |
+| `floor(extract(epoch ...) / 86400) * 86400` as a key | 2.9 | 1.2 | Giving rounded values the narrowest type that holds them |
+| `avg(extract(epoch FROM a - b))` | 2.2 | 0.7 | A kernel for the difference in microseconds |
+| `floor(product_id / 1000)` as a key | 1.9 | 0.9 | Numbering whole floats, as for `floor` of a float |
+| The top 10 by `sum(quantity)` | 1.4 | 1.0 | Ranking by the sum under its cast |
+
+Avoiding 128-bit divisions where 64 do gained nothing for `sum(revenue / quantity)`: 188 ms, then 186. Inlining the calls
+that passed 128 bits around gave 130.
+
+## What still differs
+
+- Zeros at the end of a number, also in its text, unless that is made straight from a quotient, `CASE` or `coalesce`.
+- Roots, logarithms and variances come from doubles, so `floor(ln(1000.0) / ln(10.0))` is 2 for PostgreSQL's 3.
+  A deviation of a million or more is rounded by the size of its variance, which now and then keeps 4 places too few.
+- The last digit of `percentile_cont`. `percentile_disc` can take a neighbour where the fraction times the count is
+  whole only before rounding, as 0.07 of 100.
