@@ -16,7 +16,11 @@ TOLERANCE = 1e-9
 
 
 def same_value(got: object, expected: object) -> bool:
-    if isinstance(expected, float) and isinstance(got, float | Decimal):
+    if (
+        isinstance(expected, float | Decimal)
+        and isinstance(got, float | Decimal)
+        and float in (type(got), type(expected))
+    ):
         return math.isclose(got, expected, rel_tol=TOLERANCE)
     return got == expected
 

@@ -43,7 +43,7 @@ SHAPES = {
     ),
     "genre_shares": (
         28,
-        f"""SELECT genre, {HOURS}, sum(watched_s) / sum(sum(watched_s)) OVER () FROM {SHOWS} WHERE {DAYS}
+        f"""SELECT genre, {HOURS}, sum(watched_s)::DOUBLE / sum(sum(watched_s)) OVER () FROM {SHOWS} WHERE {DAYS}
             GROUP BY 1 ORDER BY 1""",
     ),
     "best_of_each_genre": (
@@ -55,7 +55,7 @@ SHAPES = {
     ),
     "completion": (
         14,
-        f"""SELECT genre, avg(least(watched_s / length_s, 1)),
+        f"""SELECT genre, avg(least(watched_s::DOUBLE / length_s, 1)),
                    sum(CASE WHEN watched_s >= 0.9 * length_s THEN 1 END) FROM {SHOWS} WHERE {DAYS}
             GROUP BY 1 ORDER BY 1""",
     ),

@@ -78,7 +78,7 @@ SHAPES = {
     "supply_and_demand": (
         7,
         f"""SELECT t.product, count(DISTINCT t.driver_id) AS drivers, count(DISTINCT t.rider_id) AS riders,
-                   count(*) / count(DISTINCT t.driver_id) AS trips_per_driver
+                   count(*)::DOUBLE / count(DISTINCT t.driver_id) AS trips_per_driver
             FROM trips t {CITY} WHERE {PERIOD} AND c.city IN ({{cities}}) GROUP BY 1 ORDER BY 1""",
     ),
     "wait_percentiles": (
@@ -90,7 +90,8 @@ SHAPES = {
     ),
     "median_fare": (
         14,
-        f"""SELECT d.day, median(t.fare) AS median_fare, stddev(t.fare) AS spread FROM trips t {BY_CALENDAR}
+        f"""SELECT d.day, median(t.fare::DECIMAL(18, 3)) AS median_fare, stddev(t.fare) AS spread
+            FROM trips t {BY_CALENDAR}
             WHERE {DAYS} AND t.product = '{{product}}' AND t.is_scheduled GROUP BY 1 ORDER BY 1""",
     ),
     "top_drivers": (
@@ -150,7 +151,7 @@ SHAPES = {
     "release_health": (
         3,
         f"""SELECT platform, split_part(app_version, '.', 1) || '.' || split_part(app_version, '.', 2) AS release,
-                   count(*) AS requests, count_if(status <> 'completed') / count(*) AS failure_rate
+                   count(*) AS requests, count_if(status <> 'completed')::DOUBLE / count(*) AS failure_rate
             FROM trips t WHERE {PERIOD} AND app_version LIKE '{{major}}.%' AND lower(platform) IN ('ios', 'android')
             GROUP BY ALL ORDER BY ALL""",
     ),
@@ -207,7 +208,8 @@ SHAPES = {
     ),
     "weekend_subtotals": (
         28,
-        f"""SELECT d.is_weekend, t.product, count(*) AS trips, sum(t.tip) AS tips, count(t.tip) / count(*) AS tipped
+        f"""SELECT d.is_weekend, t.product, count(*) AS trips, sum(t.tip) AS tips,
+                   count(t.tip)::DOUBLE / count(*) AS tipped
             FROM trips t {BY_CALENDAR} WHERE {DAYS} AND t.status = 'completed' AND NOT t.is_scheduled
             GROUP BY ROLLUP (d.is_weekend, t.product) ORDER BY 1 NULLS LAST, 2 NULLS LAST""",
     ),

@@ -40,7 +40,7 @@ SHAPES = {
     "rounded_tax": f"SELECT service, sum(round(price * 0.19, 2)) {FROM} {BY_1}",
     "chargeable_weight": f"SELECT service, sum(greatest(ceil(weight_kg), distance_km / 100, 1)) {FROM} {BY_1}",
     "absolute_error": f"SELECT outcome, avg(abs(price - 10)), avg(sqrt(weight_kg)) {FROM} {BY_1}",
-    "real_arithmetic": f"SELECT service, max(distance_km * attempts)::DOUBLE, avg(distance_km) {FROM} {BY_1}",
+    "real_arithmetic": f"SELECT service, max(distance_km * attempts::REAL)::DOUBLE, avg(distance_km) {FROM} {BY_1}",
     "price_bins": f"SELECT floor(price / 5) * 5, count(*) {FROM} {BY_1}",
     "rounded_weights": f"SELECT round(weight_kg)::INT, count(*) {FROM} {BY_1}",
     "sample_by_id": f"SELECT service, count(*), sum(price) {FROM} AND parcel_id % 10 = 3 {BY_1}",

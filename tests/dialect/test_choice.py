@@ -100,6 +100,15 @@ def test_defaults_of_the_database_and_of_users(make_cluster):
     assert dialect_of(cluster) == "postgres"
 
 
+def test_a_repeat_needs_the_same_dialect(cluster):
+    write = "SET request_id = 'halves'; CREATE TABLE halves AS SELECT 7 / 2 AS half"
+    cluster.sql(write)
+    with cluster.connect(options=DUCKDB) as connection:
+        assert sqlstate(connection, write) == "22023"
+    cluster.sql(write)
+    assert cluster.sql("FROM halves") == [(3,)]
+
+
 def test_other_settings_have_defaults_too(cluster):
     cluster.sql("CREATE USER bo PASSWORD 'secret'")
     cluster.sql("ALTER ROLE bo SET TIME ZONE 'asia/tokyo'; ALTER ROLE bo SET statement_timeout = 5000")

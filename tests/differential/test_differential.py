@@ -8,7 +8,7 @@ from tests.differential.compare import Comparison
 from tests.differential.queries import Query
 from tests.differential.verdicts import EXCUSES, Verdict, overused_excuses
 
-CLUSTER_OPTIONS = {"workers": 3}
+CLUSTER_OPTIONS = {"workers": 3, "dialect": "duckdb"}
 QUERIES = 200
 
 

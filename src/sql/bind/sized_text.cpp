@@ -80,10 +80,21 @@ class Follower {
       : connection_(connection), result_(result) {}
 
   void Visit(LogicalOperator& op) {
+    const Lengths of_outer_query = correlated_;
     for (const OperatorPtr& child : op.children) {
       Visit(*child);
+      correlated_ = of_outer_query;
+      if (op.type == LogicalOperatorType::LOGICAL_DELIM_JOIN && child == op.children.front()) {
+        correlated_.clear();
+        for (const ExpressionPtr& column : op.Cast<duckdb::LogicalComparisonJoin>().duplicate_eliminated_columns) {
+          correlated_.push_back(LengthOf(*column));
+        }
+      }
       const auto* with = dynamic_cast<duckdb::LogicalCTE*>(&op);
       if (with && child == op.children.front()) with_queries_[with->table_index] = LengthsOf(*child);
+    }
+    if (auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&op)) {
+      for (duckdb::JoinCondition& condition : join->conditions) CompareAlike({&condition.left, &condition.right});
     }
     duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* root) { MindSpaces(**root); });
     if (const Lengths lengths = NewLengthsOf(op); std::ranges::any_of(lengths, &TextLength::characters)) {
@@ -156,6 +167,8 @@ class Follower {
       lengths = LengthsOf(*op.children[0]);
       lengths.resize(op.children[0]->GetColumnBindings().size());
       add(op.expressions);
+    } else if (op.type == LogicalOperatorType::LOGICAL_DELIM_GET) {
+      lengths = correlated_;
     } else if (op.type == LogicalOperatorType::LOGICAL_CTE_REF) {
       lengths = with_queries_[op.Cast<duckdb::LogicalCTERef>().cte_index];
     } else if (dynamic_cast<duckdb::LogicalSetOperation*>(&op) ||
@@ -175,18 +188,28 @@ class Follower {
     }
   }
 
+  // Whether it is taken for a char(n) beside one, as text is not.
+  bool YieldsToPadded(Expression& operand) const {
+    const TextLength length = LengthOf(operand);
+    return operand.IsFoldable() || (length && !length.is_padded);
+  }
+
+  void CompareAlike(const std::vector<ExpressionPtr*>& operands) const {
+    if (std::ranges::none_of(operands, [&](ExpressionPtr* operand) { return LengthOf(**operand).is_padded; })) return;
+    for (ExpressionPtr* operand : operands) {
+      if (YieldsToPadded(**operand)) *operand = BindCall(connection_, "rtrim", std::move(*operand), BindConstant(" "));
+    }
+  }
+
   void MindSpaces(Expression& expression) const {
-    bool has_padded_operand = false;
-    duckdb::ExpressionIterator::EnumerateChildren(expression, [&](Expression& operand) {
-      MindSpaces(operand);
-      has_padded_operand = has_padded_operand || (Compares(expression) && LengthOf(operand).is_padded);
+    std::vector<ExpressionPtr*> compared;
+    duckdb::ExpressionIterator::EnumerateChildren(expression, [&](ExpressionPtr& operand) {
+      MindSpaces(*operand);
+      if (Compares(expression) && dialect::IsText(operand->return_type)) compared.push_back(&operand);
     });
     auto* aggregate = dynamic_cast<duckdb::BoundAggregateExpression*>(&expression);
-    if (has_padded_operand) {
-      duckdb::ExpressionIterator::EnumerateChildren(expression, [&](ExpressionPtr& operand) {
-        if (!operand->IsFoldable()) return;
-        operand = BindCall(connection_, "rtrim", std::move(operand), BindConstant(" "));
-      });
+    if (!compared.empty()) {
+      CompareAlike(compared);
     } else if (auto* match =
                    AsCall(expression, {"~~", "!~~", "~~*", "!~~*", "like_escape", "not_like_escape", "ilike_escape",
                                        "not_ilike_escape", "prefix", "suffix", "contains", "regexp_matches"})) {
@@ -216,6 +239,7 @@ class Follower {
   const LogicalOperator* result_;
   duckdb::column_binding_map_t<TextLength> columns_;
   std::map<duckdb::idx_t, Lengths> with_queries_;
+  Lengths correlated_;  // Of the outer query's columns that the subquery being visited reads.
 };
 
 const LogicalOperator* SelectListOf(const LogicalOperator& op) {

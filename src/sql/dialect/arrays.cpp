@@ -123,6 +123,10 @@ Bound AtLeast(ClientContext& connection, Bound position, int64_t least) {
 // A position below 1 lies before the array, and does not count from its end.
 Bound ResolveSlice(ClientContext& connection, Arguments& arguments) {
   if (arguments.size() == 3 && IsArray(arguments[0]->return_type)) {
+    const auto* inner = dynamic_cast<duckdb::BoundFunctionExpression*>(arguments[0].get());
+    if (inner && inner->function.name == "array_slice" && DimensionsOf(inner->return_type) > 1) {
+      throw Error(sqlstate::kNotSupported, "only an array's first dimension can be sliced");
+    }
     arguments[1] = AtLeast(connection, std::move(arguments[1]), 1);
     arguments[2] = AtLeast(connection, std::move(arguments[2]), 0);
   }

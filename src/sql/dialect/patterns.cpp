@@ -63,7 +63,7 @@ Bound ResolveLike(const std::string& with_escape, ClientContext& connection, Arg
 Bound ResolveRegex(ClientContext& connection, Arguments& arguments) {
   const auto pattern = arguments.size() == 1 ? KnownText(connection, *arguments[0]) : std::nullopt;
   if (!pattern) return BindCall(connection, "pg_translate_regex", std::move(arguments));
-  Respell(arguments[0], TranslateRegex(*pattern).pattern);
+  Respell(arguments[0], TranslateRegexToTest(*pattern));
   return std::move(arguments[0]);
 }
 
@@ -92,7 +92,7 @@ void AddPatterns(Rules& rules) {
 
   rules.OnExpression(TranslateOperand);
   rules.Add("pg_regex", ResolveRegex);
-  rules.Add(ByRow("pg_translate_regex", {text}, text, [](Row row) { return TranslateRegex(row.Text(0)).pattern; }));
+  rules.Add(ByRow("pg_translate_regex", {text}, text, [](Row row) { return TranslateRegexToTest(row.Text(0)); }));
 
   const auto translate = [](Row row) { return SimilarToRegex(row.Text(0), row.size() > 1 ? row.Text(1) : "\\"); };
   duckdb::ScalarFunctionSet similar("similar_to_escape");

@@ -57,7 +57,7 @@ std::optional<std::string_view> TakeClass(std::string_view& rest) {
   return std::nullopt;
 }
 
-bool IsWordCharacter(char c) { return absl::ascii_isalnum(c) || c == '_'; }
+bool IsWordCharacter(char c) { return absl::ascii_isalnum(c) || c == '_' || !absl::ascii_isascii(c); }
 
 [[noreturn]] void Refuse(std::string_view what) {
   throw Error(sqlstate::kNotSupported, "in a regular expression, {} is not supported", what);
@@ -199,6 +199,17 @@ class Translator {
 
 Regex TranslateRegex(std::string_view pattern, std::string_view flags) {
   return Translator(pattern, flags).Translate();
+}
+
+// RE2's \b knows only ASCII. At a pattern's end, the character beside the word can be taken into the match instead.
+std::string TranslateRegexToTest(std::string_view pattern) {
+  std::string regex = TranslateRegex(pattern).pattern;
+  const size_t size = regex.size();
+  if (size > 3 && regex.ends_with(R"(\b)") && IsWordCharacter(regex[size - 3]) && regex[size - 4] != '\\') {
+    regex.replace(size - 2, 2, R"((?:$|[^_\pL\d]))");
+  }
+  if (size > 2 && regex.starts_with(R"(\b)") && IsWordCharacter(regex[2])) regex.replace(0, 2, R"((?:^|[^_\pL\d]))");
+  return regex;
 }
 
 std::string SimilarToRegex(std::string_view pattern, std::string_view escape) {

@@ -17,6 +17,9 @@ struct Regex {
 // Throws 22023 for an unknown flag, and 0A000 for what RE2 would take in another sense.
 Regex TranslateRegex(std::string_view pattern, std::string_view flags = {});
 
+// For those who only ask whether there is a match.
+std::string TranslateRegexToTest(std::string_view pattern);
+
 // Of SIMILAR TO. The part between two marks of `escape` and a double quote is the only group. Throws 22025.
 std::string SimilarToRegex(std::string_view pattern, std::string_view escape);
 

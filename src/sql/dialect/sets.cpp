@@ -7,6 +7,7 @@
 
 #include <fmt/format.h>
 
+#include "base/error.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
 
@@ -107,10 +108,22 @@ Bound ResolveSeriesValue(duckdb::ClientContext& connection, Arguments& arguments
   return BindCast(connection, std::move(arguments[0]), LogicalType::INTEGER);
 }
 
-// Puts it in a subquery that gives its values their type.
+constexpr const char* kValue = "__value";
+
+// Puts a subquery with the function's names in its place. `columns` know the function's value as kValue.
+void SelectFrom(Table& function, duckdb::vector<Syntax> columns) {
+  auto subquery = duckdb::make_uniq<duckdb::SubqueryRef>(duckdb::make_uniq<duckdb::SelectStatement>(),
+                                                         std::exchange(function->alias, kValue));
+  subquery->column_name_alias = std::exchange(function->column_name_alias, {kValue});
+  auto select = duckdb::make_uniq<duckdb::SelectNode>();
+  select->select_list = std::move(columns);
+  select->from_table = std::move(function);
+  subquery->subquery->node = std::move(select);
+  function = std::move(subquery);
+}
+
 void TypeSeriesLater(Table& table, duckdb::vector<Syntax>& arguments) {
   if (arguments.size() != 2 && arguments.size() != 3) return;
-  constexpr const char* kValue = "__series";
   Syntax value = MakeCall("pg_series_value", duckdb::make_uniq<duckdb::ColumnRefExpression>(kValue));
   duckdb::vector<Syntax>& written = value->Cast<FunctionExpression>().children;
   for (const Syntax& argument : arguments) written.push_back(argument->Copy());
@@ -120,14 +133,27 @@ void TypeSeriesLater(Table& table, duckdb::vector<Syntax>& arguments) {
   }
   auto columns = duckdb::make_uniq<duckdb::StarExpression>();
   columns->replace_list[kValue] = std::move(value);
-  auto typed = duckdb::make_uniq<duckdb::SubqueryRef>(duckdb::make_uniq<duckdb::SelectStatement>(),
-                                                      std::exchange(table->alias, kValue));
-  typed->column_name_alias = std::exchange(table->column_name_alias, {kValue});
-  auto select = duckdb::make_uniq<duckdb::SelectNode>();
-  select->select_list.push_back(std::move(columns));
-  select->from_table = std::move(table);
-  typed->subquery->node = std::move(select);
-  table = std::move(typed);
+  duckdb::vector<Syntax> list;
+  list.push_back(std::move(columns));
+  SelectFrom(table, std::move(list));
+}
+
+// unnest(a, b) has a column for each array.
+void UnnestSideBySide(Table& table, duckdb::TableFunctionRef& function) {
+  auto& call = function.function->Cast<FunctionExpression>();
+  duckdb::vector<Syntax> columns;
+  for (Syntax& array : call.children) {
+    array = MakeCall("pg_elements", std::move(array));
+    columns.push_back(MakeCall("struct_extract_at", duckdb::make_uniq<duckdb::ColumnRefExpression>(kValue),
+                               MakeConstant(duckdb::Value::BIGINT(std::ssize(columns) + 1))));
+    columns.back()->SetAlias("unnest");
+  }
+  if (function.with_ordinality == duckdb::OrdinalityType::WITH_ORDINALITY) {
+    columns.push_back(duckdb::make_uniq<duckdb::ColumnRefExpression>("ordinality"));
+  }
+  call.function_name = "list_zip";
+  function.function = MakeCall("unnest", std::move(function.function));
+  SelectFrom(table, std::move(columns));
 }
 
 void UnnestInFrom(const Rules& rules, Table& table) {
@@ -136,8 +162,10 @@ void UnnestInFrom(const Rules& rules, Table& table) {
   if (call == nullptr) return;
   const std::string name = call->function_name;
   if (name != "unnest" && !rules.set_returning.contains(name)) return;
-  // The table's name is also its column's.
   if (table->alias.empty()) table->alias = name;
+  if (name == "unnest" && call->children.size() > 1 && !call->children[1]->HasAlias())
+    return UnnestSideBySide(table, *function);
+  // The table's name is also its column's.
   if (table->column_name_alias.empty()) table->column_name_alias.push_back(table->alias);
   if (name == "generate_series") {
     TypeSeriesLater(table, call->children);
@@ -155,12 +183,24 @@ void NameColumnsOfValues(Table& table) {
   }
 }
 
+// The parser gives SELECT FROM t a column pg_no_columns().
+void AllowNoColumnsInExists(Syntax& expression) {
+  auto* subquery = dynamic_cast<duckdb::SubqueryExpression*>(expression.get());
+  if (subquery == nullptr || subquery->subquery_type != duckdb::SubqueryType::EXISTS) return;
+  auto* select = dynamic_cast<duckdb::SelectNode*>(subquery->subquery->node.get());
+  if (select && AsCall(select->select_list[0], {"pg_no_columns"})) select->select_list[0] = MakeConstant(1);
+}
+
 }  // namespace
 
 void AddSets(Rules& rules) {
   rules.OnQuery([&rules](duckdb::QueryNode& query) { UnnestInSelectList(rules, query); });
   rules.OnTable([&rules](Table& table) { UnnestInFrom(rules, table); });
   rules.OnTable(NameColumnsOfValues);
+  rules.OnExpression(AllowNoColumnsInExists);
+  rules.Add("pg_no_columns", [](duckdb::ClientContext&, Arguments&) -> Bound {
+    throw Error(sqlstate::kSyntaxError, "a SELECT needs a column, except in EXISTS");
+  });
   rules.AddSetReturning("generate_series", "pg_series");
   rules.Add("pg_series", ResolveSeries);
   rules.Add("pg_series_value", ResolveSeriesValue);

@@ -35,7 +35,7 @@ void CastToText(ClientContext& connection, Bound& operand, const LogicalType& ta
       is_of_elements ? BindConstant(Value(duckdb::ListType::GetChildType(operand->return_type))) : nullptr;
   const duckdb::Expression& value = element ? *element : *operand;
   // The cast of a boolean is a word.
-  if ((element ? !value.return_type.IsNested() : IsText(target)) && value.return_type != LogicalType::BOOLEAN &&
+  if ((element ? value.return_type.id() != Id::LIST : IsText(target)) && value.return_type != LogicalType::BOOLEAN &&
       HasOwnOutput(value)) {
     operand = BindOutput(connection, std::move(operand));
   }
@@ -111,6 +111,18 @@ std::string RespellBytes(Row row) {
   return out;
 }
 
+// Beside bytes, text in quotes is bytes too.
+Bound ResolveJoinOfBytes(ClientContext& connection, Arguments& arguments) {
+  if (!std::ranges::contains(arguments, LogicalType(LogicalType::BLOB), &duckdb::Expression::return_type))
+    return nullptr;
+  for (Bound& side : arguments) {
+    if (side->GetExpressionClass() == duckdb::ExpressionClass::BOUND_CONSTANT && IsText(side->return_type)) {
+      side = BindCast(connection, std::move(side), LogicalType::BLOB);
+    }
+  }
+  return nullptr;
+}
+
 // DuckDB's would join arrays, and write a boolean as a word.
 Bound ResolveConcat(ClientContext& connection, Arguments& arguments) {
   for (Bound& argument : arguments) {
@@ -150,6 +162,7 @@ void AddTextCasts(Rules& rules) {
   rules.Add(ByRow("pg_respell_bytes", {LogicalType::VARCHAR}, LogicalType::VARCHAR, RespellBytes));
   rules.Add(embedded::FitTextFunction());
   rules.OnExpression(CutToLength);
+  rules.Add(Replacing("||"), ResolveJoinOfBytes);
   for (const char* name : {"concat", "concat_ws"}) rules.Add(Replacing(name), ResolveConcat);
 }
 

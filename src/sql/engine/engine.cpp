@@ -15,11 +15,13 @@
 #include "pgtypes/parameter.h"
 #include "pgtypes/types.h"
 #include "sql/bind/bound_query.h"
+#include "sql/bind/dialect_scope.h"
 #include "sql/bind/signal_calls.h"
 #include "sql/bind/snapshot_schema.h"
 #include "sql/bind/view_sources.h"
 #include "sql/bind/views.h"
 #include "sql/dialect/numbers/column_scales.h"
+#include "sql/dialect/results.h"
 #include "sql/engine/parameter_values.h"
 #include "sql/parameters/described_signature.h"
 #include "sql/parameters/signature.h"
@@ -104,6 +106,11 @@ LogicalType PromisedType(const LogicalType& actual, const LogicalType* described
   return duckdb::ExpressionBinder::ExchangeNullType(actual);
 }
 
+bool IsSentInPostgres(const ParsedQuery& query) {
+  return query.dialect == Dialect::kPostgres && !query.makes_table &&
+         query.statement->type == duckdb::StatementType::SELECT_STATEMENT;
+}
+
 BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery& query,
                            const duckdb::SQLStatement& statement, ParameterValues values,
                            const std::optional<Signature>& signature) {
@@ -120,6 +127,8 @@ BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery&
   }
   if (query.asks_catalogs) std::ranges::transform(types, types.begin(), pgtypes::WithOidArrays);
   if (query.makes_table && query.dialect == Dialect::kPostgres) dialect::ChooseColumnScales(*bound.plan, types);
+  if (IsSentInPostgres(query)) dialect::FitResult(query.text, bound.names, types);
+  const auto scope = DialectScope(connection);
   CastResult(bound, types);
   return bound;
 }
@@ -235,6 +244,7 @@ pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtype
     }
     if (parsed.statement->type != duckdb::StatementType::SELECT_STATEMENT) return description;
     NameColumns(parsed, signature.names);
+    if (IsSentInPostgres(parsed)) dialect::FitResult(parsed.text, signature.names, signature.types);
     description.columns = DescribeColumns(signature.names, signature.types);
     // A decimal's width and scale may follow a parameter's value.
     for (pgtypes::ResultColumn& column : *description.columns) {

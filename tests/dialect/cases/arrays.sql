@@ -9,3 +9,5 @@ SELECT array_to_string(xs, ', '), array_to_string(xs, '', '*'), array_to_string(
 SELECT unnest(ARRAY[[1, 2], [3, 4]]);
 SELECT * FROM unnest(ARRAY[[1, 2], [3, 4]]);
 SELECT xs @> '{10}', xs <@ ARRAY[10, 20, 30, 5], xs && '{5}', xs = '{}', xs @> ARRAY[NULL::int], xs && ARRAY[NULL::int] FROM a;
+-- refused 0A000
+SELECT (ARRAY[[1, 2], [3, 4]])[1:2][1:1];

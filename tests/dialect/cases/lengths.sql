@@ -28,3 +28,5 @@ ALTER TABLE k ALTER COLUMN label TYPE varchar(5);
 ALTER TABLE k ADD COLUMN flag char(2) DEFAULT 'y ';
 INSERT INTO k (label) VALUES ('abcde');
 SELECT label, flag, flag = 'y' FROM k;
+SELECT code FROM k a WHERE EXISTS (SELECT 1 FROM k WHERE a.code = 'US ' OR label = 'z');
+SELECT code FROM k JOIN (SELECT 'US '::varchar(5) AS other) t ON code = other;

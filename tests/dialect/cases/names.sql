@@ -78,3 +78,7 @@ CREATE TABLE pg_namespace (nspname text);
 SELECT count(*) FROM pg_namespace, o WHERE nspname = 'names';
 SELECT count(*) FROM names.pg_namespace;
 WITH pg_namespace AS (SELECT 1 AS own) SELECT * FROM pg_namespace;
+
+SELECT * FROM (l JOIN r USING (k, j)) joined(first, second);
+SELECT l.* AS ignored, (SELECT * FROM (SELECT 1 AS one) t) FROM l;
+SELECT 1 AS "a name that is so long that its 63rd byte is the first of two: é, and more";

@@ -36,3 +36,4 @@ SELECT 'a b' ~ '\m b';
 SELECT regexp_replace('aa', '(a)\1', '');
 
 SELECT substr(v, length(v) - 3), substr(v, -1, 4), substring(v, 0, 2), substring(v FROM -1), substr(v, 2), substring(v FOR 1) FROM (VALUES ('12'), ('123456')) t(v);
+SELECT 'téa' ~ '\yt\y', 'un café noir' ~ '\mcafé\M', 'cafés' ~ 'café\y', 'été' ~ '\yété';

@@ -28,3 +28,11 @@ SELECT i, tag FROM n LEFT JOIN LATERAL unnest(tags) tag ON true;
 SELECT s, tags[s] FROM n, generate_subscripts(tags, 1) s;
 INSERT INTO n (i) SELECT generate_series(7, 8);
 SELECT i FROM n;
+SELECT * FROM unnest(ARRAY[1, 2], ARRAY['a']);
+SELECT t.* FROM n, unnest(ARRAY[i], tags) WITH ORDINALITY t(a, b, place);
+SELECT * FROM upper('a'), string_to_array('', ',') parts;
+SELECT parts[i] FROM n, string_to_array('x,' || i, ',') parts;
+SELECT i FROM n WHERE EXISTS (SELECT FROM n m WHERE m.i > n.i);
+-- refused 42601
+SELECT FROM n;
+SELECT count(*) FROM n TABLESAMPLE SYSTEM (100), n m TABLESAMPLE BERNOULLI (100) REPEATABLE (1);

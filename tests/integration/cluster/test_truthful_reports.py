@@ -28,6 +28,7 @@ def run_prepared(db, *values):
 
 @pytest.mark.parametrize("columns", ["1.0 AS cost, 2.0 AS revenue", "1.00 AS revenue, 2.0 AS cost", "1.0 AS revenue"])
 def test_a_described_result_keeps_its_names_and_scales(db, columns):
+    db.execute("SET dialect = duckdb")
     db.execute("CREATE OR REPLACE TABLE totals AS SELECT 2.0 AS revenue, 1.0 AS cost")
     db.pgconn.prepare(b"q", b"FROM totals")
     db.pgconn.describe_prepared(b"q")
@@ -171,7 +172,8 @@ def test_sys_queries_waits_for_a_slow_coordinator(cluster, db):
         ("SELECT first_value(column_name) OVER (ORDER BY numeric_scale DESC) {}", "zone"),
     ],
 )
-def test_only_catalog_queries_have_postgres_meanings(db, query, expected):
+def test_in_duckdb_only_catalog_queries_have_postgres_meanings(db, query, expected):
+    db.execute("SET dialect = duckdb")
     db.execute("CREATE TABLE IF NOT EXISTS sales AS SELECT 7 AS units, 'UTC' AS zone")
     assert answer(db, query.format("FROM information_schema.columns WHERE table_name = 'sales'"))[0][0] == expected
 

@@ -1,0 +1,61 @@
+"""Every way of writing to varchar(n) and char(n) keeps to their lengths."""
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from tests.support.cluster import CommandError
+from tests.support.sessions import rows, sqlstate
+
+CLUSTER_OPTIONS = {"workers": 1}
+
+
+@pytest.fixture
+def db(cluster):
+    with cluster.connect() as connection:
+        connection.execute(
+            "CREATE OR REPLACE TABLE k (code char(3), label varchar(3)); INSERT INTO k VALUES ('a', 'b')"
+        )
+        yield connection
+
+
+@pytest.mark.parametrize(
+    ("statement", "code"),
+    [
+        ("INSERT INTO k VALUES ('abcd', 'b')", "22001"),
+        ("INSERT INTO k SELECT 'a', i FROM range(1001) t(i)", "22001"),
+        ("UPDATE k SET label = label || 'cde'", "22001"),
+        ("MERGE INTO k USING (SELECT 1) s ON false WHEN NOT MATCHED THEN INSERT (label) VALUES ('äöüß')", "22001"),
+        ("ALTER TABLE k ADD COLUMN more varchar(1) DEFAULT 'ab'", "22001"),
+        ("ALTER TABLE k ALTER COLUMN label TYPE varchar(2)", "0A000"),
+        ("ALTER TABLE k ALTER COLUMN label TYPE char(5)", "0A000"),
+        ("SET dialect = duckdb; INSERT INTO k VALUES ('abcd', 'b')", "22001"),
+    ],
+)
+def test_what_would_not_fit_is_refused(db, statement, code):
+    assert sqlstate(db, statement) == code
+    assert rows(db, "k") == [("a  ", "b")]
+
+
+def test_loads_keep_to_the_lengths(cluster, db, tmp_path):
+    def copy(line):
+        with db.cursor().copy("COPY k FROM STDIN") as stream:
+            stream.write(line)
+
+    def load(code, label):
+        pq.write_table(pa.table({"code": [code], "label": [label]}), tmp_path / "k.parquet")
+        cluster.load("k", tmp_path / "k.parquet")
+
+    copy("a     \tb     \n")
+    load("a ", "b  ")
+    with pytest.raises(psycopg.errors.StringDataRightTruncation):
+        copy("a\tlong\n")
+    with pytest.raises(CommandError, match="too long"):
+        load("long", "b")
+    assert rows(db, "k WHERE code = 'a'") == [("a  ", "b"), ("a  ", "b  "), ("a  ", "b  ")]
+
+
+def test_a_kept_plan_ignores_the_padding_that_a_client_sends_back(db):
+    for code in ("a", "a", "a  ", "a ", "a"):
+        assert db.execute("SELECT code, count(*) FROM k WHERE code = %s GROUP BY 1", [code]).fetchall() == [("a  ", 1)]
