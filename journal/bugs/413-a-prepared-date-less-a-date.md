@@ -6,3 +6,5 @@
 - **Not fixed, and no change was tried:** the result is a date for days and a number for a date, so one description cannot
   serve both. Describing a `date`, as PostgreSQL does, would refuse asyncpg's `day - $1` with a number.
 - **Test:** `test_a_date_less_a_prepared_date` in tests/clients/test_jdbc.py is expected to fail.
+
+**Closed** by [typing parameters in one pass](../parameter-types.md).

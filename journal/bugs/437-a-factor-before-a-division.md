@@ -10,3 +10,5 @@
   `(id - $1) // 10`, which is right today, and describing them as `numeric` is bug 412 again.
 - **Test:** `test_a_factor_that_decides_what_a_division_does_needs_a_cast` in
   tests/integration/sessions/test_parameters_together.py.
+
+**Closed** by [typing parameters in one pass](../parameter-types.md).

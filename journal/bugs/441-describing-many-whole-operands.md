@@ -7,3 +7,5 @@
   tries would leave fractions to be cut. A cancel or a timeout ends it.
 - **Test:** `test_many_whole_operands_are_described_within_a_timeout` in tests/integration/sessions/test_parameters_together.py,
   which is expected to fail.
+
+**Closed** by [typing parameters in one pass](../parameter-types.md).

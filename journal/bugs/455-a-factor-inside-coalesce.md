@@ -6,3 +6,5 @@
 - **Open:** no fix was tried, for lack of time to test one.
 - **Test:** `test_a_description_fits_the_values_that_the_statement_takes` in
   tests/integration/sessions/test_parameters_together.py, which is expected to fail.
+
+**Closed** by [typing parameters in one pass](../parameter-types.md).

@@ -8,3 +8,5 @@
   which takes plainer statements.
 - **Test:** `test_numbers_that_are_compared_through_coalesce_stay_numbers` in
   tests/integration/sessions/test_parameters_together.py, which is expected to fail.
+
+**Closed** by [typing parameters in one pass](../parameter-types.md). PostgreSQL compares them as text too.

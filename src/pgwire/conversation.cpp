@@ -246,7 +246,6 @@ void Conversation::OnBind(pgtypes::FieldReader& reader) {
 }
 
 // Binary bytes mean nothing without a type: an open one is the type that the client was told, or would be told.
-// Text that it was told to be a numeric or float is one too, or a whole number would give the result another type.
 void Conversation::TypeOpenParameters(Portal& portal) {
   const Prepared& prepared = *portal.prepared;
   std::optional<std::vector<pgtypes::TypeOid>> types;
@@ -255,10 +254,6 @@ void Conversation::TypeOpenParameters(Portal& portal) {
     if (!pgtypes::oid::IsOpen(parameter.type)) continue;
     if (prepared.promised && i < prepared.promised->parameters.size()) {
       parameter.described = prepared.promised->parameters[i];
-    }
-    if (parameter.described == pgtypes::oid::kNumeric || parameter.described == pgtypes::oid::kFloat8) {
-      parameter.type = parameter.described;
-      continue;
     }
     if (parameter.format == pgtypes::Format::kText || !parameter.bytes) continue;
     if (!types) {
@@ -293,8 +288,13 @@ void Conversation::DescribePortal(const std::string& name) {
     return BeginDelivery(std::move(portal), *limit);
   }
   std::vector<pgtypes::TypeOid> types(portal->parameters.size());
-  std::ranges::transform(portal->parameters, types.begin(), &pgtypes::Parameter::type);
+  std::ranges::transform(portal->parameters, types.begin(), [](const pgtypes::Parameter& parameter) {
+    return parameter.described == 0 ? parameter.type : pgtypes::oid::kOpen;
+  });
   portal->promised = runner_.Describe(*portal->prepared, types);
+  for (auto [parameter, type] : std::views::zip(portal->parameters, portal->promised->parameters)) {
+    if (portal->promised->columns && pgtypes::oid::IsOpen(parameter.type)) parameter.described = type;
+  }
   SendPortalColumns(*portal, portal->promised->columns);
 }
 

@@ -23,7 +23,6 @@
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/results.h"
 #include "sql/engine/parameter_values.h"
-#include "sql/parameters/described_signature.h"
 #include "sql/parameters/signature.h"
 #include "sql/pg_catalog/pg_catalog.h"
 #include "sql/reuse/plan_cache.h"
@@ -230,7 +229,7 @@ pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtype
   const auto workspace = state_->Open(std::move(context), parsed);
   return workspace->Run([&] {
     DefinePivotTypes(*workspace, parsed);
-    Signature signature = SignatureToDescribe(workspace->connection(), parsed, parameter_types);
+    Signature signature = InferSignature(workspace->connection(), parsed, parameter_types);
     if (parsed.asks_catalogs) {
       std::ranges::transform(signature.types, signature.types.begin(), pgtypes::WithOidArrays);
       for (auto& parameter : signature.parameters) parameter.type = parameter.type.transform(pgtypes::WithOidArrays);
@@ -240,7 +239,9 @@ pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtype
       const bool declared = i < parameter_types.size() && pgtypes::TypeOfOid(parameter_types[i]);
       description.parameters.push_back(
           declared ? parameter_types[i]
-                   : signature.parameters[i].type.transform(pgtypes::OidOf).value_or(pgtypes::kTextOid));
+          : signature.parameters[i].takes_fraction
+              ? pgtypes::oid::kNumeric
+              : signature.parameters[i].type.transform(pgtypes::OidOf).value_or(pgtypes::kTextOid));
     }
     if (parsed.statement->type != duckdb::StatementType::SELECT_STATEMENT) return description;
     NameColumns(parsed, signature.names);

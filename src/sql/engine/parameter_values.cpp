@@ -14,7 +14,8 @@ class Reader {
   Reader(SignatureCache& signatures, Workspace& workspace, const ParsedQuery& query,
          std::span<const pgtypes::Parameter> parameters)
       : signatures_(signatures), workspace_(workspace), query_(query), parameters_(parameters) {
-    for (const pgtypes::Parameter& parameter : parameters) declared_.push_back(parameter.type);
+    for (const pgtypes::Parameter& parameter : parameters)
+      declared_.push_back(parameter.described == 0 ? parameter.type : pgtypes::oid::kOpen);
   }
 
   ReadValues Read() {
@@ -25,11 +26,14 @@ class Reader {
       versions_ = std::move(versions);
       signature = Infer(declared_);
     }
-    // What is compared with a product must take a fraction too, if the factor is one.
-    if (signature && DeclareMisfits(*signature)) signature = Infer(declared_);
     ParameterValues values = versions_;
     for (size_t i = 0; i < query_.parameter_count; ++i) {
       if (!query_.version_parameters.contains(i)) values.emplace(std::to_string(i + 1), ValueOf(i, signature));
+    }
+    // A client that was told nothing gets whole results from whole values, as in PostgreSQL.
+    if (signature && std::ranges::none_of(parameters_, &pgtypes::Parameter::described) &&
+        std::ranges::any_of(signature->parameters, &Signature::Parameter::takes_fraction)) {
+      signature.reset();
     }
     return {std::move(signature), std::move(values)};
   }
@@ -57,40 +61,32 @@ class Reader {
   static bool IsJson(pgtypes::TypeOid type) { return type == pgtypes::oid::kJson || type == pgtypes::oid::kJsonb; }
   static bool MayYieldToUse(pgtypes::TypeOid type) { return IsJson(type) || type == pgtypes::oid::kNumeric; }
 
-  bool Fits(size_t index, const LogicalType& type) const {
-    try {
-      pgtypes::ParameterValue(parameters_[index], type, workspace_.connection());
-      return true;
-    } catch (const Error&) {
-      return false;
-    }
-  }
-
-  // Whether any. Their values do not fit the integer type that they were given: a factor may be a fraction, and what is
-  // taken from a date may be another.
-  bool DeclareMisfits(const Signature& signature) {
-    bool any = false;
-    for (size_t i = 0; i < query_.parameter_count; ++i) {
-      const auto& [type, is_operand] = signature.parameters[i];
-      if (!type || !type->IsIntegral() || pgtypes::TypeOfOid(declared_[i]) || Fits(i, *type)) continue;
-      if (!is_operand && !Fits(i, LogicalType::DATE)) continue;
-      declared_[i] = is_operand ? pgtypes::oid::kNumeric : pgtypes::oid::kDate;
-      any = true;
-    }
-    return any;
-  }
-
   Value ValueOf(size_t index, const std::optional<Signature>& signature) {
     const pgtypes::Parameter& parameter = parameters_[index];
+    auto [type, takes_fraction] = signature ? signature->parameters[index] : Signature::Parameter();
+    if (takes_fraction) return AsWritten(parameter, type.value());
     if (pgtypes::TypeOfOid(parameter.type)) return DeclaredValue(index);
     // Even if the statement does not bind with it: as a literal it might, and drop its offset.
-    if (pgtypes::oid::IsOpen(parameter.type) && query_.time_parameters.contains(index)) {
-      return pgtypes::ParameterValue(parameter, query_.time_parameters.at(index), workspace_.connection());
+    if (const auto cast = query_.cast_parameters.find(index); cast != query_.cast_parameters.end()) {
+      type = cast->second;
+    } else if (type == LogicalType::DATE && parameter.bytes && parameter.bytes->contains(':')) {
+      type.reset();  // Another use may want its time of day.
     }
-    const auto type = signature ? signature->parameters[index].type : std::nullopt;
-    // As a literal in quotes, a misfit has the type of the value that it spells.
-    if (!type || declared_[index] != parameter.type) return pgtypes::ParameterValue(parameter, workspace_.connection());
+    if (!type) return pgtypes::ParameterValue(parameter, workspace_.connection());
     return pgtypes::ParameterValue(parameter, *type, workspace_.connection());
+  }
+
+  // A whole number has PostgreSQL's type, and so divides as it does there. Any other keeps its digits.
+  Value AsWritten(pgtypes::Parameter parameter, const LogicalType& whole) const {
+    if (!parameter.bytes) return Value(whole);
+    if (!pgtypes::TypeOfOid(parameter.type)) parameter.type = pgtypes::oid::kNumeric;
+    Value number = pgtypes::ParameterValue(parameter, workspace_.connection());
+    const LogicalType& type = number.type();
+    if (type.id() == duckdb::LogicalTypeId::DECIMAL && duckdb::DecimalType::GetScale(type) == 0 &&
+        !number.DefaultTryCastAs(whole) && !number.DefaultTryCastAs(LogicalType::BIGINT)) {
+      return number.DefaultCastAs(LogicalType::HUGEINT);
+    }
+    return number;
   }
 
   Value DeclaredValue(size_t index) {

@@ -14,7 +14,7 @@ struct ReadValues {
   ParameterValues values;
 };
 
-// Settles each parameter's type: the declared one, or that of its use if that holds the value. Never rounds a value.
+// Settles each parameter's type: the declared one, or that of its use. Never rounds a value.
 ReadValues ReadParameters(SignatureCache& signatures, Workspace& workspace, const ParsedQuery& query,
                           std::span<const pgtypes::Parameter> parameters);
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <duckdb/main/client_context.hpp>
-
 #include <optional>
 #include <span>
 #include <string>
@@ -17,16 +15,13 @@ namespace varve::sql {
 struct Signature {
   struct Parameter {
     std::optional<duckdb::LogicalType> type;  // Empty for text, which is bound like a string literal.
-    bool is_operand = false;                  // A function chose the type, and may take another, as * takes 0.4.
+    // Its type is an integer, but a fraction would do too. It is described as numeric, or clients would cut one.
+    bool takes_fraction = false;
   };
 
   std::vector<Parameter> parameters;
   duckdb::vector<std::string> names;
-  duckdb::vector<duckdb::LogicalType> types;
-  // The calls whose answers differ between an integer and the same number as a decimal. Counted if there are
-  // parameters.
-  size_t whole_divisions = 0;
-  size_t decimal_medians = 0;
+  duckdb::vector<duckdb::LogicalType> types;  // If every parameter that takes a fraction has one.
 };
 
 // `declared` may be shorter than the query's parameters, or longer. Throws what binding the query does.

@@ -19,26 +19,16 @@ std::optional<size_t> IndexOfParameter(const duckdb::ParsedExpression& expressio
   return std::stoul(expression.Cast<duckdb::ParameterExpression>().identifier) - 1;
 }
 
-// The binder meets the uses in another order, and forgets a type that they disagree on.
-std::map<size_t, duckdb::LogicalType> TimeParametersIn(duckdb::SQLStatement& statement) {
-  using duckdb::LogicalTypeId;
+// The binder meets the uses in another order than the text has. It alone knows the types that are left out here.
+std::map<size_t, duckdb::LogicalType> CastParametersIn(duckdb::SQLStatement& statement) {
   std::set<size_t> met;
-  std::set<size_t> minuends;
   std::map<size_t, duckdb::LogicalType> found;
   SyntaxVisitor{.before_children = [&](Expression& part) {
-    const auto* call = dynamic_cast<duckdb::FunctionExpression*>(part.get());
-    if (call && dialect::WrittenName(call->function_name) == "-" && call->children.size() == 2) {
-      if (const auto index = IndexOfParameter(*call->children.front())) minuends.insert(*index);
-    }
     const auto* cast = dynamic_cast<duckdb::CastExpression*>(part.get());
     const std::optional<size_t> index = IndexOfParameter(cast ? *cast->child : *part);
-    if (index && met.insert(*index).second && cast && !cast->try_cast) found.emplace(*index, cast->cast_type);
+    if (!index || !met.insert(*index).second || !cast || cast->try_cast) return;
+    if (cast->cast_type.IsTemporal() || cast->cast_type.IsIntegral()) found.emplace(*index, cast->cast_type);
   }}.Visit(statement);
-  std::erase_if(found, [&](const auto& parameter) {
-    const LogicalTypeId type = parameter.second.id();
-    const bool is_local = type == LogicalTypeId::DATE || type == LogicalTypeId::TIMESTAMP;
-    return type != LogicalTypeId::TIMESTAMP_TZ && !(is_local && minuends.contains(parameter.first));
-  });
   return found;
 }
 
@@ -84,7 +74,7 @@ duckdb::FunctionExpression* AsTableChanges(duckdb::ParsedExpression& expression)
 void NoteParameterUses(ParsedQuery& query) {
   if (query.parameter_count == 0) return;
   query.version_parameters = VersionParametersIn(*query.statement);
-  query.time_parameters = TimeParametersIn(*query.statement);
+  query.cast_parameters = CastParametersIn(*query.statement);
   auto* select = dynamic_cast<duckdb::SelectStatement*>(query.statement.get());
   if (select) KeepColumnNames(*select, WillBeRewritten);
 }

@@ -15,10 +15,12 @@ ReuseKey::ReuseKey(const StatementState& statement, std::string_view text,
   };
   add(text);
   add_number(parameters.size());
-  for (const pgtypes::Parameter& parameter : parameters) {
-    add_number(parameter.type);
-    add(!parameter.bytes ? "null" : parameter.format == pgtypes::Format::kText ? "text" : "binary");
-    if (parameter.bytes) add(*parameter.bytes);
+  // Taken apart, so that a new field cannot be forgotten.
+  for (const auto& [type, format, bytes, described] : parameters) {
+    add_number(type);
+    add_number(described);
+    add(!bytes ? "null" : format == pgtypes::Format::kText ? "text" : "binary");
+    if (bytes) add(*bytes);
   }
   for (const SettingValues* values : {&statement.context.settings, &statement.context.client.read_so_far()}) {
     for (const auto& [name, value] : *values) {

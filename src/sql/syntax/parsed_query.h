@@ -35,10 +35,8 @@ struct ParsedQuery {
   bool makes_table = false;               // It is the query of a CREATE TABLE.
   size_t parameter_count = 0;
   std::set<size_t> version_parameters;  // From 0: those in AT or table_changes, on which the columns depend.
-  // Those whose first use is a cast to timestamptz, or to a date or timestamp from which something is later taken.
-  // Without a type, they have the cast's in all their uses.
-  std::map<size_t, duckdb::LogicalType> time_parameters;
-  bool asks_catalogs = false;  // A SELECT of pg_catalog and information_schema alone.
+  std::map<size_t, duckdb::LogicalType> cast_parameters;  // Those whose first use is a cast.
+  bool asks_catalogs = false;                             // A SELECT of pg_catalog and information_schema alone.
   OverOwnTables over_own_tables;
 };
 

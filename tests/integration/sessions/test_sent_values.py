@@ -148,18 +148,18 @@ def test_a_function_refuses_a_fraction_for_a_whole_number(db):
         ("SELECT count(*) > $1::integer FROM described", "int4", "bool"),
         ("SELECT id + $1 FROM described", "numeric", "numeric"),
         ("SELECT $1 * id FROM described", "numeric", "numeric"),
-        ("SELECT left(name, $1 + 1) FROM described", "int4", "text"),
-        ("SELECT id // $1 FROM described", "int8", "int8"),
+        ("SELECT left(name, $1 + 1) FROM described", "numeric", "text"),
+        ("SELECT id // $1 FROM described", "numeric", "int8"),
         ("SELECT amount * $1 FROM described", "numeric", "numeric"),
         ("SELECT amount - $1 FROM described", "numeric", "numeric"),
         ("SELECT sold_at + $1 FROM described", "interval", "timestamp"),
         ("SELECT sold_at - $1 FROM described", "timestamp", "interval"),
-        ("SELECT sold_at::date - $1 FROM described", "int4", "date"),
+        ("SELECT sold_at::date - $1 FROM described", "date", "int4"),
         ("SELECT name || $1 FROM described", "text", "text"),
         ("SELECT $1 || name || $1 FROM described", "text", "text"),
-        ("FROM generate_series(1, $1)", "int4", "int4"),
+        ("FROM generate_series(1, $1)", "int8", "int8"),
         ("SELECT date_trunc($1, sold_at) FROM described", "text", "timestamp"),
-        ("SELECT $1::INTEGER IS NULL OR id = $1 FROM described", "int8", "bool"),
+        ("SELECT $1::INTEGER IS NULL OR id = $1 FROM described", "int4", "bool"),
         ("SELECT id * $1, amount * $1 FROM described", "numeric", "numeric"),
         ("SELECT TRY_CAST($1 AS INTEGER)", "text", "int4"),
     ],
@@ -312,10 +312,11 @@ def test_a_parameter_keeps_its_earlier_type_beside_a_time(db, condition, value):
     assert db.execute(query, {"p": value}).fetchone() == (1,)
 
 
-def test_a_date_less_a_parameter_takes_days_or_a_date(db):
-    query = "SELECT DATE '2026-01-31' - %s = %s"
-    for _ in range(3):
-        assert one(db, query, "30", "2026-01-01") is one(db, query, "2026-01-01", "30") is True
+def test_a_date_less_a_parameter_takes_a_date_or_days_with_a_cast(db):
+    assert one(db, "SELECT DATE '2026-01-31' - %s = %s", "2026-01-01", "30") is True
+    assert one(db, "SELECT DATE '2026-01-31' - %s::int = %s", "30", "2026-01-01") is True
+    with pytest.raises(psycopg.DataError):
+        one(db, "SELECT DATE '2026-01-31' - %s", "30")
 
 
 @pytest.mark.parametrize("unit", [0, 3])

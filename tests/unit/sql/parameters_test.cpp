@@ -29,7 +29,7 @@ class ParametersTest : public EngineFixture {
     const auto promised = *description.columns;
     // As Conversation::TypeOpenParameters does.
     for (size_t i = 0; i < parameters.size(); ++i) {
-      if (description.parameters[i] == pgtypes::oid::kNumeric) parameters[i].type = pgtypes::oid::kNumeric;
+      if (parameters[i].type == pgtypes::oid::kOpen) parameters[i].described = description.parameters[i];
     }
     const auto cursor = Start(text, parameters);
     EXPECT_EQ(TypesOf(cursor->columns()), TypesOf(promised));

@@ -1,0 +1,149 @@
+"""Untyped parameters get PostgreSQL's types and answers, except that a number in arithmetic takes a fraction."""
+
+import itertools
+
+import psycopg
+import pytest
+from psycopg.adapt import Transformer
+
+# Each column's type and value, and another value.
+COLUMNS = {
+    "small": ("smallint", "7", "2"),
+    "qty": ("int", "25000", "7"),
+    "big": ("bigint", "5000000000", "3"),
+    "price": ("numeric(10, 2)", "1999.99", "2"),
+    "ratio": ("float8", "0.25", "2"),
+    "s": ("text", "007", "08"),
+    "d": ("date", "2026-03-09", "2026-03-02"),
+    "ts": ("timestamp", "2026-03-09 10:00", "2026-03-02 08:30"),
+    "tz": ("timestamptz", "2026-03-09 10:00+01", "2026-03-02 08:30-05"),
+    "span": ("interval", "2 days", "3 hours"),
+    "flag": ("boolean", "true", "false"),
+    "bytes": ("bytea", r"\x00ff", r"\x41"),
+}
+NUMBERS = ["small", "qty", "big", "price", "ratio"]
+ANY_COLUMN = [
+    "{} = $1",
+    "$1 < {}",
+    "{} BETWEEN $1 AND $2",
+    "{} IN ($1, $2)",
+    "{} IS DISTINCT FROM $1",
+    "({}, 1) > ($1, 0)",
+    "coalesce($1, {})",
+    "nullif({}, $1)",
+    "greatest({}, $1)",
+    "CASE WHEN qty > 0 THEN $1 ELSE {} END",
+    "CASE {} WHEN $1 THEN 1 ELSE 0 END",
+    "$1 IN (SELECT {} FROM t)",
+    "(SELECT count(*) FROM (SELECT {} FROM t UNION SELECT $1) u)",
+    "EXISTS (SELECT 1 FROM t u WHERE t.{} <> $1)",
+    "lag({}, 1, $1) OVER ()",
+    "{} = $1 OR $1 IS NULL",
+]
+ARITHMETIC = ["{} + $1", "$1 - {}", "{} * $1", "{} / $1", "{} * coalesce($1, 1)", "{} * nullif($1, 0)", "{} * $1 > $2"]
+OTHERS = {
+    "$1": ["007"],
+    "$1 = $2": ["10", "10.0"],
+    "coalesce($1, $2) > coalesce($2, $1), abs($3)": ["10", "9", "1"],
+    "d - $1": ["2026-03-02"],
+    "ts - $1": ["2026-03-02 08:00"],
+    "ts + $1": ["1 day"],
+    "d + 7 * $1": ["2"],
+    "d - $1::int": ["7"],
+    "$1 * span": ["1.5"],
+    "d <= $1::date, age($1, d)": ["2026-03-11"],
+    "qty * $1 / 9": ["2"],
+    "qty % $1": ["7"],
+    "qty * $1::int": ["2"],
+    "round(price, $1)": ["1"],
+    "round(qty * $1 / 3.0, $2)": ["2", "1"],
+    "sqrt($1)": ["2.25"],
+    "s || $1": ["1"],
+    "s LIKE $1": ["0%"],
+    "s ~ $1": ["^0+"],
+    "replace(s, $1, $2)": ["0", "1"],
+    "substr(s, $1, $2)": ["2", "1"],
+    "substr(s, $1 + 1)": ["1"],
+    "lpad(s, $1, $2)": ["5", "1"],
+    "split_part(s, $1, $2)": ["0", "3"],
+    "date_trunc($1, ts)": ["month"],
+    "to_char(ts, $1)": ["YYYY"],
+    "tz AT TIME ZONE $1": ["UTC"],
+    "make_date($1, $2, $3)": ["2026", "3", "9"],
+    "qty = ANY($1)": ["{1,25000}"],
+    "s <> ALL($1)": ["{a,007}"],
+    "NOT $1": ["true"],
+    "(SELECT string_agg(s, $1) FROM t)": [","],
+    "(SELECT percentile_cont($1) WITHIN GROUP (ORDER BY ratio) FROM t)": ["0.5"],
+    "(SELECT sum(qty) FROM t HAVING count(*) >= $1)": ["1"],
+    "(SELECT qty FROM t LIMIT $1 OFFSET ($2 - 1) * $1)": ["1", "1"],
+    "(SELECT count(*) FROM generate_series(1, $1))": ["3"],
+    "ntile($1) OVER ()": ["2"],
+    "sum(qty) OVER (ORDER BY d ROWS $1 PRECEDING)": ["2"],
+}
+# Either holds every value of the other that the statement could take.
+AS_GOOD = {"int2": {"int4"}, "int4": {"int8"}, "float8": {"numeric"}}
+
+
+def cases():
+    for forms, columns in ((ANY_COLUMN, COLUMNS), (ARITHMETIC, NUMBERS)):
+        for form, column in itertools.product(forms, columns):
+            yield form.format(column), [COLUMNS[column][2]] * (2 if "$2" in form else 1)
+    yield from OTHERS.items()
+
+
+@pytest.fixture(scope="module")
+def both(cluster, postgres_dsn):
+    with cluster.connect() as varve, psycopg.connect(postgres_dsn, autocommit=True) as postgres:
+        for db in (varve, postgres):
+            db.execute("SET timezone = 'Europe/Berlin'")
+            values = ", ".join(f"'{value}'::{type} AS {name}" for name, (type, value, _) in COLUMNS.items())
+            db.execute(f"CREATE TABLE t AS SELECT {values}")
+        yield varve, postgres
+
+
+def checked(result):
+    assert not result.error_message
+    return result
+
+
+def rows(db, result):
+    reader = Transformer(db)
+    reader.set_pgresult(checked(result))
+    return reader.load_rows(0, result.ntuples, tuple)
+
+
+def prepare(db, query):
+    checked(db.pgconn.prepare(b"", query))
+    description = checked(db.pgconn.describe_prepared(b""))
+    return [db.adapters.types[description.param_type(i)].name for i in range(description.nparams)]
+
+
+@pytest.mark.parametrize(("columns", "values"), list(cases()))
+def test_types_and_answers_are_postgresql_s(both, columns, values):
+    varve, postgres = both
+    query, sent = f"SELECT {columns} FROM t".encode(), [value.encode() for value in values]
+    theirs = prepare(postgres, query)
+    expected = rows(postgres, postgres.pgconn.exec_prepared(b"", sent))
+    computes = any(f" {operator} " in columns for operator in "+-*/%") or "greatest" in columns
+    for own, their in zip(prepare(varve, query), theirs, strict=True):
+        is_uncut = computes and their.startswith("int") and own == "numeric"
+        assert own == their or own in AS_GOOD.get(their, ()) or is_uncut
+    assert rows(varve, varve.pgconn.exec_prepared(b"", sent)) == expected
+    undescribed = rows(varve, varve.pgconn.exec_params(query, sent))
+    assert undescribed == expected
+    assert list(map(type, undescribed[0])) == list(map(type, expected[0]))
+
+
+@pytest.mark.parametrize("column", NUMBERS[:3])
+@pytest.mark.parametrize(
+    "form", [*ARITHMETIC, "{} * CASE WHEN flag THEN $1 ELSE 1 END", "least({}, $1)", "power({}, $1)"]
+)
+def test_a_fraction_in_arithmetic_is_not_cut(both, form, column):
+    varve, postgres = both
+    query = f"SELECT {form.format(column)} FROM t"
+    [(expected,)] = postgres.execute(query.replace("$1", "0.5").replace("$2", "0.5")).fetchall()
+    types = prepare(varve, query.encode())
+    assert set(types) <= {"numeric", "float8"}
+    [(answer,)] = rows(varve, varve.pgconn.exec_prepared(b"", [b"0.5"] * len(types)))
+    assert float(answer) == pytest.approx(float(expected))
