@@ -120,6 +120,7 @@ def test_a_column_whose_scale_was_inferred_does_not_round(both, write, parameter
 def test_the_types_of_columns_that_a_query_makes(both):
     types = {
         **{"a": (12, 2), "a::numeric(20,1)": (20, 1), "0.0": (38, 20), "n::numeric": (38, 20), "a / b": (38, 20)},
+        "CASE WHEN n > 0 THEN (-9e27)::numeric(38,10) END": (38, 10),
         **{"n / 100.0": (37, 2), "round(b, 1)": (37, 1), "coalesce(a, 0)": (37, 2), "sum(n::bigint) OVER ()": (37, 0)},
     }
     columns = ", ".join(f'{value} AS "{value}"' for value in types)

@@ -31,9 +31,20 @@ enum class Scale : uint8_t {
   kIncidental,  // From constants or integers.
   kComputed,
   kDeclared,  // By a table or a cast.
+  kWidest,    // From a type that was declared with 38 digits, and may need them all.
 };
 
-Scale OfAlternatives(Scale one, Scale other) { return one == other ? one : Scale::kComputed; }
+Scale OfAlternatives(Scale one, Scale other) {
+  return one == other || std::max(one, other) == Scale::kWidest ? std::max(one, other) : Scale::kComputed;
+}
+
+Scale OfDeclared(const LogicalType& type) {
+  const auto is_widest = [](const LogicalType& part) {
+    return KindOf(part) == Kind::kNumeric && DigitsOf(part).all() >= embedded::kMostDigits &&
+           !embedded::IsNumericType(part);
+  };
+  return duckdb::TypeVisitor::Contains(type, is_widest) ? Scale::kWidest : Scale::kDeclared;
+}
 
 class ScaleFinder {
  public:
@@ -104,15 +115,11 @@ class ScaleFinder {
     const bool is_wide_integer = expression.return_type.id() == LogicalTypeId::HUGEINT;
     if (!is_wide_integer && !duckdb::TypeVisitor::Contains(expression.return_type, LogicalTypeId::DECIMAL))
       return Scale::kIncidental;
-    switch (expression.GetExpressionClass()) {
-      case ExpressionClass::BOUND_COLUMN_REF:
-        return OfColumn(expression.Cast<duckdb::BoundColumnRefExpression>().binding);
-      case ExpressionClass::BOUND_FUNCTION:
-        if (!is_wide_integer && !expression.IsFoldable()) return Scale::kComputed;
-        break;
-      default:
-        if (IsWrittenCast(expression)) return is_wide_integer ? Scale::kIncidental : Scale::kDeclared;
+    if (expression.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF) {
+      const Scale scale = OfColumn(expression.Cast<duckdb::BoundColumnRefExpression>().binding);
+      return scale == Scale::kDeclared ? OfDeclared(expression.return_type) : scale;
     }
+    if (IsWrittenCast(expression)) return OfDeclared(expression.return_type);
     // The sum of bigints is a numeric too.
     const bool aggregates =
         expression.GetExpressionClass() == ExpressionClass::BOUND_AGGREGATE || expression.IsWindow();
@@ -121,7 +128,9 @@ class ScaleFinder {
       const bool sums_bigints = is_wide_integer && aggregates && operand.return_type.id() == LogicalTypeId::BIGINT;
       scale = OfAlternatives(scale, sums_bigints ? Scale::kComputed : Of(operand));
     });
-    return scale;
+    const bool computes = expression.GetExpressionClass() == ExpressionClass::BOUND_FUNCTION && !is_wide_integer &&
+                          !expression.IsFoldable();
+    return computes ? OfAlternatives(scale, Scale::kComputed) : scale;
   }
 
   duckdb::column_binding_map_t<Scale> columns_;
@@ -169,7 +178,7 @@ void ChooseColumnScales(LogicalOperator& query, duckdb::vector<LogicalType>& typ
   if (std::ranges::none_of(types, [](const LogicalType& type) { return KindOf(type) == Kind::kNumeric; })) return;
   const std::vector<Scale> scales = ScaleFinder().Visit(query);
   for (size_t i = 0; i < types.size(); ++i) {
-    if (scales.at(i) == Scale::kDeclared || KindOf(types[i]) != Kind::kNumeric || embedded::IsNumericType(types[i]))
+    if (scales.at(i) >= Scale::kDeclared || KindOf(types[i]) != Kind::kNumeric || embedded::IsNumericType(types[i]))
       continue;
     if (types[i].IsIntegral() && scales[i] != Scale::kComputed) continue;
     const int places = DigitsOf(types[i]).places;
