@@ -1,0 +1,102 @@
+"""The loads, corrections and changes of dimensions that go on beside the queries."""
+
+import random
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import psycopg
+
+from bench.retail.data import DAYS, SUBCATEGORIES, Retailer
+
+BASKETS_A_LOAD = 300
+MERGE = """MERGE INTO sales USING fixes ON sales.line_id = fixes.line_id AND sales.sale_date = fixes.sale_date
+WHEN MATCHED THEN UPDATE SET discount_amount = fixes.discount_amount, net_amount = fixes.net_amount,
+  revision = fixes.revision
+WHEN NOT MATCHED THEN INSERT VALUES ({values})"""
+
+
+@dataclass
+class Write:
+    kind: str  # load, correction or dimension
+    due: float  # In seconds from the start.
+    sql: str = ""
+    rows: Path | None = None  # As CSV.
+    # Once it is acknowledged.
+    version: int | None = None
+    began: float = 0
+    acknowledged: float = 0
+
+    def apply(self, db: psycopg.Connection[Any]) -> None:
+        self.began = time.monotonic()
+        if self.kind == "correction":
+            db.execute("CREATE OR REPLACE TEMP TABLE fixes AS SELECT * FROM sales LIMIT 0")
+        if self.rows:
+            table = "fixes" if self.kind == "correction" else "sales"
+            with db.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv, HEADER)".encode()) as copy:
+                copy.write(self.rows.read_bytes())
+        if self.sql:
+            db.execute(self.sql.encode())
+        self.acknowledged = time.monotonic()
+        self.version = int(db.info.parameter_status("varve.version") or "")
+
+
+def correction_query(retailer: Retailer, rng: random.Random, revision: int) -> str:
+    """Reprices a fifth of one store's past day, and adds a line that was missed to a few of its baskets."""
+    a_day = retailer.baskets // DAYS
+    first = retailer.baskets - a_day * (2 + int(60 * rng.random() ** 2))
+    return f"""WITH chosen AS (
+          SELECT * REPLACE (discount_amount + 0.05 AS discount_amount, net_amount - 0.05 AS net_amount,
+            {revision} AS revision)
+          FROM ({retailer.sales_query(f"range({first}, {first + a_day})")})
+          WHERE store_id = {rng.randint(1, retailer.stores)} AND hash(line_id + {revision}) % 5 = 0)
+        FROM chosen UNION ALL
+        SELECT * REPLACE (line_id + 14 AS line_id, 15 AS line_no)
+        FROM chosen WHERE line_no = 1 AND basket_id % 10 = 0"""
+
+
+def dimension_change(retailer: Retailer, rng: random.Random, number: int) -> str:
+    product, store = rng.randint(1, retailer.products), rng.randint(1, retailer.stores)
+    return [
+        f"UPDATE products SET supplier_id = {rng.randint(1, retailer.suppliers)} WHERE product_id = {product}",
+        f"UPDATE stores SET manager = 'Manager {store}-{number}' WHERE store_id = {store}",
+        f"UPDATE products SET subcategory_id = {rng.randint(1, SUBCATEGORIES)} WHERE product_id = {product}",
+        f"UPDATE stores SET area = 'Area {rng.randint(1, retailer.areas)}' WHERE store_id = {store}",
+    ][number % 4]
+
+
+def plan_writes(retailer: Retailer, periods: dict[str, float], seconds: float, seed: int, folder: Path) -> list[Write]:
+    rng = random.Random(seed)
+    writes = []
+    with duckdb.connect() as db:
+        for kind, period in periods.items():
+            for number in range(int(seconds / period)):
+                write = Write(kind, (number + 0.5) * period)
+                writes.append(write)
+                if kind == "dimension":
+                    write.sql = dimension_change(retailer, rng, number)
+                    continue
+                if kind == "load":
+                    first = retailer.baskets + number * BASKETS_A_LOAD
+                    rows = db.sql(retailer.sales_query(f"range({first}, {first + BASKETS_A_LOAD})"))
+                else:
+                    rows = db.sql(correction_query(retailer, rng, number + 1))
+                    write.sql = MERGE.format(values=", ".join(f"fixes.{name}" for name in rows.columns))
+                write.rows = folder / f"{kind}-{number}.csv"
+                rows.write_csv(str(write.rows))
+    return writes
+
+
+def keep_writing(db: psycopg.Connection[Any], writes: list[Write], start: float, end: float) -> None:
+    """A write that is refused for overload or a conflict stays unacknowledged. Any other error ends the run."""
+    for write in writes:
+        time.sleep(max(start + write.due - time.monotonic(), 0))
+        if time.monotonic() > end:
+            return
+        try:
+            write.apply(db)
+        except psycopg.Error as error:
+            if not (error.sqlstate or "").startswith(("53", "40001")):
+                raise
