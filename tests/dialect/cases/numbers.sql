@@ -22,6 +22,7 @@ FROM (VALUES (10.25), (10.50)) t(amount);
 
 SELECT a * r, a + r, round(a * r * r, 3) FROM (SELECT 1e12::numeric(18,4), 157.25::numeric(18,8)) t(a, r);
 SELECT (amount / 7)::text, qty / 10.0 || '%', concat(coalesce(amount, 0)), CASE WHEN qty > 0 THEN 1.5 ELSE amount END::text FROM s;
+SELECT format('%s', amount / nullif(qty, 0)), concat_ws(' ', amount / 3, 1) FROM s;
 SELECT sum(length(raw)) / count(*), sum(DATE '2024-03-01' + qty - DATE '2024-01-01') / 7 FROM s;
 SELECT round((amount / 3) * (amount / 7), 12) FROM s;
 WITH RECURSIVE g (n, balance, earlier, product, fixed) AS (

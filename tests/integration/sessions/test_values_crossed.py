@@ -77,7 +77,7 @@ ARITHMETIC = {
     "{c} % {v}": remainder,
     "{v} % {c}": lambda c, v: remainder(v, c),
 }
-# These give a DOUBLE, or cut whole numbers, so they are held against the same value as a typed constant.
+# These round, or cut whole numbers, so they are held against the same value as a typed constant.
 DIVISIONS = ["{c} / {v}", "{v} / {c}", "{c} // {v}", "{v} // {c}", "{c} ^ {v}"]
 
 INTEGERS = [sign + name for sign in ("", "U") for name in ("TINYINT", "SMALLINT", "INTEGER", "BIGINT", "HUGEINT")]
@@ -186,7 +186,9 @@ def test_arithmetic_is_exact(db, column_type, own, values):
         if expression in ARITHMETIC:
             return Fraction(got) == ARITHMETIC[expression](Fraction(own), Fraction(value))
         constant = ask(db, expression, column, value, (f"{Decimal(value):f}", None))
-        return constant is not None and float(got) == pytest.approx(float(constant), rel=1e-15)
+        # As in PostgreSQL, a real beside an untyped value stays a real, but beside a number it becomes a double.
+        tolerance = 1e-7 if column_type == "REAL" else 1e-15
+        return constant is not None and float(got) == pytest.approx(float(constant), rel=tolerance)
 
     assert min(cross(db, column, NUMERIC, values, [*ARITHMETIC, *DIVISIONS], is_right).values()) > 0.5
 
@@ -222,8 +224,11 @@ def constant_of(value, column_type, expression):
     if joins_text or column_type.startswith(("VARCHAR", "ENUM")):
         return f"'{value}'::VARCHAR"
     if re.fullmatch(r"[\d.]+", value) and (column_type != "BIT" or "<<" in expression or ">>" in expression):
-        return value
-    if "day" in value or (column_type == "TIME" and re.search(" [-+] ", expression)):
+        # As in PostgreSQL, a real takes a real, and the power of an integer is a float.
+        if " ^ " in expression and column_type in set(INTEGERS) - {"UBIGINT", "HUGEINT"} | {"BIGNUM"}:
+            return f"{value}::DOUBLE"
+        return f"{value}::REAL" if column_type == "REAL" else value
+    if "day" in value or (column_type == "TIME" and " + " in expression):
         return f"'{value}'::INTERVAL"
     return f"'{value}'::{'TIMESTAMP' if column_type in ('TIMESTAMP_S', 'TIMESTAMP_MS') else column_type}"
 

@@ -90,7 +90,7 @@ Bound ConvertResult(ClientContext& connection, const std::string& aggregate, con
   if (aggregate.starts_with("stddev")) return BindNumericOfDeviation(std::move(result), DigitsOf(argument).places);
   if (!aggregate.starts_with("var")) return result;
   const bool is_large =
-      2 * DigitsOf(argument).whole > kMostDigits - kNumericPlaces && !embedded::IsNumericType(argument);
+      DigitsOf(argument).whole > DigitsOf(LogicalType::INTEGER).whole && !embedded::IsNumericType(argument);
   return BindNumericOfFloat(std::move(result), is_large ? kLargeVariancePlaces : kNumericPlaces);
 }
 

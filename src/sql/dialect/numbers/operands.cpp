@@ -110,15 +110,14 @@ bool IsWrittenCast(const duckdb::Expression& expression) {
 
 void Settle(duckdb::ClientContext& connection, Bound& operand, const LogicalType& neighbour) {
   if (KindOf(operand) != Kind::kUntyped || !neighbour.IsNumeric()) return;
-  if (operand->return_type.id() == LogicalTypeId::VARCHAR && IsExact(KindOf(neighbour))) {
+  if (operand->return_type.id() == LogicalTypeId::VARCHAR && !neighbour.IsFloating()) {
     const duckdb::WrittenNumber number(operand->Cast<duckdb::BoundConstantExpression>().value.ToString());
     if (number.IsValid()) {
-      operand =
-          BindConstant(KindOf(neighbour) == Kind::kInteger && number.IsWhole() ? number.Integer() : number.Exact());
+      operand = BindConstant(neighbour.IsIntegral() && number.IsWhole() ? number.Integer() : number.Exact());
       return;
     }
   }
-  CastInPlace(connection, operand, neighbour);
+  if (KindOf(neighbour) != Kind::kOther) CastInPlace(connection, operand, neighbour);
 }
 
 }  // namespace varve::sql::dialect

@@ -42,20 +42,12 @@ Bound BindTextWithPlacesByRow(duckdb::ClientContext& connection, Bound value) {
   return value;
 }
 
-void BeforeCastToText(duckdb::ClientContext& connection, Bound& operand, const LogicalType& target, bool = false) {
+void BeforeCastToText(duckdb::ClientContext& connection, Bound& operand, const LogicalType& target, bool) {
   if (IsText(target) && HasPlacesByRow(*operand)) operand = BindTextWithPlacesByRow(connection, std::move(operand));
-}
-
-Bound ResolveConcat(duckdb::ClientContext& connection, Arguments& arguments) {
-  for (Bound& argument : arguments) BeforeCastToText(connection, argument, LogicalType::VARCHAR);
-  return nullptr;
 }
 
 }  // namespace
 
-void AddShownPlaces(Rules& rules) {
-  rules.OnCast(BeforeCastToText);
-  for (const char* name : {"concat", "concat_ws"}) rules.Add(Replacing(name), ResolveConcat);
-}
+void AddShownPlaces(Rules& rules) { rules.OnCast(BeforeCastToText); }
 
 }  // namespace varve::sql::dialect
