@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
+#include "embedded/jsonb.h"
 
 namespace varve::embedded {
 namespace {
@@ -57,6 +58,7 @@ void SetDefault(Column& column, const Value& value) {
   if (!IntoDuckDb([&] { return WithPostgresBytes(value, type).DefaultTryCastAs(type, cast, &problem); })) {
     throw Error(sqlstate::kInvalidText, "the default of column \"{}\" does not fit {}", column.name(), column.type());
   }
+  if (IsJsonb(type)) cast = AsJsonb(duckdb::StringValue::Get(cast));
   if (const auto length = TextLength::Of(column)) cast = std::string(length.Fit(duckdb::StringValue::Get(cast)));
   column.set_default_value(duckdb::StringValue::Get(cast.DefaultCastAs(duckdb::LogicalType::VARCHAR)));
 }

@@ -11,6 +11,7 @@
 #include "base/text.h"
 #include "catalog/limits.h"
 #include "embedded/instance.h"
+#include "embedded/jsonb.h"
 
 namespace varve::embedded {
 namespace {
@@ -23,8 +24,8 @@ constexpr size_t kMaxRememberedTypes = 4096;
 // The parser leaves the names of extensions' types for a catalog to resolve.
 LogicalType ResolveJson(const LogicalType& type) {
   return duckdb::TypeVisitor::VisitReplace(type, [](const LogicalType& part) {
-    const bool json = part.id() == LogicalTypeId::USER && Lowercase(duckdb::UserType::GetTypeName(part)) == "json";
-    return json ? LogicalType::JSON() : part;
+    const std::string name = part.id() == LogicalTypeId::USER ? Lowercase(duckdb::UserType::GetTypeName(part)) : "";
+    return name == "json" ? LogicalType::JSON() : name == "jsonb" ? JsonbType() : part;
   });
 }
 
@@ -99,7 +100,7 @@ LogicalType ParseType(const std::string& text) {
 std::string ColumnTypeText(const LogicalType& type, const std::string& column) {
   const LogicalType resolved = ResolveJson(type);
   duckdb::TypeVisitor::Contains(resolved, [&](const LogicalType& part) {
-    if (IsStorable(part)) return false;
+    if (IsStorable(part) || IsJsonb(resolved)) return false;
     if (duckdb::PostgresSpellings::IsOpenNumeric(part)) {
       throw Error(sqlstate::kNotSupported, "column \"{}\": NUMERIC needs a precision and a scale, as in NUMERIC(18, 4)",
                   column);

@@ -189,6 +189,11 @@ Codec TextCodec(TypeOid type) {
   }
 }
 
+void AppendBinaryJsonb(std::string& out, string_t text) {
+  out += '\1';  // The format's version.
+  out.append(text.GetData(), text.GetSize());
+}
+
 Codec BinaryCodec(TypeOid type) {
   const LogicalType stored = type == oid::kNumeric ? LogicalType::VARCHAR : *TypeOfOid(type);
   switch (type) {
@@ -217,6 +222,8 @@ Codec BinaryCodec(TypeOid type) {
       return MakeCodec<duckdb::timestamp_t, AppendBinaryTimestamp>(stored);
     case oid::kInterval:
       return MakeCodec<duckdb::interval_t, AppendBinaryInterval>(stored);
+    case oid::kJsonb:
+      return MakeCodec<string_t, AppendBinaryJsonb>(stored);
     default:
       return VerbatimCodec(stored);
   }

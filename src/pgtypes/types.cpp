@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "embedded/jsonb.h"
 #include "pgtypes/object_reference.h"
 #include "pgtypes/oids.h"
 
@@ -76,7 +77,7 @@ TypeOid OidOf(const LogicalType& type) {
     case Id::TIMESTAMP_NS:
       return oid::kTimestamp;
     case Id::VARCHAR:
-      return type.IsJSONType() ? oid::kJson : oid::kText;
+      return type.IsJSONType() ? oid::kJson : embedded::IsJsonb(type) ? oid::kJsonb : oid::kText;
     case Id::LIST:
       return OidOfList(duckdb::ListType::GetChildType(type));
     case Id::ARRAY:

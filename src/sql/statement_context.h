@@ -42,7 +42,8 @@ struct StatementContext {
   std::shared_ptr<Exchange> exchange;  // Describe needs it only for a PIVOT without an IN list.
   std::shared_ptr<Cancellation> cancel;
   ClientFacts client;
-  Timestamp now;
+  Timestamp now;  // When its transaction began.
+  Timestamp began_at;
   // Those that `client` has not taken. The time zone among them must have passed Engine::CheckSetting.
   SettingValues settings;
   // For pg_cancel_backend() and pg_terminate_backend(). Returns whether there is such a connection.

@@ -174,6 +174,7 @@ sql::StatementContext SessionState::Context(const std::shared_ptr<QueryRun>& run
   sql::SettingValues values = StatementSettings();
   sql::ClientFacts client(user_.name, process_id_);
   client.TakeFrom(values);
+  const Timestamp now = WallNow();
   return {.snapshot = snapshot,
           .as_of = as_of,
           .system_tables = SystemTables(
@@ -181,7 +182,8 @@ sql::StatementContext SessionState::Context(const std::shared_ptr<QueryRun>& run
           .exchange = WarehouseExchange(services_, snapshot, settings(), run),
           .cancel = run->cancel(),
           .client = std::move(client),
-          .now = transaction_->began_at().value_or(WallNow()),
+          .now = transaction_->began_at().value_or(now),
+          .began_at = now,
           .settings = std::move(values),
           .signal =
               [&signals = services_.signals, only_user](int32_t pid, bool terminate) {

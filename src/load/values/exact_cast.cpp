@@ -13,6 +13,7 @@
 
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
+#include "embedded/jsonb.h"
 #include "embedded/text_length.h"
 #include "load/support/session.h"
 #include "load/support/vector_leaves.h"
@@ -280,6 +281,7 @@ std::string Shown(const std::string& text) {
 }
 
 void RegisterExactCast(duckdb::DatabaseInstance& database) {
+  embedded::InstallJsonb(database);
   duckdb::ExtensionLoader loader(database, "varve");
   const auto empty_as_null = [](duckdb::DataChunk& arguments, duckdb::ExpressionState&, Vector& result) {
     EmptyAsNull(arguments.data[0], arguments.size(), result);

@@ -66,6 +66,17 @@ Bound ProcessId(Input& input) {
       StatementState::Find(input.context)->context.client.process_id());
 }
 
+duckdb::ScalarFunction StatementTimeFunction() {
+  duckdb::ScalarFunction function("statement_timestamp", {}, LogicalType::TIMESTAMP_TZ, nullptr);
+  function.bind_expression = [](Input& input) -> Bound {
+    const Timestamp start = StatementState::Find(input.context)->context.began_at;
+    return duckdb::make_uniq<duckdb::BoundConstantExpression>(
+        duckdb::Value::TIMESTAMPTZ(duckdb::timestamp_tz_t(start.time_since_epoch().count())));
+  };
+  function.stability = duckdb::FunctionStability::CONSISTENT_WITHIN_QUERY;
+  return function;
+}
+
 template <bool kTerminate>
 void Signal(duckdb::DataChunk& arguments, duckdb::ExpressionState& state, duckdb::Vector& result) {
   const StatementContext& session = StatementState::Find(state.GetContext())->context;
@@ -116,6 +127,7 @@ void ReplaceSessionFunctions(ClientContext& connection) {
     AddFunction(connection, ReplaceFunction(connection, name, bind));
   }
   AddBackendFunctions(connection);
+  AddFunction(connection, StatementTimeFunction());
   AddFunction(connection, FieldCheckFunction());
   for (const duckdb::ScalarFunction& function : FunctionsOfOldViews()) AddFunction(connection, function);
   for (const char* name : {"current_role", "current_user", "session_user"}) {

@@ -38,9 +38,22 @@ class Row {
   size_t row_;
 };
 
-// A function that is computed a row at a time, by `body`, which gives a std::string, a duckdb::Value or what a vector
-// of `type` holds, and may throw varve::Error. Each thread has its own copy of it, in which it may keep something
-// between rows. A NULL argument gives NULL, unless `nulls` says otherwise.
+template <typename Result>
+void SetResult(duckdb::Vector& results, size_t row, const Result& value) {
+  if constexpr (std::same_as<Result, duckdb::Value>) {
+    results.SetValue(row, value);
+  } else if constexpr (requires { value.has_value(); }) {
+    value ? SetResult(results, row, *value) : duckdb::FlatVector::SetNull(results, row, true);
+  } else if constexpr (std::convertible_to<Result, std::string_view>) {
+    SetResult(results, row, duckdb::StringVector::AddStringOrBlob(results, value.data(), value.size()));
+  } else {
+    duckdb::FlatVector::GetData<Result>(results)[row] = value;
+  }
+}
+
+// A function that is computed a row at a time, by `body`, which may throw varve::Error. It gives a duckdb::Value, a
+// string or what a vector of `type` holds, the last two perhaps as an optional. Each thread has its own copy of it, in
+// which it may keep something between rows. A NULL argument gives NULL, unless `nulls` says otherwise.
 template <typename Body>
 duckdb::ScalarFunction ByRow(const std::string& name, duckdb::vector<duckdb::LogicalType> parameters,
                              const duckdb::LogicalType& type, Body body,
@@ -59,13 +72,8 @@ duckdb::ScalarFunction ByRow(const std::string& name, duckdb::vector<duckdb::Log
         const Row row({columns.get(), input.ColumnCount()}, i);
         if (skips_nulls && std::ranges::any_of(std::views::iota(0UZ, row.size()), std::bind_front(&Row::IsNull, row))) {
           duckdb::FlatVector::SetNull(result, i, true);
-        } else if constexpr (std::same_as<std::invoke_result_t<Body, Row>, std::string>) {
-          duckdb::FlatVector::GetData<duckdb::string_t>(result)[i] =
-              duckdb::StringVector::AddStringOrBlob(result, (*own)(row));
-        } else if constexpr (std::same_as<std::invoke_result_t<Body, Row>, duckdb::Value>) {
-          result.SetValue(i, (*own)(row));
         } else {
-          duckdb::FlatVector::GetData<std::invoke_result_t<Body, Row>>(result)[i] = (*own)(row);
+          SetResult(result, i, (*own)(row));
         }
       }
     });

@@ -11,6 +11,7 @@
 
 #include "base/memory/budget.h"
 #include "embedded/instance.h"
+#include "embedded/jsonb.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
 #include "sql/dialect/walk.h"
@@ -80,6 +81,7 @@ void ApplyRules(duckdb::SQLStatement& statement) {
 }
 
 void InstallFunctions(duckdb::DatabaseInstance& database) {
+  embedded::InstallJsonb(database);
   duckdb::PostgresDialect::before_cast = BeforeCast;
   const auto transaction = duckdb::CatalogTransaction::GetSystemTransaction(database);
   duckdb::Catalog& catalog = duckdb::Catalog::GetSystemCatalog(database);

@@ -11,6 +11,7 @@ void AddArrayFunctions(Rules& rules);
 void AddArrays(Rules& rules);
 void AddByteFunctions(Rules& rules);
 void AddFormat(Rules& rules);
+void AddJson(Rules& rules);
 void AddNulls(Rules& rules);
 void AddNumbers(Rules& rules);
 void AddPatterns(Rules& rules);
@@ -26,6 +27,7 @@ inline constexpr std::array kSubjects = {
     AddArrays,
     AddByteFunctions,
     AddFormat,
+    AddJson,
     AddNulls,
     AddNumbers,
     AddPatterns,

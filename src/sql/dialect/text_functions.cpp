@@ -96,6 +96,8 @@ constexpr const char* kMacros = R"sql(
 CREATE MACRO "pg:btrim"(x) AS pg_trim(x), (x, characters) AS trim(x, characters);
 CREATE MACRO "pg:lpad"(x, n) AS lpad(x, n, ' '), (x, n, filler) AS lpad(x, n, filler);
 CREATE MACRO "pg:rpad"(x, n) AS rpad(x, n, ' '), (x, n, filler) AS rpad(x, n, filler);
+-- The parser puts this mark on what follows FROM.
+CREATE MACRO "from position"(start) AS start;
 CREATE MACRO pg_overlay(x, y, start, n) AS CASE WHEN start < 1 THEN error('overlay needs a position of 1 or more')
   ELSE left(x, start - 1) || y || substring_from(x, start + n) END;
 CREATE MACRO "overlay"(x, y, start) AS pg_overlay(x, y, start, length(y)), (x, y, start, n) AS pg_overlay(x, y, start, n);

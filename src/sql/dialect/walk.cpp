@@ -33,8 +33,9 @@ class Walker {
     }
   }
 
- private:
   void All(auto&... parts) const { (Visit(parts), ...); }
+
+ private:
   template <typename Part>
   void Visit(duckdb::vector<Part>& parts) const {
     for (Part& part : parts) Visit(part);
@@ -108,5 +109,6 @@ class Walker {
 }  // namespace
 
 void Walk::Over(duckdb::SQLStatement& statement) const { Walker(*this).Visit(statement); }
+void Walk::Over(duckdb::QueryNode& node) const { Walker(*this).All(node); }
 
 }  // namespace varve::sql::dialect

@@ -13,6 +13,7 @@ namespace varve::sql::dialect {
 // and lets a table be replaced. The table that a statement changes is not shown.
 struct Walk {
   void Over(duckdb::SQLStatement& statement) const;
+  void Over(duckdb::QueryNode& node) const;
 
   std::function<void(Syntax&)> expression = [](Syntax&) {};
   std::function<void(Table&)> table = [](Table&) {};

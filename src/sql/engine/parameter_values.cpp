@@ -1,5 +1,6 @@
 #include "sql/engine/parameter_values.h"
 
+#include "embedded/jsonb.h"
 #include "pgtypes/parameter.h"
 #include "pgtypes/types.h"
 
@@ -93,7 +94,7 @@ class Reader {
     const pgtypes::Parameter& parameter = parameters_[index];
     duckdb::ClientContext& connection = workspace_.connection();
     // Structs and the like travel as JSON. Left so, they would be compared as text.
-    if (IsJson(parameter.type) && parameter.bytes && UseOf(index).IsNested()) {
+    if (IsJson(parameter.type) && parameter.bytes && (UseOf(index).IsNested() || embedded::IsJsonb(UseOf(index)))) {
       return pgtypes::ParameterValue(parameter, UseOf(index), connection);
     }
     try {

@@ -20,5 +20,3 @@ UPDATE labels SET t = ARRAY[1, 2] WHERE t = 'Infinity';
 SELECT * FROM labels;
 SELECT (1, 'a b'), ROW(f, b), ARRAY[ROW(1, 'x y'), NULL] FROM v;
 SELECT y || 'b', 'abc'::"char" FROM v;
--- refused 0A000
-SELECT ts::timestamp(1) FROM v;

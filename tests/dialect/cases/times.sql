@@ -27,3 +27,9 @@ SELECT INTERVAL '90' MINUTE, INTERVAL '1.5' DAY, INTERVAL '2' YEAR, INTERVAL '1.
 SELECT day = '2024-03-10 10:00', day < '2024-03-10 10:00', ts = '2024-04-01 00:00+05', day IN ('2024-03-10 10:00'), day BETWEEN '2024-03-10T10:00:00Z' AND '2024-03-31T10:00:00Z' FROM e;
 SELECT '2024-04-01 00:00+05'::timestamp, '2024-04-01 23:00-05'::date, '10:00+05'::time, ('2024-04-01 00:00+0' || id)::timestamp FROM e;
 SELECT greatest(day, ts), least(tz, ts), coalesce(day, tz), CASE WHEN id = 1 THEN day ELSE ts END, date(tz), age(day, '2000-02-29') FROM e;
+SELECT make_interval(days => id), make_interval(1, 2, secs => 1.5), make_interval(), justify_interval(span) FROM e;
+SELECT ts::timestamp(0), ts::timestamp(1), ts::timestamp(3), ts::timestamp(2) FROM e;
+SELECT tz::timestamptz(0), ts::timestamptz(1) FROM e;
+SELECT ts::time(0) FROM e;
+-- refused 0A000
+SELECT span::interval day, span::interval year FROM e;

@@ -1,6 +1,7 @@
-// date_bin, OVERLAPS and the clocks.
+// date_bin, the rounding of a cast, OVERLAPS and the clocks.
 
 #include "sql/dialect/by_row.h"
+#include "sql/dialect/numbers/decimal.h"
 #include "sql/dialect/times/parts.h"
 
 namespace varve::sql::dialect {
@@ -14,6 +15,8 @@ using duckdb::Value;
 
 constexpr const char* kBin = "pg_bin";
 constexpr const char* kOverlaps = "pg_overlaps";
+constexpr const char* kRound = "pg_round_time";
+constexpr int64_t kYear2000 = 10957 * duckdb::Interval::MICROS_PER_DAY;
 
 // (width, time, origin). A day has 24 hours in every zone.
 timestamp_t StartOfBin(Row row) {
@@ -37,6 +40,17 @@ Bound ResolveBin(ClientContext& connection, Arguments& arguments) {
   if (arguments.size() != 3) return nullptr;
   GiveCommonTimeType(connection, std::span(arguments).last(2));
   return BindCall(connection, kBin, std::move(arguments));
+}
+
+// (time, places). The parser calls it for a cast such as timestamptz(0). A half goes away from `kOrigin`.
+template <int64_t kOrigin>
+int64_t RoundTime(Row row) {
+  const int64_t time = row.Number(0);
+  const auto unit = TenToThe(static_cast<int>(6 - std::clamp<int64_t>(row.Number(1), 0, 6)));
+  const Int128 rounded = (Int128{time} - kOrigin + (time < kOrigin ? -unit : unit) / 2) / unit * unit + kOrigin;
+  return Timestamp::IsFinite(timestamp_t(time)) && rounded == static_cast<int64_t>(rounded)
+             ? static_cast<int64_t>(rounded)
+             : time;
 }
 
 // A period holds its start but not its end. Where one of them is NULL, the other is its start.
@@ -89,7 +103,9 @@ void AddPeriods(Rules& rules) {
   rules.Add("date_bin", ResolveBin);
   for (const LogicalType type : {LogicalType::TIMESTAMP, LogicalType::TIMESTAMP_TZ}) {
     rules.Add(ByRow(kBin, {LogicalType::INTERVAL, type, type}, type, &StartOfBin));
+    rules.Add(ByRow(kRound, {type, LogicalType::BIGINT}, type, &RoundTime<kYear2000>));
   }
+  rules.Add(ByRow(kRound, {LogicalType::TIME, LogicalType::BIGINT}, LogicalType::TIME, &RoundTime<0>));
   rules.Add("overlaps", ResolveOverlaps);
   for (const LogicalType type : {LogicalType::TIME, LogicalType::TIMESTAMP, LogicalType::TIMESTAMP_TZ}) {
     rules.Add(ByRow(kOverlaps, {type, type, type, type}, LogicalType::BOOLEAN, &Overlaps,

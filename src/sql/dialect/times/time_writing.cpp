@@ -154,7 +154,7 @@ std::string WriteWord(const Moment& moment, const TemplatePiece& piece) {
   }
 }
 
-Value Write(const Moment& moment, const std::vector<TemplatePiece>& pieces) {
+std::string Write(const Moment& moment, const std::vector<TemplatePiece>& pieces) {
   std::string text;
   for (const TemplatePiece& piece : pieces) {
     if (piece.pattern == nullptr) {
@@ -172,9 +172,9 @@ Value Write(const Moment& moment, const std::vector<TemplatePiece>& pieces) {
 }
 
 // (local time, template, seconds east of UTC, the zone's name)
-Value WriteTime(TemplateSplitter& splitter, Row row) {
+std::optional<std::string> WriteTime(TemplateSplitter& splitter, Row row) {
   const auto time = row.Get<duckdb::timestamp_t>(0);
-  if (!duckdb::Timestamp::IsFinite(time) || row.Text(1).empty()) return Value();
+  if (!duckdb::Timestamp::IsFinite(time) || row.Text(1).empty()) return std::nullopt;
   const duckdb::date_t date = duckdb::Timestamp::GetDate(time);
   Moment moment{.date = date,
                 .micros = duckdb::Timestamp::GetTime(time).micros,
@@ -184,8 +184,8 @@ Value WriteTime(TemplateSplitter& splitter, Row row) {
   return Write(moment, splitter.Split(row.Text(1)));
 }
 
-Value WriteInterval(TemplateSplitter& splitter, Row row) {
-  if (row.Text(1).empty()) return Value();
+std::optional<std::string> WriteInterval(TemplateSplitter& splitter, Row row) {
+  if (row.Text(1).empty()) return std::nullopt;
   const auto span = row.Get<duckdb::interval_t>(0);
   const auto [years, months] = std::div(span.months, Interval::MONTHS_PER_YEAR);
   return Write({.year = years, .month = months, .day = span.days, .micros = span.micros}, splitter.Split(row.Text(1)));

@@ -120,9 +120,9 @@ Bound ResolveShift(const char* sign, ClientContext& connection, Arguments& argum
   return BindCall(connection, sign, std::move(arguments));
 }
 
-// age compares what the clocks showed.
+// age compares what the clocks showed. This gives that for the first of its arguments.
 Bound ResolveOnTheClock(ClientContext& connection, Arguments& arguments) {
-  if (arguments.size() != 1) return nullptr;
+  if (arguments.empty()) return nullptr;
   if (arguments[0]->return_type != LogicalType::DATE) GiveCommonTimeType(connection, arguments);
   return BindCall(connection, kFinite, BindCast(connection, std::move(arguments[0]), LogicalType::TIMESTAMP));
 }
@@ -165,7 +165,7 @@ void AddZones(Rules& rules) {
   rules.Add("pg_on_the_clock", ResolveOnTheClock);
   rules.Add(ByRow(kFinite, {LogicalType::TIMESTAMP}, LogicalType::TIMESTAMP, &RequireFinite));
   rules.AddMacros(R"(CREATE MACRO "pg:age"(a) AS age(pg_on_the_clock(a)),
-    (a, b) AS age(pg_on_the_clock(a), pg_on_the_clock(b)))");
+    (a, b) AS age(pg_on_the_clock(a, b), pg_on_the_clock(b, a)))");
 }
 
 }  // namespace varve::sql::dialect

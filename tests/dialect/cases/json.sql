@@ -1,0 +1,46 @@
+CREATE TABLE j (id int, plain json, d jsonb DEFAULT '{"b":1,"a":2}');
+INSERT INTO j VALUES (1, '{"n": 1.50, "n":2, "a": {"b":[1,  2]}, "/n": 3, "tags": ["x", "y"]}', '{"tags":["x","y"],"n":1.0,"a":{"b":[1,2]},"items":[{"q":2},{"q":3}]}'),
+  (2, '{"tags": []}', '{"n":1e0, "tags":["y"], "z":null}'), (3, NULL, NULL);
+INSERT INTO j (id) VALUES (4);
+INSERT INTO j SELECT 5, d::json, plain::jsonb FROM j WHERE id = 1;
+SELECT * FROM j;
+SELECT plain -> 'a', plain ->> 'n', plain ->> '/n', plain -> 'a' -> 'b' ->> -1, plain #> '{a,b}', plain#>>'{a,b,0}', d->'a', d #>> ARRAY['a', 'b'] FROM j;
+SELECT id FROM j WHERE d ? 'z' OR d ?| '{b,c}' AND NOT d ?& ARRAY['a', 'q'];
+SELECT id FROM j WHERE d @> '{"tags":["x"]}' AND d -> 'tags' ? 'y' AND '{"n":1}' <@ d;
+SELECT id FROM j WHERE d = '{"a":2.0,"b":1}' OR '1' = d -> 'n' OR d -> 'tags' IN ('["q"]', '[ "x","y" ]');
+SELECT count(*), count(DISTINCT d -> 'n'), (SELECT count(*) FROM (SELECT DISTINCT d -> 'n' FROM j) s), (SELECT count(*) FROM (SELECT d -> 'n' FROM j UNION SELECT '2.0'::jsonb) s) FROM j;
+SELECT count(*) FROM j GROUP BY d -> 'n';
+SELECT d, count(*) FROM j GROUP BY d;
+SELECT a.id, b.id FROM j a JOIN j b ON a.d -> 'n' = b.d -> 'n';
+SELECT id FROM j ORDER BY d, id;
+SELECT DISTINCT d FROM j ORDER BY 1 LIMIT 3;
+SELECT d FROM j EXCEPT SELECT '{"a": 2.0, "b": 1}'::jsonb;
+SELECT id, count(*) OVER (PARTITION BY d -> 'n'), d -> 'n' IN (SELECT '1.00'::jsonb), ARRAY[d -> 'n'] = ARRAY['1'::jsonb], ARRAY[d], nullif(d -> 'z', 'null') FROM j;
+SELECT v FROM jsonb_array_elements('[10, 9, -1.5, -1.25, -10, 0, 0.001, "b", "ab", null, true, [], [2], [1, 1], {}]') t(v) ORDER BY v;
+SELECT '[1.50e1, -0, -0.0, 0e5, 1E-3, 12e+2, 0.10, 100, "\u00e9\/"]'::jsonb;
+SELECT (d -> 'n')::numeric(5, 2), (d -> 'n')::int, (d -> 'z')::int, d::text, 'true'::jsonb::bool, '2.5'::jsonb::int, (d ->> 'n') || '!', 'x'::text || d FROM j;
+SELECT d || '{"n":5}', d - 'tags', d - '{a,n}'::text[], (d -> 'tags') - 0, d #- '{a,b,0}', jsonb_set(d, '{a,c}', '7'), coalesce(d, '{"b":1,"a":1}'), jsonb_pretty(d) FROM j;
+UPDATE j SET d = d || jsonb_build_object('id', id) WHERE id < 3;
+SELECT json_build_object('id', id, 'd', d, 2, NULL, 'at', TIMESTAMP '2024-03-01 10:00'), json_build_array(id, 'a', plain), json_build_object(), jsonb_build_array(), json_array(1, NULL, 'a') FROM j;
+SELECT row_to_json(j), to_jsonb(j), to_json(ROW(1, 'a', ARRAY[1.50, NULL])), array_to_json(ARRAY[[1, 2], [3, 4]]), json_value(d, '$.tags[0]') FROM j;
+SELECT json_agg(id ORDER BY id DESC), jsonb_agg(d ORDER BY id), json_agg(j ORDER BY id), json_agg(id) FILTER (WHERE id > 9), json_agg(DISTINCT id / 2 ORDER BY id / 2) FROM j;
+SELECT json_object_agg(id, plain ORDER BY id), jsonb_object_agg(d ->> 'id', id) FILTER (WHERE d ? 'id'), coalesce(json_agg(id) FILTER (WHERE false), '[]') FROM j;
+SELECT json_agg(id) OVER (ORDER BY id), jsonb_object_agg(id, id) OVER (ORDER BY id) FROM j;
+SELECT id, t.x FROM j, json_array_elements_text(plain -> 'tags') t(x);
+SELECT id, e, e.value, value ->> 'q', e ->> 'q' AS q, (SELECT e -> 'q') FROM j, jsonb_array_elements(d -> 'items') e;
+SELECT tag, count(*) FROM j CROSS JOIN LATERAL jsonb_array_elements_text(d -> 'tags') AS tag WHERE tag <> 'q' GROUP BY tag ORDER BY tag;
+SELECT id, e.* FROM j LEFT JOIN LATERAL jsonb_array_elements(d -> 'tags') WITH ORDINALITY e ON true;
+SELECT * FROM json_array_elements('[1, [ 2 ]]');
+SELECT id, jsonb_object_keys(d), jsonb_array_elements(d -> 'items') ->> 'q' FROM j;
+SELECT * FROM json_each('{"a": 1, "b": [ 2 ]}');
+SELECT id, e.key, e.value FROM j, jsonb_each_text(d) e;
+SELECT k, v, jsonb_array_length(v) FROM j, LATERAL jsonb_each(j.d) AS e(k, v) WHERE jsonb_typeof(v) = 'array';
+SELECT json_extract_path_text(plain, 'a', 'b', '1'), json_extract_path(plain, 'a'), jsonb_extract_path(d, 'a', 'b') FROM j;
+CREATE TABLE copied AS SELECT id, d -> 'a' AS a FROM j;
+CREATE VIEW seen AS SELECT id, a -> 'b' AS b, a ? 'b' AS has FROM copied;
+SELECT *, b @> '1' FROM seen;
+SELECT column_name, data_type FROM information_schema.columns WHERE table_name = 'copied';
+-- refused 0A000
+SELECT plain ->> '$.a.b' FROM j;
+-- refused 42883
+SELECT d['tags'][0] FROM j;
