@@ -27,13 +27,13 @@ bench() {
 }
 
 loops=(--data "$DATA" --seed "$SEED" --seconds "$LOOP_S" --rounds 1)
-wide=(bench.wide "${loops[@]}" --rows "$SALES" --customers "$CUSTOMERS")
+wide=(bench.unclustered "${loops[@]}" --rows "$SALES" --customers "$CUSTOMERS")
 # Three benchmarks share this cluster, so each names its memory.
 one() { bench "$1" "$2" "$CLUSTERS/one" "${wide[@]}" --cache-size 20GB --worker-memory 60GB --coordinator-memory 15GB "${@:3}"; }
 eight() { bench "$1" "$2" "$CLUSTERS/$1" "${wide[@]}" --workers 8 --cache-size 3GB "${@:3}"; }
-schema() { bench "$1" "$2" "$CLUSTERS/$1" "bench.$1_schema" "${loops[@]}" --rows "$ROWS" "${@:3}"; }
+schema() { bench "$1" "$2" "$CLUSTERS/$1" "bench.schemas.$1" "${loops[@]}" --rows "$ROWS" "${@:3}"; }
 tpch() { bench "$1" "$2" "$DATA/tpch" bench.tpc --suite "tpch-$TPCH_SCALE" --peers native "${@:3}"; }
-fixed() { bench fixed "$1" "$CLUSTERS/fixed" bench.fixed_cost --data "$DATA" --coordinators 1 --seconds 3 --sample 500; }
+fixed() { bench fixed "$1" "$CLUSTERS/fixed" bench.unclustered.fixed_cost --data "$DATA" --coordinators 1 --seconds 3 --sample 500; }
 analysts() { bench analysts "$1" "$CLUSTERS/analysts" bench.analysts --data "$DATA" --rows "$ROWS" --seed "$SEED" --runs alone; }
 
 # Usage: reuse TIMES, the rate of DuckDB's best loop so far in this pass.
@@ -51,8 +51,8 @@ prepare() {
     .deps/tpc/bin/python tools/tpc_data.py .deps/tpc-data tpch "$TPCH_SCALE"
     tpch tpch 400 --workers 1 --worker-threads 12 --repeats 0 --queries 6
   } &
-  { schema third 400 --cores 32 --runs; fixed 100; } &
-  { schema fourth 400 --cores 32 --runs; analysts 200; } &
+  { schema parcels 400 --cores 32 --runs; fixed 100; } &
+  { schema plays 400 --cores 32 --runs; analysts 200; } &
   one one 600 --cores 32 --runs
   eight eight 400 --cores 32 --runs &
   [ -z "${OLD_BINARY:-}" ] || VARVE_BINARY=$OLD_BINARY eight old 400 --cores 32 --runs
@@ -71,8 +71,8 @@ first_half() {
 
 second_half() {
   eight eight 140 --runs capacity --sample 150
-  schema fourth 170 --sample 300
-  schema third 170 --sample 300
+  schema plays 170 --sample 300
+  schema parcels 170 --sample 300
   tpch tpch1 80 --workers 1 --worker-threads 12 --repeats 1
   tpch tpch8 80 --workers 8 --worker-threads 2 --repeats 1
   fixed 40

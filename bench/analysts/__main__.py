@@ -8,14 +8,15 @@ from contextlib import ExitStack
 from itertools import islice
 from pathlib import Path
 
-from bench import sales, traffic
 from bench.analysts import contest, memory, queries
-from bench.contest import pinned
-from bench.oracle import Oracle
-from bench.overload import beside, print_heavy, run_phases, summary
-from bench.report import print_run
-from bench.scenarios import Bench
-from bench.varve_cluster import load_tables, new_cluster, watch_usage
+from bench.dashboards import sales
+from bench.dashboards.scenarios import Bench
+from bench.harness import traffic
+from bench.harness.contest import pinned
+from bench.harness.oracle import Oracle
+from bench.harness.report import print_run
+from bench.harness.varve_cluster import load_tables, new_cluster, watch_usage
+from bench.overload.surges import beside, print_heavy, run_phases, summary
 
 RUNS = ["alone", "beside", "memory"]
 QUERIES_OF_AN_ANALYST = 10_000

@@ -11,11 +11,11 @@ from itertools import islice
 
 import duckdb
 
-from bench import sales
 from bench.analysts import queries
-from bench.contest import pinned
-from bench.oracle import WrongAnswer
-from bench.scenarios import Bench
+from bench.dashboards import sales
+from bench.dashboards.scenarios import Bench
+from bench.harness.contest import pinned
+from bench.harness.oracle import WrongAnswer
 
 ROUNDS = 3
 EXPORTS = {

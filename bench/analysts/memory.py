@@ -10,9 +10,9 @@ from contextlib import contextmanager
 import duckdb
 import psutil
 
-from bench.oracle import WrongAnswer
-from bench.sales import Sales
-from bench.varve_cluster import private_bytes
+from bench.dashboards.sales import Sales
+from bench.harness.oracle import WrongAnswer
+from bench.harness.varve_cluster import private_bytes
 from tools.local_cluster import Cluster
 
 SAMPLE_PERIOD_S = 0.02

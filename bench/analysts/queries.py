@@ -4,8 +4,8 @@ import random
 from collections.abc import Iterator
 from datetime import timedelta
 
-from bench import sales
-from bench.dashboards import WINDOW, Query
+from bench.dashboards import sales
+from bench.dashboards.dashboards import WINDOW, Query
 
 # Name: the fewest and the most days in the window, and SQL.
 SHAPES = {

@@ -6,10 +6,10 @@ import sys
 import tempfile
 from pathlib import Path
 
+from bench.dashboards.sales import Sales
 from bench.elasticity import beside_scans, cold, hot_file, owners, resize
 from bench.elasticity.rig import Rig
-from bench.oracle import Oracle
-from bench.sales import Sales
+from bench.harness.oracle import Oracle
 
 RUNS = {
     "owners": owners.run,

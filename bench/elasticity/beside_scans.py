@@ -4,11 +4,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
-from bench import dashboards, sales, traffic
-from bench.dashboards import Query
+from bench.dashboards import dashboards, sales
+from bench.dashboards.dashboards import Query
 from bench.elasticity.rig import Rig, cached_bytes
-from bench.report import print_run
-from bench.varve_cluster import watch_usage
+from bench.harness import traffic
+from bench.harness.report import print_run
+from bench.harness.varve_cluster import watch_usage
 from tools.local_cluster import Cluster
 
 TABLE_TO_CACHES = 10

@@ -5,9 +5,10 @@ import statistics
 import time
 from itertools import islice
 
-from bench import dashboards, traffic
+from bench.dashboards import dashboards
 from bench.elasticity.rig import Rig
-from bench.varve_cluster import STORE_LATENCY_MS
+from bench.harness import traffic
+from bench.harness.varve_cluster import STORE_LATENCY_MS
 
 ROUNDS = 3
 # The stand-in's latency is log-normal, with this ratio of the 99th percentile to the median.

@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from datetime import timedelta
 from functools import partial
 
-from bench import dashboards, sales
-from bench.dashboards import Query
+from bench.dashboards import dashboards, sales
+from bench.dashboards.dashboards import Query
 from bench.elasticity.rig import DAY_FILES, Rig
 
 HOT_SHARE = 0.9

@@ -4,10 +4,11 @@ import math
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from bench import dashboards, traffic
+from bench.dashboards import dashboards
 from bench.elasticity.rig import Rig, cached_bytes, drawn_from
-from bench.report import percentile_ms, print_run
-from bench.varve_cluster import watch_usage
+from bench.harness import traffic
+from bench.harness.report import percentile_ms, print_run
+from bench.harness.varve_cluster import watch_usage
 from tools.local_cluster import Cluster
 
 LOAD = 0.7

@@ -7,11 +7,12 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from bench import dashboards, sales, traffic
-from bench.dashboards import Query
-from bench.oracle import Oracle
-from bench.report import print_run
-from bench.varve_cluster import Varve, new_cluster, watch_usage
+from bench.dashboards import dashboards, sales
+from bench.dashboards.dashboards import Query
+from bench.harness import traffic
+from bench.harness.oracle import Oracle
+from bench.harness.report import print_run
+from bench.harness.varve_cluster import Varve, new_cluster, watch_usage
 from tools.local_cluster import Cluster
 
 type Queries = Callable[[str], Iterable[Query]]

@@ -5,7 +5,7 @@ import os
 import sys
 
 from bench.faults import metadata, retention, scans
-from bench.varve_cluster import new_cluster
+from bench.harness.varve_cluster import new_cluster
 
 RUNS = ["lost", "slow", "metadata", "retention"]
 

@@ -7,11 +7,11 @@ from pathlib import Path
 
 import duckdb
 
-from bench.contest import cores_besides, pinned
+from bench.dashboards.sales import Sales
 from bench.features import changes, exports, lifecycle
 from bench.features.rig import Rig
-from bench.sales import Sales
-from bench.varve_cluster import new_cluster
+from bench.harness.contest import cores_besides, pinned
+from bench.harness.varve_cluster import new_cluster
 
 RUNS = {
     "sessions": lifecycle.sessions,

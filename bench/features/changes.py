@@ -2,6 +2,7 @@
 
 from functools import partial
 
+from bench.dashboards.sales import LOAD_ROWS
 from bench.features.rig import (
     FINGERPRINT,
     LARGE_REPEATS,
@@ -12,8 +13,7 @@ from bench.features.rig import (
     print_line,
     seconds_of,
 )
-from bench.peers import quoted
-from bench.sales import LOAD_ROWS
+from bench.harness.peers import quoted
 
 MERGE = """MERGE INTO sales USING (SELECT * REPLACE (sale_id + (sale_id % 2) * {shift} AS sale_id, cost + 1 AS cost)
                                    FROM batch) AS source ON sales.sale_id = source.sale_id

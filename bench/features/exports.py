@@ -4,7 +4,7 @@ import subprocess
 from functools import partial
 
 from bench.features.rig import LARGE_REPEATS, SMALL_REPEATS, Rig, expect, median_seconds, print_line
-from bench.peers import quoted
+from bench.harness.peers import quoted
 
 SOME_ROWS = "store_id % 3 = 0"
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 
 from bench.features.rig import LARGE_REPEATS, SMALL_REPEATS, Rig, median_seconds, print_line, seconds_of
-from bench.varve_cluster import new_cluster
+from bench.harness.varve_cluster import new_cluster
 
 SYS_TABLES = ["sys.tables", "sys.files", "sys.history", "sys.workers", "information_schema.columns"]
 

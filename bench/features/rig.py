@@ -9,11 +9,11 @@ from pathlib import Path
 
 import duckdb
 
-from bench.contest import pinned
-from bench.oracle import WrongAnswer
-from bench.peers import quoted
-from bench.sales import Sales
-from bench.traffic import Rows
+from bench.dashboards.sales import Sales
+from bench.harness.contest import pinned
+from bench.harness.oracle import WrongAnswer
+from bench.harness.peers import quoted
+from bench.harness.traffic import Rows
 from tools.local_cluster import Cluster, Connection
 
 SMALL_REPEATS = 15

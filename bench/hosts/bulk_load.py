@@ -11,10 +11,10 @@ from pathlib import Path
 
 import psycopg
 
+from bench.dashboards.sales import SORT_ORDER
 from bench.hosts.data import DAYS, Data
 from bench.hosts.meters import Meters
 from bench.hosts.rig import RemoteCluster
-from bench.sales import SORT_ORDER
 
 
 def export_days(cluster: RemoteCluster, data: Data, target: str) -> None:

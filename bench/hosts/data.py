@@ -6,8 +6,8 @@ from dataclasses import dataclass
 from datetime import timedelta
 from pathlib import Path
 
-from bench import sales
-from bench.dashboards import LONGEST_WINDOW, WINDOW_ENDS
+from bench.dashboards import sales
+from bench.dashboards.dashboards import LONGEST_WINDOW, WINDOW_ENDS
 from tools.local_cluster import Cluster
 
 DAYS = WINDOW_ENDS + LONGEST_WINDOW

@@ -12,11 +12,11 @@ import duckdb
 import numpy as np
 from numpy.typing import NDArray
 
-from bench import sales
-from bench.dashboards import SHAPES, WINDOW_ENDS, Query
+from bench.dashboards import sales
+from bench.dashboards.dashboards import SHAPES, WINDOW_ENDS, Query
+from bench.harness.oracle import WrongAnswer
+from bench.harness.traffic import Reply, Rows
 from bench.hosts.data import DAYS, FIRST_DAY, Data
-from bench.oracle import WrongAnswer
-from bench.traffic import Reply, Rows
 
 type Array = NDArray[Any]
 type Columns = dict[str, Array]

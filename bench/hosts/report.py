@@ -6,9 +6,9 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from bench.harness.report import latencies_of, percentile_ms
+from bench.harness.traffic import Reply
 from bench.hosts.meters import Usage
-from bench.report import latencies_of, percentile_ms
-from bench.traffic import Reply
 
 WINDOW_S = 10
 # Of sys.queries.

@@ -8,13 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import cached_property
 
+from bench.harness.traffic import sleep_until
+from bench.harness.varve_cluster import Varve
 from bench.hosts.data import Data
 from bench.hosts.meters import Meters
 from bench.hosts.oracle import Oracle
 from bench.hosts.report import COUNTERS, Result
 from bench.hosts.users import Plan, Users
-from bench.traffic import sleep_until
-from bench.varve_cluster import Varve
 from tools.local_cluster import WAIT_TIMEOUT_S, Cluster, StrPath, wait_until
 
 LOAD_PERIOD_S = 2

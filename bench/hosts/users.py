@@ -9,11 +9,11 @@ from multiprocessing import get_context
 from multiprocessing.connection import Connection
 from typing import Self
 
-from bench import dashboards, sales
-from bench.dashboards import Query
-from bench.sender import Sender
-from bench.traffic import Reply
-from bench.varve_cluster import Varve
+from bench.dashboards import dashboards, sales
+from bench.dashboards.dashboards import Query
+from bench.harness.sender import Sender
+from bench.harness.traffic import Reply
+from bench.harness.varve_cluster import Varve
 
 type Schedule = list[tuple[float, Query]]
 

@@ -3,9 +3,9 @@
 import time
 from collections.abc import Sequence
 
+from bench.harness.oracle import WrongAnswer
 from bench.hosts.meters import Meters
 from bench.hosts.rig import RemoteCluster
-from bench.oracle import WrongAnswer
 from bench.scale.tables import Table
 from bench.scale.workers import slowed
 

@@ -6,8 +6,8 @@ import sys
 from itertools import product
 from pathlib import Path
 
+from bench.dashboards.sales import Sales
 from bench.loading import ageing, beside, bulk, writers
-from bench.sales import Sales
 
 RUNS = ["bulk", "writers", "ageing", "beside"]
 

@@ -12,13 +12,13 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 from pathlib import Path
 
-from bench import sales
-from bench.dashboards import LONGEST_WINDOW, WINDOW_ENDS, fresh_queries
-from bench.oracle import Oracle
-from bench.repairs import load_days
-from bench.report import percentile_ms
-from bench.traffic import Reply, ask
-from bench.varve_cluster import Varve, new_cluster
+from bench.dashboards import sales
+from bench.dashboards.dashboards import LONGEST_WINDOW, WINDOW_ENDS, fresh_queries
+from bench.harness.oracle import Oracle
+from bench.harness.report import percentile_ms
+from bench.harness.traffic import Reply, ask
+from bench.harness.varve_cluster import Varve, new_cluster
+from bench.loading.repairs import load_days
 from tools.local_cluster import Cluster
 
 WRITERS = 8

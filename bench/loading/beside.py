@@ -6,15 +6,15 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from bench import sales
-from bench.dashboards import LONGEST_WINDOW, WINDOW_ENDS
+from bench.dashboards import sales
+from bench.dashboards.dashboards import LONGEST_WINDOW, WINDOW_ENDS
+from bench.harness.oracle import Oracle
+from bench.harness.report import percentile_ms
+from bench.harness.traffic import closed_loop
+from bench.harness.varve_cluster import Varve, new_cluster
 from bench.loading import bulk
 from bench.loading.ageing import CHECKED_REPLIES, NO_REUSE, WARM_UP_S
-from bench.oracle import Oracle
-from bench.repairs import DASHBOARD_CLIENTS, load_days
-from bench.report import percentile_ms
-from bench.traffic import closed_loop
-from bench.varve_cluster import Varve, new_cluster
+from bench.loading.repairs import DASHBOARD_CLIENTS, load_days
 
 
 def run(data: sales.Sales, days: int, seconds: float, cores: list[int]) -> None:

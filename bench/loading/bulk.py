@@ -14,8 +14,8 @@ from pathlib import Path
 import duckdb
 import psutil
 
-from bench.sales import PARQUET, SORT_ORDER
-from bench.varve_cluster import new_cluster, private_bytes
+from bench.dashboards.sales import PARQUET, SORT_ORDER
+from bench.harness.varve_cluster import new_cluster, private_bytes
 from tools.local_cluster import Cluster
 
 # For each kind of input, the query for one of its files, given that day's file.

@@ -8,8 +8,8 @@ from multiprocessing import get_context
 
 import psycopg
 
-from bench.report import percentile_ms
-from bench.varve_cluster import new_cluster, watch_usage
+from bench.harness.report import percentile_ms
+from bench.harness.varve_cluster import new_cluster, watch_usage
 from tools.local_cluster import Connection
 
 ROWS_PER_COMMIT = 10

@@ -8,13 +8,13 @@ import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
+from bench.harness.varve_cluster import Usage, Varve, load_missing_tables, new_cluster, watch_usage
 from bench.retail import oracle
 from bench.retail.data import WIDE_VIEW, Retailer
 from bench.retail.report import report
 from bench.retail.traffic import Reply, Share
 from bench.retail.users import Portal
 from bench.retail.writes import Write, keep_writing, plan_writes
-from bench.varve_cluster import Usage, Varve, load_missing_tables, new_cluster, watch_usage
 from tools.local_cluster import Cluster
 
 TIME_TO_CONNECT_S = 3

@@ -47,7 +47,8 @@ class Oracle:
             CREATE TABLE loaded AS FROM first_sales LIMIT 0;
             CREATE TABLE corrected AS FROM loaded;
             CREATE VIEW sales AS
-              FROM first_sales ANTI JOIN corrected USING (line_id) UNION ALL FROM loaded UNION ALL FROM corrected;
+              FROM first_sales ANTI JOIN corrected USING (line_id) UNION ALL FROM loaded
+              UNION ALL FROM corrected WHERE NOT is_keyed_by_hand;
             {WIDE_VIEW}""")
 
     def apply(self, write: Write) -> None:

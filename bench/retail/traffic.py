@@ -7,9 +7,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from bench.harness.sender import Outcome, Sender
+from bench.harness.varve_cluster import Varve
 from bench.retail.users import Portal, Query
-from bench.sender import Outcome, Sender
-from bench.varve_cluster import Varve
 
 
 class Reply(NamedTuple):

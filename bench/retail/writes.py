@@ -13,9 +13,10 @@ from bench.retail.data import DAYS, SUBCATEGORIES, Retailer
 
 BASKETS_A_LOAD = 300
 MERGE = """MERGE INTO sales USING fixes ON sales.line_id = fixes.line_id AND sales.sale_date = fixes.sale_date
+WHEN MATCHED AND fixes.is_keyed_by_hand THEN DELETE
 WHEN MATCHED THEN UPDATE SET discount_amount = fixes.discount_amount, net_amount = fixes.net_amount,
   revision = fixes.revision
-WHEN NOT MATCHED THEN INSERT VALUES ({values})"""
+WHEN NOT MATCHED AND NOT fixes.is_keyed_by_hand THEN INSERT VALUES ({values})"""
 
 
 @dataclass
@@ -44,7 +45,7 @@ class Write:
 
 
 def correction_query(retailer: Retailer, rng: random.Random, revision: int) -> str:
-    """Reprices a fifth of one store's past day, and adds a line that was missed to a few of its baskets."""
+    """Reprices a fifth of one store's past day, of which MERGE deletes a few lines, and adds some that were missed."""
     a_day = retailer.baskets // DAYS
     first = retailer.baskets - a_day * (2 + int(60 * rng.random() ** 2))
     return f"""WITH chosen AS (

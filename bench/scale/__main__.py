@@ -5,9 +5,9 @@ import os
 import sys
 from pathlib import Path
 
-from bench.sales import Sales
+from bench.dashboards.sales import Sales
+from bench.harness.varve_cluster import new_cluster
 from bench.scale import catalog, connections, soak, workers
-from bench.varve_cluster import new_cluster
 
 
 def parse_arguments() -> argparse.Namespace:

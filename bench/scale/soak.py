@@ -7,12 +7,12 @@ from pathlib import Path
 import duckdb
 import psycopg
 
-from bench import sales
-from bench.oracle import Oracle, WrongAnswer
+from bench.dashboards import sales
+from bench.dashboards.scenarios import Bench
+from bench.harness.oracle import Oracle, WrongAnswer
+from bench.harness.varve_cluster import load_tables
 from bench.scale.connections import repeating
 from bench.scale.processes import memory_mb
-from bench.scenarios import Bench
-from bench.varve_cluster import load_tables
 from tools.local_cluster import Cluster
 
 STORM_S = 60

@@ -29,7 +29,7 @@ using ConditionSet = QueryShape::ConditionSet;
 constexpr size_t kMostPlansOfAShape = 128;
 // A cube costs more than a query, so it is made for a shape that has come with this many sets of constants.
 constexpr size_t kConstantsWorthACube = 6;
-constexpr size_t kBytesPerShelf = 512;
+constexpr size_t kBytesPerPlansOfShape = 512;
 constexpr size_t kPlanBytesPerShapeByte = 16;
 // Tables and views change, and with them what can be left open.
 constexpr Duration kLongestRefusal = 60s;
@@ -140,7 +140,7 @@ struct PlanCache::KeptPlan {
   SplitPlan plan;
 };
 
-struct PlanCache::Shelf {
+struct PlanCache::PlansOfShape {
   std::shared_ptr<KeptPlan> Take() const {
     const std::lock_guard lock(mutex);
     if (idle.empty()) return nullptr;
@@ -172,7 +172,7 @@ struct PlanCache::Shelf {
 class PlanCache::Planner {
  public:
   Planner(PlanCache& cache, Workspace& workspace, const Request& request)
-      : shelves_(cache.shelves_), workspace_(workspace), state_(workspace.state()), request_(request) {}
+      : by_shape_(cache.by_shape_), workspace_(workspace), state_(workspace.state()), request_(request) {}
 
   // Null if it must be planned with its constants.
   std::unique_ptr<Execution> Plan() {
@@ -183,58 +183,58 @@ class PlanCache::Planner {
       const std::string bytes = shape_->Serialize() + request_.wishes;
       key_.emplace(state_, bytes);
       shape_bytes_ = bytes.size();
-      std::shared_ptr<const Shelf> shelf = shelves_.Find(key_->digest());
-      if (shelf && (shelf->refused || shelf->closed.any()) && Now() - shelf->made > kLongestRefusal) shelf = nullptr;
-      if (!shelf || (!shelf->refused && shelf->closed.none())) {
+      std::shared_ptr<const PlansOfShape> plans = by_shape_.Find(key_->digest());
+      if (plans && (plans->refused || plans->closed.any()) && Now() - plans->made > kLongestRefusal) plans = nullptr;
+      if (!plans || (!plans->refused && plans->closed.none())) {
         try {
-          return KeptOrNew(shelf);
+          return KeptOrNew(plans);
         } catch (const Misfit& misfit) {
-          shelf = NoteMisfit(misfit.conditions);
+          plans = NoteMisfit(misfit.conditions);
         } catch (const std::exception&) {
           break;  // The query's own text gives the better message.
         }
       }
-      if (shelf->refused) break;
-      closed |= shelf->closed;
+      if (plans->refused) break;
+      closed |= plans->closed;
     }
     state_.context.snapshot = unrecorded;
     return nullptr;
   }
 
  private:
-  std::shared_ptr<const Shelf> NoteMisfit(ConditionSet conditions) {
-    auto shelf = std::make_shared<Shelf>(conditions.none(), conditions);
+  std::shared_ptr<const PlansOfShape> NoteMisfit(ConditionSet conditions) {
+    auto plans = std::make_shared<PlansOfShape>(conditions.none(), conditions);
     // One odd constant must not cost all other queries of the shape their plans.
-    if (!had_plan_) shelves_.Insert(key_->digest(), shelf, kBytesPerShelf);
-    return shelf;
+    if (!had_plan_) by_shape_.Insert(key_->digest(), plans, kBytesPerPlansOfShape);
+    return plans;
   }
 
-  std::unique_ptr<Execution> KeptOrNew(std::shared_ptr<const Shelf> shelf) {
+  std::unique_ptr<Execution> KeptOrNew(std::shared_ptr<const PlansOfShape> plans) {
     static metrics::Counter reused("plans_reused_total", "Queries that ran a kept plan of their shape");
     snapshot_ = std::dynamic_pointer_cast<RecordingSnapshot>(state_.context.snapshot);
     if (!snapshot_) {
       state_.context.snapshot = snapshot_ = std::make_shared<RecordingSnapshot>(
           state_.context.snapshot, state_.context.as_of.has_value(), state_.stability.shows_bounds);
     }
-    had_plan_ = shelf != nullptr;
-    if (!shelf) shelf = std::make_shared<Shelf>();
-    // The others on the shelf are no better, and are replaced in their turn.
-    if (const auto kept = request_.explained ? nullptr : shelf->Take(); kept && Renew(*kept, *shelf)) {
+    had_plan_ = plans != nullptr;
+    if (!plans) plans = std::make_shared<PlansOfShape>();
+    // The others of the shape are no better, and are replaced in their turn.
+    if (const auto kept = request_.explained ? nullptr : plans->Take(); kept && Renew(*kept, *plans)) {
       reused.Add();
       if (!kept->conditions.lifted()) {
-        return std::make_unique<Execution>(workspace_, std::move(kept->plan), Keeper(shelf, kept));
+        return std::make_unique<Execution>(workspace_, std::move(kept->plan), Keeper(plans, kept));
       }
       static metrics::Counter cubes("cube_queries_total", "Those of them that read a cube");
       cubes.Add();
       // A cube also computes the rows that the query excludes, and may fail on those.
-      return std::make_unique<Execution>(workspace_, std::move(kept->plan), Keeper(shelf, kept),
-                                         [shelf, request = request_] {
-                                           shelf->cube_failed = true;
+      return std::make_unique<Execution>(workspace_, std::move(kept->plan), Keeper(plans, kept),
+                                         [plans, request = request_] {
+                                           plans->cube_failed = true;
                                            return request.bind(*request.statement, request.parameters);
                                          });
     }
     const auto kept = std::make_shared<KeptPlan>();
-    const auto keep = [keeper = Keeper(shelf, kept), kept, snapshot = snapshot_,
+    const auto keep = [keeper = Keeper(plans, kept), kept, snapshot = snapshot_,
                        &workspace = workspace_](SplitPlan plan) {
       if (!kept->follows_from_key || !snapshot->reads()) return;
       if (!kept->PointsInto(plan.stage->plan())) return;
@@ -275,8 +275,8 @@ class PlanCache::Planner {
   }
 
   // Gives the plan this statement's tables, constants and files. False if it does not hold for them.
-  bool Renew(KeptPlan& kept, const Shelf& shelf) {
-    if (kept.conditions.lifted() && shelf.cube_failed) return false;
+  bool Renew(KeptPlan& kept, const PlansOfShape& plans) {
+    if (kept.conditions.lifted() && plans.cube_failed) return false;
     if (kept.today && *kept.today != workspace_.Today()) return false;
     const auto tables = snapshot_->Confirm(kept.reads);
     if (!tables) return false;
@@ -294,7 +294,7 @@ class PlanCache::Planner {
       return Suits(scan.planned_rows, RowsInFiles(*AsTableScan(*scan.get)));
     };
     if (!std::ranges::all_of(kept.scans, suits)) return false;
-    const auto groups = kept.conditions.lifted() ? std::nullopt : shelf.GroupsIfVaried();
+    const auto groups = kept.conditions.lifted() ? std::nullopt : plans.GroupsIfVaried();
     if (groups && Reuse::IsAllowed(state_.context) &&
         CubePays(workspace_.connection(), kept.plan, kept.conditions, *groups)) {
       MakeCube(kept.plan, kept.conditions);
@@ -312,27 +312,27 @@ class PlanCache::Planner {
     if (kept.conditions.lifted()) kept.conditions.Withdraw();
   }
 
-  Execution::Keep Keeper(std::shared_ptr<const Shelf> shelf, std::shared_ptr<KeptPlan> kept) {
-    return [&shelves = shelves_, key = key_->digest(), bytes = shape_bytes_, shelf, kept](SplitPlan plan) {
+  Execution::Keep Keeper(std::shared_ptr<const PlansOfShape> plans, std::shared_ptr<KeptPlan> kept) {
+    return [&by_shape = by_shape_, key = key_->digest(), bytes = shape_bytes_, plans, kept](SplitPlan plan) {
       const memory::WorkingFor shared(memory::kNobody);
       kept->plan = std::move(plan);
       kept->DropTables();
-      std::unique_lock lock(shelf->mutex);
+      std::unique_lock lock(plans->mutex);
       if (!kept->conditions.lifted()) {
-        if (shelf->constants.size() < kConstantsWorthACube) shelf->constants.insert(kept->conditions.fingerprint());
-        shelf->most_groups = std::max<uint64_t>(shelf->most_groups, MergeOf(kept->plan).estimated_cardinality);
+        if (plans->constants.size() < kConstantsWorthACube) plans->constants.insert(kept->conditions.fingerprint());
+        plans->most_groups = std::max<uint64_t>(plans->most_groups, MergeOf(kept->plan).estimated_cardinality);
       }
-      if (shelf->idle.size() == kMostPlansOfAShape) return;
-      shelf->idle.push_back(kept);
-      if (shelf->idle.size() <= shelf->most_idle) return;
-      const size_t count = shelf->most_idle = shelf->idle.size();
+      if (plans->idle.size() == kMostPlansOfAShape) return;
+      plans->idle.push_back(kept);
+      if (plans->idle.size() <= plans->most_idle) return;
+      const size_t count = plans->most_idle = plans->idle.size();
       const size_t plan_bytes = kPlanBytesPerShapeByte * bytes + 2 * kept->reads.bytes();
       lock.unlock();
-      shelves.Insert(key, shelf, kBytesPerShelf + count * plan_bytes);
+      by_shape.Insert(key, plans, kBytesPerPlansOfShape + count * plan_bytes);
     };
   }
 
-  BoundedMap<std::string, Shelf>& shelves_;
+  BoundedMap<std::string, PlansOfShape>& by_shape_;
   Workspace& workspace_;
   StatementState& state_;
   const Request& request_;
@@ -344,7 +344,7 @@ class PlanCache::Planner {
   bool had_plan_ = false;
 };
 
-PlanCache::PlanCache(size_t capacity_bytes) : shelves_(capacity_bytes) {}
+PlanCache::PlanCache(size_t capacity_bytes) : by_shape_(capacity_bytes) {}
 
 PlanCache::~PlanCache() = default;
 

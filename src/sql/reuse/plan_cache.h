@@ -29,10 +29,10 @@ class PlanCache {
 
  private:
   struct KeptPlan;
-  struct Shelf;
+  struct PlansOfShape;
   class Planner;
 
-  BoundedMap<std::string, Shelf> shelves_;
+  BoundedMap<std::string, PlansOfShape> by_shape_;
 };
 
 }  // namespace varve::sql

@@ -8,15 +8,15 @@ import sys
 import duckdb
 import pytest
 
-from bench import oracle as oracle_module
-from bench.dashboards import fresh_queries
-from bench.oracle import Oracle, WrongAnswer
-from bench.peers import DuckDBOnParquet
-from bench.sales import LAST_DAY, Sales
-from bench.traffic import Reply, ask
-from bench.wide import oracle as wide_oracle
-from bench.wide import tiles
-from bench.wide.shop import Shop, dimension_change
+from bench.dashboards.dashboards import fresh_queries
+from bench.dashboards.sales import LAST_DAY, Sales
+from bench.harness import oracle as oracle_module
+from bench.harness.oracle import Oracle, WrongAnswer
+from bench.harness.peers import DuckDBOnParquet
+from bench.harness.traffic import Reply, ask
+from bench.unclustered import oracle as wide_oracle
+from bench.unclustered import tiles
+from bench.unclustered.shop import Shop, dimension_change
 
 ROWS = 400_000
 
@@ -31,7 +31,7 @@ def data(tmp_path_factory):
 def test_dashboards_stay_right_through_loads_a_resize_a_kill_and_a_pause(data, pytestconfig):
     flags = f"--rows {ROWS} --workers 2 --cores 2 --seconds 6 --rounds 1 --rates 10 --runs capacity repeated storm"
     flags += " --reuse off on --peers duckdb duckdb-parquet"
-    command = [sys.executable, "-m", "bench", "--data", data.folder.parent, *flags.split()]
+    command = [sys.executable, "-m", "bench", "dashboards", "--data", data.folder.parent, *flags.split()]
     output = subprocess.run(command, cwd=pytestconfig.rootpath, check=True, stdout=subprocess.PIPE, text=True).stdout
     assert output.count(" 0 failed") == 5, output
 
@@ -46,14 +46,14 @@ def test_bulk_loads_and_many_writers_lose_no_row(data, pytestconfig):
 
 def test_the_second_schema_gets_the_answers_of_duckdb(tmp_path, pytestconfig):
     flags = "--rows 90000 --workers 2 --coordinators 1 --cores 2 --seconds 1 --runs alone"
-    command = [sys.executable, "-m", "bench.second_schema", "--data", tmp_path, *flags.split()]
+    command = [sys.executable, "-m", "bench.schemas.trips", "--data", tmp_path, *flags.split()]
     output = subprocess.run(command, cwd=pytestconfig.rootpath, check=True, stdout=subprocess.PIPE, text=True).stdout
     assert (output.count("| `"), output.count("| inf |")) == (30, 0), output
 
 
 def test_the_wide_benchmark_checks_answers_through_loads_and_a_changed_dimension(tmp_path, pytestconfig):
     flags = "--rows 120000 --customers 5000 --coordinators 1 --cores 2 --worker-memory 1GB --seconds 1 --rounds 1"
-    command = [sys.executable, "-m", "bench.wide", "--data", tmp_path, *flags.split()]
+    command = [sys.executable, "-m", "bench.unclustered", "--data", tmp_path, *flags.split()]
     command += ["--rates", "150", "--open-seconds", "6"]
     output = subprocess.run(command, cwd=pytestconfig.rootpath, check=True, stdout=subprocess.PIPE, text=True).stdout
     assert (output.count("| `"), output.count("| inf |"), output.count("from empty")) == (14, 0, 1), output

@@ -7,12 +7,12 @@ import sys
 
 import pytest
 
+from bench.harness.sender import Outcome
 from bench.retail import oracle, shapes
 from bench.retail.data import Retailer
 from bench.retail.traffic import Reply
 from bench.retail.users import Portal, Query
 from bench.retail.writes import Write
-from bench.sender import Outcome
 
 
 def test_every_shape_is_answered_rightly_beside_the_writes(tmp_path):

@@ -86,7 +86,16 @@ def test_a_flood_of_distinct_queries_is_refused_without_a_thread_a_snapshot_or_a
 
 
 def test_nodes_stay_near_their_flags_beside_runaways_writes_and_faults(pytestconfig):
-    command = [sys.executable, "-m", "bench.hard_limit", "--seconds=20", "--rows=1200000", "--cores=2", "--seed=2"]
+    command = [
+        sys.executable,
+        "-m",
+        "bench",
+        "hard-limit",
+        "--seconds=20",
+        "--rows=1200000",
+        "--cores=2",
+        "--seed=2",
+    ]
     # Benchmarks take the last cores that they may use, and those of test_bench.py may be running.
     cores = sorted(os.sched_getaffinity(0))
     command[:0] = ["taskset", "--cpu-list", ",".join(map(str, cores[: max(4, len(cores) // 2)]))]

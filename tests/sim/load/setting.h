@@ -78,7 +78,7 @@ struct Shape {
   bool one_store = false;  // Statistics exclude all but a sliver of each file.
 };
 
-// The first eight are the dashboards of bench/dashboards.py, scaled to the 0.29 s that a query took on real hosts.
+// The first eight are the dashboards of bench/dashboards, scaled to the 0.29 s that a query took on real hosts.
 inline constexpr size_t kDashboards = 8;
 inline const std::vector<Shape> kShapes = {
     {"hourly_revenue", 1, {kSoldAt, kRevenue}, 2e-9, 0.8e-3, 500},

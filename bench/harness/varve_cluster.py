@@ -1,0 +1,135 @@
+"""Varve as the benchmark runs it: all its processes on the given cores, over a slow and faulty store."""
+
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import psutil
+import psycopg
+
+from bench.dashboards import sales
+from bench.dashboards.dashboards import Query
+from bench.harness.traffic import Client, Rows
+from tools.local_cluster import Cluster
+
+STORE_LATENCY_MS = 27
+STORE_ERROR_RATE = 0.005
+
+
+@dataclass(frozen=True)
+class Varve:
+    dsns: tuple[str, ...]
+    settings: tuple[str, ...] = ()
+    name: str = "Varve"
+
+    def open(self, number: int) -> psycopg.Connection[Any]:
+        connection = psycopg.connect(self.dsns[number % len(self.dsns)], autocommit=True, prepare_threshold=None)
+        for setting in self.settings:
+            connection.execute(f"SET {setting}".encode())
+        return connection
+
+    def connect(self, number: int) -> Client:
+        connection = self.open(number)
+
+        def run(query: Query) -> tuple[Rows, int]:
+            rows = connection.execute(query.sql.encode()).fetchall()
+            return rows, int(connection.info.parameter_status("varve.version") or "")
+
+        return run
+
+
+def new_cluster(folder: Path | None, cores: list[int], **options: Any) -> Cluster:  # noqa: ANN401
+    return Cluster(
+        folder,
+        prefix=["taskset", "--cpu-list", ",".join(map(str, cores))],
+        port=0,
+        store_latency_ms=STORE_LATENCY_MS,
+        store_error_rate=STORE_ERROR_RATE,
+        **options,
+    )
+
+
+def load_missing_tables(cluster: Cluster, table_files: dict[str, list[Path]]) -> None:
+    present = {name for (name,) in cluster.sql("SELECT table_name FROM sys.tables")}
+    for table, files in table_files.items():
+        if table not in present:
+            cluster.load(table, *files)
+
+
+def load_tables(cluster: Cluster, data: sales.Sales) -> None:
+    """Takes the tables back to the source data if the cluster has them from an earlier run."""
+    loaded = "SELECT max(version) FROM sys.history WHERE table_name = 'sales' AND readable AND rows_added = %s"
+    if version := cluster.sql(loaded, [data.rows - data.rows // sales.DAYS])[0][0]:
+        cluster.sql(f"RESTORE TABLE sales TO VERSION {version}")
+    if cluster.sql("SELECT row_count FROM sys.tables WHERE table_name = 'sales'") == [(data.rows,)]:
+        return
+    files = data.table_files()
+    for table in files:
+        cluster.sql(f"DROP TABLE IF EXISTS {table}")
+    cluster.load("stores", *files["stores"])
+    cluster.load("products", *files["products"])
+    # The first day makes the table, so that the rest can be sorted as it is loaded.
+    cluster.load("sales", files["sales"][0])
+    cluster.sql(f"ALTER TABLE sales SET (cluster_by = '{sales.SORT_ORDER}')")
+    cluster.load("sales", *files["sales"][1:])
+
+
+@dataclass
+class Usage:
+    peak_memory_bytes: int = 0
+    store_bytes_read: int = 0
+    cores_used: dict[str, float] = field(default_factory=dict)
+
+
+def private_bytes(process: psutil.Process) -> int:
+    memory = process.memory_info()
+    return int(memory.rss - memory.shared)
+
+
+@contextmanager
+def watch_usage(watched: Cluster | psutil.Process, busy_from: float = 0) -> Iterator[Usage]:
+    """Of a cluster's processes, or of a peer's. Complete once the block has ended. They idle until `busy_from`."""
+    cluster = watched if isinstance(watched, Cluster) else None
+    usage = Usage()
+    stop = threading.Event()
+    first_cpu: dict[int, float] = {}
+    used_cpu: dict[tuple[str, int], float] = {}
+
+    def sample() -> None:
+        memory = 0
+        processes: list[psutil.Process] = cluster.processes() if cluster else [watched]
+        for process in processes:
+            try:
+                memory += private_bytes(process)
+                cpu = sum(process.cpu_times()[:2])
+                role = process.cmdline()[1] if cluster else "peer"
+            except (psutil.Error, IndexError):
+                continue
+            used_cpu[role, process.pid] = cpu - first_cpu.setdefault(process.pid, cpu)
+        usage.peak_memory_bytes = max(usage.peak_memory_bytes, memory)
+
+    def keep_sampling() -> None:
+        while not stop.wait(1):
+            sample()
+
+    def store_bytes() -> int:
+        return int(cluster.status()["store"]["data_bytes_read"]) if cluster else 0
+
+    before = store_bytes()
+    start = max(time.monotonic(), busy_from)
+    sample()
+    sampler = threading.Thread(target=keep_sampling)
+    sampler.start()
+    try:
+        yield usage
+    finally:
+        stop.set()
+        sampler.join()
+    sample()
+    usage.store_bytes_read = store_bytes() - before
+    for (role, _), seconds in used_cpu.items():
+        usage.cores_used[role] = usage.cores_used.get(role, 0) + seconds / (time.monotonic() - start)
