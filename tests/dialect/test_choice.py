@@ -4,7 +4,7 @@ import pytest
 
 from tests.support.sessions import sqlstate
 
-CLUSTER_OPTIONS = {"workers": 1, "coordinators": 2}
+CLUSTER_OPTIONS = {"workers": 1, "coordinators": 2, "coordinator_memory": "1GB"}
 # An expression whose value is the name of the dialect that it was read in.
 WHICH = r"CASE WHEN '_' LIKE '\_' THEN 'postgres' ELSE 'duckdb' END"
 DUCKDB = "-c dialect=duckdb"
@@ -157,6 +157,8 @@ def test_in_duckdb_only_true_queries_of_the_catalogs_are_read_as_drivers_mean_th
         "SELECT 1 AS a WHERE regexp_matches('ab', 'b')",
         "SELECT CASE WHEN regexp_matches('ab', 'b') THEN 1 END AS a",
         "SELECT MAP {-1: 'a'}[-1] AS a, 'abc'[-1] AS b, 'abc'[-2:] AS c, {'k': 1.0::double}::text AS d",
+        "SELECT regexp_replace(x, 'a', 'b') AS a, string_to_array(x, 'a') AS b FROM (SELECT 'xAy' COLLATE NOCASE AS x)",
+        "SELECT MAP {1: 'a'}[i] AS a, ('[5,6]'::json)[i] AS b, 'abc'[-i] AS c FROM (SELECT 1 AS i)",
         "PIVOT (SELECT 'x' AS k, 1 AS v) ON k USING sum(v)",
         "SELECT unnest({'a': 1, 'b': 2})",
     ],
@@ -166,3 +168,10 @@ def test_what_only_duckdb_accepts_means_the_same_in_both(cluster, statement):
         ours, theirs = (connection.execute(statement.encode()) for connection in (postgres, duckdb))
         assert [column.name for column in ours.description] == [column.name for column in theirs.description]
         assert ours.fetchall() == theirs.fetchall()
+
+
+def test_long_chains_do_not_grow_with_each_link(cluster):
+    joined, nested = " || ".join(["a"] * 40), "[" * 40 + "7" + "]" * 40 + "[i]" * 40
+    assert cluster.sql(f"SELECT cardinality({joined}), {nested} FROM (SELECT [1] AS a, 1 AS i)") == [(40, 7)]
+    with cluster.connect() as connection:
+        assert sqlstate(connection, "(SELECT 1 FROM generate_series(1, " * 25 + "1" + ", 1))" * 25) == "54001"

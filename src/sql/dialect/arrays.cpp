@@ -133,10 +133,17 @@ Bound ResolveSlice(ClientContext& connection, Arguments& arguments) {
   return BindCall(connection, "array_slice", std::move(arguments));
 }
 
-// pg_subscript(x, i) is what stands for i in x[i], where x may also be a map, a struct, text or JSON.
+// pg_subscript(x, i) is x[i], where x may also be a map, a struct, text or JSON.
 Bound ResolveSubscript(ClientContext& connection, Arguments& arguments) {
   if (arguments.size() != 2) return nullptr;
-  return IsArray(arguments[0]->return_type) ? AtLeast(connection, std::move(arguments[1]), 0) : std::move(arguments[1]);
+  const LogicalType type = arguments[0]->return_type;
+  if (IsArray(type)) arguments[1] = AtLeast(connection, std::move(arguments[1]), 0);
+  const bool is_map = type.id() == duckdb::LogicalTypeId::MAP;
+  return BindCall(connection,
+                  is_map              ? "map_extract_value"
+                  : type.IsJSONType() ? "json_extract"
+                                      : "array_extract",
+                  std::move(arguments));
 }
 
 void CountFromStart(Syntax& expression) {
@@ -147,7 +154,7 @@ void CountFromStart(Syntax& expression) {
     auto& operands = expression->Cast<duckdb::OperatorExpression>().children;
     const auto* constant = dynamic_cast<duckdb::ConstantExpression*>(operands.at(1).get());
     if (constant && !constant->value.ToString().starts_with('-')) return;
-    operands[1] = MakeCall("pg_subscript", operands[0]->Copy(), std::move(operands[1]));
+    expression = MakeCall("pg_subscript", std::move(operands[0]), std::move(operands[1]));
   }
 }
 
@@ -167,16 +174,21 @@ Bound ResolveJoin(ClientContext& connection, Arguments& arguments) {
       side = BindCall(connection, "list_value", std::move(side));
     }
   }
-  if (std::ranges::any_of(arguments, [](const Bound& side) { return side->HasSubquery() || side->IsVolatile(); })) {
-    return BindCall(connection, "list_concat", std::move(arguments));
+  Bound both = BindCall(connection, "list_value", std::move(arguments));
+  return BindCall(connection, "flatten", BindCall(connection, "pg_unless_all_null", std::move(both)));
+}
+
+// Gives its list, or NULL if all elements of that are.
+void UnlessAllNull(duckdb::DataChunk& input, duckdb::ExpressionState&, duckdb::Vector& result) {
+  duckdb::VectorOperations::Copy(input.data[0], result, input.size(), 0, 0);
+  const duckdb::ValidityMask& elements = duckdb::FlatVector::Validity(duckdb::ListVector::GetEntry(result));
+  for (size_t row = 0; row < input.size(); ++row) {
+    if (duckdb::FlatVector::IsNull(result, row)) continue;
+    const auto [offset, length] = duckdb::FlatVector::GetData<duckdb::list_entry_t>(result)[row];
+    const auto is_known = [&](size_t element) { return elements.RowIsValid(element); };
+    duckdb::FlatVector::SetNull(result, row, std::ranges::none_of(std::views::iota(offset, offset + length), is_known));
   }
-  // Two NULLs give NULL.
-  const auto is_null = [&](size_t side) { return BindTest(ExpressionType::OPERATOR_IS_NULL, arguments[side]->Copy()); };
-  Bound neither =
-      make_uniq<duckdb::BoundConjunctionExpression>(ExpressionType::CONJUNCTION_AND, is_null(0), is_null(1));
-  Bound joined = BindCall(connection, "list_concat", std::move(arguments));
-  Bound null = BindConstant(Value(joined->return_type));
-  return make_uniq<duckdb::BoundCaseExpression>(std::move(neither), std::move(null), std::move(joined));
+  if (input.AllConstant()) result.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
 }
 
 Bound ResolveCardinality(ClientContext& connection, Arguments& arguments) {
@@ -263,17 +275,19 @@ void AddArrays(Rules& rules) {
                   [](Row row) { return Value::BIGINT(std::max(row.Number(0), row.Number(1))); }));
 
   rules.Add(Replacing("||"), ResolveJoin);
+  const LogicalType list = LogicalType::LIST(LogicalType::TEMPLATE("T"));
+  rules.Add(duckdb::ScalarFunction("pg_unless_all_null", {list}, list, UnlessAllNull));
   rules.Add(Replacing("cardinality"), ResolveCardinality);
-  rules.Add(duckdb::ScalarFunction("pg_dimension", {LogicalType::LIST(LogicalType::TEMPLATE("T")), number},
-                                   LogicalType::INTEGER, MeasureDimension));
+  rules.Add(duckdb::ScalarFunction("pg_dimension", {list, number}, LogicalType::INTEGER, MeasureDimension));
   rules.AddSetReturning("generate_subscripts", "pg_subscripts");
 
-  duckdb::ScalarFunctionSet split(Replacing("string_to_array"));
+  duckdb::ScalarFunctionSet split("pg_string_to_array");
   for (const size_t count : {2, 3}) {
     split.AddFunction(ByRow(split.name, duckdb::vector<LogicalType>(count, text), LogicalType::LIST(text),
                             StringToArray, duckdb::FunctionNullHandling::SPECIAL_HANDLING));
   }
   rules.Add(split);
+  rules.Add(Replacing("string_to_array"), std::bind_front(BindUnlessCollated, split.name));
   rules.AddSetReturning("string_to_table", split.name);
 }
 

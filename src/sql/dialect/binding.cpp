@@ -27,6 +27,14 @@ Bound BindCall(duckdb::ClientContext& connection, const std::string& function, A
   return call;
 }
 
+Bound BindUnlessCollated(const std::string& function, duckdb::ClientContext& connection, Arguments& arguments) {
+  for (const Bound& argument : arguments) {
+    const std::string collation = absl::AsciiStrToLower(duckdb::StringType::GetCollation(argument->return_type));
+    if (collation.contains("nocase") || collation.contains("noaccent") || collation.contains("nfc")) return nullptr;
+  }
+  return BindCall(connection, function, std::move(arguments));
+}
+
 Bound BindCast(duckdb::ClientContext& connection, Bound value, const duckdb::LogicalType& type) {
   return duckdb::BoundCastExpression::AddCastToType(connection, std::move(value), type);
 }

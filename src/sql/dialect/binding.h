@@ -21,6 +21,9 @@ Bound BindCall(duckdb::ClientContext& connection, const std::string& function, A
   return BindCall(connection, function, std::move(list));
 }
 
+// Null if an argument has a collation of DuckDB's own, such as NOCASE, which only its functions heed.
+Bound BindUnlessCollated(const std::string& function, duckdb::ClientContext& connection, Arguments& arguments);
+
 Bound BindCast(duckdb::ClientContext& connection, Bound value, const duckdb::LogicalType& type);
 Bound BindConstant(duckdb::Value value);
 // IS NULL or IS NOT NULL.

@@ -249,13 +249,16 @@ void AddRegexFunctions(Rules& rules) {
   rules.AddMacros(R"(CREATE MACRO regexp_like(x, pattern) AS regexp_matches(x, pg_regex(pattern), 's'),
     (x, pattern, flags) AS regexp_matches(x, pg_regex('(?s' || flags || ')' || pattern), 's'))");
 
-  duckdb::ScalarFunctionSet replace = Overloads(Replacing("regexp_replace"), "ttt|t", text, ReplaceByFlags);
+  duckdb::ScalarFunctionSet replace = Overloads("pg_regexp_replace", "ttt|t", text, ReplaceByFlags);
   std::ranges::copy(Overloads(replace.name, "tttn|nt", text, ReplaceFrom).functions,
                     std::back_inserter(replace.functions));
   rules.Add(replace);
 
-  rules.Add(Overloads(Replacing("regexp_split_to_array"), "tt|t", texts, Split));
+  rules.Add(Overloads("pg_regexp_split_to_array", "tt|t", texts, Split));
   rules.AddSetReturning("regexp_split_to_table", Replacing("regexp_split_to_array"));
+  for (const std::string name : {"regexp_replace", "regexp_split_to_array"}) {
+    rules.Add(Replacing(name), std::bind_front(BindUnlessCollated, "pg_" + name));
+  }
   rules.Add(Overloads("pg_regexp_matches", "tt|t", LogicalType::LIST(texts), Matches));
   rules.AddSetReturning("regexp_matches", "pg_regexp_matches");
 

@@ -34,8 +34,8 @@ bool TakesSeriesAsList(const Syntax& expression) {
   if (const auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get())) return cast->cast_type.IsNested();
   if (const auto* call = dynamic_cast<FunctionExpression*>(expression.get())) {
     return call->function_name.starts_with("list") || call->IsLambdaFunction() ||
-           AsCall(expression,
-                  {"unnest", "len", "length", "flatten", "array_length", "array_to_string", "pg_elements", "pg_slice"});
+           AsCall(expression, {"unnest", "len", "length", "flatten", "array_length", "array_to_string", "pg_elements",
+                               "pg_slice", "pg_subscript"});
   }
   return expression->GetExpressionType() == ExpressionType::ARRAY_EXTRACT;
 }
@@ -127,6 +127,11 @@ void TypeSeriesLater(Table& table, duckdb::vector<Syntax>& arguments) {
   Syntax value = MakeCall("pg_series_value", duckdb::make_uniq<duckdb::ColumnRefExpression>(kValue));
   duckdb::vector<Syntax>& written = value->Cast<FunctionExpression>().children;
   for (const Syntax& argument : arguments) written.push_back(argument->Copy());
+  // Each series in the bound of another multiplies the copies.
+  constexpr size_t kLongestBounds = 64 << 10;
+  if (value->HasSubquery() && value->ToString().size() > kLongestBounds) {
+    throw Error(sqlstate::kTooComplex, "the bounds of generate_series are too complex; compute them in a WITH query");
+  }
   for (int place = 0; arguments.size() == 3 && place < 3; ++place) {
     arguments[place] =
         MakeCall("pg_series_argument", written[1]->Copy(), written[2]->Copy(), written[3]->Copy(), MakeConstant(place));
