@@ -17,6 +17,8 @@ namespace varve::store {
 namespace {
 
 constexpr size_t kMaxKeysPerRequest = 1000;
+// Enough to find several denied keys in a request, and few enough for a store that denies all.
+constexpr int kMostHalvings = 64;
 constexpr size_t kMaxEmptyPages = 10'000;
 
 class S3Client : public ObjectStore {
@@ -121,10 +123,11 @@ class S3Client : public ObjectStore {
 
   void Delete(const std::vector<std::string>& keys) override {
     std::optional<KeysLeft> failure;
+    int halvings_left = kMostHalvings;
     for (const auto batch : keys | std::views::chunk(kMaxKeysPerRequest)) {
       std::vector<std::string> left;
       for (const std::string& key : batch) left.push_back(prefix_ + key);
-      for (Retries retries = caller_.NewRetries(); !(left = TryDelete(left, failure)).empty();) {
+      for (Retries retries = caller_.NewRetries(); !(left = TryDelete(left, failure, halvings_left)).empty();) {
         try {
           retries.PauseOrGiveUp("it keeps failing to delete " + left.front());
         } catch (const Error& error) {
@@ -193,8 +196,10 @@ class S3Client : public ObjectStore {
     return {key.substr(prefix_.size()), entry.child("Size").text().as_ullong(), entry.child_value("ETag")};
   }
 
-  // Takes whole keys, and returns those that met a passing fault. Notes in `refusal` if any is denied.
-  std::vector<std::string> TryDelete(const std::vector<std::string>& keys, std::optional<KeysLeft>& refusal) {
+  // Takes whole keys, and returns those that met a passing fault. Notes in `refusal` if any is denied. A store may deny
+  // a whole request for one of its keys, so such a request is halved.
+  std::vector<std::string> TryDelete(std::span<const std::string> keys, std::optional<KeysLeft>& refusal,
+                                     int& halvings_left) {
     pugi::xml_document document;
     pugi::xml_node root = document.append_child("Delete");
     AddElement(root, "Quiet", true);
@@ -202,7 +207,14 @@ class S3Client : public ObjectStore {
     const std::string body = FormatXml(document);
     const HttpRequest request{
         .method = "POST", .target = bucket_path_ + "?delete=", .headers = {DigestHeader(body)}, .body = body};
-    const S3Reply reply = caller_.Call({.request = request, .root = "DeleteResult"});
+    const S3Reply reply = caller_.Call({.request = request, .tolerated = "AccessDenied", .root = "DeleteResult"});
+    if (!reply.succeeded) {
+      refusal = KeysLeft(sqlstate::kIoError, "the object store refused to delete {}: AccessDenied", keys.front());
+      if (keys.size() == 1 || halvings_left-- <= 0) return {};
+      std::vector<std::string> failed = TryDelete(keys.first(keys.size() / 2), refusal, halvings_left);
+      std::ranges::move(TryDelete(keys.subspan(keys.size() / 2), refusal, halvings_left), std::back_inserter(failed));
+      return failed;
+    }
 
     std::vector<std::string> failed;
     for (const pugi::xml_node error : reply.xml.document_element().children("Error")) {

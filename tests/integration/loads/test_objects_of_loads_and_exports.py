@@ -351,6 +351,22 @@ def test_an_archived_object_is_named_as_such(lake, db):
         db.execute("COPY t FROM 's3://lake/cold.csv'")
 
 
+def test_a_key_for_which_a_whole_request_is_denied_holds_up_no_other(lake, make_cluster):
+    options = {"store": "s3://lake/denied", "retention": "1s", "gc_interval": "1s", "workers": 1}
+    database = make_cluster(**lake.cluster_options() | options)
+    database.sql("CREATE TABLE a WITH (file_rows = 10) AS FROM range(200)")
+    guarded = lake.bucket.list("denied/data/")[7]
+
+    def deny_all(request):
+        return failure(403, "AccessDenied") if "?delete" in request.path and guarded.encode() in request.body else None
+
+    lake.intercept = deny_all
+    database.sql("DROP TABLE a")
+    wait_until(lambda: lake.bucket.list("denied/data/") == [guarded], "the other files to go", 30)
+    lake.intercept = lambda request: None
+    wait_until(lambda: not lake.bucket.list("denied/data/"), "the sweep to take the last", 60)
+
+
 def test_a_key_that_cannot_be_deleted_holds_up_no_other(lake, make_cluster):
     options = {"store": "s3://lake/collected", "retention": "1s", "gc_interval": "1s", "workers": 1}
     database = make_cluster(**lake.cluster_options() | options)
