@@ -32,3 +32,10 @@ Seconds to load 3 million rows of four columns, in four alternating runs on thre
 | One value of two lines a row | 1.40 to 1.90 | 1.29 to 2.57 (the others up to 1.64) |
 
 The last was about a tenth slower in every run until records with too few delimiters for two rows skipped the check.
+
+## A second reader, a model
+
+- Of 2,500 random files with stray quotes, `FORMAT csv` read 889 as PostgreSQL did, and both refused 1,527. Varve alone
+  refused 84, for a quote in the middle of a field that is not closed on its line. A last line of `\.` is the one other
+  difference found: Varve takes it for the end marker.
+- Six ordinary addresses and notes all loaded without a flag among 4, 6 or 10 columns. Among 3, four did, and among 2, three.

@@ -28,6 +28,15 @@ struct Line {
   TextPosition next;
 };
 
+// A stray quote in the header, or in a title above it, can swallow rows too.
+void RefuseTwoReadings(Line line, const CsvHeader& header) {
+  if (!header.dialect.refuses_two_readings || line.text.find_first_of("\r\n") == std::string::npos) return;
+  std::vector<CsvField> fields;
+  SplitRecord(line.text, header.dialect, fields);
+  const size_t width = header.names.size() + (header.has_spare_delimiter ? 1 : 0);
+  load::RefuseTwoReadings(fields, width, header.dialect.delimiter, line.number);
+}
+
 class HeaderParser {
  public:
   HeaderParser(const std::filesystem::path& file, const pgtypes::CopyFormat& format, const HeaderHints& hints)
@@ -38,12 +47,7 @@ class HeaderParser {
       throw Error(sqlstate::kBadFile, "its header is not text; {}", kEncodingAdvice);
     }
     CsvHeader header = Split(line, format_.delimiter ? *format_.delimiter : FindDelimiter(line));
-    if (header.dialect.refuses_two_readings) {
-      std::string text = line.text;
-      std::vector<CsvField> fields;
-      SplitRecord(text, header.dialect, fields);
-      RefuseTwoReadings(fields, fields.size(), header.dialect.delimiter, line.number);
-    }
+    RefuseTwoReadings(line, header);
     std::set<std::string> seen;
     for (size_t i = 0; i < header.names.size() && !format_.ignore_extra_columns; ++i) {
       if (!header.names[i].empty() && seen.insert(Lowercase(header.names[i])).second) continue;
@@ -179,6 +183,7 @@ CsvHeader ReadCsvHeader(const std::filesystem::path& file, const pgtypes::CopyFo
   };
   RecordReader records(file, StartOfText(file), dialect);
   std::optional<Line> first;
+  std::vector<Line> titles;
   for (uint64_t count = 1; count <= kMostLinesAboveHeader + 1; ++count) {
     const auto record = records.Next();
     if (!record) break;
@@ -186,12 +191,20 @@ CsvHeader ReadCsvHeader(const std::filesystem::path& file, const pgtypes::CopyFo
     const int fields = FilledFields(line.text, delimiters, dialect);
     if (fields == 0) continue;
     if (!first) first = line;
-    if (fields == 1) continue;
-    if (first->records == count) break;
+    if (fields == 1) {
+      titles.push_back(line);
+      continue;
+    }
+    if (titles.empty()) break;
+    std::optional<CsvHeader> below_titles;
     try {
-      if (CsvHeader header = parser.Parse(line); names_columns(header)) return header;
+      below_titles = parser.Parse(line);
     } catch (const Error& error) {
       if (error.code() != sqlstate::kBadFile) throw;  // Else it is a row.
+    }
+    if (below_titles && names_columns(*below_titles)) {
+      for (const Line& title : titles) RefuseTwoReadings(title, *below_titles);
+      return *below_titles;
     }
     const CsvHeader header = parser.Parse(*first);
     if (names_columns(header) || (format.ignore_extra_columns && header.names.front().empty())) break;

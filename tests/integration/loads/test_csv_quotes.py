@@ -65,6 +65,13 @@ def test_any_other_value_of_several_lines_needs_no_flag(loads, lines, expected):
     assert loads.texts() == [expected]
 
 
+def test_a_stray_quote_in_a_title_swallows_no_rows(loads):
+    loads.create("(who TEXT, what TEXT)")
+    assert named_line(loads.refusal(loads.csv('Sales / "March / who,what / Al,x / Bo,12" / who,what / Cy,z'))) == 2
+    loads.load(loads.csv('"Sales" / "March, 2026 / by buyer" / who,what / Cy,z'))
+    assert loads.texts() == ["Cy|z"]
+
+
 def test_a_flag_loads_a_value_whose_lines_look_like_rows(loads):
     loads.create("(id INT, trace TEXT)")
     trace = "Error: x\n" + "\tat a.B\n" * 20 + "Caused by: y"
