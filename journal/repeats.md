@@ -22,7 +22,7 @@ Only the last was built.
 
 - **"Already committed" must be true.** A digest covers a whole request, but a repeat is stopped halfway. So a commit also
   records milestones, 8-byte hashes of the user and the writes so far: for its first 32 writes, and for up to 32 more
-  places where it ran a query or changed a temporary table. A single statement without parameters records none. Those of
+  places where it ran or described a query. A single statement records none. Those of
   writes that `ROLLBACK TO` took back are dropped, since those writes were not committed.
 - **Older commits prove less.** 0.2.0's row counts happen to be keyed by the same hash, and its digest covers a query
   after the last write. Earlier releases recorded no user, so their stopped repeats always get `22023`.
@@ -39,11 +39,10 @@ would move them again. So a commit records whether it changed a temporary table.
 
 ## What it costs
 
-- A job that reuses an ID for other rows is told `25V01` if its writes up to the stop are the same, as when it begins with
-  `CREATE TEMP TABLE s (...)`. Skipping such changes too, and refusing at the commit, would compare more, but would report
-  success for changes that never happen.
-- A client that chooses its writes by a query or an error, as pandas does when it creates a table, gets `22023`. So does one
-  that sends a binary parameter in the type of a column that the request itself has widened.
+- A job that reuses an ID for other rows is told `25V01` if its writes up to a query are the same. At first a change to a
+  temporary table stopped it too, before any row had been compared (bug 680).
+- A client that chooses its writes by a query or an error, as pandas does when it creates a table, gets `22023`. One that
+  reads a table before its first write, and then drops it, gets `42P01`.
 - Skipped writes count 0 rows.
 
 ## The session's parts

@@ -58,3 +58,15 @@ Each test failed once, on a machine that ran other checks too. Both were judged 
 - **As strict:** the expectations that bug 432 changed. Bug 412's script asks for more than the promise (bug 437).
 - **Accepted by a third:** `test_a_transaction_swaps_two_tables_in_one_version`, which is no fault test, once saw two
   versions on a cluster that it shares. It now counts those of its own schema.
+
+## Changes with the rule for repeats and with stepwise scans, checked by another developer, a model
+
+No seed, limit or timing had changed.
+
+| Test | Verdict |
+|---|---|
+| `test_random_requests` | **Loosened, and restored.** Two changed statements and an excuse for described writes hid bug 680. Without them it fails before that fix and passes after it. A job's first try may no longer get `25V01`. One change stays: a first query cannot read the table that its request drops, since the rule shows it the present |
+| `tests/promises` | **Loosened, and restored.** A first try could have been told `25V01` unnoticed. That is a breach again, with a plant |
+| `test_request_ids` | Of four deleted tests with faults, two were of requests that go on past a timeout. One test replaces them, with the rule's answers. The other two needed a repeat to run or commit something |
+| `test_absent_coordinator` | As strict: the same pause and assertion, for a table that only a first try can now leave |
+| `tests/sim/scan*` | Stricter. Old scenarios draw the same numbers and gain a check, and two scenarios are new |

@@ -104,11 +104,14 @@ class Checker:
             changed = stopped or any("error" not in attempt and max(attempt["counts"]) > 0 for attempt in attempts)
             if stopped and not any(step[0] == "stage" for step in first["steps"]):
                 yield "stated errors", f"a repeat without temporary tables is stopped: {brief(first)}"
+            unrefused = [attempt for attempt in attempts if attempt.get("error", "lost") in UNKNOWN]
+            if unrefused and unrefused[0].get("stopped"):
+                yield "stated errors", f"called a repeat before any try could have committed: {brief(unrefused[0])}"
             if len(found) > 1 or (found and told - found) or found & self.commits.keys():
                 yield "exactly once", f"committed as {found}, told {told}: {brief(first)}"
             if changed and not found:
                 yield "durable", f"not in the history: {brief(first)}"
-            if found and all(attempt.get("error", "lost") not in UNKNOWN for attempt in attempts):
+            if found and not unrefused:
                 yield "failed means not committed", brief(first)
             if found and len(attempts) > 1 and "error" in attempts[-1] and is_final(attempts[-1]):
                 yield "exactly once", f"committed as {found}, but its repeat is refused: {brief(attempts[-1])}"

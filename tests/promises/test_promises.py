@@ -237,6 +237,12 @@ def plain_repeat_that_is_stopped(events):
     events.append(of(events, "write")[0] | {"stopped": True})
 
 
+@plant("stated errors")
+def first_try_that_is_stopped(events):
+    staging = {"write": -1, "request_id": "planted", "steps": [["stage"]], "stopped": True}
+    events.append(of(events, "write")[0] | staging)
+
+
 @plant("durable")
 def already_committed_without_a_commit(events):
     events.append(of(events, "write")[0] | {"write": -1, "request_id": "planted", "stopped": True, "counts": []})

@@ -40,7 +40,10 @@ std::optional<Version> Requests::Check(const pb::Write& write) const {
 }
 
 void Requests::Remember(pb::SavedRequest request) {
-  if (trace_bytes_ > kMaxRequestTraceBytes / 2) request.mutable_trace()->clear_milestones();
+  if (trace_bytes_ > kMaxRequestTraceBytes / 2 && request.trace().has_changed_temporary()) {
+    request.mutable_trace()->clear_milestones();
+    request.mutable_trace()->clear_types();
+  }
   if (trace_bytes_ > kMaxRequestTraceBytes || request.trace().ByteSizeLong() == 0) request.clear_trace();
   trace_bytes_ += request.trace().ByteSizeLong();
   by_hash_.emplace(HashBytes(request.id()), request.version());

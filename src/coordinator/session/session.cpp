@@ -2,10 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <ranges>
+
 #include "coordinator/session/statement_kinds.h"
 #include "coordinator/write/export.h"
 #include "coordinator/write/rows_read.h"
 #include "coordinator/write/writes.h"
+#include "pgtypes/oids.h"
 #include "pgtypes/text_rows.h"
 #include "sql/parse/clauses.h"
 
@@ -33,7 +36,14 @@ bool MissesItsTables(const Error& error) {
          code == sqlstate::kVersionExpired;
 }
 
-void RefuseIfFailed(TransactionStatus status, const sql::Statement& statement) {
+// Drivers roll back before they raise an error, and would raise a lost connection in its place. So a session that must
+// end after kAlreadyCommitted does so at its first statement that is no part of a rollback.
+void RefuseIfFailed(TransactionStatus status, const RequestGuard& guard, const sql::Statement& statement) {
+  if (guard.must_disconnect() && !std::holds_alternative<sql::Rollback>(statement.body) &&
+      !std::holds_alternative<sql::Savepoint>(statement.body)) {
+    throw Error(sqlstate::kConnectionFailure,
+                "the connection is closed, since a repeat left its temporary tables in doubt");
+  }
   if (status != TransactionStatus::kFailed || CommitsOrRollsBack(statement)) return;
   throw Error(sqlstate::kFailedTransaction,
               "current transaction is aborted, commands ignored until end of transaction block");
@@ -43,7 +53,7 @@ void RefuseIfFailed(TransactionStatus status, const sql::Statement& statement) {
 
 pgtypes::Description Session::Describe(const sql::Statement& statement,
                                        std::span<const pgtypes::TypeOid> parameter_types) {
-  RefuseIfFailed(status(), statement);
+  RefuseIfFailed(status(), state_.guard(), statement);
   pgtypes::Description description{.parameters = {parameter_types.begin(), parameter_types.end()}};
   if (const sql::Query* query = QueryOf(statement)) {
     const auto run = services_.queries.BeginUnlisted(settings().warehouse());
@@ -65,21 +75,27 @@ pgtypes::Description Session::DescribeQuery(const sql::Statement& statement, con
   state_.CatchUpBefore(statement, *run);
   sql::StatementContext context = state_.Context(run);
   const auto first = state_.FindFirstCommit(*context.snapshot);
+  RequestGuard& guard = state_.guard();
+  const bool is_write = Writes(statement);
+  if (!is_write) guard.NoteQueryDescribed();
+  if (auto types = first ? guard.FirstTypesOf({statement, {}, settings().all()}, *first) : std::nullopt) {
+    for (auto [type, given] : std::views::zip(*types, declared)) type = pgtypes::oid::IsOpen(given) ? type : given;
+    return {.parameters = *std::move(types)};
+  }
   try {
     return services_.engine.Describe(query, declared, std::move(context));
   } catch (const Error& error) {
     if (!MissesItsTables(error)) throw;
-    const sql::Statement* write = Writes(statement) ? &statement : nullptr;
     // A repeat's write is only compared with the first, and so needs its tables for nothing but parameters' types.
-    if (first && write && DeclaresAll(query, declared)) return {.parameters = {declared.begin(), declared.end()}};
-    state_.guard().RefuseUndescribed(write, settings().all(), first);
+    if (first && is_write && DeclaresAll(query, declared)) return {.parameters = {declared.begin(), declared.end()}};
+    guard.RefuseUndescribed(is_write, first);
     throw;
   }
 }
 
 Outcome Session::Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                          const pgwire::CopySource& copy, bool last) {
-  RefuseIfFailed(status(), statement);
+  RefuseIfFailed(status(), state_.guard(), statement);
   notices_.clear();
   transaction().writes().lone.reset();
   const Call call{statement, parameters, &copy, last, NewRun(statement.text)};
@@ -183,7 +199,7 @@ void Session::Sync() {
 }
 
 void Session::Fail(const Error& error) {
-  if (state_.guard().must_disconnect()) throw Error(error);
+  if (state_.guard().must_disconnect() && error.code() != kAlreadyCommitted) throw Error(error);
   // A client that kept its connection would not try another coordinator.
   if (error.code() == sqlstate::kUnavailable && services_.meta.IsCutOff()) throw Error(error);
   if (error.code() == sqlstate::kIoError && services_.sends_clients_away()) throw Error(error);

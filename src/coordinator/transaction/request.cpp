@@ -33,12 +33,6 @@ Request::Request(std::string id, const catalog::Principal& user)
 void Request::Add(const Write& write) {
   if (id_.empty()) return;
   const sql::Statement& statement = write.statement;
-  // A driver may have the first write described, and so be stopped, before it has sent any parameter.
-  if (writes_ == 0 && !write.parameters.empty()) {
-    Request unbound = *this;
-    unbound.Add({statement, {}, write.settings});
-    milestones_.push_back(unbound.Milestone());
-  }
   ++writes_;
   std::string content = fmt::format("{}:{}", statement.text.size(), statement.text);
   std::string types;

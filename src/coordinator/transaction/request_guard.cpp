@@ -1,12 +1,17 @@
 #include "coordinator/transaction/request_guard.h"
 
 #include "base/error.h"
+#include "base/hash.h"
+#include "pgtypes/oids.h"
 
 namespace varve::coordinator {
 namespace {
 
 // Outside BEGIN, so many writes may be only a part of a batch: JDBC sends a Sync of its own after about 255.
 constexpr size_t kWritesOfSplitBatch = 100;
+// A commit records the types of so many parameters at most, where each statement counts as some more.
+constexpr size_t kMostDescribedSize = 64 << 10;
+constexpr size_t kSizeOfStatement = 8;
 
 }  // namespace
 
@@ -34,17 +39,15 @@ RequestGuard::Verdict RequestGuard::AdmitWrite(const Request::Write& write, bool
                 "the batch before was a repeat, and this write may be the rest of it, which its request_id did not "
                 "cover; send such batches inside BEGIN, or RESET request_id if this write is new");
   }
-  auto& [local_id, request, first] = try_.now;
+  auto& [local_id, request, first, targets_temporary] = try_.now;
   if (!request) {
     if (found && !local_id) RefuseIfIdWasUsedElsewhere(*found);
     request.emplace(id(), user_);
     first = std::move(found);
   }
   request->Add(write);
-  if (changes_temporary) {
-    if (first) Stop(*request, *first, /*changes_temporary=*/true);
-    request->AddMilestone();
-  }
+  NoteTypes(write);
+  targets_temporary |= changes_temporary;
   return first ? Verdict::kSkip : Verdict::kRun;
 }
 
@@ -55,18 +58,41 @@ RequestGuard::Verdict RequestGuard::AdmitAgain(Found found) {
 
 void RequestGuard::AdmitQuery() {
   if (!has_written()) return;
-  if (is_repeat()) Stop(*try_.now.request, *try_.now.first, /*changes_temporary=*/false);
+  if (is_repeat()) StopRepeat();
   try_.now.request->AddMilestone();
   try_.has_read_its_writes = true;
 }
 
-void RequestGuard::RefuseUndescribed(const sql::Statement* write, const std::map<std::string, std::string>& settings,
-                                     const Found& found) {
-  if (is_repeat()) Stop(*try_.now.request, *try_.now.first, /*changes_temporary=*/false);
-  if (!found || !write) return;
-  Request unbound(id(), user_);
-  unbound.Add({*write, {}, settings});
-  Stop(unbound, *found, /*changes_temporary=*/false);
+uint64_t RequestGuard::KeyOf(const Request::Write& write) const {
+  return HashBytes(fmt::format("{}:{}:{:?}:{}", user_.id, sql::NameOf(write.statement.dialect),
+                               write.settings.at("search_path"), write.statement.text));
+}
+
+void RequestGuard::NoteTypes(const Request::Write& write) {
+  if (id_of_writes().empty() || std::ranges::none_of(write.parameters, &pgtypes::Parameter::described)) return;
+  Types types;
+  for (const pgtypes::Parameter& one : write.parameters) types.push_back(one.described != 0 ? one.described : one.type);
+  const size_t size = try_.described_size + kSizeOfStatement + types.size();
+  if (size > kMostDescribedSize || std::ranges::any_of(types, pgtypes::oid::IsOpen)) return;
+  if (try_.described_types.try_emplace(KeyOf(write), std::move(types)).second) try_.described_size = size;
+}
+
+std::optional<RequestGuard::Types> RequestGuard::FirstTypesOf(const Request::Write& write,
+                                                              const catalog::KnownRequest& first) const {
+  const auto& all = first.trace->types();
+  const auto found = std::ranges::find(all, KeyOf(write), &catalog::pb::RequestTrace::ParameterTypes::statement);
+  return found == all.end() ? std::nullopt : std::optional(Types(found->oids().begin(), found->oids().end()));
+}
+
+void RequestGuard::NoteQueryDescribed() {
+  if (has_written()) try_.now.request->AddMilestone();
+}
+
+void RequestGuard::RefuseUndescribed(bool is_write, const Found& found) {
+  if (is_write && found) {
+    RefuseAsAnother(Request(id_of_writes(), user_), *found, "for writes that are not known to include this one");
+  }
+  if (is_repeat() && !is_write) StopRepeat();
 }
 
 void RequestGuard::RollBackTo(const Mark& mark) {
@@ -83,8 +109,8 @@ catalog::Version RequestGuard::CommitRepeat() {
   const Request& request = *try_.now.request;
   const catalog::KnownRequest& first = *try_.now.first;
   if (!request.Repeats(first, temporary_schema_)) RefuseAsAnother(request, first, "for other content");
-  // The writes' names did not show it, since this session lacks the tables.
-  if (first.trace->changed_temporary()) RefuseAsCommitted(request.id(), first.version, /*involves_temporary=*/true);
+  // The writes' names do not show it if this session lacks the tables.
+  if (try_.now.targets_temporary || first.trace->changed_temporary()) StopRepeat();
   UseUp(/*repeated=*/true);
   return first.version;
 }
@@ -99,12 +125,17 @@ Transaction::Receipt RequestGuard::Receipt(TemporaryChanges temporary, std::opti
   receipt.trace.set_began_at_us(try_.began_at.time_since_epoch().count());
   receipt.trace.set_changed_temporary(try_.commits_temporary);
   for (const uint64_t milestone : request.Milestones()) receipt.trace.add_milestones(milestone);
+  for (const auto& [key, oids] : try_.described_types) {
+    auto& types = *receipt.trace.add_types();
+    types.set_statement(key);
+    types.mutable_oids()->Assign(oids.begin(), oids.end());
+  }
   return receipt;
 }
 
 void RequestGuard::NoteCommitted(const meta::Committed& committed) {
   if (committed.repeated && (try_.has_read_its_writes || try_.commits_temporary)) {
-    RefuseAsCommitted(id_of_writes(), committed.version, try_.commits_temporary);
+    RefuseAsCommitted(committed.version, /*is_whole=*/true, try_.commits_temporary);
   }
   UseUp(committed.repeated);
 }
@@ -134,24 +165,27 @@ void RequestGuard::RefuseIfIdWasUsedElsewhere(const catalog::KnownRequest& first
       id, first.version);
 }
 
-void RequestGuard::Stop(const Request& request, const catalog::KnownRequest& first, bool changes_temporary) {
+void RequestGuard::StopRepeat() {
+  const auto& [local_id, request, first, targets_temporary] = try_.now;
   // Earlier releases did not record it, so any table that the session has may be meant.
-  const bool first_changed_temporary = first.trace->has_changed_temporary()
-                                           ? first.trace->changed_temporary()
-                                           : changes_temporary || !temporary_schema_.empty();
-  if (!request.BeginsToRepeat(first, temporary_schema_) || (changes_temporary && !first_changed_temporary)) {
-    RefuseAsAnother(request, first, "for writes that are not known to begin as these do");
+  const bool first_changed_temporary = first->trace->has_changed_temporary()
+                                           ? first->trace->changed_temporary()
+                                           : targets_temporary || !temporary_schema_.empty();
+  if (!request->BeginsToRepeat(*first, temporary_schema_) || (targets_temporary && !first_changed_temporary)) {
+    RefuseAsAnother(*request, *first, "for writes that are not known to begin as these do");
   }
-  RefuseAsCommitted(request.id(), first.version, first_changed_temporary);
+  RefuseAsCommitted(first->version, request->Repeats(*first, temporary_schema_), first_changed_temporary);
 }
 
-void RequestGuard::RefuseAsCommitted(const std::string& id, catalog::Version version, bool involves_temporary) {
+void RequestGuard::RefuseAsCommitted(catalog::Version version, bool is_whole, bool involves_temporary) {
   must_disconnect_ |= involves_temporary;
   // Another try here repeats the same commit, so its ID is not one that was merely left behind.
   try_.told_version = version;
   throw Error(kAlreadyCommitted,
-              "request_id \"{}\" was already committed in version {}; a repeat is not executed, so {}", id, version,
-              involves_temporary ? "it cannot change temporary tables, and the connection is closed"
+              "request_id \"{}\" was already committed in version {}, with the writes so far and {}; a repeat is not "
+              "executed, so {}",
+              id_of_writes(), version, is_whole ? "no others" : "later ones that were not compared",
+              involves_temporary ? "it cannot change temporary tables; go on with a new connection"
                                  : "nothing can read its writes; end the transaction and RESET request_id");
 }
 

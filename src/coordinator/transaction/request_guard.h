@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -13,8 +14,9 @@ namespace varve::coordinator {
 inline constexpr std::string_view kAlreadyCommitted = "25V01";
 
 // A session's request_id, and the one rule for repeats: a repeat is never executed. Its writes are compared and
-// skipped, and whatever would need their effects is refused: with kAlreadyCommitted if the user and the writes so far
-// are known to be the first commit's, and otherwise with 22023. Refusals are thrown. It does no I/O.
+// skipped. What would need their effects, a later query or the commit of a change to a temporary table, is refused:
+// with kAlreadyCommitted if the user and the writes so far are known to be the first commit's, and otherwise with
+// 22023. No write gets the former, since its rows may be new. Refusals are thrown. It does no I/O.
 //
 // Invariants:
 // - A transaction's writes are all under the ID that was set at the first of them, and all run or are all skipped.
@@ -27,6 +29,7 @@ inline constexpr std::string_view kAlreadyCommitted = "25V01";
 class RequestGuard {
  public:
   using Found = std::optional<catalog::KnownRequest>;
+  using Types = std::vector<pgtypes::TypeOid>;
   enum class Verdict { kRun, kSkip };
 
   // What ROLLBACK TO puts back.
@@ -34,6 +37,7 @@ class RequestGuard {
     std::optional<std::string> local_id;
     std::optional<Request> request;  // It begins with the first write.
     Found first;                     // It is kept, since the catalog may forget it while the repeat is under way.
+    bool targets_temporary = false;
   };
 
   RequestGuard(catalog::Principal user, const std::string& initial_id);
@@ -59,9 +63,11 @@ class RequestGuard {
   void AdmitQuery();
   // Call this for any statement that is no write.
   void EndBatch() { follows_repeated_batch_ = false; }
+  // What the first try was told of this write's parameters. A repeat may lack the tables that they came from.
+  std::optional<Types> FirstTypesOf(const Request::Write& write, const catalog::KnownRequest& first) const;
+  void NoteQueryDescribed();
   // A statement could not be described for lack of its tables. Throws if the first commit may be the reason.
-  void RefuseUndescribed(const sql::Statement* write, const std::map<std::string, std::string>& settings,
-                         const Found& found);
+  void RefuseUndescribed(bool is_write, const Found& found);
 
   const Mark& mark() const { return try_.now; }
   void RollBackTo(const Mark& mark);
@@ -83,6 +89,8 @@ class RequestGuard {
   struct Try {
     Mark now;
     std::string id_of_undone_writes;
+    std::map<uint64_t, Types> described_types;  // By KeyOf.
+    size_t described_size = 0;
     bool has_set_id = false;
     bool has_read_its_writes = false;
     bool commits_temporary = false;
@@ -91,8 +99,10 @@ class RequestGuard {
   };
 
   void RefuseIfIdWasUsedElsewhere(const catalog::KnownRequest& first);
-  [[noreturn]] void Stop(const Request& request, const catalog::KnownRequest& first, bool changes_temporary);
-  [[noreturn]] void RefuseAsCommitted(const std::string& id, catalog::Version version, bool involves_temporary);
+  uint64_t KeyOf(const Request::Write& write) const;
+  void NoteTypes(const Request::Write& write);
+  [[noreturn]] void StopRepeat();
+  [[noreturn]] void RefuseAsCommitted(catalog::Version version, bool is_whole, bool involves_temporary);
   [[noreturn]] void RefuseAsAnother(const Request& request, const catalog::KnownRequest& first, std::string_view why);
   void UseUp(bool repeated);
   void Forget(const std::string& id);

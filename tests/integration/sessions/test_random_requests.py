@@ -4,6 +4,7 @@ VARVE_SEED picks other ones.
 """
 
 import contextlib
+import itertools
 import os
 import random
 import select
@@ -73,12 +74,12 @@ class Step:
 
 
 def steps_of(shape, job, amount):
-    """Each adds one row to the ledger, but for the last shape. Another amount changes its very first write."""
+    """Each adds one row to the ledger, but for the last shape."""
     book = Step(f"INSERT INTO ledger VALUES ({job}, %s)", amount)
 
     def staged(kind):
         return [
-            Step(f"CREATE {kind} TABLE s{job} (amount INT DEFAULT {amount})"),
+            Step(f"CREATE {kind} TABLE s{job} (amount INT)"),
             Step(f"INSERT INTO s{job} VALUES (%s)", amount),
             Step(f"SELECT amount FROM s{job}", rows=[(amount,)]),
             Step(f"INSERT INTO ledger SELECT {job}, amount FROM s{job}"),
@@ -92,7 +93,7 @@ def steps_of(shape, job, amount):
         "temporary": staged("TEMP"),
         "consuming": [
             Step("SELECT count(*) FROM total", rows=[(1,)]),
-            Step(f"INSERT INTO ledger SELECT {job}, n * %s FROM in{job} WHERE n < {amount}", amount),
+            Step(f"INSERT INTO ledger SELECT {job}, n * %s FROM in{job}", amount),
             Step(f"DROP TABLE in{job}"),
         ],
         "idle": [Step(f"DROP TABLE IF EXISTS never{amount}")],
@@ -195,12 +196,14 @@ def run_job(cluster, chance, job, sizes):
     shape, form, amount = chance.choice(SHAPES), chance.choice(FORMS), chance.randrange(100, 1000)
     if shape == "consuming":
         cluster.sql(f"CREATE TABLE in{job} AS SELECT 1 AS n")
+    tries = itertools.count()
 
     def send(budget=None, value=amount):
         steps = steps_of(shape, job, value)
-        needs_effects = any(step.rows for step in steps[1:]) or (shape, form) == ("consuming", described)
+        needs_effects = any(step.rows for step in steps[1:])
+        may_be_stopped = needs_effects and next(tries) > 0
         dsn = chance.choice(cluster.dsns)
-        made, size = attempt(dsn, lambda db: form(db, f"job-{job}", steps), budget, needs_effects)
+        made, size = attempt(dsn, lambda db: form(db, f"job-{job}", steps), budget, may_be_stopped)
         sizes[shape, form] = size or sizes.get((shape, form), 200)
         return made
 

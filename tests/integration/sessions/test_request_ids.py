@@ -33,6 +33,13 @@ class Job:
             return version(db), [result.fetchall() for result in results if result.description]
 
 
+def is_closed(session):
+    """The client learns it at its next statement, and a rollback does not save the connection."""
+    with contextlib.suppress(psycopg.OperationalError):
+        session.execute("ROLLBACK; SELECT 1")
+    return session.closed
+
+
 @pytest.fixture
 def job(cluster):
     return Job(cluster)
@@ -194,7 +201,7 @@ def test_rows_for_another_sessions_temporary_table_are_refused(job, db):
         statement = f"{job.set_id}; INSERT INTO own VALUES (1)"
         made = commit(db, statement)
         assert (rows(db, "own"), sqlstate(other, statement), rows(other, "own")) == ([(1,)], "22023", [])
-        assert (already_committed(db, statement), db.closed) == (made, True)
+        assert (already_committed(db, statement), is_closed(db)) == (made, True)
 
 
 def test_another_password_is_no_repeat(job, db):
@@ -320,27 +327,63 @@ def test_a_repeat_that_misses_its_first_trys_error_is_refused(job, db):
     assert (sqlstate(db, "COMMIT"), rows(db, "t")) == ("22023", [(0,)])
 
 
-@pytest.mark.parametrize("before", ["", "INSERT INTO t VALUES (0)"])
+@pytest.mark.parametrize("use", ["", "INSERT INTO log"])
+def test_a_request_that_went_on_past_a_fault_commits_no_other_way(make_cluster, use):
+    own = make_cluster(workers=1)
+    own.sql("CREATE TABLE t AS FROM range(100000) r(n); CREATE TABLE log (n INT)")
+
+    def attempt(timeout):
+        with own.connect(options="-c result_reuse=off -c request_id=a") as session:
+            session.execute(f"BEGIN; INSERT INTO log VALUES (0); SAVEPOINT p; SET LOCAL statement_timeout = {timeout}")
+            try:
+                session.execute(f"{use} SELECT sum(n % 7) FROM t")
+            except psycopg.errors.QueryCanceled:
+                session.execute("ROLLBACK TO p; INSERT INTO log VALUES (-1)")
+            return commit(session, "COMMIT")
+
+    own.pause("worker-main-0")
+    try:
+        made = attempt("'2s'")
+    finally:
+        own.resume("worker-main-0")
+    with pytest.raises(psycopg.Error, match=rf"in version {made}\b") as refusal:
+        attempt(0)
+    assert (refusal.value.sqlstate, own.sql("FROM log ORDER BY n")) == ("22023" if use else "25V01", [(-1,), (0,)])
+
+
+def send_described(db, text, value, types=None):
+    """Sends an integer in the width that the server asks for. Gives the SQLSTATE, if there is one."""
+    db.pgconn.prepare(b"", text.encode(), types)
+    result = db.pgconn.describe_prepared(b"")
+    if result.status == pq.ExecStatus.COMMAND_OK:
+        result = db.pgconn.exec_prepared(b"", [value.to_bytes({20: 8, 23: 4}[result.param_type(0)])], [1])
+    return result.error_field(pq.DiagnosticField.SQLSTATE)
+
+
 @pytest.mark.parametrize("types", [None, [23]])
-def test_a_repeat_describes_a_write_from_the_table_that_it_dropped_only_if_its_types_are_given(job, db, before, types):
+@pytest.mark.parametrize(
+    ("before", "write", "after"),
+    [
+        ("", "INSERT INTO t FROM inbox LIMIT $1", "DROP TABLE inbox"),
+        ("CREATE TABLE s (n INT)", "INSERT INTO s VALUES ($1)", "INSERT INTO t FROM s; DROP TABLE s"),
+        ("", "INSERT INTO t VALUES ($1)", "ALTER TABLE t ALTER n TYPE BIGINT"),
+    ],
+)
+def test_a_described_write_is_compared_though_its_table_has_changed(job, db, before, write, after, types):
     db.execute("CREATE TABLE inbox AS SELECT 1 AS n")
 
-    def describe(text):
+    def load(value):
         db.execute(f"{job.set_id}; BEGIN; {before}")
-        db.pgconn.prepare(b"", text, types)
-        return db.pgconn.describe_prepared(b"").error_field(pq.DiagnosticField.SQLSTATE)
+        assert send_described(db, write, value, types) is None
+        return commit(db, f"{after}; COMMIT")
 
-    def load():
-        if state := describe(b"INSERT INTO t FROM inbox WHERE n > $1"):
-            return state
-        assert db.pgconn.exec_prepared(b"", [b"0"]).status == pq.ExecStatus.COMMAND_OK
-        return commit(db, "DROP TABLE inbox; COMMIT")
-
-    made = load()
-    assert load() == (made if types else b"25V01")
-    if not types and not before:
-        db.execute("ROLLBACK")
-        assert describe(b"INSERT INTO t FROM misspelt WHERE n > $1") == b"22023"
+    assert load(1) == load(1)
+    with pytest.raises(psycopg.errors.InvalidParameterValue):
+        load(2)
+    db.execute(f"BEGIN; {before}")
+    assert send_described(db, "INSERT INTO misspelt VALUES ($1)", 1) == b"22023"
+    db.execute("ROLLBACK")
+    assert rows(db, "t") == [(1,)]
 
 
 TEMPORARY_CHANGES = [
@@ -366,7 +409,7 @@ def test_a_repeat_that_changes_a_temporary_table_is_told_of_the_commit_and_disco
         for session in (db, other):
             session.execute("CREATE TEMP TABLE s AS SELECT 1 AS n")
         made = commit(db, request)
-        assert (already_committed(other, request), other.closed) == (made, True)
+        assert (already_committed(other, request), is_closed(other)) == (made, True)
     assert rows(db, "t") == [(1,)]
 
 
@@ -378,30 +421,53 @@ def test_a_repeat_is_disconnected_also_if_it_never_finds_the_temporary_table_tha
     made = commit(db, request)
     with job.connect() as fresh:
         for session in (db, fresh):
-            assert (already_committed(session, request), session.closed) == (made, True)
-
-
-def test_other_rows_for_a_temporary_table_are_not_called_committed(job, db):
-    job.run("CREATE TEMP TABLE s AS SELECT 1 AS n", "INSERT INTO t FROM s")
-    assert sqlstate(db, f"{job.set_id}; CREATE TEMP TABLE s AS SELECT 2 AS n") == "22023"
-    assert sqlstate(db, "FROM s") == "42P01"
+            assert (already_committed(session, request), is_closed(session)) == (made, True)
 
 
 @pytest.mark.parametrize(
-    ("steps", "is_refused", "is_closed"),
+    "staging", ["CREATE TEMP TABLE s AS SELECT {} AS n", "CREATE TEMP TABLE s (n INT); INSERT INTO s VALUES ({})"]
+)
+def test_other_rows_for_a_temporary_table_are_not_called_committed(job, db, staging):
+    job.run(staging.format(1), "INSERT INTO t FROM s")
+    assert sqlstate(db, f"{job.set_id}; {staging.format(2)}; INSERT INTO t FROM s") == "22023"
+    assert sqlstate(db, "FROM s") == "42P01"
+
+
+@pytest.mark.parametrize(("values", "rest"), [([1], "later ones that were not compared"), ([1, 2], "no others")])
+def test_a_stopped_repeat_is_told_whether_all_writes_were_compared(job, values, rest):
+    job.run(*inserts([1, 2]))
+    with pytest.raises(psycopg.InternalError, match=rest):
+        job.run(*inserts(values), "FROM t")
+
+
+@pytest.mark.parametrize("rollback", ["ROLLBACK", "ROLLBACK TO p; RELEASE p"])
+def test_a_job_can_roll_back_but_not_go_on_with_a_table_in_doubt(job, db, rollback):
+    move = "INSERT INTO t FROM s; FROM t; DELETE FROM s"
+    with job.connect() as other:
+        for session in (db, other):
+            session.execute("CREATE TEMP TABLE s AS SELECT 1 AS n")
+        made = commit(db, f"{job.set_id}; {move}")
+        assert already_committed(other, f"{job.set_id}; BEGIN; SAVEPOINT p; {move}") == made
+        other.execute(rollback)
+        assert (sqlstate(other, f"RESET request_id; {move}; COMMIT"), other.closed) == ("08006", True)
+    assert rows(db, "t") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("steps", "is_refused", "closes"),
     [
         ("FROM t; INSERT INTO t VALUES (1)", False, False),
         ("INSERT INTO t VALUES (1); FROM t", True, False),
         ("CREATE TEMP TABLE s AS SELECT 1 AS n; INSERT INTO t FROM s", True, True),
     ],
 )
-def test_a_try_that_overlaps_the_first_ends_as_a_repeat(job, db, steps, is_refused, is_closed):
+def test_a_try_that_overlaps_the_first_ends_as_a_repeat(job, db, steps, is_refused, closes):
     with job.connect(1) as second:
         for session in (db, second):
             session.execute(f"{job.set_id}; BEGIN; {steps}")
         made = commit(db, "COMMIT")
         assert (already_committed if is_refused else commit)(second, "COMMIT") == made
-        assert second.closed == is_closed
+        assert is_closed(second) == closes
     assert rows(db, "t") == [(1,)]
 
 

@@ -45,8 +45,7 @@ class Connection {
     writes_ += letter;
     const sql::Statement statement{.text = {letter}};
     const auto found = sees_first_ ? std::optional(first_->stored) : std::nullopt;
-    const bool is_stopped = sees_first_ && letter == kTemporary;
-    Check("write", is_stopped ? Stopped() : Answer(), [&] {
+    Check("write", Answer(), [&] {
       EXPECT_EQ(guard_.AdmitWrite({statement, {}, kSettings}, letter == kTemporary, found),
                 sees_first_ ? Verdict::kSkip : Verdict::kRun);
     });
@@ -70,7 +69,8 @@ class Connection {
     const bool is_temporary = writes_.contains(kTemporary);
     const bool is_same = first_ && IsFirstsSender() && first_->writes == writes_;
     if (sees_first_) {
-      return CheckCommit("repeat", is_same ? Answer() : Answer{sqlstate::kInvalidParameter},
+      const Answer if_same = is_temporary ? Answer{kAlreadyCommitted, true} : Answer();
+      return CheckCommit("repeat", is_same ? if_same : Answer{sqlstate::kInvalidParameter},
                          [&] { EXPECT_EQ(guard_.CommitRepeat(), kVersion); });
     }
     const bool overlaps = first_.has_value();
@@ -185,7 +185,7 @@ TEST(RequestGuard, AgreesWithAModelOnRandomTries) {
   }
   EXPECT_EQ(paths, (std::set<std::string>{"first ok", "overlap ok", "overlap 25V01", "overlap 25V01 closed", "query ok",
                                           "query 22023", "query 25V01", "query 25V01 closed", "repeat ok",
-                                          "repeat 22023", "write ok", "write 22023", "write 25V01 closed"}));
+                                          "repeat 22023", "repeat 25V01 closed", "write ok"}));
 }
 
 class OneWrite : public ::testing::Test {
