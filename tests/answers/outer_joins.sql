@@ -150,3 +150,36 @@ FROM counted;
 --> 2
 SELECT count(missing.*) FROM shops;
 --> ERROR 42P01
+
+-- case: later joins see padding as NULL too, and changes refuse to read it
+CREATE TABLE shops AS FROM (VALUES (1), (9)) v(shop);
+CREATE TABLE sold AS FROM (VALUES (1, 10), (7, 70)) v(shop, amount);
+CREATE TABLE notes AS SELECT shop AS id, 'none' AS note FROM shops;
+SELECT id FROM shops h LEFT JOIN sold s USING (shop) JOIN notes ON id = h.shop AND s IS NULL;
+--> 9
+SELECT id, count(s), count(h) FROM notes LEFT JOIN (shops h LEFT JOIN sold s USING (shop)) ON id = h.shop AND to_json(s) IS NULL GROUP BY 1;
+--> 1 | 0 | 0
+--> 9 | 0 | 1
+SELECT * FROM shops h FULL JOIN sold s USING (shop), LATERAL (SELECT to_json(s), h IS NULL) l;
+--> 1 | 10 | {"shop":1,"amount":10} | f
+--> 7 | 70 | {"shop":7,"amount":70} | t
+--> 9 | NULL | NULL | f
+SELECT shop, u FROM shops h LEFT JOIN sold s USING (shop), unnest([s IS NULL]) l(u);
+--> 1 | f
+--> 9 | t
+SELECT shop FROM shops h LEFT JOIN sold s USING (shop) SEMI JOIN notes ON id = h.shop AND s IS NULL;
+--> 9
+UPDATE notes SET note = to_json(s) FROM shops h LEFT JOIN sold s USING (shop) WHERE id = h.shop;
+--> ERROR 0A000
+UPDATE notes SET note = (SELECT to_json(s)) FROM shops h LEFT JOIN sold s USING (shop) WHERE id = h.shop;
+--> ERROR 0A000
+DELETE FROM notes USING shops h LEFT JOIN sold s USING (shop) WHERE id = h.shop AND s IS NOT NULL;
+--> ERROR 0A000
+MERGE INTO notes USING shops h LEFT JOIN sold s ON s.shop = h.shop ON id = h.shop WHEN MATCHED AND s IS NOT NULL THEN DELETE;
+--> ERROR 0A000
+UPDATE notes SET note = to_json(h) FROM shops h LEFT JOIN sold s USING (shop) WHERE id = h.shop AND s.shop IS NULL;
+MERGE INTO notes USING shops h LEFT JOIN sold s ON s.shop = h.shop ON id = s.shop WHEN NOT MATCHED THEN INSERT VALUES (2, to_json(h));
+DELETE FROM notes USING shops h LEFT JOIN sold s ON s.shop = h.shop, shops g LEFT JOIN sold t ON false WHERE id = s.shop;
+FROM notes;
+--> 2 | {"shop":9}
+--> 9 | {"shop":9}

@@ -231,3 +231,11 @@ SELECT E'a\0';
 --> ERROR 42601
 SELECT E'\ud83d';
 --> ERROR 42601
+
+-- case: an arrow's key may be computed, in DuckDB's dialect only
+CREATE TABLE events AS SELECT '{"key_1": [4, 5], "key_": 7}'::JSON AS d, 1 AS n;
+SELECT d -> 'key_' || n, d -> 'key' || '_' || n -> n & 1, (d -> 'key_') || n, d ->> 'key_' || n FROM events WHERE n = 1 AND d -> 'key_' || n ->> 0 = '4';
+--> [4,5] | 5 | 71 | 71
+SET dialect = postgres;
+SELECT d -> 'key_' || '1'::TEXT FROM events;
+--> 71

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.stored_formats.archives import FOLDER, upload
+from tests.stored_formats.names import VIEWS, check_views
 from tests.stored_formats.views import UNQUALIFIED
 from tests.support.bucket import Bucket
 from tests.support.cluster import wait_until
@@ -96,3 +97,14 @@ def test_a_view_over_a_view_keeps_the_fields_of_the_upgrade(upgrade):
         assert {sqlstate(db, "FROM flat"), sqlstate(db, "FROM deep")} <= {"42000", "42703"}
         db.execute("CREATE OR REPLACE VIEW base AS FROM t")
         assert {sqlstate(db, "FROM flat"), sqlstate(db, "FROM deep")} <= {"42000", "42703"}
+
+
+@pytest.mark.parametrize("dialect", ["duckdb", "postgres"])
+def test_arrows_whole_rows_and_sort_keys_keep_their_meaning(upgrade, dialect):
+    with upgrade("c63fb75", f"names-{dialect}", "names").connect(options=f"-c dialect={dialect}") as db:
+        check_views(db)
+        assert rows(db, "miscounted") == [(1,)]
+        for name, today in [("counted_rows", 1), ("first_shop", 2)]:
+            query, [(then,)] = VIEWS[name]
+            db.execute(f"CREATE VIEW new_{name} AS SELECT * FROM {name} old(a), ({query}) new(b)")
+            assert rows(db, f"new_{name}") == [(then, today)]

@@ -16,6 +16,7 @@
 #include <duckdb/parser/query_node/select_node.hpp>
 #include <duckdb/parser/tableref/subqueryref.hpp>
 #include <duckdb/parser/written_values.hpp>
+#include <duckdb/planner/earlier_view.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression_binder.hpp>
@@ -260,10 +261,10 @@ bool MaySpreadStructs(duckdb::Parser& parser) {
   });
 }
 
-class SourcesShown : public duckdb::ViewScope {
+class SourcesShown : public duckdb::ViewScope, public duckdb::EarlierView {
  public:
-  SourcesShown(ClientContext& connection, Dialect dialect)
-      : connection_(connection), dialect_(dialect == Dialect::kPostgres) {}
+  SourcesShown(ClientContext& connection, Dialect dialect, bool has_standard_names)
+      : EarlierView{!has_standard_names}, connection_(connection), dialect_(dialect == Dialect::kPostgres) {}
 
   // Empty if the search path decides.
   virtual std::string SchemaAt(const std::string& name, catalog::Version at) const = 0;
@@ -283,7 +284,7 @@ class SourcesShown : public duckdb::ViewScope {
 class RecordedSources : public SourcesShown {
  public:
   RecordedSources(ClientContext& connection, const pb::ViewSources& sources, Dialect dialect)
-      : SourcesShown(connection, dialect), all_(sources) {}
+      : SourcesShown(connection, dialect, sources.has_standard_names()), all_(sources) {}
 
   std::string SchemaAt(const std::string& name, catalog::Version at) const override {
     const pb::ViewSource* source =
@@ -318,7 +319,7 @@ class RecordedSources : public SourcesShown {
 class InferredSources : public SourcesShown {
  public:
   InferredSources(ClientContext& connection, OldView view)
-      : SourcesShown(connection, Dialect::kDuckDb),
+      : SourcesShown(connection, Dialect::kDuckDb, false),
         view_(std::move(view)),
         known_(StatementState::Find(connection)->context.snapshot->old_view_sources()),
         created_(known_ ? known_->CreationOf(view_.id) : std::nullopt) {}

@@ -148,6 +148,7 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
   const auto copy = query.statement->Copy();
   const Stars stars(copy->Cast<duckdb::SelectStatement>());
   pb::ViewSources sources;
+  sources.set_has_standard_names(true);
   BoundQuery bound = [&] {
     SourceRecorder recorder(connection, stars.may_spread_structs, sources);
     BoundQuery result = BindQuery(connection, *query.statement, {});
