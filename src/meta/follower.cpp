@@ -9,6 +9,7 @@
 #include "catalog/limits.h"
 #include "catalog/stored_messages.h"
 #include "catalog/tables/timeline.h"
+#include "meta/majority.h"
 
 namespace varve::meta {
 namespace {
@@ -40,6 +41,7 @@ Follower::Follower(FollowerConfig config, catalog::PinRegistry& registry, Effect
       registry_(registry),
       rounds_(replica_count()),
       silence_(replica_count()),
+      replica_clocks_(replica_count()),
       submissions_(config_.seed) {}
 
 void Follower::Read(Clocks clocks, Callback<Slot> done) {
@@ -90,26 +92,40 @@ void Follower::Commit(Clocks clocks, PackedWrite write, Callback<Committed> done
 }
 
 void Follower::AwaitTime(Clocks clocks, Timestamp time, Callback<Slot> done) {
-  clocks_ = clocks;
-  WatchClock();
-  if (registry_.time() >= time && !step_known_at_) return done(applied_);
-  LogNoOp(std::max(clocks.now, step_known_at_.value_or(clocks.now)), clocks.now + kRequestTimeout, time,
-          std::move(done));
-  Advance();
+  ReadUnleased(clocks, [this, time, read = WaitingRead{rounds_.last_begun() + 1, clocks.now, std::move(done)}](
+                           const std::expected<Slot, Error>& slot) mutable {
+    if (!slot) return read.done(slot);
+    reads_by_time_.emplace_back(time, std::move(read));
+  });
 }
 
-void Follower::WatchClock() {
-  if (clocks_.wall + catalog::kClockTolerance < last_wall_) step_known_at_ = clocks_.now + kStepSpreadsIn;
-  last_wall_ = clocks_.wall;
+// If a majority's clocks were set back, then any majority has one of them.
+bool Follower::HaveClocksKeptUp(uint64_t round) const {
+  const size_t sound = std::ranges::count_if(replica_clocks_, [&](const ReplicaClock& clock) {
+    return clock.round >= round && clock.head <= applied_ && clock.lowest + catalog::kClockTolerance >= last_reading_;
+  });
+  return sound >= Majority(replica_count());
+}
+
+// Where the replicas' answers leave a step of their clocks possible, a new slot tells.
+void Follower::FinishReadsByTime() {
+  for (; !reads_by_time_.empty(); reads_by_time_.pop_front()) {
+    auto& [time, read] = reads_by_time_.front();
+    const bool have_kept_up = HaveClocksKeptUp(read.round);
+    if (!have_kept_up && clocks_.now < read.began + kStepSpreadsIn) return;
+    if (have_kept_up && registry_.time() >= time) {
+      read.done(applied_);
+    } else {
+      LogNoOp(clocks_.now, read.began + kRequestTimeout, time, std::move(read.done));
+    }
+  }
 }
 
 void Follower::LogNoOp(Instant send_at, Instant deadline, Timestamp time, Callback<Slot> done) {
   // After the clocks step back, the log's time stands still ahead of them, and a time just past it is far off.
   const bool is_last = send_at >= deadline - kRequestTimeout + kMaxClockLead;
-  auto finish = [this, send_at, deadline, time, is_last,
-                 done = std::move(done)](std::expected<Outcome, Error> outcome) mutable {
+  auto finish = [this, deadline, time, is_last, done = std::move(done)](std::expected<Outcome, Error> outcome) mutable {
     if (!outcome) return done(std::unexpected(outcome.error()));
-    if (step_known_at_ <= send_at) step_known_at_.reset();
     const Timestamp logged = registry_.time();
     if (logged >= time) return done(applied_);
     if (is_last || time > logged + kMaxClockLead) {
@@ -168,6 +184,8 @@ void Follower::OnMessage(NodeId from, const pb::Message& message) {
   silence_.Heard(from);
   if (message.store_is_slow()) slow_round_ = std::max(slow_round_, message.round());
   if (message.round() != 0) rounds_.Answered(from, message.round(), message.head());
+  if (message.round() < replica_clocks_[from].round) return;
+  replica_clocks_[from] = {message.round(), message.head(), Timestamp(Duration(message.lowest_clock_us()))};
 }
 
 // A message may be late, so it counts from when its round began.
@@ -176,7 +194,6 @@ bool Follower::AwaitsSlowStore() const {
 }
 
 void Follower::OnTick() {
-  WatchClock();
   recent_rounds_[clocks_.now] = rounds_.last_begun();
   recent_rounds_.erase(recent_rounds_.begin(), recent_rounds_.lower_bound(clocks_.now - kCutOffAfter));
   poll_due_ = !reads_.empty() || !submissions_.empty() || clocks_.now >= next_idle_poll_;
@@ -215,6 +232,7 @@ void Follower::Advance() {
   ApplyConfirmedSlots();
   TendLease();
   FinishReads();
+  FinishReadsByTime();
   SendWhatIsDue();
 }
 
@@ -222,6 +240,7 @@ void Follower::ApplyConfirmedSlots() {
   if (std::optional<Checkpoint> checkpoint = tail_.TakeCheckpoint()) {
     applied_ = checkpoint->catalog.slot();
     registry_.Reset(std::move(checkpoint->catalog));
+    last_reading_ = registry_.time();
     submissions_.SkippedSlots();
     hold_due_ = true;
     NoticeClosedLease();
@@ -229,6 +248,7 @@ void Follower::ApplyConfirmedSlots() {
   while (const auto slot = tail_.TakeSlot(confirmed())) {
     const std::vector<Outcome> outcomes = registry_.Apply(slot->number(), slot->batch());
     applied_ = slot->number();
+    if (slot->has_batch()) last_reading_ = Timestamp(Duration(slot->batch().timestamp_us()));
     is_store_full_ = slot->store_is_full();
     for (int i = 0; i < slot->command_ids_size(); ++i) submissions_.Logged(slot->command_ids(i), outcomes.at(i));
     hold_due_ |= std::ranges::any_of(slot->batch().commands(), &Command::has_round);

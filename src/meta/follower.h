@@ -48,7 +48,8 @@ class Follower final : public Node {
   // The same, but it does not wait for a lease.
   void ReadUnleased(Clocks clocks, Callback<Slot> done);
   void Commit(Clocks clocks, PackedWrite write, Callback<Committed> done);
-  // Gives a slot after which no commit can get a timestamp at or before `time`.
+  // Gives a slot after which no commit can get a timestamp at or before `time`, and by which the log has any step back
+  // that the replicas' clocks took before the call.
   void AwaitTime(Clocks clocks, Timestamp time, Callback<Slot> done);
   void NewFileId(Clocks clocks, Callback<catalog::FileId> done);
   // Lets those of the files that no commit has named be deleted.
@@ -68,6 +69,13 @@ class Follower final : public Node {
     bool needs_lease = true;
   };
 
+  // From a replica's answer to the latest round.
+  struct ReplicaClock {
+    uint64_t round = 0;
+    Slot head = 0;
+    Timestamp lowest;
+  };
+
   bool IsActive() const override { return true; }
   catalog::Catalog CopyCatalog() const override { return registry_.Copy(); }
   void Describe(pb::Message& /*status*/) const override {}
@@ -84,7 +92,8 @@ class Follower final : public Node {
   void FinishReads();
   Error WhyReadTimedOut(const WaitingRead& read) const;
   void SendWhatIsDue();
-  void WatchClock();
+  bool HaveClocksKeptUp(uint64_t round) const;
+  void FinishReadsByTime();
   void LogNoOp(Instant send_at, Instant deadline, Timestamp time, Callback<Slot> done);
   // Logs one command of a kind at a time; `busy` is set meanwhile.
   void LogOwn(catalog::pb::Command command, bool& busy, Callback<catalog::pb::Outcome> done);
@@ -101,12 +110,13 @@ class Follower final : public Node {
   bool poll_due_ = false;
   Instant next_idle_poll_;
 
+  std::vector<ReplicaClock> replica_clocks_;
+  Timestamp last_reading_;                                       // The last slot's timestamp.
+  std::deque<std::pair<Timestamp, WaitingRead>> reads_by_time_;  // Their rounds are complete.
+
   Submissions submissions_;
   uint64_t slow_round_ = 0;                    // The last in which a replica has said that the store is slow.
   std::map<Instant, uint64_t> recent_rounds_;  // The last that had begun at each recent tick.
-  Timestamp last_wall_;
-  // The own clock was set back, so the replicas' may have been. Only a slot that is asked for from then on tells.
-  std::optional<Instant> step_known_at_;
 
   catalog::LeaseId lease_ = 0;  // 0 while none is open.
   uint64_t leases_lost_ = 0;

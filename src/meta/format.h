@@ -45,6 +45,7 @@ struct Term {
   std::vector<std::string> replicas;  // None in a new or restored database.
   Slot number = kOfEarlierRelease;    // That of the slot which began it.
   Duration read_lease{};
+  Duration longest_read_lease{};  // A replica that is cut off may not have heard of a shorter one.
 };
 
 // Everything that the log up to catalog.slot() means.

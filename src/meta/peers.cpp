@@ -32,12 +32,12 @@ void Peers::Heard(Clocks own, NodeId from, const pb::Message& message) {
                   .settings = message.settings(),
                   .read_lease = Duration(message.read_lease_us()),
                   .sent = Duration(message.sent_us()),
-                  .made_after = std::clamp(echo, *first_heard_, now)};
+                  .made_after = std::clamp(echo, *first_heard_, now),
+                  .has_echoed = *first_heard_ <= echo && echo <= now};
 
-  const Timestamp known = std::max(AgreedClock(now), Timestamp(Duration(message.agreed_clock_us())));
-  agreed_ = {now, known};
-  const bool are_all_live = LiveCount(now) == peers_.size();
-  agreed_.wall = are_all_live ? Median(own) : std::max(known, Median(own));
+  NoteAgreed(now, Timestamp(Duration(message.agreed_clock_us())));
+  NoteAgreed(now, Median(own));
+  if (LiveCount(now) == peers_.size()) agreed_.wall = std::min(agreed_.wall, LatestMedian(own));
 }
 
 void Peers::Stamp(Instant now, pb::Message& message) const {
@@ -101,6 +101,14 @@ Timestamp Peers::Median(Clocks own) const {
   return ReachedByMajority(peers_, [&](const Peer& peer) {
     if (&peer == &peers_[self_]) return own.wall;
     return peer.IsLive(own.now) ? peer.clock + (own.now - *peer.heard) : AgreedClock(own.now);
+  });
+}
+
+Timestamp Peers::LatestMedian(Clocks own) const {
+  return ReachedByMajority(peers_, [&](const Peer& peer) {
+    if (&peer == &peers_[self_]) return own.wall;
+    if (!peer.IsLive(own.now)) return AgreedClock(own.now);
+    return peer.has_echoed ? peer.clock + (own.now - peer.made_after) : Timestamp::max();
   });
 }
 

@@ -16,6 +16,8 @@ class Peers {
   Peers(size_t replica_count, NodeId self) : peers_(replica_count), self_(self) {}
 
   void Heard(Clocks own, NodeId from, const pb::Message& message);
+  // A time that a majority once agreed on. Without one, a single slow clock would win while another replica is silent.
+  void NoteAgreed(Instant now, Timestamp time) { agreed_ = {now, std::max(AgreedClock(now), time)}; }
   void Lost(NodeId peer);
   // Adds the clocks by which the others can tell how long the message was on its way.
   void Stamp(Instant now, pb::Message& message) const;
@@ -32,6 +34,8 @@ class Peers {
   // The highest wall time that a majority of the clocks has reached, so that no single clock can drag the log into the
   // future. Needs HaveMajority.
   Timestamp MedianClock(Clocks own) const;
+  // The most that this can be, however long the heartbeats were on their way.
+  Timestamp LatestMedian(Clocks own) const;
   // False while the others' clocks may only seem to be behind, because their heartbeats waited through a pause.
   // Heartbeats made after `asked` settle it.
   bool KnowTheTime(Clocks own, Instant asked) const;
@@ -45,6 +49,7 @@ class Peers {
     Duration read_lease{};
     Duration sent{};     // By its own clock.
     Instant made_after;  // By ours.
+    bool has_echoed = false;
 
     bool IsLive(Instant now) const;
   };

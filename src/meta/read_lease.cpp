@@ -34,23 +34,46 @@ Task ReadLease::Renew(Look look, Slot term) {
   granted_ = look;
 }
 
-std::optional<Duration> TakeOver::TimeLeft(Instant now, const Term& old, Duration lease) {
-  if (!notice_.running() && term_ != old.number) notice_.Start(LeaveNotice(old.number, old.replicas.size()));
-  if (notice_.running()) return std::nullopt;
+std::optional<Instant> TakeOver::End(Instant now, const Term& term, std::optional<size_t> only, Duration lease) {
+  if (!task_.running() && replaced_ != std::pair(term.number, only)) {
+    replaced_ = {term.number, only};
+    since_.reset();
+    task_.Start(only ? ReplaceWitnesses(*only) : LeaveNotice(term.number, term.replicas.size()));
+  }
+  if (task_.running()) return std::nullopt;
   if (!since_) since_ = now;
-  return *since_ + WithMargin(have_stopped_ ? kShortestReadLease : std::max(lease, kShortestReadLease)) - now;
+  return *since_ + WithMargin(have_stopped_ ? kShortestReadLease : std::max(lease, kShortestReadLease));
+}
+
+bool TakeOver::RecordEnd() {
+  if (!witnesses_.empty()) task_.Start(DeleteWitnesses());
+  return !task_.running();
 }
 
 // The notice comes first, so a replica whose witness is not listed finds it before it gets a whole lease.
 Task TakeOver::LeaveNotice(Slot term, size_t replica_count) {
-  term_ = term;
-  since_.reset();
   co_await calls_.Put(NumberedKey(kTakeOverPrefix, term), EncodeMarker());
+  witnesses_ = co_await calls_.List(kWitnessPrefix, "", SIZE_MAX);
   size_t running = 0;
   for (size_t replica = 0; replica < replica_count; ++replica) {
-    running += (co_await calls_.List(WitnessPrefixOf(replica), "", 1)).size();
+    running += std::ranges::any_of(witnesses_, [&](auto& key) { return key.starts_with(WitnessPrefixOf(replica)); });
   }
   have_stopped_ = are_declared_stopped_ || running < Majority(replica_count);
 }
+
+// A process ends when its witness is gone. The one that is left instead tells other take-overs of its lease.
+Task TakeOver::ReplaceWitnesses(size_t replica) {
+  witnesses_.clear();
+  const std::vector<std::string> earlier = co_await calls_.List(WitnessPrefixOf(replica), "", SIZE_MAX);
+  have_stopped_ = earlier.empty();
+  if (have_stopped_) co_return;
+  co_await calls_.Put(witnesses_.emplace_back(WitnessPrefixOf(replica) + std::to_string(seed_)), "");
+  co_await calls_.Delete(earlier);
+  for (const std::string& key : earlier) {
+    if (co_await calls_.Get(key)) throw Error(sqlstate::kIoError, "the store does not delete {}", key);
+  }
+}
+
+Task TakeOver::DeleteWitnesses() { co_await calls_.Delete(std::exchange(witnesses_, {})); }
 
 }  // namespace varve::meta

@@ -41,23 +41,31 @@ class ReadLease {
   Task renewal_;
 };
 
-// A new replica's wait for the leases of the term before its own.
+// A new replica's wait for the leases of those that it replaces. A witness stays in the store until they are over.
 class TakeOver {
  public:
-  TakeOver(StoreCalls& calls, bool are_declared_stopped) : calls_(calls), are_declared_stopped_(are_declared_stopped) {}
+  TakeOver(StoreCalls& calls, bool are_declared_stopped, uint64_t seed)
+      : calls_(calls), are_declared_stopped_(are_declared_stopped), seed_(seed) {}
 
-  // Leaves the notice, and gives nothing until it has. `lease` is the longest that a majority of `old` may hold.
-  std::optional<Duration> TimeLeft(Instant now, const Term& old, Duration lease);
+  // Stops the renewals of the whole term, or `only` of that replica's earlier processes. Gives nothing until it has,
+  // and then the time when a `lease` is surely over.
+  std::optional<Instant> End(Instant now, const Term& term, std::optional<size_t> only, Duration lease);
+  // Deletes the witnesses, and is false until it has. The log must have been read after End, and be in that term still.
+  bool RecordEnd();
 
  private:
   Task LeaveNotice(Slot term, size_t replica_count);
+  Task ReplaceWitnesses(size_t replica);
+  Task DeleteWitnesses();
 
   StoreCalls& calls_;
   const bool are_declared_stopped_;
-  std::optional<Slot> term_;
+  const uint64_t seed_;
+  std::optional<std::pair<Slot, std::optional<size_t>>> replaced_;
+  std::vector<std::string> witnesses_;
   std::optional<Instant> since_;
   bool have_stopped_ = false;
-  Task notice_;
+  Task task_;
 };
 
 }  // namespace varve::meta

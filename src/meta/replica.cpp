@@ -52,6 +52,7 @@ void Replica::Describe(pb::Message& status) const {
   status.set_replica(config_.index);
   status.set_replica_count(replica_count());
   status.set_clock_us(clocks_.wall.time_since_epoch().count());
+  status.set_lowest_clock_us(std::min(clocks_.wall, set_back_to_.value_or(clocks_.wall)).time_since_epoch().count());
   status.set_can_propose(CanPropose());
   status.set_store_is_slow(calls_.IsStoreSlow());
   status.set_read_lease_us(config_.read_lease.count());
@@ -99,6 +100,8 @@ void Replica::Advance() {
   if (!HasSlotToPropose()) return time_asked_.reset();
   if (!time_asked_) time_asked_ = clocks_.now;
   if (!peers_.KnowTheTime(clocks_, *time_asked_)) return;
+  // Late heartbeats look like a step too, so the slot waits until WatchClock is sure.
+  if (!set_back_to_ && peers_.MedianClock(clocks_) + catalog::kClockTolerance < last_reading_) return;
   time_asked_.reset();
   if (!set_back_to_) return Propose(NextSlot(), queue_.Oldest());
   pb::Slot step;
@@ -130,6 +133,7 @@ void Replica::Apply(const pb::Slot& slot) {
     term_ = {{std::from_range, slot.replicas()}, slot.read_lease_us() != 0 ? slot.number() : Term::kOfEarlierRelease};
   }
   if (slot.read_lease_us() != 0) term_.read_lease = Duration(slot.read_lease_us());
+  term_.longest_read_lease = std::max(term_.longest_read_lease, term_.read_lease);
   for (const uint64_t id : slot.command_ids()) queue_.MarkLogged(id);
   since_checkpoint_.commands += slot.command_ids_size();
 
@@ -146,31 +150,40 @@ void Replica::Apply(const pb::Slot& slot) {
 }
 
 void Replica::Join() {
-  if (phase_ == Phase::kNew) {
-    phase_ = Phase::kReading;
-    reader_.Start(stored_log_.ReadToEnd());
-  }
+  if (phase_ == Phase::kNew) ReadLog();
   if (reader_.running() || proposer_.running()) return;
   wait_left_.reset();
   if (!IsOwnTerm()) return BeginTerm();
   read_lease_.Tick(clocks_, term_, has_witness_);
   if (!read_lease_.was_granted()) return;
+  if (may_have_predecessor_ && !HasOutwaited(config_.index, term_.longest_read_lease)) return;
   phase_ = Phase::kServing;
+  peers_.NoteAgreed(clocks_.now, last_reading_);
   round_timer_.Restart(clocks_, catalog_.rounds(), false);
 }
 
+void Replica::ReadLog() {
+  phase_ = Phase::kReading;
+  read_at_ = clocks_.now;
+  reader_.Start(stored_log_.ReadToEnd());
+}
+
+// The log is read on meanwhile, since the old replicas may add to it, and another of this set may be done earlier.
+bool Replica::HasOutwaited(std::optional<size_t> only, Duration lease) {
+  const std::optional<Instant> end = take_over_.End(clocks_.now, term_, only, lease);
+  if (!end) return false;
+  if (read_at_ >= *end) return take_over_.RecordEnd();
+  wait_left_ = *end - clocks_.now;
+  if (clocks_.now >= std::min(*end, read_at_ + kTakeOverReadingPeriod)) ReadLog();
+  return false;
+}
+
 void Replica::BeginTerm() {
+  may_have_predecessor_ = false;
   if (!term_.replicas.empty()) {
     const bool is_upgrade = term_.number == Term::kOfEarlierRelease && term_.replicas == config_.replicas;
     if (!config_.take_over && !is_upgrade) throw NotOwnTerm();
-    wait_left_ = take_over_.TimeLeft(clocks_.now, term_, std::max(previous_read_lease_, term_.read_lease));
-    if (!wait_left_) return;
-    if (*wait_left_ > 0s) {
-      // Another of this set may have begun to wait earlier.
-      if (clocks_.now < next_reading_) return;
-      next_reading_ = clocks_.now + kTakeOverReadingPeriod;
-      return reader_.Start(stored_log_.ReadToEnd());
-    }
+    if (!HasOutwaited(std::nullopt, std::max(previous_read_lease_, term_.read_lease))) return;
   }
   pb::Slot slot;
   slot.mutable_replicas()->Assign(config_.replicas.begin(), config_.replicas.end());
@@ -198,9 +211,9 @@ Error Replica::NotOwnTerm() const {
 
 // The log must learn which times come twice, even if it has nothing else to record, or cannot until they have passed.
 void Replica::WatchClock() {
-  if (!peers_.HaveMajority(clocks_.now) || !peers_.KnowTheTime(clocks_, clocks_.now)) return;
-  const Timestamp reading = peers_.MedianClock(clocks_);
-  if (reading + catalog::kClockTolerance < set_back_to_.value_or(last_reading_)) set_back_to_ = reading;
+  if (!peers_.HaveMajority(clocks_.now)) return;
+  if (peers_.LatestMedian(clocks_) >= set_back_to_.value_or(last_reading_) - catalog::kClockTolerance) return;
+  set_back_to_ = peers_.MedianClock(clocks_);
 }
 
 void Replica::Announce() {

@@ -59,6 +59,8 @@ class Replica final : public Node {
   void ApplyNewSlots();
   void Apply(const pb::Slot& slot);
   void Join();
+  void ReadLog();
+  bool HasOutwaited(std::optional<size_t> only, Duration lease);
   void BeginTerm();
   bool IsOwnTerm() const;
   Error NotOwnTerm() const;
@@ -108,9 +110,11 @@ class Replica final : public Node {
   } proposal_;
 
   ReadLease read_lease_{calls_};
-  TakeOver take_over_{calls_, config_.old_replicas_stopped};
+  TakeOver take_over_{calls_, config_.old_replicas_stopped, config_.seed};
+  // In the term that it joins, and under its own address.
+  bool may_have_predecessor_ = config_.take_over && !config_.old_replicas_stopped;
   std::optional<Duration> wait_left_;
-  Instant next_reading_;
+  Instant read_at_;
   Reserve reserve_{calls_, config_.sizes.reserve_bytes};
   bool is_logged_full_ = false;
   Collector collector_;

@@ -89,7 +89,8 @@ auto PutManifest(StoreCalls& calls, Slot slot, const pb::Manifest& manifest) {
 Term TermOf(const pb::Manifest& manifest) {
   return {.replicas = {std::from_range, manifest.replicas()},
           .number = manifest.term() != 0 ? manifest.term() : Term::kOfEarlierRelease,
-          .read_lease = Duration(manifest.read_lease_us())};
+          .read_lease = Duration(manifest.read_lease_us()),
+          .longest_read_lease = Duration(manifest.longest_read_lease_us())};
 }
 
 }  // namespace
@@ -101,6 +102,7 @@ Task StoredCheckpoints::SaveParts(Checkpoint checkpoint, uint64_t writer, std::o
   manifest.mutable_replicas()->Assign(checkpoint.term.replicas.begin(), checkpoint.term.replicas.end());
   manifest.set_term(checkpoint.term.number);
   manifest.set_read_lease_us(checkpoint.term.read_lease.count());
+  manifest.set_longest_read_lease_us(checkpoint.term.longest_read_lease.count());
   manifest.set_writer(writer);
   checkpoint.ancestry.Save(manifest);
 

@@ -316,6 +316,48 @@ TEST(MetaCase, ATimeAfterTheClocksAreSetBackNeverMissesAnEarlierCommit) {
   }
 }
 
+TEST(MetaCase, ATimeMissesNoCommitIfOnlyTheReplicasClocksAreSetBack) {
+  for (const size_t first_stepped : {0, 1}) {
+    for (const Duration asked_after : {0ms, 60ms, 1000ms, 25000ms}) {
+      for (const bool is_store_away : {false, true}) {
+        Script run(1, 1h, 1h);
+        const Query query = run.first.Pin().Wait().value();
+        if (is_store_away) run.s.store.Cut(nullptr);
+        run.s.was_clock_set_back = true;
+        for (const auto& host : run.cluster.replicas | std::views::drop(first_stepped)) host->wall_clock_error = -20s;
+        const Timestamp time = run.s.oracle.TrueTime() - 20s;
+        run.world.RunFor(asked_after);
+        EXPECT_FALSE(run.first.VersionAt(query, time).Wait())
+            << first_stepped << ", " << asked_after << ", " << is_store_away;
+      }
+    }
+  }
+}
+
+TEST(MetaCase, OneWrongClockRefusesNoTimeEvenWithoutTheStore) {
+  for (size_t wrong = 0; wrong < 4; ++wrong) {
+    Script run(1, 1h, 1h);
+    const Timestamp time = run.s.oracle.TrueTime();
+    const Query query = run.first.Pin().Wait().value();
+    ASSERT_EQ(run.first.VersionAt(query, time).Wait().value(), run.loaded);
+    run.s.store.Cut(nullptr);
+    run.cluster.hosts()[wrong]->wall_clock_error = -1h;
+    EXPECT_EQ(run.first.VersionAt(query, time).Wait().value(), run.loaded);
+  }
+}
+
+TEST(MetaCase, OneWrongClockRefusesNoTimeAfterARestartThatOneReplicaMisses) {
+  Script run(1, 1h, 1h);
+  const Timestamp time = run.s.oracle.TrueTime();
+  ASSERT_TRUE(run.first.CreateTableWithFile("later"));
+  for (const auto& replica : run.cluster.replicas) replica->Crash();
+  run.proposer.wall_clock_error = -1h;
+  run.proposer.Start();
+  run.cluster.replicas[1]->Start();
+  run.world.RunFor(2s);
+  EXPECT_EQ(run.first.VersionAt(run.first.Pin().Wait().value(), time).Wait().value(), run.loaded);
+}
+
 TEST(MetaCase, OneReplicaCannotShortenRetentionButAMajorityCan) {
   Script run(1, 1h);
   run.cluster.config.retention = 1s;
@@ -383,6 +425,29 @@ TEST(MetaCase, ANewReplicaThatStartsLateWaitsNoLongerThanTheFirst) {
   next.replicas[1]->Start();
   ASSERT_TRUE(run.world.RunUntil([&] { return next.replicas[0]->IsServing(); }, kReadLease));
   EXPECT_TRUE(run.world.RunUntil([&] { return next.replicas[1]->IsServing(); }, 2s));
+}
+
+TEST(MetaCase, ANewReplicaThatStartsAfterTheWaitDoesNotRepeatIt) {
+  Script run;
+  run.cluster.Crash();
+  const Deployment next(run.s, "new-", 3, 0, true);
+  next.replicas[0]->Start();
+  ASSERT_TRUE(run.world.RunUntil([&] { return next.replicas[0]->IsServing(); }, 2 * kReadLease));
+  next.replicas[1]->Start();
+  EXPECT_TRUE(run.world.RunUntil([&] { return next.replicas[1]->IsServing(); }, 6s));
+}
+
+TEST(MetaCase, TheOthersServeWhileOneReplicaWaitsForItsPredecessorsLongerLease) {
+  Script run;
+  run.cluster.Crash();
+  run.cluster.config.read_lease = meta::kShortestReadLease;
+  std::ranges::for_each(run.cluster.hosts() | std::views::drop(1), &Host::Start);
+  run.world.RunFor(20s);
+  run.cluster.config.take_over = true;
+  run.proposer.Start();
+  EXPECT_FALSE(run.world.RunUntil([&] { return run.proposer.IsServing(); }, kReadLease));
+  EXPECT_TRUE(run.first.Commit({}).Wait());
+  EXPECT_TRUE(run.world.RunUntil([&] { return run.proposer.IsServing(); }, kReadLease / 4));
 }
 
 TEST(MetaCase, TheOldReplicasCanTakeBackAStoreWhoseTakeOverWasGivenUp) {

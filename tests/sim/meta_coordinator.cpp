@@ -37,7 +37,7 @@ void Coordinator::Send(meta::NodeId to, const meta::pb::Message& message) {
 }
 
 template <typename Value, typename Answer, typename Request, typename Judge>
-Future<Value> Coordinator::Ask(bool must_succeed, Request request, Judge judge) {
+Future<Value> Coordinator::Ask(bool must_succeed, bool is_logged, Request request, Judge judge) {
   const Future<Value> future(s_.world);
   if (!process.up()) {
     future.Set(std::unexpected(NoAnswer()));
@@ -52,23 +52,23 @@ Future<Value> Coordinator::Ask(bool must_succeed, Request request, Judge judge) 
     }
     future.Set(judge(std::move(answer)));
   };
-  process.Run([this, number, request = std::move(request), done = std::move(done)]() mutable {
+  process.Run([this, number, is_logged, request = std::move(request), done = std::move(done)]() mutable {
     Feed([&](meta::Node&, meta::Clocks clocks) { request(clocks, std::move(done)); });
-    ExpectAnswer(number, s_.world.now(), meta::kRequestTimeout);
+    ExpectAnswer(number, s_.world.now() + (is_logged ? meta::kSlowStoreTimeout : 0s), meta::kRequestTimeout);
   });
   return future;
 }
 
 // Two steps, so that the tick that follows a pause comes first.
-void Coordinator::ExpectAnswer(uint64_t number, Instant asked, Duration wait) {
+void Coordinator::ExpectAnswer(uint64_t number, Instant slow_limit, Duration wait) {
   process.After(wait, [=, this] {
     if (!hang_ups_.contains(number)) return;
     process.After(2 * meta::kFollowerTick, [=, this] {
       if (!hang_ups_.contains(number)) return;
-      if (!s_.store.WasSlowWithin(meta::kRequestTimeout) || s_.world.now() - asked > meta::kSlowStoreTimeout) {
+      if (!s_.store.WasSlowWithin(meta::kRequestTimeout) || s_.world.now() > slow_limit) {
         throw Breach("promise 5: {} left a request unanswered", process.name());
       }
-      ExpectAnswer(number, asked, 0s);
+      ExpectAnswer(number, slow_limit, 0s);
     });
   });
 }
@@ -85,7 +85,7 @@ Future<Query> Coordinator::Pin(catalog::PinScope scope) {
     });
   };
   return Ask<Query, meta::Slot>(
-      must_read, [this](meta::Clocks clocks, auto done) { follower_->Read(clocks, std::move(done)); }, judge);
+      must_read, false, [this](meta::Clocks clocks, auto done) { follower_->Read(clocks, std::move(done)); }, judge);
 }
 
 std::expected<std::shared_ptr<const catalog::Table>, Error> Coordinator::Find(const Query& query,
@@ -120,13 +120,13 @@ Future<Version> Coordinator::VersionAt(const Query& query, Timestamp time) {
     });
   };
   return Ask<Version, meta::Slot>(
-      must_commit,
+      must_commit, true,
       [this, time](meta::Clocks clocks, auto done) { follower_->AwaitTime(clocks, time, std::move(done)); }, judge);
 }
 
 Future<catalog::FileId> Coordinator::NewFileId() {
   return Ask<catalog::FileId, catalog::FileId>(
-      must_read, [this](meta::Clocks clocks, auto done) { follower_->NewFileId(clocks, std::move(done)); },
+      must_read, false, [this](meta::Clocks clocks, auto done) { follower_->NewFileId(clocks, std::move(done)); },
       [](auto file) { return file; });
 }
 
@@ -150,7 +150,7 @@ Future<meta::Committed> Coordinator::Commit(catalog::pb::Write write, Duration p
     return committed;
   };
   const auto future = Ask<meta::Committed, meta::Committed>(
-      must_commit,
+      must_commit, true,
       [this, write](meta::Clocks clocks, auto done) {
         follower_->Commit(clocks, meta::PackedWrite(write), std::move(done));
       },

@@ -54,9 +54,9 @@ class Coordinator final : public Host {
 
   // Runs `request` in the process, with the clocks and a callback, and sets the future to `judge` of its answer.
   template <typename Value, typename Answer, typename Request, typename Judge>
-  Future<Value> Ask(bool must_succeed, Request request, Judge judge);
-  // Once `wait` is over, the request may stay unanswered only for as long as the store keeps answering slowly.
-  void ExpectAnswer(uint64_t number, Instant asked, Duration wait);
+  Future<Value> Ask(bool must_succeed, bool is_logged, Request request, Judge judge);
+  // Once `wait` is over, the request may stay unanswered only while the store answers slowly, up to `slow_limit`.
+  void ExpectAnswer(uint64_t number, Instant slow_limit, Duration wait);
   std::string holder() const { return fmt::format("{}/{}", process.name(), process.life()); }
 
   Deployment& deployment_;

@@ -82,9 +82,14 @@ void Faults::JumpClock() {
   Host& host = *random_.Among(deployment_.replicas);
   const Duration size = random_.OneOf<Duration>({200ms, 3s, 24h});
   host.wall_clock_error = &host == fast_clock_ ? size : -size;
-  s_.was_clock_set_back |= host.wall_clock_error < -1s;
+  const size_t behind =
+      std::ranges::count_if(deployment_.replicas, [](const auto& one) { return one->wall_clock_error < -1s; });
+  s_.was_clock_set_back |= 2 * behind > deployment_.replicas.size();
   s_.world.Trace("{}'s clock is off by {}", host.process.name(), host.wall_clock_error);
-  Later([&host] { host.wall_clock_error = 0s; });
+  Later([this, &host] {
+    host.wall_clock_error = 0s;
+    s_.world.Trace("{}'s clock is right again", host.process.name());
+  });
 }
 
 void Faults::Later(Event undo) {

@@ -57,8 +57,8 @@ Deployment::Deployment(Surroundings& surroundings, const std::string& prefix, si
     replicas.push_back(std::make_unique<ReplicaHost>(surroundings, *this, i));
   }
   for (size_t i = 0; i < coordinator_count; ++i) {
-    coordinators.push_back(
-        std::make_unique<Coordinator>(surroundings, *this, fmt::format("{}coordinator-{}", prefix, i)));
+    coordinators.push_back(std::make_unique<Coordinator>(
+        surroundings, *this, fmt::format("{}coordinator-{}", take_over ? "new-" : prefix, i)));
   }
 }
 
@@ -113,7 +113,8 @@ void ReplicaHost::OnCrash() {
 
 void ReplicaHost::Failed(const Error& error) {
   const bool is_replaced = s_.oracle.recorded_replicas() != deployment_.config.replicas ||
-                           (!deployment_.config.take_over && !s_.store.Keys(meta::kTakeOverPrefix).empty());
+                           (!deployment_.config.take_over &&
+                            !s_.store.Keys(meta::NumberedKey(meta::kTakeOverPrefix, s_.oracle.term())).empty());
   const bool is_right = error.code() == sqlstate::kNotAllowed && is_replaced;
   if (!is_right) Host::Failed(error);
   s_.world.Trace("{} refuses to run", process.name());

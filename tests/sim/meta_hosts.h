@@ -29,7 +29,7 @@ struct Surroundings {
   Store store;
   Oracle oracle;
   Process worker;                   // Uploads table files.
-  bool was_clock_set_back = false;  // Only then may a time be refused as ambiguous.
+  bool was_clock_set_back = false;  // A majority's. Only then may a time be refused as ambiguous.
 };
 
 // The simulator's counterpart of meta::Driver: it runs a state machine of the product in a simulated process.

@@ -37,7 +37,10 @@ void Oracle::SlotCreated(const std::string& key, const std::string& bytes) {
     throw Breach("one log: slot {} was built on a slot that is not in the log", number);
   }
   last_slot_hash_ = HashBytes(bytes);
-  if (!slot.replicas().empty()) recorded_replicas_.assign(slot.replicas().begin(), slot.replicas().end());
+  if (!slot.replicas().empty()) {
+    recorded_replicas_.assign(slot.replicas().begin(), slot.replicas().end());
+    term_ = number;
+  }
 
   const auto leases_before = open_leases_;
   const std::vector<catalog::pb::Outcome> outcomes = catalog_.Apply(number, slot.batch());

@@ -31,6 +31,7 @@ class Oracle {
   Timestamp TrueTime() const;
   const catalog::Catalog& catalog() const { return catalog_; }
   const std::vector<std::string>& recorded_replicas() const { return recorded_replicas_; }
+  catalog::Slot term() const { return term_; }
   Floor floor() const { return floor_; }
   // From now on nothing delays collection rounds.
   void ExpectPromptExpiry() { prompt_since_ = world_.now(); }
@@ -70,6 +71,7 @@ class Oracle {
   catalog::Catalog catalog_;
   uint64_t last_slot_hash_ = 0;
   std::vector<std::string> recorded_replicas_;
+  catalog::Slot term_ = 0;
   std::vector<State> versions_{1};
   std::map<std::string, catalog::Version> version_of_call_;
   std::map<std::string, catalog::Version> version_of_request_;

@@ -110,6 +110,52 @@ void Part(Surroundings& s, ReplicaHost& replica, Parting parting, Duration sleep
   if (s.world.random.Chance(0.5)) s.world.After(sleep + 1s, [&replica] { replica.wall_clock_error = -1h; });
 }
 
+void RunParted(World& world, bool keeps_addresses) {
+  Random& random = world.random;
+  const auto draw_lease = [&] { return random.OneOf<Duration>({meta::kShortestReadLease, 10s, 20s}); };
+  Run run(world);
+  Deployment first(run.s, "old-", random.OneOf({1, 3, 3, 5}), 1);
+  Deployment second(run.s, keeps_addresses ? "old-" : "new-", keeps_addresses ? first.replicas.size() : 3, 1, true);
+  first.config.read_lease = draw_lease();
+  second.config.read_lease = draw_lease();
+  run.clients.ConnectTo(first);
+  first.Start();
+  run.AwaitService(first);
+
+  // Some start again with another lease, perhaps while the store takes no writes.
+  first.config.read_lease = draw_lease();
+  const bool takes_writes = random.Chance(0.7);
+  for (const auto& replica : first.replicas) {
+    if (random.Chance(0.3)) continue;
+    replica->Stop();
+    replica->can_leave_witness = takes_writes;
+    replica->Start();
+  }
+  world.RunFor(random.Between(0s, 3s));
+
+  const Duration sleep = random.Between(1s, 30s);
+  for (const auto& replica : first.replicas) {
+    // Only the real service ends when its witness is deleted.
+    if (!keeps_addresses && random.Chance(0.1)) continue;
+    Part(run.s, *replica, random.OneOf({Parting::kCutOff, Parting::kStopped, Parting::kPaused, Parting::kFrozen}),
+         sleep);
+  }
+  Faults faults(run.s, second, 2s);
+  if (random.Chance(0.5)) faults.WorsenConditions();
+  run.clients.ConnectTo(second);
+  second.Start();
+  run.Torment(35s, 250ms, [&] {
+    if (random.Chance(0.02)) faults.Harm(*random.Among(second.replicas));
+    second.coordinators.front()->Commit({});
+    first.coordinators.front()->Pin();
+  });
+  faults.Heal();
+  first.Crash();
+  run.clients.Disconnect();
+  run.clients.ConnectTo(second);
+  run.Finish(second);
+}
+
 }  // namespace
 
 void RunChaos(World& world) { RunWithEveryFault(world, 0); }
@@ -191,50 +237,9 @@ void RunTakeover(World& world) {
   run.Finish(second);
 }
 
-void RunCutOff(World& world) {
-  Random& random = world.random;
-  const auto draw_lease = [&] { return random.OneOf<Duration>({meta::kShortestReadLease, 10s, 20s}); };
-  Run run(world);
-  Deployment first(run.s, "old-", random.OneOf({1, 3, 3, 5}), 1);
-  Deployment second(run.s, "new-", 3, 1, true);
-  first.config.read_lease = draw_lease();
-  second.config.read_lease = draw_lease();
-  run.clients.ConnectTo(first);
-  first.Start();
-  run.AwaitService(first);
+void RunCutOff(World& world) { RunParted(world, false); }
 
-  // Some start again with another lease, perhaps while the store takes no writes.
-  first.config.read_lease = draw_lease();
-  const bool takes_writes = random.Chance(0.7);
-  for (const auto& replica : first.replicas) {
-    if (random.Chance(0.3)) continue;
-    replica->Stop();
-    replica->can_leave_witness = takes_writes;
-    replica->Start();
-  }
-  world.RunFor(random.Between(0s, 3s));
-
-  const Duration sleep = random.Between(1s, 30s);
-  for (const auto& replica : first.replicas) {
-    if (random.Chance(0.1)) continue;
-    Part(run.s, *replica, random.OneOf({Parting::kCutOff, Parting::kStopped, Parting::kPaused, Parting::kFrozen}),
-         sleep);
-  }
-  Faults faults(run.s, second, 2s);
-  if (random.Chance(0.5)) faults.WorsenConditions();
-  run.clients.ConnectTo(second);
-  second.Start();
-  run.Torment(35s, 250ms, [&] {
-    if (random.Chance(0.02)) faults.Harm(*random.Among(second.replicas));
-    second.coordinators.front()->Commit({});
-    first.coordinators.front()->Pin();
-  });
-  faults.Heal();
-  first.Crash();
-  run.clients.Disconnect();
-  run.clients.ConnectTo(second);
-  run.Finish(second);
-}
+void RunSameAddresses(World& world) { RunParted(world, true); }
 
 namespace {
 
@@ -245,6 +250,7 @@ const NamedScenario kStoreOutages("meta-store-outages", RunStoreOutages);
 const NamedScenario kExpiry("meta-expiry", RunExpiry);
 const NamedScenario kTakeover("meta-takeover", RunTakeover);
 const NamedScenario kCutOff("meta-cut-off", RunCutOff);
+const NamedScenario kSameAddresses("meta-same-addresses", RunSameAddresses);
 
 }  // namespace
 }  // namespace varve::sim

@@ -19,6 +19,8 @@ void RunStoreOutages(World& world);
 void RunTakeover(World& world);
 // Others take over from replicas that are cut off from the store, paused or stopped, and that clients go on asking.
 void RunCutOff(World& world);
+// The same, but the new replicas have the old ones' addresses.
+void RunSameAddresses(World& world);
 
 // Without faults, a version is refused after its window ends, and within two collection intervals of that.
 void RunExpiry(World& world);

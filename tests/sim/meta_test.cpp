@@ -29,6 +29,7 @@ TEST(MetaScenario, OneReplicaDownFailsNoRequest) { ExpectPasses("meta-one-replic
 TEST(MetaScenario, StoreOutagesFailNoRead) { ExpectPasses("meta-store-outages", 1, 200); }
 TEST(MetaScenario, ATakeoverLosesNothing) { ExpectPasses("meta-takeover", 1, 300); }
 TEST(MetaScenario, ReplacedReplicasAnswerNoRead) { ExpectPasses("meta-cut-off", 1, 300); }
+TEST(MetaScenario, PredecessorsUnderTheSameAddressesAnswerNoRead) { ExpectPasses("meta-same-addresses", 1, 300); }
 TEST(MetaScenario, VersionsExpireOnTime) { ExpectPasses("meta-expiry", 1, 200); }
 
 TEST(MetaScenario, ASeedAlwaysGivesTheSameRun) {
@@ -80,6 +81,8 @@ const std::vector<Sabotage> kSabotages = {
     {"wait-for-lease", "promise 2", RunCutOff},
     {"wait-for-old-lease", "promise 2", RunCutOff},
     {"majority-stopped", "promise 2", RunCutOff},
+    {"wait-for-predecessor", "promise 2", RunSameAddresses},
+    {"witness-outlasts-lease", "promise 2", RunSameAddresses},
     // The log in the store.
     {"read-back", "one log"},
     {"error-is-not-absence", "promise 2"},

@@ -1,6 +1,7 @@
 #include "catalog/state/pin_registry.h"
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <list>
 #include <mutex>
@@ -206,7 +207,8 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
   }
 
   Version VersionAt(Timestamp time) override {
-    await_time_(time);
+    if (time != awaited_.load()) await_time_(time);
+    awaited_ = time;
     const std::lock_guard lock(shared_->mutex);
     const Version version = state().timeline.VersionAt(time);
     newest_ = std::max(newest_, version);
@@ -293,6 +295,7 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
   const std::list<Reader>::iterator reader_;
   const SlotView view_;
   const AwaitTime await_time_;
+  std::atomic<Timestamp> awaited_ = Timestamp::min();  // Binding asks for one time again and again.
   Version newest_;  // Past the view's version once a recent time has named a later one.
 };
 

@@ -164,3 +164,13 @@ def test_idle_replicas_list_nothing(old, lake):
     lake.intercept = requests.append
     wait_until(lambda: sum("take-overs" in request.path for request in requests) >= 9, "some renewals")
     assert [request.path for request in requests if "list-type" in request.path] == []
+
+
+def test_a_take_over_under_the_same_addresses_waits_too(old):
+    for name in REPLICAS:
+        old.pause(name)
+    parted = time.monotonic()
+    for name in REPLICAS:
+        old.kill(name)
+    old.up(take_over=True).sql("INSERT INTO t VALUES ('new')")
+    assert time.monotonic() - parted > LEASE_S

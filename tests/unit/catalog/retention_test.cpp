@@ -253,6 +253,8 @@ TEST_F(RetentionTest, TimestampsRiseAndAnAnsweredTimeGetsNoOtherAnswer) {
   db.wall += 10s;
   EXPECT_EQ(early->VersionAt(start + 20s), 2);
   EXPECT_EQ(FilesAt(*early, "t", 2).size(), 1);
+  EXPECT_EQ(early->VersionAt(start - 1s), 0);
+  EXPECT_EQ(early->VersionAt(start + 10s - 1us), 1);
   db.wall -= 1h;
   Replace();
   Replace();
