@@ -38,8 +38,9 @@ manual says to stop them first, and the upgrade steps repeat it. They get the no
 listing finds, and 4.8 s for their 3.5. A start under the same addresses does that too, so a forgotten one that reaches the
 store ends.
 
-A process under an existing replica's address is a restart, and waits for nothing. From the store it cannot be told from
-one after a power loss. The manual says to do that only once the old one is surely gone.
+Without `--take-over`, a process under an existing replica's address is a restart, and waits for nothing. From the store it
+cannot be told from one after a power loss. The manual says to do that only once the old one is surely gone. With the flag it
+[waits](bugs/710-a-take-over-under-the-same-addresses.md).
 
 ## The format
 
@@ -49,3 +50,21 @@ It is 3, once for the release. Seals keep format 2: replicas compare their bytes
 
 The scenario `meta-cut-off` takes a store over from replicas that are cut off, stopped, paused or frozen. The simulator can
 remove nine parts of the rule, and finds a stale read for each.
+
+## A second reading
+
+A model that wrote none of this read it, mended bugs 710 and 711, and found 712. It found no stale read through the count of witnesses, a
+changed lease, a checkpoint or a renewal that is held up. It also checked each fault test that had been changed:
+
+| Change | Verdict |
+|---|---|
+| test_take_over.py has a lease of 12 s, and one test gives the operator's word | As strict: the assertions are the same, and one more test must pass |
+| `RunTakeover` gives the operator's word, and a unit test stops its replicas in good order | As strict. `RunCutOff` covers the wait |
+| A simulated replica may end if any notice exists | Looser. Now only a notice against the current term excuses it |
+| The 10 s for a request stretch on a slow store | Looser, since reads got the stretch too. Now only logged requests do |
+| A time may be refused once any one clock has been set back | Looser, and it hid bug 712. Now a majority must be behind at once |
+| `TimestampsRise...` expects refusals | Follows from the rule, but it lost the check just before a commit's time, which is back |
+| Bug 9's expected failure became a test of later damage | Right: that of earlier damage could never pass |
+
+The mechanism did not get smaller. The lease's own files have 150 lines against 156, but src/meta grew by 52 lines with the
+lease and by about 40 more with bug 710.

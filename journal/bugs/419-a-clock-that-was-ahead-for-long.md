@@ -14,8 +14,7 @@
   minutes hid commits too, and so did any step until the next slot showed it, or for good if the clock had caught up by then.
 - **Second fix:** what was tried is now the rule, from a step of 1 s. The log cannot tell which clock was right, and a
   refusal is no wrong answer, so that test now expects one. Replicas log their lowest reading unasked, also after an outage.
-  A coordinator whose own clock went back asks for a slot before its next read by time.
-- **Limits:** times are exact only to that second. If the replicas' clocks step and the coordinator's does not, it learns of
-  that with their slot, one commit's time later.
+- **Limits:** times are exact only to that second. A step leaves no trace if no majority of the replicas is in touch
+  from the step until their clocks have caught up. Bugs 711 and 712 followed.
 - **Tests:** `ATimeAfterTheClocksAreSetBackNeverMissesAnEarlierCommit` in the simulator, and
   tests/integration/versions/test_clock_steps.py.

@@ -167,8 +167,6 @@ def test_idle_replicas_list_nothing(old, lake):
 
 
 def test_a_take_over_under_the_same_addresses_waits_too(old):
-    for name in REPLICAS:
-        old.pause(name)
     parted = time.monotonic()
     for name in REPLICAS:
         old.kill(name)

@@ -44,6 +44,25 @@ def test_a_read_by_time_misses_no_commit_once_a_clock_that_began_ahead_is_correc
         assert sqlstate(db, "FROM t AT (TIMESTAMP => now())") == "22023"
 
 
+def test_a_step_of_only_the_replicas_clocks_in_an_outage_hides_no_commit(hosts, tmp_path, monkeypatch):
+    stepped = tmp_path / "stepped"
+    hosts.start_store()
+    with monkeypatch.context() as patch:
+        for name, value in clock_that_is_ahead(-3, while_exists=stepped).items():
+            patch.setenv(name, value)
+        for index in range(3):
+            hosts.start("meta", f"meta-{index}", index=index)
+    hosts.start_coordinator()
+    hosts.await_workers([])
+    db = hosts.connect()
+    db.execute("CREATE VIEW v AS SELECT 'old'")
+    time.sleep(4)
+    db.execute("CREATE OR REPLACE VIEW v AS SELECT 'new'")
+    hosts.kill("store")
+    stepped.touch()
+    assert sqlstate(db, f"FROM v AT (TIMESTAMP => to_timestamp({time.time() - 3}))") == "57P03"
+
+
 def test_warm_reads_go_on_when_the_clock_steps_during_an_outage(make_cluster, tmp_path):
     stepped = tmp_path / "stepped"
     cluster = make_cluster(workers=1, env=clock_that_is_ahead(6, while_exists=stepped))
