@@ -10,6 +10,7 @@
 #include "sql/logical/fallible_calls.h"
 #include "sql/prune/pruning.h"
 #include "sql/prune/shortcuts.h"
+#include "sql/run/lateral_unnest.h"
 #include "sql/run/rewrites.h"
 #include "sql/split/result_reader.h"
 #include "sql/split/splitter.h"
@@ -116,6 +117,7 @@ Execution::~Execution() = default;
 void Execution::Optimize() {
   query_ = bind_();
   if (IsOptimizerOn(workspace_.state().context.settings)) {
+    UnnestInPlace(query_.plan);
     dialect::CompareMidnightsLocally(workspace_.connection(), *query_.plan);
     // A plan that may be kept has conditions that are filled in later, and so must stay where they are.
     if (!query_.before_pruning) RewriteForScans(*query_.binder, query_.plan);
