@@ -6,9 +6,12 @@
 #include <unicode/uchar.h>
 #include <unicode/unistr.h>
 
+#include "pgtypes/types.h"
 #include "sql/dialect/by_row.h"
+#include "sql/dialect/numbers/names.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
+#include "sql/pg_catalog/objects.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -35,17 +38,44 @@ void AddTrim(Rules& rules, const std::string& name, const duckdb::scalar_functio
                               own, name));
 }
 
+// Each character becomes one other, so ß stays as it is. DuckDB's upper would make it ẞ.
+template <bool kOnlyStartsOfWords>
 std::string Capitalize(Row row) {
+  if (!kOnlyStartsOfWords && std::ranges::all_of(row.Text(0), absl::ascii_isascii))
+    return absl::AsciiStrToUpper(row.Text(0));
   const icu::UnicodeString text = icu::UnicodeString::fromUTF8(row.Text(0));
   icu::UnicodeString capitalized;
   bool is_in_word = false;
   for (int32_t i = 0; i < text.length(); i = text.moveIndex32(i, 1)) {
     const UChar32 character = text.char32At(i);
     capitalized.append(is_in_word ? u_tolower(character) : u_toupper(character));
-    is_in_word = u_isUAlphabetic(character) || (character >= '0' && character <= '9');
+    is_in_word = kOnlyStartsOfWords && (u_isUAlphabetic(character) || (character >= '0' && character <= '9'));
   }
   std::string bytes;
   return capitalized.toUTF8String(bytes);
+}
+
+// Only DuckDB's passes a collation on.
+Bound ResolveUpper(ClientContext& connection, Arguments& arguments) {
+  const bool is_plain = arguments.size() == 1 && IsText(arguments[0]->return_type) &&
+                        duckdb::StringType::GetCollation(arguments[0]->return_type).empty();
+  return is_plain ? BindCall(connection, kUpper, std::move(arguments)) : nullptr;
+}
+
+// DuckDB splits at each character if the delimiter is empty.
+void KeepWholeWithoutDelimiter(Syntax& expression) {
+  duckdb::FunctionExpression* call = AsCall(expression, {"split_part"});
+  if (call == nullptr || call->children.size() != 3) return;
+  const std::string* delimiter = TextOf(*call->children[1]);
+  if (delimiter == nullptr || delimiter->empty()) call->function_name = "pg_split_part";
+}
+
+Bound ResolveTypeName(ClientContext&, Arguments& arguments) {
+  if (arguments.size() != 1) throw Error(sqlstate::kUndefinedFunction, "pg_typeof takes one argument");
+  const LogicalType& type = arguments[0]->return_type;
+  if (type.id() == LogicalType::SQLNULL) return BindConstant("unknown");
+  if (type.id() == duckdb::LogicalTypeId::STRUCT) return BindConstant("record");
+  return BindConstant(pg::FormatType(pgtypes::OidOf(type), -1).value_or("unknown"));
 }
 
 std::string QuoteLiteral(Row row) {
@@ -79,10 +109,18 @@ void CountNulls(Syntax& expression) {
 }
 
 // A NULL separator is an empty one.
-void JoinWithoutSeparator(Syntax& expression) {
+void PrepareJoining(Syntax& expression) {
   duckdb::FunctionExpression* call = AsCall(expression, {"string_agg"});
-  if (call == nullptr || call->children.size() != 2 || TextOf(*call->children[1])) return;
-  call->children[1] = MakeCall("concat", std::move(call->children[1]));
+  if (call == nullptr || call->children.size() != 2) return;
+  call->children[0] = MakeCall("pg_joined", std::move(call->children[0]));
+  if (!TextOf(*call->children[1])) call->children[1] = MakeCall("concat", std::move(call->children[1]));
+}
+
+// DuckDB would join the texts that show the bytes.
+Bound ResolveJoined(ClientContext&, Arguments& arguments) {
+  if (arguments.size() != 1) return nullptr;
+  if (arguments[0]->return_type != LogicalType::BLOB) return std::move(arguments[0]);
+  throw Error(sqlstate::kNotSupported, "string_agg of bytea is not supported; encode it first");
 }
 
 void RenameEvery(Syntax& expression) {
@@ -103,6 +141,10 @@ CREATE MACRO pg_overlay(x, y, start, n) AS CASE WHEN start < 1 THEN error('overl
 CREATE MACRO "overlay"(x, y, start) AS pg_overlay(x, y, start, length(y)), (x, y, start, n) AS pg_overlay(x, y, start, n);
 CREATE MACRO "pg:quote_literal"(x) AS pg_quote_literal(x::VARCHAR);
 CREATE MACRO quote_nullable(x) AS coalesce(pg_quote_literal(x::VARCHAR), 'NULL');
+CREATE MACRO pg_split_part(x, delimiter, n) AS
+  CASE WHEN delimiter = '' THEN repeat(x, (n IN (1, -1))::INTEGER) ELSE split_part(x, delimiter, n) END;
+CREATE MACRO "pg:uuid_extract_version"(x) AS
+  CASE WHEN substr(x::UUID::VARCHAR, 20, 1) IN ('8', '9', 'a', 'b') THEN uuid_extract_version(x)::SMALLINT END;
 CREATE MACRO pg_count_true(tests) AS list_sum(tests::INTEGER[])::INTEGER;
 )sql";
 
@@ -114,14 +156,19 @@ void AddTextFunctions(Rules& rules) {
   AddTrim(rules, "trim", TrimSpaces<true, true>);
   AddTrim(rules, "ltrim", TrimSpaces<true, false>);
   AddTrim(rules, "rtrim", TrimSpaces<false, true>);
-  rules.Add(ByRow("initcap", {text}, text, &Capitalize));
+  rules.Add(ByRow("initcap", {text}, text, &Capitalize<true>));
+  rules.Add(ByRow(kUpper, {text}, text, &Capitalize<false>));
+  rules.Add(Replacing("upper"), ResolveUpper);
   rules.Add(ByRow("pg_quote_literal", {text}, text, &QuoteLiteral));
   AddBase(rules, "to_bin", "{:b}");
   AddBase(rules, "to_oct", "{:o}");
   AddBase(rules, "pg_hex", "{:x}");
   rules.Add(Replacing("to_hex"), ResolveToHex);
   rules.OnExpression(CountNulls);
-  rules.OnExpression(JoinWithoutSeparator);
+  rules.OnExpression(PrepareJoining);
+  rules.Add("pg_joined", ResolveJoined);
+  rules.OnExpression(KeepWholeWithoutDelimiter);
+  rules.Add(Replacing("pg_typeof"), ResolveTypeName);
   rules.OnExpression(RenameEvery);
 }
 

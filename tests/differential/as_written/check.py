@@ -54,7 +54,7 @@ def ask(session, statement):
 def same_cell(kind, expected, actual):
     relative, absolute = TOLERANCES.get(kind, (0, 0))
     if not relative or None in (expected, actual):
-        return expected == actual
+        return expected == actual or str(expected) == str(actual) == "NaN"
     return str(expected) == str(actual) or math.isclose(expected, actual, rel_tol=relative, abs_tol=absolute)
 
 

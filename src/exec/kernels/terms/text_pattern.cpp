@@ -7,6 +7,7 @@
 
 #include "exec/kernels/terms/calculator.h"
 #include "exec/kernels/terms/text_search.h"
+#include "sql/dialect/numbers/names.h"
 
 namespace varve::exec::kernels {
 namespace {
@@ -31,7 +32,7 @@ std::optional<TextPattern> TextPattern::For(const Expression& expression) {
   if (const BoundFunctionExpression* recased = AsCall(*column)) {
     const std::string& name = recased->function.name;
     pattern.ignores_case_ = (name == "lower" && text == absl::AsciiStrToLower(text)) ||
-                            (name == "upper" && text == absl::AsciiStrToUpper(text));
+                            ((name == "upper" || name == sql::dialect::kUpper) && text == absl::AsciiStrToUpper(text));
     if (pattern.ignores_case_) column = recased->children[0].get();
   }
   if (!sql::kernels::IsSlot(*column) || !IsPlainText(column->return_type)) return std::nullopt;

@@ -46,12 +46,25 @@ Bound ResolveOfIntegers(const char* name, duckdb::ClientContext& connection, Arg
   return BindCall(connection, kNarrowed, BindCall(connection, name, std::move(arguments)));
 }
 
+// PostgreSQL takes the count modulo 32 or 64, and the result has the type of what is shifted.
+Bound ResolveShift(const char* name, duckdb::ClientContext& connection, Arguments& operands) {
+  if (operands.size() != 2) return nullptr;
+  const LogicalType type = operands[0]->return_type;
+  if (operands[1]->return_type != LogicalType::INTEGER ||
+      (type != LogicalType::SMALLINT && type != LogicalType::INTEGER && type != LogicalType::BIGINT))
+    return nullptr;
+  operands[1] = BindCall(connection, "&", std::move(operands[1]), BindConstant(type == LogicalType::BIGINT ? 63 : 31));
+  CastInPlace(connection, operands[1], type);
+  return BindCast(connection, BindCall(connection, name, std::move(operands)), type);
+}
+
 }  // namespace
 
 void AddIntegerResults(Rules& rules) {
   rules.OnExpression(Narrow);
   rules.Add(kNarrowed, ResolveNarrowed);
   for (const char* name : {"gcd", "lcm"}) rules.Add(Replacing(name), std::bind_front(ResolveOfIntegers, name));
+  for (const char* name : {"<<", ">>"}) rules.Add(Replacing(name), std::bind_front(ResolveShift, name));
   rules.Add(Replacing("-"), ResolveDaysBetween);
 }
 

@@ -42,6 +42,8 @@ duckdb::ScalarFunction Guarded(const char* name, const LogicalType& type, bool s
   duckdb::ScalarFunction guarded = ByRow(name, {type, LogicalType::BOOLEAN}, type, [=](Row row) -> Number {
     return row.Get<Number>(0) - (skips_zero && row.Get<Number>(0) <= 0);
   });
+  // Otherwise a constant's NULL field would be the answer before the guard has run.
+  guarded.null_handling = duckdb::FunctionNullHandling::SPECIAL_HANDLING;
   guarded.statistics = [](duckdb::ClientContext&, duckdb::FunctionStatisticsInput& call) {
     if (call.expr.children[1]->GetExpressionClass() != duckdb::ExpressionClass::BOUND_CONSTANT) return Statistics();
     *call.expr_ptr = std::move(call.expr.children[0]);
@@ -50,6 +52,7 @@ duckdb::ScalarFunction Guarded(const char* name, const LogicalType& type, bool s
   return guarded;
 }
 
+// make_timestamptz already has no year 0.
 Bound ResolveMaking(duckdb::ClientContext& connection, Arguments& fields) {
   if (fields.size() < 3) return nullptr;
   fields[0] = BindCall(connection, "pg_year_from_zero", std::move(fields[0]));
@@ -82,8 +85,7 @@ void AddFieldGuards(Rules& rules) {
   rules.Add(Guarded<double>(kField, LogicalType::DOUBLE, false));
 
   rules.Add(ByRow("pg_year_from_zero", {whole}, whole, [](Row row) { return row.Number(0) + (row.Number(0) < 0); }));
-  for (const char* name : {"make_date", "make_timestamp", "make_timestamptz"})
-    rules.Add(Replacing(name), ResolveMaking);
+  for (const char* name : {"make_date", "make_timestamp"}) rules.Add(Replacing(name), ResolveMaking);
 }
 
 }  // namespace varve::sql::dialect
