@@ -175,7 +175,9 @@ class Translator {
     }
     while (!inside.empty()) {
       if (const auto members = TakeClass(inside)) {
-        out_ += *members;
+        // Without case, each of these stands for any letter.
+        const bool is_of_one_case = members == R"(\p{Lu})" || members == R"(\p{Ll})";
+        out_ += ignores_case_ && is_of_one_case ? R"(\pL)" : *members;
       } else if (absl::ConsumePrefix(&inside, "\\")) {
         AddEscape(inside);
       } else {

@@ -8,10 +8,9 @@
 
 #include "pgtypes/types.h"
 #include "sql/dialect/by_row.h"
-#include "sql/dialect/numbers/names.h"
+#include "sql/dialect/kernel_names.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
-#include "sql/pg_catalog/objects.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -75,7 +74,12 @@ Bound ResolveTypeName(ClientContext&, Arguments& arguments) {
   const LogicalType& type = arguments[0]->return_type;
   if (type.id() == LogicalType::SQLNULL) return BindConstant("unknown");
   if (type.id() == duckdb::LogicalTypeId::STRUCT) return BindConstant("record");
-  return BindConstant(pg::FormatType(pgtypes::OidOf(type), -1).value_or("unknown"));
+  const pgtypes::TypeOid oid = pgtypes::OidOf(type);
+  for (const pgtypes::PgType& known : pgtypes::PgTypes()) {
+    if (oid == known.oid || oid == known.array)
+      return BindConstant(fmt::format("{}{}", known.sql_name, oid == known.oid ? "" : "[]"));
+  }
+  return BindConstant("unknown");
 }
 
 std::string QuoteLiteral(Row row) {

@@ -6,7 +6,7 @@
 #include <numeric>
 #include <optional>
 
-#include "sql/dialect/numbers/names.h"
+#include "sql/dialect/kernel_names.h"
 
 namespace varve::exec::kernels {
 namespace {

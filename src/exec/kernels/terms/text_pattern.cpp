@@ -7,7 +7,7 @@
 
 #include "exec/kernels/terms/calculator.h"
 #include "exec/kernels/terms/text_search.h"
-#include "sql/dialect/numbers/names.h"
+#include "sql/dialect/kernel_names.h"
 
 namespace varve::exec::kernels {
 namespace {

@@ -17,9 +17,6 @@ constexpr const char* kNumericOfFloat = "numeric_of_float";
 constexpr const char* kNumericOfDeviation = "numeric_of_deviation";
 constexpr const char* kRoundHalfEven = "round_half_even";
 constexpr const char* kIntervalMicros = "interval_micros";
-// True for a finite date or time, and an error for any other.
-constexpr const char* kRequireFields = "pg_require_fields";
-constexpr const char* kUpper = "pg_upper";
 
 // It has the states of avg.
 constexpr const char* kNumericAverage = "numeric_avg";

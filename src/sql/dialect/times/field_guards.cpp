@@ -5,7 +5,7 @@
 #include <duckdb/storage/statistics/numeric_stats.hpp>
 
 #include "sql/dialect/by_row.h"
-#include "sql/dialect/numbers/names.h"
+#include "sql/dialect/kernel_names.h"
 #include "sql/dialect/times/parts.h"
 
 namespace varve::sql::dialect {

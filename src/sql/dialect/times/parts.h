@@ -2,6 +2,7 @@
 
 #include <duckdb/common/enums/date_part_specifier.hpp>
 
+#include <array>
 #include <span>
 
 #include "sql/dialect/rules.h"
@@ -27,6 +28,8 @@ Bound GuardField(duckdb::ClientContext& connection, duckdb::DatePartSpecifier fi
 
 // A time of day as an interval.
 Bound SinceMidnight(duckdb::ClientContext& connection, Bound time);
+
+constexpr auto kPowersOfTen = std::to_array<int64_t>({1, 10, 100, 1'000, 10'000, 100'000, 1'000'000});
 
 bool IsInUtc(duckdb::ClientContext& connection);
 

@@ -1,7 +1,6 @@
 // date_bin, the rounding of a cast, OVERLAPS and the clocks.
 
 #include "sql/dialect/by_row.h"
-#include "sql/dialect/numbers/decimal.h"
 #include "sql/dialect/times/parts.h"
 
 namespace varve::sql::dialect {
@@ -46,8 +45,8 @@ Bound ResolveBin(ClientContext& connection, Arguments& arguments) {
 template <int64_t kOrigin>
 int64_t RoundTime(Row row) {
   const int64_t time = row.Number(0);
-  const auto unit = TenToThe(static_cast<int>(6 - std::clamp<int64_t>(row.Number(1), 0, 6)));
-  const Int128 rounded = (Int128{time} - kOrigin + (time < kOrigin ? -unit : unit) / 2) / unit * unit + kOrigin;
+  const auto unit = kPowersOfTen[6 - std::clamp<int64_t>(row.Number(1), 0, 6)];
+  const __int128_t rounded = (__int128_t{time} - kOrigin + (time < kOrigin ? -unit : unit) / 2) / unit * unit + kOrigin;
   return Timestamp::IsFinite(timestamp_t(time)) && rounded == static_cast<int64_t>(rounded)
              ? static_cast<int64_t>(rounded)
              : time;

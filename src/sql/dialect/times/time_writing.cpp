@@ -5,7 +5,6 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/dialect/by_row.h"
-#include "sql/dialect/numbers/decimal.h"
 #include "sql/dialect/times/parts.h"
 #include "sql/dialect/times/templates.h"
 
@@ -91,7 +90,7 @@ int64_t NumberOf(const Moment& moment, const TimePattern& pattern) {
     case kSecondOfDay:
       return moment.micros / Interval::MICROS_PER_SEC;
     default:
-      return moment.micros % Interval::MICROS_PER_SEC / static_cast<int64_t>(TenToThe(6 - pattern.digits));
+      return moment.micros % Interval::MICROS_PER_SEC / kPowersOfTen[6 - pattern.digits];
   }
 }
 
@@ -103,7 +102,7 @@ std::string OrdinalSuffix(std::string_view digits) {
 std::string WriteNumber(const Moment& moment, const TemplatePiece& piece) {
   const auto& [name, field, digits] = *piece.pattern;
   int64_t number = NumberOf(moment, *piece.pattern);
-  if ((field == kYear || field == kIsoYear) && digits < 4) number %= static_cast<int64_t>(TenToThe(digits));
+  if ((field == kYear || field == kIsoYear) && digits < 4) number %= kPowersOfTen[digits];
   const bool is_padded = !piece.is_trimmed || field == kFraction || name.contains(',');
   const bool has_room_for_sign = number < 0 && field != kDay && field != kFraction;
   std::string text = fmt::format("{:0{}}", number, is_padded ? digits + has_room_for_sign : 1);
