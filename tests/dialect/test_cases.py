@@ -39,3 +39,21 @@ def test_as_in_postgres(cluster, postgres_dsn, file):
     with psycopg.connect(postgres_dsn, autocommit=True) as postgres, cluster.connect() as varve:
         found = list(differences(postgres, varve, script))
     assert not found, "\n".join(found)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs 570 to 572")
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT ARRAY[[1, 2], [3, 4]]",
+        "SELECT (ARRAY[[1, 2], [3, 4]])[1]",
+        "SELECT t FROM (SELECT 1 AS a) t",
+        r"SELECT regexp_replace('téa', '\yt\y', '-')",
+        "SELECT 'a'::char(2) UNION ALL SELECT 'b'",
+        "SELECT 'a '::bpchar = 'a'",
+    ],
+)
+def test_is_as_in_postgres_or_refused(cluster, postgres_dsn, statement):
+    with psycopg.connect(postgres_dsn) as postgres, cluster.connect() as varve:
+        got = answer(varve, statement)
+        assert isinstance(got, str) or got == answer(postgres, statement)

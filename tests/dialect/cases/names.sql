@@ -82,3 +82,5 @@ WITH pg_namespace AS (SELECT 1 AS own) SELECT * FROM pg_namespace;
 SELECT * FROM (l JOIN r USING (k, j)) joined(first, second);
 SELECT l.* AS ignored, (SELECT * FROM (SELECT 1 AS one) t) FROM l;
 SELECT 1 AS "a name that is so long that its 63rd byte is the first of two: é, and more";
+SELECT "Z".id FROM s "Z" WHERE EXISTS (SELECT 1 FROM s z WHERE z.id = "Z".id + 1);
+SELECT z.id FROM s z WHERE EXISTS (SELECT 1 FROM s "Z" WHERE "Z".id = z.id + 1);

@@ -9,6 +9,8 @@ import pytest
 from tests.differential.column_types import COMMON, RARE, Type, quote
 from tests.support.bucket import Bucket
 
+CLUSTER_OPTIONS = {"dialect": "duckdb"}
+
 FILE_NUMBER_BITS = 38
 SEEDS = range(int(os.environ.get("VARVE_FILE_SEEDS", "1")))
 # Short row groups get no dictionaries, and long ones can be spliced.

@@ -27,7 +27,7 @@ def test_the_null_group_of_a_rollup_is_merged(cluster):
         assert db.execute(f"SELECT count(*) FROM (SELECT DISTINCT b FROM ({rolled_up}))").fetchone() == (40_001,)
 
 
-@pytest.mark.parametrize("key", ["printf('k%07d', range)", "range / 8", "range::DECIMAL(38, 2)", "range"])
+@pytest.mark.parametrize("key", ["printf('k%07d', range)", "range / 8::DOUBLE", "range::DECIMAL(38, 2)", "range"])
 @pytest.mark.parametrize(
     ("query", "answer"),
     [

@@ -29,7 +29,7 @@ WRITES = [
 
 
 def test_answers_and_writes_are_the_same_after_reordering(make_cluster):
-    cluster = make_cluster(workers=1)
+    cluster = make_cluster(dialect="duckdb", workers=1)
     oracle = duckdb.connect()
     for statement in TABLES:
         cluster.sql(statement.format(f"WITH (file_rows = {200_000 // FILES}, auto_compact = false)"))
