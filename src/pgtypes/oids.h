@@ -14,6 +14,7 @@ inline constexpr TypeOid kChar = 18;
 inline constexpr TypeOid kName = 19;
 inline constexpr TypeOid kInt8 = 20;
 inline constexpr TypeOid kInt2 = 21;
+inline constexpr TypeOid kInt2Vector = 22;
 inline constexpr TypeOid kInt4 = 23;
 inline constexpr TypeOid kText = kTextOid;
 inline constexpr TypeOid kOid = 26;

@@ -9,6 +9,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "base/error.h"
 #include "embedded/numeric_type.h"
 #include "pgtypes/array_text.h"
 #include "pgtypes/bytes.h"
@@ -222,6 +223,8 @@ Codec BinaryCodec(TypeOid type) {
       return MakeCodec<duckdb::timestamp_t, AppendBinaryTimestamp>(stored);
     case oid::kInterval:
       return MakeCodec<duckdb::interval_t, AppendBinaryInterval>(stored);
+    case oid::kInt2Vector:
+      throw Error(sqlstate::kNotSupported, "an int2vector has no binary format here; cast it to int2[]");
     case oid::kJsonb:
       return MakeCodec<string_t, AppendBinaryJsonb>(stored);
     default:

@@ -23,6 +23,7 @@ constexpr auto kTypes = std::to_array<PgType>({
     {oid::kInt2, 1005, 2, Id::SMALLINT, 'N', "int2", "smallint"},
     {oid::kInt4, 1007, 4, Id::INTEGER, 'N', "int4", "integer"},
     {oid::kText, 1009, -1, Id::VARCHAR, 'S', "text", "text"},
+    {oid::kInt2Vector, 1006, -1, Id::VARCHAR, 'A', "int2vector", "int2vector"},
     {oid::kOid, 1028, 4, Id::UINTEGER, 'N', "oid", "oid"},
     {oid::kJson, 199, -1, Id::VARCHAR, 'U', "json", "json"},
     {oid::kFloat4, 1021, 4, Id::FLOAT, 'N', "float4", "real"},
@@ -77,6 +78,7 @@ TypeOid OidOf(const LogicalType& type) {
     case Id::TIMESTAMP_NS:
       return oid::kTimestamp;
     case Id::VARCHAR:
+      if (type.GetAlias() == "int2vector") return oid::kInt2Vector;
       return type.IsJSONType() ? oid::kJson : embedded::IsJsonb(type) ? oid::kJsonb : oid::kText;
     case Id::LIST:
       return OidOfList(duckdb::ListType::GetChildType(type));

@@ -37,6 +37,7 @@ struct ColumnChange {
   bool optional = false;  // IF EXISTS, or IF NOT EXISTS.
   std::string name;
   catalog::pb::Column to;  // The new column, or the one property that changes.
+  Dialect dialect = Dialect::kDuckDb;
 };
 
 struct AlterColumns {
@@ -109,6 +110,7 @@ struct DropSchema {
   bool if_exists = false;
   std::string name;
   bool cascade = false;
+  Dialect dialect = Dialect::kDuckDb;
 };
 
 struct ChangeUser {

@@ -35,6 +35,8 @@ struct CreateTable {
   bool if_not_exists = false;
   bool or_replace = false;
   std::vector<DeclaredKey> keys;
+  std::optional<catalog::TableName> like;  // Its columns stand in for `columns`.
+  bool likes_defaults = false;
   catalog::pb::TableOptions::OnCommit on_commit = catalog::pb::TableOptions::PRESERVE_ROWS;
 };
 

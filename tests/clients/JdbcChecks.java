@@ -31,6 +31,9 @@ public class JdbcChecks {
              meta.getFunctions(null, "public", "%"), meta.getUDTs(null, "public", "%", null))) {
       expect(false, none.next());
     }
+    expect("name|store_list_pkey", rows(meta.getPrimaryKeys(null, "shop", "store_list"), "COLUMN_NAME", "PK_NAME"));
+    expect("store_list|name", rows(meta.getImportedKeys(null, "shop", "storeXlist"), "PKTABLE_NAME", "FKCOLUMN_NAME"));
+    expect("opened|A name|A", rows(meta.getIndexInfo(null, "shop", "storeXlist", false, false), "COLUMN_NAME", "ASC_OR_DESC"));
     expect(true, rows(meta.getTypeInfo(), "TYPE_NAME", "DATA_TYPE").contains("float8|8"));
     expect(true, meta.getSQLKeywords().contains("pivot") && !meta.getSQLKeywords().contains("select"));
     expect(63, meta.getMaxTableNameLength());

@@ -8,6 +8,12 @@ from urllib.parse import parse_qs, urlsplit
 COLUMNS = ["id", "amount", "note", "sold_at", "tags"]
 
 
+def check_keys(inspector):
+    assert inspector.get_pk_constraint("store_list", "shop")["constrained_columns"] == ["name"]
+    assert [key["referred_table"] for key in inspector.get_foreign_keys("storeXlist", "shop")] == ["store_list"]
+    assert [index["column_names"] for index in inspector.get_indexes("storeXlist", "shop")] == [["opened", "name"]]
+
+
 def superset(uri):
     import sqlalchemy
 
@@ -15,6 +21,7 @@ def superset(uri):
     assert (inspector.get_table_names(), inspector.get_view_names()) == (["sales"], ["big_sales"])
     assert [column["name"] for column in inspector.get_columns("sales")] == COLUMNS
     assert inspector.get_indexes("sales") == inspector.get_foreign_keys("sales") == []
+    check_keys(inspector)
     assert sqlalchemy.Table("sales", sqlalchemy.MetaData(), autoload_with=inspector.bind).c.keys() == COLUMNS
 
 
@@ -63,6 +70,9 @@ def odbc(uri):
             connection.rollback()
         rows = in_large_parts.execute(f"SELECT n, repeat('x', 100) {numbered}").fetchall()
         assert [n for n, _ in rows] == list(range(1, 300_001))
+    assert [key.column_name for key in db.cursor().primaryKeys("store_list", schema="shop")] == ["name"]
+    assert [key.fktable_name for key in db.cursor().foreignKeys("store_list", schema="shop")] == ["storeXlist"]
+    assert [key.column_name for key in db.cursor().statistics("storeXlist", schema="shop")] == ["opened", "name"]
     assert db.cursor().primaryKeys("sales").fetchall() == []
     assert db.cursor().foreignKeys("sales").fetchall() == db.cursor().foreignKeys(foreignTable="sales").fetchall() == []
 

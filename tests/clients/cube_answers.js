@@ -5,6 +5,7 @@ Object.assign(process.env, {
   CUBEJS_TESSERACT_SQL_PLANNER: 'false',
   CUBEJS_TRANSPILATION_NATIVE: 'false',
 });
+console.log = console.error;  // Cube's warnings must stay out of the answers.
 const { prepareCompiler, PostgresQuery } = require('@cubejs-backend/schema-compiler');
 const { PostgresDriver } = require('@cubejs-backend/postgres-driver');
 

@@ -24,7 +24,6 @@ def test_jdbc(service, java, check):
     service.check([*java, check])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="413: the parameter is described as a number of days")
 def test_a_date_less_a_prepared_date(service, java):
     service.check([*java, "dateLessADate"])
 

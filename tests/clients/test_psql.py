@@ -42,6 +42,8 @@ def test_describing(service, psql):
     columns += ["sold_at|timestamp with time zone|||", "tags|integer[]|||"]
     assert psql(r"\d sales") == columns
     assert [line[: len(start)] for line, start in zip(psql(r"\d+ sales"), columns, strict=True)] == columns
+    described = "".join(psql(r"\t off", r'\d shop."storeXlist"', r"\d shop.store_list"))
+    assert all(part in described for part in ("(opened, name)", "REFERENCES shop.store_list(name)", "PRIMARY KEY"))
     assert psql(r"\d big_sales") == ["id|bigint|||", "amount|numeric(12,2)|||"]
     assert "FROM public.sales WHERE amount > 1000" in psql(r"\sv big_sales")[-1]
     assert psql(r"\d sys.users") == ["user_name|text|||", "admin|boolean|||"]

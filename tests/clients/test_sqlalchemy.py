@@ -4,6 +4,7 @@ import pandas as pd
 import pytest
 import sqlalchemy as sa
 
+from tests.clients.analysis_checks import check_keys
 from tests.clients.service import HOST, HOSTILE
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -23,6 +24,7 @@ def test_inspection(engine):
     assert (inspector.get_table_names(), inspector.get_view_names()) == (["sales"], ["big_sales"])
     assert sorted(inspector.get_table_names("shop")) == ["storeXlist", "store_list"]
     assert [inspector.has_table(name) for name in ("sales", "salaries", "store_list")] == [True, False, False]
+    check_keys(inspector)
     assert "amount > 1000" in inspector.get_view_definition("big_sales")
     assert inspector.get_enums() == inspector.get_sequence_names() == inspector.get_materialized_view_names() == []
 

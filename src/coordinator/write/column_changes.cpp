@@ -66,6 +66,7 @@ void Apply(const sql::ColumnChange& change, catalog::TableDefinition& table) {
     case Verb::kDropKey:
       std::unreachable();
     case Verb::kDrop:
+      if (change.optional && change.dialect == sql::Dialect::kPostgres && column->name() != change.name) return;
       table.columns.erase(column);
   }
 }

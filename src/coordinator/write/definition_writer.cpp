@@ -31,10 +31,11 @@ void DefinitionWriter::Stage(const sql::Definition& statement) {
 void DefinitionWriter::Stage(const sql::AlterColumns& statement) {
   if (statement.if_exists && !transaction_.Find(statement.table)) return;
   std::vector<sql::ColumnChange> changes;
+  sql::ClockDefaults defaults(engine_, context_);
   for (const sql::ColumnChange& change : statement.changes) {
     if (change.verb != sql::ColumnChange::Verb::kDropKey) {
       changes.push_back(change);
-      if (change.verb == sql::ColumnChange::Verb::kAdd) sql::EvaluateDefault(engine_, changes.back().to, context_);
+      if (change.verb == sql::ColumnChange::Verb::kAdd) defaults.Evaluate(changes.back().to);
     } else if (!StageKeyRemoval(transaction_, transaction_.Require(statement.table), change.name) && !change.optional) {
       throw Error(sqlstate::kUndefinedObject, "constraint \"{}\" does not exist", change.name);
     }
@@ -212,7 +213,8 @@ void DefinitionWriter::Stage(const sql::DropSchema& statement) {
   const std::string key = Lowercase(statement.name);
   if (key == catalog::kDefaultSchema) throw Error(sqlstate::kNotAllowed, "the schema public cannot be dropped");
   const auto schema = transaction_.Find(catalog::NameOfSchema(statement.name));
-  if (!schema && statement.if_exists) return;
+  if (statement.if_exists && !ExistsAsWritten(transaction_, catalog::NameOfSchema(statement.name), statement.dialect))
+    return;
   if (!schema) throw Error(sqlstate::kUndefinedSchema, "schema \"{}\" does not exist", statement.name);
   std::vector<Operation> operations;
   for (const TableDefinition& object : transaction_.snapshot()->ListObjects(transaction_.snapshot()->now())) {

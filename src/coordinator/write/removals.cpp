@@ -14,8 +14,10 @@ catalog::NameKey KeyOf(const catalog::pb::TableRef& table) { return catalog::Key
 
 bool ExistsAsWritten(const Transaction& transaction, const catalog::TableName& name, sql::Dialect dialect) {
   const auto found = transaction.Find(name);
-  const bool is_exact = dialect == sql::Dialect::kPostgres && name.name != Lowercase(name.name);
-  return found && (!is_exact || found->definition().name.name == name.name);
+  if (!found || dialect != sql::Dialect::kPostgres) return found != nullptr;
+  const catalog::TableName& own = found->definition().name;
+  return own.name == name.name &&
+         (name.schema.empty() || catalog::IsTemporary(own.schema) || own.schema == name.schema);
 }
 
 void StageDrop(Transaction& transaction, const TableDefinition& object, bool cascade) {

@@ -6,8 +6,8 @@
 // What a removal reaches, among the objects that the user can see.
 namespace varve::coordinator {
 
-// Whether DROP ... IF EXISTS finds it. Names match in any letter case, but in PostgreSQL's dialect one with a capital
-// was quoted, and must not drop another.
+// Whether DROP ... IF EXISTS finds it. Elsewhere names match in any letter case, but this must drop nothing that
+// PostgreSQL would leave.
 bool ExistsAsWritten(const Transaction& transaction, const catalog::TableName& name, sql::Dialect dialect);
 // With `cascade`, also of the views that read it, at any depth.
 void StageDrop(Transaction& transaction, const catalog::TableDefinition& object, bool cascade);

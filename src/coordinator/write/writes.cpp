@@ -44,6 +44,15 @@ Operation Truncate(const TableDefinition& table) {
   return operation;
 }
 
+std::vector<catalog::pb::Column> ColumnsLike(TableDefinition model, bool with_defaults) {
+  for (catalog::ColumnId id = 0; catalog::pb::Column& column : model.columns) {
+    column.set_id(++id);
+    column.clear_absent_value();
+    if (!with_defaults) sql::SetColumnDefault(column, {});
+  }
+  return std::move(model.columns);
+}
+
 uint64_t CountRows(const std::vector<NewFile>& files) {
   uint64_t rows = 0;
   for (const NewFile& file : files) rows += file.file().row_count();
@@ -83,6 +92,7 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   if (statement.as)
     rows.emplace(tools_, transaction_, *statement.as, nullptr, ClusterKeys(statement.options, existing));
   TableDefinition table{.name = name, .columns = rows ? rows->columns() : statement.columns};
+  if (statement.like) table.columns = ColumnsLike(transaction_.Require(*statement.like), statement.likes_defaults);
   sql::OptionList options = existing ? OptionsToKeep(*existing, table.columns) : sql::OptionList();
   options.append_range(statement.options);
   table.options = ParseTableOptions(options, table.columns).options();
@@ -151,9 +161,8 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
     notify(CreationNotice(*table));
     operations.push_back(Create(*table));
   }
-  for (catalog::pb::Column& column : table->columns) {
-    sql::EvaluateDefault(tools_.services.engine, column, tools_.new_context);
-  }
+  sql::ClockDefaults defaults(tools_.services.engine, tools_.new_context);
+  for (catalog::pb::Column& column : table->columns) defaults.Evaluate(column);
   const std::vector<std::string> workers = ReadyWorkers(tools_.services, tools_.warehouse);
   if (spool_->bulk() && workers.empty()) spool_->FetchBulk(cancel_);
   Loaded loaded;

@@ -60,30 +60,39 @@ void SearchArrayInPlace(Syntax& expression) {
   }
 }
 
-// A vector, such as pg_index.indkey, is text here, as it arrives: "1 2". This makes an array of one.
-bool ReadVector(Syntax& expression) {
-  static const duckdb::case_insensitive_set_t vectors = {"indclass", "indcollation", "indkey", "indoption"};
-  const auto* column = dynamic_cast<duckdb::ColumnRefExpression*>(expression.get());
-  if (!column || !vectors.contains(column->GetColumnName())) return false;
-  expression = MakeCall("varve_vector", std::move(expression));
-  return true;
+// The columns of pg_index that are vectors, and the aliases that the text gives them.
+duckdb::case_insensitive_set_t VectorNames(std::string_view text) {
+  if (!Lowercase(text).contains("pg_index")) return {};
+  duckdb::case_insensitive_set_t names = {"indclass", "indcollation", "indkey", "indoption"};
+  const std::vector<Token> tokens = Tokenize(text);
+  for (size_t i = 0; i + 2 < tokens.size(); ++i) {
+    if (names.contains(std::string(tokens[i].text)) && Lowercase(tokens[i + 1].text) == "as")
+      names.emplace(tokens[i + 2].text);
+  }
+  return names;
 }
 
-// Their subscripts start at 0.
-void UseVectorsAsArrays(Syntax& expression) {
+// A vector is held as its text: "1 2". Where it is used as an array, its subscripts start at 0.
+void UseVectorsAsArrays(Syntax& expression, const duckdb::case_insensitive_set_t& vectors) {
+  const auto read = [&](Syntax& operand) {
+    const auto* column = dynamic_cast<duckdb::ColumnRefExpression*>(operand.get());
+    if (!column || !vectors.contains(column->GetColumnName())) return false;
+    operand = MakeCall("varve_vector", std::move(operand));
+    return true;
+  };
   if (auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get())) {
-    if (cast->cast_type.id() == LogicalTypeId::LIST) ReadVector(cast->child);
+    if (cast->cast_type.id() == LogicalTypeId::LIST) read(cast->child);
   } else if (expression->type == duckdb::ExpressionType::ARRAY_EXTRACT) {
     auto& parts = expression->Cast<duckdb::OperatorExpression>().children;
-    if (ReadVector(parts.at(0))) parts.at(1) = MakeCall("add", std::move(parts.at(1)), MakeConstant(1));
+    if (read(parts.at(0))) parts.at(1) = MakeCall("add", std::move(parts.at(1)), MakeConstant(1));
   } else if (expression->type == duckdb::ExpressionType::ARRAY_SLICE) {
-    if (ReadVector(expression->Cast<duckdb::OperatorExpression>().children.at(0))) Unsupported("a slice of a vector");
+    if (read(expression->Cast<duckdb::OperatorExpression>().children.at(0))) Unsupported("a slice of a vector");
   } else if (auto* call = AsCall(expression, {"_pg_expandarray", "array_length", "array_to_string", "cardinality",
                                               "list_contains", "unnest"})) {
-    std::ranges::for_each(call->children, ReadVector);
+    std::ranges::for_each(call->children, read);
   } else if (auto* place =
                  AsCall(expression, {"array_lower", "array_position", "array_upper", "generate_subscripts"})) {
-    if (place->children.empty() || !ReadVector(place->children[0])) return;
+    if (place->children.empty() || !read(place->children[0])) return;
     const std::string alias = std::exchange(place->alias, "");
     expression = MakeCall("subtract", std::move(expression), MakeConstant(1));
     expression->SetAlias(alias);
@@ -96,7 +105,7 @@ class Rewriter {
 
   void Rewrite(Syntax& expression) const {
     if (of_catalogs_) RewriteMatch(*expression);
-    if (has_vectors_) UseVectorsAsArrays(expression);
+    if (!vectors_.empty()) UseVectorsAsArrays(expression, vectors_);
     if (auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get())) return RewriteCast(*cast);
     if (auto* collate = dynamic_cast<duckdb::CollateExpression*>(expression.get())) {
       if (collate->collation.starts_with(kCatalogPrefix)) collate->collation.erase(0, kCatalogPrefix.size());
@@ -170,7 +179,7 @@ class Rewriter {
 
   std::string_view text_;
   bool of_catalogs_;
-  bool has_vectors_ = Lowercase(text_).contains("pg_index");
+  duckdb::case_insensitive_set_t vectors_ = VectorNames(text_);
 };
 
 }  // namespace

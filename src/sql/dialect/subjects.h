@@ -20,6 +20,7 @@ void AddSets(Rules& rules);
 void AddTextCasts(Rules& rules);
 void AddTextFunctions(Rules& rules);
 void AddTimes(Rules& rules);
+void AddTypeNames(Rules& rules);
 
 // clang-format off
 inline constexpr std::array kSubjects = {
@@ -36,6 +37,7 @@ inline constexpr std::array kSubjects = {
     AddTextCasts,
     AddTextFunctions,
     AddTimes,
+    AddTypeNames,
 };
 // clang-format on
 

@@ -6,10 +6,11 @@
 
 namespace varve::sql {
 
-void EvaluateDefault(Engine& engine, catalog::pb::Column& column, const std::function<StatementContext()>& context) {
+void ClockDefaults::Evaluate(catalog::pb::Column& column) {
   if (column.default_expression().empty()) return;
   const auto select = Parse(fmt::format("SELECT {}::{}::VARCHAR", column.default_expression(), column.type()));
-  const auto rows = engine.Execute(std::get<Query>(select.at(0).body), {}, context());
+  if (!context_) context_.emplace(new_context_());
+  const auto rows = engine_.Execute(std::get<Query>(select.at(0).body), {}, *context_);
   column.set_default_value(rows->NextChunk()->GetValue(0, 0).ToString());
 }
 

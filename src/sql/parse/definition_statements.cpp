@@ -57,7 +57,10 @@ ColumnChange ParseColumnChange(TokenReader& reader) {
   if (verb == "alter") return ParseAlterColumn(reader);
   ColumnChange change;
   if (verb == "drop") {
-    change = {.verb = of_key ? kDropKey : kDrop, .optional = reader.Accept({"if", "exists"}), .name = reader.Name()};
+    change = {.verb = of_key ? kDropKey : kDrop,
+              .optional = reader.Accept({"if", "exists"}),
+              .name = reader.Name(),
+              .dialect = reader.dialect()};
     reader.AcceptAnyOf({"cascade", "restrict"});
   } else if (verb == "rename") {
     change = {.verb = kRename, .name = reader.Name()};
@@ -172,7 +175,8 @@ CreateSchema ParseCreateSchema(TokenReader& reader) {
 }
 
 DropSchema ParseDropSchema(TokenReader& reader) {
-  DropSchema drop{.if_exists = reader.Accept({"if", "exists"}), .name = ReadSchemaName(reader)};
+  DropSchema drop{
+      .if_exists = reader.Accept({"if", "exists"}), .name = ReadSchemaName(reader), .dialect = reader.dialect()};
   if (reader.At({","})) Unsupported("removing several schemas in one statement");
   drop.cascade = reader.Accept({"cascade"});
   if (!drop.cascade) reader.Accept({"restrict"});

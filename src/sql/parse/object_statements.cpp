@@ -54,10 +54,16 @@ CreateTable ParseCreateTable(TokenReader& reader, std::string plain) {
   const TokenReader start = reader;
   reader.Accept({"if", "not", "exists"});
   ReadTableName(reader);
-  if (reader.At({"(", "like"})) Unsupported("CREATE TABLE ... LIKE");
   plain += TextBetween(start, reader);
   std::vector<DeclaredKey> keys;
-  if (reader.Accept({"("})) {
+  std::optional<catalog::TableName> like;
+  bool likes_defaults = false;
+  if (reader.Accept({"(", "like"})) {
+    like = ReadTableName(reader);
+    likes_defaults = reader.Accept({"including", "defaults"});
+    if (!reader.Accept({")"})) Unsupported("LIKE with more than INCLUDING DEFAULTS");
+    plain += "(placeholder INT)";
+  } else if (reader.Accept({"("})) {
     std::vector<std::string> columns;
     while (!reader.Accept({")"})) {
       columns.push_back(ReadTableElement(reader, keys));
@@ -81,6 +87,8 @@ CreateTable ParseCreateTable(TokenReader& reader, std::string plain) {
   }
   create.options = std::move(options);
   create.keys = std::move(keys);
+  create.like = std::move(like);
+  create.likes_defaults = likes_defaults;
   create.on_commit = on_commit.value_or(create.on_commit);
   return create;
 }
@@ -284,6 +292,7 @@ std::optional<StatementBody> ParseObjectStatement(TokenReader& reader) {
   }
   if (reader.Accept({"truncate", "table"}) || reader.Accept({"truncate"})) {
     const catalog::TableName table = ReadTableToRemove(reader);
+    if (reader.AcceptAnyOf({"continue", "restart"})) reader.Expect({"identity"});  // No table has a sequence.
     return Truncate{table, ReadCascade(reader)};
   }
   if (reader.Accept({"optimize", "table"}) || reader.Accept({"optimize"})) return Optimize{ReadTableName(reader)};

@@ -197,9 +197,10 @@ void AddFunction(ClientContext& connection, const std::string& name, duckdb::vec
 Value Allows(catalog::pb::Level held, const std::string& privileges, uint32_t actions = 0) {
   using catalog::pb::Level;
   static const std::map<std::string, Level, std::less<>> levels = {
-      {"usage", Level{}},           {"connect", Level{}},     {"select", Level::READ},    {"insert", Level::WRITE},
-      {"update", Level::WRITE},     {"delete", Level::WRITE}, {"truncate", Level::WRITE}, {"create", Level::WRITE},
-      {"references", Level::ADMIN}, {"trigger", Level::ADMIN}};
+      {"usage", Level{}},       {"connect", Level{}},         {"temp", Level{}},
+      {"temporary", Level{}},   {"select", Level::READ},      {"insert", Level::WRITE},
+      {"update", Level::WRITE}, {"delete", Level::WRITE},     {"truncate", Level::WRITE},
+      {"create", Level::WRITE}, {"references", Level::ADMIN}, {"trigger", Level::ADMIN}};
   bool allowed = false;
   for (std::string_view name : absl::StrSplit(Lowercase(privileges), ',')) {
     name = absl::StripAsciiWhitespace(name);
@@ -325,6 +326,10 @@ void InstallFunctions(ClientContext& connection) {
   using Types = duckdb::vector<LogicalType>;
 
   AddType(connection, "name", text);
+  LogicalType vector = text;
+  vector.SetAlias("int2vector");  // psqlODBC crashes if one arrives as plain text.
+  AddType(connection, vector.GetAlias(), vector);
+  duckdb::CastFunctionSet::Get(connection).RegisterCastFunction(vector, text, duckdb::DefaultCasts::ReinterpretCast, 1);
   for (const Reference& reference : kReferences) {
     AddReference(connection, reference.type());
     add(std::string("to_") + reference.type_name, Types{text}, reference.type(), [&reference](const Call& call) {

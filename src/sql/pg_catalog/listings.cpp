@@ -23,6 +23,8 @@ using duckdb::Value;
 using Row = std::vector<Value>;
 using Rows = std::generator<Row, void, std::allocator<Row>>;  // GCC warns wrongly about the default allocator.
 
+constexpr std::array kSettingsWithCapitals = {"DateStyle", "IntervalStyle", "TimeZone"};
+
 Value Number(int64_t number) { return Value::BIGINT(number); }
 
 Rows Schemas(ClientContext* connection) {
@@ -186,6 +188,10 @@ Rows Settings(ClientContext* connection) {
   const StatementContext& context = StatementState::Find(*connection)->context;
   SettingValues all = context.settings;
   all.insert_range(context.client.AllSettings());
+  for (const char* spelled : kSettingsWithCapitals) {
+    if (context.Setting(kDialectSetting) != NameOf(Dialect::kPostgres)) break;
+    if (const auto lower = all.extract(Lowercase(spelled))) all.emplace(spelled, lower.mapped());
+  }
   for (const auto& [name, value] : all) co_yield Row{name, value};
 }
 

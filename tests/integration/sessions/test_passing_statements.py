@@ -61,9 +61,38 @@ def test_cascade_drops_views_in_postgres_dialect(db, dialect, left):
     assert answer(db, "SELECT list(viewname ORDER BY viewname) FROM pg_views WHERE schemaname = 's'") == [(left,)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="663: a view follows names, not tables")
+def test_a_view_follows_its_renamed_table(db):
+    db.execute("CREATE VIEW v AS FROM t; ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT 2 AS a")
+    assert rows(db, "v") == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="663: a view follows names, not tables")
+def test_the_catalogs_list_what_a_view_depends_on(db):
+    db.execute("CREATE VIEW v AS FROM t")
+    assert answer(db, "FROM pg_depend WHERE refobjid = 't'::regclass")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="664: a varchar without a length is listed as text")
+def test_a_bare_varchar_keeps_its_name(db):
+    db.execute("ALTER TABLE t ADD bare VARCHAR")
+    listed = "SELECT udt_name FROM information_schema.columns WHERE column_name = 'bare'"
+    assert answer(db, listed) == [("varchar",)]
+
+
 def test_a_quoted_name_drops_no_other(db):
-    db.execute('DROP TABLE IF EXISTS "T"')
-    assert rows(db, "t") == [(1,)]
+    db.execute('CREATE VIEW "V" AS FROM t; DROP VIEW IF EXISTS v; ALTER TABLE t DROP IF EXISTS "A"')
+    db.execute('DROP TABLE IF EXISTS "T"; DROP TABLE IF EXISTS "S".t; DROP SCHEMA IF EXISTS "S" CASCADE')
+    assert rows(db, '"V"') == [(1,)]
+
+
+def test_like_copies_columns(db):
+    db.execute("ALTER TABLE t ADD b VARCHAR(2) NOT NULL DEFAULT 'x'; TRUNCATE t RESTART IDENTITY")
+    db.execute("CREATE TEMP TABLE plain (LIKE t); CREATE TABLE filled (LIKE t INCLUDING DEFAULTS)")
+    assert sqlstate(db, "INSERT INTO plain (a) VALUES (1)") == "23502"
+    assert sqlstate(db, "INSERT INTO plain VALUES (1, 'long')") == "22001"
+    db.execute("INSERT INTO filled (a) VALUES (1)")
+    assert rows(db, "filled") == [(1, "x")]
 
 
 def test_a_default_of_the_clock_is_the_transactions_time(db):
@@ -79,6 +108,13 @@ def test_a_default_of_the_clock_is_the_transactions_time(db):
         db.execute("COMMIT")
         here, utc = (each.replace(tzinfo=None) for each in (now, now.astimezone(datetime.UTC)))
         assert rows(db, "log") == [(1, now, now.date(), here, utc)] * 4
+
+
+def test_a_load_by_itself_has_one_time(db):
+    db.execute("ALTER TABLE t ADD made TIMESTAMP DEFAULT now(), ADD changed TIMESTAMP DEFAULT now()")
+    with db.cursor().copy("COPY t (a) FROM STDIN") as copy:
+        copy.write("2\n")
+    assert answer(db, "SELECT made = changed FROM t") == [(True,)] * 2
 
 
 def test_old_rows_keep_the_time_at_which_their_column_came(db):

@@ -73,6 +73,13 @@ FROM (SELECT t.relname, i.indexrelid, (information_schema._pg_expandarray(i.indk
   FROM pg_catalog.pg_class t JOIN pg_catalog.pg_namespace n ON t.relnamespace = n.oid JOIN pg_catalog.pg_index i ON t.oid = i.indrelid
   WHERE pg_catalog.pg_get_expr(i.indpred, i.indrelid) IS NULL AND n.nspname IN ('public', 'shop')) x WHERE place = 1;
 
+-- Grafana: tables on the search path
+SELECT quote_ident(table_name) FROM information_schema.tables WHERE quote_ident(table_schema) IN (
+  SELECT CASE WHEN trim(s[i]) = '"$user"' THEN user ELSE trim(s[i]) END
+  FROM generate_series(array_lower(string_to_array(current_setting('search_path'), ','), 1),
+                       array_upper(string_to_array(current_setting('search_path'), ','), 1)) AS i,
+       string_to_array(current_setting('search_path'), ',') s);
+
 -- Grafana: columns
 SELECT quote_ident(column_name) AS "column", data_type AS "type" FROM information_schema.columns
 WHERE array_length(parse_ident('Shop."stores"'), 1) = 2 AND quote_ident(table_schema) = (parse_ident('Shop."stores"'))[1]
@@ -134,3 +141,10 @@ WHERE i.indrelid = 'sales'::regclass AND i.indisprimary = 't' AND k.attrelid = i
 
 -- scripts: indexes and zones
 SELECT indexname, indexdef, (SELECT count(*) FROM pg_timezone_names WHERE name = 'UTC') FROM pg_indexes WHERE schemaname = 'shop';
+
+-- scripts: types of values
+SELECT pg_typeof(1), pg_typeof('a'::text), pg_typeof(1.5), pg_typeof(1::float8)::text, pg_typeof(max(loaded)), pg_typeof(ARRAY[1]),
+  pg_typeof(1) = 'int4'::regtype FROM sales;
+
+-- scripts: settings
+SELECT name, unit, pg_client_encoding(), has_database_privilege(current_database(), 'TEMP') FROM pg_settings WHERE name = 'TimeZone';

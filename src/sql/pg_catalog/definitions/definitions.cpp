@@ -43,14 +43,17 @@ CREATE MACRO pg_has_role(r, p) AS varve_has_role(current_user, r),
 CREATE MACRO pg_type_is_visible(type) AS CASE WHEN format_type(type, NULL) <> '???' THEN true END;
 CREATE MACRO pg_typeof(x) AS lower(typeof(x));
 CREATE MACRO pg_encoding_to_char(code) AS CASE code WHEN 6 THEN 'UTF8' ELSE '' END;
+CREATE MACRO pg_client_encoding() AS current_setting('client_encoding');
 CREATE MACRO getdatabaseencoding() AS 'UTF8';
 -- Each foreign key comes with a key of the columns that it refers to, if they have one.
 CREATE MACRO varve_constraints() AS TABLE
-  SELECT DISTINCT ON (k.oid) k.*, u.schema_name AS unique_schema, u.name AS unique_name, u.places AS unique_places
+  SELECT DISTINCT ON (k.oid) k.*, u.oid AS unique_oid, u.schema_name AS unique_schema, u.name AS unique_name,
+    u.places AS unique_places
   FROM varve_catalog('keys') k LEFT JOIN varve_catalog('keys') u ON u.relation = k.referenced
     AND u.kind IN ('PRIMARY', 'UNIQUE') AND list_sort(u.places) = list_sort(k.referenced_places)
   WHERE k.kind NOT LIKE '%INDEX' ORDER BY k.oid, u.kind, u.name;
-CREATE MACRO pg_get_keywords() AS TABLE SELECT keyword_name AS word FROM duckdb_keywords();
+CREATE MACRO pg_get_keywords() AS TABLE SELECT keyword_name AS word, upper(keyword_category[1]) AS catcode
+  FROM duckdb_keywords();
 CREATE MACRO pg_available_extensions() AS TABLE
   SELECT NULL::text AS name, NULL::text AS default_version, NULL::text AS comment WHERE false;
 CREATE MACRO col_description(relation, number) AS
@@ -86,6 +89,7 @@ CREATE MACRO pg_tablespace_location(a) AS NULL::text;
 CREATE MACRO pg_collation_is_visible(a) AS NULL::bool;
 CREATE MACRO pg_function_is_visible(a) AS NULL::bool;
 CREATE MACRO pg_partition_ancestors(a) AS unnest([]::oid[]);
+CREATE MACRO pg_partition_ancestors(a) AS TABLE SELECT NULL::oid AS relid, NULL::int8 AS "ordinality" WHERE false;
 CREATE MACRO pg_relation_is_publishable(a) AS false;
 CREATE MACRO pg_is_in_recovery() AS false;
 CREATE MACRO pg_is_other_temp_schema(a) AS false;
@@ -127,15 +131,15 @@ CREATE VIEW pg_proc AS SELECT oid, name AS proname, 11::oid AS pronamespace, 10:
 CREATE VIEW pg_am AS SELECT 403::oid AS oid, 'btree' AS amname, 'bthandler' AS amhandler, 'i' AS amtype;
 CREATE VIEW pg_constraint AS SELECT oid, name AS conname, namespace AS connamespace, lower(kind[1]) AS contype,
   false AS condeferrable, false AS condeferred, false AS convalidated, relation AS conrelid, 0::oid AS contypid,
-  if(referenced = 0, oid, 0)::oid AS conindid, 0::oid AS conparentid, referenced AS confrelid,
+  if(referenced = 0, oid, coalesce(unique_oid, 0))::oid AS conindid, 0::oid AS conparentid, referenced AS confrelid,
   if(referenced = 0, ' ', 'a') AS confupdtype, confupdtype AS confdeltype, if(referenced = 0, ' ', 's') AS confmatchtype,
   true AS conislocal, 0::int2 AS coninhcount, true AS connoinherit, places AS conkey, referenced_places AS confkey,
-  NULL::text AS conbin FROM varve_catalog('keys') WHERE kind NOT LIKE '%INDEX';
+  NULL::text AS conbin FROM varve_constraints();
 CREATE VIEW pg_index AS SELECT oid AS indexrelid, relation AS indrelid, len(places)::int2 AS indnatts,
   indnatts AS indnkeyatts, kind <> 'INDEX' AS indisunique, false AS indnullsnotdistinct, kind = 'PRIMARY' AS indisprimary,
   false AS indisexclusion, true AS indimmediate, false AS indisclustered, true AS indisvalid, false AS indcheckxmin,
-  true AS indisready, true AS indislive, false AS indisreplident, array_to_string(places, ' ') AS indkey,
-  rtrim(repeat('0 ', indnatts)) AS indcollation, indcollation AS indclass, indcollation AS indoption,
+  true AS indisready, true AS indislive, false AS indisreplident, array_to_string(places, ' ')::int2vector AS indkey,
+  rtrim(repeat('0 ', indnatts)) AS indcollation, indcollation AS indclass, indcollation::int2vector AS indoption,
   NULL::text AS indexprs, NULL::text AS indpred FROM varve_catalog('keys') WHERE referenced = 0;
 CREATE VIEW pg_indexes AS SELECT schema_name AS schemaname, table_name AS tablename, name AS indexname,
   NULL::text AS "tablespace", pg_get_indexdef(oid) AS indexdef FROM varve_catalog('keys') WHERE referenced = 0;
@@ -174,7 +178,9 @@ CREATE VIEW pg_database AS SELECT 5::oid AS oid, 'varve' AS datname, 10::oid AS 
 CREATE VIEW pg_tablespace AS SELECT 1663::oid AS oid, 'pg_default' AS spcname, 10::oid AS spcowner,
   NULL::text[] AS spcacl, NULL::text[] AS spcoptions;
 -- JDBC sizes its queries about keys by max_index_keys.
-CREATE VIEW pg_settings AS FROM varve_catalog('settings') UNION ALL SELECT 'max_index_keys', '32';
+CREATE VIEW pg_settings AS SELECT *, NULL::text AS unit, NULL::text AS category, NULL::text AS short_desc,
+  NULL::text AS extra_desc, NULL::text AS context, NULL::text AS vartype, NULL::text AS source
+  FROM (FROM varve_catalog('settings') UNION ALL SELECT 'max_index_keys', '32');
 CREATE VIEW pg_tables AS SELECT nspname AS schemaname, relname AS tablename, 'varve' AS tableowner,
   NULL::text AS "tablespace", relhasindex AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
   FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
@@ -210,7 +216,7 @@ CREATE VIEW information_schema.columns AS SELECT 'varve' AS table_catalog, nspna
   relname AS table_name, attname AS column_name, attnum::int4 AS ordinal_position, adbin AS column_default,
   if(attnotnull, 'NO', 'YES') AS is_nullable, if(typelem > 0, 'ARRAY', format_type(atttypid, NULL)) AS data_type,
   CASE WHEN typcategory = 'S' THEN nullif(atttypmod, -1) - 4 END::int4 AS character_maximum_length,
-  4 * character_maximum_length AS character_octet_length,
+  CASE WHEN typcategory = 'S' THEN coalesce(4 * character_maximum_length, 1 << 30) END AS character_octet_length,
   CASE WHEN typname LIKE 'int_' THEN 8 * typlen WHEN typname = 'float4' THEN 24 WHEN typname = 'float8' THEN 53
     WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) >> 16 END AS numeric_precision,
   CASE WHEN typname = 'numeric' THEN 10 WHEN typcategory = 'N' THEN 2 END AS numeric_precision_radix,
@@ -220,7 +226,11 @@ CREATE VIEW information_schema.columns AS SELECT 'varve' AS table_catalog, nspna
   NULL::text AS interval_type, NULL::text AS character_set_name, NULL::text AS collation_name,
   NULL::text AS domain_schema, NULL::text AS domain_name, 'varve' AS udt_catalog, 'pg_catalog' AS udt_schema,
   typname AS udt_name, 'NO' AS is_identity, NULL::text AS identity_generation, 'NEVER' AS is_generated,
-  NULL::text AS generation_expression, if(relkind = 'r', 'YES', 'NO') AS is_updatable
+  NULL::text AS generation_expression, if(relkind = 'r', 'YES', 'NO') AS is_updatable,
+  NULL::int4 AS interval_precision, NULL::text AS character_set_catalog, NULL::text AS character_set_schema,
+  NULL::text AS collation_catalog, NULL::text AS collation_schema, NULL::text AS domain_catalog,
+  attnum::text AS dtd_identifier, NULL::text AS identity_start, NULL::text AS identity_increment,
+  NULL::text AS identity_maximum, NULL::text AS identity_minimum, 'NO' AS identity_cycle
   FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class c ON c.oid = attrelid
   JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace JOIN pg_catalog.pg_type t ON t.oid = atttypid
   LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum WHERE relkind <> 'i';
@@ -260,6 +270,8 @@ CREATE VIEW information_schema.constraint_column_usage AS SELECT 'varve' AS tabl
 // Of the kinds of objects that Varve does not have. Each group is some columns and then their type.
 constexpr auto kEmptyTables = std::to_array<std::pair<const char*, const char*>>({
     {"information_schema.check_constraints", "constraint_catalog constraint_schema constraint_name check_clause text"},
+    {"information_schema.domains", "domain_catalog domain_schema domain_name data_type text"},
+    {"information_schema.foreign_tables", "foreign_table_catalog foreign_table_schema foreign_table_name text"},
     {"information_schema.parameters",
      "specific_catalog specific_schema specific_name text, ordinal_position int4, parameter_mode parameter_name "
      "data_type udt_name text"},
@@ -289,6 +301,7 @@ constexpr auto kEmptyTables = std::to_array<std::pair<const char*, const char*>>
      "schemaname matviewname matviewowner tablespace text, hasindexes ispopulated bool, definition text"},
     {"pg_opclass", "oid opcmethod oid, opcname text, opcnamespace opcowner opcfamily opcintype oid, opcdefault bool"},
     {"pg_partitioned_table", "partrelid oid, partstrat text, partnatts int2, partattrs int2[]"},
+    {"pg_policies", "schemaname tablename policyname permissive text, roles text[], cmd qual with_check text"},
     {"pg_policy",
      "oid oid, polname text, polrelid oid, polcmd text, polpermissive bool, polroles oid[], polqual polwithcheck text"},
     {"pg_publication", "oid oid, pubname text, pubowner oid, puballtables bool"},
@@ -297,6 +310,9 @@ constexpr auto kEmptyTables = std::to_array<std::pair<const char*, const char*>>
     {"pg_range", "rngtypid rngsubtype rngmultitypid oid"},
     {"pg_rewrite", "oid oid, rulename text, ev_class oid, ev_type ev_enabled text, is_instead bool"},
     {"pg_sequence", "seqrelid seqtypid oid, seqstart seqincrement seqmax seqmin seqcache int8, seqcycle bool"},
+    {"pg_sequences",
+     "schemaname sequencename sequenceowner data_type text, start_value min_value max_value increment_by last_value "
+     "int8"},
     {"pg_shdescription", "objoid classoid oid, description text"},
     {"pg_statistic_ext",
      "oid stxrelid oid, stxname text, stxnamespace stxowner oid, stxstattarget int4, stxkeys int2[], stxkind text[]"},
