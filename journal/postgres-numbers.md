@@ -45,6 +45,7 @@ operators, paths and files in both dialects.
 |---|--:|--:|
 | The 14 dashboard shapes, summed (each 0.79 to 1.08 times) | 76.6 | 72.9 |
 | The 22 of TPC-H, summed (each 0.89 to 1.15 times) | 520.5 | 509 |
+| 600 queries of `bench.retail` on 2 million lines, all with the same plans; medians of 3, summed | 2,956 | 2,961 |
 | By store: `avg(revenue)` | 8.9 (11) | 10.4 (11) |
 | `sum(revenue) / sum(quantity)` | 10.2 (12) | 10.5 (12) |
 | `sum(revenue * (1 - discount))` | 10.9 (13) | 11.3 (16) |
@@ -70,6 +71,13 @@ instruction. It is still fused, on workers and reused. The first version lost mo
 
 Avoiding 128-bit divisions where 64 do gained nothing for `sum(revenue / quantity)`: 188 ms, then 186. Inlining the calls
 that passed 128 bits around gave 130.
+
+## The random comparison
+
+`python -m tests.differential --as-written` sends both systems the same text. Of 1,500 statements of its first grammar,
+0.2.0 answered 901 otherwise, counting names and types, and refused 383. Seeds 31 to 46 now give no difference in 40,000
+statements, and 15 refusals. Earlier rounds of 20,000, the last on 8 of those seeds, had 7, 3 and 6 differences. All were
+mended but one, two spellings of the same `real`, which now count as equal. The grammar avoids what follows.
 
 ## What still differs
 

@@ -167,3 +167,19 @@ def test_workers_aggregate_in_kernels(both):
     plan = "\n".join(line for (line,) in both[1].execute(f"EXPLAIN {query}"))
     assert "Path: fused" in plan
     assert "numeric_avg(partial)" in plan
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="602: the last digits and zeros of some numbers")
+@pytest.mark.parametrize(
+    "value",
+    [
+        "avg(id)::text",
+        "greatest(min(id), -0.5)::text",
+        "max(id) / 3e25 > 0",
+        "floor(ln(1000.0) / ln(10.0))",
+        "percentile_disc(0.07) WITHIN GROUP (ORDER BY id)",
+    ],
+)
+def test_last_digits_that_show(both, value):
+    expected, got = (db.execute(f"SELECT {value} FROM pairs WHERE id < 100").fetchall() for db in both)
+    assert got == expected

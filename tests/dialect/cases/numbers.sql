@@ -17,12 +17,13 @@ SELECT (amount / nullif(qty, 0))::numeric(30,20), (big % 100000 / amount)::numer
 SELECT sum(amount / 7)::numeric(30,20), avg(amount)::numeric(30,20), avg(big)::numeric(30,4), avg(qty) = 1 FROM s;
 SELECT round(stddev(amount), 9), round(var_pop(qty)), round(avg(DISTINCT small), 2), avg(f) FROM s WHERE id <> 4;
 SELECT round(stddev(qty * 1234567), 8), round(stddev_pop(amount * 987654321), 6), stddev(0) = 0 FROM s;
+SELECT percentile_disc(0.55) WITHIN GROUP (ORDER BY i) FROM generate_series(1, 100) i;
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY amount), percentile_cont(0.25) WITHIN GROUP (ORDER BY amount DESC)
 FROM (VALUES (10.25), (10.50)) t(amount);
 
 SELECT a * r, a + r, round(a * r * r, 3) FROM (SELECT 1e12::numeric(18,4), 157.25::numeric(18,8)) t(a, r);
 SELECT (amount / 7)::text, qty / 10.0 || '%', concat(coalesce(amount, 0)), CASE WHEN qty > 0 THEN 1.5 ELSE amount END::text FROM s;
-SELECT format('%s', amount / nullif(qty, 0)), concat_ws(' ', amount / 3, 1) FROM s;
+SELECT format('%s', amount / nullif(qty, 0)), concat_ws(' ', amount / 3, 1), coalesce(round(length(raw), 2), 0)::text FROM s;
 SELECT sum(length(raw)) / count(*), sum(DATE '2024-03-01' + qty - DATE '2024-01-01') / 7 FROM s;
 SELECT round((amount / 3) * (amount / 7), 12) FROM s;
 WITH RECURSIVE g (n, balance, earlier, product, fixed) AS (
@@ -62,5 +63,5 @@ CREATE TABLE model AS WITH rates AS (SELECT 0.0 AS rate UNION ALL SELECT 0.5)
 UPDATE model SET rate = 0.075, total = 12.49, later = 0.00001, share = 0.125, amount = 0.075, fixed = 0.075;
 SELECT DISTINCT * FROM model;
 CREATE TABLE totals AS SELECT sum(qty) AS units, sum(big) AS big, avg(amount) AS mean, sum(amount) / sum(qty) AS price,
-  stddev(qty) AS spread, avg(f) AS f, sum(r) AS r FROM s;
+  stddev(qty) AS spread, avg(f) AS f, sum(r) AS r, 1.5 + NULL::int AS no_sum, 'a' || NULL::text AS no_text FROM s;
 SELECT column_name, data_type FROM information_schema.columns WHERE table_schema = 'numbers' AND table_name = 'totals';

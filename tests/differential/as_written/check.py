@@ -3,6 +3,7 @@
 import contextlib
 import math
 import random
+import struct
 from dataclasses import dataclass
 from decimal import Decimal
 
@@ -52,6 +53,8 @@ def ask(session, statement):
 
 
 def same_cell(kind, expected, actual):
+    if kind == "float4" and None not in (expected, actual):  # One real can have two shortest spellings.
+        return struct.pack("f", expected) == struct.pack("f", actual) or expected == actual
     relative, absolute = TOLERANCES.get(kind, (0, 0))
     if not relative or None in (expected, actual):
         return expected == actual or str(expected) == str(actual) == "NaN"

@@ -50,11 +50,6 @@ Bound ResolveSum(ClientContext& connection, Arguments& operands) {
   const Digits left = DigitsOf(operands[0]);
   const Digits right = DigitsOf(operands[1]);
   const Digits common{std::max(left.whole, right.whole), std::max(left.places, right.places)};
-  for (const Bound& operand : operands) {
-    // DuckDB would give a NULL without a type.
-    if (const auto value = ValueOf(connection, *operand); value && value->IsNull())
-      return BindConstant(duckdb::Value(DecimalWith(common)));
-  }
   if (common.all() > kNarrowDigits && DigitsOf(operands[0]->return_type).all() <= kNarrowDigits) {
     CastInPlace(connection, operands[0], DecimalWith(common));
   }

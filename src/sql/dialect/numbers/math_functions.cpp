@@ -29,8 +29,12 @@ Bound RoundNumeric(ClientContext& connection, const std::string& name, Arguments
   if (!wanted || (arguments.size() == 1 && arguments[0]->return_type.IsIntegral())) return nullptr;
   const auto places =
       static_cast<int>(std::clamp<Int128>(wanted->digits, 0, std::max(before.places, embedded::kNumericPlaces)));
-  return BindCast(connection, BindCall(connection, name, std::move(arguments)),
-                  DecimalWith({before.whole + 1, places}));
+  Bound rounded = BindCall(connection, name, std::move(arguments));
+  // Places that a cast had added would be taken for the binder's, and left out of its text.
+  if (const int added = places - before.places; added > 0 && IsExact(KindOf(rounded))) {
+    rounded = BindProduct(std::move(rounded), TryBindDecimal({TenToThe(added), added}), places);
+  }
+  return BindCast(connection, std::move(rounded), DecimalWith({before.whole + 1, places}));
 }
 
 Bound ResolveRounding(ClientContext& connection, const std::string& name, Arguments& arguments) {
