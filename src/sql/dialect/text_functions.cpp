@@ -69,19 +69,6 @@ void KeepWholeWithoutDelimiter(Syntax& expression) {
   if (delimiter == nullptr || delimiter->empty()) call->function_name = "pg_split_part";
 }
 
-Bound ResolveTypeName(ClientContext&, Arguments& arguments) {
-  if (arguments.size() != 1) throw Error(sqlstate::kUndefinedFunction, "pg_typeof takes one argument");
-  const LogicalType& type = arguments[0]->return_type;
-  if (type.id() == LogicalType::SQLNULL) return BindConstant("unknown");
-  if (type.id() == duckdb::LogicalTypeId::STRUCT) return BindConstant("record");
-  const pgtypes::TypeOid oid = pgtypes::OidOf(type);
-  for (const pgtypes::PgType& known : pgtypes::PgTypes()) {
-    if (oid == known.oid || oid == known.array)
-      return BindConstant(fmt::format("{}{}", known.sql_name, oid == known.oid ? "" : "[]"));
-  }
-  return BindConstant("unknown");
-}
-
 std::string QuoteLiteral(Row row) {
   return fmt::format("{}'{}'", row.Text(0).contains('\\') ? "E" : "",
                      absl::StrReplaceAll(row.Text(0), {{"'", "''"}, {"\\", "\\\\"}}));
@@ -172,7 +159,6 @@ void AddTextFunctions(Rules& rules) {
   rules.OnExpression(PrepareJoining);
   rules.Add("pg_joined", ResolveJoined);
   rules.OnExpression(KeepWholeWithoutDelimiter);
-  rules.Add(Replacing("pg_typeof"), ResolveTypeName);
   rules.OnExpression(RenameEvery);
 }
 
