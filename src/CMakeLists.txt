@@ -35,6 +35,9 @@ set_source_files_properties(sql/aggregates/quantiles.cpp PROPERTIES
   COMPILE_OPTIONS "${core_functions};-iquote${DUCKDB_SOURCE}/third_party/fmt/include" SKIP_PRECOMPILE_HEADERS ON)
 set_source_files_properties(sql/fragment/fragment_plan.cpp PROPERTIES
   COMPILE_DEFINITIONS DUCKDB_PATCHES="${DUCKDB_PATCHES}")
+# Or clang would first find the other RE2 that pyarrow installs.
+set_source_files_properties(sql/dialect/regex_functions.cpp PROPERTIES
+  COMPILE_OPTIONS -iquote${DUCKDB_SOURCE}/third_party/re2)
 target_link_libraries(varve_columns PRIVATE hwy::hwy)
 target_link_libraries(varve_load PRIVATE ZLIB::ZLIB)
 target_link_libraries(varve_pgwire PRIVATE ICU::uc ICU::data)

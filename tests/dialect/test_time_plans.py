@@ -1,4 +1,4 @@
-"""PostgreSQL's meaning of times costs a dashboard neither its pruning nor its kernels, and no clock's answer is kept."""
+"""PostgreSQL's meaning of times costs a dashboard neither pruning nor kernels, and no clock's answer is kept."""
 
 import psycopg
 import pytest

@@ -60,7 +60,7 @@ std::string WithDecimalIntegers(std::string text) {
   const auto is_prefix = [&](char digit, char letter) { return digit == '0' && kLetters.contains(letter); };
   if (std::ranges::adjacent_find(text, is_prefix) == text.end()) return text;
   for (const Token& token : Tokenize(text)) {
-    const std::string_view rest(token.text.data(), text.data() + text.size());
+    const std::string_view rest = std::string_view(text).substr(token.text.data() - text.data());
     if (token.kind != Token::Kind::kNumber || rest.size() < 2 || !is_prefix(rest[0], rest[1])) continue;
     const std::string_view written(
         rest.begin(), std::ranges::find_if_not(rest, [](char c) { return absl::ascii_isalnum(c) || c == '_'; }));

@@ -2,7 +2,7 @@
 
 #include <duckdb/common/stop_point.hpp>
 
-#include <re2/re2.h>
+#include "re2/re2.h"
 
 #include "sql/dialect/by_row.h"
 #include "sql/dialect/regex_syntax.h"
