@@ -23,6 +23,14 @@ to read. That is local to the call. The statement is bound a second time only if
   other. The comparison with PostgreSQL found it. The key now takes every field of a parameter.
 - Beside a date, `date_diff('hour', day, $1)` took a date, and cut its time. A call now gets the finer type if its result's
   type stays the same.
+- A reader, a model, sent about 200 more statements to both servers. Four causes explained most differences:
+  - A sample is a constant, so the binder computed with it: `LIMIT $1 - 5` was negative. Limits are now put off.
+  - Functions such as `age` take text only to cast it, and were described as text. A literal now shows the cast.
+  - `= ANY($1)` made every use of `$1` an element. Only that use is one now.
+  - DuckDB binds `WHERE` before the columns, so a later, coarser use won and asyncpg cut the value. The earlier one wins
+    if it is finer.
+- The same reader left these. Each gets an error, and a cast is the way around it: `RANGE $1 PRECEDING` over a time, untyped
+  bounds of `width_bucket`, `LIKE ANY($1)`, and a described `median(n - $1)` in DuckDB's dialect.
 
 ## What it costs
 

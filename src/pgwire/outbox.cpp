@@ -1,6 +1,7 @@
 #include "pgwire/outbox.h"
 
 #include "pgtypes/bytes.h"
+#include "pgtypes/changed_result.h"
 #include "pgwire/limits.h"
 #include "pgwire/portal.h"
 
@@ -124,7 +125,8 @@ void Outbox::Report(char type, std::string_view severity, std::string_view code,
     field('V', severity);
     field('C', code);
     field('M', encoding_.EncodeLossily(message));
-    if (code == sqlstate::kNotSupported && message == ChangedResult().what()) field('R', "RevalidateCachedQuery");
+    if (code == sqlstate::kNotSupported && message == pgtypes::ChangedResult().what())
+      field('R', "RevalidateCachedQuery");
     bytes_ += '\0';
   });
 }

@@ -77,11 +77,6 @@ struct Portal {
   }
 };
 
-// The message is PostgreSQL's, and Outbox adds the name of its routine, by which drivers know to prepare again.
-inline Error ChangedResult() {
-  return {sqlstate::kNotSupported, "cached plan must not change result type; prepare the statement again"};
-}
-
 // One for each of `count` values. Throws if `formats` is meant for another number.
 inline std::vector<pgtypes::Format> ExpandFormats(std::vector<pgtypes::Format> formats, size_t count) {
   if (count > UINT16_MAX) throw Error(sqlstate::kLimitExceeded, "a result has at most {} columns", UINT16_MAX);

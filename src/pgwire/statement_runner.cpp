@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "pgtypes/changed_result.h"
 #include "pgwire/copy_out.h"
 #include "sql/parse/clauses.h"
 
@@ -26,7 +27,7 @@ bool KeepsPromise(const pgtypes::ResultColumn& told, const pgtypes::ResultColumn
 
 void CheckPromises(const Portal& portal) {
   const auto check = [&](const std::optional<std::vector<pgtypes::ResultColumn>>& told) {
-    if (told && !std::ranges::equal(*told, portal.rows->columns(), KeepsPromise)) throw ChangedResult();
+    if (told && !std::ranges::equal(*told, portal.rows->columns(), KeepsPromise)) throw pgtypes::ChangedResult();
   };
   if (portal.promised) return check(portal.promised->columns);
   if (portal.prepared->promised) check(portal.prepared->promised->columns);

@@ -244,3 +244,16 @@ def test_psycopg2_writes_values_into_the_text(service):
     with contextlib.closing(psycopg2.connect(service.uri())) as db, db.cursor() as cursor:
         cursor.execute("/* today's */ SELECT %s, %s, 1 = ANY(%s)", [values, "1\u00a0g", []])
         assert cursor.fetchone() == (values, "1\u00a0g", False)
+
+
+def test_asyncpg_prepares_an_insert_again_when_its_column_changes_type(service):
+    async def insert():
+        db = await asyncpg.connect(service.uri())
+        await db.execute("CREATE TABLE scratch.widened (n REAL)")
+        await db.execute("INSERT INTO scratch.widened VALUES ($1)", 1)
+        await db.execute("ALTER TABLE scratch.widened ALTER n TYPE DOUBLE")
+        await db.execute("INSERT INTO scratch.widened VALUES ($1)", 2.123456789012)
+        assert [n for (n,) in await db.fetch("FROM scratch.widened ORDER BY n")] == [1, 2.123456789012]
+        await db.close()
+
+    asyncio.run(insert())

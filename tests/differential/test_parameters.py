@@ -39,6 +39,8 @@ ANY_COLUMN = [
     "EXISTS (SELECT 1 FROM t u WHERE t.{} <> $1)",
     "lag({}, 1, $1) OVER ()",
     "{} = $1 OR $1 IS NULL",
+    "coalesce($1, $2, {})",
+    "CASE WHEN qty < 0 THEN $1 WHEN qty = 0 THEN {} ELSE $2 END",
 ]
 ARITHMETIC = ["{} + $1", "$1 - {}", "{} * $1", "{} / $1", "{} * coalesce($1, 1)", "{} * nullif($1, 0)", "{} * $1 > $2"]
 OTHERS = {
@@ -72,6 +74,25 @@ OTHERS = {
     "make_date($1, $2, $3)": ["2026", "3", "9"],
     "qty = ANY($1)": ["{1,25000}"],
     "s <> ALL($1)": ["{a,007}"],
+    "$1::int[] IS NULL OR qty = ANY($1)": ["{25000}"],
+    "qty = ANY($1) OR cardinality($1) = 0": ["{}"],
+    "qty = ANY($1), array_position($1, qty)": ["{1,25000}"],
+    "(ARRAY[qty, 2])[$1], (ARRAY[qty, 2])[$2:$3]": ["2", "1", "1"],
+    "age($1, d), age(ts, $2)": ["2026-03-11 00:00+05", "2026-03-01 12:00"],
+    "date_bin($1, ts, $2)": ["1 hour", "2020-01-01 00:30"],
+    "(SELECT ts < $1 FROM t WHERE d <= $1)": ["2026-03-09 12:00"],
+    "(SELECT price > $1 FROM t WHERE qty > $1)": ["1999.5"],
+    "(SELECT sum(big) > $1 FROM t)": ["1.5"],
+    "$1::uuid::text || s": ["00000000-0000-0000-0000-000000000001"],
+    """'{"a": 1}'::jsonb || $1""": ['{"b": 1}'],
+    "(SELECT percentile_disc($1) WITHIN GROUP (ORDER BY qty) FROM t)": ["0.5"],
+    "(SELECT qty FROM t LIMIT $1 - 5 OFFSET 1 / ($2 - 1))": ["6", "3"],
+    "(SELECT count(*) FROM generate_series(0, $1 - 1))": ["3"],
+    "(SELECT count(*) FROM generate_series(1, $1, $2))": ["3", "2"],
+    "(SELECT count(*) FROM generate_series($1, $2, interval '1 day'))": ["2026-01-01", "2026-01-03"],
+    "(SELECT count(*) FROM generate_series($1::timestamp, $2::timestamp, $3))": ["2026-01-01", "2026-01-03", "1 day"],
+    "array_append(ARRAY[qty], $1), array_prepend($2, ARRAY[d])": ["1", "2026-03-02"],
+    "(SELECT age($1, d) FROM t WHERE d <= $1::date)": ["2026-03-11 00:00+05"],
     "NOT $1": ["true"],
     "(SELECT string_agg(s, $1) FROM t)": [","],
     "(SELECT percentile_cont($1) WITHIN GROUP (ORDER BY ratio) FROM t)": ["0.5"],
@@ -125,7 +146,8 @@ def test_types_and_answers_are_postgresql_s(both, columns, values):
     query, sent = f"SELECT {columns} FROM t".encode(), [value.encode() for value in values]
     theirs = prepare(postgres, query)
     expected = rows(postgres, postgres.pgconn.exec_prepared(b"", sent))
-    computes = any(f" {operator} " in columns for operator in "+-*/%") or "greatest" in columns
+    computes = any(f" {operator} " in columns for operator in "+-*/%")
+    computes |= any(takes_numeric in columns for takes_numeric in ("greatest", "generate_series", "[$"))
     for own, their in zip(prepare(varve, query), theirs, strict=True):
         is_uncut = computes and their.startswith("int") and own == "numeric"
         assert own == their or own in AS_GOOD.get(their, ()) or is_uncut
@@ -147,3 +169,13 @@ def test_a_fraction_in_arithmetic_is_not_cut(both, form, column):
     assert set(types) <= {"numeric", "float8"}
     [(answer,)] = rows(varve, varve.pgconn.exec_prepared(b"", [b"0.5"] * len(types)))
     assert float(answer) == pytest.approx(float(expected))
+
+
+@pytest.mark.parametrize(
+    ("dialect", "columns", "value", "text"),
+    [("postgres", "(7 + $1) / 2", b"2", b"4"), ("duckdb", "nullif($1, '')::numeric", b"7.5", b"7.5")],
+)
+def test_a_result_that_was_described_as_numeric_has_its_own_digits(cluster, dialect, columns, value, text):
+    with cluster.connect(options=f"-c dialect={dialect}") as db:
+        prepare(db, f"SELECT {columns}".encode())
+        assert checked(db.pgconn.exec_prepared(b"", [value])).get_value(0, 0) == text

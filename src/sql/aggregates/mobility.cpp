@@ -108,7 +108,6 @@ Mobility MobilityOfCall(const duckdb::ScalarFunction& function) {
 
 Mobility MobilityOfTree(const Expression& expression, bool& has_call) {
   Mobility mobility = Mobility::kRepeatable;
-  if (expression.GetExpressionClass() == ExpressionClass::BOUND_PARAMETER) return Mobility::kCoordinatorOnly;
   if (pgtypes::HasObjectReference(expression.return_type))
     return Mobility::kCoordinatorOnly;  // Workers have no catalog.
   has_call |= expression.GetExpressionClass() == ExpressionClass::BOUND_AGGREGATE ||

@@ -51,7 +51,6 @@ Bound CurrentSchema(Input& input) {
 
 Bound Setting(Input& input) {
   const duckdb::Expression& argument = *input.children.at(0);
-  if (argument.HasParameter()) throw duckdb::ParameterNotResolvedException();
   if (!argument.IsFoldable())
     embedded::ThrowThroughDuckDb(Error(sqlstate::kNotSupported, "current_setting needs a constant"));
   const std::string name = Lowercase(duckdb::ExpressionExecutor::EvaluateScalar(input.context, argument).ToString());

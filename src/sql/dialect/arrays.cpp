@@ -115,6 +115,7 @@ void UnnestAllDimensions(Syntax& expression) {
 
 // Unlike greatest, it keeps a NULL.
 Bound AtLeast(ClientContext& connection, Bound position, int64_t least) {
+  if (IsText(position->return_type)) position = BindCast(connection, std::move(position), LogicalType::INTEGER);
   if (IsArray(position->return_type)) return position;  // The parser's sign of a bound that is left out.
   return BindCall(connection, "pg_at_least", BindCast(connection, std::move(position), LogicalType::BIGINT),
                   BindConstant(Value::BIGINT(least)));
@@ -167,7 +168,7 @@ Bound ResolveJoin(ClientContext& connection, Arguments& arguments) {
   for (Bound& side : arguments) {
     using enum duckdb::LogicalTypeId;
     const auto* constant = dynamic_cast<duckdb::BoundConstantExpression*>(side.get());
-    if (side->return_type.id() == SQLNULL || side->return_type.id() == UNKNOWN ||
+    if (side->return_type.id() == SQLNULL ||
         (constant && IsText(side->return_type) && constant->value.ToString().starts_with('{'))) {
       side = BindCast(connection, std::move(side), duckdb::ArrayType::ConvertToList(type));
     } else if (DimensionsOf(side->return_type) < dimensions) {

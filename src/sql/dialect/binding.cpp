@@ -49,7 +49,7 @@ Bound BindTest(duckdb::ExpressionType test, Bound operand) {
 
 std::optional<duckdb::Value> ValueOf(duckdb::ClientContext& connection, const duckdb::Expression& expression) {
   duckdb::Value value;
-  const bool is_known = expression.IsFoldable() && expression.IsConsistent() && !expression.HasParameter() &&
+  const bool is_known = expression.IsFoldable() && expression.IsConsistent() &&
                         duckdb::ExpressionExecutor::TryEvaluateScalar(connection, expression, value);
   return is_known ? std::optional(std::move(value)) : std::nullopt;
 }

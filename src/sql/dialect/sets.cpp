@@ -64,6 +64,12 @@ void UnnestInSelectList(const Rules& rules, duckdb::QueryNode& query) {
 // A series of dates has times in the session's zone, and text takes the type of what is beside it.
 void TypeSeries(duckdb::ClientContext& connection, std::span<Bound> arguments) {
   if (arguments.size() != 3) return;
+  const auto whole = std::ranges::find_if(arguments, [](const Bound& one) { return one->return_type.IsIntegral(); });
+  for (Bound& argument : arguments) {
+    if (whole != arguments.end() && IsText(argument->return_type)) {
+      argument = BindCast(connection, std::move(argument), (*whole)->return_type);
+    }
+  }
   const auto has = [&](const LogicalType& type) {
     return arguments[0]->return_type == type || arguments[1]->return_type == type;
   };

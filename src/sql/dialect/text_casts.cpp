@@ -27,7 +27,6 @@ using Id = duckdb::LogicalTypeId;
 constexpr const char* kInput = "pg_input";
 
 void CastToText(ClientContext& connection, Bound& operand, const LogicalType& target, bool) {
-  if (operand->GetExpressionClass() == duckdb::ExpressionClass::BOUND_PARAMETER) return;
   // An array becomes one of texts by way of its own text.
   const bool is_of_elements = operand->return_type.id() == Id::LIST &&
                               target == LogicalType::LIST(LogicalType::VARCHAR) && operand->return_type.IsComplete();
@@ -45,7 +44,7 @@ void CastToText(ClientContext& connection, Bound& operand, const LogicalType& ta
 void CastFromText(ClientContext& connection, Bound& operand, const LogicalType& target, bool tries) {
   using enum duckdb::ExpressionClass;
   if (target.id() != Id::LIST || !target.IsComplete() || !IsText(operand->return_type) ||
-      std::ranges::contains(std::array{BOUND_CONSTANT, BOUND_PARAMETER}, operand->GetExpressionClass())) {
+      operand->GetExpressionClass() == BOUND_CONSTANT) {
     return;
   }
   operand = BindCall(connection, kInput, std::move(operand), BindConstant(Value(target)),

@@ -12,7 +12,6 @@ void AddTypeNames(Rules& rules) {
   rules.Add("pg_type_oid", [](duckdb::ClientContext&, Arguments& arguments) -> Bound {
     if (arguments.size() != 1) return nullptr;
     const duckdb::LogicalType& type = arguments[0]->return_type;
-    if (type.id() == duckdb::LogicalTypeId::UNKNOWN) throw duckdb::ParameterNotResolvedException();
     return duckdb::make_uniq<duckdb::BoundConstantExpression>(duckdb::Value::BIGINT(pgtypes::OidOf(type)));
   });
   rules.AddMacros(R"sql(CREATE MACRO "pg:pg_typeof"(x) AS pg_type_oid(x)::regtype)sql");

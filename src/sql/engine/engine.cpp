@@ -100,7 +100,8 @@ LogicalType PromisedType(const LogicalType& actual, const LogicalType* described
   if (described != nullptr && !loses_digits &&
       (duckdb::ExpressionBinder::ContainsNullType(actual) || pgtypes::OidOf(actual) != pgtypes::OidOf(*described)) &&
       duckdb::CastFunctionSet::ImplicitCastCost(connection, actual, *described) >= 0) {
-    return *described;
+    // The sample's places and width say nothing about a whole number.
+    return actual.IsIntegral() && is_exact(*described) ? LogicalType::HUGEINT : *described;
   }
   return duckdb::ExpressionBinder::ExchangeNullType(actual);
 }
@@ -237,11 +238,7 @@ pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtype
     pgtypes::Description description;
     for (size_t i = 0; i < signature.parameters.size(); ++i) {
       const bool declared = i < parameter_types.size() && pgtypes::TypeOfOid(parameter_types[i]);
-      description.parameters.push_back(
-          declared ? parameter_types[i]
-          : signature.parameters[i].takes_fraction
-              ? pgtypes::oid::kNumeric
-              : signature.parameters[i].type.transform(pgtypes::OidOf).value_or(pgtypes::kTextOid));
+      description.parameters.push_back(declared ? parameter_types[i] : signature.parameters[i].oid());
     }
     if (parsed.statement->type != duckdb::StatementType::SELECT_STATEMENT) return description;
     NameColumns(parsed, signature.names);

@@ -1,6 +1,9 @@
 #include "sql/engine/parameter_values.h"
 
+#include <ranges>
 #include "embedded/jsonb.h"
+
+#include "pgtypes/changed_result.h"
 #include "pgtypes/parameter.h"
 #include "pgtypes/types.h"
 
@@ -26,6 +29,8 @@ class Reader {
       for (const size_t i : query_.version_parameters) versions.emplace(std::to_string(i + 1), ValueOf(i, signature));
       versions_ = std::move(versions);
       signature = Infer(declared_);
+    } else if (signature && !query_.asks_catalogs) {
+      RequireDescribedTypes(*signature);
     }
     ParameterValues values = versions_;
     for (size_t i = 0; i < query_.parameter_count; ++i) {
@@ -46,6 +51,15 @@ class Reader {
                                : InferSignature(workspace_.connection(), query_, declared, versions_);
     } catch (const Error&) {
       return std::nullopt;
+    }
+  }
+
+  // After a column has changed its type, a client that still sends the old one may have cut the value to fit.
+  void RequireDescribedTypes(const Signature& signature) const {
+    for (const auto& [sent, wanted] : std::views::zip(parameters_, signature.parameters)) {
+      const bool is_encoded = sent.described != 0 && sent.bytes && sent.format == pgtypes::Format::kBinary;
+      if (is_encoded && sent.described != pgtypes::kTextOid && sent.described != wanted.oid())
+        throw pgtypes::ChangedResult();
     }
   }
 

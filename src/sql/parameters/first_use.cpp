@@ -2,6 +2,8 @@
 
 #include <duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp>
 #include <duckdb/function/function_binder.hpp>
+#include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/bound_parameter_map.hpp>
 #include <duckdb/planner/expression/list.hpp>
 
 #include <absl/strings/ascii.h>
@@ -10,6 +12,9 @@
 #include <algorithm>
 
 #include "embedded/instance.h"
+#include "pgtypes/oids.h"
+#include "pgtypes/types.h"
+#include "sql/dialect/binding.h"
 
 namespace varve::sql {
 namespace {
@@ -24,18 +29,48 @@ using Bound = duckdb::unique_ptr<duckdb::Expression>;
 
 class Untyped : public BoundConstantExpression {
  public:
-  explicit Untyped(size_t index) : BoundConstantExpression(Value(FirstUseTyping::Placeholder(index))), index(index) {}
-  Bound Copy() const override { return make_uniq<Untyped>(index); }
+  Untyped(size_t index, bool is_element)
+      : BoundConstantExpression(Value(FirstUseTyping::Placeholder(index))), index(index), is_element(is_element) {}
+  Bound Copy() const override { return make_uniq<Untyped>(index, is_element); }
 
   const size_t index;
+  const bool is_element;
 };
+
+// Unlike a bare constant, it is no literal that adapts to its use.
+class Typed : public BoundCastExpression {
+ public:
+  explicit Typed(const Value& sample, std::optional<size_t> index = std::nullopt)
+      : BoundCastExpression(make_uniq<BoundConstantExpression>(sample), sample.type(),
+                            duckdb::BoundCastInfo(duckdb::DefaultCasts::NopCast)),
+        index(index) {}
+
+  const std::optional<size_t> index;  // Of the parameter that has this type.
+};
+
+// A string literal, given to a function to see what that reads it as.
+class Probe : public BoundConstantExpression {
+ public:
+  Probe() : BoundConstantExpression(Value("1")) {}
+};
+
+std::optional<size_t> PlaceOf(const duckdb::Expression& use) {
+  const duckdb::optional_idx place = use.GetQueryLocation();
+  return place.IsValid() ? std::optional(place.GetIndex()) : std::nullopt;
+}
+
+bool IsFiner(const LogicalType& type, const LogicalType& other) {
+  if (other.IsIntegral()) return type.IsNumeric() && !type.IsIntegral();
+  if (other == LogicalType::DATE && pgtypes::OidOf(type) == pgtypes::oid::kTimestamp) return true;
+  return (other == LogicalType::DATE || other == LogicalType::TIMESTAMP) && type == LogicalType::TIMESTAMP_TZ;
+}
 
 const Untyped* AsUntyped(const Bound& expression) { return dynamic_cast<const Untyped*>(expression.get()); }
 
 // DuckDB folds a function of NULL without working out its type, so NULL is the last resort.
 Value SampleOf(const LogicalType& type) {
   if (type.id() == LogicalTypeId::LIST) return Value::LIST({SampleOf(duckdb::ListType::GetChildType(type))});
-  for (const char* text : {"1", "0", "2000-01-01 00:00:00", "1 day"}) {
+  for (const char* text : {"1", "0", "2000-01-01 00:00:00", "1 day", "00000000-0000-0000-0000-000000000000"}) {
     if (Value sample(text); sample.DefaultTryCastAs(type)) return sample;
   }
   return Value(type);
@@ -43,12 +78,6 @@ Value SampleOf(const LogicalType& type) {
 
 // Without places, so that // can tell it from a decimal that the statement has of its own.
 Value SampleNumber() { return Value::DECIMAL(int16_t{1}, 1, 0); }
-
-// Unlike a bare constant, it is no literal that adapts to its use.
-Bound Typed(const Value& sample) {
-  return make_uniq<BoundCastExpression>(make_uniq<BoundConstantExpression>(sample), sample.type(),
-                                        duckdb::BoundCastInfo(duckdb::DefaultCasts::NopCast));
-}
 
 }  // namespace
 
@@ -58,12 +87,16 @@ class FirstUseTyping::Call {
   Call(duckdb::Binder& binder, duckdb::ScalarFunctionCatalogEntry& function, const duckdb::vector<Bound>& arguments)
       : binder_(binder), function_(function), arguments_(arguments) {}
 
+  std::optional<LogicalType> ResultWith(size_t position, const Value& sample) const {
+    return ResultWith(position, make_uniq<Typed>(sample));
+  }
+
   // Empty if the function refuses. By default no argument is replaced.
-  std::optional<LogicalType> ResultWith(size_t position = SIZE_MAX, const Value& sample = Value()) const {
+  std::optional<LogicalType> ResultWith(size_t position = SIZE_MAX, Bound sample = nullptr) const {
     duckdb::vector<Bound> copies;
     for (const Bound& argument : arguments_) {
       const bool is_constant = argument->IsFoldable();
-      copies.push_back(copies.size() == position ? Typed(sample)
+      copies.push_back(copies.size() == position ? std::exchange(sample, nullptr)
                        : AsUntyped(argument)     ? make_uniq<BoundConstantExpression>(Value("1"))
                        : is_constant ? argument->Copy()
                                      : make_uniq<duckdb::BoundReferenceExpression>(argument->return_type, 0));
@@ -128,62 +161,109 @@ class FirstUseTyping::Call {
   const duckdb::vector<Bound>& arguments_;
 };
 
-std::string FirstUseTyping::Placeholder(size_t index) { return fmt::format("parameter_{}", index + 1); }
+// It spells a number, since a cast of other text to numeric would be described as a float.
+std::string FirstUseTyping::Placeholder(size_t index) { return fmt::format("+0_0_{}", index + 1); }
 
-Bound FirstUseTyping::SampleFor(const Slot& slot) const {
-  if (slot.takes_fraction) return Typed(SampleNumber());
+duckdb::BoundStatement FirstUseTyping::BindStatement(const duckdb::SQLStatement& statement, bool as_whole) {
+  as_whole_ = as_whole;
+  is_query_ = statement.type == duckdb::StatementType::SELECT_STATEMENT;
+  ParameterValues none;
+  duckdb::BoundParameterMap parameters(none);
+  const auto binder = duckdb::Binder::CreateBinder(connection_);
+  binder->parameters = &parameters;
+  return embedded::IntoDuckDb([&] { return binder->Bind(*statement.Copy()); });
+}
+
+Bound FirstUseTyping::SampleFor(size_t index, bool is_element) const {
+  const Slot& slot = slots_[index];
+  if (slot.takes_fraction && !as_whole_) return make_uniq<Typed>(SampleNumber(), index);
+  LogicalType type = slot.type.value();
+  if (is_element && type.id() == LogicalTypeId::LIST) type = duckdb::ListType::GetChildType(*slot.type);
   // A decimal's value has its own width and scale.
-  return Typed(slot.type->id() == LogicalTypeId::DECIMAL ? Value::DECIMAL(int16_t{10}, 2, 1) : SampleOf(*slot.type));
+  return make_uniq<Typed>(type.id() == LogicalTypeId::DECIMAL ? Value::DECIMAL(int16_t{10}, 2, 1) : SampleOf(type),
+                          index);
 }
 
 Bound FirstUseTyping::Bind(const std::string& number) {
   const size_t index = std::stoul(number) - 1;
+  const bool is_element = number.ends_with(kElement);
   Slot& slot = slots_.at(index);
   ++slot.uses;
   has_fractions_ |= slot.takes_fraction;
   if (slot.value) return make_uniq<BoundConstantExpression>(*slot.value);
-  return slot.type ? SampleFor(slot) : make_uniq<Untyped>(index);
+  return slot.type ? SampleFor(index, is_element) : make_uniq<Untyped>(index, is_element);
 }
 
 void FirstUseTyping::Settle(Bound& placeholder, const Value& sample, bool takes_fraction) {
-  Slot& slot = slots_[AsUntyped(placeholder)->index];
-  const std::string alias = placeholder->GetAlias();
-  const bool is_text = sample.type().id() == LogicalTypeId::VARCHAR && !sample.type().HasAlias();
-  if (!slot.type && !slot.is_text && !is_text) {
-    slot.type = sample.type();
-    has_fractions_ |= slot.takes_fraction = sample.type().IsIntegral() && !sample.type().HasAlias() && takes_fraction;
+  const Untyped& use = *AsUntyped(placeholder);
+  Slot& slot = slots_[use.index];
+  const LogicalType& type = sample.type();
+  if (!slot.type && !slot.is_text && (use.is_element || !dialect::IsText(type))) {
+    slot.type = use.is_element ? LogicalType::LIST(type) : type;
+    // To clients, an integer of over 64 bits is a numeric in any case.
+    const bool is_wide = type.id() != LogicalTypeId::DECIMAL && pgtypes::OidOf(*slot.type) == pgtypes::oid::kNumeric;
+    slot.takes_fraction = is_wide || (slot.type->IsIntegral() && !type.HasAlias() && takes_fraction);
+    has_fractions_ |= slot.takes_fraction;
     slot.was_typed_late = slot.uses > 1;
+    slot.typed_at = PlaceOf(use).value_or(0);
   }
   slot.is_text |= !slot.type && !slot.meets_only_parameters;
-  placeholder = slot.type ? SampleFor(slot) : Typed(sample);
-  placeholder->SetAlias(alias);
+  Bound typed = slot.type ? SampleFor(use.index, use.is_element) : make_uniq<Typed>(sample);
+  typed->SetAlias(use.GetAlias());
+  placeholder = std::move(typed);
+}
+
+// DuckDB binds WHERE before the columns. In SELECT ts < $1 ... WHERE day <= $1, the first use is still the timestamp's.
+void FirstUseTyping::WidenForEarlierUse(const Bound& operand, const LogicalType& target) {
+  const auto* use = dynamic_cast<const Typed*>(operand.get());
+  if (!is_query_ || use == nullptr || !use->index) return;
+  Slot& slot = slots_[*use->index];
+  if (PlaceOf(*use).value_or(SIZE_MAX) >= slot.typed_at || slot.takes_fraction || !IsFiner(target, slot.type.value()))
+    return;
+  slot.type = target;
+  slot.typed_at = PlaceOf(*use).value();
+  slot.was_typed_late = true;
 }
 
 void FirstUseTyping::BeforeCast(Bound& operand, const LogicalType& target) {
-  const Untyped* parameter = AsUntyped(operand);
-  if (parameter == nullptr || !target.IsValid() || target.id() == LogicalTypeId::ANY) return;
-  Slot& slot = slots_[parameter->index];
+  if (!target.IsValid() || target.id() == LogicalTypeId::ANY) return;
   const LogicalType type = LogicalType::NormalizeType(target);
-  Settle(operand, type == LogicalType::VARCHAR ? Value(parameter->value) : SampleOf(type),
-         slot.is_in_arithmetic && !slot.is_list);
+  if (dynamic_cast<const Probe*>(operand.get()) && !probe_read_as_) probe_read_as_ = type;
+  const Untyped* parameter = AsUntyped(operand);
+  if (parameter == nullptr) return WidenForEarlierUse(operand, type);
+  Slot& slot = slots_[parameter->index];
+  Settle(operand, type == LogicalType::VARCHAR ? Value(parameter->value) : SampleOf(type), slot.is_in_arithmetic);
   slot.was_typed_late |= slot.takes_fraction;
 }
 
 void FirstUseTyping::BeforeCall(duckdb::Binder& binder, duckdb::ScalarFunctionCatalogEntry& function,
                                 duckdb::vector<Bound>& arguments) {
   const Call call(binder, function, arguments);
+  const auto is_date = [](const Bound& argument) { return argument->return_type == LogicalType::DATE; };
+  const bool has_two_dates = std::ranges::count_if(arguments, is_date) == 2;
   for (size_t i = 0; i < arguments.size(); ++i) {
+    if (has_two_dates && is_date(arguments[i]) && call.ResultWith(i, SampleOf(LogicalType::DATE))) {
+      WidenForEarlierUse(arguments[i], call.Uncut(i, SampleOf(LogicalType::DATE)).type());
+    }
     if (!AsUntyped(arguments[i])) continue;
     const std::vector<Value> samples = call.Samples();
     const auto fit =
         std::ranges::find_if(samples, [&](const Value& one) { return call.ResultWith(i, one).has_value(); });
     if (fit == samples.end()) continue;
-    Settle(arguments[i], call.Uncut(i, *fit), fit->type().IsIntegral() && call.ResultWith(i, SampleNumber()));
+    Value sample = *fit;
+    if (dialect::IsText(sample.type())) {
+      // A function such as age takes text only to cast it.
+      probe_read_as_.reset();
+      call.ResultWith(i, make_uniq<Probe>());
+      const LogicalType read = probe_read_as_.value_or(LogicalType::VARCHAR);
+      if (!dialect::IsText(read) && call.ResultWith(i, SampleOf(read))) sample = SampleOf(read);
+    }
+    Settle(arguments[i], call.Uncut(i, sample), sample.type().IsIntegral() && call.ResultWith(i, SampleNumber()));
   }
 
   // In day + 7 * $1, the value will have to be whole.
   const auto is_decimal = [](const Bound& argument) { return argument->return_type.id() == LogicalTypeId::DECIMAL; };
-  if (!has_fractions_ || std::ranges::none_of(arguments, is_decimal)) return;
+  if (!has_fractions_ || as_whole_ || std::ranges::none_of(arguments, is_decimal)) return;
   const bool needs_whole = !call.ResultWith();
   for (Bound& argument : arguments) {
     if (!is_decimal(argument)) continue;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <duckdb/planner/bound_statement.hpp>
 #include <duckdb/planner/parameter_typing.hpp>
 
 #include <optional>
@@ -14,11 +15,11 @@ namespace varve::sql {
 struct Slot : Signature::Parameter {
   std::optional<duckdb::Value> value;
   bool is_text = false;  // Each use reads it like a string literal.
-  bool is_list = false;  // It is in x = ANY($n), and is bound as one of its elements.
   bool is_in_arithmetic = false;
   // Some use has nothing but parameters, and so no reason to make it text.
   bool meets_only_parameters = false;
   size_t uses = 0;
+  size_t typed_at = 0;          // Which use of the statement's parameters gave it its type, from 1.
   bool was_typed_late = false;  // Something around it had been bound with another type by then.
 };
 
@@ -29,7 +30,13 @@ class FirstUseTyping : public duckdb::ParameterTyping {
   FirstUseTyping(duckdb::ClientContext& connection, std::vector<Slot>& slots)
       : connection_(connection), slots_(slots) {}
 
+  // After a parameter's number, it makes that use stand for one element of the parameter.
+  static constexpr std::string_view kElement = "[]";
+
   static std::string Placeholder(size_t index);
+
+  // With `as_whole`, a parameter that takes a fraction is bound as its integer type.
+  duckdb::BoundStatement BindStatement(const duckdb::SQLStatement& statement, bool as_whole);
 
  private:
   using Bound = duckdb::unique_ptr<duckdb::Expression>;
@@ -40,11 +47,15 @@ class FirstUseTyping : public duckdb::ParameterTyping {
   void BeforeCall(duckdb::Binder& binder, duckdb::ScalarFunctionCatalogEntry& function,
                   duckdb::vector<Bound>& arguments) override;
   void Settle(Bound& placeholder, const duckdb::Value& sample, bool takes_fraction);
-  Bound SampleFor(const Slot& slot) const;
+  void WidenForEarlierUse(const Bound& operand, const duckdb::LogicalType& target);
+  Bound SampleFor(size_t index, bool is_element) const;
 
   duckdb::ClientContext& connection_;
   std::vector<Slot>& slots_;
   bool has_fractions_ = false;
+  bool as_whole_ = false;
+  bool is_query_ = false;
+  std::optional<duckdb::LogicalType> probe_read_as_;  // What a function has cast the last probe to.
 };
 
 }  // namespace varve::sql

@@ -5,9 +5,8 @@
 #include <duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp>
 #include <duckdb/parser/expression/list.hpp>
 #include <duckdb/parser/parsed_expression_iterator.hpp>
+#include <duckdb/parser/statement/insert_statement.hpp>
 #include <duckdb/parser/tableref/list.hpp>
-#include <duckdb/planner/binder.hpp>
-#include <duckdb/planner/bound_parameter_map.hpp>
 
 #include <ranges>
 
@@ -40,12 +39,10 @@ Slot* SlotOf(const ParsedExpression& expression, Slots& slots) {
 // In x = ANY($n) nothing would tell the elements' type; in x = $n, x does.
 void CompareWithElement(ExpressionPointer& expression, Slots& slots) {
   ExpressionPointer* parameter = ParameterOfAny(*expression);
-  if (parameter == nullptr) return;
-  Slot& slot = *SlotOf(**parameter, slots);
-  if (slot.type && !slot.is_list) return;
-  slot.is_list = true;
+  if (parameter == nullptr || SlotOf(**parameter, slots)->type) return;
   auto& any = expression->Cast<duckdb::SubqueryExpression>();
   ReplaceKeepingName(expression, [&] {
+    (*parameter)->Cast<duckdb::ParameterExpression>().identifier += FirstUseTyping::kElement;
     return duckdb::make_uniq<duckdb::ComparisonExpression>(any.comparison_type, std::move(any.child),
                                                            std::move(*parameter));
   });
@@ -117,6 +114,59 @@ void TypeByOverloads(duckdb::ClientContext& connection, const std::string& name,
   }
 }
 
+// With WITHIN GROUP, the fraction is the only argument, and so not where the overloads have it.
+void TypePercentile(const ExpressionPointer& expression, Slots& slots) {
+  const auto* call = dialect::AsCall(expression, {"quantile_cont", "quantile_disc"});
+  // The dialect may have put a call of its own around it.
+  while (call != nullptr && call->children.size() == 1) {
+    if (Slot* slot = SlotOf(*call->children.front(), slots); slot && !slot->type) slot->type = LogicalType::DOUBLE;
+    call = dynamic_cast<const duckdb::FunctionExpression*>(call->children.front().get());
+  }
+}
+
+// A coalesce that leaves the names of result columns as they were.
+class NamedAsBefore : public duckdb::OperatorExpression {
+ public:
+  NamedAsBefore(ExpressionPointer value, ExpressionPointer other)
+      : OperatorExpression(duckdb::ExpressionType::OPERATOR_COALESCE, std::move(value), std::move(other)) {}
+  std::string ToString() const override { return children[0]->ToString(); }
+  ExpressionPointer Copy() const override {
+    return duckdb::make_uniq<NamedAsBefore>(children[0]->Copy(), children[1]->Copy());
+  }
+};
+
+// These macros first make a list of the new element alone, which would be text. In coalesce($1, list[1]), it is not.
+void PairWithElement(const ExpressionPointer& expression) {
+  auto* call = dialect::AsCall(expression, {"array_append", "list_append", "array_prepend", "list_prepend"});
+  if (call == nullptr || call->children.size() != 2) return;
+  const size_t place = call->function_name.ends_with("prepend") ? 0 : 1;
+  ExpressionPointer& element = call->children[place];
+  if (element->GetExpressionClass() != ExpressionClass::PARAMETER) return;
+  element = duckdb::make_uniq<NamedAsBefore>(
+      std::move(element),
+      dialect::MakeCall("list_extract", call->children[1 - place]->Copy(), dialect::MakeConstant(1)));
+}
+
+// The binder would compute LIMIT $1 - 5 from a sample, and refuse the result. It leaves a subquery alone.
+void PutOffLimits(duckdb::QueryNode& query) {
+  for (const auto& modifier : query.modifiers) {
+    auto* limit = dynamic_cast<duckdb::LimitModifier*>(modifier.get());
+    if (limit == nullptr) continue;
+    for (ExpressionPointer* count : {&limit->limit, &limit->offset}) {
+      if (!*count || (*count)->GetExpressionClass() == ExpressionClass::PARAMETER || !(*count)->HasParameter())
+        continue;
+      auto select = duckdb::make_uniq<duckdb::SelectNode>();
+      select->select_list.push_back(std::move(*count));
+      select->from_table = duckdb::make_uniq<duckdb::EmptyTableRef>();
+      auto later = duckdb::make_uniq<duckdb::SubqueryExpression>();
+      later->subquery_type = duckdb::SubqueryType::SCALAR;
+      later->subquery = duckdb::make_uniq<duckdb::SelectStatement>();
+      later->subquery->node = std::move(select);
+      *count = std::move(later);
+    }
+  }
+}
+
 // Notes what the syntax alone says of the parameters. `present` is given unless the statement's versions are known.
 void Survey(duckdb::ClientContext& connection, duckdb::SQLStatement& statement, Slots& slots,
             std::optional<catalog::Version> present) {
@@ -124,11 +174,15 @@ void Survey(duckdb::ClientContext& connection, duckdb::SQLStatement& statement, 
     if (call)
       TypeByOverloads<duckdb::AggregateFunctionCatalogEntry>(connection, call->function_name, call->children, slots);
   };
+  size_t uses = 0;
   const auto in_expression = [&](ExpressionPointer& expression) {
     if (present) FillOpenVersions(*expression, slots, *present);
     CompareWithElement(expression, slots);
     if (IsArithmetic(*expression)) NoteArithmetic(*expression, slots);
     NoteIfAllAreParameters(*expression, slots);
+    TypePercentile(expression, slots);
+    PairWithElement(expression);
+    if (SlotOf(*expression, slots)) expression->SetQueryLocation(++uses);  // The parser gives it no place.
     in_aggregate(dynamic_cast<duckdb::FunctionExpression*>(expression.get()));
     in_aggregate(dynamic_cast<duckdb::WindowExpression*>(expression.get()));
   };
@@ -140,13 +194,16 @@ void Survey(duckdb::ClientContext& connection, duckdb::SQLStatement& statement, 
       TypeByOverloads<duckdb::TableFunctionCatalogEntry>(connection, call->function_name, call->children, slots);
   };
   SyntaxVisitor{.before_children = in_expression, .table = in_table}.Visit(statement);
+  auto* insert = dynamic_cast<duckdb::InsertStatement*>(&statement);
+  auto* query = insert ? insert->select_statement.get() : dynamic_cast<duckdb::SelectStatement*>(&statement);
+  if (query) VisitNodes(*query, PutOffLimits);
 }
 
 // Text that passes through VALUES or a subquery only to be cast to BLOB would have its escapes read. It is bytes.
 bool TypeBytes(const TextReadAsBytes& casts, Slots& slots) {
   bool any = false;
   for (size_t i = 0; casts.any && i < slots.size(); ++i) {
-    if (slots[i].is_list || !casts.constants.contains(FirstUseTyping::Placeholder(i))) continue;
+    if (!casts.constants.contains(FirstUseTyping::Placeholder(i))) continue;
     slots[i].type = LogicalType::BLOB;
     any = true;
   }
@@ -158,11 +215,13 @@ duckdb::BoundStatement BindAndType(duckdb::ClientContext& connection, const duck
   const auto scope = DialectScope(connection);
   FirstUseTyping typing(connection, slots);
   const auto bind = [&] {
-    ParameterValues none;
-    duckdb::BoundParameterMap parameters(none);
-    const auto binder = duckdb::Binder::CreateBinder(connection);
-    binder->parameters = &parameters;
-    return embedded::IntoDuckDb([&] { return binder->Bind(*statement.Copy()); });
+    try {
+      return typing.BindStatement(statement, false);
+    } catch (const Error& error) {
+      // As in generate_series(0, $1 - 1). A fraction will get this error when it is sent.
+      if (!error.code().starts_with("42") || std::ranges::none_of(slots, &Slot::takes_fraction)) throw;
+      return typing.BindStatement(statement, true);
+    }
   };
   const Slots before = slots;
   duckdb::BoundStatement bound = bind();
@@ -175,6 +234,10 @@ duckdb::BoundStatement BindAndType(duckdb::ClientContext& connection, const duck
 }
 
 }  // namespace
+
+pgtypes::TypeOid Signature::Parameter::oid() const {
+  return takes_fraction ? pgtypes::oid::kNumeric : type.transform(pgtypes::OidOf).value_or(pgtypes::kTextOid);
+}
 
 Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& query,
                          std::span<const pgtypes::TypeOid> declared, const ParameterValues& versions) {
@@ -201,10 +264,7 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
   }
 
   Signature signature{.names = std::move(bound.names), .types = std::move(bound.types)};
-  for (const Slot& slot : slots) {
-    signature.parameters.push_back(
-        {slot.is_list ? LogicalType::LIST(slot.type.value_or(LogicalType::VARCHAR)) : slot.type, slot.takes_fraction});
-  }
+  signature.parameters.assign(slots.begin(), slots.end());
   return signature;
 }
 

@@ -17,6 +17,8 @@ struct Signature {
     std::optional<duckdb::LogicalType> type;  // Empty for text, which is bound like a string literal.
     // Its type is an integer, but a fraction would do too. It is described as numeric, or clients would cut one.
     bool takes_fraction = false;
+
+    pgtypes::TypeOid oid() const;  // What a client is told.
   };
 
   std::vector<Parameter> parameters;

@@ -43,8 +43,7 @@ class Finder {
       const Expression& source = *expression.Cast<duckdb::BoundCastExpression>().child;
       const LogicalTypeId from = source.return_type.id();
       if (from == LogicalTypeId::BLOB && expression.return_type.id() != from) ++found_.casts_from_bytes;
-      if (expression.return_type.id() == LogicalTypeId::BLOB &&
-          (from == LogicalTypeId::VARCHAR || from == LogicalTypeId::UNKNOWN)) {
+      if (expression.return_type.id() == LogicalTypeId::BLOB && from == LogicalTypeId::VARCHAR) {
         Follow(source, false);
       }
     }

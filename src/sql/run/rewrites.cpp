@@ -36,9 +36,8 @@ struct Work {
 
 bool MayBeCopied(LogicalOperator& op) {
   bool may = true;
-  duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* expression) {
-    may = may && !(*expression)->IsVolatile() && !(*expression)->HasParameter();
-  });
+  duckdb::LogicalOperatorVisitor::EnumerateExpressions(
+      op, [&](ExpressionPtr* expression) { may = may && !(*expression)->IsVolatile(); });
   return may;
 }
 

@@ -89,7 +89,7 @@ def test_a_factor_that_reaches_a_whole_division_acts_as_it_is_written(db, form, 
     [
         ("qty * coalesce($1, 1)", "numeric"),
         ("(SELECT max(x // 2) FROM (SELECT id - $1 AS x FROM t WHERE id >= $1::int))", "numeric"),
-        ("(SELECT age($1, day) FROM t WHERE day <= $1::date)", "date"),
+        ("(SELECT age($1, day) FROM t WHERE day <= $1::date)", "timestamptz"),
     ],
 )
 def test_a_description_fits_the_values_that_the_statement_takes(db, columns, type):

@@ -225,7 +225,7 @@ def constant_of(value, column_type, expression):
         return f"'{value}'::VARCHAR"
     if re.fullmatch(r"[\d.]+", value) and (column_type != "BIT" or "<<" in expression or ">>" in expression):
         # As in PostgreSQL, a real takes a real, and the power of an integer is a float.
-        if " ^ " in expression and column_type in set(INTEGERS) - {"UBIGINT", "HUGEINT"} | {"BIGNUM"}:
+        if " ^ " in expression and column_type in set(INTEGERS) - {"UBIGINT", "HUGEINT"}:
             return f"{value}::DOUBLE"
         return f"{value}::REAL" if column_type == "REAL" else value
     if "day" in value or (column_type == "TIME" and " + " in expression):
@@ -238,7 +238,12 @@ def test_every_operator_takes_a_value_as_it_takes_a_constant(db, column_type, ow
     column = f"'{own}'::{column_type}"
 
     def is_right(expression, value, got):
-        return got == ask(db, expression, column, value, (constant_of(value, column_type, expression), None))
+        constants = [constant_of(value, column_type, expression)]
+        if (
+            column_type == "BIGNUM" and " ^ " in expression
+        ):  # An untyped parameter is a numeric there, and text a float.
+            constants.append(f"{value}::DOUBLE")
+        return got in [ask(db, expression, column, value, (constant, None)) for constant in constants]
 
     # Bytes are joined with bytes, which test_bytes_and_empty_lists_in_the_text covers.
     signs = [sign for sign in OPERATORS.split() if (sign, column_type) != ("||", "BLOB")]

@@ -197,7 +197,6 @@ void AddBuilder(Rules& rules, const char* name, std::string (*build)(Row)) {
 
 Bound BindAsJson(ClientContext& connection, Bound value) {
   const LogicalType type = duckdb::ArrayType::ConvertToList(value->return_type);
-  if (type.id() == Id::UNKNOWN) throw duckdb::ParameterNotResolvedException();
   if (IsJson(type) || type.id() == Id::SQLNULL) return BindCast(connection, std::move(value), LogicalType::JSON());
   const bool is_only_in_duckdb =
       duckdb::TypeVisitor::Contains(type, Id::MAP) || duckdb::TypeVisitor::Contains(type, Id::UNION);

@@ -177,7 +177,6 @@ Bound ResolveOfTwo(const char* function, bool swaps, ClientContext& connection, 
   const auto may_be_jsonb = [](const Bound& operand) {
     using enum duckdb::LogicalTypeId;
     return IsJson(operand->return_type) || operand->return_type.id() == SQLNULL ||
-           operand->return_type.id() == UNKNOWN ||
            (IsText(operand->return_type) && operand->type == duckdb::ExpressionType::VALUE_CONSTANT);
   };
   if (operands.size() != 2 || std::ranges::none_of(operands, IsJsonb, &duckdb::Expression::return_type) ||

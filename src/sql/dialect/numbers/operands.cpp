@@ -26,7 +26,6 @@ Kind KindOf(const LogicalType& type) {
       return Kind::kDouble;
     case SQLNULL:
     case STRING_LITERAL:
-    case UNKNOWN:
       return Kind::kUntyped;
     default:
       return type.IsIntegral() && type.id() != UHUGEINT ? Kind::kInteger : Kind::kOther;

@@ -221,7 +221,7 @@ std::string WithHyphens(Row row) {
 }
 
 void CastDateKey(duckdb::ClientContext& connection, Bound& operand, const LogicalType& target, bool) {
-  if (target != LogicalType::DATE || !IsText(operand->return_type) || operand->HasParameter()) return;
+  if (target != LogicalType::DATE || !IsText(operand->return_type)) return;
   const std::optional<duckdb::Value> known = ValueOf(connection, *operand);
   if (!known || known->ToString().size() == 8) operand = BindCall(connection, kWithHyphens, std::move(operand));
 }

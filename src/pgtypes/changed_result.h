@@ -1,0 +1,12 @@
+#pragma once
+
+#include "base/error.h"
+
+namespace varve::pgtypes {
+
+// The message is PostgreSQL's, and Outbox adds the name of its routine, by which drivers know to prepare again.
+inline Error ChangedResult() {
+  return {sqlstate::kNotSupported, "cached plan must not change result type; prepare the statement again"};
+}
+
+}  // namespace varve::pgtypes
