@@ -179,3 +179,22 @@ def test_a_result_that_was_described_as_numeric_has_its_own_digits(cluster, dial
     with cluster.connect(options=f"-c dialect={dialect}") as db:
         prepare(db, f"SELECT {columns}".encode())
         assert checked(db.pgconn.exec_prepared(b"", [value])).get_value(0, 0) == text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 531")
+@pytest.mark.parametrize(
+    ("columns", "values"),
+    [
+        ("sum(qty) OVER (ORDER BY ts RANGE $1 PRECEDING)", ["1 day"]),
+        ("width_bucket(price, $1, $2, 10)", ["0", "5000.5"]),
+        ("s LIKE ANY($1)", ["{0%}"]),
+    ],
+)
+def test_uses_that_still_need_a_cast(both, columns, values):
+    test_types_and_answers_are_postgresql_s(both, columns, values)
+
+
+def test_a_cast_serves_those_uses(both):
+    columns = """sum(qty) OVER (ORDER BY ts RANGE $1::interval PRECEDING),
+        width_bucket(price, $2::numeric, $3::numeric, 10), s LIKE ANY($4::text[])"""
+    test_types_and_answers_are_postgresql_s(both, columns, ["1 day", "0", "5000.5", "{0%}"])
