@@ -59,3 +59,5 @@ own rewrite does not know the function in `FROM`. Ours unnests each row in place
 - Statistics of NaN, of infinity and near 1e100. PostgreSQL gives NaN or overflows on the way; Varve mostly refuses.
 - `stddev` of integers near 2^31, which PostgreSQL rounds to fewer digits.
 - An array of arrays, which is sent as `json`, and `'NaN'::numeric`, which stays a float.
+- Aggregates with `WITHIN GROUP`. `percentile_cont` of intervals gives an equal value, but may split it otherwise:
+  `57 days` for `1 mon 27 days`.

@@ -210,9 +210,9 @@ class Follower {
     auto* aggregate = dynamic_cast<duckdb::BoundAggregateExpression*>(&expression);
     if (!compared.empty()) {
       CompareAlike(compared);
-    } else if (auto* match =
-                   AsCall(expression, {"~~", "!~~", "~~*", "!~~*", "like_escape", "not_like_escape", "ilike_escape",
-                                       "not_ilike_escape", "prefix", "suffix", "contains", "regexp_matches"})) {
+    } else if (auto* match = AsCall(expression, {"~~", "!~~", "~~*", "!~~*", "like_escape", "not_like_escape",
+                                                 "ilike_escape", "not_ilike_escape", "prefix", "suffix", "contains",
+                                                 "regexp_matches", "pg_check_regex_text"})) {
       Pad(match->children[0]);
     } else if (AsCall(expression,
                       {"concat", "concat_ws", "pg_format", "list_value", "row", "struct_pack", "to_json"}) ||

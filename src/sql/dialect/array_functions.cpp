@@ -38,6 +38,7 @@ CREATE MACRO array_positions(a, x) AS list_filter(list_transform(a, lambda __ele
   CASE WHEN __element IS NOT DISTINCT FROM x THEN __place::INTEGER END), lambda __found: __found > 0);
 CREATE MACRO "pg:array_position"(a, x) AS array_position(a, x),
   (a, x, start) AS list_filter(array_positions(a, x), lambda __later: __later >= start)[1];
+CREATE MACRO "pg:array_cat"(a, b) AS CASE WHEN a IS NOT NULL OR b IS NOT NULL THEN "pg:||"(a, b) END;
 CREATE MACRO array_replace(a, x, y) AS
   list_transform(a, lambda __element: CASE WHEN __element IS NOT DISTINCT FROM x THEN y ELSE __element END);
 CREATE MACRO trim_array(a, n) AS CASE

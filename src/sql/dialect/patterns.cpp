@@ -1,5 +1,7 @@
 // LIKE, SIMILAR TO and the operators of regular expressions.
 
+#include <absl/strings/ascii.h>
+
 #include "sql/dialect/by_row.h"
 #include "sql/dialect/regex_syntax.h"
 #include "sql/dialect/rules.h"
@@ -61,12 +63,35 @@ Bound ResolveLike(const std::string& with_escape, ClientContext& connection, Arg
   return BindCall(connection, with_escape, std::move(arguments));
 }
 
-// pg_regex(pattern) is the pattern for DuckDB's functions. A constant stays one, so that the optimiser can read it.
+std::optional<std::string> KnownRegex(ClientContext& connection, const Bound& pattern, const Bound& flags) {
+  const auto text = KnownText(connection, *pattern);
+  const auto letters = KnownText(connection, *flags);
+  return text && letters ? std::optional(TranslateRegexToTest(*text, *letters)) : std::nullopt;
+}
+
+// pg_regex(pattern, flags) is the pattern for DuckDB. A constant stays one, so that the optimiser can read it.
 Bound ResolveRegex(ClientContext& connection, Arguments& arguments) {
-  const auto pattern = arguments.size() == 1 ? KnownText(connection, *arguments[0]) : std::nullopt;
-  if (!pattern) return BindCall(connection, "pg_translate_regex", std::move(arguments));
-  Respell(arguments[0], TranslateRegexToTest(*pattern));
+  if (arguments.size() != 2) return nullptr;
+  const auto regex = KnownRegex(connection, arguments[0], arguments[1]);
+  if (!regex) return BindCall(connection, "pg_translate_regex", std::move(arguments));
+  Respell(arguments[0], *regex);
   return std::move(arguments[0]);
+}
+
+// pg_regex_text(text, pattern, flags) is the text, unless that pattern would misjudge it.
+Bound ResolveRegexText(ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() != 3) return nullptr;
+  const auto regex = KnownRegex(connection, arguments[1], arguments[2]);
+  if (regex && !HasWordBoundary(*regex)) return std::move(arguments[0]);
+  return BindCall(connection, "pg_check_regex_text", std::move(arguments));
+}
+
+std::string_view CheckRegexText(Row row) {
+  if (!std::ranges::all_of(row.Text(0), absl::ascii_isascii) &&
+      HasWordBoundary(TranslateRegexToTest(row.Text(1), row.Text(2)))) {
+    RequireAsciiLetters(row.Text(0));
+  }
+  return row.Text(0);
 }
 
 // The parser has made regexp_matches(x, pattern, 's') of ~ and of SIMILAR TO.
@@ -80,7 +105,10 @@ void TranslateOperand(Syntax& expression) {
     call->function_name = "pg_matches";
     call->children.pop_back();
   }
-  call->children[1] = MakeCall("pg_regex", std::move(call->children[1]));
+  const char* flags = call->function_name.ends_with('*') ? "i" : "";
+  call->children[0] =
+      MakeCall("pg_regex_text", std::move(call->children[0]), call->children[1]->Copy(), MakeConstant(flags));
+  call->children[1] = MakeCall("pg_regex", std::move(call->children[1]), MakeConstant(flags));
 }
 
 }  // namespace
@@ -94,7 +122,12 @@ void AddPatterns(Rules& rules) {
 
   rules.OnExpression(TranslateOperand);
   rules.Add("pg_regex", ResolveRegex);
-  rules.Add(ByRow("pg_translate_regex", {text}, text, [](Row row) { return TranslateRegexToTest(row.Text(0)); }));
+  rules.Add(ByRow("pg_translate_regex", {text, text}, text,
+                  [](Row row) { return TranslateRegexToTest(row.Text(0), row.Text(1)); }));
+  rules.Add("pg_regex_text", ResolveRegexText);
+  duckdb::ScalarFunction check = ByRow("pg_check_regex_text", {text, text, text}, text, &CheckRegexText);
+  check.collation_handling = duckdb::FunctionCollationHandling::PROPAGATE_COLLATIONS;
+  rules.Add(check);
 
   const auto translate = [](Row row) { return SimilarToRegex(row.Text(0), row.size() > 1 ? row.Text(1) : "\\"); };
   duckdb::ScalarFunctionSet similar("similar_to_escape");

@@ -29,6 +29,7 @@ class Matcher {
   // `start` counts characters from 1.
   void Begin(std::string_view text, std::string_view pattern, std::string_view flags, int64_t start = 1) {
     if (!compiled_ || pattern != pattern_ || flags != flags_) Compile(pattern, flags);
+    if (has_word_boundary_) RequireAsciiLetters(text);
     text_ = text;
     next_ = 0;
     for (int64_t i = AtLeast(1, start, "start"); i > 1 && next_ <= text_.size(); --i) SkipCharacter();
@@ -79,6 +80,7 @@ class Matcher {
     pattern_ = pattern;
     flags_ = flags;
     is_global_ = regex.is_global;
+    has_word_boundary_ = HasWordBoundary(regex.pattern);
     groups_.resize(compiled_->NumberOfCapturingGroups() + 1);
   }
 
@@ -91,6 +93,7 @@ class Matcher {
   std::string flags_;
   std::shared_ptr<const RE2> compiled_;
   bool is_global_ = false;
+  bool has_word_boundary_ = false;
   std::string_view text_;
   size_t next_ = 0;
   std::vector<duckdb_re2::StringPiece> groups_;
@@ -246,8 +249,9 @@ void AddRegexFunctions(Rules& rules) {
   rules.Add(Overloads("regexp_count", "tt|nt", LogicalType::INTEGER, Count));
   rules.Add(Overloads("regexp_substr", "tt|nntn", text, Substring));
   rules.Add(Overloads("regexp_instr", "tt|nnntn", LogicalType::INTEGER, Position));
-  rules.AddMacros(R"(CREATE MACRO regexp_like(x, pattern) AS regexp_matches(x, pg_regex(pattern), 's'),
-    (x, pattern, flags) AS regexp_matches(x, pg_regex('(?s' || flags || ')' || pattern), 's'))");
+  rules.AddMacros(R"(CREATE MACRO regexp_like(x, pattern) AS
+    regexp_matches(pg_regex_text(x, pattern, ''), pg_regex(pattern, ''), 's'),
+    (x, pattern, flags) AS regexp_matches(pg_regex_text(x, pattern, flags), pg_regex(pattern, flags), 's'))");
 
   duckdb::ScalarFunctionSet replace = Overloads("pg_regexp_replace", "ttt|t", text, ReplaceByFlags);
   std::ranges::copy(Overloads(replace.name, "tttn|nt", text, ReplaceFrom).functions,

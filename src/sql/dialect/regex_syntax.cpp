@@ -2,15 +2,20 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
+#include <unicode/uchar.h>
+#include <unicode/unistr.h>
 
 #include <algorithm>
 #include <array>
 #include <optional>
 
 #include "base/error.h"
+#include "re2/re2.h"
 
 namespace varve::sql::dialect {
 namespace {
+
+using duckdb_re2::RE2;
 
 constexpr const char* kBadEscape = "22025";
 
@@ -204,13 +209,31 @@ Regex TranslateRegex(std::string_view pattern, std::string_view flags) {
 }
 
 // RE2's \b knows only ASCII. At a pattern's end, the character beside the word can be taken into the match instead.
-std::string TranslateRegexToTest(std::string_view pattern) {
-  std::string regex = TranslateRegex(pattern).pattern;
-  const size_t size = regex.size();
-  if (size > 3 && regex.ends_with(R"(\b)") && IsWordCharacter(regex[size - 3]) && regex[size - 4] != '\\') {
-    regex.replace(size - 2, 2, R"((?:$|[^_\pL\d]))");
+bool HasWordBoundary(std::string_view translated) {
+  for (size_t i = 0; i + 1 < translated.size(); ++i) {
+    if (translated[i] != '\\') continue;
+    if (absl::ascii_tolower(translated[++i]) == 'b') return true;
   }
-  if (size > 2 && regex.starts_with(R"(\b)") && IsWordCharacter(regex[2])) regex.replace(0, 2, R"((?:^|[^_\pL\d]))");
+  return false;
+}
+
+void RequireAsciiLetters(std::string_view text) {
+  if (std::ranges::all_of(text, absl::ascii_isascii)) return;
+  const icu::UnicodeString characters = icu::UnicodeString::fromUTF8(text);
+  for (int32_t i = 0; i < characters.length(); ++i) {
+    if (characters[i] > 0x7F && u_isalpha(characters.char32At(i))) {
+      Refuse(R"(\y, \m or \M for text with letters beyond ASCII, except at the ends of a pattern of ~,)");
+    }
+  }
+}
+
+std::string TranslateRegexToTest(std::string_view pattern, std::string_view flags) {
+  std::string regex = TranslateRegex(pattern, flags).pattern;
+  if (!HasWordBoundary(regex)) return regex;
+  // Beside a letter, a class of letters or a choice of words, a boundary at the pattern's end can be spelled out.
+  const std::string word = R"((?:[\w\pL]|\\d|\[_\\pL\\d\]|\((?:\?:)?[\w\pL]+(?:[| ][\w\pL]+)*\)))";
+  RE2::Replace(&regex, RE2(R"(([^\\])" + word + R"((?:\+|\{[1-9][\d,]*\})?)\\b$)"), R"(\1(?:$|[^_\\pL\\d]))");
+  RE2::Replace(&regex, RE2(R"(^(\(\?i\)|)\\b()" + word + R"((?:[^*?{]|\{[1-9]|$)))"), R"(\1(?:^|[^_\\pL\\d])\2)");
   return regex;
 }
 

@@ -18,7 +18,12 @@ struct Regex {
 Regex TranslateRegex(std::string_view pattern, std::string_view flags = {});
 
 // For those who only ask whether there is a match.
-std::string TranslateRegexToTest(std::string_view pattern);
+std::string TranslateRegexToTest(std::string_view pattern, std::string_view flags = {});
+
+// RE2 would see a boundary of a word at each letter beyond ASCII. So if a translated pattern has one, a text must pass
+// the second function, which throws 0A000.
+bool HasWordBoundary(std::string_view translated);
+void RequireAsciiLetters(std::string_view text);
 
 // Of SIMILAR TO. The part between two marks of `escape` and a double quote is the only group. Throws 22025.
 std::string SimilarToRegex(std::string_view pattern, std::string_view escape);

@@ -54,11 +54,17 @@ std::string Capitalize(Row row) {
   return capitalized.toUTF8String(bytes);
 }
 
-// Only DuckDB's passes a collation on.
-Bound ResolveUpper(ClientContext& connection, Arguments& arguments) {
+// DuckDB's would keep an accent behind its letter.
+std::string Reverse(Row row) {
+  std::string bytes;
+  return icu::UnicodeString::fromUTF8(row.Text(0)).reverse().toUTF8String(bytes);
+}
+
+// Only DuckDB's functions pass a collation on.
+Bound ResolveUnlessCollated(const char* own, ClientContext& connection, Arguments& arguments) {
   const bool is_plain = arguments.size() == 1 && IsText(arguments[0]->return_type) &&
                         duckdb::StringType::GetCollation(arguments[0]->return_type).empty();
-  return is_plain ? BindCall(connection, kUpper, std::move(arguments)) : nullptr;
+  return is_plain ? BindCall(connection, own, std::move(arguments)) : nullptr;
 }
 
 // DuckDB splits at each character if the delimiter is empty.
@@ -149,7 +155,9 @@ void AddTextFunctions(Rules& rules) {
   AddTrim(rules, "rtrim", TrimSpaces<false, true>);
   rules.Add(ByRow("initcap", {text}, text, &Capitalize<true>));
   rules.Add(ByRow(kUpper, {text}, text, &Capitalize<false>));
-  rules.Add(Replacing("upper"), ResolveUpper);
+  rules.Add(Replacing("upper"), std::bind_front(ResolveUnlessCollated, kUpper));
+  rules.Add(ByRow("pg_reverse", {text}, text, &Reverse));
+  rules.Add(Replacing("reverse"), std::bind_front(ResolveUnlessCollated, "pg_reverse"));
   rules.Add(ByRow("pg_quote_literal", {text}, text, &QuoteLiteral));
   AddBase(rules, "to_bin", "{:b}");
   AddBase(rules, "to_oct", "{:o}");

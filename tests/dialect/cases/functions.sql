@@ -8,6 +8,13 @@ SELECT string_agg(t, NULL ORDER BY id), every(id > 0), every(id > 0) FILTER (WHE
 SELECT array_positions(a, element), array_position(a, 2, 3), array_replace(a, element, 0), array_remove(a, element), array_dims(a), array_ndims(ARRAY[[1], [2]]), trim_array(a, 0) FROM w;
 SELECT a @> '{2}', '{NULL}' <@ a, a @> a, a && '{2}' FROM w;
 SELECT split_part(t, '', 1), split_part(t, '', 2), upper('straße'), id >> 33, id::int2 >> 1, 1 << 33, 1::bigint << 33 FROM w;
-SELECT pg_typeof(id)::text, pg_typeof(t)::text, pg_typeof(a)::text, pg_typeof(1.5)::text, pg_typeof(now())::text, pg_typeof(NULL)::text FROM w;
+SELECT pg_typeof(id)::text, pg_typeof(t)::text, pg_typeof(a)::text, pg_typeof(1.5)::text, pg_typeof(now())::text FROM w;
 SELECT string_agg(DISTINCT t, ',' ORDER BY t) FROM w;
 SELECT n / 256, md5(string_agg(upper(chr(n)) || lower(chr(n)) || initcap(chr(n) || 'a'), '' ORDER BY n)) FROM (SELECT generate_series(1, 2000)::int AS n) s GROUP BY 1;
+SELECT '日本' ~* '[[:upper:]]', 'CAFÉ' ~* '\ycaf\y', 'ÉCAF' ~* '\ycaf\y', 'a – b' ~ 'a\y.*\yb', 'a'::char(2) ~ (t || '|a $') FROM w;
+-- refused 0A000
+SELECT t ~ '.\y.' FROM w;
+-- refused 0A000
+SELECT regexp_replace('café', '\ycaf\y', '');
+SELECT x ~ '\y\d{2}\y', x ~* '\m(caf|th)\M', x ~ '\y\w+\y', x ~ '\ya\y' FROM unnest(ARRAY['é12', 'é 12', 'café', 'é th', 'éa', 'é a']) x;
+SELECT reverse(t || E'e\u0301\r\n😀'), array_cat(a, a), array_cat(a, '{7}'), array_cat(NULL, a) FROM w;

@@ -36,7 +36,8 @@ POOLS = {
     "float4": pool("float4", "0|1|-1.5|2.5|0.1|100|NaN|Infinity"),
     "float8": pool("float8", "0|1|-1|2.5|-0.5|0.1|3|7|59.9999999|1710052200.123456|1e100|NaN|-Infinity"),
     "text": pool(
-        "text", "|a|b|ab|abc|Hello wORLD|  a b  |a,b,,c|,|ÉéßİΣ x|日本語|it's|a\\b|a%_|1a 2B-c_d|aaa|a\nb\t|12|\u00a0a"
+        "text",
+        "|a|b|ab|abc|Hello wORLD|  a b  |a,b,,c|,|ÉéßİΣ x|日本語|it's|a\\b|a%_|1a 2B-c_d|aaa|a\nb\t|12|\u00a0a\u0301",
     ),
     "bytea": pool("bytea", "|a|abc|\\x00ff10|\\xc3a9|\\x5c27"),
     "uuid": pool("uuid", "00000000-0000-0000-0000-000000000000|f47ac10b-58cc-4372-a567-0e02b2c3d479"),

@@ -77,8 +77,8 @@ class Reading {
       hour = hour % 12 + Get(kMeridiem) * 12;
     }
     RequireInRange(hour < 24 && Get(kMinute) < 60 && Get(kSecond) < 60);
-    const std::string local = fmt::format("{} {:02}:{:02}:{:02}.{:06}", Date::ToString(Day()), hour, Get(kMinute),
-                                          Get(kSecond), Get(kFraction));
+    std::string local = fmt::format("{} {:02}:{:02}:{:02}.{:06}", Date::ToString(Day()), hour, Get(kMinute),
+                                    Get(kSecond), Get(kFraction));
     if (!Has(kOffsetHours) && !Has(kOffsetMinutes)) return local;
     return fmt::format("{}{}{:02}:{:02}", local, is_west_ ? '-' : '+', Get(kOffsetHours), Get(kOffsetMinutes));
   }
