@@ -1,5 +1,7 @@
 #include "sql/engine/parameter_values.h"
 
+#include <absl/strings/ascii.h>
+
 #include <ranges>
 #include "embedded/jsonb.h"
 
@@ -12,6 +14,12 @@ namespace {
 
 using duckdb::LogicalType;
 using duckdb::Value;
+
+// Whether the type would drop a part of the text that another use may want: a time of day, or a code's zeros.
+bool SaysMore(std::string_view text, const LogicalType& type, size_t uses) {
+  if (type.IsNumeric()) return uses > 1 && text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1]);
+  return type == LogicalType::DATE && text.contains(':');
+}
 
 class Reader {
  public:
@@ -78,14 +86,14 @@ class Reader {
 
   Value ValueOf(size_t index, const std::optional<Signature>& signature) {
     const pgtypes::Parameter& parameter = parameters_[index];
-    auto [type, takes_fraction] = signature ? signature->parameters[index] : Signature::Parameter();
+    auto [type, takes_fraction, uses] = signature ? signature->parameters[index] : Signature::Parameter();
     if (takes_fraction) return AsWritten(parameter, type.value());
     if (pgtypes::TypeOfOid(parameter.type)) return DeclaredValue(index);
     // Even if the statement does not bind with it: as a literal it might, and drop its offset.
     if (const auto cast = query_.cast_parameters.find(index); cast != query_.cast_parameters.end()) {
       type = cast->second;
-    } else if (type == LogicalType::DATE && parameter.bytes && parameter.bytes->contains(':')) {
-      type.reset();  // Another use may want its time of day.
+    } else if (type && parameter.bytes && SaysMore(*parameter.bytes, *type, uses)) {
+      type.reset();
     }
     if (!type) return pgtypes::ParameterValue(parameter, workspace_.connection());
     return pgtypes::ParameterValue(parameter, *type, workspace_.connection());

@@ -18,7 +18,6 @@ struct Slot : Signature::Parameter {
   bool is_in_arithmetic = false;
   // Some use has nothing but parameters, and so no reason to make it text.
   bool meets_only_parameters = false;
-  size_t uses = 0;
   size_t typed_at = 0;          // Which use of the statement's parameters gave it its type, from 1.
   bool was_typed_late = false;  // Something around it had been bound with another type by then.
 };

@@ -17,6 +17,7 @@ struct Signature {
     std::optional<duckdb::LogicalType> type;  // Empty for text, which is bound like a string literal.
     // Its type is an integer, but a fraction would do too. It is described as numeric, or clients would cut one.
     bool takes_fraction = false;
+    size_t uses = 0;
 
     pgtypes::TypeOid oid() const;  // What a client is told.
   };

@@ -130,3 +130,9 @@ def test_bytes_pass_through_a_subquery(db, write, sent, is_binary):
 def test_what_is_also_stored_as_text_stays_text(db):
     db.execute("UPDATE t SET b = v.p, s = v.p FROM (VALUES (%s)) v(p)", ["\\x41"])
     assert answer(db, "SELECT b, s FROM t") == [(b"A", "\\x41")]
+
+
+def test_a_number_that_is_also_stored_as_text_keeps_its_zeros(db):
+    db.execute("INSERT INTO t (id, s) VALUES (%(code)s, %(code)s)", {"code": "007"})
+    assert answer(db, "SELECT s FROM t WHERE id = 7") == [("007",)]
+    assert texts(db.pgconn.exec_params(b"SELECT make_date(2026, $1, $2) + $3", [b"03", b"09", b"01"])) == ["2026-03-10"]
