@@ -6,4 +6,5 @@
   at all, so the slower of the other two clocks won.
 - **Fix:** a step counts only if it holds however late the heartbeats were, and no slot is proposed while that is in doubt. The
   agreed time starts from the log's last reading.
+- **What that left:** seed 24373, among 14,000 new ones. Drops of under 1 s could add up, so only a step's slot now lowers the reading.
 - **Tests:** `meta-chaos`, and `OneWrongClockRefusesNoTimeAfterARestartThatOneReplicaMisses`.

@@ -268,7 +268,9 @@ std::optional<Duration> Replica::WantedReadLease() const {
 
 pb::Slot Replica::NextSlot() {
   pb::Slot slot;
-  slot.mutable_batch()->set_timestamp_us(peers_.MedianClock(clocks_).time_since_epoch().count());
+  // Never lower, or several small drops would add up to a step that WatchClock has not seen.
+  const Timestamp reading = std::max(peers_.MedianClock(clocks_), last_reading_);
+  slot.mutable_batch()->set_timestamp_us(reading.time_since_epoch().count());
   if (const auto wanted = WantedSettings()) *AddCommand(slot).mutable_configure() = *wanted;
   if (const auto wanted = WantedReadLease()) slot.set_read_lease_us(wanted->count());
   // Before the commits, which have not happened yet at the time that the round measures.

@@ -30,6 +30,7 @@ TEST(MetaScenario, StoreOutagesFailNoRead) { ExpectPasses("meta-store-outages", 
 TEST(MetaScenario, ATakeoverLosesNothing) { ExpectPasses("meta-takeover", 1, 300); }
 TEST(MetaScenario, ReplacedReplicasAnswerNoRead) { ExpectPasses("meta-cut-off", 1, 300); }
 TEST(MetaScenario, PredecessorsUnderTheSameAddressesAnswerNoRead) { ExpectPasses("meta-same-addresses", 1, 300); }
+TEST(MetaScenario, LateHeartbeatsDoNotAddUpToAStep) { ExpectPasses("meta-chaos", 24373, 1); }
 TEST(MetaScenario, VersionsExpireOnTime) { ExpectPasses("meta-expiry", 1, 200); }
 
 TEST(MetaScenario, ASeedAlwaysGivesTheSameRun) {
