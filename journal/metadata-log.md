@@ -98,3 +98,47 @@ The simulator had missed it because it bounded read times only after start-up.
 **Found by reading.** A checkpoint inside a protobuf message cannot pass 2 GB, so the catalog now lies outside it. A node
 with the wrong store location would have read it for ever in silence; it now stops when the store lacks slots that its
 peers have had.
+
+## The rules in full
+
+The manual gives these in short.
+
+### Clocks
+
+A slot's timestamp is the highest that a majority's clocks have reached, so one wrong clock cannot move the log. A
+silent replica counts as the last agreed time, gone on by the monotonic clock. If the
+others seem behind and their heartbeats may be old, as after a pause, the proposer waits for new ones. A read
+at a time past the last slot first logs an empty command, and may wait for up to 1 s.
+
+The log's time never goes back. If a majority's clocks fall over 1 s behind it, the proposer logs their lowest reading, since
+commits may then be dated too late. A read by a time that such a commit may have preceded gets `22023`: a time in the
+stretch that comes twice or, if the clocks return into one of over 2 minutes that they skipped, from its start.
+The step may not be logged yet, so such a read first asks the replicas for their clocks, and logs an empty command if in doubt.
+
+### Take-overs
+
+A replica answers only within the logged *read lease* of sending a GET that finds no notice against its set's *term*.
+A take-over leaves that notice, waits out the lease, deletes the old witnesses, and only then logs the next term.
+Under an unchanged address it replaces its predecessor's witness instead, and joins the term after its longest lease.
+
+### One store
+
+A replica that has read the log creates its witness, and then creates it again, which a store with conditional writes
+must refuse. Any other node believes that replica only once it has found the witness in its own store, the replica has
+found a *probe* that the node left there, and the store still has the last slot that the node read. So a mistyped prefix,
+a copy of the store and a node from before a restore all stay out. The replica looks for a probe only if the store still
+has its own last slot. A worker reads no slots, so it checks that `meta/database-id` is still that of its cache.
+
+A replica deletes its other processes' witnesses, which ends them, only once another node's probe has shown that their
+address is its own. It ends if another process answers there.
+
+If that slot is deleted, a checkpoint must come from it. A process proposes in only one history, so the checkpoint does
+if the slot's proposer has proposed that far in it. A manifest lists the last 1,000 such processes, and a restored one none.
+
+A replica goes on checking that the store has its witness, and the seal of its last slot or else that slot's history:
+once a second, before and after it creates a slot, before it deletes or truncates, and before it repeats a call that has
+failed. Otherwise it ends. A check counts for 5 s from when it was asked, so after a pause no write is sent or repeated
+without another. A request that is under way cannot be called back.
+
+While the store takes no writes, nodes with the same URL for it presume that it is the same, and keep trying to prove
+that. This lets reads go on. A replica proposes only with its witness written and a majority proved.
