@@ -12,7 +12,6 @@ constexpr const char* kCheckedRemainder = "checked_remainder";
 constexpr const char* kNumericMultiply = "numeric_multiply";
 constexpr const char* kNumericDivide = "numeric_divide";
 
-constexpr const char* kNumericDivideAsText = "numeric_divide_as_text";
 constexpr const char* kNumericOfFloat = "numeric_of_float";
 constexpr const char* kNumericOfDeviation = "numeric_of_deviation";
 constexpr const char* kRoundHalfEven = "round_half_even";

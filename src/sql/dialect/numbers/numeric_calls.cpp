@@ -104,13 +104,6 @@ void DivideRows(DataChunk& operands, ExpressionState&, Vector& result) {
   });
 }
 
-void DivideRowsAsText(DataChunk& operands, ExpressionState&, Vector& result) {
-  ComputeRows<duckdb::string_t>(operands, result, [&](const ExactColumn& left, const ExactColumn& right, idx_t row) {
-    return duckdb::StringVector::AddString(result,
-                                           ValueOfDecimal(Divide(left.AsShown(row), right.AsShown(row))).ToString());
-  });
-}
-
 int TrustedDigitsOf(const LogicalType& type) {
   return KindOf(type) == Kind::kReal ? std::numeric_limits<float>::digits10 : std::numeric_limits<double>::digits10;
 }
@@ -155,7 +148,6 @@ ScalarFunction Define(const char* name, size_t operands, duckdb::scalar_function
 
 ScalarFunction Product() { return Define(kNumericMultiply, 2, MultiplyRows); }
 ScalarFunction Quotient() { return Define(kNumericDivide, 2, DivideRows); }
-ScalarFunction QuotientAsText() { return Define(kNumericDivideAsText, 2, DivideRowsAsText, LogicalType::VARCHAR); }
 ScalarFunction Conversion() { return Define(kNumericOfFloat, 1, ConvertFloats); }
 ScalarFunction Deviation() { return Define(kNumericOfDeviation, 2, ConvertDeviations); }
 
@@ -175,10 +167,6 @@ Bound BindProduct(Bound left, Bound right, int places) {
 
 Bound BindQuotient(Bound dividend, Bound divisor, int places) {
   return Call(Quotient(), WidestDecimal(places), std::move(dividend), std::move(divisor));
-}
-
-Bound BindQuotientAsText(Bound dividend, Bound divisor) {
-  return Call(QuotientAsText(), LogicalType::VARCHAR, std::move(dividend), std::move(divisor));
 }
 
 Bound BindNumericOfFloat(Bound number, int places) {
@@ -201,8 +189,7 @@ Bound BindNumericOfDeviation(Bound deviation, int places_of_values) {
 }
 
 void AddNumericCalls(Rules& rules) {
-  for (const ScalarFunction& function : {Product(), Quotient(), QuotientAsText(), Conversion(), Deviation()})
-    rules.Add(function);
+  for (const ScalarFunction& function : {Product(), Quotient(), Conversion(), Deviation()}) rules.Add(function);
 }
 
 }  // namespace varve::sql::dialect

@@ -13,9 +13,6 @@ Bound BindNumericOfFloat(Bound number, int places);
 // Of the standard deviation of exact numbers that have so many places.
 Bound BindNumericOfDeviation(Bound deviation, int places_of_values);
 
-// With all the places that PostgreSQL shows.
-Bound BindQuotientAsText(Bound dividend, Bound divisor);
-
 // As a cast to numeric without a precision: a constant keeps the places that it has.
 Bound BindNumericOfFloat(duckdb::ClientContext& connection, Bound number);
 
