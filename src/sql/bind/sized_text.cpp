@@ -100,6 +100,9 @@ class Follower {
     if (const Lengths lengths = NewLengthsOf(op); std::ranges::any_of(lengths, &TextLength::characters)) {
       for (const auto& [column, length] : std::views::zip(op.GetColumnBindings(), lengths)) columns_[column] = length;
     }
+    if (auto* list = dynamic_cast<duckdb::LogicalProjection*>(&op)) NotePadded(op.expressions, list->table_index);
+    if (auto* grouping = dynamic_cast<duckdb::LogicalAggregate*>(&op))
+      NotePadded(grouping->groups, grouping->group_index);
     if (&op == result_ && op.type == LogicalOperatorType::LOGICAL_PROJECTION) {
       for (ExpressionPtr& column : op.expressions) {
         if (!LengthOf(*column)) Pad(column);
@@ -188,6 +191,23 @@ class Follower {
     }
   }
 
+  // Also of a choice between a char(n) and constants, which has no one length.
+  bool IsPadded(Expression& text) const {
+    if (!dialect::IsText(text.return_type)) return false;
+    const auto* column = dynamic_cast<duckdb::BoundColumnRefExpression*>(&text);
+    if (column && padded_.contains(column->binding)) return true;
+    std::vector<ExpressionPtr*> choices = ChoicesOf(text);
+    std::erase_if(choices, [](const ExpressionPtr* choice) { return (*choice)->IsFoldable(); });
+    const auto is_padded = [&](const ExpressionPtr* choice) { return IsPadded(**choice); };
+    return LengthOf(text).is_padded || (!choices.empty() && std::ranges::all_of(choices, is_padded));
+  }
+
+  void NotePadded(const duckdb::vector<ExpressionPtr>& columns, duckdb::idx_t table) {
+    for (size_t i = 0; i < columns.size(); ++i) {
+      if (IsPadded(*columns[i])) padded_.emplace(table, i);
+    }
+  }
+
   // Whether it is taken for a char(n) beside one, as text is not.
   bool YieldsToPadded(Expression& operand) const {
     const TextLength length = LengthOf(operand);
@@ -195,7 +215,7 @@ class Follower {
   }
 
   void CompareAlike(const std::vector<ExpressionPtr*>& operands) const {
-    if (std::ranges::none_of(operands, [&](ExpressionPtr* operand) { return LengthOf(**operand).is_padded; })) return;
+    if (std::ranges::none_of(operands, [&](ExpressionPtr* operand) { return IsPadded(**operand); })) return;
     for (ExpressionPtr* operand : operands) {
       if (YieldsToPadded(**operand)) *operand = BindCall(connection_, "rtrim", std::move(*operand), BindConstant(" "));
     }
@@ -214,8 +234,8 @@ class Follower {
                                                  "ilike_escape", "not_ilike_escape", "prefix", "suffix", "contains",
                                                  "regexp_matches", "pg_check_regex_text"})) {
       Pad(match->children[0]);
-    } else if (AsCall(expression,
-                      {"concat", "concat_ws", "pg_format", "list_value", "row", "struct_pack", "to_json"}) ||
+    } else if (AsCall(expression, {"concat", "concat_ws", "pg_format", "list_value", "row", "struct_pack", "to_json",
+                                   "pg_to_json"}) ||
                (aggregate && aggregate->function.name == "array_agg")) {
       auto& operands = aggregate ? aggregate->children : expression.Cast<duckdb::BoundFunctionExpression>().children;
       for (ExpressionPtr& operand : operands) Pad(operand);
@@ -238,6 +258,7 @@ class Follower {
   duckdb::ClientContext& connection_;
   const LogicalOperator* result_;
   duckdb::column_binding_map_t<TextLength> columns_;
+  duckdb::column_binding_set_t padded_;
   std::map<duckdb::idx_t, Lengths> with_queries_;
   Lengths correlated_;  // Of the outer query's columns that the subquery being visited reads.
 };

@@ -30,3 +30,5 @@ INSERT INTO k (label) VALUES ('abcde');
 SELECT label, flag, flag = 'y' FROM k;
 SELECT code FROM k a WHERE EXISTS (SELECT 1 FROM k WHERE a.code = 'US ' OR label = 'z');
 SELECT code FROM k JOIN (SELECT 'US '::varchar(5) AS other) t ON code = other;
+SELECT coalesce(code, 'none') = 'US  ', CASE WHEN label > '' THEN code ELSE 'x' END IN ('US ', 'x '), to_json(code), json_build_object('c', code) FROM k;
+SELECT n FROM (SELECT coalesce(code, 'none') AS c, count(*) AS n FROM k GROUP BY 1) t WHERE c = 'US  ';
