@@ -126,7 +126,13 @@ BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery&
         pgtypes::WithObjectNames(PromisedType(bound.types[i], described ? &signature->types[i] : nullptr, connection)));
   }
   if (query.asks_catalogs) std::ranges::transform(types, types.begin(), pgtypes::WithOidArrays);
-  if (query.makes_table && query.dialect == Dialect::kPostgres) dialect::ChooseColumnScales(*bound.plan, types);
+  if (query.makes_table && query.dialect == Dialect::kPostgres) {
+    for (size_t i = 0; i < types.size(); ++i) {
+      // As an integer, a column made from NULL would round what is put in it later.
+      if (bound.types[i] == LogicalType::SQLNULL) types[i] = LogicalType::VARCHAR;
+    }
+    dialect::ChooseColumnScales(*bound.plan, types);
+  }
   if (IsSentInPostgres(query)) dialect::FitResult(query.text, bound.names, types);
   const auto scope = DialectScope(connection);
   CastResult(bound, types);

@@ -22,3 +22,8 @@ SELECT count(r), count(r.*), count(DISTINCT h.*), count(*) FROM h LEFT JOIN (SEL
 SELECT v, count(*) FROM h GROUP BY v HAVING v IS NOT NULL;
 SELECT v IS NULL, count(*) FROM h GROUP BY h.v IS NULL;
 SELECT k BETWEEN SYMMETRIC 3 AND 2, k NOT BETWEEN SYMMETRIC 1 AND NULL FROM h;
+CREATE TABLE placeholder AS WITH c AS (SELECT NULL AS b) SELECT NULL AS a, b FROM c;
+INSERT INTO placeholder VALUES (1.5, 'x');
+SELECT * FROM placeholder;
+WITH c AS MATERIALIZED (SELECT a, NULL AS n FROM placeholder) SELECT coalesce(x.n, '07'), y.n, count(y.n), max(x.n) FROM c x LEFT JOIN c y ON x.a = y.a OR x.n = y.n GROUP BY 1, 2;
+WITH c AS (SELECT DISTINCT a, NULL AS n FROM placeholder) SELECT * FROM c x FULL JOIN c y USING (n) UNION SELECT n, n, a FROM c ORDER BY 1, 2, 3;
