@@ -31,7 +31,7 @@ Three things did not fit a rewrite, and went into one patch, under a thread-loca
 ## Which database has which
 
 The default is logged with a database's first lease. Inferring it from the format's number would have changed what old
-logs mean. In `duckdb`, queries of only the catalogs still get PostgreSQL's functions, since the drivers of an upgraded
+logs mean. In `duckdb`, queries of only the catalogs still get [the rules of 0.2.0](bugs/740-catalog-queries-changed-in-old-databases.md), since the drivers of an upgraded
 database go on sending them. Such a query is kept in both readings, and the second is used if a user's table has the name.
 
 ## char(n)

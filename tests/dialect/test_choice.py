@@ -146,6 +146,29 @@ def test_in_duckdb_only_true_queries_of_the_catalogs_are_read_as_drivers_mean_th
 
 
 @pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        ("regexp_matches(datname, 'x')", False),
+        ("substr(datname, -2)", "ve"),
+        (r"regexp_replace(datname, 'a', '\0\0')", "vaarve"),
+        ("string_split(datname, 'r')[-1]", "ve"),
+        ("datname SIMILAR TO 'v.*'", True),
+        ("typeof(avg(1))", "DOUBLE"),
+        ("1 / 0", None),
+        ("7 / 2", 3),
+        ("format('%I', 'A')", '"A"'),
+        ("datname = ANY('{a,varve}')", True),
+        ("(SELECT x FROM unnest([1, NULL]) x ORDER BY x DESC LIMIT 1)", None),
+    ],
+)
+def test_in_duckdb_queries_of_the_catalogs_keep_their_released_answers(cluster, value, expected):
+    with cluster.connect(options=DUCKDB) as connection:
+        statement = f"SELECT {value} AS v FROM pg_catalog.pg_database"
+        connection.execute(f"CREATE OR REPLACE VIEW of_catalog AS {statement}".encode())
+        assert one(connection, statement) == one(connection, "FROM of_catalog") == (expected,)
+
+
+@pytest.mark.parametrize(
     "statement",
     [
         "SELECT i // 2 AS half, count(*) AS n FROM range(4) t(i) GROUP BY ALL ORDER BY ALL",
@@ -160,6 +183,7 @@ def test_in_duckdb_only_true_queries_of_the_catalogs_are_read_as_drivers_mean_th
         "SELECT regexp_replace(x, 'a', 'b') AS a, string_to_array(x, 'a') AS b FROM (SELECT 'xAy' COLLATE NOCASE AS x)",
         "SELECT MAP {1: 'a'}[i] AS a, ('[5,6]'::json)[i] AS b, 'abc'[-i] AS c FROM (SELECT 1 AS i)",
         "PIVOT (SELECT 'x' AS k, 1 AS v) ON k USING sum(v)",
+        "PIVOT (SELECT 'x' AS k, 1.5 AS v) ON k USING avg(v)::text",
         "SELECT unnest({'a': 1, 'b': 2})",
     ],
 )

@@ -15,6 +15,7 @@
 #include "embedded/instance.h"
 #include "sql/dialect/catalog_spellings.h"
 #include "sql/dialect/rewrite.h"
+#include "sql/dialect/rules_for_drivers.h"
 #include "sql/dialect/walk.h"
 #include "sql/pg_catalog/definitions/definitions.h"
 #include "sql/syntax/syntax_tree.h"
@@ -134,8 +135,12 @@ void GiveMeaning(duckdb::SQLStatement& statement, std::string_view text, Dialect
     ResolveCatalogSpellings(statement, text, only_catalogs);
     if (dialect == Dialect::kPostgres) PutCatalogFirst(statement, text);
   }
-  if (dialect == Dialect::kDuckDb && only_catalogs) KeepColumnNames(*QueryOf(statement), IsNamedByItsText);
-  if (dialect == Dialect::kPostgres || only_catalogs) ApplyRules(statement);
+  if (dialect == Dialect::kPostgres) {
+    ApplyRules(statement);
+  } else if (only_catalogs) {
+    KeepColumnNames(*QueryOf(statement), IsNamedByItsText);
+    ApplyRulesForDrivers(statement);
+  }
 }
 
 void ExtendToQueryFunction(duckdb::ClientContext& connection) {

@@ -25,7 +25,7 @@ struct CatalogUse {
 CatalogUse CatalogUseOf(duckdb::SQLStatement& statement, std::string_view text);
 
 // The second step. Drivers write their queries of the catalogs for PostgreSQL, and no user can change those, so a
-// statement that reads `only_catalogs` has PostgreSQL's functions and order in both dialects.
+// statement that reads `only_catalogs` has what they need in both dialects.
 void GiveMeaning(duckdb::SQLStatement& statement, std::string_view text, Dialect dialect, bool only_catalogs);
 
 // Has query('...') read its text in the dialect of the statement or view around it.
