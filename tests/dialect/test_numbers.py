@@ -173,7 +173,7 @@ def test_workers_aggregate_in_kernels(both):
 @pytest.mark.parametrize(
     "value",
     [
-        "avg(id)::text",
+        "max(id / 2.0)::text",
         "greatest(min(id), -0.5)::text",
         "max(id) / 3e25 > 0",
         "floor(ln(1000.0) / ln(10.0))",

@@ -1,11 +1,10 @@
-// NULL sorts as the greatest value, a table's row is NULL if all its columns are, and nullif has PostgreSQL's type.
+// NULL sorts as the greatest value, and a table's row is NULL if all its columns are.
 
 #include "sql/dialect/nulls.h"
 
 #include <duckdb/parser/expression/list.hpp>
 #include <duckdb/planner/expression/list.hpp>
 
-#include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
 #include "sql/dialect/text_output.h"
@@ -49,19 +48,6 @@ Bound ResolveTest(ExpressionType test, duckdb::ClientContext&, Arguments& argume
   return all;
 }
 
-// pg_as_compared(a, b) is a, with the type that it has in a = b. Tools rely on that in n / nullif(m, 0.0).
-Bound ResolveAsCompared(duckdb::ClientContext& connection, Arguments& arguments) {
-  if (arguments.size() != 2) return nullptr;
-  Bound& value = arguments[0];
-  const Kind other = KindOf(arguments[1]);
-  if (IsExact(KindOf(value)) && IsFloat(other)) {
-    CastInPlace(connection, value, duckdb::LogicalType::DOUBLE);
-  } else if (KindOf(value) == Kind::kInteger && other == Kind::kNumeric) {
-    CastInPlace(connection, value, DecimalWith(DigitsOf(value->return_type)));
-  }
-  return std::move(value);
-}
-
 }  // namespace
 
 void OrderNullsInCall(Syntax& expression) {
@@ -82,8 +68,6 @@ void OrderNullsInResult(duckdb::QueryNode& query) {
 void AddNulls(Rules& rules) {
   rules.OnExpression(OrderNullsInCall);
   rules.OnQuery(OrderNullsInResult);
-  rules.Add("pg_as_compared", ResolveAsCompared);
-  rules.AddMacros(R"(CREATE MACRO "pg:nullif"(a, b) AS CASE WHEN a = b THEN NULL ELSE pg_as_compared(a, b) END)");
   rules.OnExpression(TestNameLater);
   for (const auto test : {ExpressionType::OPERATOR_IS_NULL, ExpressionType::OPERATOR_IS_NOT_NULL}) {
     rules.Add(FunctionFor(test), std::bind_front(ResolveTest, test));

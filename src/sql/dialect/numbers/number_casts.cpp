@@ -72,6 +72,19 @@ void BeforeCastToDecimal(ClientContext& connection, Bound& operand, const Logica
   }
 }
 
+// pg_as_compared(a, b) is a, with the type that it has in a = b. Tools rely on that in n / nullif(m, 0.0).
+Bound ResolveAsCompared(ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() != 2) return nullptr;
+  Bound& value = arguments[0];
+  const Kind other = KindOf(arguments[1]);
+  if (IsExact(KindOf(value)) && IsFloat(other)) {
+    CastInPlace(connection, value, LogicalType::DOUBLE);
+  } else if (KindOf(value) == Kind::kInteger && other == Kind::kNumeric) {
+    CastInPlace(connection, value, DecimalWith(DigitsOf(value->return_type)));
+  }
+  return std::move(value);
+}
+
 }  // namespace
 
 void AddNumberCasts(Rules& rules) {
@@ -79,6 +92,8 @@ void AddNumberCasts(Rules& rules) {
   rules.OnExpression(RedirectBareCast);
   rules.OnExpression(ForgetLocation);
   rules.Add(kAsNumeric, ResolveBareCast);
+  rules.Add("pg_as_compared", ResolveAsCompared);
+  rules.AddMacros(R"(CREATE MACRO "pg:nullif"(a, b) AS CASE WHEN a = b THEN NULL ELSE pg_as_compared(a, b) END)");
   rules.OnCast(BeforeCastToDecimal);
   rules.Add(UnroundedFunction());
 }
