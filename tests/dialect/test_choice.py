@@ -185,6 +185,7 @@ def test_in_duckdb_queries_of_the_catalogs_keep_their_released_answers(cluster, 
         "PIVOT (SELECT 'x' AS k, 1 AS v) ON k USING sum(v)",
         "PIVOT (SELECT 'x' AS k, 1.5 AS v) ON k USING avg(v)::text",
         "SELECT unnest({'a': 1, 'b': 2})",
+        "SELECT to_char(NULL, 'YYYY') AS a",
     ],
 )
 def test_what_only_duckdb_accepts_means_the_same_in_both(cluster, statement):

@@ -206,6 +206,7 @@ Bound ResolveToChar(ClientContext& connection, Arguments& arguments) {
   const auto cast = [&](const LogicalType& type) { time = BindCast(connection, std::move(time), type); };
   using enum duckdb::LogicalTypeId;
   const duckdb::LogicalTypeId type = time->return_type.id();
+  if (type == SQLNULL) return BindConstant(duckdb::Value(LogicalType::VARCHAR));
   if (type == TIME) time = SinceMidnight(connection, std::move(time));
   if (type == TIME || type == INTERVAL) return BindCall(connection, kWriteInterval, std::move(arguments));
   if (!std::ranges::contains(std::array{DATE, TIMESTAMP, TIMESTAMP_TZ, TIMESTAMP_MS, TIMESTAMP_SEC, TIMESTAMP_NS},
