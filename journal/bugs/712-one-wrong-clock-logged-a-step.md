@@ -7,4 +7,5 @@
 - **Fix:** a step counts only if it holds however late the heartbeats were, and no slot is proposed while that is in doubt. The
   agreed time starts from the log's last reading.
 - **What that left:** seed 24373, among 14,000 new ones. Drops of under 1 s could add up, so only a step's slot now lowers the reading.
+  Then seed 26167, of five replicas: the agreed time must also rise with each slot.
 - **Tests:** `meta-chaos`, and `OneWrongClockRefusesNoTimeAfterARestartThatOneReplicaMisses`.

@@ -110,6 +110,7 @@ void Replica::Advance() {
 }
 
 void Replica::ApplyNewSlots() {
+  const Timestamp reading_before = last_reading_;
   if (std::optional<Checkpoint> checkpoint = tail_.TakeCheckpoint()) {
     catalog_ = std::move(checkpoint->catalog);
     term_ = std::move(checkpoint->term);
@@ -121,6 +122,7 @@ void Replica::ApplyNewSlots() {
   }
   since_checkpoint_.bytes += tail_.unapplied_bytes();
   while (const auto slot = tail_.TakeSlot(tail_.head())) Apply(*slot);
+  if (IsActive() && last_reading_ != reading_before) peers_.NoteAgreed(clocks_.now, last_reading_);
   // Leases count rounds, so one replica's own pace could close them early.
   if (const Duration agreed(catalog_.settings().round_period_us()); agreed > 0s) round_timer_.SetPeriod(agreed);
 }

@@ -31,6 +31,7 @@ TEST(MetaScenario, ATakeoverLosesNothing) { ExpectPasses("meta-takeover", 1, 300
 TEST(MetaScenario, ReplacedReplicasAnswerNoRead) { ExpectPasses("meta-cut-off", 1, 300); }
 TEST(MetaScenario, PredecessorsUnderTheSameAddressesAnswerNoRead) { ExpectPasses("meta-same-addresses", 1, 300); }
 TEST(MetaScenario, LateHeartbeatsDoNotAddUpToAStep) { ExpectPasses("meta-chaos", 24373, 1); }
+TEST(MetaScenario, SilentReplicasDoNotSeemToBeBehindTheLog) { ExpectPasses("meta-chaos", 26167, 1); }
 TEST(MetaScenario, VersionsExpireOnTime) { ExpectPasses("meta-expiry", 1, 200); }
 
 TEST(MetaScenario, ASeedAlwaysGivesTheSameRun) {
