@@ -9,7 +9,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 from bench.harness.varve_cluster import Usage, Varve, load_missing_tables, new_cluster, watch_usage
-from bench.retail import oracle
+from bench.retail import events, oracle
 from bench.retail.data import WIDE_VIEW, Retailer
 from bench.retail.report import report
 from bench.retail.traffic import Reply, Share
@@ -42,6 +42,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--load-every", type=float, default=1.5)
     add("--correct-every", type=float, default=20)
     add("--change-dimension-every", type=float, default=30)
+    add("--resize", type=events.resize, nargs="+", default=[], metavar="SECOND:WORKERS", help="after the warm-up")
+    add("--kill", type=events.kill, nargs="+", default=[], metavar="SECOND", help="a worker, which is then replaced")
     add("--cold", action="store_true", help="empty the workers' disk caches first")
     add("--checks", type=int, default=520, help="answers to compute anew with DuckDB")
     add("--cores", type=int, default=12, help="the first so many are Varve's, and the others the clients'")
@@ -49,7 +51,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--worker-memory", default="12GB")
     add("--coordinator-memory", default="4GB")
     add("--cache-size", default="24GB")
-    return parser.parse_args()
+    options = parser.parse_args()
+    options.events = sorted(options.resize + options.kill, key=lambda event: event.second)
+    if not all(0 <= event.second < options.seconds for event in options.events):
+        parser.error("--resize and --kill take seconds from 0 to below --seconds")
+    return options
 
 
 def prepare(cluster: Cluster, retailer: Retailer) -> int:
@@ -80,20 +86,24 @@ def run(
     shares = [
         Share(varve, portal, f"{options.seed}-{n}", rate, connections, start, end) for n in range(options.senders)
     ]
+    kinds = {write.kind for write in writes}
     with (
         ProcessPoolExecutor(options.senders, multiprocessing.get_context("spawn")) as senders,
-        ThreadPoolExecutor() as writers,
+        ThreadPoolExecutor(max(len(kinds) + len(options.events), 1)) as chores,
     ):
         sending = [senders.submit(share.send) for share in shares]
         writing = [
-            writers.submit(keep_writing, cluster.connect(), [one for one in writes if one.kind == kind], start, end)
-            for kind in {write.kind for write in writes}
+            chores.submit(keep_writing, cluster.connect(), [one for one in writes if one.kind == kind], start, end)
+            for kind in kinds
         ]
+        happening = [chores.submit(events.bring_about, one, cluster, start + options.warm_up) for one in options.events]
         time.sleep(max(start + options.warm_up - time.monotonic(), 0))
         with watch_usage(cluster) as usage:
             time.sleep(max(end - time.monotonic(), 0))
         for writer in writing:
             writer.result()
+        for event in happening:
+            print(event.result())
         return [reply for sender in sending for reply in sender.result()], usage, start + options.warm_up
 
 
@@ -118,6 +128,7 @@ def main() -> None:
     )
     with tempfile.TemporaryDirectory() as scratch:
         with cluster:
+            cluster.resize(options.workers)  # An earlier run may have left another size.
             portal = Portal(retailer, prepare(cluster, retailer), options.seed)
             if options.setup:
                 cluster.varve("sql", input=options.setup.read_text())

@@ -15,13 +15,30 @@ from bench.retail.users import Portal, Query
 from bench.retail.writes import Write
 
 
-def test_every_shape_is_answered_rightly_beside_the_writes(tmp_path):
-    options = "--lines 2e5 --clients 4 --warm-up 0 --seconds 15 --correct-every 5 --change-dimension-every 3"
-    sizes = "--checks 200 --cores 4 --worker-memory 1GB --coordinator-memory 1GB --cache-size 1GB"
-    command = [sys.executable, "-m", "bench.retail", "--dir", tmp_path, *options.split(), *sizes.split()]
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    """The runs share their data and their cluster's store."""
+    return tmp_path_factory.mktemp("retail")
+
+
+def run_workload(folder, options):
+    common = "--lines 2e5 --clients 4 --senders 2 --warm-up 0 --checks 30"
+    sizes = "--cores 4 --worker-memory 1GB --coordinator-memory 1GB --cache-size 1GB"
+    command = [sys.executable, "-m", "bench.retail", "--dir", folder, *f"{common} {sizes} {options}".split()]
     output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
     assert "were computed anew, and agree" in output
     assert ". 0 failed." in output
+    return output
+
+
+def test_every_shape_is_answered_rightly_beside_the_writes(folder):
+    run_workload(folder, "--seconds 15 --correct-every 5 --change-dimension-every 3 --checks 200")
+
+
+def test_the_warehouse_is_resized_and_loses_a_worker_during_a_run(folder):
+    output = run_workload(folder, "--seconds 4 --resize 0:2 --kill 3")
+    assert "resized to 2 workers" in output
+    assert "killed worker-main-" in output
 
 
 def test_the_queries_are_those_that_earlier_figures_had(tmp_path):
