@@ -51,7 +51,10 @@ def print_alone(
     contest: Contest, peer: Engine, varve: Engine, draw_dashboard: Callable[[random.Random], list[Query]], seed: int
 ) -> None:
     rng = random.Random(f"alone {seed}")
-    tiles = [query for _ in range(TIMES_ALONE) for query in draw_dashboard(rng)]
+    print_ratios(contest, peer, varve, [query for _ in range(TIMES_ALONE) for query in draw_dashboard(rng)])
+
+
+def print_ratios(contest: Contest, peer: Engine, varve: Engine, tiles: list[Query]) -> None:
     theirs, ours = alone(contest, peer, tiles), alone(contest, varve, tiles)
     print("| Query | Varve, ms | Its CPU, ms | DuckDB, ms | Its CPU, ms |\n|---|--:|--:|--:|--:|")
     rows = {f"`{shape}`": (*ours[shape], *theirs[shape]) for shape in sorted(ours, key=lambda s: -ours[s][1])}

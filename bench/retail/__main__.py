@@ -9,7 +9,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 from bench.harness.varve_cluster import Usage, Varve, load_missing_tables, new_cluster, watch_usage
-from bench.retail import events, oracle
+from bench.retail import events, oracle, peer
 from bench.retail.data import WIDE_VIEW, Retailer
 from bench.retail.report import report
 from bench.retail.traffic import Reply, Share
@@ -39,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--seconds", type=float, default=300)
     add("--set", action="append", default=[], help="a session's setting, such as result_reuse=off")
     add("--no-writes", action="store_true")
+    add("--peer", action="store_true", help="DuckDB then takes its turn; without writes, and with result_reuse off")
     add("--load-every", type=float, default=1.5)
     add("--correct-every", type=float, default=20)
     add("--change-dimension-every", type=float, default=30)
@@ -55,6 +56,11 @@ def parse_arguments() -> argparse.Namespace:
     options.events = sorted(options.resize + options.kill, key=lambda event: event.second)
     if not all(0 <= event.second < options.seconds for event in options.events):
         parser.error("--resize and --kill take seconds from 0 to below --seconds")
+    if options.peer:
+        if options.rate or options.events:
+            parser.error("--peer compares calm, closed loops: leave out --rate, --resize and --kill")
+        options.no_writes = True
+        options.set.append("result_reuse=off")
     return options
 
 
@@ -126,24 +132,32 @@ def main() -> None:
         coordinator_memory=options.coordinator_memory,
         cache_size=options.cache_size,
     )
-    with tempfile.TemporaryDirectory() as scratch:
-        with cluster:
-            cluster.resize(options.workers)  # An earlier run may have left another size.
-            portal = Portal(retailer, prepare(cluster, retailer), options.seed)
-            if options.setup:
-                cluster.varve("sql", input=options.setup.read_text())
-            if options.prepare:
-                return
-            if options.cold:
-                cluster.empty_caches()
-            seconds = options.warm_up + options.seconds
-            writes = plan_writes(retailer, {} if options.no_writes else periods, seconds, options.seed, Path(scratch))
-            os.sched_setaffinity(0, cores[options.cores :] or cores)
-            replies, usage, start = run(cluster, portal, writes, options)
-            os.sched_setaffinity(0, cores)
+    with tempfile.TemporaryDirectory() as scratch, cluster:
+        cluster.resize(options.workers)  # An earlier run may have left another size.
+        portal = Portal(retailer, prepare(cluster, retailer), options.seed)
+        if options.setup:
+            cluster.varve("sql", input=options.setup.read_text())
+        if options.prepare:
+            return
+        if options.cold:
+            cluster.empty_caches()
+        seconds = options.warm_up + options.seconds
+        writes = plan_writes(retailer, {} if options.no_writes else periods, seconds, options.seed, Path(scratch))
+        os.sched_setaffinity(0, cores[options.cores :] or cores)
+        replies, usage, start = run(cluster, portal, writes, options)
+        os.sched_setaffinity(0, cores)
+        if not options.peer:
+            cluster.down()  # The oracle needs the memory.
         checked = oracle.check(retailer, writes, replies, options.checks)
-    print(f"{checked} of {len(replies)} answers were computed anew, and agree. All were fresh.")
-    report(replies, writes, usage, start, start + options.seconds)
+        print(f"{checked} of {len(replies)} answers were computed anew, and agree. All were fresh.")
+        period = start, start + options.seconds
+        report(replies, writes, usage, *period)
+        if options.peer:
+            varve, tiles = (
+                Varve(tuple(cluster.dsns), tuple(options.set)),
+                peer.some_of_each_shape(portal, options.seed),
+            )
+            peer.compare(retailer, cluster, varve, cores[: options.cores], replies, period, tiles)
 
 
 if __name__ == "__main__":

@@ -14,7 +14,10 @@ class Resize:
     workers: int
 
     def apply(self, cluster: Cluster) -> str:
-        cluster.resize(self.workers)
+        try:
+            cluster.resize(self.workers)
+        except TimeoutError:  # The run's figures matter all the more.
+            return f"did not reach {self.workers} workers"
         return f"resized to {self.workers} workers"
 
 

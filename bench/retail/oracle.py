@@ -26,11 +26,16 @@ class WrongAnswerError(Exception):
 
 def are_equal(got: Rows, expected: Rows) -> bool:
     def same(a: Any, b: Any) -> bool:  # noqa: ANN401
-        return a == b or (isinstance(b, float) and a is not None and math.isclose(a, b, rel_tol=1e-9))
+        return a == b or (float in (type(a), type(b)) and None not in (a, b) and math.isclose(a, b, rel_tol=1e-9))
 
     return list(map(len, got)) == list(map(len, expected)) and all(
         map(same, itertools.chain(*got), itertools.chain(*expected))
     )
+
+
+def audit_reading(table: str, sql: str) -> str:
+    """DuckDB keeps no versions, so a table stands in for the one that an audit names."""
+    return re.sub(r"sales AS s AT \(VERSION => \d+\)", f"{table} AS s", sql)
 
 
 class Oracle:
@@ -61,7 +66,7 @@ class Oracle:
         rows.insert_into("loaded" if write.kind == "load" else "corrected")
 
     def check(self, reply: Reply) -> None:
-        sql = re.sub(r"sales AS s AT \(VERSION => \d+\)", "first_sales AS s", reply.query.sql)
+        sql = audit_reading("first_sales", reply.query.sql)
         require_equal(reply, self._db.cursor().execute(sql).fetchall())
 
 

@@ -27,6 +27,10 @@ def failures(replies: list[Reply]) -> int:
     return sum(reply.outcome.error is not None for reply in replies)
 
 
+def rate_of(replies: list[Reply], start: float, end: float) -> float:
+    return sum(start <= reply.outcome.done < end and not reply.outcome.error for reply in replies) / (end - start)
+
+
 def line(name: str, replies: list[Reply]) -> str:
     times = ", ".join(f"p{100 * share:.0f} {1000 * latency(replies, share):7.1f} ms" for share in (0.5, 0.99))
     return f"{name:>28}: {len(replies):7} sent, {failures(replies):6} failed, {times}"
@@ -56,7 +60,7 @@ def report(replies: list[Reply], writes: list[Write], usage: Usage, start: float
     for error, count in Counter(reply.outcome.error[:80] for reply in measured if reply.outcome.error).most_common(2):
         print(f"{count} times: {error}")
 
-    rate = sum(start <= reply.outcome.done < end and not reply.outcome.error for reply in replies) / (end - start)
+    rate = rate_of(replies, start, end)
     cpu = ", ".join(f"{role} {1000 * cores / max(rate, 1e-9):.2f}" for role, cores in sorted(usage.cores_used.items()))
     print(f"{sum(usage.cores_used.values()):.1f} cores busy. CPU, in ms a query: {cpu}")
     print(f"Peak memory {usage.peak_memory_bytes / 1e9:.1f} GB; {usage.store_bytes_read / 1e6:.0f} MB from the store")

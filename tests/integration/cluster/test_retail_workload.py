@@ -2,6 +2,7 @@
 
 import hashlib
 import itertools
+import re
 import subprocess
 import sys
 
@@ -39,6 +40,14 @@ def test_the_warehouse_is_resized_and_loses_a_worker_during_a_run(folder):
     output = run_workload(folder, "--seconds 4 --resize 0:2 --kill 3")
     assert "resized to 2 workers" in output
     assert "killed worker-main-" in output
+
+
+def test_duckdb_takes_its_turn_at_the_same_queries(folder):
+    output = run_workload(folder, "--peer --warm-up 0.5 --seconds 2 --checks 5")
+    assert float(re.search(r"rate is (\S+) times DuckDB's", output)[1]) > 0
+    mean, worst = map(float, re.search(r"geometric mean (\S+), worst (\S+)", output).groups())
+    assert mean >= worst
+    assert all(f"| `{shape}` |" in output for shape in (*shapes.SHAPES, "ad hoc", "audit"))
 
 
 def test_the_queries_are_those_that_earlier_figures_had(tmp_path):
