@@ -12,7 +12,7 @@ it then means what it says, or if the manual says plainly what it does not.
 | `ALTER DEFAULT PRIVILEGES` | Refused | A grant on the schema would also open today's tables |
 | `DEFAULT now()` | A short list of clock expressions, which the coordinator evaluates for `COPY` | Any expression: the loader has no session, so no zone or clock of the transaction |
 | `ON COMMIT` | An option of the table, so savepoints and renames need nothing more | A list in the session |
-| `pg_depend` | Stays empty | By its source, dbt would forget the views of a table that it renamed and dropped. Here they follow the name and live on. This was not tried |
+| `pg_depend` | Lists the sources of [tied views](tied-views.md) | Listing those of every view: by its source, dbt would forget the views of a table that it renamed and dropped, though they follow the name and live on |
 
 dbt revokes only grants whose grantor is its own user, and we store no grantor. So whoever may revoke a grant is shown
 as its grantor.

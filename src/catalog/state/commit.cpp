@@ -69,6 +69,10 @@ class LatestState final : public DraftBase {
   std::optional<Fate> FateOf(TableId id) const override { return state_.tables.FateOf(id, version()); }
   std::vector<TableName> Names() const override { return state_.tables.Names(version()); }
 
+  std::vector<TableName> ViewsTiedTo(const pb::TableRef& source) const override {
+    return state_.tables.tied_views().Of(source);
+  }
+
   std::shared_ptr<const Table> Current(const TableName& name) const override {
     const TableHistory* table = state_.tables.Resolve(name, version());
     return table ? table->At(version()) : nullptr;

@@ -10,6 +10,7 @@
 #include "catalog/names.h"
 #include "catalog/tables/definition.h"
 #include "catalog/tables/lineage.h"
+#include "catalog/tables/view_ties.h"
 #include "catalog/tables/warehouses.h"
 
 namespace varve::catalog {
@@ -39,6 +40,8 @@ class Drafter {
         access_(base.users(), write, version_, rules_) {}
 
   void Add(const pb::Operation& operation) {
+    if (!operation.keeps_grants()) UntieLastDropped();
+    is_last_dropped_tied_ = false;
     access_.Authorize(operation);
     if (operation.has_change_user()) {
       access_.ChangeUser(operation.change_user());
@@ -55,8 +58,19 @@ class Drafter {
     AddLabel(draft_.labels, operation.label());
   }
 
+  // Put off in case a replacement comes next, which saves a transaction from listing all objects.
+  void UntieLastDropped() {
+    if (!std::exchange(is_last_dropped_tied_, false)) return;
+    const TableDefinition& dropped = last_dropped_->definition;
+    of_last_dropped_ = Retie(ViewTies::Live(dropped.name), ViewTies::Dropped(dropped.id));
+  }
+
   Draft Finish() && {
     for (TableChange& change : changes_) {
+      if (change.base && !HaveSameSources(change.definition, change.base->definition())) {
+        change.redefined = true;
+        if (change.labels.empty()) change.labels.emplace_back("ALTER VIEW");
+      }
       const bool leaves_no_trace = change.labels.empty() || (change.dropped && !change.base);
       if (!leaves_no_trace) draft_.tables.push_back(std::move(change));
     }
@@ -73,6 +87,8 @@ class Drafter {
       const bool inherits = !operation.has_clone() || IsTemporary(operation.clone().source().schema());
       if (rules_ > 0 && operation.keeps_grants() && inherits && last_dropped_) RequireSameOptions(*last_dropped_);
       access_.OnCreated(created, operation.keeps_grants() ? last_dropped_ : nullptr);
+      if (operation.keeps_grants())
+        ties_.Point(std::exchange(of_last_dropped_, {}), ViewTies::Live(created.definition.name));
       return created;
     }
     TableChange& change = Existing(operation.table());
@@ -192,6 +208,7 @@ class Drafter {
     const auto [known, is_new] = named_.try_emplace(KeyOf(name));
     if (auto table = is_new ? base_.Current(name) : nullptr) {
       known->second = &changes_.emplace_back(std::move(table), version_);
+      ties_.Add(known->second->definition);
     }
     return known->second;
   }
@@ -240,7 +257,31 @@ class Drafter {
     TableChange& change = changes_.emplace_back(nullptr, version_);
     named_[KeyOf(definition.name)] = &change;
     change.definition = std::move(definition);
+    if (base_.is_commit() && IsTied(change.definition)) CheckSources(change.definition);
+    ties_.Add(change.definition);
     return change;
+  }
+
+  // Another write may have renamed or dropped one since the view's query was bound.
+  void CheckSources(TableDefinition& view) {
+    for (pb::TableRef& source : *view.options.mutable_sources()) {
+      if (source.id() != 0) continue;
+      const TableChange* holder = Find(NameOf(source));
+      // It may also be built in, and then the view does not ask for it.
+      if (!holder) source = ViewTies::Dropped(0);
+      if (!holder || !holder->base || holder->base->last_change() <= writer_saw_) continue;
+      const auto seen = base_.Past(holder->definition.id, writer_saw_);
+      if (seen && KeyOf(seen->definition().name) == KeyOf(holder->base->definition().name)) continue;
+      throw Error(sqlstate::kWriteConflict, "another table took the name \"{}\" meanwhile; nothing was committed",
+                  source.name());
+    }
+  }
+
+  ViewTies::Sources Retie(const pb::TableRef& from, const pb::TableRef& to) {
+    for (const TableName& view : base_.ViewsTiedTo(from)) Find(view);
+    ViewTies::Sources sources = ties_.Take(from);
+    ties_.Point(sources, to);
+    return sources;
   }
 
   // The writer may go on to rewrite a clone's files, and a new table has no compactions to undo.
@@ -267,6 +308,7 @@ class Drafter {
     change.Restore(past ? past->files() : FilesAsSeen(*own));
     if (clone.undrop()) {
       change.undrops = clone.source().id();
+      Retie(ViewTies::Dropped(change.undrops), ViewTies::Live(change.definition.name));
       const Lineage* lineage = lineages_.Of(change.undrops);
       access_.OnUndropped(change, lineage ? lineage->holder.id : change.undrops, lineage ? lineage->dropped : kNever);
     }
@@ -284,6 +326,8 @@ class Drafter {
     change.dropped = true;
     change.undrops = 0;
     last_dropped_ = &change;
+    is_last_dropped_tied_ = change.definition.kind != pb::SCHEMA;
+    of_last_dropped_.clear();
   }
 
   // Listed once, since one write may drop thousands of schemas.
@@ -307,8 +351,9 @@ class Drafter {
 
   void Rename(TableChange& change, const TableName& name) {
     named_[KeyOf(change.definition.name)] = nullptr;
-    change.definition.name = FreeName(name, change.definition.kind);
+    const TableName before = std::exchange(change.definition.name, FreeName(name, change.definition.kind));
     named_[KeyOf(name)] = &change;
+    Retie(ViewTies::Live(before), ViewTies::Live(change.definition.name));
     change.redefined = true;
   }
 
@@ -324,6 +369,9 @@ class Drafter {
   const TableChange* last_dropped_ = nullptr;
   std::shared_ptr<const TableChange> before_drop_;  // That one, for a clone that replaces its own source.
   std::shared_ptr<const std::multimap<std::string, TableName>> names_by_schema_;
+  ViewTies ties_;
+  bool is_last_dropped_tied_ = false;
+  ViewTies::Sources of_last_dropped_;  // Its replacement takes these over.
 };
 
 GrowingDraft::GrowingDraft(const pb::Write& write, const DraftBase& base)
@@ -340,10 +388,16 @@ void GrowingDraft::Add(const pb::Operation& operation) {
   drafter_->Add(operation);
 }
 
-// The copy's named_ points into the original, but Finish does not use it.
-Draft GrowingDraft::SoFar() const { return Drafter(*drafter_).Finish(); }
+// The copy's named_ and ties_ point into the original, but Finish does not use them.
+Draft GrowingDraft::SoFar() const {
+  drafter_->UntieLastDropped();
+  return Drafter(*drafter_).Finish();
+}
 
-Draft GrowingDraft::Finish() && { return std::move(*drafter_).Finish(); }
+Draft GrowingDraft::Finish() && {
+  drafter_->UntieLastDropped();
+  return std::move(*drafter_).Finish();
+}
 
 Draft MakeDraft(const pb::Write& write, const DraftBase& base) { return GrowingDraft(write, base).Finish(); }
 

@@ -30,6 +30,7 @@ class DraftBase {
   virtual std::shared_ptr<const Users> users() const = 0;
   virtual std::optional<Fate> FateOf(TableId table) const = 0;
   virtual std::vector<TableName> Names() const = 0;
+  virtual std::vector<TableName> ViewsTiedTo(const pb::TableRef& source) const = 0;
   // Both are null if there is no such table.
   virtual std::shared_ptr<const Table> Current(const TableName& name) const = 0;
   virtual std::shared_ptr<const Table> Past(TableId table, Version at) const = 0;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "catalog/names.h"
+#include "catalog/tables/view_ties.h"
 
 namespace varve::catalog {
 namespace {
@@ -31,8 +32,18 @@ class SnapshotBase final : public DraftBase {
     return names;
   }
 
+  std::vector<TableName> ViewsTiedTo(const pb::TableRef& source) const override {
+    if (!tied_views_) {
+      TiedViews views;
+      for (const TableDefinition& object : snapshot_.ListObjects(snapshot_.now())) views.Add(object);
+      tied_views_ = std::move(views);
+    }
+    return tied_views_->Of(source);
+  }
+
  private:
   Snapshot& snapshot_;
+  mutable std::optional<TiedViews> tied_views_;
 };
 
 // Its present has the staged changes, and its past is that of its base.

@@ -10,6 +10,7 @@
 #include "catalog/tables/leases.h"
 #include "catalog/tables/table_history.h"
 #include "catalog/tables/timeline.h"
+#include "catalog/tables/view_ties.h"
 
 namespace varve::catalog {
 
@@ -39,6 +40,8 @@ class Tables {
   size_t size() const { return tables_.size(); }
   uint64_t definition_bytes() const { return definition_bytes_; }
   const std::map<TableId, TableHistory>& all() const { return tables_; }
+  // At the newest version.
+  const TiedViews& tied_views() const { return tied_views_; }
   const TableHistory* Find(TableId id) const;
   // As Snapshot::FateOf.
   std::optional<Fate> FateOf(TableId id, Version newest) const;
@@ -83,6 +86,7 @@ class Tables {
   uint64_t definition_bytes_ = 0;
   std::map<TableId, TableHistory> tables_;
   std::map<NameKey, std::vector<Binding>> bindings_;
+  TiedViews tied_views_;
   // Bindings that ended by these versions may be gone: of any name, and of those with a hash.
   Version names_known_from_ = 0;
   std::map<uint16_t, Version> hashes_known_from_;

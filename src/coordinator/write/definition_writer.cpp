@@ -216,13 +216,7 @@ void DefinitionWriter::Stage(const sql::DropSchema& statement) {
   if (statement.if_exists && !ExistsAsWritten(transaction_, catalog::NameOfSchema(statement.name), statement.dialect))
     return;
   if (!schema) throw Error(sqlstate::kUndefinedSchema, "schema \"{}\" does not exist", statement.name);
-  std::vector<Operation> operations;
-  for (const TableDefinition& object : transaction_.snapshot()->ListObjects(transaction_.snapshot()->now())) {
-    const bool inside = object.kind != catalog::pb::SCHEMA && Lowercase(object.name.schema) == key;
-    if (inside && statement.cascade) operations.push_back(Drop(object));
-  }
-  operations.push_back(Drop(schema->definition()));
-  transaction_.Stage(std::move(operations));
+  StageDrop(transaction_, schema->definition(), statement.cascade, statement.dialect == sql::Dialect::kPostgres);
 }
 
 void DefinitionWriter::Stage(const sql::ChangeUser& statement) {

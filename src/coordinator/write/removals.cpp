@@ -20,9 +20,8 @@ bool ExistsAsWritten(const Transaction& transaction, const catalog::TableName& n
          (name.schema.empty() || catalog::IsTemporary(own.schema) || own.schema == name.schema);
 }
 
-void StageDrop(Transaction& transaction, const TableDefinition& object, bool cascade) {
-  transaction.Stage({Drop(object)});
-  if (!cascade) return;
+void StageDrop(Transaction& transaction, const TableDefinition& object, bool cascade, bool reaches_views) {
+  if (!cascade) return transaction.Stage({Drop(object)});
   const std::vector<TableDefinition> others = transaction.snapshot()->ListObjects(transaction.snapshot()->now());
   std::multimap<catalog::NameKey, const TableDefinition*> readers;
   for (const TableDefinition& view : others) {
@@ -30,15 +29,26 @@ void StageDrop(Transaction& transaction, const TableDefinition& object, bool cas
   }
   std::vector<catalog::pb::Operation> drops;
   std::set<const TableDefinition*> reached;
-  for (std::vector open = {&object}; !open.empty();) {
+  std::vector<const TableDefinition*> open;
+  const auto reach = [&](const TableDefinition* other) {
+    if (KeyOf(other->name) == KeyOf(object.name) || !reached.insert(other).second) return;
+    drops.push_back(Drop(*other));
+    open.push_back(other);
+  };
+  if (object.kind == catalog::pb::SCHEMA) {
+    for (const TableDefinition& other : others) {
+      if (KeyOf(other.name).first == KeyOf(object.name).first) reach(&other);
+    }
+  } else {
+    drops.push_back(Drop(object));
+    open.push_back(&object);
+  }
+  while (!open.empty()) {
     const auto [first, end] = readers.equal_range(KeyOf(open.back()->name));
     open.pop_back();
-    for (const TableDefinition* view : std::ranges::subrange(first, end) | std::views::values) {
-      if (!reached.insert(view).second) continue;
-      drops.push_back(Drop(*view));
-      open.push_back(view);
-    }
+    if (reaches_views) std::ranges::for_each(std::ranges::subrange(first, end) | std::views::values, reach);
   }
+  if (object.kind == catalog::pb::SCHEMA) drops.push_back(Drop(object));
   transaction.Stage(std::move(drops));
 }
 

@@ -9,8 +9,9 @@ namespace varve::coordinator {
 // Whether DROP ... IF EXISTS finds it. Elsewhere names match in any letter case, but this must drop nothing that
 // PostgreSQL would leave.
 bool ExistsAsWritten(const Transaction& transaction, const catalog::TableName& name, sql::Dialect dialect);
-// With `cascade`, also of the views that read it, at any depth.
-void StageDrop(Transaction& transaction, const catalog::TableDefinition& object, bool cascade);
+// With `cascade`, also of what a schema holds and, with `reaches_views`, of the views that read any of it.
+void StageDrop(Transaction& transaction, const catalog::TableDefinition& object, bool cascade,
+               bool reaches_views = true);
 // Throws 0A000 if another table has a foreign key to it. A key that is not enforced must not cost that table its rows.
 void RefuseCascadeToRows(const Transaction& transaction, const catalog::TableDefinition& table);
 

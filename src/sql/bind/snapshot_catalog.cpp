@@ -15,6 +15,7 @@
 #include "embedded/instance.h"
 #include "sql/bind/snapshot_schema.h"
 #include "sql/bind/table_entries.h"
+#include "sql/bind/view_sources.h"
 #include "sql/search_path.h"
 #include "sql/statement.h"
 
@@ -75,6 +76,9 @@ class SnapshotCatalog : public duckdb::Catalog {
     if (state && state->context.snapshot) {
       const auto schema = embedded::FromDuckDb([&] { return FindSchema(*state, lookup); });
       if (schema) return &EntryOf(*state, *schema);
+      if (IsSchemaOfTiedSource(lookup.GetEntryName())) {
+        return &EntryOf(*state, {.name = catalog::NameOfSchema(lookup.GetEntryName())});
+      }
     }
     if (if_missing == duckdb::OnEntryNotFound::RETURN_NULL) return nullptr;
     embedded::ThrowThroughDuckDb(

@@ -13,6 +13,7 @@
 #include "catalog/names.h"
 #include "embedded/instance.h"
 #include "sql/bind/table_entries.h"
+#include "sql/bind/view_sources.h"
 #include "sql/bind/views.h"
 #include "sql/logical/statement_state.h"
 #include "sql/search_path.h"
@@ -119,12 +120,17 @@ class UserSchema : public ReadOnlySchema {
            : state.default_version();
     // At a later snapshot this look-up would be taken for one of the current version.
     if (at && version == snapshot.version()) state.stability.stable = false;
-    const auto table = snapshot.FindTable({name, lookup.GetEntryName()}, version);
+    const catalog::TableName wanted = NameInCatalog({name, lookup.GetEntryName()}, at);
+    const auto table = snapshot.FindTable(wanted, version);
     if (table) {
       if (table->definition().kind == catalog::pb::VIEW) CountUse(table->definition(), state);
       const auto offset = lookup.GetErrorContext().query_location;
       if (offset.IsValid()) state.schemas_found[{offset.GetIndex(), lookup.GetEntryName()}] = name;
-      return EntryOf(state, table->definition(), version);
+      auto& parent = wanted.schema == name
+                         ? *this
+                         : catalog.GetSchema(connection, duckdb::EntryLookupInfo::SchemaLookup(lookup, wanted.schema))
+                               .Cast<UserSchema>();
+      return parent.EntryOf(state, table->definition(), version);
     }
     // Without AT, the name may also be that of a view in pg_catalog.
     if (!at || IsOnSearchPath(lookup.GetEntryName(), version, connection, snapshot)) return nullptr;

@@ -28,6 +28,7 @@
 
 #include "base/text.h"
 #include "catalog/tables/old_view_sources.h"
+#include "catalog/tables/view_ties.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "sql/bind/snapshot_schema.h"
@@ -151,8 +152,9 @@ unique_ptr<duckdb::ParsedExpression> WithFieldsOf(const pb::ViewSource::Column& 
 
 class RearrangedTable : public duckdb::TableCatalogEntry {
  public:
-  RearrangedTable(TableCatalogEntry& table, duckdb::CreateTableInfo& info, std::vector<Place> places)
-      : TableCatalogEntry(table.catalog, table.schema, info), table_(table), places_(std::move(places)) {}
+  RearrangedTable(TableCatalogEntry& table, duckdb::SchemaCatalogEntry& parent, duckdb::CreateTableInfo& info,
+                  std::vector<Place> places)
+      : TableCatalogEntry(table.catalog, parent, info), table_(table), places_(std::move(places)) {}
 
   const TableCatalogEntry& table() const { return table_; }
 
@@ -182,8 +184,8 @@ class RearrangedTable : public duckdb::TableCatalogEntry {
 
 class RearrangedView : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
  public:
-  RearrangedView(ViewCatalogEntry& view, duckdb::CreateViewInfo& info)
-      : ViewCatalogEntry(view.catalog, view.schema, info), view_(dynamic_cast<ScopedView&>(view)) {}
+  RearrangedView(ViewCatalogEntry& view, duckdb::SchemaCatalogEntry& parent, duckdb::CreateViewInfo& info)
+      : ViewCatalogEntry(view.catalog, parent, info), view_(dynamic_cast<ScopedView&>(view)) {}
 
   bool HasTypes() const override { return false; }
   unique_ptr<duckdb::ViewScope> Enter(ClientContext& connection) override { return view_.Enter(connection); }
@@ -192,9 +194,9 @@ class RearrangedView : public duckdb::ViewCatalogEntry, public duckdb::ScopedVie
   ScopedView& view_;
 };
 
-std::unique_ptr<CatalogEntry> Rearranged(duckdb::TableCatalogEntry& table, const pb::ViewSource& source,
-                                         std::vector<Place> places) {
-  duckdb::CreateTableInfo info(table.schema, table.name);
+std::unique_ptr<CatalogEntry> Rearranged(duckdb::TableCatalogEntry& table, duckdb::SchemaCatalogEntry& parent,
+                                         const pb::ViewSource& source, std::vector<Place> places) {
+  duckdb::CreateTableInfo info(parent, source.name());
   for (const auto& [column, place] : std::views::zip(source.columns(), places)) {
     if (const size_t* position = std::get_if<size_t>(&place)) {
       info.columns.AddColumn(table.GetColumn(duckdb::LogicalIndex(*position)).Copy());
@@ -203,12 +205,12 @@ std::unique_ptr<CatalogEntry> Rearranged(duckdb::TableCatalogEntry& table, const
           {column.name(), LogicalType::BIGINT, Failure(std::get<Gone>(place)), duckdb::TableColumnType::GENERATED});
     }
   }
-  return std::make_unique<RearrangedTable>(table, info, std::move(places));
+  return std::make_unique<RearrangedTable>(table, parent, info, std::move(places));
 }
 
-std::unique_ptr<CatalogEntry> Rearranged(duckdb::ViewCatalogEntry& view, const pb::ViewSource& source,
-                                         const std::vector<Place>& places) {
-  duckdb::CreateViewInfo info(view.schema, view.name);
+std::unique_ptr<CatalogEntry> Rearranged(duckdb::ViewCatalogEntry& view, duckdb::SchemaCatalogEntry& parent,
+                                         const pb::ViewSource& source, const std::vector<Place>& places) {
+  duckdb::CreateViewInfo info(parent, source.name());
   auto whole = make_uniq<duckdb::SubqueryRef>(
       duckdb::unique_ptr_cast<duckdb::SQLStatement, duckdb::SelectStatement>(view.GetQuery().Copy()), view.name);
   whole->column_name_alias = view.names;
@@ -224,14 +226,19 @@ std::unique_ptr<CatalogEntry> Rearranged(duckdb::ViewCatalogEntry& view, const p
   info.aliases = info.names;
   info.query = make_uniq<duckdb::SelectStatement>();
   info.query->node = std::move(select);
-  return std::make_unique<RearrangedView>(view, info);
+  return std::make_unique<RearrangedView>(view, parent, info);
 }
 
+bool IsCalled(const CatalogEntry& entry, const std::string& schema, const std::string& name) {
+  return EqualsIgnoreCase(entry.name, name) && EqualsIgnoreCase(entry.ParentSchema().name, schema);
+}
+
+// Also under the source's name, by which the query may qualify columns.
 CatalogEntry& WithColumnsOf(const pb::ViewSource& source, CatalogEntry& found, ClientContext& connection) {
   const std::vector<Column> today = ColumnsOf(found);
   auto* view = dynamic_cast<duckdb::ViewCatalogEntry*>(&found);
   std::vector<Place> places;
-  bool is_same = std::cmp_equal(today.size(), source.columns_size());
+  bool is_same = std::cmp_equal(today.size(), source.columns_size()) && IsCalled(found, source.schema(), source.name());
   for (const pb::ViewSource::Column& column : source.columns()) {
     places.push_back(PlaceOf(column, source, today, view != nullptr));
     is_same = is_same && places.back() == Place(places.size() - 1) && (!view || column.fields().empty());
@@ -242,8 +249,11 @@ CatalogEntry& WithColumnsOf(const pb::ViewSource& source, CatalogEntry& found, C
   const std::string key = fmt::format("{} {}", fmt::ptr(&found), source.SerializeAsString());
   auto& entry = StatementState::Find(connection)->tables[{kStandInSchema, key, 0}];
   if (entry) return *entry;
-  entry = view ? Rearranged(*view, source, places)
-               : Rearranged(found.Cast<duckdb::TableCatalogEntry>(), source, std::move(places));
+  auto& parent = IsCalled(found, source.schema(), found.name)
+                     ? found.ParentSchema()
+                     : found.ParentCatalog().GetSchema(connection, source.schema());
+  entry = view ? Rearranged(*view, parent, source, places)
+               : Rearranged(found.Cast<duckdb::TableCatalogEntry>(), parent, source, std::move(places));
   return *entry;
 }
 
@@ -283,8 +293,29 @@ class SourcesShown : public duckdb::ViewScope, public duckdb::EarlierView {
 
 class RecordedSources : public SourcesShown {
  public:
-  RecordedSources(ClientContext& connection, const pb::ViewSources& sources, Dialect dialect)
-      : SourcesShown(connection, dialect, sources.has_standard_names()), all_(sources) {}
+  RecordedSources(ClientContext& connection, const pb::ViewSources& sources, const catalog::pb::TableOptions& options,
+                  Dialect dialect)
+      : SourcesShown(connection, dialect, sources.has_standard_names()), all_(sources) {
+    for (const auto& [source, tie] : std::views::zip(sources.sources(), options.sources())) {
+      if (source.is_tied()) ties_[&source] = &tie;
+    }
+  }
+
+  bool HasTiedSourceIn(const std::string& schema) const {
+    return std::ranges::any_of(ties_, [&](const auto& tie) { return EqualsIgnoreCase(tie.first->schema(), schema); });
+  }
+
+  catalog::TableName NameInCatalog(const catalog::TableName& written, At at) const {
+    if (ties_.empty()) return written;
+    const pb::ViewSource* source = Nearest(VersionRead(connection_, at), [&](const pb::ViewSource& one) {
+      return !one.columns().empty() && catalog::KeyOf({one.schema(), one.name()}) == catalog::KeyOf(written);
+    });
+    if (!ties_.contains(source)) return written;
+    if (!catalog::IsDropped(*ties_.at(source))) return NameOf(*source);
+    throw Error(sqlstate::kUndefinedTable,
+                "a view reads \"{}\", which was dropped; undrop that, or create the view again",
+                catalog::DisplayName(written));
+  }
 
   std::string SchemaAt(const std::string& name, catalog::Version at) const override {
     const pb::ViewSource* source =
@@ -294,13 +325,19 @@ class RecordedSources : public SourcesShown {
 
   CatalogEntry& Present(CatalogEntry& found, bool, At at) override {
     const pb::ViewSource* source = Nearest(VersionRead(connection_, at), [&](const pb::ViewSource& one) {
-      return !one.columns().empty() && EqualsIgnoreCase(one.name(), found.name) &&
-             EqualsIgnoreCase(one.schema(), found.ParentSchema().name);
+      const auto [schema, name] = NameOf(one);
+      return !one.columns().empty() && IsCalled(found, schema, name);
     });
     return source ? WithColumnsOf(*source, found, connection_) : found;
   }
 
  private:
+  catalog::TableName NameOf(const pb::ViewSource& source) const {
+    const auto tie = ties_.find(&source);
+    if (tie == ties_.end()) return {source.schema(), source.name()};
+    return {tie->second->schema(), tie->second->name()};
+  }
+
   // A query may read one table at several versions. This is the last not after `at`, or else the first.
   const pb::ViewSource* Nearest(catalog::Version at, const std::function<bool(const pb::ViewSource&)>& fits) const {
     const auto distance = [at](const pb::ViewSource& source) {
@@ -314,6 +351,7 @@ class RecordedSources : public SourcesShown {
   }
 
   const pb::ViewSources& all_;
+  std::map<const pb::ViewSource*, const catalog::pb::TableRef*> ties_;
 };
 
 class InferredSources : public SourcesShown {
@@ -347,6 +385,7 @@ class InferredSources : public SourcesShown {
                              return !FieldsOf(column.type).empty();
                            });
     pb::ViewSource source;
+    source.set_schema(found.ParentSchema().name);
     source.set_name(found.name);
     for (const catalog::pb::Column& column :
          known_->ColumnsOf({found.ParentSchema().name, found.name}, *created_, version)) {
@@ -461,8 +500,9 @@ void SourceRecorder::Note(const pb::ViewSource& source) {
   if (!std::ranges::contains(found_.sources(), bytes(source), bytes)) *found_.add_sources() = source;
 }
 
-unique_ptr<duckdb::ViewScope> ShowSources(ClientContext& connection, const pb::ViewSources& sources, Dialect dialect) {
-  return make_uniq<RecordedSources>(connection, sources, dialect);
+unique_ptr<duckdb::ViewScope> ShowSources(ClientContext& connection, const pb::ViewSources& sources,
+                                          const catalog::pb::TableOptions& options, Dialect dialect) {
+  return make_uniq<RecordedSources>(connection, sources, options, dialect);
 }
 
 unique_ptr<duckdb::ViewScope> ShowSources(ClientContext& connection, OldView view) {
@@ -472,6 +512,16 @@ unique_ptr<duckdb::ViewScope> ShowSources(ClientContext& connection, OldView vie
 }
 
 bool IsBindingOldView() { return dynamic_cast<InferredSources*>(duckdb::ViewScope::Current()) != nullptr; }
+
+catalog::TableName NameInCatalog(const catalog::TableName& written, At at) {
+  const auto* view = dynamic_cast<RecordedSources*>(duckdb::ViewScope::Current());
+  return view ? view->NameInCatalog(written, at) : written;
+}
+
+bool IsSchemaOfTiedSource(const std::string& schema) {
+  const auto* view = dynamic_cast<RecordedSources*>(duckdb::ViewScope::Current());
+  return view != nullptr && view->HasTiedSourceIn(schema);
+}
 
 std::vector<std::string> SchemasToTry(ClientContext& connection, const std::string& table, catalog::Version at) {
   const auto* shown = dynamic_cast<SourcesShown*>(duckdb::ViewScope::Current());

@@ -39,9 +39,9 @@ class SourceRecorder : public duckdb::ViewScope {
   std::optional<pb::ViewSource> unbound_view_;
 };
 
-// Shows queries those sources, and has them bound in that dialect, while it lives.
+// Shows queries those sources, and has them bound in that dialect, while it lives. `options` are the view's.
 duckdb::unique_ptr<duckdb::ViewScope> ShowSources(duckdb::ClientContext& connection, const pb::ViewSources& sources,
-                                                  Dialect dialect);
+                                                  const catalog::pb::TableOptions& options, Dialect dialect);
 
 // A view of a release before 0.2.0, which recorded no sources.
 struct OldView {
@@ -54,6 +54,12 @@ struct OldView {
 // Shows its query what the catalog knows of them instead.
 duckdb::unique_ptr<duckdb::ViewScope> ShowSources(duckdb::ClientContext& connection, OldView view);
 bool IsBindingOldView();
+
+// What the table that the query being bound calls `written` is called in the catalog. Throws 42P01 if the query is a
+// view's whose table was dropped.
+catalog::TableName NameInCatalog(const catalog::TableName& written, duckdb::optional_ptr<duckdb::BoundAtClause> at);
+// Whether the query being bound finds a table through this schema even if the schema is gone.
+bool IsSchemaOfTiedSource(const std::string& schema);
 
 // For a function that looks a table up by itself: the schemas to try for a name without one, and what it then found.
 std::vector<std::string> SchemasToTry(duckdb::ClientContext& connection, const std::string& table, catalog::Version at);

@@ -15,6 +15,7 @@
 #include <absl/strings/strip.h>
 #include <fmt/ranges.h>
 
+#include "catalog/tables/view_ties.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "sql/bind/bound_query.h"
@@ -27,6 +28,7 @@
 #include "sql/logical/statement_state.h"
 #include "sql/syntax/parsed_query.h"
 #include "sql/syntax/syntax_tree.h"
+#include "sql/syntax/tokens.h"
 
 namespace varve::sql {
 namespace {
@@ -38,9 +40,14 @@ constexpr std::string_view kPostgresMark = "-- dialect postgres\n";
 constexpr std::string_view kSourcesMark = "-- sources ";
 
 std::string Quoted(const std::string& name) { return duckdb::KeywordHelper::WriteOptionallyQuoted(name); }
+std::string QuotedWithCase(const std::string& name) {
+  return duckdb::KeywordHelper::WriteOptionallyQuoted(name, '"', /*allow_caps=*/false);
+}
 
 struct StoredView {
-  explicit StoredView(std::string_view stored) {
+  explicit StoredView(const catalog::TableDefinition& view) {
+    std::string_view stored = view.view_query;
+    if (catalog::IsTied(view)) stored.remove_prefix(catalog::kTiedMark.size());
     auto [first_line, rest] =
         std::pair<std::string_view, std::string_view>(absl::StrSplit(stored, absl::MaxSplits('\n', 1)));
     if ((rest.starts_with(kDuckDbMark) || rest.starts_with(kPostgresMark)) &&
@@ -67,7 +74,7 @@ struct StoredView {
 class ViewEntry : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
  public:
   ViewEntry(duckdb::SchemaCatalogEntry& parent, duckdb::CreateViewInfo& info, const catalog::TableDefinition& view)
-      : ViewCatalogEntry(parent.catalog, parent, info), stored_(view.view_query), id_(view.id) {
+      : ViewCatalogEntry(parent.catalog, parent, info), stored_(view), options_(view.options), id_(view.id) {
     oid = kFirstTableOid + view.id;
   }
 
@@ -82,7 +89,7 @@ class ViewEntry : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
   std::string ToSQL() const override { return fmt::format("CREATE VIEW {} AS {}", Quoted(name), sql); }
 
   duckdb::unique_ptr<duckdb::ViewScope> Enter(duckdb::ClientContext& connection) override {
-    if (stored_.has_sources) return ShowSources(connection, stored_.sources, stored_.dialect);
+    if (stored_.has_sources) return ShowSources(connection, stored_.sources, options_, stored_.dialect);
     GetQuery();
     return ShowSources(connection,
                        OldView{id_, {schema.name, name}, Stars(*query).may_spread_structs, !stored_.has_dialect_mark});
@@ -105,6 +112,7 @@ class ViewEntry : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
   }
 
   const StoredView stored_;
+  const catalog::pb::TableOptions options_;
   const catalog::TableId id_;
 };
 
@@ -121,6 +129,46 @@ std::map<size_t, std::string> SchemasFound(std::string_view text, duckdb::SQLSta
     if (offset < text.size() && text[offset] != '\'') schemas[offset] = found->second;
   }}.Visit(copy);
   return schemas;
+}
+
+// Of the name, perhaps with dots, that starts at `start`. 0 if none does.
+size_t LengthOfName(std::span<const Token> tokens, const char* start) {
+  auto last = std::ranges::lower_bound(tokens, start, {}, [](const Token& token) { return token.text.data(); });
+  if (last == tokens.end() || last->text.data() != start || last->kind == Token::Kind::kString) return 0;
+  while (tokens.end() - last > 2 && last[1].text == ".") last += 2;
+  size_t length = last->text.size();
+  if (last->kind == Token::Kind::kQuotedName) {
+    // Its token includes the comments after it.
+    length = last->text.find('"');
+    while (last->text.substr(length).starts_with('"')) length = last->text.find('"', length + 1) + 1;
+  }
+  return last->text.data() + length - start;
+}
+
+// Ties the stored tables and views that are read in the present. The offsets of mentions are in `text`.
+void TieSources(pb::ViewSources& all, std::string_view text, duckdb::SQLStatement& copy, const StatementState& state) {
+  std::map<catalog::NameKey, int> places;
+  for (int place = 0; place < all.sources_size(); ++place) {
+    pb::ViewSource& source = *all.mutable_sources(place);
+    source.set_is_tied(!source.columns().empty() && source.version() > state.context.snapshot->version());
+    if (source.is_tied()) places[catalog::KeyOf({source.schema(), source.name()})] = place;
+  }
+  const std::vector<Token> tokens = Tokenize(text);
+  SyntaxVisitor{.table = [&](duckdb::TableRef& table) {
+    const auto* named = dynamic_cast<duckdb::BaseTableRef*>(&table);
+    if (named == nullptr || named->at_clause || !table.query_location.IsValid()) return;
+    const size_t offset = table.query_location.GetIndex();
+    const auto schema = state.schemas_found.find({offset, named->table_name});
+    if (schema == state.schemas_found.end() || offset >= text.size()) return;
+    const auto place = places.find(catalog::KeyOf({schema->second, named->table_name}));
+    const size_t length = LengthOfName(tokens, &text[offset]);
+    if (place == places.end() || length == 0) return;
+    pb::ViewSources::Mention& mention = *all.add_mentions();
+    mention.set_offset(offset);
+    mention.set_length(length);
+    mention.set_source(place->second);
+    mention.set_has_alias(!table.alias.empty());
+  }}.Visit(copy);
 }
 
 catalog::pb::TableOptions RetainedWith(const pb::ViewSources& sources, const StatementState& state) {
@@ -177,7 +225,11 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
     shown.set_offset(before.size() + offset - stripped);
     shown.set_schema(schema);
   }
-  return {fmt::format("{}{}\n{}{}{}{}", kSourcesMark, absl::Base64Escape(sources.SerializeAsString()),
+  const bool is_tied = query.dialect == Dialect::kPostgres && !sources.sources().empty();
+  if (is_tied) TieSources(sources, query.text, *copy, *StatementState::Find(connection));
+  for (auto& mention : *sources.mutable_mentions()) mention.set_offset(before.size() + mention.offset() - stripped);
+  return {fmt::format("{}{}{}\n{}{}{}{}", is_tied ? catalog::kTiedMark : "", kSourcesMark,
+                      absl::Base64Escape(sources.SerializeAsString()),
                       query.dialect == Dialect::kPostgres ? kPostgresMark : kDuckDbMark, before, text,
                       stars.any ? "\n)" : ""),
           embedded::MakeColumns(names, bound.types, StatementState::Find(connection)->result_lengths),
@@ -185,9 +237,23 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
 }
 
 std::string QueryOfView(const catalog::TableDefinition& view) {
-  StoredView stored(view.view_query);
-  for (const auto& shown : stored.sources.shown_schemas())
-    stored.query.insert(shown.offset(), Quoted(shown.schema()) + ".");
+  StoredView stored(view);
+  struct Edit {
+    size_t replaced = 0;
+    std::string text;
+  };
+  std::map<size_t, Edit, std::greater<>> edits;
+  for (const auto& shown : stored.sources.shown_schemas()) edits[shown.offset()] = {0, Quoted(shown.schema()) + "."};
+  for (const auto& mention : stored.sources.mentions()) {
+    const pb::ViewSource& written = stored.sources.sources().at(static_cast<int>(mention.source()));
+    const catalog::pb::TableRef& now = view.options.sources().at(static_cast<int>(mention.source()));
+    if (catalog::IsDropped(now) || (now.schema() == written.schema() && now.name() == written.name())) continue;
+    const bool needs_alias = !mention.has_alias() && now.name() != written.name();
+    edits[mention.offset()] = {mention.length(),
+                               fmt::format("{}.{}{}", QuotedWithCase(now.schema()), QuotedWithCase(now.name()),
+                                           needs_alias ? " AS " + QuotedWithCase(written.name()) : "")};
+  }
+  for (const auto& [offset, edit] : edits) stored.query.replace(offset, edit.replaced, edit.text);
   return std::move(stored.query);
 }
 

@@ -5,6 +5,7 @@
 #include <generator>
 
 #include "base/text.h"
+#include "catalog/tables/view_ties.h"
 #include "embedded/column_default.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
@@ -67,6 +68,21 @@ Rows Columns(ClientContext* connection) {
                    Value::BOOLEAN(column.not_null()),
                    DefaultText(column)};
     }
+  }
+}
+
+// A view with itself and, if it is tied, with its sources. Tools expect it to go with those through a rename and a
+// drop.
+Rows Dependencies(ClientContext* connection) {
+  const Objects& objects = Objects::Of(*connection);
+  for (const auto& [oid, relation] : objects.relations) {
+    if (relation.definition->kind != catalog::pb::VIEW) continue;
+    std::set<Oid> sources = {oid};
+    for (const catalog::pb::TableRef& source : relation.definition->options.sources()) {
+      if (!catalog::IsTied(*relation.definition) || source.id() != 0) continue;
+      sources.insert(objects.FindRelation(source.schema(), source.name()).value_or(oid));
+    }
+    for (const Oid source : sources) co_yield Row{Number(oid), Number(source)};
   }
 }
 
@@ -224,6 +240,7 @@ const std::vector<Listing>& Listings() {
       {"columns", Columns,
        "STRUCT(relation oid, name text, number int2, typid oid, modifier int4, not_null bool, "
        "default_sql text)"},
+      {"dependencies", Dependencies, "STRUCT(reader oid, source oid)"},
       {"types", Types,
        "STRUCT(oid oid, name text, length int2, category text, element oid, array_type oid, stem text)"},
       {"functions", Functions, "STRUCT(oid oid, name text)"},

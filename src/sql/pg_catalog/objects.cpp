@@ -22,6 +22,7 @@ namespace varve::sql::pg {
 namespace {
 
 constexpr Oid kAdminOid = 10;
+constexpr Oid kRuleCatalog = 2618;
 constexpr Oid kFirstBuiltInOid = 12'000;
 constexpr Oid kFirstUncommittedOid = 400'000'000;
 constexpr Oid kFirstKeyOid = 2 * kFirstUncommittedOid + 1'000'000;
@@ -105,7 +106,8 @@ void Objects::AddBuiltIn(duckdb::ClientContext& connection) {
     auto& table = built_in_.emplace_back(catalog::TableDefinition{.name = {kSystemSchema, system.name}});
     for (const auto& [name, type] : system.columns) AddColumn(table, name, type);
   }
-  static const std::map<std::string, Oid> fixed = {{"pg_class", kClassCatalog}, {"pg_namespace", kSchemaCatalog}};
+  static const std::map<std::string, Oid> fixed = {
+      {"pg_class", kClassCatalog}, {"pg_namespace", kSchemaCatalog}, {"pg_rewrite", kRuleCatalog}};
   for (const auto& table : built_in_) {
     AddRelation(Lookup(fixed, table.name.name).value_or(kFirstBuiltInOid + relations.size()), table, true);
   }

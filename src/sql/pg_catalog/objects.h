@@ -50,6 +50,8 @@ class Objects {
   std::optional<Oid> FindSchema(const std::string& name) const;
   std::optional<Oid> FindRelation(const std::string& name) const;
   std::optional<Oid> FindRole(const std::string& name) const;
+  // By names as they are stored.
+  std::optional<Oid> FindRelation(const std::string& schema, const std::string& name) const;
   // Whether its name finds it without a schema.
   bool IsVisible(const Relation& relation) const;
   // As in SQL, with its schema if it needs that.
@@ -73,7 +75,6 @@ class Objects {
   void AddIndex(Oid oid, const Key& key);
   void AddRoles();
   void AddRelation(Oid oid, const catalog::TableDefinition& definition, bool built_in);
-  std::optional<Oid> FindRelation(const std::string& schema, const std::string& name) const;
 
   std::deque<catalog::TableDefinition> built_in_;
   std::deque<catalog::TableDefinition> indexes_;

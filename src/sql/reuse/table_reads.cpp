@@ -5,6 +5,7 @@
 #include "base/crypto.h"
 #include "base/error.h"
 #include "catalog/tables/definition.h"
+#include "catalog/tables/view_ties.h"
 #include "sql/reuse/coarse_bounds.h"
 
 namespace varve::sql {
@@ -22,7 +23,8 @@ std::string DigestOf(const std::vector<catalog::LiveFile>& files) {
 }
 
 bool AreAlike(const TableDefinition& a, const TableDefinition& b) {
-  return a.id == b.id && a.view_query == b.view_query && std::ranges::equal(a.columns, b.columns, catalog::SameColumn);
+  return a.id == b.id && a.view_query == b.view_query && catalog::HaveSameSources(a, b) &&
+         std::ranges::equal(a.columns, b.columns, catalog::SameColumn);
 }
 
 // The number of distinct values is only ever an estimate.

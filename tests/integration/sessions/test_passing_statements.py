@@ -61,18 +61,6 @@ def test_cascade_drops_views_in_postgres_dialect(db, dialect, left):
     assert answer(db, "SELECT list(viewname ORDER BY viewname) FROM pg_views WHERE schemaname = 's'") == [(left,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="663: a view follows names, not tables")
-def test_a_view_follows_its_renamed_table(db):
-    db.execute("CREATE VIEW v AS FROM t; ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT 2 AS a")
-    assert rows(db, "v") == [(1,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="663: a view follows names, not tables")
-def test_the_catalogs_list_what_a_view_depends_on(db):
-    db.execute("CREATE VIEW v AS FROM t")
-    assert answer(db, "FROM pg_depend WHERE refobjid = 't'::regclass")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="664: a varchar without a length is listed as text")
 def test_a_bare_varchar_keeps_its_name(db):
     db.execute("ALTER TABLE t ADD bare VARCHAR")

@@ -3,6 +3,7 @@
 
 #include "catalog/files/index_node.h"
 #include "catalog/limits.h"
+#include "catalog/tables/view_ties.h"
 #include "writes.h"
 
 namespace varve::catalog {
@@ -38,6 +39,22 @@ TEST_F(RetentionTest, AVersionAgesFromItsReplacement) {
 }
 
 // A round that looked at each pair of them would take minutes and gigabytes.
+TEST_F(RetentionTest, AViewStaysTiedAfterARestart) {
+  pb::Operation view = Create("v");
+  view.mutable_create_table()->set_kind(pb::VIEW);
+  view.mutable_create_table()->set_view_query(std::string(kTiedMark) + "FROM t");
+  *view.mutable_create_table()->mutable_options()->add_sources() = ViewTies::Live({.name = "t"});
+  pb::Write write = WriteOf({view});
+  write.set_base_version(db.Pin()->version());
+  db.Commit(write);
+  db.Age(2h);
+  db.RestartFromCheckpoint();
+  pb::Operation rename = On("t", 1, "RENAME");
+  rename.mutable_rename()->set_name("u");
+  const Version renamed = db.Commit(WriteOf({rename}));
+  EXPECT_EQ(db.Pin()->FindTable({.name = "v"}, renamed)->definition().options.sources(0).name(), "u");
+}
+
 TEST_F(RetentionTest, ManyViewsKeepTheirPastWithAViewThatIsOftenReplaced) {
   constexpr int kMany = 30'000;
   const auto view = [](const std::string& name, const std::string& source) {

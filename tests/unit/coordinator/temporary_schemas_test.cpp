@@ -60,6 +60,7 @@ TEST_F(Absences, AreForgottenWhenTheCoordinatorReturns) {
 class EmptySchemas : public catalog::DraftBase {
  public:
   catalog::Version version() const override { return 1; }
+  std::vector<catalog::TableName> ViewsTiedTo(const catalog::pb::TableRef&) const override { return {}; }
   bool is_commit() const override { return true; }
   std::vector<catalog::pb::Warehouse> Warehouses() const override { return {}; }
   std::shared_ptr<const catalog::Users> users() const override { return std::make_shared<catalog::Users>(); }

@@ -171,6 +171,10 @@ CREATE VIEW pg_auth_members AS SELECT 0::oid AS oid, roleid, member, 10::oid AS 
   true AS inherit_option, false AS set_option FROM varve_catalog('memberships');
 CREATE VIEW pg_attrdef AS SELECT 0::oid AS oid, relation AS adrelid, number AS adnum, default_sql AS adbin
   FROM varve_catalog('columns') WHERE default_sql IS NOT NULL;
+CREATE VIEW pg_rewrite AS SELECT reader AS oid, '_RETURN' AS rulename, reader AS ev_class, '1' AS ev_type,
+  'O' AS ev_enabled, true AS is_instead FROM varve_catalog('dependencies') WHERE reader = source;
+CREATE VIEW pg_depend AS SELECT 2618::oid AS classid, reader AS objid, 0 AS objsubid, 1259::oid AS refclassid,
+  source AS refobjid, 0 AS refobjsubid, if(reader = source, 'i', 'n') AS deptype FROM varve_catalog('dependencies');
 CREATE VIEW pg_description AS FROM varve_catalog('comments');
 CREATE VIEW pg_database AS SELECT 5::oid AS oid, 'varve' AS datname, 10::oid AS datdba, 6 AS encoding,
   'c' AS datlocprovider, false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 1663::oid AS dattablespace,
@@ -286,7 +290,6 @@ constexpr auto kEmptyTables = std::to_array<std::pair<const char*, const char*>>
     {"pg_collation", "oid oid, collname text, collnamespace collowner oid, collprovider text, collencoding int4"},
     {"pg_conversion", "oid oid, conname text, conforencoding contoencoding int4"},
     {"pg_default_acl", "oid defaclrole defaclnamespace oid, defaclobjtype text, defaclacl text[]"},
-    {"pg_depend", "classid objid oid, objsubid int4, refclassid refobjid oid, refobjsubid int4, deptype text"},
     {"pg_enum", "oid enumtypid oid, enumsortorder float4, enumlabel text"},
     {"pg_event_trigger", "oid oid, evtname evtevent text, evtowner evtfoid oid, evtenabled text"},
     {"pg_extension",
@@ -308,7 +311,6 @@ constexpr auto kEmptyTables = std::to_array<std::pair<const char*, const char*>>
     {"pg_publication_namespace", "oid pnpubid pnnspid oid"},
     {"pg_publication_rel", "oid prpubid prrelid oid, prqual text, prattrs int2[]"},
     {"pg_range", "rngtypid rngsubtype rngmultitypid oid"},
-    {"pg_rewrite", "oid oid, rulename text, ev_class oid, ev_type ev_enabled text, is_instead bool"},
     {"pg_sequence", "seqrelid seqtypid oid, seqstart seqincrement seqmax seqmin seqcache int8, seqcycle bool"},
     {"pg_sequences",
      "schemaname sequencename sequenceowner data_type text, start_value min_value max_value increment_by last_value "

@@ -1,0 +1,74 @@
+#include "catalog/tables/view_ties.h"
+
+#include <algorithm>
+
+namespace varve::catalog {
+
+pb::TableRef ViewTies::Live(const TableName& name) {
+  pb::TableRef source;
+  source.set_schema(name.schema);
+  source.set_name(name.name);
+  return source;
+}
+
+pb::TableRef ViewTies::Dropped(TableId id) {
+  pb::TableRef source;
+  source.set_id(id);
+  return source;
+}
+
+ViewTies::Key ViewTies::KeyFor(const pb::TableRef& source) {
+  return {KeyOf({source.schema(), source.name()}), source.id()};
+}
+
+void ViewTies::Add(TableDefinition& object) {
+  if (!IsTied(object)) return;
+  for (pb::TableRef& source : *object.options.mutable_sources()) sources_[KeyFor(source)].push_back(&source);
+}
+
+ViewTies::Sources ViewTies::Take(const pb::TableRef& source) {
+  const Key key = KeyFor(source);
+  auto found = sources_.extract(key);
+  if (!found) return {};
+  // Those of a replaced table were pointed elsewhere without being taken.
+  std::erase_if(found.mapped(), [&](const pb::TableRef* one) { return KeyFor(*one) != key; });
+  return std::move(found.mapped());
+}
+
+void ViewTies::Point(const Sources& sources, const pb::TableRef& to) {
+  for (pb::TableRef* source : sources) {
+    *source = to;
+    sources_[KeyFor(to)].push_back(source);
+  }
+}
+
+void TiedViews::Add(const TableDefinition& object) {
+  if (!IsTied(object)) return;
+  for (const pb::TableRef& source : object.options.sources())
+    views_.emplace(ViewTies::KeyFor(source), KeyOf(object.name), object.id);
+}
+
+void TiedViews::Remove(const TableDefinition& object) {
+  if (!IsTied(object)) return;
+  for (const pb::TableRef& source : object.options.sources())
+    views_.erase({ViewTies::KeyFor(source), KeyOf(object.name), object.id});
+}
+
+std::vector<TableName> TiedViews::Of(const pb::TableRef& source) const {
+  const ViewTies::Key key = ViewTies::KeyFor(source);
+  std::vector<TableName> names;
+  for (const auto& [read, name, id] : std::ranges::subrange(views_.lower_bound({key, {}, 0}), views_.end())) {
+    if (read != key) break;
+    names.push_back({name.first, name.second});
+  }
+  return names;
+}
+
+bool HaveSameSources(const TableDefinition& a, const TableDefinition& b) {
+  const auto parts = [](const pb::TableRef& source) {
+    return std::tuple(std::string_view(source.schema()), std::string_view(source.name()), source.id());
+  };
+  return std::ranges::equal(a.options.sources(), b.options.sources(), {}, parts, parts);
+}
+
+}  // namespace varve::catalog

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "catalog/names.h"
+#include "catalog/snapshot.h"
+
+// A tied view keeps its tables and views as PostgreSQL's does: each write that renames or drops one also changes the
+// view's `options.sources`. So they say at every version what the sources are called, whatever the query calls them.
+namespace varve::catalog {
+
+// Starts the stored query of a tied view.
+inline constexpr std::string_view kTiedMark = "-- tied to its sources\n";
+
+inline bool IsTied(const TableDefinition& view) {
+  return !view.options.sources().empty() && view.view_query.starts_with(kTiedMark);
+}
+
+// A dropped source has no name, so that no other table is taken for it. UNDROP finds it by its ID.
+inline bool IsDropped(const pb::TableRef& source) { return source.name().empty(); }
+
+// The sources of the tied views that a write has come across.
+class ViewTies {
+ public:
+  using Key = std::pair<NameKey, TableId>;
+  using Sources = std::vector<pb::TableRef*>;
+
+  static pb::TableRef Live(const TableName& name);
+  static pb::TableRef Dropped(TableId id);
+  static Key KeyFor(const pb::TableRef& source);
+
+  // Its sources are changed in place from now on, so they must stay where they are.
+  void Add(TableDefinition& object);
+  // These are forgotten until they are given to Point.
+  Sources Take(const pb::TableRef& source);
+  void Point(const Sources& sources, const pb::TableRef& to);
+
+ private:
+  std::map<Key, Sources> sources_;
+};
+
+// Finds the tied views of a source.
+class TiedViews {
+ public:
+  // Both pass over what is no tied view.
+  void Add(const TableDefinition& object);
+  void Remove(const TableDefinition& object);
+  std::vector<TableName> Of(const pb::TableRef& source) const;
+
+ private:
+  std::set<std::tuple<ViewTies::Key, NameKey, TableId>> views_;
+};
+
+bool HaveSameSources(const TableDefinition& a, const TableDefinition& b);
+
+}  // namespace varve::catalog

@@ -1,0 +1,50 @@
+CREATE TABLE t AS SELECT 1 AS a;
+CREATE VIEW near AS SELECT t.a, views.t.a AS b FROM t;
+CREATE VIEW far AS SELECT near.a FROM views.near;
+SELECT * FROM far;
+ALTER TABLE t RENAME TO first;
+CREATE TABLE t AS SELECT 2 AS a;
+SELECT * FROM far;
+ALTER VIEW near RENAME TO middle;
+CREATE VIEW near AS SELECT 3 AS a;
+SELECT * FROM far;
+
+CREATE VIEW pair AS SELECT first.a, t.a AS b FROM first, t;
+SELECT * FROM pair;
+ALTER TABLE t RENAME TO spare; ALTER TABLE first RENAME TO t; ALTER TABLE spare RENAME TO first;
+SELECT * FROM pair;
+
+BEGIN;
+CREATE SCHEMA views_left;
+CREATE TABLE views_left.moved AS SELECT 4 AS a;
+CREATE VIEW of_moved AS SELECT views_left.moved.a FROM views_left.moved;
+ALTER TABLE views_left.moved SET SCHEMA views;
+DROP SCHEMA views_left;
+SELECT * FROM of_moved;
+COMMIT;
+SELECT * FROM of_moved;
+
+SELECT DISTINCT reader.relname, source.relname, rulename, deptype FROM pg_depend
+  JOIN pg_rewrite ON objid = pg_rewrite.oid AND classid = 'pg_rewrite'::regclass
+  JOIN pg_class reader ON reader.oid = ev_class
+  JOIN pg_class source ON source.oid = refobjid AND refclassid = 'pg_class'::regclass
+  WHERE reader.relnamespace = 'views'::regnamespace;
+
+-- This is how dbt builds a table again.
+BEGIN;
+CREATE TABLE t__dbt_tmp AS SELECT 5 AS a;
+ALTER TABLE t RENAME TO t__dbt_backup;
+ALTER TABLE t__dbt_tmp RENAME TO t;
+COMMIT;
+SELECT * FROM far;
+CREATE VIEW fresh AS SELECT a FROM t;
+DROP TABLE IF EXISTS t__dbt_backup CASCADE;
+SELECT viewname FROM pg_views WHERE schemaname = 'views';
+
+CREATE VIEW above AS SELECT a FROM fresh;
+CREATE OR REPLACE VIEW fresh AS SELECT a + 1 AS a FROM t;
+SELECT * FROM above;
+CREATE SCHEMA views_gone;
+ALTER TABLE t SET SCHEMA views_gone;
+DROP SCHEMA views_gone CASCADE;
+SELECT viewname FROM pg_views WHERE schemaname = 'views';
