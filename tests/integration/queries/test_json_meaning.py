@@ -14,6 +14,7 @@ def db(cluster):
 
 
 def test_the_fields_of_a_row_have_keys(db):
+    db.execute("SET dialect = duckdb")  # PostgreSQL sends a row as text.
     row = {"f1": "A7", "f2": 3}
     query = "SELECT (s, n), array_agg((s, n)), to_json((n, (s, n))) FROM (VALUES ('A7', 3)) v(s, n) GROUP BY s, n"
     assert answer(db, query) == [(row, [row], {"f1": 3, "f2": row})]

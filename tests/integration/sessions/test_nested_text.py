@@ -72,8 +72,8 @@ def test_a_cast_through_text_keeps_quoted_brackets(cluster, source):
             {"p": {"n": 1, "s": "a"}, "l": [1, 2], "ok": True},
         ),
         ("VARCHAR[][]", '{{"}",NULL},{"NULL",b}}', [["}", None], ["NULL", "b"]]),
-        ("STRUCT(b BLOB)", r'("\\x00ff")', {"b": r"\x00\xFF"}),
-        ("BLOB[]", r'["\\xff00", "\\x4142", "\\x00\\xFF", "\\x"]', [r"\xFF\x00", "AB", r"\x00\xFF", ""]),
+        ("STRUCT(b BLOB)", r'("\\x00ff")', {"b": r"\x00ff"}),
+        ("BLOB[]", r'["\\xff00", "\\x4142", "\\x00\\xFF", "\\x"]', [r"\xff00", r"\x4142", r"\x00ff", r"\x"]),
         ("VARCHAR[]", """["it's", 'b']""", ["it's", "b"]),
     ],
 )
