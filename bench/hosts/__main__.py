@@ -16,7 +16,7 @@ from pathlib import Path
 
 from bench.hosts import wide
 from bench.hosts.data import Data
-from bench.hosts.meters import Meters
+from bench.hosts.meters import add_metrics_arguments, meters_of
 from bench.hosts.oracle import Oracle
 from bench.hosts.report import print_result
 from bench.hosts.rig import RemoteCluster, Rig
@@ -46,10 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     for command in (prepare, remote, scans):
         command.add_argument("dsns", nargs="+", metavar="DSN", help="one for each coordinator")
     for command in (remote, scans):
-        command.add_argument(
-            "--metrics", nargs="+", default=[], metavar="HOST:PORT", help="the nodes' --metrics-listen"
-        )
-        command.add_argument("--metrics-token-file", type=Path)
+        add_metrics_arguments(command)
     scans.add_argument("--workers", type=int, default=512)
     scans.add_argument("--files", type=int, nargs="+", default=[10_000, 100_000])
     scans.add_argument("--seconds", type=float, default=60, help="for each table")
@@ -121,10 +118,6 @@ def prepare(cluster: RemoteCluster, data: Data) -> None:
         sums.result()
     [(files, size)] = cluster.sql("SELECT count(*), sum(bytes) FROM sys.files WHERE table_name = 'sales'")
     print(f"{data.rows:,} rows are in {files} files of {size / 10**9:.1f} GB in all")
-
-
-def meters_of(options: argparse.Namespace) -> Meters:
-    return Meters(options.metrics, options.metrics_token_file.read_text().strip() if options.metrics else "")
 
 
 def run_remote(options: argparse.Namespace, data: Data) -> list[str]:

@@ -1,5 +1,6 @@
 """What each node used during a run, from its metrics."""
 
+import argparse
 import json
 import ssl
 import time
@@ -10,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from http.client import HTTPException
+from pathlib import Path
 from threading import Event
 from urllib.error import HTTPError
 
@@ -114,3 +116,12 @@ class Meters:
                 samples[node] = {name.removeprefix("varve_"): float(value) for name, _, value in lines}
                 samples[node]["time"] = time.monotonic()
         return samples
+
+
+def add_metrics_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--metrics", nargs="+", default=[], metavar="HOST:PORT", help="the nodes' --metrics-listen")
+    parser.add_argument("--metrics-token-file", type=Path)
+
+
+def meters_of(options: argparse.Namespace) -> Meters:
+    return Meters(options.metrics, options.metrics_token_file.read_text().strip() if options.metrics else "")

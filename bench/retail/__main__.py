@@ -1,24 +1,30 @@
 """A retailer's reporting portal, beside loads and corrections: the workload of record."""
 
 import argparse
+import math
 import multiprocessing
 import os
+import subprocess
 import tempfile
 import time
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import nullcontext
 from pathlib import Path
 
-from bench.harness.varve_cluster import Usage, Varve, load_missing_tables, new_cluster, watch_usage
-from bench.retail import events, oracle, peer
-from bench.retail.data import WIDE_VIEW, Retailer
+from bench.harness.contest import cores_besides, pinned
+from bench.harness.varve_cluster import Usage, Varve, new_cluster, watch_usage
+from bench.hosts.meters import add_metrics_arguments, meters_of
+from bench.hosts.rig import RemoteCluster
+from bench.retail import events, local, oracle, peer, remote
+from bench.retail.data import Retailer
 from bench.retail.report import report
 from bench.retail.traffic import Reply, Share
-from bench.retail.users import Portal
+from bench.retail.users import SCOPE_SHARES, Portal
 from bench.retail.writes import Write, keep_writing, plan_writes
 from tools.local_cluster import Cluster
 
 TIME_TO_CONNECT_S = 3
-WRITTEN_TABLES = ("sales", "products", "stores")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -26,12 +32,15 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--dir", type=Path, required=True, help="keeps the source files and the cluster, for later runs")
     add("--cluster", default="cluster", help="its folder in there; give each build of Varve its own")
+    add("--dsns", nargs="+", metavar="DSN", help="of a running cluster's coordinators; its workers make the rows")
+    add_metrics_arguments(parser)
     add("--lines", type=lambda text: int(float(text)), default=200_000_000)
     add("--data-seed", type=int, default=1)
     add("--seed", type=int, default=1, help="of the users, their queries and the writes")
     add("--prepare", action="store_true", help="only make and load the data")
     add("--setup", type=Path, help="SQL to run before the traffic")
     add("--rate", type=float, help="queries a second; without it, a closed loop")
+    add("--most-ad-hoc", type=float, default=math.inf, help="queries a second; those past it are left out")
     add("--clients", type=int, default=24, help="of a closed loop")
     add("--connections", type=int, default=400, help="of an open loop")
     add("--senders", type=int, default=4, help="processes")
@@ -47,6 +56,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--kill", type=events.kill, nargs="+", default=[], metavar="SECOND", help="a worker, which is then replaced")
     add("--cold", action="store_true", help="empty the workers' disk caches first")
     add("--checks", type=int, default=520, help="answers to compute anew with DuckDB")
+    add("--check-lines", type=float, default=3e8, help="with --dsns, the most lines to make for one check")
     add("--cores", type=int, default=12, help="the first so many are Varve's, and the others the clients'")
     add("--workers", type=int, default=1)
     add("--worker-memory", default="12GB")
@@ -56,6 +66,8 @@ def parse_arguments() -> argparse.Namespace:
     options.events = sorted(options.resize + options.kill, key=lambda event: event.second)
     if not all(0 <= event.second < options.seconds for event in options.events):
         parser.error("--resize and --kill take seconds from 0 to below --seconds")
+    if options.dsns and (options.kill or options.cold or options.peer):
+        parser.error("--kill, --cold and --peer need a cluster of the run's own: leave out --dsns")
     if options.peer:
         if options.rate or options.events:
             parser.error("--peer compares calm, closed loops: leave out --rate, --resize and --kill")
@@ -64,33 +76,24 @@ def parse_arguments() -> argparse.Namespace:
     return options
 
 
-def prepare(cluster: Cluster, retailer: Retailer) -> int:
-    """Loads the tables, or takes back an earlier run's writes. Returns the version that then holds."""
-    loaded = cluster.dir / "loaded-version"
-    with cluster.connect() as db:
-        if loaded.exists():
-            for table in WRITTEN_TABLES:
-                db.execute(f"RESTORE TABLE {table} TO VERSION {int(loaded.read_text())}".encode())
-        else:
-            began = time.monotonic()
-            load_missing_tables(cluster, retailer.table_files())
-            print(f"Loaded in {time.monotonic() - began:.0f} s")
-        db.execute(WIDE_VIEW.encode())
-        loaded.write_text(db.info.parameter_status("varve.version") or "")
-    return int(loaded.read_text())
+def engine(cluster: Cluster, options: argparse.Namespace) -> Varve:
+    return Varve(tuple(cluster.dsns), tuple(options.set))
 
 
 def run(
     cluster: Cluster, portal: Portal, writes: list[Write], options: argparse.Namespace
 ) -> tuple[list[Reply], Usage, float]:
     """Also gives the time at which the warm-up ended."""
-    varve = Varve(tuple(cluster.dsns), tuple(options.set))
+    varve = engine(cluster, options)
     start = time.monotonic() + TIME_TO_CONNECT_S
     end = start + options.warm_up + options.seconds
     rate = options.rate and options.rate / options.senders
     connections = max((options.connections if rate else options.clients) // options.senders, 1)
     shares = [
-        Share(varve, portal, f"{options.seed}-{n}", rate, connections, start, end) for n in range(options.senders)
+        Share(
+            varve, portal, f"{options.seed}-{n}", rate, connections, start, end, options.most_ad_hoc / options.senders
+        )
+        for n in range(options.senders)
     ]
     kinds = {write.kind for write in writes}
     with (
@@ -104,7 +107,7 @@ def run(
         ]
         happening = [chores.submit(events.bring_about, one, cluster, start + options.warm_up) for one in options.events]
         time.sleep(max(start + options.warm_up - time.monotonic(), 0))
-        with watch_usage(cluster) as usage:
+        with remote.watch_usage(meters_of(options)) if options.dsns else watch_usage(cluster) as usage:
             time.sleep(max(end - time.monotonic(), 0))
         for writer in writing:
             writer.result()
@@ -113,51 +116,60 @@ def run(
         return [reply for sender in sending for reply in sender.result()], usage, start + options.warm_up
 
 
-def main() -> None:
-    options = parse_arguments()
-    retailer = Retailer(options.dir, options.lines, options.data_seed)
-    retailer.table_files()
-    cores = sorted(os.sched_getaffinity(0))
-    periods = {
-        "load": options.load_every,
-        "correction": options.correct_every,
-        "dimension": options.change_dimension_every,
-    }
-    cluster = new_cluster(
+def own_cluster(options: argparse.Namespace, cores: list[int]) -> Cluster:
+    return new_cluster(
         options.dir / f"{options.cluster}-{options.lines}-{options.data_seed}",
-        cores[: options.cores],
+        cores,
         workers=options.workers,
         worker_threads=max(options.cores // options.workers, 1),
         worker_memory=options.worker_memory,
         coordinator_memory=options.coordinator_memory,
         cache_size=options.cache_size,
     )
-    with tempfile.TemporaryDirectory() as scratch, cluster:
-        cluster.resize(options.workers)  # An earlier run may have left another size.
-        portal = Portal(retailer, prepare(cluster, retailer), options.seed)
-        if options.setup:
-            cluster.varve("sql", input=options.setup.read_text())
-        if options.prepare:
-            return
-        if options.cold:
-            cluster.empty_caches()
+
+
+def check(retailer: Retailer, writes: list[Write], replies: list[Reply], options: argparse.Namespace) -> None:
+    judge = oracle.FilelessOracle(retailer, options.check_lines) if options.dsns else oracle.Oracle(retailer)
+    scopes = Counter(reply.query.scope for reply in oracle.check(judge, writes, replies, options.checks))
+    print(f"{scopes.total()} of {len(replies)} answers were computed anew, and agree. All were fresh.")
+    print("By scope: " + ", ".join(f"{scope} {scopes[scope]}" for scope in SCOPE_SHARES))
+
+
+def measure(cluster: Cluster, retailer: Retailer, portal: Portal, options: argparse.Namespace) -> None:
+    cores = sorted(os.sched_getaffinity(0))
+    periods = {
+        "load": options.load_every,
+        "correction": options.correct_every,
+        "dimension": options.change_dimension_every,
+    }
+    with tempfile.TemporaryDirectory() as scratch:
         seconds = options.warm_up + options.seconds
         writes = plan_writes(retailer, {} if options.no_writes else periods, seconds, options.seed, Path(scratch))
-        os.sched_setaffinity(0, cores[options.cores :] or cores)
-        replies, usage, start = run(cluster, portal, writes, options)
-        os.sched_setaffinity(0, cores)
-        if not options.peer:
+        with pinned(cores if options.dsns else cores_besides(cores[: options.cores])):
+            replies, usage, start = run(cluster, portal, writes, options)
+        if not (options.peer or options.dsns):
             cluster.down()  # The oracle needs the memory.
-        checked = oracle.check(retailer, writes, replies, options.checks)
-        print(f"{checked} of {len(replies)} answers were computed anew, and agree. All were fresh.")
-        period = start, start + options.seconds
-        report(replies, writes, usage, *period)
-        if options.peer:
-            varve, tiles = (
-                Varve(tuple(cluster.dsns), tuple(options.set)),
-                peer.some_of_each_shape(portal, options.seed),
-            )
-            peer.compare(retailer, cluster, varve, cores[: options.cores], replies, period, tiles)
+        check(retailer, writes, replies, options)
+    period = start, start + options.seconds
+    report(replies, writes, usage, *period)
+    if options.peer:
+        tiles = peer.some_of_each_shape(portal, options.seed)
+        peer.compare(retailer, cluster, engine(cluster, options), cores[: options.cores], replies, period, tiles)
+
+
+def main() -> None:
+    options = parse_arguments()
+    retailer = Retailer(options.dir, options.lines, options.data_seed)
+    cores = sorted(os.sched_getaffinity(0))[: options.cores]
+    with nullcontext(RemoteCluster(options.dsns)) if options.dsns else own_cluster(options, cores) as cluster:
+        if not options.dsns:
+            cluster.resize(options.workers)  # An earlier run may have left another size.
+        first_version = (remote if options.dsns else local).prepare(cluster, retailer)
+        if options.setup:
+            command = [str(cluster.binary), "sql", "--dsn", cluster.dsn]
+            subprocess.run(command, input=options.setup.read_bytes(), check=True)
+        if not options.prepare:
+            measure(cluster, retailer, Portal(retailer, first_version, options.seed), options)
 
 
 if __name__ == "__main__":

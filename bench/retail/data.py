@@ -14,6 +14,7 @@ TODAY = FIRST_DAY + timedelta(DAYS - 1)
 LINES_A_STORE = 1_666_667
 LINES_A_BASKET = 4.56
 BASKETS_A_FILE = 600_000
+MOST_DAYS_LATE, MOST_DAYS_TO_RETURN = 30, 20
 DEPARTMENTS, CATEGORIES, SUBCATEGORIES = 16, 192, 1152
 CHANNELS = ["till", "self-checkout", "click and collect", "delivery"]
 
@@ -71,12 +72,23 @@ class Retailer:
     def _one_of(self, key: str, salt: int, values: list[str], skew: float = 2) -> str:
         return f"{values}[1 + {self._pick(key, salt, len(values), skew)}]"
 
+    def baskets_query(self, baskets: str) -> str:
+        """When, where and by whom the relation's basket numbers were bought."""
+        chance, pick = self._uniform, self._pick
+        progress = f"(b * {DAYS - 0.5}::DOUBLE / {self.baskets})"
+        late = f"CASE WHEN {chance('b', 0)} < 0.02 THEN 1 + {pick('b', 1, MOST_DAYS_LATE, 3)} ELSE 0 END"
+        home = f"CASE WHEN {chance('b', 5)} < 0.85 THEN store_id - 1 ELSE {pick('b', 6, self.stores)} END"
+        return f"""SELECT b, DATE '{FIRST_DAY}' + least(floor({progress}), {DAYS - 1})::INTEGER AS arrival,
+                greatest(arrival - {late}, DATE '{FIRST_DAY}') AS sale_date,
+                to_seconds(7 * 3600 + floor({progress} % 1 * 15 * 3600)) AS clock,
+                1 + {pick("b", 2, self.stores, 1.5)} AS store_id,
+                CASE WHEN {chance("b", 3)} < 0.65
+                  THEN 1 + {pick("b", 4, self.customers_a_store, 2)}::BIGINT * {self.stores} + {home} END AS customer_id
+              FROM {baskets} numbers(b)"""
+
     def sales_query(self, baskets: str) -> str:
         """The lines of the relation's basket numbers. Those past `self.baskets` arrive today."""
         chance, pick, one_of = self._uniform, self._pick, self._one_of
-        progress = f"(b * {DAYS - 0.5}::DOUBLE / {self.baskets})"
-        late = f"CASE WHEN {chance('b', 0)} < 0.02 THEN 1 + {pick('b', 1, 30, 3)} ELSE 0 END"
-        home = f"CASE WHEN {chance('b', 5)} < 0.85 THEN store_id - 1 ELSE {pick('b', 6, self.stores)} END"
         return f"""
         SELECT line AS line_id, b AS basket_id, line_no::SMALLINT AS line_no,
           'R' || store_id || '-' || b AS receipt_no, sale_date, sale_date + clock AS sold_at,
@@ -119,15 +131,17 @@ class Retailer:
             CASE WHEN is_promo THEN gross * (10 + 5 * (product_id % 7)) // 100 ELSE 0 END AS discount
           FROM (
             SELECT *, unnest(range(1, 2 + {pick("b", 26, 12, 2)})) AS line_no FROM (
-              SELECT b, DATE '{FIRST_DAY}' + least(floor({progress}), {DAYS - 1})::INTEGER AS arrival,
-                greatest(arrival - {late}, DATE '{FIRST_DAY}') AS sale_date,
-                to_seconds(7 * 3600 + floor({progress} % 1 * 15 * 3600)) AS clock,
-                1 + {pick("b", 2, self.stores, 1.5)} AS store_id,
-                CASE WHEN {chance("b", 3)} < 0.65
-                  THEN 1 + {pick("b", 4, self.customers_a_store, 2)}::BIGINT * {self.stores} + {home} END AS customer_id
-              FROM {baskets} numbers(b))))"""
+              {self.baskets_query(baskets)})))"""
 
-    def _small_tables(self) -> dict[str, str]:
+    def returns_query(self, sales: str, condition: str = "true") -> str:
+        chance, one_of = self._uniform, self._one_of
+        days = self._pick("line_id", 40, MOST_DAYS_TO_RETURN + 1, 2)
+        return f"""SELECT line_id, basket_id, least(sale_date + {days}, DATE '{TODAY}') AS return_date, store_id,
+            product_id, quantity AS returned_quantity, net_amount AS refund_amount,
+            {one_of("line_id", 41, ["unwanted", "damaged", "expired", "wrong item"])} AS reason, channel, is_promo
+            FROM {sales} WHERE {chance("line_id", 42)} < 0.015 AND {condition} ORDER BY return_date, line_id"""
+
+    def _dimensions(self) -> dict[str, str]:
         chance, pick, one_of = self._uniform, self._pick, self._one_of
         words = ["Classic", "Fresh", "Organic", "Family", "Light", "Extra", "Mini", "Select"]
         return {
@@ -162,32 +176,28 @@ class Retailer:
                 FROM range(1, {CATEGORIES + 1}) r(n)""",
             "departments": f"""SELECT n::INT AS department_id, 'Department ' || n AS department
                 FROM range(1, {DEPARTMENTS + 1}) r(n)""",
-            "returns": f"""SELECT line_id, basket_id, least(sale_date + {pick("line_id", 40, 21, 2)}, DATE '{TODAY}')
-                  AS return_date, store_id, product_id, quantity AS returned_quantity, net_amount AS refund_amount,
-                {one_of("line_id", 41, ["unwanted", "damaged", "expired", "wrong item"])} AS reason, channel, is_promo
-                FROM read_parquet($sales) WHERE {chance("line_id", 42)} < 0.015 ORDER BY return_date, line_id""",
         }
 
+    def _file(self, name: str, query: str, parameters: dict[str, list[str]] | None = None) -> Path:
+        """Makes it if it is not there yet."""
+        file = self.folder / f"source-{self.lines}-{self.seed}" / f"{name}.parquet"
+        if not file.exists():
+            file.parent.mkdir(parents=True, exist_ok=True)
+            unfinished = file.with_suffix(".part")
+            with duckdb.connect(config={"threads": 1}) as db:
+                db.sql(query, params=parameters).write_parquet(str(unfinished), compression="zstd")
+            unfinished.rename(file)
+        return file
+
+    def dimension_files(self) -> dict[str, list[Path]]:
+        return {name: [self._file(name, query)] for name, query in self._dimensions().items()}
+
     def table_files(self) -> dict[str, list[Path]]:
-        """Makes those that are not there yet."""
-        folder = self.folder / f"source-{self.lines}-{self.seed}"
-        folder.mkdir(parents=True, exist_ok=True)
-
-        def write(name: str, query: str, parameters: dict[str, list[str]] | None = None) -> Path:
-            file = folder / f"{name}.parquet"
-            if not file.exists():
-                unfinished = file.with_suffix(".part")
-                with duckdb.connect(config={"threads": 1}) as db:
-                    db.sql(query, params=parameters).write_parquet(str(unfinished), compression="zstd")
-                unfinished.rename(file)
-            return file
-
-        def write_sales(first: int) -> Path:
+        def sales_file(first: int) -> Path:
             end = min(first + BASKETS_A_FILE, self.baskets)
-            return write(f"sales-{first:012}", self.sales_query(f"range({first}, {end})"))
+            return self._file(f"sales-{first:012}", self.sales_query(f"range({first}, {end})"))
 
         with ThreadPoolExecutor(len(sched_getaffinity(0))) as pool:
-            files = {"sales": list(pool.map(write_sales, range(0, self.baskets, BASKETS_A_FILE)))}
-        for name, query in self._small_tables().items():
-            files[name] = [write(name, query, {"sales": list(map(str, files["sales"]))} if "$sales" in query else None)]
-        return files
+            sales = list(pool.map(sales_file, range(0, self.baskets, BASKETS_A_FILE)))
+        returns = self._file("returns", self.returns_query("read_parquet($sales)"), {"sales": list(map(str, sales))})
+        return {"sales": sales, **self.dimension_files(), "returns": [returns]}

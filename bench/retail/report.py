@@ -62,8 +62,10 @@ def report(replies: list[Reply], writes: list[Write], usage: Usage, start: float
 
     rate = rate_of(replies, start, end)
     cpu = ", ".join(f"{role} {1000 * cores / max(rate, 1e-9):.2f}" for role, cores in sorted(usage.cores_used.items()))
-    print(f"{sum(usage.cores_used.values()):.1f} cores busy. CPU, in ms a query: {cpu}")
-    print(f"Peak memory {usage.peak_memory_bytes / 1e9:.1f} GB; {usage.store_bytes_read / 1e6:.0f} MB from the store")
+    if usage.cores_used:
+        print(f"{sum(usage.cores_used.values()):.1f} cores busy. CPU, in ms a query: {cpu}")
+        memory = f"Peak memory {usage.peak_memory_bytes / 1e9:.1f} GB; " if usage.peak_memory_bytes else ""
+        print(f"{memory}{usage.store_bytes_read / 1e6:.0f} MB from the store")
     print(f"{1 - len({reply.query.sql for reply in replies}) / len(replies):.0%} repeat a text, but for its comment")
     worst = max((latency(tiles, 0.99) for second, tiles in by_time.items() if second >= 0), default=0)
     analysts = latency([reply for reply in measured if reply.query.shape in ANALYSTS_SHAPES], 0.99)

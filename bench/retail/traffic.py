@@ -33,6 +33,7 @@ class Share:
     connections: int
     start: float
     end: float
+    most_ad_hoc: float  # Queries a second, over the run so far.
 
     def send(self) -> list[Reply]:
         sent: list[tuple[float, Query]] = []
@@ -46,11 +47,16 @@ class Share:
     def _schedule(self, sent: list[tuple[float, Query]]) -> Iterator[tuple[float, str]]:
         rng = random.Random(self.seed)
         requests = itertools.count()
-        due = self.start
+        due, ad_hoc = self.start, 0
         for page in self.portal.pages(self.seed):
             due += rng.expovariate(self.rate / len(page)) if self.rate else 0
-            if (due if self.rate else time.monotonic()) > self.end:
+            now = due if self.rate else time.monotonic()
+            if now > self.end:
                 return
+            if page[0].shape == "ad hoc":
+                if ad_hoc >= self.most_ad_hoc * max(now - self.start, 1):
+                    continue
+                ad_hoc += 1
             for query in page:
                 sent.append((due, query))
                 yield due, f'/* {{"request": "{self.seed}-{next(requests)}"}} */ {query.sql}'

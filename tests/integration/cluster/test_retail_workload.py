@@ -6,14 +6,17 @@ import re
 import subprocess
 import sys
 
+import duckdb
+import psycopg
 import pytest
 
 from bench.harness.sender import Outcome
-from bench.retail import oracle, shapes
+from bench.retail import oracle, remote, shapes
 from bench.retail.data import Retailer
 from bench.retail.traffic import Reply
 from bench.retail.users import Portal, Query
 from bench.retail.writes import Write
+from tools.local_cluster import Cluster
 
 
 @pytest.fixture(scope="module")
@@ -22,10 +25,10 @@ def folder(tmp_path_factory):
     return tmp_path_factory.mktemp("retail")
 
 
-def run_workload(folder, options):
+def run_workload(folder, options, *more):
     common = "--lines 2e5 --clients 4 --senders 2 --warm-up 0 --checks 30"
     sizes = "--cores 4 --worker-memory 1GB --coordinator-memory 1GB --cache-size 1GB"
-    command = [sys.executable, "-m", "bench.retail", "--dir", folder, *f"{common} {sizes} {options}".split()]
+    command = [sys.executable, "-m", "bench.retail", "--dir", folder, *f"{common} {sizes} {options}".split(), *more]
     output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
     assert "were computed anew, and agree" in output
     assert ". 0 failed." in output
@@ -50,6 +53,47 @@ def test_duckdb_takes_its_turn_at_the_same_queries(folder):
     assert all(f"| `{shape}` |" in output for shape in (*shapes.SHAPES, "ad hoc", "audit"))
 
 
+class FailsHalfWay(Retailer):
+    def sales_query(self, baskets):
+        return super().sales_query(baskets.replace("SELECT 20000 + n", "SELECT missing"))
+
+
+def test_a_given_cluster_makes_the_rows_itself_and_resumes(folder, tmp_path):
+    retailer = Retailer(tmp_path, 200_000, 1)
+    with Cluster(workers=2, coordinators=2, port=0, worker_memory="1GB", coordinator_memory="1GB") as cluster:
+        cluster.sql("CREATE TABLE sales (mine INTEGER)")
+        with pytest.raises(SystemExit, match="tables of its own named sales"):
+            remote.prepare(cluster, retailer)
+        cluster.sql("DROP TABLE sales")
+        remote.claim(cluster, retailer)
+        with pytest.raises(psycopg.Error, match="missing"):
+            remote.fill_sales(cluster, FailsHalfWay(tmp_path, 200_000, 1), step=10_000)
+        assert cluster.sql("SELECT count(DISTINCT basket_id), max(basket_id) FROM sales") == [(20_000, 19_999)]
+        with pytest.raises(SystemExit, match="--lines 200000 --data-seed 1"):
+            remote.prepare(cluster, Retailer(tmp_path, 200_000, 2))
+
+        options = "--seconds 2 --correct-every 1 --change-dimension-every 0.5 --most-ad-hoc 0 --checks 20 --dsns"
+        assert "ad hoc:" not in run_workload(tmp_path, options, *cluster.dsns)
+        assert not list(tmp_path.glob("*/sales*"))
+
+        remote.prepare(cluster, retailer)
+        files = Retailer(folder, 200_000, 1).table_files()
+        with remote.connect_as_duckdb(cluster) as db:
+            for table in ("sales", "returns"):
+                digest = f"SELECT count(*), sum(hash(line_id, COLUMNS(*)::VARCHAR) % 1000003) FROM {table}"
+                source = duckdb.read_parquet(list(map(str, files[table])))
+                assert db.execute(digest).fetchall() == source.query(table, digest).fetchall()
+
+
+def test_the_oracle_without_files_agrees_with_the_one_that_reads_them(folder):
+    retailer = Retailer(folder, 200_000, 1)
+    plain, fileless = oracle.Oracle(retailer), oracle.FilelessOracle(retailer)
+    queries = itertools.islice(itertools.chain.from_iterable(Portal(retailer, 1, 1).pages("1")), 5000)
+    for query in {query.shape: query for query in queries}.values():
+        sql = oracle.audit_reading("first_sales", query.sql)
+        assert oracle.are_equal(fileless.answer(sql), plain.answer(sql)), sql
+
+
 def test_the_queries_are_those_that_earlier_figures_had(tmp_path):
     retailer = Retailer(tmp_path, 200_000_000, 1)
     queries = list(itertools.islice(itertools.chain.from_iterable(Portal(retailer, 1, 1).pages("1")), 10_000))
@@ -64,7 +108,8 @@ def test_a_wrong_or_stale_answer_is_caught(tmp_path):
 
     def check(sent, version, manager):
         query = Query("manager", "store", "SELECT manager FROM stores WHERE store_id = 1")
-        return oracle.check(retailer, [change], [Reply(query, sent, Outcome(sent, 9, [(manager,)], version))], 1)
+        reply = Reply(query, sent, Outcome(sent, 9, [(manager,)], version))
+        return len(oracle.check(oracle.Oracle(retailer), [change], [reply], 1))
 
     assert check(0, 4, "Manager 1") == check(2, 5, "Kim") == 1
     for wrong in ((0, 4, "Kim"), (2, 5, "Manager 1"), (2, 4, "Manager 1")):

@@ -1,0 +1,129 @@
+"""A cluster that is given by addresses. Its workers make the lines from a table of numbers, without source files."""
+
+import contextlib
+import time
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from datetime import timedelta
+
+import psycopg
+
+from bench.harness.varve_cluster import Usage, load_missing_tables
+from bench.hosts.meters import Meters
+from bench.retail.data import BASKETS_A_FILE, FIRST_DAY, MOST_DAYS_TO_RETURN, TODAY, Retailer
+from bench.retail.local import start_afresh
+from tools.local_cluster import Cluster, Connection
+
+DAYS_OF_RETURNS_AN_INSERT = 28
+# Files are placed by hash, so it takes several for each worker to reach them all.
+LANES_A_WORKER = 4
+
+
+def connect_as_duckdb(cluster: Cluster, number: int = 0) -> Connection:
+    db = cluster.connect(number % len(cluster.dsns))
+    with contextlib.suppress(psycopg.errors.UndefinedObject):  # Release 0.2.0, the baseline, has no other dialect.
+        db.execute("SET dialect = duckdb")
+    return db
+
+
+def append_in_order(cluster: Cluster, table: str, queries: Iterable[str], at_once: int) -> None:
+    """The inserts run side by side but commit in turn, so whatever stops them leaves a prefix of the rows."""
+
+    def insert(number: int, query: str, previous: Future[None] | None) -> None:
+        with connect_as_duckdb(cluster, number) as db, db.transaction():
+            db.execute(f"INSERT INTO {table} {query}".encode())
+            if previous:
+                previous.result()
+
+    pool = ThreadPoolExecutor(at_once)
+    try:
+        inserts: list[Future[None]] = []
+        for number, query in enumerate(queries):
+            inserts.append(pool.submit(insert, number, query, inserts[-1] if inserts else None))
+        for done, one in enumerate(inserts, 1):
+            one.result()
+            if done % 100 == 0:
+                print(f"{time.strftime('%X')} {table}: {done} of {len(inserts)} inserts", flush=True)
+    finally:
+        pool.shutdown(cancel_futures=True)
+
+
+def create_empty(cluster: Cluster, table: str, query: str) -> None:
+    with connect_as_duckdb(cluster) as db:
+        db.execute(f"CREATE TABLE IF NOT EXISTS {table} AS FROM ({query}) LIMIT 0".encode())
+
+
+def fill_sales(cluster: Cluster, retailer: Retailer, step: int = BASKETS_A_FILE) -> None:
+    """Each insert makes `step` consecutive baskets from one lane of the numbers. A lane is one file, so that the rows
+    of distant baskets never share a file."""
+    create_empty(cluster, "sales", retailer.sales_query("range(1)"))
+    [(made,)] = cluster.sql("SELECT coalesce(max(basket_id) + 1, 0) FROM sales")
+    [(workers, threads)] = cluster.sql("SELECT count(*), sum(threads) FROM sys.workers WHERE warehouse = 'main'")
+    if not workers:
+        raise SystemExit("The warehouse main has no workers to make the rows.")
+    firsts = range(made, retailer.baskets, step)
+    lanes = min(LANES_A_WORKER * workers, len(firsts))
+    cluster.sql("CREATE OR REPLACE TABLE basket_numbers (lane INTEGER, n BIGINT)")
+    cluster.sql("ALTER TABLE basket_numbers SET (auto_compact = false)")
+    numbers = (f"SELECT {lane}, range FROM range({step})" for lane in range(lanes))
+    append_in_order(cluster, "basket_numbers", numbers, len(cluster.dsns))
+    baskets = (
+        f"(SELECT {first} + n FROM basket_numbers WHERE lane = {number % lanes} AND n < {retailer.baskets - first})"
+        for number, first in enumerate(firsts)
+    )
+    append_in_order(cluster, "sales", map(retailer.sales_query, baskets), int(threads))
+    cluster.sql("DROP TABLE basket_numbers")
+
+
+def fill_returns(cluster: Cluster, retailer: Retailer) -> None:
+    create_empty(cluster, "returns", retailer.returns_query("sales"))
+    [(newest,)] = cluster.sql("SELECT max(return_date) FROM returns")
+    first, queries = newest + timedelta(1) if newest else FIRST_DAY, []
+    while first <= TODAY:
+        last = first + timedelta(DAYS_OF_RETURNS_AN_INSERT - 1)
+        sales = f"(FROM sales WHERE sale_date BETWEEN '{first - timedelta(MOST_DAYS_TO_RETURN)}' AND '{last}')"
+        queries.append(retailer.returns_query(sales, f"return_date BETWEEN '{first}' AND '{last}'"))
+        first = last + timedelta(1)
+    append_in_order(cluster, "returns", queries, len(cluster.dsns))
+
+
+def claim(cluster: Cluster, retailer: Retailer) -> None:
+    """Refuses a database with other data, which filling would add to, and a run would change."""
+    tables = {name for (name,) in cluster.sql("SELECT table_name FROM sys.tables")}
+    if "retail_source" not in tables:
+        if taken := tables & {"sales", "returns", "basket_numbers", *retailer.dimension_files()}:
+            raise SystemExit(f"The database has tables of its own named {', '.join(sorted(taken))}.")
+        source = f"{retailer.lines} AS lines, {retailer.seed} AS seed, NULL::BIGINT AS loaded_version"
+        cluster.sql(f"CREATE TABLE retail_source AS SELECT {source}")
+    [(lines, seed)] = cluster.sql("SELECT lines, seed FROM retail_source")
+    if (lines, seed) != (retailer.lines, retailer.seed):
+        raise SystemExit(f"The database was filled with --lines {lines} --data-seed {seed}.")
+
+
+def prepare(cluster: Cluster, retailer: Retailer) -> int:
+    """Fills the tables, from where an earlier call was stopped, or takes back an earlier run's writes. Returns the
+    version that then holds. The database remembers it, so the next run may come from another host."""
+    claim(cluster, retailer)
+    [(loaded,)] = cluster.sql("SELECT loaded_version FROM retail_source")
+    if loaded is None:
+        began = time.monotonic()
+        load_missing_tables(cluster, retailer.dimension_files())
+        fill_sales(cluster, retailer)
+        fill_returns(cluster, retailer)
+        print(f"Made in {time.monotonic() - began:.0f} s")
+    version = start_afresh(cluster, loaded)
+    cluster.sql("UPDATE retail_source SET loaded_version = %s", [version])
+    return version
+
+
+@contextlib.contextmanager
+def watch_usage(meters: Meters) -> Iterator[Usage]:
+    """Complete once the block has ended. The metrics have no peak of memory."""
+    usage = Usage()
+    began = time.monotonic()
+    with meters.watch() as nodes:
+        yield usage
+    for node in nodes.values():
+        cores = node.growth["cpu_seconds_total"] / (time.monotonic() - began)
+        usage.cores_used[node.role] = usage.cores_used.get(node.role, 0) + cores
+        usage.store_bytes_read += int(node.growth["store_received_bytes_total"])
