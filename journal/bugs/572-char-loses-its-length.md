@@ -1,8 +1,10 @@
-# 572. char(n) loses its length beside other text
+# 572. char(n) lost its length in a union with other text (fixed)
 
-- **Open.** Found by comparing with PostgreSQL 18.
-- **Shown:** `'a'::char(2) UNION ALL SELECT 'b'` gives `a` without its padding, and `'a '::bpchar = 'a'` is false.
-- **Cause:** a `char(n)` is held without its padding, and a column has one length for all rows.
-- **Tried:** `CASE` and `coalesce` in the select list pad each branch. Under a union the padding would then count in
-  comparisons. It needs a length for each value.
-- **Test:** tests/dialect/test_cases.py, as an expected failure.
+- **Found** by comparing with PostgreSQL 18.
+- **Shown:** `'a'::char(2) UNION ALL SELECT 'b'` gave `a` without its padding, and `'a '::bpchar = 'a'` was false.
+- **Cause:** a `char(n)` is held without its padding, and a column had one length for all rows.
+- **Tried:** padding each side. It would then count in comparisons.
+- **Fix:** such a column is still held without trailing spaces. If the client gets it, a second column carries the padded
+  text up through `UNION ALL`, filters, sorts and limits. Through anything else it is refused.
+- **Left:** bug 771.
+- **Test:** tests/dialect/cases/lengths.sql.

@@ -1,6 +1,7 @@
-# 664. A varchar without a length is listed as text (open)
+# 664. A varchar without a length was listed as text (fixed)
 
 - **Found by** a model, while it compared the catalogs with PostgreSQL's.
-- **Cause:** a column stores its length, but not which of the two names it was declared by. Values are the same.
-- **A fix** needs one more stored field. None was built.
-- **Test:** an expected failure in tests/integration/sessions/test_passing_statements.py.
+- **Cause:** a column stored its length, but not which of the two names it was declared by. Values were thought to be
+  the same, but beside a `char(n)` only text's trailing spaces count, so a join lost rows too.
+- **Fix:** the greatest length stands for none, so no field was added. Older columns stay `text`.
+- **Test:** tests/dialect/cases/lengths.sql.

@@ -7,6 +7,10 @@
 namespace varve::embedded {
 
 void TextLength::PutIn(catalog::pb::Column& column) const {
+  if (is_padded && !is_limited()) {
+    throw Error(sqlstate::kNotSupported, "column \"{}\" would be a char of no one length; make it text or a char(n)",
+                column.name());
+  }
   column.set_max_characters(characters);
   column.set_is_padded(is_padded);
 }

@@ -12,6 +12,9 @@ namespace varve::embedded {
 // Of varchar(n) or char(n). Both are plain text to DuckDB. A char(n) is held without its trailing spaces, so that it
 // compares, groups and joins as PostgreSQL's does, and gets them back where they show.
 struct TextLength {
+  // Of varchar or bpchar without a length. Each value of such a bpchar has a padding of its own.
+  static constexpr uint32_t kAny = UINT32_MAX;
+
   static TextLength Of(const catalog::pb::Column& column) { return {column.max_characters(), column.is_padded()}; }
   void PutIn(catalog::pb::Column& column) const;
 
@@ -19,6 +22,7 @@ struct TextLength {
   std::string_view Fit(std::string_view text) const;
 
   explicit operator bool() const { return characters != 0; }
+  bool is_limited() const { return characters != 0 && characters != kAny; }
   bool operator==(const TextLength&) const = default;
 
   uint32_t characters = 0;  // 0 for any other type.

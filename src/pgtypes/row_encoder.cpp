@@ -16,6 +16,7 @@
 #include "pgtypes/cells.h"
 #include "pgtypes/datetime.h"
 #include "pgtypes/digits.h"
+#include "pgtypes/dimensions.h"
 #include "pgtypes/embedded_json.h"
 #include "pgtypes/nested_text.h"
 #include "pgtypes/numeric.h"
@@ -264,7 +265,9 @@ class ColumnEncoder {
       TakeDecimals(count);
       return;
     }
-    const TypeOid type = OidOf(column.GetType());
+    // A load must get back what COPY wrote, and a binary array cannot be ragged.
+    const bool stays_json = format == Format::kCopyBinary && column.GetType().GetAlias() == kDimensionsAlias;
+    const TypeOid type = stays_json ? oid::kJson : OidOf(column.GetType());
     if (format_ == Format::kText && (type == oid::kInt2 || type == oid::kInt4 || type == oid::kInt8)) {
       CastTo(context, TextCodec(type).type, count);
       scale_ = 0;
@@ -293,11 +296,23 @@ class ColumnEncoder {
     if (!is_copy && type == oid::kJson && MayHoldNaN(column.GetType())) {
       codec_ = MakeCodec<string_t, AppendStrictJson>(LogicalType::JSON());
     }
-    CastTo(context, element_type_ ? LogicalType::LIST(codec_.type) : codec_.type, count);
+    LogicalType encoded = codec_.type;
+    const LogicalType lists = element_type_ ? duckdb::ArrayType::ConvertToList(column.GetType()) : encoded;
+    for (const LogicalType* level = &lists; level->id() == duckdb::LogicalTypeId::LIST;
+         level = &duckdb::ListType::GetChildType(*level)) {
+      encoded = LogicalType::LIST(encoded);
+    }
+    CastTo(context, encoded, count);
 
-    Vector& scalars = element_type_ ? duckdb::ListVector::GetEntry(cells_) : cells_;
-    const idx_t scalar_count = element_type_ ? duckdb::ListVector::GetListSize(cells_) : count;
-    scalars.Flatten(scalar_count);
+    Vector* level = &cells_;
+    idx_t scalar_count = count;
+    while (level->GetType().id() == duckdb::LogicalTypeId::LIST) {
+      dimensions_.push_back(level);
+      scalar_count = duckdb::ListVector::GetListSize(*level);
+      level = &duckdb::ListVector::GetEntry(*level);
+      level->Flatten(scalar_count);
+    }
+    Vector& scalars = *level;
     scalars_ = duckdb::FlatVector::GetData(scalars);
     scalar_validity_ = duckdb::FlatVector::Validity(scalars);
     if (scalar == oid::kTimestampTz && format_ == Format::kText) {
@@ -397,8 +412,13 @@ class ColumnEncoder {
 
   void AppendCell(std::string& out, idx_t row) const {
     if (!element_type_) return codec_.append(out, scalars_, row);
-    const auto list = duckdb::FlatVector::GetData<duckdb::list_entry_t>(cells_)[row];
-    format_ == Format::kText ? AppendTextArray(out, list) : AppendBinaryArray(out, list);
+    format_ == Format::kText ? AppendTextElement(out, 0, row) : AppendBinaryArray(out, row);
+  }
+
+  // Empty for NULL.
+  duckdb::list_entry_t ListAt(size_t dimension, idx_t row) const {
+    if (duckdb::FlatVector::IsNull(*dimensions_[dimension], row)) return {0, 0};
+    return duckdb::FlatVector::GetData<duckdb::list_entry_t>(*dimensions_[dimension])[row];
   }
 
   void AppendScalar(std::string& out, idx_t row) const {
@@ -406,37 +426,65 @@ class ColumnEncoder {
     AppendSized(out, [&] { codec_.append(out, scalars_, row); });
   }
 
-  void AppendTextArray(std::string& out, duckdb::list_entry_t list) const {
-    out += '{';
-    for (idx_t row = list.offset; row < list.offset + list.length; ++row) {
-      if (row > list.offset) out += ',';
-      if (!scalar_validity_.RowIsValid(row)) {
-        out += "NULL";
-        continue;
-      }
+  void AppendTextElement(std::string& out, size_t dimension, idx_t row) const {
+    const bool is_scalar = dimension == dimensions_.size();
+    if (is_scalar ? !scalar_validity_.RowIsValid(row) : duckdb::FlatVector::IsNull(*dimensions_[dimension], row)) {
+      out += "NULL";
+    } else if (is_scalar) {
       const size_t start = out.size();
       codec_.append(out, scalars_, row);
       QuoteArrayElement(out, start);
+    } else {
+      const auto list = ListAt(dimension, row);
+      out += '{';
+      for (idx_t i = 0; i < list.length; ++i) {
+        if (i > 0) out += ',';
+        AppendTextElement(out, dimension + 1, list.offset + i);
+      }
+      out += '}';
     }
-    out += '}';
   }
 
-  void AppendBinaryArray(std::string& out, duckdb::list_entry_t list) const {
-    const idx_t end = list.offset + list.length;
-    const bool has_null = !scalar_validity_.CheckAllValid(end, list.offset);
-    AppendInt<int32_t>(out, list.length == 0 ? 0 : 1);  // Dimensions.
-    AppendInt<int32_t>(out, has_null ? 1 : 0);
+  // Whether one of them is NULL.
+  bool AppendBinaryElements(std::string& out, std::span<const idx_t> sizes, size_t dimension, idx_t row) const {
+    if (dimension == sizes.size()) {
+      AppendScalar(out, row);
+      return !scalar_validity_.RowIsValid(row);
+    }
+    const auto list = ListAt(dimension, row);
+    if (list.length == 0 || list.length != sizes[dimension]) {
+      throw Error(sqlstate::kNotSupported,
+                  "arrays inside an array have a binary format only if they have one size above 0; use to_json");
+    }
+    bool has_null = false;
+    for (idx_t i = 0; i < list.length; ++i)
+      has_null |= AppendBinaryElements(out, sizes, dimension + 1, list.offset + i);
+    return has_null;
+  }
+
+  void AppendBinaryArray(std::string& out, idx_t row) const {
+    std::vector<idx_t> sizes(ListAt(0, row).length == 0 ? 0 : dimensions_.size());
+    duckdb::list_entry_t first(row, 1);
+    for (size_t dimension = 0; dimension < sizes.size() && first.length > 0; ++dimension) {
+      first = ListAt(dimension, first.offset);
+      sizes[dimension] = first.length;
+    }
+    AppendInt<int32_t>(out, sizes.size());
+    AppendInt<int32_t>(out, 0);
+    const size_t null_flag = out.size() - 1;
     AppendInt(out, *element_type_);
-    if (list.length == 0) return;
-    AppendInt<int32_t>(out, list.length);
-    AppendInt<int32_t>(out, 1);  // The first element's index.
-    for (idx_t row = list.offset; row < end; ++row) AppendScalar(out, row);
+    for (const idx_t size : sizes) {
+      AppendInt<int32_t>(out, size);
+      AppendInt<int32_t>(out, 1);  // The first element's index.
+    }
+    if (!sizes.empty() && AppendBinaryElements(out, sizes, 0, row)) out[null_flag] = 1;
   }
 
   Vector cells_;
   Format format_;
   std::optional<TypeOid> element_type_;  // Set for arrays.
   std::optional<int> scale_;             // Set for integers and small decimals as text, which need no codec.
+  std::vector<Vector*> dimensions_;      // The lists of an array, from the outermost on.
   Codec codec_;
   // The cells themselves, or the elements of all arrays.
   const void* scalars_ = nullptr;

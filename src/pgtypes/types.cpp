@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "embedded/jsonb.h"
+#include "pgtypes/dimensions.h"
 #include "pgtypes/object_reference.h"
 #include "pgtypes/oids.h"
 
@@ -81,7 +82,8 @@ TypeOid OidOf(const LogicalType& type) {
       if (type.GetAlias() == "int2vector") return oid::kInt2Vector;
       return type.IsJSONType() ? oid::kJson : embedded::IsJsonb(type) ? oid::kJsonb : oid::kText;
     case Id::LIST:
-      return OidOfList(duckdb::ListType::GetChildType(type));
+      return OidOfList(type.GetAlias() == kDimensionsAlias ? InnermostElement(type)
+                                                           : duckdb::ListType::GetChildType(type));
     case Id::ARRAY:
       return OidOfList(duckdb::ArrayType::GetChildType(type));
     case Id::STRUCT:

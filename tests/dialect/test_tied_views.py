@@ -76,3 +76,9 @@ def test_its_definition_shows_the_new_name(db):
     db.execute('ALTER TABLE t RENAME TO "Old one"; CREATE TABLE t AS SELECT 2 AS a')
     [(shown,)] = answer(db, "SELECT pg_get_viewdef('w'::regclass)")
     assert answer(db, shown) == [(1, 5, 7)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="770: a view follows the names of columns")
+def test_it_follows_a_renamed_column(db):
+    db.execute("ALTER TABLE t RENAME a TO b; ALTER TABLE t ADD a INT")
+    assert rows(db, "v") == [(1,)]

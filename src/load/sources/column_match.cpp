@@ -203,7 +203,7 @@ std::vector<std::string> ValuesSql(std::span<const SourceFile> files, const std:
     const bool is_ready = input.type == embedded::ParseType(column.type()) && input.form.leaves.empty() &&
                           !duckdb::TypeVisitor::Contains(input.type, duckdb::LogicalTypeId::MAP);
     list.push_back(is_ready ? input.sql : ExactCastSql(input.sql, column.type(), input.form));
-    if (column.max_characters() == 0) continue;
+    if (!embedded::TextLength::Of(column).is_limited()) continue;
     list.back() = fmt::format("{}({}, {}, {})", embedded::kFitTextFunction, list.back(), column.max_characters(),
                               column.is_padded());
   }

@@ -124,7 +124,13 @@ void ChangeResult(BoundQuery& query, const ColumnChanger& change) {
 void CastResult(BoundQuery& query, const duckdb::vector<duckdb::LogicalType>& types) {
   if (types == query.types) return;
   ChangeResult(query, [&](ExpressionPtr column, size_t i) {
-    return duckdb::BoundCastExpression::AddCastToType(query.binder->context, std::move(column), types[i]);
+    column = duckdb::BoundCastExpression::AddCastToType(query.binder->context, std::move(column), types[i]);
+    // DuckDB adds none between lists that differ only in their alias.
+    if (types[i].id() == duckdb::LogicalTypeId::LIST && column->return_type.GetAlias() != types[i].GetAlias()) {
+      column =
+          make_uniq<duckdb::BoundCastExpression>(std::move(column), types[i], duckdb::DefaultCasts::ReinterpretCast);
+    }
+    return column;
   });
 }
 

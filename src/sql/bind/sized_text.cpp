@@ -25,6 +25,8 @@ using duckdb::Value;
 using embedded::TextLength;
 using Lengths = std::vector<TextLength>;
 
+constexpr TextLength kBpchar{TextLength::kAny, true};
+
 bool IsOneOf(std::string_view name, std::initializer_list<std::string_view> names) {
   return std::ranges::contains(names, name);
 }
@@ -69,15 +71,28 @@ bool Compares(const Expression& expression) {
 
 ExpressionPtr Padded(duckdb::ClientContext& connection, ExpressionPtr text, TextLength length) {
   if (!length.is_padded) return text;
+  if (length == kBpchar) {
+    throw Error(sqlstate::kNotSupported,
+                "the padding of char values of several lengths is not kept here; cast them to text or to one char(n)");
+  }
   return BindCall(connection, "rpad", std::move(text), BindConstant(static_cast<int32_t>(length.characters)),
                   BindConstant(" "));
+}
+
+ExpressionPtr TextColumn(duckdb::ColumnBinding column) {
+  return duckdb::make_uniq<duckdb::BoundColumnRefExpression>(duckdb::LogicalType::VARCHAR, column);
+}
+
+bool IsAboveSelectList(const LogicalOperator& op) {
+  using enum LogicalOperatorType;
+  return std::ranges::contains(std::array{LOGICAL_ORDER_BY, LOGICAL_LIMIT, LOGICAL_MATERIALIZED_CTE}, op.type);
 }
 
 class Follower {
  public:
   // A column of `result` that is a char(n) only in some rows is padded there.
-  Follower(duckdb::ClientContext& connection, const LogicalOperator* result)
-      : connection_(connection), result_(result) {}
+  Follower(duckdb::Binder& binder, const LogicalOperator* result)
+      : binder_(binder), connection_(binder.context), result_(result) {}
 
   void Visit(LogicalOperator& op) {
     const Lengths of_outer_query = correlated_;
@@ -97,6 +112,7 @@ class Follower {
       for (duckdb::JoinCondition& condition : join->conditions) CompareAlike({&condition.left, &condition.right});
     }
     duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* root) { MindSpaces(**root); });
+    if (op.type == LogicalOperatorType::LOGICAL_PROJECTION) NoteLiterals(op);
     if (const Lengths lengths = NewLengthsOf(op); std::ranges::any_of(lengths, &TextLength::characters)) {
       for (const auto& [column, length] : std::views::zip(op.GetColumnBindings(), lengths)) columns_[column] = length;
     }
@@ -119,7 +135,85 @@ class Follower {
     return lengths;
   }
 
+  // One of the operator's columns with its padding. That of a bpchar is carried up in a further column.
+  ExpressionPtr Shown(LogicalOperator& op, duckdb::ColumnBinding column) {
+    using enum LogicalOperatorType;
+    const TextLength length = columns_[column];
+    if (length == kBpchar && op.type == LOGICAL_PROJECTION) {
+      ExpressionPtr value = op.expressions[column.column_index]->Copy();
+      if (const auto* passed = dynamic_cast<duckdb::BoundColumnRefExpression*>(value.get())) {
+        value = Shown(*op.children[0], passed->binding);
+      } else {
+        Pad(value);
+      }
+      op.expressions.push_back(std::move(value));
+      return TextColumn(op.GetColumnBindings().back());
+    }
+    if (length == kBpchar && op.type == LOGICAL_UNION && op.Cast<duckdb::LogicalSetOperation>().setop_all) {
+      for (OperatorPtr& side : op.children) {
+        AddProjection(side);
+        const auto own = side->children[0]->GetColumnBindings()[column.column_index];
+        side->expressions.push_back(Shown(*side->children[0], own));
+      }
+      ++op.Cast<duckdb::LogicalSetOperation>().column_count;
+      return TextColumn(op.GetColumnBindings().back());
+    }
+    if (length == kBpchar && (IsAboveSelectList(op) || op.type == LOGICAL_FILTER))
+      return Shown(*op.children.back(), column);
+    return Padded(connection_, TextColumn(column), length);
+  }
+
  private:
+  void AddProjection(OperatorPtr& op) {
+    op->ResolveOperatorTypes();
+    const duckdb::idx_t table = binder_.GenerateTableIndex();
+    Expressions columns;
+    for (const auto& [type, column] : std::views::zip(op->types, op->GetColumnBindings())) {
+      const duckdb::ColumnBinding passed(table, columns.size());
+      columns_[passed] = columns_[column];
+      if (literals_.contains(column)) literals_[passed] = literals_.at(column);
+      columns.push_back(duckdb::make_uniq<duckdb::BoundColumnRefExpression>(type, column));
+    }
+    auto projection = duckdb::make_uniq<duckdb::LogicalProjection>(table, std::move(columns));
+    projection->children.push_back(std::move(op));
+    op = std::move(projection);
+  }
+
+  void NoteLiterals(LogicalOperator& projection) {
+    for (const auto& [column, value] : std::views::zip(projection.GetColumnBindings(), projection.expressions)) {
+      // A cast that the binder added has the place of its operand.
+      const auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(value.get());
+      const bool is_implied = cast != nullptr && cast->GetQueryLocation() == cast->child->GetQueryLocation();
+      const auto* constant =
+          dynamic_cast<duckdb::BoundConstantExpression*>(is_implied ? cast->child.get() : value.get());
+      if (constant) literals_[column] = constant->value;
+    }
+  }
+
+  // Of a set operation's column. The first side that is no literal says whether it is a char, a varchar or text.
+  TextLength Unite(LogicalOperator& op, size_t place) {
+    std::optional<TextLength> first;
+    Lengths lengths;
+    for (const OperatorPtr& side : op.children) {
+      const duckdb::ColumnBinding column = side->GetColumnBindings()[place];
+      if (!first && !literals_.contains(column)) first = columns_[column];
+      if (!literals_.contains(column) || !literals_[column].IsNull()) lengths.push_back(columns_[column]);
+    }
+    if (!first || !*first) return {};
+    if (lengths.front() == lengths.back()) return *first;
+    if (first->is_padded) {
+      for (OperatorPtr& side : op.children) HoldAsChar(side, place);
+    }
+    return {TextLength::kAny, first->is_padded};
+  }
+
+  void HoldAsChar(OperatorPtr& op, size_t place) {
+    if (LengthsOf(*op)[place].is_padded) return;
+    AddProjection(op);
+    op->expressions[place] = Fitted(connection_, std::move(op->expressions[place]), kBpchar);
+    columns_[op->GetColumnBindings()[place]] = kBpchar;
+  }
+
   TextLength LengthOf(Expression& value) const {
     if (!dialect::IsText(value.return_type)) return {};
     if (const auto* column = dynamic_cast<duckdb::BoundColumnRefExpression*>(&value)) {
@@ -176,15 +270,16 @@ class Follower {
       lengths = with_queries_[op.Cast<duckdb::LogicalCTERef>().cte_index];
     } else if (dynamic_cast<duckdb::LogicalSetOperation*>(&op) ||
                op.type == LogicalOperatorType::LOGICAL_RECURSIVE_CTE) {
-      for (const auto& [left, right] : std::views::zip(LengthsOf(*op.children[0]), LengthsOf(*op.children[1]))) {
-        lengths.push_back(left == right ? left : TextLength());
-      }
+      const size_t count = LengthsOf(*op.children[0]).size();
+      for (size_t place = 0; place < count; ++place) lengths.push_back(Unite(op, place));
     }
     return lengths;
   }
 
   void Pad(ExpressionPtr& text) const {
-    if (const TextLength length = LengthOf(*text)) {
+    if (auto* fit = AsCall(*text, {embedded::kFitTextFunction}); fit && LengthOf(*fit) == kBpchar) {
+      text = std::move(fit->children[0]);
+    } else if (const TextLength length = LengthOf(*text)) {
       text = Padded(connection_, std::move(text), length);
     } else {
       for (ExpressionPtr* choice : ChoicesOf(*text)) Pad(*choice);
@@ -230,6 +325,8 @@ class Follower {
     auto* aggregate = dynamic_cast<duckdb::BoundAggregateExpression*>(&expression);
     if (!compared.empty()) {
       CompareAlike(compared);
+    } else if (auto* fit = AsCall(expression, {embedded::kFitTextFunction}); fit && LengthOf(*fit) == kBpchar) {
+      if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(fit->children[0].get())) Pad(cast->child);
     } else if (auto* match = AsCall(expression, {"~~", "!~~", "~~*", "!~~*", "like_escape", "not_like_escape",
                                                  "ilike_escape", "not_ilike_escape", "prefix", "suffix", "contains",
                                                  "regexp_matches", "pg_check_regex_text"})) {
@@ -255,18 +352,18 @@ class Follower {
     }
   }
 
+  duckdb::Binder& binder_;
   duckdb::ClientContext& connection_;
   const LogicalOperator* result_;
   duckdb::column_binding_map_t<TextLength> columns_;
   duckdb::column_binding_set_t padded_;
+  duckdb::column_binding_map_t<Value> literals_;  // Without a type of their own.
   std::map<duckdb::idx_t, Lengths> with_queries_;
   Lengths correlated_;  // Of the outer query's columns that the subquery being visited reads.
 };
 
 const LogicalOperator* SelectListOf(const LogicalOperator& op) {
-  using enum LogicalOperatorType;
-  constexpr std::array kAbove{LOGICAL_ORDER_BY, LOGICAL_LIMIT, LOGICAL_MATERIALIZED_CTE};
-  return std::ranges::contains(kAbove, op.type) ? SelectListOf(*op.children.back()) : &op;
+  return IsAboveSelectList(op) ? SelectListOf(*op.children.back()) : &op;
 }
 
 }  // namespace
@@ -275,14 +372,17 @@ void FollowTextLengths(BoundQuery& query, bool is_select) {
   duckdb::ClientContext& connection = query.binder->context;
   StatementState& state = *StatementState::Find(connection);
   const bool is_sent = is_select && !state.makes_table;
-  Follower follower(connection, is_sent ? SelectListOf(*query.plan) : nullptr);
+  Follower follower(*query.binder, is_sent ? SelectListOf(*query.plan) : nullptr);
   follower.Visit(*query.plan);
   const Lengths& lengths = state.result_lengths = is_select ? follower.LengthsOf(*query.plan) : Lengths();
   // A kept plan would come without them.
   if (state.makes_table && !lengths.empty()) state.stability.stable = false;
   if (!is_sent || std::ranges::none_of(lengths, &TextLength::is_padded)) return;
-  ChangeResult(query,
-               [&](ExpressionPtr column, size_t i) { return Padded(connection, std::move(column), lengths[i]); });
+  LogicalOperator& rows = *query.plan;
+  ChangeResult(query, [&](ExpressionPtr column, size_t i) {
+    return lengths[i].is_padded ? follower.Shown(rows, column->Cast<duckdb::BoundColumnRefExpression>().binding)
+                                : std::move(column);
+  });
 }
 
 Lengths TextLengthsOf(duckdb::ClientContext& connection, const duckdb::TableCatalogEntry& table) {
@@ -293,7 +393,7 @@ Lengths TextLengthsOf(duckdb::ClientContext& connection, const duckdb::TableCata
 }
 
 ExpressionPtr Fitted(duckdb::ClientContext& connection, ExpressionPtr value, TextLength length) {
-  if (!length) return value;
+  if (!length.is_limited() && !length.is_padded) return value;
   return BindCall(connection, embedded::kFitTextFunction, std::move(value),
                   BindConstant(Value::UINTEGER(length.characters)), BindConstant(Value::BOOLEAN(length.is_padded)));
 }

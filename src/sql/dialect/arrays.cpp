@@ -12,6 +12,7 @@
 #include "sql/dialect/by_row.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
+#include "sql/dialect/text_output.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -147,6 +148,17 @@ Bound ResolveSubscript(ClientContext& connection, Arguments& arguments) {
                   std::move(arguments));
 }
 
+// It encloses the last of a value's subscripts. With too few, DuckDB gives an inner array and PostgreSQL NULL.
+Bound ResolveElement(ClientContext&, Arguments& arguments) {
+  if (arguments.size() != 1) return nullptr;
+  const auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(arguments[0].get());
+  if (call && call->function.name == "array_extract" && IsArray(call->return_type) && HasOwnOutput(*call)) {
+    throw Error(sqlstate::kNotSupported,
+                "give a subscript for each of the array's dimensions, or take an inner array with list_extract");
+  }
+  return std::move(arguments[0]);
+}
+
 void CountFromStart(Syntax& expression) {
   if (expression->GetExpressionType() == ExpressionType::ARRAY_SLICE) {
     expression = make_uniq<duckdb::FunctionExpression>(
@@ -154,8 +166,14 @@ void CountFromStart(Syntax& expression) {
   } else if (expression->GetExpressionType() == ExpressionType::ARRAY_EXTRACT) {
     auto& operands = expression->Cast<duckdb::OperatorExpression>().children;
     const auto* constant = dynamic_cast<duckdb::ConstantExpression*>(operands.at(1).get());
-    if (constant && !constant->value.ToString().starts_with('-')) return;
-    expression = MakeCall("pg_subscript", std::move(operands[0]), std::move(operands[1]));
+    if (constant && IsText(constant->value.type()) && !constant->value.ToString().starts_with('-')) return;
+    const bool is_only_in_duckdb = AsCall(operands[0], {"list_value", "list"}) != nullptr;
+    if (auto* inner = AsCall(operands[0], {"pg_element"}); inner && inner->children.size() == 1)
+      operands[0] = std::move(inner->children[0]);
+    if (!constant || constant->value.ToString().starts_with('-')) {
+      expression = MakeCall("pg_subscript", std::move(operands[0]), std::move(operands[1]));
+    }
+    if (!is_only_in_duckdb) expression = MakeCall("pg_element", std::move(expression));
   }
 }
 
@@ -271,6 +289,7 @@ void AddArrays(Rules& rules) {
 
   rules.OnExpression(CountFromStart);
   rules.Add("pg_slice", ResolveSlice);
+  rules.Add("pg_element", ResolveElement);
   rules.Add("pg_subscript", ResolveSubscript);
   rules.Add(ByRow("pg_at_least", {number, number}, number,
                   [](Row row) { return Value::BIGINT(std::max(row.Number(0), row.Number(1))); }));

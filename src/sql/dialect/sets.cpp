@@ -35,7 +35,7 @@ bool TakesSeriesAsList(const Syntax& expression) {
   if (const auto* call = dynamic_cast<FunctionExpression*>(expression.get())) {
     return call->function_name.starts_with("list") || call->IsLambdaFunction() ||
            AsCall(expression, {"unnest", "len", "length", "flatten", "array_length", "array_to_string", "pg_elements",
-                               "pg_slice", "pg_subscript"});
+                               "pg_slice", "pg_subscript", "pg_element"});
   }
   return expression->GetExpressionType() == ExpressionType::ARRAY_EXTRACT;
 }

@@ -132,8 +132,9 @@ Bound ResolveConcat(ClientContext& connection, Arguments& arguments) {
 
 Syntax Cut(Syntax text, embedded::TextLength length) {
   const Value characters = Value::UINTEGER(length.characters);
-  return MakeCall(embedded::kFitTextFunction, MakeCall("left", std::move(text), MakeConstant(characters)),
-                  MakeConstant(characters), MakeConstant(Value::BOOLEAN(length.is_padded)));
+  if (length.is_limited()) text = MakeCall("left", std::move(text), MakeConstant(characters));
+  return MakeCall(embedded::kFitTextFunction, std::move(text), MakeConstant(characters),
+                  MakeConstant(Value::BOOLEAN(length.is_padded)));
 }
 
 void CutToLength(Syntax& expression) {
@@ -142,7 +143,9 @@ void CutToLength(Syntax& expression) {
   const bool is_list = type.id() == Id::LIST;
   const embedded::TextLength length = LengthOf(is_list ? duckdb::ListType::GetChildType(type) : type);
   type = WithoutLengths(type);
-  if (!length) return;
+  // Drivers cast most parameters to varchar, and their types are found by those casts.
+  const bool is_plain = is_list || (!length.is_padded && expression->HasParameter());
+  if (!length || (!length.is_limited() && is_plain)) return;
   constexpr const char* kElement = "__element";
   expression = is_list ? MakeTransform(std::move(expression), kElement,
                                        Cut(duckdb::make_uniq<duckdb::ColumnRefExpression>(kElement), length))

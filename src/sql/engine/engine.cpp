@@ -119,6 +119,7 @@ BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery&
   const bool described =
       signature && query.statement->type == duckdb::StatementType::SELECT_STATEMENT && signature->names == bound.names;
   NameColumns(query, bound.names);
+  if (IsSentInPostgres(query)) CastResult(bound, dialect::WithRowsAsRecords(*bound.plan, bound.types));
 
   duckdb::vector<LogicalType> types;
   for (size_t i = 0; i < bound.types.size(); ++i) {

@@ -15,6 +15,7 @@
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
 #include "sql/bind/dialect_scope.h"
+#include "sql/dialect/results.h"
 #include "sql/dialect/syntax.h"
 #include "sql/logical/statement_state.h"
 #include "sql/parameters/first_use.h"
@@ -263,6 +264,8 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
       slots = std::move(as_bytes);
   }
 
+  if (query.dialect == Dialect::kPostgres && !query.makes_table)
+    bound.types = dialect::WithRowsAsRecords(*bound.plan, bound.types);
   Signature signature{.names = std::move(bound.names), .types = std::move(bound.types)};
   signature.parameters.assign(slots.begin(), slots.end());
   return signature;

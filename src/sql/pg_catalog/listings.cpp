@@ -56,9 +56,9 @@ Rows Columns(ClientContext* connection) {
   for (const auto& [oid, relation] : Objects::Of(*connection).relations) {
     for (int64_t number = 0; const catalog::pb::Column& column : relation.definition->columns) {
       pgtypes::ResultColumn described = pgtypes::DescribeColumn(column.name(), embedded::ParseType(column.type()));
-      if (column.max_characters() != 0) {
+      if (const auto length = embedded::TextLength::Of(column)) {
         described.type = column.is_padded() ? pgtypes::oid::kBpchar : pgtypes::oid::kVarchar;
-        described.modifier = static_cast<int32_t>(column.max_characters() + pgtypes::kModifierBias);
+        if (length.is_limited()) described.modifier = static_cast<int32_t>(length.characters + pgtypes::kModifierBias);
       }
       co_yield Row{Number(oid),
                    column.name(),

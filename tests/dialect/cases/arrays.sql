@@ -11,3 +11,16 @@ SELECT * FROM unnest(ARRAY[[1, 2], [3, 4]]);
 SELECT xs @> '{10}', xs <@ ARRAY[10, 20, 30, 5], xs && '{5}', xs = '{}', xs @> ARRAY[NULL::int], xs && ARRAY[NULL::int] FROM a;
 -- refused 0A000
 SELECT (ARRAY[[1, 2], [3, 4]])[1:2][1:1];
+
+CREATE TABLE grids (id int, label text, grid int[][]);
+INSERT INTO grids VALUES (1, 'a b', '{{1,2},{3,NULL}}'), (2, NULL, NULL), (3, '', '{}');
+SELECT grid, grid[2][1], grid[id][id], ARRAY[[['a b', NULL]], [['', '"']]], ARRAY[[1.5], [2.5]] FROM grids;
+SELECT array_agg(ARRAY[id, 0] ORDER BY id) FROM grids;
+-- refused 0A000
+SELECT grid[1] FROM grids;
+SELECT t FROM (SELECT 1 AS a) t;
+SELECT g, id, lag(g) OVER (ORDER BY id) FROM grids g ORDER BY id;
+SELECT b FROM grids a LEFT JOIN grids b ON a.id = b.id + 1;
+SELECT array_agg(g ORDER BY id) FROM grids g;
+WITH w AS (SELECT g FROM grids g) SELECT g FROM w UNION ALL SELECT g FROM w;
+SELECT (SELECT b FROM grids b WHERE b.id = a.id) FROM grids a;

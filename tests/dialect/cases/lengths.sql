@@ -32,3 +32,30 @@ SELECT code FROM k a WHERE EXISTS (SELECT 1 FROM k WHERE a.code = 'US ' OR label
 SELECT code FROM k JOIN (SELECT 'US '::varchar(5) AS other) t ON code = other;
 SELECT coalesce(code, 'none') = 'US  ', CASE WHEN label > '' THEN code ELSE 'x' END IN ('US ', 'x '), to_json(code), json_build_object('c', code) FROM k;
 SELECT n FROM (SELECT coalesce(code, 'none') AS c, count(*) AS n FROM k GROUP BY 1) t WHERE c = 'US  ';
+
+SELECT 'a'::char(2) UNION ALL SELECT 'b';
+SELECT 'a '::bpchar = 'a', 'a '::bpchar, length('a '::bpchar), concat('a '::bpchar, '|');
+SELECT code::bpchar, code::text::bpchar, code = 'US '::bpchar FROM k;
+SELECT code, count(*) FROM k GROUP BY 1 UNION ALL SELECT 'Total', count(*) FROM k UNION ALL SELECT 'US ', 0 ORDER BY 1, 2 LIMIT 4;
+SELECT 'x' AS c, NULL AS d UNION ALL SELECT code, flag FROM k UNION ALL SELECT flag, code FROM k;
+SELECT code FROM k UNION SELECT NULL;
+SELECT NULL::text UNION ALL SELECT code FROM k;
+SELECT 'x'::text UNION ALL SELECT code FROM k;
+SELECT name FROM p UNION SELECT code FROM k;
+SELECT label FROM k UNION SELECT code FROM k;
+SELECT code, code || '|' FROM (SELECT code FROM k UNION ALL SELECT name FROM p) u WHERE code = 'US';
+SELECT count(*) FROM (SELECT code FROM k UNION SELECT name FROM p) u;
+-- refused 0A000
+SELECT code FROM k UNION SELECT name FROM p;
+-- refused 0A000
+CREATE TABLE mixed AS SELECT code FROM k UNION ALL SELECT name FROM p;
+
+CREATE TABLE bare (a varchar, b character varying DEFAULT 'x'::varchar, c text, d varchar(2), e varchar);
+ALTER TABLE bare ALTER d TYPE varchar, ALTER e TYPE text, ADD f varchar;
+INSERT INTO bare (a) VALUES ('US ');
+CREATE TABLE bare_copy AS SELECT a, c::varchar, b::text, a || 'x' AS d FROM bare;
+CREATE VIEW bare_view AS SELECT a, c FROM bare UNION SELECT label, label FROM k;
+SELECT table_name, column_name, data_type, udt_name, character_maximum_length FROM information_schema.columns WHERE table_name LIKE 'bare%';
+SELECT format_type(atttypid, atttypmod), atttypmod FROM pg_attribute WHERE attrelid = 'bare'::regclass AND attnum > 0;
+SELECT a, b, code FROM bare JOIN k ON a = code;
+SELECT code FROM k UNION ALL SELECT 'x' UNION ALL SELECT name FROM p UNION ALL SELECT code FROM k;

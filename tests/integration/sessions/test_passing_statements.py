@@ -61,13 +61,6 @@ def test_cascade_drops_views_in_postgres_dialect(db, dialect, left):
     assert answer(db, "SELECT list(viewname ORDER BY viewname) FROM pg_views WHERE schemaname = 's'") == [(left,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="664: a varchar without a length is listed as text")
-def test_a_bare_varchar_keeps_its_name(db):
-    db.execute("ALTER TABLE t ADD bare VARCHAR")
-    listed = "SELECT udt_name FROM information_schema.columns WHERE column_name = 'bare'"
-    assert answer(db, listed) == [("varchar",)]
-
-
 def test_a_quoted_name_drops_no_other(db):
     db.execute('CREATE VIEW "V" AS FROM t; DROP VIEW IF EXISTS v; ALTER TABLE t DROP IF EXISTS "A"')
     db.execute('DROP TABLE IF EXISTS "T"; DROP TABLE IF EXISTS "S".t; DROP SCHEMA IF EXISTS "S" CASCADE')
