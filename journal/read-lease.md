@@ -68,3 +68,9 @@ changed lease, a checkpoint or a renewal that is held up. It also checked each f
 
 The mechanism did not get smaller. The lease's own files have 150 lines against 156, but src/meta grew by 52 lines with the
 lease and by about 40 more with bug 710.
+
+## What stays open
+
+Three wrong answers were reproduced with real processes: [840](bugs/840-a-replaced-replica-starts-again.md) and
+[841](bugs/841-a-replica-without-a-witness-is-not-replaced.md), where two sets of replicas run under the same addresses, and
+[842](bugs/842-an-unseen-step-of-the-clocks.md), where no majority sees the clocks step back.

@@ -15,6 +15,6 @@
 - **Second fix:** what was tried is now the rule, from a step of 1 s. The log cannot tell which clock was right, and a
   refusal is no wrong answer, so that test now expects one. Replicas log their lowest reading unasked, also after an outage.
 - **Limits:** times are exact only to that second. A step leaves no trace if no majority of the replicas is in touch
-  from the step until their clocks have caught up. Bugs 711 and 712 followed.
+  from the step until their clocks have caught up (bug 842). Bugs 711 and 712 followed.
 - **Tests:** `ATimeAfterTheClocksAreSetBackNeverMissesAnEarlierCommit` in the simulator, and
   tests/integration/versions/test_clock_steps.py.

@@ -1,10 +1,12 @@
 """The nodes' wall clock steps, by a library that only they load."""
 
-import subprocess
+import contextlib
 import time
 
+import psycopg
 import pytest
 
+from tests.support.preload import preloading
 from tests.support.sessions import sqlstate
 
 STEPPING_CLOCK = """
@@ -21,10 +23,8 @@ int clock_gettime(clockid_t id, struct timespec* time) {
 
 
 def clock_that_is_ahead(seconds, while_exists):
-    library = while_exists.with_name("clock.so")
-    command = ["gcc", "-shared", "-fPIC", f"-DSTEP={seconds}", "-xc", "-o", library, "-"]
-    subprocess.run(command, input=STEPPING_CLOCK.encode(), check=True)
-    return {"LD_PRELOAD": str(library), "STEPPED": str(while_exists)}
+    library = preloading(STEPPING_CLOCK, while_exists.with_name("clock.so"), f"-DSTEP={seconds}")
+    return library | {"STEPPED": str(while_exists)}
 
 
 @pytest.mark.parametrize("writes_again", [False, True])
@@ -74,3 +74,23 @@ def test_warm_reads_go_on_when_the_clock_steps_during_an_outage(make_cluster, tm
         stepped.touch()
         time.sleep(1)
         assert db.execute("FROM t").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "is_down",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 842"))],
+)
+def test_a_step_hides_no_commit_once_the_clocks_have_caught_up(make_cluster, tmp_path, is_down):
+    stepped = tmp_path / "stepped"
+    stepped.touch()
+    cluster = make_cluster(workers=1, env=clock_that_is_ahead(4, while_exists=stepped))
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
+    time.sleep(5)
+    cluster.sql("INSERT INTO t VALUES (2)")
+    acknowledged = time.time()
+    if is_down:
+        cluster.down()
+    stepped.unlink()
+    time.sleep(5)
+    with cluster.up().connect() as db, contextlib.suppress(psycopg.errors.InvalidParameterValue):
+        assert db.execute(f"SELECT count(*) FROM t AT (TIMESTAMP => to_timestamp({acknowledged}))").fetchone() == (2,)
