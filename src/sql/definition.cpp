@@ -34,6 +34,8 @@ void SetColumnDefault(catalog::pb::Column& column, const catalog::pb::Column& so
   const auto expression = embedded::DefaultExpression(source);
   if (expression && embedded::SetClockDefault(column, *expression)) return;
   embedded::SetDefault(column, source.has_default_value() ? embedded::DefaultValue(source) : duckdb::Value());
+  // Any other expression is pending, and the caller settles it in the column's type.
+  column.set_default_expression(source.default_expression());
 }
 
 }  // namespace varve::sql

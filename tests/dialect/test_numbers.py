@@ -175,6 +175,10 @@ def test_workers_aggregate_in_kernels(both):
     [
         "max(id / 2.0)::text",
         "greatest(min(id), -0.5)::text",
+        "(SELECT half::text FROM (SELECT id / 2.0 AS half FROM pairs WHERE id = 1) halves)",
+        "sum(id / 2.0)::text",
+        "greatest(max(id) / 2.0, 1)::text",
+        "json_build_object('half', max(id) / 2.0) ->> 'half'",
         "max(id) / 3e25 > 0",
         "floor(ln(1000.0) / ln(10.0))",
         "percentile_disc(0.07) WITHIN GROUP (ORDER BY id)",

@@ -12,6 +12,7 @@
 #include "coordinator/write/removals.h"
 #include "coordinator/write/writes.h"
 #include "sql/engine/clock_defaults.h"
+#include "sql/engine/constant_defaults.h"
 
 namespace varve::coordinator {
 
@@ -32,17 +33,21 @@ void DefinitionWriter::Stage(const sql::AlterColumns& statement) {
   if (statement.if_exists && !transaction_.Find(statement.table)) return;
   std::vector<sql::ColumnChange> changes;
   sql::ClockDefaults defaults(engine_, context_);
+  const auto settle = [&](catalog::pb::Column& column) { sql::SettleDefault(engine_, context_, column); };
   for (const sql::ColumnChange& change : statement.changes) {
     if (change.verb != sql::ColumnChange::Verb::kDropKey) {
       changes.push_back(change);
-      if (change.verb == sql::ColumnChange::Verb::kAdd) defaults.Evaluate(changes.back().to);
+      if (change.verb != sql::ColumnChange::Verb::kAdd) continue;
+      settle(changes.back().to);
+      defaults.Evaluate(changes.back().to);
     } else if (!StageKeyRemoval(transaction_, transaction_.Require(statement.table), change.name) && !change.optional) {
       throw Error(sqlstate::kUndefinedObject, "constraint \"{}\" does not exist", change.name);
     }
   }
   if (!changes.empty()) {
     const TableDefinition table = transaction_.Require(statement.table);
-    const std::vector<catalog::pb::Column> columns = ChangedColumns(table, changes);
+    std::vector<catalog::pb::Column> columns = ChangedColumns(table, changes);
+    std::ranges::for_each(columns, settle);
     Operation operation = NewOperation(table, "ALTER TABLE");
     operation.mutable_set_columns()->mutable_columns()->Assign(columns.begin(), columns.end());
     transaction_.Stage({operation});

@@ -15,6 +15,7 @@
 #include "coordinator/write/removals.h"
 #include "coordinator/write/table_options.h"
 #include "sql/engine/clock_defaults.h"
+#include "sql/engine/constant_defaults.h"
 
 namespace varve::coordinator {
 namespace {
@@ -92,6 +93,7 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   if (statement.as)
     rows.emplace(tools_, transaction_, *statement.as, nullptr, ClusterKeys(statement.options, existing));
   TableDefinition table{.name = name, .columns = rows ? rows->columns() : statement.columns};
+  for (auto& column : table.columns) sql::SettleDefault(tools_.services.engine, tools_.new_context, column);
   if (statement.like) table.columns = ColumnsLike(transaction_.Require(*statement.like), statement.likes_defaults);
   sql::OptionList options = existing ? OptionsToKeep(*existing, table.columns) : sql::OptionList();
   options.append_range(statement.options);

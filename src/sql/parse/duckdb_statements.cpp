@@ -22,6 +22,7 @@
 #include "embedded/column_type.h"
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/open_numerics.h"
+#include "sql/dialect/pending_default.h"
 #include "sql/dialect/reading.h"
 #include "sql/dialect/text_lengths.h"
 #include "sql/parse/grammar.h"
@@ -130,6 +131,13 @@ duckdb::Value ConstantOf(const duckdb::ParsedExpression& expression) {
   return ConstantOf(*cast.child).DefaultCastAs(embedded::ParseType(dialect::WithoutLengths(cast.cast_type).ToString()));
 }
 
+void SetConstantDefault(catalog::pb::Column& column, const duckdb::ParsedExpression& constant, Dialect dialect) {
+  // This also refuses 'now'::text::date, which no one value stands for.
+  const duckdb::Value value = ConstantOf(constant);
+  if (dialect == Dialect::kPostgres && !value.IsNull() && dialect::SetPendingDefault(column, constant)) return;
+  embedded::SetDefault(column, value);
+}
+
 std::vector<catalog::pb::Column> ToColumns(const duckdb::CreateTableInfo& info, Dialect dialect) {
   for (const duckdb::ColumnDefinition& column : info.columns.Logical()) {
     if (column.Generated()) Unsupported("a generated column");
@@ -143,7 +151,7 @@ std::vector<catalog::pb::Column> ToColumns(const duckdb::CreateTableInfo& info, 
     catalog::pb::Column& made = columns.at(column.Logical().index);
     dialect::LengthOf(column.Type()).PutIn(made);
     if (!column.HasDefaultValue() || embedded::SetClockDefault(made, column.DefaultValue())) continue;
-    embedded::SetDefault(made, ConstantOf(column.DefaultValue()));
+    SetConstantDefault(made, column.DefaultValue(), dialect);
   }
   for (const auto& constraint : info.constraints) {
     if (constraint->type != duckdb::ConstraintType::NOT_NULL) Unsupported("a constraint in this place");
@@ -183,9 +191,8 @@ catalog::pb::Column ParseDefault(std::string_view constant, Dialect dialect) {
   column.set_name("c");
   column.set_type("TIMESTAMP");
   if (embedded::SetClockDefault(column, parsed.DefaultValue())) return column;
-  const duckdb::Value value = ConstantOf(parsed.DefaultValue());
-  column.set_type(value.type().ToString());
-  embedded::SetDefault(column, value);
+  column.set_type(ConstantOf(parsed.DefaultValue()).type().ToString());
+  SetConstantDefault(column, parsed.DefaultValue(), dialect);
   return column;
 }
 
