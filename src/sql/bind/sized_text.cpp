@@ -135,6 +135,15 @@ class Follower {
     return lengths;
   }
 
+  // For a new table, to which a choice between a char(n) and constants is a bpchar.
+  Lengths StoredLengthsOf(LogicalOperator& op) {
+    Lengths lengths = LengthsOf(op);
+    for (auto [length, column] : std::views::zip(lengths, op.GetColumnBindings())) {
+      if (!length && padded_.contains(column)) length = kBpchar;
+    }
+    return lengths;
+  }
+
   // One of the operator's columns with its padding. That of a bpchar is carried up in a further column.
   ExpressionPtr Shown(LogicalOperator& op, duckdb::ColumnBinding column) {
     using enum LogicalOperatorType;
@@ -329,7 +338,7 @@ class Follower {
       if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(fit->children[0].get())) Pad(cast->child);
     } else if (auto* match = AsCall(expression, {"~~", "!~~", "~~*", "!~~*", "like_escape", "not_like_escape",
                                                  "ilike_escape", "not_ilike_escape", "prefix", "suffix", "contains",
-                                                 "regexp_matches", "pg_check_regex_text"})) {
+                                                 "regexp_matches", "pg_check_regex_text", "strlen"})) {
       Pad(match->children[0]);
     } else if (AsCall(expression, {"concat", "concat_ws", "pg_format", "list_value", "row", "struct_pack", "to_json",
                                    "pg_to_json"}) ||
@@ -374,7 +383,8 @@ void FollowTextLengths(BoundQuery& query, bool is_select) {
   const bool is_sent = is_select && !state.makes_table;
   Follower follower(*query.binder, is_sent ? SelectListOf(*query.plan) : nullptr);
   follower.Visit(*query.plan);
-  const Lengths& lengths = state.result_lengths = is_select ? follower.LengthsOf(*query.plan) : Lengths();
+  Lengths& lengths = state.result_lengths = {};
+  if (is_select) lengths = is_sent ? follower.LengthsOf(*query.plan) : follower.StoredLengthsOf(*query.plan);
   // A kept plan would come without them.
   if (state.makes_table && !lengths.empty()) state.stability.stable = false;
   if (!is_sent || std::ranges::none_of(lengths, &TextLength::is_padded)) return;

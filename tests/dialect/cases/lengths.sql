@@ -59,3 +59,15 @@ SELECT table_name, column_name, data_type, udt_name, character_maximum_length FR
 SELECT format_type(atttypid, atttypmod), atttypmod FROM pg_attribute WHERE attrelid = 'bare'::regclass AND attnum > 0;
 SELECT a, b, code FROM bare JOIN k ON a = code;
 SELECT code FROM k UNION ALL SELECT 'x' UNION ALL SELECT name FROM p UNION ALL SELECT code FROM k;
+
+SELECT octet_length(code), octet_length(code::text), octet_length(label), octet_length('é'::char(3)), bit_length(code) FROM k;
+SELECT octet_length(CASE WHEN label = 'abc' THEN code ELSE 'x' END), octet_length(code || '') FROM k;
+-- refused 0A000
+CREATE TABLE chosen AS SELECT CASE WHEN label = 'abc' THEN code ELSE 'x' END AS c FROM k;
+-- refused 0A000
+CREATE TABLE filled AS SELECT c FROM (SELECT coalesce(code, 'x') AS c FROM k) s GROUP BY 1;
+CREATE TABLE cast_choices AS SELECT CASE WHEN label = 'abc' THEN code END AS a, coalesce(code, 'x')::text AS b, coalesce(code, 'x')::char(4) AS c, coalesce(code::text, 'x') AS d FROM k;
+SELECT * FROM cast_choices;
+CREATE VIEW filled_view AS SELECT coalesce(code, 'x') AS c FROM k;
+INSERT INTO cast_choices (b) SELECT coalesce(code, 'x') FROM k;
+SELECT count(*) FROM filled_view JOIN cast_choices ON filled_view.c = b;
