@@ -16,6 +16,7 @@ SCOPE_SHARES = {"store": 50, "supplier": 34, "area": 11, "chain": 5}
 # Of the pages, which have about four tiles.
 AD_HOC_SHARE = 0.036
 AUDIT_SHARE = 0.008
+LONG_WINDOW_SHARE = 0.5
 ANALYSTS_SHAPES = ("ad hoc", "audit")
 
 
@@ -59,7 +60,7 @@ class Portal:
                 yield [self._ad_hoc()]
             elif kind < AD_HOC_SHARE + AUDIT_SHARE:
                 facts = f"sales AS s AT (VERSION => {self._first_version})"
-                sql = write(shapes.AUDIT, "outer joins", self._window(), [*user.filters], facts=facts)
+                sql = write(shapes.AUDIT, "outer joins", self._recent_window(), [*user.filters], facts=facts)
                 yield [Query("audit", user.scope, sql)]
             elif page := self._page(user):
                 yield page
@@ -76,6 +77,13 @@ class Portal:
         return User(scope, filters.get(scope, ()), rng.choice(STYLES))
 
     def _window(self) -> Window:
+        """Many look at the year so far, or at the last half year or year."""
+        if self._rng.random() < LONG_WINDOW_SHARE:
+            last = TODAY - timedelta(weeks=self._rng.randrange(4))
+            return weeks_until(Window(last, last, by_weeks=True), self._rng.choice([18, 26, 52, 52]))
+        return self._recent_window()
+
+    def _recent_window(self) -> Window:
         rng = self._rng
         if rng.random() < 0.3:
             last = TODAY - timedelta(int(110 * rng.random() ** 2))
@@ -124,7 +132,7 @@ class Portal:
         sql = write(
             rng.choices(shapes.AD_HOC, [6, 2, 2])[0],
             rng.choice(STYLES[:2]),
-            self._window(),
+            self._recent_window(),
             self._chosen_filters("chain"),
             key="@" + key,
             other_key="@" + other_key,

@@ -99,7 +99,7 @@ def test_the_queries_are_those_that_earlier_figures_had(tmp_path):
     queries = list(itertools.islice(itertools.chain.from_iterable(Portal(retailer, 1, 1).pages("1")), 10_000))
     assert {query.shape for query in queries} == {*shapes.SHAPES, "ad hoc", "audit"}
     text = retailer.sales_query("baskets") + "".join(query.sql for query in queries)
-    assert hashlib.sha256(text.encode()).hexdigest()[:16] == "9d44fca9e364cdb4"
+    assert hashlib.sha256(text.encode()).hexdigest()[:16] == "2256522a964174a3"
 
 
 def test_a_wrong_or_stale_answer_is_caught(tmp_path):
