@@ -97,7 +97,7 @@ class FilelessOracle(Oracle):
     def answer(self, sql: str) -> Rows:
         # A temporary view is its cursor's own, and hides the empty table, also from the views over that.
         with self._db.cursor() as db:
-            db.execute(f"CREATE TEMP VIEW first_sales AS {Reach(self._retailer, sql).sales_query()}")
+            db.execute(f"CREATE TEMP VIEW first_sales AS {Reach(self._retailer, sql).sales_query(db)}")
             db.execute(f"CREATE TEMP VIEW returns AS {self._retailer.returns_query('first_sales')}")
             return db.execute(sql).fetchall()
 

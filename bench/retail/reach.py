@@ -7,6 +7,8 @@ import re
 from dataclasses import dataclass
 from datetime import date, timedelta
 
+import duckdb
+
 from bench.retail.data import DAYS, FIRST_DAY, LINES_A_BASKET, MOST_DAYS_LATE, MOST_DAYS_TO_RETURN, TODAY, Retailer
 
 DATES = re.compile(r"""sale_date"? (?:BETWEEN DATE|>=) '([\d-]+)' AND (?:DATE|\S+ <) '([\d-]+)'""")
@@ -59,13 +61,13 @@ class Reach:
         days = sum((last - first).days + 1 for first, last in self.windows)
         return retailer.lines * days / DAYS / max(parts, default=1)
 
-    def sales_query(self) -> str:
-        """It looks stores up in the table `stores`, since they move between areas."""
-        numbers = " UNION ALL ".join(f"FROM range({part.start}, {part.stop})" for part in self.baskets)
-        conditions = [
-            "(" + " OR ".join(f"sale_date BETWEEN '{first}' AND '{last}'" for first, last in self.windows) + ")",
-            *(f"store_id IN (SELECT store_id FROM stores WHERE {a} = {b})" for a, b in set(STORES.findall(self.sql))),
-            *(f"customer_id = {customer}" for customer in CUSTOMER.findall(self.sql)),
-        ]
-        chosen = f"(SELECT b FROM ({self.retailer.baskets_query(f'({numbers})')}) WHERE {' AND '.join(conditions)})"
-        return self.retailer.sales_query(chosen)
+    def sales_query(self, db: duckdb.DuckDBPyConnection) -> str:
+        """`db` has the table `stores` as it is now, since they move between areas."""
+        conditions = [f"customer_id = {customer}" for customer in CUSTOMER.findall(self.sql)]
+        for field, value in set(STORES.findall(self.sql)):
+            stores = db.execute(f"SELECT store_id FROM stores WHERE {field} = {value}").fetchall()
+            conditions.append(f"store_id IN ({', '.join(str(store) for (store,) in stores) or 'NULL'})")
+        days = " OR ".join(f"sale_date BETWEEN '{first}' AND '{last}'" for first, last in self.windows)
+        numbers = "(" + " UNION ALL ".join(f"FROM range({part.start}, {part.stop})" for part in self.baskets) + ")"
+        where = " AND ".join([*conditions, f"({days})"])
+        return self.retailer.sales_query(f"(SELECT b FROM ({self.retailer.baskets_query(numbers)}) WHERE {where})")

@@ -1,6 +1,7 @@
 """A cluster that is given by addresses. Its workers make the lines from a table of numbers, without source files."""
 
 import contextlib
+import itertools
 import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -17,6 +18,8 @@ from tools.local_cluster import Cluster, Connection
 DAYS_OF_RETURNS_AN_INSERT = 28
 # Files are placed by hash, so it takes several for each worker to reach them all.
 LANES_A_WORKER = 4
+# A lane must fit in one row group, since each row group's baskets become a file of their own.
+BASKETS_A_NUMBER = 5
 
 
 def connect_as_duckdb(cluster: Cluster, number: int = 0) -> Connection:
@@ -65,11 +68,12 @@ def fill_sales(cluster: Cluster, retailer: Retailer, step: int = BASKETS_A_FILE)
     lanes = min(LANES_A_WORKER * workers, len(firsts))
     cluster.sql("CREATE OR REPLACE TABLE basket_numbers (lane INTEGER, n BIGINT)")
     cluster.sql("ALTER TABLE basket_numbers SET (auto_compact = false)")
-    numbers = (f"SELECT {lane}, range FROM range({step})" for lane in range(lanes))
+    numbers = (f"SELECT {lane}, range FROM range(0, {step}, {BASKETS_A_NUMBER})" for lane in range(lanes))
     append_in_order(cluster, "basket_numbers", numbers, len(cluster.dsns))
     baskets = (
-        f"(SELECT {first} + n FROM basket_numbers WHERE lane = {number % lanes} AND n < {retailer.baskets - first})"
-        for number, first in enumerate(firsts)
+        f"""(SELECT unnest(range({first} + n, least({first + BASKETS_A_NUMBER} + n, {end})))
+            FROM basket_numbers WHERE lane = {number % lanes})"""
+        for number, (first, end) in enumerate(itertools.pairwise([*firsts, retailer.baskets]))
     )
     append_in_order(cluster, "sales", map(retailer.sales_query, baskets), int(threads))
     cluster.sql("DROP TABLE basket_numbers")

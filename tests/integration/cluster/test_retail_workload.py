@@ -55,7 +55,7 @@ def test_duckdb_takes_its_turn_at_the_same_queries(folder):
 
 class FailsHalfWay(Retailer):
     def sales_query(self, baskets):
-        return super().sales_query(baskets.replace("SELECT 20000 + n", "SELECT missing"))
+        return super().sales_query(baskets.replace("(20000 + n", "(missing"))
 
 
 def test_a_given_cluster_makes_the_rows_itself_and_resumes(folder, tmp_path):
