@@ -13,4 +13,14 @@ inline const duckdb::LogicalType& InnermostElement(const duckdb::LogicalType& ty
 // A list of lists with this alias is sent as an array of several dimensions, and not as JSON.
 inline constexpr const char* kDimensionsAlias = "pg_dimensions";
 
+inline duckdb::LogicalType WithDimensions(const duckdb::LogicalType& type) {
+  if (type.id() != duckdb::LogicalTypeId::LIST || InnermostElement(type).IsNested()) return type;
+  const duckdb::LogicalType& element = duckdb::ListType::GetChildType(type);
+  if (!element.IsNested()) return type;
+  // A new type, since copies of one share their alias.
+  auto array = duckdb::LogicalType::LIST(element);
+  array.SetAlias(kDimensionsAlias);
+  return array;
+}
+
 }  // namespace varve::pgtypes

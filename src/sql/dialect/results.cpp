@@ -114,12 +114,7 @@ void FitResult(std::string_view text, std::span<std::string> names, std::span<Lo
     if (type.id() == duckdb::LogicalTypeId::LIST && IsRecord(duckdb::ListType::GetChildType(type))) {
       type = LogicalType::LIST(LogicalType::VARCHAR);
     }
-    if (type.id() == duckdb::LogicalTypeId::LIST && duckdb::ListType::GetChildType(type).IsNested() &&
-        !InnermostElement(type).IsNested()) {
-      // A new type, since copies of one share their alias.
-      type = LogicalType::LIST(duckdb::ListType::GetChildType(type));
-      type.SetAlias(pgtypes::kDimensionsAlias);
-    }
+    type = pgtypes::WithDimensions(type);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "embedded/column_default.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
+#include "pgtypes/dimensions.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
 #include "sql/bind/snapshot_schema.h"
@@ -53,9 +54,12 @@ Value DefaultText(const catalog::pb::Column& column) {
 }
 
 Rows Columns(ClientContext* connection) {
+  const bool is_postgres =
+      Objects::Of(*connection).state.context.Setting(kDialectSetting) == NameOf(Dialect::kPostgres);
   for (const auto& [oid, relation] : Objects::Of(*connection).relations) {
     for (int64_t number = 0; const catalog::pb::Column& column : relation.definition->columns) {
-      pgtypes::ResultColumn described = pgtypes::DescribeColumn(column.name(), embedded::ParseType(column.type()));
+      const LogicalType type = embedded::ParseType(column.type());
+      auto described = pgtypes::DescribeColumn(column.name(), is_postgres ? pgtypes::WithDimensions(type) : type);
       if (const auto length = embedded::TextLength::Of(column)) {
         described.type = column.is_padded() ? pgtypes::oid::kBpchar : pgtypes::oid::kVarchar;
         if (length.is_limited()) described.modifier = static_cast<int32_t>(length.characters + pgtypes::kModifierBias);

@@ -15,6 +15,7 @@ SELECT (ARRAY[[1, 2], [3, 4]])[1:2][1:1];
 CREATE TABLE grids (id int, label text, grid int[][]);
 INSERT INTO grids VALUES (1, 'a b', '{{1,2},{3,NULL}}'), (2, NULL, NULL), (3, '', '{}');
 SELECT grid, grid[2][1], grid[id][id], ARRAY[[['a b', NULL]], [['', '"']]], ARRAY[[1.5], [2.5]] FROM grids;
+SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'grids'::regclass AND attnum > 0;
 SELECT array_agg(ARRAY[id, 0] ORDER BY id) FROM grids;
 -- refused 0A000
 SELECT grid[1] FROM grids;

@@ -81,10 +81,15 @@ def postgres(wired):
     """It has the source's rows, in the types that Varve's catalog names."""
     types = f"""SELECT string_agg(attname || ' ' || format_type(atttypid, atttypmod), ', ' ORDER BY attnum)
                 FROM pg_attribute WHERE attrelid = '{wired.table}'::regclass AND attnum > 0"""
+    # That dialect gives ragged lists as JSON. PostgreSQL's arrays could not hold them.
+    with wired.cluster.connect(options="-c dialect=duckdb") as varve:
+        [(columns,)] = varve.execute(types)
+        with varve.cursor().copy(f"COPY (FROM {wired.table} ORDER BY n) TO STDOUT") as copy:
+            rows = b"".join(copy)
     with postgres_server() as dsn, psycopg.connect(dsn, autocommit=True) as db:
-        db.execute(f"CREATE TABLE t ({wired.cluster.sql(types)[0][0]})")
+        db.execute(f"CREATE TABLE t ({columns})")
         with db.cursor().copy("COPY t FROM STDIN") as copy:
-            copy.write(copy_out(wired.cluster, wired.table, ""))
+            copy.write(rows)
         yield db
 
 
