@@ -1,0 +1,157 @@
+"""What the clients of aimed.py send, and what the manual lets them receive. It does no I/O."""
+
+from collections import Counter, defaultdict
+
+LONGEST_S = 60
+UNKNOWN = ("lost", "40003")
+
+
+def moments(values):
+    return [len(values), sum(values), sum(value * value for value in values)]
+
+
+def grouped(values, k):
+    sums = Counter()
+    for n in values:
+        sums[n % (k * 500)] += n
+    return moments(list(sums.values()))
+
+
+def joined(values, k):
+    present = set(values)
+    return moments([n for n in values if n - k in present])
+
+
+MOMENTS = "count(*), sum(a.n), sum(a.n::HUGEINT * a.n)"
+SCANS = {
+    "total": (f"SELECT {MOMENTS} FROM wide a", lambda values, _: moments(values)),
+    "cursor": ("SELECT n FROM wide", lambda values, _: moments(values)),
+    "groups": (f"SELECT {MOMENTS} FROM (SELECT sum(n) AS n FROM wide GROUP BY n % ({{k}} * 500)) a", grouped),
+    "join": (f"SELECT {MOMENTS} FROM wide a JOIN wide b ON a.n = b.n + {{k}}", joined),
+}
+SHUFFLES = ("groups", "join")
+
+DIALECTS = ("postgres", "duckdb")
+# Each text has one meaning for each of DIALECTS. They read the ledger, and the views are of its halves.
+TEXTS = {
+    "SELECT sum(n / {k}) FROM ledger": (lambda v, k: sum(n // k for n in v), lambda v, k: sum(v) / k),
+    "SELECT sum(n / 2) FROM ledger WHERE n > {k}": (
+        lambda v, k: sum(n // 2 for n in v if n > k),
+        lambda v, k: sum(n / 2 for n in v if n > k),
+    ),
+    "SELECT count(*) FROM ledger WHERE n / {k} > 3": (
+        lambda v, k: sum(n // k > 3 for n in v),
+        lambda v, k: sum(n / k > 3 for n in v),
+    ),
+    "SELECT sum(substr(n::text, -1, 3)::int) FROM ledger WHERE n > {k}": (
+        lambda v, k: sum(int(str(n)[0]) for n in v if n > k),
+        lambda v, k: sum(n % 10 for n in v if n > k),
+    ),
+    "SELECT nullif(n, {k}) FROM ledger ORDER BY 1 DESC LIMIT 1": (lambda *_: None, lambda v, _: max(v)),
+    "SELECT sum(half) FROM postgres_view WHERE n > {k}": (lambda v, k: sum(n // 2 for n in v if n > k),) * 2,
+    "SELECT sum(half) FROM duckdb_view WHERE n > {k}": (lambda v, k: sum(n / 2 for n in v if n > k),) * 2,
+}
+
+# Each request adds its number to both tables. A query after a write must find that number once.
+BOOK = ["INSERT INTO ledger VALUES ({n})", "INSERT INTO wide VALUES ({n})"]
+LOOK = "SELECT count(*) FROM ledger WHERE n = {n}"
+STAGE = ["CREATE TEMP TABLE staged (n BIGINT)", "INSERT INTO staged VALUES ({n})"]
+MOVE = ["INSERT INTO ledger SELECT n FROM staged", "INSERT INTO wide SELECT n FROM staged"]
+REQUESTS = {
+    "writes": BOOK,
+    "query first": [LOOK, *BOOK],
+    "query between": [BOOK[0], LOOK, BOOK[1]],
+    "temporary": [*STAGE, *MOVE],
+    "temporary and query": [*STAGE, "SELECT count(*) FROM staged", *MOVE, "DROP TABLE staged"],
+}
+SKIPPED_WHOLE = ("writes", "query first")
+
+
+def is_told(attempt):
+    return "version" in attempt
+
+
+class Checker:
+    def __init__(self, events):
+        self.of = defaultdict(list)
+        for event in events:
+            self.of[event["kind"]].append(event)
+        self.end = self.of["end"][-1]
+        self.versions, self.tries = defaultdict(set), defaultdict(list)
+        for job, version in self.end["commits"]:
+            self.versions[job].add(version)
+        for attempt in self.of["try"]:
+            self.tries[attempt["job"]].append(attempt)
+
+    def breaches(self):
+        exchanges = [*self.of["scan"], *self.of["text"], *self.of["try"]]
+        for event in exchanges:
+            if event["received"] - event["sent"] > LONGEST_S:
+                yield "bounded time", event
+            if "error" in event and not self.may_fail(event):
+                yield "available", event
+        seen = sorted((event["received"], event["version"]) for event in exchanges if is_told(event))[::-1]
+        newest = 0
+        for read in sorted(filter(is_told, self.of["scan"] + self.of["text"]), key=lambda event: event["sent"]):
+            while seen and seen[-1][0] < read["sent"]:
+                newest = max(newest, seen.pop()[1])
+            if read["version"] < newest:
+                yield "monotonic", f"after {newest}: {read}"
+            if read["answer"] != (right := self.expected(read)):
+                yield "exact", f"not {right}: {read}"
+        for job in self.tries.keys() | self.versions.keys():
+            yield from self.check_job(self.tries[job], self.versions[job])
+
+    def may_fail(self, event):
+        if event["error"] == "22023":
+            return event.get("altered")
+        return event["error"] in UNKNOWN and any(
+            fault["node"] == f"coordinator-{event['coordinator']}"
+            and fault["start"] <= event["received"]
+            and event["sent"] <= fault["end"]
+            for fault in self.of["fault"]
+        )
+
+    def expected(self, read):
+        booked = [job for job, version in self.end["commits"] if version <= read["version"]]
+        if read["kind"] == "scan":
+            return SCANS[read["shape"]][1]([*range(self.end["wide"]), *booked], read["k"])
+        return TEXTS[read["text"]][DIALECTS.index(read["dialect"])]([*range(self.end["ledger"]), *booked], read["k"])
+
+    def check_job(self, tries, versions):
+        if len(versions) != 1 or {attempt["version"] for attempt in tries if is_told(attempt)} != versions:
+            yield "exactly once", f"committed as {versions}: {tries}"
+        may_be_repeat = is_repeat = False
+        for attempt in tries:
+            if is_told(attempt):
+                outcome = self.outcome(attempt)
+                if attempt["altered"]:
+                    yield "other rows are refused", attempt
+                elif not (outcome == "ran" and not is_repeat) and not (outcome == "repeated" and may_be_repeat):
+                    yield "a repeat is never executed", attempt
+            is_repeat |= is_told(attempt)
+            may_be_repeat |= attempt["sent_commit"]
+
+    @staticmethod
+    def outcome(attempt):
+        """None for a try that did something between running and being skipped."""
+        counts, found, shape = set(attempt["counts"]), set(attempt["found"]), attempt["shape"]
+        is_stopped = attempt.get("stopped", False)
+        if counts == {1} and found <= {int(shape != "query first")}:
+            # A lost try's commit may still be under way, so one that ran can hear of it at its own.
+            return "ran" if not is_stopped else "repeated" if attempt["overlaps"] else None
+        if counts == {0} and is_stopped != (shape in SKIPPED_WHOLE):
+            return "repeated" if found == ({1} if shape == "query first" else set()) else None
+        return None
+
+    def coverage(self):
+        """What the faults met. A run in which they met nothing shows nothing."""
+        counts = Counter(f"{fault['action']} {fault['node'].partition('-')[0]}" for fault in self.of["fault"])
+        counts.update(
+            f"{kind} {event.get('error', 'ok')}" for kind in ("scan", "text", "try") for event in self.of[kind]
+        )
+        for tries in self.tries.values():
+            if (first := next(filter(is_told, tries), None)) and first["overlaps"]:
+                counts[f"lost at its commit, then {self.outcome(first)}"] += 1
+        counts["25V01"] = sum("stopped" in attempt for attempt in self.of["try"])
+        return dict(sorted(counts.items())) | self.end["paths"]
