@@ -13,15 +13,15 @@ from bench.harness.traffic import Reply, Rows
 
 # Sums of doubles depend on the order of their terms.
 TOLERANCE = 1e-9
+# A median of decimals is a double in PostgreSQL's dialect. It may differ in its last bits, but not by a cent.
+ROUNDING = 1e-15
 
 
 def same_value(got: object, expected: object) -> bool:
-    if (
-        isinstance(expected, float | Decimal)
-        and isinstance(got, float | Decimal)
-        and float in (type(got), type(expected))
-    ):
+    if isinstance(expected, float) and isinstance(got, float | Decimal):
         return math.isclose(got, expected, rel_tol=TOLERANCE)
+    if isinstance(expected, Decimal) and isinstance(got, float):
+        return math.isclose(got, expected, rel_tol=ROUNDING)
     return got == expected
 
 
