@@ -157,7 +157,9 @@ class Run:
                     os.kill(node.pid, signal.SIGKILL)
                 else:
                     os.kill(node.pid, signal.SIGSTOP)
-                    time.sleep(draw.choice([0.3, 1, 3]))
+                    with contextlib.suppress(TimeoutError):  # It wakes while others repeat its work.
+                        wait_until(lambda: self.cluster.sql(f"{midway} AND files_reissued > 0"), "a reissue", 3)
+                    time.sleep(draw.choice([0, 0.3, 0.6, 2]))
                     os.kill(node.pid, signal.SIGCONT)
             self.recorder.stopping.wait(draw.uniform(0.5, 2))
 

@@ -23,9 +23,11 @@ def joined(values, k):
 
 
 MOMENTS = "count(*), sum(a.n), sum(a.n::HUGEINT * a.n)"
+# This keeps workers in the middle of a batch, which a paused one then delivers late.
+SLOWLY = "WHERE md5(repeat(n::text, 2000)) <> ''"
 SCANS = {
-    "total": (f"SELECT {MOMENTS} FROM wide a", lambda values, _: moments(values)),
-    "cursor": ("SELECT n FROM wide", lambda values, _: moments(values)),
+    "total": (f"SELECT {MOMENTS} FROM wide a {SLOWLY}", lambda values, _: moments(values)),
+    "cursor": (f"SELECT n FROM wide {SLOWLY}", lambda values, _: moments(values)),
     "groups": (f"SELECT {MOMENTS} FROM (SELECT sum(n) AS n FROM wide GROUP BY n % ({{k}} * 500)) a", grouped),
     "join": (f"SELECT {MOMENTS} FROM wide a JOIN wide b ON a.n = b.n + {{k}}", joined),
 }
