@@ -90,6 +90,46 @@ faults, it was a `40001` for dropping a schema that another had just dropped; th
 corrected. Among 82,977 requests and 87 faults, it was bug 463. After that fix, at 71868fb, it flagged nothing in
 90,901 requests and 88 faults.
 
+## Runs after 0.2.0
+
+A model that wrote none of Varve listed the promises that are new since 0.2.0. The first recorder's scans are too small for
+them, its requests hold no queries, and its sessions have one dialect. So `python -m tests.promises.aimed` was added.
+
+| Promise | Checked as |
+|---|---|
+| A scan that is issued as it goes counts each row group once | `exact` and `monotonic`: sums, cursors, shuffled groups and shuffled joins over 16,000 row groups of a growing table, on one to three workers |
+| A killed or paused worker, or a resize, fails no query | `available`: no scan may fail. Each fault waits for a scan that is under way |
+| An ID commits once, and a repeat reports the first version | `exactly once`, with coordinators killed within 50 ms of a `COMMIT` |
+| A repeat's writes count 0 rows. A query before them sees the present; one after them, or a temporary table, gives `25V01` | `a repeat is never executed`, in five shapes of request |
+| Other rows under a used ID get `22023` | `other rows are refused` |
+| Kept results, plans and partials never cross dialects; a view keeps its own | `exact`: seven texts, each asked in both dialects in turn, as text and with parameters |
+
+**Not** checked here: the end of the read lease, take-overs and clock steps, which `test_take_over.py` and the simulator
+have; the closed connection after `25V01`; a prepared statement's dialect; and large scans of files with several row groups.
+
+All runs were of f5b0a0a, on three cores of a busy machine.
+
+| Recorder | Seed | Seconds | Faults | Answers | Writes, with repeats | Breaches |
+|---|--:|--:|--:|--:|--:|--:|
+| The first | 41 | 200 | 35 | 6,608 | 1,069 | 0 |
+| Aimed, first form, 10,400 row groups | 1 | 15 | 14 | 466 | 159 | 0 |
+| Aimed, first form | 2 | 150 | 138 | 5,916 | 1,831 | 0 |
+| Aimed | 4 | 100 | 87 | 3,728 | 1,152 | 0 |
+
+The aimed faults include resizes. Seed 4 had 155 large scans, 25 with reissued files and 14 with redone shuffles. Of its 30
+requests that were lost at their commit, 21 were then answered as repeats.
+
+Three faults were planted in the program itself:
+
+| Planted | Reported |
+|---|---|
+| The key of kept results ignores the dialect | 460 `exact` in 45 s |
+| A repeat's queries run | 46 `a repeat is never executed`, 78 `available` and 1 `exactly once`, in the same run |
+| The ledger accepts a batch whose units it has counted | **Nothing** in that run; 5 `exact` among 74 scans after the change below |
+
+The first form's scans were cheap, and its pauses had fixed lengths, so it seems that no batch ever came late. Scans now
+cost about a second, and a paused worker wakes once its files have been reissued.
+
 ## The run on separate hosts
 
 Nine virtual machines held the store, three replicas, two coordinators and three hosts of workers, at *Say why late filters

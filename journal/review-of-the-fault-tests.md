@@ -70,3 +70,18 @@ No seed, limit or timing had changed.
 | `test_request_ids` | Of four deleted tests with faults, two were of requests that go on past a timeout. One test replaces them, with the rule's answers. The other two needed a repeat to run or commit something |
 | `test_absent_coordinator` | As strict: the same pause and assertion, for a table that only a first try can now leave |
 | `tests/sim/scan*` | Stricter. Old scenarios draw the same numbers and gain a check, and two scenarios are new |
+
+## The reviewers' own changes, and the dialect's, checked by another developer, a model
+
+No seed, limit or timing had changed. The changes were read; only the benchmarks' checker was also run.
+
+| Change | Verdict |
+|---|---|
+| `test_random_requests`, `tests/promises` (46bfe4c) | Stricter: an excuse is gone, and a first try may not get `25V01` |
+| `test_request_ids` (46bfe4c) | As strict. A closed connection is now seen at the next statement, as the rule has it, and a new test shows that this statement stores nothing |
+| `tests/sim/meta*` (20608cf) | Stricter: three excuses are narrower. `meta-cut-off` draws the same numbers, and a scenario and two removable rules are new |
+| `test_take_over` (20608cf, e1d4d30) | As strict: the new test lost its pause before the kills, but times the same span against the same lease |
+| `test_concurrent_changes` | As strict: `%` is PostgreSQL's `.*`, and the test still waits for four writes with reissued files |
+| `test_tpc_under_faults` asks for `duckdb` | As strict: the same queries, meaning and oracle. TPC under faults does not cover the default dialect, which `tests/promises` uses |
+| `tests/support/tpc.py` compares long decimals as floats | As strict: only against TPC-H's published text, past six places, where quotients had that tolerance as floats. No fault test reaches it |
+| `bench/harness/plain_oracle.py` lets a float stand for a decimal | **Looser, and narrowed.** 1e-9 would hide a cent in a sum of ten million that arrived as a float. A median needs only its last bits, so it is now 1e-15 |
