@@ -83,7 +83,5 @@ mended but one, two spellings of the same `real`, which now count as equal. The 
 
 - Zeros at the end of a number, also in its text, unless that is made straight from arithmetic, `avg`, `CASE` or
   `coalesce`.
-- Roots, logarithms and variances come from doubles, so `floor(ln(1000.0) / ln(10.0))` is 2 for PostgreSQL's 3.
-  A deviation of a million or more is rounded by the size of its variance, which now and then keeps 4 places too few.
-- The last digit of `percentile_cont`. `percentile_disc` can take a neighbour where the fraction times the count is
-  whole only before rounding, as 0.07 of 100.
+- Variances come from doubles. A deviation of a million or more is rounded by the size of its variance, which now and
+  then keeps 4 places too few. [Roots, logarithms and percentiles](postgres-last-digits.md) no longer differ.

@@ -29,7 +29,8 @@ foreach(layer ${DUCKDB_LAYERS})
 endforeach()
 target_link_libraries(varve_sql PRIVATE hwy::hwy hwy::hwy_contrib)
 set(core_functions -isystem${DUCKDB_SOURCE}/extension/core_functions/include)
-set_source_files_properties(exec/kernels/groups/moments.cpp PROPERTIES COMPILE_OPTIONS "${core_functions};-Wno-cpp")
+set_source_files_properties(exec/kernels/groups/moments.cpp sql/dialect/numbers/statistics.cpp PROPERTIES
+  COMPILE_OPTIONS "${core_functions};-Wno-cpp")
 # The headers that it needs use DuckDB's own copy of fmt.
 set_source_files_properties(sql/aggregates/quantiles.cpp PROPERTIES
   COMPILE_OPTIONS "${core_functions};-iquote${DUCKDB_SOURCE}/third_party/fmt/include" SKIP_PRECOMPILE_HEADERS ON)

@@ -41,14 +41,11 @@ def test_as_in_postgres(cluster, postgres_dsn, file):
     assert not found, "\n".join(found)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs 630, 631 and 771")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 771")
 @pytest.mark.parametrize(
     "statement",
     [
         "SELECT coalesce(c, 'none') FROM (SELECT 'a'::char(2) AS c) t GROUP BY 1",
-        "SELECT pg_typeof(NULL)::text",
-        "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY n * interval '1 month') FROM (VALUES (1), (2)) t(n)",
-        "SELECT var_pop('Infinity'::float8), regr_slope(0, 'NaN'::float8)",
     ],
 )
 def test_is_as_in_postgres_or_refused(cluster, postgres_dsn, statement):

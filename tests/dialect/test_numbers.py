@@ -46,6 +46,17 @@ def both(cluster, postgres_dsn):
             "(a / 6)::bigint",
         ),
         *("f::numeric", "f::real::numeric", "f::numeric(30,4)", "avg(a) OVER (PARTITION BY id / 7)"),
+        *(
+            "sqrt(abs(a))",
+            "sqrt(abs(w))",
+            "ln(abs(b))",
+            "ln(abs(w))",
+            "ln(1 + b * 0.000001)",
+            "log(abs(a))",
+            "log(2, id + 1)",
+        ),
+        *("log(abs(a) + 1.01, abs(b))", "exp(b % 40)", "power(b, 2)", "power(1.05, id % 300)", "(a % 9 + 10) ^ -3"),
+        *("power(abs(a), 0.37)", "power(-0.5, id % 30)", "power(abs(b) + 1, 1 / 3.0)"),
         *("avg(n) OVER (ORDER BY id ROWS 2 PRECEDING)", "sum(a / 3) OVER (PARTITION BY id % 9)"),
     ],
 )
@@ -67,7 +78,9 @@ def test_division_by_zero_is_an_error(both, value):
             db.execute(f"SELECT max({value}) FROM pairs")
 
 
-@pytest.mark.parametrize("value", ["w * 1e6 / 3", "w * w * w", "(f * 1e30)::numeric", "(f * 'NaN')::numeric"])
+@pytest.mark.parametrize(
+    "value", ["w * 1e6 / 3", "w * w * w", "id / 3e25", "exp(b)", "(f * 1e30)::numeric", "(f * 'NaN')::numeric"]
+)
 def test_a_value_that_38_digits_cannot_hold_is_an_error(both, value):
     with pytest.raises(psycopg.errors.NumericValueOutOfRange):
         both[1].execute(f"SELECT max({value}) FROM pairs")
@@ -161,8 +174,18 @@ def test_duckdb_s_dialect_keeps_its_numbers(cluster):
     assert repr(row) == "(3.5, inf, None, 3.0, 1.5, 'HUGEINT', 1000.0)"
 
 
+def test_duckdb_s_dialect_keeps_its_aggregates(cluster):
+    query = "SELECT percentile_disc(0.07::float8) WITHIN GROUP (ORDER BY i), var_pop('inf'::float8) FILTER (i = 1)"
+    with cluster.connect() as db:
+        for dialect, expected in {"postgres": "(8, nan)", "duckdb": "(7, 0.0)"}.items():
+            db.execute(f"SET dialect = {dialect}")
+            assert repr(db.execute(f"{query} FROM range(1, 101) t(i)").fetchone()) == expected
+
+
 def test_workers_aggregate_in_kernels(both):
-    query = "SELECT n / 10, avg(a), sum(n), sum(a * b), sum(a / b), stddev(a) FROM pairs GROUP BY 1"
+    query = (
+        "SELECT n / 10, avg(a), sum(n), sum(a * b), sum(a / b), stddev(a), var_pop(f), corr(f, a) FROM pairs GROUP BY 1"
+    )
     both[1].execute("SET fused_kernels = on")
     plan = "\n".join(line for (line,) in both[1].execute(f"EXPLAIN {query}"))
     assert "Path: fused" in plan
@@ -179,9 +202,8 @@ def test_workers_aggregate_in_kernels(both):
         "sum(id / 2.0)::text",
         "greatest(max(id) / 2.0, 1)::text",
         "json_build_object('half', max(id) / 2.0) ->> 'half'",
-        "max(id) / 3e25 > 0",
-        "floor(ln(1000.0) / ln(10.0))",
-        "percentile_disc(0.07) WITHIN GROUP (ORDER BY id)",
+        "variance(id)",
+        "min(exp(-1.0 * id)) > 0",
     ],
 )
 def test_last_digits_that_show(both, value):

@@ -13,6 +13,7 @@
 #include "pgtypes/object_reference.h"
 #include "sql/aggregates/aggregate_export.h"
 #include "sql/dialect/numbers/names.h"
+#include "sql/dialect/syntax.h"
 
 namespace varve::sql {
 namespace {
@@ -92,7 +93,7 @@ constexpr auto kPlainAggregates = std::to_array<PlainAggregate>({
 });
 
 const PlainAggregate* FindPlainAggregate(std::string_view name) {
-  const auto* found = std::ranges::find(kPlainAggregates, name, &PlainAggregate::name);
+  const auto* found = std::ranges::find(kPlainAggregates, dialect::WrittenName(name), &PlainAggregate::name);
   return found == kPlainAggregates.end() ? nullptr : found;
 }
 

@@ -1,7 +1,7 @@
 #include "sql/aggregates/quantiles.h"
 
 #include <hwy/contrib/sort/vqsort.h>
-#include <core_functions/aggregate/quantile_sort_tree.hpp>
+#include <core_functions/aggregate/dialect_interpolator.hpp>
 
 #include <algorithm>
 #include <bit>
@@ -202,7 +202,7 @@ class Selection {
   }
 
   // These are for the last list.
-  duckdb::QuantileInterpolator<kDiscrete> At(size_t i) const { return {wanted_.quantiles[i], size_, wanted_.desc}; }
+  duckdb::DialectInterpolator<kDiscrete> At(size_t i) const { return {wanted_.quantiles[i], size_, wanted_.desc}; }
   uint64_t size() const { return size_; }
 
   size_t quantiles() const { return wanted_.quantiles.size(); }

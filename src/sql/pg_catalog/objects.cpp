@@ -272,6 +272,7 @@ std::optional<Oid> FindType(const std::string& name) {
 }
 
 std::optional<std::string> FormatType(Oid type, int64_t modifier) {
+  if (type == pgtypes::oid::kUnknown) return "unknown";
   for (const pgtypes::PgType& known : pgtypes::PgTypes()) {
     if (type != known.oid && type != known.array) continue;
     std::string text = known.oid == pgtypes::oid::kChar ? "\"char\"" : known.sql_name;

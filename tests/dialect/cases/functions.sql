@@ -18,3 +18,4 @@ SELECT t ~ '.\y.' FROM w;
 SELECT regexp_replace('café', '\ycaf\y', '');
 SELECT x ~ '\y\d{2}\y', x ~* '\m(caf|th)\M', x ~ '\y\w+\y', x ~ '\ya\y' FROM unnest(ARRAY['é12', 'é 12', 'café', 'é th', 'éa', 'é a']) x;
 SELECT reverse(t || E'e\u0301\r\n😀'), array_cat(a, a), array_cat(a, '{7}'), array_cat(NULL, a) FROM w;
+SELECT pg_typeof(NULL)::text, pg_typeof('a'), pg_typeof('a'::text), pg_typeof(NULL::int), pg_typeof(x) FROM (SELECT NULL AS x) t;

@@ -65,3 +65,7 @@ SELECT DISTINCT * FROM model;
 CREATE TABLE totals AS SELECT sum(qty) AS units, sum(big) AS big, avg(amount) AS mean, sum(amount) / sum(qty) AS price,
   stddev(qty) AS spread, avg(f) AS f, sum(r) AS r, 1.5 + NULL::int AS no_sum, 'a' || NULL::text AS no_text FROM s;
 SELECT column_name, data_type FROM information_schema.columns WHERE table_schema = 'numbers' AND table_name = 'totals';
+SELECT floor(ln(1000.0) / ln(10.0)), floor(log(10, 1000)), log(1000.0), sqrt(2.0), sqrt(0.0), sqrt(1e10), ln(1.0), ln(0.9),
+  ln(1.1), exp(1.0), exp(0.0), exp(-10.0), exp(80.0);
+SELECT 2.0 ^ 10, power(2.0, 100), power(0.0, 0), power(0.0, 0.5), power(10.0, -3), power(4.0, 0.5), power(100.0, 0.5),
+  power(1000.0, 2), power(0.1, 3), sqrt(NULL::numeric);

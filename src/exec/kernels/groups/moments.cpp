@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "sql/aggregates/aggregate_export.h"
+#include "sql/dialect/syntax.h"
 
 namespace varve::exec::kernels {
 namespace {
@@ -163,7 +164,7 @@ std::unique_ptr<Accumulator> NewMoments(Terms& terms, const duckdb::BoundAggrega
   };
   constexpr std::array<std::string_view, 7> kDeviations = {"stddev",  "stddev_pop", "stddev_samp", "variance",
                                                            "var_pop", "var_samp",   "sem"};
-  const std::string& name = call.function.name;
+  const std::string_view name = sql::dialect::WrittenName(call.function.name);
   if (std::ranges::contains(kDeviations, name)) return make(+[](const Spread<1>& x) { return x.Deviation(0); });
   if (name == "covar_pop" || name == "covar_samp") return make(+[](const Spread<2>& yx) { return yx.Covariance(); });
   if (name == "corr") {

@@ -39,6 +39,11 @@ constexpr auto kPowers = [] {
       places, kMostDigits - places);
 }
 
+[[noreturn, gnu::noinline]] void ThrowUnderflow(int places) {
+  throw duckdb::OutOfRangeException(
+      "a NUMERIC quotient is too small for its %d places; round the dividend, or cast it to DOUBLE PRECISION", places);
+}
+
 // The processor divides 64 bits in one step, where more take a call.
 Unsigned Quotient(Unsigned dividend, Unsigned divisor) {
   return (dividend | divisor) >> 64 == 0 ? static_cast<uint64_t>(dividend) / static_cast<uint64_t>(divisor)
@@ -150,12 +155,15 @@ Decimal Divide(Decimal dividend, Decimal divisor) {
   const bool is_narrow = shift >= 0 && first.exponent + dividend.places + shift < kMostDigits;
   const Unsigned quotient =
       is_narrow ? RoundedQuotient(above * kPowers[shift], below) : WideQuotient(above, below, shift);
+  if (quotient == 0 && above != 0) ThrowUnderflow(places);
   return {Signed(quotient, (dividend.digits < 0) != (divisor.digits < 0), places), places};
 }
 
 // It runs for each row, where passing 128 bits from call to call would take as long as the arithmetic.
 [[gnu::flatten]] Int128 Divide(const Decimal& dividend, const Decimal& divisor, int places) {
-  return Rescale(Divide(dividend, divisor), places);
+  const Int128 quotient = Rescale(Divide(dividend, divisor), places);
+  if (quotient == 0 && dividend.digits != 0) ThrowUnderflow(places);
+  return quotient;
 }
 
 Decimal DecimalOfFloat(double number, int digits) {

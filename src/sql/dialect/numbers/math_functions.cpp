@@ -54,11 +54,13 @@ Bound ResolveSign(ClientContext& connection, Arguments& arguments) {
   return BindCast(connection, BindCall(connection, "sign", std::move(arguments)), type);
 }
 
-// Of a numeric, these give a numeric. We have only a double's digits of it.
+// Of a numeric, these give a numeric. So does a logarithm to a base, which PostgreSQL lacks for floats.
 Bound ResolveInexact(ClientContext& connection, const std::string& name, Arguments& arguments) {
   const auto kind = [](const Bound& argument) { return KindOf(argument); };
-  if (!std::ranges::contains(arguments, Kind::kNumeric, kind) || std::ranges::any_of(arguments, IsFloat, kind))
-    return nullptr;
+  const bool is_numeric =
+      std::ranges::contains(arguments, Kind::kNumeric, kind) || (name == "log" && arguments.size() == 2);
+  if (!is_numeric || std::ranges::any_of(arguments, IsFloat, kind)) return nullptr;
+  if (Bound exact = BindPower(connection, name, arguments)) return exact;
   return BindNumericOfFloat(connection, BindCall(connection, name, std::move(arguments)));
 }
 

@@ -78,8 +78,8 @@ duckdb::unique_ptr<FunctionData> BindAverage(ClientContext& connection, Aggregat
   return duckdb::make_uniq<ArgumentPlaces>(digits.places);
 }
 
-Bound ConvertResult(ClientContext& connection, const std::string& aggregate, const LogicalType& argument,
-                    Bound result) {
+Bound ConvertResult(ClientContext& connection, const std::string& name, const LogicalType& argument, Bound result) {
+  const std::string_view aggregate = WrittenName(name);
   const Kind kind = KindOf(argument);
   if (aggregate == "sum") {
     if (kind == Kind::kReal) return BindCast(connection, std::move(result), argument);
@@ -95,6 +95,7 @@ Bound ConvertResult(ClientContext& connection, const std::string& aggregate, con
 }
 
 constexpr const char* kAsDouble = "fraction_as_double";
+constexpr const char* kAsDoubles = "fractions_as_doubles";
 
 // DuckDB would round what lies between two decimals to their scale.
 Bound ResolveAsDouble(ClientContext& connection, Arguments& arguments) {
@@ -102,6 +103,11 @@ Bound ResolveAsDouble(ClientContext& connection, Arguments& arguments) {
   const Kind kind = KindOf(arguments[0]);
   if (kind == Kind::kNumeric || kind == Kind::kReal) CastInPlace(connection, arguments[0], LogicalType::DOUBLE);
   return std::move(arguments[0]);
+}
+
+Bound ResolveAsDoubles(ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() != 1 || !arguments[0]->return_type.IsNested()) return ResolveAsDouble(connection, arguments);
+  return BindCast(connection, std::move(arguments[0]), LogicalType::LIST(LogicalType::DOUBLE));
 }
 
 // The parser has renamed percentile_cont and percentile_disc, whose values are those that they order by.
@@ -113,9 +119,9 @@ void ComputePercentilesInDoubles(Syntax& expression) {
       call->function_name != "median" && call->children.size() == 1 && call->order_bys->orders.size() == 1;
   if (call->function_name != "quantile_disc") {
     as_double(orders_values ? call->order_bys->orders[0].expression : call->children[0]);
-  } else if (orders_values) {
-    as_double(call->children[0]);
   }
+  // Only a fraction that is a double gets PostgreSQL's rounding.
+  if (orders_values) call->children[0] = MakeCall(kAsDoubles, std::move(call->children[0]));
 }
 
 }  // namespace
@@ -130,6 +136,7 @@ void AddNumberAggregates(Rules& rules) {
   }
   duckdb::aggregate_result_converter = ConvertResult;
   rules.Add(kAsDouble, ResolveAsDouble);
+  rules.Add(kAsDoubles, ResolveAsDoubles);
   rules.OnExpression(ComputePercentilesInDoubles);
 }
 

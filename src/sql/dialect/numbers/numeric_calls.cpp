@@ -3,11 +3,16 @@
 #include <duckdb/common/exception/binder_exception.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
 #include <limits>
 
 #include "embedded/numeric_type.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/operands.h"
+#include "sql/dialect/numbers/powers.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -71,13 +76,13 @@ class ExactColumn {
   duckdb::UnifiedVectorFormat format_;
 };
 
-// `compute` gets both columns, and a row in which neither is NULL.
+// `compute` gets the first and the last column, and a row in which neither is NULL.
 template <typename Result>
 [[gnu::flatten]] void ComputeRows(DataChunk& operands, Vector& result, const auto& compute) {
   const bool is_constant = operands.AllConstant();
   const idx_t count = is_constant ? 1 : operands.size();
   const ExactColumn left(operands.data[0], count);
-  const ExactColumn right(operands.data[1], count);
+  const ExactColumn right(operands.data.back(), count);
   result.SetVectorType(duckdb::VectorType::FLAT_VECTOR);
   auto* out = duckdb::FlatVector::GetData<Result>(result);
   for (idx_t row = 0; row < count; ++row) {
@@ -151,6 +156,30 @@ ScalarFunction Quotient() { return Define(kNumericDivide, 2, DivideRows); }
 ScalarFunction Conversion() { return Define(kNumericOfFloat, 1, ConvertFloats); }
 ScalarFunction Deviation() { return Define(kNumericOfDeviation, 2, ConvertDeviations); }
 
+struct PowerFunction {
+  std::string_view name;
+  size_t operands;
+  Decimal (*compute)(Decimal first, Decimal last);
+
+  ScalarFunction ForRows() const {
+    return Define(
+        fmt::format("numeric_{}", name).c_str(), operands, [this](DataChunk& input, ExpressionState&, Vector& result) {
+          ComputeRows<hugeint_t>(input, result, [&](const ExactColumn& first, const ExactColumn& last, idx_t row) {
+            return ToHugeint(Rescale(compute(first.AsShown(row), last.AsShown(row)), embedded::kNumericPlaces));
+          });
+        });
+  }
+};
+
+constexpr auto kPowerFunctions = std::to_array<PowerFunction>({
+    {"sqrt", 1, [](Decimal number, Decimal) { return SquareRoot(number); }},
+    {"exp", 1, [](Decimal number, Decimal) { return Exponential(number); }},
+    {"ln", 1, [](Decimal number, Decimal) { return NaturalLogarithm(number); }},
+    {"log10", 1, [](Decimal number, Decimal) { return Logarithm({10}, number); }},
+    {"log", 2, Logarithm},
+    {"power", 2, Power},
+});
+
 template <typename... Operand>
 Bound Call(ScalarFunction function, const LogicalType& type, Operand... operands) {
   Arguments list;
@@ -184,12 +213,36 @@ Bound BindNumericOfFloat(duckdb::ClientContext& connection, Bound number) {
   return exact ? std::move(exact) : std::move(number);
 }
 
+Bound BindPower(duckdb::ClientContext& connection, std::string_view name, Arguments& arguments) {
+  if (name == "pow" || name == "^") name = "power";
+  if (name == "log" && arguments.size() == 1) name = "log10";
+  const auto* function = std::ranges::find(kPowerFunctions, name, &PowerFunction::name);
+  if (function == kPowerFunctions.end() || function->operands != arguments.size() ||
+      !std::ranges::all_of(arguments, [](const Bound& argument) { return IsExact(KindOf(argument)); })) {
+    return nullptr;
+  }
+  const std::optional<Decimal> first = ConstantDecimal(connection, arguments.front());
+  const std::optional<Decimal> last = ConstantDecimal(connection, arguments.back());
+  if (!first || !last) {
+    const LogicalType type = embedded::NumericType();
+    return arguments.size() == 1 ? Call(function->ForRows(), type, std::move(arguments[0]))
+                                 : Call(function->ForRows(), type, std::move(arguments[0]), std::move(arguments[1]));
+  }
+  try {
+    const Decimal result = function->compute(*first, *last);
+    return result.places < embedded::kMostDigits ? TryBindDecimal(result) : nullptr;
+  } catch (const duckdb::OutOfRangeException&) {
+    return nullptr;
+  }
+}
+
 Bound BindNumericOfDeviation(Bound deviation, int places_of_values) {
   return Call(Deviation(), embedded::NumericType(), std::move(deviation), BindConstant(places_of_values));
 }
 
 void AddNumericCalls(Rules& rules) {
   for (const ScalarFunction& function : {Product(), Quotient(), Conversion(), Deviation()}) rules.Add(function);
+  for (const PowerFunction& function : kPowerFunctions) rules.Add(function.ForRows());
 }
 
 }  // namespace varve::sql::dialect

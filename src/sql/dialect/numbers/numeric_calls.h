@@ -10,6 +10,10 @@ Bound BindProduct(Bound left, Bound right, int places);
 Bound BindQuotient(Bound dividend, Bound divisor, int places);
 Bound BindNumericOfFloat(Bound number, int places);
 
+// A root, power or logarithm, by its written name. Null unless the arguments are exact numbers, and for a constant
+// that no decimal holds.
+Bound BindPower(duckdb::ClientContext& connection, std::string_view name, Arguments& arguments);
+
 // Of the standard deviation of exact numbers that have so many places.
 Bound BindNumericOfDeviation(Bound deviation, int places_of_values);
 

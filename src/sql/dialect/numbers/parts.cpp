@@ -15,6 +15,7 @@ void AddNumbers(Rules& rules) {
   AddNumberTemplates(rules);
   AddNumericCalls(rules);
   AddShownPlaces(rules);
+  AddStatistics(rules);
   AddTimeFields(rules);
 }
 

@@ -16,6 +16,7 @@ void AddNumberAggregates(Rules& rules);
 void AddNumberCasts(Rules& rules);
 void AddNumberTemplates(Rules& rules);
 void AddShownPlaces(Rules& rules);
+void AddStatistics(Rules& rules);
 void AddTimeFields(Rules& rules);
 
 }  // namespace varve::sql::dialect
