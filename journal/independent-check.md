@@ -107,7 +107,7 @@ them, its requests hold no queries, and its sessions have one dialect. So `pytho
 **Not** checked here: the end of the read lease, take-overs and clock steps, which `test_take_over.py` and the simulator
 have; the closed connection after `25V01`; a prepared statement's dialect; and large scans of files with several row groups.
 
-All runs were of f5b0a0a, on three cores of a busy machine.
+All runs but the last were of f5b0a0a. They ran on three cores of a busy machine.
 
 | Recorder | Seed | Seconds | Faults | Answers | Writes, with repeats | Breaches |
 |---|--:|--:|--:|--:|--:|--:|
@@ -115,6 +115,7 @@ All runs were of f5b0a0a, on three cores of a busy machine.
 | Aimed, first form, 10,400 row groups | 1 | 15 | 14 | 466 | 159 | 0 |
 | Aimed, first form | 2 | 150 | 138 | 5,916 | 1,831 | 0 |
 | Aimed | 4 | 100 | 87 | 3,728 | 1,152 | 0 |
+| Aimed, at 6387be9 | 5 | 60 | 54 | 1,842 | 632 | 0 |
 
 The aimed faults include resizes. Seed 4 had 155 large scans, 25 with reissued files and 14 with redone shuffles. Of its 30
 requests that were lost at their commit, 21 were then answered as repeats.
