@@ -148,20 +148,20 @@ std::string WishesOf(const ParsedQuery& query, const std::optional<Signature>& s
   return wishes;
 }
 
-const Query& AsMeant(const Query& query, const StatementContext& context) {
+const std::shared_ptr<const ParsedQuery>& AsMeant(const Query& query, const StatementContext& context) {
   for (const std::string& name : query.parsed->over_own_tables.names) {
     for (const std::string& schema : SearchPathOf(context.settings, context.client)) {
       if (context.snapshot->FindTable({schema, name}, context.as_of.value_or(context.snapshot->now()))) {
-        return query.parsed->over_own_tables.query;
+        return query.parsed->over_own_tables.query.parsed;
       }
     }
   }
-  return query;
+  return query.parsed;
 }
 
 std::unique_ptr<Execution> Plan(Planning& kept, Workspace& workspace, const Query& statement,
                                 std::span<const pgtypes::Parameter> parameters, bool explained = false) {
-  const ParsedQuery& query = *AsMeant(statement, workspace.state().context).parsed;
+  const ParsedQuery& query = *AsMeant(statement, workspace.state().context);
   if (parameters.size() < query.parameter_count)
     throw Error("42P02", "there is no parameter ${}", query.parameter_count);
   if (const auto& before_planning = workspace.state().context.before_planning) before_planning();
@@ -233,7 +233,7 @@ Engine::~Engine() = default;
 
 pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtypes::TypeOid> parameter_types,
                                       StatementContext context) {
-  const ParsedQuery& parsed = *AsMeant(query, context).parsed;
+  const ParsedQuery& parsed = *AsMeant(query, context);
   const auto workspace = state_->Open(std::move(context), parsed);
   return workspace->Run([&] {
     DefinePivotTypes(*workspace, parsed);
