@@ -28,5 +28,5 @@ agreed with DuckDB over the files.
 | By a subquery on `stores` | 26 and 58 core-seconds |
 | By constants, before the days (chosen) | 10 and 34 |
 
-A supplier's or the chain's tile needs every line of its days: 1.1 billion at the median. The default `--check-lines` of
-300 million admits 31% of suppliers' queries and 26% of the chain's, so their long windows are not computed anew.
+A supplier's or the chain's tile needs every line of its days: 3.7 billion at the median. The default `--check-lines` of
+300 million admits 23% of suppliers' queries and 20% of the chain's, so their long windows are not computed anew.

@@ -35,12 +35,9 @@ def run_workload(folder, options, *more):
     return output
 
 
-def test_every_shape_is_answered_rightly_beside_the_writes(folder):
-    run_workload(folder, "--seconds 15 --correct-every 5 --change-dimension-every 3 --checks 200")
-
-
-def test_the_warehouse_is_resized_and_loses_a_worker_during_a_run(folder):
-    output = run_workload(folder, "--seconds 4 --resize 0:2 --kill 3")
+def test_every_shape_is_answered_rightly_beside_the_writes_a_resize_and_a_lost_worker(folder):
+    writes, events = "--correct-every 5 --change-dimension-every 3", "--resize 0:2 --kill 3"
+    output = run_workload(folder, f"--seconds 15 --checks 200 {writes} {events}")
     assert "resized to 2 workers" in output
     assert "killed worker-main-" in output
 
