@@ -168,6 +168,8 @@ def main() -> None:
         if options.setup:
             command = [str(cluster.binary), "sql", "--dsn", cluster.dsn]
             subprocess.run(command, input=options.setup.read_bytes(), check=True)
+        if options.cold:
+            cluster.empty_caches()
         if not options.prepare:
             measure(cluster, retailer, Portal(retailer, first_version, options.seed), options)
 

@@ -154,7 +154,7 @@ def test_one_long_array_fits_any_statement(make_cluster):
     [
         "SELECT v FROM embeddings WHERE random() < 2 LIMIT 1",
         "SELECT v FROM embeddings ORDER BY rank() OVER (ORDER BY random())",
-        "SELECT l[2] FROM (SELECT [v, v, v] AS l FROM embeddings WHERE random() < 2 LIMIT 1)",
+        "SELECT list_extract(l, 2) FROM (SELECT [v, v, v] AS l FROM embeddings WHERE random() < 2 LIMIT 1)",
         "SELECT DISTINCT v FROM embeddings WHERE random() < 2",
         pytest.param(
             "SELECT first(v) FROM embeddings GROUP BY random()",

@@ -60,6 +60,9 @@ Bound ResolveInexact(ClientContext& connection, const std::string& name, Argumen
   const bool is_numeric =
       std::ranges::contains(arguments, Kind::kNumeric, kind) || (name == "log" && arguments.size() == 2);
   if (!is_numeric || std::ranges::any_of(arguments, IsFloat, kind)) return nullptr;
+  for (Bound& argument : arguments) {
+    if (kind(argument) == Kind::kUntyped) Settle(connection, argument, WidestDecimal(0));
+  }
   if (Bound exact = BindPower(connection, name, arguments)) return exact;
   return BindNumericOfFloat(connection, BindCall(connection, name, std::move(arguments)));
 }
