@@ -43,13 +43,15 @@ void NodeLock::Publish(const std::string& address) {
 }
 
 void NodeLock::TakeAgainIfLost() {
+  const bool seemed_moved = std::exchange(seems_moved_, false);
   struct stat status{};
   if (fstat(file_->descriptor(), &status) != 0) return;
   if (status.st_nlink > 0) {
     struct stat named{};
-    const bool is_moved = stat(path_.c_str(), &named) == 0 ? named.st_ino != status.st_ino : errno == ENOENT;
-    // Its paths now lead to nothing, or to another cluster's files.
-    if (is_moved) throw Error(sqlstate::kCanceled, "its folder was moved");
+    seems_moved_ = stat(path_.c_str(), &named) == 0 ? named.st_ino != status.st_ino : errno == ENOENT;
+    // Its paths now lead to nothing, or to another cluster's files. It takes two looks to tell, since a folder is
+    // often renamed just before it is deleted.
+    if (seemed_moved && seems_moved_) throw Error(sqlstate::kCanceled, "its folder was moved");
     return;
   }
   std::error_code ignored;

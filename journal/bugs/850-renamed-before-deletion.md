@@ -1,0 +1,5 @@
+# 850. A node ended if its lock's folder was renamed and then deleted
+
+- **Found by** tests/integration/failures/test_lost_node_files.py, which failed in one of three full runs.
+- **Cause:** a node that looked between the two steps took its cluster for moved.
+- **Fix:** it ends only if two looks in a row find the lock moved. The test is unchanged.
