@@ -7,5 +7,4 @@
 - **Tried:** sending them as `text` would cost drivers the lists that they decode from JSON.
 - **Fix:** in PostgreSQL's dialect they are sent as arrays of several dimensions, and whole rows are told from structs
   by following them through the plan. Too few subscripts are refused, since NULL would mislead a user of DuckDB's lists.
-- **Left:** bug 772.
 - **Test:** tests/dialect/cases/arrays.sql and tests/dialect/test_dimensions.py.

@@ -30,7 +30,9 @@ std::string TakeInnerArray(std::string_view& rest) {
 std::optional<std::string> TakeElement(std::string_view& rest, bool has_inner_arrays) {
   rest = absl::StripLeadingAsciiWhitespace(rest);
   if (rest.starts_with('{') && has_inner_arrays) return TakeInnerArray(rest);
-  if (rest.starts_with('{')) FailArrayDimensions();
+  if (rest.starts_with('{')) {
+    throw Error(sqlstate::kNotSupported, "array parameters with more than one dimension are not supported");
+  }
   const bool quoted = absl::ConsumePrefix(&rest, "\"");
   bool verbatim = quoted;
   std::string element;
@@ -74,10 +76,6 @@ std::vector<std::optional<std::string>> SplitArray(std::string_view text, bool h
   } while (absl::ConsumePrefix(&text, ","));
   if (!text.empty()) FailSyntax();
   return elements;
-}
-
-void FailArrayDimensions() {
-  throw Error(sqlstate::kNotSupported, "array parameters with more than one dimension are not supported");
 }
 
 }  // namespace varve::pgtypes

@@ -15,6 +15,4 @@ void QuoteArrayElement(std::string& out, size_t start);
 // Throws 22P02, or 0A000 for more than one dimension. With `has_inner_arrays`, it gives those as they are written.
 std::vector<std::optional<std::string>> SplitArray(std::string_view text, bool has_inner_arrays = false);
 
-[[noreturn]] void FailArrayDimensions();
-
 }  // namespace varve::pgtypes

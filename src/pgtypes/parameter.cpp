@@ -229,8 +229,8 @@ Value ReadBinary(FieldReader& reader, TypeOid type, ClientContext& context) {
 }
 
 Value ArrayValue(const Parameter& array, TypeOid element_oid, ClientContext& context) {
-  Elements elements =
-      array.format == Format::kText ? SplitArray(*array.bytes) : SplitBinaryArray(*array.bytes, element_oid);
+  Elements elements = array.format == Format::kText ? SplitArray(*array.bytes)
+                                                    : SplitBinaryArray(*array.bytes, element_oid, 1).elements;
   duckdb::vector<Value> values;
   for (auto& element : elements)
     values.push_back(ParameterValue({element_oid, array.format, std::move(element)}, context));
@@ -239,22 +239,28 @@ Value ArrayValue(const Parameter& array, TypeOid element_oid, ClientContext& con
 
 }  // namespace
 
-Elements SplitBinaryArray(std::string_view bytes, TypeOid element_type) {
+BinaryArray SplitBinaryArray(std::string_view bytes, TypeOid element_type, size_t type_dimensions) {
   FieldReader reader(bytes, sqlstate::kInvalidBinary);
   const auto dimensions = reader.Int<uint32_t>();
   reader.Int<int32_t>();  // Whether it holds a NULL.
   if (const auto found = reader.Int<TypeOid>(); found != element_type) {
     throw Error(sqlstate::kInvalidBinary, "the array holds type {} instead of type {}", found, element_type);
   }
-  if (dimensions > 1) FailArrayDimensions();
-  Elements elements;
-  if (dimensions == 1) {
-    const auto count = reader.Int<uint32_t>();
-    reader.Int<int32_t>();  // The first element's index.
-    for (uint32_t i = 0; i < count; ++i) elements.push_back(reader.Sized());
+  if (dimensions != 0 && dimensions != type_dimensions) {
+    throw Error(sqlstate::kNotSupported, "the array has {} dimensions, but its type has {}", dimensions,
+                type_dimensions);
   }
+  BinaryArray array;
+  uint64_t count = dimensions == 0 ? 0 : 1;
+  for (uint32_t i = 0; i < dimensions; ++i) {
+    // A count that the bytes cannot hold fails below.
+    count = std::min<uint64_t>(count * array.sizes.emplace_back(reader.Int<uint32_t>()), bytes.size());
+    reader.Int<int32_t>();  // The first element's index.
+  }
+  if (count == 0) array.sizes.clear();
+  while (array.elements.size() < count) array.elements.push_back(reader.Sized());
   reader.ExpectEnd();
-  return elements;
+  return array;
 }
 
 Value ParameterValue(const Parameter& parameter, ClientContext& context) {

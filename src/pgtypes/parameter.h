@@ -18,7 +18,12 @@ duckdb::Value ParameterValue(const Parameter& parameter, const duckdb::LogicalTy
 // The same for a literal in quotes that is used as bytes or a nested value. NULL if it is in DuckDB's own spelling.
 duckdb::Value QuotedValue(const std::string& text, const duckdb::LogicalType& wanted, duckdb::ClientContext& context);
 
-// The bytes of each element. Throws 22P03.
-std::vector<std::optional<std::string>> SplitBinaryArray(std::string_view bytes, TypeOid element_type);
+struct BinaryArray {
+  std::vector<uint32_t> sizes;                       // From the outermost dimension on. None if the array is empty.
+  std::vector<std::optional<std::string>> elements;  // The bytes of each.
+};
+
+// Throws 22P03, or 0A000 for other dimensions than the type's.
+BinaryArray SplitBinaryArray(std::string_view bytes, TypeOid element_type, size_t type_dimensions);
 
 }  // namespace varve::pgtypes

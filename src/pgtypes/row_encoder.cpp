@@ -265,9 +265,14 @@ class ColumnEncoder {
       TakeDecimals(count);
       return;
     }
-    // A load must get back what COPY wrote, and a binary array cannot be ragged.
-    const bool stays_json = format == Format::kCopyBinary && column.GetType().GetAlias() == kDimensionsAlias;
-    const TypeOid type = stays_json ? oid::kJson : OidOf(column.GetType());
+    if (format == Format::kCopyBinary && column.GetType().GetAlias() == kDimensionsAlias) {
+      if (HasNanoseconds(column.GetType())) {
+        format_ = OnTheWire(format = Format::kCopyText);
+      } else {
+        as_text_ = std::make_unique<ColumnEncoder>(context, column, begin, count, Format::kCopyText);
+      }
+    }
+    const TypeOid type = OidOf(column.GetType());
     if (format_ == Format::kText && (type == oid::kInt2 || type == oid::kInt4 || type == oid::kInt8)) {
       CastTo(context, TextCodec(type).type, count);
       scale_ = 0;
@@ -445,6 +450,15 @@ class ColumnEncoder {
     }
   }
 
+  bool IsRectangular(std::span<const idx_t> sizes, size_t dimension, idx_t row) const {
+    const auto list = ListAt(dimension, row);
+    if (list.length == 0 || list.length != sizes[dimension]) return false;
+    for (idx_t i = 0; dimension + 1 < sizes.size() && i < list.length; ++i) {
+      if (!IsRectangular(sizes, dimension + 1, list.offset + i)) return false;
+    }
+    return true;
+  }
+
   // Whether one of them is NULL.
   bool AppendBinaryElements(std::string& out, std::span<const idx_t> sizes, size_t dimension, idx_t row) const {
     if (dimension == sizes.size()) {
@@ -452,10 +466,6 @@ class ColumnEncoder {
       return !scalar_validity_.RowIsValid(row);
     }
     const auto list = ListAt(dimension, row);
-    if (list.length == 0 || list.length != sizes[dimension]) {
-      throw Error(sqlstate::kNotSupported,
-                  "arrays inside an array have a binary format only if they have one size above 0; use to_json");
-    }
     bool has_null = false;
     for (idx_t i = 0; i < list.length; ++i)
       has_null |= AppendBinaryElements(out, sizes, dimension + 1, list.offset + i);
@@ -468,6 +478,11 @@ class ColumnEncoder {
     for (size_t dimension = 0; dimension < sizes.size() && first.length > 0; ++dimension) {
       first = ListAt(dimension, first.offset);
       sizes[dimension] = first.length;
+    }
+    if (!sizes.empty() && !IsRectangular(sizes, 0, row)) {
+      if (as_text_) return as_text_->AppendCell(out, row);
+      throw Error(sqlstate::kNotSupported,
+                  "arrays inside an array have a binary format only if they have one size above 0; use to_json");
     }
     AppendInt<int32_t>(out, sizes.size());
     AppendInt<int32_t>(out, 0);
@@ -491,6 +506,8 @@ class ColumnEncoder {
   duckdb::ValidityMask scalar_validity_;
   std::vector<ZonedTimestamp> zoned_;
   std::vector<SmallDecimal> decimals_;
+  // For the ragged arrays of a binary COPY, since a load must get back what COPY wrote.
+  std::unique_ptr<const ColumnEncoder> as_text_;
 };
 
 }  // namespace

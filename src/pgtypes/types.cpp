@@ -98,7 +98,7 @@ TypeOid OidOf(const LogicalType& type) {
 ResultColumn DescribeColumn(std::string name, const LogicalType& type) {
   ResultColumn column{.name = std::move(name), .type = OidOf(type)};
   if (const PgType* scalar = Find(column.type, &PgType::oid)) column.length = scalar->length;
-  const LogicalType& item = type.id() == Id::LIST ? duckdb::ListType::GetChildType(type) : type;
+  const LogicalType& item = ElementOid(column.type) ? InnermostElement(type) : type;
   if (item.id() == Id::DECIMAL) {
     column.modifier = (duckdb::DecimalType::GetWidth(item) << 16 | duckdb::DecimalType::GetScale(item)) + kModifierBias;
   }

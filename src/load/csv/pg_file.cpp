@@ -5,11 +5,13 @@
 
 #include <charconv>
 #include <optional>
+#include <ranges>
 
 #include "embedded/column_type.h"
 #include "load/csv/csv_file.h"
 #include "pgtypes/array_text.h"
 #include "pgtypes/bytes.h"
+#include "pgtypes/dimensions.h"
 #include "pgtypes/numeric.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/parameter.h"
@@ -96,19 +98,8 @@ class BinaryFile {
   uint64_t offset_ = 0;
 };
 
-// In DuckDB's text, white space around an element would pass for layout.
-std::string JsonArrayAsText(std::string_view bytes) {
-  std::vector<std::string> texts;
-  for (const auto& element : pgtypes::SplitBinaryArray(bytes, pgtypes::oid::kJson)) {
-    texts.push_back(element.value_or("NULL"));
-    if (element) pgtypes::QuoteArrayElement(texts.back(), 0);
-  }
-  return fmt::format("{{{}}}", fmt::join(texts, ","));
-}
-
-std::string BinaryAsText(std::string bytes, pgtypes::TypeOid type, duckdb::ClientContext& context) {
+std::string ScalarAsText(std::string bytes, pgtypes::TypeOid type, duckdb::ClientContext& context) {
   if (type == pgtypes::oid::kText || type == pgtypes::oid::kJson) return bytes;
-  if (pgtypes::ElementOid(type) == pgtypes::oid::kJson) return JsonArrayAsText(bytes);
   if (type == pgtypes::oid::kBytea) return "\\x" + absl::BytesToHexString(bytes);
   if (type == pgtypes::oid::kNumeric) {
     pgtypes::FieldReader reader(bytes, sqlstate::kInvalidBinary);
@@ -116,12 +107,40 @@ std::string BinaryAsText(std::string bytes, pgtypes::TypeOid type, duckdb::Clien
     reader.ExpectEnd();
     return digits;
   }
-  const duckdb::Value value = pgtypes::ParameterValue({type, pgtypes::Format::kBinary, std::move(bytes)}, context);
-  if (pgtypes::ElementOid(type) == pgtypes::oid::kNumeric &&
-      duckdb::ListType::GetChildType(value.type()).IsFloating()) {
-    throw Error(sqlstate::kInvalidBinary, "a number in the array has more than 38 digits");
+  return pgtypes::ParameterValue({type, pgtypes::Format::kBinary, std::move(bytes)}, context).ToString();
+}
+
+// How a column's values are sent.
+struct BinaryType {
+  explicit BinaryType(const duckdb::LogicalType& type) : scalar(pgtypes::OidOf(pgtypes::WithDimensions(type))) {
+    if (const auto element = pgtypes::ElementOid(scalar)) {
+      scalar = *element;
+      dimensions = pgtypes::DimensionsOf(type);
+    }
   }
-  return value.ToString();
+
+  pgtypes::TypeOid scalar;
+  size_t dimensions = 0;
+};
+
+std::string BinaryAsText(std::string bytes, const BinaryType& type, duckdb::ClientContext& context) {
+  if (type.dimensions == 0) return ScalarAsText(std::move(bytes), type.scalar, context);
+  // COPY writes a ragged array as text, and DuckDB's dialect every list of lists as JSON.
+  if (type.dimensions > 1 && !bytes.starts_with('\0')) return bytes;
+  auto array = pgtypes::SplitBinaryArray(bytes, type.scalar, type.dimensions);
+  if (array.sizes.empty()) return "{}";
+  std::vector<std::string> texts;
+  for (auto& element : array.elements) {
+    texts.push_back(element ? ScalarAsText(std::move(*element), type.scalar, context) : "NULL");
+    if (element) pgtypes::QuoteArrayElement(texts.back(), 0);
+  }
+  for (const uint32_t size : std::views::reverse(array.sizes)) {
+    std::vector<std::string> arrays;
+    for (const auto& members : std::views::chunk(texts, size))
+      arrays.push_back(fmt::format("{{{}}}", fmt::join(members, ",")));
+    texts = std::move(arrays);
+  }
+  return texts.front();
 }
 
 }  // namespace
@@ -172,9 +191,9 @@ void BinaryToCsv(LoadSession& session, const std::filesystem::path& from,
     throw Error(sqlstate::kBadFile, "it does not start like PostgreSQL's binary format");
   }
   input.Bytes(input.Int<uint32_t>());  // An extension, which readers may skip.
-  std::vector<pgtypes::TypeOid> types;
+  std::vector<BinaryType> types;
   types.reserve(columns.size());
-  for (const auto& column : columns) types.push_back(pgtypes::OidOf(embedded::ParseType(column.type())));
+  for (const auto& column : columns) types.emplace_back(embedded::ParseType(column.type()));
   BufferedFile output(to);
   Row row(columns.size());
   for (uint64_t number = 1; !input.AtEnd(); ++number) {

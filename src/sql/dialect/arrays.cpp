@@ -9,6 +9,7 @@
 #include <absl/strings/str_split.h>
 
 #include "pgtypes/array_text.h"
+#include "pgtypes/dimensions.h"
 #include "sql/dialect/by_row.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
@@ -29,10 +30,7 @@ bool IsArray(const LogicalType& type) {
   return type.id() == duckdb::LogicalTypeId::LIST || type.id() == duckdb::LogicalTypeId::ARRAY;
 }
 
-size_t DimensionsOf(const LogicalType& type) {
-  if (!IsArray(type)) return 0;
-  return 1 + DimensionsOf(duckdb::ListType::GetChildType(duckdb::ArrayType::ConvertToList(type)));
-}
+using pgtypes::DimensionsOf;
 
 // Of '{a,b}', as constants that take their type from what they meet.
 std::optional<duckdb::vector<Syntax>> ElementsOfLiteral(const duckdb::ParsedExpression& array) {
