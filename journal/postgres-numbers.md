@@ -83,5 +83,5 @@ mended but one, two spellings of the same `real`, which now count as equal. The 
 
 - Zeros at the end of a number, also in its text, unless that is made straight from arithmetic, `avg`, `CASE` or
   `coalesce`.
-- Variances come from doubles. A deviation of a million or more is rounded by the size of its variance, which now and
-  then keeps 4 places too few. [Roots, logarithms and percentiles](postgres-last-digits.md) no longer differ.
+- [Variances](bugs/970-variances-from-doubles.md) and
+  [roots, logarithms and percentiles](postgres-last-digits.md) no longer differ.

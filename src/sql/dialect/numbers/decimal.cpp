@@ -85,6 +85,11 @@ Head HeadOf(Decimal number) {
   return {exponent, position, Quotient(digits, kPowers[std::max(later_digits, 0)])};
 }
 
+int PlacesOfQuotient(const Head& dividend, const Head& divisor) {
+  const int position = dividend.position - divisor.position - (dividend.group <= divisor.group ? 1 : 0);
+  return kQuotientDigits - kGroupDigits * position;
+}
+
 // Of dividend * 10^shift. One of more than 38 digits comes out as 10^38.
 [[gnu::noinline]] Unsigned WideQuotient(Unsigned dividend, Unsigned divisor, int shift) {
   const Wide quotient =
@@ -119,6 +124,8 @@ Decimal Trimmed(Decimal number) {
   return number;
 }
 
+int PlacesOfQuotient(Decimal dividend, Decimal divisor) { return PlacesOfQuotient(HeadOf(dividend), HeadOf(divisor)); }
+
 int PlacesOfQuotientNear(Decimal quotient) { return kQuotientDigits - kGroupDigits * HeadOf(quotient).position; }
 
 Int128 Rescale(Decimal number, int places) {
@@ -144,8 +151,7 @@ Decimal Divide(Decimal dividend, Decimal divisor) {
   if (divisor.digits == 0) ThrowDivisionByZero();
   const Head first = HeadOf(dividend);
   const Head second = HeadOf(divisor);
-  const int position = first.position - second.position - (first.group <= second.group ? 1 : 0);
-  const int wanted = std::max({kQuotientDigits - kGroupDigits * position, dividend.places, divisor.places});
+  const int wanted = std::max({PlacesOfQuotient(first, second), dividend.places, divisor.places});
   const int whole = std::clamp(first.exponent - second.exponent + 2, 1, kMostDigits);  // Rounding may carry.
   const int places = std::min(wanted, kMostDigits - whole);
 

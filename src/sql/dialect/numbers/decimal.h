@@ -24,6 +24,8 @@ Decimal Trimmed(Decimal number);
 // PostgreSQL keeps about 16 significant digits of a quotient, and no fewer places than either operand has. So does
 // this, as far as 38 digits allow.
 Decimal Divide(Decimal dividend, Decimal divisor);
+// The places that give it 16 significant digits, by PostgreSQL's estimate.
+int PlacesOfQuotient(Decimal dividend, Decimal divisor);
 // What a quotient of that size gets, unless its operands begin with the same digits.
 int PlacesOfQuotientNear(Decimal quotient);
 

@@ -13,7 +13,6 @@ constexpr const char* kNumericMultiply = "numeric_multiply";
 constexpr const char* kNumericDivide = "numeric_divide";
 
 constexpr const char* kNumericOfFloat = "numeric_of_float";
-constexpr const char* kNumericOfDeviation = "numeric_of_deviation";
 constexpr const char* kRoundHalfEven = "round_half_even";
 constexpr const char* kIntervalMicros = "interval_micros";
 

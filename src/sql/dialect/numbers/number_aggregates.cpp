@@ -27,9 +27,6 @@ using embedded::AverageState;
 using embedded::kMostDigits;
 using embedded::kNumericPlaces;
 
-// A variance is a square, so that of large numbers needs more room before the point.
-constexpr int kLargeVariancePlaces = 14;
-
 struct ArgumentPlaces : FunctionData {
   explicit ArgumentPlaces(int number) : places(number) {}
   duckdb::unique_ptr<FunctionData> Copy() const override { return duckdb::make_uniq<ArgumentPlaces>(places); }
@@ -79,19 +76,11 @@ duckdb::unique_ptr<FunctionData> BindAverage(ClientContext& connection, Aggregat
 }
 
 Bound ConvertResult(ClientContext& connection, const std::string& name, const LogicalType& argument, Bound result) {
-  const std::string_view aggregate = WrittenName(name);
+  if (WrittenName(name) != "sum") return result;
   const Kind kind = KindOf(argument);
-  if (aggregate == "sum") {
-    if (kind == Kind::kReal) return BindCast(connection, std::move(result), argument);
-    const bool is_narrow = kind == Kind::kInteger && argument != LogicalType::BIGINT;
-    return is_narrow ? BindCast(connection, std::move(result), LogicalType::BIGINT) : std::move(result);
-  }
-  if (!IsExact(kind)) return result;
-  if (aggregate.starts_with("stddev")) return BindNumericOfDeviation(std::move(result), DigitsOf(argument).places);
-  if (!aggregate.starts_with("var")) return result;
-  const bool is_large =
-      DigitsOf(argument).whole > DigitsOf(LogicalType::INTEGER).whole && !embedded::IsNumericType(argument);
-  return BindNumericOfFloat(std::move(result), is_large ? kLargeVariancePlaces : kNumericPlaces);
+  if (kind == Kind::kReal) return BindCast(connection, std::move(result), argument);
+  const bool is_narrow = kind == Kind::kInteger && argument != LogicalType::BIGINT;
+  return is_narrow ? BindCast(connection, std::move(result), LogicalType::BIGINT) : std::move(result);
 }
 
 constexpr const char* kAsDouble = "fraction_as_double";

@@ -125,18 +125,6 @@ void ConvertFloats(DataChunk& operands, ExpressionState&, Vector& result) {
   }
 }
 
-// PostgreSQL keeps only as many places as the variance has, which is a quotient of squares.
-void ConvertDeviations(DataChunk& operands, ExpressionState&, Vector& result) {
-  const auto convert = [](double deviation, int places_of_values) {
-    const Decimal root = DecimalOfFloat(deviation, std::numeric_limits<double>::digits10);
-    const Decimal square{root.digits * root.digits, 2 * root.places};
-    const int places = std::min(std::max(PlacesOfQuotientNear(square), 2 * places_of_values), root.places);
-    return ToHugeint(Rescale({Rescale(root, places), places}, embedded::kNumericPlaces));
-  };
-  duckdb::BinaryExecutor::Execute<double, int32_t, hugeint_t>(operands.data[0], operands.data[1], result,
-                                                              operands.size(), convert);
-}
-
 ScalarFunction Define(const char* name, size_t operands, duckdb::scalar_function_t compute,
                       const LogicalType& result = duckdb::LogicalTypeId::DECIMAL) {
   using Data = duckdb::unique_ptr<duckdb::FunctionData>;
@@ -154,7 +142,6 @@ ScalarFunction Define(const char* name, size_t operands, duckdb::scalar_function
 ScalarFunction Product() { return Define(kNumericMultiply, 2, MultiplyRows); }
 ScalarFunction Quotient() { return Define(kNumericDivide, 2, DivideRows); }
 ScalarFunction Conversion() { return Define(kNumericOfFloat, 1, ConvertFloats); }
-ScalarFunction Deviation() { return Define(kNumericOfDeviation, 2, ConvertDeviations); }
 
 struct PowerFunction {
   std::string_view name;
@@ -236,12 +223,8 @@ Bound BindPower(duckdb::ClientContext& connection, std::string_view name, Argume
   }
 }
 
-Bound BindNumericOfDeviation(Bound deviation, int places_of_values) {
-  return Call(Deviation(), embedded::NumericType(), std::move(deviation), BindConstant(places_of_values));
-}
-
 void AddNumericCalls(Rules& rules) {
-  for (const ScalarFunction& function : {Product(), Quotient(), Conversion(), Deviation()}) rules.Add(function);
+  for (const ScalarFunction& function : {Product(), Quotient(), Conversion()}) rules.Add(function);
   for (const PowerFunction& function : kPowerFunctions) rules.Add(function.ForRows());
 }
 

@@ -14,9 +14,6 @@ Bound BindNumericOfFloat(Bound number, int places);
 // that no decimal holds.
 Bound BindPower(duckdb::ClientContext& connection, std::string_view name, Arguments& arguments);
 
-// Of the standard deviation of exact numbers that have so many places.
-Bound BindNumericOfDeviation(Bound deviation, int places_of_values);
-
 // As a cast to numeric without a precision: a constant keeps the places that it has.
 Bound BindNumericOfFloat(duckdb::ClientContext& connection, Bound number);
 

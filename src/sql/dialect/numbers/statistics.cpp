@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "sql/dialect/numbers/parts.h"
+#include "sql/dialect/numbers/variances.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -68,21 +69,33 @@ void Finalize(duckdb::Vector& states, duckdb::AggregateInputData& input, duckdb:
   }
 }
 
+void AddReplacement(Rules& rules, const char* name, duckdb::AggregateFunction function,
+                    duckdb::bind_aggregate_function_t bind) {
+  function.bind = bind;
+  duckdb::AggregateFunctionSet overloads(Replacing(name));
+  overloads.AddFunction(std::move(function));
+  rules.Add(overloads);
+}
+
 template <typename Plain, typename State>
-void Replace(Rules& rules) {
+void Replace(Rules& rules, duckdb::bind_aggregate_function_t bind = nullptr) {
   duckdb::AggregateFunction function = Plain::GetFunction();
   VARVE_CHECK(function.state_size(function) == sizeof(State));
   function.finalize = Finalize<Plain, State>;
-  duckdb::AggregateFunctionSet overloads(Replacing(Plain::Name));
-  overloads.AddFunction(function);
-  rules.Add(overloads);
+  AddReplacement(rules, Plain::Name, std::move(function), bind);
 }
 
 }  // namespace
 
 void AddStatistics(Rules& rules) {
-  Replace<duckdb::VarPopFun, StddevState>(rules);
-  Replace<duckdb::StdDevPopFun, StddevState>(rules);
+  for (const char* name : {"variance", "var_samp"}) {
+    AddReplacement(rules, name, duckdb::VarSampFun::GetFunction(), BindVariance);
+  }
+  for (const char* name : {"stddev", "stddev_samp"}) {
+    AddReplacement(rules, name, duckdb::StdDevSampFun::GetFunction(), BindVariance);
+  }
+  Replace<duckdb::VarPopFun, StddevState>(rules, BindVariance);
+  Replace<duckdb::StdDevPopFun, StddevState>(rules, BindVariance);
   Replace<duckdb::CovarPopFun, CovarState>(rules);
   Replace<duckdb::CovarSampFun, SampleCovariance>(rules);
   Replace<duckdb::CorrFun, CorrState>(rules);
