@@ -16,6 +16,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxRecordBytes = 512;
+// A folder is often renamed just before it is deleted. This is under one period, so that a supervisor, which looks
+// more often, ends before its workers do and starts none again.
+constexpr Duration kLeastMoveTime = kLockCheckPeriod * 4 / 5;
 
 // The file's first line holds this, then the address. The pid shows whether the line is an earlier holder's.
 std::string RecordStart(pid_t pid) { return fmt::format("v1 {} ", pid); }
@@ -43,15 +46,16 @@ void NodeLock::Publish(const std::string& address) {
 }
 
 void NodeLock::TakeAgainIfLost() {
-  const bool seemed_moved = std::exchange(seems_moved_, false);
+  const Instant moved_since = std::exchange(moved_since_, std::nullopt).value_or(Now());
   struct stat status{};
   if (fstat(file_->descriptor(), &status) != 0) return;
   if (status.st_nlink > 0) {
     struct stat named{};
-    seems_moved_ = stat(path_.c_str(), &named) == 0 ? named.st_ino != status.st_ino : errno == ENOENT;
-    // Its paths now lead to nothing, or to another cluster's files. It takes two looks to tell, since a folder is
-    // often renamed just before it is deleted.
-    if (seemed_moved && seems_moved_) throw Error(sqlstate::kCanceled, "its folder was moved");
+    const bool is_moved = stat(path_.c_str(), &named) == 0 ? named.st_ino != status.st_ino : errno == ENOENT;
+    if (!is_moved) return;
+    moved_since_ = moved_since;
+    // Its paths now lead to nothing, or to another cluster's files.
+    if (Now() - moved_since >= kLeastMoveTime) throw Error(sqlstate::kCanceled, "its folder was moved");
     return;
   }
   std::error_code ignored;

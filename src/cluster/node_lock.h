@@ -31,7 +31,7 @@ class NodeLock {
 
   const std::filesystem::path path_;
   std::optional<File> file_;
-  bool seems_moved_ = false;
+  std::optional<Instant> moved_since_;
   std::string record_;
 };
 

@@ -299,7 +299,7 @@ TEST(MetaCase, ATimeAfterTheClocksAreSetBackNeverMissesAnEarlierCommit) {
       for (const bool is_store_away : {false, true}) {
         Script run(1, 1h, 1h);
         if (is_store_away) run.s.store.Cut(nullptr);
-        run.s.was_clock_set_back = true;
+        run.s.clocks_behind_until = run.s.oracle.TrueTime();
         for (Host* host : run.cluster.hosts()) host->wall_clock_error = -step;
         const Timestamp time = run.s.oracle.TrueTime() - step;
         run.world.RunFor(asked_after);
@@ -323,7 +323,7 @@ TEST(MetaCase, ATimeMissesNoCommitIfOnlyTheReplicasClocksAreSetBack) {
         Script run(1, 1h, 1h);
         const Query query = run.first.Pin().Wait().value();
         if (is_store_away) run.s.store.Cut(nullptr);
-        run.s.was_clock_set_back = true;
+        run.s.clocks_behind_until = run.s.oracle.TrueTime();
         for (const auto& host : run.cluster.replicas | std::views::drop(first_stepped)) host->wall_clock_error = -20s;
         const Timestamp time = run.s.oracle.TrueTime() - 20s;
         run.world.RunFor(asked_after);

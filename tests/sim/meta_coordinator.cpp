@@ -114,7 +114,7 @@ Future<Version> Coordinator::VersionAt(const Query& query, Timestamp time) {
         s_.oracle.Resolved(time, version);
         return version;
       } catch (const Error& error) {
-        if (error.code() != sqlstate::kInvalidParameter || !s_.was_clock_set_back) throw;
+        if (error.code() != sqlstate::kInvalidParameter || time > s_.clocks_behind_until) throw;
         return std::unexpected(error);
       }
     });

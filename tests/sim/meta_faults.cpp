@@ -82,14 +82,21 @@ void Faults::JumpClock() {
   Host& host = *random_.Among(deployment_.replicas);
   const Duration size = random_.OneOf<Duration>({200ms, 3s, 24h});
   host.wall_clock_error = &host == fast_clock_ ? size : -size;
-  const size_t behind =
-      std::ranges::count_if(deployment_.replicas, [](const auto& one) { return one->wall_clock_error < -1s; });
-  s_.was_clock_set_back |= 2 * behind > deployment_.replicas.size();
+  NoteClocks();
   s_.world.Trace("{}'s clock is off by {}", host.process.name(), host.wall_clock_error);
   Later([this, &host] {
     host.wall_clock_error = 0s;
+    NoteClocks();
     s_.world.Trace("{}'s clock is right again", host.process.name());
   });
+}
+
+void Faults::NoteClocks() {
+  const size_t behind =
+      std::ranges::count_if(deployment_.replicas, [](const auto& one) { return one->wall_clock_error < -1s; });
+  s_.clocks_behind_until = 2 * behind > deployment_.replicas.size()
+                               ? Timestamp::max()
+                               : std::min(s_.clocks_behind_until, s_.oracle.TrueTime());
 }
 
 void Faults::Later(Event undo) {
@@ -106,6 +113,7 @@ void Faults::Heal() {
   s_.store.Heal();
   for (Host* host : hosts_) {
     host->wall_clock_error = 0s;
+    NoteClocks();
     host->process.Resume();
     host->Start();
   }

@@ -22,6 +22,7 @@ class Faults {
   void Crash(Host& host);
   void Partition(const std::vector<Host*>& side);
   void JumpClock();
+  void NoteClocks();
   // Once the fault has lasted a while, unless all has been healed by then.
   void Later(Event undo);
 

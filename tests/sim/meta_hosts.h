@@ -28,8 +28,9 @@ struct Surroundings {
   Network network;
   Store store;
   Oracle oracle;
-  Process worker;                   // Uploads table files.
-  bool was_clock_set_back = false;  // A majority's. Only then may a time be refused as ambiguous.
+  Process worker;  // Uploads table files.
+  // When a majority's clocks were last behind. No later time has come twice, or may be refused as ambiguous.
+  Timestamp clocks_behind_until = Timestamp::min();
 };
 
 // The simulator's counterpart of meta::Driver: it runs a state machine of the product in a simulated process.
