@@ -20,3 +20,19 @@ view that the owner cannot see. So the drop succeeds, and the view fails until `
 
 `pg_depend` had to come with it: by dbt's source, it learns there which views went with the table that it dropped. dbt's
 statements were compared with PostgreSQL; dbt itself was not run again.
+
+## Columns
+
+A view also found its columns by name (bug 770). Each source now lists what its columns are called, and the write that
+alters or restores the table keeps that list current, as it does the table's name.
+
+| Option | Verdict |
+|---|---|
+| The view stores column IDs | `CREATE OR REPLACE` gives new ones, and a table of the same transaction has no lasting ones |
+| Refuse a rename under a view | Any reader could then block the owner, as with drops |
+| Names in the tie | Chosen. A replacement needs no step at all, and a view without the list reads as it did |
+
+`RESTORE` cannot go by ID or by name alone: after a swap and a replacement, both find the wrong column. It takes the
+list that the view had at that version.
+
+A whole row, as in `to_json(t)`, keeps the fields that it had when the view was made.

@@ -1,10 +1,13 @@
-"""A view in PostgreSQL's dialect keeps its tables. cases/views.sql has what PostgreSQL itself can be asked."""
+"""A view in PostgreSQL's dialect keeps its tables and columns. cases/views.sql has what PostgreSQL can be asked."""
+
+import random
 
 import pytest
 
 from tests.support.sessions import answer, rows, sqlstate
 
 SWAP = "ALTER TABLE s.t RENAME TO old; CREATE TABLE s.t AS SELECT 2 AS a"
+SWAP_COLUMNS = "ALTER TABLE s.t RENAME a TO c; ALTER TABLE s.t RENAME b TO a; ALTER TABLE s.t RENAME c TO b"
 
 
 @pytest.fixture
@@ -78,7 +81,64 @@ def test_its_definition_shows_the_new_name(db):
     assert answer(db, shown) == [(1, 5, 7)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="770: a view follows the names of columns")
-def test_it_follows_a_renamed_column(db):
-    db.execute("ALTER TABLE t RENAME a TO b; ALTER TABLE t ADD a INT")
-    assert rows(db, "v") == [(1,)]
+@pytest.mark.parametrize(
+    "capture",
+    [
+        "ALTER TABLE t DROP a; ALTER TABLE t ADD a INT",
+        "ALTER TABLE t DROP a, ADD a INT",
+        "ALTER TABLE t DROP a; ALTER TABLE t RENAME b TO a",
+        "CREATE OR REPLACE TABLE t AS SELECT 2 AS b; ALTER TABLE t RENAME b TO a",
+        "CREATE OR REPLACE TABLE t AS SELECT 2 AS b; ALTER TABLE t ADD a INT",
+    ],
+)
+def test_no_column_takes_the_place_of_a_dropped_one(db, capture):
+    db.execute(
+        "ALTER TABLE t ADD b INT DEFAULT 2; CREATE VIEW other AS SELECT b FROM t; CREATE TEMP VIEW own AS FROM t"
+    )
+    before = version(db)
+    db.execute(capture)
+    assert sqlstate(db, "FROM v") == "42703"
+    assert rows(db, "other") == [(2,)]
+    db.execute(f"RESTORE TABLE t TO VERSION {before}")
+    assert [rows(db, view) for view in ("v", "other", "own")] == [[(1,)], [(2,)], [(1, 2)]]
+
+
+def test_its_columns_outlast_restores_replacements_and_undrop(db):
+    db.execute("ALTER TABLE t ADD b INT DEFAULT 2")
+    versions = [version(db)]
+    db.execute(f"{SWAP_COLUMNS}; CREATE VIEW young AS SELECT b FROM t; RESTORE TABLE t TO VERSION {versions[0]}")
+    assert rows(db, "young") == [(1,)]
+    rng = random.Random(770)
+    for _ in range(40):
+        restore = f"RESTORE TABLE t TO VERSION {rng.choice(versions)}"
+        steps = rng.choice(
+            [SWAP_COLUMNS, restore, "CREATE OR REPLACE TABLE t AS FROM t", "DROP TABLE t;UNDROP TABLE t"]
+        )
+        for statement in steps.split(";"):
+            db.execute(statement)
+        assert rows(db, "v") == [(1,)], steps
+        versions.append(version(db))
+    assert all(rows(db, f"v AT (VERSION => {at})") == [(1,)] for at in versions)
+
+
+def test_a_view_and_a_swap_of_columns_commit_in_either_order(cluster, db):
+    db.execute("ALTER TABLE t ADD b INT DEFAULT 2")
+    with cluster.connect() as other:
+        other.execute(f"BEGIN; {SWAP_COLUMNS}")
+        db.execute("CREATE VIEW early AS SELECT a FROM t")
+        db.execute("BEGIN; CREATE VIEW late AS SELECT a FROM t")
+        other.execute("COMMIT")
+    assert sqlstate(db, "COMMIT") == "40001"
+    assert rows(db, "early") == [(1,)]
+
+
+def test_its_definition_shows_renamed_columns(db):
+    db.execute(f"ALTER TABLE t ADD b INT DEFAULT 2; CREATE VIEW w AS SELECT t.a, u.b FROM t, t u; {SWAP_COLUMNS}")
+    [(shown,)] = answer(db, "SELECT pg_get_viewdef('w'::regclass)")
+    assert answer(db, shown) == rows(db, "w") == [(1, 2)]
+
+
+def test_a_view_in_duckdbs_dialect_follows_a_columns_name(db):
+    db.execute("SET dialect = duckdb; CREATE VIEW named AS SELECT a FROM t; SET dialect = postgres")
+    db.execute("ALTER TABLE t RENAME a TO b; ALTER TABLE t ADD a INT DEFAULT 2")
+    assert (rows(db, "v"), rows(db, "named")) == ([(1,)], [(2,)])

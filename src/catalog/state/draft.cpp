@@ -8,6 +8,7 @@
 #include "catalog/access/access_draft.h"
 #include "catalog/limits.h"
 #include "catalog/names.h"
+#include "catalog/tables/column_trail.h"
 #include "catalog/tables/definition.h"
 #include "catalog/tables/lineage.h"
 #include "catalog/tables/view_ties.h"
@@ -159,11 +160,54 @@ class Drafter {
     RequireOnSource(pb::READ, source->definition());
     const bool is_foreign = source->definition().id != change.definition.id;
     const Version epoch = change.definition.epoch;
+    RestoreTies(change.definition, source->definition(), restore.version());
     change.Restore(source->files());
     RestoreColumns(change, source->definition());
     if (!is_foreign && change.definition.epoch == epoch) return;
     access_.OnColumnsReplaced(change);
     if (is_foreign || rules_ > 0) RestoreOptionsOfColumns(change, source->definition());
+  }
+
+  // A view gets back the columns that it had then. A younger one finds those of a replaced table by name.
+  void RestoreTies(const TableDefinition& table, const TableDefinition& past, Version at) {
+    for (const auto& [view, place] : ColumnTiesTo(table)) {
+      pb::TableRef& tie = *view->options.mutable_sources(place);
+      const auto then = view->id != 0 ? base_.Past(view->id, at) : nullptr;
+      const pb::TableRef* old = then ? &then->definition().options.sources(place) : nullptr;
+      if (old && KeyOf(NameOf(*old)) == KeyOf(past.name)) {
+        *tie.mutable_columns() = old->columns();
+      } else if (NumberingOf(past) == NumberingOf(table)) {
+        FollowColumns(tie, table.columns, past.columns);
+      }
+    }
+  }
+
+  void AlterColumns(TableChange& change, const pb::Operation::SetColumns& set) {
+    const std::vector<pb::Column> before = change.definition.columns;
+    SetColumns(change, set);
+    const auto is_kept = [](const pb::Column& a, const pb::Column& b) {
+      return a.id() == b.id() && a.name() == b.name();
+    };
+    if (std::ranges::equal(before, change.definition.columns, is_kept)) return;
+    for (const auto& [view, place] : ColumnTiesTo(change.definition)) {
+      FollowColumns(*view->options.mutable_sources(place), before, change.definition.columns);
+    }
+  }
+
+  // The views that are tied to its columns, each with its place among their sources.
+  std::vector<std::pair<TableDefinition*, int>> ColumnTiesTo(const TableDefinition& table) {
+    const pb::TableRef live = ViewTies::Live(table.name);
+    for (const TableName& view : base_.ViewsTiedTo(live)) Find(view);
+    std::vector<std::pair<TableDefinition*, int>> ties;
+    for (TableChange& view : changes_) {
+      if (view.dropped || !IsTied(view.definition)) continue;
+      for (int place = 0; place < view.definition.options.sources_size(); ++place) {
+        const pb::TableRef& source = view.definition.options.sources(place);
+        if (source.columns().empty() || ViewTies::KeyFor(source) != ViewTies::KeyFor(live)) continue;
+        ties.emplace_back(&view.definition, place);
+      }
+    }
+    return ties;
   }
 
   void ChangeTable(TableChange& change, const pb::Operation& operation) {
@@ -173,7 +217,7 @@ class Drafter {
     change.fingerprints.append_range(operation.append().fingerprints());
     if (operation.has_truncate()) change.Truncate();
     if (operation.has_set_options()) SetOptions(change, operation.set_options());
-    if (operation.has_set_columns()) SetColumns(change, operation.set_columns());
+    if (operation.has_set_columns()) AlterColumns(change, operation.set_columns());
     if (operation.has_set_key()) SetKey(change, operation.set_key());
     if (operation.has_rewrite()) {
       change.Rewrite(operation.rewrite(), writer_saw_, born,
@@ -270,6 +314,7 @@ class Drafter {
       // It may also be built in, and then the view does not ask for it.
       if (!holder) source = ViewTies::Dropped(0);
       if (!holder || !holder->base || holder->base->last_change() <= writer_saw_) continue;
+      if (!source.columns().empty()) RequireSameColumns(*holder);
       const auto seen = base_.Past(holder->definition.id, writer_saw_);
       if (seen && KeyOf(seen->definition().name) == KeyOf(holder->base->definition().name)) continue;
       throw Error(sqlstate::kWriteConflict, "another table took the name \"{}\" meanwhile; nothing was committed",

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+
 namespace varve::catalog {
 
 pb::TableRef ViewTies::Live(const TableName& name) {
@@ -37,7 +39,9 @@ ViewTies::Sources ViewTies::Take(const pb::TableRef& source) {
 
 void ViewTies::Point(const Sources& sources, const pb::TableRef& to) {
   for (pb::TableRef* source : sources) {
-    *source = to;
+    source->set_schema(to.schema());
+    source->set_name(to.name());
+    source->set_id(to.id());
     sources_[KeyFor(to)].push_back(source);
   }
 }
@@ -64,11 +68,19 @@ std::vector<TableName> TiedViews::Of(const pb::TableRef& source) const {
   return names;
 }
 
+void FollowColumns(pb::TableRef& source, std::span<const pb::Column> before, std::span<const pb::Column> after) {
+  std::map<ColumnId, std::string_view> by_id;
+  for (const pb::Column& column : after) by_id[column.id()] = column.name();
+  std::map<std::string, std::string_view> by_old_name;
+  for (const pb::Column& column : before) by_old_name[Lowercase(column.name())] = by_id[column.id()];
+  for (std::string& name : *source.mutable_columns()) name = by_old_name[Lowercase(name)];
+}
+
 bool HaveSameSources(const TableDefinition& a, const TableDefinition& b) {
-  const auto parts = [](const pb::TableRef& source) {
-    return std::tuple(std::string_view(source.schema()), std::string_view(source.name()), source.id());
-  };
-  return std::ranges::equal(a.options.sources(), b.options.sources(), {}, parts, parts);
+  return std::ranges::equal(a.options.sources(), b.options.sources(), [](const pb::TableRef& x, const pb::TableRef& y) {
+    return x.schema() == y.schema() && x.name() == y.name() && x.id() == y.id() &&
+           std::ranges::equal(x.columns(), y.columns());
+  });
 }
 
 }  // namespace varve::catalog

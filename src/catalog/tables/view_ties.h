@@ -2,14 +2,15 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <string_view>
 #include <vector>
 
 #include "catalog/names.h"
 #include "catalog/snapshot.h"
 
-// A tied view keeps its tables and views as PostgreSQL's does: each write that renames or drops one also changes the
-// view's `options.sources`. So they say at every version what the sources are called, whatever the query calls them.
+// A tied view keeps its tables, views and their columns as PostgreSQL's does: each write that renames or drops one also
+// changes the view's `options.sources`. So they say at every version what these are called, whatever the query says.
 namespace varve::catalog {
 
 // Starts the stored query of a tied view.
@@ -53,6 +54,9 @@ class TiedViews {
  private:
   std::set<std::tuple<ViewTies::Key, NameKey, TableId>> views_;
 };
+
+// For a table whose columns have changed but keep their IDs.
+void FollowColumns(pb::TableRef& source, std::span<const pb::Column> before, std::span<const pb::Column> after);
 
 bool HaveSameSources(const TableDefinition& a, const TableDefinition& b);
 

@@ -113,14 +113,15 @@ std::string GoneMessage(const pb::ViewSource::Column& column, const pb::ViewSour
 }
 
 // The types that a view lists are those of its creation, so its fields are checked once it is bound.
-Place PlaceOf(const pb::ViewSource::Column& column, const pb::ViewSource& source, const std::vector<Column>& today,
-              bool is_view) {
+Place PlaceOf(const pb::ViewSource::Column& column, const pb::ViewSource& source, std::string_view name_today,
+              const std::vector<Column>& today, bool is_view) {
   // Of its old type, or the columns after a spread struct would move.
   const auto gone = [&](std::string_view why) {
     return Gone{GoneMessage(column, source, why), embedded::ParseType(column.type())};
   };
   const auto found =
-      std::ranges::find_if(today, [&](const Column& one) { return EqualsIgnoreCase(one.name, column.name()); });
+      std::ranges::find_if(today, [&](const Column& one) { return EqualsIgnoreCase(one.name, name_today); });
+  if (name_today.empty()) return gone("which was dropped; create the view again");
   if (found == today.end()) return gone("which does not exist");
   if (!is_view && !column.fields().empty() && column.fields() != FieldsOf(found->type)) return gone(kOtherFields);
   return static_cast<size_t>(found - today.begin());
@@ -199,7 +200,9 @@ std::unique_ptr<CatalogEntry> Rearranged(duckdb::TableCatalogEntry& table, duckd
   duckdb::CreateTableInfo info(parent, source.name());
   for (const auto& [column, place] : std::views::zip(source.columns(), places)) {
     if (const size_t* position = std::get_if<size_t>(&place)) {
-      info.columns.AddColumn(table.GetColumn(duckdb::LogicalIndex(*position)).Copy());
+      duckdb::ColumnDefinition shown = table.GetColumn(duckdb::LogicalIndex(*position)).Copy();
+      shown.SetName(column.name());
+      info.columns.AddColumn(std::move(shown));
     } else {
       info.columns.AddColumn(
           {column.name(), LogicalType::BIGINT, Failure(std::get<Gone>(place)), duckdb::TableColumnType::GENERATED});
@@ -233,20 +236,25 @@ bool IsCalled(const CatalogEntry& entry, const std::string& schema, const std::s
   return EqualsIgnoreCase(entry.name, name) && EqualsIgnoreCase(entry.ParentSchema().name, schema);
 }
 
-// Also under the source's name, by which the query may qualify columns.
-CatalogEntry& WithColumnsOf(const pb::ViewSource& source, CatalogEntry& found, ClientContext& connection) {
+// Also under the source's name, by which the query may qualify columns. Those that `tie` lacks are found by name.
+CatalogEntry& WithColumnsOf(const pb::ViewSource& source, const catalog::pb::TableRef& tie, CatalogEntry& found,
+                            ClientContext& connection) {
   const std::vector<Column> today = ColumnsOf(found);
   auto* view = dynamic_cast<duckdb::ViewCatalogEntry*>(&found);
   std::vector<Place> places;
   bool is_same = std::cmp_equal(today.size(), source.columns_size()) && IsCalled(found, source.schema(), source.name());
   for (const pb::ViewSource::Column& column : source.columns()) {
-    places.push_back(PlaceOf(column, source, today, view != nullptr));
-    is_same = is_same && places.back() == Place(places.size() - 1) && (!view || column.fields().empty());
+    const int index = static_cast<int>(places.size());
+    const std::string& name = index < tie.columns_size() ? tie.columns(index) : column.name();
+    places.push_back(PlaceOf(column, source, name, today, view != nullptr));
+    is_same = is_same && name == column.name() && places.back() == Place(places.size() - 1) &&
+              (!view || column.fields().empty());
   }
   if (is_same) return found;
 
   // The same entry each time, since that is how DuckDB notices a view that reads itself.
-  const std::string key = fmt::format("{} {}", fmt::ptr(&found), source.SerializeAsString());
+  const std::string key =
+      fmt::format("{} {:?} {}", fmt::ptr(&found), tie.SerializeAsString(), source.SerializeAsString());
   auto& entry = StatementState::Find(connection)->tables[{kStandInSchema, key, 0}];
   if (entry) return *entry;
   auto& parent = IsCalled(found, source.schema(), found.name)
@@ -328,7 +336,10 @@ class RecordedSources : public SourcesShown {
       const auto [schema, name] = NameOf(one);
       return !one.columns().empty() && IsCalled(found, schema, name);
     });
-    return source ? WithColumnsOf(*source, found, connection_) : found;
+    if (source == nullptr) return found;
+    const auto tie = ties_.find(source);
+    return WithColumnsOf(*source, tie != ties_.end() ? *tie->second : catalog::pb::TableRef::default_instance(), found,
+                         connection_);
   }
 
  private:
@@ -391,7 +402,7 @@ class InferredSources : public SourcesShown {
          known_->ColumnsOf({found.ParentSchema().name, found.name}, *created_, version)) {
       NoteColumn(source, {column.name(), embedded::ParseType(column.type())}, holds_fields && !delegates);
     }
-    return source.columns().empty() ? found : WithColumnsOf(source, found, connection_);
+    return source.columns().empty() ? found : WithColumnsOf(source, {}, found, connection_);
   }
 
   void Parse(duckdb::Parser& parser, const std::string& text) override {

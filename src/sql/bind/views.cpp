@@ -182,11 +182,31 @@ catalog::pb::TableOptions RetainedWith(const pb::ViewSources& sources, const Sta
     if (is_past && table) noted.set_id(table->definition().id);
     noted.set_schema(source.schema());
     noted.set_name(source.name());
+    if (source.is_tied()) {
+      for (const pb::ViewSource::Column& column : source.columns()) noted.add_columns(column.name());
+    }
     // In case that name is later given up.
     const int64_t retention = table ? table->definition().options.retention_us() : 0;
     if (retention > options.retention_us()) options.set_retention_us(retention);
   }
   return options;
+}
+
+// What reads the source under its old columns' names. Empty if it is called as the query calls it, and they are too.
+std::string ShownSource(const pb::ViewSource& written, const catalog::pb::TableRef& now, bool has_alias) {
+  if (catalog::IsDropped(now)) return "";
+  const std::string table = fmt::format("{}.{}", QuotedWithCase(now.schema()), QuotedWithCase(now.name()));
+  const std::string alias = has_alias ? "" : " AS " + QuotedWithCase(written.name());
+  std::vector<std::string> columns;
+  bool has_renamed = false;
+  for (const auto& [column, name] : std::views::zip(written.columns(), now.columns())) {
+    if (name.empty()) continue;
+    has_renamed |= name != column.name();
+    columns.push_back(QuotedWithCase(name) + (name == column.name() ? "" : " AS " + QuotedWithCase(column.name())));
+  }
+  if (has_renamed) return fmt::format("(SELECT {} FROM {}){}", fmt::join(columns, ", "), table, alias);
+  if (now.name() != written.name()) return table + alias;
+  return now.schema() == written.schema() ? "" : table;
 }
 
 }  // namespace
@@ -247,11 +267,8 @@ std::string QueryOfView(const catalog::TableDefinition& view) {
   for (const auto& mention : stored.sources.mentions()) {
     const pb::ViewSource& written = stored.sources.sources().at(static_cast<int>(mention.source()));
     const catalog::pb::TableRef& now = view.options.sources().at(static_cast<int>(mention.source()));
-    if (catalog::IsDropped(now) || (now.schema() == written.schema() && now.name() == written.name())) continue;
-    const bool needs_alias = !mention.has_alias() && now.name() != written.name();
-    edits[mention.offset()] = {mention.length(),
-                               fmt::format("{}.{}{}", QuotedWithCase(now.schema()), QuotedWithCase(now.name()),
-                                           needs_alias ? " AS " + QuotedWithCase(written.name()) : "")};
+    const std::string shown = ShownSource(written, now, mention.has_alias());
+    if (!shown.empty()) edits[mention.offset()] = {mention.length(), shown};
   }
   for (const auto& [offset, edit] : edits) stored.query.replace(offset, edit.replaced, edit.text);
   return std::move(stored.query);
