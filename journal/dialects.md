@@ -43,7 +43,8 @@ database go on sending them. Such a query is kept in both readings, and the seco
 | Store it padded, as PostgreSQL does | Every function, and each join with text, needs a trim. One that is missed loses rows |
 | Store it trimmed, and pad where that shows | Chosen. Comparisons, groups and joins are those of text. Padding that is missed loses only spaces |
 
-The lengths are followed through the bound plan. They are lost in a union with other text, and inside arrays.
+The lengths are followed through the bound plan. A mix with other text carries its padding in a second column (bugs 572
+and 771). Inside an array, a value is text with its padding.
 
 ## Measured
 

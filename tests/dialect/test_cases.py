@@ -39,16 +39,3 @@ def test_as_in_postgres(cluster, postgres_dsn, file):
     with psycopg.connect(postgres_dsn, autocommit=True) as postgres, cluster.connect() as varve:
         found = list(differences(postgres, varve, script))
     assert not found, "\n".join(found)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 771")
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "SELECT coalesce(c, 'none') FROM (SELECT 'a'::char(2) AS c) t GROUP BY 1",
-    ],
-)
-def test_is_as_in_postgres_or_refused(cluster, postgres_dsn, statement):
-    with psycopg.connect(postgres_dsn) as postgres, cluster.connect() as varve:
-        got = answer(varve, statement)
-        assert isinstance(got, str) or got == answer(postgres, statement)

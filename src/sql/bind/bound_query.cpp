@@ -98,7 +98,7 @@ BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStateme
   stability.NotePlan(*planner.plan);
   BoundQuery query{planner.binder, std::move(planner.plan), std::move(planner.names), std::move(planner.types)};
   RequireViewsColumns(query);
-  FollowTextLengths(query, statement.type == duckdb::StatementType::SELECT_STATEMENT);
+  FollowTextLengths(query, statement);
   const std::shared_ptr<ChangeScan>& scan = StatementState::Find(connection)->context.change;
   if (scan) WatchChangedTable(query, scan);
   if (statement.type == duckdb::StatementType::SELECT_STATEMENT) return query;

@@ -14,7 +14,7 @@ namespace varve::sql {
 // Has char(n) ignore a constant's trailing spaces, and show its own to patterns and to the client. Notes the lengths of
 // the result's columns in the statement's state. Every bound plan needs it, since it also removes the binder's marks of
 // casts to text.
-void FollowTextLengths(BoundQuery& query, bool is_select);
+void FollowTextLengths(BoundQuery& query, const duckdb::SQLStatement& statement);
 
 std::vector<embedded::TextLength> TextLengthsOf(duckdb::ClientContext& connection,
                                                 const duckdb::TableCatalogEntry& table);

@@ -248,12 +248,17 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
   const bool is_tied = query.dialect == Dialect::kPostgres && !sources.sources().empty();
   if (is_tied) TieSources(sources, query.text, *copy, *StatementState::Find(connection));
   for (auto& mention : *sources.mutable_mentions()) mention.set_offset(before.size() + mention.offset() - stripped);
+  // Unlike a table, a view may have a char of no one length.
+  std::vector<catalog::pb::Column> columns = embedded::MakeColumns(names, bound.types, {});
+  for (auto [column, length] : std::views::zip(columns, StatementState::Find(connection)->result_lengths)) {
+    column.set_max_characters(length.characters);
+    column.set_is_padded(length.is_padded);
+  }
   return {fmt::format("{}{}{}\n{}{}{}{}", is_tied ? catalog::kTiedMark : "", kSourcesMark,
                       absl::Base64Escape(sources.SerializeAsString()),
                       query.dialect == Dialect::kPostgres ? kPostgresMark : kDuckDbMark, before, text,
                       stars.any ? "\n)" : ""),
-          embedded::MakeColumns(names, bound.types, StatementState::Find(connection)->result_lengths),
-          RetainedWith(sources, *StatementState::Find(connection))};
+          std::move(columns), RetainedWith(sources, *StatementState::Find(connection))};
 }
 
 std::string QueryOfView(const catalog::TableDefinition& view) {

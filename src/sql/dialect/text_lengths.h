@@ -9,6 +9,9 @@
 // In PostgreSQL's dialect, the parser gives varchar(n) and char(n) as types that DuckDB does not know.
 namespace varve::sql::dialect {
 
+// nullif() of texts binds to a CASE whose ELSE has this alias, since a written CASE may have another type.
+inline constexpr const char* kTextOfNullif = "text of nullif";
+
 inline embedded::TextLength LengthOf(const duckdb::LogicalType& type) {
   if (type.id() != duckdb::LogicalTypeId::USER || !duckdb::UserType::GetSchema(type).empty()) return {};
   const std::string& name = duckdb::UserType::GetTypeName(type);

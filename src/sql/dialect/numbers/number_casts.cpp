@@ -11,6 +11,7 @@
 #include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/parts.h"
+#include "sql/dialect/text_lengths.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -81,6 +82,8 @@ Bound ResolveAsCompared(ClientContext& connection, Arguments& arguments) {
     CastInPlace(connection, value, LogicalType::DOUBLE);
   } else if (KindOf(value) == Kind::kInteger && other == Kind::kNumeric) {
     CastInPlace(connection, value, DecimalWith(DigitsOf(value->return_type)));
+  } else if (IsText(value->return_type) && !arguments[1]->IsFoldable()) {
+    value->SetAlias(kTextOfNullif);
   }
   return std::move(value);
 }

@@ -13,7 +13,8 @@ namespace {
 using duckdb::CatalogType;
 
 constexpr const char* kMacros = R"sql(
-CREATE MACRO format_type(type, modifier) AS varve_format_type(type, coalesce(modifier, -1));
+CREATE MACRO format_type(type, modifier) AS CASE WHEN modifier = -1 AND varve_format_type(type, -1) = 'character'
+  THEN 'bpchar' ELSE varve_format_type(type, coalesce(modifier, -1)) END;
 CREATE MACRO pg_get_viewdef(t) AS varve_view_query(t::regclass), (t, pretty) AS varve_view_query(t::regclass);
 CREATE MACRO pg_get_constraintdef(k) AS varve_constraint_text(k), (k, pretty) AS varve_constraint_text(k);
 CREATE MACRO pg_get_indexdef(i) AS varve_index_text(i::regclass, 0), (i, n, pretty) AS varve_index_text(i::regclass, n);

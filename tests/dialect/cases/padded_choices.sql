@@ -1,0 +1,54 @@
+CREATE TABLE k (n int, code char(4), flag char(2), label varchar(5), name text);
+INSERT INTO k VALUES (1, 'US', 'y', 'US ', 'US'), (2, 'US', NULL, 'b', 'tea '), (3, 'CHÉ', 'n', NULL, NULL), (4, NULL, 'y', 'c ', 'milk '), (5, NULL, NULL, NULL, NULL);
+
+SELECT coalesce(code, 'x '), coalesce(code, flag), coalesce(code, name), coalesce(name, code), coalesce(label, code), coalesce(code, label), coalesce(NULL, code), coalesce(NULL::text, code) FROM k;
+SELECT CASE WHEN n < 3 THEN code ELSE name END, CASE WHEN n > 3 THEN name ELSE code END, CASE WHEN n < 3 THEN code ELSE 'x'::text END, CASE n WHEN 1 THEN 'a ' WHEN 2 THEN code WHEN 4 THEN name END FROM k;
+SELECT coalesce(code, 'x ') || '|', length(coalesce(code, name)), coalesce(code, name) = 'milk', coalesce(code, name)::text, coalesce(code, name)::bpchar, coalesce(label, 'x') = code FROM k;
+SELECT least(code, 'D '), greatest(code, flag), greatest(code, name), least(name, code), least(code, E'US\t') FROM k;
+SELECT nullif(code, 'US '), nullif(code, name), nullif(code, flag), nullif(name, code), nullif(coalesce(code, 'x '), 'US'), CASE WHEN code = name THEN NULL ELSE code END FROM k;
+SELECT nullif(code, label), nullif(label, code) FROM k;
+SELECT * FROM (VALUES ('a'::char(2), 'a'::char(3), 'a '::text), ('b  ', NULL, 'b'::char(2))) v;
+SELECT c, c = 'b', c || '|' FROM (VALUES ('b  '), ('a'::char(2))) v(c);
+
+SELECT coalesce(c, 'none') FROM (SELECT 'a'::char(2) AS c) t GROUP BY 1;
+SELECT coalesce(code, 'n/a'), count(*) FROM k GROUP BY 1 ORDER BY 1;
+SELECT coalesce(code, '-'), coalesce(flag, name), sum(n), count(DISTINCT label) FROM k GROUP BY ROLLUP (1, 2);
+SELECT coalesce(code, '-'), grouping(coalesce(code, '-')) FROM k GROUP BY CUBE (1);
+SELECT count(*) FROM k GROUP BY coalesce(code, '-') HAVING coalesce(code, '-') LIKE '% ';
+SELECT DISTINCT coalesce(code, '-') FROM k ORDER BY 1 LIMIT 2;
+SELECT DISTINCT ON (flag) coalesce(code, '-') FROM k ORDER BY flag, n DESC;
+SELECT count(concat(c)) FROM (SELECT DISTINCT coalesce(code, 'US') AS c FROM k) s;
+SELECT min(coalesce(code, 'x')), max(coalesce(code, 'x ')), max(coalesce(code, 'x')) FILTER (WHERE n < 3), count(DISTINCT coalesce(code, 'US ')) FROM k;
+SELECT lag(code, 1, 'x') OVER w, lead(coalesce(code, 'x ')) OVER w, first_value(coalesce(flag, code)) OVER w FROM k WINDOW w AS (ORDER BY n) ORDER BY n;
+
+SELECT c, octet_length(c) FROM (SELECT n, CASE WHEN n = 1 THEN n::char(3) ELSE 'x' END AS c FROM (VALUES (1), (2)) t(n)) s ORDER BY n;
+SELECT concat(c, '|'), to_json(c), coalesce(c, 'z'), row_number() OVER (ORDER BY n) FROM (SELECT n, coalesce(code, flag) AS c FROM k) s WHERE c LIKE '% ' OR c IS NULL ORDER BY n;
+SELECT array_agg(c ORDER BY n), string_agg(c, ',' ORDER BY n) FROM (SELECT n, coalesce(code, 'x') AS c FROM k) s;
+SELECT k.n, c FROM k LEFT JOIN (SELECT n + 1 AS n, coalesce(code, 'x') AS c FROM k) s USING (n);
+SELECT code FROM k FULL JOIN (SELECT flag AS code FROM k) s USING (code);
+SELECT (SELECT coalesce(code, 'x') FROM k WHERE n = 1), (SELECT coalesce(code, 'x') FROM k WHERE n = o.n + 1) FROM k o;
+SELECT n, c FROM k o, LATERAL (SELECT coalesce(o.code, flag, 'x') AS c FROM k WHERE n <= o.n GROUP BY 1) s;
+WITH s AS (SELECT n, coalesce(code, 'x') AS c, coalesce(flag, 'zzz') AS d FROM k) SELECT a.c, b.d, b.c FROM s a JOIN s b ON a.n = b.n + 1 WHERE a.n IN (SELECT n FROM s);
+WITH s AS MATERIALIZED (SELECT coalesce(code, 'x') AS c FROM k GROUP BY 1), t AS (SELECT * FROM s WHERE c LIKE '% ') SELECT * FROM t UNION ALL SELECT * FROM s;
+CREATE VIEW filled AS SELECT n, coalesce(code, 'x') AS c FROM k;
+SELECT * FROM filled;
+SELECT c, count(*) FROM filled WHERE c <> 'x ' GROUP BY c;
+SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'filled'::regclass AND attnum > 0;
+UPDATE k SET name = concat(c, '|'), label = c FROM filled WHERE filled.n = k.n AND c LIKE '% ';
+INSERT INTO k (n, name, code) VALUES (6, 'a'::char(3), 'a'::char(3)), (7, 'b ', 'b ');
+INSERT INTO k (n, name) SELECT * FROM (VALUES (8, 'a'::char(3)), (9, 'b ')) v;
+DELETE FROM k USING filled WHERE filled.n = k.n AND c LIKE '%É ';
+SELECT * FROM k;
+
+-- refused 0A000
+SELECT c FROM filled INTERSECT SELECT code FROM k;
+-- refused 0A000
+SELECT max(c) OVER () FROM filled;
+-- refused 0A000
+SELECT mode() WITHIN GROUP (ORDER BY c) FROM filled;
+-- refused 0A000
+SELECT (SELECT concat(c, n) FROM k WHERE n = 1) FROM filled;
+-- refused 0A000
+SELECT CASE WHEN random() < 0.5 THEN code ELSE 'x' END FROM k ORDER BY 1;
+-- refused 0A000
+WITH RECURSIVE r AS (SELECT n, c FROM filled UNION ALL SELECT n + 1, c FROM r WHERE n < 2) SELECT c FROM r;
