@@ -6,6 +6,8 @@ import psycopg
 import pytest
 from psycopg.adapt import Transformer
 
+SQLSTATE = psycopg.pq.DiagnosticField.SQLSTATE
+
 # Each column's type and value, and another value.
 COLUMNS = {
     "small": ("smallint", "7", "2"),
@@ -198,3 +200,62 @@ def test_a_cast_serves_those_uses(both):
     columns = """sum(qty) OVER (ORDER BY ts RANGE $1::interval PRECEDING),
         width_bucket(price, $2::numeric, $3::numeric, 10), s LIKE ANY($4::text[])"""
     test_types_and_answers_are_postgresql_s(both, columns, ["1 day", "0", "5000.5", "{0%}"])
+
+
+MEETINGS = [
+    *ANY_COLUMN,
+    "$1 <> {}",
+    "$1 IN ({}, NULL)",
+    "({}, 1) = ($1, 1)",
+    "({}, 1) IN (($1, 1), ($1, 2))",
+    "(SELECT count(*) FROM t JOIN t u ON u.{} = $1)",
+    "(SELECT count(DISTINCT v) FROM (VALUES ({}), ($1)) r(v))",
+]
+# Text is left out, since each use reads it like a string literal.
+FIRST_USES = [column for column in COLUMNS if column != "s"]
+
+
+@pytest.mark.parametrize("form", MEETINGS)
+def test_two_uses_give_postgresql_s_rows_or_an_error(both, form):
+    varve, postgres = both
+    wrong, answered = [], 0
+    for first, second in itertools.product(FIRST_USES, COLUMNS):
+        query = f"SELECT {first} = $1, {form.format(second).replace('$2', '$1')} FROM t".encode()
+        sent = [COLUMNS[first][2].encode()]
+        theirs = postgres.pgconn.exec_params(query, sent)
+        if theirs.error_message:  # Where no one type fits, each use may still read the value as if it were in quotes.
+            theirs = postgres.pgconn.exec_(query.replace(b"$1", b"'%b'" % sent[0]))
+        varve.pgconn.prepare(b"", query)
+        varve.pgconn.describe_prepared(b"")
+        for own in (varve.pgconn.exec_prepared(b"", sent), varve.pgconn.exec_params(query, sent)):
+            if own.error_message and (theirs.error_message or first != second):
+                continue
+            answered += 1
+            if own.error_message or theirs.error_message or rows(varve, own) != rows(postgres, theirs):
+                wrong.append((first, second))
+    assert not wrong
+    assert answered > 2 * len(FIRST_USES)
+
+
+@pytest.mark.parametrize(
+    ("statement", "value"),
+    [
+        ("SELECT count(*) FROM t WHERE qty = $1 OR s = $1", "7"),
+        ("SELECT count(*) FROM t WHERE qty = $1::int OR s = $1", "7"),
+        ("SELECT count(*) FROM t WHERE qty + $1 < 0 OR s = $1", "7"),
+        ("SELECT count(*) FROM t WHERE qty = ANY($1) OR s = ANY($1)", "{7}"),
+        ("SELECT s = $1 FROM t WHERE qty > $1", "7"),
+        ("UPDATE t SET qty = 0 WHERE qty = $1 OR s = $1", "7"),
+        ("DELETE FROM t WHERE qty = $1 OR s = $1", "7"),
+    ],
+)
+def test_uses_that_disagree_are_refused(both, statement, value):
+    codes = [db.pgconn.exec_params(statement.encode(), [value.encode()]).error_field(SQLSTATE) for db in both]
+    assert codes == [b"42P08", b"42883"]
+
+
+@pytest.mark.parametrize(
+    "columns", ["qty = $1, s = $1::text", "qty = $1, $1 = '7', $1 IN ('7', '8')", "qty = $1, s::int = $1, s || $1"]
+)
+def test_a_cast_or_a_literal_makes_uses_agree(both, columns):
+    test_types_and_answers_are_postgresql_s(both, columns, ["7"])

@@ -57,7 +57,9 @@ class Reader {
     try {
       return versions_.empty() ? signatures_.Infer(workspace_, query_, declared)
                                : InferSignature(workspace_.connection(), query_, declared, versions_);
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      // With values in their places, the binder will report any other mistake.
+      if (error.code() == kInconsistentParameter && std::ranges::equal(declared, declared_)) throw;
       return std::nullopt;
     }
   }
@@ -86,13 +88,14 @@ class Reader {
 
   Value ValueOf(size_t index, const std::optional<Signature>& signature) {
     const pgtypes::Parameter& parameter = parameters_[index];
-    auto [type, takes_fraction, uses] = signature ? signature->parameters[index] : Signature::Parameter();
+    auto [type, takes_fraction, uses, is_also_stored_as_text] =
+        signature ? signature->parameters[index] : Signature::Parameter();
     if (takes_fraction) return AsWritten(parameter, type.value());
     if (pgtypes::TypeOfOid(parameter.type)) return DeclaredValue(index);
     // Even if the statement does not bind with it: as a literal it might, and drop its offset.
     if (const auto cast = query_.cast_parameters.find(index); cast != query_.cast_parameters.end()) {
       type = cast->second;
-    } else if (type && parameter.bytes && SaysMore(*parameter.bytes, *type, uses)) {
+    } else if (is_also_stored_as_text || (type && parameter.bytes && SaysMore(*parameter.bytes, *type, uses))) {
       type.reset();
     }
     if (!type) return pgtypes::ParameterValue(parameter, workspace_.connection());

@@ -5,13 +5,17 @@
 #include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/bound_parameter_map.hpp>
 #include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_binder.hpp>
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 
 #include "embedded/instance.h"
+#include "embedded/jsonb.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
 #include "sql/dialect/binding.h"
@@ -44,6 +48,11 @@ class Typed : public BoundCastExpression {
       : BoundCastExpression(make_uniq<BoundConstantExpression>(sample), sample.type(),
                             duckdb::BoundCastInfo(duckdb::DefaultCasts::NopCast)),
         index(index) {}
+  Bound Copy() const override {
+    auto copy = make_uniq<Typed>(child->Cast<BoundConstantExpression>().value, index);
+    copy->CopyProperties(*this);
+    return copy;
+  }
 
   const std::optional<size_t> index;  // Of the parameter that has this type.
 };
@@ -66,6 +75,30 @@ bool IsFiner(const LogicalType& type, const LogicalType& other) {
 }
 
 const Untyped* AsUntyped(const Bound& expression) { return dynamic_cast<const Untyped*>(expression.get()); }
+
+// The binder makes these kinds of value meet by converting one of them. It refuses others that differ.
+enum class Kind : uint8_t { kText, kBoolean, kOther };
+
+// Empty for what adapts to its peers.
+std::optional<Kind> KindOf(const duckdb::Expression& expression) {
+  LogicalType type = duckdb::ExpressionBinder::GetExpressionReturnType(expression);
+  while (type.id() == LogicalTypeId::LIST) type = LogicalType(duckdb::ListType::GetChildType(type));
+  if (type.id() == LogicalTypeId::STRING_LITERAL || type.id() == LogicalTypeId::SQLNULL) return std::nullopt;
+  if (type.id() == LogicalTypeId::VARCHAR || type.id() == LogicalTypeId::ENUM) {
+    return type.IsJSONType() || embedded::IsJsonb(type) ? Kind::kOther : Kind::kText;
+  }
+  return type.id() == LogicalTypeId::BOOLEAN ? Kind::kBoolean : Kind::kOther;
+}
+
+// Also those of each list that is written out.
+duckdb::ParameterPeers::Peers WithElements(duckdb::ParameterPeers::Peers peers) {
+  for (size_t i = 0; i < peers.size(); ++i) {
+    const auto* list = dynamic_cast<const duckdb::BoundFunctionExpression*>(peers[i]);
+    if (list == nullptr || list->function.name != "list_value") continue;
+    for (const Bound& element : list->children) peers.push_back(element.get());
+  }
+  return peers;
+}
 
 // DuckDB folds a function of NULL without working out its type, so NULL is the last resort.
 Value SampleOf(const LogicalType& type) {
@@ -225,11 +258,41 @@ void FirstUseTyping::WidenForEarlierUse(const Bound& operand, const LogicalType&
   slot.was_typed_late = true;
 }
 
+// In id = $1 OR code = $1, the binder would read every code as a number.
+void FirstUseTyping::BeforeMeeting(const Peers& peers) {
+  std::map<Kind, const duckdb::Expression*> kinds;
+  std::vector<Peers> fields;
+  for (const duckdb::Expression* peer : peers) {
+    if (const std::optional<Kind> kind = KindOf(*peer)) kinds.emplace(*kind, peer);
+    const auto* row = dynamic_cast<const duckdb::BoundFunctionExpression*>(peer);
+    if (row == nullptr || row->function.name != "row") continue;
+    fields.resize(std::max(fields.size(), row->children.size()));
+    for (auto [field, child] : std::views::zip(fields, row->children)) field.push_back(child.get());
+  }
+  for (const Peers& field : fields) BeforeMeeting(field);
+  if (kinds.size() < 2) return;
+  for (const duckdb::Expression* peer : WithElements(peers)) {
+    const auto* use = dynamic_cast<const Typed*>(peer);
+    if (use == nullptr || !use->index) continue;
+    const Slot& slot = slots_[*use->index];
+    if (slot.is_declared || slot.written_uses < 2) continue;
+    kinds.erase(KindOf(*use).value_or(Kind::kOther));
+    embedded::FromDuckDb([&] {
+      throw Error(kInconsistentParameter,
+                  "inconsistent types deduced for parameter ${}: {} versus {}; use two parameters, or a cast",
+                  *use->index + 1, slot.type.value().ToString(), kinds.begin()->second->return_type.ToString());
+    });
+  }
+}
+
 void FirstUseTyping::BeforeCast(Bound& operand, const LogicalType& target) {
   if (!target.IsValid() || target.id() == LogicalTypeId::ANY) return;
   const LogicalType type = LogicalType::NormalizeType(target);
   if (dynamic_cast<const Probe*>(operand.get()) && !probe_read_as_) probe_read_as_ = type;
   const Untyped* parameter = AsUntyped(operand);
+  if (const auto* use = dynamic_cast<const Typed*>(operand.get()); use && use->index && dialect::IsText(type)) {
+    slots_[*use->index].is_also_stored_as_text |= slots_[*use->index].uses_as_cells > 1;
+  }
   if (parameter == nullptr) return WidenForEarlierUse(operand, type);
   Slot& slot = slots_[parameter->index];
   Settle(operand, type == LogicalType::VARCHAR ? Value(parameter->value) : SampleOf(type), slot.is_in_arithmetic);

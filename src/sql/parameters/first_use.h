@@ -1,7 +1,7 @@
 #pragma once
 
 #include <duckdb/planner/bound_statement.hpp>
-#include <duckdb/planner/parameter_typing.hpp>
+#include <duckdb/planner/parameter_peers.hpp>
 
 #include <optional>
 #include <string>
@@ -15,6 +15,9 @@ namespace varve::sql {
 struct Slot : Signature::Parameter {
   std::optional<duckdb::Value> value;
   bool is_text = false;  // Each use reads it like a string literal.
+  bool is_declared = false;
+  size_t written_uses = 0;
+  size_t uses_as_cells = 0;  // In VALUES, with nothing around it.
   bool is_in_arithmetic = false;
   // Some use has nothing but parameters, and so no reason to make it text.
   bool meets_only_parameters = false;
@@ -24,7 +27,8 @@ struct Slot : Signature::Parameter {
 
 // While it lives, DuckDB's binder on this thread gives each parameter the type of its first use that has one, and binds
 // a sample of that type in its place. Until then the parameter is the string literal Placeholder(index).
-class FirstUseTyping : public duckdb::ParameterTyping {
+// A later use that does not agree with that type gets 42P08.
+class FirstUseTyping : public duckdb::ParameterPeers {
  public:
   FirstUseTyping(duckdb::ClientContext& connection, std::vector<Slot>& slots)
       : connection_(connection), slots_(slots) {}
@@ -45,6 +49,7 @@ class FirstUseTyping : public duckdb::ParameterTyping {
   void BeforeCast(Bound& operand, const duckdb::LogicalType& target) override;
   void BeforeCall(duckdb::Binder& binder, duckdb::ScalarFunctionCatalogEntry& function,
                   duckdb::vector<Bound>& arguments) override;
+  void BeforeMeeting(const Peers& peers) override;
   void Settle(Bound& placeholder, const duckdb::Value& sample, bool takes_fraction);
   void WidenForEarlierUse(const Bound& operand, const duckdb::LogicalType& target);
   Bound SampleFor(size_t index, bool is_element) const;

@@ -93,6 +93,13 @@ void NoteIfAllAreParameters(const ParsedExpression& expression, Slots& slots) {
   for (Slot* slot : parts) slot->meets_only_parameters = true;
 }
 
+void NoteCells(const duckdb::TableRef& table, Slots& slots) {
+  if (table.type != duckdb::TableReferenceType::EXPRESSION_LIST) return;
+  for (const ExpressionPointer& cell : table.Cast<duckdb::ExpressionListRef>().values | std::views::join) {
+    if (Slot* slot = SlotOf(*cell, slots)) ++slot->uses_as_cells;
+  }
+}
+
 // Aggregates and table functions read their constants before any cast, so their overloads must tell what is a number.
 template <typename Entry>
 void TypeByOverloads(duckdb::ClientContext& connection, const std::string& name,
@@ -183,12 +190,16 @@ void Survey(duckdb::ClientContext& connection, duckdb::SQLStatement& statement, 
     NoteIfAllAreParameters(*expression, slots);
     TypePercentile(expression, slots);
     PairWithElement(expression);
-    if (SlotOf(*expression, slots)) expression->SetQueryLocation(++uses);  // The parser gives it no place.
+    if (Slot* slot = SlotOf(*expression, slots)) {
+      expression->SetQueryLocation(++uses);  // The parser gives it no place.
+      ++slot->written_uses;
+    }
     in_aggregate(dynamic_cast<duckdb::FunctionExpression*>(expression.get()));
     in_aggregate(dynamic_cast<duckdb::WindowExpression*>(expression.get()));
   };
   const auto in_table = [&](duckdb::TableRef& table) {
     if (present) DropOpenAtClause(table, slots);
+    NoteCells(table, slots);
     const auto* rows = dynamic_cast<duckdb::TableFunctionRef*>(&table);
     const auto* call = rows ? dynamic_cast<duckdb::FunctionExpression*>(rows->function.get()) : nullptr;
     if (call)
@@ -246,6 +257,7 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
   for (const auto& [i, type] : query.cast_parameters) slots.at(i).type = type;
   for (size_t i = 0; i < declared.size(); ++i) {
     const std::optional<LogicalType> type = pgtypes::TypeOfOid(declared[i]);
+    slots[i].is_declared = type.has_value();
     slots[i].is_text = type == LogicalType::VARCHAR;
     if (type) slots[i].type = slots[i].is_text ? std::nullopt : type;
   }

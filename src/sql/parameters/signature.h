@@ -11,6 +11,8 @@
 
 namespace varve::sql {
 
+inline constexpr std::string_view kInconsistentParameter = "42P08";
+
 // What a query takes and gives, as far as that can be told without its parameters' values.
 struct Signature {
   struct Parameter {
@@ -18,6 +20,7 @@ struct Signature {
     // Its type is an integer, but a fraction would do too. It is described as numeric, or clients would cut one.
     bool takes_fraction = false;
     size_t uses = 0;
+    bool is_also_stored_as_text = false;
 
     pgtypes::TypeOid oid() const;  // What a client is told.
   };

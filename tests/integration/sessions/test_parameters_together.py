@@ -136,3 +136,9 @@ def test_a_number_that_is_also_stored_as_text_keeps_its_zeros(db):
     db.execute("INSERT INTO t (id, s) VALUES (%(code)s, %(code)s)", {"code": "007"})
     assert answer(db, "SELECT s FROM t WHERE id = 7") == [("007",)]
     assert texts(db.pgconn.exec_params(b"SELECT make_date(2026, $1, $2) + $3", [b"03", b"09", b"01"])) == ["2026-03-10"]
+
+
+@pytest.mark.parametrize(("column", "value"), [("id", "+7"), ("price", "1e2"), ("day", "2026-3-1")])
+def test_what_is_inserted_twice_is_stored_as_the_text_that_was_sent(db, column, value):
+    db.execute(f"INSERT INTO t ({column}, s) VALUES (%(value)s, %(value)s)", {"value": value})
+    assert answer(db, f"SELECT s FROM t WHERE {column} = '{value}'") == [(value,)]
