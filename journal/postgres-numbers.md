@@ -81,7 +81,6 @@ mended but one, two spellings of the same `real`, which now count as equal. The 
 
 ## What still differs
 
-- Zeros at the end of a number, also in its text, unless that is made straight from arithmetic, `avg`, `CASE` or
-  `coalesce`.
+- Zeros at the end of a number. Its text has PostgreSQL's, or is refused (bug 602).
 - [Variances](bugs/970-variances-from-doubles.md) and
   [roots, logarithms and percentiles](postgres-last-digits.md) no longer differ.

@@ -1,14 +1,15 @@
-# 602. The last digits and zeros of some numbers are not PostgreSQL's (open)
+# 602. The last digits and zeros of some numbers were not PostgreSQL's
 
-- **Found by** a model, with statements aimed at the limits of [the design](../postgres-numbers.md#what-still-differs).
-- **Shown:** `max(n / 2.0)::text` is `49.5` for `49.5000000000000000`, and a bare `numeric` column shows 1.50 as `1.5`.
-  A variance has 15 digits. An average, product or power under 5e-21 is 0.
-- **Cause:** a type has one scale for all its values, and variances are computed in doubles.
-- **Fixed:** roots, powers, logarithms and percentiles [have PostgreSQL's digits](../postgres-last-digits.md), and a
-  quotient that would become 0 is refused.
-- **Tried:** text that is made straight from arithmetic, `avg`, `CASE` or `coalesce` now has PostgreSQL's zeros, but the
-  places of another aggregate or a stored value are gone by then.
-- **Not tried:** an exact variance. It needs a sum of squares in 256 bits, and a kernel for that.
-- **Rejected:** an error. It would refuse every bare `numeric` column's text, and `round(x::numeric, 2)` of a float that is
-  nearly zero.
-- **Test:** `test_last_digits_that_show` in tests/dialect/test_numbers.py is expected to fail.
+- **Found by** a model, with statements aimed at the limits of [the design](../postgres-numbers.md).
+- **Shown:** `max(n / 2.0)::text` was `49.5` for `49.5000000000000000`, and a bare `numeric` column made `1.5` of 1.50.
+  A variance had 15 digits. An average, product or power under 5e-21 is 0.
+- **Cause:** a type has one scale for all its values, and variances were computed in doubles.
+- **Fix:** roots, powers, logarithms and percentiles [have PostgreSQL's digits](../postgres-last-digits.md), as do
+  variances (bug 970). Text that is made straight from arithmetic, `avg`, `CASE` or `coalesce` has PostgreSQL's zeros. For
+  all other text, `lost_places.cpp` follows through the plan whether a number's places are its type's, and refuses it if not.
+- **Its cost:** the text of a column without a declared scale now needs `round`, `trim_scale` or `to_char`, even where it
+  would have been right. An error was first rejected for that reason; a key or hash that differs in silence is worse.
+- **Not changed:** places past the 20th are rounded, since an exact number has 38 digits, 18 of them before the point. An
+  error would stop sums of decayed weights that are right to 20 places. A number that is sent or stored, also inside
+  JSON, has its value but not PostgreSQL's zeros.
+- **Test:** `test_text_has_postgres_zeros_or_is_refused` in tests/dialect/test_numbers.py.

@@ -192,20 +192,64 @@ def test_workers_aggregate_in_kernels(both):
     assert "numeric_avg(partial)" in plan
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="602: the last digits and zeros of some numbers")
-@pytest.mark.parametrize(
-    "value",
-    [
-        "max(id / 2.0)::text",
-        "greatest(min(id), -0.5)::text",
-        "(SELECT half::text FROM (SELECT id / 2.0 AS half FROM pairs WHERE id = 1) halves)",
-        "sum(id / 2.0)::text",
-        "greatest(max(id) / 2.0, 1)::text",
-        "json_build_object('half', max(id) / 2.0) ->> 'half'",
-        "variance(id)",
-        "min(exp(-1.0 * id)) > 0",
-    ],
-)
-def test_last_digits_that_show(both, value):
-    expected, got = (db.execute(f"SELECT {value} FROM pairs WHERE id < 100").fetchall() for db in both)
-    assert got == expected
+NUMBERS = [
+    *("a", "a + b", "a * b", "a % 7", "-a", "n::numeric", "round(a / 7, 3)", "round(a, 5)", "(a / 7)::numeric(20, 4)"),
+    *("trim_scale(a / 8)", "trim_scale(id / 2.0)", "floor(a / 7)", "nullif(a, 1)", "CASE WHEN n > 0 THEN a END"),
+    *("sum(a) OVER (ORDER BY id)", "lag(b) OVER (ORDER BY id)", "round(avg(a) OVER (), 2)", "abs(a) + 1"),
+]
+NUMBERS_WITH_PLACES_BY_ROW = [
+    *("id / 2.0", "a / 100.0", "a / b + 1", "greatest(n, -0.5)", "coalesce(nullif(id, 1), a)", "sqrt(abs(a))"),
+    *("CASE WHEN n > 0 THEN a ELSE 0 END", "avg(id) OVER ()", "avg(id::bigint) OVER ()", "sum(id / 2.0) OVER ()"),
+    *("lag(a, 1, 0) OVER (ORDER BY id)", "(id || '.50')::numeric", "variance(id::bigint) OVER ()"),
+]
+TEXTS = [
+    "SELECT x::text FROM (SELECT id, {} AS x FROM pairs WHERE id < 9) t ORDER BY id",
+    "WITH t AS MATERIALIZED (SELECT {} AS x FROM pairs WHERE id < 9) SELECT 'top ' || max(x) FROM t",
+    "SELECT concat(x) FROM (SELECT id, {} AS x FROM pairs WHERE id < 9 UNION ALL SELECT 9, NULL) t ORDER BY id",
+    "SELECT (SELECT format('%s', x) FROM pairs p WHERE p.id = t.id) FROM (SELECT id, {} x FROM pairs WHERE id < 9) t"
+    " ORDER BY id",
+    "SELECT array_agg(x ORDER BY id)::text FROM (SELECT id, {} AS x FROM pairs WHERE id < 9) t",
+    "SELECT array_to_string(array_agg(x ORDER BY id), ' ') FROM (SELECT id, {} AS x FROM pairs WHERE id < 9) t",
+    "SELECT jsonb_build_object('x', x) ->> 'x' FROM (SELECT id, {} AS x FROM pairs WHERE id < 9) t ORDER BY id",
+]
+
+
+@pytest.mark.parametrize("text", TEXTS)
+def test_text_has_postgres_zeros_or_is_refused(both, text):
+    refused = []
+    rounded = [f"round({number}, 4)" for number in NUMBERS_WITH_PLACES_BY_ROW]
+    for number in NUMBERS + NUMBERS_WITH_PLACES_BY_ROW + rounded:
+        try:
+            expected, got = (db.execute(text.format(number)).fetchall() for db in both)
+        except psycopg.errors.FeatureNotSupported:
+            refused.append(number)
+        else:
+            assert got == expected, number
+    assert refused == NUMBERS_WITH_PLACES_BY_ROW
+
+
+def test_a_column_without_a_scale_becomes_text_only_with_one(both):
+    for db in both:
+        db.execute("CREATE TABLE rates AS SELECT coalesce(sum(a), 0) AS total, 0.0 AS rate FROM pairs WHERE id < 0")
+        db.execute("UPDATE rates SET rate = 1.50")
+    for column in ("total", "rate"):
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            both[1].execute(f"SELECT {column}::text FROM rates")
+        query = f"""SELECT trim_scale({column})::text, to_char({column}, '0.0'), to_jsonb({column}),
+            (SELECT json_agg(rates) FROM rates) FROM rates"""
+        expected, got = (db.execute(query).fetchall() for db in both)
+        assert got == expected
+
+
+def test_the_other_dialect_makes_text_of_any_number(cluster):
+    with cluster.connect() as db:
+        db.execute("SET dialect = duckdb")
+        db.execute("CREATE VIEW spelled AS SELECT greatest(n, 0.5)::text AS x FROM (VALUES (2)) t(n)")
+        db.execute("SET dialect = postgres")
+        assert db.execute("SELECT x FROM spelled").fetchall() == [("2.0",)]
+
+
+def test_places_past_the_twentieth_are_rounded(both):
+    query = "SELECT {} FROM pairs WHERE id BETWEEN 30 AND 60 ORDER BY id"
+    expected = both[0].execute(query.format("round(exp(-1.0 * id), 20)")).fetchall()
+    assert both[1].execute(query.format("exp(-1.0 * id)")).fetchall() == expected

@@ -7,7 +7,6 @@
 #include <absl/strings/str_replace.h>
 
 #include "embedded/instance.h"
-#include "embedded/numeric_type.h"
 #include "pgtypes/array_text.h"
 #include "pgtypes/row_encoder.h"
 
@@ -19,8 +18,6 @@ using duckdb::LogicalType;
 using duckdb::string_t;
 using duckdb::Vector;
 using Id = duckdb::LogicalTypeId;
-
-constexpr const char* kOutput = "pg_output";
 
 bool IsSequence(const LogicalType& type) { return type.id() == Id::LIST || type.id() == Id::ARRAY; }
 
@@ -110,11 +107,9 @@ const Arguments* ColumnsOfWholeRow(const duckdb::Expression& value) {
 bool HasOwnOutput(const duckdb::Expression& value) {
   const LogicalType& type = value.return_type;
   if (type.IsNested()) return ColumnsOfWholeRow(value) || !duckdb::TypeVisitor::Contains(type, IsOnlyInDuckDb);
-  if (embedded::IsNumericType(type)) return true;
-  if (type.id() == Id::DECIMAL) return duckdb::DecimalType::GetWidth(type) == duckdb::DecimalType::GetScale(type);
   return std::ranges::contains(
-      std::array{Id::BOOLEAN, Id::FLOAT, Id::DOUBLE, Id::BLOB, Id::INTERVAL, Id::DATE, Id::TIME_TZ, Id::TIMESTAMP,
-                 Id::TIMESTAMP_SEC, Id::TIMESTAMP_MS, Id::TIMESTAMP_TZ},
+      std::array{Id::BOOLEAN, Id::DECIMAL, Id::FLOAT, Id::DOUBLE, Id::BLOB, Id::INTERVAL, Id::DATE, Id::TIME_TZ,
+                 Id::TIMESTAMP, Id::TIMESTAMP_SEC, Id::TIMESTAMP_MS, Id::TIMESTAMP_TZ},
       type.id());
 }
 

@@ -7,6 +7,10 @@
 // Values as the text that PostgreSQL sends for them.
 namespace varve::sql::dialect {
 
+// The functions that spell a value in PostgreSQL's way, as text and as JSON.
+constexpr const char* kOutput = "pg_output";
+constexpr const char* kToJson = "pg_to_json";
+
 // Null unless it is a table's name that is used as a value.
 const Arguments* ColumnsOfWholeRow(const duckdb::Expression& value);
 

@@ -55,7 +55,7 @@ CREATE TABLE bare (a numeric, b numeric[], c numeric DEFAULT 0.125);
 INSERT INTO bare (a, b) VALUES (1.2345, ARRAY[1.5, 2]), (100, NULL), (0, NULL);
 ALTER TABLE bare ADD COLUMN d numeric;
 UPDATE bare SET d = a * 0.001 WHERE a = 1.2345;
-SELECT *, a::text FROM bare;
+SELECT *, trim_scale(a)::text FROM bare;
 CREATE TABLE model AS WITH rates AS (SELECT 0.0 AS rate UNION ALL SELECT 0.5)
   SELECT rate, id::numeric AS total, NULL::numeric AS later, CASE WHEN id = 1 THEN 0.1 ELSE 0 END AS share, amount,
     f::numeric(9,1) AS fixed

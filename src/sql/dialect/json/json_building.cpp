@@ -10,6 +10,7 @@
 #include "pgtypes/row_encoder.h"
 #include "sql/dialect/by_row.h"
 #include "sql/dialect/json/parts.h"
+#include "sql/dialect/text_output.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -23,7 +24,6 @@ using json::Kind;
 using Id = duckdb::LogicalTypeId;
 using Texts = std::vector<std::string>;
 
-constexpr const char* kToJson = "pg_to_json";
 constexpr const char* kObject = "pg_json_object";
 constexpr const char* kArray = "pg_json_array";
 constexpr const char* kArrayWithoutNulls = "pg_json_array_without_nulls";

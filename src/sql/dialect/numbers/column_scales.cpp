@@ -3,15 +3,13 @@
 #include <duckdb/common/type_visitor.hpp>
 #include <duckdb/parser/postgres_spellings.hpp>
 #include <duckdb/parser/written_values.hpp>
-#include <duckdb/planner/column_binding_map.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
-#include <duckdb/planner/operator/list.hpp>
 
 #include <algorithm>
-#include <map>
 
 #include "embedded/numeric_type.h"
+#include "sql/dialect/numbers/column_facts.h"
 #include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/operands.h"
 
@@ -46,77 +44,17 @@ Scale OfDeclared(const LogicalType& type) {
   return duckdb::TypeVisitor::Contains(type, is_widest) ? Scale::kWidest : Scale::kDeclared;
 }
 
-class ScaleFinder {
- public:
-  // For each of its columns.
-  std::vector<Scale> Visit(LogicalOperator& op) {
-    std::vector<std::vector<Scale>> inputs;
-    for (const auto& child : op.children) {
-      inputs.push_back(Visit(*child));
-      if (op.type == duckdb::LogicalOperatorType::LOGICAL_MATERIALIZED_CTE) {
-        with_tables_.emplace(op.Cast<duckdb::LogicalMaterializedCTE>().table_index, inputs.front());
-      }
-    }
-    const auto bindings = op.GetColumnBindings();
-    const std::vector<Scale> own = OwnColumns(op, inputs);
-    std::vector<Scale> all;
-    for (size_t i = 0; i < bindings.size(); ++i) {
-      if (i < own.size()) columns_[bindings[i]] = own[i];
-      all.push_back(OfColumn(bindings[i]));
-    }
-    return all;
-  }
+class ScaleFinder : public ColumnFacts<Scale> {
+  Scale OfStored(const LogicalType&) const override { return Scale::kDeclared; }
+  Scale OfEither(Scale one, Scale other) const override { return OfAlternatives(one, other); }
 
- private:
-  static std::vector<Scale> OfRows(const std::vector<std::vector<Scale>>& rows) {
-    std::vector<Scale> common = rows.front();
-    for (const auto& row : rows) std::ranges::transform(common, row, common.begin(), OfAlternatives);
-    return common;
-  }
-
-  // Of its first columns. None if it reads a table, or only passes columns on.
-  std::vector<Scale> OwnColumns(LogicalOperator& op, std::vector<std::vector<Scale>> inputs) {
-    switch (op.type) {
-      using enum duckdb::LogicalOperatorType;
-      case LOGICAL_PROJECTION:
-        return OfEach(op.expressions);
-      case LOGICAL_AGGREGATE_AND_GROUP_BY:
-        return OfEach(op.expressions, OfEach(op.Cast<duckdb::LogicalAggregate>().groups));
-      case LOGICAL_WINDOW:
-      case LOGICAL_UNNEST:
-        return OfEach(op.expressions, inputs.front());
-      case LOGICAL_EXPRESSION_GET:
-        inputs.clear();
-        for (const Arguments& row : op.Cast<duckdb::LogicalExpressionGet>().expressions) inputs.push_back(OfEach(row));
-        return OfRows(inputs);
-      case LOGICAL_UNION:
-      case LOGICAL_EXCEPT:
-      case LOGICAL_INTERSECT:
-      case LOGICAL_RECURSIVE_CTE:
-        return OfRows(inputs);
-      case LOGICAL_CTE_REF:
-        return with_tables_[op.Cast<duckdb::LogicalCTERef>().cte_index];
-      default:
-        return {};
-    }
-  }
-
-  std::vector<Scale> OfEach(const Arguments& expressions, std::vector<Scale> earlier = {}) const {
-    for (const Bound& expression : expressions) earlier.push_back(Of(*expression));
-    return earlier;
-  }
-
-  Scale OfColumn(duckdb::ColumnBinding column) const {
-    const auto known = columns_.find(column);
-    return known == columns_.end() ? Scale::kDeclared : known->second;
-  }
-
-  Scale Of(const duckdb::Expression& expression) const {
+  Scale Of(const duckdb::Expression& expression) const override {
     const bool is_wide_integer = expression.return_type.id() == LogicalTypeId::HUGEINT;
     if (!is_wide_integer && !duckdb::TypeVisitor::Contains(expression.return_type, LogicalTypeId::DECIMAL))
       return Scale::kIncidental;
     if (expression.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF) {
-      const Scale scale = OfColumn(expression.Cast<duckdb::BoundColumnRefExpression>().binding);
+      const Scale scale =
+          OfColumn(expression.Cast<duckdb::BoundColumnRefExpression>().binding).value_or(Scale::kDeclared);
       return scale == Scale::kDeclared ? OfDeclared(expression.return_type) : scale;
     }
     if (IsWrittenCast(expression)) return OfDeclared(expression.return_type);
@@ -132,9 +70,6 @@ class ScaleFinder {
                           !expression.IsFoldable();
     return computes ? OfAlternatives(scale, Scale::kComputed) : scale;
   }
-
-  duckdb::column_binding_map_t<Scale> columns_;
-  std::map<duckdb::idx_t, std::vector<Scale>> with_tables_;
 };
 
 [[noreturn]] void ThrowWouldRound(const std::string& value, int places) {
@@ -176,6 +111,7 @@ LogicalType WithNumericType(const LogicalType& declared) {
 
 void ChooseColumnScales(LogicalOperator& query, duckdb::vector<LogicalType>& types) {
   if (std::ranges::none_of(types, [](const LogicalType& type) { return KindOf(type) == Kind::kNumeric; })) return;
+  query.ResolveOperatorTypes();
   const std::vector<Scale> scales = ScaleFinder().Visit(query);
   for (size_t i = 0; i < types.size(); ++i) {
     if (scales.at(i) >= Scale::kDeclared || KindOf(types[i]) != Kind::kNumeric || embedded::IsNumericType(types[i]))

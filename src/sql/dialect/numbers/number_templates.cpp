@@ -8,6 +8,7 @@
 #include <limits>
 
 #include "sql/dialect/by_row.h"
+#include "sql/dialect/numbers/lost_places.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/parts.h"
 
@@ -172,7 +173,7 @@ Bound ResolveToChar(duckdb::ClientContext& connection, Arguments& arguments) {
   if (arguments.size() != 2) return nullptr;
   if (IsFloat(KindOf(arguments[0]))) return BindCall(connection, kFormatFloat, std::move(arguments));
   if (!IsExact(KindOf(arguments[0]))) return nullptr;
-  CastInPlace(connection, arguments[0], LogicalType::VARCHAR);
+  arguments[0] = BindCast(connection, BindCall(connection, kAnyPlaces, std::move(arguments[0])), LogicalType::VARCHAR);
   return BindCall(connection, kFormatDecimal, std::move(arguments));
 }
 

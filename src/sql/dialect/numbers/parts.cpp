@@ -9,6 +9,7 @@ void AddNumbers(Rules& rules) {
   AddArithmetic(rules);
   AddBitLengths(rules);
   AddIntegerResults(rules);
+  AddLostPlaces(rules);
   AddMathFunctions(rules);
   AddNumberAggregates(rules);
   AddNumberCasts(rules);

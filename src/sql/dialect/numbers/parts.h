@@ -11,6 +11,7 @@ constexpr const char* kAsNumeric = "as_numeric";
 void AddArithmetic(Rules& rules);
 void AddBitLengths(Rules& rules);
 void AddIntegerResults(Rules& rules);
+void AddLostPlaces(Rules& rules);
 void AddMathFunctions(Rules& rules);
 void AddNumberAggregates(Rules& rules);
 void AddNumberCasts(Rules& rules);

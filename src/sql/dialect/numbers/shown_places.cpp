@@ -12,6 +12,7 @@
 
 #include "embedded/numeric_type.h"
 #include "sql/dialect/by_row.h"
+#include "sql/dialect/numbers/lost_places.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/operands.h"
@@ -156,7 +157,7 @@ void SpellOutAveragesInText(Syntax& expression) {
 
 void RestoreAverages(Syntax& expression) {
   if (auto* call = AsCall(expression, {kAverageAsQuotient}); call && !call->children.empty()) {
-    expression = Syntax(std::move(call->children[0]));
+    expression = MakeCall(kAnyPlaces, std::move(call->children[0]));
   }
   duckdb::ParsedExpressionIterator::EnumerateChildren(*expression, RestoreAverages);
 }
