@@ -38,7 +38,8 @@ manual says to stop them first, and the upgrade steps repeat it. They get the no
 listing finds, and 4.8 s for their 3.5. A start under the same addresses does that too, so a forgotten one that reaches the
 store ends.
 
-Without `--take-over`, a process under an existing replica's address is a restart, and waits for nothing. From the store it
+Without `--take-over`, a process under an existing replica's address is a restart, and waits for nothing unless that
+address [was taken over](#one-holder-for-each-address). From the store it
 cannot be told from one after a power loss. The manual says to do that only once the old one is surely gone. With the flag it
 [waits](bugs/710-a-take-over-under-the-same-addresses.md).
 
@@ -69,8 +70,30 @@ changed lease, a checkpoint or a renewal that is held up. It also checked each f
 The mechanism did not get smaller. The lease's own files have 150 lines against 156, but src/meta grew by 52 lines with the
 lease and by about 40 more with bug 710.
 
-## What stays open
+## One holder for each address
 
-Three wrong answers were reproduced with real processes: [840](bugs/840-a-replaced-replica-starts-again.md) and
-[841](bugs/841-a-replica-without-a-witness-is-not-replaced.md), where two sets of replicas run under the same addresses, and
-[842](bugs/842-an-unseen-step-of-the-clocks.md), where no majority sees the clocks step back.
+Bugs [840](bugs/840-a-replaced-replica-starts-again.md) and [841](bugs/841-a-replica-without-a-witness-is-not-replaced.md) have one
+cause. A take-over under the same addresses left nothing in the store for a predecessor without a witness to find, and a process
+that starts again has no witness either.
+
+**The rule:** a take-over marks each address that it takes. Under a marked address, a process gets no lease while the store has a
+witness from another folder. It stops looking once it has left its own and found none, since any later process finds that one.
+
+| Option | Why not |
+|---|---|
+| Wait at each start that finds a witness | A power loss would cost 12 minutes |
+| Wait unless the folder names that witness, without marks | So would every lost or rolled-back disk, in clusters that never had a take-over |
+| An empty folder adopts whatever witness it finds | A predecessor in a container comes back with an empty folder |
+| Without a witness, renew only while the next slot is absent | It covers only 841, and a slow replica never finds the end of a busy log |
+| Refuse to start beside a rival | A lost disk would then need an operator, and not only time |
+
+- **The cost:** under a marked address, a replica that crashes and loses its disk waits for the lease. A sibling that starts
+  late with `--take-over` marks its own address, since it cannot tell that the term is its own set's.
+- **A take-over draws a new ID for its folder,** which may be a copy of the predecessor's disk.
+- **A process takes nothing until some node has reached it.** Otherwise a forgotten pod that restarts would end its successor,
+  again and again.
+- **A replica without a lease takes no slots.** With one address doubled, the predecessor and one sibling could otherwise
+  acknowledge a commit that the successor and the other sibling never see. This was found by reading.
+
+What remains is the operator's word. Two sets that were both started without `--take-over`, of which one has lost the store, look
+from the store like one set that has lost its disks.

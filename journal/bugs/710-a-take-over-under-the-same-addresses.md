@@ -8,6 +8,6 @@
   sibling that starts late does not repeat that.
 - **Considered:** beginning a new term. Then one crash of a replica that still has the flag stops all for 12 minutes.
 - **Limits:** a start without the flag is a restart, so an old replica must not start again under an address that another
-  has taken. One that could never leave its witness, and still reads the store, is not noticed either. These are bugs
-  840 and 841.
+  has taken. One that could never leave its witness, and still reads the store, is not noticed either. These became bugs
+  840 and 841, which are fixed.
 - **Tests:** the scenario `meta-same-addresses`, and tests/integration/store/test_take_over.py.

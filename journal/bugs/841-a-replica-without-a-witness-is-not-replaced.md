@@ -6,8 +6,6 @@
   their lease of 4 s had been waited out.
 - **Cause:** such a take-over ends a predecessor by deleting its witness, and leaves no notice. A replica that has no witness
   renews its short lease for as long as it finds no notice.
-- **Open.** It needs two live processes under each of a majority's addresses, and a store that only one side can write to. The
-  manual says to stop the old replicas first.
-- **Considered:** no lease without a witness, which ends reads after a restart on a full store; and a new term, as in bug 710.
-- **Not tried:** letting such a replica renew only while the store lacks the slot after its last.
-- **Test:** tests/integration/store/test_doubled_addresses.py is expected to fail.
+- **Fix:** [one holder for each taken address](../read-lease.md#one-holder-for-each-address). The take-over always leaves a
+  placeholder, and a replica without a witness ends when its next renewal finds that.
+- **Tests:** the scenario `meta-doubled-addresses`, and tests/integration/store/test_doubled_addresses.py.

@@ -142,6 +142,7 @@ void Run(MetaRole role) {
   }
   options.secret = ReadClusterSecret(role.cluster.secret_file);
   NodeProcess process(role.process);
+  options.folder_id_file = role.process.dir / "folder-id";
   const auto store = OpenStore(role.cluster);
 
   net::EventLoop loop;

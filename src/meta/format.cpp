@@ -1,5 +1,6 @@
 #include "meta/format.h"
 
+#include <fmt/ranges.h>
 #include <zstd.h>
 
 #include <bit>
@@ -75,6 +76,14 @@ Error HistoryIsGone(Slot slot) {
 }
 
 std::string WitnessPrefixOf(size_t replica) { return fmt::format("{}{}-", kWitnessPrefix, replica); }
+
+std::string WitnessPrefixOf(size_t replica, std::string_view folder_id) {
+  return fmt::format("{}{}_", WitnessPrefixOf(replica), folder_id);
+}
+
+std::string TakenAddressKey(std::span<const std::string> replicas, size_t index) {
+  return fmt::format("{}{:016x}-{}", kTakenAddressPrefix, HashBytes(fmt::to_string(fmt::join(replicas, ","))), index);
+}
 
 std::string PartKey(Slot slot, uint64_t writer, size_t part) {
   return fmt::format("{}-{:016x}-{}", NumberedKey(kPartPrefix, slot), writer, part);

@@ -26,12 +26,17 @@ inline constexpr std::string_view kCheckpointPrefix = "meta/checkpoints/";
 inline constexpr std::string_view kPartPrefix = "meta/parts/";
 // The notice that ends the term of that number.
 inline constexpr std::string_view kTakeOverPrefix = "meta/take-overs/";
+// The mark of an address that a take-over has taken from a replica, which may start again.
+inline constexpr std::string_view kTakenAddressPrefix = "meta/taken-addresses/";
 inline constexpr std::string_view kWitnessPrefix = "meta/replicas/";
 inline constexpr const char* kReserveKey = "meta/reserve";
 // A backup or a restore writes this first. It names where the copy comes from.
 inline constexpr const char* kCopySourceKey = "copied-from";
 
 std::string WitnessPrefixOf(size_t replica);
+// Of the processes that ran in one folder.
+std::string WitnessPrefixOf(size_t replica, std::string_view folder_id);
+std::string TakenAddressKey(std::span<const std::string> replicas, size_t index);
 std::string PartKey(Slot slot, uint64_t writer, size_t part);
 std::string NumberedKey(std::string_view prefix, uint64_t number);
 // 0 for a key that NumberedKey did not make.
@@ -46,6 +51,10 @@ struct Term {
   Slot number = kOfEarlierRelease;    // That of the slot which began it.
   Duration read_lease{};
   Duration longest_read_lease{};  // A replica that is cut off may not have heard of a shorter one.
+
+  bool IsUpgradedBy(const std::vector<std::string>& next) const {
+    return number == kOfEarlierRelease && replicas == next;
+  }
 };
 
 // Everything that the log up to catalog.slot() means.

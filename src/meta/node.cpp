@@ -23,7 +23,9 @@ void Node::Receive(Clocks clocks, NodeId from, const pb::Message& message) {
   OnMessage(from, message);
   if (!IsActive()) return;
   NoteHead(from, message.head());
-  for (int i = 0; i < message.slots_size(); ++i) tail_.Append(message.first_slot() + i, message.slots(i));
+  for (int i = 0; i < message.slots_size() && MayTakeSlots(); ++i) {
+    tail_.Append(message.first_slot() + i, message.slots(i));
+  }
   if (message.first_slot() != 0) fetch_deadlines_.erase(from);
   Answer(from, message);
   Advance();
@@ -31,9 +33,10 @@ void Node::Receive(Clocks clocks, NodeId from, const pb::Message& message) {
 
 void Node::Answer(NodeId from, const pb::Message& message) {
   bool fetch = false;
-  if (message.forgotten() > tail_.head()) {
+  const bool is_behind = message.head() > tail_.head() && MayTakeSlots();
+  if (is_behind && message.forgotten() > tail_.head()) {
     if (!reader_.running()) reader_.Start(CatchUpFromStore(message.forgotten()));
-  } else if (message.head() > tail_.head() && clocks_.now >= fetch_deadlines_[from]) {
+  } else if (is_behind && clocks_.now >= fetch_deadlines_[from]) {
     fetch_deadlines_[from] = clocks_.now + kFetchTimeout;
     fetch = true;
   }

@@ -31,6 +31,7 @@ class Node {
   // Whether the node talks to others yet.
   virtual bool IsActive() const = 0;
   virtual bool MayAnswerReads() const { return false; }
+  virtual bool MayTakeSlots() const { return true; }
   virtual catalog::Catalog CopyCatalog() const = 0;
   // Fills in the fields that are particular to the role.
   virtual void Describe(pb::Message& status) const = 0;

@@ -7,11 +7,25 @@ namespace varve::meta {
 namespace {
 
 constexpr Duration kRenewalPeriod = 1s;
+constexpr std::string_view kNoFolder = "waiting";
 
 // A clock that is being slewed can be off by a twelfth.
 Duration WithMargin(Duration lease) { return lease + lease / 5; }
 
+std::string FolderPrefix(const Claimant& self) {
+  return WitnessPrefixOf(self.index, fmt::format("{:016x}", self.folder_id));
+}
+
 }  // namespace
+
+std::string Claimant::Witness() const { return fmt::format("{}{:016x}", FolderPrefix(*this), seed); }
+
+std::string Claimant::Placeholder() const { return fmt::format("{}{:016x}", WitnessPrefixOf(index, kNoFolder), seed); }
+
+bool Claimant::IsRival(std::string_view key) const {
+  const bool is_probe = key.contains('.');
+  return !is_probe && !key.starts_with(FolderPrefix(*this)) && key != Placeholder();
+}
 
 void ReadLease::Tick(Clocks clocks, const Term& term, bool has_witness) {
   time_ = TimeAt(clocks);
@@ -25,23 +39,38 @@ bool ReadLease::Holds(Clocks clocks, const Term& term) const {
   return TimeAt(clocks) - granted_->sent < (granted_->had_witness ? term.read_lease : kShortestReadLease);
 }
 
+void ReadLease::Forget() {
+  granted_.reset();
+  has_rival_ = false;
+}
+
 Task ReadLease::Renew(Look look, Slot term) {
-  if (co_await calls_.Get(NumberedKey(kTakeOverPrefix, term))) {
+  auto notice = calls_.Get(NumberedKey(kTakeOverPrefix, term));
+  std::vector<std::string> witnesses;
+  if (!has_address()) {
+    if (co_await calls_.Get(TakenAddressKey(self_.replicas, self_.index))) {
+      witnesses = co_await calls_.List(WitnessPrefixOf(self_.index), "", SIZE_MAX);
+    }
+  }
+  if (co_await notice) {
     revoked_ = term;
     co_return;
   }
   co_await calls_.RequireSameStore();  // One that was restored has no notice either.
+  has_rival_ = std::ranges::any_of(witnesses, [this](const std::string& key) { return self_.IsRival(key); });
+  if (has_rival_) co_return;
   granted_ = look;
 }
 
-std::optional<Instant> TakeOver::End(Instant now, const Term& term, std::optional<size_t> only, Duration lease) {
-  if (!task_.running() && replaced_ != std::pair(term.number, only)) {
-    replaced_ = {term.number, only};
+std::optional<Instant> TakeOver::End(Instant now, const Term& term, Scope scope, Duration lease) {
+  if (!task_.running() && replaced_ != std::pair(term.number, scope)) {
+    replaced_ = {term.number, scope};
     since_.reset();
-    task_.Start(only ? ReplaceWitnesses(*only) : LeaveNotice(term.number, term.replicas.size()));
+    task_.Start(scope == Scope::kTerm ? LeaveNotice(term) : ReplaceWitnesses());
   }
   if (task_.running()) return std::nullopt;
   if (!since_) since_ = now;
+  if (scope == Scope::kOwnAddress && are_declared_stopped_) return since_;
   return *since_ + WithMargin(have_stopped_ ? kShortestReadLease : std::max(lease, kShortestReadLease));
 }
 
@@ -51,8 +80,13 @@ bool TakeOver::RecordEnd() {
 }
 
 // The notice comes first, so a replica whose witness is not listed finds it before it gets a whole lease.
-Task TakeOver::LeaveNotice(Slot term, size_t replica_count) {
-  co_await calls_.Put(NumberedKey(kTakeOverPrefix, term), EncodeMarker());
+Task TakeOver::LeaveNotice(Term term) {
+  const size_t replica_count = term.replicas.size();
+  co_await calls_.Put(NumberedKey(kTakeOverPrefix, term.number), EncodeMarker());
+  // A later take-over may come back to these addresses.
+  for (size_t replica = 0; replica < replica_count && !term.IsUpgradedBy(self_.replicas); ++replica) {
+    co_await calls_.Put(TakenAddressKey(term.replicas, replica), EncodeMarker());
+  }
   witnesses_ = co_await calls_.List(kWitnessPrefix, "", SIZE_MAX);
   size_t running = 0;
   for (size_t replica = 0; replica < replica_count; ++replica) {
@@ -61,19 +95,28 @@ Task TakeOver::LeaveNotice(Slot term, size_t replica_count) {
   have_stopped_ = are_declared_stopped_ || running < Majority(replica_count);
 }
 
-// A process ends when its witness is gone. The one that is left instead tells other take-overs of its lease.
-Task TakeOver::ReplaceWitnesses(size_t replica) {
+// A process ends when its witness is gone. One that has none yet ends when it finds the placeholder.
+Task TakeOver::ReplaceWitnesses() {
+  co_await calls_.Put(TakenAddressKey(self_.replicas, self_.index), EncodeMarker());
+  co_await calls_.Put(self_.Placeholder(), "");
+  std::vector<std::string> earlier;
   witnesses_.clear();
-  const std::vector<std::string> earlier = co_await calls_.List(WitnessPrefixOf(replica), "", SIZE_MAX);
-  have_stopped_ = earlier.empty();
-  if (have_stopped_) co_return;
-  co_await calls_.Put(witnesses_.emplace_back(WitnessPrefixOf(replica) + std::to_string(seed_)), "");
+  for (std::string& key : co_await calls_.List(WitnessPrefixOf(self_.index), "", SIZE_MAX)) {
+    (key.starts_with(WitnessPrefixOf(self_.index, kNoFolder)) ? witnesses_ : earlier).push_back(std::move(key));
+  }
+  have_stopped_ = earlier.empty() && witnesses_.size() == 1;
+  if (earlier.empty()) co_return;
   co_await calls_.Delete(earlier);
   for (const std::string& key : earlier) {
     if (co_await calls_.Get(key)) throw Error(sqlstate::kIoError, "the store does not delete {}", key);
   }
 }
 
-Task TakeOver::DeleteWitnesses() { co_await calls_.Delete(std::exchange(witnesses_, {})); }
+Task TakeOver::DeleteWitnesses() {
+  std::vector<std::string> witnesses = std::exchange(witnesses_, {});
+  // So that a predecessor without a witness never finds the address free.
+  if (replaced_->second == Scope::kOwnAddress) co_await calls_.Put(self_.Witness(), "");
+  co_await calls_.Delete(std::move(witnesses));
+}
 
 }  // namespace varve::meta

@@ -96,6 +96,9 @@ void Replica::Advance() {
   if (!IsActive()) Join();
   if (!IsActive()) return;
   if (!IsOwnTerm()) throw NotOwnTerm();
+  if (read_lease_.has_rival()) {
+    throw Error(sqlstate::kNotAllowed, "another process has taken this replica's address over");
+  }
   Announce();
   if (!HasSlotToPropose()) return time_asked_.reset();
   if (!time_asked_) time_asked_ = clocks_.now;
@@ -156,9 +159,12 @@ void Replica::Join() {
   if (reader_.running() || proposer_.running()) return;
   wait_left_.reset();
   if (!IsOwnTerm()) return BeginTerm();
-  read_lease_.Tick(clocks_, term_, has_witness_);
-  if (!read_lease_.was_granted()) return;
-  if (may_have_predecessor_ && !HasOutwaited(config_.index, term_.longest_read_lease)) return;
+  if (!read_lease_.has_looked()) return read_lease_.Tick(clocks_, term_, has_witness_);
+  if (may_have_predecessor_ || read_lease_.has_rival()) {
+    // A process that nobody reaches must not end the one that has the address.
+    if (AwaitsCaller() || !HasOutwaited(TakeOver::Scope::kOwnAddress, term_.longest_read_lease)) return;
+    read_lease_.Forget();
+  }
   phase_ = Phase::kServing;
   peers_.NoteAgreed(clocks_.now, last_reading_);
   round_timer_.Restart(clocks_, catalog_.rounds(), false);
@@ -171,8 +177,8 @@ void Replica::ReadLog() {
 }
 
 // The log is read on meanwhile, since the old replicas may add to it, and another of this set may be done earlier.
-bool Replica::HasOutwaited(std::optional<size_t> only, Duration lease) {
-  const std::optional<Instant> end = take_over_.End(clocks_.now, term_, only, lease);
+bool Replica::HasOutwaited(TakeOver::Scope scope, Duration lease) {
+  const std::optional<Instant> end = take_over_.End(clocks_.now, term_, scope, lease);
   if (!end) return false;
   if (read_at_ >= *end) return take_over_.RecordEnd();
   wait_left_ = *end - clocks_.now;
@@ -182,10 +188,10 @@ bool Replica::HasOutwaited(std::optional<size_t> only, Duration lease) {
 
 void Replica::BeginTerm() {
   may_have_predecessor_ = false;
+  read_lease_.Forget();
   if (!term_.replicas.empty()) {
-    const bool is_upgrade = term_.number == Term::kOfEarlierRelease && term_.replicas == config_.replicas;
-    if (!config_.take_over && !is_upgrade) throw NotOwnTerm();
-    if (!HasOutwaited(std::nullopt, std::max(previous_read_lease_, term_.read_lease))) return;
+    if (!config_.take_over && !term_.IsUpgradedBy(config_.replicas)) throw NotOwnTerm();
+    if (!HasOutwaited(TakeOver::Scope::kTerm, std::max(previous_read_lease_, term_.read_lease))) return;
   }
   pb::Slot slot;
   slot.mutable_replicas()->Assign(config_.replicas.begin(), config_.replicas.end());

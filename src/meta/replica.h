@@ -23,7 +23,8 @@ struct ReplicaConfig {
   Duration lease_timeout;
   Duration read_lease;
   uint32_t initial_warehouse_size = 1;
-  uint64_t seed = 0;  // Random, and new for each process.
+  uint64_t seed = 0;       // Random, and new for each process.
+  uint64_t folder_id = 0;  // See Claimant.
   LogSizes sizes;
 };
 
@@ -39,6 +40,12 @@ class Replica final : public Node {
   const Term& term() const { return term_; }
   // While it waits for the read leases of the replicas that it replaces.
   std::optional<Duration> wait_left() const { return wait_left_; }
+  // Whether it would take its address from a rival, but no node has come to it yet.
+  bool AwaitsCaller() const { return read_lease_.has_rival() && !config_.take_over && !is_reached_; }
+  void NoteReached() { is_reached_ = true; }
+  std::string Witness() const { return self_.Witness(); }
+  // Until then, others must not count on its witness.
+  bool has_address() const { return read_lease_.has_address(); }
   // The witness must then stay in the store until this replica answers no more.
   void NoteWitness() { has_witness_ = true; }
   // Without this it only answers reads, and passes slots on.
@@ -49,6 +56,8 @@ class Replica final : public Node {
   enum class Phase { kNew, kReading, kServing };
 
   bool MayAnswerReads() const override { return read_lease_.Holds(clocks_, term_); }
+  // Its successor need not have a slot that it takes later.
+  bool MayTakeSlots() const override { return MayAnswerReads(); }
   catalog::Catalog CopyCatalog() const override { return catalog_; }
   void Describe(pb::Message& status) const override;
   void OnMessage(NodeId from, const pb::Message& message) override;
@@ -60,7 +69,7 @@ class Replica final : public Node {
   void Apply(const pb::Slot& slot);
   void Join();
   void ReadLog();
-  bool HasOutwaited(std::optional<size_t> only, Duration lease);
+  bool HasOutwaited(TakeOver::Scope scope, Duration lease);
   void BeginTerm();
   bool IsOwnTerm() const;
   Error NotOwnTerm() const;
@@ -84,6 +93,7 @@ class Replica final : public Node {
   Phase phase_ = Phase::kNew;
   bool may_write_ = true;
   bool has_witness_ = false;
+  bool is_reached_ = false;
   std::optional<Instant> time_asked_;     // Since when a slot has waited only for its timestamp.
   Timestamp last_reading_;                // The last slot's timestamp.
   std::optional<Timestamp> set_back_to_;  // The lowest reading since, if it is well below that.
@@ -109,10 +119,11 @@ class Replica final : public Node {
     Instant began;
   } proposal_;
 
-  ReadLease read_lease_{calls_};
-  TakeOver take_over_{calls_, config_.old_replicas_stopped, config_.seed};
+  const Claimant self_{config_.replicas, config_.index, config_.folder_id, config_.seed};
+  ReadLease read_lease_{calls_, self_};
+  TakeOver take_over_{calls_, self_, config_.old_replicas_stopped};
   // In the term that it joins, and under its own address.
-  bool may_have_predecessor_ = config_.take_over && !config_.old_replicas_stopped;
+  bool may_have_predecessor_ = config_.take_over;
   std::optional<Duration> wait_left_;
   Instant read_at_;
   Reserve reserve_{calls_, config_.sizes.reserve_bytes};

@@ -5,6 +5,8 @@
 #include <map>
 
 #include "base/crypto.h"
+#include "base/files.h"
+#include "base/hash.h"
 #include "base/metrics.h"
 #include "meta/driver.h"
 #include "meta/majority.h"
@@ -22,6 +24,19 @@ constexpr Duration kLongestReadLease = std::chrono::days(365);
 // After this long without its witness, a replica serves reads all the same.
 constexpr Duration kWitnessPatience = 500ms;
 constexpr const char* kReadingLog = "reading the log from the store";
+constexpr const char* kAwaitingCaller =
+    "another process has had this replica's address, and no node has come to this one";
+
+// A take-over draws a new one, since its folder may be a copy of its predecessor's.
+uint64_t FolderId(const ServiceOptions& options) try {
+  const std::filesystem::path& file = options.folder_id_file;
+  if (file.empty()) return RandomId();
+  if (options.take_over || !std::filesystem::exists(file)) ReplaceFile(file, Hex(RandomBytes(16)));
+  return HashBytes(ReadFile(file));
+} catch (const std::exception& error) {
+  spdlog::warn("this replica's folder counts as new: {}", error.what());
+  return RandomId();
+}
 
 ReplicaConfig ConfigOf(const ServiceOptions& options) {
   CheckReplicaSet(options.replicas);
@@ -44,7 +59,8 @@ ReplicaConfig ConfigOf(const ServiceOptions& options) {
                        .lease_timeout = options.lease_timeout,
                        .read_lease = options.read_lease,
                        .initial_warehouse_size = options.initial_warehouse_size,
-                       .seed = RandomId()};
+                       .seed = RandomId(),
+                       .folder_id = FolderId(options)};
   for (const net::Address& address : options.replicas) config.replicas.push_back(address.ToString());
   return config;
 }
@@ -75,13 +91,17 @@ struct Service::State final : Driver {
           loop, options.replicas[id], options.secret, kReplicaService,
           net::LinkHandlers{.on_close = [this, id](const net::LinkPtr&) { Disconnected(id); }});
     }
-    server.Serve(kReplicaService, {.on_message = [this](const net::LinkPtr&, std::string bytes) {
-                   const pb::Message message = Parse(bytes);
-                   const NodeId from = message.replica();
-                   const bool fits = message.replica_count() == peers.size() && from < peers.size();
-                   if (!fits || from == options.index) return;
-                   if (!named.empty() && witnesses.IsOurs(from, message.witness())) Deliver(from, message);
-                 }});
+    server.Serve(kReplicaService, {.on_open = [this](const net::LinkPtr&) { replica.NoteReached(); },
+                                   .on_message =
+                                       [this](const net::LinkPtr&, std::string bytes) {
+                                         const pb::Message message = Parse(bytes);
+                                         const NodeId from = message.replica();
+                                         const bool fits =
+                                             message.replica_count() == peers.size() && from < peers.size();
+                                         if (!fits || from == options.index) return;
+                                         if (!named.empty() && witnesses.IsOurs(from, message.witness()))
+                                           Deliver(from, message);
+                                       }});
     server.Serve(kFollowerService, FollowerHandlers());
     ServeProbes(server, own_store, witness, last_slot, is_probed);
     Start(kReplicaTick);
@@ -91,13 +111,14 @@ struct Service::State final : Driver {
   void ReportWait(Duration left) {
     if (left < 2 * kShortestReadLease || Now() < next_wait_report) return;
     next_wait_report = Now() + kWaitReportPeriod;
-    spdlog::warn("{} in {} s; if they are surely gone, start again with --old-replicas-stopped", kAwaitingOldReplicas,
-                 left / 1s);
+    spdlog::warn("{} in {} s; if they are surely gone, start again with --take-over --old-replicas-stopped",
+                 kAwaitingOldReplicas, left / 1s);
   }
 
   net::LinkHandlers FollowerHandlers() {
     return {.on_open =
                 [this](const net::LinkPtr& link) {
+                  replica.NoteReached();
                   follower_ids[link.get()] = ++last_follower;
                   follower_links[last_follower] = link;
                   if (!named.empty()) link->Send(WitnessMessage());
@@ -113,7 +134,7 @@ struct Service::State final : Driver {
   }
 
   StoreCall CheckOfSelf() const {
-    return [key = witness, is_written = named == witness, last = replica.tail().position()](store::ObjectStore& store) {
+    return [key = witness, is_written = has_witness, last = replica.tail().position()](store::ObjectStore& store) {
       if (is_written) RequireWitness(store, key);
       RequireHistory(store, last);
     };
@@ -125,7 +146,7 @@ struct Service::State final : Driver {
     std::vector<StoreCall> checks = {std::bind_front(
         how, history_check,
         [last = replica.tail().position()](store::ObjectStore& store) { RequireSealOrHistory(store, last); })};
-    if (named == witness) {
+    if (has_witness) {
       checks.emplace_back(std::bind_front(how, witness_check,
                                           [key = witness](store::ObjectStore& store) { RequireWitness(store, key); }));
     }
@@ -165,7 +186,7 @@ struct Service::State final : Driver {
                   [this, others] {
                     other_witnesses = std::move(*others);
                     replica.NoteWitness();
-                    NameWitness(witness);
+                    has_witness = true;
                     CheckOwnAddress();
                   });
     own_loop.After(kWitnessPatience, [this] {
@@ -207,14 +228,16 @@ struct Service::State final : Driver {
     const catalog::Catalog& catalog = replica.catalog();
     last_slot->Set(replica.tail().position());
     if (replica.IsActive()) LeaveOwnWitness();
+    if (replica.has_address() && named != witness) NameWitness(witness);
     if (*is_probed && !other_witnesses.empty()) DeleteOtherWitnesses();
     replica.set_may_write(named == witness && witnesses.CountProved() + 1 >= Majority(peers.size()));
     if (const auto left = replica.wait_left()) ReportWait(*left);
     active = !named.empty();
-    obstacle = active                ? ""
-               : is_leaving_witness  ? "waiting for the store to take a write"
-               : replica.wait_left() ? kAwaitingOldReplicas
-                                     : kReadingLog;
+    obstacle = active                   ? ""
+               : is_leaving_witness     ? "waiting for the store to take a write"
+               : replica.wait_left()    ? kAwaitingOldReplicas
+               : replica.AwaitsCaller() ? kAwaitingCaller
+                                        : kReadingLog;
     slot = catalog.slot();
     version = catalog.version();
     if (!active || catalog.warehouse_revision() == reported_revision) return;
@@ -231,7 +254,6 @@ struct Service::State final : Driver {
   const std::shared_ptr<store::ObjectStore> own_store;
   Witnesses witnesses;
   const ServiceOptions options;
-  const std::string witness = NewWitnessKey(options.index);
   const std::shared_ptr<SharedPosition> last_slot = std::make_shared<SharedPosition>();
   const std::shared_ptr<std::atomic<bool>> is_probed = std::make_shared<std::atomic<bool>>();
   std::vector<std::string> other_witnesses;
@@ -239,8 +261,10 @@ struct Service::State final : Driver {
   const std::shared_ptr<RecentCheck> witness_check = std::make_shared<RecentCheck>();
   const std::shared_ptr<Pauses> pauses = std::make_shared<Pauses>();
   bool is_leaving_witness = false;
+  bool has_witness = false;
   std::string named;  // The witness as others are told it. Until then, they are told nothing.
   Replica replica;
+  const std::string witness = replica.Witness();
   std::vector<std::unique_ptr<net::Peer>> peers;
   Instant next_wait_report;
   std::map<const net::Link*, NodeId> follower_ids;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <string>
@@ -21,6 +22,8 @@ struct ServiceOptions {
   std::vector<net::Address> replicas;
   size_t index = 0;  // This replica's place among them.
   std::string secret;
+  std::filesystem::path
+      folder_id_file;                 // In a folder that this process has locked. Without it, the folder counts as new.
   bool take_over = false;             // Replace the replica set that the log records.
   bool old_replicas_stopped = false;  // The operator's word, which spares that the wait for their read leases.
   Duration retention = 168h;
@@ -36,7 +39,7 @@ struct ServiceOptions {
   std::function<void(const std::string& key)> on_witness;
 };
 
-// One metadata replica, served on `server`. It keeps nothing on disk. It waits for the store in the background, and
+// One metadata replica, served on `server`. It keeps only an ID on disk. It waits for the store in the background, and
 // answers nobody before it has read the log to its end. Destroy it after `loop` has stopped.
 class Service {
  public:

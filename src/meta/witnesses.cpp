@@ -43,8 +43,6 @@ void CreateWitness(store::ObjectStore& store, const std::string& key) {
 
 }  // namespace
 
-std::string NewWitnessKey(size_t replica) { return WitnessPrefixOf(replica) + Hex(RandomBytes(16)); }
-
 std::string UnwrittenWitness(const std::string& key) { return std::string(kUnwritten) + key; }
 
 std::vector<std::string> LeaveWitness(store::ObjectStore& store, const std::string& key, LogPosition last, Slot term) {

@@ -24,8 +24,6 @@
 // very same URL is then presumed to have the same one. No slot is proposed on the strength of that.
 namespace varve::meta {
 
-std::string NewWitnessKey(size_t replica);
-
 // What a replica names while it cannot leave its witness.
 std::string UnwrittenWitness(const std::string& key);
 

@@ -396,6 +396,17 @@ TEST(MetaCase, ReadsGoOnWithoutTheStoreForTheLeaseAndNoLonger) {
   EXPECT_TRUE(run.first.Pin().Wait());
 }
 
+// It may have been replaced, and its successor and the third replica would be a majority without the slot.
+TEST(MetaCase, AReplicaWithoutALeaseHelpsToAcknowledgeNothing) {
+  Script run;
+  run.s.store.Cut(&run.cluster.replicas[2]->process);
+  run.world.RunFor(kReadLease + 1s);
+  run.cluster.replicas[1]->Crash();
+  EXPECT_FALSE(run.first.Commit({}).Wait());
+  run.s.store.Heal();
+  EXPECT_TRUE(run.first.Commit({}).Wait());
+}
+
 TEST(MetaCase, OnlyAMajoritysStopOrTheOperatorsWordShortensATakeOver) {
   const auto is_quick = [](size_t stopped, bool are_declared_stopped) {
     Script run;

@@ -82,28 +82,27 @@ void ReplicaHost::Send(meta::NodeId to, const meta::pb::Message& message) {
   Carry(index_, *coordinator, message, life);
 }
 
-// A replica has no disk, so every start is one with an empty disk.
 void ReplicaHost::OnStart() {
   meta::ReplicaConfig config = deployment_.config;
   config.index = index_;
   config.seed = s_.world.random.Next();
+  if (config.take_over || !folder_id) folder_id = config.seed;
+  config.folder_id = *folder_id;
   replica_ = std::make_unique<meta::Replica>(std::move(config), *this);
+  replica_->NoteReached();
+  witness_ = replica_->Witness();
   if (can_leave_witness) LeaveWitness();
-}
-
-std::string ReplicaHost::WitnessKey() const {
-  return fmt::format("{}{}/{}", meta::WitnessPrefixOf(index_), process.name(), process.life());
 }
 
 void ReplicaHost::LeaveWitness() {
   if (!IsServing()) return process.After(10ms, [this] { LeaveWitness(); });
-  const auto put = [key = WitnessKey()](store::ObjectStore& store) { store.Put(key, ""); };
+  const auto put = [key = witness_](store::ObjectStore& store) { store.Put(key, ""); };
   s_.store.Request(process, put, [this](bool succeeded) { succeeded ? replica_->NoteWitness() : LeaveWitness(); });
 }
 
 void ReplicaHost::Stop() {
   Crash();
-  s_.store.Request(s_.worker, [key = WitnessKey()](store::ObjectStore& store) { store.Delete({key}); }, [](bool) {});
+  s_.store.Request(s_.worker, [key = witness_](store::ObjectStore& store) { store.Delete({key}); }, [](bool) {});
 }
 
 void ReplicaHost::OnCrash() {
@@ -112,6 +111,13 @@ void ReplicaHost::OnCrash() {
 }
 
 void ReplicaHost::Failed(const Error& error) {
+  if (std::string_view(error.what()).contains("has taken this replica's address") &&
+      s_.store.Contains(meta::TakenAddressKey(deployment_.config.replicas, index_))) {
+    Crash();
+    // Its rival may be the late PUT of a take-over that crashed.
+    if (deployment_.config.take_over) s_.world.After(0s, [this] { Start(); });
+    return;
+  }
   const bool is_replaced = s_.oracle.recorded_replicas() != deployment_.config.replicas ||
                            (!deployment_.config.take_over &&
                             !s_.store.Keys(meta::NumberedKey(meta::kTakeOverPrefix, s_.oracle.term())).empty());

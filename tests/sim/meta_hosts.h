@@ -106,6 +106,7 @@ class ReplicaHost final : public Host {
   void Stop();
 
   bool can_leave_witness = true;
+  std::optional<uint64_t> folder_id;  // All that is on its disk.
 
  private:
   meta::Node* node() override { return replica_.get(); }
@@ -113,12 +114,12 @@ class ReplicaHost final : public Host {
   void OnStart() override;
   void OnCrash() override;
   void Failed(const Error& error) override;
-  std::string WitnessKey() const;
   void LeaveWitness();
 
   Deployment& deployment_;
   const size_t index_;
   std::unique_ptr<meta::Replica> replica_;
+  std::string witness_;
 };
 
 // Tells the replicas that a peer's links closed, or, as after a power loss, does not.

@@ -241,6 +241,47 @@ void RunCutOff(World& world) { RunParted(world, false); }
 
 void RunSameAddresses(World& world) { RunParted(world, true); }
 
+void RunDoubledAddresses(World& world) {
+  Random& random = world.random;
+  Run run(world);
+  Deployment first(run.s, "", random.OneOf({1, 3, 3, 5}), 1);
+  Deployment second(run.s, "", first.replicas.size(), 1, true);
+  first.config.read_lease = second.config.read_lease = random.OneOf<Duration>({meta::kShortestReadLease, 15s});
+  const auto ask_both = [&](const Deployment& writers, const Deployment& readers) {
+    run.Torment(22s, 250ms, [&] {
+      writers.coordinators.front()->Commit({});
+      readers.coordinators.front()->Pin();
+    });
+    run.AwaitService(writers);
+  };
+  run.clients.ConnectTo(first);
+  first.Start();
+  run.AwaitService(first);
+  for (const auto& replica : first.replicas) {
+    random.Chance(0.5) ? replica->Stop() : replica->Crash();
+    replica->can_leave_witness = false;
+    replica->Start();
+  }
+  world.RunFor(2s);
+  run.clients.ConnectTo(second);
+  second.Start();
+  ask_both(second, first);
+
+  for (const auto& replica : second.replicas) run.s.store.Cut(&replica->process);
+  for (const auto& replica : first.replicas) {
+    replica->Crash();
+    replica->can_leave_witness = true;
+    if (random.Chance(0.5)) replica->folder_id.reset();
+    replica->Start();
+  }
+  ask_both(first, second);
+  second.Crash();
+  run.s.store.Heal();
+  run.clients.Disconnect();
+  run.clients.ConnectTo(first);
+  run.Finish(first);
+}
+
 namespace {
 
 const NamedScenario kChaos("meta-chaos", RunChaos);
@@ -251,6 +292,7 @@ const NamedScenario kExpiry("meta-expiry", RunExpiry);
 const NamedScenario kTakeover("meta-takeover", RunTakeover);
 const NamedScenario kCutOff("meta-cut-off", RunCutOff);
 const NamedScenario kSameAddresses("meta-same-addresses", RunSameAddresses);
+const NamedScenario kDoubledAddresses("meta-doubled-addresses", RunDoubledAddresses);
 
 }  // namespace
 }  // namespace varve::sim

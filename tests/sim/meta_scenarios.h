@@ -21,6 +21,9 @@ void RunTakeover(World& world);
 void RunCutOff(World& world);
 // The same, but the new replicas have the old ones' addresses.
 void RunSameAddresses(World& world);
+// Replicas that can leave no witness are replaced under their addresses. The new ones lose the store, and the old ones
+// start again without a flag. Clients go on asking both.
+void RunDoubledAddresses(World& world);
 
 // Without faults, a version is refused after its window ends, and within two collection intervals of that.
 void RunExpiry(World& world);

@@ -30,6 +30,7 @@ TEST(MetaScenario, StoreOutagesFailNoRead) { ExpectPasses("meta-store-outages", 
 TEST(MetaScenario, ATakeoverLosesNothing) { ExpectPasses("meta-takeover", 1, 300); }
 TEST(MetaScenario, ReplacedReplicasAnswerNoRead) { ExpectPasses("meta-cut-off", 1, 300); }
 TEST(MetaScenario, PredecessorsUnderTheSameAddressesAnswerNoRead) { ExpectPasses("meta-same-addresses", 1, 300); }
+TEST(MetaScenario, OneProcessAtATimeHoldsATakenAddress) { ExpectPasses("meta-doubled-addresses", 1, 100); }
 TEST(MetaScenario, LateHeartbeatsDoNotAddUpToAStep) { ExpectPasses("meta-chaos", 24373, 1); }
 TEST(MetaScenario, SilentReplicasDoNotSeemToBeBehindTheLog) { ExpectPasses("meta-chaos", 26167, 1); }
 TEST(MetaScenario, VersionsExpireOnTime) { ExpectPasses("meta-expiry", 1, 200); }
@@ -85,6 +86,8 @@ const std::vector<Sabotage> kSabotages = {
     {"majority-stopped", "promise 2", RunCutOff},
     {"wait-for-predecessor", "promise 2", RunSameAddresses},
     {"witness-outlasts-lease", "promise 2", RunSameAddresses},
+    {"wait-for-rival", "promise 2", RunDoubledAddresses},
+    {"rival-ends-renewals", "promise 2", RunDoubledAddresses},
     // The log in the store.
     {"read-back", "one log"},
     {"error-is-not-absence", "promise 2"},

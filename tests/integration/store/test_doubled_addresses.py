@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import shutil
+import time
 from unittest import mock
 
 import psycopg
@@ -75,12 +77,17 @@ def assert_sees_a_commit_or_refuses(reader, writer):
         assert reader.execute("FROM v").fetchall() == [("new",)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 840: a restart waits for no lease")
-def test_replaced_replicas_that_start_again_wait_for_their_successors(sound, troubled, lake):
+@pytest.mark.parametrize("disks", ["own", "empty", "copied"])
+def test_replaced_replicas_that_start_again_wait_for_their_successors(sound, troubled, lake, disks):
     sound.start_replicas(read_lease="4s")
     sound.start_coordinator(name="old", host=20)
     sound.session(20).execute("CREATE VIEW v AS SELECT 'old'")
     sound.kill(*REPLICAS)
+    for name in REPLICAS:
+        if disks == "empty":
+            shutil.rmtree(sound.folder / name)
+        if disks == "copied":
+            shutil.copytree(sound.folder / name, troubled.folder / name)
     troubled.start_replicas(take_over=True, read_lease="12s")
     troubled.start_coordinator(name="new", host=21)
     reader = troubled.session(21)
@@ -89,7 +96,6 @@ def test_replaced_replicas_that_start_again_wait_for_their_successors(sound, tro
     assert_sees_a_commit_or_refuses(reader, sound.session(20))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 841: nothing ends their renewals")
 def test_a_take_over_ends_replicas_that_could_never_write(sound, troubled, lake):
     troubled.start_replicas(read_lease="4s")
     troubled.start_coordinator(name="old", host=20)
@@ -101,3 +107,34 @@ def test_a_take_over_ends_replicas_that_could_never_write(sound, troubled, lake)
     sound.start_replicas(take_over=True)
     sound.start_coordinator(name="new", host=21)
     assert_sees_a_commit_or_refuses(reader, sound.session(21))
+
+
+def test_a_crash_costs_no_wait_with_any_disk_and_after_a_take_over_none_with_the_same(sound):
+    def crash_and_start(**flags):
+        sound.kill(*REPLICAS, "coordinator")
+        if flags.pop("loses_disks", False):
+            for name in REPLICAS:
+                shutil.rmtree(sound.folder / name)
+        sound.start_replicas(read_lease="1h", **flags)
+        sound.start_coordinator()
+        sound.session(20).execute("CREATE OR REPLACE VIEW v AS SELECT 1")
+
+    sound.start_replicas(read_lease="1h")
+    sound.start_coordinator()
+    sound.session(20)
+    crash_and_start(loses_disks=True)
+    crash_and_start(take_over=True, old_replicas_stopped=True)
+    crash_and_start()
+
+
+def test_a_replaced_replica_that_nobody_reaches_leaves_its_successor_alone(sound, troubled):
+    sound.start_replicas(read_lease="4s")
+    sound.start_coordinator()
+    sound.session(20)
+    sound.kill(*REPLICAS)
+    sound.start_replicas(read_lease="4s", take_over=True, old_replicas_stopped=True)
+    sound.kill("meta-1")
+    sound.session(20).execute("CREATE VIEW v AS SELECT 1")
+    troubled.start("meta", "meta-0", index=0, listen=f"{troubled.host(10)}:{troubled.port}")
+    time.sleep(7)  # It would have waited the lease out.
+    sound.session(20).execute("DROP VIEW v")
