@@ -57,12 +57,15 @@ struct Term {
   }
 };
 
+using ClockOrigins = google::protobuf::RepeatedPtrField<pb::ClockOrigin>;
+
 // Everything that the log up to catalog.slot() means.
 struct Checkpoint {
   uint64_t slot_hash = 0;
   Term term;
   catalog::Catalog catalog;
   Ancestry ancestry;
+  ClockOrigins clock_origins;
 };
 
 // For a node that has read a slot which is not in the store's history.

@@ -46,6 +46,10 @@ void Peers::Stamp(Instant now, pb::Message& message) const {
   for (const Peer& peer : peers_) message.add_echoed_us(peer.sent.count());
 }
 
+std::optional<Instant> Peers::MadeAfter(NodeId peer) const {
+  return peers_[peer].has_echoed ? std::optional(peers_[peer].made_after) : std::nullopt;
+}
+
 void Peers::Lost(NodeId peer) { peers_[peer].heard.reset(); }
 
 size_t Peers::LiveCount(Instant now) const {
@@ -104,11 +108,12 @@ Timestamp Peers::Median(Clocks own) const {
   });
 }
 
-Timestamp Peers::LatestMedian(Clocks own) const {
+Timestamp Peers::LatestMedian(Clocks own, Instant asked) const {
   return ReachedByMajority(peers_, [&](const Peer& peer) {
     if (&peer == &peers_[self_]) return own.wall;
     if (!peer.IsLive(own.now)) return AgreedClock(own.now);
-    return peer.has_echoed ? peer.clock + (own.now - peer.made_after) : Timestamp::max();
+    if (!peer.has_echoed || peer.made_after < asked) return Timestamp::max();
+    return peer.clock + (own.now - peer.made_after);
   });
 }
 

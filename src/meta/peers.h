@@ -22,6 +22,9 @@ class Peers {
   // Adds the clocks by which the others can tell how long the message was on its way.
   void Stamp(Instant now, pb::Message& message) const;
 
+  // A time before the last message from `peer` was sent, if one is known.
+  std::optional<Instant> MadeAfter(NodeId peer) const;
+
   // Each counts this replica too.
   bool HaveMajority(Instant now) const;
   // The median of each setting by itself. A silent replica counts as what is logged, or else as the longest.
@@ -34,8 +37,8 @@ class Peers {
   // The highest wall time that a majority of the clocks has reached, so that no single clock can drag the log into the
   // future. Needs HaveMajority.
   Timestamp MedianClock(Clocks own) const;
-  // The most that this can be, however long the heartbeats were on their way.
-  Timestamp LatestMedian(Clocks own) const;
+  // The most that this can be, however long the heartbeats were on their way. Those from before `asked` prove nothing.
+  Timestamp LatestMedian(Clocks own, Instant asked = Instant::min()) const;
   // False while the others' clocks may only seem to be behind, because their heartbeats waited through a pause.
   // Heartbeats made after `asked` settle it.
   bool KnowTheTime(Clocks own, Instant asked) const;

@@ -45,14 +45,17 @@ void ReadLease::Forget() {
 }
 
 Task ReadLease::Renew(Look look, Slot term) {
-  auto notice = calls_.Get(NumberedKey(kTakeOverPrefix, term));
+  const Instant asked = ticked_.now;
+  auto look_for_notice = calls_.GetDated(NumberedKey(kTakeOverPrefix, term));
   std::vector<std::string> witnesses;
   if (!has_address()) {
     if (co_await calls_.Get(TakenAddressKey(self_.replicas, self_.index))) {
       witnesses = co_await calls_.List(WitnessPrefixOf(self_.index), "", SIZE_MAX);
     }
   }
-  if (co_await notice) {
+  const store::DatedObject notice = co_await look_for_notice;
+  if (notice.answered_at) other_clocks_.NoteStore(*notice.answered_at, asked);
+  if (notice.bytes) {
     revoked_ = term;
     co_return;
   }

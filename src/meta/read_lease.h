@@ -4,6 +4,7 @@
 
 #include "meta/effects.h"
 #include "meta/format.h"
+#include "meta/other_clocks.h"
 #include "meta/store_calls.h"
 #include "meta/task.h"
 
@@ -32,7 +33,9 @@ struct Claimant {
 
 class ReadLease {
  public:
-  ReadLease(StoreCalls& calls, const Claimant& self) : calls_(calls), self_(self) {}
+  // Each renewal tells `other_clocks` the store's time.
+  ReadLease(StoreCalls& calls, const Claimant& self, OtherClocks& other_clocks)
+      : calls_(calls), self_(self), other_clocks_(other_clocks) {}
 
   // A take-over knows only of replicas that have left their witness, so any other gets a lease of seconds.
   void Tick(Clocks clocks, const Term& term, bool has_witness);
@@ -58,6 +61,7 @@ class ReadLease {
 
   StoreCalls& calls_;
   const Claimant& self_;
+  OtherClocks& other_clocks_;
   Clocks ticked_;
   Duration time_{};
   std::optional<Look> granted_;

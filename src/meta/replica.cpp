@@ -52,7 +52,10 @@ void Replica::Describe(pb::Message& status) const {
   status.set_replica(config_.index);
   status.set_replica_count(replica_count());
   status.set_clock_us(clocks_.wall.time_since_epoch().count());
-  status.set_lowest_clock_us(std::min(clocks_.wall, set_back_to_.value_or(clocks_.wall)).time_since_epoch().count());
+  const Timestamp redated = clocks_.wall - SinceLastReading();
+  const Timestamp own = redated + catalog::kClockTolerance < last_reading_ ? redated : clocks_.wall;
+  status.set_lowest_clock_us(std::min(own, set_back_to_.value_or(own)).time_since_epoch().count());
+  status.set_clock_id(config_.clock_id);
   status.set_can_propose(CanPropose());
   status.set_store_is_slow(calls_.IsStoreSlow());
   status.set_read_lease_us(config_.read_lease.count());
@@ -61,8 +64,10 @@ void Replica::Describe(pb::Message& status) const {
 }
 
 void Replica::OnMessage(NodeId from, const pb::Message& message) {
+  other_clocks_.NoteOwn(clocks_);
   if (from < replica_count()) {
     peers_.Heard(clocks_, from, message);
+    other_clocks_.NoteReplica(from, {message.clock_id(), Duration(message.sent_us()), peers_.MadeAfter(from)});
   } else {
     followers_[from] = std::max(followers_[from], message.round());
   }
@@ -78,7 +83,6 @@ void Replica::OnTick() {
   queue_.DropOlderThan(clocks_.now - (calls_.IsStoreSlow() ? kSlowStoreTimeout : kRequestTimeout));
   if (!IsActive()) return;
   read_lease_.Tick(clocks_, term_, has_witness_);
-  WatchClock();
   const bool is_stuck = proposer_.running() && clocks_.now - proposal_.began > kStuckAfter;
   if (is_stuck && read_lease_.WasRenewedWithin(kStuckAfter) && !calls_.IsStoreSlow()) reserve_.Release();
   if (clocks_.now >= next_heartbeat_) SendToReplicas(Status());
@@ -87,11 +91,13 @@ void Replica::OnTick() {
   collector_.Tick(clocks_.now);
   if (IsCheckpointDue()) {
     since_checkpoint_ = {};
-    truncator_.Start(stored_log_.Truncate({tail_.head_hash(), term_, catalog_, tail_.ancestry()}, config_.seed));
+    truncator_.Start(
+        stored_log_.Truncate({tail_.head_hash(), term_, catalog_, tail_.ancestry(), clock_origins_}, config_.seed));
   }
 }
 
 void Replica::Advance() {
+  other_clocks_.NoteOwn(clocks_);
   ApplyNewSlots();
   if (!IsActive()) Join();
   if (!IsActive()) return;
@@ -99,16 +105,20 @@ void Replica::Advance() {
   if (read_lease_.has_rival()) {
     throw Error(sqlstate::kNotAllowed, "another process has taken this replica's address over");
   }
+  WatchClock();
   Announce();
   if (!HasSlotToPropose()) return time_asked_.reset();
   if (!time_asked_) time_asked_ = clocks_.now;
   if (!peers_.KnowTheTime(clocks_, *time_asked_)) return;
   // Late heartbeats look like a step too, so the slot waits until WatchClock is sure.
-  if (!set_back_to_ && peers_.MedianClock(clocks_) + catalog::kClockTolerance < last_reading_) return;
+  const Timestamp when_asked =
+      last_reading_ + std::max<Duration>(SinceLastReading() - (clocks_.now - *time_asked_), 0s);
+  if (!set_back_to_ && peers_.MedianClock(clocks_) + catalog::kClockTolerance < when_asked) return;
   time_asked_.reset();
   if (!set_back_to_) return Propose(NextSlot(), queue_.Oldest());
   pb::Slot step;
   step.mutable_batch()->set_timestamp_us(set_back_to_->time_since_epoch().count());
+  *step.mutable_clock_origins() = other_clocks_.Origins(peers_.MedianClock(clocks_));
   Propose(std::move(step), {});
 }
 
@@ -119,6 +129,7 @@ void Replica::ApplyNewSlots() {
     term_ = std::move(checkpoint->term);
     previous_read_lease_ = term_.read_lease;
     last_reading_ = catalog_.time();
+    clock_origins_ = std::move(checkpoint->clock_origins);
     set_back_to_.reset();
     since_checkpoint_ = {};
     round_timer_.Restart(clocks_, catalog_.rounds(), false);
@@ -144,7 +155,10 @@ void Replica::Apply(const pb::Slot& slot) {
 
   const bool contested = slot.number() == proposal_.number;
   const bool own = contested && slot.proposer_seed() == config_.seed;
-  if (slot.has_batch()) last_reading_ = Timestamp(Duration(slot.batch().timestamp_us()));
+  if (slot.has_batch()) {
+    last_reading_ = Timestamp(Duration(slot.batch().timestamp_us()));
+    clock_origins_ = slot.clock_origins();
+  }
   // A slot that this replica was proposing may be from before the step.
   if (!contested || last_reading_ - catalog::kClockTolerance <= set_back_to_) set_back_to_.reset();
   if (catalog_.rounds() != rounds) round_timer_.Restart(clocks_, catalog_.rounds(), own);
@@ -217,11 +231,20 @@ Error Replica::NotOwnTerm() const {
       fmt::join(term_.replicas, ","), fmt::join(config_.replicas, ","));
 }
 
+Duration Replica::SinceLastReading() const {
+  return std::max(other_clocks_.Expected(clock_origins_), last_reading_) - last_reading_;
+}
+
 // The log must learn which times come twice, even if it has nothing else to record, or cannot until they have passed.
 void Replica::WatchClock() {
-  if (!peers_.HaveMajority(clocks_.now)) return;
-  if (peers_.LatestMedian(clocks_) >= set_back_to_.value_or(last_reading_) - catalog::kClockTolerance) return;
-  set_back_to_ = peers_.MedianClock(clocks_);
+  if (!peers_.HaveMajority(clocks_.now)) return doubted_.reset();
+  const Duration since = SinceLastReading();
+  peers_.NoteAgreed(clocks_.now, last_reading_ + since);
+  const Timestamp least = set_back_to_.value_or(last_reading_) + since - catalog::kClockTolerance;
+  if (peers_.MedianClock(clocks_) >= least) return doubted_.reset();
+  // Old heartbeats may show clocks that were behind in turn, and never together.
+  if (!doubted_) doubted_ = clocks_.now;
+  if (peers_.LatestMedian(clocks_, *doubted_) < least) set_back_to_ = peers_.MedianClock(clocks_) - since;
 }
 
 void Replica::Announce() {
@@ -279,6 +302,7 @@ pb::Slot Replica::NextSlot() {
   // Never lower, or several small drops would add up to a step that WatchClock has not seen.
   const Timestamp reading = std::max(peers_.MedianClock(clocks_), last_reading_);
   slot.mutable_batch()->set_timestamp_us(reading.time_since_epoch().count());
+  *slot.mutable_clock_origins() = other_clocks_.Origins(reading);
   if (const auto wanted = WantedSettings()) *AddCommand(slot).mutable_configure() = *wanted;
   if (const auto wanted = WantedReadLease()) slot.set_read_lease_us(wanted->count());
   // Before the commits, which have not happened yet at the time that the round measures.

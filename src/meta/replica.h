@@ -6,6 +6,7 @@
 
 #include "meta/collector.h"
 #include "meta/node.h"
+#include "meta/other_clocks.h"
 #include "meta/peers.h"
 #include "meta/read_lease.h"
 #include "meta/reserve.h"
@@ -25,6 +26,7 @@ struct ReplicaConfig {
   uint32_t initial_warehouse_size = 1;
   uint64_t seed = 0;       // Random, and new for each process.
   uint64_t folder_id = 0;  // See Claimant.
+  uint64_t clock_id = 0;   // The same for all processes of this replica whose monotonic clock is the same.
   LogSizes sizes;
 };
 
@@ -73,6 +75,8 @@ class Replica final : public Node {
   void BeginTerm();
   bool IsOwnTerm() const;
   Error NotOwnTerm() const;
+  // No less has passed since the last slot, whatever the wall clocks say.
+  Duration SinceLastReading() const;
   void WatchClock();
   void Announce();
   void SendToReplicas(const pb::Message& message);
@@ -96,7 +100,10 @@ class Replica final : public Node {
   bool is_reached_ = false;
   std::optional<Instant> time_asked_;     // Since when a slot has waited only for its timestamp.
   Timestamp last_reading_;                // The last slot's timestamp.
-  std::optional<Timestamp> set_back_to_;  // The lowest reading since, if it is well below that.
+  std::optional<Timestamp> set_back_to_;  // The lowest that the clocks have put it at since, if well below it.
+  std::optional<Instant> doubted_;        // Since when the clocks have seemed set back.
+  ClockOrigins clock_origins_;            // The last slot's.
+  OtherClocks other_clocks_{config_.clock_id};
   catalog::Catalog catalog_;
   Term term_;
   // Before the last slot. A majority has every slot but that one, so it holds no longer lease than this or the term's.
@@ -120,7 +127,7 @@ class Replica final : public Node {
   } proposal_;
 
   const Claimant self_{config_.replicas, config_.index, config_.folder_id, config_.seed};
-  ReadLease read_lease_{calls_, self_};
+  ReadLease read_lease_{calls_, self_, other_clocks_};
   TakeOver take_over_{calls_, self_, config_.old_replicas_stopped};
   // In the term that it joins, and under its own address.
   bool may_have_predecessor_ = config_.take_over;

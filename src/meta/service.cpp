@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <fstream>
 #include <map>
 
 #include "base/crypto.h"
@@ -38,6 +39,16 @@ uint64_t FolderId(const ServiceOptions& options) try {
   return RandomId();
 }
 
+// Virtual machines that were cloned while running share a boot ID, and a time namespace shifts the boot clock.
+uint64_t BootClockId(const net::Address& replica) {
+  const auto read = [](const char* path) {
+    std::ifstream file(path);
+    return std::string(std::istreambuf_iterator<char>(file), {});
+  };
+  const std::string boot = read("/proc/sys/kernel/random/boot_id");
+  return boot.empty() ? RandomId() : HashBytes(boot + read("/proc/self/timens_offsets") + replica.ToString());
+}
+
 ReplicaConfig ConfigOf(const ServiceOptions& options) {
   CheckReplicaSet(options.replicas);
   if (options.index >= options.replicas.size()) {
@@ -60,7 +71,8 @@ ReplicaConfig ConfigOf(const ServiceOptions& options) {
                        .read_lease = options.read_lease,
                        .initial_warehouse_size = options.initial_warehouse_size,
                        .seed = RandomId(),
-                       .folder_id = FolderId(options)};
+                       .folder_id = FolderId(options),
+                       .clock_id = BootClockId(options.replicas[options.index])};
   for (const net::Address& address : options.replicas) config.replicas.push_back(address.ToString());
   return config;
 }

@@ -19,6 +19,10 @@ StoreCalls::Pending<std::optional<std::string>> StoreCalls::Get(std::string key)
   return Timed(Start([key = std::move(key)](store::ObjectStore& store) { return store.Get(key); }));
 }
 
+StoreCalls::Pending<store::DatedObject> StoreCalls::GetDated(std::string key) {
+  return Timed(Start([key = std::move(key)](store::ObjectStore& store) { return store.GetDated(key); }));
+}
+
 StoreCalls::Pending<std::vector<std::string>> StoreCalls::List(std::string_view prefix, std::string start_after,
                                                                size_t limit) {
   return Start([prefix = std::string(prefix), start_after = std::move(start_after), limit](store::ObjectStore& store) {

@@ -59,6 +59,7 @@ class StoreCalls {
   }
 
   Pending<std::optional<std::string>> Get(std::string key);
+  Pending<store::DatedObject> GetDated(std::string key);
   Pending<std::vector<std::string>> List(std::string_view prefix, std::string start_after, size_t limit);
   Pending<bool> Put(std::string key, std::string bytes);
   // For garbage that a later listing finds again: it ends even if the store keeps some of the keys, so that those hold

@@ -105,6 +105,7 @@ Task StoredCheckpoints::SaveParts(Checkpoint checkpoint, uint64_t writer, std::o
   manifest.set_longest_read_lease_us(checkpoint.term.longest_read_lease.count());
   manifest.set_writer(writer);
   checkpoint.ancestry.Save(manifest);
+  *manifest.mutable_clock_origins() = checkpoint.clock_origins;
 
   const Blobs blobs = co_await TakeApart(calls_, std::move(checkpoint.catalog));
   std::deque<StoreCalls::Pending<uint64_t>> puts;
@@ -173,7 +174,7 @@ Task StoredCheckpoints::Load(Slot slot, const pb::Manifest& manifest, std::optio
   bytes_ = BytesOf(*blobs);
   catalog::Catalog catalog = co_await PutTogether(calls_, *std::move(blobs));
   if (catalog.slot() != slot) throw Error(sqlstate::kCorrupt, "{} is damaged", NumberedKey(kCheckpointPrefix, slot));
-  loaded = {manifest.slot_hash(), TermOf(manifest), std::move(catalog), Ancestry(manifest)};
+  loaded = {manifest.slot_hash(), TermOf(manifest), std::move(catalog), Ancestry(manifest), manifest.clock_origins()};
 }
 
 Task StoredCheckpoints::LoadParts(Slot slot, const pb::Manifest& manifest, std::optional<Blobs>& blobs) {

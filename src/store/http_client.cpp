@@ -74,6 +74,7 @@ class HttpClient::Transfer {
             .body = std::move(body_),
             .etag = Header("ETag"),
             .location = Header("Location"),
+            .date = Header("Date"),
             .resent = sendings_ > 1};
   }
 

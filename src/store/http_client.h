@@ -31,6 +31,7 @@ struct HttpResponse {
   std::string body;
   std::string etag;
   std::string location;
+  std::string date;
   std::string failure;
   bool untrusted = false;  // The server's certificate was not accepted.
   bool hedged = false;

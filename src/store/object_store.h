@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -20,6 +21,11 @@ struct ObjectInfo {
   std::string etag;  // Changes when the object does. Some stores leave it out of their listings.
 
   bool operator==(const ObjectInfo&) const = default;
+};
+
+struct DatedObject {
+  std::optional<std::string> bytes;
+  std::optional<std::chrono::sys_seconds> answered_at;  // By the store's clock, if it says.
 };
 
 enum class CreateOutcome {
@@ -44,6 +50,7 @@ class ObjectStore {
   virtual std::string Url() const { return ""; }
   // Empty only when the store says that the key does not exist.
   virtual std::optional<std::string> Get(const std::string& key) = 0;
+  virtual DatedObject GetDated(const std::string& key) { return {Get(key)}; }
   // Exactly the bytes asked for. Slow reads are hedged. A missing object throws 58P01.
   virtual std::string GetRange(const std::string& key, ByteRange range) = 0;
   // The same, of just the content that was listed. Empty if the object has been replaced or removed since.

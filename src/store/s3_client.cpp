@@ -41,9 +41,16 @@ class S3Client : public ObjectStore {
 
   std::string Url() const override { return url_; }
 
-  std::optional<std::string> Get(const std::string& key) override {
+  std::optional<std::string> Get(const std::string& key) override { return GetDated(key).bytes; }
+
+  DatedObject GetDated(const std::string& key) override {
     S3Reply reply = caller_.Call({.request = {.target = PathOf(key)}, .tolerated = "NoSuchKey"});
-    return reply.succeeded ? std::optional(std::move(reply.http.body)) : std::nullopt;
+    DatedObject object;
+    if (reply.succeeded) object.bytes = std::move(reply.http.body);
+    if (const time_t date = curl_getdate(reply.http.date.c_str(), nullptr); date > 0) {
+      object.answered_at.emplace(std::chrono::seconds(date));
+    }
+    return object;
   }
 
   std::string GetRange(const std::string& key, ByteRange range) override {

@@ -334,6 +334,48 @@ TEST(MetaCase, ATimeMissesNoCommitIfOnlyTheReplicasClocksAreSetBack) {
   }
 }
 
+TEST(MetaCase, AStepInAStopMissesNoCommitThoughTheClocksHaveCaughtUp) {
+  for (const bool reboots : {false, true}) {
+    for (const size_t first_started : {0, 1}) {
+      for (const Duration step : {0s, 20s}) {
+        // Some of these end with a checkpoint.
+        for (int commits = 1; commits <= 10; ++commits) {
+          Script run(1, 1h, 1h);
+          run.s.store.tells_time = reboots;
+          run.world.RunFor(1min);
+          Version last = 0;
+          for (int i = 0; i < commits; ++i) last = run.Rewrite(run.first);
+          run.world.RunFor(5s);
+          const Timestamp stopped = run.s.oracle.TrueTime() - step;
+          run.cluster.Crash();
+          if (step > 0s) run.s.clocks_behind_until = run.s.oracle.TrueTime();
+          for (Host* host : run.cluster.hosts()) {
+            host->reboots = reboots;
+            host->wall_clock_error = -step;
+          }
+          run.world.RunFor(10min);
+          for (Host* host : run.cluster.hosts() | std::views::drop(first_started)) host->Start();
+          run.world.RunFor(2s);
+          const auto version = run.first.VersionAt(run.first.Pin().Wait().value(), stopped).Wait();
+          EXPECT_EQ(version.value_or(0), step > 0s ? 0 : last)
+              << reboots << ", " << first_started << ", " << step << ", " << commits;
+          EXPECT_TRUE(version || std::string_view(version.error().what()).contains("ambiguous"));
+        }
+      }
+    }
+  }
+}
+
+TEST(MetaCase, AStepThatIsShorterThanTheLogWasIdleMissesNoCommit) {
+  Script run(1, 1h, 1h);
+  const Timestamp acknowledged = run.s.oracle.TrueTime() - 20s;
+  run.world.RunFor(1min);
+  const Query query = run.first.Pin().Wait().value();
+  run.s.clocks_behind_until = run.s.oracle.TrueTime();
+  for (Host* host : run.cluster.hosts()) host->wall_clock_error = -20s;
+  EXPECT_FALSE(run.first.VersionAt(query, acknowledged).Wait());
+}
+
 TEST(MetaCase, OneWrongClockRefusesNoTimeEvenWithoutTheStore) {
   for (size_t wrong = 0; wrong < 4; ++wrong) {
     Script run(1, 1h, 1h);

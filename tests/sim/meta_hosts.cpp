@@ -7,7 +7,11 @@ namespace varve::sim {
 void Host::Start() {
   if (process.up()) return;
   process.Start();
-  monotonic_origin_ = s_.world.random.Between(0s, 100h);
+  const Duration origin = s_.world.random.Between(0s, 100h);
+  if (boot_id_ == 0 || reboots.value_or(origin.count() % 2 == 0)) {
+    monotonic_origin_ = origin;
+    boot_id_ = origin.count();
+  }
   OnStart();
   const auto tick = [this] { Feed([](meta::Node& node, meta::Clocks clocks) { node.Tick(clocks); }); };
   process.After(0s, tick);
@@ -85,6 +89,7 @@ void ReplicaHost::Send(meta::NodeId to, const meta::pb::Message& message) {
 void ReplicaHost::OnStart() {
   meta::ReplicaConfig config = deployment_.config;
   config.index = index_;
+  config.clock_id = boot_id_;
   config.seed = s_.world.random.Next();
   if (config.take_over || !folder_id) folder_id = config.seed;
   config.folder_id = *folder_id;

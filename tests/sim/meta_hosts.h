@@ -57,6 +57,7 @@ class Host : public meta::Effects {
 
   Process process;
   Duration wall_clock_error{};
+  std::optional<bool> reboots;  // Before each start. Unset: before about half of them.
 
  protected:
   meta::Clocks clocks() const;
@@ -70,6 +71,7 @@ class Host : public meta::Effects {
   virtual void Failed(const Error& error);
 
   Surroundings& s_;
+  uint64_t boot_id_ = 0;
 
  private:
   Duration monotonic_origin_{};

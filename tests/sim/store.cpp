@@ -77,6 +77,12 @@ std::optional<std::string> Store::Get(const std::string& key) {
   return found == objects_.end() || reports_failure_ ? std::nullopt : std::optional(found->second);
 }
 
+// Its clock is decades off, since only its pace may matter.
+store::DatedObject Store::GetDated(const std::string& key) {
+  const std::chrono::sys_seconds date(std::chrono::floor<std::chrono::seconds>(world_.now().time_since_epoch()));
+  return {Get(key), tells_time ? std::optional(date) : std::nullopt};
+}
+
 std::string Store::GetRange(const std::string& key, store::ByteRange range) {
   return objects_.at(key).substr(range.offset, range.length);
 }

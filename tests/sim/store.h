@@ -50,6 +50,7 @@ class Store : private store::ObjectStore {
   bool WasSlowWithin(Duration time) const { return last_slow_answer_ > world_.now() - time; }
 
   Conditions conditions;
+  bool tells_time = true;
   // If set, it and not chance decides the fate of each conditional PUT.
   std::function<Fate()> fate_of_create;
   std::function<void(const std::string& key, const std::string& bytes)> on_created;
@@ -57,6 +58,7 @@ class Store : private store::ObjectStore {
 
  private:
   std::optional<std::string> Get(const std::string& key) override;
+  store::DatedObject GetDated(const std::string& key) override;
   std::string GetRange(const std::string& key, store::ByteRange range) override;
   void Put(const std::string& key, std::string_view bytes) override;
   void PutFile(const std::string& key, const std::filesystem::path& file) override;

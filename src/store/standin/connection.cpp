@@ -1,5 +1,6 @@
 #include "store/standin/connection.h"
 
+#include <fmt/chrono.h>
 #include <openssl/evp.h>
 #include <openssl/sha.h>
 #include <spdlog/spdlog.h>
@@ -195,6 +196,8 @@ class Connection {
     http::response<http::span_body<const char>> response;
     response.result(reply.status);
     for (const auto& [name, value] : reply.headers) response.set(name, value);
+    const auto now = std::chrono::floor<std::chrono::seconds>(WallNow());
+    response.set(http::field::date, fmt::format("{:%a, %d %b %Y %T} GMT", now));
     response.content_length(reply.body.size() + reply.file_range.length);
     const int divisor = cut_short ? 2 : 1;
     response.body() = {reply.body.data(), reply.body.size() / divisor};

@@ -16,14 +16,15 @@ STEPPING_CLOCK = """
 #include <unistd.h>
 int clock_gettime(clockid_t id, struct timespec* time) {
   const int result = syscall(SYS_clock_gettime, id, time);
-  if (id == CLOCK_REALTIME && syscall(SYS_access, getenv("STEPPED"), F_OK) == 0) time->tv_sec += STEP;
+  const int steps = id == CLOCK_REALTIME || id == ALSO;
+  if (steps && syscall(SYS_access, getenv("STEPPED"), F_OK) == 0) time->tv_sec += STEP;
   return result;
 }
 """
 
 
-def clock_that_is_ahead(seconds, while_exists):
-    library = preloading(STEPPING_CLOCK, while_exists.with_name("clock.so"), f"-DSTEP={seconds}")
+def clock_that_is_ahead(seconds, while_exists, also="CLOCK_REALTIME"):
+    library = preloading(STEPPING_CLOCK, while_exists.with_name("clock.so"), f"-DSTEP={seconds}", f"-DALSO={also}")
     return library | {"STEPPED": str(while_exists)}
 
 
@@ -63,6 +64,33 @@ def test_a_step_of_only_the_replicas_clocks_in_an_outage_hides_no_commit(hosts, 
     assert sqlstate(db, f"FROM v AT (TIMESTAMP => to_timestamp({time.time() - 3}))") == "57P03"
 
 
+def test_the_stores_clock_shows_a_step_in_a_stop_that_the_boot_clocks_do_not(hosts, tmp_path, monkeypatch):
+    def start_replicas():
+        with monkeypatch.context() as patch:
+            for name, value in clock.items():
+                patch.setenv(name, value)
+            for index in range(3):
+                hosts.start("meta", f"meta-{index}", index=index)
+
+    stepped = tmp_path / "stepped"
+    stepped.touch()
+    clock = clock_that_is_ahead(8, while_exists=stepped, also="CLOCK_BOOTTIME")
+    hosts.start_store()
+    start_replicas()
+    hosts.start_coordinator()
+    hosts.await_workers([])
+    db = hosts.connect()
+    db.execute("CREATE VIEW v AS SELECT 1")
+    for index in range(3):
+        hosts.kill(f"meta-{index}")
+    stepped.unlink()
+    came_twice = time.time() + 5
+    time.sleep(8)
+    start_replicas()
+    assert sqlstate(db, f"FROM v AT (TIMESTAMP => to_timestamp({came_twice}))") == "22023"
+    assert db.execute("FROM v AT (TIMESTAMP => now())").fetchall() == [(1,)]
+
+
 def test_warm_reads_go_on_when_the_clock_steps_during_an_outage(make_cluster, tmp_path):
     stepped = tmp_path / "stepped"
     cluster = make_cluster(workers=1, env=clock_that_is_ahead(6, while_exists=stepped))
@@ -76,10 +104,7 @@ def test_warm_reads_go_on_when_the_clock_steps_during_an_outage(make_cluster, tm
         assert db.execute("FROM t").fetchall() == [(1,)]
 
 
-@pytest.mark.parametrize(
-    "is_down",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 842"))],
-)
+@pytest.mark.parametrize("is_down", [False, True])
 def test_a_step_hides_no_commit_once_the_clocks_have_caught_up(make_cluster, tmp_path, is_down):
     stepped = tmp_path / "stepped"
     stepped.touch()
