@@ -87,6 +87,27 @@ soon as it sees a commit. Without an answer, the summary is not used.
    Its ID comes from a lease like any file's. It is collected once it is dropped and no pin is older than that.
 8. **Its format is Parquet with SQL types,** with the checksums of a table file.
 
+## The registry
+
+| Term | Is | Kept in |
+|---|---|---|
+| Definition | A kind, the table's columns that go in, and a spec that only the kind reads | Wherever it is named, by content |
+| Declaration | A name for a definition, which a user gave | The table's options, so it has transactions, grants, clones and `UNDROP` for nothing |
+| Claim | That a table wants a definition, for a declaration or for the traffic | The registry |
+| Part | A definition's files for some source entries, with attachments (mappings, indexes) and facts that only the kind reads | The registry |
+
+- **A data file is a source of at most one part of a definition.** A new part drops those that it overlaps. So a planner
+  needs one hash look-up for each pruned file, and two coordinators that race waste work but never count a row twice.
+- **The registry has no versions.** A write that changes it is logged like a commit, with the same repeats and outcomes. A
+  statement takes the newest state that its coordinator has, whatever version it reads.
+- **Holding that state is the pin.** Each hold tells the oldest revision in use, and a round releases what was dropped by
+  then. Pins by version would not do: a part can be dropped while no version is made.
+- **A part refers to its sources' masks,** which a probe needs, but not to their data files.
+- **Backups keep claims and skip parts.** A restored store builds them again.
+- **A scan says how to read a file in the file's entry** (`copy_reading`, `region`). Whatever is keyed by a scan's files must
+  include both.
+- 0.2.0 refuses a store that has had a claim, as it does any unknown field.
+
 ## Upkeep
 
 - The table's own files get the first sort order, by compaction: each period, about a week, is sorted by the key that most

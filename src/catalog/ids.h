@@ -21,6 +21,8 @@ inline constexpr Version kNever = std::numeric_limits<Version>::max();
 // there stands for the file's birth version.
 inline constexpr ColumnId kLoadedVersionColumn = 2'000'000'000;
 inline constexpr const char* kLoadedVersionName = "_loaded_version";
+// From here on, up to that one, IDs are those of a summary's measures.
+inline constexpr ColumnId kFirstMeasureColumn = 1 << 30;
 
 inline constexpr const char* kDefaultSchema = "public";
 inline constexpr const char* kDefaultWarehouse = "main";

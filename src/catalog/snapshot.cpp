@@ -20,7 +20,31 @@ std::vector<FileId> NewFileIds(const pb::Write& write) {
   for (const pb::Operation& operation : write.operations()) {
     for (const pb::NewFile& file : NewFilesOf(operation)) files.push_back(file.file().id());
   }
+  for (const pb::DerivedPart& part : write.derived().add_parts()) {
+    for (const pb::NewFile& file : part.files()) files.push_back(file.file().id());
+    for (const pb::DataFile& attachment : part.attachments()) files.push_back(attachment.id());
+  }
   std::ranges::sort(files);
+  return files;
+}
+
+FileCount Table::Count(const Predicate& predicate) const {
+  FileCount count;
+  for (const LiveFile& live : Prune(predicate)) {
+    ++count.files;
+    count.rows += live.file.row_count();
+    if (live.match == Match::kAll) count.sure_rows += live.file.row_count();
+  }
+  return count;
+}
+
+std::vector<LiveFile> Table::PruneTo(const Predicate& predicate, Match match, uint64_t enough_rows) const {
+  std::vector<LiveFile> files;
+  uint64_t rows = 0;
+  for (LiveFile& live : Prune(predicate)) {
+    if (rows >= enough_rows) break;
+    if (live.match == match) rows += files.emplace_back(std::move(live)).file.row_count();
+  }
   return files;
 }
 

@@ -58,6 +58,12 @@ struct LiveFile {
   Match match = Match::kSome;
 };
 
+struct FileCount {
+  uint64_t files = 0;
+  uint64_t rows = 0;
+  uint64_t sure_rows = 0;  // In the files that match whole.
+};
+
 struct TableFiles;
 class OldViewSources;
 class Users;
@@ -76,6 +82,10 @@ class Table {
   virtual pb::ColumnStats Summarize(ColumnId column) const = 0;
   // The files that may hold a matching row, oldest first.
   virtual std::vector<LiveFile> Prune(const Predicate& predicate) const = 0;
+  // Of the files that Prune would give, without listing them.
+  virtual FileCount Count(const Predicate& predicate) const;
+  // Those of them with just this match, until they have enough rows.
+  virtual std::vector<LiveFile> PruneTo(const Predicate& predicate, Match match, uint64_t enough_rows) const;
   // For the catalog's own use.
   virtual const TableFiles& files() const = 0;
 };

@@ -256,6 +256,8 @@ std::shared_ptr<catalog::Snapshot> Client::PinEvenUnleased(std::string holder, P
   return state_->Pin(&Follower::ReadUnleased, holder, scope, cancel);
 }
 
+std::shared_ptr<const catalog::DerivedFiles> Client::PinDerived() { return state_->registry.PinDerived(); }
+
 Committed Client::Commit(const catalog::pb::Write& write, const Cancellation& cancel) {
   cancel.ThrowIfCanceled();
   state_->failure.ThrowIfCanceled();

@@ -51,6 +51,9 @@ class Client {
   // is.
   std::shared_ptr<catalog::Snapshot> PinEvenUnleased(std::string holder, PinScope scope, const Cancellation& cancel);
 
+  // Does not block. Derived files hold at every version, so any state of their registry will do.
+  std::shared_ptr<const catalog::DerivedFiles> PinDerived();
+
   // Throws 40003 if the write may yet commit; after any other error it never will.
   Committed Commit(const catalog::pb::Write& write, const Cancellation& cancel);
 

@@ -52,6 +52,14 @@ struct DropIndex {
   catalog::TableName name;
 };
 
+// CREATE SORTED COPY or CREATE SUMMARY, or without a query their DROP.
+struct DeclareDerived {
+  catalog::pb::DerivedDefinition::Kind kind = catalog::pb::DerivedDefinition::SORTED_COPY;
+  bool optional = false;  // IF EXISTS, or IF NOT EXISTS.
+  catalog::TableName name;
+  std::optional<Query> query;
+};
+
 // ANALYZE or VACUUM. Statistics and compaction need no asking, so it only checks the names.
 struct Analyze {
   std::vector<catalog::TableName> tables;
@@ -92,6 +100,7 @@ struct CreateView {
   Query query;
   bool if_not_exists = false;
   bool or_replace = false;
+  bool is_materialized = false;
 };
 
 struct DropView {
@@ -146,7 +155,7 @@ struct SetComment {
 struct Definition {
   std::string tag;
   std::variant<AlterColumns, Rename, RestoreTable, CloneTable, UndropTable, CreateView, DropView, CreateSchema,
-               DropSchema, ChangeUser, ChangeGrants, ChangeRoles, SetComment, DropIndex, Analyze>
+               DropSchema, ChangeUser, ChangeGrants, ChangeRoles, SetComment, DropIndex, Analyze, DeclareDerived>
       action;
 
   // The query whose parameters are the statement's, if there is one.

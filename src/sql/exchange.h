@@ -36,6 +36,7 @@ struct Fragment {
   bool gives_result = false;          // Its rows are the query's, with no step left for the coordinator.
   std::vector<uint32_t> file_groups;  // One for each file, or none. A batch covers files of one group only.
   Duration batch_time{};              // How long a batch is expected to take, if it is a long one.
+  bool is_background = false;         // It gives way to queries.
 
   std::vector<ShuffleInput> inputs;  // They need not have finished.
   // Each run takes consecutive partitions, and the batches are read in the partitions' order.

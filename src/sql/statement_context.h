@@ -19,6 +19,10 @@ namespace varve::sql {
 
 inline constexpr const char* kTimeZoneSetting = "timezone";
 inline constexpr const char* kReuseSetting = "result_reuse";
+inline constexpr const char* kDerivedFilesSetting = "derived_files";
+
+class DerivedUse;
+class SmallTables;
 
 using TextRow = std::vector<std::optional<std::string>>;
 
@@ -58,6 +62,8 @@ struct StatementContext {
   std::shared_ptr<std::set<catalog::TableId>> tables_seen;
   // The least that a worker of the session's warehouse has for joins, groups and sorts. Empty, or 0, if unknown.
   std::function<uint64_t()> operator_bytes;
+  std::shared_ptr<DerivedUse> derived;        // Null if it may read no sorted copy or summary.
+  std::shared_ptr<SmallTables> small_tables;  // Null if none may be held.
 };
 
 }  // namespace varve::sql

@@ -72,6 +72,24 @@ void ForgetThePast(State& state, Duration longest_retention) {
   timeline.ForgetAgesOver(std::max(longest_retention, kRequestIdLifetime));
 }
 
+// Each state of the registry is a new object, since its readers are known by their references.
+void ChangeDerived(State& state, const auto& change) {
+  const auto derived = std::make_shared<DerivedFiles>(*state.derived);
+  change(*derived);
+  state.derived = derived;
+}
+
+void CollectDerived(State& state, const Holds& holds) {
+  if (state.derived->revision() == 0) return;
+  ChangeDerived(state, [&](DerivedFiles& derived) {
+    derived.ReleaseTablesIf([&](TableId id) {
+      const TableHistory* table = state.tables.Find(id);
+      return !table || table->dropped() != kNever;
+    });
+    derived.Collect(holds.derived_revision, state.files);
+  });
+}
+
 void Collect(State& state) {
   state.has_more_garbage = false;
   const Holds holds = state.leases.CombineHolds(state.slot);
@@ -80,6 +98,7 @@ void Collect(State& state) {
   Garbage garbage = state.tables.Collect(holds);
   state.has_more_garbage = garbage.full();
   state.files.Release(std::move(garbage.dead.ids));
+  CollectDerived(state, holds);
 }
 
 // Before the settings are logged, a round would take their zeros for the retention and the lease timeout.
@@ -158,6 +177,7 @@ std::vector<pb::Outcome> Catalog::Apply(Slot slot, const pb::Batch& batch) {
 void Catalog::ForgetAllButPresent() {
   State& state = *state_;
   for (const LeaseId lease : state.leases.CountSilence(0)) CloseLease(state, lease);
+  ChangeDerived(state, [](DerivedFiles& derived) { derived.DropAllParts(); });
   state.tables.ExpirePast(version(), state.slot);
   do {
     Collect(state);

@@ -33,7 +33,7 @@ class Catalog {
   // command from a newer release.
   std::vector<pb::Outcome> Apply(Slot slot, const pb::Batch& batch);
 
-  // For a copy that starts a new database: closes all leases, and drops every past version with its files.
+  // For a copy that starts a new database: closes all leases, and drops every past version and derived file.
   void ForgetAllButPresent();
 
   Slot slot() const;

@@ -182,7 +182,17 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
   }
 }
 
+pb::Outcome ApplyDerived(State& state, const pb::DerivedChange& change) try {
+  state.derived = std::make_shared<DerivedFiles>(state.derived->Changed(change, state.files, [&](FileId file) {
+    return state.leases.Find(LeaseOf(file)) && !state.files.IsSettled(file);
+  }));
+  return Success(state.timeline.version(), false);
+} catch (const Error& error) {
+  return Refusal(error);
+}
+
 pb::Outcome ApplyWrite(State& state, const pb::Write& write, Timestamp time) {
+  if (write.has_derived()) return ApplyDerived(state, write.derived());
   const std::vector<FileId> files = NewFileIds(write);
   Draft draft;
   try {

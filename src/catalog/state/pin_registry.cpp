@@ -66,6 +66,7 @@ struct PinRegistry::Shared {
   Catalog catalog;
   std::deque<SlotView> recent;  // Consecutive, up to the catalog's.
   std::list<Reader> readers;
+  std::deque<std::weak_ptr<const DerivedFiles>> derived_pins;  // Oldest first.
   Slot held_slot = 0;
   uint64_t holds_made = 0;
 
@@ -76,6 +77,14 @@ struct PinRegistry::Shared {
 
   bool PinsEveryTable(const Reader& reader) const {
     return catalog.state().timeline.clock() <= reader.every_table_until.value_or(Duration::max());
+  }
+
+  uint64_t OldestDerivedRevision() {
+    std::erase_if(derived_pins, [](const auto& pin) { return pin.expired(); });
+    for (const auto& pin : derived_pins) {
+      if (const auto derived = pin.lock()) return derived->revision();
+    }
+    return catalog.state().derived->revision();
   }
 
   void StartGracePeriods() {
@@ -351,6 +360,14 @@ std::shared_ptr<Snapshot> PinRegistry::Pin(Slot slot, std::string holder, PinSco
   return std::make_shared<PinnedSnapshot>(shared_, reader, view, std::move(await_time));
 }
 
+std::shared_ptr<const DerivedFiles> PinRegistry::PinDerived() {
+  const std::lock_guard lock(shared_->mutex);
+  const auto& newest = shared_->catalog.state().derived;
+  auto& pins = shared_->derived_pins;
+  if (pins.empty() || pins.back().lock() != newest) pins.emplace_back(newest);
+  return newest;
+}
+
 pb::Hold PinRegistry::MakeHold(Slot confirmed) {
   const std::lock_guard lock(shared_->mutex);
   shared_->held_slot = std::max(shared_->held_slot, std::min(confirmed, shared_->catalog.slot()));
@@ -362,6 +379,7 @@ pb::Hold PinRegistry::MakeHold(Slot confirmed) {
   pb::Hold hold;
   hold.set_number(++shared_->holds_made);
   hold.set_seen_slot(shared_->held_slot);
+  hold.set_derived_revision(shared_->OldestDerivedRevision());
   for (const auto& [pinned, rewrites] : pins) {
     auto& pin = *hold.add_pins();
     pin.set_table_id(pinned.first);

@@ -10,6 +10,8 @@
 
 namespace varve::catalog {
 
+class DerivedFiles;
+
 enum class PinScope {
   kTablesRead,  // One statement: each (table, version) is pinned as it is looked up.
   kAllTables,   // A transaction: every table stays readable at the pinned version, too.
@@ -46,6 +48,9 @@ class PinRegistry {
   // The database after `slot`, which must be confirmed and applied; or after the last hold's slot, if that is later.
   // Null if Reset skipped the slot or it is very old: confirm a newer one.
   std::shared_ptr<Snapshot> Pin(Slot slot, std::string holder, PinScope scope, AwaitTime await_time);
+
+  // The newest that are known. Their objects are safe from collection until it is released.
+  std::shared_ptr<const DerivedFiles> PinDerived();
 
   // To be logged once a round, and at once under a new lease. `confirmed` is the highest slot known to be confirmed.
   pb::Hold MakeHold(Slot confirmed);

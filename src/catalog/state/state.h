@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "catalog/access/users.h"
+#include "catalog/derived/derived_files.h"
 #include "catalog/files/file_fates.h"
 #include "catalog/files/loaded_files.h"
 #include "catalog/state/requests.h"
@@ -26,6 +27,7 @@ struct State {
   Leases leases;
   FileFates files;
   Tables tables;
+  std::shared_ptr<const DerivedFiles> derived = std::make_shared<DerivedFiles>();
   bool has_more_garbage = false;  // The last step of collection stopped at its bound.
   PackedQueue<pb::HistoryRecord> history;
   Requests requests;

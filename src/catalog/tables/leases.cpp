@@ -81,6 +81,7 @@ Holds Leases::CombineHolds(Slot now) const {
   Holds holds{.seen_slot = now};
   for (const auto& [id, lease] : open_) {
     holds.seen_slot = std::min(holds.seen_slot, lease.hold.seen_slot());
+    holds.derived_revision = std::min(holds.derived_revision, lease.hold.derived_revision());
     for (const auto& pin : lease.hold.pins()) {
       holds.pins[pin.table_id()].insert(pin.version());
       if (!pin.only_reads()) holds.rewriters[pin.table_id()].insert(pin.version());

@@ -24,6 +24,7 @@ struct Lease {
 // What all open leases together keep from collection.
 struct Holds {
   Slot seen_slot = 0;
+  uint64_t derived_revision = UINT64_MAX;
   std::map<TableId, std::set<Version>> pins;       // Under 0, those of every table.
   std::map<TableId, std::set<Version>> rewriters;  // Those of the pins under which files may be rewritten.
 

@@ -79,6 +79,7 @@ const std::map<std::string, Definition>& Definitions() {
       {sql::kDialectSetting, {sql::NameOf(sql::Dialect::kDuckDb), DialectName}},
       {"as_of", {"", AnyText}},
       {"result_reuse", {"on", Switch}},
+      {"derived_files", {"on", Switch}},
       {"fused_kernels", {"on", Switch}},
       {"optimizer", {"on", Switch}},
       {sql::kPruningSetting, {"on", Switch}},

@@ -57,6 +57,10 @@ void DefinitionWriter::Stage(const sql::AlterColumns& statement) {
 
 void DefinitionWriter::Stage(const sql::DropIndex& statement) { StageIndexRemoval(transaction_, statement); }
 
+void DefinitionWriter::Stage(const sql::DeclareDerived&) {
+  throw Error(sqlstate::kNotSupported, "sorted copies and summaries cannot be declared yet");
+}
+
 void DefinitionWriter::Stage(const sql::Analyze& statement) {
   for (const TableName& table : statement.tables) {
     if (!transaction_.Find(table)) transaction_.Require(table);

@@ -34,6 +34,7 @@ class DefinitionWriter {
   void Stage(const sql::SetComment& statement);
   void Stage(const sql::DropIndex& statement);
   void Stage(const sql::Analyze& statement);
+  void Stage(const sql::DeclareDerived& statement);
 
   catalog::Version Evaluate(const sql::PastVersion& version);
   catalog::pb::Operation::Clone CloneSource(const sql::CloneTable& statement);

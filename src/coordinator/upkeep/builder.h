@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/derived/derived_files.h"
+#include "coordinator/services/services.h"
+
+namespace varve::coordinator {
+
+// One part to build.
+struct BuildJob {
+  std::shared_ptr<const catalog::DerivedSet> set;
+  std::vector<catalog::pb::DataFile> sources;  // All live in the table.
+  // The parts that have some of those data files, and that the new one replaces.
+  std::vector<const catalog::DerivedPart*> replaced;
+};
+
+// What one job may use. Whatever it uploads that its part does not name is swept.
+struct BuildTools {
+  // For a query in DuckDB's dialect and UTC, with all rights and no derived files, at `snapshot` and on `exchange`.
+  sql::StatementContext Context() const;
+  // The same, but the table has only these of its files.
+  sql::StatementContext ContextOver(const std::vector<catalog::pb::DataFile>& sources) const;
+  // Stores an object for DerivedHost::ReadAttachment.
+  catalog::pb::DataFile Attach(std::string_view bytes) const;
+
+  const Services& services;
+  store::ObjectStore& store;
+  const std::shared_ptr<catalog::Snapshot> snapshot;
+  const std::shared_ptr<const catalog::Table> table;
+  const std::shared_ptr<sql::Exchange> exchange;  // In the background, on the default warehouse. It can shuffle.
+  const std::shared_ptr<Cancellation> cancel;
+  meta::Upload& upload;
+  const FileNames::Ticket& ticket;  // For workers that write under `upload`.
+};
+
+// Knows what is inside the derived files of one kind. Thread-safe.
+class Builder {
+ public:
+  virtual ~Builder() = default;
+
+  // Sources are gathered into a part until it has about so many rows of its own.
+  virtual uint64_t RowsOfFullPart() const = 0;
+  // Gives the files, attachments and facts. After an error the job is tried again, ever more seldom.
+  virtual catalog::pb::DerivedPart Build(const BuildJob& job, const BuildTools& tools) = 0;
+  // The share of its use, from 0 to 1, that a part has lost to what only its kind can judge: newer masks of its
+  // sources, or a changed dimension. `live` are the table's entries of its data files.
+  virtual double Decay(const catalog::DerivedSet& /*set*/, const catalog::DerivedPart& /*part*/,
+                       const std::vector<catalog::pb::DataFile>& /*live*/, const BuildTools& /*tools*/) {
+    return 0;
+  }
+  // For sys.derived, such as "BY outlet, day: sum(amount)".
+  virtual std::string Describe(const catalog::pb::DerivedDefinition& definition,
+                               const catalog::TableDefinition& table) const = 0;
+};
+
+}  // namespace varve::coordinator

@@ -1,0 +1,73 @@
+#include "sql/derived/derived_use.h"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+namespace varve::sql {
+
+using catalog::pb::DerivedDefinition;
+
+std::vector<const catalog::DerivedSet*> DerivedUse::SetsFor(const catalog::TableDefinition& table,
+                                                            DerivedDefinition::Kind kind) const {
+  if (has_given_up_) return {};
+  auto sets = files_->SetsFor(table, kind);
+  was_offered_ |= !sets.empty();
+  return sets;
+}
+
+void DerivedUse::NoteServed(const catalog::TableDefinition& table, const catalog::DerivedSet& set, size_t files) {
+  NoteOf(table, set).files += files;
+  std::vector<std::string_view> names;
+  for (const Note& note : notes_ | std::views::values) {
+    if (note.files > 0) names.push_back(note.name);
+  }
+  if (show_) show_(fmt::to_string(fmt::join(names, ", ")));
+}
+
+void DerivedUse::NoteUnused(const catalog::TableDefinition& table, const catalog::DerivedSet& set,
+                            std::string_view reason) {
+  const bool is_first = notes_.empty();
+  Note& note = NoteOf(table, set);
+  note.reason = reason;
+  if (is_first && show_) show_(fmt::format("not {}: {}", note.name, reason));
+}
+
+std::vector<std::string> DerivedUse::Describe() const {
+  std::vector<std::string> lines;
+  for (const Note& note : notes_ | std::views::values) {
+    lines.push_back(note.files > 0 ? fmt::format("Served by {}, for {} files", note.name, note.files)
+                                   : fmt::format("Not served by {}: {}", note.name, note.reason));
+  }
+  std::ranges::sort(lines, std::greater());
+  return lines;
+}
+
+bool DerivedUse::GiveUpAfter(const Error& error) {
+  // These classes are the store's failures, and damage.
+  const bool is_of_files = error.code().starts_with("58") || error.code().starts_with("XX");
+  if (!is_of_files || !was_offered_ || std::exchange(has_given_up_, true)) return false;
+  host_.DropDamaged(error);
+  notes_.clear();
+  if (show_) show_(fmt::format("not used: {}", error.what()));
+  return true;
+}
+
+DerivedUse::Note& DerivedUse::NoteOf(const catalog::TableDefinition& table, const catalog::DerivedSet& set) {
+  Note& note = notes_[{table.id, set.id}];
+  if (note.name.empty()) note.name = NameOfDerived(table, set.definition->stored);
+  return note;
+}
+
+std::string NameOfDerived(const catalog::TableDefinition& table, const DerivedDefinition& definition) {
+  for (const auto& declared : table.options.derived()) {
+    if (declared.definition().kind() == definition.kind() && declared.definition().spec() == definition.spec()) {
+      return declared.name();
+    }
+  }
+  return fmt::format("{}_{}_{:06x}", table.name.name,
+                     definition.kind() == DerivedDefinition::SUMMARY ? "summary" : "copy",
+                     catalog::IdOf(definition) >> 40);
+}
+
+}  // namespace varve::sql

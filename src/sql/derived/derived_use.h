@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/cancel.h"
+#include "base/error.h"
+#include "catalog/derived/derived_files.h"
+
+namespace varve::sql {
+
+// What a coordinator does for the statements that read derived files. Thread-safe.
+class DerivedHost {
+ public:
+  virtual ~DerivedHost() = default;
+  // The whole of a part's attachment, from the store. Throws if it is missing or damaged.
+  virtual std::string ReadAttachment(const catalog::pb::DataFile& attachment) = 0;
+  // Drops the parts that have an object which the error names.
+  virtual void DropDamaged(const Error& error) = 0;
+};
+
+// One statement's use of sorted copies and summaries. It keeps their files from collection, so nothing that outlives
+// the statement may hold it, nor a file that it gave. For one thread at a time.
+class DerivedUse {
+ public:
+  // `show` gets the text for sys.queries whenever that changes.
+  DerivedUse(DerivedHost& host, std::shared_ptr<const catalog::DerivedFiles> files,
+             std::function<void(std::string)> show)
+      : host_(host), files_(std::move(files)), show_(std::move(show)) {}
+
+  DerivedHost& host() const { return host_; }
+  // None once the statement has given them up.
+  std::vector<const catalog::DerivedSet*> SetsFor(const catalog::TableDefinition& table,
+                                                  catalog::pb::DerivedDefinition::Kind kind) const;
+
+  // A scan of the table reads the set in place of so many of its files.
+  void NoteServed(const catalog::TableDefinition& table, const catalog::DerivedSet& set, size_t files);
+  // The reason reads like "it lacks the column price".
+  void NoteUnused(const catalog::TableDefinition& table, const catalog::DerivedSet& set, std::string_view reason);
+  // For EXPLAIN.
+  std::vector<std::string> Describe() const;
+
+  // Whether the error may be due to a derived file. If so, the statement must start again, and then gets none.
+  bool GiveUpAfter(const Error& error);
+
+ private:
+  struct Note {
+    std::string name;
+    size_t files = 0;
+    std::string reason;
+  };
+
+  Note& NoteOf(const catalog::TableDefinition& table, const catalog::DerivedSet& set);
+
+  DerivedHost& host_;
+  const std::shared_ptr<const catalog::DerivedFiles> files_;
+  const std::function<void(std::string)> show_;
+  std::map<std::pair<catalog::TableId, catalog::DefinitionId>, Note> notes_;
+  mutable bool was_offered_ = false;
+  bool has_given_up_ = false;
+};
+
+// The name under which it was declared, or else one like sales_summary_3fa9c1.
+std::string NameOfDerived(const catalog::TableDefinition& table, const catalog::pb::DerivedDefinition& definition);
+
+}  // namespace varve::sql
